@@ -21,7 +21,7 @@ import (
 const (
 	batchTransfers = 500
 	// batchesMax is how many whole batches' transfers may be open at once. With a wait of 3 s that is over 2,500
-	// payments a second. Each frees its own place, so one that stays open does not hold a whole batch's.
+	// payments a second. Each frees its own place, when it has a result or some node has refused it.
 	batchesMax = 16
 	// batchHedgeDelay is how long a node that has taken a batch has it to itself, if it is never silent for
 	// [hedgeDelay]. It is longer than the usual wait, so that the other nodes are not given every batch as well.
@@ -53,15 +53,16 @@ func (c *Client) SettleAll(ctx context.Context, transfers []ledger.Transfer, don
 	var reporting sync.Mutex
 	places := make(chan struct{}, batchesMax*batchTransfers)
 	for batch := range slices.Chunk(members, batchTransfers) {
-		for range batch {
+		for _, m := range batch {
 			places <- struct{}{}
+			m.freePlace = sync.OnceFunc(func() { <-places })
 		}
 		batches.Go(func() {
 			c.sendBatch(ctx, batch, func(m *member, result Result) {
 				reporting.Lock()
 				defer reporting.Unlock()
 				done(m.index, result)
-				<-places
+				m.freePlace()
 			})
 		})
 	}
@@ -75,6 +76,8 @@ type member struct {
 	index  int
 	heard  tally
 	closed atomic.Bool
+	// freePlace may be called again.
+	freePlace func()
 }
 
 // A memberReport with no member is only a sign of life.
@@ -116,6 +119,9 @@ func (c *Client) sendBatch(ctx context.Context, batch []*member, done func(*memb
 				if r.heard.add(r.report); r.heard.refused() {
 					finish(r.member, Result{r.heard.status, r.heard.refusal(c)})
 				}
+			}
+			if hasCode(r.err, rest.CodeUnfunded, rest.CodeFeeTooLow) {
+				r.freePlace() // A liar that takes it can keep it open until it expires.
 			}
 			if r.err != nil {
 				start(len(order))

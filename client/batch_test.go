@@ -251,3 +251,25 @@ func TestATransferThatStaysOpenHoldsUpNoLaterBatch(t *testing.T) {
 		}
 	})
 }
+
+// The liar takes a whole payroll from an empty wallet, which the honest node refuses.
+func TestTransfersThatANodeRefusesHoldUpNoOtherHoweverManyTheyAre(t *testing.T) {
+	simulate(t, func(_ context.Context, t *testing.T, v vectors) {
+		unfunded, _ := SignOffline(t.Context(), &v.Network, payer, Order{Payee: shop, Amount: 1})
+		funded, _ := SignOffline(t.Context(), &v.Network, payer, Order{Payee: shop, Amount: 2})
+		pending := rest.TransferStatus{ID: unfunded.ID(v.Network.ChainID()), Status: rest.Pending}
+		honest := batching(func(t ledger.Transfer) any {
+			if t.Amount == 1 {
+				return rest.NewProblem(rest.CodeUnfunded, "")
+			}
+			return rest.TransferStatus{ID: t.ID(v.Network.ChainID()), Status: rest.Finalized, Final: true, Block: &v.Valid[0].Block}
+		})
+		c := v.connect(t, trusting, batching(func(ledger.Transfer) any { return pending }), honest)
+		ctx, cancel := context.WithTimeout(t.Context(), batchHedgeDelay+time.Second)
+		defer cancel()
+		results := settleAll(ctx, t, c, append(slices.Repeat([]ledger.Transfer{unfunded}, batchesMax*batchTransfers), funded)...)
+		if last := results[len(results)-1]; !last.Status.Final {
+			t.Errorf("the last transfer has %v", last.Err)
+		}
+	})
+}

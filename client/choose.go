@@ -264,6 +264,18 @@ func first[Answer any](
 // those that come within grace of the first, and otherwise every node's error.
 func every[Answer any](
 	ctx context.Context, c *Client, grace time.Duration, try func(context.Context, Node) (Answer, error),
+) ([]Answer, error) {
+	return everyIndex(ctx, c, grace, func(ctx context.Context, i int) (none Answer, _ error) {
+		if err := c.usable(ctx, i); err != nil {
+			return none, err
+		}
+		return try(ctx, c.nodes[i])
+	})
+}
+
+// everyIndex is [every] for a caller that sees for itself whether a node is usable.
+func everyIndex[Answer any](
+	ctx context.Context, c *Client, grace time.Duration, try func(context.Context, int) (Answer, error),
 ) (answers []Answer, errs error) {
 	type result struct {
 		answer Answer
@@ -272,13 +284,10 @@ func every[Answer any](
 	results := make(chan result, len(c.nodes))
 	calls, release := outlast(ctx)
 	defer release()
-	for i, node := range c.nodes {
+	for i := range c.nodes {
 		go func() {
-			r := result{err: c.usable(calls, i)}
-			if r.err == nil {
-				r.answer, r.err = try(calls, node)
-			}
-			if r.err != nil {
+			var r result
+			if r.answer, r.err = try(calls, i); r.err != nil {
 				r.err = c.blame(i, r.err)
 			}
 			results <- r

@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -11,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -354,5 +357,111 @@ func TestAClockThatIsHoursAheadMakesAFeedPassOverNothing(t *testing.T) {
 		if len(heard) != 36 || heard[0] != 101 {
 			t.Errorf("it heard of %v", heard)
 		}
+	})
+}
+
+// heardFromNow returns the amounts that a feed hears of within a span.
+func heardFromNow(t *testing.T, c *Client, span time.Duration) (heard []ledger.Amount, _ error) {
+	ctx, cancel := context.WithTimeout(t.Context(), span)
+	defer cancel()
+	err := c.Follow(ctx, shop, CursorNow, func(entry rest.FeedEntry) error {
+		heard = append(heard, entry.Amount)
+		return nil
+	})
+	return heard, err
+}
+
+// The node is wiped after block 101, and comes back from a snapshot of block 120.
+func TestAClockThatIsHoursAheadHidesNoGapInAFeed(t *testing.T) {
+	for _, skew := range []time.Duration{0, 3 * time.Hour} {
+		simulate(t, func(_ context.Context, t *testing.T, v vectors) {
+			chain := newGrowing(100, 10*time.Second, skew)
+			node := fake{answer: func(r *http.Request) any {
+				from, err := strconv.Atoi(r.URL.Query().Get("from"))
+				if since := time.Since(chain.began); since > 15*time.Second && since < 5*time.Minute {
+					return rest.NewProblem(rest.CodeSyncing, "")
+				} else if since > 15*time.Second && err == nil && from < 120 {
+					return rest.NewProblem(rest.CodeHistoryUnavailable, "")
+				}
+				return chain.run(r)
+			}}
+			if heard, err := heardFromNow(t, v.connect(t, trusting, node), 6*time.Minute); !errors.Is(err, ErrHistoryMissing) {
+				t.Errorf("with a clock %s ahead it heard of %v, and ended with %v", skew, heard, err)
+			}
+		})
+	}
+}
+
+// skippedAfterAStall returns an error if a feed passes over a block that one node holds, and takes wait to give.
+// Block 20 has been the finalized one for three hours. The rest become final after the feed has begun.
+// A second node gives no block, and says that it lacks those below a height.
+func skippedAfterAStall(t *testing.T, wait time.Duration, lackedBelow int) (err error) {
+	simulate(t, func(_ context.Context, t *testing.T, v vectors) {
+		chain := newGrowing(200, time.Minute, 0)
+		holder := fake{answer: func(r *http.Request) any {
+			if time.Since(chain.began) > 10*time.Second {
+				sleep(r.Context(), wait)
+				return chain.run(r)
+			} else if r.URL.Query().Get("from") == "finalized" {
+				return &rest.Run{Blocks: chain.blocks[20:21]}
+			}
+			return &rest.Run{}
+		}}
+		other := fake{answer: func(r *http.Request) any {
+			if from, err := strconv.Atoi(r.URL.Query().Get("from")); err == nil && from < lackedBelow {
+				return rest.NewProblem(rest.CodeHistoryUnavailable, "")
+			}
+			return rest.NewProblem(rest.CodeBusy, "")
+		}}
+		if heard, _ := heardFromNow(t, v.connect(t, trusting, holder, other), 10*time.Minute); slices.Index(heard, 200) != 179 {
+			err = fmt.Errorf("with %s for each block it heard of %v", wait, heard)
+		}
+	})
+	return err
+}
+
+func TestAFeedBegunInAStallPassesOverNothingThatItsNodesHold(t *testing.T) {
+	err := errors.Join(skippedAfterAStall(t, 0, 0), skippedAfterAStall(t, time.Second, 0), skippedAfterAStall(t, time.Second, 25))
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+func TestKnownIssueOneNodesWordMakesAFeedBegunInAStallPassOverOldBlocks(t *testing.T) {
+	knownissue.Shows(t, skippedAfterAStall(t, time.Second, 1000))
+}
+
+func TestKnownIssueALiarHoldsUpAFeedFromASavedCursorThatItMadeTooEarly(t *testing.T) {
+	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+		chain := newGrowing(1000, time.Minute, 0)
+		liar := fake{answer: func(r *http.Request) any {
+			if r.URL.Query().Get("from") == "finalized" {
+				return rest.NewProblem(rest.CodeNoFinalityYet, "")
+			}
+			return rest.NewProblem(rest.CodeBusy, "")
+		}}
+		honest := fake{answer: func(r *http.Request) any {
+			if from, err := strconv.Atoi(r.URL.Query().Get("from")); time.Since(chain.began) < time.Second {
+				return rest.NewProblem(rest.CodeBusy, "")
+			} else if err == nil && from < 500 {
+				return rest.NewProblem(rest.CodeHistoryUnavailable, "")
+			}
+			return chain.run(r)
+		}}
+		c := v.connect(t, trusting, liar, honest)
+		saved, err := c.Resolve(ctx, CursorNow)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := FollowSince(ctx, c, saved.Height, chain.began, func([]ledger.Block) error { return io.EOF }); !errors.Is(err, io.EOF) {
+			t.Fatalf("with its moment as well: %v", err)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+		defer cancel()
+		var symptom error
+		if err := c.Follow(ctx, shop, saved.String(), func(rest.FeedEntry) error { return io.EOF }); errors.Is(err, context.DeadlineExceeded) {
+			symptom = errors.New("in five minutes it heard of no payment, and did not end")
+		}
+		knownissue.Shows(t, symptom)
 	})
 }

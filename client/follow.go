@@ -24,7 +24,7 @@ const (
 	endTimeoutMin = 2 * time.Second
 	// stallAfter is how long no block may come before the logger is told.
 	stallAfter = 30 * time.Second
-	// ClockSlack is how far ahead this machine's clock may be, when [FollowSince] judges a block's age by it.
+	// ClockSlack is how much older than a feed's start a block must be, before [FollowSince] passes over it.
 	ClockSlack = time.Hour
 )
 
@@ -69,12 +69,13 @@ func (c *Client) Follow(
 type FinalChain interface {
 	FinalBlocks
 	FollowBlocks(ctx context.Context, height uint64, visit func([]ledger.Block) error) error
+	SomeNodeLacks(ctx context.Context, height uint64) bool
 }
 
 // FollowSince is [Client.FollowBlocks] for a feed that was begun with [CursorNow] at a moment. "Now" can be far too
 // early: before the handoff it is the beginning, and a liar may name any old block. Nobody asked for those, so it
-// passes over blocks that are proved to be older than that moment, once they are pruned or have held it up for 30 s.
-// If the nodes hold no such block, payments may be missing, and the error is [ErrHistoryMissing].
+// passes over blocks that are proved to be an hour older than that moment, if every node lacks them, or some node
+// does after 30 s. If the nodes hold no such block, payments may be missing, and the error is [ErrHistoryMissing].
 func FollowSince(
 	ctx context.Context, source FinalChain, height uint64, asked time.Time, visit func([]ledger.Block) error,
 ) error {
@@ -87,7 +88,11 @@ func FollowSince(
 		reading, stop := context.WithCancel(ctx)
 		looking.Go(func() {
 			for skipTo == 0 && sleep(reading, stallAfter) && !recent.Load() {
-				if skipTo = skipSlow(reading, source, next.Load(), asked); skipTo > 0 {
+				// Only where an honest node lacks the blocks can a liar hold them back.
+				if !source.SomeNodeLacks(reading, next.Load()) {
+					continue
+				}
+				if skipTo, _ = skipOlder(reading, source, next.Load(), asked); skipTo > 0 {
 					stop()
 				}
 			}
@@ -103,7 +108,7 @@ func FollowSince(
 		stop()
 		looking.Wait()
 		if visitErr == nil && skipTo == 0 && errors.Is(err, ErrHistoryMissing) {
-			skipTo, err = skipOlder(ctx, source, next.Load(), oldest)
+			skipTo, err = skipOlder(ctx, source, next.Load(), asked)
 		}
 		if visitErr != nil || skipTo == 0 {
 			return err
@@ -112,28 +117,33 @@ func FollowSince(
 	}
 }
 
-// skipSlow is [skipOlder] for blocks that may yet come, or else returns 0. A wrong clock must not lose those, so it
-// also dates the moment by the chain: the newest block's time, less the time that has passed since.
-func skipSlow(ctx context.Context, source FinalBlocks, next uint64, asked time.Time) uint64 {
-	height, err := source.FinalHeight(ctx)
-	if err != nil || height <= next {
-		return 0
+// DateByChain returns a time that is no later than a moment of this machine's clock really was, though that clock
+// be ahead: at most the time of a finalized block, less the time that has passed since. At height 0 it knows no better.
+func DateByChain(ctx context.Context, source FinalBlocks, moment time.Time, height uint64) (time.Time, error) {
+	if height == 0 {
+		return moment, nil
 	}
 	newest, err := source.FinalBlock(ctx, height)
 	if err != nil {
-		return 0
+		return time.Time{}, err
 	}
-	askedMs := min(asked.UnixMilli(), int64(newest.Header.TimeMs)-max(0, time.Since(asked).Milliseconds()))
-	skipTo, _ := skipOlder(ctx, source, next, time.UnixMilli(askedMs).Add(-ClockSlack))
-	return skipTo
+	return time.UnixMilli(min(moment.UnixMilli(), int64(newest.Header.TimeMs)-passedMs(moment))), nil
 }
 
-// skipOlder returns the height after the last block that is timed before at, if that block is next or a later one.
-func skipOlder(ctx context.Context, source FinalBlocks, next uint64, at time.Time) (uint64, error) {
+// passedMs errs on the long side: the monotonic clock stops while a machine sleeps, and the other can be put back.
+func passedMs(since time.Time) int64 {
+	return max(0, time.Since(since), time.Since(since.Round(0))).Milliseconds()
+}
+
+// skipOlder returns the height after the last block that is an hour older than asked, if that is next or a later one.
+func skipOlder(ctx context.Context, source FinalBlocks, next uint64, asked time.Time) (uint64, error) {
 	var older rest.BlockRef
 	height, err := source.FinalHeight(ctx)
 	if err == nil {
-		older, err = LastBefore(ctx, source, at, height)
+		asked, err = DateByChain(ctx, source, asked, height)
+	}
+	if err == nil {
+		older, err = LastBefore(ctx, source, asked.Add(-ClockSlack), height)
 	}
 	if err != nil || older.Height < next {
 		return 0, errors.Join(fmt.Errorf("block %d: %w", next, ErrHistoryMissing), err)
@@ -192,7 +202,7 @@ func (c *Client) findEnd(ctx context.Context, began time.Time) (end chainEnd, _ 
 		defer mu.Unlock()
 		// A node may have looked at any moment of its wait, so by the chain's clock we began no earlier than this.
 		// Our own clock could say more, but it may be ahead.
-		beganMs := int64(last.TimeMs) - time.Since(began).Milliseconds()
+		beganMs := int64(last.TimeMs) - passedMs(began)
 		if end.priorMs = max(end.priorMs, beganMs); last.Height > end.newest.Height {
 			end.newest = last
 		}
@@ -242,6 +252,19 @@ func (c *Client) FinalBlock(ctx context.Context, height uint64) (*ledger.Block, 
 		err = fmt.Errorf("block %d: %w: %w", height, ErrHistoryMissing, err)
 	}
 	return block, err
+}
+
+// SomeNodeLacks reports whether any node says, within five seconds, that it has pruned a block or never held it.
+func (c *Client) SomeNodeLacks(ctx context.Context, height uint64) bool {
+	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
+	defer cancel()
+	lacking, _ := every(ctx, c, 0, func(ctx context.Context, node Node) (none struct{}, _ error) {
+		if _, err := c.runFrom(ctx, node, fmt.Sprintf("from=%d&limit=1", height)); !lacksHistory(err) {
+			return none, errors.New("it does not say so")
+		}
+		return none, nil
+	})
+	return len(lacking) > 0
 }
 
 // FinalBlocks is a source of proved blocks. A [Client] is one.

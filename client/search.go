@@ -114,7 +114,7 @@ func (c *Client) Search(ctx context.Context, q Query) ([]rest.FeedEntry, error) 
 	if c.trusting {
 		_, err = first(ctx, c, list)
 	} else {
-		_, err = every(searching, c, answerTimeout, list)
+		err = c.listEverywhere(searching, list)
 	}
 	if err != nil && !errors.Is(err, ErrHistoryMissing) {
 		return nil, err
@@ -130,6 +130,34 @@ func (c *Client) Search(ctx context.Context, q Query) ([]rest.FeedEntry, error) 
 		return nil, ctx.Err()
 	}
 	return q.merge(inTime), err
+}
+
+// listEverywhere is [every], but a node that has failed is asked again each second, since the one that is still
+// searching may be a liar that never ends. Only first tries keep a search going, so failures cannot do so by turns.
+func (c *Client) listEverywhere(ctx context.Context, list func(context.Context, Node) (struct{}, error)) error {
+	var tried atomic.Int64
+	retrying, stop := context.WithCancel(ctx)
+	defer stop()
+	failed := func(err error) bool { return err != nil && !errors.Is(err, ErrHistoryMissing) }
+	try := func(ctx context.Context, i int) (err error) {
+		if err = c.usable(ctx, i); err == nil {
+			_, err = list(ctx, c.nodes[i])
+		}
+		return err
+	}
+	_, err := everyIndex(ctx, c, answerTimeout, func(ctx context.Context, i int) (none struct{}, _ error) {
+		err := try(ctx, i)
+		if int(tried.Add(1)) == len(c.nodes) {
+			stop()
+		}
+		for failed(err) && sleep(retrying, time.Second) {
+			if again := try(retrying, i); !failed(again) {
+				err = again
+			}
+		}
+		return none, err
+	})
+	return err
 }
 
 type nodeList struct {

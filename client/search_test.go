@@ -213,3 +213,61 @@ func TestANodeThatIsBusyForAMomentDoesNotLeaveASearchToALiar(t *testing.T) {
 		})
 	}
 }
+
+// awayFor is an honest node that is of no use at first: busy, or on the old rules, which fails its survey as being down does.
+func awayFor(span time.Duration, surveyed bool, node fake) fake {
+	began := time.Now()
+	return fake{
+		status: func(s *rest.Status) {
+			if !surveyed && time.Since(began) < span {
+				legacy(s)
+			}
+		},
+		answer: func(r *http.Request) any {
+			if time.Since(began) < span {
+				return rest.NewProblem(rest.CodeBusy, "")
+			}
+			return node.answer(r)
+		},
+	}
+}
+
+func TestANodeThatComesBackEndsASearchThatALiarHolds(t *testing.T) {
+	for _, surveyed := range []bool{true, false} {
+		simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+			began, q := time.Now(), Query{Account: v.Valid[0].Transfer.Payer}
+			honest := awayFor(10*time.Second, surveyed, listing(0, rest.Feed{}, &v.Valid[0]))
+			got, err := v.connect(t, nil, paging(1e6, &v.Valid[0]), honest).Search(ctx, q)
+			if len(got) != 1 || err != nil || time.Since(began) > 20*time.Second {
+				t.Errorf("after %s it gave %d, and %v", time.Since(began), len(got), err)
+			}
+		})
+	}
+}
+
+func TestANodeThatStaysAwayNeitherHoldsASearchNorCutsItShort(t *testing.T) {
+	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+		began, q, away := time.Now(), Query{Account: v.Valid[0].Transfer.Payer}, refusing(rest.CodeSyncing)
+		got, err := v.connect(t, nil, away, listing(0, rest.Feed{}, &v.Valid[0])).Search(ctx, q)
+		if len(got) != 1 || err != nil || time.Since(began) >= time.Second {
+			t.Errorf("beside a prompt node it gave %d after %s, and %v", len(got), time.Since(began), err)
+		}
+		if _, err := v.connect(t, nil, away, fake{}, fake{}).Search(ctx, q); err == nil || time.Since(began) > 2*answerTimeout {
+			t.Errorf("beside frozen nodes it ended after %s with %v", time.Since(began), err)
+		}
+		if got, err := v.connect(t, nil, away, paging(40, &v.Valid[0])).Search(ctx, q); len(got) != 1 || err != nil {
+			t.Errorf("beside a slow archive it gave %d, and %v", len(got), err)
+		}
+	})
+}
+
+func TestKnownIssueALiarHoldsASearchWhileEveryHonestNodeStaysAway(t *testing.T) {
+	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+		c := v.connect(t, nil, paging(1e6, &v.Valid[0]), refusing(rest.CodeSyncing))
+		var symptom error
+		if _, err := c.Search(ctx, Query{Account: v.Valid[0].Transfer.Payer}); err != nil && ctx.Err() != nil {
+			symptom = fmt.Errorf("it ran until its deadline: %w", err)
+		}
+		knownissue.Shows(t, symptom)
+	})
+}

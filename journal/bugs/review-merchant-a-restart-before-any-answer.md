@@ -12,3 +12,4 @@
 
 **Tried against it.** A chain on which nothing is final yet. On real nodes, a payment made between the two runs was queued for delivery.
 A second reader found [three ways in which such a restart did not begin](review-merchant-a-late-beginning-gives-up.md).
+Another [lost payments with a clock three hours ahead](review-merchant-a-fast-clock-skips-payments.md).

@@ -14,4 +14,5 @@ A busy node is asked again, four times.
 **Cost.** Beside a pruned node, an archive that needs over 20 s is cut short. Its pages look just like the liar's. `find` then exits with 3, and can go on from its last entry, or be given the archive alone.
 A node that stays busy costs a search 4 s.
 
-**Tried against it.** `TestAnArchiveThatIsCutShortBesideAPrunedNodeStillGivesWhatItFound`. If every honest node is down, or stays busy, there is no list to show, and a liar still holds the search until its deadline.
+**Tried against it.** `TestAnArchiveThatIsCutShortBesideAPrunedNodeStillGivesWhatItFound`.
+A reviewer of the fix found that a liar [still held a search whose honest nodes were away at first](review-merchant-a-search-asks-a-failed-node-no-more.md).

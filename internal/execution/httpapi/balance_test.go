@@ -14,6 +14,9 @@ import (
 	"time"
 
 	merchant "github.com/larchmont-pay/larchmont/client"
+	"github.com/larchmont-pay/larchmont/internal/engineapi"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/builder"
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
@@ -217,4 +220,31 @@ func TestALiarCannotPassOffAnOldBalanceBesideANodeThatIsBusyOrLate(t *testing.T)
 	if got, err := after(time.Hour, n.liar(old), n.url); err != nil || got != want {
 		t.Errorf("an hour into a stall, with every node heard: %+v, %v", got, err)
 	}
+}
+
+func TestKnownIssueANodeProvesNoBalanceWhileThreeFullBlocksAreNotFinal(t *testing.T) {
+	n := stakedNode(t, nil)
+	n.payShop(1)
+	var symptom error
+	var last *ledger.Block
+	for count := range 3 {
+		request := builder.Request{Kind: ledger.KindStaked, Parent: n.head(), TimeMs: n.nowMs.Add(blockMs), FeeAccount: maker}
+		for range ledger.TransfersMax {
+			transfer, _ := n.sign(func(t *ledger.Transfer) { t.Amount = 1 })
+			request.Candidates = append(request.Candidates, transfer)
+		}
+		var err error
+		last, err = n.Chain.Build(request)
+		n.check(err)
+		n.check(n.Chain.Import(last))
+		n.choose(engineapi.ForkChoice{Head: last.Header.Hash()})
+		if _, symptom = n.accountAmong(shop, rest.ViewFinalized, n.url); symptom != nil && count < 2 {
+			t.Fatalf("with %d full blocks: %v", count+1, symptom)
+		}
+	}
+	n.finalize(last)
+	if _, err := n.accountAmong(shop, rest.ViewFinalized, n.url); err != nil {
+		t.Fatalf("once they are final: %v", err)
+	}
+	knownissue.Shows(t, symptom)
 }

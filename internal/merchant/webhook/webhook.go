@@ -29,6 +29,9 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
+// dateTimeout is how long the nodes may hold deliveries up, once in a run, over when "now" was.
+const dateTimeout = 10 * time.Second
+
 // Subscription sends one account's events to one URL. Accounts may share a URL.
 type Subscription struct {
 	Account ledger.Address `json:"account"`
@@ -61,8 +64,8 @@ type position struct {
 	Cursor  string    `json:"cursor"`
 	// Queued is how many events had ever been queued. A queue that counts fewer has lost some.
 	Queued uint64 `json:"queued"`
-	// NowMs is when "now" was asked for, until a block from about that time has been read. The cursor is
-	// [client.CursorNow] until some node has said which block that is.
+	// NowMs is when "now" was asked for, until a block from about that time has been read. Once any block is proved
+	// it is by the chain's clock. The cursor is [client.CursorNow] until some node has said which block that is.
 	NowMs int64 `json:"now_ms,omitempty"`
 }
 
@@ -93,6 +96,8 @@ type follower struct {
 	dispatcher *dispatcher
 	at         client.Cursor // How far the chain has been read.
 	nowMs      int64         // As in the cursor file.
+	asked      time.Time     // What nowMs was at first. In a first run it has the monotonic clock too.
+	dated      bool          // This run has put nowMs on the chain's clock.
 }
 
 func (f *follower) run(ctx context.Context) (err error) {
@@ -104,8 +109,8 @@ func (f *follower) run(ctx context.Context) (err error) {
 		return err
 	}
 	f.Logger.Info("following the feed", "accounts", len(f.Subscriptions), "cursor", f.at.String())
-	if f.nowMs != 0 {
-		return client.FollowSince(ctx, f.Feed, f.at.Height, time.UnixMilli(f.nowMs), f.reader(ctx, chainID))
+	if !f.asked.IsZero() {
+		return client.FollowSince(ctx, f.Feed, f.at.Height, f.asked, f.reader(ctx, chainID))
 	}
 	return f.Feed.FollowBlocks(ctx, f.at.Height, f.reader(ctx, chainID))
 }
@@ -129,11 +134,27 @@ func (f *follower) reader(ctx context.Context, chainID wire.Hash) func([]ledger.
 		}
 		last := &blocks[len(blocks)-1].Header
 		// While we read older blocks the nodes may prune faster than we do, and only that moment shows a way on.
-		if int64(last.TimeMs) >= f.nowMs-client.ClockSlack.Milliseconds() {
+		if f.date(ctx); int64(last.TimeMs) >= f.nowMs-client.ClockSlack.Milliseconds() {
 			f.nowMs = 0
 		}
 		f.at = client.Cursor{Height: last.Height + 1}
 		return f.save(f.at.String())
+	}
+}
+
+// date is called once some block is final. A later run could not tell how far this one's clock was ahead, so a moment
+// that the chain has not dated is forgotten, and such a run passes over nothing.
+func (f *follower) date(ctx context.Context) {
+	if f.dated || f.nowMs == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, dateTimeout)
+	defer cancel()
+	f.dated, f.nowMs = true, 0
+	if height, err := f.Feed.FinalHeight(ctx); err == nil && height > 0 {
+		if at, err := client.DateByChain(ctx, f.Feed, f.asked, height); err == nil {
+			f.nowMs = at.UnixMilli()
+		}
 	}
 }
 
@@ -164,11 +185,30 @@ func (f *follower) resume(ctx context.Context) (from client.Cursor, chainID wire
 			"skipped; restore both from one backup, or delete %[1]s and give --from the cursor of the last event "+
 			"that every server has taken", f.CursorFile)
 	}
-	if f.nowMs = saved.NowMs; saved.Cursor == client.CursorNow {
+	if saved.NowMs > time.Now().UnixMilli() {
+		if saved, err = f.forgetMoment(saved); err != nil {
+			return from, chainID, err
+		}
+	}
+	if f.nowMs = saved.NowMs; f.nowMs != 0 {
+		f.asked = time.UnixMilli(f.nowMs)
+	}
+	if saved.Cursor == client.CursorNow {
 		from, err = f.beginLate(ctx)
 		return from, chainID, err // A moment fits any chain, and a wrong network file may be why no node answered.
 	}
 	return from, saved.ChainID, nil
+}
+
+// forgetMoment is for a start that lies in the future. The clock has been put back, by who knows how much, so no block
+// can be passed over for its age. That is saved, since a later run could not tell.
+func (f *follower) forgetMoment(saved position) (position, error) {
+	f.Logger.Warn("the clock has been put back since the first run, so no old block will be passed over; if history "+
+		"is then missing, add an archive, or take a statement and begin afresh", "first_run", time.UnixMilli(saved.NowMs))
+	if saved.NowMs = 0; saved.Cursor == client.CursorNow {
+		saved.ChainID, saved.Cursor = wire.Hash{}, client.Cursor{}.String() // The beginning fits any chain.
+	}
+	return saved, f.write(saved)
 }
 
 // begin returns the first run's cursor. "Now" goes on disk at once, first as a moment, since the nodes may be down,
@@ -177,13 +217,17 @@ func (f *follower) begin(ctx context.Context) (client.Cursor, error) {
 	if f.From != client.CursorNow {
 		return f.Feed.Resolve(ctx, f.From)
 	}
-	f.nowMs = time.Now().UnixMilli()
+	f.asked = time.Now()
+	f.nowMs = f.asked.UnixMilli()
 	if err := f.save(client.CursorNow); err != nil {
 		return client.Cursor{}, err
 	}
 	from, err := f.Feed.Resolve(ctx, client.CursorNow)
 	if err != nil {
 		return from, err
+	}
+	if from.Height > 0 {
+		f.date(ctx)
 	}
 	return from, f.save(from.String())
 }
@@ -196,8 +240,13 @@ func (f *follower) beginLate(ctx context.Context) (client.Cursor, error) {
 		if err != nil {
 			return client.Cursor{}, err
 		}
-		older, err := client.LastBefore(ctx, f.Feed, time.UnixMilli(f.nowMs).Add(-client.ClockSlack), height)
+		var older rest.BlockRef
+		at, err := client.DateByChain(ctx, f.Feed, time.UnixMilli(f.nowMs), height)
 		if err == nil {
+			older, err = client.LastBefore(ctx, f.Feed, at.Add(-client.ClockSlack), height)
+		}
+		if err == nil {
+			f.nowMs = at.UnixMilli()
 			from := client.Cursor{Height: older.Height + 1}
 			return from, f.save(from.String())
 		}
@@ -215,9 +264,11 @@ func (f *follower) beginLate(ctx context.Context) (client.Cursor, error) {
 }
 
 func (f *follower) save(cursor string) error {
-	data, err := json.Marshal(position{
-		ChainID: f.Feed.ChainID(), Cursor: cursor, Queued: f.events.count, NowMs: f.nowMs,
-	})
+	return f.write(position{ChainID: f.Feed.ChainID(), Cursor: cursor, Queued: f.events.count, NowMs: f.nowMs})
+}
+
+func (f *follower) write(saved position) error {
+	data, err := json.Marshal(saved)
 	if err != nil {
 		return err
 	}

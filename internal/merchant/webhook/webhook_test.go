@@ -52,6 +52,8 @@ func (c chain) Resolve(_ context.Context, cursor string) (client.Cursor, error) 
 
 func (c chain) FinalHeight(context.Context) (uint64, error) { return uint64(len(c.payees)), nil }
 
+func (c chain) SomeNodeLacks(_ context.Context, height uint64) bool { return height < c.prunedBelow }
+
 // FinalBlock dates the last block now, and each other 40 minutes before the next.
 func (c chain) FinalBlock(_ context.Context, height uint64) (*ledger.Block, error) {
 	if height < c.prunedBelow {

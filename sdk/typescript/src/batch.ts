@@ -1,6 +1,6 @@
 import { createParser } from "eventsource-parser";
 import type { BatchEvent, Transfer } from "./api.js";
-import { ensure, InvalidReceiptError, NodeError } from "./errors.js";
+import { ensure, hasCode, InvalidReceiptError, NodeError } from "./errors.js";
 import { ANSWER_TIMEOUT_MS, type Node } from "./node.js";
 import { HEDGE_DELAY_MS, type Nodes } from "./nodes.js";
 import type { Verifier } from "./receipt/verifier.js";
@@ -9,7 +9,7 @@ import { Deadline, pause } from "./time.js";
 import { checkTransfer } from "./transfer.js";
 
 const BATCH_TRANSFERS = 500;
-/** How many transfers may be open at once. Each frees its own place, so one that stays open does not hold a batch's. */
+/** How many transfers may be open at once. Each frees its own place, when it has an outcome or some node has refused it. */
 const OPEN_MAX = 16 * BATCH_TRANSFERS;
 /** How long a node that has taken a batch has it to itself, if it never falls silent: longer than the usual wait. */
 const BATCH_HEDGE_DELAY_MS = 6000;
@@ -46,20 +46,21 @@ export async function settleAll(
   });
   const outcomes: Outcome[] = [];
   const deadline = new Deadline(timeoutMs, signal);
-  let [open, wake] = [0, () => {}];
+  const placed = new Set<number>();
+  let wake = () => {};
+  const freePlace = (index: number) => void (placed.delete(index) && wake());
   const done = (outcome: Outcome, index: number) => {
     outcomes[index] = outcome;
-    open--;
-    wake();
+    freePlace(index);
     // What the callback throws is the caller's own error, and must not be blamed on a node.
     if (onOutcome) queueMicrotask(() => onOutcome(outcome, index));
   };
   const batches: Promise<void>[] = [];
   while (unsent.length > 0) {
     const members = unsent.splice(0, BATCH_TRANSFERS);
-    while (open + members.length > OPEN_MAX) await new Promise<void>((resolve) => (wake = resolve));
-    open += members.length;
-    batches.push(new Batch(nodes, verifier, members, done).send(deadline));
+    while (placed.size + members.length > OPEN_MAX) await new Promise<void>((resolve) => (wake = resolve));
+    for (const { index } of members) placed.add(index);
+    batches.push(new Batch(nodes, verifier, members, done, freePlace).send(deadline));
   }
   await Promise.all(batches).finally(() => deadline.end());
   return outcomes;
@@ -82,6 +83,7 @@ class Batch {
     readonly verifier: Verifier | undefined,
     members: Member[],
     readonly done: (outcome: Outcome, index: number) => void,
+    readonly freePlace: (index: number) => void,
   ) {
     this.#open = new Set(members);
   }
@@ -145,6 +147,8 @@ class Batch {
 
   #fail(node: Node, member: Member, error: unknown): void {
     member.tally.fail(node, error);
+    // A liar that takes it can keep it open until it expires.
+    if (hasCode(error, "unfunded") || hasCode(error, "fee_too_low")) this.freePlace(member.index);
     this.#head.end();
     this.#giveUpIfRefused(member);
   }

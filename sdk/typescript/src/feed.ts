@@ -12,11 +12,11 @@ import { Deadline, pause } from "./time.js";
 const TURN_INTERVAL_MS = 200;
 /** How long no block may come before `onStall` is told. */
 const STALL_AFTER_MS = 10_000;
-/** How long blocks from before "now" may hold a feed up, before they are passed over. */
+/** How long blocks from before "now" may hold a feed up, before they are passed over, if some node lacks them. */
 const SKIP_AFTER_MS = 30_000;
 const END_TIMEOUT_MS_MIN = 2000;
 const END_TIMEOUT_MS_MAX = 60_000;
-/** How far ahead this machine's clock may be, when blocks are passed over for their age. */
+/** How much older than a feed's start a block must be, before it is passed over. */
 const CLOCK_SLACK_MS = 60 * 60_000;
 
 export interface FollowOptions {
@@ -40,6 +40,11 @@ interface Moment {
   monotonicMs: number;
 }
 
+/** It errs on the long side: the monotonic clock stops while a machine sleeps, and the other can be put back. */
+function passedMs(since: Moment): number {
+  return Math.max(Math.ceil(performance.now() - since.monotonicMs), Date.now() - since.clockMs);
+}
+
 export async function* follow(
   nodes: Nodes,
   verifier: Verifier | undefined,
@@ -52,8 +57,7 @@ export async function* follow(
   ensure(/^(|now|\d{1,15}-\d{1,9})$/.test(cursor), `"${cursor}" is not a cursor; give an entry's, or "now"`);
   const follower = new Follower(nodes, verifier, options);
   try {
-    const [height = 0, index = 0] =
-      cursor === "now" ? [await follower.now(began.monotonicMs)] : cursor.split("-").map(Number);
+    const [height = 0, index = 0] = cursor === "now" ? [await follower.now(began)] : cursor.split("-").map(Number);
     if (signal?.aborted) return;
     // No block may become final for weeks, and a restart meanwhile would fix another "now".
     if (cursor === "now") await options.onProgress?.(`${height}-0`);
@@ -80,6 +84,8 @@ export class Follower {
   /** The nodes that have no call under way, in the order in which they will be asked. */
   readonly #idle: Node[];
   readonly #arrived: { node: Node; from: number; blocks: Block[]; error?: unknown }[] = [];
+  /** The nodes whose last answer was that they lack the block. */
+  readonly #lacking = new Set<Node>();
   #wake = () => {};
   #keepingUp: Promise<void> | undefined;
 
@@ -94,11 +100,11 @@ export class Follower {
 
   /**
    * Returns the height after the highest that any node proves final, less any that may have been made since
-   * `beganMs`, which is by `performance.now`. A liar can make it too low, never too high. Before the handoff it is the beginning.
+   * `began`. A liar can make it too low, never too high. Before the handoff it is the beginning.
    */
-  async now(beganMs: number): Promise<number> {
+  async now(began: Moment): Promise<number> {
     for (;;) {
-      const { height, timeMs, priorMs } = await this.#findEnd(beganMs);
+      const { height, timeMs, priorMs } = await this.#findEnd(began);
       if (timeMs <= priorMs) return height + 1;
       try {
         return (await this.#lastBefore(priorMs + 1, height - 1)) + 1;
@@ -113,14 +119,14 @@ export class Follower {
    * Asks all the nodes, until one proves a block or says that none is final yet. It returns the newest block's
    * height and time. A block that is dated up to `priorMs` was made before we began to ask.
    */
-  async #findEnd(beganMs: number) {
+  async #findEnd(began: Moment) {
     const { signal } = this.calls;
     const end = { height: 0, timeMs: 0, priorMs: 0 };
     const note = ({ header }: Block) => {
       const [height, timeMs] = [Number(header.height), Number(header.timeMs)];
       // A node may have looked at any moment of its wait, so by the chain's clock we began no earlier than this.
       // Our own clock could say more, but it may be ahead.
-      end.priorMs = Math.max(end.priorMs, timeMs - Math.ceil(performance.now() - beganMs));
+      end.priorMs = Math.max(end.priorMs, timeMs - passedMs(began));
       if (height > end.height) Object.assign(end, { height, timeMs });
     };
     for (let ms = END_TIMEOUT_MS_MIN; !signal.aborted; ms = Math.min(2 * ms, END_TIMEOUT_MS_MAX)) {
@@ -142,13 +148,14 @@ export class Follower {
     return end;
   }
 
-  /** With `began`, blocks that are proved to be an hour older than that are passed over, if they are pruned or slow to come. */
+  /** With `began`, blocks that are proved to be an hour older than that are passed over, if some node lacks them. */
   async *runs(next: number, began?: Moment): AsyncGenerator<Block[], void> {
     this.#failures.clear();
     let skipMs = performance.now() + SKIP_AFTER_MS;
     for (let turnMs = 0, stallMs = performance.now() + STALL_AFTER_MS; !this.calls.signal.aborted;) {
       if (began && performance.now() > skipMs) {
-        next = await this.#skipSlow(next, began);
+        // Only where an honest node lacks the blocks can a liar hold them back.
+        if (this.#lacking.size > 0) next = await this.#skipOlder(next, began);
         skipMs = performance.now() + SKIP_AFTER_MS;
       }
       if (performance.now() >= turnMs) {
@@ -162,7 +169,7 @@ export class Follower {
         [next, turnMs, stallMs] = [next + blocks.length, 0, performance.now() + STALL_AFTER_MS];
       } else if (this.#historyMissing) {
         const lacked = next;
-        if (began) next = await this.#skipOlder(next, began.clockMs);
+        if (began) next = await this.#skipOlder(next, began);
         if (next === lacked && !this.calls.signal.aborted) throw new HistoryMissingError();
       } else if (performance.now() > stallMs) {
         this.#complain();
@@ -171,16 +178,13 @@ export class Follower {
     }
   }
 
-  /** These blocks may yet come, and a wrong clock must not lose them. So the moment is also dated by the chain. */
-  async #skipSlow(next: number, began: Moment): Promise<number> {
-    const { height, priorMs } = await this.#findEnd(began.monotonicMs);
-    return height > next ? this.#skipOlder(next, Math.min(began.clockMs, priorMs)) : next;
-  }
-
-  /** "Now" can be far too early: before the handoff it is the beginning, and a liar may name any old block. */
-  async #skipOlder(next: number, beganMs: number): Promise<number> {
-    const { height } = await this.#findEnd(performance.now());
-    const older = await this.#lastBefore(beganMs - CLOCK_SLACK_MS, height).catch(() => 0);
+  /**
+   * "Now" can be far too early: before the handoff it is the beginning, and a liar may name any old block. Our clock
+   * may be ahead, so that moment is also dated by the chain: the newest block's time, less the time that has passed.
+   */
+  async #skipOlder(next: number, began: Moment): Promise<number> {
+    const { height, priorMs } = await this.#findEnd(began);
+    const older = await this.#lastBefore(Math.min(began.clockMs, priorMs) - CLOCK_SLACK_MS, height).catch(() => 0);
     this.#failures.clear();
     return Math.max(next, older + 1);
   }
@@ -240,6 +244,8 @@ export class Follower {
     this.#idle.push(answer.node);
     this.#failures.delete(answer.node);
     if (answer.error && answer.from === next) this.#failures.set(answer.node, answer.error);
+    if (hasCode(answer.error, "history_unavailable")) this.#lacking.add(answer.node);
+    else this.#lacking.delete(answer.node);
     // Each proved block renews the checkpoint. While none comes, as for weeks before the handoff, the eras must.
     if (answer.error) this.#keepingUp ??= this.verifier?.follow(this.nodes.all, this.calls.signal);
     const blocks = answer.blocks.slice(next - answer.from);

@@ -108,7 +108,16 @@ export class Nodes {
    * Tries all the usable nodes at once, for an answer that can be true and yet not the whole truth. It returns
    * those that come within `graceMs` of the first, or throws an {@link UnavailableError}.
    */
-  async every<Answer>(
+  every<Answer>(
+    attempt: (node: Node, signal: AbortSignal) => Promise<Answer>,
+    graceMs: number,
+    signal?: AbortSignal,
+  ): Promise<Answer[]> {
+    return this.each((node, signal) => this.usable(node, signal).then(() => attempt(node, signal)), graceMs, signal);
+  }
+
+  /** As {@link every}, for a caller that sees for itself whether a node is usable. */
+  async each<Answer>(
     attempt: (node: Node, signal: AbortSignal) => Promise<Answer>,
     graceMs: number,
     signal?: AbortSignal,
@@ -117,7 +126,6 @@ export class Nodes {
     const [answers, failures]: [Answer[], Failure[]] = [[], []];
     const attempts = this.all.map(async (node) => {
       try {
-        await this.usable(node, calls.signal);
         if (answers.push(await attempt(node, calls.signal)) === 1) calls.reset(graceMs);
       } catch (error) {
         failures.push({ url: node.url, error });

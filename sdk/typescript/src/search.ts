@@ -123,7 +123,7 @@ export async function search(
   let cutShort = false;
   try {
     await (verifier
-      ? nodes.every(list, LIST_GRACE_MS, searching.signal)
+      ? listEverywhere(nodes, list, searching.signal)
       : nodes.any((node, signal) => list(node, signal), options.signal));
   } catch (error) {
     cutShort = error instanceof UnavailableError && error.errors.some((e) => e instanceof HistoryMissingError);
@@ -135,6 +135,37 @@ export async function search(
   if (verifier && latest) await levelLists(lists, latest, listAt, { ...options, order, limit });
   if (cutShort) throw new HistoryMissingError(merged());
   return merged();
+}
+
+/**
+ * A node that has failed is asked again each second, since the one that is still searching may be a liar that never
+ * ends. Only first tries keep a search going, so failures cannot do so by turns.
+ */
+function listEverywhere(
+  nodes: Nodes,
+  list: (node: Node, signal: AbortSignal) => Promise<unknown>,
+  signal: AbortSignal,
+): Promise<unknown> {
+  let untried = nodes.all.length;
+  const retrying = new Deadline(Infinity, signal);
+  const ask = (node: Node, signal: AbortSignal) => nodes.usable(node, signal).then(() => list(node, signal));
+  const again = async (node: Node, first: unknown): Promise<unknown> => {
+    while (!(first instanceof HistoryMissingError)) {
+      await pause(1000, retrying.signal);
+      if (retrying.signal.aborted) break;
+      try {
+        return await ask(node, retrying.signal);
+      } catch (error) {
+        if (error instanceof HistoryMissingError) throw error;
+      }
+    }
+    throw first;
+  };
+  const attempt = (node: Node, signal: AbortSignal) =>
+    ask(node, signal)
+      .finally(() => --untried === 0 && retrying.end())
+      .catch((error: unknown) => again(node, error));
+  return nodes.each(attempt, LIST_GRACE_MS, signal);
 }
 
 /**

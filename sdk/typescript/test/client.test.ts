@@ -744,3 +744,124 @@ test("a node that is busy for a moment does not leave a search to a liar", async
   const found = await during(connect({ liar: listing({}), honest }).client.search(applied.transfer.payer));
   assert.equal(found.length, 1);
 });
+
+for (const skewMs of [0, 3 * 3_600_000]) {
+  test(`a clock that is ${skewMs} ms ahead hides no gap in a feed`, async (t) => {
+    const during = virtualTime(t);
+    t.mock.timers.setTime(100 * 10_000 + skewMs);
+    const beganMs = Date.now();
+    // The node is wiped after block 101, and comes back from a snapshot of block 104.
+    const answer = ({ searchParams }: URL) => {
+      const [sinceMs, from] = [Date.now() - beganMs, Number(searchParams.get("from"))];
+      const last = 100 + Math.floor(sinceMs / 10_000);
+      if (from > last || (sinceMs > 15_000 && sinceMs < 50_000)) return refuse("syncing")();
+      if (sinceMs > 15_000 && from && from < 104) return refuse("history_unavailable")();
+      return runOf(from || last, (from || last) * 10_000);
+    };
+    await assert.rejects(during(progress({ node: { answer } }, 107, 12)), HistoryMissingError);
+  });
+}
+
+for (const lackedBelow of [0, 25])
+  test(`a feed begun in a stall passes over nothing that its nodes hold, though one lacks ${lackedBelow} blocks`, async (t) => {
+    const during = virtualTime(t);
+    t.mock.timers.setTime(200 * 60_000);
+    const beganMs = Date.now();
+    // Block 20 has been the finalized one for three hours. The rest become final after the feed has begun.
+    const answer = ({ searchParams }: URL) => {
+      const [last, from] = [Date.now() < beganMs + 5000 ? 20 : 200, Number(searchParams.get("from"))];
+      if (from > last) return refuse("busy")();
+      return from ? wait(500, runOf(from, from * 60_000)) : runOf(last, last * 60_000);
+    };
+    const lacking = ({ searchParams }: URL) =>
+      refuse(parseInt(searchParams.get("from")!) < lackedBelow ? "history_unavailable" : "busy")();
+    assert.equal((await during(progress({ holder: { answer }, other: { answer: lacking } }, 200, 12))).length, 180);
+  });
+
+test("a machine that sleeps with a clock hours ahead makes a feed pass over nothing", async (t) => {
+  const during = virtualTime(t);
+  t.mock.timers.setTime(100 * 60_000 + 5 * 3_600_000);
+  const beganMs = Date.now();
+  let sleptMs = 0;
+  t.mock.method(performance, "now", () => Date.now() - sleptMs);
+  const answer = ({ searchParams }: URL) => {
+    if (!sleptMs && Date.now() > beganMs + 5000) t.mock.timers.setTime(Date.now() + (sleptMs = 3 * 3_600_000));
+    const [last, from] = [100 + Math.floor((Date.now() - beganMs) / 60_000), Number(searchParams.get("from"))];
+    if (from > last) return refuse("busy")();
+    return from ? wait(500, runOf(from, from * 60_000)) : runOf(last, last * 60_000);
+  };
+  const scripts = { liar: { answer: refuse("history_unavailable") }, honest: { answer } };
+  assert.deepEqual((await during(progress(scripts, 280, 12))).slice(-179, -177), [102, 103]);
+});
+
+test("transfers that a node refuses hold up no other, however many they are", async (t) => {
+  const during = virtualTime(t);
+  // The neutral point's signature holds for any transfer, and is quick to check.
+  const neutral = `01${"00".repeat(31)}`;
+  const payer = sdk.encodeAddress(Buffer.from(neutral, "hex"));
+  const unfunded = { ...applied.transfer, payer, signature: neutral.padEnd(128, "0") };
+  const saying = (event: (transfer: sdk.Transfer) => object): Script => ({
+    answer: (_, { body }) => {
+      const transfers: sdk.Transfer[] = JSON.parse(body as string).transfers;
+      return new Response(transfers.map((t, index) => `data: ${JSON.stringify({ index, ...event(t) })}\n\n`).join(""));
+    },
+  });
+  const pending = { id: transferId(chainId, unfunded), status: "pending", final: false };
+  const paid = { id: applied.id, status: "finalized", final: true, block: {} };
+  const liar = saying(() => ({ status: pending }));
+  const honest = saying((t) => (t.payer === payer ? { problem: { code: "unfunded", detail: "" } } : { status: paid }));
+  const transfers = [...Array<sdk.Transfer>(8000).fill(unfunded), applied.transfer];
+  const outcomes = await during(connect({ liar, honest }, trusting).client.settleAll(transfers, { timeoutMs: 7000 }));
+  assert.equal(outcomes.at(-1)!.status, "finalized");
+});
+
+test("a machine that sleeps before any node has answered does not make now too late", async (t) => {
+  const during = virtualTime(t);
+  t.mock.timers.setTime(100 * 60_000);
+  let sleptMs = 0;
+  t.mock.method(performance, "now", () => Date.now() - sleptMs);
+  const answer = ({ searchParams }: URL) => {
+    const height = Number(searchParams.get("from")) || 130;
+    if (sleptMs) return runOf(height, height * 60_000);
+    t.mock.timers.setTime(Date.now() + (sleptMs = 30 * 60_000));
+    return refuse("syncing")();
+  };
+  const [now] = await during(progress({ node: { answer } }, 1, 12));
+  assert.ok(now === 100 || now === 101, `now is ${now}`);
+});
+
+/** Sends an empty page each second, and from some time on answers as another does. */
+const pagingUntil = (untilMs: number, { answer }: Script): Script => ({
+  answer: async (url, request) => {
+    if (Date.now() >= untilMs) return answer!(url, request);
+    await wait(1000, undefined);
+    request.signal!.throwIfAborted();
+    return Response.json({ transfers: [], has_more: true, next_cursor: "1-0" });
+  },
+});
+
+for (const surveyed of [true, false]) {
+  test(`a node that comes back ends a search that a liar holds: it was ${surveyed ? "busy" : "of no use"}`, async (t) => {
+    const during = virtualTime(t);
+    const honest: Script = {
+      status: {
+        get rules() {
+          return surveyed || Date.now() > 10_000 ? "upgraded" : "legacy";
+        },
+      },
+      answer: (...call) => (Date.now() < 10_000 ? refuse("busy")() : listing({}, applied).answer!(...call)),
+    };
+    const { client } = connect({ liar: pagingUntil(600_000, listing({})), honest });
+    assert.equal((await during(client.search(applied.transfer.payer))).length, 1);
+    assert.ok(Date.now() < 600_000);
+  });
+}
+
+test("a node that stays away neither holds a search nor cuts it short", async (t) => {
+  const during = virtualTime(t);
+  const [away, whole] = [{ answer: refuse("syncing") }, listing({}, applied)];
+  const search = (scripts: Record<string, Script>) => during(connect(scripts).client.search(applied.transfer.payer));
+  await assert.rejects(search({ away, frozen: {}, other: {} }), sdk.UnavailableError);
+  assert.ok(Date.now() < 10_000);
+  assert.equal((await search({ away, archive: pagingUntil(50_000, whole) })).length, 1);
+});
