@@ -8,6 +8,7 @@
 
 **Test.** `TestAtTheGenesisBlockTooAKeyWithNoRecordSaysHereOnlyWhereAThirdOfTheOthersHave` in `core`, with a late launch as its control, and `TestAKeyWithNoRecordWhoseNodeStartedBeforeGenesisSaysHere`.
 
-**Cost.** A launch waits for `validator adopt` if two thirds of the stake or more were copied in by hand, and those nodes start after the beacon genesis. `status` says so after 8 slots.
+**Cost.** A launch waits for `validator adopt` if two thirds of the stake or more were copied in by hand, and those nodes start after the beacon genesis, or in the 2 s before it by which clocks may differ. `status` says so after 8 slots.
+`TestKeysThatWereCopiedInByHandHaveARecordOnceTheyHaveVoted` started its nodes 0.9 s before, and now does so 2 s earlier.
 
 **Tried against it.** To exempt the first minutes after genesis was weighed. A chain finalizes within seconds, so any such span keeps the hole. The unit tests of consensus and its simulator's stories pass.
