@@ -15,5 +15,5 @@ If no third is heard for 8 slots, `status` says so, and says to bring the others
 **Tried against it.** To have such keys cast no `here` at all was undone, since their node then never asked its operator. A `here` that says "I remember nothing" was weighed: it would not add up with the others to a certificate.
 An attacker's `here` votes still do this, and so do those of a key that is adopted too soon, or of an old copy of a whole home. The README has these, with tests.
 At first the genesis block was exempt, for the sake of a launch, and [that was a hole](review-heads-no-record-at-the-genesis-block.md).
-A second reader gave the simulator keys with no record and imports, and stopped from one to all of a quorum at any moment. In 700 runs in which all of those moved, the chain went on unattended (`TestAQuorumWhoseKeysAllMoveGoesOnWithoutItsOperators`).
+A second reader gave the simulator keys with no record and imports, and stopped from one to all of a quorum at any moment. In 700 runs in which all of those moved, the chain went on unattended. [That now needs over a third to stay](review-keys-an-export-imported-again.md) (`TestAQuorumWhoseKeysMoveGoesOnByItselfBesideOverAThirdThatStayed`).
 In 700 with lost records too, it went on or a node asked for its operator (`TestAQuorumWithLostRecordsFinalizesOrAsksForItsOperators`). CI plays 150 of each. But [the advice could be never to adopt](review-heads-told-never-to-adopt.md).

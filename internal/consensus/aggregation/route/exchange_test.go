@@ -90,8 +90,8 @@ func TestTheLargestMessageFitsItsLimit(t *testing.T) {
 	}
 }
 
-// The forged partial is larger than any one share, so it is packed first and the sum stays under a quorum.
-func TestAForgeryThatDisplacesSharesIsFoundThoughItsSumIsTooSmallToCheck(t *testing.T) {
+// displaceShares sends a forged partial that overlaps every share, and then the shares, each from the host so many places on.
+func displaceShares(t *testing.T, hostsOn int) (*bench, Output) {
 	b := newBench(t, 25, DefaultPolicy())
 	hosts := []Host{{Peer: "forger", Keys: []bls.PublicKey{b.committee().Members[24].Key}}}
 	for i := 0; i < 24; i += 4 {
@@ -106,11 +106,23 @@ func TestAForgeryThatDisplacesSharesIsFoundThoughItsSumIsTooSmallToCheck(t *test
 	b.SetRoster(roster)
 	b.Receive("forger", single(ForFinal, beacon.Vote{Statement: finalize, Signers: beacon.NewBitmap(25, 0, 4, 8, 12, 16, 20)}))
 	for i := 0; i < 24; i += 4 {
-		sender := peer((i+4)%24 + 1) // Not their own host, whose shares would also be packed alone.
-		b.Receive(sender, single(ForFinal, b.sign(finalize, i, i+1, i+2, i+3)))
+		b.Receive(peer((i+4*hostsOn)%24+1), single(ForFinal, b.sign(finalize, i, i+1, i+2, i+3)))
 	}
 	b.pass(testSlotMs / 8)
-	out := b.Take()
+	return b, b.Take()
+}
+
+// The fifth share makes a quorum, and that is sent at once.
+func TestAForgeryDoesNotDisplaceTheHostsOwnShares(t *testing.T) {
+	b, out := displaceShares(t, 0)
+	if b.wantAggregates(t, out, 20); slices.ContainsFunc(banned(out), func(p Peer) bool { return p != "forger" }) {
+		t.Errorf("banned %v", banned(out))
+	}
+}
+
+// The forged partial is larger than any one share, so it is packed first and the sum stays under a quorum.
+func TestAForgeryThatDisplacesSharesIsFoundThoughItsSumIsTooSmallToCheck(t *testing.T) {
+	b, out := displaceShares(t, 1) // Not their own hosts, whose shares would also be packed alone.
 	if b.wantAggregates(t, out, 24); !slices.Equal(banned(out), []Peer{"forger"}) {
 		t.Errorf("banned %v", banned(out))
 	}

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 )
@@ -289,24 +290,34 @@ func TestAQuorumThatRebootedSlowDoesNotFollowAFirstStepThatIsWrong(t *testing.T)
 
 // The chain goes on under the slow clocks, whether or not they begin behind the last block.
 func TestKnownIssueAQuorumThatRebootsWithOneSlowClockWaitsForOperatorsOnceThatIsRight(t *testing.T) {
-	play := func(offMs uint64, errorMs int64) error {
+	play := func(t *testing.T, offMs uint64, errorMs int64) *world {
 		w := runningWorld(t, 1, 6)
 		w.runSlots(40)
 		w.rebootAll(offMs, errorMs)
 		w.runSlots(60)
 		w.putClocksRight()
-		return w.awaitNewFinality()
+		return w
 	}
-	if err := play(120_000, -30_000); err != nil {
-		t.Fatal(err)
-	}
+	wantFinality(t, play(t, 120_000, -30_000))
 	for offMs, errorMs := range map[uint64]int64{120_000: -60_000, 0: -60_000, hourMs: -hourMs - 60_000} {
-		t.Run(fmt.Sprintf("off for %d ms", offMs), func(t *testing.T) { knownissue.Shows(t, play(offMs, errorMs)) })
+		t.Run(fmt.Sprintf("off for %d ms", offMs), func(t *testing.T) { showsWaitForOperators(t, play(t, offMs, errorMs)) })
 	}
 }
 
+// showsWaitForOperators requires a halt and nothing worse, which `validator resume` on over a third of the stake ends.
+func showsWaitForOperators(t *testing.T, w *world) {
+	t.Helper()
+	knownissue.Shows(t, w.awaitNewFinality())
+	for _, n := range w.nodes[:len(w.nodes)/3+1] {
+		n.crash()
+		n.agreed, n.agreedSetMs = core.AgreedClock{TimeMs: n.nowMs(), ThisBoot: true}, n.setMs()
+		n.start()
+	}
+	wantFinality(t, w)
+}
+
 // rebootAfterJump has all clocks jump ten minutes ahead, and all machines reboot. If their clocks are still wrong, they are put right later.
-func rebootAfterJump(t *testing.T, offMs uint64, stillFast bool) error {
+func rebootAfterJump(t *testing.T, offMs uint64, stillFast bool) *world {
 	const errorMs = 600_000
 	w := runningWorld(t, 1, 6)
 	w.stepAll(errorMs)
@@ -319,7 +330,7 @@ func rebootAfterJump(t *testing.T, offMs uint64, stillFast bool) error {
 	} else {
 		w.rebootAll(offMs, 0)
 	}
-	return w.awaitNewFinality()
+	return w
 }
 
 func TestARebootDoesNotHideAJumpThatAQuorumHasSeen(t *testing.T) {
@@ -327,17 +338,13 @@ func TestARebootDoesNotHideAJumpThatAQuorumHasSeen(t *testing.T) {
 		offMs     uint64
 		stillFast bool
 	}{"still fast": {60_000, true}, "put right": {60_000, false}, "put right in a long blackout": {hourMs, false}} {
-		t.Run(name, func(t *testing.T) {
-			if err := rebootAfterJump(t, c.offMs, c.stillFast); err != nil {
-				t.Error(err)
-			}
-		})
+		t.Run(name, func(t *testing.T) { wantFinality(t, rebootAfterJump(t, c.offMs, c.stillFast)) })
 	}
 }
 
 // The clocks are right, and show just what they would if they were still fast and the machines had been off for five minutes.
 func TestKnownIssueAQuorumThatIsOffForAboutAsLongAsItsJumpWaitsForOperators(t *testing.T) {
-	knownissue.Shows(t, rebootAfterJump(t, 900_000, false))
+	showsWaitForOperators(t, rebootAfterJump(t, 900_000, false))
 }
 
 func TestKnownIssueAQuorumThatRebootsWithOneFastClockFinalizesTheFuture(t *testing.T) {

@@ -87,11 +87,17 @@ func (w *world) adoptUntilFinal(t *testing.T) (adoptions int) {
 }
 
 // Operators are needed only to bring the stake that has its records to over a third, which is three nodes.
+// So many stay in only a quarter of the runs, and more of those are played.
 func TestAQuorumWhoseKeysMoveGoesOnByItselfBesideOverAThirdThatStayed(t *testing.T) {
-	for seed := range uint64(rehomingSeeds) {
+	for seed, unattended := uint64(0), 0; unattended < rehomingSeeds; seed++ {
+		w, stopped := stopSome(t, seed)
+		stayed := len(slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return !n.up() }))
+		if stayed == 3 {
+			unattended++
+		} else if seed >= rehomingSeeds {
+			continue
+		}
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			w, stopped := stopSome(t, seed)
-			stayed := len(slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return !n.up() }))
 			w.replaceHomes(stopped, func() bool { return true })
 			if adoptions := w.adoptUntilFinal(t); adoptions > 3-stayed {
 				t.Errorf("%d nodes stayed, and %d had to be adopted", stayed, adoptions)
