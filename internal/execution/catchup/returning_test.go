@@ -7,6 +7,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/internal/lab/race"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
+	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
@@ -50,6 +51,29 @@ func TestANodeDoesNotServeWhatItHasJustMinedOnAStaleHeadBeforeOthersCanAnswer(t 
 				start(t, others, node)
 				node.awaitServing()
 				node.WantHead(want)
+			})
+		})
+	}
+}
+
+// A process that wakes from a pause accepts the calls that have waited for it before it next announces its status.
+func TestANewPeerIsNotToldThatANodeServesOnceItHasStopped(t *testing.T) {
+	for name, serves := range map[string]bool{"it has stopped": false, "it still does": true} {
+		t.Run(name, func(t *testing.T) {
+			p2ptest.Bubble(t, func(t *testing.T) {
+				net := chaintest.NewNetwork(t)
+				woken := prepare(t, net.Node(nil), Config{})
+				woken.SetPeering(true, readiness.Reason{})
+				stop := p2ptest.Start(t, woken.peers.Run)
+				time.Sleep(time.Second)
+				stop()
+				woken.SetPeering(serves, readiness.Reason{})
+
+				returner := prepare(t, net.Node(nil), Config{}, woken.run(woken.host.Run)).startServing()
+				returner.awaitPeers(1)
+				if told := returner.peers.All()[0].Serving; told != serves {
+					t.Errorf("it was told that its peer serves: %v", told)
+				}
 			})
 		})
 	}

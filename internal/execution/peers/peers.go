@@ -76,7 +76,7 @@ type Set struct {
 
 	mu    sync.Mutex // Guards the fields below.
 	peers map[p2p.PeerID]Peer
-	own   []byte // Our status as last announced.
+	own   Status // As last announced.
 	// digest is that of settings. Working it out hashes every validator.
 	digest           wire.Hash
 	settings         *network.Handoff
@@ -102,8 +102,7 @@ func New(config Config) (*Set, error) {
 		return nil, err
 	}
 	s.host.WatchPeers(s.onPeer)
-	status := statusOf(s.chain, s.Digest())
-	s.own = wire.MustMarshal(&status)
+	s.own = statusOf(s.chain, s.Digest())
 	return s, nil
 }
 
@@ -133,10 +132,10 @@ func (s *Set) announce(status *Status, evenIfSame bool) bool {
 	encoded := wire.MustMarshal(status)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if bytes.Equal(encoded, s.own) && !evenIfSame {
+	if bytes.Equal(encoded, wire.MustMarshal(&s.own)) && !evenIfSame {
 		return false
 	}
-	s.own = encoded
+	s.own = *status
 	for _, id := range s.host.Peers() {
 		s.statuses.Send(id, encoded)
 	}
@@ -147,7 +146,7 @@ func (s *Set) announce(status *Status, evenIfSame bool) bool {
 func (s *Set) Digest() wire.Hash {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if settings := s.chain.Settings(); settings != s.settings || s.own == nil {
+	if settings := s.chain.Settings(); settings != s.settings || s.own.Head.Hash.IsZero() {
 		s.settings, s.digest = settings, settings.Digest()
 		s.host.SetForkID(campOf(s.digest))
 	}
@@ -201,7 +200,10 @@ func (s *Set) onPeer(id p2p.PeerID, joined bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if joined {
-		s.statuses.Send(id, s.own)
+		// A peer that has just started serves on our word that we do. The last announcement may be from before a pause.
+		status := s.own
+		status.Serving = status.Serving && s.chain.Status().Syncing.IsZero()
+		s.statuses.Send(id, wire.MustMarshal(&status))
 	}
 	s.forgetDisconnected()
 	s.signal()
