@@ -13,6 +13,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/revisions"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
@@ -21,6 +22,8 @@ const (
 	pollInterval = 100 * time.Millisecond
 	// nodePatience is how long a running node has to take a file, or to load its keys.
 	nodePatience = 20 * time.Second
+	// proofPatience is added for each deposit behind a new beacon genesis. Checking one takes about 1.5 ms.
+	proofPatience = 10 * time.Millisecond
 )
 
 // Install makes file the network file of a home, and reports whether a running node has taken it.
@@ -54,7 +57,7 @@ func Install(ctx context.Context, dir home.Home, file *network.File) (taken bool
 		return false, err
 	}
 	var refusal *rest.Refusal
-	poll(ctx, func() bool {
+	poll(ctx, patienceFor(kept.Installed(), file), func() bool {
 		var now rest.Handoff
 		if now, err = node.Handoff(ctx); err == nil {
 			refusal, err = verdict(&before, &now, revision.Name())
@@ -71,6 +74,20 @@ func Install(ctx context.Context, dir home.Home, file *network.File) (taken bool
 			"see `larchmont handoff status`", err)
 	}
 	return true, nil
+}
+
+// patienceFor allows for the engine's check of a beacon genesis that it has not had before.
+func patienceFor(installed *network.Revision, file *network.File) time.Duration {
+	beacon := file.Beacon()
+	if beacon == nil || installed != nil && installed.Handoff() != nil && installed.Handoff().Beacon != nil {
+		return nodePatience
+	}
+	// One refund stands for all its payer's deposits.
+	deposits := uint64(len(beacon.Validators))
+	for _, refund := range beacon.Refunds {
+		deposits = min(deposits+uint64(refund.Amount/ledger.DepositMin), ledger.MinedQueueMax)
+	}
+	return nodePatience + time.Duration(deposits)*proofPatience
 }
 
 // verdict reads from a node's reports, before and since a file was put in its home, whether it has
@@ -158,9 +175,9 @@ func Draft(dir home.Home) (*network.File, error) {
 	return draft, nil
 }
 
-// poll returns once done holds, or nodePatience has passed.
-func poll(ctx context.Context, done func() bool) {
-	ctx, cancel := context.WithTimeout(ctx, nodePatience)
+// poll returns once done holds, or that long has passed.
+func poll(ctx context.Context, patience time.Duration, done func() bool) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	for !done() {
 		if !await.Sleep(ctx, pollInterval) {

@@ -109,7 +109,7 @@ func (m Move) write(p parcel, publish func(string, []byte, fs.FileMode) error) e
 
 // awaitDropped returns nil once the consensus process is not running, or runs without these keys.
 func awaitDropped(ctx context.Context, dir home.Home, keys []bls.PublicKey) (err error) {
-	poll(ctx, func() bool {
+	poll(ctx, nodePatience, func() bool {
 		for _, key := range keys {
 			validator := admin.Validator{Key: key}
 			if err = askConsensus(ctx, dir, &validator); err == nil && validator.Hosted {

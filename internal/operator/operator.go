@@ -56,12 +56,13 @@ func WithBeaconGenesis(ctx context.Context, dir home.Home, plan BeaconPlan) (fil
 	if err != nil {
 		return nil, 0, err
 	}
-	beacon := &network.Beacon{TimeMs: uint64(time.Now().Add(plan.StartIn).UnixMilli()), Rules: plan.Rules, DepositBlock: block}
+	beacon := &network.Beacon{Rules: plan.Rules, DepositBlock: block}
 	beacon.Validators, beacon.Refunds = handoff.Derive(file, plan.Rules, buried)
 	deposited, _ := handoff.Derive(file, plan.Rules, all)
 	if len(beacon.Validators) == 0 {
 		return nil, 0, fmt.Errorf("%d validators have deposited %s or more, and none of them %d blocks deep; wait, or lower --depth", len(deposited), plan.Rules.MinStake, plan.Depth)
 	}
+	beacon.TimeMs = uint64(time.Now().Add(plan.StartIn).UnixMilli()) // Last, since a long queue takes minutes to check.
 	file.Handoff.Beacon = beacon
 	return file, len(deposited) - len(beacon.Validators), file.Check()
 }

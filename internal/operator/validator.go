@@ -68,7 +68,7 @@ func fillUnregistered(ctx context.Context, dir home.Home, validators []admin.Val
 			continue
 		}
 		// New keys make the beacon node start again, which is just when an operator asks.
-		poll(ctx, func() bool {
+		poll(ctx, nodePatience, func() bool {
 			err = askConsensus(ctx, dir, &validators[i])
 			return !errors.Is(err, errStarting)
 		})
@@ -85,7 +85,7 @@ func awaitServing(ctx context.Context, dir home.Home) (status rest.Status, _ err
 	if err != nil {
 		return status, err
 	}
-	poll(ctx, func() bool {
+	poll(ctx, nodePatience, func() bool {
 		status, err = node.Status(ctx)
 		return err != nil || !status.Syncing
 	})

@@ -26,4 +26,4 @@ Each deposit's proof takes 1.5 ms when an engine checks the beacon genesis, whic
 
 **Tried against it.** An attacker who pays the price of each place, with half a million least deposits' worth, and a block that calls too small a deposit applied.
 A queue of 20,000 was undone into its second page and then handed over (`TestAQueueOfSeveralPagesIsUndoneAndThenHandedOver`), and fetched beside a peer that altered the later pages
-(`TestASnapshotBringsAQueueOfSeveralPagesThoughAPeerLiesAboutTheLaterOnes`). No long queue was played on whole nodes.
+(`TestASnapshotBringsAQueueOfSeveralPagesThoughAPeerLiesAboutTheLaterOnes`). On whole nodes, one of 20,000 [outlasted two commands](review-ledger-a-long-queue-outlasts-the-commands.md).
