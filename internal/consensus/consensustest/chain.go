@@ -29,12 +29,13 @@ type Network struct {
 }
 
 // NewNetwork returns a network of three validators whose signatures are checked by [Stamps].
-func NewNetwork(t testing.TB, slotsAgo uint64) *Network {
+func NewNetwork(t testing.TB, slotsAgo uint64, refunds ...ledger.Withdrawal) *Network {
 	t.Helper()
 	const slotMs = 200
 	genesis := &network.Beacon{
-		TimeMs: uint64(time.Now().UnixMilli()) - slotsAgo*slotMs,
-		Rules:  network.Rules{SlotMs: slotMs, EpochSlots: 1, MinStake: 1, WithdrawalDelaySlots: 1},
+		TimeMs:  uint64(time.Now().UnixMilli()) - slotsAgo*slotMs,
+		Rules:   network.Rules{SlotMs: slotMs, EpochSlots: 1, MinStake: 1, WithdrawalDelaySlots: 1},
+		Refunds: refunds,
 	}
 	n := &Network{Settings: engineapi.Configuration{ChainID: wire.Hash{1}, Threshold: Threshold}, Terminal: WorkBlock(1, Threshold, 0)}
 	for i := range byte(3) {

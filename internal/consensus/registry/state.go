@@ -109,10 +109,7 @@ func (t *tables) committees() []*beacon.Committee {
 
 // Root is the header's StateRoot.
 func (s *State) Root() wire.Hash {
-	small := wire.MustMarshal(&encodedSummary{
-		Mix: s.mix, Reveals: s.reveals, Seed: s.seed, Opener: s.opener, Attendance: s.attendance,
-	})
-	return wire.Sum("larchmont/registry/v1", small, s.owed.root[:], s.tables.root[:])
+	return wire.Sum("larchmont/registry/v1", s.SummaryWithoutPayouts(), s.owed.root[:], s.tables.root[:])
 }
 
 // Opener returns the block that opened the position of self, the block whose state this is.
@@ -204,11 +201,33 @@ type encodedTables struct {
 	CountedSlots, ChangeAt beacon.Slot
 }
 
-// Summary encodes the small part of the state, which every block changes.
-func (s *State) Summary() []byte {
+// Summary encodes the small part of the state, which every block changes, and the payouts.
+func (s *State) Summary() []byte { return s.summary(s.owed.queue) }
+
+func (s *State) summary(owed []ledger.Withdrawal) []byte {
 	return wire.MustMarshal(&encodedSummary{
-		Mix: s.mix, Reveals: s.reveals, Seed: s.seed, Opener: s.opener, Attendance: s.attendance, Owed: s.owed.queue,
+		Mix: s.mix, Reveals: s.reveals, Seed: s.seed, Opener: s.opener, Attendance: s.attendance, Owed: owed,
 	})
+}
+
+// SummaryWithoutPayouts is for a store, which keeps those apart. The refunds of a genesis can be megabytes, and wait for weeks.
+func (s *State) SummaryWithoutPayouts() []byte { return s.summary(nil) }
+
+// Payouts encodes what [State.SummaryWithoutPayouts] leaves out, as a summary with nothing else in it.
+func (s *State) Payouts() []byte { return wire.MustMarshal(&encodedSummary{Owed: s.owed.queue}) }
+
+// PayoutsRoot changes exactly when [State.Payouts] does.
+func (s *State) PayoutsRoot() wire.Hash { return s.owed.root }
+
+// DecodeApart is [Decode] for a summary whose payouts were kept apart.
+func DecodeApart(summary, payouts, tables []byte) (*State, error) {
+	var apart encodedSummary
+	state, err := Decode(summary, tables)
+	if err = errors.Join(err, wire.Unmarshal(payouts, &apart)); err != nil {
+		return nil, err
+	}
+	state.owed = newPayouts(apart.Owed)
+	return state, nil
 }
 
 // Tables encodes the rest, some 250 to 350 bytes for each validator.

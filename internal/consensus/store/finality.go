@@ -108,8 +108,12 @@ func (s *Store) putCheckpoint(batch *pebble.Batch, checkpoint core.Checkpoint) e
 	err := errors.Join(
 		batch.Set(finalizedKey, binary.BigEndian.AppendUint64(nil, height), nil),
 		batch.Set(finalityTable.key(height), wire.MustMarshal(checkpoint.Proof), nil),
-		batch.Set(summaryKey, checkpoint.State.Summary(), nil),
+		batch.Set(summaryKey, checkpoint.State.SummaryWithoutPayouts(), nil),
 	)
+	if root := checkpoint.State.PayoutsRoot(); root != s.payoutsRoot {
+		s.payoutsRoot = root
+		err = errors.Join(err, batch.Set(payoutsKey, checkpoint.State.Payouts(), nil))
+	}
 	if root := checkpoint.State.TablesRoot(); root != s.tablesRoot {
 		s.tablesRoot = root
 		err = errors.Join(err, batch.Set(tablesKey, checkpoint.State.Tables(), nil))
@@ -143,7 +147,7 @@ func (s *Store) Checkpoint() (checkpoint core.Checkpoint, found bool) {
 	if height == 0 {
 		return core.Checkpoint{}, false
 	}
-	state, err := registry.Decode(s.read(summaryKey), s.read(tablesKey))
+	state, err := registry.DecodeApart(s.read(summaryKey), s.read(payoutsKey), s.read(tablesKey))
 	if err != nil {
 		s.Corrupt(err)
 	}
@@ -151,7 +155,7 @@ func (s *Store) Checkpoint() (checkpoint core.Checkpoint, found bool) {
 	if proof == nil || proof.Final().Height != height || proof.Final().StateRoot != state.Root() {
 		s.Corrupt(fmt.Errorf("the proof and the registry of finalized height %d do not belong together", height))
 	}
-	s.tablesRoot = state.TablesRoot()
+	s.tablesRoot, s.payoutsRoot = state.TablesRoot(), state.PayoutsRoot()
 	return core.Checkpoint{Header: *proof.Final(), State: state, Proof: proof}, true
 }
 

@@ -18,7 +18,7 @@ import (
 
 // Format names the layout of the store. Earlier ones held blocks of other rules, so none is migrated. A change
 // of layout alone should come with a [disk.Migration].
-const Format = "consensus/7"
+const Format = "consensus/8"
 
 // A table is the first byte of a key. Numbers in keys are big-endian, so that they sort.
 type table byte
@@ -43,6 +43,7 @@ var (
 	genesisKey   = recordsTable.named([]byte("genesis"))
 	finalizedKey = recordsTable.named([]byte("finalized"))
 	summaryKey   = recordsTable.named([]byte("registry-summary"))
+	payoutsKey   = recordsTable.named([]byte("registry-payouts"))
 	tablesKey    = recordsTable.named([]byte("registry-tables"))
 	safetyKey    = recordsTable.named([]byte("safety"))
 )
@@ -72,13 +73,13 @@ type Store struct {
 	readers sync.WaitGroup
 
 	// The writer alone uses these.
-	tablesRoot wire.Hash // Of the registry's tables, as last written.
-	oldest     uint64    // Nothing below this height is left to prune.
+	tablesRoot, payoutsRoot wire.Hash // Of those parts of the registry, as last written.
+	oldest                  uint64    // Nothing below this height is left to prune.
 }
 
 // Open opens the store of the beacon chain whose genesis settings have this hash.
 func Open(config disk.Config, genesis wire.Hash) (*Store, error) {
-	config.Format = Format
+	config.Format, config.Migrations = Format, []disk.Migration{{From: "consensus/7", To: Format, Step: copyPayouts}}
 	db, err := disk.Open(config)
 	if err != nil {
 		return nil, err
@@ -99,6 +100,17 @@ func Open(config disk.Config, genesis wire.Hash) (*Store, error) {
 	}
 	s.oldest = s.Oldest()
 	return s, nil
+}
+
+// copyPayouts gives the payouts their own row. The summary held them, and the two are encoded alike.
+func copyPayouts(store pebble.Reader, batch *pebble.Batch, _ []byte) (next []byte, _ error) {
+	summary, closer, err := store.Get(summaryKey)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return nil, errors.Join(batch.Set(payoutsKey, summary, nil), closer.Close())
 }
 
 // Close releases the store. Later reads find nothing, and there must be no later write.
