@@ -1,12 +1,14 @@
 package engine
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/internal/readiness"
 )
@@ -26,8 +28,8 @@ func TestALeaseCountsOnlyForTheRunThatItNames(t *testing.T) {
 	}
 }
 
-// Its consensus process ran on, perhaps behind a cut, and must learn that the engine has been away.
-func TestAnEngineThatWasPausedCountsAsANewRun(t *testing.T) {
+// leasedAfter returns a function that lets an engine stand still, leases it its old head, and reports whether it serves that.
+func leasedAfter(t *testing.T) func(pause time.Duration) bool {
 	s := newScene(t)
 	terminal := s.terminal()
 	payload := s.peer.Propose(terminal)
@@ -35,7 +37,7 @@ func TestAnEngineThatWasPausedCountsAsANewRun(t *testing.T) {
 	node := s.net.Node(s.node.Settings(), func(c *chain.Config) { c.Clock, c.PeeringRenewed = fake.Read, true })
 	node.Take(append(s.trunk, terminal, payload)...)
 	engine, choice := New(node.Chain, s.engine.candidates, s), engineapi.ForkChoice{Head: payload.Header.Hash()}
-	serves := func(after time.Duration) bool {
+	return func(after time.Duration) bool {
 		fake.Advance(after)
 		choice.LeaseUntilMs = fake.Read().WallMs() + chaintest.SlotMs
 		status, err := engine.ForkChoiceUpdated(t.Context(), choice)
@@ -45,6 +47,11 @@ func TestAnEngineThatWasPausedCountsAsANewRun(t *testing.T) {
 		node.SetPeering(true, readiness.Reason{})
 		return node.Status().Syncing.IsZero()
 	}
+}
+
+// Its consensus process ran on, perhaps behind a cut, and must learn that the engine has been away.
+func TestAnEngineThatWasPausedCountsAsANewRun(t *testing.T) {
+	serves := leasedAfter(t)
 	if serves(0); !serves(time.Second) || !serves(4*time.Second) {
 		t.Fatal("it does not serve while it runs")
 	}
@@ -54,4 +61,13 @@ func TestAnEngineThatWasPausedCountsAsANewRun(t *testing.T) {
 	if !serves(time.Second) {
 		t.Error("it takes no lease for its new name")
 	}
+}
+
+func TestKnownIssueAnEngineThatWasPausedBrieflyServesItsOldHead(t *testing.T) {
+	var symptom error
+	serves := leasedAfter(t)
+	if serves(0); serves(3 * time.Second) {
+		symptom = errors.New("after a pause of 3 s it took a lease that was made in ignorance of that")
+	}
+	knownissue.Shows(t, symptom)
 }
