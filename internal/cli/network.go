@@ -112,6 +112,9 @@ func beaconGenesisCommand() *cobra.Command {
 		}
 		beacon := file.Beacon()
 		what := fmt.Sprintf("a beacon chain of %d validators from block %s, starting %s", len(beacon.Validators), beacon.DepositBlock, formatTime(beacon.TimeMs))
+		if len(beacon.Refunds) > 0 {
+			what += fmt.Sprintf("\n%d payers have deposits that were faulty, or lost their seats to larger ones, and are refunded after the handoff.", len(beacon.Refunds))
+		}
 		if late > 0 {
 			what += fmt.Sprintf("\n%d more deposited above that block, and could join only after the handoff. To have them, run this again later.", late)
 		}

@@ -29,7 +29,7 @@ func (n *node) openNetwork() (err error) {
 
 func (n *node) wayBack() string {
 	installed := n.revisions.Installed()
-	if installed == nil {
+	if installed == nil || installed.Name() == n.started.Name() {
 		return ""
 	}
 	return fmt.Sprintf(", or put back the last one with `%s`", revisions.InstallCommand(installed.Name(), n.Home))

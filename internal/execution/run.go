@@ -31,6 +31,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/miner"
 	"github.com/larchmont-pay/larchmont/internal/execution/peers"
 	"github.com/larchmont-pay/larchmont/internal/execution/txgossip"
+	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/localhttp"
@@ -199,7 +200,9 @@ func (n *node) openChain(ctx context.Context) error {
 		PeeringRenewed: true, Watermark: watermark, RetentionBytes: uint64(n.Settings.HistoryGB) * 1e9,
 		Guarded: true, GiveUpHistoryBelow: n.Settings.Engine.GiveUpHistoryBelow,
 	})
-	if err != nil {
+	if errors.Is(err, handoff.ErrWrongGenesis) {
+		return fmt.Errorf("%w%s", err, n.wayBack())
+	} else if err != nil {
 		return err
 	}
 	n.onClose(n.chain.Close)

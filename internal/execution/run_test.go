@@ -17,6 +17,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/internal/platform/sockets"
@@ -267,5 +268,21 @@ func TestAnEngineDoesNotStartOnAFileThatItWouldNotHaveInstalled(t *testing.T) {
 		if !errors.Is(err, want) || !strings.Contains(err.Error(), "larchmont network install "+file.Revision().Name()) {
 			t.Errorf("got %v, want %v and the way back", err, want)
 		}
+	}
+}
+
+// The command that installed it may have been stopped before the engine refused it.
+func TestAnEngineThatCannotStartOnAWrongBeaconGenesisNamesTheWayBack(t *testing.T) {
+	file := testNetwork()
+	config, wrong := testConfig(t, file), file.Next()
+	wrong.Handoff = &network.Handoff{Beacon: &network.Beacon{
+		TimeMs: 1, Rules: network.DefaultRules(), Validators: []network.Validator{{Stake: ledger.DepositMin}},
+	}}
+	if err := errors.Join(BuildGenesis(t.Context(), config), home.WriteNetwork(config.Home.NetworkFile(), networktest.SignedBy(wrong, 0))); err != nil {
+		t.Fatal(err)
+	}
+	err := BuildGenesis(t.Context(), config)
+	if !errors.Is(err, handoff.ErrWrongGenesis) || !strings.Contains(err.Error(), "larchmont network install "+file.Revision().Name()) {
+		t.Errorf("got %v, want a wrong genesis and the way back", err)
 	}
 }

@@ -53,11 +53,12 @@ func Install(ctx context.Context, dir home.Home, file *network.File) (taken bool
 	if err != nil {
 		return false, err
 	}
+	patience := patienceFor(ctx, dir, kept.Installed(), file)
 	if err := home.WriteNetwork(dir.NetworkFile(), file); err != nil {
 		return false, err
 	}
 	var refusal *rest.Refusal
-	poll(ctx, patienceFor(kept.Installed(), file), func() bool {
+	poll(ctx, patience, func() bool {
 		var now rest.Handoff
 		if now, err = node.Handoff(ctx); err == nil {
 			refusal, err = verdict(&before, &now, revision.Name())
@@ -77,7 +78,7 @@ func Install(ctx context.Context, dir home.Home, file *network.File) (taken bool
 }
 
 // patienceFor allows for the engine's check of a beacon genesis that it has not had before.
-func patienceFor(installed *network.Revision, file *network.File) time.Duration {
+func patienceFor(ctx context.Context, dir home.Home, installed *network.Revision, file *network.File) time.Duration {
 	beacon := file.Beacon()
 	if beacon == nil || installed != nil && installed.Handoff() != nil && installed.Handoff().Beacon != nil {
 		return nodePatience
@@ -87,7 +88,9 @@ func patienceFor(installed *network.Revision, file *network.File) time.Duration 
 	for _, refund := range beacon.Refunds {
 		deposits = min(deposits+uint64(refund.Amount/ledger.DepositMin), ledger.MinedQueueMax)
 	}
-	return nodePatience + time.Duration(deposits)*proofPatience
+	// A wrong file may leave them out. The node can count them only while it serves.
+	_, held, _ := stakeRequests(ctx, dir, 0)
+	return nodePatience + time.Duration(max(deposits, uint64(len(held))))*proofPatience
 }
 
 // verdict reads from a node's reports, before and since a file was put in its home, whether it has

@@ -7,12 +7,14 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/client"
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 )
@@ -64,7 +66,11 @@ func WithBeaconGenesis(ctx context.Context, dir home.Home, plan BeaconPlan) (fil
 	}
 	beacon.TimeMs = uint64(time.Now().Add(plan.StartIn).UnixMilli()) // Last, since a long queue takes minutes to check.
 	file.Handoff.Beacon = beacon
-	return file, len(deposited) - len(beacon.Validators), file.Check()
+	seated := map[bls.PublicKey]bool{}
+	for _, v := range beacon.Validators {
+		seated[v.Key] = true
+	}
+	return file, len(slices.DeleteFunc(deposited, func(v network.Validator) bool { return seated[v.Key] })), file.Check()
 }
 
 // stakeRequests lists the transfers to the staking account, up to the block that far below the head.

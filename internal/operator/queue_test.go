@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/consensus/admin"
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/revisions"
@@ -103,5 +104,62 @@ func TestTheNoticeOfABeaconGenesisBeginsOnceItsDepositsAreChecked(t *testing.T) 
 	began := time.UnixMilli(int64(next.Beacon().TimeMs)).Add(-notice)
 	if after := began.Sub(time.UnixMilli(engine.askedMs.Load())); after < deposits*leastEach || began.After(time.Now()) {
 		t.Errorf("the notice began %s after the deposits were read, and %s ago", after, time.Since(began))
+	}
+}
+
+// homeWithDeposits makes a home whose node has mined them, and takes the file of that name after so long.
+func homeWithDeposits(t *testing.T, file *network.File, deposits []ledger.StakeRequest, takes string, after time.Duration) home.Home {
+	dir := homeThatRuns(t, file)
+	var asked atomic.Int64
+	serveOn(t, dir.EngineSocket(), engineapi.NewHandler(&queuedEngine{deposits: deposits}).ServeHTTP)
+	serveOn(t, dir.APISocket(), func(w http.ResponseWriter, r *http.Request) {
+		var report rest.Handoff
+		if time.Duration(asked.Add(1))*pollInterval > after {
+			report.NetworkFile.Installed = takes
+		}
+		if r.URL.Path == "/v1/handoff" {
+			_ = json.NewEncoder(w).Encode(report)
+		} else {
+			_ = json.NewEncoder(w).Encode(rest.Block{Height: 1, Hash: wire.Hash{1}})
+		}
+	})
+	return dir
+}
+
+func TestAKeyThatTheBeaconGenesisRefundsIsNotCalledDeposited(t *testing.T) {
+	file, payer := upgradedFile(), ledger.Address{1}
+	var validators []admin.Validator
+	var deposits []ledger.StakeRequest
+	for range 3 { // One is seated, one is refunded, and one comes after the deposit block.
+		secret := bls.GenerateKey()
+		validators = append(validators, admin.Validator{Key: secret.PublicKey(), Stage: StageUnregistered})
+		deposits = append(deposits, ledger.StakeRequest{Payer: payer, Amount: ledger.DepositMin, Memo: bls.DepositMemo(secret, file.ChainID(), payer)})
+	}
+	dir := homeWithDeposits(t, file, deposits, "", 0)
+	file.Handoff.Beacon = &network.Beacon{
+		Rules: network.DefaultRules(), Validators: []network.Validator{{Key: validators[0].Key, Stake: ledger.DepositMin}},
+		Refunds: []ledger.Withdrawal{{Payee: payer, Amount: ledger.DepositMin}},
+	}
+	mustFor(t)(addMinedDeposits(t.Context(), dir, file, validators))
+	for i, want := range []string{StageDeposited, StageUnregistered, StageDeposited} {
+		if validators[i].Stage != want {
+			t.Errorf("key %d is %s, want %s", i, validators[i].Stage, want)
+		}
+	}
+}
+
+// A file that leaves the deposits out is the one that the node will refuse, and that must not be left in place.
+func TestInstallCountsTheDepositsOnTheChainAndNotOnlyThoseInTheFile(t *testing.T) {
+	running := upgradedFile()
+	next := running.Next()
+	next.Handoff = &network.Handoff{Beacon: &network.Beacon{TimeMs: 1, Rules: network.DefaultRules(), Validators: []network.Validator{{Stake: ledger.DepositMin}}}}
+	name := networktest.SignedBy(next, 0).Revision().Name()
+	for deposits, want := range map[int]bool{20_000: true, 10: false} {
+		dir := homeWithDeposits(t, running, make([]ledger.StakeRequest, deposits), name, time.Minute)
+		synctest.Test(t, func(t *testing.T) {
+			if judged, err := Install(t.Context(), dir, next); judged != want {
+				t.Errorf("behind %d deposits the verdict was heard: %t, %v", deposits, judged, err)
+			}
+		})
 	}
 }

@@ -13,13 +13,14 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
 
 // The stages of a key that the finalized beacon chain does not know.
 const (
-	// StageUnregistered has no deposit, or has been paid out.
+	// StageUnregistered has no deposit, or one that is refunded, or has been paid out.
 	StageUnregistered = "unregistered"
 	// StageDeposited has a deposit in a mined block, which the beacon chain has not read yet.
 	StageDeposited = "deposited"
@@ -99,19 +100,24 @@ func addMinedDeposits(ctx context.Context, dir home.Home, file *network.File, va
 	if err != nil {
 		return fmt.Errorf("look for deposits: %w", err)
 	}
-	rules := network.DefaultRules()
+	rules, counted, seated := network.DefaultRules(), ledger.Amount(0), map[string]bool{}
 	if beacon := file.Beacon(); beacon != nil {
-		rules = beacon.Rules
+		rules, counted = beacon.Rules, depositedUpTo(beacon)
+		for _, v := range beacon.Validators {
+			seated[string(v.Key[:])] = true
+		}
 	}
-	// Others' proofs can take a minute to check. And a key has deposited even if larger ones will have the seats.
+	// Others' proofs can take a minute to check. And a key has deposited even if larger ones may come to have the seats,
+	// until the beacon genesis has refunded it.
 	own := map[string]bool{}
 	for _, v := range validators {
 		own[string(v.Key[:])] = true
 	}
 	for i, request := range requests {
-		if !own[string(request.Memo[:min(len(request.Memo), len(bls.PublicKey{}))])] {
+		if key := string(request.Memo[:min(len(request.Memo), len(bls.PublicKey{}))]); !own[key] || counted > 0 && !seated[key] {
 			requests[i].Amount = 0
 		}
+		counted -= min(counted, request.Amount)
 	}
 	deposits, _ := handoff.Derive(file, rules, requests)
 	for _, deposit := range deposits {
@@ -122,6 +128,17 @@ func addMinedDeposits(ctx context.Context, dir home.Home, file *network.File, va
 		}
 	}
 	return nil
+}
+
+// depositedUpTo returns the sum of the deposits up to a genesis's deposit block. It has seated or refunded each.
+func depositedUpTo(beacon *network.Beacon) (sum ledger.Amount) {
+	for _, v := range beacon.Validators {
+		sum += v.Stake
+	}
+	for _, refund := range beacon.Refunds {
+		sum += refund.Amount
+	}
+	return sum
 }
 
 // askConsensus fills in a validator, if the finalized beacon chain knows its key.
