@@ -104,7 +104,26 @@ func TestNoValidatorIsMadeUnderAPasswordThatOpensNoneOfTheHomes(t *testing.T) {
 		t.Fatal(err)
 	}
 	writeFile(t, dir.PasswordFile(), "wrong")
-	refuse(t, "validator create --home h", "opens none")
+	refuse(t, "validator create --home h", "does not open")
 	writeFile(t, dir.PasswordFile(), "right")
+	succeed(t, "validator create --home h")
+}
+
+// One home's keys/ that is copied over another's brings keys that its password does open.
+func TestNoValidatorIsMadeInAHomeWhoseKeysHaveTwoPasswords(t *testing.T) {
+	enterNetwork(t)
+	succeed(t, "node init --home h --network network.json")
+	dir, stranger := home.Home("h"), bls.GenerateKey()
+	for password, key := range map[string]*bls.SecretKey{"one": stranger, "other": bls.GenerateKey()} {
+		if err := keystore.Save(dir.ValidatorDir(), []*bls.SecretKey{key}, password, keystore.Cheap); err != nil {
+			t.Fatal(err)
+		}
+	}
+	writeFile(t, dir.PasswordFile(), "other")
+	writeFile(t, dir.ValidatorDir()+"/0.json", "") // It is read first, and fails for another reason.
+	refuse(t, "validator create --home h", "does not open")
+	if err := os.Remove(keystore.Path(dir.ValidatorDir(), stranger.PublicKey())); err != nil {
+		t.Fatal(err)
+	}
 	succeed(t, "validator create --home h")
 }

@@ -174,16 +174,15 @@ func (m Move) Import() (keys []bls.PublicKey, err error) {
 	return keys, m.checkOpen(keys, password)
 }
 
-// PasswordForNewKeys is the home's, unless that opens none of the keys that are there. A key that was added under it
-// would be lost when the right one was put back.
+// PasswordForNewKeys is the home's, unless a key that is there has another. One that was added under it
+// would be lost when the other was put back.
 func PasswordForNewKeys(dir home.Home) (string, error) {
 	password, err := dir.Password()
 	if err != nil {
 		return "", err
 	}
-	opened, err := new(keystore.Reader).Load(dir.ValidatorDir(), password)
-	if len(opened) == 0 && errors.Is(err, keystore.ErrWrongPassword) {
-		return "", fmt.Errorf("%s opens none of the home's keys, so none was added; restore it from a backup, "+
+	if _, err := new(keystore.Reader).Load(dir.ValidatorDir(), password); errors.Is(err, keystore.ErrWrongPassword) {
+		return "", fmt.Errorf("%s does not open all of the home's keys, so none was added; restore it from a backup, "+
 			"or move those keys away: %w", dir.PasswordFile(), err)
 	}
 	return password, nil

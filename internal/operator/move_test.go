@@ -234,6 +234,10 @@ func TestAnImportSucceedsOnlyIfItsKeysThenOpen(t *testing.T) {
 	if _, err := move.Import(); !errors.Is(err, keystore.ErrWrongPassword) {
 		t.Errorf("beside a file that does not open, it ended with %v", err)
 	}
+	must(os.Truncate(keystore.Path(homes[1].ValidatorDir(), secret.PublicKey()), 1))
+	if _, err := move.Import(); err == nil {
+		t.Error("beside a file that is damaged, it succeeded")
+	}
 	must(os.Remove(keystore.Path(homes[1].ValidatorDir(), secret.PublicKey())))
 	for range 2 { // It is safe to repeat.
 		_, err = move.Import()

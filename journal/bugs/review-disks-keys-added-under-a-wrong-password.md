@@ -6,11 +6,12 @@ the remedy for the other keys, then locked the new one for good.
 
 **Cause.** Only a password that was missing or empty was refused.
 
-**Fix.** Both commands refuse a password that opens none of the keys that the home has. The runbook now warns against restoring one `keys/` over another.
+**Fix.** Both commands refuse if any key that the home has is under another password. The runbook now warns against restoring one `keys/` over another.
 
 **Test.** `TestNoKeyIsImportedUnderAPasswordThatOpensNoneOfTheHomes` and `TestNoValidatorIsMadeUnderAPasswordThatOpensNoneOfTheHomes`.
+`TestNoValidatorIsMadeInAHomeWhoseKeysHaveTwoPasswords` has the copy.
 `TestAnImportSucceedsOnlyIfItsKeysThenOpen` now gives its home a key of its own, so that it still reaches the check that it is about.
 
-**Cost.** In a home that has keys, each command takes about a second longer. If the only key there is damaged, it must be moved away first.
+**Cost.** In a home that has keys, each command takes about a second longer. If a key there is damaged, it must be moved away first.
 
-**Tried against it.** Nothing. A home that holds keys under both passwords is not noticed.
+**Tried against it.** At first only a password that opened no key was refused. The tester of the fixes to disks got past that with the real commands, by that very copy, and by an unreadable file that sorted first.

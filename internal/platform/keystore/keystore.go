@@ -183,7 +183,7 @@ func visit(dir string, use func(path string, f *file) error) error {
 	})
 }
 
-// visitAll goes on past a file that fails, and returns the first error.
+// visitAll goes on past a file that fails, and returns the first error. A wrong password comes before any other.
 func visitAll(dir string, use func(path string, f *file) error) (first error) {
 	entries, err := os.ReadDir(dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -202,7 +202,7 @@ func visitAll(dir string, use func(path string, f *file) error) (first error) {
 		if err == nil {
 			err = use(path, &f)
 		}
-		if err != nil && first == nil {
+		if err != nil && (first == nil || errors.Is(err, ErrWrongPassword) && !errors.Is(first, ErrWrongPassword)) {
 			first = fmt.Errorf("keystore %s: %w", path, err)
 		}
 	}
