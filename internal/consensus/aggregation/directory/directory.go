@@ -19,19 +19,33 @@ import (
 const holdMs = 5000
 
 // Directory is the newest record for each member of a set. It is not safe for concurrent use.
+//
+// A record is kept only while newer ones leave it at least half of its keys. Otherwise a host could sign thousands, each
+// with one key fewer than the last, and every node would hold them all. Whose a key is follows from the records that are
+// kept, and not from the order in which they came, so directories with the same summary give the same answers.
 type Directory struct {
 	checker   beacon.Checker
 	committee *beacon.Committee
 	byKey     map[bls.PublicKey]*entry
+	// taken outlasts the record, or two could push each other out without pause.
+	taken map[bls.PublicKey]taking
 }
 
 type entry struct {
-	record  Record
-	root    wire.Hash
-	addedMs uint64
+	record Record
+	root   wire.Hash
+	keys   int // How many lead to it.
+}
+
+// taking is when a peer's record last took a key.
+type taking struct {
+	atMs uint64
 	// prompt says that it was let in before the last one had been held for holdMs.
 	prompt bool
 }
+
+// enough reports whether a record may be kept for so many of its keys.
+func (e *entry) enough(keys int) bool { return 2*keys >= len(e.record.Claim.Keys) }
 
 // compare orders the claims on a key the same way on every node.
 func (e *entry) compare(other *entry) int {
@@ -40,7 +54,7 @@ func (e *entry) compare(other *entry) int {
 
 // New returns a directory that holds those of the saved records that are still of use, unchecked.
 func New(checker beacon.Checker, committee *beacon.Committee, saved []Record) *Directory {
-	d := &Directory{checker: checker, committee: committee, byKey: make(map[bls.PublicKey]*entry)}
+	d := &Directory{checker: checker, committee: committee, byKey: map[bls.PublicKey]*entry{}, taken: map[bls.PublicKey]taking{}}
 	for _, record := range saved {
 		if d.allMembers(record.Claim.Keys) {
 			d.Put(record)
@@ -53,15 +67,8 @@ func New(checker beacon.Checker, committee *beacon.Committee, saved []Record) *D
 // could verify. Their hosts sign new ones.
 func (d *Directory) SetCommittee(committee *beacon.Committee) {
 	d.committee = committee
-	for _, e := range d.entries() {
-		if !d.allMembers(e.record.Claim.Keys) {
-			for _, key := range e.record.Claim.Keys {
-				if d.byKey[key] == e {
-					delete(d.byKey, key)
-				}
-			}
-		}
-	}
+	clear(d.taken)
+	d.reassign(slices.DeleteFunc(d.entries(), func(e *entry) bool { return !d.allMembers(e.record.Claim.Keys) }))
 }
 
 // Add takes a record from a peer, and reports whether it was news. An error means that the peer lied.
@@ -72,26 +79,27 @@ func (d *Directory) Add(record Record, nowMs uint64) (added bool, err error) {
 			return false, errors.New("a host record's keys are not in rising order")
 		}
 	}
-	e := &entry{record: record, root: record.Claim.Root(d.checker.BeaconID), addedMs: nowMs}
-	replaces := func(key bls.PublicKey) bool {
-		held := d.byKey[key]
-		if held == nil || e.compare(held) <= 0 {
-			return held == nil
-		}
-		if nowMs-held.addedMs >= holdMs {
+	e, now := &entry{record: record, root: record.Claim.Root(d.checker.BeaconID)}, taking{atMs: nowMs}
+	due := func(key bls.PublicKey) bool {
+		last, found := d.taken[key]
+		if !found || nowMs-last.atMs >= holdMs {
 			return true
 		}
 		// A twin must hear the answer to its claim before it has signed much, so one answer skips the wait.
-		answers := !held.prompt && record.Claim.Outbids != 0 && record.Claim.Outbids == held.record.Claim.Run.ID
-		e.prompt = e.prompt || answers
-		return answers
+		held := d.Lookup(key)
+		now.prompt = !last.prompt && held != nil && record.Claim.Outbids != 0 && record.Claim.Outbids == held.Run.ID
+		return now.prompt
 	}
+	won := d.won(e)
 	// A key that we do not know may belong to an era that we have not reached.
-	if !slices.ContainsFunc(keys, replaces) || !d.allMembers(keys) {
+	if !e.enough(len(won)) || !slices.ContainsFunc(won, due) || !d.allMembers(keys) {
 		return false, nil
 	}
 	if err := record.verify(d.checker, d.committee, e.root); err != nil {
 		return false, err
+	}
+	for _, key := range won {
+		d.taken[key] = now
 	}
 	d.put(e)
 	return true, nil
@@ -103,10 +111,37 @@ func (d *Directory) Put(record Record) {
 }
 
 func (d *Directory) put(e *entry) {
-	for _, key := range e.record.Claim.Keys {
-		if held := d.byKey[key]; held == nil || e.compare(held) > 0 {
-			d.byKey[key] = e
+	won := d.won(e)
+	if !e.enough(len(won)) {
+		return
+	}
+	var losers []*entry
+	for _, key := range won {
+		if held := d.byKey[key]; held != nil {
+			held.keys--
+			losers = append(losers, held)
 		}
+		d.byKey[key] = e
+	}
+	e.keys = len(won)
+	if slices.ContainsFunc(losers, func(held *entry) bool { return held.keys > 0 && !held.enough(held.keys) }) {
+		d.reassign(d.entries())
+	}
+}
+
+// won returns those of an entry's keys that no newer one has.
+func (d *Directory) won(e *entry) []bls.PublicKey {
+	return slices.DeleteFunc(slices.Clone(e.record.Claim.Keys), func(key bls.PublicKey) bool {
+		held := d.byKey[key]
+		return held != nil && e.compare(held) <= 0
+	})
+}
+
+// reassign begins again with some entries, given oldest first. The keys of one that is dropped go to the next that names them.
+func (d *Directory) reassign(entries []*entry) {
+	clear(d.byKey)
+	for _, e := range slices.Backward(entries) {
+		d.put(e)
 	}
 }
 

@@ -2,6 +2,7 @@ package directory
 
 import (
 	"crypto/ed25519"
+	"math/rand/v2"
 	"reflect"
 	"slices"
 	"testing"
@@ -136,5 +137,83 @@ func TestOneAnswerToAClaimSkipsTheWaitAndASecondDoesNot(t *testing.T) {
 		if added, err := d.Add(signAs(byte(i), claim, 1), holdMs); added != want || err != nil {
 			t.Errorf("claim %d: added %t, %v", i, added, err)
 		}
+	}
+}
+
+// Each record names one key fewer than the last, and so stays the newest claim on one. A staker can have thousands of keys.
+func TestNestedRecordsTakeNoMoreRoomThanTwiceTheirKeys(t *testing.T) {
+	var keys []byte
+	var nested []Record
+	for key := range byte(48) {
+		keys = append(keys, key)
+		nested = append(nested, record(1, 100-uint64(key), keys...))
+	}
+	for _, order := range []string{"newest first", "oldest first"} {
+		d, named := New(checker, committeeOf(t, keys...), nil), 0
+		for i, r := range nested {
+			if _, err := d.Add(r, uint64(i)*holdMs); err != nil {
+				t.Fatal(err)
+			}
+		}
+		for _, r := range d.Records() {
+			named += len(r.Claim.Keys)
+		}
+		if named > 2*len(keys) {
+			t.Errorf("%s: the records of %d keys name %d", order, len(keys), named)
+		}
+		slices.Reverse(nested)
+	}
+}
+
+// If the key were free at once, two records could take turns for ever, at a signature check each.
+func TestAKeyWhoseRecordHasLostMostOthersTakesAnyClaimAfterTheWait(t *testing.T) {
+	d := New(checker, committeeOf(t, 1, 2, 3, 4), nil)
+	wantAdded(t, d, record(1, 10, 1, 2, 3), holdMs, true)
+	wantAdded(t, d, record(2, 20, 2, 3, 4), holdMs, true)
+	if claim := d.Lookup(secret(1).PublicKey()); claim != nil || len(d.Hosts()) != 1 {
+		t.Errorf("the key's host would not sign again: %+v", claim)
+	}
+	wantAdded(t, d, record(3, 5, 1), 2*holdMs-1, false)
+	wantAdded(t, d, record(1, 10, 1, 2, 3), 2*holdMs, false)
+	wantAdded(t, d, record(3, 5, 1), 2*holdMs, true)
+}
+
+// Key 0 has a host of its own, which nobody else's records may touch.
+func TestDirectoriesThatSawOverlappingRecordsInAnyOrderComeToAgree(t *testing.T) {
+	keys, random := []byte{0, 1, 2, 3, 4, 5, 6, 7}, rand.New(rand.NewPCG(1, 2))
+	committee, bystander := committeeOf(t, keys...), record(0, 0, 0)
+	var records []Record
+	for node := range byte(24) {
+		random.Shuffle(7, func(i, j int) { keys[1+i], keys[1+j] = keys[1+j], keys[1+i] })
+		records = append(records, record(1+node, uint64(node), keys[1:2+random.IntN(5)]...))
+	}
+	for trial := range 200 {
+		some := func() *Directory {
+			random.Shuffle(len(records), func(i, j int) { records[i], records[j] = records[j], records[i] })
+			return New(checker, committee, append([]Record{bystander}, records[:5]...))
+		}
+		a, b := some(), some()
+		for nowMs := uint64(0); a.Summarize(1) != b.Summarize(1); a, b = b, a {
+			if nowMs += holdMs; nowMs > 20*holdMs {
+				t.Fatalf("trial %d: they never have the same records", trial)
+			}
+			for _, r := range b.Differing(a.Summarize(1)) {
+				if _, err := a.Add(r, nowMs); err != nil {
+					t.Fatal(err)
+				}
+			}
+		}
+		if !reflect.DeepEqual(a.Hosts(), b.Hosts()) || a.Lookup(secret(0).PublicKey()) == nil {
+			t.Fatalf("trial %d: with the same records, they give the keys to different hosts", trial)
+		}
+	}
+}
+
+func TestAKeyGoesBackToAnOlderRecordWhenTheNewerNamesOneThatHasLeft(t *testing.T) {
+	older := record(1, 10, 1, 2)
+	d := New(checker, committeeOf(t, 1, 2, 3), []Record{older, record(2, 20, 2, 3)})
+	d.SetCommittee(committeeOf(t, 1, 2))
+	if newcomer := New(checker, committeeOf(t, 1, 2), d.Records()); !reflect.DeepEqual(d.Hosts(), newcomer.Hosts()) {
+		t.Error("a node with the same records gives the keys to other hosts")
 	}
 }
