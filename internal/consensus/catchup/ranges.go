@@ -23,25 +23,34 @@ func (s *Syncer) follow(ctx context.Context, pursuit *planner.Pursuit) (err erro
 	done()
 	// No chain has more blocks than there have been turns.
 	goal := min(lead.Status.HeadHeight, uint64(s.config.Slots.TurnAt(s.config.Clock.NowMs())))
-	pull := func(from uint64) error {
+	var pull *planner.Pull
+	pullFrom := func(from uint64, leadOnly bool) (err error) {
 		s.progress.begin("beacon blocks", from-1, max(from, goal))
-		pull := planner.NewPull(lead, from)
-		if pursuit.Cramped {
+		pull = planner.NewPull(lead, from)
+		if pull.LeadOnly = leadOnly; pursuit.Cramped {
 			pull.Narrow()
 		}
-		var err error
 		for err == nil && !pull.Done() {
 			err = s.pipeline(ctx, pull)
 		}
 		return err
 	}
-	if err = pull(highest); errors.Is(err, errUnconnected) && lowest < highest {
-		if lowest, err = s.findFork(ctx, lead, lowest, highest); err == nil {
-			err = pull(lowest)
+	pullFromFork := func(below uint64, leadOnly bool) (err error) {
+		if lowest, err = s.findFork(ctx, lead, lowest, below); err != nil {
+			return err
 		}
+		return pullFrom(lowest, leadOnly)
 	}
-	if err == nil && s.config.Store.Link(lead.Status.Head) == nil && s.config.Driver.View().TopHeight <= view.TopHeight {
-		return planner.ErrLacks // Others served those heights, but the head that it named is not among them.
+	if err = pullFrom(highest, false); errors.Is(err, errUnconnected) && lowest < highest {
+		err = pullFromFork(highest, false)
+	}
+	// Others may have answered with a chain that connects and is not the lead's, such as our own. That is not its fault.
+	missed := func() bool { return err == nil && s.config.Store.Link(lead.Status.Head) == nil }
+	if reached, helped := pull.Helped(); helped && (missed() || errors.Is(err, errUnconnected)) {
+		err = pullFromFork(reached, true)
+	}
+	if missed() && s.config.Driver.View().TopHeight <= view.TopHeight {
+		return planner.ErrLacks // Those heights were served, but the head that it named is not among them.
 	}
 	return err
 }

@@ -40,7 +40,12 @@ func (p *Planner) ForkSpan(v View, status *peers.Status) (lowest, highest uint64
 
 // A Pull is one pass up the lead's chain. Ranges are imported in order, while later ones are on their way.
 type Pull struct {
+	// LeadOnly has nobody else asked.
+	LeadOnly bool
+
 	lead Claim
+	// helped says that another peer's range has been imported.
+	helped bool
 	// next is the first height not yet imported, and unordered the first not yet asked for.
 	next, unordered uint64
 	size            int // Blocks to ask for at once.
@@ -71,6 +76,9 @@ func (pull *Pull) Narrow() { pull.size, pull.inFlight, pull.inFlightMin = 1, 1, 
 // Done reports whether the pull has reached the head that the lead claimed.
 func (pull *Pull) Done() bool { return pull.next > pull.lead.Status.HeadHeight }
 
+// Helped returns the first height not yet imported, and whether any before it came from another peer than the lead.
+func (pull *Pull) Helped() (next uint64, helped bool) { return pull.next, pull.helped }
+
 // An Order is a range to ask for, from each of some peers in turn.
 type Order struct {
 	From    uint64
@@ -94,11 +102,16 @@ func (p *Planner) Orders(pull *Pull) []Order {
 }
 
 // sources lists whom to ask for the next range: two of those that must have the lead's blocks at those
-// heights, then the lead, then anyone with blocks that high, in case the lead is only stalling.
+// heights, then the lead, then anyone with blocks that high, in case the lead is only stalling. But a peer whose head we
+// hold has nothing to add, and after a cut it would answer with our own chain.
 func (p *Planner) sources(pull *Pull, count uint64) (order []p2p.PeerID) {
+	if pull.LeadOnly {
+		return listAfter(nil, &pull.lead)
+	}
 	from := pull.unordered
 	able := p.pick(func(c *Claim) bool {
-		return p.able(c) && c.Status.OldestHeight <= from && from <= c.Status.HeadHeight && !slices.Contains(pull.shunned, c.Peer)
+		return p.able(c) && c.Status.OldestHeight <= from && from <= c.Status.HeadHeight &&
+			!slices.Contains(pull.shunned, c.Peer) && !p.config.Stored(c.Status.Head)
 	})
 	quick := slices.DeleteFunc(slices.Clone(able), func(c *Claim) bool { return !isChosen(c) || pull.slow[c.Peer] })
 	able = append(quick, able...)
@@ -139,7 +152,7 @@ func (p *Planner) Took(pull *Pull, taken Taken) (stand bool, err error) {
 		for _, c := range pull.doubted {
 			p.penalize(c)
 		}
-		pull.doubted, pull.next = nil, taken.LastHeight+1
+		pull.doubted, pull.next, pull.helped = nil, taken.LastHeight+1, pull.helped || from != pull.lead.Peer
 		pull.size = min(max(taken.Count*rangeBytes/taken.Bytes, 1), peers.RangeMax)
 		if taken.Count >= order.Count {
 			pull.ordered = pull.ordered[1:]
