@@ -105,7 +105,9 @@ func (s *Syncer) pipeline(ctx context.Context, pull *planner.Pull) (err error) {
 		}
 		p, done = s.plan()
 		stand, err = p.Took(pull, taken)
+		reached := p.Reached()
 		done()
+		s.config.Driver.Pursued(ctx, reached)
 	}
 	return err
 }
@@ -145,7 +147,8 @@ func (s *Syncer) take(ctx context.Context, run peers.Run, taken *planner.Taken) 
 		if wire.MustSize(block) != int(link.Bytes) {
 			return fmt.Errorf("%w: it sent block %s with another body", p2p.ErrMisbehaved, block.Header.Ref())
 		}
-		taken.LastHeight, taken.Count, taken.Bytes = link.Header.Height, taken.Count+1, taken.Bytes+int(link.Bytes)
+		taken.Last, taken.LastHeight = link.Header.Hash(), link.Header.Height
+		taken.Count, taken.Bytes = taken.Count+1, taken.Bytes+int(link.Bytes)
 	}
 	return nil
 }

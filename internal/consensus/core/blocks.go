@@ -69,10 +69,15 @@ func (c *Core) trimForks() {
 // A block also stays for its verdict, which could otherwise spoil no rank. But none comes for a fork that is no longer
 // wanted, so it is not awaited for long.
 func (c *Core) needed(n *node) bool {
-	return n == c.head || n == c.wanted || n == c.certificates.closed ||
+	return n == c.head || n == c.wanted || n == c.certificates.closed || slices.Contains(c.pursued, n.hash) ||
 		n.voted && !n.header.Position.Less(c.head.header.Position) ||
 		n.judgement == asked && c.turn < n.askedIn+expectTurns ||
 		c.certificates.notarization(n.header.Statement(beacon.Notarize)) != nil
+}
+
+func (e Pursued) applyTo(c *Core) error {
+	c.pursued = e.Blocks
+	return nil
 }
 
 // derive returns the header that a block with these contents must have, and the state after it.

@@ -48,6 +48,8 @@ type Core struct {
 	head   *node                 // Rule 4's choice.
 	wanted *node                 // The head, if the engine were to find all that it is yet to judge valid.
 	inbox  inbox
+	// pursued is from the last [Pursued].
+	pursued []wire.Hash
 
 	entered entry
 	// reached is the head's reach, and when the first rank's window for it began; see [Core.windowsFrom].

@@ -56,6 +56,10 @@ type Surveyed struct{}
 // lease until the next [Surveyed].
 type Disconnected struct{}
 
+// Pursued names the blocks that catch-up has got to, at most one for each peer. They stay however many forks there are,
+// until the next such event. A long chain comes in several goes, and would otherwise be pushed out between them.
+type Pursued struct{ Blocks []wire.Hash }
+
 // Paused says that more than [PauseSlots] have passed since the last step, by the monotonic clock. The node is then
 // out of touch until it hears something newer. It is owed before any event but [ClockJumped].
 type Paused struct{}

@@ -227,3 +227,19 @@ func TestAnInvalidOpenerCannotHideBehindAFullFiller(t *testing.T) {
 		}
 	}
 }
+
+func TestABlockThatCatchUpHasGotToStaysUntilItNamesOthers(t *testing.T) {
+	b := newBench(t)
+	b.at(1)
+	blocks := b.rivals(b.genesis, 1, 2*tipsMax+10)
+	reached, forks := blocks[0], blocks[1:len(blocks)-1]
+	b.offer(blocks[len(blocks)-1], Fetched)
+	b.offer(reached, Fetched)
+	b.step(Pursued{Blocks: []wire.Hash{reached.Header.Hash()}})
+	if b.flood(forks[:tipsMax+4], reached) {
+		t.Error("forks pushed it out")
+	}
+	if b.step(Pursued{}); !b.flood(forks[tipsMax+4:], reached) {
+		t.Error("it stays for ever")
+	}
+}

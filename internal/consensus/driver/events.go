@@ -213,6 +213,11 @@ func (d *Driver) Surveyed(ctx context.Context) {
 	}
 }
 
+// Pursued keeps the blocks that catch-up has got to, in place of those that it named before.
+func (d *Driver) Pursued(ctx context.Context, blocks []wire.Hash) {
+	d.submit(ctx, func() { d.step(core.Pursued{Blocks: blocks}) })
+}
+
 // Disconnected ends the lease until the next survey.
 func (d *Driver) Disconnected(ctx context.Context) {
 	d.submit(ctx, func() { d.step(core.Disconnected{}) })

@@ -5,6 +5,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/peers"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 const (
@@ -23,6 +24,8 @@ type Claim struct {
 	origin origin
 	// read and pursued say that the status's certificates, and its chain, have been dealt with.
 	read, pursued bool
+	// reached is the last block that it sent as the lead of a pursuit.
+	reached wire.Hash
 
 	due, asking bool
 	askAgainMs  uint64
@@ -127,6 +130,16 @@ func listAfter(order []p2p.PeerID, claims ...*Claim) []p2p.PeerID {
 
 // Chosen lists the peers that this node chose.
 func (p *Planner) Chosen() []p2p.PeerID { return listAfter(nil, p.pick(isChosen)...) }
+
+// Reached lists how far the chain of each peer has been fetched, by that peer's own answers.
+func (p *Planner) Reached() (blocks []wire.Hash) {
+	for _, c := range p.claims {
+		if !c.reached.IsZero() {
+			blocks = append(blocks, c.reached)
+		}
+	}
+	return blocks
+}
 
 // BlockSources lists whom to ask for a missing block. The peer that brought the last new block is the
 // likeliest to have that block's parent.

@@ -7,6 +7,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/internal/consensus/peers"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 const (
@@ -132,6 +133,7 @@ type Taken struct {
 	Slow   bool // It took over half of its timeout.
 	// Err says why it could not be imported. Otherwise the rest is measured on the store's verified copies.
 	Err          error
+	Last         wire.Hash
 	LastHeight   uint64
 	Count, Bytes int
 }
@@ -152,7 +154,11 @@ func (p *Planner) Took(pull *Pull, taken Taken) (stand bool, err error) {
 		for _, c := range pull.doubted {
 			p.penalize(c)
 		}
-		pull.doubted, pull.next, pull.helped = nil, taken.LastHeight+1, pull.helped || from != pull.lead.Peer
+		if pull.doubted, pull.next = nil, taken.LastHeight+1; from == pull.lead.Peer {
+			p.entry(from).reached = taken.Last
+		} else {
+			pull.helped = true
+		}
 		pull.size = min(max(taken.Count*rangeBytes/taken.Bytes, 1), peers.RangeMax)
 		if taken.Count >= order.Count {
 			pull.ordered = pull.ordered[1:]

@@ -1,0 +1,14 @@
+# Forks could push out a chain that was half fetched
+
+**How it showed.** Found by a reviewer of catch-up, with a real syncer and driver in virtual time. After a cut a node had fetched some 150 of the other side's 230 blocks when that fetch was cut short.
+Two peers then had it store 70 forks each, all signed for one slot, and it deleted the 150. In one run it still lacked the chain after five minutes. Nothing can be final until one side has the other's chain.
+
+**Cause.** A node keeps 64 forks and drops the oldest. Until the other chain beats the head it is only a fork, and a slow fetch gives way to other peers' claims after 45 s.
+
+**Fix.** The last block that each peer has sent of the chain that it claims is kept, while that peer stays. Others' answers do not count, so nobody can move it but that peer.
+
+**Test.** `TestForksDoNotPushOutAChainThatIsHalfFetched` (slow), and `TestABlockThatCatchUpHasGotToStaysUntilItNamesOthers`.
+
+**Cost.** One more fork can be kept for each peer, which at the default is 32 beside the 64. A restart forgets which they were, as does the loss of that peer.
+
+**Tried against it.** Only the tests, in which the chain now comes in about 90 s. It was not played on whole nodes.
