@@ -22,8 +22,8 @@
 //     So its fee puts it ahead of nobody.
 //   - What it takes is written to a journal before the caller hears so, and so outlives the
 //     process. The journal is synced every second: only a finalized block saves a transfer for good.
-//   - A transfer that stays out of blocks is offered to peers again, ever less often, and only a few
-//     at a time from the front of a backlog.
+//   - A transfer that stays out of blocks is offered to peers again, ever less often. In a backlog only a few
+//     are at a time, unless blocks have room for them, and take those that were offered (overdue.go).
 //
 // The pool never gives a verdict. Each of its refusals, except [ErrInvalid], holds only here and now.
 package mempool

@@ -73,6 +73,9 @@ type Pool struct {
 	blockSizes [soonBlocks]int // The transfers in the last blocks, by height.
 
 	blockPrices [soonBlocks]bucket // Likewise. See price.go.
+
+	roomFrom     [soonBlocks]bucket // Likewise. See overdue.go, for this and the next.
+	earnedOffers int
 }
 
 // Open loads what an earlier run left in the journal. Call [Pool.Run] next.
@@ -261,12 +264,16 @@ func (p *Pool) include(block *ledger.Block, ids []wire.Hash) {
 	p.skipped, p.headHeight = p.skipped || block.Header.Height > p.headHeight+1, block.Header.Height
 	p.headTimeMs, p.blockSizes[block.Header.Height%soonBlocks] = block.Header.TimeMs, len(ids)
 	p.blockPrices[block.Header.Height%soonBlocks] = p.priceOf(block, ids)
+	p.roomFrom[block.Header.Height%soonBlocks] = roomFrom(block)
 	p.waiting.blocks++
 	p.setCredible()
 	for i, id := range ids {
 		p.included.put(p.waiting.key(id), p.fingerprint(&block.Body.Transfers[i].Signature))
 		p.funds.spend(&block.Body.Transfers[i])
 		if at, e := p.waiting.find(id); e != nil {
+			if e.offers > 0 {
+				p.earnedOffers = min(p.earnedOffers+offersPerInclusion, earnedOffersMax)
+			}
 			p.waiting.remove(at)
 		}
 	}
@@ -298,10 +305,11 @@ func (p *Pool) mayBeDrained(payer ledger.Address) bool {
 // takeBack asks for no funds: what paid for an orphan may be an orphan too, and on its way back.
 // But the money may also exist only on the fork that was left, so a payer who had nothing else waiting is
 // doubted until its balance has been read, and displaces nobody.
+// Each counts as local, since the pool no longer knows which came from its own clients.
 func (p *Pool) takeBack(orphans []*item) (returned []savedTransfer) {
 	offerMs, passedMs := p.uptimeMs()+orphanOfferDelayMs, p.passedMs()
 	for _, e := range orphans {
-		e.offerAt = tenthsOf(offerMs)
+		e.offerAt, e.local = tenthsOf(offerMs), true
 		newcomer := p.waiting.held(e.transfer.Payer).count == 0
 		if e.transfer.ExpiresAtMs < passedMs {
 			p.expired.put(e.id, e.transfer.ExpiresAtMs)
@@ -309,7 +317,7 @@ func (p *Pool) takeBack(orphans []*item) (returned []savedTransfer) {
 			if newcomer {
 				p.waiting.requeue(e.transfer.Payer, true)
 			}
-			returned = append(returned, savedTransfer{Transfer: e.transfer})
+			returned = append(returned, savedTransfer{Local: true, Transfer: e.transfer})
 		}
 	}
 	return returned

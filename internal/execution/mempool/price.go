@@ -48,6 +48,10 @@ func (p *Pool) priceOf(block *ledger.Block, ids []wire.Hash) bucket {
 	if 2*prompt > len(transfers) {
 		return 0
 	}
+	return leastBucket(transfers)
+}
+
+func leastBucket(transfers []ledger.Transfer) bucket {
 	least := transfers[0].Fee
 	for i := range transfers {
 		least = min(least, transfers[i].Fee)

@@ -28,7 +28,7 @@ type schedule struct {
 	offerAt   tenths
 	cameAfter uint16 // The count of blocks then.
 	offers    uint8
-	local     bool // A client gave it to this node, which may be the only one that has it.
+	local     bool // It is from a client or an orphaned block, so this node may be the only one that has it.
 }
 
 // entry is a waiting transfer.

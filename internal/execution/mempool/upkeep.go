@@ -18,9 +18,6 @@ const (
 	remoteOfferDelayMs = 20_000
 	orphanOfferDelayMs = 2_000
 	offerDoublingsMax  = 2
-	// These keep a backlog, in which everything waits long, from flooding the links.
-	localReoffersMax  = 512
-	remoteReoffersMax = 64
 
 	// auditsMax bounds the balances that one upkeep reads.
 	auditsMax = 1024
@@ -87,37 +84,6 @@ func (p *Pool) dropSkipped() {
 	}
 }
 
-// overdue returns what is due to be offered again. It looks only at the front of the line, since
-// nothing behind that would be in a block sooner for reaching another pool.
-func (p *Pool) overdue(nowMs uint64) (due []item) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	uptimeMs := p.uptimeMs()
-	looks, local, remote := candidatesMax, localReoffersMax, remoteReoffersMax
-	if p.backlogged() {
-		// Blocks come and are full, so a long wait is no sign that a transfer was lost on the way.
-		looks, local, remote = soonTransfersMin, remoteReoffersMax, 0
-	}
-	for _, e := range p.waiting.inTurn() {
-		if !e.liveAt(nowMs) || !worthRelaying(e.expiresAtMs, nowMs) {
-			continue
-		} else if looks--; looks < 0 {
-			break
-		}
-		left := &remote
-		if e.local {
-			left = &local
-		}
-		if e.offerAt <= tenthsOf(uptimeMs) && *left > 0 {
-			*left--
-			e.offers = min(e.offers+1, offerDoublingsMax)
-			e.scheduleOffer(uptimeMs)
-			due = append(due, p.waiting.item(e))
-		}
-	}
-	return due
-}
-
 func (p *Pool) reoffer(it *item, included bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -125,7 +91,7 @@ func (p *Pool) reoffer(it *item, included bool) {
 	case e == nil:
 	case included:
 		p.waiting.remove(i)
-	case len(p.late) < localReoffersMax+remoteReoffersMax:
+	case len(p.late) < reoffersMax:
 		p.late = append(p.late, it.id)
 		await.Nudge(p.wake)
 	}
