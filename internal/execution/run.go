@@ -234,8 +234,9 @@ func (n *node) assemble(context.Context) (err error) {
 	}, freshPool{n})
 	n.txGossip = txgossip.New(txgossip.Config{
 		Host: n.host, Pool: n.pool, Legacy: func() bool { return n.chain.Settings() == nil }, Clock: n.Clock, Metrics: n.metrics,
-		NextProposalMs: n.engine.NextProposalMs, Mined: n.chain.Unfinalized,
-		Behind: func() bool { return !n.chain.Status().ServesFinal || n.syncer.Fetching() },
+		NextProposalMs: n.engine.NextProposalMs, Mined: n.chain.Unfinalized, ChainID: n.chain.ChainID(),
+		HandedOff: func() []p2p.PeerID { return n.peers.HandedOff() },
+		Behind:    func() bool { return !n.chain.Status().ServesFinal || n.syncer.Fetching() },
 	})
 	exchange := compactblock.New(compactblock.Config{Host: n.host, ChainID: n.chain.ChainID(), Find: n.engine.FindTransfers, Clock: n.Clock, Metrics: n.metrics})
 	if n.peers, err = peers.New(peers.Config{Host: n.host, Chain: n.chain, Short: exchange, Logger: n.Logger}); err != nil {

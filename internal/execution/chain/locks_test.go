@@ -132,7 +132,7 @@ func TestABlockStuckInTheStoreHoldsUpNoQuery(t *testing.T) {
 		if balance, _, err := node.Balance(query.ViewFinalized, payment.Payee); err != nil || balance != 0 {
 			t.Errorf("the finalized balance is %d (%v)", balance, err)
 		}
-		if waiting := node.Unfinalized(1); len(waiting) != 1 {
+		if waiting := node.Unfinalized(1, func(ledger.Ref) bool { return true }); len(waiting) != 1 {
 			t.Errorf("%d transfers are not final", len(waiting))
 		}
 		if receipt, err := node.ProveBlock(final.Header.Height); err != nil || receipt.Ancestry.Final != final.Header {

@@ -168,6 +168,16 @@ func (s *Set) All() []Peer {
 	return all
 }
 
+// HandedOff returns the peers that say that their heads are payloads.
+func (s *Set) HandedOff() (ids []p2p.PeerID) {
+	for _, peer := range s.All() {
+		if peer.Head != peer.LastWork {
+			ids = append(ids, peer.ID)
+		}
+	}
+	return ids
+}
+
 // Changed signals one reader that [Set.All] may have changed.
 func (s *Set) Changed() <-chan struct{} { return s.changed }
 

@@ -14,8 +14,8 @@
 //     long expired or included, or names many payers who have no money, goes unheard for a while.
 //   - What stays out of blocks is offered to every peer again, so that what was taken
 //     during a partition crosses it when it heals. A peer is sent only what it lacks (offer.go).
-//   - A node that is behind takes up no offer, and makes none.
-//   - A legacy node sends a new peer its clients' recent transfers. Its
-//     own pool lets go of them when they enter a shadow block.
+//   - A node that is behind takes up no offer, and makes none from its pool.
+//   - A legacy node's pool lets go of transfers when they enter a shadow block. So it sends a new peer its
+//     clients' recent ones, and keeps offering what its blocks hold to peers that have handed off (shadow.go).
 //   - Memory is bounded: when the pool is slow, senders are made to wait.
 package txgossip

@@ -51,13 +51,15 @@ type Pool interface {
 
 // Config is what a Gossip needs.
 type Config struct {
-	Host *p2p.Host
-	Pool Pool
+	Host    *p2p.Host
+	Pool    Pool
+	ChainID wire.Hash
 	// Legacy reports whether the node is on the old rules.
 	Legacy func() bool
-	// Mined returns the newest transfers on the node's chain. A legacy node that has just started
-	// cannot tell which of them it took while it was cut off. It may be nil.
-	Mined func(count int) []ledger.Transfer
+	// Mined returns the newest transfers on the node's chain, oldest first, going back while their blocks are wanted.
+	// HandedOff returns the peers that say that their heads are payloads. Both may be nil together.
+	Mined     func(count int, wanted func(ledger.Ref) bool) []ledger.Transfer
+	HandedOff func() []p2p.PeerID
 	// Behind reports whether the node is syncing and has much to fetch, or has yet to reach the head since it
 	// started. Its line is then kept for blocks. It may be nil.
 	Behind func() bool
@@ -77,6 +79,7 @@ type Gossip struct {
 	count     counters
 	startedAt time.Time
 	rankSeed  maphash.Seed
+	shadow    *shadow
 
 	wake chan struct{}
 	// hurry asks for arrivals to be judged before the next beat. What is sent is closed when they are.
@@ -111,7 +114,7 @@ func New(config Config) *Gossip {
 		config: config, count: newCounters(config.Metrics), startedAt: time.Now(), rankSeed: maphash.MakeSeed(),
 		wake: make(chan struct{}, 1), hurry: make(chan chan struct{}), done: make(chan struct{}),
 		router:    plumtree.New(plumtree.DefaultPolicy(), plumtree.Origin(rand.Uint32())),
-		newcomers: map[p2p.PeerID]uint64{}, drained: make(chan struct{}),
+		newcomers: map[p2p.PeerID]uint64{}, drained: make(chan struct{}), shadow: newShadow(),
 	}
 	r.senders, _ = simplelru.NewLRU[p2p.PeerID, *sender](sendersMax, nil) // Fails only on a size below 1.
 	r.stream = config.Host.Stream(p2p.StreamConfig{
@@ -123,8 +126,8 @@ func New(config Config) *Gossip {
 	r.offers, r.wants = r.idStream(offerStream, r.receiveOffer), r.idStream(wantStream, r.receiveWant)
 	config.Host.WatchPeers(r.onPeer)
 	if config.Legacy() {
-		if config.Mined != nil {
-			r.remember(config.Mined(welcomeMax))
+		if config.Mined != nil { // It cannot tell which of these it took while it was cut off.
+			r.remember(config.Mined(welcomeMax, func(ledger.Ref) bool { return true }))
 		}
 		// The last run may have died before sending these, and this one can mine them before it has a peer.
 		for _, id := range config.Pool.Submitted(welcomeMax) {
@@ -138,7 +141,9 @@ func New(config Config) *Gossip {
 
 func (r *Gossip) remember(transfers []ledger.Transfer) {
 	for i := range transfers {
-		r.own = append(r.own, ownTransfer{wire.MustMarshal(&transfers[i]), transfers[i].ExpiresAtMs})
+		encoded := wire.MustMarshal(&transfers[i])
+		r.own = append(r.own, ownTransfer{encoded, transfers[i].ExpiresAtMs})
+		r.shadow.noteOwn(encoded)
 	}
 	r.own = r.own[max(0, len(r.own)-welcomeMax):]
 }
@@ -149,6 +154,7 @@ func (r *Gossip) Run(ctx context.Context) error {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { r.gather(ctx) })
+	tasks.Go(func() { r.offerBuried(ctx) })
 	rest := time.NewTimer(beatEvery)
 	defer rest.Stop()
 	for {
@@ -292,6 +298,8 @@ func (r *Gossip) judgeArrivals() {
 	for i, err := range verdicts {
 		if errors.Is(err, mempool.ErrInvalid) {
 			r.blame(decoded[i], err)
+		} else if err == nil {
+			r.shadow.noteRelayed(p2p.PeerID(decoded[i].From), decoded[i].Encoded)
 		}
 	}
 

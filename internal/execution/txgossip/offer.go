@@ -18,7 +18,7 @@ const (
 	offerStream = "transfer-offers/1"
 	wantStream  = "transfer-wants/1"
 	idBytes     = len(wire.Hash{})
-	// idsMax is more than a pool has overdue at a time.
+	// idsMax is the most that a pool has overdue at a time.
 	idsMax = 1024
 	// transferBytes is the size of a transfer without a memo, or a little less.
 	transferBytes = 150
@@ -112,6 +112,8 @@ func (r *Gossip) receiveWant(from p2p.PeerID, ids []wire.Hash) {
 	for _, id := range ids {
 		if transfer, waiting := r.config.Pool.Get(id); waiting {
 			encoded = append(encoded, wire.MustMarshal(&transfer))
+		} else if buried, found := r.shadow.get(id); found {
+			encoded = append(encoded, buried)
 		}
 	}
 	if r.config.Host.AllowBurst(from, max(0, sizeOf(encoded)-len(ids)*transferBytes)) {
@@ -131,7 +133,7 @@ func sizeOf(encoded [][]byte) (bytes int) {
 
 // welcomeNewcomers sends them a legacy node's recent transfers, which its pool may have let go of. Each welcome is
 // charged to the newcomer's subnet, since anyone can join under a new name every second. One that cannot be
-// afforded waits, because nothing else would bring those transfers.
+// afforded waits.
 func (r *Gossip) welcomeNewcomers() {
 	due := r.takeNewcomersDue()
 	if len(due) == 0 {

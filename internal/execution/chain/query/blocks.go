@@ -122,11 +122,12 @@ func (m *Moment) Newest(liveAtMs uint64, transfersEnough int, wanted func(ledger
 	return blocks
 }
 
-// Unfinalized returns about count of the newest transfers in blocks that are not final, oldest first.
-func (r *Reader) Unfinalized(count int) (transfers []ledger.Transfer) {
+// Unfinalized returns about count of the newest transfers in blocks that are not final, oldest first. It goes back
+// only while the blocks are wanted.
+func (r *Reader) Unfinalized(count int, wanted func(ledger.Ref) bool) (transfers []ledger.Transfer) {
 	m := r.Now()
 	defer m.Close()
-	blocks := m.Newest(m.at.WallMs(), count, func(ledger.Ref) bool { return true })
+	blocks := m.Newest(m.at.WallMs(), count, wanted)
 	for _, block := range slices.Backward(blocks) {
 		transfers = append(transfers, block.Body.Transfers...)
 	}

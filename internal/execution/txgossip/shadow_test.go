@@ -1,0 +1,201 @@
+package txgossip
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
+	"github.com/larchmont-pay/larchmont/internal/execution/mempool"
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// miner is a node with a chain, in which everyone has the same balance.
+type miner struct {
+	*node
+	balance atomic.Uint64
+
+	mu     sync.Mutex
+	blocks [][]ledger.Transfer
+}
+
+func (m *miner) TipBalance(ledger.Address) ledger.Amount { return ledger.Amount(m.balance.Load()) }
+func (m *miner) Includes(wire.Hash, uint64) bool         { return false }
+
+// newMiner returns an upgraded node, or a legacy one that takes those others to have handed off. Its host has not started.
+func newMiner(t *testing.T, config p2p.Config, legacy bool, handedOff ...*miner) *miner {
+	m := &miner{node: &node{host: p2ptest.New(t, config)}}
+	m.balance.Store(balance)
+	var err error
+	if m.pool, err = mempool.Open(mempool.Config{TransfersMax: 200_000, FS: vfs.NewMem(), Dir: "pool"}, m); err != nil {
+		t.Fatal(err)
+	}
+	m.Gossip = New(Config{
+		Host: m.host, Pool: m.pool, Legacy: func() bool { return legacy }, NextProposalMs: m.proposalMs.Load, Mined: m.mined,
+		HandedOff: func() (ids []p2p.PeerID) {
+			for _, peer := range handedOff {
+				if m.host.Connected(peer.host.ID()) {
+					ids = append(ids, peer.host.ID())
+				}
+			}
+			return ids
+		},
+	})
+	p2ptest.Start(t, m.pool.Run)
+	p2ptest.Start(t, m.Run)
+	return m
+}
+
+func (m *miner) mine(transfers ...ledger.Transfer) {
+	block := &ledger.Block{Body: ledger.Body{Transfers: transfers}}
+	m.pool.HeadMoved(nil, []blocktree.Contents{{Block: block, IDs: block.Body.IDs(wire.Hash{})}})
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.blocks = append(m.blocks, transfers)
+}
+
+func (m *miner) mined(count int, wanted func(ledger.Ref) bool) (transfers []ledger.Transfer) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for i := len(m.blocks) - 1; i >= 0 && len(transfers) < count && wanted(ledger.Ref{Hash: wire.Hash{byte(i)}}); i-- {
+		transfers = slices.Concat(m.blocks[i], transfers)
+	}
+	return transfers
+}
+
+func TestATransferThatTheRealChainRefusedAtFirstReachesItFromAShadowBlock(t *testing.T) {
+	for name, c := range map[string]struct{ mined, relayed bool }{
+		"control": {}, "its own client's": {mined: true}, "a legacy neighbour's": {mined: true, relayed: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p2ptest.Bubble(t, func(t *testing.T) {
+				upgraded := newMiner(t, p2ptest.Config(), false)
+				upgraded.balance.Store(0) // The payer's funding has yet to reach the real chain.
+				p2ptest.Start(t, upgraded.host.Run)
+				legacy := newMiner(t, p2ptest.Config(upgraded.host), true, upgraded)
+				p2ptest.Start(t, legacy.host.Run)
+				time.Sleep(5 * time.Second)
+				transfer, id := signed(1)
+				if c.relayed {
+					if err := legacy.receive("neighbour", pushing(wire.MustMarshal(&transfer))); err != nil {
+						t.Fatal(err)
+					}
+				} else {
+					legacy.submit(t, transfer)
+				}
+				if time.Sleep(time.Second); c.mined {
+					legacy.mine(transfer)
+				}
+				if time.Sleep(10 * time.Second); upgraded.pool.Has(id) {
+					t.Fatal("it was not refused")
+				}
+				upgraded.balance.Store(balance)
+				upgraded.mine()
+				if time.Sleep(25 * time.Second); !upgraded.pool.Has(id) {
+					t.Error("it was never offered again")
+				}
+			})
+		})
+	}
+}
+
+func TestALegacyNodeThatWasCutOffPassesOnMoreThanItsWelcomeHolds(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		upgraded := newMiner(t, p2ptest.Config(), false)
+		p2ptest.Start(t, upgraded.host.Run)
+		legacy := newMiner(t, p2ptest.Config(upgraded.host), true, upgraded)
+		transfers, _ := backlog(welcomeMax + 100)
+		for _, transfer := range transfers {
+			legacy.submit(t, transfer)
+		}
+		time.Sleep(time.Second)
+		legacy.mine(transfers...)
+		p2ptest.Start(t, legacy.host.Run)
+		if time.Sleep(30 * time.Second); upgraded.pool.Len() != len(transfers) {
+			t.Errorf("%d of %d arrived", upgraded.pool.Len(), len(transfers))
+		}
+	})
+}
+
+func TestALegacyNodeOffersNeitherBeforeTheHandoffNorWhatCameFromTheRealChain(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		upgraded := newMiner(t, p2ptest.Config(), false)
+		p2ptest.Start(t, upgraded.host.Run)
+		after, before := newMiner(t, p2ptest.Config(upgraded.host), true, upgraded), newMiner(t, p2ptest.Config(upgraded.host), true)
+		p2ptest.Start(t, after.host.Run)
+		time.Sleep(5 * time.Second)
+		transfers, ids := backlog(2)
+		upgraded.submit(t, transfers[0])
+		p2ptest.Await(t, "it has been relayed", func() bool { return after.pool.Has(ids[0]) })
+		p2ptest.Start(t, before.host.Run)
+		after.mine(transfers...)
+		before.mine(transfers...)
+		time.Sleep(5 * time.Second)
+		holds := func(m *miner, id wire.Hash) bool { _, found := m.shadow.get(id); return found }
+		if holds(after, ids[0]) || !holds(after, ids[1]) || holds(before, ids[1]) {
+			t.Errorf("it holds the real chain's: %v; another: %v; and that before the handoff: %v",
+				holds(after, ids[0]), holds(after, ids[1]), holds(before, ids[1]))
+		}
+		if time.Sleep(time.Minute); holds(after, ids[1]) {
+			t.Error("it holds one that has expired")
+		}
+	})
+}
+
+// buryNumbered buries one of a client's, and then many more.
+func buryNumbered(count int, own bool) (s *shadow, first wire.Hash) {
+	s = newShadow()
+	for i := range 1 + count {
+		b := new(buried)
+		binary.LittleEndian.PutUint32(b.id[:], uint32(i))
+		if b.encoded = b.id[:]; own || i == 0 {
+			s.noteOwn(b.encoded)
+		}
+		s.bury(b)
+	}
+	return s, wire.Hash{}
+}
+
+func TestEveryBuriedTransferHasItsTurnInListsOfABoundedSize(t *testing.T) {
+	const count = 30_000
+	s, _ := buryNumbered(count, true)
+	offered := map[wire.Hash]bool{}
+	for second := range uint64(60) {
+		ids := s.takeDue(1000 * second)
+		if len(ids) > idsMax {
+			t.Fatalf("%d were offered at once", len(ids))
+		}
+		for _, id := range ids {
+			offered[id] = true
+		}
+	}
+	if len(offered) != 1+count {
+		t.Errorf("%d of %d were offered in a minute", len(offered), 1+count)
+	}
+}
+
+func TestOthersTransfersDoNotMakeALegacyNodeForgetItsClients(t *testing.T) {
+	s, first := buryNumbered(buriedMax, false)
+	if !slices.Contains(s.takeDue(0), first) || len(s.byID) > buriedMax {
+		t.Errorf("its client's was not offered, or %d are too many", len(s.byID))
+	}
+}
+
+func TestKnownIssueALegacyNodeOffersOnlyTheNewestOfAVastNumberOfBuriedTransfers(t *testing.T) {
+	var symptom error
+	s, first := buryNumbered(buriedMax, true)
+	if _, found := s.get(first); !found {
+		symptom = errors.New("the oldest has been forgotten, though it has not expired")
+	}
+	knownissue.Shows(t, symptom)
+}
