@@ -77,6 +77,9 @@ type Config struct {
 	// OnHeadChange hears of each commit, in order, and holds up the next. It may read the Chain but not
 	// change it. Open calls neither function, so they may refer to a pool that is made afterwards.
 	OnHeadChange func(HeadChange)
+	// BeforeDrop hears of blocks before the commit that drops them, so that their transfers can be saved first.
+	// OnHeadChange is later given the same blocks. Open does not call this either.
+	BeforeDrop func([]blocktree.Contents)
 }
 
 // HeadChange is one change to the chain on disk.
@@ -210,6 +213,9 @@ func (c Config) withDefaults() Config {
 	}
 	if c.Verified == nil {
 		c.Verified = func(wire.Hash, *ledger.Signature) bool { return false }
+	}
+	if c.BeforeDrop == nil {
+		c.BeforeDrop = func([]blocktree.Contents) {}
 	}
 	if c.OnHeadChange == nil {
 		c.OnHeadChange = func(HeadChange) {}

@@ -84,3 +84,33 @@ func TestANodeGoesOnServingWhileItChangesToAPrivateForkUnlessThatIsVeryLong(t *t
 		})
 	}
 }
+
+func TestThePoolHearsOfEachOrphanWhileTheChainStillHasIt(t *testing.T) {
+	for _, depth := range []int{1, branch.BlocksMax + 4} {
+		net := chaintest.NewNetwork(t)
+		var node *chaintest.Node
+		saved, dropped := map[*ledger.Block]bool{}, 0
+		node = net.Node(nil, func(c *chain.Config) {
+			c.BeforeDrop = func(blocks []blocktree.Contents) {
+				for _, contents := range blocks {
+					header := &contents.Block.Header
+					saved[contents.Block] = node.HashAt(header.Height) == header.Hash()
+				}
+			}
+			c.OnHeadChange = func(change chain.HeadChange) {
+				for _, contents := range change.Dropped {
+					if dropped++; !saved[contents.Block] {
+						t.Errorf("block %d was dropped before it was saved", contents.Block.Header.Height)
+					}
+				}
+			}
+		})
+		node.Extend(ledger.KindWork, node.GenesisBlock(), depth)
+		miner := net.Node(nil)
+		first := miner.Mine(miner.GenesisBlock(), net.Pay(0, net.Address(1), 1))
+		node.Take(append([]*ledger.Block{first}, miner.Extend(ledger.KindWork, first, depth)...)...)
+		if dropped != depth || len(saved) != depth {
+			t.Errorf("of %d blocks, %d were saved and %d dropped", depth, len(saved), dropped)
+		}
+	}
+}

@@ -61,6 +61,7 @@ type Pool struct {
 	included   *recent[uint64]      // Fingerprints of the signatures lately included in the head chain, by the ids' keys.
 	expired    *recent[wire.Hash]   // The expiries of transfers that left unincluded.
 	funds      funds
+	returning  map[*ledger.Block]bool // From [Pool.SaveOrphans] until [Pool.HeadMoved].
 	outbox     []ledger.Transfer
 	late       []wire.Hash // The ids for [Pool.TakeOverdue].
 	headHeight uint64
@@ -81,16 +82,17 @@ type Pool struct {
 // Open loads what an earlier run left in the journal. Call [Pool.Run] next.
 func Open(config Config, head Ledger) (*Pool, error) {
 	p := &Pool{
-		config:   config,
-		ledger:   head,
-		opened:   config.Clock.Mono(),
-		seed:     maphash.MakeSeed(),
-		wake:     make(chan struct{}, 1),
-		waiting:  newQueues(config.MinFee),
-		ceiling:  backlogFree,
-		checking: map[wire.Hash]uint64{},
-		included: newRecent[uint64](includedGenerationMax),
-		expired:  newRecent[wire.Hash](expiredGenerationMax),
+		config:    config,
+		ledger:    head,
+		opened:    config.Clock.Mono(),
+		seed:      maphash.MakeSeed(),
+		wake:      make(chan struct{}, 1),
+		waiting:   newQueues(config.MinFee),
+		ceiling:   backlogFree,
+		checking:  map[wire.Hash]uint64{},
+		returning: map[*ledger.Block]bool{},
+		included:  newRecent[uint64](includedGenerationMax),
+		expired:   newRecent[wire.Hash](expiredGenerationMax),
 	}
 	p.minFee.Store(uint64(config.MinFee))
 	p.followVersion(config.Version)
@@ -216,6 +218,25 @@ func (p *Pool) TakeOverdue() (ids []wire.Hash) {
 	return ids
 }
 
+// SaveOrphans journals the transfers of blocks that are about to leave the head chain. Otherwise a node that was killed
+// before [Pool.HeadMoved] heard of that would have them in neither its chain nor its pool.
+func (p *Pool) SaveOrphans(blocks []blocktree.Contents) {
+	for _, contents := range blocks {
+		p.mu.Lock()
+		p.returning[contents.Block] = true
+		p.mu.Unlock()
+		p.journal.append(savedOrphans(contents.Block))
+	}
+}
+
+func savedOrphans(block *ledger.Block) []savedTransfer {
+	saved := make([]savedTransfer, len(block.Body.Transfers))
+	for i := range saved {
+		saved[i] = savedTransfer{Local: true, Transfer: block.Body.Transfers[i]}
+	}
+	return saved
+}
+
 // HeadMoved follows the head chain: its transfers leave, and those of the blocks that left it
 // return. Removed blocks come highest first. A long reorganisation may come in pieces, as long as all removals come first.
 func (p *Pool) HeadMoved(removed, added []blocktree.Contents) {
@@ -237,6 +258,7 @@ func (p *Pool) HeadMoved(removed, added []blocktree.Contents) {
 	returned := p.takeBack(orphans)
 	for _, contents := range removed {
 		p.doubtPayees(contents.Block)
+		delete(p.returning, contents.Block)
 	}
 	p.mu.Unlock()
 	p.journal.append(returned)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
@@ -86,5 +87,29 @@ func TestTransfersThatASnapshotBroughtIntoTheChainLeaveThePool(t *testing.T) {
 		if b.wantHeld(unpaid...); b.SuggestedFee() != 1 {
 			t.Errorf("%s: the suggested fee is %d", name, b.SuggestedFee())
 		}
+	}
+}
+
+func TestOrphansOutliveAKillBeforeThePoolHasHeardThatTheirBlockIsGone(t *testing.T) {
+	for name, then := range map[string]func(*bench, []blocktree.Contents){
+		"control":         func(b *bench, gone []blocktree.Contents) { b.HeadMoved(gone, nil) },
+		"at once":         func(*bench, []blocktree.Contents) {},
+		"after a rewrite": func(b *bench, _ []blocktree.Contents) { b.tick() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			fs := vfs.NewMem()
+			b := newBench(t, 10, fs)
+			mined := b.fill(1, 3)
+			block := b.block(mined...)
+			b.HeadMoved(nil, block)
+			if err := b.journal.rewrite(b.snapshot); err != nil {
+				t.Fatal(err)
+			}
+			b.open(b.config, fs) // Its first upkeep rewrites the journal again.
+			b.SaveOrphans(block)
+			then(b, block)
+			b.open(b.config, fs)
+			b.wantHeld(mined...)
+		})
 	}
 }

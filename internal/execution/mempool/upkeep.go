@@ -2,6 +2,7 @@ package mempool
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -182,6 +183,16 @@ func (p *Pool) shed(address ledger.Address, balance ledger.Amount) (dropped bool
 
 // snapshot writes all that a restart should find, a record at a time.
 func (p *Pool) snapshot(write func(*record)) {
+	// These come first, so that a transfer which returns meanwhile is in one list or the other.
+	p.mu.Lock()
+	returning := slices.Collect(maps.Keys(p.returning))
+	p.mu.Unlock()
+	for _, block := range returning {
+		for chunk := range slices.Chunk(savedOrphans(block), recordItemsMax) {
+			write(&record{Transfers: chunk})
+		}
+	}
+
 	var r record
 	for it := range p.copies(p.firstInTurn(p.config.TransfersMax)) {
 		if r.Transfers = append(r.Transfers, savedTransfer{Local: it.local, Transfer: it.transfer}); len(r.Transfers) == recordItemsMax {
