@@ -263,7 +263,7 @@ func TestARequestNamesOneOrderOnOneChain(t *testing.T) {
 		t.Errorf("%+v, %v", got, err)
 	}
 	for _, bad := range []string{uri + "&amount=1", uri + "&fee=9", order.Request(wire.Hash{2}), uri[1:],
-		strings.Replace(uri, "amount=1250&", "", 1)} {
+		strings.Replace(uri, "amount=1250&", "", 1), uri[:len(uri)-32] + strings.Repeat("0", 32)} {
 		if _, err := ParseRequest(bad, chainID); err == nil {
 			t.Errorf("%s was taken", bad)
 		}

@@ -26,6 +26,14 @@ func ParseReference(text string) (reference ledger.Reference, _ error) {
 	return reference, nil
 }
 
+// SetReference reads what [ParseReference] does, but refuses zero, for which an order would be given random bytes.
+func (o *Order) SetReference(text string) (err error) {
+	if o.Reference, err = ParseReference(text); err == nil && o.Reference == (ledger.Reference{}) {
+		err = errors.New("a reference of zero stands for none; number orders from 1")
+	}
+	return err
+}
+
 // Request returns the URI by which a payee asks for an order to be paid on one chain:
 //
 //	larchmont:ADDRESS?amount=N&chain=CHAIN_ID[&memo=TEXT][&reference=HEX]
@@ -64,7 +72,7 @@ func ParseRequest(uri string, chainID wire.Hash) (order Order, err error) {
 		err = order.Amount.UnmarshalText([]byte(query.Get("amount")))
 	}
 	if err == nil && query.Has("reference") {
-		order.Reference, err = ParseReference(query.Get("reference"))
+		err = order.SetReference(query.Get("reference"))
 	}
 	if err != nil {
 		return Order{}, fmt.Errorf("the payment request: %w", err)

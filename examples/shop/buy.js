@@ -1,10 +1,10 @@
 // A customer. Usage: node buy.js SHOP_URL KEY_FILE PURCHASE_FILE
-// Run it again with the same purchase file, after a crash at any point, and it still pays once.
+// Run it again with the same purchase file, after a crash at any point or at the same time, and it still pays once.
 import { Client, signerFromSeed } from "@larchmont/sdk";
 import { readFileSync } from "node:fs";
 import { dirname, join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
-import { checkpointAt, load, store } from "./store.js";
+import { checkpointAt, create, load } from "./store.js";
 
 const [shopURL, keyFile, purchaseFile] = process.argv.slice(2);
 const client = new Client({
@@ -20,7 +20,12 @@ async function payOnce() {
 
   const { request } = await askShop("POST", "/orders");
   const signer = signerFromSeed(readFileSync(keyFile, "utf8"));
-  return client.pay(signer, request, { save: (transfer) => store(purchaseFile, transfer) });
+  try {
+    return await client.pay(signer, request, { save: (transfer) => create(purchaseFile, transfer) });
+  } catch (error) {
+    if (error.code !== "EEXIST") throw error;
+    return client.settle(load(purchaseFile)); // Another run saved first. Ours was never sent.
+  }
 }
 
 const outcome = await payOnce();

@@ -3,10 +3,12 @@ import {
   closeSync,
   existsSync,
   fsyncSync,
+  linkSync,
   mkdirSync,
   openSync,
   readFileSync,
   renameSync,
+  rmSync,
   writeFileSync,
 } from "node:fs";
 import { dirname } from "node:path";
@@ -20,6 +22,11 @@ export function store(path, value) {
   write(path, JSON.stringify(value));
 }
 
+/** Like `store`, but it throws `EEXIST` if the file is there, even if another process has only just made it. */
+export function create(path, value) {
+  write(path, JSON.stringify(value), linkSync);
+}
+
 /** Keeps a client's checkpoint in a file, of the kind that `larchmont receipt checkpoint` writes. */
 export function checkpointAt(path) {
   return { load: () => read(path), save: (text) => write(path, text) };
@@ -29,11 +36,15 @@ function read(path) {
   return existsSync(path) ? readFileSync(path, "utf8") : undefined;
 }
 
-function write(path, text) {
+function write(path, text, publish = renameSync) {
   makeFolder(dirname(path));
   const draft = `${path}.${process.pid}.draft`;
   writeFileSync(draft, text, { flush: true });
-  renameSync(draft, path);
+  try {
+    publish(draft, path);
+  } finally {
+    rmSync(draft, { force: true });
+  }
   syncFolder(dirname(path));
 }
 

@@ -62,9 +62,12 @@ func currencyOf(cmd *cobra.Command) (*network.Currency, error) {
 	return file.Currency, nil
 }
 
+// logger keeps standard output for the answer. Only `webhooks` has none, and there the JSON lines are what it prints.
 func logger(cmd *cobra.Command) *slog.Logger {
-	if wantsJSON(cmd) {
+	if wantsJSON(cmd) && cmd.Name() == "webhooks" {
 		return slog.New(slog.NewJSONHandler(cmd.OutOrStdout(), nil))
+	} else if wantsJSON(cmd) {
+		return slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), nil))
 	}
 	return slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
 }

@@ -101,17 +101,22 @@ func writeEncrypted(
 }
 
 func showKey(cmd *cobra.Command, args []string) error {
-	seed, locked, err := readKeyFile(args[0])
+	address, encrypted, err := addressOfKey(args[0])
 	if err != nil {
 		return err
 	}
-	var address ledger.Address
-	if locked != nil {
-		address = locked.Address
-	} else {
-		address = client.KeyFromSeed(seed).Address()
+	return show(cmd, map[string]any{"address": address, "file": args[0], "encrypted": encrypted}, "%s", address)
+}
+
+// addressOfKey needs no password.
+func addressOfKey(path string) (_ ledger.Address, encrypted bool, _ error) {
+	seed, locked, err := readKeyFile(path)
+	if err != nil {
+		return ledger.Address{}, false, err
+	} else if locked != nil {
+		return locked.Address, true, nil
 	}
-	return show(cmd, map[string]any{"address": address, "file": args[0], "encrypted": locked != nil}, "%s", address)
+	return client.KeyFromSeed(seed).Address(), false, nil
 }
 
 // readKeyFile returns the seed if the file is plain, and otherwise what holds it.

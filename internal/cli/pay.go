@@ -57,10 +57,7 @@ func payCommand() *cobra.Command {
 	flags.BoolVar(&p.order.Urgent, "urgent", false, "pay the highest fee that a node suggests, within the limit")
 	flags.Var(textFlag{&p.order.FeeMax, "amount"}, "fee-limit",
 		"the most that the fee may be (default: 100 times the network's least)")
-	flags.Func("reference", "a UUID, or 16 bytes in `hex` (default: random)", func(text string) (err error) {
-		p.order.Reference, err = client.ParseReference(text)
-		return err
-	})
+	flags.Func("reference", "a UUID, or 16 bytes in `hex` (default: random)", p.order.SetReference)
 	memo := flags.String("memo", "", "up to 160 bytes of text, which everyone can read")
 	flags.DurationVar(&p.order.Lifetime, "lifetime", client.DefaultLifetime, "how long until the transfer expires")
 	flags.StringVar(&p.saveFile, "save", "", "keep the signed transfer in this file before sending it")
@@ -101,6 +98,9 @@ func (p *payment) readFlags(cmd *cobra.Command) error {
 	}
 	if p.until != string(rest.Finalized) && p.until != string(rest.Included) {
 		return fmt.Errorf("--until is %q; give finalized or included", p.until)
+	}
+	if cmd.Flags().Changed("fee-limit") && p.order.FeeMax == 0 { // In an order, zero stands for the default.
+		return errors.New("--fee-limit is 0, and every transfer has a fee")
 	}
 	currency, err := currencyOf(cmd)
 	if err != nil || !described {
@@ -197,6 +197,10 @@ func (p *payment) resume() (ledger.Transfer, error) {
 	if p.keyFile != "" && !same {
 		return transfer, fmt.Errorf("%s holds another payment, of %s to %s; give each payment its own file", p.saveFile,
 			transfer.Amount, transfer.Payee)
+	}
+	// The key need not be at hand to send a saved transfer again.
+	if payer, _, err := addressOfKey(p.keyFile); err == nil && payer != transfer.Payer {
+		return transfer, fmt.Errorf("%s holds a payment by another payer, %s; give each payment its own file", p.saveFile, transfer.Payer)
 	}
 	return transfer, nil
 }

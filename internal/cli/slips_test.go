@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/spf13/cobra"
+
 	"github.com/larchmont-pay/larchmont/internal/backup"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/keystore"
@@ -126,4 +128,29 @@ func TestNoValidatorIsMadeInAHomeWhoseKeysHaveTwoPasswords(t *testing.T) {
 		t.Fatal(err)
 	}
 	succeed(t, "validator create --home h")
+}
+
+func TestPayTakesNoZeroForItsDefaultAndNoOtherPayersFileForItsOwn(t *testing.T) {
+	account := enterNetwork(t)
+	succeed(t, "keys new other.key")
+	pay := "pay --sign-only --network network.json --save saved.json --amount 5 --to " + succeed(t, "keys new payee.key")
+	refuse(t, pay+" --key owner.key --reference "+strings.Repeat("0", 32), "zero")
+	refuse(t, pay+" --key owner.key --fee-limit 0", "--fee-limit is 0")
+	for range 2 {
+		succeed(t, pay+" --key owner.key --fee-limit 1000 --reference "+strings.Repeat("0", 31)+"1")
+	}
+	refuse(t, pay+" --key other.key", "another payer, "+account)
+}
+
+func TestAWarningDoesNotSpoilAnAnswerInJSON(t *testing.T) {
+	for name, toOutput := range map[string]bool{"statement": false, "webhooks": true} {
+		var out, errOut strings.Builder
+		cmd := &cobra.Command{Use: name}
+		cmd.Flags().Bool("json", true, "")
+		cmd.SetOut(&out)
+		cmd.SetErr(&errOut)
+		if logger(cmd).Warn("a node is away"); out.Len() > 0 != toOutput || errOut.Len() > 0 == toOutput {
+			t.Errorf("%s printed %q, and %q as an error", name, &out, &errOut)
+		}
+	}
 }

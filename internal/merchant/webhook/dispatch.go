@@ -62,9 +62,10 @@ func newDispatcher(subscriptions []Subscription, events *queue, log *slog.Logger
 			IdleConnTimeout: time.Minute, MaxResponseHeaderBytes: answerHeadersMax,
 		},
 	}
-	endpoints := map[string]*endpoint{}
+	endpoints, servers := map[string]*endpoint{}, map[string]*server{}
 	for _, s := range subscriptions {
-		if target, err := url.Parse(s.URL); err != nil || target.Scheme != "http" && target.Scheme != "https" {
+		target, err := url.Parse(s.URL)
+		if err != nil || target.Scheme != "http" && target.Scheme != "https" {
 			return nil, fmt.Errorf("the URL of %s, %q, does not begin http:// or https://", s.Account, s.URL)
 		}
 		signer, err := standardwebhooks.NewWebhook(s.Secret)
@@ -74,8 +75,11 @@ func newDispatcher(subscriptions []Subscription, events *queue, log *slog.Logger
 		if d.serves(s.Account) {
 			return nil, fmt.Errorf("%s is listed twice; give each account one URL", s.Account)
 		}
+		if servers[target.Host] == nil {
+			servers[target.Host] = new(server)
+		}
 		if endpoints[s.URL] == nil {
-			endpoints[s.URL] = &endpoint{url: s.URL}
+			endpoints[s.URL] = &endpoint{url: s.URL, server: servers[target.Host]}
 		}
 		a := &account{address: s.Account, endpoint: endpoints[s.URL], signer: signer}
 		d.accounts[s.Account] = a
@@ -159,6 +163,10 @@ func (d *dispatcher) post(ctx context.Context, a *account, event *message) error
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, a.endpoint.url, bytes.NewReader(event.body))
 	if err != nil {
 		return err
+	}
+	if user := request.URL.User; user != nil { // Only a client would do this by itself.
+		password, _ := user.Password()
+		request.SetBasicAuth(user.Username(), password)
 	}
 	request.Header.Set("Content-Type", "application/json")
 	request.Header.Set(standardwebhooks.HeaderWebhookID, event.id)

@@ -32,6 +32,7 @@ type account struct {
 // endpoint is a URL, and the accounts that wait to deliver to it.
 type endpoint struct {
 	url        string
+	server     *server
 	line       []*account
 	attempts   int
 	failing    bool
@@ -41,6 +42,16 @@ type endpoint struct {
 
 func (e *endpoint) wantsPlace() bool {
 	return len(e.line) > 0 && (e.attempts == 0 || !e.failing && e.attempts < endpointAttemptsMax)
+}
+
+// A server may have a URL for each account, and hang at all of them. So it gets a place only while it holds fewer
+// than are free in that pool: half if it is alone, and with others still some are left.
+type server struct{ healthy, failing share }
+
+// share is a server's places in a pool, and its endpoints that were turned away from that pool's line.
+type share struct {
+	attempts int
+	parked   []*endpoint
 }
 
 // pool is a bounded number of places, which endpoints take in turn.
@@ -89,6 +100,12 @@ func (s *schedule) startIn(p *pool, attemptsMax int) *account {
 		if p.line, e.listed = p.line[1:], nil; !e.wantsPlace() {
 			continue // It has begun to fail since it was listed, and finish will list it again.
 		}
+		held := s.shareOf(e, p)
+		if held.attempts >= attemptsMax-p.attempts {
+			held.parked, e.listed = append(held.parked, e), p
+			continue
+		}
+		held.attempts++
 		a := e.line[0]
 		e.line, a.woken, a.pool = e.line[1:], false, p
 		e.attempts++
@@ -99,10 +116,28 @@ func (s *schedule) startIn(p *pool, attemptsMax int) *account {
 	return nil
 }
 
+func (s *schedule) shareOf(e *endpoint, p *pool) *share {
+	if p == &s.failing {
+		return &e.server.failing
+	}
+	return &e.server.healthy
+}
+
+// release puts parked endpoints back in line: one for the place that was freed, and one in case there is now more room.
+// After a server's last attempt it takes all, since nothing else would.
+func (held *share) release(p *pool) {
+	count := min(2, len(held.parked))
+	if held.attempts--; held.attempts == 0 {
+		count = len(held.parked)
+	}
+	p.line, held.parked = append(p.line, held.parked[:count]...), held.parked[count:]
+}
+
 // finish frees an attempt's place. After a refusal the caller puts the account in line again, later.
 func (s *schedule) finish(r result) {
 	a, e := r.account, r.account.endpoint
 	a.pool.attempts--
+	s.shareOf(e, a.pool).release(a.pool)
 	e.attempts--
 	if a.next = r.next; !r.empty {
 		e.failing = r.refusal != nil

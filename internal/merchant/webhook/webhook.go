@@ -69,6 +69,21 @@ type position struct {
 	NowMs int64 `json:"now_ms,omitempty"`
 }
 
+// decodePosition refuses any other file, which the next save would replace. It might be a key.
+func decodePosition(data []byte) (saved position, _ error) {
+	var marks struct {
+		ChainID *wire.Hash `json:"chain_id"`
+		Cursor  *string    `json:"cursor"`
+	}
+	if err := json.Unmarshal(data, &marks); err != nil {
+		return saved, err
+	} else if marks.ChainID == nil || marks.Cursor == nil {
+		return saved, errors.New("it is some other file; give the cursor a file of its own")
+	}
+	err := json.Unmarshal(data, &saved)
+	return saved, err
+}
+
 // Run delivers until ctx ends.
 func Run(ctx context.Context, config Config) error {
 	events, err := openQueue(config.CursorFile + ".queue")
@@ -172,7 +187,7 @@ func (f *follower) resume(ctx context.Context) (from client.Cursor, chainID wire
 	}
 	var saved position
 	if err == nil {
-		err = json.Unmarshal(data, &saved)
+		saved, err = decodePosition(data)
 	}
 	if err == nil && saved.Cursor != client.CursorNow {
 		from, err = client.ParseCursor(saved.Cursor)

@@ -183,7 +183,7 @@ func TestFailingEndpointsTakeNoPlaceFromHealthyOnes(t *testing.T) {
 		}
 		return started
 	}
-	crowded := &endpoint{}
+	crowded := &endpoint{server: new(server)}
 	for range healthyAttemptsMax {
 		s.wake(&account{endpoint: crowded})
 	}
@@ -191,7 +191,7 @@ func TestFailingEndpointsTakeNoPlaceFromHealthyOnes(t *testing.T) {
 		t.Fatalf("one endpoint took %d places", len(started))
 	}
 	for range 2 * healthyAttemptsMax {
-		dead := &account{endpoint: &endpoint{}}
+		dead := &account{endpoint: &endpoint{server: new(server)}}
 		s.wake(dead)
 		if !slices.Contains(startAll(), dead) {
 			t.Fatal("a new endpoint had to wait for those that fail")

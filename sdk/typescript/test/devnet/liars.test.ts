@@ -140,6 +140,27 @@ test("both libraries refund one payment at once, and again later, and it is paid
   ]);
 });
 
+test("the example's customer, run twice at once with one purchase file, pays once", limit, async (t) => {
+  const payee = newSigner().address;
+  const asking: (() => void)[] = [];
+  const counter = createServer(({ method }, answer) => {
+    const order = { request: `larchmont:${payee}?amount=9&chain=${devnet.chain_id}`, shipped: true };
+    const send = () => void answer.end(JSON.stringify(order));
+    if (method !== "POST") send();
+    else if (asking.push(send) === 2) asking.forEach((waiting) => waiting()); // Both have found no file.
+  });
+  t.after(() => counter.close());
+  const args = [inRepository("examples/shop/buy.js"), `http://127.0.0.1:${await listen(counter)}`];
+  const buy = async () => {
+    const files = [inDevnet("payer.key"), inDevnet("customer/purchase.json")];
+    const child = spawn(process.execPath, [...args, ...files], { env: { ...env, LARCHMONT_NODE: honest.url } });
+    return (await once(child, "close"))[0];
+  };
+  assert.deepEqual(await Promise.all([buy(), buy()]), [0, 0]);
+  await quiet(t);
+  assert.equal((await feedOf(payee)).length, 1);
+});
+
 test("an empty wallet is not final until its transfer has provably expired", limit, async () => {
   const client = connect();
   const refused = await client.pay(pauper, { payee: shop.address, amount: 5n, lifetimeMs: 4000 }, { timeoutMs: 2500 });

@@ -1,0 +1,13 @@
+# One hung server with a URL for each account held up every other's webhooks
+
+**How it showed.** Found by the tester of the clients, on real processes. With 3,000 such accounts, a payment to another merchant was delivered 73 s late.
+
+**Cause.** Places were shared out by URL, and each URL that had not been tried held one of the 512 for 15 s.
+
+**Fix.** A server, which is a host and port, gets a place only while it holds fewer than are free.
+
+**Test.** `TestAHungServerWithAURLForEachAccountDelaysNoOther`.
+
+**Cost.** One server now has at most 256 deliveries at once. Its own sound URLs still wait behind its hung ones, and over 512 servers that hang at once still delay others until each has failed.
+
+**Tried against it.** The tester's script was run again.
