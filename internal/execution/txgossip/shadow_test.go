@@ -1,6 +1,7 @@
 package txgossip
 
 import (
+	"crypto/ed25519"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -56,6 +57,19 @@ func newMiner(t *testing.T, config p2p.Config, legacy bool, handedOff ...*miner)
 	return m
 }
 
+func (m *miner) knowsOfHandoff() bool {
+	m.shadow.mu.Lock()
+	defer m.shadow.mu.Unlock()
+	return len(m.shadow.handedOff) > 0
+}
+
+// lasting is like signed, but outlives the slowest run.
+func lasting(amount int) (ledger.Transfer, wire.Hash) {
+	transfer := ledger.Transfer{Amount: ledger.Amount(amount), Fee: 1, ExpiresAtMs: uint64(time.Now().Add(30 * time.Minute).UnixMilli())}
+	id := transfer.Sign(wire.Hash{}, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
+	return transfer, id
+}
+
 func (m *miner) mine(transfers ...ledger.Transfer) {
 	block := &ledger.Block{Body: ledger.Body{Transfers: transfers}}
 	m.pool.HeadMoved(nil, []blocktree.Contents{{Block: block, IDs: block.Body.IDs(wire.Hash{})}})
@@ -84,8 +98,8 @@ func TestATransferThatTheRealChainRefusedAtFirstReachesItFromAShadowBlock(t *tes
 				p2ptest.Start(t, upgraded.host.Run)
 				legacy := newMiner(t, p2ptest.Config(upgraded.host), true, upgraded)
 				p2ptest.Start(t, legacy.host.Run)
-				time.Sleep(5 * time.Second)
-				transfer, id := signed(1)
+				p2ptest.Await(t, "it knows of the handoff", legacy.knowsOfHandoff)
+				transfer, id := lasting(1)
 				if c.relayed {
 					if err := legacy.receive("neighbour", pushing(wire.MustMarshal(&transfer))); err != nil {
 						t.Fatal(err)
@@ -93,6 +107,7 @@ func TestATransferThatTheRealChainRefusedAtFirstReachesItFromAShadowBlock(t *tes
 				} else {
 					legacy.submit(t, transfer)
 				}
+				p2ptest.Await(t, "it is taken", func() bool { return legacy.pool.Has(id) })
 				if time.Sleep(time.Second); c.mined {
 					legacy.mine(transfer)
 				}
@@ -101,9 +116,7 @@ func TestATransferThatTheRealChainRefusedAtFirstReachesItFromAShadowBlock(t *tes
 				}
 				upgraded.balance.Store(balance)
 				upgraded.mine()
-				if time.Sleep(25 * time.Second); !upgraded.pool.Has(id) {
-					t.Error("it was never offered again")
-				}
+				p2ptest.Await(t, "it is offered again", func() bool { return upgraded.pool.Has(id) })
 			})
 		})
 	}
@@ -114,16 +127,15 @@ func TestALegacyNodeThatWasCutOffPassesOnMoreThanItsWelcomeHolds(t *testing.T) {
 		upgraded := newMiner(t, p2ptest.Config(), false)
 		p2ptest.Start(t, upgraded.host.Run)
 		legacy := newMiner(t, p2ptest.Config(upgraded.host), true, upgraded)
-		transfers, _ := backlog(welcomeMax + 100)
-		for _, transfer := range transfers {
-			legacy.submit(t, transfer)
+		transfers := make([]ledger.Transfer, welcomeMax+100)
+		for i := range transfers {
+			transfers[i], _ = lasting(i + 1)
+			legacy.submit(t, transfers[i])
 		}
 		time.Sleep(time.Second)
 		legacy.mine(transfers...)
 		p2ptest.Start(t, legacy.host.Run)
-		if time.Sleep(30 * time.Second); upgraded.pool.Len() != len(transfers) {
-			t.Errorf("%d of %d arrived", upgraded.pool.Len(), len(transfers))
-		}
+		p2ptest.Await(t, "all arrive", func() bool { return upgraded.pool.Len() == len(transfers) })
 	})
 }
 
@@ -133,20 +145,20 @@ func TestALegacyNodeOffersNeitherBeforeTheHandoffNorWhatCameFromTheRealChain(t *
 		p2ptest.Start(t, upgraded.host.Run)
 		after, before := newMiner(t, p2ptest.Config(upgraded.host), true, upgraded), newMiner(t, p2ptest.Config(upgraded.host), true)
 		p2ptest.Start(t, after.host.Run)
-		time.Sleep(5 * time.Second)
+		p2ptest.Await(t, "it knows of the handoff", after.knowsOfHandoff)
 		transfers, ids := backlog(2)
 		upgraded.submit(t, transfers[0])
 		p2ptest.Await(t, "it has been relayed", func() bool { return after.pool.Has(ids[0]) })
+		time.Sleep(2 * shadowEvery)
 		p2ptest.Start(t, before.host.Run)
 		after.mine(transfers...)
 		before.mine(transfers...)
-		time.Sleep(5 * time.Second)
 		holds := func(m *miner, id wire.Hash) bool { _, found := m.shadow.get(id); return found }
-		if holds(after, ids[0]) || !holds(after, ids[1]) || holds(before, ids[1]) {
-			t.Errorf("it holds the real chain's: %v; another: %v; and that before the handoff: %v",
-				holds(after, ids[0]), holds(after, ids[1]), holds(before, ids[1]))
+		p2ptest.Await(t, "it has read its block", func() bool { return holds(after, ids[1]) })
+		if time.Sleep(2 * shadowEvery); holds(after, ids[0]) || holds(before, ids[1]) {
+			t.Errorf("it holds the real chain's: %v; and another before the handoff: %v", holds(after, ids[0]), holds(before, ids[1]))
 		}
-		if time.Sleep(time.Minute); holds(after, ids[1]) {
+		if after.shadow.forgetExpired(transfers[1].ExpiresAtMs + 1); holds(after, ids[1]) {
 			t.Error("it holds one that has expired")
 		}
 	})
