@@ -19,6 +19,8 @@ const (
 	// three quarters of the chain's time that it has gained. So does one that has gained nothing for as long.
 	lagGrace            = time.Hour
 	headersPerSecondMin = 250
+	// A replay is timed twice a second. A gap of over lookGapMax is the node's own pause, and says nothing of its peers.
+	lookGapMax = 10 * time.Second
 	// accountsPerBlock take about as long to fetch as an ordinary block takes a small node to replay.
 	accountsPerBlock = 4000
 

@@ -191,7 +191,7 @@ func (d *syncTasks) replay(ctx context.Context, standsIn bool, ahead func() gap,
 	began, reachedMs := time.Now(), d.chain.Head().TimeMs
 	before, countedAt, counted := d.chain.Status(), began.Add(-retryAfter), time.Duration(0)
 	count := func() {
-		took, headMs := time.Since(countedAt), d.chain.Head().TimeMs
+		took, headMs := min(time.Since(countedAt), lookGapMax), d.chain.Head().TimeMs
 		if !d.isOffered() {
 			took = 0
 		}

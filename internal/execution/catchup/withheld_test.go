@@ -5,6 +5,7 @@ package catchup
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -246,4 +247,40 @@ func TestANodeWithALongHistoryGoesOnWithItsSnapshotAfterARestart(t *testing.T) {
 		prunedPeer(node, source, final, snapshotGapMin/2)
 		node.awaitFinalWithin(time.Minute, final)
 	})
+}
+
+// pausing holds up the first to look at it, as a stop of the whole process would. A virtual clock knows no other pause.
+type pausing struct {
+	context.Context
+
+	pause func()
+}
+
+func (p pausing) Done() <-chan struct{} {
+	p.pause()
+	return p.Context.Done()
+}
+
+// Its peer is honest, and holds the gap. The node is stopped for two hours just after its replay has begun.
+func TestANodesOwnPauseInAReplayDoesNotCostItsLongHistory(t *testing.T) {
+	if race.Detector {
+		t.Skip("it needs the virtual clock")
+	}
+	for name, pause := range map[string]time.Duration{"control": 0, "paused": 2 * time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			p2ptest.Bubble(t, func(t *testing.T) {
+				source, sleeper, final := sleepThroughTheHandoff(t)
+				node := prepare(t, sleeper, Config{}, source.startServing()).startServing()
+				_ = node.Follow(final, final)
+				duties, ctx := newSyncTasks(node.syncer), pausing{t.Context(), sync.OnceFunc(func() { time.Sleep(pause) })}
+				p2ptest.Await(t, "a snapshot is on offer", duties.isOffered)
+				for attempts := 0; node.Status().Tip.Height < 500 && attempts < 10; attempts++ {
+					_ = duties.reachFinalized(ctx, &final.Header)
+				}
+				if at := node.Status(); at.HistoryFrom > 20 || at.Tip.Height < 500 {
+					t.Errorf("its history runs from %d to %d", at.HistoryFrom, at.Tip.Height)
+				}
+			})
+		})
+	}
 }
