@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
+	"log/slog"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -297,42 +297,61 @@ func TestTheBlockBeforeAMomentIsFoundHoweverSlowTheArchiveIs(t *testing.T) {
 	}
 }
 
+// heldByALiar returns an error if a feed has not come to a new payment in three minutes, and what it logged.
 // The honest node is busy just as the feed begins, and has pruned what follows the liar's block.
-func TestALiarsEarlyNowCannotSilenceAFeed(t *testing.T) {
-	for name, lie := range map[string]func(growing, *http.Request) any{
-		"it owns that it has pruned": func(growing, *http.Request) any { return rest.NewProblem(rest.CodeHistoryUnavailable, "") },
-		"it says busy":               func(growing, *http.Request) any { return rest.NewProblem(rest.CodeBusy, "") },
-		"it drips old blocks":        func(g growing, r *http.Request) any { sleep(r.Context(), 20*time.Second); return g.run(r) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			simulate(t, func(_ context.Context, t *testing.T, v vectors) {
-				chain := newGrowing(1000, time.Minute, 0)
-				liar := fake{answer: func(r *http.Request) any {
-					if r.URL.Query().Get("from") == "finalized" {
-						return rest.NewProblem(rest.CodeNoFinalityYet, "")
-					}
-					return lie(chain, r)
-				}}
-				honest := fake{answer: func(r *http.Request) any {
-					if from, err := strconv.Atoi(r.URL.Query().Get("from")); time.Since(chain.began) < time.Second {
-						return rest.NewProblem(rest.CodeBusy, "")
-					} else if err == nil && from < 500 {
-						return rest.NewProblem(rest.CodeHistoryUnavailable, "")
-					}
-					return chain.run(r)
-				}}
-				ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
-				defer cancel()
-				var heard []ledger.Amount
-				err := v.connect(t, trusting, liar, honest).Follow(ctx, shop, CursorNow, func(entry rest.FeedEntry) error {
-					heard = append(heard, entry.Amount)
-					return nil
-				})
-				if at := slices.Index(heard, 1001); at < 60 || heard[at-60] != 941 {
-					t.Errorf("it heard of %v, and ended with %v", heard, err)
-				}
-			})
-		})
+func heldByALiar(t *testing.T, lie func(growing, *http.Request) any) (logged string, held error) {
+	simulate(t, func(_ context.Context, t *testing.T, v vectors) {
+		chain := newGrowing(1000, time.Minute, 0)
+		liar := fake{answer: func(r *http.Request) any {
+			if r.URL.Query().Get("from") == "finalized" {
+				return rest.NewProblem(rest.CodeNoFinalityYet, "")
+			}
+			return lie(chain, r)
+		}}
+		honest := fake{answer: func(r *http.Request) any {
+			if from, err := strconv.Atoi(r.URL.Query().Get("from")); time.Since(chain.began) < time.Second {
+				return rest.NewProblem(rest.CodeBusy, "")
+			} else if err == nil && from < 500 {
+				return rest.NewProblem(rest.CodeHistoryUnavailable, "")
+			}
+			return chain.run(r)
+		}}
+		var log strings.Builder
+		c := v.connect(t, func(c *Config) { c.TrustNodes, c.Logger = true, slog.New(slog.NewTextHandler(&log, nil)) }, liar, honest)
+		heard, err := heardFromNow(t, c, 3*time.Minute)
+		if at := slices.Index(heard, 1001); at < 60 || heard[at-60] != 941 {
+			held = fmt.Errorf("it heard of %v, and ended with %w", heard, err)
+		}
+		logged = log.String()
+	})
+	return logged, held
+}
+
+func lacking(growing, *http.Request) any    { return rest.NewProblem(rest.CodeHistoryUnavailable, "") }
+func sayingBusy(growing, *http.Request) any { return rest.NewProblem(rest.CodeBusy, "") }
+func dripping(g growing, r *http.Request) any {
+	sleep(r.Context(), 20*time.Second)
+	return g.run(r)
+}
+
+func TestAFeedSaysWhichOldBlocksItPassesOverWhenEveryNodeLacksThem(t *testing.T) {
+	if logged, held := heldByALiar(t, lacking); held != nil || !strings.Contains(logged, "first=1 last=939") {
+		t.Errorf("%v; it logged %q", held, logged)
+	}
+}
+
+func TestALiarsEarlyNowCannotHoldUpAFeedInSilence(t *testing.T) {
+	for _, lie := range []func(growing, *http.Request) any{sayingBusy, dripping} {
+		if logged, held := heldByALiar(t, lie); held != nil && strings.Count(logged, "level=WARN") < 3 {
+			t.Errorf("%v; it logged %q", held, logged)
+		}
+	}
+}
+
+func TestKnownIssueALiarHoldsUpAFeedWhoseNowItMadeTooEarly(t *testing.T) {
+	for _, lie := range []func(growing, *http.Request) any{sayingBusy, dripping} {
+		_, held := heldByALiar(t, lie)
+		knownissue.Shows(t, held)
 	}
 }
 
@@ -427,41 +446,8 @@ func TestAFeedBegunInAStallPassesOverNothingThatItsNodesHold(t *testing.T) {
 	}
 }
 
-func TestKnownIssueOneNodesWordMakesAFeedBegunInAStallPassOverOldBlocks(t *testing.T) {
-	knownissue.Shows(t, skippedAfterAStall(t, time.Second, 1000))
-}
-
-func TestKnownIssueALiarHoldsUpAFeedFromASavedCursorThatItMadeTooEarly(t *testing.T) {
-	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
-		chain := newGrowing(1000, time.Minute, 0)
-		liar := fake{answer: func(r *http.Request) any {
-			if r.URL.Query().Get("from") == "finalized" {
-				return rest.NewProblem(rest.CodeNoFinalityYet, "")
-			}
-			return rest.NewProblem(rest.CodeBusy, "")
-		}}
-		honest := fake{answer: func(r *http.Request) any {
-			if from, err := strconv.Atoi(r.URL.Query().Get("from")); time.Since(chain.began) < time.Second {
-				return rest.NewProblem(rest.CodeBusy, "")
-			} else if err == nil && from < 500 {
-				return rest.NewProblem(rest.CodeHistoryUnavailable, "")
-			}
-			return chain.run(r)
-		}}
-		c := v.connect(t, trusting, liar, honest)
-		saved, err := c.Resolve(ctx, CursorNow)
-		if err != nil {
-			t.Fatal(err)
-		}
-		if err := FollowSince(ctx, c, saved.Height, chain.began, func([]ledger.Block) error { return io.EOF }); !errors.Is(err, io.EOF) {
-			t.Fatalf("with its moment as well: %v", err)
-		}
-		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
-		defer cancel()
-		var symptom error
-		if err := c.Follow(ctx, shop, saved.String(), func(rest.FeedEntry) error { return io.EOF }); errors.Is(err, context.DeadlineExceeded) {
-			symptom = errors.New("in five minutes it heard of no payment, and did not end")
-		}
-		knownissue.Shows(t, symptom)
-	})
+func TestOneNodesWordMakesAFeedPassOverNothing(t *testing.T) {
+	if err := skippedAfterAStall(t, time.Second, 1000); err != nil {
+		t.Error(err)
+	}
 }

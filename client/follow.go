@@ -4,10 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -24,8 +24,8 @@ const (
 	endTimeoutMin = 2 * time.Second
 	// stallAfter is how long no block may come before the logger is told.
 	stallAfter = 30 * time.Second
-	// ClockSlack is how much older than a feed's start a block must be, before [FollowSince] passes over it.
-	ClockSlack = time.Hour
+	// clockSlack is how much older than a feed's start a block must be, before [FollowSince] passes over it.
+	clockSlack = time.Hour
 )
 
 // ErrHistoryMissing means that the nodes have pruned, or never held, the blocks after a cursor.
@@ -60,7 +60,7 @@ func (c *Client) Follow(
 		return nil
 	}
 	if cursor == CursorNow {
-		return FollowSince(ctx, c, from.Height, asked, read)
+		return FollowSince(ctx, c, c.log, from.Height, asked, read)
 	}
 	return c.FollowBlocks(ctx, from.Height, read)
 }
@@ -69,65 +69,42 @@ func (c *Client) Follow(
 type FinalChain interface {
 	FinalBlocks
 	FollowBlocks(ctx context.Context, height uint64, visit func([]ledger.Block) error) error
-	SomeNodeLacks(ctx context.Context, height uint64) bool
 }
 
-// FollowSince is [Client.FollowBlocks] for a feed that was begun with [CursorNow] at a moment. "Now" can be far too
-// early: before the handoff it is the beginning, and a liar may name any old block. Nobody asked for those, so it
-// passes over blocks that are proved to be an hour older than that moment, if every node lacks them, or some node
-// does after 30 s. If the nodes hold no such block, payments may be missing, and the error is [ErrHistoryMissing].
+// FollowSince is [Client.FollowBlocks] for a feed that this process began with [CursorNow] at a moment. "Now" can be far
+// too early: before the handoff it is the beginning, and a liar may name any old block. So if every node lacks the next
+// block, it goes on from one that is proved to be an hour older than that moment, and logs which it passed over.
+// If the nodes hold no such block, payments may be missing, and the error is [ErrHistoryMissing].
+//
+// While any node may hold a block, that block is waited for, however old: after a stall it has only just become final.
+// The moment must come from [time.Now], and not from a file, since the clock may have been put back in between.
 func FollowSince(
-	ctx context.Context, source FinalChain, height uint64, asked time.Time, visit func([]ledger.Block) error,
+	ctx context.Context, source FinalChain, log *slog.Logger, height uint64, asked time.Time, visit func([]ledger.Block) error,
 ) error {
-	oldest := asked.Add(-ClockSlack)
-	var next atomic.Uint64
-	var recent atomic.Bool // A block that is wanted has been read, so none is left to pass over.
-	for next.Store(max(height, 1)); ; {
-		var skipTo uint64
-		var looking sync.WaitGroup
-		reading, stop := context.WithCancel(ctx)
-		looking.Go(func() {
-			for skipTo == 0 && sleep(reading, stallAfter) && !recent.Load() {
-				// Only where an honest node lacks the blocks can a liar hold them back.
-				if !source.SomeNodeLacks(reading, next.Load()) {
-					continue
-				}
-				if skipTo, _ = skipOlder(reading, source, next.Load(), asked); skipTo > 0 {
-					stop()
-				}
-			}
-		})
+	for next, told := max(height, 1), time.Now(); ; {
 		var visitErr error
-		err := source.FollowBlocks(reading, next.Load(), func(blocks []ledger.Block) error {
+		err := source.FollowBlocks(ctx, next, func(blocks []ledger.Block) error {
 			last := &blocks[len(blocks)-1].Header
-			next.Store(last.Height + 1)
-			recent.Store(int64(last.TimeMs) >= oldest.UnixMilli())
-			visitErr = visit(blocks)
+			// A liar that drips old blocks never lets the feed stall.
+			if int64(last.TimeMs) < asked.Add(-clockSlack).UnixMilli() && time.Since(told) >= stallAfter {
+				told = time.Now()
+				log.Warn("the feed is still reading blocks from before it began; if it does not catch up, "+
+					"leave out the node that gives them", "height", last.Height)
+			}
+			next, visitErr = last.Height+1, visit(blocks)
 			return visitErr
 		})
-		stop()
-		looking.Wait()
-		if visitErr == nil && skipTo == 0 && errors.Is(err, ErrHistoryMissing) {
-			skipTo, err = skipOlder(ctx, source, next.Load(), asked)
-		}
-		if visitErr != nil || skipTo == 0 {
+		if visitErr != nil || !errors.Is(err, ErrHistoryMissing) {
 			return err
 		}
-		next.Store(max(next.Load(), skipTo))
+		skipTo, err := skipOlder(ctx, source, next, asked)
+		if err != nil {
+			return err
+		}
+		log.Warn("passing over blocks from over an hour before the feed began, since no node holds the first; "+
+			"a statement from an archive has their payments", "first", next, "last", skipTo-1)
+		next = skipTo
 	}
-}
-
-// DateByChain returns a time that is no later than a moment of this machine's clock really was, though that clock
-// be ahead: at most the time of a finalized block, less the time that has passed since. At height 0 it knows no better.
-func DateByChain(ctx context.Context, source FinalBlocks, moment time.Time, height uint64) (time.Time, error) {
-	if height == 0 {
-		return moment, nil
-	}
-	newest, err := source.FinalBlock(ctx, height)
-	if err != nil {
-		return time.Time{}, err
-	}
-	return time.UnixMilli(min(moment.UnixMilli(), int64(newest.Header.TimeMs)-passedMs(moment))), nil
 }
 
 // passedMs errs on the long side: the monotonic clock stops while a machine sleeps, and the other can be put back.
@@ -136,14 +113,17 @@ func passedMs(since time.Time) int64 {
 }
 
 // skipOlder returns the height after the last block that is an hour older than asked, if that is next or a later one.
+// Our clock may be ahead, so that moment is also dated by the chain: the newest block's time, less the time that has passed.
 func skipOlder(ctx context.Context, source FinalBlocks, next uint64, asked time.Time) (uint64, error) {
 	var older rest.BlockRef
+	var newest *ledger.Block
 	height, err := source.FinalHeight(ctx)
-	if err == nil {
-		asked, err = DateByChain(ctx, source, asked, height)
+	if err == nil && height > 0 {
+		newest, err = source.FinalBlock(ctx, height)
 	}
-	if err == nil {
-		older, err = LastBefore(ctx, source, asked.Add(-ClockSlack), height)
+	if err == nil && height > 0 {
+		askedMs := min(asked.UnixMilli(), int64(newest.Header.TimeMs)-passedMs(asked))
+		older, err = LastBefore(ctx, source, time.UnixMilli(askedMs).Add(-clockSlack), height)
 	}
 	if err != nil || older.Height < next {
 		return 0, errors.Join(fmt.Errorf("block %d: %w", next, ErrHistoryMissing), err)
@@ -252,19 +232,6 @@ func (c *Client) FinalBlock(ctx context.Context, height uint64) (*ledger.Block, 
 		err = fmt.Errorf("block %d: %w: %w", height, ErrHistoryMissing, err)
 	}
 	return block, err
-}
-
-// SomeNodeLacks reports whether any node says, within five seconds, that it has pruned a block or never held it.
-func (c *Client) SomeNodeLacks(ctx context.Context, height uint64) bool {
-	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
-	defer cancel()
-	lacking, _ := every(ctx, c, 0, func(ctx context.Context, node Node) (none struct{}, _ error) {
-		if _, err := c.runFrom(ctx, node, fmt.Sprintf("from=%d&limit=1", height)); !lacksHistory(err) {
-			return none, errors.New("it does not say so")
-		}
-		return none, nil
-	})
-	return len(lacking) > 0
 }
 
 // FinalBlocks is a source of proved blocks. A [Client] is one.

@@ -41,7 +41,7 @@ In the node we found no crash, no wrong answer, and no memory that is held witho
 
 | Finding | Mend | Test |
 |---|---|---|
-| If no honest node answered while `now` was being fixed, a liar could fix it at the beginning of the chain. On pruned nodes the saved cursor then failed at every start | The cursor file also says when `now` was. If that history is missing, the webhooks go on from a block that is proved to be an hour older. Waiting for every node would instead let a dead one make `now` late, which skips payments in silence | `TestANowThatALiarPutBeforeAllHistoryIsMovedButNeverPastItsMoment` |
+| If no honest node answered while `now` was being fixed, a liar could fix it at the beginning of the chain. On pruned nodes the saved cursor then failed at every start | If that history is missing, the run that asked for `now` goes on from a block that is proved to be an hour older. Waiting for every node would instead let a dead one make `now` late, which skips payments in silence | `TestANowThatALiarPutBeforeAllHistoryIsMovedButNeverPastItsMoment` |
 | A liar's draft of a statement could have a million rows, whose memos had no bound | A draft keeps 40 bytes for each row, a height and a digest. The rows that are printed come from the proved blocks | `TestALiarsRowsAreNotKept` |
 | An IPv6 /40 had 256 shares of a node | A /32, which is what a provider is given, is one subnet. Whoever has hundreds of IPv4 /24s, or of /32s, still has hundreds of shares | `TestAllTheAddressesOfASubnetHaveOneShareOfTurns` |
 | A node that froze after taking a batch cost the libraries 6 s | The stream has a comment twice a second, and 1.5 s without one sends the batch to the other nodes. A liar that keeps sending them still costs 6 s | `TestABatchIsFinalOnlyOnProofAndOneHonestNodeIsEnough` |

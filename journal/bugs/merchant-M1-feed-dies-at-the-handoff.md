@@ -4,7 +4,7 @@
 
 **Cause.** Before the handoff `now` is the beginning. Nodes counted a block's age from when it was mined, so they pruned weeks of blocks at the moment when those first became final, faster than anyone could read. A payment among them never reached a feed or got a receipt. The libraries had no way on, and the webhooks process gave its own up once it had read any block.
 
-**Fix.** A node that keeps seven days or more keeps all mined blocks until a week after the first staked block. In that week only staked blocks count against `history_gb`. A feed begun with `now` that still meets pruned blocks goes on from one proved to be an hour older than its start (`client.FollowSince`, and the same in the SDK). The webhooks process keeps that moment until it has read up to it.
+**Fix.** A node that keeps seven days or more keeps all mined blocks until a week after the first staked block. In that week only staked blocks count against `history_gb`. A feed begun with `now` that still meets pruned blocks goes on from one proved to be an hour older than its start (`client.FollowSince`, and the same in the SDK). The webhooks process keeps that moment for as long as it runs.
 
 **Test.** `TestMinedHistoryIsKeptForAWeekAfterTheHandoff`, `TestAFeedBegunBeforeTheHandoffPassesOverPrunedBlocksOnlyIfTheyAreOlder` and its twin in the SDK, and `TestAProcessBegunBeforeTheHandoffOutlivesBeingOvertakenByPruning`.
 

@@ -7,16 +7,14 @@ And with any clock, a machine that slept before its first answer took the moment
 
 **Cause.** Only one of the three ways to pass over blocks dated the feed's start by the chain. That one measured the time since by the clock that had been put back, or by one that stops in sleep.
 
-**Fix.** All three use `DateByChain`, and the longer of the two measures. The webhooks process saves the start by the chain's clock as soon as any block is proved, and forgets it if it cannot.
-It also forgets a start that lies in the future, and then passes over nothing.
+**Fix.** A feed dates its start by the chain, and by the longer of the two measures. The webhooks process saves no time at all, so a restart passes over nothing: it goes on from its cursor, or from the beginning if no node had answered.
+A first fix saved the start by the chain's clock. But a run that had seen no final block had only its own clock to save, and the next could not tell that it had been put back.
 
-**Test.** `TestAClockThatIsHoursAheadHidesNoGapInAFeed` and its twin in the SDK, and `TestAClockThatWasHoursAheadLosesNoPaymentAcrossARestart`. All failed before the fix.
+**Test.** `TestAClockThatIsHoursAheadHidesNoGapInAFeed` and its twin in the SDK, and `TestAClockThatWasHoursAheadLosesNoPaymentAcrossARestart`, `TestAClockThatIsPutBackBeforeAnyBlockWasProvedLosesNoPayment` and `TestARestartPassesOverNoBlock`. All failed before the fix.
 So did the SDK's two tests of a machine that sleeps. Go has none, since its fake clock cannot part the two measures.
 
 **Cost.** A clock that is put forward while a feed waits for its first answer makes `now` earlier by as much. If that is before the nodes' history, the feed waits and warns.
-Until it has read up to its start, each run of `webhooks` may be held up once, for 10 s at most. One that has forgotten its start reads all that its nodes hold, or says that history is missing.
-A restart with a clock that is behind the first run's start has that effect too.
-A liar that alone answers the first run can date its start too early, and hold the next run up, with warnings: `TestKnownIssueALiarHoldsUpWebhooksThatHeardNoOtherNodeBeforeARestart`. That is new, and skips nothing.
+`webhooks` that is restarted before any node has answered reads the whole chain, and tells of older payments too. If the nodes have pruned the beginning it stops, and says what to do.
+It also stops if it was begun before the handoff, has been restarted, and every node has pruned mined blocks that it has not read. The cursor file no longer has `now_ms`.
 
-**Tried against it.** A liar that says it lacks every block, beside an honest node. One case is left: a first run that sees no final block has only its own clock to save, and if that is put back by over an hour,
-a next run that begins after the saved time finds just what a later start with a right clock would have left. `TestKnownIssueAClockThatIsPutBackBeforeAnyBlockWasProvedMovesNow`
+**Tried against it.** Only the tests, which have a fake feed: a clock three hours ahead that is put right or not, with a first run that is answered or not, and a next run before or after the time that the fast clock showed.

@@ -5,12 +5,12 @@ Those payments became final after it had begun. A feed begun before the handoff 
 
 **Cause.** [The way past a liar](review-merchant-an-early-now-silences-a-feed.md) was taken by any feed that was reading old blocks when its 30 s came round.
 
-**Fix.** It is taken only if some node says that it lacks the next block. Where the honest nodes have the blocks, a liar cannot hold them back.
+**Fix.** That way is gone. Blocks are passed over only if every node says that it lacks the first, and then the feed says which they are.
+A first fix took it only if some node said so, which left one node's word enough to lose payments in silence.
 
-**Test.** `TestAFeedBegunInAStallPassesOverNothingThatItsNodesHold` and its twin in the SDK, which failed before the fix.
+**Test.** `TestAFeedBegunInAStallPassesOverNothingThatItsNodesHold`, `TestOneNodesWordMakesAFeedPassOverNothing`, `TestAFeedSaysWhichOldBlocksItPassesOverWhenEveryNodeLacksThem` and their twins in the SDK. Each failed before its fix.
 
-**Cost.** A feed whose `now` is too early reads all that its nodes hold, which is slow on an old chain.
+**Cost.** A feed whose `now` is too early reads all that its nodes hold, which is slow on an old chain. A liar that made it so can hold it up again, with warnings: `TestKnownIssueALiarHoldsUpAFeedWhoseNowItMadeTooEarly`.
 
-**Tried against it.** `TestALiarsEarlyNowCannotSilenceAFeed` still passes. A second node that lacks only the first few blocks makes it skip none.
-One that goes on saying that it lacks them, truly or not, still has the feed pass over those from over an hour before its start. To ignore it would let a liar that drips old blocks silence the feed.
-`TestKnownIssueOneNodesWordMakesAFeedBegunInAStallPassOverOldBlocks`
+**Tried against it.** A second node that lacks the first few blocks, or all of them. A liar that drips old blocks, which is now warned of too.
+To pass over safely would take proof that a block was final before the feed began. No header says what was final when it was made, and a node ties an old block to its newest finalization.

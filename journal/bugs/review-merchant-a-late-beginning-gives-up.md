@@ -5,9 +5,9 @@ And if the nodes had pruned the hour before that moment, it exited at each start
 
 **Cause.** [The search for that hour](review-merchant-a-restart-before-any-answer.md) was tried once, and the moment was taken for a cursor of one chain.
 
-**Fix.** It tries on, as a first run does. A moment fits any chain. Pruned history is still refused, as `ErrHistoryMissing`, and the error names the ways on.
+**Fix.** Such a run [now reads from the beginning](review-merchant-a-fast-clock-skips-payments.md), which needs no search and fits any chain. Pruned history is still refused, as `ErrHistoryMissing`, and the error names the ways on.
 
-**Test.** `TestALateBeginningWaitsForBusyNodesButNotForPrunedBlocks` and `TestAFirstRunWithTheWrongNetworkFileLeavesNoCursorOfThatChain`.
+**Test.** `TestARestartPassesOverNoBlock` and `TestAFirstRunWithTheWrongNetworkFileLeavesNoCursorOfThatChain`.
 
 **Cost.** None.
 

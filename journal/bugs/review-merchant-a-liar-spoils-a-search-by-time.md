@@ -9,7 +9,7 @@ One node's `history_unavailable` could also end `webhooks` after an early restar
 **Fix.** A guess that fails, or takes over 5 s, is taken to be too old. If the search ends on such a block, it is asked for again with full patience, and the search goes on below it if need be.
 History is called missing only if every upgraded node says so.
 
-**Test.** `TestALiarCannotKeepARecentBlockFromBeingFoundOnAPrunedChain` and its twin in the SDK, which failed before the fix. `TestALateBeginningWaitsForBusyNodesButNotForPrunedBlocks` has a case for the lone refusal.
+**Test.** `TestALiarCannotKeepARecentBlockFromBeingFoundOnAPrunedChain` and its twin in the SDK, which failed before the fix.
 
 **Cost.** On a line so slow that a block takes over 5 s, some guesses may be wasted. The patience grows to twice the slowest answer.
 

@@ -4,11 +4,11 @@
 
 **Cause.** Nothing was on disk until a node had named a block.
 
-**Fix.** The moment is saved first. A run that finds only the moment begins after the last block that is an hour older, since the clock may be ahead.
+**Fix.** The word `now` is saved first. A run that finds only that reads from the beginning. At first it began an hour before the saved moment, which trusted the clock.
 
 **Test.** `TestARestartBeforeAnyNodeHasAnsweredDoesNotMoveNow`.
 
-**Cost.** After such a restart the shop also hears of that hour. The libraries have no disk, so their users must still save `now` before they give out the address.
+**Cost.** After such a restart the shop also hears of older payments, or is told that history is missing. The libraries have no disk, so their users must still save `now` before they give out the address.
 
 **Tried against it.** A chain on which nothing is final yet. On real nodes, a payment made between the two runs was queued for delivery.
 A second reader found [three ways in which such a restart did not begin](review-merchant-a-late-beginning-gives-up.md).

@@ -6,12 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/client"
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
@@ -22,13 +22,10 @@ type minutely struct {
 	genesis time.Time
 	skew    time.Duration
 	read    map[uint64]bool
-	// oneLacks is a liar's word, beside a node that holds every block.
-	down, oneLacks bool
+	down    bool
 }
 
 func (m minutely) height() uint64 { return uint64(time.Since(m.genesis) / time.Minute) }
-
-func (m minutely) SomeNodeLacks(context.Context, uint64) bool { return m.oneLacks }
 
 func (m minutely) Resolve(ctx context.Context, _ string) (client.Cursor, error) {
 	height, err := m.FinalHeight(ctx)
@@ -64,8 +61,8 @@ func (m minutely) FollowBlocks(ctx context.Context, from uint64, visit func([]le
 
 // outage is a process that begins with "now" at block 1,000, is stopped after five minutes, and is off for two hours, or longer.
 type outage struct {
-	fast, longer                    time.Duration // Its clock is fast at first.
-	corrected, unanswered, oneLacks bool
+	fast, longer          time.Duration // Its clock is fast at first.
+	corrected, unanswered bool
 }
 
 // missed returns an error if some block that was made after the process began was never read.
@@ -73,7 +70,7 @@ func (o outage) missed(t *testing.T) (err error) {
 	synctest.Test(t, func(t *testing.T) {
 		feed := minutely{
 			genesis: time.Now().Add(-1000 * time.Minute), skew: o.fast, read: map[uint64]bool{},
-			down: o.unanswered, oneLacks: o.oneLacks,
+			down: o.unanswered,
 		}
 		config := configure(t, chain{}, Subscription{shop, "http://127.0.0.1:1", secret})
 		config.From = client.CursorNow
@@ -85,14 +82,17 @@ func (o outage) missed(t *testing.T) (err error) {
 		run(5 * time.Minute)
 		time.Sleep(2*time.Hour + o.longer)
 		if feed.down = false; o.corrected {
-			// The test's clock cannot go back, so the chain and what was saved are moved ahead of it.
-			var saved position
+			// The test's clock cannot go back, so the chain and any time that was saved are moved ahead of it.
+			var saved map[string]any
 			data, err := os.ReadFile(config.CursorFile)
 			if err = errors.Join(err, json.Unmarshal(data, &saved)); err != nil {
 				t.Fatal(err)
 			}
-			if feed.skew = 0; saved.NowMs != 0 {
-				saved.NowMs += o.fast.Milliseconds()
+			feed.skew = 0
+			for name, value := range saved {
+				if ms, ok := value.(float64); ok && strings.HasSuffix(name, "_ms") {
+					saved[name] = int64(ms) + o.fast.Milliseconds()
+				}
 			}
 			data, _ = json.Marshal(saved)
 			if err := os.WriteFile(config.CursorFile, data, 0o600); err != nil {
@@ -114,13 +114,12 @@ func (o outage) missed(t *testing.T) (err error) {
 
 func TestAClockThatWasHoursAheadLosesNoPaymentAcrossARestart(t *testing.T) {
 	for _, o := range []outage{
-		{oneLacks: true},
+		{},
 		{unanswered: true},
 		{fast: 3 * time.Hour, corrected: true},
-		{fast: 3 * time.Hour, corrected: true, oneLacks: true},
 		{fast: 3 * time.Hour, unanswered: true},
 		{fast: 3 * time.Hour, corrected: true, unanswered: true},
-		{fast: 3 * time.Hour, longer: 2 * time.Hour, corrected: true, oneLacks: true},
+		{fast: 3 * time.Hour, longer: 2 * time.Hour, corrected: true},
 	} {
 		if err := o.missed(t); err != nil {
 			t.Error(err)
@@ -128,48 +127,8 @@ func TestAClockThatWasHoursAheadLosesNoPaymentAcrossARestart(t *testing.T) {
 	}
 }
 
-func TestKnownIssueAClockThatIsPutBackBeforeAnyBlockWasProvedMovesNow(t *testing.T) {
-	knownissue.Shows(t, outage{fast: 3 * time.Hour, longer: 2 * time.Hour, corrected: true, unanswered: true}.missed(t))
-}
-
-// early is a feed of which only a liar answers. It names block 1 as the newest, and gives no later one.
-type early struct{ minutely }
-
-func (early) Resolve(context.Context, string) (client.Cursor, error) {
-	return client.Cursor{Height: 2}, nil
-}
-
-func (early) FinalHeight(context.Context) (uint64, error) { return 1, nil }
-
-func (early) FollowBlocks(ctx context.Context, _ uint64, _ func([]ledger.Block) error) error {
-	<-ctx.Done()
-	return ctx.Err()
-}
-
-// withheld is a feed whose honest nodes have pruned the first 500 blocks, beside a liar that says it is busy.
-type withheld struct{ minutely }
-
-func (w withheld) FollowBlocks(ctx context.Context, from uint64, visit func([]ledger.Block) error) error {
-	if from < 500 {
-		return early(w).FollowBlocks(ctx, from, visit)
+func TestAClockThatIsPutBackBeforeAnyBlockWasProvedLosesNoPayment(t *testing.T) {
+	if err := (outage{fast: 3 * time.Hour, longer: 2 * time.Hour, corrected: true, unanswered: true}).missed(t); err != nil {
+		t.Error(err)
 	}
-	return w.minutely.FollowBlocks(ctx, from, visit)
-}
-
-func TestKnownIssueALiarHoldsUpWebhooksThatHeardNoOtherNodeBeforeARestart(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		feed := minutely{genesis: time.Now().Add(-1000 * time.Minute), read: map[uint64]bool{}, oneLacks: true}
-		config := configure(t, chain{}, Subscription{shop, "http://127.0.0.1:1", secret})
-		config.From = client.CursorNow
-		for _, config.Feed = range []Feed{early{feed}, withheld{feed}} {
-			stop := start(t, config)
-			time.Sleep(10 * time.Minute)
-			stop()
-		}
-		var symptom error
-		if len(feed.read) == 0 {
-			symptom = errors.New("in ten minutes beside honest nodes it read no block")
-		}
-		knownissue.Shows(t, symptom)
-	})
 }

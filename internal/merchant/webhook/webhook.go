@@ -29,9 +29,6 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// dateTimeout is how long the nodes may hold deliveries up, once in a run, over when "now" was.
-const dateTimeout = 10 * time.Second
-
 // Subscription sends one account's events to one URL. Accounts may share a URL.
 type Subscription struct {
 	Account ledger.Address `json:"account"`
@@ -61,12 +58,10 @@ type Config struct {
 // position is the cursor file. It names the chain, since a cursor would silently fit any other.
 type position struct {
 	ChainID wire.Hash `json:"chain_id"`
-	Cursor  string    `json:"cursor"`
+	// Cursor is [client.CursorNow] until some node has said which block that is.
+	Cursor string `json:"cursor"`
 	// Queued is how many events had ever been queued. A queue that counts fewer has lost some.
 	Queued uint64 `json:"queued"`
-	// NowMs is when "now" was asked for, until a block from about that time has been read. Once any block is proved
-	// it is by the chain's clock. The cursor is [client.CursorNow] until some node has said which block that is.
-	NowMs int64 `json:"now_ms,omitempty"`
 }
 
 // decodePosition refuses any other file, which the next save would replace. It might be a key.
@@ -110,9 +105,9 @@ type follower struct {
 	events     *queue
 	dispatcher *dispatcher
 	at         client.Cursor // How far the chain has been read.
-	nowMs      int64         // As in the cursor file.
-	asked      time.Time     // What nowMs was at first. In a first run it has the monotonic clock too.
-	dated      bool          // This run has put nowMs on the chain's clock.
+	// asked is when this run asked for "now", if it did. It is never saved: a later run could not tell whether the clock
+	// has been put back since, and so passes over nothing.
+	asked time.Time
 }
 
 func (f *follower) run(ctx context.Context) (err error) {
@@ -125,9 +120,14 @@ func (f *follower) run(ctx context.Context) (err error) {
 	}
 	f.Logger.Info("following the feed", "accounts", len(f.Subscriptions), "cursor", f.at.String())
 	if !f.asked.IsZero() {
-		return client.FollowSince(ctx, f.Feed, f.at.Height, f.asked, f.reader(ctx, chainID))
+		return client.FollowSince(ctx, f.Feed, f.Logger, f.at.Height, f.asked, f.reader(ctx, chainID))
 	}
-	return f.Feed.FollowBlocks(ctx, f.at.Height, f.reader(ctx, chainID))
+	err = f.Feed.FollowBlocks(ctx, f.at.Height, f.reader(ctx, chainID))
+	if errors.Is(err, client.ErrHistoryMissing) && f.at.Height == 0 {
+		return fmt.Errorf("%w; or, if nobody can have paid since the first run, delete %[2]s and %[2]s.queue, "+
+			"and give --from now", err, f.CursorFile)
+	}
+	return err
 }
 
 // reader returns what queues the events of some blocks, and then moves the cursor past them.
@@ -147,29 +147,8 @@ func (f *follower) reader(ctx context.Context, chainID wire.Hash) func([]ledger.
 		if err := f.events.sync(); err != nil {
 			return err
 		}
-		last := &blocks[len(blocks)-1].Header
-		// While we read older blocks the nodes may prune faster than we do, and only that moment shows a way on.
-		if f.date(ctx); int64(last.TimeMs) >= f.nowMs-client.ClockSlack.Milliseconds() {
-			f.nowMs = 0
-		}
-		f.at = client.Cursor{Height: last.Height + 1}
+		f.at = client.Cursor{Height: blocks[len(blocks)-1].Header.Height + 1}
 		return f.save(f.at.String())
-	}
-}
-
-// date is called once some block is final. A later run could not tell how far this one's clock was ahead, so a moment
-// that the chain has not dated is forgotten, and such a run passes over nothing.
-func (f *follower) date(ctx context.Context) {
-	if f.dated || f.nowMs == 0 {
-		return
-	}
-	ctx, cancel := context.WithTimeout(ctx, dateTimeout)
-	defer cancel()
-	f.dated, f.nowMs = true, 0
-	if height, err := f.Feed.FinalHeight(ctx); err == nil && height > 0 {
-		if at, err := client.DateByChain(ctx, f.Feed, f.asked, height); err == nil {
-			f.nowMs = at.UnixMilli()
-		}
 	}
 }
 
@@ -200,40 +179,21 @@ func (f *follower) resume(ctx context.Context) (from client.Cursor, chainID wire
 			"skipped; restore both from one backup, or delete %[1]s and give --from the cursor of the last event "+
 			"that every server has taken", f.CursorFile)
 	}
-	if saved.NowMs > time.Now().UnixMilli() {
-		if saved, err = f.forgetMoment(saved); err != nil {
-			return from, chainID, err
-		}
-	}
-	if f.nowMs = saved.NowMs; f.nowMs != 0 {
-		f.asked = time.UnixMilli(f.nowMs)
-	}
 	if saved.Cursor == client.CursorNow {
-		from, err = f.beginLate(ctx)
-		return from, chainID, err // A moment fits any chain, and a wrong network file may be why no node answered.
+		f.Logger.Warn("the first run ended before any node had said where now is, so reading begins at the first block; " +
+			"if nobody can have paid since, delete the cursor and its queue to begin afresh")
+		return from, chainID, nil // The beginning fits any chain, and a wrong network file may be why no node answered.
 	}
 	return from, saved.ChainID, nil
 }
 
-// forgetMoment is for a start that lies in the future. The clock has been put back, by who knows how much, so no block
-// can be passed over for its age. That is saved, since a later run could not tell.
-func (f *follower) forgetMoment(saved position) (position, error) {
-	f.Logger.Warn("the clock has been put back since the first run, so no old block will be passed over; if history "+
-		"is then missing, add an archive, or take a statement and begin afresh", "first_run", time.UnixMilli(saved.NowMs))
-	if saved.NowMs = 0; saved.Cursor == client.CursorNow {
-		saved.ChainID, saved.Cursor = wire.Hash{}, client.Cursor{}.String() // The beginning fits any chain.
-	}
-	return saved, f.write(saved)
-}
-
-// begin returns the first run's cursor. "Now" goes on disk at once, first as a moment, since the nodes may be down,
+// begin returns the first run's cursor. "Now" goes on disk at once, first as a word, since the nodes may be down,
 // and then as a block. Otherwise an early restart would skip what came between.
 func (f *follower) begin(ctx context.Context) (client.Cursor, error) {
 	if f.From != client.CursorNow {
 		return f.Feed.Resolve(ctx, f.From)
 	}
 	f.asked = time.Now()
-	f.nowMs = f.asked.UnixMilli()
 	if err := f.save(client.CursorNow); err != nil {
 		return client.Cursor{}, err
 	}
@@ -241,49 +201,11 @@ func (f *follower) begin(ctx context.Context) (client.Cursor, error) {
 	if err != nil {
 		return from, err
 	}
-	if from.Height > 0 {
-		f.date(ctx)
-	}
 	return from, f.save(from.String())
 }
 
-// beginLate finds "now" for a run that ended before any node had answered. Only this machine's clock says when that
-// was, and it may be ahead.
-func (f *follower) beginLate(ctx context.Context) (client.Cursor, error) {
-	for {
-		height, err := f.Feed.FinalHeight(ctx)
-		if err != nil {
-			return client.Cursor{}, err
-		}
-		var older rest.BlockRef
-		at, err := client.DateByChain(ctx, f.Feed, time.UnixMilli(f.nowMs), height)
-		if err == nil {
-			older, err = client.LastBefore(ctx, f.Feed, at.Add(-client.ClockSlack), height)
-		}
-		if err == nil {
-			f.nowMs = at.UnixMilli()
-			from := client.Cursor{Height: older.Height + 1}
-			return from, f.save(from.String())
-		}
-		if errors.Is(err, client.ErrHistoryMissing) {
-			return client.Cursor{}, fmt.Errorf("%s is from a run that ended before any node answered, so reading begins "+
-				"an hour before that run: %w; if nobody can have paid since, delete that file", f.CursorFile, client.ErrHistoryMissing)
-		}
-		f.Logger.Warn("no node proves a block from an hour before the first run; trying on", "why", err)
-		select {
-		case <-time.After(time.Second):
-		case <-ctx.Done():
-			return client.Cursor{}, ctx.Err()
-		}
-	}
-}
-
 func (f *follower) save(cursor string) error {
-	return f.write(position{ChainID: f.Feed.ChainID(), Cursor: cursor, Queued: f.events.count, NowMs: f.nowMs})
-}
-
-func (f *follower) write(saved position) error {
-	data, err := json.Marshal(saved)
+	data, err := json.Marshal(position{ChainID: f.Feed.ChainID(), Cursor: cursor, Queued: f.events.count})
 	if err != nil {
 		return err
 	}

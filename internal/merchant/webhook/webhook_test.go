@@ -52,8 +52,6 @@ func (c chain) Resolve(_ context.Context, cursor string) (client.Cursor, error) 
 
 func (c chain) FinalHeight(context.Context) (uint64, error) { return uint64(len(c.payees)), nil }
 
-func (c chain) SomeNodeLacks(_ context.Context, height uint64) bool { return height < c.prunedBelow }
-
 // FinalBlock dates the last block now, and each other 40 minutes before the next.
 func (c chain) FinalBlock(_ context.Context, height uint64) (*ledger.Block, error) {
 	if height < c.prunedBelow {
@@ -250,24 +248,42 @@ func TestAQueueThatIsOlderThanItsCursorIsRefusedAndNoEventIsSkipped(t *testing.T
 }
 
 func TestANowThatALiarPutBeforeAllHistoryIsMovedButNeverPastItsMoment(t *testing.T) {
-	read := make(chan uint64)
-	config := configure(t, chain{onlyALiar: true, read: read}, Subscription{shop, "http://127.0.0.1:1", secret})
-	config.From = client.CursorNow
-	stop := start(t, config)
-	<-read
-	stop()
-
 	// Of ten blocks, the eighth is the last that is over an hour old.
-	config.Feed = chain{payees: make([][]ledger.Address, 10), prunedBelow: 9}
+	feed := chain{payees: make([][]ledger.Address, 10), prunedBelow: 9, onlyALiar: true, read: make(chan uint64)}
+	config := configure(t, feed, Subscription{shop, "http://127.0.0.1:1", secret})
+	config.From = client.CursorNow
 	if err := Run(t.Context(), config); !errors.Is(err, client.ErrHistoryMissing) {
 		t.Errorf("with no block from before that moment: %v", err)
 	}
-	config.Feed = chain{payees: make([][]ledger.Address, 10), prunedBelow: 5, read: read}
-	stop = start(t, config)
-	if from := <-read; from != 9 {
+	feed.prunedBelow = 5
+	config = configure(t, feed, config.Subscriptions...)
+	config.From = client.CursorNow
+	defer start(t, config)()
+	if from := <-feed.read; from != 9 {
 		t.Errorf("it went on from block %d", from)
 	}
-	stop()
+}
+
+// Only the first run's clock could say how old those blocks are.
+func TestARestartPassesOverNoBlock(t *testing.T) {
+	early := chain{onlyALiar: true, read: make(chan uint64, 1)}
+	beforeTheHandoff := configure(t, early, Subscription{shop, "http://127.0.0.1:1", secret})
+	beforeTheHandoff.From = client.CursorNow
+	if err := refusal(t, beforeTheHandoff, early); err != nil {
+		t.Fatal(err)
+	}
+	for _, config := range []Config{beforeTheHandoff, unanswered(t, chain{})} {
+		feed := chain{payees: make([][]ledger.Address, 10), prunedBelow: 5, read: make(chan uint64, 1)}
+		config.Feed = feed
+		if err := refusal(t, config, feed); !errors.Is(err, client.ErrHistoryMissing) || !strings.Contains(err.Error(), "delete") {
+			t.Errorf("with the first blocks pruned it ended with %v", err)
+		}
+		feed.prunedBelow = 0
+		config.Feed = feed
+		if err := refusal(t, config, feed); err != nil {
+			t.Errorf("with an archive: %v", err)
+		}
+	}
 }
 
 func TestAProcessBegunBeforeTheHandoffOutlivesBeingOvertakenByPruning(t *testing.T) {
@@ -306,8 +322,7 @@ func (s silent) Resolve(ctx context.Context, _ string) (client.Cursor, error) {
 }
 
 func TestARestartBeforeAnyNodeHasAnsweredDoesNotMoveNow(t *testing.T) {
-	// Of ten blocks, the eighth is the last that is over an hour old.
-	for blocks, want := range map[int]uint64{0: 1, 10: 9} {
+	for _, blocks := range []int{0, 10} {
 		config := configure(t, chain{}, Subscription{shop, "http://127.0.0.1:1", secret})
 		down := silent{asked: make(chan struct{})}
 		config.From, config.Feed = client.CursorNow, down
@@ -318,8 +333,8 @@ func TestARestartBeforeAnyNodeHasAnsweredDoesNotMoveNow(t *testing.T) {
 		read := make(chan uint64)
 		config.Feed = chain{payees: make([][]ledger.Address, blocks), read: read}
 		stop = start(t, config)
-		if from := <-read; from != want {
-			t.Errorf("of %d blocks it read from %d, and not from %d", blocks, from, want)
+		if from := <-read; from > 1 {
+			t.Errorf("of %d blocks it read from %d", blocks, from)
 		}
 		stop()
 	}
@@ -336,48 +351,13 @@ func unanswered(t *testing.T, feed chain) Config {
 	return config
 }
 
-// No node answers a process that has the wrong network file, and a moment fits any chain.
+// No node answers a process that has the wrong network file, and the beginning fits any chain.
 func TestAFirstRunWithTheWrongNetworkFileLeavesNoCursorOfThatChain(t *testing.T) {
 	config := unanswered(t, chain{id: wire.Hash{1}})
 	feed := chain{id: wire.Hash{2}, payees: make([][]ledger.Address, 10), read: make(chan uint64, 1)}
 	config.Feed = feed
 	if err := refusal(t, config, feed); err != nil {
 		t.Error(err)
-	}
-}
-
-// faltering is a feed whose nodes refuse when they are first asked for a block.
-type faltering struct {
-	chain
-
-	code  rest.Code
-	asked bool
-}
-
-func (f *faltering) FinalBlock(ctx context.Context, height uint64) (*ledger.Block, error) {
-	if !f.asked {
-		f.asked = true
-		return nil, rest.NewProblem(f.code, "")
-	}
-	return f.chain.FinalBlock(ctx, height)
-}
-
-func TestALateBeginningWaitsForBusyNodesButNotForPrunedBlocks(t *testing.T) {
-	config := unanswered(t, chain{})
-	feed := chain{payees: make([][]ledger.Address, 10), prunedBelow: 9, read: make(chan uint64, 1)}
-	config.Feed = feed
-	if err := refusal(t, config, feed); !errors.Is(err, client.ErrHistoryMissing) {
-		t.Errorf("with no block from before that moment: %v", err)
-	}
-	feed.prunedBelow = 0
-	config.Feed = &faltering{chain: feed, code: rest.CodeBusy}
-	if err := refusal(t, config, feed); err != nil {
-		t.Errorf("with a busy node: %v", err)
-	}
-	config, feed.payees = unanswered(t, chain{}), feed.payees[:1]
-	config.Feed = &faltering{chain: feed, code: rest.CodeHistoryUnavailable}
-	if err := refusal(t, config, feed); err != nil {
-		t.Errorf("when only one of the nodes says that it has pruned: %v", err)
 	}
 }
 

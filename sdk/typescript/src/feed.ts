@@ -12,8 +12,6 @@ import { Deadline, pause } from "./time.js";
 const TURN_INTERVAL_MS = 200;
 /** How long no block may come before `onStall` is told. */
 const STALL_AFTER_MS = 10_000;
-/** How long blocks from before "now" may hold a feed up, before they are passed over, if some node lacks them. */
-const SKIP_AFTER_MS = 30_000;
 const END_TIMEOUT_MS_MIN = 2000;
 const END_TIMEOUT_MS_MAX = 60_000;
 /** How much older than a feed's start a block must be, before it is passed over. */
@@ -30,7 +28,10 @@ export interface FollowOptions {
    * that is fixed: a restart must go on from there, and not from a later `now`.
    */
   onProgress?: (cursor: string) => unknown;
-  /** Is told every ten seconds while no node proves a new block. Following goes on. */
+  /**
+   * Is told every ten seconds while no node proves a new block, or only blocks from over an hour before `now`. It is
+   * also told of any such blocks that are passed over, since every node lacks them. Following goes on.
+   */
   onStall?: (why: UnavailableError) => void;
 }
 
@@ -84,8 +85,6 @@ export class Follower {
   /** The nodes that have no call under way, in the order in which they will be asked. */
   readonly #idle: Node[];
   readonly #arrived: { node: Node; from: number; blocks: Block[]; error?: unknown }[] = [];
-  /** The nodes whose last answer was that they lack the block. */
-  readonly #lacking = new Set<Node>();
   #wake = () => {};
   #keepingUp: Promise<void> | undefined;
 
@@ -148,16 +147,13 @@ export class Follower {
     return end;
   }
 
-  /** With `began`, blocks that are proved to be an hour older than that are passed over, if some node lacks them. */
+  /**
+   * With `began`, blocks that are proved to be an hour older than that are passed over, if every node lacks the first.
+   * While any node may hold a block it is waited for, however old: after a stall it has only just become final.
+   */
   async *runs(next: number, began?: Moment): AsyncGenerator<Block[], void> {
     this.#failures.clear();
-    let skipMs = performance.now() + SKIP_AFTER_MS;
     for (let turnMs = 0, stallMs = performance.now() + STALL_AFTER_MS; !this.calls.signal.aborted;) {
-      if (began && performance.now() > skipMs) {
-        // Only where an honest node lacks the blocks can a liar hold them back.
-        if (this.#lacking.size > 0) next = await this.#skipOlder(next, began);
-        skipMs = performance.now() + SKIP_AFTER_MS;
-      }
       if (performance.now() >= turnMs) {
         this.#askNext(next);
         turnMs = performance.now() + TURN_INTERVAL_MS;
@@ -166,11 +162,16 @@ export class Follower {
       if (blocks.length > 0) {
         yield blocks;
         if (blocks.at(-1)!.header.timeMs >= (began?.clockMs ?? 0) - CLOCK_SLACK_MS) began = undefined;
-        [next, turnMs, stallMs] = [next + blocks.length, 0, performance.now() + STALL_AFTER_MS];
+        [next, turnMs] = [next + blocks.length, 0];
+        // A liar that drips old blocks must not keep the feed quiet.
+        if (began && performance.now() <= stallMs) continue;
+        if (began) this.#tell(`the feed is still reading blocks from before it began, and is at ${next}`);
+        stallMs = performance.now() + STALL_AFTER_MS;
       } else if (this.#historyMissing) {
         const lacked = next;
         if (began) next = await this.#skipOlder(next, began);
         if (next === lacked && !this.calls.signal.aborted) throw new HistoryMissingError();
+        this.#tell(`it lacks block ${lacked}, so those up to ${next - 1}, from before the feed began, are passed over`);
       } else if (performance.now() > stallMs) {
         this.#complain();
         stallMs = performance.now() + STALL_AFTER_MS;
@@ -244,8 +245,6 @@ export class Follower {
     this.#idle.push(answer.node);
     this.#failures.delete(answer.node);
     if (answer.error && answer.from === next) this.#failures.set(answer.node, answer.error);
-    if (hasCode(answer.error, "history_unavailable")) this.#lacking.add(answer.node);
-    else this.#lacking.delete(answer.node);
     // Each proved block renews the checkpoint. While none comes, as for weeks before the handoff, the eras must.
     if (answer.error) this.#keepingUp ??= this.verifier?.follow(this.nodes.all, this.calls.signal);
     const blocks = answer.blocks.slice(next - answer.from);
@@ -262,6 +261,11 @@ export class Follower {
   get #historyMissing(): boolean {
     const upgraded = this.nodes.all.filter((node) => !(this.#failures.get(node) instanceof LegacyNodeError));
     return upgraded.length > 0 && upgraded.every((node) => hasCode(this.#failures.get(node), "history_unavailable"));
+  }
+
+  #tell(what: string): void {
+    if (this.calls.signal.aborted) return;
+    this.options.onStall?.(new UnavailableError(this.nodes.all.map(({ url }) => ({ url, error: new Error(what) }))));
   }
 
   #complain(): void {

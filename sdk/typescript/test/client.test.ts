@@ -250,11 +250,12 @@ test("following from now before the handoff begins at the first block", async ()
 });
 
 /** Follows from "now" until it is told a cursor at a height, or of more stalls than it bears, and returns the heights that it was told. */
-async function progress(scripts: Record<string, Script>, lastHeight: number, stalls = 0): Promise<number[]> {
+async function progress(scripts: Record<string, Script>, lastHeight: number, stalls = 0, told: string[] = []) {
   const [stop, heights] = [new AbortController(), [] as number[]];
   const onProgress = (cursor: string) =>
     heights.push(parseInt(cursor)) && heights.at(-1)! >= lastHeight && stop.abort();
-  const options = { cursor: "now", signal: stop.signal, onProgress, onStall: () => stalls-- > 0 || stop.abort() };
+  const onStall = (why: Error) => told.push(why.message) <= stalls || stop.abort();
+  const options = { cursor: "now", signal: stop.signal, onProgress, onStall };
   await connect(scripts, trusting).client.follow(signer.address, options).next();
   return heights;
 }
@@ -313,7 +314,7 @@ test("a feed begun before the handoff passes over pruned blocks only if they are
       if (height > 1 && height < below) return refuse("history_unavailable")(); // It prunes once it has given block 1.
       return runOf(height, Date.now() - (20 - height) * 25 * 60_000);
     };
-    return progress({ node: { answer } }, 21);
+    return progress({ node: { answer } }, 21, 1); // It is told of what is passed over.
   };
   // Block 17 is the last that is over an hour old.
   assert.deepEqual(await pruning(10), [1, 2, 19, 20, 21]);
@@ -669,7 +670,7 @@ test("a liar that answers late cannot leave a gap beside a pruned node", async (
 });
 
 for (const lie of ["history_unavailable", "busy", "drip"]) {
-  test(`a liar's early now cannot silence a feed: ${lie}`, async (t) => {
+  test(`a liar's early now cannot hold up a feed, or make it pass over blocks, in silence: ${lie}`, async (t) => {
     const during = virtualTime(t);
     t.mock.timers.setTime(1000 * 60_000);
     const [beganMs, heightOf] = [Date.now(), (url: URL) => Number(url.searchParams.get("from"))];
@@ -687,8 +688,12 @@ for (const lie of ["history_unavailable", "busy", "drip"]) {
         return (heightOf(url) || 1000) < 500 ? refuse("history_unavailable")() : block(heightOf(url) || 1000);
       },
     };
-    const heights = await during(progress({ liar, honest }, 1001, 12));
-    assert.deepEqual([heights.at(-61), heights.at(-1)], [941, 1001]);
+    const told: string[] = [];
+    const heights = await during(progress({ liar, honest }, 1001, 6, told));
+    if (lie === "history_unavailable") {
+      assert.deepEqual([heights.at(-61), heights.at(-1)], [941, 1001]);
+      assert.match(told.join(), /lacks block 1, so those up to 939/);
+    } else assert.deepEqual([told.length, heights], [7, heights.map((_, i) => i + 1)]);
     assert.ok(Date.now() < beganMs + 180_000);
   });
 }
@@ -762,7 +767,7 @@ for (const skewMs of [0, 3 * 3_600_000]) {
   });
 }
 
-for (const lackedBelow of [0, 25])
+for (const lackedBelow of [0, 25, 1000])
   test(`a feed begun in a stall passes over nothing that its nodes hold, though one lacks ${lackedBelow} blocks`, async (t) => {
     const during = virtualTime(t);
     t.mock.timers.setTime(200 * 60_000);
