@@ -282,3 +282,28 @@ func TestARestoreFillsAnEmptyFolderOnAnotherDisk(t *testing.T) {
 	}
 	must(t, restored.db.Close())
 }
+
+// The record of the installed file names the signers. The backup's may have been replaced because they were stolen.
+func TestARestoreBringsNoOlderSignersIntoAHomeThatHasANewerFile(t *testing.T) {
+	follow := func(dir home.Home, sequence uint64) {
+		genesis := network.Genesis{TimeMs: 1, Difficulty: 64, BlockTimeMs: 1000, MinFee: 1}
+		genesis.Accounts = []network.Account{{Address: ledger.Address{1}, Balance: 1}}
+		file := &network.File{Sequence: sequence, Signers: networktest.Signers(1, 1), Genesis: genesis}
+		must(t, home.WriteNetwork(dir.NetworkFile(), networktest.SignedBy(file, 1)))
+	}
+	dir := newHome(t)
+	follow(dir, 2)
+	must(t, openCounter(t, dir).db.Close())
+	var file bytes.Buffer
+	_, err := backup.Write(t.Context(), dir, &file)
+	must(t, err)
+	for sequence, brought := range map[uint64]bool{1: true, 2: true, 3: false} {
+		other := newHome(t)
+		must(t, os.RemoveAll(other.NetworksDir()))
+		follow(other, sequence)
+		must(t, backup.Restore(other, bytes.NewReader(file.Bytes())))
+		if _, err := os.Stat(filepath.Join(other.NetworksDir(), "installed.json")); err == nil != brought {
+			t.Errorf("beside file %d, the backup's record was brought: %t", sequence, !brought)
+		}
+	}
+}

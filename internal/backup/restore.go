@@ -16,6 +16,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/internal/revisions"
 )
 
 // ErrDamaged means that a file is not a whole backup.
@@ -99,6 +100,12 @@ func restoreSettings(dir, draft home.Home) error {
 	if settings, _ := draft.ReadSettings(); settings.Engine.GiveUpHistoryBelow > 0 {
 		settings.Engine.GiveUpHistoryBelow = 0
 		if err := draft.WriteSettings(settings); err != nil {
+			return err
+		}
+	}
+	// The home's file may be under signers that the backup has never heard of, so the engine would not start on it.
+	if oursErr == nil && theirsErr == nil && ours.Sequence > theirs.Sequence {
+		if err := revisions.ForgetInstalled(draft); err != nil {
 			return err
 		}
 	}

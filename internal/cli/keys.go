@@ -123,7 +123,9 @@ func addressOfKey(path string) (_ ledger.Address, encrypted bool, _ error) {
 func readKeyFile(path string) (seed [32]byte, locked *keystore.Account, _ error) {
 	text, err := home.ReadPrivate(path)
 	if err == nil && bytes.HasPrefix(text, []byte("{")) {
-		err = json.Unmarshal(text, &locked)
+		if err = json.Unmarshal(text, &locked); err == nil && locked.Address == (ledger.Address{}) {
+			err = fmt.Errorf("%s is not the key of an account", path)
+		}
 	} else if err == nil {
 		seed, err = home.ReadSecret(path)
 	}

@@ -154,3 +154,9 @@ func TestAWarningDoesNotSpoilAnAnswerInJSON(t *testing.T) {
 		}
 	}
 }
+
+func TestKeysShowInventsNoAddressForAnotherKindOfFile(t *testing.T) {
+	enterNetwork(t)
+	writeFile(t, "validator.json", `{"pubkey": "00"}`)
+	refuse(t, "keys show validator.json", "not the key of an account")
+}

@@ -89,6 +89,9 @@ func Open(dir home.Home) (*Store, error) {
 
 func path(dir home.Home, name string) string { return filepath.Join(dir.NetworksDir(), name+".json") }
 
+// ForgetInstalled makes a home that is not in use like one in which the engine has never started.
+func ForgetInstalled(dir home.Home) error { return os.RemoveAll(path(dir, installedName)) }
+
 // Read returns the kept revision of that name.
 func Read(dir home.Home, name string) (*network.Revision, error) {
 	data, err := os.ReadFile(path(dir, name))

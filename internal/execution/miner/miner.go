@@ -172,7 +172,7 @@ func (m *miner) hash(ctx context.Context, tip Tip) {
 		return
 	}
 	work.Charge(&tip.Header, &block.Header, m.hashedMs(block.Header.Height), tip.BlockTimeMs)
-	if !work.Search(&block.Header, m.budget.draw(time.Now())) {
+	if !search(ctx, &block.Header, m.budget.draw(time.Now())) {
 		return
 	}
 	m.log.Info("mined a block", "block", block.Header.Ref(), "transfers", len(block.Body.Transfers))
@@ -192,6 +192,17 @@ func (m *miner) hash(ctx context.Context, tip Tip) {
 		case <-time.After(batchInterval):
 		}
 	}
+}
+
+// search drops the tries that the processor has not got through in creditMax, since the cap may be far above its speed.
+func search(ctx context.Context, header *ledger.Header, tries uint64) (sealed bool) {
+	const triesAtOnce = 1 << 14
+	for began := time.Now(); tries > 0 && ctx.Err() == nil && time.Since(began) < creditMax; tries -= min(tries, triesAtOnce) {
+		if work.Search(header, min(tries, triesAtOnce)) {
+			return true
+		}
+	}
+	return false
 }
 
 // hashedMs is how long the miner has hashed at a height.

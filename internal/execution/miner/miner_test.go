@@ -5,11 +5,13 @@ import (
 	"log/slog"
 	"math"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/work"
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -150,5 +152,50 @@ func TestAMinerChargesOnlyTheTimeThatItHashedAtAHeight(t *testing.T) {
 			t.Errorf("at height %d: %d ms, want %d", step.height, got, step.wantMs)
 		}
 		hashFor(300 * time.Millisecond)
+	}
+}
+
+// hardChain has blocks that nobody will find. It counts the looks at its tip since it gave one.
+type hardChain struct {
+	fakeChain
+
+	given atomic.Bool
+	looks chan struct{}
+}
+
+func (c *hardChain) Tip() Tip {
+	if c.given.Load() {
+		await.Nudge(c.looks)
+	}
+	return Tip{Header: ledger.Header{Height: 1, Difficulty: 1 << 60}, BlockTimeMs: 1000, Minable: true}
+}
+
+func (c *hardChain) Stopgap(parent wire.Hash, _ *ledger.Block) (*ledger.Block, error) {
+	c.given.Store(true)
+	return &ledger.Block{Header: ledger.Header{Parent: parent, Height: 2, TimeMs: 1000, Difficulty: 1 << 60}}, nil
+}
+
+func (c *hardChain) Template(_ context.Context, parent wire.Hash, _ func(wire.Hash) bool) (*ledger.Block, error) {
+	return c.Stopgap(parent, nil)
+}
+
+// One batch at this cap would take days.
+func TestAMinerWhoseCapIsBeyondItsProcessorStillLooksAtTheTipAndStops(t *testing.T) {
+	chain, ended := &hardChain{looks: make(chan struct{}, 1)}, make(chan struct{})
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	go func() {
+		Run(ctx, chain, 1e14, slog.New(slog.DiscardHandler))
+		close(ended)
+	}()
+	for i, awaited := range []chan struct{}{chain.looks, chain.looks, chain.looks, ended} {
+		if awaited == ended {
+			cancel()
+		}
+		select {
+		case <-awaited:
+		case <-time.After(30 * time.Second):
+			t.Fatalf("it is still hashing, at step %d", i)
+		}
 	}
 }

@@ -144,6 +144,11 @@ func (v *visit) leadsFromPageToPageByKeyboard() {
 	v.press(".pager a")
 	v.awaitText(".pager", "Newest")
 
+	v.open(v.url + "/#/account/" + strings.ToUpper(v.payee)) // As a QR code has it.
+	v.awaitText("#history tbody", `^`+v.id[:6]+`.*from larch1.*\+12.50 DEV`)
+	v.press(`nav a[href="#/blocks"]`)
+	v.awaitText("main tbody tr", "(Staked.*){3}")
+
 	v.search(v.payee)
 	v.awaitText("#balances", "^Finalized balance10,000,000,000,012.50 DEVAt block")
 	v.awaitText("#history tbody", `^`+v.id[:6]+`.*from larch1.*\+12.50 DEV`)
