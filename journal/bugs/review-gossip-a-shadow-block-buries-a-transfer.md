@@ -15,4 +15,4 @@ What is left: `TestKnownIssueALegacyNodeOffersOnlyTheNewestOfAVastNumberOfBuried
 **Cost.** Only on the old rules. Up to 45 MB, and about as much again while the blocks are first read. The node cannot tell what the real chain has, so it offers that too: up to 1,024 ids a second,
 and 200 KB a second if the peer has forgotten them all, and asks for them. All are by arithmetic. A peer that lies can bring that on before the handoff.
 
-**Tried against it.** The tester's cases, on real processes: 30 of 30 payments were final, and 10,000 of 10,000 within 16 s of the heal.
+**Tried against it.** The tester's cases, on real processes: 30 of 30 payments were final, and 10,000 of 10,000 within 16 s of the heal. So were 12,000 when the node was also killed and restarted during the cut.

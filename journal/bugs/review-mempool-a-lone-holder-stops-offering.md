@@ -16,3 +16,4 @@ What is left: `TestKnownIssueAVastCrowdOfBidsThatNoBlockTakesHidesALostTransfer`
 **Cost.** In a backlog a node offers each peer up to 128 ids a second, or 4 KB, where it offered 64. While blocks have room the whole mempool is walked once a second, and not only its first 32,768.
 
 **Tried against it.** The tester's cases, on real processes. The 3,000 were final within 10 s of the heal, and the 30,000 within 46 s. So were the 12,000 of a legacy miner that upgraded late, within 16 s.
+Four whole nodes in virtual time carried a backlog of 122,000 and then a burst of 100,000. Offers took 18.8 KB a second of a node, against 19.1 before, in one run each. `scenarios/virtual` and `attackers.toml` passed.
