@@ -8,6 +8,7 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -17,7 +18,9 @@ import (
 )
 
 const (
+	// writeTimeout is for each piece of an answer, so that the largest block can cross a slow line.
 	writeTimeout = 30 * time.Second
+	pieceBytes   = 256 << 10
 	eventStream  = "text/event-stream"
 )
 
@@ -137,7 +140,13 @@ func write(w http.ResponseWriter, status int, body []byte) {
 	}
 	w.Header().Set("Cache-Control", "no-store")
 	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
-	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(writeTimeout))
+	control := http.NewResponseController(w)
+	_ = control.SetWriteDeadline(time.Now().Add(writeTimeout))
 	w.WriteHeader(status)
-	_, _ = w.Write(body)
+	for piece := range slices.Chunk(body, pieceBytes) {
+		if _, err := w.Write(piece); err != nil {
+			return
+		}
+		_ = control.SetWriteDeadline(time.Now().Add(writeTimeout))
+	}
 }
