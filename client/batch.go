@@ -27,8 +27,11 @@ const (
 	// [hedgeDelay]. It is longer than the usual wait, so that the other nodes are not given every batch as well.
 	batchHedgeDelay = 6 * time.Second
 	// batchPause is the least time between two calls to one node about one batch, as a busy node asks.
-	batchPause    = time.Second
-	eventBytesMax = 1 << 20
+	batchPause = time.Second
+	// uploadPatience is how long each transfer may take to reach a node, before that is called silent. With
+	// [refusalPatience] a whole batch has the 10 s that a node allows.
+	uploadPatience = 16 * time.Millisecond
+	eventBytesMax  = 1 << 20
 )
 
 // Result is what [Client.Settle] would have returned for one of many transfers.
@@ -52,13 +55,14 @@ func (c *Client) SettleAll(ctx context.Context, transfers []ledger.Transfer, don
 	var batches sync.WaitGroup
 	var reporting sync.Mutex
 	places := make(chan struct{}, batchesMax*batchTransfers)
+	up := newUplink(c.nodes)
 	for batch := range slices.Chunk(members, batchTransfers) {
 		for _, m := range batch {
 			places <- struct{}{}
 			m.freePlace = sync.OnceFunc(func() { <-places })
 		}
 		batches.Go(func() {
-			c.sendBatch(ctx, batch, func(m *member, result Result) {
+			c.sendBatch(ctx, batch, up, func(m *member, result Result) {
 				reporting.Lock()
 				defer reporting.Unlock()
 				done(m.index, result)
@@ -76,9 +80,12 @@ type member struct {
 	index  int
 	heard  tally
 	closed atomic.Bool
+	sent   bool // To any node. The uplink's lock guards it.
 	// freePlace may be called again.
 	freePlace func()
 }
+
+func (m *member) isClosed() bool { return m.closed.Load() }
 
 // A memberReport with no member is only a sign of life.
 type memberReport struct {
@@ -88,7 +95,7 @@ type memberReport struct {
 
 // sendBatch offers a batch to the preferred node, and what is left of it to all the others once
 // that node has failed, refused any of it, stayed silent or had its time.
-func (c *Client) sendBatch(ctx context.Context, batch []*member, done func(*member, Result)) {
+func (c *Client) sendBatch(ctx context.Context, batch []*member, up *uplink, done func(*member, Result)) {
 	calls, release := outlast(ctx)
 	defer release()
 	reports, over := make(chan memberReport), make(chan struct{})
@@ -96,7 +103,13 @@ func (c *Client) sendBatch(ctx context.Context, batch []*member, done func(*memb
 	order, started, open := c.order(), 0, len(batch)
 	start := func(count int) {
 		for ; started < count; started++ {
-			go c.offerBatch(calls, order[started], batch, reports, over)
+			i := order[started]
+			go c.offerBatch(calls, i, batch, up, func(m *member, status rest.TransferStatus, err error) {
+				select {
+				case reports <- memberReport{m, report{i, status, err}}:
+				case <-over:
+				}
+			}, over)
 		}
 	}
 	finish := func(m *member, result Result) {
@@ -134,43 +147,35 @@ func (c *Client) sendBatch(ctx context.Context, batch []*member, done func(*memb
 		}
 	}
 	for _, m := range batch {
-		if !m.closed.Load() {
+		if !m.isClosed() {
 			finish(m, Result{m.heard.status, m.heard.unknown(c)})
 		}
 	}
 }
 
-// offerBatch keeps sending one node the members that have no result yet. A node that has no room holds them
-// without a word on any, so it is silent only once its signs of life have stopped.
+// offerBatch keeps sending one node the members that have no result yet, in as many calls as the uplink needs.
 func (c *Client) offerBatch(
-	ctx context.Context, i int, batch []*member, reports chan<- memberReport, over <-chan struct{},
+	ctx context.Context, i int, batch []*member, up *uplink, tell func(*member, rest.TransferStatus, error),
+	over <-chan struct{},
 ) {
-	pass := func(m *member, status rest.TransferStatus, err error) {
-		select {
-		case reports <- memberReport{m, report{i, status, err}}:
-		case <-over:
-		}
-	}
-	silence := time.AfterFunc(refusalPatience, func() {
-		for _, m := range batch {
-			pass(m, rest.TransferStatus{}, errSilent)
-		}
-	})
-	defer silence.Stop()
-	tell := func(m *member, status rest.TransferStatus, err error) {
-		silence.Reset(refusalPatience)
-		pass(m, status, err)
-	}
 	for open := slices.Clone(batch); ; {
 		pause := time.After(batchPause)
-		if open = slices.DeleteFunc(open, func(m *member) bool { return m.closed.Load() }); len(open) == 0 {
+		if open = slices.DeleteFunc(open, (*member).isClosed); len(open) == 0 {
 			return
 		}
-		if err := c.submitBatch(ctx, i, open, tell); err != nil {
-			for _, m := range open {
-				tell(m, rest.TransferStatus{}, err)
+		silence := time.AfterFunc(refusalPatience, func() { failAll(batch, errSilent, tell) })
+		err := c.usable(ctx, i)
+		if silence.Stop(); err != nil {
+			failAll(open, err, tell)
+		}
+		var calls sync.WaitGroup
+		for left := slices.Clone(open); err == nil && len(left) > 0; {
+			var part upload
+			if part, left = up.admit(i, left); len(part.members) > 0 {
+				calls.Go(func() { c.submitBatch(ctx, part, tell) })
 			}
 		}
+		calls.Wait()
 		select {
 		case <-pause:
 		case <-over:
@@ -179,28 +184,50 @@ func (c *Client) offerBatch(
 	}
 }
 
-// submitBatch makes one call, and judges each event of its stream as if it answered a single call.
-func (c *Client) submitBatch(
-	ctx context.Context, i int, open []*member, tell func(*member, rest.TransferStatus, error),
-) error {
-	if err := c.usable(ctx, i); err != nil {
-		return err
+func failAll(members []*member, why error, tell func(*member, rest.TransferStatus, error)) {
+	for _, m := range members {
+		if !m.isClosed() {
+			tell(m, rest.TransferStatus{}, why)
+		}
 	}
+}
+
+// submitBatch makes one call, and judges each event of its stream as if it answered a single call. A node that
+// has no room holds the members without a word on any, so it is silent only once its signs of life have stopped.
+func (c *Client) submitBatch(ctx context.Context, part upload, tell func(*member, rest.TransferStatus, error)) {
+	open := part.members
 	transfers := make([]ledger.Transfer, len(open))
 	for n, m := range open {
 		transfers[n] = m.transfer
 	}
-	alive := func() { tell(nil, rest.TransferStatus{}, nil) }
-	return c.nodes[i].streamBatch(ctx, transfers, pollWait, !c.trusting, alive, func(event rest.BatchEvent) {
+	sending := time.Duration(len(open)) * uploadPatience
+	silence := time.AfterFunc(refusalPatience+sending, func() { failAll(open, errSilent, tell) })
+	alive := func() {
+		part.end(nil)
+		silence.Reset(refusalPatience)
+	}
+	judge := func(event rest.BatchEvent) {
 		switch m := open[event.Index]; {
-		case m.closed.Load():
+		case m.isClosed():
 		case event.Problem != nil:
 			tell(m, rest.TransferStatus{}, printableProblem(event.Problem))
 		default:
-			status, err := c.judge(ctx, c.nodes[i], &m.payment, *event.Status)
+			status, err := c.judge(ctx, part.node, &m.payment, *event.Status)
+			part.note(err)
 			tell(m, status, err)
 		}
-	})
+	}
+	err := c.usable(ctx, part.index) // It may have gone while we waited for the uplink.
+	if err == nil {
+		err = part.node.streamBatch(ctx, transfers, pollWait, !c.trusting,
+			func() { alive(); tell(nil, rest.TransferStatus{}, nil) },
+			func(event rest.BatchEvent) { alive(); judge(event) })
+		part.note(err)
+	}
+	if part.end(err); err != nil { // Otherwise the clock runs on, for a stream that ended without a word on some.
+		silence.Stop()
+		failAll(open, err, tell)
+	}
 }
 
 // SubmitBatch sends up to [rest.BatchTransfersMax] transfers, and passes on the events of the next
@@ -220,7 +247,7 @@ func (n Node) streamBatch(
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, wait+answerTimeout)
+	ctx, cancel := context.WithTimeout(ctx, wait+n.patience())
 	defer cancel()
 	path := fmt.Sprintf("/v1/transfers/batch?wait=%dms&receipt=%t", wait.Milliseconds(), receipts)
 	stream, err := n.open(ctx, http.MethodPost, path, body, "text/event-stream")

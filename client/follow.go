@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -18,8 +17,10 @@ import (
 const (
 	// turnInterval is how often a follower that has caught up asks the next node for new blocks.
 	turnInterval = 200 * time.Millisecond
-	// runTimeout lets the largest block arrive over a slow link. Other nodes are asked meanwhile.
-	runTimeout = 60 * time.Second
+	// slowRun is how long a run may take before less is asked for.
+	slowRun = 10 * time.Second
+	// runLimitMax is the most blocks that can be named as a limit.
+	runLimitMax = 999
 	// endTimeoutMin is how long the nodes have at first to prove where the chain ends.
 	endTimeoutMin = 2 * time.Second
 	// stallAfter is how long no block may come before the logger is told.
@@ -187,24 +188,29 @@ func (c *Client) findEnd(ctx context.Context, began time.Time) (end chainEnd, _ 
 			end.newest = last
 		}
 	}
-	for timeout := endTimeoutMin; ; timeout = min(2*timeout, runTimeout) {
+	for timeout, crowded := endTimeoutMin, false; ; timeout = min(2*timeout, longTimeout) {
 		errs := make([]error, len(c.nodes))
-		asking, cancel := context.WithTimeout(ctx, timeout)
 		var calls sync.WaitGroup
 		for i := range c.nodes {
 			calls.Go(func() {
+				asking, cancel := context.WithTimeout(ctx, timeout)
+				defer cancel()
 				var blocks []ledger.Block
 				if blocks, errs[i] = c.run(asking, i, "from=finalized"); len(blocks) > 0 {
 					note(blocks[len(blocks)-1].Header)
 				}
 			})
+			if crowded {
+				calls.Wait()
+			}
 		}
 		calls.Wait()
-		cancel()
 		early := slices.ContainsFunc(errs, func(err error) bool { return hasCode(err, rest.CodeNoFinalityYet) })
 		if end.newest.Height > 0 || early {
 			return end, nil
 		}
+		// If more time has not helped, the line may have room for only one answer at a time.
+		crowded = timeout > slowRun && slices.ContainsFunc(errs, wasCutShort)
 		c.log.Warn("no node proves where the feed ends; trying on", "why", errors.Join(errs...))
 		if !sleep(ctx, time.Second) {
 			return end, ctx.Err()
@@ -218,7 +224,7 @@ func (c *Client) FinalBlock(ctx context.Context, height uint64) (*ledger.Block, 
 	if err := c.ready(); err != nil {
 		return nil, err
 	}
-	block, err := first(ctx, c, func(ctx context.Context, node Node) (*ledger.Block, error) {
+	block, err := firstWithBlock(ctx, c, func(ctx context.Context, node Node) (*ledger.Block, error) {
 		blocks, err := c.runFrom(ctx, node, fmt.Sprintf("from=%d&limit=1", height))
 		if err != nil {
 			return nil, err
@@ -232,6 +238,27 @@ func (c *Client) FinalBlock(ctx context.Context, height uint64) (*ledger.Block, 
 		err = fmt.Errorf("block %d: %w: %w", height, ErrHistoryMissing, err)
 	}
 	return block, err
+}
+
+// firstWithBlock is [first] for a call that fetches a block. If several nodes were cut short, they may have
+// crowded one another out of a slow line, and so are tried again one at a time.
+func firstWithBlock[Answer any](
+	ctx context.Context, c *Client, try func(context.Context, Node) (Answer, error),
+) (Answer, error) {
+	cut := make(chan Node, len(c.nodes))
+	answer, err := first(ctx, c, func(ctx context.Context, node Node) (Answer, error) {
+		answer, err := try(ctx, node)
+		if wasCutShort(err) {
+			cut <- node
+		}
+		return answer, err
+	})
+	for crowded := err != nil && len(cut) > 1; crowded && len(cut) > 0 && ctx.Err() == nil; {
+		if answer, err := try(ctx, <-cut); err == nil {
+			return answer, nil
+		}
+	}
+	return answer, err
 }
 
 // FinalBlocks is a source of proved blocks. A [Client] is one.
@@ -279,7 +306,7 @@ func LastBefore(ctx context.Context, source FinalBlocks, at time.Time, height ui
 // time. It returns when ctx ends, visit fails, or every upgraded node says that it lacks the history.
 //
 // Blocks come whole and proved, so no node can invent, alter or omit an entry. All that is left to a
-// liar is to stall, and so the nodes are asked in turn and none is ever waited for.
+// liar is to stall, and so the nodes are asked in turn, and none is waited for longer than the line needs.
 func (c *Client) FollowBlocks(ctx context.Context, height uint64, visit func([]ledger.Block) error) error {
 	if err := c.ready(); err != nil {
 		return err
@@ -292,7 +319,8 @@ func (c *Client) FollowBlocks(ctx context.Context, height uint64, visit func([]l
 	keepUp := sync.OnceFunc(func() { keeping.Go(func() { c.KeepUp(ctx) }) })
 	f := follower{
 		Client: c, next: max(height, 1), runs: make(chan fetched, len(c.nodes)),
-		busy: make([]bool, len(c.nodes)), errs: make([]error, len(c.nodes)),
+		calls: make([]*runCall, len(c.nodes)), errs: make([]error, len(c.nodes)),
+		limits: slices.Repeat([]int{rest.RunBlocksMax}, len(c.nodes)),
 	}
 	turn, stall := time.NewTimer(0), time.NewTicker(stallAfter)
 	defer turn.Stop()
@@ -324,47 +352,102 @@ func (c *Client) FollowBlocks(ctx context.Context, height uint64, visit func([]l
 	}
 }
 
+// A follower's calls share one line, on which each would be cut short if it is slow. So each node is asked for no
+// more blocks than it has lately been quick to give, and has the line to itself for twice the time that the last
+// blocks took. No node sets its own time, and on a quick line that is less than a turn.
 type follower struct {
 	*Client
-	next uint64 // The height of the first block that has not been visited.
-	turn int    // The node that was asked last.
-	runs chan fetched
-	busy []bool  // For each node: a call is under way.
-	errs []error // For each node: why its last call failed, if no block has come since.
+	next  uint64 // The height of the first block that has not been visited.
+	turn  int    // The node that was asked last.
+	runs  chan fetched
+	calls []*runCall // For each node: the call that is under way, or nil.
+	errs  []error    // For each node: why its last call failed, if no block has come since.
+	// limits is, for each node, the most blocks to ask for. Above [runLimitMax] none is named.
+	limits []int
+	alone  time.Duration // How long a call for next has, before another node is asked.
+	giver  int           // The node whose blocks set alone, or -1 if a jam did.
+}
+
+type runCall struct {
+	index  int
+	from   uint64
+	began  time.Time
+	cancel func()
 }
 
 type fetched struct {
-	index  int
-	from   uint64
+	runCall
+	took   time.Duration
 	blocks []ledger.Block
 	err    error
 }
 
 func (f *follower) askNext(ctx context.Context) {
+	last := f.calls[f.turn]
+	if f.clearJam() || last != nil && last.from == f.next && last.index != f.giver && time.Since(last.began) < f.alone {
+		return
+	}
 	for range f.nodes {
-		if f.turn = (f.turn + 1) % len(f.nodes); !f.busy[f.turn] {
-			f.busy[f.turn] = true
-			go func(run fetched) {
-				run.blocks, run.err = f.run(ctx, run.index, fmt.Sprint("from=", run.from))
-				f.runs <- run
-			}(fetched{index: f.turn, from: f.next})
+		if f.turn = (f.turn + 1) % len(f.nodes); f.calls[f.turn] == nil {
+			query := fmt.Sprint("from=", f.next)
+			if limit := f.limits[f.turn]; limit <= runLimitMax {
+				query += fmt.Sprint("&limit=", limit)
+			}
+			ctx, cancel := context.WithCancel(ctx)
+			f.calls[f.turn] = &runCall{index: f.turn, from: f.next, began: time.Now(), cancel: cancel}
+			go func(call runCall) {
+				defer cancel()
+				blocks, err := f.run(ctx, call.index, query)
+				f.runs <- fetched{call, time.Since(call.began), blocks, err}
+			}(*f.calls[f.turn])
 			return
 		}
 	}
 }
 
+// clearJam ends all calls if two nodes have long been at the next block, which one liar cannot bring about. They
+// are then asked for that block only, each with twice the time to itself, and another of them first.
+func (f *follower) clearJam() bool {
+	slow := slices.DeleteFunc(slices.Clone(f.calls), func(call *runCall) bool {
+		return call == nil || call.from != f.next || time.Since(call.began) < slowRun
+	})
+	if len(slow) < 2 {
+		return false
+	}
+	f.turn = slices.MinFunc(slow, func(a, b *runCall) int { return a.began.Compare(b.began) }).index
+	f.alone, f.giver = min(max(2*f.alone, slowRun), runTimeout), -1
+	for i, call := range f.calls {
+		if f.limits[i] = 1; call != nil {
+			call.cancel()
+			call.from = 0 // It counts no more.
+		}
+	}
+	return true
+}
+
 // take returns the blocks of a run that are new. A slow node's run may overlap what has come since.
 func (f *follower) take(run fetched) []ledger.Block {
-	f.busy[run.index] = false
+	f.calls[run.index] = nil
 	if len(run.blocks) > 0 && run.blocks[0].Header.Height != run.from {
 		run.blocks, run.err = nil, fmt.Errorf("it gave block %d for %d", run.blocks[0].Header.Height, run.from)
 	}
 	if f.errs[run.index] = nil; run.err != nil && run.from == f.next {
 		f.errs[run.index] = f.blame(run.index, run.err)
 	}
+	switch limit := &f.limits[run.index]; {
+	case run.err != nil:
+		*limit = 1
+	case run.took >= slowRun:
+		*limit = max(1, len(run.blocks)/2)
+	case run.took < slowRun/4 && len(run.blocks) >= *limit:
+		*limit = min(2**limit, rest.RunBlocksMax)
+	}
 	blocks := run.blocks[min(f.next-run.from, uint64(len(run.blocks))):]
 	if f.next += uint64(len(blocks)); len(blocks) > 0 {
 		clear(f.errs)
+		f.alone, f.giver = 2*run.took, run.index
+	} else if run.err == nil && len(run.blocks) == 0 && f.giver >= 0 {
+		f.alone = 0 // We have caught up.
 	}
 	return blocks
 }
@@ -382,7 +465,7 @@ func (c *Client) run(ctx context.Context, i int, query string) ([]ledger.Block, 
 // runFrom returns consecutive finalized blocks, or none if the node has no more. It checks one
 // finalization for them all.
 func (c *Client) runFrom(ctx context.Context, node Node, query string) ([]ledger.Block, error) {
-	data, err := node.fetch(ctx, http.MethodGet, "/v1/ledger?"+query, nil, runTimeout)
+	data, err := node.fetchRun(ctx, query)
 	if err != nil {
 		return nil, err
 	}

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/url"
 	"slices"
 	"strings"
 	"time"
@@ -22,19 +21,49 @@ import (
 
 const (
 	// answerTimeout is how long a node has to answer, beyond any wait that it was asked for.
-	answerTimeout  = 5 * time.Second
+	answerTimeout = 5 * time.Second
+	// longTimeout lets a large answer arrive over a slow line. Other nodes must be asked meanwhile.
+	longTimeout = 60 * time.Second
+	// Blocks have longTimeout for each piece, and runTimeout in all. The largest then needs 200 kbit/s.
+	pieceBytes     = 256 << 10
+	runTimeout     = 4 * time.Minute
 	answerBytesMax = 16 << 20
 	// answerItemsMax is twice what a full block has. An item of two bytes can become a structure of hundreds.
 	answerItemsMax = 1 << 18
 	remarkRunesMax = 300
 )
 
+// cutShortError is why an answer that began did not end. The line may be too slow for it.
+type cutShortError struct{ error }
+
+func (e cutShortError) Unwrap() error { return e.error }
+
+func wasCutShort(err error) bool { return errors.As(err, new(cutShortError)) }
+
 // Node makes single calls to one node. A refusal is a [*rest.Problem].
 type Node struct {
 	URL string
 	// HTTP is optional.
 	HTTP *http.Client
+
+	timeout time.Duration // If set, it replaces answerTimeout.
 }
+
+// after returns the node for the next try. One whose call timed out has twice the time.
+func (n Node) after(err error) Node {
+	if errors.Is(err, context.DeadlineExceeded) {
+		n.timeout = min(2*n.patience(), longTimeout)
+	}
+	return n
+}
+
+// long returns the node for a large answer that cannot be asked for in parts.
+func (n Node) long() Node {
+	n.timeout = longTimeout
+	return n
+}
+
+func (n Node) patience() time.Duration { return cmp.Or(n.timeout, answerTimeout) }
 
 // Status asks how the node stands. It is answered even while the node is syncing.
 func (n Node) Status(ctx context.Context) (rest.Status, error) {
@@ -88,15 +117,21 @@ func (n Node) submit(
 // "now", or "" for the beginning. A page with a gap before it is [ErrHistoryMissing]. The page is the
 // node's word; [Client.Follow] proves its entries.
 func (n Node) Feed(ctx context.Context, address ledger.Address, cursor string) (rest.Feed, error) {
-	path := fmt.Sprintf("/v1/accounts/%s/transfers?limit=1000", address)
-	if cursor != "" {
-		path += "&cursor=" + url.QueryEscape(cursor)
-	}
-	feed, err := get[rest.Feed](ctx, n, path)
+	feed, _, err := n.page(ctx, Query{Account: address, Cursor: cursor, Limit: 1000})
 	if err == nil && feed.HistoryMissing != nil {
 		err = ErrHistoryMissing
 	}
 	return feed, err
+}
+
+// page asks for an eighth as many entries each time that the answer is cut short. It returns the limit that it came to.
+func (n Node) page(ctx context.Context, q Query) (_ rest.Feed, limit int, _ error) {
+	for ; ; q.Limit = max(1, q.Limit/8) {
+		feed, err := get[rest.Feed](ctx, n, q.path())
+		if !wasCutShort(err) || q.Limit <= 1 {
+			return feed, q.Limit, err
+		}
+	}
 }
 
 func get[Answer any](ctx context.Context, n Node, path string) (Answer, error) {
@@ -113,7 +148,7 @@ func call[Answer any](
 		}
 		path += fmt.Sprintf("%swait=%dms", separator, wait.Milliseconds())
 	}
-	data, err := n.fetch(ctx, method, path, body, wait+answerTimeout)
+	data, err := n.fetch(ctx, method, path, body, wait+n.patience())
 	if err != nil {
 		return answer, err
 	}
@@ -131,16 +166,36 @@ func call[Answer any](
 func (n Node) fetch(ctx context.Context, method, path string, body []byte, timeout time.Duration) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	return n.read(ctx, method, path, body, func() {})
+}
+
+// fetchRun is [Node.fetch] for blocks, which are given more time for as long as they flow.
+func (n Node) fetchRun(ctx context.Context, query string) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, runTimeout)
+	defer cancel()
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	idle := time.AfterFunc(longTimeout, func() { giveUp(context.DeadlineExceeded) })
+	defer idle.Stop()
+	return n.read(ctx, http.MethodGet, "/v1/ledger?"+query, nil, func() { idle.Reset(longTimeout) })
+}
+
+// read calls flowing after each piece.
+func (n Node) read(ctx context.Context, method, path string, body []byte, flowing func()) ([]byte, error) {
 	answer, err := n.open(ctx, method, path, body, "*/*")
 	if err != nil {
 		return nil, err
 	}
 	defer answer.Close()
-	data, err := io.ReadAll(io.LimitReader(answer, answerBytesMax))
-	if err != nil {
-		return nil, fmt.Errorf("unreadable answer from %s: %w", n.URL, err)
+	var data bytes.Buffer
+	for ; data.Len() < answerBytesMax; flowing() {
+		if _, err := io.CopyN(&data, answer, pieceBytes); errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return nil, fmt.Errorf("unreadable answer from %s: %w", n.URL, cutShortError{err})
+		}
 	}
-	return data, nil
+	return data.Bytes(), nil
 }
 
 // open returns the body of a successful answer, unread.

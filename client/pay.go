@@ -147,9 +147,13 @@ func (c *Client) offer(ctx context.Context, i int, p *payment, reports chan<- re
 		}
 	}
 	silence := time.AfterFunc(refusalPatience, func() { tell(report{index: i, err: errSilent}) })
-	for wait := time.Duration(0); ; wait = p.wait {
+	for node, wait := c.nodes[i], time.Duration(0); ; wait = p.wait {
 		pause := time.After(retryPause)
-		status, err := c.submit(ctx, i, p, wait)
+		status, err := rest.TransferStatus{}, c.usable(ctx, i)
+		if err == nil {
+			status, err = c.submit(ctx, node, p, wait)
+			node = node.after(err)
+		}
 		if silence.Stop(); !tell(report{i, status, err}) || status.Final {
 			return
 		}
@@ -165,20 +169,17 @@ func (c *Client) offer(ctx context.Context, i int, p *payment, reports chan<- re
 
 // submit makes one call.
 func (c *Client) submit(
-	ctx context.Context, i int, p *payment, wait time.Duration,
+	ctx context.Context, node Node, p *payment, wait time.Duration,
 ) (none rest.TransferStatus, _ error) {
-	if err := c.usable(ctx, i); err != nil {
-		return none, err
-	}
 	path := "/v1/transfers?receipt=true"
 	if c.trusting {
 		path = "/v1/transfers"
 	}
-	claim, err := c.nodes[i].submit(ctx, path, p.transfer, wait)
+	claim, err := node.submit(ctx, path, p.transfer, wait)
 	if err != nil {
 		return none, err
 	}
-	return c.judge(ctx, c.nodes[i], p, claim)
+	return c.judge(ctx, node, p, claim)
 }
 
 // judge passes on only what is proved of a node's answer, or is labelled not final.

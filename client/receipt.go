@@ -20,12 +20,10 @@ import (
 // Look at its Outcome: a receipt can also prove that a transfer was declined.
 //
 // Most nodes keep a week of history. An older receipt is found if one of the nodes is an archive.
-func (c *Client) Receipt(ctx context.Context, id wire.Hash, verifier *receipt.Verifier) (proved *receipt.Proved, err error) {
-	err = c.AnyNode(ctx, func(node Node) (err error) {
-		proved, err = verifier.ProveID(ctx, node, id, nil)
-		return err
+func (c *Client) Receipt(ctx context.Context, id wire.Hash, verifier *receipt.Verifier) (*receipt.Proved, error) {
+	return first(ctx, c, func(ctx context.Context, node Node) (*receipt.Proved, error) {
+		return verifier.ProveID(ctx, node, id, nil)
 	})
-	return proved, err
 }
 
 // Verify checks a receipt that was kept. If its signers have been replaced, it returns the receipt renewed
@@ -66,12 +64,12 @@ func (n Node) Finality(ctx context.Context, height *uint64) (rest.Finality, erro
 
 // Eras fetches, unchecked, the changes of validators from one era on.
 func (n Node) Eras(ctx context.Context, from uint64) (rest.Eras, error) {
-	return get[rest.Eras](ctx, n, fmt.Sprint("/v1/eras?from=", from))
+	return get[rest.Eras](ctx, n.long(), fmt.Sprint("/v1/eras?from=", from))
 }
 
 // Era fetches, unchecked, the proof that closes an era, with the whole of the next set.
 func (n Node) Era(ctx context.Context, era uint64) (rest.Era, error) {
-	return get[rest.Era](ctx, n, fmt.Sprint("/v1/eras/", era))
+	return get[rest.Era](ctx, n.long(), fmt.Sprint("/v1/eras/", era))
 }
 
 // CheckpointFile is a [receipt.Store] at a path. Nobody else must be able to write there.

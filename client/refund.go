@@ -38,7 +38,7 @@ func (c *Client) Refund(ctx context.Context, signer Signer, id wire.Hash) (statu
 	if c.network == nil {
 		return status, errors.New("a refund needs the network file, which fixes its first fee")
 	}
-	paid, err := first(ctx, c, func(ctx context.Context, node Node) (Entry, error) {
+	paid, err := firstWithBlock(ctx, c, func(ctx context.Context, node Node) (Entry, error) {
 		return c.findPayment(ctx, node, id, signer.Address())
 	})
 	if err != nil {

@@ -139,9 +139,11 @@ func (c *Client) listEverywhere(ctx context.Context, list func(context.Context, 
 	retrying, stop := context.WithCancel(ctx)
 	defer stop()
 	failed := func(err error) bool { return err != nil && !errors.Is(err, ErrHistoryMissing) }
+	nodes := c.Nodes()
 	try := func(ctx context.Context, i int) (err error) {
 		if err = c.usable(ctx, i); err == nil {
-			_, err = list(ctx, c.nodes[i])
+			_, err = list(ctx, nodes[i])
+			nodes[i] = nodes[i].after(err)
 		}
 		return err
 	}
@@ -208,9 +210,9 @@ func (c *Client) levelLists(ctx context.Context, q Query, lists []nodeList) {
 
 // searchAt returns one node's list. With an error it returns the entries that it had proved by then.
 func (c *Client) searchAt(ctx context.Context, node Node, q Query) (found []rest.FeedEntry, _ error) {
-	for after, seen := q.Cursor, map[wire.Hash]bool{}; ; {
-		page, err := get[rest.Feed](ctx, node, q.path())
-		if err != nil {
+	for after, wanted, seen := q.Cursor, q.Limit, map[wire.Hash]bool{}; ; {
+		page, limit, err := node.page(ctx, q)
+		if q.Limit = limit; err != nil {
 			return found, err
 		} else if page.HistoryMissing != nil && !q.Newest {
 			return nil, ErrHistoryMissing
@@ -231,7 +233,7 @@ func (c *Client) searchAt(ctx context.Context, node Node, q Query) (found []rest
 					return nil, errors.New("it listed a transfer from before the cursor")
 				}
 			}
-			if seen[*entry.ID], found = true, append(found, entry); len(found) == q.Limit {
+			if seen[*entry.ID], found = true, append(found, entry); len(found) == wanted {
 				return found, nil
 			}
 		}

@@ -107,7 +107,8 @@ func (c *Client) leastFee(ctx context.Context, best candidate, asked ledger.Amou
 		return c.network.Genesis.MinFee
 	}
 	if asked != 0 && asked < c.verifier.MinFee() && asked >= best.status.MinFee {
-		_ = c.verifier.CatchUp(ctx, c.nodes[best.index]) // If it fails, the fee is refused.
+		// If it fails, the fee is refused.
+		_, _ = first(ctx, c, func(ctx context.Context, node Node) (any, error) { return nil, c.verifier.CatchUp(ctx, node) })
 	}
 	return c.verifier.MinFee()
 }

@@ -1,12 +1,13 @@
 import { createParser } from "eventsource-parser";
 import type { BatchEvent, Transfer } from "./api.js";
 import { ensure, hasCode, InvalidReceiptError, NodeError } from "./errors.js";
-import { ANSWER_TIMEOUT_MS, type Node } from "./node.js";
+import type { Node } from "./node.js";
 import { HEDGE_DELAY_MS, type Nodes } from "./nodes.js";
 import type { Verifier } from "./receipt/verifier.js";
 import { judge, POLL_WAIT_MS, REFUSAL_PATIENCE_MS, Tally, TIMEOUT_MS_DEFAULT, type Outcome } from "./settle.js";
 import { Deadline, pause } from "./time.js";
 import { checkTransfer } from "./transfer.js";
+import { Uplink, type Upload } from "./uplink.js";
 
 const BATCH_TRANSFERS = 500;
 /** How many transfers may be open at once. Each frees its own place, when it has an outcome or some node has refused it. */
@@ -15,6 +16,8 @@ const OPEN_MAX = 16 * BATCH_TRANSFERS;
 const BATCH_HEDGE_DELAY_MS = 6000;
 /** The least time between two calls to one node about one batch, as a busy node asks. */
 const BATCH_PAUSE_MS = 1000;
+/** How long each transfer may take to reach a node, before that is called silent. A whole batch has 10 s in all. */
+const UPLOAD_PATIENCE_MS = 16;
 
 export interface SettleAllOptions {
   /** How long to try, for all of them together. Defaults to a minute, and may be `Infinity`. */
@@ -55,12 +58,13 @@ export async function settleAll(
     // What the callback throws is the caller's own error, and must not be blamed on a node.
     if (onOutcome) queueMicrotask(() => onOutcome(outcome, index));
   };
+  const uplink = new Uplink<Member>(BATCH_TRANSFERS, OPEN_MAX);
   const batches: Promise<void>[] = [];
   while (unsent.length > 0) {
     const members = unsent.splice(0, BATCH_TRANSFERS);
     while (placed.size + members.length > OPEN_MAX) await new Promise<void>((resolve) => (wake = resolve));
     for (const { index } of members) placed.add(index);
-    batches.push(new Batch(nodes, verifier, members, done, freePlace).send(deadline));
+    batches.push(new Batch(nodes, verifier, uplink, members, done, freePlace).send(deadline));
   }
   await Promise.all(batches).finally(() => deadline.end());
   return outcomes;
@@ -76,11 +80,15 @@ class Batch {
   /** The preferred node's time to itself. */
   readonly #head = new Deadline(HEDGE_DELAY_MS);
   readonly #over = new Deadline(Infinity);
+  /** These are not heard again, since each lie costs us a pairing. */
+  readonly #liars = new Set<Node>();
+  readonly #clocks = new Set<Deadline>();
   readonly #beganMs = performance.now();
 
   constructor(
     readonly nodes: Nodes,
     readonly verifier: Verifier | undefined,
+    readonly uplink: Uplink<Member>,
     members: Member[],
     readonly done: (outcome: Outcome, index: number) => void,
     readonly freePlace: (index: number) => void,
@@ -94,45 +102,78 @@ class Batch {
     if (!wait.signal.aborted) this.nodes.inOrder.forEach((node, place) => void this.#offer(node, place));
     await wait.passed;
     for (const member of this.#open) this.#finish(member, member.tally.unknown(member.id, member.transfer));
-    this.#head.end();
+    for (const clock of [this.#head, ...this.#clocks]) clock.end();
     this.#calls.linger();
   }
 
+  /** Keeps sending one node the members that are open, in as many calls as the uplink needs. */
   async #offer(node: Node, place: number): Promise<void> {
     if (place > 0) await this.#head.passed;
-    // A node that has no room holds the members without a word on any, so it is silent only once its signs of life stop.
-    const silence = new Deadline(REFUSAL_PATIENCE_MS, this.#over.signal);
-    void silence.passed.then(() => {
-      silence.end();
-      for (const member of this.#open) {
-        member.tally.noteSilence(node);
-        this.#giveUpIfRefused(member);
-      }
-    });
-    while (this.#open.size > 0) {
+    while (this.#open.size > 0 && !this.#liars.has(node)) {
       const [members, againMs] = [[...this.#open], performance.now() + BATCH_PAUSE_MS];
+      const silence = this.#silence(node, members, REFUSAL_PATIENCE_MS);
       try {
-        await this.nodes.usable(node, this.#calls.signal);
-        for await (const event of submit(node, members, this.verifier !== undefined, this.#calls.signal)) {
-          const leftMs = this.#beganMs + BATCH_HEDGE_DELAY_MS - performance.now();
-          if (!this.#head.signal.aborted) this.#head.reset(Math.max(0, Math.min(HEDGE_DELAY_MS, leftMs)));
-          if (!silence.signal.aborted) silence.reset(REFUSAL_PATIENCE_MS);
-          if (event) await this.#hear(node, members[event.index]!, event);
-        }
+        await this.nodes.usable(node, this.#calls.signal).finally(silence.stop);
+        const calls: Promise<void>[] = [];
+        const isOpen = (member: Member) => this.#open.has(member) && !this.#liars.has(node);
+        for await (const upload of this.uplink.admit(node, members, isOpen)) calls.push(this.#call(node, upload));
+        await Promise.all(calls);
       } catch (error) {
         for (const member of members) this.#fail(node, member, error);
-        if (showsALie(error)) return; // Each of its lies costs us a pairing.
       }
       await pause(Math.max(0, againMs - performance.now()), this.#over.signal);
     }
   }
 
+  /** A node that has no room holds the members without a word on any, so it is silent only once its signs of life stop. */
+  async #call(node: Node, upload: Upload<Member>): Promise<void> {
+    const { members, callee } = upload;
+    const silence = this.#silence(node, members, REFUSAL_PATIENCE_MS + members.length * UPLOAD_PATIENCE_MS);
+    try {
+      await this.nodes.usable(node, this.#calls.signal); // It may have gone while we waited for the uplink.
+      for await (const event of submit(callee, members, this.verifier !== undefined, this.#calls.signal)) {
+        upload.end(true);
+        const leftMs = this.#beganMs + BATCH_HEDGE_DELAY_MS - performance.now();
+        if (!this.#head.signal.aborted) this.#head.reset(Math.max(0, Math.min(HEDGE_DELAY_MS, leftMs)));
+        silence.reset();
+        if (event) await this.#hear(node, upload, event);
+      }
+    } catch (error) {
+      silence.stop(); // Otherwise the clock runs on, for a stream that ended without a word on some.
+      upload.note(error);
+      if (showsALie(error)) this.#liars.add(node);
+      for (const member of members) this.#fail(node, member, error);
+    } finally {
+      upload.end(false);
+    }
+  }
+
+  /** Starts the clock by which a node is called silent on some members. */
+  #silence(node: Node, members: Member[], afterMs: number) {
+    const clock = new Deadline(this.#open.size > 0 ? afterMs : 0);
+    this.#clocks.add(clock);
+    let stopped = false;
+    void clock.passed.then(() => {
+      clock.end();
+      this.#clocks.delete(clock);
+      for (const member of stopped ? [] : members) {
+        member.tally.noteSilence(node);
+        this.#giveUpIfRefused(member);
+      }
+    });
+    return {
+      reset: () => void (clock.signal.aborted || clock.reset(REFUSAL_PATIENCE_MS)),
+      stop: () => ((stopped = true), clock.end()),
+    };
+  }
+
   /** Judges an event as if it answered a single call. */
-  async #hear(node: Node, member: Member, { status, problem }: BatchEvent): Promise<void> {
+  async #hear(node: Node, upload: Upload<Member>, { index, status, problem }: BatchEvent): Promise<void> {
+    const member = upload.members[index]!;
     if (!this.#open.has(member)) return;
     try {
       if (problem) throw new NodeError(problem);
-      const outcome = await judge(node, this.verifier, member, status!, this.#calls.signal);
+      const outcome = await judge(upload.callee, this.verifier, member, status!, this.#calls.signal);
       if (outcome?.final) {
         this.nodes.prefer(node);
         this.#finish(member, outcome);
@@ -141,6 +182,7 @@ class Batch {
       }
     } catch (error) {
       if (showsALie(error)) throw error;
+      upload.note(error);
       this.#fail(node, member, error);
     }
   }
@@ -178,7 +220,7 @@ async function* submit(node: Node, members: Member[], receipts: boolean, signal:
   const arrived: { event?: string | undefined; data: string }[] = [];
   const parser = createParser({ onEvent: (message) => arrived.push(message) });
   let left = 2 * members.length;
-  for await (const text of node.stream(path, POLL_WAIT_MS + ANSWER_TIMEOUT_MS, signal, body)) {
+  for await (const text of node.stream(path, POLL_WAIT_MS + node.patienceMs, signal, body)) {
     parser.feed(text);
     yield undefined;
     for (const message of arrived.splice(0)) {

@@ -42,6 +42,13 @@ export class UnavailableError extends AggregateError {
   }
 }
 
+/** An answer began and did not end. The line may be too slow for it. */
+export class CutShortError extends Error {
+  constructor(cause: unknown) {
+    super(`its answer was cut short: ${messageOf(cause)}`, { cause });
+  }
+}
+
 /** The nodes have pruned, or never held, the part of a feed that follows the cursor. */
 export class HistoryMissingError extends Error {
   override readonly name = "HistoryMissingError";

@@ -1,11 +1,11 @@
 // A feed is read from whole, proved blocks, so no node can invent, alter or omit an entry. All that is left
-// to a liar is to stall, and so the nodes are asked in turn and none is ever waited for.
+// to a liar is to stall, and so the nodes are asked in turn, and none is waited for longer than the line needs.
 import type { FeedEntry } from "./api.js";
-import { ensure, hasCode, HistoryMissingError, LegacyNodeError, UnavailableError } from "./errors.js";
-import { ANSWER_TIMEOUT_MS, type Node } from "./node.js";
+import { CutShortError, ensure, hasCode, HistoryMissingError, LegacyNodeError, UnavailableError } from "./errors.js";
+import { ANSWER_TIMEOUT_MS, LONG_TIMEOUT_MS, RUN_TIMEOUT_MS, type Node } from "./node.js";
 import type { Nodes } from "./nodes.js";
 import type { Verifier } from "./receipt/verifier.js";
-import { accountSet, entriesOf, fetchRun, type Block } from "./run.js";
+import { accountSet, anyWithBlock, entriesOf, fetchRun, type Block } from "./run.js";
 import { Deadline, pause } from "./time.js";
 
 /** How often a follower that has caught up asks the next node for new blocks. */
@@ -13,7 +13,10 @@ const TURN_INTERVAL_MS = 200;
 /** How long no block may come before `onStall` is told. */
 const STALL_AFTER_MS = 10_000;
 const END_TIMEOUT_MS_MIN = 2000;
-const END_TIMEOUT_MS_MAX = 60_000;
+/** How long a run may take before less is asked for. */
+const SLOW_RUN_MS = 10_000;
+/** The most blocks that can be named as a limit. */
+const LIMIT_MAX = 999;
 /** How much older than a feed's start a block must be, before it is passed over. */
 const CLOCK_SLACK_MS = 60 * 60_000;
 
@@ -77,14 +80,34 @@ export async function* follow(
   }
 }
 
-/** Its calls end with the signal of its options, or when `calls` is ended. */
+/** A call for the blocks from a height on. */
+interface Call {
+  node: Node;
+  from: number;
+  beganMs: number;
+  deadline: Deadline;
+}
+
+/**
+ * Its calls end with the signal of its options, or when `calls` is ended.
+ *
+ * They share one line, on which each would be cut short if it is slow. So each node is asked for no more blocks than
+ * it has lately been quick to give, and has the line to itself for twice the time that the last blocks took.
+ * No node sets its own time, and on a quick line that is less than a turn.
+ */
 export class Follower {
   readonly calls: Deadline;
   /** Why each node's last call failed, if no block has come since. */
   readonly #failures = new Map<Node, unknown>();
   /** The nodes that have no call under way, in the order in which they will be asked. */
   readonly #idle: Node[];
-  readonly #arrived: { node: Node; from: number; blocks: Block[]; error?: unknown }[] = [];
+  /** The calls that are under way, oldest first. */
+  readonly #underWay = new Set<Call>();
+  readonly #arrived: { node: Node; from: number; tookMs: number; blocks: Block[]; error?: unknown }[] = [];
+  /** The most blocks to ask of each node, if that is fewer than it would give. */
+  readonly #limits = new Map<Node, number>();
+  /** How long a call has before another node is asked, and whose blocks set that, unless a jam did. */
+  #alone: { ms: number; giver?: Node; jammed?: true } = { ms: 0 };
   #wake = () => {};
   #keepingUp: Promise<void> | undefined;
 
@@ -128,18 +151,20 @@ export class Follower {
       end.priorMs = Math.max(end.priorMs, timeMs - passedMs(began));
       if (height > end.height) Object.assign(end, { height, timeMs });
     };
-    for (let ms = END_TIMEOUT_MS_MIN; !signal.aborted; ms = Math.min(2 * ms, END_TIMEOUT_MS_MAX)) {
+    const ask = async (node: Node, ms: number) => {
       const asking = new Deadline(ms, signal);
-      this.#failures.clear();
-      await Promise.all(
-        this.nodes.all.map((node) =>
-          this.#fetch(node, "finalized", asking.signal).then(
-            (blocks) => blocks.slice(-1).forEach(note),
-            (error: unknown) => this.#failures.set(node, error),
-          ),
-        ),
+      await this.#fetch(node, "finalized", asking.signal).then(
+        (blocks) => blocks.slice(-1).forEach(note),
+        (error: unknown) => this.#failures.set(node, error),
       );
       asking.end();
+    };
+    for (let [ms, crowded] = [END_TIMEOUT_MS_MIN, false]; !signal.aborted; ms = Math.min(2 * ms, LONG_TIMEOUT_MS)) {
+      this.#failures.clear();
+      if (crowded) for (const node of this.nodes.all) await ask(node, ms);
+      else await Promise.all(this.nodes.all.map((node) => ask(node, ms)));
+      // If more time has not helped, the line may have room for only one answer at a time.
+      crowded = ms > SLOW_RUN_MS && [...this.#failures.values()].some((error) => error instanceof CutShortError);
       if (end.height > 0 || [...this.#failures.values()].some((error) => hasCode(error, "no_finality_yet"))) break;
       this.#complain();
       await pause(1000, signal);
@@ -208,7 +233,7 @@ export class Follower {
       };
       const call = new Deadline(low === high ? Infinity : patienceMs, this.calls.signal);
       try {
-        if ((await this.nodes.any(read, call.signal)).timeMs < timeMs) found = low = middle;
+        if ((await anyWithBlock(this.nodes, read, call.signal)).timeMs < timeMs) found = low = middle;
         else [low, high] = [low === high ? found : low, middle - 1];
         patienceMs = Math.max(patienceMs, 2 * (performance.now() - beganMs)); // The line may be slow.
       } catch (error) {
@@ -222,14 +247,47 @@ export class Follower {
   }
 
   #askNext(from: number): void {
+    const beganMs = performance.now();
+    const rivals = [...this.#underWay].filter((call) => call.from === from);
+    const slow = rivals.filter((call) => beganMs - call.beganMs >= SLOW_RUN_MS);
+    if (slow.length > 1) return this.#clearJam(slow[0]!.node);
+    if (rivals.some((call) => call.node !== this.#alone.giver && beganMs - call.beganMs < this.#alone.ms)) return;
     const node = this.#idle.shift();
     if (!node) return;
-    void this.#fetch(node, from, this.calls.signal)
-      .then(
-        (blocks) => this.#arrived.push({ node, from, blocks }),
-        (error: unknown) => this.#arrived.push({ node, from, blocks: [], error }),
-      )
-      .then(() => this.#wake());
+    const call = { node, from, beganMs, deadline: new Deadline(Infinity, this.calls.signal) };
+    const arrive = (blocks: Block[], error?: unknown) => {
+      this.#underWay.delete(call);
+      call.deadline.end();
+      this.#arrived.push({ node, from, tookMs: performance.now() - beganMs, blocks, error });
+      this.#wake();
+    };
+    this.#underWay.add(call);
+    const limit = this.#limits.get(node);
+    void this.#fetch(node, from, call.deadline.signal, limit).then(arrive, (error: unknown) => arrive([], error));
+  }
+
+  /**
+   * Ends all calls, since two nodes have long been at the next block, which one liar cannot bring about. They are
+   * then asked for that block only, each with twice the time to itself, and the one that was first last.
+   */
+  #clearJam(first: Node): void {
+    const ms = Math.min(Math.max(2 * this.#alone.ms, SLOW_RUN_MS), RUN_TIMEOUT_MS);
+    this.#alone = { ms, jammed: true };
+    for (const node of this.nodes.all) this.#limits.set(node, 1);
+    for (const { node, deadline } of this.#underWay) {
+      if (node === first) deadline.reset(TURN_INTERVAL_MS / 2);
+      else deadline.end();
+    }
+    this.#underWay.clear();
+  }
+
+  #setLimit(node: Node, given: number, tookMs: number, failed: boolean): void {
+    let limit = this.#limits.get(node) ?? Infinity;
+    if (failed) limit = 1;
+    else if (tookMs >= SLOW_RUN_MS) limit = Math.max(1, Math.floor(given / 2));
+    else if (tookMs < SLOW_RUN_MS / 4 && given >= limit) limit *= 2;
+    if (limit <= LIMIT_MAX) this.#limits.set(node, limit);
+    else this.#limits.delete(node);
   }
 
   /** Returns the new blocks of the next answer, if one comes in time. A slow node's may overlap what has come since. */
@@ -248,13 +306,19 @@ export class Follower {
     // Each proved block renews the checkpoint. While none comes, as for weeks before the handoff, the eras must.
     if (answer.error) this.#keepingUp ??= this.verifier?.follow(this.nodes.all, this.calls.signal);
     const blocks = answer.blocks.slice(next - answer.from);
-    if (blocks.length > 0) this.#failures.clear();
+    this.#setLimit(answer.node, answer.blocks.length, answer.tookMs, answer.error !== undefined);
+    if (blocks.length > 0) {
+      this.#failures.clear();
+      this.#alone = { ms: 2 * answer.tookMs, giver: answer.node };
+    } else if (!answer.error && answer.blocks.length === 0 && !this.#alone.jammed) {
+      this.#alone = { ms: 0 }; // We have caught up.
+    }
     return blocks;
   }
 
-  async #fetch(node: Node, from: number | "finalized", signal: AbortSignal): Promise<Block[]> {
+  async #fetch(node: Node, from: number | "finalized", signal: AbortSignal, limit?: number): Promise<Block[]> {
     await this.nodes.usable(node, signal);
-    return fetchRun(node, this.verifier, from, signal);
+    return fetchRun(node, this.verifier, from, signal, limit);
   }
 
   /** Every node must say so. One that is merely down may be the honest one. */

@@ -1,10 +1,15 @@
 import { concatBytes } from "@noble/hashes/utils.js";
 import type { Problem, Status } from "./api.js";
-import { ensure, NodeError } from "./errors.js";
-import { Deadline } from "./time.js";
+import { CutShortError, ensure, NodeError } from "./errors.js";
+import { Deadline, timedOut } from "./time.js";
 
 /** How long a node has to answer, beyond any wait that it was asked for. */
 export const ANSWER_TIMEOUT_MS = 5000;
+/** Lets a large answer arrive over a slow line. Other nodes must be asked meanwhile. */
+export const LONG_TIMEOUT_MS = 60_000;
+/** Blocks have {@link LONG_TIMEOUT_MS} for each piece, and this in all. The largest then needs 200 kbit/s. */
+export const RUN_TIMEOUT_MS = 4 * 60_000;
+const PIECE_BYTES = 256 << 10;
 const ANSWER_BYTES_MAX = 16 << 20;
 /** Twice what a full block has. An item of two bytes can become an object of a hundred. */
 const ANSWER_ITEMS_MAX = 1 << 18;
@@ -16,6 +21,8 @@ interface Call {
   signal?: AbortSignal;
   body?: string;
   waitMs?: number;
+  /** For a large answer that cannot be asked for in parts. */
+  long?: boolean;
 }
 
 /** One call for a node's status, which all who need that status share. */
@@ -40,13 +47,21 @@ export class Survey {
 /** Makes single calls to one node. What it returns is the node's word, whatever its type says. */
 export class Node {
   readonly url: string;
+  /** How long it has to answer, beyond any wait. */
+  readonly patienceMs: number;
   readonly #fetch: typeof fetch;
   #survey: Survey | undefined;
 
-  constructor(url: string, fetcher: typeof fetch) {
+  constructor(url: string, fetcher: typeof fetch, patienceMs = ANSWER_TIMEOUT_MS) {
     if (!/^https?:\/\//.test(url)) throw new Error(`"${url}" is not a node's URL, which begins http:// or https://`);
     this.url = url.replace(/\/$/, "");
     this.#fetch = fetcher;
+    this.patienceMs = patienceMs;
+  }
+
+  /** Returns what to call for the next try. After a timeout that is a copy which has twice the time. */
+  after(error: unknown): Node {
+    return timedOut(error) ? new Node(this.url, this.#fetch, Math.min(2 * this.patienceMs, LONG_TIMEOUT_MS)) : this;
   }
 
   /** Returns a recent survey, which may still be under way. `check` throws for a status that is of no use. */
@@ -57,18 +72,31 @@ export class Node {
     return this.#survey;
   }
 
-  async call<Answer>(path: string, { signal, body, waitMs = 0 }: Call = {}): Promise<Answer> {
+  async call<Answer>(path: string, { signal, body, waitMs = 0, long }: Call = {}): Promise<Answer> {
     if (waitMs > 0) path += `${path.includes("?") ? "&" : "?"}wait=${Math.ceil(waitMs)}ms`;
-    return parse(await this.fetch(path, waitMs + ANSWER_TIMEOUT_MS, signal, body)) as Answer;
+    return parse(await this.fetch(path, waitMs + (long ? LONG_TIMEOUT_MS : this.patienceMs), signal, body)) as Answer;
   }
 
   /** Returns the body of a successful answer. It reads every answer to its end, which keeps the connection. */
   async fetch(path: string, timeoutMs: number, signal?: AbortSignal, body?: string): Promise<Uint8Array> {
     const deadline = new Deadline(timeoutMs, signal);
     try {
-      return await readBounded(await this.#open(path, "*/*", deadline.signal, body));
+      return await readBounded(await this.#open(path, "*/*", deadline.signal, body), deadline.signal);
     } finally {
       deadline.end();
+    }
+  }
+
+  /** Is {@link fetch} for blocks, which are given more time for as long as they flow. */
+  async fetchRun(query: string, signal: AbortSignal): Promise<Uint8Array> {
+    const whole = new Deadline(RUN_TIMEOUT_MS, signal);
+    const piece = new Deadline(LONG_TIMEOUT_MS, whole.signal);
+    try {
+      const response = await this.#open(`/v1/ledger?${query}`, "*/*", piece.signal);
+      return await readBounded(response, piece.signal, () => piece.reset(LONG_TIMEOUT_MS));
+    } finally {
+      piece.end();
+      whole.end();
     }
   }
 
@@ -76,12 +104,9 @@ export class Node {
   async *stream(path: string, timeoutMs: number, signal: AbortSignal, body: string): AsyncGenerator<string, void> {
     const deadline = new Deadline(timeoutMs, signal);
     try {
-      const reader = (await this.#open(path, "text/event-stream", deadline.signal, body)).body?.getReader();
+      const response = await this.#open(path, "text/event-stream", deadline.signal, body);
       const decoder = new TextDecoder();
-      for (let chunk, size = 0; (chunk = (await reader?.read())?.value);) {
-        ensure((size += chunk.length) <= ANSWER_BYTES_MAX, "its answer is too long");
-        yield decoder.decode(chunk, { stream: true });
-      }
+      for await (const chunk of chunksOf(response, deadline.signal)) yield decoder.decode(chunk, { stream: true });
     } finally {
       deadline.end();
     }
@@ -96,7 +121,7 @@ export class Node {
       ...(body !== undefined && { method: "POST", headers, body }),
     });
     if (response.ok) return response;
-    throw refusalOf(response.status, await readBounded(response));
+    throw refusalOf(response.status, await readBounded(response, signal));
   }
 }
 
@@ -117,13 +142,37 @@ function refusalOf(status: number, bytes: Uint8Array): Error {
   }
 }
 
-async function readBounded({ body }: Response): Promise<Uint8Array> {
-  const reader = body?.getReader();
+/**
+ * Yields a body as it comes, until the signal aborts. It sees to that itself, since Node's fetch forgets its
+ * signal at the first garbage collection after the headers have come.
+ */
+async function* chunksOf({ body }: Response, signal: AbortSignal): AsyncGenerator<Uint8Array, void> {
+  if (!body) return;
+  const reader = body.getReader();
+  const cancel = () => void reader.cancel().catch(() => {});
+  signal.addEventListener("abort", cancel);
+  try {
+    for (let size = 0; !signal.aborted;) {
+      const { value } = await reader.read().catch((error: unknown) => Promise.reject(new CutShortError(error)));
+      if (!value) break;
+      ensure((size += value.length) <= ANSWER_BYTES_MAX, "its answer is too long");
+      yield value;
+    }
+    if (signal.aborted) throw new CutShortError(signal.reason);
+  } finally {
+    signal.removeEventListener("abort", cancel);
+    cancel();
+  }
+}
+
+/** Calls `flowing` after each piece. */
+async function readBounded(response: Response, signal: AbortSignal, flowing?: () => void): Promise<Uint8Array> {
   let [bytes, size] = [new Uint8Array(0), 0];
-  for (let chunk; (chunk = (await reader?.read())?.value); size += chunk.length) {
-    ensure(size + chunk.length <= ANSWER_BYTES_MAX, "its answer is too long");
+  for await (const chunk of chunksOf(response, signal)) {
     if (size + chunk.length > bytes.length) bytes = concatBytes(bytes, new Uint8Array(size + chunk.length));
     bytes.set(chunk, size);
+    if ((size % PIECE_BYTES) + chunk.length >= PIECE_BYTES) flowing?.();
+    size += chunk.length;
   }
   return bytes.subarray(0, size);
 }

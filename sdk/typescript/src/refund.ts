@@ -10,9 +10,10 @@ import type { FeedEntry, Transfer, TransferStatus } from "./api.js";
 import { fromHex, hash, toHex } from "./bytes.js";
 import { ensure, UnavailableError } from "./errors.js";
 import { Follower } from "./feed.js";
+import type { Node } from "./node.js";
 import type { Nodes } from "./nodes.js";
 import type { Verifier } from "./receipt/verifier.js";
-import { accountSet, entriesOf, fetchRun, type Block } from "./run.js";
+import { accountSet, anyWithBlock, entriesOf, fetchRun, type Block } from "./run.js";
 import { settle, type Outcome } from "./settle.js";
 import { Deadline, pause } from "./time.js";
 import { feeOf, signOrder, transferId, type Fees, type Order, type Signer } from "./transfer.js";
@@ -112,13 +113,14 @@ async function raise(
 
 /** Takes from a node only where to look. */
 function findPayment(nodes: Nodes, verifier: Verifier | undefined, id: string, payee: string, signal: AbortSignal) {
-  return nodes.any(async (node, signal) => {
+  const find = async (node: Node, signal: AbortSignal) => {
     const { block } = await node.call<TransferStatus>(`/v1/transfers/${id}`, { signal });
     const [held] = block ? await fetchRun(node, verifier, Number(block.height), signal) : [];
     const paid = held && applied(nodes.chainId!, held, id, payee);
     ensure(paid, `it is not a finalized payment to ${payee}`);
     return paid;
-  }, signal);
+  };
+  return anyWithBlock(nodes, find, signal);
 }
 
 function applied(chainId: string, block: Block, id: string, payee: string): FeedEntry | undefined {

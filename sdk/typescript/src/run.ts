@@ -3,14 +3,13 @@ import { hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { decodeAddress, encodeAddress } from "./address.js";
 import type { FeedEntry } from "./api.js";
 import { hash, toHex } from "./bytes.js";
-import { ensure } from "./errors.js";
+import { CutShortError, ensure } from "./errors.js";
 import type { Node } from "./node.js";
+import type { Nodes } from "./nodes.js";
 import { LEDGER_HEADER_BYTES, ledgerHeader } from "./receipt/header.js";
 import { list, Struct } from "./receipt/ssz.js";
 import type { Verifier } from "./receipt/verifier.js";
 
-/** Lets the largest block arrive over a slow link. Other nodes are asked meanwhile. */
-const RUN_TIMEOUT_MS = 60_000;
 const OFFSET_BYTES = 4;
 const TRANSFER_FIXED_BYTES = 172;
 /** A transfer begins with the fields that its id covers, all but the memo. */
@@ -32,7 +31,7 @@ export async function fetchRun(
   signal: AbortSignal,
   limit?: number,
 ): Promise<Block[]> {
-  const answer = await node.fetch(`/v1/ledger?from=${from}${limit ? `&limit=${limit}` : ""}`, RUN_TIMEOUT_MS, signal);
+  const answer = await node.fetchRun(`from=${from}${limit ? `&limit=${limit}` : ""}`, signal);
   const [encoded, proof] = new Struct(answer, 2 * OFFSET_BYTES).variable(0, OFFSET_BYTES);
   const blocks = items(encoded).map((bytes) => {
     const block = new Struct(bytes, LEDGER_HEADER_BYTES + OFFSET_BYTES);
@@ -47,6 +46,30 @@ export async function fetchRun(
     wanted = header.parent;
   }
   return blocks;
+}
+
+/**
+ * Is {@link Nodes.any} for a call that fetches a block. If several nodes were cut short, they may have crowded one
+ * another out of a slow line, and so are tried again one at a time.
+ */
+export async function anyWithBlock<Answer>(
+  nodes: Nodes,
+  attempt: (node: Node, signal: AbortSignal) => Promise<Answer>,
+  signal: AbortSignal,
+): Promise<Answer> {
+  const cut: Node[] = [];
+  const noting = (node: Node, signal: AbortSignal) =>
+    attempt(node, signal).catch((error: unknown) => {
+      if (error instanceof CutShortError) cut.push(node);
+      throw error;
+    });
+  return nodes.any(noting, signal).catch(async (error: unknown) => {
+    for (const node of cut.length > 1 ? cut : []) {
+      const [result] = signal.aborted ? [] : await Promise.allSettled([attempt(node, signal)]);
+      if (result?.status === "fulfilled") return result.value;
+    }
+    throw error;
+  });
 }
 
 /** Splits a list whose items vary in size, and so begins with their offsets. */

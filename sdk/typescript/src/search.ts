@@ -1,7 +1,7 @@
 import { decodeAddress } from "./address.js";
 import type { Feed, FeedEntry, Transfer, TransferStatus } from "./api.js";
 import { fromHex } from "./bytes.js";
-import { ensure, hasCode, HistoryMissingError, UnavailableError } from "./errors.js";
+import { CutShortError, ensure, hasCode, HistoryMissingError, UnavailableError } from "./errors.js";
 import type { Node } from "./node.js";
 import type { Nodes } from "./nodes.js";
 import type { Verifier } from "./receipt/verifier.js";
@@ -77,9 +77,16 @@ export async function search(
     (entry.payer === account || entry.payee === account) && entry.reference === (reference ?? entry.reference);
   const compare = (a: string, b: string) => (order === "newest" ? compareCursors(b, a) : compareCursors(a, b));
   const listAt = async (node: Node, signal: AbortSignal, from = options.cursor, found: Listed = new Map()) => {
-    for (let cursor = from; ;) {
-      const query = { order, limit: `${limit}`, ...(reference && { reference }), ...(cursor && { cursor }) };
-      const page = await node.call<Feed>(`/v1/accounts/${account}/transfers?${new URLSearchParams(query)}`, { signal });
+    for (let [cursor, pageLimit] = [from, limit]; ;) {
+      const query = { order, limit: `${pageLimit}`, ...(reference && { reference }), ...(cursor && { cursor }) };
+      let page: Feed;
+      try {
+        page = await node.call<Feed>(`/v1/accounts/${account}/transfers?${new URLSearchParams(query)}`, { signal });
+      } catch (error) {
+        if (!(error instanceof CutShortError && pageLimit > 1) || signal.aborted) throw error;
+        pageLimit = Math.max(1, Math.floor(pageLimit / 8));
+        continue;
+      }
       if (page.history_missing && order === "oldest") throw new HistoryMissingError();
       // Fees and withdrawals have no receipts.
       for (const entry of page.transfers.filter(({ kind }) => kind === "transfer")) {
@@ -148,7 +155,15 @@ function listEverywhere(
 ): Promise<unknown> {
   let untried = nodes.all.length;
   const retrying = new Deadline(Infinity, signal);
-  const ask = (node: Node, signal: AbortSignal) => nodes.usable(node, signal).then(() => list(node, signal));
+  const callees = new Map<Node, Node>();
+  const ask = async (node: Node, signal: AbortSignal) => {
+    await nodes.usable(node, signal);
+    const callee = callees.get(node) ?? node;
+    return list(callee, signal).catch((error: unknown) => {
+      callees.set(node, callee.after(error));
+      throw error;
+    });
+  };
   const again = async (node: Node, first: unknown): Promise<unknown> => {
     while (!(first instanceof HistoryMissingError)) {
       await pause(1000, retrying.signal);

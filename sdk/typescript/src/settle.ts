@@ -117,10 +117,15 @@ class Payment {
       this.#maybeEnd();
     });
     const untilIncluded = this.manner.until === "included";
+    let callee = node;
     for (let waitMs = 0; !this.#over; waitMs = untilIncluded ? RETRY_PAUSE_MS : POLL_WAIT_MS) {
       const againMs = performance.now() + RETRY_PAUSE_MS;
       try {
-        const outcome = await this.#submit(node, waitMs);
+        await this.nodes.usable(node, this.#calls.signal);
+        const outcome = await this.#submit(callee, waitMs).catch((error: unknown) => {
+          callee = callee.after(error);
+          throw error;
+        });
         if (outcome?.final) {
           if (!this.#over) this.nodes.prefer(node);
           return this.#finish(outcome);
@@ -146,7 +151,6 @@ class Payment {
 
   async #submit(node: Node, waitMs: number): Promise<Outcome | undefined> {
     const { signal } = this.#calls;
-    await this.nodes.usable(node, signal);
     const path = this.verifier ? "/v1/transfers?receipt=true" : "/v1/transfers";
     const claim = await node.call<TransferStatus>(path, { body: JSON.stringify(this.transfer), waitMs, signal });
     return judge(node, this.verifier, this, claim, signal);

@@ -2,6 +2,13 @@
 export const RETRY_PAUSE_MS = 250;
 const LINGER_MS = 1000;
 
+class TimeoutError extends Error {}
+
+/** Whether a {@link Deadline}'s time was up, in this error or in its cause. */
+export function timedOut(error: unknown): boolean {
+  return error instanceof TimeoutError || (error instanceof Error && timedOut(error.cause));
+}
+
 /** A signal that aborts when its time is up or its parent aborts. Always {@link end} it. */
 export class Deadline {
   readonly #controller = new AbortController();
@@ -34,7 +41,7 @@ export class Deadline {
     clearTimeout(this.#timer);
     // A timer given more than this fires at once.
     if (afterMs < 2 ** 31) {
-      this.#timer = setTimeout(() => this.#controller.abort(new Error(`no answer in ${afterMs} ms`)), afterMs);
+      this.#timer = setTimeout(() => this.#controller.abort(new TimeoutError(`no answer in ${afterMs} ms`)), afterMs);
     }
   }
 

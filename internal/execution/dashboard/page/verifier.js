@@ -524,8 +524,8 @@ id!==t)throw new et("it is for another transfer");return this.verify(e,i,s)}asyn
 throw i}let s=await this.#s(e,t.height,o).catch(i=>{throw new tt("retired",i)});if(s.leaf===wn(t))return s.ancestry;throw new et(`the finalized chain has another block at height ${t.height}`)}async#s(e,t,n){
 let o=t===void 0?"":`?height=${t}`,{leaf:s,proof:i}=await e.call(`/v1/finality${o}`,{signal:n}),c=Pe(()=>new Ht(me("its proof",i)));return Pe(()=>c.check(t??c.final.height,s)),{leaf:s,ancestry:await this.#c(
 e,c,n)}}async#c(e,t,n){let o=await this.#i();e&&t.finality.era>o.era&&await this.#a(e,t.finality.era,n);let s=o.check(t.finality);return await o.save(),s===t.finality?t:t.under(s)}async#a(e,t,n){let o=await this.#i();
-try{for(let s=o.era;s<t;s=o.era){let{changes:i,current:c}=await e.call(`/v1/eras?from=${s}`,{signal:n});for(let a of i){await o.ready();try{o.step(s++,a)}catch(f){throw new Error(`the proof that close\
-s era ${s-1} is false: ${Ot(f)}`,{cause:new et(f)})}await new Promise(f=>setTimeout(f))}if(!(i.length>0&&s<c))return}}finally{await o.save()}}};function Dc(r,e){return new Promise(t=>{let n=()=>(clearTimeout(
+try{for(let s=o.era;s<t;s=o.era){let{changes:i,current:c}=await e.call(`/v1/eras?from=${s}`,{signal:n,long:!0});for(let a of i){await o.ready();try{o.step(s++,a)}catch(f){throw new Error(`the proof th\
+at closes era ${s-1} is false: ${Ot(f)}`,{cause:new et(f)})}await new Promise(f=>setTimeout(f))}if(!(i.length>0&&s<c))return}}finally{await o.save()}}};function Dc(r,e){return new Promise(t=>{let n=()=>(clearTimeout(
 o),e?.removeEventListener("abort",n),t()),o=setTimeout(n,e?.aborted?0:r);e?.addEventListener("abort",n),e?.aborted||o.unref?.()})}export{xn as Verifier,xs as parseReceipt};
 /*! @noble/curves
 The MIT License (MIT)

@@ -15,7 +15,7 @@ const FOLLOWS_PER_LIFETIME = 8;
 
 /** One node, which need not be trusted. */
 export interface Source {
-  call<Answer>(path: string, options: { signal?: AbortSignal }): Promise<Answer>;
+  call<Answer>(path: string, options: { signal?: AbortSignal; long?: boolean }): Promise<Answer>;
 }
 
 export interface ProveOptions {
@@ -195,7 +195,7 @@ export class Verifier {
     const trust = await this.#trusted();
     try {
       for (let era = trust.era; era < wanted; era = trust.era) {
-        const { changes, current } = await node.call<Eras>(`/v1/eras?from=${era}`, { signal });
+        const { changes, current } = await node.call<Eras>(`/v1/eras?from=${era}`, { signal, long: true });
         for (const change of changes) {
           await trust.ready();
           try {

@@ -1,0 +1,106 @@
+package client
+
+import (
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// slowUpload is how long a node may take to begin its answer, before it is sent less. It allows 10 s for a body.
+	slowUpload = 5 * time.Second
+	windowMin  = 8
+)
+
+// uplink shares the line among the calls of one [Client.SettleAll]. Bodies that are sent together arrive together,
+// so on a slow line all would come too late. Each node therefore has a window: how many transfers may be in calls
+// that it has not begun to answer. That grows with each quick answer, and shrinks with each slow one.
+// The windows are apart, so a node that stalls holds up only its own calls.
+type uplink struct {
+	changed sync.Cond // Its lock guards the lanes.
+	lanes   []lane
+}
+
+type lane struct {
+	node           Node
+	window, flying int
+	waiting        []*[]*member // What each batch has yet to send, in the order in which they came.
+}
+
+// upload is a call that has its place in a node's window.
+type upload struct {
+	index   int
+	node    Node
+	members []*member
+	// end gives the place up, when the answer begins or the call fails. Only its first call counts.
+	end func(error)
+	// note gives the node's later calls more time, if the error is a timeout.
+	note func(error)
+}
+
+func newUplink(nodes []Node) *uplink {
+	u := &uplink{changed: sync.Cond{L: new(sync.Mutex)}}
+	for _, node := range nodes {
+		u.lanes = append(u.lanes, lane{node: node, window: batchTransfers})
+	}
+	return u
+}
+
+// admit waits until a node may be sent some of the members that are still open, and returns the others too.
+// It waits only on calls that are under way, and so needs no context.
+func (u *uplink) admit(i int, left []*member) (_ upload, others []*member) {
+	u.changed.L.Lock()
+	defer u.changed.L.Unlock()
+	defer u.changed.Broadcast()
+	l := &u.lanes[i]
+	l.waiting = append(l.waiting, &left)
+	for l.flying+min(len(left), l.window) > l.window || l.first() != &left {
+		u.changed.Wait()
+	}
+	l.waiting = slices.DeleteFunc(l.waiting, func(other *[]*member) bool { return other == &left })
+	left = slices.DeleteFunc(left, (*member).isClosed)
+	// What no node has been sent goes first, so that the line carries no transfer twice while others wait.
+	left = append(slices.DeleteFunc(slices.Clone(left), wasSent), slices.DeleteFunc(left, isUnsent)...)
+	count, began, node := min(len(left), l.window), time.Now(), l.node
+	for _, m := range left[:count] {
+		m.sent = true
+	}
+	l.flying += count
+	var once sync.Once
+	end := func(err error) {
+		once.Do(func() { u.change(func() { l.land(count, time.Since(began), err) }) })
+	}
+	note := func(err error) {
+		if later := node.after(err); later.timeout > node.timeout {
+			u.change(func() { l.node.timeout = max(l.node.timeout, later.timeout) })
+		}
+	}
+	return upload{i, node, left[:count:count], end, note}, left[count:]
+}
+
+func (u *uplink) change(apply func()) {
+	u.changed.L.Lock()
+	defer u.changed.L.Unlock()
+	apply()
+	u.changed.Broadcast()
+}
+
+func wasSent(m *member) bool  { return m.sent }
+func isUnsent(m *member) bool { return !m.sent }
+
+// first returns the waiting batch whose turn it is.
+func (l *lane) first() *[]*member {
+	at := slices.IndexFunc(l.waiting, func(left *[]*member) bool { return slices.ContainsFunc(*left, isUnsent) })
+	return l.waiting[max(at, 0)]
+}
+
+func (l *lane) land(count int, took time.Duration, err error) {
+	switch l.flying -= count; {
+	case took >= slowUpload && err != nil:
+		l.window = max(windowMin, min(l.window, count/4))
+	case took >= slowUpload:
+		l.window = max(windowMin, min(l.window, count/2))
+	case took < slowUpload/2 && err == nil:
+		l.window = min(l.window+count, batchesMax*batchTransfers)
+	}
+}
