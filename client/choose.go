@@ -43,6 +43,11 @@ func (s *survey) over() bool {
 	}
 }
 
+func (s *survey) legacy() bool { return s.over() && s.err == nil && s.status.Rules == rest.RulesLegacy }
+func (s *survey) upgraded() bool {
+	return s.over() && s.err == nil && s.status.Rules != rest.RulesLegacy
+}
+
 // survey returns a recent survey of a node, which may still be under way.
 func (c *Client) survey(ctx context.Context, i int) *survey {
 	c.mu.Lock()
@@ -72,6 +77,7 @@ func (c *Client) checkChain(status rest.Status) error {
 	if !c.chainID.IsZero() && status.ChainID != c.chainID {
 		return fmt.Errorf("it follows chain %s, not %s", status.ChainID.Short(), c.chainID.Short())
 	}
+	c.handedOff = c.handedOff || status.Phase == rest.PhaseHandoff || status.Phase == rest.PhaseStaked
 	return nil
 }
 
@@ -79,25 +85,32 @@ func (c *Client) checkChain(status rest.Status) error {
 // the old rules are used only if all are: until it upgrades a merchant must still be able to pay,
 // but their head may be a shadow chain's.
 func (c *Client) usable(ctx context.Context, i int) error {
-	if legacy, err := c.isLegacy(ctx, i); !legacy {
-		return err
+	s := c.survey(ctx, i)
+	select {
+	case <-s.done:
+	case <-ctx.Done():
+		return ctx.Err()
 	}
-	for other := range c.nodes {
-		if legacy, _ := c.isLegacy(ctx, other); !legacy {
-			return errLegacy
-		}
+	if !s.legacy() {
+		return s.err
+	}
+	if surveys, err := c.surveyAll(ctx, 0); err != nil || !c.allLegacy(surveys) {
+		return errLegacy
 	}
 	return nil
 }
 
-func (c *Client) isLegacy(ctx context.Context, i int) (bool, error) {
-	s := c.survey(ctx, i)
-	select {
-	case <-s.done:
-		return s.err == nil && s.status.Rules == rest.RulesLegacy, s.err
-	case <-ctx.Done():
-		return false, ctx.Err()
-	}
+// allLegacy reports whether no node is upgraded. One that does not answer counts as upgraded once there may be a shadow chain.
+func (c *Client) allLegacy(surveys []*survey) bool {
+	wary := c.mayHaveHandedOff()
+	return !slices.ContainsFunc(surveys, func(s *survey) bool { return s.upgraded() || wary && !s.legacy() })
+}
+
+// mayHaveHandedOff reports whether the network file has validators, or some node has said that mining has ended.
+func (c *Client) mayHaveHandedOff() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.handedOff || c.network != nil && c.network.Beacon() != nil
 }
 
 // candidate is a node that is worth asking.
@@ -136,16 +149,11 @@ func (c *Client) allCandidates(ctx context.Context) ([]candidate, error) {
 }
 
 func (c *Client) candidatesWithin(ctx context.Context, grace time.Duration) (found []candidate, _ error) {
-	surveys := make([]*survey, len(c.nodes))
-	for i := range surveys {
-		surveys[i] = c.survey(ctx, i)
-	}
-	if err := awaitSurveys(ctx, surveys, grace); err != nil {
+	surveys, err := c.surveyAll(ctx, grace)
+	if err != nil {
 		return nil, err
 	}
-	allLegacy := !slices.ContainsFunc(surveys, func(s *survey) bool {
-		return !s.over() || s.err != nil || s.status.Rules != rest.RulesLegacy
-	})
+	allLegacy := c.allLegacy(surveys)
 	var errs []error
 	for _, i := range c.order() {
 		switch s := surveys[i]; {
@@ -163,23 +171,28 @@ func (c *Client) candidatesWithin(ctx context.Context, grace time.Duration) (fou
 	return found, errors.Join(errs...)
 }
 
-// awaitSurveys returns when all are over, or an upgraded node has answered and the rest have had their grace.
-func awaitSurveys(ctx context.Context, surveys []*survey, grace time.Duration) error {
+// surveyAll returns when all the surveys are over, or an upgraded node has answered and the rest have had their grace.
+// While there can be no shadow chain, a legacy node's answer leaves the rest [hedgeDelay].
+func (c *Client) surveyAll(ctx context.Context, grace time.Duration) ([]*survey, error) {
+	surveys := make([]*survey, len(c.nodes))
+	for i := range surveys {
+		surveys[i] = c.survey(ctx, i)
+	}
 	for {
-		good := slices.ContainsFunc(surveys, func(s *survey) bool {
-			return s.over() && s.err == nil && s.status.Rules != rest.RulesLegacy
-		})
+		upgraded := slices.ContainsFunc(surveys, (*survey).upgraded)
+		legacy := slices.ContainsFunc(surveys, (*survey).legacy) && !c.mayHaveHandedOff()
 		next := slices.IndexFunc(surveys, func(s *survey) bool {
-			return !s.over() && (!good || time.Since(s.began) < grace)
+			late := upgraded && time.Since(s.began) >= grace || legacy && time.Since(s.began) >= hedgeDelay
+			return !s.over() && !late
 		})
 		if next < 0 {
-			return nil
+			return surveys, nil
 		}
 		select {
 		case <-surveys[next].done:
 		case <-time.After(surveyGrace / 5):
 		case <-ctx.Done():
-			return ctx.Err()
+			return nil, ctx.Err()
 		}
 	}
 }

@@ -61,6 +61,7 @@ type Client struct {
 	chainID   wire.Hash  // The network file's, or else that of the first trusted node to answer.
 	surveys   []*survey  // The latest of each node, or nil.
 	preferred int        // The node that succeeded last, and so is asked first.
+	handedOff bool       // Some node has said that mining has ended.
 }
 
 // New returns a client. It connects on first use.
@@ -112,14 +113,17 @@ func (c *Client) Verifier() *receipt.Verifier { return c.verifier }
 
 // KeepUp follows the validators until ctx ends, so that a client which is long idle can still prove payments.
 func (c *Client) KeepUp(ctx context.Context) {
-	if c.verifier == nil {
-		return
+	if c.verifier != nil {
+		c.verifier.Follow(ctx, c.sources()...)
 	}
+}
+
+func (c *Client) sources() []receipt.Source {
 	sources := make([]receipt.Source, len(c.nodes))
 	for i, node := range c.nodes {
 		sources[i] = node
 	}
-	c.verifier.Follow(ctx, sources...)
+	return sources
 }
 
 // ChainID returns the chain. Without a network file it is zero until a trusted node has answered.
@@ -142,6 +146,15 @@ func (c *Client) ready() error {
 		return err
 	}
 	return nil
+}
+
+// renew is [Client.ready] for a call that may check no finalization, as none does before the handoff, and so would
+// leave the checkpoint to age.
+func (c *Client) renew(ctx context.Context) error {
+	if c.verifier != nil {
+		c.verifier.Renew(ctx, c.sources()...)
+	}
+	return c.ready()
 }
 
 // Status returns the status of the best node that answers. It is that node's word.
@@ -188,7 +201,7 @@ func (c *Client) Account(ctx context.Context, address ledger.Address, at rest.Vi
 	if at != rest.ViewFinalized {
 		return rest.Account{}, fmt.Errorf("a balance can be proved at finalized, or read at head, but not at %.24q", at)
 	}
-	if err := c.ready(); err != nil {
+	if err := c.renew(ctx); err != nil {
 		return rest.Account{}, err
 	}
 	return c.proveAccount(ctx, address)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/receipt"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -209,6 +210,9 @@ func (c *Client) findEnd(ctx context.Context, began time.Time) (end chainEnd, _ 
 		if end.newest.Height > 0 || early {
 			return end, nil
 		}
+		if allSay(needsValidators, errs...) {
+			return end, errors.Join(errs...)
+		}
 		// If more time has not helped, the line may have room for only one answer at a time.
 		crowded = timeout > slowRun && slices.ContainsFunc(errs, wasCutShort)
 		c.log.Warn("no node proves where the feed ends; trying on", "why", errors.Join(errs...))
@@ -304,6 +308,7 @@ func LastBefore(ctx context.Context, source FinalBlocks, at time.Time, height ui
 
 // FollowBlocks calls visit with every finalized block from a height on, in order and once, a few at a
 // time. It returns when ctx ends, visit fails, or every upgraded node says that it lacks the history.
+// If they all give finalized blocks, and the network file has no validators, the error is [receipt.ErrNoValidators].
 //
 // Blocks come whole and proved, so no node can invent, alter or omit an entry. All that is left to a
 // liar is to stall, and so the nodes are asked in turn, and none is waited for longer than the line needs.
@@ -335,6 +340,9 @@ func (c *Client) FollowBlocks(ctx context.Context, height uint64, visit func([]l
 			if len(blocks) == 0 {
 				if allSay(lacksHistory, f.errs...) {
 					return fmt.Errorf("block %d: %w", f.next, ErrHistoryMissing)
+				}
+				if allSay(needsValidators, f.errs...) {
+					return errors.Join(f.errs...)
 				}
 				continue
 			}
@@ -455,6 +463,9 @@ func (f *follower) take(run fetched) []ledger.Block {
 // lacksHistory counts only if every node says so. One that is merely down may be the honest one.
 func lacksHistory(err error) bool { return hasCode(err, rest.CodeHistoryUnavailable) }
 
+// needsValidators reports whether a node gave finalized blocks, which a network file from before the beacon genesis cannot prove.
+func needsValidators(err error) bool { return errors.Is(err, receipt.ErrNoValidators) }
+
 func (c *Client) run(ctx context.Context, i int, query string) ([]ledger.Block, error) {
 	if err := c.usable(ctx, i); err != nil {
 		return nil, err
@@ -475,6 +486,9 @@ func (c *Client) runFrom(ctx context.Context, node Node, query string) ([]ledger
 	}
 	last := run.Blocks[len(run.Blocks)-1].Header
 	if !c.trusting {
+		if err := c.verifier.Ready(); err != nil {
+			return nil, err
+		}
 		if last, err = c.verifier.VerifyBlock(ctx, node, run.Proof); err != nil {
 			return nil, err
 		}

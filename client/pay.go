@@ -120,7 +120,7 @@ func (c *Client) send(ctx context.Context, p *payment) (rest.TransferStatus, err
 
 // identify checks a transfer. A node's word that the bytes are bad is no verdict, but our own check is.
 func (c *Client) identify(ctx context.Context, p *payment) error {
-	if err := c.ready(); err != nil {
+	if err := c.renew(ctx); err != nil {
 		return err
 	}
 	for c.ChainID().IsZero() {

@@ -31,7 +31,7 @@ const (
 // Lookup returns a transfer's status and its fields. The fields are checked against the id, and the
 // status is final only on proof. No node keeps the fields of a transfer that expired.
 func (c *Client) Lookup(ctx context.Context, id wire.Hash) (rest.TransferStatus, error) {
-	if err := c.ready(); err != nil {
+	if err := c.renew(ctx); err != nil {
 		return rest.TransferStatus{}, err
 	}
 	// A status that is not final has no proof, so it stands only if the other nodes have had time to give one.
@@ -86,7 +86,7 @@ type Query struct {
 // If every node's history ends before the list does, it returns what it found, and [ErrHistoryMissing]. So it does
 // if one's ends, and no other has finished 20 s later. Go on from the last entry, or search with an archive alone.
 func (c *Client) Search(ctx context.Context, q Query) ([]rest.FeedEntry, error) {
-	if err := c.ready(); err != nil {
+	if err := c.renew(ctx); err != nil {
 		return nil, err
 	}
 	q.Limit = cmp.Or(q.Limit, searchLimitDefault)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
@@ -65,14 +66,27 @@ type Order struct {
 // Sign makes an order into a transfer. It sends nothing, and refuses if this client could not prove
 // the outcome or no node answers.
 func (c *Client) Sign(ctx context.Context, signer Signer, order Order) (ledger.Transfer, error) {
-	if err := c.ready(); err != nil {
+	if err := c.renew(ctx); err != nil {
 		return ledger.Transfer{}, err
+	}
+	if c.verifier != nil && c.network.Beacon() == nil && c.pastHandoff(ctx) {
+		return ledger.Transfer{}, fmt.Errorf("the handoff is over, and no outcome could be proved: %w", c.verifier.Ready())
 	}
 	least, suggested, err := c.fees(ctx, order)
 	if err != nil {
 		return ledger.Transfer{}, err
 	}
 	return order.sign(ctx, signer, c.ChainID(), least, suggested)
+}
+
+// pastHandoff reports whether every node that answers within 1.5 s says that a staked block is final.
+func (c *Client) pastHandoff(ctx context.Context) bool {
+	before := func(node candidate) bool { return node.answered && node.status.Phase != rest.PhaseStaked }
+	found, _ := c.candidates(ctx)
+	if !slices.ContainsFunc(found, before) {
+		found, _ = c.allCandidates(ctx)
+	}
+	return len(found) > 0 && !slices.ContainsFunc(found, before)
 }
 
 // fees returns the network's least fee, and the suggestion that the order goes by.

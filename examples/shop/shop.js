@@ -10,17 +10,32 @@ import { checkpointAt, load, store } from "./store.js";
 
 const PRICE = "1250";
 const BODY_BYTES_MAX = 8192;
+const REREAD_MS = 5000;
 
 const [address, secretFile, ordersFolder] = process.argv.slice(2);
 const { LARCHMONT_NODE, LARCHMONT_NETWORK, PORT = 3000 } = process.env;
 
-const client = new Client({
-  nodes: LARCHMONT_NODE.split(","),
-  network: load(LARCHMONT_NETWORK),
-  checkpoint: checkpointAt(join(ordersFolder, "checkpoint.json")),
-});
-void client.keepUp(new AbortController().signal);
+let client;
+connect();
 const webhook = new Webhook(readFileSync(secretFile, "utf8").trim());
+
+/** A network file from before the beacon genesis proves no receipt, so it is read again until it has been replaced. */
+function connect() {
+  const network = load(LARCHMONT_NETWORK);
+  const checkpoint = checkpointAt(join(ordersFolder, "checkpoint.json"));
+  client = new Client({ nodes: LARCHMONT_NODE.split(","), network, checkpoint });
+  if (network.handoff?.beacon) void client.keepUp(new AbortController().signal);
+  else setTimeout(reconnect, REREAD_MS);
+}
+
+function reconnect() {
+  try {
+    connect();
+  } catch (error) {
+    console.error(error.message); // The file may be half written.
+    setTimeout(reconnect, REREAD_MS);
+  }
+}
 
 const isReference = (reference) => /^[0-9a-f]{32}$/.test(reference);
 const orderFile = (reference) => join(ordersFolder, `${reference}.json`);

@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"crypto/rand"
 	"encoding/base64"
 	"encoding/json"
@@ -20,6 +21,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/tuning"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/receipt"
 )
 
 func statementCommand() *cobra.Command {
@@ -101,17 +103,53 @@ func webhooksCommand() *cobra.Command {
 	cmd.MarkFlagsOneRequired("account", "accounts")
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
-		if config.Feed, err = connect(); err != nil {
+		nodes, err := connect()
+		if err != nil {
 			return err
 		}
 		if config.Subscriptions, err = given.subscriptions(); err != nil {
 			return err
 		}
-		config.Logger = logger(cmd)
+		config.Feed, config.Logger = nodes, logger(cmd)
 		go tuning.Run(cmd.Context(), tuning.WebhooksBudget())
+		if nodes.Verifier() != nil && nodes.Network().Beacon() == nil {
+			if err := runUntilValidators(cmd, config); err != nil || cmd.Context().Err() != nil {
+				return err
+			}
+			if config.Feed, err = connect(); err != nil {
+				return err
+			}
+		}
 		return webhook.Run(cmd.Context(), config)
 	}
 	return cmd
+}
+
+// rereadEvery is how often webhooks read a network file that has no validators.
+const rereadEvery = 5 * time.Second
+
+// runUntilValidators runs webhooks that can prove nothing yet, until their network file is replaced by one that has
+// validators. If the handoff comes first, they end with an error.
+func runUntilValidators(cmd *cobra.Command, config webhook.Config) error {
+	path, _ := cmd.Flags().GetString("network")
+	config.Logger.Warn("the network file lists no validators; replace it once the one with the beacon genesis is published", "file", path)
+	replaced := func() bool {
+		file, err := home.ReadNetwork(path)
+		return err == nil && file.Beacon() != nil && file.ChainID() == config.Feed.ChainID()
+	}
+	ctx, stop := context.WithCancel(cmd.Context())
+	defer stop()
+	go func() {
+		for ctx.Err() == nil {
+			if time.Sleep(rereadEvery); replaced() {
+				stop()
+			}
+		}
+	}()
+	if err := webhook.Run(ctx, config); !errors.Is(err, receipt.ErrNoValidators) || !replaced() {
+		return err
+	}
+	return nil
 }
 
 func (f webhookFlags) subscriptions() (all []webhook.Subscription, err error) {

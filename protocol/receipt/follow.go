@@ -20,6 +20,10 @@ const (
 	followEvery = 30 * time.Second
 	// followsPerLifetime keeps a checkpoint fresh on a network whose withdrawal delay is only minutes.
 	followsPerLifetime = 8
+	// renewAfter is over two eras, so a checkpoint that is older can nearly always be renewed.
+	renewAfter = 6 * time.Hour
+	// renewTimeout is what a frozen node costs, if no other has anything recent.
+	renewTimeout = 5 * time.Second
 )
 
 // Follow keeps the checkpoint fresh until ctx ends. It asks every node, each at its own pace, so
@@ -39,12 +43,49 @@ func (v *Verifier) Follow(ctx context.Context, nodes ...Source) {
 				failing = err != nil
 				select {
 				case <-ctx.Done():
-				case <-time.After(max(time.Second, min(followEvery, v.lifetime/followsPerLifetime))):
+				case <-time.After(v.followPause()):
 				}
 			}
 		})
 	}
 	followers.Wait()
+}
+
+func (v *Verifier) followPause() time.Duration {
+	return max(time.Second, min(followEvery, v.lifetime/followsPerLifetime))
+}
+
+// Renew is [Verifier.Follow] for a program that runs only now and then. If the checkpoint is some hours old, it asks
+// every node until one has made it recent. It tries no more often than Follow does, and a failure spoils no proof.
+func (v *Verifier) Renew(ctx context.Context, nodes ...Source) {
+	v.mu.Lock()
+	due := v.aging() && time.Since(v.renewed) >= v.followPause()
+	if due {
+		v.renewed = time.Now()
+	}
+	v.mu.Unlock()
+	if !due {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, renewTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	for _, node := range nodes {
+		calls.Go(func() {
+			_ = v.CatchUp(ctx, node)
+			v.mu.Lock()
+			defer v.mu.Unlock()
+			if !v.aging() {
+				cancel()
+			}
+		})
+	}
+	calls.Wait()
+}
+
+// aging allows a quarter of the lifetime, on a network whose withdrawal delay is short.
+func (v *Verifier) aging() bool {
+	return v.genesis != nil && v.config.Now().Sub(v.timeOf(v.at.slot)) > min(renewAfter, v.lifetime/4)
 }
 
 // CatchUp follows the validators as far as one node can prove, and saves the checkpoint.

@@ -76,6 +76,7 @@ type Verifier struct {
 	checker   beacon.Checker
 	at, saved *checkpoint
 	checked   *simplelru.LRU[wire.Hash, struct{}]
+	renewed   time.Time // When [Verifier.Renew] last asked the nodes.
 }
 
 // NewVerifier starts from the stored checkpoint, or else from the network file. It calls no node.

@@ -55,7 +55,13 @@ export class Client {
     this.#network = network;
     this.#now = now ?? (() => Date.now());
     this.#trusting = trustNodes === true;
-    this.#nodes = new Nodes(nodes, network && chainIdOf(network), this.#trusting, fetcher ?? fetch);
+    this.#nodes = new Nodes(
+      nodes,
+      network && chainIdOf(network),
+      this.#trusting,
+      fetcher ?? fetch,
+      Boolean(network?.handoff?.beacon),
+    );
     this.verifier = network && !this.#trusting ? new Verifier(network, { store: checkpoint, now }) : undefined;
   }
 
@@ -74,8 +80,13 @@ export class Client {
    * if this client could not prove the outcome or no node answers.
    */
   async sign(signer: Signer, order: Order | string, signal?: AbortSignal): Promise<Transfer> {
-    await this.#ready();
+    await this.#ready(signal);
     const best = await this.status(signal);
+    if (this.verifier && !this.#network?.handoff?.beacon && best.phase === "staked") {
+      // One node's word must stop no payment. If all agree, no outcome could be proved, and this throws.
+      const ranked = await this.#nodes.ranked(signal, HEDGE_DELAY_MS);
+      if (ranked.every(({ status }) => (status ?? best).phase === "staked")) await this.verifier.ready();
+    }
     const chainId = this.#nodes.chainId!;
     const asked: Order = typeof order === "string" ? parseRequest(chainId, order) : order;
     return signOrder(chainId, await this.#fees(best, asked, signal), signer, asked);
@@ -86,7 +97,7 @@ export class Client {
    * anywhere, at any time. It throws only if it has sent nothing.
    */
   async settle(transfer: Transfer, options: SettleOptions = {}): Promise<Outcome> {
-    await this.#ready();
+    await this.#ready(options.signal);
     return settle(this.#nodes, this.verifier, transfer, options);
   }
 
@@ -95,7 +106,7 @@ export class Client {
    * order. It throws only if it has sent nothing.
    */
   async settleAll(transfers: readonly Transfer[], options: SettleAllOptions = {}): Promise<Outcome[]> {
-    await this.#ready();
+    await this.#ready(options.signal);
     return settleAll(this.#nodes, this.verifier, transfers, options);
   }
 
@@ -104,7 +115,7 @@ export class Client {
    * keeps the fields of a transfer that expired.
    */
   async lookup(id: string, signal?: AbortSignal): Promise<Found> {
-    await this.#ready();
+    await this.#ready(signal);
     return lookup(this.#nodes, this.verifier, id, signal);
   }
 
@@ -115,7 +126,7 @@ export class Client {
    * ends, and no other has finished 20 s later.
    */
   async search(account: string, options: SearchOptions = {}): Promise<FeedEntry[]> {
-    await this.#ready();
+    await this.#ready(options.signal);
     return search(this.#nodes, this.verifier, account, options);
   }
 
@@ -127,7 +138,7 @@ export class Client {
    */
   async refund(signer: Signer, id: string, options: RefundOptions = {}): Promise<RefundOutcome> {
     ensure(this.#network, "a refund needs the network file, which fixes its first fee");
-    await this.#ready();
+    await this.#ready(options.signal);
     const firstFee = fromDecimal("the least fee", this.#network.genesis.min_fee);
     const fees = async (order: Order, signal: AbortSignal) => this.#fees(await this.status(signal), order, signal);
     return refund(this.#nodes, this.verifier, signer, { id, firstFee, fees }, options);
@@ -135,11 +146,12 @@ export class Client {
 
   /**
    * Yields each finalized entry of one account or many, proved, in order and once, and then each new one.
-   * It throws a `HistoryMissingError` rather than skip any.
+   * It throws a `HistoryMissingError` rather than skip any, and a `NoValidatorsError` at the handoff if the network
+   * file is from before the beacon genesis.
    */
   async *follow(accounts: string | readonly string[], options: FollowOptions = {}): AsyncGenerator<FeedEntry, void> {
     const began = { clockMs: Date.now(), monotonicMs: performance.now() };
-    await this.#ready();
+    await this.#ready(options.signal);
     yield* follow(this.#nodes, this.verifier, [accounts].flat(), options, began);
   }
 
@@ -191,7 +203,7 @@ export class Client {
   async account(address: string, at: "finalized" | "head" = "finalized", signal?: AbortSignal): Promise<Account> {
     decodeAddress(address);
     if (at !== "head") {
-      await this.#ready();
+      await this.#ready(signal);
       if (this.verifier) return proveAccount(this.#nodes, this.verifier, address, this.#now, signal);
     }
     return this.#nodes.any(async (node, signal) => {
@@ -227,13 +239,16 @@ export class Client {
     return verifier.minFee;
   }
 
-  /** A network file from before the validators were known passes: transfers can be mined, and none is called final. */
-  async #ready(): Promise<void> {
+  /**
+   * A network file from before the validators were known passes: transfers can be mined, and none is called final.
+   * Before the handoff no call checks a finalization, so the checkpoint is renewed here.
+   */
+  async #ready(signal: AbortSignal | undefined): Promise<void> {
     ensure(
       this.verifier || this.#trusting,
       "give the client the network file, so that the nodes' answers can be proved; or, if they are your own, trustNodes",
     );
-    await this.verifier?.ready().catch((error: unknown) => {
+    await this.verifier?.renew(this.#nodes.all, signal).catch((error: unknown) => {
       if (!(error instanceof NoValidatorsError)) throw error;
     });
   }

@@ -1,7 +1,15 @@
 // A feed is read from whole, proved blocks, so no node can invent, alter or omit an entry. All that is left
 // to a liar is to stall, and so the nodes are asked in turn, and none is waited for longer than the line needs.
 import type { FeedEntry } from "./api.js";
-import { CutShortError, ensure, hasCode, HistoryMissingError, LegacyNodeError, UnavailableError } from "./errors.js";
+import {
+  CutShortError,
+  ensure,
+  hasCode,
+  HistoryMissingError,
+  LegacyNodeError,
+  NoValidatorsError,
+  UnavailableError,
+} from "./errors.js";
 import { ANSWER_TIMEOUT_MS, LONG_TIMEOUT_MS, RUN_TIMEOUT_MS, type Node } from "./node.js";
 import type { Nodes } from "./nodes.js";
 import type { Verifier } from "./receipt/verifier.js";
@@ -166,6 +174,7 @@ export class Follower {
       // If more time has not helped, the line may have room for only one answer at a time.
       crowded = ms > SLOW_RUN_MS && [...this.#failures.values()].some((error) => error instanceof CutShortError);
       if (end.height > 0 || [...this.#failures.values()].some((error) => hasCode(error, "no_finality_yet"))) break;
+      this.#checkValidators();
       this.#complain();
       await pause(1000, signal);
     }
@@ -184,6 +193,7 @@ export class Follower {
         turnMs = performance.now() + TURN_INTERVAL_MS;
       }
       const blocks = await this.#take(next, turnMs);
+      this.#checkValidators();
       if (blocks.length > 0) {
         yield blocks;
         if (blocks.at(-1)!.header.timeMs >= (began?.clockMs ?? 0) - CLOCK_SLACK_MS) began = undefined;
@@ -321,10 +331,20 @@ export class Follower {
     return fetchRun(node, this.verifier, from, signal, limit);
   }
 
-  /** Every node must say so. One that is merely down may be the honest one. */
+  /** Every upgraded node must say so. One that is merely down may be the honest one. */
+  #allSay(same: (error: unknown) => boolean): boolean {
+    const errors = this.nodes.all.map((node) => this.#failures.get(node));
+    return errors.some(same) && errors.every((error) => same(error) || error instanceof LegacyNodeError);
+  }
+
   get #historyMissing(): boolean {
-    const upgraded = this.nodes.all.filter((node) => !(this.#failures.get(node) instanceof LegacyNodeError));
-    return upgraded.length > 0 && upgraded.every((node) => hasCode(this.#failures.get(node), "history_unavailable"));
+    return this.#allSay((error) => hasCode(error, "history_unavailable"));
+  }
+
+  /** Throws if the nodes give finalized blocks, which a network file from before the beacon genesis cannot prove. */
+  #checkValidators(): void {
+    const unprovable = (error: unknown) => error instanceof NoValidatorsError;
+    if (this.#allSay(unprovable)) throw [...this.#failures.values()].find(unprovable);
   }
 
   #tell(what: string): void {

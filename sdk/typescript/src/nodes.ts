@@ -8,6 +8,8 @@ export const HEDGE_DELAY_MS = 1500;
 /** How long a node's status is waited for, if another node's has come. */
 export const SURVEY_GRACE_MS = 250;
 
+const upgraded = ({ status }: Survey) => (status?.rules === "legacy" ? undefined : status);
+
 /** Chooses among a client's nodes. */
 export class Nodes {
   readonly all: readonly Node[];
@@ -16,12 +18,21 @@ export class Nodes {
   readonly #trusted: boolean;
   /** The node that succeeded last, and so is asked first. */
   #preferred = 0;
+  /** The network file has validators, or some node has said that mining has ended. So there may be a shadow chain. */
+  #mayHaveHandedOff: boolean;
 
-  constructor(urls: readonly string[], chainId: string | undefined, trusted: boolean, fetcher: typeof fetch) {
+  constructor(
+    urls: readonly string[],
+    chainId: string | undefined,
+    trusted: boolean,
+    fetcher: typeof fetch,
+    hasValidators = false,
+  ) {
     ensure(urls.length > 0, "a client needs the URL of at least one node");
     this.all = urls.map((url) => new Node(url, fetcher));
     this.chainId = chainId;
     this.#trusted = trusted;
+    this.#mayHaveHandedOff = hasValidators;
   }
 
   get inOrder(): Node[] {
@@ -35,36 +46,49 @@ export class Nodes {
   /**
    * Returns a node's status, or throws why the node is of no use. Legacy nodes are used only if all are
    * legacy: a merchant who has not upgraded must still be able to pay, but their head may be a shadow chain's.
+   * A node that does not answer counts as upgraded once there may be such a chain.
    */
   async usable(node: Node, signal?: AbortSignal): Promise<Status> {
     const survey = this.#survey(node);
     await unlessAborted(survey.done, signal);
     if (!survey.status) throw survey.error;
     if (survey.status.rules !== "legacy") return survey.status;
-    for (const other of this.all.map((each) => this.#survey(each))) {
-      await unlessAborted(other.done, signal);
-      if (other.status?.rules !== "legacy") throw new LegacyNodeError();
-    }
+    const surveys = (await this.#surveyAll(0, signal)).map(({ survey }) => survey);
+    signal?.throwIfAborted();
+    if (surveys.some((other) => (other.status ? upgraded(other) : this.#mayHaveHandedOff))) throw new LegacyNodeError();
     return survey.status;
   }
 
   /**
-   * Surveys all the nodes at once, and returns them best first: upgraded, then syncing, then the rest.
+   * Surveys all the nodes at once, and returns them best first: upgraded, syncing, legacy, and the rest.
    * Only the upgraded ones that answered promptly come with a status.
    */
   async ranked(signal?: AbortSignal, graceMs = SURVEY_GRACE_MS): Promise<{ node: Node; status: Status | undefined }[]> {
+    const rank = (survey: Survey) => (!survey.status ? 3 : !upgraded(survey) ? 2 : survey.status.syncing ? 1 : 0);
+    return (await this.#surveyAll(graceMs, signal))
+      .sort((a, b) => rank(a.survey) - rank(b.survey))
+      .map(({ node, survey }) => ({ node, status: upgraded(survey) }));
+  }
+
+  /**
+   * Returns when all the surveys are over, or an upgraded node has answered and the rest have had their grace.
+   * While there can be no shadow chain, a legacy node's answer leaves the rest {@link HEDGE_DELAY_MS}.
+   */
+  async #surveyAll(graceMs: number, signal?: AbortSignal): Promise<{ node: Node; survey: Survey }[]> {
     const surveys = this.inOrder.map((node) => ({ node, survey: this.#survey(node) }));
-    const upgraded = ({ status }: Survey) => (status?.rules === "legacy" ? undefined : status);
     while (!signal?.aborted) {
-      const lateMs = surveys.some(({ survey }) => upgraded(survey)) ? performance.now() - graceMs : -Infinity;
+      const legacyWillDo = !this.#mayHaveHandedOff && surveys.some(({ survey }) => survey.status);
+      const waitMs = surveys.some(({ survey }) => upgraded(survey))
+        ? graceMs
+        : legacyWillDo
+          ? HEDGE_DELAY_MS
+          : Infinity;
+      const lateMs = performance.now() - waitMs;
       const awaited = surveys.find(({ survey }) => survey.endedMs === undefined && survey.beganMs > lateMs);
       if (!awaited) break;
       await Promise.race([awaited.survey.done, pause(SURVEY_GRACE_MS / 5)]);
     }
-    const rank = (status: Status | undefined) => (!status ? 2 : status.syncing ? 1 : 0);
-    return surveys
-      .map(({ node, survey }) => ({ node, status: upgraded(survey) }))
-      .sort((a, b) => rank(a.status) - rank(b.status));
+    return surveys;
   }
 
   /**
@@ -143,6 +167,7 @@ export class Nodes {
       if (this.#trusted) this.chainId ??= status.chain_id;
       const wanted = this.chainId ?? status.chain_id;
       ensure(status.chain_id === wanted, `it follows chain ${status.chain_id}, not ${wanted}`);
+      this.#mayHaveHandedOff ||= status.phase === "handoff" || status.phase === "staked";
       return status;
     });
   }

@@ -39,6 +39,7 @@ export async function fetchRun(
   });
   if (blocks.length === 0) return [];
   ensure(from === "finalized" || blocks[0]!.header.height === BigInt(from), `it did not begin at block ${from}`);
+  await verifier?.ready();
   let wanted = (verifier ? await verifier.verifyBlock(node, proof, signal) : blocks.at(-1)!.header).hash;
   for (const { header, body } of [...blocks].reverse()) {
     const whole = header.hash === wanted && header.bodyHash === hash("larchmont/body/v1", [body]);

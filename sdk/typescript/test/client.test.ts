@@ -870,3 +870,67 @@ test("a node that stays away neither holds a search nor cuts it short", async (t
   assert.ok(Date.now() < 10_000);
   assert.equal((await search({ away, archive: pagingUntil(50_000, whole) })).length, 1);
 });
+
+const noValidators = { network: { ...network, handoff: {} } };
+/** It fails its survey at once, as a node does that refuses connections. */
+const down: Script = { status: { chain_id: "ff".repeat(32) }, answer: refuse("busy") };
+
+test("a node that is down blocks no payment on the old rules", async (t) => {
+  const during = virtualTime(t);
+  const legacy: Script = { status: { rules: "legacy" }, answer: say({ status: "included", final: false, block: {} }) };
+  for (const other of [down, {}]) {
+    const [{ client }, beganMs] = [connect({ other, legacy }, noValidators), Date.now()];
+    const transfer = await during(client.sign(signer, order));
+    assert.ok(Date.now() - beganMs < 2000);
+    assert.equal((await during(client.settle(transfer, { until: "included" }))).status, "included");
+  }
+});
+
+test("a legacy node does not stand in for one that may have handed off", async (t) => {
+  const during = virtualTime(t);
+  const legacy: Script = { status: { rules: "legacy" }, answer: refuse("busy") };
+  await assert.rejects(during(connect({ legacy, down }).client.status()), /old rules/);
+  const dying: Script = { status: { phase: "staked" }, answer: refuse("busy") };
+  const { client } = connect({ legacy, dying }, noValidators);
+  assert.equal((await during(client.status())).phase, "staked");
+  Object.assign(dying, down);
+  await assert.rejects(during(wait(5000, 0).then(() => client.status())), /old rules/);
+});
+
+test("after the handoff a file with no validators signs nothing, and ends a feed", async (t) => {
+  const during = virtualTime(t);
+  const staked: Script = {
+    status: { phase: "staked" },
+    answer: (url) => runOf(Number(url.searchParams.get("from")) || 5, 0),
+  };
+  const mined: Script = { status: { phase: "work" }, answer: refuse("no_finality_yet") };
+  await assert.rejects(
+    during(connect({ staked, down }, noValidators).client.sign(signer, order)),
+    sdk.NoValidatorsError,
+  );
+  await during(connect({ staked, mined }, noValidators).client.sign(signer, order));
+  for (const cursor of ["", "now"]) {
+    const follow = (scripts: Record<string, Script>) => {
+      const stop = new AbortController();
+      const options = { cursor, signal: stop.signal, onStall: () => stop.abort() };
+      return during(connect(scripts, noValidators).client.follow(signer.address, options).next());
+    };
+    await assert.rejects(follow({ staked }), sdk.NoValidatorsError);
+    assert.ok((await follow({ staked, mined })).done);
+  }
+});
+
+test("every use renews the checkpoint before the handoff, though a liar is quick to say that no era has closed", async (t) => {
+  const during = virtualTime(t);
+  const { withdrawal_delay_slots: slots, slot_ms: slotMs } = network.handoff!.beacon!;
+  const liar = { answer: () => Response.json({ changes: [], current: 0 }) };
+  const answer = ({ pathname, search }: URL) =>
+    pathname === "/v1/eras" ? wait(1000, Response.json(receipts.node[pathname + search])) : refuse("no_finality_yet")();
+  for (const used of [false, true]) {
+    let nowMs = 24 * 3_600_000;
+    const { client } = connect({ liar, frozen: {}, honest: { answer } }, { now: () => nowMs });
+    if (used) await during(client.sign(signer, order));
+    nowMs = (slots * slotMs * 2) / 3 + 1;
+    await (used ? client.verifier!.ready() : assert.rejects(client.verifier!.ready(), sdk.StaleCheckpointError));
+  }
+});

@@ -66,14 +66,17 @@ export class Trust {
     return this.#at.validators.version;
   }
 
+  get ageMs(): number {
+    return (this.#options.now ?? Date.now)() - this.#timeOf(this.#at.slot);
+  }
+
   /** Throws unless the checkpoint is recent. A clock that is far behind it would call any recent, so that is refused too. */
   async ready(): Promise<void> {
-    const ageMs = () => (this.#options.now ?? Date.now)() - this.#timeOf(this.#at.slot);
     // The user may have taken a new checkpoint while this process ran.
-    if (!this.#loaded || Math.abs(ageMs()) > this.lifetimeMs) await this.#load();
-    if (Math.abs(ageMs()) <= this.lifetimeMs) return this.#checkVersion();
+    if (!this.#loaded || Math.abs(this.ageMs) > this.lifetimeMs) await this.#load();
+    if (Math.abs(this.ageMs) <= this.lifetimeMs) return this.#checkVersion();
     const dated = new Date(this.#timeOf(this.#at.slot)).toISOString();
-    if (ageMs() < 0 && this.#at.slot === 0) throw new NoValidatorsError(`by this clock they begin only at ${dated}`);
+    if (this.ageMs < 0 && this.#at.slot === 0) throw new NoValidatorsError(`by this clock they begin only at ${dated}`);
     throw new StaleCheckpointError(`it is dated ${dated}; if this machine's clock is right, ${REMEDY}`);
   }
 

@@ -2,6 +2,7 @@ import type { Eras, FeedEntry, FinalityAnswer, Receipt, Transfer } from "../api.
 import { fromDecimal, fromHex, toHex } from "../bytes.js";
 import { ensure, hasCode, InvalidReceiptError, messageOf, NoValidatorsError, orInvalid } from "../errors.js";
 import { OtherEraError } from "../errors.js";
+import { Deadline } from "../time.js";
 import { transferId } from "../transfer.js";
 import type { LedgerHeader } from "./header.js";
 import { chainIdOf, type NetworkFile } from "./network.js";
@@ -12,6 +13,10 @@ import { Trust, type VerifierOptions } from "./trust.js";
 const FOLLOW_EVERY_MS = 30_000;
 /** Keeps a checkpoint fresh on a network whose withdrawal delay is only minutes. */
 const FOLLOWS_PER_LIFETIME = 8;
+/** Over two eras, so a checkpoint that is older can nearly always be renewed. */
+const RENEW_AFTER_MS = 6 * 60 * 60_000;
+/** What a frozen node costs, if no other has anything recent. */
+const RENEW_TIMEOUT_MS = 5000;
 
 /** One node, which need not be trusted. */
 export interface Source {
@@ -42,6 +47,8 @@ export class Verifier {
   readonly #options: VerifierOptions;
   /** Undefined if the network file has no validators. */
   readonly #trust: Trust | undefined;
+  /** When {@link renew} last asked the nodes. */
+  #renewedMs = -Infinity;
 
   /** Get the network file from a source that you trust, and not from a node. */
   constructor(file: NetworkFile, options: VerifierOptions = {}) {
@@ -134,7 +141,7 @@ export class Verifier {
    */
   async follow(nodes: readonly Source[], signal?: AbortSignal): Promise<void> {
     if (!this.#trust) return;
-    const pauseMs = Math.max(1000, Math.min(FOLLOW_EVERY_MS, this.#trust.lifetimeMs / FOLLOWS_PER_LIFETIME));
+    const pauseMs = followPauseMs(this.#trust);
     const through = async (node: Source) => {
       while (!signal?.aborted) {
         await this.catchUp(node, signal).catch((error: unknown) => signal?.aborted || this.#options.onError?.(error));
@@ -142,6 +149,22 @@ export class Verifier {
       }
     };
     await Promise.all(nodes.map(through));
+  }
+
+  /**
+   * Is {@link follow} for a program that runs only now and then. If the checkpoint is some hours old, it asks every node
+   * until one has made it recent. It tries no more often than `follow` does, and throws only as {@link ready} does.
+   */
+  async renew(nodes: readonly Source[], signal?: AbortSignal): Promise<void> {
+    const trust = await this.#trusted();
+    const aging = () => trust.ageMs > Math.min(RENEW_AFTER_MS, trust.lifetimeMs / 4);
+    if (!aging() || Math.abs(Date.now() - this.#renewedMs) < followPauseMs(trust)) return;
+    this.#renewedMs = Date.now();
+    const calls = new Deadline(RENEW_TIMEOUT_MS, signal);
+    const through = (node: Source) => this.catchUp(node, calls.signal).finally(() => aging() || calls.end());
+    await Promise.allSettled(nodes.map(through));
+    calls.end();
+    await trust.ready();
   }
 
   async #trusted(): Promise<Trust> {
@@ -214,6 +237,10 @@ export class Verifier {
       await trust.save();
     }
   }
+}
+
+function followPauseMs({ lifetimeMs }: Trust): number {
+  return Math.max(1000, Math.min(FOLLOW_EVERY_MS, lifetimeMs / FOLLOWS_PER_LIFETIME));
 }
 
 /** Resolves after a time, or as soon as the signal aborts. Unlike a pause, it lets Node exit meanwhile. */
