@@ -31,6 +31,18 @@ func TestANodeWithWeeksOfHistoryKeepsThemAfterSomeHoursAway(t *testing.T) {
 	})
 }
 
+// So does one that is restored from last night's backup.
+func TestAnOrdinaryNodeKeepsItsDaysOfHistoryAfterSomeHoursAway(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		file := oldNetwork()
+		source := steer(t, ordinaryConfig(t, file))
+		node := steer(t, ordinaryConfig(t, file, source))
+		_, paid := grow(20, 2*hourMs, source, node)
+		last, _ := grow(12_500, 750, source)
+		node.wantItsPast(last, paid)
+	})
+}
+
 func longConfig(t *testing.T, file *network.File, boot ...*steered) Config {
 	config := ordinaryConfig(t, file, boot...)
 	config.Settings.History.Duration = 90 * 24 * time.Hour

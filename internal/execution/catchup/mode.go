@@ -13,8 +13,8 @@ const (
 	snapshotGapMin = 12_000
 	// alwaysReplayBlocks, as `snapshot_beyond`, rules a snapshot out even if the peers have pruned the gap.
 	alwaysReplayBlocks = 4_000_000_000
-	// longHistory is clearly more than the week that a node keeps by default.
-	longHistory = 8 * 24 * time.Hour
+	// longHistory is clearly more than the hour that comes with a snapshot.
+	longHistory = 6 * time.Hour
 	// A replay lags once it has taken lagGrace, and a second more for each headersPerSecondMin of the gap, beyond
 	// three quarters of the chain's time that it has gained. So does one that has gained nothing for as long.
 	lagGrace            = time.Hour

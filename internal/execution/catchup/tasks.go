@@ -225,7 +225,7 @@ func (s *Syncer) snapshotBeyondBlocks() uint64 {
 	return cmp.Or(s.config.SnapshotBeyondBlocks, worthASnapshot(s.chain.State().Committed().Accounts()))
 }
 
-// wouldLoseALongHistory reports whether a snapshot would delete more than ordinary nodes hold, of which some is still
+// wouldLoseALongHistory reports whether a snapshot would delete much more than it brings, of which some is still
 // to be kept. That is worth a slower return, unless the operator has set `snapshot_beyond`.
 func (s *Syncer) wouldLoseALongHistory(final *ledger.Header) bool {
 	held := s.chain.Footprint()

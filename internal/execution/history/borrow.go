@@ -32,7 +32,7 @@ func (e *Exchange) BorrowAncestry(ctx context.Context, height uint64) (wire.Hash
 		return wire.Hash{}, nil, err
 	}
 	if !e.borrowings.Allow() {
-		return wire.Hash{}, nil, fmt.Errorf("%w: it is too busy to ask its peers for them", blocktree.ErrNoHistory)
+		return wire.Hash{}, nil, blocktree.ErrBusy
 	}
 	final := &ancestry.Final
 	lenders := firstOf(e.peersWhere(func(p *peers.Peer) bool { return p.Finalized.Height >= height }), lendersMax)

@@ -9,6 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"golang.org/x/time/rate"
+
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
@@ -216,6 +218,21 @@ func TestANodeRenewsAReceiptFromBeforeItsSnapshotAndBelievesNoFalsePath(t *testi
 		if final := &ancestry.Final; leaf != ledger.AncestorLeaf(blocks[height].Header.Hash()) ||
 			!merkle.Verify(final.AncestorsRoot, leaf, height, final.Height, ancestry.Path) {
 			t.Fatal("the borrowed proof does not hold")
+		}
+	})
+}
+
+func TestANodeThatIsAskedForManyRenewalsNeverSaysThatItsPeersLackThem(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		source, blocks := newArchive(t, 150)
+		node := fromSnapshot(t, source, blocks)
+		source.MustFollow(chaintest.Last(blocks), nil)
+		exchange := join(t, node, join(t, source).Host)
+		_, _, err := exchange.BorrowAncestry(t.Context(), 2)
+		must(t, err)
+		exchange.borrowings = rate.NewLimiter(0, 0)
+		if _, _, err := exchange.BorrowAncestry(t.Context(), 2); err == nil || errors.Is(err, blocktree.ErrNoHistory) {
+			t.Errorf("over its limit: %v", err)
 		}
 	})
 }

@@ -115,6 +115,8 @@ func refusal(err error) error {
 	case errors.Is(err, blocktree.ErrNoFinality):
 		return rest.NewProblem(rest.CodeNoFinalityYet,
 			"nothing is final before the handoff is, or on a node with the old rules; read the head, which may be undone, or see /v1/status")
+	case errors.Is(err, blocktree.ErrBusy):
+		return rest.NewProblem(rest.CodeBusy, "%v; try again shortly, or use another node", err)
 	case errors.Is(err, blocktree.ErrNoHistory):
 		return rest.NewProblem(rest.CodeHistoryUnavailable, "%v; use a node that keeps more history", err)
 	}
