@@ -12,7 +12,7 @@ Nothing shows a key that ran elsewhere while its node was off and its file staye
 
 **Test.** `TestAKeyHasItsRecordOnlyIfItsFileHasStayedInPlace`, and on whole nodes `TestAKeyThatWasAwayWhileAQuorumWentOnHasNoRecord`. What is left is `TestKnownIssueAKeyThatRanElsewhereWhileItsHomeWasUntouchedKeepsItsOldRecord`.
 
-**Cost.** The names of marks changed. Key files that are made anew while the node is off, as on a tmpfs, have no record, so a blackout that needs them waits for `validator adopt`.
+**Cost.** The names of marks changed, with no migration. So the keys of a home from an earlier commit have no record, and a chain that needs them waits for `validator adopt` after the upgrade, as the tester of the fixes to keys showed. No release had the old names. Key files that are made anew while the node is off, as on a tmpfs, have no record, so a blackout that needs them waits for `validator adopt`.
 So do keys that are given other rights while the node is off, if another key is removed then too.
 
 **Tried against it.** `TestKeysThatAreMountedLateAfterABlackoutNeedNoOperator` and `TestAKeyThatGoesOnSigningKeepsItsRecordThoughItsFileIsReplaced`.
