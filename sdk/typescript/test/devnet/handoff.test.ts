@@ -93,7 +93,9 @@ test("a feed that is broken off and resumed on other nodes misses and repeats no
   // Each node's answers are short, and half of them are cut off.
   const brittle: typeof fetch = async (url, request) => {
     if (!String(url).includes("/v1/ledger")) return fetch(url, request);
-    const answer = await (await fetch(`${url}&limit=3`, request)).arrayBuffer();
+    const short = new URL(String(url));
+    short.searchParams.set("limit", `${Math.min(3, Number(short.searchParams.get("limit") ?? 3))}`);
+    const answer = await (await fetch(short, request)).arrayBuffer();
     streamed.add(new URL(String(url)).host);
     return new Response(random() < 0.5 ? answer : answer.slice(0, answer.byteLength / (2 + breaks++)));
   };
