@@ -64,12 +64,16 @@ type sources struct {
 	asked   map[planner.Source]int // Requests in flight.
 	benched *simplelru.LRU[planner.Source, time.Time]
 	broken  *simplelru.LRU[planner.Source, int] // Offers of snapshots that nobody then served.
+	search  search
 }
 
 func newSources(host *p2p.Host, set *peers.Set) *sources {
 	benched, _ := simplelru.NewLRU[planner.Source, time.Time](sourcesMax, nil) // Fails only on a size below 1.
 	broken, _ := simplelru.NewLRU[planner.Source, int](sourcesMax, nil)
-	return &sources{host: host, peers: set, asked: map[planner.Source]int{}, benched: benched, broken: broken}
+	return &sources{
+		host: host, peers: set, asked: map[planner.Source]int{}, benched: benched, broken: broken,
+		search: search{protected: map[p2p.PeerID]func(){}},
+	}
 }
 
 // credit is the weight of a source's offer of a snapshot. It halves with each that was not kept, so
@@ -97,19 +101,26 @@ func (s *sources) brokeOffer(offerers []peers.Peer, halvings int) {
 //
 // After one has failed it prefers the peers that this node chose, so callers cannot fill every attempt.
 func (s *sources) take(h hint, tried map[p2p.PeerID]bool) (peers.Peer, bool) {
-	unlikely := func(p *peers.Peer) bool { return p.ID != h.peer && h.likely != nil && !h.likely(p) }
-	all := slices.DeleteFunc(s.peers.All(), func(p peers.Peer) bool { return tried[p.ID] || h.only && unlikely(&p) })
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	all, isStranger := s.takeable()
+	unlikely := func(p *peers.Peer) bool {
+		return isStranger[p.ID] || p.ID != h.peer && h.likely != nil && !h.likely(p)
+	}
+	all = slices.DeleteFunc(all, func(p peers.Peer) bool { return tried[p.ID] || h.only && unlikely(&p) })
 	if len(all) == 0 {
 		return peers.Peer{}, false
 	}
 	rand.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	tier := func(p *peers.Peer) int {
 		until, _ := s.benched.Peek(sourceOf(p))
 		switch {
-		case unlikely(p):
+		case isStranger[p.ID] && p.ID == s.search.helpful && !time.Now().Before(until):
 			return 4
+		case isStranger[p.ID]:
+			return 6
+		case unlikely(p):
+			return 5
 		case time.Now().Before(until):
 			return 3
 		case p.ID == h.peer:
@@ -238,6 +249,9 @@ func ask[Response any](
 			}
 			if err == nil {
 				err = check(response)
+			}
+			if err == nil {
+				s.noteAnswer(p.ID)
 			}
 			if s.release(sourceOf(&p), r.Stalled() || slow && err != nil); errors.Is(err, p2p.ErrBusy) {
 				busy.Store(p.ID, true)

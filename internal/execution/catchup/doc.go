@@ -15,7 +15,7 @@
 // syncMode when to take a snapshot.
 //
 // Further behind than that, the engine takes a snapshot of the accounts, and the
-// hour of blocks before it.
+// hour of blocks before it. One that may not, as an archive, also asks hosts that are not its peers once those fail it.
 //
 // It promises that:
 //   - A caller's claim of more work makes the node say syncing only once its headers have been

@@ -90,6 +90,7 @@ func (d *syncTasks) finish() error {
 		return nil
 	}
 	d.stop()
+	d.sources.narrow()
 	d.started, d.mode, d.interrupted = false, syncMode{}, nil
 	if d.chain.State().Importing() == nil {
 		return nil
@@ -147,6 +148,9 @@ func (d *syncTasks) reachFinalized(ctx context.Context, final *ledger.Header) er
 		}
 		return d.gapTo(cmp.Or(d.chain.Wanted().Finalized, final))
 	}, func(ctx context.Context) error { return d.pursueFinal(ctx, plan, final) })
+	if !mayJump && errors.Is(err, errUnavailable) {
+		d.sources.widen()
+	}
 	if err != nil && jump && guarded != nil {
 		err = fmt.Errorf("%w; if its peers have pruned the gap, add an archive to engine.p2p.boot; "+
 			"it takes no snapshot, since %w", err, guarded)

@@ -229,6 +229,14 @@ func (h *Host) Strangers(limit int) []PeerID {
 	return ids
 }
 
+// IsBootNode reports whether the operator has named a host as one.
+func (h *Host) IsBootNode(id PeerID) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	e := h.table.entries[id]
+	return e != nil && e.boot
+}
+
 // Chose reports whether a host is a peer that this one picked, and not a caller.
 func (h *Host) Chose(id PeerID) bool {
 	h.mu.Lock()
