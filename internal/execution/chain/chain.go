@@ -112,6 +112,8 @@ type Chain struct {
 	needed atomic.Pointer[wire.Hash]
 	// named are the last blocks that transition blocks were said to extend; see [Chain.checkDetour].
 	named *lru.Cache[wire.Hash, struct{}]
+	// missed has when each of those was first named, if it had yet to arrive. A detour's wait uses that up.
+	missed *lru.Cache[wire.Hash, time.Time]
 
 	// turn is held through each change, and guards the rest. Readers see these fields through [Chain.publish].
 	turn        sync.Mutex
@@ -200,6 +202,7 @@ func assemble(config Config, store *state.Store) *Chain {
 	c.refused, _ = lru.New[wire.Hash, *blocktree.Refusal](refusedMax)
 	c.wanted, _ = lru.New[wire.Hash, time.Time](wantedMax)
 	c.named, _ = lru.New[wire.Hash, struct{}](wantedMax)
+	c.missed, _ = lru.New[wire.Hash, time.Time](wantedMax)
 	c.needed.Store(new(wire.Hash))
 	return c
 }

@@ -21,8 +21,8 @@ import (
 // go in the order in which they came, so one that a split network needs has its turn in the end.
 // Any payload on it can take that turn, so the detour also judges those that were held back, oldest first.
 //
-// A detour of over a minute would turn a stall of 30 s into one of over three epochs. So it waits until finality
-// is that late anyway, and holds up no other meanwhile.
+// The wait runs while the fork is fetched, or a long cut would pay for both. That gives a proposer nothing: one that has
+// its fork delivered first starts the wait with the same question.
 //
 // The pauses between detours must not add up for the last in line. So once they have held a rival for one whole wait it is
 // overdue, and the engine rests before it only in proportion to the time that detours really took.
@@ -34,10 +34,6 @@ const (
 	// A short detour takes a second or two at most. A cut of a few minutes across the threshold needs one.
 	shortDetourBlocksMax    = 256
 	shortDetourTransfersMax = 4 * ledger.TransfersMax
-	// A vast detour takes about a minute or more: 160 full blocks on each side, or 65,536 empty ones.
-	vastDetourTransfersMin = 2 * 160 * ledger.TransfersMax
-	vastDetourBlocksMin    = 65_536
-	vastDetourWait         = 96 * time.Second
 	// heldBackMax payloads keep their order. The oldest are also kept whole, as many as make a short detour. Each of
 	// those counts as heldTransfersMin at least, since an empty one takes time too.
 	heldBackMax      = 1024
@@ -62,7 +58,6 @@ type detours struct {
 type detour struct {
 	terminal              wire.Hash
 	due, overdue, askedAt time.Time
-	asideUntil            time.Time // Zero unless the way is vast.
 }
 
 // A heldPayload has been told to wait for a detour to its terminal block.
@@ -116,8 +111,8 @@ func (c *Chain) judgeHeldBack() {
 }
 
 // allow reports whether a rival's turn has come. One that is no longer asked for holds up no other. But it keeps its
-// place, since two chains may take the lead by turns. The way is measured only for a new one.
-func (ds *detours) allow(terminal wire.Hash, measure func() way, now time.Time) bool {
+// place, since two chains may take the lead by turns. A new one has been waiting since firstAsked.
+func (ds *detours) allow(terminal wire.Hash, long bool, firstAsked, now time.Time) bool {
 	lapsed := func(d detour) bool { return now.Sub(d.askedAt) > wantedFor }
 	i := slices.IndexFunc(ds.queue, func(d detour) bool { return d.terminal == terminal })
 	if i < 0 {
@@ -125,17 +120,13 @@ func (ds *detours) allow(terminal wire.Hash, measure func() way, now time.Time) 
 			ds.queue = slices.DeleteFunc(ds.queue, lapsed)
 		}
 		i, ds.queue = len(ds.queue), append(ds.queue, detour{terminal: terminal, due: ds.next, overdue: now.Add(detourWait)})
-		way := measure()
-		if way.isLong() {
-			ds.queue[i].due, ds.queue[i].overdue = now.Add(detourWait), now.Add(2*detourWait)
-		}
-		if way.isVast() {
-			ds.queue[i].asideUntil = now.Add(vastDetourWait)
+		if long {
+			waited := later(now, firstAsked.Add(detourWait))
+			ds.queue[i].due, ds.queue[i].overdue = later(waited, ds.next), waited.Add(detourWait)
 		}
 	}
 	ds.queue[i].askedAt = now
-	inLine := func(d detour) bool { return !lapsed(d) && !now.Before(d.asideUntil) }
-	if now.Before(ds.queue[i].due) || !inLine(ds.queue[i]) || slices.ContainsFunc(ds.queue[:i], inLine) {
+	if now.Before(ds.queue[i].due) || slices.ContainsFunc(ds.queue[:i], func(d detour) bool { return !lapsed(d) }) {
 		return false
 	}
 	// It now counts as lapsed, so a turn that is kept for a transition block that never comes holds up no other.
@@ -193,9 +184,12 @@ func (c *Chain) checkDetour(parent, record *archive.Record, checked *Checked) er
 	if hash := terminal.Hash; hash == t.Head.Hash || hash == t.Head.Terminal || hash == c.certified.Parent || hash == c.detours.underway {
 		return nil
 	}
-	near, now := c.wayTo(terminal, way.isLong), c.config.Clock.Mono()
-	whole := func() way { return c.wayTo(terminal, way.isVast) }
-	if near.blocks <= branch.BlocksMax && !near.isLong() || c.detours.allow(terminal.Hash, whole, now) {
+	way, now := c.wayTo(terminal), c.config.Clock.Mono()
+	firstAsked, missed := c.missed.Peek(terminal.Hash)
+	if c.missed.Remove(terminal.Hash); !missed {
+		firstAsked = now
+	}
+	if way.blocks <= branch.BlocksMax && !way.isLong() || c.detours.allow(terminal.Hash, way.isLong(), firstAsked, now) {
 		return nil
 	}
 	if record.Header.Kind == ledger.KindStaked {
@@ -211,22 +205,18 @@ func (w way) isLong() bool {
 	return w.blocks > shortDetourBlocksMax || w.transfers > shortDetourTransfersMax
 }
 
-func (w way) isVast() bool {
-	return w.blocks >= vastDetourBlocksMin || w.transfers >= vastDetourTransfersMin
-}
-
-// wayTo measures what must be undone and executed to take the tip to a work block. It stops once that is enough.
-func (c *Chain) wayTo(record *archive.Record, enough func(way) bool) (w way) {
+// wayTo measures what must be undone and executed to take the tip to a work block. It stops once that is long.
+func (c *Chain) wayTo(record *archive.Record) (w way) {
 	if _, shallow := c.forks.Unexecuted(record.Hash); shallow {
 		return way{}
 	}
-	for !enough(w) && !c.archive.IsCanonical(record) {
+	for !w.isLong() && !c.archive.IsCanonical(record) {
 		w.blocks, w.transfers = w.blocks+1, w.transfers+record.Header.TransferCount
 		if record = c.archive.Record(record.Header.Parent); record == nil {
 			return way{} // It will be refused, with a reason.
 		}
 	}
-	for depth := uint32(1); !enough(w); depth++ {
+	for depth := uint32(1); !w.isLong(); depth++ {
 		undone := c.archive.RecordAt(record.Header.Height + uint64(depth))
 		if undone == nil || undone.Header.Kind != ledger.KindWork {
 			break

@@ -162,13 +162,16 @@ func TestAPayloadOnADeepForkThatIsNamedAsATerminalBlockBuysNoFurtherDetour(t *te
 	}
 }
 
-// Nothing bounds the depth, and the engine does nothing else meanwhile. With full blocks this one would wait longer, and then take over 96 s.
+// Nothing bounds the depth, and the engine does nothing else meanwhile. With full blocks this one would take over 96 s.
 func TestKnownIssueARivalThatIsAskedForLongEnoughHasTheWholeChainUndone(t *testing.T) {
 	node, own, transitions := deepRivals(t, longDepth, 1)
 	wantError(t, node.Insist(func() error {
 		_, err := propose(node, forged(transitions[0], 0))
 		return err
 	}), blocktree.ErrInvalid)
+	if len(node.Dropped) >= 2*longDepth {
+		t.Errorf("%d blocks were undone, which is more than one journey there and back", len(node.Dropped))
+	}
 	var symptom error
 	if node.WantHead(own); len(node.Dropped) >= longDepth {
 		symptom = fmt.Errorf("an invalid payload that nobody had voted for had %d blocks undone", len(node.Dropped))

@@ -157,6 +157,9 @@ func (c *Chain) WorkBlock(hash wire.Hash) (ledger.Header, error) {
 	c.named.Add(hash, struct{}{})
 	record := c.archive.Record(hash)
 	if record == nil && !c.refused.Contains(hash) {
+		if _, found := c.missed.Get(hash); !found {
+			c.missed.Add(hash, c.config.Clock.Mono())
+		}
 		c.want(hash)
 	}
 	if record == nil || record.Header.Kind != ledger.KindWork {

@@ -5,8 +5,8 @@ package chain_test
 import (
 	"testing"
 
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
-	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
@@ -46,32 +46,39 @@ func TestOverdueRivalsTakeAQuarterOfTheTimeAtMost(t *testing.T) {
 	}
 }
 
-// A detour that would pass three epochs by itself must not be had for a stall of 30 s. Nor may its longer wait
-// hold up a rival on a shallower fork that comes behind it, or be cut short by that one's turn.
-func TestARivalThatWouldTakeAMinuteToJudgeWaitsOutThreeEpochs(t *testing.T) {
-	const depth, threeEpochsSlots = 65_600, 48
-	net, settings := chaintest.NewNetwork(t), chaintest.ThresholdAt(depth)
-	node, far, near := net.Node(settings), net.Node(settings), net.Node(settings)
-	own, fork := mined(node, depth), mined(far, depth)
-	near.Take(own[1 : depth-longDepth]...)
-	sibling := []*ledger.Block{own[depth-longDepth-1]}
-	for range longDepth + 1 {
-		sibling = append(sibling, near.Mine(chaintest.Last(sibling)))
-	}
-	hostile, needed := far.Propose(chaintest.Last(fork)), near.Propose(chaintest.Last(sibling))
-	node.Take(fork[1:]...)
-	node.Take(sibling[1:]...)
-	for slot := range threeEpochsSlots {
-		undid, err := propose(node, hostile)
-		if undid {
-			t.Fatalf("the whole chain was undone after %d slots", slot)
+// The fork arrives so many slots after its rival was first asked about. If another detour has just ended, the pause still holds.
+func TestTheWaitForADeepRivalRunsWhileItsForkIsFetched(t *testing.T) {
+	for name, c := range map[string]struct {
+		fetchSlots, waitSlots int
+		afterAnother          bool
+	}{
+		"control":              {0, detourSlots, false},
+		"a short fetch":        {5, detourSlots - 5, false},
+		"a long fetch":         {3 * detourSlots, 0, false},
+		"after another detour": {3 * detourSlots, detourSlots, true},
+	} {
+		node, _, others := deepRivals(t, longDepth, 1)
+		maker := node.Network.Node(chaintest.ThresholdAt(longDepth))
+		fork := mined(maker, longDepth)
+		transition := maker.Propose(chaintest.Last(fork))
+		for range c.fetchSlots {
+			_, err := propose(node, transition)
+			wantError(t, err, blocktree.ErrUnknownParent)
+			node.Network.NowMs.Add(chaintest.SlotMs)
 		}
-		wantError(t, err, readiness.ErrSyncing)
-		if _, err := propose(node, needed); (err == nil) != (slot >= detourSlots) {
-			t.Fatalf("slot %d: the shallower rival's payload: %v", slot, err)
+		if c.afterAnother {
+			wantError(t, node.Insist(func() error {
+				_, err := propose(node, forged(others[0], 0))
+				return err
+			}), blocktree.ErrInvalid)
 		}
-		check(t, node.Follow(chaintest.Last(own), nil))
+		node.Take(fork[1:]...)
+		for slot := range c.waitSlots + 1 {
+			if undid, err := propose(node, transition); undid != (slot == c.waitSlots) || undid != (err == nil) {
+				t.Errorf("%s: %d slots after the fork had come, the chain was undone: %v (%v)", name, slot, undid, err)
+				break
+			}
+			node.Network.NowMs.Add(chaintest.SlotMs)
+		}
 	}
-	_, err := propose(node, hostile) // A split network may need it.
-	check(t, err)
 }
