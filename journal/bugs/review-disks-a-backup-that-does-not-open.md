@@ -9,6 +9,7 @@ The window is narrow, and it was not seen on a real disk.
 
 **Fix.** No log is written over another. A file that only grows can be copied at any pace, and the copy is a beginning of it.
 Four crash tests and the lab's bad disk had each dealt with reused logs by themselves, and that code is gone.
+The chain's crash test still has one case that writes a log over another, since a store that an older build left may hold such a log.
 
 **Test.** `TestACheckpointOpensThoughTheWriterOvertakesTheCopyOfItsLog`, beside a control in which it does not.
 

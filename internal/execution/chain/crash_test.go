@@ -2,6 +2,7 @@ package chain_test
 
 import (
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"testing"
 
@@ -32,6 +33,9 @@ type crashKey struct {
 // crashes keeps what a power cut would leave before each write to a disk.
 type crashes struct {
 	memory *vfs.MemFS
+	// reused is nil unless logs are written over, as an older build did. That hides the writes to a log,
+	// but leaves an older one's tail in it for recovery to meet.
+	reused *reusedLogs
 
 	mu     sync.Mutex
 	random *rand.Rand
@@ -60,7 +64,41 @@ func (c *crashes) fs() vfs.FS {
 		}
 		return nil
 	})
+	if c.reused != nil {
+		c.reused.FS = errorfs.Wrap(c.memory, watch)
+		return c.reused
+	}
 	return errorfs.Wrap(c.memory, watch)
+}
+
+// reusedLogs keeps each log that the store removes, and has the next one written over it.
+type reusedLogs struct {
+	vfs.FS
+
+	mu    sync.Mutex
+	spare []string
+	count int
+}
+
+func (r *reusedLogs) Remove(name string) error {
+	if !strings.HasSuffix(name, ".log") {
+		return r.FS.Remove(name)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.spare = append(r.spare, name)
+	return nil
+}
+
+func (r *reusedLogs) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !strings.HasSuffix(name, ".log") || len(r.spare) == 0 {
+		return r.FS.Create(name, category)
+	}
+	old := r.spare[0]
+	r.spare, r.count = r.spare[1:], r.count+1
+	return r.ReuseForWrite(old, name, category)
 }
 
 // handoffStory goes through a handoff by way of a losing terminal block that is too deep for one commit.
@@ -98,16 +136,21 @@ func TestACrashAtAnyWriteOfTheHandoffLosesNothingAndChangesNoOutcome(t *testing.
 
 	var all []crash
 	// Left alone, the store writes only when the chain syncs. Syncing each commit puts a crash between every two.
-	for _, syncEachMove := range []bool{false, true} {
-		disk := &crashes{memory: vfs.NewCrashableMem(), random: rand.New(rand.NewPCG(1, 2)), seen: map[crashKey]bool{}}
+	for _, way := range []struct {
+		syncEachMove bool
+		reused       *reusedLogs
+	}{{false, nil}, {true, nil}, {true, new(reusedLogs)}} {
+		disk := &crashes{memory: vfs.NewCrashableMem(), reused: way.reused, random: rand.New(rand.NewPCG(1, 2)), seen: map[crashKey]bool{}}
 		node, err := net.Open(disk.fs(), settings, func(c *chain.Config) {
-			if syncEachMove {
+			if way.syncEachMove {
 				c.OnHeadChange = func(chain.HeadChange) { check(t, c.DB.Sync()) }
 			}
 		})
 		check(t, err)
 		story.play(node, disk.cut)
-		node.Close()
+		if node.Close(); way.reused != nil && way.reused.count == 0 {
+			t.Error("no log was written over another")
+		}
 		all = append(all, disk.all...)
 	}
 	t.Logf("%d crashes", len(all))
