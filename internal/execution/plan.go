@@ -2,9 +2,11 @@ package execution
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/revisions"
 	"github.com/larchmont-pay/larchmont/protocol/network"
@@ -42,7 +44,9 @@ func (n *node) watchNetwork(ctx context.Context) {
 		file, err := home.ReadNetwork(n.Home.NetworkFile())
 		if err == nil {
 			revision := file.Revision()
-			if err = n.install(revision); err != nil {
+			if err = n.install(revision); errors.Is(err, chain.ErrClosed) {
+				return // That is no refusal. The next start checks the file.
+			} else if err != nil {
 				refusals++
 				n.refusal.Store(&rest.Refusal{Number: refusals, File: revision.Name(), Reason: err.Error()})
 			}

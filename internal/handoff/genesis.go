@@ -92,9 +92,19 @@ var ErrWrongGenesis = errors.New("the network file's beacon genesis does not fol
 	"get the file from a source that you trust")
 
 // CheckGenesis compares a file's beacon genesis with the deposits up to its deposit block.
-func CheckGenesis(file *network.File, deposits []ledger.StakeRequest) error {
+// A signature for each can take minutes, so it ends with the error of stopping, once that has one.
+func CheckGenesis(file *network.File, deposits []ledger.StakeRequest, stopping func() error) error {
 	genesis := file.Beacon()
-	validators, refunds := Derive(file, genesis.Rules, deposits)
+	parse := func(memo []byte, chainID, payer [32]byte) (key bls.PublicKey, err error) {
+		if err := stopping(); err != nil {
+			return key, err
+		}
+		return bls.ParseDepositMemo(memo, chainID, payer)
+	}
+	validators, refunds := derive(file, DepositRule{MinStake: genesis.MinStake, Parse: parse}, deposits)
+	if err := stopping(); err != nil {
+		return err
+	}
 	if !slices.Equal(validators, genesis.Validators) || !slices.Equal(refunds, genesis.Refunds) {
 		return fmt.Errorf("%w (it lists %d validators and %d refunds; the chain gives %d and %d)",
 			ErrWrongGenesis, len(genesis.Validators), len(genesis.Refunds), len(validators), len(refunds))

@@ -37,11 +37,11 @@ func TestGenesisFollowsFromRealDeposits(t *testing.T) {
 	}
 
 	file.Handoff = &network.Handoff{Beacon: genesis}
-	if err := CheckGenesis(file, requests); err != nil {
+	if err := CheckGenesis(file, requests, t.Context().Err); err != nil {
 		t.Error(err)
 	}
 	genesis.Validators[1].Stake++
-	if err := CheckGenesis(file, requests); !errors.Is(err, ErrWrongGenesis) {
+	if err := CheckGenesis(file, requests, t.Context().Err); !errors.Is(err, ErrWrongGenesis) {
 		t.Errorf("an inflated stake: got %v", err)
 	}
 }

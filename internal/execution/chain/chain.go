@@ -107,7 +107,8 @@ type Chain struct {
 	wanted    *lru.Cache[wire.Hash, time.Time]
 	offers    offers
 	closed    atomic.Bool
-	guarded   atomic.Bool // As the store has it.
+	stopping  func() error // It gives nil until the context of [Open] has ended, and then ErrClosed.
+	guarded   atomic.Bool  // As the store has it.
 	// needed is the parent of the certified payload. It is kept apart from wanted, which a proposer can fill with made-up hashes.
 	needed atomic.Pointer[wire.Hash]
 	// named are the last blocks that transition blocks were said to extend; see [Chain.checkDetour].
@@ -151,12 +152,19 @@ func StoreConfig(dir string) disk.Config {
 func leftToTheStart(pebble.Reader, *pebble.Batch, []byte) ([]byte, error) { return nil, nil }
 
 // Open loads the chain, or builds genesis in a new store. Call [Chain.Run] next.
+// Once ctx has ended, every check of a beacon genesis gives up, then or later.
 func Open(ctx context.Context, config Config) (*Chain, error) {
 	store, err := state.OpenWithLog(config.DB, cmp.Or(config.StateLogBytes, state.DefaultLogBytes))
 	if err != nil {
 		return nil, err
 	}
 	c := assemble(config.withDefaults(), store)
+	c.stopping = func() error {
+		if err := ctx.Err(); err != nil {
+			return fmt.Errorf("%w: %w", ErrClosed, err)
+		}
+		return nil
+	}
 	meta, found := c.archive.Meta()
 	if !found {
 		if meta, err = c.writeGenesis(ctx); err != nil {

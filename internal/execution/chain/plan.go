@@ -104,7 +104,7 @@ func (c *Chain) checkGenesis(plan *blocktree.Plan) (checked bool, err error) {
 		return false, nil
 	}
 	if deposits, missing := now.DepositsUpTo(deposit.Height); missing == nil {
-		err = handoff.CheckGenesis(&network.File{Genesis: *c.Genesis(), Handoff: plan.Section}, deposits)
+		err = handoff.CheckGenesis(&network.File{Genesis: *c.Genesis(), Handoff: plan.Section}, deposits, c.stopping)
 		return err == nil, err
 	}
 	return false, nil
