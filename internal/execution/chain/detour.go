@@ -123,6 +123,8 @@ func (ds *detours) allow(terminal wire.Hash, long bool, firstAsked, now time.Tim
 		if long {
 			waited := later(now, firstAsked.Add(detourWait))
 			ds.queue[i].due, ds.queue[i].overdue = later(waited, ds.next), waited.Add(detourWait)
+			ds.queue[i].askedAt = now
+			return false // Even if it is due. Its payload comes next, and one journey must do for both.
 		}
 	}
 	ds.queue[i].askedAt = now

@@ -247,3 +247,56 @@ func TestForgedPayloadsOnTheNeededRivalDoNotTakeItsTurns(t *testing.T) {
 		node.WantHead(transitions[1])
 	}
 }
+
+// The fork arrives so many slots after its rival was first asked about. If another detour has just ended, the pause still holds.
+func TestTheWaitForADeepRivalRunsWhileItsForkIsFetched(t *testing.T) {
+	for name, c := range map[string]struct {
+		fetchSlots, waitSlots int
+		afterAnother          bool
+	}{
+		"control":              {0, detourSlots, false},
+		"a short fetch":        {5, detourSlots - 5, false},
+		"a long fetch":         {3 * detourSlots, 0, false},
+		"after another detour": {3 * detourSlots, detourSlots, true},
+	} {
+		node, _, others := deepRivals(t, longDepth, 1)
+		maker := node.Network.Node(chaintest.ThresholdAt(longDepth))
+		fork := mined(maker, longDepth)
+		transition := maker.Propose(chaintest.Last(fork))
+		for range c.fetchSlots {
+			_, err := propose(node, transition)
+			wantError(t, err, blocktree.ErrUnknownParent)
+			node.Network.NowMs.Add(chaintest.SlotMs)
+		}
+		if c.afterAnother {
+			wantError(t, node.Insist(func() error {
+				_, err := propose(node, forged(others[0], 0))
+				return err
+			}), blocktree.ErrInvalid)
+		}
+		node.Take(fork[1:]...)
+		for slot := range c.waitSlots + 1 {
+			if undid, err := propose(node, transition); undid != (slot == c.waitSlots) || undid != (err == nil) {
+				t.Errorf("%s: %d slots after the fork had come, the chain was undone: %v (%v)", name, slot, undid, err)
+				break
+			}
+			node.Network.NowMs.Add(chaintest.SlotMs)
+		}
+	}
+}
+
+// The question about the terminal block comes before its payload. If that took the turn, each would have a journey of its own.
+func TestARivalWhoseWaitEndedDuringItsFetchIsJudgedInOneJourneyWithItsPayload(t *testing.T) {
+	net, settings := chaintest.NewNetwork(t), chaintest.ThresholdAt(longDepth)
+	node, maker := net.Node(settings), net.Node(settings)
+	own, fork := chaintest.Last(mined(node, longDepth)), mined(maker, longDepth)
+	payload := forged(maker.Propose(chaintest.Last(fork)), 0)
+	_, _ = propose(node, payload)
+	net.NowMs.Add(detourSlots * chaintest.SlotMs)
+	node.Take(fork[1:]...)
+	_, err := propose(node, payload)
+	wantError(t, err, blocktree.ErrInvalid)
+	if node.WantHead(own); len(node.Dropped) > 2*longDepth {
+		t.Errorf("%d blocks were undone", len(node.Dropped))
+	}
+}

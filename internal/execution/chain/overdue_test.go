@@ -5,7 +5,6 @@ package chain_test
 import (
 	"testing"
 
-	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
@@ -46,39 +45,13 @@ func TestOverdueRivalsTakeAQuarterOfTheTimeAtMost(t *testing.T) {
 	}
 }
 
-// The fork arrives so many slots after its rival was first asked about. If another detour has just ended, the pause still holds.
-func TestTheWaitForADeepRivalRunsWhileItsForkIsFetched(t *testing.T) {
-	for name, c := range map[string]struct {
-		fetchSlots, waitSlots int
-		afterAnother          bool
-	}{
-		"control":              {0, detourSlots, false},
-		"a short fetch":        {5, detourSlots - 5, false},
-		"a long fetch":         {3 * detourSlots, 0, false},
-		"after another detour": {3 * detourSlots, detourSlots, true},
-	} {
-		node, _, others := deepRivals(t, longDepth, 1)
-		maker := node.Network.Node(chaintest.ThresholdAt(longDepth))
-		fork := mined(maker, longDepth)
-		transition := maker.Propose(chaintest.Last(fork))
-		for range c.fetchSlots {
-			_, err := propose(node, transition)
-			wantError(t, err, blocktree.ErrUnknownParent)
-			node.Network.NowMs.Add(chaintest.SlotMs)
+// However deep the fork, a split network waits no longer than for any other.
+func TestTheDeepestRivalWaitsNoLongerThanAnother(t *testing.T) {
+	node, _, transitions := deepRivals(t, 65_600, 1)
+	for slot := range detourSlots + 1 {
+		if _, err := propose(node, transitions[0]); (err == nil) != (slot == detourSlots) {
+			t.Fatalf("slot %d: %v", slot, err)
 		}
-		if c.afterAnother {
-			wantError(t, node.Insist(func() error {
-				_, err := propose(node, forged(others[0], 0))
-				return err
-			}), blocktree.ErrInvalid)
-		}
-		node.Take(fork[1:]...)
-		for slot := range c.waitSlots + 1 {
-			if undid, err := propose(node, transition); undid != (slot == c.waitSlots) || undid != (err == nil) {
-				t.Errorf("%s: %d slots after the fork had come, the chain was undone: %v (%v)", name, slot, undid, err)
-				break
-			}
-			node.Network.NowMs.Add(chaintest.SlotMs)
-		}
+		node.Network.NowMs.Add(chaintest.SlotMs)
 	}
 }
