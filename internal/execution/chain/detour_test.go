@@ -248,16 +248,17 @@ func TestForgedPayloadsOnTheNeededRivalDoNotTakeItsTurns(t *testing.T) {
 	}
 }
 
-// The fork arrives so many slots after its rival was first asked about. If another detour has just ended, the pause still holds.
+// The fork arrives so many slots after its rival was first asked about, and storing it takes one more.
+// If another detour has just ended, the pause still holds.
 func TestTheWaitForADeepRivalRunsWhileItsForkIsFetched(t *testing.T) {
 	for name, c := range map[string]struct {
 		fetchSlots, waitSlots int
 		afterAnother          bool
 	}{
 		"control":              {0, detourSlots, false},
-		"a short fetch":        {5, detourSlots - 5, false},
+		"a short fetch":        {5, detourSlots - 6, false},
 		"a long fetch":         {3 * detourSlots, 0, false},
-		"after another detour": {3 * detourSlots, detourSlots, true},
+		"after another detour": {3 * detourSlots, detourSlots - 1, true},
 	} {
 		node, _, others := deepRivals(t, longDepth, 1)
 		maker := node.Network.Node(chaintest.ThresholdAt(longDepth))
