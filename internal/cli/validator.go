@@ -81,7 +81,7 @@ func validatorStatusCommand() *cobra.Command {
 			switch v.Stage {
 			case operator.StageUnregistered:
 			case operator.StageDeposited:
-				line += fmt.Sprintf(" %s, and waiting for the beacon genesis or, if that has passed it by, the handoff", v.Stake)
+				line += fmt.Sprintf(" %s, and waiting for the beacon genesis or, if that has passed it by, for a block after the handoff to register it", v.Stake)
 			default:
 				line += fmt.Sprintf(" since slot %d, stake %s, online %t, slashed %t", v.SinceSlot, v.Stake, v.Online, v.Slashed)
 			}
@@ -301,8 +301,11 @@ func exitCommand() *cobra.Command {
 				if v.Owner != s.owner.Address() {
 					return nil, fmt.Errorf("only %s, which paid its deposit, can retire validator %s", v.Owner, v.Key)
 				}
-				if !s.settled || v.Stage == operator.StageDeposited {
+				if !s.settled {
 					return nil, fmt.Errorf("validator %s can exit only once the handoff is settled; nothing was sent", v.Key)
+				}
+				if v.Stage == operator.StageDeposited {
+					return nil, fmt.Errorf("validator %s is not registered yet, so try again soon; nothing was sent", v.Key)
 				}
 				exit := registry.Exit(v.Owner, v.Key)
 				orders = append(orders, client.Order{Payee: exit.Payee, Amount: exit.Amount, Memo: exit.Memo})

@@ -110,7 +110,9 @@ func (n *node) nextProposalMs(chain core.Status) uint64 {
 
 func (n *node) snapshot() *admin.Snapshot {
 	return &admin.Snapshot{
-		Slot: n.slots.SlotAt(n.Clock.NowMs()), Rules: n.rules,
+		// This is read first, so that the chain is no older.
+		Stale: !n.driver.View().WasCurrent && n.Clock.NowMs() >= n.slots.GenesisMs,
+		Slot:  n.slots.SlotAt(n.Clock.NowMs()), Rules: n.rules,
 		Chain: n.driver.Status(), Votes: n.collector.Status(), Keys: n.driver.Keys(), Charge: n.submitEvidence,
 		Score: n.score,
 	}

@@ -115,6 +115,11 @@ func (c *Client) StakeRequests(ctx context.Context, upTo wire.Hash) ([]ledger.St
 	return call[[]ledger.StakeRequest](ctx, c, pathStakeRequests, &blockQuery{Hash: upTo})
 }
 
+// PendingStakeRequests implements [Engine].
+func (c *Client) PendingStakeRequests(ctx context.Context) ([]ledger.StakeRequest, error) {
+	return call[[]ledger.StakeRequest](ctx, c, pathPendingStakeRequests, &nothing{})
+}
+
 // AddEra implements [Engine].
 func (c *Client) AddEra(ctx context.Context, era uint64, proof []byte) error {
 	_, err := call[nothing](ctx, c, pathAddEra, &eraRecord{Era: era, Proof: proof})

@@ -50,6 +50,8 @@ type Engine interface {
 	// StakeRequests lists all requests from genesis up to and including a work block, for beacon
 	// genesis. It is [ErrUnknownBlock] if the engine lacks that history. A zero hash names genesis.
 	StakeRequests(ctx context.Context, upTo wire.Hash) ([]ledger.StakeRequest, error)
+	// PendingStakeRequests lists the requests on the head's chain that no finalized payload has handed over.
+	PendingStakeRequests(ctx context.Context) ([]ledger.StakeRequest, error)
 	// AddEra stores an encoded beacon.EraProof, which closes that era, for light clients.
 	AddEra(ctx context.Context, era uint64, proof []byte) error
 }

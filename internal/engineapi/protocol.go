@@ -23,6 +23,7 @@ const (
 	pathWorkBlock             = "/engine/v1/work-block"
 	pathTerminalBlocks        = "/engine/v1/terminal-blocks"
 	pathStakeRequests         = "/engine/v1/stake-requests"
+	pathPendingStakeRequests  = "/engine/v1/pending-stake-requests"
 	pathAddEra                = "/engine/v1/add-era"
 )
 

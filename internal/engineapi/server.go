@@ -43,6 +43,9 @@ func NewHandler(engine Engine) http.Handler {
 	route(mux, pathStakeRequests, func(ctx context.Context, in *blockQuery) (*[]ledger.StakeRequest, error) {
 		return pointer(engine.StakeRequests(ctx, in.Hash))
 	})
+	route(mux, pathPendingStakeRequests, func(ctx context.Context, _ *nothing) (*[]ledger.StakeRequest, error) {
+		return pointer(engine.PendingStakeRequests(ctx))
+	})
 	route(mux, pathAddEra, func(ctx context.Context, in *eraRecord) (*nothing, error) {
 		return &nothing{}, engine.AddEra(ctx, in.Era, in.Proof)
 	})

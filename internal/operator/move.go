@@ -112,7 +112,7 @@ func awaitDropped(ctx context.Context, dir home.Home, keys []bls.PublicKey) (err
 	poll(ctx, nodePatience, func() bool {
 		for _, key := range keys {
 			validator := admin.Validator{Key: key}
-			if err = askConsensus(ctx, dir, &validator); err == nil && validator.Hosted {
+			if err = askConsensus(ctx, dir, &validator, asItStands); err == nil && validator.Hosted {
 				err = errors.New("it has not dropped them yet")
 				return false
 			} else if err != nil {

@@ -22,12 +22,16 @@ import (
 const (
 	// StageUnregistered has no deposit, or one that is refunded, or has been paid out.
 	StageUnregistered = "unregistered"
-	// StageDeposited has a deposit in a mined block, which the beacon chain has not read yet.
+	// StageDeposited has a deposit in a block, which the finalized beacon chain has not read yet.
 	StageDeposited = "deposited"
 )
 
+// A question to the consensus process ends in one of these. A node that has lost its store knows only the beacon genesis,
+// and so calls a validator active that has long left.
+const asItStands, onceCaughtUp = "", "?current"
+
 var (
-	errStarting = errors.New("the consensus process is still starting; try again")
+	errStarting = errors.New("the consensus process is still starting or syncing; try again, or see `larchmont status`")
 	errSyncing  = errors.New("the node is syncing, so it cannot tell whether a key that it does not know is registered; " +
 		"try again, or name the other keys with --validator")
 )
@@ -59,7 +63,23 @@ func LookUpValidators(ctx context.Context, dir home.Home, keys []bls.PublicKey) 
 	case status.Syncing:
 		return nil, errSyncing
 	}
-	return validators, fillUnregistered(ctx, dir, validators)
+	return validators, addPendingDeposits(ctx, dir, file, validators)
+}
+
+// addPendingDeposits covers the blocks that a deposit takes to reach the registry after the handoff. The engine is asked
+// first, so one that moves on meanwhile is seen in one place or the other.
+func addPendingDeposits(ctx context.Context, dir home.Home, file *network.File, validators []admin.Validator) error {
+	engine := engineapi.NewClient(engineapi.Socket(dir.EngineSocket()))
+	defer engine.Close()
+	requests, err := engine.PendingStakeRequests(ctx)
+	if err != nil {
+		return fmt.Errorf("look for deposits: %w", err)
+	}
+	if err := fillUnregistered(ctx, dir, validators); err != nil {
+		return err
+	}
+	addDeposits(file, append(make([]ledger.StakeRequest, len(file.Genesis.Deposits)), requests...), validators)
+	return nil
 }
 
 // fillUnregistered asks the consensus process about each validator that is not known yet.
@@ -70,7 +90,7 @@ func fillUnregistered(ctx context.Context, dir home.Home, validators []admin.Val
 		}
 		// New keys make the beacon node start again, which is just when an operator asks.
 		poll(ctx, nodePatience, func() bool {
-			err = askConsensus(ctx, dir, &validators[i])
+			err = askConsensus(ctx, dir, &validators[i], onceCaughtUp)
 			return !errors.Is(err, errStarting)
 		})
 		if err != nil {
@@ -100,24 +120,43 @@ func addMinedDeposits(ctx context.Context, dir home.Home, file *network.File, va
 	if err != nil {
 		return fmt.Errorf("look for deposits: %w", err)
 	}
-	rules, counted, seated := network.DefaultRules(), ledger.Amount(0), map[string]bool{}
+	// A key has deposited even if larger ones may come to have the seats, until the beacon genesis has refunded it.
 	if beacon := file.Beacon(); beacon != nil {
-		rules, counted = beacon.Rules, depositedUpTo(beacon)
+		counted, seated := depositedUpTo(beacon), map[string]bool{}
 		for _, v := range beacon.Validators {
 			seated[string(v.Key[:])] = true
 		}
+		for i, request := range requests {
+			if counted > 0 && !seated[namedKey(request)] {
+				requests[i].Amount = 0
+			}
+			counted -= min(counted, request.Amount)
+		}
 	}
-	// Others' proofs can take a minute to check. And a key has deposited even if larger ones may come to have the seats,
-	// until the beacon genesis has refunded it.
+	addDeposits(file, requests, validators)
+	return nil
+}
+
+func namedKey(request ledger.StakeRequest) string {
+	return string(request.Memo[:min(len(request.Memo), len(bls.PublicKey{}))])
+}
+
+// addDeposits marks the unregistered validators for which some request is a sound deposit.
+// The first requests are those that the network file lists, or blanks in their places.
+func addDeposits(file *network.File, requests []ledger.StakeRequest, validators []admin.Validator) {
+	rules := network.DefaultRules()
+	if beacon := file.Beacon(); beacon != nil {
+		rules = beacon.Rules
+	}
+	// Others' proofs can take a minute to check.
 	own := map[string]bool{}
 	for _, v := range validators {
 		own[string(v.Key[:])] = true
 	}
 	for i, request := range requests {
-		if key := string(request.Memo[:min(len(request.Memo), len(bls.PublicKey{}))]); !own[key] || counted > 0 && !seated[key] {
+		if !own[namedKey(request)] {
 			requests[i].Amount = 0
 		}
-		counted -= min(counted, request.Amount)
 	}
 	deposits, _ := handoff.Derive(file, rules, requests)
 	for _, deposit := range deposits {
@@ -127,7 +166,6 @@ func addMinedDeposits(ctx context.Context, dir home.Home, file *network.File, va
 			}
 		}
 	}
-	return nil
 }
 
 // depositedUpTo returns the sum of the deposits up to a genesis's deposit block. It has seated or refunded each.
@@ -142,12 +180,12 @@ func depositedUpTo(beacon *network.Beacon) (sum ledger.Amount) {
 }
 
 // askConsensus fills in a validator, if the finalized beacon chain knows its key.
-func askConsensus(ctx context.Context, dir home.Home, validator *admin.Validator) error {
+func askConsensus(ctx context.Context, dir home.Home, validator *admin.Validator, when string) error {
 	transport := engineapi.Socket(dir.ConsensusSocket()).Transport()
 	transport.DisableKeepAlives = true
 	ctx, cancel := context.WithTimeout(ctx, nodePatience)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://localhost/v1/validators/"+validator.Key.String(), nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://localhost/v1/validators/"+validator.Key.String()+when, nil)
 	if err != nil {
 		return err
 	}

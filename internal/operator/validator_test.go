@@ -10,7 +10,9 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/admin"
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
 
@@ -46,6 +48,7 @@ func TestOnlyANodeThatHasCaughtUpCallsAKeyUnregistered(t *testing.T) {
 			serveOn(t, homes[0].APISocket(), func(w http.ResponseWriter, _ *http.Request) {
 				_ = json.NewEncoder(w).Encode(rest.Status{Phase: rest.PhaseStaked, Syncing: !caughtUp.Load()})
 			})
+			serveOn(t, homes[0].EngineSocket(), engineapi.NewHandler(new(queuedEngine)).ServeHTTP)
 			ctx := t.Context()
 			if !c.catchesUp {
 				var cancel context.CancelFunc
@@ -59,6 +62,60 @@ func TestOnlyANodeThatHasCaughtUpCallsAKeyUnregistered(t *testing.T) {
 			}
 			if got != c.want {
 				t.Errorf("got %q, %v", got, err)
+			}
+		})
+	}
+}
+
+func (e *queuedEngine) PendingStakeRequests(context.Context) ([]ledger.StakeRequest, error) {
+	return e.deposits, nil
+}
+
+// The first key's deposit waits in the engine. Only a stranger has named the second, with a proof that is not for that payer.
+func TestAfterTheHandoffADepositThatHasYetToReachTheRegistryIsCalledDeposited(t *testing.T) {
+	_, homes := newHomes(t, bls.GenerateKey())
+	file, err := home.ReadNetwork(homes[0].NetworkFile())
+	mustFor(t)(err)
+	var keys []bls.PublicKey
+	engine := new(queuedEngine)
+	for _, payer := range []ledger.Address{{1}, {2}} {
+		secret := bls.GenerateKey()
+		keys = append(keys, secret.PublicKey())
+		memo := bls.DepositMemo(secret, file.ChainID(), ledger.Address{1})
+		engine.deposits = append(engine.deposits, ledger.StakeRequest{Payer: payer, Amount: ledger.DepositMin, Memo: memo})
+	}
+	serveOn(t, homes[0].EngineSocket(), engineapi.NewHandler(engine).ServeHTTP)
+	serveOn(t, homes[0].ConsensusSocket(), http.NotFound)
+	serveOn(t, homes[0].APISocket(), func(w http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(w).Encode(rest.Status{Phase: rest.PhaseStaked})
+	})
+	found, err := LookUpValidators(t.Context(), homes[0], keys)
+	if err != nil || found[0].Stage != StageDeposited || found[1].Stage != StageUnregistered {
+		t.Errorf("got %+v, %v", found, err)
+	}
+}
+
+// Its consensus process knows the key from the beacon genesis, and nothing since.
+func TestANodeThatHasNotCaughtUpDoesNotCallAKeyActive(t *testing.T) {
+	for name, stale := range map[string]bool{"control": false, "stale": true} {
+		t.Run(name, func(t *testing.T) {
+			secret := bls.GenerateKey()
+			_, homes := newHomes(t, secret)
+			serveOn(t, homes[0].ConsensusSocket(), func(w http.ResponseWriter, r *http.Request) {
+				if stale && r.URL.Query().Has("current") {
+					w.WriteHeader(http.StatusServiceUnavailable)
+				} else {
+					_ = json.NewEncoder(w).Encode(admin.Validator{Key: secret.PublicKey(), Stage: "active"})
+				}
+			})
+			ctx := t.Context()
+			if stale {
+				var cancel context.CancelFunc
+				ctx, cancel = context.WithTimeout(ctx, time.Second)
+				defer cancel()
+			}
+			if found, err := LookUpValidators(ctx, homes[0], []bls.PublicKey{secret.PublicKey()}); err != nil != stale {
+				t.Errorf("got %+v, %v", found, err)
 			}
 		})
 	}

@@ -32,6 +32,8 @@ type Snapshot struct {
 	Slot  beacon.Slot
 	Rules registry.Rules
 	Chain core.Status
+	// Stale says that Chain may be older than what was final when the node started.
+	Stale bool
 	Votes aggregation.Status
 	Keys  []bls.PublicKey // Those held here.
 	// Score is nil for a key that is not held here.
@@ -98,6 +100,10 @@ func serveValidator(w http.ResponseWriter, r *http.Request, now *Snapshot) {
 	var key bls.PublicKey
 	if err := key.UnmarshalText([]byte(r.PathValue("key"))); err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)
+		return
+	}
+	if now.Stale && r.URL.Query().Has("current") {
+		http.Error(w, "syncing: the node has not caught up since it started", http.StatusServiceUnavailable)
 		return
 	}
 	finalized := now.Chain.Finalized

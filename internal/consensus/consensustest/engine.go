@@ -239,6 +239,11 @@ func (e *Engine) StakeRequests(context.Context, wire.Hash) ([]ledger.StakeReques
 	return nil, engineapi.ErrUnknownBlock
 }
 
+// PendingStakeRequests implements [engineapi.Engine].
+func (e *Engine) PendingStakeRequests(context.Context) ([]ledger.StakeRequest, error) {
+	return nil, nil
+}
+
 // AddEra implements [engineapi.Engine].
 func (e *Engine) AddEra(_ context.Context, era uint64, _ []byte) error {
 	_, err := call(e, func(s *EngineState) (uint64, error) {

@@ -101,6 +101,8 @@ type View struct {
 	Verifier *core.Verifier
 	// Syncing says why the head is not served. If its cause is Halted, nothing is.
 	Syncing readiness.Reason
+	// WasCurrent says that the node has been level with the network since it started.
+	WasCurrent bool
 	// TopHeight is that of the highest block saved, which the engine may have yet to judge.
 	TopHeight uint64
 }
@@ -382,6 +384,8 @@ func (d *Driver) publishView() *View {
 	if d.choice == (core.ForkChoice{}) {
 		view.Syncing = readiness.Starting.Because("starting")
 	}
+	last := d.view.Load()
+	view.WasCurrent = view.Syncing.IsZero() || last != nil && last.WasCurrent
 	d.view.Store(view)
 	return view
 }

@@ -400,3 +400,16 @@ func TestNoLaterPlanMovesASettledNode(t *testing.T) {
 		}
 	}
 }
+
+func TestADepositIsPendingUntilAFinalizedPayloadHasHandedItOver(t *testing.T) {
+	net := chaintest.NewNetwork(t)
+	node := net.Node(chaintest.ThresholdAt(1))
+	payload := node.Propose(mined(node, 1)[1], net.Pay(0, ledger.StakingAccount, ledger.DepositMin))
+	next := node.Extend(ledger.KindStaked, payload, 1)[0]
+	for i, final := range []*ledger.Block{nil, payload, next} {
+		node.MustFollow(next, final)
+		if pending := node.PendingStakeRequests(); len(pending) == 1 == (final == next) {
+			t.Errorf("with %d payloads final, %d requests are pending", i, len(pending))
+		}
+	}
+}

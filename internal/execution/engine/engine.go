@@ -296,6 +296,11 @@ func (e *Engine) StakeRequests(_ context.Context, upTo wire.Hash) ([]ledger.Stak
 	return requests, nil
 }
 
+// PendingStakeRequests is for the operator's commands.
+func (e *Engine) PendingStakeRequests(context.Context) ([]ledger.StakeRequest, error) {
+	return e.chain.PendingStakeRequests(), nil
+}
+
 // AddEra stores the proof unread.
 func (e *Engine) AddEra(_ context.Context, era uint64, proof []byte) error {
 	if len(proof) == 0 {

@@ -148,6 +148,17 @@ func (r *Reader) StakeRequests(upTo wire.Hash) ([]ledger.StakeRequest, error) {
 	return m.DepositsUpTo(record.Header.Height)
 }
 
+// PendingStakeRequests lists the requests on the head's chain that no finalized payload has handed over.
+func (r *Reader) PendingStakeRequests() []ledger.StakeRequest {
+	m := r.Now()
+	defer m.Close()
+	var from ledger.StakeCursor
+	if m.Final != nil {
+		from = m.Final.Header.StakeCursor
+	}
+	return archive.WithoutPlaces(m.Archive.Requests(from, m.Tip.Header.Height, ledger.MinedQueueMax))
+}
+
 // DepositsUpTo lists every deposit from genesis up to a height. A snapshot of a work block brings them all with
 // it, but those that have been handed over are neither in a later snapshot nor spared by pruning.
 func (m *Moment) DepositsUpTo(height uint64) ([]ledger.StakeRequest, error) {

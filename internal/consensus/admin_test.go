@@ -1,0 +1,45 @@
+package consensus_test
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/larchmont-pay/larchmont/internal/lab/race"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
+)
+
+func TestANodeSaysWhereAValidatorStandsOnlyOnceItHasCaughtUp(t *testing.T) {
+	if race.Detector {
+		t.Skip("it needs the virtual clock")
+	}
+	p2ptest.Bubble(t, func(t *testing.T) {
+		c := newCluster(t, 4)
+		n, key := c.nodes[0], c.file.Beacon().Validators[0].Key
+		client := http.Client{Transport: &http.Transport{DisableKeepAlives: true, DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+			return n.config.Sockets.DialContext(ctx, "unix", n.config.Home.ConsensusSocket())
+		}}}
+		expect := func(when string, want int) {
+			time.Sleep(10 * time.Second)
+			response, err := client.Do(must(http.NewRequestWithContext(t.Context(), http.MethodGet, "http://node/v1/validators/"+key.String()+"?current", nil)))
+			c.must(err)
+			if c.must(response.Body.Close()); response.StatusCode != want {
+				t.Errorf("%s it answers %s", when, response.Status)
+			}
+		}
+		c.start(c.nodes...)
+		c.awaitSettling(c.nodes...)
+		c.cutPower(c.nodes[1:]...)
+		expect("left alone", http.StatusOK)
+		c.cutPower(n)
+		n.disk = vfs.NewCrashableMem()
+		c.start(n)
+		expect("with an empty store", http.StatusServiceUnavailable)
+		c.start(c.nodes[1])
+		expect("in touch with half of the stake", http.StatusOK)
+	})
+}
