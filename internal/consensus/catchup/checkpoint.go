@@ -71,6 +71,9 @@ func (s *Syncer) takeOffer(
 	if done(); !needed {
 		return false, errNeedless
 	}
+	if trusted := s.config.Trusted; s.needsTrustedCheckpoint() { // Only now is it known to be of this chain.
+		s.config.Store.AddEras([]beacon.EraProof{{Closing: trusted.Closing, Next: trusted.Set}})
+	}
 	if checkpoint.Proof.Closing() {
 		s.config.Store.AddEras([]beacon.EraProof{{Closing: *checkpoint.Proof, Next: checkpoint.State.Next().Set}})
 	}

@@ -30,6 +30,9 @@ type eraWalk struct {
 	// mute are chosen peers that have left a question unanswered, and are not waited for again.
 	mute   sync.Map
 	waited bool
+	// past says that the eras are behind the node's chain. What is wrong with their proofs then stops nothing else,
+	// and bans nobody, since the walk may itself have been led astray.
+	past bool
 }
 
 // committeeFor returns the set that should have signed a proof, or nil if the operator's checkpoint
@@ -66,6 +69,16 @@ func (w *eraWalk) committeeFor(ctx context.Context, proof *beacon.FinalityProof)
 // fetch saves the proof that closes a set's era, and maybe some after it. So a walk that a crash or
 // a liar cuts short is not repeated.
 func (w *eraWalk) fetch(ctx context.Context, committee *beacon.Committee) error {
+	proofs, err := w.next(ctx, committee)
+	if err == nil {
+		w.config.Store.AddEras(proofs)
+		w.erasVerified.Add(uint64(len(proofs)))
+	}
+	return err
+}
+
+// next returns one or more proofs in a row, checked, of which the first closes a set's era.
+func (w *eraWalk) next(ctx context.Context, committee *beacon.Committee) ([]beacon.EraProof, error) {
 	era := committee.Era
 	ask := func(ctx context.Context, peer p2p.PeerID, arrived *atomic.Int64) ([]beacon.EraProof, error) {
 		proofs, err := w.exchange.Eras(ctx, peer, era, arrived)
@@ -76,7 +89,7 @@ func (w *eraWalk) fetch(ctx context.Context, committee *beacon.Committee) error 
 	}
 	got := hedgeWhileBusy(ctx, w.sources, w.slot, timeoutFor(w.slot), ask)
 	if got.err != nil {
-		return got.err
+		return nil, got.err
 	}
 	var signers []*beacon.Committee
 	var closings []*beacon.FinalityProof
@@ -85,17 +98,14 @@ func (w *eraWalk) fetch(ctx context.Context, committee *beacon.Committee) error 
 		next, err := w.config.Checker.Era(committee, proof)
 		if err = errors.Join(err, checkRound(committee, &proof.Closing)); err != nil {
 			failure := sourceError{err, w.claim(got.from)}
-			w.config.Host.Ban(got.from, fmt.Errorf("it sent a false era proof: %w", err))
-			return failure
+			if !w.past {
+				w.config.Host.Ban(got.from, fmt.Errorf("it sent a false era proof: %w", err))
+			}
+			return nil, failure
 		}
 		signers, closings, committee = append(signers, committee), append(closings, &proof.Closing), next
 	}
-	if err := w.crossCheck(ctx, signers, closings); err != nil {
-		return err
-	}
-	w.config.Store.AddEras(got.value)
-	w.erasVerified.Add(uint64(len(got.value)))
-	return nil
+	return got.value, w.crossCheck(ctx, signers, closings)
 }
 
 func (s *Syncer) checkFinality(committee *beacon.Committee, proof *beacon.FinalityProof) error {
@@ -157,7 +167,9 @@ func (w *eraWalk) hear(
 		case !ours[i].Closing() && final.Height < end.Height && final.Turn() < end.Turn():
 			return errEraClosed
 		}
-		w.conflict.Store(&signers[i].Era)
+		if !w.past {
+			w.conflict.Store(&signers[i].Era)
+		}
 		return fmt.Errorf("era %d finalized block %s, and yet ended on %s", signers[i].Era, final.Ref(), end.Ref())
 	}
 	return nil

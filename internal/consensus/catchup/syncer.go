@@ -133,6 +133,7 @@ func (s *Syncer) Run(ctx context.Context) {
 	for range fetchers {
 		tasks.Go(func() { s.fetchMissing(ctx) })
 	}
+	tasks.Go(func() { s.backfillEras(ctx) })
 	ticker := time.NewTicker(s.slot / ticksPerSlot)
 	defer ticker.Stop()
 	for cutShort := func() {}; ctx.Err() == nil; {

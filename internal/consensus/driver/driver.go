@@ -434,6 +434,9 @@ func (d *Driver) Status() core.Status { return d.View().Status }
 // Keys returns the public keys of the node's validators, which must not be changed.
 func (d *Driver) Keys() []bls.PublicKey { return d.config.Core.Keys }
 
+// FirstCommittee returns the set of era 0.
+func (d *Driver) FirstCommittee() *beacon.Committee { return d.config.Genesis.State.Current() }
+
 // Unfinalized lists blocks of the head chain as [core.Core.Chain] does, and none if ctx ends.
 func (d *Driver) Unfinalized(ctx context.Context, fromHeight uint64, limit int) []beacon.Ref {
 	refs, _ := query(ctx, d, func() []beacon.Ref { return d.core.Chain(fromHeight, limit) })

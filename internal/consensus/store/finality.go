@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -185,6 +186,17 @@ func putEras(batch *pebble.Batch, proofs []beacon.EraProof) (err error) {
 		err = errors.Join(err, batch.Set(erasTable.key(uint64(proofs[i].Closing.Era())), wire.MustMarshal(&proofs[i]), nil))
 	}
 	return err
+}
+
+// FirstMissingEra returns the lowest era whose closing proof is not held.
+func (s *Store) FirstMissingEra() (era beacon.Era) {
+	for key := range s.rows(erasTable, 0, math.MaxUint64, rising) {
+		if !bytes.Equal(key, erasTable.key(uint64(era))) {
+			break
+		}
+		era++
+	}
+	return era
 }
 
 // Eras returns, in order, up to limit of the proofs held that close an era or a later one.

@@ -41,7 +41,7 @@ var codeMeanings = []codeMeaning{
 	{rest.CodeSyncing, "The node cannot vouch for the head. Wait for Retry-After, or use another node."},
 	{rest.CodeUnknownTransfer, "This node has not seen the transfer. That is no verdict."},
 	{rest.CodeUnknownBlock, "This node holds no such block."},
-	{rest.CodeUnknownEra, "The era has not closed, or closed before this node's checkpoint."},
+	{rest.CodeUnknownEra, "The era has not closed, or closed before this node's checkpoint and is yet to be fetched."},
 	{rest.CodeUnknownValidator, "The deposit for that key is not final yet, or has been paid out."},
 	{rest.CodeNotFound, "There is no such call."},
 	{rest.CodeMethodNotAllowed, "The call takes another method."},

@@ -3,6 +3,7 @@
 package consensus
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -141,9 +142,11 @@ func (c *cluster) requireJoins(checkpoint []byte, n *node, sent []wire.Hash) {
 		return err == nil
 	}, n)
 	// The chain is so short that, left to itself, a node would fetch every block and close era 0 itself.
-	if !c.consensusLogHas(n, "restarted the beacon chain from a checkpoint") || c.fetchEra(n, 0) != nil {
+	const closed = `"an era has ended" part=consensus next=1 `
+	if !c.consensusLogHas(n, "restarted the beacon chain from a checkpoint") || c.consensusLogHas(n, closed) || !c.consensusLogHas(source, closed) {
 		c.Fatal("it did not start from the checkpoint")
 	}
+	c.await("it serves the proof that it was given", func(*node) bool { return bytes.Equal(c.fetchEra(n, 0), checkpoint) }, n)
 
 	c.awaitFinality(n)
 	c.requirePaidOnce(sent, n)

@@ -258,7 +258,7 @@ func (e Chosen) applyTo(p *Planner) {
 
 	from := beacon.Era(e.Status.Eras)
 	proofs := p.store.Eras(from, 1)
-	// After a trusted checkpoint this store lacks the early eras, so the engine's gap never closes.
+	// After a trusted checkpoint this store lacks the early eras for a while, and the later ones must not wait.
 	if len(proofs) > 0 && proofs[0].Closing.Era() != from {
 		from = max(from, p.erasSent)
 	}
