@@ -14,7 +14,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/internal/consensus/signing"
 	"github.com/larchmont-pay/larchmont/internal/operator"
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
@@ -188,8 +187,6 @@ func TestAKeyThatTheQuorumNeedsMovesWithoutAnOperatorsWordUnlessItHasAThird(t *t
 func TestKeysThatWereCopiedInByHandHaveARecordOnceTheyHaveVoted(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {
 		c := newCluster(t, 2)
-		c.file.Handoff.Beacon.TimeMs += core.ClockToleranceMs // Such keys launch a chain only if no right clock has reached its genesis.
-		c.configure(*c.file.Handoff, c.nodes...)
 		for _, n := range c.nodes {
 			c.must(os.RemoveAll(n.config.Home.SigningDir()))
 		}

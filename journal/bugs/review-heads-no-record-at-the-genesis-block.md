@@ -8,7 +8,6 @@
 
 **Test.** `TestAtTheGenesisBlockTooAKeyWithNoRecordSaysHereOnlyWhereAThirdOfTheOthersHave` in `core`, with a late launch as its control, and `TestAKeyWithNoRecordWhoseNodeStartedBeforeGenesisSaysHere`.
 
-**Cost.** A launch waits for `validator adopt` if two thirds of the stake or more were copied in by hand, and those nodes start after the beacon genesis, or in the 2 s before it by which clocks may differ. `status` says so after 8 slots.
-`TestKeysThatWereCopiedInByHandHaveARecordOnceTheyHaveVoted` started its nodes 0.9 s before, and now does so 2 s earlier.
+**Cost.** A launch can wait for `validator adopt`, and payments with it. That was [worse than first thought, and has been narrowed](review-heads-a-blackout-across-the-launch.md).
 
 **Tried against it.** To exempt the first minutes after genesis was weighed. A chain finalizes within seconds, so any such span keeps the hole. The unit tests of consensus and its simulator's stories pass.

@@ -163,6 +163,7 @@ func (c *Core) doubtClock() {
 		v.freshSlot = max(v.freshSlot, clock.SlotAt(c.trust.certifiedMs)+1)
 	}
 	v.proposeFrom, v.caughtUp, v.resumed = v.freshSlot, false, nil
+	v.early = c.nowMs < clock.GenesisMs
 	v.listener = listener{votedSlot: v.listener.votedSlot}
 	c.lease.quietSlot, c.lease.here = 0, nil
 	c.trust.heardSlot, c.trust.newsSlot, c.trust.timelyUntil, c.trust.lateMs = 0, 0, 0, 0

@@ -54,12 +54,14 @@ func (c *Core) mayHaveSigned() []bls.PublicKey {
 
 // unplaced returns the keys with no record that may have been far beyond the node's position. Their here votes would then
 // make stake that slept pass for the network. That ends when over a third of the stake has been heard without them.
-// The genesis block is no exception, but a node that started before it has never been in doubt.
+// The genesis block is no exception, but a key that has been here since before it has been nowhere else.
 func (c *Core) unplaced() []bls.PublicKey {
 	if c.trust.confirmed {
 		return nil
 	}
-	return c.mayHaveSigned()
+	return slices.DeleteFunc(c.mayHaveSigned(), func(key bls.PublicKey) bool {
+		return c.certificates.position == (beacon.Position{}) && (c.voter.early || slices.Contains(c.config.Early, key))
+	})
 }
 
 // sittingOut returns the keys of the set that must be left out of a vote.

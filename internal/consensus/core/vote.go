@@ -34,6 +34,7 @@ type voter struct {
 	freshSlot   beacon.Slot
 	proposeFrom beacon.Slot // Follows the slot that confirmed the clock, so it is fresh even if the clock was slow at the start.
 	caughtUp    bool
+	early       bool // The start came before genesis, by the clock as it is set now.
 	resumed     *resumption
 	listener    listener
 

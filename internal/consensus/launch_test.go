@@ -1,0 +1,111 @@
+//go:build slow
+
+package consensus_test
+
+import (
+	"errors"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/consensus/consensustest"
+	"github.com/larchmont-pay/larchmont/internal/consensus/signing"
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
+	"github.com/larchmont-pay/larchmont/internal/lab/race"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
+)
+
+// launchScene has two nodes whose keys have no record. The deposit block is an hour old, and the beacon genesis a minute off.
+func launchScene(t *testing.T, play func(c *cluster, m *machine)) {
+	if race.Detector {
+		t.Skip("it needs the virtual clock")
+	}
+	p2ptest.Bubble(t, func(t *testing.T) {
+		c, m := newCluster(t, 2), new(machine)
+		deposits := consensustest.WorkBlock(2, 1, uint64(time.Now().Add(-time.Hour).UnixMilli()))
+		c.file.Beacon().TimeMs, c.file.Beacon().DepositBlock = uint64(time.Now().Add(time.Minute).UnixMilli()), deposits.Ref()
+		c.configure(*c.file.Handoff, c.nodes...)
+		for _, n := range c.nodes {
+			n.Change(func(s *engineState) { s.Work = append(s.Work, deposits) })
+			c.must(os.RemoveAll(n.config.Home.SigningDir()))
+		}
+		m.host(c.nodes...)
+		play(c, m)
+	})
+}
+
+// runSlow runs the nodes for a moment on clocks that are behind, and ends two minutes later with the nodes off and the clocks right.
+func (c *cluster) runSlow(m *machine, by time.Duration, corrected bool) {
+	m.stepped.Store(-int64(by))
+	c.start(c.nodes...)
+	if time.Sleep(5 * time.Second); corrected {
+		m.stepped.Store(0)
+		time.Sleep(time.Second)
+	}
+	c.cutPower(c.nodes...)
+	m.stepped.Store(0)
+	m.boots.Add(1)
+	time.Sleep(2 * time.Minute)
+	for i, n := range c.nodes {
+		if len(signing.Unrecorded(n.config.Home, []bls.PublicKey{c.file.Beacon().Validators[i].Key})) == 0 {
+			c.Error("a key has a record on the word of a clock")
+		}
+	}
+}
+
+func (c *cluster) launches() bool {
+	c.start(c.nodes...)
+	for range 60 {
+		if time.Sleep(time.Second); c.nodes[0].State().Finalized.Height > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func TestKeysWithNoRecordThatRanBeforeGenesisLaunchAfterABlackoutAcrossIt(t *testing.T) {
+	launchScene(t, func(c *cluster, m *machine) {
+		if c.runSlow(m, 0, false); !c.launches() {
+			c.Error("nothing is final")
+		}
+	})
+}
+
+// The genesis has passed, so for all that the nodes know their keys have been far beyond it.
+func TestAClockThatIsSeenToBeSlowDoesNotMakeAKeyOneThatRanBeforeGenesis(t *testing.T) {
+	for name, clock := range map[string]struct {
+		slowBy    time.Duration
+		corrected bool
+	}{"before the deposit block": {24 * time.Hour, false}, "put right": {10 * time.Minute, true}} {
+		t.Run(name, func(t *testing.T) {
+			launchScene(t, func(c *cluster, m *machine) {
+				time.Sleep(2 * time.Minute)
+				if c.runSlow(m, clock.slowBy, clock.corrected); c.launches() {
+					c.Error("its keys have said here")
+				}
+			})
+		})
+	}
+}
+
+func TestKnownIssueASlowClockThatIsNeverPutRightMakesAKeyOneThatRanBeforeGenesis(t *testing.T) {
+	var symptom error
+	launchScene(t, func(c *cluster, m *machine) {
+		time.Sleep(2 * time.Minute)
+		if c.runSlow(m, 10*time.Minute, false); c.launches() {
+			symptom = errors.New("keys that came after the genesis have said here at it")
+		}
+	})
+	knownissue.Shows(t, symptom)
+}
+
+func TestKnownIssueKeysWithNoRecordThatFirstRunAfterGenesisDoNotLaunch(t *testing.T) {
+	var symptom error
+	launchScene(t, func(c *cluster, _ *machine) {
+		if time.Sleep(2 * time.Minute); !c.launches() {
+			symptom = errors.New("all the stake is online, and nothing is final")
+		}
+	})
+	knownissue.Shows(t, symptom)
+}
