@@ -293,7 +293,7 @@ func (p *Pool) admit(e *item) error {
 	if e.bucket = p.waiting.bucketFor(&e.transfer, balance); fleeting {
 		e.bucket = p.waiting.lowest
 	}
-	if fleeting && p.full() || e.local && p.paced(e.transfer.Payer, e.bucket) {
+	if fleeting && p.fullOfTrusted() || e.local && p.paced(e.transfer.Payer, e.bucket) {
 		return ErrFull
 	}
 	if err := p.insert(e); err != nil {

@@ -18,6 +18,7 @@
 //     expiry, and then the expiry is remembered, so that a client can be told so once that time
 //     is final.
 //   - Transfers whose payers may have no money on this chain wait behind everything else, and count as no backlog.
+//     They are the first to give way, but stay until their places are wanted.
 //   - A transfer that is about to expire is kept by the node that a client gave it to, and travels no further.
 //     So its fee puts it ahead of nobody.
 //   - What it takes is written to a journal before the caller hears so, and so outlives the

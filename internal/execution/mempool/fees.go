@@ -129,7 +129,7 @@ func (p *Pool) suggest() {
 	}
 	// A place in a full pool must be bought, unless so many bids are passed over that they will go on giving way.
 	passedOver, _ := q.passedOver()
-	if p.full() && !q.clogged() && q.doubted.last == 0 && 2*len(q.stranded) < q.places() && 2*passedOver < q.places() {
+	if p.fullOfTrusted() && !q.clogged() && 2*len(q.stranded) < q.places() && 2*passedOver < q.places() {
 		fee = max(fee, 2*min(q.bid(q.weakest.at(0)), math.MaxUint64/2))
 	}
 	p.suggested.Store(uint64(fee))

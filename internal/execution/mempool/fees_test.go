@@ -214,7 +214,7 @@ func TestAStrainedNodeKeepsOnlyAFewBlocksWorthAndSuggestsAFeeThatGetsIn(t *testi
 	}
 }
 
-func TestAnHonestBacklogIsOnlySampledAndADrainedOneIsShed(t *testing.T) {
+func TestAnHonestBacklogIsOnlySampledAndADrainedOneGivesWay(t *testing.T) {
 	b := newBench(t, 250, vfs.NewMem())
 	for payer := range byte(250) {
 		b.fill(payer, 1)
@@ -226,7 +226,10 @@ func TestAnHonestBacklogIsOnlySampledAndADrainedOneIsShed(t *testing.T) {
 	for payer := range byte(200) {
 		b.balances[ledger.Address{payer}] = 0
 	}
-	if b.tick(); b.Len() != 50 {
-		t.Errorf("%d are left, of which 50 can pay", b.Len())
+	if b.tick(); b.backlog() != 50 {
+		t.Errorf("%d have their turns, of which 50 can pay", b.backlog())
+	}
+	if taken := b.fill(255, 250); len(taken) != 200 || b.backlog() != 250 {
+		t.Errorf("a newcomer got %d of the 200 places, and %d can pay", len(taken), b.backlog())
 	}
 }

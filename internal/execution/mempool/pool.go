@@ -2,6 +2,7 @@ package mempool
 
 import (
 	"hash/maphash"
+	"iter"
 	"math"
 	"slices"
 	"sync"
@@ -108,6 +109,7 @@ func Open(config Config, head Ledger) (*Pool, error) {
 			p.reinsert(e)
 		}
 	}
+	p.auditAll()
 	p.suggest()
 	return p, nil
 }
@@ -266,18 +268,41 @@ func (p *Pool) HeadMoved(removed, added []blocktree.Contents) {
 
 // doubtPayees doubts all whom an orphaned block may have given their money, until the next audit has read their balances.
 func (p *Pool) doubtPayees(orphan *ledger.Block) {
-	doubt := func(address ledger.Address) {
-		if p.waiting.holdsFor(address) && !p.waiting.doubts(address) {
-			p.waiting.requeue(address, true)
+	for payee := range payeesOf(orphan) {
+		if p.waiting.holdsFor(payee) && !p.waiting.doubts(payee) {
+			p.waiting.doubtAfresh(payee)
 		}
 	}
-	for i := range orphan.Body.Transfers {
-		doubt(orphan.Body.Transfers[i].Payee)
+}
+
+// recheckPayees has the next audit begin with the doubted payers whom a block may have given their money.
+func (p *Pool) recheckPayees(block *ledger.Block) {
+	if p.waiting.doubted.first == 0 {
+		return
 	}
-	for _, withdrawal := range orphan.Body.Withdrawals {
-		doubt(withdrawal.Payee)
+	moved := map[ledger.Address]bool{} // Each only once, since it may have hundreds of lanes.
+	for payee := range payeesOf(block) {
+		if p.waiting.doubts(payee) && !moved[payee] {
+			moved[payee] = true
+			p.waiting.doubtAfresh(payee)
+		}
 	}
-	doubt(orphan.Header.FeeAccount)
+}
+
+func payeesOf(block *ledger.Block) iter.Seq[ledger.Address] {
+	return func(yield func(ledger.Address) bool) {
+		for i := range block.Body.Transfers {
+			if !yield(block.Body.Transfers[i].Payee) {
+				return
+			}
+		}
+		for _, withdrawal := range block.Body.Withdrawals {
+			if !yield(withdrawal.Payee) {
+				return
+			}
+		}
+		yield(block.Header.FeeAccount)
+	}
 }
 
 func (p *Pool) include(block *ledger.Block, ids []wire.Hash) {
@@ -310,8 +335,13 @@ func (p *Pool) include(block *ledger.Block, ids []wire.Hash) {
 		}
 	}
 	for _, payer := range slices.Backward(payers) {
-		p.waiting.requeue(payer, p.mayBeDrained(payer))
+		if p.mayBeDrained(payer) {
+			p.waiting.doubtAfresh(payer)
+		} else {
+			p.waiting.requeue(payer, false)
+		}
 	}
+	p.recheckPayees(block)
 }
 
 // mayBeDrained reports whether a payer who has just spent may lack the money for what it still has waiting.
@@ -326,7 +356,7 @@ func (p *Pool) mayBeDrained(payer ledger.Address) bool {
 
 // takeBack asks for no funds: what paid for an orphan may be an orphan too, and on its way back.
 // But the money may also exist only on the fork that was left, so a payer who had nothing else waiting is
-// doubted until its balance has been read, and displaces nobody.
+// doubted until its balance has been read, and displaces only the doubted.
 // Each counts as local, since the pool no longer knows which came from its own clients.
 func (p *Pool) takeBack(orphans []*item) (returned []savedTransfer) {
 	offerMs, passedMs := p.uptimeMs()+orphanOfferDelayMs, p.passedMs()
@@ -335,9 +365,9 @@ func (p *Pool) takeBack(orphans []*item) (returned []savedTransfer) {
 		newcomer := p.waiting.held(e.transfer.Payer).count == 0
 		if e.transfer.ExpiresAtMs < passedMs {
 			p.expired.put(e.id, e.transfer.ExpiresAtMs)
-		} else if !p.has(e.id) && (!newcomer || !p.full()) && p.reinsert(e) {
+		} else if !p.has(e.id) && (!newcomer || !p.fullOfTrusted()) && p.reinsert(e) {
 			if newcomer {
-				p.waiting.requeue(e.transfer.Payer, true)
+				p.waiting.doubtAfresh(e.transfer.Payer)
 			}
 			returned = append(returned, savedTransfer{Local: true, Transfer: e.transfer})
 		}
@@ -349,6 +379,8 @@ func (p *Pool) takeBack(orphans []*item) (returned []savedTransfer) {
 func (p *Pool) passedMs() uint64 { return min(p.headTimeMs, p.config.Clock.NowMs()) }
 
 func (p *Pool) full() bool { return p.waiting.places() >= p.config.TransfersMax }
+
+func (p *Pool) fullOfTrusted() bool { return p.full() && p.waiting.doubted.last == 0 }
 
 func (p *Pool) insert(e *item) error {
 	for p.full() {
@@ -375,7 +407,7 @@ func (p *Pool) reinsert(e *item) bool {
 		return false
 	}
 	if e.bucket > p.waiting.lowest {
-		p.waiting.requeue(e.transfer.Payer, true)
+		p.waiting.doubtAfresh(e.transfer.Payer)
 	}
 	return true
 }

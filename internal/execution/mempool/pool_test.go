@@ -345,7 +345,7 @@ func TestWhatIsNotIncludedIsSentAgainEverLessOften(t *testing.T) {
 	}
 }
 
-func TestADrainedPayerLosesItsPlacesOnlyInACrowd(t *testing.T) {
+func TestADrainedPayerLosesItsPlacesOnlyToThoseWhoWantThem(t *testing.T) {
 	b := newBench(t, 20, vfs.NewMem())
 	drained := b.fill(1, 5)
 	b.balances[drained[0].Payer] = 1
@@ -353,6 +353,8 @@ func TestADrainedPayerLosesItsPlacesOnlyInACrowd(t *testing.T) {
 	b.wantHeld(drained...)
 	others := b.fill(2, 5)
 	b.tick()
+	b.wantHeld(append(others, drained...)...)
+	others = append(others, b.fill(2, 14)...)
 	b.wantHeld(append(others, drained[0])...)
 }
 

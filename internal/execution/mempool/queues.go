@@ -165,6 +165,26 @@ func (q *queues) requeue(address ledger.Address, doubted bool) {
 	}
 }
 
+// doubtAfresh puts an account at the front of the doubted, so that however many those are, the next audit reads its balance.
+func (q *queues) doubtAfresh(address ledger.Address) {
+	q.requeue(address, true)
+	for i := range q.lanesOf(address) {
+		q.doubted.remove(i, q.laneLinks)
+		q.doubted.pushFront(i, q.laneLinks)
+	}
+}
+
+func (q *queues) trustedPayers(countMax int) (addresses []ledger.Address) {
+	for _, i := range q.byPayer {
+		if len(addresses) == countMax {
+			break
+		} else if !q.isDoubted[i] {
+			addresses = append(addresses, q.lanes.at(i).address)
+		}
+	}
+	return addresses
+}
+
 func (q *queues) holdsFor(address ledger.Address) bool { return q.byPayer[q.key(address)] != 0 }
 
 func (q *queues) doubts(address ledger.Address) bool { return q.isDoubted[q.byPayer[q.key(address)]] }

@@ -104,6 +104,16 @@ func (l *list) pushBack(i slot, linksOf func(slot) *links) {
 	l.last = i
 }
 
+func (l *list) pushFront(i slot, linksOf func(slot) *links) {
+	*linksOf(i) = links{next: l.first}
+	if l.first == 0 {
+		l.last = i
+	} else {
+		linksOf(l.first).previous = i
+	}
+	l.first = i
+}
+
 func (l *list) remove(i slot, linksOf func(slot) *links) {
 	at := *linksOf(i)
 	if at.previous == 0 {

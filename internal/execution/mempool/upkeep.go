@@ -44,7 +44,7 @@ func (p *Pool) upkeep() error {
 		p.reoffer(&e, p.ledger.Includes(e.id, e.transfer.ExpiresAtMs))
 	}
 	p.auditDoubted()
-	p.shedUnfunded()
+	p.auditCrowd()
 	p.findStranded()
 	p.suggest()
 	p.setCeiling()
@@ -125,6 +125,16 @@ func (p *Pool) offer(t *ledger.Transfer) {
 	await.Nudge(p.wake)
 }
 
+// audit reads a payer's balance, for which it lets go of the lock, and reports whether it is doubted from now on.
+// A doubted payer loses no transfer until another wants its place, since after a reorganisation the money is often on its way back.
+func (p *Pool) audit(address ledger.Address) (doubted bool) {
+	balance := p.readBalance(address)
+	if doubted = !p.waiting.held(address).backedBy(balance); doubted || p.waiting.doubts(address) {
+		p.waiting.requeue(address, doubted)
+	}
+	return doubted
+}
+
 // auditDoubted gives their turns back to the doubted payers who can cover their fees. The rest go to
 // the back of that line, and are looked at again.
 func (p *Pool) auditDoubted() {
@@ -135,50 +145,36 @@ func (p *Pool) auditDoubted() {
 		addresses = append(addresses, p.waiting.lanes.at(i).address)
 	}
 	for _, address := range addresses {
-		if balance := p.readBalance(address); p.waiting.doubts(address) {
-			p.waiting.requeue(address, !p.waiting.held(address).backedBy(balance))
+		if p.waiting.doubts(address) {
+			p.audit(address)
 		}
 	}
 }
 
-// shedUnfunded drops the transfers whose payers have since spent their fees, which would otherwise
-// hold their places for an hour at no cost. It waits until they could crowd out others, since after
-// a reorganisation the money is often on its way back.
-func (p *Pool) shedUnfunded() {
-	found := false
-	for i, address := range p.payersToAudit() {
-		if i == auditsMin && !found {
-			return
-		}
-		found = p.shed(address, p.ledger.TipBalance(address)) || found
-	}
-}
-
-// payersToAudit returns a sample, different each time since a map is walked from a random place.
-func (p *Pool) payersToAudit() (addresses []ledger.Address) {
+// auditCrowd looks for payers who have spent their fees unnoticed, once there are enough transfers to crowd out others.
+// Its sample is different each time, since a map is walked from a random place.
+func (p *Pool) auditCrowd() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.waiting.places() < min(p.config.TransfersMax/2, ledger.TransfersMax) {
-		return nil
+		return
 	}
-	for _, i := range p.waiting.byPayer {
-		if addresses = append(addresses, p.waiting.lanes.at(i).address); len(addresses) == auditsMax {
-			break
+	found := false
+	for i, address := range p.waiting.trustedPayers(auditsMax) {
+		if i == auditsMin && !found {
+			return
 		}
+		found = p.audit(address) || found
 	}
-	return addresses
 }
 
-func (p *Pool) shed(address ledger.Address, balance ledger.Amount) (dropped bool) {
+// auditAll is for a start, since the journal does not say who was doubted.
+func (p *Pool) auditAll() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	// The fees are summed only once, since a payer may have hundreds of lanes.
-	for q, fees := p.waiting, p.waiting.held(address).fees; fees > balance; dropped = true {
-		newest := q.lanes.at(q.byPayer[q.key(address)]).entries.last
-		fees -= q.entries.at(newest).fee
-		q.remove(newest)
+	for _, address := range p.waiting.trustedPayers(p.waiting.len()) {
+		p.audit(address)
 	}
-	return dropped
 }
 
 // snapshot writes all that a restart should find, a record at a time.
