@@ -197,7 +197,7 @@ func (n *node) openChain(ctx context.Context) error {
 		DB: db, Network: n.network, Clock: n.Clock, Logger: n.Logger, Retention: n.Settings.History.Duration,
 		Verified:     func(id wire.Hash, signature *ledger.Signature) bool { return n.pool.Verified(id, signature) },
 		OnHeadChange: func(move chain.HeadChange) { n.pool.HeadMoved(move.Dropped, move.Added) },
-		BeforeDrop:   func(blocks []blocktree.Contents) { n.pool.SaveOrphans(blocks) },
+		BeforeDrop:   func(blocks []blocktree.Contents) error { return n.pool.SaveOrphans(blocks) },
 
 		PeeringRenewed: true, Watermark: watermark, RetentionBytes: uint64(n.Settings.HistoryGB) * 1e9,
 		Guarded: true, GiveUpHistoryBelow: n.Settings.Engine.GiveUpHistoryBelow,
@@ -215,7 +215,7 @@ func (n *node) assemble(context.Context) (err error) {
 	n.pool, err = mempool.Open(mempool.Config{
 		ChainID: n.chain.ChainID(), MinFee: n.network.Genesis.MinFee, TransfersMax: n.Settings.Engine.PoolTransfers,
 		Clock: n.Clock, FS: n.FS, Dir: n.FS.PathJoin(n.Home.DataDir(home.EnginePart), "pool"),
-		Version: n.chain.Status().Head.Version,
+		Version: n.chain.Status().Head.Version, SyncChain: n.db.Sync,
 		Unfinalized: func() uint64 {
 			if now := n.chain.Status(); now.Finalized != nil {
 				return now.Head.Height - min(now.Finalized.Height, now.Head.Height)

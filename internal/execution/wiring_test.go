@@ -9,7 +9,6 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/builder"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
-	"github.com/larchmont-pay/larchmont/protocol/network/networktest"
 )
 
 // wired is an engine whose parts are joined as in production, and none of them running. Its pool holds one transfer.
@@ -21,19 +20,27 @@ type wired struct {
 }
 
 func newWired(t *testing.T) wired {
-	file := testNetwork()
-	file.Genesis.TimeMs -= 1000
-	w := wired{node: newNode(testConfig(t, networktest.Sign(file))), t: t}
+	w := openWired(t, testConfig(t, earlierNetwork()))
+	w.submit()
+	return w
+}
+
+// openWired leaves the pool as it finds it.
+func openWired(t *testing.T, config Config) wired {
+	w := wired{node: newNode(config), t: t}
 	t.Cleanup(func() { w.must(w.close()) })
 	for _, step := range []func(context.Context) error{w.enterHome, w.listen, w.openChain, w.assemble} {
 		w.must(step(t.Context()))
 	}
 	w.transfer = ledger.Transfer{Payee: ledger.Address{1}, Amount: 5, Fee: 1, ExpiresAtMs: uint64(time.Now().Add(30 * time.Minute).UnixMilli())}
-	w.transfer.Sign(file.ChainID(), payerKey)
+	w.transfer.Sign(w.chain.ChainID(), payerKey)
+	return w
+}
+
+func (w wired) submit() {
 	checked, errs := w.pool.CheckAll([]*ledger.Transfer{&w.transfer})
 	w.must(errs[0])
 	w.must(w.pool.SubmitAll(checked)[0])
-	return w
 }
 
 func (w wired) must(err error) {

@@ -10,6 +10,7 @@ After that only a new peer was sent it, and only if it was among the last 8,192.
 It leaves out those that came from such a peer. Its legacy neighbours' are among them, since they may have no other way out, but its own clients' go first.
 
 **Test.** `TestATransferThatTheRealChainRefusedAtFirstReachesItFromAShadowBlock` and `TestALegacyNodeThatWasCutOffPassesOnMoreThanItsWelcomeHolds`.
+On two whole engines, `TestALegacyNodeOffersWhatItsBlocksHoldOnceAPeerHasHandedOff`.
 What is left: `TestKnownIssueALegacyNodeOffersOnlyTheNewestOfAVastNumberOfBuriedTransfers`.
 
 **Cost.** Only on the old rules. Up to 45 MB, and about as much again while the blocks are first read. The node cannot tell what the real chain has, so it offers that too: up to 1,024 ids a second,

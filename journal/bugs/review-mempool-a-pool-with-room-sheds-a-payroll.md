@@ -14,4 +14,4 @@ a payer who is newly doubted, or paid, has its balance read before the others; a
 **Cost.** Transfers that can never pay may hold the mempool's spare memory until they expire, an hour at most. A builder may pass over 32,768 of them for each block, where it was about half as many,
 and they share the offers of relayed transfers, as bids that no block takes already could. A start reads one balance for each waiting payer.
 
-**Tried against it.** Those tests, and the tester's case on real processes.
+**Tried against it.** Those tests, and the tester's case on real processes: all 17,000 were final within 31 s of the healing.

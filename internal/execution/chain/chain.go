@@ -78,8 +78,8 @@ type Config struct {
 	// change it. Open calls neither function, so they may refer to a pool that is made afterwards.
 	OnHeadChange func(HeadChange)
 	// BeforeDrop hears of blocks before the commit that drops them, so that their transfers can be saved first.
-	// OnHeadChange is later given the same blocks. Open does not call this either.
-	BeforeDrop func([]blocktree.Contents)
+	// An error stops the node. Otherwise OnHeadChange is later given the same blocks. Open does not call this either.
+	BeforeDrop func([]blocktree.Contents) error
 }
 
 // HeadChange is one change to the chain on disk.
@@ -226,7 +226,7 @@ func (c Config) withDefaults() Config {
 		c.Verified = func(wire.Hash, *ledger.Signature) bool { return false }
 	}
 	if c.BeforeDrop == nil {
-		c.BeforeDrop = func([]blocktree.Contents) {}
+		c.BeforeDrop = func([]blocktree.Contents) error { return nil }
 	}
 	if c.OnHeadChange == nil {
 		c.OnHeadChange = func(HeadChange) {}

@@ -73,7 +73,7 @@ func (c *Chain) Install(pivot *snapshot.Pivot, accounts *state.Import) error {
 		c.Snapshots.Clear()
 		c.refused.Purge()
 		orphans := c.orphanedBy(pivot)
-		c.config.BeforeDrop(orphans)
+		c.must(c.config.BeforeDrop(orphans))
 		batch := c.archive.NewBatch()
 		meta := pivot.Restart(&c.tree, batch)
 		c.publisher.Signal(func(s *query.Signals) { s.Lease = clock.Lease{} })

@@ -141,7 +141,7 @@ func (c *Chain) canonicalAbove(height uint64) []blocktree.Contents {
 // commit is the only way in which the tip moves: indexes, accounts and Meta change together.
 func (c *Chain) commit(dropped []blocktree.Contents, added branch.Nodes, tip *branch.Node, asHead bool) {
 	if len(dropped) > 0 {
-		c.config.BeforeDrop(dropped)
+		c.must(c.config.BeforeDrop(dropped))
 	}
 	t, change := &c.tree, HeadChange{Dropped: dropped}
 	if t.Tip = tip.Record; asHead {

@@ -23,6 +23,7 @@
 //     So its fee puts it ahead of nobody.
 //   - What it takes is written to a journal before the caller hears so, and so outlives the
 //     process. The journal is synced every second: only a finalized block saves a transfer for good.
+//     Between the journal and a block, either way, a transfer is on disk in the one before it leaves the other.
 //   - A transfer that stays out of blocks is offered to peers again, ever less often. In a backlog only a few
 //     are at a time, unless blocks have room for them, and take those that were offered (overdue.go).
 //

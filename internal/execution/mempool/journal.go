@@ -47,13 +47,15 @@ type savedExpiry struct {
 // the chain knows them; when they are most of the journal, the pool is written to a new segment
 // and the old ones are deleted.
 //
-// Any goroutine may append. Only one may sync, rewrite or close, which it does without the lock,
-// so a slow fsync holds up no client.
+// Any goroutine may append or sync. Only one may rewrite or close. A sync is done without the lock,
+// so a slow one holds up no client.
 type journal struct {
 	fs       vfs.FS
 	dir      string
 	chainID  wire.Hash
 	segments []uint64 // Rising; the last is open.
+	// syncing is full during a sync or a change of segment. It is no mutex, since waiting for one stops a virtual clock.
+	syncing chan struct{}
 
 	mu        sync.Mutex // Guards all below.
 	file      vfs.File
@@ -66,7 +68,7 @@ type journal struct {
 // openJournal passes a chain's whole records in dir to restore, oldest first. It fails if the disk reports an
 // error, since the records that were not read would be deleted by the next rewrite.
 func openJournal(fs vfs.FS, dir string, chainID wire.Hash, restore func(*record)) (*journal, error) {
-	j := &journal{fs: fs, dir: dir, chainID: chainID}
+	j := &journal{fs: fs, dir: dir, chainID: chainID, syncing: make(chan struct{}, 1)}
 	if err := errors.Join(fs.MkdirAll(dir, 0o700), j.syncDir(fs.PathDir(dir))); err != nil {
 		return nil, j.fail(err)
 	}
@@ -141,8 +143,10 @@ func (j *journal) restoreAll(reader *wal.Reader, restore func(*record)) (soundBy
 	}
 }
 
-// startSegment directs appends to a new file, and closes the one before.
+// startSegment directs appends to a new file, and syncs and closes the one before.
 func (j *journal) startSegment() error {
+	j.syncing <- struct{}{}
+	defer func() { <-j.syncing }()
 	number := uint64(1)
 	if len(j.segments) > 0 {
 		number += j.segments[len(j.segments)-1]
@@ -157,11 +161,21 @@ func (j *journal) startSegment() error {
 	j.file, j.writer = file, wal.NewWriter(file)
 	j.mu.Unlock()
 	if previous != nil {
-		if err := previous.Close(); err != nil {
-			return err
+		if err := errors.Join(previous.Sync(), previous.Close()); err != nil {
+			return j.stop(err)
 		}
 	}
-	return j.syncDir(j.dir)
+	return j.stop(j.syncDir(j.dir))
+}
+
+// stop remembers a failure, so that no later sync can vouch for what it may have lost. It returns err.
+func (j *journal) stop(err error) error {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if j.err == nil {
+		j.err = j.fail(err)
+	}
+	return err
 }
 
 func (j *journal) syncDir(path string) error {
@@ -201,6 +215,8 @@ func (j *journal) failure() error {
 }
 
 func (j *journal) sync() error {
+	j.syncing <- struct{}{}
+	defer func() { <-j.syncing }()
 	j.mu.Lock()
 	file, dirty, err := j.file, j.dirty, j.err
 	j.dirty = false
@@ -208,7 +224,7 @@ func (j *journal) sync() error {
 	if err != nil || !dirty {
 		return err
 	}
-	return j.fail(file.Sync())
+	return j.fail(j.stop(file.Sync()))
 }
 
 // outgrew reports whether a rewrite is due. Earlier runs' segments count, however small, so that
@@ -221,7 +237,7 @@ func (j *journal) outgrew(live int) bool {
 
 // rewrite replaces the journal by what snapshot writes. Whatever enters the pool meanwhile is
 // appended to the same new segment, and the old ones go only once that is synced.
-func (j *journal) rewrite(snapshot func(write func(*record))) error {
+func (j *journal) rewrite(snapshot func(write func(*record)) error) error {
 	old := j.segments
 	if err := j.startSegment(); err != nil {
 		return j.fail(err)
@@ -229,8 +245,7 @@ func (j *journal) rewrite(snapshot func(write func(*record))) error {
 	j.mu.Lock()
 	j.transfers = 0
 	j.mu.Unlock()
-	snapshot(j.write)
-	if err := j.sync(); err != nil {
+	if err := errors.Join(snapshot(j.write), j.sync()); err != nil {
 		return err
 	}
 	for _, number := range old {

@@ -42,6 +42,8 @@ type Config struct {
 	Dir          string // For the journal.
 	// Unfinalized returns how many blocks the head is past the finalized one, or zero before the handoff. It may be nil.
 	Unfinalized func() uint64
+	// SyncChain returns once every block that the pool has heard of is on disk. It may be nil.
+	SyncChain func() error
 }
 
 // Pool is safe for concurrent use.
@@ -221,14 +223,20 @@ func (p *Pool) TakeOverdue() (ids []wire.Hash) {
 }
 
 // SaveOrphans journals the transfers of blocks that are about to leave the head chain. Otherwise a node that was killed
-// before [Pool.HeadMoved] heard of that would have them in neither its chain nor its pool.
-func (p *Pool) SaveOrphans(blocks []blocktree.Contents) {
+// before [Pool.HeadMoved] heard of that would have them in neither its chain nor its pool. After an error the blocks must stay.
+func (p *Pool) SaveOrphans(blocks []blocktree.Contents) error {
+	transfers := 0
 	for _, contents := range blocks {
 		p.mu.Lock()
 		p.returning[contents.Block] = true
 		p.mu.Unlock()
 		p.journal.append(savedOrphans(contents.Block))
+		transfers += len(contents.IDs)
 	}
+	if transfers == 0 {
+		return nil
+	}
+	return p.journal.sync()
 }
 
 func savedOrphans(block *ledger.Block) []savedTransfer {

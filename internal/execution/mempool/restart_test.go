@@ -106,7 +106,9 @@ func TestOrphansOutliveAKillBeforeThePoolHasHeardThatTheirBlockIsGone(t *testing
 				t.Fatal(err)
 			}
 			b.open(b.config, fs) // Its first upkeep rewrites the journal again.
-			b.SaveOrphans(block)
+			if err := b.SaveOrphans(block); err != nil {
+				t.Fatal(err)
+			}
 			then(b, block)
 			b.open(b.config, fs)
 			b.wantHeld(mined...)

@@ -177,8 +177,9 @@ func (p *Pool) auditAll() {
 	}
 }
 
-// snapshot writes all that a restart should find, a record at a time.
-func (p *Pool) snapshot(write func(*record)) {
+// snapshot writes all that a restart should find, a record at a time. What it leaves out may be in a block that
+// the chain has not yet saved, and that no other node has. So it ends by syncing the chain.
+func (p *Pool) snapshot(write func(*record)) error {
 	// These come first, so that a transfer which returns meanwhile is in one list or the other.
 	p.mu.Lock()
 	returning := slices.Collect(maps.Keys(p.returning))
@@ -210,4 +211,8 @@ func (p *Pool) snapshot(write func(*record)) {
 	for chunk := range slices.Chunk(expired, recordItemsMax) {
 		write(&record{Expired: chunk})
 	}
+	if p.config.SyncChain == nil {
+		return nil
+	}
+	return p.config.SyncChain()
 }
