@@ -29,5 +29,5 @@ where it had 5 s, and by four with a block, where it had one. A client that read
 
 A block that takes over four minutes still never arrives, and the newest block has one minute when it is asked for as the end of the chain. `TestKnownIssueABlockThatTakesOverFourMinutesNeverArrives`
 
-**Tried against it.** The tester's script: with four nodes, `webhooks` heard after 12 s. The SDK took 39 s, which showed [another bug](clients-sdk-a-collection-loses-the-timeout.md).
+**Tried against it.** The tester's script: with four nodes, `webhooks` heard after 11 s and the SDK after 13. A first run took the SDK 39 s, which showed [another bug](clients-sdk-a-collection-loses-the-timeout.md).
 On a fake clock: lines from 150 kbit/s, blocks of 2.5 MB, and drippers on slow lines and quick ones.

@@ -16,5 +16,5 @@ A node is not called silent while a batch waits for its window, and has 16 ms mo
 A node that freezes just after giving its status delays a refusal by 10 s for a whole batch, where it took 2 s. One that gives its status and hangs on every batch delays refusals for as long as they wait for its window.
 It could do that before by taking them. Neither delays a payment that another node takes. Separate calls of `SettleAll` have separate windows.
 
-**Tried against it.** The tester's script, in which every transfer of every case became final. On 1 Mbit/s 4,000 took 15 s with one node, and 45 to 57 s with four. On 50 Mbit/s 8,000 took 8 s, as before.
+**Tried against it.** The tester's script, in which every transfer of every case became final. On 1 Mbit/s 4,000 took 15 s with one node, and 32 to 57 s with four. On 50 Mbit/s 8,000 took 8 s, as before.
 On a fake clock: a line of 100 kbit/s, a dripper that is asked first, and a liar that refuses all.
