@@ -198,6 +198,7 @@ func (n *node) openChain(ctx context.Context) error {
 		Verified:     func(id wire.Hash, signature *ledger.Signature) bool { return n.pool.Verified(id, signature) },
 		OnHeadChange: func(move chain.HeadChange) { n.pool.HeadMoved(move.Dropped, move.Added) },
 		BeforeDrop:   func(blocks []blocktree.Contents) error { return n.pool.SaveOrphans(blocks) },
+		OrphansMax:   n.Settings.Engine.PoolTransfers,
 
 		PeeringRenewed: true, Watermark: watermark, RetentionBytes: uint64(n.Settings.HistoryGB) * 1e9,
 		Guarded: true, GiveUpHistoryBelow: n.Settings.Engine.GiveUpHistoryBelow,

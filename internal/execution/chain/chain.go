@@ -80,6 +80,8 @@ type Config struct {
 	// BeforeDrop hears of blocks before the commit that drops them, so that their transfers can be saved first.
 	// An error stops the node. Otherwise OnHeadChange is later given the same blocks. Open does not call this either.
 	BeforeDrop func([]blocktree.Contents) error
+	// OrphansMax is the size of the pool, and so about how many transfers [Chain.Install] gives back. Zero means all.
+	OrphansMax int
 }
 
 // HeadChange is one change to the chain on disk.

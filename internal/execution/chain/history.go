@@ -1,8 +1,11 @@
 package chain
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"math"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -25,8 +28,6 @@ const (
 	lateGrace = 7 * 24 * time.Hour
 	// pruneBlocks is how many heights go at once. Each round leaves range deletions for reads to step over.
 	pruneBlocks = 256
-	// orphanedTransfersMax is half of what a pool holds, and some 30 MB.
-	orphanedTransfersMax = 100_000
 )
 
 // Pivot describes a block of the tip's chain for a peer that is fetching its snapshot.
@@ -96,14 +97,39 @@ func (c *Chain) Install(pivot *snapshot.Pivot, accounts *state.Import) error {
 }
 
 // orphanedBy returns the canonical blocks that are not on a snapshot's chain, and whose transfers it could still
-// include.
+// include. If they hold more than the pool can, they come without their expired transfers; and failing that, only the newest come.
 func (c *Chain) orphanedBy(pivot *snapshot.Pivot) (orphans []blocktree.Contents) {
 	now := c.Now()
 	defer now.Close()
-	for _, block := range now.Newest(pivot.Block.Header.TimeMs, orphanedTransfersMax, pivot.Orphans) {
+	var blocks []*ledger.Block
+	timeMs, room, thinned := pivot.Block.Header.TimeMs, cmp.Or(c.config.OrphansMax, math.MaxInt), 0
+	for block := range now.Newest(timeMs, pivot.Orphans) {
+		blocks, room = append(blocks, block), room-len(block.Body.Transfers)
+		for ; room <= 0 && thinned < len(blocks); thinned++ {
+			live := liveAt(timeMs, blocks[thinned])
+			blocks[thinned], room = live, room+len(blocks[thinned].Body.Transfers)-len(live.Body.Transfers)
+		}
+		if room <= 0 {
+			break
+		}
+	}
+	for _, block := range blocks {
 		orphans = append(orphans, blocktree.Contents{Block: block, IDs: block.Body.IDs(c.chainID)})
 	}
 	return orphans
+}
+
+// liveAt returns a copy of a block without the transfers that expired before a time. Its header no longer fits its body.
+func liveAt(timeMs uint64, block *ledger.Block) *ledger.Block {
+	live := *block
+	live.Body.Transfers = nil
+	for i := range block.Body.Transfers {
+		if t := block.Body.Transfers[i]; t.ExpiresAtMs >= timeMs {
+			t.Memo = slices.Clone(t.Memo) // It may share memory with the whole block.
+			live.Body.Transfers = append(live.Body.Transfers, t)
+		}
+	}
+	return &live
 }
 
 // finish commits a batch together with a whole new state, and syncs.

@@ -2,6 +2,7 @@ package query
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/archive"
@@ -104,22 +105,23 @@ func (r *Reader) Gaps(cursor ledger.ExpiryKey, timeMs, last uint64) ledger.Gaps 
 	return ledger.NextGaps(cursor, r.config.Archive.Expiring(cursor, timeMs, last, ledger.GapsMax), timeMs)
 }
 
-// Newest returns blocks that are not fixed, from the tip down, while they are wanted, could hold a transfer
-// that is live at a time, and have not yet brought enough transfers.
-func (m *Moment) Newest(liveAtMs uint64, transfersEnough int, wanted func(ledger.Ref) bool) (blocks []*ledger.Block) {
-	for record := m.Tip; record.Header.Height > m.floor; record = m.Record(record.Header.Parent) {
-		if transfersEnough <= 0 || !wanted(record.Ref()) || record.Header.TimeMs+ledger.LifetimeMaxMs < liveAtMs {
-			break
-		}
-		if record.Header.TransferCount == 0 {
-			continue
-		}
-		// A damaged block's transfers are left to their senders, and to the other pools.
-		if block := m.Archive.Block(record); block != nil {
-			blocks, transfersEnough = append(blocks, block), transfersEnough-len(block.Body.Transfers)
+// Newest yields blocks that are not fixed, from the tip down, while they are wanted and could hold a transfer
+// that is live at a time. It passes over empty ones.
+func (m *Moment) Newest(liveAtMs uint64, wanted func(ledger.Ref) bool) iter.Seq[*ledger.Block] {
+	return func(yield func(*ledger.Block) bool) {
+		for record := m.Tip; record.Header.Height > m.floor; record = m.Record(record.Header.Parent) {
+			if !wanted(record.Ref()) || record.Header.TimeMs+ledger.LifetimeMaxMs < liveAtMs {
+				return
+			}
+			if record.Header.TransferCount == 0 {
+				continue
+			}
+			// A damaged block's transfers are left to their senders, and to the other pools.
+			if block := m.Archive.Block(record); block != nil && !yield(block) {
+				return
+			}
 		}
 	}
-	return blocks
 }
 
 // Unfinalized returns about count of the newest transfers in blocks that are not final, oldest first. It goes back
@@ -127,7 +129,12 @@ func (m *Moment) Newest(liveAtMs uint64, transfersEnough int, wanted func(ledger
 func (r *Reader) Unfinalized(count int, wanted func(ledger.Ref) bool) (transfers []ledger.Transfer) {
 	m := r.Now()
 	defer m.Close()
-	blocks := m.Newest(m.at.WallMs(), count, wanted)
+	var blocks []*ledger.Block
+	for block := range m.Newest(m.at.WallMs(), wanted) {
+		if blocks, count = append(blocks, block), count-len(block.Body.Transfers); count <= 0 {
+			break
+		}
+	}
 	for _, block := range slices.Backward(blocks) {
 		transfers = append(transfers, block.Body.Transfers...)
 	}

@@ -1,0 +1,74 @@
+package chain_test
+
+import (
+	"encoding/binary"
+	"fmt"
+	"testing"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// comesBackFromUnder buries one live transfer under so many blocks of others with that life, and has a snapshot that is 20 minutes
+// later orphan them all.
+func comesBackFromUnder(t *testing.T, blocks, each int, lifeMs uint64, poolSize int) bool {
+	net, settings := chaintest.NewNetwork(t), chaintest.ThresholdAt(5)
+	server := net.Node(settings, snapshotsEvery(25))
+	node := net.Node(settings, func(c *chain.Config) {
+		c.Verified, c.OrphansMax = func(wire.Hash, *ledger.Signature) bool { return true }, poolSize
+	})
+	common := finalize(server, mined(server, 5), 21)[:6]
+	node.Take(common[1:]...)
+	buried := net.Pay(0, net.Address(1), 1)
+	tip := node.Propose(chaintest.Last(common), buried)
+	for range blocks {
+		crowd := make([]ledger.Transfer, each)
+		for i := range crowd {
+			crowd[i] = ledger.Transfer{Payer: net.Address(1), Payee: net.Address(2), Amount: 1, Fee: 1, ExpiresAtMs: tip.Header.TimeMs + lifeMs}
+			binary.BigEndian.PutUint64(crowd[i].Reference[:], uint64(i))
+		}
+		if tip = node.Propose(tip, crowd...); len(tip.Body.Transfers) != each {
+			t.Fatalf("a block took %d of %d", len(tip.Body.Transfers), each)
+		}
+	}
+	node.MustFollow(tip, nil)
+
+	install(t, node, server)
+	held := 0
+	for _, block := range node.Dropped {
+		held += len(block.Body.Transfers)
+	}
+	if held > poolSize+each {
+		t.Errorf("%d transfers were read for a pool of %d", held, poolSize)
+	}
+	oldest := chaintest.Last(node.Dropped).Body.Transfers
+	return len(oldest) == 1 && oldest[0].ID(net.ChainID) == buried.ID(net.ChainID)
+}
+
+func TestASnapshotGivesBackEveryLiveOrphanThatThePoolHasRoomFor(t *testing.T) {
+	for name, c := range map[string]struct {
+		blocks, each int
+		lifeMs       uint64
+		poolSize     int
+	}{
+		"control":                 {2, 10, 30 * minuteMs, 30},
+		"under expired transfers": {10, 10, minuteMs, 30},
+		"over half of a pool":     {7, ledger.TransfersMax, 30 * minuteMs, 200_000},
+	} {
+		if !comesBackFromUnder(t, c.blocks, c.each, c.lifeMs, c.poolSize) {
+			t.Errorf("%s: the oldest orphan is lost", name)
+		}
+	}
+}
+
+func TestKnownIssueASnapshotGivesBackNoMoreOrphansThanThePoolHolds(t *testing.T) {
+	const poolSize = 30
+	var symptom error
+	if !comesBackFromUnder(t, 10, 10, 30*minuteMs, poolSize) {
+		symptom = fmt.Errorf("an orphan under more than %d live ones is lost, without asking whether the new chain has those", poolSize)
+	}
+	knownissue.Shows(t, symptom)
+}
