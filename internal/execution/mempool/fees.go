@@ -3,6 +3,7 @@ package mempool
 import (
 	"math"
 	"math/bits"
+	"slices"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
@@ -107,23 +108,28 @@ func (p *Pool) SuggestedFee() ledger.Amount {
 
 // suggest supposes that the next few blocks will hold as many transfers as the last few did. If more
 // than that are waiting, a newcomer must outbid the first that would be left out, as far as its fee is credible.
+// But it need not outbid one that waited through all of those blocks though none was full. That may be in no proposer's pool.
 func (p *Pool) suggest() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.setCredible()
 	q, room := p.waiting, min(max(p.lastBlocksTransfers(), soonTransfersMin), backlogFree)
 	var fee ledger.Amount
-	nowMs := p.config.Clock.NowMs()
+	nowMs, leftOut := p.config.Clock.NowMs(), 0
+	roomy := len(q.stranded) > 0 && slices.Max(p.roomFrom[:]) == 0 // None is stranded in a stall, or while finality lags.
 	for _, e := range q.inTurn() {
 		if q.isDoubted[e.lane] {
 			break
 		} else if !worthRelaying(e.expiresAtMs, nowMs) {
 			continue // It may be in no other mempool, and then only this node's own blocks could take it.
+		} else if roomy && q.missed(e) >= soonBlocks {
+			leftOut++
 		} else if room--; room < 0 {
 			fee = min(q.lanes.at(e.lane).bucket+1, q.credible).leastFee()
 			break
 		}
 	}
+	p.crowded = leftOut > room
 	if p.heldBack { // The backlog goes on in clients' calls.
 		fee, p.heldBack = max(fee, min(q.lowest+1, buckets-1).leastFee()), false
 	}

@@ -52,7 +52,7 @@ func (p *Pool) overdue(nowMs uint64) (due []item) {
 		}
 		return count
 	}
-	if p.backlogged() {
+	if p.backlogged() || p.crowded && !p.stalled() {
 		offer(local, reoffersMin)
 	} else {
 		offer(local, localReoffersMax)

@@ -78,8 +78,9 @@ type Pool struct {
 
 	blockPrices [soonBlocks]bucket // Likewise. See price.go.
 
-	roomFrom     [soonBlocks]bucket // Likewise. See overdue.go, for this and the next.
+	roomFrom     [soonBlocks]bucket // Likewise. See overdue.go, for this and the next two.
 	earnedOffers int
+	crowded      bool // Whether more wait than the next few blocks will take, even if they raise no fee.
 }
 
 // Open loads what an earlier run left in the journal. Call [Pool.Run] next.

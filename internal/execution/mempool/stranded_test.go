@@ -299,3 +299,30 @@ func TestOneFullBlockInFourDoesNotKeepTheLeastFeeOutOfTheOthers(t *testing.T) {
 		t.Errorf("the least fee was turned away before %d of %d blocks", count, blocks)
 	}
 }
+
+func TestACrowdThatEveryBlockHadRoomForRaisesNoSuggestion(t *testing.T) {
+	for name, c := range map[string]struct {
+		full        bool
+		unfinalized uint64
+		want        ledger.Amount
+	}{
+		"only this node has it":      {want: 1},
+		"blocks are full":            {full: true, want: 2},
+		"tiny blocks, none is final": {unfinalized: soonBlocks, want: 2},
+	} {
+		b := newBench(t, 200_000, vfs.NewMem())
+		b.config.Unfinalized = func() uint64 { return c.unfinalized }
+		crowd := b.fill(1, 4*soonTransfersMin)
+		for height := range soonBlocks {
+			block := b.block(crowd[height*64:][:64]...)
+			if block[0].Block.Header.Height = uint64(height + 1); !c.full {
+				block[0].Block.Header.Signal = wire.Hash{}
+			}
+			b.HeadMoved(nil, block)
+			b.tick()
+		}
+		if fee := b.SuggestedFee(); fee != c.want {
+			t.Errorf("%s: the suggested fee is %d, want %d", name, fee, c.want)
+		}
+	}
+}
