@@ -36,7 +36,7 @@ type endpoint struct {
 	line       []*account
 	attempts   int
 	failing    bool
-	listed     *pool // The pool in whose line it stands, or nil.
+	listed     bool // It stands in one of its server's lines.
 	complained time.Time
 }
 
@@ -48,16 +48,23 @@ func (e *endpoint) wantsPlace() bool {
 // than are free in that pool: half if it is alone, and with others still some are left.
 type server struct{ healthy, failing share }
 
-// share is a server's places in a pool, and its endpoints that were turned away from that pool's line.
+// share is a server's places in a pool, which its endpoints take in turn.
 type share struct {
 	attempts int
-	parked   []*endpoint
+	line     []*endpoint
+	listed   bool // It stands in the pool's line.
 }
 
-// pool is a bounded number of places, which endpoints take in turn.
+// pool is a bounded number of places, which servers take in turn.
 type pool struct {
 	attempts int
-	line     []*endpoint
+	line     []*share
+}
+
+func (p *pool) list(held *share) {
+	if !held.listed && len(held.line) > 0 {
+		p.line, held.listed = append(p.line, held), true
+	}
 }
 
 // schedule decides whose event is tried next. It does no I/O.
@@ -77,13 +84,16 @@ func (s *schedule) line(a *account) {
 }
 
 func (s *schedule) list(e *endpoint) {
-	if e.listed != nil || !e.wantsPlace() {
+	if e.listed || !e.wantsPlace() {
 		return
 	}
-	if e.listed = &s.healthy; e.failing {
-		e.listed = &s.failing
+	p := &s.healthy
+	if e.failing {
+		p = &s.failing
 	}
-	e.listed.line = append(e.listed.line, e)
+	held := s.shareOf(e, p)
+	held.line, e.listed = append(held.line, e), true
+	p.list(held)
 }
 
 // start returns an account to try now, or nil. Its result must be given to finish.
@@ -96,14 +106,14 @@ func (s *schedule) start() *account {
 
 func (s *schedule) startIn(p *pool, attemptsMax int) *account {
 	for p.attempts < attemptsMax && len(p.line) > 0 {
-		e := p.line[0]
-		if p.line, e.listed = p.line[1:], nil; !e.wantsPlace() {
-			continue // It has begun to fail since it was listed, and finish will list it again.
+		held := p.line[0]
+		if p.line, held.listed = p.line[1:], false; held.attempts >= attemptsMax-p.attempts {
+			continue // It has an attempt under way, and finish will list it again.
 		}
-		held := s.shareOf(e, p)
-		if held.attempts >= attemptsMax-p.attempts {
-			held.parked, e.listed = append(held.parked, e), p
-			continue
+		e := held.line[0]
+		held.line, e.listed = held.line[1:], false
+		if p.list(held); !e.wantsPlace() {
+			continue // It has begun to fail since it was listed, and finish will list it again.
 		}
 		held.attempts++
 		a := e.line[0]
@@ -123,21 +133,13 @@ func (s *schedule) shareOf(e *endpoint, p *pool) *share {
 	return &e.server.healthy
 }
 
-// release puts parked endpoints back in line: one for the place that was freed, and one in case there is now more room.
-// After a server's last attempt it takes all, since nothing else would.
-func (held *share) release(p *pool) {
-	count := min(2, len(held.parked))
-	if held.attempts--; held.attempts == 0 {
-		count = len(held.parked)
-	}
-	p.line, held.parked = append(p.line, held.parked[:count]...), held.parked[count:]
-}
-
 // finish frees an attempt's place. After a refusal the caller puts the account in line again, later.
 func (s *schedule) finish(r result) {
 	a, e := r.account, r.account.endpoint
 	a.pool.attempts--
-	s.shareOf(e, a.pool).release(a.pool)
+	held := s.shareOf(e, a.pool)
+	held.attempts--
+	a.pool.list(held)
 	e.attempts--
 	if a.next = r.next; !r.empty {
 		e.failing = r.refusal != nil

@@ -3,9 +3,11 @@ package webhook
 import (
 	"context"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
@@ -62,7 +64,7 @@ func TestAHungServerWithAURLForEachAccountDelaysNoOther(t *testing.T) {
 	for a := d.schedule.start(); a != nil; a = d.schedule.start() {
 		started = append(started, a)
 	}
-	if started[len(started)-1].address != shop {
+	if !slices.Contains(started, d.accounts[shop]) {
 		t.Fatalf("it must wait for one of %d attempts at another server", len(started))
 	}
 	// Once the server answers, each of its accounts has a turn.
@@ -74,5 +76,32 @@ func TestAHungServerWithAURLForEachAccountDelaysNoOther(t *testing.T) {
 	}
 	if len(started) != len(d.accounts) {
 		t.Errorf("%d of %d accounts were tried", len(started), len(d.accounts))
+	}
+}
+
+// A server that is held to its share must still serve its own URLs in turn.
+func TestEachURLOfAServerAtItsLimitHasItsTurn(t *testing.T) {
+	for _, urls := range []int{healthyAttemptsMax - 1, healthyAttemptsMax} {
+		var s schedule
+		shared, tries := new(server), map[*endpoint]int{}
+		for range urls {
+			e := &endpoint{server: shared}
+			tries[e] = 0
+			for range 3 {
+				s.wake(&account{endpoint: e})
+			}
+		}
+		var underWay []*account
+		for range 10 * urls {
+			for a := s.start(); a != nil; a = s.start() {
+				underWay = append(underWay, a)
+				tries[a.endpoint]++
+			}
+			s.finish(result{account: underWay[0], more: true})
+			underWay = underWay[1:]
+		}
+		if least := slices.Min(slices.Collect(maps.Values(tries))); least < 9 {
+			t.Errorf("in ten rounds of %d URLs, one was tried %d times", urls, least)
+		}
 	}
 }
