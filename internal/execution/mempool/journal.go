@@ -23,6 +23,8 @@ const (
 	logBlockBytes = 32 << 10
 	// deadTransfersMin is how many departed transfers are worth a rewrite: about 4 MB.
 	deadTransfersMin = 20_000
+	// expiriesMax is half as many again as the pool remembers, so a rewrite always ends well below it. It is up to 17 MB.
+	expiriesMax = 3 * expiredGenerationMax
 )
 
 // record is the unit of the journal, which is written whole or not at all.
@@ -43,7 +45,7 @@ type savedExpiry struct {
 	ExpiresAtMs uint64
 }
 
-// journal records what enters the pool, in numbered segments. Departures are not recorded, since
+// journal records what enters the pool and what expires, in numbered segments. Inclusions are not recorded, since
 // the chain knows them; when they are most of the journal, the pool is written to a new segment
 // and the old ones are deleted.
 //
@@ -61,6 +63,7 @@ type journal struct {
 	file      vfs.File
 	writer    *wal.Writer
 	transfers int // In all segments.
+	expiries  int // Likewise.
 	dirty     bool
 	err       error // The first failure. Nothing is written after it.
 }
@@ -137,6 +140,7 @@ func (j *journal) restoreAll(reader *wal.Reader, restore func(*record)) (soundBy
 		// A record that passes its checksum and does not decode is of another release.
 		if r := new(record); wire.Unmarshal(data, r) == nil && r.ChainID == j.chainID {
 			j.transfers += len(r.Transfers)
+			j.expiries += len(r.Expired)
 			restore(r)
 		}
 		soundBytes = reader.Offset()
@@ -193,6 +197,12 @@ func (j *journal) append(transfers []savedTransfer) {
 	}
 }
 
+func (j *journal) appendExpired(expired []savedExpiry) {
+	for chunk := range slices.Chunk(expired, recordItemsMax) {
+		j.write(&record{Expired: chunk})
+	}
+}
+
 func (j *journal) write(r *record) {
 	r.ChainID = j.chainID
 	data := wire.MustMarshal(r)
@@ -202,6 +212,7 @@ func (j *journal) write(r *record) {
 		return
 	}
 	j.transfers += len(r.Transfers)
+	j.expiries += len(r.Expired)
 	j.dirty = true
 	if _, err := j.writer.WriteRecord(data); err != nil {
 		j.err = j.fail(err)
@@ -232,7 +243,7 @@ func (j *journal) sync() error {
 func (j *journal) outgrew(live int) bool {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	return len(j.segments) > 1 || j.transfers > 2*live+deadTransfersMin
+	return len(j.segments) > 1 || j.transfers > 2*live+deadTransfersMin || j.expiries > expiriesMax
 }
 
 // rewrite replaces the journal by what snapshot writes. Whatever enters the pool meanwhile is
@@ -243,7 +254,7 @@ func (j *journal) rewrite(snapshot func(write func(*record)) error) error {
 		return j.fail(err)
 	}
 	j.mu.Lock()
-	j.transfers = 0
+	j.transfers, j.expiries = 0, 0
 	j.mu.Unlock()
 	if err := errors.Join(snapshot(j.write), j.sync()); err != nil {
 		return err

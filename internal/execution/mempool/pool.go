@@ -173,8 +173,9 @@ func (p *Pool) Expiry(id wire.Hash) (expiresAtMs uint64, known bool) {
 // NoteExpired remembers the expiry of a rightly signed transfer that came too late to be taken.
 func (p *Pool) NoteExpired(id wire.Hash, expiresAtMs uint64) {
 	p.mu.Lock()
-	defer p.mu.Unlock()
 	p.expired.put(id, expiresAtMs)
+	p.mu.Unlock()
+	p.journal.appendExpired([]savedExpiry{{ID: id, ExpiresAtMs: expiresAtMs}})
 }
 
 // Verified reports whether this very signature is known to be good for id.

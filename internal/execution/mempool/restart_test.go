@@ -7,6 +7,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 func TestAFullPoolKeepsItsBidsThroughARestart(t *testing.T) {
@@ -113,5 +114,49 @@ func TestOrphansOutliveAKillBeforeThePoolHasHeardThatTheirBlockIsGone(t *testing
 			b.open(b.config, fs)
 			b.wantHeld(mined...)
 		})
+	}
+}
+
+func TestAnExpiryIsRememberedThroughARestart(t *testing.T) {
+	for name, expire := range map[string]func(*bench, ledger.Transfer){
+		"control, in a rewritten journal": func(b *bench, late ledger.Transfer) {
+			b.NoteExpired(b.id(late), late.ExpiresAtMs)
+			if err := b.journal.rewrite(b.snapshot); err != nil {
+				b.t.Fatal(err)
+			}
+		},
+		"it came too late": func(b *bench, late ledger.Transfer) { b.NoteExpired(b.id(late), late.ExpiresAtMs) },
+		"it waited, and the pool has since filled": func(b *bench, late ledger.Transfer) {
+			b.mustSubmit(late)
+			b.nowMs += 200_000
+			b.HeadMoved(nil, b.block())
+			b.tick()
+			b.fill(11, 10)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			fs := vfs.NewMem()
+			b := newBench(t, 10, fs)
+			late := b.unsigned(1)
+			expire(b, late)
+			b.open(b.config, fs)
+			if expiresAtMs, _ := b.Expiry(b.id(late)); expiresAtMs != late.ExpiresAtMs {
+				t.Errorf("its expiry is %d, and was %d", expiresAtMs, late.ExpiresAtMs)
+			}
+		})
+	}
+}
+
+// Anyone can sign a transfer that has expired.
+func TestAFloodOfExpiriesDoesNotGrowTheJournalForEver(t *testing.T) {
+	b := newBench(t, 10, vfs.NewMem())
+	for n := range uint64(5 * expiredGenerationMax) {
+		b.NoteExpired(wire.Hash{byte(n), byte(n >> 8), byte(n >> 16)}, 1)
+	}
+	first := b.journal.segments[0]
+	b.tick()
+	second := b.journal.segments[0]
+	if b.tick(); second == first || b.journal.segments[0] != second {
+		t.Errorf("the journal's segments were %d, %d and %d; want one rewrite", first, second, b.journal.segments[0])
 	}
 }

@@ -37,7 +37,7 @@ func (p *Pool) Run(ctx context.Context) error {
 }
 
 func (p *Pool) upkeep() error {
-	p.retire()
+	p.journal.appendExpired(p.retire())
 	p.dropSkipped()
 	for _, e := range p.overdue(p.config.Clock.NowMs()) {
 		// A snapshot brings transfers into the chain without moving the head through their blocks.
@@ -54,18 +54,20 @@ func (p *Pool) upkeep() error {
 	return p.journal.sync()
 }
 
-// retire removes what has expired.
-func (p *Pool) retire() {
+// retire removes what has expired, and returns it for the journal.
+func (p *Pool) retire() (expired []savedExpiry) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	passedMs := p.passedMs()
 	for i, e := range p.waiting.entries.all() {
 		if e.expiresAtMs < passedMs {
 			p.expired.put(e.id, e.expiresAtMs)
+			expired = append(expired, savedExpiry{ID: e.id, ExpiresAtMs: e.expiresAtMs})
 			p.waiting.remove(i)
 		}
 	}
 	p.bytes.Store(int64(p.waiting.bytes()))
+	return expired
 }
 
 // dropSkipped looks in the chain for every waiting transfer, once the head has passed over some blocks, as it does with
