@@ -24,6 +24,8 @@ const (
 	nodePatience = 20 * time.Second
 	// proofPatience is added for each deposit behind a new beacon genesis. Checking one takes about 1.5 ms.
 	proofPatience = 10 * time.Millisecond
+	// installer is no part of a node, but only one may run in a home, as with those.
+	installer home.Part = "install"
 )
 
 // Install makes file the network file of a home, and reports whether a running node has taken it.
@@ -33,6 +35,12 @@ func Install(ctx context.Context, dir home.Home, file *network.File) (taken bool
 	if err != nil {
 		return false, err
 	}
+	// What is checked, or put back, must still be the home's file when it is replaced.
+	release, err := dir.Lock(installer)
+	if err != nil {
+		return false, err
+	}
+	defer release()
 	kept, err := revisions.Open(dir)
 	if err != nil {
 		return false, err

@@ -7,8 +7,10 @@ import (
 	"net/http/httptest"
 	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
 
+	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/revisions"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -86,5 +88,49 @@ func TestAStoppedNodeIsNotGivenANewerFileThatDropsItsHandoff(t *testing.T) {
 				t.Errorf("with the section %+v, after a run %t: %v", section, hasRun, err)
 			}
 		}
+	}
+}
+
+// The first command's file is refused. It must not then put the old file back over one that a second has installed.
+func TestAnInstallIsNotUndoneByAnotherThatRunsBesideIt(t *testing.T) {
+	old := networktest.Sign(&network.File{Genesis: network.Genesis{TimeMs: 1, Difficulty: 1, BlockTimeMs: 1000, MinFee: 1}})
+	bad := networktest.SignedBy(old.Next(), 0)
+	good := networktest.SignedBy(bad.Next(), 0)
+	dir, must := home.Home(t.TempDir()), mustFor(t)
+	kept, err := revisions.Open(dir)
+	must(err, dir.WriteSettings(home.DefaultSettings()), home.WriteNetwork(dir.NetworkFile(), old), kept.SetInstalled(old.Revision()))
+	there := func() string {
+		file, err := home.ReadNetwork(dir.NetworkFile())
+		if err != nil {
+			return err.Error()
+		}
+		return file.Revision().Name()
+	}
+	var begun, taken atomic.Bool
+	socket, err := engineapi.Socket(dir.APISocket()).Listen(t.Context())
+	must(err)
+	engine := &httptest.Server{Listener: socket, Config: &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		report := rest.Handoff{NetworkFile: rest.NetworkFile{Installed: there()}}
+		if report.NetworkFile.Installed == bad.Revision().Name() {
+			report.NetworkFile.Installed = old.Revision().Name()
+			if begun.CompareAndSwap(false, true) {
+				ok, _ := Install(t.Context(), dir, good)
+				taken.Store(ok)
+				report.Refusal = &rest.Refusal{Number: 1, File: bad.Revision().Name()}
+			}
+		}
+		_ = json.NewEncoder(w).Encode(report)
+	})}}
+	engine.Start()
+	defer engine.Close()
+
+	if _, err := Install(t.Context(), dir, bad); err == nil || !begun.Load() {
+		t.Fatalf("the refused file: %v", err)
+	}
+	if taken.Load() != (there() == good.Revision().Name()) {
+		t.Errorf("the second file was taken: %t, and the home has %s", taken.Load(), there())
+	}
+	if ok, err := Install(t.Context(), dir, good); !ok || there() != good.Revision().Name() {
+		t.Errorf("by itself: %v", err)
 	}
 }

@@ -48,6 +48,10 @@ func (m Move) Export(ctx context.Context, chosen []bls.PublicKey) (keys []bls.Pu
 	if p.Keystores, err = keystore.Seal(secrets, m.Password, m.Cost); err != nil {
 		return nil, err
 	}
+	// Opening and sealing take seconds, and this is the last moment at which stopping changes nothing.
+	if err := ctx.Err(); err != nil {
+		return nil, fmt.Errorf("no key was taken out: %w", err)
+	}
 	// The file is written before the keys are removed, so that no crash can lose them. It is written
 	// again afterwards, with their records, which only then have all that they signed.
 	if err := m.write(p, home.CreateFile); errors.Is(err, fs.ErrExist) {

@@ -210,6 +210,8 @@ func TestWhoeverHoldsTheAdminPortIsNotTakenForTheHomesNode(t *testing.T) {
 				t.Errorf("status says %q, online: %t, on another's word", found[0].Stage, found[0].Online)
 			}
 			move := Move{Home: dir, File: filepath.Join(t.TempDir(), "keys"), Password: "p", Cost: keystore.Cheap}
+			ctx, cancel = context.WithTimeout(t.Context(), 2*time.Second)
+			defer cancel()
 			if _, err := move.Export(ctx, nil); err == nil {
 				t.Error("export says that the node has stopped signing, though that has not answered and still holds the home")
 			}
@@ -266,4 +268,25 @@ func TestNoKeyIsImportedUnderAPasswordThatOpensNoneOfTheHomes(t *testing.T) {
 	must(home.WriteFile(homes[1].PasswordFile(), []byte(passwords[1]), 0o600))
 	_, err = move.Import()
 	must(err)
+}
+
+func TestAnExportThatIsInterruptedBeforeItsFileIsMadeTakesNoKey(t *testing.T) {
+	for _, interrupted := range []bool{false, true} {
+		secret := bls.GenerateKey()
+		_, homes := newHomes(t, secret)
+		password, err := homes[0].Password()
+		mustFor(t)(err, keystore.Save(homes[0].ValidatorDir(), []*bls.SecretKey{secret}, password, keystore.Cheap))
+		ctx, interrupt := context.WithCancel(t.Context())
+		if interrupted {
+			interrupt()
+		}
+		move := Move{Home: homes[0], File: filepath.Join(t.TempDir(), "keys"), Password: "right", Cost: keystore.Cheap}
+		_, err = move.Export(ctx, nil)
+		interrupt()
+		left, _ := keystore.List(homes[0].ValidatorDir())
+		_, absent := os.Stat(move.File)
+		if (err != nil) != interrupted || (len(left) == 1) != interrupted || (absent != nil) != interrupted {
+			t.Errorf("interrupted %t: %v, with %d keys left, and of the file: %v", interrupted, err, len(left), absent)
+		}
+	}
 }
