@@ -307,3 +307,49 @@ func TestARestoreBringsNoOlderSignersIntoAHomeThatHasANewerFile(t *testing.T) {
 		}
 	}
 }
+
+// firstWrite calls do before it takes its first bytes, as if its reader had been slow.
+type firstWrite struct {
+	bytes.Buffer
+	do func()
+}
+
+func (w *firstWrite) Write(p []byte) (int, error) {
+	if w.Len() == 0 {
+		w.do()
+	}
+	return w.Buffer.Write(p)
+}
+
+func TestAStoppedEngineCanStartWhileItsBackupIsRead(t *testing.T) {
+	for _, starts := range []bool{false, true} {
+		dir := newHome(t)
+		run := func(from, to uint64) {
+			release, err := dir.Lock(home.EnginePart)
+			must(t, err)
+			defer release()
+			store := openCounter(t, dir)
+			for n := from; n <= to; n++ {
+				if must(t, store.set(n)); n%20 == 5 {
+					must(t, store.db.Flush()) // So that logs and tables come and go.
+				}
+			}
+			must(t, store.db.Close())
+		}
+		run(1, 50)
+		file := &firstWrite{do: func() {
+			if starts {
+				run(51, 300)
+			}
+		}}
+		_, err := backup.Write(t.Context(), dir, file)
+		must(t, err)
+		copied := home.Home(filepath.Join(t.TempDir(), "new"))
+		must(t, backup.Restore(copied, file))
+		restored := openCounter(t, copied)
+		if n := restored.get(t); n != 50 {
+			t.Errorf("the backup holds %d, and was begun at 50", n)
+		}
+		must(t, restored.db.Close())
+	}
+}

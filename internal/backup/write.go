@@ -46,22 +46,17 @@ func Write(ctx context.Context, dir home.Home, out io.Writer) (bytes int64, err 
 		return 0, err
 	}
 	defer held.release()
-	entries, err := os.ReadDir(held.dir)
-	if err != nil {
-		return 0, fmt.Errorf("there is no store to back up: %w", err)
-	}
-	if !slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return disk.NamesManifest(entry.Name()) }) {
+	if !slices.ContainsFunc(held.entries, func(entry fs.DirEntry) bool { return disk.NamesManifest(entry.Name()) }) {
 		return 0, fmt.Errorf("there is no store to back up in %s; is its disk mounted?", held.dir)
 	}
 	w := writer{Writer: tar.NewWriter(out)}
 	for _, name := range settingsIn(string(dir)) {
-		if err := w.add(name, filepath.Join(string(dir), name)); err != nil {
+		if err := w.add(name, func() (source, error) { return open(filepath.Join(string(dir), name)) }); err != nil {
 			return 0, err
 		}
 	}
-	// The folders in a store hold only waiting transfers and unfinished work.
-	for _, entry := range slices.DeleteFunc(entries, fs.DirEntry.IsDir) {
-		err := w.add(path.Join(storeFolder, entry.Name()), filepath.Join(held.dir, entry.Name()))
+	for _, entry := range held.entries {
+		err := w.add(path.Join(storeFolder, entry.Name()), func() (source, error) { return held.open(entry.Name()) })
 		if held.lost.Err() != nil {
 			return 0, errors.New("the backup was interrupted, or the engine stopped meanwhile; make it again")
 		} else if err != nil {
@@ -81,16 +76,31 @@ type writer struct {
 	bytes int64
 }
 
-func (w *writer) add(name, from string) error {
-	file, err := os.Open(from)
+// A source is a file's content, and what was known of the file when it was opened.
+type source struct {
+	io.ReadCloser
+	info fs.FileInfo
+}
+
+func open(name string) (source, error) {
+	file, err := os.Open(name)
+	if err != nil {
+		return source{}, err
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return source{}, errors.Join(err, file.Close())
+	}
+	return source{ReadCloser: file, info: info}, nil
+}
+
+func (w *writer) add(name string, from func() (source, error)) error {
+	file, err := from()
 	if err != nil {
 		return err
 	}
 	defer func() { _ = file.Close() }()
-	info, err := file.Stat()
-	if err != nil {
-		return err
-	}
+	info := file.info
 	header := &tar.Header{Name: name, Size: info.Size(), Mode: fileMode, ModTime: info.ModTime()}
 	if err := w.WriteHeader(header); err != nil {
 		return err
@@ -98,7 +108,7 @@ func (w *writer) add(name, from string) error {
 	sum := sha256.New()
 	// A file that the store has not yet listed may still be growing.
 	if _, err := io.CopyN(io.MultiWriter(w, sum), file, info.Size()); err != nil {
-		return fmt.Errorf("copy %s: %w", from, err)
+		return fmt.Errorf("copy %s: %w", name, err)
 	}
 	w.sums, w.bytes = appendSum(w.sums, sum.Sum(nil), name), w.bytes+info.Size()
 	return nil

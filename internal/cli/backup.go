@@ -29,8 +29,7 @@ func nodeBackupCommand() *cobra.Command {
 			return err
 		}
 		if args[0] == standardStream {
-			_, err := backup.Write(cmd.Context(), *dir, cmd.OutOrStdout())
-			return err
+			return backUpToStream(cmd.Context(), *dir, cmd.OutOrStdout())
 		}
 		bytes, err := backUpTo(cmd.Context(), *dir, args[0])
 		if err != nil {
@@ -41,6 +40,21 @@ func nodeBackupCommand() *cobra.Command {
 			float64(bytes)/1e9, args[0])
 	}
 	return cmd
+}
+
+// backUpToStream returns once ctx has ended, even if a write is waiting for a pipe that nobody reads.
+func backUpToStream(ctx context.Context, dir home.Home, out io.Writer) error {
+	done := make(chan error, 1)
+	go func() {
+		_, err := backup.Write(ctx, dir, out)
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return err
+	case <-ctx.Done():
+		return fmt.Errorf("the backup was interrupted; make it again: %w", ctx.Err())
+	}
 }
 
 // backUpTo never replaces a file, so a backup that fails cannot cost the one before it.
