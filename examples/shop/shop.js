@@ -1,7 +1,7 @@
 // A shop that sells one thing. Usage: node shop.js ADDRESS WEBHOOK_SECRET_FILE ORDERS_FOLDER
 import { Client } from "@larchmont/sdk";
-import { randomBytes } from "node:crypto";
-import { readFileSync } from "node:fs";
+import { createHash, randomBytes } from "node:crypto";
+import { existsSync, readdirSync, readFileSync, rmSync } from "node:fs";
 import { createServer } from "node:http";
 import { join } from "node:path";
 import { text } from "node:stream/consumers";
@@ -11,6 +11,8 @@ import { checkpointAt, load, store } from "./store.js";
 const PRICE = "1250";
 const BODY_BYTES_MAX = 8192;
 const REREAD_MS = 5000;
+const RECEIPT_WAIT_MS = 10_000; // A webhook must be answered within 15 s.
+const RETRY_MS = 5000;
 
 const [address, secretFile, ordersFolder] = process.argv.slice(2);
 const { LARCHMONT_NODE, LARCHMONT_NETWORK, PORT = 3000 } = process.env;
@@ -52,17 +54,45 @@ function openOrder() {
 const paysFor = (order, { payee, amount, reference }, outcome) =>
   outcome === "applied" && payee === order?.payee && amount === order.amount && reference === order.reference;
 
+const postponedFolder = join(ordersFolder, "postponed");
+
 /**
- * An event is delivered again until this returns, so it must be safe to repeat from any point. An order
- * goes from open, to paid, to shipped, and each step is on the disk before the next begins.
+ * An event is delivered again until this returns, and all later ones wait. So one that cannot be dealt with now,
+ * as when the nodes have pruned its receipt, is put on the disk for {@link retryPostponed}.
  */
 async function hear({ type, data }) {
   if (type !== "transfer.received") return;
+  try {
+    await fulfil(data, AbortSignal.timeout(RECEIPT_WAIT_MS));
+  } catch (error) {
+    store(join(postponedFolder, `${createHash("sha256").update(JSON.stringify(data)).digest("hex")}.json`), data);
+    console.error(`order ${data.reference} is postponed; if its payment is old, name an archive: ${error.message}`);
+  }
+}
+
+async function retryPostponed() {
+  const names = existsSync(postponedFolder) ? readdirSync(postponedFolder) : [];
+  for (const name of names.filter((name) => name.endsWith(".json"))) {
+    try {
+      await fulfil(load(join(postponedFolder, name)));
+      rmSync(join(postponedFolder, name));
+    } catch {
+      // It stays for the next round.
+    }
+  }
+  setTimeout(retryPostponed, RETRY_MS);
+}
+
+/**
+ * This must be safe to repeat from any point. An order goes from open, to paid, to shipped, and each step is on
+ * the disk before the next begins.
+ */
+async function fulfil(data, signal) {
   let order = findOrder(data.reference);
   // Anyone can send dust, so a transfer costs nothing more unless it matches an order.
   if (order?.state === "open" && paysFor(order, data, data.outcome)) {
     // The receipt is the shop's evidence, and makes a stolen webhook secret worthless.
-    const receipt = await client.receipt(data.id);
+    const receipt = await client.receipt(data.id, client.verifier, signal);
     order = findOrder(data.reference); // Another delivery may have come meanwhile.
     if (order.state === "open" && paysFor(order, receipt.transfer, receipt.outcome)) {
       order = { ...order, state: "paid", shipped: false, receipt };
@@ -101,4 +131,7 @@ createServer(async (request, response) => {
     return [error instanceof WebhookVerificationError ? 401 : 503, { error: "not taken" }];
   });
   response.writeHead(status, { "Content-Type": "application/json" }).end(JSON.stringify(body));
-}).listen(PORT, "127.0.0.1", () => console.log(`the shop is open at http://127.0.0.1:${PORT}`));
+}).listen(PORT, "127.0.0.1", () => {
+  console.log(`the shop is open at http://127.0.0.1:${PORT}`);
+  void retryPostponed();
+});

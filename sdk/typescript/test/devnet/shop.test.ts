@@ -1,4 +1,4 @@
-// The example shop, with no node at all: whatever it is told, it can have no receipt.
+// The example shop, with no real node.
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { createHmac, randomBytes } from "node:crypto";
@@ -9,6 +9,7 @@ import { createServer, type AddressInfo } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { inRepository, receipts } from "../vectors.js";
 
 test("whoever has stolen the webhook secret still gets nothing shipped", { timeout: 30_000 }, async (t) => {
@@ -53,4 +54,57 @@ test("the shop takes up the network file once it has validators", { timeout: 60_
   // Only a client that knows the validators asks for their eras.
   const [request] = await once(node, "request");
   assert.match(request.url, /^\/v1\/eras/);
+});
+
+test("an order with a pruned receipt holds up no other, and ships later", { timeout: 60_000 }, async (t) => {
+  const [dir, secret] = [mkdtempSync(join(tmpdir(), "shop-")), randomBytes(32)];
+  const [old, recent] = [receipts.valid[0]!, receipts.valid.at(-1)!];
+  const answers: Record<string, unknown> = {
+    ...receipts.node,
+    "/v1/status": { chain_id: receipts.chain_id, rules: "upgraded", syncing: false },
+    [`/v1/transfers/${recent.id}/receipt`]: recent,
+  };
+  const node = createHttpServer(({ url }, response) => {
+    const answer = answers[url!];
+    response.writeHead(answer ? 200 : 404).end(JSON.stringify(answer ?? { code: "unknown_transfer", detail: "" }));
+  }).listen(0, "127.0.0.1");
+  await once(node, "listening");
+  t.after(() => (node.close(), rmSync(dir, { recursive: true })));
+  const spare = createServer().listen(0);
+  const PORT = String((spare.address() as AddressInfo).port);
+  await once(spare.close(), "close");
+  writeFileSync(join(dir, "secret"), `whsec_${secret.toString("base64")}`);
+  writeFileSync(join(dir, "network.json"), JSON.stringify(receipts.network));
+  const LARCHMONT_NODE = `http://127.0.0.1:${(node.address() as AddressInfo).port}`;
+  const start = async () => {
+    const clock = `--import=data:text/javascript,Date.now=()=>${receipts.now_ms}`;
+    const args = [clock, inRepository("examples/shop/shop.js"), old.transfer.payee, join(dir, "secret"), dir];
+    const env = { PORT, LARCHMONT_NODE, LARCHMONT_NETWORK: join(dir, "network.json") };
+    const shop = spawn(process.execPath, args, { env, signal: t.signal }).on("error", () => {});
+    await once(shop.stdout, "data");
+    return shop;
+  };
+  const ask = (path: string, request?: RequestInit) => fetch(`http://127.0.0.1:${PORT}${path}`, request);
+  const shipped = async ({ transfer }: typeof old) =>
+    Boolean((await (await ask(`/orders/${transfer.reference}`)).json()).shipped);
+
+  const shop = await start();
+  for (const { id, transfer, outcome } of [old, recent]) {
+    const { reference, payee, amount } = transfer;
+    writeFileSync(join(dir, `${reference}.json`), JSON.stringify({ reference, payee, amount, state: "open" }));
+    const body = JSON.stringify({ type: "transfer.received", data: { id, reference, payee, amount, outcome } });
+    const time = `${Math.floor(receipts.now_ms / 1000)}`;
+    const signature = `v1,${createHmac("sha256", secret).update(`msg.${time}.${body}`).digest("base64")}`;
+    const headers = { "webhook-id": "msg", "webhook-timestamp": time, "webhook-signature": signature };
+    // After any other answer, the next event would never be sent.
+    assert.equal((await ask("/webhooks", { method: "POST", headers, body })).status, 200);
+  }
+  while (!(await shipped(recent))) await sleep(50, undefined, { signal: t.signal });
+  assert.ok(!(await shipped(old)));
+
+  shop.kill("SIGKILL");
+  await once(shop, "close");
+  answers[`/v1/transfers/${old.id}/receipt`] = old;
+  await start();
+  while (!(await shipped(old))) await sleep(50, undefined, { signal: t.signal });
 });
