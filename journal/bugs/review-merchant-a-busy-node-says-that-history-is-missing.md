@@ -4,10 +4,11 @@
 
 **Cause.** Its limit on asking peers used that error.
 
-**Fix.** It is `busy`, which a client tries again.
+**Fix.** It is `busy`. `receipt verify` asks each node once, so its caller must try again.
 
 **Test.** `TestANodeThatIsAskedForManyRenewalsNeverSaysThatItsPeersLackThem`.
 
 **Cost.** None. The limit is still one for all clients, so one of them can keep the others `busy`.
 
-**Tried against it.** Nothing yet.
+**Tried against it.** The tester of this fix still got that answer, for 39 of 160 blocks, where one peer of 13 held the path: only six were asked. All now are, six at a time, and the answer is `busy` unless each has said no
+(`TestARenewalIsRefusedOnlyOnceEveryPeerHasSaidNo`). So one silent peer makes it `busy` for a path that nobody has.

@@ -33,6 +33,9 @@ const (
 	// A long history waits sparingPatience for a peer that holds the gap, which may be restarting. One replay counts
 	// for a tenth of that at most, since it may have walked for long before it failed.
 	sparingPatience = 5 * time.Minute
+	// One of up to ordinaryHistory, which is clearly more than the default week, can be had from other nodes. So it waits
+	// ordinaryPatience, which leaves time for a snapshot within three epochs.
+	ordinaryHistory, ordinaryPatience = 8 * 24 * time.Hour, 45 * time.Second
 
 	// snapshotPatience is how long a node keeps trying for a snapshot of which it has nothing.
 	snapshotPatience = 20 * time.Second
@@ -82,6 +85,8 @@ type gap struct {
 	far, pruned bool
 	// precious says that a snapshot would delete a long history, and begun that part of one has been fetched.
 	precious, begun bool
+	// ordinary says that the history is no longer than other nodes hold.
+	ordinary bool
 }
 
 func worthASnapshot(accounts uint64) (gapBlocks uint64) {
@@ -114,8 +119,12 @@ func (r *syncMode) wantsSnapshot(g gap) bool {
 	case g.pruned && lags: // Whoever holds the gap could drip it, and never fail often enough.
 		return true
 	case g.precious:
+		patience := sparingPatience
+		if g.ordinary {
+			patience = ordinaryPatience
+		}
 		// One that is begun was waited for before a restart, and its servers might not keep it through another wait.
-		return g.far && lags || g.pruned && (r.fruitlessFor >= sparingPatience || g.begun && r.fruitless >= fruitlessReplaysMax)
+		return g.far && lags || g.pruned && (r.fruitlessFor >= patience || g.begun && r.fruitless >= fruitlessReplaysMax)
 	case r.jumps > 0:
 		return (g.far || g.pruned) && r.fruitless >= fruitlessAfterJumpMax
 	}

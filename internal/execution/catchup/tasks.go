@@ -175,7 +175,8 @@ func (d *syncTasks) gapTo(final *ledger.Header) gap {
 	blocks := final.Height - min(final.Height, at.Tip.Height)
 	return gap{
 		blocks: blocks, far: blocks > d.snapshotBeyondBlocks(), precious: d.wouldLoseALongHistory(final), begun: d.accountsFetched() > 0,
-		pruned: halfHavePruned(d.peers.All(), d.mode.firstNeeded(at.Tip.Height, at.Floor), at.Tip.Height),
+		pruned:   halfHavePruned(d.peers.All(), d.mode.firstNeeded(at.Tip.Height, at.Floor), at.Tip.Height),
+		ordinary: d.chain.Footprint().HistorySpan <= ordinaryHistory,
 	}
 }
 

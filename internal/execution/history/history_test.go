@@ -237,6 +237,23 @@ func TestANodeThatIsAskedForManyRenewalsNeverSaysThatItsPeersLackThem(t *testing
 	})
 }
 
+func TestARenewalIsRefusedOnlyOnceEveryPeerHasSaidNo(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		source, blocks := newArchive(t, 150)
+		node := fromSnapshot(t, source, blocks)
+		source.MustFollow(chaintest.Last(blocks), nil)
+		var useless []*p2p.Host
+		for range 2 * lendersAtOnce {
+			useless = append(useless, liar(t, "ancestor-path/1", &ancestorPath{}))
+		}
+		exchange := join(t, node, append(useless, join(t, source).Host)...)
+		for range 10 { // They are asked in random order.
+			_, _, err := exchange.BorrowAncestry(t.Context(), 2)
+			must(t, err)
+		}
+	})
+}
+
 func TestHistoryOverItsBudgetIsCutShortButNeverBelowWhatVerdictsNeed(t *testing.T) {
 	t.Parallel()
 	net := chaintest.NewNetwork(t)

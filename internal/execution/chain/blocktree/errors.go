@@ -28,7 +28,7 @@ var (
 	ErrNoFinality = errors.New("nothing is final yet")
 	ErrNoHistory  = errors.New("this node does not hold that history")
 	ErrNotFound   = errors.New("not found")
-	ErrBusy       = errors.New("this node is too busy to ask its peers for that history")
+	ErrBusy       = errors.New("this node must ask its peers for that history, and it or they are too busy")
 )
 
 // Refusal is a verdict against a block. It wraps [ErrInvalid], [ErrWrongSide] or [ErrStale].
