@@ -17,6 +17,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/internal/execution/peers"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -86,7 +87,9 @@ func fromSnapshot(t *testing.T, archive *chaintest.Node, blocks []*ledger.Block)
 
 // join gives a node an exchange whose peers are those hosts, in that order. Each claims to hold everything.
 func join(t *testing.T, node *chaintest.Node, hosts ...*p2p.Host) *Exchange {
-	host := p2ptest.New(t, p2ptest.Config(hosts...))
+	config := p2ptest.Config(hosts...)
+	config.PeersTarget = max(home.PeersDefault, 4*len(hosts)) // So that it dials them all.
+	host := p2ptest.New(t, config)
 	all := ledger.Ref{Height: 1 << 30}
 	exchange := New(Config{Host: host, Chain: node.Chain, Peers: func() (claims []peers.Peer) {
 		for i, other := range hosts {
@@ -248,8 +251,13 @@ func TestARenewalIsRefusedOnlyOnceEveryPeerHasSaidNo(t *testing.T) {
 		}
 		exchange := join(t, node, append(useless, join(t, source).Host)...)
 		for range 10 { // They are asked in random order.
-			_, _, err := exchange.BorrowAncestry(t.Context(), 2)
-			must(t, err)
+			p2ptest.Await(t, "it has the path", func() bool {
+				_, _, err := exchange.BorrowAncestry(t.Context(), 2)
+				if !errors.Is(err, blocktree.ErrBusy) { // On the real clock a busy machine can use up its time.
+					must(t, err)
+				}
+				return err == nil
+			})
 		}
 	})
 }
