@@ -23,9 +23,8 @@ func generateCommand() *cobra.Command {
 		},
 	}
 	cmd.Flags().Uint64Var(&seed, "seed", 1, "one seed always gives one scenario")
-	// A small network plays at about a tenth of the cost. It is off because a rehearsal should have the usual size. Turn it
-	// on to see what a seed of `simulate network` drew. It has no journal entry; journal/whole-nodes.md is about that
-	// simulation.
+	// A small network plays sooner. It is off because a rehearsal should have the usual size. Turn it on to see what a seed
+	// of `simulate network` drew. Nothing was measured, and it has no journal entry.
 	cmd.Flags().BoolVar(&small, "small", false, "draw a small network, as \"simulate network\" does")
 	return cmd
 }

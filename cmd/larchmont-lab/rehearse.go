@@ -53,7 +53,7 @@ func rehearseCommand() *cobra.Command {
 	flags.StringVar(&startAt, "start-at", "", "with --hosts, when the miners begin: RFC 3339, or Unix seconds or milliseconds")
 	flags.DurationVar(&options.Drain, "drain", time.Minute, "with --hosts, how long all wait for outcomes after run_until")
 	// This keeps a delay from counting twice. It is off because loopback has none. Turn it on across machines whose links
-	// have the scenario's delay. The gain was not measured (journal/real-machines.md).
+	// have the scenario's delay. Nothing was measured, and it has no journal entry.
 	flags.BoolVar(&options.RealDelay, "real-delay", false, "add no delay: the network between the hosts has its own")
 	cobra.CheckErr(cmd.MarkFlagRequired("out"))
 	return cmd

@@ -58,8 +58,8 @@ func simulateNetworkCommand() *cobra.Command {
 	flags.Uint64Var(&n.seed, "seed", 0, "the first seed; run i uses seed+i (default: a new one)")
 	flags.IntVar(&n.runs, "runs", 8, "how many seeds to play")
 	flags.IntVar(&n.parallel, "parallel", runtime.GOMAXPROCS(0), "how many runs to play at once, each on one core")
-	// Larger networks have more hops and more kinds of node. It is off because a run costs ten times as much. Turn it on for
-	// a long hunt. How much more it finds was not measured (journal/whole-nodes.md).
+	// Larger networks have more hops and more kinds of node. It is off because a run costs far more. Turn it on for a long
+	// hunt. How much more it finds was not measured, and it has no journal entry.
 	flags.BoolVar(&n.fullSize, "full-size", false, "draw the networks that generate does by default, at ten times the cost")
 	// A seed does not replay exactly, so only a kept trace shows a run again. It is off to spare the disk. Turn it on to
 	// compare a run that passed with one that failed. Nothing was measured, and it has no journal entry.

@@ -34,6 +34,8 @@ type turn struct {
 var stageNames = []string{"youngest", "interval", "build", "spread", "notarize", "finalize", "oldest"}
 
 func main() {
+	// This shows which blocks were slow. It is off because it is long. Turn it on to trace a tail. The gain was not
+	// measured; the study is journal/where-the-wait-goes.md.
 	perBlock := flag.Bool("blocks", false, "print a line for each block too")
 	from := flag.Duration("from", 0, "see -until")
 	until := flag.Duration("until", 0, "list what was signed between -from and this long after the terminal block")

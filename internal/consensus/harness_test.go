@@ -66,6 +66,8 @@ func newCluster(t *testing.T, size int) *cluster {
 			Sockets:    p2ptest.Sockets(),
 			WrapEngine: func(engineapi.Engine) engineapi.Engine { return n.Engine }, OnNetwork: n.host.Store,
 		}
+		// This shows what each node did. It is off because it is very long. Turn it on to study a failed test. Nothing was
+		// measured, and it has no journal entry.
 		if os.Getenv("LARCHMONT_TEST_LOG") != "" {
 			n.config.Logger = slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelDebug})).With("node", i)
 		}

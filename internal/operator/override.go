@@ -17,8 +17,8 @@ type Override struct {
 	handoff.Rule
 
 	// Now stands for the threshold at which the node's head is terminal, so the handoff needs no more mining. It is off
-	// because it gives operators no notice. Turn it on if the miners quit before the threshold. The gain was not measured
-	// (journal/change-of-plan.md).
+	// because it gives operators no notice. Turn it on if the miners quit before the threshold. Nothing was measured, and it
+	// has no journal entry.
 	Now bool
 	// Force skips [CheckBeacon], though never for a settled handoff, so that a misled node cannot block an override. It is
 	// off because to end mining while the validators cannot finalize halts the chain. Turn it on once other nodes have shown

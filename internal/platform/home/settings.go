@@ -88,7 +88,8 @@ type Engine struct {
 	CacheMB         int    `toml:"cache_mb" comment:"Memory for caching the store."`
 	// TrustedBlock spares an empty disk the replay from genesis. It is off because nothing is final before the handoff, so
 	// the node must take its operator's word for the block. Set it to start a new node on a long mined chain. The gain over
-	// replaying was not measured (journal/catching-up.md).
+	// replaying was not measured. No journal entry has the choice; journal/bugs/peers-P6-trusted-snapshot-given-up.md has a
+	// bug in it.
 	TrustedBlock   wire.Hash `toml:"trusted_block,omitempty" comment:"A buried work block from whose snapshot an empty disk may start."`
 	SnapshotBeyond uint64    `toml:"snapshot_beyond" comment:"Blocks behind finality beyond which to fetch a snapshot, not replay; 0 goes by the size of the state."`
 	ServeMbitS     int       `toml:"serve_mbit_s" comment:"Cap on each process's answers to peers, such as snapshots and ranges of blocks. About a quarter of the uplink leaves votes unharmed; 0 is no cap."`
