@@ -11,4 +11,4 @@
 **Cost.** Nearly every node now returns by replaying up to a week of blocks, where it took a snapshot. By arithmetic from 500 blocks in 2.8 s, that is over an hour for six days, and more on a small machine or a narrow line. If its peers have pruned the gap it waits 45 s for one that has not. `snapshot_beyond` brings the old choice back.
 
 **Tried against it.** The tester of this fix found that the wait, which was five minutes at first, kept returning and even new nodes `syncing` for 320 s where they had taken 9. That broke P68.
-It is now 45 s for a history of under eight days (`TestAnOrdinaryHistoryWaitsUnderThreeEpochsForAPeerThatHoldsTheGap`).
+It is now 45 s for a history of under eight days (`TestAnOrdinaryHistoryWaitsUnderThreeEpochsForAPeerThatHoldsTheGap`). With eight nodes on two busy cores the same script then took 78 s for the new node and 109 s for the returning one, against 60 s and 80 s before either fix.
