@@ -29,6 +29,9 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
+// begunAfter is how long a first run may take to be refused, before its address may have been given out.
+const begunAfter = 5 * time.Second
+
 // Subscription sends one account's events to one URL. Accounts may share a URL.
 type Subscription struct {
 	Account ledger.Address `json:"account"`
@@ -189,6 +192,8 @@ func (f *follower) resume(ctx context.Context) (from client.Cursor, chainID wire
 
 // begin returns the first run's cursor. "Now" goes on disk at once, first as a word, since the nodes may be down,
 // and then as a block. Otherwise an early restart would skip what came between.
+//
+// A run that is refused at once, as with an old checkpoint, has not begun, and takes the word back.
 func (f *follower) begin(ctx context.Context) (client.Cursor, error) {
 	if f.From != client.CursorNow {
 		return f.Feed.Resolve(ctx, f.From)
@@ -197,8 +202,12 @@ func (f *follower) begin(ctx context.Context) (client.Cursor, error) {
 	if err := f.save(client.CursorNow); err != nil {
 		return client.Cursor{}, err
 	}
+	saved := time.Now().Round(0) // The monotonic clock stops while a machine sleeps.
 	from, err := f.Feed.Resolve(ctx, client.CursorNow)
 	if err != nil {
+		if ctx.Err() == nil && time.Since(saved).Abs() < begunAfter {
+			err = errors.Join(err, os.Remove(f.CursorFile))
+		}
 		return from, err
 	}
 	return from, f.save(from.String())

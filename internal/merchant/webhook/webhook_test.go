@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
@@ -335,6 +336,39 @@ func TestARestartBeforeAnyNodeHasAnsweredDoesNotMoveNow(t *testing.T) {
 		stop = start(t, config)
 		if from := <-read; from > 1 {
 			t.Errorf("of %d blocks it read from %d", blocks, from)
+		}
+		stop()
+	}
+}
+
+// refused is a feed that cannot fix "now", and says so after a time.
+type refused struct {
+	chain
+	after time.Duration
+}
+
+var errRefused = errors.New("the checkpoint is too old to trust")
+
+func (r refused) Resolve(context.Context, string) (client.Cursor, error) {
+	time.Sleep(r.after)
+	return client.Cursor{}, errRefused
+}
+
+// One that has waited for its nodes seemed to have begun, and so its address may have been given out.
+func TestAFirstRunThatIsRefusedAtOnceHasNotBegun(t *testing.T) {
+	for after, want := range map[time.Duration]uint64{0: 11, time.Minute: 0} {
+		feed := chain{payees: make([][]ledger.Address, 10), read: make(chan uint64)}
+		config := configure(t, feed, Subscription{shop, "http://127.0.0.1:1", secret})
+		config.From, config.Feed = client.CursorNow, refused{feed, after}
+		synctest.Test(t, func(t *testing.T) {
+			if err := Run(t.Context(), config); !errors.Is(err, errRefused) {
+				t.Fatal(err)
+			}
+		})
+		config.Feed = feed
+		stop := start(t, config)
+		if from := <-feed.read; from != want {
+			t.Errorf("after a refusal that took %s it read from %d, not %d", after, from, want)
 		}
 		stop()
 	}
