@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -173,7 +174,8 @@ type chainEnd struct {
 	priorMs int64
 }
 
-// findEnd asks all the nodes, until one proves a block or says that none is final yet.
+// findEnd asks all the nodes, until one proves a block or says that none is final yet. A legacy node says so after
+// the handoff too, so its word counts only if every node agrees.
 func (c *Client) findEnd(ctx context.Context, began time.Time) (end chainEnd, _ error) {
 	if err := c.ready(); err != nil {
 		return end, err
@@ -191,14 +193,21 @@ func (c *Client) findEnd(ctx context.Context, began time.Time) (end chainEnd, _ 
 	}
 	for timeout, crowded := endTimeoutMin, false; ; timeout = min(2*timeout, longTimeout) {
 		errs := make([]error, len(c.nodes))
+		var early atomic.Bool // An upgraded node has said that nothing is final.
 		var calls sync.WaitGroup
 		for i := range c.nodes {
 			calls.Go(func() {
 				asking, cancel := context.WithTimeout(ctx, timeout)
 				defer cancel()
+				status := c.survey(asking, i)
+				if errs[i] = c.usable(asking, i); errs[i] != nil {
+					return
+				}
 				var blocks []ledger.Block
-				if blocks, errs[i] = c.run(asking, i, "from=finalized"); len(blocks) > 0 {
+				if blocks, errs[i] = c.runFrom(asking, c.nodes[i], "from=finalized"); len(blocks) > 0 {
 					note(blocks[len(blocks)-1].Header)
+				} else if hasCode(errs[i], rest.CodeNoFinalityYet) && status.upgraded() {
+					early.Store(true)
 				}
 			})
 			if crowded {
@@ -206,8 +215,8 @@ func (c *Client) findEnd(ctx context.Context, began time.Time) (end chainEnd, _ 
 			}
 		}
 		calls.Wait()
-		early := slices.ContainsFunc(errs, func(err error) bool { return hasCode(err, rest.CodeNoFinalityYet) })
-		if end.newest.Height > 0 || early {
+		allEarly := !slices.ContainsFunc(errs, func(err error) bool { return !hasCode(err, rest.CodeNoFinalityYet) })
+		if end.newest.Height > 0 || early.Load() || allEarly {
 			return end, nil
 		}
 		if allSay(needsValidators, errs...) {
@@ -385,7 +394,8 @@ type runCall struct {
 
 type fetched struct {
 	runCall
-	took   time.Duration
+	took   time.Duration // With the call for the node's status.
+	fetch  time.Duration // Without it.
 	blocks []ledger.Block
 	err    error
 }
@@ -405,8 +415,13 @@ func (f *follower) askNext(ctx context.Context) {
 			f.calls[f.turn] = &runCall{index: f.turn, from: f.next, began: time.Now(), cancel: cancel}
 			go func(call runCall) {
 				defer cancel()
-				blocks, err := f.run(ctx, call.index, query)
-				f.runs <- fetched{call, time.Since(call.began), blocks, err}
+				run := fetched{runCall: call, err: f.usable(ctx, call.index)}
+				if asked := time.Now(); run.err == nil {
+					run.blocks, run.err = f.runFrom(ctx, f.nodes[call.index], query)
+					run.fetch = time.Since(asked)
+				}
+				run.took = time.Since(call.began)
+				f.runs <- run
 			}(*f.calls[f.turn])
 			return
 		}
@@ -445,9 +460,10 @@ func (f *follower) take(run fetched) []ledger.Block {
 	switch limit := &f.limits[run.index]; {
 	case run.err != nil:
 		*limit = 1
-	case run.took >= slowRun:
+	case run.fetch >= slowRun:
 		*limit = max(1, len(run.blocks)/2)
-	case run.took < slowRun/4 && len(run.blocks) >= *limit:
+	case run.fetch < slowRun/2 && len(run.blocks) >= *limit:
+		// A status has as long, so no round trip that a usable node can have keeps its limit down.
 		*limit = min(2**limit, rest.RunBlocksMax)
 	}
 	blocks := run.blocks[min(f.next-run.from, uint64(len(run.blocks))):]
@@ -465,13 +481,6 @@ func lacksHistory(err error) bool { return hasCode(err, rest.CodeHistoryUnavaila
 
 // needsValidators reports whether a node gave finalized blocks, which a network file from before the beacon genesis cannot prove.
 func needsValidators(err error) bool { return errors.Is(err, receipt.ErrNoValidators) }
-
-func (c *Client) run(ctx context.Context, i int, query string) ([]ledger.Block, error) {
-	if err := c.usable(ctx, i); err != nil {
-		return nil, err
-	}
-	return c.runFrom(ctx, c.nodes[i], query)
-}
 
 // runFrom returns consecutive finalized blocks, or none if the node has no more. It checks one
 // finalization for them all.

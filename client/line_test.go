@@ -170,6 +170,45 @@ func TestAFeedCatchesUpOnASlowLine(t *testing.T) {
 	}
 }
 
+// farLine is wide and has a long round trip. It is down until a time.
+type farLine struct {
+	nodes     http.RoundTripper
+	roundTrip time.Duration
+	up        time.Time
+}
+
+func (l *farLine) RoundTrip(r *http.Request) (*http.Response, error) {
+	if time.Now().Before(l.up) {
+		return nil, errors.New("the line is down")
+	}
+	sleep(r.Context(), l.roundTrip)
+	return l.nodes.RoundTrip(r)
+}
+
+// The chain makes those blocks in ten minutes.
+func TestAFeedRegainsItsPaceAfterADropOfALineWithALongRoundTrip(t *testing.T) {
+	node := holdingBlocks(800, 1)
+	for _, roundTrip := range []time.Duration{0, 1300 * time.Millisecond, 4500 * time.Millisecond} {
+		for _, drop := range []time.Duration{0, 12 * time.Second} {
+			simulate(t, func(_ context.Context, t *testing.T, v vectors) {
+				far := func(c *Config) {
+					c.TrustNodes, c.HTTP.Transport = true, &farLine{c.HTTP.Transport, roundTrip, time.Now().Add(drop)}
+				}
+				read, over := 0, errors.New("over")
+				err := v.connect(t, far, node, node, node, node).FollowBlocks(within(t, 6*time.Minute), 1, func(blocks []ledger.Block) error {
+					if read += len(blocks); read == 800 {
+						return over
+					}
+					return nil
+				})
+				if !errors.Is(err, over) {
+					t.Errorf("with a round trip of %s and a drop of %s it read %d blocks: %v", roundTrip, drop, read, err)
+				}
+			})
+		}
+	}
+}
+
 func TestALargeBlockArrivesOnALineThatHasRoomForOnlyOneCopy(t *testing.T) {
 	large := holdingBlocks(1, 14_000)
 	for _, kbit := range []int{100_000, 1000, 250} {

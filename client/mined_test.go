@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -71,6 +72,39 @@ func TestALegacyNodeDoesNotStandInForOneThatHasHandedOff(t *testing.T) {
 func TestKnownIssueANodeThatIsDownBlocksLegacyNodesOnceThereAreValidators(t *testing.T) {
 	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
 		knownissue.Shows(t, v.payOnOldRules(ctx, t, nil, down))
+	})
+}
+
+func TestALegacyNodeDoesNotSayWhereNowIsWhileAnotherIsAway(t *testing.T) {
+	early := refusing(rest.CodeNoFinalityYet)
+	old, bare := early.with(legacy), func(c *Config) { noValidators(c); trusting(c) }
+	chain := holdingBlocks(5, 0)
+	awayAtFirst := func(how func(*rest.Status)) fake {
+		var once sync.Once
+		return chain.with(func(s *rest.Status) { once.Do(func() { how(s) }) })
+	}
+	for name, c := range map[string]struct {
+		nodes []fake
+		want  string
+	}{
+		"control: all are legacy":          {[]fake{old, old}, "0-0"},
+		"control: an upgraded one says so": {[]fake{old, early, down}, "0-0"},
+		"control: none is away":            {[]fake{old, chain}, "6-0"},
+		"paused":                           {[]fake{old, awayAtFirst(func(*rest.Status) { time.Sleep(4 * time.Second) })}, "6-0"},
+		"restarting":                       {[]fake{old, awayAtFirst(foreign)}, "6-0"},
+	} {
+		simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+			if got, err := v.connect(t, bare, c.nodes...).Resolve(ctx, CursorNow); err != nil || got.String() != c.want {
+				t.Errorf("%s: got %s, %v; want %s", name, got, err, c.want)
+			}
+		})
+	}
+}
+
+func TestKnownIssueLegacyNodesFixNoNowWhileOneIsDown(t *testing.T) {
+	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+		_, err := v.connect(t, noValidators, refusing(rest.CodeNoFinalityYet).with(legacy), down).Resolve(ctx, CursorNow)
+		knownissue.Shows(t, err)
 	})
 }
 

@@ -111,7 +111,9 @@ export class Follower {
   readonly #idle: Node[];
   /** The calls that are under way, oldest first. */
   readonly #underWay = new Set<Call>();
-  readonly #arrived: { node: Node; from: number; tookMs: number; blocks: Block[]; error?: unknown }[] = [];
+  /** `tookMs` is with the call for the node's status, and `fetchMs` without it. */
+  readonly #arrived: { node: Node; from: number; tookMs: number; fetchMs: number; blocks: Block[]; error?: unknown }[] =
+    [];
   /** The most blocks to ask of each node, if that is fewer than it would give. */
   readonly #limits = new Map<Node, number>();
   /** How long a call has before another node is asked, and whose blocks set that, unless a jam did. */
@@ -148,6 +150,8 @@ export class Follower {
   /**
    * Asks all the nodes, until one proves a block or says that none is final yet. It returns the newest block's
    * height and time. A block that is dated up to `priorMs` was made before we began to ask.
+   *
+   * A legacy node says that none is final after the handoff too, so its word counts only if every node agrees.
    */
   async #findEnd(began: Moment) {
     const { signal } = this.calls;
@@ -159,21 +163,26 @@ export class Follower {
       end.priorMs = Math.max(end.priorMs, timeMs - passedMs(began));
       if (height > end.height) Object.assign(end, { height, timeMs });
     };
+    const legacy = new Set<Node>();
     const ask = async (node: Node, ms: number) => {
       const asking = new Deadline(ms, signal);
-      await this.#fetch(node, "finalized", asking.signal).then(
-        (blocks) => blocks.slice(-1).forEach(note),
-        (error: unknown) => this.#failures.set(node, error),
-      );
+      try {
+        if ((await this.nodes.usable(node, asking.signal)).rules === "legacy") legacy.add(node);
+        (await fetchRun(node, this.verifier, "finalized", asking.signal)).slice(-1).forEach(note);
+      } catch (error) {
+        this.#failures.set(node, error);
+      }
       asking.end();
     };
     for (let [ms, crowded] = [END_TIMEOUT_MS_MIN, false]; !signal.aborted; ms = Math.min(2 * ms, LONG_TIMEOUT_MS)) {
       this.#failures.clear();
+      legacy.clear();
       if (crowded) for (const node of this.nodes.all) await ask(node, ms);
       else await Promise.all(this.nodes.all.map((node) => ask(node, ms)));
       // If more time has not helped, the line may have room for only one answer at a time.
       crowded = ms > SLOW_RUN_MS && [...this.#failures.values()].some((error) => error instanceof CutShortError);
-      if (end.height > 0 || [...this.#failures.values()].some((error) => hasCode(error, "no_finality_yet"))) break;
+      const early = this.nodes.all.filter((node) => hasCode(this.#failures.get(node), "no_finality_yet"));
+      if (end.height > 0 || early.some((node) => !legacy.has(node)) || early.length === this.nodes.all.length) break;
       this.#checkValidators();
       this.#complain();
       await pause(1000, signal);
@@ -265,15 +274,22 @@ export class Follower {
     const node = this.#idle.shift();
     if (!node) return;
     const call = { node, from, beganMs, deadline: new Deadline(Infinity, this.calls.signal) };
+    let askedMs = beganMs;
     const arrive = (blocks: Block[], error?: unknown) => {
       this.#underWay.delete(call);
       call.deadline.end();
-      this.#arrived.push({ node, from, tookMs: performance.now() - beganMs, blocks, error });
+      const endedMs = performance.now();
+      this.#arrived.push({ node, from, tookMs: endedMs - beganMs, fetchMs: endedMs - askedMs, blocks, error });
       this.#wake();
     };
     this.#underWay.add(call);
     const limit = this.#limits.get(node);
-    void this.#fetch(node, from, call.deadline.signal, limit).then(arrive, (error: unknown) => arrive([], error));
+    const fetch = async () => {
+      await this.nodes.usable(node, call.deadline.signal);
+      askedMs = performance.now();
+      return fetchRun(node, this.verifier, from, call.deadline.signal, limit);
+    };
+    void fetch().then(arrive, (error: unknown) => arrive([], error));
   }
 
   /**
@@ -291,11 +307,12 @@ export class Follower {
     this.#underWay.clear();
   }
 
-  #setLimit(node: Node, given: number, tookMs: number, failed: boolean): void {
+  /** A status has half of {@link SLOW_RUN_MS}, so no round trip that a usable node can have keeps its limit down. */
+  #setLimit(node: Node, given: number, fetchMs: number, failed: boolean): void {
     let limit = this.#limits.get(node) ?? Infinity;
     if (failed) limit = 1;
-    else if (tookMs >= SLOW_RUN_MS) limit = Math.max(1, Math.floor(given / 2));
-    else if (tookMs < SLOW_RUN_MS / 4 && given >= limit) limit *= 2;
+    else if (fetchMs >= SLOW_RUN_MS) limit = Math.max(1, Math.floor(given / 2));
+    else if (fetchMs < SLOW_RUN_MS / 2 && given >= limit) limit *= 2;
     if (limit <= LIMIT_MAX) this.#limits.set(node, limit);
     else this.#limits.delete(node);
   }
@@ -316,7 +333,7 @@ export class Follower {
     // Each proved block renews the checkpoint. While none comes, as for weeks before the handoff, the eras must.
     if (answer.error) this.#keepingUp ??= this.verifier?.follow(this.nodes.all, this.calls.signal);
     const blocks = answer.blocks.slice(next - answer.from);
-    this.#setLimit(answer.node, answer.blocks.length, answer.tookMs, answer.error !== undefined);
+    this.#setLimit(answer.node, answer.blocks.length, answer.fetchMs, answer.error !== undefined);
     if (blocks.length > 0) {
       this.#failures.clear();
       this.#alone = { ms: 2 * answer.tookMs, giver: answer.node };
@@ -324,11 +341,6 @@ export class Follower {
       this.#alone = { ms: 0 }; // We have caught up.
     }
     return blocks;
-  }
-
-  async #fetch(node: Node, from: number | "finalized", signal: AbortSignal, limit?: number): Promise<Block[]> {
-    await this.nodes.usable(node, signal);
-    return fetchRun(node, this.verifier, from, signal, limit);
   }
 
   /** Every upgraded node must say so. One that is merely down may be the honest one. */

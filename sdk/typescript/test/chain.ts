@@ -29,3 +29,18 @@ export function runOf(height: number, timeMs: number, transfers: Transfer[] = []
   const blocks = Buffer.concat([offsets(4), header, offsets(HEADER_BYTES + 4), body]);
   return new Response(Buffer.concat([offsets(8, 8 + blocks.length), blocks]));
 }
+
+/** Returns an answer of /v1/ledger with so many empty blocks. */
+export function emptyRun(from: number, count: number): Response {
+  const body = offsets(16, 16, 16, 16);
+  const parts = [offsets(...Array.from({ length: count }, (_, i) => 4 * count + i * (HEADER_BYTES + 4 + body.length)))];
+  for (let [height, parent] = [from, Buffer.alloc(32)]; height < from + count; height++) {
+    const header = Buffer.concat([parent], HEADER_BYTES);
+    header.writeBigUInt64LE(BigInt(height), 32);
+    sha256("larchmont/body/v1", body).copy(header, 81);
+    parts.push(header, offsets(HEADER_BYTES + 4), body);
+    parent = sha256("larchmont/header/v1", header);
+  }
+  const blocks = Buffer.concat(parts);
+  return new Response(Buffer.concat([offsets(8, 8 + blocks.length), blocks]));
+}

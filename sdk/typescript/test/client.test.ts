@@ -934,3 +934,24 @@ test("every use renews the checkpoint before the handoff, though a liar is quick
     await (used ? client.verifier!.ready() : assert.rejects(client.verifier!.ready(), sdk.StaleCheckpointError));
   }
 });
+
+test("a legacy node does not say where now is while another is away", async (t) => {
+  const during = virtualTime(t);
+  const early: Script = { answer: refuse("no_finality_yet") };
+  const legacy: Script = { ...early, status: { rules: "legacy" } };
+  const now = async (scripts: Record<string, Script>) => {
+    const stop = new AbortController();
+    const options = { cursor: "now", signal: stop.signal, onProgress: (cursor: string) => stop.abort(cursor) };
+    const { client } = connect(scripts, { ...noValidators, ...trusting });
+    await during(client.follow(signer.address, options).next());
+    return stop.signal.reason;
+  };
+  const staked: Script = { status: {}, answer: (url) => runOf(Number(url.searchParams.get("from")) || 5, 0) };
+  assert.equal(await now({ legacy, other: legacy }), "1-0");
+  assert.equal(await now({ legacy, early, down }), "1-0");
+  assert.equal(await now({ legacy, staked }), "6-0");
+  for (const away of [{ ...down }, {}]) {
+    setTimeout(() => Object.assign(away, staked), 4000);
+    assert.equal(await now({ legacy, away }), "6-0");
+  }
+});

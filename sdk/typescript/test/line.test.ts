@@ -11,7 +11,7 @@ import * as sdk from "../src/index.js";
 import { Node } from "../src/node.js";
 import { Nodes } from "../src/nodes.js";
 import { anyWithBlock, fetchRun } from "../src/run.js";
-import { runOf } from "./chain.js";
+import { emptyRun, runOf } from "./chain.js";
 import { receipts } from "./vectors.js";
 
 const { chain_id: chainId, network } = receipts;
@@ -100,6 +100,28 @@ for (const [name, kbit, answers, withinMs] of [
     assert.equal((await during(feed.next())).value?.cursor, "1-1");
     await feed.return();
   });
+}
+
+for (const roundTripMs of [0, 1300, 4500]) {
+  for (const dropMs of [0, 12_000]) {
+    test(`a feed asks for long runs after a drop of ${dropMs} ms, with a round trip of ${roundTripMs}`, async (t) => {
+      const { during } = behindLine(t, 100_000, [small]);
+      const stop = new AbortController();
+      const fetch = async (text: unknown) => {
+        if (Date.now() < dropMs) throw new TypeError("fetch failed");
+        await wait(roundTripMs);
+        const { pathname, searchParams } = new URL(String(text));
+        if (pathname === "/v1/status") return Response.json({ chain_id: chainId, rules: "upgraded" });
+        const [from, limit] = [Number(searchParams.get("from")), Number(searchParams.get("limit") ?? Infinity)];
+        if (limit >= 32) stop.abort("long");
+        return emptyRun(from, Math.min(limit, 32));
+      };
+      setTimeout(() => stop.abort("short"), 300_000);
+      const client = new sdk.Client({ nodes: [0, 1, 2, 3].map((i) => `http://n${i}`), fetch, trustNodes: true });
+      await during(client.follow(applied.transfer.payee, { signal: stop.signal }).next());
+      assert.equal(stop.signal.reason, "long");
+    });
+  }
 }
 
 for (const kbit of [100_000, 1000, 250]) {
