@@ -143,6 +143,38 @@ func TestTheLeaseEndsTwoSlotsAfterABetterBlockCameUnexecuted(t *testing.T) {
 	b.wantSyncing()
 }
 
+func TestANodeThatHasFallenBehindServesAgainOnlyWithAllThatCameMeanwhile(t *testing.T) {
+	for name, fellBehind := range map[string]bool{"control": false, "behind": true} {
+		t.Run(name, func(t *testing.T) {
+			b := newBench(t)
+			x := b.opener(b.genesis, 1, transition)
+			y := b.opener(x, 4, extending(x.Header.Payload))
+			z := b.opener(y, 5, extending(y.Header.Payload))
+			b.receive(x)
+			if !fellBehind {
+				b.judge(x, ledger.Valid)
+			}
+			b.vote(certificate(notarize(x)))
+			b.receive(y)
+			b.nowMs++
+			if fellBehind {
+				b.wantSyncing()
+				b.judge(x, ledger.Valid)
+				b.wantSyncing()
+			} else {
+				b.wantLeaseUntil(4 + leaseSlots)
+			}
+			// What comes from now on has its grace, or a busy node would never serve again.
+			b.nowMs++
+			b.vote(certificate(notarize(y)))
+			b.receive(z)
+			b.judge(y, ledger.Valid)
+			b.wantHead(y)
+			b.wantLeaseUntil(5 + leaseSlots)
+		})
+	}
+}
+
 func TestTheLeaseOutlastsEightQuietSlotsOnlyOnHereVotesOfOverAThird(t *testing.T) {
 	b := newBench(t)
 	x := b.opener(b.genesis, 1)

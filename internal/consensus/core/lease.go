@@ -38,6 +38,8 @@ type lease struct {
 	backSlot beacon.Slot
 	// unsureSlot is the last slot in which the node was out of touch, or had heard of no quorum for too long.
 	unsureSlot beacon.Slot
+	// behindMs is when something was last found overdue.
+	behindMs uint64
 }
 
 type hereVotes struct {
@@ -185,6 +187,17 @@ func (c *Core) overdueMs() uint64 {
 	return sinceMs + overdueSlots*c.config.Clock.SlotMs
 }
 
+// behind reports whether something is overdue, or the head has yet to take in what came while something was.
+// So a node that catches up names no block on the way. What comes later has its grace, or a busy node would never serve again.
+func (c *Core) behind(overdueMs uint64) bool {
+	l := &c.lease
+	if l.behindMs = min(l.behindMs, c.nowMs); c.nowMs >= overdueMs { // The clock may have been put back.
+		l.behindMs = c.nowMs
+		return true
+	}
+	return c.announced.LeaseUntilMs == 0 && overdueMs <= l.behindMs+overdueSlots*c.config.Clock.SlotMs
+}
+
 // silent reports whether the node lacks recent word from more than a third of the stake.
 func (c *Core) silent() bool {
 	l := &c.lease
@@ -230,14 +243,14 @@ func (c *Core) announce() {
 	if c.lease.surveyed && c.nowMs < overdueMs {
 		c.voter.caughtUp = true
 	}
-	switch clockFault := c.clockFault(); {
+	switch clockFault, behind := c.clockFault(), c.behind(overdueMs); {
 	case choice.Halt != "":
 		choice.Syncing = readiness.Halted.Because(choice.Halt)
 	case !clockFault.IsZero():
 		choice.Syncing = clockFault
 	case !c.lease.surveyed:
 		choice.Syncing = readiness.Peers.Because("asking peers for their heads")
-	case c.nowMs >= overdueMs:
+	case behind:
 		choice.Syncing = readiness.Behind.Because("newer blocks are yet to be fetched or executed")
 	case silent:
 		choice.Syncing = readiness.Peers.Because("no recent word from more than a third of the stake")
