@@ -124,7 +124,6 @@ func (n *node) run(ctx context.Context) (err error) {
 	tasks.Go(func() error { n.repeatWarnings(ctx); return nil })
 	tasks.Go(func() error { n.syncer.Run(ctx); return nil })
 	tasks.Go(func() error { n.keepScores(ctx); return nil })
-	tasks.Go(func() error { return n.markEarlyKeys(ctx, file) })
 	tasks.Go(func() error { return n.followEngine(ctx) })
 	if p.OnNetwork != nil {
 		p.OnNetwork(n.host)
@@ -156,7 +155,6 @@ func (n *node) openChain(file *network.File, signatures *signing.Log, keeper *si
 	if config.Core.Imported, config.Core.ImportedByKey, err = signing.Imported(n.Home, n.beaconID, keys); err != nil {
 		return err
 	}
-	config.Core.Early = signing.Early(n.Home, n.beaconID, keys)
 	n.scores = scorecard.Open(n.Home.ScorecardFile(), n.beaconID, keys)
 	if path := n.Settings.Consensus.Checkpoint; path != "" {
 		if !filepath.IsAbs(path) {

@@ -8,6 +8,6 @@
 
 **Test.** `TestAtTheGenesisBlockTooAKeyWithNoRecordSaysHereOnlyWhereAThirdOfTheOthersHave` in `core`, with a late launch as its control, and `TestAKeyWithNoRecordWhoseNodeStartedBeforeGenesisSaysHere`.
 
-**Cost.** A launch can wait for `validator adopt`, and payments with it. That was [worse than first thought, and has been narrowed](review-heads-a-blackout-across-the-launch.md).
+**Cost.** A launch can wait for `validator adopt`, and payments with it. That was [worse than first thought](review-heads-a-blackout-across-the-launch.md).
 
 **Tried against it.** To exempt the first minutes after genesis was weighed. A chain finalizes within seconds, so any such span keeps the hole. The unit tests of consensus and its simulator's stories pass.

@@ -29,8 +29,6 @@ type Config struct {
 	Record Safety
 	// Unrecorded are the keys whose past Record does not cover.
 	Unrecorded []bls.PublicKey
-	// Early are those of them that have been in this home, with that record, since before the beacon genesis.
-	Early []bls.PublicKey
 	// Agreed is what an earlier run knew of the clock.
 	Agreed AgreedClock
 }

@@ -54,14 +54,12 @@ func (c *Core) mayHaveSigned() []bls.PublicKey {
 
 // unplaced returns the keys with no record that may have been far beyond the node's position. Their here votes would then
 // make stake that slept pass for the network. That ends when over a third of the stake has been heard without them.
-// The genesis block is no exception, but a key that has been here since before it has been nowhere else.
+// The genesis block is no exception, unless this run began before it.
 func (c *Core) unplaced() []bls.PublicKey {
-	if c.trust.confirmed {
+	if c.trust.confirmed || c.voter.early && c.certificates.position == (beacon.Position{}) {
 		return nil
 	}
-	return slices.DeleteFunc(c.mayHaveSigned(), func(key bls.PublicKey) bool {
-		return c.certificates.position == (beacon.Position{}) && (c.voter.early || slices.Contains(c.config.Early, key))
-	})
+	return c.mayHaveSigned()
 }
 
 // sittingOut returns the keys of the set that must be left out of a vote.

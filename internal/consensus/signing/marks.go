@@ -1,7 +1,6 @@
 package signing
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -13,7 +12,6 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/keystore"
-	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 )
 
@@ -128,30 +126,4 @@ func endAllBut(dir home.Home, keys []bls.PublicKey) error {
 		delete(marks, key.String())
 	}
 	return errors.Join(err, replaceMarks(dir, slices.Concat(slices.Collect(maps.Values(marks))...), nil))
-}
-
-// earlyMarker makes marks of a weaker kind, which say only that a key was in the home before a beacon genesis. They end as
-// the others do, and the record's own mark replaces them.
-func (p page) earlyMarker(dir home.Home, beaconID beacon.ID) marker {
-	r := p.marker(dir)
-	r.record ^= binary.LittleEndian.Uint64(beaconID[:]) | 1
-	return r
-}
-
-// Early picks the keys that have been in a home since before the beacon genesis, but have no record.
-func Early(dir home.Home, beaconID beacon.ID, keys []bls.PublicKey) []bls.PublicKey {
-	newest, _, _ := readNewest(dir) // One that cannot be read covers none.
-	return without(keys, newest.earlyMarker(dir, beaconID).uncovered(keys))
-}
-
-// MarkEarly notes that the beacon genesis is yet to come, for those keys that have no mark, and returns them.
-// It gives no key a record, since the clock may be wrong.
-func MarkEarly(dir home.Home, beaconID beacon.ID, keys []bls.PublicKey) ([]bls.PublicKey, error) {
-	newest, _, err := readNewest(dir)
-	if err != nil {
-		return nil, err
-	}
-	early := newest.earlyMarker(dir, beaconID)
-	unmarked := early.uncovered(newest.marker(dir).uncovered(keys))
-	return unmarked, early.cover(unmarked)
 }
