@@ -199,7 +199,9 @@ func (p *payment) resume() (ledger.Transfer, error) {
 			transfer.Amount, transfer.Payee)
 	}
 	// The key need not be at hand to send a saved transfer again.
-	if payer, _, err := addressOfKey(p.keyFile); err == nil && payer != transfer.Payer {
+	if payer, _, err := addressOfKey(p.keyFile); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return transfer, err
+	} else if err == nil && payer != transfer.Payer {
 		return transfer, fmt.Errorf("%s holds a payment by another payer, %s; give each payment its own file", p.saveFile, transfer.Payer)
 	}
 	return transfer, nil

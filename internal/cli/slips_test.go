@@ -140,6 +140,9 @@ func TestPayTakesNoZeroForItsDefaultAndNoOtherPayersFileForItsOwn(t *testing.T) 
 		succeed(t, pay+" --key owner.key --fee-limit 1000 --reference "+strings.Repeat("0", 31)+"1")
 	}
 	refuse(t, pay+" --key other.key", "another payer, "+account)
+	writeFile(t, "damaged.key", "no key")
+	refuse(t, pay+" --key damaged.key", "read the key")
+	succeed(t, pay+" --key absent.key")
 }
 
 func TestAWarningDoesNotSpoilAnAnswerInJSON(t *testing.T) {

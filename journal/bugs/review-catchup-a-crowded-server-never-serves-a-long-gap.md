@@ -1,6 +1,6 @@
 # Six readers at its only server kept a node from ever getting a full block
 
-**How it showed.** Peers in six subnets kept asking a server for a full block, so that a turn took about a minute. A node that needed such blocks, under 11,900 others, had none after ten minutes. With a snapshot it never got the hour before that.
+**How it showed.** Found by a fresh reviewer of catching up. Peers in six subnets kept asking a server for a full block, so that a turn took about a minute. A node that needed such blocks, under 11,900 others, had none after ten minutes. With a snapshot it never got the hour before that.
 
 **Cause.** A fetch gives up after 30 s of `busy`, and what it had was thrown away. A replay then walked all its headers again, which took longer than the server keeps a turn. And a leg that took two answers lost the first while it waited for the second.
 

@@ -1,6 +1,6 @@
 # A peer that gave part of a gap kept a node from the snapshot that it needed
 
-**How it showed.** A node was 8,200 blocks behind, and its honest peer had pruned them. A stranger gave it one leg in four minutes, a fifth of the chain's pace. After 90 minutes it had 1,419 blocks; without the stranger it was back in 20 s.
+**How it showed.** Found by a fresh reviewer of catching up. A node was 8,200 blocks behind, and its honest peer had pruned them. A stranger gave it one leg in four minutes, a fifth of the chain's pace. After 90 minutes it had 1,419 blocks; without the stranger it was back in 20 s.
 And a node with a long history, whose peer served the start of the gap and withheld the rest, was still waiting after 70 minutes.
 
 **Cause.** Only failures in a row ended the first replay, and each leg began the count again. The second was timed, but had earned two days by its first blocks.

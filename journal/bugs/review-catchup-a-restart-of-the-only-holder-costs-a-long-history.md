@@ -1,6 +1,6 @@
 # A short absence of the only peer that held the gap cost a node its long history
 
-**How it showed.** A node with twenty days of history was replaying from one peer, beside another that had pruned the gap. The first was away for two minutes. The node took a snapshot, which deleted its history. Nobody was dishonest.
+**How it showed.** Found by a fresh reviewer of catching up. A node with twenty days of history was replaying from one peer, beside another that had pruned the gap. The first was away for two minutes. The node took a snapshot, which deleted its history. Nobody was dishonest.
 
 **Cause.** Ten failures in a row, which can take five seconds, were enough once half of the peers had pruned the gap. That is the usual case for a node that has been away for over a week.
 

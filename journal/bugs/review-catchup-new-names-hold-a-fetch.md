@@ -1,6 +1,6 @@
 # Strangers who kept changing their names held a fetch for as long as they liked
 
-**How it showed.** The one honest server was busy for 20 s. Strangers in three subnets called under a new name every 6 s, answered nothing, and left after 12. Two minutes after the server was free, the node had no block.
+**How it showed.** Found by a fresh reviewer of catching up. The one honest server was busy for 20 s. Strangers in three subnets called under a new name every 6 s, answered nothing, and left after 12. Two minutes after the server was free, the node had no block.
 
 **Cause.** A fetch asked every peer that it had not yet tried before it came back to a busy one, or gave up. There was always another.
 

@@ -1,6 +1,6 @@
 # A proposer could draw votes without limit, and have honest nodes ban each other
 
-**How it showed.** A core that was given 200 ever better openers of one first rank cast 200 notarizes in a slot. A router that was given 120 notarizations a slot passed them all on,
+**How it showed.** Found by a fresh reviewer of consensus. A core that was given 200 ever better openers of one first rank cast 200 notarizes in a slot. A router that was given 120 notarizations a slot passed them all on,
 and within 32 slots its neighbour banned it for flooding, and barred its validators. A ban lasts ten minutes, so the harm would outlast the attack.
 
 **Cause.** A validator voted at once whenever its head moved to another opener. The limits on what a peer may send assume a few votes a slot.

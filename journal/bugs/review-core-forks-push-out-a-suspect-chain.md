@@ -1,6 +1,6 @@
 # Forks can push a suspect chain out of the queue for the engine (no halt found)
 
-**How it showed.** By reading. Suspect chains are executed oldest first, and one that 64 forks push out of the tree comes back as the youngest.
+**How it showed.** Found by a fresh reviewer of consensus. By reading. Suspect chains are executed oldest first, and one that 64 forks push out of the tree comes back as the youngest.
 
 **Cause.** A chain's age is kept with its blocks.
 

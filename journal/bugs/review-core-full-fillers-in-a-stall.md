@@ -1,6 +1,6 @@
 # In a stall, a staker could fill every disk with full fillers
 
-**How it showed.** Four minutes into a stall, a sixth of the stake gave a core 16 forks, each with a full filler in every past slot of its own. The core saved all 304, which is 1.6 GB, and executed none.
+**How it showed.** Found by a fresh reviewer of consensus. Four minutes into a stall, a sixth of the stake gave a core 16 forks, each with a full filler in every past slot of its own. The core saved all 304, which is 1.6 GB, and executed none.
 It keeps 64 forks, so by arithmetic that is some 100 GB for a stall of an hour, and 6 GB with 1% of the stake. The payloads need not be valid.
 
 **Cause.** Only honest proposers kept their fillers small in a stall. It was no rule. So valid full fillers could also lengthen the wait after a cut, when one side must execute the other's chain.

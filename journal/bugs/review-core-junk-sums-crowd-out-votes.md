@@ -1,6 +1,6 @@
 # Junk that a host passes on crowds out its own votes
 
-**How it showed.** Four honest hosts, and an attacker with 1% of the stake on 28 small ones, ran real vote collectors in virtual time. With every honest host voting,
+**How it showed.** Found by a fresh reviewer of consensus. Four honest hosts, and an attacker with 1% of the stake on 28 small ones, ran real vote collectors in virtual time. With every honest host voting,
 one certificate took 12 to 36 s, where the control had it at once. Nothing that the attacker signed was slashable.
 
 **Cause.** Any host that is sent a share for its group passes the sum on, in a network of any size, and a key can be chosen for its group. The attacker sent shares of

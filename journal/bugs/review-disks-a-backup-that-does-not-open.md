@@ -1,6 +1,6 @@
 # A backup of a running engine could succeed, and not open
 
-**How it showed.** In a review, by reading how Pebble makes a checkpoint, and then in a test that holds up the copy of the log. The checkpoint was made without an error,
+**How it showed.** Found by a fresh reviewer of disks and backups. In a review, by reading how Pebble makes a checkpoint, and then in a test that holds up the copy of the log. The checkpoint was made without an error,
 and opening it said `store is corrupt`. A backup of it would have exited 0 and passed every checksum of a restore, and nobody would have known until the original was gone.
 
 **Cause.** Pebble writes a new log over an old file, and a checkpoint copies that file while it is being written. Past the log's end the copy gets the old log's bytes.

@@ -1,6 +1,6 @@
 # `keys encrypt` left a key in the clear if it was named by a link
 
-**How it showed.** In a review, and then in a test. The command succeeded, and `keys show` said that the key was encrypted. The file that the link had led to still held the seed.
+**How it showed.** Found by a fresh reviewer of disks and backups. In a review, and then in a test. The command succeeded, and `keys show` said that the key was encrypted. The file that the link had led to still held the seed.
 
 **Cause.** The new file was renamed over the link.
 

@@ -1,6 +1,6 @@
 # A restore of another chain's backup succeeded
 
-**How it showed.** In a review, and then in a test. The restore reported success, and put the other chain's store and network files into the home. The engine refuses such a store,
+**How it showed.** Found by a fresh reviewer of disks and backups. In a review, and then in a test. The restore reported success, and put the other chain's store and network files into the home. The engine refuses such a store,
 but the files stayed in `networks/` after the store had been deleted.
 
 **Cause.** Nothing compared the two network files.

@@ -1,6 +1,6 @@
 # Keys were added under a password that was not the home's
 
-**How it showed.** In a review, and then in two tests. A home's `keys/password` had been replaced by another, as when one home's backup of `keys/` is copied over another's.
+**How it showed.** Found by a fresh reviewer of disks and backups. In a review, and then in two tests. A home's `keys/password` had been replaced by another, as when one home's backup of `keys/` is copied over another's.
 `validator import` and `create` succeeded, and sealed their keys under it. An imported key would vote, so its export would be deleted. Putting the right password back, which is
 the remedy for the other keys, then locked the new one for good.
 

@@ -1,6 +1,6 @@
 # A store that has a disk of its own could not be restored
 
-**How it showed.** In a review, with the real program and `node/engine` as a link to another folder. Once that was emptied, a restore said `exists`. Once it was deleted, a restore read the whole backup,
+**How it showed.** Found by a fresh reviewer of disks and backups. In a review, with the real program and `node/engine` as a link to another folder. Once that was emptied, a restore said `exists`. Once it was deleted, a restore read the whole backup,
 and failed with `not a directory`. Deleting the link, as the message advises, puts the store on the home's disk, which an archive may fill. A mount point cannot be deleted at all.
 
 **Cause.** A restore made its draft beside the folder, and renamed that.

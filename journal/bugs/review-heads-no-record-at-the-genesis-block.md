@@ -1,6 +1,6 @@
 # A key with no record said `here` at the genesis block, however late that was
 
-**How it showed.** In a test of the core. A node whose key had no record started in slot 1,000, and heard one validator that had slept since the genesis block. It said `here`. With its word, stake that had slept could make over a third, and say that nothing is final.
+**How it showed.** Found by a reader of the fixes to heads. In a test of the core. A node whose key had no record started in slot 1,000, and heard one validator that had slept since the genesis block. It said `here`. With its word, stake that had slept could make over a third, and say that nothing is final.
 
 **Cause.** The genesis block has no rival, so a key with no record may notarize it. [The rule for `here`](promises-sleepers-beside-a-lost-home.md) shared that exception, though it is about where the key has been, and not about what it has signed.
 

@@ -1,6 +1,6 @@
 # A key that was taken out and copied back kept its old record
 
-**How it showed.** A key's file was taken out of its home by hand, and later put back. The home's record still passed for all that the key had signed, so it would not have sat out a stalled round in which it may have finalized elsewhere.
+**How it showed.** Found by a reader of the fixes to keys. A key's file was taken out of its home by hand, and later put back. The home's record still passed for all that the key had signed, so it would not have sat out a stalled round in which it may have finalized elsewhere.
 
 **Cause.** A key's mark named the record, and said nothing of the key's file.
 

@@ -1,6 +1,6 @@
 # A liar's late refusal ended a payment before the other nodes were heard
 
-**How it showed.** A liar was asked first. It showed signs of life for 3 s, and then called a whole batch `unfunded`. Both libraries gave the batch up at once, with the honest node unheard, so a payroll
+**How it showed.** Found by a fresh reviewer of the merchant's tools. A liar was asked first. It showed signs of life for 3 s, and then called a whole batch `unfunded`. Both libraries gave the batch up at once, with the honest node unheard, so a payroll
 could be held back on every run. A prompt liar did the same beside an honest node that was holding the batch for room. With a single transfer, a refusal after 1.4 s left the honest node 0.6 s, and in a backlog
 it needs a second to say `busy`. A late `included` hid a decline in the same way. And a liar ended a refund whenever the honest node was silent or syncing. The outcome was `unknown`, so nothing was paid twice.
 

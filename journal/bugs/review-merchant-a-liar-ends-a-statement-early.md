@@ -1,6 +1,6 @@
 # A liar's old block ended a statement early
 
-**How it showed.** Block 2 was named as the last, while a balance was proved at block 7. A statement with no end stopped at block 2, and was called proved. One that began after block 2 had no rows, and a wrong opening balance.
+**How it showed.** Found by a fresh reviewer of the merchant's tools. Block 2 was named as the last, while a balance was proved at block 7. A statement with no end stopped at block 2, and was called proved. One that began after block 2 had no rows, and a wrong opening balance.
 The guide says to take a statement before telling a customer that a payment never came. A liar that named a block a moment before the others had it, and then held it back, failed the statement.
 
 **Cause.** The end was the highest block that came whole within 2 s. An honest node that is busy, or has a large block to send, loses to a liar's old one. The end was then fetched just once.

@@ -1,6 +1,6 @@
 # On a pruned chain, a liar kept a block from being found by its time
 
-**How it showed.** The honest node kept the last fifth of the chain, and the block that was wanted lay within that. A liar served those blocks truly, and said `busy` of older ones. The Go search failed at once, and would on every try.
+**How it showed.** Found by a fresh reviewer of the merchant's tools. The honest node kept the last fifth of the chain, and the block that was wanted lay within that. A liar served those blocks truly, and said `busy` of older ones. The Go search failed at once, and would on every try.
 A statement needs that search, and so does `now` after a slow answer. A liar that said nothing cost a minute for each guess, in both libraries, which is all the time that a statement has.
 One node's `history_unavailable` could also end `webhooks` after an early restart.
 

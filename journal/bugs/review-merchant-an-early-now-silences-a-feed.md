@@ -1,6 +1,6 @@
 # A liar's early `now` silenced a feed for good
 
-**How it showed.** The honest node was busy for the first second. A liar said that nothing was final, so `now` was the beginning, which the honest node had pruned. The liar then said `busy` of the old blocks, or gave one every 20 s.
+**How it showed.** Found by a fresh reviewer of the merchant's tools. The honest node was busy for the first second. A liar said that nothing was final, so `now` was the beginning, which the honest node had pruned. The liar then said `busy` of the old blocks, or gave one every 20 s.
 The feed never came to a new payment, in either library. The guide said that an early `now` only brings older payments too.
 
 **Cause.** A feed passed over old blocks only once every node had said that it lacks them.

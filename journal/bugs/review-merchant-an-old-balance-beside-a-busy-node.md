@@ -1,6 +1,6 @@
 # Beside a busy or late node, a liar's old balance won
 
-**How it showed.** The honest node said `busy` once, or took 1.7 s. A liar gave a true proof from block 5. The client returned 10 as proved, and the finalized balance was 30. The libraries promise that one honest node makes a balance recent, or an error.
+**How it showed.** Found by a fresh reviewer of the merchant's tools. The honest node said `busy` once, or took 1.7 s. A liar gave a true proof from block 5. The client returned 10 as proved, and the finalized balance was 30. The libraries promise that one honest node makes a balance recent, or an error.
 
 **Cause.** Any proof started the 1.5 s that the other nodes have, and a node that failed was ignored.
 

@@ -1,6 +1,6 @@
 # Sixteen open transfers held up every later batch
 
-**How it showed.** Of 8,001 transfers, one in each batch stayed `pending`, as a liar can say of any from an empty wallet. The last transfer was never sent, in either library. The guide says that one that is refused holds up no other.
+**How it showed.** Found by a fresh reviewer of the merchant's tools. Of 8,001 transfers, one in each batch stayed `pending`, as a liar can say of any from an empty wallet. The last transfer was never sent, in either library. The guide says that one that is refused holds up no other.
 
 **Cause.** Sixteen batches could be under way, and each kept its place until its last transfer had an outcome.
 

@@ -19,4 +19,4 @@
 
 **Cost.** The Go client cannot pay a request whose reference is zero.
 
-**Tried against it.** The tester's script was run again.
+**Tried against it.** The tester's script was run again. Another got past the check of the payer with a key that could not be read, which is now an error too.
