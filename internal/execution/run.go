@@ -217,6 +217,7 @@ func (n *node) assemble(context.Context) (err error) {
 		ChainID: n.chain.ChainID(), MinFee: n.network.Genesis.MinFee, TransfersMax: n.Settings.Engine.PoolTransfers,
 		Clock: n.Clock, FS: n.FS, Dir: n.FS.PathJoin(n.Home.DataDir(home.EnginePart), "pool"),
 		Version: n.chain.Status().Head.Version, SyncChain: n.db.Sync,
+		Resent: func(id wire.Hash, t *ledger.Transfer) { n.txGossip.Resent(id, t) },
 		Unfinalized: func() uint64 {
 			if now := n.chain.Status(); now.Finalized != nil {
 				return now.Head.Height - min(now.Finalized.Height, now.Head.Height)

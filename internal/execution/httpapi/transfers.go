@@ -102,6 +102,8 @@ func (s *Server) offer(inquiries []*inquiry) {
 			fresh, submitted = append(fresh, q), append(submitted, checked[i])
 		} else if q.unsent = nil; q.status.Reason == rest.ReasonExpired {
 			s.Pool.NoteExpired(q.id, q.expiresAtMs) // So that asking by id gives the same verdict.
+		} else {
+			s.Pool.NoteResent(checked[i])
 		}
 	}
 	for i, err := range s.Pool.SubmitAll(submitted) {

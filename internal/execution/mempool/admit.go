@@ -93,10 +93,14 @@ func (p *Pool) CheckAll(transfers []*ledger.Transfer) ([]*Checked, []error) {
 func (p *Pool) SubmitAll(all []*Checked) []error {
 	nowMs, errs, taken := p.config.Clock.NowMs(), make([]error, len(all)), make([]savedTransfer, 0, len(all))
 	for i, c := range all {
-		if !p.adopt(c.id) {
+		known := p.adopt(c.id)
+		if !known {
 			if errs[i] = p.screen(&c.transfer, nowMs, 0); errs[i] == nil {
 				errs[i] = p.admit(&item{id: c.id, transfer: c.transfer, schedule: schedule{local: true}})
 			}
+		}
+		if known || errors.Is(errs[i], ErrKnown) {
+			p.NoteResent(c)
 		}
 		// A known one is written too, since whoever brought it first may not have got this far.
 		if errs[i] == nil || errors.Is(errs[i], ErrKnown) {
@@ -108,6 +112,13 @@ func (p *Pool) SubmitAll(all []*Checked) []error {
 		errs[i] = cmp.Or(errs[i], failure)
 	}
 	return errs
+}
+
+// NoteResent is for a client's transfer that is not submitted, since a block has it.
+func (p *Pool) NoteResent(c *Checked) {
+	if p.config.Resent != nil {
+		p.config.Resent(c.id, &c.transfer)
+	}
 }
 
 // adopt reports whether the pool knows the transfer. A relayed one counts as local from now on:

@@ -44,6 +44,8 @@ type Config struct {
 	Unfinalized func() uint64
 	// SyncChain returns once every block that the pool has heard of is on disk. It may be nil.
 	SyncChain func() error
+	// Resent hears of each transfer that a client sends when it is already waiting or included. It may be nil.
+	Resent func(wire.Hash, *ledger.Transfer)
 }
 
 // Pool is safe for concurrent use.

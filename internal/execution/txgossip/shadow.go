@@ -38,7 +38,7 @@ type source uint8
 const (
 	fromElsewhere source = iota // Or it has forgotten.
 	fromClient
-	fromRealChain // A peer that has handed off, and so the transfer needs no offering.
+	fromRealChain // A peer that has handed off, so the transfer needs no offering unless a client sends it too.
 )
 
 // buried is a transfer in one of a legacy node's blocks.
@@ -48,6 +48,7 @@ type buried struct {
 	expiresAtMs uint64
 	dueMs       uint64 // On the router's clock.
 	offers      uint8
+	resent      bool // See [Gossip.Resent].
 }
 
 // shadow is what a legacy node has buried. It is safe for concurrent use.
@@ -92,7 +93,7 @@ func (s *shadow) bury(b *buried) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	from, _ := s.sources.Peek(maphash.Bytes(s.seed, b.encoded))
-	if from == fromRealChain || s.byID[b.id] != nil {
+	if from == fromRealChain && !b.resent || s.byID[b.id] != nil {
 		return
 	}
 	if s.byID[b.id] = b; from == fromClient {
@@ -159,7 +160,15 @@ func newestAndLongestDue(all []*buried, nowMs uint64, count int) (due []*buried)
 	return slices.Concat(older[:count-len(newest)], newest)
 }
 
-// offerBuried runs until ctx ends. Before any peer has handed off it reads and holds nothing.
+// Resent takes a client's transfer that the node already had. A legacy node offers it from now on, wherever it came from,
+// since the peer that relayed it may have been cut off too. It does not go with the node's own, which a replay could then push out for free.
+func (r *Gossip) Resent(id wire.Hash, t *ledger.Transfer) {
+	if r.config.Legacy() && t.ExpiresAtMs >= r.config.Clock.NowMs() {
+		r.shadow.bury(&buried{id: id, encoded: wire.MustMarshal(t), expiresAtMs: t.ExpiresAtMs, dueMs: r.nowMs(), resent: true})
+	}
+}
+
+// offerBuried runs until ctx ends. Before any peer has handed off it reads and offers nothing.
 func (r *Gossip) offerBuried(ctx context.Context) {
 	read := map[wire.Hash]uint64{} // The blocks that have been read, and when.
 	for range await.Ticks(ctx, shadowEvery) {

@@ -38,7 +38,8 @@ func newMiner(t *testing.T, config p2p.Config, legacy bool, handedOff ...*miner)
 	m := &miner{node: &node{host: p2ptest.New(t, config)}}
 	m.balance.Store(balance)
 	var err error
-	if m.pool, err = mempool.Open(mempool.Config{TransfersMax: 200_000, FS: vfs.NewMem(), Dir: "pool"}, m); err != nil {
+	resent := func(id wire.Hash, t *ledger.Transfer) { m.Resent(id, t) }
+	if m.pool, err = mempool.Open(mempool.Config{TransfersMax: 200_000, FS: vfs.NewMem(), Dir: "pool", Resent: resent}, m); err != nil {
 		t.Fatal(err)
 	}
 	m.Gossip = New(Config{
@@ -162,6 +163,63 @@ func TestALegacyNodeOffersNeitherBeforeTheHandoffNorWhatCameFromTheRealChain(t *
 			t.Error("it holds one that has expired")
 		}
 	})
+}
+
+// afterLostRelay has a legacy node mine a transfer that came from an upgraded one, which then goes for good.
+// It reports whether another upgraded node comes to have it.
+func afterLostRelay(t *testing.T, beforeMining, afterMining step) (arrived bool) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		upgraded := newMiner(t, p2ptest.Config(), false)
+		upgraded.balance.Store(0) // So it misses the first sending.
+		p2ptest.Start(t, upgraded.host.Run)
+		legacy := newMiner(t, p2ptest.Config(upgraded.host), true, upgraded)
+		p2ptest.Start(t, legacy.host.Run)
+		p2ptest.Await(t, "it knows of the handoff", legacy.knowsOfHandoff)
+		transfer, id := lasting(1)
+		if err := legacy.receive(upgraded.host.ID(), pushing(wire.MustMarshal(&transfer))); err != nil {
+			t.Fatal(err)
+		}
+		p2ptest.Await(t, "it is taken", func() bool { return legacy.pool.Has(id) })
+		time.Sleep(time.Second)
+		beforeMining(t, legacy, transfer)
+		legacy.mine(transfer)
+		time.Sleep(3 * shadowEvery)
+		afterMining(t, legacy, transfer)
+		upgraded.balance.Store(balance)
+		upgraded.mine()
+		for i := 0; i < 30 && !arrived; i++ {
+			time.Sleep(time.Second)
+			arrived = upgraded.pool.Has(id)
+		}
+	})
+	return arrived
+}
+
+type step func(*testing.T, *miner, ledger.Transfer)
+
+func nothing(*testing.T, *miner, ledger.Transfer) {}
+
+func TestALegacyNodePassesOnAClientsTransferThoughAnUpgradedPeerHadRelayedIt(t *testing.T) {
+	resend := func(t *testing.T, legacy *miner, transfer ledger.Transfer) { legacy.submit(t, transfer) }
+	for name, steps := range map[string][2]step{"while it waits": {resend, nothing}, "once it is mined": {nothing, resend}} {
+		t.Run(name, func(t *testing.T) {
+			if !afterLostRelay(t, steps[0], steps[1]) {
+				t.Error("it is lost")
+			}
+		})
+	}
+}
+
+func TestKnownIssueALegacyNodeDoesNotPassOnANeighboursTransferThatAnUpgradedPeerHadRelayed(t *testing.T) {
+	var symptom error
+	if !afterLostRelay(t, nothing, func(t *testing.T, legacy *miner, transfer ledger.Transfer) {
+		if err := legacy.receive("neighbour", pushing(wire.MustMarshal(&transfer))); err != nil {
+			t.Error(err)
+		}
+	}) {
+		symptom = errors.New("the real chain never hears of it")
+	}
+	knownissue.Shows(t, symptom)
 }
 
 // buryNumbered buries one of a client's, and then many more.

@@ -1,0 +1,15 @@
+# A legacy node never passed on a client's retry that an upgraded peer had relayed first (partly open)
+
+**How it showed.** Found by the tester of the fixes to the mempool, on real processes. An upgraded node and a legacy miner were cut off together. The first took 20 transfers, relayed them, and died.
+The client sent them again to the miner, which said `pending`. The cut healed, and all 20 expired.
+
+**Cause.** A legacy node [offers what its blocks hold](review-gossip-a-shadow-block-buries-a-transfer.md), but not what came from a peer that has handed off. A client's sending of a known transfer did not change that.
+
+**Fix.** A legacy node offers every transfer that a client sends when it is already waiting or in a block. Those go with its neighbours' and not its own, since anyone can replay the real chain's transfers for free.
+
+**Test.** `TestALegacyNodePassesOnAClientsTransferThoughAnUpgradedPeerHadRelayedIt` in `txgossip`. Its control is `TestALegacyNodeOffersNeitherBeforeTheHandoffNorWhatCameFromTheRealChain`.
+What is left: `TestKnownIssueALegacyNodeDoesNotPassOnANeighboursTransferThatAnUpgradedPeerHadRelayed`.
+
+**Cost.** Within the same 45 MB, a legacy node now holds retries before the handoff too. Replays compete with its neighbours' transfers for room and for turns.
+
+**Tried against it.** The tester's script, on real processes. To offer all that came from the real chain was weighed, and would close what is left. But every legacy node of a busy network would then offer its 1,024 ids a second for nothing.
