@@ -66,6 +66,14 @@ func validatorCreateCommand() *cobra.Command {
 	return cmd
 }
 
+// asOf warns of an answer that may be old. It is not refused, since an operator looks for missing stake in a stall.
+func asOf(v admin.Validator) string {
+	if !v.Syncing {
+		return ""
+	}
+	return fmt.Sprintf(" (as of slot %d: the node is SYNCING)", v.FinalizedSlot)
+}
+
 func validatorStatusCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "status --home DIR", Short: "Show where validators stand on the finalized beacon chain", Args: cobra.NoArgs}
 	dir := homeFlag(cmd)
@@ -91,7 +99,7 @@ func validatorStatusCommand() *cobra.Command {
 			if v.WithdrawalSlot != 0 {
 				line += fmt.Sprintf(", paid out at slot %d", v.WithdrawalSlot)
 			}
-			lines = append(lines, line)
+			lines = append(lines, line+asOf(v))
 		}
 		return show(cmd, map[string]any{"validators": validators}, "%s", strings.Join(lines, "\n"))
 	}

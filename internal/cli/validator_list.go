@@ -49,7 +49,7 @@ func tabulate(validators []admin.Validator) string {
 		if s := v.Score; s != nil {
 			counts = fmt.Sprintf("%d\t%d of %d\t%s", s.Blocks, s.SlotsVoted, s.SlotsDue, s.Earned)
 		}
-		fmt.Fprintf(table, "%.*s…\t%s\t%s\t%s\n", shortKeyDigits, v.Key, stage, v.Stake, counts)
+		fmt.Fprintf(table, "%.*s…\t%s\t%s\t%s\n", shortKeyDigits, v.Key, stage+asOf(v), v.Stake, counts)
 	}
 	_ = table.Flush() // A builder cannot fail.
 	return strings.TrimSpace(text.String())

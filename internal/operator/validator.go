@@ -47,8 +47,12 @@ func LookUpValidators(ctx context.Context, dir home.Home, keys []bls.PublicKey) 
 		validators[i] = admin.Validator{Key: key, Stage: StageUnregistered}
 	}
 	if file.Beacon() != nil {
+		serving := isServing(ctx, dir) // This comes first, so that the answers are no older.
 		if err := fillUnregistered(ctx, dir, validators); err != nil {
 			return nil, err
+		}
+		for i := range validators {
+			validators[i].Syncing = !serving && validators[i].Stage != StageUnregistered
 		}
 	}
 	if !slices.ContainsFunc(validators, func(v admin.Validator) bool { return v.Stage == StageUnregistered }) {
@@ -98,6 +102,18 @@ func fillUnregistered(ctx context.Context, dir home.Home, validators []admin.Val
 		}
 	}
 	return nil
+}
+
+// isServing asks the engine, whose lease lapses by itself. A consensus process that has just been resumed may not know yet that it is behind.
+func isServing(ctx context.Context, dir home.Home) bool {
+	node, err := PublicAPI(dir)
+	if err != nil {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, nodePatience)
+	defer cancel()
+	status, err := node.Status(ctx)
+	return err == nil && !status.Syncing
 }
 
 // awaitServing returns the node's status once it is not syncing, or when the time is up.

@@ -120,3 +120,20 @@ func TestANodeThatHasNotCaughtUpDoesNotCallAKeyActive(t *testing.T) {
 		})
 	}
 }
+
+// The node was level once, and has since been frozen or cut off.
+func TestAStageThatASyncingNodeGivesIsMarkedAsSuch(t *testing.T) {
+	for _, syncing := range []bool{false, true} {
+		secret := bls.GenerateKey()
+		_, homes := newHomes(t, secret)
+		serveOn(t, homes[0].ConsensusSocket(), func(w http.ResponseWriter, _ *http.Request) {
+			_ = json.NewEncoder(w).Encode(admin.Validator{Key: secret.PublicKey(), Stage: "active"})
+		})
+		serveOn(t, homes[0].APISocket(), func(w http.ResponseWriter, _ *http.Request) {
+			_ = json.NewEncoder(w).Encode(rest.Status{Phase: rest.PhaseStaked, Syncing: syncing})
+		})
+		if found, err := LookUpValidators(t.Context(), homes[0], []bls.PublicKey{secret.PublicKey()}); err != nil || found[0].Syncing != syncing {
+			t.Errorf("syncing %t: got %+v, %v", syncing, found, err)
+		}
+	}
+}

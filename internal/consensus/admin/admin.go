@@ -56,6 +56,8 @@ type Validator struct {
 	Online         bool        `json:"online"` // Its vote has been seen lately.
 	Hosted         bool        `json:"hosted"` // Its key is on this node.
 	FinalizedSlot  beacon.Slot `json:"finalized_slot"`
+	// Syncing is added by the operator's commands, if the node was not serving its head when asked. The rest may then be old.
+	Syncing bool `json:"syncing,omitempty"`
 	// Score is given only for a hosted key.
 	Score *scorecard.Score `json:"score,omitempty"`
 }
