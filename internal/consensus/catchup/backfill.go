@@ -24,10 +24,15 @@ func (s *Syncer) backfillEras(ctx context.Context) {
 		}
 	}
 	for ctx.Err() == nil {
+		newest := s.config.Driver.View().Verifier.Newest().Era
 		from, first := s.config.Store.FirstMissingEra(), s.config.Driver.FirstCommittee()
-		above := s.config.Store.Eras(from, 1)
-		if len(above) == 0 || above[0].Closing.Era() == from {
+		if from >= newest {
 			return
+		}
+		gap := s.gapFrom(from)
+		if gap == nil {
+			await.Sleep(ctx, backfillPauseSlots*s.slot)
+			continue
 		}
 		if from > 0 {
 			var err error
@@ -35,16 +40,33 @@ func (s *Syncer) backfillEras(ctx context.Context) {
 				s.config.Store.Corrupt(err)
 			}
 		}
-		(&eraGap{Syncer: s, first: first, last: first, above: above[0]}).fill(ctx)
+		gap.first, gap.last = first, first
+		gap.fill(ctx)
 	}
 }
 
+// gapFrom returns nil while nothing shows where a walk must end, as when the operator has since removed the checkpoint.
+//
+// The checkpoint's own proof is part of the gap. The operator vouches for its block, but its signature may be damaged.
+func (s *Syncer) gapFrom(from beacon.Era) *eraGap {
+	above, trusted := s.config.Store.Eras(from, 1), s.config.Trusted
+	switch {
+	case trusted != nil && from < trusted.Era && (len(above) == 0 || above[0].Closing.Era() >= trusted.Era):
+		return &eraGap{Syncer: s, end: trusted.Era}
+	case len(above) > 0 && above[0].Closing.Era() > from:
+		return &eraGap{Syncer: s, end: above[0].Closing.Era(), above: above[0]}
+	}
+	return nil
+}
+
 // An eraGap is a run of eras whose proofs the store lacks. They can be verified only oldest first, and keys that have been
-// paid out could lead such a walk astray. So nothing is saved until it has reached validators who signed the proof above.
+// paid out could lead such a walk astray. So nothing is saved until it has reached the checkpoint's block,
+// or validators who signed the proof above.
 type eraGap struct {
 	*Syncer
 
-	above *beacon.EraProof
+	end   beacon.Era       // The first era past the gap.
+	above *beacon.EraProof // The proof of that era, or nil if the operator's checkpoint opens it.
 	// changes lead from the first set to the last. Whole proofs would take 100 KB each.
 	first, last *beacon.Committee
 	changes     []*beacon.EraChange
@@ -77,12 +99,12 @@ func (g *eraGap) fill(ctx context.Context) {
 // extend follows one peer's proofs, and returns nil if they close the gap.
 func (g *eraGap) extend(ctx context.Context, peer p2p.PeerID) error {
 	walk := &eraWalk{Syncer: g.Syncer, sources: []p2p.PeerID{peer}, past: true}
-	for end := g.above.Closing.Era(); g.last.Era < end; {
-		proofs, err := walk.next(ctx, g.last)
+	var final beacon.Header
+	for g.last.Era < g.end {
+		proofs, err := g.next(ctx, walk)
 		if err != nil {
 			return err
 		}
-		proofs = proofs[:min(len(proofs), int(end-g.last.Era))]
 		last, err := beacon.NewCommittee(proofs[len(proofs)-1].Next)
 		if err != nil {
 			return err
@@ -90,13 +112,28 @@ func (g *eraGap) extend(ctx context.Context, peer p2p.PeerID) error {
 		for i, set := 0, &g.last.Set; i < len(proofs); i, set = i+1, &proofs[i].Next {
 			g.changes = append(g.changes, proofs[i].ChangeFrom(set))
 		}
-		g.last = last
+		g.last, final = last, *proofs[len(proofs)-1].Closing.Final()
 	}
-	_, err := g.config.Checker.Era(g.last, g.above)
+	var err error
+	if g.above != nil {
+		_, err = g.config.Checker.Era(g.last, g.above)
+	} else if final != *g.config.Trusted.Closing.Final() {
+		err = errors.New("they do not lead to the checkpoint's block")
+	}
 	if err != nil {
 		g.last, g.changes = g.first, nil
 	}
 	return err
+}
+
+// next returns proofs that follow the last set. The gap's last comes alone, and is the operator's own if that verifies.
+func (g *eraGap) next(ctx context.Context, walk *eraWalk) ([]beacon.EraProof, error) {
+	left := int(g.end - g.last.Era)
+	if trusted := g.config.Trusted; left == 1 && g.above == nil && g.checkFinality(g.last, &trusted.Closing) == nil {
+		return []beacon.EraProof{{Closing: trusted.Closing, Next: trusted.Set}}, nil
+	}
+	proofs, err := walk.next(ctx, g.last)
+	return proofs[:min(len(proofs), max(1, left-1))], err
 }
 
 func (g *eraGap) save() {

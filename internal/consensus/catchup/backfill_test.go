@@ -1,12 +1,16 @@
 package catchup_test
 
 import (
+	"errors"
 	"reflect"
 	"testing"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/consensustest"
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 func TestANodeThatStartedFromACheckpointComesToHoldEveryEraProof(t *testing.T) {
@@ -16,9 +20,7 @@ func TestANodeThatStartedFromACheckpointComesToHoldEveryEraProof(t *testing.T) {
 		chain.Parent = nil
 		w.serve(&server{Chain: chain.GrowFinal(2600)})
 		c := w.join(consensustest.NewStore(t), w.trust(chain, 9))
-		if w.awaitLevel(c, chain); len(c.store.Eras(9, 1)) == 0 {
-			t.Error("it lacks the proof that its operator gave it")
-		}
+		w.awaitLevel(c, chain)
 		p2ptest.Await(t, "its engine has them all", func() bool { return c.engine.State().Eras == 10 })
 		if !reflect.DeepEqual(c.store.Eras(0, 100), chain.Store.Eras(0, 100)) {
 			t.Error("its proofs are not its peer's")
@@ -26,7 +28,57 @@ func TestANodeThatStartedFromACheckpointComesToHoldEveryEraProof(t *testing.T) {
 	})
 }
 
-// The honest peer has only the newest proof at first, so the node hears the forger alone.
+func TestADamagedSignatureInTheCheckpointIsNeverKept(t *testing.T) {
+	for name, later := range map[string]int{"its own block": 0, "a later block": 10, "a later era": 300} {
+		t.Run(name, func(t *testing.T) {
+			p2ptest.Bubble(t, func(t *testing.T) {
+				w := newWorld(t)
+				chain := w.chain()
+				for chain.Parent = nil; len(chain.Store.Eras(2, 1)) == 0; {
+					chain.GrowFinal(1)
+				}
+				w.serve(&server{Chain: chain.GrowFinal(later).Grow(30)})
+				trusted := w.trust(chain, 2)
+				trusted.Closing.Finalization.Signature[0] ^= 1
+				c := w.join(consensustest.NewStore(t), trusted)
+				w.awaitLevel(c, chain)
+				p2ptest.Await(t, "it has its peer's proofs", func() bool { return reflect.DeepEqual(c.store.Eras(0, 100), chain.Store.Eras(0, 100)) })
+			})
+		})
+	}
+}
+
+// The validators of era 0 sign a second ending, which names the true set of era 1.
+func TestKnownIssueAPaidOutSetPlantsAFalsePastBehindACheckpoint(t *testing.T) {
+	var symptom error
+	p2ptest.Bubble(t, func(t *testing.T) {
+		w := newWorld(t)
+		chain := w.chain()
+		chain.Parent = nil
+		chain.GrowFinal(1100)
+		forged := chain.Store.Eras(0, 1)[0]
+		header := *forged.Closing.Final()
+		header.Payload = wire.Hash{1}
+		forged.Closing.Certified, forged.Closing.Boundaries = header, nil
+		vote := &forged.Closing.Finalization
+		vote.Statement = header.Statement(beacon.Finalize)
+		seed, root := w.Genesis.State.Committees()[0].Seed, vote.Statement.Root(w.Core.Checker.BeaconID)
+		vote.Signature = consensustest.Stamp(wire.Sum("", seed[:], root[:]))
+		chain.Store.AddEras([]beacon.EraProof{*forged})
+		w.serve(&server{Chain: chain})
+		c := w.join(consensustest.NewStore(t), w.trust(chain, 3))
+		w.awaitLevel(c, chain)
+		for i := 0; i < 30 && symptom == nil; i++ {
+			time.Sleep(time.Second)
+			if held := c.store.Eras(0, 1); len(held) > 0 && *held[0].Closing.Final() == header {
+				symptom = errors.New("it holds a proof of a block that is no ancestor of its checkpoint")
+			}
+		}
+	})
+	knownissue.Shows(t, symptom)
+}
+
+// The honest peer has no proof, so the node hears the forger alone.
 func TestEraProofsThatDoNotLeadToTheCheckpointAreNotKept(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {
 		w := newWorld(t)
@@ -42,7 +94,7 @@ func TestEraProofsThatDoNotLeadToTheCheckpointAreNotKept(t *testing.T) {
 		c := w.join(consensustest.NewStore(t), w.trust(honest, 3))
 		w.awaitLevel(c, honest)
 		time.Sleep(10 * time.Second)
-		if held := c.store.Eras(0, 100); len(held) != 1 || c.syncer.Obstacle() != "" {
+		if held := c.store.Eras(0, 100); len(held) != 0 || c.syncer.Obstacle() != "" {
 			t.Errorf("it holds %d proofs, and says %q", len(held), c.syncer.Obstacle())
 		}
 	})

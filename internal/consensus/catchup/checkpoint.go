@@ -71,10 +71,7 @@ func (s *Syncer) takeOffer(
 	if done(); !needed {
 		return false, errNeedless
 	}
-	if trusted := s.config.Trusted; s.needsTrustedCheckpoint() { // Only now is it known to be of this chain.
-		s.config.Store.AddEras([]beacon.EraProof{{Closing: trusted.Closing, Next: trusted.Set}})
-	}
-	if checkpoint.Proof.Closing() {
+	if committee != nil && checkpoint.Proof.Closing() { // The signature in the operator's own has not been checked.
 		s.config.Store.AddEras([]beacon.EraProof{{Closing: *checkpoint.Proof, Next: checkpoint.State.Next().Set}})
 	}
 	// Once the driver has the job it will do it, so the outcome must be waited for.

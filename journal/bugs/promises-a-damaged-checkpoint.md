@@ -1,0 +1,14 @@
+# A checkpoint with a damaged signature was served as its era's proof, for good
+
+**How it showed.** Found by the tester of the fixes to era proofs, on real processes. One bit was wrong in the signature of `checkpoint.json`. The node served that proof, never got the earlier ones, and mending the file did not help.
+
+**Cause.** [The checkpoint was stored](promises-no-era-proofs-before-the-checkpoint.md), though a node cannot check its signature. The walk through the earlier eras was then judged by that signature.
+
+**Fix.** The file's proof is not stored until the walk has found the set to check it by. If it fails, a peer's is taken. The walk must end on the checkpoint's block. If the operator has removed the setting, it ends on the signers of the next proof held.
+
+**Test.** `TestADamagedSignatureInTheCheckpointIsNeverKept` in the consensus layer's `catchup`. Its control is `TestANodeThatStartedFromACheckpointComesToHoldEveryEraProof`, which no longer asks for the file's proof before the walk ends.
+
+**Cost.** The node serves the checkpoint's era only once the walk has ended, and never if no chosen peer has the earlier proofs.
+A node that starts from the checkpoint's own block still has the file's signature as that block's proof of finality. Those who are shown it check it, and the next finalized block takes over.
+
+**Tried against it.** The tester's script, on real processes, and a start from the checkpoint's own block, a later one, and a later era.
