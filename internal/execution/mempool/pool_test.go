@@ -351,6 +351,9 @@ func TestADrainedPayerLosesItsPlacesOnlyToThoseWhoWantThem(t *testing.T) {
 	b.balances[drained[0].Payer] = 1
 	b.tick()
 	b.wantHeld(drained...)
+	if b.waiting.doubts(drained[0].Payer) {
+		t.Error("the payer was audited, though there was no crowd")
+	}
 	others := b.fill(2, 5)
 	b.tick()
 	b.wantHeld(append(others, drained...)...)
