@@ -76,4 +76,22 @@ All the records of run 11 were judged again. The false alarm went, and nothing e
 
 `records` stands in for an old image of a disk by writing over the files in place. It now fails unless the record that it puts back is an old one, and `validator adopt` finds no key that this does not cover.
 
+## Transfers that one node alone has
+
+Run 14 called P23 held, and a tester's scripts broke it on the same commit. The rule was sound, but no scenario gave a lone node more than a few transfers, or spent money that was not yet final.
+`stranded` plays three of those cases in about two minutes. The same rule judges them: each must be final without being sent again, and has 60 s from the healing.
+
+| Case | Not final on `66f0cc8`, in two runs | With the fixes |
+|---|---|---|
+| A miner that is cut off across the handoff mines 3,000 transfers, and its fork loses | All | None |
+| Another, which validates too, mines a payment to a new account, and takes 17,000 from that account | All | None |
+| 80 new accounts are funded through a legacy miner, and each pays on at once | 13 and 7 | None |
+
+The third is a race, so a run could miss it. If a node does not take or mine what it is given, the scenario fails as incomplete. A kill during the change of fork is not played.
+
+**The rule on the suggested fee (P35) had to learn of it.** It took a record of up to 50,000 transfers to have no backlog. A scenario may now note when one begins and when its last transfer is final.
+From then until 4 s after its end the fee need only be at least the minimum, as in `flood`. No other scenario makes such a note.
+
+**The rule about a third of the stake [was replaced](bugs/checks-a-false-alarm-beside-a-small-neighbour.md),** after a false alarm like its sibling's. A second reader of the sibling found its exception too wide in one case, and that is mended too.
+
 **Still not played:** bids that are renewed and never paid; a hostile miner; and more of the libraries than the shop uses.

@@ -1,10 +1,10 @@
-// The rules about heads, tried on small made-up records: node --test test/promises/judge/rules.test.js
+// The rules about heads and one about fees, tried on small made-up records: node --test test/promises/judge/rules.test.js
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Facts } from "./facts.js";
 import { RULES } from "./rules.js";
 
-const [NO_QUORUM, STARTED, CONSENSUS_STARTED] = [/16 s after two thirds/, /^a node that has just started serves no head/, /consensus process has just started/];
+const [NO_QUORUM, NO_THIRD, STARTED, CONSENSUS_STARTED] = [/16 s after two thirds/, /16 s after it last heard/, /^a node that has just started serves no head/, /consensus process has just started/];
 const NAMES = ["a", "b", "c", "d", "e", "f", "g"];
 // Times are in seconds. Block n is made at second n, and the first is the terminal block.
 const CHAIN = Array.from({ length: 200 }, (_, height) => ({ height, hash: `${height}`, time_ms: height * 1000, kind: height ? "staked" : "work", transfers: [], withdrawals: [] }));
@@ -50,6 +50,25 @@ class Story {
     return this.#call(0, "a", "block", { ...block, view: "orphaned" }).#call(second, node, "status", { head: block });
   }
 
+  // The node calls a transfer included in a block of its own, which follows that block of the chain.
+  included(second, node, parent) {
+    const block = { height: parent + 1, hash: "fork", parent_hash: `${parent}`, kind: "staked", view: "head" };
+    return this.#call(0, "a", "block", { ...block, view: "orphaned" }).#call(second, node, "transfer", { status: "included", final: false, block });
+  }
+
+  pending(second, node) {
+    return this.#call(second, node, "transfer", { status: "pending", final: false });
+  }
+
+  note(second, type) {
+    this.#events.push({ type, at: second * 1000 });
+    return this;
+  }
+
+  suggests(second, fee) {
+    return this.#call(second, "a", "status", { min_fee: "2", suggested_fee: fee });
+  }
+
   ready(second, node) {
     return this.#call(second, node, "readyz", {});
   }
@@ -74,6 +93,8 @@ for (const [what, story, verdict] of [
   ["even the newest head, with no new neighbour", cutOff().head(85, "g", 85), false],
   ["its old head beside new neighbours", regrouped().head(86, "g", 60), false],
   ["its old fork beside new neighbours", regrouped().fork(86, "g", 60), false],
+  ["a block of its old fork, just before it has caught up", regrouped().head(86.2, "g", 85).included(86, "g", 60), false],
+  ["a block of its own on the new head, as including a transfer", regrouped().head(86, "g", 85).included(86.2, "g", 85), true],
   ["a head that its new neighbours had left for 5 s", regrouped().head(86, "g", 79), false],
   ["that it is ready, with its old head", regrouped().head(86, "g", 60).ready(86.2, "g"), false],
   ["that it is ready, and no head at about that time", regrouped().head(86, "g", 85).ready(90, "g"), false],
@@ -86,6 +107,23 @@ for (const [what, story, verdict] of [
   ["a head on either side of an even cut", new Story(60).cut(60, "efg").head(77, "a", 60), false],
 ]) test(`a node that is long without a quorum ${verdict ? "may" : "may not"} name ${what}`, () => assert.equal(story.judge(NO_QUORUM), verdict));
 
+// At 85 g is put beside e alone, so it has still not heard over a third.
+const paired = () => cutOff().cut(85, "eg", "f");
+
+for (const [what, story, verdict] of [
+  ["a head that it has from a new neighbour", paired().head(86, "g", 85), true],
+  ["a pending transfer, with that head", paired().head(86, "g", 85).pending(86.2, "g"), true],
+  ["a head with no new neighbour", cutOff().head(76.4, "g", 60), false],
+  ["even the newest head, with no new neighbour", cutOff().head(85, "g", 85), false],
+  ["a pending transfer, with no new neighbour", cutOff().pending(76.4, "g"), false],
+  ["its old head beside a new neighbour", paired().head(86, "g", 60), false],
+  ["its old fork beside a new neighbour", paired().fork(86, "g", 60), false],
+  ["a pending transfer, with its old head", paired().head(86, "g", 60).pending(86.2, "g"), false],
+  ["a pending transfer, and no head at about that time", paired().pending(86, "g"), false],
+  ["a head over 16 s after its neighbour's quorum", paired().head(101.4, "g", 85), false],
+  ["a head beside a neighbour that had heard over a third, but no quorum", new Story(60).cut(60, "cde", "fg").cut(85, "eg", "f", "cd").head(86, "g", 60), false],
+]) test(`a node that is long without a third ${verdict ? "may" : "may not"} vouch for ${what}`, () => assert.equal(story.judge(NO_THIRD), verdict));
+
 test("an engine that restarts 10 s after a cut may not serve its old fork", () => {
   assert.equal(cutOff().restart(70, "g", "engine").fork(71, "g", 60).judge(STARTED), false);
   assert.equal(cutOff().restart(61, "g", "engine").fork(62, "g", 60).judge(STARTED), true);
@@ -95,4 +133,12 @@ test("a consensus process that restarts 7 s after a cut may not lease its old he
   assert.equal(cutOff().restart(67, "g", "consensus").head(71.1, "g", 60).judge(CONSENSUS_STARTED), false);
   assert.equal(cutOff().restart(67, "g", "consensus").head(71, "g", 60).judge(CONSENSUS_STARTED), undefined);
   assert.equal(cutOff().restart(67, "a", "consensus").head(72, "a", 72).judge(CONSENSUS_STARTED), true);
+});
+
+test("a higher fee may be suggested only from the start of a backlog until 4 s after its end", () => {
+  const judge = (story) => story.judge(/with no backlog/);
+  const backlog = () => new Story(60).note(20, "backlog").note(40, "drained");
+  assert.deepEqual([19, 21, 44, 45].map((second) => judge(backlog().suggests(second, "3"))), [false, true, true, false]);
+  assert.equal(judge(backlog().suggests(30, "1")), false);
+  assert.equal(judge(new Story(60).suggests(30, "3")), false);
 });
