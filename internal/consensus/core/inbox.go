@@ -26,6 +26,8 @@ const (
 	successorsKept = 4
 	// gossipedKept is the same for gossiped openers on any parent. With those and the new fillers, the inbox still has room.
 	gossipedKept = 8
+	// linksMax bounds the orphans whose parents are remembered. A walk that is longer has to repeat itself.
+	linksMax = 4096
 )
 
 // inbox holds blocks that cannot enter the tree yet, and remembers recent proposals.
@@ -33,6 +35,15 @@ type inbox struct {
 	held     []heldBlock                  // By turn, so parents come first.
 	seen     map[beacon.Slot][]seenHeader // By the slot that they are dated.
 	fetching map[wire.Hash]bool           // Asked for in this slot.
+	// links outlast the blocks in held, so that a walk back through missing ancestors is made only once.
+	links map[wire.Hash]link
+	// stepped says that the long walks have had their step. See [Core.fetchChain].
+	stepped bool
+}
+
+type link struct {
+	parent wire.Hash
+	usedIn beacon.Slot
 }
 
 type seenHeader struct {
@@ -47,7 +58,7 @@ type heldBlock struct {
 }
 
 func newInbox() inbox {
-	return inbox{seen: make(map[beacon.Slot][]seenHeader), fetching: make(map[wire.Hash]bool)}
+	return inbox{seen: make(map[beacon.Slot][]seenHeader), fetching: make(map[wire.Hash]bool), links: make(map[wire.Hash]link)}
 }
 
 // find returns a held block, or nil.
@@ -143,6 +154,9 @@ func (c *Core) tryAdmit(hash wire.Hash, block *beacon.Block) (admitted bool, err
 		return false, err
 	}
 	c.trimForks()
+	if delete(c.inbox.links, hash); c.inbox.fetching[hash] {
+		c.inbox.stepped = false
+	}
 	c.out.Save.Blocks = append(c.out.Save.Blocks, block)
 	return true, nil
 }
@@ -261,6 +275,9 @@ func (c *Core) noteProposal(signed beacon.SignedHeader) (news bool) {
 
 // hold keeps a block until it can be admitted.
 func (c *Core) hold(hash wire.Hash, block *beacon.Block) {
+	if len(c.inbox.links) < linksMax {
+		c.inbox.links[hash] = link{parent: block.Header.Parent, usedIn: c.slot}
+	}
 	held := append(c.inbox.held, heldBlock{hash: hash, block: block, untilSlot: max(c.slot, block.Header.Slot) + heldSlots})
 	slices.SortStableFunc(held, func(a, b heldBlock) int { return cmp.Compare(a.block.Header.Turn(), b.block.Header.Turn()) })
 	if len(held) > heldMax {
@@ -366,7 +383,9 @@ func (c *Core) admitHeld() {
 func (c *Core) expireInbox() {
 	c.inbox.held = slices.DeleteFunc(c.inbox.held, func(h heldBlock) bool { return h.untilSlot < c.slot })
 	maps.DeleteFunc(c.inbox.seen, func(slot beacon.Slot, _ []seenHeader) bool { return slot+gossipSlots < c.slot })
+	maps.DeleteFunc(c.inbox.links, func(_ wire.Hash, l link) bool { return l.usedIn+gossipSlots < c.slot })
 	clear(c.inbox.fetching)
+	c.inbox.stepped = false
 }
 
 // requestMissing fetches only ancestors and certified blocks (rule 15, "Limits"). The certified come first:
@@ -381,9 +400,10 @@ func (c *Core) requestMissing() {
 	}
 	for _, h := range c.inbox.held {
 		if c.inbox.find(h.block.Header.Parent) == nil {
-			c.fetch(h.block.Header.Parent)
+			c.fetchChain(h.block.Header.Parent, h.block.Header.Slot)
 		}
 	}
+	c.inbox.stepped = true
 }
 
 // fetchCertified fetches a certified block, or the first that its chain lacks. That may be a block that we
@@ -392,17 +412,49 @@ func (c *Core) fetchCertified(statement beacon.Statement) {
 	if passed(&c.tree.root.header, statement) {
 		return
 	}
-	hash, block := statement.Block, c.inbox.find(statement.Block)
+	hash, block, childSlot := statement.Block, c.inbox.find(statement.Block), c.slot
 	for block != nil {
 		if parent := c.tree.nodes[block.Header.Parent]; parent != nil {
 			if c.certified(parent, block) != nil {
 				return // It waits only for its turn.
 			}
+			c.fetch(hash)
+			return
+		}
+		hash, block, childSlot = block.Header.Parent, c.inbox.find(block.Header.Parent), block.Header.Slot
+	}
+	c.fetchChain(hash, childSlot)
+}
+
+// fetchChain fetches a block, unless it lies on a walk that is too long for the inbox. It would then be dropped before
+// its ancestors came, and fetched again without end, on the line that catch-up needs to bring them as ranges.
+//
+// A long walk asks only for the lowest block that its chain is known to lack. It takes one step in each slot, and another
+// whenever a fetched block enters the tree. So it goes down slowly and comes up quickly, and no claim of a peer's stops it.
+func (c *Core) fetchChain(hash wire.Hash, childSlot beacon.Slot) {
+	// Seen from its lower end, a walk is long if it has left the news behind, and there have been more orphans than fit.
+	_, steps := c.lowestMissing(hash, heldMax)
+	if long := steps == heldMax || childSlot+gossipSlots < c.slot && len(c.inbox.links) > heldMax; !long {
+		c.fetch(hash)
+	} else if !c.inbox.stepped {
+		lowest, _ := c.lowestMissing(hash, linksMax)
+		c.fetch(lowest)
+	}
+}
+
+// lowestMissing follows links down from a block, to one whose parent is unknown or in the tree. They are kept for longer.
+func (c *Core) lowestMissing(hash wire.Hash, stepsMax int) (lowest wire.Hash, steps int) {
+	for ; steps < stepsMax; steps++ {
+		l, known := c.inbox.links[hash]
+		if !known {
 			break
 		}
-		hash, block = block.Header.Parent, c.inbox.find(block.Header.Parent)
+		if c.inbox.links[hash] = (link{parent: l.parent, usedIn: c.slot}); c.tree.nodes[l.parent] != nil {
+			break
+		}
+		hash = l.parent
 	}
-	c.fetch(hash)
+	return hash, steps
 }
 
 func (c *Core) fetch(hash wire.Hash) {

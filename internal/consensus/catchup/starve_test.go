@@ -1,0 +1,88 @@
+//go:build slow
+
+package catchup_test
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/consensus/core"
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+)
+
+const threeEpochs = 96 * time.Second
+
+// healBusyCut has four nodes meet the one node of the other side of a cut, which serves at the default pace. It has made
+// a full filler in three slots of five, and goes on doing so. The result is how long it took until one of the four was
+// level with it, or five minutes.
+func healBusyCut(t *testing.T, cut time.Duration, gossip bool) (took time.Duration) {
+	const slot, patience, takers = 2 * time.Second, 5 * time.Minute, 4
+	p2ptest.Bubble(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.Core.Clock = beacon.Clock{GenesisMs: uint64(time.Now().Add(-cut - 10*slot).UnixMilli()), SlotMs: 2000}
+		healedIn := beacon.Slot(10 + cut/slot)
+		theirs := w.chain().GrowFinal(10)
+		for theirs.Alter = fillWithMemos; theirs.Slot <= healedIn+beacon.Slot(patience/slot); {
+			theirs.Slot += 2
+			theirs.Grow(3)
+		}
+		next := slices.IndexFunc(theirs.Blocks, func(block *beacon.Block) bool { return block.Header.Slot > healedIn })
+		var head atomic.Pointer[beacon.Block]
+		head.Store(theirs.Blocks[next-1])
+
+		hosts := comeback{servers: 1, returners: takers}.hosts()
+		// With a proxy, which it never dials, the server does not take its callers to be on its own machine.
+		hosts[0].Proxy, hosts[0].BulkBytesPerSecond = "127.0.0.1:1", home.DefaultSettings().Engine.ServeMbitS*1e6/8
+		source := w.serve(&server{Chain: theirs, host: p2ptest.New(t, hosts[0]), claim: func(status *core.Status) {
+			status.Head = head.Load().Header
+		}})
+		var nodes []*client
+		for _, config := range hosts[1:] {
+			config.BootNodes = p2ptest.Config(w.boot...).BootNodes
+			nodes = append(nodes, w.joinAs(config, w.chain().GrowFinal(10).Store, nil))
+		}
+		level := func(c *client) bool { return c.store.Link(head.Load().Header.Parent) != nil }
+		for ; took < patience && !slices.ContainsFunc(nodes, level); took += slot {
+			time.Sleep(slot)
+			if block := theirs.Blocks[next]; block.Header.Slot <= healedIn+beacon.Slot(took/slot)+1 {
+				head.Store(block)
+				next++
+				for _, c := range nodes {
+					if gossip {
+						_, _ = c.syncer.Gossiped(t.Context(), source.host.ID(), block)
+					}
+				}
+			}
+		}
+	})
+	t.Logf("it took %v", took)
+	return took
+}
+
+// Each gossiped filler of the other side is an orphan, whose ancestors are fetched by hash beside the ranges.
+func TestFetchesByHashDoNotStarveTheCatchUpAfterABusyCut(t *testing.T) {
+	if healBusyCut(t, 300*time.Second, true) > threeEpochs {
+		t.Error("no node had the other side's chain in three epochs")
+	}
+}
+
+// The control. It is the slower, since a server lets some answers by hash pass its cap.
+func TestRangesAloneCloseTheGapOfABusyCut(t *testing.T) {
+	if healBusyCut(t, 300*time.Second, false) > 2*threeEpochs {
+		t.Error("no node had the other side's chain in six epochs")
+	}
+}
+
+func TestKnownIssueTheFillersOfABusyCutTakeOverThreeEpochsToFetch(t *testing.T) {
+	var symptom error
+	if took := healBusyCut(t, 20*time.Minute, true); took > threeEpochs {
+		symptom = fmt.Errorf("no node had the other side's chain for %v", took)
+	}
+	knownissue.Shows(t, symptom)
+}
