@@ -27,9 +27,10 @@ const (
 	buriedMax = 1 << 17
 	// ownOffersMax leaves a quarter of a list for the transfers of legacy neighbours, who may have no other way out.
 	ownOffersMax = 3 * idsMax / 4
-	// A transfer is offered at once, after buriedDelayMs, after twice that, and from then on after four times that.
-	buriedDelayMs, buriedDoublingsMax = 5000, 2
-	sourcesMax                        = 1 << 16
+	// A transfer is offered at once, and then every buriedDelayMs. That does not grow, since in a row of payments that fund
+	// each other only one passes with each offer. It is over wantLasts, or the peer would sit on the list.
+	buriedDelayMs = 4000
+	sourcesMax    = 1 << 16
 )
 
 // source is where a legacy node first had a transfer from.
@@ -47,8 +48,7 @@ type buried struct {
 	encoded     []byte
 	expiresAtMs uint64
 	dueMs       uint64 // On the router's clock.
-	offers      uint8
-	resent      bool // See [Gossip.Resent].
+	resent      bool   // See [Gossip.Resent].
 }
 
 // shadow is what a legacy node has buried. It is safe for concurrent use.
@@ -138,7 +138,7 @@ func (s *shadow) takeDue(nowMs uint64) (ids []wire.Hash) {
 	defer s.mu.Unlock()
 	own := newestAndLongestDue(s.own, nowMs, ownOffersMax)
 	for _, b := range slices.Concat(own, newestAndLongestDue(s.others, nowMs, idsMax-len(own))) {
-		b.dueMs, b.offers = nowMs+buriedDelayMs<<b.offers, min(b.offers+1, buriedDoublingsMax)
+		b.dueMs = nowMs + buriedDelayMs
 		ids = append(ids, b.id)
 	}
 	return ids

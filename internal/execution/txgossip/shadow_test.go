@@ -254,6 +254,29 @@ func TestEveryBuriedTransferHasItsTurnInListsOfABoundedSize(t *testing.T) {
 	}
 }
 
+// hopsWithin counts a buried transfer's offers. Each lets the real chain take one more of a row of payments that fund each other.
+func hopsWithin(seconds uint64) (hops int) {
+	s, _ := buryNumbered(0, true)
+	for second := range seconds {
+		hops += len(s.takeDue(1000 * second))
+	}
+	return hops
+}
+
+func TestABuriedTransferIsOfferedNoLessOftenAsItWaits(t *testing.T) {
+	if first, all := hopsWithin(20), hopsWithin(300); all != 15*first || all < 60 {
+		t.Errorf("%d offers in 20 s, and %d in five minutes", first, all)
+	}
+}
+
+func TestKnownIssueALongRowOfDependentPaymentsOutlastsItsLifeAtALegacyNode(t *testing.T) {
+	var symptom error
+	if hopsWithin(300) < 150 {
+		symptom = errors.New("the real chain could take one with each block, but is not offered them so often")
+	}
+	knownissue.Shows(t, symptom)
+}
+
 func TestOthersTransfersDoNotMakeALegacyNodeForgetItsClients(t *testing.T) {
 	s, first := buryNumbered(buriedMax, false)
 	if !slices.Contains(s.takeDue(0), first) || len(s.byID) > buriedMax {
