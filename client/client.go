@@ -135,6 +135,7 @@ func (c *Client) ChainID() wire.Hash {
 
 // ready says whether this client could tell a true verdict from a false one. A network file from
 // before the validators were known passes: transfers can still be mined, and none is called final.
+// So does an old checkpoint if the file says that they have left, since nothing can renew it.
 func (c *Client) ready() error {
 	if c.trusting {
 		return nil
@@ -142,10 +143,11 @@ func (c *Client) ready() error {
 	if c.verifier == nil {
 		return ErrNoTrust
 	}
-	if err := c.verifier.Ready(); !errors.Is(err, receipt.ErrNoValidators) {
-		return err
+	err := c.verifier.Ready()
+	if errors.Is(err, receipt.ErrNoValidators) || errors.Is(err, receipt.ErrStale) && c.network.Handoff.Deserted {
+		return nil
 	}
-	return nil
+	return err
 }
 
 // renew is [Client.ready] for a call that may check no finalization, as none does before the handoff, and so would

@@ -11,6 +11,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/receipt"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
@@ -133,6 +134,35 @@ func TestAFeedWhoseFileHasNoValidatorsEndsAtTheHandoff(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAnOldCheckpointStopsNoMinedPaymentOnceTheValidatorsHaveLeft(t *testing.T) {
+	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+		old := func(deserted bool) func(*Config) {
+			return func(c *Config) {
+				file := *c.Network
+				file.Handoff = &network.Handoff{Beacon: file.Beacon(), Deserted: deserted}
+				c.Network, c.Now = &file, func() time.Time { return time.UnixMilli(1).Add(file.CheckpointLifetime()) }
+			}
+		}
+		r, order := v.Valid[0], Order{Payee: shop, Amount: 5}
+		mined := saying(rest.TransferStatus{ID: r.ID, Status: rest.Included, Block: &r.Block}).with(inPhase(rest.PhaseWork))
+		if _, err := v.connect(t, old(false), mined).Sign(ctx, payer, order); !errors.Is(err, receipt.ErrStale) {
+			t.Errorf("control, while they are there: %v", err)
+		}
+		c := v.connect(t, old(true), mined)
+		_, signErr := c.Sign(ctx, payer, order)
+		if _, err := c.Include(ctx, r.Transfer); err != nil || signErr != nil {
+			t.Errorf("once they have left: %v, and %v", signErr, err)
+		}
+		c = v.connect(t, old(true), saying(statusOf(&r)).with(inPhase(rest.PhaseStaked)))
+		if _, err := c.Sign(ctx, payer, order); !errors.Is(err, receipt.ErrStale) {
+			t.Errorf("if they handed off after all: %v", err)
+		}
+		if status, err := c.Settle(ctx, r.Transfer); err == nil || status.Final {
+			t.Errorf("their receipt was believed: %v", status)
+		}
+	})
 }
 
 // The liar is quick to say that no era has closed.

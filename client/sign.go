@@ -69,8 +69,10 @@ func (c *Client) Sign(ctx context.Context, signer Signer, order Order) (ledger.T
 	if err := c.renew(ctx); err != nil {
 		return ledger.Transfer{}, err
 	}
-	if c.verifier != nil && c.network.Beacon() == nil && c.pastHandoff(ctx) {
-		return ledger.Transfer{}, fmt.Errorf("the handoff is over, and no outcome could be proved: %w", c.verifier.Ready())
+	if c.verifier != nil {
+		if err := c.verifier.Ready(); err != nil && c.pastHandoff(ctx) {
+			return ledger.Transfer{}, fmt.Errorf("the handoff is over, and no outcome could be proved: %w", err)
+		}
 	}
 	least, suggested, err := c.fees(ctx, order)
 	if err != nil {

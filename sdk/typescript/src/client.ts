@@ -3,7 +3,14 @@ import { decodeAddress } from "./address.js";
 import type { Account, FeedEntry, Receipt, Status, Transfer } from "./api.js";
 import { settleAll, type SettleAllOptions } from "./batch.js";
 import { fromDecimal, fromHex } from "./bytes.js";
-import { ensure, InvalidReceiptError, NoValidatorsError, OtherEraError, UnavailableError } from "./errors.js";
+import {
+  ensure,
+  InvalidReceiptError,
+  NoValidatorsError,
+  OtherEraError,
+  StaleCheckpointError,
+  UnavailableError,
+} from "./errors.js";
 import { follow, type FollowOptions } from "./feed.js";
 import { HEDGE_DELAY_MS, Nodes } from "./nodes.js";
 import { chainIdOf, type NetworkFile } from "./receipt/network.js";
@@ -82,7 +89,7 @@ export class Client {
   async sign(signer: Signer, order: Order | string, signal?: AbortSignal): Promise<Transfer> {
     await this.#ready(signal);
     const best = await this.status(signal);
-    if (this.verifier && !this.#network?.handoff?.beacon && best.phase === "staked") {
+    if (this.verifier && best.phase === "staked" && (await this.verifier.ready().then(() => false, Boolean))) {
       // One node's word must stop no payment. If all agree, no outcome could be proved, and this throws.
       const ranked = await this.#nodes.ranked(signal, HEDGE_DELAY_MS);
       if (ranked.every(({ status }) => (status ?? best).phase === "staked")) await this.verifier.ready();
@@ -241,6 +248,7 @@ export class Client {
 
   /**
    * A network file from before the validators were known passes: transfers can be mined, and none is called final.
+   * So does an old checkpoint if the file says that they have left, since nothing can renew it.
    * Before the handoff no call checks a finalization, so the checkpoint is renewed here.
    */
   async #ready(signal: AbortSignal | undefined): Promise<void> {
@@ -249,7 +257,8 @@ export class Client {
       "give the client the network file, so that the nodes' answers can be proved; or, if they are your own, trustNodes",
     );
     await this.verifier?.renew(this.#nodes.all, signal).catch((error: unknown) => {
-      if (!(error instanceof NoValidatorsError)) throw error;
+      const deserted = error instanceof StaleCheckpointError && this.#network?.handoff?.deserted === true;
+      if (!(error instanceof NoValidatorsError || deserted)) throw error;
     });
   }
 }

@@ -955,3 +955,18 @@ test("a legacy node does not say where now is while another is away", async (t) 
     assert.equal(await now({ legacy, away }), "6-0");
   }
 });
+
+test("an old checkpoint stops no mined payment once the validators have left", async (t) => {
+  const during = virtualTime(t);
+  const { withdrawal_delay_slots: slots, slot_ms: slotMs } = network.handoff!.beacon!;
+  const old = (node: Script, deserted: boolean) => {
+    const file = { ...network, handoff: { ...network.handoff, deserted } };
+    return connect({ node }, { network: file, now: () => slots * slotMs }).client;
+  };
+  const mined: Script = { status: { phase: "work" }, answer: say({ status: "included", final: false, block: {} }) };
+  await assert.rejects(during(old(mined, false).sign(signer, order)), sdk.StaleCheckpointError);
+  assert.equal((await during(old(mined, true).pay(signer, order, { until: "included" }))).status, "included");
+  const late = old({ status: { phase: "staked" }, answer: reject(applied) }, true);
+  await assert.rejects(during(late.sign(signer, order)), sdk.StaleCheckpointError);
+  assert.equal((await during(late.settle(applied.transfer, { timeoutMs: 5000 }))).status, "unknown");
+});

@@ -16,7 +16,7 @@ export interface NetworkFile {
     deposits?: { payer: string; amount: string; memo?: string }[];
     filler?: { count: number; balance: string };
   };
-  handoff?: { beacon?: BeaconGenesis };
+  handoff?: { beacon?: BeaconGenesis; deserted?: boolean };
   checkpoint_lifetime_ms?: number;
   currency?: { unit: string; decimals: number };
 }
