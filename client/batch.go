@@ -3,6 +3,7 @@ package client
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -267,7 +268,8 @@ func (n Node) streamBatch(
 			var e rest.BatchEvent
 			if left--; left < 0 || json.Unmarshal(data, &e) != nil || e.Index < 0 || e.Index >= len(transfers) ||
 				e.Status == nil && e.Problem == nil {
-				return errors.New("its stream is not that of this batch")
+				// A stream that is cut may end in half a line.
+				return cmp.Or(lines.Err(), errors.New("its stream is not that of this batch"))
 			}
 			each(e)
 		}

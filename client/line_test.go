@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"slices"
@@ -272,6 +273,39 @@ func TestAPayrollIsDeliveredOnASlowLine(t *testing.T) {
 		}
 		t.Run(name, func(t *testing.T) { simulate(t, play) })
 	}
+}
+
+// Only a timeout gives the node more time for the next call.
+func TestAStreamThatIsCutInsideAnEventHasTimedOutAndIsNoLie(t *testing.T) {
+	for text, want := range map[string]bool{":\n\n": true, `data: {"ind`: true, "data: {\"ind\n\n": false} {
+		simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+			node := fake{answer: func(r *http.Request) any {
+				stream, w := io.Pipe()
+				context.AfterFunc(r.Context(), func() { _ = w.CloseWithError(r.Context().Err()) })
+				go func() { _, _ = io.WriteString(w, text) }()
+				return stream
+			}}
+			err := v.connect(t, nil, node).nodes[0].SubmitBatch(ctx, make([]ledger.Transfer, 1), pollWait, true, nil)
+			if err == nil || errors.Is(err, context.DeadlineExceeded) != want {
+				t.Errorf("after %q: %v", text, err)
+			}
+		})
+	}
+}
+
+func TestKnownIssueOnASlowDownlinkAPayrollIsSentToEachNodeManyTimes(t *testing.T) {
+	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+		const count, nodes = 500, 4
+		var sent atomic.Int64
+		node := batching(func(ledger.Transfer) any { sent.Add(1); return statusOf(&v.Valid[0]) })
+		c := v.connect(t, newLine(250, 100_000).trusting, slices.Repeat([]fake{node}, nodes)...)
+		settleAll(within(t, 10*time.Minute), t, c, slices.Repeat([]ledger.Transfer{v.Valid[0].Transfer}, count)...)
+		var err error
+		if sent.Load() > count*nodes {
+			err = fmt.Errorf("%d transfers were sent %d times to %d nodes", count, sent.Load(), nodes)
+		}
+		knownissue.Shows(t, err)
+	})
 }
 
 func TestALiarsRefusalEndsNoBatchThatWaitsForTheUplink(t *testing.T) {
