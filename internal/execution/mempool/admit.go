@@ -157,11 +157,24 @@ func (p *Pool) AddRemote(transfers []ledger.Transfer) []error {
 		return errs
 	}
 	defer p.release(ids, fresh)
+	defer p.noteRefused(transfers, ids, errs)
 	funded, refused := p.checkFunds(transfers, fresh, errs)
 	if !p.verifyAndAdmit(transfers, ids, funded, errs) {
 		p.verifyAndAdmit(transfers, ids, refused, errs) // A forgery may have been counted against their payers' money.
 	}
 	return errs
+}
+
+// noteRefused serves [Pool.Needless]. An included transfer may have emptied its payer's account, and so be refused as unfunded.
+// No signature need have been checked, since the id covers the expiry.
+func (p *Pool) noteRefused(transfers []ledger.Transfer, ids []wire.Hash, errs []error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for i, err := range errs {
+		if errors.Is(err, errLongIncluded) || errors.Is(err, ErrUnfunded) {
+			p.refused.put(p.waiting.key(ids[i]), transfers[i].ExpiresAtMs)
+		}
+	}
 }
 
 // checkFunds refuses, before their signatures are checked, the transfers that [Pool.admit] would refuse for their

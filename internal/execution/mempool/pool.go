@@ -23,6 +23,8 @@ const (
 	includedGenerationMax = 4 * ledger.TransfersMax
 	expiredGenerationMax  = 1 << 16
 	outboxMax             = ledger.TransfersMax
+	// refusedGenerationMax is as many as a legacy node offers.
+	refusedGenerationMax = 1 << 17
 )
 
 // Ledger is what the pool asks of the head chain. It never asks while holding its own lock.
@@ -65,6 +67,7 @@ type Pool struct {
 	checking   map[wire.Hash]uint64 // Fingerprints of the signatures that some caller is verifying now.
 	included   *recent[uint64]      // Fingerprints of the signatures lately included in the head chain, by the ids' keys.
 	expired    *recent[wire.Hash]   // The expiries of transfers that left unincluded.
+	refused    *recent[uint64]      // The expiries of relayed transfers that may be long included, by the ids' keys.
 	funds      funds
 	returning  map[*ledger.Block]bool // From [Pool.SaveOrphans] until [Pool.HeadMoved].
 	outbox     []ledger.Transfer
@@ -99,6 +102,7 @@ func Open(config Config, head Ledger) (*Pool, error) {
 		returning: map[*ledger.Block]bool{},
 		included:  newRecent[uint64](includedGenerationMax),
 		expired:   newRecent[wire.Hash](expiredGenerationMax),
+		refused:   newRecent[uint64](refusedGenerationMax),
 	}
 	p.minFee.Store(uint64(config.MinFee))
 	p.followVersion(config.Version)
@@ -142,6 +146,16 @@ func (p *Pool) Has(id wire.Hash) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.has(id)
+}
+
+// Needless reports whether a transfer that a peer offers is known to be waiting or included. The chain can be asked only
+// with the expiry, so one from long ago is fetched once. It is asked each time, since a reorg may have undone the inclusion.
+func (p *Pool) Needless(id wire.Hash) bool {
+	p.mu.Lock()
+	has := p.has(id)
+	expiresAtMs, refused := p.refused.get(p.waiting.key(id))
+	p.mu.Unlock()
+	return has || refused && p.ledger.Includes(id, expiresAtMs)
 }
 
 func (p *Pool) has(id wire.Hash) bool {

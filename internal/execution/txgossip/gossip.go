@@ -44,7 +44,7 @@ type Pool interface {
 	Outbox() <-chan struct{}
 	TakeOutbox() []ledger.Transfer
 	TakeOverdue() []wire.Hash
-	Has(id wire.Hash) bool
+	Needless(id wire.Hash) bool
 	Get(id wire.Hash) (ledger.Transfer, bool)
 	Submitted(count int) []wire.Hash
 }

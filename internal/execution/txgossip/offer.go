@@ -76,12 +76,12 @@ func (r *Gossip) receiveOffer(from p2p.PeerID, ids []wire.Hash) {
 			r.wants.Send(from, encodeIDs(ids))
 		}
 	}
-	now, later := r.claim(slices.DeleteFunc(ids, r.config.Pool.Has))
+	now, later := r.claim(slices.DeleteFunc(ids, r.config.Pool.Needless))
 	if want(now); len(later) > 0 {
 		select {
 		case <-r.done:
 		case <-time.After(wantLasts + rand.N(wantLasts)):
-			want(slices.DeleteFunc(later, r.config.Pool.Has))
+			want(slices.DeleteFunc(later, r.config.Pool.Needless))
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
 	"github.com/larchmont-pay/larchmont/internal/execution/mempool"
@@ -24,14 +25,15 @@ import (
 // miner is a node with a chain, in which everyone has the same balance.
 type miner struct {
 	*node
-	balance atomic.Uint64
+	balance     atomic.Uint64
+	includesAll atomic.Bool
 
 	mu     sync.Mutex
 	blocks [][]ledger.Transfer
 }
 
 func (m *miner) TipBalance(ledger.Address) ledger.Amount { return ledger.Amount(m.balance.Load()) }
-func (m *miner) Includes(wire.Hash, uint64) bool         { return false }
+func (m *miner) Includes(wire.Hash, uint64) bool         { return m.includesAll.Load() }
 
 // newMiner returns an upgraded node, or a legacy one that takes those others to have handed off. Its host has not started.
 func newMiner(t *testing.T, config p2p.Config, legacy bool, handedOff ...*miner) *miner {
@@ -163,6 +165,40 @@ func TestALegacyNodeOffersNeitherBeforeTheHandoffNorWhatCameFromTheRealChain(t *
 			t.Error("it holds one that has expired")
 		}
 	})
+}
+
+func TestALongIncludedTransferIsFetchedOnceUnlessAReorgUndoesIt(t *testing.T) {
+	for name, left := range map[string]uint64{"its payer has money": balance, "its payer has none left": 0} {
+		t.Run(name, func(t *testing.T) {
+			p2ptest.Bubble(t, func(t *testing.T) {
+				upgraded := newMiner(t, p2ptest.Config(), false)
+				upgraded.balance.Store(left)
+				upgraded.includesAll.Store(true)
+				p2ptest.Start(t, upgraded.host.Run)
+				legacy := newMiner(t, p2ptest.Config(upgraded.host), true, upgraded)
+				p2ptest.Start(t, legacy.host.Run)
+				transfer, id := lasting(1)
+				legacy.mine(transfer)
+				came := func() (times float64) {
+					for _, counter := range []prometheus.Counter{upgraded.count.duplicates, upgraded.count.refused} {
+						alone := prometheus.NewRegistry()
+						alone.MustRegister(counter)
+						families, _ := alone.Gather()
+						times += families[0].GetMetric()[0].GetCounter().GetValue()
+					}
+					return times
+				}
+				p2ptest.Await(t, "it is fetched", func() bool { return came() > 0 })
+				if time.Sleep(20 * time.Second); came() != 1 {
+					t.Errorf("it came %v times", came())
+				}
+				upgraded.includesAll.Store(false)
+				upgraded.balance.Store(balance)
+				upgraded.mine()
+				p2ptest.Await(t, "it is fetched again", func() bool { return upgraded.pool.Has(id) })
+			})
+		})
+	}
 }
 
 // afterLostRelay has a legacy node mine a transfer that came from an upgraded one, which then goes for good.
