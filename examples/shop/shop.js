@@ -1,7 +1,8 @@
 // A shop that sells one thing. Usage: node shop.js ADDRESS WEBHOOK_SECRET_FILE ORDERS_FOLDER
 import { Client } from "@larchmont/sdk";
 import { createHash, randomBytes } from "node:crypto";
-import { existsSync, readdirSync, readFileSync, rmSync } from "node:fs";
+import { readFileSync, rmSync } from "node:fs";
+import { readdir } from "node:fs/promises";
 import { createServer } from "node:http";
 import { join } from "node:path";
 import { text } from "node:stream/consumers";
@@ -71,7 +72,7 @@ async function hear({ type, data }) {
 }
 
 async function retryPostponed() {
-  const names = existsSync(postponedFolder) ? readdirSync(postponedFolder) : [];
+  const names = await readdir(postponedFolder).catch(() => []); // There is none yet, or no file can be opened just now.
   for (const name of names.filter((name) => name.endsWith(".json"))) {
     try {
       await fulfil(load(join(postponedFolder, name)));

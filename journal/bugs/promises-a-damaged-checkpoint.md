@@ -12,3 +12,4 @@
 A node that starts from the checkpoint's own block still has the file's signature as that block's proof of finality. Those who are shown it check it, and the next finalized block takes over.
 
 **Tried against it.** The tester's script, on real processes, and a start from the checkpoint's own block, a later one, and a later era.
+The tester of this fix then did the same with a wrong bit in the header, which needs no keys to see. Such a file is now refused at the start (`TestACheckpointWhoseHeaderIsDamagedIsRefused`).

@@ -11,3 +11,4 @@
 **Cost.** Orders can ship out of turn. Whoever has stolen the webhook secret can leave events there that are tried for ever.
 
 **Tried against it.** A kill while an order was postponed, and the test of a stolen secret.
+The tester of this fix crashed the shop by using up its file descriptors, since listing the postponed orders could throw. It now tries again, and `shop.test.ts` has that case.

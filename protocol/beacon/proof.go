@@ -30,6 +30,14 @@ func (p *FinalityProof) Closing() bool { return p.Certified.Boundary.Reached() }
 
 // Finality verifies a proof against the set of its era. On success [FinalityProof.Final] is final.
 func (c Checker) Finality(committee *Committee, p *FinalityProof) error {
+	if err := p.CheckShape(); err != nil {
+		return err
+	}
+	return c.Certificate(committee, &p.Finalization)
+}
+
+// CheckShape checks that the vote and the headers belong together, which takes no keys.
+func (p *FinalityProof) CheckShape() error {
 	if p.Finalization.Statement != p.Certified.Statement(Finalize) {
 		return fmt.Errorf("%s is not the finalization of block %s", p.Finalization.Statement, p.Certified.Ref())
 	}
@@ -37,7 +45,7 @@ func (c Checker) Finality(committee *Committee, p *FinalityProof) error {
 	if boundary.IsZero() != (len(p.Boundaries) == 0) || !boundary.IsZero() && p.Final().Hash() != boundary {
 		return errors.New("a proof holds its era's boundary header exactly when the certified block is past it")
 	}
-	return c.Certificate(committee, &p.Finalization)
+	return nil
 }
 
 // EraProof leads from one era's set to the next.

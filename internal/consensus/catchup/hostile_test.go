@@ -136,6 +136,20 @@ func (w *world) trust(chain *consensustest.Chain, closed beacon.Era) *catchup.Tr
 	return trusted
 }
 
+func TestACheckpointWhoseHeaderIsDamagedIsRefused(t *testing.T) {
+	chain := consensustest.NewNetwork(t, 0).NewChain(t, consensustest.NewStore(t))
+	for chain.Parent = nil; len(chain.Store.Eras(0, 1)) == 0; {
+		chain.GrowFinal(1)
+	}
+	proof := chain.Store.Eras(0, 1)[0]
+	for _, damaged := range []bool{false, true} {
+		if _, err := catchup.NewTrusted(proof); err != nil != damaged {
+			t.Errorf("damaged is %t, and it ended with %v", damaged, err)
+		}
+		proof.Closing.Certified.StateRoot[0] ^= 1
+	}
+}
+
 func TestTheOperatorsCheckpointLeadsIntoAnEraThatHasFinalizedNothing(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {
 		w := newWorld(t)

@@ -25,7 +25,7 @@ type Trusted struct {
 // NewTrusted takes an era proof on trust. It checks only that the proof agrees with itself.
 func NewTrusted(proof *beacon.EraProof) (*Trusted, error) {
 	committee, err := beacon.NewCommittee(proof.Next)
-	if err != nil {
+	if err = errors.Join(err, proof.Closing.CheckShape()); err != nil {
 		return nil, err
 	}
 	if committee.Hash() != proof.Closing.Final().Boundary.NextSet {

@@ -108,3 +108,17 @@ test("an order with a pruned receipt holds up no other, and ships later", { time
   await start();
   while (!(await shipped(old))) await sleep(50, undefined, { signal: t.signal });
 });
+
+// As when it has no descriptor left. Here a file is in the folder's place.
+test("the shop stays up when it cannot list its postponed orders", { timeout: 30_000 }, async (t) => {
+  const dir = mkdtempSync(join(tmpdir(), "shop-"));
+  writeFileSync(join(dir, "secret"), `whsec_${randomBytes(32).toString("base64")}`);
+  writeFileSync(join(dir, "network.json"), JSON.stringify(receipts.network));
+  writeFileSync(join(dir, "postponed"), "");
+  const env = { PORT: "0", LARCHMONT_NODE: "http://127.0.0.1:1", LARCHMONT_NETWORK: join(dir, "network.json") };
+  const args = [inRepository("examples/shop/shop.js"), receipts.valid[0]!.transfer.payer, join(dir, "secret"), dir];
+  const shop = spawn(process.execPath, args, { env });
+  t.after(() => (shop.kill(), rmSync(dir, { recursive: true })));
+  await Promise.race([once(shop, "exit"), once(shop.stdout, "data").then(() => sleep(1000))]);
+  assert.equal(shop.exitCode, null);
+});
