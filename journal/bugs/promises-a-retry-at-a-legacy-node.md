@@ -13,3 +13,4 @@ What is left: `TestKnownIssueALegacyNodeDoesNotPassOnANeighboursTransferThatAnUp
 **Cost.** Within the same 45 MB, a legacy node now holds retries before the handoff too. Replays compete with its neighbours' transfers for room and for turns.
 
 **Tried against it.** The tester's script, on real processes. To offer all that came from the real chain was weighed, and would close what is left. But every legacy node of a busy network would then offer its 1,024 ids a second for nothing.
+The tester of this fix found that a cut-off node also kept every transfer that it refused, so free junk pushed out real ones. Only one that it has now counts (`TestOnlyATransferThatTheNodeHasCountsAsSentAgain`).

@@ -73,6 +73,7 @@ type node struct {
 	serial  atomic.Uint64
 	spec    *huma.OpenAPI
 	stop    context.CancelFunc
+	resent  atomic.Int64 // Transfers that were sent again.
 }
 
 type options struct {
@@ -118,7 +119,8 @@ func startNode(t *testing.T, change func(*options)) *node {
 		OnHeadChange: func(move chain.HeadChange) { waiting.HeadMoved(move.Dropped, move.Added) },
 	})
 	n.check(err)
-	waiting, err = mempool.Open(mempool.Config{ChainID: ledgerChain.ChainID(), MinFee: 1, TransfersMax: o.poolMax, Clock: now, FS: fs, Dir: "pool"}, ledgerChain)
+	waiting, err = mempool.Open(mempool.Config{ChainID: ledgerChain.ChainID(), MinFee: 1, TransfersMax: o.poolMax, Clock: now, FS: fs, Dir: "pool",
+		Resent: func(wire.Hash, *ledger.Transfer) { n.resent.Add(1) }}, ledgerChain)
 	n.check(err)
 	n.Chain = ledgerChain
 	n.Server = New(Config{

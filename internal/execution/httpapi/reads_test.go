@@ -125,6 +125,22 @@ func TestTheCauseOfSyncingReachesClientsFromBothLayers(t *testing.T) {
 	}
 }
 
+// A legacy node keeps offering such a transfer. One that it has refused has passed no check, and costs its sender nothing.
+func TestOnlyATransferThatTheNodeHasCountsAsSentAgain(t *testing.T) {
+	n := workNode(t, nil)
+	included, _ := n.sign(nil)
+	n.post(included, "")
+	n.mine()
+	if n.post(included, ""); n.resent.Load() != 1 {
+		t.Fatalf("an included transfer counted %d times", n.resent.Load())
+	}
+	n.Chain.SetPeering(false, readiness.Reason{})
+	refused, _ := n.sign(func(t *ledger.Transfer) { t.Amount++ })
+	if n.post(refused, "").wantProblem(503, rest.CodeSyncing); n.resent.Load() != 1 {
+		t.Error("a refused transfer counted")
+	}
+}
+
 func TestOperatorsSeeTheHandoffComing(t *testing.T) {
 	n := workNode(t, nil)
 	n.mine()

@@ -102,7 +102,7 @@ func (s *Server) offer(inquiries []*inquiry) {
 			fresh, submitted = append(fresh, q), append(submitted, checked[i])
 		} else if q.unsent = nil; q.status.Reason == rest.ReasonExpired {
 			s.Pool.NoteExpired(q.id, q.expiresAtMs) // So that asking by id gives the same verdict.
-		} else {
+		} else if q.err == nil {
 			s.Pool.NoteResent(checked[i])
 		}
 	}
