@@ -108,13 +108,14 @@ func Open(config Config, head Ledger) (*Pool, error) {
 	p.followVersion(config.Version)
 	p.funds = newFunds(p.waiting.key)
 	var lapsed []*item
+	ended := map[wire.Hash]bool{} // Those whose expiry is the journal's last word on them.
 	var err error
-	p.journal, err = openJournal(config.FS, config.Dir, config.ChainID, func(r *record) { lapsed = append(lapsed, p.restore(r)...) })
+	p.journal, err = openJournal(config.FS, config.Dir, config.ChainID, func(r *record) { lapsed = append(lapsed, p.restore(r, ended)...) })
 	if err != nil {
 		return nil, err
 	}
 	for _, e := range lapsed {
-		if _, held := p.waiting.find(e.id); held == nil && !p.full() {
+		if _, held := p.waiting.find(e.id); held == nil && !ended[e.id] && !p.full() {
 			p.reinsert(e)
 		}
 	}
@@ -283,13 +284,14 @@ func (p *Pool) HeadMoved(removed, added []blocktree.Contents) {
 	for _, contents := range added {
 		p.include(contents.Block, contents.IDs)
 	}
-	returned := p.takeBack(orphans)
+	returned, expired := p.takeBack(orphans)
 	for _, contents := range removed {
 		p.doubtPayees(contents.Block)
 		delete(p.returning, contents.Block)
 	}
 	p.mu.Unlock()
 	p.journal.append(returned)
+	p.journal.appendExpired(expired)
 }
 
 // doubtPayees doubts all whom an orphaned block may have given their money, until the next audit has read their balances.
@@ -384,13 +386,14 @@ func (p *Pool) mayBeDrained(payer ledger.Address) bool {
 // But the money may also exist only on the fork that was left, so a payer who had nothing else waiting is
 // doubted until its balance has been read, and displaces only the doubted.
 // Each counts as local, since the pool no longer knows which came from its own clients.
-func (p *Pool) takeBack(orphans []*item) (returned []savedTransfer) {
+func (p *Pool) takeBack(orphans []*item) (returned []savedTransfer, expired []savedExpiry) {
 	offerMs, passedMs := p.uptimeMs()+orphanOfferDelayMs, p.passedMs()
 	for _, e := range orphans {
 		e.offerAt, e.local = tenthsOf(offerMs), true
 		newcomer := p.waiting.held(e.transfer.Payer).count == 0
 		if e.transfer.ExpiresAtMs < passedMs {
 			p.expired.put(e.id, e.transfer.ExpiresAtMs)
+			expired = append(expired, savedExpiry{ID: e.id, ExpiresAtMs: e.transfer.ExpiresAtMs})
 		} else if !p.has(e.id) && (!newcomer || !p.fullOfTrusted()) && p.reinsert(e) {
 			if newcomer {
 				p.waiting.doubtAfresh(e.transfer.Payer)
@@ -398,7 +401,7 @@ func (p *Pool) takeBack(orphans []*item) (returned []savedTransfer) {
 			returned = append(returned, savedTransfer{Local: true, Transfer: e.transfer})
 		}
 	}
-	return returned
+	return returned, expired
 }
 
 // passedMs is the time that both the chain and the clock have reached. Either alone may be far ahead.
@@ -442,13 +445,16 @@ func (p *Pool) reinsert(e *item) bool {
 //
 // The journal also has transfers that have left the pool, so more may ask for a place than there are. Each fee counts
 // as it did when it came, so that the same ones give way. Those that have lapsed by the clock, which may be wrong,
-// are returned, to have whatever room is left.
-func (p *Pool) restore(r *record) (lapsed []*item) {
+// are returned, to have whatever room is left, unless they are in ended once all is read. Such a one would expire
+// a second time, and push newer expiries out.
+func (p *Pool) restore(r *record, ended map[wire.Hash]bool) (lapsed []*item) {
 	for _, gone := range r.Expired {
 		p.expired.put(gone.ID, gone.ExpiresAtMs)
+		ended[gone.ID] = true
 	}
 	for _, saved := range r.Transfers {
 		e := &item{id: saved.Transfer.ID(p.config.ChainID), transfer: saved.Transfer, schedule: schedule{local: saved.Local}}
+		delete(ended, e.id)
 		if _, held := p.waiting.find(e.id); held != nil {
 			held.local = held.local || e.local
 			continue

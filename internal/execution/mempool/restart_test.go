@@ -160,3 +160,83 @@ func TestAFloodOfExpiriesDoesNotGrowTheJournalForEver(t *testing.T) {
 		t.Errorf("the journal's segments were %d, %d and %d; want one rewrite", first, second, b.journal.segments[0])
 	}
 }
+
+// expiryRoutes are the ways in which a transfer that is in the journal expires.
+var expiryRoutes = map[string]func(*bench, []ledger.Transfer){
+	"waiting": func(b *bench, transfers []ledger.Transfer) {
+		for _, transfer := range transfers {
+			b.mustSubmit(transfer)
+		}
+		b.nowMs += 200_000
+		b.HeadMoved(nil, b.block())
+		b.tick()
+	},
+	"orphaned": func(b *bench, transfers []ledger.Transfer) {
+		fork := b.block(transfers...)
+		b.HeadMoved(nil, fork)
+		if err := b.SaveOrphans(fork); err != nil {
+			b.t.Fatal(err)
+		}
+		b.nowMs += 200_000
+		b.HeadMoved(fork, b.block())
+	},
+}
+
+func TestARestartDoesNotPutOldExpiriesBeforeNewerOnes(t *testing.T) {
+	idOf := func(n int) wire.Hash { return wire.Hash{byte(n), byte(n >> 8), byte(n >> 16)} }
+	for route, expire := range expiryRoutes {
+		for name, c := range map[string]struct {
+			late    int
+			restart bool
+		}{
+			"control":                    {2*expiredGenerationMax - 5, false},
+			"the old are still known":    {2*expiredGenerationMax - 15, true},
+			"the old are just forgotten": {2*expiredGenerationMax - 5, true},
+			"the old are long forgotten": {3*expiredGenerationMax - 15, true},
+		} {
+			t.Run(route+", "+name, func(t *testing.T) {
+				fs := vfs.NewMem()
+				b := newBench(t, 10, fs)
+				old := make([]ledger.Transfer, 10)
+				for i := range old {
+					old[i] = b.unsigned(1)
+				}
+				expire(b, old)
+				for n := range c.late {
+					b.NoteExpired(idOf(n), 1)
+				}
+				if c.restart {
+					b.open(b.config, fs)
+				}
+				b.HeadMoved(nil, b.block())
+				b.tick()
+				for n := c.late - expiredGenerationMax; n < c.late; n++ {
+					if _, known := b.Expiry(idOf(n)); !known {
+						t.Fatalf("an expiry is forgotten that only %d have followed", c.late-1-n)
+					}
+				}
+			})
+		}
+	}
+}
+
+// The clock and the head may both have been ahead when it expired.
+func TestATransferThatIsTakenAgainAfterItsExpiryOutlivesARestartWithAFastClock(t *testing.T) {
+	for _, rewritten := range []bool{false, true} {
+		fs := vfs.NewMem()
+		b := newBench(t, 10, fs)
+		again := b.unsigned(1)
+		expiryRoutes["waiting"](b, []ledger.Transfer{again})
+		b.nowMs = startMs
+		b.HeadMoved(nil, b.block())
+		b.mustSubmit(again)
+		if rewritten {
+			if err := b.journal.rewrite(b.snapshot); err != nil {
+				t.Fatal(err)
+			}
+		}
+		b.nowMs += 200_000
+		b.open(b.config, fs)
+		b.wantHeld(again)
+	}
+}

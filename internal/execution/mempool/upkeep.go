@@ -182,7 +182,18 @@ func (p *Pool) auditAll() {
 // snapshot writes all that a restart should find, a record at a time. What it leaves out may be in a block that
 // the chain has not yet saved, and that no other node has. So it ends by syncing the chain.
 func (p *Pool) snapshot(write func(*record)) error {
-	// These come first, so that a transfer which returns meanwhile is in one list or the other.
+	// Expiries come first, or one would end a transfer that has been taken again since. Any that comes meanwhile is appended.
+	p.mu.Lock()
+	var expired []savedExpiry
+	for id, expiresAtMs := range p.expired.all() {
+		expired = append(expired, savedExpiry{ID: id, ExpiresAtMs: expiresAtMs})
+	}
+	p.mu.Unlock()
+	for chunk := range slices.Chunk(expired, recordItemsMax) {
+		write(&record{Expired: chunk})
+	}
+
+	// These come before the waiting, so that a transfer which returns meanwhile is in one list or the other.
 	p.mu.Lock()
 	returning := slices.Collect(maps.Keys(p.returning))
 	p.mu.Unlock()
@@ -201,17 +212,6 @@ func (p *Pool) snapshot(write func(*record)) error {
 	}
 	if len(r.Transfers) > 0 {
 		write(&r)
-	}
-
-	// These come last, so that a transfer which expires meanwhile is in one list or the other.
-	p.mu.Lock()
-	var expired []savedExpiry
-	for id, expiresAtMs := range p.expired.all() {
-		expired = append(expired, savedExpiry{ID: id, ExpiresAtMs: expiresAtMs})
-	}
-	p.mu.Unlock()
-	for chunk := range slices.Chunk(expired, recordItemsMax) {
-		write(&record{Expired: chunk})
 	}
 	if p.config.SyncChain == nil {
 		return nil
