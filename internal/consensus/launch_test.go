@@ -98,3 +98,15 @@ func TestKnownIssueKeysWithNoRecordThatAreOffAtTheGenesisDoNotLaunch(t *testing.
 	})
 	knownissue.Shows(t, symptom)
 }
+
+// To the nodes this is a launch. Their keys may have signed at the true one, in homes that are lost.
+func TestKnownIssueKeysWithNoRecordLaunchAgainOnASlowClockThatRunsThroughTheGenesis(t *testing.T) {
+	var symptom error
+	launchScene(t, func(c *cluster, m *machine) {
+		time.Sleep(10 * time.Minute)
+		if m.stepped.Store(-int64(9*time.Minute + 10*time.Second)); c.launches() {
+			symptom = errors.New("they have finalized from the genesis block, nine minutes after it")
+		}
+	})
+	knownissue.Shows(t, symptom)
+}

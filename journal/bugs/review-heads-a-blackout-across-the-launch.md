@@ -15,3 +15,4 @@
 Its tester showed that a key's own `here` then lets it sign: two nodes that had lost their homes, and run for 4 s on a slow clock, finalized a second beacon chain. A slashable vote is worse than a wait for operators.
 `TestARunOnASlowClockLetsNoKeySignAtTheGenesisBlockLater` keeps that out. Two rules without a clock were weighed, and not built. An export from before any beacon genesis can be imported again after a home is lost.
 And a file that plans no handoff may be an old one, as that of stake which has slept since genesis would be.
+A slow clock that runs through the genesis still passes for the launch, as it always has. To end that, every launch with such keys would need `validator adopt`.

@@ -12,3 +12,4 @@
 
 **Tried against it.** The tester of this fix still got that answer, for 39 of 160 blocks, where one peer of 13 held the path: only six were asked. All now are, six at a time, and the answer is `busy` unless each has said no
 (`TestARenewalIsRefusedOnlyOnceEveryPeerHasSaidNo`). So one silent peer makes it `busy` for a path that nobody has.
+A third tester got it while the only holder was `syncing`. Such a peer now says that it is busy (`TestAPeerThatIsSyncingHasNotSaidThatItLacksAPath`).

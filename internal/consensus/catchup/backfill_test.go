@@ -85,7 +85,9 @@ func TestEraProofsThatDoNotLeadToTheCheckpointAreNotKept(t *testing.T) {
 		honest, forged := w.chain(), w.chain()
 		honest.Parent, forged.Parent, forged.Slot = nil, nil, 1
 		honest.GrowFinal(1100)
-		forged.GrowFinal(900)
+		for len(forged.Store.Eras(3, 1)) == 0 { // So that its own history ends the checkpoint's era.
+			forged.GrowFinal(1)
+		}
 		late := *honest
 		late.Store = consensustest.NewStore(t)
 		late.Store.Restart(honest.Status().Finalized, honest.Tip())

@@ -3,6 +3,7 @@ package history
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -13,6 +14,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/execution/peers"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
+	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -96,11 +98,13 @@ func (e *Exchange) servePath(_ context.Context, _ p2p.PeerID, encoded []byte) ([
 	if err := decode(encoded, &request); err != nil {
 		return nil, err
 	}
-	path, err := e.Chain.ProveAncestor(request.Height, request.Under)
-	if err != nil {
+	leaf, _, err := e.Chain.ProveAncestry(request.Height)
+	if errors.Is(err, readiness.ErrSyncing) { // A refusal would say that we lack it.
+		return nil, p2p.ErrBusy
+	} else if err != nil {
 		return nil, err
 	}
-	leaf, _, err := e.Chain.ProveAncestry(request.Height)
+	path, err := e.Chain.ProveAncestor(request.Height, request.Under)
 	if err != nil {
 		return nil, err
 	}

@@ -16,10 +16,12 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/internal/execution/peers"
+	"github.com/larchmont-pay/larchmont/internal/lab/race"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
+	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/merkle"
 	"github.com/larchmont-pay/larchmont/protocol/receipt"
@@ -253,11 +255,25 @@ func TestARenewalIsRefusedOnlyOnceEveryPeerHasSaidNo(t *testing.T) {
 		for range 10 { // They are asked in random order.
 			p2ptest.Await(t, "it has the path", func() bool {
 				_, _, err := exchange.BorrowAncestry(t.Context(), 2)
-				if !errors.Is(err, blocktree.ErrBusy) { // On the real clock a busy machine can use up its time.
+				if !race.Detector || !errors.Is(err, blocktree.ErrBusy) { // On the real clock a busy machine can use up its time.
 					must(t, err)
 				}
 				return err == nil
 			})
+		}
+	})
+}
+
+func TestAPeerThatIsSyncingHasNotSaidThatItLacksAPath(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		source, blocks := newArchive(t, 150)
+		node := fromSnapshot(t, source, blocks)
+		source.Halt("it serves nothing, as after a restart")
+		if _, _, err := source.ProveAncestry(2); !errors.Is(err, readiness.ErrSyncing) {
+			t.Fatalf("it is not syncing: %v", err)
+		}
+		if _, _, err := join(t, node, join(t, source).Host).BorrowAncestry(t.Context(), 2); !errors.Is(err, blocktree.ErrBusy) {
+			t.Error(err)
 		}
 	})
 }
