@@ -28,3 +28,48 @@ Nobody has attacked those two mends. One suspicion is in no other entry: two pie
 
 One fix was kept though it opened a graver bug. A quorum that boots far behind its last block now follows its first step ahead, and so finalizes the future if that step is wrong.
 That takes a blackout, no clock battery and a bad time source, and a reboot with a bad time source already does the same. The halt that it ended took only the first two.
+
+## Fresh reviews, and testers on real processes
+
+Four reviewers who had seen no list read consensus, catching up, disks and the merchant's tools, and each found four to seven bugs. The known issues that still had a fix to try were each given one.
+The fix for a slow boot, above, was undone.
+
+### Testers on real processes
+
+Three testers then had the brief, the promises and the known bugs, and nothing else. A find counted only on the unchanged programs, each its own process, with a control.
+They found 21 bugs on a commit where [the check of the promises](promises.md) found only its known one. Most took plain use, or one ordinary fault.
+
+| Tester | Finds | The worst |
+|---|---|---|
+| The core | 6 | Four ways to lose transfers that a node had called `pending`: after a cut, a reorg, a kill in a reorg, and through a legacy miner |
+| Clients | 9 | `webhooks --cursor` overwrote a key. Feeds and batches never moved on a slow line. A merchant could not pay two weeks after the beacon genesis |
+| The operator's tools | 6 | A node that began from a checkpoint proved nothing to most merchants. An archive never found another. A restored node threw its week away |
+
+None of them saw a fork, a final block reverted, or a transfer paid twice by the chain.
+
+Each fix then went to a new tester for half an hour, on real processes again. All but the last, who had twenty minutes for the fix to fetches by hash, are in this table, and each found something.
+
+| Fixes to | Mended | Left as known issues |
+|---|---|---|
+| Heads and catching up | A woken peer said that it served | A short pause behind a cut. A blackout across the launch |
+| The ledger and disks | Refunds were rewritten without end. A refunded key was called deposited. A refused file stayed in place. Keys under two passwords | The fetch of a long fork |
+| Consensus and keys | **After a busy cut, fetches by hash starved the catch-up, and finality did not return.** That was older than the fixes | The fetch of ten minutes' fillers |
+| Webhooks, history and the operator's commands | Some URLs were starved. A pruned gap took five minutes. Only six peers were asked for a path | Ten servers that hang in turn |
+| Era proofs and the launch | A damaged checkpoint was served. A resumed node gave an old stage unmarked. A slow clock could get keys slashed | A false past from a set that is paid out |
+| The mempool and deep rivals | A retry at a legacy node was lost. A row of payments expired. Final transfers were sent for ever | Orphans beyond the mempool's size. A row of over 60 |
+| The client libraries | A far feed fell behind. A legacy node fixed `now`. A refused first run counted as begun. Merchants were locked out once validators had left | A payroll on a slow downlink |
+| Expiries, backups and the shop | A restart forgot some expiries. The shop crashed without file descriptors | |
+| The mends above | A legacy node kept all that it refused. A damaged header passed. A syncing peer counted as a no. Two tests had become weaker | A second launch on a slow clock |
+
+Three fixes were undone because what they opened was worse: [a wait for a twin's second vote](bugs/review-keys-a-twin-that-was-heard-once.md), [passing over a liar's blocks](bugs/review-merchant-a-feed-skips-what-its-nodes-hold.md),
+and [a mark for the launch](bugs/review-heads-a-blackout-across-the-launch.md). So was [a longer wait for the deepest rivals](bugs/ledger-a-long-cut-waits-after-its-fetch.md), which slowed an honest cut.
+
+**No tester has tried** the mends of the last two rows, those to the mempool's row but for the retry, or the last two to the libraries.
+
+**Seen, and not traced or not tried:**
+- After a busy cut across the handoff, one engine rolled back nine times, and the wait for the first rollback varied from 57 to 102 s.
+- Moving a key between two hosts that had voted in a stalled round delayed finality by 10 s.
+- Two liars who work together might hold up a live feed, by the time that a node is given alone.
+- A kill in a rewrite of the mempool's journal, or an eviction, might still push out newer expiries.
+- Forging or dripping peers against the fetch of old era proofs, and against an archive that asks strangers.
+- Replaying days of full blocks on a narrow line, which an ordinary node now prefers to a snapshot.

@@ -12,19 +12,31 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [A notarized block that nobody has](core-C1-a-notarized-block-that-nobody-has.md)
 - [Rival notarizations pushed out the one that gave the position](core-C1b-rival-notarizations.md)
 - [Catching up from one honest peer took hours](core-C2-busy-ends-a-pursuit.md)
+- [A long cut across the threshold held finality for minutes after it healed (partly open)](ledger-a-long-cut-waits-after-its-fetch.md)
+- [SIGTERM did not end the check of a beacon genesis](ledger-a-stop-waits-for-the-check-of-a-genesis.md)
+- [A proposer could draw votes without limit, and have honest nodes ban each other](review-core-a-flood-of-notarizes.md)
 - [A machine that is put back after a shared fast clock takes itself for a twin (open)](review-core-a-machine-put-back-after-a-fast-clock.md)
 - [An overlong era counts as 4,096 slots (no bug)](review-core-an-overlong-era-counts-as-4096-slots.md)
 - [Backups gave way to a rank that had already sent an invalid opener](review-core-backups-give-way-to-invalid-openers.md)
 - [Backups waited twice for a first rank's invalid openers](review-core-backups-wait-twice-for-invalid-openers.md)
 - [Double-signed openers took every place that the inbox keeps](review-core-double-signed-openers-fill-the-inbox.md)
-- [Forged payloads take each turn of a needed rival (open)](review-core-forged-payloads-take-a-rivals-turns.md)
+- [After a busy cut, fetches by hash starved the catch-up (partly open)](review-core-fetches-by-hash-starve-the-catch-up.md)
+- [Forged payloads took each turn of a needed rival](review-core-forged-payloads-take-a-rivals-turns.md)
+- [Forks could push out a chain that was half fetched](review-core-forks-push-out-a-half-fetched-chain.md)
+- [Forks can push a suspect chain out of the queue for the engine (no halt found)](review-core-forks-push-out-a-suspect-chain.md)
+- [In a stall, a staker could fill every disk with full fillers](review-core-full-fillers-in-a-stall.md)
+- [Junk that a host passes on crowds out its own votes](review-core-junk-sums-crowd-out-votes.md)
+- [Nested host records could fill every node's directory](review-core-nested-host-records.md)
 - [One detour to a deep rival bought any number of them](review-core-one-detour-bought-any-number.md)
+- [After a cut, peers on a node's own side kept the other chain away](review-core-own-side-answers-for-the-other-chain.md)
 - [The pauses between rival terminal blocks added up (partly open)](review-core-pauses-between-rivals-added-up.md)
 - [Stake moves more slowly than the documents said](review-core-stake-moves-more-slowly-than-was-said.md)
+- [Evidence that brought its own set was lost in a restart](review-core-stored-evidence-loses-its-set.md)
 - [Invalid chains kept each side of a healed cut from the other's chain](review-core-suspects-on-both-sides-of-a-cut.md)
 - [Three more ways to keep an engine from the chain that matters](review-core-the-engine-is-kept-from-the-chain-that-matters.md)
 - [With the rarer seed, the last validator was never relieved](review-core-the-last-validator-is-never-relieved.md)
 - [Two proposers shared one duty's places in the inbox](review-core-two-proposers-share-a-dutys-places.md)
+- [A blackout took a block that the network file names](review-stalls-a-blackout-takes-the-named-block.md)
 - [A megabyte of false evidence was relayed](signed-S1-a-megabyte-of-false-evidence.md)
 - [A run of hostile rounds passed 96 s in every era](turns-K3-a-run-of-hostile-rounds.md)
 - [Fillers kept a round from ever being opened](turns-T1-fillers-keep-a-round-from-opening.md)
@@ -41,11 +53,15 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [An attacker's `here` votes kept a cut-off node serving](heads-K5-attackers-here-votes.md)
 - [When a stall ended on another fork, the losing fork was served for two more slots](heads-N1-grace-after-a-stall.md)
 - [A node that installed a postponement late served its old terminal block](heads-N2-late-postponement.md)
+- [A node that was catching up stopped saying so one block early](heads-a-node-that-catches-up-names-a-block-on-the-way.md)
+- [A blackout across the beacon genesis stopped payments, if the keys had been moved (partly open)](review-heads-a-blackout-across-the-launch.md)
 - [One peer could hide that the miners had quit, so that an override was refused (partly open)](review-heads-a-dripper-hides-that-miners-quit.md)
 - [A lost home that upgraded as it ran gave older finalized answers](review-heads-a-lost-home-upgrades-in-a-stall.md)
 - [A lost home that had served a shadow chain gave older finalized answers](review-heads-a-shadow-chain-vouches-for-a-lost-home.md)
+- [After a short pause behind a cut, a node serves its old head (open)](review-heads-a-short-pause-behind-a-cut.md)
 - [A query that began below the watermark could be answered](review-heads-a-slow-query-below-the-watermark.md)
 - [A stranger could keep payments stopped after the validators had left](review-heads-a-stranger-blocks-the-deserted-file.md)
+- [A peer that woke from a pause said that it served, so a returning miner served its stale fork](review-heads-a-woken-peer-says-that-it-serves.md)
 - [Strangers could keep a node that had chosen no peers from ever serving](review-heads-callers-hold-a-start.md)
 - [One liar could stop a node for an hour](review-heads-one-liar-for-an-hour.md)
 - [After a power cut and a wipe, finalized answers could go back](review-heads-power-cut-and-wipe.md)
@@ -67,6 +83,10 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [A lease that was on its way at a small step back counted again](clocks-a-lease-in-flight-at-a-small-step-back.md)
 - [A quorum that had been set back waited for operators once its clocks were right](review-clocks-a-slow-quorum-put-right.md)
 - [The simulator kept here votes that a real node drops](review-clocks-here-votes-from-the-future.md)
+- [A key that was taken out and copied back kept its old record](review-keys-a-key-that-is-copied-back.md)
+- [A twin that was heard only once was slashed](review-keys-a-twin-that-was-heard-once.md)
+- [A key that could not be opened kept its old record](review-keys-an-unreadable-key-kept-its-record.md)
+- [`keys show` printed the zero address for any file of JSON](review-keys-show-invents-an-address.md)
 
 ## Catching up and the network
 - [An engine that was catching up panicked on a late answer](peers-P1-catching-up-panics.md)
@@ -83,13 +103,20 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [A node whose fillers had passed its peers' finalized height never rejoined](return-R1-fillers-block-a-checkpoint.md)
 - [A server began more answers than it could send in 30 s](return-R2-server-begins-too-many-answers.md)
 - [An engine on a long fork never took the snapshot that it needed](return-R3-engine-on-a-long-fork.md)
+- [Six readers at its only server kept a node from ever getting a full block](review-catchup-a-crowded-server-never-serves-a-long-gap.md)
+- [A node's own pause in a replay cost it its long history](review-catchup-a-pause-costs-a-long-history.md)
+- [A peer that gave part of a gap kept a node from the snapshot that it needed](review-catchup-a-replay-that-seldom-fails.md)
+- [A short absence of the only peer that held the gap cost a node its long history](review-catchup-a-restart-of-the-only-holder-costs-a-long-history.md)
+- [Strangers who kept changing their names held a fetch for as long as they liked](review-catchup-new-names-hold-a-fetch.md)
 - [A nearly full disk still got a fork of the store](review-engine-fork-on-a-full-disk.md)
 - [Strangers that read nothing shut peers out of large answers](review-engine-idle-readers-shut-peers-out.md)
 - [One peer that dripped its answer held a leg for six minutes](review-engine-one-dripper-holds-a-leg.md)
 - [A peer that had read slowly waited behind peers that do not read](review-engine-slow-readers-wait-behind-idle-ones.md)
 - [Three peers that dripped their answers held a fetch for six minutes](review-engine-three-drippers-hold-a-fetch.md)
+- [A legacy node lost a transfer that it had mined before the real chain would take it](review-gossip-a-shadow-block-buries-a-transfer.md)
 - [A liar could have a node on a narrow line ask its honest peer for too much every time](review-net-a-liar-widens-a-pursuit.md)
 - [A replayed closing finalization kept a node from voting](review-net-a-replayed-closing-finalization.md)
+- [After the remedy for another beacon genesis, a validator stayed banned for ten minutes](review-net-banned-after-another-genesis.md)
 - [Callers could keep an overdue block from being asked for](review-net-callers-keep-a-block-from-being-asked-for.md)
 - [Liars' deep offers cost a long walk at each attempt](review-net-deep-offers-cost-a-walk-each-time.md)
 - [Three peers that fill a narrow line with junk hold a fetch for minutes (open)](review-net-junk-fills-a-narrow-line.md)
@@ -108,11 +135,30 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [The webhooks' queue was deleted if it missed one empty file](disks-7-queue-without-its-marker.md)
 - [Webhooks ran on an empty file of accounts](disks-8-empty-file-of-accounts.md)
 - [receipt checkpoint replaced any file, a key included](disks-9-checkpoint-replaces-a-key.md)
+- [`node backup` could wait for ever, or keep an engine from starting](operator-a-backup-hangs-or-holds-the-engine-down.md)
+- [An archive that had missed a pruned gap stayed syncing for good](operator-an-archive-never-finds-another.md)
+- [An interrupted `validator export` took the keys out all the same](operator-an-interrupted-export-takes-the-keys.md)
+- [One `network install` could undo another](operator-two-installs-at-once.md)
+- [A snapshot gave back only 100,000 orphans, whatever room the mempool had](review-chain-a-snapshot-gives-back-too-few-orphans.md)
+- [A backup of a running engine could succeed, and not open](review-disks-a-backup-that-does-not-open.md)
+- [`keys encrypt` left a key in the clear if it was named by a link](review-disks-a-key-behind-a-link-stays-plain.md)
 - [A node with weeks of history lost them after a few hours away](review-disks-a-long-history-is-lost-after-hours-away.md)
 - [Lost settings still pruned a node that was no archive](review-disks-a-long-history-is-pruned-unasked.md)
+- [A miner whose cap was beyond its processor ignored SIGTERM](review-disks-a-miner-ignores-sigterm.md)
+- [A restore undid a new home's change of signers](review-disks-a-restore-brings-back-old-signers.md)
+- [A restore into a new home brought back the word to give up its history](review-disks-a-restore-brings-back-the-word.md)
+- [A restore ignored Ctrl-C and SIGTERM](review-disks-a-restore-ignores-ctrl-c.md)
+- [A restore of another chain's backup succeeded](review-disks-a-restore-of-another-chain.md)
 - [A new archive that was restarted in its trusted snapshot never caught up](review-disks-an-archive-never-ends-its-trusted-snapshot.md)
 - [An operator's old word applied to a restored archive](review-disks-an-old-word-meets-a-restored-store.md)
 - [A node took no snapshot from a peer that had pruned the blocks of its older one](review-disks-an-older-offer-hides-the-newest.md)
+- [An ordinary node lost its week of history after a few hours away](review-disks-an-ordinary-node-loses-its-week.md)
+- [Keys were added under a password that was not the home's](review-disks-keys-added-under-a-wrong-password.md)
+- [A store that has a disk of its own could not be restored](review-disks-no-restore-onto-another-disk.md)
+- [A genesis's refunds were written again at each finalization](review-disks-refunds-are-written-at-each-finalization.md)
+- [Behind a long queue of deposits, a beacon genesis lost its notice, and its install was reported as failed](review-ledger-a-long-queue-outlasts-the-commands.md)
+- [A key that had lost its seat was still called `deposited`](review-ledger-a-refunded-key-was-called-deposited.md)
+- [Behind a long queue, a refused beacon genesis stayed in place, and the engine could not start again](review-ledger-a-refused-file-stays-in-place.md)
 - [An empty --validator retired every validator of the home](stake-1-empty-validator-retires-all.md)
 - [handoff status passed with 70% of the stake online](stake-10-ready-with-too-little-stake.md)
 - [--out replaced any file, a key included](stake-2-out-replaces-a-key.md)
@@ -134,6 +180,14 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [After a snapshot, paid transfers clogged the mempool](api-API-7-paid-transfers-clog.md)
 - [Bids whose money a reorg took away kept others out of blocks](api-bids-whose-money-was-undone.md)
 - [A block's fees could sum past 2^64](api-fees-of-a-block-overflow.md)
+- [On the old rules, one named node that was down blocked every payment](clients-1-a-node-that-is-down-blocks-legacy-nodes.md)
+- [A shop that was opened before the beacon genesis never heard of a payment](clients-2-an-early-network-file-hears-of-no-payment.md)
+- [Two weeks after the beacon genesis, a merchant who paid daily could no longer pay](clients-3-no-use-renewed-a-checkpoint-before-the-handoff.md)
+- [A feed that was two minutes behind never moved again on a line of 1 Mbit/s](clients-4-a-feed-on-a-slow-line.md)
+- [`SettleAll` delivered no transfer of a payroll on an ordinary uplink](clients-5-a-payroll-on-a-slow-line.md)
+- [After a garbage collection, nothing ended a dripping answer in the SDK](clients-sdk-a-collection-loses-the-timeout.md)
+- [A restart made old transfers expire again, and so forgot newer expiries](mempool-a-restart-repeats-old-expiries.md)
+- [A restart forgot that a transfer had expired](mempool-an-expiry-is-forgotten-at-a-restart.md)
 - [A feed begun with `now` died at the handoff, and old payments lost their receipts](merchant-M1-feed-dies-at-the-handoff.md)
 - [The SDK never said where `now` was](merchant-M2-now-was-never-saved.md)
 - [An included transfer that was declined looked like a payment](merchant-M3-declined-looks-paid.md)
@@ -146,19 +200,38 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [A liar's escape codes passed through a batch, and the receipt commands followed redirects](merchant-batch-remarks-and-redirects.md)
 - [The list of `find` ended without a word, and was one node's word](merchant-find-ends-without-a-word.md)
 - [`--until included` ended on one node's word](merchant-included-is-one-nodes-word.md)
+- [A node that was killed during a reorganisation could lose the orphaned transfers](review-mempool-a-kill-during-a-reorg-loses-orphans.md)
+- [A node that alone held over 2,048 transfers all but stopped offering them](review-mempool-a-lone-holder-stops-offering.md)
+- [A node suggested a higher fee while it passed on what only it held](review-mempool-a-lone-holder-suggests-a-higher-fee.md)
+- [A mempool with room deleted the transfers whose funding was orphaned too](review-mempool-a-pool-with-room-sheds-a-payroll.md)
+- [A node that was asked for many renewals said that nobody had their history](review-merchant-a-busy-node-says-that-history-is-missing.md)
+- [`webhooks --cursor` overwrote any file of JSON, such as a key](review-merchant-a-cursor-overwrites-a-key.md)
+- [With a clock that was hours ahead, a feed from `now` lost new payments](review-merchant-a-fast-clock-skips-payments.md)
+- [A feed begun in a stall skipped payments that its node held](review-merchant-a-feed-skips-what-its-nodes-hold.md)
+- [One hung server with a URL for each account held up every other's webhooks](review-merchant-a-hung-server-with-many-urls.md)
 - [A webhooks process that was restarted before any node had answered could fail to begin](review-merchant-a-late-beginning-gives-up.md)
 - [A liar that answered late could leave a gap in a list](review-merchant-a-late-liar-leaves-a-gap.md)
+- [A liar's late refusal ended a payment before the other nodes were heard](review-merchant-a-late-refusal-ends-a-batch.md)
 - [In a flood, one liar could keep a refund from ever being raised](review-merchant-a-liar-ends-a-refund-in-a-flood.md)
+- [A liar's old block ended a statement early](review-merchant-a-liar-ends-a-statement-early.md)
 - [A liar could have a refund raised again every minute](review-merchant-a-liar-has-many-raises-signed.md)
+- [On a pruned chain, a liar kept a block from being found by its time](review-merchant-a-liar-spoils-a-search-by-time.md)
 - [After a stall of over a week, blocks were pruned as they became final](review-merchant-a-long-stall-is-pruned-at-once.md)
 - [A look-up hid another node's `would_decline`](review-merchant-a-look-up-hides-a-decline.md)
 - [A webhooks process that was restarted before any node had answered lost payments](review-merchant-a-restart-before-any-answer.md)
+- [A liar held a search though the honest node had come back](review-merchant-a-search-asks-a-failed-node-no-more.md)
 - [A batch's stream ended on `pending` for a transfer that the node had dropped](review-merchant-a-stream-ends-on-pending.md)
+- [The explorer showed every change as zero for an address in upper case](review-merchant-an-address-in-upper-case.md)
+- [A liar's early `now` silenced a feed for good](review-merchant-an-early-now-silences-a-feed.md)
+- [Beside a busy or late node, a liar's old balance won](review-merchant-an-old-balance-beside-a-busy-node.md)
 - [In a stall, a liar's old balance won over an honest node](review-merchant-an-old-balance-in-a-stall.md)
 - [With a clock that is ahead, an outage made `now` too late](review-merchant-an-outage-makes-now-too-late.md)
 - [Beside a pruned node, a liar holds a search until its timeout](review-merchant-endless-pages-beside-a-pruned-node.md)
 - [A start with a clock that was set back deleted evidence of two blocks](review-merchant-evidence-and-a-slow-clock.md)
 - [A liar could still have the SDK check a false proof for each transfer of a batch](review-merchant-false-eras-in-a-batch.md)
+- [Sixteen open transfers held up every later batch](review-merchant-open-transfers-hold-up-later-batches.md)
+- [Six small wrong answers in the merchant's tools](review-merchant-six-small-wrong-answers.md)
+- [One pruned receipt kept the example shop from shipping anything](shop-a-pruned-receipt-holds-up-every-order.md)
 
 ## Found from outside
 - [After a wipe a node took back what it had called final](promises-B1-finalized-goes-back.md)
@@ -171,16 +244,24 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [After a restart `/v1/tree` could lack a block of the head's chain](promises-B8-hole-in-the-tree.md)
 - [Four nodes that were cut off together served their old mined head](promises-B9-four-nodes-cut-off.md)
 - [A release that refused a newer store had rewritten some of its files](promises-P74-a-refused-store-is-rewritten.md)
+- [A checkpoint with a damaged signature was served as its era's proof, for good](promises-a-damaged-checkpoint.md)
+- [A reorg loses the transfers that the mempool has no room for (open)](promises-a-reorg-larger-than-the-mempool.md)
 - [An engine that restarted quickly was leased its old head](promises-a-restarted-engine-is-leased-its-old-head.md)
+- [A legacy node never passed on a client's retry that an upgraded peer had relayed first (partly open)](promises-a-retry-at-a-legacy-node.md)
+- [Payments that fund each other passed through a legacy miner at one in 20 s, and expired (partly open)](promises-a-row-of-payments-through-a-legacy-node.md)
 - [An engine that restarted just after a cut served its old head](promises-an-engine-restarts-just-after-a-cut.md)
+- [A legacy node's peers fetched long-final transfers from it again and again](promises-long-final-transfers-fetched-again.md)
+- [A node that started from a checkpoint proved nothing to a merchant whose own was older (partly open)](promises-no-era-proofs-before-the-checkpoint.md)
 - [What exit code 2 of `receipt verify` means was unclear](promises-receipt-verify-exit-code.md)
 - [Beside a lost home, stake that had slept served its old finalized block (partly open)](promises-sleepers-beside-a-lost-home.md)
+- [`validator status` called a new deposit `unregistered`, and a validator that had left `active`](promises-validator-status-after-the-handoff.md)
+- [`validator status` on a node that had just been resumed called a validator `active` that had left](promises-validator-status-of-a-resumed-node.md)
 - [A key with no record said `here` at the genesis block, however late that was](review-heads-no-record-at-the-genesis-block.md)
 
 ## Admitted before they were proved
 - [One-byte frames took a process to 1 GB](known-K1-one-byte-frames.md)
 - [With suspension, 24% of the stake finalized two chains](known-K2-suspension-finalizes-two-chains.md)
-- [Bids that are never paid keep a refund out (partly open)](known-K21-least-fee-turned-away.md)
+- [Bids that are never paid keep a refund out](known-K21-least-fee-turned-away.md)
 - [Each rival that a proposer named had the chain undone and redone (partly open)](known-K23-deep-rivals-are-executed.md)
 - [A cheap fork could be put on other nodes' disks](known-K24-cheap-forks.md)
 - [A stall filled memory and disk at the same pace for ever (partly open)](known-K26-a-stall-grows-without-bound.md)
@@ -201,7 +282,8 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [A disk test failed once in CI, and its cause had only been inferred](checks-U1-a-disk-test-failed-once.md)
 - [Under the race detector, a large bubble crashes on several cores](checks-U10-the-race-detector-crashes-in-a-bubble.md)
 - [Memory rose by 7 MB in the soak, which might have been a leak](checks-U11-memory-rose-in-the-soak.md)
-- [The check from outside raises a false alarm when one cut follows another (open)](checks-a-false-alarm-when-one-cut-follows-another.md)
+- [The check from outside raised a false alarm when a node's new neighbours held under a third](checks-a-false-alarm-beside-a-small-neighbour.md)
+- [The check from outside raised a false alarm when one cut followed another](checks-a-false-alarm-when-one-cut-follows-another.md)
 - [The lab did not see a terminal block that was mined in a stall](checks-no-terminal-block-is-seen-in-a-stall.md)
 - [The audit told a lie where none could be seen](checks-the-audit-told-a-lie-where-none-could-be-seen.md)
 - [A test took an unfinalized payload's terminal block for the one that would settle](lab-L1-terminal-block-under-an-unfinalized-payload.md)
@@ -215,7 +297,7 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [Nodes with long histories that were away together never caught up](review-catchup-nodes-that-were-away-together-wait-for-each-other.md)
 - [A time with only useless peers cost a node its long history](review-catchup-useless-peers-cost-a-long-history.md)
 - [A lost signing record looked like a key that had never signed](review-keys-a-lost-record.md)
-- [A quorum that booted with a slow clock waited for operators once that was set](review-keys-a-quorum-that-boots-slow.md)
+- [A quorum that booted with a slow clock waits for operators once that is set (open)](review-keys-a-quorum-that-boots-slow.md)
 - [After a stall of two weeks, a node that had run throughout took a reboot for a wrong clock](review-keys-a-reboot-in-a-long-stall.md)
 - [A record on an overlay was lost at the second start](review-keys-a-record-on-an-overlay.md)
 - [A key that had been left to a twin still counted as having its record](review-keys-a-twins-votes-were-not-in-the-record.md)
@@ -223,7 +305,7 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [An export that was imported a second time passed for a whole record](review-keys-an-export-imported-again.md)
 - [An ordinary move of a key halted the chain](review-keys-an-import-silenced-its-node.md)
 - [An old copy of a whole home passed for a node that had been off](review-keys-an-old-copy-of-a-home.md)
-- [A sum with a host's old share hides an adopted key (open)](review-keys-an-old-sum-hides-an-adopted-key.md)
+- [A sum with a host's old share hid an adopted key](review-keys-an-old-sum-hides-an-adopted-key.md)
 - [In a clogged mempool a few cheap transfers displaced a dear newcomer](review-mempool-a-clog-displaces-a-newcomer.md)
 - [A payment in an orphaned block cost its payee all its places in a full mempool](review-mempool-an-orphaned-payment-evicts-its-payee.md)
 - [A cancelled deposit stayed locked behind the last validator](review-stake-a-cancelled-deposit-behind-the-last-validator.md)
