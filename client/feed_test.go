@@ -297,27 +297,31 @@ func TestTheBlockBeforeAMomentIsFoundHoweverSlowTheArchiveIs(t *testing.T) {
 	}
 }
 
+// besideALiar returns a liar that puts now at the beginning, and an honest node that is busy just then and has pruned the first blocks.
+func besideALiar(lie func(growing, *http.Request) any) []fake {
+	chain := newGrowing(1000, time.Minute, 0)
+	liar := fake{answer: func(r *http.Request) any {
+		if r.URL.Query().Get("from") == "finalized" {
+			return rest.NewProblem(rest.CodeNoFinalityYet, "")
+		}
+		return lie(chain, r)
+	}}
+	honest := fake{answer: func(r *http.Request) any {
+		if from, err := strconv.Atoi(r.URL.Query().Get("from")); time.Since(chain.began) < time.Second {
+			return rest.NewProblem(rest.CodeBusy, "")
+		} else if err == nil && from < 500 {
+			return rest.NewProblem(rest.CodeHistoryUnavailable, "")
+		}
+		return chain.run(r)
+	}}
+	return []fake{liar, honest}
+}
+
 // heldByALiar returns an error if a feed has not come to a new payment in three minutes, and what it logged.
-// The honest node is busy just as the feed begins, and has pruned what follows the liar's block.
 func heldByALiar(t *testing.T, lie func(growing, *http.Request) any) (logged string, held error) {
 	simulate(t, func(_ context.Context, t *testing.T, v vectors) {
-		chain := newGrowing(1000, time.Minute, 0)
-		liar := fake{answer: func(r *http.Request) any {
-			if r.URL.Query().Get("from") == "finalized" {
-				return rest.NewProblem(rest.CodeNoFinalityYet, "")
-			}
-			return lie(chain, r)
-		}}
-		honest := fake{answer: func(r *http.Request) any {
-			if from, err := strconv.Atoi(r.URL.Query().Get("from")); time.Since(chain.began) < time.Second {
-				return rest.NewProblem(rest.CodeBusy, "")
-			} else if err == nil && from < 500 {
-				return rest.NewProblem(rest.CodeHistoryUnavailable, "")
-			}
-			return chain.run(r)
-		}}
 		var log strings.Builder
-		c := v.connect(t, func(c *Config) { c.TrustNodes, c.Logger = true, slog.New(slog.NewTextHandler(&log, nil)) }, liar, honest)
+		c := v.connect(t, func(c *Config) { c.TrustNodes, c.Logger = true, slog.New(slog.NewTextHandler(&log, nil)) }, besideALiar(lie)...)
 		heard, err := heardFromNow(t, c, 3*time.Minute)
 		if at := slices.Index(heard, 1001); at < 60 || heard[at-60] != 941 {
 			held = fmt.Errorf("it heard of %v, and ended with %w", heard, err)
@@ -353,6 +357,32 @@ func TestKnownIssueALiarHoldsUpAFeedWhoseNowItMadeTooEarly(t *testing.T) {
 		_, held := heldByALiar(t, lie)
 		knownissue.Shows(t, held)
 	}
+}
+
+func TestKnownIssueALiarHoldsUpAFeedFromASavedCursorThatItMadeTooEarly(t *testing.T) {
+	follow := func(lie func(growing, *http.Request) any) (ended error) {
+		simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+			nodes := besideALiar(lie)
+			saved, err := v.connect(t, trusting, nodes...).Resolve(ctx, CursorNow)
+			if err != nil {
+				t.Fatal(err)
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+			defer cancel()
+			ended = v.connect(t, trusting, nodes...).Follow(ctx, shop, saved.String(), func(rest.FeedEntry) error {
+				return errors.New("it heard of a payment")
+			})
+		})
+		return ended
+	}
+	if err := follow(lacking); !errors.Is(err, ErrHistoryMissing) {
+		t.Fatalf("control, when every node lacks the blocks: %v", err)
+	}
+	var symptom error
+	if errors.Is(follow(sayingBusy), context.DeadlineExceeded) {
+		symptom = errors.New("in five minutes it heard of no payment, and did not end")
+	}
+	knownissue.Shows(t, symptom)
 }
 
 // By our clock every block is over an hour older than the feed, and the node is away for a while.

@@ -109,6 +109,21 @@ func TestKnownIssueLegacyNodesFixNoNowWhileOneIsDown(t *testing.T) {
 	})
 }
 
+// An upgraded node that has finalized five blocks is named only in the control.
+func TestKnownIssueLegacyNodesPutNowAtTheBeginningAfterTheHandoff(t *testing.T) {
+	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+		old := refusing(rest.CodeNoFinalityYet).with(legacy)
+		if got, err := v.connect(t, trusting, old, holdingBlocks(5, 0)).Resolve(ctx, CursorNow); err != nil || got.Height != 6 {
+			t.Fatalf("control: got %s, %v", got, err)
+		}
+		var symptom error
+		if got, err := v.connect(t, trusting, old, old).Resolve(ctx, CursorNow); err == nil && got.Height == 0 {
+			symptom = errors.New("with validators in its file, it took the legacy nodes' word that now is the beginning")
+		}
+		knownissue.Shows(t, symptom)
+	})
+}
+
 func TestNothingIsSignedAfterTheHandoffWithAFileThatHasNoValidators(t *testing.T) {
 	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
 		mined, staked := saying(0).with(inPhase(rest.PhaseWork)), saying(0).with(inPhase(rest.PhaseStaked))

@@ -48,6 +48,28 @@ func TestADamagedSignatureInTheCheckpointIsNeverKept(t *testing.T) {
 	}
 }
 
+// The era that the checkpoint opens has finalized nothing, so the node starts from the checkpoint's own block.
+func TestKnownIssueADamagedSignatureInTheCheckpointIsItsBlocksProofUntilTheNextIsFinal(t *testing.T) {
+	var symptom error
+	p2ptest.Bubble(t, func(t *testing.T) {
+		w := newWorld(t)
+		chain := w.chain()
+		for chain.Parent = nil; len(chain.Store.Eras(2, 1)) == 0; {
+			chain.GrowFinal(1)
+		}
+		w.serve(&server{Chain: chain.Grow(30)})
+		trusted := w.trust(chain, 2)
+		trusted.Closing.Finalization.Signature[0] ^= 1
+		c := w.join(consensustest.NewStore(t), trusted)
+		w.awaitLevel(c, chain)
+		p2ptest.Await(t, "it has its peer's proofs", func() bool { return reflect.DeepEqual(c.store.Eras(0, 100), chain.Store.Eras(0, 100)) })
+		if c.Status().Finalized.Proof.Finalization.Signature != chain.Status().Finalized.Proof.Finalization.Signature {
+			symptom = errors.New("its finalized block's proof has the damaged signature, though it now holds the true one")
+		}
+	})
+	knownissue.Shows(t, symptom)
+}
+
 // The validators of era 0 sign a second ending, which names the true set of era 1.
 func TestKnownIssueAPaidOutSetPlantsAFalsePastBehindACheckpoint(t *testing.T) {
 	var symptom error

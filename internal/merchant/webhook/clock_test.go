@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/client"
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
@@ -131,4 +132,52 @@ func TestAClockThatIsPutBackBeforeAnyBlockWasProvedLosesNoPayment(t *testing.T) 
 	if err := (outage{fast: 3 * time.Hour, longer: 2 * time.Hour, corrected: true, unanswered: true}).missed(t); err != nil {
 		t.Error(err)
 	}
+}
+
+// early is a feed of which only a liar answers. It names block 1 as the newest, and gives no later one.
+type early struct{ minutely }
+
+func (early) Resolve(context.Context, string) (client.Cursor, error) {
+	return client.Cursor{Height: 2}, nil
+}
+
+func (early) FinalHeight(context.Context) (uint64, error) { return 1, nil }
+
+func (early) FollowBlocks(ctx context.Context, _ uint64, _ func([]ledger.Block) error) error {
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+// withheld is a feed whose honest nodes have pruned the first 500 blocks, beside a liar that says it is busy.
+type withheld struct{ minutely }
+
+func (w withheld) FollowBlocks(ctx context.Context, from uint64, visit func([]ledger.Block) error) error {
+	if from < 500 {
+		return early(w).FollowBlocks(ctx, from, visit)
+	}
+	return w.minutely.FollowBlocks(ctx, from, visit)
+}
+
+func TestKnownIssueALiarHoldsUpWebhooksThatHeardNoOtherNodeBeforeARestart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		feed := minutely{genesis: time.Now().Add(-1000 * time.Minute), read: map[uint64]bool{}}
+		heldAfter := func(first Feed) error {
+			config := configure(t, chain{}, Subscription{shop, "http://127.0.0.1:1", secret})
+			config.From = client.CursorNow
+			for _, config.Feed = range []Feed{first, withheld{feed}} {
+				clear(feed.read)
+				stop := start(t, config)
+				time.Sleep(10 * time.Minute)
+				stop()
+			}
+			if len(feed.read) == 0 {
+				return errors.New("in ten minutes beside honest nodes it read no block")
+			}
+			return nil
+		}
+		if err := heldAfter(withheld{feed}); err != nil {
+			t.Fatalf("control, when they answered the first run too: %v", err)
+		}
+		knownissue.Shows(t, heldAfter(early{feed}))
+	})
 }

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
@@ -77,6 +78,31 @@ func TestAHungServerWithAURLForEachAccountDelaysNoOther(t *testing.T) {
 	if len(started) != len(d.accounts) {
 		t.Errorf("%d of %d accounts were tried", len(started), len(d.accounts))
 	}
+}
+
+// Each server takes half of the places that are left, and no attempt ends, as none would for 15 s.
+func TestKnownIssueTenServersThatHangOneAfterAnotherDelayTheOthers(t *testing.T) {
+	delayedBy := func(hung int) error {
+		var s schedule
+		for range hung {
+			shared := new(server)
+			for range healthyAttemptsMax {
+				s.wake(&account{endpoint: &endpoint{server: shared}})
+			}
+			for s.start() != nil {
+				continue
+			}
+		}
+		sound := &account{endpoint: &endpoint{server: new(server)}}
+		if s.wake(sound); s.start() != sound {
+			return fmt.Errorf("a sound server must wait for one of %d attempts at %d that hang", s.healthy.attempts, hung)
+		}
+		return nil
+	}
+	if err := delayedBy(9); err != nil {
+		t.Fatalf("control: %v", err)
+	}
+	knownissue.Shows(t, delayedBy(10))
 }
 
 // A server that is held to its share must still serve its own URLs in turn.
