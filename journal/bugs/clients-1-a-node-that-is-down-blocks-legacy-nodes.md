@@ -14,7 +14,7 @@ A legacy node's word that nothing is final counts only if every node says so.
 
 **Cost.** A new client with no file, or one without validators, uses its legacy nodes even after the handoff while its upgraded ones are down. Their `included` and head may then be a shadow chain's, until their peers make them stop serving. They call nothing final.
 With validators in the file the old rule stands: `TestKnownIssueANodeThatIsDownBlocksLegacyNodesOnceThereAreValidators`.
-It also stands for `now` and the final height, with any file. They wait, and warn, while one node is down and the rest are legacy: `TestKnownIssueLegacyNodesFixNoNowWhileOneIsDown`. If all are legacy and answer, `now` is the beginning even after the handoff, as it always was.
+It also stands for `now` and the final height, with any file. They wait, and warn, while one node is down and the rest are legacy: `TestKnownIssueLegacyNodesFixNoNowWhileOneIsDown`. If all are legacy and answer, `now` is the beginning even after the handoff, as it always was: `TestKnownIssueLegacyNodesPutNowAtTheBeginningAfterTheHandoff`.
 
 **Tried against it.** The tester's script again. A frozen node, and an upgraded one that dies after the handoff.
 The script with a paused upgraded node, after the second fix: neither feed announced an old payment.

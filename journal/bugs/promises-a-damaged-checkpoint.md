@@ -9,7 +9,7 @@
 **Test.** `TestADamagedSignatureInTheCheckpointIsNeverKept` in the consensus layer's `catchup`. Its control is `TestANodeThatStartedFromACheckpointComesToHoldEveryEraProof`, which no longer asks for the file's proof before the walk ends.
 
 **Cost.** The node serves the checkpoint's era only once the walk has ended, and never if no chosen peer has the earlier proofs.
-A node that starts from the checkpoint's own block still has the file's signature as that block's proof of finality. Those who are shown it check it, and the next finalized block takes over.
+A node that starts from the checkpoint's own block still has the file's signature as that block's proof of finality. Those who are shown it check it, and the next finalized block takes over: `TestKnownIssueADamagedSignatureInTheCheckpointIsItsBlocksProofUntilTheNextIsFinal`.
 
 **Tried against it.** The tester's script, on real processes, and a start from the checkpoint's own block, a later one, and a later era.
 The tester of this fix then did the same with a wrong bit in the header, which needs no keys to see. Such a file is now refused at the start (`TestACheckpointWhoseHeaderIsDamagedIsRefused`).

@@ -11,6 +11,7 @@ A first fix took it only if some node said so, which left one node's word enough
 **Test.** `TestAFeedBegunInAStallPassesOverNothingThatItsNodesHold`, `TestOneNodesWordMakesAFeedPassOverNothing`, `TestAFeedSaysWhichOldBlocksItPassesOverWhenEveryNodeLacksThem` and their twins in the SDK. Each failed before its fix.
 
 **Cost.** A feed whose `now` is too early reads all that its nodes hold, which is slow on an old chain. A liar that made it so can hold it up again, with warnings: `TestKnownIssueALiarHoldsUpAFeedWhoseNowItMadeTooEarly`.
+So it can after a restart: `TestKnownIssueALiarHoldsUpAFeedFromASavedCursorThatItMadeTooEarly`, `TestKnownIssueALiarHoldsUpWebhooksThatHeardNoOtherNodeBeforeARestart`.
 
 **Tried against it.** A second node that lacks the first few blocks, or all of them. A liar that drips old blocks, which is now warned of too.
 To pass over safely would take proof that a block was final before the feed began. No header says what was final when it was made, and a node ties an old block to its newest finalization.

@@ -8,7 +8,7 @@
 
 **Test.** `TestAHungServerWithAURLForEachAccountDelaysNoOther`.
 
-**Cost.** One server now has at most 256 deliveries at once. Its own sound URLs still wait behind its hung ones. Ten such servers that hang one after another take all the places, and delay others by one timeout of 15 s.
+**Cost.** One server now has at most 256 deliveries at once. Its own sound URLs still wait behind its hung ones. Ten such servers that hang one after another take all the places, and delay others by one timeout of 15 s: `TestKnownIssueTenServersThatHangOneAfterAnotherDelayTheOthers`.
 
 **Tried against it.** The tester's script was run again. The tester of this fix then showed that it starved some URLs for good: one that found no room went to the back of its server's line, and with an odd length did so every time.
 Each server now has one line, which is never reordered (`TestEachURLOfAServerAtItsLimitHasItsTurn`).
