@@ -11,6 +11,8 @@ import (
 const (
 	// restDoublingsMax makes the longest rest 128 slots.
 	restDoublingsMax = 7
+	// stalledRestSlots is the longest rest of a chosen peer while nothing becomes final and no other is ahead.
+	stalledRestSlots = 8
 	// restsMax bounds the subnets whose failures are remembered.
 	restsMax = 1024
 	// failuresMax failures in a row cost a chosen peer its place.
@@ -41,8 +43,8 @@ type origin struct {
 
 // A penalty keeps an origin that has let us down from being asked for blocks.
 type penalty struct {
-	failures int // In a row.
-	untilMs  uint64
+	failures         int // In a row.
+	sinceMs, untilMs uint64
 }
 
 // Watch is told of each peer that joins or leaves.
@@ -169,7 +171,7 @@ func (p *Planner) CheckpointSources(lead p2p.PeerID, height uint64) []p2p.PeerID
 func (p *Planner) penalize(c Claim) {
 	last, _ := p.rests.Get(c.origin)
 	untilMs := p.NowMs + p.config.SlotMs<<min(last.failures, restDoublingsMax)
-	if p.rests.Add(c.origin, penalty{failures: last.failures + 1, untilMs: untilMs}); last.failures+1 >= failuresMax {
+	if p.rests.Add(c.origin, penalty{failures: last.failures + 1, sinceMs: p.NowMs, untilMs: untilMs}); last.failures+1 >= failuresMax {
 		p.actions.Dismiss = append(p.actions.Dismiss, c.Peer)
 	}
 }

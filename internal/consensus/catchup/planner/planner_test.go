@@ -294,3 +294,28 @@ func TestAnotherPeersSuccessDoesNotWidenThePursuitOfOneThatRanOutOfTime(t *testi
 		t.Error("its own success has left it cramped")
 	}
 }
+
+// Its link was bad for minutes, and has been mended. A caller can earn rests for nothing, so those stand.
+func TestInAStallTheOnlyChosenPeerThatIsAheadRestsForEightSlotsAtMost(t *testing.T) {
+	for name, c := range map[string]struct {
+		peer       p2p.PeerID
+		finalizing bool
+		wantSlots  uint64
+	}{
+		"in a stall": {"chosen", false, stalledRestSlots}, "while blocks become final": {"chosen", true, 1 << restDoublingsMax},
+		"a caller": {"caller", false, 1 << restDoublingsMax},
+	} {
+		p, view := plannerOf(peers.Status{HeadHeight: 5000}, c.peer), atGenesis()
+		for range 2 * restDoublingsMax {
+			p.penalize(p.Claim(c.peer))
+		}
+		for p.Step(view).Pursue == nil && p.NowMs < 1000*testSlotMs {
+			if p.NowMs += testSlotMs; c.finalizing {
+				view.Finalized.Header.Height++
+			}
+		}
+		if slots := p.NowMs / testSlotMs; slots < c.wantSlots || slots > c.wantSlots+1 {
+			t.Errorf("%s: it was pursued after %d slots, want %d", name, slots, c.wantSlots)
+		}
+	}
+}
