@@ -5,10 +5,11 @@ Two peers then had it store 70 forks each, all signed for one slot, and it delet
 
 **Cause.** A node keeps 64 forks and drops the oldest. Until the other chain beats the head it is only a fork, and a slow fetch gives way to other peers' claims after 45 s.
 
-**Fix.** The last block that each peer has sent of the chain that it claims is kept, while that peer stays. Others' answers do not count, so nobody can move it but that peer.
+**Fix.** The last block that each peer has sent of the chain that it claims is kept, while that peer stays. Others' answers do not count, and its answers in another's pursuit only move that up.
 
 **Test.** `TestForksDoNotPushOutAChainThatIsHalfFetched` (slow), and `TestABlockThatCatchUpHasGotToStaysUntilItNamesOthers`.
 
 **Cost.** One more fork can be kept for each peer, which at the default is 32 beside the 64. A restart forgets which they were, as does the loss of that peer.
 
-**Tried against it.** Only the tests, in which the chain now comes in about 90 s. It was not played on whole nodes.
+**Tried against it.** Only the tests, in which the chain now comes in about 90 s. The slow test then failed in one run of eight, having lost the last few blocks.
+The honest peer had sent those in another's pursuit, which did not count at first. Since it does, 60 runs of 60 have passed. A tester's long cuts on real processes found [another cause](review-core-fetches-by-hash-starve-the-catch-up.md) of the same halt.

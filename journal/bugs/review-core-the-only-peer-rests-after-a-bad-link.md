@@ -11,4 +11,4 @@ Once it was mended, finality took from 93 s to over 216 s, with the line idle. B
 
 **Cost.** In a stall a chosen liar leads more of the pursuits. So an honest claim more often waits out one, which takes 45 s at most.
 
-**Tried against it.** The tester's script was run again.
+**Tried against it.** The tester's script then took 21 s and 26 s. The same tester saw block gossip stay dead for a minute after many reconnections, which was not traced.

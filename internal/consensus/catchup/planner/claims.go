@@ -26,8 +26,9 @@ type Claim struct {
 	origin origin
 	// read and pursued say that the status's certificates, and its chain, have been dealt with.
 	read, pursued bool
-	// reached is the last block that it sent as the lead of a pursuit.
-	reached wire.Hash
+	// reached is the last block that it sent of its own chain.
+	reached       wire.Hash
+	reachedHeight uint64
 
 	due, asking bool
 	askAgainMs  uint64

@@ -154,10 +154,10 @@ func (p *Planner) Took(pull *Pull, taken Taken) (stand bool, err error) {
 		for _, c := range pull.doubted {
 			p.penalize(c)
 		}
-		if pull.doubted, pull.next = nil, taken.LastHeight+1; from == pull.lead.Peer {
-			p.entry(from).reached = taken.Last
-		} else {
-			pull.helped = true
+		pull.doubted, pull.next, pull.helped = nil, taken.LastHeight+1, pull.helped || from != pull.lead.Peer
+		// Another's pursuit only moves it up, or a liar could have us ask this peer for a low range.
+		if source := p.entry(from); from == pull.lead.Peer || taken.LastHeight > source.reachedHeight {
+			source.reached, source.reachedHeight = taken.Last, taken.LastHeight
 		}
 		pull.size = min(max(taken.Count*rangeBytes/taken.Bytes, 1), peers.RangeMax)
 		if taken.Count >= order.Count {
