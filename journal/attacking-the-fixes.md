@@ -47,7 +47,7 @@ They found 21 bugs on a commit where [the check of the promises](promises.md) fo
 
 None of them saw a fork, a final block reverted, or a transfer paid twice by the chain.
 
-Each fix then went to a new tester for half an hour, on real processes again. All but the last, who had twenty minutes for the fix to fetches by hash, are in this table, and each found something.
+Each fix then went to a new tester for half an hour, on real processes again. Each of them found something.
 
 | Fixes to | Mended | Left as known issues |
 |---|---|---|
@@ -59,17 +59,22 @@ Each fix then went to a new tester for half an hour, on real processes again. Al
 | The mempool and deep rivals | A retry at a legacy node was lost. A row of payments expired. Final transfers were sent for ever | Orphans beyond the mempool's size. A row of over 60 |
 | The client libraries | A far feed fell behind. A legacy node fixed `now`. A refused first run counted as begun. Merchants were locked out once validators had left | A payroll on a slow downlink |
 | Expiries, backups and the shop | A restart forgot some expiries. The shop crashed without file descriptors | |
+| Fetches by hash | After a bad link, the only peer that had the chain was rested for minutes | |
 | The mends above | A legacy node kept all that it refused. A damaged header passed. A syncing peer counted as a no. Two tests had become weaker | A second launch on a slow clock |
 
 Three fixes were undone because what they opened was worse: [a wait for a twin's second vote](bugs/review-keys-a-twin-that-was-heard-once.md), [passing over a liar's blocks](bugs/review-merchant-a-feed-skips-what-its-nodes-hold.md),
 and [a mark for the launch](bugs/review-heads-a-blackout-across-the-launch.md). So was [a longer wait for the deepest rivals](bugs/ledger-a-long-cut-waits-after-its-fetch.md), which slowed an honest cut.
 
-**No tester has tried** the mends of the last two rows, those to the mempool's row but for the retry, or the last two to the libraries.
+**No tester has tried** the mends of the last three rows, those to the mempool's row but for the retry, or the last two to the libraries.
 
 **Seen, and not traced or not tried:**
 - After a busy cut across the handoff, one engine rolled back nine times, and the wait for the first rollback varied from 57 to 102 s.
+- After many reconnections, block gossip stayed dead for over a minute. A peer's long rest also delays a follower of a live chain, by 199 s once.
 - Moving a key between two hosts that had voted in a stalled round delayed finality by 10 s.
 - Two liars who work together might hold up a live feed, by the time that a node is given alone.
 - A kill in a rewrite of the mempool's journal, or an eviction, might still push out newer expiries.
 - Forging or dripping peers against the fetch of old era proofs, and against an archive that asks strangers.
 - Replaying days of full blocks on a narrow line, which an ordinary node now prefers to a snapshot.
+
+**Tests that allow more than the promise.** `TestFinalityResumesAfterACutInWhichPaymentsWentOn` allows 200 s, and `TestRangesAloneCloseTheGapOfABusyCut` 192 s. Both are new, and the first took 18 to 81 s in 18 runs.
+Only `TestFetchesByHashDoNotStarveTheCatchUpAfterABusyCut` holds that case to 96 s.
