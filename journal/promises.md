@@ -35,6 +35,7 @@ That is sound, and as strict: the same receipts, the same forgery and the same r
 | | P11, P14, P15 and P40 in `absences`, in two steps | The node's fault, and known: a miner that was away for under 12 block times. [Fixed](bugs/review-heads-returner-mines-its-own-head.md) after this commit |
 | [14](../docs/runs/promises/14-66f0cc8.txt) | P20 and P62 in `clocks` | That known issue alone. But on the same commit, testers' own scripts broke many promises that held here: see [what they found](attacking-the-fixes.md#testers-on-real-processes) |
 | [15](../docs/runs/promises/15-09dd151.txt) | P20 and P62 in `clocks` | That known issue alone. `stranded` left no transfer behind |
+| [16](../docs/runs/promises/16-1d6aa08.txt) | P20 and P62 in `clocks` | That known issue alone. It came after the last change to the node |
 
 ## Eleven more scenarios
 
