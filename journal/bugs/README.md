@@ -35,7 +35,7 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [Invalid chains kept each side of a healed cut from the other's chain](review-core-suspects-on-both-sides-of-a-cut.md)
 - [Three more ways to keep an engine from the chain that matters](review-core-the-engine-is-kept-from-the-chain-that-matters.md)
 - [With the rarer seed, the last validator was never relieved](review-core-the-last-validator-is-never-relieved.md)
-- [After a bad link was mended, the only peer that had the chain was still rested](review-core-the-only-peer-rests-after-a-bad-link.md)
+- [After a bad link was mended, the only peer that had the chain was still rested (partly open)](review-core-the-only-peer-rests-after-a-bad-link.md)
 - [Two proposers shared one duty's places in the inbox](review-core-two-proposers-share-a-dutys-places.md)
 - [A blackout took a block that the network file names](review-stalls-a-blackout-takes-the-named-block.md)
 - [A megabyte of false evidence was relayed](signed-S1-a-megabyte-of-false-evidence.md)

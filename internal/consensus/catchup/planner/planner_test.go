@@ -10,6 +10,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/internal/consensus/peers"
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -318,4 +319,21 @@ func TestInAStallTheOnlyChosenPeerThatIsAheadRestsForEightSlotsAtMost(t *testing
 			t.Errorf("%s: it was pursued after %d slots, want %d", name, slots, c.wantSlots)
 		}
 	}
+}
+
+func TestKnownIssueALiarKeepsTheOnlyHonestPeerRestingInAStall(t *testing.T) {
+	p := plannerOf(peers.Status{HeadHeight: 5000}, "chosen", "caller")
+	for range 2 * restDoublingsMax {
+		p.penalize(p.Claim("chosen"))
+	}
+	symptom := errors.New("after 96 s the caller's fruitless pursuit has not made way")
+	if p.Step(atGenesis()).Pursue.Lead.Peer != "caller" {
+		t.Fatal("the peer is not resting")
+	}
+	for ; p.NowMs < 48*testSlotMs; p.NowMs += testSlotMs {
+		if p.Step(atGenesis()).CutShort {
+			symptom = nil
+		}
+	}
+	knownissue.Shows(t, symptom)
 }
