@@ -49,25 +49,34 @@ func TestADamagedSignatureInTheCheckpointIsNeverKept(t *testing.T) {
 }
 
 // The era that the checkpoint opens has finalized nothing, so the node starts from the checkpoint's own block.
-func TestKnownIssueADamagedSignatureInTheCheckpointIsItsBlocksProofUntilTheNextIsFinal(t *testing.T) {
-	var symptom error
-	p2ptest.Bubble(t, func(t *testing.T) {
-		w := newWorld(t)
-		chain := w.chain()
-		for chain.Parent = nil; len(chain.Store.Eras(2, 1)) == 0; {
-			chain.GrowFinal(1)
-		}
-		w.serve(&server{Chain: chain.Grow(30)})
-		trusted := w.trust(chain, 2)
-		trusted.Closing.Finalization.Signature[0] ^= 1
-		c := w.join(consensustest.NewStore(t), trusted)
-		w.awaitLevel(c, chain)
-		p2ptest.Await(t, "it has its peer's proofs", func() bool { return reflect.DeepEqual(c.store.Eras(0, 100), chain.Store.Eras(0, 100)) })
-		if c.Status().Finalized.Proof.Finalization.Signature != chain.Status().Finalized.Proof.Finalization.Signature {
-			symptom = errors.New("its finalized block's proof has the damaged signature, though it now holds the true one")
-		}
-	})
-	knownissue.Shows(t, symptom)
+func TestTheCheckpointsOwnBlockGetsAProofThatHasBeenChecked(t *testing.T) {
+	for name, c := range map[string]struct{ file, peer byte }{
+		"control": {0, 0}, "the file's is damaged": {1, 0}, "the peer's is": {0, 1}, "both are": {1, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p2ptest.Bubble(t, func(t *testing.T) {
+				w := newWorld(t)
+				chain := w.chain()
+				for chain.Parent = nil; len(chain.Store.Eras(2, 1)) == 0; {
+					chain.GrowFinal(1)
+				}
+				trusted, offered := w.trust(chain, 2), chain.Grow(30).Status().Finalized.Proof
+				want := offered.Finalization.Signature
+				trusted.Closing.Finalization.Signature[0] ^= c.file
+				offered.Finalization.Signature[0] ^= c.peer
+				w.serve(&server{Chain: chain})
+				node := w.join(consensustest.NewStore(t), trusted)
+				if c.file&c.peer == 0 {
+					w.awaitLevel(node, chain)
+				} else {
+					time.Sleep(10 * time.Second)
+				}
+				if proof := node.Status().Finalized.Proof; proof != nil && proof.Finalization.Signature != want {
+					t.Error("its finalized block's proof has the damaged signature")
+				}
+			})
+		})
+	}
 }
 
 // The validators of era 0 sign a second ending, which names the true set of era 1.

@@ -71,7 +71,7 @@ func (s *Syncer) takeOffer(
 	if done(); !needed {
 		return false, errNeedless
 	}
-	if committee != nil && checkpoint.Proof.Closing() { // The signature in the operator's own has not been checked.
+	if committee != nil && checkpoint.Proof.Closing() { // The operator's own is saved with those before it.
 		s.config.Store.AddEras([]beacon.EraProof{{Closing: *checkpoint.Proof, Next: checkpoint.State.Next().Set}})
 	}
 	// Once the driver has the job it will do it, so the outcome must be waited for.
@@ -89,10 +89,10 @@ func (s *Syncer) verify(offer *peers.Offer, committee *beacon.Committee, aboveHe
 	if header.Height <= aboveHeight || offer.Block.Header != header {
 		return core.Checkpoint{}, errors.New("its block is not the one asked for, or not the one proved")
 	}
-	if committee == nil {
-		proof = s.config.Trusted.Closing
-	} else if err := s.checkFinality(committee, &proof); err != nil {
-		return core.Checkpoint{}, err
+	if committee != nil {
+		if err := s.checkFinality(committee, &proof); err != nil {
+			return core.Checkpoint{}, err
+		}
 	}
 	if err := errors.Join(s.config.Checker.Header(&signed), offer.Block.CheckBody()); err != nil {
 		return core.Checkpoint{}, err
@@ -103,6 +103,13 @@ func (s *Syncer) verify(offer *peers.Offer, committee *beacon.Committee, aboveHe
 	}
 	if state.Root() != header.StateRoot || proof.Closing() && state.Next() == nil {
 		return core.Checkpoint{}, fmt.Errorf("its registry is not that of block %s", header.Ref())
+	}
+	if committee == nil { // The block's own registry says who signed it. The file's signature may be damaged, and so may the peer's.
+		if own := s.config.Trusted.Closing; s.checkFinality(state.Current(), &own) == nil {
+			proof = own
+		} else if err := s.checkFinality(state.Current(), &proof); err != nil {
+			return core.Checkpoint{}, err
+		}
 	}
 	return core.Checkpoint{Header: header, State: state, Proof: &proof}, nil
 }
