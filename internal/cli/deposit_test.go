@@ -13,7 +13,6 @@ import (
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/keystore"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
@@ -32,6 +31,10 @@ type minedNode struct {
 	mu       sync.Mutex
 	first    wire.Hash
 	included map[wire.Hash]ledger.StakeRequest
+	lost     bool // The first is held no longer if it comes again.
+	headMs   uint64
+	// lookUp is what it says of any transfer that it is asked about.
+	lookUp rest.TransferStatus
 }
 
 func (n *minedNode) StakeRequests(context.Context, wire.Hash) ([]ledger.StakeRequest, error) {
@@ -47,9 +50,9 @@ func (n *minedNode) include(transfer ledger.Transfer) rest.TransferStatus {
 		n.first = id
 		close(n.held)
 	}
-	first := n.first
+	hold := id == n.first && !n.lost
 	n.mu.Unlock()
-	if id == first {
+	if hold {
 		<-n.release
 	}
 	n.mu.Lock()
@@ -63,7 +66,13 @@ func (n *minedNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	var transfer ledger.Transfer
 	switch {
 	case r.URL.Path == "/v1/status":
-		answer = rest.Status{ChainID: n.chainID, Rules: rest.RulesUpgraded, Phase: rest.PhaseWork}
+		n.mu.Lock()
+		answer = rest.Status{ChainID: n.chainID, Rules: rest.RulesUpgraded, Phase: rest.PhaseWork, Head: &rest.BlockRef{TimeMs: n.headMs}}
+		n.mu.Unlock()
+	case strings.HasPrefix(r.URL.Path, "/v1/transfers/"):
+		n.mu.Lock()
+		answer = n.lookUp
+		n.mu.Unlock()
 	case strings.HasPrefix(r.URL.Path, "/v1/accounts/"):
 		answer = rest.Account{Balance: 10 * ledger.DepositMin}
 	case json.NewDecoder(r.Body).Decode(&transfer) == nil:
@@ -72,16 +81,19 @@ func (n *minedNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	_ = json.NewEncoder(w).Encode(answer)
 }
 
-func TestKnownIssueTwoDepositCommandsAtOnceBothPay(t *testing.T) {
+const depositLine = "validator deposit --home h --key owner.key"
+
+// beginDeposit makes a home with one key, and runs a deposit until its node holds that. Then interrupt is Ctrl-C.
+func beginDeposit(t *testing.T) (node *minedNode, ended chan string, interrupt func()) {
 	enterNetwork(t)
 	succeed(t, "node init --home h --network network.json")
-	const dir, deposit = home.Home("h"), "validator deposit --home h --key owner.key"
+	const dir = home.Home("h")
 	file, err := home.ReadNetwork(dir.NetworkFile())
 	if err = errors.Join(err, home.WriteFile(filepath.Join("h", "keys", "password"), []byte("password"), 0o600),
 		keystore.Save(dir.ValidatorDir(), []*bls.SecretKey{bls.GenerateKey()}, "password", keystore.Cheap)); err != nil {
 		t.Fatal(err)
 	}
-	node := &minedNode{
+	node = &minedNode{
 		chainID: file.ChainID(), held: make(chan struct{}), release: make(chan struct{}),
 		included: map[wire.Hash]ledger.StakeRequest{},
 	}
@@ -92,25 +104,63 @@ func TestKnownIssueTwoDepositCommandsAtOnceBothPay(t *testing.T) {
 		}
 		server := &http.Server{Handler: handler}
 		go func() { _ = server.Serve(listener) }()
-		defer server.Close()
+		t.Cleanup(func() { _ = server.Close() })
 	}
-	ended := make(chan string, 1)
+	ctx, interrupt := context.WithCancel(t.Context())
+	t.Cleanup(interrupt)
+	ended = make(chan string, 1)
 	go func() {
-		output, _ := run(t, deposit)
-		ended <- output
+		var output strings.Builder
+		Run(ctx, strings.Fields(depositLine), &output, &output)
+		ended <- output.String()
 	}()
 	select {
 	case <-node.held:
 	case output := <-ended:
 		t.Fatalf("the first command sent nothing: %s", output)
 	}
-	run(t, deposit)
+	return node, ended, interrupt
+}
+
+func TestTwoDepositCommandsAtOncePayOnce(t *testing.T) {
+	node, ended, _ := beginDeposit(t)
+	refuse(t, depositLine, "another `validator deposit` is running")
 	close(node.release)
 	<-ended
-	refuse(t, deposit, "no such key that still needs a deposit") // The control comes once a block has one.
-	var symptom error
-	if paid, _ := node.StakeRequests(t.Context(), wire.Hash{}); len(paid) > 1 {
-		symptom = errors.New("one key was staked twice")
+	refuse(t, depositLine, "no such key that still needs a deposit") // The control comes once a block has one.
+	if paid, _ := node.StakeRequests(t.Context(), wire.Hash{}); len(paid) != 1 {
+		t.Errorf("one key was staked %d times", len(paid))
 	}
-	knownissue.Shows(t, symptom)
+}
+
+func TestADepositIsSignedAgainOnlyOnceTheFirstCannotApply(t *testing.T) {
+	for name, c := range map[string]struct {
+		lookUp rest.TransferStatus
+		headMs uint64
+		again  bool
+	}{
+		"pending":           {lookUp: rest.TransferStatus{Status: rest.Pending}},
+		"control: declined": {lookUp: rest.TransferStatus{Status: rest.Included, WouldDecline: true}, again: true},
+		"control: refunded": {lookUp: rest.TransferStatus{Status: rest.Finalized, Final: true}, again: true},
+		"control: expired":  {headMs: 1 << 60, again: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			node, ended, interrupt := beginDeposit(t)
+			interrupt()
+			<-ended
+			node.mu.Lock()
+			node.lookUp, node.headMs, node.lost = c.lookUp, c.headMs, true
+			node.mu.Unlock()
+			defer close(node.release)
+			if !c.again {
+				refuse(t, depositLine+" --amount 2000000", "may still apply")
+			}
+			succeed(t, depositLine)
+			node.mu.Lock()
+			defer node.mu.Unlock()
+			if _, same := node.included[node.first]; len(node.included) != 1 || same == c.again {
+				t.Errorf("%d deposits were made, and the first is among them: %t", len(node.included), same)
+			}
+		})
+	}
 }

@@ -163,9 +163,11 @@ type staking struct {
 	owner      client.Key
 	validators []admin.Validator
 	settled    bool // The handoff is.
+	deposits   bool // It is no exit.
+	open       openDeposits
 }
 
-func stakingCommand(use, short string, orders func(staking) ([]client.Order, error)) *cobra.Command {
+func stakingCommand(use, short string, deposits bool, orders func(staking) ([]client.Order, error)) *cobra.Command {
 	cmd := &cobra.Command{Use: use, Short: short, Args: cobra.NoArgs}
 	dir := homeFlag(cmd)
 	keyFile := cmd.Flags().String("key", "", "the key file of the owner, who pays the stake and gets it back")
@@ -173,18 +175,31 @@ func stakingCommand(use, short string, orders func(staking) ([]client.Order, err
 	passwordFlag(cmd)
 	require(cmd, "key")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
-		s := staking{dir: *dir}
+		s := staking{dir: *dir, deposits: deposits}
 		if s.file, err = home.ReadNetwork(dir.NetworkFile()); err != nil {
 			return err
 		}
 		if s.owner, err = readKey(cmd, *keyFile); err != nil {
 			return err
 		}
-		if s.validators, err = lookUpValidators(cmd.Context(), *dir, *chosen); err != nil {
-			return err
-		}
 		node, err := operator.PublicAPI(*dir)
 		if err != nil {
+			return err
+		}
+		if deposits {
+			if err := dir.CheckUser(); err != nil {
+				return err
+			}
+			release, err := dir.LockDeposits()
+			if err != nil {
+				return err
+			}
+			defer release()
+			if s.open, err = readOpenDeposits(cmd.Context(), *dir, node, s.file.ChainID()); err != nil {
+				return err
+			}
+		}
+		if s.validators, err = lookUpValidators(cmd.Context(), *dir, *chosen); err != nil {
 			return err
 		}
 		status, err := node.Status(cmd.Context())
@@ -209,13 +224,13 @@ func (s staking) send(cmd *cobra.Command, node client.Node, orders []client.Orde
 	if err := s.checkFunds(cmd.Context(), nodes, orders); err != nil {
 		return err
 	}
+	transfers, err := s.sign(cmd.Context(), nodes, orders)
+	if err != nil {
+		return err
+	}
 	// All are sent before any is awaited, so that they share a block.
-	transfers := make([]ledger.Transfer, len(orders))
-	for i, order := range orders {
-		if transfers[i], err = nodes.Sign(cmd.Context(), s.owner, order); err != nil {
-			return err
-		}
-		_, _ = node.Submit(cmd.Context(), transfers[i], 0) // Settling sends it again, and says what is wrong.
+	for _, transfer := range transfers {
+		_, _ = node.Submit(cmd.Context(), transfer, 0) // Settling sends it again, and says what is wrong.
 	}
 	for _, transfer := range transfers {
 		if err := settle(cmd, nodes, transfer, stakeRequestTimeout, enoughBeforeHandoff); err != nil {
@@ -223,6 +238,30 @@ func (s staking) send(cmd *cobra.Command, node client.Node, orders []client.Orde
 		}
 	}
 	return nil
+}
+
+// sign returns a transfer for each order. Deposits are on disk by then, and one that is still open stands for its order.
+func (s staking) sign(ctx context.Context, nodes *client.Client, orders []client.Order) (transfers []ledger.Transfer, _ error) {
+	kept := s.open
+	for _, order := range orders {
+		earlier, err := s.open.find(s.owner.Address(), order)
+		if err != nil {
+			return nil, err
+		}
+		if earlier != nil {
+			transfers = append(transfers, *earlier)
+			continue
+		}
+		transfer, err := nodes.Sign(ctx, s.owner, order)
+		if err != nil {
+			return nil, err
+		}
+		transfers, kept = append(transfers, transfer), append(kept, transfer)
+	}
+	if !s.deposits {
+		return transfers, nil
+	}
+	return transfers, kept.save(s.dir)
 }
 
 // checkFunds is needed because a mined block declines a transfer without a word: no outcome is final yet.
@@ -262,7 +301,7 @@ func awaitAccount(ctx context.Context, nodes *client.Client, address ledger.Addr
 func depositCommand() *cobra.Command {
 	var amount ledger.Amount
 	var cmd *cobra.Command
-	cmd = stakingCommand("deposit --home DIR --key FILE", "Stake each of the home's validators that has no deposit yet",
+	cmd = stakingCommand("deposit --home DIR --key FILE", "Stake each of the home's validators that has no deposit yet", true,
 		func(s staking) (orders []client.Order, err error) {
 			least := network.DefaultRules().MinStake
 			if beacon := s.file.Beacon(); beacon != nil {
@@ -300,7 +339,7 @@ func depositCommand() *cobra.Command {
 }
 
 func exitCommand() *cobra.Command {
-	cmd := stakingCommand("exit --home DIR --key FILE --validator KEY", "Retire a validator; keep it running until its status says that it has left",
+	cmd := stakingCommand("exit --home DIR --key FILE --validator KEY", "Retire a validator; keep it running until its status says that it has left", false,
 		func(s staking) (orders []client.Order, _ error) {
 			for _, v := range s.validators {
 				if v.Stage == operator.StageUnregistered {

@@ -14,4 +14,4 @@ and `TestANodeSaysWhereAValidatorStandsOnlyOnceItHasCaughtUp` in `consensus`.
 **Cost.** The engine API has one more call. After the beacon genesis, `validator status`, `list`, `deposit` and `exit` fail after 20 s on a node that has heard no third of the stake since it started.
 
 **Tried against it.** The tester's script, on real processes. To refuse whenever the node says `syncing` was weighed, but the runbook uses the command to find missing stake in a stall.
-A deposit that is in no block yet is not seen, so two commands at once can still both pay: `TestKnownIssueTwoDepositCommandsAtOnceBothPay`.
+A deposit that is in no block yet is not seen, so two commands at once could still both pay. [That was mended later](operator-two-deposits-at-once.md).

@@ -9,6 +9,7 @@
 //	signatures.log  what the validators have signed, for audit
 //	signing/        the signing record, which keeps them from signing against that; never restore or copy it
 //	scorecard.json  their blocks, votes and earnings
+//	deposits.json   the deposits that may yet apply, so that none is signed twice
 //	finalized       how far the node's finalized answers have gone
 //	agreed-clock.json  how the clock was set when a quorum last agreed with it, and any jump since
 //	engine/         chain data, which may be deleted
@@ -94,6 +95,9 @@ func (h Home) WatermarkFile() string { return h.path("finalized") }
 // ScorecardFile holds the counts that `validator list` shows.
 func (h Home) ScorecardFile() string { return h.path("scorecard.json") }
 
+// DepositsFile holds the transfers that `validator deposit` has signed lately. Hold [Home.LockDeposits] to use it.
+func (h Home) DepositsFile() string { return h.path("deposits.json") }
+
 // PeerKeyFile holds a part's identity among its peers.
 func (h Home) PeerKeyFile(part Part) string { return h.path("keys", string(part)+"-peer.hex") }
 
@@ -155,7 +159,16 @@ func (h Home) Find() error {
 // Lock keeps a second copy of the part out of this home until release is called or the process ends.
 // Two copies of a validator would sign both ways and be slashed.
 func (h Home) Lock(part Part) (release func(), err error) {
-	lock := flock.New(h.path(string(part) + ".lock"))
+	return h.lock(string(part), fmt.Errorf("home %s is in use by another %s process; stop that one, or use another --home", h, part))
+}
+
+// LockDeposits keeps a second `validator deposit` out of this home in the same way.
+func (h Home) LockDeposits() (release func(), err error) {
+	return h.lock("deposits", fmt.Errorf("another `validator deposit` is running in %s; wait for it to end", h))
+}
+
+func (h Home) lock(name string, taken error) (release func(), _ error) {
+	lock := flock.New(h.path(name + ".lock"))
 	held, err := lock.TryLock()
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("there is no home at %s; make one with `larchmont node init`", h)
@@ -164,7 +177,7 @@ func (h Home) Lock(part Part) (release func(), err error) {
 		return nil, fmt.Errorf("lock %s: %w", h, err)
 	}
 	if !held {
-		return nil, fmt.Errorf("home %s is in use by another %s process; stop that one, or use another --home", h, part)
+		return nil, taken
 	}
 	return func() { _ = lock.Unlock() }, nil
 }
