@@ -175,7 +175,7 @@ type chainEnd struct {
 }
 
 // findEnd asks all the nodes, until one proves a block or says that none is final yet. A legacy node says so after
-// the handoff too, so its word counts only if every node agrees.
+// the handoff too, so its word counts only if every node agrees, and while there is no sign that it may have missed one.
 func (c *Client) findEnd(ctx context.Context, began time.Time) (end chainEnd, _ error) {
 	if err := c.ready(); err != nil {
 		return end, err
@@ -208,6 +208,8 @@ func (c *Client) findEnd(ctx context.Context, began time.Time) (end chainEnd, _ 
 					note(blocks[len(blocks)-1].Header)
 				} else if hasCode(errs[i], rest.CodeNoFinalityYet) && status.upgraded() {
 					early.Store(true)
+				} else if status.legacy() && (status.status.Syncing || c.mayHaveHandedOff()) {
+					errs[i] = c.blame(i, fmt.Errorf("%w, and may have missed the handoff; name an upgraded node", errLegacy))
 				}
 			})
 			if crowded {

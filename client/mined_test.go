@@ -109,16 +109,35 @@ func TestKnownIssueLegacyNodesFixNoNowWhileOneIsDown(t *testing.T) {
 	})
 }
 
-// An upgraded node that has finalized five blocks is named only in the control.
-func TestKnownIssueLegacyNodesPutNowAtTheBeginningAfterTheHandoff(t *testing.T) {
+func TestLegacyNodesDoNotSayWhereNowIsIfTheyMayHaveMissedTheHandoff(t *testing.T) {
+	old, bare := refusing(rest.CodeNoFinalityYet).with(legacy), func(c *Config) { noValidators(c); trusting(c) }
+	stopped := old.with(func(s *rest.Status) { legacy(s); s.Syncing = true })
+	for name, c := range map[string]struct {
+		change func(*Config)
+		nodes  []fake
+		want   string
+	}{
+		"control: one is upgraded":      {trusting, []fake{old, holdingBlocks(5, 0)}, "6-0"},
+		"control: there is no sign":     {bare, []fake{old, old}, "0-0"},
+		"the file lists validators":     {trusting, []fake{old, old}, ""},
+		"one's peers have made it stop": {bare, []fake{old, stopped}, ""},
+	} {
+		simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+			got, err := v.connect(t, c.change, c.nodes...).Resolve(ctx, CursorNow)
+			if (err != nil) != (c.want == "") || err == nil && got.String() != c.want {
+				t.Errorf("%s: got %s, %v; want %q", name, got, err, c.want)
+			}
+		})
+	}
+}
+
+// The nodes serve a shadow chain, so they answer just as they did before the handoff.
+func TestKnownIssueWithAnOldFileLegacyNodesPutNowAtTheBeginningAfterTheHandoff(t *testing.T) {
 	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
 		old := refusing(rest.CodeNoFinalityYet).with(legacy)
-		if got, err := v.connect(t, trusting, old, holdingBlocks(5, 0)).Resolve(ctx, CursorNow); err != nil || got.Height != 6 {
-			t.Fatalf("control: got %s, %v", got, err)
-		}
 		var symptom error
-		if got, err := v.connect(t, trusting, old, old).Resolve(ctx, CursorNow); err == nil && got.Height == 0 {
-			symptom = errors.New("with validators in its file, it took the legacy nodes' word that now is the beginning")
+		if got, err := v.connect(t, noValidators, old, old).Resolve(ctx, CursorNow); err == nil && got.Height == 0 {
+			symptom = errors.New("it took the legacy nodes' word that now is the beginning")
 		}
 		knownissue.Shows(t, symptom)
 	})

@@ -151,7 +151,8 @@ export class Follower {
    * Asks all the nodes, until one proves a block or says that none is final yet. It returns the newest block's
    * height and time. A block that is dated up to `priorMs` was made before we began to ask.
    *
-   * A legacy node says that none is final after the handoff too, so its word counts only if every node agrees.
+   * A legacy node says that none is final after the handoff too, so its word counts only if every node agrees,
+   * and while there is no sign that it may have missed one.
    */
   async #findEnd(began: Moment) {
     const { signal } = this.calls;
@@ -167,7 +168,9 @@ export class Follower {
     const ask = async (node: Node, ms: number) => {
       const asking = new Deadline(ms, signal);
       try {
-        if ((await this.nodes.usable(node, asking.signal)).rules === "legacy") legacy.add(node);
+        const { rules, syncing } = await this.nodes.usable(node, asking.signal);
+        if (rules === "legacy") legacy.add(node);
+        if (rules === "legacy" && (syncing || this.nodes.mayHaveHandedOff)) throw new LegacyNodeError();
         (await fetchRun(node, this.verifier, "finalized", asking.signal)).slice(-1).forEach(note);
       } catch (error) {
         this.#failures.set(node, error);

@@ -35,6 +35,10 @@ export class Nodes {
     this.#mayHaveHandedOff = hasValidators;
   }
 
+  get mayHaveHandedOff(): boolean {
+    return this.#mayHaveHandedOff;
+  }
+
   get inOrder(): Node[] {
     return [...this.all.slice(this.#preferred), ...this.all.slice(0, this.#preferred)];
   }

@@ -956,6 +956,24 @@ test("a legacy node does not say where now is while another is away", async (t) 
   }
 });
 
+test("legacy nodes do not say where now is if they may have missed the handoff", async (t) => {
+  const during = virtualTime(t);
+  const staked: Script = { status: {}, answer: (url) => runOf(Number(url.searchParams.get("from")) || 5, 0) };
+  for (const [file, syncing, want] of [
+    [noValidators, false, "1-0"], // The control.
+    [{}, false, "6-0"],
+    [noValidators, true, "6-0"],
+  ] as const) {
+    const node: Script = { answer: refuse("no_finality_yet"), status: { rules: "legacy", syncing } };
+    setTimeout(() => Object.assign(node, staked), 4000);
+    const stop = new AbortController();
+    const options = { cursor: "now", signal: stop.signal, onProgress: (cursor: string) => stop.abort(cursor) };
+    const { client } = connect({ node }, { ...file, ...trusting });
+    await during(client.follow(signer.address, options).next());
+    assert.equal(stop.signal.reason, want);
+  }
+});
+
 test("an old checkpoint stops no mined payment once the validators have left", async (t) => {
   const during = virtualTime(t);
   const { withdrawal_delay_slots: slots, slot_ms: slotMs } = network.handoff!.beacon!;
