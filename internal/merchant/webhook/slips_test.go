@@ -105,6 +105,29 @@ func TestKnownIssueTenServersThatHangOneAfterAnotherDelayTheOthers(t *testing.T)
 	knownissue.Shows(t, delayedBy(10))
 }
 
+// No attempt ends, as none would for 15 s. Until it is tried, the sound URL looks like the others.
+func TestKnownIssueAServersSoundURLWaitsBehindItsHungOnes(t *testing.T) {
+	delayedBy := func(hung int) error {
+		var s schedule
+		shared := new(server)
+		for range hung {
+			s.wake(&account{endpoint: &endpoint{server: shared}})
+		}
+		for s.start() != nil {
+			continue
+		}
+		sound := &account{endpoint: &endpoint{server: shared}}
+		if s.wake(sound); s.start() != sound {
+			return fmt.Errorf("a sound URL must wait for one of %d attempts at its server that hang", s.healthy.attempts)
+		}
+		return nil
+	}
+	if err := delayedBy(healthyAttemptsMax/2 - 1); err != nil {
+		t.Fatalf("control: %v", err)
+	}
+	knownissue.Shows(t, delayedBy(healthyAttemptsMax/2))
+}
+
 // A server that is held to its share must still serve its own URLs in turn.
 func TestEachURLOfAServerAtItsLimitHasItsTurn(t *testing.T) {
 	for _, urls := range []int{healthyAttemptsMax - 1, healthyAttemptsMax} {
