@@ -5,11 +5,11 @@ It was not seen on real processes.
 
 **Cause.** The bound on what was read back was fixed at half of a default mempool, and counted expired transfers.
 
-**Fix.** The bound is `engine.pool_transfers`, and expired transfers make way for live ones. What does not fit then is still lost, and is a known issue: the node cannot tell which orphans
-the new chain has until it has backfilled, and by then the old blocks are gone.
+**Fix.** At first the bound became `engine.pool_transfers`, and the rest were still lost. Now there is none: all the fork's blocks that could hold a live transfer go, a few at a time, to
+[the mempool's files of orphans](promises-a-reorg-larger-than-the-mempool.md). Those that the new chain has are dropped from there, and from the mempool, once the backfill shows that.
 
-**Test.** `TestASnapshotGivesBackEveryLiveOrphanThatThePoolHasRoomFor`, and `TestKnownIssueASnapshotGivesBackNoMoreOrphansThanThePoolHolds`.
+**Test.** `TestASnapshotGivesBackEveryLiveOrphan` in `chain`, and a case of `TestOrphansThatThePoolHasNoRoomForEnterAsItDrains` in `mempool`.
 
-**Cost.** Such an install may hold some 60 MB of orphans for a moment, where it was 30, and may read an hour of the fork's blocks.
+**Cost.** Such an install may hold some 60 MB of orphans for a moment, where it was 30. It may read an hour of the fork's blocks, and write their live transfers: 680 MB at the peak, if all live for an hour.
 
 **Tried against it.** Only those tests.

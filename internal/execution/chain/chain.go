@@ -78,9 +78,10 @@ type Config struct {
 	// change it. Open calls neither function, so they may refer to a pool that is made afterwards.
 	OnHeadChange func(HeadChange)
 	// BeforeDrop hears of blocks before the commit that drops them, so that their transfers can be saved first.
-	// An error stops the node. Otherwise OnHeadChange is later given the same blocks. Open does not call this either.
+	// An error stops the node. Otherwise OnHeadChange is later given the same blocks, or after a snapshot the newest of them.
+	// Open does not call this either.
 	BeforeDrop func([]blocktree.Contents) error
-	// OrphansMax is the size of the pool, and so about how many transfers [Chain.Install] gives back. Zero means all.
+	// OrphansMax is the size of the pool, and so about how many transfers [Chain.Install] gives OnHeadChange. Zero means all.
 	OrphansMax int
 }
 

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -73,8 +72,7 @@ func (c *Chain) Install(pivot *snapshot.Pivot, accounts *state.Import) error {
 		c.must(settled)
 		c.Snapshots.Clear()
 		c.refused.Purge()
-		orphans := c.orphanedBy(pivot)
-		c.must(c.config.BeforeDrop(orphans))
+		orphans := c.saveOrphans(pivot)
 		batch := c.archive.NewBatch()
 		meta := pivot.Restart(&c.tree, batch)
 		c.publisher.Signal(func(s *query.Signals) { s.Lease = clock.Lease{} })
@@ -96,40 +94,25 @@ func (c *Chain) Install(pivot *snapshot.Pivot, accounts *state.Import) error {
 	})
 }
 
-// orphanedBy returns the canonical blocks that are not on a snapshot's chain, and whose transfers it could still
-// include. If they hold more than the pool can, they come without their expired transfers; and failing that, only the newest come.
-func (c *Chain) orphanedBy(pivot *snapshot.Pivot) (orphans []blocktree.Contents) {
+// saveOrphans passes [Config].BeforeDrop the canonical blocks that are not on a snapshot's chain, and whose transfers it
+// could still include. They may not fit in memory, so it passes a few at a time, and returns only the newest.
+func (c *Chain) saveOrphans(pivot *snapshot.Pivot) (newest []blocktree.Contents) {
 	now := c.Now()
 	defer now.Close()
-	var blocks []*ledger.Block
-	timeMs, room, thinned := pivot.Block.Header.TimeMs, cmp.Or(c.config.OrphansMax, math.MaxInt), 0
-	for block := range now.Newest(timeMs, pivot.Orphans) {
-		blocks, room = append(blocks, block), room-len(block.Body.Transfers)
-		for ; room <= 0 && thinned < len(blocks); thinned++ {
-			live := liveAt(timeMs, blocks[thinned])
-			blocks[thinned], room = live, room+len(blocks[thinned].Body.Transfers)-len(live.Body.Transfers)
+	var unsaved []blocktree.Contents
+	room, transfers := cmp.Or(c.config.OrphansMax, math.MaxInt), 0
+	for block := range now.Newest(pivot.Block.Header.TimeMs, pivot.Orphans) {
+		contents := blocktree.Contents{Block: block, IDs: block.Body.IDs(c.chainID)}
+		if room > 0 {
+			newest, room = append(newest, contents), room-len(contents.IDs)
 		}
-		if room <= 0 {
-			break
-		}
-	}
-	for _, block := range blocks {
-		orphans = append(orphans, blocktree.Contents{Block: block, IDs: block.Body.IDs(c.chainID)})
-	}
-	return orphans
-}
-
-// liveAt returns a copy of a block without the transfers that expired before a time. Its header no longer fits its body.
-func liveAt(timeMs uint64, block *ledger.Block) *ledger.Block {
-	live := *block
-	live.Body.Transfers = nil
-	for i := range block.Body.Transfers {
-		if t := block.Body.Transfers[i]; t.ExpiresAtMs >= timeMs {
-			t.Memo = slices.Clone(t.Memo) // It may share memory with the whole block.
-			live.Body.Transfers = append(live.Body.Transfers, t)
+		if unsaved, transfers = append(unsaved, contents), transfers+len(contents.IDs); transfers >= ledger.TransfersMax {
+			c.must(c.config.BeforeDrop(unsaved))
+			unsaved, transfers = nil, 0
 		}
 	}
-	return &live
+	c.must(c.config.BeforeDrop(unsaved))
+	return newest
 }
 
 // finish commits a batch together with a whole new state, and syncs.

@@ -2,12 +2,11 @@ package chain_test
 
 import (
 	"encoding/binary"
-	"fmt"
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -17,8 +16,13 @@ import (
 func comesBackFromUnder(t *testing.T, blocks, each int, lifeMs uint64, poolSize int) bool {
 	net, settings := chaintest.NewNetwork(t), chaintest.ThresholdAt(5)
 	server := net.Node(settings, snapshotsEvery(25))
+	var saved []blocktree.Contents
 	node := net.Node(settings, func(c *chain.Config) {
 		c.Verified, c.OrphansMax = func(wire.Hash, *ledger.Signature) bool { return true }, poolSize
+		c.BeforeDrop = func(blocks []blocktree.Contents) error {
+			saved = append(saved, blocks...)
+			return nil
+		}
 	})
 	common := finalize(server, mined(server, 5), 21)[:6]
 	node.Take(common[1:]...)
@@ -44,11 +48,11 @@ func comesBackFromUnder(t *testing.T, blocks, each int, lifeMs uint64, poolSize 
 	if held > poolSize+each {
 		t.Errorf("%d transfers were read for a pool of %d", held, poolSize)
 	}
-	oldest := chaintest.Last(node.Dropped).Body.Transfers
+	oldest := saved[len(saved)-1].Block.Body.Transfers
 	return len(oldest) == 1 && oldest[0].ID(net.ChainID) == buried.ID(net.ChainID)
 }
 
-func TestASnapshotGivesBackEveryLiveOrphanThatThePoolHasRoomFor(t *testing.T) {
+func TestASnapshotGivesBackEveryLiveOrphan(t *testing.T) {
 	for name, c := range map[string]struct {
 		blocks, each int
 		lifeMs       uint64
@@ -56,19 +60,11 @@ func TestASnapshotGivesBackEveryLiveOrphanThatThePoolHasRoomFor(t *testing.T) {
 	}{
 		"control":                 {2, 10, 30 * minuteMs, 30},
 		"under expired transfers": {10, 10, minuteMs, 30},
+		"more than a pool":        {10, 10, 30 * minuteMs, 30},
 		"over half of a pool":     {7, ledger.TransfersMax, 30 * minuteMs, 200_000},
 	} {
 		if !comesBackFromUnder(t, c.blocks, c.each, c.lifeMs, c.poolSize) {
 			t.Errorf("%s: the oldest orphan is lost", name)
 		}
 	}
-}
-
-func TestKnownIssueASnapshotGivesBackNoMoreOrphansThanThePoolHolds(t *testing.T) {
-	const poolSize = 30
-	var symptom error
-	if !comesBackFromUnder(t, 10, 10, 30*minuteMs, poolSize) {
-		symptom = fmt.Errorf("an orphan under more than %d live ones is lost, without asking whether the new chain has those", poolSize)
-	}
-	knownissue.Shows(t, symptom)
 }

@@ -17,6 +17,7 @@
 //     includes it, and returns if that block is orphaned; or when both chain time and the clock pass its
 //     expiry, and then the expiry is remembered, so that a client can be told so once that time
 //     is final.
+//   - An orphan is kept on disk until it is included again or expires, and enters whenever there is room (orphans.go).
 //   - Transfers whose payers may have no money on this chain wait behind everything else, and count as no backlog.
 //     They are the first to give way, but stay until their places are wanted.
 //   - A transfer that is about to expire is kept by the node that a client gave it to, and travels no further.

@@ -75,18 +75,17 @@ func openJournal(fs vfs.FS, dir string, chainID wire.Hash, restore func(*record)
 	if err := errors.Join(fs.MkdirAll(dir, 0o700), j.syncDir(fs.PathDir(dir))); err != nil {
 		return nil, j.fail(err)
 	}
-	names, err := fs.List(dir)
-	if err != nil {
+	var err error
+	if j.segments, err = j.list(segmentSuffix); err != nil {
 		return nil, j.fail(err)
 	}
-	for _, name := range names {
-		if number, err := strconv.ParseUint(strings.TrimSuffix(name, segmentSuffix), 10, 64); err == nil {
-			j.segments = append(j.segments, number)
-		}
-	}
-	slices.Sort(j.segments)
 	for _, number := range j.segments {
-		if err := j.replay(number, restore); err != nil {
+		err := j.replay(j.path(number), func(r *record) {
+			j.transfers += len(r.Transfers)
+			j.expiries += len(r.Expired)
+			restore(r)
+		})
+		if err != nil {
 			return nil, j.fail(err)
 		}
 	}
@@ -96,12 +95,25 @@ func openJournal(fs vfs.FS, dir string, chainID wire.Hash, restore func(*record)
 	return j, nil
 }
 
+// list returns the numbers of the folder's files of one kind, rising.
+func (j *journal) list(suffix string) (numbers []uint64, _ error) {
+	names, err := j.fs.List(j.dir)
+	for _, name := range names {
+		digits, fits := strings.CutSuffix(name, suffix)
+		if number, err := strconv.ParseUint(digits, 10, 64); fits && err == nil {
+			numbers = append(numbers, number)
+		}
+	}
+	slices.Sort(numbers)
+	return numbers, err
+}
+
 func (j *journal) path(segment uint64) string {
 	return j.fs.PathJoin(j.dir, strconv.FormatUint(segment, 10)+segmentSuffix)
 }
 
-func (j *journal) replay(segment uint64, restore func(*record)) (err error) {
-	file, err := j.fs.Open(j.path(segment))
+func (j *journal) replay(path string, restore func(*record)) (err error) {
+	file, err := j.fs.Open(path)
 	if err != nil {
 		return err
 	}
@@ -139,8 +151,6 @@ func (j *journal) restoreAll(reader *wal.Reader, restore func(*record)) (soundBy
 		}
 		// A record that passes its checksum and does not decode is of another release.
 		if r := new(record); wire.Unmarshal(data, r) == nil && r.ChainID == j.chainID {
-			j.transfers += len(r.Transfers)
-			j.expiries += len(r.Expired)
 			restore(r)
 		}
 		soundBytes = reader.Offset()

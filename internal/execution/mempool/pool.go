@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"errors"
 	"hash/maphash"
 	"iter"
 	"math"
@@ -55,6 +56,7 @@ type Pool struct {
 	config    Config
 	ledger    Ledger
 	journal   *journal
+	orphans   *orphanFiles
 	seed      maphash.Seed
 	wake      chan struct{}
 	opened    time.Time    // Monotonic.
@@ -69,7 +71,6 @@ type Pool struct {
 	expired    *recent[wire.Hash]   // The expiries of transfers that left unincluded.
 	refused    *recent[uint64]      // The expiries of relayed transfers that may be long included, by the ids' keys.
 	funds      funds
-	returning  map[*ledger.Block]bool // From [Pool.SaveOrphans] until [Pool.HeadMoved].
 	outbox     []ledger.Transfer
 	late       []wire.Hash // The ids for [Pool.TakeOverdue].
 	headHeight uint64
@@ -91,18 +92,17 @@ type Pool struct {
 // Open loads what an earlier run left in the journal. Call [Pool.Run] next.
 func Open(config Config, head Ledger) (*Pool, error) {
 	p := &Pool{
-		config:    config,
-		ledger:    head,
-		opened:    config.Clock.Mono(),
-		seed:      maphash.MakeSeed(),
-		wake:      make(chan struct{}, 1),
-		waiting:   newQueues(config.MinFee),
-		ceiling:   backlogFree,
-		checking:  map[wire.Hash]uint64{},
-		returning: map[*ledger.Block]bool{},
-		included:  newRecent[uint64](includedGenerationMax),
-		expired:   newRecent[wire.Hash](expiredGenerationMax),
-		refused:   newRecent[uint64](refusedGenerationMax),
+		config:   config,
+		ledger:   head,
+		opened:   config.Clock.Mono(),
+		seed:     maphash.MakeSeed(),
+		wake:     make(chan struct{}, 1),
+		waiting:  newQueues(config.MinFee),
+		ceiling:  backlogFree,
+		checking: map[wire.Hash]uint64{},
+		included: newRecent[uint64](includedGenerationMax),
+		expired:  newRecent[wire.Hash](expiredGenerationMax),
+		refused:  newRecent[uint64](refusedGenerationMax),
 	}
 	p.minFee.Store(uint64(config.MinFee))
 	p.followVersion(config.Version)
@@ -118,6 +118,12 @@ func Open(config Config, head Ledger) (*Pool, error) {
 		if _, held := p.waiting.find(e.id); held == nil && !ended[e.id] && !p.full() {
 			p.reinsert(e)
 		}
+	}
+	if p.orphans, err = openOrphanFiles(p.journal); err == nil {
+		err = p.reviewOrphans()
+	}
+	if err != nil {
+		return nil, errors.Join(err, p.journal.close())
 	}
 	p.auditAll()
 	p.suggest()
@@ -241,31 +247,6 @@ func (p *Pool) TakeOverdue() (ids []wire.Hash) {
 	return ids
 }
 
-// SaveOrphans journals the transfers of blocks that are about to leave the head chain. Otherwise a node that was killed
-// before [Pool.HeadMoved] heard of that would have them in neither its chain nor its pool. After an error the blocks must stay.
-func (p *Pool) SaveOrphans(blocks []blocktree.Contents) error {
-	transfers := 0
-	for _, contents := range blocks {
-		p.mu.Lock()
-		p.returning[contents.Block] = true
-		p.mu.Unlock()
-		p.journal.append(savedOrphans(contents.Block))
-		transfers += len(contents.IDs)
-	}
-	if transfers == 0 {
-		return nil
-	}
-	return p.journal.sync()
-}
-
-func savedOrphans(block *ledger.Block) []savedTransfer {
-	saved := make([]savedTransfer, len(block.Body.Transfers))
-	for i := range saved {
-		saved[i] = savedTransfer{Local: true, Transfer: block.Body.Transfers[i]}
-	}
-	return saved
-}
-
 // HeadMoved follows the head chain: its transfers leave, and those of the blocks that left it
 // return. Removed blocks come highest first. A long reorganisation may come in pieces, as long as all removals come first.
 func (p *Pool) HeadMoved(removed, added []blocktree.Contents) {
@@ -287,9 +268,9 @@ func (p *Pool) HeadMoved(removed, added []blocktree.Contents) {
 	returned, expired := p.takeBack(orphans)
 	for _, contents := range removed {
 		p.doubtPayees(contents.Block)
-		delete(p.returning, contents.Block)
 	}
 	p.mu.Unlock()
+	p.orphans.release()
 	p.journal.append(returned)
 	p.journal.appendExpired(expired)
 }
@@ -385,19 +366,15 @@ func (p *Pool) mayBeDrained(payer ledger.Address) bool {
 // takeBack asks for no funds: what paid for an orphan may be an orphan too, and on its way back.
 // But the money may also exist only on the fork that was left, so a payer who had nothing else waiting is
 // doubted until its balance has been read, and displaces only the doubted.
-// Each counts as local, since the pool no longer knows which came from its own clients.
+// Those that find no place come later, from [Pool.reviewOrphans].
 func (p *Pool) takeBack(orphans []*item) (returned []savedTransfer, expired []savedExpiry) {
-	offerMs, passedMs := p.uptimeMs()+orphanOfferDelayMs, p.passedMs()
+	passedMs := p.passedMs()
 	for _, e := range orphans {
-		e.offerAt, e.local = tenthsOf(offerMs), true
 		newcomer := p.waiting.held(e.transfer.Payer).count == 0
 		if e.transfer.ExpiresAtMs < passedMs {
 			p.expired.put(e.id, e.transfer.ExpiresAtMs)
 			expired = append(expired, savedExpiry{ID: e.id, ExpiresAtMs: e.transfer.ExpiresAtMs})
-		} else if !p.has(e.id) && (!newcomer || !p.fullOfTrusted()) && p.reinsert(e) {
-			if newcomer {
-				p.waiting.doubtAfresh(e.transfer.Payer)
-			}
+		} else if !p.has(e.id) && (!newcomer || !p.fullOfTrusted()) && p.placeOrphan(e, newcomer) {
 			returned = append(returned, savedTransfer{Local: true, Transfer: e.transfer})
 		}
 	}

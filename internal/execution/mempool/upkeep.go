@@ -2,7 +2,6 @@ package mempool
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"time"
 
@@ -39,6 +38,9 @@ func (p *Pool) Run(ctx context.Context) error {
 func (p *Pool) upkeep() error {
 	p.journal.appendExpired(p.retire())
 	p.dropSkipped()
+	if err := p.reviewOrphans(); err != nil {
+		return err
+	}
 	for _, e := range p.overdue(p.config.Clock.NowMs()) {
 		// A snapshot brings transfers into the chain without moving the head through their blocks.
 		p.reoffer(&e, p.ledger.Includes(e.id, e.transfer.ExpiresAtMs))
@@ -193,16 +195,6 @@ func (p *Pool) snapshot(write func(*record)) error {
 		write(&record{Expired: chunk})
 	}
 
-	// These come before the waiting, so that a transfer which returns meanwhile is in one list or the other.
-	p.mu.Lock()
-	returning := slices.Collect(maps.Keys(p.returning))
-	p.mu.Unlock()
-	for _, block := range returning {
-		for chunk := range slices.Chunk(savedOrphans(block), recordItemsMax) {
-			write(&record{Transfers: chunk})
-		}
-	}
-
 	var r record
 	for it := range p.copies(p.firstInTurn(p.config.TransfersMax)) {
 		if r.Transfers = append(r.Transfers, savedTransfer{Local: it.local, Transfer: it.transfer}); len(r.Transfers) == recordItemsMax {
@@ -213,6 +205,10 @@ func (p *Pool) snapshot(write func(*record)) error {
 	if len(r.Transfers) > 0 {
 		write(&r)
 	}
+	return p.syncChain()
+}
+
+func (p *Pool) syncChain() error {
 	if p.config.SyncChain == nil {
 		return nil
 	}
