@@ -72,7 +72,6 @@ and [a mark for the launch](bugs/review-heads-a-blackout-across-the-launch.md). 
 - After many reconnections, block gossip stayed dead for over a minute. A peer's long rest also delays a follower of a live chain, by 199 s once.
 - Moving a key between two hosts that had voted in a stalled round delayed finality by 10 s.
 - Two liars who work together might hold up a live feed, by the time that a node is given alone.
-- A kill in a rewrite of the mempool's journal, or an eviction, might still push out newer expiries.
 - Forging or dripping peers against the fetch of old era proofs, and against an archive that asks strangers.
 - Replaying days of full blocks on a narrow line, which an ordinary node now prefers to a snapshot.
 

@@ -107,7 +107,7 @@ func (p *Pool) SubmitAll(all []*Checked) []error {
 			errs[i], taken = nil, append(taken, savedTransfer{Local: true, Transfer: c.transfer})
 		}
 	}
-	p.journal.append(taken)
+	p.saveTaken(taken)
 	for i, failure := 0, p.journal.failure(); i < len(errs); i++ {
 		errs[i] = cmp.Or(errs[i], failure)
 	}
@@ -234,7 +234,7 @@ func (p *Pool) verifyAndAdmit(transfers []ledger.Transfer, ids []wire.Hash, fres
 			taken = append(taken, savedTransfer{Transfer: transfers[i]})
 		}
 	}
-	p.journal.append(taken)
+	p.saveTaken(taken)
 	return allGood
 }
 

@@ -23,7 +23,7 @@ const (
 	logBlockBytes = 32 << 10
 	// deadTransfersMin is how many departed transfers are worth a rewrite: about 4 MB.
 	deadTransfersMin = 20_000
-	// expiriesMax is half as many again as the pool remembers, so a rewrite always ends well below it. It is up to 17 MB.
+	// expiriesMax is half as many again as the pool remembers, so a rewrite always ends well below it. It is up to 19 MB.
 	expiriesMax = 3 * expiredGenerationMax
 )
 
@@ -43,9 +43,13 @@ type savedTransfer struct {
 type savedExpiry struct {
 	ID          wire.Hash
 	ExpiresAtMs uint64
+	// Generation says how old the news is, since a rewrite repeats some records and reorders others. See [recent.putBack].
+	Generation uint64
+	// Evicted marks a transfer that lost its place. It did not expire here, and must not do so at a start.
+	Evicted bool
 }
 
-// journal records what enters the pool and what expires, in numbered segments. Inclusions are not recorded, since
+// journal records what enters the pool and what expires or is evicted, in numbered segments. Inclusions are not recorded, since
 // the chain knows them; when they are most of the journal, the pool is written to a new segment
 // and the old ones are deleted.
 //

@@ -173,6 +173,7 @@ func (p *Pool) reviewOrphans() error {
 		}
 		kept = append(kept, f)
 	}
+	p.saveTaken(nil) // The orphans have their own files.
 	if o.enqueue(kept); len(spent) == 0 {
 		return nil
 	}

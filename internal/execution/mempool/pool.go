@@ -70,6 +70,7 @@ type Pool struct {
 	included   *recent[uint64]      // Fingerprints of the signatures lately included in the head chain, by the ids' keys.
 	expired    *recent[wire.Hash]   // The expiries of transfers that left unincluded.
 	refused    *recent[uint64]      // The expiries of relayed transfers that may be long included, by the ids' keys.
+	evicted    []wire.Hash          // Since the last [Pool.saveTaken].
 	funds      funds
 	outbox     []ledger.Transfer
 	late       []wire.Hash // The ids for [Pool.TakeOverdue].
@@ -108,7 +109,7 @@ func Open(config Config, head Ledger) (*Pool, error) {
 	p.followVersion(config.Version)
 	p.funds = newFunds(p.waiting.key)
 	var lapsed []*item
-	ended := map[wire.Hash]bool{} // Those whose expiry is the journal's last word on them.
+	ended := map[wire.Hash]bool{} // Those whose expiry or eviction is the journal's last word on them.
 	var err error
 	p.journal, err = openJournal(config.FS, config.Dir, config.ChainID, func(r *record) { lapsed = append(lapsed, p.restore(r, ended)...) })
 	if err != nil {
@@ -196,9 +197,30 @@ func (p *Pool) Expiry(id wire.Hash) (expiresAtMs uint64, known bool) {
 // NoteExpired remembers the expiry of a rightly signed transfer that came too late to be taken.
 func (p *Pool) NoteExpired(id wire.Hash, expiresAtMs uint64) {
 	p.mu.Lock()
-	p.expired.put(id, expiresAtMs)
+	saved := p.expire(id, expiresAtMs)
 	p.mu.Unlock()
-	p.journal.appendExpired([]savedExpiry{{ID: id, ExpiresAtMs: expiresAtMs}})
+	p.journal.appendExpired([]savedExpiry{saved})
+}
+
+// expire remembers an expiry, and returns it for the journal.
+func (p *Pool) expire(id wire.Hash, expiresAtMs uint64) savedExpiry {
+	p.expired.put(id, expiresAtMs)
+	return savedExpiry{ID: id, ExpiresAtMs: expiresAtMs, Generation: p.expired.generation}
+}
+
+// saveTaken journals transfers that have entered, and then those that have been evicted and are still out.
+func (p *Pool) saveTaken(taken []savedTransfer) {
+	p.journal.append(taken)
+	var out []savedExpiry
+	p.mu.Lock()
+	for _, id := range p.evicted {
+		if _, e := p.waiting.find(id); e == nil {
+			out = append(out, savedExpiry{ID: id, Evicted: true})
+		}
+	}
+	p.evicted = nil
+	p.mu.Unlock()
+	p.journal.appendExpired(out)
 }
 
 // Verified reports whether this very signature is known to be good for id.
@@ -271,7 +293,7 @@ func (p *Pool) HeadMoved(removed, added []blocktree.Contents) {
 	}
 	p.mu.Unlock()
 	p.orphans.release()
-	p.journal.append(returned)
+	p.saveTaken(returned)
 	p.journal.appendExpired(expired)
 }
 
@@ -372,8 +394,7 @@ func (p *Pool) takeBack(orphans []*item) (returned []savedTransfer, expired []sa
 	for _, e := range orphans {
 		newcomer := p.waiting.held(e.transfer.Payer).count == 0
 		if e.transfer.ExpiresAtMs < passedMs {
-			p.expired.put(e.id, e.transfer.ExpiresAtMs)
-			expired = append(expired, savedExpiry{ID: e.id, ExpiresAtMs: e.transfer.ExpiresAtMs})
+			expired = append(expired, p.expire(e.id, e.transfer.ExpiresAtMs))
 		} else if !p.has(e.id) && (!newcomer || !p.fullOfTrusted()) && p.placeOrphan(e, newcomer) {
 			returned = append(returned, savedTransfer{Local: true, Transfer: e.transfer})
 		}
@@ -394,6 +415,7 @@ func (p *Pool) insert(e *item) error {
 		if victim == 0 {
 			return ErrFull
 		}
+		p.evicted = append(p.evicted, p.waiting.entries.at(victim).id)
 		p.waiting.remove(victim)
 	}
 	if !p.waiting.add(e) {
@@ -423,11 +445,12 @@ func (p *Pool) reinsert(e *item) bool {
 // The journal also has transfers that have left the pool, so more may ask for a place than there are. Each fee counts
 // as it did when it came, so that the same ones give way. Those that have lapsed by the clock, which may be wrong,
 // are returned, to have whatever room is left, unless they are in ended once all is read. Such a one would expire
-// a second time, and push newer expiries out.
+// now, long after it left, and push newer expiries out.
 func (p *Pool) restore(r *record, ended map[wire.Hash]bool) (lapsed []*item) {
 	for _, gone := range r.Expired {
-		p.expired.put(gone.ID, gone.ExpiresAtMs)
-		ended[gone.ID] = true
+		if ended[gone.ID] = true; !gone.Evicted {
+			p.expired.putBack(gone.Generation, gone.ID, gone.ExpiresAtMs)
+		}
 	}
 	for _, saved := range r.Transfers {
 		e := &item{id: saved.Transfer.ID(p.config.ChainID), transfer: saved.Transfer, schedule: schedule{local: saved.Local}}

@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -183,7 +184,6 @@ var expiryRoutes = map[string]func(*bench, []ledger.Transfer){
 }
 
 func TestARestartDoesNotPutOldExpiriesBeforeNewerOnes(t *testing.T) {
-	idOf := func(n int) wire.Hash { return wire.Hash{byte(n), byte(n >> 8), byte(n >> 16)} }
 	for route, expire := range expiryRoutes {
 		for name, c := range map[string]struct {
 			late    int
@@ -202,19 +202,13 @@ func TestARestartDoesNotPutOldExpiriesBeforeNewerOnes(t *testing.T) {
 					old[i] = b.unsigned(1)
 				}
 				expire(b, old)
-				for n := range c.late {
-					b.NoteExpired(idOf(n), 1)
-				}
+				b.noteExpiries(0, c.late)
 				if c.restart {
 					b.open(b.config, fs)
 				}
 				b.HeadMoved(nil, b.block())
 				b.tick()
-				for n := c.late - expiredGenerationMax; n < c.late; n++ {
-					if _, known := b.Expiry(idOf(n)); !known {
-						t.Fatalf("an expiry is forgotten that only %d have followed", c.late-1-n)
-					}
-				}
+				b.wantNewestExpiries(c.late)
 			})
 		}
 	}
@@ -238,5 +232,78 @@ func TestATransferThatIsTakenAgainAfterItsExpiryOutlivesARestartWithAFastClock(t
 		b.nowMs += 200_000
 		b.open(b.config, fs)
 		b.wantHeld(again)
+	}
+}
+
+func numberedID(n int) wire.Hash { return wire.Hash{byte(n), byte(n >> 8), byte(n >> 16)} }
+
+func (b *bench) noteExpiries(from, to int) {
+	for n := from; n < to; n++ {
+		b.NoteExpired(numberedID(n), 1)
+	}
+}
+
+func (b *bench) wantNewestExpiries(count int) {
+	b.t.Helper()
+	for n := count - expiredGenerationMax; n < count; n++ {
+		if _, known := b.Expiry(numberedID(n)); !known {
+			b.t.Fatalf("an expiry is forgotten that only %d have followed", count-1-n)
+		}
+	}
+}
+
+func TestARewriteOfTheJournalDoesNotPutOldExpiriesBeforeNewerOnes(t *testing.T) {
+	const full, never = 2 * expiredGenerationMax, -1
+	for name, c := range map[string]struct{ before, killedAfterRecords, meanwhile, later int }{
+		"control":                 {full - 5000, never, 0, 10_000},
+		"it is killed":            {full - 5000, 80, 0, 0},
+		"more expire as it works": {full, never, 10, 100},
+	} {
+		t.Run(name, func(t *testing.T) {
+			fs := vfs.NewMem()
+			b := newBench(t, 10, fs)
+			b.noteExpiries(0, c.before)
+			records, count := 0, c.before+c.meanwhile
+			_ = b.journal.rewrite(func(write func(*record)) error {
+				err := b.snapshot(func(r *record) {
+					if records++; records == 1 {
+						b.noteExpiries(c.before, count)
+					}
+					if c.killedAfterRecords == never || records <= c.killedAfterRecords {
+						write(r)
+					}
+				})
+				if c.killedAfterRecords != never {
+					return errors.New("killed")
+				}
+				return err
+			})
+			b.open(b.config, fs)
+			b.wantNewestExpiries(count)
+			b.noteExpiries(count, count+c.later)
+			b.wantNewestExpiries(count + c.later)
+		})
+	}
+}
+
+func TestTransfersThatLostTheirPlacesDoNotExpireAtARestartAndPushOutOthers(t *testing.T) {
+	for name, restart := range map[string]bool{"control": false, "restarted": true} {
+		t.Run(name, func(t *testing.T) {
+			fs := vfs.NewMem()
+			b := newBench(t, 10, fs)
+			b.fill(1, 10)
+			for range 10 {
+				b.mustSubmit(b.bidding(2, 10))
+			}
+			b.mine(b.candidates()...)
+			b.nowMs += 200_000
+			const count = 2*expiredGenerationMax - 5
+			if b.noteExpiries(0, count); restart {
+				b.open(b.config, fs)
+			}
+			b.mine()
+			b.tick()
+			b.wantNewestExpiries(count)
+		})
 	}
 }

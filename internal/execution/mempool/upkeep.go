@@ -63,8 +63,7 @@ func (p *Pool) retire() (expired []savedExpiry) {
 	passedMs := p.passedMs()
 	for i, e := range p.waiting.entries.all() {
 		if e.expiresAtMs < passedMs {
-			p.expired.put(e.id, e.expiresAtMs)
-			expired = append(expired, savedExpiry{ID: e.id, ExpiresAtMs: e.expiresAtMs})
+			expired = append(expired, p.expire(e.id, e.expiresAtMs))
 			p.waiting.remove(i)
 		}
 	}
@@ -187,8 +186,11 @@ func (p *Pool) snapshot(write func(*record)) error {
 	// Expiries come first, or one would end a transfer that has been taken again since. Any that comes meanwhile is appended.
 	p.mu.Lock()
 	var expired []savedExpiry
-	for id, expiresAtMs := range p.expired.all() {
-		expired = append(expired, savedExpiry{ID: id, ExpiresAtMs: expiresAtMs})
+	for id, expiresAtMs := range p.expired.old {
+		expired = append(expired, savedExpiry{ID: id, ExpiresAtMs: expiresAtMs, Generation: p.expired.generation - 1})
+	}
+	for id, expiresAtMs := range p.expired.young {
+		expired = append(expired, savedExpiry{ID: id, ExpiresAtMs: expiresAtMs, Generation: p.expired.generation})
 	}
 	p.mu.Unlock()
 	for chunk := range slices.Chunk(expired, recordItemsMax) {
