@@ -238,7 +238,7 @@ func (n *node) assemble(context.Context) (err error) {
 	}, freshPool{n})
 	n.txGossip = txgossip.New(txgossip.Config{
 		Host: n.host, Pool: n.pool, Legacy: func() bool { return n.chain.Settings() == nil }, Clock: n.Clock, Metrics: n.metrics,
-		NextProposalMs: n.engine.NextProposalMs, Mined: n.chain.Unfinalized, ChainID: n.chain.ChainID(),
+		NextProposalMs: n.engine.NextProposalMs, Mined: n.chain.Unfinalized, MinedAt: n.chain.UnfinalizedAt, ChainID: n.chain.ChainID(),
 		HandedOff: func() []p2p.PeerID { return n.peers.HandedOff() },
 		Behind:    func() bool { return !n.chain.Status().ServesFinal || n.syncer.Fetching() },
 	})

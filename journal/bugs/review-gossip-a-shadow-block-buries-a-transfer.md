@@ -11,7 +11,7 @@ It leaves out those that came from such a peer. Its legacy neighbours' are among
 
 **Test.** `TestATransferThatTheRealChainRefusedAtFirstReachesItFromAShadowBlock` and `TestALegacyNodeThatWasCutOffPassesOnMoreThanItsWelcomeHolds`.
 On two whole engines, `TestALegacyNodeOffersWhatItsBlocksHoldOnceAPeerHasHandedOff`.
-What is left: `TestKnownIssueALegacyNodeOffersOnlyTheNewestOfAVastNumberOfBuriedTransfers`.
+The bound of 131,072 that this left [has gone too](promises-a-legacy-node-forgets-older-transfers.md).
 
 **Cost.** Only on the old rules. Up to 45 MB, and about as much again while the blocks are first read. The node cannot tell what the real chain has, so it offers that too: up to 1,024 ids a second,
 and 200 KB a second if the peer has forgotten them all, and asks for them. All are by arithmetic. A peer that lies can bring that on before the handoff.

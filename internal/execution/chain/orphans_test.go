@@ -68,3 +68,20 @@ func TestASnapshotGivesBackEveryLiveOrphan(t *testing.T) {
 		}
 	}
 }
+
+func TestALegacyNodeCanReadEachOfTheLastHoursBlocksBack(t *testing.T) {
+	net := chaintest.NewNetwork(t)
+	node := net.Node(nil)
+	block := node.Mine(node.GenesisBlock(), net.Pay(0, net.Address(1), 1))
+	net.NowMs.Store(block.Header.TimeMs + ledger.LifetimeMaxMs)
+	want := func(height uint64, count int, wantRecent bool) {
+		if transfers, recent := node.UnfinalizedAt(height); len(transfers) != count || recent != wantRecent {
+			t.Errorf("height %d has %d transfers, and is recent: %t", height, len(transfers), recent)
+		}
+	}
+	want(2, 0, true) // A reorg may have shortened the chain.
+	want(1, 1, true)
+	want(0, 0, false)
+	net.NowMs.Add(1)
+	want(1, 0, false)
+}

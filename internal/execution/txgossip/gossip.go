@@ -57,8 +57,10 @@ type Config struct {
 	// Legacy reports whether the node is on the old rules.
 	Legacy func() bool
 	// Mined returns the newest transfers on the node's chain, oldest first, going back while their blocks are wanted.
-	// HandedOff returns the peers that say that their heads are payloads. Both may be nil together.
+	// MinedAt returns those at one height, unless no block from there down could hold a live one that is not final.
+	// HandedOff returns the peers that say that their heads are payloads. All three may be nil together.
 	Mined     func(count int, wanted func(ledger.Ref) bool) []ledger.Transfer
+	MinedAt   func(height uint64) (_ []ledger.Transfer, recent bool)
 	HandedOff func() []p2p.PeerID
 	// Behind reports whether the node is syncing and has much to fetch, or has yet to reach the head since it
 	// started. Its line is then kept for blocks. It may be nil.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"hash/maphash"
+	"iter"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -23,7 +24,7 @@ import (
 // to peers that have handed off, as its pool would have. Any one of those passes them on to the rest.
 const (
 	shadowEvery = time.Second
-	// buriedMax transfers take about 45 MB.
+	// buriedMax transfers take about 45 MB. The rest are left on disk (reread.go).
 	buriedMax = 1 << 17
 	// ownOffersMax leaves a quarter of a list for the transfers of legacy neighbours, who may have no other way out.
 	ownOffersMax = 3 * idsMax / 4
@@ -31,16 +32,17 @@ const (
 	// each other only one passes with each offer. It is over wantLasts, or the peer would sit on the list.
 	buriedDelayMs = 4000
 	sourcesMax    = 1 << 16
+	// departuresEveryMs bounds how often peers that come and go can have the newest blocks read again.
+	departuresEveryMs = 5000
 )
 
-// source is where a legacy node first had a transfer from.
-type source uint8
-
-const (
-	fromElsewhere source = iota // Or it has forgotten.
-	fromClient
-	fromRealChain // A peer that has handed off, so the transfer needs no offering unless a client sends it too.
-)
+// source is where a legacy node first had a transfer from. It is zero for a legacy neighbour, or if the node has forgotten.
+type source struct {
+	client bool
+	// relayer is a peer that had handed off. The transfer needs no offering while that stays, unless a client sends it too.
+	// But one that goes may have been cut off, and have told nobody else.
+	relayer p2p.PeerID
+}
 
 // buried is a transfer in one of a legacy node's blocks.
 type buried struct {
@@ -60,6 +62,9 @@ type shadow struct {
 	sources     *simplelru.LRU[uint64, source]
 	byID        map[wire.Hash]*buried
 	own, others []*buried // Oldest first.
+	// overflowed and departed say that a transfer has been forgotten, and that a peer has left handedOff, since each was last taken.
+	overflowed, departed bool
+	reread               [rereadListsKept]map[wire.Hash][]byte // The last lists of [Gossip.reread], newest first.
 }
 
 func newShadow() *shadow {
@@ -71,37 +76,75 @@ func newShadow() *shadow {
 func (s *shadow) noteOwn(encoded []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.sources.Add(maphash.Bytes(s.seed, encoded), fromClient)
+	s.sources.Add(maphash.Bytes(s.seed, encoded), source{client: true})
 }
 
 func (s *shadow) noteRelayed(from p2p.PeerID, encoded []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if slices.Contains(s.handedOff, from) {
-		s.sources.Add(maphash.Bytes(s.seed, encoded), fromRealChain)
+		s.sources.Add(maphash.Bytes(s.seed, encoded), source{relayer: from})
 	}
 }
 
 func (s *shadow) setHandedOff(peers []p2p.PeerID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.departed = s.departed || slices.ContainsFunc(s.handedOff, func(id p2p.PeerID) bool { return !slices.Contains(peers, id) })
 	s.handedOff = peers
+}
+
+// take clears one of the flags, and returns what it was.
+func (s *shadow) take(flag *bool) (was bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	was, *flag = *flag, false
+	return was
+}
+
+// sourceOf requires mu.
+func (s *shadow) sourceOf(b *buried) (from source, needless bool) {
+	from, _ = s.sources.Peek(maphash.Bytes(s.seed, b.encoded))
+	return from, slices.Contains(s.handedOff, from.relayer) && !b.resent || s.byID[b.id] != nil
+}
+
+// lacks reports whether a transfer should be offered, and is not in memory.
+func (s *shadow) lacks(b *buried) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, needless := s.sourceOf(b)
+	return !needless
+}
+
+func (s *shadow) wasRelayed(b *buried) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	from, _ := s.sourceOf(b)
+	return from.relayer != ""
+}
+
+func (s *shadow) keepReread(list map[wire.Hash][]byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	copy(s.reread[1:], s.reread[:])
+	s.reread[0] = list
 }
 
 // bury makes room by forgetting the oldest, and its own clients' last.
 func (s *shadow) bury(b *buried) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	from, _ := s.sources.Peek(maphash.Bytes(s.seed, b.encoded))
-	if from == fromRealChain && !b.resent || s.byID[b.id] != nil {
+	from, needless := s.sourceOf(b)
+	if needless {
 		return
 	}
-	if s.byID[b.id] = b; from == fromClient {
+	if s.byID[b.id] = b; from.client {
 		s.own = append(s.own, b)
 	} else {
 		s.others = append(s.others, b)
 	}
 	if len(s.byID) > buriedMax {
+		s.overflowed = true
 		list := &s.others
 		if len(s.others) == 0 {
 			list = &s.own
@@ -117,7 +160,12 @@ func (s *shadow) get(id wire.Hash) (encoded []byte, found bool) {
 	if b := s.byID[id]; b != nil {
 		return b.encoded, true
 	}
-	return nil, false
+	for _, list := range s.reread {
+		if encoded, found = list[id]; found {
+			break
+		}
+	}
+	return encoded, found
 }
 
 func (s *shadow) forgetExpired(clockMs uint64) {
@@ -171,6 +219,8 @@ func (r *Gossip) Resent(id wire.Hash, t *ledger.Transfer) {
 // offerBuried runs until ctx ends. Before any peer has handed off it reads and offers nothing.
 func (r *Gossip) offerBuried(ctx context.Context) {
 	read := map[wire.Hash]uint64{} // The blocks that have been read, and when.
+	var older rereading
+	var departuresDueMs uint64
 	for range await.Ticks(ctx, shadowEvery) {
 		var peers []p2p.PeerID
 		if r.config.HandedOff != nil && r.config.Legacy() {
@@ -182,18 +232,49 @@ func (r *Gossip) offerBuried(ctx context.Context) {
 			continue
 		}
 		maps.DeleteFunc(read, func(_ wire.Hash, atMs uint64) bool { return atMs+ledger.LifetimeMaxMs < nowMs })
+		var tip uint64
 		mined := r.config.Mined(buriedMax, func(block ledger.Ref) bool {
 			_, known := read[block.Hash]
-			read[block.Hash] = nowMs
+			read[block.Hash], tip = nowMs, max(tip, block.Height)
 			return !known
 		})
-		for i := range mined {
-			if t := &mined[i]; t.ExpiresAtMs >= clockMs {
-				r.shadow.bury(&buried{id: t.ID(r.config.ChainID), encoded: wire.MustMarshal(t), expiresAtMs: t.ExpiresAtMs, dueMs: nowMs})
+		for b := range r.live(mined, nowMs, clockMs) {
+			r.shadow.bury(b)
+		}
+		if nowMs >= departuresDueMs && r.shadow.take(&r.shadow.departed) {
+			departuresDueMs = nowMs + departuresEveryMs
+			r.buryRelayed(nowMs, clockMs)
+		}
+		if r.shadow.take(&r.shadow.overflowed) || len(mined) >= buriedMax {
+			older.top, older.again = tip, true
+		}
+		list := r.reread(&older, nowMs, clockMs)
+		r.shadow.keepReread(list)
+		for _, ids := range [][]wire.Hash{r.shadow.takeDue(nowMs), slices.Collect(maps.Keys(list))} {
+			if len(ids) > 0 {
+				r.offers.Send(r.pickOne(peers), encodeIDs(ids))
 			}
 		}
-		if ids := r.shadow.takeDue(nowMs); len(ids) > 0 {
-			r.offers.Send(r.pickOne(peers), encodeIDs(ids))
+	}
+}
+
+// buryRelayed reads the newest blocks again, for what was left to peers that have since gone.
+func (r *Gossip) buryRelayed(nowMs, clockMs uint64) {
+	for b := range r.live(r.config.Mined(sourcesMax, func(ledger.Ref) bool { return true }), nowMs, clockMs) {
+		if r.shadow.wasRelayed(b) {
+			r.shadow.bury(b)
+		}
+	}
+}
+
+// live yields those that have not expired, each due at once.
+func (r *Gossip) live(transfers []ledger.Transfer, nowMs, clockMs uint64) iter.Seq[*buried] {
+	return func(yield func(*buried) bool) {
+		for i := range transfers {
+			t := &transfers[i]
+			if t.ExpiresAtMs >= clockMs && !yield(&buried{id: t.ID(r.config.ChainID), encoded: wire.MustMarshal(t), expiresAtMs: t.ExpiresAtMs, dueMs: nowMs}) {
+				return
+			}
 		}
 	}
 }

@@ -27,6 +27,7 @@ type miner struct {
 	*node
 	balance     atomic.Uint64
 	includesAll atomic.Bool
+	gone        atomic.Bool // Others no longer count it as a peer that has handed off.
 
 	mu     sync.Mutex
 	blocks [][]ledger.Transfer
@@ -45,10 +46,10 @@ func newMiner(t *testing.T, config p2p.Config, legacy bool, handedOff ...*miner)
 		t.Fatal(err)
 	}
 	m.Gossip = New(Config{
-		Host: m.host, Pool: m.pool, Legacy: func() bool { return legacy }, NextProposalMs: m.proposalMs.Load, Mined: m.mined,
+		Host: m.host, Pool: m.pool, Legacy: func() bool { return legacy }, NextProposalMs: m.proposalMs.Load, Mined: m.mined, MinedAt: m.minedAt,
 		HandedOff: func() (ids []p2p.PeerID) {
 			for _, peer := range handedOff {
-				if m.host.Connected(peer.host.ID()) {
+				if m.host.Connected(peer.host.ID()) && !peer.gone.Load() {
 					ids = append(ids, peer.host.ID())
 				}
 			}
@@ -84,10 +85,16 @@ func (m *miner) mine(transfers ...ledger.Transfer) {
 func (m *miner) mined(count int, wanted func(ledger.Ref) bool) (transfers []ledger.Transfer) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for i := len(m.blocks) - 1; i >= 0 && len(transfers) < count && wanted(ledger.Ref{Hash: wire.Hash{byte(i)}}); i-- {
+	for i := len(m.blocks) - 1; i >= 0 && len(transfers) < count && wanted(ledger.Ref{Height: uint64(i + 1), Hash: wire.Hash{byte(i)}}); i-- {
 		transfers = slices.Concat(m.blocks[i], transfers)
 	}
 	return transfers
+}
+
+func (m *miner) minedAt(height uint64) ([]ledger.Transfer, bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.blocks[height-1], true
 }
 
 func TestATransferThatTheRealChainRefusedAtFirstReachesItFromAShadowBlock(t *testing.T) {
@@ -320,11 +327,83 @@ func TestOthersTransfersDoNotMakeALegacyNodeForgetItsClients(t *testing.T) {
 	}
 }
 
-func TestKnownIssueALegacyNodeOffersOnlyTheNewestOfAVastNumberOfBuriedTransfers(t *testing.T) {
-	var symptom error
-	s, first := buryNumbered(buriedMax, true)
-	if _, found := s.get(first); !found {
-		symptom = errors.New("the oldest has been forgotten, though it has not expired")
+// The real chain has the crowd already.
+func TestALegacyNodeOffersATransferFromUnderMoreThanItKeepsInMemory(t *testing.T) {
+	for name, c := range map[string]struct {
+		blocks int
+		cut    bool
+	}{"control": {}, "it has forgotten it": {9, false}, "it has never read it": {9, true}} {
+		t.Run(name, func(t *testing.T) {
+			p2ptest.Bubble(t, func(t *testing.T) {
+				upgraded := newMiner(t, p2ptest.Config(), false)
+				upgraded.balance.Store(0)
+				p2ptest.Start(t, upgraded.host.Run)
+				legacy := newMiner(t, p2ptest.Config(upgraded.host), true, upgraded)
+				if !c.cut {
+					p2ptest.Start(t, legacy.host.Run)
+					p2ptest.Await(t, "it knows of the handoff", legacy.knowsOfHandoff)
+				}
+				transfer, id := lasting(1)
+				legacy.mine(transfer)
+				for block := range c.blocks {
+					crowd := make([]ledger.Transfer, buriedMax/8)
+					for i := range crowd {
+						crowd[i] = ledger.Transfer{Amount: ledger.Amount(1 + block*len(crowd) + i), ExpiresAtMs: transfer.ExpiresAtMs}
+					}
+					upgraded.mine(crowd...)
+					legacy.mine(crowd...)
+					time.Sleep(shadowEvery)
+				}
+				if c.cut {
+					p2ptest.Start(t, legacy.host.Run)
+				}
+				time.Sleep(10 * time.Second)
+				upgraded.balance.Store(balance)
+				upgraded.mine()
+				for i := 0; i < 120 && !upgraded.pool.Has(id); i++ {
+					time.Sleep(time.Second)
+				}
+				if !upgraded.pool.Has(id) {
+					t.Error("it is lost")
+				}
+			})
+		})
 	}
-	knownissue.Shows(t, symptom)
+}
+
+func TestALegacyNodePassesOnWhatAnUpgradedPeerRelayedOnceThatHasGone(t *testing.T) {
+	for name, c := range map[string]struct{ goes, minedFirst bool }{
+		"control": {false, true}, "while it waits": {true, false}, "once it is mined": {true, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p2ptest.Bubble(t, func(t *testing.T) {
+				upgraded, relayer := newMiner(t, p2ptest.Config(), false), newMiner(t, p2ptest.Config(), false)
+				upgraded.balance.Store(0) // So it misses the first sending.
+				p2ptest.Start(t, upgraded.host.Run)
+				p2ptest.Start(t, relayer.host.Run)
+				legacy := newMiner(t, p2ptest.Config(upgraded.host, relayer.host), true, upgraded, relayer)
+				p2ptest.Start(t, legacy.host.Run)
+				p2ptest.Await(t, "it has both", func() bool { return len(legacy.config.HandedOff()) == 2 })
+				time.Sleep(2 * shadowEvery)
+				transfer, id := lasting(1)
+				if err := legacy.receive(relayer.host.ID(), pushing(wire.MustMarshal(&transfer))); err != nil {
+					t.Fatal(err)
+				}
+				p2ptest.Await(t, "it is taken", func() bool { return legacy.pool.Has(id) })
+				if time.Sleep(time.Second); c.minedFirst {
+					legacy.mine(transfer)
+				}
+				time.Sleep(3 * shadowEvery)
+				relayer.gone.Store(c.goes)
+				if time.Sleep(3 * shadowEvery); !c.minedFirst {
+					legacy.mine(transfer)
+				}
+				upgraded.balance.Store(balance)
+				upgraded.mine()
+				if time.Sleep(30 * time.Second); upgraded.pool.Has(id) != c.goes {
+					t.Errorf("the real chain has it: %t", !c.goes)
+				}
+			})
+		})
+	}
 }

@@ -175,3 +175,20 @@ func (m *Moment) DepositsUpTo(height uint64) ([]ledger.StakeRequest, error) {
 	mined := m.Archive.Requests(ledger.StakeCursor{}, height, ledger.MinedQueueMax)
 	return slices.Concat(m.reader.config.Genesis.Deposits, archive.WithoutPlaces(mined)), nil
 }
+
+// UnfinalizedAt returns the transfers at one height of the tip's chain. recent is false if that block is fixed, or too old to hold a live one.
+func (r *Reader) UnfinalizedAt(height uint64) (transfers []ledger.Transfer, recent bool) {
+	m := r.Now()
+	defer m.Close()
+	if height > m.Tip.Header.Height {
+		return nil, true
+	}
+	record := m.RecordAt(height)
+	if height <= m.floor || record == nil || record.Header.TimeMs+ledger.LifetimeMaxMs < m.at.WallMs() {
+		return nil, false
+	}
+	if block := m.Archive.Block(record); block != nil {
+		transfers = block.Body.Transfers
+	}
+	return transfers, true
+}
