@@ -344,11 +344,28 @@ func TestAFeedSaysWhichOldBlocksItPassesOverWhenEveryNodeLacksThem(t *testing.T)
 	}
 }
 
+// The liar may hold the old blocks, so the feed waits for each of them. It must say so all the while.
 func TestALiarsEarlyNowCannotHoldUpAFeedInSilence(t *testing.T) {
-	for _, lie := range []func(growing, *http.Request) any{sayingBusy, dripping} {
-		if logged, held := heldByALiar(t, lie); held != nil && strings.Count(logged, "level=WARN") < 3 {
-			t.Errorf("%v; it logged %q", held, logged)
-		}
+	for _, test := range []struct {
+		lie      func(growing, *http.Request) any
+		heard    []ledger.Amount
+		warning  string
+		warnings int
+	}{
+		{sayingBusy, nil, `no node proves a new finalized block; trying on" height=1 `, 6},            // Every 30 s.
+		{dripping, []ledger.Amount{1, 2, 3, 4, 5, 6, 7, 8, 9}, "still reading blocks from before", 4}, // With every second block.
+	} {
+		simulate(t, func(_ context.Context, t *testing.T, v vectors) {
+			var log strings.Builder
+			c := v.connect(t, func(c *Config) { c.TrustNodes, c.Logger = true, slog.New(slog.NewTextHandler(&log, nil)) }, besideALiar(test.lie)...)
+			heard, err := heardFromNow(t, c, 190*time.Second)
+			if !slices.Equal(heard, test.heard) || !errors.Is(err, context.DeadlineExceeded) {
+				t.Errorf("it heard of %v, and ended with %v", heard, err)
+			}
+			if logged := log.String(); strings.Count(logged, test.warning) != test.warnings || strings.Count(logged, "level=WARN") != test.warnings {
+				t.Errorf("it logged %q", logged)
+			}
+		})
 	}
 }
 

@@ -259,9 +259,13 @@ func TestANowThatALiarPutBeforeAllHistoryIsMovedButNeverPastItsMoment(t *testing
 	feed.prunedBelow = 5
 	config = configure(t, feed, config.Subscriptions...)
 	config.From = client.CursorNow
-	defer start(t, config)()
-	if from := <-feed.read; from != 9 {
-		t.Errorf("it went on from block %d", from)
+	// What the first run has passed over holds up no later one.
+	for _, want := range []uint64{9, 11} {
+		stop := start(t, config)
+		if from := <-feed.read; from != want {
+			t.Errorf("it went on from block %d, and not from %d", from, want)
+		}
+		stop()
 	}
 }
 
@@ -281,9 +285,11 @@ func TestARestartPassesOverNoBlock(t *testing.T) {
 		}
 		feed.prunedBelow = 0
 		config.Feed = feed
-		if err := refusal(t, config, feed); err != nil {
-			t.Errorf("with an archive: %v", err)
+		stop := start(t, config)
+		if from := <-feed.read; from != 0 {
+			t.Errorf("with an archive it read from block %d", from)
 		}
+		stop()
 	}
 }
 
@@ -332,12 +338,13 @@ func TestARestartBeforeAnyNodeHasAnsweredDoesNotMoveNow(t *testing.T) {
 		stop()
 
 		read := make(chan uint64)
-		config.Feed = chain{payees: make([][]ledger.Address, blocks), read: read}
+		var log strings.Builder
+		config.Feed, config.Logger = chain{payees: make([][]ledger.Address, blocks), read: read}, slog.New(slog.NewTextHandler(&log, nil))
 		stop = start(t, config)
-		if from := <-read; from > 1 {
-			t.Errorf("of %d blocks it read from %d", blocks, from)
+		from := <-read
+		if stop(); from != 0 || !strings.Contains(log.String(), "reading begins at the first block") {
+			t.Errorf("of %d blocks it read from %d, and logged %q", blocks, from, &log)
 		}
-		stop()
 	}
 }
 

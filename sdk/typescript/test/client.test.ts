@@ -306,6 +306,7 @@ test("nodes that were down cannot make now too late, even if our clock is ahead"
 });
 
 test("a feed begun before the handoff passes over pruned blocks only if they are older", async () => {
+  const told: string[] = [];
   const pruning = (below: number) => {
     let calls = 0;
     const answer = ({ searchParams }: URL) => {
@@ -314,11 +315,14 @@ test("a feed begun before the handoff passes over pruned blocks only if they are
       if (height > 1 && height < below) return refuse("history_unavailable")(); // It prunes once it has given block 1.
       return runOf(height, Date.now() - (20 - height) * 25 * 60_000);
     };
-    return progress({ node: { answer } }, 21, 1); // It is told of what is passed over.
+    return progress({ node: { answer } }, 21, 1, told);
   };
   // Block 17 is the last that is over an hour old.
   assert.deepEqual(await pruning(10), [1, 2, 19, 20, 21]);
   await assert.rejects(pruning(19), HistoryMissingError);
+  // The one thing that it is told is no stall.
+  assert.equal(told.length, 1);
+  assert.match(told[0]!, /lacks block 2, so those up to 17, from before the feed began, are passed over/);
 });
 
 test("an included transfer that its block declined says so, and is no verdict", async () => {
@@ -692,9 +696,20 @@ for (const lie of ["history_unavailable", "busy", "drip"]) {
     const heights = await during(progress({ liar, honest }, 1001, 6, told));
     if (lie === "history_unavailable") {
       assert.deepEqual([heights.at(-61), heights.at(-1)], [941, 1001]);
+      assert.equal(told.length, 1);
       assert.match(told.join(), /lacks block 1, so those up to 939/);
-    } else assert.deepEqual([told.length, heights], [7, heights.map((_, i) => i + 1)]);
-    assert.ok(Date.now() < beganMs + 180_000);
+      assert.ok(Date.now() < beganMs + 180_000);
+      return;
+    }
+    // The liar may hold the old blocks, so the feed waits for each of them. It must say so all the while.
+    assert.deepEqual(
+      heights,
+      Array.from({ length: lie === "drip" ? 15 : 1 }, (_, i) => i + 1),
+    );
+    assert.equal(told.length, 7);
+    for (const why of told)
+      assert.match(why, lie === "drip" ? /liar: (it gave no block|the feed is still)/ : /liar: busy/);
+    assert.equal(Math.floor((Date.now() - beganMs) / 10_000), 7); // It is told every ten seconds.
   });
 }
 
