@@ -8,6 +8,7 @@
 A node that started from the checkpoint's own block still showed the file's signature as that block's proof, and peers banned it for that. The block's registry holds the set that signed it, so that signature is now checked at once, and the peer's taken if it fails.
 
 **Test.** `TestADamagedSignatureInTheCheckpointIsNeverKept` in the consensus layer's `catchup`. Its control is `TestANodeThatStartedFromACheckpointComesToHoldEveryEraProof`, which no longer asks for the file's proof before the walk ends.
+`TestTheProofThatTheOperatorGaveIsKeptOnceItCanBeChecked` asks for it afterwards, though no peer has it.
 `TestTheCheckpointsOwnBlockGetsAProofThatHasBeenChecked` damages the file's signature, the peer's, and both.
 
 **Cost.** The node serves the checkpoint's era only once the walk has ended, and never if no chosen peer has the earlier proofs.

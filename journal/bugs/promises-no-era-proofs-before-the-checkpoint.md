@@ -9,7 +9,7 @@ Through that node `pay` ended `unknown` for a merchant who was one era behind, a
 A quarrel over them neither stops the node nor bans a peer.
 
 **Test.** `TestANodeThatStartedFromACheckpointComesToHoldEveryEraProof` and `TestEraProofsThatDoNotLeadToTheCheckpointAreNotKept` in the consensus layer's `catchup`.
-`TestAnEmptyNodeStartsFromATrustedCheckpointAndNeverFromAnotherChains` took the missing proof as its sign that the node had not closed that era itself. It now reads that in the log, and requires the proof.
+`TestAnEmptyNodeStartsFromATrustedCheckpointAndNeverFromAnotherChains` took the missing proof as its sign that the node had not closed that era itself. It now reads that in the log, and requires the proof, and that the node had to go back for it.
 What is left: `TestKnownIssueAPaidOutSetPlantsAFalsePastBehindACheckpoint`.
 
 **Cost.** Such a node now fetches, verifies and stores every era proof, as one with no checkpoint does. A restart begins that walk anew. Until it ends, a merchant with an older checkpoint needs another node.

@@ -14,6 +14,7 @@ so a certified block still comes by hash alone, however long its chain.
 On real processes a cut of 10 minutes took 126 s.
 
 **Test.** `TestALongWalkGoesDownOneBlockInASlotAndOnlyOnce` in the core, beside `TestAGapThatFitsTheInboxIsFetchedAtOnce`, `TestACertifiedBlockIsFetchedHoweverLongItsChain` and `TestALongWalkDoesNotHoldUpTheParentOfAnotherBlock`.
+The first and third hold a walk of 150 blocks to that very pace, which is 118 and 116 slots.
 `TestFetchesByHashDoNotStarveTheCatchUpAfterABusyCut` has a paced server. `TestFinalityResumesAfterACutInWhichPaymentsWentOn` has whole nodes, and shows the bug only in the runs in which the full chain wins.
 `TestKnownIssueTheFillersOfABusyCutTakeOverThreeEpochsToFetch` is for what is left.
 

@@ -28,6 +28,30 @@ func TestANodeThatStartedFromACheckpointComesToHoldEveryEraProof(t *testing.T) {
 	})
 }
 
+// No peer ever has that proof. It can be checked only by the set that the earlier ones lead to.
+func TestTheProofThatTheOperatorGaveIsKeptOnceItCanBeChecked(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		w := newWorld(t)
+		chain := w.chain()
+		chain.Parent = nil
+		late := *chain.GrowFinal(2600)
+		late.Store = consensustest.NewStore(t)
+		late.Store.Restart(chain.Status().Finalized, chain.Tip())
+		w.serve(&server{Chain: &late})
+		c := w.join(consensustest.NewStore(t), w.trust(chain, 9))
+		if w.awaitLevel(c, chain); len(c.store.Eras(0, 100)) != 0 {
+			t.Error("it holds a proof that it cannot have checked")
+		}
+		for _, proof := range chain.Store.Eras(0, 9) {
+			late.Store.AddEras([]beacon.EraProof{*proof})
+		}
+		p2ptest.Await(t, "it has all ten", func() bool { return len(c.store.Eras(0, 100)) == 10 })
+		if !reflect.DeepEqual(c.store.Eras(0, 100), chain.Store.Eras(0, 100)) {
+			t.Error("they are not the chain's")
+		}
+	})
+}
+
 func TestADamagedSignatureInTheCheckpointIsNeverKept(t *testing.T) {
 	for name, later := range map[string]int{"its own block": 0, "a later block": 10, "a later era": 300} {
 		t.Run(name, func(t *testing.T) {

@@ -58,17 +58,18 @@ func TestAGapThatFitsTheInboxIsFetchedAtOnce(t *testing.T) {
 func TestALongWalkGoesDownOneBlockInASlotAndOnlyOnce(t *testing.T) {
 	const missed = 150
 	r := newRival(t, missed)
-	if r.gossip(); r.fetches > gossipSlots+2 {
+	if r.gossip(); r.fetches != gossipSlots+1 {
 		t.Errorf("%d blocks were fetched in the first slot", r.fetches)
 	}
-	for slot := 0; !r.connected(); slot++ {
-		before, stored := r.fetches, len(r.core.tree.nodes)
-		if r.gossip(); len(r.core.tree.nodes) == stored && r.fetches > before+1 || slot > missed {
-			t.Fatalf("%d blocks were fetched in slot %d, and the chain is not connected", r.fetches-before, slot)
+	for r.fetches < missed-1 {
+		before := r.fetches
+		if r.gossip(); r.fetches != before+1 {
+			t.Fatalf("%d fetches were followed by %d in a slot", before, r.fetches-before)
 		}
 	}
-	if r.fetches > 2*len(r.blocks) {
-		t.Errorf("%d fetches for %d blocks", r.fetches, len(r.blocks))
+	r.gossip() // It brings the lowest block.
+	if r.gossip(); !r.connected() || r.fetches > 2*len(r.blocks) {
+		t.Errorf("after %d fetches for %d blocks, connected is %t", r.fetches, len(r.blocks), r.connected())
 	}
 }
 
@@ -79,7 +80,8 @@ func TestACertifiedBlockIsFetchedHoweverLongItsChain(t *testing.T) {
 	slot := r.tip.Header.Slot
 	r.at(slot)
 	r.serve(r.vote(certificate(notarize(r.tip))))
-	for range missed {
+	// The news comes at once, and the rest at a block in a slot (rule 15, "Limits"). The way up takes no time.
+	for range missed - (gossipSlots + 2) {
 		slot++
 		r.serve(r.at(slot))
 	}

@@ -147,6 +147,8 @@ func (c *cluster) requireJoins(checkpoint []byte, n *node, sent []wire.Hash) {
 		c.Fatal("it did not start from the checkpoint")
 	}
 	c.await("it serves the proof that it was given", func(*node) bool { return bytes.Equal(c.fetchEra(n, 0), checkpoint) }, n)
+	// Had it walked there from genesis, it would have had that proof before it restarted its chain.
+	c.await("it has had to go back for that proof", func(*node) bool { return c.consensusLogHas(n, "fetched the era proofs from before the checkpoint") }, n)
 
 	c.awaitFinality(n)
 	c.requirePaidOnce(sent, n)
