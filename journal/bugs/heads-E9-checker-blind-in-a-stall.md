@@ -12,4 +12,4 @@
 
 **Tried against it.** The scenarios and `simulate network`, for false alarms. A second reader took the new check out, and its test failed.
 Another found that the lab had come to let a node on the old rules end `syncing` for any reason. It must now be in touch, which it shows by giving its tree:
-`TestANodeOnTheOldRulesMayEndSyncingOnlyIfItIsInTouch`.
+`TestANodeOnTheOldRulesMayEndSyncingOnlyIfItIsInTouch`. There must also have been a handoff, and its cause must be `plan` or `mining`: `TestANodeOnTheOldRulesMayEndSyncingOnlyBecauseOfTheHandoff`.

@@ -353,3 +353,25 @@ func TestANodeOnTheOldRulesMayEndSyncingOnlyIfItIsInTouch(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeOnTheOldRulesMayEndSyncingOnlyBecauseOfTheHandoff(t *testing.T) {
+	excused := func(cause string, handedOff bool) bool {
+		rec := honest()
+		legacy := &rec.Nodes[3]
+		endMs := legacy.Statuses[0].LastAskedMs
+		legacy.Statuses = append(legacy.Statuses, record.Status{FromMs: endMs, LastAskedMs: endMs, View: record.View{Legacy: true, Syncing: true}})
+		legacy.GaveTree, legacy.LastCause = true, cause
+		r := index(rec)
+		if !handedOff {
+			r.terminalMs = 0
+		}
+		var p Promise
+		r.checkLabelled(&p)
+		return !strings.Contains(strings.Join(p.Violations, ""), "node 3 had not caught up")
+	}
+	for cause, want := range map[string]bool{"plan": true, "mining": true, "behind": false, "peers": false, "clock": false, "unknown": false} {
+		if after, before := excused(cause, true), excused(cause, false); after != want || before {
+			t.Errorf("%s is an excuse after the handoff: %t; with no handoff: %t", cause, after, before)
+		}
+	}
+}

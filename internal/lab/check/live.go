@@ -124,8 +124,9 @@ func (r *run) checkLabelled(p *Promise) {
 			}
 		}
 		last := lastView(node)
-		p.require(!last.Down && (!last.Syncing || last.Legacy && node.GaveTree) && (last.Legacy || node.FinalizedCount >= finalWhenHealed),
-			"node %d had not caught up at the end: down %t, syncing %t, %d of %d blocks final %s", node.Index, last.Down, last.Syncing, node.FinalizedCount, finalWhenHealed, node.ChainError)
+		leftBehind := last.Legacy && r.terminalMs != 0 && node.LacksOnlyTheHandoff()
+		p.require(!last.Down && (!last.Syncing || leftBehind) && (last.Legacy || node.FinalizedCount >= finalWhenHealed),
+			"node %d had not caught up at the end: down %t, syncing %t, %d of %d blocks final %s", node.Index, last.Down, last.Syncing, node.FinalizedCount, finalWhenHealed, cmp.Or(node.LastCause, node.ChainError))
 	}
 }
 

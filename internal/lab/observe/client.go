@@ -167,6 +167,15 @@ func (c *Client) Status(ctx context.Context, node int) Status {
 	return Status{View: body.View, AskedMs: reply.AskedMs, AtMs: reply.AtMs, TotalWork: body.TotalWork}
 }
 
+// SyncCause returns the kind of reason for which a node says syncing. It is empty if the node does not.
+func (c *Client) SyncCause(ctx context.Context, node int) string {
+	var body struct{ Sync struct{ Cause string } }
+	if !Succeeded(c.call(ctx, node, "/v1/handoff", nil, patience, &body)) {
+		return "unknown"
+	}
+	return body.Sync.Cause
+}
+
 // MostWork returns the greatest total work in a node's tree, which it shows in a stall too. It is zero if there is no answer.
 func (c *Client) MostWork(ctx context.Context, node int) (most uint64) {
 	var body struct {

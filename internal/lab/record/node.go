@@ -21,6 +21,8 @@ type Node struct {
 	ChainError     string `json:"chain_error,omitempty"`
 	// GaveTree says that a node on the old rules was in touch at the end.
 	GaveTree bool `json:"gave_tree,omitempty"`
+	// LastCause is such a node's sync.cause then. It is empty if the node served its head.
+	LastCause string `json:"last_cause,omitempty"`
 	// Signatures is its signature log, which wipes and restores leave alone. All of
 	// a node's validators vote alike.
 	Signatures []Signature `json:"signatures,omitempty"`
@@ -70,6 +72,12 @@ type View struct {
 	Head      BlockRef `json:"head,omitzero"`
 	Finalized BlockRef `json:"finalized,omitzero"`
 	Terminal  Terminal `json:"terminal,omitzero"`
+}
+
+// LacksOnlyTheHandoff reports whether a node on the old rules ended in touch, and kept its head back for no other reason
+// than that its peers had handed off, or its shadow chain had stopped.
+func (n *Node) LacksOnlyTheHandoff() bool {
+	return n.GaveTree && (n.LastCause == "" || n.LastCause == "plan" || n.LastCause == "mining")
 }
 
 // Terminal is the terminal block that a node follows; zero if it has none.

@@ -162,8 +162,8 @@ func (r *run) readNode(ctx context.Context, n *node) {
 	tries := chainTries
 	if n.status().Legacy {
 		waitFor(ctx, catchUpWithin, func() bool {
-			n.seen.GaveTree = r.archive.ReadTree(ctx, n.Index)
-			return n.seen.GaveTree
+			n.seen.GaveTree, n.seen.LastCause = r.archive.ReadTree(ctx, n.Index), r.client.SyncCause(ctx, n.Index)
+			return n.seen.LacksOnlyTheHandoff()
 		})
 		tries = 1
 	}
