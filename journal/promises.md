@@ -91,8 +91,9 @@ Run 14 called P23 held, and a tester's scripts broke it on the same commit. The 
 
 The third is a race, so a run could miss it. If a node does not take or mine what it is given, the scenario fails as incomplete. A kill during the change of fork is not played.
 
-**The rule on the suggested fee (P35) had to learn of it.** It took a record of up to 50,000 transfers to have no backlog. A scenario may now note when one begins and when its last transfer is final.
-From then until 4 s after its end the fee need only be at least the minimum, as in `flood`. No other scenario makes such a note.
+**The rule on the suggested fee (P35) had to learn of it.** It took a record of up to 50,000 transfers to have no backlog. A scenario may now note when one begins, at which nodes, and when it is over.
+In `stranded` only the two nodes that are cut off have one until the healing, and it is over once its last transfer is final, or after 60 s. From 4 s after that the fee must be the minimum again. No other scenario makes such a note.
+At all times, in `flood` too, the fee may be at most one step above what 512 transfers have offered. No block can have a higher price, on any fork.
 
 **The rule about a third of the stake [was replaced](bugs/checks-a-false-alarm-beside-a-small-neighbour.md),** after a false alarm like its sibling's. A second reader of the sibling found its exception too wide in one case, and that is mended too.
 

@@ -1,4 +1,4 @@
-// The rules about heads and one about fees, tried on small made-up records: node --test test/promises/judge/rules.test.js
+// The rules about heads and two about fees, tried on small made-up records: node --test test/promises/judge/rules.test.js
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Facts } from "./facts.js";
@@ -60,8 +60,13 @@ class Story {
     return this.#call(second, node, "transfer", { status: "pending", final: false });
   }
 
-  note(second, type) {
-    this.#events.push({ type, at: second * 1000 });
+  note(second, type, fields) {
+    this.#events.push({ type, at: second * 1000, ...fields });
+    return this;
+  }
+
+  offers(second, count, fee) {
+    for (let i = 0; i < count; i++) this.note(second, "transfer", { id: `${second} ${i}`, transfer: { fee } });
     return this;
   }
 
@@ -76,7 +81,7 @@ class Story {
   // judge gives a rule's verdict on the call that was added last.
   judge(text) {
     const [facts, { over, test }] = [new Facts(this.#events, CHAIN), RULES.find(({ rule }) => text.test(rule))];
-    return over(facts).filter((call) => call === this.#events.at(-1)).map((call) => test(call, facts, {}))[0];
+    return over(facts).filter(({ body }) => body === this.#events.at(-1).body).map((call) => test(call, facts, {}))[0];
   }
 }
 
@@ -141,4 +146,16 @@ test("a higher fee may be suggested only from the start of a backlog until 4 s a
   assert.deepEqual([19, 21, 44, 45].map((second) => judge(backlog().suggests(second, "3"))), [false, true, true, false]);
   assert.equal(judge(backlog().suggests(30, "1")), false);
   assert.equal(judge(new Story(60).suggests(30, "3")), false);
+});
+
+test("a backlog at some nodes excuses no higher fee at the others", () => {
+  const judge = (nodes) => new Story(60).note(20, "backlog", { nodes }).suggests(30, "3").judge(/with no backlog/);
+  assert.deepEqual([judge(["a", "b"]), judge(["b"])], [true, false]);
+});
+
+test("in a backlog too, the suggested fee is within a step of what 512 transfers have offered", () => {
+  const story = () => new Story(60).note(10, "backlog").offers(10, 3000, "2").offers(20, 511, "5").offers(30, 1, "9").offers(40, 512, "64");
+  const judge = ([second, fee]) => story().suggests(second, fee).judge(/one step above/);
+  assert.deepEqual([[25, "3"], [35, "6"], [45, "72"]].map(judge), [true, true, true]);
+  assert.deepEqual([[25, "4"], [35, "7"], [45, "73"]].map(judge), [false, false, false]);
 });

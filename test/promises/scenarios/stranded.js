@@ -37,7 +37,7 @@ export default async function (ctx) {
   await clients.recover("P68");
   ctx.story(`${miner.name} and ${employer.name} are each cut off across the handoff. One mines 3,000 transfers, and the other a payroll's funding`);
   net.cut([[miner], [employer]]);
-  ctx.rec.note("backlog");
+  ctx.rec.note("backlog", { nodes: [miner.name, employer.name] });
   await Promise.all([
     give(miner, orphans).then(() => need("the miner did not mine them", 20_000, async () => (await statusAt(miner, orphans.at(-1))) === "included")),
     give(employer, [funding]).then(() => need("the funding was not mined", 20_000, async () => (await statusAt(employer, funding)) === "included")).then(() => give(employer, payroll)),
@@ -58,6 +58,7 @@ export default async function (ctx) {
   }));
 
   ctx.story("the cut heals");
+  ctx.rec.note("backlog");
   net.heal();
   clients.paying = false;
   await clients.recover("P68");
@@ -69,7 +70,7 @@ export default async function (ctx) {
     for (const block of body?.base64 ? parseLedger(net.chainId, Buffer.from(body.base64, "base64")).blocks : []) block.transfers.forEach(({ id }) => waiting.delete(id)), from++;
     return !waiting.size;
   });
-  if (!waiting.size) ctx.rec.note("drained");
+  ctx.rec.note("drained"); // Any that are left have waited through blocks with room, and are no backlog.
   ctx.story(`not final: ${Object.entries({ orphans, payroll, payments }).map(([name, list]) => `${list.filter(({ id }) => waiting.has(id)).length} of the ${name}`).join(", ")}`);
   // To ask for their verdicts as well would take minutes of a node that has stranded them.
   const bulk = new Set([...orphans, ...payroll]);
