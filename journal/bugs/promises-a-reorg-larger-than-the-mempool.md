@@ -15,3 +15,4 @@ and lets in those that it has room for. In a full mempool one displaces only a p
 One that waits only on disk is `unknown_transfer` to a `GET` by id. It expires there if the mempool stays full of payers who have the money, and its expiry is then not remembered.
 
 **Tried against it.** The tester's script, on real processes. With 30,000 on each side and a mempool of 5,000, 22,922 were lost before the fix, and none after it. Nor was any when all engines were also killed in the rollback.
+At the defaults, with 240,000 on each side, all 480,000 were final 186 s after the heal. Finality took 103 s to return, which is still a known issue.

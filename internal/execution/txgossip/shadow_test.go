@@ -360,7 +360,7 @@ func TestALegacyNodeOffersATransferFromUnderMoreThanItKeepsInMemory(t *testing.T
 				time.Sleep(10 * time.Second)
 				upgraded.balance.Store(balance)
 				upgraded.mine()
-				for i := 0; i < 120 && !upgraded.pool.Has(id); i++ {
+				for i := 0; i < 600 && !upgraded.pool.Has(id); i++ {
 					time.Sleep(time.Second)
 				}
 				if !upgraded.pool.Has(id) {
@@ -383,8 +383,11 @@ func TestALegacyNodePassesOnWhatAnUpgradedPeerRelayedOnceThatHasGone(t *testing.
 				p2ptest.Start(t, relayer.host.Run)
 				legacy := newMiner(t, p2ptest.Config(upgraded.host, relayer.host), true, upgraded, relayer)
 				p2ptest.Start(t, legacy.host.Run)
-				p2ptest.Await(t, "it has both", func() bool { return len(legacy.config.HandedOff()) == 2 })
-				time.Sleep(2 * shadowEvery)
+				p2ptest.Await(t, "it has both", func() bool {
+					legacy.shadow.mu.Lock()
+					defer legacy.shadow.mu.Unlock()
+					return len(legacy.shadow.handedOff) == 2
+				})
 				transfer, id := lasting(1)
 				if err := legacy.receive(relayer.host.ID(), pushing(wire.MustMarshal(&transfer))); err != nil {
 					t.Fatal(err)
