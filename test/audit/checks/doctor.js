@@ -175,9 +175,19 @@ const LIES_BY_RULE = {
     ],
   },
   batches: {
-    "a second event comes only to make a transfer final, or to refuse it when the wait is over": () => [
+    "a second event comes only to make a transfer final, or to refuse it at the end": () => [
       served("batch", (e) => e.body.events?.at(-1).status?.final),
       (e) => e.body.events.push(e.body.events.at(-1)),
+    ],
+    // The stream is held to the end, and the refusal is its last event, but came a second too soon.
+    "a transfer that was taken is refused only once the wait is over": (facts) => [
+      (e) =>
+        heldStream(e) &&
+        facts.faultsOf(e.node, "engine", "terminate").every(({ at }) => at > e.at || at < facts.startedAt(e)),
+      (e) => {
+        e.body.events.push({ index: e.body.events.at(-1).index, problem: { code: "busy" } });
+        e.eventsAt.push(e.sent + e.waitMs - 1000);
+      },
     ],
   },
   searches: {
@@ -284,13 +294,21 @@ const LIES_BY_RULE = {
   },
   busyHasACause: {
     "without a crowd, only a call that queues is told busy": (facts) => [uncrowded(facts, "status"), busyAfter(1000)],
+    // A receipt is refused at a calm node, and a common call was slow for only the first tenth of that second.
     "a rarer call is told busy only in a jam": (facts) => {
       const slow = facts.answers.filter(wasKeptInLine);
       const crowds = [...facts.all("stampede"), ...facts.all("fault").filter(({ action }) => action === "resume")];
       const isCalm = (e) =>
         !slow.some(({ node, sent, at }) => node === e.node && sent < e.at && e.at - 1000 < at) &&
         !crowds.some(({ node, at }) => node === e.node && at <= e.at && e.at < at + 20_000);
-      return [served("receipt", (e) => !e.byOperator && isCalm(e)), busyAfter(1000)];
+      const rare = facts.answers.findLast(served("receipt", (e) => !e.byOperator && isCalm(e)));
+      const common = facts.answers.findLast(served("account", (e) => e.node === rare.node && !e.waitMs));
+      return [
+        (e) => e === rare || e === common,
+        (e) =>
+          routeOf(e) === "receipt" ? busyAfter(1000)(e) : Object.assign(e, { sent: rare.at - 1500, at: rare.at - 900 }),
+        { everywhere: true },
+      ];
     },
     "without a crowd, few calls are told busy": () => [served("account"), busyAfter(1000), { everywhere: true }],
     // Every stampede is emptied, and the balance reads just after it are refused at once.

@@ -25,9 +25,17 @@ export function busyHasACause(facts, expect) {
   const queues = (call) => QUEUED_ROUTES.includes(routeOf(call));
   const uncrowded = facts.answers.filter((call) => !isCrowded(call));
   const refused = uncrowded.filter(isCrowdedOut);
-  // A rarer call shares their line, so it is excused if they are seen to stand still too.
-  const stuck = facts.answers.filter((call) => queues(call) && wasKeptInLine(call));
-  const metAJam = (call) => stuck.some(({ node, sent, at }) => node === call.node && sent < call.at && call.sent < at);
+  // A rarer call shares their line, so it is excused if they are seen to stand still for half of its second.
+  const stuck = facts.answers.filter((call) => queues(call) && wasKeptInLine(call)).sort((a, b) => a.sent - b.sent);
+  const metAJam = (call) => {
+    let [jammedMs, upTo] = [0, call.sent];
+    for (const { sent, at } of stuck.filter(({ node }) => node === call.node)) {
+      const end = Math.min(at, call.at);
+      jammedMs += Math.max(0, end - Math.max(sent, upTo));
+      upTo = Math.max(upTo, end);
+    }
+    return jammedMs >= PATIENCE_MS / 2;
+  };
   for (const call of refused) {
     // An operator asks a node that is replaying blocks, when calls wait longest. All these count towards the share.
     expect(queues(call) || call.byOperator || metAJam(call), "a rarer call is told busy only in a jam", call);

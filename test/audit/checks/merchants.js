@@ -19,7 +19,8 @@ export function batches(facts, expect) {
     const all = facts.resultsOf(call);
     const events = groupBy(all, ({ index }) => index);
     const lastStatusAt = all.findLastIndex(({ status }) => status);
-    const isOver = call.at - call.sent >= call.waitMs - 1 || befell(facts, call, "terminate", facts.startedAt(call));
+    const isOverAt = (at) =>
+      at - call.sent >= call.waitMs - 1 || befell(facts, { ...call, at }, "terminate", facts.startedAt(call));
     const evidence = (index) => ({ node: call.node, at: call.at, sent: call.items[index], got: events.get(index) });
     expect(events.size === call.items.length, "each transfer of a batch has a result", evidence());
     call.items.forEach(({ id, expectedCode }, index) => {
@@ -29,10 +30,15 @@ export function batches(facts, expect) {
         (expectedCode ? problem?.code === expectedCode && !status : status?.id === id && !problem);
       expect(results.every(isRight), "results keep their order, and a bad transfer spoils no other", evidence(index));
       const [first, second, ...more] = results;
-      const isLastWord = second?.status?.final || (second?.problem && isOver && all.indexOf(second) > lastStatusAt);
+      const isLastWord = second?.status?.final || (second?.problem && all.indexOf(second) > lastStatusAt);
       expect(
         !second || (isStream && more.length === 0 && first.status?.final === false && isLastWord),
-        "a second event comes only to make a transfer final, or to refuse it when the wait is over",
+        "a second event comes only to make a transfer final, or to refuse it at the end",
+        evidence(index),
+      );
+      expect(
+        !(isStream && second?.problem) || isOverAt(call.eventsAt[all.indexOf(second)]),
+        "a transfer that was taken is refused only once the wait is over",
         evidence(index),
       );
     });

@@ -104,23 +104,38 @@ function messagesIn(stream) {
   return messages.map((message) => Object.fromEntries(message.split("\n").map((line) => line.split(/: ?(.*)/, 2))));
 }
 
+const isEvent = ({ data, event }) => data && !event;
+
 function bodyOf(mediaType, content, parse) {
   if (mediaType === "application/octet-stream") return { base64: content.toString("base64") };
   const text = content.toString();
   if (mediaType !== "text/event-stream") return parse(text) ?? text.slice(0, PAGE_EXCERPT_CHARS);
   const messages = messagesIn(text);
   return {
-    events: messages.filter(({ data, event }) => data && !event).map(({ data }) => parseJson(data)),
+    events: messages.filter(isEvent).map(({ data }) => parseJson(data)),
     problem: parseJson(messages.find(({ event }) => event === "problem")?.data),
     comments: messages.filter((fields) => "" in fields).length,
   };
 }
 
+// timesOfEvents returns when each of a stream's events had come whole.
+function timesOfEvents(chunks, chunksAt) {
+  let rest = "";
+  return chunks.flatMap((chunk, i) => {
+    const text = rest + chunk;
+    rest = text.split("\n\n").at(-1);
+    return messagesIn(text)
+      .filter(isEvent)
+      .map(() => chunksAt[i]);
+  });
+}
+
 async function readAnswer(response, parse) {
-  const chunks = [];
+  const [chunks, chunksAt] = [[], []];
   let firstAt;
   for await (const chunk of response) {
     chunks.push(chunk);
+    chunksAt.push(Date.now());
     if (!firstAt && chunk.subarray(0, 5).toString() === "data:") firstAt = Date.now();
   }
   const mediaType = response.headers["content-type"]?.split(";")[0];
@@ -128,6 +143,7 @@ async function readAnswer(response, parse) {
     status: response.statusCode,
     mediaType,
     firstAt,
+    eventsAt: mediaType === "text/event-stream" ? timesOfEvents(chunks, chunksAt) : undefined,
     retryAfter: response.headers["retry-after"],
     body: bodyOf(mediaType, Buffer.concat(chunks), parse),
   };
