@@ -75,5 +75,22 @@ and [a mark for the launch](bugs/review-heads-a-blackout-across-the-launch.md). 
 - Forging or dripping peers against the fetch of old era proofs, and against an archive that asks strangers.
 - Replaying days of full blocks on a narrow line, which an ordinary node now prefers to a snapshot.
 
+**Tests that had become weaker.** Readers of the changed tests found these. Where an old assertion contradicts a rule that was changed on purpose, the test now asserts the new rule exactly.
+
+| Test | Outcome | What it now requires |
+|---|---|---|
+| `TestALiarsEarlyNowCannotHoldUpAFeedInSilence`, and its twin in the SDK | Follows [a recorded rule](bugs/review-merchant-a-feed-skips-what-its-nodes-hold.md) | Just the blocks that the liar gave, none passed over, and each warning. The old test had the feed reach new payments. That is still a known issue |
+| `TestARestartBeforeAnyNodeHasAnsweredDoesNotMoveNow` | Follows [a recorded rule](bugs/review-merchant-a-restart-before-any-answer.md) | Reading from the very beginning, and the warning that says so |
+| `TestANowThatALiarPutBeforeAllHistoryIsMovedButNeverPastItsMoment` | Follows [a recorded rule](bugs/review-merchant-a-fast-clock-skips-payments.md) | The exact block in the first run, and after a restart. A restart before that first move passes over nothing: `TestARestartPassesOverNoBlock` now names its block too |
+| The SDK's test of pruned blocks, which bore one stall | Restored | No stall. It is told one thing, which is what was passed over |
+| `TestAnEmptyNodeStartsFromATrustedCheckpointAndNeverFromAnotherChains` | Restored | That the node had to go back for the checkpoint's proof. A mutant that walks there from genesis fails it again |
+| `TestANodeThatStartedFromACheckpointComesToHoldEveryEraProof` | Follows [a recorded rule](bugs/promises-a-damaged-checkpoint.md) | Beside it, `TestTheProofThatTheOperatorGaveIsKeptOnceItCanBeChecked`: the file's proof is not held before it can be checked, and is held afterwards though no peer has it |
+| The core's two walks, which allowed 150 slots | Follow [a recorded rule](bugs/review-core-fetches-by-hash-starve-the-catch-up.md) | Rule 15's pace to the slot, which is 118 and 116. That is over 96 s: only ranges bring so long a gap in time |
+| P35, in the check from outside | Bounded again | In `stranded`, the minimum at every node that has no backlog yet, and from 64 s after the healing whatever is left. Everywhere, at most a step above what 512 transfers have offered |
+| That check's rule about a third | Still looser, since the old one raised [a false alarm](bugs/checks-a-false-alarm-beside-a-small-neighbour.md) | The same. A note beside P39 now says so |
+| The audit's `busyHasACause` | Tighter. Still looser than at first, since the API lets any call give up after a second | The common calls must stand still for half a second of the rarer one's wait. Any overlap had been enough |
+| The audit's late refusal in a batch's stream | Follows [a recorded rule](../docs/api.md) | The refusal itself must arrive after the wait is over. Only the stream's end had been timed |
+| The lab's node on the old rules that ends `syncing` | Follows [a recorded rule](../docs/handoff.md#head-or-syncing) | A handoff, and the cause `plan` or `mining`. To be in touch had been enough |
+
 **Tests that allow more than the promise.** `TestFinalityResumesAfterACutInWhichPaymentsWentOn` allows 200 s, and `TestRangesAloneCloseTheGapOfABusyCut` 192 s. Both are new, and the first took 18 to 81 s in 18 runs.
 Only `TestFetchesByHashDoNotStarveTheCatchUpAfterABusyCut` holds that case to 96 s.
