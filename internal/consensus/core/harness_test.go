@@ -39,7 +39,8 @@ type bench struct {
 	nowMs   uint64
 	genesis *beacon.Block
 	// maker holds every block made, finalizes none, and works out their headers.
-	maker *Core
+	maker  *Core
+	onMade func(*beacon.Block)
 
 	// These are what the core has most recently saved or announced.
 	checkpoint Checkpoint
@@ -205,6 +206,9 @@ func (b *bench) block(parent *beacon.Block, slot beacon.Slot, options ...blockOp
 	}
 	block.Header = header
 	b.maker.tree.nodes[header.Hash()] = &node{hash: header.Hash(), header: header, state: state, parent: under}
+	if b.onMade != nil {
+		b.onMade(block)
+	}
 	return block
 }
 

@@ -14,9 +14,17 @@ import (
 // that kept its disk. The certificate matters as much as the votes: a node that only abstained from the round in which
 // it finalized would jam that round, if it alone had seen the notarization.
 func (c *Core) recall() {
-	if !c.voter.recalled && c.config.Record.Position.Era <= c.verifier.Newest().Era {
-		c.restore(c.config.Record)
+	switch record, era := &c.config.Record, c.verifier.Newest().Era; {
+	case c.voter.recalled:
+	case record.Position.Era <= era:
+		c.restore(*record)
 		c.voter.recalled = true
+	case len(record.Highest) > 0:
+		// The finalization that closed our era may be nowhere else, and then nothing but it leads to the record's.
+		closing := &record.Highest[0]
+		if at := closing.Statement.Position; at.Era == era && !at.Less(c.certificates.finalizedNext) {
+			c.keepCertificate(closing, quietly)
+		}
 	}
 }
 

@@ -327,3 +327,30 @@ func TestKnownIssueAnOldCopyOfAWholeHomeNotarizesAgainstItsFinalize(t *testing.T
 	}
 	knownissue.Shows(t, symptom)
 }
+
+// The node alone saw the finalization that closed era 0, and has signed in era 1. The others are no quorum without it.
+func TestAWipedValidatorPassesOnTheFinalizationThatClosedAnEra(t *testing.T) {
+	for name, wiped := range map[string]bool{"control": false, "wiped": true} {
+		t.Run(name, func(t *testing.T) {
+			b := newBench(t)
+			var chain []*beacon.Block
+			first := b.checkpoint
+			b.onMade = func(block *beacon.Block) { chain = append(chain, block) }
+			boundary, later := b.pastBoundary()
+			b.vote(certificate(finalize(later)))
+			b.safety = Safety{Position: beacon.Position{Era: 1}, Highest: []beacon.Vote{*certificate(finalize(later))}}
+			if wiped {
+				b.wipe()
+				b.checkpoint = first
+			}
+			b.nowMs = b.config.Clock.StartMs(70)
+			b.restart()
+			for _, block := range chain {
+				b.offer(block, Fetched)
+			}
+			if out := over(70, 73, b.at); !didForward(out, finalize(later)) || b.checkpoint.Header != boundary.Header {
+				t.Errorf("it is at %s and keeps that finalization to itself, so the era never ends", b.core.Status().Position)
+			}
+		})
+	}
+}
