@@ -62,7 +62,7 @@ func (e *Exchange) BorrowAncestry(ctx context.Context, height uint64) (wire.Hash
 			if err == nil && merkle.Verify(final.AncestorsRoot, lent.Leaf, height, final.Height, lent.Path) {
 				proved <- lent
 				cancel()
-			} else if errors.Is(err, p2p.ErrBusy) {
+			} else if err != nil && !errors.Is(err, p2p.ErrRefused) { // Only an answer says that the peer lacks it.
 				someBusy.Store(true)
 			}
 		})

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
 	"github.com/larchmont-pay/larchmont/internal/execution/peers"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/internal/readiness"
@@ -105,7 +106,9 @@ func (e *Exchange) servePath(_ context.Context, _ p2p.PeerID, encoded []byte) ([
 		return nil, err
 	}
 	path, err := e.Chain.ProveAncestor(request.Height, request.Under)
-	if err != nil {
+	if errors.Is(err, blocktree.ErrNotFound) { // We have the path, but are behind the asker.
+		return nil, p2p.ErrBusy
+	} else if err != nil {
 		return nil, err
 	}
 	return wire.Marshal(&ancestorPath{Leaf: leaf, Path: path})

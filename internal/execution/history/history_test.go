@@ -278,6 +278,26 @@ func TestAPeerThatIsSyncingHasNotSaidThatItLacksAPath(t *testing.T) {
 	})
 }
 
+func TestAPeerThatIsBehindOrGoneHasNotSaidThatItLacksAPath(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		source, blocks := newArchive(t, 150)
+		node := fromSnapshot(t, source, blocks)
+		source.MustFollow(chaintest.Last(blocks), nil)
+		lender := join(t, source).Host
+		exchange := join(t, node, lender)
+		_, _, err := exchange.BorrowAncestry(t.Context(), 2)
+		must(t, err)
+		grow(node, blocks, 3)
+		if _, _, err := exchange.BorrowAncestry(t.Context(), 2); !errors.Is(err, blocktree.ErrBusy) {
+			t.Errorf("with a peer that is behind: %v", err)
+		}
+		exchange.Host.Ban(lender.ID(), errors.New("so that the request fails on its way"))
+		if _, _, err := exchange.BorrowAncestry(t.Context(), 2); !errors.Is(err, blocktree.ErrBusy) {
+			t.Errorf("with a peer that is gone: %v", err)
+		}
+	})
+}
+
 func TestHistoryOverItsBudgetIsCutShortButNeverBelowWhatVerdictsNeed(t *testing.T) {
 	t.Parallel()
 	net := chaintest.NewNetwork(t)
