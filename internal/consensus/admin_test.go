@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/lab/race"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 )
@@ -41,5 +42,32 @@ func TestANodeSaysWhereAValidatorStandsOnlyOnceItHasCaughtUp(t *testing.T) {
 		expect("with an empty store", http.StatusServiceUnavailable)
 		c.start(c.nodes[1])
 		expect("in touch with half of the stake", http.StatusOK)
+	})
+}
+
+func TestANodeListsTheValidatorsOnlyOnceItHasCaughtUpAndThenAtOnce(t *testing.T) {
+	if race.Detector {
+		t.Skip("it needs the virtual clock")
+	}
+	p2ptest.Bubble(t, func(t *testing.T) {
+		c := newCluster(t, 4)
+		n := c.nodes[0]
+		c.start(c.nodes...)
+		c.awaitSettling(c.nodes...)
+		c.cutPower(n)
+		time.Sleep(time.Minute)
+		n.Change(func(s *engineState) { s.Report = engineapi.Report{} })
+		finalized := c.nodes[1].State().Report.FinalizedSlot
+		c.start(n)
+		for ; ; time.Sleep(time.Millisecond) {
+			switch report := n.State().Report; {
+			case report.Census != nil && report.Census.FinalizedSlot < finalized:
+				t.Fatalf("it lists them as of slot %d, though %d was final when it started", report.Census.FinalizedSlot, finalized)
+			case report.Census != nil:
+				return
+			case report.Slot != 0 && report.Syncing.IsZero():
+				t.Fatal("it has caught up, and lists nobody")
+			}
+		}
 	})
 }

@@ -4,7 +4,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/consensus/driver"
 	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
+	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
@@ -19,15 +21,18 @@ type census struct {
 	lastSeenMs map[bls.PublicKey]uint64
 }
 
-// validators returns the list if one is due, or else nil.
-func (n *node) validators() *rest.Validators {
+// validators returns the list if one is due, or else nil. None is due while the node is syncing, and one is as soon as that ends.
+func (n *node) validators(view *driver.View, syncing readiness.Reason) *rest.Validators {
 	n.census.mu.Lock()
 	defer n.census.mu.Unlock()
+	if !syncing.IsZero() {
+		n.census.takenAt = time.Time{}
+		return nil
+	}
 	if time.Since(n.census.takenAt) < censusInterval {
 		return nil
 	}
-	view, online := n.driver.View(), n.collector.Status().Online
-	committee := view.Verifier.Newest()
+	committee, online := view.Verifier.Newest(), n.collector.Status().Online
 	list := n.census.take(view.Finalized.State.Validators(), n.Clock.NowMs(), func(key bls.PublicKey) bool {
 		index, member := committee.Index(key)
 		return member && online.Has(index)

@@ -21,14 +21,14 @@ import (
 // report is what the engine shows operators of this process.
 func (n *node) report() engineapi.Report {
 	view, votes := n.driver.View(), n.collector.Status()
-	committee := view.Verifier.Newest()
+	committee, syncing := view.Verifier.Newest(), n.whySyncing(view.Syncing)
 	return engineapi.Report{
 		Slot: uint64(n.slots.SlotAt(n.Clock.NowMs())), HeadSlot: uint64(view.Head.Slot), FinalizedSlot: uint64(view.Finalized.Header.Slot),
-		Era: uint64(view.Position.Era), Round: uint64(view.Position.Round), Syncing: n.whySyncing(view.Syncing),
+		Era: uint64(view.Position.Era), Round: uint64(view.Position.Round), Syncing: syncing,
 		Validators: committee.Size(), TotalStake: committee.Total(), OnlineStake: votes.OnlineStake, SignalledStake: votes.SignalledStake,
 		Keys: len(n.keys), ActiveKeys: committee.Pick(n.driver.Keys()).Count(),
 		Peers: len(n.host.Peers()), ClockOffsetMs: n.syncer.ClockOffsetMs(), NextProposalMs: n.nextProposalMs(view.Status),
-		SuspendedStake: view.Finalized.State.SuspendedStake(), Census: n.validators(),
+		SuspendedStake: view.Finalized.State.SuspendedStake(), Census: n.validators(view, syncing),
 		KeyFaults: n.keyFaults(view.Finalized.State, committee, votes.Online), Versions: n.versions(view.Finalized.State),
 	}
 }

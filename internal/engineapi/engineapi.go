@@ -205,6 +205,6 @@ type Report struct {
 	NextProposalMs uint64 `json:"next_proposal_ms,omitempty"`
 	// ClockOffsetMs estimates how far the clock is ahead of the peers'.
 	ClockOffsetMs int64 `json:"clock_offset_ms"`
-	// Census comes only with a report every ten seconds or so. The engine keeps the last, for clients.
+	// Census comes only with a report every ten seconds or so. The engine keeps the last for clients, until one says Syncing.
 	Census *rest.Validators `json:"census,omitempty"`
 }

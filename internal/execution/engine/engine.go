@@ -266,7 +266,7 @@ func (e *Engine) ExchangeConfiguration(_ context.Context, theirs engineapi.Confi
 		ChainID: e.chain.ChainID(), Threshold: rule.Threshold, TerminalHash: rule.Pinned, HandoffDigest: e.chain.Digest(),
 	}
 	ours.KnownVersion = ledger.NewestVersion
-	if last := e.contact.Load(); last != nil && report.Census == nil {
+	if last := e.contact.Load(); last != nil && report.Census == nil && report.Syncing.IsZero() {
 		report.Census = last.Report.Census
 	}
 	e.contact.Store(&Contact{At: time.Now(), Report: report, Mismatch: engineapi.Compare(theirs, ours), digest: theirs.HandoffDigest})

@@ -15,8 +15,10 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/internal/execution/work"
+	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
@@ -396,6 +398,24 @@ func TestStakeBehindOtherSettingsIsNotReportedAsAgreeing(t *testing.T) {
 		_, _ = s.engine.ExchangeConfiguration(t.Context(), engineapi.Configuration{HandoffDigest: digest}, engineapi.Report{SignalledStake: 7})
 		if got := s.engine.Contact().Report.SignalledStake; got != want {
 			t.Errorf("settings %s: got %d, want %d", digest.Short(), got, want)
+		}
+	}
+}
+
+func TestAListOfValidatorsIsKeptOnlyUntilTheConsensusProcessFallsBehind(t *testing.T) {
+	s, census := newScene(t), new(rest.Validators)
+	for i, step := range []struct {
+		report engineapi.Report
+		want   *rest.Validators
+	}{
+		{engineapi.Report{Census: census}, census},
+		{engineapi.Report{}, census},
+		{engineapi.Report{Syncing: readiness.Behind.Because("it has just started")}, nil},
+		{engineapi.Report{}, nil},
+	} {
+		_, _ = s.engine.ExchangeConfiguration(t.Context(), engineapi.Configuration{}, step.report)
+		if got := s.engine.Contact().Report.Census; got != step.want {
+			t.Errorf("after report %d it has %v", i, got)
 		}
 	}
 }

@@ -33,7 +33,7 @@ func (s *Server) validators() (*rest.Validators, error) {
 		return nil, rest.NewProblem(rest.CodeNoFinalityYet, "this node's network file has no beacon chain, and so no validators")
 	}
 	switch contact := s.Contact(); {
-	case contact == nil || contact.Report.Census == nil || time.Since(contact.At) >= contactAgeMax:
+	case contact == nil || time.Since(contact.At) >= contactAgeMax || contact.Report.Census == nil && contact.Report.Syncing.IsZero():
 		return nil, syncing(readiness.OtherLayer.Because("its consensus process has not listed the validators"))
 	case !contact.Report.Syncing.IsZero():
 		return nil, syncing(contact.Report.Syncing)
