@@ -4,7 +4,7 @@
 
 **Cause.** [The checkpoint was stored](promises-no-era-proofs-before-the-checkpoint.md), though a node cannot check its signature. The walk through the earlier eras was then judged by that signature.
 
-**Fix.** The file's proof is not stored until the walk has found the set to check it by. If it fails, a peer's is taken. The walk must end on the checkpoint's block. If the operator has removed the setting, it ends on the signers of the next proof held.
+**Fix.** The file's proof is not stored until the walk has found the set to check it by. If it fails, a peer's is taken. The walk is [judged by the registry](promises-a-false-past-behind-a-checkpoint.md).
 A node that started from the checkpoint's own block still showed the file's signature as that block's proof, and peers banned it for that. The block's registry holds the set that signed it, so that signature is now checked at once, and the peer's taken if it fails.
 
 **Test.** `TestADamagedSignatureInTheCheckpointIsNeverKept` in the consensus layer's `catchup`. Its control is `TestANodeThatStartedFromACheckpointComesToHoldEveryEraProof`, which no longer asks for the file's proof before the walk ends.

@@ -7,8 +7,8 @@ With the 37,000 that [the longer queue](known-K7-least-deposits-fill-the-queue.m
 
 **Fix.** They have a row of their own, which is written when they change. With the tables they would have let one refund in each block rewrite those.
 
-**Test.** `TestRefundsThatWaitAreNotWrittenAgainAtEachFinalization`, and `TestAStoreThatKeptPayoutsInItsSummaryIsMigratedWhereverThePowerIsCut`. The tester's script with 8,190 payers then gave 4 GB a day.
+**Test.** `TestRefundsThatWaitAreNotWrittenAgainAtEachFinalization`. The tester's script with 8,190 payers then gave 4 GB a day.
 
-**Cost.** The store's format is `consensus/8`, with a migration. After the handoff each payload pays 256, so the rest are still written about 150 times for the longest of those queues.
+**Cost.** The store's format became `consensus/8`. Its migration went with [the next change of rules](promises-a-false-past-behind-a-checkpoint.md). After the handoff each payload pays 256, so the rest are still written about 150 times for the longest of those queues.
 
 **Tried against it.** Nothing yet.

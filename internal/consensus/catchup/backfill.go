@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
 	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
@@ -23,54 +24,26 @@ func (s *Syncer) backfillEras(ctx context.Context) {
 			return
 		}
 	}
-	for ctx.Err() == nil {
-		newest := s.config.Driver.View().Verifier.Newest().Era
-		from, first := s.config.Store.FirstMissingEra(), s.config.Driver.FirstCommittee()
-		if from >= newest {
-			return
-		}
-		gap := s.gapFrom(from)
-		if gap == nil {
-			await.Sleep(ctx, backfillPauseSlots*s.slot)
-			continue
-		}
-		if from > 0 {
-			var err error
-			if first, err = beacon.NewCommittee(s.config.Store.Eras(from-1, 1)[0].Next); err != nil {
-				s.config.Store.Corrupt(err)
-			}
-		}
-		gap.first, gap.last = first, first
+	finalized := s.config.Driver.View().Finalized
+	if want := finalized.State.Past(finalized.Header.Ref()); s.config.Store.FirstMissingEra() < want.Eras {
+		gap := eraGap{Syncer: s, want: want, first: s.config.Driver.FirstCommittee()}
+		gap.beginAgain()
 		gap.fill(ctx)
 	}
 }
 
-// gapFrom returns nil while nothing shows where a walk must end, as when the operator has since removed the checkpoint.
-//
-// The checkpoint's own proof is part of the gap. The operator vouches for its block, but its signature may be damaged.
-func (s *Syncer) gapFrom(from beacon.Era) *eraGap {
-	above, trusted := s.config.Store.Eras(from, 1), s.config.Trusted
-	switch {
-	case trusted != nil && from < trusted.Era && (len(above) == 0 || above[0].Closing.Era() >= trusted.Era):
-		return &eraGap{Syncer: s, end: trusted.Era}
-	case len(above) > 0 && above[0].Closing.Era() > from:
-		return &eraGap{Syncer: s, end: above[0].Closing.Era(), above: above[0]}
-	}
-	return nil
-}
-
-// An eraGap is a run of eras whose proofs the store lacks. They can be verified only oldest first, and keys that have been
-// paid out could lead such a walk astray. So nothing is saved until it has reached the checkpoint's block,
-// or validators who signed the proof above.
+// An eraGap is a walk from the first era, for a store that lacks some proofs. They can be verified only oldest first, and keys that
+// have been paid out could lead it astray. So nothing is saved until its boundaries are those that the finalized registry commits to.
 type eraGap struct {
 	*Syncer
 
-	end   beacon.Era       // The first era past the gap.
-	above *beacon.EraProof // The proof of that era, or nil if the operator's checkpoint opens it.
+	want, walked registry.Past
 	// changes lead from the first set to the last. Whole proofs would take 100 KB each.
 	first, last *beacon.Committee
 	changes     []*beacon.EraChange
 }
+
+func (g *eraGap) beginAgain() { g.last, g.changes, g.walked = g.first, nil, registry.Past{} }
 
 // fill returns once the gap is closed, or ctx has ended.
 func (g *eraGap) fill(ctx context.Context) {
@@ -91,7 +64,7 @@ func (g *eraGap) fill(ctx context.Context) {
 		if g.last.Era > furthest {
 			pause, furthest = backfillPauseSlots, g.last.Era
 		} else if g.last.Era == reached && disputed { // What came before may be what is false.
-			g.last, g.changes = g.first, nil
+			g.beginAgain()
 		}
 	}
 }
@@ -99,41 +72,49 @@ func (g *eraGap) fill(ctx context.Context) {
 // extend follows one peer's proofs, and returns nil if they close the gap.
 func (g *eraGap) extend(ctx context.Context, peer p2p.PeerID) error {
 	walk := &eraWalk{Syncer: g.Syncer, sources: []p2p.PeerID{peer}, past: true}
-	var final beacon.Header
-	for g.last.Era < g.end {
+	for g.walked.Eras < g.want.Eras {
 		proofs, err := g.next(ctx, walk)
 		if err != nil {
 			return err
+		}
+		proofs = proofs[:min(len(proofs), int(g.want.Eras-g.walked.Eras))]
+		// A proof takes its next set from the certified block, which the registry does not vouch for.
+		if slices.ContainsFunc(proofs, func(p beacon.EraProof) bool {
+			return p.Closing.Final().Boundary.NextSet != p.Closing.Certified.Boundary.NextSet
+		}) {
+			return sourceError{errors.New("a next set is not the one that its boundary names"), g.claim(peer)}
 		}
 		last, err := beacon.NewCommittee(proofs[len(proofs)-1].Next)
 		if err != nil {
 			return err
 		}
 		for i, set := 0, &g.last.Set; i < len(proofs); i, set = i+1, &proofs[i].Next {
-			g.changes = append(g.changes, proofs[i].ChangeFrom(set))
+			g.changes, g.walked = append(g.changes, proofs[i].ChangeFrom(set)), g.walked.Then(proofs[i].Closing.Final().Hash())
 		}
-		g.last, final = last, *proofs[len(proofs)-1].Closing.Final()
+		g.last = last
 	}
-	var err error
-	if g.above != nil {
-		_, err = g.config.Checker.Era(g.last, g.above)
-	} else if final != *g.config.Trusted.Closing.Final() {
-		err = errors.New("they do not lead to the checkpoint's block")
+	if g.walked != g.want {
+		g.beginAgain()
+		return errors.New("their boundaries are not those of the finalized chain")
 	}
-	if err != nil {
-		g.last, g.changes = g.first, nil
-	}
-	return err
+	return nil
 }
 
-// next returns proofs that follow the last set. The gap's last comes alone, and is the operator's own if that verifies.
+// next returns proofs that follow the last set. The checkpoint's comes alone, and is the operator's own if that verifies.
+// Those after it are the store's.
 func (g *eraGap) next(ctx context.Context, walk *eraWalk) ([]beacon.EraProof, error) {
-	left := int(g.end - g.last.Era)
-	if trusted := g.config.Trusted; left == 1 && g.above == nil && g.checkFinality(g.last, &trusted.Closing) == nil {
+	trusted, era := g.config.Trusted, g.last.Era
+	if trusted == nil {
+		return walk.next(ctx, g.last)
+	}
+	if era+1 == trusted.Era && g.checkFinality(g.last, &trusted.Closing) == nil {
 		return []beacon.EraProof{{Closing: trusted.Closing, Next: trusted.Set}}, nil
 	}
+	if held := g.config.Store.Eras(era, 1); era >= trusted.Era && len(held) > 0 && held[0].Closing.Era() == era {
+		return []beacon.EraProof{*held[0]}, nil
+	}
 	proofs, err := walk.next(ctx, g.last)
-	return proofs[:min(len(proofs), max(1, left-1))], err
+	return proofs[:min(len(proofs), max(1, int(trusted.Era)-int(era)-1))], err
 }
 
 func (g *eraGap) save() {

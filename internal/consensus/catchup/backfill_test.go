@@ -1,13 +1,11 @@
 package catchup_test
 
 import (
-	"errors"
 	"reflect"
 	"testing"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/consensustest"
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -103,34 +101,51 @@ func TestTheCheckpointsOwnBlockGetsAProofThatHasBeenChecked(t *testing.T) {
 	}
 }
 
-// The validators of era 0 sign a second ending, which names the true set of era 1.
-func TestKnownIssueAPaidOutSetPlantsAFalsePastBehindACheckpoint(t *testing.T) {
-	var symptom error
-	p2ptest.Bubble(t, func(t *testing.T) {
-		w := newWorld(t)
-		chain := w.chain()
-		chain.Parent = nil
-		chain.GrowFinal(1100)
-		forged := chain.Store.Eras(0, 1)[0]
-		header := *forged.Closing.Final()
-		header.Payload = wire.Hash{1}
-		forged.Closing.Certified, forged.Closing.Boundaries = header, nil
-		vote := &forged.Closing.Finalization
-		vote.Statement = header.Statement(beacon.Finalize)
-		seed, root := w.Genesis.State.Committees()[0].Seed, vote.Statement.Root(w.Core.Checker.BeaconID)
-		vote.Signature = consensustest.Stamp(wire.Sum("", seed[:], root[:]))
-		chain.Store.AddEras([]beacon.EraProof{*forged})
-		w.serve(&server{Chain: chain})
-		c := w.join(consensustest.NewStore(t), w.trust(chain, 3))
-		w.awaitLevel(c, chain)
-		for i := 0; i < 30 && symptom == nil; i++ {
-			time.Sleep(time.Second)
-			if held := c.store.Eras(0, 1); len(held) > 0 && *held[0].Closing.Final() == header {
-				symptom = errors.New("it holds a proof of a block that is no ancestor of its checkpoint")
-			}
-		}
-	})
-	knownissue.Shows(t, symptom)
+// The validators of era 0 sign again, and the node hears only a peer that shows their work.
+func TestAPaidOutSetPlantsNoFalsePastBehindACheckpoint(t *testing.T) {
+	sign := func(w *world, signers *beacon.Set, proof *beacon.FinalityProof) {
+		vote := &proof.Finalization
+		vote.Statement = proof.Certified.Statement(beacon.Finalize)
+		root := vote.Statement.Root(w.Core.Checker.BeaconID)
+		vote.Signature = consensustest.Stamp(wire.Sum("", signers.Seed[:], root[:]))
+	}
+	for name, forge := range map[string]func(w *world, first, second *beacon.EraProof){
+		"control": nil,
+		"another ending, which names the true next set": func(_ *world, first, _ *beacon.EraProof) {
+			first.Closing.Certified.Payload = wire.Hash{1}
+		},
+		"the true ending, under a block that names a false set": func(w *world, first, second *beacon.EraProof) {
+			first.Next.Seed = wire.Hash{1}
+			next, _ := beacon.NewCommittee(first.Next)
+			boundary := first.Closing.Certified
+			first.Closing.Boundaries = []beacon.Header{boundary}
+			first.Closing.Certified.Boundary.Block, first.Closing.Certified.Boundary.NextSet = boundary.Hash(), next.Hash()
+			sign(w, &first.Next, &second.Closing)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p2ptest.Bubble(t, func(t *testing.T) {
+				w := newWorld(t)
+				chain := w.chain()
+				chain.Parent = nil
+				shown := chain.GrowFinal(1100).Store.Eras(0, 2)
+				first := shown[0]
+				first.Closing.Certified, first.Closing.Boundaries = *first.Closing.Final(), nil
+				if forge != nil {
+					forge(w, first, shown[1])
+				}
+				sign(w, &w.Genesis.State.Current().Set, &first.Closing)
+				chain.Store.AddEras([]beacon.EraProof{*first, *shown[1]})
+				w.serve(&server{Chain: chain})
+				c := w.join(consensustest.NewStore(t), w.trust(chain, 3))
+				w.awaitLevel(c, chain)
+				time.Sleep(30 * time.Second)
+				if kept := c.store.FirstMissingEra() > 0; kept != (forge == nil) {
+					t.Errorf("it holds that proof: %t", kept)
+				}
+			})
+		})
+	}
 }
 
 // The honest peer has no proof, so the node hears the forger alone.

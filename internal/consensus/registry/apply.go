@@ -20,7 +20,7 @@ func (r Rules) Apply(state *State, parent beacon.Ref, block *beacon.Block) (*Sta
 		t.reveals.count(t.slot, r.EpochSlots)
 		t.mix = wire.Sum("larchmont/mix/v1", state.mix[:], block.Body.Reveal[:])
 	}
-	t.opener = state.Opener(parent)
+	t.opener, t.past = state.Opener(parent), state.Past(parent)
 
 	payload := block.Payload()
 	if t.handedOff = payload != nil; t.handedOff {

@@ -21,6 +21,7 @@ type State struct {
 	// opener opened the block's position. Its hash is zero if it is the block itself, which a state
 	// that is hashed into the block cannot name.
 	opener     beacon.Ref
+	past       Past // For the same reason, a boundary's lacks that block.
 	owed       payouts
 	attendance Attendance
 	tables     *tables
@@ -120,6 +121,26 @@ func (s *State) Opener(self beacon.Ref) beacon.Ref {
 	return s.opener
 }
 
+// Past commits to the boundaries that ended the first eras. A node that starts from a checkpoint has no other way to tell
+// how those ended, since their validators may have been paid out, and can sign any ending.
+type Past struct {
+	Eras beacon.Era
+	Hash wire.Hash
+}
+
+// Then adds the boundary of the next era.
+func (p Past) Then(boundary wire.Hash) Past {
+	return Past{Eras: p.Eras + 1, Hash: wire.Sum("larchmont/past/v1", p.Hash[:], boundary[:])}
+}
+
+// Past covers every boundary up to and including self, the block whose state this is.
+func (s *State) Past(self beacon.Ref) Past {
+	if s.past.Eras < s.tables.newest().Era {
+		return s.past.Then(self.Hash)
+	}
+	return s.past
+}
+
 // Current returns the set of the block's era.
 func (s *State) Current() *beacon.Committee { return s.tables.current }
 
@@ -189,6 +210,7 @@ type encodedSummary struct {
 	Reveals    revealAges
 	Seed       nextSeed
 	Opener     beacon.Ref
+	Past       Past
 	Attendance Attendance
 	Owed       []ledger.Withdrawal `ssz-max:"8388608"`
 }
@@ -206,7 +228,7 @@ func (s *State) Summary() []byte { return s.summary(s.owed.queue) }
 
 func (s *State) summary(owed []ledger.Withdrawal) []byte {
 	return wire.MustMarshal(&encodedSummary{
-		Mix: s.mix, Reveals: s.reveals, Seed: s.seed, Opener: s.opener, Attendance: s.attendance, Owed: owed,
+		Mix: s.mix, Reveals: s.reveals, Seed: s.seed, Opener: s.opener, Past: s.past, Attendance: s.attendance, Owed: owed,
 	})
 }
 
@@ -255,7 +277,7 @@ func Decode(summary, encoded []byte) (*State, error) {
 		return nil, fmt.Errorf("decode the validator registry: %w", err)
 	}
 	return &State{
-		mix: small.Mix, reveals: small.Reveals, seed: small.Seed, opener: small.Opener,
+		mix: small.Mix, reveals: small.Reveals, seed: small.Seed, opener: small.Opener, past: small.Past,
 		owed: newPayouts(small.Owed), attendance: small.Attendance, tables: t,
 	}, nil
 }

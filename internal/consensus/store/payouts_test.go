@@ -1,18 +1,14 @@
 package store_test
 
 import (
-	"math/rand/v2"
 	"strings"
 	"sync/atomic"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/consensustest"
 	"github.com/larchmont-pay/larchmont/internal/consensus/store"
-	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
@@ -78,38 +74,5 @@ func TestRefundsThatWaitAreNotWrittenAgainAtEachFinalization(t *testing.T) {
 	}
 	if none, many := written(0), written(8192); none == 0 || many > 2*none {
 		t.Errorf("twenty finalizations wrote %d bytes, and %d with no refunds", many, none)
-	}
-}
-
-func TestAStoreThatKeptPayoutsInItsSummaryIsMigratedWhereverThePowerIsCut(t *testing.T) {
-	mem := vfs.NewCrashableMem()
-	s := consensustest.OpenStore(t, mem)
-	chain := beforeTheHandoff(t, s, 100).GrowFinal(3)
-	checkpoint, _ := s.Checkpoint()
-	must := func(err error) {
-		if t.Helper(); err != nil {
-			t.Fatal(err)
-		}
-	}
-	must(s.Close())
-	back := disk.Migration{From: store.Format, To: "consensus/7", Step: func(_ pebble.Reader, b *pebble.Batch, _ []byte) ([]byte, error) {
-		must(b.Delete([]byte("rregistry-payouts"), nil))
-		return nil, b.Set([]byte("rregistry-summary"), checkpoint.State.Summary(), nil)
-	}}
-	old, err := disk.Open(disk.Config{Dir: "consensus", FS: mem, Format: back.To, Migrations: []disk.Migration{back}})
-	must(err)
-	must(old.Close())
-
-	cuts := make(chan vfs.FS, 10_000)
-	must(consensustest.OpenStore(t, errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
-			cuts <- mem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: rand.New(rand.NewPCG(1, uint64(len(cuts))))})
-		}
-		return nil
-	}))).Close())
-	cuts <- mem
-	close(cuts)
-	for cut := range cuts {
-		wantRegistry(t, cut, chain)
 	}
 }

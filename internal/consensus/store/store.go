@@ -18,7 +18,7 @@ import (
 
 // Format names the layout of the store. Earlier ones held blocks of other rules, so none is migrated. A change
 // of layout alone should come with a [disk.Migration].
-const Format = "consensus/8"
+const Format = "consensus/9"
 
 // A table is the first byte of a key. Numbers in keys are big-endian, so that they sort.
 type table byte
@@ -79,7 +79,7 @@ type Store struct {
 
 // Open opens the store of the beacon chain whose genesis settings have this hash.
 func Open(config disk.Config, genesis wire.Hash) (*Store, error) {
-	config.Format, config.Migrations = Format, []disk.Migration{{From: "consensus/7", To: Format, Step: copyPayouts}}
+	config.Format = Format
 	db, err := disk.Open(config)
 	if err != nil {
 		return nil, err
@@ -100,17 +100,6 @@ func Open(config disk.Config, genesis wire.Hash) (*Store, error) {
 	}
 	s.oldest = s.Oldest()
 	return s, nil
-}
-
-// copyPayouts gives the payouts their own row. The summary held them, and the two are encoded alike.
-func copyPayouts(store pebble.Reader, batch *pebble.Batch, _ []byte) (next []byte, _ error) {
-	summary, closer, err := store.Get(summaryKey)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
-	}
-	return nil, errors.Join(batch.Set(payoutsKey, summary, nil), closer.Close())
 }
 
 // Close releases the store. Later reads find nothing, and there must be no later write.
