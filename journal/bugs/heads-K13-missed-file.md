@@ -10,4 +10,4 @@
 
 **Cost.** From then on a node whose consensus process is down says `syncing`. If two thirds of the stake vanish, all do.
 
-**Tried against it.** A missed file, a cut, an attacker's `here` votes and shadow miners together still mislead a node. The README says why. A second reader had the validators leave, and [the mined chain took no transfers](review-heads-validators-leave.md). A signed file now ends that.
+**Tried against it.** A missed file, a cut, an attacker's `here` votes and shadow miners together still mislead a node: `TestKnownIssueANodeThatMissedTheFileAndHearsAnAttackerServesAShadowChain`. The README says why. A second reader had the validators leave, and [the mined chain took no transfers](review-heads-validators-leave.md). A signed file now ends that.
