@@ -69,7 +69,7 @@ and [a mark for the launch](bugs/review-heads-a-blackout-across-the-launch.md). 
 
 **Seen, and not traced or not tried:**
 - After a busy cut across the handoff, one engine rolled back nine times, and the wait for the first rollback varied from 57 to 102 s.
-- After many reconnections, block gossip stayed dead for over a minute. A peer's long rest also delays a follower of a live chain, by 199 s once.
+- After many reconnections, block gossip stayed dead for over a minute.
 - Moving a key between two hosts that had voted in a stalled round delayed finality by 10 s.
 - Two liars who work together might hold up a live feed, by the time that a node is given alone.
 - Forging or dripping peers against the fetch of old era proofs, and against an archive that asks strangers.

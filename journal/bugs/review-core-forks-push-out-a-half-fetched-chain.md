@@ -7,7 +7,7 @@ Two peers then had it store 70 forks each, all signed for one slot, and it delet
 
 **Fix.** The last block that each peer has sent of the chain that it claims is kept, while that peer stays. Others' answers do not count, and its answers in another's pursuit only move that up.
 
-**Test.** `TestForksDoNotPushOutAChainThatIsHalfFetched` (slow), and `TestABlockThatCatchUpHasGotToStaysUntilItNamesOthers`.
+**Test.** `TestForksDoNotPushOutAChainThatIsHalfFetched` (slow), `TestABlockThatCatchUpHasGotToStaysUntilItNamesOthers` and `TestWhatAPeerSendsInAnothersPursuitMovesItsReachedBlockOnlyUp`.
 
 **Cost.** One more fork can be kept for each peer, which at the default is 32 beside the 64. A restart forgets which they were, as does the loss of that peer.
 

@@ -9,10 +9,9 @@ import (
 )
 
 const (
-	// restDoublingsMax makes the longest rest 128 slots.
-	restDoublingsMax = 7
-	// stalledRestSlots is the longest rest of a chosen peer while nothing becomes final and no other is ahead.
-	stalledRestSlots = 8
+	// restDoublingsMax makes the longest rest 8 slots. A bad link fails an honest peer again and again, and once it is
+	// mended that peer may be the only one with the chain. It is [Planner.turn] that keeps liars from leading every pursuit.
+	restDoublingsMax = 3
 	// restsMax bounds the subnets whose failures are remembered.
 	restsMax = 1024
 	// failuresMax failures in a row cost a chosen peer its place.
@@ -44,8 +43,8 @@ type origin struct {
 
 // A penalty keeps an origin that has let us down from being asked for blocks.
 type penalty struct {
-	failures         int // In a row.
-	sinceMs, untilMs uint64
+	failures int // In a row.
+	untilMs  uint64
 }
 
 // Watch is told of each peer that joins or leaves.
@@ -172,7 +171,7 @@ func (p *Planner) CheckpointSources(lead p2p.PeerID, height uint64) []p2p.PeerID
 func (p *Planner) penalize(c Claim) {
 	last, _ := p.rests.Get(c.origin)
 	untilMs := p.NowMs + p.config.SlotMs<<min(last.failures, restDoublingsMax)
-	if p.rests.Add(c.origin, penalty{failures: last.failures + 1, sinceMs: p.NowMs, untilMs: untilMs}); last.failures+1 >= failuresMax {
+	if p.rests.Add(c.origin, penalty{failures: last.failures + 1, untilMs: untilMs}); last.failures+1 >= failuresMax {
 		p.actions.Dismiss = append(p.actions.Dismiss, c.Peer)
 	}
 }

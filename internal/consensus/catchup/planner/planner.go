@@ -182,14 +182,6 @@ func (p *Planner) pursue(v View) {
 		})
 		return
 	}
-	// A bad link fails an honest peer again and again. Once it is mended, finality must not wait for the end of that rest.
-	if len(ahead) == 0 && p.stranded(v) {
-		ahead = p.pick(func(c *Claim) bool {
-			rest, _ := p.rests.Peek(c.origin)
-			return isChosen(c) && c.Status != nil && c.read && !c.pursued && p.isAhead(v, c.Status) &&
-				p.NowMs >= rest.sinceMs+stalledRestSlots*p.config.SlotMs
-		})
-	}
 	slices.SortStableFunc(ahead, func(a, b *Claim) int { return cmp.Compare(p.turn(a), p.turn(b)) })
 	// The first that will do, and not the best: it costs a liar nothing to claim the best.
 	for _, lead := range ahead {

@@ -10,7 +10,6 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/internal/consensus/peers"
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -296,44 +295,71 @@ func TestAnotherPeersSuccessDoesNotWidenThePursuitOfOneThatRanOutOfTime(t *testi
 	}
 }
 
-// Its link was bad for minutes, and has been mended. A caller can earn rests for nothing, so those stand.
-func TestInAStallTheOnlyChosenPeerThatIsAheadRestsForEightSlotsAtMost(t *testing.T) {
-	for name, c := range map[string]struct {
-		peer       p2p.PeerID
-		finalizing bool
-		wantSlots  uint64
-	}{
-		"in a stall": {"chosen", false, stalledRestSlots}, "while blocks become final": {"chosen", true, 1 << restDoublingsMax},
-		"a caller": {"caller", false, 1 << restDoublingsMax},
-	} {
-		p, view := plannerOf(peers.Status{HeadHeight: 5000}, c.peer), atGenesis()
-		for range 2 * restDoublingsMax {
-			p.penalize(p.Claim(c.peer))
-		}
-		for p.Step(view).Pursue == nil && p.NowMs < 1000*testSlotMs {
-			if p.NowMs += testSlotMs; c.finalizing {
-				view.Finalized.Header.Height++
+// failOften is what a link that is bad for minutes does to an honest peer.
+func failOften(p *Planner, peer p2p.PeerID) {
+	for range 20 {
+		p.penalize(p.Claim(peer))
+	}
+}
+
+// The link has been mended. A node that follows a live chain may still see blocks become final, more slowly than they are made.
+func TestAPeerRestsForEightSlotsAtMost(t *testing.T) {
+	for _, peer := range []p2p.PeerID{"chosen", "caller"} {
+		for _, finalizing := range []bool{false, true} {
+			p, view := plannerOf(peers.Status{HeadHeight: 5000}, peer), atGenesis()
+			for failOften(p, peer); p.Step(view).Pursue == nil && p.NowMs < 1000*testSlotMs; {
+				if p.NowMs += testSlotMs; finalizing {
+					view.Finalized.Header.Height++
+				}
 			}
-		}
-		if slots := p.NowMs / testSlotMs; slots < c.wantSlots || slots > c.wantSlots+1 {
-			t.Errorf("%s: it was pursued after %d slots, want %d", name, slots, c.wantSlots)
+			if slots := p.NowMs / testSlotMs; slots != 8 {
+				t.Errorf("%s, with blocks becoming final (%t): it was pursued after %d slots", peer, finalizing, slots)
+			}
 		}
 	}
 }
 
-func TestKnownIssueALiarKeepsTheOnlyHonestPeerRestingInAStall(t *testing.T) {
-	p := plannerOf(peers.Status{HeadHeight: 5000}, "chosen", "caller")
-	for range 2 * restDoublingsMax {
-		p.penalize(p.Claim("chosen"))
-	}
-	symptom := errors.New("after 96 s the caller's fruitless pursuit has not made way")
-	if p.Step(atGenesis()).Pursue.Lead.Peer != "caller" {
-		t.Fatal("the peer is not resting")
-	}
-	for ; p.NowMs < 48*testSlotMs; p.NowMs += testSlotMs {
-		if p.Step(atGenesis()).CutShort {
-			symptom = nil
+// The liar claims a chain whenever it is asked, and drags out each pursuit.
+func TestALiarDoesNotKeepTheOnlyHonestPeerResting(t *testing.T) {
+	for _, names := range [][]p2p.PeerID{{"chosen honest", "caller"}, {"chosen honest", "chosen"}, {"caller honest", "caller"}} {
+		honest, liar, ahead := names[0], names[1], peers.Status{HeadHeight: 5000}
+		p := plannerOf(ahead, names...)
+		p.config.Describe = func(id p2p.PeerID) p2p.Remote {
+			subnet := p2p.SubnetOf(netip.AddrFrom4([4]byte{203, 0, byte(len(id)), 1}))
+			return p2p.Remote{Chosen: strings.HasPrefix(string(id), "chosen"), Subnet: subnet}
+		}
+		p.Chosen() // It notes each peer's origin.
+		failOften(p, honest)
+		pursuit := p.Step(atGenesis()).Pursue
+		if pursuit.Lead.Peer != liar {
+			t.Fatalf("%s is not resting", honest)
+		}
+		for pursuit.Lead.Peer != honest {
+			if p.NowMs += testSlotMs; p.NowMs > pursuitLastsMinMs+2*testSlotMs {
+				t.Fatalf("%s has not made way for %s", liar, honest)
+			}
+			if actions := p.Step(atGenesis()); actions.CutShort {
+				p.Pursued(&pursuit.Lead, false)
+				p.Heard(liar, &ahead)
+			} else if actions.Pursue != nil {
+				pursuit = actions.Pursue
+			}
 		}
 	}
-	knownissue.Shows(t, symptom)
+}
+
+// The driver keeps what has been reached. A liar's pursuit can begin low down, which must not free the blocks above.
+func TestWhatAPeerSendsInAnothersPursuitMovesItsReachedBlockOnlyUp(t *testing.T) {
+	p := plannerOf(peers.Status{HeadHeight: 50}, "chosen honest", "chosen liar")
+	for i, step := range []struct {
+		lead         p2p.PeerID
+		height, want byte
+	}{{"chosen honest", 10, 10}, {"chosen liar", 20, 20}, {"chosen liar", 4, 20}, {"chosen honest", 6, 6}} {
+		pull := NewPull(p.Claim(step.lead), uint64(step.height)-1)
+		p.Orders(pull)
+		taken := Taken{Source: p.Claim("chosen honest"), Last: wire.Hash{step.height}, LastHeight: uint64(step.height), Count: 2, Bytes: 1}
+		if _, err := p.Took(pull, taken); err != nil || !slices.Equal(p.Reached(), []wire.Hash{{step.want}}) {
+			t.Errorf("after answer %d it has reached %v, want height %d (%v)", i, p.Reached(), step.want, err)
+		}
+	}
 }
