@@ -49,3 +49,10 @@ func (h *Host) AskAndNotRead(to PeerID, service string) (begun bool, hangUp func
 	}
 	return err == nil && status[0] == statusOK, func() { _ = stream.Reset() }
 }
+
+// ResetGossipTo ends the stream on which gossip is sent to a host, and leaves the connection open.
+func (h *Host) ResetGossipTo(id PeerID) {
+	if stream, found := h.audience.streams.Load(id); found {
+		_ = stream.(*audienceStream).Reset()
+	}
+}

@@ -241,6 +241,11 @@ func (h *Host) prefilter(from PeerID, rpc *pubsub.RPC) error {
 		name := subscription.GetTopicid()
 		return h.topic(name) == nil && (len(name) > topicNameBytesMax || !h.strangeTopics.Of(from).Allow())
 	})
+	for _, said := range rpc.Subscriptions {
+		if t := h.topic(said.GetTopicid()); t != nil {
+			h.reviver.note(subscription{from, t}, said.GetSubscribe())
+		}
+	}
 	// A prune may name hosts to try instead, and a time to stay away. Gossipsub would dial those hosts, and file their
 	// addresses in libp2p's one store of them. Once that is full it takes no more, and no new host can be dialled.
 	for _, prune := range rpc.GetControl().GetPrune() {

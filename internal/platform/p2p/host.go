@@ -92,6 +92,7 @@ type Host struct {
 	// strangeTopics limits the subscriptions to unknown topics that gossipsub is made to remember.
 	strangeTopics *fairshare.Rates[PeerID]
 	audience      audience
+	reviver       reviver
 	// orderSeed decides which strangers this host prefers.
 	orderSeed maphash.Seed
 

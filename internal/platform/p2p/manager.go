@@ -140,6 +140,7 @@ func (h *Host) manage(tasks *sync.WaitGroup) {
 		case <-tick.C:
 		case <-tidy.C:
 			m.closeIdleTransients()
+			m.reviveGossip()
 		case <-save.C:
 			m.savePeers()
 		}
