@@ -68,8 +68,7 @@ and [a mark for the launch](bugs/review-heads-a-blackout-across-the-launch.md). 
 **No tester has tried** the mends of the last three rows, those to the mempool's row but for the retry, or the last two to the libraries.
 
 **Seen, and not traced or not tried:**
-- After a busy cut across the handoff, one engine rolled back nine times, and the wait for the first rollback varied from 57 to 102 s.
-- After many reconnections, block gossip stayed dead for over a minute.
+- After a busy cut across the handoff, the wait for the first rollback varied from 57 to 102 s.
 - Moving a key between two hosts that had voted in a stalled round delayed finality by 10 s.
 - Two liars who work together might hold up a live feed, by the time that a node is given alone.
 - Forging or dripping peers against the fetch of old era proofs, and against an archive that asks strangers.

@@ -2,6 +2,7 @@ package chain
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -338,8 +339,17 @@ func appendBounded(records []*archive.Record, record *archive.Record, countMax i
 // Build makes a block on any stored parent. A work block still needs its Nonce, from [work.Search];
 // the caller may set that, call [work.Charge], and change nothing else. Importing the block then skips its
 // execution. Work on a terminal block, and a payload on any other work block, are [blocktree.ErrWrongSide].
-func (c *Chain) Build(request builder.Request) (block *ledger.Block, err error) {
+func (c *Chain) Build(request builder.Request) (*ledger.Block, error) {
+	return c.BuildFor(context.Background(), request)
+}
+
+// BuildFor is [Chain.Build] for a caller that may give up before its turn comes, and the tip is then not moved for it.
+// Requests pile up during a long reorg, and each one on the fork that was left would take the tip there and back again.
+func (c *Chain) BuildFor(ctx context.Context, request builder.Request) (block *ledger.Block, err error) {
 	err = c.inTurn(func() error {
+		if _, near := c.forks.Live(request.Parent); !near && ctx.Err() != nil {
+			return ctx.Err()
+		}
 		wasAtHead := c.tree.Tip.Hash == c.tree.Head.Hash
 		block, err = c.build(request)
 		if wasAtHead {

@@ -234,7 +234,7 @@ func (e *Engine) GetPayload(ctx context.Context, request engineapi.PayloadReques
 		fillUntil = time.Now().Add(fillFor)
 	}
 	return join(ctx, e, buildKey(request), func() (*ledger.Block, error) {
-		payload, err := e.chain.Build(builder.Request{
+		payload, err := e.chain.BuildFor(ctx, builder.Request{
 			Kind: ledger.KindStaked, Parent: request.Parent, TimeMs: request.TimeMs, FeeAccount: request.FeeAccount,
 			Withdrawals: request.Withdrawals, Waiting: e.candidates(request.TimeMs), FillUntil: fillUntil,
 			// If the parent's commit has used up the budget, a part of it is given again, or blocks would stay small.
