@@ -90,6 +90,3 @@ and [a mark for the launch](bugs/review-heads-a-blackout-across-the-launch.md). 
 | The audit's `busyHasACause` | Tighter. Still looser than at first, since the API lets any call give up after a second | The common calls must stand still for half a second of the rarer one's wait. Any overlap had been enough |
 | The audit's late refusal in a batch's stream | Follows [a recorded rule](../docs/api.md) | The refusal itself must arrive after the wait is over. Only the stream's end had been timed |
 | The lab's node on the old rules that ends `syncing` | Follows [a recorded rule](../docs/handoff.md#head-or-syncing) | A handoff, and the cause `plan` or `mining`. To be in touch had been enough |
-
-**Tests that allow more than the promise.** `TestFinalityResumesAfterACutInWhichPaymentsWentOn` allows 200 s, and `TestRangesAloneCloseTheGapOfABusyCut` 192 s. Both are new, and the first took 18 to 81 s in 18 runs.
-Only `TestFetchesByHashDoNotStarveTheCatchUpAfterABusyCut` holds that case to 96 s.

@@ -10,8 +10,8 @@ longer gap dropped what it had fetched, and began again from the next filler. Fo
 once in a slot, and again whenever a fetched block connects (`Core.fetchChain`). So it goes down once, slowly, and comes up quickly. No fetch is switched off, and no peer's claim or pursuit has a say,
 so a certified block still comes by hash alone, however long its chain.
 
-**What is open.** The fillers must still be fetched, and that takes longer the longer the cut was. With four nodes at one server, in virtual time, it took about 50 s after a cut of 5 minutes, 80 s after one of 8, and 150 to 190 s after one of 20.
-On real processes a cut of 10 minutes took 126 s.
+**What is open.** The fillers must still be fetched, and that takes longer the longer the cut was. On real processes a cut of 10 minutes took 126 s.
+[A later fix](review-core-a-cut-of-five-minutes-came-near-three-epochs.md) has the figures for four nodes at one server.
 
 **Test.** `TestALongWalkGoesDownOneBlockInASlotAndOnlyOnce` in the core, beside `TestAGapThatFitsTheInboxIsFetchedAtOnce`, `TestACertifiedBlockIsFetchedHoweverLongItsChain` and `TestALongWalkDoesNotHoldUpTheParentOfAnotherBlock`.
 The first and third hold a walk of 150 blocks to that very pace, which is 118 and 116 slots.

@@ -11,4 +11,4 @@ To build on a fork that is far from the tip takes the tip there and back, so eac
 
 **Cost.** A caller that repeats a request for a far fork, while its abandoned first is still in line, is refused with it. The consensus layer never repeats one.
 
-**Tried against it.** Only the test. The tester's script was not run again, since it showed this in one run of five. A request whose turn comes within its slot still makes both journeys.
+**Tried against it.** Only the test. The tester's script was not run again, since it showed this only once. A request whose turn comes within its slot still makes both journeys.

@@ -74,7 +74,7 @@ func hedgeWhileBusy[T any](
 	var busy atomic.Bool
 	noting := func(ctx context.Context, peer p2p.PeerID, arrived *atomic.Int64) (T, error) {
 		value, err := ask(ctx, peer, arrived)
-		if errors.Is(err, p2p.ErrBusy) {
+		if errors.Is(err, p2p.ErrBusy) || p2p.IsCutOff(err) {
 			busy.Store(true)
 		}
 		return value, err

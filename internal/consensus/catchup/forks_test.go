@@ -9,7 +9,6 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/consensustest"
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
-	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -45,8 +44,8 @@ func (w *world) forker(on *consensustest.Chain, honest *server, name byte, forks
 	}}
 }
 
-// heal has a node with 220 large fillers meet one peer with the other side's 230, which it serves at the default pace. That
-// takes longer than one pursuit may last. The node also has the peers that others makes.
+// heal has a node with 220 large fillers meet one peer with the other side's 230, which it serves at 3 Mbit/s. Though the
+// first 8 MB are not paced, that takes longer than one pursuit may last. The node also has the peers that others makes.
 func heal(others func(w *world, ours *consensustest.Chain, honest *server) []*server) func(*testing.T) {
 	return func(t *testing.T) {
 		p2ptest.Bubble(t, func(t *testing.T) {
@@ -56,7 +55,7 @@ func heal(others func(w *world, ours *consensustest.Chain, honest *server) []*se
 			ours.Alter, theirs.Alter, theirs.Slot = fillWithMemos, fillWithMemos, theirs.Slot+1
 			config := p2ptest.Config()
 			// With a proxy, which it never dials, the server does not take its callers to be on its own machine.
-			config.Proxy, config.BulkBytesPerSecond = "127.0.0.1:1", home.DefaultSettings().Engine.ServeMbitS*1e6/8
+			config.Proxy, config.BulkBytesPerSecond = "127.0.0.1:1", 3e6/8
 			honest := w.serve(&server{Chain: theirs.Grow(230), host: p2ptest.New(t, config)})
 			for _, other := range others(w, ours.Grow(220), honest) {
 				w.serve(other)

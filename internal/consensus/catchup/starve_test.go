@@ -72,10 +72,10 @@ func TestFetchesByHashDoNotStarveTheCatchUpAfterABusyCut(t *testing.T) {
 	}
 }
 
-// The control. It is the slower, since a server lets some answers by hash pass its cap.
+// No block is gossiped, so none is fetched by hash. At the server's cap alone, four even shares would take two minutes.
 func TestRangesAloneCloseTheGapOfABusyCut(t *testing.T) {
-	if healBusyCut(t, 300*time.Second, false) > 2*threeEpochs {
-		t.Error("no node had the other side's chain in six epochs")
+	if healBusyCut(t, 300*time.Second, false) > threeEpochs {
+		t.Error("no node had the other side's chain in three epochs")
 	}
 }
 
@@ -85,4 +85,30 @@ func TestKnownIssueTheFillersOfABusyCutTakeOverThreeEpochsToFetch(t *testing.T) 
 		symptom = fmt.Errorf("no node had the other side's chain for %v", took)
 	}
 	knownissue.Shows(t, symptom)
+}
+
+// The chain is 7 MB, which takes 12 s at the default cap. In the control it is final, and only the half that comes by hash passes that.
+func TestOnlyRangesThatAreNotYetFinalPassTheServersCap(t *testing.T) {
+	for name, final := range map[string]bool{"fillers": false, "final blocks": true} {
+		t.Run(name, func(t *testing.T) {
+			p2ptest.Bubble(t, func(t *testing.T) {
+				w := newWorld(t)
+				w.Core.Clock = beacon.Clock{GenesisMs: uint64(time.Now().Add(-time.Hour).UnixMilli()), SlotMs: 2000}
+				theirs := w.chain().GrowFinal(10)
+				if theirs.Alter = fillWithMemos; final {
+					theirs.GrowFinal(48)
+				} else {
+					theirs.Grow(48)
+				}
+				config := p2ptest.Config()
+				config.Proxy, config.BulkBytesPerSecond = "127.0.0.1:1", home.DefaultSettings().Engine.ServeMbitS*1e6/8
+				w.serve(&server{Chain: theirs, host: p2ptest.New(t, config)})
+				c, began := w.join(w.chain().GrowFinal(10).Store, nil), time.Now()
+				p2ptest.Await(t, "it has the chain", func() bool { return c.View().TopHeight >= theirs.Tip().Header.Height })
+				if took := time.Since(began); (took > 3*time.Second) != final {
+					t.Errorf("it took %v", took)
+				}
+			})
+		})
+	}
 }

@@ -52,7 +52,7 @@ func New(config Config) *Exchange {
 	e.byHash = serve(p2p.ServiceConfig{Name: "beacon-block/1", ResponseBytesMax: blocksBytesMax,
 		ConcurrentMax: 16, Urgent: true, Handle: answering(e.answerHash)})
 	e.byRange = serve(p2p.ServiceConfig{Name: "beacon-range/1", ResponseBytesMax: blocksBytesMax,
-		ConcurrentMax: 8, Handle: answering(e.answerRange)})
+		ConcurrentMax: 8, UrgentIf: e.isUnfinalized, Handle: answering(e.answerRange)})
 	e.eras = serve(p2p.ServiceConfig{Name: "beacon-eras/1", ResponseBytesMax: erasBytesMax,
 		PerSecond: 4, Burst: 16, ConcurrentMax: 8, Handle: answering(e.answerEras)})
 	e.closings = serve(p2p.ServiceConfig{Name: "beacon-closings/1", ResponseBytesMax: erasMax * smallBytesMax,
@@ -129,6 +129,13 @@ func (e *Exchange) answerHash(_ context.Context, _ p2p.PeerID, request *hashRequ
 	}
 	slices.Reverse(answer.Blocks)
 	return answer, nil
+}
+
+// isUnfinalized reports whether a request is for a range above the finalized block. After a cut, finality waits for those.
+// They share one allowance with the answers by hash, so a peer can draw no more than it could by those alone.
+func (e *Exchange) isUnfinalized(encoded []byte) bool {
+	var request rangeRequest
+	return wire.Unmarshal(encoded, &request) == nil && request.FromHeight > e.config.Store.FinalizedHeight()
 }
 
 func (e *Exchange) answerRange(ctx context.Context, _ p2p.PeerID, request *rangeRequest) (*blocksAnswer, error) {

@@ -23,6 +23,13 @@ var (
 	ErrRefused = errors.New("peer refused the request")
 )
 
+// IsCutOff reports whether a request failed because the host reset its answer, and kept the connection. An honest one
+// does that when another asker has the better claim to the place, so it means much the same as [ErrBusy].
+func IsCutOff(err error) bool {
+	reset, found := errors.AsType[*network.StreamError](err)
+	return found && reset.Remote
+}
+
 const (
 	// requestTimeout bounds a whole exchange, at both ends.
 	requestTimeout = 30 * time.Second
@@ -58,6 +65,8 @@ type ServiceConfig struct {
 	ConcurrentMax int
 	// Urgent says that votes may wait for the answers, so that a peer gets the first few unpaced.
 	Urgent bool
+	// UrgentIf, unless nil, says the same of some requests.
+	UrgentIf func(request []byte) bool
 	// Patient gives an answer more time for as long as it keeps coming, since a narrow line may be shared by many.
 	// A caller should then ask others too, or one slow peer could hold it for minutes.
 	Patient bool
@@ -202,7 +211,8 @@ func (s *Service) answer(stream network.Stream) {
 	// A caller that does not read must not keep its successor waiting.
 	stopHurrying := context.AfterFunc(seated, func() { _ = stream.SetWriteDeadline(time.Now().Add(yieldWithin)) })
 	defer stopHurrying()
-	if err := s.host.writeAnswer(seated, stream, caller, response, s.config.Urgent && caller.IsPeer, &sent); err != nil {
+	urgent := s.config.Urgent || s.config.UrgentIf != nil && s.config.UrgentIf(request)
+	if err := s.host.writeAnswer(seated, stream, caller, response, urgent && caller.IsPeer, &sent); err != nil {
 		_ = stream.Reset()
 	}
 }

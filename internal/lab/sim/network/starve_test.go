@@ -20,10 +20,8 @@ import (
 
 // One node has 62% of the stake, and is cut off from the other four while it takes payments. Those go on after the cut has
 // healed. It serves its chain at the default pace. If the other chain happens to win, there is little to fetch.
-//
-// It takes from 20 to 80 s, so this asks only that the halt ends. Package catchup tests the three epochs.
 func TestFinalityResumesAfterACutInWhichPaymentsWentOn(t *testing.T) {
-	const cut, patience, perSecond = 300 * time.Second, 200 * time.Second, 140
+	const cut, patience, lifetime, perSecond = 300 * time.Second, 96 * time.Second, 700 * time.Second, 140
 	played, err := scenario.Parse([]byte(`
 name = "busy-cut"
 seed = 1
@@ -42,7 +40,7 @@ load = [{ rate = 0.3, until = "terminal+1s" }]
 			for i := range batch {
 				transfer := ledger.Transfer{
 					Payee: l.Accounts.Merchants[0], Amount: 1, Fee: 4 * plan.Fee, Memo: make([]byte, ledger.MemoBytesMax),
-					ExpiresAtMs: uint64(time.Now().Add(cut + 2*patience).UnixMilli()),
+					ExpiresAtMs: uint64(time.Now().Add(lifetime).UnixMilli()),
 				}
 				sent++
 				binary.BigEndian.PutUint64(transfer.Reference[:], sent)
