@@ -8,7 +8,7 @@ That ended the asker's whole pursuit, dropped its other ranges, and rested the o
 
 **Fix.** A range above the server's finalized block is urgent, as an answer by hash is, and draws on the same allowance. An answer that the server cuts off is asked for again, like one that it is too busy for.
 
-**Test.** `TestRangesAloneCloseTheGapOfABusyCut` and `TestFinalityResumesAfterACutInWhichPaymentsWentOn`, which now allow 96 s. Before the fix they seldom or never passed that, so they do not show it surely.
+**Test.** `TestRangesAloneCloseTheGapOfABusyCut` and `TestFinalityResumesAfterACutInWhichPaymentsWentOn`, which now allow 96 s. Before the fix they seldom took longer, if ever, so they do not show it surely.
 `TestAnAnswerThatLosesItsPlaceIsAskedForAgainLikeABusyOne` and `TestOnlyRangesThatAreNotYetFinalPassTheServersCap` do. Longer cuts are still `TestKnownIssueTheFillersOfABusyCutTakeOverThreeEpochsToFetch`.
 
 **Cost.** After a cut a server sends each peer's subnet up to 8 MB at once, which its votes may wait behind. A peer could always draw as much by hash.
