@@ -14,7 +14,7 @@ That ended the asker's whole pursuit, dropped its other ranges, and rested the o
 **Cost.** After a cut a server sends each peer's subnet up to 8 MB at once, which its votes may wait behind. A peer could always draw as much by hash.
 The askers now share a server evenly, where one used to gain by the others' failures. So if they have no chain of their own, and can serve each other, the first is level later after a long cut: see the last two rows.
 
-**Tried against it.** Four nodes at one server, in virtual time. Not on real processes, nor with full fillers on a narrow line.
+**Tried against it.** On real processes, once, the tester's cut of 300 s was final in 8 s. Full fillers on a narrow line were not tried. The table is of four nodes at one server, in virtual time.
 
 | Case | Before | After |
 |---|---|---|
