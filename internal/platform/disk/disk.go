@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -53,6 +54,7 @@ type DB struct {
 	config  Config
 	options *pebble.Options
 	closers []func() error
+	opened  atomic.Bool // Until then Pebble returns the failures of its log.
 
 	committing sync.Mutex // Guards commits, and keeps their numbers in order.
 	commits    uint64
@@ -73,6 +75,7 @@ func Open(config Config) (*DB, error) {
 	if db.DB, err = pebble.Open(config.Dir, db.options); err != nil {
 		return nil, db.explainOpen(err)
 	}
+	db.opened.Store(true)
 	for _, check := range []func() error{db.checkCommits, db.checkFormat, db.clearStaging} {
 		if err := check(); err != nil {
 			return nil, errors.Join(err, db.Close())
@@ -105,7 +108,7 @@ func (c Config) withDefaults() Config {
 
 func (db *DB) pebbleOptions() *pebble.Options {
 	options := &pebble.Options{
-		FS:                 private{sparing{orderedMarkers{watchedBlobs{db.config.FS, db}}}},
+		FS:                 private{watched{sparing{orderedMarkers{db.config.FS}}, db}},
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		Merger:             summing(),
 		Logger:             pebbleLogger{db},

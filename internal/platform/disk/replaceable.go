@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // blobSuffix ends the name of a file in which Pebble keeps values apart from their keys.
@@ -54,47 +53,4 @@ func ReplaceableValue(row *pebble.Iterator) (value []byte, err error) {
 		}
 	}()
 	return row.ValueAndErr()
-}
-
-// watchedBlobs stops the process as soon as a blob file cannot be written. Pebble 2.1.7 would follow a nil
-// pointer while cleaning up, and the operator would not learn that the disk is full.
-type watchedBlobs struct {
-	vfs.FS
-	db *DB
-}
-
-func (w watchedBlobs) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	file, err := w.FS.Create(name, category)
-	if err != nil || !holdsReplaceable(name) {
-		return file, err
-	}
-	return watchedBlob{file, w.db}, nil
-}
-
-func (w watchedBlobs) Unwrap() vfs.FS { return w.FS }
-
-type watchedBlob struct {
-	vfs.File
-	db *DB
-}
-
-func (w watchedBlob) Write(data []byte) (int, error) {
-	written, err := w.File.Write(data)
-	return written, w.check(err)
-}
-
-func (w watchedBlob) SyncTo(length int64) (bool, error) {
-	full, err := w.File.SyncTo(length)
-	return full, w.check(err)
-}
-
-func (w watchedBlob) Sync() error     { return w.check(w.File.Sync()) }
-func (w watchedBlob) SyncData() error { return w.check(w.File.SyncData()) }
-func (w watchedBlob) Close() error    { return w.check(w.File.Close()) }
-
-func (w watchedBlob) check(err error) error {
-	if err != nil {
-		w.db.Fatal(err)
-	}
-	return nil
 }
