@@ -12,6 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/larchmont-pay/larchmont/internal/platform/process"
 )
 
 const (
@@ -100,7 +102,7 @@ func (c Config) withDefaults() Config {
 	if c.Fatal == nil {
 		c.Fatal = func(err error) {
 			c.Logger.Error("stopping: the store cannot be trusted", "error", err)
-			os.Exit(1)
+			os.Exit(process.DiskFaultCode())
 		}
 	}
 	return c

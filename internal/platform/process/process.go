@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"os"
 	"os/exec"
+	"slices"
 	"syscall"
 	"time"
 
@@ -73,10 +74,26 @@ func Pipes(cmd *exec.Cmd) (in io.WriteCloser, out io.Reader, err error) {
 // ErrCannotStart means that a supervised child gave up at its first attempt, and has said why.
 var ErrCannotStart = errors.New("could not start, for the reason given above")
 
+// A supervised child has supervisedVariable set, and exits with exitDiskFault if its disk fails. Others see code 1.
+const (
+	supervisedVariable = "LARCHMONT_SUPERVISED"
+	exitDiskFault      = 75 // EX_TEMPFAIL in sysexits.h.
+)
+
+// DiskFaultCode is the exit code of a process that its disk has stopped. It has [Supervise] try again.
+func DiskFaultCode() int {
+	if os.Getenv(supervisedVariable) == "" {
+		return 1
+	}
+	return exitDiskFault
+}
+
 // Supervise keeps a child running until ctx ends. Once the child has run it backs off but never gives
 // up, because causes such as a full disk pass by themselves. A first run that soon exits with code 1
-// is [ErrCannotStart]: that is a mistake in the settings, and whoever made it is still watching.
+// is [ErrCannotStart]: that is a mistake in the settings, and whoever made it is still watching. A disk fault is no
+// such mistake, however soon it comes: see [DiskFaultCode].
 func Supervise(ctx context.Context, spec Spec, log *slog.Logger) error {
+	spec.Env = append(slices.Clip(spec.Env), supervisedVariable+"=1")
 	pause := restartPauseMin
 	for first := true; ctx.Err() == nil; first = false {
 		started := time.Now()
