@@ -3,6 +3,7 @@ package catchup
 import (
 	"context"
 	"errors"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -156,6 +157,26 @@ func TestASnapshotIsKeptForAPeerThatAsksForItsChunks(t *testing.T) {
 		}
 		if _, err := source.Snapshots.Accounts(read); err != nil {
 			t.Fatalf("three newer snapshots displaced the one that was being read: %v", err)
+		}
+	})
+}
+
+// Nobody can choose a later end once the network has settled, but this node can do without its snapshot.
+func TestANodeWhoseTrustedSnapshotIsRuledOutIsToldToDeleteIt(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		net := chaintest.NewNetwork(t)
+		source := net.Node(nil, snapshotsEvery(32))
+		blocks := source.Extend(ledger.KindWork, source.GenesisBlock(), 110)
+		justMined(net, chaintest.Last(blocks))
+		node := net.Node(nil, snapshotsEvery(32))
+		fresh := prepare(t, node, Config{TrustedBlock: blocks[69].Header.Hash()}, start(t, source)).start()
+		p2ptest.Await(t, "it serves", func() bool { return fresh.Status().Syncing.IsZero() })
+		err := node.SetSettings(&network.Handoff{Threshold: blocks[50].Header.TotalWork})
+		if err == nil || !strings.Contains(err.Error(), "delete its engine folder") {
+			t.Errorf("an end below the snapshot: %v", err)
+		}
+		if err := node.SetSettings(&network.Handoff{Threshold: blocks[80].Header.TotalWork}); err != nil {
+			t.Errorf("an end above it: %v", err)
 		}
 	})
 }

@@ -130,8 +130,12 @@ func (t *Tree) CheckPlan() error {
 	}
 	if floor := t.RecordAt(t.Floor()); floor != nil {
 		if cause := t.Check(floor); cause != nil {
-			return fmt.Errorf("the settings rule out block %s, which cannot be undone (%w); choose a later end to mining",
-				floor.Ref(), cause)
+			remedy := "choose a later end to mining"
+			if at := t.Meta.SnapshotAt; floor.Header.Height == at && at > max(t.Deposit.Height, t.Meta.Decided) {
+				remedy = "only this node is bound to it, since it began from a snapshot there: if the file is the network's, stop the node, " +
+					"delete its engine folder, clear engine.trusted_block, install the file and start again; otherwise " + remedy
+			}
+			return fmt.Errorf("the settings rule out block %s, which cannot be undone (%w); %s", floor.Ref(), cause, remedy)
 		}
 	}
 	if pinned := t.Record(t.Rule.Pinned); pinned != nil && pinned.Header.Kind != ledger.KindWork {
