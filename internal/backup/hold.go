@@ -79,6 +79,9 @@ type hold struct {
 // holdStore takes the files of a stopped engine, and asks a running one for a checkpoint.
 func holdStore(ctx context.Context, dir home.Home) (hold, error) {
 	unlock, err := dir.Lock(home.EnginePart)
+	if errors.Is(err, home.ErrOtherUser) {
+		return hold{}, err
+	}
 	stopped := err == nil
 	h := hold{dir: dir.DataDir(home.EnginePart), lost: ctx, release: unlock}
 	if !stopped {

@@ -131,9 +131,6 @@ func installCommand() *cobra.Command {
 	}
 	dir := homeFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if err := dir.CheckUser(); err != nil {
-			return err
-		}
 		file, err := findNetwork(*dir, args[0])
 		if err != nil {
 			return err

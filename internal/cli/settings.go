@@ -32,6 +32,8 @@ func settingFlags(cmd *cobra.Command) {
 		switch {
 		case field.Kind() == reflect.Bool:
 			cmd.Flags().Bool(name, field.Bool(), usage)
+		case field.Kind() == reflect.Slice:
+			cmd.Flags().Var(new(listFlag), name, usage)
 		case field.IsZero():
 			cmd.Flags().String(name, "", usage)
 		default: // Only the help shows this value: a flag that is not given leaves node.toml's alone.
@@ -40,6 +42,13 @@ func settingFlags(cmd *cobra.Command) {
 		cobra.CheckErr(cmd.Flags().SetAnnotation(name, isSetting, nil))
 	})
 }
+
+// listFlag adds up a setting that is given more than once. Its text has commas, so it can be passed on as one flag.
+type listFlag []string
+
+func (f *listFlag) Set(text string) error { *f = append(*f, text); return nil }
+func (f *listFlag) Type() string          { return "strings" }
+func (f *listFlag) String() string        { return strings.Join(*f, ",") }
 
 // readSettings lays the flags and the environment over the home's node.toml.
 func readSettings(cmd *cobra.Command, dir home.Home) (home.Settings, error) {

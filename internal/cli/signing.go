@@ -105,15 +105,21 @@ func signWith(cmd *cobra.Command, file *network.File, path string, signers []led
 }
 
 // signingAdvice says whether nodes that hold those keys would take a revision's signatures, and what comes next.
+// If the keys are not known, held is empty, and only the revision's own signers are counted.
 func signingAdvice(revision *network.Revision, held network.Signers, path string) (signed bool, advice string) {
 	count := func(s network.Signers) int { return s.Count(revision.ChainID(), revision.Notice()) }
 	own := revision.Signers()
 	advice = fmt.Sprintf("Signatures: %d, of %d needed", count(own), own.Needed)
-	if held.Needed != own.Needed || !slices.Equal(held.Keys, own.Keys) {
+	sign := "larchmont network sign " + path + " --key KEY"
+	if held.Needed > 0 && (held.Needed != own.Needed || !slices.Equal(held.Keys, own.Keys)) {
+		sign += " --previous CURRENT_FILE"
 		advice += fmt.Sprintf("; from the signers that it replaces: %d, of %d needed", count(held), held.Needed)
 	}
 	if own.Needed == 0 || count(own) < own.Needed || count(held) < held.Needed {
-		return false, advice + ". Pass it to the signers, who each run `larchmont network sign " + path + " --key KEY`."
+		return false, advice + ". Pass it to the signers, who each run `" + sign + "`."
+	}
+	if held.Needed == 0 {
+		advice += ". That is enough unless it changes the signers: then the old must sign too, and --previous counts them"
 	}
 	return true, advice + ". Once one node has it, all hear of it. " +
 		"Every operator must run `larchmont network install` on it."
@@ -169,7 +175,10 @@ func signCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		held := file.Signers
+		var held network.Signers
+		if file.Sequence <= 1 {
+			held = file.Signers // It replaces nothing.
+		}
 		if *previous != "" {
 			replaced, err := home.ReadNetwork(*previous)
 			if err != nil {

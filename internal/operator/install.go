@@ -32,7 +32,7 @@ const (
 // The engine decides. A file that it refuses is not left there, since it could not start again on it.
 func Install(ctx context.Context, dir home.Home, file *network.File) (taken bool, err error) {
 	node, err := PublicAPI(dir)
-	if err != nil {
+	if err := cmp.Or(dir.CheckUser(), err); err != nil {
 		return false, err
 	}
 	// What is checked, or put back, must still be the home's file when it is replaced.
@@ -121,18 +121,22 @@ func verdict(before, now *rest.Handoff, name string) (*rest.Refusal, error) {
 func leaveForNextStart(dir home.Home, kept *revisions.Store, file *network.File) error {
 	revision := file.Revision()
 	installed := kept.Installed()
-	if err := cmp.Or(kept.CheckInstall(revision), checkKeepsHandoff(installed, file)); err != nil {
+	var waiting *network.Revision
+	if there, err := home.ReadNetwork(dir.NetworkFile()); err == nil && kept.CheckInstall(there.Revision()) == nil {
+		waiting = there.Revision()
+	}
+	err := cmp.Or(kept.CheckInstall(revision), checkKeepsHandoff(installed, file))
+	if errors.Is(err, network.ErrUnsigned) && waiting != nil && revision.CheckReplaces(waiting) == nil {
+		return fmt.Errorf("file %s, which changes the signers, is still waiting; start the node so that it takes that one, "+
+			"and then install this", waiting.Name())
+	} else if err != nil {
 		return err
 	}
 	// The file that is there may be waiting for the next start too, and then it is not to be undone by an older
 	// one. But the engine may refuse to start on it, so going back to the file that it last ran is always allowed.
-	if there, err := home.ReadNetwork(dir.NetworkFile()); err == nil {
-		waiting := there.Revision()
-		goesBack := installed != nil && installed.Name() == revision.Name()
-		if !goesBack && kept.CheckInstall(waiting) == nil {
-			if err := cmp.Or(revision.CheckReplaces(waiting), checkKeepsHandoff(waiting, file)); err != nil {
-				return err
-			}
+	if goesBack := installed != nil && installed.Name() == revision.Name(); waiting != nil && !goesBack {
+		if err := cmp.Or(revision.CheckReplaces(waiting), checkKeepsHandoff(waiting, file)); err != nil {
+			return err
 		}
 	}
 	return home.WriteNetwork(dir.NetworkFile(), file)

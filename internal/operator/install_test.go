@@ -134,3 +134,24 @@ func TestAnInstallIsNotUndoneByAnotherThatRunsBesideIt(t *testing.T) {
 		t.Errorf("by itself: %v", err)
 	}
 }
+
+func TestAStoppedNodeIsToldToStartBeforeAFileFromNewSigners(t *testing.T) {
+	first := networktest.Sign(&network.File{Genesis: network.Genesis{TimeMs: 1, Difficulty: 1, BlockTimeMs: 1000, MinFee: 1}})
+	change := first.Next()
+	change.Signers = networktest.Signers(1, 1)
+	later := networktest.SignedBy(networktest.SignedBy(change, 0, 1).Next(), 1)
+	dir, must := home.Home(t.TempDir()), mustFor(t)
+	kept, err := revisions.Open(dir)
+	must(err, home.WriteNetwork(dir.NetworkFile(), first), kept.SetInstalled(first.Revision()))
+	refused := func(file *network.File, why string) {
+		t.Helper()
+		if err := leaveForNextStart(dir, kept, file); err == nil || !strings.Contains(err.Error(), why) {
+			t.Errorf("want %q, got %v", why, err)
+		}
+	}
+	refused(later, "first install the file that changed them")
+	must(leaveForNextStart(dir, kept, change))
+	refused(later, "start the node")
+	refused(networktest.SignedBy(change.Next(), 2), "not signed")
+	must(kept.SetInstalled(change.Revision()), leaveForNextStart(dir, kept, later))
+}

@@ -114,7 +114,7 @@ func (h Home) Password() (string, error) {
 			return "", fmt.Errorf("%s is missing, and the keys in %s need it; restore it from a backup",
 				h.PasswordFile(), h.ValidatorDir())
 		}
-		if _, err := readOrMakeSecret(h.PasswordFile()); err != nil {
+		if _, err := h.readOrMakeSecret(h.PasswordFile()); err != nil {
 			return "", err
 		}
 	}
@@ -127,7 +127,7 @@ func (h Home) Password() (string, error) {
 
 // PeerSeed returns the seed of a part's identity, and makes it on first use.
 func (h Home) PeerSeed(part Part) ([32]byte, error) {
-	seed, err := readOrMakeSecret(h.PeerKeyFile(part))
+	seed, err := h.readOrMakeSecret(h.PeerKeyFile(part))
 	if errors.Is(err, errNoSecret) {
 		err = fmt.Errorf("%w; restore it from a backup, or delete it and the node will take a new address", err)
 	}
@@ -169,6 +169,9 @@ func (h Home) LockDeposits() (release func(), err error) {
 
 func (h Home) lock(name string, taken error) (release func(), _ error) {
 	lock := flock.New(h.path(name + ".lock"))
+	if err := h.checkUserIfMissing(lock.Path()); err != nil {
+		return nil, err
+	}
 	held, err := lock.TryLock()
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("there is no home at %s; make one with `larchmont node init`", h)
@@ -182,9 +185,12 @@ func (h Home) lock(name string, taken error) (release func(), _ error) {
 	return func() { _ = lock.Unlock() }, nil
 }
 
-func readOrMakeSecret(path string) ([32]byte, error) {
+func (h Home) readOrMakeSecret(path string) ([32]byte, error) {
 	secret, err := ReadSecret(path)
 	if !errors.Is(err, fs.ErrNotExist) {
+		return secret, err
+	}
+	if err := h.CheckUser(); err != nil {
 		return secret, err
 	}
 	_, _ = rand.Read(secret[:]) // It cannot fail.
