@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
+	"runtime/debug"
 	"strings"
 	"time"
 
@@ -24,7 +25,22 @@ const (
 // Serve answers a trusted caller until ctx ends. It then lets the calls in progress finish, since
 // they read a store that is about to close.
 func Serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
-	return serve(ctx, listener, &http.Server{Handler: handler})
+	return serve(ctx, listener, &http.Server{Handler: endOnPanic(handler)})
+}
+
+// endOnPanic makes a panic end the process, as it does on any other goroutine. A trusted call changes the chain, and
+// net/http would go on serving with the change half made, or with a lock held that nobody will release.
+func endOnPanic(handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		defer func() {
+			if why := recover(); why != nil {
+				report := fmt.Sprintf("%v\n%s", why, debug.Stack())
+				go func() { panic(report) }()
+				select {}
+			}
+		}()
+		handler.ServeHTTP(w, r)
+	})
 }
 
 // ServeAdmin is [Serve] for a port that has no log-in, and which any local user or web page can
