@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
 	"net/url"
 	"slices"
@@ -19,8 +20,12 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// idleConnectionsMax is for each node. Every payment under way holds a connection while it waits.
-const idleConnectionsMax = 1024
+const (
+	// idleConnectionsMax is for each node. Every payment under way holds a connection while it waits.
+	idleConnectionsMax = 1024
+	// connectTimeout is for a dial, and again for its TLS handshake.
+	connectTimeout = 15 * time.Second
+)
 
 // ErrNoTrust means that a client was given neither a way to check its nodes nor leave to believe them.
 var ErrNoTrust = errors.New("give the network file, so that the nodes' answers can be proved; " +
@@ -41,7 +46,7 @@ type Config struct {
 	TrustNodes bool
 	// Now is optional. It is the clock by which the age of the checkpoint, and of a proved balance, is judged.
 	Now func() time.Time
-	// HTTP is optional.
+	// HTTP is optional. [NewTransport] says what its transport should do.
 	HTTP *http.Client
 	// Logger is optional. It is told why a feed is held up, which no return value can say.
 	Logger *slog.Logger
@@ -92,15 +97,26 @@ func New(config Config) (_ *Client, err error) {
 	return c, err
 }
 
-func newHTTPClient() *http.Client {
-	return &http.Client{
-		Transport: &http.Transport{
-			Proxy: http.ProxyFromEnvironment, ForceAttemptHTTP2: true,
-			MaxIdleConnsPerHost: idleConnectionsMax, IdleConnTimeout: 90 * time.Second,
-		},
-		CheckRedirect: refuseRedirect,
+// NewTransport returns a transport on which a call that is given up leaves no connection behind for long.
+//
+// It speaks only HTTP/1, where such a call closes its connection. HTTP/2 would send the next call down the same one,
+// though a NAT may have forgotten it. A dial and a TLS handshake outlive their call, and so have limits of their own.
+func NewTransport() *http.Transport {
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	return &http.Transport{
+		Proxy: http.ProxyFromEnvironment, Protocols: &protocols,
+		DialContext: (&net.Dialer{Timeout: connectTimeout}).DialContext, TLSHandshakeTimeout: connectTimeout,
+		MaxIdleConnsPerHost: idleConnectionsMax, IdleConnTimeout: 90 * time.Second,
 	}
 }
+
+func newHTTPClient() *http.Client {
+	return &http.Client{Transport: NewTransport(), CheckRedirect: refuseRedirect}
+}
+
+// defaultHTTP serves every [Node] that was given none.
+var defaultHTTP = newHTTPClient()
 
 // A node never redirects, and a hostile one must not aim our calls at the merchant's own network.
 func refuseRedirect(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }

@@ -207,7 +207,7 @@ func (n Node) open(ctx context.Context, method, path string, body []byte, accept
 	if request.Header.Set("Accept", accept); body != nil {
 		request.Header.Set("Content-Type", "application/json")
 	}
-	response, err := cmp.Or(n.HTTP, &http.Client{CheckRedirect: refuseRedirect}).Do(request)
+	response, err := cmp.Or(n.HTTP, defaultHTTP).Do(request)
 	if err != nil {
 		return nil, fmt.Errorf("no answer from the node: %w", err)
 	}

@@ -57,11 +57,10 @@ func newDispatcher(subscriptions []Subscription, events *queue, log *slog.Logger
 	d := &dispatcher{
 		accounts: make(map[ledger.Address]*account, len(subscriptions)), events: events, log: log,
 		woken: make(chan []client.Entry), rested: make(chan *account), results: make(chan result),
-		transport: &http.Transport{
-			Proxy: http.ProxyFromEnvironment, MaxIdleConns: idleConnectionsMax, MaxIdleConnsPerHost: idleConnectionsMax,
-			IdleConnTimeout: time.Minute, MaxResponseHeaderBytes: answerHeadersMax,
-		},
+		transport: client.NewTransport(),
 	}
+	d.transport.MaxIdleConns, d.transport.MaxIdleConnsPerHost = idleConnectionsMax, idleConnectionsMax
+	d.transport.IdleConnTimeout, d.transport.MaxResponseHeaderBytes = time.Minute, answerHeadersMax
 	endpoints, servers := map[string]*endpoint{}, map[string]*server{}
 	for _, s := range subscriptions {
 		target, err := url.Parse(s.URL)
