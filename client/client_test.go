@@ -289,3 +289,16 @@ func TestAnIncludedTransferThatWasDeclinedDoesNotLookPaid(t *testing.T) {
 		}
 	})
 }
+
+func TestAReceiptWithNoVerifierIsAnErrorAndNoCrash(t *testing.T) {
+	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+		want := v.Valid[0]
+		c := v.connect(t, trusting, saying(want))
+		if _, err := c.Receipt(ctx, want.ID, v.connect(t, nil, fake{}).Verifier()); err != nil {
+			t.Errorf("control, with another client's verifier: %v", err)
+		}
+		if got, err := c.Receipt(ctx, want.ID, c.Verifier()); err == nil {
+			t.Errorf("nothing checked %+v", got)
+		}
+	})
+}

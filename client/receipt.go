@@ -16,11 +16,19 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
+var errNoVerifier = errors.New("a receipt cannot be checked without a verifier; " +
+	"give the client the network file, and leave TrustNodes off")
+
 // Receipt returns the first receipt for id that the verifier accepts, so no node need be trusted.
 // Look at its Outcome: a receipt can also prove that a transfer was declined.
 //
 // Most nodes keep a week of history. An older receipt is found if one of the nodes is an archive.
+//
+// A client that trusts its nodes has no verifier of its own. Give it one from [receipt.NewVerifier].
 func (c *Client) Receipt(ctx context.Context, id wire.Hash, verifier *receipt.Verifier) (*receipt.Proved, error) {
+	if verifier == nil {
+		return nil, errNoVerifier
+	}
 	return first(ctx, c, func(ctx context.Context, node Node) (*receipt.Proved, error) {
 		return verifier.ProveID(ctx, node, id, nil)
 	})
@@ -30,7 +38,7 @@ func (c *Client) Receipt(ctx context.Context, id wire.Hash, verifier *receipt.Ve
 // by the first node that can do so. A false receipt is [receipt.ErrInvalid]; any other error is no verdict.
 func (c *Client) Verify(ctx context.Context, kept *rest.Receipt) (*receipt.Proved, error) {
 	if c.verifier == nil {
-		return nil, errors.New("give the client the network file, so that it can check a receipt")
+		return nil, errNoVerifier
 	}
 	if proved, err := c.verifier.Verify(ctx, nil, kept); !errors.Is(err, receipt.ErrOtherEra) {
 		return proved, err
