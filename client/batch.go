@@ -22,7 +22,7 @@ import (
 const (
 	batchTransfers = 500
 	// batchesMax is how many whole batches' transfers may be open at once. With a wait of 3 s that is over 2,500
-	// payments a second. Each frees its own place, when it has a result or some node has refused it.
+	// payments a second. Each frees its own place, when it has a result, or some node has refused it or has it in a block.
 	batchesMax = 16
 	// batchHedgeDelay is how long a node that has taken a batch has it to itself, if it is never silent for
 	// [hedgeDelay]. It is longer than the usual wait, so that the other nodes are not given every batch as well.
@@ -134,8 +134,10 @@ func (c *Client) sendBatch(ctx context.Context, batch []*member, up *uplink, don
 					finish(r.member, Result{r.heard.status, r.heard.refusal(c)})
 				}
 			}
-			if hasCode(r.err, rest.CodeUnfunded, rest.CodeFeeTooLow) {
-				r.freePlace() // A liar that takes it can keep it open until it expires.
+			// Neither is a backlog, and both can stay open for long: one that is in a block until the handoff,
+			// and one that is refused until it expires, if a liar takes it.
+			if r.status.Status == rest.Included || hasCode(r.err, rest.CodeUnfunded, rest.CodeFeeTooLow) {
+				r.freePlace()
 			}
 			if r.err != nil {
 				start(len(order))

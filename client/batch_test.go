@@ -273,3 +273,23 @@ func TestTransfersThatANodeRefusesHoldUpNoOtherHoweverManyTheyAre(t *testing.T) 
 		}
 	})
 }
+
+// Before the handoff, and in a stall, a transfer that is in a block stays open.
+func TestTransfersThatAreInABlockHoldUpNoOtherThoughNothingIsFinal(t *testing.T) {
+	for said, want := range map[rest.Stage]bool{rest.Included: true, rest.Pending: false} {
+		simulate(t, func(_ context.Context, t *testing.T, v vectors) {
+			early, _ := SignOffline(t.Context(), &v.Network, payer, Order{Payee: shop, Amount: 1})
+			last, _ := SignOffline(t.Context(), &v.Network, payer, Order{Payee: shop, Amount: 2})
+			c := v.connect(t, trusting, batching(func(t ledger.Transfer) any {
+				return rest.TransferStatus{ID: t.ID(v.Network.ChainID()), Status: said, Block: &v.Valid[0].Block}
+			}))
+			ctx, cancel := context.WithTimeout(t.Context(), batchPause/2)
+			defer cancel()
+			results := settleAll(ctx, t, c, append(slices.Repeat([]ledger.Transfer{early}, batchesMax*batchTransfers), last)...)
+			r := results[len(results)-1]
+			if answered := !errors.Is(r.Err, errSilent); answered != want || !errors.Is(r.Err, ErrUnknown) {
+				t.Errorf("behind transfers that are %s, the last has %v", said, r.Err)
+			}
+		})
+	}
+}

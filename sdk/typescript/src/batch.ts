@@ -10,7 +10,10 @@ import { checkTransfer } from "./transfer.js";
 import { Uplink, type Upload } from "./uplink.js";
 
 const BATCH_TRANSFERS = 500;
-/** How many transfers may be open at once. Each frees its own place, when it has an outcome or some node has refused it. */
+/**
+ * How many transfers may be open at once. Each frees its own place, when it has an outcome, or some node has refused it
+ * or has it in a block.
+ */
 const OPEN_MAX = 16 * BATCH_TRANSFERS;
 /** How long a node that has taken a batch has it to itself, if it never falls silent: longer than the usual wait. */
 const BATCH_HEDGE_DELAY_MS = 6000;
@@ -179,6 +182,8 @@ class Batch {
         this.#finish(member, outcome);
       } else {
         member.tally.take(node, outcome?.status ?? "pending");
+        // It is no backlog, and before the handoff it stays open for weeks.
+        if (outcome?.status === "included") this.freePlace(member.index);
       }
     } catch (error) {
       if (showsALie(error)) throw error;

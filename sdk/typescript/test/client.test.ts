@@ -835,6 +835,27 @@ test("transfers that a node refuses hold up no other, however many they are", as
   assert.equal(outcomes.at(-1)!.status, "finalized");
 });
 
+for (const status of ["included", "pending"]) {
+  test(`8,000 transfers that are ${status} hold up ${status === "included" ? "no other" : "the rest"}`, async (t) => {
+    const during = virtualTime(t);
+    const neutral = `01${"00".repeat(31)}`;
+    const payer = sdk.encodeAddress(Buffer.from(neutral, "hex"));
+    const early = { ...applied.transfer, payer, signature: neutral.padEnd(128, "0") };
+    const claim = { id: transferId(chainId, early), status, final: false, block: {} };
+    let sent = false;
+    const answer: Script["answer"] = (_, { body }) => {
+      const transfers: sdk.Transfer[] = JSON.parse(body as string).transfers;
+      sent ||= transfers.some((t) => t.payer !== payer);
+      return new Response(
+        transfers.map((_, index) => `data: ${JSON.stringify({ index, status: claim })}\n\n`).join(""),
+      );
+    };
+    const transfers = [...Array<sdk.Transfer>(8000).fill(early), applied.transfer];
+    await during(connect({ node: { answer } }, trusting).client.settleAll(transfers, { timeoutMs: 1500 }));
+    assert.equal(sent, status === "included");
+  });
+}
+
 test("a machine that sleeps before any node has answered does not make now too late", async (t) => {
   const during = virtualTime(t);
   t.mock.timers.setTime(100 * 60_000);
