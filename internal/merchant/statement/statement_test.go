@@ -357,3 +357,21 @@ func TestALiarThatIsAMomentAheadCannotFailAStatement(t *testing.T) {
 		t.Errorf("%+v, %v", got, err)
 	}
 }
+
+// dated is a source whose genesis has a time.
+type dated struct{ source }
+
+func (dated) Network() *network.File {
+	file := new(network.File)
+	file.Genesis.TimeMs = 1
+	return file
+}
+
+func TestAProvedPeriodThatEndsBeforeTheFirstBlockClosesAtTheTimeOfGenesis(t *testing.T) {
+	for end, wantMs := range map[int64]uint64{1: 1, 2: 1000} {
+		s, err := Fetch(t.Context(), dated{source{nodes: serve(t, node{}), anchorAt: 7}}, shop, seconds(1, end), time.Minute)
+		if err != nil || !s.Proved || s.Opening.Block.TimeMs != 1 || s.Closing.Block.TimeMs != wantMs {
+			t.Errorf("until second %d: %+v, %v", end, s, err)
+		}
+	}
+}

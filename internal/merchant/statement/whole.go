@@ -22,8 +22,10 @@ func (b *books) readWhole(ctx context.Context, anchor rest.Account, patience tim
 		Opening: rest.Account{Address: b.address, Balance: anchor.Balance, Block: b.opening},
 		Closing: rest.Account{Address: b.address, Block: b.closing}, Proved: true,
 	}
-	if b.opening.Height == 0 {
-		s.Opening.Block.TimeMs = b.source.Network().Genesis.TimeMs
+	for _, end := range []*rest.BlockRef{&s.Opening.Block, &s.Closing.Block} {
+		if end.Height == 0 {
+			end.TimeMs = b.source.Network().Genesis.TimeMs
+		}
 	}
 	// An honest node that lags may anchor us before the period. Sums may wrap around on the way, and end right.
 	read, last := min(b.opening.Height, anchor.Block.Height), max(b.closing.Height, anchor.Block.Height)
