@@ -10,7 +10,7 @@ const [shopURL, keyFile, purchaseFile] = process.argv.slice(2);
 const client = new Client({
   nodes: process.env.LARCHMONT_NODE.split(","),
   network: load(process.env.LARCHMONT_NETWORK),
-  checkpoint: checkpointAt(join(dirname(purchaseFile), "checkpoint.json")),
+  checkpoint: checkpointAt(process.env.LARCHMONT_CHECKPOINT || join(dirname(purchaseFile), "checkpoint.json")),
 });
 const askShop = async (method, path) => (await fetch(shopURL + path, { method })).json();
 
@@ -19,6 +19,7 @@ async function payOnce() {
   if (saved) return client.settle(saved);
 
   const { request } = await askShop("POST", "/orders");
+  if (!request) throw new Error("the shop takes no order just now");
   const signer = signerFromSeed(readFileSync(keyFile, "utf8"));
   try {
     return await client.pay(signer, request, { save: (transfer) => create(purchaseFile, transfer) });

@@ -1,5 +1,5 @@
 // A shop that sells one thing. Usage: node shop.js ADDRESS WEBHOOK_SECRET_FILE ORDERS_FOLDER
-import { Client } from "@larchmont/sdk";
+import { Client, NoValidatorsError } from "@larchmont/sdk";
 import { createHash, randomBytes } from "node:crypto";
 import { readFileSync, rmSync } from "node:fs";
 import { readdir } from "node:fs/promises";
@@ -16,7 +16,7 @@ const RECEIPT_WAIT_MS = 10_000; // A webhook must be answered within 15 s.
 const RETRY_MS = 5000;
 
 const [address, secretFile, ordersFolder] = process.argv.slice(2);
-const { LARCHMONT_NODE, LARCHMONT_NETWORK, PORT = 3000 } = process.env;
+const { LARCHMONT_NODE, LARCHMONT_NETWORK, LARCHMONT_CHECKPOINT, PORT = 3000 } = process.env;
 
 let client;
 connect();
@@ -25,7 +25,7 @@ const webhook = new Webhook(readFileSync(secretFile, "utf8").trim());
 /** A network file from before the beacon genesis proves no receipt, so it is read again until it has been replaced. */
 function connect() {
   const network = load(LARCHMONT_NETWORK);
-  const checkpoint = checkpointAt(join(ordersFolder, "checkpoint.json"));
+  const checkpoint = checkpointAt(LARCHMONT_CHECKPOINT || join(ordersFolder, "checkpoint.json"));
   client = new Client({ nodes: LARCHMONT_NODE.split(","), network, checkpoint });
   if (network.handoff?.beacon) void client.keepUp(new AbortController().signal);
   else setTimeout(reconnect, REREAD_MS);
@@ -45,7 +45,11 @@ const orderFile = (reference) => join(ordersFolder, `${reference}.json`);
 const findOrder = (reference) => (isReference(reference) ? load(orderFile(reference)) : undefined);
 
 /** The customer puts the order's reference into the transfer, which is how the two are matched. */
-function openOrder() {
+async function openOrder() {
+  // With a checkpoint that is too old, the shop would take the money and never ship. Validators that are yet to come only delay it.
+  await client.verifier.ready().catch((error) => {
+    if (!(error instanceof NoValidatorsError)) throw error;
+  });
   const order = { reference: randomBytes(16).toString("hex"), payee: address, amount: PRICE, state: "open" };
   order.request = client.request(order);
   store(orderFile(order.reference), order);
@@ -116,7 +120,7 @@ function ship(order) {
 async function answer(request) {
   const route = `${request.method} ${request.url}`;
   if (route === "GET /") return [200, { selling: "a larch seedling", price: PRICE, buy: "POST /orders" }];
-  if (route === "POST /orders") return [201, openOrder()];
+  if (route === "POST /orders") return [201, await openOrder()];
   if (route === "POST /webhooks") {
     if (!(request.headers["content-length"] <= BODY_BYTES_MAX)) return [413, { error: "that is no webhook" }];
     await hear(webhook.verify(await text(request), request.headers));

@@ -17,7 +17,8 @@ test("whoever has stolen the webhook secret still gets nothing shipped", { timeo
   const PORT = String((spare.address() as AddressInfo).port);
   await once(spare.close(), "close");
   writeFileSync(join(dir, "secret"), `whsec_${secret.toString("base64")}`);
-  writeFileSync(join(dir, "network.json"), JSON.stringify(receipts.network));
+  const handoff = { beacon: { ...receipts.network.handoff!.beacon, time_ms: Date.now() } };
+  writeFileSync(join(dir, "network.json"), JSON.stringify({ ...receipts.network, handoff }));
   const env = { PORT, LARCHMONT_NODE: "http://127.0.0.1:1", LARCHMONT_NETWORK: join(dir, "network.json") };
   const args = [inRepository("examples/shop/shop.js"), receipts.valid[0]!.transfer.payer, join(dir, "secret"), dir];
   const shop = spawn(process.execPath, args, { env });
@@ -121,4 +122,29 @@ test("the shop stays up when it cannot list its postponed orders", { timeout: 30
   t.after(() => (shop.kill(), rmSync(dir, { recursive: true })));
   await Promise.race([once(shop, "exit"), once(shop.stdout, "data").then(() => sleep(1000))]);
   assert.equal(shop.exitCode, null);
+});
+
+test("the shop opens no order until LARCHMONT_CHECKPOINT is recent", { timeout: 60_000 }, async (t) => {
+  const [dir, spare] = [mkdtempSync(join(tmpdir(), "shop-")), createServer().listen(0)];
+  const PORT = String((spare.address() as AddressInfo).port);
+  await once(spare.close(), "close");
+  writeFileSync(join(dir, "secret"), `whsec_${randomBytes(32).toString("base64")}`);
+  writeFileSync(join(dir, "network.json"), JSON.stringify(receipts.network));
+  const env = {
+    PORT,
+    LARCHMONT_NODE: "http://127.0.0.1:1",
+    LARCHMONT_NETWORK: join(dir, "network.json"),
+    LARCHMONT_CHECKPOINT: join(dir, "validators.json"),
+  };
+  // The network file's validators have just become too old to trust, and those of the checkpoint have not.
+  const clock = `--import=data:text/javascript,Date.now=()=>${14 * 86_400_000 + 1}`;
+  const payee = receipts.valid[0]!.transfer.payee;
+  const args = [clock, inRepository("examples/shop/shop.js"), payee, join(dir, "secret"), dir];
+  const shop = spawn(process.execPath, args, { env });
+  t.after(() => (shop.kill(), rmSync(dir, { recursive: true })));
+  await once(shop.stdout, "data");
+  const order = async () => (await fetch(`http://127.0.0.1:${PORT}/orders`, { method: "POST" })).status;
+  assert.equal(await order(), 503);
+  writeFileSync(env.LARCHMONT_CHECKPOINT, receipts.checkpoint);
+  assert.equal(await order(), 201);
 });
