@@ -22,6 +22,7 @@ type account struct {
 	endpoint *endpoint
 	signer   *standardwebhooks.Webhook
 
+	failed bool          // Its last attempt was refused.
 	next   uint64        // No event of a lower number is queued.
 	active bool          // It is in line, being tried, or pausing before a retry.
 	woken  bool          // An event has been queued since its attempt began.
@@ -29,10 +30,24 @@ type account struct {
 	pause  time.Duration // Before its last retry; zero after a success.
 }
 
+// turn returns the endpoint in whose line the account waits. One account's handler may hang while the others' work,
+// so those that are being retried wait apart, as if at another URL of the same server.
+func (a *account) turn() *endpoint {
+	e := a.endpoint
+	if !a.failed {
+		return e
+	}
+	if e.retries == nil {
+		e.retries = &endpoint{server: e.server, failing: true}
+	}
+	return e.retries
+}
+
 // endpoint is a URL, and the accounts that wait to deliver to it.
 type endpoint struct {
 	url        string
 	server     *server
+	retries    *endpoint // Nil until an attempt has failed.
 	line       []*account
 	attempts   int
 	failing    bool
@@ -78,9 +93,9 @@ func (s *schedule) wake(a *account) {
 }
 
 func (s *schedule) line(a *account) {
-	a.active = true
-	a.endpoint.line = append(a.endpoint.line, a)
-	s.list(a.endpoint)
+	e := a.turn()
+	a.active, e.line = true, append(e.line, a)
+	s.list(e)
 }
 
 func (s *schedule) list(e *endpoint) {
@@ -135,14 +150,14 @@ func (s *schedule) shareOf(e *endpoint, p *pool) *share {
 
 // finish frees an attempt's place. After a refusal the caller puts the account in line again, later.
 func (s *schedule) finish(r result) {
-	a, e := r.account, r.account.endpoint
+	a, e := r.account, r.account.turn()
 	a.pool.attempts--
 	held := s.shareOf(e, a.pool)
 	held.attempts--
 	a.pool.list(held)
 	e.attempts--
-	if a.next = r.next; !r.empty {
-		e.failing = r.refusal != nil
+	if a.next, a.failed = r.next, r.refusal != nil; !r.empty {
+		e.failing = a.failed
 	}
 	if r.refusal == nil {
 		if a.active, a.pause = false, 0; r.more || a.woken {

@@ -1,0 +1,68 @@
+package webhook
+
+import (
+	"errors"
+	"io"
+	"testing"
+
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
+)
+
+// waitsBehind returns an error if a sound account has to wait for some whose handlers hang at the same URL.
+// Each of those has been tried a number of times before.
+func waitsBehind(hung, tries int) error {
+	var s schedule
+	shared := &endpoint{server: new(server)}
+	accounts := make([]*account, hung)
+	for i := range accounts {
+		accounts[i] = &account{endpoint: shared}
+		for range tries {
+			s.line(accounts[i])
+			s.finish(result{account: s.start(), refusal: io.EOF})
+		}
+	}
+	for _, a := range accounts {
+		s.line(a)
+	}
+	for s.start() != nil {
+	}
+	sound := &account{endpoint: shared}
+	if s.wake(sound); s.start() != sound {
+		return errors.New("the sound account waits for an attempt to time out")
+	}
+	return nil
+}
+
+func TestAccountsThatAreBeingRetriedHoldUpNoOtherAtTheirURL(t *testing.T) {
+	for _, c := range []struct{ hung, tries int }{{1, 0}, {1, 1}, {1, 3}, {100, 1}} {
+		if err := waitsBehind(c.hung, c.tries); err != nil {
+			t.Errorf("%+v: %v", c, err)
+		}
+	}
+}
+
+func TestAnAccountThatIsTakenAgainLeavesTheRetries(t *testing.T) {
+	var s schedule
+	shared := &endpoint{server: new(server)}
+	hung, mended := &account{endpoint: shared}, &account{endpoint: shared}
+	try := func(a *account, refusal error) {
+		s.line(a)
+		s.finish(result{account: s.start(), refusal: refusal})
+	}
+	try(mended, io.EOF)
+	try(mended, nil)
+	try(hung, io.EOF)
+	try(hung, io.EOF)
+	s.line(hung)
+	s.start()
+	if s.wake(mended); s.start() != mended {
+		t.Error("it waits behind the one that hangs")
+	}
+}
+
+func TestKnownIssueASoundAccountWaitsBehindFirstAttemptsThatHangAtItsURL(t *testing.T) {
+	if err := waitsBehind(endpointAttemptsMax-1, 0); err != nil {
+		t.Fatalf("control, with a place left: %v", err)
+	}
+	knownissue.Shows(t, waitsBehind(endpointAttemptsMax, 0))
+}
