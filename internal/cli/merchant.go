@@ -110,7 +110,7 @@ func webhooksCommand() *cobra.Command {
 		if config.Subscriptions, err = given.subscriptions(); err != nil {
 			return err
 		}
-		config.Feed, config.Logger = nodes, logger(cmd)
+		config.Feed, config.Logger, config.Asked = nodes, logger(cmd), new(time.Time)
 		go tuning.Run(cmd.Context(), tuning.WebhooksBudget())
 		if nodes.Verifier() != nil && nodes.Network().Beacon() == nil {
 			if err := runUntilValidators(cmd, config); err != nil || cmd.Context().Err() != nil {

@@ -7,10 +7,11 @@
 // deliveries, under the same webhook-id, and never skips one.
 //
 // Each account's events are delivered in order. One that fails is retried for as long as it takes, and
-// holds up only the events of its own account. A backlog costs disk, and no memory.
+// its retries hold up only its own account, and other retries. A backlog costs disk, and no memory.
 package webhook
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -55,7 +56,11 @@ type Config struct {
 	// the file exists, reading begins after From. An account that is added later begins at the cursor.
 	CursorFile string
 	From       string
-	Logger     *slog.Logger
+	// Asked is optional. A process that calls [Run] more than once gives each call the same one, zero at first.
+	// It is when the process asked for "now", if it did. It is never saved: a later process could not tell whether
+	// the clock has been put back since, and so passes over nothing.
+	Asked  *time.Time
+	Logger *slog.Logger
 }
 
 // position is the cursor file. It names the chain, since a cursor would silently fit any other.
@@ -93,6 +98,7 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	config.Asked = cmp.Or(config.Asked, new(time.Time))
 	f := follower{Config: config, events: events, dispatcher: d}
 	group, running := errgroup.WithContext(ctx)
 	group.Go(func() error { return d.run(running) })
@@ -108,9 +114,6 @@ type follower struct {
 	events     *queue
 	dispatcher *dispatcher
 	at         client.Cursor // How far the chain has been read.
-	// asked is when this run asked for "now", if it did. It is never saved: a later run could not tell whether the clock
-	// has been put back since, and so passes over nothing.
-	asked time.Time
 }
 
 func (f *follower) run(ctx context.Context) (err error) {
@@ -122,8 +125,8 @@ func (f *follower) run(ctx context.Context) (err error) {
 		return err
 	}
 	f.Logger.Info("following the feed", "accounts", len(f.Subscriptions), "cursor", f.at.String())
-	if !f.asked.IsZero() {
-		return client.FollowSince(ctx, f.Feed, f.Logger, f.at.Height, f.asked, f.reader(ctx, chainID))
+	if !f.Asked.IsZero() {
+		return client.FollowSince(ctx, f.Feed, f.Logger, f.at.Height, *f.Asked, f.reader(ctx, chainID))
 	}
 	err = f.Feed.FollowBlocks(ctx, f.at.Height, f.reader(ctx, chainID))
 	if errors.Is(err, client.ErrHistoryMissing) && f.at.Height == 0 {
@@ -198,7 +201,7 @@ func (f *follower) begin(ctx context.Context) (client.Cursor, error) {
 	if f.From != client.CursorNow {
 		return f.Feed.Resolve(ctx, f.From)
 	}
-	f.asked = time.Now()
+	*f.Asked = time.Now()
 	if err := f.save(client.CursorNow); err != nil {
 		return client.Cursor{}, err
 	}

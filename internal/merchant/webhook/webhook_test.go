@@ -293,6 +293,23 @@ func TestARestartPassesOverNoBlock(t *testing.T) {
 	}
 }
 
+// The command ends its first run, and begins another, when its network file gets validators.
+func TestANewNetworkFileIsNoRestart(t *testing.T) {
+	for asked, want := range map[*time.Time]error{new(time.Time): nil, nil: client.ErrHistoryMissing} {
+		early := chain{onlyALiar: true, read: make(chan uint64, 1)}
+		config := configure(t, early, Subscription{shop, "http://127.0.0.1:1", secret})
+		config.From, config.Asked = client.CursorNow, asked
+		if err := refusal(t, config, early); err != nil {
+			t.Fatal(err)
+		}
+		feed := chain{payees: make([][]ledger.Address, 10), prunedBelow: 5, read: make(chan uint64, 1)}
+		config.Feed = feed
+		if err := refusal(t, config, feed); !errors.Is(err, want) {
+			t.Errorf("in the same process (%t) it ended with %v", asked != nil, err)
+		}
+	}
+}
+
 func TestAProcessBegunBeforeTheHandoffOutlivesBeingOvertakenByPruning(t *testing.T) {
 	url, deliveries := receiver(t)
 	// Before the handoff every node puts "now" at the beginning, as the liar does.
