@@ -84,7 +84,7 @@ func (c *Core) sittingOut(kind beacon.Kind) []bls.PublicKey {
 // a chain that needs the key stalls in the record's round, in the next, or in the first of the next era. No home that
 // imports the record finalizes in those three. So each may notarize there, whichever came before it, if it has under a third of the stake.
 type Imported struct {
-	// NotarizeFrom and FinalizeFrom are the lowest positions at which such a vote may be cast.
+	// NotarizeFrom and FinalizeFrom are the lowest positions at which such a vote may be cast. NotarizeFrom holds for here votes too.
 	NotarizeFrom beacon.Position `json:"notarize_from"`
 	FinalizeFrom beacon.Position `json:"finalize_from"`
 	// Turns covers those in which that node may have signed blocks.
@@ -116,7 +116,7 @@ func (i Imported) bars(kind beacon.Kind, position beacon.Position) bool {
 	if kind == beacon.Finalize && i.FinalizeFrom != (beacon.Position{}) {
 		return position.Less(i.FinalizeFrom) || position == i.FinalizeFrom.NextEra()
 	}
-	return kind == beacon.Notarize && position.Less(i.NotarizeFrom)
+	return kind != beacon.Finalize && position.Less(i.NotarizeFrom)
 }
 
 // takeImportedCertificate keeps it once its set is known. It came in a file, so it is verified.

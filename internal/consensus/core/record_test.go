@@ -354,3 +354,24 @@ func TestAWipedValidatorPassesOnTheFinalizationThatClosedAnEra(t *testing.T) {
 		})
 	}
 }
+
+// Its here would help to certify a round that is long over, and a node with no record would then vote again in those that followed.
+func TestAKeyThatHasSignedInALaterEraSaysNoHereInThisOne(t *testing.T) {
+	later := beacon.Position{Era: 1, Round: 3}
+	record := Safety{Position: later.NextRound(), Highest: []beacon.Vote{*certificate(beacon.Statement{Kind: beacon.Notarize, Position: later, Slot: 9})}}
+	for name, keep := range map[string]func(*bench){
+		"control":  func(*bench) {},
+		"record":   func(b *bench) { b.config.Record = record },
+		"imported": func(b *bench) { b.importInto(record.Export()) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newBench(t)
+			x := b.opener(b.genesis, 1)
+			keep(b)
+			said := slices.ContainsFunc(actions[Sign](b.startInStall(x)), func(s Sign) bool { return s.Statement.Kind == beacon.Here })
+			if said != (name == "control") {
+				t.Errorf("it said here in era 0: %t", said)
+			}
+		})
+	}
+}

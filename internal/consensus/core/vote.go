@@ -27,7 +27,7 @@ type voter struct {
 	proposed  proposedTurns
 	// notarizedIn is the turn of the last notarize.
 	notarizedIn beacon.Turn
-	// recalled says that [Config.Record] has been taken up. Nothing slashable is signed before.
+	// recalled says that [Config.Record] has been taken up. Nothing is signed before.
 	recalled bool
 
 	// Rule 12 ("Starting").
@@ -109,7 +109,7 @@ func (c *Core) mayVote(kind beacon.Kind, position beacon.Position) bool {
 	switch {
 	case !c.maySign() || v.signers.Count() <= len(c.sittingOut(kind)) || kind != beacon.Here && !c.trust.confirmed:
 		return false
-	case kind != beacon.Here && (c.listening() || !v.recalled) || c.config.Imported.bars(kind, position):
+	case !v.recalled || kind != beacon.Here && c.listening() || c.config.Imported.bars(kind, position):
 		return false
 	case kind == beacon.Here || c.verifier.Newest().AnchorSlot >= max(v.proposeFrom, c.trust.newsSlot):
 		return true
