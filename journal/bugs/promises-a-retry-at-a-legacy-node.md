@@ -13,7 +13,7 @@ For a peer that goes, `TestALegacyNodePassesOnWhatAnUpgradedPeerRelayedOnceThatH
 What is left, a peer that stays and passes nothing on: `TestKnownIssueALegacyNodeDoesNotPassOnANeighboursTransferThatAnUpgradedPeerHadRelayed`.
 
 **Cost.** Within the same 45 MB, a legacy node now holds retries before the handoff too. Replays compete with its neighbours' transfers for room and for turns.
-So do those of a peer that has left. On a busy network each such departure has the node offer up to 65,536 more until they expire, within its 1,024 a second, and a peer that has forgotten one fetches it once.
+Those of a peer that has left [no longer do](txgossip-a-departed-peers-transfers-starve-the-rest.md). On a busy network each such departure has the node offer up to 65,536 more until they expire, within its 1,024 a second, and a peer that has forgotten one fetches it once.
 
 **Tried against it.** The tester's script, on real processes. With no retry at all, it lost 20 of 20 before the rule for a peer that goes, and none after it. To offer all that came from the real chain was weighed, and would close what is left. But every legacy node of a busy network would then offer its 1,024 ids a second for nothing.
 The tester of this fix found that a cut-off node also kept every transfer that it refused, so free junk pushed out real ones. Only one that it has now counts (`TestOnlyATransferThatTheNodeHasCountsAsSentAgain`).

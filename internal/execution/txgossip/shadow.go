@@ -51,17 +51,19 @@ type buried struct {
 	expiresAtMs uint64
 	dueMs       uint64 // On the router's clock.
 	resent      bool   // See [Gossip.Resent].
+	relayed     bool   // It is in that list.
 }
 
 // shadow is what a legacy node has buried. It is safe for concurrent use.
 type shadow struct {
 	seed maphash.Seed
 
-	mu          sync.Mutex // Guards all below.
-	handedOff   []p2p.PeerID
-	sources     *simplelru.LRU[uint64, source]
-	byID        map[wire.Hash]*buried
-	own, others []*buried // Oldest first.
+	mu        sync.Mutex // Guards all below.
+	handedOff []p2p.PeerID
+	sources   *simplelru.LRU[uint64, source]
+	byID      map[wire.Hash]*buried
+	// Each list is oldest first. The real chain has nearly all that departed peers had relayed, so those get only what the rest leave.
+	own, others, relayed []*buried
 	// overflowed and departed say that a transfer has been forgotten, and that a peer has left handedOff, since each was last taken.
 	overflowed, departed bool
 	reread               [rereadListsKept]map[wire.Hash][]byte // The last lists of [Gossip.reread], newest first.
@@ -130,25 +132,32 @@ func (s *shadow) keepReread(list map[wire.Hash][]byte) {
 	s.reread[0] = list
 }
 
-// bury makes room by forgetting the oldest, and its own clients' last.
+// bury makes room by forgetting the oldest, those of departed peers first, and its own clients' last.
 func (s *shadow) bury(b *buried) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if held := s.byID[b.id]; held != nil && held.relayed && b.resent {
+		delete(s.byID, b.id)
+		at := slices.Index(s.relayed, held)
+		s.relayed = slices.Delete(s.relayed, at, at+1)
+	}
 	from, needless := s.sourceOf(b)
 	if needless {
 		return
 	}
-	if s.byID[b.id] = b; from.client {
+	s.byID[b.id], b.relayed = b, from.relayer != "" && !b.resent
+	switch {
+	case from.client:
 		s.own = append(s.own, b)
-	} else {
+	case b.relayed:
+		s.relayed = append(s.relayed, b)
+	default:
 		s.others = append(s.others, b)
 	}
 	if len(s.byID) > buriedMax {
 		s.overflowed = true
-		list := &s.others
-		if len(s.others) == 0 {
-			list = &s.own
-		}
+		lists := []*[]*buried{&s.relayed, &s.others, &s.own}
+		list := lists[slices.IndexFunc(lists, func(l *[]*buried) bool { return len(*l) > 0 })]
 		delete(s.byID, (*list)[0].id)
 		(*list)[0], *list = nil, (*list)[1:]
 	}
@@ -177,15 +186,18 @@ func (s *shadow) forgetExpired(clockMs uint64) {
 		}
 		return b.expiresAtMs < clockMs
 	}
-	s.own, s.others = slices.DeleteFunc(s.own, expired), slices.DeleteFunc(s.others, expired)
+	s.own, s.others, s.relayed = slices.DeleteFunc(s.own, expired), slices.DeleteFunc(s.others, expired), slices.DeleteFunc(s.relayed, expired)
 }
 
 // takeDue returns one list of ids to offer.
 func (s *shadow) takeDue(nowMs uint64) (ids []wire.Hash) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	own := newestAndLongestDue(s.own, nowMs, ownOffersMax)
-	for _, b := range slices.Concat(own, newestAndLongestDue(s.others, nowMs, idsMax-len(own))) {
+	due := newestAndLongestDue(s.own, nowMs, ownOffersMax)
+	for _, list := range [][]*buried{s.others, s.relayed} {
+		due = append(due, newestAndLongestDue(list, nowMs, idsMax-len(due))...)
+	}
+	for _, b := range due {
 		b.dueMs = nowMs + buriedDelayMs
 		ids = append(ids, b.id)
 	}

@@ -410,3 +410,30 @@ func TestALegacyNodePassesOnWhatAnUpgradedPeerRelayedOnceThatHasGone(t *testing.
 		})
 	}
 }
+
+// The real chain has nearly all that a departed peer had relayed, and none of what a neighbour or a client sent.
+func TestWhatADepartedPeerRelayedTakesNoTurnFromOtherTransfers(t *testing.T) {
+	s, next := newShadow(), uint64(0)
+	bury := func(relayed bool) *buried {
+		next++
+		b := &buried{encoded: binary.BigEndian.AppendUint64(nil, next)}
+		if copy(b.id[:], b.encoded); relayed {
+			s.setHandedOff([]p2p.PeerID{"gone"})
+			s.noteRelayed("gone", b.encoded)
+			s.setHandedOff(nil)
+		}
+		s.bury(b)
+		return b
+	}
+	neighbours, retried := bury(false), bury(true)
+	for range 30 * idsMax {
+		bury(true)
+	}
+	s.bury(&buried{id: retried.id, encoded: retried.encoded, resent: true})
+	for turn := range uint64(3) {
+		ids := s.takeDue(turn * buriedDelayMs)
+		if !slices.Contains(ids, neighbours.id) || !slices.Contains(ids, retried.id) || len(ids) != idsMax {
+			t.Errorf("turn %d, of %d ids, has the neighbour's: %t, and the client's: %t", turn, len(ids), slices.Contains(ids, neighbours.id), slices.Contains(ids, retried.id))
+		}
+	}
+}
