@@ -48,6 +48,13 @@ func comesBackFromUnder(t *testing.T, blocks, each int, lifeMs uint64, poolSize 
 	if held > poolSize+each {
 		t.Errorf("%d transfers were read for a pool of %d", held, poolSize)
 	}
+	total := 0
+	for _, block := range saved {
+		total += len(block.Block.Body.Transfers)
+	}
+	if total != blocks*each+1 {
+		t.Errorf("%d transfers of %d were saved", total, blocks*each+1)
+	}
 	oldest := saved[len(saved)-1].Block.Body.Transfers
 	return len(oldest) == 1 && oldest[0].ID(net.ChainID) == buried.ID(net.ChainID)
 }
