@@ -131,7 +131,7 @@ func newGrowing(height int, period, skew time.Duration) growing {
 	for h := 1; h < len(g.blocks); h++ {
 		at := g.began.Add(time.Duration(h-height)*period - skew)
 		g.blocks[h] = ledger.Block{
-			Header: ledger.Header{Height: uint64(h), Parent: g.blocks[h-1].Header.Hash(), TimeMs: uint64(at.UnixMilli())},
+			Header: ledger.Header{Height: uint64(h), Parent: g.blocks[h-1].Header.Hash(), TimeMs: uint64(at.UnixMilli()), Kind: ledger.KindStaked},
 			Body: ledger.Body{
 				Transfers: []ledger.Transfer{{Payee: shop, Amount: ledger.Amount(h)}}, Outcomes: make([]ledger.Outcome, 1),
 			},
@@ -202,6 +202,26 @@ func TestNodesThatWereDownCannotMakeNowTooLate(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The feed waits across the handoff. Block 41 is mined after it began, and is dated before.
+func TestAMinersSlowClockCannotMakeNowTooLate(t *testing.T) {
+	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+		chain := newGrowing(40, time.Second, 0)
+		for h := 1; h <= 50; h++ {
+			chain.blocks[h].Header.Kind = ledger.KindWork
+			chain.blocks[h].Header.TimeMs -= 10_000
+		}
+		node := fake{answer: func(r *http.Request) any {
+			if time.Since(chain.began) < 30*time.Second {
+				return rest.NewProblem(rest.CodeSyncing, "")
+			}
+			return chain.run(r)
+		}}
+		if got, err := v.connect(t, trusting, node).Resolve(ctx, CursorNow); err != nil || got != (Cursor{}) {
+			t.Errorf("now is %s (%v), and not the beginning", got, err)
+		}
+	})
 }
 
 func TestWithAClockAheadNoFirstAnswerMakesNowTooLate(t *testing.T) {

@@ -150,8 +150,10 @@ func (c *Client) Resolve(ctx context.Context, cursor string) (Cursor, error) {
 		if int64(end.newest.TimeMs) <= end.priorMs {
 			return Cursor{Height: end.newest.Height + 1}, nil
 		}
-		prior, err := LastBefore(ctx, c, time.UnixMilli(end.priorMs+1), end.newest.Height-1)
-		if err == nil {
+		prior, err := lastBefore(ctx, c, time.UnixMilli(end.priorMs+1), end.newest.Height-1)
+		if err == nil && prior.Kind == ledger.KindWork { // We began before the handoff, and a miner dates its block as it likes.
+			return Cursor{}, nil
+		} else if err == nil {
 			return Cursor{Height: prior.Height + 1}, nil
 		}
 		c.log.Warn("no node proves which block was the last when the feed began; trying on", "why", err)
@@ -288,7 +290,16 @@ type FinalBlocks interface {
 // Its guesses may fall far back, where the honest nodes have pruned and a liar can say anything or nothing. So a
 // block that does not come soon is taken to be too old. Only one that may be the answer itself is waited for.
 func LastBefore(ctx context.Context, source FinalBlocks, at time.Time, height uint64) (rest.BlockRef, error) {
-	found, patience := rest.BlockRef{View: rest.ViewFinalized}, answerTimeout
+	ref := rest.BlockRef{View: rest.ViewFinalized}
+	found, err := lastBefore(ctx, source, at, height)
+	if found.Height > 0 {
+		ref.Height, ref.Hash, ref.TimeMs = found.Height, found.Hash(), found.TimeMs
+	}
+	return ref, err
+}
+
+func lastBefore(ctx context.Context, source FinalBlocks, at time.Time, height uint64) (found ledger.Header, _ error) {
+	patience := answerTimeout
 	// The answer lies from found up to high, and is guessed to be no lower than low. For "now" it is nearly always high.
 	for low, high := height, height; found.Height < high; {
 		middle, began := (low+high+1)/2, time.Now()
@@ -306,7 +317,7 @@ func LastBefore(ctx context.Context, source FinalBlocks, at time.Time, height ui
 			low = middle
 			continue
 		case int64(block.Header.TimeMs) < at.UnixMilli():
-			low, found.Height, found.Hash, found.TimeMs = middle, middle, block.Header.Hash(), block.Header.TimeMs
+			low, found = middle, block.Header
 		case low == high:
 			low, high = found.Height, middle-1
 		default:

@@ -139,7 +139,9 @@ export class Follower {
       const { height, timeMs, priorMs } = await this.#findEnd(began);
       if (timeMs <= priorMs) return height + 1;
       try {
-        return (await this.#lastBefore(priorMs + 1, height - 1)) + 1;
+        // If that is a mined block, we began before the handoff, and a miner dates its block as it likes.
+        const prior = await this.#lastBefore(priorMs + 1, height - 1);
+        return prior.mined ? 1 : prior.height + 1;
       } catch {
         this.#complain();
         await pause(1000, this.calls.signal);
@@ -232,20 +234,20 @@ export class Follower {
    */
   async #skipOlder(next: number, began: Moment): Promise<number> {
     const { height, priorMs } = await this.#findEnd(began);
-    const older = await this.#lastBefore(Math.min(began.clockMs, priorMs) - CLOCK_SLACK_MS, height).catch(() => 0);
+    const older = await this.#lastBefore(Math.min(began.clockMs, priorMs) - CLOCK_SLACK_MS, height).catch(() => null);
     this.#failures.clear();
-    return Math.max(next, older + 1);
+    return Math.max(next, (older?.height ?? 0) + 1);
   }
 
   /**
-   * Returns the highest block up to a height that is dated before a time, or 0. It throws if no node gives that one.
+   * Returns the highest block up to a height that is dated before a time, or height 0. It throws if no node gives that one.
    *
    * Its guesses may fall far back, where the honest nodes have pruned and a liar can say anything or nothing. So a
    * block that does not come soon is taken to be too old. Only one that may be the answer itself is waited for.
    */
-  async #lastBefore(timeMs: number, high: number): Promise<number> {
+  async #lastBefore(timeMs: number, high: number): Promise<{ height: number; mined: boolean }> {
     // The answer lies from found up to high, and is guessed to be no lower than low. For "now" it is nearly always high.
-    let [found, low, patienceMs] = [0, high, ANSWER_TIMEOUT_MS];
+    let [found, mined, low, patienceMs] = [0, true, high, ANSWER_TIMEOUT_MS];
     while (found < high) {
       const [middle, beganMs] = [Math.ceil((low + high) / 2), performance.now()];
       const read = async (node: Node, signal: AbortSignal) => {
@@ -255,7 +257,8 @@ export class Follower {
       };
       const call = new Deadline(low === high ? Infinity : patienceMs, this.calls.signal);
       try {
-        if ((await anyWithBlock(this.nodes, read, call.signal)).timeMs < timeMs) found = low = middle;
+        const header = await anyWithBlock(this.nodes, read, call.signal);
+        if (header.timeMs < timeMs) [found, mined, low] = [middle, header.mined, middle];
         else [low, high] = [low === high ? found : low, middle - 1];
         patienceMs = Math.max(patienceMs, 2 * (performance.now() - beganMs)); // The line may be slow.
       } catch (error) {
@@ -265,7 +268,7 @@ export class Follower {
         call.end();
       }
     }
-    return found;
+    return { height: found, mined };
   }
 
   #askNext(from: number): void {

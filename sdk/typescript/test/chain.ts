@@ -17,7 +17,7 @@ function encode({ payer, payee, amount, fee, expires_at_ms, reference, signature
 }
 
 /** Returns an answer of /v1/ledger with the one block at that height, which applies the transfers. */
-export function runOf(height: number, timeMs: number, transfers: Transfer[] = []): Response {
+export function runOf(height: number, timeMs: number, transfers: Transfer[] = [], mined = false): Response {
   const places = offsets(...transfers.map((_, i) => 4 * transfers.length + i * TRANSFER_BYTES));
   const [listed, outcomes] = [Buffer.concat([places, ...transfers.map(encode)]), Buffer.alloc(transfers.length)];
   const end = 16 + listed.length + outcomes.length;
@@ -25,6 +25,7 @@ export function runOf(height: number, timeMs: number, transfers: Transfer[] = []
   const header = Buffer.alloc(HEADER_BYTES);
   header.writeBigUInt64LE(BigInt(height), 32);
   header.writeBigUInt64LE(BigInt(timeMs), 40);
+  header.writeUInt8(mined ? 0 : 1, 48);
   sha256("larchmont/body/v1", body).copy(header, 81);
   const blocks = Buffer.concat([offsets(4), header, offsets(HEADER_BYTES + 4), body]);
   return new Response(Buffer.concat([offsets(8, 8 + blocks.length), blocks]));

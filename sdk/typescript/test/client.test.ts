@@ -305,6 +305,17 @@ test("nodes that were down cannot make now too late, even if our clock is ahead"
   assert.deepEqual(cursors, ["21-0"]);
 });
 
+test("nor can a miner whose clock is slow, while the feed waits across the handoff", async () => {
+  // Block 20 is mined after the feed begins, and dated before.
+  const beganMs = Date.now();
+  let calls = 0;
+  const answer = ({ searchParams }: URL) => {
+    const height = Number(searchParams.get("from")) || 21;
+    return calls++ < 1 ? refuse("syncing")() : runOf(height, beganMs + (height - 21) * 10_000 + 500, [], height < 21);
+  };
+  assert.deepEqual(await progress({ node: { answer } }, 1, 1), [1]);
+});
+
 test("a feed begun before the handoff passes over pruned blocks only if they are older", async () => {
   const told: string[] = [];
   const pruning = (below: number) => {

@@ -13,6 +13,7 @@ export function ledgerHeader(bytes: Uint8Array) {
     parent: header.hash(0),
     height: header.uint64(32),
     timeMs: header.uint64(40),
+    mined: header.slice(48, 1)[0] === 0,
     feeAccount: header.slice(49, 32),
     bodyHash: header.hash(81),
     transferCount: BigInt(header.uint32(113)),
