@@ -2,10 +2,14 @@ package catchup_test
 
 import (
 	"reflect"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/consensustest"
+	"github.com/larchmont-pay/larchmont/internal/consensus/peers"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -169,5 +173,28 @@ func TestEraProofsThatDoNotLeadToTheCheckpointAreNotKept(t *testing.T) {
 		if held := c.store.Eras(0, 100); len(held) != 0 || c.syncer.Obstacle() != "" {
 			t.Errorf("it holds %d proofs, and says %q", len(held), c.syncer.Obstacle())
 		}
+	})
+}
+
+// Only the node that gave the checkpoint saw its era close. The peer has the boundary, and nothing that makes it final.
+func TestANodeThatAwaitsItsCheckpointsBlockShowsPeersWhatFinalizedIt(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		w := newWorld(t)
+		chain := w.chain()
+		for chain.Parent = nil; len(chain.Store.Eras(0, 1)) == 0; {
+			chain.GrowFinal(1)
+		}
+		trusted := w.trust(chain, 0)
+		var shown atomic.Bool
+		host, behind := p2ptest.New(t, p2ptest.Config()), &server{Chain: w.chain()}
+		peers.New(peers.Config{Host: host, Store: behind.Store, Chain: behind, Vouches: func() bool { return true },
+			OnStatus: func(_ p2p.PeerID, status *peers.Status) {
+				shown.Store(slices.ContainsFunc(status.Certificates, func(v beacon.Vote) bool {
+					return reflect.DeepEqual(v, trusted.Closing.Finalization)
+				}))
+			}})
+		p2ptest.Start(t, host.Run)
+		w.joinAs(p2ptest.Config(host), consensustest.NewStore(t), trusted)
+		p2ptest.Await(t, "its peer has been shown the closing finalization", shown.Load)
 	})
 }

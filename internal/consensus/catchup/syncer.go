@@ -87,7 +87,7 @@ func New(config Config) *Syncer {
 		},
 	})
 	s.exchange = peers.New(peers.Config{
-		Host: config.Host, Store: config.Store, Chain: config.Driver, Clock: config.Clock, Vouches: s.vouches,
+		Host: config.Host, Store: config.Store, Chain: config.Driver, Clock: config.Clock, Vouches: s.vouches, Awaited: s.awaited,
 		OnStatus: func(from p2p.PeerID, status *peers.Status) {
 			s.tell(func(p *planner.Planner) { p.Heard(from, status) })
 		},

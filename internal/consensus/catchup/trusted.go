@@ -67,6 +67,14 @@ func (s *Syncer) needsTrustedCheckpoint() bool {
 	return s.config.Trusted != nil && s.config.Driver.View().Verifier.Newest().Era < s.config.Trusted.Era
 }
 
+// awaited returns the checkpoint's finalization while the node waits for its block. Peers may hold that block, and lack only this.
+func (s *Syncer) awaited() *beacon.Vote {
+	if !s.needsTrustedCheckpoint() {
+		return nil
+	}
+	return &s.config.Trusted.Closing.Finalization
+}
+
 // Obstacle says, with the remedy, why the chain cannot restart from a checkpoint. It is usually empty.
 func (s *Syncer) Obstacle() string {
 	if era := s.conflict.Load(); era != nil {

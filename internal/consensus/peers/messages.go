@@ -41,7 +41,7 @@ type Status struct {
 	OldestHeight uint64 // The lowest block that it can serve.
 	// Vouches says that it serves the head, or that its own chosen peers had nothing newer just now.
 	Vouches bool
-	// Certificates are its highest finalization, and the certificate that gave its position.
+	// Certificates are its highest finalization, and the certificate that gave its position, or else that of the checkpoint that it awaits.
 	Certificates []beacon.Vote `ssz-max:"2"`
 }
 

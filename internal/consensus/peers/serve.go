@@ -1,6 +1,7 @@
 package peers
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,6 +30,8 @@ type Config struct {
 	Clock clock.Clock
 	// Vouches fills in [Status.Vouches].
 	Vouches func() bool
+	// Awaited, if not nil, may give the finalization of a checkpoint whose block the node has yet to get.
+	Awaited func() *beacon.Vote
 	// OnStatus receives the status that comes with a peer's question. It must not block.
 	OnStatus func(from p2p.PeerID, status *Status)
 }
@@ -91,8 +94,12 @@ func (e *Exchange) ownStatus() *Status {
 	if proof := view.Finalized.Proof; proof != nil {
 		status.Certificates = append(status.Certificates, proof.Finalization)
 	}
-	if view.Highest != nil {
-		status.Certificates = append(status.Certificates, *view.Highest)
+	highest := view.Highest
+	if e.config.Awaited != nil {
+		highest = cmp.Or(e.config.Awaited(), highest)
+	}
+	if highest != nil {
+		status.Certificates = append(status.Certificates, *highest)
 	}
 	return status
 }
