@@ -21,7 +21,7 @@ import (
 // report is what the engine shows operators of this process.
 func (n *node) report() engineapi.Report {
 	view, votes := n.driver.View(), n.collector.Status()
-	committee, syncing := view.Verifier.Newest(), n.whySyncing(view.Syncing)
+	committee, syncing := view.Verifier.Newest(), n.whySyncing(view.SyncingAt(n.Clock.NowMs()))
 	return engineapi.Report{
 		Slot: uint64(n.slots.SlotAt(n.Clock.NowMs())), HeadSlot: uint64(view.Head.Slot), FinalizedSlot: uint64(view.Finalized.Header.Slot),
 		Era: uint64(view.Position.Era), Round: uint64(view.Position.Round), Syncing: syncing,

@@ -101,10 +101,20 @@ type View struct {
 	Verifier *core.Verifier
 	// Syncing says why the head is not served. If its cause is Halted, nothing is.
 	Syncing readiness.Reason
+	// LeaseUntilMs is when a zero Syncing stops being true, should the driver take no step before.
+	LeaseUntilMs uint64
 	// WasCurrent says that the node has been level with the network since it started.
 	WasCurrent bool
 	// TopHeight is that of the highest block saved, which the engine may have yet to judge.
 	TopHeight uint64
+}
+
+// SyncingAt is for a reader that may have woken from a pause before the driver has.
+func (v *View) SyncingAt(nowMs uint64) readiness.Reason {
+	if v.Syncing.IsZero() && nowMs >= v.LeaseUntilMs {
+		return readiness.Behind.Because("the head's lease has run out")
+	}
+	return v.Syncing
 }
 
 // A Driver's methods are safe for concurrent use.
@@ -379,7 +389,7 @@ func (d *Driver) act(ctx context.Context, action core.Action) error {
 func (d *Driver) publishView() *View {
 	view := &View{
 		Status: d.core.Status(), Verifier: d.core.Verifier(),
-		Syncing: d.choice.Syncing, TopHeight: d.topHeight,
+		Syncing: d.choice.Syncing, LeaseUntilMs: d.choice.LeaseUntilMs, TopHeight: d.topHeight,
 	}
 	if d.choice == (core.ForkChoice{}) {
 		view.Syncing = readiness.Starting.Because("starting")

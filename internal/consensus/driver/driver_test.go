@@ -179,6 +179,10 @@ func TestAPauseIsNoticedByTheMonotonicClock(t *testing.T) {
 				}
 				d.Collected(t.Context(), here)
 				p2ptest.Await(t, "it is in touch", func() bool { return d.View().Syncing.IsZero() })
+				before := d.View()
+				if !before.SyncingAt(network.Core.Clock.StartMs(120)).IsZero() || before.SyncingAt(network.Core.Clock.StartMs(124)).IsZero() {
+					t.Errorf("a view that is kept through a pause is good until %d", before.LeaseUntilMs)
+				}
 				for range 4 {
 					if fake.Advance(slot); !paused {
 						time.Sleep(slot)
