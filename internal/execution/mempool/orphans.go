@@ -153,7 +153,7 @@ func (p *Pool) reviewOrphans() error {
 	o := p.orphans
 	o.reviews++
 	var kept, spent []orphanFile
-	var left []savedTransfer
+	var left, taken []savedTransfer
 	for budget := reviewedMax; budget > 0; {
 		f, found := o.next()
 		if !found {
@@ -165,15 +165,16 @@ func (p *Pool) reviewOrphans() error {
 		}
 		budget -= max(len(all), reviewedPerFileMin)
 		owed, entered := p.review(all)
+		taken = append(taken, entered...)
 		if 2*len(owed) <= len(all) {
 			spent, left = append(spent, f), append(left, owed...)
 			continue
-		} else if !entered {
+		} else if len(entered) == 0 {
 			f.dueAt = o.reviews + restUpkeeps
 		}
 		kept = append(kept, f)
 	}
-	p.saveTaken(nil) // The orphans have their own files.
+	p.saveTaken(taken) // Their files keep them only until they expire, and the journal remembers that too.
 	if o.enqueue(kept); len(spent) == 0 {
 		return nil
 	}
@@ -191,9 +192,9 @@ func (p *Pool) reviewOrphans() error {
 	return nil
 }
 
-// review returns the orphans that are neither included nor expired, and whether any of them has entered the pool.
+// review returns the orphans that are neither included nor expired, and those of them that have entered the pool.
 // One that has lapsed only by the clock, which may be wrong, stays on disk.
-func (p *Pool) review(all []savedTransfer) (owed []savedTransfer, entered bool) {
+func (p *Pool) review(all []savedTransfer) (owed, entered []savedTransfer) {
 	p.mu.Lock()
 	passedMs := p.passedMs()
 	p.mu.Unlock()
@@ -208,7 +209,9 @@ func (p *Pool) review(all []savedTransfer) (owed []savedTransfer, entered bool) 
 			continue
 		}
 		owed = append(owed, saved)
-		entered = e.transfer.ExpiresAtMs >= nowMs && p.reenter(e) || entered
+		if e.transfer.ExpiresAtMs >= nowMs && p.reenter(e) {
+			entered = append(entered, saved)
+		}
 	}
 	return owed, entered
 }

@@ -192,3 +192,27 @@ func TestAPowerCutAtAnyStepOfAReviewLosesNoOrphan(t *testing.T) {
 		b.wantMined(orphans)
 	}
 }
+
+func TestAnOrphanThatEnteredLateIsRememberedIfItExpiresWhileTheNodeIsOff(t *testing.T) {
+	b := newBench(t, 10, vfs.NewMem())
+	orphans := b.many(1, 20)
+	b.undo(b.mine(orphans...))
+	waiting := func() []ledger.Transfer {
+		return slices.DeleteFunc(slices.Clone(orphans), func(t ledger.Transfer) bool { _, held := b.Get(b.id(t)); return !held })
+	}
+	b.mine(waiting()...)
+	for range restUpkeeps + 1 {
+		b.tick()
+	}
+	late := waiting()
+	if len(late) != 10 {
+		t.Fatalf("%d entered as the pool drained", len(late))
+	}
+	b.nowMs += 200_000
+	b.open(b.config, b.config.FS)
+	for _, transfer := range late {
+		if _, known := b.Expiry(b.id(transfer)); !known {
+			t.Fatal("it was pending, and is now unknown")
+		}
+	}
+}
