@@ -158,6 +158,7 @@ func (s *schedule) finish(r result) {
 	e.attempts--
 	if a.next, a.failed = r.next, r.refusal != nil; !r.empty {
 		e.failing = a.failed
+		a.endpoint.failing = a.endpoint.failing && a.failed // A retry that is taken shows that the URL works.
 	}
 	if r.refusal == nil {
 		if a.active, a.pause = false, 0; r.more || a.woken {
@@ -165,4 +166,5 @@ func (s *schedule) finish(r result) {
 		}
 	}
 	s.list(e)
+	s.list(a.endpoint)
 }

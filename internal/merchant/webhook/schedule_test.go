@@ -66,3 +66,26 @@ func TestKnownIssueASoundAccountWaitsBehindFirstAttemptsThatHangAtItsURL(t *test
 	}
 	knownissue.Shows(t, waitsBehind(endpointAttemptsMax, 0))
 }
+
+func TestAURLThatHasTakenARetryDoesNotWaitBehindDeadOnes(t *testing.T) {
+	var s schedule
+	try := func(a *account, refusal error) {
+		s.line(a)
+		s.finish(result{account: s.start(), refusal: refusal})
+	}
+	mended, dead := &account{endpoint: &endpoint{server: new(server)}}, make([]*account, failingAttemptsMax)
+	try(mended, io.EOF)
+	try(mended, nil)
+	for i := range dead {
+		dead[i] = &account{endpoint: &endpoint{server: new(server)}}
+		try(dead[i], io.EOF)
+	}
+	for _, a := range dead {
+		s.line(a)
+	}
+	for s.start() != nil {
+	}
+	if s.wake(mended); s.start() != mended {
+		t.Error("it waits for a dead URL's attempt to time out")
+	}
+}
