@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/keystore"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
@@ -163,4 +164,23 @@ func TestADepositIsSignedAgainOnlyOnceTheFirstCannotApply(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The node is on a lighter branch that lacks the first deposit, and is past its expiry. Then the heavier one returns.
+func TestKnownIssueADepositThatIsRunAgainOnALosingBranchIsPaidTwice(t *testing.T) {
+	node, ended, interrupt := beginDeposit(t)
+	interrupt()
+	<-ended
+	node.mu.Lock()
+	node.headMs = 1 << 60
+	node.mu.Unlock()
+	succeed(t, depositLine)
+	defer close(node.release)
+	node.mu.Lock()
+	defer node.mu.Unlock()
+	var symptom error
+	if _, same := node.included[node.first]; len(node.included) == 1 && !same {
+		symptom = errors.New("a second deposit was signed, though a heavier branch may hold the first")
+	}
+	knownissue.Shows(t, symptom)
 }

@@ -13,3 +13,5 @@ To derive the transfer from the key would need no file. But the id covers the ex
 The file is the home's own: a copy of the key in another home knows nothing of it.
 
 **Tried against it.** In those tests: a command that is interrupted, another amount, and a first deposit that is declined, refunded or expired.
+Its tester tried three commands at once, kills, a stall, a wiped engine and a real decline on real processes, and one stake was paid each time. But on a mined branch that lacked the first deposit and was past its expiry, a second was signed, and both applied after the reorg.
+No node can tell that from a deposit that was never mined: `TestKnownIssueADepositThatIsRunAgainOnALosingBranchIsPaidTwice`.
