@@ -16,6 +16,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
 	"github.com/larchmont-pay/larchmont/internal/execution/mempool"
 	"github.com/larchmont-pay/larchmont/internal/knownissue"
+	"github.com/larchmont-pay/larchmont/internal/lab/race"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -360,7 +361,11 @@ func TestALegacyNodeOffersATransferFromUnderMoreThanItKeepsInMemory(t *testing.T
 				time.Sleep(10 * time.Second)
 				upgraded.balance.Store(balance)
 				upgraded.mine()
-				for i := 0; i < 600 && !upgraded.pool.Has(id); i++ {
+				seconds := 120
+				if race.Detector { // It runs on the real clock then, and many times slower.
+					seconds = 600
+				}
+				for i := 0; i < seconds && !upgraded.pool.Has(id); i++ {
 					time.Sleep(time.Second)
 				}
 				if !upgraded.pool.Has(id) {
