@@ -70,8 +70,8 @@ func heal(others func(w *world, ours *consensustest.Chain, honest *server) []*se
 					t.Fatalf("the node had %d blocks of the chain, and now has %d", had, has)
 				}
 				had = has
-				if time.Since(began) > 5*time.Minute {
-					t.Fatalf("after five minutes the node lacks the chain, of whose 230 blocks it was sent %d", honest.served.Load())
+				if time.Since(began) > 3*time.Minute {
+					t.Fatalf("after three minutes the node lacks the chain, of whose 230 blocks it was sent %d", honest.served.Load())
 				}
 			}
 			t.Logf("it had the chain after %v, and %d blocks", time.Since(began), honest.served.Load())
