@@ -3,7 +3,7 @@
 **The problem.** At 1,000 transfers a second a block is about 380 KB, and gossip brings each node eight copies of
 transfers that its pool already holds. [On real machines](real-machines.md) with about 20 Mbit/s a node the p99 wait
 was 34 s. In the lab, once it could limit bandwidth, finality stopped ten seconds into the peak and did not
-return when the load ended. [docs/network.md](../docs/network.md#short-blocks) describes what we built.
+return when the load ended. [docs/network.md](../docs/network.md#compact-blocks) describes what we built.
 
 ## The first attempt, and why it misled us
 

@@ -1,7 +1,7 @@
 # A reorg lost the transfers that the mempool had no room for
 
 **How it showed.** Found by the tester of the fixes to the mempool, on real processes. Four nodes were cut in two across the handoff, with 240,000 transfers on each side. 18,585 that had been `included` were never included again. With 150,000 none was lost.
-Finality once took 120 s to return, and in that run one engine rolled back nine times. Neither has been explained.
+Finality once took 120 s to return, and in that run one engine rolled back nine times. The rollbacks were [abandoned builds](review-pool-abandoned-builds-undo-the-chain.md). The wait before the first has not been explained.
 
 **Cause.** `takeBack` dropped the orphans that did not fit in `pool_transfers`, and the journal's next rewrite forgot them. One that did fit could lose its place to the next, or to a newcomer.
 
