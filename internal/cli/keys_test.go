@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -45,4 +47,19 @@ func TestFlagsAndSettingsTakeDays(t *testing.T) {
 	if err != nil || settingsErr != nil || file.Genesis.BlockTimeMs != 86_400_000 || settings.History.Hours() != 504 {
 		t.Errorf("%+v (%v), %v (%v)", file, err, settings.History, settingsErr)
 	}
+}
+
+func TestAPasswordMayComeThroughAPipe(t *testing.T) {
+	enterNetwork(t)
+	out, in, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer out.Close()
+	_, err = in.WriteString("open sesame\n")
+	if err := errors.Join(err, in.Close(), os.WriteFile("same", []byte("open sesame"), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	succeed(t, fmt.Sprintf("keys encrypt network.key --password-file /dev/fd/%d", out.Fd()))
+	succeed(t, "network sign network.json --key network.key --password-file same")
 }

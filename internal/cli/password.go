@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"sync"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
@@ -13,15 +14,31 @@ import (
 
 const passwordFileFlag = "password-file"
 
+// passwordFile is the flag's value. The file is read only once, since it may be a pipe.
+type passwordFile struct {
+	path string
+	read func() ([]byte, error)
+}
+
+func (f *passwordFile) String() string { return f.path }
+func (*passwordFile) Type() string     { return "string" }
+
+func (f *passwordFile) Set(path string) error {
+	f.path, f.read = path, sync.OnceValues(func() ([]byte, error) { return home.ReadPrivate(path) })
+	return nil
+}
+
 func passwordFlag(cmd *cobra.Command) {
-	cmd.Flags().String(passwordFileFlag, "", "a file that holds the password, if one is needed (default: ask)")
+	cmd.Flags().Var(new(passwordFile), passwordFileFlag, "a file that holds the password, if one is needed (default: ask)")
 }
 
 // password reads the file that --password-file names, or else asks at the terminal.
 func password(cmd *cobra.Command, prompt string) (string, error) {
-	if path, _ := cmd.Flags().GetString(passwordFileFlag); path != "" {
-		text, err := home.ReadPrivate(path)
-		return string(text), err
+	if flag := cmd.Flags().Lookup(passwordFileFlag); flag != nil {
+		if file, _ := flag.Value.(*passwordFile); file.path != "" {
+			text, err := file.read()
+			return string(text), err
+		}
 	}
 	terminal := int(os.Stdin.Fd())
 	before, err := term.GetState(terminal)
