@@ -5,7 +5,9 @@
 package scorecard
 
 import (
+	"cmp"
 	"encoding/json"
+	"maps"
 	"os"
 	"sync"
 
@@ -34,6 +36,8 @@ type Score struct {
 type Card struct {
 	mu    sync.Mutex
 	saved saved
+	// ours are the saved scores that are being counted. The others are kept, since a key may be away for only one run.
+	ours map[bls.PublicKey]*Score
 }
 
 type saved struct {
@@ -50,11 +54,12 @@ func Open(path string, beaconID beacon.ID, keys []bls.PublicKey) *Card {
 		old = saved{}
 	}
 	card := &Card{saved: saved{BeaconID: wire.Hash(beaconID), Height: old.Height, Scores: map[bls.PublicKey]*Score{}}}
+	card.ours = map[bls.PublicKey]*Score{}
 	for _, key := range keys {
-		if card.saved.Scores[key] = old.Scores[key]; old.Scores[key] == nil {
-			card.saved.Scores[key] = new(Score)
-		}
+		card.ours[key] = cmp.Or(old.Scores[key], new(Score))
 	}
+	maps.Copy(card.saved.Scores, old.Scores)
+	maps.Copy(card.saved.Scores, card.ours)
 	return card
 }
 
@@ -84,7 +89,7 @@ func (c *Card) CountBlock(header *beacon.Header, payload func() *ledger.Block) {
 		return
 	}
 	c.saved.Height = header.Height
-	score := c.saved.Scores[header.Proposer]
+	score := c.ours[header.Proposer]
 	if score == nil {
 		return
 	}
@@ -106,7 +111,7 @@ func (c *Card) CountVotes(vote beacon.Vote, committee *beacon.Committee) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for key, score := range c.saved.Scores {
+	for key, score := range c.ours {
 		place, member := committee.Index(key)
 		if member && slot >= score.dueFrom {
 			score.SlotsDue, score.dueFrom = score.SlotsDue+1, slot+1
@@ -121,7 +126,7 @@ func (c *Card) CountVotes(vote beacon.Vote, committee *beacon.Committee) {
 func (c *Card) Score(key bls.PublicKey) *Score {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if score := c.saved.Scores[key]; score != nil {
+	if score := c.ours[key]; score != nil {
 		return new(*score)
 	}
 	return nil

@@ -41,3 +41,22 @@ func TestEachBlockAndSlotCountsOnceThroughARestart(t *testing.T) {
 		t.Errorf("another beacon chain starts from %+v", got)
 	}
 }
+
+func TestAScoreOutlastsARunWithoutItsKey(t *testing.T) {
+	keys, path := []bls.PublicKey{bls.GenerateKey().PublicKey(), bls.GenerateKey().PublicKey()}, filepath.Join(t.TempDir(), "card")
+	var height uint64
+	for _, readable := range [][]bls.PublicKey{keys, keys[:1]} {
+		card := Open(path, beacon.ID{1}, readable)
+		for _, key := range keys {
+			height++
+			card.CountBlock(&beacon.Header{Height: height, Proposer: key}, func() *ledger.Block { return nil })
+		}
+		if err := card.Save(path); err != nil || (card.Score(keys[1]) != nil) != (len(readable) == 2) {
+			t.Fatal(err, card.Score(keys[1]))
+		}
+	}
+	card := Open(path, beacon.ID{1}, keys)
+	if always, missed := card.Score(keys[0]).Blocks, card.Score(keys[1]).Blocks; always != 2 || missed != 1 {
+		t.Errorf("%d blocks, and %d for the key that missed a run", always, missed)
+	}
+}
