@@ -178,6 +178,9 @@ func writeNetwork(cmd *cobra.Command, path string, file *network.File, held netw
 		"file": path, "name": revision.Name(), "signed": signed,
 		"chain_id": revision.ChainID(), "handoff_digest": file.Handoff.Digest(),
 	}
+	if signed && held.Needed == 0 {
+		answer["signed"] = nil // Nodes may hold other keys than the file's own.
+	}
 	return show(cmd, answer, "wrote %s: file %s of chain %s, with %s\n%s",
 		path, revision.Name(), revision.ChainID().Short(), what, advice)
 }

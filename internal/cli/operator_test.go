@@ -71,3 +71,16 @@ func TestASignerIsNotToldThatAChangeOfSignersIsReadyWhileTheOldHaveNotSigned(t *
 		t.Errorf("with both counted: %s", said)
 	}
 }
+
+func TestAScriptIsNotToldThatAFileIsSignedWhileTheOldSignersAreUnknown(t *testing.T) {
+	enterNetwork(t)
+	succeed(t, "network signers network.json --out keys.json --signer "+succeed(t, "keys new dave.key")+" --sign dave.key")
+	for _, step := range [][2]string{
+		{"dave.key", "null"}, {"dave.key --previous network.json", "false"}, {"network.key --previous network.json", "true"},
+	} {
+		said := succeed(t, "network sign keys.json --json --key "+step[0])
+		if !strings.Contains(strings.ReplaceAll(said, " ", ""), `"signed":`+step[1]) {
+			t.Errorf("--key %s: %s", step[0], said)
+		}
+	}
+}

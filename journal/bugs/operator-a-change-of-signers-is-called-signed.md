@@ -4,10 +4,10 @@
 
 **Cause.** A file does not name the signers that it replaces, and without `--previous` the command took them to be its own.
 
-**Fix.** The runbook and the draft's own advice have every signer of such a file add `--previous`. Without it the command says that the count is enough only if the signers are unchanged. `signed` in its JSON then speaks of the file's own signers alone, which is all that it can know.
+**Fix.** The runbook and the draft's own advice have every signer of such a file add `--previous`. Without it the command says that the count is enough only if the signers are unchanged. `signed` in its JSON is then `null`, since it cannot know.
 
-**Test.** `TestASignerIsNotToldThatAChangeOfSignersIsReadyWhileTheOldHaveNotSigned`.
+**Test.** `TestASignerIsNotToldThatAChangeOfSignersIsReadyWhileTheOldHaveNotSigned` and `TestAScriptIsNotToldThatAFileIsSignedWhileTheOldSignersAreUnknown`.
 
-**Cost.** One more sentence after an ordinary signature.
+**Cost.** One more sentence after an ordinary signature. A script that waits for `sign` to say `true` must give `--previous` for any file but the first.
 
-**Tried against it.** The tester's case again, on real processes.
+**Tried against it.** The tester's case again, on real processes. The `null` came later, and has only its test.
