@@ -9,6 +9,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/internal/execution/state"
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
@@ -178,5 +179,22 @@ func TestANodeWhoseTrustedSnapshotIsRuledOutIsToldToDeleteIt(t *testing.T) {
 		if err := node.SetSettings(&network.Handoff{Threshold: blocks[80].Header.TotalWork}); err != nil {
 			t.Errorf("an end above it: %v", err)
 		}
+	})
+}
+
+func TestKnownIssueANodeWhoseTrustedSnapshotIsRuledOutDoesNotRecoverWithTheFileAlone(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		net := chaintest.NewNetwork(t)
+		source := net.Node(nil, snapshotsEvery(32))
+		blocks := source.Extend(ledger.KindWork, source.GenesisBlock(), 110)
+		justMined(net, chaintest.Last(blocks))
+		node := net.Node(nil, snapshotsEvery(32))
+		fresh := prepare(t, node, Config{TrustedBlock: blocks[69].Header.Hash()}, start(t, source)).start()
+		p2ptest.Await(t, "it serves", func() bool { return fresh.Status().Syncing.IsZero() })
+		override := &network.Handoff{Threshold: blocks[50].Header.TotalWork}
+		if err := source.SetSettings(override); err != nil {
+			t.Fatalf("a node that has every block: %v", err)
+		}
+		knownissue.Shows(t, node.SetSettings(override))
 	})
 }
