@@ -11,3 +11,4 @@
 **Cost.** From then on a node whose consensus process is down says `syncing`. If two thirds of the stake vanish, all do.
 
 **Tried against it.** A missed file, a cut, an attacker's `here` votes and shadow miners together still mislead a node: `TestKnownIssueANodeThatMissedTheFileAndHearsAnAttackerServesAShadowChain`. The README says why. A second reader had the validators leave, and [the mined chain took no transfers](review-heads-validators-leave.md). A signed file now ends that.
+The first test once wrote its nodes a `network.json` that did not parse, so they missed the file only by refusing a damaged one. It now gives them the older file, and checks that they stayed on it.

@@ -20,7 +20,10 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/lab/record"
 	"github.com/larchmont-pay/larchmont/internal/lab/rehearse"
 	"github.com/larchmont-pay/larchmont/internal/lab/scenario"
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/keystore"
+	"github.com/larchmont-pay/larchmont/internal/revisions"
+	"github.com/larchmont-pay/larchmont/protocol/network"
 )
 
 // playStory plays whole nodes in virtual time.
@@ -179,6 +182,19 @@ func TestEnginesThatAreCutOffTogetherDoNotVouchForEachOther(t *testing.T) {
 	}
 }
 
+// installedAt returns the network file that a node's engine last took.
+func installedAt(t *testing.T, l *rehearse.Live, node int) *network.File {
+	revision, err := revisions.Read(l.Home(node), "installed")
+	if err != nil {
+		t.Fatal(err)
+	}
+	file, err := revision.File(l.File.Genesis)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return file
+}
+
 // Two nodes that mine never get the file that sets the threshold, and their engines are cut off from the others.
 // In the control their consensus processes run, and halt them.
 func TestNodesThatMissedTheFileDoNotServeTheirShadowChain(t *testing.T) {
@@ -189,14 +205,17 @@ func TestNodesThatMissedTheFileDoNotServeTheirShadowChain(t *testing.T) {
 				missers = staked(l, false)
 				var mend []func()
 				for _, node := range missers {
-					// The engine has yet to notice the new file, so the newest that it keeps is the one before.
+					// The engine has yet to notice the new file, so the one before is still installed.
 					file := l.Home(node).NetworkFile()
-					kept, _ := filepath.Glob(filepath.Join(string(l.Home(node)), "networks", "*.json"))
-					newer, _ := os.ReadFile(file)
-					older, err := os.ReadFile(kept[len(kept)-1])
-					must(t, err)
-					must(t, os.WriteFile(file, older, 0o644))
-					mend = append(mend, func() { must(t, os.WriteFile(file, newer, 0o644)) })
+					older := installedAt(t, l, node)
+					must(t, home.WriteNetwork(file, older))
+					mend = append(mend, func() {
+						onDisk, err := home.ReadNetwork(file)
+						if err != nil || onDisk.Sequence != older.Sequence || installedAt(t, l, node).Sequence >= l.File.Sequence {
+							t.Errorf("the run is void: node %d did not stay on a sound, older file (%v)", node, err)
+						}
+						must(t, home.WriteNetwork(file, l.File))
+					})
 				}
 				time.Sleep(2 * time.Second)
 				mend = append(mend, cutOff(l, link.Engine, missers...))
