@@ -344,6 +344,9 @@ func allSay(same func(error) bool, errs ...error) (some bool) {
 // Cancelling a call closes its connection, so the calls that lose a race get time to end by themselves.
 func outlast(ctx context.Context) (_ context.Context, release func()) {
 	calls, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	if ctx.Err() != nil {
+		cancel() // AfterFunc would do it only in a while, and a payment could be sent meanwhile.
+	}
 	stop := context.AfterFunc(ctx, cancel)
 	return calls, func() {
 		if stop() {
