@@ -11,6 +11,7 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/mempool"
@@ -87,6 +88,9 @@ type Gossip struct {
 	// hurry asks for arrivals to be judged before the next beat. What is sent is closed when they are.
 	hurry chan chan struct{}
 	done  chan struct{}
+	// aside takes waits to [Gossip.waitAside], and asideRoom counts their ids.
+	aside     chan func(stop <-chan struct{})
+	asideRoom *semaphore.Weighted
 	// own holds a legacy node's recent transfers, oldest first. Only Run uses it.
 	own []ownTransfer
 
@@ -117,6 +121,7 @@ func New(config Config) *Gossip {
 		wake: make(chan struct{}, 1), hurry: make(chan chan struct{}), done: make(chan struct{}),
 		router:    plumtree.New(plumtree.DefaultPolicy(), plumtree.Origin(rand.Uint32())),
 		newcomers: map[p2p.PeerID]uint64{}, drained: make(chan struct{}), shadow: newShadow(),
+		aside: make(chan func(<-chan struct{})), asideRoom: semaphore.NewWeighted(asideMax),
 	}
 	r.senders, _ = simplelru.NewLRU[p2p.PeerID, *sender](sendersMax, nil) // Fails only on a size below 1.
 	r.stream = config.Host.Stream(p2p.StreamConfig{
@@ -157,6 +162,7 @@ func (r *Gossip) Run(ctx context.Context) error {
 	defer tasks.Wait()
 	tasks.Go(func() { r.gather(ctx) })
 	tasks.Go(func() { r.offerBuried(ctx) })
+	tasks.Go(func() { r.waitAside(ctx) })
 	rest := time.NewTimer(beatEvery)
 	defer rest.Stop()
 	for {

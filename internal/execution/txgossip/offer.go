@@ -1,9 +1,11 @@
 package txgossip
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/txgossip/plumtree"
@@ -27,6 +29,8 @@ const (
 	// A transfer that one peer has been asked for is left to that peer for wantLasts, or up to twice that.
 	wantLasts = 3 * time.Second
 	wantedMax = 32 * idsMax
+	// asideMax offered ids, from all peers together, may wait for that without holding up later offers.
+	asideMax = 4 * idsMax
 )
 
 func (r *Gossip) idStream(name string, handle func(p2p.PeerID, []wire.Hash)) *p2p.Stream {
@@ -77,11 +81,37 @@ func (r *Gossip) receiveOffer(from p2p.PeerID, ids []wire.Hash) {
 		}
 	}
 	now, later := r.claim(slices.DeleteFunc(ids, r.config.Pool.Needless))
-	if want(now); len(later) > 0 {
+	if want(now); len(later) == 0 {
+		return
+	}
+	wantLater := func(stop <-chan struct{}) {
 		select {
-		case <-r.done:
+		case <-stop:
 		case <-time.After(wantLasts + rand.N(wantLasts)):
 			want(slices.DeleteFunc(later, r.config.Pool.Needless))
+		}
+	}
+	count := int64(len(later))
+	if !r.asideRoom.TryAcquire(count) {
+		wantLater(r.done) // This holds up the peer's next offers, and so slows a backlog.
+		return
+	}
+	select {
+	case <-r.done:
+	case r.aside <- func(stop <-chan struct{}) { wantLater(stop); r.asideRoom.Release(count) }:
+	}
+}
+
+// waitAside runs the waits that receiveOffer hands over, so that none outlives the gossip.
+func (r *Gossip) waitAside(ctx context.Context) {
+	var waits sync.WaitGroup
+	defer waits.Wait()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case wait := <-r.aside:
+			waits.Go(func() { wait(ctx.Done()) })
 		}
 	}
 }

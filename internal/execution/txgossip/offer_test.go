@@ -116,3 +116,30 @@ func TestAListOfIDsThatIsCutShortBansItsSender(t *testing.T) {
 		}
 	})
 }
+
+// Several legacy miners offer the same transfers that nobody can fund, so each list has some that another was asked for.
+func TestAnOfferThatMustWaitDoesNotHoldUpItsPeersNext(t *testing.T) {
+	for name, c := range map[string]struct {
+		lists, ids int
+		come       int
+	}{"control": {0, 16, 1}, "a few wait": {2, 16, 1}, "a backlog still waits in line": {5, idsMax, 0}} {
+		t.Run(name, func(t *testing.T) {
+			p2ptest.Bubble(t, func(t *testing.T) {
+				n := startNode(t, p2ptest.Config())
+				peer := startNode(t, p2ptest.Config(n.host))
+				p2ptest.Await(t, "they are peers", func() bool { return len(peer.host.Peers()) == 1 })
+				time.Sleep(time.Second)
+				transfers, ids := backlog(1 + c.ids)
+				n.claim(ids[1:])
+				for range c.lists {
+					peer.offers.Send(peer.host.Peers()[0], encodeIDs(ids[1:]))
+				}
+				peer.pool.AddRemote(transfers[:1])
+				peer.offers.Send(peer.host.Peers()[0], encodeIDs(ids[:1]))
+				if time.Sleep(time.Second); n.pool.Len() != c.come {
+					t.Errorf("it has %d transfers", n.pool.Len())
+				}
+			})
+		})
+	}
+}
