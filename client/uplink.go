@@ -17,14 +17,21 @@ const (
 // that it has not begun to answer. That grows with each quick answer, and shrinks with each slow one.
 // The windows are apart, so a node that stalls holds up only its own calls.
 type uplink struct {
-	changed sync.Cond // Its lock guards the lanes.
-	lanes   []lane
+	mu    sync.Mutex // Guards the lanes.
+	lanes []lane
 }
 
 type lane struct {
 	node           Node
 	window, flying int
-	waiting        []*[]*member // What each batch has yet to send, in the order in which they came.
+	waiting        []*waiter // In the order in which they came.
+}
+
+// waiter is what a batch has yet to send to a node. Hundreds may wait, so only the one whose turn it is gets woken.
+type waiter struct {
+	left    []*member
+	allSent bool // To some node. It stays true.
+	woken   sync.Cond
 }
 
 // upload is a call that has its place in a node's window.
@@ -39,7 +46,7 @@ type upload struct {
 }
 
 func newUplink(nodes []Node) *uplink {
-	u := &uplink{changed: sync.Cond{L: new(sync.Mutex)}}
+	u := new(uplink)
 	for _, node := range nodes {
 		u.lanes = append(u.lanes, lane{node: node, window: batchTransfers})
 	}
@@ -49,15 +56,15 @@ func newUplink(nodes []Node) *uplink {
 // admit waits until a node may be sent some of the members that are still open, and returns the others too.
 // It waits only on calls that are under way, and so needs no context.
 func (u *uplink) admit(i int, left []*member) (_ upload, others []*member) {
-	u.changed.L.Lock()
-	defer u.changed.L.Unlock()
-	defer u.changed.Broadcast()
-	l := &u.lanes[i]
-	l.waiting = append(l.waiting, &left)
-	for l.flying+min(len(left), l.window) > l.window || l.first() != &left {
-		u.changed.Wait()
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	defer u.wake()
+	l, w := &u.lanes[i], &waiter{left: left, woken: sync.Cond{L: &u.mu}}
+	l.waiting = append(l.waiting, w)
+	for l.flying+min(len(left), l.window) > l.window || l.first() != w {
+		w.woken.Wait()
 	}
-	l.waiting = slices.DeleteFunc(l.waiting, func(other *[]*member) bool { return other == &left })
+	l.waiting = slices.DeleteFunc(l.waiting, func(other *waiter) bool { return other == w })
 	left = slices.DeleteFunc(left, (*member).isClosed)
 	// What no node has been sent goes first, so that the line carries no transfer twice while others wait.
 	left = append(slices.DeleteFunc(slices.Clone(left), wasSent), slices.DeleteFunc(left, isUnsent)...)
@@ -79,18 +86,30 @@ func (u *uplink) admit(i int, left []*member) (_ upload, others []*member) {
 }
 
 func (u *uplink) change(apply func()) {
-	u.changed.L.Lock()
-	defer u.changed.L.Unlock()
+	u.mu.Lock()
+	defer u.mu.Unlock()
 	apply()
-	u.changed.Broadcast()
+	u.wake()
+}
+
+// wake requires mu. What one node has been sent changes whose turn it is at the others.
+func (u *uplink) wake() {
+	for i := range u.lanes {
+		if l := &u.lanes[i]; len(l.waiting) > 0 {
+			l.first().woken.Signal()
+		}
+	}
 }
 
 func wasSent(m *member) bool  { return m.sent }
 func isUnsent(m *member) bool { return !m.sent }
 
 // first returns the waiting batch whose turn it is.
-func (l *lane) first() *[]*member {
-	at := slices.IndexFunc(l.waiting, func(left *[]*member) bool { return slices.ContainsFunc(*left, isUnsent) })
+func (l *lane) first() *waiter {
+	at := slices.IndexFunc(l.waiting, func(w *waiter) bool {
+		w.allSent = w.allSent || !slices.ContainsFunc(w.left, isUnsent)
+		return !w.allSent
+	})
 	return l.waiting[max(at, 0)]
 }
 
