@@ -178,6 +178,11 @@ func TestEraProofsThatDoNotLeadToTheCheckpointAreNotKept(t *testing.T) {
 
 // Only the node that gave the checkpoint saw its era close. The peer has the boundary, and nothing that makes it final.
 func TestANodeThatAwaitsItsCheckpointsBlockShowsPeersWhatFinalizedIt(t *testing.T) {
+	t.Run("sound", func(t *testing.T) { showAwaited(t, 0) })
+	t.Run("but not one that it can tell is false", func(t *testing.T) { showAwaited(t, 1) })
+}
+
+func showAwaited(t *testing.T, damage byte) {
 	p2ptest.Bubble(t, func(t *testing.T) {
 		w := newWorld(t)
 		chain := w.chain()
@@ -185,16 +190,20 @@ func TestANodeThatAwaitsItsCheckpointsBlockShowsPeersWhatFinalizedIt(t *testing.
 			chain.GrowFinal(1)
 		}
 		trusted := w.trust(chain, 0)
-		var shown atomic.Bool
+		trusted.Closing.Finalization.Signature[0] ^= damage
+		var heard, shown atomic.Bool
 		host, behind := p2ptest.New(t, p2ptest.Config()), &server{Chain: w.chain()}
 		peers.New(peers.Config{Host: host, Store: behind.Store, Chain: behind, Vouches: func() bool { return true },
 			OnStatus: func(_ p2p.PeerID, status *peers.Status) {
 				shown.Store(slices.ContainsFunc(status.Certificates, func(v beacon.Vote) bool {
 					return reflect.DeepEqual(v, trusted.Closing.Finalization)
 				}))
+				heard.Store(true)
 			}})
 		p2ptest.Start(t, host.Run)
 		w.joinAs(p2ptest.Config(host), consensustest.NewStore(t), trusted)
-		p2ptest.Await(t, "its peer has been shown the closing finalization", shown.Load)
+		if p2ptest.Await(t, "its peer has its status", heard.Load); shown.Load() != (damage == 0) {
+			t.Errorf("its peer has been shown the closing finalization: %t", shown.Load())
+		}
 	})
 }

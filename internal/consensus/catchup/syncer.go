@@ -66,6 +66,9 @@ type Syncer struct {
 	erasVerified atomic.Uint64
 	// conflict is an era whose set has been shown to have finalized two histories, or nil.
 	conflict atomic.Pointer[beacon.Era]
+	// awaitedFalse says that the signature in the checkpoint is known to be false.
+	awaitedFalse   bool
+	awaitedChecked sync.Once
 	// life is the context of Run, and warned belongs to its goroutine.
 	life   context.Context
 	warned bool
