@@ -4,7 +4,7 @@
 
 **Cause.** Each change woke every batch that waited for a node, and each of those read all the others' transfers under one lock.
 
-**Fix.** Only the batch whose turn it is gets woken, and one that has been sent whole is not read again.
+**Fix.** Only the batch whose turn it is gets woken, and one that has been sent whole is not read again. The SDK wakes nobody, and has only the second change, with no test of its own.
 
 **Test.** `TestAThousandBatchesThatWaitForOneNodeAreAdmittedWithoutSpinning` in `client`.
 

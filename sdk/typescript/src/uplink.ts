@@ -20,7 +20,7 @@ interface Lane<Member> {
   window: number;
   flying: number;
   /** What each batch has yet to send, in the order in which they came. */
-  waiting: { left: Member[]; go: (count: number) => void }[];
+  waiting: { left: Member[]; allSent?: boolean; go: (count: number) => void }[];
 }
 
 /**
@@ -56,7 +56,8 @@ export class Uplink<Member> {
   /** What no node has been sent goes first, so that the line carries no transfer twice while others wait. */
   #serve(lane: Lane<Member>): void {
     const sent = (member: Member) => Number(this.#sent.has(member));
-    for (let next; (next = lane.waiting.find(({ left }) => !left.every(sent)) ?? lane.waiting[0]);) {
+    const hasUnsent = (batch: Lane<Member>["waiting"][0]) => !(batch.allSent ||= batch.left.every(sent));
+    for (let next; (next = lane.waiting.find(hasUnsent) ?? lane.waiting[0]);) {
       const count = Math.min(next.left.length, lane.window);
       if (lane.flying + count > lane.window) return;
       lane.waiting.splice(lane.waiting.indexOf(next), 1);
