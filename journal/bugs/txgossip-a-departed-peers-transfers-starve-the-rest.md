@@ -4,10 +4,10 @@
 
 **Cause.** They shared one list, and took their turns until they expired, though the real chain had them.
 
-**Fix.** They have a list of their own, which gets only the places that are left and is the first to be forgotten. A client's retry moves a transfer out of it.
+**Fix.** They have a list of their own, which is sure of only a quarter of the places that the node's own clients leave, and is the first to be forgotten. A client's retry moves a transfer out of it.
 
 **Test.** `TestWhatADepartedPeerRelayedTakesNoTurnFromOtherTransfers` in `txgossip`.
 
-**Cost.** While its clients and neighbours fill every list, a legacy node offers none of a departed peer's.
+**Cost.** Beside a crowd of neighbours' transfers, a departed peer's go round at 256 a second, or 64 if its clients fill their share too.
 
-**Tried against it.** Nothing yet.
+**Tried against it.** Its tester, on real processes. At first that list had no share of its own, and 8,000 neighbours' transfers that were long final kept it out until 20 payments had expired (`TestWhatADepartedPeerRelayedIsOfferedBesideAnyCrowd`).

@@ -28,6 +28,8 @@ const (
 	buriedMax = 1 << 17
 	// ownOffersMax leaves a quarter of a list for the transfers of legacy neighbours, who may have no other way out.
 	ownOffersMax = 3 * idsMax / 4
+	// relayedShareInverse keeps a quarter of the rest for what departed peers had relayed. They get more only if it is free.
+	relayedShareInverse = 4
 	// A transfer is offered at once, and then every buriedDelayMs. That does not grow, since in a row of payments that fund
 	// each other only one passes with each offer. It is over wantLasts, or the peer would sit on the list.
 	buriedDelayMs = 4000
@@ -62,7 +64,7 @@ type shadow struct {
 	handedOff []p2p.PeerID
 	sources   *simplelru.LRU[uint64, source]
 	byID      map[wire.Hash]*buried
-	// Each list is oldest first. The real chain has nearly all that departed peers had relayed, so those get only what the rest leave.
+	// Each list is oldest first. The real chain has nearly all that departed peers had relayed, so those are kept apart.
 	own, others, relayed []*buried
 	// overflowed and departed say that a transfer has been forgotten, and that a peer has left handedOff, since each was last taken.
 	overflowed, departed bool
@@ -194,9 +196,10 @@ func (s *shadow) takeDue(nowMs uint64) (ids []wire.Hash) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	due := newestAndLongestDue(s.own, nowMs, ownOffersMax)
-	for _, list := range [][]*buried{s.others, s.relayed} {
-		due = append(due, newestAndLongestDue(list, nowMs, idsMax-len(due))...)
-	}
+	left := idsMax - len(due)
+	kept := len(newestAndLongestDue(s.relayed, nowMs, left/relayedShareInverse))
+	due = append(due, newestAndLongestDue(s.others, nowMs, left-kept)...)
+	due = append(due, newestAndLongestDue(s.relayed, nowMs, idsMax-len(due))...)
 	for _, b := range due {
 		b.dueMs = nowMs + buriedDelayMs
 		ids = append(ids, b.id)

@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -418,21 +419,10 @@ func TestALegacyNodePassesOnWhatAnUpgradedPeerRelayedOnceThatHasGone(t *testing.
 
 // The real chain has nearly all that a departed peer had relayed, and none of what a neighbour or a client sent.
 func TestWhatADepartedPeerRelayedTakesNoTurnFromOtherTransfers(t *testing.T) {
-	s, next := newShadow(), uint64(0)
-	bury := func(relayed bool) *buried {
-		next++
-		b := &buried{encoded: binary.BigEndian.AppendUint64(nil, next)}
-		if copy(b.id[:], b.encoded); relayed {
-			s.setHandedOff([]p2p.PeerID{"gone"})
-			s.noteRelayed("gone", b.encoded)
-			s.setHandedOff(nil)
-		}
-		s.bury(b)
-		return b
-	}
-	neighbours, retried := bury(false), bury(true)
-	for range 30 * idsMax {
-		bury(true)
+	s := newShadow()
+	neighbours, retried := buryOne(s, 0, false), buryOne(s, 1, true)
+	for number := range uint64(30 * idsMax) {
+		buryOne(s, 2+number, true)
 	}
 	s.bury(&buried{id: retried.id, encoded: retried.encoded, resent: true})
 	for turn := range uint64(3) {
@@ -441,4 +431,50 @@ func TestWhatADepartedPeerRelayedTakesNoTurnFromOtherTransfers(t *testing.T) {
 			t.Errorf("turn %d, of %d ids, has the neighbour's: %t, and the client's: %t", turn, len(ids), slices.Contains(ids, neighbours.id), slices.Contains(ids, retried.id))
 		}
 	}
+}
+
+// buryOne buries a neighbour's transfer, or one that a peer which has gone had relayed.
+func buryOne(s *shadow, number uint64, relayed bool) *buried {
+	b := &buried{encoded: binary.BigEndian.AppendUint64(nil, number)}
+	if copy(b.id[:], b.encoded); relayed {
+		s.setHandedOff([]p2p.PeerID{"gone"})
+		s.noteRelayed("gone", b.encoded)
+		s.setHandedOff(nil)
+	}
+	s.bury(b)
+	return b
+}
+
+// The neighbours' transfers may all be final long since, which a legacy node cannot know.
+func TestWhatADepartedPeerRelayedIsOfferedBesideAnyCrowd(t *testing.T) {
+	s := newShadow()
+	for number := range uint64(30 * idsMax) {
+		buryOne(s, number, false)
+	}
+	if relayed := buryOne(s, 1<<40, true); !slices.Contains(s.takeDue(0), relayed.id) {
+		t.Error("it is not offered")
+	}
+}
+
+func TestKnownIssueALegacyNodeCannotOfferAVastCrowdWithinItsLife(t *testing.T) {
+	const lifeSeconds = 60
+	unoffered := func(count uint64) error {
+		s, offered := newShadow(), map[wire.Hash]bool{}
+		for number := range count {
+			buryOne(s, number, false)
+		}
+		for second := range uint64(lifeSeconds) {
+			for _, id := range s.takeDue(second * 1000) {
+				offered[id] = true
+			}
+		}
+		if uint64(len(offered)) < count {
+			return fmt.Errorf("only %d of %d were offered before they expired", len(offered), count)
+		}
+		return nil
+	}
+	if err := unoffered(30_000); err != nil {
+		t.Fatalf("control: %v", err)
+	}
+	knownissue.Shows(t, unoffered(70_000))
 }
