@@ -50,10 +50,17 @@ func Run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 	if exit, ok := errors.AsType[exitError](err); ok {
 		return exit.code
 	}
-	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EIO) {
+	if isDiskFault(err) {
 		return process.DiskFaultCode()
 	}
 	return exitFailed
+}
+
+// isDiskFault includes what a file system answers once it has found damage.
+func isDiskFault(err error) bool {
+	const needsCleaning = syscall.Errno(117) // EUCLEAN, which only Linux has.
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EIO) ||
+		errors.Is(err, syscall.EROFS) || errors.Is(err, needsCleaning)
 }
 
 func rootCommand() *cobra.Command {

@@ -10,4 +10,4 @@
 
 **Cost.** On a disk that is already full at the start, the command now keeps trying, and logs the remedy each time, where it used to end. A store that is refused as it is opened, as corrupt or for its permissions, still ends it.
 
-**Tried against it.** The tester's case again, on real processes.
+**Tried against it.** The tester's case again, on real processes. The tester of the fix then failed the signing record's write with `EROFS` and `EUCLEAN`, which still ended the command. Those count as disk faults too.
