@@ -8,6 +8,6 @@
 
 **Test.** `TestANodeThatAwaitsItsCheckpointsBlockShowsPeersWhatFinalizedIt` in the consensus layer's `catchup`.
 
-**Cost.** The node can check that signature only if its own chain is in that era. Otherwise, if the file is damaged there, or is of another chain, a peer that is still in the era that it closes bans the node for ten minutes.
+**Cost.** The node cannot check that signature, so peers do not ban for a false one. Any peer can thus have one signature checked for each of its four statuses a second, and stay.
 
-**Tried against it.** Its tester gave a node another network's checkpoint, on real processes, and every peer banned it. It now shows none that it can tell is false, and its hint names the ban.
+**Tried against it.** Two testers, on real processes. At first a damaged file, or another network's, got the node banned for ten minutes by every peer in that era (`TestANodeIsNotBannedForADamagedSignatureInTheCheckpointThatItAwaits`).

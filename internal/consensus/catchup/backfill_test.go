@@ -178,11 +178,6 @@ func TestEraProofsThatDoNotLeadToTheCheckpointAreNotKept(t *testing.T) {
 
 // Only the node that gave the checkpoint saw its era close. The peer has the boundary, and nothing that makes it final.
 func TestANodeThatAwaitsItsCheckpointsBlockShowsPeersWhatFinalizedIt(t *testing.T) {
-	t.Run("sound", func(t *testing.T) { showAwaited(t, 0) })
-	t.Run("but not one that it can tell is false", func(t *testing.T) { showAwaited(t, 1) })
-}
-
-func showAwaited(t *testing.T, damage byte) {
 	p2ptest.Bubble(t, func(t *testing.T) {
 		w := newWorld(t)
 		chain := w.chain()
@@ -190,20 +185,38 @@ func showAwaited(t *testing.T, damage byte) {
 			chain.GrowFinal(1)
 		}
 		trusted := w.trust(chain, 0)
-		trusted.Closing.Finalization.Signature[0] ^= damage
-		var heard, shown atomic.Bool
+		var shown atomic.Bool
 		host, behind := p2ptest.New(t, p2ptest.Config()), &server{Chain: w.chain()}
 		peers.New(peers.Config{Host: host, Store: behind.Store, Chain: behind, Vouches: func() bool { return true },
 			OnStatus: func(_ p2p.PeerID, status *peers.Status) {
 				shown.Store(slices.ContainsFunc(status.Certificates, func(v beacon.Vote) bool {
 					return reflect.DeepEqual(v, trusted.Closing.Finalization)
 				}))
-				heard.Store(true)
 			}})
 		p2ptest.Start(t, host.Run)
 		w.joinAs(p2ptest.Config(host), consensustest.NewStore(t), trusted)
-		if p2ptest.Await(t, "its peer has its status", heard.Load); shown.Load() != (damage == 0) {
-			t.Errorf("its peer has been shown the closing finalization: %t", shown.Load())
-		}
+		p2ptest.Await(t, "its peer has been shown the closing finalization", shown.Load)
 	})
+}
+
+func TestANodeIsNotBannedForADamagedSignatureInTheCheckpointThatItAwaits(t *testing.T) {
+	for name, damage := range map[string]byte{"control": 0, "damaged": 1} {
+		t.Run(name, func(t *testing.T) {
+			p2ptest.Bubble(t, func(t *testing.T) {
+				w := newWorld(t)
+				chain := w.chain()
+				for chain.Parent = nil; len(chain.Store.Eras(0, 1)) == 0; {
+					chain.GrowFinal(1)
+				}
+				trusted := w.trust(chain, 0)
+				trusted.Closing.Finalization.Signature[0] ^= damage
+				behind := w.join(consensustest.NewStore(t), nil)
+				waiting := w.joinAs(p2ptest.Config(behind.host), consensustest.NewStore(t), trusted)
+				p2ptest.Await(t, "they have met", func() bool { return behind.host.Connected(waiting.host.ID()) || behind.host.Banned(waiting.host.ID()) })
+				if time.Sleep(3 * time.Second); behind.host.Banned(waiting.host.ID()) {
+					t.Error("it was banned for what it could not check")
+				}
+			})
+		})
+	}
 }

@@ -66,9 +66,6 @@ type Syncer struct {
 	erasVerified atomic.Uint64
 	// conflict is an era whose set has been shown to have finalized two histories, or nil.
 	conflict atomic.Pointer[beacon.Era]
-	// awaitedFalse says that the signature in the checkpoint is known to be false.
-	awaitedFalse   bool
-	awaitedChecked sync.Once
 	// life is the context of Run, and warned belongs to its goroutine.
 	life   context.Context
 	warned bool
@@ -281,8 +278,13 @@ func (s *Syncer) takeCertificates(ctx context.Context) {
 	for _, c := range unread {
 		for i := range c.Status.Certificates {
 			certificate := &c.Status.Certificates[i]
-			if isNews(s.config.Driver.View(), certificate.Statement) {
-				s.blame(c.Peer, s.config.Driver.Certified(ctx, certificate))
+			if !isNews(s.config.Driver.View(), certificate.Statement) {
+				continue
+			}
+			// A peer that awaits its checkpoint's block shows that finalization last, and cannot have checked it.
+			hearsay := !c.Status.Vouches && i == len(c.Status.Certificates)-1 && certificate.Statement.Kind == beacon.Finalize
+			if err := s.config.Driver.Certified(ctx, certificate); !hearsay {
+				s.blame(c.Peer, err)
 			}
 		}
 	}

@@ -72,13 +72,7 @@ func (s *Syncer) awaited() *beacon.Vote {
 	if !s.needsTrustedCheckpoint() {
 		return nil
 	}
-	// They would ban us for a false one, but we can tell only if we are in its era.
-	committee, closing := s.config.Driver.View().Verifier.Newest(), &s.config.Trusted.Closing
-	s.awaitedChecked.Do(func() { s.awaitedFalse = committee.Era == closing.Era() && s.checkFinality(committee, closing) != nil })
-	if s.awaitedFalse {
-		return nil
-	}
-	return &closing.Finalization
+	return &s.config.Trusted.Closing.Finalization
 }
 
 // Obstacle says, with the remedy, why the chain cannot restart from a checkpoint. It is usually empty.
@@ -93,8 +87,7 @@ func (s *Syncer) Obstacle() string {
 	}
 	// A node cannot tell a foreign checkpoint from peers that all lie or lag.
 	return fmt.Sprintf("no peer has proved a block that follows from the trusted validators of era %d; if this lasts, "+
-		"consensus.checkpoint may be of another chain: fetch it again from a node of this network, and restart "+
-		"(peers may then refuse this node for ten minutes)",
+		"consensus.checkpoint may be of another chain: fetch it again from a node of this network, and restart",
 		s.config.Trusted.Era)
 }
 
