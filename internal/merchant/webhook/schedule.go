@@ -38,7 +38,7 @@ func (a *account) turn() *endpoint {
 		return e
 	}
 	if e.retries == nil {
-		e.retries = &endpoint{server: e.server, failing: true}
+		e.retries = &endpoint{server: e.server, failing: true, of: e}
 	}
 	return e.retries
 }
@@ -48,6 +48,7 @@ type endpoint struct {
 	url        string
 	server     *server
 	retries    *endpoint // Nil until an attempt has failed.
+	of         *endpoint // The one whose retries these are, if any.
 	line       []*account
 	attempts   int
 	failing    bool
@@ -56,7 +57,8 @@ type endpoint struct {
 }
 
 func (e *endpoint) wantsPlace() bool {
-	return len(e.line) > 0 && (e.attempts == 0 || !e.failing && e.attempts < endpointAttemptsMax)
+	works := !e.failing || e.of != nil && !e.of.failing
+	return len(e.line) > 0 && (e.attempts == 0 || works && e.attempts < endpointAttemptsMax)
 }
 
 // A server may have a URL for each account, and hang at all of them. So it gets a place only while it holds fewer
@@ -165,6 +167,7 @@ func (s *schedule) finish(r result) {
 			s.line(a)
 		}
 	}
-	s.list(e)
-	s.list(a.endpoint)
+	if s.list(a.endpoint); a.endpoint.retries != nil {
+		s.list(a.endpoint.retries)
+	}
 }

@@ -89,3 +89,32 @@ func TestAURLThatHasTakenARetryDoesNotWaitBehindDeadOnes(t *testing.T) {
 		t.Error("it waits for a dead URL's attempt to time out")
 	}
 }
+
+func TestRetriesAtAURLThatWorksDoNotGoOneByOne(t *testing.T) {
+	for works, want := range map[bool]int{false: 1, true: endpointAttemptsMax} {
+		var s schedule
+		shared := &endpoint{server: new(server)}
+		try := func(a *account, refusal error) {
+			s.line(a)
+			s.finish(result{account: s.start(), refusal: refusal})
+		}
+		hung := make([]*account, 24)
+		for i := range hung {
+			hung[i] = &account{endpoint: shared}
+			try(hung[i], io.EOF)
+		}
+		for _, a := range hung {
+			s.line(a)
+		}
+		s.start()
+		if works {
+			try(&account{endpoint: shared}, nil)
+		}
+		started := 1
+		for ; s.start() != nil; started++ {
+		}
+		if started != want {
+			t.Errorf("%d retries are under way at a URL that works: %t", started, works)
+		}
+	}
+}
