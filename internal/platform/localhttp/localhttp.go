@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"runtime/debug"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/net/netutil"
@@ -68,10 +69,12 @@ func refuseWebPages(address string, handler http.Handler) http.Handler {
 func serve(ctx context.Context, listener net.Listener, server *http.Server) error {
 	server.ReadHeaderTimeout = headerTimeout
 	server.BaseContext = func(net.Listener) context.Context { return ctx }
+	defer awaitCalls(server)()
 	failed := make(chan error, 1)
 	go func() { failed <- server.Serve(listener) }()
 	select {
 	case err := <-failed:
+		_ = server.Close() // That ends the calls' contexts, as ctx does below.
 		return fmt.Errorf("serve on %s: %w", listener.Addr(), err)
 	case <-ctx.Done():
 	}
@@ -81,4 +84,31 @@ func serve(ctx context.Context, listener net.Listener, server *http.Server) erro
 		return server.Close()
 	}
 	return nil
+}
+
+// awaitCalls returns a function that refuses further calls, and waits for those under way. To close a server does not,
+// and one that reads a stalled disk heeds no context.
+func awaitCalls(server *http.Server) (wait func()) {
+	var mu sync.Mutex // Guards stopped.
+	var stopped bool
+	var calls sync.WaitGroup
+	handler := server.Handler
+	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		mu.Lock()
+		if stopped {
+			mu.Unlock()
+			http.Error(w, "this process is stopping", http.StatusServiceUnavailable)
+			return
+		}
+		calls.Add(1)
+		mu.Unlock()
+		defer calls.Done()
+		handler.ServeHTTP(w, r)
+	})
+	return func() {
+		mu.Lock()
+		stopped = true
+		mu.Unlock()
+		calls.Wait()
+	}
 }
