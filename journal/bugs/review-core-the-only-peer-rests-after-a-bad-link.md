@@ -10,7 +10,8 @@ Long rests kept little from liars: claims take turns whatever their rests, and a
 
 **Test.** `TestAPeerRestsForEightSlotsAtMost` and `TestALiarDoesNotKeepTheOnlyHonestPeerResting`.
 
-**Cost.** A peer that always fails can lead a pursuit after each 8 slots, where it had been 128. So an honest claim more often waits out a liar's turn, which is 45 s at most.
+**Cost.** A peer that always fails can lead a pursuit after each 8 slots, where it had been 128. So an honest claim more often waits out a turn of every chosen liar, which is up to 45 s for each.
+With three silent ones, finality still took 99 to 138 s to return. Before this fix it took 62 s in one run, and over 200 s in another. [That is partly mended](review-core-silent-liars-lengthen-each-others-turns.md).
 Two chosen liars can take turns ahead of an honest caller, until their third failures have them dismissed, or it stands in as a chosen peer.
 
-**Tried against it.** The tester's script with slots of 500 ms: finality came back in 4 to 7 s, in four runs. The slow tests of catch-up, with their liars and drippers, pass unchanged. No new attacker was played on whole nodes.
+**Tried against it.** The tester's script with slots of 500 ms: finality came back in 4 to 7 s, in four runs. The slow tests of catch-up, with their liars and drippers, pass unchanged. A tester then played silent liars on real processes, and found the cost above.

@@ -105,12 +105,18 @@ func (p *Planner) Orders(pull *Pull) []Order {
 // sources lists whom to ask for the next range: two of those that must have the lead's blocks at those
 // heights, then the lead, then anyone with blocks that high, in case the lead is only stalling. But a peer whose head we
 // hold has nothing to add, and after a cut it would answer with our own chain.
+//
+// Where they are asked in turn, each silent one costs a whole timeout. So a chosen peer that has failed, and not
+// succeeded since, waits for its own turn to lead. A caller does not, since chosen liars can keep that turn from it.
 func (p *Planner) sources(pull *Pull, count uint64) (order []p2p.PeerID) {
 	if pull.LeadOnly {
 		return listAfter(nil, &pull.lead)
 	}
 	from := pull.unordered
 	able := p.pick(func(c *Claim) bool {
+		if pull.inFlight == 1 && isChosen(c) && p.rests.Contains(c.origin) {
+			return false
+		}
 		return p.able(c) && c.Status.OldestHeight <= from && from <= c.Status.HeadHeight &&
 			!slices.Contains(pull.shunned, c.Peer) && !p.config.Stored(c.Status.Head)
 	})
