@@ -65,8 +65,6 @@ Each fix then went to a new tester for half an hour, on real processes again. Ea
 Three fixes were undone because what they opened was worse: [a wait for a twin's second vote](bugs/review-keys-a-twin-that-was-heard-once.md), [passing over a liar's blocks](bugs/review-merchant-a-feed-skips-what-its-nodes-hold.md),
 and [a mark for the launch](bugs/review-heads-a-blackout-across-the-launch.md). So was [a longer wait for the deepest rivals](bugs/ledger-a-long-cut-waits-after-its-fetch.md), which slowed an honest cut.
 
-**No tester has tried** the mends of the last three rows, those to the mempool's row but for the retry, or the last two to the libraries.
-
 **Seen, and not traced or not tried:**
 - After a busy cut across the handoff, the wait for the first rollback varied from 57 to 102 s.
 - Moving a key between two hosts that had voted in a stalled round delayed finality by 10 s.
@@ -84,9 +82,32 @@ and [a mark for the launch](bugs/review-heads-a-blackout-across-the-launch.md). 
 | The SDK's test of pruned blocks, which bore one stall | Restored | No stall. It is told one thing, which is what was passed over |
 | `TestAnEmptyNodeStartsFromATrustedCheckpointAndNeverFromAnotherChains` | Restored | That the node had to go back for the checkpoint's proof. A mutant that walks there from genesis fails it again |
 | `TestANodeThatStartedFromACheckpointComesToHoldEveryEraProof` | Follows [a recorded rule](bugs/promises-a-damaged-checkpoint.md) | Beside it, `TestTheProofThatTheOperatorGaveIsKeptOnceItCanBeChecked`: the file's proof is not held before it can be checked, and is held afterwards though no peer has it |
-| The core's two walks, which allowed 150 slots | Follow [a recorded rule](bugs/review-core-fetches-by-hash-starve-the-catch-up.md) | Rule 15's pace to the slot, which is 118 and 116. That is over 96 s: only ranges bring so long a gap in time |
-| P35, in the check from outside | Bounded again | In `stranded`, the minimum at every node that has no backlog yet, and from 64 s after the healing whatever is left. Everywhere, at most a step above what 512 transfers have offered |
+| The core's two walks, which allowed 150 slots | Follow [a recorded rule](bugs/review-core-fetches-by-hash-starve-the-catch-up.md) | Rule 15's pace, which is exactly 118 slots in one and at most 116 in the other. That is over 96 s: only ranges bring so long a gap in time |
+| P35, in the check from outside | Bounded again, but looser than the promise | In `stranded`, the minimum at every node that has no backlog yet, and from 64 s after the healing whatever is left. Everywhere, at most a step above what 512 transfers have offered since the run began. `flood` never requires a return to the minimum |
 | That check's rule about a third | Still looser, since the old one raised [a false alarm](bugs/checks-a-false-alarm-beside-a-small-neighbour.md) | The same. A note beside P39 now says so |
 | The audit's `busyHasACause` | Tighter. Still looser than at first, since the API lets any call give up after a second | The common calls must stand still for half a second of the rarer one's wait. Any overlap had been enough |
 | The audit's late refusal in a batch's stream | Follows [a recorded rule](../docs/api.md) | The refusal itself must arrive after the wait is over. Only the stream's end had been timed |
-| The lab's node on the old rules that ends `syncing` | Follows [a recorded rule](../docs/handoff.md#head-or-syncing) | A handoff, and the cause `plan` or `mining`. To be in touch had been enough |
+| The lab's node on the old rules that ends `syncing` | Follows [a recorded rule](../docs/handoff.md#head-or-syncing) | A handoff, and the cause `plan` or `mining` unless it serves again. To be in touch had been enough |
+
+## The last testers
+
+Three new testers had the brief, the promises and the known bugs, and a fourth had the mends that nobody had run. They found 15 bugs on real processes. None saw a fork, a final block reverted, or a transfer paid twice by the chain.
+
+| Tester | Finds | The worst |
+|---|---|---|
+| The core | 2 | [A halt for good](bugs/core-a-wipe-at-the-end-of-an-era.md), after a wipe at the end of an era |
+| Clients | 5 | One lost connection stopped webhooks for a quarter of an hour. A mined payroll stopped at 8,000 |
+| The operator's tools | 6 | A disk that was full for a moment hung the engine for good |
+| The earlier mends | 2 | A false `history_unavailable` |
+
+All were mended, but for part of [one](bugs/operator-a-trusted-snapshot-past-the-end.md). Each fix then went to a new tester, and so did the mends of what those found.
+
+| Fixes to | Mended | Of those, opened by a fix | Left as known issues |
+|---|---|---|---|
+| Orphans, expiries and a legacy node's offers | A departed peer's transfers starved the rest. A late orphan's expiry was forgotten | Both | A vast crowd at a legacy node |
+| The end of an era, and the list of validators | **[An honest validator signed a slashable pair](bugs/core-here-in-an-era-that-is-over.md).** The halt remained under a checkpoint. The list was stale after a pause | None | |
+| Era proofs, deposits and a feed's `now` | A miner's slow clock made a feed skip a payment | That one | A deposit on a losing branch |
+| Rests, ranges and gossip | Silent liars each had a long turn | None | Liars that drip |
+| The clients | A recovered URL waited behind dead ones. Retries went one by one. A vast payroll spun | All | |
+| Disk faults and the commands | Two more errors ended the node. A stop on a stalled disk panicked | None | |
+| The mends above | A departed peer's transfers were starved in turn. A damaged checkpoint got its node banned | Both | |

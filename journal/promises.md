@@ -35,7 +35,9 @@ That is sound, and as strict: the same receipts, the same forgery and the same r
 | | P11, P14, P15 and P40 in `absences`, in two steps | The node's fault, and known: a miner that was away for under 12 block times. [Fixed](bugs/review-heads-returner-mines-its-own-head.md) after this commit |
 | [14](../docs/runs/promises/14-66f0cc8.txt) | P20 and P62 in `clocks` | That known issue alone. But on the same commit, testers' own scripts broke many promises that held here: see [what they found](attacking-the-fixes.md#testers-on-real-processes) |
 | [15](../docs/runs/promises/15-09dd151.txt) | P20 and P62 in `clocks` | That known issue alone. `stranded` left no transfer behind |
-| [16](../docs/runs/promises/16-1d6aa08.txt) | P20 and P62 in `clocks` | That known issue alone. It came after the last change to the node |
+| [16](../docs/runs/promises/16-1d6aa08.txt) | P20 and P62 in `clocks` | That known issue alone |
+| [16b](../docs/runs/promises/16b-35899f1.txt) | P20 and P62 in `clocks`, and P15 in `B1` | A tester's run, without the shop. The one node that had seen block 35 finalized lost its disks. Another then started on its own sound ones, and for 2 s called 34 its finalized block, under a head that held 35. That finalization was by then nowhere, and P15 speaks of a store that is old or empty, so the rule asked for more than the promise. It is unchanged. The same tester's own scripts broke five promises that held here |
+| [17](../docs/runs/promises/17-684615d.txt) | P20 and P62 in `clocks` | That known issue alone |
 
 ## Eleven more scenarios
 

@@ -9,11 +9,16 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [Blocks that were voted for were deleted once the round had ended](bounds-B1-voted-blocks-deleted-after-the-round.md)
 - [Pending transition blocks kept the engine from a real one](bounds-B2-pending-blocks-starve-a-real-one.md)
 - [Made-up terminal blocks pushed out the notarized one](bounds-B3-made-up-terminal-blocks.md)
+- [The halt at an era's end remained if the wiped node was given that era's checkpoint](catchup-a-checkpoint-that-no-peer-has-reached.md)
 - [A notarized block that nobody has](core-C1-a-notarized-block-that-nobody-has.md)
 - [Rival notarizations pushed out the one that gave the position](core-C1b-rival-notarizations.md)
 - [Catching up from one honest peer took hours](core-C2-busy-ends-a-pursuit.md)
+- [The chain halted for good if the one node that saw an era close lost its consensus store](core-a-wipe-at-the-end-of-an-era.md)
+- [A wiped node said `here` in a round long over, and a validator with no record then signed a slashable pair](core-here-in-an-era-that-is-over.md)
+- [A peer that held a path, but was two blocks behind, counted as lacking it](history-a-peer-that-is-behind-counted-as-a-no.md)
 - [A long cut across the threshold held finality for minutes after it healed (partly open)](ledger-a-long-cut-waits-after-its-fetch.md)
 - [SIGTERM did not end the check of a beacon genesis](ledger-a-stop-waits-for-the-check-of-a-genesis.md)
+- [A busy cut of five minutes could take over three epochs to fetch (partly open)](review-core-a-cut-of-five-minutes-came-near-three-epochs.md)
 - [A proposer could draw votes without limit, and have honest nodes ban each other](review-core-a-flood-of-notarizes.md)
 - [A machine that is put back after a shared fast clock takes itself for a twin (open)](review-core-a-machine-put-back-after-a-fast-clock.md)
 - [An overlong era counts as 4,096 slots (no bug)](review-core-an-overlong-era-counts-as-4096-slots.md)
@@ -35,8 +40,9 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [Invalid chains kept each side of a healed cut from the other's chain](review-core-suspects-on-both-sides-of-a-cut.md)
 - [Three more ways to keep an engine from the chain that matters](review-core-the-engine-is-kept-from-the-chain-that-matters.md)
 - [With the rarer seed, the last validator was never relieved](review-core-the-last-validator-is-never-relieved.md)
-- [After a bad link was mended, the only peer that had the chain was still rested (partly open)](review-core-the-only-peer-rests-after-a-bad-link.md)
+- [After a bad link was mended, the only peer that had the chain was still rested](review-core-the-only-peer-rests-after-a-bad-link.md)
 - [Two proposers shared one duty's places in the inbox](review-core-two-proposers-share-a-dutys-places.md)
+- [After a busy cut across the handoff, an engine undid its chain again and again](review-pool-abandoned-builds-undo-the-chain.md)
 - [A blackout took a block that the network file names](review-stalls-a-blackout-takes-the-named-block.md)
 - [A megabyte of false evidence was relayed](signed-S1-a-megabyte-of-false-evidence.md)
 - [A run of hostile rounds passed 96 s in every era](turns-K3-a-run-of-hostile-rounds.md)
@@ -44,6 +50,7 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [Forks kept a backup from ever falling due](turns-T2-forks-keep-a-backup-from-falling-due.md)
 - [Junk hid the filler that settles a round](turns-T3-junk-hides-a-filler.md)
 - [An invalid block escaped its verdict](turns-T4-an-invalid-block-escapes-its-verdict.md)
+- [When an upgraded peer left a legacy node, its transfers starved a neighbour's](txgossip-a-departed-peers-transfers-starve-the-rest.md)
 
 ## Heads
 - [The checkers could not see some stale heads](heads-E9-checker-blind-in-a-stall.md)
@@ -115,11 +122,13 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [A peer that had read slowly waited behind peers that do not read](review-engine-slow-readers-wait-behind-idle-ones.md)
 - [Three peers that dripped their answers held a fetch for six minutes](review-engine-three-drippers-hold-a-fetch.md)
 - [A legacy node lost a transfer that it had mined before the real chain would take it](review-gossip-a-shadow-block-buries-a-transfer.md)
+- [A few transfers that nobody could fund held up all of a legacy miner's offers](review-gossip-a-waiting-offer-holds-up-the-next.md)
 - [A liar could have a node on a narrow line ask its honest peer for too much every time](review-net-a-liar-widens-a-pursuit.md)
 - [A replayed closing finalization kept a node from voting](review-net-a-replayed-closing-finalization.md)
 - [After the remedy for another beacon genesis, a validator stayed banned for ten minutes](review-net-banned-after-another-genesis.md)
 - [Callers could keep an overdue block from being asked for](review-net-callers-keep-a-block-from-being-asked-for.md)
 - [Liars' deep offers cost a long walk at each attempt](review-net-deep-offers-cost-a-walk-each-time.md)
+- [Gossip to a peer could stop for as long as the two stayed connected](review-net-gossip-stops-to-a-connected-peer.md)
 - [Three peers that fill a narrow line with junk hold a fetch for minutes (open)](review-net-junk-fills-a-narrow-line.md)
 - [Many subnets can have an honest caller's connection dropped](review-net-many-subnets-shed-an-honest-caller.md)
 - [One subnet could deny a fetch of over half a day](review-net-one-subnet-leads-a-fetch-to-aging-snapshots.md)
@@ -137,9 +146,21 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [Webhooks ran on an empty file of accounts](disks-8-empty-file-of-accounts.md)
 - [receipt checkpoint replaced any file, a key included](disks-9-checkpoint-replaces-a-key.md)
 - [`node backup` could wait for ever, or keep an engine from starting](operator-a-backup-hangs-or-holds-the-engine-down.md)
+- [`network sign` called a change of signers ready before the old signers had signed](operator-a-change-of-signers-is-called-signed.md)
+- [A full disk made a part panic with no remedy in its log, or hang for good](operator-a-full-disk-panics-in-the-log.md)
+- [A new password could not come through a pipe](operator-a-password-pipe-is-read-twice.md)
+- [A list setting that was given twice kept only the last](operator-a-repeated-list-flag-is-dropped.md)
+- [A stop while the disk stalled made the engine panic](operator-a-stop-while-the-disk-stalls.md)
+- [A stopped node was told for ever to install a change of signers first](operator-a-stopped-node-and-new-signers.md)
+- [A node whose trusted snapshot was past the end of mining got a remedy that nobody could follow (partly open)](operator-a-trusted-snapshot-past-the-end.md)
 - [An archive that had missed a pruned gap stayed syncing for good](operator-an-archive-never-finds-another.md)
+- [A disk fault in the first 30 s ended `larchmont node` for good](operator-an-early-disk-fault-ends-the-node.md)
 - [An interrupted `validator export` took the keys out all the same](operator-an-interrupted-export-takes-the-keys.md)
+- [A key that was unreadable for one run lost its scores](operator-an-unreadable-key-loses-its-scores.md)
+- [Three commands left root's files in another user's home](operator-roots-files-in-the-home.md)
+- [Two `validator deposit` commands at once both paid](operator-two-deposits-at-once.md)
 - [One `network install` could undo another](operator-two-installs-at-once.md)
+- [A backup leaves out the checkpoint, and a running store that lacks a file gives none (no bug)](operator-two-things-that-a-backup-will-not-hold.md)
 - [A snapshot gave back only 100,000 orphans, whatever room the mempool had](review-chain-a-snapshot-gives-back-too-few-orphans.md)
 - [A backup of a running engine could succeed, and not open](review-disks-a-backup-that-does-not-open.md)
 - [`keys encrypt` left a key in the clear if it was named by a link](review-disks-a-key-behind-a-link-stays-plain.md)
@@ -181,13 +202,30 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [After a snapshot, paid transfers clogged the mempool](api-API-7-paid-transfers-clog.md)
 - [Bids whose money a reorg took away kept others out of blocks](api-bids-whose-money-was-undone.md)
 - [A block's fees could sum past 2^64](api-fees-of-a-block-overflow.md)
+- [After a pause, the validators were listed for 10 s as they had been before it](api-validators-as-before-a-pause.md)
+- [A node that had just caught up listed the validators as they were at its start](api-validators-as-of-the-start.md)
 - [On the old rules, one named node that was down blocked every payment](clients-1-a-node-that-is-down-blocks-legacy-nodes.md)
 - [A shop that was opened before the beacon genesis never heard of a payment](clients-2-an-early-network-file-hears-of-no-payment.md)
 - [Two weeks after the beacon genesis, a merchant who paid daily could no longer pay](clients-3-no-use-renewed-a-checkpoint-before-the-handoff.md)
 - [A feed that was two minutes behind never moved again on a line of 1 Mbit/s](clients-4-a-feed-on-a-slow-line.md)
 - [`SettleAll` delivered no transfer of a payroll on an ordinary uplink](clients-5-a-payroll-on-a-slow-line.md)
+- [The Go client could send a payment once more after its caller had given up](clients-a-call-begins-after-its-caller-gave-up.md)
+- [With https, one silent loss of connections stopped webhooks and a Go client for a quarter of an hour](clients-a-dead-http2-connection-is-used-again.md)
+- [One account whose handler hung delayed the others at its URL, at every retry](clients-a-hung-account-delays-its-url.md)
+- [An https endpoint that never answered the handshake cost a socket at each attempt, until `webhooks` exited](clients-a-hung-handshake-leaks-sockets.md)
+- [Before the handoff, `SettleAll` never sent anything past its first 8,000 transfers](clients-a-mined-payroll-stops-at-8000.md)
+- [A miner's slow clock made a feed's `now` too late](clients-a-miners-slow-clock-made-now-too-late.md)
+- [`webhooks --from now` exited at the handoff if it had taken up the new network file](clients-a-new-network-file-forgets-now.md)
+- [`Client.Receipt` on a client that trusts its nodes killed the process](clients-a-receipt-with-no-verifier-crashes.md)
+- [A proved statement that ended before the first block dated its closing row 1970](clients-a-statement-closes-in-1970.md)
+- [A webhook URL that had recovered still waited behind dead ones](clients-a-url-that-recovered-still-counted-as-failing.md)
+- [Before the handoff, a very large payroll made Go's `SettleAll` spin](clients-a-vast-mined-payroll-spins.md)
+- [A webhook's retry could come over five minutes after its last attempt](clients-retries-at-a-working-url-went-one-by-one.md)
 - [After a garbage collection, nothing ended a dripping answer in the SDK](clients-sdk-a-collection-loses-the-timeout.md)
+- [On a network over two weeks old, the example shop took payments and never shipped](clients-the-shop-ignores-the-checkpoint.md)
+- [An orphan that had entered late was unknown for good if it expired while the node was off](mempool-a-late-orphans-expiry-was-forgotten.md)
 - [A restart made old transfers expire again, and so forgot newer expiries](mempool-a-restart-repeats-old-expiries.md)
+- [After a rewrite of the journal, or an eviction, a restart forgot new expiries](mempool-a-rewrite-or-an-eviction-pushes-out-expiries.md)
 - [A restart forgot that a transfer had expired](mempool-an-expiry-is-forgotten-at-a-restart.md)
 - [A feed begun with `now` died at the handoff, and old payments lost their receipts](merchant-M1-feed-dies-at-the-handoff.md)
 - [The SDK never said where `now` was](merchant-M2-now-was-never-saved.md)
@@ -246,13 +284,15 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [Four nodes that were cut off together served their old mined head](promises-B9-four-nodes-cut-off.md)
 - [A release that refused a newer store had rewritten some of its files](promises-P74-a-refused-store-is-rewritten.md)
 - [A checkpoint with a damaged signature was served as its era's proof, for good](promises-a-damaged-checkpoint.md)
-- [A reorg loses the transfers that the mempool has no room for (open)](promises-a-reorg-larger-than-the-mempool.md)
+- [Validators who had been paid out could plant false era proofs behind a checkpoint](promises-a-false-past-behind-a-checkpoint.md)
+- [A legacy node offered the real chain only the newest 131,072 transfers of its shadow blocks](promises-a-legacy-node-forgets-older-transfers.md)
+- [A reorg lost the transfers that the mempool had no room for](promises-a-reorg-larger-than-the-mempool.md)
 - [An engine that restarted quickly was leased its old head](promises-a-restarted-engine-is-leased-its-old-head.md)
 - [A legacy node never passed on a client's retry that an upgraded peer had relayed first (partly open)](promises-a-retry-at-a-legacy-node.md)
 - [Payments that fund each other passed through a legacy miner at one in 20 s, and expired (partly open)](promises-a-row-of-payments-through-a-legacy-node.md)
 - [An engine that restarted just after a cut served its old head](promises-an-engine-restarts-just-after-a-cut.md)
 - [A legacy node's peers fetched long-final transfers from it again and again](promises-long-final-transfers-fetched-again.md)
-- [A node that started from a checkpoint proved nothing to a merchant whose own was older (partly open)](promises-no-era-proofs-before-the-checkpoint.md)
+- [A node that started from a checkpoint proved nothing to a merchant whose own was older](promises-no-era-proofs-before-the-checkpoint.md)
 - [What exit code 2 of `receipt verify` means was unclear](promises-receipt-verify-exit-code.md)
 - [Beside a lost home, stake that had slept served its old finalized block (partly open)](promises-sleepers-beside-a-lost-home.md)
 - [`validator status` called a new deposit `unregistered`, and a validator that had left `active`](promises-validator-status-after-the-handoff.md)

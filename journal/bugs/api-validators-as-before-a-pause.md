@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tried against it.** Nothing yet.
+**Tried against it.** A new tester's run of that script gave no stale list in 96 pauses, and 20,000 calls to a sound node never met `syncing`. A report that is made just before a pause and sent after it could still be served until the next; that was not seen.

@@ -10,4 +10,4 @@
 
 **Cost.** One more list crosses the engine API each time that syncing ends.
 
-**Tried against it.** The tester's script.
+**Tried against it.** A new tester ran the script again, which passed, and found [the same after a pause](api-validators-as-before-a-pause.md).

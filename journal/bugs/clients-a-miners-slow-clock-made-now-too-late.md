@@ -10,4 +10,4 @@
 
 **Cost.** Such a feed announces the account's earlier payments too. Before the handoff, with validators in its file and only legacy nodes, `statement` still warns until its timeout, where it used to say at once that nothing is final.
 
-**Tried against it.** Nothing yet.
+**Tried against it.** A new tester ran that script again on real processes, and the SDK too. Every payment was announced. On nodes that lack block 1, a feed whose `now` falls on the last mined block may now say that history is missing; that was not run.

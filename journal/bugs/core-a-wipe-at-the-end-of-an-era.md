@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tried against it.** The tester's script. If a quorum of the new set has gone on and all of it loses its chain data, that finalization is nowhere. That is a case of [the last copy of a block](review-stalls-the-last-copy-of-a-block.md).
+**Tried against it.** A new tester ran the script again, and finality was back in 22 s. It found [that the halt remained under a checkpoint](catchup-a-checkpoint-that-no-peer-has-reached.md), and [an older hole beside it](core-here-in-an-era-that-is-over.md). If a quorum of the new set has gone on and all of it loses its chain data, that finalization is nowhere. That is a case of [the last copy of a block](review-stalls-the-last-copy-of-a-block.md).

@@ -10,4 +10,4 @@
 
 **Cost.** Such a node does not count as online until it has reached its record's era. It could cast no other vote before then.
 
-**Tried against it.** The model checker and the simulator, with its planted bugs.
+**Tried against it.** The model checker and the simulator, with its planted bugs. A new tester's four runs of the script passed, and so did its forms with imported and adopted keys, which had failed too. It looked for a halt, with up to 54% of the stake wiped or imported, and found none.

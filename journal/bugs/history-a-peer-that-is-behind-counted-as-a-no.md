@@ -10,4 +10,4 @@
 
 **Cost.** While a peer that claims the height is behind or cannot be reached, the answer is `busy` even if nobody has the path.
 
-**Tried against it.** The tester's script.
+**Tried against it.** A new tester ran the script again, and got `busy` in all three episodes. By reading, a holder on an abandoned fork gives a false path, which still counts as a no.
