@@ -263,9 +263,10 @@ func (a *Archive) subtree(at merkle.Subtree) (root wire.Hash, err error) {
 // Era returns the proof that closes an era, or nil.
 func (a *Archive) Era(era uint64) []byte { return a.read(numberKey(tableEras, era)) }
 
-// PutEra stores the proof that closes an era. It is not synced: the consensus layer sends again what is lost.
+// PutEra stores the proof that closes an era, and syncs.
 func (a *Archive) PutEra(era uint64, proof []byte) {
 	a.must(a.db.Set(numberKey(tableEras, era), proof, pebble.NoSync))
+	a.Sync()
 }
 
 // HaltedUnder returns the digest that [Archive.PutHaltedUnder] last stored, or nil.

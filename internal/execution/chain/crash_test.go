@@ -191,3 +191,17 @@ func TestAMinedHeadOutlivesAPowerCut(t *testing.T) {
 		after.Close()
 	}
 }
+
+// A consensus layer that has since started from a checkpoint cannot send it again for a while.
+func TestAnErasProofOutlivesAPowerCut(t *testing.T) {
+	net, disk := chaintest.NewNetwork(t), vfs.NewCrashableMem()
+	node, err := net.Open(disk, nil)
+	check(t, err)
+	defer node.Close()
+	node.AddEra(0, []byte{1})
+	after, err := net.Open(disk.CrashClone(vfs.CrashCloneCfg{}), nil)
+	check(t, err)
+	defer after.Close()
+	_, err = after.Era(0)
+	check(t, err)
+}
