@@ -110,4 +110,5 @@ All were mended, but for part of [one](bugs/operator-a-trusted-snapshot-past-the
 | Rests, ranges and gossip | Silent liars each had a long turn | None | Liars that drip |
 | The clients | A recovered URL waited behind dead ones. Retries went one by one. A vast payroll spun | All | |
 | Disk faults and the commands | Two more errors ended the node. A stop on a stalled disk panicked | None | |
-| The mends above | A departed peer's transfers were starved in turn. A damaged checkpoint got its node banned | Both | |
+| The mends above | A departed peer's transfers were starved in turn, by two roads. A damaged checkpoint got its node banned | All | |
+| Validators that come back with less, in 116 episodes | That ban too. `/v1/eras` went back an era | The first | |

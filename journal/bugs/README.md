@@ -35,6 +35,7 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [One detour to a deep rival bought any number of them](review-core-one-detour-bought-any-number.md)
 - [After a cut, peers on a node's own side kept the other chain away](review-core-own-side-answers-for-the-other-chain.md)
 - [The pauses between rival terminal blocks added up (partly open)](review-core-pauses-between-rivals-added-up.md)
+- [Silent liars lengthened each other's turns, and kept finality away after a bad link (partly open)](review-core-silent-liars-lengthen-each-others-turns.md)
 - [Stake moves more slowly than the documents said](review-core-stake-moves-more-slowly-than-was-said.md)
 - [Evidence that brought its own set was lost in a restart](review-core-stored-evidence-loses-its-set.md)
 - [Invalid chains kept each side of a healed cut from the other's chain](review-core-suspects-on-both-sides-of-a-cut.md)
@@ -202,6 +203,7 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [After a snapshot, paid transfers clogged the mempool](api-API-7-paid-transfers-clog.md)
 - [Bids whose money a reorg took away kept others out of blocks](api-bids-whose-money-was-undone.md)
 - [A block's fees could sum past 2^64](api-fees-of-a-block-overflow.md)
+- [After a kill at an era's end and a start from its checkpoint, `/v1/eras` went back an era](api-the-era-went-back-after-a-kill.md)
 - [After a pause, the validators were listed for 10 s as they had been before it](api-validators-as-before-a-pause.md)
 - [A node that had just caught up listed the validators as they were at its start](api-validators-as-of-the-start.md)
 - [On the old rules, one named node that was down blocked every payment](clients-1-a-node-that-is-down-blocks-legacy-nodes.md)

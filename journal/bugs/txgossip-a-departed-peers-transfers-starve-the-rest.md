@@ -10,4 +10,4 @@
 
 **Cost.** Beside a crowd of neighbours' transfers, a departed peer's go round at 256 a second, or 64 if its clients fill their share too.
 
-**Tried against it.** Its tester, on real processes. At first that list had no share of its own, and 8,000 neighbours' transfers that were long final kept it out until 20 payments had expired (`TestWhatADepartedPeerRelayedIsOfferedBesideAnyCrowd`).
+**Tried against it.** Its tester, on real processes. At first that list had no share of its own, and 8,000 neighbours' transfers that were long final kept it out until 20 payments had expired (`TestWhatADepartedPeerRelayedIsOfferedBesideAnyCrowd`). The next tester hid them behind 20,000 older ones of the same peer, so that list now goes round from its newest (`TestADepartedPeersTransfersAreOfferedNewestFirst`). That script then passed three times of three.

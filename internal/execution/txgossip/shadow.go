@@ -219,6 +219,9 @@ func newestAndLongestDue(all []*buried, nowMs uint64, count int) (due []*buried)
 		return due
 	}
 	older, newest := due[:len(due)-count/3], due[len(due)-count/3:]
+	if due[0].relayed { // What a departed peer has failed to deliver is the last that it relayed.
+		slices.Reverse(older)
+	}
 	slices.SortStableFunc(older, func(a, b *buried) int { return cmp.Compare(a.dueMs, b.dueMs) })
 	return slices.Concat(older[:count-len(newest)], newest)
 }

@@ -478,3 +478,20 @@ func TestKnownIssueALegacyNodeCannotOfferAVastCrowdWithinItsLife(t *testing.T) {
 	}
 	knownissue.Shows(t, unoffered(70_000))
 }
+
+// What a peer has failed to deliver is the last that it relayed.
+func TestADepartedPeersTransfersAreOfferedNewestFirst(t *testing.T) {
+	s := newShadow()
+	var stranded *buried
+	for number := range uint64(29_000) {
+		if b := buryOne(s, number, number >= 8000); number == 28_000 {
+			stranded = b
+		}
+	}
+	for second := range uint64(10) {
+		if slices.Contains(s.takeDue(second*1000), stranded.id) {
+			return
+		}
+	}
+	t.Error("it waits for 20,000 older ones")
+}
