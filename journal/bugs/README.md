@@ -218,6 +218,7 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [Before the handoff, `SettleAll` never sent anything past its first 8,000 transfers](clients-a-mined-payroll-stops-at-8000.md)
 - [A miner's slow clock made a feed's `now` too late](clients-a-miners-slow-clock-made-now-too-late.md)
 - [`webhooks --from now` exited at the handoff if it had taken up the new network file](clients-a-new-network-file-forgets-now.md)
+- [A large payroll froze the SDK's process while its signatures were checked (partly open)](clients-a-payrolls-signatures-freeze-the-sdk.md)
 - [`Client.Receipt` on a client that trusts its nodes killed the process](clients-a-receipt-with-no-verifier-crashes.md)
 - [A proved statement that ended before the first block dated its closing row 1970](clients-a-statement-closes-in-1970.md)
 - [A webhook URL that had recovered still waited behind dead ones](clients-a-url-that-recovered-still-counted-as-failing.md)

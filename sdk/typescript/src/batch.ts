@@ -6,10 +6,12 @@ import { HEDGE_DELAY_MS, type Nodes } from "./nodes.js";
 import type { Verifier } from "./receipt/verifier.js";
 import { judge, POLL_WAIT_MS, REFUSAL_PATIENCE_MS, Tally, TIMEOUT_MS_DEFAULT, type Outcome } from "./settle.js";
 import { Deadline, pause } from "./time.js";
-import { checkTransfer } from "./transfer.js";
+import { checkTransfer, transferId } from "./transfer.js";
 import { Uplink, type Upload } from "./uplink.js";
 
 const BATCH_TRANSFERS = 500;
+/** So many signatures hold up the rest of the process for about a tenth of a second. */
+const CHECKS_AT_ONCE = 64;
 /**
  * How many transfers may be open at once. Each frees its own place, when it has an outcome, or some node has refused it
  * or has it in a block.
@@ -47,9 +49,13 @@ export async function settleAll(
   { timeoutMs = TIMEOUT_MS_DEFAULT, signal, onOutcome }: SettleAllOptions,
 ): Promise<Outcome[]> {
   if (nodes.chainId === undefined) await nodes.any(async () => {}, signal);
-  const unsent = transfers.map((transfer, index) => {
-    return { index, transfer, id: checkTransfer(nodes.chainId!, transfer), tally: new Tally(nodes.all) };
-  });
+  const unsent: Member[] = [];
+  for (const [index, transfer] of [...transfers].entries()) {
+    if (index % CHECKS_AT_ONCE === CHECKS_AT_ONCE - 1 && !signal?.aborted) await pause(0);
+    // After an abort nothing is sent, and an outcome needs only the id.
+    const id = (signal?.aborted ? transferId : checkTransfer)(nodes.chainId!, transfer);
+    unsent.push({ index, transfer, id, tally: new Tally(nodes.all) });
+  }
   const outcomes: Outcome[] = [];
   const deadline = new Deadline(timeoutMs, signal);
   const placed = new Set<number>();

@@ -176,6 +176,25 @@ test("a batch is final only on proof, one honest node is enough, and an empty wa
   assert.deepEqual(told, [0, 2, 3, 1]);
 });
 
+test("a long payroll can be aborted while its signatures are checked, and then none is sent", async () => {
+  let sent = false;
+  const { client } = connect({ node: { answer: () => ((sent = true), refuse("busy")()) } }, trusting);
+  await client.sign(signer, order); // So the node's status is known, and the checks begin at once.
+  const forged = { ...applied.transfer, signature: declined.transfer.signature };
+  const payroll = [...Array(1000).fill(applied.transfer), forged];
+  const outcomes = await client.settleAll(payroll, { signal: AbortSignal.timeout(1) });
+  assert.deepEqual([outcomes.length, sent], [payroll.length, false]);
+  assert.ok(outcomes.every(({ status }) => status === "unknown"));
+});
+
+// If this fails, the issue is mended: remove its entry from the README's known issues.
+test("known issue: the time that a payroll's signatures take is not part of its timeout", async () => {
+  const { client } = connect({ node: { answer: refuse("busy") } }, trusting);
+  const forged = { ...applied.transfer, signature: declined.transfer.signature };
+  const payroll = [...Array(300).fill(applied.transfer), forged];
+  await assert.rejects(client.settleAll(payroll, { timeoutMs: 1 }), /did not sign/);
+});
+
 test("a node that takes a batch and then freezes has it to itself only until its silence is noticed", async () => {
   const taken = `data: ${JSON.stringify({ index: 0, status: { id: applied.id, status: "pending", final: false } })}\n\n`;
   const freezing: Script = {
