@@ -10,6 +10,7 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [Pending transition blocks kept the engine from a real one](bounds-B2-pending-blocks-starve-a-real-one.md)
 - [Made-up terminal blocks pushed out the notarized one](bounds-B3-made-up-terminal-blocks.md)
 - [The halt at an era's end remained if the wiped node was given that era's checkpoint](catchup-a-checkpoint-that-no-peer-has-reached.md)
+- [On a line of 2 Mbit/s, a node that was behind filled it with its own fetches by hash (partly open)](catchup-fetches-by-hash-fill-a-narrow-line.md)
 - [A notarized block that nobody has](core-C1-a-notarized-block-that-nobody-has.md)
 - [Rival notarizations pushed out the one that gave the position](core-C1b-rival-notarizations.md)
 - [Catching up from one honest peer took hours](core-C2-busy-ends-a-pursuit.md)

@@ -374,3 +374,22 @@ func TestABlockThatIsAskedForByHashComesWithItsAncestorsOnlyIfTheyAreSmall(t *te
 		}
 	})
 }
+
+func TestOnceRangesHaveTimedOutAMissingBlockIsFetchedWithoutItsAncestors(t *testing.T) {
+	for name, stalls := range map[string]bool{"control": false, "ranges time out": true} {
+		t.Run(name, func(t *testing.T) {
+			p2ptest.Bubble(t, func(t *testing.T) {
+				w := newWorld(t)
+				chain := w.chain().Grow(100)
+				w.serve(&server{Chain: chain, stalls: stalls})
+				c := w.join(consensustest.NewStore(t), nil)
+				alone := func() bool { return c.syncer.AncestorsAbove() > chain.Tip().Header.Height }
+				if stalls {
+					p2ptest.Await(t, "it asks for no ancestors", alone)
+				} else if w.awaitLevel(c, chain); alone() {
+					t.Error("it asks for no ancestors")
+				}
+			})
+		})
+	}
+}

@@ -7,3 +7,5 @@ func (s *Syncer) Relayer() any { return s.relayer.Load() }
 
 // SetRelayer stands in for a peer's being first with a block.
 func (s *Syncer) SetRelayer(peer p2p.PeerID) { s.relayer.Store(peer) }
+
+func (s *Syncer) AncestorsAbove() uint64 { return s.ancestorsAbove() }

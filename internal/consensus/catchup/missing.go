@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync/atomic"
 
@@ -53,8 +54,7 @@ func (s *Syncer) fetch(ctx context.Context, block wire.Hash) {
 	if done(); len(order) == 0 {
 		return
 	}
-	// While ranges are on their way, the block's ancestors would only come twice.
-	aboveHeight := max(s.config.Driver.View().TopHeight, s.progress.goal())
+	aboveHeight := s.ancestorsAbove()
 	ask := func(ctx context.Context, peer p2p.PeerID, arrived *atomic.Int64) (peers.Run, error) {
 		return nonEmpty(s.exchange.Block(ctx, peer, block, aboveHeight, arrived))
 	}
@@ -78,4 +78,18 @@ func (s *Syncer) fetch(ctx context.Context, block wire.Hash) {
 		}
 		order = slices.DeleteFunc(order, func(peer p2p.PeerID) bool { return peer == got.from })
 	}
+}
+
+// ancestorsAbove returns the height down to which a missing block's ancestors are asked for with it.
+func (s *Syncer) ancestorsAbove() uint64 {
+	p, done := s.plan()
+	cramped := p.Cramped()
+	done()
+	view := s.config.Driver.View()
+	// A node that is behind misses a new block in every turn. With its ancestors, from every peer, those alone would fill a narrow line.
+	if cramped && !view.Syncing.IsZero() {
+		return math.MaxUint64
+	}
+	// While ranges are on their way, the ancestors would only come twice.
+	return max(view.TopHeight, s.progress.goal())
 }

@@ -161,6 +161,9 @@ func (p *Planner) OverdueSources() []p2p.PeerID {
 	return order[:min(len(order), 1)]
 }
 
+// Cramped reports whether a pursuit has run out of time, and none has succeeded since.
+func (p *Planner) Cramped() bool { return p.cramped || p.pursuit != nil && p.pursuit.Cramped }
+
 // CheckpointSources lists whom to ask for a finalized block above a height.
 func (p *Planner) CheckpointSources(lead p2p.PeerID, height uint64) []p2p.PeerID {
 	others := p.pick(func(c *Claim) bool { return p.able(c) && c.Status.FinalizedHeight > height })
