@@ -7,6 +7,8 @@
 **Fix.** Once a pursuit has timed out, and until one succeeds, a node that is syncing asks for no ancestors.
 
 **Test.** `TestOnceRangesHaveTimedOutAMissingBlockIsFetchedWithoutItsAncestors` in the consensus layer's `catchup`.
+`TestKnownIssueOnANarrowLineAFollowerDoesNotCatchUpBesideABusyChain` shows what remains, on whole nodes in virtual time, at 120 transfers a second. There every node's line is narrow.
+Its controls are a line of 20 Mbit/s, and the same gap on the narrow line once the chain is quiet.
 
 **Cost.** In that state a gap that only fetches by hash can close takes one request for each block. A peer that claims a high head could already bring that about.
 
