@@ -13,3 +13,14 @@ Its controls are a line of 20 Mbit/s, and the same gap on the narrow line once t
 **Cost.** In that state a gap that only fetches by hash can close takes one request for each block. A peer that claims a high head could already bring that about.
 
 **Tried against it.** The tester's script, on real processes. At 60 a second the node now gains on the chain, slowly and by fits. At 200 a second it is still stuck. To ask for no block by hash at all in that state was weighed, and not built: a chosen liar that lets its pursuits time out could then keep a validator from a block that it needs in order to vote.
+
+A reviewer of the fix timed the return of finality on real processes, with two busy sides of which neither is a quorum, and found no regression. The runs are few and vary widely, so a small one would not show.
+
+| Fault | Runs of each | Before the fix | With it |
+|---|---|---|---|
+| A cut of 100 s | 3 | 3 to 31 s | 29 to 31 s |
+| The same, with six silent liars | 7 | 10 to 26 s | 7 to 33 s |
+| A link that resets after 16 KB, for 90 s or more | 3 | 25 to 42 s | 28 to 41 s |
+| The same, with six silent liars | 3 | 46 to 73 s | 55 to 61 s |
+
+Liars that the node had itself chosen, or that drip, were not tried.
