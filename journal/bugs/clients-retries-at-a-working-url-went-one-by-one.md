@@ -8,6 +8,6 @@
 
 **Test.** `TestRetriesAtAURLThatWorksDoNotGoOneByOne` in `webhook`.
 
-**Cost.** None. At a URL where nothing is taken, retries still go one by one, so over 20 that hang there are more than five minutes apart, as before.
+**Cost.** None. At a URL where nothing is taken, retries still go one by one, so over 20 that hang there are more than five minutes apart, as before: `TestKnownIssueRetriesAtAURLThatTakesNothingAreOverFiveMinutesApart`.
 
-**Tried against it.** Nothing yet.
+**Tried against it.** A new tester ran the script again: 15 s with 24 hung accounts.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"testing"
+	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/knownissue"
 )
@@ -117,4 +118,38 @@ func TestRetriesAtAURLThatWorksDoNotGoOneByOne(t *testing.T) {
 			t.Errorf("%d retries are under way at a URL that works: %t", started, works)
 		}
 	}
+}
+
+func TestKnownIssueRetriesAtAURLThatTakesNothingAreOverFiveMinutesApart(t *testing.T) {
+	const timeout, promised = 15 * time.Second, 5 * time.Minute
+	round := func(hung int) error {
+		var s schedule
+		shared := &endpoint{server: new(server)}
+		accounts := make([]*account, hung)
+		for i := range accounts {
+			accounts[i] = &account{endpoint: shared}
+			s.line(accounts[i])
+			s.finish(result{account: s.start(), refusal: io.EOF})
+		}
+		for _, a := range accounts {
+			s.line(a)
+		}
+		for took := time.Duration(0); took <= promised; took += timeout {
+			var tried []*account
+			for a := s.start(); a != nil; a = s.start() {
+				tried = append(tried, a)
+			}
+			if len(tried) == 0 {
+				return nil
+			}
+			for _, a := range tried {
+				s.finish(result{account: a, refusal: io.EOF})
+			}
+		}
+		return errors.New("one retry of each takes over five minutes")
+	}
+	if err := round(20); err != nil {
+		t.Fatalf("control: %v", err)
+	}
+	knownissue.Shows(t, round(24))
 }
