@@ -112,3 +112,18 @@ All were mended, but for part of [one](bugs/operator-a-trusted-snapshot-past-the
 | Disk faults and the commands | Two more errors ended the node. A stop on a stalled disk panicked | None | |
 | The mends above | A departed peer's transfers were starved in turn, by two roads. A damaged checkpoint got its node banned | All | |
 | Validators that come back with less, in 116 episodes | That ban too. `/v1/eras` went back an era | The first | |
+| The last mends to the clients and to stopping | A payroll's checks froze the SDK | None | The time that they take. Retries at a dead URL |
+| Silent liars | In part: fetches by hash filled a line of 2 Mbit/s | None | The rest of that |
+| That mend, in 32 runs | None was found | | |
+
+**No tester has tried** three small mends: the sync of an era's proof, the order of a departed peer's offers, and the SDK's yielding. The first two passed the scripts that had shown their bugs.
+
+**Seen or suspected, and not shown to break a promise:**
+- SIGTERM does not interrupt a rollback. The supervisor kills after 10 s, and the node recovers from that.
+- A node that mined on its old branch during a rollback went back and forth before it converged, once.
+- With the server's uplink at 6 Mbit/s, behind a proxy with no bound on its queue, finality took over 240 s after a busy cut. The runbook asks for 20.
+- Many peers that do not vouch can each have four false finalizations a second checked with no ban, which might slow a catch-up.
+- Liars that claim a high head at a low position never lead or fail, so they stay among a pursuit's sources. No run with them passed 96 s.
+- Repeated deep rollbacks may write files of orphans faster than they are removed.
+- A deposit that was signed on a clock far ahead would block its key until that expiry, or until `deposits.json` is deleted.
+- Two nodes whose gaps in the era proofs complement each other may never fill them from one another.

@@ -10,4 +10,4 @@
 
 **Cost.** The node cannot check that signature, so peers do not ban for a false one. Any peer can thus have one signature checked for each of its four statuses a second, and stay.
 
-**Tried against it.** Two testers, on real processes. At first a damaged file, or another network's, got the node banned for ten minutes by every peer in that era (`TestANodeIsNotBannedForADamagedSignatureInTheCheckpointThatItAwaits`).
+**Tried against it.** Two testers, on real processes. At first a damaged file, or another network's, got the node banned for ten minutes by every peer in that era (`TestANodeIsNotBannedForADamagedSignatureInTheCheckpointThatItAwaits`). A third ran those again, and saw no ban. If the one file that holds the finalization is damaged, finality waits until the setting is taken out.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tried against it.** Nothing yet.
+**Tried against it.** A new tester ran the script again: under a second beside 500 and 900 hung servers.

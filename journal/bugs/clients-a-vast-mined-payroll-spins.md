@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tried against it.** Nothing yet.
+**Tried against it.** A new tester ran the script again. Go paid all 150,000 in 65 s, and 100,000 twice while nodes were paused and killed. The SDK paid all of 120,000, but still slows to 600 a second, and [froze at the start](clients-a-payrolls-signatures-freeze-the-sdk.md).

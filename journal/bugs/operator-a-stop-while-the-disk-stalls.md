@@ -10,4 +10,4 @@
 
 **Cost.** A stop takes as long as the stalled read does.
 
-**Tried against it.** Nothing yet.
+**Tried against it.** A new tester ran the script seven times with no panic, on a younger chain and with no run of the old code beside it. No stop hung, during a backup, a catch-up or a stall of the disk.
