@@ -38,6 +38,7 @@ That is sound, and as strict: the same receipts, the same forgery and the same r
 | [16](../docs/runs/promises/16-1d6aa08.txt) | P20 and P62 in `clocks` | That known issue alone |
 | [16b](../docs/runs/promises/16b-35899f1.txt) | P20 and P62 in `clocks`, and P15 in `B1` | A tester's run, without the shop. The one node that had seen block 35 finalized lost its disks. Another then started on its own sound ones, and for 2 s called 34 its finalized block, under a head that held 35. That finalization was by then nowhere, and P15 speaks of a store that is old or empty, so the rule asked for more than the promise. It is unchanged. The same tester's own scripts broke five promises that held here |
 | [17](../docs/runs/promises/17-684615d.txt) | P20 and P62 in `clocks` | That known issue alone |
+| [18](../docs/runs/promises/18-2ad0683.txt) | P20 and P62 in `clocks` | That known issue alone. It came after the last change to the node and the libraries |
 
 ## Eleven more scenarios
 
