@@ -115,8 +115,7 @@ All were mended, but for part of [one](bugs/operator-a-trusted-snapshot-past-the
 | The last mends to the clients and to stopping | A payroll's checks froze the SDK | None | The time that they take. Retries at a dead URL |
 | Silent liars | In part: fetches by hash filled a line of 2 Mbit/s | None | The rest of that |
 | That mend, in 32 runs | None was found | | |
-
-**No tester has tried** three small mends: the sync of an era's proof, the order of a departed peer's offers, and the SDK's yielding. The first two passed the scripts that had shown their bugs.
+| Three small mends, for nine minutes | | | A departed peer's transfers, after their first round |
 
 **Seen or suspected, and not shown to break a promise:**
 - SIGTERM does not interrupt a rollback. The supervisor kills after 10 s, and the node recovers from that.

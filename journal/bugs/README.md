@@ -52,7 +52,7 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [Forks kept a backup from ever falling due](turns-T2-forks-keep-a-backup-from-falling-due.md)
 - [Junk hid the filler that settles a round](turns-T3-junk-hides-a-filler.md)
 - [An invalid block escaped its verdict](turns-T4-an-invalid-block-escapes-its-verdict.md)
-- [When an upgraded peer left a legacy node, its transfers starved a neighbour's](txgossip-a-departed-peers-transfers-starve-the-rest.md)
+- [When an upgraded peer left a legacy node, its transfers starved a neighbour's (partly open)](txgossip-a-departed-peers-transfers-starve-the-rest.md)
 
 ## Heads
 - [The checkers could not see some stale heads](heads-E9-checker-blind-in-a-stall.md)

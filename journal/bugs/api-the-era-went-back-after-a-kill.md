@@ -10,4 +10,4 @@
 
 **Cost.** One sync for each era's proof. An engine that is killed before the proof reaches it still names the earlier era until then, as it did before the kill. To count the era from the closing finalization would have given `unknown_era` for a moment at every era's end.
 
-**Tried against it.** The tester's script, on real processes.
+**Tried against it.** The tester's script, on real processes, and again by a new tester. By reading, up to 16 of these syncs share one deadline of 20 s.

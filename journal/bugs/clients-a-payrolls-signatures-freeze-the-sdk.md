@@ -11,3 +11,4 @@
 **Cost.** None. The checks still take as long, and come before `timeoutMs`.
 
 **Tried against it.** Two other ways were weighed, and not built. To count the checks would leave 40,000 transfers with the default timeout unsent, however often they were settled. To check each batch as it goes would throw after some had been paid.
+A new tester found no way to send a transfer unchecked. An abort of 10,000 now returns in under a second, but with 100,000 the event loop was still blocked for 3.6 s.

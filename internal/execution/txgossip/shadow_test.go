@@ -495,3 +495,31 @@ func TestADepartedPeersTransfersAreOfferedNewestFirst(t *testing.T) {
 	}
 	t.Error("it waits for 20,000 older ones")
 }
+
+// Its first offer goes into a dead link. All the others are final, which a legacy node cannot know.
+func TestKnownIssueADepartedPeersTransferWaitsAWholeRoundForItsSecondOffer(t *testing.T) {
+	const lifeSeconds = 90
+	offeredTwice := func(older uint64) error {
+		s := newShadow()
+		var stranded *buried
+		for number := range 8000 + older + 1000 {
+			if b := buryOne(s, number, number >= 8000); number == 8000+older {
+				stranded = b
+			}
+		}
+		offers := 0
+		for second := range uint64(lifeSeconds) {
+			if slices.Contains(s.takeDue(second*1000), stranded.id) {
+				offers++
+			}
+		}
+		if offers < 2 {
+			return fmt.Errorf("it had %d offers before it expired", offers)
+		}
+		return nil
+	}
+	if err := offeredTwice(2000); err != nil {
+		t.Fatalf("control: %v", err)
+	}
+	knownissue.Shows(t, offeredTwice(20_000))
+}
