@@ -58,16 +58,21 @@ nfpms:
     scripts: { postinstall: deploy/debian/postinst, preremove: deploy/debian/prerm }
     contents:
       - { src: deploy/systemd/larchmont.target, dst: /usr/lib/systemd/system/larchmont.target }
+      - { src: deploy/systemd/larchmont-clock.service, dst: /usr/lib/systemd/system/larchmont-clock.service }
       - { src: deploy/systemd/larchmont@.service, dst: /usr/lib/systemd/system/larchmont@.service }
       - { src: deploy/systemd/larchmont@engine.service.d/*, dst: /usr/lib/systemd/system/larchmont@engine.service.d/ }
       - { src: deploy/systemd/larchmont@consensus.service.d/*, dst: /usr/lib/systemd/system/larchmont@consensus.service.d/ }
+      - { src: deploy/systemd/larchmont@signer.service.d/*, dst: /usr/lib/systemd/system/larchmont@signer.service.d/ }
       - { src: out/completions/larchmont.bash, dst: /usr/share/bash-completion/completions/larchmont }
       - { src: out/completions/larchmont.zsh, dst: /usr/share/zsh/vendor-completions/_larchmont }
       - { src: out/completions/larchmont.fish, dst: /usr/share/fish/vendor_completions.d/larchmont.fish }
       - { src: LICENSE, dst: /usr/share/doc/larchmont/copyright }
+      - { src: README.md, dst: /usr/share/doc/larchmont/README.md }
       - { src: CHANGELOG.md, dst: /usr/share/doc/larchmont/CHANGELOG.md }
       - { src: SECURITY.md, dst: /usr/share/doc/larchmont/SECURITY.md }
       - { src: docs/*.md, dst: /usr/share/doc/larchmont/docs/ }
+      - { src: docs/*.png, dst: /usr/share/doc/larchmont/docs/ }
+      - { src: docs/*.svg, dst: /usr/share/doc/larchmont/docs/ }
       - { src: journal/*.md, dst: /usr/share/doc/larchmont/journal/ }
       - { src: deploy/README.md, dst: /usr/share/doc/larchmont/deploy/README.md }
       - { src: deploy/prometheus/alerts.yml, dst: /usr/share/doc/larchmont/deploy/prometheus/alerts.yml }

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"net/http"
 	"slices"
 	"sync"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 const (
@@ -43,151 +45,105 @@ type Result struct {
 
 // SettleAll is [Client.Settle] for any number of transfers, which it sends in batches. It calls done
 // once for each, as soon as it has its result, and never twice at a time. It returns when all have one.
-// An error means that nothing was sent.
+// An error means that nothing was sent. A transfer that is listed twice is one, since it would be paid only once.
 func (c *Client) SettleAll(ctx context.Context, transfers []ledger.Transfer, done func(index int, _ Result)) error {
-	members := make([]*member, len(transfers))
+	all, rows := make([]*payment, len(transfers)), make(map[wire.Hash]int, len(transfers))
 	for i, transfer := range transfers {
-		members[i] = &member{index: i, payment: payment{transfer: transfer}}
-		if err := c.identify(ctx, &members[i].payment); err != nil {
+		all[i] = &payment{row: i, transfer: transfer}
+		if err := c.identify(ctx, all[i]); err != nil {
 			return fmt.Errorf("transfer %d: %w", i, err)
 		}
-		members[i].heard = newTally(members[i].id, len(c.nodes))
-	}
-	var batches sync.WaitGroup
-	var reporting sync.Mutex
-	places := make(chan struct{}, batchesMax*batchTransfers)
-	up := newUplink(c.nodes)
-	for batch := range slices.Chunk(members, batchTransfers) {
-		for _, m := range batch {
-			places <- struct{}{}
-			m.freePlace = sync.OnceFunc(func() { <-places })
+		if twin, found := rows[all[i].id]; found {
+			return fmt.Errorf("transfers %d and %d %w; sign each row by itself", twin, i, errTwins)
 		}
-		batches.Go(func() {
-			c.sendBatch(ctx, batch, up, func(m *member, result Result) {
-				reporting.Lock()
-				defer reporting.Unlock()
-				done(m.index, result)
-				m.freePlace()
-			})
-		})
+		rows[all[i].id] = i
 	}
-	batches.Wait()
+	b := c.newBatcher(done)
+	for batch := range batchesOf(all) {
+		for _, p := range batch {
+			p.freePlace = b.takePlace()
+		}
+		b.batches.Go(func() { c.deliver(ctx, batch, batchHedgeDelay, b.offerBatch, b.finish) })
+	}
+	b.batches.Wait()
 	return nil
 }
 
-// member is a payment in a batch. Only the batch's own goroutine touches heard, or sets closed.
-type member struct {
-	payment
-	index  int
-	heard  tally
-	closed atomic.Bool
-	sent   bool // To any node. The uplink's lock guards it.
-	// freePlace may be called again.
-	freePlace func()
-}
-
-func (m *member) isClosed() bool { return m.closed.Load() }
-
-// A memberReport with no member is only a sign of life.
-type memberReport struct {
-	*member
-	report
-}
-
-// sendBatch offers a batch to the preferred node, and what is left of it to all the others once
-// that node has failed, refused any of it, stayed silent or had its time.
-func (c *Client) sendBatch(ctx context.Context, batch []*member, up *uplink, done func(*member, Result)) {
-	calls, release := outlast(ctx)
-	defer release()
-	reports, over := make(chan memberReport), make(chan struct{})
-	defer close(over)
-	order, started, open := c.order(), 0, len(batch)
-	start := func(count int) {
-		for ; started < count; started++ {
-			i := order[started]
-			go c.offerBatch(calls, i, batch, up, func(m *member, status rest.TransferStatus, err error) {
-				select {
-				case reports <- memberReport{m, report{i, status, err}}:
-				case <-over:
-				}
-			}, over)
-		}
-	}
-	finish := func(m *member, result Result) {
-		if !m.closed.Swap(true) {
-			open--
-			done(m, result)
-		}
-	}
-
-	silence, hedge := time.NewTimer(hedgeDelay), time.After(batchHedgeDelay)
-	for start(1); open > 0 && ctx.Err() == nil; {
-		select {
-		case r := <-reports:
-			if silence.Reset(hedgeDelay); r.member == nil {
-				continue
-			} else if r.status.Final {
-				c.prefer(r.report.index)
-				finish(r.member, Result{Status: r.status})
-			} else if ctx.Err() == nil { // A call that we cut short would hide what the node really said.
-				if r.heard.add(r.report); r.heard.refused() {
-					finish(r.member, Result{r.heard.status, r.heard.refusal(c)})
-				}
+// batchesOf cuts by weight, so that a batch of bundles is no longer than one of plain transfers.
+func batchesOf(all []*payment) iter.Seq[[]*payment] {
+	return func(yield func([]*payment) bool) {
+		for len(all) > 0 {
+			count := 0
+			for weight := 0; count < len(all) && weight < batchTransfers; count++ {
+				weight += all[count].transfer.Weight()
 			}
-			// Neither is a backlog, and both can stay open for long: one that is in a block until the handoff,
-			// and one that is refused until it expires, if a liar takes it.
-			if r.status.Status == rest.Included || hasCode(r.err, rest.CodeUnfunded, rest.CodeFeeTooLow) {
-				r.freePlace()
+			if !yield(all[:count:count]) {
+				return
 			}
-			if r.err != nil {
-				start(len(order))
-			}
-		case <-silence.C:
-			start(len(order))
-		case <-hedge:
-			start(len(order))
-		case <-ctx.Done():
-		}
-	}
-	for _, m := range batch {
-		if !m.isClosed() {
-			finish(m, Result{m.heard.status, m.heard.unknown(c)})
+			all = all[count:]
 		}
 	}
 }
 
-// offerBatch keeps sending one node the members that have no result yet, in as many calls as the uplink needs.
-func (c *Client) offerBatch(
-	ctx context.Context, i int, batch []*member, up *uplink, tell func(*member, rest.TransferStatus, error),
-	over <-chan struct{},
-) {
+var errTwins = errors.New("have one id, so only one would be paid")
+
+// batcher is what the batches of one call share.
+type batcher struct {
+	*Client
+	up        *uplink
+	places    chan struct{}
+	batches   sync.WaitGroup
+	reporting sync.Mutex // Held while done runs.
+	done      func(int, Result)
+}
+
+func (c *Client) newBatcher(done func(int, Result)) *batcher {
+	return &batcher{Client: c, up: newUplink(c.nodes), places: make(chan struct{}, batchesMax*batchTransfers), done: done}
+}
+
+func (b *batcher) takePlace() (free func()) {
+	b.places <- struct{}{}
+	return sync.OnceFunc(func() { <-b.places })
+}
+
+func (b *batcher) finish(p *payment, result Result) {
+	b.reporting.Lock()
+	defer b.reporting.Unlock()
+	b.done(p.row, result)
+	p.freePlace()
+}
+
+// offerBatch is the [offerer] of a batch. It sends what has no result yet, in as many calls as the uplink needs.
+func (b *batcher) offerBatch(ctx context.Context, i int, batch []*payment, tell teller, over <-chan struct{}) {
 	for open := slices.Clone(batch); ; {
 		pause := time.After(batchPause)
-		if open = slices.DeleteFunc(open, (*member).isClosed); len(open) == 0 {
+		if open = slices.DeleteFunc(open, (*payment).isClosed); len(open) == 0 {
 			return
 		}
 		silence := time.AfterFunc(refusalPatience, func() { failAll(batch, errSilent, tell) })
-		err := c.usable(ctx, i)
+		err := b.usable(ctx, i)
 		if silence.Stop(); err != nil {
 			failAll(open, err, tell)
 		}
 		var calls sync.WaitGroup
+		var backOff atomic.Int64
 		for left := slices.Clone(open); err == nil && len(left) > 0; {
 			var part upload
-			if part, left = up.admit(i, left); len(part.members) > 0 {
-				calls.Go(func() { c.submitBatch(ctx, part, tell) })
+			if part, left = b.up.admit(i, left); len(part.members) > 0 {
+				calls.Go(func() {
+					if err := b.submitBatch(ctx, part, tell); err != nil {
+						backOff.Store(int64(b.backOff(part.node, err)))
+					}
+				})
 			}
 		}
-		calls.Wait()
-		select {
-		case <-pause:
-		case <-over:
+		if calls.Wait(); !restUntil(over, pause, time.After(time.Duration(backOff.Load()))) {
 			return
 		}
 	}
 }
 
-func failAll(members []*member, why error, tell func(*member, rest.TransferStatus, error)) {
+func failAll(members []*payment, why error, tell teller) {
 	for _, m := range members {
 		if !m.isClosed() {
 			tell(m, rest.TransferStatus{}, why)
@@ -197,7 +153,7 @@ func failAll(members []*member, why error, tell func(*member, rest.TransferStatu
 
 // submitBatch makes one call, and judges each event of its stream as if it answered a single call. A node that
 // has no room holds the members without a word on any, so it is silent only once its signs of life have stopped.
-func (c *Client) submitBatch(ctx context.Context, part upload, tell func(*member, rest.TransferStatus, error)) {
+func (c *Client) submitBatch(ctx context.Context, part upload, tell teller) error {
 	open := part.members
 	transfers := make([]ledger.Transfer, len(open))
 	for n, m := range open {
@@ -213,9 +169,10 @@ func (c *Client) submitBatch(ctx context.Context, part upload, tell func(*member
 		switch m := open[event.Index]; {
 		case m.isClosed():
 		case event.Problem != nil:
+			part.node.refusals.note(event.Problem)
 			tell(m, rest.TransferStatus{}, printableProblem(event.Problem))
 		default:
-			status, err := c.judge(ctx, part.node, &m.payment, *event.Status)
+			status, err := c.judge(ctx, part.node, m, *event.Status)
 			part.note(err)
 			tell(m, status, err)
 		}
@@ -231,6 +188,7 @@ func (c *Client) submitBatch(ctx context.Context, part upload, tell func(*member
 		silence.Stop()
 		failAll(open, err, tell)
 	}
+	return err
 }
 
 // SubmitBatch sends up to [rest.BatchTransfersMax] transfers, and passes on the events of the next

@@ -69,6 +69,27 @@ func (v vectors) provingAll() fake {
 	})
 }
 
+// equalRows signs one order many times, with one reference and at one instant of the fake clock.
+func (v vectors) equalRows(count int, amount ledger.Amount) []ledger.Transfer {
+	rows := make([]ledger.Transfer, count)
+	for i := range rows {
+		rows[i], _ = SignOffline(context.Background(), &v.Network, payer, Order{Payee: shop, Amount: amount, Reference: ledger.Reference{1}})
+	}
+	return rows
+}
+
+// paid is a node's word that a transfer is finalized.
+func (v vectors) paid(t ledger.Transfer) any {
+	return rest.TransferStatus{ID: t.ID(v.Network.ChainID()), Status: rest.Finalized, Final: true, Block: &v.Valid[0].Block}
+}
+
+// paidAtLength is as long as an answer with a receipt.
+func (v vectors) paidAtLength(t ledger.Transfer) any {
+	status := statusOf(&v.Valid[0])
+	status.ID = t.ID(v.Network.ChainID())
+	return status
+}
+
 func settleAll(ctx context.Context, t *testing.T, c *Client, transfers ...ledger.Transfer) []Result {
 	t.Helper()
 	results, calls := make([]Result, len(transfers)), 0
@@ -151,15 +172,7 @@ func TestASupportDeskIsShownOnlyWhatIsTrue(t *testing.T) {
 			sent := r.Transfer
 			sent.Amount = amount
 			return fake{answer: func(request *http.Request) any {
-				switch query := request.URL.Query(); {
-				case query.Get("order") == "newest" && !query.Has("cursor"):
-					return rest.Feed{HasMore: true, NextCursor: "7-0"}
-				case query.Has("cursor"):
-					return rest.Feed{Transfers: []rest.FeedEntry{{
-						Kind: rest.EntryTransfer, ID: &r.ID, Payer: &sent.Payer, Payee: sent.Payee, Amount: sent.Amount,
-						Fee: sent.Fee, Outcome: ledger.Applied, Reference: sent.Reference[:], Memo: sent.Memo, Block: r.Block,
-					}}}
-				case request.URL.Path == "/v1/transfers/"+r.ID.String():
+				if request.URL.Path == "/v1/transfers/"+r.ID.String() {
 					return rest.TransferStatus{ID: r.ID, Status: rest.Finalized, Final: true, Block: &r.Block, Transfer: &sent}
 				}
 				return r
@@ -169,15 +182,6 @@ func TestASupportDeskIsShownOnlyWhatIsTrue(t *testing.T) {
 		status, err := v.connect(t, nil, nodes...).Lookup(ctx, r.ID)
 		if err != nil || status.Receipt == nil || status.Transfer.Amount != r.Transfer.Amount {
 			t.Errorf("by id: %+v, %v", status, err)
-		}
-		query := Query{Account: r.Transfer.Payee, Reference: &r.Transfer.Reference, Newest: true}
-		found, err := v.connect(t, nil, nodes...).Search(ctx, query)
-		if err != nil || len(found) != 1 || found[0].Amount != r.Transfer.Amount {
-			t.Errorf("by reference: %+v, %v", found, err)
-		}
-		query.Reference = &ledger.Reference{9, 9}
-		if found, err := v.connect(t, nil, nodes...).Search(ctx, query); err == nil {
-			t.Errorf("a true payment with another reference was listed: %+v", found)
 		}
 	})
 }
@@ -234,18 +238,17 @@ func TestAFrozenNodeHoldsUpARefusedBatchForTwoSeconds(t *testing.T) {
 // A liar that takes a transfer from an empty wallet keeps it open until it expires.
 func TestATransferThatStaysOpenHoldsUpNoLaterBatch(t *testing.T) {
 	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
-		sign := func(amount ledger.Amount) ledger.Transfer {
-			transfer, _ := SignOffline(ctx, &v.Network, payer, Order{Payee: shop, Amount: amount})
-			return transfer
+		var transfers []ledger.Transfer
+		for range batchesMax {
+			transfers = slices.Concat(transfers, v.equalRows(batchTransfers-1, 2), v.equalRows(1, 1))
 		}
-		batch := append(slices.Repeat([]ledger.Transfer{sign(2)}, batchTransfers-1), sign(1))
 		c := v.connect(t, trusting, batching(func(t ledger.Transfer) any {
 			if t.Amount == 1 {
 				return rest.TransferStatus{ID: t.ID(v.Network.ChainID()), Status: rest.Pending}
 			}
 			return rest.TransferStatus{ID: t.ID(v.Network.ChainID()), Status: rest.Finalized, Final: true, Block: &v.Valid[0].Block}
 		}))
-		results := settleAll(ctx, t, c, append(slices.Repeat(batch, batchesMax), batch[0])...)
+		results := settleAll(ctx, t, c, append(transfers, v.equalRows(1, 2)...)...)
 		if first, last := results[0], results[len(results)-1]; !first.Status.Final || !last.Status.Final {
 			t.Errorf("the first transfer has %v, and the last %v", first.Err, last.Err)
 		}
@@ -255,19 +258,20 @@ func TestATransferThatStaysOpenHoldsUpNoLaterBatch(t *testing.T) {
 // The liar takes a whole payroll from an empty wallet, which the honest node refuses.
 func TestTransfersThatANodeRefusesHoldUpNoOtherHoweverManyTheyAre(t *testing.T) {
 	simulate(t, func(_ context.Context, t *testing.T, v vectors) {
-		unfunded, _ := SignOffline(t.Context(), &v.Network, payer, Order{Payee: shop, Amount: 1})
 		funded, _ := SignOffline(t.Context(), &v.Network, payer, Order{Payee: shop, Amount: 2})
-		pending := rest.TransferStatus{ID: unfunded.ID(v.Network.ChainID()), Status: rest.Pending}
+		liar := batching(func(t ledger.Transfer) any {
+			return rest.TransferStatus{ID: t.ID(v.Network.ChainID()), Status: rest.Pending}
+		})
 		honest := batching(func(t ledger.Transfer) any {
 			if t.Amount == 1 {
 				return rest.NewProblem(rest.CodeUnfunded, "")
 			}
 			return rest.TransferStatus{ID: t.ID(v.Network.ChainID()), Status: rest.Finalized, Final: true, Block: &v.Valid[0].Block}
 		})
-		c := v.connect(t, trusting, batching(func(ledger.Transfer) any { return pending }), honest)
+		c := v.connect(t, trusting, liar, honest)
 		ctx, cancel := context.WithTimeout(t.Context(), batchHedgeDelay+time.Second)
 		defer cancel()
-		results := settleAll(ctx, t, c, append(slices.Repeat([]ledger.Transfer{unfunded}, batchesMax*batchTransfers), funded)...)
+		results := settleAll(ctx, t, c, append(v.equalRows(batchesMax*batchTransfers, 1), funded)...)
 		if last := results[len(results)-1]; !last.Status.Final {
 			t.Errorf("the last transfer has %v", last.Err)
 		}
@@ -278,14 +282,13 @@ func TestTransfersThatANodeRefusesHoldUpNoOtherHoweverManyTheyAre(t *testing.T) 
 func TestTransfersThatAreInABlockHoldUpNoOtherThoughNothingIsFinal(t *testing.T) {
 	for said, want := range map[rest.Stage]bool{rest.Included: true, rest.Pending: false} {
 		simulate(t, func(_ context.Context, t *testing.T, v vectors) {
-			early, _ := SignOffline(t.Context(), &v.Network, payer, Order{Payee: shop, Amount: 1})
 			last, _ := SignOffline(t.Context(), &v.Network, payer, Order{Payee: shop, Amount: 2})
 			c := v.connect(t, trusting, batching(func(t ledger.Transfer) any {
 				return rest.TransferStatus{ID: t.ID(v.Network.ChainID()), Status: said, Block: &v.Valid[0].Block}
 			}))
 			ctx, cancel := context.WithTimeout(t.Context(), batchPause/2)
 			defer cancel()
-			results := settleAll(ctx, t, c, append(slices.Repeat([]ledger.Transfer{early}, batchesMax*batchTransfers), last)...)
+			results := settleAll(ctx, t, c, append(v.equalRows(batchesMax*batchTransfers, 1), last)...)
 			r := results[len(results)-1]
 			if answered := !errors.Is(r.Err, errSilent); answered != want || !errors.Is(r.Err, ErrUnknown) {
 				t.Errorf("behind transfers that are %s, the last has %v", said, r.Err)

@@ -63,6 +63,9 @@ func (c *Client) survey(ctx context.Context, i int) *survey {
 		if s.status, s.err = c.nodes[i].Status(context.WithoutCancel(ctx)); s.err == nil {
 			s.err = c.checkChain(s.status)
 		}
+		if s.err == nil && c.verifier != nil {
+			c.verifier.Heed(s.status.Notice)
+		}
 		s.ended = time.Now()
 	}()
 	return s
@@ -98,6 +101,20 @@ func (c *Client) usable(ctx context.Context, i int) error {
 		return errLegacy
 	}
 	return nil
+}
+
+// timelyStatus waits for one upgraded node's status for as long as [Client.allCandidates] would.
+func (c *Client) timelyStatus(ctx context.Context, i int) (_ rest.Status, ok bool) {
+	s := c.survey(ctx, i)
+	select {
+	case <-s.done:
+	case <-time.After(hedgeDelay - time.Since(s.began)):
+	case <-ctx.Done():
+	}
+	if !s.upgraded() {
+		return rest.Status{}, false
+	}
+	return s.status, true
 }
 
 // allLegacy reports whether no node is upgraded. One that does not answer counts as upgraded once there may be a shadow chain.
@@ -271,59 +288,6 @@ func first[Answer any](
 		}
 	}
 	return none, errs
-}
-
-// every tries all the usable nodes at once, for an answer that can be true and yet not the whole truth. It returns
-// those that come within grace of the first, and otherwise every node's error.
-func every[Answer any](
-	ctx context.Context, c *Client, grace time.Duration, try func(context.Context, Node) (Answer, error),
-) ([]Answer, error) {
-	return everyIndex(ctx, c, grace, func(ctx context.Context, i int) (none Answer, _ error) {
-		if err := c.usable(ctx, i); err != nil {
-			return none, err
-		}
-		return try(ctx, c.nodes[i])
-	})
-}
-
-// everyIndex is [every] for a caller that sees for itself whether a node is usable.
-func everyIndex[Answer any](
-	ctx context.Context, c *Client, grace time.Duration, try func(context.Context, int) (Answer, error),
-) (answers []Answer, errs error) {
-	type result struct {
-		answer Answer
-		err    error
-	}
-	results := make(chan result, len(c.nodes))
-	calls, release := outlast(ctx)
-	defer release()
-	for i := range c.nodes {
-		go func() {
-			var r result
-			if r.answer, r.err = try(calls, i); r.err != nil {
-				r.err = c.blame(i, r.err)
-			}
-			results <- r
-		}()
-	}
-	var late <-chan time.Time
-	for range c.nodes {
-		select {
-		case r := <-results:
-			if errs = errors.Join(errs, r.err); r.err != nil {
-				continue
-			}
-			if answers = append(answers, r.answer); late == nil {
-				late = time.After(grace)
-			}
-		case <-late:
-			return answers, nil
-		}
-	}
-	if len(answers) == 0 {
-		return nil, errs
-	}
-	return answers, nil
 }
 
 // allSay reports whether every upgraded node failed in the same way. The nodes' errors may be joined.

@@ -13,7 +13,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/receipt"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
@@ -44,11 +43,15 @@ type Config struct {
 	// at the median on a devnet of two validators. It is off because one lying node can then have an invoice paid several
 	// times. Turn it on only for nodes that you run (journal/paying-on-proof.md).
 	TrustNodes bool
-	// Now is optional. It is the clock by which the age of the checkpoint, and of a proved balance, is judged.
+	// MaxAge lets a finalized block of up to this age count as fresh, which saves each read about 2.5 s. It is off because
+	// an answer may then lack the payments of that span. Set it for a display, and not to decide that a payment never came
+	// (journal/fresh-reads.md).
+	MaxAge time.Duration
+	// Now is optional. It is the clock by which the age of the checkpoint, and of a block, is judged.
 	Now func() time.Time
 	// HTTP is optional. [NewTransport] says what its transport should do.
 	HTTP *http.Client
-	// Logger is optional. It is told why a feed is held up, which no return value can say.
+	// Logger is optional. It is told what no return value can say: why a feed is held up, and that new rules are coming.
 	Logger *slog.Logger
 }
 
@@ -59,8 +62,12 @@ type Client struct {
 	network  *network.File     // Nil if none was given.
 	verifier *receipt.Verifier // Nil without a network file, or if the nodes are trusted.
 	trusting bool
+	maxAge   time.Duration
 	now      func() time.Time
+	clock    provedClock
 	log      *slog.Logger
+	// feeProofsDue is when each node may next be asked to prove a lower fee. Whoever is asking has taken it out.
+	feeProofsDue chan []time.Time
 
 	mu        sync.Mutex // Guards all below.
 	chainID   wire.Hash  // The network file's, or else that of the first trusted node to answer.
@@ -75,16 +82,20 @@ func New(config Config) (_ *Client, err error) {
 		return nil, errors.New("a client needs the URL of at least one node")
 	}
 	c := &Client{network: config.Network, trusting: config.TrustNodes, surveys: make([]*survey, len(config.URLs))}
-	c.log = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	c.maxAge, c.log = max(config.MaxAge, 0), cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	c.feeProofsDue = make(chan []time.Time, 1)
+	c.feeProofsDue <- make([]time.Time, len(config.URLs))
+	c.clock.rested = make([]time.Time, len(config.URLs))
 	if c.now = config.Now; c.now == nil {
 		c.now = time.Now
 	}
+	c.now = c.clock.atLeast(c.now)
 	shared := cmp.Or(config.HTTP, newHTTPClient())
 	for _, text := range config.URLs {
 		if parsed, err := url.Parse(text); err != nil || parsed.Scheme != "http" && parsed.Scheme != "https" {
 			return nil, fmt.Errorf("%q is not a node's URL, which begins http:// or https://", text)
 		}
-		c.nodes = append(c.nodes, Node{URL: text, HTTP: shared})
+		c.nodes = append(c.nodes, Node{URL: text, HTTP: shared, refusals: new(refusals)})
 	}
 	if c.network != nil {
 		c.chainID = c.network.ChainID()
@@ -186,91 +197,16 @@ func (c *Client) Status(ctx context.Context) (rest.Status, error) {
 
 // BeforeHandoff reports whether every node that answers within 1.5 s is still on the mined chain,
 // where nothing becomes final.
-func (c *Client) BeforeHandoff(ctx context.Context) bool {
-	past := func(node candidate) bool { return node.answered && node.status.Phase != rest.PhaseWork }
+func (c *Client) BeforeHandoff(ctx context.Context) bool { return c.allInPhase(ctx, rest.PhaseWork) }
+
+func (c *Client) allInPhase(ctx context.Context, phase string) bool {
+	other := func(node candidate) bool { return node.answered && node.status.Phase != phase }
 	found, _ := c.candidates(ctx)
-	if !slices.ContainsFunc(found, past) {
+	if !slices.ContainsFunc(found, other) {
 		found, _ = c.allCandidates(ctx)
 	}
-	return len(found) > 0 && !slices.ContainsFunc(found, past)
+	return len(found) > 0 && !slices.ContainsFunc(found, other)
 }
 
 // Network returns the network file, or nil if none was given.
 func (c *Client) Network() *network.File { return c.network }
-
-// balanceLagMaxMs is how far a proved balance may be behind the finalized block, or the clock. With no slack,
-// a liar could spoil every honest proof by showing the next block.
-const balanceLagMaxMs = 60_000
-
-// Account reads a balance. At [rest.ViewFinalized] it is proved, unless the nodes are trusted. An old block
-// can be proved too, so all the nodes are asked, and the newest counts: one honest node makes it recent, or an error.
-//
-// At [rest.ViewHead], which is all that there is before the handoff, it is one node's word.
-func (c *Client) Account(ctx context.Context, address ledger.Address, at rest.View) (rest.Account, error) {
-	if c.trusting || at == rest.ViewHead {
-		account, err := first(ctx, c, func(ctx context.Context, node Node) (rest.Account, error) {
-			return node.Account(ctx, address, at)
-		})
-		if err == nil && at == rest.ViewHead {
-			account.Address, account.Block.View = address, at // Whatever the node calls it.
-		}
-		return account, err
-	}
-	if at != rest.ViewFinalized {
-		return rest.Account{}, fmt.Errorf("a balance can be proved at finalized, or read at head, but not at %.24q", at)
-	}
-	if err := c.renew(ctx); err != nil {
-		return rest.Account{}, err
-	}
-	return c.proveAccount(ctx, address)
-}
-
-// errNothingNewer is the answer of a node that has proved how far its chain is final, but no recent balance.
-var errNothingNewer = errors.New("it proves no recent balance")
-
-// proveAccount lets only a proof that is recent by our clock cut the other nodes short. An older one is a liar's, or
-// comes from a stall, and counts only if every upgraded node has shown how far its chain is final.
-func (c *Client) proveAccount(ctx context.Context, address ledger.Address) (rest.Account, error) {
-	var mu sync.Mutex // Guards the two below.
-	var old []rest.Account
-	var finalMs uint64
-	proved, err := every(ctx, c, hedgeDelay, func(ctx context.Context, node Node) (account rest.Account, _ error) {
-		proof, err := get[rest.BalanceProof](ctx, node, fmt.Sprintf("/v1/accounts/%s/proof", address))
-		if err == nil {
-			account, err = c.verifier.VerifyBalance(ctx, node, address, &proof)
-		}
-		if err == nil && int64(account.Block.TimeMs)+balanceLagMaxMs < c.now().UnixMilli() {
-			mu.Lock()
-			defer mu.Unlock()
-			old = append(old, account)
-			return account, fmt.Errorf("%w: block %d is over a minute old by this machine's clock, so all the nodes must answer",
-				errNothingNewer, account.Block.Height)
-		}
-		// In a stall an honest node may have no balance to prove, and can still show that another's is old.
-		if hasCode(err, rest.CodeSyncing) {
-			ctx, cancel := context.WithTimeout(ctx, answerTimeout)
-			defer cancel()
-			if blocks, _ := c.runFrom(ctx, node, "from=finalized"); len(blocks) > 0 {
-				mu.Lock()
-				defer mu.Unlock()
-				finalMs = max(finalMs, blocks[len(blocks)-1].Header.TimeMs)
-				return account, fmt.Errorf("%w: %w", errNothingNewer, err)
-			}
-		}
-		return account, err
-	})
-	mu.Lock()
-	defer mu.Unlock()
-	if allSay(func(err error) bool { return errors.Is(err, errNothingNewer) }, err) {
-		proved = old
-	}
-	if len(proved) == 0 {
-		return rest.Account{}, err
-	}
-	newest := slices.MaxFunc(proved, func(a, b rest.Account) int { return cmp.Compare(a.Block.Height, b.Block.Height) })
-	if newest.Block.TimeMs+balanceLagMaxMs < finalMs {
-		return rest.Account{}, fmt.Errorf("the newest proof is of block %d, over a minute before the finalized one",
-			newest.Block.Height)
-	}
-	return newest, nil
-}

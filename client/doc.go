@@ -2,20 +2,20 @@
 //
 //	c, err := client.New(client.Config{URLs: urls, Network: file, Checkpoint: client.CheckpointFile(path)})
 //
-// Paying is two steps, so that a crash between them is harmless:
+// A payment is saved before it is sent, so this pays once however often it is called, or killed:
 //
-//	transfer, err := c.Sign(ctx, signer, client.Order{Payee: payee, Amount: 1250})
-//	// Save transfer, as JSON, with the order that it pays for.
-//	status, err := c.Settle(ctx, transfer)
+//	status, err := c.Pay(ctx, signer, client.Order{Payee: payee, Amount: 1250}, client.SaveIn("payments/invoice-42"))
 //
-// [Client.Settle] sends the same bytes until some node proves the outcome, and never signs. Call it
-// as often as you like: a transfer applies at most once. Without proof the error is [ErrUnknown],
-// which is not failure. Sign a new transfer only after [rest.Rejected]. [Client.SettleAll] does the same
-// for thousands at once, and [Client.Lookup] and [Client.Search] find old payments.
+// Without proof the error is [ErrUnknown], which is not failure: call it again. Pay from a new folder only after
+// [rest.Rejected]. [Client.PayAll] does the same for a payroll. Their halves are [Client.Sign], and [Client.Settle] or
+// [Client.SettleAll], which never sign. [Client.Lookup] and [Client.Search] find old payments.
 //
 // [Client.Follow] reads whole finalized blocks and picks out an account's entries itself, so a node
 // can neither invent a payment nor hide one.
 //
-// Both give right answers even if every node lies, and prompt ones if one node is honest. So does
-// [Client.Account], for a finalized balance. What is said of the head, and the calls of a [Node], have no proof.
+// [Client.Account], [Client.Search] and a feed's "now" are fresh: they rest on a finalized block that is dated over 2 s
+// after the call, so they take about 3 s, and a node that is cut off gives [ErrNotFresh]. [Config.MaxAge] accepts an older one.
+//
+// All give right answers even if every node lies, and prompt ones if one node is honest.
+// What is said of the head, and the calls of a [Node], have no proof.
 package client

@@ -2,6 +2,7 @@ package client
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -10,7 +11,7 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// CursorNow starts a feed after all that is final already.
+// CursorNow starts a feed at the moment of the call. See [Client.NowAt].
 const CursorNow = "now"
 
 // Cursor is the first place in the finalized chain that has not been seen. Index counts a block's
@@ -18,12 +19,17 @@ const CursorNow = "now"
 type Cursor struct {
 	Height uint64
 	Index  uint32
+	// TimeMs is set instead in a cursor that is only a time, as "now" is before the handoff. [Client.Resolve] finds its place.
+	TimeMs int64
 }
 
-// ParseCursor reads HEIGHT-INDEX, or "" for the beginning.
+// ParseCursor reads HEIGHT-INDEX, @TIME_MS, or "" for the beginning.
 func ParseCursor(text string) (Cursor, error) {
 	if text == "" {
 		return Cursor{}, nil
+	}
+	if timeMs, err := strconv.ParseUint(text[1:], 10, 50); text[0] == '@' && err == nil {
+		return Cursor{TimeMs: int64(timeMs)}, nil
 	}
 	heightText, indexText, _ := strings.Cut(text, "-")
 	height, heightErr := strconv.ParseUint(heightText, 10, 63)
@@ -34,7 +40,16 @@ func ParseCursor(text string) (Cursor, error) {
 	return Cursor{Height: height, Index: uint32(index)}, nil
 }
 
-func (c Cursor) String() string { return fmt.Sprintf("%d-%d", c.Height, c.Index) }
+func (c Cursor) String() string {
+	if c.TimeMs != 0 {
+		return fmt.Sprint("@", c.TimeMs)
+	}
+	return fmt.Sprintf("%d-%d", c.Height, c.Index)
+}
+
+func (c Cursor) before(other Cursor) bool {
+	return c.Height < other.Height || c.Height == other.Height && c.Index < other.Index
+}
 
 // Entry is one finalized movement of money, for one of the accounts that it concerns.
 type Entry struct {
@@ -46,38 +61,38 @@ type Entry struct {
 // feeds on an honest node do.
 func Entries(chainID wire.Hash, block *ledger.Block, from Cursor, wanted func(ledger.Address) bool) (entries []Entry) {
 	header, body := &block.Header, &block.Body
-	ref := rest.BlockRef{View: rest.ViewFinalized, Height: header.Height, Hash: header.Hash(), TimeMs: header.TimeMs}
-	add := func(index int, entry rest.FeedEntry) {
-		if header.Height < from.Height || header.Height == from.Height && uint32(index) < from.Index {
+	ref := finalRef(header)
+	add := func(index int, entry rest.FeedEntry, parties ...ledger.Address) {
+		if (Cursor{Height: header.Height, Index: uint32(index)}).before(from) {
 			return
 		}
-		entry.Cursor, entry.Block = Cursor{header.Height, uint32(index) + 1}.String(), ref
-		if entry.Payer != nil && *entry.Payer != entry.Payee && wanted(*entry.Payer) {
-			entries = append(entries, Entry{*entry.Payer, entry})
-		}
-		if wanted(entry.Payee) {
-			entries = append(entries, Entry{entry.Payee, entry})
+		entry.Cursor, entry.Block = Cursor{Height: header.Height, Index: uint32(index) + 1}.String(), ref
+		for _, party := range parties {
+			if wanted(party) {
+				entries = append(entries, Entry{party, entry})
+			}
 		}
 	}
 
 	var fees ledger.Amount
+	var parties []ledger.Address
 	for i := range body.Transfers {
-		fees += body.Transfers[i].Fee
-		if wanted(body.Transfers[i].Payer) || wanted(body.Transfers[i].Payee) {
-			t := body.Transfers[i] // A copy, so that an entry does not keep the whole block in memory.
-			add(i, rest.FeedEntry{
-				Kind: rest.EntryTransfer, ID: new(t.ID(chainID)), Payer: &t.Payer, Payee: t.Payee, Amount: t.Amount,
-				Fee: t.Fee, Outcome: body.Outcomes[i], Reference: t.Reference[:], Memo: append(wire.Bytes(nil), t.Memo...),
-			})
+		t := &body.Transfers[i]
+		if fees, parties = fees+t.Fee, t.AppendParties(parties[:0]); slices.ContainsFunc(parties, wanted) {
+			add(i, rest.TransferEntry(t.ID(chainID), *t, body.Outcomes[i]), parties...)
 		}
 	}
 	if fees > 0 {
-		add(len(body.Transfers), rest.FeedEntry{Kind: rest.EntryFees, Payee: header.FeeAccount, Amount: fees})
+		add(len(body.Transfers), rest.FeedEntry{Kind: rest.EntryFees, Payee: header.FeeAccount, Amount: fees}, header.FeeAccount)
 	}
 	for i, w := range body.Withdrawals {
 		entry := rest.FeedEntry{Kind: rest.EntryWithdrawal, Payer: new(ledger.StakingAccount), Payee: w.Payee,
 			Amount: w.Amount}
-		add(len(body.Transfers)+1+i, entry)
+		add(len(body.Transfers)+1+i, entry, slices.Compact([]ledger.Address{ledger.StakingAccount, w.Payee})...)
 	}
 	return entries
+}
+
+func finalRef(header *ledger.Header) rest.BlockRef {
+	return rest.BlockRef{View: rest.ViewFinalized, Height: header.Height, Hash: header.Hash(), TimeMs: header.TimeMs}
 }

@@ -4,16 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/receipt"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
-	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 const (
@@ -23,226 +20,38 @@ const (
 	slowRun = 10 * time.Second
 	// runLimitMax is the most blocks that can be named as a limit.
 	runLimitMax = 999
-	// endTimeoutMin is how long the nodes have at first to prove where the chain ends.
-	endTimeoutMin = 2 * time.Second
+	// recentBlocks is how far back the search for a moment looks first.
+	recentBlocks = 15
 	// stallAfter is how long no block may come before the logger is told.
 	stallAfter = 30 * time.Second
-	// clockSlack is how much older than a feed's start a block must be, before [FollowSince] passes over it.
-	clockSlack = time.Hour
 )
 
 // ErrHistoryMissing means that the nodes have pruned, or never held, the blocks after a cursor.
 var ErrHistoryMissing = errors.New("the history after that cursor is not held; add a node that keeps all of it")
 
-// Follow calls visit with each finalized entry of an account after the cursor, in order and once, and
-// then with each new one. The cursor is an entry's, [CursorNow], or "" for the beginning. It returns as
-// [Client.FollowBlocks] does, which is the call for many accounts, and for saving a cursor in quiet times.
-//
-// Each call fixes [CursorNow] anew. A feed that must outlive a restart saves what [Client.Resolve] returns.
-func (c *Client) Follow(
-	ctx context.Context, address ledger.Address, cursor string, visit func(rest.FeedEntry) error,
-) error {
-	asked := time.Now()
-	from, err := c.Resolve(ctx, cursor)
-	if err != nil {
-		return err
-	}
-	wanted := func(a ledger.Address) bool { return a == address }
-	read := func(blocks []ledger.Block) error {
-		for i := range blocks {
-			for _, entry := range Entries(c.ChainID(), &blocks[i], from, wanted) {
-				if err := ctx.Err(); err != nil {
-					return err
-				}
-				if err := visit(entry.FeedEntry); err != nil {
-					return err
-				}
-			}
-			from = Cursor{Height: blocks[i].Header.Height + 1}
-		}
-		return nil
-	}
-	if cursor == CursorNow {
-		return FollowSince(ctx, c, c.log, from.Height, asked, read)
-	}
-	return c.FollowBlocks(ctx, from.Height, read)
-}
-
-// FinalChain is a source of proved blocks that can be followed. A [Client] is one.
-type FinalChain interface {
-	FinalBlocks
-	FollowBlocks(ctx context.Context, height uint64, visit func([]ledger.Block) error) error
-}
-
-// FollowSince is [Client.FollowBlocks] for a feed that this process began with [CursorNow] at a moment. "Now" can be far
-// too early: before the handoff it is the beginning, and a liar may name any old block. So if every node lacks the next
-// block, it goes on from one that is proved to be an hour older than that moment, and logs which it passed over.
-// If the nodes hold no such block, payments may be missing, and the error is [ErrHistoryMissing].
-//
-// While any node may hold a block, that block is waited for, however old: after a stall it has only just become final.
-// The moment must come from [time.Now], and not from a file, since the clock may have been put back in between.
-func FollowSince(
-	ctx context.Context, source FinalChain, log *slog.Logger, height uint64, asked time.Time, visit func([]ledger.Block) error,
-) error {
-	for next, told := max(height, 1), time.Now(); ; {
-		var visitErr error
-		err := source.FollowBlocks(ctx, next, func(blocks []ledger.Block) error {
-			last := &blocks[len(blocks)-1].Header
-			// A liar that drips old blocks never lets the feed stall.
-			if int64(last.TimeMs) < asked.Add(-clockSlack).UnixMilli() && time.Since(told) >= stallAfter {
-				told = time.Now()
-				log.Warn("the feed is still reading blocks from before it began; if it does not catch up, "+
-					"leave out the node that gives them", "height", last.Height)
-			}
-			next, visitErr = last.Height+1, visit(blocks)
-			return visitErr
-		})
-		if visitErr != nil || !errors.Is(err, ErrHistoryMissing) {
-			return err
-		}
-		skipTo, err := skipOlder(ctx, source, next, asked)
-		if err != nil {
-			return err
-		}
-		log.Warn("passing over blocks from over an hour before the feed began, since no node holds the first; "+
-			"a statement from an archive has their payments", "first", next, "last", skipTo-1)
-		next = skipTo
-	}
-}
-
-// passedMs errs on the long side: the monotonic clock stops while a machine sleeps, and the other can be put back.
-func passedMs(since time.Time) int64 {
-	return max(0, time.Since(since), time.Since(since.Round(0))).Milliseconds()
-}
-
-// skipOlder returns the height after the last block that is an hour older than asked, if that is next or a later one.
-// Our clock may be ahead, so that moment is also dated by the chain: the newest block's time, less the time that has passed.
-func skipOlder(ctx context.Context, source FinalBlocks, next uint64, asked time.Time) (uint64, error) {
-	var older rest.BlockRef
-	var newest *ledger.Block
-	height, err := source.FinalHeight(ctx)
-	if err == nil && height > 0 {
-		newest, err = source.FinalBlock(ctx, height)
-	}
-	if err == nil && height > 0 {
-		askedMs := min(asked.UnixMilli(), int64(newest.Header.TimeMs)-passedMs(asked))
-		older, err = LastBefore(ctx, source, time.UnixMilli(askedMs).Add(-clockSlack), height)
-	}
-	if err != nil || older.Height < next {
-		return 0, errors.Join(fmt.Errorf("block %d: %w", next, ErrHistoryMissing), err)
-	}
-	return older.Height + 1, nil
-}
-
-// Resolve is [ParseCursor] that also takes [CursorNow], which it fixes after the highest block that any
-// node proves final, less any that may have been made while the nodes kept us waiting, which is usually
-// that one. A lying node can make it too early, but never too late.
-// Before the handoff nothing is final, so now is the beginning.
-func (c *Client) Resolve(ctx context.Context, cursor string) (Cursor, error) {
-	if cursor != CursorNow {
-		return ParseCursor(cursor)
-	}
-	for began := time.Now(); ; {
-		end, err := c.findEnd(ctx, began)
-		if err != nil || end.newest.Height == 0 {
-			return Cursor{}, err
-		}
-		if int64(end.newest.TimeMs) <= end.priorMs {
-			return Cursor{Height: end.newest.Height + 1}, nil
-		}
-		prior, err := lastBefore(ctx, c, time.UnixMilli(end.priorMs+1), end.newest.Height-1)
-		if err == nil && prior.Kind == ledger.KindWork { // We began before the handoff, and a miner dates its block as it likes.
-			return Cursor{}, nil
-		} else if err == nil {
-			return Cursor{Height: prior.Height + 1}, nil
-		}
-		c.log.Warn("no node proves which block was the last when the feed began; trying on", "why", err)
-		if !sleep(ctx, time.Second) {
-			return Cursor{}, ctx.Err()
-		}
-	}
-}
-
-// FinalHeight returns the highest height that any node proves final, or 0 before the handoff.
-func (c *Client) FinalHeight(ctx context.Context) (uint64, error) {
-	end, err := c.findEnd(ctx, time.Now())
-	return end.newest.Height, err
-}
-
-// chainEnd is what the nodes have proved of the end of the finalized chain.
-type chainEnd struct {
-	newest ledger.Header
-	// A block that is dated up to priorMs was made before we began to ask.
-	priorMs int64
-}
-
-// findEnd asks all the nodes, until one proves a block or says that none is final yet. A legacy node says so after
-// the handoff too, so its word counts only if every node agrees, and while there is no sign that it may have missed one.
-func (c *Client) findEnd(ctx context.Context, began time.Time) (end chainEnd, _ error) {
-	if err := c.ready(); err != nil {
-		return end, err
-	}
-	var mu sync.Mutex // Guards end.
-	note := func(last ledger.Header) {
-		mu.Lock()
-		defer mu.Unlock()
-		// A node may have looked at any moment of its wait, so by the chain's clock we began no earlier than this.
-		// Our own clock could say more, but it may be ahead.
-		beganMs := int64(last.TimeMs) - passedMs(began)
-		if end.priorMs = max(end.priorMs, beganMs); last.Height > end.newest.Height {
-			end.newest = last
-		}
-	}
-	for timeout, crowded := endTimeoutMin, false; ; timeout = min(2*timeout, longTimeout) {
-		errs := make([]error, len(c.nodes))
-		var early atomic.Bool // An upgraded node has said that nothing is final.
-		var calls sync.WaitGroup
-		for i := range c.nodes {
-			calls.Go(func() {
-				asking, cancel := context.WithTimeout(ctx, timeout)
-				defer cancel()
-				status := c.survey(asking, i)
-				if errs[i] = c.usable(asking, i); errs[i] != nil {
-					return
-				}
-				var blocks []ledger.Block
-				if blocks, errs[i] = c.runFrom(asking, c.nodes[i], "from=finalized"); len(blocks) > 0 {
-					note(blocks[len(blocks)-1].Header)
-				} else if hasCode(errs[i], rest.CodeNoFinalityYet) && status.upgraded() {
-					early.Store(true)
-				} else if status.legacy() && (status.status.Syncing || c.mayHaveHandedOff()) {
-					errs[i] = c.blame(i, fmt.Errorf("%w, and may have missed the handoff; name an upgraded node", errLegacy))
-				}
-			})
-			if crowded {
-				calls.Wait()
-			}
-		}
-		calls.Wait()
-		allEarly := !slices.ContainsFunc(errs, func(err error) bool { return !hasCode(err, rest.CodeNoFinalityYet) })
-		if end.newest.Height > 0 || early.Load() || allEarly {
-			return end, nil
-		}
-		if allSay(needsValidators, errs...) {
-			return end, errors.Join(errs...)
-		}
-		// If more time has not helped, the line may have room for only one answer at a time.
-		crowded = timeout > slowRun && slices.ContainsFunc(errs, wasCutShort)
-		c.log.Warn("no node proves where the feed ends; trying on", "why", errors.Join(errs...))
-		if !sleep(ctx, time.Second) {
-			return end, ctx.Err()
-		}
-	}
-}
-
 // FinalBlock returns the block at a height from the first node that proves it final. The error is
 // [ErrHistoryMissing] only if every upgraded node says that it lacks that block.
 func (c *Client) FinalBlock(ctx context.Context, height uint64) (*ledger.Block, error) {
+	return c.finalBlock(ctx, height, c.runFrom)
+}
+
+// FinalHeader is [Client.FinalBlock] without the body.
+func (c *Client) FinalHeader(ctx context.Context, height uint64) (ledger.Header, error) {
+	block, err := c.finalBlock(ctx, height, c.headersFrom)
+	if err != nil {
+		return ledger.Header{}, err
+	}
+	return block.Header, nil
+}
+
+func (c *Client) finalBlock(
+	ctx context.Context, height uint64, fetch func(context.Context, Node, string) ([]ledger.Block, error),
+) (*ledger.Block, error) {
 	if err := c.ready(); err != nil {
 		return nil, err
 	}
 	block, err := firstWithBlock(ctx, c, func(ctx context.Context, node Node) (*ledger.Block, error) {
-		blocks, err := c.runFrom(ctx, node, fmt.Sprintf("from=%d&limit=1", height))
+		blocks, err := fetch(ctx, node, fmt.Sprintf("from=%d&limit=1", height))
 		if err != nil {
 			return nil, err
 		}
@@ -284,6 +93,20 @@ type FinalBlocks interface {
 	FinalBlock(ctx context.Context, height uint64) (*ledger.Block, error)
 }
 
+// HeaderAt returns a finalized block's header. It fetches no body if the source has [Client.FinalHeader].
+func HeaderAt(ctx context.Context, source FinalBlocks, height uint64) (ledger.Header, error) {
+	if headers, has := source.(interface {
+		FinalHeader(ctx context.Context, height uint64) (ledger.Header, error)
+	}); has {
+		return headers.FinalHeader(ctx, height)
+	}
+	block, err := source.FinalBlock(ctx, height)
+	if err != nil {
+		return ledger.Header{}, err
+	}
+	return block.Header, nil
+}
+
 // LastBefore returns the highest block, up to a finalized height, that is timed before at. If there is none it
 // returns height 0 with no hash. If no node gives that block, the error is that of [Client.FinalBlock].
 //
@@ -300,15 +123,15 @@ func LastBefore(ctx context.Context, source FinalBlocks, at time.Time, height ui
 
 func lastBefore(ctx context.Context, source FinalBlocks, at time.Time, height uint64) (found ledger.Header, _ error) {
 	patience := answerTimeout
-	// The answer lies from found up to high, and is guessed to be no lower than low. For "now" it is nearly always high.
-	for low, high := height, height; found.Height < high; {
+	// The answer lies from found up to high, and is guessed to be no lower than low. For "now" it is a few blocks back.
+	for low, high := height-min(height, recentBlocks), height; found.Height < high; {
 		middle, began := (low+high+1)/2, time.Now()
 		call, cancel := context.WithCancel(ctx)
 		impatience := time.AfterFunc(patience, cancel)
 		if low == high {
 			impatience.Stop()
 		}
-		block, err := source.FinalBlock(call, middle)
+		header, err := HeaderAt(call, source, middle)
 		impatience.Stop()
 		switch cancel(); {
 		case err != nil && (low == high || ctx.Err() != nil):
@@ -316,8 +139,8 @@ func lastBefore(ctx context.Context, source FinalBlocks, at time.Time, height ui
 		case err != nil:
 			low = middle
 			continue
-		case int64(block.Header.TimeMs) < at.UnixMilli():
-			low, found = middle, block.Header
+		case int64(header.TimeMs) < at.UnixMilli():
+			low, found = middle, header
 		case low == high:
 			low, high = found.Height, middle-1
 		default:
@@ -338,12 +161,10 @@ func (c *Client) FollowBlocks(ctx context.Context, height uint64, visit func([]l
 	if err := c.ready(); err != nil {
 		return err
 	}
-	var keeping sync.WaitGroup
-	defer keeping.Wait()
+	keepUp, stop := c.keeper(ctx)
+	defer stop()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	// Each proved block renews the checkpoint. While none comes, as for weeks before the handoff, the eras must.
-	keepUp := sync.OnceFunc(func() { keeping.Go(func() { c.KeepUp(ctx) }) })
 	f := follower{
 		Client: c, next: max(height, 1), runs: make(chan fetched, len(c.nodes)),
 		calls: make([]*runCall, len(c.nodes)), errs: make([]error, len(c.nodes)),
@@ -366,6 +187,9 @@ func (c *Client) FollowBlocks(ctx context.Context, height uint64, visit func([]l
 				if allSay(needsValidators, f.errs...) {
 					return errors.Join(f.errs...)
 				}
+				if run.err != nil && f.anotherMayGive() {
+					turn.Reset(0)
+				}
 				continue
 			}
 			if err := visit(blocks); err != nil {
@@ -375,11 +199,44 @@ func (c *Client) FollowBlocks(ctx context.Context, height uint64, visit func([]l
 			stall.Reset(stallAfter)
 		case <-stall.C:
 			keepUp()
-			c.log.Warn("no node proves a new finalized block; trying on", "height", f.next, "why", errors.Join(f.errs...))
+			c.warnOfStall(f.next, errors.Join(f.errs...))
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
+}
+
+func (c *Client) warnOfStall(height uint64, why error) {
+	c.log.Warn("no node proves a new finalized block; trying on", "height", height, "why", why)
+}
+
+// keeper returns what begins [Client.KeepUp], and what ends it. Each proved block renews the checkpoint. While none
+// comes, as for weeks before the handoff, the eras must.
+func (c *Client) keeper(ctx context.Context) (begin, stop func()) {
+	var keeping sync.WaitGroup
+	ctx, cancel := context.WithCancel(ctx)
+	return sync.OnceFunc(func() { keeping.Go(func() { c.KeepUp(ctx) }) }), func() { cancel(); keeping.Wait() }
+}
+
+var errEnough = errors.New("no more blocks are needed")
+
+// ReadBlocks is [Client.FollowBlocks] from one height up to another, or until visit returns false.
+func (c *Client) ReadBlocks(ctx context.Context, first, last uint64, visit func(*ledger.Block) bool) error {
+	if max(first, 1) > last {
+		return nil
+	}
+	err := c.FollowBlocks(ctx, first, func(blocks []ledger.Block) error {
+		for i := range blocks {
+			if first = blocks[i].Header.Height + 1; !visit(&blocks[i]) || first > last {
+				return errEnough
+			}
+		}
+		return nil
+	})
+	if errors.Is(err, errEnough) {
+		return nil
+	}
+	return fmt.Errorf("blocks %d to %d were not read: %w", first, last, err)
 }
 
 // A follower's calls share one line, on which each would be cut short if it is slow. So each node is asked for no
@@ -441,6 +298,16 @@ func (f *follower) askNext(ctx context.Context) {
 	}
 }
 
+// anotherMayGive reports whether some node is idle, and has not failed since the last block came.
+func (f *follower) anotherMayGive() bool {
+	for i := range f.nodes {
+		if f.calls[i] == nil && f.errs[i] == nil {
+			return true
+		}
+	}
+	return false
+}
+
 // clearJam ends all calls if two nodes have long been at the next block, which one liar cannot bring about. They
 // are then asked for that block only, each with twice the time to itself, and another of them first.
 func (f *follower) clearJam() bool {
@@ -494,34 +361,3 @@ func lacksHistory(err error) bool { return hasCode(err, rest.CodeHistoryUnavaila
 
 // needsValidators reports whether a node gave finalized blocks, which a network file from before the beacon genesis cannot prove.
 func needsValidators(err error) bool { return errors.Is(err, receipt.ErrNoValidators) }
-
-// runFrom returns consecutive finalized blocks, or none if the node has no more. It checks one
-// finalization for them all.
-func (c *Client) runFrom(ctx context.Context, node Node, query string) ([]ledger.Block, error) {
-	data, err := node.fetchRun(ctx, query)
-	if err != nil {
-		return nil, err
-	}
-	var run rest.Run
-	if err := wire.Unmarshal(data, &run); err != nil || len(run.Blocks) == 0 {
-		return nil, err
-	}
-	last := run.Blocks[len(run.Blocks)-1].Header
-	if !c.trusting {
-		if err := c.verifier.Ready(); err != nil {
-			return nil, err
-		}
-		if last, err = c.verifier.VerifyBlock(ctx, node, run.Proof); err != nil {
-			return nil, err
-		}
-	}
-	want := last.Hash()
-	for i := len(run.Blocks) - 1; i >= 0; i-- {
-		block := &run.Blocks[i]
-		if block.Header.Hash() != want || block.CheckBody() != nil {
-			return nil, fmt.Errorf("its block %d is not the finalized one", block.Header.Height)
-		}
-		want = block.Header.Parent
-	}
-	return run.Blocks, nil
-}

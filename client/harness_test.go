@@ -41,6 +41,8 @@ type fake struct {
 	status func(*rest.Status) // Optional.
 	// answer returns a problem, a run, events, a stream, or anything else to be sent as JSON. If it is nil, the node is frozen.
 	answer func(*http.Request) any
+	// retryAfter is optional, and goes with each problem.
+	retryAfter string
 }
 
 func saying(answer any) fake       { return fake{answer: func(*http.Request) any { return answer }} }
@@ -75,6 +77,9 @@ func (f fakes) RoundTrip(r *http.Request) (*http.Response, error) {
 		return nil, err
 	}
 	if problem, ok := answer.(*rest.Problem); ok {
+		if f.nodes[i].retryAfter != "" {
+			w.Header().Set("Retry-After", f.nodes[i].retryAfter)
+		}
 		w.WriteHeader(problem.Status)
 	}
 	if run, ok := answer.(*rest.Run); ok {

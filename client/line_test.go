@@ -108,7 +108,7 @@ func holdingBlocks(count, transfers int) fake {
 	blocks := make([]ledger.Block, count+1)
 	for height := 1; height <= count; height++ {
 		blocks[height] = ledger.Block{
-			Header: ledger.Header{Height: uint64(height), Parent: blocks[height-1].Header.Hash()},
+			Header: ledger.Header{Height: uint64(height), Parent: blocks[height-1].Header.Hash(), TimeMs: 10_000},
 			Body:   ledger.Body{Transfers: make([]ledger.Transfer, transfers), Outcomes: make([]ledger.Outcome, transfers)},
 		}
 		blocks[height].CommitBody(make([]wire.Hash, transfers))
@@ -255,17 +255,12 @@ func TestAPayrollIsDeliveredOnASlowLine(t *testing.T) {
 		"a dripper first":                {1000, 4000, 3, true, time.Minute},
 	} {
 		play := func(ctx context.Context, t *testing.T, v vectors) {
-			transfer, _ := SignOffline(ctx, &v.Network, payer, Order{Payee: shop, Amount: 1})
-			paid := rest.TransferStatus{
-				ID: transfer.ID(v.Network.ChainID()), Status: rest.Finalized, Final: true, Block: &v.Valid[0].Block,
-			}
-			nodes := slices.Repeat([]fake{pondering(time.Second/2, batching(func(ledger.Transfer) any { return paid }))}, c.nodes)
+			nodes := slices.Repeat([]fake{pondering(time.Second/2, batching(v.paid))}, c.nodes)
 			if c.dripper {
 				nodes = slices.Insert(nodes, 0, dripper())
 			}
 			began, line := time.Now(), newLine(100_000, c.kbit)
-			results := settleAll(within(t, c.within), t, v.connect(t, line.trusting, nodes...),
-				slices.Repeat([]ledger.Transfer{transfer}, c.count)...)
+			results := settleAll(within(t, c.within), t, v.connect(t, line.trusting, nodes...), v.equalRows(c.count, 1)...)
 			t.Log("it took", time.Since(began))
 			if open := slices.DeleteFunc(results, func(r Result) bool { return r.Status.Final }); len(open) > 0 {
 				t.Errorf("%d are open: %v", len(open), open[0].Err)
@@ -297,9 +292,9 @@ func TestKnownIssueOnASlowDownlinkAPayrollIsSentToEachNodeManyTimes(t *testing.T
 	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
 		const count, nodes = 500, 4
 		var sent atomic.Int64
-		node := batching(func(ledger.Transfer) any { sent.Add(1); return statusOf(&v.Valid[0]) })
+		node := batching(func(t ledger.Transfer) any { sent.Add(1); return v.paidAtLength(t) })
 		c := v.connect(t, newLine(250, 100_000).trusting, slices.Repeat([]fake{node}, nodes)...)
-		settleAll(within(t, 10*time.Minute), t, c, slices.Repeat([]ledger.Transfer{v.Valid[0].Transfer}, count)...)
+		settleAll(within(t, 10*time.Minute), t, c, v.equalRows(count, 1)...)
 		var err error
 		if sent.Load() > count*nodes {
 			err = fmt.Errorf("%d transfers were sent %d times to %d nodes", count, sent.Load(), nodes)
@@ -311,12 +306,12 @@ func TestKnownIssueOnASlowDownlinkAPayrollIsSentToEachNodeManyTimes(t *testing.T
 func TestALiarsRefusalEndsNoBatchThatWaitsForTheUplink(t *testing.T) {
 	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
 		liar := batching(func(ledger.Transfer) any { return rest.NewProblem(rest.CodeUnfunded, "") })
-		honest := batching(func(ledger.Transfer) any { return statusOf(&v.Valid[0]) })
+		honest := batching(v.paidAtLength)
 		slow := fake{answer: func(r *http.Request) any {
 			sleep(r.Context(), time.Duration(r.ContentLength)*time.Second/50_000)
 			return honest.answer(r)
 		}}
-		results := settleAll(ctx, t, v.connect(t, trusting, liar, slow), slices.Repeat([]ledger.Transfer{v.Valid[0].Transfer}, 1500)...)
+		results := settleAll(ctx, t, v.connect(t, trusting, liar, slow), v.equalRows(1500, 1)...)
 		if open := slices.DeleteFunc(results, func(r Result) bool { return r.Status.Final }); len(open) > 0 {
 			t.Errorf("%d are open: %v", len(open), open[0].Err)
 		}
@@ -370,15 +365,19 @@ func TestASearchAsksForShorterPagesOnASlowLine(t *testing.T) {
 		simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
 			var calls atomic.Int64
 			node := fake{answer: func(r *http.Request) any {
+				if r.URL.Path == "/v1/ledger" {
+					return holdingBlocks(1, 0).answer(r)
+				}
 				calls.Add(1)
 				from, _ := ParseCursor(r.URL.Query().Get("cursor"))
 				limit, _ := strconv.Atoi(r.URL.Query().Get("limit"))
-				page := rest.Feed{HasMore: true}
+				page := rest.Feed{HasMore: true, Block: rest.BlockRef{Height: 1}}
 				for i := range uint64(limit) {
 					height := from.Height + 1 + i
-					page.NextCursor = Cursor{height, 1}.String()
+					page.NextCursor = Cursor{Height: height, Index: 1}.String()
 					page.Transfers = append(page.Transfers, rest.FeedEntry{
 						Kind: rest.EntryTransfer, ID: &wire.Hash{byte(height), byte(height >> 8)}, Payer: &shop, Cursor: page.NextCursor,
+						Block: rest.BlockRef{Height: height},
 					})
 				}
 				return page

@@ -4,12 +4,10 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/receipt"
@@ -70,76 +68,11 @@ func TestALegacyNodeDoesNotStandInForOneThatHasHandedOff(t *testing.T) {
 	})
 }
 
-func TestKnownIssueANodeThatIsDownBlocksLegacyNodesOnceThereAreValidators(t *testing.T) {
+func TestANodeThatIsDownBlocksLegacyNodesOnceThereAreValidators(t *testing.T) {
 	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
-		knownissue.Shows(t, v.payOnOldRules(ctx, t, nil, down))
-	})
-}
-
-func TestALegacyNodeDoesNotSayWhereNowIsWhileAnotherIsAway(t *testing.T) {
-	early := refusing(rest.CodeNoFinalityYet)
-	old, bare := early.with(legacy), func(c *Config) { noValidators(c); trusting(c) }
-	chain := holdingBlocks(5, 0)
-	awayAtFirst := func(how func(*rest.Status)) fake {
-		var once sync.Once
-		return chain.with(func(s *rest.Status) { once.Do(func() { how(s) }) })
-	}
-	for name, c := range map[string]struct {
-		nodes []fake
-		want  string
-	}{
-		"control: all are legacy":          {[]fake{old, old}, "0-0"},
-		"control: an upgraded one says so": {[]fake{old, early, down}, "0-0"},
-		"control: none is away":            {[]fake{old, chain}, "6-0"},
-		"paused":                           {[]fake{old, awayAtFirst(func(*rest.Status) { time.Sleep(4 * time.Second) })}, "6-0"},
-		"restarting":                       {[]fake{old, awayAtFirst(foreign)}, "6-0"},
-	} {
-		simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
-			if got, err := v.connect(t, bare, c.nodes...).Resolve(ctx, CursorNow); err != nil || got.String() != c.want {
-				t.Errorf("%s: got %s, %v; want %s", name, got, err, c.want)
-			}
-		})
-	}
-}
-
-func TestKnownIssueLegacyNodesFixNoNowWhileOneIsDown(t *testing.T) {
-	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
-		_, err := v.connect(t, noValidators, refusing(rest.CodeNoFinalityYet).with(legacy), down).Resolve(ctx, CursorNow)
-		knownissue.Shows(t, err)
-	})
-}
-
-func TestLegacyNodesDoNotSayWhereNowIsIfTheyMayHaveMissedTheHandoff(t *testing.T) {
-	old, bare := refusing(rest.CodeNoFinalityYet).with(legacy), func(c *Config) { noValidators(c); trusting(c) }
-	stopped := old.with(func(s *rest.Status) { legacy(s); s.Syncing = true })
-	for name, c := range map[string]struct {
-		change func(*Config)
-		nodes  []fake
-		want   string
-	}{
-		"control: one is upgraded":      {trusting, []fake{old, holdingBlocks(5, 0)}, "6-0"},
-		"control: there is no sign":     {bare, []fake{old, old}, "0-0"},
-		"the file lists validators":     {trusting, []fake{old, old}, ""},
-		"one's peers have made it stop": {bare, []fake{old, stopped}, ""},
-	} {
-		simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
-			got, err := v.connect(t, c.change, c.nodes...).Resolve(ctx, CursorNow)
-			if (err != nil) != (c.want == "") || err == nil && got.String() != c.want {
-				t.Errorf("%s: got %s, %v; want %q", name, got, err, c.want)
-			}
-		})
-	}
-}
-
-// The nodes serve a shadow chain, so they answer just as they did before the handoff.
-func TestKnownIssueWithAnOldFileLegacyNodesPutNowAtTheBeginningAfterTheHandoff(t *testing.T) {
-	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
-		old := refusing(rest.CodeNoFinalityYet).with(legacy)
-		var symptom error
-		if got, err := v.connect(t, noValidators, old, old).Resolve(ctx, CursorNow); err == nil && got.Height == 0 {
-			symptom = errors.New("it took the legacy nodes' word that now is the beginning")
+		if v.payOnOldRules(ctx, t, nil, down) == nil {
+			t.Error("it paid through nodes that may all be on a shadow chain")
 		}
-		knownissue.Shows(t, symptom)
 	})
 }
 

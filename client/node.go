@@ -24,13 +24,13 @@ const (
 	answerTimeout = 5 * time.Second
 	// longTimeout lets a large answer arrive over a slow line. Other nodes must be asked meanwhile.
 	longTimeout = 60 * time.Second
-	// Blocks have longTimeout for each piece, and runTimeout in all. The largest then needs 200 kbit/s.
+	// Blocks have longTimeout for each piece, and runTimeout in all. The largest then needs 800 kbit/s.
 	pieceBytes     = 256 << 10
 	runTimeout     = 4 * time.Minute
-	answerBytesMax = 16 << 20
-	// answerItemsMax is twice what a full block has. An item of two bytes can become a structure of hundreds.
-	answerItemsMax = 1 << 18
-	remarkRunesMax = 300
+	answerBytesMax = 2 * ledger.BlockBytesMax
+	// An item of two bytes can become a structure of hundreds. Only a full block needs more than answerItemsMax.
+	answerItemsMax, blockItemsMax = 1 << 18, 8 * ledger.TransfersMaxEver
+	remarkRunesMax                = 300
 )
 
 // cutShortError is why an answer that began did not end. The line may be too slow for it.
@@ -46,7 +46,9 @@ type Node struct {
 	// HTTP is optional.
 	HTTP *http.Client
 
-	timeout time.Duration // If set, it replaces answerTimeout.
+	timeout  time.Duration // If set, it replaces answerTimeout.
+	itemsMax int           // If set, it replaces answerItemsMax.
+	refusals *refusals     // Nil unless the node is a [Client]'s.
 }
 
 // after returns the node for the next try. One whose call timed out has twice the time.
@@ -90,6 +92,7 @@ func (n Node) AccountAt(ctx context.Context, address ledger.Address, height uint
 
 // Block reads the block named by "head", "finalized", a height or a hash.
 func (n Node) Block(ctx context.Context, name any) (rest.Block, error) {
+	n.itemsMax = blockItemsMax
 	return get[rest.Block](ctx, n, fmt.Sprint("/v1/blocks/", name))
 }
 
@@ -148,11 +151,13 @@ func call[Answer any](
 		}
 		path += fmt.Sprintf("%swait=%dms", separator, wait.Milliseconds())
 	}
-	data, err := n.fetch(ctx, method, path, body, wait+n.patience())
+	ctx, cancel := context.WithTimeout(ctx, wait+n.patience())
+	defer cancel()
+	data, err := n.read(ctx, method, path, body, func() {})
 	if err != nil {
 		return answer, err
 	}
-	if bytes.Count(data, []byte(",")) > answerItemsMax {
+	if bytes.Count(data, []byte(",")) > cmp.Or(n.itemsMax, answerItemsMax) {
 		return answer, fmt.Errorf("unreadable answer from %s: it has too many items", n.URL)
 	}
 	if err := json.Unmarshal(data, &answer); err != nil {
@@ -161,28 +166,21 @@ func call[Answer any](
 	return answer, nil
 }
 
-// fetch returns the body of a successful answer. It reads every answer to its end, so that the
-// connection can be used again.
-func (n Node) fetch(ctx context.Context, method, path string, body []byte, timeout time.Duration) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	return n.read(ctx, method, path, body, func() {})
-}
-
-// fetchRun is [Node.fetch] for blocks, which are given more time for as long as they flow.
-func (n Node) fetchRun(ctx context.Context, query string) ([]byte, error) {
+// fetchFlowing gives an answer that may hold blocks more time for as long as it flows.
+func (n Node) fetchFlowing(ctx context.Context, path string) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, runTimeout)
 	defer cancel()
 	ctx, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
 	idle := time.AfterFunc(longTimeout, func() { giveUp(context.DeadlineExceeded) })
 	defer idle.Stop()
-	return n.read(ctx, http.MethodGet, "/v1/ledger?"+query, nil, func() { idle.Reset(longTimeout) })
+	return n.read(ctx, http.MethodGet, path, nil, func() { idle.Reset(longTimeout) })
 }
 
-// read calls flowing after each piece.
+// read returns the body of a successful answer, and calls flowing after each piece. It reads every answer to its
+// end, so that the connection can be used again.
 func (n Node) read(ctx context.Context, method, path string, body []byte, flowing func()) ([]byte, error) {
-	answer, err := n.open(ctx, method, path, body, "*/*")
+	answer, err := n.open(ctx, method, path, body, rest.AcceptRules())
 	if err != nil {
 		return nil, err
 	}
@@ -215,11 +213,13 @@ func (n Node) open(ctx context.Context, method, path string, body []byte, accept
 		return response.Body, nil
 	}
 	defer response.Body.Close()
+	n.refusals.noteRetryAfter(response.Header)
 	data, _ := io.ReadAll(io.LimitReader(response.Body, answerBytesMax)) // What is cut short does not decode.
 	var problem rest.Problem
 	if json.Unmarshal(data, &problem) != nil || problem.Code == "" {
 		return nil, fmt.Errorf("%s answered %d, and not as a Larchmont node would", n.URL, response.StatusCode)
 	}
+	n.refusals.note(&problem)
 	return nil, printableProblem(&problem)
 }
 

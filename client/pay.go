@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -53,7 +54,7 @@ func (c *Client) Include(ctx context.Context, transfer ledger.Transfer) (rest.Tr
 	return status, err
 }
 
-// payment is one transfer on its way, which does not change once it has been sent.
+// payment is one transfer on its way. Only [Client.deliver] touches heard, or sets closed.
 type payment struct {
 	transfer      ledger.Transfer
 	id            wire.Hash
@@ -61,61 +62,125 @@ type payment struct {
 	untilIncluded bool
 	// insistent is for a transfer that is given up only if every node refuses it.
 	insistent bool
+
+	heard  tally
+	closed atomic.Bool
+
+	// The rest is set only in a batch.
+	row       int
+	sent      bool   // To any node. The uplink's lock guards it.
+	freePlace func() // It may be called again.
 }
 
-// report is what one call to one node came to. Its status is final only on proof.
+func (p *payment) isClosed() bool { return p.closed.Load() }
+
+// report is what one call to one node came to. Its status is final only on proof. With no payment it is a sign of life.
 type report struct {
+	of     *payment
 	index  int
 	status rest.TransferStatus
 	err    error
 }
 
-// send offers the payment to the preferred node, and to all the others as well once that one has
-// failed or had its time. The first proof ends it, so a node can hold a payment up only for [hedgeDelay].
-func (c *Client) send(ctx context.Context, p *payment) (rest.TransferStatus, error) {
-	if err := c.identify(ctx, p); err != nil {
-		return rest.TransferStatus{}, err
+// teller takes what one node says of a payment.
+type teller func(*payment, rest.TransferStatus, error)
+
+// offerer keeps sending payments to node i until over is closed.
+type offerer func(ctx context.Context, i int, batch []*payment, tell teller, over <-chan struct{})
+
+func (c *Client) send(ctx context.Context, p *payment) (status rest.TransferStatus, err error) {
+	if err = c.identify(ctx, p); err == nil {
+		c.deliver(ctx, []*payment{p}, hedgeDelay, c.offer, func(_ *payment, r Result) { status, err = r.Status, r.Err })
 	}
+	return status, err
+}
+
+// deliver offers payments to the preferred node, and to all the others as well once that one has failed, refused any,
+// been silent for [hedgeDelay] or used up its head start. The first proof ends each. It calls done once for each.
+//
+// In an overload that would multiply the load. So after busy only the next node is added, and while any node has lately
+// said busy, one that has taken the payments has them to itself for as long as it holds the call.
+func (c *Client) deliver(ctx context.Context, batch []*payment, headStart time.Duration, offer offerer, done func(*payment, Result)) {
 	calls, release := outlast(ctx)
 	defer release()
 	reports, over := make(chan report), make(chan struct{})
 	defer close(over)
-	order, started := c.order(), 0
+	order, started, open := c.order(), 0, len(batch)
 	start := func(count int) {
 		for ; started < count; started++ {
-			go c.offer(calls, order[started], p, reports, over)
+			i := order[started]
+			go offer(calls, i, batch, func(p *payment, status rest.TransferStatus, err error) {
+				select {
+				case reports <- report{p, i, status, err}:
+				case <-over:
+				}
+			}, over)
 		}
 	}
 
-	heard := newTally(p.id, len(order))
-	hedge := time.After(hedgeDelay)
-	var included *rest.TransferStatus // It has no proof, so it stands only once the others have had their say.
-	for start(1); !heard.refused() || p.insistent && !heard.unanimous(); {
+	overloaded := c.busyNodes() > 0
+	if overloaded && !batch[0].untilIncluded {
+		headStart = pollWait
+	}
+	silence, hedge := time.NewTimer(hedgeDelay), time.After(headStart)
+	for start(1); open > 0 && ctx.Err() == nil; {
 		select {
 		case r := <-reports:
-			if r.status.Final {
-				c.prefer(r.index)
-				return r.status, nil
+			// A call that we cut short would hide what the node really said.
+			if silence.Reset(hedgeDelay); r.of == nil || r.of.isClosed() || ctx.Err() != nil && !r.status.Final {
+				continue
 			}
-			if p.untilIncluded && r.status.Status == rest.Included && (included == nil || r.status.WouldDecline) {
-				included = &r.status
-			}
-			if ctx.Err() == nil { // A call that we cut short would hide what the node really said.
-				heard.add(r)
-			}
-			if included != nil || r.err != nil {
+			released := r.err == nil && r.of.wait == pollWait && r.of.heard.last[r.index] != nil
+			switch result, ended := c.hear(r); {
+			case ended:
+				r.of.closed.Store(true)
+				open--
+				done(r.of, result)
+			case hasCode(r.err, rest.CodeBusy):
+				start(min(slices.Index(order, r.index)+2, len(order)))
+			case r.err != nil || r.of.heard.included != nil || released:
 				start(len(order))
+			case overloaded && r.of.wait == pollWait:
+				silence.Stop() // A single call is held in silence.
 			}
+		case <-silence.C:
+			start(len(order))
 		case <-hedge:
 			start(len(order))
 		case <-ctx.Done():
-			return *cmp.Or(included, &heard.status), heard.unknown(c)
-		}
-		if included != nil && !slices.Contains(heard.last, nil) {
-			return *included, nil
 		}
 	}
-	return heard.status, heard.refusal(c)
+	for _, p := range batch {
+		if !p.closed.Swap(true) {
+			done(p, Result{*cmp.Or(p.heard.included, &p.heard.status), p.heard.unknown(c)})
+		}
+	}
+}
+
+// hear adds a report to its payment's tally, and says whether that ends the payment.
+func (c *Client) hear(r report) (_ Result, ended bool) {
+	p, heard := r.of, &r.of.heard
+	if r.status.Final {
+		c.prefer(r.index)
+		return Result{Status: r.status}, true
+	}
+	heard.add(r)
+	included := r.status.Status == rest.Included
+	if p.untilIncluded && included && (heard.included == nil || r.status.WouldDecline) {
+		heard.included = &r.status
+	}
+	// Neither is a backlog, and both can stay open for long: one that is in a block until the handoff,
+	// and one that is refused until it expires, if a liar takes it.
+	if p.freePlace != nil && (included || hasCode(r.err, rest.CodeUnfunded, rest.CodeFeeTooLow, rest.CodeNoBundlesYet)) {
+		p.freePlace()
+	}
+	switch {
+	case heard.included != nil && !slices.Contains(heard.last, nil):
+		return Result{Status: *heard.included}, true
+	case heard.refused() && (!p.insistent || heard.unanimous()):
+		return Result{heard.status, heard.refusal(c)}, true
+	}
+	return Result{}, false
 }
 
 // identify checks a transfer. A node's word that the bytes are bad is no verdict, but our own check is.
@@ -129,57 +194,54 @@ func (c *Client) identify(ctx context.Context, p *payment) error {
 		}
 	}
 	if p.id = p.transfer.ID(c.ChainID()); !p.transfer.Verify(p.id) {
+		if bundle := p.transfer.Bundle; bundle != nil && slices.Contains(bundle.Signatures, ledger.Signature{}) {
+			return fmt.Errorf("%w: not all of the bundle's signers have signed; they are %s", ledger.ErrBadSignature, p.transfer.Signers())
+		}
 		return fmt.Errorf("%w: the transfer was altered, or signed for a chain other than %s",
 			ledger.ErrBadSignature, c.ChainID().Short())
 	}
+	p.heard = tally{last: make([]*report, len(c.nodes)), status: rest.TransferStatus{ID: p.id, Status: rest.Pending}}
 	return p.transfer.Check()
 }
 
-// offer keeps sending the payment to one node. The first call asks for no wait, so that a node that
+// offer is the [offerer] of a single payment. The first call asks for no wait, so that a node that
 // has taken the transfer can be told from one that is frozen.
-func (c *Client) offer(ctx context.Context, i int, p *payment, reports chan<- report, over <-chan struct{}) {
-	tell := func(r report) (heard bool) {
+func (c *Client) offer(ctx context.Context, i int, only []*payment, tell teller, over <-chan struct{}) {
+	p, path := only[0], "/v1/transfers?receipt=true"
+	if c.trusting {
+		path = "/v1/transfers"
+	}
+	silence := time.AfterFunc(refusalPatience, func() { failAll(only, errSilent, tell) })
+	for node, wait := c.nodes[i], time.Duration(0); !p.isClosed(); wait = p.wait {
+		pause := time.After(retryPause)
+		status, err := rest.TransferStatus{}, c.usable(ctx, i)
+		if err == nil {
+			var claim rest.TransferStatus
+			if claim, err = node.submit(ctx, path, p.transfer, wait); err == nil {
+				status, err = c.judge(ctx, node, p, claim)
+			}
+			node = node.after(err)
+		}
+		silence.Stop()
+		if tell(p, status, err); status.Final {
+			return
+		}
+		if (wait > 0 || err != nil) && !restUntil(over, pause, time.After(c.backOff(node, err))) {
+			return
+		}
+	}
+}
+
+// restUntil waits for all the timers, and reports false if over is closed first.
+func restUntil(over <-chan struct{}, timers ...<-chan time.Time) bool {
+	for _, timer := range timers {
 		select {
-		case reports <- r:
-			return true
+		case <-timer:
 		case <-over:
 			return false
 		}
 	}
-	silence := time.AfterFunc(refusalPatience, func() { tell(report{index: i, err: errSilent}) })
-	for node, wait := c.nodes[i], time.Duration(0); ; wait = p.wait {
-		pause := time.After(retryPause)
-		status, err := rest.TransferStatus{}, c.usable(ctx, i)
-		if err == nil {
-			status, err = c.submit(ctx, node, p, wait)
-			node = node.after(err)
-		}
-		if silence.Stop(); !tell(report{i, status, err}) || status.Final {
-			return
-		}
-		if wait > 0 || err != nil {
-			select {
-			case <-pause:
-			case <-over:
-				return
-			}
-		}
-	}
-}
-
-// submit makes one call.
-func (c *Client) submit(
-	ctx context.Context, node Node, p *payment, wait time.Duration,
-) (none rest.TransferStatus, _ error) {
-	path := "/v1/transfers?receipt=true"
-	if c.trusting {
-		path = "/v1/transfers"
-	}
-	claim, err := node.submit(ctx, path, p.transfer, wait)
-	if err != nil {
-		return none, err
-	}
-	return c.judge(ctx, node, p, claim)
+	return true
 }
 
 // judge passes on only what is proved of a node's answer, or is labelled not final.
@@ -214,7 +276,7 @@ func statusOf(proved *rest.Receipt) rest.TransferStatus {
 	case rest.Applied:
 		status.Status, status.Block = rest.Finalized, &proved.Block
 	case rest.Declined:
-		status.Reason, status.Block = rest.ReasonDeclined(proved.Transfer.Payee), &proved.Block
+		status.Reason, status.Block = rest.ReasonDeclined(&proved.Transfer), &proved.Block
 	case rest.Expired:
 		status.Reason = rest.ReasonExpired
 	}
@@ -226,10 +288,8 @@ type tally struct {
 	last   []*report // For each node; nil until it has answered, failed or fallen silent.
 	taken  bool      // Some node has said that it holds the transfer.
 	status rest.TransferStatus
-}
-
-func newTally(id wire.Hash, nodes int) tally {
-	return tally{last: make([]*report, nodes), status: rest.TransferStatus{ID: id, Status: rest.Pending}}
+	// included is set only if a block is enough. It has no proof, so it stands once the others have had their say.
+	included *rest.TransferStatus
 }
 
 func (t *tally) add(r report) {
@@ -250,7 +310,7 @@ func (t *tally) refused() bool {
 	said := func(codes ...rest.Code) bool {
 		return slices.ContainsFunc(t.last, func(r *report) bool { return hasCode(r.err, codes...) })
 	}
-	return said(rest.CodeUnfunded, rest.CodeFeeTooLow) && !said(rest.CodeBusy, rest.CodePastExpiry)
+	return said(rest.CodeUnfunded, rest.CodeFeeTooLow, rest.CodeNoBundlesYet) && !said(rest.CodeBusy, rest.CodePastExpiry)
 }
 
 // unanimous reports whether every upgraded node has refused the transfer.

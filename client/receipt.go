@@ -6,13 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/http"
 	"net/url"
 	"os"
-	"path/filepath"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/receipt"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
+	"github.com/larchmont-pay/larchmont/protocol/textfile"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
@@ -56,6 +57,8 @@ func (n Node) Receipt(ctx context.Context, id wire.Hash, transfer *ledger.Transf
 		text, err := json.Marshal(transfer)
 		if err != nil {
 			return rest.Receipt{}, err
+		} else if transfer.Bundle != nil { // It may be too long for a URL.
+			return call[rest.Receipt](ctx, n, http.MethodPost, "/v1/receipts", 0, text)
 		}
 		path += "?transfer=" + url.QueryEscape(string(text))
 	}
@@ -85,7 +88,7 @@ type CheckpointFile string
 
 // Load returns nothing if there is no file yet.
 func (f CheckpointFile) Load() ([]byte, error) {
-	text, err := os.ReadFile(string(f))
+	text, err := textfile.Read(string(f))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
@@ -93,19 +96,4 @@ func (f CheckpointFile) Load() ([]byte, error) {
 }
 
 // Save replaces the file at once, so that a reader or a crash finds the old checkpoint or the new.
-func (f CheckpointFile) Save(text []byte) error {
-	dir := filepath.Dir(string(f))
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return err
-	}
-	draft, err := os.CreateTemp(dir, ".checkpoint-*")
-	if err != nil {
-		return err
-	}
-	defer func() { _ = os.Remove(draft.Name()) }()
-	_, err = draft.Write(text)
-	if err = errors.Join(err, draft.Sync(), draft.Close()); err != nil {
-		return err
-	}
-	return os.Rename(draft.Name(), string(f))
-}
+func (f CheckpointFile) Save(text []byte) error { return publish(string(f), text, os.Rename) }

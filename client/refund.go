@@ -1,11 +1,11 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -13,104 +13,185 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-const (
-	// refundWindowMs divides the chain's time into windows. Every library must use the same.
-	refundWindowMs = 10 * 60 * 1000
-	// raiseAfter is how long a refund waits before its fee is suspected.
-	raiseAfter = time.Minute
-)
+// earlierRefundPatience is how long blocks are read for a refund that is known to exist. The nodes' indexes then find it.
+const earlierRefundPatience = 5 * time.Second
 
-var errRefundOver = errors.New("the refund is over")
+// ErrNotRefundable means that the ledger will never take a refund as it was asked for.
+var ErrNotRefundable = errors.New("that refund cannot be made")
 
-// Refund returns the whole of a payment to its payer, and answers as [Client.Settle] does, but ends early
-// only if every node refuses it. It pays at most once, however often and from however many machines it is called,
-// and needs nothing saved.
+// Refund returns to its payer all that is left of a sale, and answers as [Client.Settle] does. It pays at most once,
+// however often and from however many machines it is called, and needs nothing saved. A repeat returns the first one's status.
 //
-// Within a window of ten minutes every caller signs the same transfer, which expires with the window.
-// A caller signs for a window only once it has read every finalized block from the payment up to that
-// window, and found no refund there. So an old payment is slow to refund, and needs a node with its
-// history. A refund that is declined for lack of funds can be tried again in the next window.
-//
-// The fee is part of the id, so callers must agree on it too, and they take it from those blocks. It is the
-// genesis's least, or the highest fee of a raise in an earlier window: a payment from the signer to itself, with the
-// refund's reference. A caller sends one if its refund waits while a node suggests more, within the usual limit.
-func (c *Client) Refund(ctx context.Context, signer Signer, id wire.Hash) (status rest.TransferStatus, _ error) {
+// The sale is a plain transfer to the signer, or a bundle with one step that pays the signer or captures for it.
+// If the signer cannot cover the refund, nothing is sent and the error is [ErrUnknown].
+func (c *Client) Refund(ctx context.Context, signer Signer, id wire.Hash) (rest.TransferStatus, error) {
+	return c.refund(ctx, signer, id, 0, refundReference(id))
+}
+
+// RefundPart is [Client.Refund] for some of a sale. The ledger pays each reference once for a sale. The error is
+// [ErrNotRefundable] if less is left, if the reference has paid another amount, or if the sale is from before version 3.
+func (c *Client) RefundPart(
+	ctx context.Context, signer Signer, id wire.Hash, amount ledger.Amount, reference ledger.Reference,
+) (rest.TransferStatus, error) {
+	if amount == 0 || reference == (ledger.Reference{}) {
+		return rest.TransferStatus{}, errors.New("a partial refund needs an amount of at least 1, and a reference that is not zero")
+	}
+	return c.refund(ctx, signer, id, amount, reference)
+}
+
+// refund takes an amount of zero for all that is left.
+func (c *Client) refund(
+	ctx context.Context, signer Signer, id wire.Hash, amount ledger.Amount, reference ledger.Reference,
+) (status rest.TransferStatus, err error) {
 	if c.network == nil {
 		return status, errors.New("a refund needs the network file, which fixes its first fee")
 	}
-	paid, err := firstWithBlock(ctx, c, func(ctx context.Context, node Node) (Entry, error) {
+	paid, err := firstWithBlock(ctx, c, func(ctx context.Context, node Node) (refundable, error) {
 		return c.findPayment(ctx, node, id, signer.Address())
 	})
-	if err != nil {
-		return status, fmt.Errorf("find the payment: %w", err)
-	}
-	refund := refundTerms{raised: c.network.Genesis.MinFee, Transfer: ledger.Transfer{
-		Payer: paid.Payee, Payee: *paid.Payer, Amount: paid.Amount, Reference: refundReference(id),
-	}}
-	err = c.FollowBlocks(ctx, paid.Block.Height, func(blocks []ledger.Block) (err error) {
-		refunded := false
-		for i := 0; i < len(blocks) && !refunded; i++ {
-			refund.read(&blocks[i])
-			_, refunded = c.applied(&blocks[i], refund.ID(c.ChainID()), refund.Payee)
-		}
-		// The clock only spares us the windows that are past. Signing for one would be safe.
-		if !refunded && int64(refund.ExpiresAtMs) <= time.Now().UnixMilli() {
-			return nil
-		}
-		if refund.Signature, err = signer.Sign(ctx, refund.ID(c.ChainID())); err != nil {
-			return fmt.Errorf("sign: %w", err)
-		}
-		if status, err = c.settleRefund(ctx, signer, refund); err != nil {
-			return err
-		}
-		if status.Reason == rest.ReasonExpired {
-			status = rest.TransferStatus{} // The next window's refund may yet apply.
-			return nil
-		}
-		return errRefundOver
-	})
 	switch {
-	case errors.Is(err, errRefundOver):
-		return status, nil
-	case ctx.Err() != nil && !errors.Is(err, ErrUnknown):
-		return status, fmt.Errorf("%w: %w", ErrUnknown, err)
+	case err != nil:
+		return status, fmt.Errorf("find the payment: %w", err)
+	case paid.inParts:
+		status, err = c.refundByStep(ctx, signer, paid, paid.sale.Refund(amount, reference))
+	case amount != 0:
+		return status, fmt.Errorf("%w: a sale from before version 3 can be refunded only whole", ErrNotRefundable)
+	default:
+		status, err = c.refundPlainly(ctx, signer, paid, reference)
+	}
+	if err != nil && ctx.Err() != nil && !errors.Is(err, ErrUnknown) {
+		err = fmt.Errorf("%w: %w", ErrUnknown, err)
 	}
 	return status, err
 }
 
-// refundTerms is the refund of the window that has been read up to.
-type refundTerms struct {
-	ledger.Transfer
-	raised ledger.Amount // The next window's fee, so far.
-}
-
-// read must be given every finalized block in turn, from the payment's on.
-func (r *refundTerms) read(block *ledger.Block) {
-	if endMs := (block.Header.TimeMs + refundWindowMs - 1) / refundWindowMs * refundWindowMs; endMs != r.ExpiresAtMs {
-		r.ExpiresAtMs, r.Fee = endMs, r.raised
-	}
-	for i := range block.Body.Transfers {
-		if t := &block.Body.Transfers[i]; t.Payer == r.Payer && t.Payee == r.Payer && t.Reference == r.Reference {
-			r.raised = max(r.raised, t.Fee)
+// refundByStep may sign as often as it likes, since the ledger pays a reference once and never lets refunds pass their
+// sale. But a bundle that is declined costs its fee, so it first reads whether this one would be.
+func (c *Client) refundByStep(ctx context.Context, signer Signer, paid refundable, asked ledger.Step) (status rest.TransferStatus, _ error) {
+	var urgent bool
+	var rejections, declinedAt uint64
+	for why := error(nil); sleep(ctx, retryPause); {
+		if why != nil {
+			c.log.Warn("a refund waits; trying on", "why", why)
+		}
+		var state refundState
+		if state, why = c.readRefundState(ctx, &asked); why != nil || state.at.Height < declinedAt {
+			continue
+		} else if state.used {
+			if status, why = c.earlierRefund(ctx, paid, &asked); why == nil || errors.Is(why, ErrNotRefundable) {
+				return status, why
+			}
+			continue
+		}
+		step, left := asked, paid.sale.Amount-state.refunded
+		if step.Amount = cmp.Or(step.Amount, left); left == 0 || step.Amount > left {
+			return status, fmt.Errorf("%w: %s is left of the sale's %s", ErrNotRefundable, left, paid.sale.Amount)
+		}
+		order := Order{Steps: []ledger.Step{step}, Reference: step.Reference, Urgent: urgent}
+		var least, suggested ledger.Amount
+		if least, suggested, why = c.fees(ctx, order); why != nil {
+			continue
+		}
+		// Callers who come at the same time sign the same bundle, and so pay one fee between them.
+		expiresAtMs := (max(state.at.TimeMs, uint64(time.Now().UnixMilli()))/refundWindowMs+2)*refundWindowMs + rejections
+		bundle, err := c.signRefund(ctx, signer, order, least, suggested, expiresAtMs, state.balance)
+		if err != nil {
+			return status, err
+		}
+		// A liar can hold the fee down, so one that has waited is signed again at the highest suggestion.
+		waiting, stop := context.WithTimeout(ctx, raiseAfter)
+		sent, err := c.insist(waiting, bundle)
+		waited := waiting.Err() != nil
+		switch stop(); {
+		case sent.Status == rest.Rejected:
+			if rejections++; sent.Block != nil {
+				declinedAt = sent.Block.Height
+			}
+		case err == nil || !waited || ctx.Err() != nil:
+			return sent, err
+		default:
+			urgent, why = true, err
 		}
 	}
+	return rest.TransferStatus{}, ctx.Err()
 }
 
-// settleRefund settles one window's refund, and while that waits tries to raise the next one's fee.
-func (c *Client) settleRefund(ctx context.Context, signer Signer, refund refundTerms) (rest.TransferStatus, error) {
-	var raising sync.WaitGroup
-	defer raising.Wait()
-	waiting, stop := context.WithCancel(ctx)
-	defer stop()
-	raising.Go(func() {
-		for raised := false; !raised && sleep(waiting, raiseAfter); {
-			var err error
-			if raised, err = c.raise(waiting, signer, refund); err != nil && waiting.Err() == nil {
-				c.log.Warn("a refund waits, and its fee could not be raised; trying on", "why", err)
+// signRefund refuses a bundle that the balance does not cover.
+func (c *Client) signRefund(
+	ctx context.Context, signer Signer, order Order, least, suggested ledger.Amount, expiresAtMs uint64, balance ledger.Amount,
+) (bundle ledger.Transfer, err error) {
+	bundle = order.unsigned(signer)
+	bundle.ExpiresAtMs = expiresAtMs
+	if bundle.Fee, err = order.fee(least, suggested, bundle.Weight()); err != nil {
+		return bundle, err
+	}
+	if _, cost := bundle.Moved(bundle.Payer, ledger.Applied); balance < cost {
+		return bundle, errUncovered(rest.NewProblem(rest.CodeUnfunded, uncovered, balance, cost))
+	}
+	return Cosign(ctx, c.ChainID(), signer, bundle)
+}
+
+const uncovered = "the account holds %s, and needs %s with the fee"
+
+func errUncovered(why error) error {
+	return fmt.Errorf("%w: fund the account, and ask for the refund again: %w", ErrUnknown, why)
+}
+
+// refundState is what decides whether the ledger would take a refund step.
+type refundState struct {
+	balance, refunded ledger.Amount
+	used              bool          // Its reference has been paid.
+	at                rest.BlockRef // The oldest that was read.
+}
+
+// readRefundState reads the reference last, since another caller's refund may be what has moved the other two.
+func (c *Client) readRefundState(ctx context.Context, step *ledger.Step) (refundState, error) {
+	total, mark := step.RefundRows()
+	return fresh(ctx, c, time.Now(), func(ctx context.Context, node Node) (none refundState, _ uint64, err error) {
+		var reads [3]rowRead
+		for i, row := range []ledger.Row{step.From.Row(), total, mark} {
+			if reads[i], err = c.readRowAt(ctx, node, row); err != nil {
+				return none, 0, err
+			} else if i > 0 && reads[i].at.Height < reads[i-1].at.Height {
+				return none, 0, errors.New("its finalized block went back")
 			}
 		}
+		return refundState{
+			balance: reads[0].leaf.Held(step.From.Row()), refunded: reads[1].leaf.Held(total),
+			used: reads[2].leaf.Held(mark) > 0, at: reads[0].at,
+		}, reads[0].at.TimeMs, nil
 	})
-	return c.insist(ctx, refund.Transfer)
+}
+
+// earlierRefund finds the bundle that has used a refund's reference.
+func (c *Client) earlierRefund(ctx context.Context, paid refundable, asked *ledger.Step) (none rest.TransferStatus, _ error) {
+	_, mark := asked.RefundRows()
+	sameMark := func(step ledger.Step) bool {
+		_, its := step.RefundRows()
+		return step.Kind == ledger.StepRefund && its == mark
+	}
+	query := Query{Account: asked.From, Reference: &asked.Reference, Cursor: Cursor{Height: paid.height}.String(), Patience: earlierRefundPatience}
+	for {
+		entries, err := c.Search(ctx, query)
+		for _, entry := range entries {
+			i := slices.IndexFunc(entry.Steps, sameMark)
+			if query.Cursor = entry.Cursor; i < 0 || entry.Outcome != ledger.Applied {
+				continue
+			} else if amount := entry.Steps[i].Amount; amount != cmp.Or(asked.Amount, amount) {
+				return none, fmt.Errorf("%w: its reference has already returned %s, in %s", ErrNotRefundable, amount, entry.ID)
+			}
+			status, err := c.Lookup(ctx, *entry.ID)
+			if status.Transfer = nil; err == nil && !status.Final {
+				return none, fmt.Errorf("no node proves refund %s", entry.ID)
+			}
+			return status, err
+		}
+		if len(entries) < searchLimitDefault && c.maxAge > 0 {
+			return none, cmp.Or(err, ErrNotFresh) // The list may end before the refund.
+		} else if len(entries) < searchLimitDefault {
+			return none, cmp.Or(err, fmt.Errorf("%w: another program's bundle has used its reference", ErrNotRefundable))
+		}
+	}
 }
 
 // insist is [Client.Settle] that no liar can end while the honest nodes are away.
@@ -118,62 +199,56 @@ func (c *Client) insist(ctx context.Context, transfer ledger.Transfer) (rest.Tra
 	return c.send(ctx, &payment{transfer: transfer, wait: pollWait, insistent: true})
 }
 
-// raise reports whether a block has taken one. It is urgent, or one lying node could hold the refund back for ever.
-func (c *Client) raise(ctx context.Context, signer Signer, refund refundTerms) (bool, error) {
-	order := Order{Payee: refund.Payer, Amount: 1, Reference: refund.Reference, Urgent: true}
-	least, suggested, err := c.fees(ctx, order)
-	if err != nil {
-		return false, err
-	}
-	if fee, err := order.fee(least, suggested); err != nil || fee <= refund.raised {
-		return false, err
-	}
-	transfer, err := order.sign(ctx, signer, c.ChainID(), least, suggested)
-	if err != nil {
-		return false, err
-	}
-	// A node that refuses it may pass it on all the same, so no other is signed until its outcome is proved.
-	status, err := c.insist(ctx, transfer)
-	for errors.Is(err, ErrUnknown) && sleep(ctx, raiseAfter) {
-		status, err = c.insist(ctx, transfer)
-	}
-	return status.Final && status.Block != nil, err
+// refundable is a finalized sale.
+type refundable struct {
+	sale    ledger.Sale
+	height  uint64
+	inParts bool // Its rules have refund steps.
 }
 
 // findPayment takes from a node only where to look.
-func (c *Client) findPayment(ctx context.Context, node Node, id wire.Hash, payee ledger.Address) (Entry, error) {
+func (c *Client) findPayment(ctx context.Context, node Node, id wire.Hash, payee ledger.Address) (refundable, error) {
 	if err := c.ready(); err != nil {
-		return Entry{}, err
+		return refundable{}, err
 	}
 	claim, err := node.Transfer(ctx, id, 0)
 	if err != nil {
-		return Entry{}, err
+		return refundable{}, err
 	}
 	if claim.Block == nil {
-		return Entry{}, errors.New("no block holds it")
+		return refundable{}, errors.New("no block holds it")
 	}
 	blocks, err := c.runFrom(ctx, node, fmt.Sprintf("from=%d&limit=1", claim.Block.Height))
 	if err != nil {
-		return Entry{}, err
+		return refundable{}, err
 	}
+	var sales []ledger.Sale
 	if len(blocks) > 0 {
-		if paid, found := c.applied(&blocks[0], id, payee); found {
-			return paid, nil
-		}
+		sales = c.salesIn(&blocks[0], id, payee)
 	}
-	return Entry{}, fmt.Errorf("it is not a finalized payment to %s", payee)
+	switch len(sales) {
+	case 0:
+		return refundable{}, fmt.Errorf("it is not a finalized payment to %s", payee)
+	case 1:
+		return refundable{sales[0], blocks[0].Header.Height, blocks[0].Header.Version.HasBundles()}, nil
+	}
+	return refundable{}, fmt.Errorf("%d of its steps pay %s; refund each by a step of your own bundle", len(sales), payee)
 }
 
-// applied finds the entry by which a block paid a transfer to a payee.
-func (c *Client) applied(block *ledger.Block, id wire.Hash, payee ledger.Address) (Entry, bool) {
-	entries := Entries(c.ChainID(), block, Cursor{}, func(a ledger.Address) bool { return a == payee })
-	at := slices.IndexFunc(entries, func(e Entry) bool {
-		return e.ID != nil && *e.ID == id && e.Payee == payee && e.Outcome == ledger.Applied
-	})
-	if at < 0 {
-		return Entry{}, false
+// salesIn lists what the transfer with that id paid to a payee, if the block applied it.
+func (c *Client) salesIn(block *ledger.Block, id wire.Hash, payee ledger.Address) (sales []ledger.Sale) {
+	for i := range block.Body.Transfers {
+		t := &block.Body.Transfers[i]
+		if t.Payee != payee && t.Bundle == nil || block.Body.Outcomes[i] != ledger.Applied || t.ID(c.ChainID()) != id {
+			continue
+		}
+		for step := range max(1, len(t.Steps())) {
+			if sale, err := t.SaleAt(step); err == nil && sale.Payee == payee {
+				sales = append(sales, sale)
+			}
+		}
 	}
-	return entries[at], true
+	return sales
 }
 
 func refundReference(payment wire.Hash) ledger.Reference {

@@ -8,7 +8,9 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -23,6 +25,8 @@ type ticking struct {
 	chainID wire.Hash
 	// floor is the fee below which a transfer is turned away at the moment. It may be nil.
 	floor func() ledger.Amount
+	// poor says whether every payer has just enough for a fee at the moment.
+	poor atomic.Bool
 
 	mu      sync.Mutex
 	blocks  []ledger.Block
@@ -50,6 +54,9 @@ func (c *ticking) advance() (last *ledger.Header) {
 			}
 		}
 		block.Body.Outcomes = make([]ledger.Outcome, len(block.Body.Transfers))
+		if c.poor.Load() {
+			block.Body.Outcomes = slices.Repeat([]ledger.Outcome{ledger.Declined}, len(block.Body.Transfers))
+		}
 		block.CommitBody(block.Body.IDs(c.chainID))
 		c.blocks = append(c.blocks, block)
 	}
@@ -63,6 +70,9 @@ func (c *ticking) answer(r *http.Request) any {
 		from, _ := strconv.Atoi(r.URL.Query().Get("from"))
 		return &rest.Run{Blocks: c.blocks[min(from, len(c.blocks)):min(from+7, len(c.blocks))]}
 	}
+	if strings.HasPrefix(r.URL.Path, "/v1/accounts/") {
+		return map[bool]rest.Account{false: {Balance: 1 << 40}, true: {Balance: 1000}}[c.poor.Load()]
+	}
 	id, _ := wire.ParseHash(r.URL.Path[max(0, len(r.URL.Path)-64):])
 	if r.Method == http.MethodPost {
 		body, _ := io.ReadAll(r.Body)
@@ -74,6 +84,10 @@ func (c *ticking) answer(r *http.Request) any {
 		c.waiting[id] = transfer
 	}
 	switch {
+	case c.waiting[id].Amount == 0:
+		return rest.NewProblem(rest.CodeUnknownTransfer, "")
+	case slices.Contains(c.blocks[c.heights[id]].Body.Outcomes, ledger.Declined):
+		return rest.TransferStatus{ID: id, Status: rest.Rejected, Final: true, Reason: rest.ReasonDeclined(&ledger.Transfer{Payee: shop})}
 	case c.heights[id] != 0:
 		return rest.TransferStatus{ID: id, Status: rest.Finalized, Final: true, Block: &rest.BlockRef{Height: c.heights[id]}}
 	case c.waiting[id].ExpiresAtMs < last.TimeMs:
@@ -236,6 +250,34 @@ func TestARefundIsGivenUpOnlyIfEveryNodeRefusesIt(t *testing.T) {
 			_, err := v.connect(t, trusting, refusing(rest.CodeUnfunded), honest).Refund(ctx, seller, paid.ID)
 			if (err != nil) != (name == "unfunded") || err != nil && time.Since(began) > time.Second {
 				t.Errorf("the honest node is %s for 20 s, and after %s the refund ends with %v", name, time.Since(began), err)
+			}
+		})
+	}
+}
+
+func TestARefundGoesThroughAfterATopUp(t *testing.T) {
+	for name, declined := range map[string]bool{"the account was short": false, "it was emptied while the refund waited": true} {
+		simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+			chain, seller := newTicking(v), KeyFromSeed([32]byte{9})
+			c := v.connect(t, trusting, fake{answer: chain.answer})
+			transfer, _ := c.Sign(ctx, payer, Order{Payee: seller.Address(), Amount: 1250})
+			paid, _ := c.Settle(ctx, transfer)
+
+			if chain.poor.Store(!declined); declined {
+				time.AfterFunc(time.Second, func() { chain.poor.Store(true) })
+			}
+			if status, err := c.Refund(ctx, seller, paid.ID); (status.Status == rest.Rejected) != declined || hasCode(err, rest.CodeUnfunded) == declined {
+				t.Errorf("%s: the first try gave %+v, %v", name, status, err)
+			}
+			chain.poor.Store(false)
+			began := time.Now()
+			status, err := c.Refund(t.Context(), seller, paid.ID)
+			if status.Status != rest.Finalized || !declined && time.Since(began) > 11*time.Second {
+				t.Errorf("%s: %s after the top-up it gave %+v, %v", name, time.Since(began), status, err)
+			}
+			chain.poor.Store(true)
+			if repeat, err := c.Refund(t.Context(), seller, paid.ID); repeat.ID != status.ID {
+				t.Errorf("%s: once the refund had emptied the account, a repeat gave %+v, %v", name, repeat, err)
 			}
 		})
 	}

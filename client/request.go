@@ -1,19 +1,39 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/url"
 	"regexp"
+	"slices"
+	"strconv"
 	"strings"
+	"time"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-const requestScheme = "larchmont:"
+const (
+	requestScheme = "larchmont:"
+	// anyAmount is spelt out, so that a request which has lost its amount is refused.
+	anyAmount     = "any"
+	labelBytesMax = 160
+	timeBits      = 48
+)
 
-var uuid = regexp.MustCompile(`^(?i)[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$`)
+// ErrRequestExpired means that the chain is proved to hold no payment of a request, up to its expiry.
+var ErrRequestExpired = errors.New("the request has expired")
+
+var (
+	requestParameters = []string{"amount", "chain", "expires", "issued", "label", "memo", "reference"}
+	// A scanner may frame what it read with control characters, and begin with the kind of code, such as ]Q1.
+	scanned = regexp.MustCompile(`(?is)^[\pC\pZ]*(?:\][a-z]\d)?larchmont:([^?]*)\?(.*?)[\pC\pZ]*$`)
+	// With these a label could rewrite what a wallet shows around it: controls, ends of lines, and changes of direction.
+	unfitForLabel = regexp.MustCompile(`[\p{Cc}\x{2028}-\x{202e}\x{2066}-\x{2069}\x{fffd}]`)
+	uuid          = regexp.MustCompile(`^(?i)[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$`)
+)
 
 // ParseReference reads a UUID, or 16 bytes in hex.
 func ParseReference(text string) (reference ledger.Reference, _ error) {
@@ -34,49 +54,91 @@ func (o *Order) SetReference(text string) (err error) {
 	return err
 }
 
-// Request returns the URI by which a payee asks for an order to be paid on one chain:
+// Request returns the URI by which a payee asks for an order to be paid on one chain. Times are in Unix milliseconds:
 //
-//	larchmont:ADDRESS?amount=N&chain=CHAIN_ID[&memo=TEXT][&reference=HEX]
+//	larchmont:ADDRESS?amount=N|any&chain=CHAIN_ID[&expires=TIME][&issued=TIME][&label=TEXT][&memo=TEXT][&reference=HEX]
 //
-// It has no fee, which is the payer's to choose.
+// It has no fee, which is the payer's to choose. [Client.NewRequest] fills in a reference and the times.
 func (o Order) Request(chainID wire.Hash) string {
 	query := url.Values{"amount": {o.Amount.String()}, "chain": {chainID.String()}}
-	if o.Reference != (ledger.Reference{}) {
-		query.Set("reference", fmt.Sprintf("%x", o.Reference[:]))
+	set := func(name, value string, given bool) {
+		if given {
+			query.Set(name, value)
+		}
 	}
-	if len(o.Memo) > 0 {
-		query.Set("memo", string(o.Memo))
-	}
+	set("amount", anyAmount, o.AnyAmount)
+	set("expires", fmt.Sprint(o.Expires.UnixMilli()), !o.Expires.IsZero())
+	set("issued", fmt.Sprint(o.Issued.UnixMilli()), !o.Issued.IsZero())
+	set("label", o.Label, o.Label != "")
+	set("memo", string(o.Memo), len(o.Memo) > 0)
+	set("reference", fmt.Sprintf("%x", o.Reference[:]), o.Reference != ledger.Reference{})
 	return requestScheme + o.Payee.String() + "?" + query.Encode()
 }
 
-// ParseRequest reads what [Order.Request] writes. It refuses a request for another chain, and one with
-// an unknown or repeated parameter, which two readers might understand differently.
+// ParseRequest reads what [Order.Request] writes, also as a scanner delivers it. It refuses a request for another chain, and
+// one with an unknown or repeated parameter, which two readers might understand differently.
 func ParseRequest(uri string, chainID wire.Hash) (order Order, err error) {
-	body, isRequest := strings.CutPrefix(uri, requestScheme)
-	payee, queryText, _ := strings.Cut(body, "?")
-	query, err := url.ParseQuery(queryText)
-	if !isRequest || err != nil {
-		return Order{}, errors.New("a payment request is larchmont:ADDRESS?amount=N&chain=CHAIN_ID")
+	parts := scanned.FindStringSubmatch(uri)
+	if parts == nil {
+		return Order{}, errors.New("a payment request is larchmont:ADDRESS?amount=N&chain=CHAIN_ID; " +
+			"if a scanner typed this one, check that it has this machine's keyboard layout")
 	}
-	for name, values := range query {
-		if len(values) > 1 || name != "amount" && name != "chain" && name != "memo" && name != "reference" {
-			return Order{}, fmt.Errorf("the request's parameter %.24q is unknown or repeated; ask the payee for another",
-				name)
-		}
+	query, err := readParameters(parts[2])
+	if err != nil {
+		return Order{}, err
+	} else if !strings.EqualFold(query["chain"], chainID.String()) {
+		return Order{}, fmt.Errorf("the request is for chain %.80q, and not %s", query["chain"], chainID)
 	}
-	if query.Get("chain") != chainID.String() {
-		return Order{}, fmt.Errorf("the request is for chain %.8q, and not %s", query.Get("chain"), chainID.Short())
+	order = Order{Label: query["label"], Memo: []byte(query["memo"]), AnyAmount: strings.EqualFold(query["amount"], anyAmount)}
+	if order.Payee, err = ledger.ParseAddress(parts[1]); err == nil && !order.AnyAmount {
+		err = order.Amount.UnmarshalText([]byte(query["amount"]))
 	}
-	if order.Payee, err = ledger.ParseAddress(payee); err == nil {
-		err = order.Amount.UnmarshalText([]byte(query.Get("amount")))
+	if text, given := query["reference"]; given {
+		err = errors.Join(err, order.SetReference(strings.ToLower(text)))
 	}
-	if err == nil && query.Has("reference") {
-		err = order.SetReference(query.Get("reference"))
-	}
+	err = cmp.Or(err, readTime(query, "issued", &order.Issued), readTime(query, "expires", &order.Expires), order.checkRequest())
 	if err != nil {
 		return Order{}, fmt.Errorf("the payment request: %w", err)
 	}
-	order.Memo = []byte(query.Get("memo"))
 	return order, nil
+}
+
+func readParameters(text string) (map[string]string, error) {
+	values, err := url.ParseQuery(text)
+	if err != nil {
+		return nil, fmt.Errorf("the payment request: %w", err)
+	}
+	query := map[string]string{}
+	for spelt, list := range values {
+		name := strings.ToLower(spelt)
+		if _, repeated := query[name]; repeated || len(list) > 1 || !slices.Contains(requestParameters, name) {
+			return nil, fmt.Errorf("the request's parameter %.24q is unknown or repeated; ask the payee for another", spelt)
+		} else if name != spelt && (name == "memo" || name == "label") {
+			return nil, fmt.Errorf("the request's %s has had its case changed; turn off Caps Lock, or the scanner's capitals, and scan again", name)
+		}
+		query[name] = list[0]
+	}
+	return query, nil
+}
+
+func readTime(query map[string]string, name string, into *time.Time) error {
+	if text, given := query[name]; given {
+		timeMs, err := strconv.ParseUint(text, 10, timeBits)
+		if *into = time.UnixMilli(int64(timeMs)); err != nil {
+			return fmt.Errorf("%s is %.24q, and no time in Unix milliseconds", name, text)
+		}
+	}
+	return nil
+}
+
+func (o Order) checkRequest() error {
+	switch {
+	case o.Amount == 0 && !o.AnyAmount:
+		return errors.New("its amount is 0; ask for more, or for any")
+	case len(o.Memo) > ledger.MemoBytesMax:
+		return fmt.Errorf("its memo has %d bytes, and at most %d fit", len(o.Memo), ledger.MemoBytesMax)
+	case len(o.Label) > labelBytesMax || unfitForLabel.MatchString(o.Label):
+		return fmt.Errorf("its label must be one line of text, of up to %d bytes", labelBytesMax)
+	}
+	return nil
 }

@@ -13,19 +13,25 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
-	"github.com/larchmont-pay/larchmont/protocol/receipt"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 const (
-	// searchLimitDefault is a screenful. Each transfer that is found costs a call for its receipt.
-	searchLimitDefault = 20
-	// archivePatience is how long the others may search on, once a node has come to the end of its history. A liar's
-	// empty pages look just like those of an archive that is reading a busy account.
-	archivePatience = 20 * time.Second
-	// busyRetriesMax is how often a busy node is asked again, a second apart. It may be the only honest one.
-	busyRetriesMax = 4
+	searchLimitDefault, searchLimitMax = 20, 1000
+	// firstStretch is how many blocks a search for the newest reads first.
+	firstStretch = 16
+	// Each span repeats the later ones, so a search leaps to where its list should fill, by up to this many times as far.
+	leapMax = 10
+	// DefaultSearchPatience is how long a search reads blocks, unless it is told otherwise.
+	DefaultSearchPatience = 20 * time.Second
+)
+
+var (
+	// ErrNotWhole comes with a list whose entries are true, and which may lack others.
+	ErrNotWhole = errors.New("the list may not be whole")
+	// ErrBadQuery means that no node was asked.
+	ErrBadQuery = errors.New("give a limit of 1 to 1000, and an entry's cursor or none")
 )
 
 // Lookup returns a transfer's status and its fields. The fields are checked against the id, and the
@@ -77,190 +83,188 @@ type Query struct {
 	Cursor string
 	// Limit is at most 1,000, and defaults to 20.
 	Limit int
+	// Since, if set, leaves out the blocks that are dated before it, which then need not be read.
+	Since time.Time
+	// Patience is how long blocks are read, and then how long the nodes have for the rest of the list, unless they are trusted.
+	Patience time.Duration
 }
 
-// Search returns transfers to or from an account, each of them proved. A receipt cannot show that none was left
-// out, so the lists of all the nodes are merged: one honest node that holds the history is enough, if it is no
-// more than five seconds behind the quickest. [Client.Follow] leaves out none, whatever the nodes do.
+// Search returns transfers to or from an account, up to a fresh block. With no error the list is whole, and an empty one
+// means no. While the account was counted ([ledger.StepCount]) that takes only its own entries. For any other
+// time it reads every block, so give [Query.Since] on a busy chain. Trusted nodes are just asked.
 //
-// If every node's history ends before the list does, it returns what it found, and [ErrHistoryMissing]. So it does
-// if one's ends, and no other has finished 20 s later. Go on from the last entry, or search with an archive alone.
+// If the blocks cannot be read in time, the nodes are asked for the rest, which is proved by receipts, and the list
+// comes with [ErrNotWhole]. That is also [ErrHistoryMissing] if no node has them.
 func (c *Client) Search(ctx context.Context, q Query) ([]rest.FeedEntry, error) {
-	if err := c.renew(ctx); err != nil {
+	q.Limit, q.Patience = cmp.Or(q.Limit, searchLimitDefault), cmp.Or(q.Patience, DefaultSearchPatience)
+	from, err := ParseCursor(q.Cursor)
+	if err != nil && q.Cursor != CursorNow || from.TimeMs != 0 || q.Limit < 0 || q.Limit > searchLimitMax {
+		return nil, fmt.Errorf("%w, not %d and %.40q", ErrBadQuery, q.Limit, q.Cursor)
+	}
+	end, err := c.end(ctx, time.Now())
+	if err != nil {
 		return nil, err
 	}
-	q.Limit = cmp.Or(q.Limit, searchLimitDefault)
-	var mu sync.Mutex // Guards lists.
-	var lists []nodeList
-	searching, stop := context.WithCancel(ctx)
-	defer stop()
-	list := func(ctx context.Context, node Node) (none struct{}, _ error) {
-		entries, err := c.searchAt(ctx, node, q)
-		for tries := 0; tries < busyRetriesMax && hasCode(err, rest.CodeBusy) && sleep(ctx, time.Second); tries++ {
-			entries, err = c.searchAt(ctx, node, q)
+	var older ledger.Header
+	if !q.Since.IsZero() {
+		older, _ = lastBefore(ctx, c, q.Since, end.Height) // If that fails it is too low, and more is read.
+	}
+	if q.Cursor == CursorNow || q.Newest && q.Cursor == "" {
+		from = Cursor{Height: end.Height + 1}
+	} else if !q.Newest && from.Height <= older.Height {
+		from = Cursor{Height: older.Height + 1}
+	}
+	l := list{Query: q, from: from, older: older.Height, last: end.Height, found: []rest.FeedEntry{}}
+	var unread error
+	if !c.trusting {
+		if unread = c.readList(ctx, &l); unread == nil {
+			return l.found, nil
 		}
-		pruned := errors.Is(err, ErrHistoryMissing)
-		if pruned && !c.trusting {
-			time.AfterFunc(archivePatience, stop)
-		}
-		mu.Lock()
-		defer mu.Unlock()
-		if err == nil || pruned && q.Newest || searching.Err() != nil && len(entries) > 0 {
-			lists = append(lists, nodeList{node, entries})
-		}
-		return none, err
+		var cancel func()
+		ctx, cancel = context.WithTimeout(ctx, q.Patience)
+		defer cancel()
 	}
-	var err error
-	if c.trusting {
-		_, err = first(ctx, c, list)
-	} else {
-		err = c.listEverywhere(searching, list)
+	found, err := c.askList(ctx, l)
+	if err = cmp.Or(unread, err); err != nil {
+		err = fmt.Errorf("%w: %w", ErrNotWhole, err)
 	}
-	if err != nil && !errors.Is(err, ErrHistoryMissing) {
-		return nil, err
-	}
-	mu.Lock()
-	inTime := slices.Clone(lists)
-	mu.Unlock()
-	if merged := q.merge(inTime); c.trusting || len(merged) == 0 {
-		return merged, err
-	}
-	c.levelLists(ctx, q, inTime)
-	if ctx.Err() != nil {
-		return nil, ctx.Err()
-	}
-	return q.merge(inTime), err
+	return found, err
 }
 
-// listEverywhere is [every], but a node that has failed is asked again each second, since the one that is still
-// searching may be a liar that never ends. Only first tries keep a search going, so failures cannot do so by turns.
-func (c *Client) listEverywhere(ctx context.Context, list func(context.Context, Node) (struct{}, error)) error {
-	var tried atomic.Int64
-	retrying, stop := context.WithCancel(ctx)
-	defer stop()
-	failed := func(err error) bool { return err != nil && !errors.Is(err, ErrHistoryMissing) }
-	nodes := c.Nodes()
-	try := func(ctx context.Context, i int) (err error) {
-		if err = c.usable(ctx, i); err == nil {
-			_, err = list(ctx, nodes[i])
-			nodes[i] = nodes[i].after(err)
-		}
-		return err
+// list is a search under way.
+type list struct {
+	Query
+	found []rest.FeedEntry
+	from  Cursor // Where it goes on.
+	older uint64 // The last block before Since.
+	last  uint64 // The fresh block.
+}
+
+func (l *list) full() bool { return len(l.found) == l.Limit }
+
+// add takes the transfer that lies just before a place, and reports false if it does not come next in the list.
+func (l *list) add(e rest.FeedEntry, after Cursor) bool {
+	if l.full() || !l.matches(&e) || l.from.before(after) == l.Newest {
+		return false
 	}
-	_, err := everyIndex(ctx, c, answerTimeout, func(ctx context.Context, i int) (none struct{}, _ error) {
-		err := try(ctx, i)
-		if int(tried.Add(1)) == len(c.nodes) {
-			stop()
-		}
-		for failed(err) && sleep(retrying, time.Second) {
-			if again := try(retrying, i); !failed(again) {
-				err = again
+	if l.from = after; l.Newest {
+		l.from.Index--
+	}
+	e.Cursor = l.from.String()
+	l.found = append(l.found, e)
+	return true
+}
+
+// readList fills a list that is proved whole. Entries come oldest first, so for the newest it goes back in ever longer stretches.
+func (c *Client) readList(ctx context.Context, l *list) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, l.Patience)
+	defer cancel()
+	if !l.Newest {
+		return c.ReadEntries(ctx, l.Account, l.from.Height, l.last, func(e rest.FeedEntry) bool {
+			after, _ := ParseCursor(e.Cursor)
+			l.add(e, after)
+			return !l.full()
+		})
+	}
+	high := l.from.Height
+	if l.from.Index == 0 {
+		high = max(high, 1) - 1
+	}
+	var s span
+	for length, counted := uint64(firstStretch), true; high > l.older && !l.full() && err == nil; length *= 2 {
+		low := high - min(length, high-l.older)
+		if counted {
+			s = c.spanOf(ctx, l.Account, low+1, high)
+			if counted = s.first <= low+1; s.first <= high {
+				low = max(s.first-1, l.older)
+			}
+			if length = firstStretch; counted {
+				length = max(length, (s.last-low)/2)
 			}
 		}
-		return none, err
-	})
+		if high, err = low, c.readBack(ctx, l, s, low+1, high); counted && len(l.found) > 0 {
+			length *= uint64(min(l.Limit/len(l.found), leapMax))
+		}
+	}
 	return err
 }
 
-type nodeList struct {
-	node    Node
-	entries []rest.FeedEntry
+func (c *Client) readBack(ctx context.Context, l *list, s span, first, last uint64) error {
+	var entries []rest.FeedEntry
+	err := c.readEntries(ctx, l.Account, s, first, last, func(e rest.FeedEntry) bool {
+		if after, _ := ParseCursor(e.Cursor); l.matches(&e) && !l.from.before(after) {
+			entries = append(entries[max(0, len(entries)-l.Limit):], e)
+		}
+		return true
+	})
+	for i := len(entries) - 1; i >= 0 && err == nil; i-- {
+		after, _ := ParseCursor(entries[i].Cursor)
+		l.add(entries[i], after)
+	}
+	return err
 }
 
-func (q Query) merge(lists []nodeList) []rest.FeedEntry {
-	merged := []rest.FeedEntry{}
-	for _, list := range lists {
-		merged = append(merged, list.entries...)
+// askList finishes a list from the nodes' indexes. Unless they are trusted it hears them all, and returns the longest.
+func (c *Client) askList(ctx context.Context, begun list) ([]rest.FeedEntry, error) {
+	var mu sync.Mutex // Guards longest.
+	longest := begun.found
+	whole, err := first(ctx, c, func(ctx context.Context, node Node) ([]rest.FeedEntry, error) {
+		l := begun
+		l.found = slices.Clone(l.found)
+		err := c.askListAt(ctx, node, &l)
+		mu.Lock()
+		defer mu.Unlock()
+		if len(l.found) > len(longest) {
+			longest = l.found
+		}
+		if !c.trusting && !l.full() {
+			return nil, ErrNotWhole
+		}
+		return l.found, err
+	})
+	if err != nil {
+		return longest, err
 	}
-	slices.SortStableFunc(merged, func(a, b rest.FeedEntry) int { return q.compare(a.Cursor, b.Cursor) })
-	merged = slices.CompactFunc(merged, func(a, b rest.FeedEntry) bool { return *a.ID == *b.ID })
-	return merged[:min(len(merged), max(q.Limit, 0))]
+	return whole, nil
 }
 
-// levelLists brings each list up to the latest entry of them all, and no further. A liar could otherwise
-// wait for blocks that the honest nodes' lists do not have, and give an entry without those before it.
-func (c *Client) levelLists(ctx context.Context, q Query, lists []nodeList) {
-	merged := q.merge(lists)
-	latest := merged[len(merged)-1]
-	if q.Newest {
-		latest = merged[0]
-		at, _ := ParseCursor(latest.Cursor)
-		q.Cursor = Cursor{at.Height, at.Index + 1}.String()
-	}
-	isLevel := func(entries []rest.FeedEntry) bool {
-		return !q.Newest && len(entries) == q.Limit ||
-			slices.ContainsFunc(entries, func(e rest.FeedEntry) bool { return *e.ID == *latest.ID })
-	}
-	isLater := func(e rest.FeedEntry) bool { return !q.Newest && q.compare(e.Cursor, latest.Cursor) > 0 }
-	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
-	defer cancel()
-	var calls sync.WaitGroup
-	for i := range lists {
-		calls.Go(func() {
-			list := &lists[i]
-			for level := isLevel(list.entries); !level && sleep(ctx, retryPause); {
-				entries, err := c.searchAt(ctx, list.node, q)
-				level = isLevel(entries) || errors.Is(err, ErrHistoryMissing) // A node that is behind says syncing.
-				list.entries = append(list.entries, slices.DeleteFunc(entries, isLater)...)
-			}
-		})
-	}
-	calls.Wait()
-}
-
-// searchAt returns one node's list. With an error it returns the entries that it had proved by then.
-func (c *Client) searchAt(ctx context.Context, node Node, q Query) (found []rest.FeedEntry, _ error) {
-	for after, wanted, seen := q.Cursor, q.Limit, map[wire.Hash]bool{}; ; {
-		page, limit, err := node.page(ctx, q)
-		if q.Limit = limit; err != nil {
-			return found, err
-		} else if page.HistoryMissing != nil && !q.Newest {
-			return nil, ErrHistoryMissing
+func (c *Client) askListAt(ctx context.Context, node Node, l *list) (err error) {
+	q, page := l.Query, rest.Feed{NextCursor: l.from.String(), HasMore: true}
+	for page.HasMore && page.HistoryMissing == nil {
+		q.Cursor = page.NextCursor
+		if page, q.Limit, err = node.page(ctx, q); err != nil {
+			return err
+		} else if c.trusting && page.Block.Height < l.last {
+			return ErrNotFresh
+		} else if page.HistoryMissing != nil && !l.Newest {
+			break
 		}
 		for _, entry := range page.Transfers {
-			if entry.Kind != rest.EntryTransfer {
-				continue // Fees and withdrawals have no receipts.
-			} else if !q.matches(&entry) || seen[*entry.ID] {
-				return nil, errors.New("it listed a transfer that was not asked for, or one twice")
-			} else if c.verifier != nil {
+			after, _ := ParseCursor(entry.Cursor)
+			if entry.Block.Height <= l.older {
+				return nil
+			} else if entry.Kind != rest.EntryTransfer {
+				continue
+			} else if !c.trusting {
 				proved, err := c.verifier.ProveEntry(ctx, node, &entry, nil)
 				if err != nil {
-					return found, err
+					return err
 				}
-				// With a false cursor a liar could put its entries first, or have the next search skip some.
-				entry.Cursor = q.cursorOf(proved)
-				if after != "" && after != CursorNow && q.compare(entry.Cursor, after) <= 0 {
-					return nil, errors.New("it listed a transfer from before the cursor")
-				}
+				after = Cursor{Height: proved.Block.Height, Index: proved.Index + 1}
+			} else if l.Newest {
+				after.Index++
 			}
-			if seen[*entry.ID], found = true, append(found, entry); len(found) == wanted {
-				return found, nil
+			if !l.add(entry, after) {
+				return errors.New("it listed a transfer that was not asked for, or out of order")
+			} else if l.full() {
+				return nil
 			}
 		}
-		if q.Cursor = page.NextCursor; !page.HasMore && page.HistoryMissing != nil {
-			return found, ErrHistoryMissing
-		} else if !page.HasMore {
-			return found, nil
-		}
 	}
-}
-
-// cursorOf returns the place from which the search goes on after a transfer.
-func (q Query) cursorOf(proved *receipt.Proved) string {
-	if q.Newest {
-		return Cursor{proved.Block.Height, proved.Index}.String()
+	if page.HistoryMissing != nil && page.HistoryMissing.BelowHeight-1 > l.older {
+		return ErrHistoryMissing
 	}
-	return Cursor{proved.Block.Height, proved.Index + 1}.String()
-}
-
-// compare puts two cursors in the order of the search. Only a trusted node's can be unreadable.
-func (q Query) compare(a, b string) int {
-	if q.Newest {
-		a, b = b, a
-	}
-	x, _ := ParseCursor(a)
-	y, _ := ParseCursor(b)
-	return cmp.Or(cmp.Compare(x.Height, y.Height), cmp.Compare(x.Index, y.Index))
+	return nil
 }
 
 func (q Query) path() string {
@@ -278,6 +282,6 @@ func (q Query) path() string {
 }
 
 func (q Query) matches(e *rest.FeedEntry) bool {
-	return e.ID != nil && e.Payer != nil && (*e.Payer == q.Account || e.Payee == q.Account) &&
+	return e.ID != nil && e.Payer != nil && e.Concerns(q.Account) &&
 		(q.Reference == nil || bytes.Equal(e.Reference, q.Reference[:]))
 }

@@ -1,12 +1,15 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"math"
+	"reflect"
 	"slices"
 	"time"
 
@@ -44,11 +47,14 @@ func (k Key) Sign(_ context.Context, id wire.Hash) (ledger.Signature, error) {
 	return ledger.Signature(ed25519.Sign(ed25519.PrivateKey(k), id[:])), nil
 }
 
-// Order is a payment before it is signed. Only Payee and Amount are needed.
+// Order is a payment before it is signed. Only Payee and Amount are needed, or else only Steps.
 type Order struct {
 	Payee  ledger.Address
 	Amount ledger.Amount
-	Memo   []byte
+	// Steps make it a bundle, whose fee the signer pays. Whoever else they need must then [Cosign] it. The fee's
+	// default and its limit are for each unit of the bundle's weight.
+	Steps []ledger.Step
+	Memo  []byte
 	// Fee defaults to the lowest that any node suggests, so that no single node can raise it.
 	Fee ledger.Amount
 	// Urgent takes the highest suggestion instead, so that no single node can hold the fee down while blocks are full. It is
@@ -61,119 +67,127 @@ type Order struct {
 	Reference ledger.Reference
 	// Lifetime defaults to [DefaultLifetime].
 	Lifetime time.Duration
+	// Start is optional, and goes without Lifetime. The transfer can apply only in the hour after it.
+	Start time.Time
+
+	// The rest belongs to a payment request.
+
+	// AnyAmount leaves Amount for the payer to set.
+	AnyAmount bool
+	// Label is the payee's name, for a wallet to show. Nothing vouches for it, and it is no part of the transfer.
+	Label string
+	// Issued is when the request was made. No transfer that is signed for it lives beyond Expires.
+	Issued, Expires time.Time
 }
 
 // Sign makes an order into a transfer. It sends nothing, and refuses if this client could not prove
-// the outcome or no node answers.
+// the outcome or no node answers. Each call makes another payment, even of an equal order.
 func (c *Client) Sign(ctx context.Context, signer Signer, order Order) (ledger.Transfer, error) {
 	if err := c.renew(ctx); err != nil {
 		return ledger.Transfer{}, err
 	}
 	if c.verifier != nil {
-		if err := c.verifier.Ready(); err != nil && c.pastHandoff(ctx) {
+		if err := c.verifier.Ready(); err != nil && c.allInPhase(ctx, rest.PhaseStaked) {
 			return ledger.Transfer{}, fmt.Errorf("the handoff is over, and no outcome could be proved: %w", err)
 		}
 	}
-	least, suggested, err := c.fees(ctx, order)
+	least, suggested, err := c.fees(ctx, order.perWeight(signer))
 	if err != nil {
 		return ledger.Transfer{}, err
 	}
-	return order.sign(ctx, signer, c.ChainID(), least, suggested)
-}
-
-// pastHandoff reports whether every node that answers within 1.5 s says that a staked block is final.
-func (c *Client) pastHandoff(ctx context.Context) bool {
-	before := func(node candidate) bool { return node.answered && node.status.Phase != rest.PhaseStaked }
-	found, _ := c.candidates(ctx)
-	if !slices.ContainsFunc(found, before) {
-		found, _ = c.allCandidates(ctx)
+	if err := c.checkNotFast(ctx, order); err != nil {
+		return ledger.Transfer{}, err
 	}
-	return len(found) > 0 && !slices.ContainsFunc(found, before)
-}
-
-// fees returns the network's least fee, and the suggestion that the order goes by.
-func (c *Client) fees(ctx context.Context, order Order) (least, suggested ledger.Amount, _ error) {
-	found, err := c.candidates(ctx)
-	// The quickest node may be a liar, so the others get longer to answer if that could change the fee.
-	cheapest := func(node candidate) bool { return node.answered && node.status.SuggestedFee <= c.verifier.MinFee() }
-	if order.Fee == 0 && c.verifier != nil && (order.Urgent || !slices.ContainsFunc(found, cheapest)) {
-		found, err = c.allCandidates(ctx)
-	}
-	if len(found) == 0 {
-		return 0, 0, err
-	}
-	least, suggested = found[0].status.MinFee, found[0].status.SuggestedFee
-	if c.network != nil {
-		least = c.leastFee(ctx, found[0], order.Fee)
-	}
-	for _, node := range found {
-		if node.answered && order.Urgent {
-			suggested = max(suggested, node.status.SuggestedFee)
-		} else if node.answered {
-			suggested = min(suggested, node.status.SuggestedFee)
-		}
-	}
-	return least, suggested, nil
-}
-
-// leastFee takes no node's word that the minimum has fallen. If the payer asks for less than it has proof
-// of, it looks for newer proof first.
-func (c *Client) leastFee(ctx context.Context, best candidate, asked ledger.Amount) ledger.Amount {
-	if c.verifier == nil {
-		return c.network.Genesis.MinFee
-	}
-	if asked != 0 && asked < c.verifier.MinFee() && asked >= best.status.MinFee {
-		// If it fails, the fee is refused.
-		_, _ = first(ctx, c, func(ctx context.Context, node Node) (any, error) { return nil, c.verifier.CatchUp(ctx, node) })
-	}
-	return c.verifier.MinFee()
+	return order.sign(ctx, signer, c.ChainID(), least, suggested, c.mendClock(ctx))
 }
 
 // SignOffline is [Client.Sign] for a machine with no node at hand. The fee defaults to the network file's
 // least, which is enough under any rules. Carry the transfer to [Client.Settle] before it expires.
 func SignOffline(ctx context.Context, file *network.File, signer Signer, order Order) (ledger.Transfer, error) {
-	return order.sign(ctx, signer, file.ChainID(), file.Genesis.MinFee, 0)
+	return order.sign(ctx, signer, file.ChainID(), file.Genesis.MinFee, 0, 0)
 }
 
 func (o Order) sign(
-	ctx context.Context, signer Signer, chainID wire.Hash, least, suggested ledger.Amount,
+	ctx context.Context, signer Signer, chainID wire.Hash, least, suggested ledger.Amount, lead time.Duration,
 ) (ledger.Transfer, error) {
-	if o.Payee == (ledger.Address{}) {
+	if o.Payee == (ledger.Address{}) && len(o.Steps) == 0 ||
+		slices.ContainsFunc(o.Steps, func(s ledger.Step) bool { return s.To == ledger.Address{} }) {
 		return ledger.Transfer{}, errors.New("the order has no payee; give the address to be paid")
 	}
-	lifetime := cmp.Or(o.Lifetime, DefaultLifetime)
-	if lifetime < 0 || lifetime.Milliseconds() > ledger.LifetimeMaxMs {
-		return ledger.Transfer{}, fmt.Errorf("a transfer lives for up to an hour, not %s", lifetime)
+	if o.AnyAmount && o.Amount == 0 && len(o.Steps) == 0 {
+		return ledger.Transfer{}, errors.New("the request leaves the amount to the payer, so give one")
 	}
-	fee, err := o.fee(least, suggested)
-	if err != nil {
+	transfer := o.unsigned(signer)
+	var err error
+	if transfer.Fee, err = o.fee(least, suggested, transfer.Weight()); err != nil {
 		return ledger.Transfer{}, err
-	}
-	transfer := ledger.Transfer{
-		Payer: signer.Address(), Payee: o.Payee, Amount: o.Amount, Fee: fee,
-		ExpiresAtMs: uint64(time.Now().Add(lifetime).UnixMilli()), Reference: o.Reference, Memo: o.Memo,
 	}
 	if transfer.Reference == (ledger.Reference{}) {
 		_, _ = rand.Read(transfer.Reference[:]) // It cannot fail.
 	}
-	if err := transfer.Check(); err != nil {
+	expiryMs, err := o.expiryMs(transfer.ID(chainID), lead)
+	if err != nil {
 		return ledger.Transfer{}, err
 	}
+	transfer.ExpiresAtMs = uint64(expiryMs)
+	return Cosign(ctx, chainID, signer, transfer)
+}
+
+// unsigned has no fee or expiry yet.
+func (o Order) unsigned(payer Signer) ledger.Transfer {
+	transfer := ledger.Transfer{Payer: payer.Address(), Payee: o.Payee, Amount: o.Amount, Reference: o.Reference, Memo: o.Memo}
+	if len(o.Steps) > 0 {
+		transfer.Bundle = &ledger.Bundle{Steps: slices.Clone(o.Steps)}
+		_ = transfer.AddSignature(transfer.Payer, ledger.Signature{}) // It leaves a blank for each signer, and the payer is one.
+	}
+	return transfer
+}
+
+// perWeight returns the order with the fee that it bids, to compare with the nodes' figures.
+func (o Order) perWeight(payer Signer) Order {
+	transfer := o.unsigned(payer)
+	o.Fee /= ledger.Amount(transfer.Weight())
+	return o
+}
+
+// Cosign returns a transfer with one more of the signatures that it needs. Read a bundle's steps first if another made
+// it: the signature consents to all of them, and to the fee if the signer is the payer.
+func Cosign(ctx context.Context, chainID wire.Hash, signer Signer, transfer ledger.Transfer) (ledger.Transfer, error) {
+	if err := transfer.Check(); err != nil {
+		return ledger.Transfer{}, err
+	} else if !slices.Contains(transfer.Signers(), signer.Address()) {
+		return ledger.Transfer{}, fmt.Errorf("%w: %s", ledger.ErrNotSigner, signer.Address())
+	}
 	id := transfer.ID(chainID)
-	if transfer.Signature, err = signer.Sign(ctx, id); err != nil {
+	signature, err := signer.Sign(ctx, id)
+	if err != nil {
 		return ledger.Transfer{}, fmt.Errorf("sign: %w", err)
 	}
-	if !transfer.Verify(id) {
-		return ledger.Transfer{}, fmt.Errorf("%w: the signer's key is not that of %s", ledger.ErrBadSignature,
-			transfer.Payer)
+	if alone := (ledger.Transfer{Payer: signer.Address(), Signature: signature}); !alone.Verify(id) {
+		return ledger.Transfer{}, fmt.Errorf("%w: the signer's key is not that of %s", ledger.ErrBadSignature, alone.Payer)
 	}
-	return transfer, nil
+	if transfer.Bundle == nil {
+		transfer.Signature = signature
+		return transfer, nil
+	}
+	err = transfer.AddSignature(signer.Address(), signature)
+	return transfer, err
+}
+
+// Describes reports whether a transfer pays this order, at whatever fee and time it was signed.
+func (o Order) Describes(t *ledger.Transfer) bool {
+	return t.Payee == o.Payee && t.Amount == o.Amount && bytes.Equal(t.Memo, o.Memo) && t.Reference == cmp.Or(o.Reference, t.Reference) &&
+		slices.EqualFunc(t.Steps(), o.Steps, func(a, b ledger.Step) bool { return reflect.DeepEqual(a, b) })
 }
 
 // fee refuses a fee below the least as well as an outsized one. No node would take such a transfer,
 // and its payer could not safely sign another until it had expired.
-func (o Order) fee(least, suggested ledger.Amount) (ledger.Amount, error) {
-	most := cmp.Or(o.FeeMax, max(least, feeMultipleMax*max(least, 1)))
+func (o Order) fee(least, suggested ledger.Amount, weight int) (ledger.Amount, error) {
+	weighed := func(each ledger.Amount) ledger.Amount {
+		return min(each, math.MaxUint64/ledger.Amount(weight)) * ledger.Amount(weight)
+	}
+	least, suggested = weighed(least), weighed(suggested)
+	most := cmp.Or(o.FeeMax, max(least, feeMultipleMax*max(least, weighed(1))))
 	switch fee := cmp.Or(o.Fee, max(least, min(suggested, most))); {
 	case fee < least:
 		return 0, fmt.Errorf("a fee of %s is below the network's least, %s; raise it, or leave it out", fee, least)

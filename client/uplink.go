@@ -29,7 +29,7 @@ type lane struct {
 
 // waiter is what a batch has yet to send to a node. Hundreds may wait, so only the one whose turn it is gets woken.
 type waiter struct {
-	left    []*member
+	left    []*payment
 	allSent bool // To some node. It stays true.
 	woken   sync.Cond
 }
@@ -38,7 +38,7 @@ type waiter struct {
 type upload struct {
 	index   int
 	node    Node
-	members []*member
+	members []*payment
 	// end gives the place up, when the answer begins or the call fails. Only its first call counts.
 	end func(error)
 	// note gives the node's later calls more time, if the error is a timeout.
@@ -55,7 +55,7 @@ func newUplink(nodes []Node) *uplink {
 
 // admit waits until a node may be sent some of the members that are still open, and returns the others too.
 // It waits only on calls that are under way, and so needs no context.
-func (u *uplink) admit(i int, left []*member) (_ upload, others []*member) {
+func (u *uplink) admit(i int, left []*payment) (_ upload, others []*payment) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	defer u.wake()
@@ -65,7 +65,7 @@ func (u *uplink) admit(i int, left []*member) (_ upload, others []*member) {
 		w.woken.Wait()
 	}
 	l.waiting = slices.DeleteFunc(l.waiting, func(other *waiter) bool { return other == w })
-	left = slices.DeleteFunc(left, (*member).isClosed)
+	left = slices.DeleteFunc(left, (*payment).isClosed)
 	// What no node has been sent goes first, so that the line carries no transfer twice while others wait.
 	left = append(slices.DeleteFunc(slices.Clone(left), wasSent), slices.DeleteFunc(left, isUnsent)...)
 	count, began, node := min(len(left), l.window), time.Now(), l.node
@@ -101,8 +101,8 @@ func (u *uplink) wake() {
 	}
 }
 
-func wasSent(m *member) bool  { return m.sent }
-func isUnsent(m *member) bool { return !m.sent }
+func wasSent(m *payment) bool  { return m.sent }
+func isUnsent(m *payment) bool { return !m.sent }
 
 // first returns the waiting batch whose turn it is.
 func (l *lane) first() *waiter {

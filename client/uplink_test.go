@@ -9,9 +9,9 @@ import (
 // Before the handoff every batch of a payroll stays open, and asks each node again and again.
 func TestAThousandBatchesThatWaitForOneNodeAreAdmittedWithoutSpinning(t *testing.T) {
 	u := newUplink([]Node{{}})
-	batch := func() (members []*member) {
+	batch := func() (members []*payment) {
 		for range batchTransfers {
-			members = append(members, &member{sent: true})
+			members = append(members, &payment{sent: true})
 		}
 		return members
 	}

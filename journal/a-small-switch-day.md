@@ -24,7 +24,7 @@ In the run 360 hosts finalized each block and 330 notarized it. Now only notariz
 
 The simulated attacks were unchanged, except for `withhold`, which moved by under a second either way.
 
-With that, and the mends of several reviews, [a second run](../docs/runs/switch-day-400.json) on other machines passed, with a p99 of 5.64 s. One run each cannot say how much of that is luck.
+With that, and the mends of several reviews, [a second run](../docs/runs/switch-day-400-fd18240.json) on other machines passed, with a p99 of 5.64 s. One run each cannot say how much of that is luck.
 
 ## Wrong guesses, and what was not built
 - We expected [one machine's part of the run](../scenarios/scale/busy-handoff.toml) to show the slow handoff. It gave 3.9 to 5.5 s in nine runs, over just the first

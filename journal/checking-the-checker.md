@@ -24,3 +24,13 @@ later read it beside `measureWaits`, and agreed: it changes when a merchant asks
 **Syncing without a cause.** The first form of this check excused only a fault's own targets. That would fail honest
 runs: the lesser side of a cut need not be its target, a node whose miners have all stopped has no recent block, and
 a legacy node gains nothing from the validators' quorum.
+
+**An expiry that the lab saw late.** A starved rehearsal broke `outcome` for six of its 9,433 answers `expired`. Such an
+answer names no block, so the rule asked that the lab see the block after the expiry as final within a slot. The signature
+logs showed that the nodes were right. A quorum had signed to finalize that block by terminal+127.9 s, the answers came
+from 130.3 s on, and the lab first saw the block as final at 132.9 s.
+
+The rule now takes the quorum's signatures as proof, with no allowance. It also fails a node whose own status, asked over a
+slot later, is still short of the expiry. That second test would not do alone, since a node that is down names no block.
+The logs would not do alone either, since a skewed clock misdates them, so a sighting within a slot still counts. A planted
+bug that judges expiry by the node's clock, in a stall of 30 s, breaks the old rule and the new one 240 times each.

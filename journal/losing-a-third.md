@@ -16,7 +16,10 @@ With a share *p* of the old stake taking part, dishonest participants must hold 
 | The new set is safe | *p*/3 | 20% | 16.7% |
 
 Every figure is under the third that all our other promises allow. A command that looks routine, is run once in a crisis, and quietly weakens
-the first promise seemed worse than none. So [the runbook](../docs/runbook.md#a-third-of-the-stake-is-gone-for-good) says what happens, and leaves it to people.
+the first promise seemed worse than none. So [the runbook](../docs/troubleshooting.md#a-third-of-the-stake-is-gone-for-good) says what happens, and leaves it to people.
+
+What people agree on can now be carried out: [an export, and a new network](a-named-genesis.md). That is a new chain, so it weakens no promise of the old one
+in silence, and the command prints its limits.
 
 ## The design, for whoever needs it
 All of this is argued, and none of it has been simulated.

@@ -21,7 +21,7 @@ Earlier entries of this journal, and the runs in `docs/runs`, are history and ke
 
 Plumtree has no word for "a peer that is eager or lazy", since there every peer is one. Ours is *upstream*. The `here` vote kept
 its name: it is in every signature log, and "heartbeat" already means the keep-alive of an event stream.
-[The glossary](../docs/glossary.md) ends with the words that still have two meanings.
+[Some words](#words-with-more-than-one-meaning) still have two meanings.
 
 Identifiers were renamed through the type checker, which broke nothing. Prose was changed by pattern, and that did: a lost
 peer's place came to be "reconstructed at once". Every changed line had to be read.
@@ -63,3 +63,52 @@ The page also said "syncs" for a write to disk and "syncing" for a node that is 
 *labelled* or *counted* commits. The glossary lacked *fork choice* (step 7 uses it for a message), *network file*, *genesis*, *era proof*,
 *quorum*, *range*, *pure*, *Pebble*, *seam*, *devnet* and *tactic*. The code added *gap*, and a second meaning of *group*.
 Both pages have been mended. No second reader has tried them.
+
+## Words of the code
+
+The glossary grew to 3,200 words, and a merchant met the mempool's private terms in it. It now holds only the manual's words. These were taken out.
+
+| Word | Meaning |
+|---|---|
+| set, committee | An era's validators and their stakes; the same, checked and made ready for verifying votes |
+| mark | A boundary's decision to suspend or reinstate a validator, which a later boundary carries out |
+| evidence, slasher | Two conflicting signatures by one validator; the part of the core that looks for them |
+| partial aggregate | A share, or a sum of shares that is short of a certificate |
+| charge, shelf | A client's transfer that a node keeps in its mempool's log, with an index in memory; the part of that log that has no index, for those that need nothing for now |
+| bucket, lane | In the mempool, a range of fees that count as equal; one payer's waiting transfers in one bucket |
+| orphan, doubted | A transfer whose block a reorg has undone; one whose payer may have no money on this chain, so that it waits behind all others |
+| paced, strained | A client's transfer that must be sent again, because the backlog is growing too fast; an engine that was lately slow at a block, and so keeps a shorter backlog |
+| stranded | A waiting transfer that several blocks have had room for, so that evidently no proposer holds it. It is the first to lose its place. A mempool in which a whole crowd stays so, however often it is renewed, is *clogged* |
+| canonical chain | The chain up to the tip, which alone is indexed |
+| branch | A recent fork held in memory, on which a block can be executed without a reorg |
+| moment | An immutable view of the engine's chain, from which a query is answered |
+| planner | The pure part of a catch-up or of the engine client, which is told what has happened and says what to do |
+| wanted | The chain that would be the head, if the engine found valid all that it has yet to execute |
+| block tag | `head` or `finalized`: which block an answer was read from. The type is `View` |
+| watermark | The highest block that a node has finalized, kept outside its chain data so that its answers never go back |
+| pure | Code that has no clock, socket or disk of its own, so that the same inputs give the same outputs |
+| seam | A place where a process is handed something, such as its clock, that the lab can replace with a faulty one |
+| bubble | A group of goroutines that share a virtual clock, from Go's `testing/synctest`. [Whole nodes run in one](../docs/rehearsals.md#in-virtual-time) |
+| planted bug | A mutation of the real core, which the simulator must catch |
+
+## Words with more than one meaning
+
+| Word | Usually | But |
+|---|---|---|
+| host | Any process's end of the p2p network | In vote aggregation, a node that has validators |
+| turn | An eighth of a slot | In the engine, one's go at something shared: changing the chain, fetching, or one of the workers that answer HTTP calls |
+| readiness | Whether a node may serve the head | In `operator`, whether a node is prepared for the handoff day |
+| sync | To wait until what was written is safely on disk | A node that is *syncing* cannot vouch for its head |
+| group | Hosts whose votes one aggregator adds up | In `p2p`, the wider block around a subnet: an IPv4 /16 or an IPv6 /32 |
+| gap | A span of expiry times and ids with no transfer | In catching up, the blocks that a node lacks |
+| filler | A block that opens no round | In a genesis, ownerless accounts that give a test a state of real size |
+| anchor | The boundary before an era | In a scenario, the event from which a time is counted |
+| bucket | A range of fees | In `state`, the accounts whose keys share their first 20 bits. In `fairshare`, a token bucket |
+| lane | A payer's queue in the mempool | In `p2p`, the queue of messages for one host. [Group aggregators](../docs/votes.md) have lanes too |
+| view | A block tag | In `state`, the balances after one block. Elsewhere, a copy of what a planner or the driver knows |
+| plan | Where mining ends | In the lab, a scenario made definite. Neither has to do with a *planner* |
+| twin | A second node with one's key | A second network file with the same number |
+| prune | To drop old history | In transfer gossip, to make a peer lazy |
+| lease | Permission to serve the head | A *snapshot lease* keeps a snapshot for the peer that is fetching it |
+| pin | The override that names a terminal block | `View.Pin` keeps a state readable while later blocks are committed |
+| settle | What the handoff does | The libraries' `Settle` sends a transfer and waits until its outcome is final |

@@ -3,7 +3,7 @@
 **Problem.** A node may take 0.10 core at 104 transfers/s, 0.25 at 1,000/s, and 600 MB. On a quiet machine the
 baseline missed both CPU limits. Under a backlog, proposers missed their slots.
 
-The [second round](#the-second-round) has the present figures. What comes before it is the first.
+[Without IFMA](#without-ifma) has the latest figures. The first round comes first, and then [the second](#the-second-round).
 
 ## Result
 
@@ -150,3 +150,51 @@ Whether that was the cause we have not tested. The budget that replaced the limi
 
 **What we left.** The HTTP path is about 13% of an engine at 1,000/s, and flat: the signature is 2, JSON 1, and the rest mostly system calls. BLS is under 0.01 core.
 Neither would bring the aims within reach, which need fewer messages.
+
+## Without IFMA
+
+**Problem.** In `peak` a node took 0.17 to 0.18 core on processors without AVX-512 IFMA, and should take 0.11. These changes take off about a fifth, **which does not reach that.**
+
+**Method.** `peak`, cut to 38 or 48 s after the handoff and without legacy nodes, with IFMA turned off. The machine was busy, and like programs took from 120 to 220 thousandths of a core in different runs.
+So each run gave different programs to the 16 nodes of one network, four to six each. Figures are the kernel's count over 20 s, in thousandths of a core, and compare only within a row. Equal engines differ by up to a tenth.
+
+| Change, by itself | Engine | Consensus | Kept |
+|---|---|---|---|
+| [Signatures with AVX2](vector-signatures.md#with-avx2) | 21 → 12 µs each, in a benchmark | | Yes |
+| No reading ahead from warm files | 96 → 90 | | Yes |
+| Leaves cached for 20 s and bands for 60, not 4 and 10 | 106 → 101 | | Yes |
+| Huge pages for all of Go's heap | 96 → 91; 106 → 96 | 32 → 30; 38 → 36 | No |
+| Huge pages gathered afterwards, every 5 s | 160 → 152 | 58 → 57 | Yes, every 20 s |
+| The same, for at most 50 ms at a time | 115 → 117 | 42 → 42 | No: it gathered a quarter of the memory |
+| One core up to 0.45 of it, not 0.2 | 152 → 143 | 57 → 56 | Yes, at 0.4 |
+| Up to 0.6, in a run whose engines were further below 0.2 | 96 → 98 | 32 → 31 | |
+| Twice the garbage | 106 → 105 | 38 → 39 | No |
+| Looking for new settings, keys and network files once a second | 131 → 130 | 56 → 54 | No |
+| **All that were kept** | **195 → 143; 168 → 131** | **60 → 56; 57 → 56** | |
+
+Only the second of those last runs had the constants as they were kept. Two other runs were void, since other work took their cores.
+
+**Reading ahead** found and hashed each account twice: once on admission, and once from the cache, which is not believed. It pays only if it spares a wait for the disk, so it now begins when one read in a hundred is slow.
+A block on warm files does those reads itself, at about 4 µs a transfer by the profile. Larger machines still always read ahead, since their limit is the path from block to block. The mempool still reads each payer whose funds it does not remember.
+
+**Huge pages** were [turned down](down-the-profile.md) because a fault may wait while the kernel compacts memory. `MADV_COLLAPSE` from one goroutine leaves that wait to it alone, and `mincore` keeps it to memory that is in use.
+While the heap grows the gathering itself takes 2 to 6, which the table includes. The program's text was in huge pages already.
+At first every round filled gaps of up to an eighth, and so took back what Go had just returned. A heap that shrank from 400 MB to 172 in steps of 3% stayed at 406 MB resident, and without gathering fell to 181.
+Never filling a gap left about a third less of an engine in huge pages, and nearly none of the consensus process. So each place has its gaps filled once.
+
+**What is left,** from `perf` with the kernel included, in the run that took 143 and 56. The floors are those of [waking-less.md](waking-less.md) and down-the-profile.md, for warm caches, with signatures at their cost in a loop.
+
+| | Seen | Floor |
+|---|---|---|
+| Scheduling, the monitor thread, and switches that no sample shows | 45 | 2 |
+| Clients' calls, with their lone signatures; this shrinks as nodes are added | 21 | 5 |
+| The mempool, commits, indexes and Pebble | 21 | 3 |
+| Reading and hashing the state | 18 | 7 |
+| Relayed signatures | 16 | 12 |
+| The relay and its sockets | 16 | 3 |
+| BLS | 13 | 7 |
+| The rest of the consensus process | 30 | 3 |
+| Garbage, gathering pages, and the rest of the engine | 19 | 1 |
+
+So the floor is about 0.04 core. BLS was left alone: a block's signatures already share one check, and remembering hashes to the curve would save under 1.
+No single cost is left that a local change would remove. What remains to try is fewer wake-ups, which lengthen the wait, and one process in place of two.

@@ -36,7 +36,7 @@ The core's rules are unchanged, since the engine client only keeps the verdict u
 | `ordinary-day` on B | | 3.36 (3.36) | 3.35 (3.35) |
 
 In the last column a node took 0.14 to 0.16 of a core at the peak, and 0.067 at 104/s. Nothing here made that less.
-We took that for no more than the old cost, wrongly: it was another machine's. [In turn on one machine](../docs/performance.md#the-wait), turns and the other changes since `8daf8ec` cost 40% more at 104/s, and 22% at the peak.
+We took that for no more than the old cost, wrongly: it was another machine's. [In turn on one machine](earlier-figures.md#the-wait), turns and the other changes since `8daf8ec` cost 40% more at 104/s, and 22% at the peak.
 
 So executing ahead gains little that single runs can show. It is kept for slower processors and fuller blocks, where an execution is a larger
 part of a round; that is an argument and not a measurement. The 31.67 s was no fault of turns: the mined chain had split, and half the nodes

@@ -39,6 +39,21 @@ That is sound, and as strict: the same receipts, the same forgery and the same r
 | [16b](../docs/runs/promises/16b-35899f1.txt) | P20 and P62 in `clocks`, and P15 in `B1` | A tester's run, without the shop. The one node that had seen block 35 finalized lost its disks. Another then started on its own sound ones, and for 2 s called 34 its finalized block, under a head that held 35. That finalization was by then nowhere, and P15 speaks of a store that is old or empty, so the rule asked for more than the promise. It is unchanged. The same tester's own scripts broke five promises that held here |
 | [17](../docs/runs/promises/17-684615d.txt) | P20 and P62 in `clocks` | That known issue alone |
 | [18](../docs/runs/promises/18-2ad0683.txt) | P20 and P62 in `clocks` | That known issue alone. It came after the last change to the node and the libraries |
+| [19](../docs/runs/promises/19-ccf51a5.txt) | P53, and P52 by sharing its rule | The first run on version 3. `pay` went on paying the genesis's least fee after that had fallen. Fixed in `d05ee27d`. P20 and P62 held |
+| [20](../docs/runs/promises/20-b4a4050.txt) | P53 again, and P13 once in `mined` | It began before that fix. P13 was a false alarm of a new rule: the call came while `network install` was upgrading the node. The rule now ends when that command begins |
+| [20b](../docs/runs/promises/20b-d8d5edc.txt) | P53, once in `lists` | Ten scenarios, after that fix. With a quick liar about proofs beside a distant honest node, `pay` still paid the old least fee |
+| [21](../docs/runs/promises/21-edd0a14.txt) | P53 in `crashes` and `crashes-bare`: five payments paid a fee of 2, though nodes suggested 1 | The library's fault, and not fixed. Each was signed in or just after a blackout, while every node was down or `syncing`, and was made once. With no proof that the least fee has fallen, `pay` pays the genesis's, and in the first era the verifier keeps that proof only in memory |
+| | P79, once in `stakes` | The check's fault, and the rule is [replaced](#bundles-signers-and-released-calls). A node ended a waiting fresh read with `syncing` 1 ms after it was sent SIGTERM. `isCalm` counts a process as up until it has exited. Every scenario finished, beside the rest of CI: 81 promises held, 2 broke and 7 were not checked |
+| [22](../docs/runs/promises/22-f1accc1c.txt) | None | Seed 1063133140. The first run without fillers, and with released calls. 83 held and 7 were not checked |
+| [23](../docs/runs/promises/23-a5867d90.txt) | P22 and P33, twice in `bundles` | Seed 880676334, the first with P91 to P102. The scenario's fault: a sale's payer had been funded on the real chain only, so a legacy node was right to say `unfunded`. The payer is now one of the genesis's, and the rule is unchanged |
+| | P79, three times in `versions` | The rule's fault. A program that was too old refused fresh reads, as P65 requires, 30 s after the last restart. 92 held and 7 were not checked. `refund --amount` did not exist yet, so its rule saw no refund |
+| [24](promises-24-5523e469.txt) | P11 and P14, twice in `fresh` | Seed 168025007, beside all of CI, with a load of 130 to 270 on 32 cores. The node's fault, new, and not fixed. 0.7 s after a cut healed, a node went from `syncing` to a head that was 7 blocks and 5.4 s behind its peers', and had caught up about half a second later. The blocks were true. The cause in the code has not been traced |
+| | P11 and P14, twice in `chaos-bare` | The node's fault, and like `TestAnEngineThatWasPausedBrieflyServesItsOldHead`. An engine was paused for 1.3 s behind a cut, and on waking served a head that was one block and 4.2 s old |
+| | P27, and P45 by sharing its rule, six times in `restarts` | The node's fault, new, and not fixed. An engine opens its port before it has loaded. Four times a start took over 1.5 s, SIGTERM came in it, and the calls that waited at the port were reset. Engines that were serving answered all theirs |
+| | P15 in `longcuts` | As in run 16b, the rule asks for more than the promise, and is unchanged. Only a node that had just been cut off had finalized block 61. Another restarted on its own sound disk, and gave 60, as before. Every scenario finished: 90 promises held, 5 broke and 7 were not checked |
+| [25](../docs/runs/promises/25-2cd628f3.txt) | P11 and P14, seven times in `fresh` | Seed 1056364690, on five cores. The node's fault. A second after each of three cuts of 12 s healed, a node said `syncing`, and then for up to 0.5 s served a head that was 8 to 11 s old. By its log and by reading: the core's lease had not ended, so it did not apply its rule for resuming. It was the engine that stopped and resumed, with no test of the head's age. Played again on a quieter machine, with no fix, it did not show |
+| | P34, once in `flood` | The rule's fault, and it is [replaced](#tills-and-customers). A transfer with a high fee and under 10 s to live came late in the block that ended the backlog, as docs/api.md says that it will |
+| | P79 in seven scenarios; P7 and P22 in `queue` and `chaos-bare`; P56, P64, P65 and P96 in one each | Time limits only. For eight minutes other work saturated the one disk and the cores, with a load of 340, and a block took 3 to 5 s to become final. On a quiet disk, with the same seed and `442e1887`, `deserted`, `lists`, `longcuts`, `stakes` and `versions` broke nothing. Nor did `queue`, `chaos-bare`, `crashes-bare` and `records`, on `687bfcbe`. Every scenario finished, in 27 minutes: 85 promises held, 10 broke and 7 were not checked |
 
 ## Eleven more scenarios
 
@@ -101,3 +116,114 @@ At all times, in `flood` too, the fee may be at most one step above what 512 tra
 **The rule about a third of the stake [was replaced](bugs/checks-a-false-alarm-beside-a-small-neighbour.md),** after a false alarm like its sibling's. A second reader of the sibling found its exception too wide in one case, and that is mended too.
 
 **Still not played:** bids that are renewed and never paid; a hostile miner; and more of the libraries than the shop uses.
+
+## After the first release
+
+P79 to P90 are new, with five scenarios. The check runs on version 3, whose least fee is 1 from the first payload, and not 2. So a fee of 1 is tried as too low only before there is a plan, and 0 after.
+P23's rule no longer excuses a power cut, or the loss of the engine's store alone. The `-bare` scenarios bring back disks that lose their signing record and watermark.
+
+**The new scenarios bite.** Each was played on the first release, with a genesis that names no version.
+
+| Scenario | There | In run 20 |
+|---|---|---|
+| `fresh` | 14 of 32 balances and statements were stale, and 13 of 28 searches had a wrong exit code or list. 12 of 13 repeated payments broke P81 | None |
+| `kept` | 94 of 277 pending transfers were not carried. That release excused some of these faults | None |
+| `rolling` | Finality stopped for up to 24.7 s | 3.8 s |
+| `witnesses` | The chain stopped, so the scenario did not finish | It held |
+| `offences` | No block paid the owner, and both payouts differed from the table | It held |
+
+A first `kept` ended 3 s after its legacy node's last restart, too soon for a rule that needs a late transfer there. Going on for 35 s at the end gave the last kill's transfers about 60 s to be carried, and not 25.
+Those 35 s now come before the kills that follow the handoff. P23 held, with 27 s from the last kill.
+
+**`flood`'s backlog pays 1,** the least fee, as it did when that was 2. P34's rule on full blocks now asks of fees above 1 what it asks of those above 2.
+The first run broke P22 and P33 three times, by the check's fault. Clients replay any transfer that has been signed, and sent three of the backlog before a node had the first payload, when `fee_too_low` was right.
+The backlog is now kept from them until every node has finalized one. No rule was eased, and on the same seed, 680027331, nothing broke.
+
+**Only an install that exits 0 excuses a legacy node's `syncing`.** `mined` held. In its record, a doctored `syncing` was excused during the install, and caught before it, or if the install failed, was killed or was another node's.
+
+**The recorder lost a command's output,** and so broke P81 once in `lists`, for a payment that was made once. Node's `execFile` closes the pipes at its timeout, even if the command has just exited 0.
+Of 1,000 runs of `echo`, 15 lost their output so. The recorder now kills by its own timer, at the same moment, and none did.
+
+## Bundles, signers and released calls
+
+P91 to P102 are new, with the scenarios `bundles`, `signers`, `crowds` and `shelf`. `history` and `chaos` send bundles too, so that snapshots and forks have them. A whole run takes 22.5 minutes.
+Bundles are encoded and replayed from docs/bundles.md alone, and the replay's rows must give the header's state root. One thing had to be guessed, rightly: a sale's later refunds leave both their units in the reference's row.
+`shelf` took from the code the least number of mined transfers that a mempool indexes, 16,384, so as to pass it cheaply. The new scenarios have not been shown to bite on a faulty node, but each new rule catches its doctored record.
+
+`amnesia-bare` and `chaos-image` are harsher disks than any before. The first loses the signing record with each old disk, under a wrong clock. In the second, the node cannot tell that its record is old.
+
+| Rule | Change | Why it is as strict |
+|---|---|---|
+| A fresh read is served when all is calm (P79) | A call is not judged once its own node has been told to stop | A signal to any other node, or one after the answer, excuses nothing |
+| The same | A program that is too old may refuse, after its notice has ended | It must give that reason, and P65 requires the refusal |
+| A wait lasts (P27) | The silence that excuses an early answer must end within 2 s of it | It first allowed a silence at any time in the call. P95 now also requires the release |
+| One refund (P54) | Applied refund steps count, as plain transfers do | |
+| Supply, fees and reasons (P6, P21, P25, P28, P32 to P35) | They know of bundles | A record without one is judged as before |
+| The scenario `kept` | Its cut holds the node's bytes, and drops them after the kill | It was so for the legacy node already, and no peer hears the transfers either way. A cut that reset the links raced with the calls. On a loaded machine, with seed 17, the node rightly said `syncing` and the case was not played |
+| The audit's stall | At most two heights are dated in it, and transfers are still taken | It asked for fillers, which P60 no longer promises. A first form allowed one height, and failed on the child that a proposer may build early |
+| The audit's backup | It may hold `mempool/`, and must | |
+
+The changes to the recorder, to P34's rule and to `flood`'s replays, above, have now had a second reader. Each is as strict, and P34's is stricter.
+P60's new rule is judged in one stall only, that of `halves`.
+
+**Not played:** a node that lies to its signer, a signer's power cut, a signer's key that also runs elsewhere, the commands for holds and splits, and catching up on a narrow line.
+
+## Tills and customers
+
+P103 to P111 are new, with the scenarios `tills` and `customers`, which came after run 25. They also see P87, and the export of P88. Each new rule catches its doctored record, but neither scenario has been shown to bite on a faulty program.
+
+| Rule | Change | Why |
+|---|---|---|
+| After a start (P15) | A node on its own disk need not know what became final behind a cut that still stands. That excuses no head, and nothing after the healing | P15 speaks of an old or empty disk, and a finalized read may be of any age |
+| The same | A node whose disk was replaced loses its second of grace | The promise gives none. The 48 records of run 25 that were judged again pass so |
+| Full blocks (P34) | A transfer that was signed with under 10 s to live need not come first | The documents have always said so. Any other dearer transfer is judged as before |
+
+**Not played:** a payroll whose transfers expire, a counted feed across midnight or in the SDK, `--start`, a payer's wrong clock, `ofx`, and late or unreachable validators.
+
+**The audit failed twice beside run 25.** On the saturated disk, the upgraded legacy node was not ready in 60 s. On a quiet one, at `442e1887`, it broke P35, by the node's fault.
+A stall lifts the cap on the suggested fee, which is worked out only once a second. So for a moment after the first new block, two nodes served that head with the stall's fee.
+
+## Run 26
+
+[This run](../docs/runs/promises/26-61d9d65d.txt) was of `61d9d65d`, with seed 827785491, after the fixes for the stale head and the stall's fee. **105 promises held, none broke, and six were not checked.**
+It shared the machine with other tests. The fixes for narrow lines, a legacy node that is far behind, and a payroll's split amounts came after it.
+
+## Run 27
+
+[This run](../docs/runs/promises/27-96c4b0ca.txt) was of `96c4b0ca`, with seed 1021897817. **104 promises held, P15 broke, and six were not checked.** Every scenario finished. It was not run again.
+
+**P15 broke in one step of `records`, by [a limit that was already stated](../docs/limits.md#what-no-node-can-mend).** Block 123 was rightly final, with 14 votes of 20. Only n0 said so, 5 ms after it was cut off.
+Then n2, which had cast four of those votes, was put back from an image of its whole home. It caught up with the three nodes that it could hear, and for 6.3 s, in 64 answers, gave their finalized block, 122. It gave 123 within a second of the healing.
+It had never said more than 122, so no answer went back, and nothing false was called final. But its disk was old, and P15 asks for all that was final at its start.
+The node cannot tell an image from a restart in a stall, after which it must answer. Neither it nor the rule was changed, so another run may break P15 in the same way.
+
+**Respelled receipts (P49) and a payroll under a new name (P105)** are played at the end of `tills`, but came after this run. Played alone with seed 27, both held on `96c4b0ca`.
+Both broke on `3f4f5716`, from before the fixes: three of the four receipts got the wrong exit code, and the renamed payroll was paid.
+
+**The tests that moved to a virtual clock have had a second reader.** None lost an assertion or had its limit raised.
+
+| Doubt | Finding |
+|---|---|
+| Is the code for real sockets still raced? | Yes. The p2p tests that still use them reach every statement of a socket's reads, writes and hold. Tests of whole nodes in bubbles no longer do |
+| Under the detector a bubble has one processor, and so the driver has one checker | Races that were planted among the checkers of blocks and of deposits were both caught, by the driver's other tests |
+| In a bubble no call crosses a socket while the writer works | In a counting copy of `TestBalancesAreProvedWhileBlocksComeAndGo`, 8 to 16 calls ended during a proposal, where 8 to 37 had. `TestProofsAreTrueWhileTheWriterWorks` now reads with no socket and no clock |
+| `TestACallTakesNoMoreMemoryThanItIsCharged` sends its calls one at a time | All 200 are still held when it measures, against the same bound |
+
+## Run 28
+
+[This run](../docs/runs/promises/28-e2fcbe77.txt) was of `e2fcbe77`, with seed 568174711, beside a run of CI. **98 promises held, seven broke, and six were not checked.** `crashes-bare` ran out of time.
+There were two causes. No code, rule or scenario was changed, and it was not run again, so either may recur. P15 held, but the limit that broke it in run 27 stands.
+
+**In `crashes-bare`, finality stopped and had not returned when the record ended, 430 s later. That broke P59, and with it P35, P51, P53 and P79.**
+n2 had started on an empty disk, with no signing record. The scenario took it for recovered once it served a new finalized block, though it had signed nothing and its `/readyz` had not passed.
+So the blackout came 4.4 s after its start, and took the records of n1 and n4 too. Those three had 9 of the 21 keys, and sat out round 428. The other 12 are no quorum.
+This is the stated cost of P59: such keys [wait for their operators](../docs/voting.md#coming-back-after-a-restart). All three nodes gave that cause in `/v1/handoff`, whose remedy is `validator adopt`, but no log names that command.
+The scenario never runs it, so the record does not show that it would have ended the stall.
+
+The judge counts a running node's stake as present, so it went on asking for fresh reads (255 were not served) and for `pay`'s verdicts (16 were not given in time).
+After five minutes some 2,000 transfers were waiting, and the suggested fee rose from 1 to 2 and 3. P35's rule excuses only a backlog that a scenario announces.
+No finalized block changed, and nothing slashable was signed. Whether the waiting transfers would have become final (P23) could not be judged there.
+
+**In `shop`, one answer of `unfunded` broke P22 and P33.** n1 called a new payer's funding final in block 99, and 1 ms later the payer sent a transfer to n3, which refused it.
+A node judges funds at its own head, and a block becomes that only once it is notarized (P90). n3 signed its finalize for that block in the millisecond of its answer, 7 ms after n0 and n1, which are a quorum by themselves.
+So its head was very likely still block 98, though no call read it at that moment. The error said that it was no verdict, and the same bytes got their final status from n0 half a second later.

@@ -1,6 +1,6 @@
 # What real machines showed that loopback had not
 
-[docs/scale.md](../docs/scale.md) has the runs. This is what we got wrong on the way.
+[Another entry](earlier-runs-at-scale.md) has the runs. This is what we got wrong on the way.
 
 **The lab's own reads crossed the delay too.** On one machine clients have no delay, so the closing audit's
 700 reads, made one after another, took no time. Across 600 ms round trips they took longer than we kept the

@@ -111,7 +111,7 @@ stopped short, would be exact for honest builders; it was not tried.
 `TestBidsThatBlocksBearOutKeepTheirPlacesAndSetThePrice` now lets its bids miss two blocks first. What it asserts is unchanged.
 Dropping a drained payer's transfers summed all its lanes for each one, under the pool's lock. It now sums them once. That was found by reading, and not timed.
 
-**Left.** Half of one block in four still buys a price, and such bids still hide a lost transfer from being offered again ([security.md](../docs/security.md#the-network)).
+**Left.** Half of one block in four still buys a price, and such bids still hide a lost transfer from being offered again ([security.md](../docs/limits.md#the-network)).
 One surge of 20,000 a second was rehearsed on three nodes, on four cores of an overloaded machine. Every promise held and every transfer became final, with the mends and without.
 Both runs were void and missed their waits (p99 of 61 s with, 93 s without), so they say nothing of speed.
 

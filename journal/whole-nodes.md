@@ -1,6 +1,6 @@
 # Does the simulation find what the audit found?
 
-**The problem.** Our review of `8daf8ec` found most of its defects in code that no simulator ran. [`simulate network`](../docs/simulation.md)
+**The problem.** Our review of `8daf8ec` found most of its defects in code that no simulator ran. [`simulate network`](../docs/rehearsals.md#in-virtual-time)
 now runs whole nodes. To learn what that is worth, we took out each fix of the review's sections A (a peer), B (a little stake or money), D (a miner)
 and G (clocks), one at a time, and played a scenario that is aimed at it, twice. [The edits](../experiments/fixes-taken-out/cases.py) match `9a464c6`, and G10 was played with the longer scenario described below.
 They bring back a defect's cause in today's code, which is not always the code that was reviewed.

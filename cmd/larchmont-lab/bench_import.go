@@ -46,9 +46,10 @@ func benchImportCommand() *cobra.Command {
 			}
 			_, err = fmt.Fprintf(cmd.OutOrStdout(),
 				"%.0f transfers/s on %d cores, %.1f µs of CPU each\n%d transfers touched %d of %d accounts (%.2f GB); all answers are right\n"+
-					"restart %.2f s, resident %d MB, seed %d\n",
+					"%.0f bytes written and %.0f kept for each; restart %.2f s, resident %d MB, seed %d\n",
 				result.TransfersPerS, result.Cores, result.CPUUsPerTransfer, result.Transfers, result.AccountsTouched,
-				result.Accounts, float64(result.StateBytes)/1e9, result.RestartS, result.ResidentBytes/1e6, result.Seed)
+				result.Accounts, float64(result.StateBytes)/1e9, result.WrittenPerTransfer, result.KeptPerTransfer,
+				result.RestartS, result.ResidentBytes/1e6, result.Seed)
 			return err
 		},
 	}
@@ -57,6 +58,7 @@ func benchImportCommand() *cobra.Command {
 	flags.IntVar(&options.Blocks, "blocks", 250, "blocks to import")
 	flags.IntVar(&options.BlockTransfers, "block-transfers", 2000, "transfers in each block")
 	flags.Uint64Var(&options.AgedAccounts, "aged-accounts", 0, "first change this many random accounts and change them back, as long use would")
+	flags.IntVar(&options.AgedRate, "aged-rate", 0, "first fill the replay guard with an hour of this many transfers a second")
 	flags.IntVar(&options.Cores, "cores", min(4, runtime.NumCPU()), "cores for the timed part")
 	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the traffic (default: a new one)")
 	flags.StringVar(&options.Dir, "dir", "", "keep the state and the blocks here, for later runs with the same seed")

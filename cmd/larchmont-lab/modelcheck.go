@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -18,15 +19,24 @@ func modelcheckCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			var searches errgroup.Group
 			searches.SetLimit(4) // The largest take gigabytes each.
+			report := func(asExpected bool, result any) error {
+				if !asExpected {
+					fmt.Fprintln(cmd.OutOrStdout(), "FAIL", result)
+					return errors.New("a search did not end as expected")
+				}
+				fmt.Fprintln(cmd.OutOrStdout(), "ok  ", result)
+				return nil
+			}
+			for _, r := range modelcheck.Rounds() {
+				searches.Go(func() error {
+					flaw, states := r.Search()
+					return report(flaw == r.Want, fmt.Sprintf("%s: %s in %d states", r, cmp.Or(flaw, "no flaw"), states))
+				})
+			}
 			for _, c := range modelcheck.Cases() {
 				searches.Go(func() error {
 					result := modelcheck.Search(c)
-					if !result.AsExpected() {
-						fmt.Fprintln(cmd.OutOrStdout(), "FAIL", result)
-						return errors.New("a search did not end as expected")
-					}
-					fmt.Fprintln(cmd.OutOrStdout(), "ok  ", result)
-					return nil
+					return report(result.AsExpected(), result)
 				})
 			}
 			return searches.Wait()

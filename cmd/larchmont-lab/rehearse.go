@@ -30,7 +30,7 @@ func rehearseCommand() *cobra.Command {
 			if options.StartAt, err = parseStartAt(startAt); err != nil {
 				return err
 			}
-			options.Progress = cmd.ErrOrStderr()
+			options.Progress, options.NodesYield = cmd.ErrOrStderr(), promisesOnly
 			if err := rehearse.Run(cmd.Context(), options); err != nil {
 				return err
 			}
@@ -48,6 +48,8 @@ func rehearseCommand() *cobra.Command {
 	// a machine, as in CI. The gain was not measured (journal/bugs/checks-E7-ci-dropped-the-ceilings-on-recovery.md).
 	flags.BoolVar(&promisesOnly, "promises-only", false, "for a busy machine: leave out the expected waits and gap, and allow three times as long to recover")
 	flags.StringVar(&options.DataDir, "data", "", "directory for the nodes' homes, which are kept (default: a temporary one)")
+	flags.StringVar(&options.Release, "release", "", "folder with an earlier release's larchmont and larchmont-lab, for the nodes to run")
+	flags.IntVar(&options.NodeCores, "node-cores", 0, "on Linux, have all nodes share this many cores, and keep the lab to the rest")
 	flags.StringSliceVar(&options.Hosts, "hosts", nil, "names or addresses of all the hosts, in the same order on each")
 	flags.IntVar(&options.HostIndex, "host-index", 0, "this host's place in --hosts, from 0")
 	flags.StringVar(&startAt, "start-at", "", "with --hosts, when the miners begin: RFC 3339, or Unix seconds or milliseconds")

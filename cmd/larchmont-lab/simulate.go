@@ -13,9 +13,10 @@ import (
 
 func simulateCommand() *cobra.Command {
 	var (
-		seed                 uint64
-		runs                 int
-		trace, attackersStay bool
+		seed                        uint64
+		runs                        int
+		rules                       uint32
+		trace, attackersStay, quick bool
 	)
 	cmd := &cobra.Command{
 		Use:   "simulate",
@@ -24,7 +25,8 @@ func simulateCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			out := cmd.OutOrStdout()
 			if trace {
-				if broken := consensus.Run(consensus.Options{Seed: seed, AttackersStay: attackersStay, Trace: out}).Broken; broken != nil {
+				options := consensus.Options{Seed: seed, Rules: rules, AttackersStay: attackersStay, Quick: quick, Trace: out}
+				if broken := consensus.Run(options).Broken; broken != nil {
 					return broken
 				}
 				return nil
@@ -52,6 +54,9 @@ func simulateCommand() *cobra.Command {
 	// A trace plays one variant of a seed, and by default the one whose attackers fall silent. Turn this on if the other
 	// failed. The two recover alike: 48.3 s and 44.2 s at the 99th percentile (journal/simulator.md).
 	cmd.Flags().BoolVar(&attackersStay, "attackers-stay", false, "with --trace: play the variant in which the attackers are left on")
+	// Likewise, it plays slow links by default. Turn this on if the variant with a block in every turn failed (journal/pacing.md).
+	cmd.Flags().BoolVar(&quick, "quick", false, "with --trace: play the variant with quick links and engines")
+	cmd.Flags().Uint32Var(&rules, "rules", 0, "with --trace: play the variant whose genesis names this version of the rules")
 	cmd.AddCommand(simulateVotesCommand(), simulateTransfersCommand())
 	cmd.AddCommand(simulateWaitsCommand(), simulateNetworkCommand())
 	cmd.AddCommand(simulateYearsCommand())
@@ -69,6 +74,12 @@ func printSimulation(out io.Writer, summary consensus.Summary) {
 		variant := ""
 		if run.AttackersStay {
 			variant = " --attackers-stay"
+		}
+		if run.Quick {
+			variant += " --quick"
+		}
+		if run.Rules != 0 {
+			variant += fmt.Sprintf(" --rules %d", run.Rules)
 		}
 		fmt.Fprintf(out, "BROKEN %v\n  replay: larchmont-lab simulate --trace --seed %d%s\n", run.Broken, run.Seed, variant)
 	}

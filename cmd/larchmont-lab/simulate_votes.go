@@ -33,6 +33,9 @@ func simulateVotesCommand() *cobra.Command {
 	}
 	flags := cmd.Flags()
 	flags.BoolVar(&config.Policy.Lanes, "lanes", config.Policy.Lanes, "have group aggregators exchange their sums")
+	flags.BoolVar(&config.Policy.Downlinks, "downlinks", config.Policy.Downlinks, "have group aggregators carry blocks and certificates")
+	flags.IntVar(&config.BlockBytes, "block-bytes", 0, "pass blocks of this size from node to node (default: they take 300 to 800 ms)")
+	flags.IntVar(&config.UplinkMbit, "uplink-mbit", 0, "what each node can send in a second (default no limit)")
 	flags.Uint64Var(&config.Seed, "seed", config.Seed, "draws the keys, links and faults")
 	flags.IntVar(&config.Nodes, "nodes", config.Nodes, "nodes in all")
 	flags.IntVar(&config.Hosts, "hosts", 0, "nodes that hold validators (default 47% of nodes)")
@@ -41,6 +44,7 @@ func simulateVotesCommand() *cobra.Command {
 	flags.StringVar((*string)(&config.Rest), "rest", string(config.Rest), "the other hosts: dead, lying, captured (lying, aggregators first), or jammed (dead, and no aggregator hears anything)")
 	flags.StringSliceVar(&designs, "design", []string{string(config.Design)}, "any of as-built, one-level, two-levels and gossiped")
 	flags.IntVar(&config.Slots, "slots", config.Slots, "slots to measure")
+	flags.IntVar(&config.WarmRounds, "warm-rounds", 0, "rounds to leave out of the times, while routes form")
 	flags.DurationVar(&config.LinkMin, "link-min", config.LinkMin, "the shortest one-way delay of a link")
 	flags.DurationVar(&config.LinkMax, "link-max", config.LinkMax, "the longest")
 	flags.IntVar(&config.Policy.FinalAggregators, "final-aggregators", config.Policy.FinalAggregators, "aggregators at the top level")

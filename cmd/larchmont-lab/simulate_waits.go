@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/larchmont-pay/larchmont/internal/lab/sim/consensus"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
 func simulateWaitsCommand() *cobra.Command {
@@ -37,13 +38,17 @@ func simulateWaitsCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.Uint64Var(&s.Seed, "seed", 1, "draws the schedule and the delays")
 	flags.Uint64Var(&s.Slots, "slots", 300, "how long to measure")
+	flags.Uint32Var(&s.Rules, "rules", ledger.NewestVersion.Number(), "the version of the rules")
 	flags.IntVar(&s.Hosts, "hosts", 15, "nodes with equal stakes")
 	flags.IntVar(&s.Down, "down", 0, "how many of them never start")
 	flags.IntVar(&s.Attackers, "attackers", 0, "how many of them attack")
 	flags.StringVar(&s.Attack, "attack", "spoil",
-		"how: withhold, spoil, equivocate, forge, ambush, fork, crowd, scatter, linger, whisper, usurp or silence")
+		"how: withhold, spoil, equivocate, forge, ambush, fork, crowd, scatter, linger, whisper, usurp, silence or drop")
 	flags.Uint64Var(&s.LinkMinMs, "link-min-ms", 300, "the least delay of a link")
 	flags.Uint64Var(&s.LinkMaxMs, "link-max-ms", 800, "the greatest delay of a link")
+	// Quick engines let blocks come every 250 ms, which takes a third off the wait on links of 160 ms. It is off because the
+	// promises must hold on busy nodes. Turn it on to study quick links (journal/pacing.md).
+	flags.BoolVar(&s.Quick, "quick", false, "have engines execute a block in 4 to 24 ms, and not in 20 to 120")
 	flags.IntVar(&s.VoteHops, "vote-hops", 1, "how many links a vote crosses; a block crosses one")
 	flags.Uint64Var(&s.ClocksApartMs, "clocks-apart-ms", 0, "how far the clocks differ")
 	// A trace shows each step that led to a result. It is off because it is very long. Turn it on to study one seed. The

@@ -71,7 +71,7 @@ groups:
         expr: larchmont_validator_key_faults{fault="slashed"} > 0
         labels: { severity: page }
         annotations:
-          summary: "A validator signed twice, and its stake is burned."
+          summary: "A validator signed twice, and loses its seat. Its stake is at risk."
           remedy: "Find the second copy of the key before it costs you others."
       - alert: LarchmontKeyOffline
         expr: larchmont_validator_key_faults{fault="offline"} > 0
@@ -112,7 +112,7 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "5% of the stake is suspended, which raises the share of everyone else, an attacker's too."
-          remedy: "Find out whether those validators have gone or are being silenced. See the runbook."
+          remedy: "Find out whether those validators have gone or are being silenced. See docs/old-rules.md."
       - alert: LarchmontSettingsDiffer
         expr: larchmont_consensus_mismatch == 1 or larchmont_stake_signalled_ratio < 0.5
         for: 15m

@@ -4,7 +4,7 @@ import { Client, signerFromSeed } from "@larchmont/sdk";
 import { readFileSync } from "node:fs";
 import { dirname, join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
-import { checkpointAt, create, load } from "./store.js";
+import { checkpointAt, load, storeOnce } from "./store.js";
 
 const [shopURL, keyFile, purchaseFile] = process.argv.slice(2);
 const client = new Client({
@@ -21,12 +21,8 @@ async function payOnce() {
   const { request } = await askShop("POST", "/orders");
   if (!request) throw new Error("the shop takes no order just now");
   const signer = signerFromSeed(readFileSync(keyFile, "utf8"));
-  try {
-    return await client.pay(signer, request, { save: (transfer) => create(purchaseFile, transfer) });
-  } catch (error) {
-    if (error.code !== "EEXIST") throw error;
-    return client.settle(load(purchaseFile)); // Another run saved first. Ours was never sent.
-  }
+  // Another run may have saved first, with an order of its own. Then ours is never sent.
+  return client.settle(storeOnce(purchaseFile, await client.sign(signer, request)));
 }
 
 const outcome = await payOnce();

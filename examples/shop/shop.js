@@ -10,10 +10,11 @@ import { Webhook, WebhookVerificationError } from "standardwebhooks";
 import { checkpointAt, load, store } from "./store.js";
 
 const PRICE = "1250";
-const BODY_BYTES_MAX = 8192;
+const BODY_BYTES_MAX = 65_536; // Anyone can send us a long bundle, and a webhook that is refused holds up all later ones.
 const REREAD_MS = 5000;
 const RECEIPT_WAIT_MS = 10_000; // A webhook must be answered within 15 s.
 const RETRY_MS = 5000;
+const BACKDATED_MS_MAX = 3_600_000; // A miner can date a block this long before a payment in it was made.
 
 const [address, secretFile, ordersFolder] = process.argv.slice(2);
 const { LARCHMONT_NODE, LARCHMONT_NETWORK, LARCHMONT_CHECKPOINT, PORT = 3000 } = process.env;
@@ -51,13 +52,19 @@ async function openOrder() {
     if (!(error instanceof NoValidatorsError)) throw error;
   });
   const order = { reference: randomBytes(16).toString("hex"), payee: address, amount: PRICE, state: "open" };
-  order.request = client.request(order);
+  Object.assign(order, { request: client.request(order), opened_ms: Date.now() });
   store(orderFile(order.reference), order);
   return order;
 }
 
-const paysFor = (order, { payee, amount, reference }, outcome) =>
-  outcome === "applied" && payee === order?.payee && amount === order.amount && reference === order.reference;
+/** Takes a feed's entry or a receipt's transfer. A bundle may pay others too, or have several customers share the price. */
+function paysFor(order, { payee, amount, reference, bundle, steps = bundle?.steps }, outcome) {
+  if (outcome !== "applied" || reference !== order.reference) return false;
+  const ours = (steps ?? [{ kind: "pay", to: payee, amount }]).filter(
+    ({ kind, to }) => kind === "pay" && to === order.payee,
+  );
+  return ours.reduce((sum, step) => sum + BigInt(step.amount), 0n) === BigInt(order.amount);
+}
 
 const postponedFolder = join(ordersFolder, "postponed");
 
@@ -66,7 +73,7 @@ const postponedFolder = join(ordersFolder, "postponed");
  * as when the nodes have pruned its receipt, is put on the disk for {@link retryPostponed}.
  */
 async function hear({ type, data }) {
-  if (type !== "transfer.received") return;
+  if (type !== "transfer.received" && type !== "bundle.applied") return;
   try {
     await fulfil(data, AbortSignal.timeout(RECEIPT_WAIT_MS));
   } catch (error) {
@@ -105,10 +112,32 @@ async function fulfil(data, signal) {
     }
   }
   if (order?.state !== "paid" || order.receipt.id !== data.id) {
-    console.log(`transfer ${data.id} of ${data.amount} pays for no open order`);
+    console.log(`transfer ${data.id} pays for no open order`);
   } else if (!order.shipped) {
     ship(order);
     store(orderFile(order.reference), { ...order, shipped: true });
+  }
+}
+
+let checking = false;
+
+/**
+ * For a customer who says that they have paid: an open order may only mean that the webhook is late. A search is fresh
+ * and whole, or it throws, so an order that is still open after this had not been paid when it was asked.
+ */
+async function checkOrder({ reference, opened_ms }) {
+  if (checking) throw new Error("another order is being checked"); // It reads blocks, and anyone can ask.
+  checking = true;
+  try {
+    const since = opened_ms && new Date(opened_ms - BACKDATED_MS_MAX);
+    for (let cursor = ""; cursor !== undefined && findOrder(reference).state === "open";) {
+      const found = await client.search(address, { reference, since, cursor, limit: 1000 });
+      for (const entry of found) await fulfil(entry, AbortSignal.timeout(RECEIPT_WAIT_MS));
+      cursor = found[999]?.cursor;
+    }
+    return findOrder(reference);
+  } finally {
+    checking = false;
   }
 }
 
@@ -126,6 +155,8 @@ async function answer(request) {
     await hear(webhook.verify(await text(request), request.headers));
     return [200, {}];
   }
+  const doubted = findOrder(route.replace("POST /checks/", ""));
+  if (doubted) return [200, await checkOrder(doubted)];
   const order = findOrder(route.replace("GET /orders/", ""));
   return order ? [200, order] : [404, { error: "not found" }];
 }

@@ -22,9 +22,14 @@ export function store(path, value) {
   write(path, JSON.stringify(value));
 }
 
-/** Like `store`, but it throws `EEXIST` if the file is there, even if another process has only just made it. */
-export function create(path, value) {
-  write(path, JSON.stringify(value), linkSync);
+/** Stores a value unless the file is there, even if another process has only just made it. Returns what the file holds. */
+export function storeOnce(path, value) {
+  try {
+    write(path, JSON.stringify(value), linkSync);
+  } catch (error) {
+    if (error.code !== "EEXIST") throw error;
+  }
+  return JSON.parse(read(path));
 }
 
 /** Keeps a client's checkpoint in a file, of the kind that `larchmont receipt checkpoint` writes. */

@@ -70,7 +70,8 @@ func measureRoot(hosts int) {
 	committee, host := must(beacon.NewCommittee(set)), newHost()
 	var certificates atomic.Int64
 	collector := must(aggregation.New(aggregation.Config{
-		Host: host, Slots: slots, FS: vfs.NewMem(), OnAggregate: func(beacon.CheckedVote) { certificates.Add(1) },
+		Host: host, Checker: beacon.NewChecker(beacon.ID{}), Slots: slots, FS: vfs.NewMem(),
+		OnAggregate: func(beacon.CheckedVote) { certificates.Add(1) },
 	}))
 	collector.SetPosition(beacon.Position{}, committee, noSalts)
 	go host.Run(context.Background())      //nolint:errcheck // It ends with the process.
@@ -113,9 +114,10 @@ func runSenders(hosts int, rootAddress string) {
 		news := host.Stream(p2p.StreamConfig{Name: "host-news/1", MessageBytesMax: 4096, Handle: ignore})
 		root := must(host.Learn(rootAddress)) // The host is never run, so it looks for no other peers.
 		claim := directory.Claim{Peer: []byte(host.ID()), Keys: []bls.PublicKey{key.PublicKey()}}
+		signed := claim.Root(beacon.ID{})
 		news.Send(root, wire.MustMarshal(&struct {
 			Records []directory.Record `ssz-max:"1"`
-		}{[]directory.Record{directory.Sign(beacon.ID{}, claim, key, host.Sign)}}))
+		}{[]directory.Record{directory.Sign(beacon.ID{}, claim, key.Sign(signed[:]), host.Sign)}}))
 		go vote(key, beacon.NewBitmap(hosts, i), func(message []byte) { votes.Send(root, message) })
 	}
 	select {}

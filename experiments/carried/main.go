@@ -29,6 +29,9 @@ func main() {
 	length := flag.Duration("span", 5*time.Second, "the length of a row")
 	flag.Parse()
 	r, err := record.Load(flag.Args()...)
+	if err == nil {
+		err = r.Unspool()
+	}
 	if err != nil {
 		log.Fatal(err)
 	}
@@ -64,7 +67,7 @@ func main() {
 	}
 	for _, b := range r.Blocks {
 		if finalBlocks[b.Hash] {
-			at(b.TimeMs).blocks = append(at(b.TimeMs).blocks, len(b.Transfers))
+			at(b.TimeMs).blocks = append(at(b.TimeMs).blocks, b.Size())
 		}
 	}
 	fmt.Println(" from   sent/s blocks/s answered/s calls/s busy/s  p50, s  p99, s  blocks")

@@ -21,6 +21,7 @@ fi
 mkdir -p "$2"
 bin=$(realpath "$1") out=$(realpath "$2")
 shift 2
+# shellcheck disable=SC2046 # One argument for each case.
 (($#)) || set -- $(awk '{print $1}' <<<"$cases")
 cd "$(dirname "$0")"
 

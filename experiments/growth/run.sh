@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Measures how a node's cost grows, and prints the tables of docs/performance.md.
+# Measures how a node's cost grows, and prints the tables of journal/earlier-figures.md.
 #
 #   go build -o bin/ ./cmd/... && experiments/growth/run.sh [nodes] [validators] [load]
 #

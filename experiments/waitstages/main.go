@@ -1,6 +1,6 @@
 // Command waitstages says where the wait of a rehearsal went, from its record alone.
 //
-//	go run -C experiments/waitstages . [-blocks] [-from 140s -until 170s] /ABSOLUTE/OUT...
+//	go run -C experiments/waitstages . [-blocks] [-slowest 40] [-from 140s -until 170s] /ABSOLUTE/OUT...
 //
 // A run on many hosts is given as its directories, with commas between them.
 // journal/where-the-wait-goes.md explains the stages.
@@ -39,13 +39,20 @@ func main() {
 	perBlock := flag.Bool("blocks", false, "print a line for each block too")
 	from := flag.Duration("from", 0, "see -until")
 	until := flag.Duration("until", 0, "list what was signed between -from and this long after the terminal block")
+	sample := flag.Int("slowest", 0, "list so many of the slowest transfers, with their calls")
 	flag.Parse()
 	for _, dir := range flag.Args() {
 		r, err := record.Load(strings.Split(dir, ",")...)
+		if err == nil {
+			err = r.Unspool()
+		}
 		if err != nil {
 			log.Fatal(err)
 		}
 		timeline(r, *from, *until)
+		if *sample > 0 {
+			slowest(r, *sample)
+		}
 		report(filepath.Base(dir), r, *perBlock)
 	}
 }

@@ -6,8 +6,9 @@ require github.com/larchmont-pay/larchmont v0.0.0
 
 require (
 	github.com/bits-and-blooms/bitset v1.25.0 // indirect
-	github.com/btcsuite/btcd/btcutil v1.2.0 // indirect
+	github.com/boombuler/barcode v1.1.1 // indirect
 	github.com/consensys/gnark-crypto v0.22.0 // indirect
+	github.com/go-json-experiment/json v0.0.0-20260213210345-44df1a37e875 // indirect
 	github.com/hashicorp/golang-lru/v2 v2.0.7 // indirect
 	github.com/klauspost/cpuid/v2 v2.4.2 // indirect
 	github.com/oasisprotocol/curve25519-voi v0.0.0-20230904125328-1f23a7beb09a // indirect
@@ -16,6 +17,7 @@ require (
 	github.com/supranational/blst v0.3.17 // indirect
 	golang.org/x/crypto v0.59.0 // indirect
 	golang.org/x/sys v0.50.0 // indirect
+	golang.org/x/text v0.44.0 // indirect
 )
 
 replace github.com/larchmont-pay/larchmont => ../..

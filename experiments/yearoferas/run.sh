@@ -14,7 +14,8 @@ start = time.time()
 _, status, used = os.wait4(os.spawnvp(os.P_NOWAIT, sys.argv[2], sys.argv[2:]), 0)
 print(f"{sys.argv[1]}: status {status}, {time.time() - start:.2f} s, {used.ru_maxrss >> 10} MB", flush=True)' "$@"
 }
-for name in ${@:-blst purego typescript}; do
+(($#)) || set -- blst purego typescript
+for name in "$@"; do
   program=("$dir/$name")
   test "$name" != typescript || program=(node verify.mjs)
   measure "$name follows the year" "${program[@]}" "$dir/replay.json" "$dir/$name.json" "$dir/receipt.json" "$(cat "$dir/url")"

@@ -1,4 +1,4 @@
-// Package backup writes a node's ledger and settings to one tar file, and puts them back.
+// Package backup writes a node's ledger, its clients' waiting transfers and its settings to one tar file, and puts them back.
 //
 // It promises that:
 //   - a backup holds the engine's store as it was at one moment, whether or not the node is running;

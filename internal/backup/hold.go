@@ -22,8 +22,8 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 )
 
-// holdPath is served on the engine's private socket, and never on its public port.
-const holdPath = "/checkpoint"
+// These are served on the engine's private socket, and never on its public port.
+const holdPath, holdMempoolPath = "/checkpoint", "/checkpoint/mempool"
 
 const (
 	// enginePatience is how long an engine may answer nothing at all. Its checkpoint may take longer.
@@ -31,21 +31,33 @@ const (
 	askInterval    = time.Second
 )
 
-var errSilent = errors.New("it may be paused")
+var (
+	errSilent      = errors.New("it may be paused")
+	errNoSuchStore = errors.New("the engine has no such store")
+)
 
 // Handler lets [Write] have a checkpoint of a running engine's store, and passes other requests to next.
 //
 // The answer names the checkpoint's folder, and then stays open. The checkpoint is removed when the caller
 // hangs up, so a command that dies leaves nothing behind to fill the disk.
 func Handler(db *disk.DB, next http.Handler) http.Handler {
+	return serveCheckpoints(holdPath, db, next)
+}
+
+// MempoolHandler is [Handler] for the mempool's log.
+func MempoolHandler(db *disk.DB, next http.Handler) http.Handler {
+	return serveCheckpoints(holdMempoolPath, db, next)
+}
+
+func serveCheckpoints(path string, db *disk.DB, next http.Handler) http.Handler {
 	var one sync.Mutex
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path != holdPath {
+		if r.URL.Path != path {
 			next.ServeHTTP(w, r)
 			return
 		}
 		if !one.TryLock() {
-			http.Error(w, "another backup is being made; wait for it to end", http.StatusConflict)
+			http.Error(w, "another backup is being made, or an export; wait for it to end", http.StatusConflict)
 			return
 		}
 		defer one.Unlock()
@@ -67,37 +79,67 @@ func Handler(db *disk.DB, next http.Handler) http.Handler {
 
 // A hold keeps a store's files still while they are read.
 type hold struct {
-	dir     string
-	entries []fs.DirEntry
-	// opened has the files, by name, of a store that may since have changed. It is nil if they are still in dir.
+	dir   string
+	files []heldFile
+	// opened has the files, by name, of a store that may since have changed. It is nil if they are still in place.
 	opened map[string]source
 	// lost ends if the engine has stopped meanwhile, since it then removes the files.
 	lost    context.Context
 	release func()
 }
 
-// holdStore takes the files of a stopped engine, and asks a running one for a checkpoint.
-func holdStore(ctx context.Context, dir home.Home) (hold, error) {
-	unlock, err := dir.Lock(home.EnginePart)
-	if errors.Is(err, home.ErrOtherUser) {
+// A heldFile has a name in the backup, and a path on the disk.
+type heldFile struct{ name, path string }
+
+// holdStores takes the files of a stopped engine, and asks a running one for checkpoints.
+func holdStores(ctx context.Context, dir home.Home) (hold, error) {
+	h, stopped, err := lockOrCheckpoint(ctx, dir)
+	if err != nil {
 		return hold{}, err
 	}
-	stopped := err == nil
-	h := hold{dir: dir.DataDir(home.EnginePart), lost: ctx, release: unlock}
-	if !stopped {
-		if h, err = holdCheckpoint(ctx, dir, enginePatience); err != nil {
-			return hold{}, err
-		}
+	if err = h.list(storeFolder, h.dir); err != nil {
+		err = fmt.Errorf("there is no store to back up: %w", err)
+	} else if !slices.ContainsFunc(h.files, func(f heldFile) bool { return disk.NamesManifest(filepath.Base(f.path)) }) {
+		err = fmt.Errorf("there is no store to back up in %s; is its disk mounted?", h.dir)
+	} else {
+		err = h.addMempool(dir, stopped)
 	}
-	if h.entries, err = os.ReadDir(h.dir); err != nil {
+	if err != nil {
 		h.release()
-		return hold{}, fmt.Errorf("there is no store to back up: %w", err)
+		return hold{}, err
 	}
-	// The folders in a store hold only waiting transfers and unfinished work.
-	if h.entries = slices.DeleteFunc(h.entries, fs.DirEntry.IsDir); stopped {
+	if stopped {
 		h.detach()
 	}
 	return h, nil
+}
+
+// addMempool adds nothing for an engine of the first release, which had no such log.
+func (h *hold) addMempool(dir home.Home, stopped bool) (err error) {
+	from := dir.MempoolDir()
+	if !stopped {
+		var mempool hold
+		if mempool, err = holdCheckpointAt(h.lost, dir, holdMempoolPath, from, enginePatience); err == nil {
+			release := h.release
+			from, h.lost, h.release = mempool.dir, mempool.lost, func() { mempool.release(); release() }
+		}
+	}
+	if err == nil {
+		err = h.list(mempoolFolder, from)
+	}
+	if errors.Is(err, errNoSuchStore) || stopped && errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+// list passes over the folders in a store, which hold only unfinished work.
+func (h *hold) list(folder, from string) error {
+	entries, err := os.ReadDir(from)
+	for _, entry := range slices.DeleteFunc(entries, fs.DirEntry.IsDir) {
+		h.files = append(h.files, heldFile{folder + "/" + entry.Name(), filepath.Join(from, entry.Name())})
+	}
+	return err
 }
 
 // detach gives up a stopped engine's lock, so that it can start however long the backup takes. Tables never change,
@@ -110,9 +152,9 @@ func (h *hold) detach() {
 			_ = file.Close()
 		}
 	}
-	for _, entry := range h.entries {
-		file, err := open(filepath.Join(h.dir, entry.Name()))
-		if err == nil && !disk.Immutable(entry.Name()) {
+	for _, held := range h.files {
+		file, err := open(held.path)
+		if err == nil && !disk.Immutable(filepath.Base(held.path)) {
 			content := make([]byte, file.info.Size())
 			_, err = io.ReadFull(file, content)
 			_ = file.Close()
@@ -122,20 +164,24 @@ func (h *hold) detach() {
 			closeAll()
 			return
 		}
-		opened[entry.Name()] = file
+		opened[held.name] = file
 	}
 	h.release()
 	h.opened, h.release = opened, closeAll
 }
 
-func (h *hold) open(name string) (source, error) {
-	if file, found := h.opened[name]; found {
+func (h *hold) open(held heldFile) (source, error) {
+	if file, found := h.opened[held.name]; found {
 		return file, nil
 	}
-	return open(filepath.Join(h.dir, name))
+	return open(held.path)
 }
 
 func holdCheckpoint(ctx context.Context, dir home.Home, patience time.Duration) (hold, error) {
+	return holdCheckpointAt(ctx, dir, holdPath, dir.DataDir(home.EnginePart), patience)
+}
+
+func holdCheckpointAt(ctx context.Context, dir home.Home, path, store string, patience time.Duration) (hold, error) {
 	engine := engineapi.Socket(dir.EngineSocket()).Transport()
 	lost, end := context.WithCancelCause(ctx)
 	waiting, answered := context.WithCancel(lost)
@@ -145,7 +191,7 @@ func holdCheckpoint(ctx context.Context, dir home.Home, patience time.Duration) 
 			end(fmt.Errorf("it has been silent for %s, so %w", patience, errSilent))
 		}
 	}()
-	response, err := call(lost, engine, http.MethodPost, holdPath) //nolint:bodyclose // Closing it is what releases the hold.
+	response, err := call(lost, engine, http.MethodPost, path) //nolint:bodyclose // Closing it is what releases the hold.
 	if err != nil {
 		end(err)
 		return hold{}, fmt.Errorf("the engine is running, but does not answer; try again once it does: %w", context.Cause(lost))
@@ -154,14 +200,16 @@ func holdCheckpoint(ctx context.Context, dir home.Home, patience time.Duration) 
 	answer := bufio.NewReader(response.Body)
 	line, err := answer.ReadString('\n')
 	if line = strings.TrimSpace(line); err != nil || response.StatusCode != http.StatusOK {
-		release()
+		if release(); response.StatusCode == http.StatusNotFound {
+			return hold{}, errNoSuchStore
+		}
 		return hold{}, fmt.Errorf("the engine made no checkpoint (%s): %s", response.Status, line)
 	}
 	go func() {
 		defer end(nil)
 		_, _ = io.Copy(io.Discard, answer)
 	}()
-	return hold{dir: filepath.Join(dir.DataDir(home.EnginePart), line), lost: lost, release: release}, nil
+	return hold{dir: filepath.Join(store, line), lost: lost, release: release}, nil
 }
 
 // fallsSilent reports whether the engine leaves a trivial call unanswered before ctx ends. Any answer will do.

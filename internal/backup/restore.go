@@ -39,7 +39,9 @@ func Restore(dir home.Home, in io.Reader) error {
 	if err != nil && !isNew {
 		return err
 	}
-	if slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return e.Name() != disk.StagingDir && e.Name() != "lost+found" }) {
+	if slices.ContainsFunc(entries, func(e fs.DirEntry) bool {
+		return !slices.Contains([]string{disk.StagingDir, restoredMempool, "lost+found"}, e.Name())
+	}) {
 		return fmt.Errorf("%s exists and is not empty, and a restore replaces nothing; move its files away or delete them first", store)
 	}
 	// Settings that cannot be read are left for the node's start to refuse.
@@ -63,10 +65,30 @@ func Restore(dir home.Home, in io.Reader) error {
 	if err := restoreSettings(dir, home.Home(draft)); err != nil {
 		return err
 	}
+	if err := moveMempool(filepath.Join(draft, mempoolFolder), RestoredMempoolDir(dir)); err != nil {
+		return err
+	}
 	if err := moveStore(filepath.Join(draft, storeFolder), store); err != nil {
 		return err
 	}
 	return syncFolder(string(dir))
+}
+
+// RestoredMempoolDir is where a restore leaves the backup's transfers. The home may have a log of its own, so the
+// engine adds them to that at its next start.
+func RestoredMempoolDir(dir home.Home) string {
+	return filepath.Join(dir.DataDir(home.EnginePart), restoredMempool)
+}
+
+const restoredMempool = "restored-mempool"
+
+func moveMempool(from, to string) error {
+	if err := syncFolder(from); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err := errors.Join(err, os.RemoveAll(to)); err != nil {
+		return err
+	}
+	return os.Rename(from, to)
 }
 
 // moveStore moves the file that names the manifest last. Until then a start refuses the folder: see [disk.CheckMarker].
@@ -135,7 +157,7 @@ func unpack(in *tar.Reader, draft string) error {
 			}
 			return nil
 		}
-		known := slices.ContainsFunc(append(settingsNames(), storeFolder+"/*"), func(pattern string) bool {
+		known := slices.ContainsFunc(append(settingsNames(), storeFolder+"/*", mempoolFolder+"/*"), func(pattern string) bool {
 			matches, _ := path.Match(pattern, header.Name)
 			return matches
 		})

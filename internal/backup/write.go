@@ -11,14 +11,13 @@ import (
 	"os"
 	"path"
 	"path/filepath"
-	"slices"
 
-	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 )
 
 const (
-	storeFolder = string(home.EnginePart)
+	storeFolder   = string(home.EnginePart)
+	mempoolFolder = "mempool"
 	// sumsName is the last file of a backup. It lists the others as sha256sum does, so that can check them too.
 	sumsName = "SHA256SUMS"
 	fileMode = 0o600
@@ -41,22 +40,19 @@ func settingsIn(dir string) (names []string) {
 
 // Write writes a backup of a home to out, and returns the size of the files in it.
 func Write(ctx context.Context, dir home.Home, out io.Writer) (bytes int64, err error) {
-	held, err := holdStore(ctx, dir)
+	held, err := holdStores(ctx, dir)
 	if err != nil {
 		return 0, err
 	}
 	defer held.release()
-	if !slices.ContainsFunc(held.entries, func(entry fs.DirEntry) bool { return disk.NamesManifest(entry.Name()) }) {
-		return 0, fmt.Errorf("there is no store to back up in %s; is its disk mounted?", held.dir)
-	}
 	w := writer{Writer: tar.NewWriter(out)}
 	for _, name := range settingsIn(string(dir)) {
 		if err := w.add(name, func() (source, error) { return open(filepath.Join(string(dir), name)) }); err != nil {
 			return 0, err
 		}
 	}
-	for _, entry := range held.entries {
-		err := w.add(path.Join(storeFolder, entry.Name()), func() (source, error) { return held.open(entry.Name()) })
+	for _, file := range held.files {
+		err := w.add(file.name, func() (source, error) { return held.open(file) })
 		if held.lost.Err() != nil {
 			return 0, errors.New("the backup was interrupted, or the engine stopped meanwhile; make it again")
 		} else if err != nil {

@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 	"testing"
-	"testing/synctest"
 
+	"github.com/larchmont-pay/larchmont/internal/lab/race"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 )
@@ -24,7 +24,7 @@ func TestAnInterruptEndsABackupWhosePipeIsNotRead(t *testing.T) {
 		t.Fatal(err)
 	}
 	for stalled, want := range map[bool]int{false: 0, true: exitFailed} {
-		synctest.Test(t, func(t *testing.T) {
+		race.Bubble(t, func(t *testing.T) {
 			ctx, interrupt := context.WithCancel(t.Context())
 			defer interrupt()
 			pipe := writerFunc(func(p []byte) (int, error) {

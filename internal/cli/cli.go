@@ -73,7 +73,11 @@ func rootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error {
-			return cmp.Or(readEnvironment(cmd.Flags()), refuseEmpty(cmd.Flags()))
+			if err := cmp.Or(readEnvironment(cmd.Flags()), refuseEmpty(cmd.Flags())); err != nil {
+				return err
+			}
+			closeHomeToGroup(cmd)
+			return nil
 		},
 	}
 	// JSON spares a script from parsing text. It is off because people read text more easily: turn it on in scripts. Nothing
@@ -84,11 +88,16 @@ func rootCommand() *cobra.Command {
 		nodeCommand(),
 		engineCommand(),
 		consensusCommand(),
+		signerCommand(),
 		statusCommand(),
 	)
 	addGroup(root, "Pay and be paid:",
 		keysCommand(),
 		payCommand(),
+		payrollCommand(),
+		requestCommand(),
+		holdCommand(),
+		countCommand(),
 		refundCommand(),
 		balanceCommand(),
 		findCommand(),

@@ -13,6 +13,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/keystore"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
 func run(t *testing.T, line string) (output string, code int) {
@@ -47,6 +48,7 @@ func enterNetwork(t *testing.T) (account string) {
 
 func TestAFlagBeatsTheEnvironmentWhichBeatsTheFile(t *testing.T) {
 	enterNetwork(t)
+	t.Setenv("LARCHMONT_FEE_ACCOUNT", ledger.Address{7}.String())
 	if err := home.WriteFile("h/node.toml", []byte("[engine]\ncache_mb = 1\npool_transfers = 1\nhashes_per_second = 1\n"), 0o600); err != nil {
 		t.Fatal(err)
 	}
@@ -78,6 +80,7 @@ func TestABadSettingIsNamedAndMakesNoHome(t *testing.T) {
 		"consensus.p2p.listen=/tcp":   "consensus.p2p.listen",
 		"history=-1h":                 "history",
 		"history=6m":                  "history",
+		"engine.hashes-per-second=1":  "fee_account",
 		"log-level=loud":              "log_level",
 		"fee-account=larch1typo":      "--fee-account",
 	} {
@@ -88,7 +91,10 @@ func TestABadSettingIsNamedAndMakesNoHome(t *testing.T) {
 	}
 
 	succeed(t, "node init --home h --network network.json")
-	for text, why := range map[string]string{"histry = '1h'": "unknown setting", "[api]\nwaits_max = 'many'": "waits_max", "history = 'long'": "history"} {
+	for text, why := range map[string]string{
+		"histry = '1h'": "unknown setting", "[api]\nwaits_max = 'many'": "waits_max", "history = 'long'": "history",
+		"[engine]\nhashes_per_second = 1": "fee_account",
+	} {
 		if err := os.WriteFile("h/node.toml", []byte(text), 0o600); err != nil {
 			t.Fatal(err)
 		}
@@ -101,7 +107,7 @@ func TestNothingOfValueIsOverwritten(t *testing.T) {
 	succeed(t, "node init --home h --network network.json")
 	refuse(t, "keys new owner.key", "never replaced")
 	refuse(t, "network init --account "+account+"=1", "exists")
-	refuse(t, "node init --home h --network network.json", "a home already")
+	refuse(t, "node init --home h --network network.json --log-level error", "a home already")
 }
 
 func TestAMistypedHomeIsNotTakenForTheDefaultNode(t *testing.T) {
@@ -196,9 +202,13 @@ func TestAnOverrideThatNamesNothingDoesNotCallTheHandoffOff(t *testing.T) {
 }
 
 func TestEveryCommandAndFlagInTheRunbookExists(t *testing.T) {
-	text, err := os.ReadFile("../../docs/runbook.md")
-	if err != nil {
-		t.Fatal(err)
+	var text []byte
+	for _, name := range []string{"runbook", "validators", "handoff-day", "troubleshooting"} {
+		page, err := os.ReadFile("../../docs/" + name + ".md")
+		if err != nil {
+			t.Fatal(err)
+		}
+		text = append(text, page...)
 	}
 	lines := regexp.MustCompile("(?m)(?:^|`)larchmont ([^`#\n]+)").FindAllStringSubmatch(strings.ReplaceAll(string(text), "\\\n", ""), -1)
 	if len(lines) < 20 {

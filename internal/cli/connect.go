@@ -31,6 +31,7 @@ func provingFlags(cmd *cobra.Command) connector {
 	trust := flags.Bool("trust-node", false, "take the nodes' word in place of proof; only for nodes that you run")
 	return func() (_ *client.Client, err error) {
 		config := client.Config{URLs: *urls, TrustNodes: *trust, Logger: logger(cmd)}
+		config.MaxAge, _ = flags.GetDuration("max-age") // Zero for a command that has no such flag.
 		if *networkFile == "" && !*trust {
 			return nil, errors.New("give --network FILE, so that the nodes' answers can be proved; " +
 				"or --trust-node, if the nodes are your own")
@@ -47,6 +48,14 @@ func provingFlags(cmd *cobra.Command) connector {
 		}
 		return client.New(config)
 	}
+}
+
+// freshFlags is [provingFlags] for a command that answers from a fresh block.
+func freshFlags(cmd *cobra.Command) connector {
+	// This saves about 2.5 s. It is off because the answer may then lack the payments of that span. Give it for a display,
+	// or in a stall, and not to decide that a payment never came (journal/fresh-reads.md).
+	cmd.Flags().Duration("max-age", 0, "accept a finalized block of up to this age (default: wait for one that is dated after this call)")
+	return provingFlags(cmd)
 }
 
 // currencyOf returns the currency of --network, or nil if there is none.

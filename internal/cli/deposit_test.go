@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"crypto/ed25519"
 	"encoding/json"
 	"errors"
 	"maps"
@@ -13,7 +14,6 @@ import (
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/keystore"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
@@ -139,11 +139,13 @@ func TestADepositIsSignedAgainOnlyOnceTheFirstCannotApply(t *testing.T) {
 		lookUp rest.TransferStatus
 		headMs uint64
 		again  bool
+		doubt  string // If set, it takes --again.
 	}{
 		"pending":           {lookUp: rest.TransferStatus{Status: rest.Pending}},
-		"control: declined": {lookUp: rest.TransferStatus{Status: rest.Included, WouldDecline: true}, again: true},
-		"control: refunded": {lookUp: rest.TransferStatus{Status: rest.Finalized, Final: true}, again: true},
-		"control: expired":  {headMs: 1 << 60, again: true},
+		"control: declined": {lookUp: rest.TransferStatus{Status: rest.Included, WouldDecline: true}, again: true, doubt: "may be undone"},
+		"control: refunded": {lookUp: rest.TransferStatus{Status: rest.Finalized, Final: true}, again: true, doubt: "has been paid"},
+		"control: rejected": {lookUp: rest.TransferStatus{Status: rest.Rejected, Final: true}, again: true},
+		"control: expired":  {headMs: 1 << 60, again: true, doubt: "has expired"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			node, ended, interrupt := beginDeposit(t)
@@ -156,7 +158,12 @@ func TestADepositIsSignedAgainOnlyOnceTheFirstCannotApply(t *testing.T) {
 			if !c.again {
 				refuse(t, depositLine+" --amount 2000000", "may still apply")
 			}
-			succeed(t, depositLine)
+			if c.doubt == "" {
+				succeed(t, depositLine)
+			} else {
+				refuse(t, depositLine, c.doubt)
+				succeed(t, depositLine+" --again")
+			}
 			node.mu.Lock()
 			defer node.mu.Unlock()
 			if _, same := node.included[node.first]; len(node.included) != 1 || same == c.again {
@@ -167,20 +174,35 @@ func TestADepositIsSignedAgainOnlyOnceTheFirstCannotApply(t *testing.T) {
 }
 
 // The node is on a lighter branch that lacks the first deposit, and is past its expiry. Then the heavier one returns.
-func TestKnownIssueADepositThatIsRunAgainOnALosingBranchIsPaidTwice(t *testing.T) {
+func TestADepositThatIsRunAgainOnALosingBranchIsPaidOnce(t *testing.T) {
 	node, ended, interrupt := beginDeposit(t)
 	interrupt()
 	<-ended
 	node.mu.Lock()
 	node.headMs = 1 << 60
 	node.mu.Unlock()
-	succeed(t, depositLine)
-	defer close(node.release)
-	node.mu.Lock()
-	defer node.mu.Unlock()
-	var symptom error
-	if _, same := node.included[node.first]; len(node.included) == 1 && !same {
-		symptom = errors.New("a second deposit was signed, though a heavier branch may hold the first")
+	refuse(t, depositLine, "--again")
+	close(node.release)
+	if paid, _ := node.StakeRequests(t.Context(), wire.Hash{}); len(paid) > 1 {
+		t.Errorf("one key was staked %d times", len(paid))
 	}
-	knownissue.Shows(t, symptom)
+	if saved, err := readDeposits("h", node.chainID); len(saved) != 1 || saved[0].ID(node.chainID) != node.first {
+		t.Errorf("a second deposit was signed, though a heavier branch may hold the first: %v", err)
+	}
+}
+
+func TestADepositThatWasSignedOnAFastClockDoesNotBlockItsKey(t *testing.T) {
+	node, ended, interrupt := beginDeposit(t)
+	interrupt()
+	<-ended
+	defer close(node.release)
+	saved, _ := readDeposits("h", node.chainID)
+	seed, _, _ := readKeyFile("owner.key")
+	saved[0].ExpiresAtMs += 1 << 35
+	saved[0].Sign(node.chainID, ed25519.NewKeyFromSeed(seed[:]))
+	if err := saved.save("h"); err != nil {
+		t.Fatal(err)
+	}
+	refuse(t, depositLine, "fast clock")
+	succeed(t, depositLine+" --again")
 }

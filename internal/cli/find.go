@@ -19,11 +19,13 @@ func findCommand() *cobra.Command {
 		Use:   "find ID|ADDRESS",
 		Short: "Show one transfer, or an account's newest",
 		Long: "Show a transfer's fields and status by its id, or list an account's finalized transfers, newest first.\n\n" +
-			"Whatever is shown as final is proved. A list is whole if one honest node has it in time;\n" +
-			"`larchmont statement` proves that none is left out. Exit code 3 means that the nodes' history ends before the list.",
+			"Whatever is shown as final is proved. A list goes up to a block that is dated after this call, so exit code 0\n" +
+			"means that it is whole, and 2 that there is no such transfer. For the time before `larchmont count` it reads\n" +
+			"every block, so on a busy chain give --since.\n" +
+			"Exit code 3 means that it cannot tell: what it shows is true, and there may be more.",
 		Args: cobra.ExactArgs(1),
 	}
-	connect, flags := provingFlags(cmd), cmd.Flags()
+	connect, flags := freshFlags(cmd), cmd.Flags()
 	flags.Func("reference", "list only transfers with this UUID, or 16 bytes in `hex`", func(text string) error {
 		reference, err := client.ParseReference(text)
 		query.Reference = &reference
@@ -34,7 +36,13 @@ func findCommand() *cobra.Command {
 	// This lists payments in the order in which they were made. It is off because people mostly look for a recent one. Turn
 	// it on to page through a whole history. Nothing was measured, and it has no journal entry.
 	oldest := flags.Bool("oldest", false, "list the oldest first")
-	timeout := flags.Duration("timeout", time.Minute, "how long to search")
+	flags.Func("since", "look only at blocks from this `time` on: a date, a time, or a span from now such as -1h", func(text string) (err error) {
+		if query.Since, err = parseTime(text); err == nil && query.Since.After(time.Now()) {
+			return errors.New("that is in the future; a span back from now has a minus, as in -1h")
+		}
+		return err
+	})
+	timeout := flags.Duration("timeout", 3*client.DefaultSearchPatience, "how long to search, of which a third is for reading blocks")
 
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		nodes, err := connect()
@@ -49,7 +57,7 @@ func findCommand() *cobra.Command {
 		if query.Account, err = ledger.ParseAddress(args[0]); err != nil {
 			return fmt.Errorf("give a transfer's id or an address: %w", err)
 		}
-		query.Newest = !*oldest
+		query.Newest, query.Patience = !*oldest, *timeout/3
 		return listTransfers(ctx, cmd, nodes, query)
 	}
 	return cmd
@@ -57,8 +65,19 @@ func findCommand() *cobra.Command {
 
 func showTransfer(ctx context.Context, cmd *cobra.Command, nodes *client.Client, id wire.Hash) error {
 	status, err := nodes.Lookup(ctx, id)
+	var stale error
+	if !status.Final { // Only what is final cannot be out of date.
+		var height uint64
+		if height, stale = nodes.FinalHeight(ctx); height > 0 {
+			status, err = nodes.Lookup(ctx, id)
+		}
+	}
 	if err != nil {
-		return err
+		return exitError{exitNotKnown, errors.Join(fmt.Errorf("no node shows that transfer, which is no verdict: %w", err), stale)}
+	} else if stale != nil {
+		stale = exitError{exitNotKnown, stale}
+	} else if !status.Final {
+		fmt.Fprintln(cmd.ErrOrStderr(), "larchmont: this is from a node's head, and is neither final nor proved")
 	}
 	status.Receipt = nil // `larchmont receipt get` prints it.
 	t, outcome := status.Transfer, string(status.Status)
@@ -67,23 +86,32 @@ func showTransfer(ctx context.Context, cmd *cobra.Command, nodes *client.Client,
 	} else if status.WouldDecline {
 		outcome = "declined, not final"
 	}
-	return show(cmd, status,
-		"status     %s\nblock      %s\npayer      %s\npayee      %s\namount     %s\nfee        %s\nreference  %x\nmemo       %q",
-		outcome, describe(status.Block), t.Payer, t.Payee, t.Amount, t.Fee, t.Reference[:], []byte(t.Memo))
+	moves := fmt.Sprintf("payee      %s\namount     %s", t.Payee, t.Amount)
+	if t.Bundle != nil {
+		moves = "moves      " + describeMoves(0, t.Payer, t.Payee, t.Steps())
+	}
+	return errors.Join(stale, show(cmd, status,
+		"status     %s\nblock      %s\npayer      %s\n%s\nfee        %s\nreference  %x\nmemo       %q",
+		outcome, describe(status.Block), t.Payer, moves, t.Fee, t.Reference[:], []byte(t.Memo)))
 }
 
 func listTransfers(ctx context.Context, cmd *cobra.Command, nodes *client.Client, query client.Query) error {
 	entries, err := nodes.Search(ctx, query)
-	if errors.Is(err, client.ErrHistoryMissing) {
-		err = exitError{exitNotKnown, fmt.Errorf("the list may not be whole: %w", err)}
+	switch {
+	case errors.Is(err, client.ErrNoFinality):
+		err = exitError{exitNotKnown, fmt.Errorf("%w, so there is no list yet; a transfer's id finds it at the head", client.ErrNoFinality)}
+	case errors.Is(err, client.ErrNotWhole):
+		err = exitError{exitNotKnown, fmt.Errorf("%w; --since leaves fewer blocks to read", err)}
+	case err != nil && !errors.Is(err, client.ErrBadQuery):
+		err = exitError{exitNotKnown, err}
 	}
 	for _, e := range entries {
 		at := time.UnixMilli(int64(e.Block.TimeMs)).UTC().Format(time.RFC3339)
-		err = errors.Join(err, show(cmd, e, "%s %s %s %s from %s to %s, reference %x, cursor %q",
-			at, e.ID, e.Outcome, e.Amount, e.Payer, e.Payee, []byte(e.Reference), e.Cursor))
+		err = errors.Join(err, show(cmd, e, "%s %s %s %s, reference %x, cursor %q",
+			at, e.ID, e.Outcome, describeMoves(e.Amount, *e.Payer, e.Payee, e.Steps), []byte(e.Reference), e.Cursor))
 	}
 	if err == nil && len(entries) == 0 {
-		return exitError{exitNo, errors.New("no node lists such a transfer")}
+		return exitError{exitNo, errors.New("the finalized blocks that were searched hold no such transfer")}
 	}
 	return err
 }

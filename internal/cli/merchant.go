@@ -16,60 +16,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/httpapi"
-	"github.com/larchmont-pay/larchmont/internal/merchant/statement"
 	"github.com/larchmont-pay/larchmont/internal/merchant/webhook"
+	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/tuning"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/receipt"
 )
-
-func statementCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "statement ADDRESS",
-		Short: "Export a period as CSV that reconciles with its opening and closing balances", Args: cobra.ExactArgs(1),
-		Long: "Export a period as CSV that reconciles with its opening and closing balances.\n\n" +
-			"To prove it whole, every block since the period began is read. If that fails, or takes over --timeout,\n" +
-			"the exit code is 3: the rows are true, but the balances, and that no row is missing, are the nodes' word."}
-	connect := provingFlags(cmd)
-	timeout := cmd.Flags().Duration("timeout", time.Minute,
-		"how long to read blocks for the proof; failing that, how long each node has to list the entries")
-	from := cmd.Flags().String("from", "1970-01-01",
-		"the period's start: a date, a time, or a span from now such as -24h")
-	until := cmd.Flags().String("until", "", "the period's end, which it does not include (default: the finalized block)")
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		address, err := ledger.ParseAddress(args[0])
-		if err != nil {
-			return err
-		}
-		var period statement.Period
-		if period.From, err = parseTime(*from); err == nil && *until != "" {
-			period.Until, err = parseTime(*until)
-		}
-		if err != nil {
-			return err
-		}
-		nodes, err := connect()
-		if err != nil {
-			return err
-		}
-		s, err := statement.Fetch(cmd.Context(), nodes, address, period, *timeout)
-		if err != nil {
-			return err
-		}
-		if s.LeftOut != nil {
-			fmt.Fprintln(cmd.ErrOrStderr(), "larchmont: these nodes were left out:\n"+s.LeftOut.Error())
-		}
-		if s.Unproved != nil {
-			err = exitError{exitNotKnown, fmt.Errorf("each row is proved, but the balances, and that no row is missing, "+
-				"are only the nodes' word: %w", s.Unproved)}
-		}
-		if wantsJSON(cmd) {
-			return errors.Join(show(cmd, s, ""), err)
-		}
-		return errors.Join(s.WriteCSV(cmd.OutOrStdout()), err)
-	}
-	return cmd
-}
 
 type webhookFlags struct {
 	accounts                      []string
@@ -110,7 +63,7 @@ func webhooksCommand() *cobra.Command {
 		if config.Subscriptions, err = given.subscriptions(); err != nil {
 			return err
 		}
-		config.Feed, config.Logger, config.Asked = nodes, logger(cmd), new(time.Time)
+		config.Feed, config.Logger, config.Uptime = nodes, logger(cmd), clock.SystemUptime
 		go tuning.Run(cmd.Context(), tuning.WebhooksBudget())
 		if nodes.Verifier() != nil && nodes.Network().Beacon() == nil {
 			if err := runUntilValidators(cmd, config); err != nil || cmd.Context().Err() != nil {

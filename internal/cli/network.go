@@ -25,7 +25,7 @@ func networkCommand() *cobra.Command {
 }
 
 func networkInitCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "init --account ADDRESS=BALANCE…", Short: "Write the network file of a new chain, on the old rules", Args: cobra.NoArgs}
+	cmd := &cobra.Command{Use: "init (--balances FILE | --account ADDRESS=BALANCE…)", Short: "Write the network file of a new chain, on the old rules", Args: cobra.NoArgs}
 	genesis := network.Genesis{MinFee: 1}
 	flags := cmd.Flags()
 	out := flags.String("out", "network.json", "the file to write")
@@ -38,35 +38,71 @@ func networkInitCommand() *cobra.Command {
 	flags.StringVar(&currency.Unit, "unit", "", "what people call the money, such as LAR")
 	flags.Uint8Var(&currency.Decimals, "decimals", 0, "how many decimals the unit has")
 	signers := signerFlags(cmd)
-	require(cmd, "account")
+	csv := flags.String("balances", "", "a CSV of addresses and their opening balances, of any size, or - for standard input")
+	flags.Var(textFlag{&genesis.State.Root, "hash"}, "root", "refuse --balances unless they have this root, as the export printed it")
+	flags.Var(textFlag{&genesis.State.Supply, "amount"}, "supply", "refuse --balances unless they add up to this")
+	cmd.MarkFlagsOneRequired("account", "balances")
+	for _, flag := range []string{"balances", "root", "supply"} {
+		cmd.MarkFlagsMutuallyExclusive("account", flag)
+	}
+	cmd.MarkFlagsMutuallyExclusive("filler", "balances")
 
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if _, err := os.Stat(*out); !errors.Is(err, fs.ErrNotExist) {
 			return fmt.Errorf("%s exists, and may be a running chain's; choose another --out", *out)
 		}
-		genesis.TimeMs, genesis.BlockTimeMs = uint64(time.Now().UnixMilli()), uint64(max(blockTime.Milliseconds(), 0))
+		genesis.BlockTimeMs = uint64(max(blockTime.Milliseconds(), 0))
 		if genesis.Filler.Count > 0 {
 			genesis.Filler.Balance = 1
 		}
-		for _, text := range *accounts {
-			var account network.Account
-			address, balance, _ := strings.Cut(text, "=")
-			if err := cmp.Or(account.Address.UnmarshalText([]byte(address)), account.Balance.UnmarshalText([]byte(balance))); err != nil {
-				return fmt.Errorf("--account %s: %w", text, err)
-			}
-			genesis.Accounts = append(genesis.Accounts, account)
+		if genesis.Accounts, err = parseAccounts(*accounts); err != nil {
+			return err
 		}
-		file := &network.File{Sequence: 1, Genesis: genesis}
+		file, what := &network.File{Sequence: 1, Genesis: genesis}, "the old rules"
 		if currency != (network.Currency{}) {
 			file.Currency = &currency
 		}
-		what, err := nameFirstSigners(file, signers, *out)
+		if *csv != "" {
+			if err := nameState(cmd, file, *csv, *out, signers); err != nil {
+				return err
+			}
+			what += fmt.Sprintf("\nIt names %s.\nThose are in %s: publish it too.", file.Genesis.State, besideNetwork(*out, ".state"))
+		}
+		file.Genesis.TimeMs = uint64(time.Now().UnixMilli())
+		note, err := nameFirstSigners(file, signers, *out)
 		if err != nil {
 			return err
 		}
-		return writeNetwork(cmd, *out, file, file.Signers, "the old rules"+what)
+		return writeNetwork(cmd, *out, file, file.Signers, what+note)
 	}
 	return cmd
+}
+
+func parseAccounts(flags []string) (accounts []network.Account, _ error) {
+	for _, text := range flags {
+		var account network.Account
+		address, balance, _ := strings.Cut(text, "=")
+		if err := cmp.Or(account.Address.UnmarshalText([]byte(address)), account.Balance.UnmarshalText([]byte(balance))); err != nil {
+			return nil, fmt.Errorf("--account %s: %w", text, err)
+		}
+		accounts = append(accounts, account)
+	}
+	return accounts, nil
+}
+
+// nameState imports a CSV, and names it in a file whose state is so far only what the flags expect. That can take
+// minutes, so whatever else could fail is tried first.
+func nameState(cmd *cobra.Command, file *network.File, csv, out string, signers func() (network.Signers, error)) (err error) {
+	trial, path := *file, besideNetwork(out, ".state")
+	trial.Genesis.State = network.State{}
+	if trial.Signers, err = signers(); err == nil && len(trial.Signers.Keys) == 0 {
+		trial.Signers, err = network.Signers{}, refuseExisting(besideNetwork(out, ".key"))
+	}
+	if err := cmp.Or(err, trial.Check(), refuseExisting(path)); err != nil {
+		return err
+	}
+	file.Genesis.State, err = importBalances(cmd, csv, path, file.Currency, file.Genesis.State)
+	return err
 }
 
 func networkUpgradeCommand() *cobra.Command {
@@ -85,17 +121,15 @@ func beaconGenesisCommand() *cobra.Command {
 	dir := homeFlag(cmd)
 	plan := operator.BeaconPlan{Rules: network.DefaultRules()}
 	flags := cmd.Flags()
-	out := flags.String("out", "", "the file to write. Read it before you install it: a node takes only one beacon genesis")
+	out := flags.String("out", "", "the file to write. Read it before you install it: only a deserted beacon genesis can be replaced")
 	flags.Uint64Var(&plan.Depth, "depth", 1000, "count deposits up to the block this far below the head")
 	flags.DurationVar(&plan.StartIn, "start-in", 24*time.Hour, "when slot 0 begins; leave time for every operator to take the file")
 	slot := flags.Duration("slot", time.Duration(plan.Rules.SlotMs)*time.Millisecond, "the length of a slot")
 	flags.Uint64Var(&plan.Rules.EpochSlots, "epoch-slots", plan.Rules.EpochSlots, "slots in an epoch")
 	flags.Uint64Var((*uint64)(&plan.Rules.MinStake), "min-stake", uint64(plan.Rules.MinStake), "the smallest deposit that makes a validator; the ledger takes none below the default")
 	flags.Uint64Var(&plan.Rules.WithdrawalDelaySlots, "withdrawal-delay-slots", plan.Rules.WithdrawalDelaySlots, "slots from leaving to being paid out")
-	// [network.Rules] says what this gains, why it is off and when to turn it on, from journal/suspension.md.
-	flags.Uint64Var(&plan.Rules.SuspensionSlots, "suspension-slots", plan.Rules.SuspensionSlots,
-		"slots of silence before a validator is left out of the set, such as 43200 for a day; "+
-			"off by default, since it lets under a third of the stake finalize two chains (see docs/security.md)")
+	// [network.Rules] says what this gains, why it is off and when to turn it on.
+	flags.Uint64Var(&plan.Rules.EraSlots, "era-slots", 0, "slots in an era, for a test network (default 256 epochs)")
 	flags.Uint64Var(&plan.Rules.NoticeSlots, "notice-slots", plan.Rules.NoticeSlots,
 		"slots from 90% of the stake being ready for new rules until they take effect; 0 keeps the first rules for ever")
 	finish := draftFlags(cmd)
@@ -112,7 +146,9 @@ func beaconGenesisCommand() *cobra.Command {
 		}
 		beacon := file.Beacon()
 		what := fmt.Sprintf("a beacon chain of %d validators from block %s, starting %s", len(beacon.Validators), beacon.DepositBlock, formatTime(beacon.TimeMs))
-		if len(beacon.Refunds) > 0 {
+		if old := file.Handoff.Replaces; old != nil {
+			what += fmt.Sprintf("\nIt %s. %d payers are refunded after the handoff.", describeReplaced(old), len(beacon.Refunds))
+		} else if len(beacon.Refunds) > 0 {
 			what += fmt.Sprintf("\n%d payers have deposits that were faulty, or lost their seats to larger ones, and are refunded after the handoff.", len(beacon.Refunds))
 		}
 		if late > 0 {
@@ -177,6 +213,9 @@ func writeNetwork(cmd *cobra.Command, path string, file *network.File, held netw
 	answer := map[string]any{
 		"file": path, "name": revision.Name(), "signed": signed,
 		"chain_id": revision.ChainID(), "handoff_digest": file.Handoff.Digest(),
+	}
+	if file.Genesis.NamesState() {
+		answer["state"] = file.Genesis.State
 	}
 	if signed && held.Needed == 0 {
 		answer["signed"] = nil // Nodes may hold other keys than the file's own.

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"reflect"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -14,12 +15,16 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus"
+	"github.com/larchmont-pay/larchmont/internal/consensus/store"
 	"github.com/larchmont-pay/larchmont/internal/execution"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
+	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/internal/platform/process"
 	"github.com/larchmont-pay/larchmont/internal/platform/tuning"
+	"github.com/larchmont-pay/larchmont/protocol/network"
 )
 
 // homeCommand is a command that takes a home, and any of its settings as flags.
@@ -38,6 +43,9 @@ func homeCommand(name, short string, run func(*cobra.Command, home.Home, home.Se
 		if err := dir.CheckUser(); err != nil {
 			return err
 		}
+		if err := checkFormats(*dir); err != nil {
+			return err
+		}
 		log, err := settings.NewLogger(cmd.ErrOrStderr(), home.Part(name))
 		if err != nil {
 			return err
@@ -47,11 +55,19 @@ func homeCommand(name, short string, run func(*cobra.Command, home.Home, home.Se
 	return cmd
 }
 
+// checkFormats looks at both stores, whichever part is starting. If one were migrated and the other then refused,
+// no release could run the home.
+func checkFormats(dir home.Home) error {
+	return errors.Join(
+		disk.CheckFormat(chain.StoreConfig(dir.DataDir(home.EnginePart))),
+		disk.CheckFormat(store.WithFormat(disk.Config{Dir: dir.DataDir(home.ConsensusPart)})))
+}
+
 func engineCommand() *cobra.Command {
 	return homeCommand(string(home.EnginePart), "Run the execution engine alone",
 		func(cmd *cobra.Command, dir home.Home, settings home.Settings, log *slog.Logger) error {
 			go tuning.Run(cmd.Context(), tuning.EngineBudget())
-			return execution.Run(cmd.Context(), execution.Config{Home: dir, Settings: settings, Logger: log})
+			return execution.Run(cmd.Context(), execution.Config{Home: dir, Settings: settings, Logger: log, Scale: tuning.Scale()})
 		})
 }
 
@@ -59,20 +75,27 @@ func consensusCommand() *cobra.Command {
 	return homeCommand(string(home.ConsensusPart), "Run the consensus layer alone",
 		func(cmd *cobra.Command, dir home.Home, settings home.Settings, log *slog.Logger) error {
 			go tuning.Run(cmd.Context(), tuning.ConsensusBudget())
-			return consensus.Run(cmd.Context(), consensus.Config{Home: dir, Settings: settings, Logger: log, Uptime: clock.SystemUptime})
+			return consensus.Run(cmd.Context(), consensus.Config{Home: dir, Settings: settings, Logger: log, Uptime: clock.SystemUptime, Scale: tuning.Scale()})
 		})
 }
 
 func nodeCommand() *cobra.Command {
 	node := homeCommand("node", "Run both parts as processes, and restart one that dies", superviseParts)
-	node.AddCommand(nodeInitCommand(), nodeAddressCommand(), nodeBackupCommand(), nodeRestoreCommand())
+	node.AddCommand(nodeInitCommand(), nodeAddressCommand(), nodeBackupCommand(), nodeRestoreCommand(), nodeExportCommand())
+	node.AddCommand(nodeAwaitClockCommand(clock.SystemErrorBound), nodeTrustCommand())
 	return node
 }
 
-func superviseParts(cmd *cobra.Command, dir home.Home, _ home.Settings, log *slog.Logger) error {
+func superviseParts(cmd *cobra.Command, dir home.Home, settings home.Settings, log *slog.Logger) error {
 	// What would stop one part is found before the other starts, so that it is said once.
 	if _, err := home.ReadNetwork(dir.NetworkFile()); err != nil {
 		return err
+	}
+	// If there is a store, only the engine can tell whether mining is over.
+	if _, err := os.Stat(dir.DataDir(home.EnginePart)); errors.Is(err, fs.ErrNotExist) {
+		if err := settings.CheckMining(); err != nil {
+			return err
+		}
 	}
 	release, err := dir.Lock("node") // The parts' own locks are free while they are being restarted.
 	if err != nil {
@@ -110,15 +133,24 @@ func nodeInitCommand() *cobra.Command {
 	var networkFile string
 	cmd := homeCommand("init", "Make a home from a network file, with the settings given as flags",
 		func(cmd *cobra.Command, dir home.Home, settings home.Settings, _ *slog.Logger) error {
-			if _, err := os.Stat(dir.SettingsFile()); !errors.Is(err, fs.ErrNotExist) {
-				return fmt.Errorf("%s is a home already; edit its node.toml to change a setting", dir)
-			}
 			file, err := home.ReadNetwork(networkFile)
 			if err != nil {
 				return err
 			}
+			if _, err := os.Stat(dir.SettingsFile()); !errors.Is(err, fs.ErrNotExist) {
+				if err := checkRepeat(dir, file, settings); err != nil {
+					return err
+				}
+				return showAddresses(cmd, dir, settings)
+			}
+			if err := settings.CheckMining(); err != nil {
+				return err
+			}
 			if err := file.Revision().CheckFirst(); err != nil {
 				return fmt.Errorf("%s: %w; get the signed file from its publisher", networkFile, err)
+			}
+			if err := giveState(cmd, dir, networkFile, &file.Genesis); err != nil {
+				return err
 			}
 			if err := errors.Join(home.WriteNetwork(dir.NetworkFile(), file), dir.WriteSettings(settings)); err != nil {
 				return err
@@ -130,12 +162,28 @@ func nodeInitCommand() *cobra.Command {
 	return cmd
 }
 
+// checkRepeat lets `node init` run before each start, as in a container. A repeat writes nothing, since the home's network
+// file may be the newer, so it must ask for nothing new.
+func checkRepeat(dir home.Home, file *network.File, asked home.Settings) error {
+	held, err := home.ReadNetwork(dir.NetworkFile())
+	settings, settingsErr := dir.ReadSettings()
+	switch err := cmp.Or(err, dir.FindSettings(), settingsErr); {
+	case err != nil:
+		return fmt.Errorf("%s is a home already, but %w", dir, err)
+	case held.ChainID() != file.ChainID():
+		return fmt.Errorf("%s is a home already, of chain %s; choose another folder", dir, held.ChainID().Short())
+	case !reflect.DeepEqual(settings, asked):
+		return fmt.Errorf("%s is a home already, with other settings; edit its node.toml to change one", dir)
+	}
+	return nil
+}
+
 func nodeAddressCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "address --home DIR", Short: "Print the addresses that make this node others' boot node", Args: cobra.NoArgs}
 	dir := homeFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		settings, err := dir.ReadSettings()
-		if err := cmp.Or(dir.Find(), err); err != nil {
+		if err := cmp.Or(dir.Find(), dir.FindSettings(), err); err != nil {
 			return err
 		}
 		return showAddresses(cmd, *dir, settings)

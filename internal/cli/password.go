@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"os"
 	"sync"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/protocol/textfile"
 )
 
 const passwordFileFlag = "password-file"
@@ -17,14 +19,14 @@ const passwordFileFlag = "password-file"
 // passwordFile is the flag's value. The file is read only once, since it may be a pipe.
 type passwordFile struct {
 	path string
-	read func() ([]byte, error)
+	read func() (string, error)
 }
 
 func (f *passwordFile) String() string { return f.path }
 func (*passwordFile) Type() string     { return "string" }
 
 func (f *passwordFile) Set(path string) error {
-	f.path, f.read = path, sync.OnceValues(func() ([]byte, error) { return home.ReadPrivate(path) })
+	f.path, f.read = path, sync.OnceValues(func() (string, error) { return home.ReadPassword(path) })
 	return nil
 }
 
@@ -36,8 +38,7 @@ func passwordFlag(cmd *cobra.Command) {
 func password(cmd *cobra.Command, prompt string) (string, error) {
 	if flag := cmd.Flags().Lookup(passwordFileFlag); flag != nil {
 		if file, _ := flag.Value.(*passwordFile); file.path != "" {
-			text, err := file.read()
-			return string(text), err
+			return file.read()
 		}
 	}
 	terminal := int(os.Stdin.Fd())
@@ -69,8 +70,11 @@ func newPassword(cmd *cobra.Command, file string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	if chosen == "" {
+	if home.IsEmptyPassword(chosen) {
 		return "", errors.New("the password is empty")
+	}
+	if !utf8.Valid(textfile.Decode([]byte(chosen))) {
+		return "", errors.New("the password is not text in UTF-8; save its file as that")
 	}
 	again, err := password(cmd, "The same again")
 	if err == nil && again != chosen {

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -11,6 +10,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/gofrs/flock"
 	"github.com/spf13/cobra"
 
 	"github.com/larchmont-pay/larchmont/client"
@@ -26,9 +26,21 @@ type payment struct {
 	request  string
 	keyFile  string
 	saveFile string
+	payments payments
+	again    bool
 	signOnly bool
 	timeout  time.Duration
 	until    string
+	memo     string
+
+	// Any of these makes it a bundle. Its first step is a payment unless step has a kind.
+	step        ledger.Step
+	splits      []string
+	sponsorFile string
+
+	// These say that the transfer was found among the payments, and that an earlier run exited 0 for it.
+	resumed, paidBefore bool
+	lane                *flock.Flock
 }
 
 func payCommand() *cobra.Command {
@@ -39,95 +51,163 @@ func payCommand() *cobra.Command {
 		Long: "Sign a transfer once, and send it until some node proves its outcome.\n\n" +
 			"Exit code 0 means finalized, 2 rejected, and 3 that the outcome is not known yet. Before the handoff\n" +
 			"nothing is final, so it stops with 3 once a block includes the transfer.\n\n" +
-			"With --save the command is safe to repeat: if the file exists, that transfer is sent again and\n" +
-			"nothing is signed.",
+			"The transfer is saved before it is sent. If the command is killed or exits with 3, run it again: it sends\n" +
+			"the same one. A reference or a request is paid only once, unless you give --again. Any other payment is\n" +
+			"made anew if an equal one is still running, or has shown that it was paid.",
 		Args: cobra.NoArgs,
 	}
-	connect := provingFlags(cmd)
+	connect := p.sendingFlags(cmd)
+	p.payeeFlags(cmd)
+	p.splitFlag(cmd)
 	flags := cmd.Flags()
-	flags.StringVar(&p.keyFile, "key", "", "the payer's key file")
-	passwordFlag(cmd)
-	flags.Var(textFlag{&p.order.Payee, "address"}, "to", "the payee")
-	flags.StringVar(&p.amount, "amount", "",
-		`how much to pay: a whole amount, or with the network's unit, as in "12.50 LAR"`)
-	flags.StringVar(&p.request, "request", "", "a larchmont: URI, in place of --to, --amount, --reference and --memo")
-	flags.Var(textFlag{&p.order.Fee, "amount"}, "fee", "the fee (default: the lowest that a node suggests)")
-	// No one node can then hold the fee down. It is off because a liar can then cost the whole limit. Turn it on for a
-	// payment that cannot wait. The time that it saves was not measured (journal/fees.md).
-	flags.BoolVar(&p.order.Urgent, "urgent", false, "pay the highest fee that a node suggests, within the limit")
-	flags.Var(textFlag{&p.order.FeeMax, "amount"}, "fee-limit",
-		"the most that the fee may be (default: 100 times the network's least)")
-	flags.Func("reference", "a UUID, or 16 bytes in `hex` (default: random)", p.order.SetReference)
-	memo := flags.String("memo", "", "up to 160 bytes of text, which everyone can read")
-	flags.DurationVar(&p.order.Lifetime, "lifetime", client.DefaultLifetime, "how long until the transfer expires")
-	flags.StringVar(&p.saveFile, "save", "", "keep the signed transfer in this file before sending it")
+	flags.StringVar(&p.request, "request", "", "a larchmont: URI, in place of --to, --reference and --memo, and of --amount unless it asks for any")
 	// This keeps the key off the network. It is off because nothing is paid until the file is sent. Turn it on where the key
 	// is on a machine with no connection. Nothing was measured, and it has no journal entry.
 	flags.BoolVar(&p.signOnly, "sign-only", false, "sign and save with no node at hand; send the file later with --save")
-	flags.DurationVar(&p.timeout, "timeout", time.Minute, "how long to wait for the outcome")
 	flags.StringVar(&p.until, "until", string(rest.Finalized),
 		"finalized; or included, to exit 0 on a node's word for a block that may be undone")
-	cmd.MarkFlagsRequiredTogether("to", "amount")
+	flags.Func("start", "sign a transfer that can apply only in the hour after this `time`, date, or span from now", func(text string) (err error) {
+		p.order.Start, err = parseTime(text)
+		p.order.Lifetime = 0
+		return err
+	})
+	cmd.MarkFlagsMutuallyExclusive("start", "lifetime")
 	cmd.MarkFlagsOneRequired("key", "save")
 	for _, flag := range []string{"to", "reference", "memo"} {
 		cmd.MarkFlagsMutuallyExclusive("request", flag)
 	}
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		p.order.Memo = []byte(*memo)
 		if err := p.readFlags(cmd); err != nil {
 			return err
 		}
-		if p.signOnly {
-			return p.signOffline(cmd)
-		}
-		nodes, err := connect()
-		if err != nil {
-			return err
-		}
-		return p.run(cmd, nodes)
+		return p.send(cmd, connect)
 	}
 	return cmd
 }
 
+// sendingFlags are those of every command that signs, saves and settles as pay does.
+func (p *payment) sendingFlags(cmd *cobra.Command) connector {
+	flags := cmd.Flags()
+	flags.StringVar(&p.keyFile, "key", "", "the payer's key file")
+	passwordFlag(cmd)
+	flags.Var(textFlag{&p.order.Fee, "amount"}, "fee", "the fee (default: the lowest that a node suggests)")
+	// No one node can then hold the fee down. It is off because a liar can then cost the whole limit. Turn it on for a
+	// payment that cannot wait. The time that it saves was not measured (journal/fees.md).
+	flags.BoolVar(&p.order.Urgent, "urgent", false, "pay the highest fee that a node suggests, within the limit")
+	flags.Var(textFlag{&p.order.FeeMax, "amount"}, "fee-limit",
+		"the most that the fee may be (default: 100 times the network's least)")
+	flags.StringVar(&p.sponsorFile, "sponsor", "", "the key file of another account, which pays the fee")
+	flags.StringVar(&p.memo, "memo", "", "up to 160 bytes of text, which everyone can read")
+	flags.DurationVar(&p.order.Lifetime, "lifetime", client.DefaultLifetime, "how long until the transfer expires")
+	flags.StringVar(&p.saveFile, "save", "", "keep the signed transfer in this file; if it exists, send that one")
+	paymentsFlag(cmd, &p.payments)
+	flags.DurationVar(&p.timeout, "timeout", time.Minute, "how long to wait for the outcome")
+	return provingFlags(cmd)
+}
+
+func (p *payment) payeeFlags(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.Var(textFlag{&p.order.Payee, "address"}, "to", "the payee")
+	flags.StringVar(&p.amount, "amount", "",
+		`how much to pay: a whole amount, or with the network's unit, as in "12.50 LAR"`)
+	flags.Func("reference", "a UUID, or 16 bytes in `hex` (default: random)", p.order.SetReference)
+	// It is off because a repeat is nearly always a retry. Turn it on for an instalment (journal/paying-once.md).
+	flags.BoolVar(&p.again, "again", false, "pay once more, though this reference or request has been paid")
+}
+
+func (p *payment) send(cmd *cobra.Command, connect connector) error {
+	defer func() { unlock(p.lane) }()
+	p.order.Memo = []byte(p.memo)
+	if cmd.Flags().Changed("fee-limit") && p.order.FeeMax == 0 { // In an order, zero stands for the default.
+		return errors.New("--fee-limit is 0, and every transfer has a fee")
+	}
+	if p.signOnly {
+		return p.signOffline(cmd)
+	}
+	nodes, err := connect()
+	if err != nil {
+		return err
+	}
+	return p.run(cmd, nodes)
+}
+
 func (p *payment) readFlags(cmd *cobra.Command) error {
 	described := cmd.Flags().Changed("to")
-	if (p.keyFile != "") != (described || p.request != "") {
+	if (p.keyFile != "") != (described || p.request != "") || p.keyFile == "" && (len(p.splits) > 0 || p.sponsorFile != "") {
 		return errors.New("a new payment needs --key, and either --to and --amount or --request; " +
 			"--save alone sends a saved one")
 	}
 	if p.until != string(rest.Finalized) && p.until != string(rest.Included) {
 		return fmt.Errorf("--until is %q; give finalized or included", p.until)
 	}
-	if cmd.Flags().Changed("fee-limit") && p.order.FeeMax == 0 { // In an order, zero stands for the default.
-		return errors.New("--fee-limit is 0, and every transfer has a fee")
+	if p.request == "" && described != (p.amount != "") {
+		return errors.New("--to and --amount go together")
 	}
+	_, err := currencyOf(cmd)
+	if p.amount != "" {
+		p.order.Amount, err = parseAmount(cmd, "amount", p.amount)
+	}
+	return err
+}
+
+// parseAmount reads a flag's amount, which may have the network's unit.
+func parseAmount(cmd *cobra.Command, flag, text string) (ledger.Amount, error) {
 	currency, err := currencyOf(cmd)
-	if err != nil || !described {
-		return err
+	if err != nil {
+		return 0, err
 	}
-	if p.order.Amount, err = currency.Parse(p.amount); err != nil {
-		return fmt.Errorf("--amount: %w", err)
+	amount, err := currency.Parse(text)
+	if err != nil {
+		return 0, fmt.Errorf("--%s: %w", flag, err)
 	}
-	return nil
+	return amount, nil
 }
 
 func (p *payment) run(cmd *cobra.Command, nodes *client.Client) error {
-	if p.request != "" && nodes.ChainID().IsZero() {
+	if _, err := os.Stat(p.saveFile); err != nil && p.keyFile != "" && nodes.ChainID().IsZero() {
 		if _, err := nodes.Status(cmd.Context()); err != nil { // A trusted node says which chain this is.
 			return err
 		}
 	}
-	transfer, err := p.signOnce(cmd, nodes.ChainID(), func(key client.Key) (ledger.Transfer, error) {
-		return nodes.Sign(cmd.Context(), key, p.order)
+	enough := enoughNever
+	if p.until == string(rest.Included) {
+		enough = enoughAlways
+	}
+	transfer, err := p.transfer(cmd, nodes.ChainID(), func(key client.Key, order client.Order) (ledger.Transfer, error) {
+		return nodes.Sign(cmd.Context(), key, order)
 	})
 	if err != nil {
 		return err
 	}
-	if p.until == string(rest.Included) {
-		return settle(cmd, nodes, transfer, p.timeout, enoughAlways)
+	status, err := awaitOutcome(cmd.Context(), nodes, transfer, p.timeout, enough)
+	if p.resumed && p.saveFile == "" && status.Reason == rest.ReasonExpired { // This run has not had its own try.
+		if err := p.payments.mark(status.ID, shownRejected); err != nil {
+			return err
+		}
+		return p.run(cmd, nodes)
 	}
-	return settle(cmd, nodes, transfer, p.timeout, enoughNever)
+	timedOut := err != nil && !status.WouldDecline
+	err = showOutcome(cmd, transfer, outcome{status, p.paidBefore && status.Status == rest.Finalized}, err, enough)
+	switch {
+	case err == nil:
+		p.mark(cmd, status.ID, shownPaid)
+	case status.Status == rest.Rejected:
+		p.mark(cmd, status.ID, shownRejected)
+		if expires := p.order.Expires; status.Reason == rest.ReasonExpired && !expires.IsZero() {
+			err = fmt.Errorf("%w\nThe request is good only until %s; after that, ask the payee for another", err, expires.Format(time.RFC3339))
+		}
+	case status.Status == rest.Included && !timedOut:
+		p.mark(cmd, status.ID, shownUnsettled)
+	}
+	return err
+}
+
+// mark only warns, since the exit code must tell of the payment.
+func (p *payment) mark(cmd *cobra.Command, id wire.Hash, outcome shown) {
+	if err := p.payments.mark(id, outcome); err != nil {
+		logger(cmd).Warn("the outcome could not be noted, so the same command would send this transfer again", "why", err)
+	}
 }
 
 func (p *payment) signOffline(cmd *cobra.Command) error {
@@ -139,64 +219,106 @@ func (p *payment) signOffline(cmd *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	transfer, err := p.signOnce(cmd, file.ChainID(), func(key client.Key) (ledger.Transfer, error) {
-		return client.SignOffline(cmd.Context(), file, key, p.order)
+	transfer, err := p.transfer(cmd, file.ChainID(), func(key client.Key, order client.Order) (ledger.Transfer, error) {
+		return client.SignOffline(cmd.Context(), file, key, order)
 	})
 	if err != nil {
 		return err
 	}
 	id := transfer.ID(file.ChainID())
+	p.mark(cmd, id, shownUnsettled)
 	return show(cmd, map[string]any{"id": id, "status": "signed", "final": false}, "signed, and not sent: %s", id)
 }
 
-// signOnce returns the saved transfer if there is one, and otherwise signs and saves it.
-func (p *payment) signOnce(
-	cmd *cobra.Command, chainID wire.Hash, sign func(client.Key) (ledger.Transfer, error),
-) (transfer ledger.Transfer, err error) {
-	if p.request != "" {
-		asked, err := client.ParseRequest(p.request, chainID)
-		if err != nil {
-			return transfer, err
+// transfer returns the one to send, which is on disk by then: under --save, among the payments, or both.
+func (p *payment) transfer(cmd *cobra.Command, chainID wire.Hash, sign orderSigner) (transfer ledger.Transfer, err error) {
+	if err := p.readRequest(cmd, chainID); err != nil {
+		return transfer, err
+	}
+	if p.keyFile == "" {
+		return readTransfer(p.saveFile)
+	}
+	in := intent{chainID: chainID, again: p.again, once: p.request != "" || p.order.Reference != ledger.Reference{} || p.step.Kind.EndsHold()}
+	if in.Order, err = p.bundled(cmd); err != nil {
+		return transfer, err
+	}
+	signNew := func() (ledger.Transfer, error) { return p.signNew(cmd, in, sign) }
+	switch {
+	case p.saveFile == "":
+		return p.fromPayments(cmd, in, signNew)
+	case in.once: // A new file must not pay a reference again.
+		return p.fromFile(in, func() (ledger.Transfer, error) { return p.fromPayments(cmd, in, signNew) })
+	}
+	return p.fromFile(in, signNew)
+}
+
+func (p *payment) signNew(cmd *cobra.Command, in intent, sign orderSigner) (ledger.Transfer, error) {
+	// Nodes may lack the history to prove an old expiry. A recent one is left to them, since our clock may be fast.
+	if age := time.Since(in.Expires); !in.Expires.IsZero() && age > time.Hour {
+		return ledger.Transfer{}, exitError{exitNo, fmt.Errorf("the request expired %v ago, by this machine's clock; ask the payee for another", age.Round(time.Minute))}
+	}
+	for { // With a fixed expiry, an earlier run may have signed the very same transfer.
+		t, err := p.signAll(cmd, in, sign)
+		if err != nil || !p.payments.knows(t.ID(in.chainID)) {
+			return t, err
 		}
-		p.order.Payee, p.order.Amount, p.order.Reference, p.order.Memo =
-			asked.Payee, asked.Amount, asked.Reference, asked.Memo
 	}
-	if transfer, err = p.resume(); p.keyFile == "" || !errors.Is(err, fs.ErrNotExist) {
+}
+
+func (p *payment) readRequest(cmd *cobra.Command, chainID wire.Hash) error {
+	if p.request == "" {
+		return nil
+	}
+	asked, err := client.ParseRequest(p.request, chainID)
+	switch {
+	case err != nil:
+		return err
+	case asked.AnyAmount && p.amount == "":
+		return errors.New("the request leaves the amount to you, so give --amount")
+	case !asked.AnyAmount && p.amount != "":
+		return fmt.Errorf("the request is for %s, so leave out --amount", asked.Amount)
+	case asked.Label != "":
+		logger(cmd).Info("the request names its payee", "label", asked.Label, "payee", asked.Payee.String())
+	}
+	p.order.Payee, p.order.Reference, p.order.Memo, p.order.Expires = asked.Payee, asked.Reference, asked.Memo, asked.Expires
+	p.order.Amount = cmp.Or(asked.Amount, p.order.Amount)
+	return nil
+}
+
+func (p *payment) fromPayments(cmd *cobra.Command, in intent, sign func() (ledger.Transfer, error)) (transfer ledger.Transfer, err error) {
+	if in.payer, _, err = addressOfKey(p.keyFile); err != nil {
 		return transfer, err
 	}
-	key, err := readKey(cmd, p.keyFile)
-	if err != nil {
+	if p.payments, err = p.payments.orDefault(); err != nil {
 		return transfer, err
 	}
-	if transfer, err = sign(key); err != nil || p.saveFile == "" {
+	unlock(p.lane) // Its transfer has expired.
+	var path string
+	if path, p.lane, err = p.payments.claim(in); err != nil {
 		return transfer, err
 	}
-	saved, err := json.Marshal(transfer)
-	if err != nil {
-		return transfer, err
-	}
-	if err = home.CreateFile(p.saveFile, append(saved, '\n'), 0o600); errors.Is(err, fs.ErrExist) {
-		return p.resume() // Another run saved first. Ours was never sent, so there is still one payment.
+	p.resumed = exists(path)
+	transfer, err = signOnce(path, sign)
+	p.paidBefore = p.resumed && p.payments.wasShown(transfer.ID(in.chainID), shownPaid)
+	if p.paidBefore {
+		logger(cmd).Warn("this was paid before, so nothing more is paid; to pay it once more, give --again", "saved", path)
+	} else if p.resumed {
+		logger(cmd).Info("an earlier run signed this payment, so this one goes on with that transfer; for a second payment, give --again afterwards", "saved", path)
 	}
 	return transfer, err
 }
 
-// resume returns the saved transfer, unless the flags describe another payment.
-func (p *payment) resume() (ledger.Transfer, error) {
-	saved, err := os.ReadFile(p.saveFile)
+// fromFile fails if the file holds another payment than the flags describe.
+func (p *payment) fromFile(in intent, sign func() (ledger.Transfer, error)) (ledger.Transfer, error) {
+	transfer, err := signOnce(p.saveFile, sign)
 	if err != nil {
-		return ledger.Transfer{}, err
+		return transfer, err
 	}
-	transfer, problem := rest.DecodeTransfer(saved)
-	if problem != nil {
-		return transfer, fmt.Errorf("%s: %w", p.saveFile, problem)
-	}
-	same := transfer.Payee == p.order.Payee && transfer.Amount == p.order.Amount &&
-		bytes.Equal(transfer.Memo, p.order.Memo) &&
-		transfer.Reference == cmp.Or(p.order.Reference, transfer.Reference)
-	if p.keyFile != "" && !same {
-		return transfer, fmt.Errorf("%s holds another payment, of %s to %s; give each payment its own file", p.saveFile,
-			transfer.Amount, transfer.Payee)
+	if !in.describes(&transfer) {
+		return transfer, fmt.Errorf("%s holds another payment, of %s; give each payment its own file", p.saveFile,
+			describeMoves(transfer.Amount, transfer.Payer, transfer.Payee, transfer.Steps()))
+	} else if transfer.Bundle != nil {
+		return transfer, nil // Its steps name who pays.
 	}
 	// The key need not be at hand to send a saved transfer again.
 	if payer, _, err := addressOfKey(p.keyFile); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -219,17 +341,26 @@ const (
 const whyDepositsAreDeclined = "the payer lacked the money, or the stake queue had no place for that amount " +
 	"(before the handoff, a long queue takes only larger deposits)"
 
-func settle(
-	cmd *cobra.Command, nodes *client.Client, transfer ledger.Transfer, timeout time.Duration, enough inclusion,
-) error {
-	ctx, cancel := context.WithTimeout(cmd.Context(), timeout)
+func awaitOutcome(
+	ctx context.Context, nodes *client.Client, transfer ledger.Transfer, timeout time.Duration, enough inclusion,
+) (rest.TransferStatus, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	send := nodes.Settle
 	if enough == enoughAlways || nodes.BeforeHandoff(ctx) {
 		send = nodes.Include
 	}
+	return send(ctx, transfer)
+}
 
-	status, err := send(ctx, transfer)
+// outcome is what a command prints of a transfer.
+type outcome struct {
+	rest.TransferStatus
+	PaidBefore bool `json:"paid_before,omitempty"`
+}
+
+// showOutcome prints what [awaitOutcome] returned, and gives the exit code.
+func showOutcome(cmd *cobra.Command, transfer ledger.Transfer, status outcome, err error, enough inclusion) error {
 	switch {
 	case err != nil && !errors.Is(err, client.ErrUnknown):
 		return err
@@ -241,6 +372,10 @@ func settle(
 		err = errors.New("the transfer will never apply, so it is safe to sign another")
 		if status.Reason == rest.ReasonDepositDeclined {
 			err = fmt.Errorf("%s; %w", whyDepositsAreDeclined, err)
+		} else if status.Reason == rest.ReasonBundleDeclined {
+			err = fmt.Errorf("a payer lacked the money, or a hold had ended or was on the wrong side of its deadline; %w", err)
+		} else if status.Reason == rest.ReasonExpired && time.Now().UnixMilli() < int64(transfer.ExpiresAtMs) {
+			err = fmt.Errorf("this machine's clock is behind the network's, so set it right; %w", err)
 		}
 		err = exitError{exitNo, err}
 		return errors.Join(show(cmd, status, "rejected (%s): %s", status.Reason, status.ID), err)
@@ -248,7 +383,7 @@ func settle(
 		shown := show(cmd, status, "declined, not final, in %s: %s", describe(status.Block), status.ID)
 		if transfer.Payee == ledger.StakingAccount {
 			return errors.Join(shown, exitError{exitNotKnown, fmt.Errorf("%w\nEither %s.\n"+
-				"You may deposit again: should both apply, the second for a key is refunded after the handoff", err, whyDepositsAreDeclined)})
+				"You may deposit with --again: should both apply, the second for a key is refunded after the handoff", err, whyDepositsAreDeclined)})
 		}
 		return errors.Join(shown, notKnown(err, transfer))
 	case status.Status == rest.Included:
@@ -266,7 +401,7 @@ func settle(
 func notKnown(why error, transfer ledger.Transfer) error {
 	signed, _ := json.Marshal(transfer)
 	return exitError{exitNotKnown,
-		fmt.Errorf("%w\nDo not pay again: put this in a file, and run `larchmont pay --save FILE`\n%s", why, signed)}
+		fmt.Errorf("%w\nDo not pay in any other way. Repeat this command with no --again, or put this in a file and run `larchmont pay --save FILE`\n%s", why, signed)}
 }
 
 func describe(block *rest.BlockRef) string {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/larchmont-pay/larchmont/client"
 	"github.com/larchmont-pay/larchmont/internal/operator"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/keystore"
@@ -19,11 +20,11 @@ import (
 func balanceCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "balance ADDRESS", Short: "Prove an account's finalized balance", Args: cobra.ExactArgs(1),
-		Long: "Prove an account's balance, at the newest finalized block that any node can.\n\n" +
+		Long: "Prove an account's balance, at a finalized block that is dated after this call. That takes about 3 s.\n\n" +
 			"Exit code 3 means that no node has proved one. Before the handoff none can, so it shows the balance\n" +
 			"at the head, which is one node's word. With --at head that is enough for exit code 0.",
 	}
-	connect := provingFlags(cmd)
+	connect := freshFlags(cmd)
 	at := cmd.Flags().String("at", "", "finalized or head (default: finalized, or head until anything is)")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		address, err := ledger.ParseAddress(args[0])
@@ -37,10 +38,10 @@ func balanceCommand() *cobra.Command {
 		view, proving := cmp.Or(rest.View(*at), rest.ViewFinalized), nodes.Verifier() != nil
 		account, err := nodes.Account(cmd.Context(), address, view)
 		var unproved error
-		if err != nil && proving && view == rest.ViewFinalized {
+		if err != nil && view == rest.ViewFinalized && (proving || errors.Is(err, client.ErrNotFresh)) {
 			unproved = exitError{exitNotKnown, fmt.Errorf("no node proves a finalized balance: %w", err)}
 		}
-		if problem, ok := errors.AsType[*rest.Problem](err); ok && *at == "" && problem.Code == rest.CodeNoFinalityYet {
+		if *at == "" && errors.Is(err, client.ErrNoFinality) {
 			account, err = nodes.Account(cmd.Context(), address, rest.ViewHead)
 		}
 		if err != nil {
@@ -58,7 +59,7 @@ func balanceCommand() *cobra.Command {
 
 func statusCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "status", Short: "Show where a node stands; exit code 2 if it is syncing, or a key has a fault",
+		Use: "status", Short: "Show where a node stands; exit code 2 if it is syncing, or a key has a fault or may not finalize yet",
 		Args: cobra.NoArgs,
 	}
 	node := operatorNodeFlags(cmd)
@@ -83,7 +84,11 @@ func statusCommand() *cobra.Command {
 			Storage     *rest.Storage     `json:"storage,omitempty"`
 			Warning     string            `json:"warning,omitempty"`
 		}{status, detail.Sync, detail.Consensus, detail.NetworkFile, detail.Storage, detail.Warning}
-		if err := show(cmd, answer, "%s", withHome(cmd, describeStatus(status, detail))); err != nil {
+		text := withHome(cmd, describeStatus(status, detail))
+		if isStandby(cmd, detail.Consensus) {
+			text += "\nstandby    the signer is not serving this node"
+		}
+		if err := show(cmd, answer, "%s", text); err != nil {
 			return err
 		}
 		switch c := detail.Consensus; {
@@ -95,6 +100,8 @@ func statusCommand() *cobra.Command {
 			return exitError{exitNo, fmt.Errorf("a validator key is %s", c.KeyFaults[0].Fault)}
 		case !hasStarted(c) && (c != nil && c.Keys > 0 || status.Rules != rest.RulesLegacy && hasValidators(cmd)):
 			return exitError{exitNo, errors.New("the validator keys are offline")}
+		case c != nil && c.NotFinalizing != "":
+			return exitError{exitNo, errors.New("the validators may not finalize yet: " + c.NotFinalizing)}
 		}
 		return nil
 	}
@@ -114,6 +121,12 @@ func hasValidators(cmd *cobra.Command) bool {
 	}
 	keys, _ := keystore.List(home.Home(dir).ValidatorDir())
 	return len(keys) > 0
+}
+
+// isStandby asks only a node that reports keys which are not in its home, and so has a signer.
+func isStandby(cmd *cobra.Command, c *rest.Consensus) bool {
+	dir, _ := cmd.Flags().GetString("home")
+	return dir != "" && hasStarted(c) && c.Keys > 0 && !hasValidators(cmd) && operator.IsStandby(cmd.Context(), home.Home(dir))
 }
 
 // withHome completes the commands that a node advises. Its report is public, and so leaves out the home's path.
@@ -150,6 +163,9 @@ func describeStatus(status rest.Status, detail rest.Handoff) string {
 		line("work", "%s of %s", detail.Work.TotalWork, status.Threshold)
 	}
 	line("peers", "%d, of which %d on the old rules", detail.Peers.Total, detail.Peers.OldRules)
+	for _, warning := range detail.ReachWarnings() {
+		line("WARNING", "%s", warning)
+	}
 	if s := detail.Storage; s != nil {
 		line("disk", "%s", s)
 		if s.Archive && detail.Sync.OldestHeight > 0 {
@@ -165,6 +181,8 @@ func describeStatus(status rest.Status, detail rest.Handoff) string {
 		line("consensus", "%s", c.Mismatch)
 	case c.Syncing != "":
 		line("consensus", "%s", c.Syncing)
+	case c.NotFinalizing != "":
+		line("consensus", "slot %d, finalized slot %d; this node may not finalize yet: %s", c.HeadSlot, c.FinalizedSlot, c.NotFinalizing)
 	default:
 		line("consensus", "slot %d, finalized slot %d; %d of this node's %d keys are voting", c.HeadSlot, c.FinalizedSlot, c.ActiveKeys, c.Keys)
 	}
@@ -176,6 +194,9 @@ func describeStatus(status rest.Status, detail rest.Handoff) string {
 		line("rules", "%s", describeVersions(c))
 		if warning := c.Versions.Warning(); warning != "" {
 			line("WARNING", "%s", warning)
+		}
+		if c.Up {
+			describeLatency(c, line)
 		}
 	}
 	if c := detail.Consensus; c != nil {

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -18,6 +19,7 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/receipt"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
+	"github.com/larchmont-pay/larchmont/protocol/textfile"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
@@ -158,8 +160,8 @@ func receiptVerifyCommand() *cobra.Command {
 		}
 		t := proved.Transfer
 		answer := map[string]any{"verified": true, "id": proved.ID, "outcome": proved.Outcome, "transfer": t, "block": proved.Block}
-		err = show(cmd, answer, "verified: %s from %s to %s was %s in finalized %s",
-			t.Amount, t.Payer, t.Payee, proved.Outcome, describe(&proved.Block))
+		err = show(cmd, answer, "verified: %s was %s in finalized %s",
+			describeMoves(t.Amount, t.Payer, t.Payee, t.Steps()), proved.Outcome, describe(&proved.Block))
 		if err == nil && proved.Outcome != rest.Applied {
 			err = exitError{exitNo, errors.New("the receipt is true, and proves that the money did not move")}
 		}
@@ -169,7 +171,7 @@ func receiptVerifyCommand() *cobra.Command {
 }
 
 func verifyFile(cmd *cobra.Command, flags *receiptFlags, path string) (proved *receipt.Proved, err error) {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return nil, err
 	}
@@ -242,7 +244,7 @@ func checkReplaceable(store client.CheckpointFile) error {
 }
 
 func readJSON(path string, into any) error {
-	data, err := os.ReadFile(path)
+	data, err := textfile.Read(path)
 	if err != nil {
 		return err
 	}
@@ -250,4 +252,16 @@ func readJSON(path string, into any) error {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil
+}
+
+// describeMoves says what a transfer moves. A bundle has steps in place of an amount and a payee.
+func describeMoves(amount ledger.Amount, payer, payee ledger.Address, steps []ledger.Step) string {
+	if len(steps) == 0 {
+		return fmt.Sprintf("%s from %s to %s", amount, payer, payee)
+	}
+	parts := make([]string, len(steps))
+	for i, step := range steps {
+		parts[i] = fmt.Sprint(step.Kind, " ", describeMoves(step.Amount, step.From, step.To, nil))
+	}
+	return fmt.Sprintf("a bundle by %s (%s)", payer, strings.Join(parts, "; "))
 }

@@ -15,15 +15,21 @@ import (
 
 func refundCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "refund ID --key FILE",
-		Short: "Return a payment to its payer, at most once however often it is run",
-		Long: "Return the whole of a payment to its payer. It is safe to repeat, from any machine, and saves nothing:\n" +
-			"it reads the chain since the payment, to prove that no refund has been paid. Exit codes are those of pay.",
+		Use:   "refund ID --key FILE [--amount N --reference UUID]",
+		Short: "Return a payment or part of it, at most once however often it is run",
+		Long: "Return to its payer all that is left of a payment, or with --amount a part of it. It is safe to repeat, from\n" +
+			"any machine, and saves nothing: the ledger pays each reference once, and never more than the payment.\n" +
+			"A payment from before version 3 of the rules can be returned only whole, and the chain since is read.\n\n" +
+			"Exit codes are those of pay. With 2, less is left than was asked, or the reference has paid another amount.",
 		Args: cobra.ExactArgs(1),
 	}
 	connect := provingFlags(cmd)
 	keyFile := cmd.Flags().String("key", "", "the key file of the account that was paid")
 	timeout := cmd.Flags().Duration("timeout", time.Hour, "how long to read the chain and wait for the outcome")
+	part := cmd.Flags().String("amount", "", `how much to return, as in "3.00 LAR" (default: all that is left)`)
+	var order client.Order
+	cmd.Flags().Func("reference", "a UUID, or 16 bytes in `hex`, that names this partial refund", order.SetReference)
+	cmd.MarkFlagsRequiredTogether("amount", "reference")
 	require(cmd, "key")
 
 	passwordFlag(cmd)
@@ -31,6 +37,11 @@ func refundCommand() *cobra.Command {
 		id, err := wire.ParseHash(args[0])
 		if err != nil {
 			return fmt.Errorf("the payment's id: %w", err)
+		}
+		if *part != "" {
+			if order.Amount, err = parseAmount(cmd, "amount", *part); err != nil {
+				return err
+			}
 		}
 		key, err := readKey(cmd, *keyFile)
 		if err != nil {
@@ -42,8 +53,15 @@ func refundCommand() *cobra.Command {
 		}
 		ctx, cancel := context.WithTimeout(cmd.Context(), *timeout)
 		defer cancel()
-		status, err := nodes.Refund(ctx, key, id)
+		var status rest.TransferStatus
+		if *part == "" {
+			status, err = nodes.Refund(ctx, key, id)
+		} else {
+			status, err = nodes.RefundPart(ctx, key, id, order.Amount, order.Reference)
+		}
 		switch status.Receipt = nil; {
+		case errors.Is(err, client.ErrNotRefundable):
+			return exitError{exitNo, err}
 		case errors.Is(err, client.ErrUnknown):
 			shown := show(cmd, map[string]any{"status": "unknown", "final": false}, "unknown")
 			return errors.Join(shown, exitError{exitNotKnown, fmt.Errorf("%w\nIt is safe to run this again", err)})

@@ -26,6 +26,15 @@ func homeFlag(cmd *cobra.Command) *home.Home {
 	return (*home.Home)(&dir)
 }
 
+// closeHomeToGroup comes before any command that is given a home, since any may be the first after a mount.
+func closeHomeToGroup(cmd *cobra.Command) {
+	if dir, _ := cmd.Flags().GetString("home"); dir != "" && home.Home(dir).Find() == nil {
+		if changed := home.Home(dir).CloseToGroup(); changed > 0 {
+			fmt.Fprintf(cmd.ErrOrStderr(), "The group could read and write %d of the home's keys and private folders, and no longer can.\n", changed)
+		}
+	}
+}
+
 // settingFlags adds a flag for each key of node.toml, so that the two cannot drift apart.
 func settingFlags(cmd *cobra.Command) {
 	eachSetting(new(home.DefaultSettings()), func(name, usage string, field reflect.Value) {
@@ -128,9 +137,12 @@ func setField(field reflect.Value, text string) (err error) {
 // unreachable explains why the node that [operatorNodeFlags] named did not answer.
 func unreachable(cmd *cobra.Command, err error) error {
 	dir, _ := cmd.Flags().GetString("home")
-	switch {
-	case dir == "":
+	if dir == "" {
 		return fmt.Errorf("the engine is not running, or not at that URL: %w", err)
+	}
+	switch settings, _ := home.Home(dir).ReadSettings(); {
+	case len(settings.Signer.Nodes) > 0: // Under systemd, to start a node here would stop the signer.
+		return operator.ErrSignersHome
 	case errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ECONNREFUSED):
 		return fmt.Errorf("the engine is not running; start it with `sudo systemctl start larchmont.target`, "+
 			"or without the package with `larchmont node --home %s`", dir)

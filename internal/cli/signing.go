@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 
@@ -47,7 +46,7 @@ func nameFirstSigners(file *network.File, named func() (network.Signers, error),
 	}
 	var seed [32]byte
 	_, _ = rand.Read(seed[:]) // It cannot fail.
-	key, path := ed25519.NewKeyFromSeed(seed[:]), strings.TrimSuffix(out, filepath.Ext(out))+".key"
+	key, path := ed25519.NewKeyFromSeed(seed[:]), besideNetwork(out, ".key")
 	file.Signers.Keys = []ledger.Address{ledger.AddressOf(key)}
 	if err := file.Check(); err != nil {
 		return "", err
@@ -255,6 +254,10 @@ func describeEnd(file *network.File) string {
 	return "no end of mining is planned"
 }
 
+func describeReplaced(old *network.Replaced) string {
+	return fmt.Sprintf("REPLACES beacon genesis %s for good, and returns its deposits of %s", old.Beacon.Short(), old.Deposited)
+}
+
 func describeRules(rules network.Rules) string {
 	span := func(slots uint64, ifNone string) string {
 		if slots == 0 {
@@ -262,13 +265,20 @@ func describeRules(rules network.Rules) string {
 		}
 		return fmt.Sprintf("%d slots (%.3gd)", slots, float64(slots)*float64(rules.SlotMs)/(24*3_600_000))
 	}
-	return fmt.Sprintf("    a slot is %d ms, and an epoch %d slots\n"+
+	text := fmt.Sprintf("    the rules begin at %s\n"+
+		"    a slot is %d ms, and an epoch %d slots\n"+
 		"    the least stake: %s\n"+
 		"    the wait for a leaver's stake: %s\n"+
-		"    the silence before suspension: %s\n"+
 		"    the notice of new rules: %s\n",
-		rules.SlotMs, rules.EpochSlots, rules.MinStake, span(rules.WithdrawalDelaySlots, "none"),
-		span(rules.SuspensionSlots, "nobody is ever suspended"), span(rules.NoticeSlots, "the rules never change"))
+		rules.Version(), rules.SlotMs, rules.EpochSlots, rules.MinStake, span(rules.WithdrawalDelaySlots, "none"),
+		span(rules.NoticeSlots, "the rules never change"))
+	if rules.EraSlots != 0 {
+		text += fmt.Sprintf("    an era is cut short, as for a test: %d slots\n", rules.EraSlots)
+	}
+	if rules.SuspensionSlots != 0 {
+		text += "    the silence before suspension: " + span(rules.SuspensionSlots, "") + "\n"
+	}
+	return text
 }
 
 // describeNetwork is what a signer or an operator should read before agreeing to a file.
@@ -282,7 +292,13 @@ func describeNetwork(file *network.File) string {
 	if beacon := file.Beacon(); beacon != nil {
 		fmt.Fprintf(&text, "  beacon genesis %s: %d validators from block %s, starting %s\n",
 			beacon.Hash().Short(), len(beacon.Validators), beacon.DepositBlock, formatTime(beacon.TimeMs))
+		if old := file.Handoff.Replaces; old != nil {
+			fmt.Fprintf(&text, "    it %s\n", describeReplaced(old))
+		}
 		text.WriteString(describeRules(beacon.Rules))
+	}
+	if file.Genesis.NamesState() {
+		fmt.Fprintf(&text, "  it began with %s\n", file.Genesis.State)
 	}
 	if c := file.Currency; c != nil {
 		fmt.Fprintf(&text, "  money is written in %s, with %d decimals: an amount of 1 is %s\n", c.Unit, c.Decimals, c.Format(1))
@@ -292,7 +308,9 @@ func describeNetwork(file *network.File) string {
 			file.CheckpointLifetime())
 	}
 	for _, plan := range file.EarlierPlans {
-		fmt.Fprintf(&text, "  an earlier end, which stands only if validators notarize it: %s\n", handoff.RuleFor(plan))
+		if plan != file.Handoff.Plan() { // A revision lists the plan before it even if it keeps that plan.
+			fmt.Fprintf(&text, "  an earlier end, which stands only if validators notarize it: %s\n", handoff.RuleFor(plan))
+		}
 	}
 	fmt.Fprintf(&text, "  %d of these keys must sign it, and the next:", file.Signers.Needed)
 	revision := file.Revision()

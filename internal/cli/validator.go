@@ -33,7 +33,8 @@ const (
 func validatorCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "validator", Short: "Create, stake, watch and retire a node's validators"}
 	cmd.AddCommand(validatorCreateCommand(), depositCommand(), validatorStatusCommand(), validatorListCommand(),
-		validatorExportCommand(), validatorImportCommand(), validatorAdoptCommand(), validatorResumeCommand(), exitCommand())
+		validatorExportCommand(), validatorImportCommand(), validatorAdoptCommand(), validatorResumeCommand(), exitCommand(),
+		validatorPayCommand(), validatorFeesCommand())
 	return cmd
 }
 
@@ -96,6 +97,9 @@ func validatorStatusCommand() *cobra.Command {
 			if v.Suspended && v.Stage == registry.Active.String() {
 				line += ", SUSPENDED until its node has shown life"
 			}
+			if v.Slashed && v.Stake > 0 {
+				line += fmt.Sprintf(", %s to be burned so far", v.Forfeit)
+			}
 			if v.WithdrawalSlot != 0 {
 				line += fmt.Sprintf(", paid out at slot %d", v.WithdrawalSlot)
 			}
@@ -148,6 +152,9 @@ func lookUpValidators(ctx context.Context, dir home.Home, chosen []string) (vali
 	if len(chosen) == 0 {
 		if keys, err = keystore.List(dir.ValidatorDir()); err == nil && len(keys) == 0 {
 			err = fmt.Errorf("%s has no validator keys; run `larchmont validator create`", dir)
+			if settings, _ := dir.ReadSettings(); settings.Signer.Listen != "" {
+				err = errors.New("this node's keys are with its signer, so name each with --validator; they are the file names in the signer's keys/validators")
+			}
 		}
 	}
 	if err := cmp.Or(dir.Find(), err); err != nil {
@@ -158,13 +165,15 @@ func lookUpValidators(ctx context.Context, dir home.Home, chosen []string) (vali
 
 // staking is what a deposit and an exit share: both are transfers that the owner signs.
 type staking struct {
-	dir        home.Home
-	file       *network.File
-	owner      client.Key
-	validators []admin.Validator
-	settled    bool // The handoff is.
-	deposits   bool // It is no exit.
-	open       openDeposits
+	dir          home.Home
+	file         *network.File
+	owner        client.Key // Not at hand for a request.
+	ownerAddress ledger.Address
+	validators   []admin.Validator
+	settled      bool // The handoff is.
+	deposits     bool // It is no exit.
+	again        bool
+	saved        savedDeposits
 }
 
 func stakingCommand(use, short string, deposits bool, orders func(staking) ([]client.Order, error)) *cobra.Command {
@@ -173,15 +182,22 @@ func stakingCommand(use, short string, deposits bool, orders func(staking) ([]cl
 	keyFile := cmd.Flags().String("key", "", "the key file of the owner, who pays the stake and gets it back")
 	chosen := cmd.Flags().StringSlice("validator", nil, "a validator's key")
 	passwordFlag(cmd)
-	require(cmd, "key")
+	var owner ledger.Address
+	cmd.Flags().Var(textFlag{&owner, "address"}, "owner", "in place of --key: print requests for this owner to pay from its own wallet")
+	cmd.MarkFlagsOneRequired("key", "owner")
+	cmd.MarkFlagsMutuallyExclusive("key", "owner")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
-		s := staking{dir: *dir, deposits: deposits}
+		s := staking{dir: *dir, deposits: deposits, ownerAddress: owner}
 		if s.file, err = home.ReadNetwork(dir.NetworkFile()); err != nil {
 			return err
+		}
+		if *keyFile == "" {
+			return s.request(cmd, *chosen, orders)
 		}
 		if s.owner, err = readKey(cmd, *keyFile); err != nil {
 			return err
 		}
+		s.ownerAddress = s.owner.Address()
 		node, err := operator.PublicAPI(*dir)
 		if err != nil {
 			return err
@@ -195,18 +211,14 @@ func stakingCommand(use, short string, deposits bool, orders func(staking) ([]cl
 				return err
 			}
 			defer release()
-			if s.open, err = readOpenDeposits(cmd.Context(), *dir, node, s.file.ChainID()); err != nil {
+			s.again, _ = cmd.Flags().GetBool("again")
+			if s.saved, err = readDeposits(*dir, s.file.ChainID()); err != nil {
 				return err
 			}
 		}
-		if s.validators, err = lookUpValidators(cmd.Context(), *dir, *chosen); err != nil {
+		if err := s.lookUp(cmd.Context(), *chosen); err != nil {
 			return err
 		}
-		status, err := node.Status(cmd.Context())
-		if err != nil {
-			return err
-		}
-		s.settled = status.Phase == rest.PhaseStaked
 		toSend, err := orders(s)
 		if err != nil {
 			return err
@@ -214,6 +226,20 @@ func stakingCommand(use, short string, deposits bool, orders func(staking) ([]cl
 		return s.send(cmd, node, toSend)
 	}
 	return cmd
+}
+
+// lookUp asks the home's node where the validators and the handoff stand.
+func (s *staking) lookUp(ctx context.Context, chosen []string) error {
+	node, err := operator.PublicAPI(s.dir)
+	if err != nil {
+		return err
+	}
+	if s.validators, err = lookUpValidators(ctx, s.dir, chosen); err != nil {
+		return err
+	}
+	status, err := node.Status(ctx)
+	s.settled = status.Phase == rest.PhaseStaked
+	return err
 }
 
 func (s staking) send(cmd *cobra.Command, node client.Node, orders []client.Order) error {
@@ -228,40 +254,17 @@ func (s staking) send(cmd *cobra.Command, node client.Node, orders []client.Orde
 	if err != nil {
 		return err
 	}
-	// All are sent before any is awaited, so that they share a block.
-	for _, transfer := range transfers {
-		_, _ = node.Submit(cmd.Context(), transfer, 0) // Settling sends it again, and says what is wrong.
+	// All are sent before any is awaited, so that they share a block. Each call waits for the node's disk, so they share calls.
+	for batch := range slices.Chunk(transfers, rest.BatchTransfersMax) {
+		_ = node.SubmitBatch(cmd.Context(), batch, 0, false, func(rest.BatchEvent) {}) // Settling sends each again, and says what is wrong.
 	}
 	for _, transfer := range transfers {
-		if err := settle(cmd, nodes, transfer, stakeRequestTimeout, enoughBeforeHandoff); err != nil {
+		status, err := awaitOutcome(cmd.Context(), nodes, transfer, stakeRequestTimeout, enoughBeforeHandoff)
+		if err := showOutcome(cmd, transfer, outcome{TransferStatus: status}, err, enoughBeforeHandoff); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// sign returns a transfer for each order. Deposits are on disk by then, and one that is still open stands for its order.
-func (s staking) sign(ctx context.Context, nodes *client.Client, orders []client.Order) (transfers []ledger.Transfer, _ error) {
-	kept := s.open
-	for _, order := range orders {
-		earlier, err := s.open.find(s.owner.Address(), order)
-		if err != nil {
-			return nil, err
-		}
-		if earlier != nil {
-			transfers = append(transfers, *earlier)
-			continue
-		}
-		transfer, err := nodes.Sign(ctx, s.owner, order)
-		if err != nil {
-			return nil, err
-		}
-		transfers, kept = append(transfers, transfer), append(kept, transfer)
-	}
-	if !s.deposits {
-		return transfers, nil
-	}
-	return transfers, kept.save(s.dir)
 }
 
 // checkFunds is needed because a mined block declines a transfer without a word: no outcome is final yet.
@@ -301,7 +304,7 @@ func awaitAccount(ctx context.Context, nodes *client.Client, address ledger.Addr
 func depositCommand() *cobra.Command {
 	var amount ledger.Amount
 	var cmd *cobra.Command
-	cmd = stakingCommand("deposit --home DIR --key FILE", "Stake each of the home's validators that has no deposit yet", true,
+	cmd = stakingCommand("deposit --home DIR (--key FILE | --owner ADDRESS)", "Stake each of the home's validators that has no deposit yet", true,
 		func(s staking) (orders []client.Order, err error) {
 			least := network.DefaultRules().MinStake
 			if beacon := s.file.Beacon(); beacon != nil {
@@ -314,7 +317,8 @@ func depositCommand() *cobra.Command {
 			if err != nil {
 				return nil, err
 			}
-			secrets, err := keystore.Load(s.dir.ValidatorDir(), password)
+			reader := keystore.Reader{Progress: showKeystoresOpened(cmd)}
+			secrets, err := reader.Load(s.dir.ValidatorDir(), password)
 			if err != nil {
 				return nil, err
 			}
@@ -322,7 +326,7 @@ func depositCommand() *cobra.Command {
 			for _, secret := range secrets {
 				key := secret.PublicKey()
 				if slices.ContainsFunc(s.validators, func(v admin.Validator) bool { return v.Key == key && v.Stage == operator.StageUnregistered }) {
-					memo := bls.DepositMemo(secret, chainID, s.owner.Address())
+					memo := bls.DepositMemo(secret, chainID, s.ownerAddress)
 					orders = append(orders, client.Order{Payee: ledger.StakingAccount, Amount: cmp.Or(amount, least), Memo: memo})
 				}
 			}
@@ -330,22 +334,25 @@ func depositCommand() *cobra.Command {
 				return nil, errors.New("the home holds no such key that still needs a deposit; see `larchmont validator status`")
 			}
 			fmt.Fprintf(cmd.ErrOrStderr(), "Staking %s for each of %d validators, from %s.\n",
-				orders[0].Amount, len(orders), s.owner.Address())
+				orders[0].Amount, len(orders), s.ownerAddress)
 			return orders, nil
 		})
 	cmd.Flags().Var(textFlag{&amount, "amount"}, "amount",
 		fmt.Sprintf("the stake of each (default: the least allowed, usually %s)", ledger.DepositMin))
+	// It is off because both deposits may apply. Turn it on once you are sure that the first is lost (journal/paying-once.md).
+	cmd.Flags().Bool("again", false, "sign another deposit for a key whose last was paid, or is not proved to have failed")
 	return cmd
 }
 
 func exitCommand() *cobra.Command {
-	cmd := stakingCommand("exit --home DIR --key FILE --validator KEY", "Retire a validator; keep it running until its status says that it has left", false,
+	cmd := stakingCommand("exit --home DIR (--key FILE | --owner ADDRESS) --validator KEY",
+		"Retire a validator; keep it running until its status says that it has left", false,
 		func(s staking) (orders []client.Order, _ error) {
 			for _, v := range s.validators {
 				if v.Stage == operator.StageUnregistered {
 					return nil, fmt.Errorf("validator %s is not registered, so it cannot exit", v.Key)
 				}
-				if v.Owner != s.owner.Address() {
+				if v.Owner != s.ownerAddress {
 					return nil, fmt.Errorf("only %s, which paid its deposit, can retire validator %s", v.Owner, v.Key)
 				}
 				if !s.settled {

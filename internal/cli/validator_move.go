@@ -42,7 +42,7 @@ func validatorExportCommand() *cobra.Command {
 }
 
 func validatorImportCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "import FILE --home DIR", Short: "Put exported keys in a home", Args: cobra.ExactArgs(1)}
+	cmd := &cobra.Command{Use: "import FILE --home DIR", Short: "Put keys in a home, from an export, an EIP-2335 keystore or a folder of those", Args: cobra.ExactArgs(1)}
 	dir := homeFlag(cmd)
 	passwordFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
@@ -53,6 +53,7 @@ func validatorImportCommand() *cobra.Command {
 		if move.Password, err = password(cmd, "Password of "+args[0]); err != nil {
 			return err
 		}
+		move.Progress = showKeystoresOpened(cmd)
 		keys, err := move.Import()
 		if err != nil {
 			return err
@@ -62,6 +63,10 @@ func validatorImportCommand() *cobra.Command {
 			lines(keys), args[0])
 	}
 	return cmd
+}
+
+func showKeystoresOpened(cmd *cobra.Command) func(done, total int) {
+	return func(done, total int) { fmt.Fprintf(cmd.ErrOrStderr(), "Opened %d of %d keystores.\n", done, total) }
 }
 
 func validatorAdoptCommand() *cobra.Command {

@@ -11,9 +11,10 @@ const (
 	// WholeMax is the most transfers in a block that is gossiped whole. Nearly all of an ordinary day's have fewer.
 	WholeMax = 128
 
+	// transferBytesMax is above the encoding of a plain transfer in a list, or of one unit of a bundle's weight.
 	transferBytesMax = 340
 	// BytesMax is above the encoding of any ledger block as it is gossiped, with its short ids.
-	BytesMax = WholeMax*transferBytesMax + ledger.TransfersMax*(len(ledger.ShortID{})+1) + 64<<10
+	BytesMax = max(WholeMax*(ledger.BundleBytesMax+8), ledger.TransfersMaxEver*(len(ledger.ShortID{})+1)) + 64<<10
 )
 
 // Compact returns a block as it is to be gossiped. It has no short ids if it goes whole.
@@ -32,6 +33,9 @@ func Check(compact *ledger.Block, shortIDs []ledger.ShortID) error {
 	if whole > WholeMax || len(shortIDs) > 0 && (whole > 0 || len(shortIDs) <= WholeMax) {
 		return fmt.Errorf("a block was gossiped with %d transfers and %d short ids", whole, len(shortIDs))
 	}
+	if !compact.FitsEncoding(compact.Header.Version, len(shortIDs)) {
+		return fmt.Errorf("a block was gossiped with more than %s can encode", compact.Header.Version)
+	}
 	return nil
 }
 
@@ -42,6 +46,8 @@ type partialBlock struct {
 	transfers      []ledger.Transfer
 	have           []bool
 	missing        int
+	// header says which kinds it may hold. What it takes is passed on at once, also to programs that know no others.
+	header ledger.Header
 
 	// wanted leads from a short id to the last place that lacks it, and twin from each place to an earlier
 	// one with the same short id, or to itself. A block that repeats a transfer must reach the engine to be refused.
@@ -49,9 +55,9 @@ type partialBlock struct {
 	twin   []uint16
 }
 
-func newPartialBlock(chainID, block wire.Hash, shortIDs []ledger.ShortID) *partialBlock {
+func newPartialBlock(chainID wire.Hash, header *ledger.Header, shortIDs []ledger.ShortID) *partialBlock {
 	d := &partialBlock{
-		chainID: chainID, block: block, shortIDs: shortIDs, missing: len(shortIDs),
+		chainID: chainID, block: header.Hash(), header: *header, shortIDs: shortIDs, missing: len(shortIDs),
 		transfers: make([]ledger.Transfer, len(shortIDs)), have: make([]bool, len(shortIDs)),
 		wanted: make(map[ledger.ShortID]uint16, len(shortIDs)), twin: make([]uint16, len(shortIDs)),
 	}
@@ -75,9 +81,11 @@ func (d *partialBlock) has(place uint16) bool { return d.missing == 0 || d.have[
 
 // take puts in their places those of the transfers that are wanted, and returns how many that filled.
 func (d *partialBlock) take(transfers []ledger.Transfer) (filled int) {
-	for i := range transfers {
+	for i, shortID := range ledger.ShortIDsOf(d.chainID, d.block, transfers) {
 		t := &transfers[i]
-		shortID := ledger.ShortIDOf(d.block, t.ID(d.chainID), &t.Signature)
+		if !d.header.Admits(t) {
+			continue
+		}
 		place, wanted := d.wanted[shortID]
 		for ; wanted && !d.have[place]; place = d.twin[place] {
 			d.transfers[place], d.have[place] = *t, true

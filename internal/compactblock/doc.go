@@ -13,8 +13,8 @@
 //
 // It promises that:
 //   - Only a transfer with the right short id is taken, and only a body with the right hash is returned or kept.
-//   - A pool that is slow or absent delays nothing but its own answers, and a peer that is silent or
-//     lies delays one batch by [Config.Timeout] at most. If little is missing, several others are asked after a third of that.
+//   - A pool that is absent delays nothing. One that is slow delays the block by [Config.Timeout] at most, and a peer
+//     that is silent or lies delays one batch by as much. If little is missing, several others are asked after a third of that.
 //   - A block that cannot be reconstructed costs a bounded number of looks and questions, and is then
 //     forgotten. At most blocksMax are held at once.
 //   - A peer is sent no more than twice a block's transfers, however often it asks. A host that is

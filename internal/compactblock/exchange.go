@@ -31,7 +31,7 @@ const (
 	// In the same units, how far from now a block may be dated and still be of the present rounds.
 	currentFor = 2
 
-	// blocksMax bounds the blocks in memory, at 3 MB for a full one.
+	// blocksMax bounds the blocks in memory, at 3 MB for 16,384 transfers.
 	blocksMax = 10
 	// nonPeersMax bounds, for each block that was offered, the askers who are not peers.
 	nonPeersMax = 64
@@ -115,12 +115,23 @@ func (x *Exchange) Offer(block *ledger.Block) {
 	close(x.cache(wholeBlock(block), block.Header.TimeMs, servedFor).over)
 }
 
+// Invite lets hosts that are not peers ask for a block that this node has sent them.
+func (x *Exchange) Invite(block wire.Hash, hosts []p2p.PeerID) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if e := x.fullest(block); e != nil {
+		for _, id := range hosts {
+			e.askers[id] = cmp.Or(e.askers[id], new(asker))
+		}
+	}
+}
+
 // cache makes room if it must, by dropping the block that matters least. It requires mu.
 func (x *Exchange) cache(d *partialBlock, timeMs uint64, timeouts time.Duration) *entry {
 	if len(x.cached) == blocksMax {
 		x.drop(x.leastNeeded())
 	}
-	e := &entry{partialBlock: d, timeMs: timeMs, askers: map[p2p.PeerID]*asker{}, over: make(chan struct{})}
+	e := &entry{partialBlock: d, timeMs: timeMs, movedAt: time.Now(), askers: map[p2p.PeerID]*asker{}, over: make(chan struct{})}
 	e.expiry = time.AfterFunc(timeouts*x.config.Timeout, func() {
 		x.mu.Lock()
 		defer x.mu.Unlock()
@@ -130,13 +141,20 @@ func (x *Exchange) cache(d *partialBlock, timeMs uint64, timeouts time.Duration)
 	return e
 }
 
-// leastNeeded returns a block whose time is long past or far ahead, if there is one. Among the others it returns
+// leastNeeded returns a block whose time is long past or far ahead, if there is one, or else one that has been whole
+// for so long that peers have had time to ask, as when blocks come four times a second. Among the others it returns
 // one of the worst rank, since a third of the stake has many backups in each round, and can date their blocks
 // nearer to now than the first rank's. Then it goes by the distance from now. Anyone can copy a work block
 // under false short ids, so among equals it picks one from the subnet that sent the most. It requires mu.
 func (x *Exchange) leastNeeded() *entry {
 	nowMs, currentMs := x.config.Clock.NowMs(), uint64((currentFor * x.config.Timeout).Milliseconds())
 	distance := func(e *entry) uint64 { return max(e.timeMs, nowMs) - min(e.timeMs, nowMs) }
+	served := func(e *entry) int {
+		if e.missing == 0 && time.Since(e.movedAt) > x.config.Timeout {
+			return 1
+		}
+		return 0
+	}
 	sent := map[string]int{}
 	for _, e := range x.cached {
 		sent[e.origin]++
@@ -144,6 +162,7 @@ func (x *Exchange) leastNeeded() *entry {
 	return slices.MaxFunc(x.cached, func(a, b *entry) int {
 		return cmp.Or(
 			cmp.Compare(max(distance(a), currentMs), max(distance(b), currentMs)),
+			cmp.Compare(served(a), served(b)),
 			cmp.Compare(a.backup, b.backup),
 			cmp.Compare(distance(a), distance(b)),
 			cmp.Compare(sent[a.origin], sent[b.origin]),
@@ -190,9 +209,14 @@ func (x *Exchange) serve(e *entry, peer p2p.PeerID, a *asker) {
 		}
 		return e.has(place)
 	})
-	if len(found) > 0 {
-		a.sent += len(found)
-		x.answers.Send(peer, wire.MustMarshal(&answer{Block: e.block, Transfers: found}))
+	// Bundles can make a batch too large for one message.
+	for a.sent += len(found); len(found) > 0; {
+		count, weight := 0, 0
+		for ; count == 0 || count < len(found) && weight+found[count].Weight() <= batchMax; count++ {
+			weight += found[count].Weight()
+		}
+		x.answers.Send(peer, wire.MustMarshal(&answer{Block: e.block, Transfers: found[:count]}))
+		found = found[count:]
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"reflect"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -223,7 +224,7 @@ func TestAPeerIsSentABlockTwiceAtMost(t *testing.T) {
 
 func TestEachPeerHasOneBatchAndAStalledBatchGoesToAnother(t *testing.T) {
 	block, now := blockOf(2*batchMax), time.Now()
-	d := newPartialBlock(chainID, block.Header.Hash(), block.ShortIDs(chainID))
+	d := newPartialBlock(chainID, &block.Header, block.ShortIDs(chainID))
 	p := plan{timeout: time.Second, asked: map[p2p.PeerID]*batch{}}
 	want := func(after time.Duration, firstPlaces map[p2p.PeerID]uint16) {
 		t.Helper()
@@ -267,7 +268,7 @@ func FuzzQuestionsAndAnswers(f *testing.F) {
 	f.Add(wire.MustMarshal(&answer{Block: hash, Transfers: block.Body.Transfers[:2]}))
 	x, shortIDs := New(Config{Host: p2ptest.New(f, p2ptest.Config()), ChainID: chainID}), block.ShortIDs(chainID)
 	f.Fuzz(func(t *testing.T, message []byte) {
-		e := &entry{partialBlock: newPartialBlock(chainID, hash, shortIDs), askers: map[p2p.PeerID]*asker{}, plan: plan{asked: map[p2p.PeerID]*batch{"peer": {}}}}
+		e := &entry{partialBlock: newPartialBlock(chainID, &block.Header, shortIDs), askers: map[p2p.PeerID]*asker{}, plan: plan{asked: map[p2p.PeerID]*batch{"peer": {}}}}
 		e.expiry, e.over, x.cached = time.NewTimer(0), make(chan struct{}), []*entry{e}
 		_, _ = x.receiveQuestion(x.config.Host.ID(), message), x.receiveAnswer("peer", message)
 		for i := range e.transfers {
@@ -276,4 +277,20 @@ func FuzzQuestionsAndAnswers(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestTheLargestBlocksOfVersion3FitTheirLimit(t *testing.T) {
+	full := ledger.Block{Body: ledger.Body{
+		Outcomes: make([]ledger.Outcome, ledger.TransfersMaxEver), Withdrawals: make([]ledger.Withdrawal, ledger.WithdrawalsMax),
+		Requests: slices.Repeat([]ledger.StakeRequest{{Memo: make([]byte, ledger.MemoBytesMax)}}, ledger.RequestsMax),
+	}}
+	rest := len(wire.MustMarshal(&full)) + 1024
+	for _, size := range []int{
+		rest + ledger.TransfersMaxEver*len(ledger.ShortID{}),
+		rest - ledger.TransfersMaxEver + WholeMax*(ledger.BundleBytesMax+4+1),
+	} {
+		if size > BytesMax {
+			t.Errorf("a compact block takes %d bytes", size)
+		}
+	}
 }

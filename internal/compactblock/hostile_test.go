@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larchmont-pay/larchmont/internal/lab/race"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -91,7 +90,7 @@ func TestSilentPeersDelayABlockThatLacksLittleByLessThanATimeout(t *testing.T) {
 			nodes[1].holds(block.Body.Transfers[1:])
 			began := time.Now()
 			mustFill(t, nodes[1].begin(block, nodes[2]), block)
-			if took := time.Since(began); took >= timeoutDefault && !race.Detector {
+			if took := time.Since(began); took >= timeoutDefault {
 				t.Errorf("it took %v", took)
 			}
 		}
@@ -101,7 +100,7 @@ func TestSilentPeersDelayABlockThatLacksLittleByLessThanATimeout(t *testing.T) {
 func TestAHedgeAsksFewerPeersTheMoreIsMissing(t *testing.T) {
 	for missing, want := range map[int]int{1: hedgePeersMax, batchMax / 2: 4, 4 * batchMax: 2} {
 		block, now := blockOf(missing), time.Now()
-		d := newPartialBlock(chainID, block.Header.Hash(), block.ShortIDs(chainID))
+		d := newPartialBlock(chainID, &block.Header, block.ShortIDs(chainID))
 		p := plan{timeout: hedgesPerTimeout * time.Second, asked: map[p2p.PeerID]*batch{}}
 		var peers, asked []p2p.PeerID
 		for i := range byte(32) {

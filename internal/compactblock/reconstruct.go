@@ -3,6 +3,7 @@ package compactblock
 import (
 	"context"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -18,13 +19,15 @@ const (
 	// could. So peers are not asked for listenFor, unless for so few transfers that it costs nothing.
 	listenFor = 250 * time.Millisecond
 	fewMax    = 32
+	// A block that aggregators carry is further ahead of its transfers. So the pool gets this long, while each look halves what is missing.
+	fillingLasts = 2 * listenFor
 
 	// Looks and questions come ever further apart, from tickMin up. A look also rests for several
 	// times as long as it took, since a full pool is costly to search.
 	tickMin      = 25 * time.Millisecond
 	tickAgeShare = 8
 	restsPerLook = 6
-	looksFor     = 2
+	looksFor     = 4
 )
 
 // ErrIncomplete means that neither the pool nor the peers had a block's transfers in time.
@@ -44,14 +47,13 @@ type Job struct {
 // Begin makes room for a block, so that peers may ask for it from now on. The caller must then call
 // finish, which reconstructs it. That fails with [ledger.ErrWrongBody] if the short ids were not the block's own.
 func (x *Exchange) Begin(job Job) (finish func(context.Context) (*ledger.Block, error)) {
-	d := newPartialBlock(x.config.ChainID, job.Block.Header.Hash(), job.ShortIDs)
+	d := newPartialBlock(x.config.ChainID, &job.Block.Header, job.ShortIDs)
 	origin, _ := x.config.Host.Origin(job.Sender)
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	e := x.cache(d, job.Block.Header.TimeMs, reconstructsFor)
 	e.sender, e.origin, e.backup = job.Sender, origin, job.Backup
 	e.plan = plan{timeout: x.config.Timeout, cursor: rand.IntN(len(job.ShortIDs)), asked: map[p2p.PeerID]*batch{}}
-	e.movedAt = time.Now()
 	f := &reconstruction{Exchange: x, job: job, entry: e, began: e.movedAt}
 	return f.finish
 }
@@ -73,6 +75,9 @@ type reconstruction struct {
 	job   Job
 	entry *entry
 	began time.Time
+	// looked says that the pool has answered, and filling that the last look found a good part of what was missing.
+	// The exchange's lock guards both.
+	looked, filling bool
 }
 
 func (f *reconstruction) finish(ctx context.Context) (*ledger.Block, error) {
@@ -88,7 +93,7 @@ func (f *reconstruction) finish(ctx context.Context) (*ledger.Block, error) {
 		case <-blind:
 			f.askPeers(true)
 		default:
-			f.askPeers(time.Since(f.began) >= listenFor)
+			f.askPeers(time.Since(f.began) >= listenFor && !f.isFilling())
 		}
 	}
 
@@ -102,6 +107,17 @@ func (f *reconstruction) finish(ctx context.Context) (*ledger.Block, error) {
 	}
 	f.metrics.seconds.Observe(time.Since(f.began).Seconds())
 	return block, nil
+}
+
+// isFilling waits for the pool's first answer as long as for a peer's. Engines are slow when processors are full, and
+// every node would otherwise fetch every block whole just then.
+func (f *reconstruction) isFilling() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if !f.looked {
+		return time.Since(f.began) < min(f.config.Timeout, timeoutDefault)
+	}
+	return f.filling && time.Since(f.began) < fillingLasts
 }
 
 func (f *reconstruction) result() (*ledger.Block, error) {
@@ -146,9 +162,14 @@ func (f *reconstruction) lookInPool(ctx context.Context, blind chan<- struct{}) 
 			source = f.metrics.fromPoolLater
 		}
 		f.mu.Lock()
+		missed := f.entry.missing
 		f.gain(f.entry, found, source)
+		missing := f.entry.missing
+		f.looked, f.filling = true, missing <= missed/2
 		f.mu.Unlock()
-		if !f.pause(ctx, restsPerLook*time.Since(lookedAt)) {
+		// The more are missing, the longer the last of them will take.
+		expected := min(time.Duration(float64(tickMin)*math.Sqrt(float64(missing))), listenFor-tickMin)
+		if !f.pause(ctx, max(expected, restsPerLook*time.Since(lookedAt))) {
 			return
 		}
 	}

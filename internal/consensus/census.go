@@ -33,10 +33,14 @@ func (n *node) validators(view *driver.View, syncing readiness.Reason) *rest.Val
 		return nil
 	}
 	committee, online := view.Verifier.Newest(), n.collector.Status().Online
-	list := n.census.take(view.Finalized.State.Validators(), n.Clock.NowMs(), func(key bls.PublicKey) bool {
+	records, lags := view.Finalized.State.Validators(), n.attendance.Lags()
+	list := n.census.take(records, n.Clock.NowMs(), func(key bls.PublicKey) bool {
 		index, member := committee.Index(key)
 		return member && online.Has(index)
 	})
+	for i := range records {
+		list[i].Lag = lags.Of(records[i].Key)
+	}
 	return &rest.Validators{Validators: list, FinalizedSlot: uint64(view.Finalized.Header.Slot)}
 }
 
@@ -47,7 +51,7 @@ func (c *census) take(records []registry.Validator, nowMs uint64, online func(bl
 		list[i] = rest.Validator{
 			Key: record.Key[:], Owner: record.Owner, Stake: record.Stake,
 			Stage: record.Stage.String(), SinceSlot: uint64(record.SinceSlot), Slashed: record.Slashed,
-			Suspended: record.Suspended,
+			Suspended: record.Suspended, Forfeit: record.Forfeit(),
 		}
 		seenMs, seen := c.lastSeenMs[record.Key]
 		if online(record.Key) {

@@ -23,6 +23,8 @@ type Config struct {
 	Logger   *slog.Logger
 	// Uptime goes with Clock. If it is nil, every start counts as a reboot.
 	Uptime clock.Uptime
+	// Scale is [tuning.Scale] in a real process. Zero means the smallest machine.
+	Scale int
 
 	Clock clock.Clock
 	// FS carries all the I/O of chain data.

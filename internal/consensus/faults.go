@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"path/filepath"
@@ -25,6 +26,8 @@ const (
 		"run `larchmont validator adopt`, which risks the stake, and restart the consensus process"
 	unplacedRemedy = "bring the other validators back first; only if the key is still silent when all that can return " +
 		"have, run `larchmont validator adopt`, which risks the stake, and restart the consensus process"
+	launchRemedy = "keys that were imported or copied join only once over a third of the stake has launched it; if it needs these, " +
+		"check by another clock that it has not begun, run `larchmont validator adopt`, and restart the consensus process"
 
 	// offlineGraceSlots lets a node start, or a key join the set, before its votes are missed.
 	offlineGraceSlots = 10
@@ -34,11 +37,14 @@ const (
 func (k *keyring) faults(dir home.Home) (faults []rest.KeyFault) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.unreadable != nil {
+	if unreadable, remedy := cmp.Or(k.unreadable, k.unreadableFees), unreadableRemedy; unreadable != nil {
+		if k.unreadable == nil {
+			remedy = unreadableFeesRemedy
+		}
 		// The report is public, and the home's path is not.
-		detail := strings.ReplaceAll(k.unreadable.Error(), filepath.Dir(dir.ValidatorDir()), "keys")
+		detail := strings.ReplaceAll(unreadable.Error(), filepath.Dir(dir.ValidatorDir()), "keys")
 		faults = append(faults, rest.KeyFault{
-			Fault: rest.KeyUnreadable, Keys: 1, Detail: detail, Remedy: unreadableRemedy,
+			Fault: rest.KeyUnreadable, Keys: 1, Detail: detail, Remedy: remedy,
 		})
 	}
 	if len(k.silent) > 0 {
@@ -57,7 +63,12 @@ func (k *keyring) faults(dir home.Home) (faults []rest.KeyFault) {
 func faultOf(v registry.Validator, missed bool) (fault, detail, remedy string) {
 	switch {
 	case v.Slashed:
-		return rest.KeySlashed, "signed twice, and its stake is burned",
+		cost := "its stake is burned"
+		if v.Stake > 0 {
+			cost = fmt.Sprintf("must leave the set. Its payout will burn %s of its stake of %s, or more if others are convicted",
+				v.Forfeit(), v.Stake)
+		}
+		return rest.KeySlashed, "signed twice, and " + cost,
 			"find and stop the second copy before it costs you other keys, and then delete this one's file"
 	case v.Suspended && v.Stage < registry.Exiting: // The flag stays on one that leaves, which will not return.
 		return rest.KeyOffline, "is suspended, for a long absence",
@@ -65,7 +76,7 @@ func faultOf(v registry.Validator, missed bool) (fault, detail, remedy string) {
 	case missed:
 		return rest.KeyOffline, "is in the set, and its votes are not being counted",
 			"see whether the node is syncing, and check its clock, its peers and its ports"
-	case v.Stage == registry.Exiting || v.Stage == registry.Leaving || v.Stage == registry.Left:
+	case v.Stage >= registry.Exiting:
 		return rest.KeyExiting, "is " + v.Stage.String(),
 			"if you asked for that, delete its file once it has left; if not, its owner's key is in other hands"
 	}
@@ -74,7 +85,7 @@ func faultOf(v registry.Validator, missed bool) (fault, detail, remedy string) {
 
 // keyFaults has one entry for each kind of fault, which names the first key that has it.
 func (n *node) keyFaults(state *registry.State, committee *beacon.Committee, online beacon.Bitmap) []rest.KeyFault {
-	faults := n.keyring.faults(n.Home)
+	faults := append(n.keyring.faults(n.Home), n.signerFaults()...)
 	view := n.driver.View()
 	abstaining := view.Abstaining || view.Unplaced
 	if view.Unplaced {

@@ -57,6 +57,7 @@ func newCluster(t *testing.T, size int) *cluster {
 			Rules:  network.Rules{SlotMs: slotMs, EpochSlots: 16, MinStake: 1, WithdrawalDelaySlots: 100},
 		}},
 	}}
+	c.file.CheckpointLifetimeMs = 21 * 24 * 60 * 60 * 1000 // The real withdrawal delay.
 	for i := range size {
 		secret := bls.KeyFromSeed([32]byte{byte(i)})
 		c.file.Handoff.Beacon.Validators = append(c.file.Handoff.Beacon.Validators, network.Validator{Key: secret.PublicKey(), Stake: 1})

@@ -8,9 +8,11 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/aggregation/directory"
+	"github.com/larchmont-pay/larchmont/internal/consensus/custody"
 	"github.com/larchmont-pay/larchmont/internal/consensus/signing"
 	"github.com/larchmont-pay/larchmont/internal/consensus/twin"
 	"github.com/larchmont-pay/larchmont/internal/platform/await"
@@ -25,6 +27,7 @@ const (
 	// soon while some cannot be read, and otherwise so that damage is found before the next start needs them.
 	keysRetryInterval   = 3 * time.Second
 	keysRecheckInterval = time.Minute
+	keysPerProgressLine = 10
 	// headStartMax leaves a node that was slow to start a second at least in which a twin can answer its host record.
 	headStartMax = time.Second
 )
@@ -34,15 +37,32 @@ type keyring struct {
 	// changed holds a token when the keys are no longer those that the beacon chain was started with.
 	changed chan struct{}
 	reader  keystore.Reader // Only watchKeys uses it.
+	fees    atomic.Pointer[custody.Fees]
 
-	mu         sync.Mutex // Guards the fields below.
-	keys       map[bls.PublicKey]*bls.SecretKey
-	unreadable error
+	mu                         sync.Mutex // Guards the fields below.
+	keys                       map[bls.PublicKey]*bls.SecretKey
+	unreadable, unreadableFees error
 	// heldSince is set while the keys are those that the process began with: it is when it began to read them.
 	heldSince time.Time
 	// silent holds the keys that were left to a twin, each with the proof. Only a restart of the process, or the
 	// removal of its file, takes a key off the list. A twin that has gone quiet may be about to return.
 	silent map[bls.PublicKey]string
+}
+
+func (k *keyring) init() { k.changed, k.silent = make(chan struct{}, 1), map[bls.PublicKey]string{} }
+
+// awaitRead waits for the first reading of the keys.
+func (k *keyring) awaitRead(ctx context.Context) {
+	select {
+	case <-k.changed:
+	case <-ctx.Done():
+	}
+}
+
+func (k *keyring) has(key bls.PublicKey) bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.keys[key] != nil
 }
 
 // signing returns the keys that may sign.
@@ -78,28 +98,25 @@ func (k *keyring) silence(found *twin.Error) {
 	}
 }
 
-// runBeacon runs the node, and starts it afresh whenever the keys that may sign change. Handing
+// runBeacon runs the node, and starts it afresh whenever the keys that may sign change, or their signer starts. Handing
 // a key to the running node would be quicker, but that key may have signed elsewhere a moment ago,
 // and only a start waits as rule 12 ("Starting") demands.
 func (p *process) runBeacon(ctx context.Context, file *network.File) error {
-	select {
-	case <-p.keyring.changed: // They have been read.
-	case <-ctx.Done():
-	}
+	p.keyring.awaitRead(ctx)
+	p.awaitSigner(ctx)
 	for anonymous := false; ctx.Err() == nil; {
-		n := p.newNode(file, p.keyring.signing())
-		n.anonymous, n.headStart = anonymous, p.keyring.headStart() // After the keys, so that it covers them.
-		err := n.runUntilKeysChange(ctx)
+		n := p.newNode(file)
+		n.anonymous = anonymous
+		err := p.untilKeysChange(ctx, n.run)
 		if found, ok := errors.AsType[*twin.Error](err); ok {
-			p.keyring.silence(found)
-			p.Logger.Error("stopped signing with keys that another node is running; "+twinRemedy,
-				"keys", len(found.Keys), "first", found.Keys[0], "proof", found.Proof)
-			if err := signing.End(p.Home, found.Keys); err != nil {
-				p.Logger.Warn("could not note that the signing record lacks what that node signs", "why", err)
+			if n.session != nil {
+				n.session.Yield(found)
+			} else {
+				p.giveUp(found)
 			}
 			// A copy of a home has the original's peer id too, and would take messages that are meant for that.
 			anonymous = anonymous || n.collector.Names(found.Keys[0])
-		} else if err != nil {
+		} else if err != nil && !errors.Is(err, errReplaced) {
 			return err
 		}
 		file = n.file
@@ -107,28 +124,38 @@ func (p *process) runBeacon(ctx context.Context, file *network.File) error {
 	return nil
 }
 
-func (n *node) runUntilKeysChange(ctx context.Context) error {
+// giveUp leaves keys to a twin.
+func (p *process) giveUp(found *twin.Error) {
+	p.keyring.silence(found)
+	p.Logger.Error("stopped signing with keys that another node is running; "+twinRemedy,
+		"keys", len(found.Keys), "first", found.Keys[0], "proof", found.Proof)
+	if err := signing.End(p.Home, found.Keys); err != nil {
+		p.Logger.Warn("could not note that the signing record lacks what that node signs", "why", err)
+	}
+}
+
+func (p *process) untilKeysChange(ctx context.Context, run func(context.Context) error) error {
 	var watching sync.WaitGroup
 	defer watching.Wait()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	watching.Go(func() {
 		select {
-		case <-n.keyring.changed:
-			n.Logger.Info("the validator keys changed; rejoining the beacon chain with them",
-				"keys", len(n.keyring.signing()), "before", len(n.keys))
+		case <-p.keyring.changed:
+			p.Logger.Info("the validator keys changed; rejoining the beacon chain with them")
 			stop()
 		case <-ctx.Done():
 		}
 	})
-	return n.run(ctx)
+	return run(ctx)
 }
 
 // watchKeys keeps the keyring up to date until ctx ends.
 func (p *process) watchKeys(ctx context.Context) {
-	loadedAt := p.keysChangedAt()
+	loadedAt, feesFile := p.keysChangedAt(), p.readFees(nil)
 	due := time.Now().Add(p.readKeys(true))
 	for seen := loadedAt; await.Sleep(ctx, keysPollInterval); {
+		feesFile = p.readFees(feesFile)
 		// A folder that changed since the last look may be half way through a copy.
 		before := seen
 		if seen = p.keysChangedAt(); seen.Equal(before) && (!seen.Equal(loadedAt) || time.Now().After(due)) {
@@ -186,6 +213,12 @@ func (p *process) loadKeys() ([]*bls.SecretKey, error) {
 	password, err := p.Home.Password()
 	if err != nil {
 		return nil, err
+	}
+	p.keyring.reader.Progress = func(done, total int) {
+		if done == 1 || done%keysPerProgressLine == 0 || done == total {
+			p.Logger.Info("opening keystores that have a salt each; `validator export` and `import` give them one, which is far quicker",
+				"done", done, "of", total)
+		}
 	}
 	return p.keyring.reader.Load(p.Home.ValidatorDir(), password)
 }

@@ -3,14 +3,13 @@
 package consensus_test
 
 import (
-	"errors"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/consensustest"
 	"github.com/larchmont-pay/larchmont/internal/consensus/signing"
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/internal/lab/race"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
@@ -64,8 +63,14 @@ func (c *cluster) launches() bool {
 	return false
 }
 
-func TestKeysWithNoRecordLaunchIfTheirNodesRunAsTheGenesisComes(t *testing.T) {
+func TestKeysWithNoRecordLaunchOnceOverAThirdIsAdopted(t *testing.T) {
 	launchScene(t, func(c *cluster, _ *machine) {
+		c.start(c.nodes[0])
+		c.await("it says what to do ahead of time", func(s engineState) bool {
+			return strings.Contains(s.Report.Syncing.Text, "validator adopt")
+		}, c.nodes[0])
+		c.cutPower(c.nodes[0])
+		c.must(signing.Begin(c.nodes[0].config.Home, []bls.PublicKey{c.file.Beacon().Validators[0].Key}))
 		if time.Sleep(50 * time.Second); !c.launches() {
 			c.Error("nothing is final")
 		}
@@ -89,24 +94,20 @@ func TestARunOnASlowClockLetsNoKeySignAtTheGenesisBlockLater(t *testing.T) {
 	}
 }
 
-func TestKnownIssueKeysWithNoRecordThatAreOffAtTheGenesisDoNotLaunch(t *testing.T) {
-	var symptom error
+func TestKeysWithNoRecordThatAreOffAtTheGenesisDoNotLaunch(t *testing.T) {
 	launchScene(t, func(c *cluster, m *machine) {
-		if c.runSlow(m, 0, false); !c.launches() {
-			symptom = errors.New("all the stake is online, and nothing is final")
+		if c.runSlow(m, 0, false); c.launches() {
+			t.Error("they launched a chain that they may have signed before")
 		}
 	})
-	knownissue.Shows(t, symptom)
 }
 
 // To the nodes this is a launch. Their keys may have signed at the true one, in homes that are lost.
-func TestKnownIssueKeysWithNoRecordLaunchAgainOnASlowClockThatRunsThroughTheGenesis(t *testing.T) {
-	var symptom error
+func TestKeysWithNoRecordDoNotLaunchAgainOnASlowClockThatRunsThroughTheGenesis(t *testing.T) {
 	launchScene(t, func(c *cluster, m *machine) {
 		time.Sleep(10 * time.Minute)
-		if m.stepped.Store(-int64(9*time.Minute + 10*time.Second)); c.launches() {
-			symptom = errors.New("they have finalized from the genesis block, nine minutes after it")
+		if m.stepped.Store(-int64(9*time.Minute + 10*time.Second)); c.launches() || c.notarizesCast(c.nodes[0]) > 0 {
+			c.Error("they have voted from the genesis block, nine minutes after it")
 		}
 	})
-	knownissue.Shows(t, symptom)
 }

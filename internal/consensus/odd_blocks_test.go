@@ -352,6 +352,10 @@ func collectFields(v reflect.Value, limit int, name string, r *rand.Rand, into *
 			limit, _ := strconv.Atoi(field.Tag.Get("ssz-max"))
 			collectFields(v.Field(i), limit, field.Name, r, into)
 		}
+	case reflect.Pointer:
+		if !v.IsNil() {
+			collectFields(v.Elem(), limit, name, r, into)
+		}
 	case reflect.Slice:
 		*into = append(*into, mutableField{v, limit, name}, mutableField{v, limit, name})
 		if v.Len() > 0 {

@@ -187,10 +187,8 @@ func TestAKeyThatTheQuorumNeedsMovesWithoutAnOperatorsWordUnlessItHasAThird(t *t
 func TestKeysThatWereCopiedInByHandHaveARecordOnceTheyHaveVoted(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {
 		c := newCluster(t, 2)
-		for _, n := range c.nodes {
-			c.must(os.RemoveAll(n.config.Home.SigningDir()))
-		}
-		for range 2 { // The second start is in a stall.
+		c.must(os.RemoveAll(c.nodes[1].config.Home.SigningDir()))
+		for range 2 { // The second start is in a stall, which cannot end without that key.
 			c.start(c.nodes...)
 			c.awaitSettling(c.nodes...)
 			c.cutPower(c.nodes...)

@@ -3,13 +3,12 @@ package consensus
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/admin"
-	"github.com/larchmont-pay/larchmont/internal/consensus/core"
+	"github.com/larchmont-pay/larchmont/internal/consensus/driver"
 	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/platform/await"
@@ -24,12 +23,14 @@ func (n *node) report() engineapi.Report {
 	committee, syncing := view.Verifier.Newest(), n.whySyncing(view.SyncingAt(n.Clock.NowMs()))
 	return engineapi.Report{
 		Slot: uint64(n.slots.SlotAt(n.Clock.NowMs())), HeadSlot: uint64(view.Head.Slot), FinalizedSlot: uint64(view.Finalized.Header.Slot),
-		Era: uint64(view.Position.Era), Round: uint64(view.Position.Round), Syncing: syncing,
+		Era: uint64(view.Position.Era), Round: uint64(view.Position.Round), Syncing: syncing, FarBehind: n.syncer.SeemsFarBehind(),
 		Validators: committee.Size(), TotalStake: committee.Total(), OnlineStake: votes.OnlineStake, SignalledStake: votes.SignalledStake,
-		Keys: len(n.keys), ActiveKeys: committee.Pick(n.driver.Keys()).Count(),
-		Peers: len(n.host.Peers()), ClockOffsetMs: n.syncer.ClockOffsetMs(), NextProposalMs: n.nextProposalMs(view.Status),
-		SuspendedStake: view.Finalized.State.SuspendedStake(), Census: n.validators(view, syncing),
+		Keys: len(n.signer.Keys()), ActiveKeys: committee.Pick(n.driver.Keys()).Count(), NotFinalizing: view.NotFinalizing,
+		Peers: len(n.host.Peers()), ClockOffsetMs: n.syncer.ClockOffsetMs(), NextProposalMs: n.nextProposalMs(),
+		Hub: votes.Hubs.Own, Hubs: votes.Hubs.All,
+		SuspendedStake: view.Finalized.State.SuspendedStake(), Census: n.validators(view, syncing), ConfirmedMs: view.ConfirmedMs,
 		KeyFaults: n.keyFaults(view.Finalized.State, committee, votes.Online), Versions: n.versions(view.Finalized.State),
+		Latency: n.latency(), Unreachable: n.host.Unreachable(),
 	}
 }
 
@@ -48,9 +49,15 @@ func (n *node) versions(final *registry.State) rest.Versions {
 // whySyncing adds to the core's reason what the engine client and catch-up know, which is more use to an operator.
 func (n *node) whySyncing(why readiness.Reason) readiness.Reason {
 	switch trouble, progress, obstacle := n.engineClient.Trouble(), n.syncer.Progress(), n.syncer.Obstacle(); {
+	case why.Cause == readiness.Clock && n.driver.TrustExpired():
+		why.Text += "; " + n.trustWarning()
 	case why.Cause == readiness.Halted || why.Cause == readiness.Clock:
 	case trouble != nil:
 		return readiness.OtherLayer.Because(trouble.Error())
+	case n.driver.TrustExpired() && n.clockOffsetWarning() != "":
+		return readiness.Peers.Because(n.clockOffsetWarning() + "; " + n.trustWarning())
+	case n.driver.TrustExpired():
+		return readiness.Peers.Because(n.trustWarning())
 	case !why.IsZero() && progress != "":
 		return readiness.Behind.Because(progress)
 	case obstacle != "":
@@ -59,8 +66,19 @@ func (n *node) whySyncing(why readiness.Reason) readiness.Reason {
 		why.Text += "; " + n.clockOffsetWarning()
 	case !why.IsZero() && n.Clock.NowMs() < n.slots.GenesisMs:
 		why.Text = "the beacon chain has not started yet"
+		if n.driver.View().SittingOut > 0 {
+			why.Text += "; " + launchRemedy
+		}
 	}
 	return why
+}
+
+// trustWarning is empty unless the node's trust has expired.
+func (n *node) trustWarning() string {
+	if !n.driver.TrustExpired() {
+		return ""
+	}
+	return driver.ErrTrustExpired.Error()
 }
 
 // offsetWorthWarning is two turns. Long before a clock is wrong enough to stop the node, it makes its blocks late.
@@ -83,29 +101,16 @@ func (n *node) clockOffsetWarning() string {
 
 // repeatWarnings logs each warning once a minute while it stands, until ctx ends.
 func (n *node) repeatWarnings(ctx context.Context) {
-	var warnedAt [2]time.Time
+	var warnedAt [3]time.Time
 	for range await.Ticks(ctx, time.Second) {
 		tooOld := n.versions(n.driver.View().Finalized.State).Warning()
-		for i, warning := range [len(warnedAt)]string{n.clockOffsetWarning(), tooOld} {
+		for i, warning := range [len(warnedAt)]string{n.clockOffsetWarning(), tooOld, n.trustWarning()} {
 			if warning != "" && time.Since(warnedAt[i]) > time.Minute {
 				n.Logger.Warn(warning)
 				warnedAt[i] = time.Now()
 			}
 		}
 	}
-}
-
-// forecastRounds is half a minute's worth, which leaves the engine time to dial those it gathers from.
-const forecastRounds = 40
-
-// nextProposalMs returns about when this node will next open a round, if that is soon.
-func (n *node) nextProposalMs(chain core.Status) uint64 {
-	for _, opening := range chain.Forecast(n.rules, n.slots.TurnAt(n.Clock.NowMs()), forecastRounds) {
-		if slices.Contains(n.driver.Keys(), opening.Proposer) {
-			return n.slots.TurnStartMs(opening.Turn)
-		}
-	}
-	return 0
 }
 
 func (n *node) snapshot() *admin.Snapshot {
@@ -147,5 +152,6 @@ func (n *node) registerMetrics() {
 	flag("halted", "1 if the network is bound to a block or rules that this node refuses.", func() bool { return view().Syncing.Cause == readiness.Halted })
 	flag("clock_fault", "1 while a wrong clock stops signing and serving.", func() bool { return view().Syncing.Cause == readiness.Clock })
 	flag("voting", "1 while this node's validators may vote.", func() bool { return view().Voting })
+	flag("standby", "1 while this node's signer is out of reach, or serves another.", n.signer.Standby)
 	flag("engine_up", "1 while the engine answers and has the same settings.", func() bool { return n.engineClient.Trouble() == nil })
 }

@@ -14,12 +14,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/admin"
+	"github.com/larchmont-pay/larchmont/internal/consensus/signer"
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/localhttp"
 	"github.com/larchmont-pay/larchmont/internal/platform/sockets"
-	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
@@ -31,6 +31,9 @@ type process struct {
 	engine  engineapi.Engine
 	node    atomic.Pointer[node] // Nil unless the beacon chain runs.
 	keyring keyring
+	remote  *signer.Listener // Nil unless the keys are with a signer.
+	// checkpointLifetimeMs is the network file's, which is zero but on test networks.
+	checkpointLifetimeMs uint64
 	// firstOverruling is the one that the engine had when the beacon chain started here. It is usually nil.
 	firstOverruling *handoff.Overruling
 }
@@ -40,6 +43,9 @@ func Run(ctx context.Context, config Config) error { return (&process{Config: co
 
 func (p *process) run(ctx context.Context) error {
 	config := p.Config
+	if len(config.Settings.Signer.Nodes) > 0 {
+		return errSignersHome
+	}
 	release, err := config.Home.Lock(home.ConsensusPart)
 	if err != nil {
 		return err
@@ -49,8 +55,8 @@ func (p *process) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	p.chainID = file.ChainID()
-	p.keyring.changed, p.keyring.silent = make(chan struct{}, 1), map[bls.PublicKey]string{}
+	p.chainID, p.checkpointLifetimeMs = file.ChainID(), file.CheckpointLifetimeMs
+	p.keyring.init()
 	engine := engineapi.NewClientOver(config.Sockets, engineapi.Socket(config.Home.EngineSocket()))
 	defer engine.Close()
 	if p.engine = engine; config.WrapEngine != nil {
@@ -61,8 +67,15 @@ func (p *process) run(ctx context.Context) error {
 	}
 
 	tasks, ctx := errgroup.WithContext(ctx)
-	tasks.Go(func() error { return p.serveAdmin(ctx) })
-	tasks.Go(func() error { return p.serveOperator(ctx) })
+	if p.Settings.Signer.Listen != "" {
+		serve, err := p.listenForSigner(ctx)
+		if err != nil {
+			return err
+		}
+		tasks.Go(serve)
+	}
+	tasks.Go(func() error { return p.serveAdmin(ctx, p.adminHandler()) })
+	tasks.Go(func() error { return p.serveOperator(ctx, p.adminHandler()) })
 	tasks.Go(func() error { p.watchKeys(ctx); return nil })
 	tasks.Go(func() error {
 		inForce, err := p.awaitBeacon(ctx, file.Genesis)
@@ -74,7 +87,7 @@ func (p *process) run(ctx context.Context) error {
 	return tasks.Wait()
 }
 
-func (p *process) serveAdmin(ctx context.Context) error {
+func (p *process) serveAdmin(ctx context.Context, handler http.Handler) error {
 	address := p.Settings.Consensus.AdminListen
 	if address == "" {
 		return nil
@@ -83,11 +96,11 @@ func (p *process) serveAdmin(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("choose a free address for consensus.admin_listen: %w", err)
 	}
-	return localhttp.ServeAdmin(ctx, listener, address, p.adminHandler())
+	return localhttp.ServeAdmin(ctx, listener, address, handler)
 }
 
 // serveOperator answers commands that are given this home, on a socket where nothing else can.
-func (p *process) serveOperator(ctx context.Context) (err error) {
+func (p *process) serveOperator(ctx context.Context, handler http.Handler) (err error) {
 	var listener net.Listener
 	if path := p.Home.ConsensusSocket(); p.Sockets != nil {
 		listener, err = p.Sockets.Listen(ctx, "unix", path)
@@ -97,7 +110,7 @@ func (p *process) serveOperator(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	return localhttp.Serve(ctx, listener, p.adminHandler())
+	return localhttp.Serve(ctx, listener, handler)
 }
 
 func (p *process) adminHandler() http.Handler {

@@ -15,7 +15,7 @@ const scoresInterval = time.Minute
 
 // keepScores saves the scorecard now and then, and when ctx ends.
 func (n *node) keepScores(ctx context.Context) {
-	for running := len(n.keys) > 0; running; {
+	for running := len(n.signer.Keys()) > 0; running; {
 		running = await.Sleep(ctx, scoresInterval)
 		n.countBlocks()
 		if err := n.scores.Save(n.Home.ScorecardFile()); err != nil {

@@ -66,9 +66,12 @@ func (p *process) awaitBeacon(ctx context.Context, genesis network.Genesis) (*ne
 	return nil, nil
 }
 
-// errOtherBeacon follows only a restart of the engine, since a running one keeps its beacon genesis.
+// errOtherBeacon follows only a restart of the engine, since a running one gives up its beacon genesis only for one that replaces it.
 var errOtherBeacon = errors.New("the engine has started with a network file that lacks this beacon genesis; " +
 	"run `larchmont network install` with the current file")
+
+// errReplaced ends a node, so that another can begin on its file's new beacon genesis.
+var errReplaced = errors.New("the beacon genesis has been replaced")
 
 // followEngine takes the engine's new thresholds, pins and overrulings until ctx ends.
 func (n *node) followEngine(ctx context.Context) error {
@@ -85,7 +88,10 @@ func (n *node) followEngine(ctx context.Context) error {
 		if err := file.Check(); err != nil {
 			return err
 		}
-		if file.Beacon() == nil || file.Beacon().Hash() != n.file.Beacon().Hash() {
+		if ours := n.file.Beacon().Hash(); next.Handoff.Replaced().Beacon == ours {
+			n.file, n.firstOverruling = file, next.Overruling
+			return errReplaced
+		} else if next.Handoff.BeaconHash() != ours {
 			return errOtherBeacon
 		}
 		n.file, known = file, next

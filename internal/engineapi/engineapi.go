@@ -148,6 +148,10 @@ type Configuration struct {
 	HandoffDigest wire.Hash   `json:"handoff_digest"` // Zero on the old rules.
 	// KnownVersion is the newest version of the rules that the process knows.
 	KnownVersion ledger.Version `json:"known_rule_changes"`
+	// StallMs comes only from the engine, and is no setting: it is how long lost packets have lately held up most of its links.
+	StallMs uint64 `json:"stall_ms,omitempty"`
+	// PeerAddress, likewise, is where other engines reach this one.
+	PeerAddress string `json:"peer_address,omitempty"`
 	// Overruling is for the consensus layer's own check of terminal blocks. It came from the engine, and is not sent.
 	Overruling *handoff.Overruling `json:"-"`
 }
@@ -185,6 +189,11 @@ type Report struct {
 	Round         uint64 `json:"round"`
 	// Syncing says why the layer is not at the head. It is zero when it is.
 	Syncing readiness.Reason `json:"syncing,omitzero"`
+	// FarBehind says that it lacks many finalized blocks. New transfers will be in blocks too by the time that it has those.
+	FarBehind bool `json:"far_behind,omitempty"`
+	// ConfirmedMs is a time that over a third of the stake has signed for, or zero. In a stall it goes on, and the head's does not.
+	// It proves no expiry, since the stalled round's block is older.
+	ConfirmedMs uint64 `json:"confirmed_ms,omitempty"`
 
 	Validators int           `json:"validators"`
 	TotalStake ledger.Amount `json:"total_stake"`
@@ -199,12 +208,22 @@ type Report struct {
 	Keys       int `json:"keys"`
 	ActiveKeys int `json:"active_keys"`
 	Peers      int `json:"peers"`
+	// NotFinalizing says why those keys may not finalize yet, as after a start. It is usually empty.
+	NotFinalizing string `json:"not_finalizing,omitempty"`
 	// KeyFaults is empty while all is well with the keys.
 	KeyFaults []rest.KeyFault `json:"key_faults,omitempty"`
 	// NextProposalMs is when the node expects to ask for a payload, or zero if not soon.
 	NextProposalMs uint64 `json:"next_proposal_ms,omitempty"`
+	// Hub is the address of an engine from which proposers gather, and so a good place to send clients' transfers.
+	// Hubs are all those that are known, for this node's own proposal.
+	Hub  string   `json:"hub,omitempty"`
+	Hubs []string `json:"hubs,omitempty"`
 	// ClockOffsetMs estimates how far the clock is ahead of the peers'.
 	ClockOffsetMs int64 `json:"clock_offset_ms"`
+	// Latency says where the wait for finality goes.
+	Latency rest.Latency `json:"latency,omitzero"`
+	// Unreachable says that peers have tried to dial this process, and cannot.
+	Unreachable bool `json:"unreachable,omitempty"`
 	// Census comes only with a report every ten seconds or so. The engine keeps the last for clients, until one says Syncing.
 	Census *rest.Validators `json:"census,omitempty"`
 }

@@ -7,6 +7,8 @@ import (
 	"io"
 	"net/http"
 
+	fastjson "github.com/segmentio/encoding/json"
+
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -41,7 +43,7 @@ type (
 		Payloads []*ledger.Block `ssz-max:"64"`
 	}
 	transferList struct {
-		Transfers []ledger.Transfer `ssz-max:"16384"`
+		Transfers []ledger.Transfer `ssz-max:"65536"`
 	}
 	headerList struct {
 		Headers []ledger.Header `ssz-max:"65536"`
@@ -87,6 +89,10 @@ func readMessage(body io.Reader, announcedBytes int64) ([]byte, error) {
 func decode(data []byte, message any) error {
 	if isBinary(message) {
 		return wire.Unmarshal(data, message)
+	}
+	if _, large := message.(*configurationExchange); large {
+		// It may hold the census, 350 kB that took the standard library over 1% of a node's time.
+		return fastjson.Unmarshal(data, message)
 	}
 	return json.Unmarshal(data, message)
 }

@@ -3,7 +3,12 @@ package engineapi
 import (
 	"context"
 	"net/http"
+	"path"
 	"strconv"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
@@ -50,6 +55,19 @@ func NewHandler(engine Engine) http.Handler {
 		return &nothing{}, engine.AddEra(ctx, in.Era, in.Proof)
 	})
 	return mux
+}
+
+// Timed counts how long a handler's calls take. Finding, executing and building a block are what the next one waits for.
+func Timed(handler http.Handler, metrics prometheus.Registerer) http.Handler {
+	seconds := promauto.With(metrics).NewCounterVec(prometheus.CounterOpts{
+		Name: "larchmont_engine_call_seconds_total", Help: "Time spent answering the consensus process, by call.",
+	}, []string{"call"})
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		began := time.Now()
+		if handler.ServeHTTP(w, r); r.Pattern != "" {
+			seconds.WithLabelValues(path.Base(r.Pattern)).Add(time.Since(began).Seconds())
+		}
+	})
 }
 
 func route[In, Out any](mux *http.ServeMux, path string, call func(context.Context, *In) (*Out, error)) {

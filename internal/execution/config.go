@@ -21,6 +21,8 @@ type Config struct {
 	Home     home.Home
 	Settings home.Settings
 	Logger   *slog.Logger
+	// Scale is [tuning.Scale] in a real process. Zero means the smallest machine, so that no test depends on where it runs.
+	Scale int
 
 	Clock clock.Clock
 	// FS carries all the I/O of chain data.

@@ -43,6 +43,18 @@ func TestAnOrdinaryNodeKeepsItsDaysOfHistoryAfterSomeHoursAway(t *testing.T) {
 	})
 }
 
+// A snapshot would need all those blocks as well.
+func TestANodeReplaysManyQuickBlocksThatSpanUnderAnHour(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		file := oldNetwork()
+		source := steer(t, ordinaryConfig(t, file))
+		node := steer(t, ordinaryConfig(t, file, source))
+		grow(20, 250, source, node)
+		last, _ := grow(12_500, 250, source)
+		node.wantAt(last, false)
+	})
+}
+
 func longConfig(t *testing.T, file *network.File, boot ...*steered) Config {
 	config := ordinaryConfig(t, file, boot...)
 	config.Settings.History.Duration = 90 * 24 * time.Hour

@@ -1,7 +1,6 @@
 package execution
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -18,6 +17,14 @@ import (
 // engine will need about as long, so a backlog that went into one block would hold up the whole network.
 const fillsPerBlockTime = 2
 
+// checkMining passes once the handoff is settled. A terminal block is not enough: a new plan could resume mining.
+func (n *node) checkMining(context.Context) error {
+	if n.chain.Status().Phase == handoff.PhaseStaked {
+		return nil
+	}
+	return n.Settings.CheckMining()
+}
+
 // mining is the node as its miner sees it.
 type mining struct{ *node }
 
@@ -27,7 +34,7 @@ type mining struct{ *node }
 func (m mining) Tip() miner.Tip {
 	// A block leaves those that wait only after it has become the head, so in this order it cannot be missed.
 	changed, waiting := m.chain.Changed(), m.peers.Waiting()
-	now, rule := m.chain.Status(), m.chain.Rule()
+	now, rule, wanted := m.chain.Status(), m.chain.Rule(), m.chain.Wanted()
 	tip := miner.Tip{Header: now.Head, BlockTimeMs: m.network.Genesis.BlockTimeMs, Changed: changed}
 	for _, block := range waiting {
 		if rule.Outweighs(&block.Header, &tip.Header) {
@@ -35,15 +42,13 @@ func (m mining) Tip() miner.Tip {
 		}
 	}
 	tip.Minable = now.Phase == handoff.PhaseWork && now.Halted == "" && now.Tip == now.Head &&
-		m.Clock.NowMs() >= m.network.Genesis.TimeMs && m.chain.Wanted().Finalized == nil &&
+		m.Clock.NowMs() >= m.network.Genesis.TimeMs && wanted.Finalized == nil && !wanted.Accounts &&
 		tip.Header.TimeMs < m.chain.DueMs() && !rule.Terminal(&tip.Header)
 	return tip
 }
 
 func (m mining) request(parent wire.Hash) builder.Request {
-	// Anyone can sign for the zero address.
-	feeAccount := cmp.Or(m.Settings.FeeAccount, ledger.BurnAccount)
-	return builder.Request{Kind: ledger.KindWork, Parent: parent, TimeMs: m.Clock.NowMs(), FeeAccount: feeAccount}
+	return builder.Request{Kind: ledger.KindWork, Parent: parent, TimeMs: m.Clock.NowMs(), FeeAccount: m.Settings.FeeAccount}
 }
 
 func (m mining) Template(_ context.Context, parent wire.Hash, keep func(wire.Hash) bool) (*ledger.Block, error) {

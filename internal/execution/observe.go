@@ -3,6 +3,7 @@ package execution
 import (
 	"cmp"
 	"context"
+	"encoding/hex"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -39,6 +40,12 @@ func (n *node) describe(report *rest.Handoff) {
 	report.Refusal, report.Warning = n.refusal.Load(), n.planWarning("DIR")
 	report.NetworkFile = n.revisions.Report("DIR") // The report is public, and the home's path is not.
 	report.Currency = (*rest.Currency)(n.revisions.Installed().Currency())
+	if n.host.Unreachable() {
+		report.Unreachable = append(report.Unreachable, string(home.EnginePart))
+	}
+	if contact := n.engine.Contact(); contact != nil && contact.Report.Unreachable {
+		report.Unreachable = append(report.Unreachable, string(home.ConsensusPart))
+	}
 	census := n.peers.Census()
 	report.Peers.Total = census.Agreeing + census.Legacy + len(census.Differing)
 	report.Peers.Agreeing, report.Peers.OldRules = census.Agreeing, census.Legacy
@@ -71,6 +78,9 @@ func (n *node) narrate(ctx context.Context) {
 
 func (n *node) logProgress(now *rest.Handoff) (next time.Duration) {
 	log := n.Logger.With("height", now.Sync.Height, "peers", now.Peers.Total, "waiting_transfers", now.PoolTransfers)
+	for _, warning := range now.ReachWarnings() {
+		n.Logger.Warn(warning)
+	}
 	switch {
 	case now.Warning != "": // It explains the rest, which would each point at another cause.
 		log.Warn(cmp.Or(n.planWarning(n.Home), now.Warning))
@@ -128,6 +138,7 @@ func (s standing) Collect(out chan<- prometheus.Metric) {
 	gauge("work_per_second", "The rate at which recent mined blocks added work.", now.Work.PerSecond)
 	gauge("pool_transfers", "Transfers waiting for a block.", float64(now.PoolTransfers))
 	gauge("pool_transfers_max", "The most transfers that may wait.", float64(s.Settings.Engine.PoolTransfers))
+	gauge("unreachable_parts", "How many of the node's two processes peers cannot dial.", float64(len(now.Unreachable)))
 	gauge("engine_peers", "The engine's peers.", float64(now.Peers.Total))
 	gauge("engine_peers_old_rules", "The engine's peers on the old rules.", float64(now.Peers.OldRules))
 	gauge("engine_peers_differing", "Upgraded peers with other handoff settings.", float64(len(now.Peers.Differing)))
@@ -164,6 +175,28 @@ func (s standing) Collect(out chan<- prometheus.Metric) {
 			flag(c.Versions.Warning() != ""))
 		gauge("finality_lag_slots", "Slots since the finalized beacon block.", float64(c.Slot)-float64(c.FinalizedSlot))
 		gauge("clock_offset_seconds", "How far the clock seems to be ahead of the peers'.", float64(c.ClockOffsetMs)/1000)
+		collectLatency(out, c)
+	}
+}
+
+// collectLatency names no more validators than the report does, which is twenty.
+func collectLatency(out chan<- prometheus.Metric, c *rest.Consensus) {
+	gauge := func(name, help string, value float64, labels prometheus.Labels) {
+		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("larchmont_"+name, help, nil, labels), prometheus.GaugeValue, value)
+	}
+	for _, wait := range c.Latency.Stages {
+		for statistic, ms := range map[string]uint64{"median": wait.MedianMs, "p90": wait.P90Ms, "max": wait.MaxMs} {
+			gauge("stage_wait_seconds", "The time that the latest finalized blocks spent in each stage.",
+				seconds(ms), prometheus.Labels{"stage": wait.Stage, "statistic": statistic})
+		}
+	}
+	for lag, laggards := range c.Latency.ByLag() {
+		gauge("stake_lagging_ratio", "The share of stake whose votes are late, or absent.",
+			float64(laggards.Stake)/float64(c.TotalStake), prometheus.Labels{"lag": lag})
+		for _, key := range laggards.Keys {
+			gauge("validator_lagging", "1 for the ten late validators with the most stake, and the ten absent.",
+				1, prometheus.Labels{"lag": lag, "validator": hex.EncodeToString(key)})
+		}
 	}
 }
 

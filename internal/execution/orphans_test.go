@@ -3,18 +3,13 @@ package execution
 import (
 	"context"
 	"errors"
-	"strings"
 	"sync"
-	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
-	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/builder"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
@@ -60,8 +55,8 @@ func (w wired) wantAfterPowerLoss(fs *vfs.MemFS) {
 	config, id := w.Config, w.transfer.ID(w.chain.ChainID())
 	config.FS = fs.CrashClone(vfs.CrashCloneCfg{})
 	w.stop()
-	if again := openWired(w.t, config); !again.pool.Has(id) && !again.chain.Includes(id, w.transfer.ExpiresAtMs) {
-		w.t.Error("the transfer is in neither the chain nor the pool")
+	if _, kept := openWired(w.t, config).pool.Get(id); !kept {
+		w.t.Error("the transfer is lost")
 	}
 }
 
@@ -80,6 +75,7 @@ func (w wired) goRun(part func(context.Context) error) (stop func()) {
 func TestAnOrphanIsOnDiskBeforeItsBlockIsDropped(t *testing.T) {
 	config, fs := crashable(t)
 	w := openWired(t, config)
+	w.submit()
 	genesis := w.chain.Head()
 	w.must(w.chain.Import(w.block(genesis, w.transfer)))
 	rival := w.block(genesis)
@@ -89,46 +85,25 @@ func TestAnOrphanIsOnDiskBeforeItsBlockIsDropped(t *testing.T) {
 	w.wantAfterPowerLoss(fs)
 }
 
-func TestTheJournalForgetsAMinedTransferOnlyOnceItsBlockIsOnDisk(t *testing.T) {
+func TestAMinedTransferOutlivesAPowerCutThatLosesItsBlock(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {
 		config, fs := crashable(t)
 		w := openWired(t, config)
 		w.submit()
 		w.stop()
-		w = openWired(t, config) // The first upkeep after a restart rewrites the journal.
+		transfer := w.transfer
+		w = openWired(t, config) // The first upkeep after a restart reviews it.
+		w.transfer = transfer
 		w.must(w.chain.Import(w.block(w.chain.Head(), w.transfer)))
 		stop := w.goRun(w.pool.Run)
 		time.Sleep(1500 * time.Millisecond)
 		stop()
-		dir, err := fs.OpenDir(fs.PathJoin(config.Home.DataDir(home.EnginePart), "pool"))
-		w.must(err)
-		w.must(errors.Join(dir.Sync(), dir.Close())) // The deletion of the old journal has reached the disk.
 		w.wantAfterPowerLoss(fs)
 	})
 }
 
-func TestAJournalThatCannotBeWrittenReportsThatOrphansAreNotSaved(t *testing.T) {
-	config, fs := crashable(t)
-	var full atomic.Bool
-	config.FS = errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if full.Load() && op.Kind == errorfs.OpFileWrite && strings.Contains(op.Path, "/pool/") {
-			return syscall.ENOSPC
-		}
-		return nil
-	}))
-	w := openWired(t, config)
-	block := w.block(w.chain.Head(), w.transfer)
-	orphans := []blocktree.Contents{{Block: block, IDs: block.Body.IDs(w.chain.ChainID())}}
-	w.must(w.pool.SaveOrphans(orphans))
-	full.Store(true)
-	if err := w.pool.SaveOrphans(orphans); !errors.Is(err, syscall.ENOSPC) {
-		t.Errorf("on a full disk: %v", err)
-	}
-	_ = w.close() // It reports the same.
-	w.closers = nil
-}
-
-// The transfer comes in a block, after the two nodes have met. So neither the pool nor a welcome passes it on.
+// The transfer comes in a block before its client sends it, so it is never pushed. The legacy node does not know the
+// new file's signer, so it has only its peer's word.
 func TestALegacyNodeOffersWhatItsBlocksHoldOnceAPeerHasHandedOff(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {
 		file := earlierNetwork()
@@ -136,7 +111,8 @@ func TestALegacyNodeOffersWhatItsBlocksHoldOnceAPeerHasHandedOff(t *testing.T) {
 		defer legacy.goRun(legacy.run)()
 		upgradedFile := *file
 		upgradedFile.Handoff = &network.Handoff{Threshold: 150}
-		config := testConfig(t, networktest.Sign(&upgradedFile))
+		upgradedFile.Sequence, upgradedFile.Signers = file.Sequence+1, networktest.Signers(1, 1)
+		config := testConfig(t, networktest.SignedBy(&upgradedFile, 1))
 		config.Settings.Engine.P2P.Boot = []string{legacy.host.Address()}
 		upgraded := openWired(t, config)
 		defer upgraded.goRun(upgraded.run)()
@@ -146,6 +122,7 @@ func TestALegacyNodeOffersWhatItsBlocksHoldOnceAPeerHasHandedOff(t *testing.T) {
 		time.Sleep(20 * time.Second)
 
 		legacy.must(legacy.chain.Import(legacy.block(terminal.Header, legacy.transfer)))
+		legacy.submit()
 		if time.Sleep(30 * time.Second); upgraded.pool.Len() != 0 {
 			t.Fatal("the transfer came before the handoff")
 		}

@@ -1,6 +1,7 @@
 package execution
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,7 +22,6 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/execution/catchup"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
-	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
 	"github.com/larchmont-pay/larchmont/internal/execution/dashboard"
 	"github.com/larchmont-pay/larchmont/internal/execution/engine"
@@ -31,6 +31,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/mempool"
 	"github.com/larchmont-pay/larchmont/internal/execution/miner"
 	"github.com/larchmont-pay/larchmont/internal/execution/peers"
+	"github.com/larchmont-pay/larchmont/internal/execution/state"
 	"github.com/larchmont-pay/larchmont/internal/execution/txgossip"
 	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
@@ -38,12 +39,16 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/localhttp"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/internal/platform/sockets"
+	"github.com/larchmont-pay/larchmont/internal/platform/tuning"
 	"github.com/larchmont-pay/larchmont/internal/revisions"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
+
+// writeBufferScaleMax bounds the log that a start must replay.
+const writeBufferScaleMax = 4
 
 // node is the parts of one engine.
 type node struct {
@@ -75,7 +80,7 @@ type node struct {
 func Run(ctx context.Context, config Config) (err error) {
 	n := newNode(config)
 	defer func() { err = errors.Join(err, n.close()) }()
-	for _, step := range []func(context.Context) error{n.enterHome, n.listen, n.openChain, n.assemble, n.run} {
+	for _, step := range []func(context.Context) error{n.enterHome, n.listen, n.openChain, n.checkMining, n.assemble, n.run} {
 		if err := step(ctx); err != nil {
 			if ctx.Err() != nil && errors.Is(err, ctx.Err()) {
 				return nil
@@ -101,6 +106,14 @@ func newNode(config Config) *node {
 	if config.FS == nil {
 		config.FS = vfs.Default
 	}
+	config.Scale = max(config.Scale, 1)
+	defaults := home.DefaultSettings()
+	if size := &config.Settings.Engine.PoolTransfers; *size == defaults.Engine.PoolTransfers {
+		*size *= config.Scale
+	}
+	if size := &config.Settings.API.MemoryMB; *size == defaults.API.MemoryMB {
+		*size *= config.Scale
+	}
 	return &node{Config: config, metrics: prometheus.NewRegistry()}
 }
 
@@ -124,14 +137,15 @@ func (n *node) enterHome(context.Context) error {
 	return n.openNetwork()
 }
 
-// listen takes every port before the store is opened, which can take a while.
+// listen finds a port that is in use before the store is opened, which can take a while.
 func (n *node) listen(ctx context.Context) (err error) {
 	if n.Settings.Engine.PoolTransfers < 1 {
 		return errors.New("engine.pool_transfers must be at least 1")
 	}
-	if n.public, err = n.listenOn(ctx, "api.listen", n.Settings.API.Listen); err != nil {
+	if err := n.openPort(ctx); err != nil {
 		return err
 	}
+	_ = n.public.Close() // Until the engine can answer, clients are refused, and so go to another node.
 	if n.local, err = n.listenLocally(ctx, n.Home.EngineSocket()); err != nil {
 		return err
 	}
@@ -150,13 +164,21 @@ func (n *node) listen(ctx context.Context) (err error) {
 		return err
 	}
 	hostConfig.Logger, hostConfig.Metrics, hostConfig.CountAs = n.Logger, n.metrics, n.CountAs
-	hostConfig.Sockets = n.Sockets
+	hostConfig.Sockets, hostConfig.Scale = n.Sockets, n.Scale
 	hostConfig.BulkBytesPerSecond = n.Settings.Engine.ServeMbitS * 1e6 / 8
 	if n.host, err = p2p.New(hostConfig); err != nil {
 		return err
 	}
 	n.onClose(n.host.Close)
 	return nil
+}
+
+// openPort lets clients in, unless the engine has been told to stop.
+func (n *node) openPort(ctx context.Context) (err error) {
+	if err = ctx.Err(); err == nil {
+		n.public, err = n.listenOn(ctx, "api.listen", n.Settings.API.Listen)
+	}
+	return err
 }
 
 func (n *node) listenLocally(ctx context.Context, path string) (net.Listener, error) {
@@ -183,6 +205,7 @@ func (n *node) listenOn(ctx context.Context, setting, address string) (net.Liste
 func (n *node) openChain(ctx context.Context) error {
 	store := chain.StoreConfig(n.Home.DataDir(home.EnginePart))
 	store.FS, store.Logger, store.CacheBytes = n.FS, n.Logger, int64(n.Settings.Engine.CacheMB)<<20
+	store.MemtableBytes = tuning.Stagger(store.MemtableBytes * int64(min(n.Scale, writeBufferScaleMax)))
 	db, err := disk.Open(store)
 	if err != nil {
 		return err
@@ -195,13 +218,15 @@ func (n *node) openChain(ctx context.Context) error {
 	n.closers = append(n.closers, watermark.Close)
 	n.chain, err = chain.Open(ctx, chain.Config{
 		DB: db, Network: n.network, Clock: n.Clock, Logger: n.Logger, Retention: n.Settings.History.Duration,
-		Verified:     func(id wire.Hash, signature *ledger.Signature) bool { return n.pool.Verified(id, signature) },
-		OnHeadChange: func(move chain.HeadChange) { n.pool.HeadMoved(move.Dropped, move.Added) },
-		BeforeDrop:   func(blocks []blocktree.Contents) error { return n.pool.SaveOrphans(blocks) },
+		Verified:     func(ids []wire.Hash, transfers []ledger.Transfer) []bool { return n.pool.VerifiedAll(ids, transfers) },
+		MayFund:      func(account ledger.Address) bool { return n.pool.MayFund(account) },
+		OnHeadChange: n.headMoved,
+		Scale:        n.Scale,
 		OrphansMax:   n.Settings.Engine.PoolTransfers,
 
+		StateLogBytes:  int(tuning.Stagger(state.DefaultLogBytes * int64(n.Scale))),
 		PeeringRenewed: true, Watermark: watermark, RetentionBytes: uint64(n.Settings.HistoryGB) * 1e9,
-		Guarded: true, GiveUpHistoryBelow: n.Settings.Engine.GiveUpHistoryBelow,
+		GenesisFile: n.openGenesisFile(), Guarded: true, GiveUpHistoryBelow: n.Settings.Engine.GiveUpHistoryBelow,
 	})
 	if errors.Is(err, handoff.ErrWrongGenesis) {
 		return fmt.Errorf("%w%s", err, n.wayBack())
@@ -212,12 +237,24 @@ func (n *node) openChain(ctx context.Context) error {
 	return n.revisions.SetInstalled(n.started) // Only now has the chain accepted it.
 }
 
+func (n *node) headMoved(move chain.HeadChange) {
+	n.pool.HeadMoved(move.Dropped, move.Added)
+	n.chain.State().Squeeze(n.pool.Len() > n.Settings.Engine.PoolTransfers/3 || n.api != nil && n.api.Crowded())
+}
+
 func (n *node) assemble(context.Context) (err error) {
 	n.pool, err = mempool.Open(mempool.Config{
 		ChainID: n.chain.ChainID(), MinFee: n.network.Genesis.MinFee, TransfersMax: n.Settings.Engine.PoolTransfers,
-		Clock: n.Clock, FS: n.FS, Dir: n.FS.PathJoin(n.Home.DataDir(home.EnginePart), "pool"),
-		Version: n.chain.Status().Head.Version, SyncChain: n.db.Sync,
-		Resent: func(id wire.Hash, t *ledger.Transfer) { n.txGossip.Resent(id, t) },
+		Scale: n.Scale, Clock: n.Clock, FS: n.FS, Dir: n.Home.MempoolDir(), Logger: n.Logger, Version: n.chain.Status().Head.Version,
+		OldDir:      n.FS.PathJoin(n.Home.DataDir(home.EnginePart), "pool"),
+		OldMined:    n.chain.Unfinalized(),
+		RestoredDir: backup.RestoredMempoolDir(n.Home),
+		ConfirmedMs: func() uint64 {
+			if contact := n.engine.Contact(); contact != nil {
+				return contact.Report.ConfirmedMs
+			}
+			return 0
+		},
 		Unfinalized: func() uint64 {
 			if now := n.chain.Status(); now.Finalized != nil {
 				return now.Head.Height - min(now.Finalized.Height, now.Head.Height)
@@ -236,26 +273,32 @@ func (n *node) assemble(context.Context) (err error) {
 		n.txGossip.Flush()
 		return n.pool.Candidates(timeMs)
 	}, freshPool{n})
+	n.engine.Scale, n.engine.Hurry = n.Scale, tuning.Hurry
 	n.txGossip = txgossip.New(txgossip.Config{
-		Host: n.host, Pool: n.pool, Legacy: func() bool { return n.chain.Settings() == nil }, Clock: n.Clock, Metrics: n.metrics,
-		NextProposalMs: n.engine.NextProposalMs, Mined: n.chain.Unfinalized, MinedAt: n.chain.UnfinalizedAt, ChainID: n.chain.ChainID(),
-		HandedOff: func() []p2p.PeerID { return n.peers.HandedOff() },
-		Behind:    func() bool { return !n.chain.Status().ServesFinal || n.syncer.Fetching() },
+		Host: n.host, Pool: n.pool, Scale: n.Scale, Clock: n.Clock, Metrics: n.metrics,
+		NextProposalMs: n.engine.NextProposalMs, Shadowed: n.shadowed, Mined: n.chain.RecentTransfer,
+		Behind:    n.behind,
+		FarBehind: func() bool { return n.engine.FarBehind() || n.syncer.FarBehind() },
+		Hubs:      n.engine.Hubs,
+		Slow:      n.engine.Slow,
 	})
+	n.engine.StallMs = n.txGossip.StallMs
+	n.engine.PeerAddress = n.host.Address()
 	exchange := compactblock.New(compactblock.Config{Host: n.host, ChainID: n.chain.ChainID(), Find: n.engine.FindTransfers, Clock: n.Clock, Metrics: n.metrics})
 	if n.peers, err = peers.New(peers.Config{Host: n.host, Chain: n.chain, Short: exchange, Logger: n.Logger}); err != nil {
 		return err
 	}
 	n.fileGossip = filegossip.New(n.host, n.revisions, n.Logger)
 	n.syncer = catchup.New(catchup.Config{
-		Host: n.host, Chain: n.chain, Peers: n.peers, Logger: n.Logger,
+		Host: n.host, Chain: n.chain, Peers: n.peers, Logger: n.Logger, PastMissedPlan: n.pastMissedPlan,
 		TrustedBlock: n.Settings.Engine.TrustedBlock, SnapshotBeyondBlocks: n.Settings.Engine.SnapshotBeyond,
+		SpareBytesPerSecond: cmp.Or(n.Settings.Engine.ServeMbitSMax, home.ServeMbitSMaxDefault) * 1e6 / 8,
 	})
 	n.history = history.New(history.Config{Host: n.host, Chain: n.chain, Peers: n.peers.All, Logger: n.Logger})
 	n.api = httpapi.New(httpapi.Config{
 		Dashboard: dashboard.Handler(), BorrowAncestry: n.history.BorrowAncestry, Revision: n.revisions.Installed,
-		Chain: n.chain.Reader, Pool: n.pool, Contact: n.engine.Contact, Describe: n.describe,
-		Limits: n.Settings.API, Clock: n.Clock, Logger: n.Logger, Metrics: n.metrics,
+		Chain: n.chain.Reader, Pool: n.pool, Contact: n.engine.Contact, Describe: n.describe, WhyStranded: n.whyStranded,
+		Limits: n.Settings.API, Scale: n.Scale, Clock: n.Clock, Logger: n.Logger, Metrics: n.metrics,
 	})
 	n.registerMetrics()
 	return nil
@@ -264,12 +307,15 @@ func (n *node) assemble(context.Context) (err error) {
 // freshPool is the pool as one who fills a block sees it: with what the gossip has yet to hand over.
 type freshPool struct{ *node }
 
-func (p freshPool) All() iter.Seq2[wire.Hash, *ledger.Transfer] {
+func (p freshPool) Matching(matches func(*wire.Hash, *ledger.Signature) bool) iter.Seq2[wire.Hash, *ledger.Transfer] {
 	p.txGossip.Flush()
-	return p.pool.All()
+	return p.pool.Matching(matches)
 }
 
 func (n *node) run(ctx context.Context) error {
+	if err := n.openPort(ctx); err != nil {
+		return err
+	}
 	head := n.chain.Head()
 	n.Logger.Info("engine started", "url", "http://"+n.public.Addr().String(), "chain", n.chain.ChainID().Short(),
 		"head", head.Ref(), "waiting_transfers", n.pool.Len(), "peer_address", n.host.Address())
@@ -292,7 +338,7 @@ func (n *node) run(ctx context.Context) error {
 	}
 	parts.Go(func() error { return n.api.Serve(ctx, n.public, n.operator) })
 	parts.Go(func() error {
-		return localhttp.Serve(ctx, n.local, backup.Handler(n.db, n.api.Prefer(engineapi.NewHandler(served))))
+		return localhttp.Serve(ctx, n.local, backup.Handler(n.db, backup.MempoolHandler(n.pool.Store(), n.api.Prefer(engineapi.Timed(engineapi.NewHandler(served), n.metrics)))))
 	})
 	if n.admin != nil {
 		parts.Go(func() error {

@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"encoding/json"
 	"errors"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -16,6 +17,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
@@ -39,7 +42,7 @@ func testNetwork() *network.File {
 func testConfig(t *testing.T, file *network.File) Config {
 	config := Config{Home: home.Home(t.TempDir()), Settings: home.DefaultSettings(), Logger: slog.New(slog.DiscardHandler)}
 	config.Sockets = p2ptest.Sockets()
-	config.Settings.API.Listen = "127.0.0.1:0"
+	config.Settings.API.Listen, config.Settings.FeeAccount = "127.0.0.1:0", ledger.Address{0xFE}
 	config.Settings.Engine.P2P = home.P2P{Listen: "/ip4/127.0.0.1/tcp/0", Peers: 4, TestNetwork: true}
 	if err := home.WriteNetwork(config.Home.NetworkFile(), file); err != nil {
 		t.Fatal(err)
@@ -141,6 +144,33 @@ func TestAMistakeInTheSetupIsNamedWithItsRemedy(t *testing.T) {
 			t.Errorf("%s: chain data was written", want)
 		}
 	}
+}
+
+func TestAMinerWithNoFeeAccountIsRefusedOnlyUntilTheHandoffIsSettled(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		config := ordinaryConfig(t, oldNetwork())
+		unpaid := config
+		unpaid.Settings.Engine.HashesPerSecond, unpaid.Settings.FeeAccount = 1000, ledger.Address{}
+		if err := unpaid.Settings.Check(); err != nil {
+			t.Fatalf("it is refused before its store is read: %v", err)
+		}
+		for _, phase := range []handoff.Phase{handoff.PhaseWork, handoff.PhaseHandoff} {
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+			err := Run(ctx, unpaid)
+			if cancel(); err == nil || !strings.Contains(err.Error(), "fee_account") {
+				t.Fatalf("in phase %s: %v", phase, err)
+			}
+			e := steer(t, config)
+			if got := e.chain.Status().Phase; got != phase {
+				t.Fatalf("the phase is %s, want %s", got, phase)
+			}
+			grow(1, 1000, e)
+			e.stop()
+		}
+		if now := start(t, unpaid).report(); now.Phase != rest.PhaseStaked || now.Mining {
+			t.Errorf("phase %s, mining %t", now.Phase, now.Mining)
+		}
+	})
 }
 
 func TestAStoreRefusesAnotherChainsFile(t *testing.T) {
@@ -285,4 +315,41 @@ func TestAnEngineThatCannotStartOnAWrongBeaconGenesisNamesTheWayBack(t *testing.
 	if !errors.Is(err, handoff.ErrWrongGenesis) || !strings.Contains(err.Error(), "larchmont network install "+file.Revision().Name()) {
 		t.Errorf("got %v, want a wrong genesis and the way back", err)
 	}
+}
+
+// slowDisk tells when the store is being opened, and holds that up.
+type slowDisk struct {
+	vfs.FS
+	opening func()
+}
+
+func (d slowDisk) Lock(name string) (io.Closer, error) {
+	d.opening()
+	return d.FS.Lock(name)
+}
+
+// A call that waited at the port would be reset if the engine were stopped before it served.
+func TestAnEngineRefusesConnectionsUntilItCanAnswerThem(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		config := testConfig(t, testNetwork())
+		network := sockets.OrSystem(config.Sockets)
+		free, err := network.Listen(t.Context(), "tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		config.Settings.API.Listen = free.Addr().String()
+		_ = free.Close()
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		config.FS = slowDisk{vfs.Default, sync.OnceFunc(func() {
+			if waiting, err := network.DialContext(ctx, "tcp", config.Settings.API.Listen); err == nil {
+				t.Error("a caller was let in while the store was being opened")
+				_ = waiting.Close()
+			}
+			stop()
+		})}
+		if err := Run(ctx, config); err != nil {
+			t.Error(err)
+		}
+	})
 }

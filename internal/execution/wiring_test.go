@@ -40,7 +40,8 @@ func openWired(t *testing.T, config Config) wired {
 func (w wired) submit() {
 	checked, errs := w.pool.CheckAll([]*ledger.Transfer{&w.transfer})
 	w.must(errs[0])
-	w.must(w.pool.SubmitAll(checked)[0])
+	w.must(w.pool.SubmitAll(0, checked)[0])
+	w.must(w.pool.Sync(checked[0].ID()))
 }
 
 func (w wired) must(err error) {
@@ -69,15 +70,15 @@ func TestAPooledTransferDoesNotVouchForACopyWithAForgedSignature(t *testing.T) {
 
 func TestATransferOfABlockThatLosesAReorgReturnsToThePool(t *testing.T) {
 	w := newWired(t)
-	genesis, id := w.chain.Head(), w.transfer.ID(w.chain.ChainID())
+	genesis := w.chain.Head()
 	w.must(w.chain.Import(w.block(genesis, w.transfer)))
-	if _, waits := w.pool.Get(id); waits {
+	if w.pool.Len() != 0 {
 		t.Fatal("the transfer is mined, and still waits")
 	}
 	rival := w.block(genesis)
 	w.must(w.chain.Import(rival))
 	w.must(w.chain.Import(w.block(rival.Header)))
-	if _, waits := w.pool.Get(id); !waits {
+	if w.pool.Len() != 1 {
 		t.Fatal("the transfer is in neither the chain nor the pool")
 	}
 }

@@ -34,7 +34,7 @@ func (r DepositRule) Admit(
 }
 
 // Derive returns the first validators and the refunds that follow from all deposits up to the
-// deposit block, which begin with those listed in the file's genesis.
+// deposit block, which begin with those listed in the file's genesis. Those of a genesis that the file replaces are refunded.
 //
 // If the seats are too few, the listed deposits have theirs, and then the largest, so that coming first gains nothing.
 func Derive(
@@ -65,10 +65,15 @@ func seat(file *network.File, rule DepositRule, deposits []ledger.StakeRequest) 
 	keys, used := map[int]bls.PublicKey{}, map[bls.PublicKey]bool{}
 	var listed int
 	var mined []int
+	deserted := file.Handoff.Replaced().Deposited
 	for n, deposit := range deposits {
 		// The listed deposits are hashed into the chain id, so their proofs sign the zero id instead.
 		if n == len(file.Genesis.Deposits) {
 			rule.ChainID = file.ChainID()
+		}
+		if deserted > 0 {
+			deserted -= min(deserted, deposit.Amount)
+			continue
 		}
 		key, admitted := rule.Admit(deposit, listed, func(k bls.PublicKey) bool { return used[k] })
 		if !admitted {

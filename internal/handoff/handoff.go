@@ -141,15 +141,10 @@ func (r Rule) String() string {
 
 // CheckChange reports whether a node may go from one handoff section to another, whatever its chain holds.
 func CheckChange(from, to *network.Handoff) error {
-	switch {
-	case from.Digest() == to.Digest():
-		return nil
-	case to == nil:
+	if from != nil && to == nil {
 		return errors.New("the new network file has no handoff section; a running node does not go back to the old rules")
-	case from != nil && from.Beacon != nil && (to.Beacon == nil || to.Beacon.Hash() != from.Beacon.Hash()):
-		return errors.New("the new network file changes the beacon genesis, which validators have already signed on")
 	}
-	return nil
+	return to.CheckSucceeds(from)
 }
 
 // Certified says where mining ended, for a payload that a quorum has notarized or finalized. The zero value is none.

@@ -1,7 +1,7 @@
 // Package knownissue marks a test as expected to fail, because it shows a bug that is still open.
 //
 // Such a test is never skipped. It plays the bug and passes only while the bug shows, so whoever mends the bug,
-// even by accident, is told to make it an ordinary test and to take the entry out of the README.
+// even by accident, is told to make it an ordinary test and to take the entry out of docs/known-issues.md.
 package knownissue
 
 import "testing"
@@ -11,7 +11,7 @@ import "testing"
 func Shows(t testing.TB, symptom error) {
 	t.Helper()
 	if symptom == nil {
-		t.Fatalf("this known issue no longer shows: if it is mended, make %s an ordinary test, and remove its entry from the README's known issues", t.Name())
+		t.Fatalf("this known issue no longer shows: if it is mended, make %s an ordinary test, and remove its entry from the known issues", t.Name())
 	}
 	t.Logf("expected to fail, and did: %v", symptom)
 }

@@ -10,28 +10,43 @@ import (
 	"testing"
 )
 
-func TestTheREADMENamesExactlyTheTestsOfKnownIssues(t *testing.T) {
-	readme, err := os.ReadFile(filepath.Join(root, "README.md"))
+func TestThePageOfKnownIssuesNamesExactlyTheirTests(t *testing.T) {
+	page, err := os.ReadFile(filepath.Join(root, "docs", "known-issues.md"))
 	if err != nil {
 		t.Fatal(err)
 	}
-	listed := regexp.MustCompile(`TestKnownIssue\w+`).FindAllString(string(readme), -1)
-	written := testsOfKnownIssues(t)
+	listed := regexp.MustCompile(`TestKnownIssue\w+`).FindAllString(string(page), -1)
+	written := testsNamed(t, "TestKnownIssue")
 	for _, name := range written {
 		if !slices.Contains(listed, name) {
-			t.Errorf("%s has no entry in the README's known issues", name)
+			t.Errorf("%s has no entry in docs/known-issues.md", name)
 		}
 	}
 	for _, name := range listed {
 		if !slices.Contains(written, name) {
-			t.Errorf("the README names %s, and there is no such test", name)
+			t.Errorf("docs/known-issues.md names %s, and there is no such test", name)
 		}
 	}
 }
 
-func testsOfKnownIssues(t *testing.T) (names []string) {
+func TestTheLimitsNameOnlyTestsThatExist(t *testing.T) {
+	written := testsNamed(t, "Test")
+	for _, file := range []string{"security.md", "limits.md"} {
+		page, err := os.ReadFile(filepath.Join(root, "docs", file))
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, name := range regexp.MustCompile(`\bTest[A-Z]\w+`).FindAllString(string(page), -1) {
+			if !slices.Contains(written, name) {
+				t.Errorf("docs/%s names %s, and there is no such test", file, name)
+			}
+		}
+	}
+}
+
+func testsNamed(t *testing.T, prefix string) (names []string) {
 	t.Helper()
-	declared := regexp.MustCompile(`(?m)^func (TestKnownIssue\w+)`)
+	declared := regexp.MustCompile(`(?m)^func (` + prefix + `\w+)`)
 	for _, folder := range []string{"client", "cmd", "internal", "protocol", "test"} {
 		err := filepath.WalkDir(filepath.Join(root, folder), func(path string, _ fs.DirEntry, err error) error {
 			if err != nil || !strings.HasSuffix(path, "_test.go") {

@@ -12,7 +12,7 @@ import (
 
 // A struct tag cannot name a constant, and nor can another language, so these files repeat the figure.
 func TestEveryListOfABlocksTransfersHasTheLedgersLimit(t *testing.T) {
-	limit := strconv.Itoa(ledger.TransfersMax)
+	limit := strconv.Itoa(ledger.TransfersMaxEver)
 	tag := `ssz-max:"` + limit + `"`
 	for file, repeated := range map[string]string{
 		"protocol/ledger/block.go":           tag,
@@ -27,7 +27,7 @@ func TestEveryListOfABlocksTransfersHasTheLedgersLimit(t *testing.T) {
 			t.Fatal(err)
 		}
 		if !strings.Contains(strings.ReplaceAll(string(source), "_", ""), repeated) {
-			t.Errorf("%s lacks %s, and so differs from ledger.TransfersMax", file, repeated)
+			t.Errorf("%s lacks %s, and so differs from ledger.TransfersMaxEver", file, repeated)
 		}
 	}
 }

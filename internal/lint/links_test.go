@@ -1,16 +1,19 @@
 package lint
 
 import (
+	"cmp"
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
+	"strings"
 	"testing"
 )
 
-// The documents send a newcomer to files by name, and nothing else notices when one is renamed.
-func TestTheDocumentsLinkToFilesThatExist(t *testing.T) {
-	link := regexp.MustCompile(`\]\(([^:#)\s]+)[#)]`) // Neither a URL nor a place on the same page.
-	for _, pattern := range []string{"*.md", "docs/*.md", "journal/*.md", "experiments/*.md"} {
+// The documents send a newcomer to files and headings by name, and nothing else notices when one is renamed.
+func TestTheDocumentsLinkToFilesAndHeadingsThatExist(t *testing.T) {
+	link := regexp.MustCompile(`\]\(([^:#)\s]*)(?:#([^)\s]*))?\)`) // Not a URL.
+	for _, pattern := range []string{"*.md", "docs/*.md", "deploy/*.md", "journal/*.md", "experiments/*.md"} {
 		pages, _ := filepath.Glob(filepath.Join(root, pattern))
 		if len(pages) == 0 {
 			t.Errorf("no page matches %s", pattern)
@@ -21,12 +24,29 @@ func TestTheDocumentsLinkToFilesThatExist(t *testing.T) {
 				t.Fatal(err)
 			}
 			for _, match := range link.FindAllStringSubmatch(string(text), -1) {
-				if _, err := os.Stat(filepath.Join(filepath.Dir(page), match[1])); err != nil {
+				target, anchor := filepath.Join(filepath.Dir(page), cmp.Or(match[1], filepath.Base(page))), match[2]
+				if _, err := os.Stat(target); err != nil {
 					t.Errorf("%s links to %s, which is not there", page, match[1])
+				} else if anchor != "" && filepath.Ext(target) == ".md" && !slices.Contains(anchorsOf(t, target), anchor) {
+					t.Errorf("%s links to %s#%s, and there is no such heading", page, match[1], anchor)
 				}
 			}
 		}
 	}
+}
+
+// anchorsOf names a page's headings as GitHub does.
+func anchorsOf(t *testing.T, page string) (anchors []string) {
+	t.Helper()
+	text, err := os.ReadFile(page)
+	if err != nil {
+		t.Fatal(err)
+	}
+	punctuation := regexp.MustCompile(`[^\w\- ]`)
+	for _, heading := range regexp.MustCompile(`(?m)^#+ (.*)$`).FindAllStringSubmatch(string(text), -1) {
+		anchors = append(anchors, strings.ReplaceAll(punctuation.ReplaceAllString(strings.ToLower(heading[1]), ""), " ", "-"))
+	}
+	return anchors
 }
 
 // A newcomer is sent to "`name`, in [file]", and must find it there.

@@ -41,7 +41,7 @@ var rules = []struct {
 	{
 		"the checker must not inherit the node's mistakes",
 		[]string{"internal/lab/check", "internal/lab/record"},
-		[]string{"protocol", "client", "internal/consensus", "internal/execution", "internal/handoff"},
+		[]string{"protocol", "client", "internal/consensus", "internal/execution", "internal/handoff", "github.com/oasisprotocol/curve25519-voi"},
 	},
 	{
 		"a pure core has no clock, socket, disk, randomness or goroutine",

@@ -89,8 +89,12 @@ func (r *Readiness) checkEngine(node rest.Handoff) {
 		"install the current network file; on the old rules this node will follow a shadow chain")
 	r.check("engine synced", !node.Sync.Syncing, withReason(fmt.Sprintf("at height %d", node.Sync.Height), node.Sync.Reason),
 		"do as the reason says, or mend the other checks that fail; if there are none, wait")
+	peersRemedy := "open the peer-to-peer port, and name upgraded nodes in engine.p2p.boot"
+	if p := node.Peers; p.Total >= peersMin || p.Total > 0 && p.OldRules == p.Total {
+		peersRemedy = "too few of its peers have upgraded: wait for them, or name upgraded nodes in engine.p2p.boot"
+	}
 	r.check("engine peers", node.Peers.Total-node.Peers.OldRules >= peersMin, fmt.Sprintf("%d, of which %d on the old rules", node.Peers.Total, node.Peers.OldRules),
-		"open the peer-to-peer port, and name upgraded nodes in engine.p2p.boot")
+		peersRemedy)
 	r.check("peers agree", node.Peers.ChosenDiffering <= node.Peers.ChosenAgreeing,
 		fmt.Sprintf("of the peers that it chose, %d have these handoff settings (%s), and %d have others",
 			node.Peers.ChosenAgreeing, node.Digest.Short(), node.Peers.ChosenDiffering),
@@ -108,11 +112,11 @@ func (r *Readiness) checkEngine(node rest.Handoff) {
 
 func (r *Readiness) checkConsensus(node rest.Handoff, c rest.Consensus, beacon *network.Beacon) {
 	r.check("layers agree", c.Mismatch == "", cmp.Or(c.Mismatch, "on the chain and the handoff"), "give both processes the same --home")
-	feeAccount := "none"
+	feeAccount := "each validator's owner"
 	if node.FeeAccount != nil {
 		feeAccount = node.FeeAccount.String()
 	}
-	r.check("fee account", c.Keys == 0 || node.FeeAccount != nil, feeAccount, "set fee_account in node.toml and restart, or the fees of your blocks are lost")
+	r.check("fee account", true, feeAccount, "")
 	for _, fault := range c.KeyFaults {
 		r.check("key "+fault.Fault, false, DescribeFault(fault), fault.Remedy)
 	}

@@ -88,7 +88,7 @@ func Install(ctx context.Context, dir home.Home, file *network.File) (taken bool
 // patienceFor allows for the engine's check of a beacon genesis that it has not had before.
 func patienceFor(ctx context.Context, dir home.Home, installed *network.Revision, file *network.File) time.Duration {
 	beacon := file.Beacon()
-	if beacon == nil || installed != nil && installed.Handoff() != nil && installed.Handoff().Beacon != nil {
+	if beacon == nil || installed != nil && installed.Handoff().BeaconHash() == beacon.Hash() {
 		return nodePatience
 	}
 	// One refund stands for all its payer's deposits.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"slices"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/keystore"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
+	"github.com/larchmont-pay/larchmont/protocol/textfile"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
@@ -24,6 +26,8 @@ type Move struct {
 	// File holds the keys between the two homes, under Password.
 	File, Password string
 	Cost           keystore.Cost
+	// Progress is that of [keystore.Reader], for the import of a folder.
+	Progress func(done, total int)
 }
 
 // parcel is the content of a [Move.File].
@@ -32,6 +36,15 @@ type parcel struct {
 	Keystores []keystore.Sealed `json:"keystores"`
 	// Records has one for each keystore, or none if there is no beacon chain yet or the export broke off. A key that had none has nil.
 	Records []*signing.Record `json:"signing_records"`
+	// FeeAccounts has those of the keys that have their own.
+	FeeAccounts home.FeeAccounts `json:"fee_accounts,omitempty"`
+}
+
+// feeAccountsOf leaves out other keys, so that one customer's file cannot redirect another's fees.
+func (p parcel) feeAccountsOf(keys []bls.PublicKey) home.FeeAccounts {
+	accounts := maps.Clone(p.FeeAccounts)
+	maps.DeleteFunc(accounts, func(key bls.PublicKey, _ home.FeeAccount) bool { return !slices.Contains(keys, key) })
+	return accounts
 }
 
 // Export takes keys out of the home, or all if none is chosen. It returns once the node signs with them no more.
@@ -45,6 +58,10 @@ func (m Move) Export(ctx context.Context, chosen []bls.PublicKey) (keys []bls.Pu
 		return nil, err
 	}
 	p := parcel{ChainID: file.ChainID()}
+	if p.FeeAccounts, err = m.Home.ReadFeeAccounts(); err != nil {
+		return nil, err
+	}
+	p.FeeAccounts = p.feeAccountsOf(keys)
 	if p.Keystores, err = keystore.Seal(secrets, m.Password, m.Cost); err != nil {
 		return nil, err
 	}
@@ -75,6 +92,13 @@ func (m Move) Export(ctx context.Context, chosen []bls.PublicKey) (keys []bls.Pu
 			"stop it before you import them: %w", m.File, err)
 	}
 	_ = signing.End(m.Home, keys) // A failure matters only if a key is copied back by hand.
+	if len(p.FeeAccounts) > 0 {   // A failure matters only if a key comes back with none.
+		_ = m.Home.ChangeFeeAccounts(func(accounts home.FeeAccounts) {
+			for key := range p.FeeAccounts {
+				delete(accounts, key)
+			}
+		})
+	}
 	return keys, nil
 }
 
@@ -140,28 +164,18 @@ func (m Move) Import() (keys []bls.PublicKey, err error) {
 	if err != nil {
 		return nil, err
 	}
-	encoded, err := os.ReadFile(m.File)
+	secrets, p, err := m.read(file.ChainID())
 	if err != nil {
 		return nil, err
-	}
-	var p parcel
-	err = json.Unmarshal(encoded, &p)
-	if err != nil || len(p.Keystores) == 0 || len(p.Records) != 0 && len(p.Records) != len(p.Keystores) {
-		return nil, fmt.Errorf("%s was not made by `larchmont validator export`, or is damaged", m.File)
-	}
-	if p.ChainID != file.ChainID() {
-		return nil, fmt.Errorf("those keys are from chain %s, and this node follows %s",
-			p.ChainID.Short(), file.ChainID().Short())
-	}
-	secrets, err := keystore.Open(p.Keystores, m.Password)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", m.File, err)
 	}
 	password, err := PasswordForNewKeys(m.Home)
 	for i, secret := range secrets {
 		if keys = append(keys, secret.PublicKey()); err == nil && len(p.Records) > 0 && p.Records[i] != nil {
 			err = p.Records[i].Save(m.Home, keys[i])
 		}
+	}
+	if err == nil && len(p.FeeAccounts) > 0 {
+		err = m.Home.ChangeFeeAccounts(func(accounts home.FeeAccounts) { maps.Copy(accounts, p.feeAccountsOf(keys)) })
 	}
 	if err == nil { // A key that was taken out by hand has left its mark.
 		err = signing.End(m.Home, slices.DeleteFunc(slices.Clone(keys), func(key bls.PublicKey) bool {
@@ -176,6 +190,39 @@ func (m Move) Import() (keys []bls.PublicKey, err error) {
 		return nil, err
 	}
 	return keys, m.checkOpen(keys, password)
+}
+
+// read takes an export, a plain EIP-2335 keystore, or a folder of those. Only an export has records.
+func (m Move) read(chainID wire.Hash) (secrets []*bls.SecretKey, _ *parcel, err error) {
+	if info, statErr := os.Stat(m.File); statErr == nil && info.IsDir() {
+		reader := keystore.Reader{Progress: m.Progress}
+		if secrets, err = reader.Load(m.File, m.Password); err == nil && len(secrets) == 0 {
+			err = fmt.Errorf("the folder %s has no keystore, which is a file whose name ends in .json", m.File)
+		}
+		return secrets, new(parcel), err
+	}
+	encoded, err := textfile.Read(m.File)
+	if err != nil {
+		return nil, nil, err
+	}
+	var p struct {
+		parcel
+		keystore.Sealed
+	}
+	err = json.Unmarshal(encoded, &p)
+	if p.Version != 0 {
+		p.parcel = parcel{ChainID: chainID, Keystores: []keystore.Sealed{p.Sealed}}
+	}
+	if err != nil || len(p.Keystores) == 0 || len(p.Records) != 0 && len(p.Records) != len(p.Keystores) {
+		return nil, nil, fmt.Errorf("%s is no EIP-2335 keystore, and was not made by `larchmont validator export`, or is damaged", m.File)
+	}
+	if p.ChainID != chainID {
+		return nil, nil, fmt.Errorf("those keys are from chain %s, and this node follows %s", p.ChainID.Short(), chainID.Short())
+	}
+	if secrets, err = keystore.Open(p.Keystores, m.Password); err != nil {
+		return nil, nil, fmt.Errorf("%s: %w", m.File, err)
+	}
+	return secrets, &p.parcel, nil
 }
 
 // PasswordForNewKeys is the home's, unless a key that is there has another. One that was added under it

@@ -290,3 +290,17 @@ func TestAnExportThatIsInterruptedBeforeItsFileIsMadeTakesNoKey(t *testing.T) {
 		}
 	}
 }
+
+func TestAKeysFeeAccountMovesWithItAndNoOtherDoes(t *testing.T) {
+	secret, other := bls.GenerateKey(), bls.GenerateKey().PublicKey()
+	_, homes := newHomes(t, secret)
+	password, err := homes[0].Password()
+	mustFor(t)(err, keystore.Save(homes[0].ValidatorDir(), []*bls.SecretKey{secret}, password, keystore.Cheap),
+		homes[0].ChangeFeeAccounts(func(a home.FeeAccounts) { a[secret.PublicKey()], a[other] = home.FeeAccount{7}, home.FeeAccount{8} }))
+	moveAll(t, homes[0], homes[1])
+	for i, want := range []home.FeeAccounts{{other: {8}}, {secret.PublicKey(): {7}}} {
+		if got, err := homes[i].ReadFeeAccounts(); err != nil || !reflect.DeepEqual(got, want) {
+			t.Errorf("home %d has %v (%v)", i, got, err)
+		}
+	}
+}

@@ -14,6 +14,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/internal/revisions"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
@@ -45,10 +46,12 @@ func WithBeaconGenesis(ctx context.Context, dir home.Home, plan BeaconPlan) (fil
 		return nil, 0, err
 	case file.Handoff == nil:
 		return nil, 0, errors.New("this node is on the old rules; install the upgraded network file first")
-	case file.Beacon() != nil:
-		return nil, 0, errors.New("the network file has a beacon genesis already, and a chain has only one")
 	case plan.StartIn < 0:
 		return nil, 0, errors.New("the beacon chain cannot start in the past")
+	case file.Beacon() != nil:
+		if err := retireGenesis(dir, file); err != nil {
+			return nil, 0, err
+		}
 	}
 	block, buried, err := stakeRequests(ctx, dir, plan.Depth)
 	if err != nil {
@@ -71,6 +74,21 @@ func WithBeaconGenesis(ctx context.Context, dir home.Home, plan BeaconPlan) (fil
 		seated[v.Key] = true
 	}
 	return file, len(slices.DeleteFunc(deposited, func(v network.Validator) bool { return seated[v.Key] })), file.Check()
+}
+
+// retireGenesis takes the beacon genesis out of a draft, if the node would let another replace it.
+func retireGenesis(dir home.Home, draft *network.File) error {
+	if !draft.Handoff.Deserted {
+		return errors.New("the network file has a beacon genesis already; if its validators have left for good, " +
+			"run `larchmont handoff override --deserted` first")
+	}
+	kept, err := revisions.Open(dir)
+	if err != nil {
+		return err
+	}
+	// The old plans go with it, or the new validators could hand off at a terminal block of weeks ago.
+	draft.Handoff, draft.EarlierPlans = &network.Handoff{Replaces: new(draft.Beacon().AsReplaced())}, nil
+	return kept.CheckReplaceable()
 }
 
 // stakeRequests lists the transfers to the staking account, up to the block that far below the head.

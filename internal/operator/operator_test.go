@@ -206,7 +206,7 @@ func TestAnOverrideIsRefusedWhereItWouldDoHarm(t *testing.T) {
 
 func healthy() rest.Handoff {
 	return rest.Handoff{
-		Rules: rest.RulesUpgraded, Phase: rest.PhaseWork, FeeAccount: &ledger.Address{1}, Disk: &rest.Disk{FreeBytes: 1 << 40},
+		Rules: rest.RulesUpgraded, Phase: rest.PhaseWork, Disk: &rest.Disk{FreeBytes: 1 << 40},
 		Work: rest.WorkProgress{PerSecond: 100, Difficulty: 200, SampleBlocks: 100, SampleMs: 200_000},
 		Peers: rest.PeerCensus{ // Callers that claim other settings outnumber the rest, and count for nothing.
 			Total: 20, Agreeing: 7, OldRules: 1, Differing: make([]rest.DifferingPeer, 12), ChosenAgreeing: 7, ChosenDiffering: 1,
@@ -250,7 +250,6 @@ func TestEachFaultFailsItsOwnCheckWithARemedy(t *testing.T) {
 		"disk":             func(h *rest.Handoff) { h.Disk.FreeBytes = 1 << 20 },
 		"consensus":        func(h *rest.Handoff) { h.Consensus.Up = false },
 		"layers agree":     func(h *rest.Handoff) { h.Consensus.Mismatch = "threshold mismatch" },
-		"fee account":      func(h *rest.Handoff) { h.FeeAccount = nil },
 		"beacon chain":     func(h *rest.Handoff) { h.Consensus.TotalStake = 0 },
 		"consensus synced": func(h *rest.Handoff) { h.Consensus.Syncing = "behind" },
 		"consensus peers":  func(h *rest.Handoff) { h.Consensus.Peers = 0 },

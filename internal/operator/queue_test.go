@@ -6,11 +6,11 @@ import (
 	"net/http"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/admin"
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
+	"github.com/larchmont-pay/larchmont/internal/lab/race"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/revisions"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
@@ -63,7 +63,7 @@ func TestInstallWaitsForTheCheckOfALongQueue(t *testing.T) {
 				}
 				_ = json.NewEncoder(w).Encode(report)
 			})
-			synctest.Test(t, func(t *testing.T) {
+			race.Bubble(t, func(t *testing.T) {
 				began := time.Now()
 				if taken, err := Install(t.Context(), dir, next); taken != c.want || time.Since(began) < nodePatience {
 					t.Errorf("after %s it is taken: %t, %v", time.Since(began), taken, err)
@@ -156,7 +156,7 @@ func TestInstallCountsTheDepositsOnTheChainAndNotOnlyThoseInTheFile(t *testing.T
 	name := networktest.SignedBy(next, 0).Revision().Name()
 	for deposits, want := range map[int]bool{20_000: true, 10: false} {
 		dir := homeWithDeposits(t, running, make([]ledger.StakeRequest, deposits), name, time.Minute)
-		synctest.Test(t, func(t *testing.T) {
+		race.Bubble(t, func(t *testing.T) {
 			if judged, err := Install(t.Context(), dir, next); judged != want {
 				t.Errorf("behind %d deposits the verdict was heard: %t, %v", deposits, judged, err)
 			}

@@ -138,7 +138,7 @@ func addMinedDeposits(ctx context.Context, dir home.Home, file *network.File, va
 	}
 	// A key has deposited even if larger ones may come to have the seats, until the beacon genesis has refunded it.
 	if beacon := file.Beacon(); beacon != nil {
-		counted, seated := depositedUpTo(beacon), map[string]bool{}
+		counted, seated := beacon.Deposited(), map[string]bool{}
 		for _, v := range beacon.Validators {
 			seated[string(v.Key[:])] = true
 		}
@@ -174,7 +174,7 @@ func addDeposits(file *network.File, requests []ledger.StakeRequest, validators 
 			requests[i].Amount = 0
 		}
 	}
-	deposits, _ := handoff.Derive(file, rules, requests)
+	deposits, _ := handoff.Derive(&network.File{Genesis: file.Genesis}, rules, requests)
 	for _, deposit := range deposits {
 		for i, v := range validators {
 			if v.Key == deposit.Key && v.Stage == StageUnregistered {
@@ -182,17 +182,6 @@ func addDeposits(file *network.File, requests []ledger.StakeRequest, validators 
 			}
 		}
 	}
-}
-
-// depositedUpTo returns the sum of the deposits up to a genesis's deposit block. It has seated or refunded each.
-func depositedUpTo(beacon *network.Beacon) (sum ledger.Amount) {
-	for _, v := range beacon.Validators {
-		sum += v.Stake
-	}
-	for _, refund := range beacon.Refunds {
-		sum += refund.Amount
-	}
-	return sum
 }
 
 // askConsensus fills in a validator, if the finalized beacon chain knows its key.
@@ -217,6 +206,11 @@ func askConsensus(ctx context.Context, dir home.Home, validator *admin.Validator
 		return nil
 	case http.StatusServiceUnavailable:
 		return errStarting
+	case http.StatusMisdirectedRequest:
+		return ErrSignersHome
 	}
 	return fmt.Errorf("the consensus process answered %s", response.Status)
 }
+
+// ErrSignersHome answers a question about the chain that is put to a signer's home.
+var ErrSignersHome = errors.New("this is a signer's home, which has no chain; ask one of its nodes")

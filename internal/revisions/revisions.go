@@ -4,6 +4,7 @@
 // against keys that it merely names itself. Keeping a file changes no setting: only the operator installs one.
 //
 //	networks/installed.json    the file that the engine last took
+//	networks/deserted.json     since when the installed file has said that the validators have left
 //	networks/7-3fa1….json      each signed file, under its name
 //
 // Only the engine writes here. The operator's commands read.
@@ -48,6 +49,8 @@ func InstallCommand(name string, dir home.Home) string {
 type entry struct {
 	network.Notice
 
+	replaces     network.Replaced
+	deserted     bool
 	plan         network.Plan
 	earlierPlans []network.Plan
 	// current says that the keys which are held now have signed it. A file from keys that have since been
@@ -136,12 +139,19 @@ func (s *Store) Installed() *network.Revision {
 	return s.installed
 }
 
-// CheckInstall reports whether a revision's signatures and number let the node install it.
+// CheckInstall reports whether a revision's signatures and number let the node install it, and whether the time
+// has come if it replaces the beacon genesis.
 func (s *Store) CheckInstall(revision *network.Revision) error {
-	if installed := s.Installed(); installed != nil {
-		return revision.CheckReplaces(installed)
+	installed := s.Installed()
+	if installed == nil {
+		return revision.CheckFirst()
 	}
-	return revision.CheckFirst()
+	err := revision.CheckReplaces(installed)
+	old, next := installed.Handoff(), revision.Handoff()
+	if err != nil || next.Replaced() == old.Replaced() || old.BeaconHash().IsZero() {
+		return err
+	}
+	return cmp.Or(next.CheckSucceeds(old), s.CheckReplaceable())
 }
 
 // SetInstalled records that the engine runs a revision, which has passed [Store.CheckInstall].
@@ -150,7 +160,7 @@ func (s *Store) SetInstalled(revision *network.Revision) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if _, kept := s.kept[revision.Name()]; kept && s.installed.Name() == revision.Name() {
-		return nil
+		return s.noteDesertion() // An older release may have installed it.
 	}
 	defer s.signal()
 	s.installed, s.unread = revision, nil
@@ -161,7 +171,8 @@ func (s *Store) SetInstalled(revision *network.Revision) error {
 	s.remember(revision)
 	data := revision.Encode()
 	return errors.Join(
-		home.WriteFile(path(s.dir, revision.Name()), data, 0o644), home.WriteFile(path(s.dir, installedName), data, 0o644))
+		home.WriteFile(path(s.dir, revision.Name()), data, 0o644), home.WriteFile(path(s.dir, installedName), data, 0o644),
+		s.noteDesertion())
 }
 
 // Keep saves a revision, if the keys that are held have signed it. The store must have an installed revision.
@@ -203,6 +214,7 @@ func (s *Store) verify(notice *network.Notice) error {
 func (s *Store) remember(revision *network.Revision) {
 	s.kept[revision.Name()] = entry{
 		Notice: *revision.Notice(), current: s.verify(revision.Notice()) == nil,
+		replaces: revision.Handoff().Replaced(), deserted: isDeserted(revision),
 		plan: revision.Handoff().Plan(), earlierPlans: revision.EarlierPlans(),
 	}
 }
@@ -249,12 +261,16 @@ func (s *Store) Highest() uint64 {
 	return 0
 }
 
-// Plans lists each end to mining that a kept revision has or lists, once.
-func (s *Store) Plans() (plans []network.Plan) {
+// Plans lists each end to mining that a kept revision has or lists, once. It leaves out those for another beacon genesis.
+func (s *Store) Plans() []network.Plan {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	return s.plans()
+}
+
+func (s *Store) plans() (plans []network.Plan) {
 	seen := map[network.Plan]bool{{}: true}
-	for _, e := range s.standing() {
+	for _, e := range s.forThisGenesis() {
 		listed := []network.Plan{e.plan}
 		if e.Sequence >= s.installed.Notice().Sequence { // An older file's list is in a later one's, unless it was false.
 			listed = slices.Concat(e.earlierPlans, listed)
@@ -266,6 +282,16 @@ func (s *Store) Plans() (plans []network.Plan) {
 		}
 	}
 	return plans
+}
+
+// MissedPlan returns the plan of the newest revision, unless the installed one has the same.
+func (s *Store) MissedPlan() network.Plan {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if entries := s.standing(); len(entries) > 0 && entries[len(entries)-1].plan != s.installed.Handoff().Plan() {
+		return entries[len(entries)-1].plan
+	}
+	return network.Plan{}
 }
 
 // Report says whether the operator has anything to do. Its advice calls the home by the given name.

@@ -2,7 +2,7 @@
 
 One entry for each bug: how it showed, its cause, the fix, the test, what the fix cost, and what was tried against it.
 A name begins with the review that found the bug, and its number there. Those that begin with `review` were found by attacking the fixes.
-The ones that are still open are in the README's [known issues](../../README.md#known-issues).
+The ones that are still open are in the README's [known issues](../../docs/known-issues.md).
 
 ## Consensus
 - [Private fillers and junk hold finality past 96 s (partly open)](backstop-B3-private-fillers-and-junk.md)
@@ -11,6 +11,8 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [Made-up terminal blocks pushed out the notarized one](bounds-B3-made-up-terminal-blocks.md)
 - [The halt at an era's end remained if the wiped node was given that era's checkpoint](catchup-a-checkpoint-that-no-peer-has-reached.md)
 - [On a line of 2 Mbit/s, a node that was behind filled it with its own fetches by hash (partly open)](catchup-fetches-by-hash-fill-a-narrow-line.md)
+- [Liars could hold the fetch of the finalized chain, and one could keep a node from its checkpoint](catchup-liars-in-the-fetch-that-has-no-lead.md)
+- [A quorum whose network came up late finalized the future](clocks-a-hearing-with-nobody-there.md)
 - [A notarized block that nobody has](core-C1-a-notarized-block-that-nobody-has.md)
 - [Rival notarizations pushed out the one that gave the position](core-C1b-rival-notarizations.md)
 - [Catching up from one honest peer took hours](core-C2-busy-ends-a-pursuit.md)
@@ -53,6 +55,7 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [Junk hid the filler that settles a round](turns-T3-junk-hides-a-filler.md)
 - [An invalid block escaped its verdict](turns-T4-an-invalid-block-escapes-its-verdict.md)
 - [When an upgraded peer left a legacy node, its transfers starved a neighbour's (partly open)](txgossip-a-departed-peers-transfers-starve-the-rest.md)
+- [A third could lose nothing, and an accident everything](registry-the-share-was-of-no-real-set.md)
 
 ## Heads
 - [The checkers could not see some stale heads](heads-E9-checker-blind-in-a-stall.md)
@@ -193,6 +196,7 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [A node that was catching up called an active validator unregistered](stake-7-syncing-node-says-unregistered.md)
 - [validator import reported success, and imported nothing](stake-8-import-leaves-a-bad-file.md)
 - [A suspended validator that had left was told that it would return](stake-9-leaver-told-it-will-return.md)
+- [`status` passed before a restarted validator voted](operator-ready-before-voting.md)
 
 ## The API and merchants
 - [A feed's stream hung in silence on a node whose clock was set back](api-API-1-silent-stream.md)
@@ -231,6 +235,7 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [A restart made old transfers expire again, and so forgot newer expiries](mempool-a-restart-repeats-old-expiries.md)
 - [After a rewrite of the journal, or an eviction, a restart forgot new expiries](mempool-a-rewrite-or-an-eviction-pushes-out-expiries.md)
 - [A restart forgot that a transfer had expired](mempool-an-expiry-is-forgotten-at-a-restart.md)
+- [Six leads in the redesigned mempool (four open)](mempool-leads-after-the-redesign.md)
 - [A feed begun with `now` died at the handoff, and old payments lost their receipts](merchant-M1-feed-dies-at-the-handoff.md)
 - [The SDK never said where `now` was](merchant-M2-now-was-never-saved.md)
 - [An included transfer that was declined looked like a payment](merchant-M3-declined-looks-paid.md)
@@ -275,6 +280,9 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [Sixteen open transfers held up every later batch](review-merchant-open-transfers-hold-up-later-batches.md)
 - [Six small wrong answers in the merchant's tools](review-merchant-six-small-wrong-answers.md)
 - [One pruned receipt kept the example shop from shipping anything](shop-a-pruned-receipt-holds-up-every-order.md)
+- [A new client paid the genesis's fee, up to ten times the minimum](a-new-client-pays-the-first-fee.md)
+- [Equal payments that ran at once were paid as one](pay-equal-payments-at-once-merge.md)
+- [A feed from `now` missed a payment that was made after it began](reads-a-late-block-falls-before-now.md)
 
 ## Found from outside
 - [After a wipe a node took back what it had called final](promises-B1-finalized-goes-back.md)
@@ -337,6 +345,8 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [A scenario's slots of 100 s left no room for the 120 s that a transfer may wait](lab-L5-two-minutes-with-slots-of-100-s.md)
 
 ## Others
+- [Three ways to halt a round that ends by ranks alone](ranks-three-halts.md)
+- [Ranks that doubled themselves in turn each had the round anew](ranks-doubled-in-turn.md)
 - [The audit failed a node for a `busy` that is allowed](review-audit-a-receipt-told-busy.md)
 - [A peer that withheld the gap kept a node with a long history from catching up](review-catchup-a-withheld-gap-holds-a-long-history.md)
 - [Nodes with long histories that were away together never caught up](review-catchup-nodes-that-were-away-together-wait-for-each-other.md)
@@ -357,3 +367,13 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [Votes of the era before could shield an offender too](review-stake-a-decoy-of-the-era-before.md)
 - [Evidence that was about to lapse shielded an offender](review-stake-a-decoy-shields-an-offender.md)
 - [A quorum waits for the last copy of a block (open)](review-stalls-the-last-copy-of-a-block.md)
+- [A genesis row with no address gave its money to anyone](genesis-a-row-with-no-address.md)
+- [An export of restored stores passed for the last finalized block](export-of-restored-stores.md)
+- [An import guessed, and launched with the wrong money](import-guessed-in-silence.md)
+- [Two commands shared the draft of one file](two-commands-one-draft.md)
+- [One stray 410 stopped every account at its URL](webhooks-one-stray-410.md)
+- [A mere offer of a snapshot dropped a half-fetched genesis](genesis-dropped-for-an-offer.md)
+- [The checker verified signatures with the node's own library](lab-the-checker-shared-a-library.md)
+- [Bundles reached the first release, and catching up did not weigh them](ledger-what-version-3-broke-around-it.md)
+- [A restarted legacy node refused transfers on a long shadow chain](legacy-node-on-a-long-shadow-chain.md)
+- [The model of forks declined a payment that a block rightly made](checks-a-model-that-did-not-put-off.md)

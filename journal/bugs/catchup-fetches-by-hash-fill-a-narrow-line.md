@@ -1,4 +1,6 @@
-# On a line of 2 Mbit/s, a node that was behind filled it with its own fetches by hash (partly open)
+# On a line of 2 Mbit/s, a node that was behind filled it with its own fetches by hash
+
+[Catching up first](../catching-up-first.md) has since ended this, and replaced the fix and the tests below.
 
 **How it showed.** Found by a tester of the fixes to catching up, on real processes behind a line that the kernel shaped. A follower that had been down for 50 s never caught up with a chain of 60 transfers a second. Every range timed out, even of one block. It is older than those fixes.
 

@@ -11,3 +11,5 @@
 **Cost.** By default, stake that goes without exiting counts for ever. Once that is a third, finality ends, as `simulate years vanish --control` shows.
 
 **Tried against it.** Nothing more. The rule itself is unchanged, and its tests ask for it.
+
+**Since then.** A new genesis cannot ask for suspension, and [version 3](../version-3.md) ends it on old ones.

@@ -26,7 +26,7 @@ It was also run on a devnet, behind a proxy that turned fees under 4 away. The c
 A second reader found no way to a second refund by reading both libraries, and had [a liar collect raise after raise](review-merchant-a-liar-has-many-raises-signed.md).
 
 A second reader found the mempool's half unmended, and built the rotation. It was tried on two mempools in one process, and not on real nodes: floods that are renewed every four blocks, for every block, and at a strained node.
-A payer who lets the crowd fall below half at one block in four starts the count again. Newcomers find room in those gaps, as [security.md](../../docs/security.md#what-is-not-defended) says.
+A payer who lets the crowd fall below half at one block in four starts the count again. Newcomers find room in those gaps, as [security.md](../../docs/limits.md) says.
 
 A third reader played whole nodes in virtual time, with the rotation and without. With mempools of 600, floods of 400 a second before and after the handoff, and a cut or a stall, none was ever clogged, and every promise held.
 With every builder altered to stop at 100 transfers, mempools of 1,000 were clogged. Every promise still held. But 300 transfers at ten times the least fee lost a place 52 times on four nodes, against never without the rotation, and traffic rose by a quarter.

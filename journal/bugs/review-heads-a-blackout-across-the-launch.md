@@ -16,3 +16,6 @@ Its tester showed that a key's own `here` then lets it sign: two nodes that had 
 `TestARunOnASlowClockLetsNoKeySignAtTheGenesisBlockLater` keeps that out. Two rules without a clock were weighed, and not built. An export from before any beacon genesis can be imported again after a home is lost.
 And a file that plans no handoff may be an old one, as that of stake which has slept since genesis would be.
 A slow clock that runs through the genesis still passes for the launch, as it always has. To end that, every launch with such keys would need `validator adopt`.
+
+**Later.** That price was paid. A start before genesis now gives a key with no record nothing, so the exception in rule 12 is gone, and `status` asks for `validator adopt` ahead of time.
+Deleting the exception was not enough, since such a start also found slot 0 fresh and its clock confirmed. `TestKeysWithNoRecordDoNotLaunchAgainOnASlowClockThatRunsThroughTheGenesis`.

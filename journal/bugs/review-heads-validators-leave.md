@@ -16,3 +16,5 @@ If the stake never returns, there is still no handoff and no refund of deposits,
 **Tried against it.** To waive the lease with no file broke P15, P39 and P41 in the outside check's `mined` and `B2`: nodes that had slept through the handoff answered `pending` and `no_finality_yet`. That was undone.
 A file that takes the genesis back was weighed and not built. A node that installed it by mistake could verify no handoff, and over a third of the stake on it would halt one that was under way.
 A second reader found that [a stranger could have the command refused](review-heads-a-stranger-blocks-the-deserted-file.md), and gave each of the three costs a `TestKnownIssue…` test, in `deserted_test.go`.
+
+**Since then.** A signed file can [replace the deserted genesis](../replacing-a-genesis.md), with no wipe.

@@ -12,7 +12,7 @@ import (
 type CompactBlock struct {
 	// Block has none of its payload's transfers if there are short ids.
 	Block    Block
-	ShortIDs []ledger.ShortID `ssz-max:"16384"`
+	ShortIDs []ledger.ShortID `ssz-max:"65536"`
 	// Seal is the proposer's signature over [CompactBlock.Root], or zero if the block is whole. No header
 	// commits to the short ids, so without it whoever passed them on could change them.
 	Seal bls.Signature

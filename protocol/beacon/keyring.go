@@ -34,6 +34,7 @@ func (r Keyring) committee(e *Evidence) (*Committee, error) {
 			return nil, ErrUnknownSigner
 		}
 	}
+	committee.allKeys = nil
 	committee.keys = sync.OnceValues(func() (keys []*bls.ParsedKey, err error) {
 		keys = make([]*bls.ParsedKey, committee.Size())
 		for _, key := range signers {

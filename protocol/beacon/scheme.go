@@ -33,11 +33,19 @@ func (BLS) SignedByAll(committee *Committee, signers Bitmap, root wire.Hash, sig
 	if err != nil {
 		return false
 	}
-	picked := make([]*bls.ParsedKey, 0, signers.Count())
-	for i := range signers.All() {
-		picked = append(picked, keys[i])
+	// A certificate lacks a third of the keys at most, so it is quicker to take those from the sum of all.
+	most := 2*signers.Count() > len(keys) && committee.allKeys != nil
+	picked := make([]*bls.ParsedKey, 0, len(keys)/2)
+	for i, key := range keys {
+		if signers.Has(i) != most {
+			picked = append(picked, key)
+		}
 	}
-	return bls.AggregateKeys(picked).Verify(root[:], signature)
+	sum := bls.AggregateKeys(picked)
+	if most {
+		sum = committee.allKeys().Without(sum)
+	}
+	return sum.Verify(root[:], signature)
 }
 
 // ID names one launch of the beacon chain on one network. Every signature of a validator covers it,

@@ -34,7 +34,7 @@ type Set struct {
 
 // GenesisSet returns the set of era 0.
 func GenesisSet(genesis *network.Beacon) Set {
-	set := Set{Seed: genesis.Hash(), Members: make([]Member, len(genesis.Validators))}
+	set := Set{Seed: genesis.Hash(), Version: genesis.Version(), Members: make([]Member, len(genesis.Validators))}
 	for i, v := range genesis.Validators {
 		set.Members[i] = Member{Key: v.Key, Stake: v.Stake}
 	}
@@ -52,6 +52,8 @@ type Committee struct {
 	index        map[bls.PublicKey]int
 	// Keys are parsed on first use: it takes 0.1 s, and most eras that a node syncs past never need it.
 	keys func() ([]*bls.ParsedKey, error)
+	// allKeys returns their sum. It is nil if only some of them are parsed.
+	allKeys func() *bls.ParsedKey
 }
 
 // NewCommittee checks that a set has members, each with its own key and some stake.
@@ -77,6 +79,10 @@ func NewCommittee(set Set) (*Committee, error) {
 		c.stakeThrough[i], c.index[member.Key] = total, i
 	}
 	c.keys = sync.OnceValues(c.parseKeys)
+	c.allKeys = sync.OnceValue(func() *bls.ParsedKey {
+		keys, _ := c.keys() // The caller has seen any error.
+		return bls.AggregateKeys(keys)
+	})
 	return c, nil
 }
 

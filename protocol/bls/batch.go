@@ -8,36 +8,55 @@ import (
 	blst "github.com/supranational/blst/bindings/go"
 )
 
-// weightBits makes the chance that a batch with a false signature passes one in 2^63.
-const weightBits = 64
+// weightBytes makes the chance that a batch with a false signature passes one in 2^63.
+const weightBytes = 8
 
-// VerifyAll reports whether every claim is true, for about half the cost of verifying each.
+// VerifyAll reports whether every claim is true, for about two thirds of the cost of verifying each.
 //
 // It checks a sum with random weights. A plain sum would pass two false signatures whose errors
-// cancel, and whoever then passed one of them on would be blamed for it.
+// cancel, and whoever then passed one of them on would be blamed for it. The messages of one key are
+// summed too, so each key costs one pairing however much it has signed.
 func VerifyAll(claims []Claim) bool {
 	if len(claims) == 0 {
 		return true
 	}
-	const hashToCurve, keyIsChecked, checkGroup, success = true, true, true, 0
-	sum := blst.PairingCtx(hashToCurve, []byte(signatureSuite))
-	for _, claim := range claims {
-		key, keyErr := claim.Key.Parse()
-		signature, signatureErr := claim.Signature.Parse()
-		if keyErr != nil || signatureErr != nil {
+	var signatures blst.P2
+	messages := make(map[PublicKey]*blst.P2)
+	for i, claim := range claims {
+		const refuseIdentity = true
+		signature, err := claim.Signature.Parse()
+		if err != nil || !signature.point.SigValidate(refuseIdentity) {
 			return false
 		}
-		if blst.PairingMulNAggregatePkInG1(sum, &key.point, !keyIsChecked, &signature.point, checkGroup, randomWeight(), weightBits, claim.Message) != success {
-			return false
+		var weighted blst.P2
+		weighted.FromAffine(&signature.point)
+		message := blst.HashToG2(claim.Message, []byte(signatureSuite))
+		if i > 0 { // Only the weights' ratios matter, so the first can be 1.
+			weight := randomWeight()
+			weighted.MultAssign(weight)
+			message.MultAssign(weight)
 		}
+		signatures.AddAssign(&weighted)
+		if earlier := messages[claim.Key]; earlier != nil {
+			message.AddAssign(earlier)
+		}
+		messages[claim.Key] = message
 	}
-	blst.PairingCommit(sum)
-	return blst.PairingFinalVerify(sum)
+	signed := blst.PairingCtx(false, nil) // It hashes nothing.
+	for key, message := range messages {
+		parsed, err := key.Parse()
+		if err != nil {
+			return false
+		}
+		blst.PairingRawAggregate(signed, message.ToAffine(), &parsed.point)
+	}
+	return pairsWith(signed, signatures.ToAffine())
 }
 
-func randomWeight() *blst.Scalar {
-	var weight [SecretKeySize]byte
-	_, _ = rand.Read(weight[:weightBits/8]) // documented never to fail
-	weight[0] |= 1                          // A weight of zero would excuse its signature.
-	return new(blst.Scalar).FromLEndian(weight[:])
+// randomWeight is little-endian.
+func randomWeight() []byte {
+	weight := make([]byte, weightBytes)
+	_, _ = rand.Read(weight) // documented never to fail
+	weight[0] |= 1           // A weight of zero would excuse its signature.
+	return weight
 }

@@ -33,6 +33,13 @@ func AggregateKeys(keys []*ParsedKey) *ParsedKey {
 	return parsed
 }
 
+// Without returns a sum of keys less some of them.
+func (k *ParsedKey) Without(some *ParsedKey) *ParsedKey {
+	rest := new(ParsedKey)
+	rest.point.Sub(&k.point, &some.point)
+	return rest
+}
+
 // ParsedSignature is a point in the signatures' group. It is immutable.
 type ParsedSignature struct{ point curve.G2Affine }
 

@@ -35,6 +35,10 @@ func TestWycheproofVectors(t *testing.T) {
 			if valid := err == nil && key.Verify(message, signature); valid != (test.Result == "valid") {
 				t.Errorf("%s: valid is %v, want %s", test.Comment, valid, test.Result)
 			}
+			claim := Claim{Key: key, Message: message, Signature: signature}
+			if valid := err == nil && VerifyAll([]Claim{claim, claim}); valid != (test.Result == "valid") {
+				t.Errorf("%s: twice in a batch, valid is %v, want %s", test.Comment, valid, test.Result)
+			}
 			ran++
 		}
 	}

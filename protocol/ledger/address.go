@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"crypto/ed25519"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"strings"
@@ -68,28 +69,66 @@ func (a *Address) UnmarshalText(text []byte) error {
 	if !bytes.HasPrefix(text, []byte(addressStart)) {
 		return fmt.Errorf("%w: want bech32m starting %s", ErrBadAddress, addressStart)
 	}
-	// Whatever the characters are, they give some key. They are an address only if that key is written so.
-	var key Address
-	var pending, bits, filled uint
-	for _, char := range text[len(addressStart):][:keyChars] {
-		pending = pending<<5 | uint(strings.IndexByte(alphabet, char)&31)
-		if bits += 5; bits >= 8 {
-			bits -= 8
-			key[filled] = byte(pending >> bits)
-			filled++
+	var key [len(a) + 8]byte
+	var bits uint64
+	var remainder uint32
+	var all byte
+	for place, char := range (*[keyChars + checksumChars]byte)(text[len(addressStart):]) {
+		group := groupOfChar[char]
+		all, bits, remainder = all|group, bits<<5|uint64(group), remainder^checksumTerms[place][group&31]
+		if place&7 == 7 { // Eight groups make five bytes.
+			binary.BigEndian.PutUint64(key[place>>3*5:], bits<<24)
 		}
 	}
-	if written := key.text(); !bytes.Equal(written[:], text) {
+	if padding := key[len(a)] >> 4; all >= byte(len(alphabet)) || padding != 0 || remainder != bech32mConstant {
 		return fmt.Errorf("%w: its checksum does not match; look for a typing error", ErrBadAddress)
 	}
-	*a = key
+	*a = Address(key[:])
 	return nil
+}
+
+// addressGroups are the five bits of each character after an address's start.
+type addressGroups [keyChars + checksumChars]byte
+
+// groupOfChar is 255 for a character that is not in the alphabet.
+var groupOfChar = func() (groups [256]byte) {
+	for char := range groups {
+		groups[char] = byte(strings.IndexByte(alphabet, byte(char)))
+	}
+	return groups
+}()
+
+// The checksum is linear, so it is the exclusive or of one term for each group's place and value. The first place's
+// terms include that of the prefix. Unlike the steps of a long division, the look-ups do not wait for each other.
+var checksumTerms = func() (terms [len(addressGroups{})][len(alphabet)]uint32) {
+	for place := range terms {
+		for group := range terms[place] {
+			var r uint32
+			if place == 0 {
+				r = prefixRemainder
+			}
+			for next, left := uint32(group), len(terms)-place; left > 0; next, left = 0, left-1 {
+				top := r >> 25
+				r = r&(1<<25-1)<<5 ^ next ^ -(top&1)&0x3b6a57b2 ^ -(top>>1&1)&0x26508e6d ^
+					-(top>>2&1)&0x1ea119fa ^ -(top>>3&1)&0x3d4233dd ^ -(top>>4)&0x2a1462b3
+			}
+			terms[place][group] = r
+		}
+	}
+	return terms
+}()
+
+func (g *addressGroups) remainder() (r uint32) {
+	for place, group := range g {
+		r ^= checksumTerms[place][group&31]
+	}
+	return r
 }
 
 // text is bech32m (BIP 350) for our one prefix and length. A general library took several times as long, and
 // two addresses are read for each transfer that is sent. The tests hold this to that library.
 func (a Address) text() (text [addressChars]byte) {
-	groups := text[copy(text[:], addressStart):]
+	var groups addressGroups
 	var pending, bits, filled uint
 	for _, b := range a {
 		for pending, bits = pending<<8|uint(b), bits+8; bits >= 5; filled++ {
@@ -98,18 +137,13 @@ func (a Address) text() (text [addressChars]byte) {
 		}
 	}
 	groups[filled] = byte(pending<<(5-bits)) & 31
-	remainder := uint32(prefixRemainder)
-	for _, group := range groups {
-		top := remainder >> 25
-		remainder = remainder&(1<<25-1)<<5 ^ uint32(group) ^
-			-(top&1)&0x3b6a57b2 ^ -(top>>1&1)&0x26508e6d ^ -(top>>2&1)&0x1ea119fa ^
-			-(top>>3&1)&0x3d4233dd ^ -(top>>4)&0x2a1462b3
-	}
+	remainder := groups.remainder()
 	for i := range checksumChars {
 		groups[keyChars+i] = byte((remainder^bech32mConstant)>>(5*(checksumChars-1-i))) & 31
 	}
+	copy(text[:], addressStart)
 	for i, group := range groups {
-		groups[i] = alphabet[group]
+		text[len(addressStart)+i] = alphabet[group]
 	}
 	return text
 }

@@ -4,21 +4,32 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/larchmont-pay/larchmont/protocol/merkle"
+	"github.com/larchmont-pay/larchmont/protocol/parallel"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 // Limits on a block. The `ssz-max` tags of [Body] repeat them, since a tag cannot name a constant. So do those of other
-// lists of a block's transfers, and the TypeScript SDK. A test in internal/lint holds them all to TransfersMax.
+// lists of a block's transfers, and the TypeScript SDK. A test in internal/lint holds them all to TransfersMaxEver.
 const (
-	// TransfersMax lets 2 s blocks clear a backlog at seven times the 1,000/s peak.
-	TransfersMax   = 16384
-	RequestsMax    = 64
-	WithdrawalsMax = 256
+	// TransfersMax is the limit before version 3, and lets 2 s blocks clear a backlog at seven times the 1,000/s peak.
+	// Ask [Version.TransfersMax] for a block's own.
+	TransfersMax = 16384
+	// TransfersMaxEver is the limit of any version. A place in a block fits 16 bits.
+	TransfersMaxEver = 65536
+	RequestsMax      = 64
+	WithdrawalsMax   = 256
 	// BlockBytesMax is above the encoding of any block.
-	BlockBytesMax = 6 << 20
+	BlockBytesMax = 22 << 20
 )
+
+// BytesAtMost is above the encoding of that many valid blocks, if they weigh so much in all.
+func BytesAtMost(blocks, weight int) int {
+	const besideTransfers, besideEach = 32 << 10, 4 + 1 // A transfer has an offset and an outcome.
+	return blocks*besideTransfers + weight*(TransferBytesMax+besideEach)
+}
 
 // Kind says under which rules a block was made.
 type Kind uint8
@@ -59,7 +70,17 @@ type Header struct {
 	// Signal is the maker's to choose. Upgraded nodes put the digest of their handoff settings
 	// here, so operators can count the blocks still made on old rules. Its end may say that the block [Header.IsFull].
 	Signal wire.Hash
-	Nonce  uint64 // Last, so that a miner changes only the tail of the encoding.
+	// Nonce is last, so that a miner changes only the tail of the encoding. A payload has no puzzle, and gives here
+	// what its transfers weigh beyond their count. That is zero unless it has bundles.
+	Nonce uint64
+}
+
+// Weight is the [Body.Weight] of a valid block. Whoever plans a fetch, or bounds memory, by headers must go by this.
+func (h *Header) Weight() uint32 {
+	if !h.Version.HasBundles() {
+		return h.TransferCount
+	}
+	return uint32(min(uint64(h.TransferCount)+min(h.Nonce, math.MaxUint32), math.MaxUint32))
 }
 
 // HeaderDomain prefixes an encoded header when it is hashed.
@@ -95,8 +116,8 @@ func (r Ref) String() string { return fmt.Sprintf("%d:%s", r.Height, r.Hash.Shor
 
 // Body is what a block does: its transfers in order, and then its withdrawals.
 type Body struct {
-	Transfers   []Transfer     `ssz-max:"16384"`
-	Outcomes    []Outcome      `ssz-max:"16384"` // One for each transfer.
+	Transfers   []Transfer     `ssz-max:"65536"`
+	Outcomes    []Outcome      `ssz-max:"65536"` // One for each transfer.
 	Requests    []StakeRequest `ssz-max:"64"`    // Staked blocks only.
 	Withdrawals []Withdrawal   `ssz-max:"256"`   // Staked blocks only.
 	Queue       StakeQueue
@@ -105,13 +126,17 @@ type Body struct {
 // Hash is the header's BodyHash.
 func (b *Body) Hash() wire.Hash { return wire.SumOf("larchmont/body/v1", b) }
 
+// Weight is the room that the transfers take, which [Version.TransfersMax] bounds.
+func (b *Body) Weight() (weight int) {
+	for i := range b.Transfers {
+		weight += b.Transfers[i].Weight()
+	}
+	return weight
+}
+
 // IDs returns the ids of the transfers.
 func (b *Body) IDs(chainID wire.Hash) []wire.Hash {
-	ids := make([]wire.Hash, len(b.Transfers))
-	for i := range b.Transfers {
-		ids[i] = b.Transfers[i].ID(chainID)
-	}
-	return ids
+	return parallel.Map(len(b.Transfers), func(i int) wire.Hash { return b.Transfers[i].ID(chainID) })
 }
 
 // Block is a header and the body that it commits to.
@@ -125,7 +150,7 @@ func (b *Block) Accounts() []Address {
 	body := &b.Body
 	addresses := make([]Address, 0, 2*len(body.Transfers)+2*len(body.Withdrawals)+1)
 	for i := range body.Transfers {
-		addresses = append(addresses, body.Transfers[i].Payer, body.Transfers[i].Payee)
+		addresses = body.Transfers[i].AppendParties(addresses)
 	}
 	if len(body.Transfers) > 0 {
 		addresses = append(addresses, b.Header.FeeAccount)
@@ -140,9 +165,24 @@ func (b *Block) Accounts() []Address {
 // block, so the header's hash must not be remembered as invalid.
 var ErrWrongBody = errors.New("the body is not the one that the header commits to")
 
-// CheckBody must pass before anything is cached under the block's hash.
+// Admits reports whether a body under the header may hold a transfer of t's kind: a bundle only if the header announces some.
+func (h *Header) Admits(t *Transfer) bool { return t.Bundle == nil || h.Weight() > h.TransferCount }
+
+// FitsEncoding reports whether a program that knows only that version can decode the block, with so many short ids.
+// Such a program bans whoever sends it one that it cannot, so that must never be passed on, however invalid it may prove.
+func (b *Block) FitsEncoding(v Version, shortIDs int) bool {
+	h, body := &b.Header, &b.Body
+	for i := range body.Transfers {
+		if !h.Admits(&body.Transfers[i]) {
+			return false
+		}
+	}
+	return max(shortIDs, len(body.Transfers), len(body.Outcomes)) <= v.TransfersMax() && (v.HasBundles() || h.Weight() == h.TransferCount)
+}
+
+// CheckBody must pass before anything is cached under the block's hash. What the header's version cannot encode is no body of it.
 func (b *Block) CheckBody() error {
-	if b.Body.Hash() != b.Header.BodyHash {
+	if b.Body.Hash() != b.Header.BodyHash || !b.FitsEncoding(b.Header.Version, 0) {
 		return ErrWrongBody
 	}
 	return nil
@@ -152,6 +192,9 @@ func (b *Block) CheckBody() error {
 func (b *Block) CommitBody(ids []wire.Hash) {
 	b.Header.BodyHash = b.Body.Hash()
 	b.Header.TransferCount = uint32(len(ids))
+	if b.Header.Version.HasBundles() {
+		b.Header.Nonce = uint64(b.Body.Weight() - len(b.Body.Transfers))
+	}
 	b.Header.OutcomesRoot = merkle.Root(OutcomeLeaves(ids, b.Body.Outcomes))
 }
 
@@ -165,11 +208,7 @@ func OutcomeLeaf(id wire.Hash, outcome Outcome) wire.Hash {
 
 // OutcomeLeaves pairs ids with as many outcomes.
 func OutcomeLeaves(ids []wire.Hash, outcomes []Outcome) []wire.Hash {
-	leaves := make([]wire.Hash, len(ids))
-	for i, id := range ids {
-		leaves[i] = OutcomeLeaf(id, outcomes[i])
-	}
-	return leaves
+	return parallel.Map(len(ids), func(i int) wire.Hash { return OutcomeLeaf(ids[i], outcomes[i]) })
 }
 
 // AncestorLeaf is what a receipt proves to be under a later header's AncestorsRoot.

@@ -9,10 +9,6 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// GapsMax bounds the work of one header, whatever payers aim at one expiry and however long the
-// chain has stood still. It is twice what a block can add, so a backlog always drains.
-const GapsMax = 2 * TransfersMax
-
 // ExpiryKey orders transfers by when they expire. Half of the id is enough: if a transfer shared
 // its key with an included one, its expiry could not be proved, but nothing false could be.
 type ExpiryKey struct {
@@ -61,16 +57,16 @@ type Expiries struct {
 // Gaps is a run of gaps, given as the rising keys that bound them.
 type Gaps []ExpiryKey
 
-// NextGaps returns the gaps that a header of that time commits to. They begin at its parent's
-// cursor, and end at its own time, or sooner if there would be more than [GapsMax].
+// NextGaps returns the gaps that a header of that version and time commits to. They begin at its parent's
+// cursor, and end at its own time, or sooner if there would be more than [Version.GapsMax].
 //
 // A block may include a transfer at the very millisecond of its expiry, so that millisecond is left
 // to the next header. included lists in order the keys that the header's ancestors have included,
 // declined transfers too, from above the cursor to below that time: all of them, or at least GapsMax.
-func NextGaps(cursor ExpiryKey, included []ExpiryKey, timeMs uint64) Gaps {
+func NextGaps(version Version, cursor ExpiryKey, included []ExpiryKey, timeMs uint64) Gaps {
 	gaps := append(append(make(Gaps, 0, len(included)+2), cursor), included...)
 	gaps = append(gaps, ExpiryKey{AtMs: timeMs})
-	return gaps[:min(len(gaps), GapsMax+1)]
+	return gaps[:min(len(gaps), version.GapsMax()+1)]
 }
 
 // At returns gap number i.

@@ -70,7 +70,7 @@ func verifyBothWays(t *testing.T, key, message, signature []byte) bool {
 		return alone // No transfer can carry it.
 	}
 	batch.claims = append(batch.claims, claim{key: Address(key), message: message, signature: Signature(signature)})
-	together := allHold(batch.claims)
+	together := holdOnEveryPath(t, batch.claims)
 	if all, each := batch.Verify(); together != alone || all != alone || !all && (!each[0] || each[1]) {
 		t.Errorf("signature %x: alone %v, in a batch %v %v %v", signature, alone, together, all, each)
 	}

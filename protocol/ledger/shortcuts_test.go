@@ -99,16 +99,3 @@ func TestABatchWithFewPayersFindsEachBadSignature(t *testing.T) {
 		}
 	}
 }
-
-func BenchmarkSignatureBatch(b *testing.B) {
-	for name, claims := range map[string][]claim{
-		"50 of 50 payers": signedClaims(50, 50), "1000 of 1000": signedClaims(1000, 1000), "1000 of 250": signedClaims(1000, 250),
-	} {
-		b.Run(name, func(b *testing.B) {
-			for b.Loop() {
-				allHold(claims)
-			}
-			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(claims)), "ns/signature")
-		})
-	}
-}

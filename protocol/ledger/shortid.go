@@ -1,6 +1,9 @@
 package ledger
 
-import "github.com/larchmont-pay/larchmont/protocol/wire"
+import (
+	"github.com/larchmont-pay/larchmont/protocol/parallel"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
 
 // ShortID stands for one signed transfer in one block, for a node that probably has the transfer already.
 // Two of a full block and a full pool share a short id once in about 90,000 blocks, so only the header's
@@ -16,16 +19,16 @@ func ShortIDOf(block, id wire.Hash, signature *Signature) ShortID {
 
 // ShortIDs returns the short ids of the block's transfers, in order.
 func (b *Block) ShortIDs(chainID wire.Hash) []ShortID {
-	hash, shortIDs := b.Header.Hash(), make([]ShortID, len(b.Body.Transfers))
-	for i := range shortIDs {
-		t := &b.Body.Transfers[i]
-		shortIDs[i] = ShortIDOf(hash, t.ID(chainID), &t.Signature)
-	}
-	return shortIDs
+	return ShortIDsOf(chainID, b.Header.Hash(), b.Body.Transfers)
+}
+
+// ShortIDsOf returns those that some transfers would have in a block.
+func ShortIDsOf(chainID, block wire.Hash, transfers []Transfer) []ShortID {
+	return parallel.Map(len(transfers), func(i int) ShortID { return ShortIDOf(block, transfers[i].ID(chainID), &transfers[i].Signature) })
 }
 
 // Search names some transfers of a block.
 type Search struct {
 	Header   Header
-	ShortIDs []ShortID `ssz-max:"16384"`
+	ShortIDs []ShortID `ssz-max:"65536"`
 }

@@ -12,8 +12,29 @@ import (
 // transferFixedBytes is a transfer's fields in order, with the memo's offset in place of the memo, which follows.
 const transferFixedBytes = 32 + 32 + 8 + 8 + 8 + 16 + 64 + 4
 
+// A bundle has two offsets more, of its steps and of its signatures. So the memo's offset tells the kinds apart, and
+// the fields before it lie at the same places in both.
+const bundleFixedBytes = transferFixedBytes + 4 + 4
+
+// TransferBytesMax is the longest encoding of a plain transfer.
+const TransferBytesMax = transferFixedBytes + MemoBytesMax
+
+// EncodesBundle reports whether the encoding of a transfer is that of a bundle.
+func EncodesBundle(encoded []byte) bool {
+	return len(encoded) >= transferFixedBytes && binary.LittleEndian.Uint32(encoded[transferFixedBytes-4:]) == bundleFixedBytes
+}
+
 // SizeSSZ is the length of the encoding.
-func (t *Transfer) SizeSSZ() int { return transferFixedBytes + len(t.Memo) }
+func (t *Transfer) SizeSSZ() int {
+	if t.Bundle == nil {
+		return transferFixedBytes + len(t.Memo)
+	}
+	size := bundleFixedBytes + len(t.Memo) + len(t.Bundle.Signatures)*len(Signature{})
+	for i := range t.Bundle.Steps {
+		size += stepFixedBytes + t.Bundle.Steps[i].restBytes()
+	}
+	return size
+}
 
 // MarshalSSZTo appends the encoding.
 func (t *Transfer) MarshalSSZTo(out []byte) ([]byte, error) {
@@ -25,13 +46,63 @@ func (t *Transfer) MarshalSSZTo(out []byte) ([]byte, error) {
 	out = binary.LittleEndian.AppendUint64(out, uint64(t.Fee))
 	out = binary.LittleEndian.AppendUint64(out, t.ExpiresAtMs)
 	out = append(append(out, t.Reference[:]...), t.Signature[:]...)
+	if t.Bundle != nil {
+		return t.appendBundle(out)
+	}
 	return append(binary.LittleEndian.AppendUint32(out, transferFixedBytes), t.Memo...), nil
+}
+
+func (t *Transfer) appendBundle(out []byte) ([]byte, error) {
+	size, b := t.SizeSSZ(), t.Bundle
+	if size > BundleBytesMax || len(b.Steps) > StepsMax || len(b.Signatures) > SignersMax {
+		return nil, fmt.Errorf("%w: a bundle of %d bytes, %d steps and %d signatures", ErrMalformed, size, len(b.Steps), len(b.Signatures))
+	}
+	for _, offset := range [...]int{bundleFixedBytes, bundleFixedBytes + len(t.Memo), size - len(b.Signatures)*len(Signature{})} {
+		out = binary.LittleEndian.AppendUint32(out, uint32(offset))
+	}
+	out = appendSteps(append(out, t.Memo...), b.Steps)
+	for i := range b.Signatures {
+		out = append(out, b.Signatures[i][:]...)
+	}
+	return out, nil
+}
+
+// readBundle takes the whole encoding of a transfer.
+func readBundle(data []byte) (memo []byte, b *Bundle, ok bool) {
+	if len(data) < bundleFixedBytes || len(data) > BundleBytesMax {
+		return nil, nil, false
+	}
+	steps, signatures := binary.LittleEndian.Uint32(data[transferFixedBytes:]), binary.LittleEndian.Uint32(data[transferFixedBytes+4:])
+	if steps < bundleFixedBytes || signatures < steps || signatures > uint32(len(data)) {
+		return nil, nil, false
+	}
+	b = new(Bundle)
+	for signature := range slices.Chunk(data[signatures:], len(Signature{})) {
+		if len(signature) < len(Signature{}) || len(b.Signatures) == SignersMax {
+			return nil, nil, false
+		}
+		b.Signatures = append(b.Signatures, Signature(signature))
+	}
+	b.Steps, ok = readSteps(data[steps:signatures])
+	return data[bundleFixedBytes:steps], b, ok && b.Seal() == Signature(data[104:])
 }
 
 // UnmarshalSSZ decodes data, which may be hostile, and keeps no reference to it.
 func (t *Transfer) UnmarshalSSZ(data []byte) error {
-	if len(data) < transferFixedBytes || len(data) > transferFixedBytes+MemoBytesMax ||
-		binary.LittleEndian.Uint32(data[transferFixedBytes-4:]) != transferFixedBytes {
+	var (
+		memo   []byte
+		bundle *Bundle
+		ok     bool
+	)
+	if len(data) >= transferFixedBytes {
+		switch binary.LittleEndian.Uint32(data[transferFixedBytes-4:]) {
+		case transferFixedBytes:
+			memo, ok = data[transferFixedBytes:], true
+		case bundleFixedBytes:
+			memo, bundle, ok = readBundle(data)
+		}
+	}
+	if !ok || len(memo) > MemoBytesMax {
 		return fmt.Errorf("%w: these %d bytes are not its encoding", ErrMalformed, len(data))
 	}
 	*t = Transfer{
@@ -42,7 +113,8 @@ func (t *Transfer) UnmarshalSSZ(data []byte) error {
 		ExpiresAtMs: binary.LittleEndian.Uint64(data[80:]),
 		Reference:   Reference(data[88:]),
 		Signature:   Signature(data[104:]),
-		Memo:        append([]byte{}, data[transferFixedBytes:]...),
+		Memo:        append([]byte{}, memo...),
+		Bundle:      bundle,
 	}
 	return nil
 }

@@ -24,6 +24,8 @@ var (
 
 // Transfer is a signed order to move money. It has no sequence number: the expiry bounds how long
 // a chain must remember it, and the reference tells two equal payments apart.
+//
+// A plain one pays an amount to a payee. From version 3 it may carry a [Bundle] of steps instead.
 type Transfer struct {
 	Payer       Address    `json:"payer"`
 	Payee       Address    `json:"payee"`
@@ -33,10 +35,15 @@ type Transfer struct {
 	Reference   Reference  `json:"reference"`
 	Signature   Signature  `json:"signature"`
 	Memo        wire.Bytes `json:"memo,omitempty" ssz-max:"160"`
+	// Bundle is nil in a plain transfer. Copies of a transfer share it, so it is never changed once it is signed.
+	Bundle *Bundle `json:"bundle,omitempty" ssz-type:"-"`
 }
 
 // ID names the transfer on one chain. It leaves out the signature, so signing again makes no new payment.
 func (t *Transfer) ID(chainID wire.Hash) wire.Hash {
+	if t.Bundle != nil {
+		return wire.Sum("larchmont/bundle/v1", chainID[:], t.Terms()[1:])
+	}
 	var numbers [24]byte
 	binary.LittleEndian.PutUint64(numbers[0:], uint64(t.Amount))
 	binary.LittleEndian.PutUint64(numbers[8:], uint64(t.Fee))
@@ -47,6 +54,10 @@ func (t *Transfer) ID(chainID wire.Hash) wire.Hash {
 // Sign makes key's account the payer, signs, and returns the id.
 func (t *Transfer) Sign(chainID wire.Hash, key ed25519.PrivateKey) wire.Hash {
 	t.Payer = AddressOf(key)
+	if t.Bundle != nil {
+		id, _ := t.Cosign(chainID, key) // The payer is always a signer.
+		return id
+	}
 	id := t.ID(chainID)
 	t.Signature = sign(key, id[:])
 	return id
@@ -57,14 +68,17 @@ func (t *Transfer) Check() error {
 	if len(t.Memo) > MemoBytesMax {
 		return fmt.Errorf("%w: the memo has %d bytes, and at most %d fit", ErrMalformed, len(t.Memo), MemoBytesMax)
 	}
+	if t.Payer.Reserved() {
+		return fmt.Errorf("%w: the staking and burn accounts cannot pay", ErrBadAddress)
+	}
+	if t.Bundle != nil {
+		return t.checkBundle()
+	}
 	if t.Amount == 0 {
 		return fmt.Errorf("%w: the amount must be at least 1", ErrBadAmount)
 	}
 	if _, ok := t.Amount.Add(t.Fee); !ok {
 		return fmt.Errorf("%w: amount plus fee must be below 2^64", ErrBadAmount)
-	}
-	if t.Payer.Reserved() {
-		return fmt.Errorf("%w: the staking and burn accounts cannot pay", ErrBadAddress)
 	}
 	if t.Payee == StakingAccount && (t.Amount < DepositMin || len(t.Memo) != DepositMemoBytes) {
 		return fmt.Errorf("%w: the staking account takes only deposits of %d or more, with a validator's key and "+
@@ -93,8 +107,8 @@ type Outcome uint8
 const (
 	// Applied means that the amount and the fee moved.
 	Applied Outcome = iota
-	// Declined means that only the fee was paid: the payer could not cover the amount, or it was a
-	// deposit and the queue had no place for it.
+	// Declined means that only the fee was paid: the payer could not cover the amount, it was a
+	// deposit and the queue had no place for it, or some step of a bundle could not be taken.
 	Declined
 )
 

@@ -7,16 +7,23 @@ import "strconv"
 //
 // The validators change it, one step at a time, with the first block of an era (rule 18, "Versions",
 // of docs/consensus.md). That era's set names it, and so does the header of each of its payloads.
+// The beacon genesis names that of era 0.
+//
+// This file is the one place that says what each version means. Other code asks a method below, and
+// never compares versions by name: a new rule gets a new method.
 type Version uint32
 
 const (
-	// Version1 is the rules that every chain begins with, and those of every work block.
+	// Version1 is the rules of every work block, and of a beacon genesis that names no version.
 	Version1 Version = iota
 	// Version2 lowers the minimum fee to a tenth of the genesis's.
 	Version2
+	// Version3 burns an offender's stake only as far as others offended too, and ends suspension.
+	// It also brings bundles, and larger blocks.
+	Version3
 
-	// NewestVersion is the last that this program knows.
-	NewestVersion = Version2
+	// NewestVersion is the last that this program knows. The TypeScript SDK repeats it in receipt/trust.ts.
+	NewestVersion = Version3
 )
 
 // Number is the version as people count it, from 1.
@@ -35,3 +42,32 @@ func (v Version) MinFee(genesis Amount) Amount {
 	}
 	return (genesis-1)/10 + 1
 }
+
+// HasBundles reports whether a transfer may carry a [Bundle].
+func (v Version) HasBundles() bool { return v >= Version3 }
+
+// Carries reports whether a block under these rules may hold a transfer of t's kind.
+func (v Version) Carries(t *Transfer) bool { return t.Bundle == nil || v.HasBundles() }
+
+// TransfersMax is the most [Body.Weight] that a block may have.
+func (v Version) TransfersMax() int {
+	if v < Version3 {
+		return TransfersMax
+	}
+	return TransfersMaxEver
+}
+
+// GapsMax bounds the [Gaps] of one header, whatever payers aim at one expiry and however long the chain has stood
+// still. It is two blocks' worth, so a backlog drains even while every block is full.
+func (v Version) GapsMax() int { return 2 * v.TransfersMax() }
+
+// BurnsAtPayout reports whether an offender's loss is fixed when it is paid out, by how much stake was convicted
+// with it. Otherwise its conviction burns its whole stake at once.
+func (v Version) BurnsAtPayout() bool { return v >= Version3 }
+
+// Suspends reports whether silent validators are left out of the set, if the beacon genesis asks for that.
+// Otherwise nobody is, and whoever still was is paid out.
+func (v Version) Suspends() bool { return v < Version3 }
+
+// HasFillers reports whether the beacon chain grows while a round is stalled. Otherwise each of its blocks opens a round.
+func (v Version) HasFillers() bool { return v < Version3 }

@@ -23,6 +23,9 @@ func Node(left, right wire.Hash) wire.Hash {
 	return sha256.Sum256(input[:])
 }
 
+// forkLeavesMin take long enough to hash that their halves are worth a goroutine each.
+const forkLeavesMin = 8192
+
 // Root commits to a list of leaves. The empty list has the zero root.
 func Root(leaves []wire.Hash) wire.Hash {
 	switch len(leaves) {
@@ -32,7 +35,12 @@ func Root(leaves []wire.Hash) wire.Hash {
 		return leaves[0]
 	}
 	left := split(uint64(len(leaves)))
-	return Node(Root(leaves[:left]), Root(leaves[left:]))
+	if len(leaves) < forkLeavesMin {
+		return Node(Root(leaves[:left]), Root(leaves[left:]))
+	}
+	right := make(chan wire.Hash, 1)
+	go func() { right <- Root(leaves[left:]) }()
+	return Node(Root(leaves[:left]), <-right)
 }
 
 // Prove is [Tree.Prove] for a list of which one item is wanted.

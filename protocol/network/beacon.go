@@ -32,24 +32,39 @@ type Rules struct {
 	MinStake ledger.Amount `json:"min_stake"`
 	// WithdrawalDelaySlots keeps a leaver's stake slashable. A trusted checkpoint must be newer than this.
 	WithdrawalDelaySlots uint64 `json:"withdrawal_delay_slots"`
-	// SuspensionSlots is how long a validator may show no life before it is left out of the set. That keeps finality going
-	// while stake vanishes: in the simulator it outlasted 30 days of losing 2% a day, and without it ended on day 14
-	// (journal/suspension.md). Zero, the default, turns it off, since after a cut of two weeks it let 24% of the stake
-	// finalize two chains (journal/bugs/known-K2-suspension-finalizes-two-chains.md). Turn it on only for a network that
-	// fears a halt by abandoned stake more than such a fork. It cannot be changed after the genesis.
+	// SuspensionSlots is how long a validator may show no life before versions 1 and 2 leave it out of the set. That let 24%
+	// of the stake finalize two chains (journal/bugs/known-K2-suspension-finalizes-two-chains.md), so only a genesis
+	// from before FirstVersion may have it.
 	SuspensionSlots uint64 `json:"suspension_slots"`
 	// NoticeSlots is how long the validators must have been ready for a change of the rules before it
 	// takes effect. Zero keeps the first rules for ever.
 	NoticeSlots uint64 `json:"notice_slots"`
+
+	// FirstVersion is the [ledger.Version.Number] of the rules of era 0. It is zero in a genesis from before this
+	// field, which has none of the fields from here on; see [Beacon.Hash].
+	FirstVersion uint32 `json:"version,omitempty" ssz-type:"-"`
+	// EraSlots is how long an era lasts if nothing changes. Zero, the default, means [EraEpochsMax] epochs. Shorter eras
+	// let a test or a devnet see many in a minute. They give light clients more to follow and attackers more seeds
+	// to choose from, so set it only where the money is worthless (journal/version-3.md).
+	EraSlots uint64 `json:"era_slots,omitempty" ssz-type:"-"`
 }
 
+// An era lasts from EraEpochsMin to EraEpochsMax epochs (rule 9, "Eras").
+const (
+	EraEpochsMin = 2
+	EraEpochsMax = 256
+)
+
+// Version returns that of the rules of era 0.
+func (r Rules) Version() ledger.Version { return ledger.Version(max(r.FirstVersion, 1) - 1) }
+
 // DefaultRules are those of the real network: 2 s slots, three weeks before stake leaves, and a week's
-// notice of new rules. Suspension is off, since it lets under a third of the stake finalize two chains.
+// notice of new rules. The first rules are the newest.
 func DefaultRules() Rules {
 	const daySlots = 24 * 1800
 	return Rules{
 		SlotMs: 2000, EpochSlots: 16, MinStake: ledger.DepositMin,
-		WithdrawalDelaySlots: 21 * daySlots, NoticeSlots: 7 * daySlots,
+		WithdrawalDelaySlots: 21 * daySlots, NoticeSlots: 7 * daySlots, FirstVersion: ledger.NewestVersion.Number(),
 	}
 }
 
@@ -60,26 +75,48 @@ type Validator struct {
 	Stake ledger.Amount  `json:"stake"`
 }
 
-// Hash identifies the beacon genesis.
+// Hash identifies the beacon genesis. One that names no version keeps the hash that it has always had.
 func (b *Beacon) Hash() wire.Hash {
-	return wire.Sum("larchmont/beacon-genesis/v1", wire.MustMarshal(b))
+	if b.FirstVersion == 0 {
+		return wire.Sum("larchmont/beacon-genesis/v1", wire.MustMarshal(b))
+	}
+	added := struct{ Version, EraSlots uint64 }{uint64(b.FirstVersion), b.EraSlots}
+	return wire.Sum("larchmont/beacon-genesis/v2", wire.MustMarshal(&added), wire.MustMarshal(b))
 }
 
-func (b *Beacon) check() error {
+func (r Rules) check() error {
 	const (
-		validatorsMax = 65536
-		spanSlotsMax  = 1 << 35 // Far from overflowing when it is added to a slot.
+		spanSlotsMax = 1 << 35 // Far from overflowing when it is added to a slot.
 		// suspensionEpochsMin gives a validator eight of the shortest eras in which to be heard.
 		suspensionEpochsMin = 16
 	)
 	switch {
-	case b.SlotMs == 0 || b.EpochSlots == 0 || b.MinStake == 0:
+	case r.Version() > ledger.NewestVersion:
+		return fmt.Errorf("its rules are %s, and this program knows only %s; install a newer release",
+			r.Version(), ledger.NewestVersion)
+	case r.SlotMs == 0 || r.EpochSlots == 0 || r.MinStake == 0:
 		return errors.New("slot_ms, epoch_slots and min_stake must be at least 1")
-	case max(b.SuspensionSlots, b.NoticeSlots) > spanSlotsMax:
+	case max(r.SuspensionSlots, r.NoticeSlots) > spanSlotsMax:
 		return fmt.Errorf("suspension_slots and notice_slots must be at most %d; 0 turns either off",
 			uint64(spanSlotsMax))
-	case b.SuspensionSlots != 0 && b.SuspensionSlots/suspensionEpochsMin < b.EpochSlots:
+	case r.SuspensionSlots != 0 && r.FirstVersion != 0:
+		return errors.New("suspension_slots must be 0 in a genesis that names a version, since suspension " +
+			"can finalize two chains; for short eras, set era_slots")
+	case r.SuspensionSlots != 0 && r.SuspensionSlots/suspensionEpochsMin < r.EpochSlots:
 		return fmt.Errorf("suspension_slots must be at least %d epochs, or 0 to turn suspension off", suspensionEpochsMin)
+	case r.EraSlots != 0 && r.FirstVersion == 0:
+		return errors.New("era_slots needs a genesis that names a version")
+	case r.EraSlots != 0 && (r.EraSlots/EraEpochsMin < r.EpochSlots || (r.EraSlots-1)/EraEpochsMax >= r.EpochSlots):
+		return fmt.Errorf("era_slots must be from %d to %d epochs", EraEpochsMin, EraEpochsMax)
+	}
+	return nil
+}
+
+func (b *Beacon) check() error {
+	const validatorsMax = 65536
+	switch err := b.Rules.check(); {
+	case err != nil:
+		return err
 	case len(b.Validators) == 0 || len(b.Validators) > validatorsMax:
 		return fmt.Errorf("it needs 1 to %d validators; run `larchmont network beacon-genesis` once the deposits are buried", validatorsMax)
 	case len(b.Refunds) > listedMax:

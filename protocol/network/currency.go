@@ -31,8 +31,11 @@ func (c *Currency) check() error {
 	return nil
 }
 
-// Format writes an amount with all its decimals, and the unit.
+// Format writes an amount with all its decimals, and the unit. If the currency is nil, it writes it bare.
 func (c *Currency) Format(amount ledger.Amount) string {
+	if c == nil {
+		return amount.String()
+	}
 	digits := fmt.Sprintf("%0*d", int(c.Decimals)+1, uint64(amount))
 	point := len(digits) - int(c.Decimals)
 	return strings.TrimSuffix(digits[:point]+"."+digits[point:], ".") + " " + c.Unit
@@ -44,7 +47,7 @@ func (c *Currency) Parse(text string) (amount ledger.Amount, _ error) {
 	if parts := moneyPattern.FindStringSubmatch(text); parts != nil {
 		whole, fraction, unit := parts[1], parts[2], parts[3]
 		if c == nil {
-			return 0, errors.New("no network file names a unit, so give a whole amount")
+			return 0, errors.New("no unit is named, by a network file or by `network init --unit`, so give a whole amount")
 		}
 		if unit != c.Unit || len(fraction) > int(c.Decimals) {
 			return 0, fmt.Errorf("%q is not in %s with at most %d decimals", text, c.Unit, c.Decimals)

@@ -29,7 +29,25 @@ type Genesis struct {
 	// Deposits count as made in block 0: their amounts start in the staking account.
 	Deposits []ledger.StakeRequest `json:"deposits,omitempty" ssz-max:"4194304"`
 	Filler   Filler                `json:"filler,omitzero"`
+
+	// State, unless zero, takes the place of those three. [File.ChainID] hashes it apart from the rest.
+	State State `json:"state,omitzero" ssz:"-"`
 }
+
+// State names opening balances that are too many to list. Nodes take them from a state file or from peers.
+type State struct {
+	// Root is block 0's state root. Accounts' keys do not depend on the chain id, so that is not circular.
+	Root     wire.Hash     `json:"root"`
+	Accounts uint64        `json:"accounts"`
+	Supply   ledger.Amount `json:"supply"`
+}
+
+func (s State) String() string {
+	return fmt.Sprintf("%d accounts that hold %s, under root %s", s.Accounts, s.Supply, s.Root)
+}
+
+// NamesState reports whether the opening balances are named and not listed.
+func (g *Genesis) NamesState() bool { return g.State != State{} }
 
 // Account is an opening balance.
 type Account struct {
@@ -86,6 +104,7 @@ func (g *Genesis) supply() (supply ledger.Amount, fits bool) {
 		sum, carry = bits.Add64(sum, uint64(amount), 0)
 		overflow |= carry
 	}
+	add(g.State.Supply)
 	for _, a := range g.Accounts {
 		add(a.Balance)
 	}
@@ -103,20 +122,25 @@ func (g *Genesis) check() error {
 		return fmt.Errorf("at most %d accounts and deposits can be listed", listedMax)
 	case g.Filler.Count > 0 && g.Filler.Balance == 0:
 		return errors.New("filler accounts need a balance")
+	case !g.NamesState():
+	case g.State.Root.IsZero() || g.State.Accounts == 0 || uint64(g.State.Supply) < g.State.Accounts:
+		return errors.New("state needs a root, a count of accounts, and a supply of at least 1 for each")
+	case len(g.Accounts) > 0 || len(g.Deposits) > 0 || g.Filler.Count > 0:
+		return errors.New("it names a state, so it can list no accounts, deposits or filler")
 	}
 	if _, fits := g.supply(); !fits {
 		return errors.New("the balances must sum to less than 2^64")
 	}
 	seen := make(map[ledger.Address]bool, len(g.Accounts))
-	for _, a := range g.Accounts {
+	for i, a := range g.Accounts {
 		if seen[a.Address] || a.Address.Reserved() || g.Filler.Holds(a.Address) || a.Balance == 0 {
-			return fmt.Errorf("account %s must be listed once, with a balance, and not be a reserved or filler account", a.Address)
+			return fmt.Errorf("account %d, %s, must be listed once, with a balance, and not be a reserved or filler account", i+1, a.Address)
 		}
 		seen[a.Address] = true
 	}
 	for i, d := range g.Deposits {
 		if len(d.Memo) > ledger.MemoBytesMax {
-			return fmt.Errorf("the memo of deposit %d is over %d bytes", i, ledger.MemoBytesMax)
+			return fmt.Errorf("the memo of deposit %d is over %d bytes", i+1, ledger.MemoBytesMax)
 		}
 	}
 	return nil

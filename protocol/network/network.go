@@ -9,6 +9,7 @@ package network
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -52,6 +53,8 @@ type Handoff struct {
 	// Deserted is the signers' word that the validators have left without a handoff, and that none is planned.
 	// Fresh work then vouches for a mined head without them, as it did before the beacon genesis.
 	Deserted bool `json:"deserted,omitempty"`
+	// Replaces is nil unless Beacon has taken the place of a deserted genesis.
+	Replaces *Replaced `json:"replaces,omitempty"`
 }
 
 // Plan is where one revision ends mining. Its fields are those of [Handoff].
@@ -68,10 +71,22 @@ func (h *Handoff) Plan() Plan {
 	return Plan{Threshold: h.Threshold, TerminalHash: h.TerminalHash}
 }
 
+// BeaconHash is zero if there is no beacon genesis, or no handoff section.
+func (h *Handoff) BeaconHash() wire.Hash {
+	if h == nil || h.Beacon == nil {
+		return wire.Hash{}
+	}
+	return h.Beacon.Hash()
+}
+
 // Parse reads and checks a network file. An unknown key is an error: a misspelt threshold must not pass for none.
 func Parse(data []byte) (*File, error) {
 	var f File
-	if err := decodeStrictly(data, &f); err != nil {
+	err := decodeStrictly(data, &f)
+	if err != nil || f.namesZeroAddress() {
+		err = cmp.Or(findBadRow(data), err)
+	}
+	if err != nil {
 		return nil, err
 	}
 	if err := f.Check(); err != nil {
@@ -120,6 +135,9 @@ func (f *File) Check() error {
 	if h := f.Handoff; h != nil && h.Deserted && (h.Beacon == nil || h.Plan() != Plan{}) {
 		return errors.New("network file: handoff.deserted needs a beacon genesis, and no threshold or terminal_hash")
 	}
+	if h := f.Handoff; h != nil && h.Replaces != nil && (h.Beacon == nil || h.Beacon.FirstVersion == 0) {
+		return errors.New("network file: handoff.replaces needs a beacon genesis that names a version")
+	}
 	if f.Handoff != nil && f.Handoff.Threshold != 0 && f.Handoff.Threshold <= f.Genesis.Difficulty {
 		return fmt.Errorf("network file: handoff.threshold %d must be above the genesis block's work, %d", f.Handoff.Threshold, f.Genesis.Difficulty)
 	}
@@ -129,6 +147,9 @@ func (f *File) Check() error {
 // ChainID goes into every signature, directly or through the beacon chain's id, so that none can be
 // replayed on another network. It hashes the whole genesis section: keep the result.
 func (f *File) ChainID() wire.Hash {
+	if f.Genesis.NamesState() {
+		return wire.Sum("larchmont/chain/v2", wire.MustMarshal(&f.Genesis.State), wire.MustMarshal(&f.Genesis))
+	}
 	return wire.Sum("larchmont/chain/v1", wire.MustMarshal(&f.Genesis))
 }
 
@@ -160,10 +181,7 @@ func (h *Handoff) Digest() wire.Hash {
 		Beacon       wire.Hash
 		Threshold    ledger.Work
 		TerminalHash wire.Hash
-	}{Threshold: h.Threshold, TerminalHash: h.TerminalHash}
-	if h.Beacon != nil {
-		settings.Beacon = h.Beacon.Hash()
-	}
+	}{Beacon: h.BeaconHash(), Threshold: h.Threshold, TerminalHash: h.TerminalHash}
 	if h.Deserted {
 		return wire.Sum("larchmont/deserted-handoff/v1", wire.MustMarshal(&settings))
 	}

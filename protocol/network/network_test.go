@@ -26,6 +26,31 @@ func TestSuspensionIsOffUnlessAGenesisAsksForIt(t *testing.T) {
 	}
 }
 
+func TestOnlyAGenesisThatNamesNoVersionMayAskForSuspension(t *testing.T) {
+	for _, c := range []struct {
+		version         uint32
+		suspension, era uint64
+		refusal         string
+	}{
+		{0, 43_200, 0, ""},
+		{3, 0, 32, ""},
+		{1, 0, 4096, ""},
+		{3, 43_200, 0, "can finalize two chains"},
+		{1, 43_200, 0, "can finalize two chains"},
+		{0, 0, 32, "names a version"}, // No hash would cover it.
+		{3, 0, 31, "2 to 256 epochs"},
+		{3, 0, 4097, "2 to 256 epochs"},
+		{ledger.NewestVersion.Number() + 1, 0, 0, "newer release"},
+	} {
+		file := sample()
+		rules := &file.Beacon().Rules
+		rules.FirstVersion, rules.SuspensionSlots, rules.EraSlots = c.version, c.suspension, c.era
+		if err := file.Check(); (err == nil) != (c.refusal == "") || err != nil && !strings.Contains(err.Error(), c.refusal) {
+			t.Errorf("%+v: %v", c, err)
+		}
+	}
+}
+
 func TestHandoffSettingsChangeTheDigestButNotTheChainID(t *testing.T) {
 	seen := map[string]bool{}
 	for _, change := range []func(*File){

@@ -1,7 +1,6 @@
 package receipt
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -23,26 +22,70 @@ const (
 func (v *Verifier) VerifyBalance(
 	ctx context.Context, node Source, address ledger.Address, proof *rest.BalanceProof,
 ) (rest.Account, error) {
-	header, err := v.VerifyBlock(ctx, node, proof.Block)
+	leaf, at, err := v.VerifyRow(ctx, node, address.Row(), proof)
 	if err != nil {
 		return rest.Account{}, err
 	}
-	balance, err := BalanceUnder(header.StateRoot, address, proof.Siblings, proof.Leaf)
-	if err != nil {
-		return rest.Account{}, invalid(err)
-	}
-	at := rest.BlockRef{View: rest.ViewFinalized, Height: header.Height, Hash: header.Hash(), TimeMs: header.TimeMs}
-	return rest.Account{Address: address, Balance: balance, Block: at}, nil
+	return rest.Account{Address: address, Balance: leaf.Held(address.Row()), Block: at}, nil
 }
 
-// BalanceUnder hashes a leaf up to a state root, along the account's key, and returns the balance that the
-// leaf gives it. An account can be in no other leaf, so one that is not there holds nothing. docs/state.md has the rules.
-func BalanceUnder(root wire.Hash, address ledger.Address, siblings, leaf []byte) (ledger.Amount, error) {
-	if len(siblings)%pairBytes != 0 || len(siblings) > 8*hashBytes*pairBytes || len(leaf)%pairBytes != 0 {
-		return 0, errors.New("its path or its leaf has a false length")
+// VerifyRow is [Verifier.VerifyBalance] for any row of the state, and returns the whole leaf where it belongs.
+func (v *Verifier) VerifyRow(ctx context.Context, node Source, row ledger.Row, proof *rest.BalanceProof) (Leaf, rest.BlockRef, error) {
+	if _, err := v.VerifyBlock(ctx, node, proof.Block); err != nil {
+		return nil, rest.BlockRef{}, err
 	}
-	key := wire.Sum("larchmont/state/key/v1", address[:])
-	key[0] = address[0]
+	return OpenRow(row, proof)
+}
+
+// OpenRow is [Verifier.VerifyRow] for a proof from a node that is trusted. It does not check that the block is final.
+func OpenRow(row ledger.Row, proof *rest.BalanceProof) (Leaf, rest.BlockRef, error) {
+	final, err := decode[BlockProof](proof.Block)
+	if err == nil {
+		err = checkLeaf(final.Block.StateRoot, row, proof.Siblings, proof.Leaf)
+	}
+	if err != nil {
+		return nil, rest.BlockRef{}, invalid(err)
+	}
+	return Leaf(proof.Leaf), finalizedRef(&final.Block), nil
+}
+
+// BalanceUnder returns the balance that a leaf gives an account, if it is that account's leaf under a state root.
+func BalanceUnder(root wire.Hash, address ledger.Address, siblings, leaf []byte) (ledger.Amount, error) {
+	rows, err := LeafUnder(root, address.Row(), rest.RowPath{Siblings: siblings, Leaf: leaf})
+	return rows.Held(address.Row()), err
+}
+
+// LeafUnder returns a path's leaf, if that is where a row belongs under a state root.
+func LeafUnder(root wire.Hash, row ledger.Row, path rest.RowPath) (Leaf, error) {
+	if err := checkLeaf(root, row, path.Siblings, path.Leaf); err != nil {
+		return nil, err
+	}
+	return path.Leaf, nil
+}
+
+// Leaf is the rows of one leaf of the state. A row can be in no leaf but its own, so one that is not there holds nothing.
+type Leaf []byte
+
+// Held returns what the row that was proved holds.
+func (l Leaf) Held(row ledger.Row) ledger.Amount {
+	for pair := range slices.Chunk(l, pairBytes) {
+		if ledger.Row(pair) == row {
+			return ledger.Amount(binary.LittleEndian.Uint64(pair[hashBytes:]))
+		}
+	}
+	return 0
+}
+
+// Count returns that of the account whose row was proved.
+func (l Leaf) Count(account ledger.Address) ledger.Count {
+	return ledger.Count(l.Held(account.Row().FeedCounter()))
+}
+
+// checkLeaf hashes a leaf up to a state root, along a row's key. docs/state.md has the rules.
+func checkLeaf(root wire.Hash, key ledger.Row, siblings, leaf []byte) error {
+	if len(siblings)%pairBytes != 0 || len(siblings) > 8*hashBytes*pairBytes || len(leaf)%pairBytes != 0 {
+		return errors.New("its path or its leaf has a false length")
+	}
 	var sum wire.Hash
 	accounts := uint64(len(leaf) / pairBytes)
 	if accounts > 0 {
@@ -60,12 +103,7 @@ func BalanceUnder(root wire.Hash, address ledger.Address, siblings, leaf []byte)
 		accounts += binary.LittleEndian.Uint64(sibling[hashBytes:])
 	}
 	if sum != root {
-		return 0, errors.New("its leaf is not the account's under the block's state root")
+		return errors.New("its leaf is not the row's under the block's state root")
 	}
-	for row := range slices.Chunk(leaf, pairBytes) {
-		if bytes.HasPrefix(row, key[:]) {
-			return ledger.Amount(binary.LittleEndian.Uint64(row[hashBytes:])), nil
-		}
-	}
-	return 0, nil
+	return nil
 }

@@ -38,6 +38,8 @@ type savedCheckpoint struct {
 	BeaconID wire.Hash   `json:"beacon_id"`
 	Slot     beacon.Slot `json:"slot"`
 	Proof    wire.Bytes  `json:"proof"` // A beacon.EraProof, or empty in era 0.
+	// HandedOff says that a payload has been proved final, and so that the genesis's version of the rules is in force.
+	HandedOff bool `json:"handed_off,omitempty"`
 }
 
 func (c *checkpoint) after(other *checkpoint) bool {
@@ -84,11 +86,12 @@ func (v *Verifier) load() error {
 	if stored.slot = max(stored.slot, saved.Slot); stored.after(v.at) {
 		v.at, v.saved = stored, stored
 	}
+	v.handedOff, v.handedOffSaved = v.handedOff || saved.HandedOff, saved.HandedOff
 	return nil
 }
 
 func (v *Verifier) store() error {
-	saved := savedCheckpoint{BeaconID: wire.Hash(v.checker.BeaconID), Slot: v.at.slot}
+	saved := savedCheckpoint{BeaconID: wire.Hash(v.checker.BeaconID), Slot: v.at.slot, HandedOff: v.handedOff}
 	if v.at.opening != nil {
 		saved.Proof = wire.MustMarshal(&beacon.EraProof{Closing: *v.at.opening, Next: v.at.validators.Set})
 	}
@@ -97,7 +100,7 @@ func (v *Verifier) store() error {
 		err = v.config.Store.Save(append(text, '\n'))
 	}
 	if err == nil {
-		v.saved = v.at
+		v.saved, v.handedOffSaved = v.at, v.handedOff
 	}
 	return err
 }
@@ -107,12 +110,13 @@ func (v *Verifier) store() error {
 func (v *Verifier) save() {
 	const savesPerLifetime = 64
 	moved := v.timeOf(v.at.slot).Sub(v.timeOf(v.saved.slot))
-	if v.config.Store == nil || v.at.validators == v.saved.validators && moved <= v.lifetime/savesPerLifetime {
+	learned := v.at.validators != v.saved.validators || v.handedOff != v.handedOffSaved
+	if v.config.Store == nil || !learned && moved <= v.lifetime/savesPerLifetime {
 		return
 	}
 	// Another process may have come further, and must not be set back.
 	err := v.load()
-	if err == nil && v.at != v.saved {
+	if err == nil && (v.at != v.saved || v.handedOff != v.handedOffSaved) {
 		err = v.store()
 	}
 	if err != nil {

@@ -125,6 +125,7 @@ func (v *Verifier) followTo(ctx context.Context, node Source, wanted beacon.Era)
 		if err != nil {
 			return fmt.Errorf("fetch the proof that closes era %d: %w", era, err)
 		}
+		v.Heed(answer.Notice)
 		for _, encoded := range answer.Changes {
 			if err := v.step(era, encoded); err != nil {
 				return fmt.Errorf("the proof that closes era %d is false; ask another node: %w", era, err)

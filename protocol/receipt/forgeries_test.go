@@ -137,15 +137,44 @@ func ambiguities() [][2]string {
 		{amount, `"AMOUNT":"50"`},
 		{amount, `"\u0061mount":"50"`},
 		{amount, `"amount":"\u00350"`},
+		{amount, `"amount":"5000e-2"`},
 		{amount, amount + `,"paid":"5000"`},
 		{`"transfer":{`, `"transfer":{"amount":"5000"},"transfer":{`},
 		{`"transfer":{`, `"tranſfer":{`},
 		{`"outcome":`, `"outcome":"declined","outcome":`},
 		{`"height":1`, `"height":7,"height":1`},
 		{`"era":0`, `"era":null`},
-		{`"era":0`, `"era":0e0`},
+		{`"era":0`, `"era":7e0,"era":0e0`},
 		{`"era":0,`, ``},
 		{`{"chain_id"`, `{"note":"paid twice","chain_id"`},
+	}
+}
+
+// respellings are edits of the same text that change no value.
+func respellings() [][2]string {
+	return [][2]string{
+		{`"era":0`, `"era":0e0`},
+		{`"height":1`, `"height": 1.0`},
+		{`"height":1`, `"height":"1"`},
+		{`"time_ms":1000`, `"time_ms":1.000000E+003`},
+		{`"time_ms":1000`, `"time_ms":10000e-1`},
+		{`"expires_at_ms":4000`, `"expires_at_ms":0.4e4`},
+		{`"amount":"50"`, `"amount":50`},
+	}
+}
+
+// roundings are respellings that do change one.
+func roundings() [][2]string {
+	return [][2]string{
+		{`"era":0`, `"era":1e-99`},
+		{`"height":1`, `"height":1.00000000000000000001`},
+		{`"height":1`, `"height":1e999999999`},
+		{`"height":1`, `"height":1e30`},
+		{`"time_ms":1000`, `"time_ms":999.99994`},
+		{`"time_ms":1000`, `"time_ms":1.024e3`},
+		{`"expires_at_ms":4000`, `"expires_at_ms":4096.0`},
+		{`"amount":"50"`, `"amount":4.8e1`},
+		{`"memo":"07"`, `"memo":7`},
 	}
 }
 
@@ -171,11 +200,13 @@ func TestVectorsAreCurrent(t *testing.T) {
 		FalseFinalities map[string]rest.Finality `json:"false_finalities"`
 		FalseChanges    map[string]wire.Bytes    `json:"false_changes"`
 		Ambiguities     [][2]string              `json:"ambiguities"`
+		Respellings     [][2]string              `json:"respellings"`
+		Roundings       [][2]string              `json:"roundings"`
 		UnknownRules    string                   `json:"unknown_rules_checkpoint"`
 	}{
 		h.file, h.chainID, h.now.UnixMilli(), h.answers(), string(store.text), h.trueReceipts(), h.falseReceipts(),
 		h.receiptUnder(h.blocks[1], 0, h.closing(h.sets[lastEra], 0, 2)),
-		h.retiredForgery(), h.falseFinalities(), h.falseChanges(), ambiguities(), string(laterStore.text),
+		h.retiredForgery(), h.falseFinalities(), h.falseChanges(), ambiguities(), respellings(), roundings(), string(laterStore.text),
 	}
 	want := append(must[[]byte](t)(json.MarshalIndent(vectors, "", " ")), '\n')
 	if *rewrite {

@@ -45,12 +45,18 @@ type history struct {
 	calls    int
 }
 
+// newHistory has a genesis from before versions were named.
 func newHistory(t testing.TB) *history {
+	rules := network.DefaultRules()
+	rules.FirstVersion, rules.SuspensionSlots = 0, 43_200 // A zero would not show that a verifier hashes it.
+	return newHistoryUnder(t, rules)
+}
+
+func newHistoryUnder(t testing.TB, rules network.Rules) *history {
 	h := &history{t: t, keys: map[bls.PublicKey]*bls.SecretKey{}, now: time.UnixMilli(1_000_000), file: &network.File{
 		Genesis: network.Genesis{Difficulty: 1, BlockTimeMs: blockMs, MinFee: 25},
-		Handoff: &network.Handoff{Beacon: &network.Beacon{Rules: network.DefaultRules()}},
+		Handoff: &network.Handoff{Beacon: &network.Beacon{Rules: rules}},
 	}}
-	h.file.Beacon().SuspensionSlots = 43_200 // A zero would not show that a verifier hashes it.
 	h.chainID = h.file.ChainID()
 	member := func(seed byte, stake ledger.Amount) beacon.Member {
 		key := bls.KeyFromSeed([32]byte{seed})
@@ -64,7 +70,7 @@ func newHistory(t testing.TB) *history {
 	for era := range byte(eras) {
 		h.sets = append(h.sets, must[*beacon.Committee](t)(beacon.NewCommittee(set)))
 		set = beacon.Set{Era: set.Era + 1, AnchorSlot: set.AnchorSlot + eraSlots, Members: slices.Clone(set.Members)}
-		set.Version = ledger.Version(min(era, 1)) // The rules change with era 2.
+		set.Version = max(rules.Version(), ledger.Version(min(era, 1))) // The rules change with era 2.
 		set.Members[era] = member(10+era, set.Members[era].Stake/1_000_000)
 	}
 	h.beaconID = beacon.NewID(h.chainID, h.file.Beacon())
@@ -130,7 +136,7 @@ func (h *history) gaps(height int) ledger.Gaps {
 		}
 	}
 	slices.SortFunc(keys, ledger.ExpiryKey.Compare)
-	return ledger.NextGaps(cursor, keys, timeMs)
+	return ledger.NextGaps(ledger.Version1, cursor, keys, timeMs)
 }
 
 // block makes a child of h.blocks[height-1] with three transfers, of which the last is declined.

@@ -12,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/lab/race"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
@@ -296,7 +297,7 @@ func (frozen) Eras(ctx context.Context, _ uint64) (rest.Eras, error) {
 
 func TestFollowingGoesOnPastAFrozenNode(t *testing.T) {
 	h := newHistory(t)
-	synctest.Test(t, func(t *testing.T) {
+	race.Bubble(t, func(t *testing.T) {
 		v := h.verifier(nil)
 		go v.Follow(t.Context(), frozen{}, h)
 		time.Sleep(followEvery + time.Second)
@@ -343,5 +344,31 @@ func TestAVerifierProvesThatTheFeeHasFallenAndStopsAtRulesThatItDoesNotKnow(t *t
 	_, err := v.Verify(t.Context(), h, h.receipt(1, 0, lastEra))
 	if !errors.Is(err, ErrNewerRules) || isInvalid(err) || !errors.Is(v.Ready(), ErrNewerRules) {
 		t.Errorf("got %v, and then %v", err, v.Ready())
+	}
+}
+
+// Work blocks ask for the genesis's fee, whatever rules the beacon chain begins with.
+func TestTheFeeOfAGenesissVersionCountsOnlyOnceAPayloadIsProved(t *testing.T) {
+	h := newHistoryUnder(t, network.DefaultRules())
+	v := h.verifier(nil)
+	before := v.MinFee()
+	if _, err := v.Verify(t.Context(), nil, h.receipt(1, 0, 0)); err != nil || before != 25 || v.MinFee() != 3 {
+		t.Errorf("the least fee goes from %s to %s: %v", before, v.MinFee(), err)
+	}
+}
+
+// A payer may next run while no node can prove anything.
+func TestTheProofThatTheFeeHasFallenOutlastsTheProcess(t *testing.T) {
+	h, store := newHistoryUnder(t, network.DefaultRules()), new(memory)
+	early := h.verifier(store)
+	if _, err := h.verifier(store).Verify(t.Context(), nil, h.receipt(1, 0, 0)); err != nil {
+		t.Fatal(err)
+	}
+	if fee := h.verifier(store).MinFee(); fee != 3 {
+		t.Errorf("the next run pays %s", fee)
+	}
+	// One that began before that proof, and saves later, must not take it out.
+	if err := early.followTo(t.Context(), h, 1); err != nil || early.saved.validators.Era == 0 || !h.verifier(store).handedOff {
+		t.Errorf("the proof was lost with era %d: %v", early.saved.validators.Era, err)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -60,7 +61,7 @@ type Config struct {
 	Store Store
 	// Now is the clock by which a checkpoint's age is judged.
 	Now func() time.Time
-	// Logger is told when the checkpoint cannot be saved, or the eras followed.
+	// Logger is told when the checkpoint cannot be saved, or the eras followed, and of rules that are coming.
 	Logger *slog.Logger
 }
 
@@ -77,6 +78,10 @@ type Verifier struct {
 	at, saved *checkpoint
 	checked   *simplelru.LRU[wire.Hash, struct{}]
 	renewed   time.Time // When [Verifier.Renew] last asked the nodes.
+	warned    time.Time // When [Verifier.Heed] last did.
+	// handedOff says that the genesis names a later version than the first, and that a payload has been proved final
+	// under it. handedOffSaved says that the store has that too.
+	handedOff, handedOffSaved bool
 }
 
 // NewVerifier starts from the stored checkpoint, or else from the network file. It calls no node.
@@ -141,7 +146,8 @@ func (v *Verifier) checkVersion() error {
 func (v *Verifier) MinFee() ledger.Amount {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if v.genesis == nil {
+	// The genesis's version says nothing of work blocks, so it takes proof that those have ended.
+	if v.genesis == nil || !v.handedOff && v.at.validators.Version == v.genesis.Version() {
 		return v.config.Network.Genesis.MinFee
 	}
 	return v.at.validators.Version.MinFee(v.config.Network.Genesis.MinFee)
@@ -167,13 +173,18 @@ func (v *Verifier) ProveEntry(ctx context.Context, node Source, e *rest.FeedEntr
 	if err != nil {
 		return nil, err
 	}
-	t := &proved.Transfer
-	if e.Payer == nil || *e.Payer != t.Payer || e.Payee != t.Payee || e.Amount != t.Amount || e.Fee != t.Fee ||
-		!bytes.Equal(e.Reference, t.Reference[:]) || !bytes.Equal(e.Memo, t.Memo) ||
-		rest.OutcomeOf(e.Outcome) != proved.Outcome || e.Block != proved.Block {
+	want := rest.TransferEntry(proved.ID, proved.Transfer, e.Outcome)
+	want.Cursor, want.Block = e.Cursor, proved.Block
+	if rest.OutcomeOf(e.Outcome) != proved.Outcome || !writtenAlike(e, &want) {
 		return nil, invalid(errors.New("the feed's entry differs from the transfer that it proves"))
 	}
 	return proved, nil
+}
+
+func writtenAlike(a, b any) bool {
+	first, err := json.Marshal(a)
+	second, _ := json.Marshal(b)
+	return err == nil && bytes.Equal(first, second)
 }
 
 func (v *Verifier) prove(ctx context.Context, node Source, id wire.Hash, t *ledger.Transfer, r *rest.Receipt) (*Proved, error) {
@@ -274,6 +285,7 @@ func (v *Verifier) finalized(ctx context.Context, node Source, proof *beacon.Fin
 	return v.checkFinality(proof)
 }
 
+// checkFinality checks the finalization of a block that has a payload.
 func (v *Verifier) checkFinality(proof *beacon.FinalityProof) error {
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -287,6 +299,7 @@ func (v *Verifier) checkFinality(proof *beacon.FinalityProof) error {
 		// Until the new validators have finalized a block, the newest is the one that put them in
 		// office. The checkpoint already rests on that, so the proof at hand need not be read.
 		*proof = *at.opening
+		v.noteHandoff()
 		return nil
 	case proof.Era() < at.validators.Era:
 		return errRetired
@@ -303,5 +316,14 @@ func (v *Verifier) checkFinality(proof *beacon.FinalityProof) error {
 		v.at = &checkpoint{validators: v.at.validators, opening: v.at.opening, slot: slot}
 		v.save()
 	}
+	v.noteHandoff()
 	return nil
+}
+
+// noteHandoff saves that a payload is final, if that changes the rules: the next run may find no node that can prove it.
+func (v *Verifier) noteHandoff() {
+	if !v.handedOff && v.genesis.Version() != ledger.Version1 {
+		v.handedOff = true
+		v.save()
+	}
 }

@@ -31,11 +31,18 @@ type Account struct {
 	Block   BlockRef       `json:"block"`
 }
 
-// BalanceProof answers GET /v1/accounts/{address}/proof.
+// HoldStatus answers GET /v1/holds/{id}.
+type HoldStatus struct {
+	Hold  ledger.Hold `json:"hold"`
+	Open  bool        `json:"open" doc:"False if the hold has ended, has not opened yet, or never had these terms."`
+	Block BlockRef    `json:"block"`
+}
+
+// BalanceProof answers GET /v1/accounts/{address}/proof and GET /v1/rows/{row}/proof.
 type BalanceProof struct {
 	Block    wire.Bytes `json:"block" doc:"The proof that a block is final, as in a receipt."`
 	Siblings wire.Bytes `json:"siblings" doc:"From that block's state root down: each sibling's hash and count."`
-	Leaf     wire.Bytes `json:"leaf" doc:"The keys and balances where the account belongs. There may be none."`
+	Leaf     wire.Bytes `json:"leaf" doc:"The keys and balances where the account or row belongs. There may be none."`
 }
 
 // The kinds of block.
@@ -67,6 +74,7 @@ type BlockTransfer struct {
 	Amount  ledger.Amount  `json:"amount"`
 	Fee     ledger.Amount  `json:"fee"`
 	Outcome ledger.Outcome `json:"outcome"`
+	Steps   []ledger.Step  `json:"steps,omitempty" nullable:"false" doc:"Bundles only. The payer then paid the fee, and payee and amount are zero."`
 }
 
 // Withdrawal is a move out of the staking account: a payout, a refund or a burn.
@@ -106,6 +114,7 @@ type Eras struct {
 	BeaconID wire.Hash    `json:"beacon_id" doc:"Names the beacon chain that this node follows; zeros if it knows of none."`
 	Current  uint64       `json:"current" doc:"The era that is in force, as far as this node knows."`
 	Changes  []wire.Bytes `json:"changes" nullable:"false" doc:"Each closes one era, in order. SSZ; docs/receipts.md has the layout."`
+	Notice   *Notice      `json:"notice,omitempty" doc:"Present while notice of new rules stands."`
 }
 
 // Finality answers GET /v1/finality.
@@ -120,7 +129,7 @@ type Outcome string
 // The outcomes. Only the first moves the amount.
 const (
 	Applied  Outcome = "applied"
-	Declined Outcome = "declined" // a block included it, and the payer could cover only the fee
+	Declined Outcome = "declined" // a block included it, and only its fee was paid
 	Expired  Outcome = "expired"  // no block included it, and none ever will
 )
 

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"sync"
 
+	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -47,9 +48,13 @@ func readString(decoder *jsontext.Decoder) ([]byte, error) {
 }
 
 // fieldSet has a bit for each field of a transfer.
-type fieldSet uint8
+type fieldSet uint16
 
-const memoField fieldSet = 1 << 7
+const (
+	payeeField, amountField, signatureField fieldSet = 1 << 1, 1 << 2, 1 << 5
+	memoField, bundleField                  fieldSet = 1 << 7, 1 << 8
+	allFields                                        = bundleField<<1 - 1
+)
 
 func readTransfer(decoder *jsontext.Decoder, t *ledger.Transfer) error {
 	if !skipped(decoder, '{') {
@@ -69,8 +74,14 @@ func readTransfer(decoder *jsontext.Decoder, t *ledger.Transfer) error {
 		}
 		given |= field
 	}
-	if given|memoField != ^fieldSet(0) {
-		return errors.New("a field is missing; give payer, payee, amount, fee, expires_at_ms, reference and signature")
+	if t.Bundle != nil { // These follow from its steps and signatures, so they need not be given.
+		if given&signatureField == 0 {
+			t.Signature = t.Bundle.Seal()
+		}
+		given |= payeeField | amountField | signatureField
+	}
+	if given|memoField|bundleField != allFields {
+		return errors.New("a field is missing; give payer, fee, expires_at_ms and reference, with payee, amount and signature, or a bundle")
 	}
 	_, err := decoder.ReadToken()
 	return err
@@ -88,15 +99,15 @@ func readField(decoder *jsontext.Decoder, name []byte, t *ledger.Transfer) (fiel
 	case "payer":
 		return 1 << 0, asText(t.Payer.UnmarshalText)
 	case "payee":
-		return 1 << 1, asText(t.Payee.UnmarshalText)
+		return payeeField, asText(t.Payee.UnmarshalText)
 	case "amount":
-		return 1 << 2, asText(t.Amount.UnmarshalText)
+		return amountField, asText(t.Amount.UnmarshalText)
 	case "fee":
 		return 1 << 3, asText(t.Fee.UnmarshalText)
 	case "reference":
 		return 1 << 4, asText(t.Reference.UnmarshalText)
 	case "signature":
-		return 1 << 5, asText(t.Signature.UnmarshalText)
+		return signatureField, asText(t.Signature.UnmarshalText)
 	case "expires_at_ms":
 		value, err := decoder.ReadValue()
 		if err != nil {
@@ -111,6 +122,25 @@ func readField(decoder *jsontext.Decoder, name []byte, t *ledger.Transfer) (fiel
 			return memoField, decoder.SkipValue()
 		}
 		return memoField, asText(t.Memo.UnmarshalText)
+	case "bundle":
+		if decoder.PeekKind() == 'n' {
+			return bundleField, decoder.SkipValue()
+		}
+		return bundleField, readBundle(decoder, t)
 	}
 	return 0, errors.New("a transfer has no such field")
+}
+
+// readBundle uses reflection, since a bundle pays for that by its weight. It refuses repeated and unknown fields.
+func readBundle(decoder *jsontext.Decoder, t *ledger.Transfer) error {
+	text, err := decoder.ReadValue()
+	if err != nil {
+		return err
+	}
+	// A step of two bytes would become a structure of hundreds. None has more than ten fields.
+	if len(text) > TransferTextMax || bytes.Count(text, []byte(",")) > 10*ledger.StepsMax+ledger.SignersMax {
+		return fmt.Errorf("it is too long; a bundle has up to %d steps and %d signatures", ledger.StepsMax, ledger.SignersMax)
+	}
+	t.Bundle = new(ledger.Bundle)
+	return json.Unmarshal(text, t.Bundle, json.RejectUnknownMembers(true))
 }

@@ -1,6 +1,8 @@
 package rest
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -48,12 +50,51 @@ type FeedEntry struct {
 	Outcome   ledger.Outcome  `json:"outcome"`
 	Reference wire.Bytes      `json:"reference,omitempty"`
 	Memo      wire.Bytes      `json:"memo,omitempty"`
+	Steps     []ledger.Step   `json:"steps,omitempty" nullable:"false" doc:"Bundles only. The payer then paid the fee, and payee and amount are zero."`
+	Holds     []ledger.Hold   `json:"holds,omitempty" nullable:"false" doc:"Those that an applied bundle opened. Keep them: ending a hold takes all its terms."`
 	Block     BlockRef        `json:"block"`
+}
+
+// TransferEntry returns a transfer's entry, but for its cursor and its block. It shares t's memo and steps.
+func TransferEntry(id wire.Hash, t ledger.Transfer, outcome ledger.Outcome) FeedEntry {
+	entry := FeedEntry{
+		Kind: EntryTransfer, ID: &id, Payer: &t.Payer, Payee: t.Payee, Amount: t.Amount, Fee: t.Fee, Outcome: outcome,
+		Reference: t.Reference[:], Steps: t.Steps(),
+	}
+	if len(t.Memo) > 0 {
+		entry.Memo = t.Memo
+	}
+	if outcome == ledger.Applied {
+		entry.Holds = t.Opens()
+	}
+	return entry
+}
+
+// Concerns reports whether the entry belongs in an account's feed.
+func (e *FeedEntry) Concerns(account ledger.Address) bool {
+	return slices.Contains(e.terms().AppendParties(nil), account)
+}
+
+// Moved returns what the entry added to an account's balance, and what it took from it.
+func (e *FeedEntry) Moved(account ledger.Address) (credit, debit ledger.Amount) {
+	if credit, debit = e.terms().Moved(account, e.Outcome); e.Payer == nil {
+		debit = 0
+	}
+	return credit, debit
+}
+
+// terms makes fees a payment from their payee.
+func (e *FeedEntry) terms() *ledger.Transfer {
+	t := &ledger.Transfer{Payer: *cmp.Or(e.Payer, &e.Payee), Payee: e.Payee, Amount: e.Amount, Fee: e.Fee}
+	if len(e.Steps) > 0 {
+		t.Bundle = &ledger.Bundle{Steps: e.Steps}
+	}
+	return t
 }
 
 // WebhookEvent is what `larchmont webhooks` posts for an entry of a feed.
 type WebhookEvent struct {
-	Type      string         `json:"type" enum:"transfer.received,transfer.sent,transfer.declined,withdrawal.finalized,fees.earned"`
+	Type      string         `json:"type" enum:"transfer.received,transfer.sent,transfer.declined,bundle.applied,withdrawal.finalized,fees.earned"`
 	Timestamp time.Time      `json:"timestamp" doc:"The time of the entry's block."`
 	Account   ledger.Address `json:"account" doc:"The account that is followed."`
 	Data      FeedEntry      `json:"data"`

@@ -36,6 +36,17 @@ type Handoff struct {
 	Disk      *Disk        `json:"disk" doc:"Null if the file system does not say."`
 	Storage   *Storage     `json:"storage,omitempty"`
 	Consensus *Consensus   `json:"consensus" doc:"Null until the consensus process has reported."`
+
+	Unreachable []string `json:"unreachable,omitempty" nullable:"false" doc:"The parts, engine or consensus, that peers have tried to dial and cannot."`
+}
+
+// ReachWarnings says what to do about each part that peers cannot dial.
+func (h *Handoff) ReachWarnings() (warnings []string) {
+	for _, part := range h.Unreachable {
+		warnings = append(warnings, fmt.Sprintf("nobody can dial this node's %s process: open or forward the port of %[1]s.p2p.listen, "+
+			"and set %[1]s.p2p.advertise to the address at which others reach it", part))
+	}
+	return warnings
 }
 
 // NetworkFile says which signed network file a node runs, and which others it has heard of.
@@ -134,7 +145,11 @@ type Consensus struct {
 	Peers         int   `json:"peers"`
 	ClockOffsetMs int64 `json:"clock_offset_ms" doc:"How far the node's clock seems to be ahead of its peers'."`
 
+	NotFinalizing string `json:"not_finalizing,omitempty" doc:"Why the node's validators may not finalize yet, as after a start."`
+
 	KeyFaults []KeyFault `json:"key_faults,omitempty" nullable:"false" doc:"At most one of each kind."`
+
+	Latency Latency `json:"latency"`
 }
 
 // What can be wrong with a validator key.

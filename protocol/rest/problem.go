@@ -27,6 +27,7 @@ const (
 	CodePastExpiry         Code = "past_expiry"
 	CodeHistoryUnavailable Code = "history_unavailable"
 	CodeNoFinalityYet      Code = "no_finality_yet"
+	CodeNoBundlesYet       Code = "no_bundles_yet"
 	CodeBusy               Code = "busy"
 	CodeSyncing            Code = "syncing"
 )
@@ -50,7 +51,7 @@ type Problem struct {
 	Type      string `json:"type" doc:"Where this node explains the code."`
 	Title     string `json:"title" doc:"The HTTP status in words."`
 	Status    int    `json:"status" doc:"The HTTP status."`
-	Code      Code   `json:"code" enum:"malformed,bad_address,bad_signature,bad_amount,unfunded,fee_too_low,expiry_too_far,past_expiry,history_unavailable,no_finality_yet,busy,syncing,unknown_transfer,unknown_block,unknown_era,unknown_validator,not_found,method_not_allowed,no_receipt" doc:"Stable; act on this."`
+	Code      Code   `json:"code" enum:"malformed,bad_address,bad_signature,bad_amount,unfunded,fee_too_low,expiry_too_far,past_expiry,history_unavailable,no_finality_yet,no_bundles_yet,busy,syncing,unknown_transfer,unknown_block,unknown_era,unknown_validator,not_found,method_not_allowed,no_receipt" doc:"Stable; act on this."`
 	Retryable bool   `json:"retryable" doc:"Whether the same request may succeed later, or at another node."`
 	Detail    string `json:"detail" doc:"What happened and what to do about it."`
 }

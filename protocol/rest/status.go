@@ -25,6 +25,7 @@ type Status struct {
 	Rules      string        `json:"rules" enum:"upgraded,legacy"`
 	Phase      string        `json:"phase" enum:"work,handoff,staked"`
 	Syncing    bool          `json:"syncing" doc:"Head reads are refused. New transfers may be taken, and are then pending."`
+	TimeMs     uint64        `json:"time_ms,omitempty" doc:"The time by the clock of this node."`
 	Head       *BlockRef     `json:"head"`
 	Finalized  *BlockRef     `json:"finalized"`
 	Terminal   *Terminal     `json:"terminal"`
@@ -37,6 +38,13 @@ type Status struct {
 	Version         string        `json:"version" doc:"The program's."`
 	ProtocolVersion uint32        `json:"protocol_version" doc:"Of the rules in force."`
 	SuggestedFee    ledger.Amount `json:"suggested_fee" doc:"Enough to be included soon. It is only this node's word, so cap it."`
+	Notice          *Notice       `json:"notice,omitempty" doc:"Present while notice of new rules stands."`
+}
+
+// Notice is a node's word that the validators are about to change the rules.
+type Notice struct {
+	Version uint32 `json:"version" doc:"The coming one. A verifier that does not know it will stop."`
+	AtMs    uint64 `json:"at_ms" doc:"The soonest that it takes effect."`
 }
 
 // Terminal is the last mined block of the node's chain. Until it is settled a rival may replace it.

@@ -26,11 +26,18 @@ const (
 	// ReasonDepositDeclined means that the payer lacked the money, or that the stake queue had no place for it. A block
 	// does not record which.
 	ReasonDepositDeclined = "deposit_declined"
+	// ReasonBundleDeclined means that some step could not be taken, so none was. A block does not record which.
+	ReasonBundleDeclined = "bundle_declined"
 )
 
-// ReasonDeclined is the reason for a transfer to that payee which a finalized block declined.
-func ReasonDeclined(payee ledger.Address) string {
-	if payee == ledger.StakingAccount {
+// TransferTextMax is above the JSON of any transfer, with room for indentation. The largest bundle takes under 10 kB.
+const TransferTextMax = 16 << 10
+
+// ReasonDeclined is the reason for a transfer that a finalized block declined.
+func ReasonDeclined(t *ledger.Transfer) string {
+	if t.Bundle != nil {
+		return ReasonBundleDeclined
+	} else if t.Payee == ledger.StakingAccount {
 		return ReasonDepositDeclined
 	}
 	return ReasonInsufficientFunds
@@ -41,8 +48,8 @@ type TransferStatus struct {
 	ID     wire.Hash `json:"id"`
 	Status Stage     `json:"status" enum:"pending,included,finalized,rejected"`
 	Final  bool      `json:"final" doc:"True for finalized and rejected, which never change on any node."`
-	Reason string    `json:"reason,omitempty" enum:"insufficient_funds,expired,deposit_declined" doc:"Goes with rejected. A deposit is declined for want of funds, or because the stake queue has no place for that amount."`
-	Block  *BlockRef `json:"block,omitempty" doc:"Goes with included, finalized, insufficient_funds and deposit_declined."`
+	Reason string    `json:"reason,omitempty" enum:"insufficient_funds,expired,deposit_declined,bundle_declined" doc:"Goes with rejected. A deposit is declined for want of funds, or because the stake queue has no place for that amount. A bundle is declined if any of its steps cannot be taken."`
+	Block  *BlockRef `json:"block,omitempty" doc:"Goes with included, finalized, and every reason but expired."`
 
 	WouldDecline bool `json:"would_decline,omitempty" doc:"Goes with included, if that block declined the transfer, so the money has not moved. It is no verdict: the block may be undone."`
 
@@ -78,7 +85,7 @@ func InvalidTransfer(err error) *Problem {
 		return NewProblem(CodeBadAmount, "%v; correct it and sign again", err)
 	case errors.Is(err, ledger.ErrBadSignature):
 		return NewProblem(CodeBadSignature,
-			"the payer did not sign this transfer for this chain; sign its id, made with the chain_id of /v1/status")
+			"the payer, or a signer of its bundle, did not sign this transfer for this chain; sign its id, made with the chain_id of /v1/status")
 	default:
 		return NewProblem(CodeMalformed, "%.200s; /docs describes a transfer", err.Error())
 	}

@@ -15,10 +15,12 @@ type Validators struct {
 type Validator struct {
 	Key        wire.Bytes     `json:"key" doc:"A BLS public key of 48 bytes."`
 	Owner      ledger.Address `json:"owner"`
-	Stake      ledger.Amount  `json:"stake" doc:"0 once slashed."`
-	Stage      string         `json:"stage" enum:"queued,joining,active,exiting,leaving,left"`
+	Stake      ledger.Amount  `json:"stake" doc:"Before version 3 of the rules, 0 once slashed."`
+	Stage      string         `json:"stage" enum:"queued,joining,active,exiting,ejected,leaving,left"`
 	SinceSlot  uint64         `json:"since_slot" doc:"When it reached its stage."`
 	Slashed    bool           `json:"slashed"`
+	Forfeit    ledger.Amount  `json:"forfeit" doc:"The part of a slashed stake that its payout will burn. It rises if more stake is convicted before then."`
 	Suspended  bool           `json:"suspended" doc:"Left out of the set until it shows life again. It loses nothing."`
 	LastSeenMs *uint64        `json:"last_seen_ms" doc:"When this node last found that it had voted lately, if ever since the node started."`
+	Lag        string         `json:"lag,omitempty" enum:"late,absent" doc:"Set if its votes lag, as consensus.latency in /v1/handoff explains."`
 }

@@ -51,6 +51,8 @@ type Validator struct {
 	SinceSlot beacon.Slot    `json:"since_slot"`
 	Slashed   bool           `json:"slashed"`
 	Suspended bool           `json:"suspended"`
+	// Forfeit is the part of a slashed validator's stake that its payout would burn as things stand.
+	Forfeit ledger.Amount `json:"forfeit"`
 	// WithdrawalSlot is when a validator that has left is paid out.
 	WithdrawalSlot beacon.Slot `json:"withdrawal_slot,omitempty"`
 	Online         bool        `json:"online"` // Its vote has been seen lately.
@@ -85,6 +87,7 @@ func NewHandler(metrics prometheus.Gatherer, look func() *Snapshot) http.Handler
 	for pattern, serve := range map[string]func(http.ResponseWriter, *http.Request, *Snapshot){
 		"GET /v1/validators/{key}": serveValidator,
 		"GET /v1/duties":           serveDuties,
+		"GET /v1/stakes":           serveStakes,
 		"POST /v1/evidence":        takeEvidence,
 	} {
 		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
@@ -119,10 +122,10 @@ func serveValidator(w http.ResponseWriter, r *http.Request, now *Snapshot) {
 	answer := Validator{
 		Key: key, Owner: record.Owner, Stake: record.Stake, Stage: record.Stage.String(), SinceSlot: record.SinceSlot,
 		Slashed: record.Slashed, Online: member && now.Votes.Online.Has(index), Hosted: slices.Contains(now.Keys, key),
-		Suspended: record.Suspended, FinalizedSlot: finalized.Header.Slot, Score: now.Score(key),
+		Suspended: record.Suspended, Forfeit: record.Forfeit(), FinalizedSlot: finalized.Header.Slot, Score: now.Score(key),
 	}
 	if record.Stage == registry.Left {
-		answer.WithdrawalSlot = record.SinceSlot + beacon.Slot(now.Rules.WithdrawalDelaySlots)
+		answer.WithdrawalSlot = record.HeldFrom(finalized.State.Current().Version) + beacon.Slot(now.Rules.WithdrawalDelaySlots)
 	}
 	writeJSON(w, answer)
 }

@@ -1,7 +1,7 @@
 package aggregation
 
 import (
-	"fmt"
+	"context"
 	"slices"
 	"time"
 
@@ -28,7 +28,7 @@ import (
 const reclaimAfter = 30 * time.Second
 
 // claimKeys signs a new record unless the directory already says what we would.
-func (r *records) claimKeys(signal wire.Hash) {
+func (r *records) claimKeys(ctx context.Context, signal wire.Hash) {
 	host, nowMs := r.config.Host, r.config.Clock.NowMs()
 	voting := r.voting.Load()
 	if voting && r.run.SinceMs == 0 {
@@ -37,7 +37,7 @@ func (r *records) claimKeys(signal wire.Hash) {
 	claim := directory.Claim{
 		Sequence: nowMs, Signal: signal, Peer: []byte(host.ID()), Address: []byte(host.Address()), Keys: r.signer.keys,
 	}
-	current, ownIdentity := true, true
+	current, ownIdentity, handedBack := true, true, false
 	for _, key := range claim.Keys {
 		held := r.directory.Lookup(key)
 		if ownIdentity = ownIdentity && r.sharesIdentity(key); held == nil {
@@ -45,12 +45,12 @@ func (r *records) claimKeys(signal wire.Hash) {
 			continue
 		}
 		claim.Sequence = max(claim.Sequence, held.Sequence+1)
-		answered := held.Outbids == r.run.ID
-		if answered && held.Run.Older(r.run) {
-			r.yieldTo(held)
+		handedBack = handedBack || held.Run.ID == r.run.ID && !slices.Equal(held.Peer, claim.Peer) // By our signer's other node.
+		if held.Ousts(r.run) {
+			r.yieldTo(r.directory.RecordOf(key))
 			return
 		}
-		if answered || !sameNode(held, &claim) || held.Run.ID != r.run.ID {
+		if held.Outbids == r.run.ID || !sameNode(held, &claim) || held.Run.ID != r.run.ID {
 			current = false
 			if held.Run.ID != r.run.ID {
 				claim.Outbids = held.Run.ID
@@ -61,18 +61,23 @@ func (r *records) claimKeys(signal wire.Hash) {
 	// So it waits until the node votes, or until a slot has passed with no votes to listen to.
 	slot := time.Duration(r.config.Slots.SlotMs) * time.Millisecond
 	listening := r.config.ClaimOnceVoting && !voting && time.Since(*r.heardAt.Load()) < slot
-	if current || listening && !ownIdentity {
+	if current || listening && !ownIdentity || r.config.Signer.Standby() {
 		return
 	}
 	repeats := sameNode(&r.own, &claim) && slices.Equal(r.own.Keys, claim.Keys) && r.own.Outbids == claim.Outbids
-	if repeats && time.Since(r.signedAt) < reclaimAfter {
+	if repeats && !handedBack && time.Since(r.signedAt) < reclaimAfter {
 		return
 	}
 	if r.run.SinceMs == 0 {
 		r.run.SinceMs = nowMs
 	}
 	claim.Run = r.run
-	record := directory.Sign(r.config.BeaconID, claim, r.signer.sum, host.Sign)
+	signature, err := r.config.Signer.Sign(ctx, &claim, claim.Keys...)
+	if err != nil {
+		r.log.Debug("our host record was not signed", "why", err)
+		return
+	}
+	record := directory.Sign(r.config.Checker.BeaconID, claim, signature, host.Sign)
 	r.directory.Put(record)
 	r.own, r.signedAt = claim, time.Now()
 	r.news = append(r.news, record)
@@ -80,13 +85,8 @@ func (r *records) claimKeys(signal wire.Hash) {
 }
 
 // yieldTo ends [Collector.Run], for the keys that we share with the signer of a claim.
-func (r *records) yieldTo(claim *directory.Claim) {
-	found := &twin.Error{Proof: fmt.Sprintf("it answered this node's host record, from %q", claim.Address)}
-	for _, key := range r.signer.keys {
-		if slices.Contains(claim.Keys, key) {
-			found.Keys = append(found.Keys, key)
-		}
-	}
+func (r *records) yieldTo(record directory.Record) {
+	found := twin.ByRecord(r.signer.keys, &record)
 	select {
 	case r.twin <- found:
 	default:

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/aggregation/directory"
+	"github.com/larchmont-pay/larchmont/internal/consensus/custody"
 	"github.com/larchmont-pay/larchmont/internal/consensus/twin"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
@@ -17,7 +18,7 @@ import (
 // claimant is a collector that is not running, so that a test carries its records by hand.
 func (n *testNetwork) claimant(sinceMs uint64, keys ...*bls.SecretKey) *Collector {
 	c, err := New(Config{
-		Host: p2ptest.New(n, p2ptest.Config()), BeaconID: testChain, Slots: n.slots, Keys: keys, FS: vfs.NewMem(),
+		Host: p2ptest.New(n, p2ptest.Config()), Checker: beacon.NewChecker(testChain), Slots: n.slots, Signer: custody.NewKeyring(testChain, keys...), FS: vfs.NewMem(),
 		ClaimOnceVoting: true,
 	})
 	if err != nil {
@@ -26,7 +27,7 @@ func (n *testNetwork) claimant(sinceMs uint64, keys ...*bls.SecretKey) *Collecto
 	c.SetPosition(beacon.Position{}, n.committee, noSalts)
 	c.voting.Store(sinceMs != 0)
 	c.records.run.SinceMs = sinceMs
-	c.records.open()
+	c.records.open(n.Context())
 	return c
 }
 
@@ -34,7 +35,7 @@ func hear(c *Collector, records []directory.Record) {
 	for _, record := range records {
 		_, _ = c.records.add(record, false)
 	}
-	c.records.refresh()
+	c.records.refresh(context.Background())
 }
 
 func TestOfTwoNodesThatVoteWithOneKeyOnlyTheNewerIsStopped(t *testing.T) {
@@ -65,7 +66,8 @@ func TestNoOldRecordStopsANodeEvenIfItIsDatedAhead(t *testing.T) {
 	gone := n.claimant(1, n.secrets...)
 	claim := gone.records.own
 	claim.Sequence, claim.Outbids = claim.Sequence+3_600_000, 5
-	old := directory.Sign(testChain, claim, n.secrets[0], gone.config.Host.Sign)
+	root := claim.Root(testChain)
+	old := directory.Sign(testChain, claim, n.secrets[0].Sign(root[:]), gone.config.Host.Sign)
 
 	heir := n.claimant(2, n.secrets...)
 	hear(heir, []directory.Record{old})

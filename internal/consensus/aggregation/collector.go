@@ -13,7 +13,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/larchmont-pay/larchmont/internal/consensus/aggregation/directory"
 	"github.com/larchmont-pay/larchmont/internal/consensus/aggregation/route"
+	"github.com/larchmont-pay/larchmont/internal/consensus/custody"
 	"github.com/larchmont-pay/larchmont/internal/consensus/twin"
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
@@ -34,11 +36,13 @@ const (
 
 // Config is what a collector needs. The logger and the clock may be nil.
 type Config struct {
-	Host     *p2p.Host // Not yet running.
-	BeaconID beacon.ID
-	Slots    beacon.Clock
-	Keys     []*bls.SecretKey // This node's validators, in the set or not.
-	Policy   route.Policy     // Zero means [route.DefaultPolicy].
+	Host    *p2p.Host // Not yet running.
+	Checker beacon.Checker
+	Slots   beacon.Clock
+	Signer  custody.Signer // This node's validators, in the set or not.
+	Policy  route.Policy   // Zero means [route.DefaultPolicy].
+	// Run is a remote signer's, which all its nodes share, so that they are not twins. If it is zero, one is drawn.
+	Run directory.Run
 	// ClaimOnceVoting holds back a record under a new peer id while the node only listens; see claim.go.
 	ClaimOnceVoting bool
 	// FS and Dir, which must exist, are where host records are kept across restarts.
@@ -51,6 +55,14 @@ type Config struct {
 	// OnEvidence receives conflicting votes. Both are called by Run, which waits for them.
 	OnAggregate func(beacon.CheckedVote)
 	OnEvidence  func(beacon.Evidence)
+	// OnSample, unless nil, receives each participation sample once more, for a caller that must tell them apart.
+	OnSample func(beacon.CheckedVote)
+	// OnWord likewise receives what hosts say of the time, after [Collector.SetDoubt].
+	OnWord func(route.Word)
+	// Proposers names those who should propose in the next few seconds. It may be nil.
+	Proposers func() []bls.PublicKey
+	// EngineAddress is where peers reach this node's engine, or empty. It may be nil.
+	EngineAddress func() string
 }
 
 // Status is what a collector knows of the validators.
@@ -64,6 +76,9 @@ type Status struct {
 	Width          int // How far delivery has been widened; 0 while votes are being answered.
 	// Aggregators holds one validator's key for each host that this node's votes go to.
 	Aggregators []bls.PublicKey
+	// BlockTargets are the hosts that count on this node, as their group's aggregator, for new blocks.
+	BlockTargets []p2p.PeerID
+	Hubs         Hubs
 
 	signal wire.Hash // What SignalledStake was counted for.
 }
@@ -73,12 +88,16 @@ type Collector struct {
 	config  Config
 	log     *slog.Logger
 	votes   *p2p.Stream
+	hubs    *p2p.Stream
 	records *records
 
 	standing atomic.Pointer[standing]
+	doubt    atomic.Pointer[route.Doubt]
 	status   atomic.Pointer[Status]
 	orders   chan func(*loop)
+	ballots  chan ballot
 	arrivals chan arrival
+	hubWords chan hubWord
 	stopped  chan struct{}
 	// voting says that the node has cast a vote, and twin that it must cast no more.
 	voting atomic.Bool
@@ -105,7 +124,9 @@ func New(config Config) (*Collector, error) {
 		config:   config,
 		log:      cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		orders:   make(chan func(*loop), ordersMax),
+		ballots:  make(chan ballot, ordersMax),
 		arrivals: make(chan arrival, arrivalsMax),
+		hubWords: make(chan hubWord),
 		stopped:  make(chan struct{}),
 		twin:     make(chan *twin.Error, 1),
 	}
@@ -113,6 +134,7 @@ func New(config Config) (*Collector, error) {
 		return nil, errors.New("collecting votes: the slot length is not set")
 	}
 	c.status.Store(&Status{})
+	c.doubt.Store(&route.Doubt{})
 	c.heardAt.Store(new(time.Now()))
 	c.records = newRecords(c)
 	c.votes = config.Host.Stream(p2p.StreamConfig{
@@ -120,6 +142,7 @@ func New(config Config) (*Collector, error) {
 		PerSecond: votesPerSlot * 1000 / float64(config.Slots.SlotMs), Burst: votesBurst,
 		Handle: c.receive,
 	})
+	c.hubs = config.Host.Stream(p2p.StreamConfig{Name: hubStream, MessageBytesMax: addressBytesMax, PerSecond: 2, Burst: 24, Handle: c.receiveHub})
 	return c, nil
 }
 
@@ -130,14 +153,17 @@ func (c *Collector) SetPosition(
 ) {
 	next := &standing{round: position.Round}
 	switch last := c.standing.Load(); {
-	case last == nil:
-		next.signer, next.salts = newSigner(c.config.Keys).in(committee), salts(committee)
-	case last.committee.Hash() != committee.Hash():
-		next.signer, next.salts = last.in(committee), salts(committee)
+	case last == nil || last.committee.Hash() != committee.Hash():
+		next.signer, next.salts = newSigner(c.config.Signer.Keys(), committee), salts(committee)
 	default:
 		next.signer, next.salts = last.signer, last.salts
 	}
 	c.standing.Store(next)
+}
+
+// SetDoubt says whether the node is unsure of its clock, and whether it needs to hear from witnesses.
+func (c *Collector) SetDoubt(unsure, asking bool) {
+	c.doubt.Store(&route.Doubt{Unsure: unsure, Asking: asking})
 }
 
 // SetSignal gives the digest of the node's handoff settings, to announce and to compare others' with.
@@ -147,11 +173,11 @@ func (c *Collector) SetSignal(digest wire.Hash) { c.records.signal.Store(&digest
 // its delivery. The caller has already made it durable. Casting it again sends it again.
 func (c *Collector) Cast(statement beacon.Statement, except ...bls.PublicKey) {
 	c.voting.Store(true)
-	c.order(func(l *loop) {
-		if vote, ours := l.signer.without(except).vote(c.config.BeaconID, statement); ours {
-			l.router.Cast(vote)
-		}
-	})
+	select {
+	case c.ballots <- ballot{statement: statement, except: except}:
+	default:
+		c.log.Warn("dropped a vote: signing is not keeping up")
+	}
 }
 
 // Announce gossips a verified certificate, unless it went out within the last slot.
@@ -191,15 +217,17 @@ func (c *Collector) Run(ctx context.Context) error {
 	defer tasks.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	c.records.open()
+	c.records.open(ctx)
+	tasks.Go(func() { c.signVotes(ctx) })
 	tasks.Go(func() { c.records.maintain(ctx) })
 	tasks.Go(func() { c.records.fetch(ctx) })
 
 	first := c.standing.Load()
 	l := &loop{Collector: c, signer: first.signer, protected: make(map[p2p.PeerID]func())}
+	l.book = hubBook{heard: map[route.Peer]hubWord{}, toldAt: map[route.Peer]time.Time{}}
 	l.router = route.New(route.Config{
 		Self: route.Peer(c.config.Host.ID()), Clock: c.config.Slots, Policy: cmp.Or(c.config.Policy, route.DefaultPolicy()),
-		Checker: beacon.NewChecker(c.config.BeaconID), Add: bls.Aggregate, Seed: rand.Uint64(),
+		Checker: c.config.Checker, Add: bls.Aggregate, Seed: rand.Uint64(),
 	}, route.NewRoster(first.committee, first.salts, nil), c.config.Clock.NowMs())
 	return l.run(ctx)
 }

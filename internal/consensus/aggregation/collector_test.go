@@ -11,6 +11,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/aggregation/directory"
 	"github.com/larchmont-pay/larchmont/internal/consensus/aggregation/route"
+	"github.com/larchmont-pay/larchmont/internal/consensus/custody"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
@@ -31,6 +32,7 @@ type testNetwork struct {
 	slots     beacon.Clock
 	policy    route.Policy
 	peers     int
+	proposers []bls.PublicKey
 	boot      []*p2p.Host
 }
 
@@ -70,11 +72,13 @@ func (n *testNetwork) start(keys []*bls.SecretKey, disk vfs.FS) *testNode {
 	host, node := p2ptest.New(n, config), new(testNode)
 	var err error
 	node.Collector, err = New(Config{
-		Host: host, BeaconID: testChain, Slots: n.slots, Keys: keys, FS: disk, Policy: n.policy,
+		Host: host, Checker: beacon.NewChecker(testChain), Slots: n.slots, Signer: custody.NewKeyring(testChain, keys...), FS: disk, Policy: n.policy,
 		OnAggregate: func(v beacon.CheckedVote) {
 			node.locked(func() { node.aggregates = append(node.aggregates, v.Vote()) })
 		},
+		Proposers: func() []bls.PublicKey { return n.proposers }, EngineAddress: host.Address,
 		OnEvidence: func(e beacon.Evidence) { node.locked(func() { node.evidence = append(node.evidence, e) }) },
+		OnWord:     func(route.Word) {},
 	})
 	if err != nil {
 		n.Fatal(err)

@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/aggregation/directory"
+	"github.com/larchmont-pay/larchmont/internal/consensus/custody"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
@@ -20,13 +21,13 @@ func startCopy(n *testNetwork, identity p2p.Identity, address string, saved []di
 			n.Fatal(err)
 		}
 	}
-	c, err := New(Config{Host: p2ptest.New(n, config), BeaconID: testChain, Slots: n.slots, Keys: n.secrets, FS: disk, ClaimOnceVoting: true})
+	c, err := New(Config{Host: p2ptest.New(n, config), Checker: beacon.NewChecker(testChain), Slots: n.slots, Signer: custody.NewKeyring(testChain, n.secrets...), FS: disk, ClaimOnceVoting: true})
 	if err != nil {
 		n.Fatal(err)
 	}
 	c.SetPosition(beacon.Position{}, n.committee, noSalts)
 	c.voting.Store(true)
-	c.records.open()
+	c.records.open(n.Context())
 	return c
 }
 

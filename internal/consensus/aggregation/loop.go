@@ -22,6 +22,7 @@ type loop struct {
 	listing *listing
 	// protected releases each connection that is being kept.
 	protected map[p2p.PeerID]func()
+	book      hubBook
 }
 
 func (l *loop) run(ctx context.Context) error {
@@ -46,6 +47,8 @@ func (l *loop) run(ctx context.Context) error {
 			step = func() { order(l) }
 		case a := <-l.arrivals:
 			step = func() { l.receive(a) }
+		case word := <-l.hubWords:
+			step = func() { l.hearHub(word) }
 		case <-groupDue:
 			step = l.router.Tick
 		case <-ticker.C:
@@ -78,11 +81,15 @@ func (l *loop) catchUp() {
 		l.router.SetRoster(route.NewRoster(l.signer.committee, standing.salts, listing.hosts))
 	}
 	l.router.SetRound(standing.round)
+	l.router.SetDoubt(*l.doubt.Load())
 }
 
 func (l *loop) tick() {
 	l.router.Tick()
 
+	if l.config.Proposers != nil && l.router.ServesGroup() {
+		l.router.SetProposers(l.config.Proposers())
+	}
 	wanted := l.router.Wanted()
 	l.keepConnected(wanted)
 	var neighbours []route.Peer
@@ -95,7 +102,10 @@ func (l *loop) tick() {
 
 	status := Status{
 		SignalledStake: l.listing.signalled, signal: l.listing.signal, Hosts: len(l.listing.hosts),
-		Width: l.router.Width(), Aggregators: l.router.OnDuty(),
+		Width: l.router.Width(), Aggregators: l.router.OnDuty(), Hubs: l.tendHubs(),
+	}
+	for _, peer := range l.router.BlockTargets() {
+		status.BlockTargets = append(status.BlockTargets, p2p.PeerID(peer))
 	}
 	status.Online, status.OnlineStake = l.router.Online()
 	if last := l.status.Swap(&status); status.Width > last.Width {
@@ -131,11 +141,17 @@ func (l *loop) act(out route.Output) {
 	for _, ban := range out.Bans {
 		l.config.Host.Ban(p2p.PeerID(ban.Peer), ban.Reason)
 	}
-	for _, aggregate := range slices.Concat(out.Aggregates, out.Samples) {
+	for _, word := range out.Words {
+		l.config.OnWord(word)
+	}
+	for i, aggregate := range slices.Concat(out.Aggregates, out.Samples) {
 		if aggregate.Vote().Statement.Kind == beacon.Notarize {
 			l.heardAt.Store(new(time.Now()))
 		}
 		l.config.OnAggregate(aggregate)
+		if i >= len(out.Aggregates) && l.config.OnSample != nil {
+			l.config.OnSample(aggregate)
+		}
 	}
 	for _, evidence := range out.Evidence {
 		l.config.OnEvidence(evidence)

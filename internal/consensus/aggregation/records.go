@@ -1,9 +1,11 @@
 package aggregation
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,7 +13,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/consensus/aggregation/directory"
 	"github.com/larchmont-pay/larchmont/internal/consensus/aggregation/route"
 	"github.com/larchmont-pay/larchmont/internal/platform/await"
-	"github.com/larchmont-pay/larchmont/internal/platform/hedged"
+	"github.com/larchmont-pay/larchmont/internal/platform/fetch"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
@@ -28,8 +30,6 @@ const (
 	newsFanout = 6
 	// fetchSlotsMax is the longest wait between two comparisons with a neighbour.
 	fetchSlotsMax = 4
-	// flowingBytes in a slot show that a neighbour's answer is coming.
-	flowingBytes = 64 << 10
 	// newsMs is how long after its signing a fetched record is passed on as if it had been
 	// pushed. When a whole network starts at once, the first push finds few links to follow.
 	newsMs    = 60_000
@@ -71,7 +71,7 @@ type records struct {
 }
 
 func newRecords(c *Collector) *records {
-	r := &records{Collector: c, run: directory.Run{ID: rand.Uint64() | 1}}
+	r := &records{Collector: c, run: cmp.Or(c.config.Run, directory.Run{ID: rand.Uint64() | 1})}
 	r.signal.Store(new(wire.Hash))
 	r.push = c.config.Host.Stream(p2p.StreamConfig{
 		Name: "host-news/1", MessageBytesMax: newsBytesMax, PerSecond: 4, Burst: 16,
@@ -87,16 +87,16 @@ func newRecords(c *Collector) *records {
 	return r
 }
 
-func (r *records) open() {
+func (r *records) open(ctx context.Context) {
 	saved, err := load(r.config.FS, r.config.Dir)
 	if err != nil {
 		r.log.Warn("could not read the saved host records; fetching them from peers", "error", err)
 	}
 	r.signer = r.standing.Load().signer
 	r.mu.Lock()
-	r.directory = directory.New(beacon.NewChecker(r.config.BeaconID), r.signer.committee, saved)
+	r.directory = directory.New(r.config.Checker, r.signer.committee, saved)
 	r.mu.Unlock()
-	r.refresh()
+	r.refresh(ctx)
 }
 
 func (r *records) maintain(ctx context.Context) {
@@ -109,7 +109,7 @@ func (r *records) maintain(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-refresh.C:
-			r.refresh()
+			r.refresh(ctx)
 		case <-save.C:
 			r.save()
 		}
@@ -117,7 +117,7 @@ func (r *records) maintain(ctx context.Context) {
 }
 
 // refresh follows the set and the settings, passes on news, and lists the result for the router.
-func (r *records) refresh() {
+func (r *records) refresh(ctx context.Context) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if signer := r.standing.Load().signer; signer != r.signer {
@@ -126,7 +126,7 @@ func (r *records) refresh() {
 		r.changes++
 	}
 	signal := *r.signal.Load()
-	r.claimKeys(signal)
+	r.claimKeys(ctx, signal)
 	if neighbours := r.config.Host.Peers(); len(r.news) > 0 && len(neighbours) > 0 {
 		encoded := encodeSome(r.news, newsBytesMax)
 		r.news = nil
@@ -178,43 +178,68 @@ func (r *records) add(record directory.Record, passOn bool) (added bool, err err
 }
 
 // fetch compares directories with one neighbour after another, less often while that finds nothing.
+//
+// It goes round them all before it asks any again. After a mass reboot a witness's record may be with one neighbour
+// alone, and the witness cannot be heard without it. So a node that looks for witnesses does not slow down for
+// neighbours that it has yet to ask.
 func (r *records) fetch(ctx context.Context) {
 	slot := time.Duration(r.config.Slots.SlotMs) * time.Millisecond
-	for wait := r.tickEvery(); ; {
-		if !await.Sleep(ctx, wait) {
-			return
+	asked := make(map[p2p.PeerID]bool)
+	unasked := func() []p2p.PeerID {
+		return slices.DeleteFunc(slices.Clone(r.config.Host.Peers()), func(id p2p.PeerID) bool { return asked[id] })
+	}
+	var wait time.Duration
+	for due := time.Now(); await.Sleep(ctx, r.tickEvery()); {
+		urgent := r.doubt.Load().Asking && len(unasked()) > 0
+		if !urgent && time.Now().Before(due) {
+			continue
 		}
-		neighbours := r.config.Host.Peers()
-		if len(neighbours) == 0 || r.fetchFrom(ctx, neighbours, slot) {
+		if len(unasked()) == 0 {
+			clear(asked)
+		}
+		neighbours := unasked()
+		if len(neighbours) == 0 {
+			continue
+		}
+		neighbour, learnt := r.fetchFrom(ctx, neighbours, slot)
+		if neighbour != "" {
+			neighbours = []p2p.PeerID{neighbour}
+		}
+		for _, id := range neighbours { // If none answered, all have had their turn.
+			asked[id] = true
+		}
+		if wait = min(max(wait*3/2, slot/2), fetchSlotsMax*slot); learnt {
 			wait = slot / 2
-		} else {
-			wait = min(max(wait*3/2, slot/2), fetchSlotsMax*slot)
 		}
+		due = time.Now().Add(wait)
 	}
 }
 
 // fetchFrom asks one of the neighbours, and another after each slot of silence. A node cannot route its votes
 // without the records, so it must not wait out one that stalls.
-func (r *records) fetchFrom(ctx context.Context, neighbours []p2p.PeerID, slot time.Duration) (learnt bool) {
+func (r *records) fetchFrom(ctx context.Context, neighbours []p2p.PeerID, slot time.Duration) (answered p2p.PeerID, learnt bool) {
 	r.mu.Lock()
 	summary := r.directory.Summarize(rand.Uint64())
 	r.mu.Unlock()
-	rand.Shuffle(len(neighbours), func(i, j int) { neighbours[i], neighbours[j] = neighbours[j], neighbours[i] })
-	policy := hedged.Policy{
-		Review: slot, FlowingBytes: flowingBytes, Unraced: fetchSlotsMax * slot, Timeout: time.Minute, RequestsMax: len(neighbours),
-	}
-	encoded, neighbour, err := hedged.Fetch(ctx, policy, hedged.InOrder(neighbours),
-		func(ctx context.Context, peer p2p.PeerID, request *hedged.Request) ([]byte, error) {
-			return r.compare.RequestCounting(ctx, peer, wire.MustMarshal(&summary), &request.Arrived)
+	want := fetch.Want{Sources: func() (sources []fetch.Source) {
+		for _, id := range neighbours {
+			sources = append(sources, fetch.Source{Remote: p2p.Remote{ID: id}})
+		}
+		return sources
+	}}
+	// A fetcher that kept its scores would always go to the same neighbour, who could withhold records.
+	encoded, neighbour, err := fetch.Get(ctx, fetch.New(fetch.Config{Patience: slot, Timeout: fetchSlotsMax * slot}), want,
+		func(ctx context.Context, peer p2p.PeerID, arrived *p2p.Arrival) ([]byte, error) {
+			return r.compare.RequestCounting(ctx, peer, wire.MustMarshal(&summary), arrived)
 		})
 	if err != nil {
 		r.log.Debug("could not compare host records", "error", err)
-		return false
+		return "", false
 	}
 	if learnt, err = r.take(encoded, false); err != nil {
-		r.config.Host.Ban(neighbour, err)
+		r.config.Host.Ban(neighbour.ID, err)
 	}
-	return learnt
+	return neighbour.ID, learnt
 }
 
 func (r *records) answer(_ context.Context, _ p2p.PeerID, request []byte) ([]byte, error) {

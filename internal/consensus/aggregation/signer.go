@@ -1,7 +1,7 @@
 package aggregation
 
 import (
-	"maps"
+	"context"
 	"slices"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/aggregation/directory"
@@ -9,35 +9,20 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 )
 
-// signer signs as all of a host's validators in one set at once. It is immutable.
+// signer names those of a host's validators that are in one set, and sign its votes together. It is immutable.
 type signer struct {
-	secrets map[bls.PublicKey]*bls.SecretKey // All that the host has.
-
 	committee *beacon.Committee
-	keys      []bls.PublicKey // Those in the set, in rising order.
+	keys      []bls.PublicKey // In rising order.
 	members   beacon.Bitmap
-	sum       *bls.SecretKey
 }
 
-func newSigner(keys []*bls.SecretKey) *signer {
-	s := &signer{secrets: make(map[bls.PublicKey]*bls.SecretKey, len(keys))}
-	for _, key := range keys {
-		s.secrets[key.PublicKey()] = key
-	}
-	return s
-}
-
-// in returns the signer with the same secrets for another set.
-func (s *signer) in(committee *beacon.Committee) *signer {
-	next := &signer{secrets: s.secrets, committee: committee}
-	var active []*bls.SecretKey
-	for _, key := range slices.SortedFunc(maps.Keys(s.secrets), directory.CompareKeys) {
-		if _, member := committee.Index(key); member {
-			next.keys, active = append(next.keys, key), append(active, s.secrets[key])
-		}
-	}
-	next.members, next.sum = committee.Pick(next.keys), bls.SumSecretKeys(active)
-	return next
+func newSigner(keys []bls.PublicKey, committee *beacon.Committee) *signer {
+	keys = slices.DeleteFunc(slices.Clone(keys), func(key bls.PublicKey) bool {
+		_, member := committee.Index(key)
+		return !member
+	})
+	slices.SortFunc(keys, directory.CompareKeys)
+	return &signer{committee: committee, keys: keys, members: committee.Pick(keys)}
 }
 
 // without returns a signer for the same set that leaves some keys out.
@@ -45,17 +30,42 @@ func (s *signer) without(keys []bls.PublicKey) *signer {
 	if len(keys) == 0 {
 		return s
 	}
-	fewer := &signer{secrets: maps.Clone(s.secrets)}
-	for _, key := range keys {
-		delete(fewer.secrets, key)
-	}
-	return fewer.in(s.committee)
+	left := slices.DeleteFunc(slices.Clone(s.keys), func(key bls.PublicKey) bool { return slices.Contains(keys, key) })
+	return newSigner(left, s.committee)
 }
 
-func (s *signer) vote(beaconID beacon.ID, statement beacon.Statement) (vote beacon.Vote, ours bool) {
-	if len(s.keys) == 0 || statement.Position.Era != s.committee.Era {
-		return beacon.Vote{}, false
+// ballot is a vote that is yet to be signed.
+type ballot struct {
+	statement beacon.Statement
+	except    []bls.PublicKey
+}
+
+// signVotes runs beside the router, which must not wait for a remote signer. It keeps the votes in order, since such a
+// signer refuses any that is older than its last.
+func (c *Collector) signVotes(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case b := <-c.ballots:
+			c.signVote(ctx, b)
+		}
 	}
-	root := statement.Root(beaconID)
-	return beacon.Vote{Statement: statement, Signers: s.members, Signature: s.sum.Sign(root[:])}, true
+}
+
+func (c *Collector) signVote(ctx context.Context, b ballot) {
+	by := c.standing.Load().without(b.except)
+	if len(by.keys) == 0 || b.statement.Position.Era != by.committee.Era || c.config.Signer.Standby() {
+		return
+	}
+	signature, err := c.config.Signer.Sign(ctx, b.statement, by.keys...)
+	if err != nil {
+		c.log.Info("a vote was not signed", "vote", b.statement, "why", err)
+		return
+	}
+	c.order(func(l *loop) {
+		if l.signer.committee.Era == by.committee.Era {
+			l.router.Cast(beacon.Vote{Statement: b.statement, Signers: by.members, Signature: signature})
+		}
+	})
 }

@@ -3,40 +3,50 @@ package catchup
 import (
 	"context"
 	"fmt"
-	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/network"
 
+	"github.com/larchmont-pay/larchmont/internal/lab/race"
 	"github.com/larchmont-pay/larchmont/internal/platform/await"
+	"github.com/larchmont-pay/larchmont/internal/platform/fetch"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 )
 
-// Package hedged tests the mechanism. This tests the figures that the consensus layer gives it.
+func inOrder(need fetch.Need, peers ...p2p.PeerID) fetch.Want {
+	return fetch.Want{Need: need, Sources: func() (sources []fetch.Source) {
+		for i, peer := range peers {
+			sources = append(sources, fetch.Source{Remote: p2p.Remote{ID: peer}, Odds: fetch.Odds(i)})
+		}
+		return sources
+	}}
+}
+
+// Package fetch tests the mechanism. This tests the figures that the consensus layer gives it.
 func TestHowLongASlowPeerHoldsUpAQuestion(t *testing.T) {
 	const slot, step = time.Second, 900 * time.Millisecond
 	for name, c := range map[string]struct {
 		bytesPerStep int64
-		unraced      time.Duration
+		need         fetch.Need
 		want         p2p.PeerID
 		after        time.Duration
 	}{
-		"a flowing answer":                {64 << 10, timeoutFor(slot), "slow", 5 * step},
-		"a trickle":                       {16 << 10, timeoutFor(slot), "quick", slot},
-		"a drip, while votes wait for it": {64 << 10, urgentSlots * slot, "quick", 2 * slot},
+		"a flowing answer":                {64 << 10, fetch.Next, "slow", 5 * step},
+		"a trickle":                       {16 << 10, fetch.Next, "quick", slot},
+		"a drip, while votes wait for it": {64 << 10, fetch.Vote, "quick", 2 * slot},
 	} {
-		synctest.Test(t, func(t *testing.T) {
-			got := hedge(t.Context(), []p2p.PeerID{"slow", "quick"}, slot, c.unraced,
-				func(ctx context.Context, peer p2p.PeerID, arrived *atomic.Int64) (bool, error) {
+		race.Bubble(t, func(t *testing.T) {
+			began := time.Now()
+			_, from, _ := fetch.Get(t.Context(), fetch.New(fetching(slot, nil)), inOrder(c.need, "slow", "quick"),
+				func(ctx context.Context, peer p2p.PeerID, arrived *p2p.Arrival) (bool, error) {
 					for i := 0; i < 5 && peer == "slow" && await.Sleep(ctx, step); i++ {
-						arrived.Add(c.bytesPerStep)
+						arrived.Bytes.Add(c.bytesPerStep)
 					}
 					return true, ctx.Err()
 				})
-			if got.from != c.want || got.took != c.after {
-				t.Errorf("%s: the answer came from %q after %v", name, string(got.from), got.took)
+			if took := time.Since(began); from.ID != c.want || took != c.after {
+				t.Errorf("%s: the answer came from %q after %v", name, string(from.ID), took)
 			}
 		})
 	}
@@ -51,15 +61,15 @@ func TestAnAnswerThatLosesItsPlaceIsAskedForAgainLikeABusyOne(t *testing.T) {
 		"busy": {p2p.ErrBusy, true}, "reset by the peer": {&network.StreamError{Remote: true}, true},
 		"reset by us": {&network.StreamError{}, false}, "refused": {p2p.ErrRefused, false},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		race.Bubble(t, func(t *testing.T) {
 			next := fmt.Errorf("a range: %w", c.first)
-			got := hedgeWhileBusy(t.Context(), []p2p.PeerID{"only"}, time.Second, neverRaced,
-				func(context.Context, p2p.PeerID, *atomic.Int64) (_ bool, err error) {
+			_, _, err := fetch.Get(t.Context(), fetch.New(fetching(time.Second, nil)), inOrder(fetch.Next, "only"),
+				func(context.Context, p2p.PeerID, *p2p.Arrival) (_ bool, err error) {
 					err, next = next, nil
 					return true, err
 				})
-			if (got.err == nil) != c.retried {
-				t.Errorf("%s: %v", name, got.err)
+			if (err == nil) != c.retried {
+				t.Errorf("%s: %v", name, err)
 			}
 		})
 	}

@@ -71,7 +71,7 @@ func (g *eraGap) fill(ctx context.Context) {
 
 // extend follows one peer's proofs, and returns nil if they close the gap.
 func (g *eraGap) extend(ctx context.Context, peer p2p.PeerID) error {
-	walk := &eraWalk{Syncer: g.Syncer, sources: []p2p.PeerID{peer}, past: true}
+	walk := &eraWalk{Syncer: g.Syncer, sources: g.only(peer), past: true}
 	for g.walked.Eras < g.want.Eras {
 		proofs, err := g.next(ctx, walk)
 		if err != nil {

@@ -187,7 +187,7 @@ func TestANodeThatAwaitsItsCheckpointsBlockShowsPeersWhatFinalizedIt(t *testing.
 		trusted := w.trust(chain, 0)
 		var shown atomic.Bool
 		host, behind := p2ptest.New(t, p2ptest.Config()), &server{Chain: w.chain()}
-		peers.New(peers.Config{Host: host, Store: behind.Store, Chain: behind, Vouches: func() bool { return true },
+		peers.New(peers.Config{Host: host, Store: behind.Store, Chain: behind, Slots: w.Core.Clock, Vouches: func() bool { return true },
 			OnStatus: func(_ p2p.PeerID, status *peers.Status) {
 				shown.Store(slices.ContainsFunc(status.Certificates, func(v beacon.Vote) bool {
 					return reflect.DeepEqual(v, trusted.Closing.Finalization)

@@ -30,7 +30,8 @@ type world struct {
 	*testing.T
 	*consensustest.Network
 
-	boot []*p2p.Host
+	boot   []*p2p.Host
+	expiry driver.TrustConfig
 }
 
 func newWorld(t *testing.T) *world {
@@ -75,12 +76,15 @@ func (w *world) serve(s *server) *server {
 	if s.host == nil {
 		s.host = p2ptest.New(w, p2ptest.Config())
 	}
-	peers.New(peers.Config{Host: s.host, Store: s.Store, Chain: s,
+	peers.New(peers.Config{Host: s.host, Store: s.Store, Chain: s, Slots: w.Core.Clock,
 		Vouches: func() bool { return true }, OnStatus: func(p2p.PeerID, *peers.Status) {}})
 	p2ptest.Start(w, s.host.Run)
 	w.boot = append(w.boot, s.host)
 	return s
 }
+
+// capFor is the cap that has a server answer at a pace. The tests' chains are old, so it takes itself to be in a stall.
+func capFor(bytesPerSecond int) int { return bytesPerSecond / p2p.StallPaces }
 
 type client struct {
 	*driver.Driver
@@ -93,6 +97,8 @@ type client struct {
 
 type nowhere struct{}
 
+func (nowhere) SetDoubt(bool, bool) {}
+
 func (nowhere) SetPosition(beacon.Position, *beacon.Committee, func(*beacon.Committee) []wire.Hash) {}
 func (nowhere) Announce(beacon.Vote)                                                                {}
 
@@ -102,10 +108,11 @@ func (w *world) join(on *store.Store, trusted *catchup.Trusted) *client {
 }
 
 func (w *world) joinAs(host p2p.Config, on *store.Store, trusted *catchup.Trusted) *client {
+	host.NarrowWindows = true // As in a node.
 	log := slog.New(slog.DiscardHandler)
 	config := driver.Config{Core: w.Core, Genesis: w.Genesis, Store: on, Logger: log, Metrics: driver.NewMetrics(nil)}
-	if trusted != nil {
-		config.TrustedEra = trusted.Era
+	if config.Trust = w.expiry; trusted != nil {
+		config.TrustedEra, config.Trust.CheckpointMs = trusted.Era, w.Core.Clock.StartMs(trusted.AnchorSlot)
 	}
 	d, err := driver.New(config)
 	if err != nil {
@@ -375,21 +382,16 @@ func TestABlockThatIsAskedForByHashComesWithItsAncestorsOnlyIfTheyAreSmall(t *te
 	})
 }
 
-func TestOnceRangesHaveTimedOutAMissingBlockIsFetchedWithoutItsAncestors(t *testing.T) {
-	for name, stalls := range map[string]bool{"control": false, "ranges time out": true} {
-		t.Run(name, func(t *testing.T) {
-			p2ptest.Bubble(t, func(t *testing.T) {
-				w := newWorld(t)
-				chain := w.chain().Grow(100)
-				w.serve(&server{Chain: chain, stalls: stalls})
-				c := w.join(consensustest.NewStore(t), nil)
-				alone := func() bool { return c.syncer.AncestorsAbove() > chain.Tip().Header.Height }
-				if stalls {
-					p2ptest.Await(t, "it asks for no ancestors", alone)
-				} else if w.awaitLevel(c, chain); alone() {
-					t.Error("it asks for no ancestors")
-				}
-			})
-		})
-	}
+func TestWhileFinalizedBlocksAreMissingABlockIsFetchedWithoutItsAncestors(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		w := newWorld(t)
+		chain, c := w.chain().GrowFinal(8), w.join(consensustest.NewStore(t), nil)
+		alone := func() bool { return c.syncer.AncestorsAbove() > chain.Tip().Header.Height }
+		if err := c.Certified(t.Context(), &chain.Status().Finalized.Proof.Finalization); err != nil || !alone() {
+			t.Errorf("with a gap, it asks for ancestors (%v)", err)
+		}
+		if err := c.Import(t.Context(), chain.Blocks, nil); err != nil || alone() {
+			t.Errorf("with none, it asks for no ancestors (%v)", err)
+		}
+	})
 }

@@ -4,13 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync/atomic"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/catchup/planner"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/internal/consensus/peers"
 	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
+	"github.com/larchmont-pay/larchmont/internal/platform/fetch"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 )
@@ -27,18 +27,16 @@ type sourceError struct {
 // restartAbove moves the chain to a peer's finalized block, which must be above the pursuit's height.
 func (s *Syncer) restartAbove(ctx context.Context, pursuit *planner.Pursuit) (restarted bool, err error) {
 	height := pursuit.AboveHeight
-	p, done := s.plan()
-	order := p.CheckpointSources(pursuit.Lead.Peer, height)
-	done()
-	ask := func(ctx context.Context, peer p2p.PeerID, arrived *atomic.Int64) (*peers.Offer, error) {
+	sources := s.planned(func(p *planner.Planner) []fetch.Source { return p.CheckpointSources(pursuit.Lead.Peer, height) })
+	ask := func(ctx context.Context, peer p2p.PeerID, arrived *p2p.Arrival) (*peers.Offer, error) {
 		return s.exchange.Checkpoint(ctx, peer, height, arrived)
 	}
-	got := hedgeWhileBusy(ctx, order, s.slot, s.unracedFor(pursuit.Cramped), ask)
-	if got.err != nil {
-		return false, got.err
+	offer, from, err := fetch.Get(ctx, s.fetcher, fetch.Want{Sources: sources}, ask)
+	if err != nil {
+		return false, err
 	}
-	source := s.claim(got.from)
-	if restarted, err = s.takeOffer(ctx, got.from, got.value, order, height); err != nil {
+	source := s.claim(from.ID)
+	if restarted, err = s.takeOffer(ctx, from.ID, offer, sources, height); err != nil {
 		if _, owed := errors.AsType[sourceError](err); !owed {
 			err = sourceError{err, source}
 		}
@@ -48,7 +46,7 @@ func (s *Syncer) restartAbove(ctx context.Context, pursuit *planner.Pursuit) (re
 
 // takeOffer verifies a checkpoint, with era proofs from some sources, and restarts the chain there if it must.
 func (s *Syncer) takeOffer(
-	ctx context.Context, from p2p.PeerID, offer *peers.Offer, sources []p2p.PeerID, aboveHeight uint64,
+	ctx context.Context, from p2p.PeerID, offer *peers.Offer, sources func() []fetch.Source, aboveHeight uint64,
 ) (restarted bool, err error) {
 	walk := &eraWalk{Syncer: s, sources: sources}
 	committee, err := walk.committeeFor(ctx, &offer.Proof)

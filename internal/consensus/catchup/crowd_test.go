@@ -50,7 +50,7 @@ func (c comeback) play(t *testing.T) {
 		hosts := c.hosts()
 		for _, config := range hosts[:c.servers] {
 			// With a proxy, which it never dials, the server does not take its callers to be on its own machine.
-			config.Proxy, config.BulkBytesPerSecond = "127.0.0.1:1", home.DefaultSettings().Engine.ServeMbitS*1e6/8
+			config.Proxy, config.BulkBytesPerSecond = "127.0.0.1:1", capFor(home.DefaultSettings().Engine.ServeMbitS*1e6/8)
 			w.serve(&server{Chain: chain, host: p2ptest.New(t, config)})
 		}
 		for _, config := range hosts[c.servers+c.returners:] {

@@ -13,7 +13,8 @@
 //     progress is measured by what has reached the store, never by what was sent;
 //   - the survey hears only the peers that this node chose. It stays open only while the verified
 //     chain grows faster than any chain can be made, so no number of peers can keep it from ending;
-//   - a peer that stalls costs a slot, after which another is asked too. One that lies is banned if
+//   - finalized blocks are fetched from whoever has them, and wait for no liar's turn;
+//   - a peer that stalls costs a slot of an idle line, after which another is asked too. One that lies is banned if
 //     the lie is provable. Otherwise its subnet is ignored for a time that doubles, up to 8 slots;
 //   - what has run out of time is next asked for alone, and in the least amount, so a narrow line is enough;
 //   - a checkpoint is taken only when blocks cannot close the gap, and not if a chosen peer proves

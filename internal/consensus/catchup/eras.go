@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"sync/atomic"
 
 	"github.com/larchmont-pay/larchmont/internal/platform/await"
+	"github.com/larchmont-pay/larchmont/internal/platform/fetch"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 )
@@ -26,7 +26,7 @@ var errEraClosed = errors.New("the checkpoint's era has closed since, so a newer
 type eraWalk struct {
 	*Syncer
 
-	sources []p2p.PeerID
+	sources func() []fetch.Source
 	// mute are chosen peers that have left a question unanswered, and are not waited for again.
 	mute   sync.Map
 	waited bool
@@ -52,7 +52,7 @@ func (w *eraWalk) committeeFor(ctx context.Context, proof *beacon.FinalityProof)
 	for committee.Era < era {
 		held := w.config.Store.Eras(committee.Era, 1)
 		if len(held) == 0 || held[0].Closing.Era() != committee.Era {
-			if err := w.fetch(ctx, committee); err != nil {
+			if err := w.extend(ctx, committee); err != nil {
 				return nil, err
 			}
 			continue
@@ -66,9 +66,9 @@ func (w *eraWalk) committeeFor(ctx context.Context, proof *beacon.FinalityProof)
 	return committee, nil
 }
 
-// fetch saves the proof that closes a set's era, and maybe some after it. So a walk that a crash or
+// extend saves the proof that closes a set's era, and maybe some after it. So a walk that a crash or
 // a liar cuts short is not repeated.
-func (w *eraWalk) fetch(ctx context.Context, committee *beacon.Committee) error {
+func (w *eraWalk) extend(ctx context.Context, committee *beacon.Committee) error {
 	proofs, err := w.next(ctx, committee)
 	if err == nil {
 		w.config.Store.AddEras(proofs)
@@ -80,32 +80,32 @@ func (w *eraWalk) fetch(ctx context.Context, committee *beacon.Committee) error 
 // next returns one or more proofs in a row, checked, of which the first closes a set's era.
 func (w *eraWalk) next(ctx context.Context, committee *beacon.Committee) ([]beacon.EraProof, error) {
 	era := committee.Era
-	ask := func(ctx context.Context, peer p2p.PeerID, arrived *atomic.Int64) ([]beacon.EraProof, error) {
+	ask := func(ctx context.Context, peer p2p.PeerID, arrived *p2p.Arrival) ([]beacon.EraProof, error) {
 		proofs, err := w.exchange.Eras(ctx, peer, era, arrived)
 		if err == nil && len(proofs) == 0 {
 			err = fmt.Errorf("the peer has no proof for era %d", era)
 		}
 		return proofs, err
 	}
-	got := hedgeWhileBusy(ctx, w.sources, w.slot, timeoutFor(w.slot), ask)
-	if got.err != nil {
-		return nil, got.err
+	proofs, from, err := fetch.Get(ctx, w.fetcher, fetch.Want{Sources: w.sources}, ask)
+	if err != nil {
+		return nil, err
 	}
 	var signers []*beacon.Committee
 	var closings []*beacon.FinalityProof
-	for i := range got.value {
-		proof := &got.value[i]
+	for i := range proofs {
+		proof := &proofs[i]
 		next, err := w.config.Checker.Era(committee, proof)
 		if err = errors.Join(err, checkRound(committee, &proof.Closing)); err != nil {
-			failure := sourceError{err, w.claim(got.from)}
+			failure := sourceError{err, w.claim(from.ID)}
 			if !w.past {
-				w.config.Host.Ban(got.from, fmt.Errorf("it sent a false era proof: %w", err))
+				w.config.Host.Ban(from.ID, fmt.Errorf("it sent a false era proof: %w", err))
 			}
 			return nil, failure
 		}
 		signers, closings, committee = append(signers, committee), append(closings, &proof.Closing), next
 	}
-	return got.value, w.crossCheck(ctx, signers, closings)
+	return proofs, w.crossCheck(ctx, signers, closings)
 }
 
 func (s *Syncer) checkFinality(committee *beacon.Committee, proof *beacon.FinalityProof) error {

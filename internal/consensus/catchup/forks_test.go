@@ -3,6 +3,7 @@
 package catchup_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -55,7 +56,7 @@ func heal(others func(w *world, ours *consensustest.Chain, honest *server) []*se
 			ours.Alter, theirs.Alter, theirs.Slot = fillWithMemos, fillWithMemos, theirs.Slot+1
 			config := p2ptest.Config()
 			// With a proxy, which it never dials, the server does not take its callers to be on its own machine.
-			config.Proxy, config.BulkBytesPerSecond = "127.0.0.1:1", 3e6/8
+			config.Proxy, config.BulkBytesPerSecond = "127.0.0.1:1", capFor(3e6/8)
 			honest := w.serve(&server{Chain: theirs.Grow(230), host: p2ptest.New(t, config)})
 			for _, other := range others(w, ours.Grow(220), honest) {
 				w.serve(other)
@@ -96,5 +97,38 @@ func TestForksDoNotPushOutAChainThatIsHalfFetched(t *testing.T) {
 		t.Run(name, heal(func(w *world, ours *consensustest.Chain, honest *server) []*server {
 			return []*server{w.forker(ours, honest, 1, forks), w.forker(ours, honest, 2, forks)}
 		}))
+	}
+}
+
+// The node is far behind, and so fetches nothing by hash. Its liars claim that every height is final. Some never answer,
+// and the others serve the node's own fillers, which connect.
+func TestLiarsDoNotKeepTheFinalizedChainFromANodeOnAnotherFork(t *testing.T) {
+	for _, liars := range []struct{ silent, forked int }{{0, 0}, {3, 0}, {0, 3}, {3, 3}} {
+		t.Run(fmt.Sprintf("%+v", liars), func(t *testing.T) {
+			p2ptest.Bubble(t, func(t *testing.T) {
+				w := newWorld(t)
+				w.Core.Clock = beacon.Clock{GenesisMs: uint64(time.Now().Add(-time.Hour).UnixMilli()), SlotMs: 2000}
+				ours, live := w.chain().GrowFinal(10).Grow(100), w.chain().GrowFinal(10)
+				live.Slot++
+				w.serve(&server{Chain: live.Grow(30).GrowFinal(60)})
+				for range liars.silent {
+					w.serve(&server{Chain: w.chain().GrowFinal(10), stalls: true, claim: func(status *core.Status) {
+						status.Head, status.Finalized.Header.Height = live.Tip().Header, live.Tip().Header.Height
+					}})
+				}
+				for range liars.forked {
+					w.serve(&server{Chain: ours, claim: func(status *core.Status) {
+						status.Head.Position.Round, status.Finalized.Header.Height = 1000, status.Head.Height
+					}})
+				}
+				c, began := w.join(w.chain().GrowFinal(10).Grow(100).Store, nil), time.Now()
+				for ; c.View().Finalized.Header != live.Tip().Header; time.Sleep(time.Second) {
+					if time.Since(began) > threeEpochs {
+						t.Fatalf("beside liars %+v it has finalized height %d", liars, c.store.FinalizedHeight())
+					}
+				}
+				t.Logf("beside liars %+v it took %v", liars, time.Since(began))
+			})
+		})
 	}
 }

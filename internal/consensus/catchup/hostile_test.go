@@ -226,11 +226,11 @@ func (w *world) ask(c *client, header *beacon.Header) (blocks []*beacon.Block) {
 	if _, err := host.Learn(c.host.Address()); err != nil {
 		w.Fatal(err)
 	}
-	byHash, err := exchange.Block(w.Context(), c.host.ID(), header.Hash(), 0, new(atomic.Int64))
+	byHash, err := exchange.Block(w.Context(), c.host.ID(), header.Hash(), 0, new(p2p.Arrival))
 	if err != nil {
 		w.Fatal(err)
 	}
-	byHeight, err := exchange.Range(w.Context(), c.host.ID(), header.Height, 1, new(atomic.Int64))
+	byHeight, err := exchange.Range(w.Context(), c.host.ID(), header.Height, 1, new(p2p.Arrival))
 	if err != nil {
 		w.Fatal(err)
 	}
@@ -324,7 +324,7 @@ func TestPeersWhoKeepAskingForCheckpointsDoNotKeepOneFromAReturningNode(t *testi
 				}
 				// With a proxy, which it never dials, the server does not take its callers to be on its own machine.
 				config := p2ptest.Config()
-				config.Proxy, config.BulkBytesPerSecond = "127.0.0.1:1", 625_000
+				config.Proxy, config.BulkBytesPerSecond = "127.0.0.1:1", capFor(625_000)
 				s := w.serve(&server{Chain: chain.GrowFinal(1), host: p2ptest.New(t, config)})
 				for range subnets {
 					host := p2ptest.New(t, p2ptest.Config(s.host))

@@ -3,10 +3,10 @@ package catchup
 import (
 	"context"
 	"math"
-	"slices"
-	"sync/atomic"
 
+	"github.com/larchmont-pay/larchmont/internal/consensus/catchup/planner"
 	"github.com/larchmont-pay/larchmont/internal/consensus/peers"
+	"github.com/larchmont-pay/larchmont/internal/platform/fetch"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -15,7 +15,6 @@ const (
 	// missingMax bounds the hashes that wait. One that is dropped is asked for again in the next slot.
 	missingMax = 16
 	fetchers   = 4
-	overdueMax = 256
 )
 
 // Fetch has a block fetched by its hash. It does not block.
@@ -32,64 +31,46 @@ func (s *Syncer) fetchMissing(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case block := <-s.missing:
-			s.fetch(ctx, block)
+			s.fetchByHash(ctx, block)
 		}
 	}
 }
 
-func (s *Syncer) fetch(ctx context.Context, block wire.Hash) {
+func (s *Syncer) fetchByHash(ctx context.Context, block wire.Hash) {
 	if _, busy := s.fetching.LoadOrStore(block, struct{}{}); busy {
 		return // The core asks again in each slot, and a large block can take longer.
 	}
 	defer s.fetching.Delete(block)
-	if s.config.Store.Link(block) != nil {
+	if s.config.Store.Link(block) != nil || s.FarBehind() {
 		return
 	}
 	relayer, _ := s.relayer.Load().(p2p.PeerID)
-	p, done := s.plan()
-	order := p.BlockSources(relayer)
-	if s.overdue.Contains(block) {
-		order = p.OverdueSources()
-	}
-	if done(); len(order) == 0 {
-		return
+	want := fetch.Want{
+		Need: fetch.Vote, SourcesMax: askedMax, Sources: s.planned(func(p *planner.Planner) []fetch.Source { return p.BlockSources(relayer) }),
 	}
 	aboveHeight := s.ancestorsAbove()
-	ask := func(ctx context.Context, peer p2p.PeerID, arrived *atomic.Int64) (peers.Run, error) {
-		return nonEmpty(s.exchange.Block(ctx, peer, block, aboveHeight, arrived))
-	}
-	// Not every spoilt answer is proof against its sender, who may well be first again next time.
-	for range askedMax {
-		got := hedge(ctx, order, s.slot, urgentSlots*s.slot, ask)
-		if got.err != nil {
-			s.log.Debug("could not fetch a block", "block", block.Short(), "why", got.err)
-			if got.took >= timeoutFor(s.slot) {
-				s.overdue.Add(block, struct{}{})
-			}
-			return
-		}
-		err := s.config.Driver.Import(ctx, got.value.Blocks, nil)
-		s.blame(got.from, err)
-		if s.config.Store.Link(block) == nil { // The gap may be deeper than one answer.
-			s.suspectAhead(got.from)
-		}
+	// The import is part of the request, since not every spoilt answer is proof against its sender. Another is then asked.
+	_, _, err := fetch.Get(ctx, s.fetcher, want, func(ctx context.Context, peer p2p.PeerID, arrived *p2p.Arrival) (peers.Run, error) {
+		run, err := nonEmpty(s.exchange.Block(ctx, peer, block, aboveHeight, arrived))
 		if err == nil {
-			return
+			err = s.config.Driver.Import(ctx, run.Blocks, nil)
+			if s.blame(peer, err); s.config.Store.Link(block) == nil { // The gap may be deeper than one answer.
+				s.suspectAhead(peer)
+			}
 		}
-		order = slices.DeleteFunc(order, func(peer p2p.PeerID) bool { return peer == got.from })
+		return run, err
+	})
+	if err != nil {
+		s.log.Debug("could not fetch a block", "block", block.Short(), "why", err)
 	}
 }
 
-// ancestorsAbove returns the height down to which a missing block's ancestors are asked for with it.
+// ancestorsAbove returns the height down to which a missing block's ancestors are asked for with it. While ranges
+// are on their way, the ancestors would only come twice.
 func (s *Syncer) ancestorsAbove() uint64 {
-	p, done := s.plan()
-	cramped := p.Cramped()
-	done()
 	view := s.config.Driver.View()
-	// A node that is behind misses a new block in every turn. With its ancestors, from every peer, those alone would fill a narrow line.
-	if cramped && !view.Syncing.IsZero() {
+	if view.Gap.Rounds > 0 {
 		return math.MaxUint64
 	}
-	// While ranges are on their way, the ancestors would only come twice.
 	return max(view.TopHeight, s.progress.goal())
 }

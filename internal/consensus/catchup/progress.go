@@ -32,8 +32,9 @@ func (p *progress) begin(what string, from, to uint64) {
 func (p *progress) advance(log *slog.Logger, at uint64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.at = at
-	if at > p.from+worthTelling && (at == p.to || time.Since(p.told) > tellEvery) {
+	ended := at == p.to
+	p.at, p.to = max(at, p.from), max(p.to, at)
+	if at > p.from+worthTelling && (ended || time.Since(p.told) > tellEvery) {
 		p.told = time.Now()
 		log.Info("catching up", "progress", p.describe())
 	}

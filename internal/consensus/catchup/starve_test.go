@@ -3,17 +3,18 @@
 package catchup_test
 
 import (
-	"fmt"
 	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
+	"github.com/larchmont-pay/larchmont/internal/consensus/peers"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 const threeEpochs = 96 * time.Second
@@ -79,12 +80,11 @@ func TestRangesAloneCloseTheGapOfABusyCut(t *testing.T) {
 	}
 }
 
-func TestKnownIssueTheFillersOfABusyCutTakeOverThreeEpochsToFetch(t *testing.T) {
-	var symptom error
-	if took := healBusyCut(t, 20*time.Minute, true); took > threeEpochs {
-		symptom = fmt.Errorf("no node had the other side's chain for %v", took)
+// Only versions 1 and 2 have so much to fetch after a cut.
+func TestTheFillersOfABusyCutOfTwentyMinutesAreFetchedInTheEnd(t *testing.T) {
+	if healBusyCut(t, 20*time.Minute, true) > 2*threeEpochs {
+		t.Error("no node had the other side's chain in six epochs")
 	}
-	knownissue.Shows(t, symptom)
 }
 
 // The chain is 7 MB, which takes 12 s at the default cap. In the control it is final, and only the half that comes by hash passes that.
@@ -101,12 +101,40 @@ func TestOnlyRangesThatAreNotYetFinalPassTheServersCap(t *testing.T) {
 					theirs.Grow(48)
 				}
 				config := p2ptest.Config()
-				config.Proxy, config.BulkBytesPerSecond = "127.0.0.1:1", home.DefaultSettings().Engine.ServeMbitS*1e6/8
+				config.Proxy, config.BulkBytesPerSecond = "127.0.0.1:1", capFor(home.DefaultSettings().Engine.ServeMbitS*1e6/8)
 				w.serve(&server{Chain: theirs, host: p2ptest.New(t, config)})
 				c, began := w.join(w.chain().GrowFinal(10).Store, nil), time.Now()
 				p2ptest.Await(t, "it has the chain", func() bool { return c.View().TopHeight >= theirs.Tip().Header.Height })
 				if took := time.Since(began); (took > 3*time.Second) != final {
 					t.Errorf("it took %v", took)
+				}
+			})
+		})
+	}
+}
+
+// The chain has gained one block a slot, and so does the cap allow. Six are asked for.
+func TestAServerAddsTheChainsGrowthToItsCapAndLiftsItInAStall(t *testing.T) {
+	const slot, blocks = 2 * time.Second, 6
+	for name, c := range map[string]struct{ age, want time.Duration }{
+		"a live chain": {20 * slot, blocks * slot / 2},
+		"a stall":      {time.Hour, blocks * slot / p2p.StallPaces},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p2ptest.Bubble(t, func(t *testing.T) {
+				w := newWorld(t)
+				w.Core.Clock = beacon.Clock{GenesisMs: uint64(time.Now().Add(-c.age).UnixMilli()), SlotMs: 2000}
+				chain, config := w.chain(), p2ptest.Config()
+				chain.Alter = fillWithMemos
+				config.Proxy, config.BulkBytesPerSecond = "127.0.0.1:1", wire.MustSize(chain.GrowFinal(20).Tip())/2
+				s, host := w.serve(&server{Chain: chain, host: p2ptest.New(t, config)}), p2ptest.New(t, p2ptest.Config())
+				if _, err := host.Learn(s.host.Address()); err != nil {
+					t.Fatal(err)
+				}
+				began := time.Now()
+				run, err := peers.New(peers.Config{Host: host}).Range(t.Context(), s.host.ID(), 1, blocks, new(p2p.Arrival))
+				if took := time.Since(began); len(run.Blocks) != blocks || (took-c.want).Abs() > c.want/5 {
+					t.Errorf("%d blocks took %v, want %v (%v)", len(run.Blocks), took, c.want, err)
 				}
 			})
 		})

@@ -4,10 +4,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/catchup/planner"
+	"github.com/larchmont-pay/larchmont/protocol/textfile"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/store"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
@@ -35,11 +35,11 @@ func NewTrusted(proof *beacon.EraProof) (*Trusted, error) {
 }
 
 // ReadTrusted reads an operator's checkpoint: the answer to GET /v1/eras/{era} from a node that
-// they trust. It refuses one that the store contradicts.
+// they trust. It refuses one that the store contradicts, if there is a store.
 func ReadTrusted(path string, chain *store.Store) (*Trusted, error) {
 	var era rest.Era
 	var proof beacon.EraProof
-	data, err := os.ReadFile(path)
+	data, err := textfile.Read(path)
 	if err == nil {
 		err = json.Unmarshal(data, &era)
 	}
@@ -53,6 +53,9 @@ func ReadTrusted(path string, chain *store.Store) (*Trusted, error) {
 	if err != nil {
 		return nil, fmt.Errorf(
 			"consensus.checkpoint must name a file that holds a trusted node's answer to GET /v1/eras/{era}: %w", err)
+	}
+	if chain == nil {
+		return trusted, nil
 	}
 	for _, held := range chain.Eras(proof.Closing.Era(), 1) {
 		if held.Next.Era == trusted.Era && held.Closing.Certified.Boundary.NextSet != trusted.Hash() {

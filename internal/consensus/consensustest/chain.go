@@ -138,11 +138,18 @@ func (c *Chain) Grow(count int) *Chain {
 // GrowFinal adds blocks, each notarized and finalized in its slot. At genesis, or after [Chain.Grow],
 // the first only ends the round that was left open.
 func (c *Chain) GrowFinal(count int) *Chain {
+	return c.growCertified(count, beacon.Notarize, beacon.Finalize)
+}
+
+// GrowNotarized is [Chain.GrowFinal] with no finalizations.
+func (c *Chain) GrowNotarized(count int) *Chain { return c.growCertified(count, beacon.Notarize) }
+
+func (c *Chain) growCertified(count int, kinds ...beacon.Kind) *Chain {
 	for range count {
 		c.add()
 		status := c.Status()
 		opener := status.HeadState.Opener(status.Head.Ref())
-		for _, kind := range []beacon.Kind{beacon.Notarize, beacon.Finalize} {
+		for _, kind := range kinds {
 			statement := beacon.Statement{Kind: kind, Position: status.Head.Position, Slot: opener.Slot, Block: opener.Hash}
 			c.step(c.core.Verifier().Vote(c.Certificate(status.HeadState.Current(), statement)))
 		}

@@ -75,6 +75,8 @@ type clockTrust struct {
 	// came later, by the clock as it is set now.
 	knownMs, gapEndMs uint64
 
+	hearing hearing
+
 	// heardSlot is the newest slot for which votes have been heard.
 	heardSlot beacon.Slot
 	// newsSlot is the first slot that was yet to begin when a certified block confirmed the clock, or zero.
@@ -88,11 +90,14 @@ func (e ClockJumped) applyTo(c *Core) error {
 	t := &c.trust
 	t.jumpedMs, t.agreedMs = e.ByMs, 0
 	t.gapEndMs = uint64(max(int64(t.gapEndMs)+e.ByMs, 0))
+	if t.hearing.shift(e); !t.unsure() && e.ByMs > 0 {
+		t.hearing.fromSlot = c.config.Clock.SlotAt(c.nowMs-uint64(e.ByMs)+ClockToleranceMs) + 1
+	}
 	c.drift(e.ByMs - e.SleptMs)
 	c.doubtClock()
 
 	// What was waiting is now of unknown age, and so gets no grace.
-	c.inbox, c.voters = newInbox(), nil
+	c.inbox, c.voters, c.present = newInbox(), nil, nil
 	c.lease.expireGrace()
 	for _, n := range c.tree.nodes {
 		n.arrivedMs = 0
@@ -147,23 +152,36 @@ func (c *Core) drift(byMs int64) {
 // gapTooLong reports whether a machine that has rebooted shows a time far beyond any that the node knows to have come.
 //
 // After a reboot, a fast clock looks just like a network that was off. A network must return from a blackout by itself,
-// so the node believes its clock, but not for a gap so long that an error is likelier.
+// so a node that finds no witness believes its clock, but not for a gap so long that an error is likelier.
 func (c *Core) gapTooLong() bool {
 	t := &c.trust
-	return !t.agreed && t.gapEndMs > max(c.config.Clock.GenesisMs, t.certifiedMs, t.knownMs)+gapMaxMs
+	return !t.agreed && t.gapEndMs > c.reachedMs()+gapMaxMs
+}
+
+// reachedMs is the latest time that the node knows to have come.
+func (c *Core) reachedMs() uint64 {
+	return max(c.config.Clock.GenesisMs, c.trust.certifiedMs, c.trust.knownMs)
+}
+
+// FreshSlot returns the first slot that is fresh after a start (rule 12, "Starting"). Counting in time lets a node that starts
+// well before genesis find even slot 0 fresh.
+func FreshSlot(clock beacon.Clock, startMs uint64) beacon.Slot {
+	return clock.SlotAt(startMs + ClockToleranceMs + clock.SlotMs)
 }
 
 // doubtClock begins rule 12, "Starting", afresh. A jump may be a machine that was put back with its
 // memory, and fresh slots that were counted from a slow clock were not fresh.
 func (c *Core) doubtClock() {
 	v, clock := &c.voter, c.config.Clock
-	// Counting in time lets a node that starts well before genesis find even slot 0 fresh.
-	v.freshSlot = clock.SlotAt(c.nowMs + ClockToleranceMs + clock.SlotMs)
+	v.freshSlot = FreshSlot(clock, c.nowMs)
 	if c.trust.certifiedMs != 0 {
 		v.freshSlot = max(v.freshSlot, clock.SlotAt(c.trust.certifiedMs)+1)
 	}
+	// Only the clock says that the chain has yet to begin, and a key with no record may have signed at its true launch.
+	if len(c.config.Unrecorded) > 0 {
+		v.freshSlot = max(v.freshSlot, 1)
+	}
 	v.proposeFrom, v.caughtUp, v.resumed = v.freshSlot, false, nil
-	v.early = c.nowMs < clock.GenesisMs
 	v.listener = listener{votedSlot: v.listener.votedSlot}
 	c.lease.quietSlot, c.lease.here = 0, nil
 	c.trust.heardSlot, c.trust.newsSlot, c.trust.timelyUntil, c.trust.lateMs = 0, 0, 0, 0
@@ -270,7 +288,7 @@ func (c *Core) leadTurns() beacon.Turn {
 
 // clockSilences reports whether the clock forbids even here votes.
 func (c *Core) clockSilences() bool {
-	return c.clockBehind() || c.gapTooLong() || c.nowMs < c.trust.holdUntilMs
+	return c.clockBehind() || c.gapTooLong() || c.awaitsWitnesses() || c.nowMs < c.trust.holdUntilMs
 }
 
 // clockFault says what is known to be wrong with the clock, and what to do. It is usually empty.
@@ -282,6 +300,9 @@ func (c *Core) clockFault() readiness.Reason {
 		return readiness.Clock.Becausef("the clock has jumped %.0f s ahead of the network's time: %s once the clock is right; "+
 			"if the new time is right and most validators jumped together, "+resumeRemedy,
 			float64(t.driftMs)/1000, readiness.ClockRemedy)
+	case t.hearing.overruled:
+		return readiness.Clock.Because("the clock is ahead of the network's time, as signed by a tenth of the stake that stayed up: " +
+			readiness.ClockRemedy + " once the clock is right; if it is right and they are wrong, " + resumeRemedy)
 	case c.gapTooLong() && c.voter.signers.Count() > 0 && c.voter.caughtUp && c.slot >= c.voter.freshSlot+silenceSlots:
 		return readiness.Clock.Becausef("the clock is over two weeks ahead of the network's time as last known: %s once the clock is right; "+
 			"if it is right and the whole network was off, "+resumeRemedy, readiness.ClockRemedy)

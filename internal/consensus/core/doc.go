@@ -4,7 +4,7 @@
 //
 // The two votes on each block, notarize and finalize, are those of Simplex (Chan and Pass, 2023) and of
 // the Internet Computer's consensus, from which the ranked proposers also come. It departs from Simplex
-// in having no skip votes: blocks go on being made, and fork choice settles which one a round notarizes.
+// in having no skip votes: validators notarize the best rank's block until a quorum has done so for one.
 // Changes of the validator set follow GRANDPA. The shape of Step follows etcd's raft library.
 // docs/glossary.md defines the words.
 //
@@ -14,7 +14,7 @@
 //   - it notarizes and builds on only blocks whose payloads its own engine has found valid;
 //   - its finalized block only ever moves to a descendant, with a proof that a client can check;
 //   - the same events at the same times give the same outputs;
-//   - it keeps about a kilobyte for each unfinalized block, and no transfers but those of the few
+//   - it keeps about two kilobytes for each unfinalized block, and no transfers but those of the few
 //     blocks that wait for a parent; a step's work grows only with the logarithm of that chain,
 //     except for the step that finalizes or rejects it.
 //
@@ -23,17 +23,23 @@
 //	verify.go        1 Votes, 10 Proposers: signatures and proposers, checked before the core
 //	blocks.go        2 Blocks, 9 Eras, 14 Handoff: what makes a block valid
 //	inbox.go         2 Blocks, 15 Limits: blocks that wait, fetching, limits on relaying
+//	behind.go        15 Limits: when a node is far behind, and fetches nothing by hash
 //	certificates.go  3 Position, 9 Eras: position and finality
 //	head.go          4 Head, 14 Handoff: fork choice, and what the engine is asked
+//	seats.go         4 Head, 11 Here: ranks that make two blocks, and offers of the block that a node favours
 //	standing.go      14 Handoff: a certified transition block that the installed network file forbids
 //	turns.go         2 Blocks, 5 Proposing: when a block may be made, and whose turn is used
 //	propose.go       5 Proposing
+//	pace.go          5 Proposing: how soon after its parent a block is made
+//	slack.go         5 Proposing: longer waits on a node that is busy
 //	vote.go          6 Notarizing, 7 Finalizing, 8 The disk comes first, 11 Here, 12 Starting
 //	twin.go          12 Starting: listening for the node's own keys, and records that came with imported ones
 //	lease.go         13 Head or syncing
 //	clock.go         16 Clocks: what a wrong clock may and may not do
+//	witness.go       16 Clocks: asking those who stayed up, after a reboot or a jump
 //	life.go          17 Suspension: sending signs of life, and keeping others' for our blocks
 //	version.go       18 Versions: stopping at rules that the program does not know
+//	fillers*.go      what only versions 1 and 2 need
 //	slasher.go       evidence of what rule 8 makes slashable
 //	sizelimit.go     how many transfers our own blocks take
 //	assert.go        what must hold after every step

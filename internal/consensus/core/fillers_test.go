@@ -1,10 +1,8 @@
 package core
 
 import (
-	"fmt"
 	"testing"
 
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -86,16 +84,14 @@ func TestInALongStallAFillerOutOfTurnNeedsARecentHereCertificate(t *testing.T) {
 	}
 }
 
-// No node can tell this from a split vote, which only fillers settle.
-func TestKnownIssueAQuorumThatIsHereAndNeverVotesAddsABlockInEverySlot(t *testing.T) {
+// No node can tell this from a split vote, which only fillers settle before version 3.
+func TestBeforeVersion3AQuorumThatIsHereAndNeverVotesAddsABlockInEverySlot(t *testing.T) {
 	b, _ := opened(t)
 	b.hostAll()
 	b.at(48 * hourSlots)
-	var symptom error
-	if added := b.fill(100, true); added >= 90 {
-		symptom = fmt.Errorf("after two days, 100 slots added %d blocks", added)
+	if added := b.fill(100, true); added < 90 {
+		t.Errorf("after two days, 100 slots added %d blocks", added)
 	}
-	knownissue.Shows(t, symptom)
 }
 
 // holding gives a block's payload so many transfers.
@@ -112,10 +108,10 @@ func TestOnlyTheFirstFillersOfARoundMayBeLarge(t *testing.T) {
 		opens     bool
 		valid     bool
 	}{
-		"an early filler that is full": {slot: lossSlots, transfers: ledger.TransfersMax, valid: true},
-		"a late one that is small":     {slot: lossSlots + 1, transfers: LateFillerTransfersMax, valid: true},
-		"a late one that is larger":    {slot: lossSlots + 1, transfers: LateFillerTransfersMax + 1},
-		"a late opener that is full":   {slot: lossSlots + 1, transfers: ledger.TransfersMax, opens: true, valid: true},
+		"an early filler that is full": {slot: stallSlots, transfers: ledger.TransfersMax, valid: true},
+		"a late one that is small":     {slot: stallSlots + 1, transfers: LateFillerTransfersMax, valid: true},
+		"a late one that is larger":    {slot: stallSlots + 1, transfers: LateFillerTransfersMax + 1},
+		"a late opener that is full":   {slot: stallSlots + 1, transfers: ledger.TransfersMax, opens: true, valid: true},
 	} {
 		b := newBench(t)
 		x := b.opener(b.genesis, 1, transition)

@@ -56,8 +56,15 @@ func newBench(t *testing.T) *bench {
 
 func newBenchWith(t *testing.T, stakes [validators]ledger.Amount) *bench {
 	t.Helper()
+	return newBenchUnder(t, ledger.Version1, stakes)
+}
+
+func newBenchUnder(t *testing.T, rules ledger.Version, stakes [validators]ledger.Amount) *bench {
+	t.Helper()
 	genesis := &network.Beacon{TimeMs: genesisMs, Rules: network.DefaultRules()}
-	genesis.SuspensionSlots = 43_200
+	if genesis.FirstVersion = rules.Number(); rules == ledger.Version1 {
+		genesis.FirstVersion, genesis.SuspensionSlots = 0, 43_200
+	}
 	genesis.WithdrawalDelaySlots = registry.SeedsPerDelay * genesis.EpochSlots // So that a seed is taken every 16 rounds.
 	for i, stake := range stakes {
 		genesis.Validators = append(genesis.Validators, network.Validator{Key: bls.PublicKey{byte(i)}, Stake: stake})
@@ -71,6 +78,8 @@ func newBenchWith(t *testing.T, stakes [validators]ledger.Amount) *bench {
 		Rules:   registry.NewRules(wire.Hash{}, genesis.Rules),
 		Handoff: handoff.Rule{Threshold: 100},
 		Keys:    []bls.PublicKey{{0}},
+
+		KnownVersion: rules,
 	}
 	b.maker = must(New(b.config, b.nowMs, b.checkpoint, Safety{}))
 	b.restart()

@@ -435,3 +435,65 @@ func TestNewsAfterALongSilenceGetsNoGrace(t *testing.T) {
 	b.offer(x, Fetched)
 	b.wantLeaseUntil(15)
 }
+
+func TestTheEngineStoresAnOpenerOnlyOnceItIsNotarized(t *testing.T) {
+	b, parent := handedOff(t)
+	wantStored := func(block *beacon.Block) {
+		t.Helper()
+		if b.choice.LedgerHead != block.Header.Hash() {
+			t.Fatalf("the engine is to store %s, want %s", b.choice.LedgerHead.Short(), block.Header.Ref())
+		}
+	}
+	backup, first := b.early(parent, 2), b.early(parent, beacon.FirstRank)
+	for _, rival := range []*beacon.Block{backup, first} {
+		b.receive(rival)
+		b.wantSigned(b.judge(rival, ledger.Valid), notarize(rival))
+		b.wantHead(rival)
+		wantStored(parent)
+	}
+	b.vote(certificate(notarize(first)))
+	wantStored(first)
+
+	// A round that stalls must not keep the ledger from its fillers.
+	opener := b.opener(first, b.core.slot+1)
+	filler := b.block(opener, opener.Header.Slot+1)
+	for _, block := range []*beacon.Block{opener, filler} {
+		b.receive(block)
+		b.judge(block, ledger.Valid)
+	}
+	wantStored(filler)
+}
+
+// The node's lease runs out behind a cut. What was queued then comes oldest first, and slowly, as on a crowded machine.
+func TestANodeThatStoppedServingResumesByTheDateOfItsHead(t *testing.T) {
+	for name, c := range map[string]struct{ lagSlots, resumesAfter beacon.Slot }{
+		"blocks that are new":               {1, 0},
+		"blocks that are all two slots old": {2, 4},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newBench(t)
+			head := b.genesis
+			next := func(slot beacon.Slot) {
+				head = b.opener(head, slot, carrying(certificate(notarize(head))))
+				b.vote(certificate(notarize(head)))
+			}
+			b.vote(certificate(notarize(b.genesis)))
+			b.at(20)
+			next(20)
+			b.fetched(head)
+			b.at(31)
+			next(30)
+			b.wantSyncing()
+			for waited := range c.resumesAfter + 1 {
+				if b.at(30 + waited + c.lagSlots); waited > 0 {
+					next(30 + waited)
+				}
+				b.fetched(head)
+				b.wantLeaseUntil(b.core.slot + leaseSlots) // It takes transfers.
+				if serves := !b.choice.Stalled; serves != (waited == c.resumesAfter) {
+					t.Fatalf("after %d slots it serves its head: %t", waited, serves)
+				}
+			}
+		})
+	}
+}

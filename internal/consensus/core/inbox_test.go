@@ -97,7 +97,7 @@ func (b *bench) relayed(openers []*beacon.Block) (count int) {
 		if !b.hostile(h.Duty()) || used[turn] {
 			continue
 		}
-		must(b.core.Verifier().checkProposer(block))
+		must(b.core.Verifier().checkProposer(&beacon.CompactBlock{Block: *block}))
 		if used[turn] = true; b.step(VerifiedCompactBlock{signed: block.SignedHeader()}).Relay {
 			count++
 		}
@@ -140,7 +140,7 @@ func TestABlockThatClosesAnEraIsRefusedUnlessItOpensTheNext(t *testing.T) {
 		block := b.orphan(position, beacon.FirstRank, 3)
 		block.Body.Closings = []beacon.Vote{*certificate(finalize(b.genesis))}
 		commit(block)
-		if _, err := b.core.Verifier().checkProposer(block); (err == nil) != taken {
+		if _, err := b.core.Verifier().checkProposer(&beacon.CompactBlock{Block: *block}); (err == nil) != taken {
 			t.Errorf("at %s: %v", position, err)
 		}
 	}

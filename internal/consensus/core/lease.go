@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -40,6 +41,10 @@ type lease struct {
 	unsureSlot beacon.Slot
 	// behindMs is when something was last found overdue.
 	behindMs uint64
+	// stalled is what [Core.stalled] last found.
+	stalled bool
+	// oldSinceMs is since when only the age of the head has kept the node from serving it, or zero.
+	oldSinceMs uint64
 }
 
 type hereVotes struct {
@@ -75,6 +80,7 @@ func (Disconnected) applyTo(c *Core) error {
 func (Paused) applyTo(c *Core) error {
 	// The slot before counts too, since word of it can only have come during the pause.
 	c.lease.backSlot = max(c.lease.backSlot, max(c.slot, 1)-1)
+	c.trust.hearing.beganMs = 0 // It heard no witness meanwhile.
 	return nil
 }
 
@@ -84,6 +90,13 @@ func (EngineStarted) applyTo(c *Core) error {
 }
 
 func (l *lease) hear(slot beacon.Slot) { l.quietSlot = max(l.quietSlot, slot+silenceSlots) }
+
+func (c *Core) confirmedMs() uint64 {
+	if !c.trust.confirmed || c.lease.quietSlot == 0 {
+		return 0
+	}
+	return c.config.Clock.StartMs(c.lease.quietSlot - silenceSlots)
+}
 
 // expireGrace makes all that the head has yet to take in overdue at once.
 func (l *lease) expireGrace() {
@@ -220,17 +233,29 @@ func (c *Core) stalled(silent bool) bool {
 		l.unsureSlot = c.slot
 	}
 	stalled := c.certificates.notarizedSlot+1 < l.unsureSlot || c.certificates.notarizedSlot < l.backSlot
-	if c.announced.Stalled && !stalled {
+	if l.stalled && !stalled {
 		l.expireGrace() // The quorum may be on another fork, and the head any length behind it.
 	}
+	l.stalled = stalled
 	return stalled
+}
+
+// tooOldToResume applies [readiness.TooOldToResume] once the core has stopped vouching for the head.
+func (c *Core) tooOldToResume(allElseWell bool) bool {
+	l, clock := &c.lease, c.config.Clock
+	if serving := !c.announced.Stalled && c.nowMs < c.announced.LeaseUntilMs; serving || !allElseWell {
+		l.oldSinceMs = 0
+		return false
+	}
+	l.oldSinceMs = min(cmp.Or(l.oldSinceMs, c.nowMs), c.nowMs) // The clock may have been put back.
+	return readiness.TooOldToResume(c.nowMs, clock.TurnStartMs(c.head.header.Turn()), l.oldSinceMs, clock.SlotMs)
 }
 
 // announce applies rule 13 ("Head or syncing"), and tells the engine of any change.
 func (c *Core) announce() {
 	root, clock, silent := c.tree.root, c.config.Clock, c.silent()
 	choice := ForkChoice{
-		Head: c.head.ref(), HeadPayload: c.head.header.Payload,
+		Head: c.head.ref(), HeadPayload: c.head.header.Payload, LedgerHead: c.ledgerHead().hash,
 		Finalized: root.ref(), FinalizedPayload: root.header.Payload,
 		Halt: c.halted(), ClockBehind: c.clockBehind(),
 		EmptySlot: c.emptySlot(), Stalled: c.stalled(silent),
@@ -254,6 +279,10 @@ func (c *Core) announce() {
 		choice.Syncing = readiness.Behind.Because("newer blocks are yet to be fetched or executed")
 	case silent:
 		choice.Syncing = readiness.Peers.Because("no recent word from more than a third of the stake")
+	}
+	choice.Stalled = c.tooOldToResume(choice.Syncing.IsZero() && !choice.Stalled) || choice.Stalled
+	switch {
+	case !choice.Syncing.IsZero():
 	case choice.Stalled:
 		// This lease shows only that the node is in touch. The engine takes transfers under it, and names no head.
 		choice.LeaseUntilMs = min(clock.StartMs(c.slot+leaseSlots), overdueMs, quietMs)

@@ -74,6 +74,9 @@ type Sign struct {
 	Again bool
 	// Except are keys that must not sign it (rule 12, "Starting").
 	Except []bls.PublicKey
+	// Certificate goes with a notarize or a finalize, for a remote signer to pass on. It is the one that gave the node its
+	// position, which for a finalize is the block's notarization. It is nil at first.
+	Certificate *beacon.Vote
 }
 
 // Forward asks for a certificate to be gossiped. It may be dropped if it went out within the last slot.
@@ -87,8 +90,8 @@ type FoundEvidence struct{ Evidence *beacon.Evidence }
 // FoundTwin says that another node is voting with some of this node's keys (rule 12, "Starting"). The driver
 // must carry out no later action, and start again without those keys.
 type FoundTwin struct {
-	Keys      []bls.PublicKey
-	Statement beacon.Statement // What the twin signed.
+	Keys []bls.PublicKey
+	Vote beacon.Vote // What the twin signed.
 }
 
 // Propose asks for a block: get a payload, sign the reveal, call [Core.Assemble], sign the header,
@@ -98,6 +101,7 @@ type Propose struct {
 
 	Turn     beacon.Turn
 	Proposer bls.PublicKey
+	Owner    ledger.Address // The proposer's.
 	Parent   wire.Hash
 
 	// ParentPayload is what the payload must extend. It is zero while the chain has no payload:
@@ -106,12 +110,15 @@ type Propose struct {
 	TimeMs        uint64
 	Version       ledger.Version
 	Withdrawals   []ledger.Withdrawal
-	// TransfersMax is below the ledger's limit while blocks are being lost.
+	// TransfersMax is how many transfers the payload has room for.
 	TransfersMax uint32
 	// FillForMs is how long the engine may go on adding transfers.
 	FillForMs uint32
+	// OnlyWithTransfers says that the network is idle, and that an empty block can wait. See [NothingToCarry].
+	OnlyWithTransfers bool
 
-	rule handoff.Rule
+	rule    handoff.Rule
+	askedIn beacon.Turn
 }
 
 // ShowLife asks for a sign of life to be signed by its signers, who are places in List, and then
@@ -135,10 +142,16 @@ type Execute struct {
 // Fetch asks peers for a block, to be offered as [Fetched]. It is repeated each slot while needed.
 type Fetch struct{ Block wire.Hash }
 
+// Offer asks for a block's outline to be sent to each peer, whose [Verifier.Offer] takes it. An outline is a block with
+// no contents but its reveal and the certificate by which it opens its round.
+type Offer struct{ Outline *beacon.Block }
+
 // ForkChoice is the node's view, for the engine. It is emitted whenever a field changes.
 type ForkChoice struct {
-	Head             beacon.Ref
-	HeadPayload      wire.Hash // Zero before the handoff.
+	Head        beacon.Ref
+	HeadPayload wire.Hash // Zero before the handoff.
+	// LedgerHead is the block whose payload the engine is to store and serve as its head. See [Core.ledgerHead].
+	LedgerHead       wire.Hash
 	Finalized        beacon.Ref
 	FinalizedPayload wire.Hash
 	// Certified is a block with a payload that a quorum has notarized or finalized, valid here or not, or else zero.
@@ -172,4 +185,5 @@ func (ShowLife) action()      {}
 func (Publish) action()       {}
 func (Execute) action()       {}
 func (Fetch) action()         {}
+func (Offer) action()         {}
 func (ForkChoice) action()    {}

@@ -8,7 +8,11 @@ func (b *bench) wantHereAfterStart(agreed AgreedClock, want bool) {
 	b.config.Agreed = agreed
 	b.restart()
 	b.step(Surveyed{})
-	if out := over(b.core.slot+1, b.core.slot+20, b.at); (len(actions[Sign](out)) > 0) != want {
+	at := b.atInTouch
+	if want && agreed.ThisBoot && agreed.DriftMs == 0 { // A plain restart needs no witness.
+		at = b.at
+	}
+	if out := over(b.core.slot+1, b.core.slot+20, at); (len(actions[Sign](out)) > 0) != want {
 		b.Errorf("it signed %d votes (%s)", len(actions[Sign](out)), b.choice.Syncing)
 	}
 }

@@ -62,9 +62,9 @@ func (c *Core) mayHaveSigned() []bls.PublicKey {
 
 // unplaced returns the keys with no record that may have been far beyond the node's position. Their here votes would then
 // make stake that slept pass for the network. That ends when over a third of the stake has been heard without them.
-// The genesis block is no exception, unless this run began before it.
+// The genesis block is no exception, since a slow clock can run through the genesis again.
 func (c *Core) unplaced() []bls.PublicKey {
-	if c.trust.confirmed || c.voter.early && c.certificates.position == (beacon.Position{}) {
+	if c.trust.confirmed {
 		return nil
 	}
 	return c.mayHaveSigned()

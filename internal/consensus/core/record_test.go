@@ -1,13 +1,13 @@
 package core
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
+	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
+	"github.com/larchmont-pay/larchmont/protocol/network"
 )
 
 // wipe deletes the chain data, and leaves the rest of the home.
@@ -47,6 +47,7 @@ func (b *bench) startInStall(block *beacon.Block, ancestors ...*beacon.Block) Ou
 		b.offer(fetched, Fetched)
 	}
 	b.step(Surveyed{})
+	b.hearNoWitness()
 	return over(20, 20+3*16, func(slot beacon.Slot) Output {
 		out, signers := b.at(slot), []int{1, 2, 3}
 		if didSign(out, here(block.Header.Position, slot)) {
@@ -97,10 +98,11 @@ func TestAnExportThatIsImportedAgainNeverNotarizesAgainstAFinalize(t *testing.T)
 		b := newBench(t)
 		export := Safety{Position: beacon.Position{Round: 1}}.Export()
 		b.importInto(export)
-		b.nowMs = genesisMs - 2*slotMs // So that no start bars a finalize.
+		b.nowMs = genesisMs - 2*slotMs
 		b.restart()
 		b.step(Surveyed{})
-		b.at(0)
+		b.at(1)
+		b.vote(certificate(here(beacon.Position{}, 1))) // It resumes in round 0, so its start bars no finalize that the export allows.
 		chain := []*beacon.Block{b.genesis}
 		for round := range stalled {
 			b.vote(certificate(notarize(chain[round])))
@@ -221,6 +223,7 @@ func TestKeysWithNoRecordSayHereOnlyWhereAThirdOfTheOthersHave(t *testing.T) {
 			b.restart()
 			b.offer(x, Fetched)
 			b.step(Surveyed{})
+			b.hearNoWitness()
 			for slot := beacon.Slot(21); slot < 40; slot++ {
 				if didSign(b.at(slot), here(x.Header.Position, slot)) != recorded {
 					t.Fatalf("in slot %d it should say here: %t", slot, recorded)
@@ -250,6 +253,7 @@ func TestAtTheGenesisBlockTooAKeyWithNoRecordSaysHereOnlyWhereAThirdOfTheOthersH
 			b.safety = Safety{}
 			b.restart()
 			b.step(Surveyed{})
+			b.hearNoWitness()
 			for slot := beacon.Slot(1001); slot < 1020; slot++ {
 				if didSign(b.at(slot), here(beacon.Position{}, slot)) != recorded {
 					t.Fatalf("in slot %d, having heard under a third, it should say here: %t", slot, recorded)
@@ -267,13 +271,16 @@ func TestAtTheGenesisBlockTooAKeyWithNoRecordSaysHereOnlyWhereAThirdOfTheOthersH
 	}
 }
 
-// Nothing can have been signed before the chain began, so keys that were copied in by hand launch it, however long that takes.
-func TestAKeyWithNoRecordWhoseNodeStartedBeforeGenesisSaysHere(t *testing.T) {
+// The clock may be slow, and the key may have signed at the true launch.
+func TestAKeyWithNoRecordWhoseNodeStartedBeforeGenesisWaitsForAThirdOfTheOthers(t *testing.T) {
 	b := newBench(t)
 	b.config.Unrecorded, b.safety, b.nowMs = b.config.Keys, Safety{}, b.config.Clock.GenesisMs-3*slotMs
 	b.restart()
 	b.step(Surveyed{})
-	if !didSign(b.at(1000), here(beacon.Position{}, 1000)) {
+	if out := over(0, 40, b.at); len(actions[Sign](out))+len(actions[Propose](out)) > 0 || !b.core.Status().Unplaced {
+		t.Error("it signs on the word of its clock, or does not say why not")
+	}
+	if !didSign(b.hearOthers(40), here(beacon.Position{}, 40)) {
 		t.Error("it is silent")
 	}
 }
@@ -314,18 +321,28 @@ func TestAKeyWithNoRecordSitsOutAStalledRoundAlone(t *testing.T) {
 	}
 }
 
-// The disk is put back to an old image, signing record and all. It is then that of a node which was off since the image.
-func TestKnownIssueAnOldCopyOfAWholeHomeNotarizesAgainstItsFinalize(t *testing.T) {
+// The disk is put back to an old image, signing record and all. It is then that of a node which was off since the image,
+// so nothing can keep it from signing twice.
+func TestAnOldCopyOfAWholeHomeSignsTwiceAndLosesItsSeatButNoStake(t *testing.T) {
 	b := newBench(t)
 	b.vote(certificate(notarize(b.genesis)))
 	old := b.safety
 	x, rival := b.finalizeAlone()
 	b.config.Record, b.safety = old, old
-	var symptom error
-	if didSign(b.startInStall(rival), notarize(rival)) {
-		symptom = fmt.Errorf("it signed %s after %s, which is slashable", notarize(rival), finalize(x))
+	if !didSign(b.startInStall(rival), notarize(rival)) {
+		t.Fatal("it does not vote, so a node that was only off would not either")
 	}
-	knownissue.Shows(t, symptom)
+	genesis := &network.Beacon{Rules: network.DefaultRules()}
+	for i := range 10 {
+		genesis.Validators = append(genesis.Validators, network.Validator{Key: bls.PublicKey{byte(i)}, Stake: 1000})
+	}
+	signers := beacon.NewBitmap(10, 0)
+	votes := []beacon.Vote{{Statement: finalize(x), Signers: signers}, {Statement: notarize(rival), Signers: signers}}
+	block := &beacon.Block{Body: beacon.Body{Evidence: []beacon.Evidence{{Votes: votes}}}}
+	state := must(registry.Rules{Rules: genesis.Rules}.Apply(must(registry.Genesis(genesis)), beacon.Ref{}, block))
+	if v, _ := state.Validator(bls.PublicKey{}); v.Stage != registry.Exiting || v.Stake-v.Forfeit() != 1000 {
+		t.Errorf("with a tenth of the stake, it is left with %+v", v)
+	}
 }
 
 // The node alone saw the finalization that closed era 0, and has signed in era 1. The others are no quorum without it.

@@ -15,7 +15,7 @@ import (
 // covers a proposer's signature, so those are still verified, all together.
 func (v *Verifier) ForRun(blocks []*beacon.Block, given *VerifiedVote) *Verifier {
 	changed := *v
-	changed.checker = v.checker.ForProposals(blocks)
+	v.checker.ExpectProposals(blocks)
 	if given != nil && len(blocks) > 0 && given.vote.Statement.Block == blocks[len(blocks)-1].Header.Hash() && given.vouches() {
 		changed.vouched, changed.vouchingEra = chainTo(given.vote.Statement.Block, blocks), given.committee.Era
 		return &changed

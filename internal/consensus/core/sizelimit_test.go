@@ -10,42 +10,83 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/network"
 )
 
-func TestBlocksShrinkWhileOthersAreLostAndGrowAgainAfterwards(t *testing.T) {
+// handedOff returns a bench whose head is a final payload, for which everyone has voted.
+func handedOff(t *testing.T) (*bench, *beacon.Block) {
 	b := newBench(t)
-	wantRoom := func(slot beacon.Slot, want uint32) {
-		t.Helper()
-		if b.at(slot); b.core.sizeLimit() != want {
-			t.Fatalf("in slot %d there is room for %d transfers, want %d", slot, b.core.sizeLimit(), want)
-		}
-	}
-	head := b.genesis
-	for _, slot := range []beacon.Slot{1, 2, 5} { // Neither empty slots nor the lack of a quorum count.
-		head = b.block(head, slot)
-		b.receive(head)
-	}
-	wantRoom(6, ledger.TransfersMax)
-
-	for i, want := range []uint32{8192, 4096, 1024, 64, 64, 64, 64} {
-		slot := 6 + beacon.Slot(i)
-		b.step(VerifiedCompactBlock{signed: b.block(head, slot, transition).SignedHeader()})
-		wantRoom(slot+1, want)
-	}
-
-	head = b.block(head, 13, carrying(certificate(notarize(b.genesis))))
-	b.receive(head)
-	b.vote(certificate(notarize(head)))
-	wantRoom(14, 4096)
-	for slot := beacon.Slot(14); slot < 21; slot++ {
-		head = b.opener(head, slot)
-		b.receive(head)
-		b.vote(certificate(finalize(head)))
-	}
-	wantRoom(21, ledger.TransfersMax)
+	x := b.opener(b.genesis, 1, transition)
+	b.notarizeByAll(x)
+	b.vote(certificate(finalize(x)))
+	return b, x
 }
 
-func TestWithoutAQuorumOnlyAMajoritysFillersAreFullAndNotForLong(t *testing.T) {
-	for heard, want := range map[int]uint32{3: 64, 4: ledger.TransfersMax} {
+func (b *bench) notarizeByAll(block *beacon.Block) {
+	b.Helper()
+	b.receive(block)
+	b.judge(block, ledger.Valid)
+	b.vote(signed(notarize(block), 0, 1, 2, 3, 4, 5))
+	b.wantHead(block)
+}
+
+// announce gossips a compact block whose transfers never come.
+func (b *bench) announce(block *beacon.Block) {
+	b.step(VerifiedCompactBlock{signed: block.SignedHeader()})
+}
+
+// wantRoom checks the size of a rank's opener on the head.
+func (b *bench) wantRoom(rank beacon.Rank, want uint32) {
+	b.Helper()
+	duty := beacon.Duty{Slot: b.core.slot, Position: b.core.head.header.Position.NextRound(), Rank: rank}
+	if got := b.core.sizeLimit(duty); got != want {
+		b.Fatalf("rank %d of %s has room for %d transfers, want %d", rank, duty.Position, got, want)
+	}
+}
+
+func TestOpenersShrinkWithEachThatDoesNotArriveAndAreFullAgainAfterTwoRounds(t *testing.T) {
+	b, head := handedOff(t)
+	b.wantRoom(7, ledger.TransfersMax) // Ranks that are silent say nothing of size.
+	for i, want := range []uint32{8192, 4096, 1024, 64, 64, 64} {
+		rank := beacon.FirstRank + beacon.Rank(i)
+		b.announce(b.early(head, rank))
+		b.wantRoom(rank+1, want)
+	}
+	b.wantRoom(beacon.FirstRank, ledger.TransfersMax) // Nor do backups that come before their turns.
+
+	head = b.early(head, 7)
+	b.notarizeByAll(head)
+	for _, want := range []uint32{4096, 4096, ledger.TransfersMax} {
+		b.wantRoom(beacon.FirstRank, want)
+		head = b.early(head, beacon.FirstRank)
+		b.notarizeByAll(head)
+	}
+}
+
+func TestRivalsThatLoseAndRoundsThatAreNotFinalizedLeaveOpenersFull(t *testing.T) {
+	b, head := handedOff(t)
+	for range stallSlots {
+		next := b.opener(head, head.Header.Slot+2)
+		b.announce(b.block(head, head.Header.Slot+1))
+		b.announce(b.early(head, 2))
+		head = next
+		b.notarizeByAll(head)
+		b.wantRoom(beacon.FirstRank, ledger.TransfersMax)
+	}
+}
+
+func TestAfterAStallOpenersGoWholeUntilOneIsFinal(t *testing.T) {
+	b, head := handedOff(t)
+	b.at(head.Header.Slot + 2*stallSlots)
+	b.wantRoom(beacon.FirstRank, wholeTransfersMax)
+	head = b.opener(head, b.core.slot)
+	b.notarizeByAll(head)
+	b.wantRoom(beacon.FirstRank, wholeTransfersMax)
+	b.vote(certificate(finalize(head)))
+	b.wantRoom(beacon.FirstRank, ledger.TransfersMax)
+}
+
+func TestWithoutAQuorumOnlyAMajoritysFillersCarryAnOrdinaryLoad(t *testing.T) {
+	for heard, want := range map[int]uint32{3: 64, 4: 512} {
 		genesis := &network.Beacon{TimeMs: genesisMs, Rules: network.DefaultRules()}
+		genesis.FirstVersion = 0
 		for i := range 7 {
 			genesis.Validators = append(genesis.Validators, network.Validator{Key: bls.PublicKey{byte(i)}, Stake: 10})
 		}
@@ -60,9 +101,19 @@ func TestWithoutAQuorumOnlyAMajoritysFillersAreFullAndNotForLong(t *testing.T) {
 		if proposals := actions[Propose](b.at(6)); len(proposals) != 1 || proposals[0].TransfersMax != want {
 			t.Errorf("with %d of 7 heard, got %+v", heard, proposals)
 		}
-		b.at(lossSlots)
-		if got := b.core.stalledSizeLimit(0); got != min(want, 512) {
+		b.at(stallSlots)
+		if got := b.core.sizeLimit(beacon.Duty{Slot: stallSlots}); got != want {
 			t.Errorf("with %d of 7 heard and nothing final for long, a filler has room for %d", heard, got)
 		}
 	}
+}
+
+func TestRoomDoublesAfterLargeBlocksUntilOneIsLate(t *testing.T) {
+	b, head := handedOff(t)
+	b.core.head.transfers = ledger.TransfersMax
+	b.wantRoom(beacon.FirstRank, 2*ledger.TransfersMax)
+	b.core.head.transfers = ledger.TransfersMaxEver
+	b.wantRoom(beacon.FirstRank, ledger.TransfersMaxEver)
+	b.announce(b.early(head, beacon.FirstRank))
+	b.wantRoom(beacon.FirstRank+1, 8192)
 }

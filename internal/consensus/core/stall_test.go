@@ -18,6 +18,7 @@ func TestEveryRankGetsAWindowHoweverManyBeforeItAreSilent(t *testing.T) {
 	const size = 200
 	for _, silentRanks := range [][]beacon.Rank{{1, 9, 17, 25, 33, 41, 49}, {1, 9, 17, 25, 33, 41, 49, 57}} {
 		genesis := &network.Beacon{TimeMs: genesisMs, Rules: network.DefaultRules()}
+		genesis.FirstVersion = 0
 		everyone := beacon.NewBitmap(size)
 		for i := range size {
 			genesis.Validators = append(genesis.Validators, network.Validator{Key: bls.PublicKey{byte(i)}, Stake: 10})
@@ -182,5 +183,26 @@ func TestInvalidChainsDoNotKeepTheOtherSidesSuspectChainFromTheEngine(t *testing
 		if b.choice.Head != valid[1].Header.Ref() {
 			t.Errorf("with up to %d invalid chains, the other side's is not the head after an epoch", junkChains)
 		}
+	}
+}
+
+func TestInAStallOnlyOverAThirdOfTheStakeConfirmsTheTime(t *testing.T) {
+	b, x := opened(t)
+	b.at(100)
+	before := b.core.Status().ConfirmedMs
+	for _, c := range []struct {
+		vote   *beacon.Vote
+		wantMs uint64
+	}{
+		{signed(here(x.Header.Position, 100), 1, 2), before},
+		{signed(here(x.Header.Position, 200), 1, 2, 3), before},
+		{signed(here(x.Header.Position, 100), 3), b.config.Clock.StartMs(100)},
+	} {
+		if b.vote(c.vote); b.core.Status().ConfirmedMs != c.wantMs {
+			t.Errorf("after %s the confirmed time is %d, want %d", c.vote.Statement, b.core.Status().ConfirmedMs, c.wantMs)
+		}
+	}
+	if b.step(ClockJumped{ByMs: 5000}); b.core.Status().ConfirmedMs != 0 {
+		t.Error("it outlasts a jump of the clock")
 	}
 }

@@ -99,3 +99,22 @@ func (c *Core) reconsiderCertified() {
 	}
 	c.lastCertified = certified
 }
+
+// If the stake is split between two files, one side holds the other's transition blocks invalid, and the best rank's
+// block may have no quorum. A block with no payload is valid under every file. So once a round has stalled for
+// [plansSplitTurns], such a block is fetched whatever its rank, and the round's transition blocks give way to it.
+const plansSplitTurns = 2 * overdueTurns
+
+func (c *Core) handoffIsStalled() bool {
+	return c.tree.root.header.Payload.IsZero() && c.reached.position == c.certificates.position && c.turn >= c.reached.turn+plansSplitTurns
+}
+
+// givesWayToEmpty reports whether a transition block does so now.
+func (c *Core) givesWayToEmpty(n *node) bool {
+	if n.extends.IsZero() || n.hasFillers() || n.header.Position != c.certificates.position || !c.handoffIsStalled() {
+		return false
+	}
+	return slices.ContainsFunc(c.tree.tips, func(rival *node) bool {
+		return rival.header.Position == n.header.Position && rival.header.Payload.IsZero() && !rival.seat.doubled() && c.turn >= c.dueTurn(rival)
+	})
+}

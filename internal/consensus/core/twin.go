@@ -59,7 +59,7 @@ func (c *Core) listen(vote *beacon.Vote, committee *beacon.Committee) {
 		}
 	}
 	if len(twinned) > 0 && statement.Slot > l.votedSlot {
-		c.emit(FoundTwin{Keys: twinned, Statement: statement})
+		c.emit(FoundTwin{Keys: twinned, Vote: *vote})
 	}
 	switch {
 	case !c.trust.confirmed && committee.IsQuorum(vote.Signers):
@@ -87,5 +87,5 @@ func (c *Core) cast(statement beacon.Statement) {
 	l := &c.voter.listener
 	l.voted, l.waiting, l.votedSlot = true, false, max(l.votedSlot, statement.Slot)
 	c.saveSafety()
-	c.emit(Sign{Statement: statement, Except: c.pastUnknown()})
+	c.emit(Sign{Statement: statement, Except: c.pastUnknown(), Certificate: c.certificates.highest})
 }

@@ -129,3 +129,20 @@ func TestAnImportedRecordBarsTheVotesThatCouldContradictIt(t *testing.T) {
 	b.wantSigned(b.receive(x3), notarize(x3))
 	b.wantSigned(b.vote(certificate(notarize(x3))), finalize(x3))
 }
+
+// It voted in slot 12 by a fast clock that a quorum shared. Nothing is left to tell that vote from another node's.
+func TestKnownIssueANodeThatLosesItsRecordAsASharedFastClockIsPutRightTakesItsOwnVoteForATwins(t *testing.T) {
+	b := newBench(t)
+	b.vote(certificate(notarize(b.genesis)))
+	x := b.opener(b.genesis, 12)
+	b.wantSigned(b.receive(x), notarize(x))
+	b.at(10)
+	b.safety = Safety{}
+	b.restart()
+	b.at(12)
+	var symptom error
+	if foundTwin(b.vote(signed(notarize(x), 0, 1, 2, 3))) {
+		symptom = errors.New("it has no twin, and gives up its keys")
+	}
+	knownissue.Shows(t, symptom)
+}

@@ -15,7 +15,7 @@ func (c *Core) Upcoming() (best *beacon.Block) {
 	for _, held := range c.inbox.held {
 		header := &held.block.Header
 		follows := header.Parent == head.hash && header.Position == head.header.Position.NextRound() &&
-			header.Turn() <= c.turn && checkTiming(&head.header, header) == nil && c.checkPayload(head, held.block) == nil
+			header.Turn() <= c.turn && checkTiming(head, header) == nil && c.checkPayload(head, held.block) == nil
 		if follows && (best == nil || header.Rank < best.Header.Rank) {
 			best = held.block
 		}

@@ -21,6 +21,8 @@ var (
 	ErrPastEra = errors.New("the era is over")
 )
 
+var errNoRank = errors.New("it has no rank, and its era has no fillers")
+
 // VerifiedVote is the event of a vote, of any weight, whose signature is good.
 type VerifiedVote struct {
 	vote      *beacon.Vote
@@ -123,7 +125,7 @@ func (v *Verifier) Evidence(evidence *beacon.Evidence) (verified VerifiedEvidenc
 
 // Block checks all that can be checked of a block without its parent, the cheapest first.
 func (v *Verifier) Block(block *beacon.Block) (VerifiedBlock, error) {
-	current, err := v.checkProposer(block)
+	current, err := v.checkProposer(&beacon.CompactBlock{Block: *block})
 	if err != nil {
 		return VerifiedBlock{}, err
 	}
@@ -136,7 +138,7 @@ func (v *Verifier) Block(block *beacon.Block) (VerifiedBlock, error) {
 // CompactBlock checks that a compact block is from its slot's proposer, unchanged, and that its evidence is true,
 // since that can be most of its size. That is enough to pass it on. The rest is checked when it has been reconstructed.
 func (v *Verifier) CompactBlock(compact *beacon.CompactBlock) (VerifiedCompactBlock, error) {
-	current, err := v.checkProposer(&compact.Block)
+	current, err := v.checkProposer(compact)
 	if err == nil {
 		err = v.checker.CompactBlock(compact)
 	}
@@ -150,7 +152,8 @@ func (v *Verifier) CompactBlock(compact *beacon.CompactBlock) (VerifiedCompactBl
 }
 
 // checkProposer returns the set of the era of the block's parent.
-func (v *Verifier) checkProposer(block *beacon.Block) (*beacon.Committee, error) {
+func (v *Verifier) checkProposer(compact *beacon.CompactBlock) (*beacon.Committee, error) {
+	block := &compact.Block
 	if err := block.Header.Check(); err != nil {
 		return nil, err
 	}
@@ -170,6 +173,9 @@ func (v *Verifier) checkProposer(block *beacon.Block) (*beacon.Committee, error)
 	if _, err := v.Committee(block.Header.Position.Era); errors.Is(err, ErrNewerRules) {
 		return nil, err
 	}
+	if !block.Header.Opens() && !current.Version.HasFillers() {
+		return nil, fmt.Errorf("block %s: %w", block.Header.Ref(), errNoRank)
+	}
 	previous, err := v.Committee(max(parentEra, 1) - 1)
 	if err != nil {
 		return nil, err
@@ -177,6 +183,7 @@ func (v *Verifier) checkProposer(block *beacon.Block) (*beacon.Committee, error)
 	if due := v.rules.Proposer(previous, current, block.Header.Duty()); block.Header.Proposer != due {
 		return nil, fmt.Errorf("the turn of block %s belongs to validator %s, not %s", block.Header.Ref(), due, block.Header.Proposer)
 	}
+	v.checker.ExpectGossip(compact)
 	signed := block.SignedHeader()
 	return current, v.checker.Header(&signed)
 }

@@ -1,9 +1,11 @@
 package core
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
@@ -27,8 +29,20 @@ func (c *Core) tooOld() string {
 
 // childVersion returns the rules of a child of n.
 func (n *node) childVersion(opensEra bool) ledger.Version {
-	if next := n.state.Next(); next != nil && opensEra {
-		return next.Version
+	return n.state.ChildVersion(opensEra)
+}
+
+// CheckGossip refuses a block that peers whose programs know only its era's rules could not decode, and would ban us for.
+// It comes before the other checks, since a block is passed on before its payload's version is compared with its parent's.
+// The sender may be such a program, which does not look. If the era is yet to be known, the last one's rules stand in:
+// a block that is right after all will be fetched.
+func (v *Verifier) CheckGossip(block *beacon.Block, shortIDs int) error {
+	set, err := v.Committee(block.Header.Position.Era)
+	if errors.Is(err, ErrUnknownEra) {
+		set = v.Newest()
 	}
-	return n.state.Current().Version
+	if payload := block.Payload(); set == nil || payload == nil || payload.FitsEncoding(set.Version, shortIDs) {
+		return nil
+	}
+	return fmt.Errorf("block %s has more than %s can encode: %w", block.Header.Ref(), set.Version, cmp.Or(err, ErrNewerRules))
 }

@@ -11,12 +11,14 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/consensustest"
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
+	"github.com/larchmont-pay/larchmont/internal/consensus/custody"
 	"github.com/larchmont-pay/larchmont/internal/consensus/driver"
 	"github.com/larchmont-pay/larchmont/internal/consensus/engineclient"
 	"github.com/larchmont-pay/larchmont/internal/consensus/signing"
@@ -34,6 +36,8 @@ import (
 var quiet = slog.New(slog.DiscardHandler)
 
 type nowhere struct{}
+
+func (nowhere) SetDoubt(bool, bool) {}
 
 func (nowhere) SetPosition(beacon.Position, *beacon.Committee, func(*beacon.Committee) []wire.Hash) {}
 func (nowhere) Announce(beacon.Vote)                                                                {}
@@ -147,7 +151,7 @@ func TestNothingLeavesBeforeItWouldSurviveAPowerCut(t *testing.T) {
 			t.Fatal(err)
 		}
 		t.Cleanup(func() { _ = errors.Join(live.Close(), signatures.Close()) })
-		cut.driver = newDriver(t, network, driver.Config{Store: live, Signatures: signatures, Keys: network.Secrets})
+		cut.driver = newDriver(t, network, driver.Config{Store: live, Signatures: signatures, Signer: custody.NewKeyring(network.Core.Checker.BeaconID, network.Secrets...)})
 		run(t, network, cut.driver, live, cut, cut)
 		cut.driver.Surveyed(t.Context())
 		p2ptest.Await(t, "a few of each have left", func() bool { return cut.votes.Load() > 10 && cut.blocks.Load() > 5 && cut.finals.Load() > 3 })
@@ -183,12 +187,19 @@ func TestAPauseIsNoticedByTheMonotonicClock(t *testing.T) {
 				if !before.SyncingAt(network.Core.Clock.StartMs(120)).IsZero() || before.SyncingAt(network.Core.Clock.StartMs(124)).IsZero() {
 					t.Errorf("a view that is kept through a pause is good until %d", before.LeaseUntilMs)
 				}
-				for range 4 {
-					if fake.Advance(slot); !paused {
-						time.Sleep(slot)
+				pass := func(span time.Duration) {
+					fake.Advance(span)
+					time.Sleep(slot)
+					synctest.Wait() // The driver's timer may be due at this very moment.
+				}
+				if paused {
+					pass(4 * slot) // All at once: a driver that took a step on the way would not have been paused.
+				} else {
+					for range 4 {
+						pass(slot)
 					}
 				}
-				if time.Sleep(slot); d.View().Syncing.IsZero() == paused {
+				if d.View().Syncing.IsZero() == paused {
 					t.Errorf("it says %q", d.View().Syncing)
 				}
 			})

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
+	"github.com/larchmont-pay/larchmont/internal/consensus/custody"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 )
@@ -12,15 +13,18 @@ import (
 // No sign of life is slashable, so none is logged or waits for the disk.
 func (d *Driver) showLife(ctx context.Context, action core.ShowLife) {
 	sign := &action.Sign
-	var secrets []*bls.SecretKey
+	var keys []bls.PublicKey
 	for place := range sign.Signers.All() {
-		secrets = append(secrets, d.keys[action.List.Members[place].Key])
+		keys = append(keys, action.List.Members[place].Key)
 	}
-	root := sign.Root(d.config.Core.Checker.BeaconID, action.List)
-	sign.Signature = bls.SumSecretKeys(secrets).Sign(root[:])
+	var err error
+	if sign.Signature, err = d.config.Signer.Sign(ctx, custody.Life{Ready: sign.Ready, List: action.List}, keys...); err != nil {
+		d.log.Debug("a sign of life was not signed", "why", err)
+		return
+	}
 	d.world.Outbox.PublishSign(sign)
 	_, _ = d.GossipedSign(ctx, sign) // It fails only if the era has ended meanwhile, and then the core asks again.
-	d.log.Info("sent a sign of life", "era", sign.Era, "validators", len(secrets), "suspended", sign.Suspended,
+	d.log.Info("sent a sign of life", "era", sign.Era, "validators", len(keys), "suspended", sign.Suspended,
 		"ready_for_next_rules", sign.Ready)
 }
 

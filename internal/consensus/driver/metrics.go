@@ -3,6 +3,10 @@ package driver
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/larchmont-pay/larchmont/internal/consensus/core"
+	"github.com/larchmont-pay/larchmont/internal/consensus/latency"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
 // Metrics are the figures that only the driver can see.
@@ -35,5 +39,25 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 			Name: "larchmont_beacon_clock_jumps_total",
 			Help: "Steps of the clock by over 2 s, and suspensions of the machine.",
 		}),
+	}
+}
+
+// timeStages notes the stages of blocks that a step has ended.
+func (d *Driver) timeStages(nowMs uint64, event core.Event, out *core.Output) {
+	switch event := event.(type) {
+	case core.BlockReceived:
+		d.config.Stages.Heard(nowMs, &event.Block.Block().Header, true)
+	case core.Executed:
+		if event.Verdict == ledger.Valid {
+			d.config.Stages.Ended(nowMs, event.Block, latency.Execution)
+		}
+	}
+	for _, action := range out.Then {
+		if asked, is := action.(core.Execute); is {
+			d.config.Stages.Asked(nowMs, asked.Block.Hash)
+		}
+	}
+	if finality := out.Save.Finality; finality != nil {
+		d.config.Stages.Finalized(nowMs, finality.Blocks)
 	}
 }

@@ -34,6 +34,8 @@ type Config struct {
 	OnResults func(ctx context.Context, results []planner.Result)
 	// Report describes the consensus layer, for the engine to show operators.
 	Report func() engineapi.Report
+	// OnStall, unless nil, receives each change of [engineapi.Configuration.StallMs].
+	OnStall func(ctx context.Context, stallMs uint64)
 }
 
 // A Client keeps one engine in step with the store. Choose and Anticipate are for one goroutine, the
@@ -45,6 +47,8 @@ type Client struct {
 	configured, stopped chan struct{}
 	settings            atomic.Pointer[engineapi.Configuration]
 	agreed              atomic.Bool
+	peerAddress         atomic.Value
+	stallMs             atomic.Uint64
 	trouble             atomic.Pointer[error]
 	engineRun           atomic.Pointer[string]
 	// The driver repeats these after every vote, and a repeat is not worth waking the planner for.
@@ -111,6 +115,10 @@ func (c *Client) act(running context.Context, action planner.Action) planner.Eve
 	switch engine := c.config.Engine; a := action.(type) {
 	case planner.Compare:
 		theirs, err := engine.ExchangeConfiguration(ctx, a.Ours, c.config.Report())
+		c.peerAddress.Store(theirs.PeerAddress)
+		if c.stallMs.Swap(theirs.StallMs) != theirs.StallMs && c.config.OnStall != nil {
+			c.config.OnStall(running, theirs.StallMs)
+		}
 		return planner.Compared{Theirs: theirs, Err: err}
 	case planner.AskWorkBlock:
 		header, err := engine.WorkBlock(ctx, a.Hash)
@@ -176,6 +184,12 @@ func (c *Client) noteTrouble(ctx context.Context, trouble error) {
 
 // Trouble says what keeps the engine from following, or is nil.
 func (c *Client) Trouble() error { return *c.trouble.Load() }
+
+// PeerAddress is the engine's last [engineapi.Configuration.PeerAddress]. It is empty while the engine is down.
+func (c *Client) PeerAddress() string {
+	address, _ := c.peerAddress.Load().(string)
+	return address
+}
 
 // EngineRun is [planner.Planner.EngineRun].
 func (c *Client) EngineRun() string { return *c.engineRun.Load() }

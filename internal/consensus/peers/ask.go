@@ -3,7 +3,6 @@ package peers
 import (
 	"context"
 	"fmt"
-	"sync/atomic"
 
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
@@ -12,12 +11,12 @@ import (
 
 // Status tells a peer where this node stands, and learns the same of it.
 func (e *Exchange) Status(ctx context.Context, peer p2p.PeerID) (*Status, error) {
-	return ask(ctx, e, e.status, peer, e.ownStatus(), new(atomic.Int64), decodeAs[Status])
+	return ask(ctx, e, e.status, peer, e.ownStatus(), new(p2p.Arrival), decodeAs[Status])
 }
 
 // Block asks for a block, and for some of its ancestors above a height. The run is empty if the peer lacks it.
 // Here and below, arrived counts the answer's bytes as they come.
-func (e *Exchange) Block(ctx context.Context, peer p2p.PeerID, block wire.Hash, aboveHeight uint64, arrived *atomic.Int64) (Run, error) {
+func (e *Exchange) Block(ctx context.Context, peer p2p.PeerID, block wire.Hash, aboveHeight uint64, arrived *p2p.Arrival) (Run, error) {
 	return ask(ctx, e, e.byHash, peer, &hashRequest{Block: block, AboveHeight: aboveHeight}, arrived, func(encoded []byte) (Run, error) {
 		run, err := decodeRun(encoded)
 		if count := len(run.Blocks); count > ancestorsMax || count > 0 && run.Blocks[count-1].Header.Hash() != block {
@@ -28,7 +27,7 @@ func (e *Exchange) Block(ctx context.Context, peer p2p.PeerID, block wire.Hash, 
 }
 
 // Range asks for blocks of a peer's head chain. The run begins at that height, but may be short or empty.
-func (e *Exchange) Range(ctx context.Context, peer p2p.PeerID, fromHeight uint64, count int, arrived *atomic.Int64) (Run, error) {
+func (e *Exchange) Range(ctx context.Context, peer p2p.PeerID, fromHeight uint64, count int, arrived *p2p.Arrival) (Run, error) {
 	return ask(ctx, e, e.byRange, peer, &rangeRequest{FromHeight: fromHeight, Count: uint32(count)}, arrived, func(encoded []byte) (Run, error) {
 		run, err := decodeRun(encoded)
 		if len(run.Blocks) > count || len(run.Blocks) > 0 && run.Blocks[0].Header.Height != fromHeight {
@@ -39,7 +38,7 @@ func (e *Exchange) Range(ctx context.Context, peer p2p.PeerID, fromHeight uint64
 }
 
 // Eras asks for the proofs that close an era and some of those after it.
-func (e *Exchange) Eras(ctx context.Context, peer p2p.PeerID, from beacon.Era, arrived *atomic.Int64) ([]beacon.EraProof, error) {
+func (e *Exchange) Eras(ctx context.Context, peer p2p.PeerID, from beacon.Era, arrived *p2p.Arrival) ([]beacon.EraProof, error) {
 	answer, err := ask(ctx, e, e.eras, peer, &erasRequest{From: from}, arrived, decodeAs[erasAnswer])
 	if err != nil {
 		return nil, err
@@ -49,7 +48,7 @@ func (e *Exchange) Eras(ctx context.Context, peer p2p.PeerID, from beacon.Era, a
 
 // Closings is [Exchange.Eras] for one who has the sets, and wants only to compare how the eras ended.
 func (e *Exchange) Closings(ctx context.Context, peer p2p.PeerID, from beacon.Era) ([]beacon.FinalityProof, error) {
-	answer, err := ask(ctx, e, e.closings, peer, &erasRequest{From: from}, new(atomic.Int64), decodeAs[closingsAnswer])
+	answer, err := ask(ctx, e, e.closings, peer, &erasRequest{From: from}, new(p2p.Arrival), decodeAs[closingsAnswer])
 	if err != nil {
 		return nil, err
 	}
@@ -57,13 +56,13 @@ func (e *Exchange) Closings(ctx context.Context, peer p2p.PeerID, from beacon.Er
 }
 
 // Checkpoint asks for a peer's finalized block and registry, if that block is above a height.
-func (e *Exchange) Checkpoint(ctx context.Context, peer p2p.PeerID, aboveHeight uint64, arrived *atomic.Int64) (*Offer, error) {
+func (e *Exchange) Checkpoint(ctx context.Context, peer p2p.PeerID, aboveHeight uint64, arrived *p2p.Arrival) (*Offer, error) {
 	return ask(ctx, e, e.checkpoint, peer, &checkpointRequest{AboveHeight: aboveHeight}, arrived, decodeAs[Offer])
 }
 
 func ask[Answer any](
 	ctx context.Context, e *Exchange, service *p2p.Service, peer p2p.PeerID, request any,
-	arrived *atomic.Int64, decode func([]byte) (Answer, error),
+	arrived *p2p.Arrival, decode func([]byte) (Answer, error),
 ) (answer Answer, err error) {
 	encoded, err := service.RequestCounting(ctx, peer, wire.MustMarshal(request), arrived)
 	if err != nil {

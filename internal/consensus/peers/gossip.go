@@ -5,9 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
+	"slices"
 	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/larchmont-pay/larchmont/internal/compactblock"
+	"github.com/larchmont-pay/larchmont/internal/consensus/custody"
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
@@ -28,6 +35,9 @@ const (
 	judgingMax = 4
 	// judgingPerPeerMax keeps a few peers from filling the line of blocks that wait for those places.
 	judgingPerPeerMax = 8
+	// An aggregator spends this much of its uplink on one block's copies, and this much in a second. A larger
+	// block goes to fewer hosts, whose gossip reaches the rest.
+	pushedBytesMax, pushedBytesPerSecond = 640 << 10, 1 << 20
 )
 
 // Receiver is what becomes of the blocks that peers gossip. An error that wraps
@@ -41,6 +51,8 @@ type Receiver interface {
 	Reconstructed(ctx context.Context, block *beacon.Block) error
 	// Needless reports whether a block has come, by any way, or has lost already.
 	Needless(header *beacon.Header) bool
+	// FarBehind reports whether new blocks are of no use to the node yet.
+	FarBehind() bool
 	// Fetch has a block fetched whole.
 	Fetch(block wire.Hash)
 }
@@ -48,20 +60,21 @@ type Receiver interface {
 // GossipConfig is what gossip works with.
 type GossipConfig struct {
 	Compact  compactblock.Config
-	BeaconID beacon.ID
 	Slots    beacon.Clock
-	Keys     []*bls.SecretKey // They seal the compact forms of this node's blocks.
+	Signer   custody.Signer // It seals the compact forms of this node's blocks.
 	Receiver Receiver
 	Logger   *slog.Logger
+	// Targets returns the hosts, beside the mesh, to which new blocks are pushed. It may be nil.
+	Targets func() []p2p.PeerID
 }
 
 // Gossip spreads blocks. One with more than a few transfers goes compact, and is passed on before it is reconstructed.
 type Gossip struct {
 	config   GossipConfig
-	keys     map[bls.PublicKey]*bls.SecretKey
 	topic    *p2p.Topic
 	exchange *compactblock.Exchange
 	judging  chan struct{}
+	pushes   *rate.Limiter
 	tasks    sync.WaitGroup
 
 	mu             sync.Mutex
@@ -71,11 +84,8 @@ type Gossip struct {
 // JoinGossip subscribes the host to blocks. Call [Gossip.Wait] once the host has closed.
 func JoinGossip(config GossipConfig) (_ *Gossip, err error) {
 	g := &Gossip{
-		config: config, keys: map[bls.PublicKey]*bls.SecretKey{}, exchange: compactblock.New(config.Compact),
+		config: config, exchange: compactblock.New(config.Compact), pushes: rate.NewLimiter(pushedBytesPerSecond, pushedBytesMax),
 		judging: make(chan struct{}, judgingMax), reconstructing: map[wire.Hash]wire.Hash{},
-	}
-	for _, secret := range config.Keys {
-		g.keys[secret.PublicKey()] = secret
 	}
 	g.topic, err = config.Compact.Host.Join(p2p.TopicConfig{
 		Name: BlocksTopic, MessageBytesMax: outlineBytesMax,
@@ -83,6 +93,19 @@ func JoinGossip(config GossipConfig) (_ *Gossip, err error) {
 		JudgingPerPeerMax: judgingPerPeerMax, Handle: g.judge,
 	})
 	return g, err
+}
+
+// Run keeps the node out of the topic while it is far behind, until ctx ends. To ignore the blocks would not do: each
+// comes from several peers, on the line that catching up needs, and those peers count on the node to relay it.
+func (g *Gossip) Run(ctx context.Context) error {
+	for range await.Ticks(ctx, time.Duration(g.config.Slots.SlotMs)*time.Millisecond/beacon.TurnsPerSlot) {
+		if g.config.Receiver.FarBehind() {
+			g.topic.Leave()
+		} else if err := g.topic.Rejoin(); err != nil && ctx.Err() == nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Wait returns once no block is being published or reconstructed.
@@ -100,8 +123,11 @@ func (g *Gossip) publish(ctx context.Context, block *beacon.Block) {
 		compact.Block.Payloads[0], compact.ShortIDs = compactblock.Compact(g.config.Compact.ChainID, payload)
 	}
 	if !compact.Whole() {
-		root := compact.Root(g.config.BeaconID)
-		compact.Seal = g.keys[block.Header.Proposer].Sign(root[:])
+		var err error
+		if compact.Seal, err = g.config.Signer.Sign(ctx, &compact, block.Header.Proposer); err != nil {
+			g.config.Logger.Warn("could not seal our block", "block", block.Header.Ref(), "why", err)
+			return
+		}
 		g.exchange.Offer(block.Payload())
 	}
 	if err := g.topic.Publish(ctx, wire.MustMarshal(&compact)); err != nil && ctx.Err() == nil {
@@ -146,15 +172,33 @@ func (g *Gossip) receive(ctx context.Context, from p2p.PeerID, encoded []byte) (
 		return false, fmt.Errorf("%w: %w", p2p.ErrMisbehaved, err)
 	}
 	if compact.Whole() {
-		return g.config.Receiver.Gossiped(ctx, from, &compact.Block)
+		if relay, err = g.config.Receiver.Gossiped(ctx, from, &compact.Block); relay {
+			g.push(encoded)
+		}
+		return relay, err
 	}
 	if compact.Block.Payload().Header.TimeMs != g.config.Slots.TurnStartMs(compact.Block.Header.Turn()) {
 		return false, nil // It is invalid, and its time would let it crowd out newer blocks while it was filled.
 	}
 	if relay, err = g.config.Receiver.GossipedCompact(ctx, from, compact); relay {
 		g.reconstruct(ctx, from, compact)
+		g.exchange.Invite(compact.Block.Header.Payload, g.push(encoded))
 	}
 	return relay, err
+}
+
+// push sends a block to as many of the targets as the budget allows, and returns those.
+func (g *Gossip) push(encoded []byte) []p2p.PeerID {
+	if g.config.Targets == nil {
+		return nil
+	}
+	targets := slices.Clone(g.config.Targets())
+	rand.Shuffle(len(targets), func(i, j int) { targets[i], targets[j] = targets[j], targets[i] })
+	targets = slices.DeleteFunc(targets, func(p2p.PeerID) bool { return !g.pushes.AllowN(time.Now(), len(encoded)) })
+	if len(targets) > 0 {
+		g.topic.Push(targets, encoded)
+	}
+	return targets
 }
 
 func decodeCompact(encoded []byte) (*beacon.CompactBlock, error) {

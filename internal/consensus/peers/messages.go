@@ -59,7 +59,7 @@ type rangeRequest struct {
 
 // blocksAnswer holds blocks as they are stored, so that serving them takes no decoding.
 type blocksAnswer struct {
-	Blocks        [][]byte      `ssz-max:"64,7225344"`
+	Blocks        [][]byte      `ssz-max:"64,24002560"`
 	Finalizations []beacon.Vote `ssz-max:"1"`
 }
 

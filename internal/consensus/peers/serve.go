@@ -28,6 +28,7 @@ type Config struct {
 	Store *store.Store
 	Chain Chain
 	Clock clock.Clock
+	Slots beacon.Clock
 	// Vouches fills in [Status.Vouches].
 	Vouches func() bool
 	// Awaited, if not nil, may give the finalization of a checkpoint whose block the node has yet to get.
@@ -47,7 +48,12 @@ type Exchange struct {
 func New(config Config) *Exchange {
 	e := &Exchange{config: config}
 	serve := func(service p2p.ServiceConfig) *p2p.Service {
+		handle := service.Handle
 		service.RequestBytesMax = smallBytesMax
+		service.Handle = func(ctx context.Context, from p2p.PeerID, request []byte) ([]byte, error) {
+			e.setPace()
+			return handle(ctx, from, request)
+		}
 		return config.Host.Serve(service)
 	}
 	e.status = serve(p2p.ServiceConfig{Name: "beacon-status/1", ResponseBytesMax: smallBytesMax,

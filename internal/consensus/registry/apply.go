@@ -35,7 +35,7 @@ func (r Rules) Apply(state *State, parent beacon.Ref, block *beacon.Block) (*Sta
 		if err != nil {
 			return nil, err
 		}
-		t.slash(offenders)
+		t.slash(offenders, state.ChildVersion(len(block.Body.Closings) > 0))
 	}
 	for i := range block.Body.Signs {
 		if err := t.hear(&block.Body.Signs[i]); err != nil {
@@ -149,13 +149,16 @@ func (t *transition) take(request ledger.StakeRequest) {
 func (t *transition) release() {
 	validators := t.edit()
 	kept := validators[:0]
+	var burned ledger.Amount
 	for _, v := range validators {
-		if v.Stage == Left && t.slot >= v.SinceSlot+beacon.Slot(t.WithdrawalDelaySlots) {
-			t.owe(v.Owner, v.Stake)
+		if v.Stage == Left && t.slot >= v.HeldFrom(t.tables.current.Version)+beacon.Slot(t.WithdrawalDelaySlots) {
+			t.owe(v.Owner, v.Stake-v.Forfeit())
+			burned += v.Forfeit()
 		} else {
 			kept = append(kept, v)
 		}
 	}
+	t.owe(ledger.BurnAccount, burned)
 	t.validators = kept
 }
 
@@ -164,13 +167,29 @@ func (t *transition) release() {
 func (t *transition) openEra() {
 	validators := t.edit()
 	t.tables.previous, t.tables.current, t.tables.next = t.tables.current, t.tables.next, nil
+	set, opened := t.tables.current, t.slot
+	if set.Version.BurnsAtPayout() {
+		opened = max(opened, set.AnchorSlot+1) // So no two eras open in one slot, and the roll shows every set.
+	}
+	var convicted ledger.Amount
 	for i := range validators {
-		switch v := &validators[i]; v.Stage {
+		v := &validators[i]
+		switch v.Stage {
 		case Joining:
-			v.become(Active, t.slot)
+			v.become(Active, opened)
 		case Leaving:
-			v.become(Left, t.slot)
-		case Queued, Active, Exiting, Left:
+			v.become(Left, opened)
+		case Queued, Active, Exiting, Ejected, Left:
 		}
+		if set.Version.BurnsAtPayout() && v.FirstSet.Era == set.Era {
+			v.WaitedUntil = opened
+		}
+		if v.Slashed && v.seated() {
+			convicted += v.weight()
+		}
+	}
+	// Nobody is convicted twice, so offenders who have come to be a third of the set could fork at no further cost.
+	if set.Version.BurnsAtPayout() && isAThird(convicted, set.Total()) {
+		t.raiseForfeits()
 	}
 }

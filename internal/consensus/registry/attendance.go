@@ -148,7 +148,7 @@ func (r Rules) SignsDue(s *State, keys []bls.PublicKey, known ledger.Version) (s
 
 func (r Rules) owesSign(s *State, v *Validator) bool {
 	silence := s.tables.countedSlots - v.HeardAt
-	return r.SuspensionSlots > 0 &&
+	return r.SuspensionSlots > 0 && s.tables.newest().Version.Suspends() &&
 		(silence >= beacon.Slot(r.SuspensionSlots/signsPerPeriod) || v.Suspended && v.MarkedSlot == 0)
 }
 

@@ -36,14 +36,14 @@ func (a *revealAges) count(slot beacon.Slot, batch uint64) {
 	}
 }
 
-// nextSeed is what a boundary takes as the next era's seed: the mix as it stood after the last 4,096th round
-// of an era (see [Rules.seedRounds]).
+// nextSeed is what a boundary takes as the next era's seed: the mix as it stood at the last of a few fixed places
+// in an era (see [Rules.takesSeedAfter]).
 //
 // A first rank may withhold its reveal, so whoever has the last k rounds before the seed is taken picks among
 // 2^k seeds. Anyone can time a boundary with a deposit. If the boundary took the mix as it is, an attacker
 // would put it at the end of its longest run of rounds, wherever that lay.
 type nextSeed struct {
-	Rounds uint64 // Those opened since, or since the era began.
+	Rounds uint64 // Those opened in this era. Before version 3, only those since Mix was taken.
 	Mix    wire.Hash
 	// ChangesBefore is the slot before which a change was old enough, in reveals, when Mix was taken.
 	ChangesBefore beacon.Slot
@@ -53,8 +53,12 @@ func (t *transition) countRound(opensEra bool) {
 	if opensEra {
 		t.seed.Rounds = 0 // Or the length of one era would choose the rounds that count in the next.
 	}
-	if t.seed.Rounds++; t.seed.Rounds >= t.seedRounds() {
-		t.seed = nextSeed{Mix: t.mix, ChangesBefore: t.reveals.Ends[0]}
+	if t.seed.Rounds++; !t.takesSeedAfter(t.seed.Rounds) {
+		return
+	}
+	t.seed.Mix, t.seed.ChangesBefore = t.mix, t.reveals.Ends[0]
+	if t.ChildVersion(opensEra).HasFillers() {
+		t.seed.Rounds = 0
 	}
 }
 
@@ -91,6 +95,8 @@ func (t *transition) fixNextSet() (err error) {
 		for i := range before {
 			if before[i].seated() {
 				validators[i] = before[i]
+			} else if validators[i].Stage == Ejected { // Or it would wait for ever behind those who stay.
+				validators[i].become(Leaving, t.slot)
 			}
 		}
 	}
@@ -114,15 +120,23 @@ func (t *transition) seat(set beacon.Set, validators []Validator) (members []bea
 		v := &validators[i]
 		exiting := v.Stage == Exiting
 		switch {
-		case v.Stage == Queued && v.CancelledSlot != 0 && t.oldEnough(v.CancelledSlot):
+		case v.Stage == Queued && v.WaitedUntil != 0 && t.oldEnough(v.WaitedUntil):
 			v.become(Left, t.slot)
 		case v.Stage == Queued && t.oldEnough(v.SinceSlot) && joins.admit(v.weight()):
 			v.join(set, t.tables.countedSlots)
-		case exiting && v.Slashed && t.oldEnough(v.SlashedSlot),
-			exiting && t.oldEnough(v.SinceSlot) && (v.Suspended || exits.admit(v.weight())):
+		case exiting && v.Slashed && t.oldEnough(v.SlashedSlot):
 			v.become(Leaving, t.slot)
-		case v.serving():
+			// A conviction may cost nothing, so it must not be a way past the limit on exits.
+			if set.Version.BurnsAtPayout() && !v.Suspended && !exits.admit(v.weight()) {
+				v.Stage = Ejected
+			}
+		case exiting && t.oldEnough(v.SinceSlot) && (v.Suspended || exits.admit(v.weight())),
+			v.Stage == Ejected && exits.admit(v.weight()):
+			v.become(Leaving, t.slot)
+		case v.serving() && set.Version.Suspends():
 			t.actOnMark(v, &joins)
+		case v.serving():
+			t.endSuspension(v, &joins)
 		}
 		if v.seated() {
 			members = append(members, beacon.Member{Key: v.Key, Stake: v.weight()})

@@ -258,3 +258,17 @@ func TestACancelledDepositIsPaidBackThoughTheLastValidatorCannotLeave(t *testing
 		})
 	}
 }
+
+// Each place is one more at which an attacker may hold the last few first ranks.
+func TestAtAnyPaceAnEraOfTheRealNetworkHasAtMostThreePlacesForASeed(t *testing.T) {
+	rules := Rules{Rules: network.DefaultRules()}
+	var places []uint64
+	for rounds := uint64(1); rounds < uint64(rules.eraSlotsMax().FirstTurn()); rounds++ {
+		if rules.takesSeedAfter(rounds) {
+			places = append(places, rounds)
+		}
+	}
+	if want := []uint64{4096, 8192, 16384}; !slices.Equal(places, want) {
+		t.Errorf("seeds are taken after rounds %v, want %v", places, want)
+	}
+}

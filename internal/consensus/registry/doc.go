@@ -12,6 +12,8 @@
 //     never empty;
 //   - a validator is suspended only after a whole period without a sign of life, and it loses nothing;
 //   - the rules change only with an era, after nine tenths of the set have been ready for a whole notice period;
+//   - from version 3 on, offenders with up to a tenth of the stake lose nothing, those with a third lose everything,
+//     and none is paid sooner than if it had asked to exit;
 //   - one offence burns at most one stake, however often its key is staked;
 //   - a validator's stake leaves no sooner than the withdrawal delay after the last era it voted in,
 //     and an era's votes can be punished for that long after it.

@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -15,8 +16,8 @@ import (
 // The spans of rule 9 ("Eras"), in epochs, so that they are 48, 32 and 4,096 slots on the real network.
 const (
 	changeAgeEpochs = 3
-	eraEpochsMin    = 2
-	eraEpochsMax    = 256
+	eraEpochsMin    = network.EraEpochsMin
+	eraEpochsMax    = network.EraEpochsMax
 )
 
 // SeedsPerDelay keeps the wait for a change of the set small beside the withdrawal delay. A network whose delay is
@@ -48,16 +49,26 @@ func (r Rules) epochs(count uint64) beacon.Slot { return beacon.Slot(count * r.E
 func (r Rules) eraSlotsMax() beacon.Slot {
 	const erasPerPeriodMin = 8
 	if r.SuspensionSlots == 0 {
-		return r.epochs(eraEpochsMax)
+		return cmp.Or(beacon.Slot(r.EraSlots), r.epochs(eraEpochsMax))
 	}
 	return min(r.epochs(eraEpochsMax), beacon.Slot(r.SuspensionSlots/erasPerPeriodMin))
 }
 
 // seedRounds is how many rounds lie between the places at which a seed is taken. An attacker chooses among the places
-// that it can foresee, so an era has only two. A change of the set waits for one, so a network on which stake comes
+// that it can foresee, so an era has only two or three. A change of the set waits for one, so a network on which stake comes
 // back soon, as in tests, has more; see [SeedsPerDelay].
 func (r Rules) seedRounds() uint64 {
 	return max(r.EpochSlots, min(uint64(r.eraSlotsMax()), r.WithdrawalDelaySlots/SeedsPerDelay))
+}
+
+// takesSeedAfter reports whether so many rounds into an era are such a place. On quick links an era has three times
+// the rounds, so its later places lie further apart: the real network's are after 4,096, 8,192 and 16,384.
+func (r Rules) takesSeedAfter(rounds uint64) bool {
+	const laterSpacing = 4
+	if rounds > 2*max(uint64(r.eraSlotsMax()), r.seedRounds()) {
+		return rounds%(laterSpacing*r.seedRounds()) == 0
+	}
+	return rounds%r.seedRounds() == 0
 }
 
 // Proposer returns who has a duty on a parent of the current era (rule 10, "Proposers"). The previous

@@ -97,8 +97,8 @@ func (s Slashing) convicts(evidence *beacon.Evidence, slot beacon.Slot) ([]bls.P
 	return liable, nil
 }
 
-// slash burns the whole stake of each offender who has not been slashed already.
-func (t *transition) slash(offenders []bls.PublicKey) {
+// slash convicts each offender who has not been slashed already, and starts it on its way out.
+func (t *transition) slash(offenders []bls.PublicKey, version ledger.Version) {
 	guilty := make(map[bls.PublicKey]bool, len(offenders))
 	for _, key := range offenders {
 		guilty[key] = true
@@ -107,10 +107,38 @@ func (t *transition) slash(offenders []bls.PublicKey) {
 	for i := range t.read() {
 		if guilty[t.validators[i].Key] && !t.validators[i].Slashed {
 			v := &t.edit()[i]
-			burned += v.Stake
-			v.Stake, v.Burned, v.Slashed, v.SlashedSlot = 0, v.Stake, true, t.slot
+			v.Slashed, v.SlashedSlot = true, t.slot
 			v.retire(t.slot)
+			if !version.BurnsAtPayout() {
+				burned += v.Stake
+				v.Stake, v.Burned = 0, v.Stake
+			}
 		}
 	}
 	t.owe(ledger.BurnAccount, burned)
+	if version.BurnsAtPayout() {
+		t.raiseForfeits()
+	}
+}
+
+// Bars reports whether a validator may not propose a child of the block (rule 10, "Proposers"). An offender stays in
+// the set for up to an era, and could otherwise spoil each of its rounds meanwhile at no further cost.
+func (s *State) Bars(proposer bls.PublicKey) bool { return s.tables.barred[proposer] }
+
+// barredAmong returns the convicted members of a set, unless they are so many that a quorum might have few others to propose.
+func barredAmong(validators []Validator, set *beacon.Committee) map[bls.PublicKey]bool {
+	if set.Version.HasFillers() {
+		return nil
+	}
+	barred, members := map[bls.PublicKey]bool{}, beacon.NewBitmap(set.Size())
+	for i := range validators {
+		if place, member := set.Index(validators[i].Key); validators[i].Slashed && member {
+			barred[validators[i].Key] = true
+			members.Add(place)
+		}
+	}
+	if set.Blocks(members) {
+		return nil
+	}
+	return barred
 }

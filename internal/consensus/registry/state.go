@@ -56,6 +56,7 @@ type tables struct {
 	oldestChangeSlot beacon.Slot
 	oldestLeftSlot   beacon.Slot
 	readyStake       ledger.Amount
+	barred           map[bls.PublicKey]bool
 }
 
 // never is far enough below the largest slot for delays to be added to it.
@@ -71,14 +72,14 @@ func (t *tables) seal(validators []Validator) *tables {
 	t.oldestChangeSlot, t.oldestLeftSlot = never, never
 	for _, v := range validators {
 		switch v.Stage {
-		case Queued, Exiting:
+		case Queued, Exiting, Ejected:
 			t.oldestChangeSlot = min(t.oldestChangeSlot, v.SinceSlot)
 		case Left:
-			t.oldestLeftSlot = min(t.oldestLeftSlot, v.SinceSlot)
+			t.oldestLeftSlot = min(t.oldestLeftSlot, v.HeldFrom(t.current.Version))
 		case Joining, Active, Leaving:
 		}
 	}
-	t.readyStake = readyStake(validators)
+	t.readyStake, t.barred = readyStake(validators), barredAmong(validators, t.current)
 	parts := [][]byte{wire.MustMarshal(t.encoded(validators))}
 	for _, committee := range t.committees() {
 		hash := committee.Hash()

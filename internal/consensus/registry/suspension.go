@@ -11,6 +11,7 @@ import (
 
 // A validator that shows no life for a whole period is left out of the set, and put back once it does
 // (rule 17, "Suspension"). It keeps its stake, can still be slashed, and may exit as any other does.
+// Only an old genesis can ask for this, and version 3 ends it: see [transition.endSuspension].
 //
 // Falling silent costs nothing, so it must not be a way to choose among sets once a seed is known (see
 // boundary.go). Both moves therefore take two boundaries. The first only marks the validator, and nothing
@@ -28,7 +29,7 @@ const suspendedPercentMax = 3
 // an allowance by falling silent and then leave it for others to be suspended with.
 func (t *transition) mark(validators []Validator, counted beacon.Slot) {
 	period, now := beacon.Slot(t.SuspensionSlots), t.tables.countedSlots
-	if period == 0 {
+	if period == 0 || !t.tables.next.Version.Suspends() {
 		return
 	}
 	var overdue []*Validator
@@ -62,6 +63,19 @@ func (t *transition) actOnMark(v *Validator, joins *churn) {
 	if v.MarkedSlot != 0 && t.oldEnough(v.MarkedSlot) && (!v.Suspended || joins.admit(v.weight())) {
 		v.Suspended, v.MarkedSlot = !v.Suspended, 0
 	}
+}
+
+// endSuspension takes the place of [transition.actOnMark] for a set whose rules suspend nobody. One that is due to
+// be reinstated still is. Any other that is suspended leaves, and so is paid out after the withdrawal delay.
+// Putting those back instead could leave the set without a quorum.
+func (t *transition) endSuspension(v *Validator, joins *churn) {
+	if v.Suspended {
+		t.actOnMark(v, joins)
+	}
+	if v.Suspended {
+		v.become(Leaving, t.slot)
+	}
+	v.Suspended, v.MarkedSlot, v.Saved = false, 0, 0
 }
 
 // listSuspended returns the suspended validators that go with a set, or nil if there are none. Nothing

@@ -20,8 +20,12 @@ const (
 
 // newAttended returns a chain with suspension and versions on, whose validators have these stakes.
 func newAttended(stakes ...ledger.Amount) *history {
-	h, genesis := newHistory(1), &network.Beacon{}
+	h := newHistory(1)
 	h.rules.SuspensionSlots, h.rules.NoticeSlots = period, 3*eraSlots
+	return h.foundedBy(&network.Beacon{}, stakes)
+}
+
+func (h *history) foundedBy(genesis *network.Beacon, stakes []ledger.Amount) *history {
 	for n, amount := range stakes {
 		genesis.Validators = append(genesis.Validators, network.Validator{Key: key(n), Owner: owner(n), Stake: amount})
 	}

@@ -15,7 +15,7 @@ import (
 // Stage is how far a validator has come in its life.
 type Stage uint8
 
-// The stages, in order.
+// The stages, in order but for the last, since their numbers are stored.
 const (
 	Queued  Stage = iota // Deposited, and waiting for a boundary.
 	Joining              // In the next era's set.
@@ -23,10 +23,12 @@ const (
 	Exiting              // Asked to leave, or slashed, and waiting for a boundary.
 	Leaving              // Left out of the next era's set.
 	Left                 // Waiting out the withdrawal delay, and still slashable.
+	// Ejected may come between Exiting and Leaving: slashed and out of the set, while its stake waits for its turn to exit.
+	Ejected
 )
 
 func (s Stage) String() string {
-	if names := [...]string{"queued", "joining", "active", "exiting", "leaving", "left"}; int(s) < len(names) {
+	if names := [...]string{"queued", "joining", "active", "exiting", "leaving", "left", "ejected"}; int(s) < len(names) {
 		return names[s]
 	}
 	return fmt.Sprintf("stage %d", uint8(s))
@@ -36,7 +38,7 @@ func (s Stage) String() string {
 type Validator struct {
 	Key       bls.PublicKey
 	Owner     ledger.Address // Paid the deposit, may ask for the exit, and gets the stake back.
-	Stake     ledger.Amount  // Zero once slashed.
+	Stake     ledger.Amount  // What the staking account holds for it.
 	SinceSlot beacon.Slot    // When it reached its stage.
 	Stage     Stage
 	Slashed   bool
@@ -48,10 +50,13 @@ type Validator struct {
 	// Joined says that it is or has been in a set. FirstSet is then that set, and zero for those of genesis.
 	Joined   bool
 	FirstSet SetRef
-	// CancelledSlot is when its owner asked for its exit while it was still queued, or zero.
-	CancelledSlot beacon.Slot
-	SlashedSlot   beacon.Slot
-	Burned        ledger.Amount // The stake that it lost by being slashed.
+	// WaitedUntil is when it stopped waiting for a seat, or zero. A queued one does if its owner asks for its exit.
+	// From version 3 on, any does when its first era opens.
+	WaitedUntil beacon.Slot
+	SlashedSlot beacon.Slot
+	// Burned is what being slashed costs it. That is either all its stake, which is then gone and zero, or the part of
+	// Stake that its payout would burn as things stand: see [ledger.Version.BurnsAtPayout].
+	Burned ledger.Amount
 
 	// MarkedSlot is when a boundary marked it to be suspended, or reinstated if it is. It is usually zero.
 	MarkedSlot beacon.Slot
@@ -62,8 +67,20 @@ type Validator struct {
 	Saved ledger.Amount
 }
 
-// weight is its stake as sets count it. A slashed stake is burned at once, but counts until it has left the set.
-func (v *Validator) weight() ledger.Amount { return v.Stake + v.Burned }
+// weight is its stake as sets count it. One that was burned at once still counts until it has left the set.
+func (v *Validator) weight() ledger.Amount { return max(v.Stake, v.Burned) }
+
+// Forfeit is the part of Stake that its payout would burn. It can rise until then, and never falls.
+func (v *Validator) Forfeit() ledger.Amount { return min(v.Stake, v.Burned) }
+
+// HeldFrom returns the slot from which the withdrawal delay of one that has [Left] runs under some rules. Where
+// the burn depends on who else is convicted, those must have a whole delay in which to be found.
+func (v *Validator) HeldFrom(version ledger.Version) beacon.Slot {
+	if version.BurnsAtPayout() {
+		return max(v.SinceSlot, v.SlashedSlot)
+	}
+	return v.SinceSlot
+}
 
 // serving reports whether it has joined and not left, so that it is either in the newest set or suspended from it.
 func (v *Validator) serving() bool {
@@ -87,8 +104,8 @@ func (v *Validator) join(set beacon.Set, countedSlots beacon.Slot) {
 	v.HeardAt = countedSlots
 	v.Joined, v.FirstSet = true, SetRef{Era: set.Era, AnchorSlot: set.AnchorSlot, Seed: set.Seed}
 	v.become(Joining, set.AnchorSlot)
-	if v.CancelledSlot != 0 {
-		v.become(Exiting, v.CancelledSlot)
+	if v.WaitedUntil != 0 {
+		v.become(Exiting, v.WaitedUntil)
 	}
 }
 
@@ -96,10 +113,10 @@ func (v *Validator) join(set beacon.Set, countedSlots beacon.Slot) {
 func (v *Validator) retire(slot beacon.Slot) {
 	switch v.Stage {
 	case Queued:
-		v.CancelledSlot = cmp.Or(v.CancelledSlot, slot)
+		v.WaitedUntil = cmp.Or(v.WaitedUntil, slot)
 	case Joining, Active:
 		v.become(Exiting, slot)
-	case Exiting, Leaving, Left:
+	case Exiting, Ejected, Leaving, Left:
 	}
 }
 
@@ -114,7 +131,7 @@ func Exit(owner ledger.Address, key bls.PublicKey) ledger.Transfer {
 // ParseExit returns the validator that a transfer asks to retire, if it is an exit.
 func ParseExit(transfer *ledger.Transfer) (key bls.PublicKey, isExit bool) {
 	rest, isExit := bytes.CutPrefix(transfer.Memo, []byte(exitPrefix))
-	if !isExit || len(rest) != len(key) || transfer.Payee != transfer.Payer {
+	if !isExit || len(rest) != len(key) || transfer.Payee != transfer.Payer || transfer.Bundle != nil {
 		return key, false
 	}
 	return bls.PublicKey(rest), true

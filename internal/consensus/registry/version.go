@@ -59,3 +59,11 @@ func (s *State) RuleChange() RuleChange {
 	}
 	return change
 }
+
+// ChildVersion returns the rules of a child of the block.
+func (s *State) ChildVersion(opensEra bool) ledger.Version {
+	if opensEra {
+		return s.tables.newest().Version
+	}
+	return s.tables.current.Version
+}

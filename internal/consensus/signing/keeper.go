@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
+	"github.com/larchmont-pay/larchmont/internal/consensus/twin"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
@@ -185,6 +186,14 @@ func (k *Keeper) Keep(safety core.Safety, unrecorded ...bls.PublicKey) error {
 
 func without(keys, some []bls.PublicKey) []bls.PublicKey {
 	return slices.DeleteFunc(slices.Clone(keys), func(key bls.PublicKey) bool { return slices.Contains(some, key) })
+}
+
+// Casting does nothing, since [Keeper.Keep] has covered the vote.
+func (*Keeper) Casting(core.Sign) {}
+
+// Twin returns the error with which the keys' holder stops. It has not voted, so the vote that was found is another's.
+func (*Keeper) Twin(found core.FoundTwin) error {
+	return &twin.Error{Keys: found.Keys, Proof: "it signed " + found.Vote.Statement.String()}
 }
 
 // HeardQuorum ends the record of any key that the node runs without, and which may be voting elsewhere. Until a quorum

@@ -18,7 +18,7 @@ const olderSuffix = ".1"
 
 // Log lists, one JSON line each, the slashable things that the node's validators have
 // signed. It is for audit. The node's own safety does not rest on it, so it is written before a
-// signature leaves but not synced.
+// signature leaves but not synced. A nil Log lists nothing.
 type Log struct {
 	path  string
 	file  *os.File
@@ -77,6 +77,9 @@ func (l *Log) Block(nowMs uint64, h *beacon.Header) error {
 }
 
 func (l *Log) append(line logLine) error {
+	if l == nil {
+		return nil
+	}
 	encoded, err := json.Marshal(line)
 	if err == nil && l.bytes > logBytesMax {
 		err = errors.Join(l.file.Close(), os.Rename(l.path, l.path+olderSuffix), l.open())

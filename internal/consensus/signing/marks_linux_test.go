@@ -1,13 +1,11 @@
 package signing
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/keystore"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
@@ -89,16 +87,15 @@ func TestAKeyThatGoesOnSigningKeepsItsRecordThoughItsFileIsReplaced(t *testing.T
 	}
 }
 
-// The node is off, and a copy of the key runs elsewhere. Its home is as one whose node was only off.
-func TestKnownIssueAKeyThatRanElsewhereWhileItsHomeWasUntouchedKeepsItsOldRecord(t *testing.T) {
+// The node is off, and a copy of the key runs elsewhere. Its home is as one whose node was only off,
+// which must keep its record. docs/security.md lists this limit.
+func TestAKeyThatRanElsewhereWhileItsHomeWasUntouchedKeepsItsOldRecord(t *testing.T) {
 	dir, keys, _ := homeWithAKey(t)
 	elsewhere := home.Home(t.TempDir())
 	must(t, os.CopyFS(elsewhere.ValidatorDir(), os.DirFS(dir.ValidatorDir())))
 	keeper, err := OpenKeeper(elsewhere, beacon.ID{1}, keys, core.Safety{})
 	must(t, err, keeper.Keep(atRound(9)), keeper.Close())
-	var symptom error
-	if round, known := knownRound(t, dir, keys, core.Safety{}); known && round < 9 {
-		symptom = errors.New("the key has a record that lacks its votes, and so would not sit out a stalled round")
+	if round, known := knownRound(t, dir, keys, core.Safety{}); !known || round >= 9 {
+		t.Errorf("its record is at round %d (known: %t)", round, known)
 	}
-	knownissue.Shows(t, symptom)
 }

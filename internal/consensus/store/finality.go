@@ -16,9 +16,11 @@ import (
 )
 
 const (
-	// BlocksKept is how many finalized blocks stay. They serve only peers and an engine that are a
+	// BlocksKept is the fewest finalized blocks that stay. They serve only peers and an engine that are a
 	// little behind: anyone further back takes a checkpoint, and the ledger's history is the engine's.
 	BlocksKept = 2048
+	// turnsKept is the 25 minutes that those last at the slowest pace. At a quicker one, more stay.
+	turnsKept = 3 * BlocksKept
 	// pruneEvery keeps range deletions, which every later read has to step over, few.
 	pruneEvery = 256
 )
@@ -56,10 +58,31 @@ func (s *Store) Save(save core.Save) {
 	if save.Finality != nil {
 		height := save.Finality.Checkpoint.Header.Height
 		s.finalized.Store(height)
-		if height > s.oldest+BlocksKept+pruneEvery {
-			s.prune(height - BlocksKept)
+		if height > max(s.oldest+BlocksKept, s.weighedAt)+pruneEvery {
+			s.pruneBehind(&save.Finality.Checkpoint.Header)
 		}
 	}
+}
+
+// pruneBehind drops the blocks that are both [BlocksKept] and [turnsKept] behind the finalized one.
+func (s *Store) pruneBehind(finalized *beacon.Header) {
+	s.weighedAt = finalized.Height
+	for below := finalized.Height - BlocksKept; below > s.oldest; below -= min(below, pruneEvery) {
+		if s.turnAt(below)+turnsKept <= finalized.Turn() {
+			s.prune(below)
+			return
+		}
+	}
+}
+
+// turnAt returns that of the finalized block at a height, or zero if none is held.
+func (s *Store) turnAt(height uint64) beacon.Turn {
+	for _, hash := range s.From(height) {
+		if link := s.Link(hash); link != nil {
+			return link.Header.Turn()
+		}
+	}
+	return 0
 }
 
 // Restart makes a verified checkpoint the finalized block, and deletes the blocks that are not on a

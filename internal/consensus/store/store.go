@@ -1,14 +1,17 @@
 package store
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
@@ -74,13 +77,25 @@ type Store struct {
 
 	// The writer alone uses these.
 	tablesRoot, payoutsRoot wire.Hash // Of those parts of the registry, as last written.
+	weighedAt               uint64    // The finalized height at which pruning was last considered.
 	oldest                  uint64    // Nothing below this height is left to prune.
+}
+
+// WithFormat adds the store's format, and its migrations once there are any.
+func WithFormat(config disk.Config) disk.Config {
+	config.Format = Format
+	return config
 }
 
 // Open opens the store of the beacon chain whose genesis settings have this hash.
 func Open(config disk.Config, genesis wire.Hash) (*Store, error) {
-	config.Format = Format
-	db, err := disk.Open(config)
+	return OpenInPlaceOf(config, genesis, wire.Hash{})
+}
+
+// OpenInPlaceOf is [Open], but first deletes the store if it holds the chain of a genesis that has been replaced,
+// unless that has handed off.
+func OpenInPlaceOf(config disk.Config, genesis, replaced wire.Hash) (*Store, error) {
+	db, err := disk.Open(WithFormat(config))
 	if err != nil {
 		return nil, err
 	}
@@ -88,18 +103,67 @@ func Open(config disk.Config, genesis wire.Hash) (*Store, error) {
 	s.links, _ = lru.New[wire.Hash, *Link](linksCached) // It fails only for a size below 1.
 	s.recent, _ = lru.New[wire.Hash, *beacon.Block](blocksCached)
 
-	switch found := s.read(genesisKey); {
-	case found == nil:
-		s.set(genesisKey, genesis[:])
-	case string(found) != string(genesis[:]):
-		return nil, errors.Join(fmt.Errorf("%s holds the chain of another beacon genesis; "+
-			"restore the network file that it was made with, or delete the directory", config.Dir), db.Close())
-	}
 	if height := s.read(finalizedKey); len(height) == 8 {
 		s.finalized.Store(binary.BigEndian.Uint64(height))
 	}
+	switch found := s.read(genesisKey); {
+	case found == nil:
+		s.set(genesisKey, genesis[:])
+	case string(found) == string(replaced[:]):
+		// The engine refuses the file if it knows of this, but it may have lost its data, and it stores no notarization.
+		if s.handedOff() {
+			return nil, errors.Join(fmt.Errorf("%s holds a handoff by the validators whom the network file replaces; "+
+				"keep it, and tell the file's signers at once", config.Dir), db.Close())
+		}
+		if err := discard(db, config); err != nil {
+			return nil, fmt.Errorf("%s holds a beacon chain that has been replaced; empty it: %w", config.Dir, err)
+		}
+		return Open(config, genesis)
+	case string(found) != string(genesis[:]):
+		return nil, errors.Join(fmt.Errorf("%s holds the chain of another beacon genesis; "+
+			"restore the network file that it was made with; if the network runs on another, "+
+			"see \"On another beacon genesis\" in the runbook", config.Dir), db.Close())
+	}
+	if !replaced.IsZero() {
+		_ = cmp.Or(config.FS, vfs.Default).RemoveAll(config.Dir + asideSuffix) // A crash may have left it. It only takes room.
+	}
 	s.oldest = s.Oldest()
 	return s, nil
+}
+
+// handedOff reports whether a payload is final, or is notarized and so may be final elsewhere. A notarization is
+// stored with our next vote, and in the block that opens the next round.
+func (s *Store) handedOff() bool {
+	hasPayload := func(hash wire.Hash) bool { link := s.Link(hash); return link != nil && link.Payload() != nil }
+	forPayload := func(certificate beacon.Vote) bool { return hasPayload(certificate.Statement.Block) }
+	final, _ := s.Checkpoint()
+	if !final.Header.Payload.IsZero() || slices.ContainsFunc(s.Safety().Highest, forPayload) {
+		return true
+	}
+	for _, hash := range s.From(final.Header.Height) {
+		if hasPayload(hash) && slices.ContainsFunc(s.Block(hash).Notarizations, forPayload) {
+			return true
+		}
+	}
+	return false
+}
+
+const asideSuffix = ".replaced"
+
+// discard renames a store before it deletes it, so that a crash leaves all of it in its place or none.
+func discard(db *disk.DB, config disk.Config) error {
+	fs, aside := cmp.Or(config.FS, vfs.Default), config.Dir+asideSuffix
+	if err := errors.Join(db.Close(), fs.RemoveAll(aside)); err != nil {
+		return err
+	}
+	parent, err := fs.OpenDir(fs.PathDir(config.Dir))
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(fs.Rename(config.Dir, aside), parent.Sync(), parent.Close()); err != nil {
+		return err
+	}
+	return fs.RemoveAll(aside)
 }
 
 // Close releases the store. Later reads find nothing, and there must be no later write.

@@ -203,3 +203,29 @@ func TestALargeBlockComesBackWholeUntilItIsAbandoned(t *testing.T) {
 		}
 	}
 }
+
+func TestTheStoreOfAReplacedGenesisIsDeletedUnlessItHasHandedOff(t *testing.T) {
+	for _, handedOff := range []bool{false, true} {
+		config := disk.Config{Dir: "consensus", FS: vfs.NewMem()}
+		old, err := store.Open(config, wire.Hash{1})
+		if err != nil {
+			t.Fatal(err)
+		}
+		chain := consensustest.NewNetwork(t, 0).NewChain(t, old).Grow(2)
+		if handedOff {
+			chain.GrowFinal(10)
+		}
+		if err := old.Close(); err != nil {
+			t.Fatal(err)
+		}
+		s, err := store.OpenInPlaceOf(config, wire.Hash{2}, wire.Hash{1})
+		if (err != nil) != handedOff {
+			t.Fatalf("handed off: %t, and got %v", handedOff, err)
+		} else if handedOff {
+			s, err = store.Open(config, wire.Hash{1})
+		}
+		if err != nil || (s.Block(chain.Tip().Header.Hash()) != nil) != handedOff || s.Close() != nil {
+			t.Errorf("handed off: %t, and its blocks are wrongly kept or lost (%v)", handedOff, err)
+		}
+	}
+}

@@ -4,7 +4,9 @@ package twin
 
 import (
 	"fmt"
+	"slices"
 
+	"github.com/larchmont-pay/larchmont/internal/consensus/aggregation/directory"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 )
 
@@ -13,8 +15,18 @@ type Error struct {
 	Keys []bls.PublicKey
 	// Proof says what the twin was seen to do.
 	Proof string
+	// Record is the twin's host record, if that is what showed it. A remote signer verifies it.
+	Record *directory.Record
 }
 
 func (e *Error) Error() string {
 	return fmt.Sprintf("another node is running %d of this node's validator keys: %s", len(e.Keys), e.Proof)
+}
+
+// ByRecord returns the error for those of a node's keys that a twin's host record names.
+func ByRecord(keys []bls.PublicKey, record *directory.Record) *Error {
+	return &Error{
+		Keys:  slices.DeleteFunc(slices.Clone(keys), func(key bls.PublicKey) bool { return !slices.Contains(record.Claim.Keys, key) }),
+		Proof: fmt.Sprintf("it answered this node's host record, from %q", record.Claim.Address), Record: record,
+	}
 }

@@ -15,12 +15,15 @@ var (
 	ErrNotLive     = fmt.Errorf("%w: expired, or expiring more than an hour after the block", ErrInvalid)
 	ErrFeeTooLow   = fmt.Errorf("%w: the fee is below the minimum", ErrInvalid)
 	ErrUnfunded    = fmt.Errorf("%w: the payer cannot cover the fee", ErrInvalid)
+	ErrTooNew      = fmt.Errorf("%w: bundles begin with version 3", ErrInvalid)
+	ErrNoRoom      = fmt.Errorf("%w: the block's transfers would weigh too much", ErrInvalid)
 	ErrFeesTooHigh = fmt.Errorf("%w: the fees of a block must sum to less than 2^64", ErrInvalid)
 )
 
 // Terms are what the rules need to know of a block and its chain.
 type Terms struct {
 	Kind       ledger.Kind
+	Version    ledger.Version
 	TimeMs     uint64
 	FeeAccount ledger.Address
 	MinFee     ledger.Amount
@@ -34,7 +37,9 @@ type Executor struct {
 	terms Terms
 	draft *state.Draft
 	// fees are the block's so far. The supply does not bound them, since its maker can pay the same money again and again.
-	fees ledger.Amount
+	fees    ledger.Amount
+	weight  int
+	parties []ledger.Address // Memory that is used again.
 }
 
 // New starts a block on the parent's state.
@@ -50,9 +55,12 @@ func (e *Executor) Prefetch(transfers []ledger.Transfer) error {
 	}
 	addresses := append(make([]ledger.Address, 0, 2*len(transfers)+1), e.terms.FeeAccount)
 	for i := range transfers {
-		addresses = append(addresses, transfers[i].Payer, transfers[i].Payee)
+		addresses = transfers[i].AppendParties(addresses)
 	}
-	return e.draft.Prefetch(addresses)
+	if err := e.draft.Prefetch(addresses); err != nil {
+		return err
+	}
+	return e.prefetchRecords(transfers)
 }
 
 // Transfer includes t. After an error that wraps [ErrInvalid] nothing has changed,
@@ -61,11 +69,18 @@ func (e *Executor) Transfer(t *ledger.Transfer) (ledger.Outcome, error) {
 	if err := t.Check(); err != nil {
 		return 0, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
+	if !e.terms.Version.Carries(t) {
+		return 0, ErrTooNew
+	}
 	if !t.LiveAt(e.terms.TimeMs) {
 		return 0, ErrNotLive
 	}
-	if t.Fee < e.terms.MinFee {
+	if t.Bid() < e.terms.MinFee {
 		return 0, ErrFeeTooLow
+	}
+	weight := e.weight + t.Weight()
+	if weight > e.terms.Version.TransfersMax() {
+		return 0, ErrNoRoom
 	}
 	fees, fits := e.fees.Add(t.Fee)
 	if !fits {
@@ -84,7 +99,13 @@ func (e *Executor) Transfer(t *ledger.Transfer) (ledger.Outcome, error) {
 	if err := e.draft.Move(t.Payer, e.terms.FeeAccount, t.Fee); err != nil {
 		return 0, err
 	}
-	e.fees = fees
+	e.fees, e.weight = fees, weight
+	if err := e.eachParty(t, (*Executor).count); err != nil {
+		return 0, err
+	}
+	if t.Bundle != nil {
+		return e.bundle(t)
+	}
 	if afterFee < t.Amount {
 		return ledger.Declined, nil
 	}
@@ -99,17 +120,34 @@ func (e *Executor) Transfer(t *ledger.Transfer) (ledger.Outcome, error) {
 	return ledger.Applied, e.draft.Move(t.Payer, t.Payee, t.Amount)
 }
 
+// Covers reports whether each account that t may debit now has that much. It is a builder's guess, and changes nothing.
+func (e *Executor) Covers(t *ledger.Transfer) (covered bool, err error) {
+	for account, amount := range t.Debits() {
+		if balance, err := e.draft.Balance(account); err != nil || balance < amount {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
 // Withdraw pays w out of the staking account. Withdrawals follow all transfers.
 func (e *Executor) Withdraw(w ledger.Withdrawal) error {
 	err := e.draft.Move(ledger.StakingAccount, w.Payee, w.Amount)
 	if errors.Is(err, state.ErrOverdrawn) {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	} else if err != nil {
+		return err
 	}
-	return err
+	return e.count(w.Payee)
 }
 
-// Seal returns the state after everything so far.
-func (e *Executor) Seal() (*state.View, error) { return e.draft.Seal() }
+// Seal ends the block, and returns the state after it.
+func (e *Executor) Seal() (*state.View, error) {
+	if err := e.endBlock(); err != nil {
+		return nil, err
+	}
+	return e.draft.Seal()
+}
 
 // Block executes a block on its parent's state, and checks the outcomes and the
 // state root that it claims.
@@ -140,8 +178,11 @@ func Run(
 	}
 	before := make([]map[ledger.Address]ledger.Amount, len(blocks))
 	for i, block := range blocks {
-		e.terms, e.fees = TermsOf(block, genesisFee), 0
-		var err error
+		e.terms = TermsOf(block, genesisFee)
+		err := e.prefetchRecords(block.Body.Transfers)
+		if err != nil {
+			return nil, nil, err
+		}
 		if before[i], err = e.watching(named[i], func() error { return e.body(block) }); err != nil {
 			return nil, nil, fmt.Errorf("block %s: %w", block.Header.Ref(), err)
 		}
@@ -154,7 +195,7 @@ func Run(
 func TermsOf(block *ledger.Block, genesisFee ledger.Amount) Terms {
 	header := &block.Header
 	return Terms{
-		Kind: header.Kind, TimeMs: header.TimeMs, FeeAccount: header.FeeAccount,
+		Kind: header.Kind, Version: header.Version, TimeMs: header.TimeMs, FeeAccount: header.FeeAccount,
 		MinFee: header.Version.MinFee(genesisFee), Queued: block.Body.Queue.Waiting,
 	}
 }
@@ -204,7 +245,7 @@ func (e *Executor) body(block *ledger.Block) error {
 			return fmt.Errorf("withdrawal %d: %w", i, err)
 		}
 	}
-	return nil
+	return e.endBlock()
 }
 
 func (e *Executor) sealAs(header *ledger.Header) (*state.View, error) {
@@ -236,24 +277,34 @@ func Revert(after *state.View, block *ledger.Block) (*state.View, error) {
 	if after.Root() != header.StateRoot || len(body.Outcomes) != len(body.Transfers) {
 		return nil, fmt.Errorf("block %s did not lead to the state %s", header.Ref(), after.Root().Short())
 	}
-	e := New(after, Terms{FeeAccount: header.FeeAccount})
+	e := New(after, Terms{FeeAccount: header.FeeAccount, TimeMs: header.TimeMs})
 	if err := e.Prefetch(body.Transfers); err != nil {
 		return nil, err
 	}
 	for _, w := range slices.Backward(body.Withdrawals) {
-		if err := e.draft.Move(w.Payee, ledger.StakingAccount, w.Amount); err != nil {
+		if err := errors.Join(e.uncount(w.Payee), e.draft.Move(w.Payee, ledger.StakingAccount, w.Amount)); err != nil {
 			return nil, err
 		}
 	}
-	for i, t := range slices.Backward(body.Transfers) {
-		if body.Outcomes[i] == ledger.Applied {
-			if err := e.draft.Move(t.Payee, t.Payer, t.Amount); err != nil {
-				return nil, err
-			}
+	if slices.ContainsFunc(body.Transfers, func(t ledger.Transfer) bool { return t.Fee > 0 }) {
+		if err := e.uncount(header.FeeAccount); err != nil {
+			return nil, err
 		}
-		if err := e.draft.Move(header.FeeAccount, t.Payer, t.Fee); err != nil {
+	}
+	for i := range slices.Backward(body.Transfers) {
+		if err := e.revert(&body.Transfers[i], body.Outcomes[i]); err != nil {
 			return nil, err
 		}
 	}
 	return e.Seal()
+}
+
+// revert undoes [Executor.Transfer].
+func (e *Executor) revert(t *ledger.Transfer, outcome ledger.Outcome) (err error) {
+	if outcome == ledger.Applied && t.Bundle != nil {
+		err = e.undo(effectsOf(t, e.today()))
+	} else if outcome == ledger.Applied {
+		err = e.draft.Move(t.Payee, t.Payer, t.Amount)
+	}
+	return errors.Join(err, e.eachParty(t, (*Executor).uncount), e.draft.Move(e.terms.FeeAccount, t.Payer, t.Fee))
 }

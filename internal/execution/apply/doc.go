@@ -7,6 +7,7 @@
 //   - a run of blocks gives the state, and the changes, that they give one by one;
 //   - a transfer either moves its amount and its fee, or is declined and pays only
 //     its fee, or is refused and changes nothing;
+//   - a bundle takes all its steps, or is declined and pays only its fee;
 //   - money is only ever moved, and leaves the staking account only by a
 //     withdrawal, and the burn account never;
 //   - a block is its own undo record, since its outcomes say exactly what moved;

@@ -22,23 +22,26 @@ const (
 	cachedHeightsMax = 128
 	// cachedBlocksMax covers the blocks that peers and receipts are asking for at any moment.
 	cachedBlocksMax = 8
-	// cachedTransfersMax keeps those within 12 MB when they are full.
+	// cachedTransfersMax keeps those within 12 MB, unless the newest two are larger.
 	cachedTransfersMax = 2 * ledger.TransfersMax
 )
 
 // Archive is safe for many readers and one writer. A reader that needs several answers to agree
 // reads a [Frozen] copy.
 type Archive struct {
-	db         *disk.DB
-	in         pebble.Reader // The store itself, or a snapshot of it.
-	records    *lru.Cache[wire.Hash, *Record]
-	blocks     *lru.Cache[wire.Hash, *ledger.Block]
-	damaged    *lru.Cache[wire.Hash, *Record]
-	filters    idFilters
-	checked    *sync.Map              // See CheckIDs. For each segment that has been read: its check, and then true.
-	catalogued atomic.Pointer[[]byte] // See mark.
-	volumeBits uint8                  // See SizeVolumes.
-	measured   atomic.Pointer[measure]
+	db          *disk.DB
+	in          pebble.Reader // The store itself, or a snapshot of it.
+	records     *lru.Cache[wire.Hash, *Record]
+	blocks      *lru.Cache[wire.Hash, *ledger.Block]
+	damaged     *lru.Cache[wire.Hash, *Record]
+	filters     atomic.Pointer[idFilters]
+	recent      atomic.Pointer[recentBlocks]
+	denseBelow  atomic.Uint64          // No block from this height on is in the dense index of accounts.
+	writtenFrom uint64                 // The first segment of the index of ids that was empty at the start, and so needs no check.
+	checked     *sync.Map              // See CheckIDs. For each segment that has been read: its check, and then true.
+	catalogued  atomic.Pointer[[]byte] // See mark.
+	volumeBits  uint8                  // See SizeVolumes.
+	measured    atomic.Pointer[measure]
 	// heights is nil unless the archive is frozen. Each status asks it for its block several times.
 	heights *[cachedHeightsMax]atomic.Pointer[ledger.Ref]
 }
@@ -91,7 +94,10 @@ func New(db *disk.DB) *Archive {
 	blocks, _ := lru.New[wire.Hash, *ledger.Block](cachedBlocksMax)
 	damaged, _ := lru.New[wire.Hash, *Record](damagedMax)
 	a := &Archive{db: db, in: db.DB, checked: new(sync.Map), records: records, blocks: blocks, damaged: damaged}
+	a.recent.Store(new(recentBlocks))
 	a.loadCatalogue()
+	a.openFilters()
+	a.findDenseEnd()
 	return a
 }
 
@@ -108,8 +114,9 @@ func (a *Archive) Freeze() *Frozen {
 		db: a.db, in: a.db.NewSnapshot(), records: a.records, blocks: a.blocks, damaged: a.damaged, checked: a.checked,
 		volumeBits: a.volumeBits, heights: new([cachedHeightsMax]atomic.Pointer[ledger.Ref]),
 	}}
-	// A filter that is made later would lack the ids that have been removed by then.
-	f.filters.held = slices.Clone(a.filters.held)
+	f.filters.Store(a.filters.Load())
+	f.denseBelow.Store(a.denseBelow.Load())
+	f.recent.Store(a.recent.Load())
 	f.catalogued.Store(a.catalogued.Load())
 	f.users.Store(1)
 	return f
@@ -169,14 +176,14 @@ func (a *Archive) Record(hash wire.Hash) *Record {
 
 func (a *Archive) cache(hash wire.Hash, block *ledger.Block) {
 	a.blocks.Add(hash, block)
-	for transfersIn(a.blocks.Values()) > cachedTransfersMax {
+	for a.blocks.Len() > 2 && transfersIn(a.blocks.Values()) > cachedTransfersMax {
 		a.blocks.RemoveOldest()
 	}
 }
 
 func transfersIn(blocks []*ledger.Block) (count int) {
 	for _, block := range blocks {
-		count += len(block.Body.Transfers)
+		count += block.Body.Weight()
 	}
 	return count
 }
@@ -261,11 +268,14 @@ func (a *Archive) subtree(at merkle.Subtree) (root wire.Hash, err error) {
 }
 
 // Era returns the proof that closes an era, or nil.
-func (a *Archive) Era(era uint64) []byte { return a.read(numberKey(tableEras, era)) }
+func (a *Archive) Era(launch []byte, era uint64) []byte { return a.read(eraKey(launch, era)) }
+
+// eraKey keeps apart the eras of beacon chains that were launched one after another.
+func eraKey(launch []byte, era uint64) []byte { return append(numberKey(tableEras, era), launch...) }
 
 // PutEra stores the proof that closes an era, and syncs.
-func (a *Archive) PutEra(era uint64, proof []byte) {
-	a.must(a.db.Set(numberKey(tableEras, era), proof, pebble.NoSync))
+func (a *Archive) PutEra(launch []byte, era uint64, proof []byte) {
+	a.must(a.db.Set(eraKey(launch, era), proof, pebble.NoSync))
 	a.Sync()
 }
 
@@ -330,7 +340,7 @@ func (a *Archive) load(key []byte, into any) bool {
 
 func (a *Archive) decode(value []byte, into any) {
 	if err := wire.Unmarshal(value, into); err != nil {
-		a.db.Fatal(a.db.Corrupt(err))
+		a.corrupt(err)
 	}
 }
 
@@ -358,5 +368,7 @@ func (a *Archive) must(err error) {
 		a.db.Fatal(err)
 	}
 }
+
+func (a *Archive) corrupt(err error) { a.db.Fatal(a.db.Corrupt(err)) }
 
 func numberAt(key []byte) uint64 { return binary.BigEndian.Uint64(key[1:]) }

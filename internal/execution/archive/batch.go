@@ -22,7 +22,13 @@ type Batch struct {
 }
 
 // NewBatch starts a batch, which must end with Commit or CommitWith.
-func (a *Archive) NewBatch() *Batch { return &Batch{archive: a, writes: a.db.NewBatch()} }
+func (a *Archive) NewBatch() *Batch { return a.NewBatchFor(0) }
+
+// NewBatchFor is [Archive.NewBatch] with room for so many transfers' bodies, or for their rows, so that it need not grow.
+func (a *Archive) NewBatchFor(transfers int) *Batch {
+	const bytesPerTransfer = 288
+	return &Batch{archive: a, writes: a.db.NewBatchWithSize(1<<10 + transfers*bytesPerTransfer)}
+}
 
 // Commit applies the batch without waiting for the disk; see [Archive.Sync].
 func (b *Batch) Commit() {
@@ -95,16 +101,14 @@ type Indexed struct {
 
 // Index makes the contents of canonical blocks findable. Their rows are sorted together, since the
 // write buffer takes a key the faster the nearer it is to the last.
-func (b *Batch) Index(blocks ...Indexed) { b.index(blocks, b.archive.filterFor) }
-
-// index keeps up to date the filter that filterOf gives for each segment, unless that is nil.
-func (b *Batch) index(blocks []Indexed, filterOf func(segment uint64) *idFilter) {
+func (b *Batch) Index(blocks ...Indexed) {
 	b.indexAccounts(blocks)
-	b.indexIDs(blocks, filterOf)
-	eachExpiryKey(blocks, func(key []byte) { b.set(key, nil) })
+	b.indexIDs(blocks)
 	for _, indexed := range blocks {
+		b.indexExpiries(indexed)
 		b.PutRequests(RequestsIn(indexed.Block))
 	}
+	b.changeRecent(func(recent recentBlocks) recentBlocks { return recent.with(blocks) })
 }
 
 // PutRequests adds deposits of the canonical chain to the stake queue.
@@ -132,48 +136,24 @@ func compareMentions(a, b mention) int {
 	return cmp.Or(bytes.Compare(a.name[:], b.name[:]), cmp.Compare(a.block, b.block))
 }
 
-// indexAccounts lists every account that a block names. A balance can end where it began, so the
-// changed accounts would be too few for a feed.
-func (b *Batch) indexAccounts(blocks []Indexed) {
+func (b *Batch) indexIDs(blocks []Indexed) {
 	var mentions []mention
-	for block := range blocks {
-		addresses := blocks[block].Block.Accounts()
-		mentions = slices.Grow(mentions, len(addresses))
-		for i := range addresses {
-			mentions = append(mentions, mentionOf((*[32]byte)(&addresses[i]), block, i))
-		}
-	}
-	slices.SortFunc(mentions, compareMentions)
-	value := make([]byte, 0, 8)
-	for _, m := range slices.CompactFunc(mentions, func(a, b mention) bool { return compareMentions(a, b) == 0 }) {
-		value = value[:0]
-		if balance, changed := blocks[m.block].Before[*m.name]; changed {
-			value = binary.LittleEndian.AppendUint64(value, uint64(balance))
-		}
-		b.set(accountKey(*m.name, blocks[m.block].Block.Header.Height), value)
-	}
-}
-
-func (b *Batch) indexIDs(blocks []Indexed, filterOf func(segment uint64) *idFilter) {
-	var mentions []mention
-	filters := make([]*idFilter, len(blocks))
 	for block, indexed := range blocks {
-		filters[block] = filterOf(indexed.Block.Header.TimeMs >> idSegmentBits)
+		if segment := indexed.Block.Header.TimeMs >> idSegmentBits; segment >= b.archive.writtenFrom {
+			b.archive.checked.Store(segment, true)
+		}
 		mentions = slices.Grow(mentions, len(indexed.IDs))
 		for i := range indexed.IDs {
 			mentions = append(mentions, mentionOf((*[32]byte)(&indexed.IDs[i]), block, i))
 		}
 	}
 	slices.SortFunc(mentions, compareMentions)
-	value, catalogued := make([]byte, 0, 16), numberAt(b.archive.mark())
+	key, value, catalogued := make([]byte, 0, 48), make([]byte, 0, 16), numberAt(b.archive.mark())
 	for _, m := range mentions {
-		block, filter, id := blocks[m.block].Block, filters[m.block], (*wire.Hash)(m.name)
-		if filter != nil {
-			filter.add(id)
-		}
+		block, id := blocks[m.block].Block, (*wire.Hash)(m.name)
 		segment := block.Header.TimeMs >> idSegmentBits
 		place := Place{Height: block.Header.Height, Index: m.index, Outcome: block.Body.Outcomes[m.index]}
-		b.set(idKey(segment, *id), place.appendTo(value[:0]))
+		b.set(appendIDKey(key, segment, id), place.appendTo(value[:0]))
 		if segment <= catalogued {
 			b.set(b.archive.hintKey(segment, id), nil)
 		}
@@ -184,13 +164,12 @@ func (b *Batch) indexIDs(blocks []Indexed, filterOf func(segment uint64) *idFilt
 // ancestors stay too: none is read before the next Link at that height has replaced it.
 func (b *Batch) RemoveCanonical(block *ledger.Block, ids []wire.Hash) {
 	b.delete(numberKey(tableChain, block.Header.Height))
-	for _, address := range block.Accounts() {
-		b.delete(accountKey(address, block.Header.Height))
-	}
+	b.removeAccounts(block)
 	for _, id := range ids {
 		b.delete(idKey(block.Header.TimeMs>>idSegmentBits, id))
 	}
-	eachExpiryKey([]Indexed{{Block: block, IDs: ids}}, b.delete)
+	b.removeExpiries(Indexed{Block: block, IDs: ids})
+	b.forgetRecent(func(height uint64) bool { return height == block.Header.Height })
 	for _, request := range RequestsIn(block) {
 		b.delete(requestKey(request.At))
 	}
@@ -207,17 +186,23 @@ func (b *Batch) Prune(from uint64, keep *ledger.Header) {
 	}
 	b.deleteBelow(tableBodies, keep.Height)
 	b.deleteBelow(tableChain, keep.Height)
+	b.deleteBelow(tableTallies, keep.Height)
+	b.forgetRecent(func(height uint64) bool { return height < keep.Height })
 	b.deleteBelow(tableRequests, keep.StakeCursor.Height)
 	b.deleteBelow(tableExpiries, keep.TimeMs)
 	b.deleteBelow(tableIDs, keep.TimeMs>>idSegmentBits)
 	b.deleteBelow(tableCatalogue, keep.TimeMs>>idSegmentBits>>b.archive.volumeBits)
-	b.deleteBelow(tableAccounts, keep.Height>>accountSegmentBits)
+	for _, x := range []accountIndex{sparseAccounts, denseAccounts} {
+		b.deleteBelow(x.table, keep.Height>>x.segmentBits)
+	}
 }
 
 // Restart drops all blocks and indexes, for a chain that will be continued from these ancestors.
 func (b *Batch) Restart(ancestors merkle.Accumulator) {
 	b.archive.must(b.writes.DeleteRange([]byte{tableAccounts}, []byte{tableRequests + 1}, nil))
 	b.afterCommit = append(b.afterCommit, b.archive.records.Purge, b.archive.blocks.Purge, b.archive.damaged.Purge)
+	b.archive.filters.Store(newFilters(0, nil))
+	b.forgetRecent(func(uint64) bool { return true })
 	for i, at := range peaksOf(ancestors.Size) {
 		b.set(subtreeKey(at), ancestors.Peaks[i][:])
 	}

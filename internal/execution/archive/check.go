@@ -3,6 +3,7 @@ package archive
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"sort"
 	"sync"
 
@@ -13,14 +14,14 @@ import (
 )
 
 // CheckIDs stops the node unless the index of ids has a row for every transfer that the canonical headers
-// count from time fromMs to toMs, and no other. The replay guard and the verdict "expired" both rest on a
-// row being absent, which a checksum cannot vouch for.
+// count from time fromMs to toMs, and no other. For a transfer that expired some minutes ago, the verdict "expired"
+// rests on a row being absent there, which a checksum cannot vouch for.
 //
 // A segment is checked once in a process's life: Pebble decides which files it has only at a start, and
 // after that its checksums suffice. That takes a tenth of a second at 100 transfers a second, and needs no
-// lock. [Archive.Find] does it unasked, so this is for a caller who would rather pay sooner.
+// lock. [Archive.FindExpiring] does it unasked, so this is for a caller who would rather pay sooner.
 func (a *Archive) CheckIDs(fromMs, toMs uint64) {
-	for segment := fromMs >> idSegmentBits; segment <= toMs>>idSegmentBits; segment++ {
+	for segment := range a.toCheck(fromMs, toMs) {
 		check, found := a.checked.Load(segment)
 		if !found {
 			check, _ = a.checked.LoadOrStore(segment, a.checkOnce(segment))
@@ -34,7 +35,7 @@ func (a *Archive) CheckIDs(fromMs, toMs uint64) {
 
 // IDsChecked reports whether [Archive.CheckIDs] would return at once.
 func (a *Archive) IDsChecked(fromMs, toMs uint64) bool {
-	for segment := fromMs >> idSegmentBits; segment <= toMs>>idSegmentBits; segment++ {
+	for segment := range a.toCheck(fromMs, toMs) {
 		if check, _ := a.checked.Load(segment); check != true {
 			return false
 		}
@@ -42,12 +43,24 @@ func (a *Archive) IDsChecked(fromMs, toMs uint64) bool {
 	return true
 }
 
+// toCheck yields the segments that a search for a transfer which expires at toMs depends on.
+func (a *Archive) toCheck(fromMs, toMs uint64) iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		if a.filters.Load().covers(toMs) {
+			return
+		}
+		for segment := fromMs >> idSegmentBits; segment <= toMs>>idSegmentBits && yield(segment); {
+			segment++
+		}
+	}
+}
+
 func (a *Archive) checkOnce(segment uint64) func() {
 	return sync.OnceFunc(func() {
 		at := moment{archive: a, snapshot: a.db.NewSnapshot()}
 		defer func() { a.must(at.snapshot.Close()) }()
 		if err := at.checkSegment(segment); err != nil {
-			a.db.Fatal(a.db.Corrupt(fmt.Errorf("segment %d of the index of transfers: %w", segment, err)))
+			a.corrupt(fmt.Errorf("segment %d of the index of transfers: %w", segment, err))
 		}
 	})
 }

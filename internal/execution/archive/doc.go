@@ -7,10 +7,11 @@
 //
 // Ids and addresses are random, and random keys are what make a log-structured store rewrite
 // itself. Both indexes are therefore cut into segments by age. Only the newest segment takes
-// writes, a replay check reads at most two, and pruning drops a segment with one range deletion.
-// A catalogue of the old segments, made in the background, serves look-ups that know no time.
+// writes, and pruning drops a segment with one range deletion.
+// A catalogue of the old segments, made in the background, serves look-ups that know no time. The replay
+// guard knows the expiry, and nearly always needs only that expiry's filter: see [Archive.FindExpiring].
 //
 // No method returns a disk error. A node that cannot read or write its history cannot give a right
-// answer, so it stops through [disk.DB.Fatal]. It stops too if the index of ids does not agree with the
-// headers: see [Archive.CheckIDs]. Only a damaged body is survived, since a peer can supply it again.
+// answer, so it stops through [disk.DB.Fatal]. It stops too if an index of transfers does not agree with the
+// headers. Only a damaged body is survived, since a peer can supply it again.
 package archive

@@ -1,9 +1,13 @@
 package archive
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
+	"iter"
 	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
@@ -29,15 +33,11 @@ func expiryAt(key []byte) expiry {
 	}
 }
 
-// eachExpiryKey visits the keys of some blocks' rows in order. A key is valid only during its visit.
-func eachExpiryKey(blocks []Indexed, visit func(key []byte)) {
-	var rows []expiry
-	for _, indexed := range blocks {
-		rows = slices.Grow(rows, len(indexed.IDs))
-		for i, id := range indexed.IDs {
-			key := ledger.ExpiryKeyOf(indexed.Block.Body.Transfers[i].ExpiresAtMs, id)
-			rows = append(rows, expiry{key, indexed.Block.Header.Height})
-		}
+// expiriesOf returns a block's rows, in order.
+func expiriesOf(indexed Indexed) []expiry {
+	rows := make([]expiry, len(indexed.IDs))
+	for i, id := range indexed.IDs {
+		rows[i] = expiry{ledger.ExpiryKeyOf(indexed.Block.Body.Transfers[i].ExpiresAtMs, id), indexed.Block.Header.Height}
 	}
 	slices.SortFunc(rows, func(a, b expiry) int {
 		if a.AtMs != b.AtMs {
@@ -45,10 +45,53 @@ func eachExpiryKey(blocks []Indexed, visit func(key []byte)) {
 		}
 		return a.Compare(b.ExpiryKey)
 	})
-	key := make([]byte, 0, expiryKeyBytes)
-	for _, row := range rows {
-		visit(row.appendKey(key))
+	return rows
+}
+
+// bySpan cuts sorted rows into those of each span.
+func bySpan(rows []expiry) iter.Seq2[uint64, []expiry] {
+	return func(yield func(uint64, []expiry) bool) {
+		for start, end := 0, 0; start < len(rows); start = end {
+			span := rows[start].AtMs >> spanBits
+			for end < len(rows) && rows[end].AtMs>>spanBits == span {
+				end++
+			}
+			if !yield(span, rows[start:end]) {
+				return
+			}
+		}
 	}
+}
+
+func (b *Batch) indexExpiries(indexed Indexed) {
+	header, rows, key := &indexed.Block.Header, expiriesOf(indexed), make([]byte, 0, expiryKeyBytes)
+	b.archive.filter(rows, header.TimeMs)
+	for _, row := range rows {
+		b.set(row.appendKey(key), nil)
+	}
+	if len(rows) > 0 {
+		b.set(numberKey(tableTallies, header.Height), encodeTally(header.Hash(), rows))
+	}
+}
+
+func (b *Batch) removeExpiries(indexed Indexed) {
+	key := make([]byte, 0, expiryKeyBytes)
+	for span, rows := range bySpan(expiriesOf(indexed)) {
+		b.archive.filterOf(b.archive.filters.Load(), span) // It must be read before the span changes.
+		for _, row := range rows {
+			b.delete(row.appendKey(key))
+		}
+	}
+	b.delete(numberKey(tableTallies, indexed.Block.Header.Height))
+}
+
+// hasPrefix reports whether any row's key begins so.
+func (a *Archive) hasPrefix(prefix []byte) (found bool) {
+	a.walk(a.in, prefix, slices.Concat(prefix, bytes.Repeat([]byte{0xFF}, hashBytes)), func(*pebble.Iterator) bool {
+		found = true
+		return false
+	})
+	return found
 }
 
 // Expiring returns in order, and without repeats, up to countMax keys that lie above after and

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"encoding/binary"
+	"fmt"
 	"slices"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -23,18 +24,44 @@ func (p Place) appendTo(b []byte) []byte {
 
 func heightOfPlace(encoded []byte) uint64 { return binary.LittleEndian.Uint64(encoded) }
 
-// Find looks for a transfer in the canonical blocks from time fromMs to toMs. It may look a little wider.
-// Not finding one is proof that it is absent only if the span is at most a transfer's longest life.
-func (a *Archive) Find(id wire.Hash, fromMs, toMs uint64) (place Place, found bool) {
-	holds := func(segment uint64) bool {
-		return a.filters.mayHold(segment, &id) && a.load(idKey(segment, id), &place)
+// FindExpiring looks for a transfer, whose expiry is known, in the canonical blocks from time fromMs on. Not finding
+// it is proof that they lack it.
+func (a *Archive) FindExpiring(id wire.Hash, expiresAtMs, fromMs, tipMs uint64) (Place, bool) {
+	filters, key := a.filters.Load(), ledger.ExpiryKeyOf(expiresAtMs, id)
+	if !filters.covers(expiresAtMs) {
+		a.CheckIDs(fromMs, min(expiresAtMs, tipMs))
+		return a.Find(id, fromMs, min(expiresAtMs, tipMs))
 	}
+	if !a.mayHold(filters, &key) {
+		return Place{}, false
+	}
+	if place, found := a.recent.Load().find(id); found {
+		return place, true
+	}
+	if !a.hasPrefix(expiry{ExpiryKey: key}.appendKey(nil)[:expiryKeyBytes-8]) {
+		return Place{}, false
+	}
+	place, found := a.Find(id, fromMs, expiresAtMs)
+	// The index of expiries holds half of an id, which another transfer may share. If none does, a row has been lost.
+	for segment := fromMs >> idSegmentBits; !found && !a.hasPrefix(append(numberKey(tableIDs, segment), key.IDPrefix[:]...)); segment++ {
+		if segment >= expiresAtMs>>idSegmentBits {
+			a.corrupt(fmt.Errorf("the index of expiries has transfer %s, and the index of ids does not", id))
+		}
+	}
+	return place, found
+}
+
+// Find looks for a transfer in the canonical blocks from time fromMs to toMs. It may look a little wider.
+// Not finding one is no proof that it is absent.
+func (a *Archive) Find(id wire.Hash, fromMs, toMs uint64) (place Place, found bool) {
+	if place, found = a.recent.Load().find(id); found {
+		return place, true
+	}
+	holds := func(segment uint64) bool { return a.load(idKey(segment, id), &place) }
 	first, end := fromMs>>idSegmentBits, toMs>>idSegmentBits+1
 	direct := first
 	if end > first+recentSegments { // A replay check is never so wide, and so never depends on the catalogue.
 		direct = min(end, max(first, numberAt(a.mark())))
-	} else {
-		a.CheckIDs(fromMs, toMs)
 	}
 	for segment := end; segment > direct && !found; segment-- {
 		found = holds(segment - 1)
@@ -45,31 +72,6 @@ func (a *Archive) Find(id wire.Hash, fromMs, toMs uint64) (place Place, found bo
 		})
 	}
 	return place, found
-}
-
-// Touch is a canonical block that names an account.
-type Touch struct {
-	Height uint64
-	// Changed says that the block is known to have moved the balance away from Before.
-	Changed bool
-	Before  ledger.Amount
-}
-
-// Touches visits the blocks from height first to last that name an account, until visit returns false.
-func (a *Archive) Touches(address ledger.Address, first, last uint64, visit func(Touch) bool) {
-	for more := true; more && first <= last; {
-		segment := first >> accountSegmentBits
-		end := min(last, first|(1<<accountSegmentBits-1))
-		a.scan(accountKey(address, first), append(accountKey(address, end), 0), func(key, value []byte) bool {
-			touch := Touch{Height: segment<<accountSegmentBits | uint64(binary.BigEndian.Uint16(key[len(key)-2:]))}
-			if touch.Changed = len(value) > 0; touch.Changed {
-				touch.Before = ledger.Amount(binary.LittleEndian.Uint64(value))
-			}
-			more = visit(touch)
-			return more
-		})
-		first = end + 1
-	}
 }
 
 // Request is a stake request and its place in the queue.

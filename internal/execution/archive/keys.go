@@ -15,6 +15,8 @@ const (
 	tableChain     = 'C' // height -> hash
 	tableCatalogue = 'D' // volume, start of id, segment in volume -> nothing
 	tableExpiries  = 'E' // expiry, start of id, height -> nothing
+	tableTallies   = 'F' // height -> how many of the block's transfers expire in each span
+	tableDense     = 'G' // as tableAccounts, for large blocks
 	tableHeaders   = 'H' // hash -> Record
 	tableIDs       = 'I' // segment, id -> Place
 	tableLeaves    = 'L' // group -> the leaves of 256 pruned ancestors
@@ -30,12 +32,8 @@ const (
 	tableMeta      = 'Z' // -> Meta
 )
 
-const (
-	// idSegmentBits makes a segment of 2^22 ms, 70 minutes: just over a transfer's longest life.
-	idSegmentBits = 22
-	// accountSegmentBits makes a segment of 4,096 blocks, a little over two hours.
-	accountSegmentBits = 12
-)
+// idSegmentBits makes a segment of 2^22 ms, 70 minutes: just over a transfer's longest life.
+const idSegmentBits = 22
 
 func numberKey(table byte, n uint64) []byte {
 	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 48), table), n)
@@ -56,17 +54,12 @@ func requestKey(at ledger.StakeCursor) []byte {
 }
 
 func idKey(segment uint64, id wire.Hash) []byte {
-	return append(numberKey(tableIDs, segment), id[:]...)
+	return appendIDKey(make([]byte, 0, 48), segment, &id)
+}
+
+func appendIDKey(key []byte, segment uint64, id *wire.Hash) []byte {
+	return append(binary.BigEndian.AppendUint64(append(key, tableIDs), segment), id[:]...)
 }
 
 // idAt is the id in an [idKey], whose bytes it shares.
 func idAt(key []byte) *wire.Hash { return (*wire.Hash)(key[1+8:]) }
-
-func accountPrefix(segment uint64, address ledger.Address) []byte {
-	return append(numberKey(tableAccounts, segment), address[:]...)
-}
-
-func accountKey(address ledger.Address, height uint64) []byte {
-	within := uint16(height & (1<<accountSegmentBits - 1))
-	return binary.BigEndian.AppendUint16(accountPrefix(height>>accountSegmentBits, address), within)
-}

@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"encoding/binary"
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -17,8 +16,6 @@ const (
 	groupLevel  = 8
 	groupLeaves = 1 << groupLevel
 	hashBytes   = len(wire.Hash{})
-	// migrationStepGroups makes a step of about 60 kB.
-	migrationStepGroups = 4
 )
 
 // packedSubtree works out a subtree that lies within a packed group.
@@ -61,33 +58,4 @@ func packGroup(store pebble.Reader, batch *pebble.Batch, group uint64) error {
 		}
 	}
 	return errors.Join(err, batch.Set(numberKey(tableLeaves, group), packed, nil))
-}
-
-// PackPrunedLeaves is a step of the migration of stores that pruned before leaves were packed.
-// Its cursor is the next group.
-func PackPrunedLeaves(store pebble.Reader, batch *pebble.Batch, cursor []byte) (next []byte, err error) {
-	oldest, err := oldestHeight(store)
-	group := uint64(0)
-	if len(cursor) > 0 {
-		group = binary.BigEndian.Uint64(cursor)
-	}
-	for end := group + migrationStepGroups; group < oldest/groupLeaves && err == nil; group++ {
-		if group == end {
-			return binary.BigEndian.AppendUint64(nil, group), nil
-		}
-		err = packGroup(store, batch, group)
-	}
-	return nil, err
-}
-
-// oldestHeight does not read [Meta], so that the migration will still work when that has changed.
-func oldestHeight(store pebble.Reader) (height uint64, err error) {
-	rows, err := store.NewIter(&pebble.IterOptions{LowerBound: []byte{tableChain}, UpperBound: []byte{tableChain + 1}})
-	if err != nil {
-		return 0, err
-	}
-	if rows.First() {
-		height = numberAt(rows.Key())
-	}
-	return height, rows.Close()
 }

@@ -28,12 +28,11 @@ func (b *Batch) AddOlder(blocks []Indexed, final uint64) {
 			if !found {
 				var err error
 				if sibling, err = b.archive.subtree(right); err != nil {
-					b.archive.db.Fatal(b.archive.db.Corrupt(err))
+					b.archive.corrupt(err)
 				}
 			}
 			at, root = merkle.Subtree{Level: at.Level + 1, Index: at.Index / 2}, merkle.Node(root, sibling)
 		}
 	}
-	// Making filters for old segments would push out the two that the replay guard is using.
-	b.index(blocks, b.archive.filters.get)
+	b.Index(blocks...)
 }

@@ -1,15 +1,10 @@
 package archive
 
 import (
-	"errors"
 	"math/rand/v2"
-	"strings"
-	"sync"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
@@ -70,7 +65,7 @@ func TestTheFilesOfAStoreThatPrunesStopGrowing(t *testing.T) {
 				unpruned = diskBytes()
 			}
 			for _, table := range []byte{
-				tableAccounts, tableBodies, tableChain, tableExpiries, tableHeaders, tableIDs, tableSubtrees,
+				tableAccounts, tableBodies, tableChain, tableExpiries, tableHeaders, tableIDs, tableSubtrees, tableTallies,
 			} {
 				if rows := countRows(a, table); height < 2*window {
 					rowsAfterTwo[table] = rows
@@ -101,74 +96,4 @@ func wantEveryAncestor(t *testing.T, a *Archive, ancestors merkle.Accumulator, s
 func countRows(a *Archive, table byte) (count int) {
 	a.scan([]byte{table}, []byte{table + 1}, func(_, _ []byte) bool { count++; return true })
 	return count
-}
-
-func TestAPowerCutAtAnyWriteOfAMigrationLosesNoAncestor(t *testing.T) {
-	t.Parallel()
-	const groups = 2*migrationStepGroups + 1
-	const pruned, size = groups*groupLeaves + 5, groups*groupLeaves + 40
-	memory := vfs.NewCrashableMem()
-	old := disk.Config{Dir: "d", FS: memory, Format: "engine/1", MemtableBytes: 1 << 20}
-	db, err := disk.Open(old)
-	mustDo(t, err)
-	batch, ancestors := New(db).NewBatch(), merkle.Accumulator{}
-	for height := range uint64(size) {
-		ancestors = batch.AddCanonical(ancestors, wire.Sum("block", numberKey(0, height)))
-	}
-	batch.deleteBelow(tableChain, pruned) // This is all that pruning used to do to these tables.
-	batch.Commit()
-	mustDo(t, errors.Join(db.Flush(), db.Close()))
-
-	var mu sync.Mutex
-	cuts, random := map[string]*vfs.MemFS{}, rand.New(rand.NewPCG(1, 2))
-	current := old
-	current.Format = "engine/2"
-	current.Migrations = []disk.Migration{{From: "engine/1", To: "engine/2", Step: PackPrunedLeaves}}
-	current.FS = errorfs.Wrap(memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		mu.Lock()
-		defer mu.Unlock()
-		for _, keptPercent := range []int{0, 100} {
-			if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
-				left := memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: keptPercent, RNG: random})
-				cuts[left.String()] = left // Files only grow, so the same names and sizes are the same disk.
-			}
-		}
-		return nil
-	}))
-	db, err = disk.Open(current)
-	mustDo(t, errors.Join(err, db.Close()))
-
-	resumed := 0
-	for _, cut := range cuts {
-		old.FS, current.FS = cut, cut
-		// The old release either finds its store untouched, or refuses it.
-		if db, err := disk.Open(old); err == nil {
-			if packed := countRows(New(db), tableLeaves); packed > 0 {
-				t.Fatalf("the old release opened a store with %d packed groups", packed)
-			}
-			mustDo(t, db.Close())
-		} else if !errors.Is(err, disk.ErrFormat) || !strings.Contains(err.Error(), "a newer release wrote it") {
-			t.Fatal(err)
-		}
-		first := true
-		current.Migrations[0].Step = func(store pebble.Reader, batch *pebble.Batch, cursor []byte) ([]byte, error) {
-			if first && len(cursor) > 0 {
-				resumed++
-			}
-			first = false
-			return PackPrunedLeaves(store, batch, cursor)
-		}
-		db, err := disk.Open(current)
-		mustDo(t, err)
-		a := New(db)
-		packed, rows := countRows(a, tableLeaves), countRows(a, tableSubtrees)
-		if packed != groups || rows > 2*(groups+40) {
-			t.Fatalf("%d groups are packed, and %d subtrees are left", packed, rows)
-		}
-		wantEveryAncestor(t, a, ancestors, 101)
-		mustDo(t, db.Close())
-	}
-	if t.Logf("%d cuts, of which %d left it half done", len(cuts), resumed); resumed == 0 {
-		t.Error("no cut fell within the migration")
-	}
 }

@@ -28,7 +28,7 @@ func (a *Archive) Bytes(oldest *ledger.Header, tip uint64) uint64 {
 	total := (tip + 1 - min(tip, oldest.Height)) * recordBytes
 	segment := oldest.TimeMs >> idSegmentBits
 	for _, from := range [][]byte{
-		numberKey(tableAccounts, oldest.Height>>accountSegmentBits), numberKey(tableBodies, oldest.Height),
+		sparseAccounts.from(oldest.Height), denseAccounts.from(oldest.Height), numberKey(tableBodies, oldest.Height),
 		numberKey(tableCatalogue, segment>>a.volumeBits), numberKey(tableExpiries, oldest.TimeMs),
 		numberKey(tableIDs, segment),
 	} {

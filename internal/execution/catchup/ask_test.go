@@ -3,30 +3,34 @@ package catchup
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/lab/race"
 	"github.com/larchmont-pay/larchmont/internal/platform/await"
-	"github.com/larchmont-pay/larchmont/internal/platform/hedged"
+	"github.com/larchmont-pay/larchmont/internal/platform/fetch"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 )
 
-// Package hedged tests the mechanism. This tests the figures that the engine gives it.
+// Package fetch tests the mechanism. This tests the figures that the engine gives it.
 func TestAnAnswerThatIsArrivingIsNotRacedButADripIs(t *testing.T) {
 	const step = 700 * time.Millisecond
-	for bytesPerStep, want := range map[int64]time.Duration{
+	want := fetch.Want{Sources: func() []fetch.Source {
+		return []fetch.Source{{Remote: p2p.Remote{ID: "endless"}, Odds: fetch.Named}, {Remote: p2p.Remote{ID: "quick"}}}
+	}}
+	for bytesPerStep, after := range map[int64]time.Duration{
 		0: 3 * time.Second, 250: 3 * time.Second, 90 << 10: 15 * time.Second, 1 << 20: 15 * time.Second,
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		race.Bubble(t, func(t *testing.T) {
 			began := time.Now()
-			_, from, err := hedged.Fetch(t.Context(), hedging, hedged.InOrder([]string{"endless", "quick"}),
-				func(ctx context.Context, peer string, r *hedged.Request) (bool, error) {
+			_, from, err := fetch.Get(t.Context(), fetch.New(fetching(nil)), want,
+				func(ctx context.Context, peer p2p.PeerID, arrived *p2p.Arrival) (bool, error) {
 					for peer == "endless" && await.Sleep(ctx, step) {
-						r.Arrived.Add(bytesPerStep)
+						arrived.Bytes.Add(bytesPerStep)
 					}
 					return true, ctx.Err()
 				})
-			if took := time.Since(began); from != "quick" || took != want {
-				t.Errorf("at %d bytes a step, %q answered after %v (%v)", bytesPerStep, from, took, err)
+			if took := time.Since(began); from.ID != "quick" || took != after {
+				t.Errorf("at %d bytes a step, %q answered after %v (%v)", bytesPerStep, from.ID, took, err)
 			}
 		})
 	}

@@ -16,7 +16,6 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
-	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 const (
@@ -48,7 +47,7 @@ func (c crowd) run(t *testing.T, test func(*testing.T, *chaintest.Network)) {
 }
 
 // unchecked takes every signature on trust, which saves most of the time.
-func unchecked(c *chain.Config) { c.Verified = func(wire.Hash, *ledger.Signature) bool { return true } }
+func unchecked(c *chain.Config) { c.Verified = chain.Unchecked }
 
 func (c crowd) transfers(network *chaintest.Network, parent *ledger.Block, count int) []ledger.Transfer {
 	transfers, height := make([]ledger.Transfer, count), parent.Header.Height

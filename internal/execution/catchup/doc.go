@@ -32,5 +32,5 @@
 //     for as long as any peer serves it at a fair speed, or no other is on offer.
 //   - No answer of blocks or accounts is cut off while it comes at 32 KB a second, unless it only probes whether
 //     another peer is quicker. One that is slower is asked for again with fewer others beside it.
-//   - Serving snapshots takes half of one core at most, and the host paces what is sent.
+//   - Serving snapshots takes half of one core at most, and the host paces what is sent by what its uplink has to spare.
 package catchup

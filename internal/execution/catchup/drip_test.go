@@ -15,7 +15,6 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/internal/execution/peers"
 	"github.com/larchmont-pay/larchmont/internal/execution/state"
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/internal/lab/link"
 	"github.com/larchmont-pay/larchmont/internal/lab/race"
 	"github.com/larchmont-pay/larchmont/internal/platform/await"
@@ -202,12 +201,13 @@ func fetchFromALateServer(t *testing.T, failure error, strangers int) error {
 	return nil
 }
 
-func TestKnownIssueThreePeersThatFillANarrowLineWithJunkHoldAFetchForMinutes(t *testing.T) {
+func TestThreePeersThatFillANarrowLineWithJunkDoNotHoldAFetch(t *testing.T) {
 	crowd{servers: 1, returners: 1, bitsPerSecond: narrowBitsPerSecond}.run(t, func(t *testing.T, n *chaintest.Network) {
-		if err := fetchBesideJunk(t, n, 0); err != nil {
-			t.Fatal(err)
+		for _, strangers := range []int{0, 3} {
+			if err := fetchBesideJunk(t, n, strangers); err != nil {
+				t.Errorf("beside %d strangers: %v", strangers, err)
+			}
 		}
-		knownissue.Shows(t, fetchBesideJunk(t, n, 3))
 	})
 }
 
@@ -252,6 +252,7 @@ func fetchBesideJunk(t *testing.T, n *chaintest.Network, strangers int) error {
 	if late := time.Since(freeAt); err != nil || late > 2*time.Minute {
 		return errors.Join(fmt.Errorf("the fetch ended %v after the server was free", late), err)
 	}
+	t.Logf("beside %d strangers it took %v", strangers, time.Since(freeAt))
 	return nil
 }
 

@@ -44,7 +44,7 @@ func checkLinks(wanted span, got int, header func(int) *ledger.Header) error {
 // fetchHeaders returns a span's headers, newest first. It returns fewer only if they
 // reach a block that is known here, so that no peer can draw a walk out by dripping them.
 func (s *Syncer) fetchHeaders(ctx context.Context, h hint, wanted span) ([]ledger.Header, error) {
-	list, err := ask(ctx, s.sources, s.services.headers, h, &wanted, func(list *headerList) error {
+	list, err := ask(ctx, s, s.services.headers, h, &wanted, func(list *headerList) error {
 		got := len(list.Headers)
 		if err := checkLinks(wanted, got, func(i int) *ledger.Header { return &list.Headers[i] }); err != nil {
 			return err
@@ -63,7 +63,7 @@ func (s *Syncer) fetchHeaders(ctx context.Context, h hint, wanted span) ([]ledge
 // fetchBlocks returns a span's newest blocks, newest first, with bodies that match
 // their headers. They are at least countMin, or as many as fit one answer.
 func (s *Syncer) fetchBlocks(ctx context.Context, h hint, wanted span, countMin int) ([]*ledger.Block, error) {
-	list, err := ask(ctx, s.sources, s.services.blocks, h, &wanted, func(list *blockList) error {
+	list, err := ask(ctx, s, s.services.blocks, h, &wanted, func(list *blockList) error {
 		return checkBlocks(wanted, countMin, list.Blocks)
 	})
 	if err != nil {
@@ -81,11 +81,11 @@ func checkBlocks(wanted span, countMin int, blocks []*ledger.Block) error {
 		if err := block.CheckBody(); err != nil {
 			return fmt.Errorf("%w: block %s: %w", p2p.ErrMisbehaved, block.Header.Ref(), err)
 		}
-		// Legs are sized by their headers' counts, which is what bounds the memory of a fetch.
-		if len(block.Body.Transfers) != int(block.Header.TransferCount) {
+		// Legs are sized by their headers' weights, which is what bounds the memory of a fetch.
+		if len(block.Body.Transfers) != int(block.Header.TransferCount) || block.Body.Weight() != int(block.Header.Weight()) {
 			return fmt.Errorf("%w: block %s miscounts its transfers", p2p.ErrMisbehaved, block.Header.Ref())
 		}
-		transfers += len(block.Body.Transfers)
+		transfers += int(block.Header.Weight())
 	}
 	if len(blocks) < countMin && transfers < answerTransfers {
 		return errLacking
@@ -105,12 +105,4 @@ func (s *Syncer) fetchSpan(ctx context.Context, h hint, wanted span) ([]*ledger.
 		wanted = span{Newest: blocks[len(blocks)-1].Header.Parent, Count: wanted.Count - uint32(len(blocks))}
 	}
 	return all, nil
-}
-
-// fetchInWindow is fetchSpan for one of many legs, whose number the window decides.
-func (s *Syncer) fetchInWindow(ctx context.Context, h hint, wanted span) ([]*ledger.Block, error) {
-	done := s.window.watch()
-	blocks, err := s.fetchSpan(ctx, h, wanted)
-	done(err)
-	return blocks, err
 }

@@ -192,4 +192,4 @@ func replay(node *chaintest.Node, blocks []*ledger.Block) *chaintest.Node {
 	return node
 }
 
-func never(context.Context, hint) bool { return false }
+func never(context.Context, func(*peers.Peer) bool) bool { return false }

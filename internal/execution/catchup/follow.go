@@ -120,6 +120,7 @@ func (f *follower) survey(all []peers.Peer) *survey {
 	return &survey{
 		now: time.Now(), nowMs: f.chain.Clock().NowMs(), dueMs: f.chain.DueMs(), rule: f.chain.Rule(), head: f.chain.Head(),
 		blockTimeMs: f.chain.Genesis().BlockTimeMs, genesisMs: f.chain.Genesis().TimeMs, peers: all, early: f.early, unproved: f.unproved,
+		legacy: f.chain.Settings() == nil,
 	}
 }
 

@@ -117,7 +117,7 @@ func (w *town) readFrom(server *engine, readers byte, block *ledger.Block) {
 	for subnet := range readers {
 		reader := w.join(10+subnet, 0, empty, server)
 		reader.run(reader.host.Run, func(ctx context.Context) error {
-			for await.Sleep(ctx, busyRetry) {
+			for await.Sleep(ctx, 200*time.Millisecond) {
 				_, _ = reader.syncer.services.blocks.Request(ctx, server.host.ID(), largest)
 			}
 			return nil

@@ -88,7 +88,7 @@ func TestAWithheldChainCountsOnlyUntilItIsOvertaken(t *testing.T) {
 
 // A failure that comes just before a request is reviewed has wasted as much time as a stall.
 func TestAPeerThatRefusesAtTheLastMomentGoesLast(t *testing.T) {
-	for name, wait := range map[string]time.Duration{"silent": time.Hour, "late": hedging.Review - 10*time.Millisecond} {
+	for name, wait := range map[string]time.Duration{"silent": time.Hour, "late": fetching(nil).Patience - 10*time.Millisecond} {
 		t.Run(name, func(t *testing.T) {
 			p2ptest.Bubble(t, func(t *testing.T) {
 				const liars, requests = 4, 30

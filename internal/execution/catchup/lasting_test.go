@@ -189,7 +189,7 @@ func TestLiarsWhoOfferADeepSnapshotCostOnlyOneWalkToIt(t *testing.T) {
 			if walked := c.served.Load(); attempt > 0 && walked > headersMax {
 				t.Fatalf("in attempt %d it walked %d headers again", attempt, walked)
 			}
-			node.syncer.sources.brokeOffer(honest, 1)
+			node.syncer.offerers.brokeOffer(honest, 1)
 		}
 	})
 }

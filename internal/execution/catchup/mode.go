@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// snapshotGapMin is two and a half hours of blocks, at one in 750 ms.
+	// snapshotGapMin is two and a half hours of blocks at the slowest pace.
 	// A snapshot needs the hour of blocks before it anyway, so for a shorter gap it saves little.
 	snapshotGapMin = 12_000
 	// alwaysReplayBlocks, as `snapshot_beyond`, rules a snapshot out even if the peers have pruned the gap.
@@ -76,6 +76,8 @@ type syncMode struct {
 	spells int // Replays that stood in for a snapshot, and ran out of time.
 	// lag adds up the time of replaying, less what the blocks have earned. idle is that time since the last block.
 	lag, idle time.Duration
+	// noneButGenesis is set while a node that has no accounts finds that the later snapshots on offer cannot be had.
+	noneButGenesis bool
 }
 
 // A gap is what lies between the tip and a finalized block.

@@ -11,6 +11,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/execution/headers"
 	"github.com/larchmont-pay/larchmont/internal/execution/peers"
+	"github.com/larchmont-pay/larchmont/internal/platform/fetch"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
@@ -47,7 +48,6 @@ func (p *pursuer) view() *planner.View {
 		Store: p.chain, NowMs: uint64(time.Since(p.startedAt).Milliseconds()),
 		Terms: headers.Terms{BlockTimeMs: p.chain.Genesis().BlockTimeMs, Rule: p.chain.Rule(), DueMs: p.chain.DueMs()},
 		Head:  at.Head, Phase: at.Phase, TipHeight: at.Tip.Height, Floor: at.Floor,
-		NarrowedLegs: planner.WindowLegs - p.window.legs(),
 	}
 }
 
@@ -144,17 +144,24 @@ func (p *pursuer) fetchFor(ctx context.Context, a planner.FetchHeaders) ([]ledge
 
 func (p *pursuer) fetchLeg(t *task, a *planner.FetchBlocks) error {
 	check := p.chain.CheckAhead
+	if a.Final {
+		check = p.chain.CheckFinal
+	}
 	if a.Near {
 		check = p.chain.Check // Nothing else is waiting for the processors.
 		if p.peers.AwaitGossip(t.ctx, a.Newest); p.chain.Has(a.Newest) {
 			return nil
 		}
 	}
-	fetch := p.fetchSpan
-	if a.Leading {
-		fetch = p.fetchInWindow
+	want := fetch.Want{
+		Need: fetch.Spare, Place: a.Top.Height, Bytes: int(a.Transfers) * transferBytes, Awaited: func() bool { return p.chain.Has(a.Base) },
 	}
-	blocks, err := fetch(t.ctx, holders(&a.Top).first(p2p.PeerID(a.Peer)), a.Segment)
+	if a.Leading {
+		want.Need = fetch.Ahead
+	}
+	from := holders(&a.Top).first(p2p.PeerID(a.Peer)).as(want)
+	from.bytesMax = ledger.BytesAtMost(int(a.Count), int(a.Transfers))
+	blocks, err := p.fetchSpan(t.ctx, from, a.Segment)
 	if err != nil {
 		return err
 	}

@@ -3,9 +3,11 @@ package catchup
 import (
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/peers"
+	"github.com/larchmont-pay/larchmont/internal/platform/fetch"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 )
 
@@ -19,6 +21,9 @@ const (
 
 // A search is the strangers that may be asked. They have said nothing of where they stand, so no hint calls them likely.
 type search struct {
+	host *p2p.Host
+
+	mu        sync.Mutex // Guards the fields below.
 	strangers []p2p.PeerID
 	drawnAt   time.Time
 	// helpful is the last of them to have answered. Its connection is kept, since a long answer looks idle.
@@ -27,46 +32,51 @@ type search struct {
 }
 
 // widen draws new strangers. The boot nodes and the helpful one are always among them.
-func (s *sources) widen() {
+func (s *search) widen() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if time.Since(s.search.drawnAt) < drawEvery {
+	if time.Since(s.drawnAt) < drawEvery {
 		return
 	}
 	known := s.host.Strangers(strangersKnownMax)
 	rand.Shuffle(len(known), func(i, j int) { known[i], known[j] = known[j], known[i] })
-	s.search.strangers, s.search.drawnAt = nil, time.Now()
+	s.strangers, s.drawnAt = nil, time.Now()
 	for i, id := range known {
-		if i < strangersPerDraw || id == s.search.helpful || s.host.IsBootNode(id) {
-			s.search.strangers = append(s.search.strangers, id)
+		if i < strangersPerDraw || id == s.helpful || s.host.IsBootNode(id) {
+			s.strangers = append(s.strangers, id)
 		}
 	}
 }
 
 // narrow ends the search.
-func (s *sources) narrow() {
+func (s *search) narrow() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.host.ProtectOnly(s.search.protected, nil)
-	s.search = search{protected: s.search.protected}
+	s.host.ProtectOnly(s.protected, nil)
+	s.strangers, s.drawnAt, s.helpful = nil, time.Time{}, ""
 }
 
-func (s *sources) noteAnswer(from p2p.PeerID) {
+func (s *search) noteAnswer(from p2p.PeerID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if slices.Contains(s.search.strangers, from) {
-		s.search.helpful = from
-		s.host.ProtectOnly(s.search.protected, []p2p.PeerID{from})
+	if slices.Contains(s.strangers, from) {
+		s.helpful = from
+		s.host.ProtectOnly(s.protected, []p2p.PeerID{from})
 	}
 }
 
-// takeable returns the peers, and those strangers of the search that have not become peers. The caller holds mu.
-func (s *sources) takeable() (all []peers.Peer, isStranger map[p2p.PeerID]bool) {
-	all, isStranger = s.peers.All(), map[p2p.PeerID]bool{}
-	for _, id := range s.search.strangers {
+// sources returns those strangers that have not become peers.
+func (s *search) sources(all []peers.Peer) (sources []fetch.Source) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, id := range s.strangers {
+		source := fetch.Source{Remote: s.host.Remote(id), Odds: fetch.Stranger}
+		if id == s.helpful {
+			source.Odds = fetch.Likely
+		}
 		if !slices.ContainsFunc(all, func(p peers.Peer) bool { return p.ID == id }) {
-			all, isStranger[id] = append(all, peers.Peer{Remote: s.host.Remote(id)}), true
+			sources = append(sources, source)
 		}
 	}
-	return all, isStranger
+	return sources
 }

@@ -18,7 +18,7 @@ import (
 const (
 	headersMax = headers.SegmentMax
 	blocksMax  = planner.LegBlocksMax
-	// An answer ends with the block that brings it to answerTransfers.
+	// An answer ends with the block that brings its weight to answerTransfers.
 	answerTransfers = planner.LegTransfersMax
 
 	// chunksServedMax share the host's pace, and at the slowest still end before a request times out.
@@ -145,7 +145,7 @@ func (s *server) blocks(_ context.Context, wanted *span) (*blockList, error) {
 			break
 		}
 		list.Blocks, hash = append(list.Blocks, block), block.Header.Parent
-		transfers += len(block.Body.Transfers)
+		transfers += block.Body.Weight()
 	}
 	return list, nil
 }
@@ -175,7 +175,7 @@ func (s *server) leasing(host *p2p.Host, from p2p.PeerID) func(context.Context, 
 }
 
 func (s *server) chunk(ctx context.Context, wanted *chunkRequest) (*state.Chunk, error) {
-	snapshot, err := s.chain.Snapshots.Accounts(wanted.Block)
+	read, err := s.chain.Snapshots.Chunks(wanted.Block)
 	if err != nil {
 		return nil, err
 	}
@@ -184,7 +184,7 @@ func (s *server) chunk(ctx context.Context, wanted *chunkRequest) (*state.Chunk,
 		return nil, err
 	}
 	defer done()
-	return snapshot.Chunk(wanted.Subtree)
+	return read(wanted.Subtree)
 }
 
 // takeTurn lets one read of a snapshot run at a time, and rests after each for as
@@ -209,7 +209,7 @@ func growth(c *chain.Chain) float64 {
 		if !held {
 			break
 		}
-		header, transfers = parent, transfers+int(header.TransferCount)
+		header, transfers = parent, transfers+int(header.Weight())
 	}
 	// Miners choose the times, so the blocks are taken to have needed a few seconds at least.
 	return float64(transfers*transferBytes) / (float64(max(untilMs-header.TimeMs, growthSpanMinMs)) / 1000)

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/catchup/planner"
@@ -15,26 +14,26 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/peers"
 	"github.com/larchmont-pay/larchmont/internal/execution/state"
 	"github.com/larchmont-pay/larchmont/internal/platform/await"
+	"github.com/larchmont-pay/larchmont/internal/platform/fetch"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 const (
-	// The chunks in flight are as many as arrive within chunkTakes. More would only queue on a narrow
-	// link, in front of the pings that keep its connections open.
-	chunksInFlightMin = 2
-	chunksInFlightMax = 16
-	chunkTakes        = 5 * time.Second
+	// chunksWantedMax are wanted at once, of about chunkBytes each. The fetcher asks for as many as the line has room for.
+	chunksWantedMax = 16
+	chunkBytes      = accountBytes * state.ChunkAccountsMax * 3 / 4
 	// chunkFailuresMax chunks in a row that nobody supplies end an attempt.
-	chunkFailuresMax = 2 * chunksInFlightMax
+	chunkFailuresMax = 2 * chunksWantedMax
 	// probedMax servers fill a line of 20 Mbit/s. An account takes accountBytes of a chunk.
 	probedMax    = 4
+	probeTakes   = 5 * time.Second
 	accountBytes = 40
 	// backfillLegBlocks is small because the sizes of those blocks are not known.
 	backfillLegBlocks = 16
-	// keptDepthMax is a day of blocks at three a second, which is as long as peers keep a snapshot for its readers.
-	keptDepthMax = 256 * headersMax
+	// keptDepthMax is a day of blocks at four a second, which is as long as peers keep a snapshot for its readers.
+	keptDepthMax = 340 * headersMax
 	// misledHalvings is far more than the one that an honest peer loses if its snapshot is gone by the time it is chosen.
 	misledHalvings = 8
 )
@@ -46,7 +45,7 @@ var (
 )
 
 // A speedCheck reports whether the snapshot that is being fetched should be left for that of some rivals.
-type speedCheck func(ctx context.Context, rivals hint) (tooSlow bool)
+type speedCheck func(ctx context.Context, isRival func(*peers.Peer) bool) (tooSlow bool)
 
 // takeSnapshot installs a snapshot of the trusted block, or of an ancestor. It gives up once tooSlow says so, which is
 // asked only while there are rivals: peers that offer a newer one instead.
@@ -62,12 +61,11 @@ func (s *Syncer) takeSnapshot(ctx context.Context, trusted *ledger.Header, lasti
 		return !offers(p) && slices.ContainsFunc(p.Snapshots, func(other ledger.Ref) bool { return other.Height > ref.Height })
 	}
 	dripped := func(ctx context.Context) bool {
-		return slices.ContainsFunc(s.peers.All(), func(p peers.Peer) bool { return isRival(&p) }) &&
-			tooSlow(ctx, hint{likely: isRival, only: true})
+		return slices.ContainsFunc(s.peers.All(), func(p peers.Peer) bool { return isRival(&p) }) && tooSlow(ctx, isRival)
 	}
 	err = unlessDripped(ctx, dripped, func(ctx context.Context) error { return s.fetchSnapshot(ctx, hint{likely: offers}, header) })
 	if errors.Is(err, errDripped) {
-		s.sources.brokeOffer(offerers, chosenCreditDoublings+1) // Any one other peer then outweighs them.
+		s.offerers.brokeOffer(offerers, chosenCreditDoublings+1) // Any one other peer then outweighs them.
 		if !slices.ContainsFunc(s.peers.All(), func(p peers.Peer) bool { return offers(&p) }) {
 			return errors.Join(err, errNoResume)
 		}
@@ -75,7 +73,7 @@ func (s *Syncer) takeSnapshot(ctx context.Context, trusted *ledger.Header, lasti
 	if !errors.Is(err, errUnavailable) {
 		return err
 	}
-	s.sources.brokeOffer(offerers, 1)
+	s.offerers.brokeOffer(offerers, 1)
 	if begun := s.chain.State().Importing(); begun != nil {
 		// One that is begun would be chosen again, though it may exist nowhere.
 		if held, _ := begun.Progress(); held == 0 {
@@ -104,25 +102,24 @@ func unlessDripped(ctx context.Context, dripped func(context.Context) bool, fetc
 
 // probe asks some rivals, other than those tried, for a chunk each, and returns how many accounts a second came.
 // That shows whose line is slow. The chunks are not checked, since a liar could as well send true ones.
-func (s *Syncer) probe(ctx context.Context, rivals hint, tried map[p2p.PeerID]bool) (accountsPerSecond float64) {
-	ctx, cancel := context.WithTimeout(ctx, chunkTakes)
+func (s *Syncer) probe(ctx context.Context, isRival func(*peers.Peer) bool, tried map[p2p.PeerID]bool) (accountsPerSecond float64) {
+	ctx, cancel := context.WithTimeout(ctx, probeTakes)
 	defer cancel()
 	var askers sync.WaitGroup
-	var arrived atomic.Int64
+	var arrived p2p.Arrival
 	began := time.Now()
-	for range probedMax {
-		p, found := s.sources.take(rivals, tried)
-		if !found {
-			clear(tried)
-			break
-		}
+	untried := slices.DeleteFunc(s.peers.All(), func(p peers.Peer) bool { return tried[p.ID] || !isRival(&p) })
+	if len(untried) < probedMax {
+		defer clear(tried)
+	}
+	for _, p := range untried[:min(len(untried), probedMax)] {
+		tried[p.ID] = true
 		askers.Go(func() {
-			defer s.sources.release(sourceOf(&p), false)
 			_, _ = s.services.chunks.RequestCounting(ctx, p.ID, wire.MustMarshal(&chunkRequest{Block: p.Snapshots[0].Hash}), &arrived)
 		})
 	}
 	askers.Wait()
-	return float64(arrived.Load()/accountBytes) / max(time.Since(began), time.Second).Seconds()
+	return float64(arrived.Bytes.Load()/accountBytes) / max(time.Since(began), time.Second).Seconds()
 }
 
 // InstallingSnapshot is logged before a node gives up its history, so that no crash can hide why that is gone.
@@ -131,7 +128,7 @@ const InstallingSnapshot = "installing a snapshot in place of the older blocks"
 
 func (s *Syncer) fetchSnapshot(ctx context.Context, h hint, header *ledger.Header) error {
 	ref := header.Ref()
-	pivot, err := ask(ctx, s.sources, s.services.pivots, h, &pivotRequest{Block: ref.Hash}, func(pivot *snapshot.Pivot) error {
+	pivot, err := ask(ctx, s, s.services.pivots, h, &pivotRequest{Block: ref.Hash}, func(pivot *snapshot.Pivot) error {
 		// A refusal means that it is genuine, and that this node's settings rule its chain out.
 		if err := s.chain.CheckPivot(pivot, ref.Hash); !isRefusal(err) {
 			return err
@@ -144,7 +141,7 @@ func (s *Syncer) fetchSnapshot(ctx context.Context, h hint, header *ledger.Heade
 	for err == nil && !pivot.QueueRest.IsZero() {
 		var next *snapshot.Pivot
 		wanted := &pivotRequest{Block: ref.Hash, QueueFrom: uint32(len(pivot.Queue))}
-		if next, err = ask(ctx, s.sources, s.services.pivots, h, wanted, pivot.CheckNextPage); err == nil {
+		if next, err = ask(ctx, s, s.services.pivots, h, wanted, pivot.CheckNextPage); err == nil {
 			longer := *pivot // A slower peer's answer may still be checked against the old one.
 			longer.Queue, longer.QueueRest = slices.Concat(pivot.Queue, next.Queue), next.QueueRest
 			pivot = &longer
@@ -167,7 +164,7 @@ func (s *Syncer) fetchSnapshot(ctx context.Context, h hint, header *ledger.Heade
 // chooseSnapshot picks among the offers that are the trusted block or its ancestors. While one is
 // begun no other will do: only the peers that it was read from still keep it, and they may be few, or
 // slow to return. Otherwise it takes the newest, which peers will keep longest, and passes over
-// those with little behind them (see [sources.credit]), since a liar can name any genuine block.
+// those with little behind them (see [offerers.credit]), since a liar can name any genuine block.
 //
 // Only the heights at which every node keeps one count. At any other, a liar would be the only source, and
 // could draw the fetch out for as long as it liked.
@@ -175,7 +172,7 @@ func (s *Syncer) fetchSnapshot(ctx context.Context, h hint, header *ledger.Heade
 // With lasting, only those count that a peer is sure to keep. Where its places are all taken, those are old. If this node is past
 // all of them, there is none to take, and the replay that follows is shorter than the one that they would need.
 func (s *Syncer) chooseSnapshot(ctx context.Context, trusted *ledger.Header, lasting bool) (*ledger.Header, error) {
-	begun, depthMax := s.chain.State().Importing(), uint64(headersMax)
+	begun, depthMax := s.begunSnapshot(), uint64(headersMax)
 	if begun != nil || lasting {
 		depthMax = keptDepthMax
 	}
@@ -200,7 +197,7 @@ func (s *Syncer) chooseSnapshot(ctx context.Context, trusted *ledger.Header, las
 			near := offer.Height <= trusted.Height && trusted.Height-offer.Height < depthMax
 			if by := (offerer{sourceOf(&p), offer}); ahead && near && s.chain.Snapshots.IsDueAt(offer.Height) && !counted[by] {
 				counted[by] = true
-				offers[offer] += s.sources.credit(by.Source)
+				offers[offer] += s.offerers.credit(by.Source)
 				depth = max(depth, trusted.Height-offer.Height+1)
 			}
 		}
@@ -234,7 +231,7 @@ func (s *Syncer) newestWellBacked(found []ledger.Header, offers map[ledger.Ref]f
 	}
 	misled := func(offer ledger.Ref) bool { return offer.Height < found[i].Height && offers[offer] >= 2*best }
 	misleaders := slices.DeleteFunc(s.peers.All(), func(p peers.Peer) bool { return !slices.ContainsFunc(p.Snapshots, misled) })
-	s.sources.brokeOffer(misleaders, misledHalvings)
+	s.offerers.brokeOffer(misleaders, misledHalvings)
 	return &found[i], nil
 }
 
@@ -291,13 +288,14 @@ func (s *Syncer) fetchAccounts(ctx context.Context, h hint, block ledger.Ref, ac
 	var fetchers sync.WaitGroup
 	defer fetchers.Wait()
 	defer cancel()
-	outcomes := make(chan outcome, chunksInFlightMax)
-	asked := map[state.Subtree]time.Time{}
-	for failures, inFlight := 0, chunksInFlightMin; ; {
+	outcomes := make(chan outcome, chunksWantedMax)
+	asked := map[state.Subtree]bool{}
+	h = h.as(fetch.Want{Need: fetch.Ahead, Bytes: chunkBytes})
+	for failures := 0; ; {
 		report.set(accounts.Progress())
 		for _, subtree := range accounts.Wanted() {
-			if _, pending := asked[subtree]; !pending && len(asked) < inFlight {
-				asked[subtree] = time.Now()
+			if !asked[subtree] && len(asked) < chunksWantedMax {
+				asked[subtree] = true
 				fetchers.Go(func() { outcomes <- outcome{subtree, s.fetchChunk(ctx, h, block.Hash, subtree, accounts)} })
 			}
 		}
@@ -305,11 +303,6 @@ func (s *Syncer) fetchAccounts(ctx context.Context, h hint, block ledger.Ref, ac
 			return nil
 		}
 		o := <-outcomes
-		if time.Since(asked[o.subtree]) < chunkTakes {
-			inFlight = min(inFlight+1, chunksInFlightMax)
-		} else {
-			inFlight = max(inFlight-1, chunksInFlightMin)
-		}
 		delete(asked, o.subtree)
 		if o.err == nil {
 			failures = 0
@@ -320,7 +313,7 @@ func (s *Syncer) fetchAccounts(ctx context.Context, h hint, block ledger.Ref, ac
 }
 
 func (s *Syncer) fetchChunk(ctx context.Context, h hint, block wire.Hash, subtree state.Subtree, accounts *state.Import) error {
-	_, err := ask(ctx, s.sources, s.services.chunks, h, &chunkRequest{Block: block, Subtree: subtree}, func(chunk *state.Chunk) error {
+	_, err := ask(ctx, s, s.services.chunks, h, &chunkRequest{Block: block, Subtree: subtree}, func(chunk *state.Chunk) error {
 		if !subtree.Contains(chunk.Subtree) {
 			return fmt.Errorf("%w: it sent a chunk from outside %s", p2p.ErrMisbehaved, subtree)
 		}
@@ -339,11 +332,12 @@ func (s *Syncer) backfill(ctx context.Context, newest, oldest uint64) error {
 	report := s.progress.begin("fetching the blocks before the snapshot", Blocks, count)
 	defer report.end()
 	legs := int((count + backfillLegBlocks - 1) / backfillLegBlocks)
-	return pipeline(ctx, legs, s.window.legs, func(ctx context.Context, i int) ([]*ledger.Block, error) {
+	return pipeline(ctx, legs, func(ctx context.Context, i int) ([]*ledger.Block, error) {
 		top := newest - uint64(i)*backfillLegBlocks
 		wanted := span{Newest: s.chain.HashAt(top), Count: uint32(min(backfillLegBlocks, top-oldest+1))}
 		digest := s.peers.Digest()
-		return s.fetchInWindow(ctx, hint{likely: func(p *peers.Peer) bool {
+		want := fetch.Want{Need: fetch.Ahead, Place: uint64(i)}
+		return s.fetchSpan(ctx, hint{want: want, likely: func(p *peers.Peer) bool {
 			return p.Digest == digest && p.HistoryFrom+uint64(wanted.Count) <= top+1 && top <= p.Head.Height
 		}}, wanted)
 	}, func(blocks []*ledger.Block) error {
@@ -357,48 +351,35 @@ func (s *Syncer) backfill(ctx context.Context, newest, oldest uint64) error {
 	})
 }
 
-// pipeline fetches count items side by side, and uses them in order. Up to depth may be on their way, or waiting,
-// while one is used. If that shrinks, the newest fetches are dropped. What a fetch returns with its error is used too.
-func pipeline[T any](ctx context.Context, count int, depth func() int, fetch func(context.Context, int) (T, error), use func(T) error) error {
-	type job struct {
+// pipeline fetches count items side by side, and uses them in order. A window of them may be on their way, or waiting,
+// while one is used. What a fetch returns with its error is used too.
+func pipeline[T any](ctx context.Context, count int, get func(context.Context, int) (T, error), use func(T) error) error {
+	type outcome struct {
 		item T
 		err  error
-		done chan struct{}
-		drop context.CancelFunc
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	var fetchers sync.WaitGroup
 	defer fetchers.Wait()
 	defer cancel()
-	var queue []*job
-	for used := 0; used < count; {
-		wanted := min(depth(), count-used)
-		for ; len(queue) > wanted; queue = queue[:len(queue)-1] {
-			queue[len(queue)-1].drop()
-		}
-		for len(queue) < wanted {
-			fetching, drop := context.WithCancel(ctx)
-			i, j := used+len(queue), &job{done: make(chan struct{}), drop: drop}
-			queue = append(queue, j)
+	var queue []chan outcome
+	for used := range count {
+		for len(queue) < min(planner.WindowLegs, count-used) {
+			i, done := used+len(queue), make(chan outcome, 1)
+			queue = append(queue, done)
 			fetchers.Go(func() {
-				defer close(j.done)
-				defer drop()
-				j.item, j.err = fetch(fetching, i)
+				item, err := get(ctx, i)
+				done <- outcome{item, err}
 			})
 		}
-		next := queue[0]
-		select {
-		case <-next.done:
-		case <-time.After(lookEvery):
-			continue
-		}
+		next := <-queue[0]
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
 		if err := cmp.Or(use(next.item), next.err); err != nil {
 			return err
 		}
-		queue, used = queue[1:], used+1
+		queue = queue[1:]
 	}
 	return nil
 }

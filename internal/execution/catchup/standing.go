@@ -37,8 +37,6 @@ const (
 	// dialWithin is how long a node gives its own dials before it makes do with callers, or with
 	// the word of whoever answered first.
 	dialWithin = 3 * time.Second
-	// settledKeptFor is how long a node remembers that most of its chosen peers had settled.
-	settledKeptFor = time.Hour
 )
 
 // A survey is what is known, at one moment, of where a node and its peers stand on the mined chain.
@@ -48,6 +46,8 @@ type survey struct {
 	genesisMs                 uint64
 	rule                      handoff.Rule
 	head                      ledger.Header
+	// legacy says that the node is on the old rules.
+	legacy bool
 	// runMs is the time of the first of the head's last freshRunBlocks.
 	runMs uint64
 	// resumed says that mining has lately begun again on the head's chain, after freshRunAge without a block.
@@ -76,32 +76,24 @@ func witnesses(all []peers.Peer) []peers.Peer {
 
 // handoffWord is what the peers that the node chose say of a handoff.
 type handoffWord struct {
-	// heardSince is when there came to be such peers, and settledAt when most of them last said that one was final.
-	heardSince, settledAt time.Time
-	// settledMs is settledAt as a time of day, and sayers the most that have said so at once.
+	// settledMs is when most of them last said that one was final, or zero if that has since been contradicted.
 	settledMs uint64
-	sayers    int
 }
 
 // handedOff reports whether most of those peers say that their heads are payloads. They need not be final, since the
 // handoff goes ahead even while too little stake is online to settle it.
 //
-// One that is final stays so, and stale peers that turn up must not outvote that. But the word is not proved, so it is
-// kept only for a while, and not from whoever answered first, nor from a single peer. And it ends when twice
-// as many as ever gave it stand with the node on a block that was mined since.
+// One that is final stays so, and stale peers, who know nothing either way, cannot outvote that. But the word is
+// not proved, so it ends as soon as most peers stand with the node on a block that was mined since, and after an hour in any case.
 func (w *handoffWord) handedOff(v *survey) bool {
-	now, heard, settled := v.now, witnesses(v.peers), func(p *peers.Peer) bool { return p.Finalized.Height > 0 }
-	miningOn := func(p *peers.Peer) bool { return v.level(p) && p.Head == p.LastWork && v.head.TimeMs > w.settledMs }
-	if !now.Before(w.settledAt.Add(settledKeptFor)) || count(heard, miningOn) >= 2*w.sayers {
-		w.settledAt, w.sayers = time.Time{}, 0
+	heard := witnesses(v.peers)
+	miningOn := func(p *peers.Peer) bool { return p.Head == p.LastWork && v.lead(p.Work) > -farBlocks }
+	if most(heard, func(p *peers.Peer) bool { return p.Chosen && p.Finalized.Height > 0 }) {
+		w.settledMs = v.nowMs
+	} else if v.head.TimeMs > w.settledMs && most(heard, miningOn) || v.nowMs > w.settledMs+ledger.LifetimeMaxMs {
+		w.settledMs = 0
 	}
-	if len(heard) == 0 || !heard[0].Chosen {
-		w.heardSince = time.Time{}
-	} else if w.heardSince = cmp.Or(w.heardSince, now); now.Sub(w.heardSince) >= dialWithin &&
-		most(heard, settled) && count(heard, settled) > 1 {
-		w.settledAt, w.settledMs, w.sayers = now, v.nowMs, max(w.sayers, count(heard, settled))
-	}
-	return w.sayers > 0 || most(heard, func(p *peers.Peer) bool { return p.Chosen && p.Head != p.LastWork })
+	return w.settledMs > 0 || most(heard, func(p *peers.Peer) bool { return p.Chosen && p.Head != p.LastWork })
 }
 
 func count(all []peers.Peer, is func(*peers.Peer) bool) (n int) {
@@ -196,8 +188,19 @@ func (s *standing) doubt(v *survey) string {
 	s.served = s.served || s.serving
 	// A miner can show a private lead again and again, or keep the head backdated. That must not stop payments.
 	near := v.within(v.head.TimeMs, quietBlocks) || count(heard, v.level) >= levelChosenMin
-	s.inTouch = s.serving || reason == minersQuit || s.served && near && !most(heard, v.onEarlyChain)
+	s.inTouch = s.serving || reason == minersQuit || s.served && near && !most(heard, v.onEarlyChain) || v.onlyPassesOn(heard)
 	return reason
+}
+
+// onlyPassesOn reports whether a node on the old rules has all the mined blocks of a peer who has handed off. Its
+// clients' transfers go to such peers, so it takes them however long or stale its own shadow chain is.
+//
+// One is enough, since the node keeps each transfer, and serves no head on that word. It must also have peers of its
+// own choosing, most of whom do not say that it is far behind.
+func (v *survey) onlyPassesOn(heard []peers.Peer) bool {
+	return v.legacy && heard[0].Chosen && v.behind(heard) == "" &&
+		!most(heard, func(p *peers.Peer) bool { return v.lead(p.Work) >= farBlocks }) &&
+		count(v.peers, func(p *peers.Peer) bool { return p.Head != p.LastWork && !v.ahead(p) }) > 0
 }
 
 // justBack reports whether the node has only just found peers, and may have missed blocks before that.

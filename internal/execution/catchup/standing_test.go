@@ -1,7 +1,6 @@
 package catchup
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
@@ -326,101 +325,103 @@ func TestANodeThatWasLatelyStoppedByOneProofStillStopsOnBetterEvidence(t *testin
 }
 
 // The node has just the same survey if the other miners have quit.
-func TestKnownIssueEnginesThatAreCutOffWithMinersServeTheirFork(t *testing.T) {
+func TestEnginesThatAreCutOffWithMinersServeTheirFork(t *testing.T) {
 	var s standing
-	var symptom error
-	if s.doubt(freshSurvey().add(3, true, 0)) == "" {
-		symptom = errors.New("it serves a fresh head, while a heavier chain may be growing behind a cut")
+	if s.doubt(freshSurvey().add(3, true, 0)) != "" {
+		t.Error("it doubts a fresh head that all its peers share")
 	}
-	knownissue.Shows(t, symptom)
 }
 
-// heardAt is the survey of a node that has those peers then, and a block that has just been mined.
-func heardAt(all []peers.Peer, now time.Time) *survey {
+// heardAfter is the survey of a node that has those peers so much later, and a block that has just been mined.
+func heardAfter(all []peers.Peer, later time.Duration) *survey {
 	v := freshSurvey()
-	v.peers, v.now, v.nowMs = all, now, v.nowMs+uint64(now.UnixMilli())
+	v.peers, v.nowMs = all, v.nowMs+uint64(later.Milliseconds())
 	v.head.TimeMs = v.nowMs
 	return v
 }
 
-func TestStalePeersDoNotOutvoteTheWordThatAHandoffIsFinal(t *testing.T) {
-	settled, stale := freshSurvey().add(3, true, 0).peers, freshSurvey().add(4, true, -40).peers
-	for i := range settled {
-		settled[i].Head, settled[i].Finalized = ledger.Ref{Height: 1002}, ledger.Ref{Height: 1001}
-	}
-	for heardFor, kept := range map[time.Duration]bool{time.Second: false, dialWithin: true} {
-		var word handoffWord
-		now := time.Unix(1, 0)
-		if word.handedOff(heardAt(settled, now)); !word.handedOff(heardAt(settled, now.Add(heardFor))) {
-			t.Fatal("it does not take their word")
-		}
-		if word.handedOff(heardAt(nil, now.Add(time.Minute))); word.handedOff(heardAt(stale, now.Add(2*time.Minute))) != kept {
-			t.Errorf("heard for %v, the word should be kept: %t", heardFor, kept)
-		}
-		if word.handedOff(heardAt(stale, now.Add(2*settledKeptFor))) {
-			t.Error("liars have stopped it for good")
-		}
-	}
-}
-
-// The liar answers first, or stays while the others restart. A node with no beacon genesis takes no transfers on that word.
-func TestTheWordOfOneLiarThatAHandoffIsFinalEndsWhenHonestPeersCome(t *testing.T) {
-	all := freshSurvey().add(8, true, 0).peers
-	all[0].Head, all[0].Finalized = ledger.Ref{Height: 1002}, ledger.Ref{Height: 1001}
-	for _, aloneFor := range []time.Duration{time.Second, 2 * dialWithin} {
-		var word handoffWord
-		now := time.Unix(1, 0)
-		word.handedOff(heardAt(all[:1], now))
-		if word.handedOff(heardAt(all[:1], now.Add(aloneFor))); word.handedOff(heardAt(all, now.Add(time.Minute))) {
-			t.Errorf("after %v with the liar alone, seven honest peers do not outvote it", aloneFor)
-		}
-	}
-}
-
-// Two say so while they are the node's only peers. If they are liars, the peers that come later stand on the chain that it mines.
-func TestTheWordOfTwoThatAHandoffIsFinalEndsWhenTwiceAsManyMineOn(t *testing.T) {
-	for name, c := range map[string]struct {
-		later, ahead int
-		quiet, kept  bool
-	}{
-		"four mine on":           {later: 4},
-		"three mine on":          {later: 3, kept: true},
-		"six are stale":          {later: 6, ahead: -40, kept: true},
-		"nothing has been mined": {later: 6, quiet: true, kept: true},
-	} {
-		all := freshSurvey().add(2, true, 0).add(c.later, true, c.ahead).peers
-		for i := range 2 {
-			all[i].Head, all[i].Finalized = ledger.Ref{Height: 1002}, ledger.Ref{Height: 1001}
-		}
-		var word handoffWord
-		now := time.Unix(1, 0)
-		word.handedOff(heardAt(all[:2], now))
-		word.handedOff(heardAt(all[:2], now.Add(dialWithin)))
-		later := heardAt(all, now.Add(time.Minute))
-		if c.quiet {
-			later.aged(time.Minute)
-		}
-		if word.handedOff(later) != c.kept {
-			t.Errorf("%s: the word should be kept: %t", name, c.kept)
-		}
-	}
-}
-
-// The three were alone with the node for a moment, and have gone. Five honest peers are all that it finds.
-func TestKnownIssueLiarsWhoWereOnceMostOfItsPeersHoldANodeForAnHour(t *testing.T) {
-	all := freshSurvey().add(8, true, 0).peers
-	for i := range 3 {
+func sayFinal(all []peers.Peer) []peers.Peer {
+	for i := range all {
 		all[i].Head, all[i].Finalized = ledger.Ref{Height: 1002}, ledger.Ref{Height: 1001}
 	}
-	var word handoffWord
-	now := time.Unix(1, 0)
-	word.handedOff(heardAt(all[:3], now))
-	word.handedOff(heardAt(all[:3], now.Add(dialWithin)))
-	var symptom error
-	if word.handedOff(heardAt(all[3:], now.Add(settledKeptFor))) {
-		symptom = errors.New("after an hour among honest peers it still takes the handoff for final")
+	return all
+}
+
+func TestARestartedLegacyNodeTakesTransfersOnAStaleShadowChainOfAnyLength(t *testing.T) {
+	for _, c := range []struct {
+		legacy, chosen, handedOff bool
+		peersAhead                int
+		want                      bool
+	}{
+		{true, true, true, -farBlocks, true}, {true, true, true, -500, true}, {true, true, true, 3, false},
+		{false, true, true, -farBlocks, false}, {true, false, true, -farBlocks, false}, {true, true, false, -farBlocks, false},
+	} {
+		v := freshSurvey().add(5, c.chosen, c.peersAhead).aged(time.Minute)
+		if v.legacy = c.legacy; c.handedOff {
+			v.peers = sayFinal(v.peers)
+		}
+		var s standing
+		if doubt := s.doubt(v); doubt == "" || s.inTouch != c.want {
+			t.Errorf("%+v: in touch is %t, and the doubt %q", c, s.inTouch, doubt)
+		}
 	}
-	knownissue.Shows(t, symptom)
+}
+
+func TestARestartedLegacyNodeWithOneUpgradedPeerTakesTransfersAsAShadowBlockArrives(t *testing.T) {
+	for _, chosen := range []bool{true, false} {
+		// One legacy peer has the next shadow block first, and four do not.
+		v := freshSurvey().add(1, chosen, 0).add(1, true, 1).add(4, true, 0).aged(time.Minute)
+		v.legacy = true
+		v.peers[0] = sayFinal(v.peers[:1])[0]
+		s := standing{heardSince: v.now.Add(-time.Minute)}
+		if doubt := s.doubt(v); doubt == "" || !s.inTouch {
+			t.Errorf("chosen %t: in touch is %t, and the doubt %q", chosen, s.inTouch, doubt)
+		}
+	}
+}
+
+func TestACallersWordOfAHandoffDoesNotPutALegacyNodeThatIsFarBehindInTouch(t *testing.T) {
+	v := freshSurvey().add(1, false, 0).add(5, true, 500).aged(time.Minute)
+	v.legacy = true
+	v.peers[0] = sayFinal(v.peers[:1])[0]
+	var s standing
+	if doubt := s.doubt(v); doubt == "" || s.inTouch {
+		t.Errorf("in touch is %t, and the doubt %q", s.inTouch, doubt)
+	}
+}
+
+func TestStalePeersDoNotOutvoteTheWordThatAHandoffIsFinal(t *testing.T) {
+	all := freshSurvey().add(3, true, 0).add(4, true, -40).add(4, true, 0).peers
+	settled, stale, level := sayFinal(all[:3]), all[3:7], all[7:]
+	var word handoffWord
+	if !word.handedOff(heardAfter(settled, 0)) {
+		t.Fatal("it does not take their word")
+	}
+	for name, later := range map[string]*survey{
+		"no peers": heardAfter(nil, time.Minute), "stale peers": heardAfter(stale, 2*time.Minute),
+		"stale peers beside them": heardAfter(all[:7], 2*time.Minute), "nothing has been mined": heardAfter(level, time.Minute).aged(time.Minute),
+	} {
+		if !word.handedOff(later) {
+			t.Fatalf("with %s it forgets their word", name)
+		}
+	}
+	if other := word; word.handedOff(heardAfter(level, 3*time.Minute)) || other.handedOff(heardAfter(stale, 2*time.Hour)) {
+		t.Error("liars have stopped it for good")
+	}
+}
+
+// They answer first, or stay while the others restart. A node with no beacon genesis takes no transfers on their word.
+func TestLiarsHoldANodeOnlyUntilMostOfItsPeersMineOn(t *testing.T) {
+	for liars := 1; liars <= 3; liars++ {
+		all := freshSurvey().add(8, true, 0).peers
+		sayFinal(all[:liars])
+		for _, later := range [][]peers.Peer{all, all[liars:]} {
+			var word handoffWord
+			if word.handedOff(heardAfter(later, 0)) || !word.handedOff(heardAfter(all[:liars], 0)) || word.handedOff(heardAfter(later, time.Second)) {
+				t.Errorf("among %d peers, the word of %d counts otherwise", len(later), liars)
+			}
+		}
+	}
 }
 
 func TestKnownIssueOnePeersClaimHidesThatTheMinersHaveQuitFromANodeThatHasJustStarted(t *testing.T) {

@@ -6,12 +6,16 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/execution/catchup/planner"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
 	"github.com/larchmont-pay/larchmont/internal/execution/peers"
+	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/internal/platform/await"
+	"github.com/larchmont-pay/larchmont/internal/platform/fetch"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -36,19 +40,25 @@ type Config struct {
 	// SnapshotBeyondBlocks is how far behind finality a node takes a snapshot. Zero goes by
 	// the size of its state.
 	SnapshotBeyondBlocks uint64
-	Logger               *slog.Logger
+	// SpareBytesPerSecond is how fast the host may answer while its uplink has room. See [p2p.Host.UseSpareUplink].
+	SpareBytesPerSecond int
+	// PastMissedPlan reports whether a signed file that is not installed has ended mining.
+	PastMissedPlan func() bool
+	Logger         *slog.Logger
 }
 
 // Syncer keeps one chain supplied.
 type Syncer struct {
-	config   Config
-	chain    *chain.Chain
-	peers    *peers.Set
-	log      *slog.Logger
-	services services
-	sources  *sources
-	progress *tracker
-	window   window
+	config    Config
+	chain     *chain.Chain
+	peers     *peers.Set
+	log       *slog.Logger
+	services  services
+	fetcher   *fetch.Fetcher
+	search    *search
+	offerers  offerers
+	progress  *tracker
+	farBehind atomic.Bool
 	// woken has Run look again at once.
 	woken chan struct{}
 }
@@ -58,7 +68,8 @@ func New(config Config) *Syncer {
 	s := &Syncer{
 		config: config, chain: config.Chain, peers: config.Peers,
 		log:      cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
-		services: newServer(config.Chain).register(config.Host), sources: newSources(config.Host, config.Peers),
+		services: newServer(config.Chain).register(config.Host), fetcher: fetch.New(fetching(config.Host.DiscardedBytes)),
+		search: &search{host: config.Host, protected: map[p2p.PeerID]func(){}}, offerers: newOfferers(),
 		woken: make(chan struct{}, 1),
 	}
 	s.progress = &tracker{log: s.log, onChange: s.wake}
@@ -73,6 +84,10 @@ func (s *Syncer) Progress() Progress { return s.progress.read() }
 func (s *Syncer) Fetching() bool {
 	return s.Progress().Doing != "" && !s.chain.Status().Syncing.IsZero()
 }
+
+// FarBehind reports whether the node has many blocks to fetch, and takes no transfers from clients until then. Those that
+// peers relay would only take its line and its processor, and be in blocks by the time that it is back.
+func (s *Syncer) FarBehind() bool { return s.farBehind.Load() }
 
 func (s *Syncer) wake() { await.Nudge(s.woken) }
 
@@ -91,16 +106,20 @@ func (s *Syncer) report(doubt string, inTouch bool, duties *syncTasks) {
 		why = cmp.Or(progress, why)
 	}
 	s.chain.SetPeering(inTouch, why)
+	// A node that fetches a rival terminal block may be asked for the first payload, so its mempool must stay full.
+	needed, at := duties.started || s.chain.Status().Phase == handoff.PhaseWork, s.Progress()
+	s.farBehind.Store(needed && !inTouch && at.Total > at.Done+planner.ShortGapMax)
 }
 
 // Run fetches until ctx ends. Duties come one at a time and come first: they are
 // what is known to be needed. Leads are what may be, and are followed side by side.
 func (s *Syncer) Run(ctx context.Context) error {
-	var repairing sync.WaitGroup
-	defer repairing.Wait()
+	var aside sync.WaitGroup
+	defer aside.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	repairing.Go(func() { s.repair(ctx) })
+	aside.Go(func() { s.repair(ctx) })
+	aside.Go(func() { s.config.Host.UseSpareUplink(ctx, s.config.SpareBytesPerSecond) })
 	follower := newFollower(s)
 	defer follower.stop()
 	duties := newSyncTasks(s)
@@ -122,14 +141,14 @@ func (s *Syncer) Run(ctx context.Context) error {
 				return err
 			}
 			follower.follow(ctx, follower.leads(all, wanted.Blocks))
-		case duties.done == nil && len(all) > 0:
+		case duties.done == nil && (len(all) > 0 || duties.needsNoPeer(&wanted)):
 			follower.stop()
 			duties.start(ctx, duty)
 		}
 		if err := follower.mendHead(all); err != nil && !errors.Is(err, chain.ErrClosed) {
 			return err
 		}
-		s.chain.SetSaidHandedOff(word.handedOff(follower.survey(all)))
+		s.chain.SetSaidHandedOff(word.handedOff(follower.survey(all)) || s.config.PastMissedPlan != nil && s.config.PastMissedPlan())
 		doubt := follower.doubt(all)
 		s.report(doubt, follower.standing.inTouch, duties)
 		select {
@@ -142,7 +161,7 @@ func (s *Syncer) Run(ctx context.Context) error {
 		case <-s.peers.Changed():
 		case <-s.woken:
 		case <-ticker.C:
-			s.config.Host.RaiseBulkPace(growth(s.chain))
+			s.config.Host.PaceAnswers(growth(s.chain), s.chain.Status().Phase == handoff.PhaseHandoff)
 		case <-changed:
 			resting = time.After(lookGap)
 		case <-resting:

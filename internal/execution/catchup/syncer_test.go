@@ -221,7 +221,7 @@ func TestPayloadsComeFromPeersOnlyUnderAFinalizedBlockAndAreSparedTheirSignature
 		source.MustFollow(last, nil)
 		var checked atomic.Int64
 		node := prepare(t, replay(network.Node(settings, func(c *chain.Config) {
-			c.Verified = func(wire.Hash, *ledger.Signature) bool { checked.Add(1); return false }
+			c.Verified = chaintest.Verifying(func(*ledger.Signature) bool { checked.Add(1); return false })
 		}), blocks[:3]), Config{}, start(t, source)).start()
 		checked.Store(0)
 		node.awaitPeers(1)

@@ -14,6 +14,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
 	"github.com/larchmont-pay/larchmont/internal/execution/headers"
 	"github.com/larchmont-pay/larchmont/internal/execution/peers"
+	"github.com/larchmont-pay/larchmont/internal/execution/state"
 	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -52,11 +53,15 @@ func newSyncTasks(s *Syncer) *syncTasks {
 
 // next returns the most pressing duty, or nil.
 func (d *syncTasks) next(wanted *chain.Wanted) func(context.Context) error {
+	if wanted.Finalized != nil {
+		d.awaitsTrusted.Store(false)
+	}
 	switch {
 	case !wanted.Backfill.Hash.IsZero():
 		return func(ctx context.Context) error { return d.fillIn(ctx, wanted) }
+	case wanted.Accounts && !d.awaitsTrusted.Load():
+		return d.getAccounts
 	case wanted.Finalized != nil:
-		d.awaitsTrusted.Store(false)
 		return func(ctx context.Context) error { return d.reachFinalized(ctx, wanted.Finalized) }
 	case d.awaitsTrusted.Load():
 		return d.startFromTrusted
@@ -90,7 +95,7 @@ func (d *syncTasks) finish() error {
 		return nil
 	}
 	d.stop()
-	d.sources.narrow()
+	d.search.narrow()
 	d.started, d.mode, d.interrupted = false, syncMode{}, nil
 	if d.chain.State().Importing() == nil {
 		return nil
@@ -149,7 +154,7 @@ func (d *syncTasks) reachFinalized(ctx context.Context, final *ledger.Header) er
 		return d.gapTo(cmp.Or(d.chain.Wanted().Finalized, final))
 	}, func(ctx context.Context) error { return d.pursueFinal(ctx, plan, final) })
 	if !mayJump && errors.Is(err, errUnavailable) {
-		d.sources.widen()
+		d.search.widen()
 	}
 	if err != nil && jump && guarded != nil {
 		err = fmt.Errorf("%w; if its peers have pruned the gap, add an archive to engine.p2p.boot; "+
@@ -174,7 +179,7 @@ func (d *syncTasks) gapTo(final *ledger.Header) gap {
 	at := d.chain.Status()
 	blocks := final.Height - min(final.Height, at.Tip.Height)
 	return gap{
-		blocks: blocks, far: blocks > d.snapshotBeyondBlocks(), precious: d.wouldLoseALongHistory(final), begun: d.accountsFetched() > 0,
+		blocks: blocks, far: d.isFar(blocks, final), precious: d.wouldLoseALongHistory(final), begun: d.accountsFetched() > 0,
 		pruned:   halfHavePruned(d.peers.All(), d.mode.firstNeeded(at.Tip.Height, at.Floor), at.Tip.Height),
 		ordinary: d.chain.Footprint().HistorySpan <= ordinaryHistory,
 	}
@@ -185,7 +190,7 @@ func (d *syncTasks) gapTo(final *ledger.Header) gap {
 func (d *syncTasks) isOffered() bool {
 	final := d.chain.Wanted().Finalized
 	return final != nil && slices.ContainsFunc(d.peers.All(), func(p peers.Peer) bool {
-		return slices.ContainsFunc(p.Snapshots, func(at ledger.Ref) bool { return at.Height+headersMax > final.Height })
+		return slices.ContainsFunc(p.Snapshots, func(at ledger.Ref) bool { return at.Height > 0 && at.Height+headersMax > final.Height })
 	})
 }
 
@@ -223,6 +228,13 @@ func (d *syncTasks) replay(ctx context.Context, standsIn bool, ahead func() gap,
 		d.mode.spells++
 	}
 	return nil
+}
+
+// isFar reports whether a gap is quicker to jump. At the quickest pace, even one of many blocks can lie
+// within the hour that a snapshot would need as well.
+func (s *Syncer) isFar(blocks uint64, final *ledger.Header) bool {
+	overAnHour := final.TimeMs > s.chain.Head().TimeMs+ledger.LifetimeMaxMs
+	return blocks > s.snapshotBeyondBlocks() && (overAnHour || s.config.SnapshotBeyondBlocks != 0)
 }
 
 // snapshotBeyondBlocks is the gap that is quicker to jump than to replay.
@@ -263,8 +275,10 @@ func (d *syncTasks) trySnapshot(ctx context.Context, trusted *ledger.Header) err
 	} else if d.mode.snapshotFailed(time.Since(began)+retryAfter, held, held > before) {
 		return err
 	}
-	if abandonErr := d.chain.State().AbandonImport(); abandonErr != nil {
-		return abandonErr
+	if d.begunSnapshot() != nil {
+		if err := d.chain.State().AbandonImport(); err != nil {
+			return err
+		}
 	}
 	d.mode.lost = d.mode.lost || held > 0 && (!errors.Is(err, errDripped) || errors.Is(err, errNoResume))
 	if d.mode.snapshotTook = 0; held == 0 && !errors.Is(err, errDripped) {
@@ -278,7 +292,7 @@ func (d *syncTasks) trySnapshot(ctx context.Context, trusted *ledger.Header) err
 // speedCheck judges one attempt. A node that starts from the trusted block probes nobody, since it could take no newer snapshot.
 func (d *syncTasks) speedCheck(began time.Time) speedCheck {
 	probedAt, probed := began, map[p2p.PeerID]bool{}
-	return func(ctx context.Context, rivals hint) bool {
+	return func(ctx context.Context, isRival func(*peers.Peer) bool) bool {
 		running, held := time.Since(began), d.accountsFetched()
 		if d.mode.isDripped(running, held) {
 			return true
@@ -286,14 +300,16 @@ func (d *syncTasks) speedCheck(began time.Time) speedCheck {
 		if d.awaitsTrusted.Load() || time.Since(probedAt) < probeEvery || !d.mode.isSlow(running, held) {
 			return false
 		}
-		perSecond := d.probe(ctx, rivals, probed)
+		perSecond := d.probe(ctx, isRival, probed)
 		probedAt = time.Now()
 		return d.mode.isOutrun(running, held, perSecond)
 	}
 }
 
-func (d *syncTasks) accountsFetched() (done uint64) {
-	if begun := d.chain.State().Importing(); begun != nil {
+func (d *syncTasks) accountsFetched() uint64 { return accountsIn(d.begunSnapshot()) }
+
+func accountsIn(begun *state.Import) (done uint64) {
+	if begun != nil {
 		done, _ = begun.Progress()
 	}
 	return done

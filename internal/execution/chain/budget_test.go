@@ -9,7 +9,6 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
-	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 // windowAfter runs a steady load through a node whose budget is what some days of that load take: 60 GB
@@ -20,7 +19,7 @@ func windowAfter(t *testing.T, budgetDays, days int) time.Duration {
 	budget := func(bytes uint64) func(*chain.Config) {
 		return func(c *chain.Config) {
 			c.Retention, c.RetentionBytes = time.Duration(budgetDays+5)*day, bytes
-			c.Verified = func(wire.Hash, *ledger.Signature) bool { return true }
+			c.Verified = chain.Unchecked
 		}
 	}
 	node := net.Node(chaintest.ThresholdAt(1), budget(0))

@@ -2,13 +2,18 @@ package chain_test
 
 import (
 	"encoding/binary"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
 
+	"pgregory.net/rapid"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/builder"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 func TestALateBuilderStopsButNotWithAnEmptyBlock(t *testing.T) {
@@ -67,5 +72,113 @@ func TestNoFloodLeavesARefundOutOfABlock(t *testing.T) {
 		if err != nil || block.Header.TransferCount != 512 || !slices.Equal(block.Body.Withdrawals, refund) {
 			t.Errorf("a block that is %s: %v", name, err)
 		}
+	}
+}
+
+func TestABlockDeclinesNoPaymentThatAnotherOfItsTransfersFunds(t *testing.T) {
+	network := chaintest.NewNetwork(t)
+	node := network.Node(nil)
+	const all = chaintest.Funds
+	first, second := network.Pay(0, network.Address(1), all/2), network.Pay(1, network.Address(2), all+all/4)
+	third, small, hopeless := network.Pay(2, network.Address(3), 2*all), network.Pay(2, network.Address(3), 1), network.Pay(3, network.Address(0), 9*all)
+	for name, c := range map[string]struct {
+		room              int
+		waiting, wantHeld []ledger.Transfer
+		wantDeclined      int
+	}{
+		"backwards":             {0, []ledger.Transfer{hopeless, third, small, second, first}, []ledger.Transfer{first, second, third, small, hopeless}, 1},
+		"in a block that fills": {2, []ledger.Transfer{hopeless, first, second}, []ledger.Transfer{first, hopeless}, 1},
+	} {
+		block, err := node.Build(builder.Request{
+			Kind: ledger.KindWork, Parent: node.HashAt(0), TimeMs: chaintest.GenesisMs + 1, FeeAccount: ledger.BurnAccount, TransfersMax: c.room,
+			Waiting: func(yield func(wire.Hash, *ledger.Transfer) bool) {
+				for i := 0; i < len(c.waiting) && yield(c.waiting[i].ID(network.ChainID), &c.waiting[i]); i++ {
+				}
+			},
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		declined := slices.DeleteFunc(slices.Clone(block.Body.Outcomes), func(o ledger.Outcome) bool { return o == ledger.Applied })
+		if !reflect.DeepEqual(block.Body.Transfers, c.wantHeld) || len(declined) != c.wantDeclined || block.Header.IsFull() != (c.room > 0) {
+			t.Errorf("%s: the outcomes are %v, or the order is wrong", name, block.Body.Outcomes)
+		}
+	}
+}
+
+func TestAPaymentWaitsForFundingThatAFullBlockLeavesBehind(t *testing.T) {
+	network := chaintest.NewNetwork(t)
+	const all = chaintest.Funds
+	shop := network.Address(1)
+	node := network.Node(nil, func(c *chain.Config) { c.MayFund = func(a ledger.Address) bool { return a == shop } })
+	payout, hopeless := network.Pay(1, network.Address(2), all+all/2), network.Pay(3, network.Address(2), 9*all)
+	a, b, c := network.Pay(0, shop, all/5), network.Pay(0, shop, all/5+1), network.Pay(0, shop, all/5+2)
+	for name, story := range map[string]struct {
+		room          int
+		waiting, want []ledger.Transfer
+		wantLast      ledger.Outcome
+	}{
+		"the block fills":         {2, []ledger.Transfer{payout, a, b, c}, []ledger.Transfer{a, b}, ledger.Applied},
+		"the takings just fit":    {3, []ledger.Transfer{payout, a, b, c}, []ledger.Transfer{a, b, c}, ledger.Applied},
+		"all fit":                 {4, []ledger.Transfer{payout, a, b, c}, []ledger.Transfer{a, b, c, payout}, ledger.Applied},
+		"the takings are too few": {4, []ledger.Transfer{payout, a}, []ledger.Transfer{a, payout}, ledger.Declined},
+		"nothing funds it":        {2, []ledger.Transfer{hopeless, a, b}, []ledger.Transfer{a, hopeless}, ledger.Declined},
+	} {
+		block, err := node.Build(builder.Request{
+			Kind: ledger.KindWork, Parent: node.HashAt(0), TimeMs: chaintest.GenesisMs + 1, FeeAccount: ledger.BurnAccount,
+			TransfersMax: story.room, Candidates: story.waiting,
+		})
+		check(t, err)
+		if body := &block.Body; !reflect.DeepEqual(body.Transfers, story.want) || body.Outcomes[len(story.want)-1] != story.wantLast {
+			t.Errorf("%s: the outcomes are %v, or the order is wrong", name, body.Outcomes)
+		}
+	}
+}
+
+// Payers who are short can name each other as payees, so that each always seems to have funding on the way.
+func TestPaymentsThatWaitForEachOtherSpoilNoBlockAndWaitOnlyWhileItIsFull(t *testing.T) {
+	network := chaintest.NewNetwork(t)
+	node := network.Node(nil, func(c *chain.Config) { c.MayFund = func(ledger.Address) bool { return true } })
+	var all []ledger.Transfer
+	for i := range 24 {
+		// With whole thousands, every payer always has a fee left.
+		amount := 1000 * ([]ledger.Amount{1, chaintest.Funds / 3000, 4 * chaintest.Funds / 3000}[i%3] + ledger.Amount(i))
+		all = append(all, network.Pay(i%chaintest.Payers, network.Address((i+1)%chaintest.Payers), amount))
+	}
+	other := network.Node(nil)
+	rapid.Check(t, func(t *rapid.T) {
+		room, waiting := rapid.IntRange(1, 12).Draw(t, "room"), rapid.SliceOfN(rapid.SampledFrom(all), 1, 30).Draw(t, "waiting")
+		block, err := node.Build(builder.Request{
+			Kind: ledger.KindWork, Parent: node.HashAt(0), TimeMs: chaintest.GenesisMs + 1, FeeAccount: ledger.BurnAccount,
+			TransfersMax: room, Candidates: waiting,
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		distinct := map[ledger.Amount]bool{}
+		for _, transfer := range waiting {
+			distinct[transfer.Amount] = true
+		}
+		if got := len(block.Body.Transfers); got != min(room, len(distinct)) {
+			t.Fatalf("the block has %d of %d, with room for %d", got, len(distinct), room)
+		}
+		other.Take(chaintest.Seal(block))
+	})
+}
+
+func TestPaymentsThatCannotPayTheirFeesHoldNoRoomWhileTheyWait(t *testing.T) {
+	network := chaintest.NewNetwork(t)
+	node := network.Node(nil, func(c *chain.Config) { c.MayFund = func(ledger.Address) bool { return true } })
+	fee := network.Pay(0, network.Address(1), 1).Fee
+	waiting := []ledger.Transfer{network.Pay(0, network.Address(1), chaintest.Funds-fee)}
+	for i := range ledger.Amount(10) {
+		waiting = append(waiting, network.Pay(0, network.Address(1), 1+i))
+	}
+	block, err := node.Build(builder.Request{
+		Kind: ledger.KindWork, Parent: node.HashAt(0), TimeMs: chaintest.GenesisMs + 1, FeeAccount: ledger.BurnAccount,
+		TransfersMax: 8, Candidates: append(waiting, network.Pay(2, network.Address(1), 2*chaintest.Funds)),
+	})
+	if check(t, err); len(block.Body.Transfers) != 2 || block.Header.IsFull() {
+		t.Errorf("the block has %d of the two that can pay a fee, and says that it is full: %t", len(block.Body.Transfers), block.Header.IsFull())
 	}
 }

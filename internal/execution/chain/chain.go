@@ -1,7 +1,6 @@
 package chain
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/archive"
@@ -25,7 +23,6 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
-	"github.com/larchmont-pay/larchmont/protocol/merkle"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -49,6 +46,8 @@ type Config struct {
 	Network *network.File
 	Clock   clock.Clock
 	Logger  *slog.Logger
+	// GenesisFile holds the state that the genesis names. It stays the caller's to close.
+	GenesisFile *state.File
 
 	// Retention is how much finalized history to keep, in chain time. Zero keeps it all, and
 	// anything else is raised to [RetentionMin].
@@ -63,24 +62,24 @@ type Config struct {
 	GiveUpHistoryBelow uint64
 	// SnapshotEveryBlocks spaces the snapshots that peers can fetch. Zero means the default.
 	SnapshotEveryBlocks uint64
-	// StateLogBytes is how much may change before the accounts are flushed. Zero means 12 MiB.
+	// StateLogBytes is how much may change before the accounts are flushed. Zero means 12 MiB, times Scale.
 	StateLogBytes int
+	// Scale is how many times the smallest machine this one is. The state's caches follow it.
+	Scale int
 	// PeeringRenewed promises a call of [Chain.SetPeering] every second or so. A longer silence then
 	// shows that the process was paused.
 	PeeringRenewed bool
 	// Watermark stays the caller's to close, after the Chain.
 	Watermark *query.Watermark
 
-	// Verified reports whether the pool has checked this id with this very signature. It is called
+	// Verified reports, for each transfer, whether the pool has checked its id with that very signature. It is called
 	// from many goroutines.
-	Verified func(id wire.Hash, signature *ledger.Signature) bool
+	Verified func(ids []wire.Hash, transfers []ledger.Transfer) []bool
+	// MayFund is that of every [builder.Request].
+	MayFund func(ledger.Address) bool
 	// OnHeadChange hears of each commit, in order, and holds up the next. It may read the Chain but not
 	// change it. Open calls neither function, so they may refer to a pool that is made afterwards.
 	OnHeadChange func(HeadChange)
-	// BeforeDrop hears of blocks before the commit that drops them, so that their transfers can be saved first.
-	// An error stops the node. Otherwise OnHeadChange is later given the same blocks, or after a snapshot the newest of them.
-	// Open does not call this either.
-	BeforeDrop func([]blocktree.Contents) error
 	// OrphansMax is the size of the pool, and so about how many transfers [Chain.Install] gives OnHeadChange. Zero means all.
 	OrphansMax int
 }
@@ -119,6 +118,10 @@ type Chain struct {
 	// missed has when each of those was first named, if it had yet to arrive. A detour's wait uses that up.
 	missed *lru.Cache[wire.Hash, time.Time]
 
+	// nodes is a copy of those in forks, and replacing is held, for reading, by whoever uses it; see [Chain.beside].
+	nodes     atomic.Pointer[branch.Nodes]
+	replacing sync.RWMutex
+
 	// turn is held through each change, and guards the rest. Readers see these fields through [Chain.publish].
 	turn        sync.Mutex
 	tree        blocktree.Tree
@@ -133,6 +136,8 @@ type Chain struct {
 	syncedHead  wire.Hash
 	// These decide whether a certified payload overrules the installed network file.
 	keptPlans []network.Plan
+	// eras is held while the count of eras changes, which takes no turn.
+	eras      sync.Mutex
 	certified handoff.Certified
 	// jumps is read at each fork choice, and jumpedAt is when the first came after the last jump. Monotonic.
 	jumps    clock.Watch
@@ -142,22 +147,13 @@ type Chain struct {
 // StoreConfig is how an engine opens its store. The benchmarks use it too, so that they
 // measure what a node runs. The caller adds the file system and the logger.
 func StoreConfig(dir string) disk.Config {
-	return disk.Config{
-		Dir: dir, Format: Format, MemtableBytes: 16 << 20, Replaceable: archive.BodiesTable,
-		Migrations: []disk.Migration{
-			{From: "engine/7", To: "engine/8", Step: archive.PackPrunedLeaves},
-			{From: "engine/8", To: "engine/9", Step: leftToTheStart},  // It sets an archive's guard.
-			{From: "engine/9", To: "engine/10", Step: leftToTheStart}, // It sizes the catalogue's volumes.
-		},
-	}
+	return disk.Config{Dir: dir, Format: Format, MemtableBytes: 16 << 20, Replaceable: archive.BodiesTable}
 }
-
-func leftToTheStart(pebble.Reader, *pebble.Batch, []byte) ([]byte, error) { return nil, nil }
 
 // Open loads the chain, or builds genesis in a new store. Call [Chain.Run] next.
 // Once ctx has ended, every check of a beacon genesis gives up, then or later.
 func Open(ctx context.Context, config Config) (*Chain, error) {
-	store, err := state.OpenWithLog(config.DB, cmp.Or(config.StateLogBytes, state.DefaultLogBytes))
+	store, err := state.OpenWithin(config.DB, state.Budget{Scale: config.Scale, LogBytes: config.StateLogBytes})
 	if err != nil {
 		return nil, err
 	}
@@ -188,8 +184,11 @@ func Open(ctx context.Context, config Config) (*Chain, error) {
 	if err := c.openGuard(); err != nil {
 		return nil, err
 	}
+	if config.GenesisFile != nil {
+		c.Snapshots.OfferGenesisFile(c.genesisBlock(c.Genesis().State.Root).Header, config.GenesisFile)
+	}
+	c.offerGenesis()
 	c.archive.SizeVolumes(config.Retention != 0)
-	c.CheckHistory(c.tree.Tip.Header.TimeMs)
 	// After a crash of the process, what was read above may still be only in the kernel's cache.
 	c.archive.Sync()
 	return c, nil
@@ -203,12 +202,12 @@ func assemble(config Config, store *state.Store) *Chain {
 	}
 	genesis := &config.Network.Genesis
 	c.publisher = query.NewPublisher(query.Config{
-		DB: config.DB, Archive: c.archive, Genesis: genesis, Clock: config.Clock, Logger: c.log, Watermark: config.Watermark,
+		DB: config.DB, Archive: c.archive, State: store, Genesis: genesis, Clock: config.Clock, Logger: c.log, Watermark: config.Watermark,
 	})
 	c.Reader = c.publisher.Reader
 	c.tree = blocktree.Tree{Store: c.archive, Plan: blocktree.PlanOf(config.Network.Handoff)}
 	c.forks = branch.NewForks(&c.tree, c.archive, config.DB, genesis)
-	c.builder = builder.New(&c.tree, config.DB, config.Network)
+	c.builder = builder.New(config.DB, config.Network)
 	// Only a size below one is refused.
 	c.refused, _ = lru.New[wire.Hash, *blocktree.Refusal](refusedMax)
 	c.wanted, _ = lru.New[wire.Hash, time.Time](wantedMax)
@@ -226,39 +225,12 @@ func (c Config) withDefaults() Config {
 		c.Retention = max(c.Retention, RetentionMin)
 	}
 	if c.Verified == nil {
-		c.Verified = func(wire.Hash, *ledger.Signature) bool { return false }
-	}
-	if c.BeforeDrop == nil {
-		c.BeforeDrop = func([]blocktree.Contents) error { return nil }
+		c.Verified = func(ids []wire.Hash, _ []ledger.Transfer) []bool { return make([]bool, len(ids)) }
 	}
 	if c.OnHeadChange == nil {
 		c.OnHeadChange = func(HeadChange) {}
 	}
 	return c
-}
-
-func (c *Chain) writeGenesis(ctx context.Context) (archive.Meta, error) {
-	genesis := c.Genesis()
-	c.log.Info("the store is new; building the genesis state", "accounts", uint64(len(genesis.Accounts))+genesis.Filler.Count)
-	accounts, err := c.state.BuildGenesis(ctx, genesis)
-	if err != nil {
-		return archive.Meta{}, err
-	}
-	// The chain id is its signal, so that no two networks share a block.
-	block := &ledger.Block{Header: ledger.Header{
-		Signal: c.chainID, TimeMs: genesis.TimeMs, StateRoot: accounts.Root(),
-		Difficulty: genesis.Difficulty, TotalWork: genesis.Difficulty,
-	}}
-	block.CommitBody(nil)
-	record := &archive.Record{Hash: block.Header.Hash(), Header: block.Header, Validated: true}
-	meta := archive.Meta{ChainID: c.chainID, Tip: record.Hash, Head: record.Hash, FromMs: block.Header.TimeMs}
-	batch := c.archive.NewBatch()
-	batch.PutBlock(record, block)
-	batch.AddCanonical(merkle.Accumulator{}, record.Hash)
-	batch.SetMeta(&meta)
-	finish(batch, accounts)
-	// A clone of the store then starts without a log to replay.
-	return meta, c.config.DB.Explain(c.config.DB.Flush())
 }
 
 // load sets the fields that follow from the disk, and publishes them.
@@ -269,19 +241,21 @@ func (c *Chain) load(meta archive.Meta) error {
 		return errors.New("the tip, head or finalized block is missing")
 	}
 	view := c.state.Committed()
-	if view.Root() != tip.Header.StateRoot {
+	c.tree.LacksAccounts = c.Genesis().NamesState() && tip.Header.Height == 0 && view.Root().IsZero()
+	if view.Root() != tip.Header.StateRoot && !c.tree.LacksAccounts {
 		return fmt.Errorf("the accounts have root %s, and block %s needs %s", view.Root(), tip.Ref(), tip.Header.StateRoot)
 	}
 	c.tree.Meta, c.tree.Tip, c.tree.Head, c.tree.Final = meta, tip, head, final
 	c.forks.Nodes, c.terminals, c.recent = branch.Nodes{c.forks.Canonical(tip, view)}, nil, nil
-	c.builder.Trim(nil)
+	c.builder.Trim(nil, 0)
+	c.shareNodes()
 	for height := tip.Header.Height - min(tip.Header.Height, recentMax/2); height <= tip.Header.Height; height++ {
 		if record := c.archive.RecordAt(height); record != nil {
 			c.recent = append(c.recent, record)
 		}
 	}
 	c.publish()
-	c.countEras()
+	c.countEras(c.tree.Launch())
 	return nil
 }
 
@@ -327,6 +301,8 @@ func (c *Chain) syncMinedHead() {
 // Close interrupts a long reorg and waits for the current change. Queries work until the store is closed.
 func (c *Chain) Close() {
 	c.closed.Store(true)
+	c.replacing.Lock()
+	defer c.replacing.Unlock()
 	c.turn.Lock()
 	defer c.turn.Unlock()
 	c.Snapshots.Clear()
@@ -346,6 +322,7 @@ func (c *Chain) inTurn(change func() error) error {
 	}
 	err := change()
 	c.noteReturn()
+	c.shareNodes()
 	return err
 }
 
@@ -375,7 +352,7 @@ func (c *Chain) commitMeta(batch *archive.Batch) {
 // trim enforces the bounds on what is kept in memory.
 func (c *Chain) trim() {
 	c.forks.Trim()
-	c.builder.Trim(c.forks.Nodes)
+	c.builder.Trim(c.forks.Nodes, c.tree.Tip.Header.Height)
 }
 
 // Audit recomputes the newest state here from all of its accounts. The chain moves on meanwhile.

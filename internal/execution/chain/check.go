@@ -4,12 +4,15 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
+	"sync"
 
+	"github.com/larchmont-pay/larchmont/internal/execution/archive"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
-	"github.com/larchmont-pay/larchmont/internal/execution/chain/branch"
 	"github.com/larchmont-pay/larchmont/internal/execution/headers"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/merkle"
+	"github.com/larchmont-pay/larchmont/protocol/parallel"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
@@ -35,6 +38,16 @@ func (c *Chain) Check(block *ledger.Block) (*Checked, error) {
 // processor, and so keeps that one busy while an earlier block commits, which only one can do.
 func (c *Chain) CheckAhead(block *ledger.Block) (*Checked, error) { return c.check(block, 1) }
 
+// CheckFinal is [Chain.Check] for a block that the caller knows to lie under a finalized one. A quorum has checked
+// its signatures, so they are left out.
+func (c *Chain) CheckFinal(block *ledger.Block) (*Checked, error) {
+	checked, err := c.checkBody(block)
+	if err == nil {
+		checked.fault = checkShape(checked)
+	}
+	return checked, err
+}
+
 func (c *Chain) check(block *ledger.Block, processors int) (*Checked, error) {
 	checked, err := c.checkBody(block)
 	if err != nil {
@@ -50,10 +63,18 @@ func (c *Chain) check(block *ledger.Block, processors int) (*Checked, error) {
 }
 
 func (c *Chain) checkBody(block *ledger.Block) (*Checked, error) {
-	if err := block.CheckBody(); err != nil {
+	var ids []wire.Hash
+	var hashing sync.WaitGroup
+	if hash := func() { ids = block.Body.IDs(c.chainID) }; len(block.Body.Transfers) > smallTransfersMax {
+		hashing.Go(hash)
+	} else {
+		hash()
+	}
+	err := block.CheckBody()
+	if hashing.Wait(); err != nil {
 		return nil, err
 	}
-	return &Checked{Contents: blocktree.Contents{Block: block, IDs: block.Body.IDs(c.chainID)}, Hash: block.Header.Hash()}, nil
+	return &Checked{Contents: blocktree.Contents{Block: block, IDs: ids}, Hash: block.Header.Hash()}, nil
 }
 
 func checkShape(checked *Checked) error {
@@ -67,29 +88,43 @@ func checkShape(checked *Checked) error {
 	if len(body.Outcomes) != len(body.Transfers) || int(header.TransferCount) != len(body.Transfers) {
 		return fmt.Errorf("it has %d transfers and %d outcomes, and its header counts %d", len(body.Transfers), len(body.Outcomes), header.TransferCount)
 	}
+	if weight, limit := body.Weight(), header.Version.TransfersMax(); weight > limit {
+		return fmt.Errorf("its transfers weigh %d, and its version allows %d", weight, limit)
+	} else if weight != int(header.Weight()) {
+		return fmt.Errorf("its transfers weigh %d, and its header says %d", weight, header.Weight())
+	}
 	if merkle.Root(ledger.OutcomeLeaves(checked.IDs, body.Outcomes)) != header.OutcomesRoot {
 		return errors.New("its outcomes root is not that of its transfers")
 	}
-	seen := make(map[wire.Hash]struct{}, len(checked.IDs))
-	for _, id := range checked.IDs {
-		if _, twice := seen[id]; twice {
+	seen := archive.NewIDSet(checked.IDs)
+	for i, id := range checked.IDs {
+		if seen.Index(id) != i {
 			return fmt.Errorf("it includes transfer %s twice", id)
 		}
-		seen[id] = struct{}{}
 	}
 	return nil
 }
 
+// Unchecked is a [Config].Verified that vouches for every signature. It is for whoever has just made them.
+func Unchecked(ids []wire.Hash, _ []ledger.Transfer) []bool {
+	return slices.Repeat([]bool{true}, len(ids))
+}
+
 func (c *Chain) checkSignatures(contents blocktree.Contents, processors int) error {
-	return branch.InShares(processors, len(contents.IDs), func(from, to int) error {
+	transfers := contents.Block.Body.Transfers
+	var unknown []int
+	for i, known := range c.config.Verified(contents.IDs, transfers) {
+		if !known {
+			unknown = append(unknown, i)
+		}
+	}
+	return parallel.InShares(processors, len(unknown), func(from, to int) error {
 		var batch ledger.SignatureBatch
-		for i := from; i < to; i++ {
-			if t := &contents.Block.Body.Transfers[i]; !c.config.Verified(contents.IDs[i], &t.Signature) {
-				batch.Add(t, contents.IDs[i])
-			}
+		for _, i := range unknown[from:to] {
+			batch.Add(&transfers[i], contents.IDs[i])
 		}
 		if all, _ := batch.Verify(); !all {
-			return fmt.Errorf("one of transfers %d to %d has a %w", from, to-1, ledger.ErrBadSignature)
+			return fmt.Errorf("one of transfers %d to %d has a %w", unknown[from], unknown[to-1], ledger.ErrBadSignature)
 		}
 		return nil
 	})

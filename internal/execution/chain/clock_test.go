@@ -25,7 +25,7 @@ func TestNoStepOfTheClockProlongsALease(t *testing.T) {
 	}
 	for _, step := range []time.Duration{-1900 * time.Millisecond, -time.Hour, 24 * time.Hour} {
 		untilMs := fake.Read().WallMs() + 4000
-		if lease(untilMs); !node.Status().Syncing.IsZero() {
+		if lease(untilMs); !node.Vouched() {
 			t.Fatalf("with a new lease it says %q", node.Status().Syncing)
 		}
 		if fake.Step(step); step.Abs() <= clock.Tolerance {
@@ -33,7 +33,7 @@ func TestNoStepOfTheClockProlongsALease(t *testing.T) {
 		} else {
 			lease(untilMs) // This call was on its way at the jump.
 		}
-		if node.Status().Syncing.IsZero() {
+		if node.Vouched() {
 			t.Errorf("after a step of %v it serves the head on an old lease", step)
 		}
 		fake.Advance(clock.Tolerance) // The consensus layer takes longer to trust its clock again.
@@ -51,7 +51,7 @@ func TestALeaseFromBeforeAPauseDoesNotCountAgainWhenTheClockIsPutBack(t *testing
 	node.Take(terminal, payload)
 	serves := func() bool {
 		check(t, node.Choose(t.Context(), engineapi.ForkChoice{Head: payload.Header.Hash(), LeaseUntilMs: fake.Read().WallMs() + 4000}))
-		return node.Status().Syncing.IsZero()
+		return node.Vouched()
 	}
 	if !serves() {
 		t.Fatal("it does not serve before the pause")

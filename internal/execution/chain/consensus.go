@@ -34,6 +34,7 @@ func (c *Chain) Choose(ctx context.Context, choice engineapi.ForkChoice) error {
 			return err // The caller gave up while this waited, and may have sent a newer choice.
 		}
 		c.tree.Wanted = choice.Wanted
+		c.detours.noteStall(choice.Stalled, c.config.Clock.Mono())
 		adopted, err := c.choose(choice)
 		if !adopted {
 			choice.LeaseUntilMs = 0
@@ -91,7 +92,7 @@ func (c *Chain) choose(choice engineapi.ForkChoice) (adopted bool, err error) {
 	if head == nil {
 		return false, err
 	}
-	if head.Validated && c.tree.LeavesWanted(head) {
+	if head.Validated && (c.tree.LeavesWanted(head) || head.Hash == c.tree.Head.Hash && c.awaitsWanted()) {
 		if head.Hash != c.tree.Head.Hash {
 			if _, _, err := c.reorgPath(head); err != nil {
 				return false, err
@@ -261,15 +262,23 @@ func (c *Chain) rememberHalt() {
 	}
 }
 
-// AddEra keeps the proof that closes an era, for light clients.
-func (c *Chain) AddEra(era uint64, proof []byte) {
-	c.archive.PutEra(era, proof)
-	c.countEras()
+// AddEra keeps the proof that closes an era, for light clients. under is the digest of its sender's settings:
+// just after a beacon genesis is replaced, the consensus process is still on the old one.
+func (c *Chain) AddEra(era uint64, proof []byte, under wire.Hash) error {
+	c.eras.Lock()
+	defer c.eras.Unlock()
+	launch := c.Launch()
+	if launch != nil && under != c.Digest() {
+		return fmt.Errorf("the proof of era %d may be of a beacon chain that has been replaced", era)
+	}
+	c.archive.PutEra(launch, era, proof)
+	c.countEras(launch)
+	return nil
 }
 
-func (c *Chain) countEras() {
+func (c *Chain) countEras(launch []byte) {
 	c.publisher.Signal(func(s *query.Signals) {
-		for c.archive.Era(s.Eras) != nil {
+		for c.archive.Era(launch, s.Eras) != nil {
 			s.Eras++
 		}
 	})

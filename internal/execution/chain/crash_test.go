@@ -198,7 +198,7 @@ func TestAnErasProofOutlivesAPowerCut(t *testing.T) {
 	node, err := net.Open(disk, nil)
 	check(t, err)
 	defer node.Close()
-	node.AddEra(0, []byte{1})
+	check(t, node.AddEra(0, []byte{1}, node.Digest()))
 	after, err := net.Open(disk.CrashClone(vfs.CrashCloneCfg{}), nil)
 	check(t, err)
 	defer after.Close()

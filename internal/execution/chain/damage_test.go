@@ -113,7 +113,7 @@ func (p *past) start(fs vfs.FS, fatal func(error), use func(*survivor) error) er
 	c, err := chain.Open(context.Background(), chain.Config{
 		DB: db, Network: &network.File{Genesis: p.Network.Genesis, Handoff: p.settings}, StateLogBytes: pastLogBytes,
 		Clock:    clock.Steady(func() time.Time { return time.UnixMilli(int64(net.NowMs.Load())) }),
-		Verified: func(wire.Hash, *ledger.Signature) bool { return true },
+		Verified: chain.Unchecked,
 	})
 	if err == nil {
 		err = use(&survivor{Node: &chaintest.Node{Chain: c, Network: net, DB: db}, past: p})

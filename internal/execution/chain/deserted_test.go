@@ -1,11 +1,10 @@
 package chain_test
 
 import (
-	"errors"
+	"strings"
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
@@ -82,27 +81,69 @@ func TestADesertedFileUndoesNoHandoff(t *testing.T) {
 	}
 }
 
-func TestKnownIssueAMinedChainWhoseValidatorsHaveLeftTakesNoTransfersUntilAFileSaysSo(t *testing.T) {
+func TestAMinedChainWhoseValidatorsHaveLeftTakesNoTransfersUntilAFileSaysSo(t *testing.T) {
 	node, _, _ := newDeserted(t)
-	knownissue.Shows(t, refusal(node))
+	if refusal(node) == nil {
+		t.Error("it takes transfers, though the others may have handed off behind a cut")
+	}
 }
 
 // The stake came back, and handed off under files that this node missed. It hears no validator, and its peers mine on.
-func TestKnownIssueANodeThatKeepsADesertedFileServesAShadowChain(t *testing.T) {
+func TestANodeThatHearsOfNoFileAfterADesertedOneServesAShadowChain(t *testing.T) {
 	node, deserted, terminal := newDeserted(t)
 	check(t, node.SetSettings(deserted))
 	node.WantHead(chaintest.Last(node.Extend(ledger.KindWork, terminal, 3)))
-	var symptom error
-	if node.Status().Syncing.IsZero() {
-		symptom = errors.New("it serves blocks that were mined on the terminal block")
+	if !node.Status().Syncing.IsZero() {
+		t.Error("it does not serve the mined chain that its file allows")
 	}
-	knownissue.Shows(t, symptom)
 }
 
-// Only a handoff pays deposits back, and only the validators of the beacon genesis can make one.
-func TestKnownIssueValidatorsWhoHaveLeftForGoodCannotBeReplaced(t *testing.T) {
+func replacing(old *network.Handoff, deposit *ledger.Block) *network.Handoff {
+	genesis := &network.Beacon{Rules: network.DefaultRules(), DepositBlock: deposit.Header.Ref()}
+	return &network.Handoff{Beacon: genesis, Replaces: new(old.Beacon.AsReplaced())}
+}
+
+func TestValidatorsWhoHaveLeftForGoodCanBeReplaced(t *testing.T) {
 	node, deserted, head := newDeserted(t)
+	next := replacing(deserted, head)
+	if node.SetSettings(next) == nil {
+		t.Fatal("a genesis that is not deserted was replaced")
+	}
 	check(t, node.SetSettings(deserted))
-	another := &network.Beacon{Rules: network.DefaultRules(), DepositBlock: head.Header.Ref()}
-	knownissue.Shows(t, node.SetSettings(&network.Handoff{Beacon: another}))
+	check(t, node.AddEra(0, []byte{1}, deserted.Digest()))
+	overpaid := &network.Replaced{Beacon: next.Replaces.Beacon, Deposited: 1}
+	for _, wrong := range []*network.Handoff{{Beacon: next.Beacon}, {Beacon: next.Beacon, Replaces: overpaid}} {
+		if node.SetSettings(wrong) == nil {
+			t.Fatalf("it took a genesis that replaces %+v", wrong.Replaces)
+		}
+	}
+	check(t, node.SetSettings(next))
+	late := node.AddEra(0, []byte{1}, deserted.Digest())
+	if _, err := node.Era(0); err == nil || late == nil || node.Status().Eras != 0 {
+		t.Error("it has an era of the old beacon chain")
+	}
+	if node.SetSettings(deserted) == nil {
+		t.Error("it went back to the old genesis")
+	}
+	check(t, node.AddEra(0, []byte{2}, next.Digest()))
+	if proof, err := node.Era(0); err != nil || proof[0] != 2 || node.Status().Eras != 1 {
+		t.Errorf("the new chain's first era is %x: %v", proof, err)
+	}
+}
+
+func TestANodeThatKnowsOfAHandoffRefusesAnotherGenesis(t *testing.T) {
+	for name, learn := range map[string]func(*chaintest.Node, *ledger.Block){
+		"settled":   func(n *chaintest.Node, transition *ledger.Block) { n.MustFollow(transition, transition) },
+		"notarized": func(n *chaintest.Node, transition *ledger.Block) { notarized(t, n, transition) },
+	} {
+		node, deserted, terminal := newDeserted(t)
+		day := &network.Handoff{Beacon: deserted.Beacon, Threshold: terminal.Header.TotalWork}
+		check(t, node.SetSettings(day))
+		check(t, node.SetKeptPlans([]network.Plan{day.Plan()}))
+		learn(node, node.Propose(terminal))
+		check(t, node.SetSettings(deserted))
+		if err := node.SetSettings(replacing(deserted, terminal)); err == nil || !strings.Contains(err.Error(), "have handed off") {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
 }

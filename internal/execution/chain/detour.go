@@ -23,6 +23,7 @@ import (
 //
 // The wait runs while the fork is fetched, or a long cut would pay for both. That gives a proposer nothing: one that has
 // its fork delivered first starts the wait with the same question.
+// It also runs while nothing is being notarized, since no other payload was to be had then. So a cut has paid for it already.
 //
 // The pauses between detours must not add up for the last in line. So once they have held a rival for one whole wait it is
 // overdue, and the engine rests before it only in proportion to the time that detours really took.
@@ -53,6 +54,14 @@ type detours struct {
 	rested   time.Time // The rest ends.
 	busyFrom time.Time // The time taken before this has been counted in the rest.
 	away     bool      // The last has left the tip on its fork.
+	// stalledSince is zero unless the consensus layer says that nothing is being notarized.
+	stalledSince time.Time
+}
+
+func (ds *detours) noteStall(stalled bool, now time.Time) {
+	if ds.stalledSince = cmp.Or(ds.stalledSince, now); !stalled {
+		ds.stalledSince = time.Time{}
+	}
 }
 
 type detour struct {
@@ -94,20 +103,37 @@ func (ds *detours) holdBack(payload *Checked, terminal wire.Hash, now time.Time)
 }
 
 // judgeHeldBack follows each import. If that took the tip to a rival, it judges the payloads that wait for the same.
-// Their verdicts are remembered like any others, and given when they are next asked for.
-func (c *Chain) judgeHeldBack() {
+// Their verdicts are remembered like any others, and given when they are next asked for. It reports whether any was valid.
+func (c *Chain) judgeHeldBack() (valid bool) {
 	ds := &c.detours
 	if _, reached := c.forks.Live(ds.underway); ds.underway.IsZero() || !reached {
-		return
+		return false
 	}
 	isDue := func(h heldPayload) bool { return h.terminal == ds.underway && h.whole != nil }
 	held := slices.Clone(ds.heldBack)
 	ds.heldBack = slices.DeleteFunc(ds.heldBack, isDue)
 	for _, h := range held {
 		if isDue(h) {
-			_, _ = c.admit(h.whole)
+			_, err := c.admit(h.whole)
+			valid = valid || err == nil
 		}
 	}
+	return valid
+}
+
+// bearsWanted reports whether the payload that the consensus layer wants has been found valid on a work block,
+// or is about to be sent for one that a quorum has built on.
+func (c *Chain) bearsWanted(record *archive.Record) bool {
+	if wanted := c.archive.Record(c.tree.Wanted); wanted != nil {
+		return wanted.Validated && wanted.Header.Parent == record.Hash
+	}
+	return record.Hash == c.certified.Parent && !c.tree.Wanted.IsZero() && !c.refused.Contains(c.tree.Wanted)
+}
+
+// awaitsWanted reports whether the tip has gone to another terminal block than the head's, for the wanted payload.
+func (c *Chain) awaitsWanted() bool {
+	t := &c.tree
+	return t.Tip.Header.Kind == ledger.KindWork && t.Tip.Hash != t.Head.Hash && t.Tip.Hash != t.Head.Terminal && c.bearsWanted(t.Tip)
 }
 
 // allow reports whether a rival's turn has come. One that is no longer asked for holds up no other. But it keeps its
@@ -121,8 +147,10 @@ func (ds *detours) allow(terminal wire.Hash, long bool, firstAsked, now time.Tim
 		}
 		i, ds.queue = len(ds.queue), append(ds.queue, detour{terminal: terminal, due: ds.next, overdue: now.Add(detourWait)})
 		if long {
-			waited := later(now, firstAsked.Add(detourWait))
+			waited := later(now, earlier(firstAsked, cmp.Or(ds.stalledSince, now)).Add(detourWait))
 			ds.queue[i].due, ds.queue[i].overdue = later(waited, ds.next), waited.Add(detourWait)
+		}
+		if justFetched := firstAsked.Before(now); long || justFetched {
 			ds.queue[i].askedAt = now
 			return false // Even if it is due. Its payload comes next, and one journey must do for both.
 		}
@@ -213,7 +241,7 @@ func (c *Chain) wayTo(record *archive.Record) (w way) {
 		return way{}
 	}
 	for !w.isLong() && !c.archive.IsCanonical(record) {
-		w.blocks, w.transfers = w.blocks+1, w.transfers+record.Header.TransferCount
+		w.blocks, w.transfers = w.blocks+1, w.transfers+record.Header.Weight()
 		if record = c.archive.Record(record.Header.Parent); record == nil {
 			return way{} // It will be refused, with a reason.
 		}
@@ -223,7 +251,7 @@ func (c *Chain) wayTo(record *archive.Record) (w way) {
 		if undone == nil || undone.Header.Kind != ledger.KindWork {
 			break
 		}
-		w.blocks, w.transfers = max(w.blocks, depth), w.transfers+undone.Header.TransferCount
+		w.blocks, w.transfers = max(w.blocks, depth), w.transfers+undone.Header.Weight()
 	}
 	return w
 }

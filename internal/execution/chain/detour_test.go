@@ -106,6 +106,68 @@ func TestDeepRivalsThatAreStillAskedForAreJudgedInTurnWithAPauseBetween(t *testi
 	node.WantHead(transitions[1])
 }
 
+func TestTheWaitForADeepRivalRunsDuringAStallAndEndsInOneJourney(t *testing.T) {
+	for name, c := range map[string]struct {
+		stalledSlots, waitSlots int
+		recovered               bool
+	}{
+		"a long cut": {100, 0, false}, "a short one": {5, detourSlots - 5, false}, "a stall that has ended": {100, detourSlots, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			node, own, transitions := deepRivals(t, longDepth, 1)
+			check(t, node.Choose(t.Context(), engineapi.ForkChoice{Head: own.Header.Hash(), Stalled: true}))
+			node.Network.NowMs.Add(uint64(c.stalledSlots) * chaintest.SlotMs)
+			choice := engineapi.ForkChoice{Head: own.Header.Hash(), Wanted: transitions[0].Header.Hash(), Stalled: !c.recovered}
+			check(t, node.Choose(t.Context(), engineapi.ForkChoice{Head: choice.Head, Stalled: choice.Stalled}))
+			for range c.waitSlots {
+				_, err := propose(node, transitions[0])
+				wantError(t, err, readiness.ErrSyncing)
+				node.Network.NowMs.Add(chaintest.SlotMs)
+			}
+			_, err := propose(node, transitions[0])
+			check(t, err)
+			check(t, node.Choose(t.Context(), choice)) // It was sent during the journey.
+			if node.MustFollow(transitions[0], nil); len(node.Dropped) != longDepth {
+				t.Errorf("%d blocks were undone, on a chain of %d", len(node.Dropped), longDepth)
+			}
+		})
+	}
+}
+
+func TestAShortForkThatHasJustBeenFetchedIsExecutedInOneJourney(t *testing.T) {
+	const depth = 60
+	net, settings := chaintest.NewNetwork(t), chaintest.ThresholdAt(depth)
+	node, maker := net.Node(settings), net.Node(settings)
+	mined(node, depth)
+	fork := mined(maker, depth)
+	transition := maker.Propose(chaintest.Last(fork))
+	_, err := propose(node, transition)
+	wantError(t, err, blocktree.ErrUnknownParent)
+	net.NowMs.Add(chaintest.SlotMs)
+	node.Take(fork[1:]...)
+	_, err = propose(node, transition)
+	check(t, err)
+	if node.MustFollow(transition, nil); len(node.Dropped) != depth {
+		t.Errorf("%d blocks were undone, on a chain of %d", len(node.Dropped), depth)
+	}
+}
+
+func TestTheTipStaysOnANotarizedRivalOnlyWhileItsPayloadIsWanted(t *testing.T) {
+	node, own, transitions := deepRivals(t, longDepth, 1)
+	header := &transitions[0].Header
+	choice := engineapi.ForkChoice{
+		Head: own.Header.Hash(), Wanted: header.Hash(), Certified: handoff.Certified{Parent: header.Parent, TotalWork: header.TotalWork},
+	}
+	check(t, node.Choose(t.Context(), choice))
+	_, err := node.WorkBlock(header.Parent)
+	check(t, err)
+	if check(t, node.Choose(t.Context(), choice)); len(node.Dropped) != longDepth {
+		t.Errorf("%d blocks were undone, on a chain of %d", len(node.Dropped), longDepth)
+	}
+	check(t, node.Choose(t.Context(), engineapi.ForkChoice{Head: choice.Head, Certified: choice.Certified}))
+	node.WantHead(own)
+}
+
 func TestADeepRivalThatAQuorumHasNotarizedIsJudgedAtOnce(t *testing.T) {
 	node, _, transitions := deepRivals(t, longDepth, 2)
 	_, err := propose(node, transitions[0])

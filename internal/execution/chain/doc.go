@@ -30,6 +30,7 @@
 //
 // # Concurrency
 //
-// All methods are safe for concurrent use. Changes take turns; signatures are checked before the turn.
+// All methods are safe for concurrent use. Changes take turns. Signatures are checked before the turn, and a
+// payload is built or executed beside it, while its parent is committed.
 // Blocks that are passed in or returned are shared, and nobody may change them.
 package chain

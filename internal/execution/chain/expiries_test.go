@@ -12,7 +12,6 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/merkle"
 	"github.com/larchmont-pay/larchmont/protocol/receipt"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
-	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 func expiring(net *chaintest.Network, atMs uint64) ledger.Transfer {
@@ -44,7 +43,7 @@ func wantExpiries(t *testing.T, net *chaintest.Network, blocks []*ledger.Block) 
 		}
 	}
 	slices.SortFunc(gaps, ledger.ExpiryKey.Compare)
-	if want := gaps[:min(len(gaps), ledger.GapsMax+1)].Commit(); header.Expiries != want {
+	if want := gaps[:min(len(gaps), header.Version.GapsMax()+1)].Commit(); header.Expiries != want {
 		t.Fatalf("block %s commits to %+v, and its chain gives %+v", header.Ref(), header.Expiries, want)
 	}
 }
@@ -82,7 +81,7 @@ func TestABlockThatHidesAnIncludedTransferInAGapIsRefused(t *testing.T) {
 	}
 	hiding := func(height int) *ledger.Block {
 		return chaintest.Altered(blocks[height], func(b *ledger.Block) {
-			b.Header.Expiries = ledger.NextGaps(blocks[height-1].Header.Expiries.Cursor, nil, b.Header.TimeMs).Commit()
+			b.Header.Expiries = ledger.NextGaps(b.Header.Version, blocks[height-1].Header.Expiries.Cursor, nil, b.Header.TimeMs).Commit()
 		})
 	}
 	node := net.Node(settings)
@@ -125,7 +124,7 @@ func TestAnExpiryIsProvedOnceFinalizedTimeHasPassedIt(t *testing.T) {
 // Payers aim more transfers at one millisecond than a header may cover, and then the chain stops for two hours.
 func TestABacklogOfExpiriesDrainsAndASnapshotBringsWhatItNeeds(t *testing.T) {
 	net, settings := chaintest.NewNetwork(t), chaintest.ThresholdAt(5)
-	trusting := func(c *chain.Config) { c.Verified = func(wire.Hash, *ledger.Signature) bool { return true } }
+	trusting := func(c *chain.Config) { c.Verified = chain.Unchecked }
 	server, node := net.Node(settings, snapshotsEvery(10), trusting), net.Node(settings, trusting)
 	blocks := finalize(server, mined(server, 5), 1)
 	extend := func(intervalMs uint64, transfers ...ledger.Transfer) *ledger.Header {
@@ -144,7 +143,7 @@ func TestABacklogOfExpiriesDrainsAndASnapshotBringsWhatItNeeds(t *testing.T) {
 	}
 	behind := extend(2 * ledger.LifetimeMaxMs)
 	wantExpiries(t, net, blocks)
-	if behind.Expiries.GapCount != ledger.GapsMax || behind.Expiries.Cursor.AtMs != model.ExpiresAtMs {
+	if behind.Expiries.GapCount != 2*ledger.TransfersMax || behind.Expiries.Cursor.AtMs != model.ExpiresAtMs {
 		t.Fatalf("the header after the stop commits to %+v", behind.Expiries)
 	}
 	late := model

@@ -16,10 +16,12 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// A run costs the memory of the fullest block, and no more.
 const (
+	// A run costs the memory of a full block of version 2, or of one larger block, and no more.
 	runTransfersMax = ledger.TransfersMax
 	runBlocksMax    = 64
+	// loneTransfersMin make a block worth a run of its own, for the signatures that are then left out.
+	loneTransfersMin = 2 * smallTransfersMax
 )
 
 // ErrNotAChain refuses blocks that were passed as one chain, and are not.
@@ -39,8 +41,8 @@ func (c *Chain) ImportFinal(ctx context.Context, blocks []*ledger.Block) (taken 
 		}
 	}
 	for taken < len(blocks) && ctx.Err() == nil {
-		run := c.nextRun(blocks[taken:])
-		if len(run) > 1 {
+		run, worthwhile := c.nextRun(blocks[taken:])
+		if worthwhile {
 			err := c.importRun(run)
 			if err == nil {
 				taken += len(run)
@@ -63,19 +65,19 @@ func (c *Chain) ImportFinal(ctx context.Context, blocks []*ledger.Block) (taken 
 
 // nextRun returns the first blocks that can share a pass over the state, or else the first alone.
 // Work blocks and the transition block have checks and promises of their own.
-func (c *Chain) nextRun(blocks []*ledger.Block) []*ledger.Block {
+func (c *Chain) nextRun(blocks []*ledger.Block) (run []*ledger.Block, worthwhile bool) {
 	first := &blocks[0].Header
 	if parent, held := c.Header(first.Parent); !held || parent.Kind != ledger.KindStaked || c.HashAt(first.Height) == first.Hash() {
-		return blocks[:1]
+		return blocks[:1], false
 	}
-	weight := func(block *ledger.Block) int { return len(block.Body.Transfers) + len(block.Body.Withdrawals) }
+	weight := func(block *ledger.Block) int { return block.Body.Weight() + len(block.Body.Withdrawals) }
 	count, total := 1, weight(blocks[0])
 	for ; count < min(len(blocks), runBlocksMax); count++ {
 		if total += weight(blocks[count]); total > runTransfersMax {
 			break
 		}
 	}
-	return blocks[:count]
+	return blocks[:count], count > 1 || weight(blocks[0]) >= loneTransfersMin
 }
 
 // importRun stores all of a run or none.
@@ -128,7 +130,6 @@ func (c *Chain) branchOf(run []*Checked) (branch.Branch, error) {
 	if err := c.reorgTo(parent, false); err != nil {
 		return branch.Branch{}, err
 	}
-	c.archive.PrepareFind(parent.Header.TimeMs)
 	on := c.forks.Tip()
 	// One set for the run, where a branch would search one for each of its blocks.
 	canonical, inRun := on.ReplayGuard(), map[wire.Hash]bool{}

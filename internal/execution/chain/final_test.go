@@ -112,7 +112,7 @@ func TestRunsOfFinalizedBlocksLeaveTheSameHistoryAsSingleBlocks(t *testing.T) {
 		var signatures atomic.Int64
 		node := b.node(snapshotsEvery(4), func(c *chain.Config) {
 			c.OnHeadChange = func(chain.HeadChange) { commits++ }
-			c.Verified = func(wire.Hash, *ledger.Signature) bool { signatures.Add(1); return false }
+			c.Verified = chaintest.Verifying(func(*ledger.Signature) bool { signatures.Add(1); return false })
 		})
 		for part := range slices.Chunk(b.blocks[1:], size) {
 			takeFinal(t, node, part)
@@ -325,4 +325,29 @@ func TestABlockThatWasValidatedAndThenComesInARunIsListedOnce(t *testing.T) {
 			t.Errorf("block %s is listed twice", recent[i].Header.Ref())
 		}
 	}
+}
+
+func TestAMinedBlockUnderAFinalizedOneIsCheckedInAllButItsSignatures(t *testing.T) {
+	b := newBacklog(t, 3)
+	node := b.node(func(c *chain.Config) {
+		c.Verified = func(ids []wire.Hash, _ []ledger.Transfer) []bool {
+			t.Error("it looked at the signatures")
+			return make([]bool, len(ids))
+		}
+	})
+	take := func(block *ledger.Block) error {
+		checked, err := node.CheckFinal(block)
+		if err != nil {
+			return err
+		}
+		return node.ImportChecked(checked)
+	}
+	first := b.blocks[1]
+	padded := *first
+	padded.Body.Transfers = append(slices.Clone(first.Body.Transfers), b.net.Pay(0, b.net.Address(1), 1))
+	wantError(t, take(&padded), ledger.ErrWrongBody)
+	wantError(t, take(chaintest.Altered(first, func(block *ledger.Block) { block.Header.OutcomesRoot[0]++ })), blocktree.ErrInvalid)
+	wantError(t, take(chaintest.Altered(first, func(block *ledger.Block) { block.Header.StateRoot[0]++ })), blocktree.ErrInvalid)
+	check(t, take(first))
+	node.WantHead(first)
 }

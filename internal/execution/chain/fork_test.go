@@ -46,7 +46,7 @@ type forks struct {
 const modelTerminalHeight = 24
 
 // vouch spares the model the checking of signatures, all of which are good.
-func vouch(c *chain.Config) { c.Verified = func(wire.Hash, *ledger.Signature) bool { return true } }
+func vouch(c *chain.Config) { c.Verified = chain.Unchecked }
 
 func (f *forks) live(t *rapid.T, fits func(*modelBlock) bool) *modelBlock {
 	live := slices.DeleteFunc(slices.Clone(f.blocks), func(m *modelBlock) bool { return f.final != nil && !m.descendsFrom(f.final) || !fits(m) })
@@ -64,28 +64,37 @@ func (f *forks) staking(m *modelBlock) bool {
 func (f *forks) Grow(t *rapid.T) {
 	parent := f.live(t, func(*modelBlock) bool { return true })
 	for range rapid.SampledFrom([]int{1, 1, 2, 5, 20}).Draw(t, "length") {
-		kind := ledger.KindWork
-		if f.staking(parent) {
-			kind = ledger.KindStaked
-		}
 		offered := rapid.SliceOfN(rapid.SampledFrom(f.transfers), 0, 2).Draw(t, "transfers")
-		block := f.maker.Make(kind, parent.Block, rapid.Uint64Range(500, 1500).Draw(t, "interval"), offered...)
-		f.node.Take(block)
-		parent = f.extendModel(t, parent, block, offered)
-		f.blocks = append(f.blocks, parent)
-		if kind == ledger.KindWork && !f.staking(f.head) && (f.staking(parent) || block.Header.TotalWork > f.head.Header.TotalWork) {
-			f.head = parent
-		}
+		parent = f.extend(t, parent, rapid.Uint64Range(500, 1500).Draw(t, "interval"), offered...)
 	}
 }
 
-func (f *forks) extendModel(t *rapid.T, parent *modelBlock, block *ledger.Block, offered []ledger.Transfer) *modelBlock {
+func (f *forks) extend(t chaintest.T, parent *modelBlock, intervalMs uint64, offered ...ledger.Transfer) *modelBlock {
+	kind := ledger.KindWork
+	if f.staking(parent) {
+		kind = ledger.KindStaked
+	}
+	block := f.maker.Make(kind, parent.Block, intervalMs, offered...)
+	f.node.Take(block)
+	m := f.extendModel(t, parent, block, offered)
+	f.blocks = append(f.blocks, m)
+	if kind == ledger.KindWork && !f.staking(f.head) && (f.staking(m) || block.Header.TotalWork > f.head.Header.TotalWork) {
+		f.head = m
+	}
+	return m
+}
+
+func (f *forks) extendModel(t chaintest.T, parent *modelBlock, block *ledger.Block, offered []ledger.Transfer) *modelBlock {
 	m := &modelBlock{Block: block, parent: parent, balances: maps.Clone(parent.balances), heights: maps.Clone(parent.heights), queue: slices.Clone(parent.queue)}
 	if block.Header.Kind == ledger.KindStaked {
 		if !slices.EqualFunc(block.Body.Requests, m.queue, func(a, b ledger.StakeRequest) bool { return a.Amount == b.Amount }) {
 			t.Fatalf("the payload hands over %v, want %v", block.Body.Requests, m.queue)
 		}
 		m.queue = nil
+	}
+	// A builder tries a transfer that its payer cannot cover after those of other payers, which may fund it.
+	if len(offered) == 2 && offered[0].Payer != offered[1].Payer && m.balances[offered[0].Payer] < offered[0].Amount+offered[0].Fee {
+		offered = []ledger.Transfer{offered[1], offered[0]}
 	}
 	for _, transfer := range offered {
 		id := transfer.ID(f.net.ChainID)
@@ -123,7 +132,7 @@ func (f *forks) Restart(*rapid.T) { f.node = f.node.Restart(f.node.Settings(), v
 
 func (f *forks) Check(t *rapid.T) { f.compare(t, f.node) }
 
-func (f *forks) compare(t *rapid.T, node *chaintest.Node) {
+func (f *forks) compare(t chaintest.T, node *chaintest.Node) {
 	var head, final *ledger.Block
 	if f.staking(f.head) {
 		head = f.head.Block
@@ -131,7 +140,7 @@ func (f *forks) compare(t *rapid.T, node *chaintest.Node) {
 	if f.final != nil {
 		final = f.final.Block
 	}
-	node.MustFollow(head, final)
+	node.MustResume(head, final)
 	node.WantHead(f.head.Block)
 	for view, m := range map[query.View]*modelBlock{query.ViewHead: f.head, query.ViewFinalized: f.final} {
 		for payer := range chaintest.Payers {
@@ -154,22 +163,39 @@ func (f *forks) compare(t *rapid.T, node *chaintest.Node) {
 	}
 }
 
+func newForks(t chaintest.T) *forks {
+	net := chaintest.NewNetwork(t)
+	f := &forks{net: net, maker: net.Node(chaintest.ThresholdAt(modelTerminalHeight), vouch), node: net.Node(chaintest.ThresholdAt(modelTerminalHeight), vouch)}
+	f.head = &modelBlock{Block: f.node.GenesisBlock(), balances: map[ledger.Address]ledger.Amount{}, heights: map[wire.Hash]uint64{}}
+	f.blocks = append(f.blocks, f.head)
+	payees := []ledger.Address{ledger.StakingAccount}
+	for payer := range chaintest.Payers {
+		f.head.balances[net.Address(payer)], payees = chaintest.Funds, append(payees, net.Address(payer))
+	}
+	for i := range 20 {
+		f.transfers = append(f.transfers, net.Pay(i%chaintest.Payers, payees[i%len(payees)], ledger.DepositMin+ledger.Amount(i*chaintest.Funds/30)))
+	}
+	return f
+}
+
 func TestForksMatchAModelThroughTheHandoffAndRestarts(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		net := chaintest.NewNetwork(t)
-		f := &forks{net: net, maker: net.Node(chaintest.ThresholdAt(modelTerminalHeight), vouch), node: net.Node(chaintest.ThresholdAt(modelTerminalHeight), vouch)}
-		f.head = &modelBlock{Block: f.node.GenesisBlock(), balances: map[ledger.Address]ledger.Amount{}, heights: map[wire.Hash]uint64{}}
-		f.blocks = append(f.blocks, f.head)
-		payees := []ledger.Address{ledger.StakingAccount}
-		for payer := range chaintest.Payers {
-			f.head.balances[net.Address(payer)], payees = chaintest.Funds, append(payees, net.Address(payer))
-		}
-		for i := range 20 {
-			f.transfers = append(f.transfers, net.Pay(i%chaintest.Payers, payees[i%len(payees)], ledger.DepositMin+ledger.Amount(i*chaintest.Funds/30)))
-		}
+		f := newForks(t)
 		t.Repeat(rapid.StateMachineActions(f))
 		f.compare(t, f.maker)
 	})
+}
+
+// Random trees seldom offer one block a payment and then its funding. Payer 2 makes transfers 10, 6 and 14, and
+// can afford the last only once it has received transfer 8.
+func TestForksMatchTheModelWhenAPaymentIsOfferedBeforeItsFunding(t *testing.T) {
+	f := newForks(t)
+	f.extend(t, f.head, 1000, f.transfers[10], f.transfers[6])
+	last := f.extend(t, f.head, 1000, f.transfers[14], f.transfers[8])
+	f.compare(t, f.node)
+	if last.Body.Transfers[0].Amount != f.transfers[8].Amount || last.balances[f.net.Address(2)] != 266_664_666_664 {
+		t.Fatalf("the block has %v, and leaves %v", last.Body.Transfers, last.balances)
+	}
 }
 
 func TestAHeavierChainOfAnyDepthWinsAndOrphansAreOffered(t *testing.T) {
@@ -246,7 +272,7 @@ func TestThePoolVouchesForASignatureNotForAnID(t *testing.T) {
 	maker := net.Node(nil)
 	good := maker.Mine(maker.GenesisBlock(), transfer)
 	node := net.Node(nil, func(c *chain.Config) {
-		c.Verified = func(_ wire.Hash, signature *ledger.Signature) bool { return *signature == transfer.Signature }
+		c.Verified = chaintest.Verifying(func(signature *ledger.Signature) bool { return *signature == transfer.Signature })
 	})
 	forged := chaintest.Altered(good, func(b *ledger.Block) { b.Body.Transfers[0].Signature[40]++; b.Header.BodyHash = b.Body.Hash() })
 	wantError(t, node.Import(forged), ledger.ErrBadSignature)

@@ -302,6 +302,7 @@ func TestFinalityThatCannotBeConnectedIsWantedAndTakesEffectOnArrival(t *testing
 func TestReadinessFollowsPeersThenTheLease(t *testing.T) {
 	net := chaintest.NewNetwork(t)
 	const hourOfBlocks = ledger.LifetimeMaxMs / chaintest.BlockTimeMs
+	net.StartAlone = true
 	node := net.Node(chaintest.ThresholdAt(hourOfBlocks + 2))
 	want := func(story string, head, final error) {
 		t.Helper()
@@ -333,18 +334,18 @@ func TestReadinessFollowsPeersThenTheLease(t *testing.T) {
 	check(t, node.SetSettings(chaintest.ThresholdAt(2)))
 	want("with a terminal block, only the lease decides", nil, blocktree.ErrNoFinality)
 	transition := node.Propose(last)
-	node.MustFollow(transition, transition)
+	node.MustResume(transition, transition)
 	want("settled", nil, nil)
 	net.NowMs.Add(4000)
 	want("the lease has lapsed", readiness.ErrSyncing, nil)
 	next := node.Propose(transition) // Building needs no lease.
-	node.MustFollow(transition, transition)
+	node.MustResume(transition, transition)
 	wantError(t, node.Follow(chaintest.Altered(next, func(b *ledger.Block) { b.Header.Signal[0]++ }), nil), blocktree.ErrUnknownParent)
 	want("consensus has a head that the engine lacks", readiness.ErrSyncing, nil)
 
 	node = node.Restart(node.Settings())
 	want("after a start, until it has caught up", readiness.ErrSyncing, readiness.ErrSyncing)
-	node.MustFollow(next, transition)
+	node.MustResume(next, transition)
 	want("caught up", nil, nil)
 }
 
@@ -377,7 +378,7 @@ func TestNoLaterPlanMovesASettledNode(t *testing.T) {
 		node := net.Node(chaintest.ThresholdAt(4))
 		node.Take(blocks[1:5]...)
 		final := node.Propose(blocks[4])
-		node.MustFollow(final, final)
+		node.MustResume(final, final)
 		check(t, node.SetSettings(later))
 		for range 2 {
 			for _, shadow := range blocks[5:] {
@@ -391,7 +392,7 @@ func TestNoLaterPlanMovesASettledNode(t *testing.T) {
 				}
 			}
 			final = node.Propose(final)
-			node.MustFollow(final, final)
+			node.MustResume(final, final)
 			if s := node.Status(); s.Phase != handoff.PhaseStaked || *s.Terminal != blocks[4].Header ||
 				*s.Finalized != final.Header || s.Head != final.Header || !s.Syncing.IsZero() {
 				t.Fatalf("%s: %+v", name, s)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -25,6 +26,8 @@ const (
 	RetentionMin = ledger.LifetimeMaxMs*time.Millisecond + 10*time.Minute
 	// lateGrace is how long history outlasts the handoff or a long stall, on a node that keeps at least as much.
 	lateGrace = 7 * 24 * time.Hour
+	// rateSpanMin keeps a few full blocks from passing for a load.
+	rateSpanMin = 30 * time.Second
 	// pruneBlocks is how many heights go at once. Each round leaves range deletions for reads to step over.
 	pruneBlocks = 256
 )
@@ -56,7 +59,7 @@ func (c *Chain) Install(pivot *snapshot.Pivot, accounts *state.Import) error {
 	}
 	// Before its turn, since this takes a while. An import that is not complete is refused below.
 	settled := accounts.Arrange()
-	return c.inTurn(func() error {
+	return c.alone(func() error {
 		switch {
 		case accounts.Root() != header.StateRoot:
 			return fmt.Errorf("the accounts have root %s, and block %s needs %s", accounts.Root().Short(), header.Ref(), header.StateRoot.Short())
@@ -72,7 +75,7 @@ func (c *Chain) Install(pivot *snapshot.Pivot, accounts *state.Import) error {
 		c.must(settled)
 		c.Snapshots.Clear()
 		c.refused.Purge()
-		orphans := c.saveOrphans(pivot)
+		orphans := c.orphansOf(pivot)
 		batch := c.archive.NewBatch()
 		meta := pivot.Restart(&c.tree, batch)
 		c.publisher.Signal(func(s *query.Signals) { s.Lease = clock.Lease{} })
@@ -94,24 +97,17 @@ func (c *Chain) Install(pivot *snapshot.Pivot, accounts *state.Import) error {
 	})
 }
 
-// saveOrphans passes [Config].BeforeDrop the canonical blocks that are not on a snapshot's chain, and whose transfers it
-// could still include. They may not fit in memory, so it passes a few at a time, and returns only the newest.
-func (c *Chain) saveOrphans(pivot *snapshot.Pivot) (newest []blocktree.Contents) {
+// orphansOf returns the newest of the canonical blocks that are not on a snapshot's chain, and whose transfers it could still include.
+func (c *Chain) orphansOf(pivot *snapshot.Pivot) (newest []blocktree.Contents) {
 	now := c.Now()
 	defer now.Close()
-	var unsaved []blocktree.Contents
-	room, transfers := cmp.Or(c.config.OrphansMax, math.MaxInt), 0
+	room := cmp.Or(c.config.OrphansMax, math.MaxInt)
 	for block := range now.Newest(pivot.Block.Header.TimeMs, pivot.Orphans) {
-		contents := blocktree.Contents{Block: block, IDs: block.Body.IDs(c.chainID)}
-		if room > 0 {
-			newest, room = append(newest, contents), room-len(contents.IDs)
-		}
-		if unsaved, transfers = append(unsaved, contents), transfers+len(contents.IDs); transfers >= ledger.TransfersMax {
-			c.must(c.config.BeforeDrop(unsaved))
-			unsaved, transfers = nil, 0
+		newest = append(newest, blocktree.Contents{Block: block, IDs: block.Body.IDs(c.chainID)})
+		if room -= block.Body.Weight(); room <= 0 {
+			break
 		}
 	}
-	c.must(c.config.BeforeDrop(unsaved))
 	return newest
 }
 
@@ -219,6 +215,8 @@ type Footprint struct {
 	StateBytes, HistoryBytes uint64
 	// HistorySpan is the chain time from the oldest block held to the tip.
 	HistorySpan time.Duration
+	// RecentPerS is the transfers a second in the last minutes of the chain, or zero if it has too few blocks to tell.
+	RecentPerS float64
 	// Retention and RetentionBytes are those of the [Config], as they are applied.
 	Retention      time.Duration
 	RetentionBytes uint64
@@ -232,8 +230,22 @@ func (c *Chain) Footprint() Footprint {
 	return Footprint{
 		StateBytes: c.state.Bytes(), HistoryBytes: c.archive.Bytes(oldest, tip.Height),
 		HistorySpan: time.Duration(tip.TimeMs-min(tip.TimeMs, now.Meta.FromMs)) * time.Millisecond,
-		Retention:   c.config.Retention, RetentionBytes: c.config.RetentionBytes,
+		Retention:   c.config.Retention, RetentionBytes: c.config.RetentionBytes, RecentPerS: rateOf(now.Tip, now.Recent),
 	}
+}
+
+// rateOf measures the chain that ends at a tip, as far back as it is among some blocks, which are oldest first.
+func rateOf(tip *archive.Record, recent []*archive.Record) float64 {
+	oldest, transfers := &tip.Header, 0.0
+	for _, record := range slices.Backward(recent) {
+		if record.Hash == oldest.Parent && record.Header.Height > 0 {
+			oldest, transfers = &record.Header, transfers+float64(oldest.TransferCount)
+		}
+	}
+	if span := time.Duration(tip.Header.TimeMs-oldest.TimeMs) * time.Millisecond; span >= rateSpanMin {
+		return transfers / span.Seconds()
+	}
+	return 0
 }
 
 // Repair stores again a block that [query.Reader.Damaged] lists, and ignores any other. The block may come from

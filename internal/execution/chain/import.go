@@ -42,6 +42,7 @@ func (c *Chain) Import(block *ledger.Block) error {
 
 // ImportChecked is the rest of [Chain.Import] after [Chain.Check].
 func (c *Chain) ImportChecked(checked *Checked) error {
+	c.executeBeside(checked)
 	return c.inTurn(func() error { return c.importChecked(checked) })
 }
 
@@ -54,13 +55,15 @@ func (c *Chain) importChecked(checked *Checked) error {
 		c.publisher.Signal(func(s *query.Signals) { s.MiningSlot = s.EmptySlot })
 	}
 	record, err := c.admit(checked)
-	c.judgeHeldBack()
+	bearsPayload := c.judgeHeldBack()
 	if err == nil && record.Header.Kind == ledger.KindWork && c.tree.Prefers(&record.Header) {
 		err = c.reorgTo(record, true)
 	}
 	// Judging a deep fork takes the tip there. After a valid payload fork choice is about to say
 	// where it belongs, and going back first could mean making the journey three times.
-	if wasAtHead && (err != nil || record.Header.Kind == ledger.KindWork) {
+	if err == nil && checked.builtOn && (bearsPayload || c.bearsWanted(record)) {
+		err = c.reorgTo(record, false)
+	} else if wasAtHead && (err != nil || record.Header.Kind == ledger.KindWork) {
 		err = cmp.Or(c.reorgTo(c.tree.Head, true), err)
 	}
 	c.endQuiet()
@@ -206,6 +209,9 @@ func (c *Chain) checkHeader(checked *Checked) (*archive.Record, error) {
 	if err := c.remember(c.tree.CheckAlone(header)); err != nil {
 		return nil, err
 	}
+	if c.tree.LacksAccounts {
+		return nil, errLacksAccounts
+	}
 	parent := c.archive.Record(header.Parent)
 	if parent == nil {
 		if header.Height > 0 && header.Height <= c.tree.Meta.From {
@@ -272,7 +278,7 @@ func (c *Chain) validate(parent, record *archive.Record, contents blocktree.Cont
 	return n.Record, err
 }
 
-// execute runs a block on its parent's branch, unless it was built here. It stores nothing.
+// execute runs a block on its parent's branch, unless it was built here or executed beside the turn. It stores nothing.
 func (c *Chain) execute(on branch.Branch, record *archive.Record, contents blocktree.Contents) (*branch.Node, error) {
 	n, err := on.Execute(record, contents, c.builder.Take(record.Header))
 	return n, c.remember(err)
@@ -306,7 +312,7 @@ func (c *Chain) discard(record *archive.Record, err error) {
 }
 
 func (c *Chain) store(record *archive.Record, block *ledger.Block) {
-	batch := c.archive.NewBatch()
+	batch := c.archive.NewBatchFor(block.Body.Weight())
 	batch.PutBlock(record, block)
 	batch.Commit()
 	c.wanted.Remove(record.Hash)
@@ -345,7 +351,12 @@ func (c *Chain) Build(request builder.Request) (*ledger.Block, error) {
 
 // BuildFor is [Chain.Build] for a caller that may give up before its turn comes, and the tip is then not moved for it.
 // Requests pile up during a long reorg, and each one on the fork that was left would take the tip there and back again.
-func (c *Chain) BuildFor(ctx context.Context, request builder.Request) (block *ledger.Block, err error) {
+func (c *Chain) BuildFor(ctx context.Context, request builder.Request) (*ledger.Block, error) {
+	request.MayFund = c.config.MayFund
+	block, built, err := c.buildBeside(request)
+	if built {
+		return block, err
+	}
 	err = c.inTurn(func() error {
 		if _, near := c.forks.Live(request.Parent); !near && ctx.Err() != nil {
 			return ctx.Err()
@@ -361,11 +372,14 @@ func (c *Chain) BuildFor(ctx context.Context, request builder.Request) (block *l
 }
 
 func (c *Chain) build(request builder.Request) (*ledger.Block, error) {
+	if c.tree.LacksAccounts {
+		return nil, errLacksAccounts
+	}
 	parent, err := c.lookUp(request.Parent)
 	if err != nil {
 		return nil, err
 	}
-	draft, err := c.builder.Draft(parent, request)
+	draft, err := builder.Draft(&c.tree, parent, request, c.Genesis())
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package chain_test
 
 import (
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -97,10 +98,15 @@ func undoDuring(t *testing.T, ask func(node *chaintest.Node, paid *ledger.Block,
 		payments = append(payments, node.Network.Pay(0, ledger.Address{byte(i), 1}, 7))
 	}
 	payment, paid := &payments[125], node.Propose(final, payments...)
-	node.MustFollow(paid, nil)
+	// The ids of the last eight blocks are in memory too.
+	head := paid
+	for i := range 8 {
+		head = node.Propose(head, node.Network.Pay(1, ledger.Address{byte(i), 2}, 7))
+	}
+	node.MustResume(head, nil)
 	rival := node.Propose(final)
 	check(t, node.DB.Flush())
-	node.MustFollow(paid, nil) // This renews the lease.
+	node.MustResume(head, nil) // This renews the lease.
 	before := node.Now()
 	defer before.Close()
 	before.HashAt(1) // This opens the new file. Pebble has all who need a file wait for the one who is opening it.
@@ -120,7 +126,7 @@ func TestABlockStuckInTheStoreHoldsUpNoQuery(t *testing.T) {
 	node, disk, final := stalling(t)
 	payment := node.Network.Pay(0, ledger.Address{1}, 7)
 	id, next := payment.ID(node.ChainID()), node.Propose(final, payment)
-	node.MustFollow(next, nil)
+	node.MustResume(next, nil)
 
 	check(t, node.DB.Sync())
 
@@ -132,8 +138,8 @@ func TestABlockStuckInTheStoreHoldsUpNoQuery(t *testing.T) {
 		if balance, _, err := node.Balance(query.ViewFinalized, payment.Payee); err != nil || balance != 0 {
 			t.Errorf("the finalized balance is %d (%v)", balance, err)
 		}
-		if waiting := node.Unfinalized(1, func(ledger.Ref) bool { return true }); len(waiting) != 1 {
-			t.Errorf("%d transfers are not final", len(waiting))
+		if waiting := slices.Collect(node.Unfinalized()); len(waiting) != 1 || len(waiting[0].Body.Transfers) != 1 {
+			t.Errorf("%d blocks are not final", len(waiting))
 		}
 		if receipt, err := node.ProveBlock(final.Header.Height); err != nil || receipt.Ancestry.Final != final.Header {
 			t.Errorf("the last finalized block is not proved by itself (%v)", err)

@@ -26,7 +26,7 @@ func BenchmarkAnHourWithoutFinality(b *testing.B) {
 		check(b, err)
 		b.Cleanup(func() { check(b, db.Close()) })
 		node := net.Node(chaintest.ThresholdAt(1), func(c *chain.Config) {
-			c.DB, c.Verified = db, func(wire.Hash, *ledger.Signature) bool { return true }
+			c.DB, c.Verified = db, chain.Unchecked
 		})
 		head := node.Propose(node.Mine(node.GenesisBlock()))
 		node.MustFollow(head, head)

@@ -104,6 +104,8 @@ func (c *Chain) SetSaidHandedOff(said bool) {
 
 // Wanted is what the chain needs from peers, beyond heavier work.
 type Wanted struct {
+	// Accounts says that the chain has none, and needs [Chain.InstallGenesis] or a snapshot before all else.
+	Accounts bool
 	// Blocks are to be fetched by hash, with their missing ancestors: terminal blocks and the
 	// parents of payloads. They may not exist, so they must not count as fetching.
 	Blocks []wire.Hash
@@ -118,7 +120,7 @@ type Wanted struct {
 func (c *Chain) Wanted() Wanted {
 	now := c.Now()
 	defer now.Close()
-	var wanted Wanted
+	wanted := Wanted{Accounts: now.LacksAccounts}
 	for _, hash := range c.wanted.Keys() {
 		if until, found := c.wanted.Peek(hash); found && c.config.Clock.Mono().Before(until) {
 			wanted.Blocks = append(wanted.Blocks, hash)

@@ -33,6 +33,10 @@ func (c *Chain) SetSettings(section *network.Handoff) error {
 		if err := handoff.CheckChange(old.Section, section); err != nil || old.Digest == plan.Digest {
 			return err
 		}
+		replaces := !old.Genesis.IsZero() && old.Genesis != plan.Genesis
+		if replaces && c.knowsOfHandoff() {
+			return errHandedOff
+		}
 		if next.Plan = c.tree.Overruled(plan, c.certified, c.keptPlans); old.Genesis != plan.Genesis {
 			if err := next.CheckDepositBlockIsKnown(); err != nil {
 				return err
@@ -43,11 +47,25 @@ func (c *Chain) SetSettings(section *network.Handoff) error {
 		}
 		c.log.Info("the handoff settings changed", "rule", next.Rule.String(), "digest", plan.Digest.Short())
 		err := c.adoptPlan(next.Plan)
+		if replaces {
+			c.keptPlans = nil
+			c.eras.Lock()
+			c.publisher.Signal(func(s *query.Signals) { s.Eras, s.EmptySlot = 0, 0 })
+			c.eras.Unlock()
+		}
 		if checked {
 			c.noteGenesisChecked()
 		}
 		return err
 	})
+}
+
+var errHandedOff = errors.New("the validators of this node's beacon genesis have handed off, so no other can replace it; " +
+	"tell the network file's signers at once")
+
+// knowsOfHandoff reports whether a payload is final or notarized, though the node may not have it yet.
+func (c *Chain) knowsOfHandoff() bool {
+	return c.tree.Final != nil || c.tree.Target != nil || c.certified != (handoff.Certified{})
 }
 
 // adoptPlan puts a plan in force that has passed its checks. Once the handoff is settled, none rules out a block.
@@ -59,8 +77,9 @@ func (c *Chain) adoptPlan(plan *blocktree.Plan) error {
 	// Verdicts, and the promise that a branch in memory is allowed, date from the old settings.
 	c.headAllowed, c.terminals = false, nil
 	c.refused.Purge()
-	c.builder.Trim(nil)
+	c.builder.Trim(nil, 0)
 	c.forks.DropSides()
+	c.shareNodes()
 	c.publish()
 	c.offers.reset()
 	c.publisher.Signal(func(s *query.Signals) { s.Fault, s.MiningSlot = "", 0 })
@@ -144,6 +163,7 @@ func (c *Chain) obeySettings() error {
 		}
 	}
 	c.forks.DropSides()
+	c.shareNodes()
 	// Each round looks only a little way above the head.
 	for last := (*archive.Record)(nil); c.tree.Final == nil && (last == nil || last.Hash != c.tree.Head.Hash); {
 		last = c.tree.Head

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
@@ -83,53 +82,5 @@ func TestANodeGoesOnServingWhileItChangesToAPrivateForkUnlessThatIsVeryLong(t *t
 				t.Errorf("the mempool heard of %d dropped blocks, of %d", len(node.Dropped), len(public))
 			}
 		})
-	}
-}
-
-func TestThePoolHearsOfEachOrphanWhileTheChainStillHasIt(t *testing.T) {
-	for _, depth := range []int{1, branch.BlocksMax + 4} {
-		net := chaintest.NewNetwork(t)
-		var node *chaintest.Node
-		saved, dropped := map[*ledger.Block]bool{}, 0
-		node = net.Node(nil, func(c *chain.Config) {
-			c.BeforeDrop = func(blocks []blocktree.Contents) error {
-				for _, contents := range blocks {
-					header := &contents.Block.Header
-					saved[contents.Block] = node.HashAt(header.Height) == header.Hash()
-				}
-				return nil
-			}
-			c.OnHeadChange = func(change chain.HeadChange) {
-				for _, contents := range change.Dropped {
-					if dropped++; !saved[contents.Block] {
-						t.Errorf("block %d was dropped before it was saved", contents.Block.Header.Height)
-					}
-				}
-			}
-		})
-		node.Extend(ledger.KindWork, node.GenesisBlock(), depth)
-		miner := net.Node(nil)
-		first := miner.Mine(miner.GenesisBlock(), net.Pay(0, net.Address(1), 1))
-		node.Take(append([]*ledger.Block{first}, miner.Extend(ledger.KindWork, first, depth)...)...)
-		if dropped != depth || len(saved) != depth {
-			t.Errorf("of %d blocks, %d were saved and %d dropped", depth, len(saved), dropped)
-		}
-	}
-}
-
-func TestABlockWhoseTransfersCannotBeSavedIsNotDropped(t *testing.T) {
-	for _, failure := range []error{nil, syscall.ENOSPC} {
-		net := chaintest.NewNetwork(t)
-		node, miner := net.Node(nil, func(c *chain.Config) { c.BeforeDrop = func([]blocktree.Contents) error { return failure } }), net.Node(nil)
-		node.Mine(node.GenesisBlock(), net.Pay(0, net.Address(1), 1))
-		stopped := func() (why any) {
-			defer func() { why = recover() }()
-			node.Take(miner.Extend(ledger.KindWork, miner.GenesisBlock(), 2)...)
-			return nil
-		}() != nil
-		// A node that still has the block drops it as it starts again.
-		if kept := len(node.Restart(nil).Dropped) == 1; stopped != (failure != nil) || kept != stopped {
-			t.Errorf("after %v the node stopped: %t, and kept its block: %t", failure, stopped, kept)
-		}
 	}
 }

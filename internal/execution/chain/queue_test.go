@@ -13,7 +13,6 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/internal/handoff"
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -350,11 +349,9 @@ func TestATenthOfTheMoneyDoesNotShutOutManySmallerValidatorsWhoComeLater(t *test
 }
 
 // The money would fill the set with stakes of half their size. Going by size alone, it would take twice as much to keep them out.
-func TestKnownIssueWhoeverComesFirstShutsOutValidatorsWithUnderA4096thOfItsMoney(t *testing.T) {
+func TestWhoeverComesFirstShutsOutValidatorsWithUnderA4096thOfItsMoney(t *testing.T) {
 	const money, offered = ledger.QueueMax * ledger.DepositMin, 2*ledger.DepositMin - 1
-	var symptom error
-	if afterAFlood(t, money, 10, offered) == 0 {
-		symptom = fmt.Errorf("deposits of %s in all shut out every one of %s", money, offered)
+	if afterAFlood(t, money, 10, offered) != 0 {
+		t.Error("a deposit under the stated share got a place; correct docs/limits.md")
 	}
-	knownissue.Shows(t, symptom)
 }

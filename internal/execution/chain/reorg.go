@@ -140,15 +140,12 @@ func (c *Chain) canonicalAbove(height uint64) []blocktree.Contents {
 
 // commit is the only way in which the tip moves: indexes, accounts and Meta change together.
 func (c *Chain) commit(dropped []blocktree.Contents, added branch.Nodes, tip *branch.Node, asHead bool) {
-	if len(dropped) > 0 {
-		c.must(c.config.BeforeDrop(dropped))
-	}
 	t, change := &c.tree, HeadChange{Dropped: dropped}
 	if t.Tip = tip.Record; asHead {
 		t.Head = tip.Record
 	}
 	t.Meta.Tip, t.Meta.Head = t.Tip.Hash, t.Head.Hash
-	batch := c.archive.NewBatch()
+	batch := c.archive.NewBatchFor(added.Weight())
 	for _, contents := range dropped {
 		batch.RemoveCanonical(contents.Block, contents.IDs)
 	}

@@ -6,7 +6,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -14,6 +13,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
+	"github.com/larchmont-pay/larchmont/internal/lab/race"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
@@ -38,7 +38,7 @@ func (d diskWithRoom) GetDiskUsage(string) (vfs.DiskUsage, error) {
 
 // A fork begins by copying the store's logs and flushing them. If that fills the disk, the engine stops.
 func TestANearlyFullDiskGetsNoForkUntilItHasRoom(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	race.Bubble(t, func(t *testing.T) {
 		var freeBytes, writes atomic.Uint64
 		freeBytes.Store(1 << 20)
 		watched := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
@@ -59,7 +59,7 @@ func TestANearlyFullDiskGetsNoForkUntilItHasRoom(t *testing.T) {
 }
 
 func TestAPowerCutAtAnyWriteOfARebuildLosesNothingAndLeavesNothing(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	race.Bubble(t, func(t *testing.T) {
 		disk := &crashes{memory: vfs.NewCrashableMem(), random: rand.New(rand.NewPCG(1, 2)), seen: map[crashKey]bool{}}
 		server, blocks := restartInAStall(t, disk.memory)
 		server.Close()

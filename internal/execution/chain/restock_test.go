@@ -11,6 +11,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
+	"github.com/larchmont-pay/larchmont/internal/lab/race"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
@@ -56,7 +57,7 @@ func joinBySnapshot(t *testing.T, server *chaintest.Node, blocks []*ledger.Block
 // The disk is real, and the accounts are flushed often, since the node and its fork of the store share files.
 func TestANodeThatRestartsInAStallOffersTheLastFinalSnapshotAgain(t *testing.T) {
 	t.Chdir(t.TempDir())
-	synctest.Test(t, func(t *testing.T) {
+	race.Bubble(t, func(t *testing.T) {
 		options := []func(*chain.Config){snapshotsEvery(50), func(c *chain.Config) { c.StateLogBytes = 64 << 10 }}
 		server, err := chaintest.NewNetwork(t).Open(vfs.Default, chaintest.ThresholdAt(5), options...)
 		check(t, err)
@@ -83,7 +84,7 @@ func TestANodeThatRestartsInAStallOffersTheLastFinalSnapshotAgain(t *testing.T) 
 }
 
 func TestANodeThatCaughtUpInRunsOffersTheNewestSnapshotInAStall(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	race.Bubble(t, func(t *testing.T) {
 		net, settings := chaintest.NewNetwork(t), chaintest.ThresholdAt(5)
 		source, server := net.Node(settings), net.Node(settings, snapshotsEvery(50))
 		blocks := finalize(source, mined(source, 5), 160)
@@ -101,7 +102,7 @@ func TestANodeThatCaughtUpInRunsOffersTheNewestSnapshotInAStall(t *testing.T) {
 
 // Blocks are a minute apart, so the hour before the snapshot is older than the retention.
 func TestARestartDoesNotPruneTheHourBeforeTheLastFinalSnapshot(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	race.Bubble(t, func(t *testing.T) {
 		options := []func(*chain.Config){snapshotsEvery(300), func(c *chain.Config) { c.Retention = 1 }}
 		server := chaintest.NewNetwork(t).Node(chaintest.ThresholdAt(5), options...)
 		blocks := finalize(server, mined(server, 5), 340)
@@ -112,7 +113,7 @@ func TestARestartDoesNotPruneTheHourBeforeTheLastFinalSnapshot(t *testing.T) {
 }
 
 func TestNoSnapshotIsRebuiltWhileBlocksBecomeFinal(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	race.Bubble(t, func(t *testing.T) {
 		server := chaintest.NewNetwork(t).Node(chaintest.ThresholdAt(5), snapshotsEvery(50))
 		blocks := finalize(server, mined(server, 5), 50)
 		server = server.Restart(server.Settings(), snapshotsEvery(50))

@@ -18,6 +18,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/internal/execution/state"
+	"github.com/larchmont-pay/larchmont/internal/lab/race"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
@@ -84,7 +85,7 @@ func TestReadersOfOldSnapshotsCannotFillTheDisk(t *testing.T) {
 }
 
 func TestReadersGoOnWhileTheWriterWaitsForAFlush(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	race.Bubble(t, func(t *testing.T) {
 		slowDisk := make(chan struct{})
 		var slow atomic.Bool
 		net := chaintest.NewNetwork(t)

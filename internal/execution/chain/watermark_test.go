@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -14,9 +15,10 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 // lostData is a home whose node has served two payloads as final, and then lost its chain data.
@@ -65,8 +67,10 @@ func (h *lostData) start() *chaintest.Node {
 
 // answers reports whether the node gives statuses and finalized reads, once it has caught up with that block.
 func (h *lostData) answers(node *chaintest.Node, final *ledger.Block, stalled bool) bool {
-	node.MustFollow(final, final)
+	proof := wire.MustMarshal(&beacon.FinalityProof{Certified: beacon.Header{Payload: final.Header.Hash()}})
 	check(h.T, node.Choose(h.Context(), engineapi.ForkChoice{
+		Finality: &ledger.Finality{Header: final.Header, Proof: proof},
+
 		Head: final.Header.Hash(), LeaseUntilMs: h.net.NowMs.Load() + chaintest.SlotMs, Stalled: stalled,
 	}))
 	return node.Status().ServesFinal
@@ -245,14 +249,23 @@ func TestAHomeThatAQuorumVouchedForBeforeTheHandoffAnswersAfterARestartInAStall(
 	}
 }
 
-func TestKnownIssueAWholeHomeThatIsPutBackInAStallGivesOlderFinalizedAnswers(t *testing.T) {
+func TestAWholeHomeThatIsPutBackInAStallGivesOlderFinalizedAnswers(t *testing.T) {
 	h := newLostData(t)
 	check(t, os.WriteFile(h.path, h.older, 0o600))
-	var symptom error
-	if h.answers(h.start(), h.blocks[1], true) {
-		symptom = errors.New("its finalized height has fallen")
+	if !h.answers(h.start(), h.blocks[1], true) {
+		t.Error("it does not answer after what looks like a restart in a stall")
 	}
-	knownissue.Shows(t, symptom)
+}
+
+func TestAWholeHomeThatIsPutBackInAStallGivesNoFreshAnswer(t *testing.T) {
+	h := newLostData(t)
+	check(t, os.WriteFile(h.path, h.older, 0o600))
+	node, askedMs := h.start(), h.blocks[2].Header.TimeMs
+	h.answers(node, h.blocks[1], true)
+	check(t, node.CheckFresh(askedMs, time.Hour))
+	if node.CheckFresh(askedMs, 0) == nil {
+		t.Error("it calls its older block fresh")
+	}
 }
 
 // The blackout that stalls the chain also cuts this node's power, and may be what damaged its store.
@@ -279,5 +292,15 @@ func TestTheWatermarkOutlivesAPowerCutJustAfterAnAnswer(t *testing.T) {
 				t.Error("it does not answer, though it has finalized as much as before")
 			}
 		})
+	}
+}
+
+func TestANodeHasCaughtUpWhetherOrNotAnyoneAskedItThen(t *testing.T) {
+	h := newLostData(t)
+	check(t, os.Remove(h.path))
+	node := h.start()
+	node.MustFollow(h.blocks[2], h.blocks[2])
+	if !h.answers(node, h.blocks[2], true) {
+		t.Error("a quorum vouched for its head, and in the next stall it does not serve what is final")
 	}
 }

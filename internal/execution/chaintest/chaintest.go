@@ -44,6 +44,9 @@ type T interface {
 // Network is a genesis, its keys and a clock. The clock starts a day after genesis, and moves
 // only by a slot for each block made, Take or Follow.
 type Network struct {
+	// StartAlone has nodes begin with no peers, as real ones do.
+	StartAlone bool
+
 	Genesis network.Genesis
 	ChainID wire.Hash
 	NowMs   atomic.Uint64
@@ -146,7 +149,7 @@ func (n *Network) Open(fs vfs.FS, settings *network.Handoff, options ...func(*ch
 		node.Close()
 		return node, err
 	}
-	node.SetPeering(true, readiness.Reason{})
+	node.SetPeering(!n.StartAlone, readiness.Reason{})
 	return node, node.Upkeep()
 }
 
@@ -259,6 +262,21 @@ func (node *Node) Follow(head, finalized *ledger.Block) error {
 	return node.Choose(context.Background(), choice)
 }
 
+// MustResume is MustFollow, repeated for the four slots in which a node that had stopped serving keeps back an old head.
+func (node *Node) MustResume(head, finalized *ledger.Block) {
+	node.Network.t.Helper()
+	node.MustFollow(head, finalized)
+	for waited := 0; waited < 4 && node.Status().Syncing == readiness.OldHead(); waited++ {
+		node.MustFollow(head, finalized)
+	}
+}
+
+// Vouched reports whether the node serves its head, or has taken the lease for it and waits only because it is old.
+func (node *Node) Vouched() bool {
+	why := node.Status().Syncing
+	return why.IsZero() || why == readiness.OldHead()
+}
+
 // MustFollow is Follow for a choice that must be adopted.
 func (node *Node) MustFollow(head, finalized *ledger.Block) {
 	node.Network.t.Helper()
@@ -305,5 +323,21 @@ func Altered(block *ledger.Block, change func(*ledger.Block)) *ledger.Block {
 	return Seal(altered)
 }
 
+// Verifying makes a [chain.Config].Verified that asks about each signature.
+func Verifying(known func(*ledger.Signature) bool) func([]wire.Hash, []ledger.Transfer) []bool {
+	return func(_ []wire.Hash, transfers []ledger.Transfer) (all []bool) {
+		for i := range transfers {
+			all = append(all, known(&transfers[i].Signature))
+		}
+		return all
+	}
+}
+
 // Last returns the last of some blocks.
 func Last(blocks []*ledger.Block) *ledger.Block { return blocks[len(blocks)-1] }
+
+// Includes reports whether the node's newest chain has a transfer.
+func (n *Node) Includes(id wire.Hash, expiresAtMs uint64) bool {
+	included, _ := n.Inclusion(id, expiresAtMs)
+	return included
+}

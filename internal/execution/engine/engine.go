@@ -6,11 +6,13 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"runtime"
 	"slices"
 	"sync/atomic"
@@ -32,12 +34,22 @@ type Candidates func(timeMs uint64) iter.Seq2[wire.Hash, *ledger.Transfer]
 
 // Engine implements [engineapi.Engine].
 type Engine struct {
+	// StallMs, unless nil, gives [engineapi.Configuration.StallMs]. Set it before the first call.
+	StallMs func() uint64
+	// PeerAddress likewise gives [engineapi.Configuration.PeerAddress].
+	PeerAddress string
+	// Scale is how many times the smallest machine this one is. Its blocks hold at most so many times 16,384 transfers.
+	Scale int
+	// Hurry, unless nil, is called when the node is slow to build a block, for which the whole network is waiting.
+	Hurry func()
+
 	chain      *chain.Chain
 	candidates Candidates
 	pool       Pool
 	name       string // Drawn at the start.
 	inFlight   singleflight.Group
 	contact    atomic.Pointer[Contact]
+	executions executions
 }
 
 var _ engineapi.Engine = (*Engine)(nil)
@@ -80,6 +92,22 @@ func (e *Engine) NextProposalMs() uint64 {
 	return 0
 }
 
+// Hubs is the consensus layer's last word on [engineapi.Report.Hub] and the others. They are of no use to miners.
+func (e *Engine) Hubs() (own string, all []string) {
+	if contact := e.contact.Load(); contact != nil && e.chain.Status().Finalized != nil {
+		return contact.Report.Hub, contact.Report.Hubs
+	}
+	return "", nil
+}
+
+// FarBehind is the consensus layer's recent word that it lacks many finalized blocks. That says nothing of the ledger
+// until a payload is final.
+func (e *Engine) FarBehind() bool {
+	const wordLasts = 5 * time.Second // It reports every second.
+	contact := e.contact.Load()
+	return contact != nil && contact.Report.FarBehind && time.Since(contact.At) < wordLasts && e.chain.Status().Finalized != nil
+}
+
 // join runs do once for all the callers that overlap with the same key. It runs on even if they all leave.
 func join[T any](ctx context.Context, e *Engine, key string, do func() (T, error)) (T, error) {
 	select {
@@ -96,6 +124,9 @@ func join[T any](ctx context.Context, e *Engine, key string, do func() (T, error
 func (e *Engine) NewPayloads(ctx context.Context, payloads []*ledger.Block) ([]engineapi.PayloadStatus, error) {
 	if err := checkCount(payloads); err != nil {
 		return nil, err
+	}
+	if began := time.Now(); len(payloads) == 1 {
+		defer func() { e.executions.note(time.Since(began), payloads[0].Header.Weight()) }()
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	checks := e.checkAhead(ctx, payloads)
@@ -229,6 +260,9 @@ func (e *Engine) ForkChoiceUpdated(ctx context.Context, choice engineapi.ForkCho
 
 // GetPayload builds on the parent with what the pool holds now.
 func (e *Engine) GetPayload(ctx context.Context, request engineapi.PayloadRequest) (*ledger.Block, error) {
+	if e.Hurry != nil {
+		defer time.AfterFunc(hurryAfter, e.Hurry).Stop()
+	}
 	fillFor, fillUntil := time.Duration(request.FillForMs)*time.Millisecond, time.Time{}
 	if fillFor > 0 {
 		fillUntil = time.Now().Add(fillFor)
@@ -238,13 +272,17 @@ func (e *Engine) GetPayload(ctx context.Context, request engineapi.PayloadReques
 			Kind: ledger.KindStaked, Parent: request.Parent, TimeMs: request.TimeMs, FeeAccount: request.FeeAccount,
 			Withdrawals: request.Withdrawals, Waiting: e.candidates(request.TimeMs), FillUntil: fillUntil,
 			// If the parent's commit has used up the budget, a part of it is given again, or blocks would stay small.
-			FillAtLeast: fillFor * 3 / 8, TransfersMax: int(request.TransfersMax), Version: request.Version,
+			FillAtLeast: fillFor * 3 / 8, TransfersMax: e.room(request), Version: request.Version,
 		})
 		if err != nil && !errors.Is(err, chain.ErrClosed) {
 			return nil, fmt.Errorf("%w: %w", engineapi.ErrRefused, err)
 		}
 		return payload, err
 	})
+}
+
+func (e *Engine) room(request engineapi.PayloadRequest) int {
+	return min(cmp.Or(int(request.TransfersMax), math.MaxInt), max(e.Scale, 1)*ledger.TransfersMax)
 }
 
 func buildKey(request engineapi.PayloadRequest) string { return fmt.Sprintf("build %v", request) }
@@ -265,7 +303,10 @@ func (e *Engine) ExchangeConfiguration(_ context.Context, theirs engineapi.Confi
 	ours := engineapi.Configuration{
 		ChainID: e.chain.ChainID(), Threshold: rule.Threshold, TerminalHash: rule.Pinned, HandoffDigest: e.chain.Digest(),
 	}
-	ours.KnownVersion = ledger.NewestVersion
+	ours.KnownVersion, ours.PeerAddress = ledger.NewestVersion, e.PeerAddress
+	if e.StallMs != nil {
+		ours.StallMs = e.StallMs()
+	}
 	if last := e.contact.Load(); last != nil && report.Census == nil && report.Syncing.IsZero() {
 		report.Census = last.Report.Census
 	}
@@ -306,6 +347,5 @@ func (e *Engine) AddEra(_ context.Context, era uint64, proof []byte) error {
 	if len(proof) == 0 {
 		return fmt.Errorf("%w: the proof of era %d is empty", engineapi.ErrRefused, era)
 	}
-	e.chain.AddEra(era, proof)
-	return nil
+	return e.chain.AddEra(era, proof, cmp.Or(e.contact.Load(), &Contact{}).digest)
 }

@@ -3,6 +3,7 @@ package engine
 import (
 	"context"
 	"iter"
+	"sync/atomic"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -13,28 +14,33 @@ const rivalsMax = 4
 
 // Pool yields transfers with their ids.
 type Pool interface {
-	// All yields those that wait, the likeliest to be in a block first.
-	All() iter.Seq2[wire.Hash, *ledger.Transfer]
+	// Matching yields those that wait and match, the likeliest to be in a block first. It may ask from many goroutines.
+	Matching(matches func(*wire.Hash, *ledger.Signature) bool) iter.Seq2[wire.Hash, *ledger.Transfer]
 }
 
 // FindTransfers looks in the pool, and then in the blocks that have taken transfers from it but
 // are no ancestors of the one in question. In that order, none is missed by moving meanwhile.
 func (e *Engine) FindTransfers(_ context.Context, search *ledger.Search) ([]ledger.Transfer, error) {
-	block, wanted := search.Header.Hash(), make(map[ledger.ShortID]struct{}, len(search.ShortIDs))
-	for _, shortID := range search.ShortIDs {
-		wanted[shortID] = struct{}{}
+	block, wanted := search.Header.Hash(), make(map[ledger.ShortID]int32, len(search.ShortIDs))
+	for i, shortID := range search.ShortIDs {
+		wanted[shortID] = int32(i)
 	}
-	found := make([]ledger.Transfer, 0, len(wanted))
-	for _, source := range []iter.Seq2[wire.Hash, *ledger.Transfer]{e.pool.All(), e.inRivalsOf(&search.Header)} {
-		for id, transfer := range source {
-			shortID := ledger.ShortIDOf(block, id, &transfer.Signature)
-			if _, ok := wanted[shortID]; ok {
-				delete(wanted, shortID)
-				found = append(found, *transfer)
-			}
-			if len(wanted) == 0 {
-				return found, nil
-			}
+	found, taken := make([]ledger.Transfer, 0, len(wanted)), make([]atomic.Bool, len(search.ShortIDs))
+	// Each short id is taken once, by the first transfer that is seen to have it.
+	takes := func(id *wire.Hash, signature *ledger.Signature) bool {
+		i, named := wanted[ledger.ShortIDOf(block, *id, signature)]
+		return named && !taken[i].Swap(true)
+	}
+	for _, transfer := range e.pool.Matching(takes) {
+		if found = append(found, *transfer); len(found) == cap(found) {
+			return found, nil
+		}
+	}
+	for id, transfer := range e.inRivalsOf(&search.Header) {
+		if len(found) == cap(found) {
+			break
+		} else if takes(&id, &transfer.Signature) {
+			found = append(found, *transfer)
 		}
 	}
 	return found, nil

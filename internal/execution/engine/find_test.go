@@ -11,6 +11,16 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
+func (s *scene) Matching(matches func(*wire.Hash, *ledger.Signature) bool) iter.Seq2[wire.Hash, *ledger.Transfer] {
+	return func(yield func(wire.Hash, *ledger.Transfer) bool) {
+		for id, transfer := range s.All() {
+			if matches(&id, &transfer.Signature) && !yield(id, transfer) {
+				return
+			}
+		}
+	}
+}
+
 func (s *scene) All() iter.Seq2[wire.Hash, *ledger.Transfer] {
 	return func(yield func(wire.Hash, *ledger.Transfer) bool) {
 		for i := range s.pool {

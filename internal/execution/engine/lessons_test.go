@@ -1,6 +1,6 @@
 package engine
 
-// The engine's cases from Ethereum's own switch, numbered as in docs/handoff.md.
+// The engine's cases from Ethereum's own switch, numbered as in test/handoff-cases.md.
 
 import (
 	"context"
@@ -179,6 +179,7 @@ func TestCase03ATransferFromTheLosingTerminalBlockIsIncludedAgainOnce(t *testing
 		s.peer.Take(payload)
 		head = payload
 	}
+	s.node.MustResume(head, nil)
 	if balance, _, err := s.node.Balance(query.ViewHead, payee); balance != 120 {
 		t.Errorf("the payee has %d (%v), want each payment once", balance, err)
 	}

@@ -98,6 +98,9 @@ func playOddTree(t *testing.T, r *rand.Rand, verdicts map[ledger.Verdict]int) {
 				resized.Index(i).Set(v.Index(i % v.Len()))
 			}
 			v.Set(resized)
+		case reflect.Pointer:
+			step := ledger.Step{Kind: ledger.StepPay, From: address(), To: address(), Amount: 1}
+			v.Set(reflect.ValueOf(&ledger.Bundle{Steps: []ledger.Step{step}}))
 		default:
 			most := uint64(math.MaxUint64) >> (64 - v.Type().Bits())
 			v.SetUint(most & oneOf(r, 0, 1, v.Uint()+1, v.Uint()-1, most, most/2+1))

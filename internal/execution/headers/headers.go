@@ -30,7 +30,7 @@ func CheckAlone(header *ledger.Header, hash wire.Hash) error {
 			return errors.New("a work block keeps the first rules")
 		}
 	case ledger.KindStaked:
-		if header.Difficulty != 0 || header.Nonce != 0 {
+		if header.Difficulty != 0 || header.Nonce != 0 && !header.Version.HasBundles() {
 			return errors.New("a staked block has no difficulty or nonce")
 		}
 		// The consensus layer stops before such a block, and so offers none.

@@ -107,7 +107,7 @@ func (w *Walk) take(header *ledger.Header, hash wire.Hash) error {
 	}
 	c.segments[len(c.segments)-1].Count++
 	c.oldest = append(c.oldest, *header)
-	c.blocks, c.transfers = c.blocks+1, c.transfers+uint64(header.TransferCount)
+	c.blocks, c.transfers = c.blocks+1, c.transfers+uint64(header.Weight())
 	return nil
 }
 

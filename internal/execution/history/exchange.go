@@ -89,7 +89,7 @@ func (e *Exchange) serveBlocks(_ context.Context, _ p2p.PeerID, encoded []byte) 
 			break
 		}
 		list.Blocks, hash = append(list.Blocks, block), block.Header.Parent
-		transfers += len(block.Body.Transfers) + len(block.Body.Withdrawals)
+		transfers += block.Body.Weight() + len(block.Body.Withdrawals)
 	}
 	return wire.Marshal(&list)
 }

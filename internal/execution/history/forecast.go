@@ -10,10 +10,12 @@ import (
 const (
 	day  = 24 * time.Hour
 	year = 365 * day
-	// ordinaryBytesPerDay is the history of 104 transfers a second. It is assumed until a node holds
-	// sampleMin of history to measure.
+	// ordinaryBytesPerDay is the history of 104 transfers a second. Until a node holds sampleMin of history to
+	// measure, it assumes that, or the load of the last minutes if that is more.
 	ordinaryBytesPerDay = 3e9
 	sampleMin           = time.Hour
+	// bytesPerTransfer is what one keeps, with its indexes.
+	bytesPerTransfer = 317
 	// lastingBytesPerYear is what is never pruned: the hashes that renew old receipts, and the eras' proofs.
 	lastingBytesPerYear = 3e9
 	// otherBytes covers the consensus store, the logs of signatures, and files that are being rewritten.
@@ -24,7 +26,8 @@ const (
 //
 // The accounts count twice, because a node that takes a snapshot, or keeps one for a peer, holds two copies.
 func Forecast(held chain.Footprint) rest.Storage {
-	perDay := ordinaryBytesPerDay
+	recentPerDay := held.RecentPerS * bytesPerTransfer * day.Seconds()
+	perDay := max(ordinaryBytesPerDay, recentPerDay)
 	if held.HistorySpan >= sampleMin {
 		perDay = float64(held.HistoryBytes) / (float64(held.HistorySpan) / float64(day))
 	}
@@ -37,7 +40,12 @@ func Forecast(held chain.Footprint) rest.Storage {
 		}
 		history = max(history, held.HistoryBytes) + lastingBytesPerYear
 	}
+	present, keeps := max(perDay, recentPerDay), held.Retention
+	if budget := float64(held.RetentionBytes); budget > 0 && present*(float64(keeps)/float64(day)) > budget {
+		keeps = max(time.Duration(budget/present*float64(day)), chain.RetentionMin)
+	}
 	return rest.Storage{
+		KeepsMs: uint64(keeps.Milliseconds()), WeekBytes: uint64(7 * present),
 		Archive: held.Retention == 0, WindowMs: uint64(held.Retention.Milliseconds()),
 		HistoryMs: uint64(held.HistorySpan.Milliseconds()), HistoryBytes: held.HistoryBytes, BytesPerDay: uint64(perDay),
 		StateBytes: held.StateBytes, NeededBytes: 2*held.StateBytes + history + otherBytes,

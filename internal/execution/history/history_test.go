@@ -16,7 +16,6 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/internal/execution/peers"
-	"github.com/larchmont-pay/larchmont/internal/lab/race"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
@@ -253,13 +252,8 @@ func TestARenewalIsRefusedOnlyOnceEveryPeerHasSaidNo(t *testing.T) {
 		}
 		exchange := join(t, node, append(useless, join(t, source).Host)...)
 		for range 10 { // They are asked in random order.
-			p2ptest.Await(t, "it has the path", func() bool {
-				_, _, err := exchange.BorrowAncestry(t.Context(), 2)
-				if !race.Detector || !errors.Is(err, blocktree.ErrBusy) { // On the real clock a busy machine can use up its time.
-					must(t, err)
-				}
-				return err == nil
-			})
+			_, _, err := exchange.BorrowAncestry(t.Context(), 2)
+			must(t, err)
 		}
 	})
 }
@@ -436,9 +430,9 @@ func TestTheForecastOfDisk(t *testing.T) {
 	}
 }
 
-func TestAStoreOfThePreviousFormatOpensByItself(t *testing.T) {
+func TestAStoreOfTheFirstReleaseOpensByItself(t *testing.T) {
 	fs, store := vfs.NewMem(), chain.StoreConfig("engine")
-	store.FS, store.Format, store.Migrations = fs, store.Migrations[0].From, nil
+	store.FS, store.Format, store.Migrations = fs, "engine/10", nil
 	db, err := disk.Open(store)
 	must(t, errors.Join(err, db.Close()))
 	_, err = chaintest.NewNetwork(t).Open(fs, nil)

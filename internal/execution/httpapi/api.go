@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -34,6 +35,8 @@ const failureLogInterval = time.Second
 type Config struct {
 	Chain *query.Reader
 	Pool  *mempool.Pool
+	// WhyStranded says why the node could pass no transfer on to the real chain. It may be nil.
+	WhyStranded func() readiness.Reason
 	// Contact returns what the consensus process last said, or nil.
 	Contact func() *engine.Contact
 	// Describe fills in what the chain does not know: peers, fetching, disk and mining.
@@ -46,6 +49,7 @@ type Config struct {
 	Dashboard http.Handler
 
 	Limits  home.API
+	Scale   int // See [admission.Config].
 	Clock   clock.Clock
 	Logger  *slog.Logger
 	Metrics *prometheus.Registry
@@ -55,10 +59,13 @@ type Config struct {
 type Server struct {
 	Config
 
-	gate     *admission.Gate
-	watches  *watches
-	activity activity.Log
-	stopping <-chan struct{} // Set by Serve.
+	gate      *admission.Gate
+	watches   *watches
+	followers followers
+	offers    *admission.Joint[*inquiry]
+	outcomes  atomic.Pointer[query.Outcomes]
+	activity  activity.Log
+	stopping  <-chan struct{} // Set by Serve.
 
 	version  string
 	failures rate.Sometimes
@@ -72,12 +79,7 @@ func New(config Config) *Server {
 	metrics := promauto.With(config.Metrics)
 	proxies, _ := config.Limits.Proxies() // The settings have been checked.
 	s := &Server{
-		Config: config,
-		gate: admission.New(admission.Config{
-			MemoryBytes: config.Limits.MemoryMB << 20, Backlog: config.Pool.Bytes,
-			RequestsPerSecond: config.Limits.RequestsPerSecond,
-			TrustedProxies:    proxies, Logger: config.Logger,
-		}),
+		Config:   config,
 		watches:  newWatches(),
 		version:  process.Version(),
 		failures: rate.Sometimes{Interval: failureLogInterval},
@@ -91,6 +93,15 @@ func New(config Config) *Server {
 			Buckets: []float64{1, 2, 3, 4, 5, 6, 8, 10, 15, 20, 30, 60, 120},
 		}),
 	}
+	s.outcomes.Store(new(query.Outcomes))
+	s.offers = admission.NewJoint(transfersPerTurn, s.offer)
+	noRoom := s.noRoomAnswer()
+	s.gate = admission.New(admission.Config{
+		MemoryBytes: config.Limits.MemoryMB << 20, Backlog: config.Pool.Bytes,
+		RequestsPerSecond: config.Limits.RequestsPerSecond, Scale: config.Scale,
+		TrustedProxies: proxies, Logger: config.Logger, OnStrain: s.strain,
+		NoRoom: func() []byte { s.answers.WithLabelValues("unknown", string(rest.CodeBusy)).Inc(); return noRoom },
+	})
 	gauge := func(name, help string, value func() int) {
 		metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(value()) })
 	}
@@ -126,8 +137,8 @@ func refusal(err error) error {
 // serving guards a call that a node answers only after it has caught up once. Until then even a
 // malformed request is told syncing, as the interface has it.
 func (s *Server) serving() error {
-	if status := s.Chain.Status(); !status.ServesFinal {
-		return syncing(status.Syncing)
+	if !s.Chain.ServesFinal() {
+		return syncing(s.Chain.Status().Syncing)
 	}
 	return nil
 }

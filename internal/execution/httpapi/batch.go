@@ -8,7 +8,7 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
 
-// batchBytesMax has room for a full batch of the largest transfers, indented.
+// batchBytesMax has room for a full batch of the largest plain transfers, indented, or for bundles of as much weight.
 const batchBytesMax = 1200 * rest.BatchTransfersMax
 
 // What a batch is charged for each transfer: its inquiry and itself, and the receipt that it may come to hold.
@@ -36,12 +36,13 @@ func (s *Server) sendBatch(c *call) error {
 	if err := s.await(c, poll, open, nil); err != nil {
 		return err
 	}
+	s.awaitKept(inquiries...)
 	return c.answer(c.UrgentTurn, func(w http.ResponseWriter) error {
-		answer := rest.BatchResults{Results: make([]rest.BatchResult, len(inquiries))}
-		for i, q := range inquiries {
-			answer.Results[i] = s.resultOf(q)
+		answer, before := roomFor(inquiries...).raw(`{"results":[`), "{"
+		for _, q := range inquiries {
+			answer, before = answer.result(before, s.resultOf(q)), ",{"
 		}
-		return writeJSON(w, http.StatusOK, &answer)
+		return writeText(w, http.StatusOK, answer.raw("]}"))
 	})
 }
 
@@ -55,8 +56,13 @@ func (s *Server) streamBatch(c *call, poll longPoll, inquiries, open []*inquiry)
 	if err := s.await(c, poll, open, report); err != nil {
 		return err
 	}
-	if refused := those(inquiries, (*inquiry).leftOut); len(refused) > 0 {
-		return report(refused)
+	if refused := those(inquiries, func(q *inquiry) bool { return q.unsent != nil }); len(refused) > 0 {
+		if err := report(refused); err != nil {
+			return err
+		}
+	}
+	if c.released {
+		return rest.NewProblem(rest.CodeSyncing, "this node has stopped hearing of finality; send the rest again, to another if you can")
 	}
 	return nil
 }
@@ -72,7 +78,7 @@ func (s *Server) submitBatch(c *call, wish receiptWish) (inquiries []*inquiry, _
 			return problem
 		}
 		for i, text := range texts {
-			q := &inquiry{index: i, wish: wish}
+			q := &inquiry{index: i, wish: wish, subnet: c.Subnet()}
 			if transfer, problem := rest.DecodeTransfer(text); problem != nil {
 				q.err = problem
 			} else {
@@ -111,7 +117,7 @@ func (s *Server) offerAll(c *call, inquiries []*inquiry) (sent []*inquiry) {
 	var err error
 	for some := range slices.Chunk(unsent, transfersPerTurn) {
 		if err == nil {
-			err = c.Turn(c.r.Context(), func() error { s.offer(some); return nil })
+			err = s.offers.Turn(c.r.Context(), c.Call, some...)
 		}
 		for i := 0; err != nil && i < len(some); i++ {
 			some[i].err = err
@@ -132,16 +138,17 @@ func (s *Server) streamResults(c *call, inquiries []*inquiry) error {
 	if len(inquiries) == 0 {
 		return c.sendEvents([]byte(":\n\n"))
 	}
-	var text []byte
+	s.awaitKept(inquiries...)
+	var events text
 	err := c.UrgentTurn(c.r.Context(), func() error {
+		events = roomFor(inquiries...)
 		for _, q := range inquiries {
-			result := s.resultOf(q)
-			text = appendEvent(text, "", "", &rest.BatchEvent{Index: q.index, Status: result.Status, Problem: result.Problem})
+			events = events.number(`data: {"index":`, uint64(q.index)).result(",", s.resultOf(q)).raw("\n\n")
 		}
 		return nil
 	})
 	if err != nil {
 		return err
 	}
-	return c.sendEvents(append(text, ":\n\n"...))
+	return c.sendEvents(events.raw(":\n\n"))
 }

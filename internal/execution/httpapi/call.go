@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -31,6 +32,10 @@ type call struct {
 	r *http.Request
 	// streaming is set once events have been sent. After that an error can only be another event.
 	streaming bool
+	// waited is how long it was held for a fresh block.
+	waited time.Duration
+	// released is set if its wait was ended, with some outcome still to come, because the node has stopped hearing of finality.
+	released bool
 }
 
 // turn is [admission.Call.Turn] or [admission.Call.UrgentTurn].
@@ -122,11 +127,27 @@ func writeProblem(w http.ResponseWriter, problem *rest.Problem) {
 	write(w, problem.Status, append(body, '\n'))
 }
 
-func writeJSON(w http.ResponseWriter, status int, answer any) error {
+// noRoomAnswer is the whole of what a connection is told when it has no place in the memory budget.
+func (s *Server) noRoomAnswer() []byte {
+	reply := &draft{header: http.Header{"Access-Control-Allow-Origin": {"*"}, "Cache-Control": {"no-store"}}}
+	writeProblem(reply, s.problemOf("", admission.ErrNoRoom))
+	var whole bytes.Buffer
+	_ = (&http.Response{
+		ProtoMajor: 1, ProtoMinor: 1, StatusCode: reply.status, Header: reply.header, Close: true,
+		Body: io.NopCloser(bytes.NewReader(reply.body)), ContentLength: int64(len(reply.body)),
+	}).Write(&whole) // A buffer takes everything.
+	return whole.Bytes()
+}
+
+func writeJSON(w http.ResponseWriter, status int, answer any) error { //nolint:unparam // Each route names its own status.
 	body, err := json.Marshal(answer)
 	if err != nil {
 		return err
 	}
+	return writeText(w, status, body)
+}
+
+func writeText(w http.ResponseWriter, status int, body text) error {
 	w.Header().Set("Content-Type", "application/json")
 	write(w, status, append(body, '\n'))
 	return nil
@@ -144,7 +165,7 @@ func write(w http.ResponseWriter, status int, body []byte) {
 	_ = control.SetWriteDeadline(time.Now().Add(writeTimeout))
 	w.WriteHeader(status)
 	for piece := range slices.Chunk(body, pieceBytes) {
-		if _, err := w.Write(piece); err != nil {
+		if _, err := w.Write(piece); err != nil || len(piece) < pieceBytes {
 			return
 		}
 		_ = control.SetWriteDeadline(time.Now().Add(writeTimeout))

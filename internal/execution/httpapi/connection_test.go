@@ -104,6 +104,8 @@ func TestAReadThatAnnouncesABodyStillEndsWhenItsClientHangsUp(t *testing.T) {
 // The budget is worth only as much as the charges are true. The test's own ends of the sockets count too.
 func TestACallTakesNoMoreMemoryThanItIsCharged(t *testing.T) {
 	const calls = 200
+	// With many processors the runtime starts threads meanwhile, whose stacks would be taken for the calls'.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	var tinyHeaders strings.Builder
 	for i := range 1300 {
 		fmt.Fprintf(&tinyHeaders, "%x:\r\n", i)
@@ -123,10 +125,10 @@ func TestACallTakesNoMoreMemoryThanItIsCharged(t *testing.T) {
 		"many headers": requestText("GET", byID(id)+"?wait=5m", tinyHeaders.String()),
 	} {
 		polls, charged, used := n.watches.len(), n.gate.Usage().Bytes, inUse()
-		for range calls {
+		for i := range calls { // One at a time, so that none waits for its turn until it is refused.
 			n.dial().send(text)
+			n.eventually("it waits", func() bool { return n.watches.len() == polls+i+1 })
 		}
-		n.eventually("all wait", func() bool { return n.watches.len() == polls+calls })
 		charged, used = (n.gate.Usage().Bytes-charged)/calls, (inUse()-used)/calls
 		if t.Logf("%s: charged %d bytes, and takes %d", name, charged, used); used > charged+charged/4 && !raceDetector {
 			t.Fail()

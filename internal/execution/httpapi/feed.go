@@ -43,25 +43,26 @@ func (s *Server) feedRoutes() []route {
 		id: "getFeed", method: http.MethodGet, path: "/v1/accounts/{address}/transfers", serve: s.getFeed,
 		summary:    "Follow an account",
 		details:    "Its finalized transfers in order, with the withdrawals and fees that it received." + how,
-		parameters: append([]parameter{addressParameter}, paging...), answers: answers, problems: problems,
+		parameters: append([]parameter{addressParameter}, orFresh(paging...)...), answers: answers, problems: problems,
 	}, {
 		id: "getJointFeed", method: http.MethodGet, path: "/v1/feed", serve: s.getFeed,
 		summary:    "Follow many accounts, or all",
 		details:    "Their feeds as one. An entry that names two of them comes once." + how,
-		parameters: append([]parameter{accounts}, paging...), answers: answers, problems: problems,
+		parameters: append([]parameter{accounts}, orFresh(paging...)...), answers: answers, problems: problems,
 	}}
 }
 
 // A cursor is written HEIGHT-INDEX, and names the place just before that entry of that block.
 func formatCursor(c query.Cursor) string { return fmt.Sprintf("%d-%d", c.Height, c.Index) }
 
-func (s *Server) parseCursor(text string, newest bool) (query.Cursor, error) {
+func (s *Server) parseCursor(text string, newest bool, waited time.Duration) (query.Cursor, error) {
 	switch {
 	case text == "" && !newest:
 		return query.Cursor{}, nil
-	case text == "" || text == "now":
-		final, err := s.Chain.Latest(query.ViewFinalized)
-		return query.Cursor{Height: final.Header.Height + 1}, refusal(err)
+	case newest && (text == "" || text == "now"):
+		return s.now(0)
+	case text == "now":
+		return s.now(waited)
 	}
 	heightText, indexText, _ := strings.Cut(text, "-")
 	height, heightErr := strconv.ParseUint(heightText, 10, 64)
@@ -73,8 +74,8 @@ func (s *Server) parseCursor(text string, newest bool) (query.Cursor, error) {
 	return query.Cursor{Height: height, Index: uint32(index)}, nil
 }
 
-func (s *Server) parseFeedQuery(r *http.Request) (q query.FeedQuery, err error) {
-	values := r.URL.Query()
+func (s *Server) parseFeedQuery(c *call) (q query.FeedQuery, err error) {
+	r, values := c.r, c.r.Form
 	accounts := values["account"]
 	if one := r.PathValue("address"); one != "" {
 		accounts = []string{one}
@@ -108,7 +109,7 @@ func (s *Server) parseFeedQuery(r *http.Request) (q query.FeedQuery, err error) 
 	if cursor == "" {
 		cursor = values.Get("cursor")
 	}
-	q.From, err = s.parseCursor(cursor, q.Newest)
+	q.From, err = s.parseCursor(cursor, q.Newest, c.waited)
 	return q, err
 }
 
@@ -117,7 +118,7 @@ func (s *Server) getFeed(c *call) error {
 		return s.streamFeed(c)
 	}
 	return c.answer(c.Turn, func(w http.ResponseWriter) error {
-		q, err := s.parseFeedQuery(c.r)
+		q, err := s.parseFeedQuery(c)
 		if err != nil {
 			return err
 		}
@@ -154,16 +155,15 @@ func (s *Server) page(q *query.FeedQuery) (*rest.Feed, error) {
 
 func feedEntry(from *query.Entry, past query.Cursor) rest.FeedEntry {
 	t := &from.Transfer
-	entry := rest.FeedEntry{
-		Cursor: formatCursor(past), Kind: string(from.Kind),
-		Payee: t.Payee, Amount: t.Amount, Fee: t.Fee, Outcome: from.Outcome, Block: refOf(from.Block),
-	}
-	if from.Kind != query.EntryFees {
+	entry := rest.FeedEntry{Kind: string(from.Kind), Payee: t.Payee, Amount: t.Amount}
+	switch from.Kind {
+	case query.EntryTransfer:
+		entry = rest.TransferEntry(from.ID, *t, from.Outcome)
+	case query.EntryWithdrawal:
 		entry.Payer = &t.Payer
+	case query.EntryFees:
 	}
-	if from.Kind == query.EntryTransfer {
-		entry.ID, entry.Reference, entry.Memo = &from.ID, t.Reference[:], t.Memo
-	}
+	entry.Cursor, entry.Block = formatCursor(past), refOf(from.Block)
 	return entry
 }
 
@@ -171,7 +171,7 @@ func feedEntry(from *query.Entry, past query.Cursor) rest.FeedEntry {
 func (s *Server) streamFeed(c *call) error {
 	var q query.FeedQuery
 	err := c.Turn(c.r.Context(), func() (err error) {
-		if q, err = s.parseFeedQuery(c.r); err == nil && q.Newest {
+		if q, err = s.parseFeedQuery(c); err == nil && q.Newest {
 			return rest.NewProblem(rest.CodeMalformed, "a stream runs oldest first; leave out order")
 		}
 		return err
@@ -226,12 +226,12 @@ func (s *Server) checkFollowing(latest *rest.Feed, unchangedFor time.Duration) e
 	return nil
 }
 
-// awaitFinalized returns when that height is final, the wait is over, the client has gone or the node stops.
-func (s *Server) awaitFinalized(c *call, height uint64, wait time.Duration) {
+// awaitFinalized reports whether that height is final before the wait is over, the client has gone or the node stops.
+func (s *Server) awaitFinalized(c *call, height uint64, wait time.Duration) bool {
 	for over := time.After(wait); ; {
 		final, advanced := s.watches.latest()
 		if final >= height {
-			return
+			return true
 		}
 		select {
 		case <-advanced:
@@ -240,7 +240,7 @@ func (s *Server) awaitFinalized(c *call, height uint64, wait time.Duration) {
 		case <-s.stopping:
 		case <-c.r.Context().Done():
 		}
-		return
+		return false
 	}
 }
 

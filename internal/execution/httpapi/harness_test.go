@@ -73,7 +73,8 @@ type node struct {
 	serial  atomic.Uint64
 	spec    *huma.OpenAPI
 	stop    context.CancelFunc
-	resent  atomic.Int64 // Transfers that were sent again.
+	disk    *vfs.MemFS
+	version ledger.Version // Of the payloads that it proposes.
 }
 
 type options struct {
@@ -82,6 +83,7 @@ type options struct {
 	retention time.Duration
 	poolMax   int
 	dashboard http.Handler
+	extra     ledger.Amount // What the payer has beyond its opening balance.
 }
 
 // startNode returns a node that has not caught up.
@@ -100,7 +102,7 @@ func startNode(t *testing.T, change func(*options)) *node {
 	})
 	n.file = &network.File{Genesis: network.Genesis{
 		TimeMs: genesisMs, Difficulty: difficulty, BlockTimeMs: blockMs, MinFee: 1,
-		Accounts: []network.Account{{Address: payer, Balance: opening}},
+		Accounts: []network.Account{{Address: payer, Balance: opening + o.extra}},
 		Deposits: []ledger.StakeRequest{{Payer: payer, Amount: opening, Memo: bls.DepositMemo(validatorKey, [32]byte{}, payer)}},
 	}}
 	if !o.legacy {
@@ -110,7 +112,8 @@ func startNode(t *testing.T, change func(*options)) *node {
 		n.file.Handoff.Beacon.MinStake = opening
 	}
 
-	fs := vfs.NewMem()
+	fs := vfs.NewCrashableMem()
+	n.disk = fs
 	db, err := disk.Open(disk.Config{Dir: "engine", FS: fs, Format: chain.Format, MemtableBytes: 1 << 20})
 	n.check(err)
 	var waiting *mempool.Pool
@@ -119,8 +122,7 @@ func startNode(t *testing.T, change func(*options)) *node {
 		OnHeadChange: func(move chain.HeadChange) { waiting.HeadMoved(move.Dropped, move.Added) },
 	})
 	n.check(err)
-	waiting, err = mempool.Open(mempool.Config{ChainID: ledgerChain.ChainID(), MinFee: 1, TransfersMax: o.poolMax, Clock: now, FS: fs, Dir: "pool",
-		Resent: func(wire.Hash, *ledger.Transfer) { n.resent.Add(1) }}, ledgerChain)
+	waiting, err = mempool.Open(mempool.Config{ChainID: ledgerChain.ChainID(), MinFee: 1, TransfersMax: o.poolMax, Clock: now, FS: fs, Dir: "pool"}, ledgerChain)
 	n.check(err)
 	n.Chain = ledgerChain
 	n.Server = New(Config{
@@ -142,6 +144,7 @@ func startNode(t *testing.T, change func(*options)) *node {
 		n.check(<-ended)
 		n.check(<-ended)
 		ledgerChain.Close()
+		n.check(waiting.Close())
 		n.check(db.Close())
 	})
 	return n
@@ -193,6 +196,9 @@ func (n *node) check(err error) {
 func (n *node) build(kind ledger.Kind, parent wire.Hash, withdrawals ...ledger.Withdrawal) *ledger.Block {
 	n.t.Helper()
 	request := builder.Request{Kind: kind, Parent: parent, TimeMs: n.nowMs.Add(blockMs), FeeAccount: maker, Withdrawals: withdrawals}
+	if kind == ledger.KindStaked {
+		request.Version = n.version
+	}
 	for _, transfer := range n.Pool.Candidates(request.TimeMs) {
 		request.Candidates = append(request.Candidates, *transfer)
 	}

@@ -39,7 +39,11 @@ func (s *Server) getBalanceProof(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	proof, err := s.Chain.ProveBalance(address)
+	return s.proveRow(w, address.Row())
+}
+
+func (s *Server) proveRow(w http.ResponseWriter, row ledger.Row) error {
+	proof, err := s.Chain.ProveRow(row)
 	if err != nil {
 		return refusal(err)
 	}
@@ -86,7 +90,7 @@ func (s *Server) getBlock(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-// blockTransferBytesMax is the longest JSON of a [rest.BlockTransfer].
+// blockTransferBytesMax is the longest JSON of a plain [rest.BlockTransfer].
 const blockTransferBytesMax = 310
 
 // encodeBlock puts the transfers into an answer that has none, one at a time. Given them all,
@@ -103,6 +107,7 @@ func (s *Server) encodeBlock(answer *rest.Block, body *ledger.Body) []byte {
 		t := &body.Transfers[i]
 		encoded, _ := json.Marshal(&rest.BlockTransfer{
 			ID: t.ID(s.Chain.ChainID()), Payer: t.Payer, Payee: t.Payee, Amount: t.Amount, Fee: t.Fee, Outcome: body.Outcomes[i],
+			Steps: t.Steps(),
 		})
 		text = append(text, encoded...)
 	}

@@ -30,6 +30,11 @@ var textShapes = map[reflect.Type]struct{ pattern, details string }{
 	reflect.TypeFor[ledger.Signature](): {"^[0-9a-f]{128}$", "Ed25519 over the transfer's id."},
 }
 
+// sentShapes are those that clients send, in which an unknown field is refused.
+var sentShapes = []reflect.Type{
+	reflect.TypeFor[ledger.Transfer](), reflect.TypeFor[ledger.Bundle](), reflect.TypeFor[ledger.Step](), reflect.TypeFor[rest.Batch](),
+}
+
 // describe builds the OpenAPI description of the routes.
 func describe(routes []route) *huma.OpenAPI {
 	registry := huma.NewMapRegistry("#/components/schemas/", huma.DefaultSchemaNamer)
@@ -150,7 +155,7 @@ func (r *route) problemsByStatus() map[int][]string {
 // refine adds to a structure's schema what huma cannot work out: the patterns of our own string
 // types, which objects may be null, and that answers may gain fields.
 func refine(schema *huma.Schema, of reflect.Type) {
-	schema.AdditionalProperties = of != reflect.TypeFor[ledger.Transfer]() && of != reflect.TypeFor[rest.Batch]()
+	schema.AdditionalProperties = !slices.Contains(sentShapes, of)
 	for field := range of.Fields() {
 		name, options, _ := strings.Cut(field.Tag.Get("json"), ",")
 		property, fieldType := schema.Properties[name], field.Type
@@ -165,6 +170,10 @@ func refine(schema *huma.Schema, of reflect.Type) {
 		switch {
 		case fieldType == reflect.TypeFor[ledger.Outcome]():
 			property.Enum = []any{ledger.Applied.String(), ledger.Declined.String()}
+		case fieldType == reflect.TypeFor[ledger.StepKind]():
+			for kind := ledger.StepPay; kind <= ledger.StepCount; kind++ {
+				property.Enum = append(property.Enum, kind.String())
+			}
 		case name == "memo":
 			property.MaxLength = new(2 * ledger.MemoBytesMax)
 		case nullable && property.Ref != "":

@@ -31,6 +31,7 @@ var awkward = []string{
 type generator struct {
 	spec *huma.OpenAPI
 	seen []string
+	paid ledger.Transfer
 }
 
 func (g *generator) text(t *rapid.T, pattern string) string {
@@ -68,7 +69,13 @@ func (g *generator) body(t *rapid.T, schema *huma.Schema, good ledger.Transfer) 
 func (g *generator) request(t *rapid.T, n *node, op *huma.Operation) reply {
 	path, query, header := op.Path, url.Values{}, http.Header{}
 	for _, p := range op.Parameters {
-		if !p.Required && rapid.Bool().Draw(t, "omitted") {
+		// These two are checked first, and so would often keep a request from its handler.
+		rare := p.Name == "fresh" || p.Name == "max_age"
+		omitted := !p.Required && rapid.Bool().Draw(t, "omitted")
+		if op.OperationID == "getHold" { // It needs all four of its own, so it would too seldom have them.
+			omitted = omitted && rapid.Bool().Draw(t, "really") && rapid.Bool().Draw(t, "surely")
+		}
+		if omitted || rare && rapid.IntRange(0, 7).Draw(t, "rare") < 7 {
 			continue
 		}
 		switch value := g.text(t, cmp.Or(p.Schema.Items, p.Schema).Pattern); {
@@ -82,9 +89,16 @@ func (g *generator) request(t *rapid.T, n *node, op *huma.Operation) reply {
 			query.Set(p.Name, value)
 		}
 	}
+	if age, err := time.ParseDuration(cmp.Or(query.Get("max_age"), "0")); err == nil && age >= 0 &&
+		(query.Get("fresh") == "true" || query.Has("max_age")) {
+		query.Set("max_age", "1h") // With less it would wait for a block.
+	}
 	var body []byte
 	if op.RequestBody != nil {
 		good, _ := n.sign(nil)
+		if op.OperationID == "askReceipt" {
+			good = g.paid
+		}
 		body = g.body(t, &huma.Schema{Ref: "#/components/schemas/Transfer"}, good)
 		if op.OperationID == "sendBatch" {
 			body = slices.Concat([]byte(`{"transfers":[`), body, []byte("]}"))
@@ -98,7 +112,10 @@ func TestGeneratedRequestsGetOnlyDocumentedAnswers(t *testing.T) {
 	staked := stakedNode(t, nil)
 	g := &generator{spec: staked.spec, seen: []string{shop.String(), payer.String(), "head", "finalized", "now", "0", "5", "5-1"}}
 	g.seen = append(g.seen, staked.payShop(2)[0].String(), staked.head().String())
-	staked.Chain.AddEra(0, wire.MustMarshal(new(beacon.EraProof)))
+	g.paid = staked.Chain.Block(staked.head()).Body.Transfers[0]
+	if err := staked.Chain.AddEra(0, wire.MustMarshal(new(beacon.EraProof)), wire.Hash{}); err != nil {
+		t.Fatal(err)
+	}
 	staked.listValidator(time.Now().Add(time.Hour), "")
 	g.seen = append(g.seen, listedKey)
 	behind := stakedNode(t, nil)
@@ -112,7 +129,8 @@ func TestGeneratedRequestsGetOnlyDocumentedAnswers(t *testing.T) {
 			op = g.spec.Paths[path].Post
 		}
 		statuses := map[int]bool{}
-		if len(op.Parameters) == 0 {
+		takesInput := len(op.Parameters) > 0 || op.RequestBody != nil
+		if !takesInput {
 			for _, n := range nodes {
 				statuses[n.do(op.Method, path, nil, nil).status/100] = true
 			}
@@ -123,7 +141,7 @@ func TestGeneratedRequestsGetOnlyDocumentedAnswers(t *testing.T) {
 				}
 			})
 		}
-		if !statuses[2] || len(op.Parameters) > 0 && !statuses[4] {
+		if !statuses[2] || takesInput && !statuses[4] {
 			t.Errorf("%s: the requests were not both good and bad: %v", path, statuses)
 		}
 	}

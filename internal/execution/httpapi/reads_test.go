@@ -12,6 +12,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/execution/engine"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
@@ -106,6 +107,7 @@ func TestReadinessNeedsBothParts(t *testing.T) {
 		nil,
 		{At: time.Now().Add(-time.Minute)},
 		{At: time.Now().Add(time.Hour), Report: engineapi.Report{Syncing: readiness.Behind.Because("behind")}},
+		{At: time.Now().Add(time.Hour), Report: engineapi.Report{NotFinalizing: "it has just started"}},
 		{At: time.Now().Add(time.Hour), Mismatch: engineapi.ErrRefused},
 	} {
 		n.contact.Store(contact)
@@ -116,28 +118,33 @@ func TestReadinessNeedsBothParts(t *testing.T) {
 }
 
 func TestTheCauseOfSyncingReachesClientsFromBothLayers(t *testing.T) {
-	n := workNode(t, nil)
-	n.Chain.SetPeering(false, readiness.Reason{})
-	n.contact.Store(&engine.Contact{At: time.Now(), Report: engineapi.Report{Syncing: readiness.ClockBehind()}})
-	report := decode[rest.Handoff](n.get("/v1/handoff"), 200)
-	if report.Sync.Cause != "peers" || report.Sync.Reason != "no peers" || report.Consensus.SyncingCause != "clock" {
-		t.Errorf("the engine says %+v, and the consensus layer %q", report.Sync, report.Consensus.SyncingCause)
-	}
+	p2ptest.Bubble(t, func(t *testing.T) {
+		n := workNode(t, nil)
+		n.Chain.SetPeering(false, readiness.Reason{})
+		n.contact.Store(&engine.Contact{At: time.Now(), Report: engineapi.Report{Syncing: readiness.ClockBehind()}})
+		report := decode[rest.Handoff](n.get("/v1/handoff"), 200)
+		if report.Sync.Cause != "peers" || report.Sync.Reason != "no peers" || report.Consensus.SyncingCause != "clock" {
+			t.Errorf("the engine says %+v, and the consensus layer %q", report.Sync, report.Consensus.SyncingCause)
+		}
+	})
 }
 
 // A legacy node keeps offering such a transfer. One that it has refused has passed no check, and costs its sender nothing.
-func TestOnlyATransferThatTheNodeHasCountsAsSentAgain(t *testing.T) {
+func TestATransferThatIsSentOnceABlockHasItIsKeptAndOneThatIsRefusedIsNot(t *testing.T) {
 	n := workNode(t, nil)
-	included, _ := n.sign(nil)
-	n.post(included, "")
+	included, id := n.sign(nil)
+	n.check(n.Pool.AddRemote([]ledger.Transfer{included})[0])
 	n.mine()
-	if n.post(included, ""); n.resent.Load() != 1 {
-		t.Fatalf("an included transfer counted %d times", n.resent.Load())
+	_, before := n.Pool.Expiry(id)
+	n.post(included, "")
+	if _, kept := n.Pool.Get(id); before || !kept { // It has no place, so that reads what has been synced.
+		t.Fatalf("it is kept before a client sends it: %t, and afterwards: %t", before, kept)
 	}
 	n.Chain.SetPeering(false, readiness.Reason{})
-	refused, _ := n.sign(func(t *ledger.Transfer) { t.Amount++ })
-	if n.post(refused, "").wantProblem(503, rest.CodeSyncing); n.resent.Load() != 1 {
-		t.Error("a refused transfer counted")
+	refused, id := n.sign(func(t *ledger.Transfer) { t.Amount++ })
+	n.post(refused, "").wantProblem(503, rest.CodeSyncing)
+	if _, kept := n.Pool.Expiry(id); kept {
+		t.Error("a refused transfer is kept")
 	}
 }
 

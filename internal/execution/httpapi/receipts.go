@@ -23,6 +23,9 @@ var receiptParameter = parameter{
 }
 
 func (s *Server) receiptRoutes() []route {
+	problems := []rest.Code{
+		rest.CodeMalformed, rest.CodeUnknownTransfer, rest.CodeNoReceipt, rest.CodeNoFinalityYet, rest.CodeHistoryUnavailable, rest.CodeSyncing,
+	}
 	return []route{{
 		id: "getReceipt", method: http.MethodGet, path: "/v1/transfers/{id}/receipt", serve: s.getReceipt,
 		summary: "Prove a final outcome",
@@ -31,11 +34,15 @@ func (s *Server) receiptRoutes() []route {
 			name: "transfer", in: "query",
 			details: "The signed transfer, as the JSON that was sent. No block holds one that expired, so that proof needs it.",
 		}},
-		answers: ok("The receipt.", rest.Receipt{}),
-		problems: []rest.Code{
-			rest.CodeMalformed, rest.CodeUnknownTransfer, rest.CodeNoReceipt, rest.CodeNoFinalityYet,
-			rest.CodeHistoryUnavailable, rest.CodeSyncing,
-		},
+		answers:  ok("The receipt.", rest.Receipt{}),
+		problems: problems,
+	}, {
+		id: "askReceipt", method: http.MethodPost, path: "/v1/receipts", serve: s.askReceipt,
+		summary:  "Prove the outcome of a transfer that is given",
+		details:  "It is the call above with the transfer as its body, since a bundle may be too long for a URL. It submits nothing.",
+		body:     ledger.Transfer{},
+		answers:  ok("The receipt.", rest.Receipt{}),
+		problems: problems,
 	}, {
 		id: "getFinality", method: http.MethodGet, path: "/v1/finality", serve: s.getFinality,
 		summary: "Tie a block to the newest finalization",
@@ -74,11 +81,16 @@ type receiptWish struct {
 }
 
 func receiptWishOf(r *http.Request) (receiptWish, error) {
-	text := queryValue(r, "receipt")
+	wanted, err := truthIn(r, "receipt")
+	return receiptWish{wanted: wanted}, err
+}
+
+func truthIn(r *http.Request, name string) (bool, error) {
+	text := queryValue(r, name)
 	if text != "" && text != "true" && text != "false" {
-		return receiptWish{}, rest.NewProblem(rest.CodeMalformed, "receipt is %.24q; give true or false", text)
+		return false, rest.NewProblem(rest.CodeMalformed, "%s is %.24q; give true or false", name, text)
 	}
-	return receiptWish{wanted: text == "true"}, nil
+	return text == "true", nil
 }
 
 // attachReceipt gives a final status its receipt, if that is wanted and cheap. The receipt of an
@@ -94,16 +106,38 @@ func (s *Server) getReceipt(c *call) error {
 	if err != nil {
 		return err
 	}
-	notIt := rest.NewProblem(rest.CodeMalformed,
-		"transfer is not the signed transfer with that id; give the JSON that was sent")
-	var transfer *ledger.Transfer
+	text := queryValue(c.r, "transfer")
+	if text == "" {
+		return s.answerReceipt(c, id, nil)
+	}
+	given, problem := rest.DecodeTransfer([]byte(text))
+	if problem != nil || given.ID(s.Chain.ChainID()) != id {
+		return notThatTransfer()
+	}
+	return s.answerReceipt(c, id, &given)
+}
+
+func (s *Server) askReceipt(c *call) error {
+	body, err := c.readBody(transferBytesMax, "send one transfer")
+	if err != nil {
+		return err
+	}
+	given, problem := rest.DecodeTransfer(body)
+	if problem != nil {
+		return notThatTransfer()
+	}
+	return s.answerReceipt(c, given.ID(s.Chain.ChainID()), &given)
+}
+
+func notThatTransfer() error {
+	return rest.NewProblem(rest.CodeMalformed, "transfer is not the signed transfer with that id; give the JSON that was sent")
+}
+
+// answerReceipt takes the transfer with that id, whose signature is unchecked, or nil.
+func (s *Server) answerReceipt(c *call, id wire.Hash, transfer *ledger.Transfer) error {
 	expiresAtMs, _ := s.Pool.Expiry(id)
-	if text := queryValue(c.r, "transfer"); text != "" {
-		given, problem := rest.DecodeTransfer([]byte(text))
-		if problem != nil || given.ID(s.Chain.ChainID()) != id {
-			return notIt
-		}
-		transfer, expiresAtMs = &given, max(given.ExpiresAtMs, 1)
+	if transfer != nil {
+		expiresAtMs = max(transfer.ExpiresAtMs, 1)
 	}
 	if err := s.checkHistory(c, expiresAtMs); err != nil {
 		return err
@@ -112,7 +146,7 @@ func (s *Server) getReceipt(c *call) error {
 		if transfer == nil {
 			expiresAtMs = 0
 		} else if !transfer.Verify(id) {
-			return notIt
+			return notThatTransfer()
 		}
 		found, err := s.Chain.Prove(id, transfer)
 		if errors.Is(err, blocktree.ErrNotFound) {
@@ -174,7 +208,7 @@ func (s *Server) getEras(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return eraRefusal(from, err)
 	}
-	answer := rest.Eras{Current: current, Changes: make([]wire.Bytes, len(changes))}
+	answer := rest.Eras{Current: current, Changes: make([]wire.Bytes, len(changes)), Notice: s.notice()}
 	if settings := s.Chain.Settings(); settings != nil && settings.Beacon != nil {
 		answer.BeaconID = wire.Hash(beacon.NewID(s.Chain.ChainID(), settings.Beacon))
 	}

@@ -82,7 +82,9 @@ func TestAVerifierFollowsMoreErasThanOneAnswerHolds(t *testing.T) {
 		root := vote.Statement.Root(beaconID)
 		vote.Signature = validatorKey.Sign(root[:])
 		closing := beacon.FinalityProof{Finalization: vote, Certified: header}
-		n.Chain.AddEra(uint64(era), wire.MustMarshal(&beacon.EraProof{Closing: closing, Next: set}))
+		if err := n.Chain.AddEra(uint64(era), wire.MustMarshal(&beacon.EraProof{Closing: closing, Next: set}), wire.Hash{}); err != nil {
+			panic(err)
+		}
 	}
 	if page := decode[rest.Eras](n.get("/v1/eras?from=1"), 200); len(page.Changes) != eraChangesMax || page.Current != eras {
 		t.Errorf("%d changes, and era %d is in force", len(page.Changes), page.Current)

@@ -69,10 +69,11 @@ func (s *Server) routes() []route {
 	routes := s.transferRoutes()
 	routes = append(routes, s.receiptRoutes()...)
 	routes = append(routes, s.ledgerRoutes()...)
+	routes = append(routes, s.rowRoutes()...)
 	routes = append(routes, s.feedRoutes()...)
 	routes = append(routes, s.validatorRoutes()...)
 	routes = append(routes, s.explorerRoutes()...)
-	routes = append(routes, s.runRoute())
+	routes = append(routes, s.runRoute(), s.extractRoute())
 	return append(routes, s.nodeRoutes()...)
 }
 
@@ -90,7 +91,7 @@ func (s *Server) transferRoutes() []route {
 		},
 		problems: []rest.Code{
 			rest.CodeMalformed, rest.CodeBadAddress, rest.CodeBadSignature, rest.CodeBadAmount, rest.CodeUnfunded, rest.CodeFeeTooLow,
-			rest.CodeExpiryTooFar, rest.CodePastExpiry, rest.CodeHistoryUnavailable, rest.CodeSyncing,
+			rest.CodeExpiryTooFar, rest.CodePastExpiry, rest.CodeNoBundlesYet, rest.CodeHistoryUnavailable, rest.CodeSyncing,
 		},
 	}, {
 		id: "sendBatch", method: http.MethodPost, path: "/v1/transfers/batch", serve: s.sendBatch,
@@ -109,9 +110,9 @@ func (s *Server) transferRoutes() []route {
 		id: "getTransfer", method: http.MethodGet, path: "/v1/transfers/{id}", serve: s.getTransfer,
 		summary:    "Read a transfer's status",
 		details:    "unknown_transfer is no verdict. To learn the fate of a transfer that no node remembers, send it again.",
-		parameters: []parameter{idParameter, waitParameter, receiptParameter},
+		parameters: orFresh(idParameter, waitParameter, receiptParameter),
 		answers:    ok("The status.", rest.TransferStatus{}),
-		problems:   []rest.Code{rest.CodeMalformed, rest.CodeUnknownTransfer, rest.CodeHistoryUnavailable, rest.CodeSyncing},
+		problems:   []rest.Code{rest.CodeMalformed, rest.CodeUnknownTransfer, rest.CodeNoFinalityYet, rest.CodeHistoryUnavailable, rest.CodeSyncing},
 	}}
 }
 
@@ -120,25 +121,26 @@ func (s *Server) ledgerRoutes() []route {
 		id: "getAccount", method: http.MethodGet, path: "/v1/accounts/{address}", handle: s.getAccount,
 		summary: "Read a balance",
 		details: "An unused address has balance 0.",
-		parameters: []parameter{addressParameter,
-			{name: "at", in: "query", details: "finalized (the default), head, or a finalized height.", pattern: "^(finalized|head|[0-9]{1,19})$", example: "head"}},
+		parameters: orFresh(addressParameter,
+			parameter{name: "at", in: "query", details: "finalized (the default), head, or a finalized height.", pattern: "^(finalized|head|[0-9]{1,19})$", example: "head"}),
 		answers: ok("The balance, and the block that it was read at.", rest.Account{}),
 		problems: []rest.Code{
 			rest.CodeMalformed, rest.CodeBadAddress, rest.CodeUnknownBlock, rest.CodeNoFinalityYet, rest.CodeHistoryUnavailable, rest.CodeSyncing,
 		},
 	}, {
 		id: "getBalanceProof", method: http.MethodGet, path: "/v1/accounts/{address}/proof", handle: s.getBalanceProof,
-		summary:    "Prove a balance",
-		details:    "It is of the finalized block. In a stall a node may have no proof until finality returns, and says syncing.",
-		parameters: []parameter{addressParameter},
+		summary: "Prove a balance",
+		details: "It is of the finalized block, and also shows the count of the feed, if it has one. " +
+			"In a stall a node may have no proof until finality returns, and says syncing.",
+		parameters: orFresh(addressParameter),
 		answers:    ok("The proof; docs/api.md says how to check it.", rest.BalanceProof{}),
 		problems:   []rest.Code{rest.CodeMalformed, rest.CodeBadAddress, rest.CodeNoFinalityYet, rest.CodeSyncing},
 	}, {
 		id: "getBlock", method: http.MethodGet, path: "/v1/blocks/{block}", handle: s.getBlock,
 		summary: "Read a block",
 		details: "By hash, a recent orphan is found too.",
-		parameters: []parameter{{name: "block", in: "path", details: "head, finalized, a height or a hash.",
-			pattern: "^(head|finalized|[0-9]{1,19}|[0-9a-f]{64})$", example: "head"}},
+		parameters: orFresh(parameter{name: "block", in: "path", details: "head, finalized, a height or a hash.",
+			pattern: "^(head|finalized|[0-9]{1,19}|[0-9a-f]{64})$", example: "head"}),
 		answers: ok("The block.", rest.Block{}),
 		problems: []rest.Code{
 			rest.CodeMalformed, rest.CodeUnknownBlock, rest.CodeNoFinalityYet, rest.CodeHistoryUnavailable, rest.CodeSyncing,
@@ -164,7 +166,7 @@ func (s *Server) nodeRoutes() []route {
 	}, {
 		id: "getReady", method: http.MethodGet, path: "/readyz", handle: s.getReady, healthCheck: true,
 		summary:  "Check readiness",
-		answers:  ok("Both parts are up, and neither is syncing.", rest.Ready{}),
+		answers:  ok("Both parts are up, neither is syncing, and any validators may finalize.", rest.Ready{}),
 		problems: []rest.Code{rest.CodeSyncing},
 	}, {
 		id: "getMetrics", method: http.MethodGet, path: "/metrics", handle: s.getMetrics,

@@ -5,6 +5,7 @@ import (
 	"strconv"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -17,11 +18,13 @@ func (s *Server) runRoute() route {
 		id: "getLedger", method: http.MethodGet, path: "/v1/ledger", handle: s.getRun,
 		summary: "Read finalized blocks, with proof",
 		details: "Consecutive finalized blocks, whole, and a proof that the last is final. A reader who checks them " +
-			"knows that no entry was invented or left out. There are none if from is not final yet.",
+			"knows that no entry was invented or left out. There are none if from is not final yet. " +
+			"Blocks of version 3 go only to a reader who says that it knows those rules, by Accept: */*; rules=3.",
 		parameters: []parameter{
 			{name: "from", in: "query", pattern: "^(finalized|[0-9]{1,19})$", example: "1",
 				details: "The first height, or finalized (the default) for the newest block."},
 			{name: "limit", in: "query", pattern: "^[1-9][0-9]{0,2}$", details: "The most blocks to give: 1 to 999."},
+			{name: "headers", in: "query", pattern: "^(true|false)$", details: "With true, each body is left empty."},
 		},
 		answers:  page("The blocks in SSZ; docs/api.md has the layout.", rest.RunContentType),
 		problems: []rest.Code{rest.CodeMalformed, rest.CodeNoFinalityYet, rest.CodeHistoryUnavailable, rest.CodeSyncing},
@@ -29,6 +32,10 @@ func (s *Server) runRoute() route {
 }
 
 func (s *Server) getRun(w http.ResponseWriter, r *http.Request) (err error) {
+	headers, err := truthIn(r, "headers")
+	if err != nil {
+		return err
+	}
 	limit := rest.RunBlocksMax
 	if text := queryValue(r, "limit"); text != "" {
 		if limit, err = strconv.Atoi(text); err != nil || limit < 1 || limit > 999 {
@@ -49,14 +56,18 @@ func (s *Server) getRun(w http.ResponseWriter, r *http.Request) (err error) {
 	var run rest.Run
 	for height, size := from, 0; height <= final.Header.Height && len(run.Blocks) < limit &&
 		size < runBytesTarget; height++ {
-		block, _, err := s.Chain.BlockAt(height)
+		block, err := s.runBlock(height, headers)
 		if err != nil {
 			return refusal(err)
 		}
 		run.Blocks, size = append(run.Blocks, *block), size+wire.MustSize(block)
 	}
 	if len(run.Blocks) > 0 {
-		proof, err := s.Chain.ProveBlock(run.Blocks[len(run.Blocks)-1].Header.Height)
+		last := &run.Blocks[len(run.Blocks)-1].Header
+		if err := rest.CheckReader(r.Header.Get("Accept"), last.Version); err != nil {
+			return err
+		}
+		proof, err := s.Chain.ProveBlock(last.Height)
 		if err != nil {
 			return refusal(err)
 		}
@@ -65,4 +76,13 @@ func (s *Server) getRun(w http.ResponseWriter, r *http.Request) (err error) {
 	w.Header().Set("Content-Type", rest.RunContentType)
 	write(w, http.StatusOK, wire.MustMarshal(&run))
 	return nil
+}
+
+func (s *Server) runBlock(height uint64, headerOnly bool) (*ledger.Block, error) {
+	if !headerOnly {
+		block, _, err := s.Chain.BlockAt(height)
+		return block, err
+	}
+	header, err := s.Chain.FinalHeader(height)
+	return &ledger.Block{Header: header}, err
 }

@@ -11,12 +11,12 @@ import (
 	"runtime/debug"
 	"slices"
 	"strings"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/httpapi/admission"
 	"github.com/larchmont-pay/larchmont/internal/execution/mempool"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
 
@@ -32,17 +32,20 @@ func (s *Server) Serve(ctx context.Context, listeners ...net.Listener) error {
 
 // Prefer wraps the handler of the consensus layer's calls, which then go before those of clients.
 // If one of them is slow after the handoff, the mempool takes less from clients for a while.
-func (s *Server) Prefer(blocks http.Handler) http.Handler {
-	return s.gate.Prefer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		began := time.Now()
-		if blocks.ServeHTTP(w, r); time.Since(began) > strainedAfter && s.Chain.Status().Finalized != nil {
-			s.Pool.Strain()
-		}
-	}))
-}
+func (s *Server) Prefer(blocks http.Handler) http.Handler { return s.gate.Prefer(blocks) }
 
-// strainedAfter is twice what a full block takes on a node that has a core to itself.
-const strainedAfter = 500 * time.Millisecond
+// Crowded reports whether clients hold over half of the memory that they may.
+func (s *Server) Crowded() bool { return s.gate.Usage().Bytes > s.Limits.MemoryMB<<19 }
+
+// sparedBacklog is what two slow rounds leave at the peak. The next block clears it, so turning clients away would
+// only add seconds to their waits, and their calls to the load.
+const sparedBacklog = ledger.TransfersMax / 2
+
+func (s *Server) strain() {
+	if s.Chain.Status().Finalized != nil && s.Pool.Backlog() > sparedBacklog {
+		s.Pool.Strain()
+	}
+}
 
 func (s *Server) router() http.Handler {
 	mux := http.NewServeMux()
@@ -113,13 +116,23 @@ func (s *Server) dispatch(at *route, c *call) (err error) {
 	if err := at.checkMethod(c.w, c.r); err != nil {
 		return err
 	}
+	if at.method == http.MethodGet {
+		if err := c.YieldToBlocks(c.r.Context(), at.healthCheck); err != nil {
+			return err
+		}
+	}
 	if slices.Contains(at.problems, rest.CodeSyncing) && !at.healthCheck {
 		if err := s.serving(); err != nil {
 			return err
 		}
 	}
-	if err := at.checkQuery(c.r.URL.RawQuery); err != nil {
+	if err := at.checkQuery(c.r); err != nil {
 		return err
+	}
+	if !at.anyQuery {
+		if err := s.awaitFresh(c); err != nil {
+			return err
+		}
 	}
 	if at.serve != nil {
 		return at.serve(c)
@@ -143,7 +156,9 @@ func (r *route) checkMethod(w http.ResponseWriter, request *http.Request) error 
 }
 
 // checkQuery refuses what would otherwise be ignored, since ?att=head would quietly read something else.
-func (r *route) checkQuery(text string) error {
+// It leaves the parameters in the request's Form.
+func (r *route) checkQuery(request *http.Request) error {
+	text := request.URL.RawQuery
 	if text == "" || r.anyQuery {
 		return nil
 	}
@@ -159,15 +174,11 @@ func (r *route) checkQuery(text string) error {
 			return rest.NewProblem(rest.CodeMalformed, "%s is given %d times; give it once", name, len(values))
 		}
 	}
+	request.Form = given
 	return nil
 }
 
-func queryValue(r *http.Request, name string) string {
-	if r.URL.RawQuery == "" {
-		return ""
-	}
-	return r.URL.Query().Get(name)
-}
+func queryValue(r *http.Request, name string) string { return r.Form.Get(name) }
 
 // problemOf keeps the node's own failures for its log: a client can do nothing about them but go elsewhere.
 func (s *Server) problemOf(call string, err error) *rest.Problem {

@@ -52,9 +52,11 @@ func headerRef(view query.View, header *ledger.Header) *rest.BlockRef {
 func (s *Server) getStatus(w http.ResponseWriter, _ *http.Request) error {
 	now, settings := s.Chain.Status(), s.Chain.Settings()
 	status := rest.Status{
+		TimeMs:  s.Clock.NowMs(),
 		ChainID: s.Chain.ChainID(), Rules: rulesOf(settings), Phase: string(now.Phase), Syncing: !now.Syncing.IsZero(),
 		Threshold: thresholdOf(settings), MinFee: s.Pool.MinFee(),
 		Version: s.version, ProtocolVersion: now.Head.Version.Number(), SuggestedFee: s.Pool.SuggestedFee(),
+		Notice: s.notice(),
 	}
 	if settings != nil && settings.Beacon != nil {
 		status.SlotMs, status.EpochSlots = &settings.Beacon.SlotMs, &settings.Beacon.EpochSlots
@@ -67,6 +69,14 @@ func (s *Server) getStatus(w http.ResponseWriter, _ *http.Request) error {
 		status.Finalized, status.TotalWork, status.Terminal = headerRef(query.ViewFinalized, now.Finalized), &now.Finalized.TotalWork, terminalOf(&now)
 	}
 	return writeJSON(w, http.StatusOK, &status)
+}
+
+func (s *Server) notice() *rest.Notice {
+	contact := s.Contact()
+	if contact == nil || contact.Report.Versions.ChangeAtMs == nil {
+		return nil
+	}
+	return &rest.Notice{Version: contact.Report.Versions.InForce + 1, AtMs: *contact.Report.Versions.ChangeAtMs}
 }
 
 func (s *Server) getReady(w http.ResponseWriter, _ *http.Request) error {
@@ -88,6 +98,8 @@ func (s *Server) whyNotReady() readiness.Reason {
 		return readiness.OtherLayer.Because(contact.Mismatch.Error())
 	case !contact.Report.Syncing.IsZero():
 		return contact.Report.Syncing.Cause.Because("its consensus process is syncing: " + contact.Report.Syncing.Text)
+	case contact.Report.NotFinalizing != "":
+		return readiness.Starting.Because("its validators may not finalize yet: " + contact.Report.NotFinalizing)
 	}
 	return why
 }
@@ -175,7 +187,7 @@ func (s *Server) consensus(contact *engine.Contact) *rest.Consensus {
 		Validators: r.Validators, TotalStake: r.TotalStake, OnlineStake: r.OnlineStake, SignalledStake: r.SignalledStake,
 		Keys: r.Keys, ActiveKeys: r.ActiveKeys, Peers: r.Peers, ClockOffsetMs: r.ClockOffsetMs,
 		SuspendedStake: r.SuspendedStake, KeyFaults: r.KeyFaults, Versions: r.Versions,
-		TooOld: r.Versions.Warning(),
+		TooOld: r.Versions.Warning(), NotFinalizing: r.NotFinalizing, Latency: r.Latency,
 	}
 	if contact.Mismatch != nil {
 		consensus.Mismatch = contact.Mismatch.Error()

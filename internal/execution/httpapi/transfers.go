@@ -13,8 +13,7 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// transferBytesMax is five times the largest transfer, which leaves room for any indentation.
-const transferBytesMax = 4 << 10
+const transferBytesMax = rest.TransferTextMax
 
 func (s *Server) sendTransfer(c *call) error {
 	body, err := c.readBody(transferBytesMax, "send one transfer")
@@ -29,32 +28,41 @@ func (s *Server) sendTransfer(c *call) error {
 	if problem != nil {
 		return problem
 	}
-	q, backlogged := &inquiry{wish: wish, unsent: &transfer}, s.Pool.Backlogged()
+	q, backlogged := &inquiry{wish: wish, subnet: c.Subnet(), unsent: &transfer}, s.Pool.Backlogged()
 	// A payer who outbids a backlog may share an address with the flood, as behind a processor or a proxy.
-	if suggested := s.Pool.SuggestedFee(); suggested > s.Pool.MinFee() && transfer.Fee >= suggested {
+	if suggested := s.Pool.SuggestedFee(); suggested > s.Pool.MinFee() && transfer.Bid() >= suggested {
 		c.Favor()
 		poll.stay = admission.Priority
+	}
+	if transfer.ExpiresAtMs < s.Clock.NowMs() { // It only asks for its outcome, as thousands do after an overload.
+		if err := c.YieldToBlocks(c.r.Context(), false); err != nil {
+			return err
+		}
 	}
 	if err := s.checkHistory(c, transfer.ExpiresAtMs); err != nil {
 		return err
 	}
 	repeated := backlogged && s.Pool.Has(transfer.ID(s.Chain.ChainID()))
-	if err := c.Turn(c.r.Context(), func() error { s.offer([]*inquiry{q}); return nil }); err != nil {
+	if err := s.offers.Turn(c.r.Context(), c.Call, q); err != nil {
 		return err
 	}
 	// A client who is told no news comes straight back, and a flood of those takes the processor from the
 	// blocks that would end it. So that answer takes a second, even if the client cannot wait or did not ask to.
-	if backlogged && (q.unsent != nil || repeated && q.open()) &&
+	// A strained node may turn transfers away in the second before its mempool shows a backlog.
+	if (q.unsent != nil && (backlogged || s.gate.Strained()) || repeated && q.open()) &&
 		(poll.wait < pauseFor || !c.MayWait(poll.stay)) && s.Chain.Status().Finalized != nil {
 		poll.wait, poll.stay = pauseFor, max(poll.stay, admission.Pause)
 	}
 	if q.open() {
 		err = s.await(c, poll, []*inquiry{q}, nil)
 	}
+	if err == nil {
+		s.awaitKept(q)
+	}
 	if err = cmp.Or(err, q.err); err != nil {
 		return err
 	}
-	return writeJSON(c.w, submittedCode(q.status), &q.status)
+	return writeStatus(c.w, submittedCode(q.status), q)
 }
 
 func (s *Server) optionsOf(r *http.Request) (poll longPoll, wish receiptWish, err error) {
@@ -64,10 +72,20 @@ func (s *Server) optionsOf(r *http.Request) (poll longPoll, wish receiptWish, er
 	return poll, wish, err
 }
 
-// outbid reports whether a transfer can be refused unchecked. One that is in a block, or has expired,
-// is not: its sender is asking for an outcome, and work that was accepted comes first.
-func (s *Server) outbid(transfer *ledger.Transfer) bool {
-	if transfer.ExpiresAtMs <= s.Clock.NowMs() || !s.Pool.Outbid(transfer) {
+// bySubnet cuts a list into runs that have one caller's subnet, for each of which the mempool is locked once.
+func bySubnet(inquiries []*inquiry) (runs [][]*inquiry) {
+	for start, end := 0, 1; start < len(inquiries); end++ {
+		if end == len(inquiries) || inquiries[end].subnet != inquiries[start].subnet {
+			runs, start = append(runs, inquiries[start:end]), end
+		}
+	}
+	return runs
+}
+
+// refusable reports whether a transfer that is outbid can be refused unchecked. One that is in a block, or has expired,
+// cannot: its sender is asking for an outcome, and work that was accepted comes first.
+func (s *Server) refusable(transfer *ledger.Transfer) bool {
+	if transfer.ExpiresAtMs <= s.Clock.NowMs() {
 		return false
 	}
 	status, held, err := s.statusOf(transfer.ID(s.Chain.ChainID()), transfer.ExpiresAtMs, false)
@@ -75,13 +93,19 @@ func (s *Server) outbid(transfer *ledger.Transfer) bool {
 }
 
 // offer submits the inquiries' unsent transfers. Those that the mempool has no room for stay unsent. It checks
-// their signatures together, which halves the cost.
+// their signatures together, at a fraction of the cost, so they may be of several calls.
 func (s *Server) offer(inquiries []*inquiry) {
 	var unchecked, fresh []*inquiry
 	var transfers []*ledger.Transfer
-	for _, q := range inquiries {
-		if q.err = mempool.ErrFull; !s.outbid(q.unsent) {
-			unchecked, transfers = append(unchecked, q), append(transfers, q.unsent)
+	for _, run := range bySubnet(inquiries) {
+		unsent := make([]*ledger.Transfer, len(run))
+		for i, q := range run {
+			unsent[i], q.err = q.unsent, mempool.ErrFull
+		}
+		for i, outbid := range s.Pool.OutbidAll(run[0].subnet, unsent) {
+			if !outbid || !s.refusable(unsent[i]) {
+				unchecked, transfers = append(unchecked, run[i]), append(transfers, unsent[i])
+			}
 		}
 	}
 	checked, errs := s.Pool.CheckAll(transfers)
@@ -91,26 +115,54 @@ func (s *Server) offer(inquiries []*inquiry) {
 			q.unsent, q.err = nil, rest.InvalidTransfer(errs[i])
 			continue
 		}
-		if q.given == nil { // Otherwise a watch may be reading these.
-			q.given, q.id, q.expiresAtMs = q.unsent, checked[i].ID(), max(q.unsent.ExpiresAtMs, 1) // Zero would mean not known.
-		}
+		q.id, q.expiresAtMs = checked[i].ID(), max(q.unsent.ExpiresAtMs, 1) // Zero would mean not known.
 		if q.wish.wanted {
 			q.wish.transfer = q.unsent
 		}
-		// The chain answers if it can.
-		if s.read(q); q.needsPool() {
+		// The chain answers if it can. A block that is not final may yet be undone.
+		if s.read(q); q.err == nil && !q.status.Final {
 			fresh, submitted = append(fresh, q), append(submitted, checked[i])
 		} else if q.unsent = nil; q.status.Reason == rest.ReasonExpired {
 			s.Pool.NoteExpired(q.id, q.expiresAtMs) // So that asking by id gives the same verdict.
-		} else if q.err == nil {
-			s.Pool.NoteResent(checked[i])
 		}
 	}
-	for i, err := range s.Pool.SubmitAll(submitted) {
-		if fresh[i].err = s.poolRefusal(fresh[i].id, err); !errors.Is(err, mempool.ErrFull) {
-			fresh[i].unsent = nil
+	if s.WhyStranded != nil {
+		if reason := s.WhyStranded(); !reason.IsZero() {
+			for _, q := range fresh {
+				q.unsent, q.err = nil, syncing(reason)
+			}
+			return
 		}
 	}
+	for _, run := range bySubnet(fresh) {
+		for i, err := range s.Pool.SubmitAll(run[0].subnet, submitted[:len(run)]) {
+			if run[i].err = s.poolRefusal(run[i].id, err); !errors.Is(err, mempool.ErrFull) {
+				run[i].unsent = nil
+			}
+		}
+		submitted = submitted[len(run):]
+	}
+}
+
+// awaitKept comes before each answer, and outside any turn. A status that is not final says that the transfer is on disk,
+// if a client gave it to this node. It has been on its way to peers since it was taken.
+func (s *Server) awaitKept(inquiries ...*inquiry) {
+	promised := those(inquiries, func(q *inquiry) bool { return q.err == nil && !q.status.Final })
+	if len(promised) == 0 {
+		return
+	}
+	ids := make([]wire.Hash, len(promised))
+	for i, q := range promised {
+		ids[i] = q.id
+	}
+	err := s.Pool.Sync(ids...)
+	for _, q := range promised {
+		q.err = err
+	}
+}
+
+func writeStatus(w http.ResponseWriter, code int, q *inquiry) error {
+	return writeText(w, code, roomFor(q).status("", &q.status))
 }
 
 func submittedCode(status rest.TransferStatus) int {
@@ -137,8 +189,11 @@ func (s *Server) poolRefusal(id wire.Hash, err error) error {
 			s.Clock.NowMs(), noVerdict)
 	case errors.Is(err, mempool.ErrFeeTooLow):
 		return rest.NewProblem(rest.CodeFeeTooLow,
-			"the fee is below this node's minimum of %s. The minimum can fall, and this transfer could then be "+
-				"paid, so sign another only once this one has expired", s.Pool.MinFee())
+			"the fee is below this node's minimum of %s, which a bundle pays for each unit of its weight. The minimum "+
+				"can fall, and this transfer could then be paid, so sign another only once this one has expired", s.Pool.MinFee())
+	case errors.Is(err, mempool.ErrTooNew):
+		return rest.NewProblem(rest.CodeNoBundlesYet,
+			"bundles begin with version 3 of the rules, which this node's chain has not reached; %s once it has", noVerdict)
 	case errors.Is(err, mempool.ErrUnfunded):
 		return rest.NewProblem(rest.CodeUnfunded,
 			"the payer cannot cover this fee and those of its waiting transfers; %s once it is funded", noVerdict)
@@ -176,17 +231,27 @@ func (s *Server) statusOf(id wire.Hash, expiresAtMs uint64, wantsFields bool) (_
 		status.Status = rest.Pending
 	case !status.Final:
 		status.Status, status.WouldDecline = rest.Included, fate.Outcome == ledger.Declined
-	case fate.Outcome == ledger.Declined:
-		declined := s.Chain.TransferAt(id, fate)
-		if declined == nil {
-			return rest.TransferStatus{}, false, rest.NewProblem(rest.CodeHistoryUnavailable,
-				"this node cannot read the transfer's block; ask an archive")
-		}
-		status.Status, status.Reason = rest.Rejected, rest.ReasonDeclined(declined.Payee)
 	default:
-		status.Status = rest.Finalized
+		fields, transfer := status.Transfer, status.Transfer
+		if transfer == nil && fate.Outcome == ledger.Declined {
+			if transfer = s.Chain.TransferAt(id, fate); transfer == nil {
+				return rest.TransferStatus{}, false, rest.NewProblem(rest.CodeHistoryUnavailable,
+					"this node cannot read the transfer's block; ask an archive")
+			}
+		}
+		status = finalStatus(id, fate, transfer)
+		status.Transfer = fields
 	}
 	return status, fate.Held(), nil
+}
+
+// finalStatus is that of a transfer in a finalized block. It needs the transfer only if that was declined.
+func finalStatus(id wire.Hash, fate query.TransferStatus, transfer *ledger.Transfer) rest.TransferStatus {
+	status := rest.TransferStatus{ID: id, Status: rest.Finalized, Final: true, Block: new(refOf(fate.Block))}
+	if fate.Outcome == ledger.Declined {
+		status.Status, status.Reason = rest.Rejected, rest.ReasonDeclined(transfer)
+	}
+	return status
 }
 
 // checkHistory comes before the turn of a look-up. After a start, the first in each hour of history reads all the ids
@@ -223,10 +288,13 @@ func (s *Server) getTransfer(c *call) error {
 	if !q.status.Final && (q.err == nil || hasCode(q.err, rest.CodeUnknownTransfer)) {
 		err = s.await(c, poll, []*inquiry{q}, nil)
 	}
+	if err == nil {
+		s.awaitKept(q)
+	}
 	if err = cmp.Or(err, q.err); err != nil {
 		return err
 	}
-	return writeJSON(c.w, http.StatusOK, &q.status)
+	return writeStatus(c.w, http.StatusOK, q)
 }
 
 // fieldsOf returns a transfer that is waiting or in a block, or nil.

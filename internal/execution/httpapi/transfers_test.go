@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/receipt"
@@ -173,34 +175,37 @@ func TestANodeWithoutTheWindowGivesNoVerdictAndSaysWhatIsMissing(t *testing.T) {
 }
 
 func TestFinalityWakesJustTheCallsThatItConcerns(t *testing.T) {
-	const calls = 200
-	n := stakedNode(t, nil)
-	replies := make(chan reply, calls)
-	for range calls {
-		transfer, _ := n.sign(nil)
-		go func() { replies <- n.post(transfer, "?wait=5m") }()
-	}
-	n.eventually("all calls wait", func() bool { return n.watches.len() == calls })
-	block := n.propose()
+	p2ptest.Bubble(t, func(t *testing.T) {
+		const calls = 200
+		n := stakedNode(t, nil)
+		replies := make(chan reply, calls)
+		for range calls {
+			transfer, _ := n.sign(nil)
+			go func() { replies <- n.post(transfer, "?wait=5m") }()
+		}
+		n.eventually("all calls wait", func() bool { return n.watches.len() == calls })
+		block := n.propose()
 
-	// Asking by id may begin before the transfer reaches this node.
-	later, laterID := n.sign(nil)
-	laterReply := make(chan reply)
-	go func() { laterReply <- n.get(byID(laterID) + "?wait=5m") }()
-	n.eventually("the early call waits", func() bool { return n.watches.len() == calls+1 })
+		// Asking by id may begin before the transfer reaches this node.
+		later, laterID := n.sign(nil)
+		laterReply := make(chan reply)
+		go func() { laterReply <- n.get(byID(laterID) + "?wait=5m") }()
+		n.eventually("the early call waits", func() bool { return n.watches.len() == calls+1 })
 
-	concerned := n.concernedBy(block.Header.Height-1, &block.Header)
-	if !concerned(&inquiry{id: block.Body.Transfers[0].ID(n.Chain.ChainID())}) || concerned(&inquiry{id: laterID}) {
-		t.Error("want only the calls whose transfers are in the block to be woken")
-	}
+		n.finalize(block)
+		outcomes, whole := n.Chain.Outcomes(block.Header.Height-1, query.Outcomes{})
+		concerned := n.concernedBy(outcomes, whole, &block.Header)
+		if !concerned(&inquiry{id: block.Body.Transfers[0].ID(n.Chain.ChainID())}) || concerned(&inquiry{id: laterID}) {
+			t.Error("want only the calls whose transfers are in the block to be woken")
+		}
 
-	n.finalize(block)
-	for range calls {
-		(<-replies).wantStatus(200, "finalized finalized")
-	}
-	n.post(later, "")
-	n.finalize(n.propose())
-	(<-laterReply).wantStatus(200, "finalized finalized")
+		for range calls {
+			(<-replies).wantStatus(200, "finalized finalized")
+		}
+		n.post(later, "")
+		n.finalize(n.propose())
+		(<-laterReply).wantStatus(200, "finalized finalized")
+	})
 }
 
 func TestAWaitThatEndsGivesTheStatusAsItStands(t *testing.T) {

@@ -19,8 +19,9 @@ const (
 	// pulseInterval is how often a batch's stream shows a sign of life. The libraries turn to other nodes
 	// after three times as long a silence.
 	pulseInterval = 500 * time.Millisecond
-	// singlePulseInterval is longer, because a flood holds thousands of calls with one transfer each.
-	singlePulseInterval = 2 * time.Second
+	// singlePulseInterval is longer, because a flood holds thousands of calls with one transfer each. It is no whole number of
+	// seconds: the mempool makes room once a second, and a transfer that came just before that would find none at any pulse.
+	singlePulseInterval = 1700 * time.Millisecond
 	// pauseFor is the least that an answer with no news takes during a backlog.
 	pauseFor = time.Second
 	// transfersPerTurn keeps each turn of a batch to a few milliseconds.
@@ -34,15 +35,11 @@ type inquiry struct {
 	expiresAtMs uint64 // Zero for a caller who gave only the id.
 	wish        receiptWish
 	wantsFields bool
+	subnet      uint64 // Its caller's.
 	// unsent is the caller's transfer, until it has been taken or refused for another reason than a lack of room.
 	unsent *ledger.Transfer
-	// given is the same transfer, once it has been checked, in case the mempool lets go of it.
-	given *ledger.Transfer
-	// dropped says that the mempool has done so at least once.
-	dropped bool
 
 	status rest.TransferStatus
-	held   bool // A block has it.
 	err    error
 	// due says that the status may have changed. It is the only field that another goroutine writes.
 	due atomic.Bool
@@ -66,16 +63,27 @@ func (q *inquiry) settled() bool {
 	return q.status.Final || hasCode(q.err, rest.CodeHistoryUnavailable)
 }
 
-// leftOut reports whether a transfer never got a place in the mempool, or has lost it and been refused another.
-func (q *inquiry) leftOut() bool { return q.unsent != nil || q.dropped && q.err != nil && !q.settled() }
-
-// needsPool reports whether the last answer is true only for as long as the mempool has the transfer.
-func (q *inquiry) needsPool() bool { return q.err == nil && q.status.Status == rest.Pending && !q.held }
-
 // read takes the status from the chain, so a mistake in waking can delay an answer but not falsify one.
 func (s *Server) read(q *inquiry) {
-	q.status, q.held, q.err = s.statusOf(q.id, q.expiresAtMs, q.wantsFields)
-	s.attachReceipt(&q.status, q.wish)
+	if !s.recall(q) {
+		q.status, _, q.err = s.statusOf(q.id, q.expiresAtMs, q.wantsFields)
+		s.attachReceipt(&q.status, q.wish)
+	}
+}
+
+// recall answers an inquiry from the newest finalized blocks, if they have its transfer. It reads only memory, so it needs no turn.
+func (s *Server) recall(q *inquiry) bool {
+	outcome, found := s.outcomes.Load().Find(q.id)
+	if !found || !s.Chain.ServesFinal() {
+		return false
+	}
+	if q.status, q.err = finalStatus(q.id, outcome.TransferStatus, outcome.Transfer), nil; q.wantsFields {
+		q.status.Transfer = new(*outcome.Transfer) // A slow caller must not keep the whole block in memory.
+	}
+	if q.wish.wanted {
+		q.status.Receipt = outcome.Receipt()
+	}
+	return true
 }
 
 // longPoll is a call's ?wait=. It must be made before the statuses are first read.
@@ -97,8 +105,8 @@ func (s *Server) longPollOf(r *http.Request) (poll longPoll, err error) {
 	return poll, nil
 }
 
-// await returns when all the inquiries are settled, the time is up, or the node stops. If there is
-// no room to wait it returns at once, so that a lack of room never refuses a transfer.
+// await returns when all the inquiries are settled, the time is up, or the node stops or has stopped hearing of finality.
+// If there is no room to wait it returns at once, so that a lack of room never refuses a transfer.
 //
 // A transfer that is unsent is offered again at each pulse. That costs a few hashes, where a client who is
 // refused would come back with a call of its own for each transfer.
@@ -110,7 +118,7 @@ func (s *Server) await(c *call, poll longPoll, open []*inquiry, report func([]*i
 	}
 	sent := func(q *inquiry) bool { return q.unsent == nil }
 	watched := those(open, sent)
-	w := s.watches.add(watched, poll.readAfter)
+	w := s.watches.add(watched, poll)
 	defer s.watches.remove(w)
 	var pulse <-chan time.Time
 	if report != nil || len(open) > 1 && len(watched) < len(open) {
@@ -138,6 +146,8 @@ func (s *Server) await(c *call, poll longPoll, open []*inquiry, report func([]*i
 			all, last = true, time.Since(poll.arrived) >= poll.wait
 		case <-s.stopping:
 			all, last = true, true
+		case <-w.released:
+			all, last, c.released = true, true, true
 		case <-c.r.Context().Done():
 			return admission.ErrGone
 		}
@@ -146,8 +156,8 @@ func (s *Server) await(c *call, poll longPoll, open []*inquiry, report func([]*i
 		if err := s.readAll(c, due); err != nil {
 			return err
 		}
-		s.offerDropped(c, due)
 		open = slices.DeleteFunc(open, (*inquiry).settled)
+		c.released = c.released && len(open) > 0
 		if report != nil {
 			if err := report(append(news, those(due, (*inquiry).settled)...)); err != nil {
 				return err
@@ -162,6 +172,9 @@ func (s *Server) await(c *call, poll longPoll, open []*inquiry, report func([]*i
 }
 
 func (s *Server) readAll(c *call, inquiries []*inquiry) error {
+	if len(inquiries) == 1 && s.recall(inquiries[0]) {
+		return nil
+	}
 	for some := range slices.Chunk(inquiries, transfersPerTurn) {
 		err := c.UrgentTurn(c.r.Context(), func() error {
 			for _, q := range some {
@@ -174,19 +187,4 @@ func (s *Server) readAll(c *call, inquiries []*inquiry) error {
 		}
 	}
 	return nil
-}
-
-// offerDropped offers again the callers' transfers that have lost their places in the mempool, since `pending`
-// says that the node has them. One that is refused has that refusal for its answer, until the next look.
-func (s *Server) offerDropped(c *call, inquiries []*inquiry) {
-	dropped := those(inquiries, func(q *inquiry) bool {
-		return q.given != nil && q.needsPool() && !s.Pool.Has(q.id)
-	})
-	for _, q := range dropped {
-		q.unsent, q.dropped = q.given, true
-	}
-	s.offerAll(c, dropped)
-	for _, q := range dropped {
-		q.unsent = nil // It is watched already, and a stream has told of it once.
-	}
 }

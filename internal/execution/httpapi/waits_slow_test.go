@@ -1,7 +1,5 @@
 //go:build slow
 
-// These take a minute on the real clock, which is what a bubble has under the race detector.
-
 package httpapi
 
 import (
@@ -60,37 +58,38 @@ func (n *node) holdAndOutbid(each2s func()) reply {
 	}
 }
 
-func TestAHeldCallOffersAgainATransferThatLostItsPlace(t *testing.T) {
+func TestATransferThatLostItsPlaceGetsAnother(t *testing.T) {
 	for _, places := range []int{1, 2} {
 		p2ptest.SoleBubble(t, func(t *testing.T) {
 			n := stakedNode(t, func(o *options) { o.poolMax = places })
+			p2ptest.Start(t, n.Pool.Run)
 			n.holdAndOutbid(func() { n.finalize(n.propose()) }).wantStatus(http.StatusOK, "finalized finalized")
 		})
 	}
 }
 
 func TestAHeldCallSaysPendingOnlyOfATransferThatTheNodeStillHas(t *testing.T) {
-	p2ptest.SoleBubble(t, func(t *testing.T) {
-		stakedNode(t, func(o *options) { o.poolMax = 2 }).holdAndOutbid(func() {}).wantStatus(http.StatusAccepted, "pending")
-	})
-	p2ptest.SoleBubble(t, func(t *testing.T) {
-		answer := stakedNode(t, func(o *options) { o.poolMax = 1 }).holdAndOutbid(func() {})
-		answer.wantProblem(http.StatusTooManyRequests, rest.CodeBusy)
-	})
+	for _, places := range []int{1, 2} {
+		p2ptest.SoleBubble(t, func(t *testing.T) {
+			n := stakedNode(t, func(o *options) { o.poolMax = places })
+			status := decode[rest.TransferStatus](n.holdAndOutbid(func() {}), http.StatusAccepted)
+			if decode[rest.TransferStatus](n.get(byID(status.ID)), http.StatusOK).Transfer == nil || status.Status != rest.Pending {
+				t.Errorf("with %d places it is %s, or is gone", places, status.Status)
+			}
+		})
+	}
 }
 
 func TestABatchsStreamEndsOnPendingOnlyOfATransferThatTheNodeStillHas(t *testing.T) {
-	for places, want := range map[int]int{1: 1, 2: 0} {
+	for _, places := range []int{1, 2} {
 		p2ptest.SoleBubble(t, func(t *testing.T) {
 			n := stakedNode(t, func(o *options) { o.poolMax = places })
-			first, _ := n.sign(nil)
+			first, id := n.sign(nil)
 			dearer, _ := n.sign(func(t *ledger.Transfer) { t.Fee = 2 })
 			events, expect := n.streamBatch("20s", first)
 			expect(0, "pending")
 			n.post(dearer, "").wantStatus(http.StatusAccepted, "pending")
-			for range want {
-				expect(0, string(rest.CodeBusy))
-			}
+			n.get(byID(id)).wantStatus(http.StatusOK, "pending")
 			for events.lines.Scan() {
 				if line := events.lines.Text(); line != "" && line != ":" {
 					t.Errorf("with %d places the stream goes on: %s", places, line)

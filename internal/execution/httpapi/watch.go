@@ -3,13 +3,11 @@ package httpapi
 import (
 	"context"
 	"sync"
+	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
-	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
-
-// finalizedBlocksMax is the most blocks worth reading to find which long polls a finalization concerns.
-const finalizedBlocksMax = 32
 
 // watch is a long poll's interest in some transfers.
 type watch struct {
@@ -17,6 +15,9 @@ type watch struct {
 	inquiries []*inquiry
 	// woken signals that one of them has become due.
 	woken chan struct{}
+	// released is closed, under the lock of the watches, if the caller would do better at another node.
+	released chan struct{}
+	arrived  time.Time
 }
 
 // watches wakes the long polls that a finalization concerns. Waking all of them would read the
@@ -38,9 +39,9 @@ func (ws *watches) latest() (height uint64, advanced <-chan struct{}) {
 	return ws.height, ws.advanced
 }
 
-func (ws *watches) add(inquiries []*inquiry, readAfter uint64) *watch {
-	w := &watch{woken: make(chan struct{}, 1)}
-	ws.extend(w, inquiries, readAfter)
+func (ws *watches) add(inquiries []*inquiry, poll longPoll) *watch {
+	w := &watch{woken: make(chan struct{}, 1), released: make(chan struct{}), arrived: poll.arrived}
+	ws.extend(w, inquiries, poll.readAfter)
 	return w
 }
 
@@ -51,7 +52,7 @@ func (ws *watches) extend(w *watch, inquiries []*inquiry, readAfter uint64) {
 	defer ws.mu.Unlock()
 	w.inquiries = append(w.inquiries, inquiries...)
 	if ws.open[w] = struct{}{}; ws.height != readAfter {
-		watch{inquiries, w.woken}.wake(func(*inquiry) bool { return true })
+		watch{inquiries: inquiries, woken: w.woken}.wake(func(*inquiry) bool { return true })
 	}
 }
 
@@ -59,6 +60,21 @@ func (ws *watches) remove(w *watch) {
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
 	delete(ws.open, w)
+}
+
+// release ends the watches of the calls that arrived before a time.
+func (ws *watches) release(before time.Time) {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	for w := range ws.open {
+		select {
+		case <-w.released:
+		default:
+			if w.arrived.Before(before) {
+				close(w.released)
+			}
+		}
+	}
 }
 
 // advance returns copies of the open watches.
@@ -96,42 +112,51 @@ func (w watch) wake(concerned func(*inquiry) bool) {
 	}
 }
 
-// followFinality wakes long polls and streams, until ctx ends.
+// followFinality wakes long polls and streams, and releases long polls in a silence, until ctx ends.
 func (s *Server) followFinality(ctx context.Context) {
 	var height uint64
+	var heard cadence
+	silent := time.NewTimer(silenceMin)
+	silent.Stop() // Until a block is final, every node is as silent.
+	defer silent.Stop()
 	for {
 		changed := s.Chain.Changed()
 		if now := s.Chain.Status(); now.Finalized != nil && now.ServesFinal && now.Finalized.Height > height {
-			if open := s.watches.advance(now.Finalized.Height); len(open) > 0 {
-				concerned := s.concernedBy(height, now.Finalized)
-				for _, w := range open {
-					w.wake(concerned)
-				}
-			}
+			s.wakeFor(height, now.Finalized)
+			s.wakeFollowers(height, now.Finalized.Height)
 			height = now.Finalized.Height
+			heard.advance(s.Clock.Mono())
+			silent.Reset(silenceMin)
 		}
 		select {
 		case <-changed:
+		case <-silent.C:
+			silent.Reset(s.releaseIfSilent(&heard))
 		case <-ctx.Done():
 			return
 		}
 	}
 }
 
-// concernedBy tells which transfers may have got their outcome from the blocks after previous, up to final.
-func (s *Server) concernedBy(previous uint64, final *ledger.Header) func(*inquiry) bool {
-	included := make(map[wire.Hash]struct{}, final.TransferCount)
-	for height := previous + 1; height <= final.Height; height++ {
-		block := s.Chain.Block(s.Chain.HashAt(height))
-		if block == nil || final.Height-previous > finalizedBlocksMax || len(included) > 2*ledger.TransfersMax {
-			return func(*inquiry) bool { return true }
-		}
-		for _, id := range block.Body.IDs(s.Chain.ChainID()) {
-			included[id] = struct{}{}
-		}
+// wakeFor wakes the inquiries that may have got their outcome from the blocks after previous, up to final.
+func (s *Server) wakeFor(previous uint64, final *ledger.Header) {
+	open := s.watches.advance(final.Height)
+	if len(open) == 0 {
+		s.outcomes.Store(new(query.Outcomes))
+		return
 	}
+	outcomes, whole := s.Chain.Outcomes(previous, *s.outcomes.Load())
+	s.outcomes.Store(&outcomes)
+	concerned := s.concernedBy(outcomes, whole, final)
+	for _, w := range open {
+		w.wake(concerned)
+	}
+}
+
+// concernedBy tells which transfers may have a new outcome. Unless outcomes has the whole of what is newly final, any may.
+func (s *Server) concernedBy(outcomes query.Outcomes, whole bool, final *ledger.Header) func(*inquiry) bool {
 	return func(q *inquiry) bool {
-		if _, found := included[q.id]; found {
+		if _, found := outcomes.Find(q.id); found || !whole {
 			return true
 		}
 		expiresAtMs, known := q.expiresAtMs, q.expiresAtMs != 0

@@ -5,9 +5,9 @@ import (
 	"net/http/httptest"
 	"os"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/lab/race"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
@@ -33,7 +33,7 @@ func (r *slowReader) Write(text []byte) (int, error) {
 
 func TestTheLargestBlockCrossesASlowLineButAStalledReaderIsCutOff(t *testing.T) {
 	for bytesPerSecond, whole := range map[int]bool{1 << 20: true, 25_000: true, 1000: false} {
-		synctest.Test(t, func(t *testing.T) {
+		race.Bubble(t, func(t *testing.T) {
 			w, began := &slowReader{ResponseRecorder: httptest.NewRecorder(), bytesPerSecond: bytesPerSecond}, time.Now()
 			write(w, http.StatusOK, make([]byte, ledger.BlockBytesMax))
 			if (w.Body.Len() == ledger.BlockBytesMax) != whole || !whole && time.Since(began) != writeTimeout {

@@ -2,7 +2,9 @@ package mempool
 
 import (
 	"encoding/binary"
+	"errors"
 	"runtime"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -24,7 +26,7 @@ func BenchmarkBacklog(b *testing.B) {
 		p := newBench(b, 2*backlog, vfs.NewMem())
 		before := heapBytes()
 		for i := range uint32(backlog) {
-			e := &item{transfer: p.unsigned(1), schedule: schedule{offerAt: tenthsOf(localOfferDelayMs)}}
+			e := &item{transfer: p.unsigned(1), schedule: schedule{offerAt: tenthsOf(relayedOfferDelayMs)}}
 			binary.BigEndian.PutUint32(e.transfer.Payer[1:], i%payers)
 			e.id = p.id(e.transfer)
 			p.waiting.add(e)
@@ -40,7 +42,7 @@ func BenchmarkBacklog(b *testing.B) {
 		b.Run(name+"/sweep", func(b *testing.B) {
 			for b.Loop() {
 				p.retire()
-				p.overdue(startMs)
+				p.Offers(false)
 			}
 		})
 	}
@@ -53,4 +55,43 @@ func BenchmarkACopyFromASecondPeer(b *testing.B) {
 	for b.Loop() {
 		p.AddRemote(batch)
 	}
+}
+
+// BenchmarkKeeping gives the figures of journal/pending-means-kept.md, on the real disk. 64 clients each wait for their sync.
+func BenchmarkKeeping(b *testing.B) {
+	for name, size := range map[string]int{"single": 1, "batches of 128": 128} {
+		b.Run(name, func(b *testing.B) {
+			p := newBench(b, 1<<24, vfs.NewMem())
+			p.config.Dir = b.TempDir()
+			p.open(p.config, vfs.Default)
+			var serial atomic.Uint64
+			b.SetParallelism(64 / runtime.GOMAXPROCS(0))
+			b.ResetTimer()
+			b.RunParallel(func(pb *testing.PB) {
+				var batch []*Checked
+				for pb.Next() {
+					t := ledger.Transfer{Amount: ledger.Amount(serial.Add(1)), Fee: 1, ExpiresAtMs: startMs + 60_000}
+					binary.BigEndian.PutUint64(t.Payer[:], uint64(t.Amount%40_000))
+					if batch = append(batch, &Checked{p.id(t), t}); len(batch) == size {
+						if err := errors.Join(append(p.SubmitAll(0, batch), p.Sync(batch[size-1].id))...); err != nil {
+							b.Error(err)
+						}
+						batch = nil
+					}
+				}
+			})
+		})
+	}
+	b.Run("a start with 200,000", func(b *testing.B) {
+		p := newBench(b, 200_000, vfs.NewMem())
+		p.config.Dir = b.TempDir()
+		p.open(p.config, vfs.Default)
+		for range 200 {
+			p.fillWithBids(1000, 1)
+			p.flush()
+		}
+		for b.Loop() {
+			p.open(p.config, vfs.Default)
+		}
+	})
 }

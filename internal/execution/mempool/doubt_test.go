@@ -36,7 +36,7 @@ func TestAPoolWithRoomKeepsTransfersWhoseFundingWasOrphanedToo(t *testing.T) {
 			b.balances[funding.Payee] = 0
 			b.HeadMoved(lost, b.block())
 			b.tick()
-			b.open(b.config, fs)
+			b.restart(fs)
 			b.tick()
 
 			b.balances[funding.Payee] = 1_000_000
@@ -56,7 +56,8 @@ func TestACrowdThatCannotPayDelaysNoPayerWhoseMoneyIsBack(t *testing.T) {
 			b := newBench(t, 10*auditsMax, fs)
 			b.drainedCrowd(6 * auditsMax)
 			if restart {
-				b.open(b.config, fs)
+				b.flush()
+				b.restart(fs)
 			}
 			for i := 0; i < 6 && !restart; i++ {
 				b.tick()

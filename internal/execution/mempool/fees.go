@@ -52,24 +52,30 @@ func (h holding) backedBy(balance ledger.Amount) bool {
 // thousands of high fees, empty its account with the first transfer, and so fill a builder's
 // candidates with transfers that pay nothing. What is not backed waits with those that pay the minimum.
 func (q *queues) bucketFor(t *ledger.Transfer, balance ledger.Amount) bucket {
-	own := bucketOf(t.Fee)
+	own := bucketOf(t.Bid())
 	if own <= q.lowest {
 		return q.lowest
 	}
-	if cost, fits := t.Amount.Add(t.Fee); !fits || cost > balance || !q.held(t.Payer).backedBy(balance-cost) {
+	if cost, fits := sizeOf(t).amount.Add(t.Fee); !fits || cost > balance || !q.held(t.Payer).backedBy(balance-cost) {
 		return q.lowest
 	}
 	return own
 }
 
-// Outbid reports whether the pool does not know a client's transfer, and would have no place for it
+// OutbidAll reports, for each of a client's transfers, whether the pool does not know it and would have no place for it
 // now even if it were rightly signed and funded. That costs a few hashes, so under a flood it is asked
 // before the signature is checked or the ledger read.
-func (p *Pool) Outbid(t *ledger.Transfer) bool {
+func (p *Pool) OutbidAll(subnet uint64, transfers []*ledger.Transfer) []bool {
+	outbid := make([]bool, len(transfers))
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	in := bucketOf(t.Fee)
-	return (p.outbid(t, in) || p.paced(t.Payer, in)) && !p.has(t.ID(p.config.ChainID))
+	for i, t := range transfers {
+		if in := bucketOf(t.Bid()); p.outbid(t, in) || p.paced(t.Payer, in) || !p.kept.hasRoom(t.Payer, subnet, p.outbids(in)) {
+			id := t.ID(p.config.ChainID)
+			outbid[i] = !p.has(id) && !p.keeps(id)
+		}
+	}
+	return outbid
 }
 
 func (p *Pool) outbid(t *ledger.Transfer, in bucket) bool {
@@ -79,9 +85,12 @@ func (p *Pool) outbid(t *ledger.Transfer, in bucket) bool {
 // MinFee is the least that the pool takes. It takes no lock.
 func (p *Pool) MinFee() ledger.Amount { return ledger.Amount(p.minFee.Load()) }
 
-// followVersion lowers the minimum with the first block under rules that do. A reorg never raises it again,
+func (p *Pool) version() ledger.Version { return ledger.Version(p.rules.Load()) }
+
+// followVersion takes up new rules, and their minimum fee, with the first block under them. A reorg never undoes that,
 // since no block has new rules until it is final that they will come.
 func (p *Pool) followVersion(version ledger.Version) {
+	p.rules.Store(uint64(max(p.version(), version)))
 	if fee := version.MinFee(p.config.MinFee); fee < p.MinFee() {
 		p.minFee.Store(uint64(fee))
 		p.waiting.lowerMinFee(fee)
@@ -106,16 +115,20 @@ func (p *Pool) SuggestedFee() ledger.Amount {
 	return max(ledger.Amount(p.suggested.Load()), p.MinFee())
 }
 
-// suggest supposes that the next few blocks will hold as many transfers as the last few did. If more
-// than that are waiting, a newcomer must outbid the first that would be left out, as far as its fee is credible.
-// But it need not outbid one that waited through all of those blocks though none was full. That may be in no proposer's pool.
 func (p *Pool) suggest() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.suggestLocked()
+}
+
+// suggestLocked supposes that the next few blocks will hold as many transfers as the last few did. If more
+// than that are waiting, a newcomer must outbid the first that would be left out, as far as its fee is credible.
+// But it need not outbid one that waited through all of those blocks though none was full. That may be in no proposer's pool.
+func (p *Pool) suggestLocked() {
 	p.setCredible()
-	q, room := p.waiting, min(max(p.lastBlocksTransfers(), soonTransfersMin), backlogFree)
+	q, room := p.waiting, min(max(p.lastBlocksTransfers(), soonTransfersMin), p.scaled(backlogFree))
 	var fee ledger.Amount
-	nowMs, leftOut := p.config.Clock.NowMs(), 0
+	nowMs := p.config.Clock.NowMs()
 	roomy := len(q.stranded) > 0 && slices.Max(p.roomFrom[:]) == 0 // None is stranded in a stall, or while finality lags.
 	for _, e := range q.inTurn() {
 		if q.isDoubted[e.lane] {
@@ -123,19 +136,18 @@ func (p *Pool) suggest() {
 		} else if !worthRelaying(e.expiresAtMs, nowMs) {
 			continue // It may be in no other mempool, and then only this node's own blocks could take it.
 		} else if roomy && q.missed(e) >= soonBlocks {
-			leftOut++
-		} else if room--; room < 0 {
+			continue
+		} else if room -= int(q.sizeOf(e).weight); room < 0 {
 			fee = min(q.lanes.at(e.lane).bucket+1, q.credible).leastFee()
 			break
 		}
 	}
-	p.crowded = leftOut > room
-	if p.heldBack { // The backlog goes on in clients' calls.
+	if p.heldBack || p.kept.waiting >= 2*p.config.TransfersMax { // The backlog goes on in clients' calls.
 		fee, p.heldBack = max(fee, min(q.lowest+1, buckets-1).leastFee()), false
 	}
 	// A place in a full pool must be bought, unless so many bids are passed over that they will go on giving way.
 	passedOver, _ := q.passedOver()
-	if p.fullOfTrusted() && !q.clogged() && 2*len(q.stranded) < q.places() && 2*passedOver < q.places() {
+	if p.fullOfTrusted() && !q.clogged() && 2*q.strandedWeight < q.places() && 2*passedOver < q.places() {
 		fee = max(fee, 2*min(q.bid(q.weakest.at(0)), math.MaxUint64/2))
 	}
 	p.suggested.Store(uint64(fee))

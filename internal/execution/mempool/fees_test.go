@@ -2,6 +2,7 @@ package mempool
 
 import (
 	"errors"
+	"maps"
 	"math"
 	"slices"
 	"testing"
@@ -61,6 +62,7 @@ func TestAHigherFeeGoesFirstAndEqualFeesTakeTurns(t *testing.T) {
 	b.wantLine("at first", 2, 3, 4, 3, 1, 2, 1, 2, 1)
 	b.HeadMoved(nil, b.block(b.candidates()[:2]...))
 	b.wantLine("after a block of two", 4, 3, 1, 2)
+	b.flush()
 	b.open(b.config, b.config.FS)
 	b.tick()
 	b.wantLine("after a restart that finds the same block undone", 2, 3, 4, 3)
@@ -153,7 +155,7 @@ func TestAFullPoolRefusesBeforeItChecksASignatureOrReadsABalance(t *testing.T) {
 	}
 	held, reads := b.candidates()[0], b.reads.Load()
 	forged, dearer := b.unsigned(1), b.signed(1, func(t *ledger.Transfer) { t.Fee = 2 })
-	if !b.Outbid(&forged) || b.Outbid(&held) || b.Outbid(&dearer) {
+	if !b.Outbid(0, &forged) || b.Outbid(0, &held) || b.Outbid(0, &dearer) {
 		t.Error("only the new transfer that pays no more is outbid")
 	}
 	if errs := b.AddRemote([]ledger.Transfer{forged, held}); !errors.Is(errs[0], ErrOutbid) ||
@@ -233,3 +235,64 @@ func TestAnHonestBacklogIsOnlySampledAndADrainedOneGivesWay(t *testing.T) {
 		t.Errorf("a newcomer got %d of the 200 places, and %d can pay", len(taken), b.backlog())
 	}
 }
+
+func TestALargerMachineLetsTheBacklogBeLongerAndGrowFaster(t *testing.T) {
+	b := newBench(t, 200_000, vfs.NewMem())
+	b.config.Scale = 2
+	b.open(b.config, b.config.FS)
+	b.mine()
+	first := len(b.fill(1, 3*backlogFree))
+	if b.tick(); first != 2*backlogFree || len(b.fill(1, 3*growthPerUpkeep)) != 2*growthPerUpkeep {
+		t.Errorf("%d were taken at first, and now %d wait", first, b.Len())
+	}
+}
+
+func TestABatchIsAnsweredAsItsTransfersWouldBeOneByOne(t *testing.T) {
+	b := newBench(t, 2*lockedAtOnce, vfs.NewMem())
+	held := b.fill(1, 2*lockedAtOnce)
+	asked := slices.Concat(held, b.many(1, 1), b.many(2, 1), held[:1])
+	asked[len(asked)-1].Signature[0]++
+	var ids []wire.Hash
+	var pointers []*ledger.Transfer
+	for i := range asked {
+		ids, pointers = append(ids, b.id(asked[i])), append(pointers, &asked[i])
+	}
+	verified, outbid := b.VerifiedAll(ids, asked), b.OutbidAll(0, pointers)
+	for i := range asked {
+		if verified[i] != (i < len(held)) || outbid[i] != (i == len(held)) {
+			t.Errorf("transfer %d is verified: %t, and outbid: %t", i, verified[i], outbid[i])
+		}
+	}
+	found := maps.Collect(b.Matching(func(id *wire.Hash, _ *ledger.Signature) bool { return *id == ids[700] }))
+	if len(found) != 1 || found[ids[700]] == nil {
+		t.Errorf("%d match", len(found))
+	}
+}
+
+func (p *Pool) Outbid(subnet uint64, t *ledger.Transfer) bool {
+	return p.OutbidAll(subnet, []*ledger.Transfer{t})[0]
+}
+
+func TestALargeMachineListsAndFindsWhatASmallOneDoes(t *testing.T) {
+	b := newBench(t, 8*lockedAtOnce, vfs.NewMem())
+	b.fill(1, 5*lockedAtOnce)
+	listed := func(scale int) (all, even []wire.Hash) {
+		b.setScale(scale)
+		for _, transfer := range b.Candidates(b.nowMs) {
+			all = append(all, b.id(*transfer))
+		}
+		for _, transfer := range b.Matching(func(id *wire.Hash, _ *ledger.Signature) bool { return id[0]%2 == 0 }) {
+			even = append(even, b.id(*transfer))
+		}
+		return all, even
+	}
+	want, _ := listed(1)
+	wantEven := slices.DeleteFunc(slices.Clone(want), func(id wire.Hash) bool { return id[0]%2 == 1 })
+	for _, scale := range []int{1, 2, 8} {
+		if all, even := listed(scale); len(all) != 5*lockedAtOnce || !slices.Equal(all, want) || !slices.Equal(even, wantEven) {
+			t.Errorf("at scale %d it lists %d, and finds %d of %d", scale, len(all), len(even), len(wantEven))
+		}
+	}
+}
+
+func (p *Pool) setScale(scale int) { p.config.Scale = scale }

@@ -1,6 +1,9 @@
 package mempool
 
 import (
+	"slices"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
@@ -16,6 +19,14 @@ type funds struct {
 	moves uint64
 	// short has the payers who, since the last of those, were read and lacked the money for a peer's transfer, or for those that wait.
 	short map[uint64]struct{}
+	// readings are going on now, outside the lock.
+	readings []*reading
+}
+
+// reading is what the head has done while some balances were being read.
+type reading struct {
+	added  []blocktree.Contents
+	undone bool
 }
 
 func newFunds(key func([32]byte) uint64) funds {
@@ -59,16 +70,113 @@ func (f *funds) noteShort(address ledger.Address) {
 
 // spend counts the amount even if the transfer was declined, which errs on the safe side.
 func (f *funds) spend(t *ledger.Transfer) {
-	if floor := f.floor(t.Payer); floor > 0 {
-		f.floors.put(f.key(t.Payer), uint64(floor-min(floor, t.Amount+t.Fee)))
+	for account, amount := range t.Debits() {
+		if floor := f.floor(account); floor > 0 {
+			f.floors.put(f.key(account), uint64(floor-min(floor, amount)))
+		}
 	}
 }
 
 // moved forgets every floor when blocks are undone, since a payer's income may have been in them.
-func (f *funds) moved(undone bool) {
+func (f *funds) moved(removed, added []blocktree.Contents) {
+	undone := len(removed) > 0
+	for _, r := range f.readings {
+		r.added, r.undone = append(r.added, added...), r.undone || undone
+	}
 	f.moves++
 	clear(f.short)
 	if undone {
 		f.floors = newRecent[uint64](fundsGenerationMax)
 	}
+}
+
+// readBalances lets go of the lock while it reads, and learns the balances. A block that comes meanwhile may have emptied an
+// account, whose old balance would then vouch for fees that will never be paid. To read again might never end on a slow
+// disk, so what such blocks spent is taken off. The balances are then only floors, and not exact.
+func (p *Pool) readBalances(addresses []ledger.Address) (balances []ledger.Amount, exact bool) {
+	if len(addresses) == 0 {
+		return nil, true
+	}
+	r := &reading{undone: true}
+	for r.undone {
+		*r, p.funds.readings = reading{}, append(p.funds.readings, r)
+		p.mu.Unlock()
+		balances = p.ledger.TipBalances(addresses)
+		p.mu.Lock()
+		p.funds.readings = slices.DeleteFunc(p.funds.readings, func(other *reading) bool { return other == r })
+	}
+	spent := r.spent(addresses)
+	for i, address := range addresses {
+		balances[i] -= min(balances[i], spent[address])
+		p.funds.learn(address, balances[i])
+	}
+	return balances, len(r.added) == 0
+}
+
+func (r *reading) spent(addresses []ledger.Address) map[ledger.Address]ledger.Amount {
+	if len(r.added) == 0 {
+		return nil
+	}
+	spent := make(map[ledger.Address]ledger.Amount, len(addresses))
+	for _, address := range addresses {
+		spent[address] = 0
+	}
+	for _, contents := range r.added {
+		for i := range contents.Block.Body.Transfers {
+			for account, amount := range contents.Block.Body.Transfers[i].Debits() {
+				if before, read := spent[account]; read {
+					spent[account] = addCapped(before, amount)
+				}
+			}
+		}
+	}
+	return spent
+}
+
+// readBalance is exact.
+func (p *Pool) readBalance(address ledger.Address) ledger.Amount {
+	for {
+		if balances, exact := p.readBalances([]ledger.Address{address}); exact {
+			return balances[0]
+		}
+	}
+}
+
+// readPayers reads together the balances of the payers whose floors do not back their transfers. If a block comes
+// meanwhile, it reads once more those who still seem short.
+func (p *Pool) readPayers(items []*item, wanted func(*item) bool) {
+	for exact, tries := false, 0; !exact && tries < 2; tries++ {
+		addresses, lacking, listed := make([]ledger.Address, 0, len(items)), make([]*item, 0, len(items)), make(map[uint64]struct{}, len(items))
+		for _, e := range items {
+			if e.err == nil && e.readAt != p.funds.moves+1 && !p.backs(p.funds.floor(e.transfer.Payer), &e.transfer) && wanted(e) {
+				lacking, listed[p.funds.key(e.transfer.Payer)] = append(lacking, e), struct{}{}
+				if len(listed) > len(addresses) {
+					addresses = append(addresses, e.transfer.Payer)
+				}
+			}
+		}
+		_, exact = p.readBalances(addresses)
+		for i := 0; i < len(lacking) && (exact || tries > 0); i++ {
+			lacking[i].readAt = p.funds.moves + 1
+		}
+	}
+}
+
+// balanceFor returns the payer's balance, which it reads unless that has just been done for this transfer.
+func (p *Pool) balanceFor(e *item) ledger.Amount {
+	if e.readAt == p.funds.moves+1 {
+		return p.funds.floor(e.transfer.Payer)
+	}
+	return p.readBalance(e.transfer.Payer)
+}
+
+// covers counts the fees already promised, so that each place in the pool costs its holder a fee.
+func (p *Pool) covers(balance ledger.Amount, t *ledger.Transfer) bool {
+	fees, fits := p.waiting.held(t.Payer).fees.Add(t.Fee)
+	return fits && fees <= balance
+}
+
+// backs reports whether a higher balance would gain the transfer nothing.
+func (p *Pool) backs(balance ledger.Amount, t *ledger.Transfer) bool {
+	return p.covers(balance, t) && p.waiting.bucketFor(t, balance) >= bucketOf(t.Bid())
 }

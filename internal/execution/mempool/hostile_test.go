@@ -2,6 +2,7 @@ package mempool
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -57,7 +58,7 @@ func TestATransferThatIsAboutToExpireDoesNotTravel(t *testing.T) {
 	if errs := b.AddRemote([]ledger.Transfer{living(1500), lasting}); !errors.Is(errs[0], ErrExpiring) || errs[1] != nil {
 		t.Errorf("from a peer: %v", errs)
 	}
-	if err := b.submit(local); err != nil || len(b.TakeOutbox())+len(b.TakeOverdue()) > 0 {
+	if err := b.submit(local); err != nil || len(b.TakeOutbox())+len(slices.Concat(b.Offers(false))) > 0 {
 		t.Errorf("from a client: %v, or it was offered to peers", err)
 	}
 	b.wantHeld(local, lasting)
@@ -144,8 +145,8 @@ type overtaken struct {
 	afterRead func()
 }
 
-func (o *overtaken) TipBalance(address ledger.Address) ledger.Amount {
-	balance := o.Ledger.TipBalance(address)
+func (o *overtaken) TipBalances(payers []ledger.Address) []ledger.Amount {
+	balance := o.Ledger.TipBalances(payers)
 	if happen := o.afterRead; happen != nil {
 		o.afterRead = nil
 		happen()

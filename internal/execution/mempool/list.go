@@ -5,14 +5,14 @@ import (
 	"slices"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/parallel"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 const (
-	// candidatesMax leaves a builder enough to fill a block after passing over as many again.
-	candidatesMax = 2 * ledger.TransfersMax
-	// copiedAtOnce is how many transfers a reader copies each time that it takes the lock.
-	copiedAtOnce = 128
+	// These bound what a reader copies each time that it takes the lock. Each time it may have to wait behind
+	// all who admit or remove transfers, and a block waits for it meanwhile.
+	copiedAtOnce, copiedAtOnceMax = lockedAtOnce, 16 * lockedAtOnce
 	// spreadAfterMs is how long after its arrival here a transfer can be expected in the other mempools.
 	spreadAfterMs = 1000
 	// hastyMax transfers that pay more than the minimum need not wait for that. So few can be fetched in one question.
@@ -21,6 +21,9 @@ const (
 	// Thousands can be left for the price of one, and a builder would read their accounts for every block.
 	pennilessMax = 1024
 )
+
+// candidatesMax leaves a builder enough to fill a block after passing over as many again.
+func (p *Pool) candidatesMax() int { return 2 * p.version().TransfersMax() }
 
 // Candidates yields the transfers that a block of that time may include, best first, so a
 // builder may stop anywhere. It must still pass over any that its parent's chain holds or whose
@@ -31,7 +34,7 @@ const (
 // and a busy node that lacks even one of them needs a round trip to fill the block, in which its backup is made.
 func (p *Pool) Candidates(timeMs uint64) iter.Seq2[wire.Hash, *ledger.Transfer] {
 	return func(yield func(wire.Hash, *ledger.Transfer) bool) {
-		for it := range p.copies(p.spreadFirst(timeMs)) {
+		for it := range p.copies(p.spreadFirst(timeMs), nil) {
 			if it.transfer.LiveAt(timeMs) && !yield(it.id, &it.transfer) {
 				return
 			}
@@ -42,7 +45,7 @@ func (p *Pool) Candidates(timeMs uint64) iter.Seq2[wire.Hash, *ledger.Transfer] 
 func (p *Pool) spreadFirst(timeMs uint64) []slot {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	uptimeMs := p.uptimeMs()
+	uptimeMs, candidatesMax := p.uptimeMs(), p.candidatesMax()
 	var spread, fresh []slot
 	hasty, penniless := 0, 0
 	for i, e := range p.waiting.inTurn() {
@@ -64,21 +67,25 @@ func (p *Pool) spreadFirst(timeMs uint64) []slot {
 	return append(spread, fresh[:min(len(fresh), candidatesMax-len(spread))]...)
 }
 
-// All yields every waiting transfer. If they are many, it begins with those that the next blocks would take.
-// The pool is not locked while it yields, and each pointer is good until the next.
-func (p *Pool) All() iter.Seq2[wire.Hash, *ledger.Transfer] {
+// All yields every waiting transfer.
+func (p *Pool) All() iter.Seq2[wire.Hash, *ledger.Transfer] { return p.Matching(nil) }
+
+// Matching yields the waiting transfers that match, and copies no others. If many wait, it begins with those that the next blocks
+// would take. It calls matches from many goroutines, with the pool locked. It yields without the lock, and each
+// pointer is good until the next.
+func (p *Pool) Matching(matches func(*wire.Hash, *ledger.Signature) bool) iter.Seq2[wire.Hash, *ledger.Transfer] {
 	return func(yield func(wire.Hash, *ledger.Transfer) bool) {
 		yieldAll := func(slots []slot) bool {
-			for it := range p.copies(slots) {
+			for it := range p.copies(slots, matches) {
 				if !yield(it.id, &it.transfer) {
 					return false
 				}
 			}
 			return true
 		}
-		if p.Len() <= backlogFree {
+		if most := p.candidatesMax(); p.Len() <= max(backlogFree, most) {
 			yieldAll(p.besides(nil))
-		} else if first := p.firstInTurn(candidatesMax); yieldAll(first) && len(first) == candidatesMax {
+		} else if first := p.firstInTurn(most); yieldAll(first) && len(first) == most {
 			yieldAll(p.besides(first))
 		}
 	}
@@ -116,20 +123,27 @@ func (p *Pool) besides(listed []slot) []slot {
 
 // copies yields what the slots hold by now. A transfer that has left since they were listed is
 // passed over, and one that has taken its slot stands in for it.
-func (p *Pool) copies(slots []slot) iter.Seq[*item] {
+func (p *Pool) copies(slots []slot, matches func(*wire.Hash, *ledger.Signature) bool) iter.Seq[*item] {
 	return func(yield func(*item) bool) {
-		batch := make([]item, 0, min(len(slots), copiedAtOnce))
-		for some := range slices.Chunk(slots, copiedAtOnce) {
-			batch = batch[:0]
+		// A larger machine has more to copy, more who want the lock, and more cores to copy with.
+		atOnce := min(p.scaled(p.scaled(copiedAtOnce)), copiedAtOnceMax)
+		batch := make([]item, min(len(slots), atOnce))
+		for some := range slices.Chunk(slots, atOnce) {
 			p.mu.Lock()
-			for _, i := range some {
-				if p.waiting.entries.holds(i) {
-					batch = append(batch, p.waiting.item(p.waiting.entries.at(i)))
+			copied := parallel.Map(len(some), func(n int) bool {
+				if !p.waiting.entries.holds(some[n]) {
+					return false
 				}
-			}
+				e := p.waiting.entries.at(some[n])
+				if matches != nil && !matches(&e.id, &e.signature) {
+					return false
+				}
+				batch[n] = p.waiting.item(e)
+				return true
+			})
 			p.mu.Unlock()
-			for i := range batch {
-				if !yield(&batch[i]) {
+			for n := range some {
+				if copied[n] && !yield(&batch[n]) {
 					return
 				}
 			}

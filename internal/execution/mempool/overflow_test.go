@@ -1,14 +1,10 @@
 package mempool
 
 import (
-	"errors"
 	"slices"
-	"strings"
-	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -24,11 +20,14 @@ func (b *bench) mine(transfers ...ledger.Transfer) []blocktree.Contents {
 	return block
 }
 
-// beginUndo does what a chain does before it drops a block.
-func (b *bench) beginUndo(block []blocktree.Contents) {
-	if err := b.SaveOrphans(block); err != nil {
-		b.t.Fatal(err)
+// mineOwn has each transfer come from a client first.
+func (b *bench) mineOwn(transfers ...ledger.Transfer) []blocktree.Contents {
+	for _, transfer := range transfers {
+		b.mustSubmit(transfer)
+		b.mine(transfer)
 	}
+	b.flush()
+	return b.block(transfers...)
 }
 
 func (b *bench) forget(block []blocktree.Contents) {
@@ -38,7 +37,6 @@ func (b *bench) forget(block []blocktree.Contents) {
 }
 
 func (b *bench) undo(block []blocktree.Contents) {
-	b.beginUndo(block)
 	b.forget(block)
 	b.HeadMoved(block, nil)
 }
@@ -55,6 +53,7 @@ func (b *bench) wantMined(transfers []ledger.Transfer) {
 	b.t.Helper()
 	for range 60 {
 		b.nowMs += 1000
+		b.Offers(false)
 		if b.tick(); b.Len() > b.config.TransfersMax {
 			b.t.Fatalf("%d are waiting", b.Len())
 		}
@@ -65,10 +64,14 @@ func (b *bench) wantMined(transfers []ledger.Transfer) {
 	}
 }
 
-func (b *bench) wantOnlyTheJournal() {
+func (b *bench) wantKept(count int) {
 	b.t.Helper()
-	if names, _ := b.config.FS.List(b.config.Dir); len(names) != 1 {
-		b.t.Errorf("the folder has %v", names)
+	for range wheelUpkeeps {
+		b.tick()
+		b.Offers(false)
+	}
+	if b.open(b.config, b.config.FS); len(b.kept.byID) != count {
+		b.t.Errorf("the log has %d transfers, want %d", len(b.kept.byID), count)
 	}
 }
 
@@ -94,15 +97,15 @@ func TestOrphansThatThePoolHasNoRoomForEnterAsItDrains(t *testing.T) {
 			}
 		}},
 		"an upkeep while the chain still shows their block": {25, func(b *bench, fork []blocktree.Contents) {
-			b.beginUndo(fork)
 			b.tick()
 			b.forget(fork)
 			b.HeadMoved(fork, nil)
 		}},
 		"a snapshot, which does not name their block": {25, func(b *bench, fork []blocktree.Contents) {
-			b.beginUndo(fork)
 			b.forget(fork)
-			b.HeadMoved(b.block(), nil)
+			later := b.block()
+			later[0].Block.Header.Height = 500
+			b.HeadMoved(b.block(), later)
 		}},
 		"a restart with a fast clock": {25, func(b *bench, fork []blocktree.Contents) {
 			b.undo(fork)
@@ -116,9 +119,10 @@ func TestOrphansThatThePoolHasNoRoomForEnterAsItDrains(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			b := newBench(t, 10, vfs.NewMem())
 			orphans := b.many(1, c.count)
-			c.undo(b, b.mine(orphans...))
+			c.undo(b, b.mineOwn(orphans...))
 			b.wantMined(orphans)
-			b.wantOnlyTheJournal()
+			b.final = true
+			b.wantKept(0)
 		})
 	}
 }
@@ -127,8 +131,8 @@ func TestOrphansThatThePoolHasNoRoomForEnterAsItDrains(t *testing.T) {
 func TestAPoolFullOfOrphansThatCannotPayLetsInThoseThatCan(t *testing.T) {
 	b := newBench(t, 10, vfs.NewMem())
 	funding, crowd := b.many(1, 1), b.many(2, 30)
+	lower, upper := b.mineOwn(funding...), b.mineOwn(crowd...)
 	b.balances[crowd[0].Payer] = 0
-	lower, upper := b.mine(funding...), b.mine(crowd...)
 	b.undo(lower)
 	b.undo(upper)
 	b.wantMined(funding)
@@ -138,79 +142,32 @@ func TestAPoolFullOfOrphansThatCannotPayLetsInThoseThatCan(t *testing.T) {
 
 func TestOrphansOnDiskDisplaceNobodyWhoCanPayAndGoOnceTheyExpire(t *testing.T) {
 	b := newBench(t, 10, vfs.NewMem())
-	fork := b.mine(b.many(1, 30)...)
+	fork := b.mineOwn(b.many(1, 30)...)
 	b.nowMs += 100_000
 	waiting := b.fill(2, 10)
 	b.undo(fork)
-	for range 2 * restUpkeeps {
+	for range 2 * firstOfferUpkeeps {
 		b.mine()
 		b.tick()
 	}
 	b.wantHeld(waiting...)
 	b.nowMs += 30_000
-	for range restUpkeeps {
+	for range firstOfferUpkeeps {
 		b.mine()
 		b.tick()
 	}
-	b.wantOnlyTheJournal()
+	b.wantKept(len(waiting))
 }
 
-// The chain on this disk keeps only what it had when it was last synced.
-func TestAPowerCutAtAnyStepOfAReviewLosesNoOrphan(t *testing.T) {
-	for step, done := 0, false; !done; step++ {
-		fs, remaining := vfs.NewCrashableMem(), 1<<30
-		b := newBench(t, 10, errorfs.Wrap(fs, errorfs.InjectorFunc(func(errorfs.Op) error {
-			if remaining--; remaining < 0 {
-				return syscall.EIO
-			}
-			return nil
-		})))
-		chainSynced := false
-		b.config.SyncChain = func() error { chainSynced = true; return nil }
-		orphans := b.many(1, 15)
-		b.undo(b.mine(orphans...))
-		again := b.mine(b.candidates()...)
-		remaining = step
-		err := b.upkeep()
-		if done = err == nil; !done && !errors.Is(err, syscall.EIO) {
-			t.Fatal(err)
-		}
-		if dir, err := fs.OpenDir("pool"); err != nil || dir.Sync() != nil { // Deletions have reached the disk.
-			t.Fatal(err)
-		}
-		if !chainSynced {
-			b.forget(again)
-		}
-		after := fs.CrashClone(vfs.CrashCloneCfg{})
-		names, _ := after.List("pool")
-		for _, name := range names {
-			if strings.HasSuffix(name, segmentSuffix) && after.Remove("pool/"+name) != nil { // It has those that had room too.
-				t.Fatal(name)
-			}
-		}
-		b.open(b.config, after)
-		b.wantMined(orphans)
-	}
-}
-
-func TestAnOrphanThatEnteredLateIsRememberedIfItExpiresWhileTheNodeIsOff(t *testing.T) {
+func TestAnOrphanIsRememberedIfItExpiresWhileTheNodeIsOffWhetherOrNotItHadAPlace(t *testing.T) {
 	b := newBench(t, 10, vfs.NewMem())
 	orphans := b.many(1, 20)
-	b.undo(b.mine(orphans...))
-	waiting := func() []ledger.Transfer {
-		return slices.DeleteFunc(slices.Clone(orphans), func(t ledger.Transfer) bool { _, held := b.Get(b.id(t)); return !held })
-	}
-	b.mine(waiting()...)
-	for range restUpkeeps + 1 {
-		b.tick()
-	}
-	late := waiting()
-	if len(late) != 10 {
-		t.Fatalf("%d entered as the pool drained", len(late))
-	}
+	b.undo(b.mineOwn(orphans...))
 	b.nowMs += 200_000
-	b.open(b.config, b.config.FS)
-	for _, transfer := range late {
+	b.restart(b.config.FS)
+	b.mine()
+	b.wantKept(0)
+	for _, transfer := range orphans {
 		if _, known := b.Expiry(b.id(transfer)); !known {
 			t.Fatal("it was pending, and is now unknown")
 		}

@@ -27,6 +27,9 @@ const (
 	strainedBacklogMin = 4096
 )
 
+// scaled is for the limits that are set for the smallest machine.
+func (p *Pool) scaled(limit int) int { return limit * p.config.Scale }
+
 // Strain tells the pool that the engine has just been slow at a block.
 func (p *Pool) Strain() {
 	p.mu.Lock()
@@ -41,13 +44,21 @@ func (p *Pool) setCeiling() {
 	if p.ceiling = min(p.ceiling, p.backlog()); p.stalled() {
 		p.ceiling = p.backlog()
 	}
-	if p.ceiling = max(p.ceiling, backlogFree) + growthPerUpkeep; p.strained() {
+	if p.ceiling = max(p.ceiling, p.scaled(backlogFree)) + p.scaled(growthPerUpkeep); p.strained() {
 		p.ceiling = min(p.ceiling, max(2*p.lastBlocksTransfers(), strainedBacklogMin))
 	}
+	p.setIntake()
+}
+
+// Backlog is the weight of the waiting transfers that are likely to pay.
+func (p *Pool) Backlog() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.backlog()
 }
 
 // backlog leaves out the transfers of doubted payers. They may never pay, so they must not keep others out.
-func (p *Pool) backlog() int { return p.waiting.len() - p.waiting.doubtedCount }
+func (p *Pool) backlog() int { return p.waiting.weight - p.waiting.doubtedCount }
 
 func (p *Pool) lastBlocksTransfers() (sum int) {
 	for _, size := range p.blockSizes {
@@ -60,10 +71,12 @@ func (p *Pool) strained() bool {
 	return !p.strainedAt.IsZero() && p.config.Clock.Since(p.strainedAt) < strainLasts
 }
 
-// stalled is false on a strained node, whose blocks may be far apart just because it has too much to do.
-func (p *Pool) stalled() bool {
-	return (p.movedAt.IsZero() || p.config.Clock.Since(p.movedAt) > stallAfter) && !p.strained()
+func (p *Pool) blocksStopped() bool {
+	return p.movedAt.IsZero() || p.config.Clock.Since(p.movedAt) > stallAfter
 }
+
+// stalled lifts the limits on clients. It is false on a strained node, whose blocks may be far apart just because it has too much to do.
+func (p *Pool) stalled() bool { return p.blocksStopped() && !p.strained() }
 
 // Backlogged reports whether blocks are being made, and the next few will not take all that clients have.
 func (p *Pool) Backlogged() bool {
@@ -72,20 +85,23 @@ func (p *Pool) Backlogged() bool {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.backlogged()
+	return !p.stalled()
 }
 
-func (p *Pool) backlogged() bool { return p.SuggestedFee() > p.MinFee() && !p.stalled() }
+func (p *Pool) outbids(in bucket) bool {
+	return in > p.waiting.lowest && in >= bucketOf(p.SuggestedFee())
+}
 
 // paced reports whether a client's transfer, which would wait in that bucket, must be sent again
 // later. One that outbids the backlog never must.
 func (p *Pool) paced(payer ledger.Address, in bucket) bool {
-	over := p.backlog() - len(p.waiting.stranded) - p.ceiling
+	over := p.backlog() - p.waiting.strandedWeight - p.ceiling
 	if p.waiting.doubts(payer) {
 		over += p.waiting.doubtedCount
 	}
-	if over < 0 || p.stalled() || in > p.waiting.lowest && in >= bucketOf(p.SuggestedFee()) ||
-		(over < p.ceiling/lightShare || p.waiting.clogged()) && p.waiting.held(payer).count < lightPayerMax {
+	tooFast, reserveSpent := p.overIntake()
+	if over < 0 && !tooFast || p.stalled() || p.outbids(in) ||
+		(over < p.ceiling/lightShare && !reserveSpent || p.waiting.clogged()) && p.waiting.held(payer).count < lightPayerMax {
 		return false
 	}
 	p.heldBack = true

@@ -11,16 +11,19 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"pgregory.net/rapid"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 const startMs = 1_800_000_000_000
+
+// These are the pool's figures before version 3.
+const candidatesMax, pricedTransfersSure = 2 * ledger.TransfersMax, ledger.TransfersMax / 2
 
 // bench is a pool with a ledger in which everyone has 1,000,000 unless a test says otherwise.
 type bench struct {
@@ -29,6 +32,8 @@ type bench struct {
 	nowMs    uint64
 	balances map[ledger.Address]ledger.Amount
 	chain    map[wire.Hash]bool
+	heights  map[wire.Hash]uint64 // Where the chain has them, if that matters.
+	final    bool                 // Whether the whole chain is.
 	serial   uint64
 	reads    atomic.Int64
 }
@@ -39,15 +44,30 @@ func newBench(t testing.TB, transfersMax int, fs vfs.FS) *bench {
 		ChainID: wire.Hash{1}, MinFee: 1, TransfersMax: transfersMax, Dir: "pool",
 		Clock: clock.Steady(func() time.Time { return time.UnixMilli(int64(b.nowMs)) }),
 	}, fs)
+	t.Cleanup(b.kill)
 	return b
 }
 
+// kill loses what the pool has not synced.
+func (b *bench) kill() {
+	if b.Pool != nil {
+		_, b.Pool = b.log.db.Close(), nil
+	}
+}
+
 func (b *bench) open(config Config, fs vfs.FS) {
+	b.kill()
 	config.FS = fs
 	var err error
 	if b.Pool, err = Open(config, b); err != nil {
 		b.t.Fatal(err)
 	}
+}
+
+// restart goes as far as the first upkeep, with which Run begins.
+func (b *bench) restart(fs vfs.FS) {
+	b.open(b.config, fs)
+	b.tick()
 }
 
 func (b *bench) TipBalance(address ledger.Address) ledger.Amount {
@@ -58,7 +78,37 @@ func (b *bench) TipBalance(address ledger.Address) ledger.Amount {
 	return 1_000_000
 }
 
-func (b *bench) Includes(id wire.Hash, _ uint64) bool { return b.chain[id] }
+func (b *bench) Prefetch([]ledger.Address) {}
+
+func (b *bench) TipBalances(payers []ledger.Address) (balances []ledger.Amount) {
+	for _, address := range payers {
+		balances = append(balances, b.TipBalance(address))
+	}
+	return balances
+}
+
+func (b *bench) Inclusions(count int, transfer func(int) (wire.Hash, uint64)) []query.Inclusion {
+	found := make([]query.Inclusion, count)
+	for i := range found {
+		if id, _ := transfer(i); b.chain[id] {
+			found[i] = query.Inclusion{Height: max(b.heights[id], 1), Final: b.final}
+		}
+	}
+	return found
+}
+
+func (b *bench) FinalTimeMs() uint64 {
+	if !b.final {
+		return 0
+	}
+	return max(b.headTimeMs, startMs)
+}
+
+// admit gives it a transfer as a peer does, but for the signature.
+func (b *bench) admit(e *item) error {
+	b.Pool.admit([]*item{e})
+	return e.err
+}
 
 func (b *bench) unsigned(payer byte) ledger.Transfer {
 	b.serial++
@@ -78,9 +128,13 @@ func (b *bench) signed(payer byte, change func(*ledger.Transfer)) ledger.Transfe
 
 func (b *bench) id(t ledger.Transfer) wire.Hash { return t.ID(b.config.ChainID) }
 
-// submit skips the signature, which tests of other things need not pay for.
+// submit skips the signature, which tests of other things need not pay for. Each payer has a subnet of its own.
 func (b *bench) submit(t ledger.Transfer) error {
-	return b.SubmitAll([]*Checked{{id: b.id(t), transfer: t}})[0]
+	return b.submitFrom(uint64(t.Payer[0]), t)
+}
+
+func (b *bench) submitFrom(subnet uint64, t ledger.Transfer) error {
+	return b.SubmitAll(subnet, []*Checked{{id: b.id(t), transfer: t}})[0]
 }
 
 func (b *bench) fill(payer byte, count int) (taken []ledger.Transfer) {
@@ -141,7 +195,7 @@ func TestEachRefusalHasItsReasonAndChangesNothing(t *testing.T) {
 		checked, errs := b.CheckAll([]*ledger.Transfer{&transfer})
 		err := errs[0]
 		if err == nil {
-			err = b.SubmitAll(checked)[0]
+			err = b.SubmitAll(0, checked)[0]
 		}
 		remote := b.AddRemote([]ledger.Transfer{transfer})[0]
 		if !errors.Is(err, want) || !errors.Is(remote, want) {
@@ -271,6 +325,7 @@ func TestAFullPoolIsWithinItsBytesAndGivesThemBack(t *testing.T) {
 	b.nowMs += ledger.LifetimeMaxMs
 	b.HeadMoved(nil, b.block())
 	b.retire()
+	b.log.batch.Reset()
 	b.expired = nil
 	if left := heapBytes() - before; full > count*bytesEachMax || left > full/4 || b.Len() != 0 {
 		t.Errorf("%.0f bytes for each transfer, of which %.0f stayed", full/count, left/count)
@@ -315,7 +370,7 @@ func TestOnlyChainTimeRetiresATransferAndItsExpiryIsKept(t *testing.T) {
 	b.HeadMoved(nil, b.block())
 	for range 2 {
 		b.tick()
-		b.open(b.config, fs)
+		b.restart(fs)
 		b.HeadMoved(nil, b.block())
 	}
 	b.wantHeld()
@@ -331,8 +386,10 @@ func TestWhatIsNotIncludedIsSentAgainEverLessOften(t *testing.T) {
 	sentAt := map[bool][]uint64{}
 	for second := range uint64(61) {
 		b.nowMs = startMs + 1000*second
-		b.tick()
-		ids := b.TakeOverdue()
+		if second > 0 {
+			b.tick()
+		}
+		ids := slices.Concat(b.Offers(false))
 		for _, sent := range b.TakeOutbox() {
 			ids = append(ids, b.id(sent))
 		}
@@ -359,62 +416,6 @@ func TestADrainedPayerLosesItsPlacesOnlyToThoseWhoWantThem(t *testing.T) {
 	b.wantHeld(append(others, drained...)...)
 	others = append(others, b.fill(2, 14)...)
 	b.wantHeld(append(others, drained[0])...)
-}
-
-func TestThePoolSurvivesAKillAtOnceAndAPowerLossAfterASync(t *testing.T) {
-	fs := vfs.NewCrashableMem()
-	b := newBench(t, 10, fs)
-	synced := b.fill(1, 3)
-	b.tick()
-	unsynced := b.fill(2, 1)
-	b.chain[b.id(synced[0])] = true
-	powerLost := fs.CrashClone(vfs.CrashCloneCfg{})
-
-	b.open(b.config, fs)
-	b.wantHeld(slices.Concat(synced[1:], unsynced)...)
-	b.open(b.config, powerLost)
-	b.wantHeld(synced[1:]...)
-}
-
-func TestNoCallerIsToldThatATransferIsTakenBeforeItIsInTheJournal(t *testing.T) {
-	fs := vfs.NewMem()
-	b := newBench(t, 10, fs)
-	transfer := b.unsigned(1)
-	// Another caller has got as far as putting it in the pool, and waits for the disk.
-	if err := errors.Join(b.admit(&item{id: b.id(transfer), transfer: transfer}), b.submit(transfer)); err != nil {
-		t.Fatal(err)
-	}
-	b.open(b.config, fs)
-	b.wantHeld(transfer)
-}
-
-func TestAFailureAtAnyStepOfARewriteIsReportedAndLosesNothing(t *testing.T) {
-	for step := 0; ; step++ {
-		fs := vfs.NewCrashableMem()
-		b := newBench(t, 10, fs)
-		held := b.fill(1, 4)
-		b.tick()
-		remaining := 1 << 30
-		b.open(b.config, errorfs.Wrap(fs, errorfs.InjectorFunc(func(errorfs.Op) error {
-			if remaining--; remaining < 0 {
-				return errorfs.ErrInjected
-			}
-			return nil
-		})))
-		remaining = step
-		err := b.upkeep()
-		if (err != nil) != (remaining < 0) {
-			t.Fatalf("step %d: %v", step, err)
-		}
-		b.open(b.config, fs.CrashClone(vfs.CrashCloneCfg{}))
-		b.wantHeld(held...)
-		if err == nil {
-			if names, _ := fs.List("pool"); len(names) != 1 || step < 4 {
-				t.Errorf("a rewrite of %d steps left %v", step, names)
-			}
-			return
-		}
-	}
 }
 
 func TestTheIndexesAgreeAfterAnyHistory(t *testing.T) {
@@ -464,22 +465,16 @@ func TestTheIndexesAgreeAfterAnyHistory(t *testing.T) {
 	})
 }
 
-func FuzzAnyJournalOpens(f *testing.F) {
-	fs := vfs.NewMem()
-	newBench(f, 10, fs).fill(1, 3)
-	whole, err := fs.UnsafeGetFileDataBuffer("pool/1.log")
-	if err != nil {
-		f.Fatal(err)
-	}
-	f.Add(whole)
-	f.Add(whole[:len(whole)-9])
-	f.Fuzz(func(t *testing.T, segment []byte) {
-		fs := vfs.NewMem()
-		b := newBench(t, 10, fs)
-		if _, err := b.journal.file.Write(segment); err != nil {
-			t.Fatal(err)
+func TestTheChainIsAskedAboutAnOfferedTransferOnlyUntilItIsFinal(t *testing.T) {
+	b := newBench(t, 10, vfs.NewMem())
+	transfer := b.signed(1, nil)
+	id, asked := b.id(transfer), 0
+	b.chain[id] = true
+	b.AddRemote([]ledger.Transfer{transfer})
+	b.ledger = undoing{b, func([]query.Inclusion) { asked++ }}
+	for i, chain := range []struct{ has, final bool }{{true, false}, {false, false}, {true, true}, {true, true}, {true, true}} {
+		if b.chain[id], b.final = chain.has, chain.final; b.Needless(id) != chain.has || asked != min(i+1, 3) {
+			t.Fatalf("offer %d, with the chain at %+v, was misjudged, or brought the lookups to %d", i, chain, asked)
 		}
-		b.open(b.config, fs)
-		b.tick()
-	})
+	}
 }

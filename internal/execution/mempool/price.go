@@ -23,11 +23,14 @@ const (
 	// pricedTransfersMin is the fewest that a builder stops at for lack of time. A smaller block had room to spare,
 	// unless finality has stalled.
 	pricedTransfersMin = 512
-	// pricedTransfersSure is four slots of the peak. A block that large has a price however new its transfers are.
-	pricedTransfersSure = ledger.TransfersMax / 2
 	// leftOutBlocks is how many blocks a transfer must have missed to have been left out. The first may have been on its way.
 	leftOutBlocks = 2
 )
+
+// isLarge reports whether a block is at least half of the largest. It then has a price however new its transfers are.
+func isLarge(block *ledger.Block) bool {
+	return 2*block.Body.Weight() >= block.Header.Version.TransfersMax()
+}
 
 // priceOf returns the bucket of the lowest fee that a block took, or zero if it would have taken any.
 //
@@ -35,26 +38,26 @@ const (
 // And the blocks of a backlog consist mostly of what earlier blocks left out. Without that test, on a busy day clients who pay
 // the suggested fee would bear out the next step with every block. A transfer that is not waiting here may have waited elsewhere.
 func (p *Pool) priceOf(block *ledger.Block, ids []wire.Hash) bucket {
-	transfers := block.Body.Transfers
-	if len(transfers) < pricedTransfersMin || len(transfers) < pricedTransfersSure && !block.Header.IsFull() {
+	transfers, weight, large := block.Body.Transfers, block.Body.Weight(), isLarge(block)
+	if weight < pricedTransfersMin || !large && !block.Header.IsFull() {
 		return 0
 	}
 	prompt := 0
-	for i := 0; i < len(ids) && len(ids) < pricedTransfersSure; i++ {
+	for i := 0; i < len(ids) && !large; i++ {
 		if _, e := p.waiting.find(ids[i]); e != nil && p.waiting.missed(e) < leftOutBlocks {
-			prompt++
+			prompt += transfers[i].Weight()
 		}
 	}
-	if 2*prompt > len(transfers) {
+	if 2*prompt > weight {
 		return 0
 	}
 	return leastBucket(transfers)
 }
 
 func leastBucket(transfers []ledger.Transfer) bucket {
-	least := transfers[0].Fee
+	least := transfers[0].Bid()
 	for i := range transfers {
-		least = min(least, transfers[i].Fee)
+		least = min(least, transfers[i].Bid())
 	}
 	return bucketOf(least)
 }
@@ -126,7 +129,7 @@ func (q *queues) isRecent(i slot) bool {
 // nextInRotation returns the first entry at or after the hand that is not recent. A newcomer may have been given any
 // slot, even the next. A payer who holds half gets none, since it would only displace its own.
 func (q *queues) nextInRotation(payer ledger.Address) slot {
-	if 2*q.held(payer).count >= q.len() {
+	if 2*q.held(payer).count >= q.weight {
 		return 0
 	}
 	for ; ; q.hand++ {
@@ -139,19 +142,25 @@ func (q *queues) nextInRotation(payer ledger.Address) slot {
 	}
 }
 
+type strandedEntry struct {
+	slot   slot
+	weight int32
+}
+
 // findStranded finds none, and ends a clog, while blocks are not being made, or may be small for the sake of finality.
 func (p *Pool) findStranded() {
 	lagging := p.config.Unfinalized != nil && p.config.Unfinalized() >= soonBlocks
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	q, price := p.waiting, slices.Max(p.blockPrices[:])
-	if q.stranded = nil; lagging || p.stalled() {
+	if q.stranded, q.strandedWeight = nil, 0; lagging || p.stalled() {
 		q.cloggedBlocks = 0
 		return
 	}
 	for i, e := range q.entries.all() {
 		if q.missed(e) >= soonBlocks && q.lanes.at(e.lane).bucket > price && !q.isDoubted[e.lane] {
-			q.stranded = append(q.stranded, i)
+			weight := q.sizeOf(e).weight
+			q.stranded, q.strandedWeight = append(q.stranded, strandedEntry{i, weight}), q.strandedWeight+int(weight)
 		}
 	}
 }
@@ -159,9 +168,11 @@ func (p *Pool) findStranded() {
 // strandedVictim returns zero if none is stranded. It forgets those that have left, whose slots may be newcomers' by now.
 func (q *queues) strandedVictim() slot {
 	for ; len(q.stranded) > 0; q.stranded = q.stranded[:len(q.stranded)-1] {
-		if i := q.stranded[len(q.stranded)-1]; q.entries.holds(i) && q.missed(q.entries.at(i)) >= soonBlocks {
-			return i
+		last := q.stranded[len(q.stranded)-1]
+		if q.entries.holds(last.slot) && q.missed(q.entries.at(last.slot)) >= soonBlocks {
+			return last.slot
 		}
+		q.strandedWeight -= int(last.weight)
 	}
 	return 0
 }

@@ -49,7 +49,7 @@ func TestBidsThatNoProposerHoldsKeepNobodyOutAndSetNoPrice(t *testing.T) {
 				t.Errorf("blocks are empty, and the suggested fee is %d", fee)
 			}
 			own, relayed := gateway.signed(2, nil), gateway.signed(3, nil)
-			if err := gateway.submit(own); err != nil || gateway.Outbid(&relayed) {
+			if err := gateway.submit(own); err != nil || gateway.Outbid(0, &relayed) {
 				t.Errorf("blocks are empty, and a client is refused: %v", err)
 			}
 			if err := gateway.AddRemote([]ledger.Transfer{relayed})[0]; err != nil {
@@ -115,5 +115,16 @@ func TestBidsThatBlocksBearOutKeepTheirPlacesAndSetThePrice(t *testing.T) {
 	b.nowMs += 2 * uint64(stallAfter.Milliseconds())
 	if b.tick(); b.SuggestedFee() != 22 {
 		t.Errorf("in an outage, the suggestion is %d", b.SuggestedFee())
+	}
+}
+
+func TestTheBlockThatEndsAStallLowersTheSuggestedFeeAtOnce(t *testing.T) {
+	b := newBench(t, 8*soonTransfersMin, vfs.NewMem())
+	b.fillWithBids(2*soonTransfersMin, 200)
+	if b.tick(); b.SuggestedFee() <= 200 {
+		t.Fatalf("no blocks come, and the suggested fee is only %d", b.SuggestedFee())
+	}
+	if b.HeadMoved(nil, b.block()); b.SuggestedFee() != 2 {
+		t.Errorf("the first block was empty, and the suggested fee is %d", b.SuggestedFee())
 	}
 }

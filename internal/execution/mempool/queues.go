@@ -16,6 +16,17 @@ type item struct {
 	transfer ledger.Transfer
 	bucket   bucket
 	schedule
+	// own and encoded are its row in the log, if it comes from a client.
+	own     *keptRow
+	encoded []byte
+	// yields says that it may take only a free place, or a doubted payer's.
+	yields bool
+	// cameAfter is its charge's, if it has had a place before.
+	cameAfter *uint16
+	// readAt is one more than the count of the head's moves, if its payer's balance was read for it then.
+	readAt uint64
+	// err is why it was not taken.
+	err error
 }
 
 // tenths is an uptime in tenths of a second. Four bytes of them last thirteen years.
@@ -28,7 +39,6 @@ type schedule struct {
 	offerAt   tenths
 	cameAfter uint16 // The count of blocks then.
 	offers    uint8
-	local     bool // It is from a client or an orphaned block, so this node may be the only one that has it.
 }
 
 // entry is a waiting transfer.
@@ -40,7 +50,7 @@ type entry struct {
 
 	id          wire.Hash
 	payee       ledger.Address
-	amount, fee ledger.Amount
+	amount, fee ledger.Amount // The amount is zero only for a bundle.
 	reference   ledger.Reference
 	signature   ledger.Signature
 }
@@ -48,6 +58,33 @@ type entry struct {
 func (e *entry) liveAt(timeMs uint64) bool {
 	return (&ledger.Transfer{ExpiresAtMs: e.expiresAtMs}).LiveAt(timeMs)
 }
+
+// bundled is what a bundle has beyond its entry.
+type bundled struct {
+	*ledger.Bundle
+	size
+}
+
+// size is what a transfer counts for.
+type size struct {
+	weight int32
+	amount ledger.Amount // What it can take from its payer, beside the fee.
+}
+
+func sizeOf(t *ledger.Transfer) size {
+	if t.Bundle == nil {
+		return size{1, t.Amount}
+	}
+	var cost ledger.Amount
+	for account, amount := range t.Debits() {
+		if account == t.Payer {
+			cost = addCapped(cost, amount)
+		}
+	}
+	return size{int32(t.Weight()), cost - t.Fee}
+}
+
+func addCapped(a, b ledger.Amount) ledger.Amount { return a + min(b, ^a) }
 
 type memo struct {
 	length uint8
@@ -59,7 +96,7 @@ type lane struct {
 	address       ledger.Address
 	fees, amounts ledger.Amount // As in a holding.
 	entries       list
-	count         int32
+	count         int32 // By weight, as are all counts of entries but [queues.len].
 	rank          int32 // The index in queues.weakest.
 	links               // In its line.
 	sibling       slot  // The account's next lane.
@@ -72,8 +109,10 @@ type queues struct {
 	entries slab[entry]
 	memos   slab[memo]
 	lanes   slab[lane]
-	// memoCount is how many entries have a memo.
-	memoCount int
+	bundles map[wire.Hash]bundled
+	payees  *payeeCounts
+	// weight is that of all the entries, and memoCount how many have a memo.
+	weight, memoCount int
 
 	// The keys are hashes under a secret seed, at a third of the memory. Each look-up compares the
 	// whole id or address, and the rare newcomer whose key is taken is turned away.
@@ -95,7 +134,8 @@ type queues struct {
 	// blocks counts those that the head has gained. It wraps, but far more slowly than transfers expire.
 	blocks uint16
 	// stranded lists the entries that were so at the last upkeep. See price.go.
-	stranded []slot
+	stranded       []strandedEntry
+	strandedWeight int
 	// cloggedBlocks is how many in a row had room and left a crowd, and hand is where the rotation has got to. Likewise.
 	cloggedBlocks int
 	hand          slot
@@ -106,8 +146,8 @@ type queues struct {
 
 func newQueues(minFee ledger.Amount) *queues {
 	q := &queues{
-		seed: maphash.MakeSeed(), byID: map[uint64]slot{}, byPayer: map[uint64]slot{}, isDoubted: map[slot]bool{},
-		lowest: bucketOf(minFee), credible: buckets - 1,
+		seed: maphash.MakeSeed(), byID: map[uint64]slot{}, byPayer: map[uint64]slot{}, isDoubted: map[slot]bool{}, bundles: map[wire.Hash]bundled{},
+		lowest: bucketOf(minFee), credible: buckets - 1, payees: new(payeeCounts),
 	}
 	q.weakest.lanes = &q.lanes
 	return q
@@ -119,10 +159,17 @@ func (q *queues) entryLinks(i slot) *links { return &q.entries.at(i).links }
 func (q *queues) laneLinks(i slot) *links  { return &q.lanes.at(i).links }
 
 // places counts a transfer with a memo twice, because it takes nearly twice the memory.
-func (q *queues) places() int { return q.len() + q.memoCount }
+func (q *queues) places() int { return q.weight + q.memoCount }
 
 // bytes is the memory in use, indexes included. A test holds the figures to the heap.
-func (q *queues) bytes() int { return 220*q.len() + 125*q.weakest.Len() + 165*q.memoCount }
+func (q *queues) bytes() int { return 220*q.weight + 125*q.weakest.Len() + 165*q.memoCount }
+
+func (q *queues) sizeOf(e *entry) size {
+	if e.amount == 0 {
+		return q.bundles[e.id].size
+	}
+	return size{1, e.amount}
+}
 
 func (q *queues) lineOf(i slot) *list {
 	if q.isDoubted[i] {
@@ -204,12 +251,15 @@ func (q *queues) held(address ledger.Address) (h holding) {
 	return h
 }
 
-// item returns a copy that shares no memory with the queues.
+// item returns a copy that shares no memory with the queues, but for a bundle, which never changes.
 func (q *queues) item(e *entry) item {
 	it := item{id: e.id, schedule: e.schedule, transfer: ledger.Transfer{
 		Payer: q.lanes.at(e.lane).address, Payee: e.payee, Amount: e.amount, Fee: e.fee,
 		ExpiresAtMs: e.expiresAtMs, Reference: e.reference, Signature: e.signature,
 	}}
+	if e.amount == 0 {
+		it.transfer.Bundle = q.bundles[e.id].Bundle
+	}
 	if e.memo != 0 {
 		m := q.memos.at(e.memo)
 		it.transfer.Memo = slices.Clone(m.bytes[:m.length])
@@ -238,23 +288,32 @@ func (q *queues) add(it *item) bool {
 		id: it.id, schedule: it.schedule, lane: owner, payee: t.Payee, amount: t.Amount, fee: t.Fee,
 		expiresAtMs: t.ExpiresAtMs, reference: t.Reference, signature: t.Signature,
 	}
-	if e.cameAfter = q.blocks; len(t.Memo) > 0 {
+	if e.cameAfter = q.blocks; it.cameAfter != nil {
+		e.cameAfter = *it.cameAfter
+	}
+	if len(t.Memo) > 0 {
 		m := memo{length: uint8(len(t.Memo))}
 		copy(m.bytes[:], t.Memo)
 		e.memo = q.memos.put(m)
 		q.memoCount++
 		q.placesIn[it.bucket]++
 	}
-	q.placesIn[it.bucket]++
+	s := sizeOf(t)
+	if t.Amount == 0 {
+		q.bundles[it.id] = bundled{t.Bundle, s}
+	}
+	q.placesIn[it.bucket] += s.weight
+	q.weight += int(s.weight)
 	i, l := q.entries.put(e), q.lanes.at(owner)
 	q.noteArrival(i)
+	q.countPayees(&e, 1)
 	q.byID[idKey] = i
 	l.entries.pushBack(i, q.entryLinks)
-	if l.count++; q.isDoubted[owner] {
-		q.doubtedCount++
+	if l.count += s.weight; q.isDoubted[owner] {
+		q.doubtedCount += int(s.weight)
 	}
 	if l.fees += t.Fee; l.bucket > q.lowest {
-		l.amounts += t.Amount
+		l.amounts += s.amount
 	}
 	heap.Fix(&q.weakest, int(l.rank))
 	return true
@@ -262,22 +321,26 @@ func (q *queues) add(it *item) bool {
 
 func (q *queues) remove(i slot) {
 	e := *q.entries.at(i)
-	l := q.lanes.at(e.lane)
-	delete(q.byID, q.key(e.id))
+	l, s := q.lanes.at(e.lane), q.sizeOf(&e)
+	q.countPayees(&e, -1)
+	if delete(q.byID, q.key(e.id)); e.amount == 0 {
+		delete(q.bundles, e.id)
+	}
 	l.entries.remove(i, q.entryLinks)
 	if q.entries.free(i); q.isDoubted[e.lane] {
-		q.doubtedCount--
+		q.doubtedCount -= int(s.weight)
 	}
 	if e.memo != 0 {
 		q.memos.free(e.memo)
 		q.memoCount--
 		q.placesIn[l.bucket]--
 	}
-	q.placesIn[l.bucket]--
+	q.placesIn[l.bucket] -= s.weight
+	q.weight -= int(s.weight)
 	if l.fees -= e.fee; l.bucket > q.lowest {
-		l.amounts -= e.amount
+		l.amounts -= s.amount
 	}
-	if l.count--; l.count > 0 {
+	if l.count -= s.weight; l.count > 0 {
 		heap.Fix(&q.weakest, int(l.rank))
 	} else {
 		q.removeLane(e.lane)
@@ -302,114 +365,4 @@ func (q *queues) removeLane(i slot) {
 	delete(q.isDoubted, i)
 	heap.Remove(&q.weakest, int(l.rank))
 	q.lanes.free(i)
-}
-
-// bid is the fee that the newest entry of a lane counts as paying.
-func (q *queues) bid(l *lane) ledger.Amount {
-	return q.counted(q.entries.at(l.entries.last).fee, l.bucket)
-}
-
-// counted is less than the fee for a transfer that waits below its fee's own bucket.
-func (q *queues) counted(fee ledger.Amount, in bucket) ledger.Amount {
-	if bucketOf(fee) > in {
-		return (in + 1).leastFee() - 1
-	}
-	return fee
-}
-
-// victim returns the entry that must give way to a newcomer, or zero if none must. That is the newest of a doubted
-// payer, or one that is stranded, or the next in a clogged pool, or else the newest of the longest lane in the lowest bucket.
-// The last gives way to twice its fee; or to an equal fee, if its lane would still be as long as the newcomer's. One who is
-// displaced pays nothing, so a smaller step would let a place be relayed for free many times.
-// Failing those, it is a bid that blocks pass over.
-func (q *queues) victim(it *item) slot {
-	if q.doubted.last != 0 {
-		return q.lanes.at(q.doubted.last).entries.last
-	}
-	if stranded := q.strandedVictim(); stranded != 0 {
-		return stranded
-	}
-	if q.clogged() {
-		return q.nextInRotation(it.transfer.Payer)
-	}
-	if q.weakest.Len() == 0 || q.weakest.at(0).bucket > it.bucket {
-		return q.passedOverVictim(it.bucket)
-	}
-	weakest, count := q.weakest.at(0), int32(1)
-	if own := q.laneIn(it.transfer.Payer, it.bucket); own != 0 {
-		count += q.lanes.at(own).count
-	}
-	if weakest.count > count || it.bucket > weakest.bucket && it.transfer.Fee/2 >= q.bid(weakest) {
-		return weakest.entries.last
-	}
-	return q.passedOverVictim(it.bucket)
-}
-
-// inTurn yields the highest bucket first. Of each it yields every payer's oldest entry, then every
-// payer's second, and so on. Last it does the same for the payers who are doubted.
-func (q *queues) inTurn() iter.Seq2[slot, *entry] {
-	return func(yield func(slot, *entry) bool) {
-		for b := len(q.lines) - 1; b >= 0; b-- {
-			if q.lines[b].first != 0 && !q.inRounds(&q.lines[b], yield) {
-				return
-			}
-		}
-		q.inRounds(&q.doubted, yield)
-	}
-}
-
-func (q *queues) inRounds(line *list, yield func(slot, *entry) bool) (more bool) {
-	var following []slot
-	visit := func(i slot) bool {
-		e := q.entries.at(i)
-		if e.next != 0 {
-			following = append(following, e.next)
-		}
-		return yield(i, e)
-	}
-	for p := line.first; p != 0; p = q.lanes.at(p).next {
-		if !visit(q.lanes.at(p).entries.first) {
-			return false
-		}
-	}
-	for len(following) > 0 {
-		round := following
-		following = round[:0] // It never overtakes the reading.
-		for _, i := range round {
-			if !visit(i) {
-				return false
-			}
-		}
-	}
-	return true
-}
-
-// laneHeap implements heap.Interface. On top is the longest lane of the lowest bucket.
-type laneHeap struct {
-	lanes *slab[lane]
-	slots []slot
-}
-
-func (h *laneHeap) at(rank int) *lane { return h.lanes.at(h.slots[rank]) }
-func (h *laneHeap) Len() int          { return len(h.slots) }
-
-func (h *laneHeap) Less(i, j int) bool {
-	a, b := h.at(i), h.at(j)
-	return a.bucket < b.bucket || a.bucket == b.bucket && a.count > b.count
-}
-
-func (h *laneHeap) Swap(i, j int) {
-	h.slots[i], h.slots[j] = h.slots[j], h.slots[i]
-	h.at(i).rank, h.at(j).rank = int32(i), int32(j)
-}
-
-func (h *laneHeap) Push(x any) {
-	owner, _ := x.(slot)
-	h.lanes.at(owner).rank = int32(len(h.slots))
-	h.slots = append(h.slots, owner)
-}
-
-func (h *laneHeap) Pop() any {
-	h.slots = h.slots[:len(h.slots)-1]
-	return nil // Whoever removes a lane has it already.
 }

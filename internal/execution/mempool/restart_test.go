@@ -1,7 +1,6 @@
 package mempool
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -23,12 +22,12 @@ func TestAFullPoolKeepsItsBidsThroughARestart(t *testing.T) {
 		}
 		b.tick()
 		before := b.candidates()
-		b.open(b.config, fs)
+		b.restart(fs)
 		b.wantHeld(before...)
 	}
 }
 
-func TestExpiredTransfersInTheJournalTakeNoPlaceFromLiveOnes(t *testing.T) {
+func TestExpiredTransfersInTheLogTakeNoPlaceFromLiveOnes(t *testing.T) {
 	fs := vfs.NewMem()
 	b := newBench(t, 10, fs)
 	for payer := range byte(10) {
@@ -39,7 +38,7 @@ func TestExpiredTransfersInTheJournalTakeNoPlaceFromLiveOnes(t *testing.T) {
 	b.tick()
 	live := b.fill(11, 10)
 	b.tick()
-	b.open(b.config, fs)
+	b.restart(fs)
 	b.wantHeld(live...)
 }
 
@@ -49,8 +48,7 @@ func TestARestartWithAFastClockLosesNoTransfer(t *testing.T) {
 	b := newBench(t, 10, fs)
 	waiting := b.fill(1, 10)
 	b.tick()
-	b.nowMs += 200_000
-	b.open(b.config, fs)
+	b.restartWithAFastClock()
 	b.wantHeld(waiting...)
 }
 
@@ -59,7 +57,7 @@ func TestTheSuggestedFeeIsTakenJustAfterARestartInABacklog(t *testing.T) {
 	b := newBench(t, 2*backlogFree, fs)
 	b.fill(1, backlogFree+growthPerUpkeep+100)
 	b.tick()
-	b.open(b.config, fs)
+	b.restart(fs)
 	b.HeadMoved(nil, b.block())
 	if err := b.submit(b.bidding(1, b.SuggestedFee())); err != nil {
 		t.Errorf("the suggested fee of %d: %v", b.SuggestedFee(), err)
@@ -96,7 +94,7 @@ func TestOrphansOutliveAKillBeforeThePoolHasHeardThatTheirBlockIsGone(t *testing
 	for name, then := range map[string]func(*bench, []blocktree.Contents){
 		"control":         func(b *bench, gone []blocktree.Contents) { b.HeadMoved(gone, nil) },
 		"at once":         func(*bench, []blocktree.Contents) {},
-		"after a rewrite": func(b *bench, _ []blocktree.Contents) { b.tick() },
+		"after an upkeep": func(b *bench, _ []blocktree.Contents) { b.tick() },
 	} {
 		t.Run(name, func(t *testing.T) {
 			fs := vfs.NewMem()
@@ -104,15 +102,9 @@ func TestOrphansOutliveAKillBeforeThePoolHasHeardThatTheirBlockIsGone(t *testing
 			mined := b.fill(1, 3)
 			block := b.block(mined...)
 			b.HeadMoved(nil, block)
-			if err := b.journal.rewrite(b.snapshot); err != nil {
-				t.Fatal(err)
-			}
-			b.open(b.config, fs) // Its first upkeep rewrites the journal again.
-			if err := b.SaveOrphans(block); err != nil {
-				t.Fatal(err)
-			}
+			b.flush()
 			then(b, block)
-			b.open(b.config, fs)
+			b.restart(fs)
 			b.wantHeld(mined...)
 		})
 	}
@@ -120,12 +112,6 @@ func TestOrphansOutliveAKillBeforeThePoolHasHeardThatTheirBlockIsGone(t *testing
 
 func TestAnExpiryIsRememberedThroughARestart(t *testing.T) {
 	for name, expire := range map[string]func(*bench, ledger.Transfer){
-		"control, in a rewritten journal": func(b *bench, late ledger.Transfer) {
-			b.NoteExpired(b.id(late), late.ExpiresAtMs)
-			if err := b.journal.rewrite(b.snapshot); err != nil {
-				b.t.Fatal(err)
-			}
-		},
 		"it came too late": func(b *bench, late ledger.Transfer) { b.NoteExpired(b.id(late), late.ExpiresAtMs) },
 		"it waited, and the pool has since filled": func(b *bench, late ledger.Transfer) {
 			b.mustSubmit(late)
@@ -140,7 +126,8 @@ func TestAnExpiryIsRememberedThroughARestart(t *testing.T) {
 			b := newBench(t, 10, fs)
 			late := b.unsigned(1)
 			expire(b, late)
-			b.open(b.config, fs)
+			b.tick()
+			b.restart(fs)
 			if expiresAtMs, _ := b.Expiry(b.id(late)); expiresAtMs != late.ExpiresAtMs {
 				t.Errorf("its expiry is %d, and was %d", expiresAtMs, late.ExpiresAtMs)
 			}
@@ -149,20 +136,19 @@ func TestAnExpiryIsRememberedThroughARestart(t *testing.T) {
 }
 
 // Anyone can sign a transfer that has expired.
-func TestAFloodOfExpiriesDoesNotGrowTheJournalForEver(t *testing.T) {
+func TestAFloodOfExpiriesDoesNotGrowTheLogForEver(t *testing.T) {
 	b := newBench(t, 10, vfs.NewMem())
 	for n := range uint64(5 * expiredGenerationMax) {
 		b.NoteExpired(wire.Hash{byte(n), byte(n >> 8), byte(n >> 16)}, 1)
 	}
-	first := b.journal.segments[0]
 	b.tick()
-	second := b.journal.segments[0]
-	if b.tick(); second == first || b.journal.segments[0] != second {
-		t.Errorf("the journal's segments were %d, %d and %d; want one rewrite", first, second, b.journal.segments[0])
+	rows := 0
+	if err := replay(b.log, expiryTable, func([]byte, *expiryRow) { rows++ }); err != nil || rows != 2*expiredGenerationMax {
+		t.Errorf("the log has %d expiries: %v", rows, err)
 	}
 }
 
-// expiryRoutes are the ways in which a transfer that is in the journal expires.
+// expiryRoutes are the ways in which a transfer that is in the log expires.
 var expiryRoutes = map[string]func(*bench, []ledger.Transfer){
 	"waiting": func(b *bench, transfers []ledger.Transfer) {
 		for _, transfer := range transfers {
@@ -175,9 +161,6 @@ var expiryRoutes = map[string]func(*bench, []ledger.Transfer){
 	"orphaned": func(b *bench, transfers []ledger.Transfer) {
 		fork := b.block(transfers...)
 		b.HeadMoved(nil, fork)
-		if err := b.SaveOrphans(fork); err != nil {
-			b.t.Fatal(err)
-		}
 		b.nowMs += 200_000
 		b.HeadMoved(fork, b.block())
 	},
@@ -204,7 +187,8 @@ func TestARestartDoesNotPutOldExpiriesBeforeNewerOnes(t *testing.T) {
 				expire(b, old)
 				b.noteExpiries(0, c.late)
 				if c.restart {
-					b.open(b.config, fs)
+					b.flush()
+					b.restart(fs)
 				}
 				b.HeadMoved(nil, b.block())
 				b.tick()
@@ -216,23 +200,21 @@ func TestARestartDoesNotPutOldExpiriesBeforeNewerOnes(t *testing.T) {
 
 // The clock and the head may both have been ahead when it expired.
 func TestATransferThatIsTakenAgainAfterItsExpiryOutlivesARestartWithAFastClock(t *testing.T) {
-	for _, rewritten := range []bool{false, true} {
-		fs := vfs.NewMem()
-		b := newBench(t, 10, fs)
-		again := b.unsigned(1)
-		expiryRoutes["waiting"](b, []ledger.Transfer{again})
-		b.nowMs = startMs
-		b.HeadMoved(nil, b.block())
-		b.mustSubmit(again)
-		if rewritten {
-			if err := b.journal.rewrite(b.snapshot); err != nil {
-				t.Fatal(err)
-			}
-		}
-		b.nowMs += 200_000
-		b.open(b.config, fs)
-		b.wantHeld(again)
-	}
+	b := newBench(t, 10, vfs.NewMem())
+	again := b.unsigned(1)
+	expiryRoutes["waiting"](b, []ledger.Transfer{again})
+	b.wantKept(0)
+	b.nowMs = startMs
+	b.HeadMoved(nil, b.block())
+	b.mustSubmit(again)
+	b.flush()
+	b.restartWithAFastClock()
+	b.wantHeld(again)
+}
+
+func (b *bench) restartWithAFastClock() {
+	b.nowMs += 200_000
+	b.restart(b.config.FS)
 }
 
 func numberedID(n int) wire.Hash { return wire.Hash{byte(n), byte(n >> 8), byte(n >> 16)} }
@@ -252,58 +234,29 @@ func (b *bench) wantNewestExpiries(count int) {
 	}
 }
 
-func TestARewriteOfTheJournalDoesNotPutOldExpiriesBeforeNewerOnes(t *testing.T) {
-	const full, never = 2 * expiredGenerationMax, -1
-	for name, c := range map[string]struct{ before, killedAfterRecords, meanwhile, later int }{
-		"control":                 {full - 5000, never, 0, 10_000},
-		"it is killed":            {full - 5000, 80, 0, 0},
-		"more expire as it works": {full, never, 10, 100},
-	} {
-		t.Run(name, func(t *testing.T) {
-			fs := vfs.NewMem()
-			b := newBench(t, 10, fs)
-			b.noteExpiries(0, c.before)
-			records, count := 0, c.before+c.meanwhile
-			_ = b.journal.rewrite(func(write func(*record)) error {
-				err := b.snapshot(func(r *record) {
-					if records++; records == 1 {
-						b.noteExpiries(c.before, count)
-					}
-					if c.killedAfterRecords == never || records <= c.killedAfterRecords {
-						write(r)
-					}
-				})
-				if c.killedAfterRecords != never {
-					return errors.New("killed")
-				}
-				return err
-			})
-			b.open(b.config, fs)
-			b.wantNewestExpiries(count)
-			b.noteExpiries(count, count+c.later)
-			b.wantNewestExpiries(count + c.later)
-		})
-	}
-}
-
-func TestTransfersThatLostTheirPlacesDoNotExpireAtARestartAndPushOutOthers(t *testing.T) {
+func TestTransfersThatLostTheirPlacesExpireOnceWhetherOrNotTheNodeRestarts(t *testing.T) {
 	for name, restart := range map[string]bool{"control": false, "restarted": true} {
 		t.Run(name, func(t *testing.T) {
 			fs := vfs.NewMem()
 			b := newBench(t, 10, fs)
-			b.fill(1, 10)
+			displaced := b.fill(1, 10)
 			for range 10 {
 				b.mustSubmit(b.bidding(2, 10))
 			}
 			b.mine(b.candidates()...)
 			b.nowMs += 200_000
-			const count = 2*expiredGenerationMax - 5
-			if b.noteExpiries(0, count); restart {
-				b.open(b.config, fs)
+			count := 2*expiredGenerationMax - len(displaced)
+			b.noteExpiries(0, count)
+			for range 2 * firstOfferUpkeeps {
+				if b.flush(); restart {
+					b.restart(fs)
+				}
+				b.mine()
+				b.tick()
 			}
-			b.mine()
-			b.tick()
-			b.wantNewestExpiries(count)
+			if b.wantNewestExpiries(count); int(b.expiries) != count+len(displaced) {
+				t.Errorf("%d transfers left %d expiries", len(displaced), int(b.expiries)-count)
+			}
 		})
 	}
 }

@@ -56,7 +56,10 @@ func (s *split) bidForFree(payers, each int, fee ledger.Amount) {
 		for range each {
 			bid := s.gateway.bidding(1, fee)
 			bid.Payer = dead.Payer
-			s.gateway.mustSubmit(bid)
+			// Once the log takes no more of them, they come by way of a peer.
+			if g := s.gateway; g.submit(bid) != nil && g.admit(&item{id: g.id(bid), transfer: bid}) != nil {
+				g.t.Fatal("a bid was refused")
+			}
 		}
 	}
 }

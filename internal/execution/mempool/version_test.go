@@ -32,8 +32,8 @@ func TestTheMinimumFallsWithTheFirstBlockOfNewRulesAndThoseWaitingGainNoPlace(t 
 	// Nothing showed that the first payer's balance backs its fee, so it stays with those who pay the least.
 	var got []ledger.Amount
 	var waiting []ledger.Transfer
-	for _, id := range b.Submitted(3) {
-		transfer, _ := b.Get(id)
+	for it := range b.copies(b.firstInTurn(3), nil) {
+		transfer := it.transfer
 		got, waiting = append(got, transfer.Fee), append(waiting, transfer)
 	}
 	if !slices.Equal(got, []ledger.Amount{20, 100, 10}) {

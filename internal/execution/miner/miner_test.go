@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/work"
+	"github.com/larchmont-pay/larchmont/internal/lab/race"
 	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -82,7 +83,7 @@ func (c *fakeChain) mineFor(span time.Duration) {
 func TestBlockTimesAreExponentialAtTheCappedRateHoweverSlowTheEngineIs(t *testing.T) {
 	const expected = 2500
 	for _, buildTime := range []time.Duration{0, 100 * time.Millisecond, time.Second} {
-		synctest.Test(t, func(t *testing.T) {
+		race.Bubble(t, func(t *testing.T) {
 			c := &fakeChain{t: t, buildTime: buildTime, executeTime: buildTime, head: ledger.Header{Difficulty: difficulty}}
 			c.mineFor(expected * blockTime)
 			long := 0
@@ -109,7 +110,7 @@ func TestBlockTimesAreExponentialAtTheCappedRateHoweverSlowTheEngineIs(t *testin
 }
 
 func TestMiningStopsWhenTheChainSaysSoAndResumes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	race.Bubble(t, func(t *testing.T) {
 		c := &fakeChain{t: t, head: ledger.Header{Difficulty: difficulty}}
 		var miner sync.WaitGroup
 		miner.Go(func() { c.mineFor(400 * blockTime) })
@@ -120,6 +121,7 @@ func TestMiningStopsWhenTheChainSaysSoAndResumes(t *testing.T) {
 			c.stopped = stopped
 			c.mu.Unlock()
 			time.Sleep(100 * blockTime)
+			synctest.Wait() // The miner hashes at this very instant too.
 			c.mu.Lock()
 			if (len(c.foundAt) == found) != stopped {
 				t.Errorf("found %d blocks while stopped was %v", len(c.foundAt)-found, stopped)

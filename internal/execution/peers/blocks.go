@@ -29,7 +29,7 @@ const (
 // block it is passed on only once they have proved true.
 type compactBlock struct {
 	Block    ledger.Block     // Without its transfers, if there are short ids.
-	ShortIDs []ledger.ShortID `ssz-max:"16384"`
+	ShortIDs []ledger.ShortID `ssz-max:"65536"`
 }
 
 // canonical leaves each block one compact form, or a relayer could have it passed on again and again.

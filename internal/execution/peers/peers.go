@@ -108,7 +108,6 @@ func New(config Config) (*Set, error) {
 
 // Run tells peers of each change to the chain, until ctx ends.
 func (s *Set) Run(ctx context.Context) error {
-	leaveGossip := sync.OnceFunc(s.blocks.Leave)
 	var announcedAt time.Time
 	for {
 		changed := s.chain.Changed()
@@ -118,7 +117,7 @@ func (s *Set) Run(ctx context.Context) error {
 		}
 		pause := announceAfter
 		if !status.Finalized.Hash.IsZero() {
-			leaveGossip()
+			s.blocks.Leave()
 			pause = announceSettledEvery
 		}
 		await.Signal(ctx, changed, repeatEvery)

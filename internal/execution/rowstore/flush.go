@@ -1,6 +1,7 @@
 package rowstore
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -98,7 +99,7 @@ func (s *Store) merge(at place, from *stack) (tables, retired []*table, err erro
 	for _, run := range from.frozen {
 		rows += uint64(layout.count(run))
 	}
-	for kept > 0 && rows*tableRatioMin*uint64(Shards+at.shard()) > from.tables[kept-1].rows*Shards {
+	for kept > 0 && rows*cmp.Or(layout.Ratio, tableRatioMin)*uint64(Shards+at.shard()) > from.tables[kept-1].rows*Shards {
 		kept--
 		rows += from.tables[kept].rows
 	}

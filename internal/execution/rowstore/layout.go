@@ -13,12 +13,15 @@ const (
 )
 
 // guessStepRows is the first step away from a guess that has missed.
-const guessStepRows = 8
+const guessStepRows = 4
 
 // Layout describes a kind of row: a key, and then a value. A value of all zeros removes its key.
 // Wherever this package takes or gives rows, they are end to end, with strictly rising keys.
 type Layout struct {
 	KeyBytes, RowBytes int
+	// Ratio, unless zero, lowers how many times larger each table is than the one above it. Less is then rewritten, and more
+	// files are read.
+	Ratio uint64
 }
 
 func shardOf(key []byte) int { return int(key[0] >> (8 - ShardBits)) }
@@ -56,24 +59,32 @@ func (l Layout) through(rows, key []byte) int {
 	return l.RowBytes * (low + sort.Search(min(high, count)-low, func(i int) bool { return above(low + i) }))
 }
 
-// between returns the rows whose keys are from first to last. Its search spreads from a guess, since
-// each step of a bisection would miss the processor's caches.
-func (l Layout) between(rows, first, last []byte) []byte {
-	if len(rows) == 0 {
-		return nil
-	}
-	count := l.count(rows)
-	reached := func(i int) bool { return bytes.Compare(l.key(rows, i), first) >= 0 }
-	start, end := position(l.key(rows, 0)), position(l.lastKey(rows))
-	low := int(float64(min(max(position(first), start), end)-start) / (float64(end-start) + 1) * float64(count-1))
-	high := low
+// SearchNear is [sort.Search] with a guess. It spreads from there, since each step of a bisection would miss the
+// processor's caches.
+func SearchNear(count, guess int, reached func(i int) bool) int {
+	low, high := guess, guess
 	for step := guessStepRows; low > 0 && reached(low); step *= 2 {
 		low, high = max(low-step, 0), low
 	}
 	for step := guessStepRows; high < count && !reached(high); step *= 2 {
 		low, high = high, min(high+step, count)
 	}
-	rows = rows[l.RowBytes*(low+sort.Search(high-low, func(i int) bool { return reached(low + i) })):]
+	return low + sort.Search(high-low, func(i int) bool { return reached(low + i) })
+}
+
+// guessAmong returns which of count evenly spread positions, from start to end, is nearest to one.
+func guessAmong(count int, start, end, at uint64) int {
+	return int(float64(min(max(at, start), end)-start) / (float64(end-start) + 1) * float64(count-1))
+}
+
+// between returns the rows whose keys are from first to last, given the first and last positions that they could have.
+func (l Layout) between(rows, first, last []byte, start, end uint64) []byte {
+	if len(rows) == 0 {
+		return nil
+	}
+	count := l.count(rows)
+	reached := func(i int) bool { return bytes.Compare(l.key(rows, i), first) >= 0 }
+	rows = rows[l.RowBytes*SearchNear(count, guessAmong(count, start, end, position(first)), reached):]
 	return rows[:l.through(rows, last)]
 }
 

@@ -50,7 +50,12 @@ func decodeListings(value []byte) (listings []listing, err error) {
 	return listings, nil
 }
 
-func encodeChanges(changes [][]byte) (value []byte) {
+func encodeChanges(changes [][]byte) []byte {
+	size := 0
+	for _, rows := range changes {
+		size += lengthBytes + len(rows)
+	}
+	value := make([]byte, 0, size)
 	for _, rows := range changes {
 		value = append(binary.LittleEndian.AppendUint32(value, uint32(len(rows))), rows...)
 	}

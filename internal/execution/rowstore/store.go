@@ -119,13 +119,7 @@ func (s *Store) advance(next *Version, bytes int) {
 // Version returns the rows as the last commit left them.
 func (s *Store) Version() *Version { return s.version.Load() }
 
-// AwaitRoom waits as [Store.Commit] would, while the log is full and a flush is under way.
-func (s *Store) AwaitRoom() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.awaitRoom()
-}
-
+// awaitRoom waits while the log is full and a flush is under way.
 func (s *Store) awaitRoom() {
 	for s.flushing && s.logBytes >= stallLogs*s.config.LogBytes {
 		s.flushed.Wait()

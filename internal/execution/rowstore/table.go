@@ -136,23 +136,38 @@ func (t *table) read(buffer []byte, from, to int) ([]byte, error) {
 	return rows, nil
 }
 
-// around returns some rows, among which are all those from first to last. It uses buffer's memory.
-func (t *table) around(buffer, first, last []byte) ([]byte, error) {
+// locate returns the pages from low to just before high, in which the rows from first to last certainly are, and those
+// in which they are likely to be. high is zero if the table has none.
+func (t *table) locate(first, last []byte) (low, from, to, high int) {
 	start, end, spans := position(first), position(last), len(t.fences)-1
 	if end < t.fences[0] || start > t.fences[spans] {
-		return buffer[:0], nil
+		return 0, 0, 0, 0
 	}
-	// The rows are certainly in these spans.
-	below, _ := slices.BinarySearch(t.fences[:spans], start)
+	below := SearchNear(spans, guessAmong(spans, t.fences[0], t.fences[spans], start), func(i int) bool { return t.fences[i] >= start })
 	lowSpan := max(below-1, 0)
 	highSpan := lowSpan
 	for highSpan+1 < spans && t.fences[highSpan+1] <= end {
 		highSpan++
 	}
-	low, high := lowSpan*int(t.spanPages), min((highSpan+1)*int(t.spanPages), t.pages())
+	low, high = lowSpan*int(t.spanPages), min((highSpan+1)*int(t.spanPages), t.pages())
+	from = min(max(low, t.guess(lowSpan, start, -1)), high-1)
+	return low, from, max(min(high, t.guess(highSpan, end, +1)+1), from+1), high
+}
 
-	from := min(max(low, t.guess(lowSpan, start, -1)), high-1)
-	to := max(min(high, t.guess(highSpan, end, +1)+1), from+1)
+// hint has the kernel begin the read that [table.around] will make.
+func (t *table) hint(first, last []byte) {
+	if _, from, to, high := t.locate(first, last); high > 0 && to-from <= guessPagesMax {
+		_ = t.file.Prefetch(t.offset(from), t.offset(to)-t.offset(from)) // The read itself will meet any failure.
+		runtime.KeepAlive(t)
+	}
+}
+
+// around returns some rows, among which are all those from first to last. It uses buffer's memory.
+func (t *table) around(buffer, first, last []byte) ([]byte, error) {
+	low, from, to, high := t.locate(first, last)
+	if high == 0 {
+		return buffer[:0], nil
+	}
 	if to-from <= guessPagesMax {
 		rows, err := t.read(buffer, from, to)
 		if err != nil || (from == low || bytes.Compare(t.key(rows, 0), first) <= 0) && (to == high || bytes.Compare(t.lastKey(rows), last) >= 0) {

@@ -96,16 +96,29 @@ func (v *Version) Range(out []byte, kind int, first, last []byte, b *Buffer) (_ 
 			if b.read, err = t.around(b.read, first, last); err != nil {
 				return nil, err
 			}
-			b.overlay(layout, layout.between(b.read, first, last))
+			if len(b.read) > 0 {
+				b.overlay(layout, layout.between(b.read, first, last, position(b.read[:layout.KeyBytes]), position(layout.lastKey(b.read))))
+			}
 		}
+		start := uint64(shard) << (64 - ShardBits)
 		for _, runs := range [...][][]byte{s.frozen, s.recent} {
 			for _, run := range runs {
-				b.overlay(layout, layout.between(run, first, last))
+				b.overlay(layout, layout.between(run, first, last, start, start|(1<<(64-ShardBits)-1)))
 			}
 		}
 		out = layout.appendLive(out, b.found)
 	}
 	return out, nil
+}
+
+// A Span is the keys from First to Last.
+type Span struct{ First, Last []byte }
+
+// Hint starts the reads of a later [Version.Range], within one shard, and does not wait for them.
+func (v *Version) Hint(kind int, span Span) {
+	for _, t := range v.stacks[placeOf(kind, shardOf(span.First))].tables {
+		t.hint(span.First, span.Last)
+	}
 }
 
 // Bytes is the size of the rows in files.

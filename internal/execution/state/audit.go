@@ -51,8 +51,7 @@ func (v *View) Audit(ctx context.Context) (Audit, error) {
 	}
 	var total sum
 	for _, a := range auditors {
-		total.add(a.supply.amount)
-		total.overflow = total.overflow || a.supply.overflow
+		total.addSum(a.supply)
 	}
 	whole := fold(parts[:])
 	if total.overflow || whole != v.summary {
@@ -77,9 +76,7 @@ func (a *auditor) visit(ctx context.Context, at Subtree, stored Summary) {
 		}
 	default:
 		a.buffer = a.cursor.scan(a.buffer, at.Prefix, at.last())
-		for i := range a.buffer.count() {
-			a.supply.add(a.buffer.balance(i))
-		}
+		a.supply.addRows(a.buffer)
 		a.compare(at, stored, a.buffer)
 	}
 }

@@ -58,43 +58,88 @@ func (b *band) fill(node int, depth uint16, parts []byte) (sound bool) {
 	return sound && b.nodes[node].Accounts > leafAccountsMax
 }
 
-// readBuckets fills b from the disk and the steps, and checks it against the summary of its root, a tip.
+// foldBuckets works out a first band from the summaries of its buckets, end to end, and returns that of its root.
+func (b *band) foldBuckets(summaries []byte) Summary {
+	for i := range pageWidth {
+		b.nodes[pageWidth+i] = summaryAt(summaries[i*summaryBytes:])
+	}
+	for width := pageWidth / 2; width > 0; width /= 2 {
+		joinLevel(b.nodes[width:2*width], b.nodes[2*width:])
+	}
+	return b.nodes[1]
+}
+
+// readBuckets fills b from the cache, or from the disk and the steps, and checks it against the summary of its root, a tip.
 func (c *cursor) readBuckets(b *band, root Subtree, summary Summary) {
-	buckets, tip := (*page)(b.nodes[pageWidth:]), tipOf(root.Prefix[:])
-	*buckets = page{}
-	c.key = append(c.key[:0], root.Prefix[0], root.Prefix[1], 0x00, root.Prefix[0], root.Prefix[1], 0xFF)
-	c.parts = c.read(c.parts[:0], kindBucket, c.key[:bucketKeyBytes], c.key[bucketKeyBytes:])
+	key, tip := bandKey(&root.Prefix, root.Depth), tipOf(root.Prefix[:])
+	b.root, c.entry = root, c.bandCache.get(c.entry[:0], key)
+	if len(c.entry) > 0 && b.foldBuckets(c.entry) == summary {
+		return
+	}
+	var buckets page
+	c.parts = c.read(c.parts[:0], kindBucket, c.bucketsOf(root))
 	for row := range slices.Chunk(c.parts, bucketRowBytes) {
 		buckets.set(row)
 	}
 	for _, s := range c.steps {
-		i := sort.Search(len(s.buckets), func(i int) bool { return tipOf(s.buckets[i].at.Prefix[:]) >= tip })
+		i := searchSpread(len(s.buckets), &root.Prefix, func(i int) bool { return tipOf(s.buckets[i].at.Prefix[:]) >= tip })
 		for ; i < len(s.buckets) && tipOf(s.buckets[i].at.Prefix[:]) == tip; i++ {
 			buckets[placeOf(&s.buckets[i].at, residentDepth)] = s.buckets[i].result(s.undo)
 		}
 	}
-	for node := pageWidth - 1; node > 0; node-- {
-		b.nodes[node] = join(b.nodes[2*node], b.nodes[2*node+1])
+	c.entry = c.entry[:0]
+	for _, bucket := range &buckets {
+		c.entry = bucket.appendTo(c.entry)
 	}
-	if b.root = root; b.nodes[1] != summary {
+	if c.bandCache.put(key, c.entry); b.foldBuckets(c.entry) != summary {
 		c.corrupt("the buckets of subtree %s do not make its summary, %v", root, summary)
 	}
 }
 
-// readParts is readBuckets for a later band.
+// partsUnder returns the bounds of the parts in the band that hangs from a subtree.
+func partsUnder(root Subtree) (first, last Subtree) {
+	return Subtree{Prefix: root.Prefix, Depth: root.Depth + 1}, Subtree{Prefix: root.last(), Depth: root.Depth + bandBits}
+}
+
+// readParts is readBuckets for a later band. Only a bucket's first is cached, since the rest are those of a stuffed one.
 func (c *cursor) readParts(b *band, root Subtree, summary Summary) {
-	first, last := Subtree{Prefix: root.Prefix, Depth: root.Depth + 1}, Subtree{Prefix: root.last(), Depth: root.Depth + bandBits}
-	c.key = appendPartKey(appendPartKey(c.key[:0], &first), &last)
-	c.parts = c.read(c.parts[:0], kindPart, c.key[:partKeyBytes], c.key[partKeyBytes:])
+	key, cache := bandKey(&root.Prefix, root.Depth), c.bandCache
+	if root.Depth > bucketDepth {
+		cache = nil
+	}
+	whole := func() bool { return b.fill(1, root.Depth, c.parts) && b.nodes[1] == summary }
+	if b.root, c.parts = root, cache.get(c.parts[:0], key); whole() {
+		return
+	}
+	first, last := partsUnder(root)
+	c.parts = c.read(c.parts[:0], kindPart, c.partsOf(root))
 	for _, s := range c.steps {
 		from, _ := slices.BinarySearchFunc(s.parts, &first, func(change summaryChange, at *Subtree) int { return compareParts(&change.at, at) })
 		for i := from; i < len(s.parts) && compareParts(&s.parts[i].at, &last) <= 0; i++ {
 			c.parts = patchPart(c.parts, &s.parts[i].at, s.parts[i].result(s.undo))
 		}
 	}
-	if b.root = root; !b.fill(1, root.Depth, c.parts) || b.nodes[1] != summary {
+	if cache.put(key, c.parts); !whole() {
 		c.corrupt("the parts of subtree %s do not make its summary, %v", root, summary)
 	}
+}
+
+// recache changes a stored summary in the cache too, where that can be done in place. A block touches so many bands
+// that those which were read for the next one would otherwise be out of date.
+func (c *cache) recache(at *Subtree, summary Summary) {
+	if at.Depth == bucketDepth {
+		c.use(bandKey(&at.Prefix, residentDepth), func(buckets []byte) {
+			summary.put((*[summaryBytes]byte)(buckets[int(placeOf(at, residentDepth))*summaryBytes:]))
+		})
+		return
+	}
+	c.use(bandKey(&at.Prefix, bucketDepth), func(parts []byte) {
+		for ; len(parts) >= partRowBytes; parts = parts[partRowBytes:] {
+			if other, _ := partAt(parts); other == *at {
+				summary.put((*[summaryBytes]byte)(parts[partKeyBytes:]))
+			}
+		}
+	})
 }
 
 // patchPart puts a part into sorted rows, or takes it out if its summary is zero.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,8 +16,7 @@ import (
 const (
 	// shareItemsMin is the least work that is worth a cursor and a goroutine.
 	shareItemsMin = 128
-	// sharesMax does not follow the number of processors. A cold disk wants several reads
-	// in flight even from one, and small shares leave no processor waiting long for the last.
+	// sharesMax does not follow the number of processors. Small shares leave none waiting long for the last.
 	sharesMax = 16
 )
 
@@ -27,6 +27,8 @@ type source struct {
 	disk  *rowstore.Version
 	steps []step
 	top   *tree
+	caches
+	chill *chill
 }
 
 // cursor reads a source, on one goroutine. It checks each leaf and band against the hash above it,
@@ -38,11 +40,14 @@ type cursor struct {
 	err error
 	// bands holds the last that was read at each level.
 	bands []*band
+	// hinted says that the kernel knows of the accounts being fetched, and timed that it does not know of this one.
+	hinted, timed bool
 
 	// The rest is memory that is used again.
 	buffer     rowstore.Buffer
 	hash       leafHash
 	key, parts []byte
+	entry      []byte // Of the cache.
 	all, spare rows
 	path       [][2]Summary
 }
@@ -52,7 +57,7 @@ var cursors = sync.Pool{New: func() any { return &cursor{hash: newLeafHash()} }}
 // read runs use on a cursor, and returns the first failure that it met.
 func (s source) read(use func(*cursor)) error {
 	c, _ := cursors.Get().(*cursor)
-	c.source, c.err = s, nil
+	c.source, c.err, c.hinted, c.timed = s, nil, false, false
 	for _, b := range c.bands {
 		b.root = Subtree{}
 	}
@@ -66,8 +71,7 @@ func (s source) read(use func(*cursor)) error {
 func sharesFor(count int) int { return max(1, min(sharesMax, count/shareItemsMin)) }
 
 // inShares divides items 0 to count-1 into runs, and gives each run a goroutine and a cursor.
-func (s source) inShares(count int, use func(c *cursor, share, from, to int)) error {
-	shares := sharesFor(count)
+func (s source) inShares(count, shares int, use func(c *cursor, share, from, to int)) error {
 	run := func(share int) error {
 		return s.read(func(c *cursor) { use(c, share, count*share/shares, count*(share+1)/shares) })
 	}
@@ -85,19 +89,38 @@ func (c *cursor) corrupt(format string, args ...any) {
 }
 
 // read appends to out some rows as they are on disk.
-func (c *cursor) read(out []byte, kind int, first, last []byte) []byte {
+func (c *cursor) read(out []byte, kind int, span rowstore.Span) []byte {
 	if c.err != nil {
 		return nil
 	}
-	out, err := c.disk.Range(out, kind, first, last, &c.buffer)
+	if c.timed {
+		defer c.chill.note(time.Now())
+	}
+	out, err := c.disk.Range(out, kind, span.First, span.Last, &c.buffer)
 	c.err = c.db.Explain(err)
 	return out
 }
 
+// accountsOf, bucketsOf and partsOf each return a span that lasts until the next.
+func (c *cursor) accountsOf(first, last Key) rowstore.Span {
+	c.key = append(append(c.key[:0], first[:]...), last[:]...)
+	return rowstore.Span{First: c.key[:keyBytes], Last: c.key[keyBytes:]}
+}
+
+func (c *cursor) bucketsOf(tip Subtree) rowstore.Span {
+	c.key = append(c.key[:0], tip.Prefix[0], tip.Prefix[1], 0x00, tip.Prefix[0], tip.Prefix[1], 0xFF)
+	return rowstore.Span{First: c.key[:bucketKeyBytes], Last: c.key[bucketKeyBytes:]}
+}
+
+func (c *cursor) partsOf(root Subtree) rowstore.Span {
+	first, last := partsUnder(root)
+	c.key = appendPartKey(appendPartKey(c.key[:0], &first), &last)
+	return rowstore.Span{First: c.key[:partKeyBytes], Last: c.key[partKeyBytes:]}
+}
+
 // scan returns the accounts from first to last. It uses the memory of buffer, if they fit.
 func (c *cursor) scan(buffer rows, first, last Key) rows {
-	c.key = append(append(c.key[:0], first[:]...), last[:]...)
-	found := rows(c.read(buffer[:0], kindAccount, c.key[:keyBytes], c.key[keyBytes:]))
+	found := rows(c.read(buffer[:0], kindAccount, c.accountsOf(first, last)))
 	for _, s := range c.steps {
 		if changes := between(s.accounts, &first, &last); len(changes) > 0 {
 			c.spare = found.patch(c.spare[:0], changes, s.undo)

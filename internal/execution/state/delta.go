@@ -1,11 +1,11 @@
 package state
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
-	"sort"
+	"slices"
 
+	"github.com/larchmont-pay/larchmont/internal/execution/rowstore"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
@@ -18,7 +18,8 @@ type Change struct {
 	Address       ledger.Address
 	Before, After ledger.Amount
 
-	key Key
+	key    Key
+	record bool // It has no address; see records.go.
 }
 
 func (c *Change) result(undo bool) ledger.Amount {
@@ -89,14 +90,27 @@ func rowsOf(steps []step) [][]byte {
 
 // between returns the sorted changes whose keys are from first to last.
 func between(changes []Change, first, last *Key) []Change {
-	changes = changes[sort.Search(len(changes), func(i int) bool {
-		return bytes.Compare(changes[i].key[:], first[:]) >= 0
-	}):]
+	changes = changes[searchSpread(len(changes), first, func(i int) bool { return compareKeys(&changes[i].key, first) >= 0 }):]
 	end := 0
-	for end < len(changes) && bytes.Compare(changes[end].key[:], last[:]) <= 0 {
+	for end < len(changes) && compareKeys(&changes[end].key, last) <= 0 {
 		end++
 	}
 	return changes[:end]
+}
+
+// searchSpread is [sort.Search] for a list that is spread over all keys, in which the place of one is wanted.
+func searchSpread(count int, key *Key, reached func(i int) bool) int {
+	return rowstore.SearchNear(count, int(key.lead()>>32*uint64(count)>>32), reached)
+}
+
+// balanceAfter returns what some steps, crossed in turn, leave in an account, if any of them changes it.
+func balanceAfter(steps []step, key *Key) (balance ledger.Amount, changed bool) {
+	for _, step := range slices.Backward(steps) {
+		if changes := between(step.accounts, key, key); len(changes) > 0 {
+			return changes[0].result(step.undo), true
+		}
+	}
+	return 0, false
 }
 
 // sum adds up balances, and remembers an overflow.
@@ -113,8 +127,8 @@ func (s *sum) add(amount ledger.Amount) {
 func checkConserved(changes []Change) error {
 	var before, after sum
 	for i := range changes {
-		before.add(changes[i].Before)
-		after.add(changes[i].After)
+		before.add(ledger.Row(changes[i].key).Worth(changes[i].Before))
+		after.add(ledger.Row(changes[i].key).Worth(changes[i].After))
 	}
 	if before != after || before.overflow {
 		return fmt.Errorf("%w: %d accounts held %+v and would hold %+v", ErrNotConserved, len(changes), before, after)

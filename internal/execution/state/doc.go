@@ -19,6 +19,9 @@
 // A commit moves the disk along that chain and turns the differences that it
 // crossed around, so all views keep their meaning.
 //
+// A bounded cache holds the leaves and bands that were read last. [View.Balances] and
+// [Store.ReadAhead] fill it while a transfer waits, so that its block need not read the disk.
+//
 // # Promises
 //
 //   - A view never changes, and forks execute side by side.

@@ -8,10 +8,11 @@ import (
 	"slices"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/parallel"
 )
 
 const (
-	// draftLeavesMax keeps the leaves of the fullest block, which take about 45 MB.
+	// draftLeavesMax keeps the leaves of 16,384 transfers, which take about 45 MB, at the least node's size.
 	draftLeavesMax = 2*ledger.TransfersMax + 1
 	// keptPathMax leaves out those deep in a stuffed bucket, whose paths are larger than they are.
 	keptPathMax = pageBits + 2*bandBits
@@ -26,17 +27,21 @@ type Draft struct {
 	parent   *View
 	tree     *tree // The parent's, once something has been read.
 	accounts map[ledger.Address]*account
-	fetched  [][]account // What accounts points to.
+	records  map[ledger.Row]*account
+	feeds    []*account  // The records that count the accounts' feeds.
+	fetched  [][]account // What accounts and records point to.
 	// leavesKept is no fewer than the accounts that have one, and memory holds their rows.
 	leavesKept int
-	memory     [sharesMax]arena
+	memory     []arena // One for each share.
 }
 
 type account struct {
 	Change
 	// leaf is the parent's, or nil. Sealing needs an account's neighbours, and they are stored
 	// with its balance, so keeping them halves the reads.
-	leaf *leaf
+	leaf *keptLeaf
+	// counted is the parent's value of the account's [ledger.Row.FeedCounter].
+	counted ledger.Amount
 }
 
 // Draft starts a state that follows v.
@@ -44,46 +49,75 @@ func (v *View) Draft() *Draft { return &Draft{parent: v} }
 
 // Prefetch reads many accounts at once, in key order and in parallel, which is
 // faster than meeting them one by one.
-func (d *Draft) Prefetch(addresses []ledger.Address) (err error) {
+func (d *Draft) Prefetch(addresses []ledger.Address) error {
 	if d.accounts == nil {
-		if d.tree, err = d.parent.tree(); err != nil {
-			return err
-		}
 		d.accounts = make(map[ledger.Address]*account, len(addresses))
 	}
-	fetched := d.unread(addresses)
-	from, err := d.parent.source(d.tree)
-	if err != nil {
-		return err
+	if len(d.accounts) > 0 {
+		held, all := parallel.Map(len(addresses), func(i int) bool { return d.accounts[addresses[i]] != nil }), addresses
+		addresses = make([]ledger.Address, 0, len(all))
+		for i := range all {
+			if !held[i] {
+				addresses = append(addresses, all[i])
+			}
+		}
 	}
-	keep := d.leavesKept+len(fetched) <= draftLeavesMax
-	if keep {
-		d.leavesKept += len(fetched)
-	}
-	err = from.inShares(len(fetched), func(c *cursor, share, from, to int) { c.fetch(fetched[from:to], &d.memory[share], keep) })
-	if err != nil {
+	fetched, _ := d.parent.store.inKeyOrder(addresses)
+	if err := d.read(fetched); err != nil {
 		return err
 	}
 	for i := range fetched {
 		d.accounts[fetched[i].Address] = &fetched[i]
 	}
+	d.noteCounters(fetched)
+	return nil
+}
+
+// read fills in accounts or records that are sorted by key, and that the draft does not hold yet.
+func (d *Draft) read(fetched []account) (err error) {
+	if d.tree == nil {
+		if d.tree, err = d.parent.tree(); err != nil {
+			return err
+		}
+	}
+	from, err := d.source()
+	if err != nil {
+		return err
+	}
+	var arenas func(int) []arena
+	if d.leavesKept+len(fetched) <= draftLeavesMax*d.parent.store.scale {
+		d.leavesKept, arenas = d.leavesKept+len(fetched), d.arenas
+	}
+	if err := from.fetchAll(fetched, arenas); err != nil {
+		return err
+	}
 	d.fetched = append(d.fetched, fetched)
 	return nil
 }
 
-// unread returns an account for each address that the draft does not hold yet, in key order.
-func (d *Draft) unread(addresses []ledger.Address) []account {
+func (d *Draft) arenas(count int) []arena {
+	for len(d.memory) < count {
+		d.memory = append(d.memory, arena{spare: d.parent.store.slabs})
+	}
+	return d.memory
+}
+
+func (d *Draft) source() (source, error) {
+	from, err := d.parent.source(d.tree)
+	from.caches, from.chill = d.parent.store.caches, &d.parent.store.chill
+	return from, err
+}
+
+// inKeyOrder returns an account for each distinct address, and the place of each address among them.
+func (s *Store) inKeyOrder(addresses []ledger.Address) (accounts []account, places []int32) {
 	// These are sorted in place of the accounts, which are six times the size.
 	type ranked struct {
 		lead  uint64 // The first bytes of the key.
 		index int
 	}
-	keys, order := make([]Key, len(addresses)), make([]ranked, 0, len(addresses))
-	for i, address := range addresses {
-		if d.accounts[address] == nil {
-			keys[i] = d.parent.store.keyOf(address)
-			order = append(order, ranked{binary.BigEndian.Uint64(keys[i][:]), i})
-		}
+	keys, order := parallel.Map(len(addresses), func(i int) Key { return s.keyOf(addresses[i]) }), make([]ranked, len(addresses))
+	for i := range keys {
+		order[i] = ranked{binary.BigEndian.Uint64(keys[i][:]), i}
 	}
 	slices.SortFunc(order, func(a, b ranked) int {
 		if a.lead != b.lead {
@@ -91,37 +125,51 @@ func (d *Draft) unread(addresses []ledger.Address) []account {
 		}
 		return compareKeys(&keys[a.index], &keys[b.index])
 	})
-	order = slices.CompactFunc(order, func(a, b ranked) bool { return a.lead == b.lead && keys[a.index] == keys[b.index] })
-	accounts := make([]account, len(order))
+	places, last := make([]int32, len(addresses)), int32(-1)
 	for i, at := range order {
-		accounts[i].Address, accounts[i].key = addresses[at.index], keys[at.index]
+		if i == 0 || keys[at.index] != keys[order[i-1].index] {
+			last++
+		}
+		places[at.index] = last
 	}
-	return accounts
+	accounts = make([]account, last+1)
+	for i, place := range places {
+		accounts[place].Address, accounts[place].key = addresses[i], keys[i]
+	}
+	return accounts, places
 }
 
-// fetch fills in the balances of sorted accounts, and their leaves if asked to keep them.
-func (c *cursor) fetch(accounts []account, memory *arena, keep bool) {
+// fetch fills in the balances of sorted accounts, and their leaves if it is given memory for them.
+func (c *cursor) fetch(accounts []account, memory *arena) {
 	var (
-		leaves []leaf
+		leaves []keptLeaf
 		found  place
-		kept   *leaf
+		tail   rows
+		kept   *keptLeaf
 	)
-	if keep {
-		leaves = make([]leaf, 0, len(accounts))
+	if memory != nil {
+		leaves = make([]keptLeaf, 0, len(accounts))
 	}
 	for i := range accounts {
+		if !c.hinted && c.chill.cold() { // These very reads have shown it.
+			c.hinted = true
+			c.hint(accounts[i:])
+		}
 		account := &accounts[i]
+		c.timed = !c.hinted || isProbe(&account.key)
 		if i == 0 || subtreeOf(account.key, found.at.Depth) != found.at {
-			if found, kept = c.find(account.key), nil; keep && len(found.path) <= keptPathMax {
-				leaves = append(leaves, c.readLeaf(&found, account.key, memory))
+			found = c.find(account.key)
+			read := c.readLeaf(&found, &account.key)
+			if tail, kept = read.tail(), nil; memory != nil && len(found.path) <= keptPathMax {
+				leaves = append(leaves, keep(read, &found, memory))
 				kept = &leaves[len(leaves)-1]
-				kept.path = slices.Clone(found.path)
-			} else {
-				c.all = c.rows(c.all, found.at, found.summary)
 			}
 		}
-		account.Before = c.all.balanceOf(account.key)
-		account.After, account.leaf = account.Before, kept
+		at, exists := tail.find(account.key)
+		if exists {
+			account.Before = tail.balance(at)
+		}
+		account.After, account.leaf, account.counted = account.Before, kept, tail.feedCount(&account.key)
 	}
 }
 
@@ -191,7 +239,7 @@ func (d *Draft) Seal() (*View, error) {
 		}
 	}
 	slices.SortFunc(changed, func(a, b *account) int { return compareKeys(&a.key, &b.key) })
-	changes, leaves := make([]Change, len(changed)), make([]*leaf, len(changed))
+	changes, leaves := make([]Change, len(changed)), make([]*keptLeaf, len(changed))
 	for i, account := range changed {
 		changes[i], leaves[i] = account.Change, account.leaf
 	}
@@ -199,11 +247,11 @@ func (d *Draft) Seal() (*View, error) {
 		return nil, err
 	}
 	view := *d.parent
-	view.changes = changes
+	view.changes = accountsAmong(changes)
 	if len(changes) == 0 {
 		return &view, nil
 	}
-	from, err := d.parent.source(d.tree)
+	from, err := d.source()
 	if err != nil {
 		return nil, err
 	}
@@ -215,5 +263,6 @@ func (d *Draft) Seal() (*View, error) {
 	top := d.tree.with(0, difference.tips, false)
 	view.summary, view.link = top.root(), &link{from: d.parent.link, step: step{delta: difference}}
 	view.store.recentTrees.Add(view.Root(), top)
+	view.store.lastSealed.Store(&sealed{&view, top})
 	return &view, nil
 }

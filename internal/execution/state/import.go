@@ -6,16 +6,14 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
 
+	"github.com/larchmont-pay/larchmont/internal/execution/rowstore"
+	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
-
-// progressSyncEvery bounds what a crash undoes. Records of progress are so small that those of
-// a hundred chunks would wait in Pebble's buffer, where even a kill loses them.
-const progressSyncEvery = time.Second
 
 // ErrIncomplete is returned by [Import.Finish] while chunks are still wanted.
 var ErrIncomplete = errors.New("the import still wants chunks")
@@ -30,9 +28,7 @@ type Import struct {
 	slot  slot
 	root  wire.Hash
 
-	// The store's spareMu guards these.
-	tree     *tree // Set if it is known before Finish.
-	syncedAt time.Time
+	tree *tree // Set if it is known before Finish. The store's spareMu guards it.
 
 	// Changing these takes mu and the store's spareMu, so asking how far it has come never waits for the disk.
 	mu            sync.Mutex
@@ -137,7 +133,8 @@ func (im *Import) Add(chunk *Chunk) error {
 }
 
 // fill stores a chunk of a wanted subtree, and wants the rest of that subtree instead.
-// The rows reach the disk before the progress does, so a crash can only repeat a chunk.
+// The rows reach the disk before the progress does, so a crash can only repeat a chunk. The progress is
+// synced before it is shown, since so small a record would wait in Pebble's buffer, where even a kill loses it.
 func (im *Import) fill(wanted Subtree, chunk *verifiedChunk) error {
 	db := im.store.db
 	batch := db.NewBatch()
@@ -154,11 +151,7 @@ func (im *Import) fill(wanted Subtree, chunk *verifiedChunk) error {
 	if err := errors.Join(err, batch.Set(im.slot.key(recordImport), whole.appendTo(nil), nil)); err != nil {
 		return err
 	}
-	durability := pebble.NoSync
-	if time.Since(im.syncedAt) >= progressSyncEvery {
-		durability, im.syncedAt = pebble.Sync, time.Now()
-	}
-	if err := db.Commit(batch, durability); err != nil {
+	if err := db.Commit(batch, pebble.Sync); err != nil {
 		return db.Explain(err)
 	}
 	im.mu.Lock()
@@ -184,6 +177,38 @@ func (im *Import) Arrange() error {
 	im.store.spareMu.Lock()
 	defer im.store.spareMu.Unlock()
 	return im.arrange()
+}
+
+// Measure arranges a complete import, and reads it all to add up its balances. A sum that overflows is given as zero.
+func (im *Import) Measure() (network.State, error) {
+	s := im.store
+	s.spareMu.Lock()
+	defer s.spareMu.Unlock()
+	if err := im.arrange(); err != nil {
+		return network.State{}, err
+	}
+	var shards [rowstore.Shards]sum
+	var group errgroup.Group
+	group.SetLimit(sharesMax)
+	for shard := range shards {
+		group.Go(func() error {
+			var own sum
+			defer func() { shards[shard] = own }()
+			return s.slots[im.slot].Version().Scan(kindAccount, shard).Each(func(piece []byte) error {
+				own.addRows(piece)
+				return nil
+			})
+		})
+	}
+	err := group.Wait()
+	var supply sum
+	for _, shard := range shards {
+		supply.addSum(shard)
+	}
+	if supply.overflow {
+		supply.amount = 0
+	}
+	return network.State{Root: im.root, Accounts: im.tree.root().Accounts, Supply: supply.amount}, s.db.Explain(err)
 }
 
 func (im *Import) arrange() error {
@@ -230,6 +255,8 @@ func (im *Import) Finish(batch *pebble.Batch) (*View, error) {
 
 func (im *Import) swap(batch *pebble.Batch, top *tree) (*View, error) {
 	s := im.store
+	s.committing.Lock()
+	defer s.committing.Unlock()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	err := errors.Join(

@@ -161,3 +161,22 @@ func FuzzChunk(f *testing.F) {
 		}
 	})
 }
+
+// The chunks come within a second of each other, as they do from several peers.
+func TestNoCrashTakesBackProgressThatAnImportHasShown(t *testing.T) {
+	pinned, _ := pinnedState(t)
+	fs := vfs.NewCrashableMem()
+	store := newStore(t, fs, bankOnly())
+	defer store.db.Close()
+	im, err := store.Import(pinned.Root())
+	must(t, err)
+	for len(im.Wanted()) > 0 {
+		fetch(t, im, pinned, 1)
+		crashed := openStore(t, fs.CrashClone(vfs.CrashCloneCfg{}))
+		shown, _ := im.Progress()
+		if kept, _ := crashed.Importing().Progress(); kept != shown {
+			t.Errorf("it showed %d accounts, and a crash left %d", shown, kept)
+		}
+		must(t, crashed.db.Close())
+	}
+}

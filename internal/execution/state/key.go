@@ -26,6 +26,9 @@ const (
 // each further level of such a path doubles the work of finding the addresses.
 type Key [keyBytes]byte
 
+// KeyOf returns an address's key. It is the same on every chain.
+func KeyOf(address ledger.Address) Key { return keyOf(address) }
+
 func keyOf(address ledger.Address) Key {
 	var input [len(keyDomain) + len(address)]byte
 	copy(input[copy(input[:], keyDomain):], address[:])

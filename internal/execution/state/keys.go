@@ -40,6 +40,9 @@ const (
 	kindPart           // shard, band, prefix, depth → summary of a part of a split bucket
 	kinds
 
+	// All the buckets are only a few times a flush's, so at the usual ratio every flush would rewrite them.
+	bucketRatio = 2
+
 	bucketKeyBytes = 3
 	partKeyBytes   = 2 + keyBytes + 1
 	bucketRowBytes = bucketKeyBytes + summaryBytes
@@ -49,7 +52,7 @@ const (
 func layouts() []rowstore.Layout {
 	return []rowstore.Layout{
 		kindAccount: {KeyBytes: keyBytes, RowBytes: rowBytes},
-		kindBucket:  {KeyBytes: bucketKeyBytes, RowBytes: bucketRowBytes},
+		kindBucket:  {KeyBytes: bucketKeyBytes, RowBytes: bucketRowBytes, Ratio: bucketRatio},
 		kindPart:    {KeyBytes: partKeyBytes, RowBytes: partRowBytes},
 	}
 }

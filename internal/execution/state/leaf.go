@@ -3,24 +3,46 @@ package state
 import (
 	"crypto/sha256"
 	"encoding"
+	"fmt"
 	"hash"
 
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// hashStateBytes is room for a hash that has been stopped half way.
-const hashStateBytes = 112
+// A leaf is what is kept of one that has been read for some account: enough to hash it again after changes from
+// that account on. It is the account's key; the number of rows in the head, which are those before it and its
+// counter; the state of the hash after the head; and the other rows. That halves both the memory and the hashing.
+type leaf []byte
 
-// leaf is what a draft keeps of one that it has read for some account: enough to hash it again after
-// changes from that account on. The rows before it are kept only as the hash's state, which halves
-// both the memory and the hashing.
-type leaf struct {
+const (
+	hashStateBytes = 108
+	leafTailAt     = keyBytes + 1 + hashStateBytes
+)
+
+func (l leaf) key() *Key         { return (*Key)(l) }
+func (l leaf) headAccounts() int { return int(l[keyBytes]) }
+func (l leaf) tail() rows        { return rows(l[leafTailAt:]) }
+
+// keptLeaf is a draft's leaf, and the way to it.
+type keptLeaf struct {
+	leaf
 	tip  Summary
-	path [][2]Summary // As in a [place].
+	path []byte // The summaries of a [place]'s, end to end.
+}
 
-	headAccounts int
-	head         []byte // The state of the hash after that many.
-	tail         rows
+func keep(read leaf, found *place, memory *arena) keptLeaf {
+	kept := keptLeaf{leaf: append(memory.take(len(read)), read...), tip: found.tip, path: memory.take(2 * len(found.path) * summaryBytes)}
+	for _, halves := range found.path {
+		kept.path = halves[1].appendTo(halves[0].appendTo(kept.path))
+	}
+	return kept
+}
+
+// halves returns the summaries below the branch at a depth, on the way to the leaf.
+func (k *keptLeaf) halves(depth uint16) [2]Summary {
+	both := k.path[2*int(depth-residentDepth)*summaryBytes:]
+	return [2]Summary{summaryAt(both), summaryAt(both[summaryBytes:])}
 }
 
 // leafHash hashes leaves in two goes. It is for one goroutine.
@@ -41,39 +63,55 @@ func newLeafHash() leafHash {
 	return leafHash{resumable: h}
 }
 
-// finish takes the rest of a leaf that has that many accounts before them.
-func (h *leafHash) finish(headAccounts int, tail rows) Summary {
-	if headAccounts+len(tail) == 0 {
+// finish returns the summary of a leaf's head with that tail.
+func (h *leafHash) finish(l leaf, tail rows) Summary {
+	if l.headAccounts()+len(tail) == 0 || h.UnmarshalBinary(l[keyBytes+1:leafTailAt]) != nil {
 		return Summary{}
 	}
 	h.Write(tail)
-	return Summary{Hash: wire.Hash(h.Sum(h.sum[:0])), Accounts: uint64(headAccounts + tail.count())}
+	return Summary{Hash: wire.Hash(h.Sum(h.sum[:0])), Accounts: uint64(l.headAccounts() + tail.count())}
 }
 
-// readLeaf is [cursor.rows] for a draft. The leaf has no path yet, and its bytes are the arena's.
-func (c *cursor) readLeaf(found *place, key Key, memory *arena) leaf {
+// readLeaf is [cursor.rows] for a draft. The leaf lasts until the cursor's next read.
+func (c *cursor) readLeaf(found *place, key *Key) leaf {
+	c.entry = c.leafCache.get(c.entry[:0], key.lead())
+	if cached := leaf(c.entry); len(cached) > 0 && *cached.key() == *key && c.hash.finish(cached, cached.tail()) == found.summary {
+		return cached
+	}
 	if c.all = c.all[:0]; found.summary.Accounts > 0 {
 		c.all = c.scan(c.all, found.at.Prefix, found.at.last())
 	}
-	cut, _ := c.all.find(key)
+	var name Key // A counter shares only its name with its account, and may lie on either side of it.
+	copy(name[:], key[:ledger.CounterNameBytes])
+	cut, _ := c.all.find(name)
 	c.key = append(c.key[:0], leafDomain...)
 	c.hash.Reset()
 	c.hash.Write(c.key)
 	c.hash.Write(c.all[:cut*rowBytes])
-	head, err := c.hash.AppendBinary(memory.take(hashStateBytes))
-	tail := c.all[cut*rowBytes:]
-	if hashed := c.hash.finish(cut, tail); hashed != found.summary || err != nil {
-		c.corrupt("the accounts of leaf %s hash to %v (%v), and its summary is %v", found.at, hashed, err, found.summary)
-		return leaf{}
+	head, err := c.hash.AppendBinary(append(append(c.entry[:0], key[:]...), byte(cut)))
+	if err != nil || len(head) != leafTailAt {
+		panic(fmt.Sprintf("the state of SHA-256 has %d bytes (%v)", len(head)-keyBytes-1, err))
 	}
-	return leaf{tip: found.tip, headAccounts: cut, head: head, tail: append(memory.take(len(tail)), tail...)}
+	c.entry = append(head, c.all[cut*rowBytes:]...)
+	read := leaf(c.entry)
+	if hashed := c.hash.finish(read, read.tail()); hashed != found.summary {
+		c.corrupt("the accounts of leaf %s hash to %v, and its summary is %v", found.at, hashed, found.summary)
+		return read[:leafTailAt]
+	}
+	c.leafCache.put(key.lead(), read)
+	return read
 }
 
-// rehashLeaf returns a leaf's summary after changes, unless they split it.
-func (c *cursor) rehashLeaf(kept *leaf, changes []Change) (after Summary, whole bool) {
-	c.all = kept.tail.patch(c.all[:0], changes, false)
-	if kept.headAccounts+c.all.count() > leafAccountsMax || c.hash.UnmarshalBinary(kept.head) != nil {
+// rehashLeaf returns a leaf's summary after changes, unless they split it. A busy account's next block finds it in the cache.
+func (c *cursor) rehashLeaf(kept leaf, changes []Change) (after Summary, whole bool) {
+	c.all = kept.tail().patch(c.all[:0], changes, false)
+	if kept.headAccounts()+c.all.count() > leafAccountsMax {
 		return Summary{}, false
 	}
-	return c.hash.finish(kept.headAccounts, c.all), true
+	c.leafCache.use(kept.key().lead(), func(cached []byte) {
+		if len(leaf(cached).tail()) == len(c.all) {
+			copy(leaf(cached).tail(), c.all)
+		}
+	})
+	return c.hash.finish(kept, c.all), true
 }

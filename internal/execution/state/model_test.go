@@ -125,7 +125,7 @@ func openStore(t tester, fs vfs.FS) *Store {
 	t.Helper()
 	db, err := disk.Open(disk.Config{Dir: "store", FS: fs, MemtableBytes: 1 << 20, Fatal: func(error) {}})
 	must(t, err)
-	store, err := OpenWithLog(db, 16<<10) // So that commits meet flushes.
+	store, err := OpenWithin(db, Budget{LogBytes: 16 << 10}) // So that commits meet flushes.
 	must(t, err)
 	store.keyOf = func(address ledger.Address) Key { return Key(address) }
 	return store

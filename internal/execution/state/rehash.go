@@ -7,7 +7,7 @@ import (
 
 // rehash works out all that some sorted changes alter on disk. leaves holds, for each, its leaf in
 // the source, or nil if that must be read again.
-func rehash(from source, changes []Change, leaves []*leaf) (*delta, error) {
+func rehash(from source, changes []Change, leaves []*keptLeaf) (*delta, error) {
 	starts := make([]int, 0, len(changes)+1) // Of each tip's changes.
 	for i := range changes {
 		if i == 0 || tipOf(changes[i].key[:]) != tipOf(changes[i-1].key[:]) {
@@ -19,7 +19,7 @@ func rehash(from source, changes []Change, leaves []*leaf) (*delta, error) {
 	var buckets, parts [sharesMax][]summaryChange
 	// Each share has room for as many buckets as changes, and then they are closed up.
 	room := make([]summaryChange, len(changes))
-	err := from.inShares(len(tips), func(c *cursor, share, first, end int) {
+	err := from.inShares(len(tips), sharesFor(len(tips)), func(c *cursor, share, first, end int) {
 		h := hasher{cursor: c, buckets: room[starts[first]:starts[first]:starts[end]]}
 		for i := first; i < end; i++ {
 			at := subtreeOf(changes[starts[i]].key, residentDepth)
@@ -48,7 +48,7 @@ type hasher struct {
 	buckets, parts []summaryChange // As they are stored.
 }
 
-func (h *hasher) update(at Subtree, before Summary, changes []Change, leaves []*leaf) Summary {
+func (h *hasher) update(at Subtree, before Summary, changes []Change, leaves []*keptLeaf) Summary {
 	if len(changes) == 0 {
 		return before
 	}
@@ -60,7 +60,7 @@ func (h *hasher) update(at Subtree, before Summary, changes []Change, leaves []*
 	if slices.Contains(leaves, nil) {
 		was = h.cursor.halves(at, before)
 	} else {
-		was = leaves[0].path[at.Depth-residentDepth]
+		was = leaves[0].halves(at.Depth)
 	}
 	cut := sort.Search(len(changes), func(i int) bool { return sideOf(changes[i].key[:], at.Depth) == 1 })
 	is[0] = h.update(at.child(0), was[0], changes[:cut], leaves[:cut])
@@ -80,19 +80,20 @@ func (h *hasher) note(at Subtree, before, after Summary) {
 	if at.Depth > bucketDepth {
 		before, after = storedPart(at, before), storedPart(at, after)
 	}
-	switch {
-	case at.Depth < bucketDepth || before == after:
-	case at.Depth == bucketDepth:
+	if at.Depth < bucketDepth || before == after {
+		return
+	}
+	if h.cursor.bandCache.recache(&at, after); at.Depth == bucketDepth {
 		h.buckets = append(h.buckets, summaryChange{at, before, after})
-	default:
+	} else {
 		h.parts = append(h.parts, summaryChange{at, before, after})
 	}
 }
 
 // rebuild hashes a subtree that was a leaf, or is becoming one, from its rows. kept may be nil.
-func (h *hasher) rebuild(at Subtree, before Summary, changes []Change, kept *leaf) Summary {
+func (h *hasher) rebuild(at Subtree, before Summary, changes []Change, kept *keptLeaf) Summary {
 	if kept != nil {
-		if after, whole := h.cursor.rehashLeaf(kept, changes); whole {
+		if after, whole := h.cursor.rehashLeaf(kept.leaf, changes); whole {
 			return after
 		}
 	}

@@ -83,9 +83,6 @@ func (p *Snapshot) Balance(address ledger.Address) (balance ledger.Amount, err e
 // Chunk returns the first chunk in a subtree that [Import.Wanted] named. The
 // subtree may come from a hostile peer: the work is that of one chunk at most.
 func (p *Snapshot) Chunk(wanted Subtree) (*Chunk, error) {
-	if !wanted.valid() {
-		return nil, ErrNoChunk
-	}
 	var chunk *Chunk
 	if err := p.read(func(c *cursor) { chunk = c.firstChunk(wanted) }); err != nil {
 		return nil, err
@@ -96,12 +93,36 @@ func (p *Snapshot) Chunk(wanted Subtree) (*Chunk, error) {
 	return chunk, nil
 }
 
-func (c *cursor) firstChunk(wanted Subtree) *Chunk {
+// Each passes all the rows to use, in key order, a chunk at a time. Each chunk has been checked against the root.
+func (p *Snapshot) Each(use func(rows []byte) error) error {
+	for wanted := []Subtree{{}}; len(wanted) > 0 && !p.root.IsZero(); {
+		at := wanted[len(wanted)-1]
+		chunk, err := p.Chunk(at)
+		if err != nil {
+			return err
+		}
+		if err := chunk.Verify(p.root); err != nil {
+			return p.store.db.Corrupt(err)
+		}
+		wanted = wanted[:len(wanted)-1]
+		for depth := at.Depth + 1; depth <= chunk.Subtree.Depth; depth++ {
+			if chunk.Siblings[depth-1].Accounts > 0 {
+				wanted = append(wanted, chunk.sibling(depth))
+			}
+		}
+		if err := use(chunk.Rows); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// findChunk goes down from the root to the first chunk in a subtree, which it returns without its rows, or nil.
+func findChunk(summary Summary, wanted Subtree, halvesOf func(Subtree, Summary) [2]Summary) (*Chunk, Summary) {
 	chunk := new(Chunk)
-	summary := c.top.root()
-	for summary.Accounts > ChunkAccountsMax {
+	for summary.Accounts > ChunkAccountsMax && chunk.Subtree.Depth < keyBits {
 		at := chunk.Subtree
-		halves := c.halves(at, summary)
+		halves := halvesOf(at, summary)
 		var side byte
 		if at.Depth < wanted.Depth {
 			side = sideOf(wanted.Prefix[:], at.Depth)
@@ -111,7 +132,15 @@ func (c *cursor) firstChunk(wanted Subtree) *Chunk {
 		chunk.Subtree, summary = at.child(side), halves[side]
 		chunk.Siblings = append(chunk.Siblings, halves[1-side])
 	}
-	if summary.Accounts == 0 || chunk.Subtree.Depth < wanted.Depth {
+	if !wanted.valid() || summary.Accounts == 0 || chunk.Subtree.Depth < wanted.Depth {
+		return nil, Summary{}
+	}
+	return chunk, summary
+}
+
+func (c *cursor) firstChunk(wanted Subtree) *Chunk {
+	chunk, summary := findChunk(c.top.root(), wanted, c.halves)
+	if chunk == nil {
 		return nil
 	}
 	// Whoever asked will hash it.

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -41,13 +42,23 @@ type Store struct {
 	// one. Views do not hold their trees, or each old block would pin megabytes.
 	recentTrees *lru.Cache[wire.Hash, *tree]
 	slots       map[slot]*rowstore.Store
+	scale       int
+	caches      caches
+	slabs       chan *slab // For an [arena].
+	chill       chill
+	ahead       readAhead
+	lastSealed  atomic.Pointer[sealed] // See [Store.newest].
 
-	// mu guards the following fields, every link, and which state the disk holds.
+	// committing is held to change which state the disk holds. It is taken before mu, and after spareMu.
+	committing sync.Mutex
+	// mu guards the following fields, and every link. They change only while committing is held too.
 	mu         sync.RWMutex
 	slot       slot
 	generation uint64 // Counts finished imports.
 	committed  *View
 	tree       *tree // Of committed.
+	// leaving is the rows of committed, while the disk is being moved on from them. Otherwise it is nil.
+	leaving *rowstore.Version
 
 	// spareMu guards the other slot, and is held to set filling. It is taken before mu.
 	spareMu sync.Mutex
@@ -55,10 +66,18 @@ type Store struct {
 }
 
 // Open reads the state in db, which is empty in a new store.
-func Open(db *disk.DB) (*Store, error) { return OpenWithLog(db, DefaultLogBytes) }
+func Open(db *disk.DB) (*Store, error) { return OpenWithin(db, Budget{}) }
 
-// OpenWithLog is [Open] with another limit on the changes that wait for a flush.
-func OpenWithLog(db *disk.DB, logBytes int) (*Store, error) {
+// A Budget says how much memory a store may take. The zero value is for the smallest machine.
+type Budget struct {
+	// Scale is how many times that machine this one is.
+	Scale int
+	// LogBytes, unless zero, is how much may change before a flush.
+	LogBytes int
+}
+
+// OpenWithin is [Open] with another budget.
+func OpenWithin(db *disk.DB, budget Budget) (*Store, error) {
 	recentTrees, err := lru.New[wire.Hash, *tree](recentTreesMax)
 	if err != nil {
 		return nil, err
@@ -74,6 +93,10 @@ func OpenWithLog(db *disk.DB, logBytes int) (*Store, error) {
 		return nil, db.Corrupt(fmt.Errorf("the record of the committed state reads %x", record))
 	}
 	s := &Store{db: db, keyOf: keyOf, recentTrees: recentTrees, slots: map[slot]*rowstore.Store{}}
+	s.scale = max(budget.Scale, 1)
+	s.caches, s.slabs = newCaches(s.scale), make(chan *slab, spareSlabsMax*s.scale)
+	logBytes := cmp.Or(budget.LogBytes, DefaultLogBytes*s.scale)
+	db.OnClose(s.ahead.close) // Before the files that it reads.
 	for _, in := range []slot{slotA, slotB} {
 		if s.slots[in], err = rowstore.Open(db, rowstore.Config{Prefix: byte(in), Kinds: layouts(), LogBytes: logBytes}); err != nil {
 			return nil, err
@@ -96,6 +119,7 @@ func (s *Store) adopt(in slot, top *tree) {
 	s.slot, s.tree = in, top
 	s.committed = &View{store: s, generation: s.generation, summary: top.root(), link: new(link)}
 	s.recentTrees.Purge()
+	s.lastSealed.Store(nil)
 }
 
 // loadTree hashes the rows of all the buckets.
@@ -148,24 +172,20 @@ func (s *Store) Committed() *View {
 	return s.committed
 }
 
-// awaitRoom returns once a commit need not wait for a flush, so that it does not do so under the lock that readers take.
-func (s *Store) awaitRoom() {
-	s.mu.RLock()
-	rows := s.slots[s.slot]
-	s.mu.RUnlock()
-	rows.AwaitRoom()
+// committedRows requires mu.
+func (s *Store) committedRows() *rowstore.Version {
+	return cmp.Or(s.leaving, s.slots[s.slot].Version())
 }
 
 // Commit makes the disk hold view, which may be ahead of the committed state,
 // behind it or on another fork. It adds its writes to batch and commits that, so
-// after a crash either both are there or neither. With sync it waits for the disk,
-// but readers do not. The caller still closes the batch.
+// after a crash either both are there or neither. With sync it waits for the disk.
+// Readers wait for none of this. The caller still closes the batch.
 func (s *Store) Commit(batch *pebble.Batch, view *View, sync bool) error {
 	top, err := view.tree()
 	if err != nil {
 		return err
 	}
-	s.awaitRoom()
 	if err := s.commit(batch, view, top); err != nil || !sync {
 		return err
 	}
@@ -173,8 +193,8 @@ func (s *Store) Commit(batch *pebble.Batch, view *View, sync bool) error {
 }
 
 func (s *Store) commit(batch *pebble.Batch, view *View, top *tree) error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.committing.Lock()
+	defer s.committing.Unlock()
 	steps, err := view.steps()
 	if err != nil {
 		return err
@@ -187,11 +207,18 @@ func (s *Store) commit(batch *pebble.Batch, view *View, top *tree) error {
 	if err := batch.Set([]byte(committedKey), s.slot.committedValue(view.Root()), nil); err != nil {
 		return err
 	}
-	if err := s.slots[s.slot].Commit(batch, rowsOf(steps)); err != nil {
+	s.mu.Lock()
+	s.leaving = s.committedRows()
+	s.mu.Unlock()
+	err = s.slots[s.slot].Commit(batch, rowsOf(steps))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.leaving = nil; err != nil {
 		return err
 	}
 	view.link.becomeCommitted()
 	s.committed, s.tree = view, top
+	s.forgetOvertaken()
 	return nil
 }
 

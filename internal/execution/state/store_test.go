@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"pgregory.net/rapid"
@@ -84,6 +85,27 @@ func (f *forks) Read(t *rapid.T) {
 	requireState(t, view, m)
 }
 
+// Admit reads as the mempool does, through a cache that other forks have filled.
+func (f *forks) Admit(t *rapid.T) {
+	view, m := f.pick(t)
+	var addresses []ledger.Address
+	for _, n := range rapid.SliceOfN(rapid.IntRange(0, 600), 0, 40).Draw(t, "accounts") {
+		addresses = append(addresses, families[n%len(families)](n/len(families)), bank)
+	}
+	if rapid.Bool().Draw(t, "cold") {
+		f.store.chill.until.Store(new(time.Now().Add(coldFor)))
+		defer f.store.chill.until.Store(nil)
+	}
+	f.store.ReadAhead(addresses[len(addresses)/2:])
+	balances, err := view.Balances(addresses)
+	must(t, err)
+	for i, address := range addresses {
+		if balances[i] != m[address] {
+			t.Fatalf("balance %s, want %s", balances[i], m[address])
+		}
+	}
+}
+
 // Flush has the next reads come from files.
 func (f *forks) Flush(t *rapid.T) { must(t, f.store.slots[f.store.slot].Flush()) }
 
@@ -102,7 +124,9 @@ func TestViewsMatchAModelThroughForksAndCommitsInAnyOrder(t *testing.T) {
 		f := &forks{fs: vfs.NewMem(), committed: model{bank: bankBalance}}
 		f.store = newStore(t, f.fs, bankOnly())
 		f.views, f.models = []*View{f.store.Committed()}, []model{f.committed}
-		t.Repeat(map[string]func(*rapid.T){"extend": f.Extend, "commit": f.Commit, "read": f.Read, "redo": f.Redo, "flush": f.Flush})
+		t.Repeat(map[string]func(*rapid.T){
+			"extend": f.Extend, "commit": f.Commit, "read": f.Read, "redo": f.Redo, "flush": f.Flush, "admit": f.Admit,
+		})
 
 		must(t, f.store.db.Close())
 		reopened := openStore(t, f.fs)

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"sort"
 
+	"github.com/larchmont-pay/larchmont/internal/execution/state/shapair"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -22,6 +23,10 @@ const (
 	balanceBytes = 8
 	rowBytes     = keyBytes + balanceBytes
 	summaryBytes = sha256.Size + 8
+	branchBytes  = len(branchDomain) + 2*summaryBytes
+
+	// RowBytes is the size of an account: its [Key], and its little-endian balance.
+	RowBytes = rowBytes
 )
 
 // Summary commits to a subtree. That of an empty subtree is zero.
@@ -40,13 +45,42 @@ func join(left, right Summary) Summary {
 	if accounts == 0 {
 		return Summary{}
 	}
-	// A block makes tens of thousands, and copies of a fixed size need no call.
+	var input [branchBytes]byte
+	putBranch(&input, &left, &right)
+	return Summary{Hash: sha256.Sum256(input[:]), Accounts: accounts}
+}
+
+// joinLevel sets each parent to the [join] of its two children, in about half the time. The parents may be the
+// first half of the children.
+func joinLevel(parents, children []Summary) {
+	var inputs [2]shapair.Message
+	var sums [2][sha256.Size]byte
+	inputs[0].Pad(branchBytes)
+	inputs[1].Pad(branchBytes)
+	for ; len(parents) >= 2; parents, children = parents[2:], children[4:] {
+		accounts := [2]uint64{children[0].Accounts + children[1].Accounts, children[2].Accounts + children[3].Accounts}
+		if accounts != [2]uint64{} {
+			putBranch((*[branchBytes]byte)(inputs[0][:]), &children[0], &children[1])
+			putBranch((*[branchBytes]byte)(inputs[1][:]), &children[2], &children[3])
+			shapair.Sum(&sums, &inputs)
+		}
+		for i, count := range accounts {
+			if parents[i] = (Summary{}); count != 0 {
+				parents[i] = Summary{Hash: sums[i], Accounts: count}
+			}
+		}
+	}
+	if len(parents) == 1 {
+		parents[0] = join(children[0], children[1])
+	}
+}
+
+// putBranch writes what a branch's hash is of. A block makes tens of thousands, and copies of a fixed size need no call.
+func putBranch(input *[branchBytes]byte, left, right *Summary) {
 	const start = len(branchDomain)
-	var input [start + 2*summaryBytes]byte
 	copy(input[:start], branchDomain)
 	left.put((*[summaryBytes]byte)(input[start:]))
 	right.put((*[summaryBytes]byte)(input[start+summaryBytes:]))
-	return Summary{Hash: sha256.Sum256(input[:]), Accounts: accounts}
 }
 
 func (s *Summary) put(into *[summaryBytes]byte) {
@@ -102,6 +136,17 @@ func (r rows) balance(i int) ledger.Amount {
 
 func (r rows) append(key Key, balance ledger.Amount) rows {
 	return binary.LittleEndian.AppendUint64(append(r, key[:]...), uint64(balance))
+}
+
+func (s *sum) addRows(r rows) {
+	for i := range r.count() {
+		s.add(ledger.Row(r.key(i)).Worth(r.balance(i)))
+	}
+}
+
+func (s *sum) addSum(other sum) {
+	s.add(other.amount)
+	s.overflow = s.overflow || other.overflow
 }
 
 // find returns where key is, or would go.

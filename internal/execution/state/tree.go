@@ -53,6 +53,11 @@ type tree struct {
 
 func (t *tree) root() Summary { return t.lookup(Subtree{}) }
 
+// splitsBuckets guesses, from the first sixteenth of the state, whether many of its buckets have split.
+func (t *tree) splitsBuckets() bool {
+	return t != nil && t.page[0].Accounts>>(bucketDepth-pageBits) > leafAccountsMax*7/8
+}
+
 // lookup returns the summary of a tip, or of a subtree above the tips.
 func (t *tree) lookup(at Subtree) Summary {
 	for depth := uint16(0); t != nil; depth += pageBits {
@@ -149,5 +154,12 @@ func fold(level []Summary) Summary {
 	if len(level) == 1 {
 		return level[0]
 	}
-	return join(fold(level[:len(level)/2]), fold(level[len(level)/2:]))
+	if len(level) > pageWidth {
+		return join(fold(level[:len(level)/2]), fold(level[len(level)/2:]))
+	}
+	var above [pageWidth / 2]Summary
+	for ; len(level) > 1; level = above[:len(level)/2] {
+		joinLevel(above[:len(level)/2], level)
+	}
+	return level[0]
 }

@@ -2,7 +2,6 @@ package state
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -28,7 +27,7 @@ func (v *View) Root() wire.Hash { return v.summary.Hash }
 // Accounts counts the accounts that hold money.
 func (v *View) Accounts() uint64 { return v.summary.Accounts }
 
-// Changes lists, in no useful order, how v differs from the view that it was made from.
+// Changes lists, in no useful order, how the accounts of v differ from those of the view that it was made from.
 // The caller must not modify it.
 func (v *View) Changes() []Change { return v.changes }
 
@@ -37,17 +36,15 @@ func (v *View) Balance(address ledger.Address) (ledger.Amount, error) {
 	s, key := v.store, v.store.keyOf(address)
 	s.mu.RLock()
 	steps, err := v.steps()
-	committed := source{db: s.db, disk: s.slots[s.slot].Version(), top: s.tree}
+	committed := source{db: s.db, disk: s.committedRows(), top: s.tree}
 	s.mu.RUnlock()
 	if err != nil {
 		return 0, err
 	}
-	for _, step := range slices.Backward(steps) {
-		if changes := between(step.accounts, &key, &key); len(changes) > 0 {
-			return changes[0].result(step.undo), nil
-		}
+	balance, changed := balanceAfter(steps, &key)
+	if changed {
+		return balance, nil
 	}
-	var balance ledger.Amount
 	err = committed.read(func(c *cursor) { balance = c.balance(key) })
 	return balance, err
 }
@@ -55,6 +52,11 @@ func (v *View) Balance(address ledger.Address) (ledger.Amount, error) {
 // Prove returns the summaries beside the way from the root down to where an account belongs, and the rows
 // there. The way ends at a leaf, or at the first subtree that is empty.
 func (v *View) Prove(address ledger.Address) (siblings, leaf []byte, err error) {
+	return v.ProveRow(ledger.Row(v.store.keyOf(address)))
+}
+
+// ProveRow is [View.Prove] for a row of any kind.
+func (v *View) ProveRow(key ledger.Row) (siblings, leaf []byte, err error) {
 	top, err := v.tree()
 	if err != nil {
 		return nil, nil, err
@@ -63,7 +65,6 @@ func (v *View) Prove(address ledger.Address) (siblings, leaf []byte, err error) 
 	if err != nil {
 		return nil, nil, err
 	}
-	key := v.store.keyOf(address)
 	err = from.read(func(c *cursor) {
 		at, summary := Subtree{}, v.summary
 		for summary.Accounts > 0 && !isLeaf(at, summary.Accounts) {
@@ -106,7 +107,7 @@ func (v *View) source(top *tree) (source, error) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	steps, err := v.steps()
-	return source{db: s.db, disk: s.slots[s.slot].Version(), steps: steps, top: top}, err
+	return source{db: s.db, disk: s.committedRows(), steps: steps, top: top}, err
 }
 
 func (v *View) tree() (*tree, error) {

@@ -15,7 +15,8 @@ import (
 // A transfer that is several hops from the proposer misses blocks that it could have made. So a node
 // that is about to propose asks hosts that are not its peers to send it their clients' transfers. In a
 // small network that is every host. In a large one it is a sample, and they and its peers also send what
-// they hear early: some one of them hears nearly every transfer within two hops. Nothing depends on
+// they hear early: some one of them hears nearly every transfer within two hops. In the largest, the sample
+// includes the hubs, one of which hears each transfer in a single hop. Nothing depends on
 // it: whatever is gathered also comes by gossip.
 const (
 	// dialAhead allows for a handshake on a slow link, and askAhead for a round trip.
@@ -23,35 +24,73 @@ const (
 	askAhead  = 4 * time.Second
 	askEvery  = time.Second
 
-	// A request is the time of the proposal, little-endian, or zero if only clients' transfers are wanted.
+	// A request is the time of the proposal, little-endian. Its top bit says that only clients' transfers are wanted.
 	askBytes = 8
+	ownOnly  = 1 << 63
 )
 
-// gather asks around before each of this node's proposals, until ctx ends.
+// gather keeps in touch with this node's hub, and asks around before each of its proposals, until ctx ends.
 func (r *Gossip) gather(ctx context.Context) {
 	protected := map[p2p.PeerID]func(){}
+	defer r.config.Host.ProtectOnly(protected, nil)
 	for range await.Ticks(ctx, askEvery) {
-		proposalMs := r.config.NextProposalMs()
+		var own string
+		var all []string
+		if r.config.Hubs != nil {
+			own, all = r.config.Hubs()
+		}
+		hub, proposalMs := r.locate([]string{own}), r.config.NextProposalMs()
+		r.setHub(hub)
 		ahead := r.config.Clock.Until(proposalMs)
 		if proposalMs == 0 || ahead <= -askEvery || ahead >= dialAhead {
-			r.config.Host.ProtectOnly(protected, nil)
+			r.config.Host.ProtectOnly(protected, hub)
 			continue
 		}
-		sources := r.config.Host.Strangers(plumtree.SourcesMax)
-		r.config.Host.ProtectOnly(protected, sources)
+		sources := r.sources(r.locate(all))
+		r.config.Host.ProtectOnly(protected, append(hub, sources...))
 		if ahead < askAhead {
 			r.ask(sources, proposalMs)
 		}
 	}
-	r.config.Host.ProtectOnly(protected, nil)
+}
+
+// locate makes hosts ready to be dialled, and passes over what is no other host's address.
+func (r *Gossip) locate(addresses []string) (hosts []p2p.PeerID) {
+	for _, address := range addresses {
+		id, err := p2p.AddressPeer(address)
+		if err != nil || id == r.config.Host.ID() {
+			continue
+		}
+		if hosts = append(hosts, id); !r.config.Host.Connected(id) { // A hub could name a peer of ours, at a false place.
+			_, _ = r.config.Host.Learn(address) // It has just been parsed.
+		}
+	}
+	return hosts
+}
+
+func (r *Gossip) setHub(located []p2p.PeerID) {
+	var hub plumtree.Peer
+	if len(located) > 0 && r.config.Host.Connected(located[0]) {
+		hub = plumtree.Peer(located[0])
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.router.SetHub(hub)
+}
+
+// sources adds strangers to the hubs. Anyone can find the hubs and crowd them, so they never replace over half of those.
+func (r *Gossip) sources(hubs []p2p.PeerID) []p2p.PeerID {
+	return append(hubs, r.config.Host.Strangers(max(plumtree.SourcesMax-len(hubs), plumtree.SourcesMax/2))...)
 }
 
 func (r *Gossip) ask(sources []p2p.PeerID, proposalMs uint64) {
-	request := make([]byte, askBytes)
-	if len(sources) > plumtree.SourcesAllMax {
-		binary.LittleEndian.PutUint64(request, proposalMs)
+	if len(sources) <= plumtree.SourcesAllMax {
+		proposalMs |= ownOnly
 	}
-	for _, id := range slices.Concat(sources, r.config.Host.Peers()) {
+	request := binary.LittleEndian.AppendUint64(nil, proposalMs)
+	hosts := slices.Concat(sources, r.config.Host.Peers())
+	slices.Sort(hosts)
+	for _, id := range slices.Compact(hosts) {
 		if r.config.Host.Connected(id) {
 			r.asks.Send(id, request)
 		}
@@ -63,11 +102,15 @@ func (r *Gossip) receiveAsk(from p2p.PeerID, request []byte) error {
 		return fmt.Errorf("%w: a request for transfers has %d bytes, not %d", p2p.ErrMisbehaved, len(request), askBytes)
 	}
 	proposalMs, clockMs := binary.LittleEndian.Uint64(request), r.config.Clock.NowMs()
-	aheadMs := min(max(proposalMs, clockMs)-clockMs, uint64(dialAhead.Milliseconds()))
+	asked := r.router.Asked
+	if proposalMs&ownOnly != 0 {
+		asked = r.router.AskedForOwn
+	}
+	aheadMs := min(max(proposalMs&^ownOnly, clockMs)-clockMs, uint64(dialAhead.Milliseconds()))
 	subnet, _ := r.config.Host.Origin(from)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	nowMs := r.nowMs()
-	r.router.Asked(nowMs, plumtree.Peer(from), subnet, nowMs+aheadMs)
+	asked(nowMs, plumtree.Peer(from), subnet, nowMs+aheadMs)
 	return nil
 }

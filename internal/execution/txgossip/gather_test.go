@@ -67,3 +67,39 @@ func TestFlushGivesThePoolWhatNoBeatHasTaken(t *testing.T) {
 		})
 	})
 }
+
+func TestAHubCarriesTransfersToAProposerAmongNodesWithNoPeers(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		hub, source, proposer := startNode(t, p2ptest.Config()), startNode(t, p2ptest.Config()), startNode(t, p2ptest.Config())
+		for _, n := range []*node{hub, source, proposer} {
+			p2ptest.RefusePeers(n.host)
+		}
+		// In a large network, most of what a hub hears has come far.
+		const heard = 4096
+		var far plumtree.Message
+		for i := range heard {
+			transfer, _ := signed(1 + i)
+			encoded := wire.MustMarshal(&transfer)
+			far.Pushes = append(far.Pushes, plumtree.Push{Key: plumtree.KeyOf(encoded), Encoded: encoded, Hops: 4})
+		}
+		hub.mu.Lock()
+		hub.router.Receive(hub.nowMs(), "peer", &far)
+		hub.mu.Unlock()
+		p2ptest.Await(t, "the hub has those", func() bool { hub.Flush(); return hub.pool.Len() == heard })
+
+		source.hub.Store(hub.host.Address())
+		proposer.hub.Store(hub.host.Address())
+		var sent []wire.Hash
+		p2ptest.Await(t, "the proposer has one of the source's", func() bool {
+			proposer.proposalMs.Store(uint64(time.Now().Add(time.Second).UnixMilli()))
+			transfer, id := signed(1 + heard + len(sent))
+			source.submit(t, transfer)
+			sent = append(sent, id)
+			time.Sleep(200 * time.Millisecond)
+			return slices.ContainsFunc(sent, proposer.pool.Has)
+		})
+		if peers := slices.Concat(source.host.Peers(), proposer.host.Peers()); len(peers) > 0 {
+			t.Fatal("some became peers, so the test shows nothing")
+		}
+	})
+}

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
 	"github.com/larchmont-pay/larchmont/internal/execution/mempool"
 	"github.com/larchmont-pay/larchmont/internal/execution/txgossip/plumtree"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
@@ -23,8 +24,17 @@ type richLedger struct{}
 
 const balance = 1 << 40
 
-func (richLedger) TipBalance(ledger.Address) ledger.Amount { return balance }
-func (richLedger) Includes(wire.Hash, uint64) bool         { return false }
+func (richLedger) Prefetch([]ledger.Address) {}
+
+func (richLedger) TipBalances(payers []ledger.Address) []ledger.Amount {
+	return slices.Repeat([]ledger.Amount{balance}, len(payers))
+}
+
+func (richLedger) Inclusions(count int, _ func(int) (wire.Hash, uint64)) []query.Inclusion {
+	return make([]query.Inclusion, count)
+}
+
+func (richLedger) FinalTimeMs() uint64 { return 0 }
 
 type node struct {
 	*Gossip
@@ -33,6 +43,7 @@ type node struct {
 
 	proposalMs atomic.Uint64
 	outboxed   atomic.Int64
+	hub        atomic.Value // An address.
 	isBehind   atomic.Bool
 }
 
@@ -60,11 +71,16 @@ func newNodeOn(t *testing.T, fs vfs.FS, config p2p.Config, legacy bool) *node {
 	if err != nil {
 		t.Fatal(err)
 	}
+	t.Cleanup(func() { _ = p.Close() })
 	host := p2ptest.New(t, config)
 	n := &node{host: host, pool: p}
 	n.Gossip = New(Config{
-		Host: host, Pool: countingPool{p, &n.outboxed}, Legacy: func() bool { return legacy }, NextProposalMs: n.proposalMs.Load,
-		Behind: n.isBehind.Load,
+		Host: host, Pool: countingPool{p, &n.outboxed}, NextProposalMs: n.proposalMs.Load,
+		Hubs: func() (string, []string) {
+			hub, _ := n.hub.Load().(string)
+			return hub, []string{hub}
+		},
+		Behind: n.isBehind.Load, Shadowed: func() (bool, []p2p.PeerID) { return legacy, nil }, Mined: func(wire.Hash) *ledger.Transfer { return nil },
 	})
 	p2ptest.Start(t, p.Run)
 	p2ptest.Start(t, n.Run)
@@ -88,7 +104,7 @@ func (n *node) submit(t *testing.T, transfer ledger.Transfer) {
 	t.Helper()
 	checked, errs := n.pool.CheckAll([]*ledger.Transfer{&transfer})
 	if errs[0] == nil {
-		errs = n.pool.SubmitAll(checked)
+		errs = n.pool.SubmitAll(0, checked)
 	}
 	if errs[0] != nil {
 		t.Fatal(errs[0])
@@ -180,12 +196,15 @@ func TestWhatWasTakenWhileCutOffIsSentOnReconnecting(t *testing.T) {
 
 func TestALegacyNodeSendsWhatItTookBeforeARestartThoughItMinesItFirst(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {
-		fs := vfs.NewMem()
+		fs := vfs.NewCrashableMem()
 		transfer, id := signed(1)
-		newNodeOn(t, fs, p2ptest.Config(), true).submit(t, transfer)
+		first := newNodeOn(t, fs, p2ptest.Config(), true)
+		if first.submit(t, transfer); first.pool.Sync(id) != nil {
+			t.Fatal("it was not synced")
+		}
 
 		upgraded := startNode(t, p2ptest.Config())
-		restarted := newNodeOn(t, fs, p2ptest.Config(upgraded.host), true)
+		restarted := newNodeOn(t, fs.CrashClone(vfs.CrashCloneCfg{}), p2ptest.Config(upgraded.host), true)
 		mined := &ledger.Block{Body: ledger.Body{Transfers: []ledger.Transfer{transfer}}}
 		restarted.pool.HeadMoved(nil, []blocktree.Contents{{Block: mined, IDs: mined.Body.IDs(wire.Hash{})}})
 		p2ptest.Start(t, restarted.host.Run)
@@ -251,6 +270,12 @@ func TestTheLargestTransferCanBePushed(t *testing.T) {
 	}
 }
 
+func TestTheLargestBundleCanBePushed(t *testing.T) {
+	if _, err := plumtree.Decode(pushing(make([]byte, ledger.BundleBytesMax))); err != nil {
+		t.Fatal(err)
+	}
+}
+
 func TestAPeerIsNotSilencedForTransfersThatCameTooNearTheirExpiryOnTheWay(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {
 		n := newNode(t, p2ptest.Config(), false)
@@ -312,7 +337,7 @@ func TestAPayerWhoGivesEachNodeOtherTransfersSilencesNeither(t *testing.T) {
 			sets[i%2] = append(sets[i%2], checked[0])
 		}
 		for i, n := range nodes {
-			n.pool.SubmitAll(sets[i])
+			n.pool.SubmitAll(0, sets[i])
 		}
 		wantCrossing() // By its end each node has refused the other's set.
 		wantCrossing()

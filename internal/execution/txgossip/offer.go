@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/txgossip/plumtree"
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -20,18 +20,24 @@ const (
 	offerStream = "transfer-offers/1"
 	wantStream  = "transfer-wants/1"
 	idBytes     = len(wire.Hash{})
-	// idsMax is the most that a pool has overdue at a time.
-	idsMax = 1024
+	idsMax      = 1024 // In one message.
+	offerEvery  = time.Second
+	// A list goes to as many peers as make idsMax ids in all, and at least to offeredPeersMin. One that lacks a transfer
+	// passes it on to all the rest.
+	offeredPeersMin = 2
 	// transferBytes is the size of a transfer without a memo, or a little less.
 	transferBytes = 150
-	// welcomeRetryMs is how soon a newcomer is thought of again, if its subnet has had its share of the uplink.
-	welcomeRetryMs = 1000
-	// A transfer that one peer has been asked for is left to that peer for wantLasts, or up to twice that.
-	wantLasts = 3 * time.Second
-	wantedMax = 32 * idsMax
-	// asideMax offered ids, from all peers together, may wait for that without holding up later offers.
-	asideMax = 4 * idsMax
+	// A transfer that one peer has been asked for is left to that peer for wantLastsMs. That happens only once in
+	// wantedForOffers, so a peer that offers and stays silent cannot keep it out.
+	wantLastsMs     = 3000
+	wantedForOffers = 60
+	wantedMax       = 32 * idsMax
 )
+
+type want struct {
+	from    p2p.PeerID
+	untilMs uint64
+}
 
 func (r *Gossip) idStream(name string, handle func(p2p.PeerID, []wire.Hash)) *p2p.Stream {
 	return r.config.Host.Stream(p2p.StreamConfig{
@@ -58,78 +64,85 @@ func encodeIDs(ids []wire.Hash) []byte {
 	return encoded
 }
 
-// offerOverdue offers every peer the transfers that have stayed out of blocks. A node that is behind offers
-// none, since the real chain has probably taken them.
-func (r *Gossip) offerOverdue(behind bool) {
-	if ids := r.config.Pool.TakeOverdue(); len(ids) > 0 && !behind {
-		offer := encodeIDs(ids)
-		for _, id := range r.config.Host.Peers() {
-			r.offers.Send(id, offer)
+func (r *Gossip) shadowed() (_ bool, handedOff []p2p.PeerID) {
+	if r.config.Shadowed == nil {
+		return false, nil
+	}
+	return r.config.Shadowed()
+}
+
+// offerAgain runs until ctx ends. A node that is behind offers nothing, since the blocks that it lacks have probably taken it all.
+func (r *Gossip) offerAgain(ctx context.Context) {
+	round := 0
+	for range await.Ticks(ctx, offerEvery) {
+		r.mu.Lock()
+		passing := r.passing
+		if r.passing, round = nil, round+1; round%wantedForOffers == 0 {
+			r.wanted = map[wire.Hash]want{}
+		}
+		r.mu.Unlock()
+		peers := r.config.Host.Peers()
+		shadowed, handedOff := r.shadowed()
+		if r.behind() && !shadowed {
+			continue
+		}
+		own, relayed := r.config.Pool.Offers(shadowed)
+		r.offer(own, handedOff)
+		r.offer(passing, handedOff)
+		r.offer(relayed, peers)
+		// The others are offered them too, since those who say that they have handed off may lie.
+		r.offer(own, slices.DeleteFunc(peers, func(id p2p.PeerID) bool { return slices.Contains(handedOff, id) }))
+	}
+}
+
+// offer draws some of the peers. One is of this node's own choosing, so that callers cannot draw all offers to themselves.
+func (r *Gossip) offer(ids []wire.Hash, peers []p2p.PeerID) {
+	if len(ids) == 0 {
+		return
+	}
+	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+	if i := slices.IndexFunc(peers, r.config.Host.Chose); i > 0 {
+		peers[0], peers[i] = peers[i], peers[0]
+	}
+	if r.slow() { // Transfers then wait long without being lost.
+		peers = peers[:min(len(peers), offeredPeersMin)]
+	}
+	for some := range slices.Chunk(ids, idsMax) {
+		message := encodeIDs(some)
+		for _, id := range peers[:min(len(peers), max(idsMax/len(ids), offeredPeersMin))] {
+			r.offers.Send(id, message)
 		}
 	}
 }
 
-// receiveOffer asks for what the pool lacks. What another peer has been asked for is asked for here too only after a
-// while, if it has not come. So a backlog arrives about once, and a peer that offers and stays silent delays it little.
+// receiveOffer asks for what the pool lacks. On a shadow chain it also passes a neighbour's offer on to the real
+// one: the neighbour may have no peer there, and that this node has a transfer says nothing of whether they do.
 func (r *Gossip) receiveOffer(from p2p.PeerID, ids []wire.Hash) {
+	if shadowed, handedOff := r.shadowed(); shadowed && !slices.Contains(handedOff, from) {
+		r.mu.Lock()
+		r.passing = append(r.passing, ids[:min(len(ids), idsMax-len(r.passing))]...)
+		r.mu.Unlock()
+	}
 	if r.behind() {
 		return // Its line is kept for blocks, and those will bring most of these.
 	}
-	want := func(ids []wire.Hash) {
-		if len(ids) > 0 && r.config.Host.AllowBurst(from, len(ids)*idBytes) {
-			r.wants.Send(from, encodeIDs(ids))
-		}
-	}
-	now, later := r.claim(slices.DeleteFunc(ids, r.config.Pool.Needless))
-	if want(now); len(later) == 0 {
-		return
-	}
-	wantLater := func(stop <-chan struct{}) {
-		select {
-		case <-stop:
-		case <-time.After(wantLasts + rand.N(wantLasts)):
-			want(slices.DeleteFunc(later, r.config.Pool.Needless))
-		}
-	}
-	count := int64(len(later))
-	if !r.asideRoom.TryAcquire(count) {
-		wantLater(r.done) // This holds up the peer's next offers, and so slows a backlog.
-		return
-	}
-	select {
-	case <-r.done:
-	case r.aside <- func(stop <-chan struct{}) { wantLater(stop); r.asideRoom.Release(count) }:
+	if ids = r.claim(from, slices.DeleteFunc(ids, r.config.Pool.Needless)); len(ids) > 0 && r.config.Host.AllowBurst(from, len(ids)*idBytes) {
+		r.wants.Send(from, encodeIDs(ids))
 	}
 }
 
-// waitAside runs the waits that receiveOffer hands over, so that none outlives the gossip.
-func (r *Gossip) waitAside(ctx context.Context) {
-	var waits sync.WaitGroup
-	defer waits.Wait()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case wait := <-r.aside:
-			waits.Go(func() { wait(ctx.Done()) })
-		}
-	}
-}
-
-// claim divides transfers by whether they have lately been asked for, and notes that the others now are.
-func (r *Gossip) claim(ids []wire.Hash) (now, later []wire.Hash) {
+// claim leaves out the transfers that another peer has just been asked for.
+func (r *Gossip) claim(from p2p.PeerID, ids []wire.Hash) []wire.Hash {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	nowMs := r.nowMs()
-	for _, id := range ids {
-		if untilMs, _ := r.wanted.Peek(id); nowMs < untilMs {
-			later = append(later, id)
-		} else {
-			now = append(now, id)
-			r.wanted.Add(id, nowMs+uint64(wantLasts.Milliseconds()))
+	return slices.DeleteFunc(ids, func(id wire.Hash) bool {
+		earlier, asked := r.wanted[id]
+		if !asked && len(r.wanted) < wantedMax {
+			r.wanted[id] = want{from, nowMs + wantLastsMs}
 		}
-	}
-	return now, later
+		return nowMs < earlier.untilMs && earlier.from != from
+	})
 }
 
 // receiveWant charges the answer to the peer's subnet. If that cannot afford it, a later offer must do.
@@ -139,17 +152,20 @@ func (r *Gossip) receiveWant(from p2p.PeerID, ids []wire.Hash) {
 		return
 	}
 	var encoded [][]byte
+	shadowed, _ := r.shadowed()
 	for _, id := range ids {
-		if transfer, waiting := r.config.Pool.Get(id); waiting {
+		if transfer, held := r.config.Pool.Wanted(id); held {
 			encoded = append(encoded, wire.MustMarshal(&transfer))
-		} else if buried, found := r.shadow.get(id); found {
-			encoded = append(encoded, buried)
+		} else if shadowed {
+			if mined := r.config.Mined(id); mined != nil {
+				encoded = append(encoded, wire.MustMarshal(mined))
+			}
 		}
 	}
 	if r.config.Host.AllowBurst(from, max(0, sizeOf(encoded)-len(ids)*transferBytes)) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		r.router.Welcome(plumtree.Peer(from), encoded)
+		r.router.Supply(plumtree.Peer(from), encoded)
 		r.nudge()
 	}
 }
@@ -159,41 +175,4 @@ func sizeOf(encoded [][]byte) (bytes int) {
 		bytes += len(transfer)
 	}
 	return bytes
-}
-
-// welcomeNewcomers sends them a legacy node's recent transfers, which its pool may have let go of. Each welcome is
-// charged to the newcomer's subnet, since anyone can join under a new name every second. One that cannot be
-// afforded waits.
-func (r *Gossip) welcomeNewcomers() {
-	due := r.takeNewcomersDue()
-	if len(due) == 0 {
-		return
-	}
-	var buried [][]byte
-	nowMs := r.config.Clock.NowMs()
-	for _, t := range r.own {
-		if t.expiresAtMs >= nowMs {
-			buried = append(buried, t.encoded)
-		}
-	}
-	bytes := sizeOf(buried)
-	due = slices.DeleteFunc(due, func(id p2p.PeerID) bool { return !r.config.Host.AllowBurst(id, bytes) })
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for _, id := range due {
-		r.router.Welcome(plumtree.Peer(id), buried)
-		delete(r.newcomers, id)
-	}
-}
-
-func (r *Gossip) takeNewcomersDue() (due []p2p.PeerID) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	nowMs := r.nowMs()
-	for id, dueMs := range r.newcomers {
-		if dueMs <= nowMs {
-			due, r.newcomers[id] = append(due, id), nowMs+welcomeRetryMs
-		}
-	}
-	return due
 }

@@ -54,7 +54,7 @@ func TestAPeerThatOffersAndStaysSilentOnlyDelaysATransfer(t *testing.T) {
 		defer close(stop)
 		go func() {
 			for {
-				n.claim(ids) // As if it had been asked again, as soon as the last time had lapsed.
+				n.claim("silent", ids) // As if it had been asked again, as soon as the last time had lapsed.
 				select {
 				case <-stop:
 					return
@@ -63,7 +63,7 @@ func TestAPeerThatOffersAndStaysSilentOnlyDelaysATransfer(t *testing.T) {
 			}
 		}()
 		holder(t, n, transfers)
-		if time.Sleep(22*time.Second + 2*wantLasts); n.pool.Len() != 1 {
+		if time.Sleep(28 * time.Second); n.pool.Len() != 1 {
 			t.Error("the honest peer was not asked")
 		}
 	})
@@ -122,7 +122,7 @@ func TestAnOfferThatMustWaitDoesNotHoldUpItsPeersNext(t *testing.T) {
 	for name, c := range map[string]struct {
 		lists, ids int
 		come       int
-	}{"control": {0, 16, 1}, "a few wait": {2, 16, 1}, "a backlog still waits in line": {5, idsMax, 0}} {
+	}{"control": {0, 16, 1}, "a few wait": {2, 16, 1}, "a backlog waits": {5, idsMax, 1}} {
 		t.Run(name, func(t *testing.T) {
 			p2ptest.Bubble(t, func(t *testing.T) {
 				n := startNode(t, p2ptest.Config())
@@ -130,7 +130,7 @@ func TestAnOfferThatMustWaitDoesNotHoldUpItsPeersNext(t *testing.T) {
 				p2ptest.Await(t, "they are peers", func() bool { return len(peer.host.Peers()) == 1 })
 				time.Sleep(time.Second)
 				transfers, ids := backlog(1 + c.ids)
-				n.claim(ids[1:])
+				n.claim("another", ids[1:])
 				for range c.lists {
 					peer.offers.Send(peer.host.Peers()[0], encodeIDs(ids[1:]))
 				}

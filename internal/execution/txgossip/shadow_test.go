@@ -2,10 +2,9 @@ package txgossip
 
 import (
 	"crypto/ed25519"
-	"encoding/binary"
 	"errors"
-	"fmt"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -15,8 +14,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
 	"github.com/larchmont-pay/larchmont/internal/execution/mempool"
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/internal/lab/race"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
@@ -24,38 +23,61 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// miner is a node with a chain, in which everyone has the same balance.
+// miner is a node with a chain, in which all whom it has not paid have the same balance.
 type miner struct {
 	*node
 	balance     atomic.Uint64
 	includesAll atomic.Bool
 	gone        atomic.Bool // Others no longer count it as a peer that has handed off.
 
-	mu     sync.Mutex
-	blocks [][]ledger.Transfer
+	mu    sync.Mutex
+	chain map[wire.Hash]*ledger.Transfer
+	paid  map[ledger.Address]bool
 }
 
-func (m *miner) TipBalance(ledger.Address) ledger.Amount { return ledger.Amount(m.balance.Load()) }
-func (m *miner) Includes(wire.Hash, uint64) bool         { return m.includesAll.Load() }
+func (m *miner) Prefetch([]ledger.Address) {}
+
+func (m *miner) TipBalances(payers []ledger.Address) (balances []ledger.Amount) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for i, address := range payers {
+		if balances = append(balances, ledger.Amount(m.balance.Load())); m.paid[address] {
+			balances[i] = balance
+		}
+	}
+	return balances
+}
+
+func (m *miner) Inclusions(count int, transfer func(int) (wire.Hash, uint64)) []query.Inclusion {
+	found := make([]query.Inclusion, count)
+	for i := range found {
+		if id, _ := transfer(i); m.includesAll.Load() || m.mined(id) != nil {
+			found[i].Height = 1
+		}
+	}
+	return found
+}
+
+func (m *miner) FinalTimeMs() uint64 { return 0 }
 
 // newMiner returns an upgraded node, or a legacy one that takes those others to have handed off. Its host has not started.
 func newMiner(t *testing.T, config p2p.Config, legacy bool, handedOff ...*miner) *miner {
-	m := &miner{node: &node{host: p2ptest.New(t, config)}}
+	m := &miner{node: &node{host: p2ptest.New(t, config)}, chain: map[wire.Hash]*ledger.Transfer{}, paid: map[ledger.Address]bool{}}
 	m.balance.Store(balance)
 	var err error
-	resent := func(id wire.Hash, t *ledger.Transfer) { m.Resent(id, t) }
-	if m.pool, err = mempool.Open(mempool.Config{TransfersMax: 200_000, FS: vfs.NewMem(), Dir: "pool", Resent: resent}, m); err != nil {
+	if m.pool, err = mempool.Open(mempool.Config{TransfersMax: 200_000, FS: vfs.NewMem(), Dir: "pool"}, m); err != nil {
 		t.Fatal(err)
 	}
+	t.Cleanup(func() { _ = m.pool.Close() })
 	m.Gossip = New(Config{
-		Host: m.host, Pool: m.pool, Legacy: func() bool { return legacy }, NextProposalMs: m.proposalMs.Load, Mined: m.mined, MinedAt: m.minedAt,
-		HandedOff: func() (ids []p2p.PeerID) {
+		Host: m.host, Pool: m.pool, NextProposalMs: m.proposalMs.Load, Mined: m.mined,
+		Shadowed: func() (_ bool, ids []p2p.PeerID) {
 			for _, peer := range handedOff {
 				if m.host.Connected(peer.host.ID()) && !peer.gone.Load() {
 					ids = append(ids, peer.host.ID())
 				}
 			}
-			return ids
+			return legacy, ids
 		},
 	})
 	p2ptest.Start(t, m.pool.Run)
@@ -64,9 +86,8 @@ func newMiner(t *testing.T, config p2p.Config, legacy bool, handedOff ...*miner)
 }
 
 func (m *miner) knowsOfHandoff() bool {
-	m.shadow.mu.Lock()
-	defer m.shadow.mu.Unlock()
-	return len(m.shadow.handedOff) > 0
+	_, handedOff := m.shadowed()
+	return len(handedOff) > 0
 }
 
 // lasting is like signed, but outlives the slowest run.
@@ -78,25 +99,72 @@ func lasting(amount int) (ledger.Transfer, wire.Hash) {
 
 func (m *miner) mine(transfers ...ledger.Transfer) {
 	block := &ledger.Block{Body: ledger.Body{Transfers: transfers}}
-	m.pool.HeadMoved(nil, []blocktree.Contents{{Block: block, IDs: block.Body.IDs(wire.Hash{})}})
+	ids := block.Body.IDs(wire.Hash{})
 	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.blocks = append(m.blocks, transfers)
+	for i, id := range ids {
+		m.chain[id], m.paid[transfers[i].Payee] = &transfers[i], true
+	}
+	m.mu.Unlock()
+	m.pool.HeadMoved(nil, []blocktree.Contents{{Block: block, IDs: ids}})
 }
 
-func (m *miner) mined(count int, wanted func(ledger.Ref) bool) (transfers []ledger.Transfer) {
+// mineOwn has a client send the transfers once they are mined, so that none is pushed.
+func (m *miner) mineOwn(t *testing.T, transfers ...ledger.Transfer) {
+	for some := range slices.Chunk(transfers, ledger.TransfersMax) {
+		m.mine(some...)
+		for _, transfer := range some {
+			m.submit(t, transfer)
+		}
+	}
+}
+
+func (m *miner) mined(id wire.Hash) *ledger.Transfer {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for i := len(m.blocks) - 1; i >= 0 && len(transfers) < count && wanted(ledger.Ref{Height: uint64(i + 1), Hash: wire.Hash{byte(i)}}); i-- {
-		transfers = slices.Concat(m.blocks[i], transfers)
+	return m.chain[id]
+}
+
+// pair returns an upgraded node, and a legacy one that has joined it.
+func pair(t *testing.T) (upgraded, legacy *miner) {
+	upgraded = newMiner(t, p2ptest.Config(), false)
+	p2ptest.Start(t, upgraded.host.Run)
+	legacy = newMiner(t, p2ptest.Config(upgraded.host), true, upgraded)
+	p2ptest.Start(t, legacy.host.Run)
+	p2ptest.Await(t, "it knows of the handoff", legacy.knowsOfHandoff)
+	return upgraded, legacy
+}
+
+// neighbour returns a legacy node whose only peer is the other.
+func neighbour(t *testing.T, upgraded, legacy *miner) *miner {
+	m := newMiner(t, p2ptest.Config(legacy.host), true)
+	m.host.Ban(upgraded.host.ID(), errors.New("it is out of reach"))
+	p2ptest.Start(t, m.host.Run)
+	p2ptest.Await(t, "it has joined", func() bool { return len(m.host.Peers()) == 1 })
+	t.Cleanup(func() {
+		if m.host.Connected(upgraded.host.ID()) {
+			t.Error("it has found the upgraded node")
+		}
+	})
+	return m
+}
+
+// crowd returns transfers that only a block can vouch for.
+func crowd(count int) []ledger.Transfer {
+	model, _ := lasting(1)
+	transfers := slices.Repeat([]ledger.Transfer{model}, count)
+	for i := range transfers {
+		transfers[i].Amount += ledger.Amount(1 + i)
 	}
 	return transfers
 }
 
-func (m *miner) minedAt(height uint64) ([]ledger.Transfer, bool) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return m.blocks[height-1], true
+func wantWithin(t *testing.T, seconds int, m *miner, id wire.Hash) {
+	t.Helper()
+	for ; !m.pool.Has(id); seconds-- {
+		if time.Sleep(time.Second); seconds == 0 {
+			t.Fatal("the real chain never hears of it")
+		}
+	}
 }
 
 func TestATransferThatTheRealChainRefusedAtFirstReachesItFromAShadowBlock(t *testing.T) {
@@ -105,17 +173,13 @@ func TestATransferThatTheRealChainRefusedAtFirstReachesItFromAShadowBlock(t *tes
 	} {
 		t.Run(name, func(t *testing.T) {
 			p2ptest.Bubble(t, func(t *testing.T) {
-				upgraded := newMiner(t, p2ptest.Config(), false)
+				upgraded, legacy := pair(t)
 				upgraded.balance.Store(0) // The payer's funding has yet to reach the real chain.
-				p2ptest.Start(t, upgraded.host.Run)
-				legacy := newMiner(t, p2ptest.Config(upgraded.host), true, upgraded)
-				p2ptest.Start(t, legacy.host.Run)
-				p2ptest.Await(t, "it knows of the handoff", legacy.knowsOfHandoff)
 				transfer, id := lasting(1)
 				if c.relayed {
-					if err := legacy.receive("neighbour", pushing(wire.MustMarshal(&transfer))); err != nil {
-						t.Fatal(err)
-					}
+					first := neighbour(t, upgraded, legacy)
+					first.submit(t, transfer)
+					first.mine(transfer)
 				} else {
 					legacy.submit(t, transfer)
 				}
@@ -134,12 +198,12 @@ func TestATransferThatTheRealChainRefusedAtFirstReachesItFromAShadowBlock(t *tes
 	}
 }
 
-func TestALegacyNodeThatWasCutOffPassesOnMoreThanItsWelcomeHolds(t *testing.T) {
+func TestALegacyNodeThatWasCutOffPassesOnAllThatItTook(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {
 		upgraded := newMiner(t, p2ptest.Config(), false)
 		p2ptest.Start(t, upgraded.host.Run)
 		legacy := newMiner(t, p2ptest.Config(upgraded.host), true, upgraded)
-		transfers := make([]ledger.Transfer, welcomeMax+100)
+		transfers := make([]ledger.Transfer, 8292)
 		for i := range transfers {
 			transfers[i], _ = lasting(i + 1)
 			legacy.submit(t, transfers[i])
@@ -151,27 +215,17 @@ func TestALegacyNodeThatWasCutOffPassesOnMoreThanItsWelcomeHolds(t *testing.T) {
 	})
 }
 
-func TestALegacyNodeOffersNeitherBeforeTheHandoffNorWhatCameFromTheRealChain(t *testing.T) {
+func TestMinedTransfersAreOfferedNeitherBeforeTheHandoffNorIfTheyCameFromPeers(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {
-		upgraded := newMiner(t, p2ptest.Config(), false)
-		p2ptest.Start(t, upgraded.host.Run)
-		after, before := newMiner(t, p2ptest.Config(upgraded.host), true, upgraded), newMiner(t, p2ptest.Config(upgraded.host), true)
-		p2ptest.Start(t, after.host.Run)
-		p2ptest.Await(t, "it knows of the handoff", after.knowsOfHandoff)
-		transfers, ids := backlog(2)
-		upgraded.submit(t, transfers[0])
-		p2ptest.Await(t, "it has been relayed", func() bool { return after.pool.Has(ids[0]) })
-		time.Sleep(2 * shadowEvery)
+		upgraded, after := pair(t)
+		before := newMiner(t, p2ptest.Config(upgraded.host), false)
 		p2ptest.Start(t, before.host.Run)
-		after.mine(transfers...)
-		before.mine(transfers...)
-		holds := func(m *miner, id wire.Hash) bool { _, found := m.shadow.get(id); return found }
-		p2ptest.Await(t, "it has read its block", func() bool { return holds(after, ids[1]) })
-		if time.Sleep(2 * shadowEvery); holds(after, ids[0]) || holds(before, ids[1]) {
-			t.Errorf("it holds the real chain's: %v; and another before the handoff: %v", holds(after, ids[0]), holds(before, ids[1]))
-		}
-		if after.shadow.forgetExpired(transfers[1].ExpiresAtMs + 1); holds(after, ids[1]) {
-			t.Error("it holds one that has expired")
+		transfers, ids := backlog(3)
+		before.mineOwn(t, transfers[0])
+		after.mine(transfers[1])
+		after.mineOwn(t, transfers[2])
+		if time.Sleep(25 * time.Second); !upgraded.pool.Has(ids[2]) || upgraded.pool.Len() != 1 {
+			t.Errorf("the real chain has %d", upgraded.pool.Len())
 		}
 	})
 }
@@ -187,7 +241,7 @@ func TestALongIncludedTransferIsFetchedOnceUnlessAReorgUndoesIt(t *testing.T) {
 				legacy := newMiner(t, p2ptest.Config(upgraded.host), true, upgraded)
 				p2ptest.Start(t, legacy.host.Run)
 				transfer, id := lasting(1)
-				legacy.mine(transfer)
+				legacy.mineOwn(t, transfer)
 				came := func() (times float64) {
 					for _, counter := range []prometheus.Counter{upgraded.count.duplicates, upgraded.count.refused} {
 						alone := prometheus.NewRegistry()
@@ -210,316 +264,111 @@ func TestALongIncludedTransferIsFetchedOnceUnlessAReorgUndoesIt(t *testing.T) {
 	}
 }
 
-// afterLostRelay has a legacy node mine a transfer that came from an upgraded one, which then goes for good.
-// It reports whether another upgraded node comes to have it.
-func afterLostRelay(t *testing.T, beforeMining, afterMining step) (arrived bool) {
-	p2ptest.Bubble(t, func(t *testing.T) {
-		upgraded := newMiner(t, p2ptest.Config(), false)
-		upgraded.balance.Store(0) // So it misses the first sending.
-		p2ptest.Start(t, upgraded.host.Run)
-		legacy := newMiner(t, p2ptest.Config(upgraded.host), true, upgraded)
-		p2ptest.Start(t, legacy.host.Run)
-		p2ptest.Await(t, "it knows of the handoff", legacy.knowsOfHandoff)
-		transfer, id := lasting(1)
-		if err := legacy.receive(upgraded.host.ID(), pushing(wire.MustMarshal(&transfer))); err != nil {
-			t.Fatal(err)
-		}
-		p2ptest.Await(t, "it is taken", func() bool { return legacy.pool.Has(id) })
-		time.Sleep(time.Second)
-		beforeMining(t, legacy, transfer)
-		legacy.mine(transfer)
-		time.Sleep(3 * shadowEvery)
-		afterMining(t, legacy, transfer)
-		upgraded.balance.Store(balance)
-		upgraded.mine()
-		for i := 0; i < 30 && !arrived; i++ {
-			time.Sleep(time.Second)
-			arrived = upgraded.pool.Has(id)
-		}
-	})
-	return arrived
-}
-
-type step func(*testing.T, *miner, ledger.Transfer)
-
-func nothing(*testing.T, *miner, ledger.Transfer) {}
-
-func TestALegacyNodePassesOnAClientsTransferThoughAnUpgradedPeerHadRelayedIt(t *testing.T) {
-	resend := func(t *testing.T, legacy *miner, transfer ledger.Transfer) { legacy.submit(t, transfer) }
-	for name, steps := range map[string][2]step{"while it waits": {resend, nothing}, "once it is mined": {nothing, resend}} {
-		t.Run(name, func(t *testing.T) {
-			if !afterLostRelay(t, steps[0], steps[1]) {
-				t.Error("it is lost")
-			}
-		})
-	}
-}
-
-func TestKnownIssueALegacyNodeDoesNotPassOnANeighboursTransferThatAnUpgradedPeerHadRelayed(t *testing.T) {
-	var symptom error
-	if !afterLostRelay(t, nothing, func(t *testing.T, legacy *miner, transfer ledger.Transfer) {
-		if err := legacy.receive("neighbour", pushing(wire.MustMarshal(&transfer))); err != nil {
-			t.Error(err)
-		}
-	}) {
-		symptom = errors.New("the real chain never hears of it")
-	}
-	knownissue.Shows(t, symptom)
-}
-
-// buryNumbered buries one of a client's, and then many more.
-func buryNumbered(count int, own bool) (s *shadow, first wire.Hash) {
-	s = newShadow()
-	for i := range 1 + count {
-		b := new(buried)
-		binary.LittleEndian.PutUint32(b.id[:], uint32(i))
-		if b.encoded = b.id[:]; own || i == 0 {
-			s.noteOwn(b.encoded)
-		}
-		s.bury(b)
-	}
-	return s, wire.Hash{}
-}
-
-func TestEveryBuriedTransferHasItsTurnInListsOfABoundedSize(t *testing.T) {
-	const count = 30_000
-	s, _ := buryNumbered(count, true)
-	offered := map[wire.Hash]bool{}
-	for second := range uint64(60) {
-		ids := s.takeDue(1000 * second)
-		if len(ids) > idsMax {
-			t.Fatalf("%d were offered at once", len(ids))
-		}
-		for _, id := range ids {
-			offered[id] = true
-		}
-	}
-	if len(offered) != 1+count {
-		t.Errorf("%d of %d were offered in a minute", len(offered), 1+count)
-	}
-}
-
-// hopsWithin counts a buried transfer's offers. Each lets the real chain take one more of a row of payments that fund each other.
-func hopsWithin(seconds uint64) (hops int) {
-	s, _ := buryNumbered(0, true)
-	for second := range seconds {
-		hops += len(s.takeDue(1000 * second))
-	}
-	return hops
-}
-
-func TestABuriedTransferIsOfferedNoLessOftenAsItWaits(t *testing.T) {
-	if first, all := hopsWithin(20), hopsWithin(300); all != 15*first || all < 60 {
-		t.Errorf("%d offers in 20 s, and %d in five minutes", first, all)
-	}
-}
-
-func TestKnownIssueALongRowOfDependentPaymentsOutlastsItsLifeAtALegacyNode(t *testing.T) {
-	var symptom error
-	if hopsWithin(300) < 150 {
-		symptom = errors.New("the real chain could take one with each block, but is not offered them so often")
-	}
-	knownissue.Shows(t, symptom)
-}
-
-func TestOthersTransfersDoNotMakeALegacyNodeForgetItsClients(t *testing.T) {
-	s, first := buryNumbered(buriedMax, false)
-	if !slices.Contains(s.takeDue(0), first) || len(s.byID) > buriedMax {
-		t.Errorf("its client's was not offered, or %d are too many", len(s.byID))
-	}
-}
-
-// The real chain has the crowd already.
-func TestALegacyNodeOffersATransferFromUnderMoreThanItKeepsInMemory(t *testing.T) {
-	for name, c := range map[string]struct {
-		blocks int
-		cut    bool
-	}{"control": {}, "it has forgotten it": {9, false}, "it has never read it": {9, true}} {
-		t.Run(name, func(t *testing.T) {
-			p2ptest.Bubble(t, func(t *testing.T) {
-				upgraded := newMiner(t, p2ptest.Config(), false)
-				upgraded.balance.Store(0)
-				p2ptest.Start(t, upgraded.host.Run)
-				legacy := newMiner(t, p2ptest.Config(upgraded.host), true, upgraded)
-				if !c.cut {
-					p2ptest.Start(t, legacy.host.Run)
-					p2ptest.Await(t, "it knows of the handoff", legacy.knowsOfHandoff)
-				}
-				transfer, id := lasting(1)
-				legacy.mine(transfer)
-				for block := range c.blocks {
-					crowd := make([]ledger.Transfer, buriedMax/8)
-					for i := range crowd {
-						crowd[i] = ledger.Transfer{Amount: ledger.Amount(1 + block*len(crowd) + i), ExpiresAtMs: transfer.ExpiresAtMs}
-					}
-					upgraded.mine(crowd...)
-					legacy.mine(crowd...)
-					time.Sleep(shadowEvery)
-				}
-				if c.cut {
-					p2ptest.Start(t, legacy.host.Run)
-				}
-				time.Sleep(10 * time.Second)
-				upgraded.balance.Store(balance)
-				upgraded.mine()
-				seconds := 120
-				if race.Detector { // It runs on the real clock then, and many times slower.
-					seconds = 600
-				}
-				for i := 0; i < seconds && !upgraded.pool.Has(id); i++ {
-					time.Sleep(time.Second)
-				}
-				if !upgraded.pool.Has(id) {
-					t.Error("it is lost")
-				}
-			})
-		})
-	}
-}
-
-func TestALegacyNodePassesOnWhatAnUpgradedPeerRelayedOnceThatHasGone(t *testing.T) {
-	for name, c := range map[string]struct{ goes, minedFirst bool }{
-		"control": {false, true}, "while it waits": {true, false}, "once it is mined": {true, true},
+// The transfer comes first from an upgraded node, which does not pass it on.
+func TestALegacyNodePassesOnATransferThoughAnUpgradedPeerHadRelayedIt(t *testing.T) {
+	for name, c := range map[string]struct{ mined, neighbours bool }{
+		"a client's, while it waits": {}, "a client's, once it is mined": {mined: true}, "a neighbour's": {true, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			p2ptest.Bubble(t, func(t *testing.T) {
-				upgraded, relayer := newMiner(t, p2ptest.Config(), false), newMiner(t, p2ptest.Config(), false)
+				upgraded, legacy := pair(t)
 				upgraded.balance.Store(0) // So it misses the first sending.
-				p2ptest.Start(t, upgraded.host.Run)
-				p2ptest.Start(t, relayer.host.Run)
-				legacy := newMiner(t, p2ptest.Config(upgraded.host, relayer.host), true, upgraded, relayer)
-				p2ptest.Start(t, legacy.host.Run)
-				p2ptest.Await(t, "it has both", func() bool {
-					legacy.shadow.mu.Lock()
-					defer legacy.shadow.mu.Unlock()
-					return len(legacy.shadow.handedOff) == 2
-				})
 				transfer, id := lasting(1)
-				if err := legacy.receive(relayer.host.ID(), pushing(wire.MustMarshal(&transfer))); err != nil {
+				if err := legacy.receive(upgraded.host.ID(), pushing(wire.MustMarshal(&transfer))); err != nil {
 					t.Fatal(err)
 				}
 				p2ptest.Await(t, "it is taken", func() bool { return legacy.pool.Has(id) })
-				if time.Sleep(time.Second); c.minedFirst {
-					legacy.mine(transfer)
+				asked := legacy
+				if c.neighbours {
+					asked = neighbour(t, upgraded, legacy)
 				}
-				time.Sleep(3 * shadowEvery)
-				relayer.gone.Store(c.goes)
-				if time.Sleep(3 * shadowEvery); !c.minedFirst {
-					legacy.mine(transfer)
+				if c.mined {
+					asked.mine(transfer)
 				}
+				asked.submit(t, transfer)
+				legacy.mine(transfer)
+				time.Sleep(3 * time.Second)
 				upgraded.balance.Store(balance)
 				upgraded.mine()
-				if time.Sleep(30 * time.Second); upgraded.pool.Has(id) != c.goes {
-					t.Errorf("the real chain has it: %t", !c.goes)
-				}
+				wantWithin(t, 30, upgraded, id)
 			})
 		})
 	}
 }
 
-// The real chain has nearly all that a departed peer had relayed, and none of what a neighbour or a client sent.
-func TestWhatADepartedPeerRelayedTakesNoTurnFromOtherTransfers(t *testing.T) {
-	s := newShadow()
-	neighbours, retried := buryOne(s, 0, false), buryOne(s, 1, true)
-	for number := range uint64(30 * idsMax) {
-		buryOne(s, 2+number, true)
-	}
-	s.bury(&buried{id: retried.id, encoded: retried.encoded, resent: true})
-	for turn := range uint64(3) {
-		ids := s.takeDue(turn * buriedDelayMs)
-		if !slices.Contains(ids, neighbours.id) || !slices.Contains(ids, retried.id) || len(ids) != idsMax {
-			t.Errorf("turn %d, of %d ids, has the neighbour's: %t, and the client's: %t", turn, len(ids), slices.Contains(ids, neighbours.id), slices.Contains(ids, retried.id))
+// No payer has the fee until the one before it has paid, so the real chain can take one with each block at best.
+func TestARowOfDependentPaymentsGoesFromALegacyNodeAtOneABlock(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		row, spareBlocks := make([]ledger.Transfer, 145), 5
+		if race.Detector {
+			row = row[:10]
 		}
-	}
-}
-
-// buryOne buries a neighbour's transfer, or one that a peer which has gone had relayed.
-func buryOne(s *shadow, number uint64, relayed bool) *buried {
-	b := &buried{encoded: binary.BigEndian.AppendUint64(nil, number)}
-	if copy(b.id[:], b.encoded); relayed {
-		s.setHandedOff([]p2p.PeerID{"gone"})
-		s.noteRelayed("gone", b.encoded)
-		s.setHandedOff(nil)
-	}
-	s.bury(b)
-	return b
-}
-
-// The neighbours' transfers may all be final long since, which a legacy node cannot know.
-func TestWhatADepartedPeerRelayedIsOfferedBesideAnyCrowd(t *testing.T) {
-	s := newShadow()
-	for number := range uint64(30 * idsMax) {
-		buryOne(s, number, false)
-	}
-	if relayed := buryOne(s, 1<<40, true); !slices.Contains(s.takeDue(0), relayed.id) {
-		t.Error("it is not offered")
-	}
-}
-
-func TestKnownIssueALegacyNodeCannotOfferAVastCrowdWithinItsLife(t *testing.T) {
-	const lifeSeconds = 60
-	unoffered := func(count uint64) error {
-		s, offered := newShadow(), map[wire.Hash]bool{}
-		for number := range count {
-			buryOne(s, number, false)
+		key := func(i int) ed25519.PrivateKey {
+			return ed25519.NewKeyFromSeed(slices.Repeat([]byte{byte(i)}, ed25519.SeedSize))
 		}
-		for second := range uint64(lifeSeconds) {
-			for _, id := range s.takeDue(second * 1000) {
-				offered[id] = true
+		for i := range row {
+			row[i], _ = lasting(1)
+			row[i].Payee = ledger.AddressOf(key(i + 1))
+			row[i].Sign(wire.Hash{}, key(i))
+		}
+		upgraded, legacy := pair(t)
+		upgraded.balance.Store(0)
+		upgraded.mine(ledger.Transfer{Payee: row[0].Payer})
+		legacy.mineOwn(t, row...)
+		paid := 0
+		for range len(row) + spareBlocks {
+			time.Sleep(2 * time.Second)
+			var block []ledger.Transfer
+			for _, transfer := range upgraded.pool.All() {
+				block, paid = append(block, *transfer), paid+1
 			}
+			upgraded.mine(block...)
 		}
-		if uint64(len(offered)) < count {
-			return fmt.Errorf("only %d of %d were offered before they expired", len(offered), count)
+		if paid != len(row) {
+			t.Errorf("%d of %d were paid", paid, len(row))
 		}
-		return nil
-	}
-	if err := unoffered(30_000); err != nil {
-		t.Fatalf("control: %v", err)
-	}
-	knownissue.Shows(t, unoffered(70_000))
+	})
 }
 
-// What a peer has failed to deliver is the last that it relayed.
-func TestADepartedPeersTransfersAreOfferedNewestFirst(t *testing.T) {
-	s := newShadow()
-	var stranded *buried
-	for number := range uint64(29_000) {
-		if b := buryOne(s, number, number >= 8000); number == 28_000 {
-			stranded = b
-		}
+// The real chain has the crowd already, which a legacy node cannot know. All are of one payer.
+func TestALegacyNodeOffersAVastCrowdWithinItsLife(t *testing.T) {
+	for count, lifeSeconds := range map[int]int{70_000: 60, 147_456: 120} {
+		t.Run(strconv.Itoa(count), func(t *testing.T) {
+			p2ptest.Bubble(t, func(t *testing.T) {
+				upgraded, legacy := pair(t)
+				transfer, id := lasting(1)
+				others := crowd(count)
+				upgraded.mine(others...)
+				for some := range slices.Chunk(others, idsMax) { // It has been offered the oldest before, and remembers them.
+					upgraded.balance.Store(0)
+					upgraded.pool.AddRemote(some)
+				}
+				upgraded.balance.Store(balance)
+				upgraded.mine()
+				legacy.mineOwn(t, append(others, transfer)...)
+				wantWithin(t, lifeSeconds, upgraded, id)
+			})
+		})
 	}
-	for second := range uint64(10) {
-		if slices.Contains(s.takeDue(second*1000), stranded.id) {
-			return
-		}
-	}
-	t.Error("it waits for 20,000 older ones")
 }
 
-// Its first offer goes into a dead link. All the others are final, which a legacy node cannot know.
-func TestKnownIssueADepartedPeersTransferWaitsAWholeRoundForItsSecondOffer(t *testing.T) {
-	const lifeSeconds = 90
-	offeredTwice := func(older uint64) error {
-		s := newShadow()
-		var stranded *buried
-		for number := range 8000 + older + 1000 {
-			if b := buryOne(s, number, number >= 8000); number == 8000+older {
-				stranded = b
-			}
-		}
-		offers := 0
-		for second := range uint64(lifeSeconds) {
-			if slices.Contains(s.takeDue(second*1000), stranded.id) {
-				offers++
-			}
-		}
-		if offers < 2 {
-			return fmt.Errorf("it had %d offers before it expired", offers)
-		}
-		return nil
-	}
-	if err := offeredTwice(2000); err != nil {
-		t.Fatalf("control: %v", err)
-	}
-	knownissue.Shows(t, offeredTwice(20_000))
+// An upgraded node's only peer is a legacy one, which mines all that it is given and then goes. The first offers are in vain.
+func TestATransferThatOnlyADepartedLegacyPeerHadHeardOfComesFromItsOwnNode(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		origin, legacy := pair(t)
+		others := crowd(29_000)
+		origin.mineOwn(t, others[8000:]...)
+		origin.mine(others[:8000]...)
+		legacy.mineOwn(t, others[:8000]...)
+		transfer, id := lasting(1)
+		origin.submit(t, transfer)
+		p2ptest.Await(t, "it is relayed", func() bool { return legacy.pool.Has(id) })
+		legacy.mine(transfer)
+		origin.gone.Store(true)
+		time.Sleep(20 * time.Second)
+		upgraded := newMiner(t, p2ptest.Config(origin.host), false)
+		upgraded.mine(others...)
+		p2ptest.Start(t, upgraded.host.Run)
+		wantWithin(t, 25, upgraded, id)
+	})
 }

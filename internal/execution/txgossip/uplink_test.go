@@ -14,7 +14,7 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-func TestASubnetThatJoinsUnderEverNewNamesIsWelcomedOnlySoOften(t *testing.T) {
+func TestASubnetThatAsksUnderEverNewNamesIsSuppliedOnlySoOften(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {
 		outsider := p2p.NewIdentity()
 		config := p2ptest.Config()
@@ -27,31 +27,34 @@ func TestASubnetThatJoinsUnderEverNewNamesIsWelcomedOnlySoOften(t *testing.T) {
 			return address
 		}
 		n := newNode(t, config, true)
-		// A welcome of these is 2.9 MB, so a subnet's 8 MiB pay for two.
-		large := wire.MustMarshal(&ledger.Transfer{Memo: make([]byte, ledger.MemoBytesMax)})
-		for range welcomeMax + 512 {
-			n.own = append(n.own, ownTransfer{large, 1 << 62})
-		}
+		// Eight lists of these are 2.9 MB, so a subnet's 8 MiB pay for under three names.
+		large := &ledger.Transfer{Memo: make([]byte, ledger.MemoBytesMax)}
+		n.config.Mined = func(wire.Hash) *ledger.Transfer { return large }
 		p2ptest.Start(t, n.host.Run)
 
-		// join returns once the node has told the newcomer whether it is an upstream peer, which goes with any welcome.
-		join := func(identity p2p.Identity) (welcomed *atomic.Bool, leave func()) {
+		// join returns once the newcomer has had time for its answers.
+		join := func(identity p2p.Identity) (supplied *atomic.Bool, leave func()) {
 			config := p2ptest.Config(n.host)
 			config.Identity = identity
-			host, welcomed, told := p2ptest.New(t, config), new(atomic.Bool), new(atomic.Bool)
+			host, supplied, told := p2ptest.New(t, config), new(atomic.Bool), new(atomic.Bool)
 			host.Stream(p2p.StreamConfig{Name: streamName, MessageBytesMax: plumtree.MessageBytesMax,
 				Handle: func(_ p2p.PeerID, message []byte) error {
-					welcomed.CompareAndSwap(false, len(message) > len(large))
+					supplied.CompareAndSwap(false, len(message) > ledger.MemoBytesMax)
 					told.Store(true)
 					return nil
 				}})
+			wants := host.Stream(p2p.StreamConfig{Name: wantStream, MessageBytesMax: idsMax * idBytes, QueueBytesMax: queueBytesMax})
 			leave = p2ptest.Start(t, host.Run)
 			p2ptest.Await(t, "the newcomer has joined", told.Load)
-			return welcomed, leave
+			for range 8 {
+				wants.Send(n.host.ID(), make([]byte, idsMax*idBytes))
+			}
+			time.Sleep(time.Second)
+			return supplied, leave
 		}
 		for range 2 {
-			welcomed, leave := join(p2p.NewIdentity())
-			p2ptest.Await(t, "it is welcomed", welcomed.Load)
+			supplied, leave := join(p2p.NewIdentity())
+			p2ptest.Await(t, "it is supplied", supplied.Load)
 			leave()
 		}
 		for range 2 {
@@ -60,7 +63,7 @@ func TestASubnetThatJoinsUnderEverNewNamesIsWelcomedOnlySoOften(t *testing.T) {
 		}
 		last, _ := join(p2p.NewIdentity())
 		other, _ := join(outsider)
-		p2ptest.Await(t, "a peer of another subnet is welcomed", other.Load)
+		p2ptest.Await(t, "a peer of another subnet is supplied", other.Load)
 		time.Sleep(4 * beatEvery)
 		if last.Load() {
 			t.Error("the subnet's fifth name was sent the pool again")
@@ -79,7 +82,7 @@ func TestFourSubnetsCannotTakeEveryPlaceForComingProposers(t *testing.T) {
 		config := p2ptest.Config()
 		config.CountAs = func(id p2p.PeerID) netip.Addr { return subnets[id] }
 		host := p2ptest.New(t, config)
-		g := New(Config{Host: host, Legacy: func() bool { return false }})
+		g := New(Config{Host: host})
 		for _, asker := range askers {
 			id, err := host.Learn(asker.Address())
 			if err != nil {

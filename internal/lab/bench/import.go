@@ -34,6 +34,8 @@ type ImportOptions struct {
 	Seed           uint64
 	// AgedAccounts is how many changes the store has seen before the first block.
 	AgedAccounts uint64
+	// AgedRate is the transfers a second that the chain has carried for the hour before the first block.
+	AgedRate int
 	// Cores limits the timed part. Preparing and checking use the whole machine.
 	Cores int
 	// Profile, unless it is nil, receives a CPU profile of the timed part.
@@ -45,6 +47,9 @@ type ImportOptions struct {
 type ImportResult struct {
 	TransfersPerS    float64 `json:"transfers_per_s"`
 	CPUUsPerTransfer float64 `json:"cpu_us_per_transfer"`
+	// WrittenPerTransfer is the bytes written to files, and KeptPerTransfer is how much the history has grown.
+	WrittenPerTransfer float64 `json:"written_per_transfer"`
+	KeptPerTransfer    float64 `json:"kept_per_transfer"`
 	// StateBytes is the size of the store before the first block.
 	StateBytes      uint64 `json:"state_bytes"`
 	Accounts        uint64 `json:"accounts"`
@@ -66,6 +71,9 @@ type ImportResult struct {
 func Import(ctx context.Context, options ImportOptions) (result ImportResult, err error) {
 	if options.Blocks < 1 || options.Cores < 1 || options.BlockTransfers < 1 || options.BlockTransfers > ledger.TransfersMax {
 		return result, fmt.Errorf("ask for at least one block and one core, and 1 to %d transfers a block", ledger.TransfersMax)
+	}
+	if options.AgedRate < 0 || options.AgedRate > ledger.TransfersMax {
+		return result, fmt.Errorf("ask for an aged rate of 0 to %d transfers a second", ledger.TransfersMax)
 	}
 	if options.Dir == "" {
 		if options.Dir, err = os.MkdirTemp("", "larchmont-bench-"); err != nil {
@@ -103,10 +111,14 @@ func (w *workload) measure(ctx context.Context, dir string, options ImportOption
 			}
 			defer pprof.StopCPUProfile()
 		}
-		start, startCPU := time.Now(), processCPU()
+		history := e.chain.Footprint().HistoryBytes
+		start, startCPU, written := time.Now(), processCPU(), writtenBytes()
 		err := w.feed(ctx, e, func() { result.ResidentBytes = max(result.ResidentBytes, residentBytes()) })
 		result.TransfersPerS = float64(result.Transfers) / time.Since(start).Seconds()
 		result.CPUUsPerTransfer = float64((processCPU() - startCPU).Microseconds()) / float64(result.Transfers)
+		result.WrittenPerTransfer = float64(writtenBytes()-written) / float64(result.Transfers)
+		err = errors.Join(err, e.db.Flush())
+		result.KeptPerTransfer = (float64(e.chain.Footprint().HistoryBytes) - float64(history)) / float64(result.Transfers)
 		return err
 	})
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/builder"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -47,5 +48,29 @@ func TestImportGivesNoFigureForAForgedSignature(t *testing.T) {
 	}
 	if _, err := Import(t.Context(), options); err == nil || !strings.Contains(err.Error(), ledger.ErrBadSignature.Error()) {
 		t.Fatalf("got %v", err)
+	}
+}
+
+func TestAnAgedChainStillRefusesTheFirstTransferOfItsHour(t *testing.T) {
+	options := ImportOptions{Dir: t.TempDir(), StateBytes: 10_000, Blocks: 1, BlockTransfers: 5, AgedRate: 1, Cores: 1, Logger: slog.New(slog.DiscardHandler)}
+	if _, err := Import(t.Context(), options); err != nil {
+		t.Fatal(err)
+	}
+	w, err := prepare(t.Context(), options)
+	if err == nil {
+		err = w.withEngine(t.Context(), w.genesisDir(), func(e *engine) error {
+			payer, head := w.file.Genesis.Accounts[0].Address, e.chain.Head()
+			again := ledger.Transfer{Payer: payer, Payee: payer, Amount: 1, Fee: 1, ExpiresAtMs: genesisTimeMs + agedBlockTimeMs + ledger.LifetimeMaxMs}
+			fresh := again
+			fresh.Amount++
+			block, err := e.chain.Build(builder.Request{Parent: head.Hash(), TimeMs: head.TimeMs + agedBlockTimeMs, Candidates: []ledger.Transfer{again, fresh}})
+			if err == nil && (len(block.Body.Transfers) != 1 || block.Body.Transfers[0].Amount != fresh.Amount) {
+				t.Errorf("the next block took %+v", block.Body.Transfers)
+			}
+			return err
+		})
+	}
+	if err != nil {
+		t.Fatal(err)
 	}
 }

@@ -23,6 +23,14 @@ func residentBytes() uint64 {
 	return residentPages * uint64(os.Getpagesize())
 }
 
+// writtenBytes is all that the process has written to files and sockets, or zero on a system without /proc.
+func writtenBytes() (written uint64) {
+	counts, _ := os.ReadFile("/proc/self/io")
+	_, rest, _ := strings.Cut(string(counts), "wchar:")
+	_, _ = fmt.Sscan(rest, &written)
+	return written
+}
+
 // statusField returns the first word of a line of a process's status, or nothing without /proc.
 func statusField(pid int, name string) (value string) {
 	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))

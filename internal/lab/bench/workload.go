@@ -24,7 +24,9 @@ const importPayersMax = 1 << 18
 type workload struct {
 	dir    string
 	blocks int
-	file   *network.File
+	// agedRate, unless zero, makes the store begin after an hour at that rate. Heights here count from there.
+	agedRate int
+	file     *network.File
 }
 
 func (w *workload) genesisDir() string { return filepath.Join(w.dir, "genesis") }
@@ -38,7 +40,10 @@ func (w *workload) blockPath(height int) string {
 // prepare finds the workload that options describe, or makes it.
 func prepare(ctx context.Context, options ImportOptions) (*workload, error) {
 	name := fmt.Sprintf("import-%d-%dx%d-seed%d", options.StateBytes, options.Blocks, options.BlockTransfers, options.Seed)
-	w := &workload{dir: filepath.Join(options.Dir, name), blocks: options.Blocks}
+	if options.AgedRate > 0 {
+		name += fmt.Sprint("-aged", options.AgedRate)
+	}
+	w := &workload{dir: filepath.Join(options.Dir, name), blocks: options.Blocks, agedRate: options.AgedRate}
 	encoded, err := os.ReadFile(w.networkPath())
 	if errors.Is(err, fs.ErrNotExist) {
 		return w, w.make(ctx, options)
@@ -54,7 +59,10 @@ func prepare(ctx context.Context, options ImportOptions) (*workload, error) {
 
 // buildGenesis does nothing if the store is there. Deleting it times another layout on the same blocks.
 func (w *workload) buildGenesis(ctx context.Context) error {
-	return w.withEngine(ctx, w.genesisDir(), func(*engine) error { return nil })
+	config := chain.Config{Network: w.file, Verified: chain.Unchecked}
+	return withEngine(ctx, w.genesisDir(), config, func(e *engine) error {
+		return ageReplayGuard(ctx, e.chain, w.file.Genesis.Accounts[0].Address, w.agedRate)
+	})
 }
 
 // make writes the network file last, so that its presence says the rest is whole.
@@ -63,7 +71,10 @@ func (w *workload) make(ctx context.Context, options ImportOptions) error {
 		return err
 	}
 	traffic := newTraffic(options.StateBytes, importPayersMax)
-	w.file = traffic.file
+	if w.file = traffic.file; w.agedRate > 0 {
+		w.file.Genesis.BlockTimeMs = agedBlockTimeMs
+		traffic.chainID = w.file.ChainID()
+	}
 	options.Logger.Info("building the state", "accounts", w.file.Genesis.Filler.Count+uint64(len(traffic.payers)))
 	if err := w.buildGenesis(ctx); err != nil {
 		return err
@@ -73,8 +84,12 @@ func (w *workload) make(ctx context.Context, options ImportOptions) error {
 	err := w.withClone(func(dir string) error {
 		return w.withEngine(ctx, dir, func(e *engine) error {
 			for height := 1; height <= w.blocks; height++ {
-				timeMs := genesisTimeMs + uint64(height)*blockTimeMs
-				if err := errors.Join(w.mine(e.chain, timeMs, traffic.transfers(random, options.BlockTransfers, timeMs)), ctx.Err()); err != nil {
+				timeMs := e.chain.Head().TimeMs + w.file.Genesis.BlockTimeMs
+				block, err := mine(e.chain, timeMs, feeAccount, traffic.transfers(random, options.BlockTransfers, timeMs))
+				if err == nil {
+					err = errors.Join(os.WriteFile(w.blockPath(height), wire.MustMarshal(block), 0o600), ctx.Err())
+				}
+				if err != nil {
 					return err
 				}
 			}
@@ -91,22 +106,20 @@ func (w *workload) make(ctx context.Context, options ImportOptions) error {
 	return os.WriteFile(w.networkPath(), encoded, 0o600)
 }
 
-func (w *workload) mine(c *chain.Chain, timeMs uint64, transfers []ledger.Transfer) error {
+// mine adds a block to a chain.
+func mine(c *chain.Chain, timeMs uint64, feesTo ledger.Address, transfers []ledger.Transfer) (*ledger.Block, error) {
 	head := c.Head()
-	block, err := c.Build(builder.Request{Parent: head.Hash(), TimeMs: timeMs, FeeAccount: feeAccount, Candidates: transfers})
+	block, err := c.Build(builder.Request{Parent: head.Hash(), TimeMs: timeMs, FeeAccount: feesTo, Candidates: transfers})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if len(block.Body.Transfers) != len(transfers) {
-		return fmt.Errorf("block %d took %d of %d transfers", block.Header.Height, len(block.Body.Transfers), len(transfers))
+		return nil, fmt.Errorf("block %d took %d of %d transfers", block.Header.Height, len(block.Body.Transfers), len(transfers))
 	}
 	if !work.Search(&block.Header, 1<<20) {
-		return fmt.Errorf("found no seal at difficulty %s", block.Header.Difficulty)
+		return nil, fmt.Errorf("found no seal at difficulty %s", block.Header.Difficulty)
 	}
-	if err := c.Import(block); err != nil {
-		return err
-	}
-	return os.WriteFile(w.blockPath(int(block.Header.Height)), wire.MustMarshal(block), 0o600)
+	return block, c.Import(block)
 }
 
 func (w *workload) block(height int) (*ledger.Block, error) {

@@ -15,16 +15,15 @@ type Backlog struct {
 	ClearedMs int64 `json:"cleared_ms"`
 }
 
-func (r *run) measureBacklogs(f *Figures) {
-	lastHeights := make([]uint64, len(r.Loads))
-	for i := range r.Transfers {
-		t := &r.Transfers[i]
-		if outcome := t.Outcome(); outcome != nil && outcome.Block.TimeMs > r.Loads[t.Load].UntilMs {
-			f.Loads[t.Load].Backlog.Count++
-			lastHeights[t.Load] = max(lastHeights[t.Load], outcome.Block.Height)
-		}
+func (r *run) countBacklog(t *record.Transfer) {
+	if outcome := t.Outcome(); outcome != nil && outcome.Block.TimeMs > r.Loads[t.Load].UntilMs {
+		r.counted.Loads[t.Load].Backlog.Count++
+		r.backlogHeights[t.Load] = max(r.backlogHeights[t.Load], outcome.Block.Height)
 	}
-	for i, height := range lastHeights {
+}
+
+func (r *run) measureBacklogs(f *Figures) {
+	for i, height := range r.backlogHeights {
 		if height > 0 {
 			f.Loads[i].Backlog.ClearedMs = r.finalEverywhereMs(height) - r.Loads[i].UntilMs
 		}

@@ -24,6 +24,17 @@ type Report struct {
 	Missed []string `json:"missed,omitempty"`
 
 	Figures
+
+	timings []timing
+}
+
+// Outcomes yields the arrival and the wait of each valid, funded transfer that had an outcome.
+func (r *Report) Outcomes(yield func(arrivalMs, waitMs int64) bool) {
+	for _, t := range r.timings {
+		if t.ordinary && t.outcomeMs != 0 && !yield(t.arrivalMs, t.outcomeMs-t.arrivalMs) {
+			return
+		}
+	}
 }
 
 // Passed reports whether the verdict is "pass".
@@ -55,25 +66,30 @@ func Run(rec *record.Record, promisesOnly bool) *Report {
 	r := index(rec)
 	report := &Report{
 		Verdict: "pass", Name: rec.Setup.Name, Commit: rec.Setup.Commit, Nodes: len(rec.Setup.Nodes), Hosts: len(rec.Hosts),
-		Promises: map[string]*Promise{}, Figures: r.measure(),
+		Promises: map[string]*Promise{}, Figures: r.measure(), timings: r.timings,
 	}
-	for name, check := range map[string]func(*Promise){
-		"final":          r.checkFinal,
-		"one_terminal":   r.checkOneTerminal,
-		"once":           r.checkOnce,
-		"conserved":      r.checkConserved,
-		"outcome":        r.checkOutcome,
-		"live":           r.checkLive,
-		"labelled":       r.checkLabelled,
-		"no_double_vote": r.checkNoDoubleVote,
+	for _, c := range []struct {
+		name string
+		// begun has what was found as the transfers streamed past.
+		begun  Promise
+		finish func(*Promise)
+	}{
+		{"final", r.final, r.checkFinal},
+		{"one_terminal", Promise{}, r.checkOneTerminal},
+		{"once", r.once, r.checkOnce},
+		{"conserved", Promise{}, r.checkConserved},
+		{"outcome", r.outcome, r.checkExpiries},
+		{"live", r.live, r.checkLive},
+		{"labelled", r.labelled, r.checkLabelled},
+		{"no_double_vote", Promise{}, r.checkNoDoubleVote},
 	} {
-		promise := &Promise{}
-		check(promise)
+		promise := &c.begun
+		c.finish(promise)
 		if promise.Checked == 0 {
 			promise.Violations = []string{"the record holds nothing to check this by"}
 		}
 		promise.Held = len(promise.Violations) == 0
-		report.Promises[name] = promise
+		report.Promises[c.name] = promise
 		if !promise.Held {
 			report.Verdict = "fail"
 		}

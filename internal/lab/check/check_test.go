@@ -10,6 +10,7 @@ import (
 
 	"github.com/btcsuite/btcd/btcutil/bech32"
 
+	"github.com/larchmont-pay/larchmont/internal/lab/check/receipts"
 	"github.com/larchmont-pay/larchmont/internal/lab/record"
 )
 
@@ -52,7 +53,7 @@ func honest() *record.Record {
 		finalMs := timeOf(max(height, terminalAt+1)) + finalLagMs
 		if height > 0 {
 			t := record.Transfer{Kind: record.Ordinary, ArrivalMs: timeOf(height) - 1000, Payer: payer, Payee: payee, Amount: 10, Fee: 1, ExpiresAtMs: timeOf(height) + 119_000, Reference: fmt.Sprintf("%032x", height)}
-			id := transferID(rec.Setup.ChainID, &t)
+			id := receipts.IDOf(unhex(rec.Setup.ChainID), receipts.SignedOf(&t).Terms())
 			t.ID, t.Signature = hex.EncodeToString(id), hex.EncodeToString(ed25519.Sign(key, id))
 			reply := record.Reply{AskedMs: t.ArrivalMs, AtMs: finalMs, HTTP: 200, Block: ref("finalized", height)}
 			t.Answers = []record.Answer{{Reply: reply, Call: record.Submit, Status: "finalized", Final: true}}
@@ -230,10 +231,11 @@ func TestEachDoctoredRecordBreaksItsPromise(t *testing.T) {
 	} {
 		rec := honest()
 		doctor(rec)
-		report := Run(rec, true)
 		promise, want, _ := strings.Cut(name, ": ")
-		if got := report.Promises[promise]; report.Passed() || got.Held || !strings.Contains(strings.Join(got.Violations, "\n"), want) {
-			t.Errorf("%s: got %v", name, got.Violations)
+		for _, report := range []*Report{Run(rec, true), Run(spooled(t, *rec, t.TempDir()), true)} {
+			if got := report.Promises[promise]; report.Passed() || got.Held || !strings.Contains(strings.Join(got.Violations, "\n"), want) {
+				t.Errorf("%s: got %v", name, got.Violations)
+			}
 		}
 	}
 }

@@ -41,6 +41,8 @@ type Rates struct {
 type Level struct {
 	// Rate is the transfers a second asked for, by all load blocks together.
 	Rate float64 `json:"rate"`
+	// CarriedPerS is how many became final.
+	CarriedPerS float64 `json:"carried_per_s"`
 	// FromMs and UntilMs count from the terminal block.
 	FromMs   int64    `json:"from_ms"`
 	UntilMs  int64    `json:"until_ms"`
@@ -67,16 +69,27 @@ func (r *run) measureLevels(stakedMs int64) (levels []Level) {
 			}
 		}
 		var waits []int64
-		for j := range r.Transfers {
-			if t := &r.Transfers[j]; t.Kind == record.Ordinary && fromMs <= t.ArrivalMs && t.ArrivalMs <= untilMs {
-				waitMs, _ := r.waitOf(t)
-				waits = append(waits, waitMs)
+		for _, t := range r.timings {
+			if t.ordinary && fromMs <= t.arrivalMs && t.arrivalMs <= untilMs {
+				waits = append(waits, r.waitOf(t))
 			}
 		}
+		level.CarriedPerS = r.carriedPerS(fromMs, untilMs)
 		level.Wait = waitsOf(waits)
 		levels = append(levels, level)
 	}
 	return levels
+}
+
+// carriedPerS counts the transfers of the blocks that were first called final in a span.
+func (r *run) carriedPerS(fromMs, untilMs int64) float64 {
+	carried := 0
+	for height, seenMs := range r.finalSeenMs {
+		if fromMs < seenMs && seenMs <= untilMs {
+			carried += r.chain[height].Size()
+		}
+	}
+	return math.Round(1000 * float64(carried) / float64(max(untilMs-fromMs, 1)))
 }
 
 func (r *run) measureCost(fromMs, untilMs int64) NodeCost {

@@ -4,5 +4,7 @@
 // over HTTP. It imports nothing of the node's, and does its own arithmetic, transfer ids and
 // signature checks, so a bug in the ledger cannot hide by being made twice.
 //
+// Transfers and the contents of blocks stream from the record's spools, so a run may be far larger than memory.
+//
 // Every promise counts what it looked at, and one that looked at nothing has failed.
 package check

@@ -50,14 +50,8 @@ func (r *run) suffered(node int, action string) bool {
 // exits in a rehearsal, so a set can differ from the first only by cheats who have been slashed, and by
 // strangers' keys for which the chain holds deposits.
 func (r *run) checkSets(p *Promise) {
-	var depositedSince uint64
-	for _, held := range r.places {
-		if held.Payee == r.Setup.Genesis.StakingAccount && held.Outcome == "applied" {
-			depositedSince += held.Amount
-		}
-	}
 	for i, e := range r.Eras {
-		p.require(e.Others <= depositedSince, "era %d has %d of stake that nobody deposited", i+1, e.Others-depositedSince)
+		p.require(e.Others <= r.deposited, "era %d has %d of stake that nobody deposited", i+1, e.Others-r.deposited)
 		for node, stake := range e.Stakes {
 			deposited := r.Setup.Nodes[node].Stake
 			guilty := r.suffered(node, "equivocate") || 0 < e.Missing[node] && e.Missing[node] <= r.spoiledProposals(node)

@@ -43,9 +43,16 @@ type Figures struct {
 	Eras int `json:"eras"`
 	// Snapshots counts the nodes that took one.
 	Snapshots int `json:"snapshots"`
+	// Steps counts the steps of finalized bundles, by their kind and the bundle's outcome.
+	Steps map[string]int `json:"steps,omitempty"`
 	// BusyAnswers counts the calls about transfers that were answered `busy`.
 	BusyAnswers int           `json:"busy_answers"`
 	Loads       []LoadFigures `json:"loads"`
+	// Patient merchants obey Retry-After, and Impatient ones do not.
+	Patient   Merchants `json:"patient"`
+	Impatient Merchants `json:"impatient"`
+	// CarriedPerS is the transfers that became final each second, from 4 s after the first receipt to run_until.
+	CarriedPerS float64 `json:"carried_per_s"`
 
 	TerminalCandidates int `json:"terminal_candidates"`
 	ShadowBlocks       int `json:"shadow_blocks"`
@@ -73,6 +80,15 @@ type Waits struct {
 	Max int64 `json:"max"`
 }
 
+// Merchants are the figures of one kind of merchant.
+type Merchants struct {
+	Transfers int `json:"transfers"`
+	// Posts counts how often those were sent in pursuit of an outcome.
+	Posts int `json:"posts"`
+	// Wait is over their part of [Figures.Wait].
+	Wait Waits `json:"wait_ms"`
+}
+
 // LoadFigures are one load block's, over all its transfers sent after the terminal block.
 type LoadFigures struct {
 	// Timed counts the valid, funded ones, which Wait is over.
@@ -94,7 +110,8 @@ func waitsOf(waits []int64) Waits {
 	return Waits{P50: Quantile(waits, 0.5), P99: Quantile(waits, 0.99), Max: Quantile(waits, 1)}
 }
 
-func (r *run) measure() (f Figures) {
+func (r *run) measure() Figures {
+	f := r.counted
 	f.Eras, f.IdleSyncingMs = len(r.Eras), r.idleSyncingMs()
 	for _, node := range r.Nodes {
 		if node.TookSnapshot {
@@ -103,7 +120,6 @@ func (r *run) measure() (f Figures) {
 	}
 	r.measureWaits(&f)
 	f.CalmWaitMs = r.calmWaitMs()
-	r.countTransfers(&f)
 	r.measureBacklogs(&f)
 	for i := range r.Blocks {
 		if terminal, shadow := r.crossing(&r.Blocks[i]); terminal {
@@ -119,39 +135,41 @@ func (r *run) measure() (f Figures) {
 	f.Gossip.P5, f.Gossip.P50, f.Gossip.P95 = r.gossipQuantile(0.05), r.gossipQuantile(0.5), r.gossipQuantile(0.95)
 	f.NodeCost = r.measureCost(r.Setup.StartMs, r.healedMs)
 	f.Levels = r.measureLevels(r.terminalMs + f.HandoffGapMs)
+	f.CarriedPerS = r.carriedPerS(r.terminalMs+f.HandoffGapMs+levelSettlesMs, r.healedMs)
 	return f
 }
 
 // waitOf counts a transfer that was never finalized as the length of the run.
-func (r *run) waitOf(t *record.Transfer) (waitMs int64, finalized bool) {
-	if outcome := t.Outcome(); outcome != nil && outcome.Status == "finalized" {
-		return outcome.AtMs - t.ArrivalMs, true
+func (r *run) waitOf(t timing) int64 {
+	if t.finalized {
+		return t.outcomeMs - t.arrivalMs
 	}
-	return r.endMs - r.Setup.StartMs, false
+	return r.endMs - r.Setup.StartMs
 }
 
 func (r *run) measureWaits(f *Figures) {
-	var headline []int64
+	var patient, impatient []int64
 	byLoad := make([][]int64, len(r.Loads))
 	runMs := r.endMs - r.Setup.StartMs
 	receipts := []int64{r.terminalMs}
-	for i := range r.Transfers {
-		t := &r.Transfers[i]
-		waitMs, finalized := r.waitOf(t)
-		if finalized {
-			receipts = append(receipts, t.ArrivalMs+waitMs)
+	for _, t := range r.timings {
+		if t.finalized {
+			receipts = append(receipts, t.outcomeMs)
 		}
-		if t.Kind != record.Ordinary || t.ArrivalMs < r.terminalMs {
+		if !t.ordinary || t.arrivalMs < r.terminalMs {
 			continue
 		}
-		byLoad[t.Load] = append(byLoad[t.Load], waitMs)
-		if t.ArrivalMs <= r.terminalMs+windowMs {
-			headline = append(headline, waitMs)
+		switch byLoad[t.load] = append(byLoad[t.load], r.waitOf(t)); {
+		case t.arrivalMs > r.terminalMs+windowMs:
+		case t.impatient:
+			impatient = append(impatient, r.waitOf(t))
+		default:
+			patient = append(patient, r.waitOf(t))
 		}
 	}
-	f.Wait = waitsOf(headline)
-	for _, waits := range byLoad {
-		f.Loads = append(f.Loads, LoadFigures{Timed: len(waits), Wait: waitsOf(waits)})
+	f.Wait, f.Patient.Wait, f.Impatient.Wait = waitsOf(slices.Concat(patient, impatient)), waitsOf(patient), waitsOf(impatient)
+	for i, waits := range byLoad {
+		f.Loads[i].Timed, f.Loads[i].Wait = len(waits), waitsOf(waits)
 	}
 
 	slices.Sort(receipts)
@@ -176,13 +194,11 @@ const unsettledSlots = 8
 
 func (r *run) calmWaitMs() (worstMs int64) {
 	firstFinalMs := r.firstFinalPayloadAfter(r.terminalMs)
-	for i := range r.Transfers {
-		t := &r.Transfers[i]
-		if t.Kind != record.Ordinary {
+	for _, t := range r.timings {
+		if !t.ordinary {
 			continue
 		}
-		waitMs, _ := r.waitOf(t)
-		wait := interval{max(t.ArrivalMs, firstFinalMs), t.ArrivalMs + waitMs}
+		wait := interval{max(t.arrivalMs, firstFinalMs), t.arrivalMs + r.waitOf(t)}
 		met := func(atMs int64) bool {
 			return atMs <= wait.untilMs && wait.fromMs <= atMs+unsettledSlots*r.Setup.SlotMs
 		}
@@ -193,35 +209,40 @@ func (r *run) calmWaitMs() (worstMs int64) {
 	return worstMs
 }
 
-func (r *run) countTransfers(f *Figures) {
-	for i := range r.Transfers {
-		t := &r.Transfers[i]
-		if t.Kind == record.Dust {
-			continue
+func (r *run) count(t *record.Transfer) {
+	if t.Kind == record.Dust {
+		return
+	}
+	f, merchants := &r.counted, &r.counted.Patient
+	if t.Impatient {
+		merchants = &f.Impatient
+	}
+	f.Transfers.Sent++
+	merchants.Transfers++
+	for _, answer := range t.Answers {
+		if answer.Code == "busy" {
+			f.BusyAnswers++
 		}
-		f.Transfers.Sent++
-		for _, answer := range t.Answers {
-			if answer.Code == "busy" {
-				f.BusyAnswers++
-			}
+		if answer.Call == record.Submit {
+			merchants.Posts++
 		}
-		outcome := t.Outcome()
-		switch {
-		case t.Kind == record.Invalid:
-			f.Transfers.Invalid++
-			continue
-		case outcome == nil:
-			f.Transfers.Unresolved++
-		case outcome.Status == "finalized":
-			f.Transfers.Finalized++
-		default:
-			f.Transfers.Rejected++
-		}
-		if t.ArrivalMs < r.terminalMs {
-			f.InFlight.Count++
-			if outcome != nil {
-				f.InFlight.LastOutcomeMs = max(f.InFlight.LastOutcomeMs, outcome.AtMs-r.terminalMs)
-			}
+	}
+	outcome := t.Outcome()
+	switch {
+	case t.Kind == record.Invalid:
+		f.Transfers.Invalid++
+		return
+	case outcome == nil:
+		f.Transfers.Unresolved++
+	case outcome.Status == "finalized":
+		f.Transfers.Finalized++
+	default:
+		f.Transfers.Rejected++
+	}
+	if t.ArrivalMs < r.terminalMs {
+		f.InFlight.Count++
+		if outcome != nil {
+			f.InFlight.LastOutcomeMs = max(f.InFlight.LastOutcomeMs, outcome.AtMs-r.terminalMs)
 		}
 	}
 }

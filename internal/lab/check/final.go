@@ -27,18 +27,7 @@ func (r *run) checkFinal(p *Promise) {
 		if s.legacy || !r.onChain(s.Height, s.Hash) || r.chain[s.Height].TimeMs != s.TimeMs {
 			p.require(false, "node %d called block %d (%.8s) finalized at %s, and it is not on the finalized chain", s.node, s.Height, s.Hash, r.at(s.firstMs))
 		} else {
-			p.Checked++
-		}
-	}
-
-	for i := range r.Transfers {
-		t := &r.Transfers[i]
-		for _, a := range t.Answers {
-			if a.Final && a.Reason != "expired" {
-				held, found := r.places[t.ID]
-				p.require(found && held.block.Hash == a.Block.Hash && (held.Outcome == "applied") == (a.Status == "finalized"),
-					"node %d said transfer %.8s was %s in block %d, which does not hold it so", a.Node, t.ID, a.Status, a.Block.Height)
-			}
+			p.Checked += 1 + s.repeats
 		}
 	}
 
@@ -49,6 +38,15 @@ func (r *run) checkFinal(p *Promise) {
 				p.require(s.Finalized.Height >= highest, "node %d's finalized height fell from %d to %d at %s", node.Index, highest, s.Finalized.Height, r.at(s.FromMs))
 				highest = max(highest, s.Finalized.Height)
 			}
+		}
+	}
+}
+
+func (r *run) checkFinalAnswers(p *Promise, t *record.Transfer, held place) {
+	for _, a := range t.Answers {
+		if a.Final && a.Reason != "expired" {
+			p.require(held.included && r.chain[held.height].Hash == a.Block.Hash && held.applied == (a.Status == "finalized"),
+				"node %d said transfer %.8s was %s in block %d, which does not hold it so", a.Node, t.ID, a.Status, a.Block.Height)
 		}
 	}
 }

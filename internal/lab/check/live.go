@@ -75,8 +75,8 @@ func (r *run) firstFinalPayloadAfter(timeMs int64) int64 {
 }
 
 func (r *run) checkWaits(p *Promise, finalizing interval) {
-	for i := range r.Transfers {
-		t := &r.Transfers[i]
+	for i := range r.unusual {
+		t := &r.unusual[i]
 		dueMs := max(t.ArrivalMs, finalizing.fromMs) + waitMaxMs
 		outcome := t.Outcome()
 		switch {
@@ -97,13 +97,6 @@ func (r *run) checkLabelled(p *Promise) {
 	for _, read := range r.Reads {
 		p.require(read.Code != "unreadable" && (read.HTTP != 200 || read.Block.View == read.At && read.Block.Hash != ""),
 			"node %d labelled a %s read %q", read.Node, read.At, read.Block.View)
-	}
-	for i := range r.Transfers {
-		for _, a := range r.Transfers[i].Answers {
-			if a.Status != "" {
-				p.require(wellLabelled(a), "node %d answered %s %s with final %t and the label %q", a.Node, a.Status, a.Reason, a.Final, a.Block.View)
-			}
-		}
 	}
 	for s := range r.sightings() {
 		if s.isHead && !s.legacy {
@@ -184,13 +177,21 @@ func fromOutside(f record.Fault) bool {
 	return f.Action == "strangers" || f.Action == "dust" || f.Action == "churn"
 }
 
+func checkLabelsOf(p *Promise, t *record.Transfer) {
+	for _, a := range t.Answers {
+		if a.Status != "" {
+			p.require(wellLabelled(a), "node %d answered %s %s with final %t and the label %q", a.Node, a.Status, a.Reason, a.Final, a.Block.View)
+		}
+	}
+}
+
 func wellLabelled(a record.Answer) bool {
 	switch a.Status + "/" + a.Reason {
 	case "pending/":
 		return !a.Final && a.Block.Hash == ""
 	case "included/":
 		return !a.Final && a.Block.View == "head"
-	case "finalized/", "rejected/insufficient_funds", "rejected/deposit_declined":
+	case "finalized/", "rejected/insufficient_funds", "rejected/deposit_declined", "rejected/bundle_declined":
 		return a.Final && a.Block.View == "finalized"
 	case "rejected/expired":
 		return a.Final

@@ -17,6 +17,7 @@ func (r *run) checkNamedBlocks(p *Promise) {
 	for s := range r.sightings() {
 		switch block := r.blocks[s.Hash]; {
 		case block != nil:
+			p.Checked += s.repeats
 			p.require(block.Height == s.Height && block.TimeMs == s.TimeMs,
 				"node %d gave block %.8s the height %d and the time %d, which are not its own", s.node, s.Hash, s.Height, s.TimeMs)
 		case s.polled && len(r.Hosts) > 1:

@@ -25,7 +25,7 @@ func (r *run) conductUnder(f record.Fault) conduct {
 	switch f.Action {
 	case "kill", "pause", "power_loss", "wipe", "restore", "corrupt":
 		return silent
-	case "disk_full", "equivocate", "invalid_payload", "flood", "postpone":
+	case "restart", "disk_full", "equivocate", "invalid_payload", "flood", "postpone":
 		return doubtful
 	case "loss":
 		if f.Share >= 0.5 { // At which TCP all but stops.

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"math"
@@ -14,21 +15,32 @@ const never = math.MaxInt64
 // run is a record, indexed.
 type run struct {
 	*record.Record
+	tally
 	terminalMs, healedMs, endMs int64
 
 	blocks map[string]*record.Block
 	// chain is the longest finalized chain that any node served. Everything is compared with it, so
 	// it does not matter which node was right: any disagreement is a violation.
-	chain []*record.Block
-	// places finds each transfer of chain.
-	places map[string]place
+	chain  []*record.Block
+	places places
+	// unclaimed counts, at each height, the transfers that no client is yet known to have sent.
+	unclaimed []int
+	// bundles are those that clients sent, by id.
+	bundles map[string]sentBundle
+	// deposited is what the chain's transfers have staked.
+	deposited uint64
 	// finalSeenMs[h] is when any node first called height h, or a higher one, finalized.
 	finalSeenMs []int64
+	// unreadable is the first failure to read a spool.
+	unreadable error
 }
 
-type place struct {
-	block *record.Block
-	*record.Included
+func (r *run) noteUnreadable(err error) { r.unreadable = cmp.Or(r.unreadable, err) }
+
+func (r *run) contents(block *record.Block) []record.Included {
+	transfers, err := block.Contents()
+	r.noteUnreadable(err)
+	return transfers
 }
 
 // withMends returns a copy of the record in which each mend of a corrupt store is a fault of its own.
@@ -44,7 +56,8 @@ func withMends(rec record.Record) *record.Record {
 }
 
 func index(rec *record.Record) *run {
-	r := &run{Record: withMends(*rec), terminalMs: rec.TerminalMs(), blocks: map[string]*record.Block{}, places: map[string]place{}}
+	r := &run{Record: withMends(*rec), terminalMs: rec.TerminalMs(), blocks: map[string]*record.Block{}}
+	r.bundles, r.counted.Steps = map[string]sentBundle{}, map[string]int{}
 	for _, host := range rec.Hosts {
 		r.healedMs, r.endMs = max(r.healedMs, host.HealedMs), max(r.endMs, host.EndMs)
 	}
@@ -64,10 +77,9 @@ func index(rec *record.Record) *run {
 			break // The clients' hosts stopped reading before this block, so no answer rests on it.
 		}
 		r.chain = append(r.chain, block)
-		for i := range block.Transfers {
-			r.places[block.Transfers[i].ID] = place{block, &block.Transfers[i]}
-		}
 	}
+	r.placeTransfers(&r.once)
+	r.streamTransfers()
 
 	r.finalSeenMs = slices.Repeat([]int64{never}, len(r.chain))
 	for s := range r.sightings() {
@@ -104,28 +116,29 @@ type sighting struct {
 	isHead bool
 	// polled is true if the answer was to a poll of the status, and not to a client.
 	polled bool
+	// repeats counts the later answers that it stands for too.
+	repeats int
+}
+
+func (r *run) sightingIn(a *record.Reply, isHead bool) sighting {
+	return sighting{BlockRef: a.Block, node: a.Node, firstMs: a.AtMs, lastMs: a.AskedMs, legacy: r.legacyAt(a.Node, a.AskedMs), isHead: isHead}
 }
 
 func (r *run) sightings() iter.Seq[sighting] {
 	return func(yield func(sighting) bool) {
 		more := true
 		emit := func(s sighting) { more = more && (s.Hash == "" || yield(s)) }
-		reply := func(a record.Reply, isHead bool) {
-			emit(sighting{a.Block, a.Node, a.AtMs, a.AskedMs, r.legacyAt(a.Node, a.AskedMs), isHead, false})
-		}
 		for _, node := range r.Nodes {
 			for _, s := range node.Statuses {
-				emit(sighting{s.Head, node.Index, s.FromMs, s.LastAskedMs, s.Legacy, true, true})
-				emit(sighting{s.Finalized, node.Index, s.FromMs, s.LastAskedMs, s.Legacy, false, true})
+				emit(sighting{s.Head, node.Index, s.FromMs, s.LastAskedMs, s.Legacy, true, true, 0})
+				emit(sighting{s.Finalized, node.Index, s.FromMs, s.LastAskedMs, s.Legacy, false, true, 0})
 			}
 		}
-		for i := range r.Transfers {
-			for _, answer := range r.Transfers[i].Answers {
-				reply(answer.Reply, false)
-			}
+		for _, s := range r.answered {
+			emit(s)
 		}
 		for _, read := range r.Reads {
-			reply(read.Reply, read.At == "head")
+			emit(r.sightingIn(&read.Reply, read.At == "head"))
 		}
 	}
 }

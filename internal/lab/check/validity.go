@@ -13,6 +13,9 @@ func (r *run) problems(f Figures) (problems []string) {
 	if len(r.Hosts) != r.Setup.HostCount || len(r.Nodes) != len(r.Setup.Nodes) {
 		add("there are records of %d of %d hosts, and %d of %d nodes", len(r.Hosts), r.Setup.HostCount, len(r.Nodes), len(r.Setup.Nodes))
 	}
+	if r.unreadable != nil {
+		add("part of the record is missing: %v", r.unreadable)
+	}
 	for _, host := range r.Hosts {
 		for _, problem := range host.Problems {
 			if len(problems) < violationsShown {
@@ -26,6 +29,9 @@ func (r *run) problems(f Figures) (problems []string) {
 		if load.Arrivals == 0 || float64(load.Arrivals) < 0.99*expected-4*math.Sqrt(expected) || load.Dropped > 0 || load.Late*100 > load.Arrivals {
 			add("load %d fell short: %d of %.0f arrivals, %d late, %d dropped", i, load.Arrivals, expected, load.Late, load.Dropped)
 		}
+	}
+	if kinds := r.unappliedSteps(); len(kinds) > 0 {
+		add("the load was to have bundles, and no step of the kinds %v applied", kinds)
 	}
 	for i, fault := range r.Faults {
 		if len(fault.Evidence) == 0 {

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -70,18 +71,20 @@ func (d *badDisk) dropUnsynced(place func(path string) string) (lostBytes int64,
 	return lostBytes, err
 }
 
-// copyTree copies the folder that holds all the disk's files, as it is at one moment or as a power cut then
-// would leave it. The disk goes on working.
-func (d *badDisk) copyTree(from, to string, powerLost bool) (lostBytes int64, err error) {
+// copyTrees copies folders as a crash would leave them at one moment, each to its name with the suffix added.
+func (d *badDisk) copyTrees(dirs []string, suffix string, powerLost bool) (lostBytes int64, err error) {
 	d.power.Lock()
 	defer d.power.Unlock()
-	if err := errors.Join(os.MkdirAll(from, 0o700), os.Mkdir(to, 0o700)); err != nil {
+	for _, dir := range dirs {
+		err = errors.Join(err, os.MkdirAll(dir, 0o700), os.Mkdir(dir+suffix, 0o700), os.CopyFS(dir+suffix, os.DirFS(dir)))
+	}
+	if err != nil || !powerLost {
 		return 0, err
 	}
-	if err := os.CopyFS(to, os.DirFS(from)); err != nil || !powerLost {
-		return 0, err
-	}
-	return d.dropUnsynced(func(path string) string { return to + strings.TrimPrefix(path, from) })
+	return d.dropUnsynced(func(path string) string {
+		dir := dirs[max(0, slices.IndexFunc(dirs, func(dir string) bool { return strings.HasPrefix(path, dir) }))]
+		return dir + suffix + strings.TrimPrefix(path, dir)
+	})
 }
 
 // synced runs a real sync, if any is wanted, and then the note of it.

@@ -56,7 +56,7 @@ func TestAFullDiskRefusesWrites(t *testing.T) {
 }
 
 func TestACopyAtACrashLosesUnsyncedBytesOnlyWithThePowerAndLeavesTheDiskWorking(t *testing.T) {
-	dir, copies := t.TempDir(), t.TempDir()
+	dir := t.TempDir()
 	disk := newBadDisk(func() bool { return false })
 	f := must(disk.Create(filepath.Join(dir, "log"), vfs.WriteCategoryUnspecified))
 	defer f.Close()
@@ -64,11 +64,11 @@ func TestACopyAtACrashLosesUnsyncedBytesOnlyWithThePowerAndLeavesTheDiskWorking(
 	must(f.Write([]byte("synced")))
 	must(0, errors.Join(f.Sync(), listing.Sync(), listing.Close()))
 	must(f.Write([]byte(", written")))
-	must(disk.copyTree(dir, filepath.Join(copies, "killed"), false))
-	must(disk.copyTree(dir, filepath.Join(copies, "cut"), true))
+	must(disk.copyTrees([]string{dir}, ".killed", false))
+	must(disk.copyTrees([]string{dir}, ".cut", true))
 	must(f.Write([]byte(", later")))
 	for folder, want := range map[string]string{
-		filepath.Join(copies, "killed"): "synced, written", filepath.Join(copies, "cut"): "synced", dir: "synced, written, later",
+		dir + ".killed": "synced, written", dir + ".cut": "synced", dir: "synced, written, later",
 	} {
 		if got := must(os.ReadFile(filepath.Join(folder, "log"))); string(got) != want {
 			t.Errorf("%s holds %q, not %q", folder, got, want)

@@ -119,7 +119,7 @@ func (g *Guest) beforeWrite() (full bool) {
 	return false
 }
 
-func (g *Guest) copyDir() string { return g.home.DataDir(g.part) + ".at-crash" }
+const atCrash = ".at-crash"
 
 func (g *Guest) crash() {
 	g.crashing.Do(func() {
@@ -132,7 +132,7 @@ func (g *Guest) crash() {
 		g.signingRecord, _ = os.ReadFile(g.home.SigningRecord())
 		powerLost := g.orders.has(scenario.PowerLoss)
 		var lostBytes int64
-		lostBytes, g.copyErr = g.disk.copyTree(g.home.DataDir(g.part), g.copyDir(), powerLost)
+		lostBytes, g.copyErr = g.disk.copyTrees(g.home.StoreDirs(g.part), atCrash, powerLost)
 		g.orders.credit(scenario.PowerLoss, "power cuts", 1)
 		g.orders.credit(scenario.PowerLoss, "unsynced bytes lost", lostBytes)
 		g.dead.Store(true)
@@ -149,8 +149,10 @@ func (g *Guest) crash() {
 // once. The error is that with which the guest stopped by itself.
 func (g *Guest) Wait() error {
 	err := <-g.ended
-	dir := g.home.DataDir(g.part)
-	undone := errors.Join(g.copyErr, os.RemoveAll(dir), os.Rename(g.copyDir(), dir))
+	undone := g.copyErr
+	for _, dir := range g.home.StoreDirs(g.part) {
+		undone = errors.Join(undone, os.RemoveAll(dir), os.Rename(dir+atCrash, dir))
+	}
 	if _, missing := os.Stat(g.home.SignatureLog()); missing == nil && g.part == home.ConsensusPart {
 		undone = cmp.Or(undone, os.Truncate(g.home.SignatureLog(), g.signatureSize))
 	}

@@ -14,7 +14,7 @@ import (
 // SyncFails is an order for the end-to-end tests, which no scenario gives: every fsync fails.
 const SyncFails scenario.Action = "sync_fails"
 
-// OldProgram is another. A consensus process that starts under it does not know the newest version of the rules.
+// OldProgram is another. A consensus process that starts under it knows one version of the rules fewer for each such order.
 const OldProgram scenario.Action = "old_program"
 
 // Order is one fault, as it applies to one process.

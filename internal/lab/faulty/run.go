@@ -32,6 +32,7 @@ import (
 
 // process is one part of a faulty node.
 type process struct {
+	scale   int // Zero on a stage, whose nodes share one machine.
 	home    home.Home
 	part    home.Part
 	orders  *orders
@@ -61,6 +62,7 @@ func Run(ctx context.Context, h home.Home, part home.Part, input io.Reader, evid
 		orders.credit(scenario.DiskFull, "writes refused", 1)
 		return orders.has(scenario.DiskFull)
 	})}
+	p.scale = tuning.Scale()
 	p.disk.failing = func() bool { return orders.has(SyncFails) }
 	if orders.has(scenario.Strangers) {
 		p.countAs = strangers.CountAs()
@@ -109,7 +111,7 @@ func (p *process) run(ctx context.Context) error {
 	if p.part == home.EnginePart {
 		return p.runEngine(ctx, execution.Config{
 			Home: p.home, Settings: settings, Logger: log, Clock: clock.Skewed(p.orders.skew), FS: p.disk,
-			Sockets: p.sockets, CountAs: p.countAs, OnNetwork: onNetwork,
+			Sockets: p.sockets, CountAs: p.countAs, OnNetwork: onNetwork, Scale: tuning.Scale(),
 		})
 	}
 	validator, err := newCrookedValidator(p.home, p.orders)
@@ -119,7 +121,7 @@ func (p *process) run(ctx context.Context) error {
 	return consensus.Run(ctx, consensus.Config{
 		Home: p.home, Settings: settings, Logger: log, Clock: clock.Skewed(p.orders.skew), FS: p.disk,
 		Sockets: p.sockets, CountAs: p.countAs, OnNetwork: onNetwork, WrapOutbox: validator.wrap,
-		Uptime:         p.uptime,
+		Uptime: p.uptime, Scale: p.scale,
 		VersionsBehind: uint32(len(p.orders.all(OldProgram))),
 		WrapEngine: func(engine engineapi.Engine) engineapi.Engine {
 			validator.engine = engine

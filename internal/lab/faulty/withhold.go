@@ -158,7 +158,7 @@ func (a accomplice) GetPayload(ctx context.Context, request engineapi.PayloadReq
 	}
 	payload := &ledger.Block{
 		Header: ledger.Header{
-			Parent: request.Parent, Height: hidden.Height + 1, Kind: ledger.KindStaked, TimeMs: request.TimeMs,
+			Parent: request.Parent, Height: hidden.Height + 1, Kind: ledger.KindStaked, TimeMs: request.TimeMs, Version: request.Version,
 			FeeAccount: request.FeeAccount, StateRoot: hidden.StateRoot, TotalWork: hidden.TotalWork, Signal: hidden.Signal,
 		},
 		Body: ledger.Body{Withdrawals: request.Withdrawals},

@@ -7,8 +7,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/lab/race"
 )
 
 // flooded counts what a sender that never rests has got rid of, and what has arrived.
@@ -23,7 +24,7 @@ func (f *flooded) Write(p []byte) (int, error) {
 func flood(t *testing.T, lasting time.Duration, paths ...path) []flooded {
 	t.Helper()
 	counts := make([]flooded, len(paths))
-	synctest.Test(t, func(t *testing.T) {
+	race.Bubble(t, func(t *testing.T) {
 		n := NewNetwork(1, Range{300 * time.Millisecond, 300 * time.Millisecond}, nil)
 		n.Limit(4, 8e6)
 		ctx, stop := context.WithTimeout(t.Context(), lasting)

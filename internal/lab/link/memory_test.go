@@ -8,8 +8,9 @@ import (
 	"os"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/lab/race"
 )
 
 const (
@@ -49,7 +50,7 @@ func timeToCarry(t *testing.T, from, to net.Conn, size int) time.Duration {
 }
 
 func TestInMemoryBytesTakeTheirDelayAndWaitOutACutOrAFreeze(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	race.Bubble(t, func(t *testing.T) {
 		m, server, near, far := inMemory(t, 0)
 		if took := timeToCarry(t, near, far, 10); took != oneWay {
 			t.Errorf("they took %v", took)
@@ -70,7 +71,7 @@ func TestInMemoryBytesTakeTheirDelayAndWaitOutACutOrAFreeze(t *testing.T) {
 }
 
 func TestInMemoryALineCarriesItsBandwidthAndAnUnreadPipeStopsItsWriter(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	race.Bubble(t, func(t *testing.T) {
 		_, _, near, far := inMemory(t, 1e6)
 		if took := timeToCarry(t, near, far, 1e6); took < 8*time.Second || took > 9*time.Second {
 			t.Errorf("8 Mbit took %v at 1 Mbit/s", took)
@@ -83,7 +84,7 @@ func TestInMemoryALineCarriesItsBandwidthAndAnUnreadPipeStopsItsWriter(t *testin
 }
 
 func TestInMemoryAnUnpluggedProcessIsGoneButWhatItSentArrives(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	race.Bubble(t, func(t *testing.T) {
 		m, server, near, far := inMemory(t, 0)
 		_, _ = far.Write([]byte("last words"))
 		server.Unplug()

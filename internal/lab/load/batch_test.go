@@ -4,13 +4,13 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/lab/record"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 )
 
 const finalized = `{"status": "finalized", "final": true}`
@@ -18,48 +18,48 @@ const finalized = `{"status": "finalized", "final": true}`
 // threeNodes returns merchants whose nodes all answer by one handler.
 func threeNodes(t *testing.T, handle http.HandlerFunc) *Merchants {
 	t.Helper()
-	server := httptest.NewServer(handle)
-	t.Cleanup(server.Close)
-	return merchants(t, slices.Repeat([]string{server.URL}, 3))
+	return merchants(t, slices.Repeat([]string{serve(t, handle)}, 3))
 }
 
 func TestEachTransferOfABatchIsAnsweredAndRetriedByItself(t *testing.T) {
-	m := threeNodes(t, func(w http.ResponseWriter, r *http.Request) {
-		var batch struct{ Transfers []json.RawMessage }
-		if _ = json.NewDecoder(r.Body).Decode(&batch); r.URL.Path != "/v1/transfers/batch" {
-			fmt.Fprint(w, finalized)
-			return
+	p2ptest.Bubble(t, func(t *testing.T) {
+		m := threeNodes(t, func(w http.ResponseWriter, r *http.Request) {
+			var batch struct{ Transfers []json.RawMessage }
+			if _ = json.NewDecoder(r.Body).Decode(&batch); r.URL.Path != "/v1/transfers/batch" {
+				fmt.Fprint(w, finalized)
+				return
+			}
+			if len(batch.Transfers) > 3 {
+				t.Errorf("a batch of 3 had %d transfers", len(batch.Transfers))
+			}
+			// The first is refused, the second becomes final, and the third is left pending.
+			fmt.Fprint(w, `data: {"index": 0, "problem": {"status": 429, "code": "busy"}}`+"\n\n")
+			for i := 1; i < len(batch.Transfers); i++ {
+				fmt.Fprintf(w, `data: {"index": %d, "status": {"status": "pending"}}`+"\n\n", i)
+			}
+			fmt.Fprint(w, `data: {"index": 1, "status": `+finalized+"}\n\n")
+		})
+		m.Plan.Loads[0].Batch = 3
+		source := newSource(m, 0)
+		var paying sync.WaitGroup
+		for range 31 {
+			p := source.draw(time.Now())
+			source.route(p)
+			paying.Go(func() { m.pay(t.Context(), p) })
 		}
-		if len(batch.Transfers) > 3 {
-			t.Errorf("a batch of 3 had %d transfers", len(batch.Transfers))
+		paying.Wait()
+		stories := map[string]int{}
+		for _, transfer := range m.transfers {
+			var story string
+			for _, a := range transfer.Answers {
+				story += a.Code + a.Status + " "
+			}
+			stories[story]++
 		}
-		// The first is refused, the second becomes final, and the third is left pending.
-		fmt.Fprint(w, `data: {"index": 0, "problem": {"status": 429, "code": "busy"}}`+"\n\n")
-		for i := 1; i < len(batch.Transfers); i++ {
-			fmt.Fprintf(w, `data: {"index": %d, "status": {"status": "pending"}}`+"\n\n", i)
+		if len(stories) != 3 || stories["busy finalized "]*stories["finalized "]*stories["pending finalized "] == 0 {
+			t.Errorf("the answers were %v", stories)
 		}
-		fmt.Fprint(w, `data: {"index": 1, "status": `+finalized+"}\n\n")
 	})
-	m.Plan.Loads[0].Batch = 3
-	source := newSource(m, 0)
-	var paying sync.WaitGroup
-	for range 31 {
-		p := source.draw(time.Now())
-		source.route(p)
-		paying.Go(func() { m.pay(t.Context(), p) })
-	}
-	paying.Wait()
-	stories := map[string]int{}
-	for _, transfer := range m.transfers {
-		var story string
-		for _, a := range transfer.Answers {
-			story += a.Code + a.Status + " "
-		}
-		stories[story]++
-	}
-	if len(stories) != 3 || stories["busy finalized "]*stories["finalized "]*stories["pending finalized "] == 0 {
-		t.Errorf("the answers were %v", stories)
-	}
 }
 
 func TestATillTriesItsOwnNodesInTurnBeforeAnyOther(t *testing.T) {
@@ -84,22 +84,24 @@ func TestATillTriesItsOwnNodesInTurnBeforeAnyOther(t *testing.T) {
 }
 
 func TestATransferSentAsTheTerminalBlockAppearsIsWaitedForAtOnce(t *testing.T) {
-	terminal := make(chan struct{})
-	m := threeNodes(t, func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Query().Has("wait") {
-			fmt.Fprint(w, finalized)
-			return
+	p2ptest.Bubble(t, func(t *testing.T) {
+		terminal := make(chan struct{})
+		m := threeNodes(t, func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Query().Has("wait") {
+				fmt.Fprint(w, finalized)
+				return
+			}
+			close(terminal) // It panics if a second call is not held either.
+			fmt.Fprint(w, `{"status": "pending"}`)
+		})
+		arrival := time.Now()
+		m.Terminal, m.Finality = terminal, nil
+		m.TerminalAt = func() (time.Time, bool) { return arrival.Add(time.Second), closed(terminal) }
+		p := newSource(m, 0).draw(arrival)
+		m.pay(t.Context(), p)
+		// A parked merchant would have moved on to another node.
+		if len(p.Answers) != 2 || p.Outcome() == nil || p.Outcome().Node != p.entry {
+			t.Errorf("the answers were %+v", p.Answers)
 		}
-		close(terminal) // It panics if a second call is not held either.
-		fmt.Fprint(w, `{"status": "pending"}`)
 	})
-	arrival := time.Now()
-	m.Terminal, m.Finality = terminal, nil
-	m.TerminalAt = func() (time.Time, bool) { return arrival.Add(time.Second), closed(terminal) }
-	p := newSource(m, 0).draw(arrival)
-	m.pay(t.Context(), p)
-	// A parked merchant would have moved on to another node.
-	if len(p.Answers) != 2 || p.Outcome() == nil || p.Outcome().Node != p.entry {
-		t.Errorf("the answers were %+v", p.Answers)
-	}
 }

@@ -41,9 +41,8 @@ func (m *Merchants) Dust(ctx context.Context, fault int, targets []int, answered
 // sendOnce signs and records a transfer that is owed no outcome, and offers it to one node.
 func (m *Merchants) sendOnce(ctx context.Context, p *payment, node int) record.Answer {
 	p.sign(m.ChainID, m.GenesisMs)
-	m.mu.Lock()
-	m.transfers = append(m.transfers, p.Transfer)
-	m.mu.Unlock()
+	p.callers.Add(1)
+	defer m.leave(p)
 	// The archive's fetch of a block that the answer names must outlive the fault.
 	return m.note(context.WithoutCancel(ctx), p, record.Resubmit, m.Client.Submit(ctx, node, p.body, 0))
 }

@@ -23,6 +23,10 @@ const (
 	// backlogCallsMax is enough that a few dead nodes do not hold up the rest.
 	backlogCallsMax = 256
 	lateAfter       = time.Second
+	// spoolTransfers is how many ended transfers go to the spool together.
+	spoolTransfers = 2048
+	// A load that is sent in batches wakes once in groupEvery, and has one goroutine sign up to groupMax arrivals.
+	groupEvery, groupMax = time.Millisecond, 64
 )
 
 // Config is what one host's merchants need.
@@ -38,6 +42,8 @@ type Config struct {
 	Client     *observe.Client
 	// Archive is told of each block that an answer names.
 	Archive *observe.Archive
+	// Spool takes the transfers that will get no more answers.
+	Spool *record.Spool
 	// Terminal and Finality close when the first terminal block, and the first finalized block, is seen.
 	Terminal, Finality <-chan struct{}
 	// TerminalAt says when this host saw the terminal block, if it has.
@@ -59,8 +65,11 @@ type Merchants struct {
 	parked     atomic.Int64
 	lastWaitMs atomic.Int64
 
-	mu        *crowdLock // Guards what follows, and each transfer's Answers.
-	transfers []*record.Transfer
+	mu *crowdLock // Guards what follows, and each transfer's Answers.
+	// transfers have ended, and are yet to be spooled.
+	transfers []record.Transfer
+	spooled   []record.Extent
+	samples   map[string]*sample
 	reads     []record.BalanceRead
 	traffic   []record.Traffic
 }
@@ -70,7 +79,7 @@ func New(config Config) *Merchants {
 	m := &Merchants{
 		Config: config, upgraded: config.Plan.Upgraded(), legacy: config.Plan.Legacy(),
 		heldCalls: make(chan struct{}, heldCallsMax), backlogCalls: make(chan struct{}, backlogCallsMax),
-		mu: newCrowdLock(), traffic: make([]record.Traffic, len(config.Plan.Loads)),
+		mu: newCrowdLock(), samples: map[string]*sample{}, traffic: make([]record.Traffic, len(config.Plan.Loads)),
 	}
 	for range config.Plan.Loads {
 		m.ownCalls = append(m.ownCalls, make(chan struct{}, ownCallsMax))
@@ -83,14 +92,26 @@ func New(config Config) *Merchants {
 // transfers are pursued for as long as ctx lasts.
 func (m *Merchants) Send(ctx, arrivals context.Context, block int) {
 	source := newSource(m, block)
+	if source.load.PaysSuggested {
+		m.calls.Go(func() { source.followSuggestions(arrivals) })
+	}
 	traffic := record.Traffic{FromMs: time.Now().UnixMilli()}
 	ended := make(chan time.Time, 1)
 	context.AfterFunc(arrivals, func() { ended <- time.Now() })
 	end := sync.OnceValue(func() time.Time { return <-ended })
+	var due []*payment
+	payDue := func() {
+		m.start(ctx, due)
+		due = nil
+	}
+	if source.load.BundleShare > 0 {
+		m.calls.Go(func() { source.hasBundles.Store(m.awaitBundles(arrivals)) })
+	}
 	for at := time.Now(); ; {
 		// In a flood this loop can fall behind. What was due before the end is then still sent, and timed.
 		if at = at.Add(source.gap()); time.Until(at) > 0 {
-			await.Sleep(arrivals, time.Until(at))
+			payDue()
+			await.Sleep(arrivals, max(time.Until(at), source.sleepMin))
 		}
 		if arrivals.Err() != nil && at.After(end()) {
 			break
@@ -100,17 +121,24 @@ func (m *Merchants) Send(ctx, arrivals context.Context, block int) {
 			traffic.Dropped++
 			continue
 		}
-		for _, p := range source.arrive(at) {
-			m.sent.Add(1)
-			m.open.Add(1)
-			m.calls.Go(func() { m.pay(ctx, p) })
+		if due = append(due, source.arrive(at)...); source.batcher == nil || len(due) >= groupMax {
+			payDue()
 		}
 	}
+	payDue()
 	traffic.UntilMs = end().UnixMilli()
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	traffic.Late = m.traffic[block].Late
 	m.traffic[block] = traffic
+}
+
+func (m *Merchants) start(ctx context.Context, group []*payment) {
+	if len(group) > 0 {
+		m.sent.Add(int64(len(group)))
+		m.open.Add(int64(len(group)))
+		m.calls.Go(func() { m.pay(ctx, group...) })
+	}
 }
 
 // Progress returns how many transfers have been sent and are still without an
@@ -134,12 +162,9 @@ func (m *Merchants) Audit(ctx context.Context, addresses []string) {
 func (m *Merchants) Finish(r *record.Record) {
 	m.close()
 	m.calls.Wait()
-	for _, t := range m.transfers {
-		r.Transfers = append(r.Transfers, *t)
-	}
-	r.Reads = m.reads
+	r.Spooled, r.Transfers, r.Reads = m.spooled, m.transfers, m.reads
 	for i, traffic := range m.traffic {
-		traffic.Rate = m.Plan.Loads[i].Rate
+		traffic.Rate, traffic.BundleShare = m.Plan.Loads[i].Rate, m.Plan.Loads[i].BundleShare
 		r.Loads[i] = traffic
 	}
 }

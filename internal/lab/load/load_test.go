@@ -7,21 +7,34 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/http"
-	"net/http/httptest"
 	"net/netip"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/lab/link"
 	"github.com/larchmont-pay/larchmont/internal/lab/observe"
 	"github.com/larchmont-pay/larchmont/internal/lab/plan"
+	"github.com/larchmont-pay/larchmont/internal/lab/race"
 	"github.com/larchmont-pay/larchmont/internal/lab/record"
 	"github.com/larchmont-pay/larchmont/internal/lab/scenario"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
+
+// serve starts a node in a bubble, and returns its URL. On the real clock, a machine that stalled would make a merchant give up.
+func serve(t *testing.T, handle http.HandlerFunc) string {
+	t.Helper()
+	listener, err := p2ptest.Sockets().Listen(t.Context(), "tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	node := http.Server{Handler: handle}
+	go func() { _ = node.Serve(listener) }()
+	t.Cleanup(func() { _ = node.Close() })
+	return "http://" + listener.Addr().String()
+}
 
 func merchants(t *testing.T, urls []string) *Merchants {
 	t.Helper()
@@ -38,7 +51,7 @@ load = [{ rate = 500, conflict_share = 0.1, invalid_share = 0.2, reads_per_trans
 	}
 	past := make(chan struct{})
 	close(past)
-	client := observe.NewClient(urls)
+	client := observe.NewClientOver(p2ptest.Sockets(), urls)
 	t.Cleanup(client.Close)
 	return New(Config{
 		Plan: p, Accounts: p.Accounts(), GenesisMs: 1e12,
@@ -89,33 +102,33 @@ func TestZipfFavoursTheFirstRanksByItsExponent(t *testing.T) {
 }
 
 func TestAMerchantFailsOverUntilAnAnswerIsFinal(t *testing.T) {
-	answering := func(status int, body string) *httptest.Server {
-		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-			w.WriteHeader(status)
-			fmt.Fprint(w, body)
-		}))
-		t.Cleanup(server.Close)
-		return server
-	}
-	syncing := answering(http.StatusServiceUnavailable, `{"code": "syncing"}`)
-	sound := answering(http.StatusOK, `{"status": "finalized", "final": true}`)
-	m := merchants(t, []string{"http://127.0.0.1:1", syncing.URL, sound.URL})
-	for entry := range 2 {
-		p := newSource(m, 0).draw(time.Now().Add(-time.Hour))
-		p.entry = entry
-		m.pay(context.Background(), p)
-		first, outcome := p.Answers[0], p.Outcome()
-		if first.Node != entry || first.Final || first.Code != []string{"", "syncing"}[entry] || outcome == nil || outcome.Node != 2 {
-			t.Errorf("entering at %d, the answers were %+v", entry, p.Answers)
+	p2ptest.Bubble(t, func(t *testing.T) {
+		answering := func(status int, body string) string {
+			return serve(t, func(w http.ResponseWriter, _ *http.Request) {
+				w.WriteHeader(status)
+				fmt.Fprint(w, body)
+			})
 		}
-	}
-	if m.traffic[0].Late != 2 {
-		t.Errorf("%d of 2 transfers sent an hour after their time were counted late", m.traffic[0].Late)
-	}
+		syncing := answering(http.StatusServiceUnavailable, `{"code": "syncing"}`)
+		sound := answering(http.StatusOK, `{"status": "finalized", "final": true}`)
+		m := merchants(t, []string{"http://127.0.0.1:0", syncing, sound}) // Nothing listens on port 0.
+		for entry := range 2 {
+			p := newSource(m, 0).draw(time.Now().Add(-time.Hour))
+			p.entry = entry
+			m.pay(context.Background(), p)
+			first, outcome := p.Answers[0], p.Outcome()
+			if first.Node != entry || first.Final || first.Code != []string{"", "syncing"}[entry] || outcome == nil || outcome.Node != 2 {
+				t.Errorf("entering at %d, the answers were %+v", entry, p.Answers)
+			}
+		}
+		if m.traffic[0].Late != 2 {
+			t.Errorf("%d of 2 transfers sent an hour after their time were counted late", m.traffic[0].Late)
+		}
+	})
 }
 
 func TestAMerchantWhoHasWaitedLongStillNoticesAnOutcomeSoon(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	race.Bubble(t, func(t *testing.T) {
 		plug := link.NewMemory(link.Layout{}).Plug(link.Owner{Address: netip.MustParseAddr("40.0.0.1"), Delay: time.Millisecond})
 		defer plug.Unplug()
 		listener, err := plug.Listen(t.Context(), "tcp", "40.0.0.1:80")
@@ -143,4 +156,21 @@ func TestAMerchantWhoHasWaitedLongStillNoticesAnOutcomeSoon(t *testing.T) {
 			t.Errorf("the outcome %+v was noticed %v late", p.Outcome(), late)
 		}
 	})
+}
+
+func TestManyPayersAreAllFundedAndAFewAreVeryBusy(t *testing.T) {
+	const payers, draws = 200_000, 20_000
+	m := merchants(t, []string{""})
+	m.Plan.Network.Payers = payers
+	m.Accounts = m.Plan.Accounts()
+	if err := m.Plan.NetworkFile(m.Accounts, time.Now()).Check(); err != nil || len(m.Accounts.Payers) != payers {
+		t.Fatalf("%d payers: %v", len(m.Accounts.Payers), err)
+	}
+	source, sent := newSource(m, 0), map[int]int{}
+	for range draws {
+		sent[source.drawPayer()]++
+	}
+	if len(sent) < draws*8/10 || min(sent[0], sent[3]) < draws/50 {
+		t.Errorf("%d transfers had %d payers, of whom two busy ones sent %d and %d", draws, len(sent), sent[0], sent[3])
+	}
 }

@@ -15,6 +15,8 @@ import (
 const (
 	// holdFor is how long a merchant trusts one node to bring the outcome.
 	holdFor = 8 * time.Second
+	// releasedAfter is the least that a node holds a call which it ends because it hears of no finality.
+	releasedAfter = 2 * time.Second
 	// A merchant whom nodes keep refusing waits longer each time, within these bounds.
 	backOffMin = 20 * time.Millisecond
 	backOffMax = 4 * time.Second
@@ -32,27 +34,39 @@ const (
 	invalidTries = 8
 )
 
-// pay sees one transfer through, from its signing to its outcome.
-func (m *Merchants) pay(ctx context.Context, p *payment) {
-	defer m.open.Add(-1)
+// pay sees transfers through, from their signing to their outcomes. It returns with the first one's.
+func (m *Merchants) pay(ctx context.Context, group ...*payment) {
 	// Signing needs a large stack, which a merchant should not keep while it waits.
 	var signing sync.WaitGroup
-	signing.Go(func() { p.sign(m.ChainID, m.GenesisMs) })
+	signing.Go(func() {
+		for _, p := range group {
+			p.sign(m.ChainID, m.GenesisMs)
+		}
+	})
 	signing.Wait()
-	m.mu.Lock()
-	m.transfers = append(m.transfers, p.Transfer)
-	if time.Since(time.UnixMilli(p.ArrivalMs)) > lateAfter {
-		m.traffic[p.Load].Late++
+	for _, p := range group[1:] {
+		m.calls.Go(func() { m.follow(ctx, p) })
 	}
-	m.mu.Unlock()
+	m.follow(ctx, group[0])
+}
+
+func (m *Merchants) follow(ctx context.Context, p *payment) {
+	defer m.open.Add(-1)
+	p.callers.Add(1)
+	defer m.leave(p)
+	if time.Since(time.UnixMilli(p.ArrivalMs)) > lateAfter {
+		m.mu.Lock()
+		m.traffic[p.Load].Late++
+		m.mu.Unlock()
+	}
 
 	for range p.reads {
-		m.later(ctx, rand.N(laterWithin), func() { m.read(ctx, p) })
+		m.later(ctx, p, rand.N(laterWithin), func() { m.read(ctx, p) })
 	}
 	if p.repeat {
 		afterExpiry := time.Until(time.UnixMilli(p.ExpiresAtMs)) + rand.N(laterWithin)
 		for _, delay := range []time.Duration{0, rand.N(laterWithin), afterExpiry} {
-			m.later(ctx, delay, func() {
+			m.later(ctx, p, delay, func() {
 				m.note(ctx, p, record.Resubmit, m.Client.Submit(ctx, m.another(rand.IntN, p.entry), p.body, 0))
 			})
 		}
@@ -63,12 +77,15 @@ func (m *Merchants) pay(ctx context.Context, p *payment) {
 	case p.ViaLegacy && m.payViaLegacy(ctx, p):
 	default:
 		m.pursue(ctx, p)
+		m.payOn(ctx, p)
 	}
 }
 
 // later runs a call after a delay, unless the run has drained by then.
-func (m *Merchants) later(ctx context.Context, delay time.Duration, call func()) {
+func (m *Merchants) later(ctx context.Context, p *payment, delay time.Duration, call func()) {
+	p.callers.Add(1)
 	m.calls.Go(func() {
+		defer m.leave(p)
 		if await.Sleep(m.closing, delay) && ctx.Err() == nil {
 			call()
 		}
@@ -104,6 +121,7 @@ func (m *Merchants) pursue(ctx context.Context, p *payment) {
 		case a.Code == "past_expiry" || observe.Succeeded(a.Reply) && wait == 0:
 			// Polling in proportion to the wait keeps a long stall from becoming a storm of calls.
 			await.Sleep(ctx, min(max(time.Second, time.Since(time.UnixMilli(p.ArrivalMs))/4), pollGapMax))
+		case observe.Succeeded(a.Reply) && a.AtMs-a.AskedMs >= releasedAfter.Milliseconds(): // The call was its own pause.
 		case a.AtMs-a.AskedMs < holdFor.Milliseconds():
 			backOff = pause(ctx, backOff)
 		}
@@ -117,10 +135,19 @@ func (m *Merchants) submit(ctx context.Context, p *payment, node int) (a record.
 		a, wait = p.batcher.submit(ctx, p)
 		p.batcher = nil
 	} else {
+		if at, asked := p.askAgainAt[node]; asked {
+			await.Sleep(ctx, time.Until(at))
+		}
 		var release func()
 		wait, release = m.longPoll(p.Load)
 		a = m.Client.Submit(ctx, node, p.body, wait)
 		release()
+	}
+	if a.RetryAfterS > 0 && !p.Impatient {
+		if p.askAgainAt == nil {
+			p.askAgainAt = map[int]time.Time{}
+		}
+		p.askAgainAt[a.Node] = time.Now().Add(time.Duration(a.RetryAfterS) * time.Second)
 	}
 	return m.note(ctx, p, record.Submit, a), wait
 }
@@ -250,7 +277,8 @@ func (m *Merchants) read(ctx context.Context, p *payment) {
 		m.note(ctx, p, record.Lookup, m.Client.Lookup(ctx, node, p.ID, 0))
 		return
 	}
-	m.readBalance(ctx, node, []string{p.Payer, p.Payee}[rand.IntN(2)], []string{"head", "finalized"}[rand.IntN(2)])
+	parties := p.draft.AppendParties(nil)
+	m.readBalance(ctx, node, parties[rand.IntN(len(parties))].String(), []string{"head", "finalized"}[rand.IntN(2)])
 }
 
 func closed(signal <-chan struct{}) bool {

@@ -1,18 +1,23 @@
 package load
 
 import (
+	"context"
 	"crypto/ed25519"
 	"encoding/binary"
 	"encoding/hex"
-	"encoding/json"
+	stdjson "encoding/json"
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
+
+	"github.com/segmentio/encoding/json"
 
 	"github.com/larchmont-pay/larchmont/internal/lab/plan"
 	"github.com/larchmont-pay/larchmont/internal/lab/record"
 	"github.com/larchmont-pay/larchmont/internal/lab/scenario"
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -43,19 +48,39 @@ type source struct {
 	random         *rand.Rand
 	payers, payees zipf
 	nextFresh      int
+	fee            ledger.Amount
+	// hasBundles is set once the rules have them, in a load that has a share of them.
+	hasBundles atomic.Bool
 	// batcher is nil in a load whose transfers go one to a call.
-	batcher *batcher
+	batcher  *batcher
+	sleepMin time.Duration
+	// suggested is zero in a load that pays a fixed fee.
+	suggested atomic.Uint64
+}
+
+// followSuggestions asks a node for its suggested fee every second, until ctx ends.
+func (s *source) followSuggestions(ctx context.Context) {
+	const feeMax = 100 * plan.Fee // As in the libraries.
+	for range await.Ticks(ctx, time.Second) {
+		var status struct {
+			SuggestedFee ledger.Amount `json:"suggested_fee"`
+		}
+		if s.Client.Get(ctx, s.upgraded[rand.IntN(len(s.upgraded))], "/v1/status", &status) == nil {
+			s.suggested.Store(uint64(min(status.SuggestedFee, feeMax)))
+		}
+	}
 }
 
 func newSource(m *Merchants, block int) *source {
 	l := m.Plan.Loads[block]
 	s := &source{
-		Merchants: m, block: block, load: l, nextFresh: m.Host,
+		Merchants: m, block: block, load: l, nextFresh: m.Host, fee: plan.FeeOf(l),
 		random: m.Plan.Random("load", block*m.Plan.ClientHosts+m.Host),
 		payers: newZipf(len(m.Accounts.Payers), l.PayerSkew),
 		payees: newZipf(len(m.Accounts.Merchants), l.PayeeSkew),
 	}
 	if l.Batch > 0 {
+		s.sleepMin = groupEvery
 		s.batcher = &batcher{
 			Merchants: m, load: block, size: l.Batch,
 			gathering: newCrowdLock(), byNode: map[int]*batch{},
@@ -74,6 +99,9 @@ type payment struct {
 	draft ledger.Transfer
 	key   ed25519.PrivateKey
 	body  []byte
+	// cosigners include whoever else must sign a bundle. sequel, unless nil, returns what is sent once it has applied.
+	cosigners []ed25519.PrivateKey
+	sequel    func(context.Context) []*payment
 	// entry is the upgraded node that is tried first.
 	entry  int
 	repeat bool
@@ -82,6 +110,10 @@ type payment struct {
 	merchant int
 	till     []int
 	failures int
+	// askAgainAt holds when each node that has sent Retry-After may next be asked.
+	askAgainAt map[int]time.Time
+	// callers counts the goroutines that may still add an answer.
+	callers atomic.Int32
 	// batcher is set until the first call, if that is to be shared.
 	batcher *batcher
 }
@@ -99,10 +131,13 @@ func (s *source) arrive(at time.Time) []*payment {
 		pair := []*payment{p, s.draw(at)}
 		pair[1].entry = s.another(s.random.IntN, p.entry)
 		for _, p := range pair {
-			p.Kind, p.key, p.draft.Amount = record.Conflict, fresh[s.nextFresh], plan.ConflictAmount
+			p.Kind, p.key = record.Conflict, fresh[s.nextFresh]
+			p.draft.Amount, p.draft.Fee = plan.ConflictAmount, plan.FeeOf(s.load)
 		}
 		s.nextFresh += s.Plan.ClientHosts
 		return pair
+	case s.hasBundles.Load() && s.random.Float64() < s.load.BundleShare:
+		s.bundle(p, at)
 	}
 	s.route(p)
 	return []*payment{p}
@@ -137,17 +172,28 @@ func (s *source) draw(at time.Time) *payment {
 		draft: ledger.Transfer{
 			Payee:       s.Accounts.Merchants[merchant],
 			Amount:      ledger.Amount(math.Pow(float64(plan.AmountMax), s.random.Float64())),
-			Fee:         plan.FeeOf(s.load),
+			Fee:         max(plan.FeeOf(s.load), ledger.Amount(s.suggested.Load())),
 			ExpiresAtMs: uint64(at.Add(s.load.Lifetime.Duration).UnixMilli()),
 		},
-		key:    s.Accounts.Payers[s.payers.draw(s.random)],
+		key:    s.Accounts.Payers[s.drawPayer()],
 		entry:  s.upgraded[s.random.IntN(len(s.upgraded))],
 		repeat: s.random.Float64() < s.load.RetryShare,
 		reads:  int(*s.load.ReadsPerTransfer + s.random.Float64()),
 	}
 	binary.BigEndian.PutUint64(p.draft.Reference[:8], s.random.Uint64())
 	binary.BigEndian.PutUint64(p.draft.Reference[8:], s.random.Uint64())
+	p.Impatient = float64(binary.BigEndian.Uint16(p.draft.Reference[14:])) < *s.load.ImpatientShare*(1<<16)
 	return p
+}
+
+// drawPayer gives a few keys a large share of a scenario with many payers, as custodians and payrolls have.
+// The skew alone would leave the busiest of 262,144 with a thousandth, and no limit for one payer would ever be met.
+func (s *source) drawPayer() int {
+	const busyPayers, busyShare = 4, 0.1
+	if s.Plan.Network.Payers > busyPayers && s.random.Float64() < busyShare {
+		return s.random.IntN(busyPayers)
+	}
+	return s.payers.draw(s.random)
 }
 
 // another draws an upgraded node other than the given one, if there is one.
@@ -171,6 +217,9 @@ func (p *payment) sign(chainID wire.Hash, genesisMs uint64) {
 		t.Amount = math.MaxUint64
 	}
 	t.Sign(signFor, p.key)
+	for _, key := range p.cosigners {
+		_, _ = t.Cosign(signFor, key) // It refuses a key that is not needed.
+	}
 	if p.Flaw == record.BadSignature {
 		t.Signature[t.Reference[0]%ed25519.SignatureSize] ^= 1
 	}
@@ -180,6 +229,10 @@ func (p *payment) sign(chainID wire.Hash, genesisMs uint64) {
 	}
 	p.ID, p.Payer, p.Payee = t.ID(chainID).String(), t.Payer.String(), t.Payee.String()
 	p.Amount, p.Fee, p.ExpiresAtMs = uint64(t.Amount), uint64(t.Fee), int64(t.ExpiresAtMs)
+	if t.Bundle != nil {
+		text, _ := stdjson.Marshal(t.Bundle) // It leaves out zeros, as nodes do.
+		_ = json.Unmarshal(text, &p.Bundle)  // If they differ, the checker finds that nobody signed it.
+	}
 	p.Memo = hex.EncodeToString(t.Memo)
 	p.Reference, p.Signature = hex.EncodeToString(t.Reference[:]), hex.EncodeToString(t.Signature[:])
 }

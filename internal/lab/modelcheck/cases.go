@@ -45,7 +45,9 @@ type Case struct {
 	// LostDisk lets one honest validator lose its disk, once, at any moment.
 	LostDisk bool
 	// Imports has that validator export its key instead. The file is imported this often, each time after the last home is lost.
-	Imports   int8
+	Imports int8
+	// TwoCores gives that validator two cores on one remote signer, whose disk is the one that may be lost.
+	TwoCores  bool
 	Watch     Watch
 	Weakening Weakening
 	Want      Flaw
@@ -55,6 +57,9 @@ func (c Case) String() string {
 	text := fmt.Sprintf("%d validators (%d dishonest, %d down), %d rounds", c.Validators, c.Dishonest, c.Down, c.Rounds)
 	if c.NextEraRounds > 0 {
 		text += fmt.Sprintf(" and %d of a new set", c.NextEraRounds)
+	}
+	if c.TwoCores {
+		text += ", two cores on one signer"
 	}
 	if c.Imports > 0 {
 		text += fmt.Sprintf(", an export with %d imports", c.Imports)
@@ -69,7 +74,7 @@ func (c Case) String() string {
 
 // Cases lists the rules as they are, and then each way of getting them wrong.
 func Cases() []Case {
-	return []Case{
+	return append([]Case{
 		{Validators: 3, Rounds: 4},
 		{Validators: 4, Dishonest: 1, Rounds: 4},
 		{Validators: 6, Dishonest: 1, Rounds: 3},
@@ -98,5 +103,5 @@ func Cases() []Case {
 		{Validators: 4, Rounds: 3, LostDisk: true, Imports: 2, Watch: OwnVotes, Weakening: ExportIsWhole, Want: Slashable},
 		{Validators: 4, Rounds: 3, LostDisk: true, Imports: 2, Watch: OwnVotes, Weakening: ImporterFinalizesEarly, Want: Slashable},
 		{Validators: 6, Down: 2, Rounds: 3, LostDisk: true, Imports: 1, Watch: OwnVotes, Weakening: ImporterAlwaysSitsOut, Want: Deadlock},
-	}
+	}, signerCases()...)
 }

@@ -8,6 +8,8 @@
 //   - There is no network and no clock. A validator may act on any certificate or opener that exists,
 //     at any time or never, which covers every delay, partition and fork choice.
 //
+// [Rounds] is a second model, of one round with its fork choice, which shows that a round always ends.
+//
 // A search that finds nothing proves little unless it can find something, so [Cases] also weakens
 // each rule in turn, and requires a counterexample.
 package modelcheck

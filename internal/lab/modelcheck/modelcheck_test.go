@@ -20,3 +20,20 @@ func TestEachWeakenedRuleHasACounterexample(t *testing.T) {
 		}
 	}
 }
+
+func TestASmallRoundAlwaysEndsUnlessARuleIsWeakened(t *testing.T) {
+	for _, r := range Rounds() {
+		if r.Voters+len(r.Owners) > 4 { // Those take seconds each.
+			continue
+		}
+		if flaw, _ := r.Search(); flaw != r.Want {
+			t.Errorf("%s: want %q, got %q", r, r.Want, flaw)
+		}
+	}
+}
+
+func TestTwoCoresOnOneSignerHoldInASmallNetwork(t *testing.T) {
+	if result := Search(Case{Validators: 3, Down: 1, Rounds: 3, TwoCores: true, LostDisk: true, Watch: OwnVotes}); !result.AsExpected() {
+		t.Error(result)
+	}
+}

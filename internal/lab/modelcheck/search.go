@@ -27,23 +27,43 @@ func (r Result) String() string {
 	return fmt.Sprintf("%s: %s\n        %s", r.Case, r.Flaw, strings.Join(r.Trace, ", "))
 }
 
-// Search explores a case breadth first, until it finds a flaw or has seen every reachable world.
+// Search explores a case until it finds a flaw or has seen every reachable world.
 func Search(c Case) Result {
-	result := Result{Case: c}
-	worlds, causes := []world{{}}, []int32{0}
-	seen := map[world]struct{}{{}: {}}
+	if c.TwoCores {
+		return c.searchTwoCores()
+	}
+	result := explore(model[world]{
+		successors: func(w *world, visit func(step, world)) {
+			c.successors(w, func(s step, next world) { c.normalize(&next); visit(s, next) })
+		},
+		flawIn: c.flawIn, complete: c.complete,
+	})
+	result.Case = c
+	return result
+}
+
+// A model begins in the zero W.
+type model[W comparable] struct {
+	successors func(*W, func(step, W))
+	flawIn     func(*W) Flaw
+	complete   func(*W) bool
+}
+
+// explore goes breadth first.
+func explore[W comparable](m model[W]) (result Result) {
+	worlds, causes := make([]W, 1), []int32{0}
+	seen := map[W]struct{}{worlds[0]: {}}
 	for i := 0; i < len(worlds); i++ {
 		w := worlds[i]
-		if result.Flaw = c.flawIn(&w); result.Flaw != None {
+		if result.Flaw = m.flawIn(&w); result.Flaw != None {
 			for ; i > 0; i = int(causes[i]) {
-				result.Trace = append(result.Trace, c.stepBetween(worlds[causes[i]], worlds[i]).String())
+				result.Trace = append(result.Trace, m.stepBetween(worlds[causes[i]], worlds[i]).String())
 			}
 			slices.Reverse(result.Trace)
 			break
 		}
-		result.Complete = result.Complete || c.complete(&w)
-		c.successors(&w, func(_ step, next world) {
-			c.normalize(&next)
+		result.Complete = result.Complete || m.complete(&w)
+		m.successors(&w, func(_ step, next W) {
 			if _, known := seen[next]; !known {
 				seen[next] = struct{}{}
 				worlds, causes = append(worlds, next), append(causes, int32(i))
@@ -70,9 +90,9 @@ func (c *Case) normalize(w *world) {
 }
 
 // stepBetween finds a step again, which is cheaper than storing one with every world.
-func (c *Case) stepBetween(from, to world) (found step) {
-	c.successors(&from, func(s step, next world) {
-		if c.normalize(&next); next == to {
+func (m model[W]) stepBetween(from, to W) (found step) {
+	m.successors(&from, func(s step, next W) {
+		if next == to {
 			found = s
 		}
 	})

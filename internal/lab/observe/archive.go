@@ -24,6 +24,9 @@ const (
 // Archive collects each block that an answer names, with its ancestors. It fetches
 // them at once, because nodes soon forget orphans.
 type Archive struct {
+	// Spool, unless nil, takes the blocks' transfers. Set it before the first fetch.
+	Spool *record.Spool
+
 	client   *Client
 	full     bool
 	fetchers sync.WaitGroup
@@ -91,9 +94,17 @@ func (a *Archive) fetch(ctx context.Context, hash string) {
 	}
 }
 
+func (a *Archive) has(hash string) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.blocks[hash] != nil
+}
+
 func (a *Archive) keep(block *record.Block) {
 	if !a.full {
 		block.Partial, block.Transfers, block.Withdrawals = true, nil, nil
+	} else if a.Spool != nil && !a.has(block.Hash) {
+		a.Spool.PutContents(block)
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()

@@ -6,14 +6,15 @@ import (
 	"net/http/httptest"
 	"path"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/lab/race"
 	"github.com/larchmont-pay/larchmont/internal/lab/record"
 )
 
 func TestAHeadThatIsFinalAlreadyIsReadAsFinal(t *testing.T) {
-	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	client := NewClient([]string{"http://node"})
+	client.http.Transport = answering(func(w http.ResponseWriter, r *http.Request) {
 		view, height := "finalized", 1
 		switch path.Base(r.URL.Path) {
 		case "head":
@@ -22,11 +23,10 @@ func TestAHeadThatIsFinalAlreadyIsReadAsFinal(t *testing.T) {
 			height = 0
 		}
 		_, _ = fmt.Fprintf(w, `{"view": %q, "height": %d, "hash": "block%[2]d", "parent_hash": "block0"}`, view, height)
-	}))
-	defer node.Close()
+	})
 
 	var read record.Node
-	if err := NewArchive(NewClient([]string{node.URL}), true).ReadChain(t.Context(), &read); err != nil {
+	if err := NewArchive(client, true).ReadChain(t.Context(), &read); err != nil {
 		t.Fatal(err)
 	}
 	if len(read.Chain) != 2 || read.FinalizedCount != 2 {
@@ -51,7 +51,7 @@ func TestANamedBlockIsAskedForAsLongAsItsNodeDefersAndTheRunLasts(t *testing.T) 
 	}{
 		{"syncing", time.Minute, 1}, {"busy", time.Minute, 1}, {"syncing", time.Hour, 0}, {"unknown_block", time.Minute, 0},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		race.Bubble(t, func(t *testing.T) {
 			began, client := time.Now(), NewClient([]string{"http://node"})
 			client.http.Transport = answering(func(w http.ResponseWriter, _ *http.Request) {
 				if time.Since(began) < c.refuseFor {

@@ -4,10 +4,11 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"encoding/json"
 	"net/http"
 	"slices"
 	"time"
+
+	"github.com/segmentio/encoding/json"
 
 	"github.com/larchmont-pay/larchmont/internal/lab/record"
 )
@@ -64,7 +65,7 @@ func (c *Client) streamBatch(
 		if json.NewDecoder(response.Body).Decode(&problem) != nil {
 			problem.Code = "unreadable"
 		}
-		asked.HTTP, asked.Code = response.StatusCode, problem.Code
+		asked.HTTP, asked.Code, asked.RetryAfterS = response.StatusCode, problem.Code, retryAfterS(response.Header)
 		return asked
 	}
 	isProblem := false // The event that ends a stream early is about no transfer.

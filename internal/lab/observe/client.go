@@ -2,13 +2,16 @@ package observe
 
 import (
 	"bytes"
+	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 	"time"
+
+	"github.com/segmentio/encoding/json"
 
 	"github.com/larchmont-pay/larchmont/internal/lab/record"
 	"github.com/larchmont-pay/larchmont/internal/platform/sockets"
@@ -67,8 +70,8 @@ func (c *Client) Close() { c.http.CloseIdleConnections() }
 // call makes one request, a POST if there is a body, and decodes a success into answer.
 func (c *Client) call(ctx context.Context, node int, path string, body []byte, limit time.Duration, answer any) record.Reply {
 	reply := record.Reply{Node: node, AskedMs: time.Now().UnixMilli()}
-	status, text := c.exchange(ctx, c.urls[node]+path, body, limit)
-	reply.AtMs, reply.HTTP = time.Now().UnixMilli(), status
+	status, header, text := c.exchange(ctx, c.urls[node]+path, body, limit)
+	reply.AtMs, reply.HTTP, reply.RetryAfterS = time.Now().UnixMilli(), status, retryAfterS(header)
 	if status == 0 {
 		return reply
 	}
@@ -99,7 +102,7 @@ func (c *Client) merchantCall(ctx context.Context, node int, path string, body [
 }
 
 // exchange returns status 0 unless a whole answer came.
-func (c *Client) exchange(ctx context.Context, url string, body []byte, limit time.Duration) (status int, text []byte) {
+func (c *Client) exchange(ctx context.Context, url string, body []byte, limit time.Duration) (status int, _ http.Header, text []byte) {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	method := http.MethodGet
@@ -108,20 +111,25 @@ func (c *Client) exchange(ctx context.Context, url string, body []byte, limit ti
 	}
 	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
 	if err != nil {
-		return 0, nil
+		return 0, nil, nil
 	}
 	if body != nil {
 		request.Header.Set("Content-Type", "application/json")
 	}
 	response, err := c.http.Do(request)
 	if err != nil {
-		return 0, nil
+		return 0, nil, nil
 	}
 	defer func() { _ = response.Body.Close() }()
 	if text, err = io.ReadAll(io.LimitReader(response.Body, answerBytesMax)); err != nil {
-		return 0, nil
+		return 0, nil, nil
 	}
-	return response.StatusCode, text
+	return response.StatusCode, response.Header, text
+}
+
+func retryAfterS(header http.Header) int {
+	seconds, _ := strconv.Atoi(cmp.Or(header.Get("Retry-After"), "0"))
+	return seconds
 }
 
 // Succeeded reports whether a reply is a readable answer, not an error.
@@ -150,6 +158,8 @@ type Status struct {
 	AskedMs, AtMs int64
 	// TotalWork is the head's, or 0 if the node would not say.
 	TotalWork uint64
+	// Armed says that the node's plan has a threshold.
+	Armed bool
 }
 
 // Status asks a node how it is.
@@ -157,6 +167,7 @@ func (c *Client) Status(ctx context.Context, node int) Status {
 	var body struct {
 		record.View
 		Rules     string `json:"rules"`
+		Threshold string `json:"threshold"`
 		TotalWork uint64 `json:"total_work,string"`
 	}
 	reply := c.call(ctx, node, "/v1/status", nil, patience, &body)
@@ -164,7 +175,7 @@ func (c *Client) Status(ctx context.Context, node int) Status {
 		return Status{View: record.View{Down: true}, AskedMs: reply.AskedMs, AtMs: reply.AtMs}
 	}
 	body.Legacy = body.Rules == "legacy"
-	return Status{View: body.View, AskedMs: reply.AskedMs, AtMs: reply.AtMs, TotalWork: body.TotalWork}
+	return Status{View: body.View, AskedMs: reply.AskedMs, AtMs: reply.AtMs, TotalWork: body.TotalWork, Armed: body.Threshold != ""}
 }
 
 // SyncCause returns the kind of reason for which a node says syncing. It is empty if the node does not.
@@ -249,6 +260,6 @@ func (c *Client) Get(ctx context.Context, node int, path string, answer any) err
 
 // Text returns the body at a path that does not serve JSON.
 func (c *Client) Text(ctx context.Context, node int, path string) ([]byte, error) {
-	status, text := c.exchange(ctx, c.urls[node]+path, nil, patience)
+	status, _, text := c.exchange(ctx, c.urls[node]+path, nil, patience)
 	return text, failure(record.Reply{Node: node, HTTP: status}, path)
 }

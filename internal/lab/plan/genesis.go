@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"math"
 	"slices"
@@ -24,9 +25,11 @@ const (
 func FeeOf(l scenario.Load) ledger.Amount { return Fee * ledger.Amount(max(l.Fee, 1)) }
 
 const (
-	payersMax     = 4000
-	payerBalance  = 1e14 // Two billion of the largest transfers.
-	fillerBalance = 1000
+	payersUsual  = 4000
+	payerBalance = 1e14 // Two billion of the largest transfers.
+	// payersMoneyMax keeps the supply below 2^64, however many they are.
+	payersMoneyMax = 1e19
+	fillerBalance  = 1000
 	// bytesPerAccount is a little under what an account takes in the engine's store.
 	bytesPerAccount = 41
 )
@@ -49,7 +52,7 @@ func (p *Plan) Accounts() *Accounts {
 	n := &p.Network
 	total := n.Accounts + n.State.Bytes/bytesPerAccount
 	a := &Accounts{Fresh: make([][]ed25519.PrivateKey, len(p.Loads))}
-	for i := range min(payersMax, max(total/10, 2)) {
+	for i := range cmp.Or(n.Payers, min(payersUsual, max(total/10, 2))) {
 		a.Payers = append(a.Payers, p.accountKey("payer", int(i)))
 	}
 	listed := len(a.Payers)
@@ -92,7 +95,7 @@ func (p *Plan) NetworkFile(a *Accounts, start time.Time) *network.File {
 			genesis.Accounts = append(genesis.Accounts, network.Account{Address: ledger.AddressOf(key), Balance: balance})
 		}
 	}
-	fund(a.Payers, payerBalance)
+	fund(a.Payers, min(payerBalance, payersMoneyMax/ledger.Amount(len(a.Payers))))
 	if a.Duster != nil {
 		fund([]ed25519.PrivateKey{a.Duster}, payerBalance)
 	}
@@ -102,8 +105,9 @@ func (p *Plan) NetworkFile(a *Accounts, start time.Time) *network.File {
 
 	beacon := &network.Beacon{TimeMs: genesis.TimeMs, Rules: network.DefaultRules(), Validators: make([]network.Validator, len(p.Stakes))}
 	beacon.SlotMs = uint64(p.Network.Slot.Milliseconds())
-	if slots := p.Network.EraSlots; slots > 0 { // An era lasts an eighth of the suspension period at most.
-		beacon.EpochSlots, beacon.SuspensionSlots, beacon.NoticeSlots = slots/2, 8*slots, 0
+	beacon.FirstVersion = cmp.Or(p.Network.FirstVersion, beacon.FirstVersion)
+	if slots := p.Network.EraSlots; slots > 0 {
+		beacon.EpochSlots, beacon.EraSlots = slots/2, slots
 	}
 	for _, node := range p.Select(func(n *Node) bool { return n.Stake > 0 }) {
 		owner := p.FeeAccount(node)

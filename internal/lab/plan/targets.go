@@ -25,6 +25,11 @@ func (p *Plan) drawTargets() error {
 		if f.Action == scenario.WithholdTerminal && f.Target.Miners > 0 {
 			p.Targets[i] = p.minersWhoPropose(p.Random("target", i))[:len(p.Targets[i])]
 		}
+		if f.Action == scenario.Restart && f.Target.Nodes > 0 { // A rolling restart comes to each node once.
+			nodes := shuffled(p.Random("target", i), p.Select(func(*Node) bool { return true }))
+			slices.SortStableFunc(nodes, func(a, b int) int { return strikes[a] - strikes[b] })
+			p.Targets[i] = nodes[:len(p.Targets[i])]
+		}
 		if len(p.Targets[i]) == 0 {
 			return fmt.Errorf("fault %d (%s) would strike nothing: every node holds more than %v of the stake; raise the share or validator_nodes",
 				i+1, f.Action, f.Target.Stake)

@@ -3,9 +3,11 @@ package record
 // Traffic is how one [[load]] block ran.
 type Traffic struct {
 	// Rate is the transfers a second asked for, over all hosts.
-	Rate    float64 `json:"rate"`
-	FromMs  int64   `json:"from_ms"`
-	UntilMs int64   `json:"until_ms"`
+	Rate float64 `json:"rate"`
+	// BundleShare is the share of them that were to be bundles.
+	BundleShare float64 `json:"bundle_share,omitempty"`
+	FromMs      int64   `json:"from_ms"`
+	UntilMs     int64   `json:"until_ms"`
 	// Arrivals counts scheduled arrivals, and should be near Rate times the span. A
 	// conflicting pair is one arrival and two transfers.
 	Arrivals int64 `json:"arrivals"`
@@ -39,6 +41,7 @@ const (
 	Ordinary = "ordinary"
 	// Conflict is valid, and one of two whose payer can afford one amount and both
 	// fees: at most one applies. The two share a payer, who sends nothing else.
+	// A bundle that may be declined is of this kind too. The replay says whether it should have been.
 	Conflict = "conflict"
 	// Invalid has a Flaw, and must never be included.
 	Invalid = "invalid"
@@ -76,9 +79,13 @@ type Transfer struct {
 	Memo      string `json:"memo,omitempty"`
 	Reference string `json:"reference"`
 	Signature string `json:"signature"`
+	// Bundle is nil in a plain transfer.
+	Bundle *Bundle `json:"bundle,omitempty"`
 	// ViaLegacy is true if it went first to a legacy node. Its client then only
 	// watches for it on upgraded nodes for a while, before sending it to one.
 	ViaLegacy bool `json:"via_legacy,omitempty"`
+	// Impatient is true if its merchant ignores Retry-After.
+	Impatient bool `json:"impatient,omitempty"`
 	// Answers are ordered by arrival.
 	Answers []Answer `json:"answers"`
 }
@@ -106,6 +113,8 @@ type Reply struct {
 	// Code is an error's code, or "unreadable" for a body that did not parse.
 	Code  string   `json:"code,omitempty"`
 	Block BlockRef `json:"block,omitzero"`
+	// RetryAfterS is the header Retry-After, if there was one.
+	RetryAfterS int `json:"retry_after_s,omitempty"`
 }
 
 // Answer is one answer about a transfer. Status is empty for an error.

@@ -7,7 +7,7 @@
 // checker built on it shares no ledger or consensus code with what it checks.
 //
 // Each host writes one Record as zstd-compressed JSON (read it with `zstd -dc`),
-// in which blocks name the host's own transfers by their index.
+// and beside it a [Spool] with most of the transfers and of the blocks' contents.
 // Load merges any number of them into one Record of the same shape. Facts that
 // follow from the scenario alone (Setup) are written by host 0 only, only
 // hosts with clients keep blocks' transfers, and only two of those keep the whole

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -14,44 +13,32 @@ import (
 	"github.com/klauspost/compress/zstd"
 )
 
-const (
-	filePattern = "record-*.json.zst"
-	// clientsWindowBytes reaches back to the last time that a rarely paid merchant was named.
-	clientsWindowBytes = 64 << 20
-)
+const filePattern = "record-*.json.zst"
 
-// Write stores one host's record in dir.
+func recordPath(dir string, host int) string {
+	return filepath.Join(dir, fmt.Sprintf("record-%d.json.zst", host))
+}
+
+// Write stores one host's record in dir, beside its spool.
 func Write(dir string, r *Record) error {
 	if len(r.Hosts) != 1 {
 		return fmt.Errorf("a record file is for one host, not %d", len(r.Hosts))
 	}
-	f, err := os.Create(filepath.Join(dir, fmt.Sprintf("record-%d.json.zst", r.Hosts[0].Index)))
+	f, err := os.Create(recordPath(dir, r.Hosts[0].Index))
 	if err != nil {
 		return err
 	}
 	// Nodes repeat each other's hashes far apart, beyond the reach of gzip's window. Few hosts
 	// have clients, and their records are too large for the best level.
-	options := []zstd.EOption{zstd.WithEncoderLevel(zstd.SpeedBestCompression)}
-	if len(r.Transfers) > 0 {
-		options = append(options, zstd.WithEncoderLevel(zstd.SpeedDefault), zstd.WithWindowSize(clientsWindowBytes))
+	level := zstd.SpeedBestCompression
+	if len(r.Reads) > 0 {
+		level = zstd.SpeedDefault
 	}
-	z, err := zstd.NewWriter(f, options...)
+	z, err := zstd.NewWriter(f, zstd.WithEncoderLevel(level))
 	if err != nil {
 		return errors.Join(err, f.Close())
 	}
-	return errors.Join(encode(json.NewEncoder(z), r), z.Close(), f.Close())
-}
-
-// encode writes the record without its transfers, and then each of those as a JSON value of its own. The
-// encoder holds a whole value in memory, and the transfers of a long run come to gigabytes.
-func encode(out *json.Encoder, r *Record) error {
-	head, rest := pack(r), *r
-	head.Record, rest.Transfers = &rest, nil
-	err := out.Encode(head)
-	for i := 0; i < len(r.Transfers) && err == nil; i++ {
-		err = out.Encode(&r.Transfers[i])
-	}
-	return err
+	return errors.Join(json.NewEncoder(z).Encode(r), z.Close(), f.Close())
 }
 
 // Load reads and merges every record in or below the directories.
@@ -90,19 +77,23 @@ func read(path string) (*Record, error) {
 		return nil, err
 	}
 	defer z.Close()
-	s, in := stored{Record: new(Record)}, json.NewDecoder(z)
-	if err := in.Decode(&s); err != nil {
+	r, in := new(Record), json.NewDecoder(z)
+	if err := in.Decode(r); err != nil {
 		return nil, err
 	}
-	for {
-		var t Transfer
-		if err := in.Decode(&t); errors.Is(err, io.EOF) {
-			return s.unpack()
-		} else if err != nil {
-			return nil, err
-		}
-		s.Transfers = append(s.Transfers, t)
+	if in.More() || len(r.Hosts) != 1 {
+		return nil, errors.New("another release's lab wrote it; check it with that one")
 	}
+	spool := spoolPath(filepath.Dir(path), r.Hosts[0].Index)
+	for i := range r.Spooled {
+		r.Spooled[i].path = spool
+	}
+	for i := range r.Blocks {
+		if b := &r.Blocks[i]; b.Spooled.Count > 0 {
+			b.Spooled.path = spool
+		}
+	}
+	return r, nil
 }
 
 // Merge joins the records of one run's hosts. The result shares memory with them.
@@ -127,13 +118,13 @@ func Merge(parts ...*Record) (*Record, error) {
 		all.Nodes = append(all.Nodes, p.Nodes...)
 		all.Blocks = append(all.Blocks, p.Blocks...)
 		all.Transfers = append(all.Transfers, p.Transfers...)
+		all.Spooled = append(all.Spooled, p.Spooled...)
 		all.Reads = append(all.Reads, p.Reads...)
 		all.Loads = mergeByIndex(all.Loads, p.Loads, mergeTraffic)
 		all.Faults = mergeByIndex(all.Faults, p.Faults, mergeFault)
 	}
 	slices.SortFunc(all.Hosts, func(a, b Host) int { return a.Index - b.Index })
 	slices.SortFunc(all.Nodes, func(a, b Node) int { return a.Index - b.Index })
-	slices.SortStableFunc(all.Transfers, func(a, b Transfer) int { return cmp.Compare(a.ArrivalMs, b.ArrivalMs) })
 	slices.SortStableFunc(all.Reads, func(a, b BalanceRead) int { return cmp.Compare(a.AtMs, b.AtMs) })
 	all.Blocks = distinctBlocks(all.Blocks)
 	return all, nil

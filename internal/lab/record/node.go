@@ -2,6 +2,7 @@ package record
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/hex"
 	"fmt"
 )
@@ -117,7 +118,9 @@ type Block struct {
 	ByUpgraded bool `json:"by_upgraded,omitempty"`
 	// Partial marks a block that was recorded without Transfers and Withdrawals. After
 	// Load, only hosts without clients saw it, and no client's answer can name it.
-	Partial     bool         `json:"partial,omitempty"`
+	Partial bool `json:"partial,omitempty"`
+	// A recorded block has its transfers in one of these two; see [Block.Contents].
+	Spooled     Extent       `json:"spooled,omitzero"`
 	Transfers   []Included   `json:"transfers,omitempty"`
 	Withdrawals []Withdrawal `json:"withdrawals,omitempty"`
 	// SeenMs is when the block was first fetched from any node: within a poll of
@@ -134,6 +137,7 @@ type Included struct {
 	Fee    uint64 `json:"fee,string"`
 	// Outcome is "applied" or "declined".
 	Outcome string `json:"outcome"`
+	Steps   []Step `json:"steps,omitempty"`
 }
 
 // Withdrawal is a move out of the staking account.
@@ -143,11 +147,23 @@ type Withdrawal struct {
 	Amount uint64 `json:"amount,string"`
 }
 
-// ContentDigest is a short digest of all that a node serves of a block.
+// ContentDigest is a short digest of all that a node serves of a block. The block must not have been spooled.
 func (b *Block) ContentDigest() string {
 	h := sha256.New()
 	_, _ = fmt.Fprintln(h, b.Height, b.Hash, b.ParentHash, b.TimeMs, b.Kind, b.TotalWork,
-		b.StateRoot, b.FeeAccount, b.Transfers, b.Withdrawals)
+		b.StateRoot, b.FeeAccount, b.Withdrawals)
+	// Every node's copy of every transfer passes here, which is too many for fmt.
+	var line []byte
+	for _, t := range b.Transfers {
+		line = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(line[:0], t.Amount), t.Fee)
+		for _, field := range [...]string{t.ID, t.Payer, t.Payee, t.Outcome} {
+			line = append(append(line, field...), ' ')
+		}
+		if len(t.Steps) > 0 {
+			line = fmt.Appendln(line, t.Steps)
+		}
+		h.Write(line)
+	}
 	return hex.EncodeToString(h.Sum(nil)[:6])
 }
 

@@ -19,7 +19,8 @@ type Record struct {
 	Blocks []Block `json:"blocks"`
 	// Loads has one entry for each [[load]] block of the scenario, in order.
 	Loads []Traffic `json:"loads"`
-	// Transfers are ordered by scheduled arrival.
+	// Spooled holds the transfers, in no order, but for the last few thousand, which are in Transfers.
+	Spooled   []Extent   `json:"spooled,omitempty"`
 	Transfers []Transfer `json:"transfers"`
 	// Reads are the clients' balance reads, ordered by time, and a closing audit of
 	// finalized balances (staking, burn and fee accounts among them).

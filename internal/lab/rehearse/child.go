@@ -3,6 +3,7 @@ package rehearse
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"io"
 	"os/exec"
 	"runtime"
@@ -13,9 +14,6 @@ import (
 	system "github.com/larchmont-pay/larchmont/internal/platform/process"
 )
 
-// childProcs is what a small machine has. More would make dozens of runtimes fight over one.
-const childProcs = "GOMAXPROCS=2"
-
 // child is an [Instance] that is a real process.
 type child struct {
 	cmd    *exec.Cmd
@@ -24,10 +22,13 @@ type child struct {
 }
 
 // startChild runs a command. A faulty one takes orders and gives evidence.
-func startChild(command []string, isFaulty bool, program Program) (Instance, error) {
+func startChild(command []string, isFaulty bool, on cores, program Program) (Instance, error) {
+	if on.yields {
+		command = append([]string{"nice"}, command...) // It becomes the command, so the process id is the node's.
+	}
 	var orders io.Writer
 	var evidence io.Reader
-	spec := system.Spec{Program: command[0], Args: command[1:], Env: []string{childProcs}, Output: program.Log}
+	spec := system.Spec{Program: command[0], Args: command[1:], Env: []string{fmt.Sprint("GOMAXPROCS=", on.count)}, Output: program.Log}
 	spec.Prepare = func(cmd *exec.Cmd) (err error) {
 		orders, evidence, err = system.Pipes(cmd)
 		return err
@@ -39,7 +40,14 @@ func startChild(command []string, isFaulty bool, program Program) (Instance, err
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
 		var err error
-		c.cmd, err = system.Start(context.Background(), spec)
+		if on.own != nil { // The child inherits the thread's cores.
+			all := ownCores()
+			defer func() { _ = confineThread(all) }()
+			err = confineThread(on.own)
+		}
+		if err == nil {
+			c.cmd, err = system.Start(context.Background(), spec)
+		}
 		if started <- err; err != nil {
 			return
 		}

@@ -5,6 +5,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/admin"
@@ -83,6 +84,13 @@ func (r *run) playFault(ctx, overtime context.Context, index int) {
 	if !began {
 		return
 	}
+	if f.Action == scenario.Restart {
+		r.restarting <- struct{}{}
+		defer func() { <-r.restarting }()
+		if ctx.Err() != nil {
+			return
+		}
+	}
 	if f.Target.Live() {
 		f.targets = f.dutyTargets(ctx)
 	}
@@ -117,6 +125,8 @@ func (r *run) playFault(ctx, overtime context.Context, index int) {
 		await.Sleep(ctx, min(f.For.Duration, time.Until(due.Add(f.For.Duration))))
 	case f.Until.Anchor != scenario.Unset:
 		r.timeline.await(ctx, f.Until)
+	case f.Action == scenario.Restart:
+		strikes.Wait()
 	case f.Action != scenario.Upgrade:
 		<-ctx.Done()
 	}
@@ -203,6 +213,8 @@ func (f *fault) strike(ctx context.Context, n *node) {
 	switch f.Action {
 	case scenario.Kill:
 		f.keepDown(ctx, n, f.Part, func() error { return nil })
+	case scenario.Restart:
+		f.restart(ctx, n)
 	case scenario.Wipe:
 		f.keepDown(ctx, n, f.Part, func() error { return f.wipe(n) })
 	case scenario.Restore:
@@ -325,8 +337,10 @@ func (r *run) rivalsOf(n *node) (isMaker bool, owed int64) {
 func (f *fault) wipe(n *node) error {
 	for _, part := range homeParts(f.Part) {
 		f.bit(n.Index, "bytes of chain data removed", treeBytes(n.home.DataDir(part)))
-		if err := os.RemoveAll(n.home.DataDir(part)); err != nil {
-			return err
+		for _, dir := range n.home.StoreDirs(part) {
+			if err := os.RemoveAll(dir); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
@@ -343,6 +357,27 @@ func (f *fault) upgrade(ctx context.Context, n *node) {
 	f.keepDown(ctx, n, scenario.Engine, func() error { return home.WriteFile(n.home.NetworkFile(), f.fileText, 0o644) })
 	n.consensus.bringUp()
 	f.bit(n.Index, "nodes restarted on the new rules", 1)
+}
+
+// restart does as the runbook says: it stops a node, starts it at once, and returns when /readyz passes.
+func (f *fault) restart(ctx context.Context, n *node) {
+	var stops sync.WaitGroup
+	for _, p := range n.processes(scenario.Both) {
+		stops.Go(func() {
+			if p.takeDownBy(syscall.SIGTERM) {
+				f.bit(n.Index, "processes restarted", 1)
+			}
+		})
+	}
+	stops.Wait()
+	for _, p := range n.processes(scenario.Both) {
+		p.bringUp()
+	}
+	for await.Sleep(ctx, statusInterval) {
+		if _, err := f.client.Text(ctx, n.Index, "/readyz"); err == nil {
+			return
+		}
+	}
 }
 
 // slow lets the real engine run for only a share of the time, which slows all that it does.

@@ -2,6 +2,7 @@ package rehearse
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -207,7 +208,7 @@ func (r *run) setup(ctx context.Context) *record.Setup {
 	expect, gossip, hop := r.plan.Expect, span(r.plan.Network.GossipDelay), span(r.plan.Network.LinkDelay)
 	s := &record.Setup{
 		Name: r.plan.Name, Seed: r.plan.Seed, Scenario: r.plan.Text, Network: r.fileText,
-		Commit:    commit(ctx, r.nodeProgram),
+		Commit:    commit(ctx, cmp.Or(r.release, r.own).node),
 		HostCount: r.plan.Hosts, ChainID: r.chainID.String(), Threshold: r.threshold(),
 		SlotMs: int64(r.file.Beacon().SlotMs), EpochSlots: int64(r.file.Beacon().EpochSlots),
 		BlockTimeMs: int64(r.file.Genesis.BlockTimeMs),

@@ -41,14 +41,13 @@ func (r *run) makeHomes(ctx context.Context) error {
 	if err := home.WriteNetwork(pattern.NetworkFile(), &network.File{Genesis: r.file.Genesis}); err != nil {
 		return err
 	}
-	config := execution.Config{Home: pattern, Settings: home.DefaultSettings(), Logger: slog.New(slog.DiscardHandler)}
-	if err := execution.BuildGenesis(ctx, config); err != nil {
+	if err := r.buildGenesis(ctx, pattern); err != nil {
 		return fmt.Errorf("build the genesis state: %w", err)
 	}
 	var makers errgroup.Group
 	makers.SetLimit(homesAtOnce)
 	for _, n := range r.nodes {
-		makers.Go(func() error { return r.makeHome(n, pattern) })
+		makers.Go(func() error { return r.makeHome(ctx, n, pattern) })
 	}
 	if err := errors.Join(makers.Wait(), os.RemoveAll(string(pattern))); err != nil {
 		return err
@@ -56,13 +55,27 @@ func (r *run) makeHomes(ctx context.Context) error {
 	return home.WriteFile(done, []byte(r.record.RunID), 0o644)
 }
 
-func (r *run) makeHome(n *node, pattern home.Home) error {
+func (r *run) buildGenesis(ctx context.Context, pattern home.Home) error {
+	if r.release != nil {
+		return r.release.buildGenesis(ctx, pattern)
+	}
+	return execution.BuildGenesis(ctx, execution.Config{Home: pattern, Settings: home.DefaultSettings(), Logger: slog.New(slog.DiscardHandler)})
+}
+
+func (r *run) writeSettings(ctx context.Context, n *node, pattern home.Home) error {
+	if n.programs.Load() == r.release {
+		return r.release.initHome(ctx, n.home, pattern.NetworkFile(), r.settings(n))
+	}
+	return n.home.WriteSettings(r.settings(n))
+}
+
+func (r *run) makeHome(ctx context.Context, n *node, pattern home.Home) error {
 	err := errors.Join(
 		os.RemoveAll(string(n.home)),
-		n.home.WriteSettings(r.settings(n)),
 		cloneTree(pattern.DataDir(home.EnginePart), n.home.DataDir(home.EnginePart)),
 		home.WriteSecret(n.home.PeerKeyFile(home.EnginePart), r.identity(n.Index, home.EnginePart)),
-		home.WriteSecret(n.home.PeerKeyFile(home.ConsensusPart), r.identity(n.Index, home.ConsensusPart)))
+		home.WriteSecret(n.home.PeerKeyFile(home.ConsensusPart), r.identity(n.Index, home.ConsensusPart)),
+		r.writeSettings(ctx, n, pattern))
 	if err != nil || len(n.Validators) == 0 {
 		return err
 	}
@@ -126,16 +139,10 @@ func (r *run) publishNetwork() error {
 	if err := r.reviseNetwork(); err != nil {
 		return err
 	}
-	legacy := &network.File{Sequence: 1, Signers: r.file.Signers, Genesis: r.file.Genesis}
-	legacy.Sign(r.plan.NetworkKey())
-	legacyText, err := legacy.Encode()
-	if err != nil {
-		return err
-	}
 	for _, n := range r.nodes {
 		text := r.fileText
 		if n.Legacy {
-			text = legacyText
+			text = r.legacyText
 		}
 		if err := home.WriteFile(n.home.NetworkFile(), text, 0o644); err != nil {
 			return err
@@ -144,12 +151,39 @@ func (r *run) publishNetwork() error {
 	return nil
 }
 
+// foundNetwork makes the first revision of the network file, which settles the genesis.
+func (r *run) foundNetwork() error {
+	if r.Release != "" {
+		r.file.Beacon().Rules = releasedRules(r.file.Beacon().Rules)
+	}
+	first, text, err := r.sign(&network.File{Sequence: 1, Signers: r.file.Signers, Genesis: r.file.Genesis})
+	if err == nil {
+		r.file.Genesis, r.legacyText = first.Genesis, text
+	}
+	return err
+}
+
 // reviseNetwork numbers and signs the upgraded nodes' file as it now stands.
 func (r *run) reviseNetwork() (err error) {
 	r.file.Sequence++
-	r.file.Sign(r.plan.NetworkKey())
-	r.fileText, err = r.file.Encode()
+	r.file, r.fileText, err = r.sign(r.file)
 	return err
+}
+
+func (r *run) sign(draft *network.File) (signed *network.File, text []byte, err error) {
+	if r.Author == nil {
+		draft.Sign(r.plan.NetworkKey())
+		text, err = draft.Encode()
+		return draft, text, err
+	}
+	if text, err = r.Author(draft, r.homeOf(r.plan.Upgraded()[0])); err == nil {
+		signed, err = network.Parse(text)
+	}
+	return signed, text, err
+}
+
+func (r *run) homeOf(node int) home.Home {
+	return home.Home(filepath.Join(r.DataDir, fmt.Sprint("node", node)))
 }
 
 // cloneTree copies a directory that nothing is writing to. Tables never change, so

@@ -2,6 +2,7 @@ package rehearse
 
 import (
 	"context"
+	"syscall"
 
 	"github.com/larchmont-pay/larchmont/internal/lab/observe"
 	"github.com/larchmont-pay/larchmont/internal/lab/plan"
@@ -45,9 +46,19 @@ func (l *Live) Await(ctx context.Context, when scenario.Time) bool {
 
 // Kill keeps a node's processes down until restart is called. Meanwhile its home may be edited.
 func (l *Live) Kill(node int, part scenario.Part) (restart func()) {
+	return l.stop(node, part, syscall.SIGKILL)
+}
+
+// Upgrade stops a node of [Options.Release] with a signal. It restarts with this source's program, on the same home.
+func (l *Live) Upgrade(node int, by syscall.Signal) (restart func()) {
+	l.run.nodes[node].programs.Store(l.run.own)
+	return l.stop(node, scenario.Both, by)
+}
+
+func (l *Live) stop(node int, part scenario.Part, by syscall.Signal) (restart func()) {
 	processes := l.run.nodes[node].processes(part)
 	for _, p := range processes {
-		p.takeDown()
+		p.takeDownBy(by)
 	}
 	return func() {
 		for _, p := range processes {

@@ -2,9 +2,12 @@ package rehearse
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/lab/scenario"
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
@@ -28,6 +31,27 @@ func (r *run) arm(totalWork ledger.Work) error {
 	r.file.AddEarlierPlan(network.Plan{Threshold: earlier})
 	r.file.Handoff.Threshold, r.postponed = threshold, true
 	return r.reviseNetwork()
+}
+
+// awaitArmed keeps the record from beginning before the upgraded nodes have read their threshold. On a busy disk that
+// can take seconds, in which they may mine past it, and that would be held against them.
+// [Options.Meanwhile] is not kept waiting, since it may take the file away before a node has read it.
+func (r *run) awaitArmed(ctx context.Context) error {
+	if r.Meanwhile != nil {
+		return nil
+	}
+	deadline := time.Now().Add(startWithin)
+	for _, n := range r.nodes {
+		for !n.Legacy && !r.client.Status(ctx, n.Index).Armed {
+			if time.Now().After(deadline) {
+				return fmt.Errorf("node %d did not take the threshold in %v; see %s", n.Index, startWithin, n.engine.logPath)
+			}
+			if !await.Sleep(ctx, statusInterval/4) {
+				return ctx.Err()
+			}
+		}
+	}
+	return nil
 }
 
 // postpone gives the postponement to all upgraded nodes but the targets, and to those once ctx has ended.

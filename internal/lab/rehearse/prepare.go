@@ -51,6 +51,9 @@ func (r *run) prepare(ctx context.Context) (err error) {
 	}
 	r.accounts = r.plan.Accounts()
 	r.file = r.plan.NetworkFile(r.accounts, genesisAt)
+	if err := r.foundNetwork(); err != nil {
+		return err
+	}
 	r.chainID = r.file.ChainID()
 	r.record.RunID = wire.Sum("larchmont/lab/run/v1", r.chainID[:], []byte(r.plan.Text)).Short()
 	if err := r.makeNodes(ctx); err != nil {
@@ -76,14 +79,14 @@ func (r *run) makeClients() {
 	r.admin = observe.NewClientOver(r.sockets, r.layout.urls(r.layout.private, consensusAdminPort))
 	r.engineAdmin = observe.NewClientOver(r.sockets, r.layout.urls(r.layout.private, engineAdminPort))
 	r.archive = observe.NewArchive(r.client, r.hasClients())
+	if r.HostIndex < chainKeepers { // The others drop most contents in the end.
+		r.archive.Spool = r.spool
+	}
 }
 
-func (r *run) makeNodes(ctx context.Context) (err error) {
+func (r *run) makeNodes(ctx context.Context) error {
 	if r.Stage == nil {
-		if r.labProgram, err = os.Executable(); err != nil {
-			return err
-		}
-		if r.nodeProgram, err = FindProgram(ctx, r.DataDir); err != nil {
+		if err := r.findPrograms(ctx); err != nil {
 			return err
 		}
 	}
@@ -96,16 +99,20 @@ func (r *run) makeNodes(ctx context.Context) (err error) {
 	}
 	for i := range r.plan.Nodes {
 		n := &node{
-			Node: &r.plan.Nodes[i], home: home.Home(filepath.Join(r.DataDir, fmt.Sprint("node", i))),
+			Node: &r.plan.Nodes[i], home: r.homeOf(i), cores: cores{count: usualCores, yields: r.NodesYield},
 			disk: make(chan struct{}, 1), seen: record.Node{Index: i},
 		}
 		if n.Host != r.HostIndex {
 			continue
 		}
+		if n.programs.Store(r.own); r.release != nil && i >= r.Unreleased {
+			n.programs.Store(r.release)
+		}
+		start := func(p Program) (Instance, error) { return r.start(n.programs.Load(), n.cores, p) }
 		newProcess := func(part home.Part) *process {
 			p := &process{
 				name: describe(i, part), logPath: filepath.Join(logDir, describe(i, part)+".log"),
-				start: r.start, downs: 1, onProblem: r.problem,
+				start: start, downs: 1, onProblem: r.problem,
 				program: Program{Node: i, Home: n.home, Part: part, OnEvidence: func(e faulty.Evidence) {
 					r.noteEvidence(i, e)
 					r.archive.Want(ctx, i, e.Block)
@@ -120,11 +127,12 @@ func (r *run) makeNodes(ctx context.Context) (err error) {
 		n.engine, n.consensus = newProcess(home.EnginePart), newProcess(home.ConsensusPart)
 		r.nodes = append(r.nodes, n)
 	}
-	return os.MkdirAll(logDir, 0o755)
+	r.dealCores()
+	return errors.Join(r.shareCores(), os.MkdirAll(logDir, 0o755))
 }
 
 // start runs a program on the stage, or else as a process.
-func (r *run) start(p Program) (Instance, error) {
+func (r *run) start(from *programs, on cores, p Program) (Instance, error) {
 	switch arguments := []string{string(p.Part), "--home", string(p.Home)}; {
 	case r.Stage != nil:
 		return r.Stage.Start(p), nil
@@ -134,11 +142,11 @@ func (r *run) start(p Program) (Instance, error) {
 		if err := home.WriteFile(path, text, 0o644); err != nil {
 			return nil, err
 		}
-		return startChild([]string{r.labProgram, "strangers", path}, true, p)
+		return startChild([]string{from.lab, "strangers", path}, true, on, p)
 	case len(p.Orders) > 0 || r.needsOrders(p.Node, scenario.Part(p.Part)):
-		return startChild(append([]string{r.labProgram, "faulty"}, arguments...), true, p)
+		return startChild(append([]string{from.lab, "faulty"}, arguments...), true, on, p)
 	default:
-		return startChild(append([]string{r.nodeProgram}, arguments...), false, p)
+		return startChild(append([]string{from.node}, arguments...), false, on, p)
 	}
 }
 
@@ -237,7 +245,7 @@ func (r *run) startLinks() error {
 		r.links, r.sockets = r.Stage.Connect(layout)
 		return nil
 	}
-	fleet, err := link.StartFleet([]string{r.labProgram, "carry"}, layout, func(err error) { r.problem("%v", err) })
+	fleet, err := link.StartFleet([]string{r.own.lab, "carry"}, layout, func(err error) { r.problem("%v", err) })
 	if err == nil {
 		r.links = fleet
 	}
@@ -265,7 +273,10 @@ func (r *run) awaitStart(ctx context.Context) (time.Time, error) {
 		totalWork, err := r.allReady(ctx)
 		if err == nil {
 			start := time.Now()
-			return start, r.arm(totalWork)
+			if err := r.arm(totalWork); err != nil {
+				return start, err
+			}
+			return start, r.awaitArmed(ctx)
 		}
 		if problems := r.problems(); len(problems) > 0 {
 			return time.Time{}, errors.New(problems[0])

@@ -110,10 +110,12 @@ func (p *process) signal(s syscall.Signal) (running bool) {
 }
 
 // takeDown adds a reason to be down, and returns once the process is dead.
-func (p *process) takeDown() (wasRunning bool) {
+func (p *process) takeDown() (wasRunning bool) { return p.takeDownBy(syscall.SIGKILL) }
+
+func (p *process) takeDownBy(s syscall.Signal) (wasRunning bool) {
 	p.mu.Lock()
 	p.downs++
-	l, wasRunning := p.life, p.signal(syscall.SIGKILL)
+	l, wasRunning := p.life, p.signal(s)
 	p.mu.Unlock()
 	if l != nil {
 		<-l.ended

@@ -3,6 +3,7 @@ package rehearse
 import (
 	"context"
 	"encoding/hex"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/url"
@@ -18,12 +19,8 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/await"
 )
 
-const (
-	// receiptsOfEach is how many receipts are checked for each outcome: applied, declined and expired.
-	receiptsOfEach = 60
-	// receiptTries, a second apart, outlast a node that is busy, or a moment behind a change of era.
-	receiptTries = 5
-)
+// receiptTries, a second apart, outlast a node that is busy, or a moment behind a change of era.
+const receiptTries = 5
 
 // verifyReceipts does as a wary merchant would, for transfers from all through the run: it asks the node
 // that gave the final answer for a receipt, and checks that trusting only the network file.
@@ -33,7 +30,7 @@ func (r *run) verifyReceipts(ctx context.Context) {
 		r.problem("receipts cannot be checked: %v", err)
 		return
 	}
-	samples := sampleOutcomes(r.record.Transfers)
+	samples := r.merchants.Samples()
 	var passed atomic.Int64
 	var checks sync.WaitGroup
 	for _, t := range samples {
@@ -100,31 +97,13 @@ func provedAs(a *record.Answer) string {
 	}
 }
 
-// sampleOutcomes takes valid transfers at even steps through those of each outcome, so that a rare one is not missed.
-func sampleOutcomes(transfers []record.Transfer) (samples []*record.Transfer) {
-	byOutcome := map[string][]*record.Transfer{}
-	for i := range transfers {
-		if t := &transfers[i]; t.Outcome() != nil && t.Kind != record.Invalid {
-			outcome := provedAs(t.Outcome())
-			byOutcome[outcome] = append(byOutcome[outcome], t)
-		}
-	}
-	for _, all := range byOutcome {
-		for i := 0; i < len(all); i += 1 + len(all)/receiptsOfEach {
-			samples = append(samples, all[i])
-		}
-	}
-	return samples
-}
-
 func (r *run) verifyReceipt(ctx context.Context, verifier *receipts.Verifier, from int, t *record.Transfer) error {
 	answer := t.Outcome()
 	node := func(path string, into any) error { return r.client.Get(ctx, from, path, into) }
 	path, expired := "/v1/transfers/"+t.ID+"/receipt", provedAs(answer) == "expired"
 	if expired { // No block holds it, so the node must be given it.
-		path += "?transfer=" + url.QueryEscape(fmt.Sprintf(
-			`{"payer":%q,"payee":%q,"amount":"%d","fee":"%d","expires_at_ms":%d,"reference":%q,"signature":%q}`,
-			t.Payer, t.Payee, t.Amount, t.Fee, t.ExpiresAtMs, t.Reference, t.Signature))
+		text, _ := json.Marshal(receipts.SignedOf(t)) // No field of it can fail to encode.
+		path += "?transfer=" + url.QueryEscape(string(text))
 	}
 	var receipt receipts.Receipt
 	if err := node(path, &receipt); err != nil {

@@ -6,11 +6,11 @@ import (
 	"reflect"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/lab/link"
 	"github.com/larchmont-pay/larchmont/internal/lab/plan"
+	"github.com/larchmont-pay/larchmont/internal/lab/race"
 	"github.com/larchmont-pay/larchmont/internal/lab/record"
 	"github.com/larchmont-pay/larchmont/internal/lab/scenario"
 	"github.com/larchmont-pay/larchmont/protocol/network"
@@ -82,7 +82,7 @@ func TestOnlyBlocksLongFinalAreLeftToOtherHosts(t *testing.T) {
 func TestAnEarlyTerminalBlockMovesOnlyTheSpansThatItWouldCancel(t *testing.T) {
 	before := scenario.Time{Anchor: scenario.Forecast, Offset: -5 * time.Second}
 	for after, want := range map[time.Duration]time.Duration{2 * time.Second: 20 * time.Second, time.Minute: 35 * time.Second} {
-		synctest.Test(t, func(t *testing.T) {
+		race.Bubble(t, func(t *testing.T) {
 			start := time.Now()
 			line := timeline{start: start, forecast: start.Add(40 * time.Second), terminal: newEvent()}
 			time.AfterFunc(20*time.Second, func() { line.terminal.mark(time.Now()) })
@@ -95,7 +95,7 @@ func TestAnEarlyTerminalBlockMovesOnlyTheSpansThatItWouldCancel(t *testing.T) {
 }
 
 func TestARunGivesUpOnAChainThatCrawlsForEver(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	race.Bubble(t, func(t *testing.T) {
 		start := time.Now()
 		line := timeline{start: start, forecast: start, terminal: newEvent()}
 		ctx, cancel := context.WithTimeout(t.Context(), 24*time.Hour)
@@ -108,7 +108,7 @@ func TestARunGivesUpOnAChainThatCrawlsForEver(t *testing.T) {
 
 func TestARunWaitsForTheTerminalBlockAsLongAsWorkIsDone(t *testing.T) {
 	for minedFor, want := range map[time.Duration]bool{time.Hour: true, 10 * time.Minute: false} {
-		synctest.Test(t, func(t *testing.T) {
+		race.Bubble(t, func(t *testing.T) {
 			start := time.Now()
 			line := timeline{start: start, forecast: start.Add(time.Minute), terminal: newEvent()}
 			defer time.AfterFunc(time.Hour, func() { line.terminal.mark(time.Now()) }).Stop()
@@ -122,7 +122,7 @@ func TestARunWaitsForTheTerminalBlockAsLongAsWorkIsDone(t *testing.T) {
 
 func TestAPlotOnTheTerminalBlockBeginsBeforeItEvenIfItComesEarly(t *testing.T) {
 	for action, want := range map[scenario.Action]time.Duration{scenario.RivalTerminals: 0, scenario.Kill: 55 * time.Second} {
-		synctest.Test(t, func(t *testing.T) {
+		race.Bubble(t, func(t *testing.T) {
 			start := time.Now()
 			r := &run{
 				plan:     &plan.Plan{Mining: plan.Mining{Difficulty: 10}},

@@ -16,6 +16,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/lab/plan"
 	"github.com/larchmont-pay/larchmont/internal/lab/record"
 	"github.com/larchmont-pay/larchmont/internal/lab/scenario"
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/sockets"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -43,8 +44,21 @@ type Options struct {
 	Drain     time.Duration
 	// RealDelay leaves bandwidth, and gossip_delay or link_delay, to the network between the hosts.
 	RealDelay bool
+	// NodeCores, unless zero, has all nodes share the first so many of this process's cores. It keeps to the rest for good.
+	NodeCores int
+	// NodesYield runs the nodes at a lower priority than the lab. On full processors the load is then still sent on time.
+	NodesYield bool
 	// Progress receives lines for a person to follow.
 	Progress io.Writer
+	// Release, unless empty, is a folder with the larchmont and larchmont-lab of an earlier release. They make the homes,
+	// and all nodes but the first Unreleased run them, until [Live.Upgrade].
+	Release    string
+	Unreleased int
+	// Programs is such a folder for this source, if the caller is not larchmont-lab itself.
+	Programs string
+	// Author, unless nil, writes and signs each revision of the network file in place of the lab's draft.
+	// Once the draft has a beacon genesis, which needs a deposit_block, the node at the given home is running.
+	Author func(draft *network.File, at home.Home) ([]byte, error)
 	// Stage, unless nil, replaces this machine's processes and sockets. It goes with one host.
 	Stage Stage
 	// Meanwhile, unless nil, is called at `start`. Faults and loads go on until it has returned.
@@ -61,6 +75,8 @@ type run struct {
 	// file and fileText are the upgraded nodes' network file. Neither changes after start.
 	file     *network.File
 	fileText []byte
+	// legacyText is the first revision, which has no handoff section.
+	legacyText []byte
 	// heldBeacon is the beacon genesis for as long as the file must lack it.
 	heldBeacon *network.Beacon
 	chainID    wire.Hash
@@ -71,12 +87,15 @@ type run struct {
 
 	client, admin, engineAdmin *observe.Client
 	archive                    *observe.Archive
+	spool                      *record.Spool
 	links                      Links
 	sockets                    sockets.Network // Nil for the system's.
-	labProgram, nodeProgram    string
+	own, release               *programs       // The latter is nil without Options.Release.
 	merchants                  *load.Merchants // Nil on a host without clients.
 	timeline                   timeline
 	background                 sync.WaitGroup
+	// restarting has one place, since restarts take turns.
+	restarting chan struct{}
 
 	mu       sync.Mutex // Guards what follows, and Progress.
 	record   record.Record
@@ -104,6 +123,10 @@ func Run(ctx context.Context, options Options) (err error) {
 	if err := errors.Join(os.MkdirAll(r.OutDir, 0o755), os.MkdirAll(r.DataDir, 0o755)); err != nil {
 		return err
 	}
+	if r.spool, err = record.NewSpool(r.OutDir, r.HostIndex); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, r.spool.Close()) }()
 	if err := r.prepare(ctx); err != nil {
 		return err
 	}
@@ -128,7 +151,7 @@ func Run(ctx context.Context, options Options) (err error) {
 }
 
 func newRun(options Options) (*run, error) {
-	r := &run{Options: options, upgraded: map[int]bool{}}
+	r := &run{Options: options, own: &programs{}, upgraded: map[int]bool{}, restarting: make(chan struct{}, 1)}
 	if r.manyHosts() && (r.HostIndex < 0 || r.HostIndex >= len(r.Hosts) || r.StartAt.IsZero()) {
 		return nil, fmt.Errorf("--hosts needs --start-at, and a --host-index from 0 to %d", len(r.Hosts)-1)
 	}
@@ -171,13 +194,15 @@ func (r *run) play(ctx context.Context) error {
 		r.merchants = load.New(load.Config{
 			Plan: r.plan, Accounts: r.accounts, Host: r.HostIndex, ChainID: r.chainID, GenesisMs: r.file.Genesis.TimeMs,
 			SlotZeroMs: r.file.Beacon().TimeMs, TerminalAt: r.timeline.terminal.time,
-			Client: r.client, Archive: r.archive, Terminal: r.timeline.terminal.happened, Finality: r.timeline.finality.happened,
+			Client: r.client, Archive: r.archive, Spool: r.spool,
+			Terminal: r.timeline.terminal.happened, Finality: r.timeline.finality.happened,
 		})
 	}
 	var watchers sync.WaitGroup
 	for _, n := range r.nodes {
 		watchers.Go(func() { r.watchStatus(watching, ctx, n) })
 		watchers.Go(func() { r.watchCost(watching, n) })
+		watchers.Go(func() { r.keepCold(watching, n) })
 	}
 	watchers.Go(func() { r.showProgress(watching) })
 	watchers.Go(func() { r.showFootprints(watching) })

@@ -31,7 +31,10 @@ func (f *fault) unleashStrangers(ctx context.Context) {
 	}
 	name := fmt.Sprint("strangers", f.index)
 	p := &process{
-		name: name, start: f.start, downs: 1, onProblem: f.problem,
+		name: name, start: func(p Program) (Instance, error) {
+			return f.start(f.own, cores{count: usualCores, yields: f.NodesYield}, p)
+		},
+		downs: 1, onProblem: f.problem,
 		logPath: filepath.Join(filepath.Dir(f.nodes[0].engine.logPath), name+".log"),
 		program: Program{
 			Strangers: new(f.strangersConfig()), OnEvidence: func(e faulty.Evidence) { f.bit(e.Node, e.What, e.Count) },

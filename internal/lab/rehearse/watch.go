@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/lab/observe"
@@ -27,6 +28,8 @@ type node struct {
 	*plan.Node
 	home              home.Home
 	engine, consensus *process
+	programs          atomic.Pointer[programs]
+	cores             cores
 	// disk is full while a fault changes or copies the chain data. It is not a mutex because its holder
 	// sleeps, and a wait for a mutex stops a virtual clock.
 	disk chan struct{}

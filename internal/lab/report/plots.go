@@ -19,12 +19,11 @@ func (t timeline) add(b bins, atMs int64, sample float64) {
 	b[t.bin(atMs)] = append(b[t.bin(atMs)], sample)
 }
 
-func (t timeline) waits() chart {
+func (t timeline) waits(report *check.Report) chart {
 	waits := t.newBins()
-	for i := range t.Transfers {
-		transfer := &t.Transfers[i]
-		if outcome := transfer.Outcome(); outcome != nil && transfer.Kind == record.Ordinary && transfer.ArrivalMs >= t.zeroMs {
-			t.add(waits, transfer.ArrivalMs, float64(outcome.AtMs-transfer.ArrivalMs)/1000)
+	for arrivalMs, waitMs := range report.Outcomes {
+		if arrivalMs >= t.zeroMs {
+			t.add(waits, arrivalMs, float64(waitMs)/1000)
 		}
 	}
 	return t.chart("Seconds to a final outcome, by time of sending", series{"median", waits, quantile(0.5)}, series{"p99", waits, quantile(0.99)})

@@ -37,7 +37,7 @@ func Write(dir string, rec *record.Record, report *check.Report) error {
 	run := newTimeline(rec)
 	if err := layout.Execute(&page, map[string]any{
 		"Report": report, "Scenario": rec.Setup.Scenario, "Faults": run.faults(), "Tree": run.tree(),
-		"Charts": []chart{run.waits(), run.heights(), run.catchUp(), run.cores(), run.memory(), run.sending()},
+		"Charts": []chart{run.waits(report), run.heights(), run.catchUp(), run.cores(), run.memory(), run.sending()},
 	}); err != nil {
 		return err
 	}
@@ -90,13 +90,19 @@ func Summarize(out io.Writer, r *check.Report) {
 		r.Transfers.Sent, r.Transfers.Finalized, r.Transfers.Rejected, r.Transfers.Invalid, r.Transfers.Unresolved)
 	fmt.Fprintf(out, "%d terminal candidates, %d shadow blocks, caught up %d blocks in %s; gossip %d/%d/%d ms\n",
 		r.TerminalCandidates, r.ShadowBlocks, r.CatchUp.Blocks, seconds(r.CatchUp.Ms), r.Gossip.P5, r.Gossip.P50, r.Gossip.P95)
-	fmt.Fprintf(out, "recovery %s; slowest to catch up %s; idle syncing %s\n",
+	fmt.Fprintf(out, "recovery %s; slowest returner served after %s; idle syncing %s\n",
 		seconds(r.RecoveryMs), seconds(r.CatchUp.WorstMs), seconds(r.IdleSyncingMs))
+	fmt.Fprintf(out, "carried %.0f/s; obeying Retry-After: %s; ignoring it: %s\n", r.CarriedPerS, describeMerchants(r.Patient), describeMerchants(r.Impatient))
 	fmt.Fprintln(out, "a node, whole run:", describeCost(r.NodeCost))
 	for _, level := range r.Levels {
-		fmt.Fprintf(out, "staked, %g/s for %d s: wait p99 %s; %s\n", level.Rate, (level.UntilMs-level.FromMs)/1000, seconds(level.Wait.P99), describeCost(level.NodeCost))
+		fmt.Fprintf(out, "staked, %g/s for %d s: carried %.0f/s; wait p99 %s; %s\n",
+			level.Rate, (level.UntilMs-level.FromMs)/1000, level.CarriedPerS, seconds(level.Wait.P99), describeCost(level.NodeCost))
 	}
 	fmt.Fprintf(out, "%s on %d nodes: %s\n", r.Name, r.Nodes, r.Verdict)
+}
+
+func describeMerchants(m check.Merchants) string {
+	return fmt.Sprintf("wait p99 %s, %.2f posts a transfer", seconds(m.Wait.P99), float64(m.Posts)/float64(max(m.Transfers, 1)))
 }
 
 func describeCost(c check.NodeCost) string {

@@ -47,7 +47,7 @@ func (t timeline) tree() blockTree {
 		}
 		block := treeBlock{
 			X: 20 + int(b.Height-first)*(plotWidth-40)/(2*heightsAround), Y: rowHeight, Number: b.Height,
-			Class: t.classOf(b, work[b.ParentHash]), Title: fmt.Sprintf("%d %.8s, %d transfers", b.Height, b.Hash, len(b.Transfers)),
+			Class: t.classOf(b, work[b.ParentHash]), Title: fmt.Sprintf("%d %.8s, %d transfers", b.Height, b.Hash, b.Size()),
 		}
 		parent, hasParent := placed[b.ParentHash]
 		if !final[b.Hash] {

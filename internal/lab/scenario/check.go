@@ -13,6 +13,8 @@ import (
 // ProposersMax is how many rounds ahead a node will say who proposes.
 const ProposersMax = 32
 
+const payersMax = 1_000_000
+
 // rules gathers everything that is wrong with one section, so that a file is mended in one go.
 type rules struct {
 	section string
@@ -84,6 +86,9 @@ func (n *Network) check(r *rules) {
 	r.require((n.Accounts > 0) != (n.State.Bytes > 0), "give either accounts or state")
 	r.require(n.Merchants >= 1, "merchants must be at least 1")
 	r.require(n.Accounts == 0 || n.Merchants <= n.Accounts, "merchants are among the accounts, so cannot be more")
+	r.require(n.Payers <= payersMax, "payers must be from 1 to %d, since the network file lists each", payersMax)
+	r.require(n.Payers == 0 || n.Accounts == 0 || n.Payers+n.Merchants <= n.Accounts, "payers and merchants are among the accounts, so cannot be more")
+	r.require(n.CoresPerNode >= 0 && n.CoresPerNode <= 1024, "cores_per_node must be from 1 to 1024")
 	r.require(n.GossipDelay == nil || n.LinkDelay == nil, "give gossip_delay or link_delay, not both")
 	r.require(n.WorkBlockTime.Duration >= 10*time.Millisecond, "work_block_time must be at least 10ms")
 	r.require(n.HandoffAfter.Duration > 0, "handoff_after is missing")
@@ -96,8 +101,10 @@ func (s *Scenario) checkLoad(r *rules, l *Load) {
 	r.exponent("payer_skew", l.PayerSkew)
 	r.exponent("payee_skew", l.PayeeSkew)
 	r.share("retry_share", l.RetryShare)
+	r.share("impatient_share", *l.ImpatientShare)
 	r.share("conflict_share", l.ConflictShare)
 	r.share("invalid_share", l.InvalidShare)
+	r.share("bundle_share", l.BundleShare)
 	r.share("via_legacy_share", l.ViaLegacyShare)
 	r.require(l.ConflictShare+l.InvalidShare <= 1, "conflict_share and invalid_share together pass 1")
 	r.require(l.ViaLegacyShare == 0 || s.Network.LegacyNodes() > 0, "via_legacy_share needs a legacy node")
@@ -120,6 +127,7 @@ func (s *Scenario) checkFault(r *rules, f *Fault) {
 	r.require(f.At.Anchor != Unset, "at is missing")
 	r.require(f.For.Duration >= 0, "for cannot be negative")
 	r.require(!f.For.given || f.Until.Anchor == Unset, "give for or until, not both")
+	r.require(f.Action != Restart || !f.For.given && f.Until.Anchor == Unset, "a restart ends by itself: leave out for and until")
 	r.order(f.At, s.RunUntil, s.Network.HandoffAfter.Duration, "at must be before run_until")
 	if f.Until.Anchor != Unset {
 		r.order(f.At, f.Until, s.Network.HandoffAfter.Duration, "until must be after at")
@@ -178,7 +186,7 @@ func partsOf(a Action) (parts []Part, known bool) {
 		return []Part{Both, Engine, Consensus}, true
 	case SlowEngine, StopMining, RivalTerminals, Upgrade, WithholdTerminal:
 		return []Part{Both, Engine}, true
-	case Strangers, Dust, Churn, Postpone:
+	case Restart, Strangers, Dust, Churn, Postpone:
 		return []Part{Both}, true
 	case Equivocate, InvalidPayload:
 		return []Part{Both, Consensus}, true

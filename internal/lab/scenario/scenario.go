@@ -37,6 +37,9 @@ type Network struct {
 	LegacyWorkShare float64    `toml:"legacy_work_share"`
 	Accounts        uint64     `toml:"accounts"`
 	State           Size       `toml:"state"`
+	Payers          uint64     `toml:"payers"`
+	CoresPerNode    int        `toml:"cores_per_node"`
+	ColdFiles       Size       `toml:"cold_files"`
 	Merchants       uint64     `toml:"merchants"`
 	GossipDelay     []Duration `toml:"gossip_delay"`
 	LinkDelay       []Duration `toml:"link_delay"`
@@ -48,6 +51,8 @@ type Network struct {
 	DepositBlock    uint64     `toml:"deposit_block"`
 	// EraSlots, unless zero, makes eras that short, and epochs half as long. Only a test can set it.
 	EraSlots uint64 `toml:"-"`
+	// FirstVersion, unless zero, is the version of the rules that the beacon genesis names. Only a test can set it.
+	FirstVersion uint32 `toml:"-"`
 }
 
 // LegacyNodes is how many nodes start on the old rules.
@@ -67,12 +72,15 @@ type Load struct {
 	ConflictShare  float64  `toml:"conflict_share"`
 	InvalidShare   float64  `toml:"invalid_share"`
 	ViaLegacyShare float64  `toml:"via_legacy_share"`
+	PaysSuggested  bool     `toml:"pays_suggested"`
+	BundleShare    float64  `toml:"bundle_share"`
 	// Each of these four is 0 if it was left out.
 	Batch            int      `toml:"batch"`
 	NodesPerMerchant int      `toml:"nodes_per_merchant"`
 	Fee              int      `toml:"fee"`
 	WaitP99          Duration `toml:"wait_p99"`
-	// ReadsPerTransfer is never nil after Parse.
+	// These two are never nil after Parse.
+	ImpatientShare   *float64 `toml:"impatient_share"`
 	ReadsPerTransfer *float64 `toml:"reads_per_transfer"`
 }
 
@@ -82,6 +90,7 @@ type Action string
 // The actions.
 const (
 	Kill             Action = "kill"
+	Restart          Action = "restart"
 	Pause            Action = "pause"
 	PowerLoss        Action = "power_loss"
 	Wipe             Action = "wipe"
@@ -222,6 +231,9 @@ func explain(err error) error {
 // readsPerTransferDefault is light, but gives the checker balances to check in every run.
 const readsPerTransferDefault = 0.2
 
+// impatientShareDefault keeps a node from passing only because its clients are polite.
+const impatientShareDefault = 0.25
+
 func (s *Scenario) fillDefaults() {
 	if !s.Network.Slot.given {
 		s.Network.Slot.Duration = 2 * time.Second
@@ -236,6 +248,9 @@ func (s *Scenario) fillDefaults() {
 		}
 		if !l.Lifetime.given {
 			l.Lifetime.Duration = 2 * time.Minute
+		}
+		if l.ImpatientShare == nil {
+			l.ImpatientShare = new(impatientShareDefault)
 		}
 		if l.ReadsPerTransfer == nil {
 			l.ReadsPerTransfer = new(readsPerTransferDefault)

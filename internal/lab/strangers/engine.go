@@ -120,6 +120,9 @@ func emptyChild(parent ledger.Header, kind ledger.Kind, timeMs uint64) *ledger.B
 		Parent: parent.Hash(), Height: parent.Height + 1, TimeMs: timeMs, Kind: kind,
 		StateRoot: parent.StateRoot, TotalWork: parent.TotalWork,
 	}}
+	if kind == ledger.KindStaked {
+		block.Header.Version = parent.Version
+	}
 	block.CommitBody(nil)
 	return block
 }

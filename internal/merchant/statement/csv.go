@@ -1,25 +1,20 @@
 package statement
 
 import (
-	"bytes"
 	"encoding/csv"
 	"encoding/hex"
 	"fmt"
 	"io"
-	"regexp"
 	"time"
-	"unicode"
-	"unicode/utf8"
 
+	"github.com/larchmont-pay/larchmont/internal/sheet"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
 
-// formula matches what a spreadsheet would run, also one that splits rows at semicolons.
-var formula = regexp.MustCompile(`(^|[;,])[ "]*[=+\-@]`)
-
-// WriteCSV writes the opening balance, the rows, and the closing balance. A memo is given in hex, and
-// as text too if it is plain text.
-func (s *Statement) WriteCSV(out io.Writer) error {
+// WriteCSV writes the opening balance, the rows, and the closing balance, in the smallest unit. A memo is given in
+// hex, and as text too if it is plain text.
+func (s *Statement) WriteCSV(out io.Writer, l Locale) error {
 	records := [][]string{{
 		"time", "height", "kind", "id", "payer", "payee", "amount", "fee", "outcome",
 		"reference", "memo", "memo_text", "credit", "debit", "balance",
@@ -27,25 +22,61 @@ func (s *Statement) WriteCSV(out io.Writer) error {
 	balance := func(kind string, a rest.Account) {
 		record := make([]string, len(records[0]))
 		record[0], record[1], record[2], record[len(record)-1] =
-			formatTime(a.Block.TimeMs), fmt.Sprint(a.Block.Height), kind, a.Balance.String()
+			l.time(a.Block.TimeMs).Format(timeLayout), fmt.Sprint(a.Block.Height), kind, a.Balance.String()
 		records = append(records, record)
 	}
 	balance("opening", s.Opening)
-	for _, r := range s.Rows {
-		records = append(records, []string{
-			formatTime(r.Block.TimeMs), fmt.Sprint(r.Block.Height), r.Kind, optional(r.ID), optional(r.Payer),
-			r.Payee.String(), r.Amount.String(), r.Fee.String(), r.Outcome.String(), hex.EncodeToString(r.Reference),
-			hex.EncodeToString(r.Memo), plainText(r.Memo), r.Credit.String(), r.Debit.String(), r.Balance.String(),
-		})
+	for _, row := range s.Rows {
+		for _, r := range row.lines(s.Opening.Address) {
+			payee := r.Payee.String()
+			if r.Kind == kindBundleFee {
+				payee = ""
+			}
+			records = append(records, []string{
+				l.time(r.Block.TimeMs).Format(timeLayout), fmt.Sprint(r.Block.Height), r.Kind, optional(r.ID), optional(r.Payer),
+				payee, r.Amount.String(), r.Fee.String(), r.Outcome.String(), hex.EncodeToString(r.Reference),
+				hex.EncodeToString(r.Memo), plainText(r.Memo), r.Credit.String(), r.Debit.String(), r.Balance.String(),
+			})
+		}
 	}
 	balance("closing", s.Closing)
 	return csv.NewWriter(out).WriteAll(records)
 }
 
+const kindBundleFee = "bundle_fee"
+
+// lines spreads a bundle over several: one for its fee if the account paid that, and one for each step that names the
+// account or costs it a deposit. They come in the ledger's order, so no balance between them is below zero.
+func (r Row) lines(account ledger.Address) (lines []Row) {
+	if len(r.Steps) == 0 {
+		return []Row{r}
+	}
+	balance := r.Balance + r.Debit - r.Credit
+	add := func(line Row) {
+		balance += line.Credit - line.Debit
+		line.Balance = balance
+		lines = append(lines, line)
+	}
+	if *r.Payer == account {
+		fee := r
+		fee.Kind, fee.Credit, fee.Debit = kindBundleFee, 0, r.Fee
+		add(fee)
+	}
+	for _, step := range r.Steps {
+		line := r
+		line.Steps, line.Fee = []ledger.Step{step}, 0
+		line.Credit, line.Debit = line.Moved(account)
+		line.Kind, line.Payer, line.Payee, line.Amount = step.Kind.String(), &step.From, step.To, step.Amount
+		if step.From == account || step.To == account || line.Debit > 0 {
+			add(line)
+		}
+	}
+	return lines
+}
+
 // plainText returns nothing for a memo by which its payer could attack a terminal or a spreadsheet.
 func plainText(memo []byte) string {
-	if !utf8.Valid(memo) || bytes.ContainsFunc(memo, func(r rune) bool { return !unicode.IsPrint(r) }) ||
-		formula.Match(memo) {
+	if sheet.Text(memo) != string(memo) {
 		return ""
 	}
 	return string(memo)
@@ -58,6 +89,8 @@ func optional[T fmt.Stringer](value *T) string {
 	return (*value).String()
 }
 
+const timeLayout = "2006-01-02T15:04:05.000Z07:00"
+
 func formatTime(timeMs uint64) string {
-	return time.UnixMilli(int64(timeMs)).UTC().Format("2006-01-02T15:04:05.000Z")
+	return time.UnixMilli(int64(timeMs)).UTC().Format(timeLayout)
 }

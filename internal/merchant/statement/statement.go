@@ -3,10 +3,11 @@
 // A statement reconciles or is an error: its rows must lead exactly from the opening balance to the
 // closing one.
 //
-// It is proved if the nodes give, in time, a proof of the balance at one finalized block, and every block between
+// It is proved if the nodes give, in time, a proof of the balance at one finalized block, and every entry between
 // that one and the period. No row can then be invented, altered or left out, and both balances follow.
 //
-// On a busy chain that is a lot to read. Failing it, or if the nodes are trusted, every node drafts the statement,
+// For the time before an account was counted that takes every block, which on a busy chain is a lot to read.
+// Failing it, or if the nodes are trusted, every node drafts the statement,
 // and each row is proved against its block. For the balances, and the absence of other rows, the drafts are
 // compared, which is enough if one honest node holds the period. One that has the blocks but not the past
 // balances cannot finish a draft, and still checks the others' rows and closing balance.
@@ -37,6 +38,9 @@ const (
 	lagPausesMax = 8
 )
 
+// ErrNoEnd means that no fresh block is proved, so there can be no statement yet.
+var ErrNoEnd = errors.New("no node proves where the statement ends")
+
 // Source is the nodes, and proved blocks. A [client.Client] is one.
 type Source interface {
 	client.FinalBlocks
@@ -46,10 +50,10 @@ type Source interface {
 	Verifier() *receipt.Verifier
 	Network() *network.File
 	Account(ctx context.Context, address ledger.Address, at rest.View) (rest.Account, error)
-	FollowBlocks(ctx context.Context, height uint64, visit func([]ledger.Block) error) error
+	ReadEntries(ctx context.Context, account ledger.Address, first, last uint64, visit func(rest.FeedEntry) bool) error
 }
 
-// Period takes in the blocks timed from From up to, but not at, Until. A zero Until is the finalized block.
+// Period takes in the blocks timed from From up to, but not at, Until. A zero Until is a fresh block.
 type Period struct{ From, Until time.Time }
 
 // Statement is an account over a period.
@@ -83,7 +87,10 @@ func Fetch(
 	if source.Verifier() != nil {
 		anchor, unproved = b.anchor(ctx, patience)
 	}
-	if err := b.findEnds(ctx, period, anchor.Block.Height, patience); err != nil {
+	if errors.Is(unproved, client.ErrNotFresh) {
+		return nil, fmt.Errorf("%w: %w", ErrNoEnd, errors.Unwrap(unproved))
+	}
+	if err := b.findEnds(ctx, period, anchor.Block, patience); err != nil {
 		return nil, err
 	}
 	if source.Verifier() != nil && unproved == nil {
@@ -310,32 +317,26 @@ func (b *books) balance(ctx context.Context, node client.Node, at rest.BlockRef)
 }
 
 func rowOf(address ledger.Address, entry rest.FeedEntry) Row {
-	row, moved := Row{FeedEntry: entry}, entry.Amount
-	if entry.Outcome == ledger.Declined {
-		moved = 0
-	}
-	if entry.Payee == address {
-		row.Credit = moved
-	}
-	if entry.Payer != nil && *entry.Payer == address {
-		row.Debit = moved + entry.Fee
-	}
+	row := Row{FeedEntry: entry}
+	row.Credit, row.Debit = entry.Moved(address)
 	return row
 }
 
-// findEnds is told a height that is known to be final. A liar's old block may be the only one that comes in time.
-func (b *books) findEnds(ctx context.Context, period Period, final uint64, patience time.Duration) error {
+// findEnds is told the anchor's block, which is fresh, or none. It asks for another only if that does not reach the period's end.
+func (b *books) findEnds(ctx context.Context, period Period, anchor rest.BlockRef, patience time.Duration) (err error) {
 	if !period.Until.IsZero() && period.Until.Before(period.From) {
 		return errors.New("the period ends before it begins")
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, rest.FreshWait+patience)
 	defer cancel()
-	height, err := b.source.FinalHeight(ctx)
-	if err != nil {
-		return err
+	var height uint64
+	if anchor.Height == 0 || cmp.Or(period.Until, period.From).UnixMilli() > int64(anchor.TimeMs) {
+		if height, err = b.source.FinalHeight(ctx); err != nil {
+			return fmt.Errorf("%w: %w", ErrNoEnd, err)
+		}
 	}
-	if height = max(height, final); height == 0 {
-		return errors.New("nothing is final yet; wait for the handoff")
+	if height = max(height, anchor.Height); height == 0 {
+		return fmt.Errorf("%w: %w; `larchmont balance` reads the head", ErrNoEnd, client.ErrNoFinality)
 	}
 	if b.closing, err = b.label(ctx, height); err != nil {
 		return err
@@ -356,27 +357,26 @@ func (b *books) findEnds(ctx context.Context, period Period, final uint64, patie
 func (b *books) lastBefore(ctx context.Context, at time.Time) (rest.BlockRef, error) {
 	found, err := client.LastBefore(ctx, b.source, at, b.closing.Height)
 	if found.Height == 0 && err == nil {
-		first, err := b.source.FinalBlock(ctx, 1)
+		first, err := client.HeaderAt(ctx, b.source, 1)
 		if err != nil {
 			return found, err
 		}
-		found.Hash = first.Header.Parent
+		found.Hash = first.Parent
 	}
 	return found, err
 }
 
 // label waits a little, since the node that proved the height may be a liar, and a moment ahead of the others.
 func (b *books) label(ctx context.Context, height uint64) (rest.BlockRef, error) {
-	block, err := b.source.FinalBlock(ctx, height)
+	header, err := client.HeaderAt(ctx, b.source, height)
 	for pauses := 0; err != nil && ctx.Err() == nil && pauses < lagPausesMax; pauses++ {
 		time.Sleep(lagPause)
-		block, err = b.source.FinalBlock(ctx, height)
+		header, err = client.HeaderAt(ctx, b.source, height)
 	}
 	if err != nil {
 		return rest.BlockRef{}, err
 	}
-	return rest.BlockRef{View: rest.ViewFinalized, Height: height, Hash: block.Header.Hash(),
-		TimeMs: block.Header.TimeMs}, nil
+	return rest.BlockRef{View: rest.ViewFinalized, Height: height, Hash: header.Hash(), TimeMs: header.TimeMs}, nil
 }
 
 func hasCode(err error, code rest.Code) bool {

@@ -115,13 +115,16 @@ func (s source) Account(context.Context, ledger.Address, rest.View) (rest.Accoun
 	return rest.Account{Balance: balances[s.anchorAt], Block: rest.BlockRef{Height: s.anchorAt}}, nil
 }
 
-func (s source) FollowBlocks(_ context.Context, height uint64, visit func([]ledger.Block) error) error {
-	for run := range slices.Chunk(blocks[height:cmp.Or(s.readsUpTo, 7)+1], 2) {
-		if err := visit(run); err != nil {
-			return err
+func (s source) ReadEntries(_ context.Context, account ledger.Address, first, last uint64, visit func(rest.FeedEntry) bool) error {
+	for ; first <= last; first++ {
+		if first > cmp.Or(s.readsUpTo, 7) {
+			return fmt.Errorf("blocks %d to %d were not read", first, last)
+		}
+		for _, entry := range client.Entries(wire.Hash{}, &blocks[first], client.Cursor{}, func(a ledger.Address) bool { return a == account }) {
+			visit(entry.FeedEntry)
 		}
 	}
-	return context.DeadlineExceeded
+	return nil
 }
 
 // trusted has statements drafted at once.
@@ -143,17 +146,22 @@ func (s source) FinalBlock(_ context.Context, height uint64) (*ledger.Block, err
 	return &blocks[height], nil
 }
 
-func serve(t *testing.T, nodes ...node) (served []client.Node) {
-	for _, n := range nodes {
-		server := httptest.NewServer(n)
-		t.Cleanup(server.Close)
-		served = append(served, client.Node{URL: server.URL})
+// RoundTrip answers without a socket, so that no stall of the machine can time a call out.
+func (n node) RoundTrip(r *http.Request) (*http.Response, error) {
+	w := httptest.NewRecorder()
+	n.ServeHTTP(w, r)
+	return w.Result(), nil
+}
+
+func serve(nodes ...node) (served []client.Node) {
+	for i, n := range nodes {
+		served = append(served, client.Node{URL: "http://" + strconv.Itoa(i), HTTP: &http.Client{Transport: n}})
 	}
 	return served
 }
 
 func fetch(t *testing.T, period Period, prunedBelow uint64, nodes ...node) (*Statement, error) {
-	return Fetch(t.Context(), trusted{source{nodes: serve(t, nodes...), prunedBelow: prunedBelow}}, shop, period, time.Minute)
+	return Fetch(t.Context(), trusted{source{nodes: serve(nodes...), prunedBelow: prunedBelow}}, shop, period, time.Minute)
 }
 
 func seconds(from, until int64) Period { return Period{time.Unix(from, 0), time.Unix(until, 0)} }
@@ -238,7 +246,7 @@ func TestAnArchiveWithNoOldBalancesStillCatchesALiar(t *testing.T) {
 
 func TestWithOnlyALiarEveryPeriodIsStillProvedRight(t *testing.T) {
 	// The second hides a declined payment, which moves no balance.
-	for _, liar := range [][]client.Node{serve(t, node{loses: 1, covers: 100}), serve(t, node{loses: 4})} {
+	for _, liar := range [][]client.Node{serve(node{loses: 1, covers: 100}), serve(node{loses: 4})} {
 		for start := int64(1); start < 8; start++ {
 			for end := start; end < 8; end++ {
 				want, err := fetch(t, seconds(start, end), 0, node{})
@@ -258,7 +266,7 @@ func TestWithOnlyALiarEveryPeriodIsStillProvedRight(t *testing.T) {
 }
 
 func TestAStatementThatIsOnlyTheNodesWordSaysSo(t *testing.T) {
-	liar := serve(t, node{loses: 1, covers: 100})
+	liar := serve(node{loses: 1, covers: 100})
 	for why, from := range map[string]source{
 		"no node proves a balance":    {nodes: liar},
 		"blocks 7 to 7 were not read": {nodes: liar, anchorAt: 7, readsUpTo: 6},
@@ -291,12 +299,45 @@ func TestTheCSVHasBothBalancesAndMemosAsTextButNoFormulas(t *testing.T) {
 		fmt.Sprintf("1970-01-01T00:00:02.000Z,2,transfer,%s,%s,%s,30,2,applied,%s,%x,%[5]q,0,32,75\n", s.Rows[1].ID, shop,
 			other, zeros, "seeds, für Mai") +
 		"1970-01-01T00:00:02.000Z,2,closing,,,,,,,,,,,,75\n"
-	if err := s.WriteCSV(&got); err != nil || got.String() != want {
+	if err := s.WriteCSV(&got, Locale{Zone: time.UTC}); err != nil || got.String() != want {
 		t.Errorf("%v\n%s", err, &got)
 	}
 	for _, memo := range []string{"+1", " -1", "@a", "\t=1", "a;=1", `a,"=1`, "\x1b[2J", "\xff"} {
 		if text := plainText([]byte(memo)); text != "" {
 			t.Errorf("%q was shown as text", text)
+		}
+	}
+}
+
+func TestTheCSVHasALineForEachOfABundlesStepsThatConcernsTheAccount(t *testing.T) {
+	tax := ledger.Address{3}
+	hold := ledger.Hold{ID: wire.Hash{1}, Owner: other, Taker: shop, Amount: 500}
+	steps := []ledger.Step{
+		hold.Capture(400),
+		{Kind: ledger.StepPay, From: shop, To: tax, Amount: 40},
+		{Kind: ledger.StepPay, From: other, To: tax, Amount: 9},
+		{Kind: ledger.StepRefund, From: shop, To: other, Amount: 100},
+	}
+	for outcome, want := range map[ledger.Outcome]string{
+		ledger.Applied:  "bundle_fee shop  0 7 0 7 0; capture other shop 400 0 400 0 400; pay shop tax 40 0 0 40 360; refund shop other 100 0 0 102 258",
+		ledger.Declined: "bundle_fee shop  0 7 0 7 0; capture other shop 400 0 0 0 0; pay shop tax 40 0 0 0 0; refund shop other 100 0 0 0 0",
+	} {
+		row := Row{FeedEntry: rest.FeedEntry{Kind: rest.EntryTransfer, Payer: &shop, Fee: 7, Steps: steps, Outcome: outcome}}
+		row.Credit, row.Debit = row.Moved(shop)
+		row.Balance = 7 + row.Credit - row.Debit
+		var text strings.Builder
+		if err := (&Statement{Opening: rest.Account{Address: shop}, Rows: []Row{row}}).WriteCSV(&text, Locale{Zone: time.UTC}); err != nil {
+			t.Fatal(err)
+		}
+		named := strings.NewReplacer(shop.String(), "shop", other.String(), "other", tax.String(), "tax").Replace(text.String())
+		var got []string
+		for _, line := range strings.Split(named, "\n")[2:] {
+			if cells := strings.Split(line, ","); line != "" && cells[2] != "closing" {
+				got = append(got, strings.Join(slices.Concat(cells[2:3], cells[4:8], cells[12:]), " "))
+			}
+		}
+		if strings.Join(got, "; ") != want {
+			t.Errorf("%s: %q", outcome, got)
 		}
 	}
 }
@@ -369,7 +410,7 @@ func (dated) Network() *network.File {
 
 func TestAProvedPeriodThatEndsBeforeTheFirstBlockClosesAtTheTimeOfGenesis(t *testing.T) {
 	for end, wantMs := range map[int64]uint64{1: 1, 2: 1000} {
-		s, err := Fetch(t.Context(), dated{source{nodes: serve(t, node{}), anchorAt: 7}}, shop, seconds(1, end), time.Minute)
+		s, err := Fetch(t.Context(), dated{source{nodes: serve(node{}), anchorAt: 7}}, shop, seconds(1, end), time.Minute)
 		if err != nil || !s.Proved || s.Opening.Block.TimeMs != 1 || s.Closing.Block.TimeMs != wantMs {
 			t.Errorf("until second %d: %+v, %v", end, s, err)
 		}

@@ -2,18 +2,13 @@ package statement
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
-	"github.com/larchmont-pay/larchmont/client"
-	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
 
-var errAllRead = errors.New("all the blocks have been read")
-
-// readWhole proves a statement. Nodes can prove only their newest balance, the anchor, so every block
+// readWhole proves a statement. Nodes can prove only their newest balance, the anchor, so every entry
 // between that and the period is read too: a row that was hidden there would shift both balances.
 func (b *books) readWhole(ctx context.Context, anchor rest.Account, patience time.Duration) (*Statement, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
@@ -27,23 +22,16 @@ func (b *books) readWhole(ctx context.Context, anchor rest.Account, patience tim
 			end.TimeMs = b.source.Network().Genesis.TimeMs
 		}
 	}
-	// An honest node that lags may anchor us before the period. Sums may wrap around on the way, and end right.
-	read, last := min(b.opening.Height, anchor.Block.Height), max(b.closing.Height, anchor.Block.Height)
-	visit := func(blocks []ledger.Block) error {
-		for i := 0; i < len(blocks) && read < last; i, read = i+1, read+1 {
-			b.enter(s, &blocks[i], anchor.Block.Height)
-		}
-		if len(s.Rows) > rowsMax {
-			return fmt.Errorf("there are over %d entries; ask for a shorter period", rowsMax)
-		} else if read == last {
-			return errAllRead
-		}
-		return nil
-	}
-	if read < last {
-		if err := b.source.FollowBlocks(ctx, read+1, visit); !errors.Is(err, errAllRead) {
-			return nil, fmt.Errorf("blocks %d to %d were not read; a longer timeout may do: %w", read+1, last, err)
-		}
+	// An anchor of a stated age may lie before the period. Sums may wrap around on the way, and end right.
+	first, last := min(b.opening.Height, anchor.Block.Height)+1, max(b.closing.Height, anchor.Block.Height)
+	err := b.source.ReadEntries(ctx, b.address, first, last, func(entry rest.FeedEntry) bool {
+		b.enter(s, rowOf(b.address, entry), anchor.Block.Height)
+		return len(s.Rows) <= rowsMax
+	})
+	if err != nil {
+		return nil, fmt.Errorf("%w; a longer timeout may do", err)
+	} else if len(s.Rows) > rowsMax {
+		return nil, fmt.Errorf("there are over %d entries; ask for a shorter period", rowsMax)
 	}
 	s.Closing.Balance = s.Opening.Balance
 	for i := range s.Rows {
@@ -53,32 +41,25 @@ func (b *books) readWhole(ctx context.Context, anchor rest.Account, patience tim
 	return s, nil
 }
 
-// anchor waits a little, since a node that has just started can prove a balance once one more block is final.
 func (b *books) anchor(ctx context.Context, patience time.Duration) (rest.Account, error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, rest.FreshWait+patience)
 	defer cancel()
-	for began := time.Now(); ; time.Sleep(lagPause) {
-		account, err := b.source.Account(ctx, b.address, rest.ViewFinalized)
-		if err == nil {
-			return account, nil
-		} else if ctx.Err() != nil || time.Since(began) >= lagPausesMax*lagPause {
-			return rest.Account{}, fmt.Errorf("no node proves a balance: %w", err)
-		}
+	account, err := b.source.Account(ctx, b.address, rest.ViewFinalized)
+	if err != nil {
+		err = fmt.Errorf("no node proves a balance: %w", err)
 	}
+	return account, err
 }
 
-// enter takes a block's rows, and carries the anchor's balance across them towards the opening.
-func (b *books) enter(s *Statement, block *ledger.Block, anchorHeight uint64) {
-	wanted, height := func(a ledger.Address) bool { return a == b.address }, block.Header.Height
-	for _, entry := range client.Entries(b.source.ChainID(), block, client.Cursor{}, wanted) {
-		row := rowOf(b.address, entry.FeedEntry)
-		if height <= anchorHeight {
-			s.Opening.Balance -= row.Credit - row.Debit
-		}
-		if height <= b.opening.Height {
-			s.Opening.Balance += row.Credit - row.Debit
-		} else if height <= b.closing.Height {
-			s.Rows = append(s.Rows, row)
-		}
+// enter takes a row, and carries the anchor's balance across it towards the opening.
+func (b *books) enter(s *Statement, row Row, anchorHeight uint64) {
+	height := row.Block.Height
+	if height <= anchorHeight {
+		s.Opening.Balance -= row.Credit - row.Debit
+	}
+	if height <= b.opening.Height {
+		s.Opening.Balance += row.Credit - row.Debit
+	} else if height <= b.closing.Height {
+		s.Rows = append(s.Rows, row)
 	}
 }

@@ -8,11 +8,10 @@ import (
 	"os"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/client"
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
+	"github.com/larchmont-pay/larchmont/internal/lab/race"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
@@ -28,16 +27,11 @@ type minutely struct {
 
 func (m minutely) height() uint64 { return uint64(time.Since(m.genesis) / time.Minute) }
 
-func (m minutely) Resolve(ctx context.Context, _ string) (client.Cursor, error) {
-	height, err := m.FinalHeight(ctx)
-	return client.Cursor{Height: height + 1}, err
-}
-
-func (m minutely) FinalHeight(ctx context.Context) (uint64, error) {
+func (m minutely) NowAt(ctx context.Context, asked time.Time) (client.Cursor, error) {
 	if m.down {
 		<-ctx.Done()
 	}
-	return m.height(), ctx.Err()
+	return client.Cursor{Height: uint64(asked.Sub(m.genesis)/time.Minute) + 1}, ctx.Err()
 }
 
 func (m minutely) FinalBlock(_ context.Context, height uint64) (*ledger.Block, error) {
@@ -45,12 +39,12 @@ func (m minutely) FinalBlock(_ context.Context, height uint64) (*ledger.Block, e
 	return &ledger.Block{Header: ledger.Header{Height: height, TimeMs: uint64(at.UnixMilli())}}, nil
 }
 
-func (m minutely) FollowBlocks(ctx context.Context, from uint64, visit func([]ledger.Block) error) error {
-	from = max(from, 1)
+func (m minutely) FollowEntries(ctx context.Context, accounts []ledger.Address, at client.Cursor, visit visitor) error {
+	from := max(at.Height, 1)
 	for time.Sleep(time.Second); ctx.Err() == nil; time.Sleep(time.Second) {
 		if from <= m.height() {
 			block, _ := m.FinalBlock(ctx, from)
-			if err := visit([]ledger.Block{*block}); err != nil {
+			if err := visit(entriesOf(block, accounts, at)); err != nil {
 				return err
 			}
 			m.read[from] = true
@@ -68,7 +62,7 @@ type outage struct {
 
 // missed returns an error if some block that was made after the process began was never read.
 func (o outage) missed(t *testing.T) (err error) {
-	synctest.Test(t, func(t *testing.T) {
+	race.Bubble(t, func(t *testing.T) {
 		feed := minutely{
 			genesis: time.Now().Add(-1000 * time.Minute), skew: o.fast, read: map[uint64]bool{},
 			down: o.unanswered,
@@ -134,50 +128,24 @@ func TestAClockThatIsPutBackBeforeAnyBlockWasProvedLosesNoPayment(t *testing.T) 
 	}
 }
 
-// early is a feed of which only a liar answers. It names block 1 as the newest, and gives no later one.
-type early struct{ minutely }
-
-func (early) Resolve(context.Context, string) (client.Cursor, error) {
-	return client.Cursor{Height: 2}, nil
-}
-
-func (early) FinalHeight(context.Context) (uint64, error) { return 1, nil }
-
-func (early) FollowBlocks(ctx context.Context, _ uint64, _ func([]ledger.Block) error) error {
-	<-ctx.Done()
-	return ctx.Err()
-}
-
-// withheld is a feed whose honest nodes have pruned the first 500 blocks, beside a liar that says it is busy.
-type withheld struct{ minutely }
-
-func (w withheld) FollowBlocks(ctx context.Context, from uint64, visit func([]ledger.Block) error) error {
-	if from < 500 {
-		return early(w).FollowBlocks(ctx, from, visit)
-	}
-	return w.minutely.FollowBlocks(ctx, from, visit)
-}
-
-func TestKnownIssueALiarHoldsUpWebhooksThatHeardNoOtherNodeBeforeARestart(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		feed := minutely{genesis: time.Now().Add(-1000 * time.Minute), read: map[uint64]bool{}}
-		heldAfter := func(first Feed) error {
+// A liar's old block fixes no "now", so the first run ends with none. The next must find that run's moment, and not the beginning.
+func TestWebhooksThatHeardNoHonestNodeBeforeARestartBeginWhereTheyWereAskedTo(t *testing.T) {
+	for _, putBack := range []time.Duration{0, 3 * time.Hour} {
+		race.Bubble(t, func(t *testing.T) {
+			feed := minutely{genesis: time.Now().Add(-1000 * time.Minute), read: map[uint64]bool{}, down: true}
 			config := configure(t, chain{}, Subscription{shop, "http://127.0.0.1:1", secret})
-			config.From = client.CursorNow
-			for _, config.Feed = range []Feed{first, withheld{feed}} {
-				clear(feed.read)
+			config.From, config.Uptime = client.CursorNow, func() (string, time.Duration) { return "boot", time.Since(feed.genesis) }
+			for range 2 {
+				config.Feed = feed
 				stop := start(t, config)
 				time.Sleep(10 * time.Minute)
 				stop()
+				// The test's clock cannot go back, so the boot and the chain do.
+				feed.down, feed.genesis = false, feed.genesis.Add(-putBack)
 			}
-			if len(feed.read) == 0 {
-				return errors.New("in ten minutes beside honest nodes it read no block")
+			if feed.read[1000] || !feed.read[1001] || !feed.read[1019] {
+				t.Errorf("with its clock put back by %s it read %v", putBack, feed.read)
 			}
-			return nil
-		}
-		if err := heldAfter(withheld{feed}); err != nil {
-			t.Fatalf("control, when they answered the first run too: %v", err)
-		}
-		knownissue.Shows(t, heldAfter(early{feed}))
-	})
+		})
+	}
 }

@@ -6,157 +6,127 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"math/rand/v2"
 	"net/http"
 	"net/url"
-	"strconv"
-	"sync"
+	"syscall"
 	"time"
 
-	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/larchmont-pay/larchmont/client"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
 const (
-	deliveryTimeout = 15 * time.Second
-	retryPauseMin   = 250 * time.Millisecond
-	retryPauseMax   = 5 * time.Minute
-	// complaintInterval is the least time between two warnings about one endpoint.
-	complaintInterval  = 10 * time.Second
+	deliveryTimeout    = 15 * time.Second
 	idleConnectionsMax = 256
-	answerBytesMax     = 4 << 10
-	answerHeadersMax   = 16 << 10
+	// filesKept are for the queue, the nodes and the idle connections.
+	filesKept        = idleConnectionsMax + 256
+	answerBytesMax   = 4 << 10
+	answerHeadersMax = 16 << 10
 )
 
-// dispatcher carries out what its schedule decides. Only the goroutine of run touches the schedule.
+// dispatcher runs a worker for each account. They share nothing that a server can hold, so none delays another.
 type dispatcher struct {
 	accounts  map[ledger.Address]*account // Never changes.
-	schedule  schedule
 	events    *queue
 	log       *slog.Logger
 	transport *http.Transport
-
-	woken   chan []client.Entry
-	rested  chan *account
-	results chan result
+	due       chan *account // Those whose workers are to run. It has room for all.
+	// sockets has an item for each attempt under way. It has room for every account, unless the system allows too few files.
+	sockets chan struct{}
 }
 
-// result is how one attempt for an account ended.
-type result struct {
-	account *account
-	empty   bool   // It had no event.
-	more    bool   // Another follows the one that was tried.
-	next    uint64 // The number from which to look next time.
-	refusal error  // Why the endpoint did not take the event.
-	fatal   error  // Why the queue cannot be used.
+// socketsFor keeps servers that hang from taking the files that the queue needs.
+func socketsFor(accounts int) int {
+	var files syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) != nil {
+		return accounts
+	}
+	return int(min(uint64(accounts), files.Cur-min(files.Cur/2, filesKept)))
 }
 
 func newDispatcher(subscriptions []Subscription, events *queue, log *slog.Logger) (*dispatcher, error) {
 	d := &dispatcher{
 		accounts: make(map[ledger.Address]*account, len(subscriptions)), events: events, log: log,
-		woken: make(chan []client.Entry), rested: make(chan *account), results: make(chan result),
-		transport: client.NewTransport(),
+		transport: client.NewTransport(), sockets: make(chan struct{}, socketsFor(len(subscriptions))),
+		due: make(chan *account, len(subscriptions)),
 	}
 	d.transport.MaxIdleConns, d.transport.MaxIdleConnsPerHost = idleConnectionsMax, idleConnectionsMax
 	d.transport.IdleConnTimeout, d.transport.MaxResponseHeaderBytes = time.Minute, answerHeadersMax
-	endpoints, servers := map[string]*endpoint{}, map[string]*server{}
+	endpoints := map[string]*endpoint{}
 	for _, s := range subscriptions {
 		target, err := url.Parse(s.URL)
 		if err != nil || target.Scheme != "http" && target.Scheme != "https" {
 			return nil, fmt.Errorf("the URL of %s, %q, does not begin http:// or https://", s.Account, s.URL)
 		}
-		signer, err := standardwebhooks.NewWebhook(s.Secret)
-		if err != nil || s.Secret == "" {
-			return nil, fmt.Errorf("the secret of %s must be whsec_ and base64", s.Account)
+		signers, err := parseSecrets(s.Secret)
+		if err != nil {
+			return nil, fmt.Errorf("the secret of %s: %w", s.Account, err)
 		}
-		if d.serves(s.Account) {
+		if d.accounts[s.Account] != nil {
 			return nil, fmt.Errorf("%s is listed twice; give each account one URL", s.Account)
 		}
-		if servers[target.Host] == nil {
-			servers[target.Host] = new(server)
-		}
 		if endpoints[s.URL] == nil {
-			endpoints[s.URL] = &endpoint{url: s.URL, server: servers[target.Host]}
+			endpoints[s.URL] = &endpoint{url: s.URL, complaints: rate.Sometimes{Interval: complaintInterval}}
 		}
-		a := &account{address: s.Account, endpoint: endpoints[s.URL], signer: signer}
-		d.accounts[s.Account] = a
-		d.schedule.wake(a) // An earlier run may have left it events.
+		d.accounts[s.Account] = &account{address: s.Account, endpoint: endpoints[s.URL], signers: signers}
 	}
 	return d, nil
 }
 
-func (d *dispatcher) serves(address ledger.Address) bool { return d.accounts[address] != nil }
-
-// wake tells the dispatcher of entries that have been queued.
-func (d *dispatcher) wake(ctx context.Context, entries []client.Entry) { send(ctx, d.woken, entries) }
-
-func send[T any](ctx context.Context, to chan<- T, value T) {
-	select {
-	case to <- value:
-	case <-ctx.Done():
+// wake tells the workers of entries that have been queued.
+func (d *dispatcher) wake(entries []client.Entry) {
+	for i := range entries {
+		if a := d.accounts[entries[i].Account]; a.wakes.Add(1) == 1 {
+			d.due <- a
+		}
 	}
+}
+
+// wakeBacklog wakes the accounts that an earlier run has left events.
+func (d *dispatcher) wakeBacklog() error {
+	for address := range d.accounts {
+		if event, err := d.events.peek(address, 0); err != nil {
+			return err
+		} else if event != nil {
+			d.wake([]client.Entry{{Account: address}})
+		}
+	}
+	return nil
 }
 
 func (d *dispatcher) run(ctx context.Context) error {
-	var attempts sync.WaitGroup
-	ctx, cancel := context.WithCancel(ctx)
 	defer d.transport.CloseIdleConnections()
-	defer attempts.Wait()
-	defer cancel()
-	for {
-		for a := d.schedule.start(); a != nil; a = d.schedule.start() {
-			attempts.Go(func() { send(ctx, d.results, d.attempt(ctx, a)) })
-		}
+	if cap(d.sockets) < len(d.accounts) {
+		d.log.Warn("the limit on open files leaves no socket for each account, so servers that hang can delay others; raise it",
+			"sockets", cap(d.sockets), "needed", len(d.accounts)+filesKept)
+	}
+	workers, running := errgroup.WithContext(ctx)
+	workers.Go(d.wakeBacklog)
+	for running.Err() == nil {
 		select {
-		case entries := <-d.woken:
-			for i := range entries {
-				d.schedule.wake(d.accounts[entries[i].Account])
-			}
-		case a := <-d.rested:
-			d.schedule.line(a)
-		case r := <-d.results:
-			if r.fatal != nil {
-				return fmt.Errorf("the queue of events: %w", r.fatal)
-			}
-			if d.schedule.finish(r); r.refusal != nil {
-				d.retryLater(ctx, r.account, r.refusal)
-			}
-		case <-ctx.Done():
-			return ctx.Err()
+		case a := <-d.due:
+			workers.Go(func() error {
+				rest, err := d.serve(running, a)
+				if rest > 0 {
+					time.AfterFunc(rest, func() { d.due <- a })
+				}
+				return err
+			})
+		case <-running.Done():
 		}
 	}
-}
-
-func (d *dispatcher) retryLater(ctx context.Context, a *account, why error) {
-	if time.Since(a.endpoint.complained) > complaintInterval {
-		a.endpoint.complained = time.Now()
-		d.log.Warn("could not deliver, and will try again", "account", a.address, "why", why)
+	if err := workers.Wait(); err != nil {
+		return fmt.Errorf("the queue of events: %w", err)
 	}
-	a.pause = min(max(2*a.pause, retryPauseMin), retryPauseMax)
-	time.AfterFunc(a.pause/2+rand.N(a.pause/2), func() { send(ctx, d.rested, a) })
-}
-
-// attempt tries to deliver an account's first event.
-func (d *dispatcher) attempt(ctx context.Context, a *account) result {
-	event, more, err := d.events.peek(a.address, a.next)
-	if err != nil || event == nil {
-		return result{account: a, empty: true, next: a.next, fatal: err}
-	}
-	if err := d.post(ctx, a, event); err != nil {
-		return result{account: a, next: event.number, refusal: err}
-	}
-	d.log.Info("delivered", "account", a.address, "id", event.id)
-	return result{account: a, more: more, next: event.number + 1, fatal: d.events.remove(a.address, event.number)}
+	return ctx.Err()
 }
 
 func (d *dispatcher) post(ctx context.Context, a *account, event *message) error {
-	now := time.Now()
-	signature, err := a.signer.Sign(event.id, now, event.body)
-	if err != nil {
-		return err
-	}
+	d.sockets <- struct{}{} // Whoever holds one ends with ctx too.
+	defer func() { <-d.sockets }()
 	ctx, cancel := context.WithTimeout(ctx, deliveryTimeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, a.endpoint.url, bytes.NewReader(event.body))
@@ -168,9 +138,9 @@ func (d *dispatcher) post(ctx context.Context, a *account, event *message) error
 		request.SetBasicAuth(user.Username(), password)
 	}
 	request.Header.Set("Content-Type", "application/json")
-	request.Header.Set(standardwebhooks.HeaderWebhookID, event.id)
-	request.Header.Set(standardwebhooks.HeaderWebhookTimestamp, strconv.FormatInt(now.Unix(), 10))
-	request.Header.Set(standardwebhooks.HeaderWebhookSignature, signature)
+	if err := a.signers.sign(request.Header, event, time.Now()); err != nil {
+		return err
+	}
 	// Not through a client, which would follow a redirect with a GET and call the login page's 200 a delivery.
 	response, err := d.transport.RoundTrip(request)
 	if err != nil {
@@ -179,7 +149,7 @@ func (d *dispatcher) post(ctx context.Context, a *account, event *message) error
 	defer response.Body.Close()
 	_, _ = io.CopyN(io.Discard, response.Body, answerBytesMax) // Only so that the connection can be used again.
 	if response.StatusCode/100 != 2 {
-		return fmt.Errorf("the server answered %d", response.StatusCode)
+		return answerError{response.StatusCode, retryAfter(response.Header)}
 	}
 	return nil
 }

@@ -6,11 +6,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math"
-	"os"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larchmont-pay/larchmont/client"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
@@ -18,8 +17,13 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// messageIDBytes is how much of a hash a webhook-id shows.
-const messageIDBytes = 16
+const (
+	queueFormat        = "webhooks/1"
+	queueCacheBytes    = 4 << 20
+	queueMemtableBytes = 4 << 20
+	// messageIDBytes is how much of a hash a webhook-id shows.
+	messageIDBytes = 16
+)
 
 // countKey holds how many events have ever been queued. Every other key is an account and an event's
 // number, and its value is the message id and then the body.
@@ -28,7 +32,7 @@ const countKey = "count"
 // queue holds the events that have not been delivered, in order for each account. One goroutine
 // pushes, while many peek and remove.
 type queue struct {
-	db       *pebble.DB
+	db       *disk.DB
 	count    uint64
 	unsynced bool
 	used     bool // An earlier run has had a cursor.
@@ -41,31 +45,22 @@ type message struct {
 	body   []byte
 }
 
-// quietLogger keeps Pebble's routine notes out of the process's log.
-type quietLogger struct{ pebble.Logger }
-
-func (quietLogger) Infof(string, ...any) {}
-
-func openQueue(dir string) (*queue, error) {
-	// Pebble would let other users in, who could then hold its lock file.
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+func openQueue(dir string, log *slog.Logger) (*queue, error) {
+	db, err := disk.Open(disk.Config{
+		Dir: dir, Format: queueFormat, Adopted: true, Logger: log, CacheBytes: queueCacheBytes, MemtableBytes: queueMemtableBytes,
+		IfCorrupt: "restore " + dir + " and its cursor file from one backup, or delete both and give --from the cursor " +
+			"of the last event that every server has taken",
+	})
+	if err != nil {
 		return nil, err
 	}
-	if err := disk.CheckMarker(vfs.Default, dir); err != nil {
-		return nil, fmt.Errorf("cannot open %s: %w", dir, err)
-	}
-	db, err := pebble.Open(dir, &pebble.Options{Logger: quietLogger{pebble.DefaultLogger}})
+	count, err := db.Read([]byte(countKey))
 	if err != nil {
-		return nil, fmt.Errorf("cannot open %s; is another `larchmont webhooks` using it? %w", dir, err)
-	}
-	q := &queue{db: db}
-	count, closer, err := db.Get([]byte(countKey))
-	if err == nil {
-		q.count, q.used = binary.BigEndian.Uint64(count), true
-		err = closer.Close()
-	}
-	if err != nil && !errors.Is(err, pebble.ErrNotFound) {
 		return nil, errors.Join(err, db.Close())
+	}
+	q := &queue{db: db, used: count != nil}
+	if q.used {
+		q.count = binary.BigEndian.Uint64(count)
 	}
 	return q, nil
 }
@@ -104,7 +99,7 @@ func (q *queue) push(entries []client.Entry) error {
 		return err
 	}
 	q.unsynced = true
-	return batch.Commit(pebble.NoSync)
+	return q.db.Commit(batch, pebble.NoSync)
 }
 
 // sync makes all that has been pushed durable.
@@ -113,16 +108,16 @@ func (q *queue) sync() error {
 		return nil
 	}
 	q.unsynced = false
-	return q.db.LogData(nil, pebble.Sync)
+	return q.db.Sync()
 }
 
-// peek returns an account's first event, or nil, and whether another follows. The search begins at
+// peek returns an account's first event, or nil. The search begins at
 // number from, which spares it a walk over the marks that removed events leave.
-func (q *queue) peek(account ledger.Address, from uint64) (first *message, more bool, _ error) {
+func (q *queue) peek(account ledger.Address, from uint64) (first *message, _ error) {
 	rows, err := q.db.NewIter(&pebble.IterOptions{LowerBound: keyOf(account, from),
 		UpperBound: keyOf(account, math.MaxUint64)})
 	if err != nil {
-		return nil, false, err
+		return nil, err
 	}
 	if rows.First() {
 		value := rows.Value()
@@ -130,9 +125,8 @@ func (q *queue) peek(account ledger.Address, from uint64) (first *message, more 
 			number: binary.BigEndian.Uint64(rows.Key()[len(account):]),
 			id:     fmt.Sprintf("msg_%x", value[:messageIDBytes]), body: bytes.Clone(value[messageIDBytes:]),
 		}
-		more = rows.Next()
 	}
-	return first, more, rows.Close()
+	return first, q.db.Explain(rows.Close())
 }
 
 // remove does not sync. If a crash undoes it, the event is only delivered again.

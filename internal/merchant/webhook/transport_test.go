@@ -8,8 +8,9 @@ import (
 	"net"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/lab/race"
 )
 
 // postOverPipe begins one attempt, and returns the endpoint's end of its connection.
@@ -28,7 +29,7 @@ func postOverPipe(t *testing.T, url string) net.Conn {
 
 func TestAnEndpointThatNeverAnswersKeepsNoSocketBeyondItsAttempt(t *testing.T) {
 	for _, url := range []string{"http://shop", "https://shop"} {
-		synctest.Test(t, func(t *testing.T) {
+		race.Bubble(t, func(t *testing.T) {
 			conn := postOverPipe(t, url)
 			err := conn.SetReadDeadline(time.Now().Add(deliveryTimeout + time.Second))
 			if _, open := io.Copy(io.Discard, conn); errors.Join(err, open) != nil {
@@ -40,7 +41,7 @@ func TestAnEndpointThatNeverAnswersKeepsNoSocketBeyondItsAttempt(t *testing.T) {
 
 // An attempt that times out would leave an HTTP/2 connection in use, though it has died.
 func TestAnEndpointIsNotOfferedHTTP2(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	race.Bubble(t, func(t *testing.T) {
 		var hello *tls.ClientHelloInfo
 		_ = tls.Server(postOverPipe(t, "https://shop"), &tls.Config{
 			GetConfigForClient: func(said *tls.ClientHelloInfo) (*tls.Config, error) { hello = said; return nil, io.EOF },

@@ -1,29 +1,31 @@
 // Package webhook delivers the finalized entries of many accounts to merchants' servers, as Standard Webhooks.
 //
-//	nodes --proved blocks--> follower --> queue on disk --> dispatcher --> endpoints
+//	nodes --proved entries--> follower --> queue on disk --> a worker for each account --> endpoints
 //
 // The follower never waits for an endpoint: it syncs each block's events to the queue, and only then
 // moves the cursor. An event leaves the queue once its server has taken it. So a crash repeats some
 // deliveries, under the same webhook-id, and never skips one.
 //
 // Each account's events are delivered in order. One that fails is retried for as long as it takes, and
-// its retries hold up only its own account, and other retries. A backlog costs disk, and no memory.
+// holds up only its own account. A backlog costs disk, and no memory.
 package webhook
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"os"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larchmont-pay/larchmont/client"
+	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
@@ -41,10 +43,11 @@ type Subscription struct {
 	Secret string `json:"secret"`
 }
 
-// Feed is where proved blocks come from. A [client.Client] is one.
+// Feed is where proved entries come from. A [client.Client] is one.
 type Feed interface {
-	client.FinalChain
+	FollowEntries(ctx context.Context, accounts []ledger.Address, from client.Cursor, visit func([]client.Entry, client.Cursor) error) error
 	ChainID() wire.Hash
+	NowAt(ctx context.Context, asked time.Time) (client.Cursor, error)
 	Resolve(ctx context.Context, cursor string) (client.Cursor, error)
 }
 
@@ -56,10 +59,8 @@ type Config struct {
 	// the file exists, reading begins after From. An account that is added later begins at the cursor.
 	CursorFile string
 	From       string
-	// Asked is optional. A process that calls [Run] more than once gives each call the same one, zero at first.
-	// It is when the process asked for "now", if it did. It is never saved: a later process could not tell whether
-	// the clock has been put back since, and so passes over nothing.
-	Asked  *time.Time
+	// Uptime is optional. It tells how long ago an earlier run asked for "now", whatever has been done to the clock since.
+	Uptime clock.Uptime
 	Logger *slog.Logger
 }
 
@@ -68,8 +69,15 @@ type position struct {
 	ChainID wire.Hash `json:"chain_id"`
 	// Cursor is [client.CursorNow] until some node has said which block that is.
 	Cursor string `json:"cursor"`
+	// Asked is set only with that word.
+	Asked *moment `json:"asked,omitempty"`
 	// Queued is how many events had ever been queued. A queue that counts fewer has lost some.
 	Queued uint64 `json:"queued"`
+}
+
+type moment struct {
+	clock.Boot
+	TimeMs int64 `json:"time_ms"`
 }
 
 // decodePosition refuses any other file, which the next save would replace. It might be a key.
@@ -89,7 +97,7 @@ func decodePosition(data []byte) (saved position, _ error) {
 
 // Run delivers until ctx ends.
 func Run(ctx context.Context, config Config) error {
-	events, err := openQueue(config.CursorFile + ".queue")
+	events, err := openQueue(config.CursorFile+".queue", config.Logger)
 	if err != nil {
 		return err
 	}
@@ -98,7 +106,6 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	config.Asked = cmp.Or(config.Asked, new(time.Time))
 	f := follower{Config: config, events: events, dispatcher: d}
 	group, running := errgroup.WithContext(ctx)
 	group.Go(func() error { return d.run(running) })
@@ -114,6 +121,7 @@ type follower struct {
 	events     *queue
 	dispatcher *dispatcher
 	at         client.Cursor // How far the chain has been read.
+	askedMs    int64         // When a run before a reboot asked for "now", by a clock that only the merchant can vouch for.
 }
 
 func (f *follower) run(ctx context.Context) (err error) {
@@ -125,36 +133,41 @@ func (f *follower) run(ctx context.Context) (err error) {
 		return err
 	}
 	f.Logger.Info("following the feed", "accounts", len(f.Subscriptions), "cursor", f.at.String())
-	if !f.Asked.IsZero() {
-		return client.FollowSince(ctx, f.Feed, f.Logger, f.at.Height, *f.Asked, f.reader(ctx, chainID))
+	// Before the handoff "now" is only a time, and this waits.
+	if f.at, err = f.Feed.Resolve(ctx, f.at.String()); err != nil {
+		return err
 	}
-	err = f.Feed.FollowBlocks(ctx, f.at.Height, f.reader(ctx, chainID))
+	err = f.Feed.FollowEntries(ctx, slices.Collect(maps.Keys(f.dispatcher.accounts)), f.at, f.reader(chainID))
 	if errors.Is(err, client.ErrHistoryMissing) && f.at.Height == 0 {
-		return fmt.Errorf("%w; or, if nobody can have paid since the first run, delete %[2]s and %[2]s.queue, "+
-			"and give --from now", err, f.CursorFile)
+		return fmt.Errorf("%w; or, %s", err, f.howToBeginLater())
 	}
 	return err
 }
 
-// reader returns what queues the events of some blocks, and then moves the cursor past them.
-func (f *follower) reader(ctx context.Context, chainID wire.Hash) func([]ledger.Block) error {
-	return func(blocks []ledger.Block) error {
+func (f *follower) howToBeginLater() string {
+	if f.askedMs == 0 {
+		return fmt.Sprintf("if nobody can have paid since the first run, delete %[1]s and %[1]s.queue, and give --from now", f.CursorFile)
+	}
+	return fmt.Sprintf("if nobody can have paid before %s, delete %s and give --from %s",
+		time.UnixMilli(f.askedMs).UTC().Format(time.RFC3339), f.CursorFile, client.Cursor{TimeMs: f.askedMs})
+}
+
+// reader returns what queues the events of some entries, and then moves the cursor past them.
+func (f *follower) reader(chainID wire.Hash) func([]client.Entry, client.Cursor) error {
+	return func(entries []client.Entry, next client.Cursor) error {
 		if !chainID.IsZero() && chainID != f.Feed.ChainID() {
 			return fmt.Errorf("%s is a cursor of chain %s; give each chain its own", f.CursorFile, chainID.Short())
 		}
-		for i := range blocks {
-			entries := client.Entries(f.Feed.ChainID(), &blocks[i], f.at, f.dispatcher.serves)
-			if err := f.events.push(entries); err != nil {
-				return err
-			}
-			f.dispatcher.wake(ctx, entries)
+		if err := f.events.push(entries); err != nil {
+			return err
 		}
+		f.dispatcher.wake(entries)
 		// The cursor moves past empty blocks too, or a quiet shop's would fall behind what nodes keep.
 		if err := f.events.sync(); err != nil {
 			return err
 		}
-		f.at = client.Cursor{Height: blocks[len(blocks)-1].Header.Height + 1}
-		return f.save(f.at.String())
+		f.at = next
+		return f.save(f.at.String(), nil)
 	}
 }
 
@@ -186,9 +199,8 @@ func (f *follower) resume(ctx context.Context) (from client.Cursor, chainID wire
 			"that every server has taken", f.CursorFile)
 	}
 	if saved.Cursor == client.CursorNow {
-		f.Logger.Warn("the first run ended before any node had said where now is, so reading begins at the first block; " +
-			"if nobody can have paid since, delete the cursor and its queue to begin afresh")
-		return from, chainID, nil // The beginning fits any chain, and a wrong network file may be why no node answered.
+		from, err = f.beginAgain(ctx, saved.Asked)
+		return from, chainID, err // A moment fits any chain, and a wrong network file may be why no node answered.
 	}
 	return from, saved.ChainID, nil
 }
@@ -199,25 +211,45 @@ func (f *follower) resume(ctx context.Context) (from client.Cursor, chainID wire
 // A run that is refused at once, as with an old checkpoint, has not begun, and takes the word back.
 func (f *follower) begin(ctx context.Context) (client.Cursor, error) {
 	if f.From != client.CursorNow {
-		return f.Feed.Resolve(ctx, f.From)
+		return client.ParseCursor(f.From)
 	}
-	*f.Asked = time.Now()
-	if err := f.save(client.CursorNow); err != nil {
+	asked := time.Now()
+	if err := f.save(client.CursorNow, &moment{f.Uptime.Boot(asked), asked.UnixMilli()}); err != nil {
 		return client.Cursor{}, err
 	}
 	saved := time.Now().Round(0) // The monotonic clock stops while a machine sleeps.
-	from, err := f.Feed.Resolve(ctx, client.CursorNow)
+	from, err := f.Feed.NowAt(ctx, asked)
 	if err != nil {
 		if ctx.Err() == nil && time.Since(saved).Abs() < begunAfter {
 			err = errors.Join(err, os.Remove(f.CursorFile))
 		}
 		return from, err
 	}
-	return from, f.save(from.String())
+	return from, f.save(from.String(), nil)
 }
 
-func (f *follower) save(cursor string) error {
-	data, err := json.Marshal(position{ChainID: f.Feed.ChainID(), Cursor: cursor, Queued: f.events.count})
+// beginAgain fixes the "now" of a run that ended before any node had. The time of day cannot say how long ago that
+// was, since it may have been put back. The time since boot can, and after a reboot only the beginning is sure to skip nothing.
+func (f *follower) beginAgain(ctx context.Context, asked *moment) (client.Cursor, error) {
+	now := time.Now()
+	if asked != nil {
+		if steppedMs, sameBoot := f.Uptime.Boot(now).SteppedSince(asked.Boot); sameBoot {
+			passedMs := now.UnixMilli() - asked.TimeMs - min(steppedMs, 0)
+			from, err := f.Feed.NowAt(ctx, now.Add(-time.Duration(passedMs)*time.Millisecond))
+			if err != nil {
+				return from, err
+			}
+			return from, f.save(from.String(), nil)
+		}
+		f.askedMs = asked.TimeMs
+	}
+	f.Logger.Warn("the first run ended before any node had said where now is, so reading begins at the first block; " +
+		f.howToBeginLater())
+	return client.Cursor{}, nil
+}
+
+func (f *follower) save(cursor string, asked *moment) error {
+	data, err := json.Marshal(position{ChainID: f.Feed.ChainID(), Cursor: cursor, Asked: asked, Queued: f.events.count})
 	if err != nil {
 		return err
 	}
@@ -234,6 +266,8 @@ func eventOf(entry client.Entry) rest.WebhookEvent {
 		event.Type = "withdrawal.finalized"
 	case entry.Outcome == ledger.Declined:
 		event.Type = "transfer.declined"
+	case len(entry.Steps) > 0:
+		event.Type = "bundle.applied"
 	case entry.Payee == entry.Account:
 		event.Type = "transfer.received"
 	default:

@@ -13,12 +13,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
 
 	"github.com/larchmont-pay/larchmont/client"
+	"github.com/larchmont-pay/larchmont/internal/lab/race"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -33,39 +33,28 @@ type chain struct {
 	id     wire.Hash
 	payees [][]ledger.Address
 	read   chan uint64 // If not nil, it is sent the height at which reading began, once all is read.
-	// Blocks below prunedBelow are not held. A liar puts "now" at the beginning if it is the only one to answer.
+	// Blocks below prunedBelow are not held.
 	prunedBelow uint64
-	onlyALiar   bool
-	// overtakes has it give block 1, as a node does that prunes just afterwards.
-	overtakes bool
+	// mined has it give only a time for "now", as before the handoff. That time's place turns out to be block 9.
+	mined bool
 }
 
 func (c chain) ChainID() wire.Hash { return c.id }
 
-func (c chain) Resolve(_ context.Context, cursor string) (client.Cursor, error) {
-	if cursor != client.CursorNow {
-		return client.ParseCursor(cursor)
-	} else if c.onlyALiar {
-		return client.Cursor{}, nil
+func (c chain) NowAt(context.Context, time.Time) (client.Cursor, error) {
+	if c.mined {
+		return client.Cursor{TimeMs: 9000}, nil
 	}
 	return client.Cursor{Height: uint64(len(c.payees)) + 1}, nil
 }
 
-func (c chain) FinalHeight(context.Context) (uint64, error) { return uint64(len(c.payees)), nil }
-
-// FinalBlock dates the last block now, and each other 40 minutes before the next.
-func (c chain) FinalBlock(_ context.Context, height uint64) (*ledger.Block, error) {
-	if height < c.prunedBelow {
-		return nil, client.ErrHistoryMissing
-	}
-	at := time.Now().Add(-time.Duration(len(c.payees)-int(height)) * 40 * time.Minute)
-	return &ledger.Block{Header: ledger.Header{Height: height, TimeMs: uint64(at.UnixMilli())}}, nil
+func (c chain) Resolve(_ context.Context, cursor string) (client.Cursor, error) {
+	return client.ParseCursor(strings.Replace(cursor, "@9000", "9-0", 1))
 }
 
-func (c chain) FollowBlocks(ctx context.Context, from uint64, visit func([]ledger.Block) error) error {
-	if from <= 1 && c.overtakes {
-		return errors.Join(visit([]ledger.Block{{Header: ledger.Header{Height: 1}}}), client.ErrHistoryMissing)
-	} else if from < c.prunedBelow {
+func (c chain) FollowEntries(ctx context.Context, accounts []ledger.Address, at client.Cursor, visit visitor) error {
+	from := at.Height
+	if from < c.prunedBelow {
 		return client.ErrHistoryMissing
 	}
 	for height := max(from, 1); height <= uint64(len(c.payees)); height++ {
@@ -74,7 +63,7 @@ func (c chain) FollowBlocks(ctx context.Context, from uint64, visit func([]ledge
 			block.Body.Transfers = append(block.Body.Transfers, ledger.Transfer{Payee: payee, Amount: 1})
 			block.Body.Outcomes = append(block.Body.Outcomes, ledger.Applied)
 		}
-		if err := visit([]ledger.Block{block}); err != nil {
+		if err := visit(entriesOf(&block, accounts, at)); err != nil {
 			return err
 		}
 	}
@@ -83,6 +72,13 @@ func (c chain) FollowBlocks(ctx context.Context, from uint64, visit func([]ledge
 	}
 	<-ctx.Done()
 	return ctx.Err()
+}
+
+type visitor = func([]client.Entry, client.Cursor) error
+
+func entriesOf(block *ledger.Block, accounts []ledger.Address, at client.Cursor) ([]client.Entry, client.Cursor) {
+	wanted := func(a ledger.Address) bool { return slices.Contains(accounts, a) }
+	return client.Entries(wire.Hash{}, block, at, wanted), client.Cursor{Height: block.Header.Height + 1}
 }
 
 type delivery struct {
@@ -94,7 +90,7 @@ type delivery struct {
 // receiver returns a URL whose deliveries wait until the test answers them.
 func receiver(t *testing.T) (string, <-chan delivery) {
 	verifier, _ := standardwebhooks.NewWebhook(secret)
-	deliveries := make(chan delivery, 1000)
+	deliveries := make(chan delivery, 4096)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		body, err := io.ReadAll(r.Body)
 		if err != nil {
@@ -161,7 +157,7 @@ func TestADeadEndpointDelaysNoOther(t *testing.T) {
 	url, deliveries := receiver(t)
 	var stuck []ledger.Address
 	subscriptions := []Subscription{{shop, url, secret}}
-	for i := range 2 * healthyAttemptsMax {
+	for i := range 1024 {
 		stuck = append(stuck, ledger.Address{3, byte(i), byte(i >> 8)})
 		subscriptions = append(subscriptions, Subscription{stuck[i], deadURL, secret})
 	}
@@ -171,35 +167,6 @@ func TestADeadEndpointDelaysNoOther(t *testing.T) {
 		if d.answer <- http.StatusOK; d.Data.Block.Height != height || d.Account != shop {
 			t.Errorf("got %+v, want block %d", d.WebhookEvent, height)
 		}
-	}
-}
-
-func TestFailingEndpointsTakeNoPlaceFromHealthyOnes(t *testing.T) {
-	var s schedule
-	startAll := func() (started []*account) {
-		for a := s.start(); a != nil; a = s.start() {
-			started = append(started, a)
-		}
-		return started
-	}
-	crowded := &endpoint{server: new(server)}
-	for range healthyAttemptsMax {
-		s.wake(&account{endpoint: crowded})
-	}
-	if started := startAll(); len(started) != endpointAttemptsMax {
-		t.Fatalf("one endpoint took %d places", len(started))
-	}
-	for range 2 * healthyAttemptsMax {
-		dead := &account{endpoint: &endpoint{server: new(server)}}
-		s.wake(dead)
-		if !slices.Contains(startAll(), dead) {
-			t.Fatal("a new endpoint had to wait for those that fail")
-		}
-		s.finish(result{account: dead, refusal: io.EOF})
-		s.line(dead)
-	}
-	if startAll(); s.failing.attempts != failingAttemptsMax || s.healthy.attempts != endpointAttemptsMax {
-		t.Errorf("%d failing and %d healthy attempts are under way", s.failing.attempts, s.healthy.attempts)
 	}
 }
 
@@ -248,87 +215,41 @@ func TestAQueueThatIsOlderThanItsCursorIsRefusedAndNoEventIsSkipped(t *testing.T
 	}
 }
 
-func TestANowThatALiarPutBeforeAllHistoryIsMovedButNeverPastItsMoment(t *testing.T) {
-	// Of ten blocks, the eighth is the last that is over an hour old.
-	feed := chain{payees: make([][]ledger.Address, 10), prunedBelow: 9, onlyALiar: true, read: make(chan uint64)}
-	config := configure(t, feed, Subscription{shop, "http://127.0.0.1:1", secret})
+// The command also ends its first run, and begins another, when its network file gets validators.
+func TestANowFromBeforeTheHandoffOutlivesARestartAndPassesOverNoBlock(t *testing.T) {
+	early := chain{mined: true, read: make(chan uint64, 1)}
+	config := configure(t, early, Subscription{shop, "http://127.0.0.1:1", secret})
 	config.From = client.CursorNow
-	if err := Run(t.Context(), config); !errors.Is(err, client.ErrHistoryMissing) {
-		t.Errorf("with no block from before that moment: %v", err)
-	}
-	feed.prunedBelow = 5
-	config = configure(t, feed, config.Subscriptions...)
-	config.From = client.CursorNow
-	// What the first run has passed over holds up no later one.
-	for _, want := range []uint64{9, 11} {
-		stop := start(t, config)
-		if from := <-feed.read; from != want {
-			t.Errorf("it went on from block %d, and not from %d", from, want)
-		}
-		stop()
-	}
-}
-
-// Only the first run's clock could say how old those blocks are.
-func TestARestartPassesOverNoBlock(t *testing.T) {
-	early := chain{onlyALiar: true, read: make(chan uint64, 1)}
-	beforeTheHandoff := configure(t, early, Subscription{shop, "http://127.0.0.1:1", secret})
-	beforeTheHandoff.From = client.CursorNow
-	if err := refusal(t, beforeTheHandoff, early); err != nil {
+	if err := refusal(t, config, early); err != nil {
 		t.Fatal(err)
 	}
-	for _, config := range []Config{beforeTheHandoff, unanswered(t, chain{})} {
-		feed := chain{payees: make([][]ledger.Address, 10), prunedBelow: 5, read: make(chan uint64, 1)}
-		config.Feed = feed
-		if err := refusal(t, config, feed); !errors.Is(err, client.ErrHistoryMissing) || !strings.Contains(err.Error(), "delete") {
-			t.Errorf("with the first blocks pruned it ended with %v", err)
-		}
-		feed.prunedBelow = 0
-		config.Feed = feed
-		stop := start(t, config)
-		if from := <-feed.read; from != 0 {
-			t.Errorf("with an archive it read from block %d", from)
-		}
-		stop()
+	feed := chain{payees: make([][]ledger.Address, 20), prunedBelow: 10, read: make(chan uint64, 1)}
+	config.Feed = feed
+	if err := refusal(t, config, feed); !errors.Is(err, client.ErrHistoryMissing) {
+		t.Errorf("with its first block pruned it ended with %v", err)
+	}
+	feed.prunedBelow = 5
+	config.Feed = feed
+	defer start(t, config)()
+	if from := <-feed.read; from != 9 {
+		t.Errorf("with only earlier blocks pruned it read from block %d", from)
 	}
 }
 
-// The command ends its first run, and begins another, when its network file gets validators.
-func TestANewNetworkFileIsNoRestart(t *testing.T) {
-	for asked, want := range map[*time.Time]error{new(time.Time): nil, nil: client.ErrHistoryMissing} {
-		early := chain{onlyALiar: true, read: make(chan uint64, 1)}
-		config := configure(t, early, Subscription{shop, "http://127.0.0.1:1", secret})
-		config.From, config.Asked = client.CursorNow, asked
-		if err := refusal(t, config, early); err != nil {
-			t.Fatal(err)
-		}
-		feed := chain{payees: make([][]ledger.Address, 10), prunedBelow: 5, read: make(chan uint64, 1)}
-		config.Feed = feed
-		if err := refusal(t, config, feed); !errors.Is(err, want) {
-			t.Errorf("in the same process (%t) it ended with %v", asked != nil, err)
-		}
+// After a reboot nothing can say how old those blocks are.
+func TestARestartPassesOverNoBlock(t *testing.T) {
+	config, feed := unanswered(t, chain{}), chain{payees: make([][]ledger.Address, 10), prunedBelow: 5, read: make(chan uint64, 1)}
+	config.Feed = feed
+	if err := refusal(t, config, feed); !errors.Is(err, client.ErrHistoryMissing) || !strings.Contains(err.Error(), "delete") {
+		t.Errorf("with the first blocks pruned it ended with %v", err)
+	} else if _, cursor, _ := strings.Cut(err.Error(), "give --from "); !strings.HasPrefix(cursor, "@") {
+		t.Errorf("it names no cursor that would skip nothing: %v", err)
 	}
-}
-
-func TestAProcessBegunBeforeTheHandoffOutlivesBeingOvertakenByPruning(t *testing.T) {
-	url, deliveries := receiver(t)
-	// Before the handoff every node puts "now" at the beginning, as the liar does.
-	feed := chain{payees: append(make([][]ledger.Address, 9), []ledger.Address{shop}), prunedBelow: 5,
-		onlyALiar: true, overtakes: true}
-	config := configure(t, feed, Subscription{shop, url, secret})
-	config.From = client.CursorNow
-	ctx, cancel := context.WithCancel(t.Context())
-	ended := make(chan error, 1)
-	go func() { ended <- Run(ctx, config) }()
-	select {
-	case <-deliveries:
-		cancel()
-		if err := <-ended; err != nil {
-			t.Error(err)
-		}
-	case err := <-ended:
-		cancel()
-		t.Errorf("it never told of the payment: %v", err)
+	feed.prunedBelow = 0
+	config.Feed = feed
+	defer start(t, config)()
+	if from := <-feed.read; from != 0 {
+		t.Errorf("with an archive it read from block %d", from)
 	}
 }
 
@@ -339,7 +260,7 @@ type silent struct {
 	asked chan struct{}
 }
 
-func (s silent) Resolve(ctx context.Context, _ string) (client.Cursor, error) {
+func (s silent) NowAt(ctx context.Context, _ time.Time) (client.Cursor, error) {
 	close(s.asked)
 	<-ctx.Done()
 	return client.Cursor{}, ctx.Err()
@@ -373,7 +294,7 @@ type refused struct {
 
 var errRefused = errors.New("the checkpoint is too old to trust")
 
-func (r refused) Resolve(context.Context, string) (client.Cursor, error) {
+func (r refused) NowAt(context.Context, time.Time) (client.Cursor, error) {
 	time.Sleep(r.after)
 	return client.Cursor{}, errRefused
 }
@@ -384,7 +305,7 @@ func TestAFirstRunThatIsRefusedAtOnceHasNotBegun(t *testing.T) {
 		feed := chain{payees: make([][]ledger.Address, 10), read: make(chan uint64)}
 		config := configure(t, feed, Subscription{shop, "http://127.0.0.1:1", secret})
 		config.From, config.Feed = client.CursorNow, refused{feed, after}
-		synctest.Test(t, func(t *testing.T) {
+		race.Bubble(t, func(t *testing.T) {
 			if err := Run(t.Context(), config); !errors.Is(err, errRefused) {
 				t.Fatal(err)
 			}

@@ -49,6 +49,12 @@ func (db *DB) Set(key, value []byte, durability *pebble.WriteOptions) error {
 	return errors.Join(batch.Set(key, value, nil), db.Commit(batch, durability), batch.Close())
 }
 
+// Delete commits the removal of one row.
+func (db *DB) Delete(key []byte, durability *pebble.WriteOptions) error {
+	batch := db.NewBatch()
+	return errors.Join(batch.Delete(key, nil), db.Commit(batch, durability), batch.Close())
+}
+
 func (db *DB) checkCommits() error {
 	last, err := db.Read([]byte(lastCommitKey))
 	if err != nil {
@@ -66,11 +72,13 @@ func (db *DB) checkCommits() error {
 
 func encodeNumber(n uint64) []byte { return binary.LittleEndian.AppendUint64(nil, n) }
 
-// decodeNumber takes a missing row for zero.
-func decodeNumber(value []byte) uint64 {
-	var whole [numberBytes]byte
-	copy(whole[:], value)
-	return binary.LittleEndian.Uint64(whole[:])
+// decodeNumber takes a missing row for zero. It adds up numbers that lie end to end, which is how Pebble's default
+// merger leaves the sum of an adopted store that the earlier release has run on again.
+func decodeNumber(value []byte) (total uint64) {
+	for ; len(value) >= numberBytes; value = value[numberBytes:] {
+		total += binary.LittleEndian.Uint64(value)
+	}
+	return total
 }
 
 // summing is the merger that adds up the values of a key.

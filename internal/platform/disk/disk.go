@@ -2,6 +2,7 @@ package disk
 
 import (
 	"errors"
+	"io"
 	"log/slog"
 	"os"
 	"sync"
@@ -34,6 +35,11 @@ type Config struct {
 	Format string
 	// Migrations bring stores of earlier formats to Format when they are opened. Any other is refused.
 	Migrations []Migration
+	// Adopted is for a kind of store that an earlier release opened with Pebble's defaults. Such a store opens as it
+	// is, is guarded from then on, and stays compressed. Its keys may lie in any table, if they are not this package's.
+	Adopted bool
+	// IfCorrupt says what to do about a corrupt store. Empty means that it is chain data, which peers have too.
+	IfCorrupt string
 	// Logger may be nil.
 	Logger *slog.Logger
 	// CacheBytes bounds the block cache. Zero means 16 MiB.
@@ -53,10 +59,12 @@ type Config struct {
 // DB is an open store.
 type DB struct {
 	*pebble.DB
-	config  Config
-	options *pebble.Options
-	closers []func() error
-	opened  atomic.Bool // Until then Pebble returns the failures of its log.
+	config    Config
+	options   *pebble.Options
+	closers   []func() error
+	stopwatch io.Closer   // See [DB.reportHangs].
+	marked    bool        // This opening gave the store its format.
+	opened    atomic.Bool // Until then Pebble returns the failures of its log.
 
 	committing sync.Mutex // Guards commits, and keeps their numbers in order.
 	commits    uint64
@@ -71,17 +79,26 @@ func Open(config Config) (*DB, error) {
 	if err != nil {
 		return nil, db.Corrupt(err)
 	}
-	if err := db.peekAtFormat(summing()); err != nil {
+	if err := CheckFormat(config); err != nil {
 		return nil, err
 	}
+	db.options.FS, db.stopwatch = db.reportHangs(db.options.FS)
 	if db.DB, err = pebble.Open(config.Dir, db.options); err != nil {
-		return nil, db.explainOpen(err)
+		return nil, errors.Join(db.explainOpen(err), db.stopwatch.Close())
 	}
 	db.opened.Store(true)
 	for _, check := range []func() error{db.checkCommits, db.checkFormat, db.clearStaging} {
 		if err := check(); err != nil {
 			return nil, errors.Join(err, db.Close())
 		}
+	}
+	if config.Adopted && db.marked {
+		// The rows that it had belong to no counted commit, so the loss of the manifest's end could take them unnoticed.
+		// Each opening begins a manifest whose first record lists every table, and no store opens without that record.
+		if err := db.Close(); err != nil {
+			return nil, db.Explain(err)
+		}
+		return Open(config)
 	}
 	return db, nil
 }
@@ -98,6 +115,9 @@ func (c Config) withDefaults() Config {
 	}
 	if c.MemtableBytes == 0 {
 		c.MemtableBytes = defaultMemtableBytes
+	}
+	if c.IfCorrupt == "" {
+		c.IfCorrupt = "delete " + c.Dir + " and start the node again; it will catch up from its peers"
 	}
 	if c.Fatal == nil {
 		c.Fatal = func(err error) {
@@ -129,8 +149,11 @@ func (db *DB) pebbleOptions() *pebble.Options {
 	// Compactions set off by reads would rewrite tables that clones share.
 	options.Experimental.ReadSamplingMultiplier = -1
 	options.Experimental.FileCacheShards = 2
-	// Hashes, keys and signatures do not compress.
-	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	if db.config.Adopted {
+		options.Merger.Name = pebble.DefaultMerger.Name // Pebble refuses a store whose merger has changed its name.
+	} else { // Hashes, keys and signatures do not compress.
+		options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	}
 	for level := range options.Levels {
 		options.Levels[level].FilterPolicy = bloom.FilterPolicy(10)
 		// Missing the cache costs much the same for 8 KB as for 4, and half as many ranges
@@ -193,7 +216,7 @@ func (db *DB) Close() (err error) {
 	for _, closer := range db.closers {
 		err = errors.Join(err, closer())
 	}
-	return errors.Join(err, db.DB.Close())
+	return errors.Join(err, db.DB.Close(), db.stopwatch.Close())
 }
 
 // Sync returns once everything that was committed before it is on disk.

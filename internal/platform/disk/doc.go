@@ -1,5 +1,4 @@
-// Package disk opens the Pebble stores that both layers keep their chain data
-// in.
+// Package disk opens every Pebble store: the chain data of both layers, and the queue of webhooks.
 //
 // It promises that:
 //   - every byte goes through the given file system, so tests can cut the power;

@@ -3,11 +3,14 @@ package disk
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // The ways in which a store fails. Errors from this package wrap one of them.
@@ -28,22 +31,19 @@ func (db *DB) Explain(err error) error {
 	case err == nil || slices.ContainsFunc([]error{ErrFormat, ErrFull, ErrCorrupt, ErrInUse, ErrIO}, is):
 		return err
 	case is(syscall.ENOSPC) || is(syscall.EDQUOT):
-		return fmt.Errorf("%w: free some space for %s and start the node again (%w)", ErrFull, dir, err)
+		return fmt.Errorf("%w: free some space for %s and start again (%w)", ErrFull, dir, err)
 	case pebble.IsCorruptionError(err) || is(fs.ErrNotExist): // A store opens only files that it has made.
 		return db.Corrupt(err)
 	case is(syscall.EAGAIN):
 		return fmt.Errorf("%w: stop the other process that has %s open (%w)", ErrInUse, dir, err)
 	default:
-		return fmt.Errorf("%w: check the device and permissions of %s and start the node again (%w)", ErrIO, dir, err)
+		return fmt.Errorf("%w: check the device and permissions of %s and start again (%w)", ErrIO, dir, err)
 	}
 }
 
 // explainOpen also knows that if the system reported nothing, the fault is in what the files say.
 // Pebble does not mark all such faults as corruption.
 func (db *DB) explainOpen(err error) error {
-	if foreign := db.foreign(err); foreign != nil {
-		return foreign
-	}
 	explained := db.Explain(err)
 	if _, system := errors.AsType[syscall.Errno](err); !system && errors.Is(explained, ErrIO) {
 		return db.Corrupt(err)
@@ -53,8 +53,7 @@ func (db *DB) explainOpen(err error) error {
 
 // Corrupt explains that the store holds something impossible.
 func (db *DB) Corrupt(cause error) error {
-	return fmt.Errorf("%w: delete %s and start the node again; it will catch up from its peers (%w)",
-		ErrCorrupt, db.config.Dir, cause)
+	return fmt.Errorf("%w: %s (%w)", ErrCorrupt, db.config.IfCorrupt, cause)
 }
 
 // Fatal stops the process because of a disk error. It does not return.
@@ -85,6 +84,19 @@ func (db *DB) eventListener() *pebble.EventListener {
 			log.Warn("the disk is nearly full", "dir", db.config.Dir, "free_mib", info.AvailBytes>>20)
 		},
 	}
+}
+
+// hungAfter is how long a write or a sync may take before the log says so.
+const hungAfter = 5 * time.Second
+
+// reportHangs times each write to a real disk. Pebble does that by itself only if it is given no file system.
+func (db *DB) reportHangs(files vfs.FS) (vfs.FS, io.Closer) {
+	if vfs.Root(files) != vfs.Default {
+		return files, io.NopCloser(nil)
+	}
+	return vfs.WithDiskHealthChecks(files, hungAfter, nil, func(info vfs.DiskSlowInfo) {
+		db.config.Logger.Warn("the disk is not answering; check the device", "file", info.Path, "operation", info.OpType, "waited", info.Duration)
+	})
 }
 
 type pebbleLogger struct{ db *DB }

@@ -3,11 +3,13 @@ package disk
 import (
 	"errors"
 	"fmt"
+	"io"
 	"regexp"
 	"strconv"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const formatKey = "\x00format"
@@ -24,6 +26,7 @@ func (db *DB) checkFormat() error {
 	case err != nil:
 		return err
 	case found == nil:
+		db.marked = true
 		// A new store's first log is in an old format of Pebble's, in which damage passes for a
 		// torn end. Flushing starts the next.
 		return db.Explain(errors.Join(db.Flush(), db.Set([]byte(formatKey), []byte(db.config.Format), pebble.Sync)))
@@ -43,7 +46,7 @@ func (db *DB) otherFormat(found string) error {
 		return db.refuseFormat(evidence, "a newer release wrote it and stores never migrate back, "+
 			"so run that release, or restore a backup from before it")
 	default:
-		return db.refuseFormat(evidence, "it is too old for this release to migrate, so run an earlier release first")
+		return db.refuseFormat(evidence, "it is too old for this release to migrate, so run the release that wrote it")
 	}
 }
 
@@ -53,41 +56,53 @@ func splitFormat(format string) (name string, version int) {
 	return name, version
 }
 
+// refuseFormat must not advise deleting the store. Every node meets this error on the same day, and if all their
+// operators did that, the validators would begin a second beacon chain from the genesis.
 func (db *DB) refuseFormat(evidence, remedy string) error {
-	return fmt.Errorf("%w: %s %s, and this program reads %q; %s; or delete the directory and let the node catch up",
+	return fmt.Errorf("%w: %s %s, and this program reads %q; %s; do not delete it, since no peer may be able to replace it",
 		ErrFormat, db.config.Dir, evidence, db.config.Format, remedy)
 }
 
-// foreign returns an error if Pebble refused the store because another release wrote it. That matters:
-// the remedy for corruption is to delete a store which the right release could still use.
-func (db *DB) foreign(refusal error) error {
-	if version := otherPebble.FindString(refusal.Error()); version != "" {
-		return db.refuseFormat("was "+version+" of Pebble", "run the release that wrote it")
-	}
-	merger := otherMerger.FindStringSubmatch(refusal.Error())
-	if merger == nil {
-		return nil
-	}
-	// The name may only be damaged, so the store itself is asked.
-	return db.peekAtFormat(&pebble.Merger{Name: merger[1], Merge: pebble.DefaultMerger.Merge})
+// CheckFormat returns the [ErrFormat] that [Open] would, if any. It writes and locks nothing, so the store may be
+// another process's. Any other trouble, such as a store that is missing or cannot be read, is left for Open.
+func CheckFormat(config Config) error {
+	db := &DB{config: config.withDefaults()}
+	return db.peekAtFormat(db.pebbleOptions().Merger)
 }
 
-// peekAtFormat refuses a store that cannot be migrated, and writes nothing, whereas Pebble rewrites some files of any
-// store that it opens for writing. Any other trouble is left for that opening to explain.
+// peekAtFormat only reads, whereas Pebble rewrites some files of any store that it opens for writing.
+//
+// Pebble itself refuses some stores of other releases. Those must be told from corrupt ones, for which the remedy is
+// to delete what the right release could still use.
 func (db *DB) peekAtFormat(merger *pebble.Merger) error {
-	peek := &DB{config: db.config}
-	options := peek.pebbleOptions()
-	options.ReadOnly, options.Merger = true, merger
+	options := db.pebbleOptions()
+	options.FS, options.ReadOnly, options.Merger = unlocked{db.config.FS}, true, merger
+	// The store's owner may remove a file meanwhile, which Pebble takes for corruption.
+	options.EventListener = &pebble.EventListener{BackgroundError: func(error) {}, DataCorruption: func(pebble.DataCorruptionInfo) {}}
 	var err error
-	if peek.DB, err = pebble.Open(db.config.Dir, options); err != nil {
-		return nil //nolint:nilerr // See above.
+	if db.DB, err = pebble.Open(db.config.Dir, options); err != nil {
+		if version := otherPebble.FindString(err.Error()); version != "" {
+			return db.refuseFormat("was "+version+" of Pebble", "run the release that wrote it")
+		}
+		if name := otherMerger.FindStringSubmatch(err.Error()); name != nil && name[1] != merger.Name {
+			// The name may only be damaged, so the store itself is asked.
+			return db.peekAtFormat(&pebble.Merger{Name: name[1], Merge: pebble.DefaultMerger.Merge})
+		}
+		return nil
 	}
-	found, err := peek.Read([]byte(formatKey))
+	found, err := db.Read([]byte(formatKey))
 	if err == nil && found != nil {
-		_, _, err = peek.migrationPath(string(found))
+		_, _, err = db.migrationPath(string(found))
 	}
-	if peek.Close() == nil && errors.Is(err, ErrFormat) {
+	if db.DB.Close() == nil && errors.Is(err, ErrFormat) {
 		return err
 	}
 	return nil
 }
+
+// unlocked leaves the store's lock to its owner, which would otherwise fail to start during a peek.
+type unlocked struct{ vfs.FS }
+
+func (unlocked) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
+
+func (u unlocked) Unwrap() vfs.FS { return u.FS }

@@ -2,10 +2,12 @@ package disk_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -50,4 +52,28 @@ func TestADamagedMergerNameIsCorruptionAndNoOtherFormat(t *testing.T) {
 	if _, err := disk.Open(config); !errors.Is(err, disk.ErrCorrupt) {
 		t.Fatalf("got %v", err)
 	}
+}
+
+func TestTheFormatOfAStoreCanBeCheckedWhileItsOwnerStartsAndWrites(t *testing.T) {
+	config := disk.Config{Dir: t.TempDir(), Format: "engine/2"}
+	db := open(t, config)
+	if err := disk.CheckFormat(disk.Config{Dir: config.Dir, Format: "engine/3"}); !errors.Is(err, disk.ErrFormat) {
+		t.Errorf("an open store of another format: %v", err)
+	}
+	ctx, stop := context.WithCancel(t.Context())
+	var checker sync.WaitGroup
+	defer checker.Wait()
+	defer stop()
+	checker.Go(func() {
+		for ctx.Err() == nil {
+			if err := disk.CheckFormat(config); err != nil {
+				t.Error(err)
+			}
+		}
+	})
+	for range 30 {
+		must(t, errors.Join(db.Set([]byte("row"), nil, pebble.NoSync), db.Compact(ctx, []byte{0}, []byte{0xFF}, false), db.Close()))
+		db = open(t, config)
+	}
+	must(t, db.Close())
 }

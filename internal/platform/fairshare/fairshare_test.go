@@ -6,8 +6,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/lab/race"
 )
 
 func initial(s string) byte { return s[0] }
@@ -34,7 +35,7 @@ func TestAQuotaIsEachPartysOwnAndForgetsThoseWhoHoldNothing(t *testing.T) {
 }
 
 func TestAPartyWithManyWaitersGetsNoMoreOfAPaceThanOneWithOne(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	race.Bubble(t, func(t *testing.T) {
 		pacer := NewPacer[int](10, 1)
 		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Second)
 		defer cancel()

@@ -3,6 +3,7 @@ package fairshare
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/time/rate"
@@ -43,9 +44,13 @@ func (r *Rates[Party]) Of(party Party) *rate.Limiter {
 // parties take turns however many waiters each has. It is safe for concurrent use.
 type Pacer[Party comparable] struct {
 	bucket *rate.Limiter
+	burst  int
+	spent  atomic.Int64
 
-	mu    sync.Mutex
+	mu    sync.Mutex // Guards the fields below.
 	lines map[Party]*line
+	// Both are in tokens a second.
+	pace, spare float64
 }
 
 // A line is the waiters of one party. It exists while it has any.
@@ -56,14 +61,47 @@ type line struct {
 
 // NewPacer returns a pacer that hands out at most burst tokens at a time.
 func NewPacer[Party comparable](perSecond float64, burst int) *Pacer[Party] {
-	return &Pacer[Party]{bucket: rate.NewLimiter(rate.Limit(perSecond), burst), lines: map[Party]*line{}}
+	return &Pacer[Party]{bucket: rate.NewLimiter(rate.Limit(perSecond), burst), burst: burst, pace: perSecond, lines: map[Party]*line{}}
 }
 
 // SetPace changes how many tokens a second are shared.
-func (p *Pacer[Party]) SetPace(perSecond float64) { p.bucket.SetLimit(rate.Limit(perSecond)) }
+func (p *Pacer[Party]) SetPace(perSecond float64) { p.set(&p.pace, perSecond) }
 
-// Pace returns how many tokens a second are shared.
-func (p *Pacer[Party]) Pace() float64 { return float64(p.bucket.Limit()) }
+// SetSpare changes how many more are shared. They may be withdrawn at any time, so [Pacer.Pace] leaves them out.
+func (p *Pacer[Party]) SetSpare(perSecond float64) { p.set(&p.spare, perSecond) }
+
+func (p *Pacer[Party]) set(field *float64, perSecond float64) {
+	const lateSeconds = 0.02 // A waiter that wakes so late loses none of the spare tokens.
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	*field = perSecond
+	p.bucket.SetLimit(rate.Limit(p.pace + p.spare))
+	p.bucket.SetBurst(p.burst + int(p.spare*lateSeconds))
+}
+
+// Pace returns how many tokens a second are sure to be shared.
+func (p *Pacer[Party]) Pace() float64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.pace
+}
+
+// Spent returns how many tokens have been handed out.
+func (p *Pacer[Party]) Spent() int64 { return p.spent.Load() }
+
+// IsBusy reports whether any party is in line for tokens.
+func (p *Pacer[Party]) IsBusy() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return len(p.lines) > 0
+}
+
+// IsWaiting reports whether a party is in line for tokens.
+func (p *Pacer[Party]) IsWaiting(party Party) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.lines[party] != nil
+}
 
 // Wait returns once the party has been given the tokens, or with an error if ctx would end first.
 func (p *Pacer[Party]) Wait(ctx context.Context, party Party, tokens int) error {
@@ -72,7 +110,11 @@ func (p *Pacer[Party]) Wait(ctx context.Context, party Party, tokens int) error 
 	select {
 	case l.front <- struct{}{}:
 		defer func() { <-l.front }()
-		return p.bucket.WaitN(ctx, tokens)
+		err := p.bucket.WaitN(ctx, tokens)
+		if err == nil {
+			p.spent.Add(int64(tokens))
+		}
+		return err
 	case <-ctx.Done():
 		return ctx.Err()
 	}

@@ -1,9 +1,6 @@
 package home
 
 import (
-	"encoding/json"
-	"os"
-
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 )
 
@@ -22,19 +19,9 @@ type AgreedClock struct {
 func (h Home) agreedClockFile() string { return h.path("agreed-clock.json") }
 
 // ReadAgreedClock returns zero if the file is missing or damaged, and the start then counts as a reboot.
-func (h Home) ReadAgreedClock() (agreed AgreedClock) {
-	text, err := os.ReadFile(h.agreedClockFile())
-	if err != nil || json.Unmarshal(text, &agreed) != nil {
-		return AgreedClock{}
-	}
-	return agreed
-}
+func (h Home) ReadAgreedClock() AgreedClock { return readNote[AgreedClock](h.agreedClockFile()) }
 
 // WriteAgreedClock replaces the file.
 func (h Home) WriteAgreedClock(agreed AgreedClock) error {
-	text, err := json.Marshal(agreed)
-	if err != nil {
-		return err
-	}
-	return WriteFile(h.agreedClockFile(), append(text, '\n'), publicMode)
+	return writeNote(h.agreedClockFile(), agreed)
 }

@@ -7,24 +7,41 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"github.com/larchmont-pay/larchmont/protocol/textfile"
 )
 
-// ReadPrivate returns the text of a file that only its owner can read, without the line's end.
+// ReadPrivate returns the text of a file that only its owner can read, without the space around it.
 func ReadPrivate(path string) ([]byte, error) {
+	saved, err := readPrivate(path)
+	return bytes.TrimSpace(textfile.Decode(saved)), err
+}
+
+// ReadPassword returns such a file as it was saved, which is how package keystore takes it.
+func ReadPassword(path string) (string, error) {
+	saved, err := readPrivate(path)
+	return string(saved), err
+}
+
+// IsEmptyPassword reports whether a password has no text. It may still open a key that the first release locked with a byte order mark.
+func IsEmptyPassword(saved string) bool {
+	return len(bytes.Trim(textfile.Decode([]byte(saved)), "\r\n")) == 0
+}
+
+func readPrivate(path string) ([]byte, error) {
 	info, err := os.Stat(path)
 	if err != nil {
 		return nil, err
 	}
-	if info.Mode().Perm()&0o077 != 0 {
-		return nil, fmt.Errorf("others can read the secret in %s; run `chmod 600 %s`", path, path)
+	if !isPrivate(info) {
+		return nil, fmt.Errorf("others can read the secret in %s; run `chmod 600 %s`, or mount it with the mode 0440", path, path)
 	}
-	data, err := os.ReadFile(path)
-	return bytes.TrimRight(data, "\r\n"), err
+	return os.ReadFile(path)
 }
 
 // WriteFile replaces a file at once and durably: a reader, or a crash, finds the old one or the new.
 func WriteFile(path string, data []byte, mode fs.FileMode) error {
-	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+	if err := makeFolder(filepath.Dir(path)); err != nil {
 		return err
 	}
 	return publish(path, data, mode, os.Rename)
@@ -32,7 +49,7 @@ func WriteFile(path string, data []byte, mode fs.FileMode) error {
 
 // CreateFile is [WriteFile] that never replaces: of two racing callers, one gets [fs.ErrExist].
 func CreateFile(path string, data []byte, mode fs.FileMode) error {
-	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+	if err := makeFolder(filepath.Dir(path)); err != nil {
 		return err
 	}
 	return publish(path, data, mode, os.Link)
@@ -52,6 +69,24 @@ func publish(path string, data []byte, mode fs.FileMode, name func(draft, path s
 	if err := name(draft.Name(), path); err != nil {
 		return err
 	}
+	return syncName(path)
+}
+
+// makeFolder syncs each folder that it makes, or a power cut could take that away with the files in it.
+func makeFolder(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) || path == filepath.Dir(path) {
+		return err
+	}
+	if err := makeFolder(filepath.Dir(path)); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(path, 0o755); err != nil {
+		return err
+	}
+	return syncName(path)
+}
+
+func syncName(path string) error {
 	dir, err := os.Open(filepath.Dir(path))
 	if err != nil {
 		return err

@@ -1,17 +1,21 @@
 // Package home lays out a node's folder.
 //
 //	network.json    what the whole network agrees on; a running node takes changes to it
+//	network.state   the opening balances, if the genesis only names them; peers can supply them instead
 //	networks/       every signed network file that the node has met, and which is installed
 //	node.toml       this operator's settings
-//	keys/           readable by the owner alone
+//	keys/           readable by the owner alone; it also has the validators' own fee accounts
 //	run/            the sockets of the engine API, and of the public API for the operator
 //	run-consensus/  the socket on which the consensus process answers the operator
 //	signatures.log  what the validators have signed, for audit
 //	signing/        the signing record, which keeps them from signing against that; never restore or copy it
+//	signer-era      in a signer's home, the last era's proof that it has verified; it may be deleted
 //	scorecard.json  their blocks, votes and earnings
 //	deposits.json   the deposits that may yet apply, so that none is signed twice
 //	finalized       how far the node's finalized answers have gone
 //	agreed-clock.json  how the clock was set when a quorum last agreed with it, and any jump since
+//	trust.json      when the validators were last known to be in office, if the chain has halted
+//	mempool/        the transfers that clients gave this node, until each is final or has expired
 //	engine/         chain data, which may be deleted
 //	consensus/      chain data, which may be deleted
 package home
@@ -23,6 +27,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/gofrs/flock"
 
@@ -49,6 +54,9 @@ const (
 	ConsensusPart Part = "consensus"
 )
 
+// SignerPart names a home's identity on the link between a signer and a node, at either end. It has no chain data.
+const SignerPart Part = "signer"
+
 // Parts lists both.
 func Parts() []Part { return []Part{EnginePart, ConsensusPart} }
 
@@ -58,6 +66,9 @@ func (h Home) path(elements ...string) string {
 
 // NetworkFile is the path of network.json.
 func (h Home) NetworkFile() string { return h.path("network.json") }
+
+// StateFile is the path of network.state.
+func (h Home) StateFile() string { return h.path("network.state") }
 
 // NetworksDir lies outside the chain data, so that a wipe does not make a node forget who may sign.
 func (h Home) NetworksDir() string { return h.path("networks") }
@@ -70,6 +81,17 @@ func (h Home) SettingsFile() string { return h.path("node.toml") }
 
 // DataDir holds a part's chain data.
 func (h Home) DataDir(part Part) string { return h.path(string(part)) }
+
+// MempoolDir lies outside the chain data, since no peer could give it back.
+func (h Home) MempoolDir() string { return h.path("mempool") }
+
+// StoreDirs lists the folders of a part's stores.
+func (h Home) StoreDirs(part Part) []string {
+	if part == EnginePart {
+		return []string{h.DataDir(part), h.MempoolDir()}
+	}
+	return []string{h.DataDir(part)}
+}
 
 // LogFile is where a part that was started by [Home.Spec] prints.
 func (h Home) LogFile(part Part) string { return h.path(string(part) + ".log") }
@@ -118,11 +140,13 @@ func (h Home) Password() (string, error) {
 			return "", err
 		}
 	}
-	password, err := ReadPrivate(h.PasswordFile())
-	if err == nil && len(password) == 0 {
+	password, err := ReadPassword(h.PasswordFile())
+	keys, _ := os.ReadDir(h.ValidatorDir())
+	mayOpenKeys := len(keys) > 0 && strings.Trim(password, "\r\n") != ""
+	if err == nil && IsEmptyPassword(password) && !mayOpenKeys {
 		err = fmt.Errorf("%s is empty; restore it from a backup, or delete it if the home has no keys", h.PasswordFile())
 	}
-	return string(password), err
+	return password, err
 }
 
 // PeerSeed returns the seed of a part's identity, and makes it on first use.

@@ -10,9 +10,9 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/lab/race"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
@@ -72,7 +72,7 @@ func TestEachChangeOfTheNetworkFileIsReportedOnce(t *testing.T) {
 	home := Home(t.TempDir())
 	write := func() { must(t, WriteFile(home.NetworkFile(), []byte("{"), publicMode)) }
 	write()
-	synctest.Test(t, func(t *testing.T) {
+	race.Bubble(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		changes := make(chan struct{}, 10)

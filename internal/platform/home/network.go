@@ -10,13 +10,14 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/protocol/network"
+	"github.com/larchmont-pay/larchmont/protocol/textfile"
 )
 
 const networkPollInterval = 200 * time.Millisecond
 
 // ReadNetwork reads and checks a network file.
 func ReadNetwork(path string) (*network.File, error) {
-	data, err := os.ReadFile(path)
+	data, err := textfile.Read(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("there is no network file at %s; copy the network's there, or make one with `larchmont network init`", path)
 	}

@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"net"
 	"net/netip"
-	"os"
 	"strconv"
 	"time"
 
@@ -16,18 +15,22 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/platform/duration"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/textfile"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 // serveMbitSMin lets the answers that share the cap end before their requests time out.
 const serveMbitSMin = 4
 
+// ServeMbitSMaxDefault lets three peers fill a line of 100 Mbit/s. It is not written to node.toml, so that the first release can read that.
+const ServeMbitSMaxDefault = 40
+
 // historyMin is the least that an engine keeps. Less is a slip, such as "6m" for six months.
 const historyMin = 70 * time.Minute
 
 // Settings are one operator's choices, kept in node.toml. Nothing here affects which blocks are valid.
 type Settings struct {
-	FeeAccount ledger.Address `toml:"fee_account,omitempty" comment:"Receives the fees of blocks that this node mines or proposes."`
+	FeeAccount ledger.Address `toml:"fee_account,omitempty" comment:"Receives the fees of blocks that this node mines or proposes. A miner needs one. Without it, a validator's fees go to its owner."`
 	// A History of zero makes an archive, which keeps every block and so can give a receipt for any payment. That is off by
 	// default, since the disk then grows by 1.1 TB a year at ordinary load, where a week takes 21 GB. Turn it on for nodes
 	// that answer about old payments, and on a few in every network (journal/history-with-a-budget.md).
@@ -41,6 +44,7 @@ type Settings struct {
 	API       API       `toml:"api"`
 	Engine    Engine    `toml:"engine"`
 	Consensus Consensus `toml:"consensus"`
+	Signer    Signer    `toml:"signer,omitzero"` // Left out unless set, so that the first release can read the file.
 }
 
 // IsArchive reports whether the node is to hold all history.
@@ -50,7 +54,7 @@ func (s Settings) IsArchive() bool { return s.History.Duration == 0 }
 type API struct {
 	Listen            string `toml:"listen" comment:"Address of the public HTTP API."`
 	RequestsPerSecond int    `toml:"requests_per_second" comment:"Requests a second from each client address; 0 is no limit."`
-	MemoryMB          int    `toml:"memory_mb" comment:"Memory for all clients together, less what waiting transfers take, down to a third. A connection or a long poll takes about 27 kB."`
+	MemoryMB          int    `toml:"memory_mb" comment:"Memory for all clients together, less what waiting transfers take, down to a third. A connection or a long poll takes about 27 kB. The default grows with the machine."`
 	// TrustedProxies gives each client behind a proxy its own share, where all would count as one. It is off because whoever
 	// is named can claim any address. Name a reverse proxy that you run. The gain was not measured;
 	// journal/http-admission.md has the shares.
@@ -84,7 +88,7 @@ type Engine struct {
 	// processor, and most nodes need not. Turn it on for a miner, until the handoff. The gain was not measured;
 	// journal/mining-at-the-peak.md has what miners do under load.
 	HashesPerSecond uint64 `toml:"hashes_per_second" comment:"Cap on mining; 0 does not mine."`
-	PoolTransfers   int    `toml:"pool_transfers" comment:"Most transfers that may wait for a block, at up to 345 bytes each. One with a memo counts twice."`
+	PoolTransfers   int    `toml:"pool_transfers" comment:"Most transfers that may wait for a block, at about 425 bytes each. One with a memo counts twice. The default grows with the machine."`
 	CacheMB         int    `toml:"cache_mb" comment:"Memory for caching the store."`
 	// TrustedBlock spares an empty disk the replay from genesis. It is off because nothing is final before the handoff, so
 	// the node must take its operator's word for the block. Set it to start a new node on a long mined chain. The gain over
@@ -92,7 +96,8 @@ type Engine struct {
 	// bug in it.
 	TrustedBlock   wire.Hash `toml:"trusted_block,omitempty" comment:"A buried work block from whose snapshot an empty disk may start."`
 	SnapshotBeyond uint64    `toml:"snapshot_beyond" comment:"Blocks behind finality beyond which to fetch a snapshot, not replay; 0 goes by the size of the state."`
-	ServeMbitS     int       `toml:"serve_mbit_s" comment:"Cap on each process's answers to peers, such as snapshots and ranges of blocks. About a quarter of the uplink leaves votes unharmed; 0 is no cap."`
+	ServeMbitS     int       `toml:"serve_mbit_s" comment:"What each process's answers to peers, such as snapshots and ranges of blocks, may always take. About a quarter of the uplink leaves votes unharmed; 0 is no cap."`
+	ServeMbitSMax  int       `toml:"serve_mbit_s_max,omitempty" comment:"What the engine's answers may take while the uplink has room to spare. The default is 40."`
 
 	// GiveUpHistoryBelow lets a node delete history that it was told to keep, and so return by a snapshot or free its disk.
 	// It is off because that history may be the last copy. Set it when the log asks, after a backup. The gain was not
@@ -151,10 +156,10 @@ func DefaultSettings() Settings {
 }
 
 // FindSettings is for a node that is about to start. On the defaults it would prune all but a week of its
-// history, and its fees would go to nobody.
+// history, and its fees might go to another account.
 func (h Home) FindSettings() error {
 	var given map[string]any // A file that is cut short may hold only a comment.
-	data, err := os.ReadFile(h.SettingsFile())
+	data, err := textfile.Read(h.SettingsFile())
 	if errors.Is(err, fs.ErrNotExist) || err == nil && toml.Unmarshal(data, &given) == nil && len(given) == 0 {
 		return fmt.Errorf("%s is missing or empty; restore it from a backup, or delete it and make it anew "+
 			"with `larchmont node init`, giving --history and --fee-account as they were", h.SettingsFile())
@@ -165,7 +170,7 @@ func (h Home) FindSettings() error {
 // ReadSettings lays node.toml, if there is one, over the defaults. An unknown key is an error.
 func (h Home) ReadSettings() (Settings, error) {
 	settings := DefaultSettings()
-	data, err := os.ReadFile(h.SettingsFile())
+	data, err := textfile.Read(h.SettingsFile())
 	if errors.Is(err, fs.ErrNotExist) {
 		return settings, nil
 	}
@@ -177,7 +182,8 @@ func (h Home) ReadSettings() (Settings, error) {
 			return Settings{}, fmt.Errorf("%s has an unknown setting:\n%s", h.SettingsFile(), unknown.String())
 		}
 		if malformed, ok := errors.AsType[*toml.DecodeError](err); ok {
-			return Settings{}, fmt.Errorf("%s has a bad value:\n%s", h.SettingsFile(), malformed.String())
+			line, _ := malformed.Position()
+			return Settings{}, fmt.Errorf("%s has a bad value in line %d (%w):\n%s", h.SettingsFile(), line, err, malformed.String())
 		}
 		return Settings{}, fmt.Errorf("%s: %w", h.SettingsFile(), err)
 	}
@@ -188,7 +194,8 @@ func (h Home) ReadSettings() (Settings, error) {
 func (s Settings) Check() error {
 	_, err := s.NewLogger(io.Discard, "")
 	_, proxiesErr := s.API.Proxies()
-	errs := []error{err, proxiesErr}
+	_, nodesErr := s.Signer.ParseNodes()
+	errs := []error{err, proxiesErr, nodesErr}
 	require := func(ok bool, format string, args ...any) {
 		if !ok {
 			errs = append(errs, fmt.Errorf(format, args...))
@@ -208,6 +215,10 @@ func (s Settings) Check() error {
 	listen("api.listen", s.API.Listen, false)
 	listen("engine.admin_listen", s.Engine.AdminListen, true)
 	listen("consensus.admin_listen", s.Consensus.AdminListen, true)
+	listen("signer.listen", s.Signer.Listen, true)
+	require((s.Signer.Listen == "") == s.Signer.ID.IsZero(),
+		"signer.listen and signer.id go together; `larchmont signer id` in the signer's home prints its id")
+	require(s.Signer.Listen == "" || len(s.Signer.Nodes) == 0, "signer.listen is for a node's home, and signer.nodes for a signer's; set only one")
 	atLeast("history_gb", s.HistoryGB, 0)
 	atLeast("api.requests_per_second", s.API.RequestsPerSecond, 0)
 	atLeast("api.memory_mb", s.API.MemoryMB, apiMemoryMBMin)
@@ -215,9 +226,19 @@ func (s Settings) Check() error {
 	atLeast("engine.cache_mb", s.Engine.CacheMB, 0)
 	require(s.Engine.ServeMbitS == 0 || s.Engine.ServeMbitS >= serveMbitSMin,
 		"engine.serve_mbit_s is %d; want %d or more, or 0 for no cap", s.Engine.ServeMbitS, serveMbitSMin)
+	atLeast("engine.serve_mbit_s_max", s.Engine.ServeMbitSMax, 0)
 	atLeast("engine.p2p.peers", s.Engine.P2P.Peers, 0)
 	atLeast("consensus.p2p.peers", s.Consensus.P2P.Peers, 0)
 	return errors.Join(errs...)
+}
+
+// CheckMining is for a node that could still mine, which is any that does not hold a settled handoff.
+func (s Settings) CheckMining() error {
+	if s.Engine.HashesPerSecond > 0 && s.FeeAccount == (ledger.Address{}) {
+		return errors.New("this node mines and has no fee_account, so its fees would be lost; name an account whose key you hold, " +
+			"or set engine.hashes_per_second to 0")
+	}
+	return nil
 }
 
 // WriteSettings writes node.toml, with a comment on each setting.

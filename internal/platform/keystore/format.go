@@ -26,6 +26,8 @@ const (
 	cipherName    = "aes-128-ctr"
 	checksumName  = "sha256"
 	stretchedSize = 32
+	// These are scrypt's parameters for [Standard].
+	standardN, standardR = 1 << 18, 8
 
 	// A file chooses its own cost, so these cap what a damaged one can demand.
 	scryptBlocksMax = 1 << 23 // n·r·p; a block is 128 bytes, so 1 GiB
@@ -72,7 +74,7 @@ type cipherParams struct {
 }
 
 func newKDF(cost Cost) module[kdfParams] {
-	params := kdfParams{Size: stretchedSize, N: 1 << 18, R: 8, P: 1, Salt: hex.EncodeToString(randomBytes(32))}
+	params := kdfParams{Size: stretchedSize, N: standardN, R: standardR, P: 1, Salt: hex.EncodeToString(randomBytes(32))}
 	if cost == Cheap {
 		params.N = 16
 	}

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larchmont-pay/larchmont/protocol/bls"
+	"github.com/larchmont-pay/larchmont/protocol/textfile"
 )
 
 // Cost is how hard a password is to guess from a stolen file.
@@ -40,7 +41,7 @@ func Save(dir string, keys []*bls.SecretKey, password string, cost Cost) error {
 		return err
 	}
 	kdf := folderKDF(dir, cost)
-	stretched, err := stretch(kdf, password)
+	stretched, err := stretch(kdf, textOf(password))
 	if err != nil {
 		return err
 	}
@@ -108,35 +109,35 @@ func Load(dir, password string) ([]*bls.SecretKey, error) {
 }
 
 // A Reader is for reading a folder again and again. It stretches a password only for salts that are new to it.
-type Reader struct{ stretched map[salted][]byte }
+type Reader struct {
+	// Progress, unless it is nil, is told as each of several new salts is done.
+	Progress func(done, total int)
 
-type salted struct {
-	kdf      module[kdfParams]
-	password string
+	stretched map[salted][]byte
 }
 
 // Load is [Load], except that along with an error it returns the keys that it could read.
 func (r *Reader) Load(dir, password string) (keys []*bls.SecretKey, _ error) {
-	known, worked := r.stretched, false
-	r.stretched = make(map[salted][]byte)
-	err := visit(dir, func(_ string, f *file) (err error) {
-		id := salted{kdf: f.Crypto.KDF, password: password}
-		if r.stretched[id] == nil {
-			r.stretched[id] = known[id]
+	o := newOpener()
+	o.earlier, r.stretched = r.stretched, o.stretched
+	var kdfs []module[kdfParams]
+	_ = visit(dir, func(_ string, f *file) error { // The second pass meets the same errors.
+		kdfs = append(kdfs, f.Crypto.KDF)
+		return nil
+	})
+	o.stretchAll(kdfs, password, r.Progress)
+	err := visit(dir, func(_ string, f *file) error {
+		stretched, err := o.keyTo(&f.Crypto, password)
+		if err != nil {
+			return err
 		}
-		if r.stretched[id] == nil {
-			worked = true
-			if r.stretched[id], err = stretch(id.kdf, password); err != nil {
-				return err
-			}
-		}
-		key, err := f.open(r.stretched[id])
+		key, err := f.open(stretched)
 		if err == nil {
 			keys = append(keys, key)
 		}
 		return err
 	})
-	if worked { // Otherwise scrypt's 256 MiB would stay in the node's resident size for minutes.
+	if o.worked { // Otherwise scrypt's 256 MiB would stay in the node's resident size for minutes.
 		debug.FreeOSMemory()
 	}
 	return keys, err
@@ -195,7 +196,7 @@ func visitAll(dir string, use func(path string, f *file) error) (first error) {
 		}
 		path := filepath.Join(dir, entry.Name())
 		var f file
-		data, err := os.ReadFile(path)
+		data, err := textfile.Read(path)
 		if err == nil {
 			err = json.Unmarshal(data, &f)
 		}

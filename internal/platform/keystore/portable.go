@@ -14,7 +14,7 @@ type Sealed struct{ file }
 // Seal encrypts keys, in their order.
 func Seal(keys []*bls.SecretKey, password string, cost Cost) ([]Sealed, error) {
 	kdf := newKDF(cost)
-	stretched, err := stretch(kdf, password)
+	stretched, err := stretch(kdf, textOf(password))
 	if err != nil {
 		return nil, err
 	}
@@ -30,14 +30,13 @@ func Seal(keys []*bls.SecretKey, password string, cost Cost) ([]Sealed, error) {
 }
 
 // Open decrypts keys, in their order.
-func Open(all []Sealed, password string) (_ []*bls.SecretKey, err error) {
+func Open(all []Sealed, password string) ([]*bls.SecretKey, error) {
 	keys := make([]*bls.SecretKey, len(all))
-	var stretched []byte
+	o := newOpener()
 	for i, sealed := range all {
-		if i == 0 || sealed.Crypto.KDF != all[i-1].Crypto.KDF {
-			if stretched, err = stretch(sealed.Crypto.KDF, password); err != nil {
-				return nil, err
-			}
+		stretched, err := o.keyTo(&sealed.Crypto, password)
+		if err != nil {
+			return nil, err
 		}
 		if keys[i], err = sealed.open(stretched); err != nil {
 			return nil, err
@@ -55,7 +54,7 @@ type Account struct {
 // SealAccount encrypts the Ed25519 seed of an account.
 func SealAccount(seed [32]byte, password string, cost Cost) (Account, error) {
 	kdf := newKDF(cost)
-	stretched, err := stretch(kdf, password)
+	stretched, err := stretch(kdf, textOf(password))
 	if err != nil {
 		return Account{}, err
 	}
@@ -65,7 +64,7 @@ func SealAccount(seed [32]byte, password string, cost Cost) (Account, error) {
 
 // Open returns the seed.
 func (a Account) Open(password string) (seed [32]byte, err error) {
-	stretched, err := stretch(a.Crypto.KDF, password)
+	stretched, err := newOpener().keyTo(&a.Crypto, password)
 	if err != nil {
 		return seed, err
 	}

@@ -38,7 +38,6 @@ func pruning(t *testing.T, topic string, instead Identity) *pubsubpb.RPC {
 
 // libp2p stores a million addresses, and then no more. Prunes of 12 MB in all would bring that many.
 func TestAStrangerCannotFileAddressesByLeavingAMesh(t *testing.T) {
-	t.Parallel()
 	victim, attacker, invented := newTestHost(t, nil), newTestHost(t, nil), NewIdentity()
 	topic, err := victim.Join(TopicConfig{Name: "blocks"})
 	if err != nil {
@@ -64,8 +63,7 @@ func TestAStrangerCannotFileAddressesByLeavingAMesh(t *testing.T) {
 
 // libp2p keeps what a host has said of its own addresses for 15 minutes after it has gone, and identities are free.
 func TestAStrangerCannotFileLongAddressesOfItsOwn(t *testing.T) {
-	t.Parallel()
-	victim, attacker, last := newTestHost(t, nil), newTestHost(t, nil), ma.StringCast("/ip4/1.2.3.4/tcp/5")
+	victim, attacker, last := newTestHost(t, nil), newTestHost(t, nil), ma.StringCast("/ip4/127.2.3.4/tcp/5")
 	attacker.remember(victim.self)
 	var filed []ma.Multiaddr
 	// The attacker's own libp2p also says where it is, and may do so later.
@@ -89,7 +87,6 @@ func TestAStrangerCannotFileLongAddressesOfItsOwn(t *testing.T) {
 // libp2p resolves all of a host's names before it dials any of its addresses. So one name whose server never
 // answers would make every dial time out, and anyone who refers us to hosts can supply one.
 func TestHearsayDoesNotOutlastAHostsOwnAddress(t *testing.T) {
-	t.Parallel()
 	victim, validator := newTestHost(t, nil), newTestHost(t, nil)
 	victim.greet(contact{id: validator.ID(), location: ma.StringCast("/ip4/127.0.0.1/tcp/1")})
 	if _, err := victim.Learn(validator.Address()); err != nil {

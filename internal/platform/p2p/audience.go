@@ -2,6 +2,7 @@ package p2p
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"github.com/libp2p/go-libp2p/core/network"
 )
@@ -10,20 +11,34 @@ import (
 type audience struct{ streams sync.Map }
 
 func (a *audience) add(stream network.Stream) network.Stream {
-	added := &audienceStream{Stream: stream, audience: a}
+	added := &audienceStream{Stream: stream, audience: a, writing: make(chan struct{}, 1)}
 	a.streams.Store(stream.Conn().RemotePeer(), added)
 	return added
 }
 
-func (a *audience) has(id PeerID) bool {
-	_, found := a.streams.Load(id)
-	return found
+func (a *audience) has(id PeerID) bool { return a.of(id) != nil }
+
+func (a *audience) of(id PeerID) *audienceStream {
+	found, _ := a.streams.Load(id)
+	stream, _ := found.(*audienceStream)
+	return stream
 }
 
 type audienceStream struct {
 	network.Stream
 
 	audience *audience
+	writing  chan struct{} // A lock that a virtual clock can see being waited for.
+	greeted  atomic.Bool   // Gossipsub's first packet has gone, which none may precede.
+	pushes   atomic.Int32
+}
+
+// Write keeps the packets of gossipsub and of [Topic.Push] whole.
+func (s *audienceStream) Write(packet []byte) (int, error) {
+	s.writing <- struct{}{}
+	defer func() { <-s.writing }()
+	s.greeted.Store(true)
+	return s.Stream.Write(packet)
 }
 
 // Read is how gossipsub waits for the end of a stream that it writes. So a host leaves the audience before

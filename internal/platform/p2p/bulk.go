@@ -11,13 +11,17 @@ import (
 	manet "github.com/multiformats/go-multiaddr/net"
 )
 
+// StallPaces is how many times its usual pace a host answers at in a stall. That pace is meant to be a quarter of the
+// uplink, and only one of a node's two processes lifts it at a time.
+const StallPaces = 3
+
 const (
 	// An answer of up to unpacedBytesMax, such as a status, costs little more than a refusal would.
 	unpacedBytesMax = 1 << 10
 	// bulkSliceBytes is the most that a vote can find ahead of it: 7 ms of a 20 Mbit/s link.
 	bulkSliceBytes = 16 << 10
-	// The hosts of one subnet may have urgentBurstBytes of urgent answers at once, which is the largest
-	// block. They earn that back at one urgentShare of the host's pace.
+	// The hosts of one subnet may have urgentBurstBytes of urgent answers at once, which is a block of some
+	// 45,000 transfers, or the start of a larger one. They earn that back at one urgentShare of the host's pace.
 	urgentBurstBytes = 8 << 20
 	urgentShare      = 4
 	// A subnet may leave unreadBurstBytes of its answers unread, and earns that back at the host's pace. An honest
@@ -29,8 +33,8 @@ const (
 // would fill the queue of the uplink, which the node's other process shares, and TCP would keep that
 // queue full for as long as anybody asked.
 //
-// An answer to a request has its paced bytes counted in sent, and becomes "busy" if it would come too late. A message
-// of a stream has no counter.
+// An answer to a request has its paced bytes counted in sent. If it would come too late, nothing is written, and the
+// result is [ErrBusy]. A message of a stream has no counter.
 func (h *Host) writeAnswer(ctx context.Context, stream network.Stream, asker Remote, answer []byte, urgent bool, sent *atomic.Int64) error {
 	to := asker.Subnet
 	if h.isUnpaced(stream.Conn(), len(answer)) || urgent && h.urgent.Of(to).AllowN(time.Now(), len(answer)) {
@@ -41,16 +45,21 @@ func (h *Host) writeAnswer(ctx context.Context, stream network.Stream, asker Rem
 	defer func() { h.unread.Of(to).ReserveN(time.Now(), min(unsent, unreadBurstBytes)) }()
 	var lag time.Duration
 	if sent != nil {
-		outflow := h.outflows.of(asker)
-		if !outflow.admit(time.Now(), to, len(answer), int(h.bulk.Pace()*sentWithin.Seconds())) {
-			_, err := stream.Write([]byte{statusBusy})
-			return err
+		outflow, now := h.outflows.of(asker), time.Now()
+		if !outflow.admit(now, to, len(answer), outflow.budget(now, to, len(answer), h.bulk)) {
+			return ErrBusy
 		}
 		defer outflow.release(to, len(answer))
 		defer func() { h.outflows.ended(asker, len(answer), unsent == 0, lag) }()
 	}
+	unpaced := 0
+	if urgent && len(answer) > urgentBurstBytes && h.urgent.Of(to).AllowN(time.Now(), urgentBurstBytes) {
+		unpaced = urgentBurstBytes
+	}
 	for slice := range slices.Chunk(answer, bulkSliceBytes) {
-		if err := h.bulk.Wait(ctx, to, len(slice)); err != nil {
+		if unpaced > 0 {
+			unpaced -= len(slice)
+		} else if err := h.bulk.Wait(ctx, to, len(slice)); err != nil {
 			return err
 		}
 		began := time.Now()
@@ -80,9 +89,15 @@ func (h *Host) isUnpaced(conn network.Conn, bytes int) bool {
 	return bytes <= unpacedBytesMax || h.config.BulkBytesPerSecond == 0 || h.isLocal(conn)
 }
 
-// RaiseBulkPace lets answers go that much faster than [Config.BulkBytesPerSecond], until the next call.
-func (h *Host) RaiseBulkPace(bytesPerSecond float64) {
-	h.bulk.SetPace(float64(h.config.BulkBytesPerSecond) + bytesPerSecond)
+// PaceAnswers sets how far answers may exceed [Config.BulkBytesPerSecond], until the next call. The chain's growth is
+// added, so that however busy the chain is, whoever fetches from this host alone gains on it. In a stall the cap is lifted
+// too: votes are few then, and finality may be waiting for these very answers.
+func (h *Host) PaceAnswers(growthBytesPerSecond float64, stalled bool) {
+	pace := float64(h.config.BulkBytesPerSecond)
+	if stalled {
+		pace *= StallPaces
+	}
+	h.bulk.SetPace(pace + growthBytesPerSecond)
 }
 
 // isLocal reports whether a connection stays inside this machine. Behind a proxy all seem to.

@@ -14,9 +14,8 @@ import (
 
 // At this pace a large answer would outlast its request, so each that arrives was not paced.
 func TestAllButTinyAnswersShareOnePaceUnlessTheyStayOnThisMachine(t *testing.T) {
-	t.Parallel()
 	const bytesPerSecond, large = 20_000, 1 << 20
-	connect := func(proxy string) (ask func(context.Context, byte, *atomic.Int64) error) {
+	connect := func(proxy string) (ask func(context.Context, byte, *p2p.Arrival) error) {
 		config := p2ptest.Config()
 		config.Proxy, config.BulkBytesPerSecond = proxy, bytesPerSecond
 		server, caller := p2ptest.New(t, config), p2ptest.New(t, p2ptest.Config())
@@ -30,34 +29,33 @@ func TestAllButTinyAnswersShareOnePaceUnlessTheyStayOnThisMachine(t *testing.T) 
 		if _, err := caller.Learn(server.Address()); err != nil {
 			t.Fatal(err)
 		}
-		return func(ctx context.Context, halvings byte, arrived *atomic.Int64) error {
+		return func(ctx context.Context, halvings byte, arrived *p2p.Arrival) error {
 			_, err := asker.RequestCounting(ctx, server.ID(), []byte{halvings}, arrived)
 			return err
 		}
 	}
-	var arrived atomic.Int64
-	if err := connect("")(t.Context(), 0, &arrived); err != nil || arrived.Load() < large {
-		t.Fatalf("on this machine %d bytes arrived (%v)", arrived.Load(), err)
+	var arrived p2p.Arrival
+	if err := connect("")(t.Context(), 0, &arrived); err != nil || arrived.Bytes.Load() < large {
+		t.Fatalf("on this machine %d bytes arrived (%v)", arrived.Bytes.Load(), err)
 	}
 
 	ask, began := connect(startProxy(t, new(atomic.Int32))), time.Now()
-	arrived.Store(0)
+	arrived.Bytes.Store(0)
 	var asking sync.WaitGroup
 	t.Cleanup(asking.Wait)
 	for range 3 {
 		asking.Go(func() { _ = ask(t.Context(), 3, &arrived) })
 	}
-	p2ptest.Await(t, "they are arriving", func() bool { return arrived.Load() > 2*bytesPerSecond })
-	if err := ask(t.Context(), 11, new(atomic.Int64)); err != nil {
+	p2ptest.Await(t, "they are arriving", func() bool { return arrived.Bytes.Load() > 2*bytesPerSecond })
+	if err := ask(t.Context(), 11, new(p2p.Arrival)); err != nil {
 		t.Errorf("a tiny answer did not pass them: %v", err)
 	}
-	if got := arrived.Load(); float64(got) > bytesPerSecond*(time.Since(began).Seconds()+1) {
+	if got := arrived.Bytes.Load(); float64(got) > bytesPerSecond*(time.Since(began).Seconds()+1) {
 		t.Errorf("%d bytes arrived in %v", got, time.Since(began))
 	}
 }
 
 func TestACallerThatHangsUpOnLargeAnswersSoonHasNoMoreMade(t *testing.T) {
-	t.Parallel()
 	config := p2ptest.Config()
 	config.Proxy, config.BulkBytesPerSecond = startProxy(t, new(atomic.Int32)), 100_000
 	server, caller := p2ptest.New(t, config), p2ptest.New(t, p2ptest.Config())

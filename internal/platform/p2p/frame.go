@@ -18,12 +18,14 @@ func appendFrame(buffer, message []byte) []byte {
 	return append(buffer, message...)
 }
 
+func frameSize(header []byte) int { return int(binary.LittleEndian.Uint32(header)) }
+
 func readFrame(from io.Reader, bytesMax int) ([]byte, error) {
 	var header [frameHeaderBytes]byte
 	if _, err := io.ReadFull(from, header[:]); err != nil {
 		return nil, err
 	}
-	size := int(binary.LittleEndian.Uint32(header[:]))
+	size := frameSize(header[:])
 	if size > bytesMax {
 		return nil, fmt.Errorf("%w: a message of %d bytes, where the limit is %d", ErrMisbehaved, size, bytesMax)
 	}

@@ -113,6 +113,8 @@ func (h *Host) openGossip() error {
 	// A message is advertised for 1.5 s, and can be asked for over slow links.
 	params.HistoryGossip, params.HistoryLength = 3, 10
 	params.Dlazy = 4
+	// To tell each peer not to send a message costs as much as a copy of a small one, and seldom comes in time.
+	params.IDontWantMessageThreshold = 16 << 10
 	// Our requests for announced ids wait for a peer that reads slowly, and must not take much more room than a packet.
 	params.MaxIHaveLength = 256
 	// Streams lose nothing, so whoever asks for a message twice only wants to spend our uplink.
@@ -176,7 +178,7 @@ func (h *Host) Join(config TopicConfig) (*Topic, error) {
 		}))
 	}
 	if err == nil {
-		t.stopRelay, err = t.topic.Relay()
+		err = t.Rejoin()
 	}
 	if err != nil {
 		return nil, fmt.Errorf("join topic %s: %w", config.Name, err)
@@ -215,8 +217,25 @@ func (t *Topic) Peers() []PeerID {
 	return peers
 }
 
-// Leave ends the subscription for good.
-func (t *Topic) Leave() { t.stopRelay() }
+// Leave tells peers to send no more of the topic's messages. The host can still publish. Calls of Leave and
+// [Topic.Rejoin] may repeat, and must not overlap.
+func (t *Topic) Leave() {
+	if t.stopRelay != nil {
+		t.stopRelay()
+		t.stopRelay = nil
+		t.host.relayed.Add(-1)
+	}
+}
+
+// Rejoin undoes [Topic.Leave].
+func (t *Topic) Rejoin() (err error) {
+	if t.stopRelay == nil {
+		if t.stopRelay, err = t.topic.Relay(); err == nil {
+			t.host.relayed.Add(1)
+		}
+	}
+	return err
+}
 
 // heeds reports whether gossip is taken from a host: a peer, or a transient host of our own choosing. An
 // author sends to all its connections, so in a small network each validator has a block in one hop.
@@ -244,6 +263,7 @@ func (h *Host) prefilter(from PeerID, rpc *pubsub.RPC) error {
 	for _, said := range rpc.Subscriptions {
 		if t := h.topic(said.GetTopicid()); t != nil {
 			h.reviver.note(subscription{from, t}, said.GetSubscribe())
+			pruneIfLeaving(rpc, said)
 		}
 	}
 	// A prune may name hosts to try instead, and a time to stay away. Gossipsub would dial those hosts, and file their
@@ -277,6 +297,15 @@ func (h *Host) prefilter(from PeerID, rpc *pubsub.RPC) error {
 		h.topic(message.GetTopic()).backlog.enqueue(from, rpc.Publish[i])
 	}
 	return nil
+}
+
+// pruneIfLeaving takes a host that leaves a topic out of its mesh. Gossipsub waits for a prune, which the host sends only to
+// its own mesh. If our graft was still on its way, the host ignores it, and would be relayed every message from then on.
+func pruneIfLeaving(rpc *pubsub.RPC, said *pubsubpb.RPC_SubOpts) {
+	if !said.GetSubscribe() {
+		rpc.Control = cmp.Or(rpc.GetControl(), new(pubsubpb.ControlMessage))
+		rpc.Control.Prune = append(rpc.Control.Prune, &pubsubpb.ControlPrune{TopicID: said.Topicid})
+	}
 }
 
 // siftGrafts leaves one request to join each topic's mesh, and none from a host that takes no gossip. Gossipsub forgets

@@ -14,13 +14,14 @@ import (
 // heldBytesMax bounds the memory taken by what has arrived and is not yet handled: from all callers together, and again
 // from all the hosts that we dialled. Windows cannot bound that. They count only bytes, and every subnet has its own.
 //
-// Honest hosts are read as fast as they send. One that has waited for us to resume from a pause holds a megabyte or so.
+// Honest hosts are read as fast as they send, or their handlers heed [Host.IsBacklogged].
 const heldBytesMax = 24 << 20
 
 // A budget is what the connections of one direction make the host hold. When that is too much, the subnet
 // that accounts for most loses its dearest connection.
 type budget struct {
-	bytes atomic.Int64
+	bytes      atomic.Int64
+	extraBytes int64 // What a large machine allows beyond heldBytesMax.
 
 	mu       sync.Mutex // Guards accounts. It is taken before any account's.
 	accounts map[*account]bool
@@ -58,10 +59,21 @@ func accountOf(conn network.Conn) (a *account) {
 	return a
 }
 
+// IsBacklogged reports whether a host's messages are piling up towards the point where a connection is closed.
+// A handler that has been holding them back should then drop what it can do without.
+func (h *Host) IsBacklogged(id PeerID) bool {
+	return slices.ContainsFunc(h.libp2p.Network().ConnsToPeer(id), func(conn network.Conn) bool {
+		b := accountOf(conn).budget
+		return b.bytes.Load() > b.bytesMax()/2
+	})
+}
+
+func (b *budget) bytesMax() int64 { return heldBytesMax + b.extraBytes }
+
 // charge adds to what the connection makes us hold. It may close any connection of the budget, this one too.
 func (a *account) charge(bytes int) {
 	a.add(bytes)
-	for a.budget.bytes.Load() > heldBytesMax {
+	for a.budget.bytes.Load() > a.budget.bytesMax() {
 		dearest := a.budget.shed()
 		if dearest == nil {
 			return
@@ -91,7 +103,7 @@ func (a *account) close() {
 func (b *budget) shed() *account {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.bytes.Load() <= heldBytesMax {
+	if b.bytes.Load() <= b.bytesMax() {
 		return nil
 	}
 	ofSubnet, own := map[Subnet]int{}, map[*account]int{}

@@ -154,8 +154,12 @@ func TestAnHonestCallerThatIsShedAmongManySubnetsIsHeardAgainAtOnce(t *testing.T
 	for subnet := range subnets {
 		s.send(s.attacker(subnet), quick, unfinished(eachBytes), 64<<10)
 	}
+	shed, err := s.honest.dial(t.Context(), s.victim.ID()) // It may have another by the time that we look.
+	if err != nil {
+		t.Fatal(err)
+	}
 	s.send(s.honest, quick, unfinished(honestBytes), 64<<10)
-	s.await("it has lost its connection", func() bool { return len(s.honest.libp2p.Network().ConnsToPeer(s.victim.ID())) == 0 })
+	s.await("it has lost its connection", shed.IsClosed)
 
 	s.send(s.honest, quick, appendFrame(nil, make([]byte, eachBytes/4)), 64<<10)
 	s.await("it is heard again", func() bool { return len(s.heard) > 0 })
@@ -176,7 +180,6 @@ func TestAClosedConnectionLeavesNoHandlerWaitingForItsTurn(t *testing.T) {
 }
 
 func TestWhatHasBeenReadOrClosedIsNoLongerCharged(t *testing.T) {
-	t.Parallel()
 	s := newSiege(t)
 	var heard atomic.Int64
 	s.victim.Stream(StreamConfig{Name: "many/1", MessageBytesMax: 1 << 20, PerSecond: 1e6,

@@ -48,6 +48,8 @@ type Config struct {
 	// PeersTarget is how many peers to aim at. The host dials half of them,
 	// and accepts up to twice the target in all.
 	PeersTarget int
+	// Scale multiplies streams' windows, and what may be held unread. Zero means one.
+	Scale int
 	// PeersFile is where peers are remembered across restarts.
 	PeersFile string
 	// TestNetwork lifts the limits on connections from one address or subnet,
@@ -62,6 +64,11 @@ type Config struct {
 	// BulkBytesPerSecond is shared by all answers, so that they leave room on the uplink
 	// for votes. Zero is no limit.
 	BulkBytesPerSecond int
+	// NarrowWindows has each stream begin with yamux's own window of 256 KiB. It is for a host that asks for answers
+	// whose size it cannot know. On a narrow line those would all be on their way, ahead of votes, before it could drop any.
+	// Each step of Scale doubles it, up to 2 MiB. A compact block of 65,536 transfers has 590 KB, and one that does not
+	// fit what is left of the window is a round trip late (journal/the-pipeline.md).
+	NarrowWindows bool
 
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
@@ -80,19 +87,23 @@ func ConfigFor(dir home.Home, part home.Part, settings home.P2P, chainID [32]byt
 // A Host is one process's place in its layer's network. Its methods are safe
 // for concurrent use.
 type Host struct {
-	config   Config
-	log      *slog.Logger
-	metrics  *metrics
-	self     contact
-	bans     *bans
-	bulk     *fairshare.Pacer[Subnet]
-	urgent   *fairshare.Rates[Subnet]
-	unread   *fairshare.Rates[Subnet]
-	outflows *outflows
+	config    Config
+	log       *slog.Logger
+	metrics   *metrics
+	self      contact
+	bans      *bans
+	reach     reach
+	discarded atomic.Int64
+	bulk      *fairshare.Pacer[Subnet]
+	urgent    *fairshare.Rates[Subnet]
+	unread    *fairshare.Rates[Subnet]
+	outflows  *outflows
 	// strangeTopics limits the subscriptions to unknown topics that gossipsub is made to remember.
 	strangeTopics *fairshare.Rates[PeerID]
 	audience      audience
 	reviver       reviver
+	holder        holder
+	relayed       atomic.Int32 // How many topics the host is in.
 	// orderSeed decides which strangers this host prefers.
 	orderSeed maphash.Seed
 
@@ -100,6 +111,7 @@ type Host struct {
 	gossip   *pubsub.PubSub
 	kademlia *dht.IpfsDHT
 	greeter  *Service
+	dialBack dialBack
 	tap      atomic.Pointer[Tap]
 
 	// life ends when the host closes.
@@ -145,6 +157,9 @@ func New(config Config) (*Host, error) {
 			return nil, fmt.Errorf("boot node: %w", err)
 		}
 		h.table.addBootNode(h.locate(boot))
+		if boot.id != config.Identity.PeerID() {
+			h.reach.boot = append(h.reach.boot, boot)
+		}
 	}
 	h.recallPeers()
 
@@ -155,11 +170,13 @@ func New(config Config) (*Host, error) {
 			return nil, err
 		}
 	}
+	h.openReach()
 	h.libp2p.Network().Notify(&network.NotifyBundle{DisconnectedF: h.onDisconnected})
 	h.greeter = h.Serve(ServiceConfig{
 		Name: "hello/1", RequestBytesMax: helloBytesMax, ResponseBytesMax: helloBytesMax,
 		PerSecond: 2, Burst: 8, ConcurrentMax: 1024, Handle: h.answerHello,
 	})
+	h.openDialBack()
 	return h, nil
 }
 
@@ -173,6 +190,7 @@ func (h *Host) Run(ctx context.Context) error {
 
 	var tasks sync.WaitGroup
 	tasks.Go(h.discover)
+	tasks.Go(h.checkReach)
 	h.manage(&tasks)
 	tasks.Wait()
 	return nil

@@ -243,7 +243,6 @@ func TestPeersAreRememberedWithoutABootNode(t *testing.T) {
 }
 
 func TestAProtectedHostIsDialledThroughTheProxyAndStaysATransientHost(t *testing.T) {
-	t.Parallel()
 	config := p2ptest.Config()
 	var proxied atomic.Int32
 	config.Proxy = startProxy(t, &proxied)
@@ -257,7 +256,6 @@ func TestAProtectedHostIsDialledThroughTheProxyAndStaysATransientHost(t *testing
 }
 
 func TestAHostThatWasDialledThroughTheProxyCountsAsTheAddressDialledAndNotAsTheProxy(t *testing.T) {
-	t.Parallel()
 	config := p2ptest.Config()
 	config.Proxy, config.TestNetwork = startProxy(t, new(atomic.Int32)), false
 	a, b := p2ptest.New(t, config), p2ptest.New(t, p2ptest.Config())
@@ -272,14 +270,13 @@ func TestAHostThatWasDialledThroughTheProxyCountsAsTheAddressDialledAndNotAsTheP
 }
 
 func TestAHostThatWasDialledThroughTheProxyCannotChooseItsSubnet(t *testing.T) {
-	t.Parallel()
 	config := p2ptest.Config()
 	config.Proxy, config.TestNetwork = startProxy(t, new(atomic.Int32)), false
 	a, b := p2ptest.New(t, config), p2ptest.New(t, p2ptest.Config())
 	acquaint(t, a, b)
 	defer a.Protect(b.ID())()
 	p2ptest.Await(t, "they are connected", func() bool { return a.Connected(b.ID()) })
-	a.Relocate(b.ID(), "/ip4/203.0.113.9/tcp/1")
+	a.Relocate(b.ID(), "/ip4/127.0.113.9/tcp/1")
 	if subnet := a.Remote(b.ID()).Subnet.String(); subnet != "127.0.0.0/24" {
 		t.Errorf("it counts as %s", subnet)
 	}
@@ -359,7 +356,6 @@ func startProxy(t *testing.T, connections *atomic.Int32) string {
 }
 
 func TestATakenPortIsAClearError(t *testing.T) {
-	t.Parallel()
 	config := p2ptest.Config()
 	config.Listen = hostPort(p2ptest.New(t, p2ptest.Config()))
 	if _, err := p2p.New(config); err == nil || !strings.Contains(err.Error(), "choose another") {

@@ -35,6 +35,8 @@ func (c idlers) fetchAmong(t *testing.T) error {
 		host := p2ptest.New(t, p2p.Config{
 			Layer: "test", Identity: p2p.NewIdentity(), Listen: address.String(), BootNodes: boot, BulkBytesPerSecond: 625_000,
 			Sockets: memory.Plug(link.Owner{Address: address.Addr(), Delay: 10 * time.Millisecond}),
+			// A wide window takes in a whole answer, which to the server is the same as reading it.
+			NarrowWindows: true,
 		})
 		return host, host.Serve(p2p.ServiceConfig{
 			Name: "leg/1", ResponseBytesMax: legBytes, ConcurrentMax: 16, Patient: true,

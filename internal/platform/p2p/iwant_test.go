@@ -43,7 +43,6 @@ func wanting(message string) []byte {
 }
 
 func TestAPeerThatAsksForAGossipedMessageAgainAndAgainGetsItOnce(t *testing.T) {
-	t.Parallel()
 	victim, attacker, heard := newTestHost(t, nil), newTestHost(t, nil), new(transcript)
 	for _, name := range pubsub.GossipSubDefaultProtocols {
 		attacker.libp2p.SetStreamHandler(name, func(stream network.Stream) { _, _ = io.Copy(heard, stream) })

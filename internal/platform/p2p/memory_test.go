@@ -21,10 +21,9 @@ func newTestHost(t *testing.T, countAs func(PeerID) netip.Addr) *Host {
 
 // The victim is not running, so it reads nothing, and all that the attacker can write sits in its windows.
 func TestOneSubnetCanMakeAHostHoldOnlyItsQuotaUnread(t *testing.T) {
-	t.Parallel()
 	victim := newTestHost(t, func(PeerID) netip.Addr { return netip.MustParseAddr("203.0.113.9") })
 	victim.Serve(ServiceConfig{Name: "slow/1"})
-	var held atomic.Int64
+	var held, sent atomic.Int64
 	var writers sync.WaitGroup
 	junk := make([]byte, 1<<20)
 	var streams []*outbound
@@ -47,20 +46,27 @@ func TestOneSubnetCanMakeAHostHoldOnlyItsQuotaUnread(t *testing.T) {
 		}
 	}
 	writers.Wait()
-	for i, stream := range streams {
-		if !stream.Conn().IsClosed() {
-			held.Add(written[i].Load())
+	for i := range streams {
+		sent.Add(written[i].Load())
+	}
+	if sent.Load() == 0 {
+		t.Fatal("nothing was sent")
+	}
+	// A write returns once it is queued, so the victim may have yet to see what makes it hang up.
+	eventually(t, "the victim holds no more than its budget", func() bool {
+		held.Store(0)
+		for i, stream := range streams {
+			if !stream.Conn().IsClosed() {
+				held.Add(written[i].Load())
+			}
 		}
-	}
-	if held.Load() == 0 || held.Load() > subnetWindowBytesMax {
-		t.Errorf("the victim holds %d MiB", held.Load()>>20)
-	}
+		return held.Load() <= heldBytesMax
+	})
 }
 
 // libp2p looks twice for the transport of an address when a dial is forced, and trusts the second
 // look. It asks the gater in between, which is where this test has the host close.
 func TestClosingAHostWhileItDialsDoesNotPanic(t *testing.T) {
-	t.Parallel()
 	h, other := newTestHost(t, nil), newTestHost(t, nil)
 	h.remember(other.self)
 	h.bans.onDial = func() { _ = h.libp2p.Network().Close() }

@@ -11,6 +11,7 @@ import (
 	pubsub "github.com/libp2p/go-libp2p-pubsub"
 	pubsubpb "github.com/libp2p/go-libp2p-pubsub/pb"
 
+	"github.com/larchmont-pay/larchmont/internal/lab/race"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 )
@@ -128,5 +129,35 @@ func TestAPeerThatAnnouncesThousandsOfIDsIsAskedForFew(t *testing.T) {
 		if asked := (heard.Load() - before) / (idBytes + 2); asked > announced/10 {
 			t.Errorf("it was asked for about %d", asked)
 		}
+	})
+}
+
+// A host sends no prune to a peer whose graft is still on its way when it leaves.
+func TestAHostThatLeavesATopicWithoutAPruneIsRelayedNoMore(t *testing.T) {
+	if race.Detector {
+		t.Skip("it needs the virtual clock")
+	}
+	p2ptest.Bubble(t, func(t *testing.T) {
+		p := newGossipPair(t)
+		leaver, heard, block := p2ptest.New(t, p2ptest.Config()), new(atomic.Int64), make([]byte, 100<<10)
+		topic := joinBlocks(t, leaver)
+		leaver.HearGossipOnlyBy(pubsub.GossipSubID_v13, heard) // So it learns of no graft.
+		p.author.Ban(leaver.ID(), nil)                         // Or it would send copies of its own.
+		leaver.Greet(p.listener)
+		isRelayed := func() bool {
+			before := heard.Load()
+			block = slices.Clone(block)
+			block[0]++
+			_ = p.spoken.Publish(t.Context(), block)
+			time.Sleep(time.Second)
+			return heard.Load()-before >= int64(len(block))
+		}
+		p2ptest.Await(t, "it is relayed a block", isRelayed)
+		topic.Leave()
+		p2ptest.Await(t, "it is relayed no more", func() bool { return !isRelayed() })
+		if err := topic.Rejoin(); err != nil {
+			t.Fatal(err)
+		}
+		p2ptest.Await(t, "it is relayed a block again", isRelayed)
 	})
 }

@@ -55,7 +55,8 @@ func bufferBytes(length uint32) int { return 1 << bits.Len32(max(length, 16)-1) 
 type meteredConn struct {
 	net.Conn
 
-	account *account
+	account   *account
+	discarded *atomic.Int64
 	// header has as much of the next one as has come, after bodyLeft more bytes. Only yamux's one reader uses them.
 	header   []byte
 	bodyLeft int64
@@ -108,6 +109,7 @@ func (c *meteredConn) follow(header []byte) (bytes int, err error) {
 	}
 	m := c.meters[id]
 	if m == nil { // Yamux discards the frame.
+		c.discarded.Add(c.bodyLeft)
 		return 0, nil
 	}
 	if flags&yamuxRST != 0 && !m.reset {

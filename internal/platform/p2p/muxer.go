@@ -21,10 +21,13 @@ const (
 	subnetConnectionsPerSecond = 1
 	subnetConnectionsBurst     = 2 * subnetConnectionsMax
 
-	// A stream's window is what its sender may make us hold unread. It starts at 256 KiB, and doubles
-	// up to windowBytesMax while we read as fast as it arrives.
-	windowBytesMax = 4 << 20
-	// subnetWindowBytesMax bounds the windows of a subnet's streams together. They grow only into half of it.
+	// A stream's window is what its sender may make us hold unread. It starts wide enough for 10,000 transfers a second
+	// over a round trip of a second, times the machine's scale. Yamux widens one that is too narrow, but not by enough to
+	// rely on. A window is only a promise: what is really held is bounded by [heldBytesMax].
+	windowBytesMin, windowBytesMax = 4 << 20, 32 << 20
+	// scaleMax gives first windows of 16 MiB, which carry 60,000 transfers a second. More would only let strangers hold more.
+	scaleMax = 4
+	// subnetWindowBytesMax bounds a subnet's streams, at 256 KiB each, and the growth of their windows, which may take half.
 	subnetWindowBytesMax = 40 << 20
 	// streamsPerConnectionMax bounds the streams that the far end has open.
 	streamsPerConnectionMax = 64
@@ -64,8 +67,16 @@ func newMuxer(h *Host) *muxer {
 		windows:     fairshare.NewQuota[side](subnetWindowBytesMax),
 	}
 	m.proxied, _ = lru.New[string, ma.Multiaddr](connectionsMax) // It fails only for a size below 1.
-	m.yamux.MaxStreamWindowSize, m.yamux.MaxIncomingStreams = windowBytesMax, streamsPerConnectionMax
+	m.yamux.InitialStreamWindowSize, m.yamux.MaxStreamWindowSize = windowBytesMin, windowBytesMax
+	m.yamux.MaxIncomingStreams = streamsPerConnectionMax
 	m.yamux.KeepAliveInterval, m.yamux.ConnectionWriteTimeout = pingAfter, deadAfter-pingAfter
+	if scale := min(h.config.Scale, scaleMax); scale > 1 {
+		m.yamux.InitialStreamWindowSize = uint32(scale * windowBytesMin)
+		m.callers.extraBytes, m.dialled.extraBytes = int64(scale-1)*heldBytesMax, int64(scale-1)*heldBytesMax
+	}
+	if h.config.NarrowWindows {
+		m.yamux.InitialStreamWindowSize = yamux.DefaultTransport.InitialStreamWindowSize << (min(max(h.config.Scale, 1), scaleMax) - 1)
+	}
 	return m
 }
 
@@ -77,6 +88,7 @@ func (m *muxer) NewConn(conn net.Conn, inbound bool, scope network.PeerScope) (n
 	if target, found := m.proxied.Peek(conn.LocalAddr().String()); found && !inbound {
 		location = target
 	}
+	m.host.reach.enter(zoneOf(location))
 	payer := side{subnet: m.host.subnetAt(scope.Peer(), location), inbound: inbound}
 	if inbound && !m.arrivals.Of(payer.subnet).Allow() || !m.connections.Take(payer, 1) {
 		m.host.metrics.refusals.Inc()
@@ -91,7 +103,10 @@ func (m *muxer) NewConn(conn net.Conn, inbound bool, scope network.PeerScope) (n
 		m.host.metrics.shed.Inc()
 		_ = conn.Close() // That ends yamux's session, which closes the rest.
 	})
-	metered := &meteredSession{conn: &meteredConn{Conn: charged, account: charged.account, meters: map[uint32]*meter{}, nextID: firstID}}
+	metered := &meteredSession{conn: &meteredConn{
+		Conn: charged, account: charged.account, discarded: &m.host.discarded,
+		meters: map[uint32]*meter{}, nextID: firstID,
+	}}
 	if metered.MuxedConn, err = m.yamux.NewConn(metered.conn, inbound, windowScope{PeerScope: scope, conn: charged}); err != nil {
 		_ = charged.Close()
 		return nil, err

@@ -4,11 +4,17 @@ import (
 	"maps"
 	"sync"
 	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/platform/fairshare"
 )
 
 const (
 	// An answer is begun only if its share of the pace would bring it within sentWithin. The rest is for a slow line.
 	sentWithin = requestTimeout * 2 / 3
+	// While other subnets take the whole pace, one more answer only makes them all end later. Nodes that came back
+	// together want the same blocks, and can pass on only those that have ended. So the limit is then sentSoonWithin
+	// for an answer that needs half of that, until the asker has waited for deferredMax.
+	sentSoonWithin, deferredMax = sentWithin / 4, requestTimeout
 	// A subnet that was turned away keeps its turn if it asks again within turnKept.
 	turnKept = 10 * time.Second
 	turnsMax = 256
@@ -91,10 +97,44 @@ type turn struct {
 
 func newOutflow() *outflow { return &outflow{sending: map[Subnet]int{}, turns: map[Subnet]turn{}} }
 
+// budget is how many bytes may be sent before a subnet's next answer is through.
+func (o *outflow) budget(now time.Time, to Subnet, bytes int, pacer *fairshare.Pacer[Subnet]) int {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	soon := int(pacer.Pace() * sentSoonWithin.Seconds())
+	if mine, waiting := o.turns[to]; bytes > soon/2 && (!waiting || now.Sub(mine.since) < deferredMax) {
+		for other := range o.sending {
+			if other != to && pacer.IsWaiting(other) {
+				return soon
+			}
+		}
+	}
+	return int(pacer.Pace() * sentWithin.Seconds())
+}
+
 // admit begins an answer, unless more than budget would be sent before it is through. Follow it with release.
 func (o *outflow) admit(now time.Time, to Subnet, bytes, budget int) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	if !o.fits(now, to, bytes, budget) {
+		return false
+	}
+	if o.sending[to] += bytes; bytes >= o.turns[to].bytes {
+		delete(o.turns, to)
+	}
+	return true
+}
+
+// wouldAdmit is admit for an answer that has not been made. It begins nothing, but it does keep the subnet's turn.
+// A subnet that is alone gets the benefit of the doubt, since it may just have hung up on what is in its way.
+func (o *outflow) wouldAdmit(now time.Time, to Subnet, bytes, budget int) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return len(o.sending) == 1 && o.sending[to] > 0 || o.fits(now, to, bytes, budget)
+}
+
+// fits gives the subnet a turn if there is no room. It is called with mu held.
+func (o *outflow) fits(now time.Time, to Subnet, bytes, budget int) bool {
 	maps.DeleteFunc(o.turns, func(_ Subnet, t turn) bool { return now.Sub(t.askedAt) > turnKept })
 	mine, waiting := o.turns[to]
 	// Subnets share the pace evenly, so none sends more meanwhile than this one does.
@@ -108,9 +148,6 @@ func (o *outflow) admit(now time.Time, to Subnet, bytes, budget int) bool {
 		}
 	}
 	if others == 0 || others+bytes <= budget {
-		if o.sending[to] = own; bytes >= mine.bytes {
-			delete(o.turns, to)
-		}
 		return true
 	}
 	if !waiting {

@@ -101,7 +101,6 @@ func allocatedBy(work func()) (mebibytes uint64) {
 }
 
 func TestAMessageIsPassedOnWithoutWhatARelayerAddedToIt(t *testing.T) {
-	t.Parallel()
 	victim := newGossiper(t)
 	beyond := newGossiper(t, victim)
 	subscription, err := beyond.topic.topic.Subscribe()
@@ -189,9 +188,8 @@ func TestAQuestionToKademliaCostsNoMemoryForTheLengthThatItClaims(t *testing.T) 
 
 // A host passes its callers' addresses on to every newcomer, in an answer of limited size.
 func TestACallersAddressCannotKeepOthersFromJoining(t *testing.T) {
-	t.Parallel()
 	for name, location := range map[string]string{
-		"an ordinary name":          "/dns/node-1.example.org/tcp/1",
+		"an ordinary name":          "/dns/localhost/tcp/1",
 		"the longest name":          "/dns/" + strings.Repeat("a", 253) + "/tcp/1",
 		"a name as long as a hello": "/dns/" + strings.Repeat("a", helloBytesMax-150) + "/tcp/1",
 		"a name that JSON swells":   "/dns/" + strings.Repeat("<", 3000) + "/tcp/1",

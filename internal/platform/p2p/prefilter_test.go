@@ -3,13 +3,13 @@ package p2p
 import (
 	"fmt"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	pubsub "github.com/libp2p/go-libp2p-pubsub"
 	pubsubpb "github.com/libp2p/go-libp2p-pubsub/pb"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/larchmont-pay/larchmont/internal/lab/race"
 	"github.com/larchmont-pay/larchmont/internal/platform/fairshare"
 )
 
@@ -47,7 +47,7 @@ func TestSmallMessagesThatAreSlowToJudgeShutOutOnlyTheirSenders(t *testing.T) {
 
 // Gossipsub queues a message between the prefilter and the judge, and a peer can send many packets meanwhile.
 func TestMessagesOnTheirWayToBeJudgedCountAgainstTheirSender(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	race.Bubble(t, func(t *testing.T) {
 		const name, places = "slow", 4
 		topic := &Topic{
 			allowances: fairshare.NewRates[PeerID](20, 100),

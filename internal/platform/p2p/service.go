@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/libp2p/go-libp2p/core/network"
 
 	"github.com/larchmont-pay/larchmont/internal/platform/await"
@@ -35,6 +36,8 @@ const (
 	requestTimeout = 30 * time.Second
 	// Each patientBytesPerSecond of a patient service's answer add a second to that.
 	patientBytesPerSecond = 32 << 10
+	// Any other answer goes on for longer only if it has come at steadyBytesPerSecond. The largest block needs that.
+	steadyBytesPerSecond = 192 << 10
 	// requestArrivesWithin keeps a slow sender from sitting on a stream.
 	requestArrivesWithin = 10 * time.Second
 	// yieldWithin is how long an answer that has lost its place may go on being written.
@@ -80,6 +83,8 @@ type Service struct {
 	config     ServiceConfig
 	allowances *fairshare.Rates[payer]
 	places     *fairshare.Places[Subnet]
+	// turnedAway has the size of each subnet's last answer, if there was no room to send it.
+	turnedAway *lru.Cache[Subnet, int]
 	count      messageCounters
 }
 
@@ -92,6 +97,7 @@ func (h *Host) Serve(config ServiceConfig) *Service {
 		places:     fairshare.NewPlaces[Subnet](max(cmp.Or(config.ConcurrentMax, 64), placesMin)),
 		count:      h.metrics.countersFor(config.Name),
 	}
+	s.turnedAway, _ = lru.New[Subnet, int](turnsMax) // It fails only for a size below 1.
 	h.libp2p.SetStreamHandler(h.protocol(config.Name), s.answer)
 	return s
 }
@@ -99,12 +105,22 @@ func (h *Host) Serve(config ServiceConfig) *Service {
 // Request asks one host, dialling it if need be. On an open connection it takes
 // one round trip.
 func (s *Service) Request(ctx context.Context, to PeerID, request []byte) ([]byte, error) {
-	return s.RequestCounting(ctx, to, request, new(atomic.Int64))
+	return s.RequestCounting(ctx, to, request, new(Arrival))
 }
 
-// RequestCounting is Request for a caller that must tell a slow answer from none. It adds the
-// answer's bytes to arrived as they come.
-func (s *Service) RequestCounting(ctx context.Context, to PeerID, request []byte, arrived *atomic.Int64) ([]byte, error) {
+// An Arrival is how much of an answer has come.
+type Arrival struct {
+	// Size is what the sender has announced, and zero until it has.
+	Bytes, Size atomic.Int64
+	// SizeMax, unless zero, lowers the service's limit for a caller that knows what it has asked for.
+	SizeMax int
+}
+
+// DiscardedBytes counts what has come for streams that were closed. All of an answer may be on its way when its request is dropped.
+func (h *Host) DiscardedBytes() int64 { return h.discarded.Load() }
+
+// RequestCounting is Request for a caller that must tell a slow answer from none.
+func (s *Service) RequestCounting(ctx context.Context, to PeerID, request []byte, arrived *Arrival) ([]byte, error) {
 	if len(request) > s.config.RequestBytesMax {
 		return nil, fmt.Errorf("%s: a request of %d bytes, where the limit is %d", s.config.Name, len(request), s.config.RequestBytesMax)
 	}
@@ -113,11 +129,11 @@ func (s *Service) RequestCounting(ctx context.Context, to PeerID, request []byte
 			go func() {
 				ctx, cancel := context.WithTimeout(s.host.life, requestArrivesWithin)
 				defer cancel()
-				_, _ = s.exchange(ctx, to, other, new(atomic.Int64))
+				_, _ = s.exchange(ctx, to, other, new(Arrival))
 			}()
 		})
 	}
-	ctx, cancel := s.withTimeout(ctx, arrived)
+	ctx, cancel := s.withTimeout(ctx, &arrived.Bytes)
 	defer cancel()
 	response, err := s.exchange(ctx, to, request, arrived)
 	if err != nil {
@@ -129,21 +145,27 @@ func (s *Service) RequestCounting(ctx context.Context, to PeerID, request []byte
 
 // withTimeout bounds an exchange, in which so many bytes of the answer have moved.
 func (s *Service) withTimeout(ctx context.Context, moved *atomic.Int64) (context.Context, context.CancelFunc) {
-	if !s.config.Patient {
+	allowed := func(bytes int64) time.Duration {
+		if s.config.Patient {
+			return requestTimeout + time.Duration(bytes/patientBytesPerSecond)*time.Second
+		}
+		return max(requestTimeout, time.Duration(bytes/steadyBytesPerSecond)*time.Second)
+	}
+	if allowed(int64(s.config.ResponseBytesMax)) == requestTimeout {
 		return context.WithTimeout(ctx, requestTimeout)
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	go func() {
 		began := time.Now()
 		for left := requestTimeout; left > 0 && await.Sleep(ctx, left); {
-			left = requestTimeout + time.Duration(moved.Load()/patientBytesPerSecond)*time.Second - time.Since(began)
+			left = allowed(moved.Load()) - time.Since(began)
 		}
 		cancel(context.DeadlineExceeded)
 	}()
 	return ctx, func() { cancel(nil) }
 }
 
-func (s *Service) exchange(ctx context.Context, to PeerID, request []byte, arrived *atomic.Int64) ([]byte, error) {
+func (s *Service) exchange(ctx context.Context, to PeerID, request []byte, arrived *Arrival) ([]byte, error) {
 	stream, err := s.host.open(ctx, to, s.host.protocol(s.config.Name))
 	if err != nil {
 		return nil, err
@@ -156,13 +178,16 @@ func (s *Service) exchange(ctx context.Context, to PeerID, request []byte, arriv
 	if _, err := stream.Write(appendFrame(nil, request)); err != nil {
 		return nil, err
 	}
-	reader := bufio.NewReader(countingReader{stream, arrived})
+	reader := bufio.NewReader(countingReader{stream, &arrived.Bytes})
 	status, err := reader.ReadByte()
 	switch {
 	case err != nil:
 		return nil, err
 	case status == statusOK:
-		return readFrame(reader, s.config.ResponseBytesMax)
+		if header, err := reader.Peek(frameHeaderBytes); err == nil {
+			arrived.Size.Store(int64(1 + frameHeaderBytes + frameSize(header)))
+		}
+		return readFrame(reader, min(cmp.Or(arrived.SizeMax, s.config.ResponseBytesMax), s.config.ResponseBytesMax))
 	case status == statusBusy:
 		return nil, ErrBusy
 	default:
@@ -191,7 +216,8 @@ func (s *Service) answer(stream network.Stream) {
 	caller := s.host.remoteOn(stream.Conn())
 	var leave func()
 	wasteful := s.config.ResponseBytesMax > 4*bulkSliceBytes && s.host.wastesAnswers(caller.Subnet)
-	if !wasteful && s.allowances.Of(caller.payer()).Allow() {
+	urgent := caller.IsPeer && (s.config.Urgent || s.config.UrgentIf != nil && s.config.UrgentIf(request))
+	if !wasteful && (urgent || !s.awaitsRoom(caller)) && s.allowances.Of(caller.payer()).Allow() {
 		leave = s.places.Take(fairshare.Claimant[Subnet]{Party: caller.Subnet, Favoured: caller.IsPeer}, yield)
 	}
 	if leave == nil {
@@ -211,10 +237,25 @@ func (s *Service) answer(stream network.Stream) {
 	// A caller that does not read must not keep its successor waiting.
 	stopHurrying := context.AfterFunc(seated, func() { _ = stream.SetWriteDeadline(time.Now().Add(yieldWithin)) })
 	defer stopHurrying()
-	urgent := s.config.Urgent || s.config.UrgentIf != nil && s.config.UrgentIf(request)
-	if err := s.host.writeAnswer(seated, stream, caller, response, urgent && caller.IsPeer, &sent); err != nil {
+	s.turnedAway.Remove(caller.Subnet)
+	if err = s.host.writeAnswer(seated, stream, caller, response, urgent, &sent); errors.Is(err, ErrBusy) {
+		s.turnedAway.Add(caller.Subnet, len(response))
+		_, err = stream.Write([]byte{statusBusy})
+	}
+	if err != nil {
 		_ = stream.Reset()
 	}
+}
+
+// awaitsRoom reports whether a caller's last answer was turned away, and there is still no room for one of that size.
+// Another would be made in vain, and count as wasted. A crowd that asked again would soon all be barred from an idle server.
+func (s *Service) awaitsRoom(caller Remote) bool {
+	bytes, found := s.turnedAway.Get(caller.Subnet)
+	if !found {
+		return false
+	}
+	outflow, now := s.host.outflows.of(caller), time.Now()
+	return !outflow.wouldAdmit(now, caller.Subnet, bytes, outflow.budget(now, caller.Subnet, bytes, s.host.bulk))
 }
 
 func (s *Service) respond(ctx context.Context, from PeerID, request []byte) []byte {

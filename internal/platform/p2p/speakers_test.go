@@ -5,6 +5,8 @@ import (
 	"testing/synctest"
 
 	"github.com/libp2p/go-libp2p/core/network"
+
+	"github.com/larchmont-pay/larchmont/internal/lab/race"
 )
 
 type openConn struct {
@@ -17,7 +19,7 @@ func (c *openConn) RemotePeer() PeerID { return c.peer }
 func (c *openConn) IsClosed() bool     { return false }
 
 func TestACopyOfAHostGossipsOnlyOnceTheOriginalHasGone(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	race.Bubble(t, func(t *testing.T) {
 		var s speakers
 		original := &openConn{peer: "a"}
 		leaveFirst, _ := s.enter(t.Context(), original)

@@ -81,6 +81,12 @@ func (h *Host) Stream(config StreamConfig) *Stream {
 	return s
 }
 
+// ListedBy reports whether a host has named the protocol as one of its own. Hosts do that a round trip after they connect.
+func (s *Stream) ListedBy(id PeerID) bool {
+	listed, _ := s.host.libp2p.Peerstore().FirstSupportedProtocol(id, s.host.protocol(s.config.Name)) // In memory, it cannot fail.
+	return listed != ""
+}
+
 // Send queues a message, which must not be changed afterwards, and dials the
 // host if need be (see Learn). It reports whether nothing had to be dropped.
 func (s *Stream) Send(to PeerID, message []byte) bool {

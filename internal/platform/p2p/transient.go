@@ -6,6 +6,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/host"
 	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-libp2p/core/protocol"
+	"golang.org/x/time/rate"
 
 	"github.com/larchmont-pay/larchmont/internal/platform/fairshare"
 )
@@ -21,6 +22,10 @@ const (
 	// An author sends its message to every connection. The uninvited transient hosts of a subnet get this many
 	// of over 1 KB together, or they could make a proposer spend its slot on copies.
 	transientCopiesPerSecond, transientCopiesBurst = 1, 2
+	// Of packets that are larger than any ordinary day's block, all such hosts together get only this many. Some fifty
+	// aggregators call each proposer, and a full block's copies would take a narrow line over two seconds.
+	largePacketBytes                       = 32 << 10
+	largeCopiesPerSecond, largeCopiesBurst = 2, 4
 	// A subnet may send Kademlia this many bytes, which is some ten questions a second.
 	lookUpBytesPerSecond, lookUpBytesBurst = 512, 4 << 10
 	// Kademlia's own limit is 4 MiB either way. A question names one key, and an answer lists a bucket of
@@ -34,6 +39,7 @@ type gossipHost struct {
 
 	owner           *Host
 	packets, copies *fairshare.Rates[Subnet]
+	largeCopies     *rate.Limiter
 
 	speakers speakers
 }
@@ -43,6 +49,8 @@ func newGossipHost(h *Host) *gossipHost {
 		Host: h.libp2p, owner: h,
 		packets: fairshare.NewRates[Subnet](transientPacketsPerSecond, transientPacketsBurst),
 		copies:  fairshare.NewRates[Subnet](transientCopiesPerSecond, transientCopiesBurst),
+
+		largeCopies: rate.NewLimiter(largeCopiesPerSecond, largeCopiesBurst),
 	}
 }
 
@@ -86,10 +94,14 @@ func (s *gossipStream) isUninvited() bool { return !s.host.owner.heeds(s.Conn().
 
 // Write is given one whole packet at a time.
 func (s *gossipStream) Write(packet []byte) (int, error) {
-	if len(packet) > unpacedBytesMax && s.isUninvited() && !s.host.copies.Of(s.subnet).Allow() {
+	if len(packet) > unpacedBytesMax && s.isUninvited() && !s.affordsCopy(len(packet)) {
 		return len(packet), nil
 	}
 	return s.Stream.Write(packet)
+}
+
+func (s *gossipStream) affordsCopy(bytes int) bool {
+	return s.host.copies.Of(s.subnet).Allow() && (bytes <= largePacketBytes || s.host.largeCopies.Allow())
 }
 
 // Read skips the large packets of an uninvited transient host. Gossipsub would read each into memory whole,

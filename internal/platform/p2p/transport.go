@@ -15,7 +15,6 @@ import (
 	rcmgr "github.com/libp2p/go-libp2p/p2p/host/resource-manager"
 	"github.com/libp2p/go-libp2p/p2p/muxer/yamux"
 	"github.com/libp2p/go-libp2p/p2p/net/swarm"
-	"github.com/libp2p/go-libp2p/p2p/security/noise"
 	"github.com/libp2p/go-libp2p/p2p/transport/tcp"
 	libp2prate "github.com/libp2p/go-libp2p/x/rate"
 	ma "github.com/multiformats/go-multiaddr"
@@ -75,14 +74,16 @@ func (h *Host) openTransport() error {
 		libp2p.ListenAddrs(listen),
 		libp2p.AddrsFactory(func(bound []ma.Multiaddr) []ma.Multiaddr { return oneLocation(advertise, bound) }),
 		carrier,
-		libp2p.Security(fmt.Sprintf("/larchmont/%x/%s/noise", h.config.ChainID, h.config.Layer), noise.New),
+		libp2p.Security(fmt.Sprintf("/larchmont/%x/%s/noise", h.config.ChainID, h.config.Layer), h.newSecurity),
 		libp2p.Muxer(yamux.ID, muxer),
 		libp2p.ResourceManager(resources),
 		libp2p.ConnectionManager(connmgr.NullConnMgr{}),
-		libp2p.ConnectionGater(h.bans),
+		libp2p.ConnectionGater(gater{h.bans, h}),
 		libp2p.BandwidthReporter(&byteCounter{bytes: h.metrics.bytes}),
 		libp2p.SwarmOpts(swarm.WithDialTimeout(dialTimeout), swarm.WithDialTimeoutLocal(dialTimeout),
 			swarm.WithDialRanker(swarm.NoDelayDialRanker)),
+		// After 100 failed dials this would let one in 100 through, and a long cut would outlast itself by minutes.
+		libp2p.IPv6BlackHoleSuccessCounter(nil),
 		libp2p.DisableIdentifyAddressDiscovery(),
 		libp2p.DisableRelay(),
 		libp2p.DisableMetrics(),
@@ -174,13 +175,16 @@ func newResourceManager(testNetwork bool) (network.ResourceManager, error) {
 		}
 	}
 	ipv4, ipv6 := perSubnet(32, 24), perSubnet(56, 48)
-	options := []rcmgr.Option{rcmgr.WithMetricsDisabled()}
 	if testNetwork {
 		ipv4 = []rcmgr.ConnLimitPerSubnet{{PrefixLength: 32, ConnCount: math.MaxInt}}
-		ipv6, options = ipv4, append(options, rcmgr.WithConnRateLimiters(&libp2prate.Limiter{}))
+		ipv6 = ipv4
 	}
-	options = append(options, rcmgr.WithLimitPerSubnet(ipv4, ipv6))
-	return rcmgr.NewResourceManager(rcmgr.NewFixedLimiter(limits), options...)
+	resources, err := rcmgr.NewResourceManager(rcmgr.NewFixedLimiter(limits), rcmgr.WithMetricsDisabled(),
+		rcmgr.WithLimitPerSubnet(ipv4, ipv6), rcmgr.WithConnRateLimiters(&libp2prate.Limiter{})) // See [pacedCallers].
+	if err != nil || testNetwork {
+		return resources, err
+	}
+	return paceCallers(resources), nil
 }
 
 // dial returns a connection to id, new only if there is none. It sets aside libp2p's back-off, which

@@ -2,9 +2,12 @@ package tuning
 
 const (
 	// busyCores is low enough that one core still executes a block within some tens of milliseconds.
-	busyCores = 0.2
+	// It is high enough that a second with two blocks and a compaction, at 1,000 transfers a second, stays below it.
+	busyCores = 0.4
 	// calmLooksMin covers the gaps between blocks, and a few missed slots.
 	calmLooksMin = 10
+	// startLooks covers catching up after a restart. On a full machine that uses little processor time, since it waits for it.
+	startLooks = 30
 )
 
 // coreChooser gives a nearly idle process one core. With more, Go wakes a second thread for each
@@ -14,10 +17,14 @@ type coreChooser struct {
 	calmLooks int
 }
 
+func newCoreChooser(given int) coreChooser {
+	return coreChooser{given: given, calmLooks: calmLooksMin - startLooks}
+}
+
 // choose is told how many cores were used since the last look.
 func (c *coreChooser) choose(usedCores float64) int {
 	if c.calmLooks++; usedCores > busyCores {
-		c.calmLooks = 0
+		c.calmLooks = min(c.calmLooks, 0)
 	}
 	if c.calmLooks >= calmLooksMin {
 		return 1

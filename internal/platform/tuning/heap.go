@@ -29,7 +29,11 @@ const (
 	// garbagePerStackByte does the same for thousands of long polls, whose stacks are slow to scan. The ceiling still holds.
 	garbagePerStackByte = 4
 	// percentMax bounds the mistake when the heap grows suddenly, between two looks.
-	percentMax = 100
+	percentMax = 300
+	// Under load the allowance grows to what is allocated in garbageLooks, as far as busyGarbageMax times itself on the smallest machine.
+	garbageLooks, busyGarbageMax = 20, 2
+	// garbageScaleMax bounds that on a large machine, since strangers too can make a process allocate.
+	garbageScaleMax = 2
 )
 
 // percentFor turns an allowance of garbage into a value for GOGC.
@@ -47,8 +51,24 @@ func (b Budget) limitFor(neededBytes, scannedBytes uint64) uint64 {
 	return max(b.CeilingBytes, neededBytes+max(b.GarbageBytes/2, scannedBytes/scannedPerGarbageMax))
 }
 
+// garbageFor is the allowance of a process that has allocated so much since the last look. A collection costs much
+// the same however little it frees, so a busy process is allowed more.
+func (b Budget) garbageFor(allocatedBytes uint64, scale int) uint64 {
+	return b.GarbageBytes * min(max(garbageLooks*allocatedBytes/b.GarbageBytes, 1), busyGarbageMax*uint64(scale))
+}
+
+func (b Budget) times(scale int) Budget {
+	return Budget{GarbageBytes: b.GarbageBytes * uint64(scale), CeilingBytes: b.CeilingBytes * uint64(scale)}
+}
+
+func allocatedBytes() uint64 {
+	sample := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
+	metrics.Read(sample)
+	return sample[0].Value.Uint64()
+}
+
 // pace leaves alone whatever the operator has set. Each change stops the world, if briefly, so it makes none in vain.
-func (b Budget) pace() {
+func (b Budget) pace(garbageBytes uint64) {
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}, {Name: "/gc/gogc:percent"}, {Name: "/gc/gomemlimit:bytes"},
 		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/objects:bytes"},
@@ -60,7 +80,7 @@ func (b Budget) pace() {
 	live, scanned, percentNow, limitNow := value(0), value(1), value(2), value(3)
 	overhead := value(4) - value(5) - value(6) - value(7)
 
-	garbage := max(b.GarbageBytes, garbagePerStackByte*value(8))
+	garbage := max(garbageBytes, garbagePerStackByte*value(8))
 	if percent := percentFor(garbage, live, scanned); percent != percentNow && os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(int(percent))
 	}

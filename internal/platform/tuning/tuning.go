@@ -4,10 +4,9 @@ import (
 	"context"
 	"os"
 	"runtime"
+	"sync"
 	"syscall"
 	"time"
-
-	"github.com/larchmont-pay/larchmont/internal/platform/await"
 )
 
 const lookEvery = time.Second
@@ -21,15 +20,32 @@ func Run(ctx context.Context, budget Budget) {
 	if os.Getenv("LARCHMONT_TUNING") == "off" {
 		return
 	}
-	cores := coreChooser{given: runtime.GOMAXPROCS(0)}
-	lookedAt, used := time.Now(), cpuTime()
-	for range await.Ticks(ctx, lookEvery) {
-		budget.pace()
-		now, total := time.Now(), cpuTime()
-		if count := cores.choose(float64(total-used) / float64(now.Sub(lookedAt))); count != runtime.GOMAXPROCS(0) {
-			runtime.GOMAXPROCS(count)
+	var pages sync.WaitGroup
+	defer pages.Wait()
+	pages.Go(func() { gatherPages(ctx) })
+	cores := newCoreChooser(runtime.GOMAXPROCS(0))
+	lookedAt, used, allocated := time.Now(), cpuTime(), allocatedBytes()
+	for looks := time.Tick(lookEvery); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-hurried:
+			useCores(cores.hurry())
+			continue
+		case <-looks:
 		}
+		before := allocated
+		allocated = allocatedBytes()
+		budget.times(Scale()).pace(budget.garbageFor(allocated-before, min(Scale(), garbageScaleMax)))
+		now, total := time.Now(), cpuTime()
+		useCores(cores.choose(float64(total-used) / float64(now.Sub(lookedAt))))
 		lookedAt, used = now, total
+	}
+}
+
+func useCores(count int) {
+	if count != runtime.GOMAXPROCS(0) {
+		runtime.GOMAXPROCS(count)
 	}
 }
 

@@ -34,3 +34,15 @@ func TestCoresComeBackAtOnceAndGoOnlyAfterACalm(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyABusyProcessIsAllowedMoreGarbage(t *testing.T) {
+	for _, c := range []struct {
+		perSecond uint64
+		scale     int
+		want      uint64
+	}{{0, 1, 40}, {3, 8, 40}, {10, 1, 80}, {10, 8, 200}, {1000, 8, 640}} {
+		if got := (Budget{GarbageBytes: 40}).garbageFor(c.perSecond, c.scale); got != c.want {
+			t.Errorf("at %d a second and a scale of %d it is allowed %d, want %d", c.perSecond, c.scale, got, c.want)
+		}
+	}
+}

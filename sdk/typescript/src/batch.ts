@@ -1,17 +1,18 @@
 import { createParser } from "eventsource-parser";
 import type { BatchEvent, Transfer } from "./api.js";
+import { weightOf } from "./bundle.js";
 import { ensure, hasCode, InvalidReceiptError, NodeError } from "./errors.js";
+import { Hedge } from "./hedge.js";
 import type { Node } from "./node.js";
 import { HEDGE_DELAY_MS, type Nodes } from "./nodes.js";
+import { backOffMs } from "./overload.js";
 import type { Verifier } from "./receipt/verifier.js";
-import { judge, POLL_WAIT_MS, REFUSAL_PATIENCE_MS, Tally, TIMEOUT_MS_DEFAULT, type Outcome } from "./settle.js";
-import { Deadline, pause } from "./time.js";
+import { judge, POLL_WAIT_MS, REFUSAL_PATIENCE_MS, REFUSALS, Tally, type Outcome } from "./settle.js";
+import { Deadline, giveWay, pause } from "./time.js";
 import { checkTransfer, transferId } from "./transfer.js";
 import { Uplink, type Upload } from "./uplink.js";
 
-const BATCH_TRANSFERS = 500;
-/** So many signatures hold up the rest of the process for about a tenth of a second. */
-const CHECKS_AT_ONCE = 64;
+export const BATCH_TRANSFERS = 500;
 /**
  * How many transfers may be open at once. Each frees its own place, when it has an outcome, or some node has refused it
  * or has it in a block.
@@ -34,7 +35,7 @@ export interface SettleAllOptions {
 }
 
 /** A transfer in a batch. */
-interface Member {
+export interface Member {
   index: number;
   id: string;
   transfer: Transfer;
@@ -46,37 +47,86 @@ export async function settleAll(
   nodes: Nodes,
   verifier: Verifier | undefined,
   transfers: readonly Transfer[],
-  { timeoutMs = TIMEOUT_MS_DEFAULT, signal, onOutcome }: SettleAllOptions,
+  deadline: Deadline,
+  onOutcome?: OnOutcome,
 ): Promise<Outcome[]> {
+  const { signal } = deadline;
   if (nodes.chainId === undefined) await nodes.any(async () => {}, signal);
   const unsent: Member[] = [];
+  const rows = new Map<string, number>();
   for (const [index, transfer] of [...transfers].entries()) {
-    if (index % CHECKS_AT_ONCE === CHECKS_AT_ONCE - 1 && !signal?.aborted) await pause(0);
+    await giveWay();
     // After an abort nothing is sent, and an outcome needs only the id.
-    const id = (signal?.aborted ? transferId : checkTransfer)(nodes.chainId!, transfer);
+    const id = (signal.aborted ? transferId : checkTransfer)(nodes.chainId!, transfer);
+    claimId(rows, id, index);
     unsent.push({ index, transfer, id, tally: new Tally(nodes.all) });
   }
   const outcomes: Outcome[] = [];
-  const deadline = new Deadline(timeoutMs, signal);
-  const placed = new Set<number>();
-  let wake = () => {};
-  const freePlace = (index: number) => void (placed.delete(index) && wake());
-  const done = (outcome: Outcome, index: number) => {
+  const batcher = new Batcher(nodes, verifier, deadline, (outcome, index) => {
     outcomes[index] = outcome;
-    freePlace(index);
-    // What the callback throws is the caller's own error, and must not be blamed on a node.
-    if (onOutcome) queueMicrotask(() => onOutcome(outcome, index));
-  };
-  const uplink = new Uplink<Member>(BATCH_TRANSFERS, OPEN_MAX);
+    tell(onOutcome, outcome, index);
+  });
   const batches: Promise<void>[] = [];
   while (unsent.length > 0) {
-    const members = unsent.splice(0, BATCH_TRANSFERS);
-    while (placed.size + members.length > OPEN_MAX) await new Promise<void>((resolve) => (wake = resolve));
-    for (const { index } of members) placed.add(index);
-    batches.push(new Batch(nodes, verifier, uplink, members, done, freePlace).send(deadline));
+    // A batch of bundles must be no longer than one of plain transfers.
+    let count = 0;
+    for (let weight = 0; count < unsent.length && weight < BATCH_TRANSFERS;)
+      weight += weightOf(unsent[count++]!.transfer);
+    const members = unsent.splice(0, count);
+    await batcher.takePlaces(members);
+    batches.push(batcher.send(members));
   }
-  await Promise.all(batches).finally(() => deadline.end());
+  await Promise.all(batches);
   return outcomes;
+}
+
+/** Notes which row has an id, and throws if another has it. */
+export function claimId(rows: Map<string, number>, id: string, index: number): void {
+  ensure(
+    !rows.has(id),
+    `rows ${rows.get(id)} and ${index} have one id, so only one would be paid; sign each by itself`,
+  );
+  rows.set(id, index);
+}
+
+/** What the callback throws is the caller's own error, and must not be blamed on a node. */
+export function tell(onOutcome: OnOutcome | undefined, outcome: Outcome, index: number): void {
+  if (onOutcome) queueMicrotask(() => onOutcome(outcome, index));
+}
+
+type OnOutcome = (outcome: Outcome, index: number) => void;
+
+/** What the batches of one call share. */
+export class Batcher {
+  readonly #placed = new Set<number>();
+  readonly #uplink = new Uplink<Member>(BATCH_TRANSFERS, OPEN_MAX);
+  #wake = () => {};
+
+  constructor(
+    readonly nodes: Nodes,
+    readonly verifier: Verifier | undefined,
+    readonly deadline: Deadline,
+    readonly onOutcome: OnOutcome,
+  ) {
+    // Each open batch listens, and Node takes over ten listeners for a leak.
+    globalThis.process?.getBuiltinModule?.("node:events").setMaxListeners(0, deadline.signal);
+  }
+
+  async takePlaces(rows: { index: number }[]): Promise<void> {
+    while (this.#placed.size + rows.length > OPEN_MAX) await new Promise<void>((resolve) => (this.#wake = resolve));
+    for (const { index } of rows) this.#placed.add(index);
+  }
+
+  send(members: Member[], done: OnOutcome = this.finish): Promise<void> {
+    return new Batch(this.nodes, this.verifier, this.#uplink, members, done, this.#freePlace).send(this.deadline);
+  }
+
+  readonly finish: OnOutcome = (outcome, index) => {
+    this.#freePlace(index);
+    this.onOutcome(outcome, index);
+  };
+
+  readonly #freePlace = (index: number) => void (this.#placed.delete(index) && this.#wake());
 }
 
 /**
@@ -86,8 +136,7 @@ export async function settleAll(
 class Batch {
   readonly #open: Set<Member>;
   readonly #calls = new Deadline(Infinity);
-  /** The preferred node's time to itself. */
-  readonly #head = new Deadline(HEDGE_DELAY_MS);
+  readonly #hedge: Hedge;
   readonly #over = new Deadline(Infinity);
   /** These are not heard again, since each lie costs us a pairing. */
   readonly #liars = new Set<Node>();
@@ -103,30 +152,35 @@ class Batch {
     readonly freePlace: (index: number) => void,
   ) {
     this.#open = new Set(members);
+    this.#hedge = new Hedge(nodes);
   }
 
   async send(deadline: Deadline): Promise<void> {
     const wait = new Deadline(Infinity, deadline.signal);
     void this.#over.passed.then(() => wait.end());
-    if (!wait.signal.aborted) this.nodes.inOrder.forEach((node, place) => void this.#offer(node, place));
+    if (!wait.signal.aborted) this.#hedge.order.forEach((node, place) => void this.#offer(node, place));
     await wait.passed;
     for (const member of this.#open) this.#finish(member, member.tally.unknown(member.id, member.transfer));
-    for (const clock of [this.#head, ...this.#clocks]) clock.end();
+    this.#hedge.askAll();
+    for (const clock of this.#clocks) clock.end();
     this.#calls.linger();
   }
 
   /** Keeps sending one node the members that are open, in as many calls as the uplink needs. */
   async #offer(node: Node, place: number): Promise<void> {
-    if (place > 0) await this.#head.passed;
+    if (place > 0) await this.#hedge.turn(place);
     while (this.#open.size > 0 && !this.#liars.has(node)) {
-      const [members, againMs] = [[...this.#open], performance.now() + BATCH_PAUSE_MS];
+      const members = [...this.#open];
+      let againMs = performance.now() + BATCH_PAUSE_MS;
       const silence = this.#silence(node, members, REFUSAL_PATIENCE_MS);
       try {
         await this.nodes.usable(node, this.#calls.signal).finally(silence.stop);
-        const calls: Promise<void>[] = [];
+        const calls: Promise<unknown>[] = [];
         const isOpen = (member: Member) => this.#open.has(member) && !this.#liars.has(node);
         for await (const upload of this.uplink.admit(node, members, isOpen)) calls.push(this.#call(node, upload));
-        await Promise.all(calls);
+        for (const error of await Promise.all(calls)) {
+          againMs = Math.max(againMs, performance.now() + backOffMs(node.refusals, error, this.nodes.busyCount));
+        }
       } catch (error) {
         for (const member of members) this.#fail(node, member, error);
       }
@@ -134,24 +188,29 @@ class Batch {
     }
   }
 
-  /** A node that has no room holds the members without a word on any, so it is silent only once its signs of life stop. */
-  async #call(node: Node, upload: Upload<Member>): Promise<void> {
+  /**
+   * Returns why the call failed, if it did. A node that has no room holds the members without a word on any, so it is
+   * silent only once its signs of life stop.
+   */
+  async #call(node: Node, upload: Upload<Member>): Promise<unknown> {
     const { members, callee } = upload;
     const silence = this.#silence(node, members, REFUSAL_PATIENCE_MS + members.length * UPLOAD_PATIENCE_MS);
     try {
       await this.nodes.usable(node, this.#calls.signal); // It may have gone while we waited for the uplink.
       for await (const event of submit(callee, members, this.verifier !== undefined, this.#calls.signal)) {
         upload.end(true);
-        const leftMs = this.#beganMs + BATCH_HEDGE_DELAY_MS - performance.now();
-        if (!this.#head.signal.aborted) this.#head.reset(Math.max(0, Math.min(HEDGE_DELAY_MS, leftMs)));
+        const headStartMs = this.#hedge.overloaded ? POLL_WAIT_MS : BATCH_HEDGE_DELAY_MS;
+        this.#hedge.postpone(Math.min(HEDGE_DELAY_MS, this.#beganMs + headStartMs - performance.now()));
         silence.reset();
         if (event) await this.#hear(node, upload, event);
       }
+      return undefined;
     } catch (error) {
       silence.stop(); // Otherwise the clock runs on, for a stream that ended without a word on some.
       upload.note(error);
       if (showsALie(error)) this.#liars.add(node);
       for (const member of members) this.#fail(node, member, error);
+      return error;
     } finally {
       upload.end(false);
     }
@@ -181,7 +240,7 @@ class Batch {
     const member = upload.members[index]!;
     if (!this.#open.has(member)) return;
     try {
-      if (problem) throw new NodeError(problem);
+      if (problem) throw node.refusals.note(new NodeError(problem));
       const outcome = await judge(upload.callee, this.verifier, member, status!, this.#calls.signal);
       if (outcome?.final) {
         this.nodes.prefer(node);
@@ -201,8 +260,8 @@ class Batch {
   #fail(node: Node, member: Member, error: unknown): void {
     member.tally.fail(node, error);
     // A liar that takes it can keep it open until it expires.
-    if (hasCode(error, "unfunded") || hasCode(error, "fee_too_low")) this.freePlace(member.index);
-    this.#head.end();
+    if (REFUSALS.some((code) => hasCode(error, code))) this.freePlace(member.index);
+    this.#hedge.failed(node, error);
     this.#giveUpIfRefused(member);
   }
 

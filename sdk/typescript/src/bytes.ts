@@ -1,16 +1,21 @@
 // Each value has one spelling here, so that what was verified can be compared as text.
 import { sha256 } from "@noble/hashes/sha2.js";
-import { bytesToHex, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import { abytes, bytesToHex, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { ensure } from "./errors.js";
 
-export const toHex = bytesToHex;
+/** Node's own hex is several times as quick, and a receipt has kilobytes of it. A browser has none. */
+const native = globalThis.process?.getBuiltinModule?.("node:buffer").Buffer;
+
+export function toHex(bytes: Uint8Array): string {
+  return native ? native.from(abytes(bytes)).toString("hex") : bytesToHex(bytes);
+}
 
 export const UINT64_MAX = 2n ** 64n - 1n;
 
 export function fromHex(what: string, text: string, size?: number): Uint8Array {
   ensure(typeof text === "string" && !/[^0-9a-f]/.test(text), `${what} must be lower-case hex`);
   ensure(size === undefined || text.length === 2 * size, `${what} must be ${size} bytes`);
-  return hexToBytes(text);
+  return native && text.length % 2 === 0 ? new Uint8Array(native.from(text, "hex")) : hexToBytes(text);
 }
 
 export function fromDecimal(what: string, text: string): bigint {

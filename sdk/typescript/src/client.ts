@@ -1,8 +1,10 @@
-import { proveAccount } from "./account.js";
+import { askAccount, proveAccount } from "./account.js";
 import { decodeAddress } from "./address.js";
 import type { Account, FeedEntry, Receipt, Status, Transfer } from "./api.js";
 import { settleAll, type SettleAllOptions } from "./batch.js";
+import { weightOf } from "./bundle.js";
 import { fromDecimal, fromHex } from "./bytes.js";
+import { ProvedClock } from "./clock.js";
 import {
   ensure,
   InvalidReceiptError,
@@ -11,16 +13,24 @@ import {
   StaleCheckpointError,
   UnavailableError,
 } from "./errors.js";
-import { follow, type FollowOptions } from "./feed.js";
+import { FeeQuoter } from "./fee.js";
+import { follow } from "./entries.js";
+import type { FollowOptions } from "./feed.js";
+import { fresh, stopwatch, type Chain } from "./fresh.js";
+import type { Node } from "./node.js";
 import { HEDGE_DELAY_MS, Nodes } from "./nodes.js";
+import { Payroll, SAVED_FOR_OTHERS, type PayAllOptions, type Totals } from "./payroll.js";
 import { chainIdOf, type NetworkFile } from "./receipt/network.js";
 import type { CheckpointStore } from "./receipt/trust.js";
 import { Verifier } from "./receipt/verifier.js";
 import { refund, type RefundOptions, type RefundOutcome } from "./refund.js";
 import { formatRequest, parseRequest, type PaymentRequest } from "./request.js";
 import { lookup, search, type Found, type SearchOptions } from "./search.js";
-import { settle, type Outcome, type SettleOptions } from "./settle.js";
-import { signOrder, transferId, type Fees, type Order, type Signer } from "./transfer.js";
+import { settle, TIMEOUT_MS_DEFAULT, type Outcome, type SettleOptions } from "./settle.js";
+import { awaitPayment, ISSUED_EARLY_MS, type AwaitOptions, type RequestOutcome } from "./till.js";
+import { Deadline, giveWay } from "./time.js";
+import { checkTransfer, cosign, movesOf, newReference, pays, signOrder } from "./transfer.js";
+import type { BundleOrder, Fees, Order, OrderTerms, Signer } from "./transfer.js";
 
 /** Paying and following need `network`, or else `trustNodes`. */
 export interface ClientOptions {
@@ -36,15 +46,23 @@ export interface ClientOptions {
    * for nodes that you run (journal/paying-on-proof.md).
    */
   trustNodes?: boolean;
-  /** The clock by which the age of the checkpoint, and of a proved balance, is judged. */
+  /**
+   * Lets a finalized block of up to this age count as fresh, which saves each read about 2.5 s. It is off because an answer
+   * may then lack the payments of that span. Set it for a display, and not to decide that a payment never came
+   * (journal/fresh-reads.md).
+   */
+  maxAgeMs?: number;
+  /** The clock by which the age of the checkpoint, and of a block, is judged. */
   now?: () => number;
+  /** Is told, once an hour, while a node gives notice of rules that this release does not know. Defaults to `console.warn`. */
+  onNotice?: (warning: string) => void;
   fetch?: typeof fetch;
 }
 
 export interface PayOptions extends SettleOptions {
   /**
-   * Is awaited after signing and before sending. Store the transfer with what it pays for, and after
-   * a crash give it to {@link Client.settle}. If this throws, nothing is sent.
+   * Is awaited after signing and before sending. Store the transfer with what it pays for, unless one is stored there
+   * already, and return the one that is stored. That one is sent, so the call is safe to repeat. If this throws, nothing is sent.
    */
   save?: (transfer: Transfer, id: string) => unknown;
 }
@@ -56,11 +74,12 @@ export class Client {
   readonly #nodes: Nodes;
   readonly #network: NetworkFile | undefined;
   readonly #trusting: boolean;
-  readonly #now: () => number;
+  readonly #chain: Chain;
+  readonly #fees: FeeQuoter;
+  readonly #clock: ProvedClock;
 
-  constructor({ nodes, network, checkpoint, trustNodes, now, fetch: fetcher }: ClientOptions) {
+  constructor({ nodes, network, checkpoint, trustNodes, maxAgeMs = 0, now, onNotice, fetch: fetcher }: ClientOptions) {
     this.#network = network;
-    this.#now = now ?? (() => Date.now());
     this.#trusting = trustNodes === true;
     this.#nodes = new Nodes(
       nodes,
@@ -69,24 +88,67 @@ export class Client {
       fetcher ?? fetch,
       Boolean(network?.handoff?.beacon),
     );
-    this.verifier = network && !this.#trusting ? new Verifier(network, { store: checkpoint, now }) : undefined;
+    this.verifier =
+      network && !this.#trusting ? new Verifier(network, { store: checkpoint, now, onNotice }) : undefined;
+    ensure(maxAgeMs >= 0, `maxAgeMs is ${maxAgeMs}; give a number of milliseconds, or leave it out`);
+    this.#nodes.onStatus = ({ notice }) => this.verifier?.heed(notice);
+    this.#fees = new FeeQuoter(this.#nodes, network, this.verifier);
+    this.#clock = new ProvedClock(this.#nodes, this.verifier);
+    this.#chain = {
+      nodes: this.#nodes,
+      verifier: this.verifier,
+      now: this.#clock.atLeast(now ?? (() => Date.now())),
+      maxAgeMs,
+    };
   }
 
   /**
    * Signs an order or a payment request once, saves it, and settles it. It throws only if nothing has been
-   * sent. Each call is a new payment: to retry one, {@link settle} its transfer.
+   * sent. Calls whose `save` keeps one place pay once between them, whether they follow a crash or run at the same time.
    */
-  async pay(signer: Signer, order: Order | string, options: PayOptions = {}): Promise<Outcome> {
+  async pay(signer: Signer, order: Order | BundleOrder | string, options: PayOptions = {}): Promise<Outcome> {
     const transfer = await this.sign(signer, order, options.signal);
-    await options.save?.({ ...transfer }, transferId(this.#nodes.chainId!, transfer));
-    return this.settle(transfer, options);
+    const chainId = this.#nodes.chainId!;
+    const id = checkTransfer(chainId, transfer); // A bundle that lacks a cosigner must not be saved.
+    const saved = (await options.save?.({ ...transfer }, id)) as Transfer | undefined;
+    if (!saved?.signature || saved.signature === transfer.signature) return this.settle(transfer, options);
+    ensure(pays(saved, signer.address, orderOf(chainId, order)), SAVED_FOR_OTHERS);
+    return this.settle(saved, options);
+  }
+
+  /**
+   * Is {@link pay} for any number of orders. It signs and saves each batch when there is room to send it, and signs a row
+   * anew if its transfer is proved to have expired. After a crash, an error or an `unknown` row, call it again with the same
+   * orders and `save`: each row is paid once. A row that is rejected stays so. An error names the row at which it stopped.
+   */
+  async payAll(
+    signer: Signer,
+    orders: Iterable<Order> | AsyncIterable<Order>,
+    options: PayAllOptions,
+  ): Promise<Totals> {
+    ensure(typeof options?.save === "function", "give payAll a save, without which a crash would pay twice");
+    const sign = (batch: Order[]) => this.#signAll(signer, batch, options.signal);
+    return new Payroll(this.#nodes, this.verifier, sign, options).pay(orders);
   }
 
   /**
    * Makes an order or a payment request into a transfer, which is plain JSON. It sends nothing, and throws
-   * if this client could not prove the outcome or no node answers.
+   * if this client could not prove the outcome or no node answers. Each call makes another payment, even of an equal order.
    */
-  async sign(signer: Signer, order: Order | string, signal?: AbortSignal): Promise<Transfer> {
+  async sign(signer: Signer, order: Order | BundleOrder | string, signal?: AbortSignal): Promise<Transfer> {
+    return (await this.#signAll(signer, [order], signal))[0]!;
+  }
+
+  /**
+   * Adds a signature to a bundle that another has made with {@link sign}. Read its steps first: the signature consents
+   * to all of them. The id stays the same, and anyone may {@link settle} it once all have signed.
+   */
+  async cosign(signer: Signer, bundle: Transfer, signal?: AbortSignal): Promise<Transfer> {
+    if (!this.#nodes.chainId) await this.status(signal);
+    return cosign(this.#nodes.chainId!, signer, bundle);
+  }
+
+  async #signAll(signer: Signer, orders: (Order | BundleOrder | string)[], signal?: AbortSignal): Promise<Transfer[]> {
     await this.#ready(signal);
     const best = await this.status(signal);
     if (this.verifier && best.phase === "staked" && (await this.verifier.ready().then(() => false, Boolean))) {
@@ -95,8 +157,19 @@ export class Client {
       if (ranked.every(({ status }) => (status ?? best).phase === "staked")) await this.verifier.ready();
     }
     const chainId = this.#nodes.chainId!;
-    const asked: Order = typeof order === "string" ? parseRequest(chainId, order) : order;
-    return signOrder(chainId, await this.#fees(best, asked, signal), signer, asked);
+    const leadMs = await this.#clock.mend(signal);
+    const [transfers, quotes] = [[] as Transfer[], new Map<string, Fees>()];
+    for (const order of orders.map((order) => orderOf(chainId, order))) {
+      if (transfers.length > 0) await giveWay();
+      signal?.throwIfAborted();
+      const weight = "steps" in order ? BigInt(weightOf(movesOf(signer.address, order))) : 1n;
+      const bid = order.fee === undefined ? order : { fee: fromDecimal("the fee", String(order.fee)) / weight };
+      const kind = `${bid.fee} ${order.urgent}`;
+      if (!quotes.has(kind)) quotes.set(kind, await this.#fees.quote(best, { ...order, ...bid }, signal));
+      transfers.push(await signOrder(chainId, quotes.get(kind)!, signer, order, leadMs));
+      if (order.startMs === undefined) this.#clock.ensureNotFast(transfers.at(-1)!);
+    }
+    return transfers;
   }
 
   /**
@@ -110,11 +183,12 @@ export class Client {
 
   /**
    * Is {@link settle} for any number of transfers, which it sends in batches. The outcomes are in the same
-   * order. It throws only if it has sent nothing.
+   * order. It throws only if it has sent nothing, as it does if a transfer is listed twice.
    */
   async settleAll(transfers: readonly Transfer[], options: SettleAllOptions = {}): Promise<Outcome[]> {
     await this.#ready(options.signal);
-    return settleAll(this.#nodes, this.verifier, transfers, options);
+    const deadline = new Deadline(options.timeoutMs ?? TIMEOUT_MS_DEFAULT, options.signal);
+    return settleAll(this.#nodes, this.verifier, transfers, deadline, options.onOutcome).finally(() => deadline.end());
   }
 
   /**
@@ -127,28 +201,29 @@ export class Client {
   }
 
   /**
-   * Returns finalized transfers to or from an account, each of them proved. All the nodes' lists are merged,
-   * so one honest node that answers in time keeps it whole; {@link follow} always does. If every node's history ends
-   * before the list, it throws a `HistoryMissingError`, whose `found` has the entries up to there. So it does if one's
-   * ends, and no other has finished 20 s later.
+   * Returns finalized transfers to or from an account, up to a fresh block. The list is whole, so an empty one means no.
+   * To prove that it reads every block that the list spans, so give `since` on a busy chain. If they cannot be read in
+   * time it throws a `NotWholeError`, whose `found` has what the nodes list and receipts prove. That is a
+   * `HistoryMissingError` if no node has them.
    */
   async search(account: string, options: SearchOptions = {}): Promise<FeedEntry[]> {
     await this.#ready(options.signal);
-    return search(this.#nodes, this.verifier, account, options);
+    return search(this.#chain, account, options);
   }
 
   /**
-   * Returns the whole of a payment to its payer. It pays at most once, however often and from wherever it is
-   * called. It reads the chain since the payment, so an old one is slow. A declined refund can be tried again
-   * in ten minutes. If it waits for a minute while a node suggests a higher fee, the signer pays itself 1 at
-   * that fee, and the refund pays as much from the next ten minutes on.
+   * Returns to its payer all that is left of a payment, or the `amount` that goes with a `reference`. It pays at most once,
+   * however often and from wherever it is called, and a repeat gives the first one's outcome. If the signer cannot
+   * cover it, nothing is sent and the outcome is `unknown`. It throws a `NotRefundableError` if less is left, or the
+   * reference has paid another amount. A payment from before version 3 can be returned only whole, and is slow if it is old.
    */
   async refund(signer: Signer, id: string, options: RefundOptions = {}): Promise<RefundOutcome> {
     ensure(this.#network, "a refund needs the network file, which fixes its first fee");
     await this.#ready(options.signal);
     const firstFee = fromDecimal("the least fee", this.#network.genesis.min_fee);
-    const fees = async (order: Order, signal: AbortSignal) => this.#fees(await this.status(signal), order, signal);
-    return refund(this.#nodes, this.verifier, signer, { id, firstFee, fees }, options);
+    const fees = async (order: OrderTerms, signal: AbortSignal) =>
+      this.#fees.quote(await this.status(signal), order, signal);
+    return refund(this.#chain, signer, { id, firstFee, fees }, options);
   }
 
   /**
@@ -157,9 +232,9 @@ export class Client {
    * file is from before the beacon genesis.
    */
   async *follow(accounts: string | readonly string[], options: FollowOptions = {}): AsyncGenerator<FeedEntry, void> {
-    const began = { clockMs: Date.now(), monotonicMs: performance.now() };
+    const passedMs = stopwatch();
     await this.#ready(options.signal);
-    yield* follow(this.#nodes, this.verifier, [accounts].flat(), options, began);
+    yield* follow(this.#chain, [accounts].flat(), options, passedMs);
   }
 
   /**
@@ -204,46 +279,56 @@ export class Client {
   }
 
   /**
-   * Reads a balance. A finalized one is proved, unless the nodes are trusted, and one honest node makes it recent, or an error.
+   * Returns the request for one sale, which {@link awaitPayment} takes. It has the given reference or a random one, and expires
+   * after `lifetimeMs`, if that is given. It asks the nodes for nothing but the time.
+   */
+  async newRequest(sale: PaymentRequest & { lifetimeMs?: number }, signal?: AbortSignal): Promise<string> {
+    const { lifetimeMs, reference = newReference() } = sale;
+    ensure(lifetimeMs === undefined || lifetimeMs > 0, `a request cannot live for ${lifetimeMs} ms`);
+    if (!this.#nodes.chainId) await this.status(signal);
+    if (!lifetimeMs && !sale.expiresMs) return this.request({ ...sale, reference });
+    const nowMs = await this.now(signal);
+    const issuedMs = (await this.#clock.reached(nowMs - ISSUED_EARLY_MS, signal)) + ISSUED_EARLY_MS;
+    const expiresMs = lifetimeMs ? nowMs + Math.ceil(lifetimeMs) : sale.expiresMs;
+    return this.request({ ...sale, reference, issuedMs, expiresMs });
+  }
+
+  /**
+   * Waits for the payment of a request, whether it is made during the call or was made before. That is one applied transfer
+   * with the request's reference, which pays the payee the amount or more. One honest node is enough.
+   */
+  async awaitPayment(request: string, options: AwaitOptions = {}): Promise<RequestOutcome> {
+    await this.#ready(options.signal);
+    if (!this.#nodes.chainId) await this.status(options.signal);
+    return awaitPayment(this.#chain, this.#clock, parseRequest(this.#nodes.chainId!, request), options);
+  }
+
+  /** Returns the time by which this client signs: the machine's, unless a node proves a finalized block with a later date. */
+  async now(signal?: AbortSignal): Promise<number> {
+    return (await this.#clock.mend(signal)) + Date.now();
+  }
+
+  /**
+   * Reads a balance. A finalized one is fresh, which takes about 3 s, and it is proved unless the nodes are trusted.
    * At `head`, which is all that there is before the handoff, it is one node's word.
    */
   async account(address: string, at: "finalized" | "head" = "finalized", signal?: AbortSignal): Promise<Account> {
     decodeAddress(address);
-    if (at !== "head") {
-      await this.#ready(signal);
-      if (this.verifier) return proveAccount(this.#nodes, this.verifier, address, this.#now, signal);
-    }
-    return this.#nodes.any(async (node, signal) => {
-      const { balance, block } = await node.call<Account>(`/v1/accounts/${address}?at=${at}`, { signal });
-      return { address, balance, block: { ...block, view: at } };
-    }, signal);
+    if (at === "head") return this.#nodes.any((node, signal) => askAccount(node, address, at, signal), signal);
+    await this.#ready(signal);
+    const { verifier } = this;
+    const read = async (node: Node, signal: AbortSignal): Promise<[Account, number]> => {
+      const account = await (verifier
+        ? proveAccount(node, verifier, address, signal)
+        : askAccount(node, address, at, signal));
+      return [account, account.block.time_ms];
+    };
+    return fresh(this.#chain, read, signal);
   }
 
   /** Returns the status of the best node that answers. It is that node's word, and may be two seconds old. */
   status(signal?: AbortSignal): Promise<Status> {
     return this.#nodes.any(async (_node, _signal, status) => status, signal);
-  }
-
-  /** The network's least fee, and the suggestion that an order goes by. */
-  async #fees(best: Status, order: Order, signal?: AbortSignal): Promise<Fees> {
-    const least = await this.#leastFee(best, order, signal);
-    // The quickest node may be a liar, so the others get longer to answer if that could change the fee.
-    const doubted = order.fee === undefined && (order.urgent || suggestionOf(best, least) > least);
-    const ranked = await this.#nodes.ranked(signal, doubted ? HEDGE_DELAY_MS : undefined);
-    const statuses = [best, ...ranked.map(({ status }) => status ?? best)];
-    const suggestions = statuses.map((status) => suggestionOf(status, least)).sort((a, b) => Number(a - b));
-    return { least, suggested: suggestions.at(order.urgent ? -1 : 0)! };
-  }
-
-  /** Takes no node's word that the minimum has fallen. If the payer asks for less, it looks for newer proof first. */
-  async #leastFee(best: Status, { fee }: Order, signal?: AbortSignal): Promise<bigint> {
-    const { verifier } = this;
-    if (!verifier) return fromDecimal("the least fee", this.#network?.genesis.min_fee ?? best.min_fee);
-    if (fee !== undefined && BigInt(fee) < verifier.minFee && best.protocol_version > 1) {
-      // If that fails, the fee is refused.
-      await this.#nodes.any((node, signal) => verifier.catchUp(node, signal), signal).catch(() => {});
-    }
-    return verifier.minFee;
   }
 
   /**
@@ -264,17 +349,15 @@ export class Client {
 }
 
 /** Is {@link Client.sign} for a machine with no node at hand. The fee defaults to the network's least. */
-export async function signOffline(network: NetworkFile, signer: Signer, order: Order | string): Promise<Transfer> {
+export async function signOffline(
+  network: NetworkFile,
+  signer: Signer,
+  order: Order | BundleOrder | string,
+): Promise<Transfer> {
   const [chainId, least] = [chainIdOf(network), fromDecimal("the least fee", network.genesis.min_fee)];
-  const asked = typeof order === "string" ? parseRequest(chainId, order) : order;
-  return signOrder(chainId, { least, suggested: least }, signer, asked);
+  return signOrder(chainId, { least, suggested: least }, signer, orderOf(chainId, order));
 }
 
-/** One node's nonsense must not stop a payment. */
-function suggestionOf(status: Status, least: bigint): bigint {
-  try {
-    return fromDecimal("its fee", status.suggested_fee);
-  } catch {
-    return least;
-  }
+function orderOf(chainId: string, order: Order | BundleOrder | string): Order | BundleOrder {
+  return typeof order === "string" ? parseRequest(chainId, order) : order;
 }

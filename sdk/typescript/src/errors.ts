@@ -49,13 +49,37 @@ export class CutShortError extends Error {
   }
 }
 
-/** The nodes have pruned, or never held, the part of a feed that follows the cursor. */
-export class HistoryMissingError extends Error {
+/** A node proves only a block that is too old to answer from. It is never a "no". */
+export class NotFreshError extends Error {
+  override readonly name = "NotFreshError";
+
+  constructor(ageMs: number, remark = "") {
+    super(
+      `cannot tell what is final now: its finalized block is ${Math.round(ageMs / 1000)} s old by this machine's clock; ` +
+        "the node is cut off or behind, finality has stalled, or a clock is wrong" +
+        remark,
+    );
+  }
+}
+
+/** A search could not show that its list is whole. The entries that it `found` are true, and there may be others. */
+export class NotWholeError extends Error {
+  override readonly name: string = "NotWholeError";
+
+  constructor(
+    readonly found: FeedEntry[] = [],
+    message = "the list may not be whole, as its blocks were not read in time; the option since leaves fewer to read",
+  ) {
+    super(message);
+  }
+}
+
+/** The nodes have pruned, or never held, the part of a feed or a list that follows the cursor. */
+export class HistoryMissingError extends NotWholeError {
   override readonly name = "HistoryMissingError";
 
-  /** A search gives the entries that it found before the history ended. */
-  constructor(readonly found: FeedEntry[] = []) {
-    super("the history after that cursor is not held; add a node that keeps all of it");
+  constructor(found: FeedEntry[] = []) {
+    super(found, "the history after that cursor is not held; add a node that keeps all of it");
   }
 }
 
@@ -122,6 +146,13 @@ export function hasCode(error: unknown, code: Problem["code"]): boolean {
   return error instanceof NodeError && error.problem.code === code;
 }
 
+export const lacksHistory = (error: unknown): boolean => hasCode(error, "history_unavailable");
+
+/** Whether every upgraded node failed in the same way. One that is merely down may be the honest one. */
+export function allSay(same: (error: unknown) => boolean, errors: unknown[]): boolean {
+  return errors.some(same) && errors.every((error) => same(error) || error instanceof LegacyNodeError);
+}
+
 export function messageOf(error: unknown): string {
   return error instanceof Error ? error.message : String(error);
 }
@@ -133,4 +164,9 @@ function printable(remark: string): string {
 
 export function ensure(condition: unknown, otherwise: string): asserts condition {
   if (!condition) throw new Error(otherwise);
+}
+
+/** The ledger will never take a refund as it was asked for. */
+export class NotRefundableError extends Error {
+  override readonly name = "NotRefundableError";
 }

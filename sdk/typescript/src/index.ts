@@ -9,19 +9,24 @@
  * @module
  */
 export { decodeAddress, encodeAddress } from "./address.js";
-export type { Account, BlockRef, FeedEntry, Problem, Receipt, Status, Transfer } from "./api.js";
+export type { Account, BlockRef, FeedEntry, Hold, Problem, Receipt, Status, Step, Transfer } from "./api.js";
 export type { SettleAllOptions } from "./batch.js";
+export { holdsOpenedBy } from "./bundle.js";
 export { Client, signOffline, type ClientOptions, type PayOptions } from "./client.js";
 export { formatAmount, parseAmount } from "./currency.js";
 export { HistoryMissingError, InvalidReceiptError, NodeError, UnavailableError } from "./errors.js";
+export { NotFreshError, NotRefundableError, NotWholeError } from "./errors.js";
 export type { FollowOptions } from "./feed.js";
+export type { PayAllOptions, Totals } from "./payroll.js";
 export type { NetworkFile } from "./receipt/network.js";
 export { NewerRulesError, NoValidatorsError, OtherEraError, StaleCheckpointError } from "./errors.js";
-export { parseReceipt } from "./receipt/shape.js";
+export { parseReceipt } from "./receipt/parse.js";
 export type { CheckpointStore, VerifierOptions } from "./receipt/trust.js";
 export { Verifier, type Proved, type ProveOptions, type Source } from "./receipt/verifier.js";
 export type { RefundOptions, RefundOutcome } from "./refund.js";
-export { formatRequest, parseRequest, type PaymentRequest } from "./request.js";
+export { formatRequest, parseRequest, qrCode, type PaymentRequest } from "./request.js";
 export type { Found, SearchOptions } from "./search.js";
 export type { Outcome, SettleOptions } from "./settle.js";
-export { signerFromSeed, transferId, type Order, type Signer } from "./transfer.js";
+export { salesOf, steps, type Sale } from "./steps.js";
+export type { AwaitOptions, RequestOutcome } from "./till.js";
+export { cosign, signerFromSeed, transferId, type BundleOrder, type Order, type Signer } from "./transfer.js";

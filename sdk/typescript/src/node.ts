@@ -1,8 +1,11 @@
 import { concatBytes } from "@noble/hashes/utils.js";
 import type { Problem, Status } from "./api.js";
 import { CutShortError, ensure, NodeError } from "./errors.js";
+import { Refusals } from "./overload.js";
 import { Deadline, timedOut } from "./time.js";
 
+/** A node gives no block of later rules than its reader names. receipt/trust.ts has the same number. */
+export const ACCEPT_RULES = "*/*; rules=3";
 /** How long a node has to answer, beyond any wait that it was asked for. */
 export const ANSWER_TIMEOUT_MS = 5000;
 /** Lets a large answer arrive over a slow line. Other nodes must be asked meanwhile. */
@@ -10,7 +13,7 @@ export const LONG_TIMEOUT_MS = 60_000;
 /** Blocks have {@link LONG_TIMEOUT_MS} for each piece, and this in all. The largest then needs 200 kbit/s. */
 export const RUN_TIMEOUT_MS = 4 * 60_000;
 const PIECE_BYTES = 256 << 10;
-const ANSWER_BYTES_MAX = 16 << 20;
+const ANSWER_BYTES_MAX = 44 << 20;
 /** Twice what a full block has. An item of two bytes can become an object of a hundred. */
 const ANSWER_ITEMS_MAX = 1 << 18;
 const [COMMA, BRACKET, BRACE] = [0x2c, 0x5b, 0x7b];
@@ -49,19 +52,22 @@ export class Node {
   readonly url: string;
   /** How long it has to answer, beyond any wait. */
   readonly patienceMs: number;
+  readonly refusals: Refusals;
   readonly #fetch: typeof fetch;
   #survey: Survey | undefined;
 
-  constructor(url: string, fetcher: typeof fetch, patienceMs = ANSWER_TIMEOUT_MS) {
+  constructor(url: string, fetcher: typeof fetch, patienceMs = ANSWER_TIMEOUT_MS, refusals = new Refusals()) {
     if (!/^https?:\/\//.test(url)) throw new Error(`"${url}" is not a node's URL, which begins http:// or https://`);
     this.url = url.replace(/\/$/, "");
     this.#fetch = fetcher;
     this.patienceMs = patienceMs;
+    this.refusals = refusals;
   }
 
   /** Returns what to call for the next try. After a timeout that is a copy which has twice the time. */
   after(error: unknown): Node {
-    return timedOut(error) ? new Node(this.url, this.#fetch, Math.min(2 * this.patienceMs, LONG_TIMEOUT_MS)) : this;
+    if (!timedOut(error)) return this;
+    return new Node(this.url, this.#fetch, Math.min(2 * this.patienceMs, LONG_TIMEOUT_MS), this.refusals);
   }
 
   /** Returns a recent survey, which may still be under way. `check` throws for a status that is of no use. */
@@ -87,12 +93,12 @@ export class Node {
     }
   }
 
-  /** Is {@link fetch} for blocks, which are given more time for as long as they flow. */
-  async fetchRun(query: string, signal: AbortSignal): Promise<Uint8Array> {
+  /** Is {@link fetch} for an answer that may hold blocks, which is given more time for as long as it flows. */
+  async fetchFlowing(path: string, signal: AbortSignal): Promise<Uint8Array> {
     const whole = new Deadline(RUN_TIMEOUT_MS, signal);
     const piece = new Deadline(LONG_TIMEOUT_MS, whole.signal);
     try {
-      const response = await this.#open(`/v1/ledger?${query}`, "*/*", piece.signal);
+      const response = await this.#open(path, ACCEPT_RULES, piece.signal);
       return await readBounded(response, piece.signal, () => piece.reset(LONG_TIMEOUT_MS));
     } finally {
       piece.end();
@@ -118,10 +124,12 @@ export class Node {
       signal,
       // A node never redirects, and a hostile one must not aim our calls at the merchant's own network.
       redirect: "error",
+      headers: { Accept: accept },
       ...(body !== undefined && { method: "POST", headers, body }),
     });
     if (response.ok) return response;
-    throw refusalOf(response.status, await readBounded(response, signal));
+    this.refusals.noteRetryAfter(response.headers);
+    throw this.refusals.note(refusalOf(response.status, await readBounded(response, signal)));
   }
 }
 

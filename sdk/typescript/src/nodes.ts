@@ -15,6 +15,8 @@ export class Nodes {
   readonly all: readonly Node[];
   /** The network file's chain, or else that of the first trusted node to answer. */
   chainId: string | undefined;
+  /** Is given each status that a node of this chain sends. */
+  onStatus: (status: Status) => void = () => {};
   readonly #trusted: boolean;
   /** The node that succeeded last, and so is asked first. */
   #preferred = 0;
@@ -43,6 +45,11 @@ export class Nodes {
     return [...this.all.slice(this.#preferred), ...this.all.slice(0, this.#preferred)];
   }
 
+  /** How many have lately said `busy`. */
+  get busyCount(): number {
+    return this.all.filter((node) => node.refusals.busy).length;
+  }
+
   prefer(node: Node): void {
     this.#preferred = this.all.indexOf(node);
   }
@@ -61,6 +68,14 @@ export class Nodes {
     signal?.throwIfAborted();
     if (surveys.some((other) => (other.status ? upgraded(other) : this.#mayHaveHandedOff))) throw new LegacyNodeError();
     return survey.status;
+  }
+
+  /** Waits for one upgraded node's status, until {@link HEDGE_DELAY_MS} after it was asked for. */
+  async timelyStatus(node: Node, signal?: AbortSignal): Promise<Status | undefined> {
+    const survey = this.#survey(node);
+    const wait = new Deadline(Math.max(0, survey.beganMs + HEDGE_DELAY_MS - performance.now()), signal);
+    await Promise.race([survey.done, wait.passed]).finally(() => wait.end());
+    return upgraded(survey);
   }
 
   /**
@@ -172,6 +187,7 @@ export class Nodes {
       const wanted = this.chainId ?? status.chain_id;
       ensure(status.chain_id === wanted, `it follows chain ${status.chain_id}, not ${wanted}`);
       this.#mayHaveHandedOff ||= status.phase === "handoff" || status.phase === "staked";
+      this.onStatus(status);
       return status;
     });
   }

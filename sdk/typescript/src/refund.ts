@@ -1,32 +1,34 @@
-// A refund pays at most once, with nothing saved. Within a window of the chain's time every caller signs the same
-// transfer, which expires with the window. A caller signs for a window only once it has read every finalized
-// block from the payment up to that window, and found no refund there.
-//
-// The fee is part of the id, so callers must agree on it too, and they take it from those blocks. It is the genesis's
-// least, or the highest fee of a raise in an earlier window: a payment from the signer to itself, with the refund's
-// reference. A caller sends one if its refund waits while a node suggests more, within the usual limit.
-import { hexToBytes } from "@noble/hashes/utils.js";
-import type { FeedEntry, Transfer, TransferStatus } from "./api.js";
+// The ledger pays a refund's reference once, and never lets refunds pass their sale. So a refund needs nothing saved,
+// and may be signed as often as need be. client/refund.go signs the same bundles.
+import { proveRow } from "./account.js";
+import { decodeAddress } from "./address.js";
+import type { Step, TransferStatus } from "./api.js";
+import { refundRows, weightOf } from "./bundle.js";
 import { fromHex, hash, toHex } from "./bytes.js";
-import { ensure, UnavailableError } from "./errors.js";
-import { Follower } from "./feed.js";
+import { ensure, NotRefundableError, NotWholeError, UnavailableError } from "./errors.js";
+import { fresh, type Chain } from "./fresh.js";
 import type { Node } from "./node.js";
-import type { Nodes } from "./nodes.js";
-import type { Verifier } from "./receipt/verifier.js";
-import { accountSet, anyWithBlock, entriesOf, fetchRun, type Block } from "./run.js";
+import { INSIST, RAISE_AFTER_MS, refundPlainly, uncovered, WINDOW_MS, type AskFees } from "./plain-refund.js";
+import { accountKey } from "./receipt/balance.js";
+import { accountSet, anyWithBlock, entriesOf, fetchRun, transferAt } from "./run.js";
+import { lookup, search } from "./search.js";
 import { settle, type Outcome } from "./settle.js";
-import { Deadline, pause } from "./time.js";
-import { feeOf, signOrder, transferId, type Fees, type Order, type Signer } from "./transfer.js";
+import { amountOf, salesOf, steps, type Sale } from "./steps.js";
+import { Deadline, pause, RETRY_PAUSE_MS } from "./time.js";
+import { cosign, feeOf, referenceOf, unsignedBundle, type Signer } from "./transfer.js";
 
-/** Every library must use the same. */
-const WINDOW_MS = 10 * 60_000;
-/** How long a refund waits before its fee is suspected. */
-const RAISE_AFTER_MS = 60_000;
 const TIMEOUT_MS_DEFAULT = 60 * 60_000;
-const INSIST = { insistent: true, timeoutMs: Infinity };
+/** What a refund leaves in the state. */
+const DEPOSITS = 2n;
+/** How long blocks are read for a refund that is known to exist. The nodes' indexes then find it. */
+const EARLIER = { patienceMs: 5000, limit: 20 };
 
 export interface RefundOptions {
-  /** How long to read the chain and wait for the outcome. Defaults to an hour. */
+  /** How much to return, if not all that is left of the sale. It needs a `reference`. */
+  amount?: bigint | string;
+  /** A UUID or 16 bytes in hex, which names this partial refund. The ledger pays each once for a sale. */
+  reference?: string;
+  /** How long to wait for the outcome. Defaults to an hour. */
   timeoutMs?: number;
   signal?: AbortSignal;
 }
@@ -34,96 +36,143 @@ export interface RefundOptions {
 /** Time may run out before there is a transfer to name. It is always safe to ask for the refund again. */
 export type RefundOutcome = Outcome | { status: "unknown"; final: false; cause: UnavailableError };
 
-type AskFees = (order: Order, signal: AbortSignal) => Promise<Fees>;
+/** With no amount it is for all that is left. */
+interface Asked {
+  sale: Sale;
+  height: number;
+  amount: bigint | undefined;
+  reference: string;
+  fees: AskFees;
+}
 
 export async function refund(
-  nodes: Nodes,
-  verifier: Verifier | undefined,
+  chain: Chain,
   signer: Signer,
   { id, firstFee, fees }: { id: string; firstFee: bigint; fees: AskFees },
   options: RefundOptions,
 ): Promise<RefundOutcome> {
-  const reference = hash("larchmont/refund/v1", [fromHex("a transfer's id", id, 32)]).slice(0, 32);
+  const whole = hash("larchmont/refund/v1", [fromHex("a transfer's id", id, 32)]).slice(0, 32);
+  const amount = options.amount === undefined ? undefined : BigInt(amountOf(options.amount));
+  const reference = referenceOf(options.reference ?? whole);
+  ensure(
+    amount === undefined ? reference === whole : amount > 0n && reference !== whole && /[^0]/.test(reference),
+    "a partial refund needs an amount of at least 1, and a reference that is not zero",
+  );
   const deadline = new Deadline(options.timeoutMs ?? TIMEOUT_MS_DEFAULT, options.signal);
-  const [chainId, signal] = [nodes.chainId!, deadline.signal];
-  let cause = new UnavailableError([]);
   try {
-    const paid = await findPayment(nodes, verifier, id, signer.address, signal);
-    const unsigned = {
-      ...{ payer: paid.payee, payee: paid.payer!, amount: paid.amount, reference },
-      ...{ fee: String(firstFee), expires_at_ms: 0 },
-    };
-    /** The next window's fee, so far. */
-    let raised = firstFee;
-    /** Takes every block in turn, and says whether it paid the refund. */
-    const read = (block: Block) => {
-      const endMs = Math.ceil(Number(block.header.timeMs) / WINDOW_MS) * WINDOW_MS;
-      if (endMs !== unsigned.expires_at_ms) Object.assign(unsigned, { fee: String(raised), expires_at_ms: endMs });
-      for (const entry of entriesOf(chainId, block, 0, accountSet([paid.payee]))) {
-        const isRaise = entry.payer === paid.payee && entry.payee === paid.payee && entry.reference === reference;
-        if (isRaise && BigInt(entry.fee) > raised) raised = BigInt(entry.fee);
-      }
-      return applied(chainId, block, transferId(chainId, unsigned), paid.payer!);
-    };
-    const follower = new Follower(nodes, verifier, { signal, onStall: (why) => (cause = why) });
-    for await (const blocks of follower.runs(paid.block.height)) {
-      const refunded = blocks.some(read);
-      // The clock only spares us the windows that are past. Signing for one would be safe.
-      if (!refunded && unsigned.expires_at_ms <= Date.now()) continue;
-      const signature = toHex(await signer.sign(hexToBytes(transferId(chainId, unsigned))));
-      const waiting = new Deadline(Infinity, signal);
-      void raise(nodes, verifier, signer, { reference, raised, fees }, waiting.signal);
-      const settling = settle(nodes, verifier, { ...unsigned, signature }, { ...INSIST, signal });
-      const outcome = await settling.finally(() => waiting.end());
-      if (outcome.status !== "rejected" || outcome.reason !== "expired") return outcome;
-    }
-    return { status: "unknown", final: false, cause };
+    const { sale, height, inParts } = await findPayment(chain, id, signer.address, deadline.signal);
+    if (inParts)
+      return await refundByStep(
+        { ...chain, maxAgeMs: 0 },
+        signer,
+        { sale, height, amount, reference, fees },
+        deadline.signal,
+      );
+    if (amount) throw new NotRefundableError("a sale from before version 3 can be refunded only whole");
+    return await refundPlainly(chain, signer, { sale, height, reference, firstFee, fees }, deadline.signal);
   } finally {
     deadline.end();
   }
 }
 
-/** Tries to raise the next window's fee, until a block has taken one raise or the signal aborts. */
-async function raise(
-  nodes: Nodes,
-  verifier: Verifier | undefined,
-  signer: Signer,
-  { reference, raised, fees }: { reference: string; raised: bigint; fees: AskFees },
-  signal: AbortSignal,
-): Promise<void> {
-  // It is urgent, or one lying node could hold the refund back for ever.
-  const order = { payee: signer.address, amount: 1n, reference, urgent: true };
-  // A node that refuses it may pass it on all the same, so no other is signed until it is proved to have expired.
-  let transfer: Transfer | undefined;
-  for (await pause(RAISE_AFTER_MS, signal); !signal.aborted; await pause(RAISE_AFTER_MS, signal)) {
-    try {
-      if (!transfer) {
-        const asked = await fees(order, signal);
-        if (feeOf(order, asked) <= raised) continue;
-        transfer = await signOrder(nodes.chainId!, asked, signer, order);
-      }
-      const outcome = await settle(nodes, verifier, transfer, { ...INSIST, signal });
-      if (outcome.status === "rejected" && outcome.reason === "expired") transfer = undefined;
-      else if (outcome.final) return;
-    } catch {
-      // No node answered, or the signer failed. The refund itself is still being sent.
+/** A bundle that is declined costs its fee, so this first reads whether it would be. */
+async function refundByStep(chain: Chain, signer: Signer, asked: Asked, signal: AbortSignal): Promise<RefundOutcome> {
+  const { nodes, verifier } = chain;
+  const { sale, reference } = asked;
+  let [urgent, rejections, cause] = [false, 0, new UnavailableError([])];
+  const later = (error: unknown) => {
+    if (error instanceof UnavailableError) cause = error;
+    else if (!signal.aborted && !(error instanceof NotWholeError)) throw error;
+    return undefined;
+  };
+  for (; !signal.aborted; await pause(RETRY_PAUSE_MS, signal)) {
+    const state = await readState(chain, steps.refund(sale, sale.amount, reference), signal).catch(later);
+    if (!state) continue;
+    if (state.used) {
+      const earlier = await findEarlier(chain, asked, signal).catch(later);
+      if (earlier) return earlier;
+      continue;
     }
+    const left = BigInt(sale.amount) - state.refunded;
+    const amount = asked.amount ?? left;
+    if (left === 0n || amount > left) throw new NotRefundableError(`${left} is left of the sale's ${sale.amount}`);
+    const order = { steps: [steps.refund(sale, amount, reference)], urgent };
+    const quote = await asked.fees(order, signal).catch(later);
+    if (!quote) continue;
+    const unsigned = unsignedBundle(signer.address, order.steps);
+    const fee = feeOf(order, quote, weightOf(unsigned));
+    if (state.balance < amount + fee + DEPOSITS) {
+      const error = uncovered(state.balance, amount + fee + DEPOSITS);
+      return { status: "unknown", final: false, cause: new UnavailableError([{ url: state.url, error }]) };
+    }
+    // Callers who come at the same time sign the same bundle, and so pay one fee between them.
+    const expires_at_ms = (Math.floor(Math.max(state.timeMs, Date.now()) / WINDOW_MS) + 2) * WINDOW_MS + rejections;
+    const bundle = await cosign(nodes.chainId!, signer, { ...unsigned, fee: String(fee), expires_at_ms, reference });
+    // A liar can hold the fee down, so one that has waited is signed again at the highest suggestion.
+    const waiting = new Deadline(RAISE_AFTER_MS, signal);
+    const outcome = await settle(nodes, verifier, bundle, { ...INSIST, signal: waiting.signal }).catch((error) => {
+      waiting.end();
+      throw error;
+    });
+    const waited = waiting.signal.aborted && !signal.aborted;
+    waiting.end();
+    if (outcome.status === "rejected") rejections++;
+    else if (outcome.status === "unknown" && waited) [urgent, cause] = [true, outcome.cause];
+    else return outcome;
+  }
+  return { status: "unknown", final: false, cause };
+}
+
+/** Reads the reference last, since another caller's refund may be what has moved the other two. */
+function readState(chain: Chain, step: Step, signal: AbortSignal) {
+  const { total, mark } = refundRows(step);
+  const read = async (node: Node, signal: AbortSignal) => {
+    const prove = (key: string) => proveRow(node, chain.verifier, key, signal);
+    const account = await prove(toHex(accountKey(decodeAddress(step.from))));
+    const [counter, marked] = [await prove(total), await prove(mark)];
+    ensure(account.height <= counter.height && counter.height <= marked.height, "its finalized block went back");
+    const state = { ...account, balance: account.number, refunded: counter.number, used: marked.number > 0n };
+    return [{ ...state, url: node.url }, account.timeMs] as [typeof state & { url: string }, number];
+  };
+  return fresh(chain, read, signal);
+}
+
+/** Finds the bundle that has used a refund's reference. It returns nothing if no node proves that yet. */
+async function findEarlier(chain: Chain, asked: Asked, signal: AbortSignal): Promise<Outcome | undefined> {
+  const { sale, reference } = asked;
+  const { mark } = refundRows(steps.refund(sale, sale.amount, reference));
+  for (let [cursor, whole] = [`${asked.height}-0`, true]; ;) {
+    const entries = await search(chain, sale.payee, { ...EARLIER, reference, cursor, signal }).catch((error) => {
+      if (!(error instanceof NotWholeError)) throw error;
+      whole = false;
+      return error.found;
+    });
+    for (const entry of entries) {
+      cursor = entry.cursor;
+      const step = entry.steps?.find((step) => step.kind === "refund" && refundRows(step).mark === mark);
+      if (!step || entry.outcome !== "applied") continue;
+      if (step.amount !== String(asked.amount ?? step.amount)) {
+        throw new NotRefundableError(`its reference has already returned ${step.amount}, in ${entry.id}`);
+      }
+      const found = await lookup(chain.nodes, chain.verifier, entry.id!, signal);
+      return found.final ? found : undefined;
+    }
+    if (entries.length === EARLIER.limit) continue;
+    if (whole) throw new NotRefundableError("another program's bundle has used its reference");
+    return undefined;
   }
 }
 
 /** Takes from a node only where to look. */
-function findPayment(nodes: Nodes, verifier: Verifier | undefined, id: string, payee: string, signal: AbortSignal) {
+function findPayment({ nodes, verifier }: Chain, id: string, payee: string, signal: AbortSignal) {
   const find = async (node: Node, signal: AbortSignal) => {
     const { block } = await node.call<TransferStatus>(`/v1/transfers/${id}`, { signal });
     const [held] = block ? await fetchRun(node, verifier, Number(block.height), signal) : [];
-    const paid = held && applied(nodes.chainId!, held, id, payee);
-    ensure(paid, `it is not a finalized payment to ${payee}`);
-    return paid;
+    const paid = held && entriesOf(nodes.chainId!, held, 0, accountSet([payee])).find((entry) => entry.id === id);
+    const [sale, ...more] = paid?.outcome === "applied" ? salesOf(transferAt(held!, paid), payee) : [];
+    ensure(sale, `it is not a finalized payment to ${payee}`);
+    ensure(more.length === 0, `${more.length + 1} of its steps pay ${payee}; refund each by a step of your own bundle`);
+    return { sale, height: paid!.block.height, inParts: held!.header.hasBundles };
   };
   return anyWithBlock(nodes, find, signal);
-}
-
-function applied(chainId: string, block: Block, id: string, payee: string): FeedEntry | undefined {
-  const entries = entriesOf(chainId, block, 0, accountSet([payee]));
-  return entries.find((entry) => entry.id === id && entry.payee === payee && entry.outcome === "applied");
 }

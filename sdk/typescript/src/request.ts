@@ -1,44 +1,114 @@
-// A payee asks to be paid by a URI: larchmont:ADDRESS?amount=N&chain=CHAIN_ID[&memo=TEXT][&reference=HEX]
-import { decodeAddress } from "./address.js";
-import { fromDecimal } from "./bytes.js";
+// A payee asks to be paid by a URI, whose times are in Unix milliseconds:
+// larchmont:ADDRESS?amount=N|any&chain=CHAIN_ID[&expires=TIME][&issued=TIME][&label=TEXT][&memo=TEXT][&reference=HEX]
+import { utf8ToBytes } from "@noble/hashes/utils.js";
+import { encodeQR } from "qr";
+import { decodeAddress, encodeAddress } from "./address.js";
+import { fromDecimal, toHex } from "./bytes.js";
 import { ensure } from "./errors.js";
-import { referenceOf } from "./transfer.js";
+import { MEMO_BYTES_MAX, referenceOf } from "./transfer.js";
 
-const PARAMETERS = ["amount", "chain", "memo", "reference"];
+const PARAMETERS = ["amount", "chain", "expires", "issued", "label", "memo", "reference"];
+const LABEL_BYTES_MAX = 160;
+/** A scanner may frame what it read with control characters, and begin with the kind of code, such as ]Q1. */
+const SCANNED = /^[\p{C}\p{Z}]*(?:\][a-z]\d)?larchmont:([^?]*)\?(.*[^\p{C}\p{Z}])/isu;
+/** With these a label could rewrite what a wallet shows around it: controls, ends of lines, and changes of direction. */
+const UNFIT_FOR_LABEL = /[\p{Cc}\u2028-\u202e\u2066-\u2069\ufffd]/u;
 
 /** What a payee may ask for. The fee is the payer's to choose. */
 export interface PaymentRequest {
   payee: string;
+  /** `"any"` leaves it to the payer. */
   amount: bigint | string;
   reference?: string;
-  memo?: string;
+  /** It is read as bytes only if it is not UTF-8, as in a request for a deposit or an exit. */
+  memo?: string | Uint8Array;
+  /** The payee's name, for a wallet to show. Nothing vouches for it, and it is no part of the transfer. */
+  label?: string;
+  /** When the request was made. */
+  issuedMs?: number;
+  /** No transfer that is signed for the request lives beyond this. */
+  expiresMs?: number;
 }
 
-export function formatRequest(chainId: string, { payee, amount, memo, reference }: PaymentRequest): string {
+export function formatRequest(chainId: string, request: PaymentRequest): string {
+  const { payee, amount, expiresMs: expires, issuedMs: issued, label, memo, reference } = request;
   const query = new URLSearchParams({ amount: String(amount), chain: chainId });
-  if (memo) query.set("memo", memo);
-  if (reference) query.set("reference", referenceOf(reference));
-  const uri = `larchmont:${payee}?${query}`;
+  const [text, bytes] = memo instanceof Uint8Array ? ["", `&memo=${toHex(memo).replace(/../g, "%$&")}`] : [memo, ""];
+  const optional = { expires, issued, label, memo: text, reference: reference && referenceOf(reference) };
+  for (const [name, value] of Object.entries(optional)) if ((value ?? "") !== "") query.set(name, String(value));
+  const uri = `larchmont:${payee}?${query}${bytes}`;
   parseRequest(chainId, uri); // The payee hears of a mistake, and not the customer.
   return uri;
 }
 
-/** Throws for another chain, and for an unknown or repeated parameter, which two readers might read differently. */
+/**
+ * Reads a request, also as a scanner delivers it. It throws for another chain, and for an unknown or repeated parameter,
+ * which two readers might read differently.
+ */
 export function parseRequest(chainId: string, uri: string): PaymentRequest {
-  const [, payee, text] = /^larchmont:([^?]*)\?(.*)$/s.exec(uri) ?? [];
-  ensure(payee, "a payment request is larchmont:ADDRESS?amount=N&chain=CHAIN_ID");
-  decodeAddress(payee);
-  const query = new URLSearchParams(text);
-  query.forEach((_, name) => {
-    const known = PARAMETERS.includes(name) && query.getAll(name).length === 1;
-    ensure(known, `the request's parameter "${name}" is unknown or repeated; ask the payee for another`);
-  });
-  ensure(query.get("chain") === chainId, `the request is for chain ${query.get("chain")}, and not ${chainId}`);
-  const [memo, reference] = [query.get("memo"), query.get("reference")];
-  return {
+  const [, payee, text] = SCANNED.exec(uri) ?? [];
+  ensure(
     payee,
-    amount: fromDecimal("the request's amount", query.get("amount") ?? ""),
-    ...(memo && { memo }),
-    ...(reference !== null && { reference: referenceOf(reference) }),
+    "a payment request is larchmont:ADDRESS?amount=N&chain=CHAIN_ID; " +
+      "if a scanner typed this one, check that it has this machine's keyboard layout",
+  );
+  const { amount = "", chain, expires, issued, label = "", reference } = readParameters(text!);
+  const memo = readMemo(text!);
+  ensure(chain?.toLowerCase() === chainId, `the request is for chain ${chain}, and not ${chainId}`);
+  ensure(amount !== "0", "the request's amount is 0; ask for more, or for any");
+  ensure(memo.length <= MEMO_BYTES_MAX, `the request's memo has over ${MEMO_BYTES_MAX} bytes`);
+  ensure(
+    utf8ToBytes(label).length <= LABEL_BYTES_MAX && !UNFIT_FOR_LABEL.test(label),
+    `the request's label must be one line of text, of up to ${LABEL_BYTES_MAX} bytes`,
+  );
+  return {
+    payee: encodeAddress(decodeAddress(payee.toLowerCase())),
+    amount: amount.toLowerCase() === "any" ? "any" : fromDecimal("the request's amount", amount),
+    ...(memo.length > 0 && { memo: asTextIfAny(memo) }),
+    ...(label && { label }),
+    ...(reference !== undefined && { reference: referenceOf(reference.toLowerCase()) }),
+    ...(issued !== undefined && { issuedMs: readTime("issued", issued) }),
+    ...(expires !== undefined && { expiresMs: readTime("expires", expires) }),
   };
+}
+
+function readParameters(text: string): Record<string, string> {
+  const query: Record<string, string> = {};
+  new URLSearchParams(text).forEach((value, spelt) => {
+    const name = spelt.toLowerCase();
+    const known = PARAMETERS.includes(name) && !(name in query);
+    ensure(known, `the request's parameter "${spelt}" is unknown or repeated; ask the payee for another`);
+    ensure(
+      name === spelt || !["memo", "label"].includes(name),
+      `the request's ${name} has had its case changed; turn off Caps Lock, or the scanner's capitals, and scan again`,
+    );
+    query[name] = value;
+  });
+  return query;
+}
+
+/** URLSearchParams would replace the bytes that are not UTF-8. */
+function readMemo(query: string): Uint8Array {
+  const pair = query.split("&").find((each) => new URLSearchParams(each).has("memo")) ?? "";
+  const value = pair.replace(/^[^=]*=?/, "").replaceAll("+", " ");
+  const parts = value.split(/%([0-9a-f]{2})/i);
+  return Uint8Array.from(parts.flatMap((part, i) => (i % 2 ? parseInt(part, 16) : [...utf8ToBytes(part)])));
+}
+
+function asTextIfAny(bytes: Uint8Array): string | Uint8Array {
+  try {
+    return new TextDecoder("utf-8", { fatal: true, ignoreBOM: true }).decode(bytes);
+  } catch {
+    return bytes;
+  }
+}
+
+function readTime(name: string, text: string): number {
+  ensure(/^\d+$/.test(text) && Number(text) < 2 ** 48, `the request's ${name} is no time in Unix milliseconds`);
+  return Number(text);
+}
+
+/** Returns a request's QR code, black on white, as a `data:` URL for an image's `src`. */
+export function qrCode(request: string): string {
+  return encodeQR(request, "data-url", { ecc: "medium", border: 4, scale: 4 });
 }

@@ -1,14 +1,16 @@
 // Reads an answer of /v1/ledger: consecutive finalized blocks, whole. docs/api.md has the layout.
-import { hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import { concatBytes, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { decodeAddress, encodeAddress } from "./address.js";
-import type { FeedEntry } from "./api.js";
+import type { FeedEntry, Step } from "./api.js";
+import { BUNDLE_FIXED_BYTES, decodeSteps, holdsOpenedBy, splitSteps, type Unsigned } from "./bundle.js";
 import { hash, toHex } from "./bytes.js";
-import { CutShortError, ensure } from "./errors.js";
+import { CutShortError, ensure, hasCode } from "./errors.js";
 import type { Node } from "./node.js";
 import type { Nodes } from "./nodes.js";
 import { LEDGER_HEADER_BYTES, ledgerHeader } from "./receipt/header.js";
 import { list, Struct } from "./receipt/ssz.js";
 import type { Verifier } from "./receipt/verifier.js";
+import { transferId } from "./transfer.js";
 
 const OFFSET_BYTES = 4;
 const TRANSFER_FIXED_BYTES = 172;
@@ -31,7 +33,37 @@ export async function fetchRun(
   signal: AbortSignal,
   limit?: number,
 ): Promise<Block[]> {
-  const answer = await node.fetchRun(`from=${from}${limit ? `&limit=${limit}` : ""}`, signal);
+  const blocks = await fetchChain(node, verifier, from, signal, limit ? `&limit=${limit}` : "");
+  for (const block of blocks) ensure(holdsBody(block), `its block ${block.header.height} is not the finalized one`);
+  return blocks;
+}
+
+export const holdsBody = ({ header, body }: Block) => header.bodyHash === hash("larchmont/body/v1", [body]);
+
+/** Is {@link fetchRun} for one block's header. The first release cannot leave the body out. */
+export async function fetchHeader(
+  node: Node,
+  verifier: Verifier | undefined,
+  at: number | "finalized",
+  signal: AbortSignal,
+) {
+  const fetch = (query: string) => fetchChain(node, verifier, at, signal, `&limit=1${query}`);
+  const blocks = await fetch("&headers=true").catch((error: unknown) =>
+    hasCode(error, "malformed") ? fetch("") : Promise.reject(error),
+  );
+  ensure(blocks[0], `it did not give block ${at}`);
+  return blocks[0].header;
+}
+
+/** Checks the headers of a run. */
+async function fetchChain(
+  node: Node,
+  verifier: Verifier | undefined,
+  from: number | "finalized",
+  signal: AbortSignal,
+  query: string,
+): Promise<Block[]> {
+  const answer = await node.fetchFlowing(`/v1/ledger?from=${from}${query}`, signal);
   const [encoded, proof] = new Struct(answer, 2 * OFFSET_BYTES).variable(0, OFFSET_BYTES);
   const blocks = items(encoded).map((bytes) => {
     const block = new Struct(bytes, LEDGER_HEADER_BYTES + OFFSET_BYTES);
@@ -41,9 +73,8 @@ export async function fetchRun(
   ensure(from === "finalized" || blocks[0]!.header.height === BigInt(from), `it did not begin at block ${from}`);
   await verifier?.ready();
   let wanted = (verifier ? await verifier.verifyBlock(node, proof, signal) : blocks.at(-1)!.header).hash;
-  for (const { header, body } of [...blocks].reverse()) {
-    const whole = header.hash === wanted && header.bodyHash === hash("larchmont/body/v1", [body]);
-    ensure(whole, `its block ${header.height} is not the finalized one`);
+  for (const { header } of [...blocks].reverse()) {
+    ensure(header.hash === wanted, `its block ${header.height} is not the finalized one`);
     wanted = header.parent;
   }
   return blocks;
@@ -74,10 +105,10 @@ export async function anyWithBlock<Answer>(
 }
 
 /** Splits a list whose items vary in size, and so begins with their offsets. */
-function items(bytes: Uint8Array): Uint8Array[] {
+export function items(bytes: Uint8Array): Uint8Array[] {
   if (bytes.length === 0) return [];
   const offsetsBytes = new Struct(bytes, OFFSET_BYTES).uint32(0);
-  ensure(offsetsBytes % OFFSET_BYTES === 0 && offsetsBytes <= OFFSET_BYTES * 16_384, "a list has a false offset");
+  ensure(offsetsBytes % OFFSET_BYTES === 0 && offsetsBytes <= OFFSET_BYTES * 65_536, "a list has a false offset");
   const places = Array.from({ length: offsetsBytes / OFFSET_BYTES }, (_, i) => i * OFFSET_BYTES);
   return new Struct(bytes, offsetsBytes).variable(...places);
 }
@@ -87,36 +118,35 @@ export function accountSet(addresses: readonly string[]): Set<string> {
   return new Set(addresses.map((address) => toHex(decodeAddress(address))));
 }
 
+export function compareCursors(a: string, b: string): number {
+  const [x, y] = [a.split("-").map(Number), b.split("-").map(Number)];
+  return x[0]! - y[0]! || x[1]! - y[1]!;
+}
+
+type Unplaced = Pick<FeedEntry, "kind" | "payee" | "amount"> & Partial<FeedEntry>;
+
+/** Gives an entry its place in a block. */
+export function placed(header: Block["header"], index: number, entry: Unplaced): FeedEntry {
+  const [height, time_ms] = [Number(header.height), Number(header.timeMs)];
+  const block = { view: "finalized" as const, height, hash: header.hash, time_ms };
+  return { cursor: `${height}-${index + 1}`, fee: "0", outcome: "applied", ...entry, block };
+}
+
 /** Lists what a finalized block did to some accounts, from an index on, just as an honest node's feed does. */
 export function entriesOf(chainId: string, { header, body }: Block, from: number, wanted: Set<string>): FeedEntry[] {
-  const [height, time_ms] = [Number(header.height), Number(header.timeMs)];
   const entries: FeedEntry[] = [];
-  const add = (index: number, entry: Pick<FeedEntry, "kind" | "payee" | "amount"> & Partial<FeedEntry>) => {
-    const block = { view: "finalized" as const, height, hash: header.hash, time_ms };
-    if (index >= from)
-      entries.push({ cursor: `${height}-${index + 1}`, fee: "0", outcome: "applied", ...entry, block });
-  };
+  const add = (index: number, entry: Unplaced) => index >= from && entries.push(placed(header, index, entry));
 
-  // The body's hash has been checked, so its first offset can be believed.
-  const fixedBytes = new Struct(body, OFFSET_BYTES).uint32(0);
-  const [encoded, outcomes, , withdrawals] = new Struct(body, fixedBytes).variable(0, 4, 8, 12);
-  const transfers = items(encoded).map((bytes) => new Struct(bytes, TRANSFER_FIXED_BYTES));
+  const { transfers, outcomes, withdrawals } = listsOf(body);
   let fees = 0n;
   transfers.forEach((transfer, index) => {
     fees += transfer.uint64(72);
-    if (!wanted.has(transfer.hash(0)) && !wanted.has(transfer.hash(32))) return;
-    const [memo] = transfer.variable(168);
-    add(index, {
-      kind: "transfer",
-      id: hash("larchmont/transfer/v1", [hexToBytes(chainId), transfer.slice(0, TRANSFER_SIGNED_BYTES), memo]),
-      payer: encodeAddress(transfer.slice(0, 32)),
-      payee: encodeAddress(transfer.slice(32, 32)),
-      amount: String(transfer.uint64(64)),
-      fee: String(transfer.uint64(72)),
-      outcome: outcomes[index] === 0 ? "applied" : "declined",
-      reference: toHex(transfer.slice(88, 16)),
-      ...(memo.length > 0 && { memo: toHex(memo) }),
-    });
+    const [memo, steps] =
+      transfer.uint32(168) === BUNDLE_FIXED_BYTES
+        ? new Struct(transfer.bytes, BUNDLE_FIXED_BYTES).variable(168, 172, 176)
+        : transfer.variable(168);
+    const entry = transferEntry(chainId, { transfer, memo, steps }, outcomes[index]!, wanted);
+    if (entry) add(index, entry);
   });
   if (fees > 0n && wanted.has(toHex(header.feeAccount))) {
     add(transfers.length, { kind: "fees", payee: encodeAddress(header.feeAccount), amount: String(fees) });
@@ -132,4 +162,73 @@ export function entriesOf(chainId: string, { header, body }: Block, from: number
     });
   });
   return entries;
+}
+
+/** The body's hash has been checked, so its first offset can be believed. */
+function listsOf(body: Uint8Array) {
+  const fixedBytes = new Struct(body, OFFSET_BYTES).uint32(0);
+  const [encoded, outcomes, , withdrawals] = new Struct(body, fixedBytes).variable(0, 4, 8, 12);
+  return { transfers: items(encoded).map((bytes) => new Struct(bytes, TRANSFER_FIXED_BYTES)), outcomes, withdrawals };
+}
+
+/** Returns all that the id of an entry's transfer covers. */
+export function transferAt({ body }: Block, { cursor, steps }: FeedEntry): Unsigned {
+  const { bytes } = listsOf(body).transfers[Number(cursor.split("-")[1]) - 1]!;
+  const transfer = new Struct(bytes, steps ? BUNDLE_FIXED_BYTES : TRANSFER_FIXED_BYTES);
+  return unsignedOf(transfer, (steps ? transfer.variable(168, 172, 176) : transfer.variable(168))[0], steps);
+}
+
+function unsignedOf(transfer: Struct, memo: Uint8Array, steps: Step[] | undefined): Unsigned {
+  const expires_at_ms = Number(transfer.uint64(80));
+  return { ...fieldsOf(transfer, memo), expires_at_ms, ...(steps && { bundle: { steps, signatures: [] } }) };
+}
+
+function fieldsOf(transfer: Struct, memo: Uint8Array) {
+  return {
+    payer: encodeAddress(transfer.slice(0, 32)),
+    payee: encodeAddress(transfer.slice(32, 32)),
+    amount: String(transfer.uint64(64)),
+    fee: String(transfer.uint64(72)),
+    reference: toHex(transfer.slice(88, 16)),
+    ...(memo.length > 0 && { memo: toHex(memo) }),
+  };
+}
+
+/** Reads a transfer's terms, whose layout is in docs/bundles.md. It returns nothing if none of the accounts is a party. */
+export function entryOfTerms(chainId: string, terms: Uint8Array, outcome: number, wanted: Set<string>) {
+  if (terms[0] === 0) {
+    const transfer = new Struct(terms.subarray(1), TRANSFER_SIGNED_BYTES);
+    return transferEntry(chainId, { transfer, memo: terms.subarray(1 + TRANSFER_SIGNED_BYTES) }, outcome, wanted);
+  }
+  // A bundle's terms leave out the payee and the amount, which are zeros.
+  const fields = concatBytes(terms.subarray(1, 33), new Uint8Array(40), terms.subarray(33, 65));
+  const [transfer, stepsAt] = [new Struct(fields, TRANSFER_SIGNED_BYTES), 66 + terms[65]!];
+  const parts = { transfer, memo: terms.subarray(66, stepsAt), steps: terms.subarray(stepsAt) };
+  return transferEntry(chainId, parts, outcome, wanted);
+}
+
+function transferEntry(
+  chainId: string,
+  { transfer, memo, steps: encoded }: { transfer: Struct; memo: Uint8Array; steps?: Uint8Array },
+  outcomeByte: number,
+  wanted: Set<string>,
+): (Unplaced & { id: string }) | undefined {
+  const named = encoded
+    ? splitSteps(encoded).some((step) => wanted.has(step.hash(2)) || wanted.has(step.hash(34)))
+    : wanted.has(transfer.hash(32));
+  if (!named && !wanted.has(transfer.hash(0))) return undefined;
+  const [steps, outcome] = [encoded && decodeSteps(encoded), outcomeByte === 0 ? "applied" : "declined"] as const;
+  const unsigned = steps && unsignedOf(transfer, memo, steps);
+  const id = unsigned
+    ? transferId(chainId, unsigned)
+    : hash("larchmont/transfer/v1", [hexToBytes(chainId), transfer.slice(0, TRANSFER_SIGNED_BYTES), memo]);
+  const holds = unsigned && outcome === "applied" ? holdsOpenedBy(unsigned) : [];
+  return {
+    kind: "transfer",
+    id,
+    outcome,
+    ...fieldsOf(transfer, memo),
+    ...(steps && { steps }),
+    ...(holds.length > 0 && { holds }),
+  };
 }

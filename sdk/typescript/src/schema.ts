@@ -109,6 +109,26 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/v1/accounts/{address}/extract": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /**
+         * Read a counted account's entries, with proof
+         * @description The account's count at the finalized block, and each of its entries up to that block. A reader who checks them knows that none was invented or left out, and reads nobody else's. An account that is not counted has no entries here.
+         */
+        get: operations["getExtract"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/v1/accounts/{address}/proof": {
         parameters: {
             query?: never;
@@ -118,7 +138,7 @@ export interface paths {
         };
         /**
          * Prove a balance
-         * @description It is of the finalized block. In a stall a node may have no proof until finality returns, and says syncing.
+         * @description It is of the finalized block, and also shows the count of the feed, if it has one. In a stall a node may have no proof until finality returns, and says syncing.
          */
         get: operations["getBalanceProof"];
         put?: never;
@@ -309,6 +329,26 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/v1/holds/{id}": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /**
+         * See whether a hold is open
+         * @description It is as of the finalized block. The ledger keeps only a hash of a hold's terms, so give them all. The entry that opened it, in the feeds of its owner and its taker, has them.
+         */
+        get: operations["getHold"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/v1/ledger": {
         parameters: {
             query?: never;
@@ -318,7 +358,7 @@ export interface paths {
         };
         /**
          * Read finalized blocks, with proof
-         * @description Consecutive finalized blocks, whole, and a proof that the last is final. A reader who checks them knows that no entry was invented or left out. There are none if from is not final yet.
+         * @description Consecutive finalized blocks, whole, and a proof that the last is final. A reader who checks them knows that no entry was invented or left out. There are none if from is not final yet. Blocks of version 3 go only to a reader who says that it knows those rules, by Accept: *\/*; rules=3.
          */
         get: operations["getLedger"];
         put?: never;
@@ -341,6 +381,46 @@ export interface paths {
          * @description It is only this node's word. To check this node's receipts, get the file from its publisher.
          */
         get: operations["getNetwork"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/v1/receipts": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /**
+         * Prove the outcome of a transfer that is given
+         * @description It is the call above with the transfer as its body, since a bundle may be too long for a URL. It submits nothing.
+         */
+        post: operations["askReceipt"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/v1/rows/{row}/proof": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /**
+         * Prove a hold, or a sale's refunds
+         * @description It is a balance's proof, for any row of the state. docs/bundles.md says which row holds what.
+         */
+        get: operations["getRowProof"];
         put?: never;
         post?: never;
         delete?: never;
@@ -596,7 +676,7 @@ export interface components {
         BalanceProof: {
             /** @description The proof that a block is final, as in a receipt. */
             block: string;
-            /** @description The keys and balances where the account belongs. There may be none. */
+            /** @description The keys and balances where the account or row belongs. There may be none. */
             leaf: string;
             /** @description From that block's state root down: each sibling's hash and count. */
             siblings: string;
@@ -700,8 +780,14 @@ export interface components {
             payee: string;
             /** @description An Ed25519 public key in bech32m. */
             payer: string;
+            /** @description Bundles only. The payer then paid the fee, and payee and amount are zero. */
+            steps?: components["schemas"]["Step"][];
         } & {
             [key: string]: unknown;
+        };
+        Bundle: {
+            signatures: string[];
+            steps: components["schemas"]["Step"][];
         };
         Consensus: {
             /** Format: int64 */
@@ -724,8 +810,11 @@ export interface components {
              * @description Validator keys that the node holds.
              */
             keys: number;
+            latency: components["schemas"]["Latency"];
             /** @description How its settings differ from the engine's. */
             mismatch?: string;
+            /** @description Why the node's validators may not finalize yet, as after a start. */
+            not_finalizing?: string;
             online_stake: string;
             /** Format: int64 */
             peers: number;
@@ -796,6 +885,8 @@ export interface components {
              * @description The era that is in force, as far as this node knows.
              */
             current: number;
+            /** @description Present while notice of new rules stands. */
+            notice?: components["schemas"]["Notice"];
         } & {
             [key: string]: unknown;
         };
@@ -820,6 +911,8 @@ export interface components {
             /** @description Pass as cursor, to any node, to go on after this entry. */
             cursor: string;
             fee: string;
+            /** @description Those that an applied bundle opened. Keep them: ending a hold takes all its terms. */
+            holds?: components["schemas"]["Hold"][];
             /** @description Transfers only. */
             id?: string;
             /** @enum {string} */
@@ -832,6 +925,8 @@ export interface components {
             /** @description An Ed25519 public key in bech32m. Absent for fees. */
             payer?: string;
             reference?: string;
+            /** @description Bundles only. The payer then paid the fee, and payee and amount are zero. */
+            steps?: components["schemas"]["Step"][];
         } & {
             [key: string]: unknown;
         };
@@ -877,6 +972,8 @@ export interface components {
              * @description The node's clock.
              */
             time_ms: number;
+            /** @description The parts, engine or consensus, that peers have tried to dial and cannot. */
+            unreachable?: string[];
             /** @description Set if peers say, without proof, that the network has switched without this node. */
             warning?: string;
             work: components["schemas"]["WorkProgress"];
@@ -895,6 +992,26 @@ export interface components {
         } & {
             [key: string]: unknown;
         };
+        Hold: {
+            amount: string;
+            /** Format: int64 */
+            deadline_ms: number;
+            id: string;
+            /** @description An Ed25519 public key in bech32m. */
+            owner: string;
+            /** @description An Ed25519 public key in bech32m. */
+            taker: string;
+        } & {
+            [key: string]: unknown;
+        };
+        HoldStatus: {
+            block: components["schemas"]["BlockRef"];
+            hold: components["schemas"]["Hold"];
+            /** @description False if the hold has ended, has not opened yet, or never had these terms. */
+            open: boolean;
+        } & {
+            [key: string]: unknown;
+        };
         KeyFault: {
             /** @description About the first of them. */
             detail: string;
@@ -906,6 +1023,35 @@ export interface components {
              */
             keys: number;
             remedy: string;
+        } & {
+            [key: string]: unknown;
+        };
+        Laggards: {
+            /** @description Of the ten with the most stake. GET /v1/validators marks them all. */
+            keys?: string[];
+            stake: string;
+            /** Format: int64 */
+            validators: number;
+        } & {
+            [key: string]: unknown;
+        };
+        Latency: {
+            /** @description No vote of theirs was counted in the last five slots in which any was. */
+            absent: components["schemas"]["Laggards"];
+            /**
+             * Format: int64
+             * @description Those of them that a backup made, since the first proposer was absent or late.
+             */
+            backup_blocks: number;
+            /**
+             * Format: int64
+             * @description How many of the latest finalized blocks were timed.
+             */
+            blocks: number;
+            /** @description Their notarize votes often come over half a slot after the first, or the open round waits for them. */
+            late: components["schemas"]["Laggards"];
+            /** @description In order. The last, total, is from a block's date to its finality, and so leaves out the first. */
+            stages?: components["schemas"]["StageWait"][];
         } & {
             [key: string]: unknown;
         };
@@ -922,6 +1068,20 @@ export interface components {
             sequence: number;
             /** @description Different signed files that share the highest number. */
             twins?: string[] | null;
+        } & {
+            [key: string]: unknown;
+        };
+        Notice: {
+            /**
+             * Format: int64
+             * @description The soonest that it takes effect.
+             */
+            at_ms: number;
+            /**
+             * Format: int32
+             * @description The coming one. A verifier that does not know it will stop.
+             */
+            version: number;
         } & {
             [key: string]: unknown;
         };
@@ -952,7 +1112,7 @@ export interface components {
              * @description Stable; act on this.
              * @enum {string}
              */
-            code: "malformed" | "bad_address" | "bad_signature" | "bad_amount" | "unfunded" | "fee_too_low" | "expiry_too_far" | "past_expiry" | "history_unavailable" | "no_finality_yet" | "busy" | "syncing" | "unknown_transfer" | "unknown_block" | "unknown_era" | "unknown_validator" | "not_found" | "method_not_allowed" | "no_receipt";
+            code: "malformed" | "bad_address" | "bad_signature" | "bad_amount" | "unfunded" | "fee_too_low" | "expiry_too_far" | "past_expiry" | "history_unavailable" | "no_finality_yet" | "no_bundles_yet" | "busy" | "syncing" | "unknown_transfer" | "unknown_block" | "unknown_era" | "unknown_validator" | "not_found" | "method_not_allowed" | "no_receipt";
             /** @description What happened and what to do about it. */
             detail: string;
             /** @description Whether the same request may succeed later, or at another node. */
@@ -1004,6 +1164,18 @@ export interface components {
         } & {
             [key: string]: unknown;
         };
+        StageWait: {
+            /** Format: int64 */
+            max_ms: number;
+            /** Format: int64 */
+            median_ms: number;
+            /** Format: int64 */
+            p90_ms: number;
+            /** @enum {string} */
+            stage: "interval" | "arrival" | "transfers" | "execution" | "notarization" | "finalization" | "total";
+        } & {
+            [key: string]: unknown;
+        };
         Status: {
             chain_id: string;
             /** Format: int64 */
@@ -1011,6 +1183,8 @@ export interface components {
             finalized: components["schemas"]["BlockRef"] | null;
             head: components["schemas"]["BlockRef"] | null;
             min_fee: string;
+            /** @description Present while notice of new rules stands. */
+            notice?: components["schemas"]["Notice"];
             /** @enum {string} */
             phase: "work" | "handoff" | "staked";
             /**
@@ -1028,12 +1202,35 @@ export interface components {
             syncing: boolean;
             terminal: components["schemas"]["Terminal"] | null;
             threshold: string | null;
+            /**
+             * Format: int64
+             * @description The time by the clock of this node.
+             */
+            time_ms?: number;
             /** @description The head's. */
             total_work: string | null;
             /** @description The program's. */
             version: string;
         } & {
             [key: string]: unknown;
+        };
+        Step: {
+            amount: string;
+            /** Format: int64 */
+            deadline_ms?: number;
+            /** @description An Ed25519 public key in bech32m. */
+            from: string;
+            held?: string;
+            hold?: string;
+            /** @enum {string} */
+            kind: "pay" | "hold" | "capture" | "release" | "return" | "refund" | "count";
+            /** @description 16 bytes chosen by the payer, which tell equal payments apart. */
+            reference?: string;
+            sale?: string;
+            /** Format: int32 */
+            sale_step?: number;
+            /** @description An Ed25519 public key in bech32m. */
+            to: string;
         };
         Storage: {
             /** @description It keeps all history, and fetches what it lacks. */
@@ -1052,6 +1249,11 @@ export interface components {
             history_ms: number;
             /**
              * Format: int64
+             * @description How much history its budget holds if the load of the last minutes lasts, or 0 for all.
+             */
+            keeps_ms: number;
+            /**
+             * Format: int64
              * @description The disk that the whole node needs for the next year, at that rate.
              */
             needed_bytes: number;
@@ -1060,6 +1262,11 @@ export interface components {
              * @description The accounts.
              */
             state_bytes: number;
+            /**
+             * Format: int64
+             * @description The history that a week of that load adds.
+             */
+            week_bytes: number;
             /**
              * Format: int64
              * @description How much history it is to keep, or 0 for all.
@@ -1111,6 +1318,7 @@ export interface components {
         };
         Transfer: {
             amount: string;
+            bundle?: components["schemas"]["Bundle"];
             /** Format: int64 */
             expires_at_ms: number;
             fee: string;
@@ -1125,16 +1333,16 @@ export interface components {
             signature: string;
         };
         TransferStatus: {
-            /** @description Goes with included, finalized, insufficient_funds and deposit_declined. */
+            /** @description Goes with included, finalized, and every reason but expired. */
             block?: components["schemas"]["BlockRef"];
             /** @description True for finalized and rejected, which never change on any node. */
             final: boolean;
             id: string;
             /**
-             * @description Goes with rejected. A deposit is declined for want of funds, or because the stake queue has no place for that amount.
+             * @description Goes with rejected. A deposit is declined for want of funds, or because the stake queue has no place for that amount. A bundle is declined if any of its steps cannot be taken.
              * @enum {string}
              */
-            reason?: "insufficient_funds" | "expired" | "deposit_declined";
+            reason?: "insufficient_funds" | "expired" | "deposit_declined" | "bundle_declined";
             /** @description Goes with a recent final status, on request. Otherwise ask for it. */
             receipt?: components["schemas"]["Receipt"];
             /** @enum {string} */
@@ -1177,8 +1385,15 @@ export interface components {
             [key: string]: unknown;
         };
         Validator: {
+            /** @description The part of a slashed stake that its payout will burn. It rises if more stake is convicted before then. */
+            forfeit: string;
             /** @description A BLS public key of 48 bytes. */
             key: string;
+            /**
+             * @description Set if its votes lag, as consensus.latency in /v1/handoff explains.
+             * @enum {string}
+             */
+            lag?: "late" | "absent";
             /**
              * Format: int64
              * @description When this node last found that it had voted lately, if ever since the node started.
@@ -1193,8 +1408,8 @@ export interface components {
             since_slot: number;
             slashed: boolean;
             /** @enum {string} */
-            stage: "queued" | "joining" | "active" | "exiting" | "leaving" | "left";
-            /** @description 0 once slashed. */
+            stage: "queued" | "joining" | "active" | "exiting" | "ejected" | "leaving" | "left";
+            /** @description Before version 3 of the rules, 0 once slashed. */
             stake: string;
             /** @description Left out of the set until it shows life again. It loses nothing. */
             suspended: boolean;
@@ -1243,7 +1458,7 @@ export interface components {
              */
             timestamp: string;
             /** @enum {string} */
-            type: "transfer.received" | "transfer.sent" | "transfer.declined" | "withdrawal.finalized" | "fees.earned";
+            type: "transfer.received" | "transfer.sent" | "transfer.declined" | "bundle.applied" | "withdrawal.finalized" | "fees.earned";
         } & {
             [key: string]: unknown;
         };
@@ -1516,7 +1731,7 @@ export interface operations {
         };
         requestBody?: never;
         responses: {
-            /** @description Both parts are up, and neither is syncing. */
+            /** @description Both parts are up, neither is syncing, and any validators may finalize. */
             200: {
                 headers: {
                     [name: string]: unknown;
@@ -1555,6 +1770,16 @@ export interface operations {
                  * @example head
                  */
                 at?: string;
+                /**
+                 * @description Answer only once a block that is dated over 2 s after this call is final, so that the answer has all that was final when you asked. That takes about 3 s. After 10 s the answer is syncing.
+                 * @example true
+                 */
+                fresh?: string;
+                /**
+                 * @description As fresh, but a finalized block of up to this age will do, so there is usually no wait.
+                 * @example 30s
+                 */
+                max_age?: string;
             };
             header?: never;
             path: {
@@ -1634,9 +1859,119 @@ export interface operations {
             };
         };
     };
+    getExtract: {
+        parameters: {
+            query?: {
+                /**
+                 * @description The first height, 1 by default.
+                 * @example 1
+                 */
+                from?: string;
+                /**
+                 * @description Begin with that block's day, and prove the count before it. Give it unless you know the count before that block.
+                 * @example true
+                 */
+                whole_day?: string;
+                /** @description For a later page: the height of the first page's finalized block. */
+                until?: string;
+                /**
+                 * @description Hold the call until a finalized block from that height on names the account. If none has by then, the answer is empty.
+                 * @example 30s
+                 */
+                wait?: string;
+            };
+            header?: never;
+            path: {
+                /** @description The account. */
+                address: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description The extract in SSZ; docs/api.md has the layout. */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/octet-stream": unknown;
+                };
+            };
+            /** @description malformed */
+            400: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description not_found */
+            404: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description no_finality_yet, history_unavailable */
+            409: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description bad_address */
+            422: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description busy */
+            429: {
+                headers: {
+                    /** @description Seconds. */
+                    "Retry-After"?: number;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description syncing, busy */
+            503: {
+                headers: {
+                    /** @description Seconds. */
+                    "Retry-After"?: number;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
     getBalanceProof: {
         parameters: {
-            query?: never;
+            query?: {
+                /**
+                 * @description Answer only once a block that is dated over 2 s after this call is final, so that the answer has all that was final when you asked. That takes about 3 s. After 10 s the answer is syncing.
+                 * @example true
+                 */
+                fresh?: string;
+                /**
+                 * @description As fresh, but a finalized block of up to this age will do, so there is usually no wait.
+                 * @example 30s
+                 */
+                max_age?: string;
+            };
             header?: never;
             path: {
                 /** @description The account. */
@@ -1726,6 +2061,16 @@ export interface operations {
                 reference?: string;
                 /** @description Which come first; oldest by default. */
                 order?: string;
+                /**
+                 * @description Answer only once a block that is dated over 2 s after this call is final, so that the answer has all that was final when you asked. That takes about 3 s. After 10 s the answer is syncing.
+                 * @example true
+                 */
+                fresh?: string;
+                /**
+                 * @description As fresh, but a finalized block of up to this age will do, so there is usually no wait.
+                 * @example 30s
+                 */
+                max_age?: string;
             };
             header?: {
                 /** @description The cursor from which a stream resumes. */
@@ -1862,7 +2207,18 @@ export interface operations {
     };
     getBlock: {
         parameters: {
-            query?: never;
+            query?: {
+                /**
+                 * @description Answer only once a block that is dated over 2 s after this call is final, so that the answer has all that was final when you asked. That takes about 3 s. After 10 s the answer is syncing.
+                 * @example true
+                 */
+                fresh?: string;
+                /**
+                 * @description As fresh, but a finalized block of up to this age will do, so there is usually no wait.
+                 * @example 30s
+                 */
+                max_age?: string;
+            };
             header?: never;
             path: {
                 /**
@@ -2080,6 +2436,16 @@ export interface operations {
                 reference?: string;
                 /** @description Which come first; oldest by default. */
                 order?: string;
+                /**
+                 * @description Answer only once a block that is dated over 2 s after this call is final, so that the answer has all that was final when you asked. That takes about 3 s. After 10 s the answer is syncing.
+                 * @example true
+                 */
+                fresh?: string;
+                /**
+                 * @description As fresh, but a finalized block of up to this age will do, so there is usually no wait.
+                 * @example 30s
+                 */
+                max_age?: string;
             };
             header?: {
                 /** @description The cursor from which a stream resumes. */
@@ -2334,6 +2700,97 @@ export interface operations {
             };
         };
     };
+    getHold: {
+        parameters: {
+            query?: {
+                /** @description Whose money it is. */
+                owner?: string;
+                /** @description Who may capture it. */
+                taker?: string;
+                /** @description How much is held. */
+                amount?: string;
+                /** @description The last time at which it can be captured. */
+                deadline_ms?: string;
+                /**
+                 * @description Answer only once a block that is dated over 2 s after this call is final, so that the answer has all that was final when you asked. That takes about 3 s. After 10 s the answer is syncing.
+                 * @example true
+                 */
+                fresh?: string;
+                /**
+                 * @description As fresh, but a finalized block of up to this age will do, so there is usually no wait.
+                 * @example 30s
+                 */
+                max_age?: string;
+            };
+            header?: never;
+            path: {
+                /** @description The hold's id. */
+                id: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description The hold's status. */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["HoldStatus"];
+                };
+            };
+            /** @description malformed */
+            400: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description not_found */
+            404: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description no_finality_yet */
+            409: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description busy */
+            429: {
+                headers: {
+                    /** @description Seconds. */
+                    "Retry-After"?: number;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description syncing, busy */
+            503: {
+                headers: {
+                    /** @description Seconds. */
+                    "Retry-After"?: number;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
     getLedger: {
         parameters: {
             query?: {
@@ -2344,6 +2801,8 @@ export interface operations {
                 from?: string;
                 /** @description The most blocks to give: 1 to 999. */
                 limit?: string;
+                /** @description With true, each body is left empty. */
+                headers?: string;
             };
             header?: never;
             path?: never;
@@ -2453,6 +2912,171 @@ export interface operations {
             };
         };
     };
+    askReceipt: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["Transfer"];
+            };
+        };
+        responses: {
+            /** @description The receipt. */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Receipt"];
+                };
+            };
+            /** @description malformed */
+            400: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description unknown_transfer */
+            404: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description no_receipt, no_finality_yet, history_unavailable */
+            409: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description malformed */
+            413: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description busy */
+            429: {
+                headers: {
+                    /** @description Seconds. */
+                    "Retry-After"?: number;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description syncing, busy */
+            503: {
+                headers: {
+                    /** @description Seconds. */
+                    "Retry-After"?: number;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    getRowProof: {
+        parameters: {
+            query?: {
+                /**
+                 * @description Answer only once a block that is dated over 2 s after this call is final, so that the answer has all that was final when you asked. That takes about 3 s. After 10 s the answer is syncing.
+                 * @example true
+                 */
+                fresh?: string;
+                /**
+                 * @description As fresh, but a finalized block of up to this age will do, so there is usually no wait.
+                 * @example 30s
+                 */
+                max_age?: string;
+            };
+            header?: never;
+            path: {
+                /** @description The row's key. */
+                row: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description The proof; docs/api.md says how to check it. */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["BalanceProof"];
+                };
+            };
+            /** @description malformed */
+            400: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description not_found */
+            404: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description no_finality_yet */
+            409: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description busy */
+            429: {
+                headers: {
+                    /** @description Seconds. */
+                    "Retry-After"?: number;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description syncing, busy */
+            503: {
+                headers: {
+                    /** @description Seconds. */
+                    "Retry-After"?: number;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
     getStatus: {
         parameters: {
             query?: never;
@@ -2533,7 +3157,7 @@ export interface operations {
                     "application/problem+json": components["schemas"]["Problem"];
                 };
             };
-            /** @description unfunded, fee_too_low, expiry_too_far, past_expiry, history_unavailable */
+            /** @description unfunded, fee_too_low, expiry_too_far, past_expiry, no_bundles_yet, history_unavailable */
             409: {
                 headers: {
                     [name: string]: unknown;
@@ -2673,6 +3297,16 @@ export interface operations {
                  * @example true
                  */
                 receipt?: string;
+                /**
+                 * @description Answer only once a block that is dated over 2 s after this call is final, so that the answer has all that was final when you asked. That takes about 3 s. After 10 s the answer is syncing.
+                 * @example true
+                 */
+                fresh?: string;
+                /**
+                 * @description As fresh, but a finalized block of up to this age will do, so there is usually no wait.
+                 * @example 30s
+                 */
+                max_age?: string;
             };
             header?: never;
             path: {
@@ -2710,7 +3344,7 @@ export interface operations {
                     "application/problem+json": components["schemas"]["Problem"];
                 };
             };
-            /** @description history_unavailable */
+            /** @description no_finality_yet, history_unavailable */
             409: {
                 headers: {
                     [name: string]: unknown;

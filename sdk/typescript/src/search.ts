@@ -1,31 +1,28 @@
 import { decodeAddress } from "./address.js";
-import type { Feed, FeedEntry, Transfer, TransferStatus } from "./api.js";
+import type { Feed as Page, FeedEntry, Transfer, TransferStatus } from "./api.js";
+import { partiesOf } from "./bundle.js";
 import { fromHex } from "./bytes.js";
-import { CutShortError, ensure, hasCode, HistoryMissingError, UnavailableError } from "./errors.js";
+import { CutShortError, ensure, HistoryMissingError, NotWholeError, UnavailableError } from "./errors.js";
+import { Feed, spanOf } from "./entries.js";
+import { emptySpan, type Span } from "./extract.js";
+import { freshEnd, lastBefore, type Chain } from "./fresh.js";
 import type { Node } from "./node.js";
 import type { Nodes } from "./nodes.js";
 import type { Verifier } from "./receipt/verifier.js";
+import { compareCursors } from "./run.js";
 import { judge, REFUSAL_PATIENCE_MS, type Outcome } from "./settle.js";
-import { Deadline, pause, RETRY_PAUSE_MS } from "./time.js";
+import { Deadline } from "./time.js";
 import { checkTransfer, referenceOf } from "./transfer.js";
 
-/** A screenful. Each transfer that is found costs a call for its receipt. */
-const LIMIT_DEFAULT = 20;
-/** How much longer than the quickest node the others may take over a list. */
-const LIST_GRACE_MS = 5000;
-/**
- * How long the others may search on, once a node has come to the end of its history. A liar's empty pages look just
- * like those of an archive that is reading a busy account.
- */
-const ARCHIVE_PATIENCE_MS = 20_000;
-/** How often a busy node is asked again, a second apart. It may be the only honest one. */
-const BUSY_RETRIES_MAX = 4;
+const [LIMIT_DEFAULT, LIMIT_MAX] = [20, 1000];
+/** How many blocks a search for the newest reads first. */
+const FIRST_STRETCH = 16;
+/** Each span repeats the later ones, so a search leaps to where its list should fill, by up to this many times as far. */
+const LEAP_MAX = 10;
+const PATIENCE_MS_DEFAULT = 20_000;
 
 /** A transfer's fields, and how it stands. */
 export type Found = Outcome | { status: "pending"; final: false; id: string; transfer: Transfer };
-
-/** The entries that one node has proved so far, by id. */
-type Listed = Map<string | undefined, FeedEntry>;
 
 export interface SearchOptions {
   /** Only the transfers that carry this UUID, or these 16 bytes in hex. */
@@ -35,6 +32,10 @@ export interface SearchOptions {
   cursor?: string;
   /** At most 1,000. Defaults to 20. */
   limit?: number;
+  /** Leaves out the blocks that are dated before this, which then need not be read. */
+  since?: Date;
+  /** How long blocks are read, and then how long untrusted nodes have for the rest of the list. Defaults to 20 s. */
+  patienceMs?: number;
   signal?: AbortSignal;
 }
 
@@ -64,155 +65,167 @@ export async function lookup(
   return proved.catch((error: unknown) => open ?? Promise.reject(error)).finally(() => calls.end());
 }
 
-/** A receipt cannot show that none was left out, so the lists of all the nodes are merged. */
-export async function search(
-  nodes: Nodes,
-  verifier: Verifier | undefined,
-  account: string,
-  { order = "oldest", limit = LIMIT_DEFAULT, ...options }: SearchOptions,
-): Promise<FeedEntry[]> {
-  decodeAddress(account);
-  const reference = options.reference === undefined ? undefined : referenceOf(options.reference);
-  const matches = (entry: FeedEntry) =>
-    (entry.payer === account || entry.payee === account) && entry.reference === (reference ?? entry.reference);
-  const compare = (a: string, b: string) => (order === "newest" ? compareCursors(b, a) : compareCursors(a, b));
-  const listAt = async (node: Node, signal: AbortSignal, from = options.cursor, found: Listed = new Map()) => {
-    for (let [cursor, pageLimit] = [from, limit]; ;) {
-      const query = { order, limit: `${pageLimit}`, ...(reference && { reference }), ...(cursor && { cursor }) };
-      let page: Feed;
-      try {
-        page = await node.call<Feed>(`/v1/accounts/${account}/transfers?${new URLSearchParams(query)}`, { signal });
-      } catch (error) {
-        if (!(error instanceof CutShortError && pageLimit > 1) || signal.aborted) throw error;
-        pageLimit = Math.max(1, Math.floor(pageLimit / 8));
-        continue;
-      }
-      if (page.history_missing && order === "oldest") throw new HistoryMissingError();
-      // Fees and withdrawals have no receipts.
-      for (const entry of page.transfers.filter(({ kind }) => kind === "transfer")) {
-        ensure(matches(entry) && !found.has(entry.id), "it listed a transfer that was not asked for, or one twice");
-        if (verifier) {
-          // With a false cursor a liar could put its entries first, or have the next search skip some.
-          const { block, index } = await verifier.proveEntry(node, entry, { signal });
-          entry.cursor = `${block.height}-${order === "newest" ? index : index + 1}`;
-          const seen = from && from !== "now" && compare(entry.cursor, from) <= 0;
-          ensure(!seen, "it listed a transfer from before the cursor");
-        }
-        if (found.set(entry.id, entry).size === limit) return [...found.values()];
-      }
-      if (!page.has_more && page.history_missing) throw new HistoryMissingError([...found.values()]);
-      if (!page.has_more) return [...found.values()];
-      cursor = page.next_cursor;
-    }
+/** The account's count, or else whole blocks, show that none was left out. Trusted nodes are just asked. */
+export async function search(chain: Chain, account: string, options: SearchOptions): Promise<FeedEntry[]> {
+  const { cursor = "", since, patienceMs = PATIENCE_MS_DEFAULT, signal } = options;
+  const list = new List(account, options);
+  const { height } = await freshEnd(chain, signal);
+  // If that block is not found, more is read.
+  const before = since && (await lastBefore(chain, since.getTime(), height, signal).catch(() => undefined));
+  const heights = { older: before?.height ?? 0, last: height };
+  if (cursor === "now" || (list.newest && !cursor)) list.from = `${height + 1}-0`;
+  else list.from = list.newest || parseInt(cursor) > heights.older ? cursor : `${heights.older + 1}-0`;
+  const patiently = <Result>(work: (signal: AbortSignal) => Promise<Result>) => {
+    const calls = new Deadline(patienceMs, signal);
+    return work(calls.signal).finally(() => calls.end());
   };
-
-  const lists: [Node, FeedEntry[]][] = [];
-  const searching = new Deadline(Infinity, options.signal);
-  const list = (node: Node, signal: AbortSignal, retries = BUSY_RETRIES_MAX): Promise<unknown> => {
-    const found: Listed = new Map();
-    return listAt(node, signal, options.cursor, found).then(
-      (entries) => lists.push([node, entries]),
-      (error: unknown) => {
-        if (retries > 0 && hasCode(error, "busy"))
-          return pause(1000, signal).then(() => list(node, signal, retries - 1));
-        const pruned = error instanceof HistoryMissingError;
-        if (pruned && verifier) void pause(ARCHIVE_PATIENCE_MS, searching.signal).then(() => searching.end());
-        const cut = verifier && searching.signal.aborted && found.size > 0;
-        if ((pruned && order === "newest") || cut) lists.push([node, [...found.values()]]);
-        throw error;
-      },
-    );
-  };
-  const merged = () =>
-    [...new Map(lists.flatMap(([, entries]) => entries.map((entry) => [entry.id, entry] as const))).values()]
-      .sort((a, b) => compare(a.cursor, b.cursor))
-      .slice(0, limit);
-  let cutShort = false;
   try {
-    await (verifier
-      ? listEverywhere(nodes, list, searching.signal)
-      : nodes.any((node, signal) => list(node, signal), options.signal));
+    await (chain.verifier
+      ? patiently((signal) => readList(chain, list, heights, signal))
+      : askList(chain, list, heights, signal));
+    return list.found;
   } catch (error) {
-    cutShort = error instanceof UnavailableError && error.errors.some((e) => e instanceof HistoryMissingError);
-    if (!cutShort) throw error;
-  } finally {
-    searching.end();
+    if (chain.verifier) await patiently((signal) => askList(chain, list, heights, signal)).catch(() => {});
+    const causes: unknown[] = error instanceof UnavailableError ? error.errors : [error];
+    if (causes.some((why) => why instanceof HistoryMissingError)) throw new HistoryMissingError(list.found);
+    throw chain.verifier ? new NotWholeError(list.found) : error;
   }
-  const latest = merged().at(order === "newest" ? 0 : -1);
-  if (verifier && latest) await levelLists(lists, latest, listAt, { ...options, order, limit });
-  if (cutShort) throw new HistoryMissingError(merged());
-  return merged();
 }
 
-/**
- * A node that has failed is asked again each second, since the one that is still searching may be a liar that never
- * ends. Only first tries keep a search going, so failures cannot do so by turns.
- */
-function listEverywhere(
-  nodes: Nodes,
-  list: (node: Node, signal: AbortSignal) => Promise<unknown>,
-  signal: AbortSignal,
-): Promise<unknown> {
-  let untried = nodes.all.length;
-  const retrying = new Deadline(Infinity, signal);
-  const callees = new Map<Node, Node>();
-  const ask = async (node: Node, signal: AbortSignal) => {
-    await nodes.usable(node, signal);
-    const callee = callees.get(node) ?? node;
-    return list(callee, signal).catch((error: unknown) => {
-      callees.set(node, callee.after(error));
-      throw error;
+/** The last block before `since`, and the fresh one. */
+interface Heights {
+  older: number;
+  last: number;
+}
+
+/** A search under way. */
+class List {
+  found: FeedEntry[] = [];
+  /** Where it goes on. */
+  from = "";
+  readonly newest: boolean;
+  readonly limit: number;
+  readonly reference: string | undefined;
+
+  constructor(
+    readonly account: string,
+    readonly options: SearchOptions,
+  ) {
+    const { order, limit = LIMIT_DEFAULT, reference, cursor = "", since } = options;
+    ensure(Number.isInteger(limit) && limit >= 1 && limit <= LIMIT_MAX, `give a limit of 1 to ${LIMIT_MAX}`);
+    ensure([undefined, "oldest", "newest"].includes(order), `the order is "oldest" or "newest", not "${order}"`);
+    ensure(/^(|now|\d{1,15}-\d{1,9})$/.test(cursor), `"${cursor}" is not a cursor; give an entry's, or none`);
+    ensure(since === undefined || (since instanceof Date && since.getTime() >= 0), "give since as a valid Date");
+    decodeAddress(account);
+    [this.newest, this.limit] = [order === "newest", limit];
+    this.reference = reference === undefined ? undefined : referenceOf(reference);
+  }
+
+  get full(): boolean {
+    return this.found.length === this.limit;
+  }
+
+  copy(): List {
+    return Object.assign(new List(this.account, this.options), { from: this.from, found: [...this.found] });
+  }
+
+  /** Whether an entry is yet to be listed. Its cursor must be the place just after it, whatever the order. */
+  wants({ kind, payer, payee, steps, reference, cursor }: FeedEntry): boolean {
+    const matches =
+      partiesOf({ payer, payee, steps }).includes(this.account) && reference === (this.reference ?? reference);
+    return kind === "transfer" && matches && !this.full && compareCursors(this.from, cursor) < 0 !== this.newest;
+  }
+
+  add(entry: FeedEntry): void {
+    if (!this.wants(entry)) return;
+    this.from = moved(entry.cursor, this.newest ? -1 : 0);
+    this.found.push({ ...entry, cursor: this.from });
+  }
+}
+
+/** Fills a list that is proved whole. Entries come oldest first, so for the newest it goes back in ever longer stretches. */
+async function readList(chain: Chain, list: List, { older, last }: Heights, signal: AbortSignal): Promise<void> {
+  const [height = 0, index] = list.from.split("-").map(Number);
+  if (!list.newest) {
+    if (height > last) return;
+    return readStretch(chain, list, await spanOf(chain, list.account, height, last, signal), height, last, signal);
+  }
+  let [span, counted] = [emptySpan(), true];
+  for (let [high, length] = [index ? height : height - 1, FIRST_STRETCH]; high > older && !list.full; length *= 2) {
+    let low = Math.max(older, high - length);
+    if (counted) {
+      span = await spanOf(chain, list.account, low + 1, high, signal);
+      counted = span.first <= low + 1;
+      if (span.first <= high) low = Math.max(span.first - 1, older);
+      length = Math.max(FIRST_STRETCH, counted ? Math.floor((span.last - low) / 2) : 0);
+    }
+    await readStretch(chain, list, span, low + 1, high, signal);
+    high = low;
+    if (counted && list.found.length > 0) length *= Math.min(Math.floor(list.limit / list.found.length), LEAP_MAX);
+  }
+}
+
+async function readStretch(chain: Chain, list: List, span: Span, first: number, last: number, signal: AbortSignal) {
+  const feed = Object.assign(new Feed(chain, [list.account], { signal }), { cursor: `${first}-0` });
+  let entries: FeedEntry[] = [];
+  for await (const more of feed.readSpan(span, last)) {
+    if (list.newest) entries = [...entries, ...more.filter((entry) => list.wants(entry))].slice(-list.limit);
+    else for (const entry of more) list.add(entry);
+    if (list.full || feed.height > last) return entries.reverse().forEach((entry) => list.add(entry));
+  }
+  throw new NotWholeError();
+}
+
+/** Finishes a list from the nodes' indexes. Unless they are trusted it hears them all, and keeps the longest. */
+async function askList({ nodes, verifier }: Chain, list: List, heights: Heights, signal?: AbortSignal): Promise<void> {
+  const begun = list.copy();
+  list.found = await nodes.any(async (node, signal) => {
+    const own = begun.copy();
+    await askListAt(node, verifier, own, heights, signal).finally(() => {
+      if (own.found.length > list.found.length) list.found = own.found;
     });
-  };
-  const again = async (node: Node, first: unknown): Promise<unknown> => {
-    while (!(first instanceof HistoryMissingError)) {
-      await pause(1000, retrying.signal);
-      if (retrying.signal.aborted) break;
-      try {
-        return await ask(node, retrying.signal);
-      } catch (error) {
-        if (error instanceof HistoryMissingError) throw error;
-      }
-    }
-    throw first;
-  };
-  const attempt = (node: Node, signal: AbortSignal) =>
-    ask(node, signal)
-      .finally(() => --untried === 0 && retrying.end())
-      .catch((error: unknown) => again(node, error));
-  return nodes.each(attempt, LIST_GRACE_MS, signal);
+    ensure(!verifier || own.full, "another node may list more");
+    return own.found;
+  }, signal);
 }
 
-/**
- * Brings each list up to the latest entry of them all, and no further. A liar could otherwise wait for blocks
- * that the honest nodes' lists do not have, and give an entry without those before it.
- */
-async function levelLists(
-  lists: [Node, FeedEntry[]][],
-  latest: FeedEntry,
-  listAt: (node: Node, signal: AbortSignal, from?: string) => Promise<FeedEntry[]>,
-  { order, limit, signal }: SearchOptions,
-): Promise<void> {
-  const [height, index] = latest.cursor.split("-");
-  const from = order === "newest" ? `${height}-${Number(index) + 1}` : undefined;
-  const isLevel = (entries: FeedEntry[]) =>
-    (order === "oldest" && entries.length === limit) || entries.some(({ id }) => id === latest.id);
-  const calls = new Deadline(LIST_GRACE_MS, signal);
-  const levelling = lists.map(async ([node, list]) => {
-    for (let [entries, pruned] = [list, false]; !pruned && !isLevel(entries) && !calls.signal.aborted;) {
-      await pause(RETRY_PAUSE_MS, calls.signal);
-      entries = await listAt(node, calls.signal, from).catch((error: unknown) => {
-        pruned = error instanceof HistoryMissingError; // A node that is behind says syncing.
-        return error instanceof HistoryMissingError ? error.found : [];
-      });
-      list.push(...entries.filter(({ cursor }) => compareCursors(cursor, latest.cursor) <= 0));
+async function askListAt(
+  node: Node,
+  verifier: Verifier | undefined,
+  list: List,
+  heights: Heights,
+  signal: AbortSignal,
+) {
+  const { account, reference, newest } = list;
+  for (let [cursor, limit] = [list.from, list.limit]; ;) {
+    const query = { order: newest ? "newest" : "oldest", limit: `${limit}`, cursor, ...(reference && { reference }) };
+    let page: Page;
+    try {
+      page = await node.call<Page>(`/v1/accounts/${account}/transfers?${new URLSearchParams(query)}`, { signal });
+    } catch (error) {
+      if (!(error instanceof CutShortError && limit > 1) || signal.aborted) throw error;
+      limit = Math.max(1, Math.floor(limit / 8));
+      continue;
     }
-  });
-  await Promise.all(levelling).finally(() => calls.end());
-  signal?.throwIfAborted();
+    ensure(verifier || page.block.height >= heights.last, "it is behind another node");
+    const missing = page.history_missing && page.history_missing.below_height - 1 > heights.older;
+    if (missing && !newest) throw new HistoryMissingError();
+    for (const entry of page.transfers) {
+      if (entry.block.height <= heights.older) return;
+      if (entry.kind !== "transfer") continue;
+      const proved = await verifier?.proveEntry(node, entry, { signal });
+      entry.cursor = proved ? `${proved.block.height}-${proved.index + 1}` : moved(entry.cursor, newest ? 1 : 0);
+      ensure(list.wants(entry), "it listed a transfer that was not asked for, or out of order");
+      list.add(entry);
+      if (list.full) return;
+    }
+    if (missing) throw new HistoryMissingError();
+    if (!page.has_more) return;
+    cursor = page.next_cursor;
+  }
 }
 
-function compareCursors(a: string, b: string): number {
-  const [x, y] = [a.split("-").map(Number), b.split("-").map(Number)];
-  return x[0]! - y[0]! || x[1]! - y[1]!;
+function moved(cursor: string, by: number): string {
+  const [height, index] = cursor.split("-");
+  return `${height}-${Number(index) + by}`;
 }

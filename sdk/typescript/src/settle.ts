@@ -2,8 +2,10 @@ import { decodeAddress } from "./address.js";
 import type { BlockRef, Problem, Receipt, Transfer, TransferStatus } from "./api.js";
 import { toHex } from "./bytes.js";
 import { ensure, hasCode, LegacyNodeError, UnavailableError } from "./errors.js";
+import { Hedge } from "./hedge.js";
 import type { Node } from "./node.js";
-import { HEDGE_DELAY_MS, type Nodes } from "./nodes.js";
+import type { Nodes } from "./nodes.js";
+import { backOffMs } from "./overload.js";
 import type { Verifier } from "./receipt/verifier.js";
 import { STAKING_ACCOUNT } from "./run.js";
 import { Deadline, pause, RETRY_PAUSE_MS } from "./time.js";
@@ -17,6 +19,9 @@ export const POLL_WAIT_MS = 8000;
  * that node is asked, since a liar that is asked first can choose that moment.
  */
 export const REFUSAL_PATIENCE_MS = 2000;
+
+/** What only the payer can mend. */
+export const REFUSALS = ["unfunded", "fee_too_low", "no_bundles_yet"] as const;
 
 const SILENT = "it has not answered";
 
@@ -78,8 +83,7 @@ class Payment {
   readonly #tally: Tally;
   readonly #calls = new Deadline(Infinity);
   readonly #waits = new Deadline(Infinity);
-  /** The preferred node's time to itself. */
-  readonly #head = new Deadline(HEDGE_DELAY_MS);
+  readonly #hedge: Hedge;
   /** It has no proof, so it stands only once the other nodes have had their say. */
   #included: Outcome | undefined;
   #over = false;
@@ -93,6 +97,7 @@ class Payment {
     readonly manner: Manner,
   ) {
     this.#tally = new Tally(nodes.all);
+    this.#hedge = new Hedge(nodes);
   }
 
   async send(deadline: Deadline): Promise<Outcome> {
@@ -100,10 +105,10 @@ class Payment {
       this.#finish = resolve;
       if (deadline.signal.aborted) return this.#giveUp();
       void deadline.passed.then(() => this.#giveUp());
-      this.nodes.inOrder.forEach((node, place) => void this.#offer(node, place));
+      this.#hedge.order.forEach((node, place) => void this.#offer(node, place));
     });
     this.#over = true;
-    this.#head.end();
+    this.#hedge.askAll();
     this.#waits.end();
     this.#calls.linger();
     return outcome;
@@ -111,7 +116,7 @@ class Payment {
 
   /** The first call asks for no wait, so that a node that has taken the transfer can be told from a frozen one. */
   async #offer(node: Node, place: number): Promise<void> {
-    if (place > 0) await this.#head.passed;
+    if (place > 0) await this.#hedge.turn(place);
     void pause(REFUSAL_PATIENCE_MS, this.#waits.signal).then(() => {
       this.#tally.noteSilence(node);
       this.#maybeEnd();
@@ -119,7 +124,7 @@ class Payment {
     const untilIncluded = this.manner.until === "included";
     let callee = node;
     for (let waitMs = 0; !this.#over; waitMs = untilIncluded ? RETRY_PAUSE_MS : POLL_WAIT_MS) {
-      const againMs = performance.now() + RETRY_PAUSE_MS;
+      let againMs = performance.now() + RETRY_PAUSE_MS;
       try {
         await this.nodes.usable(node, this.#calls.signal);
         const outcome = await this.#submit(callee, waitMs).catch((error: unknown) => {
@@ -133,20 +138,24 @@ class Payment {
         this.#tally.take(node, outcome?.status ?? "pending");
         if (untilIncluded && outcome?.status === "included") this.#hearOf(outcome);
         this.#maybeEnd();
+        // A call that was held, and brought no outcome, shows that the node is of little use.
+        if (waitMs === POLL_WAIT_MS) this.#hedge.askAll();
+        else if (this.#hedge.overloaded && !untilIncluded) this.#hedge.postpone(POLL_WAIT_MS);
         if (waitMs === 0) continue;
       } catch (error) {
         this.#tally.fail(node, error);
-        this.#head.end();
+        this.#hedge.failed(node, error);
         this.#maybeEnd();
+        againMs = Math.max(againMs, performance.now() + backOffMs(node.refusals, error, this.nodes.busyCount));
       }
-      await pause(Math.max(0, againMs - performance.now()));
+      await pause(Math.max(0, againMs - performance.now()), this.#waits.signal);
     }
   }
 
   #hearOf(included: Outcome & { status: "included" }): void {
     // To hide a decline is the lie that gets goods shipped.
     if (!this.#included || included.would_decline) this.#included = included;
-    this.#head.end();
+    this.#hedge.askAll();
   }
 
   async #submit(node: Node, waitMs: number): Promise<Outcome | undefined> {
@@ -198,7 +207,7 @@ export class Tally {
   get refused(): boolean {
     if (this.#taken || !this.heardAll) return false;
     const said = (code: Problem["code"]) => [...this.#heard.values()].some((why) => hasCode(why, code));
-    return (said("unfunded") || said("fee_too_low")) && !said("busy") && !said("past_expiry");
+    return REFUSALS.some(said) && !said("busy") && !said("past_expiry");
   }
 
   /** Every upgraded node has refused the transfer. */
@@ -243,6 +252,7 @@ function outcomeOf(transfer: Transfer, receipt: Receipt): Outcome {
   const proved = { final: true as const, id: receipt.id, transfer, receipt };
   if (receipt.outcome === "applied") return { ...proved, status: "finalized", block: receipt.block };
   if (receipt.outcome === "expired") return { ...proved, status: "rejected", reason: "expired" };
+  if (transfer.bundle) return { ...proved, status: "rejected", reason: "bundle_declined" };
   const isDeposit = toHex(decodeAddress(transfer.payee)) === STAKING_ACCOUNT;
   return { ...proved, status: "rejected", reason: isDeposit ? "deposit_declined" : "insufficient_funds" };
 }

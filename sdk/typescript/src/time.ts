@@ -1,6 +1,7 @@
 /** The least time between two calls to one node about one transfer. */
 export const RETRY_PAUSE_MS = 250;
 const LINGER_MS = 1000;
+const TURN_MS = 20;
 
 class TimeoutError extends Error {}
 
@@ -65,4 +66,12 @@ export async function unlessAborted(work: Promise<unknown>, signal?: AbortSignal
   const wait = new Deadline(Infinity, signal);
   await Promise.race([work, wait.passed]).finally(() => wait.end());
   signal?.throwIfAborted();
+}
+
+let turnMs = 0;
+
+/** Lets the rest of the process have a turn now and then. A long loop awaits it at each step. */
+export function giveWay(): Promise<unknown> | undefined {
+  if (performance.now() - turnMs < TURN_MS) return undefined;
+  return pause(0).then(() => (turnMs = performance.now()));
 }

@@ -1,17 +1,17 @@
-import { ed25519 } from "@noble/curves/ed25519.js";
 import { hexToBytes, randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { decodeAddress, encodeAddress } from "./address.js";
-import type { Transfer } from "./api.js";
+import type { Step, Transfer } from "./api.js";
+import { alike, bundleTerms, checkBundle, sealOf, signaturesOf, signersOf, weightOf } from "./bundle.js";
 import { fromDecimal, fromHex, fromNumber, hash, toHex, uint64, UINT64_MAX } from "./bytes.js";
+import { keyFromSeed, verify } from "./ed25519.js";
 import { ensure } from "./errors.js";
+import { expiryOf } from "./expiry.js";
 
-const MEMO_BYTES_MAX = 160;
+export const MEMO_BYTES_MAX = 160;
 const REFERENCE_BYTES = 16;
-const LIFETIME_MS_MAX = 60 * 60_000;
-/** Outlasts any wait that the network promises. */
-const LIFETIME_MS_DEFAULT = 5 * 60_000;
 /** How many times the network's least fee is paid without being asked for. */
 const FEE_MULTIPLE_MAX = 100n;
+const [NO_PAYEE, NO_SIGNATURE] = [encodeAddress(new Uint8Array(32)), "00".repeat(64)];
 const UUID = /^[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$/i;
 
 /** Holds a payer's key, perhaps in a hardware module or a wallet. */
@@ -21,16 +21,33 @@ export interface Signer {
   sign(id: Uint8Array): Uint8Array | Promise<Uint8Array>;
 }
 
+/** The address of each key that this library holds. Their signatures need no check, which costs three times what signing does. */
+const ownKeys = new WeakMap<Signer["sign"], string>();
+
 /** Returns a signer that keeps its key in memory. The seed is 32 bytes, or their hex as in a key file. */
 export function signerFromSeed(seed: Uint8Array | string): Signer {
-  const key = typeof seed === "string" ? fromHex("a seed", seed.trim(), 32) : Uint8Array.from(seed);
-  return { address: encodeAddress(ed25519.getPublicKey(key)), sign: (id) => ed25519.sign(id, key) };
+  const { publicKey, sign } = keyFromSeed(
+    typeof seed === "string" ? fromHex("a seed", seed.trim(), 32) : Uint8Array.from(seed),
+  );
+  const address = encodeAddress(publicKey);
+  ownKeys.set(sign, address);
+  return { address, sign };
 }
 
 /** A payment before it is signed. Money is a bigint or a decimal string, since a number would round. */
-export interface Order {
+export interface Order extends OrderTerms {
   payee: string;
   amount: bigint | string;
+}
+
+/** A bundle before it is signed. Its signer pays the fee, whose default and limit are for each unit of its weight. */
+export interface BundleOrder extends OrderTerms {
+  steps: readonly Step[];
+  /** The other signers that are at hand. Any that are not must `cosign` the transfer before it is settled. */
+  cosigners?: readonly Signer[];
+}
+
+export interface OrderTerms {
   /** Defaults to the lowest that any node suggests, so that no single node can raise it. */
   fee?: bigint | string;
   /**
@@ -47,6 +64,10 @@ export interface Order {
   memo?: string | Uint8Array;
   /** Defaults to five minutes, and may be up to an hour. */
   lifetimeMs?: number;
+  /** A Unix time, which goes without `lifetimeMs`. The transfer can apply only in the hour after it. */
+  startMs?: number;
+  /** The expiry of the request that this pays, beyond which the transfer does not live. */
+  expiresMs?: number;
 }
 
 /** Returns the id of a transfer on one chain, and throws if its fields could never apply. */
@@ -54,8 +75,10 @@ export function transferId(chainId: string, transfer: Omit<Transfer, "signature"
   const amount = fromDecimal("the amount", transfer.amount);
   const fee = fromDecimal("the fee", transfer.fee);
   const memo = fromHex("the memo", transfer.memo ?? "");
-  ensure(amount > 0n && amount + fee <= UINT64_MAX, "the amount must be at least 1, and below 2^64 with the fee");
   ensure(memo.length <= MEMO_BYTES_MAX, `the memo has ${memo.length} bytes, and at most ${MEMO_BYTES_MAX} fit`);
+  if (transfer.bundle)
+    return hash("larchmont/bundle/v1", [fromHex("the chain id", chainId, 32), bundleTerms(transfer)]);
+  ensure(amount > 0n && amount + fee <= UINT64_MAX, "the amount must be at least 1, and below 2^64 with the fee");
   return hash("larchmont/transfer/v1", [
     fromHex("the chain id", chainId, 32),
     decodeAddress(transfer.payer),
@@ -68,16 +91,33 @@ export function transferId(chainId: string, transfer: Omit<Transfer, "signature"
   ]);
 }
 
-/** Is {@link transferId}, and also throws unless the payer signed that id. */
+/** The ids and signatures that were last found true. A transfer is checked when it is signed, sent and proved. */
+let checked = new Set<string>();
+const CHECKED_MAX = 32_768;
+
+function noteChecked(id: string, signature: string): void {
+  if (checked.size === CHECKED_MAX) checked = new Set([...checked].slice(CHECKED_MAX / 2));
+  checked.add(id + signature);
+}
+
+/** Is {@link transferId}, and also throws unless all who must have signed that id. */
 export function checkTransfer(chainId: string, transfer: Transfer): string {
   const id = transferId(chainId, transfer);
-  const signature = fromHex("the signature", transfer.signature, 64);
-  ensure(
-    ed25519.verify(signature, hexToBytes(id), decodeAddress(transfer.payer), { zip215: true }),
-    `${transfer.payer} did not sign this transfer for chain ${chainId}`,
-  );
+  const signatures = signaturesOf(transfer);
+  if (checked.has(id + transfer.signature)) return id;
+  for (const [signer, signature] of signatures) checkSignature(chainId, id, signer, signature);
+  noteChecked(id, transfer.signature);
   return id;
 }
+
+function checkSignature(chainId: string, id: string, signer: string, signature: Uint8Array): void {
+  ensure(
+    verify(signature, hexToBytes(id), decodeAddress(signer)),
+    `${signer} did not sign this transfer for chain ${chainId}`,
+  );
+}
+
+export const newReference = (): string => toHex(randomBytes(REFERENCE_BYTES));
 
 /** Returns a reference as a transfer holds it: 16 bytes in hex. */
 export function referenceOf(uuidOrHex: string): string {
@@ -92,10 +132,11 @@ export interface Fees {
 }
 
 /** No node would take a fee below the least, and its payer could not safely sign again until it had expired. */
-export function feeOf(order: Order, { least, suggested }: Fees): bigint {
+export function feeOf(order: OrderTerms, each: Fees, weight = 1): bigint {
+  const [least, suggested] = [each.least * BigInt(weight), each.suggested * BigInt(weight)];
   const given = (what: string, value?: bigint | string) =>
     value === undefined ? undefined : fromDecimal(what, String(value));
-  const most = given("feeMax", order.feeMax) ?? FEE_MULTIPLE_MAX * (least || 1n);
+  const most = given("feeMax", order.feeMax) ?? FEE_MULTIPLE_MAX * (least || BigInt(weight));
   const capped = suggested < most ? suggested : most;
   const fee = given("the fee", order.fee) ?? (capped > least ? capped : least);
   ensure(fee >= least, `a fee of ${fee} is below the network's least, ${least}; raise it, or leave it out`);
@@ -103,24 +144,88 @@ export function feeOf(order: Order, { least, suggested }: Fees): bigint {
   return fee;
 }
 
-export async function signOrder(chainId: string, fees: Fees, signer: Signer, order: Order): Promise<Transfer> {
-  const { lifetimeMs = LIFETIME_MS_DEFAULT, memo = "" } = order;
+export async function signOrder(
+  chainId: string,
+  fees: Fees,
+  signer: Signer,
+  order: Order | BundleOrder,
+  leadMs = 0,
+): Promise<Transfer> {
+  const [memo, moves] = [memoOf(order), movesOf(signer.address, order)];
+  const unsigned = {
+    ...moves,
+    fee: String(feeOf(order, fees, weightOf(moves))),
+    expires_at_ms: 0,
+    reference: referenceOf(order.reference ?? newReference()),
+    ...(memo && { memo }),
+  };
+  unsigned.expires_at_ms = expiryOf(order, JSON.stringify(unsigned), leadMs);
+  let transfer = await cosign(chainId, signer, unsigned);
+  for (const other of ("steps" in order && order.cosigners) || []) transfer = await cosign(chainId, other, transfer);
+  return transfer;
+}
+
+/** Returns the fields that say who pays whom. */
+export function movesOf(
+  payer: string,
+  order: Order | BundleOrder,
+): Pick<Transfer, "payer" | "payee" | "amount" | "bundle"> {
+  if ("steps" in order) {
+    ensure(!("payee" in order || "amount" in order), "a bundle has steps in place of a payee and an amount");
+    return unsignedBundle(payer, order.steps);
+  }
   ensure(
     order.payee && decodeAddress(order.payee).some(Boolean),
     "the order has no payee; give the address to be paid",
   );
-  ensure(lifetimeMs > 0 && lifetimeMs <= LIFETIME_MS_MAX, "a transfer lives for up to an hour");
+  ensure(order.amount !== "any", "the request leaves the amount to the payer: pay { ...parseRequest(…), amount }");
   ensure(typeof order.amount !== "number", "give the amount as a bigint or a string; a number may have been rounded");
-  const unsigned = {
-    payer: signer.address,
-    payee: order.payee,
-    amount: String(order.amount),
-    fee: String(feeOf(order, fees)),
-    expires_at_ms: Date.now() + Math.ceil(lifetimeMs),
-    reference: referenceOf(order.reference ?? toHex(randomBytes(REFERENCE_BYTES))),
-    ...(memo.length > 0 && { memo: toHex(typeof memo === "string" ? utf8ToBytes(memo) : memo) }),
-  };
-  const transfer = { ...unsigned, signature: toHex(await signer.sign(hexToBytes(transferId(chainId, unsigned)))) };
-  checkTransfer(chainId, transfer); // A module that holds the wrong key is found out before anything is saved.
-  return transfer;
+  return { payer, payee: order.payee, amount: String(order.amount) };
+}
+
+export function unsignedBundle(payer: string, steps: readonly Step[]) {
+  return { payer, payee: NO_PAYEE, amount: "0", bundle: { steps: steps.map((step) => ({ ...step })), signatures: [] } };
+}
+
+/**
+ * Returns a transfer with one more of the signatures that it needs. Read a bundle's steps first if another made it:
+ * the signature consents to all of them, and to the fee if the signer is the payer.
+ */
+export async function cosign(
+  chainId: string,
+  signer: Signer,
+  transfer: Omit<Transfer, "signature">,
+): Promise<Transfer> {
+  const [id, signers, { bundle }] = [transferId(chainId, transfer), signersOf(transfer), transfer];
+  ensure(signers.includes(signer.address), `the transfer needs no signature from ${signer.address}`);
+  if (bundle) checkBundle(transfer);
+  const signature = toHex(await signer.sign(hexToBytes(id)));
+  // A module that holds the wrong key is found out before anything is saved.
+  if (ownKeys.get(signer.sign) !== signer.address)
+    checkSignature(chainId, id, signer.address, fromHex("the signature", signature, 64));
+  if (!bundle) {
+    noteChecked(id, signature);
+    return { ...transfer, signature };
+  }
+  const signatures = signers.map((who, i) =>
+    who === signer.address ? signature : (bundle.signatures[i] ?? NO_SIGNATURE),
+  );
+  return { ...transfer, signature: sealOf(signatures), bundle: { steps: bundle.steps, signatures } };
+}
+
+function memoOf({ memo = "" }: OrderTerms): string {
+  return toHex(typeof memo === "string" ? utf8ToBytes(memo) : memo);
+}
+
+/** Whether a transfer pays an order, at whatever fee and time it was signed. */
+export function pays(transfer: Transfer, payer: string, order: Order | BundleOrder): boolean {
+  const { payee, amount, bundle } = movesOf(payer, order);
+  return (
+    transfer.payer === payer &&
+    transfer.payee === payee &&
+    transfer.amount === amount &&
+    alike(transfer.bundle?.steps, bundle?.steps) &&
+    (transfer.memo ?? "") === memoOf(order) &&
+    transfer.reference === referenceOf(order.reference ?? transfer.reference)
+  );
 }

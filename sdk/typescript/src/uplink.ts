@@ -29,9 +29,9 @@ interface Lane<Member> {
  * begun to answer. That grows with each quick answer, and shrinks with each slow one.
  * The windows are apart, so a node that stalls holds up only its own calls.
  */
-export class Uplink<Member> {
+export class Uplink<Member extends object> {
   readonly #lanes = new Map<Node, Lane<Member>>();
-  readonly #sent = new Set<Member>();
+  readonly #sent = new WeakSet<Member>();
 
   constructor(
     readonly windowFirst: number,

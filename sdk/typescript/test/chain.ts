@@ -1,6 +1,6 @@
 // Blocks with no finalization, which only a client that trusts its nodes takes.
 import { createHash } from "node:crypto";
-import { decodeAddress } from "../src/address.js";
+import { decodeAddress, encodeAddress } from "../src/address.js";
 import type { Transfer } from "../src/index.js";
 
 const HEADER_BYTES = 345;
@@ -44,4 +44,14 @@ export function emptyRun(from: number, count: number): Response {
   }
   const blocks = Buffer.concat(parts);
   return new Response(Buffer.concat([offsets(8, 8 + blocks.length), blocks]));
+}
+
+/** The neutral point's signature holds for any transfer, and is quick to check. */
+const neutral = `01${"00".repeat(31)}`;
+export const neutralPayer = encodeAddress(Buffer.from(neutral, "hex"));
+
+/** Makes transfers like one, from {@link neutralPayer}, each with an id of its own. */
+export function manyLike(transfer: Transfer, length: number): Transfer[] {
+  const signed = { ...transfer, payer: neutralPayer, signature: neutral.padEnd(128, "0") };
+  return Array.from({ length }, (_, i) => ({ ...signed, expires_at_ms: transfer.expires_at_ms + i }));
 }

@@ -1,9 +1,8 @@
 // What real nodes will not do on demand: lie, hang, or lack history. test/devnet has the real ones.
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
 import * as sdk from "../src/index.js";
-import { runOf } from "./chain.js";
+import { manyLike, neutralPayer, runOf } from "./chain.js";
 import { receipts } from "./vectors.js";
 
 const { Client, HistoryMissingError, signerFromSeed, transferId } = sdk;
@@ -12,6 +11,8 @@ const [applied, declined, expired] = receipts.valid as [sdk.Receipt, sdk.Receipt
 const signer = signerFromSeed(new Uint8Array(32));
 const order = { payee: signer.address, amount: 5n };
 const least = BigInt(network.genesis.min_fee);
+
+const wait = <T>(ms: number, value?: T) => new Promise<T>((resolve) => setTimeout(resolve, ms, value));
 
 interface Script {
   status?: Partial<sdk.Status>;
@@ -28,7 +29,7 @@ function connect(scripts: Record<string, Script>, options: Partial<sdk.ClientOpt
     const { status, answer, awayMs } = scripts[url.host]!;
     if (!answer) return hang(url, request);
     if (url.pathname === "/v1/status") {
-      if (awayMs) await sleep(awayMs);
+      if (awayMs) await wait(awayMs);
       return Response.json({ chain_id: chainId, rules: "upgraded", syncing: false, min_fee: `${least}`, ...status });
     }
     if (request.body) posts.push([url.host, request.body]);
@@ -181,21 +182,21 @@ test("a long payroll can be aborted while its signatures are checked, and then n
   const { client } = connect({ node: { answer: () => ((sent = true), refuse("busy")()) } }, trusting);
   await client.sign(signer, order); // So the node's status is known, and the checks begin at once.
   const forged = { ...applied.transfer, signature: declined.transfer.signature };
-  const payroll = [...Array(1000).fill(applied.transfer), forged];
+  const payroll = [...manyLike(applied.transfer, 1000), forged];
   const outcomes = await client.settleAll(payroll, { signal: AbortSignal.timeout(1) });
   assert.deepEqual([outcomes.length, sent], [payroll.length, false]);
   assert.ok(outcomes.every(({ status }) => status === "unknown"));
 });
 
-// If this fails, the issue is mended: remove its entry from the README's known issues.
-test("known issue: the time that a payroll's signatures take is not part of its timeout", async () => {
+test("the time that a payroll's signatures take is part of its timeout", async () => {
   const { client } = connect({ node: { answer: refuse("busy") } }, trusting);
   const forged = { ...applied.transfer, signature: declined.transfer.signature };
-  const payroll = [...Array(300).fill(applied.transfer), forged];
-  await assert.rejects(client.settleAll(payroll, { timeoutMs: 1 }), /did not sign/);
+  const payroll = [...manyLike(declined.transfer, 1000), forged];
+  assert.ok((await client.settleAll(payroll, { timeoutMs: 1 })).every(({ status }) => status === "unknown"));
+  await assert.rejects(client.settleAll(payroll), /did not sign/);
 });
 
-test("a node that takes a batch and then freezes has it to itself only until its silence is noticed", async () => {
+timed("a node that takes a batch and then freezes has it to itself only until its silence is noticed", async () => {
   const taken = `data: ${JSON.stringify({ index: 0, status: { id: applied.id, status: "pending", final: false } })}\n\n`;
   const freezing: Script = {
     answer: () => new Response(new ReadableStream({ start: (body) => body.enqueue(new TextEncoder().encode(taken)) })),
@@ -209,24 +210,15 @@ test("a node that takes a batch and then freezes has it to itself only until its
 test("a support desk is shown only what is true", async () => {
   const { id, block } = applied;
   const desk = (transfer: sdk.Transfer): Script => ({
-    answer: ({ pathname, searchParams }) => {
-      const entry = { ...transfer, kind: "transfer", id, block, outcome: "applied" };
-      if (searchParams.has("cursor")) return Response.json({ transfers: [entry], has_more: false });
-      if (searchParams.has("order")) return Response.json({ transfers: [], has_more: true, next_cursor: "7-0" });
+    answer: ({ pathname }) => {
       return Response.json(pathname.endsWith(id) ? { id, status: "finalized", final: true, block, transfer } : applied);
     },
   });
   const client = () =>
     connect({ liar: desk({ ...applied.transfer, amount: "999" }), honest: desk(applied.transfer) }).client;
-  const { payee, reference, amount } = applied.transfer;
+  const { amount } = applied.transfer;
   const found = await client().lookup(id);
   assert.deepEqual([found.status, found.transfer.amount], ["finalized", amount]);
-  const entries = await client().search(payee, { reference, order: "newest" });
-  assert.deepEqual(
-    entries.map((entry) => entry.amount),
-    [amount],
-  );
-  await assert.rejects(client().search(payee, { reference: "09".repeat(16) }), /not asked for/);
 });
 
 test("an empty wallet is reported without waiting, and is not final", async () => {
@@ -260,101 +252,6 @@ test("a feed never skips a gap: it throws once every upgraded node lacks the his
   assert.ok((await client.follow(signer.address, { signal: timeout(700) }).next()).done);
 });
 
-test("following from now before the handoff begins at the first block", async () => {
-  const asked: string[] = [];
-  const answer = ({ search }: URL) => (asked.push(search), refuse("no_finality_yet")());
-  const { client } = connect({ node: { answer } });
-  await client.follow(signer.address, { cursor: "now", signal: timeout(700) }).next();
-  assert.deepEqual(asked.slice(0, 2), ["?from=finalized", "?from=1"]);
-});
-
-/** Follows from "now" until it is told a cursor at a height, or of more stalls than it bears, and returns the heights that it was told. */
-async function progress(scripts: Record<string, Script>, lastHeight: number, stalls = 0, told: string[] = []) {
-  const [stop, heights] = [new AbortController(), [] as number[]];
-  const onProgress = (cursor: string) =>
-    heights.push(parseInt(cursor)) && heights.at(-1)! >= lastHeight && stop.abort();
-  const onStall = (why: Error) => told.push(why.message) <= stalls || stop.abort();
-  const options = { cursor: "now", signal: stop.signal, onProgress, onStall };
-  await connect(scripts, trusting).client.follow(signer.address, options).next();
-  return heights;
-}
-
-test("a feed says where now is before any block is final, so that a restart loses nothing", async () => {
-  assert.deepEqual(await progress({ node: { answer: refuse("no_finality_yet") } }, 1), [1]);
-});
-
-test("a slow node cannot make now too late, even if our clock is ahead", async () => {
-  for (const skewMs of [0, 60_000]) {
-    // Block 20 is the newest at first. Block 21 is made a second later, before the slow node looks.
-    const beganMs = Date.now() - skewMs;
-    const block = (height: number) => runOf(height, beganMs + (height > 20 ? 1000 : (height - 21) * 10_000));
-    const node = (newest: () => number | Promise<number>): Script => ({
-      answer: async ({ searchParams }) => block(Number(searchParams.get("from")) || (await newest())),
-    });
-    // Half of the wait begins only when the other half is over, so that no pause of this process can skip it all.
-    const slow = node(() => sleep(600).then(() => sleep(600, 21)));
-    assert.deepEqual(await progress({ slow, prompt: node(() => 20) }, 1), [21]);
-  }
-});
-
-test("nor can the first node to answer, however slow", async () => {
-  // Block 21 is made 300 ms after the feed begins, by a clock that is a minute behind ours.
-  const beganMs = Date.now() - 60_000;
-  const answer = async ({ searchParams }: URL) => {
-    const height = Number(searchParams.get("from")) || (await sleep(400, 21));
-    return runOf(height, beganMs + 300 + (height - 21) * 600_000);
-  };
-  const [stop, cursors] = [new AbortController(), [] as string[]];
-  const options = { cursor: "now", signal: stop.signal, onProgress: (at: string) => (cursors.push(at), stop.abort()) };
-  await connect({ node: { answer } }, trusting).client.follow(signer.address, options).next();
-  assert.deepEqual(cursors, ["21-0"]);
-});
-
-test("nodes that were down cannot make now too late, even if our clock is ahead", async () => {
-  // Block 21 is made a second after the feed begins, and the node refuses it three times, a second apart.
-  const beganMs = Date.now() - 60_000;
-  let calls = 0;
-  const answer = ({ searchParams }: URL) => {
-    const height = Number(searchParams.get("from")) || 21;
-    return calls++ < 3 ? refuse("syncing")() : runOf(height, beganMs + 1000 + (height - 21) * 600_000);
-  };
-  const [stop, cursors] = [new AbortController(), [] as string[]];
-  const options = { cursor: "now", signal: stop.signal, onProgress: (at: string) => (cursors.push(at), stop.abort()) };
-  await connect({ node: { answer } }, trusting).client.follow(signer.address, options).next();
-  assert.deepEqual(cursors, ["21-0"]);
-});
-
-test("nor can a miner whose clock is slow, while the feed waits across the handoff", async () => {
-  // Block 20 is mined after the feed begins, and dated before.
-  const beganMs = Date.now();
-  let calls = 0;
-  const answer = ({ searchParams }: URL) => {
-    const height = Number(searchParams.get("from")) || 21;
-    return calls++ < 1 ? refuse("syncing")() : runOf(height, beganMs + (height - 21) * 10_000 + 500, [], height < 21);
-  };
-  assert.deepEqual(await progress({ node: { answer } }, 1, 1), [1]);
-});
-
-test("a feed begun before the handoff passes over pruned blocks only if they are older", async () => {
-  const told: string[] = [];
-  const pruning = (below: number) => {
-    let calls = 0;
-    const answer = ({ searchParams }: URL) => {
-      const height = Number(searchParams.get("from")) || 20;
-      if (calls++ === 0) return refuse("no_finality_yet")();
-      if (height > 1 && height < below) return refuse("history_unavailable")(); // It prunes once it has given block 1.
-      return runOf(height, Date.now() - (20 - height) * 25 * 60_000);
-    };
-    return progress({ node: { answer } }, 21, 1, told);
-  };
-  // Block 17 is the last that is over an hour old.
-  assert.deepEqual(await pruning(10), [1, 2, 19, 20, 21]);
-  await assert.rejects(pruning(19), HistoryMissingError);
-  // The one thing that it is told is no stall.
-  assert.equal(told.length, 1);
-  assert.match(told[0]!, /lacks block 2, so those up to 17, from before the feed began, are passed over/);
-});
-
 test("an included transfer that its block declined says so, and is no verdict", async () => {
   for (const would_decline of [undefined, true]) {
     const node = { answer: say({ status: "included", final: false, block: {}, would_decline }) };
@@ -377,48 +274,51 @@ test("a liar's included is not the last word, and does not keep the transfer fro
   assert.equal(await beside(reject(declined)), "rejected");
 });
 
-/** Gives one page, with the entries of those receipts under a false cursor. */
-const listing = (page: object, ...listed: sdk.Receipt[]): Script => ({
-  answer: ({ pathname }) => {
-    const entry = ({ id, block, outcome, transfer }: sdk.Receipt) => ({
-      ...transfer,
-      cursor: "999-0",
-      kind: "transfer",
-      id,
-      block,
-      outcome,
-    });
-    return Response.json(listed.find(({ id }) => pathname.includes(id)) ?? { ...page, transfers: listed.map(entry) });
-  },
+const fallen = { min_fee: "3", suggested_fee: "3" };
+const proving = { status: fallen, answer: (url: URL) => Response.json(receipts.node[url.pathname + url.search]) };
+const stalling = { status: fallen, answer: hang };
+
+timed("a new client pays a minimum that has fallen", async () => {
+  const hiding = { status: { suggested_fee: `${least}` }, answer: hang };
+  const far = { ...proving, awayMs: 400 };
+  for (const [scripts, options, asked] of [
+    [{ proving }, {}, {}],
+    [{ stalling }, trusting, {}],
+    [{ stalling, proving }, {}, {}],
+    [{ hiding, far }, {}, {}],
+    [{ hiding, proving }, {}, { fee: 3n }],
+    [{ proofless: { status: fallen, answer: () => Response.json(null) }, far }, {}, {}],
+    [{ stalling, far }, {}, {}],
+    [{ half: { ...hiding, status: { suggested_fee: "3" } }, far }, {}, {}],
+    [{ hiding, far }, {}, { fee: 3n }],
+  ] as const) {
+    const { client } = connect(scripts, options);
+    const signed = await Promise.all([1, 2, 3].map(() => client.sign(signer, { ...order, ...asked })));
+    for (const { fee } of signed) assert.equal(fee, "3", Object.keys(scripts).join());
+  }
 });
 
-test("one honest node keeps a list whole and in order", async () => {
-  const { client } = connect({ shy: listing({}), late: listing({}, declined), honest: listing({}, applied, declined) });
-  const { payer } = applied.transfer;
-  const all = await client.search(payer);
-  assert.deepEqual(
-    all.map(({ id }) => id),
-    [applied.id, declined.id],
-  );
-  assert.deepEqual(await client.search(payer, { limit: 1 }), all.slice(0, 1));
-  assert.deepEqual(await client.search(payer, { cursor: all[0]!.cursor }), all.slice(1));
+timed("a fall that is not proved lowers no fee, and is not waited for again", async () => {
+  let calls = 0;
+  const { client } = connect({ liar: { status: fallen, answer: (url, request) => (calls++, hang(url, request)) } });
+  for (let i = 0; i < 20; i++) assert.equal((await client.sign(signer, order)).fee, `${least}`);
+  assert.equal(calls, 1);
 });
 
-test("a list says where history ends", async () => {
-  const pruned = listing({ history_missing: { below_height: 1 } }, declined);
-  const search = (scripts: Record<string, Script>) =>
-    connect(scripts).client.search(applied.transfer.payer, { order: "newest" });
-  await assert.rejects(search({ pruned }), (error) => error instanceof HistoryMissingError && error.found.length === 1);
-  assert.equal((await search({ pruned, archive: listing({}, declined, applied) })).length, 2);
+timed("a frozen node is not waited for again for a proof", async () => {
+  const { client } = connect({ honest: { status: { suggested_fee: `${least}` }, answer: hang }, frozen: {} });
+  const beganMs = performance.now();
+  for (let i = 0; i < 3; i++) assert.equal((await client.sign(signer, order)).fee, `${least}`);
+  assert.ok(performance.now() - beganMs < 2900);
 });
 
-test("an honest node that is far away has its say in the fee", async () => {
+timed("an honest node that is far away has its say in the fee", async () => {
   const greedy = { answer: finalize, status: { suggested_fee: "5000000000" } };
   const { client } = connect({ far: { answer: finalize, awayMs: 400 }, greedy });
   assert.equal((await client.sign(signer, order)).fee, `${least}`);
 });
 
-test("a node that gives one false receipt is not heard on the rest of that batch", async () => {
+timed("a node that gives one false receipt is not heard on the rest of that batch", async () => {
   // Each false receipt can cost a pairing. The liar's second receipt is true, and shows whether it read on.
   const liar = batching({
     answer: (url, request) =>
@@ -429,18 +329,19 @@ test("a node that gives one false receipt is not heard on the rest of that batch
   assert.deepEqual([posts.length, ...outcomes.map(({ status }) => status)], [1, "unknown", "unknown"]);
 });
 
-test("a node that gives a false change of era is not heard on the rest of that batch either", async () => {
+timed("a node that gives a false change of era is not heard on the rest of that batch either", async () => {
   const later = receipts.valid.at(-1)!;
   const { answer } = batching({ answer: reject(later) });
   let changes = 0;
   const liar: Script = {
-    answer: (url, request) =>
+    answer: async (url, request) =>
       url.pathname === "/v1/eras"
         ? (changes++, Response.json({ current: 1, changes: [receipts.false_changes["another key"]] }))
-        : answer!(url, request),
+        : new Response((await (await answer!(url, request)).text()).repeat(2)),
   };
-  await connect({ liar }).client.settleAll(Array(20).fill(later.transfer), { timeoutMs: 1500 });
-  assert.ok(changes <= 1, `it had ${changes} false proofs checked`);
+  // It says the same twice in each call, and the call would be repeated after a second.
+  await connect({ liar }).client.settleAll([later.transfer], { timeoutMs: 1500 });
+  assert.ok(changes === 1, `it had ${changes} false proofs checked`);
 });
 
 test("a liar cannot keep a final payment pending", async () => {
@@ -559,22 +460,6 @@ test("an archive among the nodes gives an old receipt, and renews one that was k
   await assert.rejects(client({ pruned, archive }).verify(receipts.retired_forgery), sdk.InvalidReceiptError);
 });
 
-test("a liar that answers late cannot leave a gap in a list", async () => {
-  for (const order of ["oldest", "newest"] as const) {
-    // Both transfers become final after the honest node has answered.
-    const both = order === "oldest" ? [applied, declined] : [declined, applied];
-    let calls = 0;
-    const honest: Script = { answer: (...call) => listing({}, ...(calls++ < 2 ? [] : both)).answer!(...call) };
-    const found = await connect({ honest, liar: listing({}, declined) }).client.search(applied.transfer.payer, {
-      order,
-    });
-    assert.deepEqual(
-      found.map(({ id }) => id),
-      both.map(({ id }) => id),
-    );
-  }
-});
-
 /** Shows signs of life for a while, as a node does that has no room yet, and then answers as another does. */
 const pondering = (spanMs: number, { answer }: Script): Script => ({
   answer: async (url, request) => {
@@ -588,8 +473,6 @@ const pondering = (spanMs: number, { answer }: Script): Script => ({
   },
 });
 
-const wait = <T>(ms: number, value: T) => new Promise<T>((resolve) => setTimeout(resolve, ms, value));
-
 /** Stops the clock at zero, and returns what moves it on until some work is done. */
 function virtualTime(t: TestContext) {
   t.mock.timers.enable({ apis: ["setTimeout", "Date"], now: 0 });
@@ -599,6 +482,11 @@ function virtualTime(t: TestContext) {
     while (!(await Promise.race([done, new Promise((turn) => setImmediate(turn, false))]))) t.mock.timers.tick(20);
     return work;
   };
+}
+
+/** A test in virtual time, where a slow machine cannot make one timer overtake another. */
+function timed(name: string, body: () => Promise<void>) {
+  test(name, (t) => virtualTime(t)(body()));
 }
 
 for (const [name, liarMs, honestMs] of [
@@ -650,217 +538,43 @@ test("a liar that answers late does not use up the others' time", async (t) => {
   }
 });
 
-// The search for a moment looks far back, where the honest node has pruned, though the answer is recent.
-for (const [name, lie] of Object.entries({ control: refuse("history_unavailable"), busy: refuse("busy"), hang })) {
-  test(`a liar cannot keep a feed from finding now on a pruned chain: ${name}`, async (t) => {
-    const during = virtualTime(t);
-    const keeping = (older: NonNullable<Script["answer"]>): Script => ({
-      answer: (url, request) => {
-        // Block 1000 is made as the feed begins, and the nodes take three seconds to come up.
-        const height = Number(url.searchParams.get("from")) || 1000 + Math.floor(Date.now() / 1000);
-        if (Date.now() < 3000) return refuse("syncing")();
-        return height < 800 ? older(url, request) : runOf(height, 1_000_000 + (height - 1000) * 1000);
-      },
-    });
-    const [now] = await during(progress({ liar: keeping(lie), honest: keeping(refuse("history_unavailable")) }, 1, 60));
-    assert.ok(now === 1000 || now === 1001, `now is ${now}`);
-    assert.ok(Date.now() < 30_000, `it took ${Date.now()} ms`);
-  });
-}
-
-test("beside a pruned node a liar cannot hold a search, and an archive that is cut short gives what it found", async (t) => {
-  const during = virtualTime(t);
-  /** Gives a page each second, and that many empty ones before the entry of each receipt. */
-  const paging = (empty: number, ...listed: sdk.Receipt[]): Script => ({
-    answer: async (url, request) => {
-      if (url.pathname.endsWith("/receipt")) return listing({}, ...listed).answer!(url, request);
-      await Promise.race([wait(1000, null), hang(url, request)]);
-      request.signal!.throwIfAborted();
-      const page = Number(url.searchParams.get("cursor")) || 0;
-      const entries = page % (empty + 1) < empty ? [] : [listed[Math.floor(page / (empty + 1))]!];
-      const feed = { next_cursor: `${page + 1}`, has_more: page + 1 < (empty + 1) * listed.length };
-      return listing(feed, ...entries).answer!(url, request);
-    },
-  });
-  const beside = (other: Script, ...kept: sdk.Receipt[]) => {
-    const { client } = connect({ pruned: listing({ history_missing: { below_height: 1 } }, ...kept), other });
-    return during(client.search(applied.transfer.payer, { order: "newest", signal: timeout(60_000) }));
-  };
-  const foundOne = (error: unknown) => error instanceof HistoryMissingError && error.found.length === 1;
-  await assert.rejects(beside(paging(1e9, applied), declined), foundOne);
-  assert.ok(Date.now() < 30_000);
-  assert.equal((await beside(paging(8, declined, applied))).length, 2);
-  await assert.rejects(beside(paging(15, declined, applied)), foundOne);
-});
-
-test("a liar that answers late cannot leave a gap beside a pruned node", async () => {
-  let calls = 0;
-  const page = { history_missing: { below_height: 1 } };
-  const honest: Script = {
-    answer: (...call) => listing(page, ...(calls++ ? [declined, applied] : [])).answer!(...call),
-  };
-  const { client } = connect({ honest, liar: listing({}, declined) });
-  assert.equal((await client.search(applied.transfer.payer, { order: "newest" })).length, 2);
-});
-
-for (const lie of ["history_unavailable", "busy", "drip"]) {
-  test(`a liar's early now cannot hold up a feed, or make it pass over blocks, in silence: ${lie}`, async (t) => {
-    const during = virtualTime(t);
-    t.mock.timers.setTime(1000 * 60_000);
-    const [beganMs, heightOf] = [Date.now(), (url: URL) => Number(url.searchParams.get("from"))];
-    const block = (height: number) => runOf(height, height * 60_000);
-    const liar: Script = {
-      answer: async (url, request) => {
-        if (!heightOf(url)) return refuse("no_finality_yet")();
-        return lie === "drip" ? Promise.race([wait(5000, block(heightOf(url))), hang(url, request)]) : refuse(lie)();
-      },
-    };
-    // It is busy just as the feed begins, and has pruned the first blocks.
-    const honest: Script = {
-      answer: (url) => {
-        if (Date.now() < beganMs + 1000) return refuse("busy")();
-        return (heightOf(url) || 1000) < 500 ? refuse("history_unavailable")() : block(heightOf(url) || 1000);
-      },
-    };
-    const told: string[] = [];
-    const heights = await during(progress({ liar, honest }, 1001, 6, told));
-    if (lie === "history_unavailable") {
-      assert.deepEqual([heights.at(-61), heights.at(-1)], [941, 1001]);
-      assert.equal(told.length, 1);
-      assert.match(told.join(), /lacks block 1, so those up to 939/);
-      assert.ok(Date.now() < beganMs + 180_000);
-      return;
-    }
-    // The liar may hold the old blocks, so the feed waits for each of them. It must say so all the while.
-    assert.deepEqual(
-      heights,
-      Array.from({ length: lie === "drip" ? 15 : 1 }, (_, i) => i + 1),
-    );
-    assert.equal(told.length, 7);
-    for (const why of told)
-      assert.match(why, lie === "drip" ? /liar: (it gave no block|the feed is still)/ : /liar: busy/);
-    assert.equal(Math.floor((Date.now() - beganMs) / 10_000), 7); // It is told every ten seconds.
-  });
-}
-
 test("a transfer that stays open holds up no later batch", async (t) => {
   const during = virtualTime(t);
-  // The neutral point's signature holds for any transfer, and is quick to check.
-  const neutral = `01${"00".repeat(31)}`;
-  const prompt = {
-    ...applied.transfer,
-    payer: sdk.encodeAddress(Buffer.from(neutral, "hex")),
-    signature: neutral.padEnd(128, "0"),
-  };
-  const batch = [...Array<sdk.Transfer>(499).fill(prompt), declined.transfer];
-  const pending = { id: declined.id, status: "pending", final: false };
-  const paid = { id: transferId(chainId, prompt), status: "finalized", final: true, block: {} };
+  const pending = { status: "pending", final: false };
+  const paid = { status: "finalized", final: true, block: {} };
   const answer = (_: URL, { body }: RequestInit) => {
-    const event = ({ signature }: sdk.Transfer, index: number) =>
-      `data: ${JSON.stringify({ index, status: signature === prompt.signature ? paid : pending })}\n\n`;
+    const event = (t: sdk.Transfer, index: number) =>
+      `data: ${JSON.stringify({ index, status: { id: transferId(chainId, t), ...(t.amount === "1" ? pending : paid) } })}\n\n`;
     return new Response(
       JSON.parse(body as string)
         .transfers.map(event)
         .join(""),
     );
   };
-  const transfers = [...Array<sdk.Transfer[]>(16).fill(batch).flat(), prompt];
+  const transfers = manyLike(applied.transfer, 8001).map((t, i) => ({ ...t, amount: i % 500 === 499 ? "1" : "2" }));
   const outcomes = await during(
     connect({ liar: { answer } }, trusting).client.settleAll(transfers, { timeoutMs: 3000 }),
   );
   assert.deepEqual([outcomes[0]!.status, outcomes.at(-1)!.status], ["finalized", "finalized"]);
 });
 
-test("a clock that is hours ahead makes a feed pass over nothing", async (t) => {
-  const during = virtualTime(t);
-  t.mock.timers.setTime(5 * 3_600_000);
-  const beganMs = Date.now();
-  const answer = ({ searchParams }: URL) => {
-    const [sinceMs, from] = [Date.now() - beganMs, Number(searchParams.get("from"))];
-    const last = 100 + Math.floor(sinceMs / 10_000);
-    if (from > last || (from && !searchParams.has("limit") && sinceMs > 15_000 && sinceMs < 70_000))
-      return refuse("busy")();
-    return runOf(from || last, (from || last) * 10_000);
-  };
-  const heights = await during(progress({ node: { answer } }, 110, 12));
-  assert.deepEqual(heights.slice(-9), [102, 103, 104, 105, 106, 107, 108, 109, 110]);
-});
-
-test("a node that is busy for a moment does not leave a search to a liar", async (t) => {
-  const during = virtualTime(t);
-  const honest: Script = {
-    answer: (...call) => (Date.now() < 2000 ? refuse("busy")() : listing({}, applied).answer!(...call)),
-  };
-  const found = await during(connect({ liar: listing({}), honest }).client.search(applied.transfer.payer));
-  assert.equal(found.length, 1);
-});
-
-for (const skewMs of [0, 3 * 3_600_000]) {
-  test(`a clock that is ${skewMs} ms ahead hides no gap in a feed`, async (t) => {
-    const during = virtualTime(t);
-    t.mock.timers.setTime(100 * 10_000 + skewMs);
-    const beganMs = Date.now();
-    // The node is wiped after block 101, and comes back from a snapshot of block 104.
-    const answer = ({ searchParams }: URL) => {
-      const [sinceMs, from] = [Date.now() - beganMs, Number(searchParams.get("from"))];
-      const last = 100 + Math.floor(sinceMs / 10_000);
-      if (from > last || (sinceMs > 15_000 && sinceMs < 50_000)) return refuse("syncing")();
-      if (sinceMs > 15_000 && from && from < 104) return refuse("history_unavailable")();
-      return runOf(from || last, (from || last) * 10_000);
-    };
-    await assert.rejects(during(progress({ node: { answer } }, 107, 12)), HistoryMissingError);
-  });
-}
-
-for (const lackedBelow of [0, 25, 1000])
-  test(`a feed begun in a stall passes over nothing that its nodes hold, though one lacks ${lackedBelow} blocks`, async (t) => {
-    const during = virtualTime(t);
-    t.mock.timers.setTime(200 * 60_000);
-    const beganMs = Date.now();
-    // Block 20 has been the finalized one for three hours. The rest become final after the feed has begun.
-    const answer = ({ searchParams }: URL) => {
-      const [last, from] = [Date.now() < beganMs + 5000 ? 20 : 200, Number(searchParams.get("from"))];
-      if (from > last) return refuse("busy")();
-      return from ? wait(500, runOf(from, from * 60_000)) : runOf(last, last * 60_000);
-    };
-    const lacking = ({ searchParams }: URL) =>
-      refuse(parseInt(searchParams.get("from")!) < lackedBelow ? "history_unavailable" : "busy")();
-    assert.equal((await during(progress({ holder: { answer }, other: { answer: lacking } }, 200, 12))).length, 180);
-  });
-
-test("a machine that sleeps with a clock hours ahead makes a feed pass over nothing", async (t) => {
-  const during = virtualTime(t);
-  t.mock.timers.setTime(100 * 60_000 + 5 * 3_600_000);
-  const beganMs = Date.now();
-  let sleptMs = 0;
-  t.mock.method(performance, "now", () => Date.now() - sleptMs);
-  const answer = ({ searchParams }: URL) => {
-    if (!sleptMs && Date.now() > beganMs + 5000) t.mock.timers.setTime(Date.now() + (sleptMs = 3 * 3_600_000));
-    const [last, from] = [100 + Math.floor((Date.now() - beganMs) / 60_000), Number(searchParams.get("from"))];
-    if (from > last) return refuse("busy")();
-    return from ? wait(500, runOf(from, from * 60_000)) : runOf(last, last * 60_000);
-  };
-  const scripts = { liar: { answer: refuse("history_unavailable") }, honest: { answer } };
-  assert.deepEqual((await during(progress(scripts, 280, 12))).slice(-179, -177), [102, 103]);
-});
-
 test("transfers that a node refuses hold up no other, however many they are", async (t) => {
   const during = virtualTime(t);
-  // The neutral point's signature holds for any transfer, and is quick to check.
-  const neutral = `01${"00".repeat(31)}`;
-  const payer = sdk.encodeAddress(Buffer.from(neutral, "hex"));
-  const unfunded = { ...applied.transfer, payer, signature: neutral.padEnd(128, "0") };
   const saying = (event: (transfer: sdk.Transfer) => object): Script => ({
     answer: (_, { body }) => {
       const transfers: sdk.Transfer[] = JSON.parse(body as string).transfers;
       return new Response(transfers.map((t, index) => `data: ${JSON.stringify({ index, ...event(t) })}\n\n`).join(""));
     },
   });
-  const pending = { id: transferId(chainId, unfunded), status: "pending", final: false };
   const paid = { id: applied.id, status: "finalized", final: true, block: {} };
-  const liar = saying(() => ({ status: pending }));
-  const honest = saying((t) => (t.payer === payer ? { problem: { code: "unfunded", detail: "" } } : { status: paid }));
-  const transfers = [...Array<sdk.Transfer>(8000).fill(unfunded), applied.transfer];
+  // It takes the 8,000, and answers for another transfer when it is given the last.
+  const liar = saying((t) => ({
+    status: { id: transferId(chainId, { ...t, payer: neutralPayer }), status: "pending", final: false },
+  }));
+  const honest = saying((t) =>
+    t.payer === neutralPayer ? { problem: { code: "unfunded", detail: "" } } : { status: paid },
+  );
+  const transfers = [...manyLike(applied.transfer, 8000), applied.transfer];
   const outcomes = await during(connect({ liar, honest }, trusting).client.settleAll(transfers, { timeoutMs: 7000 }));
   assert.equal(outcomes.at(-1)!.status, "finalized");
 });
@@ -868,74 +582,20 @@ test("transfers that a node refuses hold up no other, however many they are", as
 for (const status of ["included", "pending"]) {
   test(`8,000 transfers that are ${status} hold up ${status === "included" ? "no other" : "the rest"}`, async (t) => {
     const during = virtualTime(t);
-    const neutral = `01${"00".repeat(31)}`;
-    const payer = sdk.encodeAddress(Buffer.from(neutral, "hex"));
-    const early = { ...applied.transfer, payer, signature: neutral.padEnd(128, "0") };
-    const claim = { id: transferId(chainId, early), status, final: false, block: {} };
+    const claim = (t: sdk.Transfer) => ({ id: transferId(chainId, t), status, final: false, block: {} });
     let sent = false;
     const answer: Script["answer"] = (_, { body }) => {
       const transfers: sdk.Transfer[] = JSON.parse(body as string).transfers;
-      sent ||= transfers.some((t) => t.payer !== payer);
+      sent ||= transfers.some((t) => t.payer !== neutralPayer);
       return new Response(
-        transfers.map((_, index) => `data: ${JSON.stringify({ index, status: claim })}\n\n`).join(""),
+        transfers.map((t, index) => `data: ${JSON.stringify({ index, status: claim(t) })}\n\n`).join(""),
       );
     };
-    const transfers = [...Array<sdk.Transfer>(8000).fill(early), applied.transfer];
+    const transfers = [...manyLike(applied.transfer, 8000), applied.transfer];
     await during(connect({ node: { answer } }, trusting).client.settleAll(transfers, { timeoutMs: 1500 }));
     assert.equal(sent, status === "included");
   });
 }
-
-test("a machine that sleeps before any node has answered does not make now too late", async (t) => {
-  const during = virtualTime(t);
-  t.mock.timers.setTime(100 * 60_000);
-  let sleptMs = 0;
-  t.mock.method(performance, "now", () => Date.now() - sleptMs);
-  const answer = ({ searchParams }: URL) => {
-    const height = Number(searchParams.get("from")) || 130;
-    if (sleptMs) return runOf(height, height * 60_000);
-    t.mock.timers.setTime(Date.now() + (sleptMs = 30 * 60_000));
-    return refuse("syncing")();
-  };
-  const [now] = await during(progress({ node: { answer } }, 1, 12));
-  assert.ok(now === 100 || now === 101, `now is ${now}`);
-});
-
-/** Sends an empty page each second, and from some time on answers as another does. */
-const pagingUntil = (untilMs: number, { answer }: Script): Script => ({
-  answer: async (url, request) => {
-    if (Date.now() >= untilMs) return answer!(url, request);
-    await wait(1000, undefined);
-    request.signal!.throwIfAborted();
-    return Response.json({ transfers: [], has_more: true, next_cursor: "1-0" });
-  },
-});
-
-for (const surveyed of [true, false]) {
-  test(`a node that comes back ends a search that a liar holds: it was ${surveyed ? "busy" : "of no use"}`, async (t) => {
-    const during = virtualTime(t);
-    const honest: Script = {
-      status: {
-        get rules() {
-          return surveyed || Date.now() > 10_000 ? "upgraded" : "legacy";
-        },
-      },
-      answer: (...call) => (Date.now() < 10_000 ? refuse("busy")() : listing({}, applied).answer!(...call)),
-    };
-    const { client } = connect({ liar: pagingUntil(600_000, listing({})), honest });
-    assert.equal((await during(client.search(applied.transfer.payer))).length, 1);
-    assert.ok(Date.now() < 600_000);
-  });
-}
-
-test("a node that stays away neither holds a search nor cuts it short", async (t) => {
-  const during = virtualTime(t);
-  const [away, whole] = [{ answer: refuse("syncing") }, listing({}, applied)];
-  const search = (scripts: Record<string, Script>) => during(connect(scripts).client.search(applied.transfer.payer));
-  await assert.rejects(search({ away, frozen: {}, other: {} }), sdk.UnavailableError);
-  assert.ok(Date.now() < 10_000);
-  assert.equal((await search({ away, archive: pagingUntil(50_000, whole) })).length, 1);
-});
 
 const noValidators = { network: { ...network, handoff: {} } };
 /** It fails its survey at once, as a node does that refuses connections. */
@@ -1001,45 +661,6 @@ test("every use renews the checkpoint before the handoff, though a liar is quick
   }
 });
 
-test("a legacy node does not say where now is while another is away", async (t) => {
-  const during = virtualTime(t);
-  const early: Script = { answer: refuse("no_finality_yet") };
-  const legacy: Script = { ...early, status: { rules: "legacy" } };
-  const now = async (scripts: Record<string, Script>) => {
-    const stop = new AbortController();
-    const options = { cursor: "now", signal: stop.signal, onProgress: (cursor: string) => stop.abort(cursor) };
-    const { client } = connect(scripts, { ...noValidators, ...trusting });
-    await during(client.follow(signer.address, options).next());
-    return stop.signal.reason;
-  };
-  const staked: Script = { status: {}, answer: (url) => runOf(Number(url.searchParams.get("from")) || 5, 0) };
-  assert.equal(await now({ legacy, other: legacy }), "1-0");
-  assert.equal(await now({ legacy, early, down }), "1-0");
-  assert.equal(await now({ legacy, staked }), "6-0");
-  for (const away of [{ ...down }, {}]) {
-    setTimeout(() => Object.assign(away, staked), 4000);
-    assert.equal(await now({ legacy, away }), "6-0");
-  }
-});
-
-test("legacy nodes do not say where now is if they may have missed the handoff", async (t) => {
-  const during = virtualTime(t);
-  const staked: Script = { status: {}, answer: (url) => runOf(Number(url.searchParams.get("from")) || 5, 0) };
-  for (const [file, syncing, want] of [
-    [noValidators, false, "1-0"], // The control.
-    [{}, false, "6-0"],
-    [noValidators, true, "6-0"],
-  ] as const) {
-    const node: Script = { answer: refuse("no_finality_yet"), status: { rules: "legacy", syncing } };
-    setTimeout(() => Object.assign(node, staked), 4000);
-    const stop = new AbortController();
-    const options = { cursor: "now", signal: stop.signal, onProgress: (cursor: string) => stop.abort(cursor) };
-    const { client } = connect({ node }, { ...file, ...trusting });
-    await during(client.follow(signer.address, options).next());
-    assert.equal(stop.signal.reason, want);
-  }
-});
-
 test("an old checkpoint stops no mined payment once the validators have left", async (t) => {
   const during = virtualTime(t);
   const { withdrawal_delay_slots: slots, slot_ms: slotMs } = network.handoff!.beacon!;
@@ -1053,4 +674,39 @@ test("an old checkpoint stops no mined payment once the validators have left", a
   const late = old({ status: { phase: "staked" }, answer: reject(applied) }, true);
   await assert.rejects(during(late.sign(signer, order)), sdk.StaleCheckpointError);
   assert.equal((await during(late.settle(applied.transfer, { timeoutMs: 5000 }))).status, "unknown");
+});
+
+timed("busy nodes share one call for each Retry-After", async () => {
+  const busy = { answer: () => Response.json({ code: "busy" }, { status: 429, headers: { "Retry-After": "2" } }) };
+  const [single, batched] = [connect({ a: busy, b: busy, c: busy }), connect({ a: busy, b: busy, c: busy })];
+  await Promise.all([
+    single.client.settle(applied.transfer, { timeoutMs: 3500 }),
+    batched.client.settleAll([applied.transfer], { timeoutMs: 3500 }),
+  ]);
+  // The first was alone when it refused, and so is asked again after 2 s. The others must wait for 4 and 6.
+  for (const { posts } of [single, batched]) assert.ok(posts.length >= 3 && posts.length <= 4, `${posts.length} calls`);
+});
+
+timed("in an overload a payment stays with the node that took it, until that lets it go", async () => {
+  let [overloaded, released, hedgedEarly] = [true, false, false];
+  const pending = say({ status: "pending", final: false });
+  const sick: Script = {
+    answer: async (url, request) => {
+      if (overloaded) return refuse("busy")();
+      if (url.searchParams.has("wait")) released = await wait(2500, true);
+      return pending(url, request);
+    },
+  };
+  const other: Script = {
+    answer: (url, request) =>
+      overloaded ? refuse("busy")() : ((hedgedEarly = !released), reject(applied)(url, request)),
+  };
+  const { client, posts } = connect({ sick, other });
+  const first = new AbortController();
+  const refused = client.settle(declined.transfer, { signal: first.signal });
+  while (posts.length < 2) await wait(1);
+  first.abort();
+  await refused;
+  overloaded = false;
+  assert.deepEqual([(await client.settle(applied.transfer)).status, hedgedEarly], ["finalized", false]);
 });

@@ -11,7 +11,7 @@ import * as sdk from "../src/index.js";
 import { Node } from "../src/node.js";
 import { Nodes } from "../src/nodes.js";
 import { anyWithBlock, fetchRun } from "../src/run.js";
-import { emptyRun, runOf } from "./chain.js";
+import { emptyRun, runOf, manyLike } from "./chain.js";
 import { receipts } from "./vectors.js";
 
 const { chain_id: chainId, network } = receipts;
@@ -73,7 +73,7 @@ function timeout(ms: number): AbortSignal {
 
 /** Serves block 1. With no limit it stands for a run of 2 MB, since its proof is padded to that. */
 async function holding(blockBytes: number): Promise<Answer> {
-  const [paid, empty] = [await runOf(1, 0, [applied.transfer]).arrayBuffer(), Uint32Array.of(8, 8).buffer];
+  const [paid, empty] = [await runOf(1, 10_000, [applied.transfer]).arrayBuffer(), Uint32Array.of(8, 8).buffer];
   return ({ searchParams }) => {
     if (!["1", "finalized"].includes(searchParams.get("from")!)) return new Uint8Array(empty);
     const bytes = Math.min(Number(searchParams.get("limit") ?? Infinity) * blockBytes, Math.max(blockBytes, 2 << 20));
@@ -133,20 +133,23 @@ for (const kbit of [100_000, 1000, 250]) {
     let now: string | undefined;
     const options = { cursor: "now", signal: timeout(300_000), onProgress: (cursor: string) => (now ??= cursor) };
     await during(connect().follow(applied.transfer.payer, options).next());
-    assert.equal(now, "2-0");
+    assert.equal(now, "1-0"); // Its only block is dated after the call.
   });
 }
 
-// The neutral point's signature holds for any transfer, and is quick to check.
-const neutral = `01${"00".repeat(31)}`;
-const payer = sdk.encodeAddress(Buffer.from(neutral, "hex"));
-const transfer = { ...applied.transfer, payer, signature: neutral.padEnd(128, "0") };
-const paid = { id: sdk.transferId(chainId, transfer), status: "finalized", final: true, block: {} };
-const batching = (event: object) => (_: URL, body: string) =>
-  (JSON.parse(body).transfers as unknown[])
-    .map((_, index) => `data: ${JSON.stringify({ index, ...event })}\n\n`)
+const transfer = manyLike(applied.transfer, 1)[0]!;
+const paid = (sent: sdk.Transfer) => ({
+  id: sdk.transferId(chainId, sent),
+  status: "finalized",
+  final: true,
+  block: {},
+});
+const batching = (event: (sent: sdk.Transfer) => object) => (_: URL, body: string) =>
+  (JSON.parse(body).transfers as sdk.Transfer[])
+    .map((sent, index) => `data: ${JSON.stringify({ index, ...event(sent) })}\n\n`)
     .join("");
-const [paying, refusing] = [batching({ status: paid }), batching({ problem: { code: "unfunded", detail: "" } })];
+const paying = batching((sent) => ({ status: paid(sent) }));
+const refusing = batching(() => ({ problem: { code: "unfunded", detail: "" } }));
 
 for (const [name, kbit, count, answers, timeoutMs] of [
   ["control: a quick line", 100_000, 2000, [paying, paying, paying, paying], 1000],
@@ -159,7 +162,7 @@ for (const [name, kbit, count, answers, timeoutMs] of [
 ] as const) {
   test(`a payroll is delivered on a slow line: ${name}`, async (t) => {
     const { connect, during } = behindLine(t, kbit, [...answers]);
-    const outcomes = await during(connect().settleAll(Array(count).fill(transfer), { timeoutMs }));
+    const outcomes = await during(connect().settleAll(manyLike(transfer, count), { timeoutMs }));
     assert.equal(outcomes.filter(({ final }) => final).length, count);
   });
 }
@@ -167,7 +170,7 @@ for (const [name, kbit, count, answers, timeoutMs] of [
 for (const lateMs of [1000, 15_000]) {
   test(`a payment whose answers take ${lateMs} ms is given the time`, async (t) => {
     const late: Answer = (url, body) =>
-      wait(lateMs).then(() => (url.pathname.endsWith("batch") ? paying(url, body) : JSON.stringify(paid)));
+      wait(lateMs).then(() => (url.pathname.endsWith("batch") ? paying(url, body) : JSON.stringify(paid(transfer))));
     const { connect, during } = behindLine(t, 100_000, [late]);
     assert.equal((await during(connect().settle(transfer, { timeoutMs: 90_000 }))).status, "finalized");
     assert.equal((await during(connect().settleAll([transfer])))[0]?.status, "finalized");
@@ -186,15 +189,18 @@ for (const lateMs of [1000, 15_000]) {
 
 for (const kbit of [100_000, 250]) {
   test(`a search asks for pages that can arrive at ${kbit} kbit/s`, async (t) => {
-    const listing: Answer = ({ searchParams }) => {
+    const [newest, block] = [new Uint8Array(await runOf(1, 10_000).arrayBuffer()), { height: 1 }];
+    const listing: Answer = (url) => {
+      if (url.pathname === "/v1/ledger") return newest;
+      const { searchParams } = url;
       const from = parseInt(searchParams.get("cursor") ?? "0");
       const transfers = Array.from({ length: Number(searchParams.get("limit")) }, (_, i) => {
-        return { ...transfer, kind: "transfer", id: `${from + i}`, cursor: `${from + i + 1}-1` };
+        return { ...transfer, kind: "transfer", id: `${from + i}`, cursor: `${from + i + 1}-1`, block };
       });
-      return JSON.stringify({ transfers, has_more: true, next_cursor: transfers.at(-1)!.cursor });
+      return JSON.stringify({ transfers, block, has_more: true, next_cursor: transfers.at(-1)!.cursor });
     };
     const { connect, during } = behindLine(t, kbit, [listing]);
-    assert.equal((await during(connect().search(payer, { limit: 1000 }))).length, 1000);
+    assert.equal((await during(connect().search(transfer.payer, { limit: 1000 }))).length, 1000);
   });
 }
 

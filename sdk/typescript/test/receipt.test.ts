@@ -3,8 +3,10 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { InvalidReceiptError, NoValidatorsError, OtherEraError, parseReceipt, Verifier } from "../src/index.js";
 import type { FeedEntry, Receipt, Source, VerifierOptions } from "../src/index.js";
+import type { Finality } from "../src/receipt/finality.js";
 import { beaconIdOf, chainIdOf } from "../src/receipt/network.js";
-import { genesis, receipts } from "./vectors.js";
+import { Trust } from "../src/receipt/trust.js";
+import { genesis, namedState, receipts } from "./vectors.js";
 
 const { chain_id: chainId, network, valid, invalid } = receipts;
 const oldest = valid[0]!;
@@ -36,6 +38,7 @@ function flip(hex: string, byte: number): string {
 
 test("the chain id is the Go implementation's", () => {
   assert.equal(chainIdOf(genesis.network), genesis.chain_id);
+  assert.equal(chainIdOf(namedState.network), namedState.chain_id);
   assert.equal(start().chainId, chainId);
 });
 
@@ -95,11 +98,31 @@ test("no receipt passes with a field altered, spelt otherwise, added or left out
   }
 });
 
+test("a true receipt that an editor has saved again is never called false", () => {
+  const text = JSON.stringify(oldest, null, 2);
+  assert.deepEqual(parseReceipt(`\ufeff${text.replaceAll("\n", " \r\n")}\r\n`), oldest);
+  const utf16 = Buffer.from(`\ufeff${text}`, "utf16le").toString();
+  for (const mangled of [text.replace(/.{72}/g, "$&\n"), text.replaceAll('"', "”"), `${text}\x1a`, utf16, ""]) {
+    assert.throws(() => parseReceipt(mangled), { name: "Error", message: /was not checked/ });
+  }
+});
+
 test("a receipt's text can be read in only one way", async () => {
   assert.deepEqual(parseReceipt(JSON.stringify(oldest, null, "\t")), oldest);
   for (const [before, after] of receipts.ambiguities) {
     const text = JSON.stringify(oldest).replace(before, after);
     await assert.rejects(async () => start().verify(undefined, parseReceipt(text)), InvalidReceiptError, after);
+  }
+});
+
+test("respelled numbers count by their exact values", () => {
+  const edited = (before: string, after: string) => JSON.stringify(oldest).replace(before, after);
+  for (const [before, after] of receipts.respellings) {
+    assert.deepEqual(parseReceipt(edited(before, after)), oldest, after);
+    assert.throws(() => parseReceipt(edited(before, after).replace('"fee":"1"', '"fee":"2"')), Error, after);
+  }
+  for (const [before, after] of receipts.roundings) {
+    assert.throws(() => parseReceipt(edited(before, after)), { name: "Error", message: /digits seem/ }, after);
   }
 });
 
@@ -196,6 +219,36 @@ test("following goes on past a frozen node, and ends with its signal", async () 
   await verifier.verify(undefined, newest);
 });
 
+test("a genesis that names a version has its own id, and its fee waits for a payload", async () => {
+  const under = (version: number, file = network) => ({
+    ...file,
+    handoff: { beacon: { ...file.handoff!.beacon!, version, era_slots: 64, suspension_slots: 0 } },
+  });
+  assert.equal(beaconIdOf(genesis.chain_id, under(3, genesis.network)), genesis.versioned_beacon_id);
+  const verifier = start({}, under(3));
+  await verifier.ready();
+  assert.equal(verifier.minFee, 25n);
+  await assert.rejects(start({}, under(4)).ready(), { name: "NewerRulesError", message: /version 4/ });
+});
+
+test("the proof that the fee has fallen outlasts the process", async () => {
+  const file = { ...network, handoff: { beacon: { ...network.handoff!.beacon!, version: 3, era_slots: 64 } } };
+  const options = { store: storeOf(), now: () => receipts.now_ms };
+  const [first, early] = [new Trust(chainId, file, options), new Trust(chainId, file, options)];
+  const nextFee = async () => {
+    const next = start(options, file);
+    await next.ready();
+    return next.minFee;
+  };
+  await Promise.all([first.ready(), early.ready()]);
+  assert.equal(await nextFee(), 25n);
+  // The vectors have no signatures for such a genesis, so this stands for a finalization that passes.
+  first.check({ era: 0, slot: 1, finalHash: "", bytes: new Uint8Array(), check() {} } as unknown as Finality);
+  await first.save();
+  await early.save();
+  assert.equal(await nextFee(), 3n);
+});
+
 test("a verifier proves that the fee has fallen, and stops at rules that it does not know", async () => {
   const verifier = start();
   assert.equal(verifier.minFee, 25n);
@@ -203,6 +256,6 @@ test("a verifier proves that the fee has fallen, and stops at rules that it does
   assert.equal(verifier.minFee, 3n);
 
   const later = start({ store: storeOf(receipts.unknown_rules_checkpoint) });
-  await assert.rejects(later.ready(), { name: "NewerRulesError", message: /version 3/ });
+  await assert.rejects(later.ready(), { name: "NewerRulesError", message: /version 4/ });
   await assert.rejects(later.verify(nodeWith(), newest), { name: "NewerRulesError" });
 });

@@ -23,8 +23,10 @@ function startChain(
   t.mock.timers.enable({ apis: ["setTimeout", "Date"], now: 0 });
   t.mock.method(performance, "now", () => Date.now());
   const taken = new Map<string, { transfer: Transfer; height: number }>();
+  const account = { balance: "1000000" };
   const last = () => Math.floor(Date.now() / BLOCK_MS);
   const statusOf = (id: string) => {
+    if (!taken.has(id)) return Response.json({ code: "unknown_transfer", detail: "" }, { status: 404 });
     const { height } = taken.get(id)!;
     const status = height <= last() ? { status: "finalized", final: true, block: { height } } : { status: "pending" };
     return Response.json({ id, final: false, ...status });
@@ -59,6 +61,7 @@ function startChain(
       const fees = { min_fee: `${least}`, suggested_fee: `${host === "liar" ? least : floor()}` };
       return Response.json({ chain_id: chainId, rules: "upgraded", syncing: false, ...fees });
     }
+    if (pathname.startsWith("/v1/accounts/")) return Response.json(host === "liar" ? { balance: "0" } : account);
     if (pathname !== "/v1/ledger") return statusOf(pathname.slice(-64));
     const from = Number(searchParams.get("from"));
     if (from > last()) return new Response(Uint32Array.of(8, 8));
@@ -66,6 +69,7 @@ function startChain(
     return runOf(from, from * BLOCK_MS, held);
   };
   return {
+    account,
     client: new Client({ nodes: ["http://liar", "http://honest"], network, trustNodes: true, fetch }),
     feesPaid: (payer: string, payee: string) =>
       [...taken.values()].flatMap(({ transfer }) =>
@@ -145,4 +149,16 @@ test("a refund is given up only if every node refuses it", async (t) => {
   refusal = "syncing";
   setTimeout(() => (refusal = undefined), MINUTE_MS);
   assert.equal((await during(client.refund(seller, paid.id))).status, "finalized");
+});
+
+test("a refund that lacks its fee is not sent, and goes through at once after a top-up", async (t) => {
+  const { account, client, feesPaid, during } = startChain(t, () => least);
+  const paid = await during(client.pay(customer, { payee: seller.address, amount: 1250n }));
+  const refund = () => during(client.refund(seller, paid.id!, { timeoutMs: MINUTE_MS }));
+  account.balance = "1250";
+  const short = await refund();
+  assert.ok(short.status === "unknown" && short.cause.has("unfunded"));
+  assert.deepEqual(feesPaid(seller.address, customer.address), []);
+  for (account.balance of ["1000000", "0"]) assert.equal((await refund()).status, "finalized");
+  assert.deepEqual(feesPaid(seller.address, customer.address), [1n]);
 });

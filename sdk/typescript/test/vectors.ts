@@ -1,6 +1,7 @@
 // The vectors that the Go implementation is held to, read from where it keeps them.
 import { readFileSync } from "node:fs";
 import { fileURLToPath } from "node:url";
+import type { Hold } from "../src/api.js";
 import type { NetworkFile, Receipt, Transfer } from "../src/index.js";
 
 /** Returns a path in the repository. Tests run from sdk/typescript/build/test. */
@@ -12,8 +13,15 @@ export const transfers = readJSON<{ chain_id: string; payer_seed: string; id: st
   inRepository("protocol/ledger/testdata/transfers.json"),
 );
 
-export const genesis = readJSON<{ chain_id: string; beacon_id: string; network: NetworkFile }>(
-  inRepository("protocol/network/testdata/chain_id.json"),
+export const genesis = readJSON<{
+  chain_id: string;
+  beacon_id: string;
+  versioned_beacon_id: string;
+  network: NetworkFile;
+}>(inRepository("protocol/network/testdata/chain_id.json"));
+
+export const namedState = readJSON<{ chain_id: string; network: NetworkFile }>(
+  inRepository("protocol/network/testdata/named_state.json"),
 );
 
 export const receipts = readJSON<{
@@ -30,4 +38,22 @@ export const receipts = readJSON<{
   false_finalities: Record<string, unknown>;
   false_changes: Record<string, string>;
   ambiguities: [string, string][];
+  respellings: [string, string][];
+  roundings: [string, string][];
 }>(inRepository("protocol/receipt/testdata/receipts.json"));
+
+export const bundles = readJSON<
+  Record<
+    string,
+    {
+      chain_id: string;
+      id: string;
+      transfer: Transfer;
+      encoding: string;
+      holds?: Hold[];
+      signer_seeds: string[];
+      weight: number;
+      terms: string;
+    }
+  >
+>(inRepository("protocol/ledger/testdata/bundles.json"));

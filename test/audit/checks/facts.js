@@ -32,7 +32,7 @@ export const isCrowdedOut = (call) => call.status === 429;
 // Half of the second for which a call may wait its turn. A call that asked to be held is slow anyway.
 export const wasKeptInLine = (call) => isCrowdedOut(call) || (!call.waitMs && call.at - call.sent >= 500);
 export const isFateOf = (call) => succeeded(call) && ["post", "transfer"].includes(routeOf(call));
-export const asksHead = (call) => /head$/.test(call.path);
+export const asksHead = (call) => call.path.endsWith("head");
 export const asksFinalized = (call) => !call.expectedCode && /finalized$|^\/v1\/accounts\/\w+$/.test(call.path);
 
 // blocksIn lists the labelled blocks that an answer names.

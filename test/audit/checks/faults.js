@@ -64,9 +64,14 @@ export function withoutQuorum(facts, expect) {
   for (const call of during)
     expect(!(call.body.finalized?.time_ms > from), "nothing new is finalized without a quorum", call);
   const shown = facts.served("tree").flatMap(({ body }) => body.blocks);
+  // The stalled round may get its block late, or rival ones, and the next proposer may build on one early (docs/consensus.md, rule 5).
+  const made = [...facts.chain, ...shown].filter(({ kind, time_ms: at }) => kind === "staked" && at > from + facts.slotMs && at < to);
+  const heights = [...new Set(made.map(({ height }) => height))];
+  expect(heights.length <= 2, "blocks stop", { from, to, heights });
+  const late = facts.answers.filter(({ node, sent, at }) => node !== facts.legacy && sent > from + facts.slotMs && at < to);
   expect(
-    [...facts.chain, ...shown].some(({ kind, time_ms: at }) => kind === "staked" && at > from && at < to),
-    "blocks continue",
+    late.some((call) => routeOf(call) === "post" && call.body.status === "pending"),
+    "transfers are still taken",
     { from, to },
   );
   for (const call of during.filter(({ sent }) => sent > from + (SILENCE_SLOTS + 1) * facts.slotMs))

@@ -2,6 +2,7 @@
 import { account } from "../protocol.js";
 import { asksFinalized, groupBy, routeOf, succeeded } from "./facts.js";
 import { DEVNET, fits, PROBLEM, SHAPES } from "./shapes.js";
+import { mayBeReleased } from "./silence.js";
 
 const INVALID = ["malformed", "bad_address", "bad_signature", "bad_amount"];
 const CODES = {
@@ -90,7 +91,7 @@ export function transferStatuses(facts, expect) {
         .faultsOf(call.node, "engine", "terminate")
         .some(({ at }) => at <= call.at && at >= facts.startedAt(call));
       expect(
-        stopped || call.at - call.sent >= call.waitMs - 1,
+        stopped || call.at - call.sent >= call.waitMs - 1 || mayBeReleased(call, facts.served("status")),
         "a wait lasts until it is final or the time is up",
         call,
       );

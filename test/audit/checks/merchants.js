@@ -3,6 +3,7 @@ import { isDeepStrictEqual } from "node:util";
 import { bytes, sha256 } from "../protocol.js";
 import { groupBy } from "./facts.js";
 import { checkBlockProof, hashOfHeader, HEADER_BYTES, part } from "./proofs.js";
+import { mayBeReleased } from "./silence.js";
 
 const TRANSFER_OFFSET_AT = 168;
 const ROOMY_BLOCK = 512;
@@ -54,7 +55,10 @@ export function batchesWait(facts, expect) {
     if (![...latest.values()].some(({ status }) => status?.final === false)) continue;
     const isTimeUp = at - sent >= waitMs - 1;
     expect(
-      isTimeUp || body.problem || befell(facts, call, "terminate", facts.startedAt(call)),
+      isTimeUp ||
+        body.problem ||
+        befell(facts, call, "terminate", facts.startedAt(call)) ||
+        (!body.events && mayBeReleased(call, facts.served("status"))),
       "a batch is held until all is final, the wait is over, or a problem ends it",
       { node, sent, at, body },
     );

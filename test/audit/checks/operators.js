@@ -34,8 +34,9 @@ export function networkFiles(facts, expect) {
 export function backups(facts, expect) {
   for (const event of facts.all("restored")) {
     const { node, began, files, overStore, damaged, leftStore, whole, finalizedHeight } = event;
-    const isAllowed = (name) => /^(engine\/|networks\/|(network\.json|node\.toml|SHA256SUMS)$)/.test(name);
+    const isAllowed = (name) => /^(engine\/|mempool\/|networks\/|(network\.json|node\.toml|SHA256SUMS)$)/.test(name);
     expect(files.every(isAllowed), "a backup holds no keys, and nothing of the consensus process", files);
+    expect(files.some((name) => name.startsWith("mempool/")), "a backup holds the clients' waiting transfers", files);
     expect(overStore.exit === 1, "a restore replaces nothing", overStore);
     expect(damaged.exit === 1 && !leftStore, "a damaged backup is refused, and leaves no store", damaged);
     expect(whole.exit === 0, "a whole one is restored", whole);

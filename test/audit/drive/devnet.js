@@ -63,7 +63,9 @@ export class Devnet {
   spawn(logPath, ...args) {
     if (this.#closed) throw new Error("the day is over");
     const log = fs.openSync(logPath, "a");
-    const child = spawn(this.recorder.binary, args, { stdio: ["ignore", log, log] });
+    // Write buffers grow with the cores. With the smallest machine's, the day's load makes stores flush on any machine.
+    const env = { ...process.env, GOMAXPROCS: "2" };
+    const child = spawn(this.recorder.binary, args, { stdio: ["ignore", log, log], env });
     fs.closeSync(log);
     this.#spawned.push(child);
     return child;
@@ -111,13 +113,19 @@ export class Devnet {
     this.resume(node, part);
   }
 
-  async wipe(node, part) {
+  // An engine's disk takes its log of waiting transfers with it.
+  async #remove(node, part) {
     await fs.promises.rm(join(node.home, part), { recursive: true });
+    if (part === "engine") await fs.promises.rm(join(node.home, "mempool"), { recursive: true, force: true });
+  }
+
+  async wipe(node, part) {
+    await this.#remove(node, part);
     this.#note("wipe", node, part);
   }
 
   async restore(node, part, name) {
-    await fs.promises.rm(join(node.home, part), { recursive: true });
+    await this.#remove(node, part);
     await fs.promises.cp(join(node.home, `${part}.${name}`), join(node.home, part), { recursive: true });
     this.#note("restore", node, part);
   }

@@ -137,7 +137,7 @@ export class Faults {
     this.recorder.note("ambush", { node: node.name, files });
   }
 
-  // Without three nodes there are blocks but no finality. Without five, the last two are cut off.
+  // Without three nodes there is no quorum. Without five, the last two are cut off.
   // The fifth comes back from a backup that it gave as the first three went.
   async #loseQuorum() {
     const victims = this.random.shuffled(this.devnet.upgraded);

@@ -40,7 +40,9 @@ export async function probeUntil(devnet, isOver) {
     return [node.url, `http://${admin}`];
   });
   while (!isOver()) {
-    const [, ...pages] = await Promise.all([sleep(BEAT_MS), ...urls.map((url) => scrape(url).catch(() => ""))]);
+    // Among nodes that die, Node's fetch can stay unsettled for good, even past its signal. The day would then never end.
+    const beat = sleep(BEAT_MS, "");
+    const pages = await Promise.all([beat, ...urls.map((url) => Promise.race([beat, scrape(url).catch(() => "")]))]);
     for (const [name, pattern] of Object.entries(COUNTERS))
       most[name] = Math.max(most[name], ...pages.map((page) => Number(pattern.exec(page)?.[1] ?? 0)));
   }

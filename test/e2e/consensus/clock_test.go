@@ -29,7 +29,7 @@ func newClockCluster(t *testing.T, validators ...int) *cluster {
 	t.Parallel()
 	harness.Lab()
 	rules := network.DefaultRules()
-	rules.SlotMs = 250
+	rules.SlotMs, rules.WithdrawalDelaySlots = 250, rules.WithdrawalDelaySlots*rules.SlotMs/250 // The delay stays three weeks.
 	return newCluster(t, rules, validators...)
 }
 
@@ -86,9 +86,11 @@ func TestAQuorumReturnsAfterPartOfItBootedWithAFastClock(t *testing.T) {
 	c.requirePaidOnce(sent, struck)
 	c.switchOff(struck)
 
-	// It has over a third of the stake, so it confirms its own clock and proposes an hour ahead.
+	// It has over a third of the stake, so while it hears no witness it confirms its own clock and proposes an hour ahead.
+	c.signalBoth(syscall.SIGSTOP, c.nodes[0])
 	setClock, before := c.bootWithClock(time.Hour, struck), c.signatures(struck, "block")
 	c.await("it has proposed ahead of time", func(n *node) bool { return c.signatures(n, "block") > before }, struck)
+	c.signalBoth(syscall.SIGCONT, c.nodes[0])
 	c.await("it warns of its clock", func(n *node) bool { return c.consensusLogHas(n, "ahead of its peers") }, struck)
 	setClock(0)
 	c.requirePaidOnce(append(sent, c.pay(c.nodes[0])), c.nodes...)

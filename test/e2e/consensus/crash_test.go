@@ -3,6 +3,7 @@
 package consensus
 
 import (
+	"fmt"
 	"syscall"
 	"testing"
 	"time"
@@ -20,57 +21,72 @@ var payee = ledger.Address{3}
 // Each step of the handoff is held open, by keeping back the proposers or the quorum, while a
 // process is killed in it.
 func TestKillingEitherProcessAtEachStepOfTheHandoffChangesNoOutcome(t *testing.T) {
-	for _, part := range home.Parts() {
-		t.Run(string(part), func(t *testing.T) {
-			t.Parallel()
-			rules := network.DefaultRules()
-			rules.SlotMs = 500
-			c := newCluster(t, rules, 2, 1, 3)
-			victim, half, otherHalf := c.nodes[0], c.nodes[:2], c.nodes[2]
-			crash := func(nodes ...*node) {
-				c.kill(part, nodes...)
-				c.start(part, nodes...)
-			}
-			c.startAll()
-			c.awaitFinality(c.nodes...)
+	for _, version := range []uint32{2, 3} {
+		for _, part := range home.Parts() {
+			t.Run(fmt.Sprintf("%s under version %d", part, version), func(t *testing.T) {
+				t.Parallel()
+				killAtEachStep(t, part, version)
+			})
+		}
+	}
+}
 
-			sent := []wire.Hash{c.pay(victim)}
-			crash(victim) // Before the terminal block.
+func killAtEachStep(t *testing.T, part home.Part, version uint32) {
+	rules := network.DefaultRules()
+	rules.SlotMs, rules.FirstVersion = 500, version
+	c := newCluster(t, rules, 2, 1, 3)
+	victim, half, otherHalf := c.nodes[0], c.nodes[:2], c.nodes[2]
+	crash := func(nodes ...*node) {
+		c.kill(part, nodes...)
+		c.start(part, nodes...)
+	}
+	c.startAll()
+	c.awaitFinality(c.nodes...)
 
-			sent = append(sent, c.pay(victim))
-			c.kill(home.ConsensusPart, otherHalf)
-			c.signal(home.ConsensusPart, syscall.SIGSTOP, half...)
-			c.arm()
-			crash(victim) // After the terminal block, before any transition block.
+	sent := []wire.Hash{c.pay(victim)}
+	crash(victim) // Before the terminal block.
 
-			c.signal(home.ConsensusPart, syscall.SIGCONT, half...)
-			builtOn := c.awaitUnfinalizedPayload(victim)
-			minedByMs := uint64(time.Now().UnixMilli())
-			sent = append(sent, c.pay(victim))
-			crash(victim) // After the transition block, before its finalization.
+	sent = append(sent, c.pay(victim))
+	c.kill(home.ConsensusPart, otherHalf)
+	c.signal(home.ConsensusPart, syscall.SIGSTOP, half...)
+	c.arm()
+	crash(victim) // After the terminal block, before any transition block.
 
-			c.awaitUnfinalizedPayload(victim)
-			sent = append(sent, c.pay(victim))
-			c.start(home.ConsensusPart, otherHalf)
-			var final rest.Block
-			c.await("a payload is final", func(n *node) bool {
-				var err error
-				final, err = n.Block(t.Context(), "finalized")
-				return err == nil
-			}, victim)
-			terminal := c.settledTerminal(victim, builtOn, minedByMs)
-			crash(c.nodes...) // After it.
+	c.signal(home.ConsensusPart, syscall.SIGCONT, half...)
+	awaitPayload := c.awaitUnfinalizedPayload
+	if version >= 3 { // Half of the stake makes no blocks, so the first payload comes with the quorum.
+		sent = append(sent, c.pay(victim))
+		crash(victim) // In the stall.
+		c.start(home.ConsensusPart, otherHalf)
+		awaitPayload = c.awaitPayload
+	}
+	builtOn := awaitPayload(victim)
+	minedByMs := uint64(time.Now().UnixMilli())
+	sent = append(sent, c.pay(victim))
+	crash(victim) // After the transition block, and with fillers before its finalization.
 
-			sent = append(sent, c.pay(victim))
-			c.requirePaidOnce(sent, c.nodes...)
-			for _, n := range c.nodes {
-				again, err := n.Block(t.Context(), final.Height)
-				settled, terminalErr := n.Block(t.Context(), terminal.Height)
-				if err != nil || again.Hash != final.Hash || terminalErr != nil || settled.Hash != terminal.Hash {
-					t.Errorf("%s has block %s for %s, and terminal block %s for %s (%v, %v)", n.home, again.Hash, final.Hash, settled.Hash, terminal.Hash, err, terminalErr)
-				}
-			}
-		})
+	awaitPayload(victim)
+	sent = append(sent, c.pay(victim))
+	if version < 3 {
+		c.start(home.ConsensusPart, otherHalf)
+	}
+	var final rest.Block
+	c.await("a payload is final", func(n *node) bool {
+		var err error
+		final, err = n.Block(t.Context(), "finalized")
+		return err == nil
+	}, victim)
+	terminal := c.settledTerminal(victim, builtOn, minedByMs)
+	crash(c.nodes...) // After it.
+
+	sent = append(sent, c.pay(victim))
+	c.requirePaidOnce(sent, c.nodes...)
+	for _, n := range c.nodes {
+		again, err := n.Block(t.Context(), final.Height)
+		settled, terminalErr := n.Block(t.Context(), terminal.Height)
+		if err != nil || again.Hash != final.Hash || terminalErr != nil || settled.Hash != terminal.Hash {
+			t.Errorf("%s has block %s for %s, and terminal block %s for %s (%v, %v)", n.home, again.Hash, final.Hash, settled.Hash, terminal.Hash, err, terminalErr)
+		}
 	}
 }
 
@@ -94,14 +110,22 @@ func (c *cluster) arm() {
 	}, c.nodes...)
 }
 
-func (c *cluster) awaitUnfinalizedPayload(n *node) (terminal rest.Terminal) {
+func (c *cluster) awaitPayload(n *node) rest.Terminal {
+	return c.watchForPayload(n, true)
+}
+
+func (c *cluster) awaitUnfinalizedPayload(n *node) rest.Terminal {
+	return c.watchForPayload(n, false)
+}
+
+func (c *cluster) watchForPayload(n *node, mayBeFinal bool) (terminal rest.Terminal) {
 	c.await("the head is a payload", func(n *node) bool {
 		// With no quorum it names no head, so this goes by the blocks that it holds.
 		detail, err := n.Handoff(c.Context())
 		if err != nil || detail.Terminal == nil {
 			return false
 		}
-		if terminal = *detail.Terminal; detail.Sync.FinalizedHeight != 0 {
+		if terminal = *detail.Terminal; detail.Sync.FinalizedHeight != 0 && !mayBeFinal {
 			c.Fatal("half of the stake finalized a payload")
 		}
 		return detail.Sync.Height > terminal.Height

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -59,8 +60,14 @@ func (c *cluster) awaitEnd(part home.Part, n *node) (exitCode int) {
 	return child.ProcessState.ExitCode()
 }
 
-// requireStop waits for a part to fail, with last words that hold all the phrases and no stack trace.
+// requireStop waits for a part to fail, with last words that hold its store's folder, all the phrases and no stack trace.
 func (c *cluster) requireStop(part home.Part, n *node, phrases ...string) {
+	c.Helper()
+	c.requireStopIn([]string{n.home.DataDir(part)}, part, n, phrases...)
+}
+
+// requireStopIn is [cluster.requireStop] for a fault that any of several stores may meet first.
+func (c *cluster) requireStopIn(dirs []string, part home.Part, n *node, phrases ...string) {
 	c.Helper()
 	code := c.awaitEnd(part, n)
 	log, err := os.ReadFile(n.home.LogFile(part))
@@ -68,7 +75,8 @@ func (c *cluster) requireStop(part home.Part, n *node, phrases ...string) {
 	lines := strings.Split(strings.TrimSpace(string(log)), "\n")
 	last := strings.Join(lines[max(len(lines)-3, 0):], "\n")
 	c.Logf("%s: %s", part, lines[len(lines)-1])
-	for _, phrase := range append(phrases, n.home.DataDir(part)) {
+	named := max(slices.IndexFunc(dirs, func(dir string) bool { return strings.Contains(last, dir) }), 0)
+	for _, phrase := range append(phrases, dirs[named]) {
 		if code != 1 || !strings.Contains(last, phrase) || strings.Contains(string(log), "goroutine ") {
 			c.Fatalf("the %s process ended with code %d, and not plainly with %q", part, code, phrase)
 		}
@@ -92,12 +100,16 @@ func TestABadDiskStopsItsPartWithTheRemedyAndTheRemedyWorks(t *testing.T) {
 			}
 			rejoins()
 
+			written := []string{dir}
+			if part == home.EnginePart {
+				written = append(written, victim.home.MempoolDir())
+			}
 			for action, cause := range map[string]string{"disk_full": "space", "sync_fails": "input/output error"} {
 				c.kill(part, victim)
 				order := c.startOnBadDisk(part, victim)
 				rejoins()
 				order(action)
-				c.requireStop(part, victim, cause, "start")
+				c.requireStopIn(written, part, victim, cause, "start")
 				c.start(part, victim)
 				rejoins()
 			}

@@ -20,16 +20,26 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/protocol/network"
+	"github.com/larchmont-pay/larchmont/test/e2e/harness"
 )
 
 // Each process is sent well-formed messages faster than its rate limits let it read them, a byte to a frame.
 // On loopback each connection counts as a subnet of its own.
 func TestOneByteFramesFromManySubnetsLeaveANodeWithinItsMemory(t *testing.T) {
 	t.Parallel()
+	t.Run("on the smallest machine", func(t *testing.T) { sendOneByteFrames(t, "GOMAXPROCS=2") })
+	t.Run("on this machine", func(t *testing.T) { sendOneByteFrames(t) })
+}
+
+func sendOneByteFrames(t *testing.T, environment ...string) {
 	const connections, nodeKBMax = 16, 600_000
 	c := newCluster(t, network.DefaultRules(), 2)
 	n := c.nodes[0]
-	c.startAll()
+	for _, part := range home.Parts() {
+		spec := n.home.Spec(harness.Program(), part)
+		spec.Env = append(spec.Env, environment...)
+		c.launch(part, n, spec)
+	}
 	c.awaitFinality(n)
 
 	gather, noIDs, findNode := []byte{8, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0}, make([]byte, 4), []byte{5, 8, 4, 18, 1, 0}

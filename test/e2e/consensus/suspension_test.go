@@ -17,6 +17,7 @@ func TestAnAbsentValidatorIsSuspendedAndReinstatedByItsOwnNodeWhileASmallOneStay
 	t.Parallel()
 	rules := network.DefaultRules()
 	rules.SlotMs, rules.EpochSlots, rules.SuspensionSlots = 400, 4, 64
+	rules.FirstVersion = 0 // Only a genesis from before versions were named has suspension.
 	c := newCluster(t, rules, 49, 49, 1, 1)
 	watcher, small, absent := c.nodes[0], c.nodes[2], c.nodes[3]
 	c.startAll()

@@ -19,6 +19,7 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 	"github.com/larchmont-pay/larchmont/test/e2e/harness"
 )
 
@@ -28,7 +29,7 @@ func TestARollingUpgradeLowersTheFeeWithNoLongWaitAndStopsTheNodeThatIsLeftOld(t
 	harness.Lab()
 	const genesisFee, waitMax = 10, 10 * time.Second
 	rules := network.DefaultRules()
-	rules.EpochSlots, rules.SuspensionSlots, rules.NoticeSlots = 1, 48, 6
+	rules.FirstVersion, rules.EpochSlots, rules.EraSlots, rules.NoticeSlots = 1, 1, 6, 6
 	c := newClusterWithFee(t, rules, genesisFee, 23, 23, 23, 23, 8)
 	upgraded, old := c.nodes[:4], c.nodes[4]
 	c.startOld(c.nodes...)
@@ -91,14 +92,38 @@ func TestARollingUpgradeLowersTheFeeWithNoLongWaitAndStopsTheNodeThatIsLeftOld(t
 		account, err := n.Account(t.Context(), payee, rest.ViewFinalized)
 		return err == nil && account.Balance == ledger.Amount(len(waits)+1)
 	}, c.nodes...)
+	c.await("the rules have gone on to the newest", func(n *node) bool {
+		return c.status(n).ProtocolVersion == ledger.NewestVersion.Number()
+	}, c.nodes...)
+	c.requireReceipts([]wire.Hash{cheap.ID(c.file.ChainID())}, old)
 }
 
-// startOld starts nodes as the release before the newest rules.
+func TestUnderANewGenesisANewClientPaysTheMinersFeeAndThenTheLowerOne(t *testing.T) {
+	t.Parallel()
+	c := newClusterWithFee(t, network.DefaultRules(), 10, 2, 2)
+	requireFee := func(want ledger.Amount) {
+		for _, trusting := range []bool{false, true} {
+			payments, err := client.New(client.Config{URLs: []string{c.nodes[0].URL}, Network: c.file, TrustNodes: trusting})
+			c.must(err)
+			if transfer, err := payments.Sign(t.Context(), c.payer, client.Order{Payee: payee, Amount: 1}); err != nil || transfer.Fee != want {
+				t.Errorf("a fee of %s, want %s (trusting: %t): %v", transfer.Fee, want, trusting, err)
+			}
+		}
+	}
+	c.startAll()
+	c.awaitFinality(c.nodes...)
+	requireFee(10)
+	c.arm()
+	c.await("the handoff is settled", func(n *node) bool { return c.status(n).Phase == rest.PhaseStaked }, c.nodes...)
+	requireFee(1)
+}
+
+// startOld starts nodes as a release that knows only the first rules.
 func (c *cluster) startOld(nodes ...*node) {
 	for _, n := range nodes {
 		c.start(home.EnginePart, n)
 		orders := c.startFaulty(home.ConsensusPart, n)
-		c.must(json.NewEncoder(orders).Encode([]faulty.Order{{Action: faulty.OldProgram}}))
+		c.must(json.NewEncoder(orders).Encode(slices.Repeat([]faulty.Order{{Action: faulty.OldProgram}}, int(ledger.NewestVersion))))
 	}
 }
 

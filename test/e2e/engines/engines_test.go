@@ -113,7 +113,7 @@ func startCluster(t *testing.T) *cluster {
 		p2ptest.Start(t, func(ctx context.Context) error { return c.links.Serve(ctx, proxy, i, link.Engine) })
 		settings := home.DefaultSettings()
 		settings.API.Listen, settings.API.RequestsPerSecond = harness.FreePort(), 0
-		settings.Engine.AdminListen = ""
+		settings.FeeAccount, settings.Engine.AdminListen = ledger.Address{0xFE}, ""
 		settings.Engine.P2P = home.P2P{Listen: peerPorts[i], Boot: boot, Proxy: proxy.Addr().String(), TestNetwork: true}
 		if settings.Engine.HashesPerSecond = 3000; i < minorityCount {
 			settings.Engine.HashesPerSecond = 1000

@@ -96,7 +96,7 @@ func (w *world) connect(t testing.TB) *client.Client {
 }
 
 func (w *world) environment() []string {
-	return append(os.Environ(), "LARCHMONT_NODE="+strings.Join(w.urls, ","),
+	return append(os.Environ(), "LARCHMONT_NODE="+strings.Join(w.urls, ","), "LARCHMONT_PAYMENTS="+w.path("payments"),
 		"LARCHMONT_NETWORK="+w.path("network.json"), "LARCHMONT_CHECKPOINT="+w.path("checkpoint.json"))
 }
 

@@ -50,7 +50,15 @@ func TestAMerchantThroughTheHandoff(t *testing.T) {
 		{"statements reconcile", (*world).statements},
 		{"balances are proved, or the exit code is 3", (*world).balances},
 		{"webhooks outlast a crash", (*world).webhooks},
+		{"a request that is killed and run again is paid once", (*world).killedPays},
+		{"equal payments that run at once are each paid", (*world).equalPays},
+		{"a payroll's equal rows are each paid once", (*world).equalRows},
+		{"a refund goes through after a top-up", (*world).firstRefund},
 		{"receipts cross an era", (*world).receipts},
+		{"refunds are listed, and never pass their sale", (*world).partialRefund},
+		{"splits and holds that are killed and run again are made once", (*world).killedBundles},
+		{"a till hears of its own payment, or that there was none", (*world).till},
+		{"a payroll that is killed, edited and run again pays each row once", (*world).killedPayroll},
 		{"a feed outlasts its node", (*world).feed},
 	} {
 		if !t.Run(chapter.name, func(t *testing.T) { chapter.test(w, t) }) {

@@ -48,6 +48,7 @@ func TestTheDashboardShowsTheHandoffAndExploresTheChain(t *testing.T) {
 	v.leadsFromPageToPageByKeyboard()
 	v.checksReceipts()
 	v.provesARefusal()
+	v.showsABundlesSteps()
 	v.provesAnExpiry(manifest.Nodes[0].Home)
 	v.catchesALyingNode()
 	v.warnsWithRemedies()
@@ -103,6 +104,7 @@ func (v *visit) showsTheHandoff() {
 	v.awaitText("#tree .shadow", "(?s)(shadow block.*){3}")
 	v.awaitText("#tree .staked.finalized", "(?s)(staked block.*){4}")
 	v.awaitText("#stake b", "^100%$")
+	v.awaitText("#latency", `(?s)Notarization.*\d ms.*Late.*Absent`)
 	v.awaitText("#nodes tr", "(upgradedAt the head.*settled.*){4}legacyOn a shadow chain")
 
 	// This tab was opened after the handoff, so a longer history than its own can only be the node's.
@@ -216,6 +218,19 @@ func (v *visit) provesARefusal() {
 	v.inspect("declined")
 }
 
+func (v *visit) showsABundlesSteps() {
+	tax := v.newAccount("tax.key").String()
+	split := v.pay(fmt.Sprintf("--to %s --amount 900 --split %s=100", v.payee, tax))
+	v.open(v.url + "/#/transfer/" + split.ID.String())
+	v.awaitText("#verdict", "^The receipt holds")
+	v.awaitText("#fields", "^Step 1: pay9.00 DEV.*To "+v.payee+"Step 2: pay1.00 DEV.*To "+tax+"Fee paid by")
+	v.inspect("bundle")
+	v.press("#way a")
+	v.awaitText("main tbody", split.ID.String()[:6]+".*2 steps 10.00 DEV")
+	v.search(tax)
+	v.awaitText("#history tbody", `from larch1.*\+1.00 DEV`)
+}
+
 // A node passes on no transfer that has under 5 s to live. So one that is sent to a node without validators stays
 // pending there until it expires.
 func (v *visit) provesAnExpiry(bootHome string) {
@@ -254,7 +269,11 @@ func (v *visit) provesAnExpiry(bootHome string) {
 	v.press("#tamper button:nth-child(2)")
 	v.awaitText("#verdict", "^The receipt is false")
 
-	// A page that is opened later never sees the signed transfer, and so can check nothing.
+	// A page that is opened after the node has cleared its log never sees the signed transfer, and so can check nothing.
+	v.await("the node no longer holds the expired transfer", func() bool {
+		fate, err := watcher.Transfer(v.Context(), late.ID(status.ChainID), 0)
+		return err == nil && fate.Reason == rest.ReasonExpired && fate.Transfer == nil
+	})
 	v.open(watcher.URL + page)
 	v.awaitText("#verdict", "^That it expired is only this node's word")
 	v.awaitText("#way .done b", "^Sent$")
@@ -299,7 +318,7 @@ func (v *visit) warnsWithRemedies() {
 		c.KeyFaults = []rest.KeyFault{{Fault: rest.KeySilent, Keys: 2, Detail: "<i>ab12</i>", Remedy: "stop one node"}}
 	}))
 	v.awaitText("#warnings", "newer network file.*2 validator keys.*<i>ab12</i>.*Stop one node.*"+
-		`20\.0% of the stake is suspended.*start their nodes.*Version 2 of the rules is coming.*2027-01-15`)
+		`20\.0% of the stake is suspended.*start their nodes.*Version 4 of the rules is coming.*2027-01-15`)
 	v.awaitText("#warnings code", "^larchmont network install 9-abc --home DIR$")
 	v.inspect("warnings")
 

@@ -1,6 +1,6 @@
 //go:build e2e
 
-// Package operators follows docs/runbook.md on real processes. Homes are made, started and changed
+// Package operators follows the runbook on real processes. Homes are made, started and changed
 // only by the commands that an operator would type.
 package operators
 

@@ -144,8 +144,13 @@ func TestWithStakeMissingTheNetworkGoesBackToMiningAndALaterDayTakesTheStraggler
 		w.stop(n.supervisor, syscall.SIGTERM)
 	}
 	w.install("day.json", validators...)
-	w.awaitEach("has payloads that are not final", func(h rest.Handoff) bool {
-		return h.Phase == rest.PhaseHandoff && h.Sync.Height > h.Terminal.Height+2
+	// The stalled round has one block, which is usually from before the day, and no other is made.
+	w.awaitEach("has ended mining", func(h rest.Handoff) bool { return h.Phase == rest.PhaseHandoff }, present...)
+	ended, err := first.Handoff(t.Context())
+	w.must(err)
+	w.awaitEach("has made no payloads in eight slots", func(h rest.Handoff) bool {
+		return h.Phase == rest.PhaseHandoff && h.Sync.Syncing && h.Sync.Height <= h.Terminal.Height+1 &&
+			h.Consensus != nil && h.Consensus.Slot > ended.Consensus.Slot+8
 	}, present...)
 
 	w.install(w.schedule("override --threshold 0 --force"), validators[1:]...)

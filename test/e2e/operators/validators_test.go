@@ -23,7 +23,11 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-const stake = 1_000_000
+const (
+	stake = 1_000_000
+	// forfeit is what one offender of seven loses: (1/7 − 1/10) / (1/3 − 1/10) of its stake.
+	forfeit = stake * 9 / 49
+)
 
 func TestUnderLoadOneValidatorJoinsOneIsPaidOutAndOneIsSlashed(t *testing.T) {
 	w := newNetwork(t, 0.25, 0.25, 0.25, 0.25, 0)
@@ -47,7 +51,7 @@ func TestUnderLoadOneValidatorJoinsOneIsPaidOutAndOneIsSlashed(t *testing.T) {
 		answer := ask[struct{ Validators []admin.Validator }](w.shell, "validator status --home %s --validator %s", first.home, key)
 		return append(answer.Validators, admin.Validator{})[0]
 	}
-	w.await("the cheat is slashed", func() bool { return status(cheat).Slashed })
+	w.await("the cheat is slashed", func() bool { v := status(cheat); return v.Slashed && v.Forfeit == forfeit })
 	w.await("the joiner votes", func() bool { v := status(joiner); return v.Stage == "active" && v.Online && v.Hosted })
 	w.run("validator status --home %s", first.home)
 	w.await("the list shows blocks, votes and earnings", func() bool {
@@ -81,7 +85,8 @@ func TestUnderLoadOneValidatorJoinsOneIsPaidOutAndOneIsSlashed(t *testing.T) {
 	}
 	want := []rest.Withdrawal{
 		{Payer: ledger.StakingAccount, Payee: w.owner, Amount: stake},
-		{Payer: ledger.StakingAccount, Payee: ledger.BurnAccount, Amount: stake},
+		{Payer: ledger.StakingAccount, Payee: w.owner, Amount: stake - forfeit},
+		{Payer: ledger.StakingAccount, Payee: ledger.BurnAccount, Amount: forfeit},
 	}
 	if len(paid) != len(want) || slices.ContainsFunc(want, func(one rest.Withdrawal) bool { return !slices.Contains(paid, one) }) {
 		t.Errorf("the staking account paid %+v", paid)

@@ -4,16 +4,14 @@
 package years
 
 import (
-	"fmt"
 	"testing"
 
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/internal/lab/sim/consensus"
 )
 
 func TestEachStoryKeepsEveryPromiseAndItsControlBreaksOne(t *testing.T) {
 	broken := map[string]string{
-		"vanish": "live", "censor": "present", "storm": "present", "upgrade": "live",
+		"vanish": "live", "censor": "present", "storm": "present", "upgrade": "live", "split": "final", "payout": "suspended",
 	}
 	for _, story := range consensus.Stories() {
 		t.Run(story, func(t *testing.T) {
@@ -23,7 +21,7 @@ func TestEachStoryKeepsEveryPromiseAndItsControlBreaksOne(t *testing.T) {
 				t.Fatalf("%v, %v", outcome.Broken, err)
 			}
 			if story == "partition" {
-				return // Its control is the known issue below.
+				return // Its control is that of "split".
 			}
 			years.Control = true
 			outcome, err := consensus.PlayYears(years)
@@ -32,18 +30,4 @@ func TestEachStoryKeepsEveryPromiseAndItsControlBreaksOne(t *testing.T) {
 			}
 		})
 	}
-}
-
-// The story's genesis asks for suspension. 30% is cut off for two weeks, and then 24% splits the rest.
-func TestKnownIssueWithSuspensionAQuarterOfTheStakeFinalizesTwoChains(t *testing.T) {
-	t.Parallel()
-	outcome, err := consensus.PlayYears(consensus.Years{Seed: 1, Story: "partition", Attack: "fork", Control: true})
-	if err != nil || outcome.Broken != nil && outcome.Broken.Promise != "final" {
-		t.Fatalf("%v, %v", outcome.Broken, err)
-	}
-	var symptom error
-	if outcome.Broken != nil {
-		symptom = fmt.Errorf("with %d%% suspended: %w", outcome.SuspendedPercent, outcome.Broken)
-	}
-	knownissue.Shows(t, symptom)
 }

@@ -1,4 +1,4 @@
-// The rules about heads and two about fees, tried on small made-up records: node --test test/promises/judge/rules.test.js
+// The rules about heads, and some about fees and waits, tried on small made-up records: node --test test/promises/judge/rules.test.js
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Facts } from "./facts.js";
@@ -26,7 +26,7 @@ class Story {
   }
 
   fault(second, action, node, part) {
-    if (node) this.#world[node][part] = { start: "up", kill: "down", pause: "paused" }[action];
+    if (node) this.#world[node][part] = { start: "up", kill: "down", pause: "paused", stopping: "up", disk: "down" }[action];
     this.#events.push({ type: "fault", at: second * 1000, action, node, part, world: structuredClone(this.#world) });
     return this;
   }
@@ -42,6 +42,10 @@ class Story {
 
   head(second, node, height) {
     return this.#call(second, node, "status", { head: { ...CHAIN[height], view: "head" } });
+  }
+
+  final(second, node, height) {
+    return this.#call(second, node, "status", { finalized: { ...CHAIN[height], view: "finalized" } });
   }
 
   // The node names a block of its own, which follows that block of the chain.
@@ -76,6 +80,12 @@ class Story {
 
   ready(second, node) {
     return this.#call(second, node, "readyz", {});
+  }
+
+  // The call is sent at one second and answered at another.
+  waits(second, until, node, route, fields) {
+    Object.assign(this.#call(second, node, route, {}).#events.at(-1), { at: until * 1000, ...fields });
+    return this;
   }
 
   // judge gives a rule's verdict on the call that was added last.
@@ -159,3 +169,35 @@ test("in a backlog too, the suggested fee is within a step of what 512 transfers
   assert.deepEqual([[25, "3"], [35, "6"], [45, "72"]].map(judge), [true, true, true]);
   assert.deepEqual([[25, "4"], [35, "7"], [45, "73"]].map(judge), [false, false, false]);
 });
+
+test("only a stop of its own node, before the answer, excuses a fresh read", () => {
+  const judge = (story) => story.waits(100, 102, "a", "fresh", { status: 503 }).judge(/a fresh read is served/);
+  const stopping = (second, node) => new Story(120).fault(second, "stopping", node, "engine");
+  assert.deepEqual([new Story(120), stopping(101.999, "a"), stopping(102.001, "a"), stopping(101, "b")].map(judge), [false, undefined, false, false]);
+});
+
+test("a silent node must let a call go after 8 s, or after a quarter of a long silence", () => {
+  const judge = ([second, until]) => new Story(60).waits(second, until, "a", "post", { status: 202, waitMs: 60_000 }).judge(/lets go of a call/);
+  assert.deepEqual([[61, 71], [61, 72], [140, 170], [140, 172]].map(judge), [true, false, true, false]);
+});
+
+test("an old program may refuse a fresh read only once its notice has ended, and only for that reason", () => {
+  const judge = ([second, node, detail]) => new Story(120).note(50, "outdated", { node: "a", changeAtMs: 100_000 })
+    .waits(second, second, node, "fresh", { status: 503, body: { detail } }).judge(/a fresh read is served/);
+  const why = "this program knows only version 1";
+  assert.deepEqual([[101, "a", why], [99, "a", why], [101, "b", why], [101, "a", "it is behind"]].map(judge), [true, false, false, false]);
+});
+
+const restarted = () => cutOff().restart(86, "g", "engine");
+const wiped = (story, second) => story.fault(second, "kill", "g", "engine").fault(second, "disk", "g", "engine").fault(second, "start", "g", "engine");
+for (const [what, story, verdict] of [
+  ["what was final when the cut began, on its own disk", restarted().final(90, "g", 60), true],
+  ["the same, on a disk that it lost and filled again before", wiped(new Story(85), 20).head(30, "g", 30).cut(60, "fg").restart(86, "g", "engine").final(90, "g", 60), true],
+  ["less than that", restarted().final(90, "g", 57), false],
+  ["it as a head", restarted().head(90, "g", 60), false],
+  ["it once the cut has healed", restarted().cut(89).final(90, "g", 60), false],
+  ["it with no cut", new Story(85).restart(86, "g", "engine").final(90, "g", 60), false],
+  ["it on a disk that was replaced", wiped(cutOff(), 86).final(90, "g", 60), false],
+  ["it at a second start on such a disk", wiped(cutOff(), 70).restart(86, "g", "engine").final(90, "g", 60), false],
+  ["what was final a second before, on such a disk", wiped(new Story(85), 85.5).final(90, "g", 84), false],
+]) test(`a node that has started ${verdict ? "may" : "may not"} serve ${what}`, () => assert.equal(story.judge(/^after a start, a node answers/), verdict));

@@ -16,7 +16,7 @@ export default async function (ctx) {
   clients.start({ payments: 3, reads: 6 });
   await clients.settled();
   await clients.recover("P68");
-  await net.copyHome(victim, "old");
+  await net.copy(victim, "old");
   await rec.must("validator", "export", "--home", giver.home, "--validator", giver.keys.join(), "--out", net.path("moving.json"), ...password);
   fs.copyFileSync(net.path("moving.json"), net.path("kept.json"));
   await rec.must("validator", "import", net.path("moving.json"), "--home", taker.home, ...password);

@@ -9,7 +9,7 @@ export const needsLab = true;
 export default async function (ctx) {
   const { rec } = ctx;
   const specs = [4, 4, 4, 2, 0].map((validators, i) => ({ validators, mines: i === 0, lab: true, flags: ["--history=0s"] }));
-  const net = (ctx.net = new Net(ctx, specs, { slotMs: 500, beacon: { epoch_slots: 1, suspension_slots: 0 } }));
+  const net = (ctx.net = new Net(ctx, specs, { slotMs: 500, beacon: { epoch_slots: 1 } }));
   const { random, nodes: n } = net;
   const clients = (ctx.clients = new Clients(ctx, net));
   const delayMs = 907200 * net.slotMs;

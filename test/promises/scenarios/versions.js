@@ -8,12 +8,12 @@ const [SLOT_MS, PERIOD_SLOTS, NOTICE_SLOTS] = [500, 64, 40];
 
 export default async function (ctx) {
   const { rec } = ctx;
-  const specs = [7, 7, 7, 1, 1, 1].map((validators, i) => ({ validators, mines: i === 0, lab: true, orders: ["old_program"] }));
-  const net = (ctx.net = new Net(ctx, specs, { slotMs: SLOT_MS, beacon: { epoch_slots: 4, suspension_slots: PERIOD_SLOTS, notice_slots: NOTICE_SLOTS } }));
+  // Each order takes one version away. Only a genesis of the first release, which names no version, has suspension.
+  const specs = [7, 7, 7, 1, 1, 1].map((validators, i) => ({ validators, mines: i === 0, lab: true, orders: ["old_program", "old_program"] }));
+  const net = (ctx.net = new Net(ctx, specs, { slotMs: SLOT_MS, beacon: { version: undefined, epoch_slots: 4, suspension_slots: PERIOD_SLOTS, notice_slots: NOTICE_SLOTS } }));
   const { nodes: n } = net;
   const [absent, old] = n.slice(4);
   const clients = (ctx.clients = new Clients(ctx, net));
-  clients.tooLowFee = "0"; // The new rules lower the least fee to 1.
   const poll = (limitMs, node, route, find) => until(limitMs, async () => (await sleep(400), find((await rec.call(node, route, `/v1/${route}`)).body ?? {})));
   await net.create({ handoffInMs: 8000 });
   clients.start({ payments: 3, reads: 6 });
@@ -44,6 +44,7 @@ export default async function (ctx) {
   const changeAtMs = await poll(60_000, old, "handoff", (body) => versions(body)?.change_at_ms);
   rec.trial("P65", "the old program is warned", changeAtMs > rec.now(), true);
   rec.note("outdated", { node: old.name, changeAtMs });
+  rec.trial("P111", "a status gives the notice", await poll(5000, n[0], "status", ({ notice }) => notice?.version), 2);
   rec.trial("P65", "the new rules come", await poll(90_000, n[0], "status", (body) => body.protocol_version === 2 && body.min_fee === "1"), true);
   rec.trial("P65", "they do not come before the notice is over", rec.now() - readyAt > NOTICE_SLOTS * SLOT_MS, true);
   rec.trial("P65", "the old program stops, and says why", await poll(20_000, old, "handoff", ({ sync }) => sync?.syncing && /knows only version 1/.test(sync.reason)), true);

@@ -153,6 +153,9 @@ func (d *Directory) Lookup(key bls.PublicKey) *Claim {
 	return nil
 }
 
+// RecordOf returns the record whose claim [Directory.Lookup] has found for a key.
+func (d *Directory) RecordOf(key bls.PublicKey) Record { return d.byKey[key].record }
+
 // Records returns all that the directory holds, oldest first.
 func (d *Directory) Records() []Record {
 	var records []Record

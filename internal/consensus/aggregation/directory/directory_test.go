@@ -35,7 +35,8 @@ func signAs(node byte, claim Claim, validators ...byte) Record {
 		secrets = append(secrets, secret(i))
 	}
 	identity := p2p.Identity{node}
-	return Sign(checker.BeaconID, claim, bls.SumSecretKeys(secrets), func(root []byte) []byte {
+	signed := claim.Root(checker.BeaconID)
+	return Sign(checker.BeaconID, claim, bls.SumSecretKeys(secrets).Sign(signed[:]), func(root []byte) []byte {
 		return ed25519.Sign(ed25519.NewKeyFromSeed(identity[:]), root)
 	})
 }

@@ -37,6 +37,9 @@ func (r Run) Older(other Run) bool {
 	return cmp.Or(cmp.Compare(r.SinceMs, other.SinceMs), cmp.Compare(r.ID, other.ID)) < 0
 }
 
+// Ousts reports whether the claim answers one of a run's own, and has the better right to the keys.
+func (c *Claim) Ousts(run Run) bool { return c.Outbids == run.ID && c.Run.Older(run) }
+
 // Root returns the bytes that are signed.
 func (c *Claim) Root(beaconID beacon.ID) wire.Hash {
 	return wire.Sum("larchmont/host-record/v1", beaconID[:], wire.MustMarshal(c))
@@ -49,10 +52,18 @@ type Record struct {
 	NodeSignature []byte `ssz-max:"128"`
 }
 
-// Sign makes a record. The secret is the sum of those of the claim's keys.
-func Sign(beaconID beacon.ID, claim Claim, secret *bls.SecretKey, signAsNode func([]byte) []byte) Record {
+// Sign makes a record. The signature is that of the claim's keys, together.
+func Sign(beaconID beacon.ID, claim Claim, signature bls.Signature, signAsNode func([]byte) []byte) Record {
 	root := claim.Root(beaconID)
-	return Record{Claim: claim, Signature: secret.Sign(root[:]), NodeSignature: signAsNode(root[:])}
+	return Record{Claim: claim, Signature: signature, NodeSignature: signAsNode(root[:])}
+}
+
+// Verify checks both of a record's signatures.
+func (r *Record) Verify(checker beacon.Checker, committee *beacon.Committee) error {
+	if committee.Pick(r.Claim.Keys).Count() != len(r.Claim.Keys) {
+		return errors.New("a host record names a key twice, or one that is not in the set")
+	}
+	return r.verify(checker, committee, r.Claim.Root(checker.BeaconID))
 }
 
 // verify needs every key to be a member: only those have proved possession, and

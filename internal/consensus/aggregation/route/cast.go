@@ -51,6 +51,7 @@ func (r *Router) Cast(vote beacon.Vote) {
 	if vote.Check(r.committee()) != nil {
 		return // Signed for an era that has since closed.
 	}
+	r.answerAskers(vote)
 	if own := r.awaited(vote.Statement); own != nil {
 		clear(own.sentTo)
 		r.sendOwn(own)
@@ -78,7 +79,7 @@ func (r *Router) Wanted() []Peer {
 	var wanted []Peer
 	switch {
 	case r.roster.byPeer[r.Self] == nil && !r.listens():
-		return nil
+		return r.informants()
 	case r.everyoneAggregates():
 		wanted = r.allHosts()
 	default:
@@ -96,7 +97,7 @@ func (r *Router) Wanted() []Peer {
 				}
 			}
 		}
-		wanted = append(wanted, r.partners...)
+		wanted = slices.Concat(wanted, r.partners, r.toAsk(), r.proposersToDial())
 	}
 	return slices.DeleteFunc(distinct(wanted), func(p Peer) bool { return p == r.Self })
 }
@@ -227,7 +228,7 @@ func (r *Router) sendOwn(own *ownVote) {
 	for _, peer := range to {
 		own.sentTo[peer] = true
 	}
-	r.send(to, single(purpose, own.vote))
+	r.sendShare(to, purpose, own.vote)
 }
 
 // forgetCertified forgets the votes that a certificate has made needless.

@@ -61,6 +61,12 @@ func (r *Router) timely(s beacon.Statement) bool {
 	return max(round, r.round)-min(round, r.round) <= beacon.NearRounds && (s.Kind != beacon.Here || r.fresh(s.Slot))
 }
 
+// keeps reports whether a tally is still of use. Quick rounds leave one behind before its participation sample is due.
+func (r *Router) keeps(t *tally) bool {
+	s := t.statement
+	return r.timely(s) || s.Kind == beacon.Notarize && r.certified(s) && !r.stale(s) && r.since(t.openedMs) < r.Clock.SlotMs
+}
+
 func (r *Router) fresh(slot beacon.Slot) bool {
 	return slot <= r.slot()+1 && r.slot() <= slot+beacon.FreshSlots
 }
@@ -70,7 +76,12 @@ func (r *Router) fresh(slot beacon.Slot) bool {
 func (r *Router) receivePartial(from Peer, purpose Purpose, vote *beacon.Vote) error {
 	r.answerLateSender(from, vote.Statement)
 	sender := r.roster.byPeer[from]
-	if !r.timely(vote.Statement) || r.barred(sender) || purpose == ForGroup && !r.ofOurGroup(vote.Signers) {
+	if err := r.hearWitness(sender, vote); err != nil {
+		return err
+	}
+	key := tallyKey{statement: vote.Statement, purpose: purpose}
+	t := r.byKey[key]
+	if !r.timely(vote.Statement) && (t == nil || !r.keeps(t)) || r.barred(sender) || purpose == ForGroup && !r.ofOurGroup(vote.Signers) {
 		return nil
 	}
 	p := &partial{
@@ -79,8 +90,6 @@ func (r *Router) receivePartial(from Peer, purpose Purpose, vote *beacon.Vote) e
 		stake:     r.committee().Stake(vote.Signers),
 		straddles: r.roster.straddles(vote.Signers),
 	}
-	key := tallyKey{statement: vote.Statement, purpose: purpose}
-	t := r.byKey[key]
 	if t != nil && t.bySource[p.source] != nil && t.bySource[p.source].stake >= p.stake {
 		if t.sentUp != nil {
 			t.schedule(r.nowMs + r.Clock.SlotMs/4) // Its sender saw no result, so the final aggregators may have changed.
@@ -96,6 +105,9 @@ func (r *Router) receivePartial(from Peer, purpose Purpose, vote *beacon.Vote) e
 	t.put(r.committee(), p)
 	t.changedMs = r.nowMs
 	r.noteHolder(from, t)
+	if purpose == ForGroup && p.ownShare && from != r.Self {
+		r.voters[from] = r.slot() + dutySlots
+	}
 	r.advance(t)
 	r.lookForOffence(t, p)
 	return nil
@@ -168,7 +180,7 @@ func (r *Router) noteHolder(peer Peer, t *tally) {
 func (r *Router) prune() {
 	before := len(r.tallies)
 	r.tallies = slices.DeleteFunc(r.tallies, func(t *tally) bool {
-		if len(t.partials) > 0 && r.timely(t.statement) && (t.purpose != Shares || r.awaited(t.statement) != nil) {
+		if len(t.partials) > 0 && r.keeps(t) && (t.purpose != Shares || r.awaited(t.statement) != nil) {
 			return false
 		}
 		delete(r.byKey, t.tallyKey)
@@ -183,6 +195,7 @@ func (r *Router) prune() {
 		}
 	}
 	r.pruneResults()
+	r.pruneVoters()
 }
 
 // advance acts on a tally that has just been sent something.

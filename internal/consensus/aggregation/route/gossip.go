@@ -2,6 +2,7 @@ package route
 
 import (
 	"maps"
+	"slices"
 
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -151,12 +152,19 @@ func (r *Router) receiveResult(from Peer, vote *beacon.Vote) error {
 func (r *Router) acceptResult(from Peer, checked beacon.CheckedVote) {
 	vote := checked.Vote()
 	r.noteResult(vote)
+	r.judgeInformant(from)
 	r.out.Aggregates = append(r.out.Aggregates, checked)
 	// To a node that is behind, all of its era's certificates are news, and anyone can replay them. If it passed
 	// on thousands, its neighbours would ban it for flooding. That goes for those that it makes itself too, since
 	// a certificate can be replayed as a partial.
 	if r.fresh(vote.Statement.Slot) || r.mayAnnounce() {
-		r.gossip(from, r.Policy.Fanout, single(Result, vote))
+		if from == r.Self && r.everyoneAggregates() && vote.Statement.Kind != beacon.Here {
+			r.gossipOwn(single(Result, vote))
+		} else if r.cameDown(from, vote.Statement) {
+			r.gossipThinly(single(Result, vote))
+		} else {
+			r.gossip(from, r.Policy.Fanout, single(Result, vote))
+		}
 	}
 	if !r.everyoneAggregates() {
 		r.answerSenders(from, vote)
@@ -176,7 +184,14 @@ func (r *Router) answerSenders(from Peer, vote beacon.Vote) {
 			}
 		}
 	}
-	r.send(distinct(senders), single(Result, vote))
+	senders = distinct(senders)
+	if r.fresh(vote.Statement.Slot) {
+		senders = append(senders, slices.DeleteFunc(r.dependants(), func(peer Peer) bool {
+			_, answered := slices.BinarySearch(senders, peer)
+			return answered || peer == from
+		})...)
+	}
+	r.send(senders, single(Result, vote))
 }
 
 // answerLateSender gives a certificate to one who is still voting for it, and so must have missed it.
@@ -234,6 +249,25 @@ func (r *Router) gossip(from Peer, fanout int, message Message) {
 	r.send(to, message)
 }
 
+// gossipOwn spreads a certificate that every host should be making for itself, and so sends it to only a few of them.
+// One that has failed to make it passes it on to all its neighbours, which costs the rest a hop.
+func (r *Router) gossipOwn(message Message) {
+	r.gossipSparing(message, func(peer Peer) bool { return r.roster.byPeer[peer] != nil })
+}
+
+// gossipSparing sends a message to only a few of the neighbours that should have it anyway.
+func (r *Router) gossipSparing(message Message, served func(Peer) bool) {
+	r.random.Shuffle(len(r.neighbours), func(i, j int) { r.neighbours[i], r.neighbours[j] = r.neighbours[j], r.neighbours[i] })
+	count := 0
+	r.send(head(slices.DeleteFunc(slices.Clone(r.neighbours), func(peer Peer) bool {
+		if !served(peer) {
+			return false
+		}
+		count++
+		return count > r.Policy.Fanout/4
+	}), r.Policy.Fanout), message)
+}
+
 // sampleWanted reports whether the votes of some signers would be news as a participation sample. A certificate
 // leaves at two thirds, so it cannot show who is online. Once a slot, final aggregators therefore gossip a late and
 // full sum.
@@ -251,11 +285,20 @@ func (r *Router) takeSample() {
 		return // A listener may hear only some of the hosts.
 	}
 	for _, t := range r.tallies {
-		if t.purpose == ForFinal && !t.counted && r.since(t.openedMs) >= r.Clock.SlotMs/2 && r.sampleWanted(t.statement, t.claimed) {
-			if sum := r.sum(t, r.blockingStake()); sum != nil {
-				t.counted = true
-				r.acceptSample(r.Self, *sum.checked)
-			}
+		if t.purpose != ForFinal || t.counted || r.since(t.openedMs) < r.Clock.SlotMs/2 {
+			continue
+		}
+		// A slot has up to eight rounds, so its sample seldom falls on one that stalls. Our operator is told who holds that up.
+		s := t.statement
+		wanted, stalled := r.sampleWanted(s, t.claimed), s.Kind == beacon.Notarize && s.Position.Round == r.round && r.fresh(s.Slot)
+		if !wanted && !stalled {
+			continue
+		}
+		sum := r.sum(t, r.blockingStake())
+		if t.counted = sum != nil; t.counted && wanted {
+			r.acceptSample(r.Self, *sum.checked)
+		} else if t.counted {
+			r.out.Samples = append(r.out.Samples, *sum.checked)
 		}
 	}
 }

@@ -25,7 +25,7 @@ func (r *Router) DueMs() (dueMs uint64, due bool) {
 	return dueMs, due
 }
 
-// scheduleGroup passes on a group at once when it becomes complete, and otherwise
+// scheduleGroup passes on a group at once when it becomes complete or enough, and otherwise
 // after a short gap: it cannot know which members are dead, so it never waits for them.
 func (r *Router) scheduleGroup(t *tally) {
 	r.groupUntil = r.slot() + dutySlots
@@ -39,9 +39,23 @@ func (r *Router) scheduleGroup(t *tally) {
 		t.schedule(r.nowMs)
 	case r.certified(t.statement):
 		t.schedule(r.nowMs + r.Clock.SlotMs/4) // Only the participation sample is waiting.
+	case !t.enough && r.holdsItsPart(t):
+		t.enough = true
+		t.schedule(r.nowMs)
 	default:
 		t.schedule(r.nowMs + r.Policy.GroupGapMs)
 	}
+}
+
+// holdsItsPart reports whether a tally holds its group's part of a quorum, and a twentieth to spare.
+// Once nearly every group has sent that much there is a certificate, so this is the one sum that must not wait.
+func (r *Router) holdsItsPart(t *tally) bool {
+	var located ledger.Amount
+	for _, stake := range r.roster.groupStake {
+		located += stake
+	}
+	part := ledger.Amount(1.05 * float64(r.groupStake()) * min(float64(r.committee().Quorum())/float64(located), 1))
+	return t.claimedStake > part
 }
 
 func (t *tally) schedule(byMs uint64) {
@@ -105,13 +119,10 @@ func (r *Router) lane() (lane []Peer) {
 	if !r.Policy.Lanes {
 		return nil
 	}
-	serving := func(group []Peer) []Peer {
-		return head(r.reachable(head(group, 2*r.Policy.GroupAggregators)), r.Policy.GroupAggregators)
-	}
 	for _, rank := range r.terms(0) {
-		place := slices.Index(serving(rank.group), r.Self)
+		place := slices.Index(r.serving(rank.group), r.Self)
 		for _, group := range rank.groups {
-			if others := serving(group); place >= 0 && len(others) > 0 {
+			if others := r.serving(group); place >= 0 && len(others) > 0 {
 				lane = append(lane, others[place%len(others)])
 			}
 		}

@@ -27,6 +27,8 @@ type Policy struct {
 	GroupGapMs uint64
 	// Lanes has group aggregators exchange their sums, which saves a hop. See [Router.lane].
 	Lanes bool
+	// Downlinks has group aggregators carry blocks to their groups, and certificates to every node. See downlink.go.
+	Downlinks bool
 	// Fanout is the neighbours to which a node passes gossip.
 	Fanout int
 }
@@ -35,7 +37,7 @@ type Policy struct {
 func DefaultPolicy() Policy {
 	return Policy{
 		EveryoneHostsMax: 32, OneLevelHostsMax: 256, FinalAggregators: 4, GroupAggregators: 3, GroupGapMs: 80,
-		Lanes: true, Fanout: 16,
+		Lanes: true, Downlinks: true, Fanout: 16,
 	}
 }
 
@@ -72,7 +74,9 @@ type Router struct {
 	counting
 	gossiping
 	listening
+	downlinks
 	exchanging
+	witnessing
 }
 
 // New returns a router at round 0 of the roster's era, with no peers.
@@ -82,7 +86,10 @@ func New(config Config, roster *Roster, nowMs uint64) *Router {
 		random:    rand.New(rand.NewPCG(config.Seed, 0)),
 		nowMs:     nowMs,
 		connected: map[Peer]bool{config.Self: true},
-		listening: listening{listeners: make(map[Peer]beacon.Slot)},
+		listening: listening{listeners: make(map[Peer]beacon.Slot), lot: config.Seed},
+		downlinks: downlinks{voters: make(map[Peer]beacon.Slot)},
+
+		witnessing: witnessing{askedIn: make(map[Peer]beacon.Slot), askers: make(map[Peer]beacon.Slot)},
 	}
 	r.SetRoster(roster)
 	return r
@@ -98,6 +105,7 @@ func (r *Router) Tick() {
 	r.takeSample()
 	r.maybeWiden()
 	r.keepListening()
+	r.askWitnesses()
 	r.unblock()
 	r.exchange()
 }
@@ -112,7 +120,7 @@ func (r *Router) Take() Output {
 // SetRoster takes in newly found hosts, or a new era, which ends all business of the last.
 func (r *Router) SetRoster(roster *Roster) {
 	previous := r.roster
-	r.roster, r.rankings = roster, nil
+	r.roster, r.rankings, r.askOrder = roster, nil, nil
 	if previous == nil || previous.committee.Hash() != roster.committee.Hash() {
 		r.round, r.pending = 0, nil
 		r.lastEra = r.endEra(previous)

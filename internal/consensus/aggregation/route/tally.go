@@ -50,6 +50,7 @@ type tally struct {
 	// sentUp is the aggregate that a group aggregator last passed on, and dueMs when it next will, or zero.
 	sentUp *partial
 	dueMs  uint64
+	enough bool // It has come to hold its group's part of a quorum.
 }
 
 // put adds a partial, in place of any earlier one from its source.

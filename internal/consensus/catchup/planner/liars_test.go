@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -8,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/peers"
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 )
 
@@ -23,62 +23,67 @@ func plannerOfSubnets(status peers.Status, names ...p2p.PeerID) *Planner {
 	return p
 }
 
-// waitBehindLiars has a bad link fail every pursuit of an honest peer, among three chosen liars. It returns the longest
-// time from such a failure to that peer's next turn. A liar that drips holds its own turn until it is cut short.
-func waitBehindLiars(dripping bool) (longestMs uint64) {
+// waitBehindLiars has a bad link fail every pursuit of an honest peer, among some chosen liars. It returns the longest
+// time from such a failure to that peer's next turn. A liar that drips holds its own turn until it is cut short, and
+// one that is silent for a timeout.
+func waitBehindLiars(t *testing.T, liars int, dripping bool) (longestMs uint64) {
 	const honest = "chosen honest"
-	names, ahead := []p2p.PeerID{honest, "chosen 1", "chosen 2", "chosen 3"}, peers.Status{HeadHeight: 50}
-	p, failedMs := plannerOfSubnets(ahead, names...), uint64(0)
-	for turn := range 10 * len(names) {
-		pursuit := p.Step(atGenesis()).Pursue
-		lead, endsMs := pursuit.Lead.Peer, p.NowMs
-		if lead == honest && turn >= 2*len(names) { // By then each has failed once.
-			longestMs = max(longestMs, p.NowMs-failedMs)
-		}
-		pull := NewPull(pursuit.Lead, 1)
-		pull.Narrow()
-		for _, source := range p.Orders(pull)[0].Sources {
-			if source != honest || lead == honest {
-				endsMs += TimeoutSlots * testSlotMs
+	names, ahead := []p2p.PeerID{honest}, peers.Status{HeadHeight: 50}
+	for i := range liars {
+		names = append(names, p2p.PeerID(fmt.Sprint("chosen ", i)))
+	}
+	p, failedMs, turns := plannerOfSubnets(ahead, names...), uint64(0), 0
+	for ; turns < 10; p.NowMs += testSlotMs / 4 {
+		actions := p.Step(atGenesis())
+		for _, own := range slices.Clone(p.pursuits) {
+			timedOut := p.NowMs >= own.beganMs+TimeoutSlots*testSlotMs && (own.Lead.Peer == honest || !dripping)
+			if timedOut || slices.Contains(actions.CutShort, own) {
+				p.Pursued(own, &own.Lead, false)
+				if p.Heard(own.Lead.Peer, &ahead); own.Lead.Peer == honest {
+					failedMs = p.NowMs
+				}
+				actions.Pursue = cmp.Or(p.Step(atGenesis()).Pursue, actions.Pursue)
 			}
 		}
-		for (p.NowMs < endsMs || dripping && lead != honest) && !p.Step(atGenesis()).CutShort {
-			p.NowMs += testSlotMs / 4
+		if actions.Pursue != nil && actions.Pursue.Lead.Peer == honest {
+			longestMs, turns = max(longestMs, p.NowMs-failedMs), turns+1
 		}
-		if p.Pursued(&pursuit.Lead, false); lead == honest {
-			failedMs = p.NowMs
+		if len(p.pursuits) > 4 || p.NowMs-failedMs > 1_000_000 {
+			t.Fatalf("%d are pursued at once, and the honest peer has waited for %d ms", len(p.pursuits), p.NowMs-failedMs)
 		}
-		p.Heard(lead, &ahead)
 	}
 	return longestMs
 }
 
 func TestSilentLiarsDoNotLengthenEachOthersTurns(t *testing.T) {
-	if waitedMs := waitBehindLiars(false); waitedMs != 3*TimeoutSlots*testSlotMs {
+	if waitedMs := waitBehindLiars(t, 3, false); waitedMs != 3*TimeoutSlots*testSlotMs {
 		t.Errorf("the honest peer waited %d ms, want one timeout for each liar", waitedMs)
 	}
 }
 
-func TestKnownIssueThreeChosenLiarsThatDripKeepAnHonestPeerWaitingOverThreeEpochs(t *testing.T) {
-	var symptom error
-	if waitedMs := waitBehindLiars(true); waitedMs > 96_000 {
-		symptom = fmt.Errorf("the honest peer waited %d ms for its turn", waitedMs)
+// Four subnets can be half of a node's chosen peers.
+func TestChosenLiarsThatDripKeepAnHonestPeerWaitingForUnderThreeEpochs(t *testing.T) {
+	for liars := 1; liars <= 4; liars++ {
+		waitedMs := waitBehindLiars(t, liars, true)
+		if t.Logf("behind %d liars the honest peer waited %d ms", liars, waitedMs); waitedMs > 96_000 {
+			t.Fail()
+		}
 	}
-	knownissue.Shows(t, symptom)
 }
 
-func TestOnlyAChosenPeerThatHasFailedIsLeftOutAndOnlyWhereSourcesAreAskedInTurn(t *testing.T) {
-	p := plannerOfSubnets(peers.Status{HeadHeight: 50}, "chosen lead", "chosen sound", "chosen failed", "caller failed")
-	for _, peer := range []p2p.PeerID{"chosen lead", "chosen failed", "caller failed"} {
-		failOften(p, peer)
-	}
-	p.NowMs += 100 * testSlotMs
-	wide, narrow := NewPull(p.Claim("chosen lead"), 1), NewPull(p.Claim("chosen lead"), 1)
-	narrow.Narrow()
-	if asked := p.Orders(wide)[0].Sources; len(asked) != 4 {
-		t.Errorf("a race is among %v", asked)
-	}
-	if asked := p.Orders(narrow)[0].Sources; !slices.Equal(asked, []p2p.PeerID{"chosen lead", "chosen sound", "caller failed"}) {
-		t.Errorf("%v are asked in turn", asked)
+// The chain is a fork below the node's top, so only its bytes show that it is coming.
+func TestNoClaimIsPursuedBesideOneThatBringsNewBlocks(t *testing.T) {
+	for fresh, beside := range map[int]bool{rangeBytes: false, 0: true} {
+		p := plannerOfSubnets(peers.Status{HeadHeight: 500}, "chosen 1", "chosen 2")
+		lead, began := p.Step(atGenesis()).Pursue.Lead, false
+		pull := NewPull(lead, 1)
+		for ; p.NowMs < pursuitLastsMinMs; p.NowMs += testSlotMs {
+			p.Orders(pull)
+			_, _ = p.Took(pull, Taken{Source: lead, LastHeight: pull.next, Count: 1, Bytes: rangeBytes, FreshBytes: fresh})
+			began = p.Step(atGenesis()).Pursue != nil || began
+		}
+		if began != beside {
+			t.Errorf("with %d new bytes in each slot, another was pursued: %t", fresh, began)
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"errors"
 	"math/rand/v2"
 	"net/netip"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/internal/consensus/peers"
+	"github.com/larchmont-pay/larchmont/internal/platform/fetch"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -27,6 +29,18 @@ func plannerOf(status peers.Status, names ...p2p.PeerID) *Planner {
 	}
 	p.TakeUnread()
 	return p
+}
+
+func cuts(actions Actions) bool { return len(actions.CutShort) > 0 }
+
+// askedFor lists the sources of a pull's next order, those with the best odds first.
+func askedFor(p *Planner, pull *Pull, order Order) (asked []p2p.PeerID) {
+	sources := p.Sources(pull, order)
+	slices.SortStableFunc(sources, func(a, b fetch.Source) int { return cmp.Compare(a.Odds, b.Odds) })
+	for _, source := range sources {
+		asked = append(asked, source.ID)
+	}
+	return asked
 }
 
 func atGenesis() View { return View{Status: new(core.Status), Syncing: true} }
@@ -102,57 +116,18 @@ func TestWhichRouteAPursuitTakes(t *testing.T) {
 func TestAFruitlessPursuitMakesWayForAnotherClaimAndItsLeadIsRested(t *testing.T) {
 	p := plannerOf(peers.Status{HeadHeight: 50}, "chosen staller")
 	first := p.Step(atGenesis()).Pursue
-	if p.NowMs = pursuitLastsMinMs + 1; p.Step(atGenesis()).CutShort {
+	if p.NowMs = pursuitLastsMinMs + 1; cuts(p.Step(atGenesis())) {
 		t.Error("it was cut short with nobody else to ask")
 	}
 	p.Watch("caller", true)
 	p.Heard("caller", first.Lead.Status)
-	if !p.Step(atGenesis()).CutShort {
+	if !cuts(p.Step(atGenesis())) {
 		t.Fatal("it kept its place")
 	}
-	p.Pursued(&first.Lead, false)
+	p.Pursued(first, &first.Lead, false)
 	p.Heard("chosen staller", first.Lead.Status)
 	if next := p.Step(atGenesis()).Pursue; next == nil || next.Lead.Peer != "caller" {
 		t.Errorf("the next pursuit is %+v", next)
-	}
-}
-
-func TestAPursuitIsCrampedFromOneThatRunsOutOfTimeUntilOneSucceeds(t *testing.T) {
-	p := plannerOf(peers.Status{HeadHeight: 50}, "chosen")
-	for i, step := range []struct {
-		cramped, fails bool
-		lastsMs        uint64
-	}{{fails: true}, {fails: true, lastsMs: TimeoutSlots * testSlotMs}, {cramped: true, fails: true}, {cramped: true}, {}} {
-		p.NowMs += 100 * testSlotMs
-		p.Heard("chosen", &peers.Status{HeadHeight: 50})
-		pursuit := p.Step(atGenesis()).Pursue
-		if pursuit.Cramped != step.cramped || (len(p.OverdueSources()) == 0) != step.cramped {
-			t.Errorf("pursuit %d is cramped: %t", i, pursuit.Cramped)
-		}
-		p.NowMs += step.lastsMs
-		p.Pursued(map[bool]*Claim{true: &pursuit.Lead}[step.fails], false)
-	}
-}
-
-// Callers claim a chain and never show it, so one cramped pursuit follows another. The chosen peer is only one block
-// ahead, which is no cause for a pursuit.
-func TestCallersCrampedPursuitsDoNotKeepAnOverdueBlockFromBeingAskedFor(t *testing.T) {
-	p, serving := plannerOf(peers.Status{HeadHeight: 1}, "chosen"), View{Status: new(core.Status)}
-	p.Watch("caller", true)
-	for turn := range 5 {
-		p.NowMs += 200 * testSlotMs
-		p.Heard("caller", &peers.Status{HeadHeight: 50})
-		pursuit := p.Step(serving).Pursue
-		if asked := p.OverdueSources(); pursuit.Cramped != (turn > 0) || !slices.Equal(asked, []p2p.PeerID{"chosen"}) {
-			t.Fatalf("in pursuit %d (cramped: %t) it asks %v", turn, pursuit.Cramped, asked)
-		}
-		p.NowMs += pursuitLastsMinMs
-		p.Pursued(&pursuit.Lead, false)
-	}
-	p.Watch("chosen", false)
-	p.NowMs += 200 * testSlotMs
-	if p.Heard("caller", &peers.Status{HeadHeight: 50}); !p.Step(serving).Pursue.Cramped || len(p.OverdueSources()) > 0 {
-		t.Error("with only callers to ask, it does not leave the line to the pursuit")
 	}
 }
 
@@ -167,10 +142,10 @@ func TestPeersThatClaimToBeAheadTakeTurnsAtThePursuit(t *testing.T) {
 		for _, liar := range liars {
 			p.Heard(liar, ahead)
 		}
-		lead := p.Step(atGenesis()).Pursue.Lead.Peer
+		pursuit := p.Step(atGenesis()).Pursue
 		p.NowMs += pursuitLastsMinMs
-		p.Pursued(nil, false)
-		return lead
+		p.Pursued(pursuit, nil, false)
+		return pursuit.Lead.Peer
 	}
 	for range liars {
 		pursue()
@@ -186,11 +161,11 @@ func TestPeersThatClaimToBeAheadTakeTurnsAtThePursuit(t *testing.T) {
 func TestACallersFruitlessPursuitMakesWayForAChosenPeerOnceItsPatienceEnds(t *testing.T) {
 	p := plannerOf(peers.Status{HeadHeight: 50}, "caller 1", "caller 2")
 	first := p.Step(atGenesis()).Pursue
-	if p.NowMs = PatienceSlots*testSlotMs + 1; p.Step(atGenesis()).CutShort {
+	if p.NowMs = PatienceSlots*testSlotMs + 1; cuts(p.Step(atGenesis())) {
 		t.Error("it made way for another caller")
 	}
 	p.Watch("chosen", true)
-	if p.Heard("chosen", first.Lead.Status); !p.Step(atGenesis()).CutShort {
+	if p.Heard("chosen", first.Lead.Status); !cuts(p.Step(atGenesis())) {
 		t.Error("it kept its place")
 	}
 }
@@ -205,7 +180,7 @@ func TestARangeThatCannotBeTakenIsHeldAgainstItsSenderOnlyIfTheLeadDoesBetter(t 
 			t.Fatalf("after a bad answer from another, the orders stand: %t (%v)", stand, err)
 		}
 		again := p.Orders(pull)[0]
-		if again.From != 1 || !slices.Equal(again.Sources, []p2p.PeerID{"chosen lead"}) {
+		if again.From != 1 || !slices.Equal(askedFor(p, pull, again), []p2p.PeerID{"chosen lead"}) {
 			t.Fatalf("it then ordered %+v", again)
 		}
 		_, err := p.Took(pull, Taken{Source: p.Claim("chosen lead"), Err: leadErr, LastHeight: 12, Count: 12, Bytes: 1})
@@ -217,7 +192,7 @@ func TestARangeThatCannotBeTakenIsHeldAgainstItsSenderOnlyIfTheLeadDoesBetter(t 
 
 // A stream carries 256 KiB in a round trip, so the pace of a pull is set by how many small ranges are out at once.
 func TestAPullOfThePeaksBlocksGainsManyInEachRoundTripFromItsFirst(t *testing.T) {
-	const blockBytes, windowBytes, blocks = 125_000, 256 << 10, 60
+	const blockBytes, windowBytes, blocks, tripMs = 125_000, 256 << 10, 60, testSlotMs * 4 / 5
 	p := plannerOf(peers.Status{HeadHeight: blocks}, "chosen lead")
 	pull, trip := NewPull(p.Claim("chosen lead"), 1), 0
 	type request struct {
@@ -230,68 +205,14 @@ func TestAPullOfThePeaksBlocksGainsManyInEachRoundTripFromItsFirst(t *testing.T)
 		}
 		r := out[0]
 		trip = max(trip, r.ends)
+		p.NowMs = uint64(trip) * tripMs
 		_, _ = p.Took(pull, Taken{
-			Source: p.Claim("chosen lead"), Slow: r.ends-r.began > 3,
+			Source:     p.Claim("chosen lead"),
 			LastHeight: r.From + uint64(r.Count) - 1, Count: r.Count, Bytes: r.Count * blockBytes,
 		})
 	}
 	if trip > 5 {
 		t.Errorf("%d blocks took %d round trips", blocks, trip)
-	}
-}
-
-// Four of the eight chosen peers send true blocks, just fast enough not to be raced.
-func TestPeersThatDripTrueRangesDoNotHoldAPullToTheirPace(t *testing.T) {
-	const blockBytes, blocks, honestMs, slowMs, peakBlockMs = 120_000, 500, 500, 5000, 750
-	for _, dripMs := range []int{honestMs, 4900, 7900} {
-		p := plannerOf(peers.Status{HeadHeight: blocks, FinalizedHeight: blocks}, "chosen 1", "chosen 2", "chosen 3", "chosen 4",
-			"chosen dripper 1", "chosen dripper 2", "chosen dripper 3", "chosen dripper 4")
-		pull, nowMs := NewPull(p.Claim("chosen 1"), 1), 0
-		type request struct {
-			Order
-			beganMs, takesMs int
-		}
-		for out := []request(nil); !pull.Done(); out = out[1:] {
-			for _, o := range p.Orders(pull) {
-				out = append(out, request{o, nowMs, honestMs})
-				if strings.Contains(string(o.Sources[0]), "dripper") {
-					out[len(out)-1].takesMs = dripMs
-				}
-			}
-			r := out[0]
-			nowMs = max(nowMs, r.beganMs+r.takesMs)
-			_, _ = p.Took(pull, Taken{
-				Source: p.Claim(r.Sources[0]), Slow: r.takesMs >= slowMs,
-				LastHeight: r.From + uint64(r.Count) - 1, Count: r.Count, Bytes: r.Count * blockBytes,
-			})
-		}
-		if nowMs/blocks > peakBlockMs/2 {
-			t.Errorf("with ranges that take %d ms, a block takes %d ms, and the chain makes one in %d", dripMs, nowMs/blocks, peakBlockMs)
-		}
-	}
-}
-
-// Otherwise a liar, at one true block a time, could have an honest peer asked for too much in every one of its turns.
-func TestAnotherPeersSuccessDoesNotWidenThePursuitOfOneThatRanOutOfTime(t *testing.T) {
-	ahead := &peers.Status{HeadHeight: 50}
-	p := plannerOf(*ahead, "chosen", "caller")
-	pursue := func(want p2p.PeerID) *Pursuit {
-		p.Heard(want, ahead)
-		pursuit := p.Step(atGenesis()).Pursue
-		if pursuit.Lead.Peer != want {
-			t.Fatalf("it pursues %q, want %q", pursuit.Lead.Peer, want)
-		}
-		p.NowMs += TimeoutSlots * testSlotMs
-		return pursuit
-	}
-	p.Pursued(&pursue("chosen").Lead, false)
-	pursue("caller")
-	p.Pursued(nil, false)
-	if !pursue("chosen").Cramped {
-		t.Error("it is asked for as much as before")
-	}
-	if p.Pursued(nil, false); pursue("chosen").Cramped {
-		t.Error("its own success has left it cramped")
 	}
 }
 
@@ -338,8 +259,8 @@ func TestALiarDoesNotKeepTheOnlyHonestPeerResting(t *testing.T) {
 			if p.NowMs += testSlotMs; p.NowMs > pursuitLastsMinMs+2*testSlotMs {
 				t.Fatalf("%s has not made way for %s", liar, honest)
 			}
-			if actions := p.Step(atGenesis()); actions.CutShort {
-				p.Pursued(&pursuit.Lead, false)
+			if actions := p.Step(atGenesis()); cuts(actions) {
+				p.Pursued(pursuit, &pursuit.Lead, false)
 				p.Heard(liar, &ahead)
 			} else if actions.Pursue != nil {
 				pursuit = actions.Pursue

@@ -19,6 +19,8 @@ type (
 	Choice struct {
 		// Head is a beacon block, and Wanted the one that would replace it if the engine found it valid.
 		Head, Wanted wire.Hash
+		// Executed, unless zero, is Head or a valid child of it, which the engine is not to store yet.
+		Executed wire.Hash
 		// FinalizedHeight is a beacon height whose finalization is synced to disk.
 		FinalizedHeight uint64
 		LeaseUntilMs    uint64
@@ -28,6 +30,8 @@ type (
 		Halt            string
 		Certified       wire.Hash // A beacon block. See [engineapi.ForkChoice].
 		Contested       bool      // See [handoff.Certified].
+		// Unfetched blocks, at least, lie between the store's and a finalization that has been verified.
+		Unfetched uint64
 		// Run is the last [Planner.EngineRun] that the core was told of. The lease is for no other.
 		Run string
 	}
@@ -92,7 +96,8 @@ func (e Choice) applyTo(p *Planner) {
 		p.aim(e.Head)
 	}
 	if p.debt != nil && e.Run == p.run {
-		if p.debt.block = cmp.Or(p.debt.block, &e.Wanted); e.Head == e.Wanted || p.reaches(e.Head, *p.debt.block) {
+		executed := cmp.Or(e.Executed, e.Head)
+		if p.debt.block = cmp.Or(p.debt.block, &e.Wanted); executed == e.Wanted || p.reaches(executed, *p.debt.block) {
 			p.debt = nil
 		}
 	}

@@ -40,6 +40,7 @@ type Result struct {
 	Verdict  ledger.Verdict
 	Reason   string         // Goes with Invalid.
 	Terminal *ledger.Header // Goes with Valid, for a transition block: the work block that it extends.
+	TookMs   uint64         // Goes with Valid, for a payload that was offered alone: how long the engine took.
 }
 
 type (
@@ -97,7 +98,10 @@ type job struct {
 	terminal *ledger.Header // Of a path that begins with a transition block, if the engine holds it.
 	upcoming *beacon.Block  // In place of a target and a path.
 	results  []Result
+	beganMs  uint64
 	void     bool // The settings have changed since it began.
+	// askedTwice says that the terminal block has been asked for again.
+	askedTwice bool
 }
 
 type stage uint8
@@ -145,13 +149,13 @@ func (p *Planner) execute() {
 	block := p.nextTarget()
 	if block.IsZero() {
 		if p.upcoming != nil {
-			p.job, p.upcoming = &job{upcoming: p.upcoming}, nil
+			p.job, p.upcoming = &job{upcoming: p.upcoming, beganMs: p.nowMs}, nil
 			p.do(Offer{Unstored: p.job.upcoming})
 		}
 		return
 	}
 	path, base := p.pathTo(block)
-	switch p.job = (&job{target: block, path: path}); {
+	switch p.job = (&job{target: block, path: path, beganMs: p.nowMs}); {
 	case base.Verdict == ledger.Syncing:
 		p.postpone()
 	case base.Verdict == ledger.Invalid || len(path) == 0:
@@ -217,7 +221,7 @@ func (p *Planner) isTransition(link *store.Link) bool {
 // offer sends as much of the start of a path as fits in one call.
 func (p *Planner) offer(path []step) {
 	var offer Offer
-	if final := p.finalPart(path); final >= finalBacklogMin {
+	if final := p.finalPart(path); p.isBacklog(final) {
 		path, offer.Final = path[:final], true
 	}
 	for i, size := 0, 0; i < min(len(path), engineapi.PayloadsMax) && size < batchBytesMax; i++ {
@@ -226,10 +230,16 @@ func (p *Planner) offer(path []step) {
 	p.do(offer)
 }
 
+// isBacklog reports whether so many finalized payloads may be sent as final. Those that are still being fetched count too,
+// or an engine that keeps up with the fetching would check every signature of the gap.
+func (p *Planner) isBacklog(stored int) bool {
+	return stored > 0 && uint64(stored)+p.choice.Unfetched >= finalBacklogMin
+}
+
 // finalPart counts the steps at the start of a path that a verified finalization covers. It goes by
 // hashes, since a path on a fork that has just lost is below the finalized height too.
 func (p *Planner) finalPart(path []step) int {
-	if len(path) < finalBacklogMin {
+	if !p.isBacklog(len(path)) {
 		return 0
 	}
 	proof := p.store.FinalityUpTo(path[len(path)-1].Header.Height)
@@ -270,6 +280,10 @@ func (e Judged) applyTo(p *Planner) {
 	for valid < len(e.Statuses) && e.Statuses[valid].Verdict == ledger.Valid {
 		valid++
 	}
+	var tookMs uint64
+	if len(e.Statuses) == 1 {
+		tookMs = max(p.nowMs-j.beganMs, 1)
+	}
 	switch {
 	case j.void:
 		p.job = nil
@@ -277,7 +291,7 @@ func (e Judged) applyTo(p *Planner) {
 		// Only Valid is kept, until it is asked for. Any other verdict is left to be found again in the usual way.
 		if p.job = nil; valid == 1 {
 			hash := j.upcoming.Header.Hash()
-			p.verdicts.Add(hash, Result{Block: hash, Height: j.upcoming.Header.Height, Verdict: ledger.Valid})
+			p.verdicts.Add(hash, Result{Block: hash, Height: j.upcoming.Header.Height, Verdict: ledger.Valid, TookMs: tookMs})
 		}
 	case e.Err != nil:
 		p.job = nil
@@ -287,6 +301,10 @@ func (e Judged) applyTo(p *Planner) {
 		invalid := resultsFor(j.path[valid:], ledger.Invalid, e.Statuses[valid].Reason)
 		j.stage, j.results = confirming, append(resultsFor(j.path[:valid], ledger.Valid, ""), invalid...)
 		p.doubt(0)
+	case valid > 0 && p.isTransition(j.path[0].Link) && j.terminal == nil && !j.askedTwice:
+		// The engine has only now judged the terminal block. In a pause its fork would not be wanted, and the engine would go back.
+		j.askedTwice = true
+		p.do(AskWorkBlock{Hash: j.path[0].Payload().Parent})
 	case len(e.Statuses) == 0 || p.isTransition(j.path[0].Link) && (valid == 0 || j.terminal == nil):
 		p.postpone()
 	case valid == 0: // The engine is not where we thought.
@@ -294,7 +312,7 @@ func (e Judged) applyTo(p *Planner) {
 		p.loseTrack()
 	default:
 		results := resultsFor(j.path[:valid], ledger.Valid, "")
-		results[0].Terminal = j.terminal
+		results[0].Terminal, results[0].TookMs = j.terminal, tookMs
 		p.deliver(results)
 	}
 }

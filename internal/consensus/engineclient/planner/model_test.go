@@ -41,6 +41,7 @@ type model struct {
 	terminal          ledger.Header
 	events            []planner.Event
 	choice            planner.Choice
+	unfetched         uint64
 
 	held                         map[wire.Hash]bool
 	head, engineFinal, target    *modelBlock
@@ -117,7 +118,7 @@ func (m *model) flush(run string) {
 		}
 	}
 	choice := planner.Choice{Head: head.hash, Wanted: m.wanted.hash, FinalizedHeight: m.final.Header.Height, LeaseUntilMs: 1 + m.slot, Run: run}
-	if choice != m.choice {
+	if choice.Unfetched = m.unfetched; choice != m.choice {
 		m.choice, m.events = choice, append(m.events, choice)
 	}
 }
@@ -214,11 +215,11 @@ func (m *model) act(t *testing.T, action planner.Action, settings engineapi.Conf
 	return nil
 }
 
-func playFaults(t *testing.T, seed uint64) {
+func playFaults(t *testing.T, seed, unfetched uint64) {
 	m := &model{
 		Rand: rand.New(rand.NewPCG(seed, 1)), blocks: map[wire.Hash]*modelBlock{}, byPayload: map[wire.Hash]*modelBlock{},
 		terminal: ledger.Header{Height: 10, Difficulty: 100, TotalWork: 1000}, held: map[wire.Hash]bool{},
-		final: &modelBlock{hash: wire.Hash{1}, settled: true},
+		final: &modelBlock{hash: wire.Hash{1}, settled: true}, unfetched: unfetched,
 	}
 	m.wanted = m.grow(m.final, 4)
 	settings := engineapi.Configuration{Threshold: 1000}
@@ -323,6 +324,13 @@ func playFaults(t *testing.T, seed uint64) {
 // Every call ends late, in any order, and some fail. Forks, finality, checkpoints, restarts and lost disks come in between.
 func TestTheEngineComesLevelAfterAnyOrderOfFaults(t *testing.T) {
 	for seed := range uint64(10_000) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) { playFaults(t, seed) })
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { playFaults(t, seed, 0) })
+	}
+}
+
+// A gap lets a shorter backlog be sent as final. It must never have a block called final that is not.
+func TestAGapMakesNoBlockFinalInAnyOrderOfFaults(t *testing.T) {
+	for seed := range uint64(1000) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { playFaults(t, seed, 40) })
 	}
 }

@@ -56,8 +56,6 @@ type View struct {
 	Phase handoff.Phase
 	// TipHeight is that of the last block on disk, and no fork is accepted up to Floor.
 	TipHeight, Floor uint64
-	// NarrowedLegs are taken from the leader's window, because answers have been slow.
-	NarrowedLegs int
 }
 
 func (v *View) has(block wire.Hash) bool {
@@ -136,13 +134,15 @@ type FetchBlocks struct {
 	Task
 	headers.Segment
 	Peer string
-	// Top is the header of the newest.
-	Top ledger.Header
+	// Top is the header of the newest, and Base the parent of the oldest.
+	Top       ledger.Header
+	Base      wire.Hash
+	Transfers uint64
 	// Near says that the gap is short, so that gossip may bring the blocks first.
 	Near bool
 	// Final says that the gap is long and ends in a finalized block, so that some checks can be left out.
 	Final bool
-	// Leading says that it is the leader's. Any other may be withheld by a miner, and so says nothing of the line.
+	// Leading says that it is the leader's. Any other gives way to those on a narrow line.
 	Leading bool
 }
 

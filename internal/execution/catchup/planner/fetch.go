@@ -12,14 +12,17 @@ import (
 )
 
 const (
-	// WindowLegs of the leader's may be on their way, or waiting to be imported, unless the [View] has it narrowed.
-	WindowLegs = 8
-	// A leg ends after LegBlocksMax, or with the block that brings it to LegTransfersMax. It ends before that block
+	// WindowLegs of the leader's may be on their way, or waiting to be imported. Of smaller legs there may be
+	// windowLegsMax, as long as they take no more memory than that.
+	WindowLegs, windowLegsMax = 8, 64
+	// A leg ends after LegBlocksMax, or with the block that brings its weight to LegTransfersMax. It ends before that block
 	// if it would not fit one answer, since a leg that fails keeps nothing.
-	// A short gap is cut into smaller legs, down to legTransfersMin, because one peer alone would be slow to send it.
+	// Most end sooner: see [fetching.legTransfers].
 	LegBlocksMax    = 64
 	LegTransfersMax = 8192
 	legTransfersMin = 1024
+	// firstLegTransfers is about what a new connection sends before slow start has widened it.
+	firstLegTransfers = 128
 
 	// A node that has a terminal block fetches a rival unasked only if it needs no more than these.
 	// A dearer one waits until a proposer builds on it.
@@ -159,11 +162,7 @@ func (p *Planner) askForBlocks() {
 		busy = busy || l.wanted
 	}
 	for place, q := range p.pursuits {
-		window := 1
-		if place == 0 {
-			window = max(WindowLegs-p.NarrowedLegs, 1)
-		}
-		for i := 0; i < len(q.lacking) && window > 0; window-- {
+		for i, legs, weight := 0, 0, uint32(0); i < len(q.lacking) && (legs == 0 || place == 0 && fitsWindow(legs, weight)); legs++ {
 			l := p.legAt(q, i)
 			if l == nil {
 				l = p.newLeg(q, i)
@@ -172,7 +171,9 @@ func (p *Planner) askForBlocks() {
 				l.state, busy = importing, true
 				p.do(Import{l.task})
 			}
-			i = int(l.top.Height-q.lacking[0].Height) + 1
+			for ; i < len(q.lacking) && q.lacking[i].Height <= l.top.Height; i++ {
+				weight += q.lacking[i].Weight()
+			}
 		}
 	}
 	p.legs = slices.DeleteFunc(p.legs, func(l *leg) bool {
@@ -181,6 +182,23 @@ func (p *Planner) askForBlocks() {
 		}
 		return !l.wanted
 	})
+}
+
+// fitsWindow reports whether the leader may want one more leg, beside some of a given weight in all.
+func fitsWindow(legs int, weight uint32) bool {
+	return legs < WindowLegs || legs < windowLegsMax && weight < WindowLegs*LegTransfersMax
+}
+
+// legTransfers is the weight at which a leg is large enough. One peer sends a leg, and none of it is executed until all
+// has come. So small legs keep every peer busy, and the first comes soon. But payloads are executed in runs, which are cheaper when long.
+func (f *fetching) legTransfers(oldest *block) uint64 {
+	if oldest.Kind == ledger.KindWork {
+		if f.chain.Transfers() > WindowLegs*LegTransfersMax && f.left() == f.chain.Blocks() {
+			return firstLegTransfers
+		}
+		return legTransfersMin
+	}
+	return min(max(f.chain.Transfers()/WindowLegs, legTransfersMin), LegTransfersMax)
 }
 
 // legAt returns a leg that will bring one of the blocks that a pursuit lacks, or nil.
@@ -202,16 +220,16 @@ func (p *Planner) newLeg(q *pursuit, first int) *leg {
 			return o.chain != nil && *o.chain.Tip() == b.Header
 		})
 	}
-	enough := min(max(q.chain.Transfers()/WindowLegs, legTransfersMin), LegTransfersMax)
-	last, transfers := first, uint64(q.lacking[first].TransferCount)
+	enough := q.legTransfers(&q.lacking[first])
+	last, transfers := first, uint64(q.lacking[first].Weight())
 	// An answer is newest first, and ends with the block that fills it. So only the oldest may do that.
 	fits := func(next *block) bool {
-		return transfers+uint64(next.TransferCount)-uint64(q.lacking[first].TransferCount) < LegTransfersMax
+		return transfers+uint64(next.Weight())-uint64(q.lacking[first].Weight()) < LegTransfersMax
 	}
 	for last+1 < min(len(q.lacking), first+LegBlocksMax) && transfers < enough && fits(&q.lacking[last+1]) &&
 		!isTip(&q.lacking[last]) && p.legAt(q, last+1) == nil {
 		last++
-		transfers += uint64(q.lacking[last].TransferCount)
+		transfers += uint64(q.lacking[last].Weight())
 	}
 	top := &q.lacking[last]
 	l := &leg{task: p.newTask(), from: q.lacking[first].Height, top: ledger.Ref{Height: top.Height, Hash: top.hash}}
@@ -219,7 +237,8 @@ func (p *Planner) newLeg(q *pursuit, first int) *leg {
 	near := q.chain.Blocks() <= ShortGapMax
 	request := FetchBlocks{
 		Task: l.task, Segment: headers.Segment{Newest: top.hash, Count: uint32(last - first + 1)},
-		Top: top.Header, Near: near, Final: q.Final != nil && !near, Leading: q == p.leader(),
+		Top: top.Header, Base: q.lacking[first].Parent, Transfers: transfers,
+		Near: near, Final: q.Final != nil && !near, Leading: q == p.leader(),
 	}
 	if top.Header == *q.chain.Tip() {
 		request.Peer = q.Claimant // Few peers may have a new block yet.

@@ -94,7 +94,6 @@ func TestTheBestChainIsReachedInAnyOrderOfAnswers(t *testing.T) {
 					return trunk[h.Height] != h && view.Head == trunk[view.Head.Height]
 				})
 			}
-			view.NarrowedLegs = n / 50 % WindowLegs * int(seed%3/2)
 			step(leads)
 			tasks := slices.Sorted(maps.Keys(out))
 			if len(tasks) == 0 || faulty && random.IntN(3) > 0 {

@@ -43,6 +43,14 @@ func (p *Plan) Lasting() wire.Hash {
 	return wire.Sum("larchmont/settled/v1", p.Genesis[:])
 }
 
+// Launch tells apart what is stored for a beacon chain that has replaced another. It is empty for the first.
+func (p *Plan) Launch() []byte {
+	if p.Section.Replaced().Beacon.IsZero() {
+		return nil
+	}
+	return p.Genesis[:]
+}
+
 // Phase is how far this node has come through the handoff.
 func (t *Tree) Phase() handoff.Phase { return handoff.PhaseOf(t.PastWork(), t.Final != nil) }
 
@@ -118,13 +126,14 @@ func (t *Tree) Check(record *archive.Record) error {
 	return t.Refuse(ErrWrongSide, header, t.Overruling.CheckTransition(t.Rule, &terminal.Header, header.TimeMs))
 }
 
-// CheckPlan refuses a plan that replaces a beacon genesis which has passed its check, undoes a block
+// CheckPlan refuses a plan that changes a checked beacon genesis without naming it as replaced, undoes a block
 // which cannot be undone, or pins a block which is not mined.
 func (t *Tree) CheckPlan() error {
 	if t.Final != nil {
 		return nil
 	}
-	if !t.Genesis.IsZero() && !t.Meta.Genesis.IsZero() && t.Genesis != t.Meta.Genesis {
+	if !t.Genesis.IsZero() && !t.Meta.Genesis.IsZero() && t.Genesis != t.Meta.Genesis &&
+		t.Section.Replaced().Beacon != t.Meta.Genesis {
 		return errors.New("the network file has another beacon genesis than this node has run; " +
 			"install the earlier file, or stop the node and delete its engine and consensus folders")
 	}

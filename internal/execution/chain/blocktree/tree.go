@@ -22,6 +22,7 @@ type Store interface {
 	HashAt(height uint64) wire.Hash
 	IsCanonical(record *archive.Record) bool
 	Find(id wire.Hash, fromMs, toMs uint64) (archive.Place, bool)
+	FindExpiring(id wire.Hash, expiresAtMs, fromMs, tipMs uint64) (archive.Place, bool)
 }
 
 // Tree is the stored blocks, with the few that are singled out. A copy is independent of the original.
@@ -38,6 +39,8 @@ type Tree struct {
 	Target *ledger.Finality
 	// Wanted, unless zero, is the first of the payloads that the consensus layer is sending towards a better head.
 	Wanted wire.Hash
+	// LacksAccounts says that the tip is block 0, and that the state which the genesis names has yet to arrive.
+	LacksAccounts bool
 }
 
 // Contents is a block with the ids of its transfers.
@@ -88,15 +91,14 @@ func (t *Tree) Backfilling() bool { return t.Meta.From > t.Meta.BackfillTo }
 // HoldsSince reports whether every canonical block from that time on is indexed.
 func (t *Tree) HoldsSince(timeMs uint64) bool { return t.Meta.From <= 1 || t.Meta.FromMs <= timeMs }
 
-// FindTransfer looks for a transfer among the canonical blocks up to time untilMs. Its expiry, unless
-// that is unknown and so zero, narrows the search to an hour.
-func (t *Tree) FindTransfer(id wire.Hash, expiresAtMs, untilMs uint64) (archive.Place, bool) {
-	fromMs := t.Meta.FromMs
-	if expiresAtMs != 0 {
-		fromMs = max(fromMs, LiveFromMs(expiresAtMs))
-		untilMs = min(untilMs, expiresAtMs)
+// FindTransfer looks for a transfer among the canonical blocks up to time untilMs, and may find it in a later one.
+// The expiry is the transfer's own, or zero if that is unknown. Only with it is an absence proved.
+func (t *Tree) FindTransfer(id wire.Hash, expiresAtMs, untilMs uint64) (place archive.Place, found bool) {
+	if expiresAtMs == 0 {
+		place, found = t.Find(id, t.Meta.FromMs, untilMs)
+	} else {
+		place, found = t.FindExpiring(id, expiresAtMs, max(t.Meta.FromMs, LiveFromMs(expiresAtMs)), untilMs)
 	}
-	place, found := t.Find(id, fromMs, untilMs)
 	// A segment outlives the first of its blocks to be pruned.
 	return place, found && place.Height >= t.Meta.From
 }

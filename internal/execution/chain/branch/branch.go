@@ -5,14 +5,14 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
-
-	"golang.org/x/sync/errgroup"
+	"sync"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/apply"
 	"github.com/larchmont-pay/larchmont/internal/execution/archive"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
 	"github.com/larchmont-pay/larchmont/internal/execution/state"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/parallel"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
@@ -25,21 +25,26 @@ type Branch struct {
 	forks *Forks
 }
 
-// Execute applies the rules that need a child's ancestors or their state. If the child was built here,
-// built is the state that it leaves, and nothing is done again. The error is a [blocktree.Refusal]
+// StateAfter applies the rules that need a child's ancestors or their state. The error is a [blocktree.Refusal]
 // or [blocktree.ErrNoHistory].
-func (b Branch) Execute(record *archive.Record, contents blocktree.Contents, built *state.View) (*Node, error) {
-	accounts := built
-	if built == nil {
-		err := b.CheckChild(contents, b.ReplayGuard())
-		if err != nil {
+func (b Branch) StateAfter(child blocktree.Contents) (*state.View, error) {
+	if err := b.CheckChild(child, b.ReplayGuard()); err != nil {
+		return nil, err
+	}
+	accounts, err := apply.Block(b.Last.Accounts, child.Block, b.forks.genesis.MinFee)
+	if errors.Is(err, apply.ErrInvalid) {
+		return nil, b.forks.tree.Refuse(blocktree.ErrInvalid, &child.Block.Header, err)
+	} else if err != nil {
+		b.forks.db.Fatal(err)
+	}
+	return accounts, nil
+}
+
+// Execute returns a child's node. accounts is the state that it leaves, or nil to have [Branch.StateAfter] find that.
+func (b Branch) Execute(record *archive.Record, contents blocktree.Contents, accounts *state.View) (_ *Node, err error) {
+	if accounts == nil {
+		if accounts, err = b.StateAfter(contents); err != nil {
 			return nil, err
-		}
-		accounts, err = apply.Block(b.Last.Accounts, contents.Block, b.forks.genesis.MinFee)
-		if errors.Is(err, apply.ErrInvalid) {
-			return nil, b.forks.tree.Refuse(blocktree.ErrInvalid, &record.Header, err)
-		} else if err != nil {
-			b.forks.db.Fatal(err)
 		}
 	}
 	n := b.Child(record, contents)
@@ -58,6 +63,8 @@ func (b Branch) Child(record *archive.Record, contents blocktree.Contents) *Node
 	n := &Node{
 		Record: &validated, Indexed: archive.Indexed{Block: contents.Block, IDs: contents.IDs},
 		ancestors: ancestors, parentAncestors: b.Last.ancestors, queue: b.Last.queue.after(contents.Block),
+		weight: contents.Block.Body.Weight(),
+		idSet:  sync.OnceValue(func() *archive.IDSet { return archive.NewIDSet(contents.IDs) }),
 	}
 	if len(n.queue.waiting) > len(b.Last.queue.waiting) {
 		n.queueWeight = len(n.queue.waiting) / copiesPerTransfer
@@ -73,14 +80,14 @@ func (b Branch) Prescribe(child *ledger.Block) (err error) {
 		side[i] = n.Block
 	}
 	child.Header.AncestorsRoot = b.Last.ancestors.Root()
-	child.Header.Expiries, err = nextExpiries(b.forks.tree, b.forks.archive, &b.Last.Header, side, child.Header.TimeMs)
+	child.Header.Expiries, err = nextExpiries(b.forks.tree, b.forks.archive, &b.Last.Header, side, &child.Header)
 	b.handOver(child)
 	return err
 }
 
 // PrescribeUnexecuted is [Branch.Prescribe] for an empty work block, on a parent that is taken at its word. It also
 // fills in the balances and the queue, which such a block leaves as they were. side is the parent's chain above the
-// canonical one, lowest first. Unlike the rest of the package, this may be called with a frozen tree and archive.
+// canonical one, lowest first.
 func PrescribeUnexecuted(
 	tree *blocktree.Tree, history *archive.Archive, parent *ledger.Block, side []*ledger.Block, child *ledger.Block,
 ) error {
@@ -94,7 +101,7 @@ func PrescribeUnexecuted(
 	child.Header.AncestorsRoot, child.Header.StateRoot = ancestors.Root(), parent.Header.StateRoot
 	child.Body.Queue = parent.Body.Queue
 	child.Body.Queue.Waiting += uint32(len(archive.RequestsIn(parent)))
-	child.Header.Expiries, err = nextExpiries(tree, history, &parent.Header, side, child.Header.TimeMs)
+	child.Header.Expiries, err = nextExpiries(tree, history, &parent.Header, side, &child.Header)
 	return err
 }
 
@@ -123,7 +130,7 @@ func (b Branch) fault(contents blocktree.Contents, want *ledger.Block, included 
 	if body.Queue.Waiting != want.Body.Queue.Waiting || body.Queue.Root != b.QueueRootAfter(contents.Block) {
 		return fmt.Errorf("it misstates the queue of deposits, in which %d wait before its own", want.Body.Queue.Waiting)
 	}
-	return InShares(runtime.GOMAXPROCS(0), len(contents.IDs), func(from, to int) error {
+	return parallel.InShares(runtime.GOMAXPROCS(0), len(contents.IDs), func(from, to int) error {
 		for i := from; i < to; i++ {
 			t := &body.Transfers[i]
 			if !t.LiveAt(header.TimeMs) {
@@ -145,13 +152,13 @@ type Guard func(id wire.Hash, expiresAtMs uint64) bool
 
 // ReplayGuard returns the guard of this branch alone.
 func (b Branch) ReplayGuard() Guard {
-	sets := make([]map[wire.Hash]struct{}, len(b.Side))
+	sets := make([]*archive.IDSet, len(b.Side))
 	for i, n := range b.Side {
-		sets[i] = n.ids()
+		sets[i] = n.idSet()
 	}
 	return func(id wire.Hash, expiresAtMs uint64) bool {
 		for _, set := range sets {
-			if _, found := set[id]; found {
+			if set.Index(id) >= 0 {
 				return true
 			}
 		}
@@ -161,20 +168,20 @@ func (b Branch) ReplayGuard() Guard {
 	}
 }
 
-// nextExpiries returns what a child of that time must commit to. side is its ancestors above the canonical chain.
+// nextExpiries returns what a child of that version and time must commit to. side is its ancestors above the canonical chain.
 //
 // That needs the hour of blocks before the parent's cursor of expiries: the child's gaps begin at that
 // cursor, and a transfer that expires there may have been included an hour earlier. The cursor is never
 // after the parent's time, so this covers the replay guard too.
 func nextExpiries(
-	tree *blocktree.Tree, history *archive.Archive, parent *ledger.Header, side []*ledger.Block, timeMs uint64,
+	tree *blocktree.Tree, history *archive.Archive, parent *ledger.Header, side []*ledger.Block, child *ledger.Header,
 ) (ledger.Expiries, error) {
-	cursor := parent.Expiries.Cursor
+	cursor, timeMs := parent.Expiries.Cursor, child.TimeMs
 	if !tree.HoldsSince(blocktree.LiveFromMs(cursor.AtMs)) {
 		return ledger.Expiries{}, fmt.Errorf("%w: the replay guard and the expiries need the hour before block %s",
 			blocktree.ErrNoHistory, parent.Ref())
 	}
-	keys := history.Expiring(cursor, timeMs, parent.Height-uint64(len(side)), ledger.GapsMax)
+	keys := history.Expiring(cursor, timeMs, parent.Height-uint64(len(side)), child.Version.GapsMax())
 	canonical := len(keys)
 	for _, block := range side {
 		for i := range block.Body.Transfers {
@@ -189,21 +196,5 @@ func nextExpiries(
 		slices.SortFunc(keys, ledger.ExpiryKey.Compare)
 		keys = slices.Compact(keys)
 	}
-	return ledger.NextGaps(cursor, keys, timeMs).Commit(), nil
-}
-
-// shareMin is the fewest transfers worth a goroutine, and a batch of signatures, of their own.
-const shareMin = 128
-
-// InShares divides count items among that many processors.
-func InShares(processors, count int, do func(from, to int) error) error {
-	shares := min(processors, count/shareMin)
-	if shares <= 1 {
-		return do(0, count)
-	}
-	var group errgroup.Group
-	for share := range shares {
-		group.Go(func() error { return do(share*count/shares, (share+1)*count/shares) })
-	}
-	return group.Wait()
+	return ledger.NextGaps(child.Version, cursor, keys, timeMs).Commit(), nil
 }

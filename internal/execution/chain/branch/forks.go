@@ -2,7 +2,8 @@
 // the disk. It holds the rules that need a block's ancestors: the replay guard, the expiries and the queue of
 // deposits. Importing a block and building one both go through a [Branch], so each rule is written once.
 //
-// It stores nothing, and is for the chain's one writer.
+// It stores nothing. A [Forks] is for one goroutine, but nodes never change, so a copy on a frozen archive can work
+// beside the chain's writer.
 package branch
 
 import (
@@ -24,6 +25,8 @@ import (
 const (
 	nodesMax         = 48
 	nodeTransfersMax = 3 * ledger.TransfersMax
+	// The newest nodes stay whatever they weigh, since blocks of version 3 can be larger than that.
+	nodesMin = 3
 	// A branch of payloads that outgrows these takes the tip with it, well before its first nodes are dropped.
 	BlocksMax    = nodesMax / 3
 	TransfersMax = ledger.TransfersMax
@@ -42,32 +45,25 @@ type Node struct {
 	// ancestors includes the block itself, so it is what a child commits to.
 	ancestors, parentAncestors merkle.Accumulator
 	queue                      *stakeQueue
+	weight                     int // That of the body, or zero if the node has none.
 	queueWeight                int // In transfers. It is zero if the queue shares another node's memory.
-	// idSet is made only for the few blocks that get a child before they are canonical.
-	idSet map[wire.Hash]struct{}
+	// idSet is made only for the blocks that get a child before they are canonical.
+	idSet func() *archive.IDSet
 }
+
+func (n *Node) size() int { return max(n.weight, int(n.Header.Weight())) }
 
 // Contents is zero if Indexed is.
 func (n *Node) Contents() blocktree.Contents { return blocktree.Contents{Block: n.Block, IDs: n.IDs} }
 
 // AddCanonical adds the block to the canonical chain's list of hashes. The caller indexes it.
-func (n *Node) AddCanonical(batch *archive.Batch) {
-	batch.AddCanonical(n.parentAncestors, n.Hash)
-	n.idSet = nil
-}
-
-func (n *Node) ids() map[wire.Hash]struct{} {
-	if n.idSet == nil {
-		n.idSet = make(map[wire.Hash]struct{}, len(n.IDs))
-		for _, id := range n.IDs {
-			n.idSet[id] = struct{}{}
-		}
-	}
-	return n.idSet
-}
+func (n *Node) AddCanonical(batch *archive.Batch) { batch.AddCanonical(n.parentAncestors, n.Hash) }
 
 // Nodes is oldest first. A state costs memory for each commit made since it, so age is what counts.
 type Nodes []*Node
+
+// Clone returns a list that later changes leave alone.
+func (ns Nodes) Clone() Nodes { return slices.Clone(ns) }
 
 // Get returns nil for a block that is not among them.
 func (ns Nodes) Get(hash wire.Hash) *Node {
@@ -79,16 +75,17 @@ func (ns Nodes) Get(hash wire.Hash) *Node {
 	return nil
 }
 
-func (ns Nodes) transfers() (count int) {
+// Weight is that of their blocks.
+func (ns Nodes) Weight() (count int) {
 	for _, n := range ns {
-		count += int(n.Header.TransferCount)
+		count += n.size()
 	}
 	return count
 }
 
 // Outgrown reports whether a branch is too much to go on keeping beside the canonical chain.
 func (ns Nodes) Outgrown() bool {
-	return len(ns) > BlocksMax || len(ns) > 2 && ns.transfers() > TransfersMax
+	return len(ns) > BlocksMax || len(ns) > 2 && ns.Weight() > TransfersMax
 }
 
 // Forks is the recent blocks, of any fork, whose states are in memory.
@@ -105,6 +102,12 @@ func NewForks(tree *blocktree.Tree, history *archive.Archive, db *disk.DB, genes
 	return &Forks{tree: tree, archive: history, db: db, genesis: genesis}
 }
 
+// With replaces the nodes, and returns f.
+func (f *Forks) With(nodes Nodes) *Forks {
+	f.Nodes = nodes
+	return f
+}
+
 // Add makes n the newest node.
 func (f *Forks) Add(n *Node) {
 	f.Nodes = append(slices.DeleteFunc(f.Nodes, func(old *Node) bool { return old.Hash == n.Hash }), n)
@@ -117,17 +120,19 @@ func (f *Forks) DropSides() {
 
 // Trim enforces the bounds on what is kept. The tip always stays.
 func (f *Forks) Trim() {
-	t, excess, excessTransfers := f.tree, len(f.Nodes)-nodesMax, f.transfers()-nodeTransfersMax
+	t, excess, excessTransfers := f.tree, len(f.Nodes)-nodesMax, f.Weight()-nodeTransfersMax
 	for _, n := range f.Nodes {
 		excessTransfers += n.queueWeight
 	}
+	left := len(f.Nodes)
 	f.Nodes = slices.DeleteFunc(f.Nodes, func(n *Node) bool {
+		left--
 		// The last node of a run weighs as one block, and holds the changes of them all.
 		settled := n.Header.Height < t.Meta.Decided || t.Final != nil && n.Header.Height < t.Final.Header.Height
-		if n.Hash == t.Tip.Hash || !settled && excess <= 0 && excessTransfers <= 0 {
+		if n.Hash == t.Tip.Hash || !settled && (excess <= 0 && excessTransfers <= 0 || left < nodesMin) {
 			return false
 		}
-		excess, excessTransfers = excess-1, excessTransfers-int(n.Header.TransferCount)-n.queueWeight
+		excess, excessTransfers = excess-1, excessTransfers-n.size()-n.queueWeight
 		return true
 	})
 }
@@ -181,7 +186,7 @@ func (f *Forks) Unexecuted(hash wire.Hash) (blocks int, shallow bool) {
 			on, live := f.Live(hash)
 			return blocks, live && !on.Side.Outgrown()
 		}
-		hash, transfers = record.Header.Parent, transfers+int(record.Header.TransferCount)
+		hash, transfers = record.Header.Parent, transfers+int(record.Header.Weight())
 	}
 	return blocks, false
 }

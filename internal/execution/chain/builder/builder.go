@@ -1,14 +1,12 @@
-// Package builder makes blocks, for miners and proposers alike. It stores nothing. A [Builder] is for the
-// chain's one writer, and anyone may ask for a [Stopgap].
+// Package builder makes blocks, for miners and proposers alike. It stores nothing.
 package builder
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"iter"
-	"runtime"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/apply"
@@ -24,12 +22,8 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-const (
-	// builtMax covers a miner's last few templates, or a proposer's retries.
-	builtMax = 3
-	// fillStep is how many candidates are tried between looks at the time.
-	fillStep = 512
-)
+// builtMax covers a miner's last few templates, or a proposer's retries.
+const builtMax = 3
 
 // Request is what a miner or a proposer decides about a block.
 type Request struct {
@@ -42,52 +36,40 @@ type Request struct {
 	Withdrawals []ledger.Withdrawal
 	// Candidates have good signatures, and come best first. Those that cannot be included are passed over.
 	Candidates []ledger.Transfer
-	// Waiting, unless nil, yields more of them. It is read only once the builder has begun, and only as far as it
-	// gets. A list made beforehand would begin with the parent's transfers, if that is still being committed.
+	// Waiting, unless nil, yields more of them, with their ids. It is read only once the builder has begun, and only as
+	// far as it gets.
 	Waiting iter.Seq2[wire.Hash, *ledger.Transfer]
+	// MayFund, unless nil, reports whether a transfer that waits may pay an account.
+	MayFund func(ledger.Address) bool
 	// FillUntil, unless zero, is when to make do with what has been taken, if that is a step's worth. But the
-	// builder has FillAtLeast from when it begins, however long the parent's commit has kept it waiting.
+	// builder has FillAtLeast from when it begins, however long it has waited for a turn.
 	FillUntil   time.Time
 	FillAtLeast time.Duration
-	// TransfersMax, unless zero, lowers the ledger's limit.
+	// TransfersMax, unless zero, lowers the ledger's limit on the block's weight.
 	TransfersMax int
 }
 
-// steps yields all the candidates, that many at a time. Each list is good until the next.
-func (r *Request) steps(size int) iter.Seq[[]ledger.Transfer] {
-	return func(yield func([]ledger.Transfer) bool) {
-		for step := range slices.Chunk(r.Candidates, size) {
-			if !yield(step) {
-				return
-			}
-		}
-		if r.Waiting == nil {
+// all yields the candidates, with the ids that are known.
+func (r *Request) all(yield func(wire.Hash, *ledger.Transfer) bool) {
+	for i := range r.Candidates {
+		if !yield(wire.Hash{}, &r.Candidates[i]) {
 			return
 		}
-		var step []ledger.Transfer
-		for _, transfer := range r.Waiting {
-			if step = append(step, *transfer); len(step) == size {
-				if !yield(step) {
-					return
-				}
-				step = step[:0]
-			}
-		}
-		yield(step)
+	}
+	if r.Waiting != nil {
+		r.Waiting(yield)
 	}
 }
 
-func (r *Request) outOfTime(transfers int) bool {
-	return !r.FillUntil.IsZero() && transfers >= fillStep && time.Now().After(r.FillUntil)
-}
-
 // Builder remembers the states that its last few blocks leave, so that importing one need not execute it again.
+// It is safe for concurrent use.
 type Builder struct {
-	tree    *blocktree.Tree
 	db      *disk.DB
 	genesis *network.Genesis
 	chainID wire.Hash
-	built   []built
+
+	mu    sync.Mutex // Guards built.
+	built []built
 }
 
 type built struct {
@@ -95,18 +77,21 @@ type built struct {
 	accounts *state.View
 }
 
-// New returns a builder on a tree, which stays the caller's to change. A failure to read db stops the node.
-func New(tree *blocktree.Tree, db *disk.DB, file *network.File) *Builder {
-	return &Builder{tree: tree, db: db, genesis: &file.Genesis, chainID: file.ChainID()}
+// is reports whether a header is this block's. It commits to everything that went into the block, and the caller has
+// checked the body and the work against it.
+func (b *built) is(header ledger.Header) bool {
+	header.Nonce, header.Difficulty, header.TotalWork = b.header.Nonce, b.header.Difficulty, b.header.TotalWork
+	return header == b.header
+}
+
+// New returns a builder. A failure to read db stops the node.
+func New(db *disk.DB, file *network.File) *Builder {
+	return &Builder{db: db, genesis: &file.Genesis, chainID: file.ChainID()}
 }
 
 // Draft returns the start of the header that was asked for, or [blocktree.ErrWrongSide] if no such block
 // may extend the parent. It comes apart from [Builder.Build] because reaching the parent may take a reorg.
-func (b *Builder) Draft(parent *archive.Record, request Request) (ledger.Header, error) {
-	return draft(b.tree, parent, request, b.genesis)
-}
-
-func draft(tree *blocktree.Tree, parent *archive.Record, request Request, genesis *network.Genesis) (ledger.Header, error) {
+func Draft(tree *blocktree.Tree, parent *archive.Record, request Request, genesis *network.Genesis) (ledger.Header, error) {
 	header := ledger.Header{
 		Parent: request.Parent, Height: parent.Header.Height + 1, TimeMs: request.TimeMs, Kind: request.Kind,
 		FeeAccount: request.FeeAccount, TotalWork: parent.Header.TotalWork, Version: request.Version, Signal: tree.Digest,
@@ -137,98 +122,47 @@ func (b *Builder) Build(on branch.Branch, draft ledger.Header, request Request) 
 	if request.Kind == ledger.KindStaked {
 		block.Body.Withdrawals = request.Withdrawals
 	}
-	executor := apply.New(on.Last.Accounts, apply.TermsOf(block, b.genesis.MinFee))
-	ids, err := b.fill(block, executor, on.ReplayGuard(), request)
-	if err != nil {
+	f := filler{
+		Builder: b, request: request, block: block, included: on.ReplayGuard(),
+		executor: apply.New(on.Last.Accounts, apply.TermsOf(block, b.genesis.MinFee)),
+	}
+	if err := f.fill(); err != nil {
 		return nil, &blocktree.Refusal{Block: on.Last.Ref(), Kind: blocktree.ErrInvalid, Cause: err}
 	}
-	accounts, err := executor.Seal()
+	var body sync.WaitGroup
+	body.Go(func() {
+		block.Body.Queue.Root = on.QueueRootAfter(block)
+		block.CommitBody(f.ids)
+	})
+	accounts, err := f.executor.Seal()
+	body.Wait()
 	b.must(err)
-	block.Header.StateRoot, block.Body.Queue.Root = accounts.Root(), on.QueueRootAfter(block)
-	block.CommitBody(ids)
-
-	b.built = append(b.built, built{block.Header, accounts})
-	b.built = slices.Delete(b.built, 0, max(len(b.built)-builtMax, 0))
+	block.Header.StateRoot = accounts.Root()
+	b.Remember(block.Header, accounts)
 	return block, nil
 }
 
-// fill executes the candidates that fit, and then the withdrawals, which must.
-func (b *Builder) fill(block *ledger.Block, executor *apply.Executor, included branch.Guard, request Request) ([]wire.Hash, error) {
-	body := &block.Body
-	var ids []wire.Hash
-	room := min(cmp.Or(request.TransfersMax, ledger.TransfersMax), ledger.TransfersMax)
-	taken := make(map[wire.Hash]bool, min(len(request.Candidates), room))
-	if soonest := time.Now().Add(request.FillAtLeast); !request.FillUntil.IsZero() && request.FillUntil.Before(soonest) {
-		request.FillUntil = soonest
-	}
-	for step := range request.steps(min(fillStep, room)) {
-		if len(step) == 0 || len(ids) == room {
-			break
-		} else if request.outOfTime(len(ids)) {
-			block.Header.MarkFull()
-			break
-		}
-		candidateIDs, candidates := b.screen(step, block.Header.TimeMs, included)
-		b.must(executor.Prefetch(candidates))
-		for i, id := range candidateIDs {
-			if taken[id] || len(ids) == room {
-				continue
-			}
-			outcome, err := executor.Transfer(&candidates[i])
-			if errors.Is(err, apply.ErrInvalid) {
-				continue
-			}
-			b.must(err)
-			taken[id], ids = true, append(ids, id)
-			body.Transfers, body.Outcomes = append(body.Transfers, candidates[i]), append(body.Outcomes, outcome)
-		}
-	}
-	if len(ids) == room {
-		block.Header.MarkFull()
-	}
-	if len(body.Withdrawals) > ledger.WithdrawalsMax {
-		return nil, fmt.Errorf("%d withdrawals were asked for, and %d fit", len(body.Withdrawals), ledger.WithdrawalsMax)
-	}
-	for _, w := range body.Withdrawals {
-		err := executor.Withdraw(w)
-		if errors.Is(err, apply.ErrInvalid) {
-			return nil, err
-		}
-		b.must(err)
-	}
-	return ids, nil
+// Remember keeps the state that a valid block leaves.
+func (b *Builder) Remember(header ledger.Header, accounts *state.View) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.built = append(b.built, built{header, accounts})
+	b.built = slices.Delete(b.built, 0, max(len(b.built)-builtMax, 0))
 }
 
-// screen returns those of the candidates that a block of that time may include, and their ids. Until the
-// parent has become the head, the first candidates are its own transfers.
-func (b *Builder) screen(
-	candidates []ledger.Transfer, timeMs uint64, included branch.Guard,
-) (ids []wire.Hash, usable []ledger.Transfer) {
-	all := make([]wire.Hash, len(candidates)) // Zero for those that it may not.
-	_ = branch.InShares(runtime.GOMAXPROCS(0), len(candidates), func(from, to int) error {
-		for i := from; i < to; i++ {
-			t := &candidates[i]
-			if id := t.ID(b.chainID); t.LiveAt(timeMs) && !included(id, t.ExpiresAtMs) {
-				all[i] = id
-			}
-		}
-		return nil
-	})
-	ids, usable = all[:0], make([]ledger.Transfer, 0, len(candidates))
-	for i, id := range all {
-		if !id.IsZero() {
-			ids, usable = append(ids, id), append(usable, candidates[i])
-		}
-	}
-	return ids, usable
+// Knows reports whether [Builder.Take] would return a state.
+func (b *Builder) Knows(header ledger.Header) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return slices.ContainsFunc(b.built, func(own built) bool { return own.is(header) })
 }
 
-// Take returns the state that a block leaves if it was built here, and otherwise nil. The header commits to
-// everything that went into it, and the caller has checked the body and the work against the header.
+// Take returns the state that a block leaves if that is remembered, and otherwise nil.
 func (b *Builder) Take(header ledger.Header) *state.View {
+	b.mu.Lock()
+	defer b.mu.Unlock()
 	for i, own := range b.built {
-		header.Nonce, header.Difficulty, header.TotalWork = 0, own.header.Difficulty, own.header.TotalWork
-		if own.header == header {
+		if own.is(header) {
 			b.built = slices.Delete(b.built, i, i+1)
 			return own.accounts
 		}
@@ -237,10 +171,10 @@ func (b *Builder) Take(header ledger.Header) *state.View {
 }
 
 // Trim forgets the blocks that are below the tip, or whose parents are no longer among those nodes.
-func (b *Builder) Trim(nodes branch.Nodes) {
-	b.built = slices.DeleteFunc(b.built, func(own built) bool {
-		return nodes.Get(own.header.Parent) == nil || own.header.Height < b.tree.Tip.Header.Height
-	})
+func (b *Builder) Trim(nodes branch.Nodes, tip uint64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.built = slices.DeleteFunc(b.built, func(own built) bool { return nodes.Get(own.header.Parent) == nil || own.header.Height < tip })
 }
 
 func (b *Builder) must(err error) {

@@ -40,7 +40,7 @@ func Stopgap(r *query.Reader, request Request, waiting []*ledger.Block, earlier 
 	if parent == nil || len(parent.Body.Outcomes) != len(parent.Body.Transfers) {
 		return nil, fmt.Errorf("the body of block %s: %w", request.Parent.Short(), blocktree.ErrNotFound)
 	}
-	header, err := draft(&m.Tree, &archive.Record{Hash: request.Parent, Header: parent.Header}, request, r.Genesis())
+	header, err := Draft(&m.Tree, &archive.Record{Hash: request.Parent, Header: parent.Header}, request, r.Genesis())
 	if err != nil {
 		return nil, err
 	}
@@ -63,7 +63,7 @@ func Stopgap(r *query.Reader, request Request, waiting []*ledger.Block, earlier 
 	if earlier != nil && stillHolds(earlier, block, find) {
 		h, from := &block.Header, &earlier.Header
 		block.Body, h.BodyHash, h.StateRoot = earlier.Body, from.BodyHash, from.StateRoot
-		h.TransferCount, h.OutcomesRoot = from.TransferCount, from.OutcomesRoot
+		h.TransferCount, h.Nonce, h.OutcomesRoot = from.TransferCount, from.Nonce, from.OutcomesRoot
 	}
 	return block, nil
 }

@@ -99,10 +99,14 @@ func (r *Reader) Terminals() []ledger.Header {
 	return headers
 }
 
-// Gaps returns what a header of that time commits to, if its parent has that cursor, and the only
+// Gaps returns what a mined header of that time commits to, if its parent has that cursor, and the only
 // transfers before it are those of the tip's chain up to height last.
 func (r *Reader) Gaps(cursor ledger.ExpiryKey, timeMs, last uint64) ledger.Gaps {
-	return ledger.NextGaps(cursor, r.config.Archive.Expiring(cursor, timeMs, last, ledger.GapsMax), timeMs)
+	return r.gaps(ledger.Version1, cursor, timeMs, last)
+}
+
+func (r *Reader) gaps(version ledger.Version, cursor ledger.ExpiryKey, timeMs, last uint64) ledger.Gaps {
+	return ledger.NextGaps(version, cursor, r.config.Archive.Expiring(cursor, timeMs, last, version.GapsMax()), timeMs)
 }
 
 // Newest yields blocks that are not fixed, from the tip down, while they are wanted and could hold a transfer
@@ -122,23 +126,6 @@ func (m *Moment) Newest(liveAtMs uint64, wanted func(ledger.Ref) bool) iter.Seq[
 			}
 		}
 	}
-}
-
-// Unfinalized returns about count of the newest transfers in blocks that are not final, oldest first. It goes back
-// only while the blocks are wanted.
-func (r *Reader) Unfinalized(count int, wanted func(ledger.Ref) bool) (transfers []ledger.Transfer) {
-	m := r.Now()
-	defer m.Close()
-	var blocks []*ledger.Block
-	for block := range m.Newest(m.at.WallMs(), wanted) {
-		if blocks, count = append(blocks, block), count-len(block.Body.Transfers); count <= 0 {
-			break
-		}
-	}
-	for _, block := range slices.Backward(blocks) {
-		transfers = append(transfers, block.Body.Transfers...)
-	}
-	return transfers
 }
 
 // StakeRequests lists every deposit from genesis up to a work block of the head's chain. Zero names genesis.
@@ -176,19 +163,14 @@ func (m *Moment) DepositsUpTo(height uint64) ([]ledger.StakeRequest, error) {
 	return slices.Concat(m.reader.config.Genesis.Deposits, archive.WithoutPlaces(mined)), nil
 }
 
-// UnfinalizedAt returns the transfers at one height of the tip's chain. recent is false if that block is fixed, or too old to hold a live one.
-func (r *Reader) UnfinalizedAt(height uint64) (transfers []ledger.Transfer, recent bool) {
+// RecentTransfer returns a transfer that a block of the last hour has, or nil.
+func (r *Reader) RecentTransfer(id wire.Hash) *ledger.Transfer {
 	m := r.Now()
 	defer m.Close()
-	if height > m.Tip.Header.Height {
-		return nil, true
+	place, found := m.Find(id, blocktree.LiveFromMs(m.Tip.Header.TimeMs), m.Tip.Header.TimeMs)
+	if !found || place.Height < m.Meta.From {
+		return nil
 	}
-	record := m.RecordAt(height)
-	if height <= m.floor || record == nil || record.Header.TimeMs+ledger.LifetimeMaxMs < m.at.WallMs() {
-		return nil, false
-	}
-	if block := m.Archive.Block(record); block != nil {
-		transfers = block.Body.Transfers
-	}
-	return transfers, true
+	record := m.RecordAt(place.Height)
+	return r.TransferAt(id, TransferStatus{held: &BlockTag{Hash: record.Hash, Header: record.Header}, Index: place.Index})
 }

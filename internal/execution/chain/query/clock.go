@@ -66,18 +66,27 @@ type jumps struct {
 	at    time.Time // Monotonic.
 }
 
-// noticeJumps returns how often the clock has jumped, and describes the last time if that was a moment ago.
-func (r *Reader) noticeJumps() (count uint64, recent readiness.Reason) {
+// instant is all that readiness needs of the clocks.
+type instant struct {
+	at clock.Reading
+	// jumps counts those since the start, and jumped describes the last if that was a moment ago.
+	jumps  uint64
+	jumped readiness.Reason
+	paused bool
+}
+
+func (r *Reader) readClock() instant {
 	j := &r.jumps
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	now := r.config.Clock.Read()
-	if jump := j.watch.Jump(now); jump != 0 {
-		j.count, j.last, j.at = j.count+1, jump.Round(time.Second), now.Mono
+	at := r.config.Clock.Read()
+	if jump := j.watch.Jump(at); jump != 0 {
+		j.count, j.last, j.at = j.count+1, jump.Round(time.Second), at.Mono
 		r.config.Logger.Warn("the clock has jumped; check this machine's time service", "by", j.last)
 	}
-	if j.count > 0 && now.Mono.Sub(j.at) < waitAfterJump {
-		recent = readiness.Clock.Becausef("the clock has jumped by %v: %s", j.last, readiness.ClockRemedy)
+	now := instant{at: at, jumps: j.count, paused: r.pauses.recent(at.Mono)}
+	if j.count > 0 && at.Mono.Sub(j.at) < waitAfterJump {
+		now.jumped = readiness.Clock.Becausef("the clock has jumped by %v: %s", j.last, readiness.ClockRemedy)
 	}
-	return j.count, recent
+	return now
 }

@@ -15,6 +15,8 @@ import (
 // comes back short, or even empty, so that no query holds the processor for much over 10 ms.
 const (
 	pageCostMax = ledger.TransfersMax
+	// pageWeightMax keeps a page of the largest bundles within 2 MB.
+	pageWeightMax = 4096
 	// readCost is for one read of the store: a block, or an account's place in the index.
 	readCost = 16
 )
@@ -119,7 +121,7 @@ func (r *Reader) Feed(q FeedQuery) (Page, error) {
 			scan.accounts[address] = true
 		}
 	}
-	if err := scan.run(low, high); err != nil {
+	if err := scan.run(low, high, scan.addBlock); err != nil {
 		return Page{}, err
 	}
 	if oldest > 1 && (q.Newest && !scan.page.More || !q.Newest && q.From.Height < oldest) {
@@ -135,10 +137,11 @@ type feedScan struct {
 	accounts map[ledger.Address]bool // Nil for all.
 	page     Page
 	cost     int
+	weight   int // Of the page's entries.
 }
 
-// run reads the heights from low to high, or from high to low, until the page is full or has cost enough.
-func (s *feedScan) run(low, high uint64) error {
+// run adds the blocks that may have entries, from low to high, or from high to low, until the page is full or has cost enough.
+func (s *feedScan) run(low, high uint64, add func(height uint64) error) error {
 	for width := uint64(windowMin); low <= high && !s.spent(); {
 		first, last := low, min(high, low+width-1)
 		if s.Newest {
@@ -154,7 +157,7 @@ func (s *feedScan) run(low, high uint64) error {
 			if i > 0 && s.spent() {
 				return nil
 			}
-			if err := s.addBlock(height); err != nil || s.page.More {
+			if err := add(height); err != nil || s.page.More {
 				return err
 			}
 		}
@@ -192,11 +195,11 @@ func (s *feedScan) touched(first, last uint64) (heights []uint64, whole bool) {
 	}
 	tooMany := func() bool { return len(heights) > windowTouchesMax && last-first >= windowMin }
 	for address := range s.accounts {
-		s.cost += readCost
-		s.at.Archive.Touches(address, first, last, func(touch archive.Touch) bool {
+		reads := 1 + s.at.Archive.Touches(address, first, last, func(touch archive.Touch) bool {
 			heights = append(heights, touch.Height)
 			return !tooMany()
 		})
+		s.cost += reads * readCost
 	}
 	if s.cost += len(heights); tooMany() {
 		return nil, false
@@ -216,7 +219,7 @@ func (s *feedScan) addBlock(height uint64) error {
 		return err
 	}
 	at, body := blockTag(ViewFinalized, record), &block.Body
-	s.cost += 2*readCost + len(body.Transfers)
+	s.cost += 2*readCost + body.Weight()
 	count := len(body.Transfers) + 1 + len(body.Withdrawals)
 	for i := range count {
 		if s.Newest {
@@ -230,13 +233,14 @@ func (s *feedScan) addBlock(height uint64) error {
 		if !exists || !s.wants(&entry) {
 			continue
 		}
-		if s.page.More = len(s.page.Entries) >= s.CountMax; s.page.More {
+		if s.page.More = len(s.page.Entries) >= s.CountMax || s.weight >= pageWeightMax; s.page.More {
 			return nil
 		}
 		if entry.At, entry.Block = place, &at; entry.Kind == EntryTransfer {
 			entry.ID = entry.Transfer.ID(s.at.Meta.ChainID)
 		}
 		s.page.Entries, s.page.Next = append(s.page.Entries, entry), s.Past(place)
+		s.weight += entry.Transfer.Weight()
 	}
 	s.pass(height)
 	return nil
@@ -246,7 +250,11 @@ func (s *feedScan) wants(e *Entry) bool {
 	if s.Reference != nil && (e.Kind != EntryTransfer || e.Transfer.Reference != *s.Reference) {
 		return false
 	}
-	return s.accounts == nil || s.accounts[e.Transfer.Payee] || e.Kind != EntryFees && s.accounts[e.Transfer.Payer]
+	if e.Kind == EntryFees {
+		return s.accounts == nil || s.accounts[e.Transfer.Payee]
+	}
+	var plain [2]ledger.Address
+	return s.accounts == nil || slices.ContainsFunc(e.Transfer.AppendParties(plain[:0]), func(a ledger.Address) bool { return s.accounts[a] })
 }
 
 // entryAt reports false for the fees of a block that has none.

@@ -25,6 +25,8 @@ const (
 	// treesMax is how many full blocks' trees of each kind are kept. Merchants ask for their receipts
 	// together, as a block becomes final, so each tree is built about once.
 	treesMax = 8
+	// recentBlocks are those that [Reader.ProveRecent] serves. So many trees stay, however large they are.
+	recentBlocks = treesMax/2 + 1
 	// smallTreesMax trees of outcomes are kept if they fit in the same room, for a merchant who proves a backlog.
 	smallTreesMax = 256
 )
@@ -86,11 +88,15 @@ func (m *Moment) proveBlock(height uint64) (*receipt.BlockProof, error) {
 	return &receipt.BlockProof{Block: record.Header, Ancestry: *ancestry}, nil
 }
 
-// ProveBalance ties an account to the finalized block, and that to its finalization. It needs that block's
+// ProveRow ties a row of the state to the finalized block, and that to its finalization. It needs that block's
 // state, and is [readiness.ErrSyncing] if that has left memory, as after a restart or in a long stall.
-func (r *Reader) ProveBalance(address ledger.Address) (*rest.BalanceProof, error) {
+func (r *Reader) ProveRow(row ledger.Row) (*rest.BalanceProof, error) {
 	m := r.Now()
 	defer m.Close()
+	return m.proveRow(row)
+}
+
+func (m *Moment) proveRow(row ledger.Row) (*rest.BalanceProof, error) {
 	block, err := m.proveBlock(Newest)
 	if err != nil {
 		return nil, err
@@ -99,11 +105,11 @@ func (r *Reader) ProveBalance(address ledger.Address) (*rest.BalanceProof, error
 	if accounts.Root() != block.Block.StateRoot {
 		return nil, readiness.Behind.Because("it can prove no balance until a newer block is final").Err()
 	}
-	siblings, leaf, err := accounts.Prove(address)
+	siblings, leaf, err := accounts.ProveRow(row)
 	if errors.Is(err, state.ErrReplaced) {
 		return nil, readiness.Behind.Because("it has just installed a snapshot").Err()
 	} else if err != nil {
-		r.config.DB.Fatal(err)
+		m.reader.config.DB.Fatal(err)
 	}
 	return &rest.BalanceProof{Block: wire.MustMarshal(block), Siblings: siblings, Leaf: leaf}, err
 }
@@ -118,7 +124,7 @@ func (r *Reader) Prove(id wire.Hash, transfer *ledger.Transfer) (*rest.Receipt, 
 // ProveRecent is [Reader.Prove] for the last few finalized blocks only, whose trees are built once
 // and kept. So no caller can make it costly.
 func (r *Reader) ProveRecent(id wire.Hash, transfer *ledger.Transfer) (*rest.Receipt, error) {
-	return r.prove(id, transfer, treesMax/2)
+	return r.prove(id, transfer, recentBlocks-1)
 }
 
 func (r *Reader) prove(id wire.Hash, transfer *ledger.Transfer, depthMax uint64) (*rest.Receipt, error) {
@@ -165,10 +171,14 @@ func (m *Moment) proveIncluded(id wire.Hash, status TransferStatus) (*rest.Recei
 	if err != nil {
 		return nil, err
 	}
-	tree := outcomeTree{leaves: len(block.Body.Transfers), get: sync.OnceValue(func() *merkle.Tree {
-		return merkle.NewTree(ledger.OutcomeLeaves(block.Body.IDs(m.Meta.ChainID), block.Body.Outcomes))
-	})}
-	return prove(m.keepTree(record.Hash, tree).get(), &block.Body.Transfers[status.Index]), nil
+	return prove(m.treeOf(record.Hash, block), &block.Body.Transfers[status.Index]), nil
+}
+
+func (m *Moment) treeOf(hash wire.Hash, block *ledger.Block) *merkle.Tree {
+	chainID := m.Meta.ChainID
+	return m.keepTree(hash, outcomeTree{leaves: len(block.Body.Transfers), get: sync.OnceValue(func() *merkle.Tree {
+		return merkle.NewTree(ledger.OutcomeLeaves(block.Body.IDs(chainID), block.Body.Outcomes))
+	})}).get()
 }
 
 // outcomeTree is built by the first caller who needs it, while the others wait.
@@ -183,9 +193,10 @@ func (m *Moment) keepTree(block wire.Hash, tree outcomeTree) outcomeTree {
 		return earlier
 	}
 	room := treesMax * ledger.TransfersMax
-	for _, hash := range slices.Backward(m.reader.outcomeTrees.Keys()) {
+	hashes := m.reader.outcomeTrees.Keys()
+	for i, hash := range slices.Backward(hashes) {
 		kept, _ := m.reader.outcomeTrees.Peek(hash)
-		if room -= kept.leaves; room < 0 {
+		if room -= kept.leaves; room < 0 && i < len(hashes)-recentBlocks {
 			m.reader.outcomeTrees.Remove(hash)
 		}
 	}
@@ -219,7 +230,7 @@ func (m *Moment) proveExpired(id wire.Hash, transfer *ledger.Transfer, lowest ui
 		return nil, pruned
 	}
 	load := sync.OnceValue(func() gapTree {
-		gaps := m.reader.Gaps(parent.Header.Expiries.Cursor, header.TimeMs, height)
+		gaps := m.reader.gaps(header.Version, parent.Header.Expiries.Cursor, header.TimeMs, height)
 		return gapTree{gaps: gaps, tree: merkle.NewTree(gaps.Leaves())}
 	})
 	if earlier, found, _ := m.reader.gapTrees.PeekOrAdd(header.Hash(), load); found {
@@ -248,7 +259,7 @@ func (r *Reader) EraChanges(from uint64, countMax int) (changes []*beacon.EraCha
 	if newest := new(beacon.FinalityProof); wire.Unmarshal(encoded, newest) == nil {
 		current = max(current, uint64(newest.Era()))
 	}
-	for r.config.Archive.Era(current) != nil {
+	for r.config.Archive.Era(m.Launch(), current) != nil {
 		current++
 	}
 	if from >= current {
@@ -269,11 +280,14 @@ func (r *Reader) EraChanges(from uint64, countMax int) (changes []*beacon.EraCha
 
 // Era returns the encoded proof that closes an era, or [blocktree.ErrNotFound].
 func (r *Reader) Era(era uint64) ([]byte, error) {
-	if proof := r.config.Archive.Era(era); proof != nil {
+	if proof := r.config.Archive.Era(r.Launch(), era); proof != nil {
 		return proof, nil
 	}
 	return nil, fmt.Errorf("the proof that closes era %d: %w", era, blocktree.ErrNotFound)
 }
+
+// Launch is the [blocktree.Plan.Launch] of the settings in force.
+func (r *Reader) Launch() []byte { return r.now.Load().Launch() }
 
 func (r *Reader) setOf(era uint64) (beacon.Set, error) {
 	if era > 0 {

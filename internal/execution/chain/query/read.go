@@ -53,9 +53,9 @@ func (m *Moment) viewOf(record *archive.Record) View {
 func (m *Moment) servable(record *archive.Record) (BlockTag, error) {
 	view := m.viewOf(record)
 	if view == ViewFinalized {
-		return blockTag(view, record), m.checkServing()
+		return blockTag(view, record), m.require(readiness.FinalOnly)
 	}
-	return blockTag(view, record), m.checkAtHead()
+	return blockTag(view, record), m.require(readiness.AtHead)
 }
 
 // Latest returns the head or the finalized block. Like every labelled read it fails with
@@ -64,7 +64,7 @@ func (r *Reader) Latest(view View) (BlockTag, error) { return r.peek().latest(vi
 
 func (m *Moment) latest(view View) (BlockTag, error) {
 	if view == ViewHead {
-		return blockTag(view, m.Head), m.checkAtHead()
+		return blockTag(view, m.Head), m.require(readiness.AtHead)
 	}
 	if err := m.checkFinal(); err != nil {
 		return BlockTag{}, err
@@ -77,7 +77,7 @@ func (m *Moment) latest(view View) (BlockTag, error) {
 func (r *Reader) Headers(from uint64, countMax int) (tags []BlockTag, err error) {
 	m := r.Now()
 	defer m.Close()
-	if m.checkAtHead() != nil && m.Final != nil {
+	if m.require(readiness.AtHead) != nil && m.Final != nil {
 		from = min(from, m.Final.Header.Height)
 	}
 	for height := min(from, m.Head.Header.Height); len(tags) < countMax && height >= m.Meta.From; height-- {
@@ -159,13 +159,13 @@ func (r *Reader) TipBalance(address ledger.Address) ledger.Amount {
 	}
 }
 
-// Includes reports whether the newest chain here has a transfer, even while syncing. It is for the
-// pool, never for clients.
-func (r *Reader) Includes(id wire.Hash, expiresAtMs uint64) bool {
+// Inclusion reports whether the newest chain here has a transfer, even while syncing, and whether its block is final.
+// It is for the pool, never for clients.
+func (r *Reader) Inclusion(id wire.Hash, expiresAtMs uint64) (included, final bool) {
 	m := r.Now()
 	defer m.Close()
-	_, found := m.FindTransfer(id, expiresAtMs, m.Tip.Header.TimeMs)
-	return found
+	place, found := m.FindTransfer(id, expiresAtMs, m.Tip.Header.TimeMs)
+	return found, found && m.Final != nil && place.Height <= m.Final.Header.Height
 }
 
 // TransferStatus is what has become of a transfer. The zero value is no verdict: no block of the head's chain has it.
@@ -200,18 +200,18 @@ func (r *Reader) TransferStatus(id wire.Hash, expiresAtMs uint64) (TransferStatu
 }
 
 func (m *Moment) transferStatus(id wire.Hash, expiresAtMs uint64) (TransferStatus, error) {
-	if err := m.checkServing(); err != nil {
+	if err := m.require(readiness.FinalOnly); err != nil {
 		return TransferStatus{}, err
 	}
 	if place, found := m.FindTransfer(id, expiresAtMs, m.Tip.Header.TimeMs); found {
 		block, err := m.servable(m.RecordAt(place.Height))
 		if err != nil {
-			return TransferStatus{held: &block, Index: place.Index}, m.whyNotInTouch().Err()
+			return TransferStatus{held: &block, Index: place.Index}, m.require(readiness.InTouch)
 		}
 		return TransferStatus{Block: &block, Index: place.Index, Outcome: place.Outcome}, nil
 	}
 	if expiresAtMs == 0 || m.Final == nil || m.Final.Header.TimeMs <= expiresAtMs {
-		return TransferStatus{}, m.whyNotInTouch().Err()
+		return TransferStatus{}, m.require(readiness.InTouch)
 	}
 	if !m.HoldsSince(blocktree.LiveFromMs(expiresAtMs)) {
 		return TransferStatus{}, fmt.Errorf("%w: the transfer may be in a block before height %d; ask a node that keeps more",
@@ -253,7 +253,7 @@ func (r *Reader) BlockAt(height uint64) (*ledger.Block, BlockTag, error) {
 	defer m.Close()
 	if height < m.Meta.From {
 		tooOld := fmt.Errorf("%w: its blocks begin at height %d", blocktree.ErrNoHistory, m.Meta.From)
-		return nil, BlockTag{}, cmp.Or(m.checkServing(), tooOld)
+		return nil, BlockTag{}, cmp.Or(m.require(readiness.FinalOnly), tooOld)
 	}
 	return m.tagged(m.RecordAt(height))
 }
@@ -267,7 +267,7 @@ func (r *Reader) BlockByHash(hash wire.Hash) (*ledger.Block, BlockTag, error) {
 
 func (m *Moment) tagged(record *archive.Record) (*ledger.Block, BlockTag, error) {
 	if record == nil || !record.Validated {
-		return nil, BlockTag{}, cmp.Or(m.checkAtHead(), fmt.Errorf("block %w", blocktree.ErrNotFound))
+		return nil, BlockTag{}, cmp.Or(m.require(readiness.AtHead), fmt.Errorf("block %w", blocktree.ErrNotFound))
 	}
 	at, err := m.servable(record)
 	if err != nil {
@@ -295,7 +295,7 @@ func (m *Moment) body(record *archive.Record) (*ledger.Block, error) {
 func (r *Reader) Tree() ([]BlockTag, error) {
 	m := r.Now()
 	defer m.Close()
-	if err := m.whyNotInTouch().Err(); err != nil {
+	if err := m.require(readiness.InTouch); err != nil {
 		return nil, err
 	}
 	tags, sure := m.recent(), m.whyUnvouched().IsZero()

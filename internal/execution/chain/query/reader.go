@@ -35,6 +35,7 @@ import (
 type Config struct {
 	DB      *disk.DB
 	Archive *archive.Archive
+	State   *state.Store
 	Genesis *network.Genesis
 	Clock   clock.Clock
 	Logger  *slog.Logger
@@ -46,7 +47,6 @@ type Config struct {
 type Reader struct {
 	config       Config
 	now          atomic.Pointer[published]
-	caughtUpAt   struct{ legacy, mined, byQuorum atomic.Pointer[uint64] } // See [Moment.caughtUpAt].
 	jumps        jumps
 	pauses       pauses
 	outcomeTrees *lru.Cache[wire.Hash, outcomeTree]
@@ -67,15 +67,16 @@ type Ledger struct {
 // Moment is the chain, and all that bears on its readiness, as it was when a query began.
 type Moment struct {
 	*published
-	at clock.Reading
+	instant
 }
 
 // published is what one change left. It is never changed.
 type published struct {
 	Ledger
-	Archive *archive.Frozen
-	signals Signals
-	reader  *Reader
+	Archive  *archive.Frozen
+	signals  Signals
+	progress progress
+	reader   *Reader
 	// These follow from the tree. Every call of a client needs them, and should not ask the disk.
 	floor    uint64
 	terminal *ledger.Header
@@ -95,8 +96,8 @@ func (r *Reader) Now() *Moment {
 // peek is [Reader.Now] for a caller who needs nothing from the archive, and so has nothing to close. The clock
 // is read first, or a caller who was slow between the two would find a lease run out that had been renewed.
 func (r *Reader) peek() *Moment {
-	at := r.config.Clock.Read()
-	return &Moment{published: r.now.Load(), at: at}
+	now := r.readClock()
+	return &Moment{published: r.now.Load(), instant: now}
 }
 
 // Close ends the use of a moment.
@@ -143,7 +144,7 @@ func NewPublisher(config Config) *Publisher {
 	// Only a size below one is refused.
 	r.outcomeTrees, _ = lru.New[wire.Hash, outcomeTree](smallTreesMax)
 	r.gapTrees, _ = lru.New[wire.Hash, func() gapTree](treesMax)
-	r.now.Store(&published{reader: r, changed: make(chan struct{})})
+	r.now.Store(&published{reader: r, progress: progress{vouched: config.Watermark.voucher()}, changed: make(chan struct{})})
 	config.DB.OnClose(func() error { return r.now.Load().Archive.Close() })
 	return &Publisher{Reader: r}
 }
@@ -187,8 +188,14 @@ func (p *Publisher) replace(change func(*published)) (old *published) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	old = p.Reader.now.Load()
-	next := *old
-	change(&next)
+	next, now := *old, p.Reader.readClock()
+	if old.Archive != nil { // A lease runs out with no change to mark it.
+		next.progress.lapse = (&Moment{published: old, instant: now}).lapsed()
+	}
+	if change(&next); next.Archive != nil {
+		next.progress = (&Moment{published: &next, instant: now}).advanced()
+		p.Reader.raiseWatermark(0, next.progress.vouched)
+	}
 	next.changed = make(chan struct{})
 	p.Reader.now.Store(&next)
 	close(old.changed)

@@ -2,7 +2,6 @@ package query
 
 import (
 	"cmp"
-	"sync/atomic"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
 	"github.com/larchmont-pay/larchmont/internal/execution/work"
@@ -30,7 +29,8 @@ type Signals struct {
 	// else they leave the head in doubt.
 	InTouch bool
 	Doubt   readiness.Reason
-	// SaidHandedOff is whether most of the peers that the node chose say that their heads are payloads.
+	// SaidHandedOff is whether most of the peers that the node chose say that their heads are payloads, or a signed file
+	// that it has not installed says that mining is over.
 	SaidHandedOff bool
 
 	// From the consensus layer, which can take back each of them. The engine API's ForkChoice describes them.
@@ -82,12 +82,12 @@ type Status struct {
 // Status never fails, and reads only memory.
 func (r *Reader) Status() Status {
 	m := r.peek()
+	state, reason := m.readiness()
 	status := Status{
 		Head: m.Head.Header, Tip: m.Tip.Header, Terminal: m.terminal, Phase: m.Phase(),
-		Syncing: m.syncing(), ServesFinal: m.checkServing() == nil, Halted: m.halted(),
+		Syncing: reason, ServesFinal: state >= readiness.FinalOnly, Halted: m.halted(), ClockJumps: m.jumps,
 		HistoryFrom: m.Meta.From, Floor: m.floor, Eras: m.signals.Eras,
 	}
-	status.ClockJumps, _ = r.noticeJumps()
 	if m.Final != nil {
 		status.Finalized = &m.Final.Header
 	}
@@ -105,11 +105,8 @@ func (r *Reader) DueMs() uint64 { return r.config.Clock.NowMs() + r.now.Load().S
 
 func (m *Moment) halted() string { return cmp.Or(m.signals.Fault, m.signals.Halt) }
 
-// syncing returns why the head may not be served now.
-func (m *Moment) syncing() readiness.Reason { return cmp.Or(m.whyNotInTouch(), m.whyUnvouched()) }
-
-// whyNotInTouch returns why the node may neither take transfers nor, after a start, serve what is final.
-func (m *Moment) whyNotInTouch() readiness.Reason {
+// readiness says what the node may serve, and why it may not serve more. It depends on the moment alone, and changes nothing.
+func (m *Moment) readiness() (readiness.State, readiness.Reason) {
 	reason := m.whyNotWhole()
 	if reason.IsZero() {
 		reason = m.whyCutOff()
@@ -117,10 +114,80 @@ func (m *Moment) whyNotInTouch() readiness.Reason {
 	if reason.IsZero() && !m.caughtUp() {
 		reason = m.whyNotCaughtUp()
 	}
-	if reason.IsZero() && m.reader.caughtUpAt.byQuorum.Load() == nil && m.voucher() == byQuorum {
-		m.noteCaughtUp()
+	if !reason.IsZero() {
+		if m.caughtUp() && m.halted() == "" && !m.Backfilling() {
+			return readiness.FinalOnly, reason
+		}
+		return readiness.Unready, reason
 	}
-	return reason
+	if reason = cmp.Or(m.whyUnvouched(), m.whyNotResumed()); !reason.IsZero() {
+		return readiness.InTouch, reason
+	}
+	return readiness.AtHead, reason
+}
+
+// require fails with [readiness.ErrSyncing] unless the node has reached that state.
+func (m *Moment) require(least readiness.State) error {
+	if state, reason := m.readiness(); state < least {
+		return reason.Err()
+	}
+	return nil
+}
+
+// progress is all that readiness remembers of earlier moments. Only the [Publisher] advances it.
+type progress struct {
+	// These say under which terms the node has caught up since it started. That takes less on the old rules, and while
+	// work counts, so a node must do it again after each.
+	legacy, mined, byQuorum bool
+	// vouched outlives a restart, in the [Watermark].
+	vouched voucher
+	lapse   lapse
+}
+
+// lapse lasts from when a node that has had a quorum's word falls behind or out of touch, until it serves its head again.
+// The consensus layer may know nothing of it. A start and a stall are that layer's to judge.
+type lapse struct {
+	open bool
+	// backMs is since when the node has been in touch again, or zero. It runs during a stall, so the layers' waits do not add up.
+	backMs uint64
+}
+
+// lapsed returns the lapse once this moment is counted.
+func (m *Moment) lapsed() lapse {
+	switch state, _ := m.readiness(); {
+	case state < readiness.InTouch:
+		return lapse{open: m.progress.byQuorum}
+	case state < readiness.AtHead && m.progress.lapse.open:
+		return lapse{open: true, backMs: m.backMs()}
+	}
+	return lapse{}
+}
+
+func (m *Moment) backMs() uint64 {
+	nowMs := m.at.WallMs()
+	return min(cmp.Or(m.progress.lapse.backMs, nowMs), nowMs) // The clock may have been put back.
+}
+
+// whyNotResumed keeps back the payloads that a node passes on its way through a backlog.
+func (m *Moment) whyNotResumed() readiness.Reason {
+	head := &m.Head.Header
+	if m.progress.lapse.open && head.Kind == ledger.KindStaked && readiness.TooOldToResume(m.at.WallMs(), head.TimeMs, m.backMs(), m.SlotMs) {
+		return readiness.OldHead()
+	}
+	return readiness.Reason{}
+}
+
+// advanced returns the progress once this moment is counted.
+func (m *Moment) advanced() progress {
+	p := m.progress
+	p.lapse = m.lapsed()
+	if state, _ := m.readiness(); state < readiness.InTouch {
+		return p
+	}
+	p.vouched = max(p.vouched, m.voucher())
+	p.byQuorum = p.byQuorum || p.vouched == byQuorum
+	*m.caughtUpIn(&p) = true
+	return p
 }
 
 // voucher says what stands behind the head of a node that is in touch.
@@ -138,49 +205,31 @@ func (m *Moment) voucher() voucher {
 // the handoff it does not: that head may have been a shadow chain's, and those that the node hears may have slept through finality.
 func (m *Moment) workCounts() bool { return m.Final == nil && !m.PastWork() && !m.nearHandoff() }
 
-// caughtUpAt holds the finalized height at which the node caught up. That takes less on the old rules, and while work
-// counts, so a node must do it again after each. It is spared the second if it has had a quorum's word before.
-func (m *Moment) caughtUpAt() *atomic.Pointer[uint64] {
-	switch at := &m.reader.caughtUpAt; {
+// caughtUpIn picks the terms that apply now. A node that has had a quorum's word is spared those of mined heads.
+func (m *Moment) caughtUpIn(p *progress) *bool {
+	switch {
 	case m.Section == nil:
-		return &at.legacy
-	case m.workCounts() && at.byQuorum.Load() == nil:
-		return &at.mined
-	default:
-		return &at.byQuorum
+		return &p.legacy
+	case m.workCounts() && !p.byQuorum:
+		return &p.mined
 	}
+	return &p.byQuorum
 }
 
-// caughtUp is false for a moment from before the node caught up, though it has since.
-func (m *Moment) caughtUp() bool {
-	at := m.caughtUpAt().Load()
-	return at != nil && m.finalHeight() >= *at
-}
+func (m *Moment) caughtUp() bool { return *m.caughtUpIn(&m.progress) }
 
 // whyNotCaughtUp keeps a node that has just started from taking back its earlier answers. Being in touch is enough only
 // for one that knows how far those went, by its [Watermark], or that is on the old rules and has called nothing final.
 func (m *Moment) whyNotCaughtUp() readiness.Reason {
-	mark, unvouched := m.reader.config.Watermark, m.whyUnvouched()
-	had := mark.voucher() // It is read before the height, since it is set after it.
+	floor, had, unvouched := m.reader.config.Watermark.floor, m.progress.vouched, m.whyUnvouched()
 	knows := m.Section == nil || had == byQuorum || had == byWork && m.workCounts()
-	switch at := m.caughtUpAt().Load(); {
-	case m.finalHeight() < mark.floor:
-		return readiness.Behind.Becausef("before it started it had finalized block %d, and it has yet to get that back", mark.floor)
-	case at != nil && m.finalHeight() < *at:
-		return readiness.Behind.Because("it has only just caught up")
-	case !unvouched.IsZero() && (unvouched.Cause == readiness.Behind || !knows):
+	switch {
+	case m.finalHeight() < floor:
+		return readiness.Behind.Becausef("before it started it had finalized block %d, and it has yet to get that back", floor)
+	case unvouched.Cause == readiness.Behind || !knows:
 		return unvouched
 	}
-	m.noteCaughtUp()
 	return readiness.Reason{}
-}
-
-func (m *Moment) noteCaughtUp() {
-	by, height := m.voucher(), new(m.finalHeight())
-	if m.caughtUpAt().CompareAndSwap(nil, height); max(by, m.reader.config.Watermark.voucher()) == byQuorum {
-		m.reader.caughtUpAt.byQuorum.CompareAndSwap(nil, height)
-	}
-	m.reader.raiseWatermark(0, by)
 }
 
 // whyUnvouched returns why a node that is in touch names no head. Only fresh work or a fresh quorum vouches for one.
@@ -190,7 +239,7 @@ func (m *Moment) noteCaughtUp() {
 func (m *Moment) whyUnvouched() readiness.Reason {
 	switch {
 	case m.Section == nil && m.signals.SaidHandedOff:
-		return readiness.Plan.Because("it is on the old rules, and most of the peers that it chose have switched to " +
+		return readiness.Plan.Because("it is on the old rules, and a signed file or most of its chosen peers say that the network has switched to " +
 			"stake: get the current network file, and run `larchmont network install` with it")
 	case !m.PastWork() && !m.signals.Doubt.IsZero():
 		return m.signals.Doubt
@@ -211,6 +260,9 @@ func (m *Moment) whyNotWhole() readiness.Reason {
 		return readiness.ClockBehind()
 	case !m.HeadAllowed:
 		return readiness.Starting.Because("checking its chain against the handoff settings")
+	case m.LacksAccounts:
+		return readiness.Behind.Becausef("it lacks the opening balances, which come from network.state in its home or from peers: %s",
+			cmp.Or(doubt.Text, "starting"))
 	case m.Backfilling():
 		return cmp.Or(doubt, readiness.Behind.Becausef("fetching the %d blocks before its snapshot",
 			m.Meta.From-m.Meta.BackfillTo))
@@ -236,8 +288,7 @@ func (m *Moment) whyNotWhole() readiness.Reason {
 // whyCutOff returns what leaves it in doubt that the node hears the network. While blocks are mined its peers
 // must show that. From the beacon genesis on the consensus layer must too, by a lease, unless the validators have left.
 func (m *Moment) whyCutOff() readiness.Reason {
-	_, jumped := m.reader.noticeJumps()
-	leased := m.signals.Lease.Left(m.at) > 0
+	jumped, leased := m.jumped, m.signals.Lease.Left(m.at) > 0
 	switch {
 	case m.headIsEarly():
 		return cmp.Or(jumped, readiness.Clock.Because("the head is dated ahead of this machine's clock, which is slow "+
@@ -245,7 +296,7 @@ func (m *Moment) whyCutOff() readiness.Reason {
 	case m.PastWork(): // Only the lease counts.
 	case !jumped.IsZero():
 		return jumped
-	case m.reader.pauses.recent(m.at.Mono):
+	case m.paused:
 		return readiness.Peers.Because("the process was paused, and is finding out what its peers have mined since")
 	case (!leased || m.signals.Stalled) && m.mayHaveMissedHandoff():
 		return readiness.Plan.Because("the network may have switched to stake, and the consensus layer does not " +
@@ -317,19 +368,8 @@ func (m *Moment) nearHandoff() bool {
 		rule.Armed() && work.Within(&m.Head.Header, rule.Threshold, leaseLeadMs, m.reader.config.Genesis.BlockTimeMs)
 }
 
-func (m *Moment) checkAtHead() error { return m.syncing().Err() }
-
-// checkServing lets what is final be served by a node that has fallen behind, but not by one that
-// has never caught up, whose disk may be old.
-func (m *Moment) checkServing() error {
-	if m.caughtUp() && m.halted() == "" && !m.Backfilling() {
-		return nil
-	}
-	return m.whyNotInTouch().Err()
-}
-
 func (m *Moment) checkFinal() error {
-	if err := m.checkServing(); err != nil {
+	if err := m.require(readiness.FinalOnly); err != nil {
 		return err
 	}
 	if m.Final == nil {

@@ -56,6 +56,21 @@ func OpenWatermark(path string, chainID wire.Hash) (*Watermark, error) {
 	return ReadWatermark(file, chainID)
 }
 
+// WatermarkHeight only reads the file, which may be another process's.
+func WatermarkHeight(path string, chainID wire.Hash) (uint64, error) {
+	file, err := os.Open(path)
+	if os.IsNotExist(err) {
+		return 0, nil
+	} else if err != nil {
+		return 0, err
+	}
+	w, err := ReadWatermark(file, chainID)
+	if err != nil {
+		return 0, err
+	}
+	return w.floor, w.Close()
+}
+
 // ReadWatermark takes over a file that is open.
 func ReadWatermark(file WatermarkFile, chainID wire.Hash) (*Watermark, error) {
 	w := &Watermark{chainID: chainID, file: file}
@@ -92,7 +107,7 @@ func (w *Watermark) voucher() voucher {
 	return w.vouched
 }
 
-// raise lowers nothing. Only a new height waits for the disk, and without the lock, which queries take.
+// raise lowers nothing. Only a new height waits for the disk, and without the lock, which signals take.
 func (w *Watermark) raise(height uint64, vouched voucher) error {
 	toSync, err := w.write(height, vouched)
 	if err != nil || toSync == nil {

@@ -18,6 +18,7 @@ var errNearlyFull = errors.New("the disk is nearly full")
 // Rebuilt is a snapshot that was made after the chain had passed its block. It lives in a fork of the store.
 type Rebuilt struct {
 	*archive.Record
+	view      *state.View
 	accounts  *state.Snapshot
 	closeFork func() error
 }
@@ -72,7 +73,7 @@ func Rebuild(
 	if err != nil {
 		return nil, err
 	}
-	return &Rebuilt{Record: at, accounts: pinned, closeFork: closeFork}, nil
+	return &Rebuilt{Record: at, view: accounts.Committed(), accounts: pinned, closeFork: closeFork}, nil
 }
 
 func undo(fork *disk.DB, accounts *state.Store, history *archive.Archive, record *archive.Record) error {
@@ -87,6 +88,9 @@ func undo(fork *disk.DB, accounts *state.Store, history *archive.Archive, record
 	batch := fork.NewBatch()
 	return errors.Join(accounts.Commit(batch, before, false), batch.Close())
 }
+
+// Accounts returns the state, which lasts until [Rebuilt.Close].
+func (r *Rebuilt) Accounts() *state.View { return r.view }
 
 // Close waits for the reads that are under way, and frees the disk.
 func (r *Rebuilt) Close() error {

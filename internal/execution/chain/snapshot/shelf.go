@@ -41,12 +41,13 @@ const (
 )
 
 // Shelf holds the accounts as they were after a few canonical blocks. None survives a restart, but see [Rebuild].
-// Follow, Offer, Withdraw, SpareDisk and Clear are for the chain's one writer. Anyone may call the rest.
+// Follow, Offer, OfferGenesis, Withdraw, SpareDisk and Clear are for the chain's one writer. Anyone may call the rest.
 type Shelf struct {
 	everyBlocks uint64
 	clock       clock.Clock
 	leases      *lru.Cache[string, lease]  // By reader.
 	held        atomic.Pointer[[]retained] // Lowest first. The writer replaces the list, and never changes one.
+	genesis     atomic.Pointer[genesisFile]
 }
 
 type retained struct {
@@ -76,6 +77,9 @@ func (s *Shelf) Offered() (headers []ledger.Header) {
 		if r.offered {
 			headers = append(headers, r.Header)
 		}
+	}
+	if g := s.genesis.Load(); g != nil {
+		headers = append(headers, g.block)
 	}
 	return headers
 }

@@ -1,24 +1,25 @@
 // An account's balance and its finalized history.
 import { every, find, get } from "./api.js";
+import { change, stepsOf } from "./bundle.js";
 import { h, show, showUnlessAimedAt } from "./dom.js";
-import { ago, money, number } from "./format.js";
+import { ago, count, money, number } from "./format.js";
 import { badge, blockLink, card, empty, heading, href, link, pager, reserved, table } from "./parts.js";
 
 const pollMs = 2500;
 const pageEntries = 25;
 
-/** Returns what an entry did to the account's balance, its fee included. */
-function change(entry, address) {
-  const moved = entry.outcome === "applied" ? BigInt(entry.amount) : 0n;
-  return (entry.payee === address ? moved : 0n) - (entry.payer === address ? moved + BigInt(entry.fee) : 0n);
-}
-
 function history(feed, address, cursor, { currency, time_ms: nowMs }) {
   if (!feed) return empty("An account's history lists what is final, and nothing is before the handoff.");
   const what = (entry) =>
     entry.id ? link("transfer", entry.id) : { fees: "Block's fees", withdrawal: "Withdrawal" }[entry.kind];
-  const other = ({ payer, payee }) =>
-    payer && [h("span.quiet", payer === address ? "to " : "from "), link("account", payer === address ? payee : payer)];
+  const other = (entry) => {
+    const own = stepsOf(entry).filter(({ from, to }) => from === address || to === address);
+    if (!entry.payer || own.length !== 1)
+      return entry.payer && (own.length ? count(own.length, "step") : "Paid its fee");
+    const [{ kind, from, to }] = own;
+    const way = `${kind === "pay" ? "" : `${kind}, `}${from === address ? "to " : "from "}`;
+    return [h("span.quiet", way), link("account", from === address ? to : from)];
+  };
   const signed = (entry) => {
     const by = change(entry, address);
     const text = `${by < 0n ? "−" : "+"}${money(by < 0n ? -by : by, currency)}`;

@@ -2,9 +2,14 @@
 
 const timeoutMs = 8000;
 
-/** Returns the answer, or throws an error that has the problem's code if the node refused. */
-export async function get(path) {
-  const response = await fetch(path, { signal: AbortSignal.timeout(timeoutMs) }).catch(() => {
+/** Returns the answer, or throws an error that has the problem's code if the node refused. A question too long for a URL is posted. */
+export async function get(path, question) {
+  const posted = question && {
+    method: "POST",
+    body: JSON.stringify(question),
+    headers: { "Content-Type": "application/json" },
+  };
+  const response = await fetch(path, { ...posted, signal: AbortSignal.timeout(timeoutMs) }).catch(() => {
     throw new Error("the node is not answering");
   });
   const answer = await response.json();

@@ -1,5 +1,6 @@
 // The list of blocks, and a block's own page.
 import { find, get } from "./api.js";
+import { amountCell, moved, payeeCell } from "./bundle.js";
 import { h, show, showUnlessAimedAt } from "./dom.js";
 import { ago, count, date, money, number, seconds } from "./format.js";
 import {
@@ -61,9 +62,9 @@ export function blocks(from) {
 }
 
 function about(block, summary, { handoff }) {
-  const total = (field, list) =>
+  const total = (part, list) =>
     money(
-      list.reduce((sum, one) => sum + BigInt(one[field]), 0n),
+      list.reduce((sum, one) => sum + part(one), 0n),
       handoff.currency,
     );
   const applied = block.transfers.filter((transfer) => transfer.outcome === "applied");
@@ -76,8 +77,8 @@ function about(block, summary, { handoff }) {
         seconds(summary.finalized_at_ms - block.time_ms),
         h("span.quiet", " · at this node"),
       ],
-      ["Moved", total("amount", applied), h("span.quiet", ` · in ${count(applied.length, "transfer")}`)],
-      ["Fees", total("fee", block.transfers)],
+      ["Moved", total(moved, applied), h("span.quiet", ` · in ${count(applied.length, "transfer")}`)],
+      ["Fees", total(({ fee }) => BigInt(fee), block.transfers)],
       ["Fees to", fullLink("account", block.fee_account)],
       block.height > 0 && ["Parent", fullLink("block", block.parent_hash)],
       ["State root", h("span.hash", block.state_root)],
@@ -94,8 +95,8 @@ const neighbours = (block, { handoff }) =>
 
 function contents(block, page, currency) {
   const [rows, links] = pageOf(block.transfers, page, href("block", block.hash));
-  const payee = ["To", (one) => link("account", one.payee), "extra"];
-  const amount = (one) => [one.outcome === "declined" && badge("bad", "Declined"), " ", money(one.amount, currency)];
+  const payee = ["To", payeeCell, "extra"];
+  const amount = (one) => [one.outcome === "declined" && badge("bad", "Declined"), " ", amountCell(one, currency)];
   return [
     card(
       count(block.transfers.length, "transfer"),

@@ -1,9 +1,11 @@
 // The front page: where the handoff stands, the forks, and the last minutes.
 import { every, find, get } from "./api.js";
 import { blockColumns } from "./blocks.js";
+import { amountCell, payeeCell } from "./bundle.js";
 import { charts } from "./charts.js";
 import { h, show, showUnlessAimedAt } from "./dom.js";
-import { ago, count, money, number, percent, sentence, span } from "./format.js";
+import { ago, count, number, percent, sentence, span } from "./format.js";
+import { latency } from "./latency.js";
 import { blockLink, card, empty, failure, link, prose, table } from "./parts.js";
 import { tree } from "./tree.js";
 
@@ -148,12 +150,8 @@ async function latestTransfers({ handoff }) {
   return table(
     [
       ["Transfer", (entry) => link("transfer", entry.id)],
-      ["To", (entry) => link("account", entry.payee), "extra"],
-      [
-        "Amount",
-        (entry) => (entry.outcome === "applied" ? money(entry.amount, handoff.currency) : "Declined"),
-        "number",
-      ],
+      ["To", payeeCell, "extra"],
+      ["Amount", (entry) => (entry.outcome === "applied" ? amountCell(entry, handoff.currency) : "Declined"), "number"],
       ["Age", (entry) => ago(entry.block.time_ms, handoff.time_ms), "number quiet"],
     ],
     transfers,
@@ -163,7 +161,8 @@ async function latestTransfers({ handoff }) {
 export function overview() {
   const top = h("div.hero", h("h1", "Asking the node…"));
   const [figures, plots, others] = [h("div.stats"), h("div.charts"), h("div", { id: "nodes" })];
-  const [strip, blocks, transfers] = [
+  const [waits, strip, blocks, transfers] = [
+    h("div", { id: "latency" }),
     h("div", { id: "tree" }),
     h("div", { id: "blocks" }),
     h("div", { id: "transfers" }),
@@ -194,11 +193,13 @@ export function overview() {
       figures,
       plots,
       h("div.pair", card("Latest blocks", blocks), card("Latest finalized transfers", transfers)),
+      waits,
       others,
     ],
     async refresh(main, nodes) {
       show(top, hero(main));
       show(figures, stats(main));
+      showUnlessAimedAt(waits, latency(main.handoff.consensus ?? {}));
       show(others, nodes.length > 1 && nodeTable(main, nodes));
       const { terminal } = main.handoff;
       if (!around && terminal?.settled && main.status.finalized?.height > terminal.height + 8) {

@@ -127,7 +127,8 @@ const expiryNeedsFields =
 function toolsOf(id, editor, check, original) {
   function forge() {
     const forged = JSON.parse(original());
-    forged.transfer.amount = String(BigInt(forged.transfer.amount) + 1n);
+    const paid = forged.transfer.bundle?.steps[0] ?? forged.transfer;
+    paid.amount = String(BigInt(paid.amount) + 1n);
     check(JSON.stringify(forged, null, 2));
   }
 
@@ -216,7 +217,12 @@ export function receiptCard(id, changed) {
       }
       const query = expired ? `?transfer=${encodeURIComponent(JSON.stringify(status.transfer))}` : "";
       try {
-        original = JSON.stringify(await get(`/v1/transfers/${encodeURIComponent(id)}/receipt${query}`), null, 2);
+        // A bundle may be too long for a URL.
+        const asked =
+          expired && status.transfer.bundle
+            ? get("/v1/receipts", status.transfer)
+            : get(`/v1/transfers/${encodeURIComponent(id)}/receipt${query}`);
+        original = JSON.stringify(await asked, null, 2);
       } catch (error) {
         return report(unchecked(error));
       }

@@ -1,6 +1,7 @@
 // A transfer's page: its way to finality, its fields, and its receipt.
 import { find } from "./api.js";
 import { summaryOf } from "./blocks.js";
+import { stepFacts } from "./bundle.js";
 import { h, show } from "./dom.js";
 import { ago, date, memoText, money, seconds } from "./format.js";
 import { badge, blockLink, card, empty, facts, fullLink, heading, reserved, steps } from "./parts.js";
@@ -32,7 +33,11 @@ function way({ reason, final, block, would_decline }, summary, { handoff }) {
     handoff.phase === "work" ? "Nothing is final before the handoff" : "Two thirds of the stake must vote";
   let last = { title: "Finalized", detail: waiting, state: block ? "now" : "ahead" };
   const queue = reason === "deposit_declined" ? ", or the stake queue had no place for it" : "";
-  if (reason) last = { title: "Declined", detail: `The payer could cover only the fee${queue}`, state: "failed" };
+  const why =
+    reason === "bundle_declined"
+      ? "A step could not be taken, so only the fee was paid"
+      : `The payer could cover only the fee${queue}`;
+  if (reason) last = { title: "Declined", detail: why, state: "failed" };
   else if (would_decline)
     last = { title: "Declined so far", detail: "The money has not moved. The block may be undone", state: "failed" };
   else if (final)
@@ -52,10 +57,15 @@ function fields(transfer, currency) {
     fullLink("account", address),
     reserved.has(address) && [" ", badge("plain", reserved.get(address))],
   ];
+  const moves = transfer.bundle
+    ? [...stepFacts(transfer.bundle.steps, currency), ["Fee paid by", party(transfer.payer)]]
+    : [
+        ["Amount", h("b.amount", money(transfer.amount, currency))],
+        ["From", party(transfer.payer)],
+        ["To", party(transfer.payee)],
+      ];
   return facts(
-    ["Amount", h("b.amount", money(transfer.amount, currency))],
-    ["From", party(transfer.payer)],
-    ["To", party(transfer.payee)],
+    ...moves,
     ["Fee", money(transfer.fee, currency)],
     ["Reference", h("span.hash", transfer.reference)],
     transfer.memo && ["Memo", memo(transfer)],

@@ -14,6 +14,7 @@ const stages = [
   ["joining", "Joining", "Chosen for a coming set"],
   ["active", "Active", "Proposes and votes"],
   ["exiting", "Exiting", "Asked to leave, or was slashed"],
+  ["ejected", "Ejected", "Slashed, and waits its turn to leave"],
   ["leaving", "Leaving", "In its last set"],
   ["left", "Left", "Waits for its stake"],
 ];
@@ -24,6 +25,7 @@ function standing(validator, nowMs) {
   if (validator.slashed) return badge("bad", "Slashed");
   if (validator.suspended) return badge("wait", "Suspended");
   if (validator.stage !== "active") return badge("plain", stages.find(([name]) => name === validator.stage)?.[1]);
+  if (validator.lag) return badge("wait", validator.lag === "late" ? "Late" : "Not seen");
   return nowMs - (validator.last_seen_ms ?? -Infinity) < seenLatelyMs
     ? badge("good", "Voting")
     : badge("wait", "Not seen");
@@ -38,7 +40,7 @@ export function validators(page) {
   const refresh = every(pollMs, async ({ handoff }) => {
     const { validators } = await get("/v1/validators");
     const [rows, links] = pageOf(
-      validators.sort((a, b) => b.suspended - a.suspended || b.stake - a.stake),
+      validators.sort((a, b) => b.suspended - a.suspended || !a.lag - !b.lag || b.stake - a.stake),
       page,
       "#/validators",
     );
@@ -69,8 +71,9 @@ export function validator(key = "") {
   const body = h("div.stack", heading("Validator"));
   const refresh = every(pollMs, async ({ handoff }) => {
     const one = await get(`/v1/validators/${encodeURIComponent(key)}`);
-    const at = stages.findIndex(([name]) => name === one.stage);
-    const life = stages.map(([, title, detail], i) => ({
+    const path = stages.filter(([name]) => name !== "ejected" || one.slashed);
+    const at = path.findIndex(([name]) => name === one.stage);
+    const life = path.map(([, title, detail], i) => ({
       title,
       detail,
       state: i < at ? "done" : i > at ? "ahead" : "now",
@@ -91,7 +94,8 @@ export function validator(key = "") {
             "Suspended",
             "It was silent for too long. It loses nothing, and returns once its node runs again.",
           ],
-          one.slashed && ["Slashed", "It signed two things that contradict each other, and has lost its stake."],
+          one.slashed && ["Slashed", "It signed two things that contradict each other, and loses its seat."],
+          one.slashed && one.stake !== "0" && ["To be burned so far", money(one.forfeit, handoff.currency)],
         ),
       ),
     );

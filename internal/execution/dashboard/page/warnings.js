@@ -39,6 +39,14 @@ export function warnings({ down, handoff }) {
         sentence(file.advice),
       ),
     refusal && warning("wait", `Network file ${refusal.file} was refused`, sentence(refusal.reason)),
+    (handoff.unreachable ?? []).map((part) =>
+      warning(
+        "wait",
+        `Nobody can dial this node's ${part} process`,
+        `Open or forward the port of \`${part}.p2p.listen\`, ` +
+          `and set \`${part}.p2p.advertise\` to the address at which others reach it.`,
+      ),
+    ),
     consensus && aboutValidators(consensus),
   ];
 }

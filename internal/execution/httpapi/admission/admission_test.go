@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"pgregory.net/rapid"
+
+	"github.com/larchmont-pay/larchmont/internal/lab/race"
 )
 
 // caller is a connection without a socket.
@@ -28,14 +30,23 @@ func (g *Gate) connect(address string) *caller {
 	return c
 }
 
-func gateFor(connections int) *Gate { return New(Config{MemoryBytes: connections * connectionBytes}) }
+func newGate(t interface{ Cleanup(func()) }, config Config) *Gate {
+	g := New(config)
+	t.Cleanup(g.turns.stop)
+	t.Cleanup(g.chores.stop)
+	return g
+}
+
+func gateFor(t interface{ Cleanup(func()) }, connections int) *Gate {
+	return newGate(t, Config{MemoryBytes: connections * connectionBytes})
+}
 
 func nothing() error { return nil }
 
 const hog, shop = "192.0.2.1", "192.0.2.2"
 
 func TestAClientIsAnAddressOrASiteAndOnlyATrustedProxySpeaksForAnother(t *testing.T) {
-	g := New(Config{TrustedProxies: []netip.Prefix{netip.MustParsePrefix("10.0.0.0/8")}})
+	g := newGate(t, Config{TrustedProxies: []netip.Prefix{netip.MustParsePrefix("10.0.0.0/8")}})
 	at := func(address string) *client { return g.clientAt(netip.MustParseAddr(address)) }
 	if at("2001:db8:0:1::1") != at("2001:db8:0:ffff::2") || at("2001:db8::1") == at("2001:db8:1::1") || at(hog) == at(shop) {
 		t.Error("a client is not an IPv4 address or an IPv6 /48")
@@ -60,7 +71,7 @@ func TestAClientIsAnAddressOrASiteAndOnlyATrustedProxySpeaksForAnother(t *testin
 }
 
 func TestRoomIsTakenFromTheIdleAndThenFromTheNewestOfWhoeverHoldsMost(t *testing.T) {
-	g := gateFor(6)
+	g := gateFor(t, 6)
 	var hogs []*caller
 	for range 6 {
 		hogs = append(hogs, g.connect(hog))
@@ -78,7 +89,7 @@ func TestRoomIsTakenFromTheIdleAndThenFromTheNewestOfWhoeverHoldsMost(t *testing
 
 func TestUnreadAnswersCrowdOutOnlyTheirOwnClient(t *testing.T) {
 	const block = 10 * connectionBytes
-	g := gateFor(40)
+	g := gateFor(t, 40)
 	unread := 0
 	for g.connect(hog).Reserve(block) == nil {
 		unread++
@@ -91,7 +102,7 @@ func TestUnreadAnswersCrowdOutOnlyTheirOwnClient(t *testing.T) {
 
 func TestTheBudgetHoldsWhateverClientsDo(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		g := gateFor(8)
+		g := gateFor(t, 8)
 		addresses, size := rapid.SampledFrom([]string{hog, shop, "::1"}), rapid.IntRange(0, 4*connectionBytes)
 		callers := []*caller{g.connect(hog)}
 		pick := func(t *rapid.T) *caller { return callers[rapid.IntRange(0, len(callers)-1).Draw(t, "caller")] }
@@ -133,9 +144,9 @@ func flood(ctx context.Context, g *Gate, address string, calls int, cost time.Du
 }
 
 func TestCostlyCallsDelayOnlyTheirOwnClients(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	race.Bubble(t, func(t *testing.T) {
 		const page, receipt = 100 * time.Millisecond, 100 * time.Microsecond
-		g := gateFor(10_000)
+		g := gateFor(t, 10_000)
 		ctx, stop := context.WithCancel(t.Context())
 		var calls sync.WaitGroup
 		for i := range byte(16) {
@@ -160,8 +171,8 @@ func TestCostlyCallsDelayOnlyTheirOwnClients(t *testing.T) {
 }
 
 func TestACallIsRefusedOnlyAfterItsPatienceAndAnUrgentOneGoesFirst(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		g := gateFor(100)
+	race.Bubble(t, func(t *testing.T) {
+		g := gateFor(t, 100)
 		g.turns.workersMax = 1
 		finish := make(chan error)
 		go func() { _ = g.connect(hog).Turn(t.Context(), func() error { return <-finish }) }()
@@ -186,8 +197,8 @@ func TestACallIsRefusedOnlyAfterItsPatienceAndAnUrgentOneGoesFirst(t *testing.T)
 }
 
 func TestAClientOverItsRateStandsAsideOrMustConnectAgain(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		g := New(Config{MemoryBytes: 6 * connectionBytes, RequestsPerSecond: 1})
+	race.Bubble(t, func(t *testing.T) {
+		g := newGate(t, Config{MemoryBytes: 6 * connectionBytes, RequestsPerSecond: 1})
 		var callers []*caller
 		for range 4 {
 			callers = append(callers, g.connect(hog))
@@ -207,8 +218,8 @@ func TestAClientOverItsRateStandsAsideOrMustConnectAgain(t *testing.T) {
 }
 
 func TestNewCallsGiveWayToALateBlockAndAcceptedOnesDoNot(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		g := gateFor(100)
+	race.Bubble(t, func(t *testing.T) {
+		g := gateFor(t, 100)
 		results := make(chan error, 10)
 		g.Prefer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
 			time.Sleep(blockLateAfter)
@@ -232,8 +243,8 @@ func TestNewCallsGiveWayToALateBlockAndAcceptedOnesDoNot(t *testing.T) {
 }
 
 func TestSlowChoresKeepNobodyFromATurn(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		g := gateFor(100)
+	race.Bubble(t, func(t *testing.T) {
+		g := gateFor(t, 100)
 		var calls sync.WaitGroup
 		for range 2 * turnsMax {
 			c := g.connect(hog)
@@ -254,7 +265,7 @@ func TestSlowChoresKeepNobodyFromATurn(t *testing.T) {
 
 func TestABacklogTakesItsMemoryFromClientsButLeavesThemAThird(t *testing.T) {
 	backlog := 0
-	g := New(Config{MemoryBytes: 12 * connectionBytes, Backlog: func() int { return backlog }})
+	g := newGate(t, Config{MemoryBytes: 12 * connectionBytes, Backlog: func() int { return backlog }})
 	owner := &g.clientAt(netip.MustParseAddr("192.0.2.1")).memory
 	for _, c := range []struct{ backlog, want int }{{0, 12}, {5, 7}, {100, 4}, {0, 12}} {
 		backlog = c.backlog * connectionBytes
@@ -268,8 +279,8 @@ func TestABacklogTakesItsMemoryFromClientsButLeavesThemAThird(t *testing.T) {
 }
 
 func TestAFavoredCallPassesItsOwnClientsOtherCalls(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		g := gateFor(1000)
+	race.Bubble(t, func(t *testing.T) {
+		g := gateFor(t, 1000)
 		var calls sync.WaitGroup
 		for range 40 * turnsMax {
 			c := g.connect(hog)
@@ -287,7 +298,7 @@ func TestAFavoredCallPassesItsOwnClientsOtherCalls(t *testing.T) {
 }
 
 func TestAClientsLongPollsLeaveRoomForItsPausesAndThoseForItsBatches(t *testing.T) {
-	g := gateFor(160)
+	g := gateFor(t, 160)
 	for _, stay := range []Stay{Poll, Pause, Priority} {
 		stayed := 0
 		for g.connect(hog).MayWait(stay) {
@@ -300,7 +311,7 @@ func TestAClientsLongPollsLeaveRoomForItsPausesAndThoseForItsBatches(t *testing.
 }
 
 func TestWorkThatPanicsIsAnErrorAndTheNextIsDone(t *testing.T) {
-	c := gateFor(10).connect(shop)
+	c := gateFor(t, 10).connect(shop)
 	for range 2 * turnsMax {
 		if err := c.Turn(t.Context(), func() error { panic("a bug") }); err == nil || errors.Is(err, ErrNoTurn) {
 			t.Fatal(err)

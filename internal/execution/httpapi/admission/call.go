@@ -36,14 +36,17 @@ type Call struct {
 	header  http.Header // Of the answer.
 	// overRate is set if the client had made too many requests, until the call has stood aside for that.
 	overRate bool
-	metered  bool
-	rank     rank
-	kept     int
+	// yielded is set if it has stood aside for slow blocks.
+	yielded bool
+	metered bool
+	rank    rank
+	kept    int
 }
 
 // Begin counts a request of [Gate.Serve] against its client.
 func (g *Gate) Begin(w http.ResponseWriter, r *http.Request) *Call {
 	conn := r.Context().Value(connectionKey{}).(*connection)
+	conn.asked.Store(true) // It may have come with the last request.
 	c := conn.peer
 	if origin := g.origin(conn.address, r.Header); origin != conn.address {
 		c = g.clientAt(origin)
@@ -60,11 +63,19 @@ func (g *Gate) Begin(w http.ResponseWriter, r *http.Request) *Call {
 // Once ctx has ended it is [ErrGone]. That is never [ErrNoTurn], after which a caller may ask again,
 // since asking would then take no time: a client that closes only its own half can still be written to.
 func (c *Call) Turn(ctx context.Context, work func() error) error {
+	return c.turn(ctx, &job{work: work})
+}
+
+func (c *Call) turn(ctx context.Context, j *job) error {
 	if ctx.Err() != nil {
 		c.metered = true
 		return ErrGone
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	limit := patience
+	if c.yielded {
+		limit /= 2
+	}
+	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	if c.standAside(ctx) {
 		return ErrTooFast
@@ -73,8 +84,11 @@ func (c *Call) Turn(ctx context.Context, work func() error) error {
 		c.header.Set("Connection", "close")
 		return ErrNoRoom
 	}
-	return c.gate.turns.do(ctx, &c.client.time, c.rank, work)
+	return c.gate.turns.do(ctx, &c.client.time, c.rank, j)
 }
+
+// Subnet names the client's subnet, the same in every run.
+func (c *Call) Subnet() uint64 { return c.client.subnet.name }
 
 // Favor puts the call's turns ahead of its own client's other calls. It gains nothing on other
 // clients or on blocks, so it may rest on a claim that has not been checked.
@@ -86,7 +100,7 @@ func (c *Call) UrgentTurn(ctx context.Context, work func() error) error {
 	if c.standAside(ctx); ctx.Err() != nil {
 		return ErrGone
 	}
-	err := c.gate.turns.do(ctx, &c.client.time, urgent, work)
+	err := c.gate.turns.do(ctx, &c.client.time, urgent, &job{work: work})
 	if errors.Is(err, ErrNoTurn) {
 		return ErrGone
 	}
@@ -98,7 +112,7 @@ func (c *Call) UrgentTurn(ctx context.Context, work func() error) error {
 func (c *Call) Chore(ctx context.Context, chore func()) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	return c.gate.chores.do(ctx, &c.client.chores, ordinary, func() error { chore(); return nil })
+	return c.gate.chores.do(ctx, &c.client.chores, ordinary, &job{work: func() error { chore(); return nil }})
 }
 
 // Metered reports whether the call has asked for a turn. No call may be answered before it has.

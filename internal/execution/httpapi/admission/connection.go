@@ -7,7 +7,9 @@ import (
 	"net/http"
 	"net/netip"
 	"runtime"
+	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // What a connection is charged. The figures are measured, and a test holds the process to them.
@@ -25,6 +27,9 @@ const (
 // sendBufferBytes bounds what the kernel holds of an answer that it has sent, until that is acknowledged.
 const sendBufferBytes = 128 << 10
 
+// interimAnswer begins what asks a client for its body. The real answer may still follow.
+const interimAnswer = "HTTP/1.1 100 "
+
 // connection is a client's socket, which charges for what is read from it.
 type connection struct {
 	net.Conn
@@ -35,14 +40,21 @@ type connection struct {
 	// awaitSent, unless nil, returns when the kernel has sent all that was written. Until then unsent is set.
 	awaitSent func() error
 	unsent    atomic.Bool
+	// asked says that some of a request has come since the last answer.
+	asked  atomic.Bool
+	closed sync.Once
 	// ended is done once the connection is closed, whether or not net/http has noticed.
 	ended context.Context //nolint:containedctx // It is the connection's own lifetime.
 	end   context.CancelFunc
 }
 
 func (c *connection) Read(into []byte) (int, error) {
+	if c.account.stage.Load() == refused {
+		return 0, net.ErrClosed
+	}
 	count, err := c.Conn.Read(into)
 	if count > 0 {
+		c.asked.Store(true)
 		cost := count*bytesPerByte + bytes.Count(into[:count], []byte{'\n'})*bytesPerLine
 		c.gate.memory.received(c.account, &c.peer.memory, cost, len(into) <= readBufferBytes)
 	}
@@ -53,6 +65,12 @@ func (c *connection) Read(into []byte) (int, error) {
 // its answer waited there for a client that never reads. The kernel has one allowance of memory for all TCP
 // sockets, and the node's peers need it too.
 func (c *connection) Write(text []byte) (int, error) {
+	if !bytes.HasPrefix(text, []byte(interimAnswer)) {
+		c.account.stage.CompareAndSwap(unanswered, answering)
+	}
+	if c.account.stage.Load() == refused {
+		return 0, net.ErrClosed
+	}
 	c.unsent.Store(true)
 	count, err := c.Conn.Write(text)
 	if err == nil && c.awaitSent != nil {
@@ -64,19 +82,36 @@ func (c *connection) Write(text []byte) (int, error) {
 
 // CloseWrite lets net/http finish an answer to a request that it has not read to the end.
 func (c *connection) CloseWrite() error {
-	if socket, isTCP := c.Conn.(*net.TCPConn); isTCP {
+	if socket, isTCP := c.Conn.(*net.TCPConn); isTCP && c.account.stage.Load() != refused {
 		return socket.CloseWrite()
 	}
 	return nil
 }
 
-func (c *connection) Close() error {
-	c.gate.memory.close(c.account)
-	c.end()
-	if socket, isTCP := c.Conn.(*net.TCPConn); isTCP && c.unsent.Load() {
-		_ = socket.SetLinger(0) // Or the kernel would keep the rest for minutes.
+// evict ends a connection that has lost its room. Unless an answer has begun, net/http is made to let go of
+// the socket, and the client is then told why.
+func (c *connection) evict() {
+	if c.unsent.Load() || !c.account.stage.CompareAndSwap(unanswered, refused) {
+		_ = c.Close()
+		return
 	}
-	return c.Conn.Close()
+	c.end()
+	_ = c.SetDeadline(time.Unix(1, 0))
+}
+
+func (c *connection) Close() (err error) {
+	c.closed.Do(func() {
+		c.gate.memory.close(c.account)
+		if c.end(); c.account.stage.Load() == refused {
+			c.gate.refusals.turnAway(c.Conn, c.asked.Load())
+			return
+		}
+		if socket, isTCP := c.Conn.(*net.TCPConn); isTCP && c.unsent.Load() {
+			_ = socket.SetLinger(0) // Or the kernel would keep the rest for minutes.
+		}
+		err = c.Conn.Close()
+	})
+	return err
 }
 
 type entrance struct {
@@ -97,7 +132,7 @@ func (e entrance) Accept() (net.Conn, error) {
 		c.awaitSent = watchSending(socket)
 	}
 	c.ended, c.end = context.WithCancel(context.Background())
-	c.account = &account{evict: func() { _ = c.Close() }}
+	c.account = &account{evict: c.evict}
 	e.gate.memory.open(c.account, &c.peer.memory)
 	return c, nil
 }
@@ -110,7 +145,8 @@ func withConnection(_ context.Context, conn net.Conn) context.Context {
 }
 
 func (g *Gate) follow(conn net.Conn, state http.ConnState) {
-	if state == http.StateIdle {
-		g.memory.rest(conn.(*connection).account)
+	if c := conn.(*connection); state == http.StateIdle && c.account.stage.CompareAndSwap(answering, unanswered) {
+		c.asked.Store(false)
+		g.memory.rest(c.account)
 	}
 }

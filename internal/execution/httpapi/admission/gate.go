@@ -2,6 +2,7 @@ package admission
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -41,11 +42,17 @@ type Config struct {
 	// Backlog is optional, and must not block. It gives the bytes of accepted work that the node still
 	// holds. They come out of the same budget, but leave clients at least a third of it.
 	Backlog func() int
+	// Scale is how many times the smallest machine, of two cores, this one is. Zero means one.
+	Scale int
 	// RequestsPerSecond limits each client. Zero is no limit.
 	RequestsPerSecond int
 	// TrustedProxies are believed when they say, in X-Forwarded-For, whose call they pass on.
 	TrustedProxies []netip.Prefix
-	Logger         *slog.Logger
+	// NoRoom returns the whole HTTP answer to a call that has no place in the budget. It must close the connection.
+	NoRoom func() []byte
+	// OnStrain is optional. It is called each time that the node has been far too slow at a block.
+	OnStrain func()
+	Logger   *slog.Logger
 }
 
 func (c Config) budget() int {
@@ -57,16 +64,21 @@ func (c Config) budget() int {
 
 // Gate admits the connections and calls of one HTTP server.
 type Gate struct {
-	config  Config
-	clients *lru.Cache[netip.Addr, *client]
-	subnets *lru.Cache[netip.Addr, *subnet]
-	memory  *memory
-	turns   *turns
-	chores  *turns
+	config   Config
+	clients  *lru.Cache[netip.Addr, *client]
+	subnets  *lru.Cache[netip.Addr, *subnet]
+	memory   *memory
+	turns    *turns
+	chores   *turns
+	refusals *refusals
+
+	pressed, strained episode
+	sharedReads       *rate.Limiter
 }
 
 // client is what one address is using. Each share is guarded by the lock of what it is a share of.
 type client struct {
+	subnet   *subnet
 	requests *rate.Limiter
 	memory   memoryShare
 	time     timeShare
@@ -75,6 +87,9 @@ type client struct {
 
 // subnet is what the clients of one subnet are using together.
 type subnet struct {
+	name                uint64 // See [Call.Subnet].
+	reads, healthChecks *rate.Limiter
+
 	memory subnetMemory
 	time   subnetTime
 	chores subnetTime
@@ -84,9 +99,13 @@ type subnet struct {
 func New(config Config) *Gate {
 	clients, _ := lru.New[netip.Addr, *client](clientsMax) // It fails only on a size below 1.
 	subnets, _ := lru.New[netip.Addr, *subnet](clientsMax)
+	config.Scale = max(config.Scale, 1)
+	calls := newTurns(max(turnsMax, 2*config.Scale))
+	calls.spare = config.Scale - 1
 	return &Gate{
 		config: config, clients: clients, subnets: subnets,
-		memory: newMemory(config.budget), turns: newTurns(turnsMax), chores: newTurns(1),
+		memory: newMemory(config.budget), turns: calls, chores: newTurns(1),
+		refusals: &refusals{answer: config.NoRoom}, sharedReads: newReads(sharedReadsPerSecond),
 	}
 }
 
@@ -120,6 +139,7 @@ func (g *Gate) Serve(ctx context.Context, handler http.Handler, listeners ...net
 	if errors.Is(server.Shutdown(grace), context.DeadlineExceeded) {
 		_ = server.Close()
 	}
+	g.refusals.stop()
 	g.chores.stop()
 	g.turns.stop()
 	return err
@@ -131,7 +151,13 @@ func (g *Gate) Prefer(blocks http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		g.turns.countBlocks(+1)
 		defer g.turns.countBlocks(-1)
+		began := time.Now()
 		blocks.ServeHTTP(w, r)
+		took := time.Since(began) / time.Duration(min(g.config.Scale, blockScaleMax))
+		g.pressed.noteIf(took > pressedAfter)
+		if g.strained.noteIf(took > strainedAfter); took > strainedAfter && g.config.OnStrain != nil {
+			g.config.OnStrain()
+		}
 	})
 }
 
@@ -149,6 +175,7 @@ func (g *Gate) clientAt(address netip.Addr) *client {
 		return known
 	}
 	fresh, around := &client{requests: rate.NewLimiter(rate.Inf, 0)}, g.subnetAt(address)
+	fresh.subnet = around
 	fresh.memory.subnet, fresh.time.subnet, fresh.chores.subnet = &around.memory, &around.time, &around.chores
 	if perSecond := g.config.RequestsPerSecond; perSecond > 0 {
 		fresh.requests = rate.NewLimiter(rate.Limit(perSecond), burstSeconds*perSecond)
@@ -165,7 +192,9 @@ func (g *Gate) subnetAt(address netip.Addr) *subnet {
 		bits = ipv6SubnetBits
 	}
 	address = netip.PrefixFrom(address, bits).Masked().Addr()
-	fresh := new(subnet)
+	wide := address.As16() // An IPv4 subnet is in its second half, and any other in the first.
+	fresh := &subnet{name: binary.BigEndian.Uint64(wide[:8]) | binary.BigEndian.Uint64(wide[8:])}
+	fresh.reads, fresh.healthChecks = newReads(subnetReadsPerSecond), newReads(subnetReadsPerSecond)
 	if known, found, _ := g.subnets.PeekOrAdd(address, fresh); found {
 		return known
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"container/list"
 	"sync"
+	"sync/atomic"
 )
 
 // memory is the budget of all connections. It does no I/O, except to call evict, outside its lock.
@@ -33,9 +34,20 @@ func (s *memoryShare) add(bytes int) {
 	s.subnet.bytes += bytes
 }
 
+// The stages of a connection's present call.
+const (
+	unanswered = iota // Or there is no call.
+	answering         // It can no longer be told anything else.
+	refused           // It has lost its room, and net/http may not use the socket again.
+)
+
+// victimSearchMax is how many of a client's newest connections are searched for one that can still be told busy.
+const victimSearchMax = 64
+
 // account is what one connection is charged.
 type account struct {
 	evict func()
+	stage atomic.Int32
 
 	share *memoryShare // Nil once the connection is closed.
 	entry *list.Element
@@ -134,7 +146,7 @@ func (m *memory) unlockWithinBudget() {
 	for m.bytes > m.budget() {
 		entry := m.idle.accounts.Front()
 		if entry == nil {
-			entry = m.heaviest().accounts.Back()
+			entry = m.heaviest().victim()
 		}
 		victims = append(victims, entry.Value.(*account))
 		m.remove(victims[len(victims)-1])
@@ -143,6 +155,15 @@ func (m *memory) unlockWithinBudget() {
 	for _, victim := range victims {
 		victim.evict()
 	}
+}
+
+func (s *memoryShare) victim() *list.Element {
+	for entry, left := s.accounts.Back(), victimSearchMax; entry != nil && left > 0; entry, left = entry.Prev(), left-1 {
+		if entry.Value.(*account).stage.Load() == unanswered {
+			return entry
+		}
+	}
+	return s.accounts.Back()
 }
 
 // heaviest returns the client that holds most, in the subnet that holds most.

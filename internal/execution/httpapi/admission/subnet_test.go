@@ -5,8 +5,9 @@ import (
 	"fmt"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/lab/race"
 )
 
 // A crowd is some addresses of one subnet.
@@ -22,7 +23,7 @@ func (c crowd) at(i int) string { return fmt.Sprintf(c.format, i%c.count) }
 func TestAllTheAddressesOfASubnetHaveOneShareOfMemory(t *testing.T) {
 	const run = 2 << 20 // An answer of /v1/ledger, without which a shop hears of no payment.
 	for _, addresses := range crowds {
-		g := New(Config{MemoryBytes: 144 << 20})
+		g := newGate(t, Config{MemoryBytes: 144 << 20})
 		for i := range g.memory.budget() / connectionBytes {
 			g.connect(addresses.at(i))
 		}
@@ -39,8 +40,8 @@ func TestAllTheAddressesOfASubnetHaveOneShareOfMemory(t *testing.T) {
 
 func TestAllTheAddressesOfASubnetHaveOneShareOfTurns(t *testing.T) {
 	for _, addresses := range crowds {
-		synctest.Test(t, func(t *testing.T) {
-			g := gateFor(10_000)
+		race.Bubble(t, func(t *testing.T) {
+			g := gateFor(t, 10_000)
 			ctx, stop := context.WithTimeout(t.Context(), 5*time.Second)
 			defer stop()
 			var calls sync.WaitGroup

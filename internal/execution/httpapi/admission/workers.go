@@ -22,6 +22,8 @@ const (
 	blockLateAfter = 100 * time.Millisecond
 	// lateCallsPerSecond are let through even so, in case it is the disk that holds the block up.
 	lateCallsPerSecond = 50
+	// restMax is how long a worker with nothing to do is kept.
+	restMax = time.Second
 )
 
 // turns is a fair queue of work, and the few goroutines that do it. Go has no priorities: with hundreds of
@@ -31,8 +33,11 @@ const (
 // takes a large stack, which each long poll would then keep.
 type turns struct {
 	workersMax int
-	trickle    *rate.Limiter
-	working    sync.WaitGroup
+	// spare workers go on beside a late block, on the cores of a large machine that the block has no use for.
+	spare     int
+	trickle   *rate.Limiter
+	working   sync.WaitGroup
+	toResting chan *job // Sent to, and closed, under mu.
 
 	mu      sync.Mutex
 	workers int
@@ -72,7 +77,11 @@ func (s *timeShare) len() int {
 }
 
 type job struct {
-	work  func() error
+	work func() error
+	// joint is set in place of work for a job that may share its turn with others of that joint.
+	joint jointWork
+	items any
+	count int // Of items.
 	done  chan error
 	share *timeShare
 	line  *list.List
@@ -82,12 +91,13 @@ type job struct {
 func newTurns(workersMax int) *turns {
 	return &turns{
 		workersMax: workersMax, trickle: rate.NewLimiter(lateCallsPerSecond, 1), waiting: map[*timeShare]struct{}{},
+		toResting: make(chan *job),
 	}
 }
 
 // do returns the error of work, or [ErrNoTurn] if ctx ended before that began.
-func (t *turns) do(ctx context.Context, s *timeShare, r rank, work func() error) error {
-	j := &job{work: work, done: make(chan error, 1), share: s, line: &s.lines[r]}
+func (t *turns) do(ctx context.Context, s *timeShare, r rank, j *job) error {
+	j.done, j.share, j.line = make(chan error, 1), s, &s.lines[r]
 	t.mu.Lock()
 	s.used, s.subnet.used = max(s.used, s.subnet.level), max(s.subnet.used, t.level)
 	j.entry, t.waiting[s] = j.line.PushBack(j), struct{}{}
@@ -110,12 +120,30 @@ func (t *turns) do(ctx context.Context, s *timeShare, r rank, work func() error)
 // hire starts workers while there are places and jobs for them. It requires mu, as do next and remove.
 func (t *turns) hire() {
 	for t.workers < t.workersMax {
-		first := t.next()
+		first := t.next(t.workers)
 		if first == nil {
 			return
 		}
 		t.workers++
-		t.working.Go(func() { t.work(first) })
+		select {
+		case t.toResting <- first:
+		default:
+			t.working.Go(func() { t.workAndRest(first) })
+		}
+	}
+}
+
+// workAndRest stays a while for more work, since a new goroutine would have to grow its stack all over again.
+func (t *turns) workAndRest(j *job) {
+	rested := time.NewTimer(restMax)
+	for j != nil {
+		t.work(j)
+		rested.Reset(restMax)
+		select {
+		case j = <-t.toResting:
+		case <-rested.C:
+			return
+		}
 	}
 }
 
@@ -124,30 +152,42 @@ func (t *turns) work(j *job) {
 		// Whatever else is ready runs first. So a block does, and the calls that arrive meanwhile wait
 		// in our lines, which are fair, and not in the scheduler's.
 		runtime.Gosched()
+		jobs, count := t.gather(j)
 		began := time.Now()
-		j.done <- j.run()
-		spent := time.Since(began) + callOverhead
+		err := run(jobs)
+		each := time.Since(began) / time.Duration(count)
+		for _, j := range jobs {
+			j.done <- err
+		}
 		t.mu.Lock()
-		j.share.used, j.share.subnet.used = j.share.used+spent, j.share.subnet.used+spent
-		if j = t.next(); j == nil {
+		for _, j := range jobs {
+			spent := each*time.Duration(max(j.count, 1)) + callOverhead
+			j.share.used, j.share.subnet.used = j.share.used+spent, j.share.subnet.used+spent
+		}
+		if j = t.next(t.workers - 1); j == nil {
 			t.workers--
 		}
 		t.mu.Unlock()
 	}
 }
 
-func (j *job) run() (err error) {
+func run(jobs []*job) (err error) {
 	defer func() {
 		if failure := recover(); failure != nil {
 			err = fmt.Errorf("panic: %v\n%s", failure, debug.Stack())
 		}
 	}()
-	return j.work()
+	if joint := jobs[0].joint; joint != nil {
+		joint.run(jobs)
+		return nil
+	}
+	return jobs[0].work()
 }
 
 // next takes the first job of the client that has used least time, in the subnet that has used least.
-func (t *turns) next() *job {
-	late := t.blocks > 0 && time.Since(t.blocksSince) >= blockLateAfter
+// It is for a worker beside which so many others are busy.
+func (t *turns) next(others int) *job {
+	late := t.late(others)
 	onlyUrgent := late && t.trickle.Tokens() < 1
 	var least *timeShare
 	for s := range t.waiting {
@@ -171,6 +211,11 @@ func (t *turns) next() *job {
 	j, _ := first.Value.(*job)
 	t.remove(j)
 	return j
+}
+
+// late reports whether a worker must give way to a block.
+func (t *turns) late(others int) bool {
+	return others >= t.spare && t.blocks > 0 && time.Since(t.blocksSince) >= blockLateAfter
 }
 
 func (t *turns) wake() {
@@ -207,6 +252,9 @@ func (t *turns) countBlocks(more int) {
 // stop waits for the work that has begun, and lets no other begin.
 func (t *turns) stop() {
 	t.mu.Lock()
+	if t.workersMax > 0 {
+		close(t.toResting)
+	}
 	t.workersMax = 0
 	t.mu.Unlock()
 	t.working.Wait()

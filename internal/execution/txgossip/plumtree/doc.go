@@ -6,7 +6,7 @@
 // whole transfer. A lazy one only announces it, in eight bytes, and is asked for it (a pull) if it does
 // not come from elsewhere. Making a peer lazy is called pruning, and making it eager again is grafting.
 //
-// It departs from the paper in three ways:
+// It departs from the paper in four ways:
 //   - There is a tree for each origin, the node that took the transfer from a client, so that each
 //     origin's transfers come to travel the quickest paths from there.
 //   - A duplicate does not prune its sender. Every few seconds the receiver looks at who offered one of
@@ -14,10 +14,12 @@
 //     of one delays nothing.
 //   - A transfer carries its hop count. The few that reach a node in unusually few hops are pushed even
 //     on pruned links, and to a coming proposer that asks.
+//   - A node that sends more than its budget sheds routes (upload.go).
 //
 // Origins, hops, announcements and pulls are hearsay. It promises that:
 //   - If an honest upstream peer offers a transfer, it is pushed, or that upstream peer is asked for it
-//     within pullAfterMs + 2*pullEveryMs, whatever other peers say.
+//     within pullAfterMs + 2*pullEveryMs, whatever other peers say. While most links stall, or the node is slow, each of
+//     those three waits is up to patienceMsMax longer (stalls.go).
 //   - Callers cannot be all of a node's upstream peers, while it has a peer of its own choosing.
 //   - An upstream peer that only announces never displaces the one that delivers first.
 //   - A peer can pull no more than it was announced, so a link never carries more than one copy.

@@ -6,10 +6,6 @@ import (
 )
 
 const (
-	// BeatMs is the least time between calls of Beat.
-	BeatMs = 50
-	// restBeats is how often a busy link carries a message, unless it leads to a coming proposer.
-	restBeats = 2
 	// routesWaitMs is how long routes wait for a message that is going their way.
 	routesWaitMs = 2000
 	// prunedMax is several times the origins that there are. Those that restart leave stale ones behind.
@@ -29,10 +25,12 @@ const (
 	SourcesMax, SourcesAllMax = 64, 16
 	// gatherersMax bounds the links that others can add to a node, or hasten, by asking, which anyone may.
 	// One subnet may have subnetGatherersMax of them, so that a few cannot shut the real proposers out.
-	gatherersMax, subnetGatherersMax = 16, 2
+	gatherersMax, subnetGatherersMax = 32, 2
 	askLastsMs                       = 3000
 	// lowHopForMs is how long before a proposal low-hop transfers are sent. Older ones get there by themselves.
 	lowHopForMs = 2000
+	// proposalLateMs is how much later than it expected a host may propose.
+	proposalLateMs = 500
 )
 
 // An Envelope is a message to be sent.
@@ -57,15 +55,17 @@ type link struct {
 	credit    int // How many transfers it may pull.
 	wants     int // How many of its announcements we are waiting on.
 	owes      int // How many of our pulls it has not answered.
+	stalls    stalls
 
 	askLapsesMs, proposalMs uint64
+	asksLowHop              bool
 	askedFrom               string // The subnet of its last request.
 
-	forwards    []*Transfer // Waiting for its turn.
+	forwards    []*Transfer // Waiting for a full beat.
 	next        Message     // What else is waiting.
 	routesDueMs uint64
-	// The first beats at which it may again carry forwards, and pushes that were urged.
-	turnBeat, urgedBeat int
+	pressing    bool      // Something in next should not wait for a full beat.
+	late        []lateKey // What was shed, oldest first.
 }
 
 // An allowance is how many transfers may be relayed whole to the peers of one subnet. It grows by one with each
@@ -121,10 +121,21 @@ func (r *Router) SetBehind(behind bool) {
 	}
 }
 
+// SetFarBehind says whether new transfers will be in blocks before the node has caught up. It then has no upstream peers,
+// and drops what comes all the same. Its own clients' transfers still go out.
+func (r *Router) SetFarBehind(farBehind bool) {
+	if farBehind != r.farBehind {
+		r.farBehind = farBehind
+		r.chooseUpstreams()
+	}
+}
+
 func (r *Router) chooseUpstreams() {
 	slices.SortFunc(r.peers, func(a, b *link) int { return cmp.Compare(a.rank, b.rank) })
 	places, kept := r.policy.Upstreams, 0
-	if r.behind {
+	if r.farBehind {
+		places = 0
+	} else if r.behind {
 		places = min(places, narrowUpstreams)
 	}
 	for _, l := range r.peers {
@@ -146,18 +157,28 @@ func (r *Router) chooseUpstreams() {
 	}
 }
 
-// Welcome sends a peer transfers that it may have missed.
-func (r *Router) Welcome(id Peer, encoded [][]byte) {
+// Supply sends a peer transfers that it has asked for by their ids.
+func (r *Router) Supply(id Peer, encoded [][]byte) {
 	if l := r.links[id]; l != nil {
 		for _, e := range encoded {
 			l.next.Pushes = append(l.next.Pushes, Push{Encoded: e, Origin: r.origin, Hops: hopsMax, Extra: true})
 		}
+		l.pressing = true
 	}
 }
 
 // Asked notes that a host is about to propose. For a few seconds it is sent this node's own transfers,
 // and just before proposalMs the low-hop ones too.
 func (r *Router) Asked(nowMs uint64, by Peer, subnet string, proposalMs uint64) {
+	r.noteAsk(nowMs, by, subnet, proposalMs, true)
+}
+
+// AskedForOwn is [Router.Asked] by a host that asks the whole network, and so needs no low-hop transfers.
+func (r *Router) AskedForOwn(nowMs uint64, by Peer, subnet string, proposalMs uint64) {
+	r.noteAsk(nowMs, by, subnet, proposalMs, false)
+}
+
+func (r *Router) noteAsk(nowMs uint64, by Peer, subnet string, proposalMs uint64, lowHop bool) {
 	r.dismissTransients(nowMs)
 	gatherers, ofSubnet := 0, 0
 	for _, l := range r.links {
@@ -170,31 +191,45 @@ func (r *Router) Asked(nowMs uint64, by Peer, subnet string, proposalMs uint64) 
 	if gatherers >= gatherersMax || ofSubnet >= subnetGatherersMax {
 		return
 	}
-	l := r.links[by]
-	if l == nil {
-		l = &link{id: by, told: true}
-		r.links[by], r.transients = l, append(r.transients, l)
-	}
-	l.askLapsesMs, l.proposalMs, l.askedFrom = nowMs+askLastsMs, proposalMs, subnet
+	l := r.linkTo(by)
+	l.askLapsesMs, l.proposalMs, l.askedFrom, l.asksLowHop = nowMs+askLastsMs, proposalMs, subnet, lowHop
 }
 
 func (r *Router) dismissTransients(nowMs uint64) {
 	r.transients = slices.DeleteFunc(r.transients, func(l *link) bool {
-		if nowMs >= l.askLapsesMs {
+		over := nowMs >= l.askLapsesMs && (l.id != r.hub || l.next.empty())
+		if over {
 			delete(r.links, l.id)
 		}
-		return nowMs >= l.askLapsesMs
+		return over
 	})
 }
 
-func (l *link) gathersLowHop(nowMs uint64) bool {
-	return nowMs < min(l.askLapsesMs, l.proposalMs) && l.proposalMs <= nowMs+lowHopForMs
+func (r *Router) linkTo(id Peer) *link {
+	l := r.links[id]
+	if l == nil {
+		l = &link{id: id, told: true}
+		r.links[id], r.transients = l, append(r.transients, l)
+	}
+	return l
 }
 
-// urge pushes a transfer without waiting for the link's turn, unless it came that way.
+// SetHub names a host that is sent this node's own transfers, as its peers are, because coming proposers gather
+// from it. Empty is none.
+func (r *Router) SetHub(id Peer) { r.hub = id }
+
+func (l *link) gathersLowHop(nowMs uint64) bool {
+	return l.asksLowHop && nowMs < l.proposalMs && l.proposesSoon(nowMs)
+}
+
+func (l *link) proposesSoon(nowMs uint64) bool {
+	return nowMs < min(l.askLapsesMs, l.proposalMs+proposalLateMs) && l.proposalMs <= nowMs+lowHopForMs
+}
+
+// urge pushes a transfer at the next beat of any kind, unless it came that way.
 func (l *link) urge(t *Transfer, extra bool) {
 	if t.From != l.id {
-		l.next.Pushes = append(l.next.Pushes, t.push(extra))
+		l.next.Pushes, l.pressing = append(l.next.Pushes, t.push(extra)), true
 	}
 }
 
@@ -229,55 +264,4 @@ func (l *link) route(nowMs uint64, route Route) {
 	if len(l.next.Routes) < listMax {
 		l.next.Routes = append(l.next.Routes, route)
 	}
-}
-
-// Beat returns what is due to be sent, and whether anything is left that a later beat must see to.
-func (r *Router) Beat(nowMs uint64) (out []Envelope, busy bool) {
-	r.beats++
-	r.age(nowMs)
-	r.pull(nowMs)
-	for _, l := range slices.Concat(r.peers, r.transients) {
-		if l.isDue(nowMs, r.beats) {
-			if len(l.next.Pushes) > 0 {
-				l.urgedBeat = r.beats + restBeats
-			}
-			r.load(l)
-			l.turnBeat = r.beats + restBeats
-			for l.next.Quiet = l.isPeer && !l.isUpstream; !l.told || !l.next.empty(); l.told = true {
-				out = append(out, Envelope{l.id, l.next.cut()})
-			}
-		}
-		busy = busy || len(l.forwards) > 0 || !l.next.empty()
-	}
-	r.dismissTransients(nowMs)
-	return out, busy || len(r.wanted) > 0
-}
-
-// isDue says whether something on the link should wait no longer. All else then goes with it.
-func (l *link) isDue(nowMs uint64, beat int) bool {
-	return !l.told || len(l.next.Pulled) > 0 ||
-		(len(l.forwards) > 0 && beat >= l.turnBeat) ||
-		(len(l.next.Pushes) > 0 && (beat >= l.urgedBeat || nowMs < l.askLapsesMs)) ||
-		(len(l.next.Routes) > 0 && nowMs >= l.routesDueMs)
-}
-
-// load pushes or announces each waiting transfer that the peer has not itself offered.
-func (r *Router) load(l *link) {
-	for _, t := range l.forwards {
-		if t.From == l.id || indexOf(t.offers, l) >= 0 {
-			continue
-		}
-		_, pruned := l.pruned[t.origin]
-		if (!pruned || r.hopCounts.isLowHop(t.hops)) && !r.behind && r.spend(l, pullReserve) {
-			l.next.Pushes = append(l.next.Pushes, t.push(pruned))
-			continue
-		}
-		if l.next.Announced == nil {
-			l.next.Announced = make([]Key, 0, len(l.forwards))
-		}
-		l.next.Announced = append(l.next.Announced, t.key)
-		l.credit = min(l.credit+1, creditMax)
-	}
-	clear(l.forwards)
-	l.forwards = l.forwards[:0]
 }

@@ -8,14 +8,17 @@ import (
 
 const (
 	// MessageBytesMax fits a message with every list full.
-	MessageBytesMax = headerBytes + listMax*(2*keyBytes+routeBytes) + pushesMax*(pushHeaderBytes+transferBytesMax)
+	MessageBytesMax = headerBytes + listMax*(2*keyBytes+routeBytes) + pushBytesMax
 
 	listMax   = 4096
 	pushesMax = 1024
 	// No transfer's encoding is longer, whatever its memo.
 	transferBytesMax = 384
-	hopsMax          = 15
-	extraFlag        = 0x80
+	// transactionBytesMax is for the larger kinds. A release that knows only transfers bans whoever sends one.
+	transactionBytesMax = 4 << 10
+	pushBytesMax        = pushesMax * (pushHeaderBytes + transferBytesMax)
+	hopsMax             = 15
+	extraFlag           = 0x80
 
 	headerBytes, keyBytes, routeBytes, pushHeaderBytes = 9, 8, 5, 7
 )
@@ -134,7 +137,7 @@ func Decode(data []byte) (*Message, error) {
 			return nil, ErrMalformed
 		}
 		hops, size := rest[4]&^extraFlag, int(le.Uint16(rest[5:]))
-		if hops > hopsMax || size > min(len(rest)-pushHeaderBytes, transferBytesMax) {
+		if hops > hopsMax || size > min(len(rest)-pushHeaderBytes, transactionBytesMax) {
 			return nil, ErrMalformed
 		}
 		encoded := rest[pushHeaderBytes:][:size:size]
@@ -149,9 +152,15 @@ func Decode(data []byte) (*Message, error) {
 
 // cut takes from m as much as one message may carry.
 func (m *Message) cut() *Message {
+	pushes := 0
+	for room := pushBytesMax; pushes < min(len(m.Pushes), pushesMax); pushes++ {
+		if room -= pushHeaderBytes + len(m.Pushes[pushes].Encoded); room < 0 {
+			break
+		}
+	}
 	return &Message{
 		Quiet: m.Quiet, Announced: shift(&m.Announced, listMax), Pulled: shift(&m.Pulled, listMax),
-		Routes: shift(&m.Routes, listMax), Pushes: shift(&m.Pushes, pushesMax),
+		Routes: shift(&m.Routes, listMax), Pushes: shift(&m.Pushes, max(pushes, 1)),
 	}
 }
 

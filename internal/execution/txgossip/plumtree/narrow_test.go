@@ -93,3 +93,16 @@ func TestAPeerThatSharesItsSubnetStillGetsWhatItPulls(t *testing.T) {
 		t.Errorf("it got %d of %d", len(b.to("needy").Pushes), 3*pullReserve)
 	}
 }
+
+func TestARouterThatIsFarBehindTakesNoTransfersUntilItIsNear(t *testing.T) {
+	b := newBench("source")
+	for _, far := range []bool{true, false} {
+		b.SetFarBehind(far)
+		b.Receive(b.nowMs, "source", &Message{Pushes: []Push{b.transfer()}})
+		arrivals := b.TakeArrivals()
+		out, busy := b.Beat(b.nowMs)
+		if len(out) != 1 || out[0].Message.Quiet != far || (len(arrivals) == 0) != far || busy != far {
+			t.Errorf("far behind is %t: it took %d transfers, sent %v, and wants another beat: %t", far, len(arrivals), out, busy)
+		}
+	}
+}

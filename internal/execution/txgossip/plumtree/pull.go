@@ -28,7 +28,7 @@ func (r *Router) want(nowMs uint64, l *link, key Key) {
 		return
 	}
 	if w == nil {
-		w = &want{key: key, offers: make([]offer, 0, r.policy.Upstreams), dueMs: nowMs + pullAfterMs}
+		w = &want{key: key, offers: r.store.offers(), dueMs: nowMs + pullAfterMs}
 		r.wanted[key], r.pulls[0] = w, append(r.pulls[0], w)
 	}
 	l.wants++
@@ -42,7 +42,7 @@ func (r *Router) want(nowMs uint64, l *link, key Key) {
 func (r *Router) fulfil(key Key) []offer {
 	w := r.wanted[key]
 	if w == nil {
-		return make([]offer, 0, r.policy.Upstreams)
+		return r.store.offers()
 	}
 	delete(r.wanted, key)
 	offers := w.offers
@@ -63,7 +63,7 @@ func (r *Router) pull(nowMs uint64) {
 	for round := range r.pulls {
 		queue := &r.pulls[round]
 		due := 0
-		for due < len(*queue) && (*queue)[due].dueMs <= nowMs {
+		for due < len(*queue) && (*queue)[due].dueMs+r.patienceMs(nowMs) <= nowMs {
 			due++
 		}
 		taken := shift(queue, due)

@@ -4,7 +4,8 @@ import "slices"
 
 const (
 	// keptMs lets a peer on a slow link pull what it was announced.
-	keptMs  = 6000
+	keptMs = 6000
+	// keptMax is enough for 10,000 transfers a second. A large transaction counts for several; see [weightOf].
 	keptMax = 1 << 15
 	// compareAfterMs after a transfer arrives, its upstream peers are compared. If the pool refused it, it is forgotten
 	// after refusedMs, which is before its origin sends it again: it gets a second hearing.
@@ -25,10 +26,17 @@ type Policy struct {
 	EagerPeers int
 	// LowHopPercent is the share of a node's transfers that count as low-hop.
 	LowHopPercent int
+	// KeptMax bounds the transfers that are kept for peers. It must cover three seconds or so.
+	KeptMax int
+	// A node sheds routes while it sends more than both of these: so many bytes a second, and so many tenths
+	// of a copy of all transfers.
+	UploadBytesMin, UploadTenths int
 }
 
 // DefaultPolicy is what nodes run. journal/transfer-relay.md compares it with others.
-func DefaultPolicy() Policy { return Policy{Upstreams: 8, EagerPeers: 2, LowHopPercent: 8} }
+func DefaultPolicy() Policy {
+	return Policy{Upstreams: 8, EagerPeers: 2, LowHopPercent: 8, KeptMax: keptMax, UploadBytesMin: 3_000_000, UploadTenths: 40}
+}
 
 // A Router is one node's part in spreading transfers. Its times are milliseconds on any clock that
 // never goes back. It is not safe for concurrent use.
@@ -38,23 +46,30 @@ type Router struct {
 
 	links      map[Peer]*link
 	peers      []*link // In order of rank.
-	transients []*link // Coming proposers that are not peers.
-	beats      int
+	transients []*link // Coming proposers that are not peers, and the hub while it is owed something.
+	hub        Peer
 	accepted   int // Counts the transfers of other nodes that the pool has taken.
 	behind     bool
+	farBehind  bool
 
 	kept     map[Key]*Transfer
 	byAge    []*Transfer // Oldest first.
 	compared int         // How many of byAge are past compareAfterMs,
 	reheard  int         // and how many past refusedMs.
 	arrivals []*Transfer
+	// keptWeight and waiting are the weights of byAge and of arrivals.
+	keptWeight, waiting int
+	store               store
 
 	wanted     map[Key]*want
 	pulls      [pullRounds + 1][]*want // By how often they have been pulled, and then by age.
 	forgivesMs uint64
+	loss       loss
 
 	rebalancing rebalancing
 	hopCounts   hopCounts
+	pace        pace
+	upload      upload
 }
 
 // A Transfer is one that this node has lately seen. Its exported fields never change.
@@ -93,7 +108,9 @@ func New(policy Policy, origin Origin) *Router {
 
 // Receive takes a message, and returns how many of its pushes were not needed. A host that is not a peer can only push.
 func (r *Router) Receive(nowMs uint64, from Peer, m *Message) (duplicates int) {
-	r.age(nowMs)
+	if r.age(nowMs); r.farBehind {
+		m.Pushes, m.Announced = nil, nil
+	}
 	l := r.links[from]
 	if l != nil && !l.isPeer {
 		l = nil
@@ -106,6 +123,7 @@ func (r *Router) Receive(nowMs uint64, from Peer, m *Message) (duplicates int) {
 	if l == nil {
 		return duplicates
 	}
+	r.hear(nowMs, l)
 	l.asksQuiet = m.Quiet
 	for _, key := range m.Announced {
 		if t := r.kept[key]; t == nil {
@@ -125,12 +143,15 @@ func (r *Router) Receive(nowMs uint64, from Peer, m *Message) (duplicates int) {
 
 func (r *Router) takePush(nowMs uint64, from Peer, l *link, p *Push) (isNew bool) {
 	t := r.kept[p.Key]
-	if isNew = t == nil; isNew {
-		// A copy, or one transfer would keep a whole message in memory.
-		t = &Transfer{Encoded: slices.Clone(p.Encoded), From: from, key: p.Key, origin: p.Origin, hops: min(p.Hops+1, hopsMax)}
-		t.offers = r.fulfil(p.Key)
+	// What is supplied on request is heard again at once, since a block may have funded it since it was refused.
+	if isNew = t == nil || t.refused && p.Extra && p.Hops == hopsMax; isNew {
+		t = r.store.transfer(p.Encoded)
+		t.From, t.key, t.origin, t.hops, t.offers = from, p.Key, p.Origin, min(p.Hops+1, hopsMax), r.fulfil(p.Key)
 		r.keep(nowMs, t)
-		r.arrivals = append(r.arrivals, t)
+		r.arrivals, r.waiting = append(r.arrivals, t), r.waiting+weightOf(t)
+		if r.hopCounts.isLowHop(t.hops) {
+			r.pace.mayRush(nowMs)
+		}
 	}
 	// A push under another origin says nothing about who should push this one's.
 	routed := !p.Extra && p.Origin == t.origin
@@ -166,17 +187,24 @@ func indexOf(offers []offer, by *link) int {
 	return slices.IndexFunc(offers, func(o offer) bool { return o.by == by })
 }
 
-// Waiting is how many arrivals have not been taken. The caller bounds it, by holding senders back.
-func (r *Router) Waiting() int { return len(r.arrivals) }
+// weightOf counts a transfer as one, and a larger transaction as the transfers whose room it takes.
+func weightOf(t *Transfer) int { return 1 + len(t.Encoded)/(transferBytesMax+1) }
+
+// Waiting is the weight of the arrivals that have not been taken. The caller bounds it, by holding senders back.
+func (r *Router) Waiting() int { return r.waiting }
 
 // TakeArrivals returns the transfers that are new since the last call, for the caller to judge.
-func (r *Router) TakeArrivals() []*Transfer { return shift(&r.arrivals, len(r.arrivals)) }
+func (r *Router) TakeArrivals() []*Transfer {
+	r.waiting = 0
+	return shift(&r.arrivals, len(r.arrivals))
+}
 
 // Accept passes on an arrival that is valid and was new to the pool.
 func (r *Router) Accept(nowMs uint64, t *Transfer) {
 	t.accepted = true
 	r.hopCounts.count(t.hops, r.policy.LowHopPercent)
 	r.accepted++
+	r.upload.copyBytes += len(t.Encoded)
 	early := r.hopCounts.isEarly(t.hops, t.key^Key(r.origin))
 	for _, links := range [][]*link{r.peers, r.transients} {
 		for _, l := range links {
@@ -192,30 +220,50 @@ func (r *Router) Accept(nowMs uint64, t *Transfer) {
 // Refuse notes that the pool did not want an arrival, though it may later.
 func (r *Router) Refuse(t *Transfer) { t.refused = true }
 
-// Publish sends a transfer, with this node as its origin, to every peer and coming proposer.
+// Publish sends a transfer, with this node as its origin, to every peer and coming proposer, and to the hub.
 func (r *Router) Publish(nowMs uint64, encoded []byte) {
-	t := &Transfer{Encoded: encoded, key: KeyOf(encoded), origin: r.origin, accepted: true}
+	key := KeyOf(encoded)
+	t := &Transfer{Encoded: encoded, key: key, origin: r.ownOrigin(key), accepted: true}
 	if r.kept[t.key] == nil {
 		r.keep(nowMs, t)
 		r.hopCounts.count(0, r.policy.LowHopPercent)
+		r.upload.copyBytes, r.upload.ownBytes = r.upload.copyBytes+len(encoded), r.upload.ownBytes+len(encoded)
 	}
-	for _, l := range r.peers {
-		l.urge(t, false)
+	r.pace.mayRushOwn(nowMs)
+	if r.hub != "" {
+		r.linkTo(r.hub)
+	}
+	for place, l := range r.peers {
+		if r.shedsOwn(place, t.origin) {
+			l.announceLate(nowMs, t)
+		} else {
+			l.pushOwn(nowMs, t.push(false))
+		}
 	}
 	for _, l := range r.transients {
-		l.urge(t, true)
+		if !r.upload.sheds(l, t.origin) {
+			l.pushOwn(nowMs, t.push(true))
+		}
 	}
+}
+
+func (l *link) pushOwn(nowMs uint64, p Push) {
+	l.next.Pushes, l.pressing = append(l.next.Pushes, p), l.pressing || l.proposesSoon(nowMs)
 }
 
 func (r *Router) keep(nowMs uint64, t *Transfer) {
 	t.arrivedMs = nowMs
 	r.kept[t.key] = t
-	r.byAge = append(r.byAge, t)
+	r.byAge, r.keptWeight = append(r.byAge, t), r.keptWeight+weightOf(t)
+	r.pace.seen++
 }
 
 // age moves transfers through the stages of their stay, early if there are too many.
 func (r *Router) age(nowMs uint64) {
-	surplus := len(r.byAge) - keptMax
+	surplus := 0
+	for weight := r.keptWeight; weight > r.policy.KeptMax; surplus++ {
+		weight -= weightOf(r.byAge[surplus])
+	}
 	past := func(i int, stayMs uint64) bool {
 		return i < len(r.byAge) && (i < surplus || r.byAge[i].arrivedMs+stayMs <= nowMs)
 	}
@@ -224,6 +272,7 @@ func (r *Router) age(nowMs uint64) {
 		if t.accepted && len(t.offers) > 0 && r.rebalancing.due(nowMs, t.origin) {
 			r.rebalance(nowMs, t)
 		}
+		r.store.takeBack(t.offers)
 		t.offers = nil
 	}
 	for ; past(r.reheard, refusedMs); r.reheard++ {
@@ -234,6 +283,7 @@ func (r *Router) age(nowMs uint64) {
 	gone := 0
 	for ; past(gone, keptMs); gone++ {
 		r.forget(r.byAge[gone])
+		r.keptWeight -= weightOf(r.byAge[gone])
 	}
 	clear(shift(&r.byAge, gone))
 	r.compared, r.reheard = r.compared-gone, r.reheard-gone

@@ -244,7 +244,7 @@ func TestRequestsOfProposersAreBoundedAndLapse(t *testing.T) {
 
 func TestALongWelcomeIsCutIntoMessagesThatDecode(t *testing.T) {
 	b := newBench("new")
-	b.Welcome("new", slices.Repeat([][]byte{make([]byte, transferBytesMax)}, 2*pushesMax+1))
+	b.Supply("new", slices.Repeat([][]byte{make([]byte, transferBytesMax)}, 2*pushesMax+1))
 	b.links["new"].next.Pulled = make([]Key, listMax+1)
 	out, _ := b.Beat(0)
 	pushes := 0

@@ -15,6 +15,8 @@ type beaconGenesis struct {
 	WithdrawalDelaySlots uint64 `json:"withdrawal_delay_slots"`
 	SuspensionSlots      uint64 `json:"suspension_slots"`
 	NoticeSlots          uint64 `json:"notice_slots"`
+	Version              uint64
+	EraSlots             uint64 `json:"era_slots"`
 	DepositBlock         struct {
 		Height uint64
 		Hash   hexBytes
@@ -47,6 +49,13 @@ func (g *beaconGenesis) encode() []byte {
 		le.AppendUint32(le.AppendUint32(nil, fixedSize), uint32(fixedSize+len(validators))), validators, refunds)
 }
 
+func (g *beaconGenesis) hash() []byte {
+	if g.Version == 0 {
+		return hash("larchmont/beacon-genesis/v1", g.encode())
+	}
+	return hash("larchmont/beacon-genesis/v2", numbers(g.Version, g.EraSlots), g.encode())
+}
+
 // firstSet reads era 0 from the text of a network file.
 func firstSet(chainID, networkFile []byte) (*set, error) {
 	var file struct {
@@ -56,7 +65,7 @@ func firstSet(chainID, networkFile []byte) (*set, error) {
 		return nil, fmt.Errorf("read the network file: %w", err)
 	}
 	genesis := &file.Handoff.Beacon
-	s := &set{beaconID: hash("larchmont/beacon-id/v1", chainID, hash("larchmont/beacon-genesis/v1", genesis.encode()))}
+	s := &set{beaconID: hash("larchmont/beacon-id/v1", chainID, genesis.hash())}
 	for _, v := range genesis.Validators {
 		if len(v.Key) != keySize {
 			return nil, errors.New("a validator's key in the network file has the wrong length")

@@ -3,7 +3,6 @@ package receipts
 import (
 	"bytes"
 	"cmp"
-	"crypto/ed25519"
 	"fmt"
 	"sync/atomic"
 )
@@ -12,14 +11,9 @@ import (
 type Receipt struct {
 	ChainID  hexBytes `json:"chain_id"`
 	ID       hexBytes
-	Transfer struct {
-		Payer, Payee               address
-		Amount, Fee                uint64 `json:",string"`
-		ExpiresAtMs                uint64 `json:"expires_at_ms"`
-		Reference, Memo, Signature hexBytes
-	}
-	Outcome string
-	Block   struct {
+	Transfer Signed
+	Outcome  string
+	Block    struct {
 		View   string
 		Height uint64
 		Hash   hexBytes
@@ -115,10 +109,7 @@ func (v *Verifier) reach(node Node, era uint64) (*set, error) {
 
 // checkPaths checks all of a receipt but the signature on its finalization.
 func (v *Verifier) checkPaths(r *Receipt) (ledgerHeader, *ancestry, error) {
-	t := &r.Transfer
-	id := hash("larchmont/transfer/v1", v.chainID, t.Payer[:], t.Payee[:], numbers(t.Amount, t.Fee, t.ExpiresAtMs), t.Reference, t.Memo)
-	if !bytes.Equal(r.ChainID, v.chainID) || !bytes.Equal(r.ID, id) || len(t.Reference) != 16 ||
-		!ed25519.Verify(t.Payer[:], id, t.Signature) {
+	if !bytes.Equal(r.ChainID, v.chainID) || !r.Transfer.Has(v.chainID, r.ID) {
 		return nil, nil, falsely("the payer signed no such transfer for this chain")
 	}
 	const gapAt, pathAt, blockAt, fixedSize = 4, 52, 56, 60

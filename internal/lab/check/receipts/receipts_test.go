@@ -1,6 +1,7 @@
 package receipts
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -114,5 +115,23 @@ func TestNoByteOfAProofCanBeChangedOrCutOff(t *testing.T) {
 				t.Fatalf("byte %d of the proof that a transfer was %s does not matter", i, r.Outcome)
 			}
 		}
+	}
+}
+
+func TestAGenesisThatNamesAVersionHasTheIDThatTheDocumentsGive(t *testing.T) {
+	var vector struct {
+		ChainID hexBytes `json:"chain_id"`
+		Want    hexBytes `json:"versioned_beacon_id"`
+		Network struct {
+			Handoff struct{ Beacon beaconGenesis }
+		}
+	}
+	text, err := os.ReadFile("../../../../protocol/network/testdata/chain_id.json")
+	text = bytes.Replace(text, []byte(`"suspension_slots": 43200`), []byte(`"version": 3, "era_slots": 64`), 1)
+	if err := errors.Join(err, json.Unmarshal(text, &vector)); err != nil {
+		t.Fatal(err)
+	}
+	if got := hash("larchmont/beacon-id/v1", vector.ChainID, vector.Network.Handoff.Beacon.hash()); !bytes.Equal(got, vector.Want) {
+		t.Errorf("got %x, want %x", got, vector.Want)
 	}
 }

@@ -29,6 +29,16 @@ type ambush struct {
 
 func (n *node) plots() bool { return n.attacking() && n.conduct >= ambusher }
 
+func (n *node) crowds() bool { return n.conduct == crowder || n.conduct == dropper }
+
+// gap is the least time from a block to a child of some rank.
+func (w *world) gap(rank beacon.Rank) beacon.Turn {
+	if w.audit.sets[len(w.audit.sets)-1].Version.HasFillers() {
+		return openerGap + beacon.Turn(rank-beacon.FirstRank)
+	}
+	return 1
+}
+
 // plot makes this attacker's children of a block that has just entered its tree.
 func (n *node) plot(parent *beacon.Block) {
 	if n.conduct == whisperer {
@@ -40,9 +50,9 @@ func (n *node) plot(parent *beacon.Block) {
 		return
 	}
 	for rank := beacon.FirstRank; rank <= plottedRanks; rank++ {
-		turn := header.Turn() + openerGap + beacon.Turn(rank-beacon.FirstRank)
+		turn := header.Turn() + n.w.gap(rank)
 		duty := beacon.Duty{Slot: turn.Slot(), Position: header.Position.NextRound(), Rank: rank}
-		if n.plotChild(parent, duty, turn) && n.conduct != crowder {
+		if n.plotChild(parent, duty, turn) && !n.crowds() {
 			break
 		}
 	}
@@ -77,7 +87,7 @@ func (n *node) child(parent *beacon.Block, duty beacon.Duty, turn beacon.Turn) *
 	}
 	p := core.Propose{
 		Duty: duty, Turn: turn, Proposer: proposer, TimeMs: w.clock().TurnStartMs(turn),
-		Parent: parent.Header.Hash(), ParentPayload: parent.Header.Payload,
+		Parent: parent.Header.Hash(), ParentPayload: parent.Header.Payload, Version: n.core.Verifier().Newest().Version,
 	}
 	block := n.assemble(p, n.engine.build(p), wire.Hash{})
 	if block != nil {
@@ -115,7 +125,7 @@ func (n *node) hide(block *beacon.Block) {
 			to.after(1, func() { to.receiveBlock(n, block, core.Fetched) })
 		}
 	}
-	if n.conduct == crowder || !w.sprung.Less(block.Header.Position) {
+	if n.crowds() || !w.sprung.Less(block.Header.Position) {
 		n.show(block)
 	} else {
 		w.ambushes = append(w.ambushes, ambush{maker: n, block: block})

@@ -52,7 +52,7 @@ func (n *node) misPropose(p core.Propose) (replaced bool) {
 			n.after(p.TimeMs+slotMs+w.between(100, 700)-min(n.nowMs(), p.TimeMs+slotMs), func() { n.deal([]*beacon.Block{block, nil}) })
 		}
 		return true
-	case ambusher, forker, crowder, scatterer, lingerer, whisperer, usurper:
+	case ambusher, forker, crowder, scatterer, lingerer, whisperer, usurper, dropper:
 		return true
 	case honest, forgetful, twin, withholder:
 	}

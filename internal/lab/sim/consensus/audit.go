@@ -110,6 +110,9 @@ func (a *audit) action(n *node, action core.Action) {
 		if a.w.fewAreMisled && n.errorMs > shortErrorMaxMs {
 			a.fail("clocks", "%s proposes %d s ahead of the time that most of the stake keeps", n.name, n.errorMs/1000)
 		}
+		if header := &act.Block.Header; !header.Opens() && a.sets[header.Position.Era].Version >= ledger.Version3 {
+			a.fail("valid", "%s made a filler under %s", n.name, a.sets[header.Position.Era].Version)
+		}
 		ref := act.Block.Header.Ref()
 		key := proposalKey{host: n.host, turn: act.Block.Header.Turn()}
 		if earlier, proposed := a.proposals[key]; proposed && earlier != ref.Hash {
@@ -217,6 +220,9 @@ func (a *audit) finality(n *node, finality *core.Finality) {
 			return
 		case int(next.Era) == len(a.sets):
 			a.w.counts["eras"]++
+			if next.Version != a.sets[era].Version {
+				a.w.counts["changes of the rules"]++
+			}
 			a.sets = append(a.sets, next)
 		case a.sets[next.Era].Hash() != next.Hash():
 			a.fail("final", "%s has a second set for era %d", n.name, next.Era)

@@ -30,6 +30,7 @@ const (
 	lingerer            // Has every first rank of a long run of rounds, and makes each last; see linger.go.
 	whisperer           // Shows a first rank's block to one node, without whose vote no backup's is notarized; see whisper.go.
 	usurper             // Keeps a notarization back until its own rank of the next round seems due; see usurp.go.
+	dropper             // A crowder that aggregates too, and drops honest votes so that their ranks look absent; see drop.go.
 )
 
 func (c conduct) attacks() bool { return c >= twin }
@@ -44,10 +45,14 @@ type validator struct {
 
 // cast is who takes part in a run.
 type cast struct {
+	quick      bool // See [world.quicken].
 	hosts      []conduct
 	validators []validator
 	// These are as in [network.Rules]. Only the stories of years.go set them.
 	suspensionSlots, noticeSlots uint64
+	// These are as in the network file, where a genesis may have neither.
+	firstVersion uint32
+	eraSlots     uint64
 	// withdrawalDelaySlots is three epochs unless it is set.
 	withdrawalDelaySlots uint64
 }

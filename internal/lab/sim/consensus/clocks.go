@@ -6,6 +6,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
@@ -53,6 +54,29 @@ func (n *node) agreedClock() core.AgreedClock {
 	agreed := n.agreed
 	agreed.DriftMs = n.setMs() - n.agreedSetMs
 	return agreed
+}
+
+// wordOf is what a node's own vote tells others of the time, if it is a here vote.
+func (n *node) wordOf(vote *beacon.Vote) (word core.HostHeard) {
+	if vote.Statement.Kind != beacon.Here {
+		return word
+	}
+	committee, _ := n.core.Verifier().Committee(vote.Statement.Position.Era) // It has just signed in that era.
+	for i := range vote.Signers.All() {
+		word.Keys = append(word.Keys, committee.Members[i].Key)
+	}
+	word.Unsure, word.Signed, word.Slot = n.core.Status().ClockUnsure, true, vote.Statement.Slot
+	return word
+}
+
+// askWitnesses does what the router does once a slot, which tells the others that this node is no witness.
+func (n *node) askWitnesses() {
+	slot := n.w.clock().SlotAt(n.nowMs())
+	if n.agreedKept || n.askedIn == slot || !n.core.Status().AsksWitnesses {
+		return
+	}
+	n.askedIn = slot
+	n.w.broadcast(n, 1, func(to *node) { to.step(core.HostHeard{Keys: n.keys, Unsure: true}) })
 }
 
 func (n *node) nowMs() uint64 { return uint64(max(int64(n.w.nowMs)+n.skewMs+n.errorMs, 0)) }
@@ -132,8 +156,8 @@ func (w *world) stepClocks() {
 
 // bootWithWrongClocks starts some or all of the nodes again with one wrong time, some of them on old disks.
 //
-// A quorum that reboots with a clock that is hours fast cannot be told from one that has been off for that long, which
-// is a known issue. So with that error, either less than a quorum reboots, or only the processes restart.
+// A quorum that reboots with a clock that is hours fast cannot be told from one that has been off for that long, unless
+// it hears a witness, and a storm may cut those off. So with that error, either less than a quorum reboots, or only the processes restart.
 func (w *world) bootWithWrongClocks() {
 	if !w.badTime() {
 		return

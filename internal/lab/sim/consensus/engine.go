@@ -18,6 +18,8 @@ type engine struct {
 	// lagMs delays every answer, and failing turns it into an error.
 	lagMs   uint64
 	failing bool
+	// buildLagMs delays each block that it builds.
+	buildLagMs uint64
 
 	work     []*ledger.Header
 	verdicts map[wire.Hash]ledger.Verdict // Valid or Invalid.
@@ -28,8 +30,9 @@ func newEngine(n *node) engine {
 }
 
 func (e *engine) request(a core.Execute) {
-	e.n.after(e.n.w.between(20, 120)+e.lagMs, func() {
-		answer := core.Executed{Block: a.Block.Hash}
+	tookMs := e.n.w.workMs(20, 120) + e.lagMs
+	e.n.after(tookMs, func() {
+		answer := core.Executed{Block: a.Block.Hash, TookMs: tookMs}
 		if !e.failing {
 			answer.Verdict = e.execute(a.Payload)
 		}

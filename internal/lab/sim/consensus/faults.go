@@ -66,11 +66,11 @@ func (w *world) changeWeather() {
 		stray:       w.rand.Float64() * 0.1,
 	}
 	w.note("weather %+v", w.weather)
-	w.briefly(func() { w.weather = calm() })
+	w.briefly(func() { w.weather = w.fair })
 }
 
 func (w *world) relent() {
-	w.weather = calm()
+	w.weather = w.fair
 	w.reconnect()
 }
 

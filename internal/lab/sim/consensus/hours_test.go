@@ -24,7 +24,7 @@ func worstHabits() []habit {
 	)
 }
 
-// The victim has just enough stake that the rest are no quorum. The README's figures are from this test, with more hours.
+// The victim has just enough stake that the rest are no quorum. The figures in docs/known-issues.md are from this test, with more hours.
 func TestTheWorstKnownAttackSeldomHoldsFinalityPastThreeEpochs(t *testing.T) {
 	for name, c := range map[string]struct {
 		hostile ledger.Amount

@@ -22,6 +22,8 @@ type ledgerModel struct {
 	terminal  map[wire.Hash]bool
 	corrupt   map[wire.Hash]bool // Payloads that no engine accepts.
 	requests  []timedRequest
+	// loaded gives payloads a count of transfers, and lulls leaves that out for one slot in four.
+	loaded, lulls bool
 }
 
 func newLedgerModel(requests []timedRequest) ledgerModel {
@@ -73,7 +75,9 @@ func (l *ledgerModel) build(parent wire.Hash, p core.Propose) *ledger.Block {
 			payload.Body.Transfers = append(payload.Body.Transfers, ledger.Transfer{Payer: r.Payer, Payee: r.Payer, Memo: r.Memo})
 		}
 	}
-	payload.CommitBody(nil)
+	if payload.CommitBody(nil); l.loaded && (!l.lulls || p.Slot%4 != 0) {
+		payload.Header.TransferCount++ // The pace goes by this, and only the engine checks it.
+	}
 	l.headers[payload.Header.Hash()] = &payload.Header
 	return payload
 }

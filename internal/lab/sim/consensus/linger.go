@@ -55,7 +55,11 @@ func (r *stolenRun) noteVote(voter *node, statement beacon.Statement) {
 	if r.tip != nil && w.audit.notarized[r.tip.Header.Hash()] && r.tip.Header.Position.NextRound() == duty.Position {
 		parent = r.tip
 	}
-	maker.after(lingerMs, func() {
+	waitMs := uint64(lingerMs)
+	if w.quick {
+		waitMs = w.weather.delayMinMs
+	}
+	maker.after(waitMs, func() {
 		if block := maker.child(parent, duty, parent.Header.Turn()+openerGap); block != nil {
 			r.tip = block
 			maker.show(block)

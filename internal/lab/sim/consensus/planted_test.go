@@ -42,7 +42,7 @@ func plantedBugs() []plantedBug {
 			"|| statement.Slot < v.freshSlot ", "", []string{"no_double_vote"},
 		},
 		{"no here votes", core + "vote.go", "c.mayVote(beacon.Here, cs.position) {", "false {", []string{"live", "labelled"}},
-		{"never sending a notarize again", core + "vote.go", "c.emit(Sign{Statement: opening, Again: true, Except: c.pastUnknown()})", "", []string{"live"}},
+		{"never sending a notarize again", core + "vote.go", "c.emit(Sign{Statement: opening, Again: true, Except: c.pastUnknown(), Certificate: cs.highest})", "", []string{"live"}},
 		{
 			"notarizing only the first opener", core + "vote.go",
 			"!c.head.validated || slices.Contains(v.notarized, opener) ||", "!c.head.validated || len(v.notarized) > 0 ||", []string{"live"},
@@ -69,7 +69,11 @@ func plantedBugs() []plantedBug {
 		},
 		{"following a shared jump ahead at once", core + "clock.go", " || c.nowMs < c.trust.holdUntilMs\n", "\n", []string{"clocks"}},
 		{"taking a restart for a reboot", core + "clock.go", "c.drift(past.DriftMs)", "", []string{"clocks", "live"}},
+		{"heeding no witness", core + "clock.go", "|| c.awaitsWitnesses() ||", "||", []string{"clocks"}},
 		{"believing a gap of years", core + "clock.go", "|| c.gapTooLong() ||", "||", []string{"clocks"}},
+		// A storm may put the clocks right when a block from the future is notarized and not yet final, which halts the chain.
+		{"believing a gap of years in a storm", core + "clock.go", "|| c.gapTooLong() ||", "||", []string{"clocks", "live"}},
+		{"following a shared jump in a storm", core + "clock.go", " || c.nowMs < c.trust.holdUntilMs\n", "\n", []string{"clocks", "live"}},
 		{
 			"barring every slot before the last one proposed", core + "proposed.go",
 			"r.First <= turn && turn <= r.Last", "turn <= r.Last", []string{"live"},
@@ -109,9 +113,45 @@ func plantedBugs() []plantedBug {
 	}
 }
 
+// rankedBugs are in what only version 3 has.
+func rankedBugs() []plantedBug {
+	const core = "internal/consensus/core/"
+	return []plantedBug{
+		{"offering nothing", core + "core.go", "c.maybeOffer()", "", []string{"live"}},
+		{"offering a block only once", core + "seats.go", "(s.toldIn == now || !overdue)", "(true || !overdue)", []string{"live"}},
+		{"fetching no offered block", core + "seats.go", "c.out.Relay = c.fetch(header.Hash())", "", []string{"live"}},
+		{"making fillers still", "protocol/ledger/version.go", "HasFillers() bool { return v < Version3 }", "HasFillers() bool { return true }", []string{"valid"}},
+	}
+}
+
+func TestPlantedBugsAreCaughtUnderVersion3(t *testing.T) {
+	// These are the others that the rules of voting and of notarized parents guard against.
+	shared := []string{
+		"a quorum one vote short", "finalizing after mixed votes", "no restart rule", "never sending a notarize again",
+		"notarizing only the first opener", "finalizing past the boundary", "holding a pending block invalid",
+		"admitting an opener without its notarization", "deleting forks that were voted for",
+	}
+	bugs := slices.DeleteFunc(plantedBugs(), func(p plantedBug) bool { return !slices.Contains(shared, p.name) })
+	for _, planted := range append(bugs, rankedBugs()...) {
+		t.Run(planted.name, func(t *testing.T) {
+			t.Parallel()
+			if planted.name == "admitting an opener without its notarization" {
+				planted.breaks = append(planted.breaks, "valid") // Peers refuse the offer of such a block first.
+			}
+			planted.wantCaughtByAStorm(t, "-rules=3")
+		})
+	}
+}
+
 func TestPlantedBugsAreCaught(t *testing.T) {
 	// Storms seldom come upon these, so each has a story that always does, under the same audit.
-	stories := map[string]string{"proposing on a clock that nobody has confirmed": "TestANodeThatIsAloneOnAFastClockProposesNothing"}
+	stories := map[string]string{
+		"proposing on a clock that nobody has confirmed":  "TestANodeThatIsAloneOnAFastClockProposesNothing",
+		"heeding no witness":                              "TestOneFastClockFinalizesNothingWhileATenthStaysUp",
+		"believing a gap of years":                        "TestOneFastTimeSourceDoesNotHaltTheChain",
+		"following a shared jump ahead at once":           "TestOneFastTimeSourceDoesNotHaltTheChain",
+		"barring every slot before the last one proposed": "TestANodeThatSignedAheadUsesItsTurnsOnceItsClockIsRight",
+	}
 	for _, planted := range plantedBugs() {
 		t.Run(planted.name, func(t *testing.T) {
 			t.Parallel()
@@ -119,16 +159,20 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 				planted.wantCaughtBy(t, story)
 				return
 			}
-			output, err := exec.CommandContext(t.Context(), "go", "run", "-overlay", planted.overlay(t), "./testdata/hunt").CombinedOutput()
-			if err != nil {
-				t.Fatalf("%v\n%s", err, output)
-			}
-			if promise, _, _ := strings.Cut(string(output), ":"); !slices.Contains(planted.breaks, promise) {
-				t.Fatalf("want one of %v broken, got: %s", planted.breaks, output)
-			}
-			t.Logf("%s", output)
+			planted.wantCaughtByAStorm(t, "-rules=0")
 		})
 	}
+}
+
+func (p plantedBug) wantCaughtByAStorm(t *testing.T, rules string) {
+	output, err := exec.CommandContext(t.Context(), "go", "run", "-overlay", p.overlay(t), "./testdata/hunt", rules).CombinedOutput()
+	if err != nil {
+		t.Fatalf("%v\n%s", err, output)
+	}
+	if promise, _, _ := strings.Cut(string(output), ":"); !slices.Contains(p.breaks, promise) {
+		t.Fatalf("want one of %v broken, got: %s", p.breaks, output)
+	}
+	t.Logf("%s", output)
 }
 
 func (p plantedBug) wantCaughtBy(t *testing.T, story string) {

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
@@ -31,6 +32,12 @@ type Options struct {
 	Seed uint64
 	// AttackersStay has the attackers wake shortly before the healing, and go on after it.
 	AttackersStay bool
+	// Rules is the version that the genesis names, if it names one.
+	Rules uint32
+	// Quick has links and engines so quick, between faults, that blocks come at their quickest pace.
+	Quick bool
+	// NoticeSlots, unless zero, has the rules move on to the newest amid the storm, in eras of that length.
+	NoticeSlots uint64
 	// Trace, if set, gets a line for each thing that happens.
 	Trace io.Writer
 }
@@ -65,11 +72,14 @@ func Run(options Options) (result Result) {
 		stormSlotsMax = 1000
 	}
 	healMs := genesisMs + (60+r.Uint64N(stormSlotsMax))*slotMs + r.Uint64N(slotMs)
-	w, err := newWorld(r, drawCast(r, healMs))
+	c := drawCast(r, healMs)
+	c.firstVersion, c.noticeSlots, c.eraSlots = options.Rules, options.NoticeSlots, options.NoticeSlots
+	c.quick = options.Quick
+	w, err := newWorld(r, c)
 	if err != nil {
 		panic(err)
 	}
-	w.trace = options.Trace
+	w.trace, w.ledger.lulls = options.Trace, true
 	terminalMs := w.schedule(healMs, options.AttackersStay)
 	w.runUntil(healMs, nil)
 	w.heal(options.AttackersStay)
@@ -144,17 +154,21 @@ type Summary struct {
 	Counts               Counts
 }
 
-// RunMany plays consecutive seeds on all processors. A seed that has attackers is played a second
-// time with them left on.
+// RunMany plays consecutive seeds on all processors, each under the first rules, the newest, and the newest on a quick
+// network. A seed that has attackers is played again with them left on.
 func RunMany(ctx context.Context, firstSeed uint64, runs int) (Summary, error) {
 	results := make([][]Result, runs)
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for i := 0; i < runs && ctx.Err() == nil; i++ {
 		group.Go(func() error {
-			first := Run(Options{Seed: firstSeed + uint64(i)})
-			if results[i] = []Result{first}; first.Attackers {
-				results[i] = append(results[i], Run(Options{Seed: first.Seed, AttackersStay: true}))
+			seed, newest := firstSeed+uint64(i), ledger.NewestVersion.Number()
+			for _, options := range []Options{{Seed: seed}, {Seed: seed, Rules: newest}, {Seed: seed, Rules: newest, Quick: true}} {
+				first := Run(options)
+				results[i] = append(results[i], first)
+				if options.AttackersStay = true; first.Attackers {
+					results[i] = append(results[i], Run(options))
+				}
 			}
 			return nil
 		})

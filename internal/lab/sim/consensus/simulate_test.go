@@ -11,7 +11,7 @@ import (
 
 // CI plays hundreds of seeds through larchmont-lab simulate. These few keep the test quick.
 func TestEveryPromiseHoldsAndASeedReplaysExactly(t *testing.T) {
-	for _, options := range []Options{{Seed: 1}, {Seed: 2, AttackersStay: true}} {
+	for _, options := range []Options{{Seed: 1}, {Seed: 2, AttackersStay: true}, {Seed: 2, AttackersStay: true, Rules: 3}} {
 		first := Run(options)
 		if first.Broken != nil {
 			t.Fatalf("seed %d: %v", options.Seed, first.Broken)
@@ -64,6 +64,34 @@ func TestExactlyTwoThirdsFinalizeAndOneFewerOnlyMakeBlocks(t *testing.T) {
 	returned := s.clock().SlotAt(s.nowMs)
 	s.nodes[5].start()
 	if s.run(3 * epochSlots); watched.choice.Finalized.Slot <= returned {
+		t.Fatalf("finality did not come back with the sixth:\n%s", s.status())
+	}
+}
+
+func TestUnderVersion3ExactlyTwoThirdsFinalizeAndOneFewerMakeNoMoreBlocks(t *testing.T) {
+	c := equalCast(9)
+	c.firstVersion = 3
+	s := newStage(t, c)
+	for _, n := range s.nodes[6:] {
+		n.crash()
+	}
+	s.run(epochSlots)
+	watched := s.nodes[0]
+	if watched.choice.Finalized.Slot < epochSlots/2 {
+		t.Fatalf("six of nine do not finalize:\n%s", s.status())
+	}
+	s.nodes[5].crash()
+	s.run(2)
+	stalled := watched.choice.Finalized
+	s.run(4)
+	made := len(s.audit.blocks)
+	s.run(4 * epochSlots)
+	if watched.choice.Finalized != stalled || len(s.audit.blocks) != made || !watched.choice.Syncing.IsZero() {
+		t.Fatalf("five of nine must stay in touch, and make and finalize no block; they made %d:\n%s", len(s.audit.blocks)-made, s.status())
+	}
+	returned := s.clock().SlotAt(s.nowMs)
+	s.nodes[5].start()
+	if s.run(epochSlots); watched.choice.Finalized.Slot <= returned {
 		t.Fatalf("finality did not come back with the sixth:\n%s", s.status())
 	}
 }
@@ -152,6 +180,33 @@ func TestTheLongestRunThatGrindingBuysHoldsTransfersBackForUnderThreeEpochs(t *t
 // A slow test plays more schedules.
 func TestABlockShownToOneNodeHoldsItsRoundOnlyUntilAFiller(t *testing.T) { playWhisper(t, 1) }
 
+func TestUnderVersion3ABlockShownToOneNodeIsOfferedToTheRest(t *testing.T) {
+	waits, err := MeasureWaits(Steady{
+		Seed: 1, Rules: 3, Slots: 100, Hosts: 10, Attackers: 3, Attack: "whisper", WhisperMs: 25_000, LinkMinMs: 50, LinkMaxMs: 200, VoteHops: 2,
+	})
+	if err != nil || waits.MaxMs > epochMs/2 {
+		t.Errorf("got %+v, %v", waits, err)
+	}
+}
+
+// Under version 2, each absent rank costs a turn.
+func TestAbsentProposersCostNothingAndDroppedVotesLittle(t *testing.T) {
+	p99 := func(s Steady) uint64 {
+		s.Seed, s.Slots, s.Hosts, s.LinkMinMs, s.LinkMaxMs, s.VoteHops = 1, 100, 10, 140, 180, 1
+		waits, err := MeasureWaits(s)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return waits.P99Ms
+	}
+	if all, some, old := p99(Steady{Rules: 3}), p99(Steady{Rules: 3, Down: 3}), p99(Steady{Rules: 2, Down: 3}); some > all+all/20 || old < all+all/5 {
+		t.Errorf("the p99 wait is %d ms with all up, %d with 30%% down, and %d under version 2", all, some, old)
+	}
+	if now, old := p99(Steady{Rules: 3, Attackers: 3, Attack: "drop"}), p99(Steady{Rules: 2, Attackers: 3, Attack: "drop"}); now > 3*slotMs {
+		t.Errorf("with votes dropped it is %d ms, and %d under version 2", now, old)
+	}
+}
+
 func playWhisper(t *testing.T, seed uint64) {
 	t.Helper()
 	waits, err := MeasureWaits(Steady{
@@ -162,5 +217,21 @@ func playWhisper(t *testing.T, seed uint64) {
 	}
 	if waits.MaxMs < 3*slotMs {
 		t.Errorf("nobody waited over %d ms, so the attack has failed and this shows nothing", waits.MaxMs)
+	}
+}
+
+// Each is convicted by its first two blocks, and is then passed over.
+func TestUnderVersion3AnEquivocatorSpoilsOnlyAFewRounds(t *testing.T) {
+	c := equalCast(7)
+	c.firstVersion, c.hosts[0], c.withdrawalDelaySlots = 3, equivocator, 1_000_000
+	s := newStage(t, c)
+	s.mine("A", "below", s.nowMs, s.nodes...)
+	s.attacking = true
+	s.run(6 * epochSlots)
+	if s.wantSettledOn("A"); len(s.audit.sets) != 1 || s.counts["double proposals"] == 0 {
+		t.Fatal("the offender has left the set, or never offended, so this shows nothing")
+	}
+	if spoiled := s.counts["double proposals"]; spoiled > 3 {
+		t.Errorf("it had %d rounds", spoiled)
 	}
 }

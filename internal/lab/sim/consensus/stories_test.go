@@ -6,10 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 )
 
@@ -108,13 +108,40 @@ func TestANodeThatIsAloneOnAFastClockProposesNothing(t *testing.T) {
 	w.nodes[0].boot(0, false)
 	w.runSlots(10)
 	w.nodes[1].crash()
+	w.runSlots(1) // A last vote that was still on its way would make that node a witness.
 	w.nodes[0].setClockError(600_000)
+	w.runSlots(100)
+	reboot(600_000)(w.nodes[1]) // That lets its hearing end, and two of six confirm nothing.
 	w.runSlots(100)
 	w.putClocksRight()
 	for _, n := range w.nodes[1:] {
 		n.start()
 	}
 	wantFinality(t, w)
+}
+
+// Two of five are over a third, so while no witness is up they confirm each other's fast clocks, and make fillers.
+func TestANodeThatSignedAheadUsesItsTurnsOnceItsClockIsRight(t *testing.T) {
+	w := runningWorld(t, 1, 5)
+	for _, n := range w.nodes[2:] {
+		n.crash()
+	}
+	w.manyAreMisled = true
+	for _, n := range w.nodes[:2] {
+		reboot(600_000)(n)
+	}
+	w.runSlots(100)
+	w.putClocksRight()
+	for _, n := range w.nodes[2:] {
+		n.start()
+	}
+	wantFinality(t, w)
+	if w.awaitProposals(); w.audit.broken != nil {
+		t.Fatal(w.audit.broken)
+	}
+	if w.counts["healed nodes with a block signed ahead"] == 0 {
+		t.Error("no block was signed ahead")
+	}
 }
 
 // Half of the stake is online and makes fillers. It is all started again on old disks, with clocks that are as old.
@@ -289,7 +316,7 @@ func TestAQuorumThatRebootedSlowDoesNotFollowAFirstStepThatIsWrong(t *testing.T)
 }
 
 // The chain goes on under the slow clocks, whether or not they begin behind the last block.
-func TestKnownIssueAQuorumThatRebootsWithOneSlowClockWaitsForOperatorsOnceThatIsRight(t *testing.T) {
+func TestAQuorumThatRebootsWithOneSlowClockWaitsForOperatorsOnceThatIsRight(t *testing.T) {
 	play := func(t *testing.T, offMs uint64, errorMs int64) *world {
 		w := runningWorld(t, 1, 6)
 		w.runSlots(40)
@@ -300,14 +327,16 @@ func TestKnownIssueAQuorumThatRebootsWithOneSlowClockWaitsForOperatorsOnceThatIs
 	}
 	wantFinality(t, play(t, 120_000, -30_000))
 	for offMs, errorMs := range map[uint64]int64{120_000: -60_000, 0: -60_000, hourMs: -hourMs - 60_000} {
-		t.Run(fmt.Sprintf("off for %d ms", offMs), func(t *testing.T) { showsWaitForOperators(t, play(t, offMs, errorMs)) })
+		t.Run(fmt.Sprintf("off for %d ms", offMs), func(t *testing.T) { wantWaitForOperators(t, play(t, offMs, errorMs)) })
 	}
 }
 
-// showsWaitForOperators requires a halt and nothing worse, which `validator resume` on over a third of the stake ends.
-func showsWaitForOperators(t *testing.T, w *world) {
+// wantWaitForOperators requires a halt and nothing worse, which `validator resume` on over a third of the stake ends.
+func wantWaitForOperators(t *testing.T, w *world) {
 	t.Helper()
-	knownissue.Shows(t, w.awaitNewFinality())
+	if w.awaitNewFinality() == nil {
+		t.Fatal("the quorum followed a clock that may be fast")
+	}
 	for _, n := range w.nodes[:len(w.nodes)/3+1] {
 		n.crash()
 		n.agreed, n.agreedSetMs = core.AgreedClock{TimeMs: n.nowMs(), ThisBoot: true}, n.setMs()
@@ -343,12 +372,61 @@ func TestARebootDoesNotHideAJumpThatAQuorumHasSeen(t *testing.T) {
 }
 
 // The clocks are right, and show just what they would if they were still fast and the machines had been off for five minutes.
-func TestKnownIssueAQuorumThatIsOffForAboutAsLongAsItsJumpWaitsForOperators(t *testing.T) {
-	showsWaitForOperators(t, rebootAfterJump(t, 900_000, false))
+func TestAQuorumThatIsOffForAboutAsLongAsItsJumpWaitsForOperators(t *testing.T) {
+	wantWaitForOperators(t, rebootAfterJump(t, 900_000, false))
 }
 
-func TestKnownIssueAQuorumThatRebootsWithOneFastClockFinalizesTheFuture(t *testing.T) {
-	knownissue.Shows(t, misleadAll(t, 20, reboot(hourMs)))
+func TestOneFastClockFinalizesNothingWhileATenthStaysUp(t *testing.T) {
+	for name, mislead := range map[string]func(*node){
+		"a reboot an hour fast":     reboot(hourMs),
+		"a reboot ten seconds fast": reboot(10_000),
+		"a jump of thirty seconds":  func(n *node) { n.setClockError(30_000) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			for seed := range uint64(5) {
+				w := runningWorld(t, seed, 10)
+				for _, n := range w.nodes[1:] {
+					mislead(n)
+				}
+				from := w.clock().SlotAt(w.nowMs)
+				if w.runSlots(60); w.audit.broken != nil || w.nodes[1].choice.Finalized.Slot > from {
+					t.Fatalf("seed %d finalized %s: %v", seed, w.nodes[1].choice.Finalized, w.audit.broken)
+				}
+				w.putClocksRight()
+				wantFinality(t, w)
+			}
+		})
+	}
+}
+
+// Machines boot sooner than their routers, and with no route to a time service. The witness is reached two slots after the rest.
+func TestAQuorumWhoseNetworkComesUpLateStillHearsItsWitness(t *testing.T) {
+	for seed := range uint64(5) {
+		w := runningWorld(t, seed, 10)
+		for i, n := range w.nodes[1:] {
+			n.side = i + 1
+			reboot(hourMs)(n)
+		}
+		w.runSlots(30)
+		for _, n := range w.nodes[1:] {
+			n.side = 1
+		}
+		w.runSlots(2)
+		w.nodes[0].side = 1
+		if w.runSlots(60); w.audit.broken != nil {
+			t.Errorf("seed %d: %v", seed, w.audit.broken)
+			continue
+		}
+		w.putClocksRight()
+		wantFinality(t, w)
+	}
+}
+
+// This is a limit in docs/security.md. The nodes get the very inputs that they would after an hour's blackout.
+func TestWithNoWitnessASharedFastClockFinalizesTheFuture(t *testing.T) {
+	if err := misleadAll(t, 20, reboot(hourMs)); err == nil || !strings.Contains(err.Error(), "clocks: ") {
+		t.Errorf("want the audit of clocks to fail, got: %v", err)
+	}
 }
 
 func TestExactlyAQuorumReturnsByItselfFromAnHourOff(t *testing.T) {
@@ -388,9 +466,11 @@ func putBackAlone(t *testing.T, withClock bool) error {
 	return nil
 }
 
-func TestKnownIssueAMachineThatIsPutBackWithItsMemoryAndItsClockServesItsOldHead(t *testing.T) {
+func TestAMachineThatIsPutBackWithItsMemoryAndItsClockServesItsOldHead(t *testing.T) {
 	if err := putBackAlone(t, false); err != nil {
 		t.Fatal(err)
 	}
-	knownissue.Shows(t, putBackAlone(t, true))
+	if putBackAlone(t, true) == nil {
+		t.Error("it noticed that it had been put back; correct docs/security.md")
+	}
 }

@@ -132,7 +132,7 @@ func (u *usurpation) open(parent *beacon.Block, signers beacon.Bitmap) {
 	if u.silences {
 		made++
 	}
-	turn := max(parent.Header.Turn()+openerGap+beacon.Turn(duty.Rank-beacon.FirstRank), w.clock().TurnAt(w.nowMs)+1-made)
+	turn := max(parent.Header.Turn()+w.gap(duty.Rank), w.clock().TurnAt(w.nowMs)+1-made)
 	best, second, bait := maker.child(parent, duty, turn), maker.child(parent, duty, turn+1), maker.child(parent, duty, turn+made-1)
 	misled := u.ranksBefore(position.NextRound())
 	busy, decoy := slices.Clone(misled), second

@@ -15,12 +15,16 @@ import (
 type Steady struct {
 	Seed  uint64
 	Slots uint64
+	// Rules is the version that the genesis names, if it names one.
+	Rules uint32
 	// Hosts have equal stakes. Of them Down never start, and Attackers behave as Attack names.
 	Hosts, Down, Attackers int
 	Attack                 string
 	// A block crosses one link, and a vote VoteHops of them.
 	LinkMinMs, LinkMaxMs uint64
 	VoteHops             int
+	// Quick has the engines take a fifth of the time, so that the links alone set the pace.
+	Quick bool
 	// ClocksApartMs is the width of the span in which the clocks lie.
 	ClocksApartMs uint64
 	// WhisperMs is how long whisperers keep a block from the rest, if not for [whisperUsualMs].
@@ -42,7 +46,7 @@ func attacks() map[string]conduct {
 	return map[string]conduct{
 		"withhold": withholder, "spoil": spoiler, "equivocate": equivocator, "forge": forger,
 		"ambush": ambusher, "fork": forker, "crowd": crowder, "scatter": scatterer, "linger": lingerer, "whisper": whisperer,
-		"usurp": usurper, "silence": usurper,
+		"usurp": usurper, "silence": usurper, "drop": dropper,
 	}
 }
 
@@ -67,11 +71,13 @@ func MeasureWaits(s Steady) (Waits, error) {
 	for host := range s.Attackers {
 		c.hosts[host] = attack
 	}
+	c.firstVersion = s.Rules
 	w, err := newWorld(rand.New(rand.NewPCG(s.Seed, 0)), c)
 	if err != nil {
 		return Waits{}, err
 	}
 	w.weather, w.voteHops, w.trace = weather{delayMinMs: s.LinkMinMs, delayMaxMs: s.LinkMaxMs}, s.VoteHops, s.Trace
+	w.quick, w.ledger.loaded = s.Quick, s.Quick
 	w.timings = &timings{honestMs: map[wire.Hash]uint64{}, finalMs: map[*node][]uint64{}}
 	terminal := w.ledger.mine(w.ledger.lastBelow(), w.nowMs)
 	for _, n := range w.nodes[:s.Hosts-s.Down] {

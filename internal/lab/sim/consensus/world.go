@@ -35,6 +35,23 @@ type weather struct {
 // calm is the network that the design promises to be live on.
 func calm() weather { return weather{delayMinMs: 300, delayMaxMs: 800} }
 
+// quicken gives a world links and engines that are quick enough for a block in every turn.
+func (w *world) quicken() {
+	const linkMaxMs = 160
+	fastestMs := w.between(1, linkMaxMs/2)
+	w.fair = weather{delayMinMs: fastestMs, delayMaxMs: w.between(fastestMs, linkMaxMs)}
+	w.weather, w.quick, w.ledger.loaded = w.fair, true, true
+}
+
+// workMs draws the time for some of an engine's work.
+func (w *world) workMs(low, high uint64) uint64 {
+	const quickDivisor = 5
+	if w.quick {
+		return w.between(low, high) / quickDivisor
+	}
+	return w.between(low, high)
+}
+
 type world struct {
 	rand  *rand.Rand
 	nowMs uint64
@@ -48,6 +65,8 @@ type world struct {
 	ledger  ledgerModel
 
 	weather  weather
+	fair     weather  // What the weather returns to.
+	quick    bool     // Engines have time to spare.
 	voteHops int      // The links between a voter and whoever counts its vote.
 	timings  *timings // Nil but in a steady run.
 	// oneWay lets side 0 hear the others, though they do not hear it.
@@ -61,6 +80,8 @@ type world struct {
 	run        *stolenRun  // Nil unless the attackers linger.
 	usurpation *usurpation // Nil unless the attackers usurp.
 	whisperMs  uint64      // See [Steady.WhisperMs].
+	// barred holds the blocks that attackers have signed with slashed keys, which every node must refuse.
+	barred map[*beacon.Block]bool
 	// fewAreMisled says that the wrong time is shared by a third of the stake at most, attackers included.
 	fewAreMisled bool
 	// manyAreMisled says that more have started with it.
@@ -83,6 +104,7 @@ type world struct {
 func newWorld(r *rand.Rand, c cast) (*world, error) {
 	rules := network.Rules{SlotMs: slotMs, EpochSlots: epochSlots, MinStake: 1, WithdrawalDelaySlots: cmp.Or(c.withdrawalDelaySlots, 3*epochSlots)}
 	rules.SuspensionSlots, rules.NoticeSlots = c.suspensionSlots, c.noticeSlots
+	rules.FirstVersion, rules.EraSlots = c.firstVersion, c.eraSlots
 	depositBlock := ledger.Ref{Height: r.Uint64()} // Gives each run its own schedule.
 	state, err := registry.Genesis(&network.Beacon{TimeMs: genesisMs, Rules: rules, DepositBlock: depositBlock, Validators: c.founders()})
 	if err != nil {
@@ -98,11 +120,16 @@ func newWorld(r *rand.Rand, c cast) (*world, error) {
 		genesis:  core.Genesis(state),
 		ledger:   newLedgerModel(c.requests()),
 		weather:  calm(),
+		fair:     calm(),
 		voteHops: 2,
 		vanished: make(map[bls.PublicKey]bool),
 		plotted:  make(map[proposalKey]bool),
+		barred:   make(map[*beacon.Block]bool),
 		counts:   make(Counts),
 		digest:   sha256.New(),
+	}
+	if c.quick {
+		w.quicken()
 	}
 	w.audit = newAudit(w)
 	for host, conduct := range c.hosts {

@@ -58,6 +58,8 @@ func stories(control bool) map[string]story {
 		"partition": partition,
 		"censor":    {[]int{15, 15, 23, 23, 23, 1}, 2, (*saga).censor},
 		"upgrade":   {[]int{10, 8, 22, 20, 20, 20}, 1, (*saga).upgrade},
+		"split":     {[]int{24, 23, 23, 15, 15}, 1, (*saga).split},
+		"payout":    {[]int{15, 17, 17, 17, 17, 17}, 1, (*saga).payout},
 		"storm":     {[]int{15, 17, 17, 17, 17, 17}, 1, (*saga).storm},
 	}
 }
@@ -102,7 +104,10 @@ func PlayYears(y Years) (Outcome, error) {
 	switch {
 	case y.Story == "vanish" && y.Control:
 		c.suspensionSlots = 0
-	case y.Story == "partition": // An attacker that withheld its votes would leave the larger side no quorum.
+	case y.Story == "split" && !y.Control:
+		c.hosts[0], c.suspensionSlots = twin, 0
+		c.firstVersion, c.eraSlots = ledger.NewestVersion.Number(), daySlots/8
+	case y.Story == "partition" || y.Story == "split": // An attacker that withheld its votes would leave the larger side no quorum.
 		c.hosts[0] = twin
 	}
 	w, err := newWorld(rand.New(rand.NewPCG(y.Seed, 0)), c)
@@ -115,6 +120,8 @@ func PlayYears(y Years) (Outcome, error) {
 		n.engine.learn(terminal)
 		if y.Story == "upgrade" {
 			n.knownVersion = ledger.Version1
+		} else if c.firstVersion == 0 {
+			n.knownVersion = ledger.Version2 // The last with suspension.
 		}
 		n.silenced = i >= len(c.hosts) // A second twin, until its story wakes it.
 		n.start()
@@ -202,35 +209,67 @@ func (s *saga) vanish() {
 }
 
 // partition cuts off 30% for two weeks, with an attacker that signs on both sides. Nothing may conflict, and all
-// of the minority must be suspended and then reinstated.
-//
-// The control is what suspension costs. Its attacker has 24%, which is under a third of the first set but over
-// a third of what is left, and it ends by splitting the larger side in two. Both halves then finalize.
+// of the minority must be suspended and then reinstated. Its control is that of [saga.split].
 func (s *saga) partition() {
-	minority, second := s.nodes[3:5], s.nodes[5]
-	for _, n := range minority {
-		n.side = 1
-	}
-	wake := func(side int) {
-		second.side, second.silenced = side, false
-		second.disk = replay(s.genesis, s.nodes[0].disk.log)
-		second.start()
-	}
-	if !s.Control {
-		wake(1)
-	}
-	s.pass(14, s.wantLive)
-	s.wantSuspended(30)
 	if s.Control {
-		s.nodes[2].side = 2
-		wake(2)
-		s.pass(1, func() {})
+		s.split()
 		return
 	}
+	s.nodes[3].side, s.nodes[4].side = 1, 1
+	s.wakeTwin(1)
+	s.pass(14, s.wantLive)
+	s.wantSuspended(30)
 	s.reconnect()
 	s.pass(3, s.wantLive)
 	s.wantPresent()
 	s.wantAllFinalizing()
+}
+
+func (s *saga) wakeTwin(side int) {
+	second := s.nodes[len(s.nodes)-1]
+	second.side, second.silenced = side, false
+	second.disk = replay(s.genesis, s.nodes[0].disk.log)
+	second.start()
+}
+
+// split cuts off 30% for two weeks, and then an attacker with 24% splits the rest in two. On a new genesis nothing
+// may conflict. The control is an old one that asks for suspension. The attacker then has over a third of what is
+// left of the set, and both halves finalize.
+func (s *saga) split() {
+	s.nodes[3].side, s.nodes[4].side = 1, 1
+	s.pass(14, s.wantLive)
+	if s.Control {
+		s.wantSuspended(30)
+	}
+	s.nodes[2].side = 2
+	s.wakeTwin(2)
+	s.pass(1, func() {})
+}
+
+// payout has 6% suspended under version 2, and then upgrades every host. They must be paid out with finality never
+// lost, and 6% more that fall silent must stay in the set. In the control one host is left old, so the rules stay.
+func (s *saga) payout() {
+	const gone = 6
+	keys := s.honestKeys()
+	for _, key := range keys[:gone] {
+		s.vanished[key] = true
+	}
+	s.pass(4, s.wantLive)
+	s.wantSuspended(gone)
+	for _, n := range s.nodes[:len(s.cast.hosts)] {
+		if !s.Control || n != s.witness {
+			n.upgrade(ledger.Version3)
+		}
+		s.passSlots(epochSlots, s.wantLive)
+	}
+	s.pass(2, s.wantLive)
+	for _, key := range keys[gone : 2*gone] {
+		s.vanished[key] = true
+	}
+	s.pass(3, s.wantLive)
+	if state := s.final().State; state.Staked() != (100-gone)*percentStake || state.Current().Size() != 100-gone {
+		s.audit.fail("suspended", "%s is staked, and %d validators are in the set", state.Staked(), state.Current().Size())
+	}
 }
 
 // censor has 30% neither relay nor include an honest sign of life for a week, and nobody honest may be suspended,
@@ -272,7 +311,7 @@ func (s *saga) storm() {
 	s.pass(3, func() {})
 	s.wantPresent()
 	s.wantAllFinalizing()
-	s.wantVersion(ledger.NewestVersion)
+	s.wantVersion(ledger.Version2)
 }
 
 func (s *saga) wantVersion(want ledger.Version) {
@@ -287,16 +326,11 @@ func (s *saga) wantVersion(want ledger.Version) {
 // upgraded too. In the control, 20% more say that they are ready and then are not, which is more than a change bears.
 func (s *saga) upgrade() {
 	old := s.nodes[1]
-	restart := func(n *node, version ledger.Version) {
-		n.crash()
-		n.knownVersion = version
-		n.start()
-	}
 	s.witness = s.nodes[2]
 	for _, n := range slices.Concat(s.nodes[:1], s.nodes[2:]) {
 		s.passSlots(daySlots/2, s.wantLive)
 		s.wantVersion(ledger.Version1)
-		restart(n, ledger.Version2)
+		n.upgrade(ledger.Version2)
 	}
 	var warnedSlots uint64
 	liar := s.nodes[3]
@@ -306,7 +340,7 @@ func (s *saga) upgrade() {
 			warnedSlots++
 		}
 		if s.Control && liar.knownVersion > ledger.Version1 && s.final().State.List(false).Version > ledger.Version1 {
-			restart(liar, ledger.Version1)
+			liar.upgrade(ledger.Version1)
 		}
 	})
 	s.wantVersion(ledger.Version2)
@@ -316,7 +350,14 @@ func (s *saga) upgrade() {
 		s.audit.fail("upgraded", "the old node had %d slots' notice, and stands at %s: %q", warnedSlots,
 			stopped.Header.Ref(), old.choice.Halt)
 	}
-	restart(old, ledger.Version2)
+	old.upgrade(ledger.Version2)
 	s.pass(1, s.wantLive)
 	s.wantAllFinalizing()
+}
+
+// upgrade restarts a node on a program that knows some version of the rules.
+func (n *node) upgrade(version ledger.Version) {
+	n.crash()
+	n.knownVersion = version
+	n.start()
 }

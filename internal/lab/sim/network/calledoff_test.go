@@ -27,6 +27,9 @@ import (
 // eraSlots is short only to save time. A real era in which no stake moves lasts 4,096.
 const eraSlots = 16
 
+// miningEndsSlot is the first in which a block can have a payload.
+const miningEndsSlot = eraSlots + 8
+
 // A closingDay is four nodes with a quarter of the stake each. The first finalization of their handoff closes an era, so
 // only the era's boundary becomes final, and that has no payload. The quorum is lost before the next era's first vote.
 type closingDay struct {
@@ -37,13 +40,21 @@ type closingDay struct {
 }
 
 func TestAHandoffWhoseFirstFinalizationClosesAnEraStandsThoughItIsCalledOff(t *testing.T) {
+	playCallingOff(t, ledger.Version2)
+}
+
+func TestUnderVersion3AHandoffWhoseFirstFinalizationClosesAnEraStands(t *testing.T) {
+	playCallingOff(t, ledger.Version3)
+}
+
+func playCallingOff(t *testing.T, rules ledger.Version) {
 	for name, story := range map[string]struct{ callOff, restart bool }{
 		"validators restart":                     {callOff: true, restart: true},
 		"the quorum needs one that missed it":    {callOff: true},
 		"it is not called off, and they restart": {restart: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			playClosingDay(t, func(d *closingDay, returnNode2, returnNode3 func()) {
+			playClosingDay(t, rules, story.callOff, func(d *closingDay, returnNode2, returnNode3 func()) {
 				if story.callOff { // The runbook's "Going back to mining".
 					d.install(0)
 					time.Sleep(5 * time.Second)
@@ -63,7 +74,7 @@ func TestAHandoffWhoseFirstFinalizationClosesAnEraStandsThoughItIsCalledOff(t *t
 }
 
 // playClosingDay tries seeds until the day has come about, since the order of proposers decides that.
-func playClosingDay(t *testing.T, then func(d *closingDay, returnNode2, returnNode3 func())) {
+func playClosingDay(t *testing.T, rules ledger.Version, callOff bool, then func(d *closingDay, returnNode2, returnNode3 func())) {
 	for seed, reached := 0, false; !reached; seed++ {
 		played, err := scenario.Parse(fmt.Appendf(nil, `
 name = "closing-day"
@@ -75,13 +86,13 @@ load = [{ rate = 0.5 }]
 		if err != nil || seed == 20 {
 			t.Fatalf("the day has not come about in %d seeds: %v", seed, err)
 		}
-		played.Network.EraSlots = eraSlots
+		played.Network.EraSlots, played.Network.FirstVersion = eraSlots, rules.Number()
 		meanwhile := func(live *rehearse.Live) {
 			d := &closingDay{Live: live, t: t, newest: live.File}
-			returnNode2, returnNode3 := d.closeEraAtTheHandoff()
+			returnNode2, returnNode3 := d.closeEraAtTheHandoff(rules)
 			defer returnNode2()
 			defer returnNode3()
-			if final := d.finalizedSlot(0); final >= eraSlots && final < eraSlots+8 && d.oneRoundAfterTheBoundary() {
+			if final := d.finalizedSlot(0); final >= eraSlots && final < eraSlots+8 && d.closedOnTheHandoff(rules, callOff) {
 				reached = true
 				t.Logf("it came about with seed %d", seed)
 				then(d, returnNode2, returnNode3)
@@ -94,7 +105,7 @@ load = [{ rate = 0.5 }]
 	}
 }
 
-func (d *closingDay) closeEraAtTheHandoff() (returnNode2, returnNode3 func()) {
+func (d *closingDay) closeEraAtTheHandoff(rules ledger.Version) (returnNode2, returnNode3 func()) {
 	atSlot := func(slot uint64) {
 		time.Sleep(time.Until(time.UnixMilli(int64(d.File.Beacon().TimeMs + slot*d.File.Beacon().SlotMs))))
 	}
@@ -104,9 +115,15 @@ func (d *closingDay) closeEraAtTheHandoff() (returnNode2, returnNode3 func()) {
 	}
 	atSlot(eraSlots - 4)
 	returnNode3 = d.Kill(3, scenario.Consensus)
-	atSlot(eraSlots - 2)
-	heal := cutNode2()
-	atSlot(eraSlots + 8)
+	var heal func()
+	if rules.HasFillers() {
+		atSlot(eraSlots - 2)
+		heal = cutNode2()
+	} else { // The stalled round's block is then the boundary. After its restart, node 2 first finalizes two rounds later.
+		atSlot(eraSlots)
+		heal = d.Kill(2, scenario.Consensus)
+	}
+	atSlot(miningEndsSlot)
 	var handoff rest.Handoff
 	if err := d.API.Get(context.Background(), 0, "/v1/handoff", &handoff); err != nil {
 		d.t.Error(err)
@@ -144,8 +161,12 @@ func (d *closingDay) finalizedSlot(node int) uint64 {
 	return uint64(duties.FinalizedSlot)
 }
 
-// oneRoundAfterTheBoundary reports whether the round that closed the era is the only one that was opened past its boundary.
-func (d *closingDay) oneRoundAfterTheBoundary() bool {
+// closedOnTheHandoff judges the round that closed the era. With fillers, it must be the only one opened past the boundary.
+//
+// Without them, it must follow the end of mining, if the handoff is to be called off.
+// A killed node runs on for up to a fifth of a slot, in which node 2 may finalize the boundary itself.
+// The era then closes with no transition block, and the newer file rightly calls the handoff off.
+func (d *closingDay) closedOnTheHandoff(rules ledger.Version, callOff bool) bool {
 	var signatures []record.Signature
 	var closing uint64
 	for node := range 4 {
@@ -158,6 +179,9 @@ func (d *closingDay) oneRoundAfterTheBoundary() bool {
 				}
 			}
 		}
+	}
+	if !rules.HasFillers() {
+		return !callOff || slices.ContainsFunc(signatures, func(s record.Signature) bool { return s.Kind == "finalize" && s.Slot >= miningEndsSlot })
 	}
 	return !slices.ContainsFunc(signatures, func(s record.Signature) bool {
 		return s.Round > closing || s.Kind == "notarize" && s.Slot > eraSlots && s.Round < closing

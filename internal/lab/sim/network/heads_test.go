@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,7 +15,6 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/signing"
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/internal/lab/link"
 	"github.com/larchmont-pay/larchmont/internal/lab/plan"
 	"github.com/larchmont-pay/larchmont/internal/lab/record"
@@ -86,6 +86,17 @@ func wantNoStaleHead(t *testing.T, rec *record.Record, nodes []int, allowed time
 			t.Errorf("node %d served block %d as the head, without block %d of the winning chain, which was %d s old",
 				node.Index, worst.Head.Height, left, worstMs/1000)
 		}
+	}
+}
+
+// wantNoFreshRead asks a node that lacks a finalized block, whatever it believes.
+func wantNoFreshRead(t *testing.T, l *rehearse.Live, node int) {
+	t.Helper()
+	caller := &http.Client{Transport: &http.Transport{DialContext: l.Sockets.DialContext, DisableKeepAlives: true}}
+	response, err := caller.Get(l.URLs[node] + "/v1/blocks/finalized?fresh=true")
+	must(t, err)
+	if must(t, response.Body.Close()); response.StatusCode != http.StatusConflict && response.StatusCode != http.StatusServiceUnavailable {
+		t.Errorf("node %d answered a fresh read with %d", node, response.StatusCode)
 	}
 }
 
@@ -314,6 +325,9 @@ func playSleeper(t *testing.T, lost []string, adopted bool) (before uint64, serv
 				served[node] = cmp.Or(served[node], finalized(node))
 			}
 		}
+		if adopted {
+			wantNoFreshRead(t, l, sleeper)
+		}
 		for _, start := range others {
 			start()
 		}
@@ -341,12 +355,10 @@ func TestFinalizedAnswersDoNotGoBackBesideStakeThatSlept(t *testing.T) {
 }
 
 // The key says `here` wherever it finds itself, as one on an old copy of its home does, and as an attacker can.
-func TestKnownIssueBesideAKeyThatIsAdoptedTooSoonStakeThatSleptServesItsOldFinalizedBlock(t *testing.T) {
-	var symptom error
-	if before, served := playSleeper(t, wholeHome(), true); served[sleeper] != 0 && served[sleeper] < before {
-		symptom = fmt.Errorf("it served finalized height %d, though %d was final before it started", served[sleeper], before)
+func TestBesideAKeyThatIsAdoptedTooSoonStakeThatSleptServesItsOldFinalizedBlock(t *testing.T) {
+	if before, served := playSleeper(t, wholeHome(), true); served[sleeper] == 0 || served[sleeper] >= before {
+		t.Error("it did not serve its old finalized block; correct docs/limits.md")
 	}
-	knownissue.Shows(t, symptom)
 }
 
 // headAfterARestartBehindACut cuts a node off, restarts some of it 5 s later, and describes any old head that it then serves.

@@ -13,12 +13,22 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/lab/link"
 	"github.com/larchmont-pay/larchmont/internal/lab/rehearse"
 	"github.com/larchmont-pay/larchmont/internal/lab/scenario"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
 
 // Node 3 holds 30% of the stake, and is cut off. The other 70% finalize 2,400 blocks, and then lose power. Node 3 makes fillers
 // all the while. Once those pass that height the cut heals, and nodes 0 and 2 come back. Then 80% of the stake is online and connected.
 func TestFinalityResumesThoughANeededNodesFillersHavePassedIt(t *testing.T) {
+	playLongCut(t, ledger.Version2)
+}
+
+// Under version 3 node 3 makes no block meanwhile.
+func TestUnderVersion3FinalityResumesThoughANeededNodeWasLongCutOff(t *testing.T) {
+	playLongCut(t, ledger.Version3)
+}
+
+func playLongCut(t *testing.T, rules ledger.Version) {
 	const slot, cutSlots = 500 * time.Millisecond, 8800
 	played, err := scenario.Parse([]byte(`
 name = "long-cut"
@@ -30,6 +40,7 @@ load = [{ rate = 0.5, until = "terminal+10s" }]
 	if err != nil {
 		t.Fatal(err)
 	}
+	played.Network.FirstVersion = rules.Number()
 	ctx, out := context.Background(), t.TempDir()
 	meanwhile := func(live *rehearse.Live) {
 		finalized := func(node int) (height uint64) {
@@ -39,6 +50,14 @@ load = [{ rate = 0.5, until = "terminal+10s" }]
 			}
 			return height
 		}
+		headSlot := func(node int) uint64 {
+			var handoff rest.Handoff
+			if err := live.API.Get(ctx, node, "/v1/handoff", &handoff); err != nil || handoff.Consensus == nil {
+				t.Errorf("node %d names no head: %v", node, err)
+				return 0
+			}
+			return handoff.Consensus.HeadSlot
+		}
 		if held := len(live.Plan.Nodes[3].Validators); held != 3 {
 			t.Errorf("node 3 has %d of the ten validators", held)
 			return
@@ -47,6 +66,9 @@ load = [{ rate = 0.5, until = "terminal+10s" }]
 			time.Sleep(time.Second)
 		}
 		heal, cutAt, from := live.Links.Impose(&link.Rule{Targets: map[int]bool{3: true}, Layers: link.Engine | link.Consensus}), time.Now(), finalized(3)
+		const epoch = 16 * slot
+		time.Sleep(epoch)
+		cutIn := headSlot(3)
 		for finalized(0) < from+2400 {
 			time.Sleep(time.Second)
 		}
@@ -55,10 +77,12 @@ load = [{ rate = 0.5, until = "terminal+10s" }]
 		defer live.Kill(1, scenario.Both)()
 		start0, start2 := live.Kill(0, scenario.Both), live.Kill(2, scenario.Both)
 		time.Sleep(time.Until(cutAt.Add(time.Duration(cutSlots) * slot)))
+		if head := headSlot(3); (head > cutIn) != rules.HasFillers() {
+			t.Errorf("under %s the head of node 3 went from slot %d to %d while it was cut off", rules, cutIn, head)
+		}
 		heal()
 		start0()
 		start2()
-		const epoch = 16 * slot
 		began := time.Now()
 		for ; finalized(0) <= stalledAt; time.Sleep(time.Second) {
 			if time.Since(began) > 40*epoch {
@@ -68,7 +92,9 @@ load = [{ rate = 0.5, until = "terminal+10s" }]
 				return
 			}
 		}
-		t.Logf("finality came back after %v", time.Since(began))
+		if t.Logf("finality came back after %v", time.Since(began)); !rules.HasFillers() && time.Since(began) > 3*epoch {
+			t.Error("want three epochs at most, with no fillers to undo")
+		}
 	}
 	if _, _, err := Play(t, Options{Scenario: played, OutDir: out, Meanwhile: meanwhile}); err != nil {
 		t.Fatal(err)

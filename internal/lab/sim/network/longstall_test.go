@@ -12,12 +12,23 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/lab/rehearse"
 	"github.com/larchmont-pay/larchmont/internal/lab/scenario"
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
 
 // Exactly two thirds of the stake are left, and one of those nodes loses its engine. It still says `here`, so past the first hour
 // fillers in odd slots carry certificates. Then it stops, and they thin out. It returns with no chain, and must fetch them all.
 func TestANodeCatchesUpThroughFillersWithHereCertificatesAndFinalityReturns(t *testing.T) {
+	playLongStall(t, ledger.Version2)
+}
+
+// In the same stall under version 3, the round gets one block and the head then stays, with a quorum here or without.
+func TestUnderVersion3ALongStallAddsOneBlockAndFinalityReturns(t *testing.T) {
+	playLongStall(t, ledger.Version3)
+}
+
+func playLongStall(t *testing.T, rules ledger.Version) {
 	const slot, fullRate, needed = 16 * time.Second, 4096 * time.Second, 1
 	played, err := scenario.Parse([]byte(`
 name = "long-stall"
@@ -29,6 +40,7 @@ load = [{ rate = 0.01 }]
 	if err != nil {
 		t.Fatal(err)
 	}
+	played.Network.FirstVersion = rules.Number()
 	meanwhile := func(l *rehearse.Live) {
 		view := func() (consensus rest.Consensus) {
 			var handoff rest.Handoff
@@ -53,13 +65,27 @@ load = [{ rate = 0.01 }]
 		}
 		defer l.Kill(2, scenario.Both)()
 		startEngine := l.Kill(needed, "engine")
-		time.Sleep(fullRate + 4*slot)
-		if !oddHeadWithin(120) {
-			t.Error("with a quorum here, no filler took an odd slot")
+		time.Sleep(4 * slot)
+		// The stalled round gets one block, once a rank of the sound node has its window. There are two windows to a slot.
+		stalled, fullRateEnds := view(), time.Now().Add(fullRate)
+		for range beacon.Ranks / 2 * beacon.TurnsPerSlot {
+			if stalled.HeadSlot != stalled.FinalizedSlot {
+				break
+			}
+			time.Sleep(slot / beacon.TurnsPerSlot)
+			stalled = view()
+		}
+		stalledIn := stalled.HeadSlot
+		time.Sleep(time.Until(fullRateEnds))
+		if oddHeadWithin(120) != rules.HasFillers() {
+			t.Errorf("with a quorum here, a filler must take an odd slot exactly if %s has fillers", rules)
 		}
 		startConsensus := l.Kill(needed, "consensus")
 		if time.Sleep(18 * slot); oddHeadWithin(30) {
 			t.Error("with no quorum here, a filler took an odd slot")
+		}
+		if head := view().HeadSlot; !rules.HasFillers() && head != stalledIn {
+			t.Errorf("the head moved from slot %d to %d", stalledIn, head)
 		}
 		for _, name := range []string{"engine", "consensus"} {
 			must(t, os.RemoveAll(filepath.Join(string(l.Home(needed)), name)))

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/signing"
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/internal/lab/link"
 	"github.com/larchmont-pay/larchmont/internal/lab/rehearse"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
@@ -60,6 +59,7 @@ func headOfAMisser(t *testing.T, attacked bool) (symptom error) {
 		if status := l.API.Status(ctx, victim); status.Head.Hash != "" {
 			symptom = fmt.Errorf("it serves mined block %d as the head, a minute after staked block %d was final", status.Head.Height, final.Height)
 		}
+		wantNoFreshRead(t, l, victim)
 		mend = append(mend, l.Kill(spare, "consensus"))
 		must(t, os.RemoveAll(second.ValidatorDir()))
 		for _, undo := range mend {
@@ -70,9 +70,11 @@ func headOfAMisser(t *testing.T, attacked bool) (symptom error) {
 	return symptom
 }
 
-func TestKnownIssueANodeThatMissedTheFileAndHearsAnAttackerServesAShadowChain(t *testing.T) {
+func TestANodeThatMissedTheFileAndHearsAnAttackerServesAShadowChain(t *testing.T) {
 	if err := headOfAMisser(t, false); err != nil {
 		t.Fatalf("control: %v", err)
 	}
-	knownissue.Shows(t, headOfAMisser(t, true))
+	if headOfAMisser(t, true) == nil {
+		t.Error("it told a shadow chain from a stall; correct docs/limits.md")
+	}
 }

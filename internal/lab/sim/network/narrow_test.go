@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/internal/lab/plan"
 	"github.com/larchmont-pay/larchmont/internal/lab/record"
 	"github.com/larchmont-pay/larchmont/internal/lab/rehearse"
@@ -23,9 +22,9 @@ import (
 const busyPerSecond = 120
 
 // playNarrowLine has a follower miss 50 s of a busy chain, which then goes on at the given pace. Every node's line has that
-// bandwidth. It returns an error unless, within three epochs, the follower serves a block that became final after it was back.
+// bandwidth. It returns an error unless, within 45 s, the follower serves a block that became final after it was back.
 func playNarrowLine(t *testing.T, bandwidth string, perSecondAfter int) (symptom error) {
-	const off, patience, lifetime = 50 * time.Second, 96 * time.Second, 700 * time.Second
+	const off, patience, lifetime = 50 * time.Second, 45 * time.Second, 700 * time.Second
 	network := fmt.Sprintf(`nodes = 4, validators = 3, validator_nodes = 3, miners = 2, handoff_after = "5s", bandwidth = %q`, bandwidth)
 	playStory(t, network, "terminal+1s", "", func(l *rehearse.Live) {
 		const validator = 0
@@ -75,6 +74,6 @@ func TestAFollowerCatchesUpOnANarrowLineOnceTheChainIsQuiet(t *testing.T) {
 	must(t, playNarrowLine(t, "2Mbit", 1))
 }
 
-func TestKnownIssueOnANarrowLineAFollowerDoesNotCatchUpBesideABusyChain(t *testing.T) {
-	knownissue.Shows(t, playNarrowLine(t, "2Mbit", busyPerSecond))
+func TestAFollowerCatchesUpBesideABusyChainOnANarrowLine(t *testing.T) {
+	must(t, playNarrowLine(t, "2Mbit", busyPerSecond))
 }

@@ -14,6 +14,8 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/lab/record"
 	"github.com/larchmont-pay/larchmont/internal/lab/rehearse"
 	"github.com/larchmont-pay/larchmont/internal/lab/scenario"
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/protocol/network"
 )
 
 const (
@@ -35,6 +37,8 @@ type Options struct {
 	// Meanwhile, unless nil, runs in the bubble from the scenario's `start`. The scenario goes on until
 	// it has returned. It is for a test that needs more than a scenario can say.
 	Meanwhile func(*rehearse.Live)
+	// Author is [rehearse.Options.Author].
+	Author func(draft *network.File, at home.Home) ([]byte, error)
 }
 
 // Play plays a scenario in a bubble of its own, and returns its record and the checker's report.
@@ -60,7 +64,7 @@ func Play(t *testing.T, options Options) (*record.Record, *check.Report, error) 
 		time.Sleep(time.Until(time.Date(firstYear, time.January, 1, 0, 0, 0, 0, time.UTC)))
 		err = rehearse.Run(t.Context(), rehearse.Options{
 			Scenario: &played, OutDir: options.OutDir, DataDir: options.DataDir, Progress: options.Progress,
-			Stage: &stage{scenario: &played}, Meanwhile: options.Meanwhile,
+			Stage: &stage{scenario: &played}, Meanwhile: options.Meanwhile, Author: options.Author,
 		})
 		time.Sleep(leftoversEnd)
 	})

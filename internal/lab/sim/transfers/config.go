@@ -28,13 +28,19 @@ type Config struct {
 	// Origins is how many nodes have clients. With fewer, routes are learned in a shorter run.
 	Origins   int
 	PerSecond int
+	// StandsFor is a higher rate, which would take too much memory to play. Uploads and their budgets are scaled to it.
+	StandsFor int
 	// Each link's delay, one way, is drawn between these.
 	LinkMin, LinkMax time.Duration
 	Warm, Measure    time.Duration
+	// BlockEveryMs is the time between proposals.
+	BlockEveryMs uint64
 
 	Policy plumtree.Policy
 	// Sources is how many hosts that are not its peers a coming proposer asks.
 	Sources int
+	// Hubs is how many nodes are sent the others' own transfers, and asked by every proposer. They replace up to half of the sources.
+	Hubs int
 
 	Fault         Fault
 	FaultyPercent int
@@ -44,7 +50,7 @@ type Config struct {
 func DefaultConfig(nodes int) Config {
 	c := Config{
 		Seed: 1, Nodes: nodes, Origins: min(nodes, 400), PerSecond: 1000, Warm: 10 * time.Second, Measure: 6 * time.Second,
-		Policy: plumtree.DefaultPolicy(), Sources: plumtree.SourcesMax, Fault: Dead,
+		Policy: plumtree.DefaultPolicy(), Sources: plumtree.SourcesMax, Fault: Dead, BlockEveryMs: slotMs,
 	}
 	switch {
 	case nodes < 100:
@@ -62,7 +68,7 @@ func (c Config) WithDesign(name string) (Config, error) {
 	switch name {
 	case "as-built":
 	case "flood": // Every upstream peer pushes, and a proposer asks around only if it can ask everyone.
-		c.Policy = plumtree.Policy{Upstreams: 8, EagerPeers: c.Nodes}
+		c.Policy.EagerPeers, c.Policy.LowHopPercent, c.Policy.UploadTenths = c.Nodes, 0, 10*c.Nodes
 		if c.Nodes > 64 {
 			c.Sources = 0
 		}
@@ -82,6 +88,10 @@ func (c Config) check() error {
 		return errors.New("links must take a millisecond or more, and the longest no less than the shortest")
 	case c.PerSecond < 1 || c.Warm < 0 || c.Measure < slotMs*time.Millisecond:
 		return errors.New("there must be some transfers, measured for a slot or more")
+	case c.Hubs < 0 || c.Hubs > c.Nodes:
+		return errors.New("there cannot be more hubs than nodes, or fewer than none")
+	case c.BlockEveryMs == 0:
+		return errors.New("blocks must be a millisecond or more apart")
 	case c.FaultyPercent < 0 || c.FaultyPercent > 90:
 		return errors.New("between 0 and 90% of nodes may be faulty")
 	case c.Fault != Dead && c.Fault != Withholding && c.Fault != Mislabelling:

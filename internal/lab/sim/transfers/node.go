@@ -29,13 +29,13 @@ type node struct {
 	clients []int // The transfers that it is yet to be given.
 	inbox   kernel.Schedule[uint64, event]
 	outbox  []event
-	beatMs  uint64 // It beats no sooner than this,
-	busy    bool   // and only if there is a reason.
+	beatMs  uint64 // When it beats,
+	busy    bool   // if there is a reason.
 
-	pooled                  []bool
-	arrivedMs               []uint64 // Only for proposers.
-	delays                  histogram
-	bytes, messages, pulled int
+	pooled                             []bool
+	arrivedMs                          []uint64 // Only for proposers.
+	delays                             histogram
+	bytes, sentBytes, messages, pulled int
 }
 
 func (n *node) failed(nowMs uint64) bool { return n.faulty && nowMs >= n.fromMs }
@@ -67,9 +67,11 @@ func (n *node) run(untilMs uint64) {
 			n.clients = n.clients[1:]
 		default:
 			n.beat(nowMs)
-			continue
+			n.busy = false
 		}
-		n.busy, n.beatMs = true, max(n.beatMs, nowMs)
+		if atMs, due := n.router.NextBeatMs(nowMs); due && (!n.busy || atMs+1 < n.beatMs) {
+			n.busy, n.beatMs = true, atMs+n.random.Uint64N(2) // Timers are late, so nodes drift.
+		}
 	}
 }
 
@@ -86,14 +88,14 @@ func (n *node) receive(e event) {
 }
 
 func (n *node) beat(nowMs uint64) {
-	for _, t := range n.router.TakeArrivals() {
-		if n.pool(nowMs, decode(t.Encoded)) {
-			n.router.Accept(nowMs, t)
+	if n.router.Forwards(nowMs) {
+		for _, t := range n.router.TakeArrivals() {
+			if n.pool(nowMs, decode(t.Encoded)) {
+				n.router.Accept(nowMs, t)
+			}
 		}
 	}
-	var out []plumtree.Envelope
-	out, n.busy = n.router.Beat(nowMs)
-	n.beatMs = nowMs + plumtree.BeatMs + n.random.Uint64N(2) // Timers are late, so nodes drift.
+	out, _ := n.router.Beat(nowMs)
 	for _, e := range out {
 		index, _ := strconv.Atoi(string(e.To))
 		to := n.nodes[index]
@@ -104,6 +106,7 @@ func (n *node) beat(nowMs uint64) {
 		}
 		if n.measures(nowMs) {
 			n.pulled += len(e.Message.Pulled)
+			n.sentBytes += wireBytes(e.Message)
 		}
 		n.outbox = append(n.outbox, event{atMs: nowMs + delayMs, from: n, to: to, message: e.Message})
 	}

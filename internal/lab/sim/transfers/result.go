@@ -1,5 +1,10 @@
 package transfers
 
+import (
+	"cmp"
+	"slices"
+)
+
 const bucketMs = 5
 
 // Delays are in milliseconds from a transfer's submission.
@@ -12,8 +17,10 @@ type Result struct {
 	// Pool is the time to reach each pool, and Missed counts the times that a transfer never did.
 	Pool   Delays
 	Missed int
-	// Block is the time until a proposal whose proposer held the transfer. With no delay its p99 would be 1,980.
+	// Block is the time until a proposal whose proposer held the transfer.
 	Block Delays
+	// Whole is the time until two thirds of the pools hold all of the transfer's block, and so could vote for its compact form.
+	Whole Delays
 	// Copies is the bytes that a node received, framing included, over those of the transfers.
 	Copies float64
 	// CopiesMax is the same for the node that received most, which has usually been a proposer.
@@ -21,6 +28,8 @@ type Result struct {
 	MessagesPerS float64
 	// PulledPercent is a node's pulls, for every hundred transfers.
 	PulledPercent float64
+	// UploadMbit is the mean node's upload in Mbit/s, and UploadMbitMax the busiest one's.
+	UploadMbit, UploadMbitMax float64
 }
 
 func (w *world) result() Result {
@@ -33,6 +42,7 @@ func (w *world) result() Result {
 			blocks.add(w.proposedMs(number) - t.sentMs)
 		}
 	}
+	r.Whole = w.untilWhole()
 	sound := 0.0
 	for _, n := range w.nodes {
 		if n.faulty {
@@ -43,18 +53,46 @@ func (w *world) result() Result {
 		copies := float64(n.bytes) / float64(measured*transferBytes)
 		r.Missed += measured - n.delays.total()
 		r.Copies, r.CopiesMax = r.Copies+copies, max(r.CopiesMax, copies)
+		upload := float64(n.sentBytes) * 8e-6 * float64(max(w.StandsFor, w.PerSecond)) / float64(measured)
+		r.UploadMbit, r.UploadMbitMax = r.UploadMbit+upload, max(r.UploadMbitMax, upload)
 		r.MessagesPerS += float64(n.messages) / w.Measure.Seconds()
 		r.PulledPercent += 100 * float64(n.pulled) / float64(measured)
 	}
 	r.Copies, r.MessagesPerS, r.PulledPercent = r.Copies/sound, r.MessagesPerS/sound, r.PulledPercent/sound
+	r.UploadMbit /= sound
 	r.Pool, r.Block = pools.delays(), blocks.delays()
 	return r
 }
 
+// untilWhole takes the proposers for a sample of the pools.
+func (w *world) untilWhole() Delays {
+	blocks := map[uint64][]int{}
+	for number := range w.transfers {
+		atMs := w.proposedMs(number)
+		blocks[atMs] = append(blocks[atMs], number)
+	}
+	var waits histogram
+	for proposedMs, numbers := range blocks {
+		wholeMs := slices.Repeat([]uint64{proposedMs}, len(w.proposers))
+		for i, n := range w.proposers {
+			for _, number := range numbers {
+				wholeMs[i] = max(wholeMs[i], cmp.Or(n.arrivedMs[number], w.endMs))
+			}
+		}
+		slices.Sort(wholeMs)
+		for _, number := range numbers {
+			if sentMs := w.transfers[number].sentMs; w.measures(sentMs) {
+				waits.add(wholeMs[len(wholeMs)*2/3] - sentMs)
+			}
+		}
+	}
+	return waits.delays()
+}
+
 // proposedMs returns when a transfer entered a block, or a slot after the run's end if it never did.
 func (w *world) proposedMs(number int) uint64 {
-	for slot, n := range w.proposers {
-		if atMs := uint64(slot) * slotMs; n.pooled != nil && n.pooled[number] && n.arrivedMs[number] <= atMs {
+	for block, n := range w.proposers {
+		if atMs := uint64(block) * w.BlockEveryMs; n.pooled != nil && n.pooled[number] && n.arrivedMs[number] <= atMs {
 			return atMs
 		}
 	}

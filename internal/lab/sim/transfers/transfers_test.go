@@ -48,3 +48,13 @@ func TestANetworkThatFallsApartIsSeenToMissTransfers(t *testing.T) {
 		t.Fatalf("%+v", result)
 	}
 }
+
+func TestNoNodeUploadsOver60MbitAtTenThousandASecondHoweverFewTheOrigins(t *testing.T) {
+	t.Parallel()
+	for _, origins := range []int{1, 5, 50} {
+		result := play(t, "as-built", func(c *Config) { c.Origins, c.PerSecond, c.StandsFor, c.Warm = origins, 400, 10_000, 12*time.Second })
+		if result.Missed > 0 || result.UploadMbitMax > 60 || result.Pool.P99 > 1500 {
+			t.Errorf("%d origins: %+v", origins, result)
+		}
+	}
+}

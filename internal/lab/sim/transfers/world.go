@@ -33,7 +33,8 @@ type world struct {
 
 	nodes     []*node
 	transfers []transfer
-	proposers []*node // By slot.
+	hubs      []*node
+	proposers []*node // By block.
 }
 
 // Run plays a network, and measures its sound nodes.
@@ -41,6 +42,7 @@ func Run(config Config) (Result, error) {
 	if err := config.check(); err != nil {
 		return Result{}, err
 	}
+	config.Policy.UploadBytesMin = config.Policy.UploadBytesMin * config.PerSecond / max(config.StandsFor, config.PerSecond)
 	w := &world{Config: config, fromMs: uint64(config.Warm.Milliseconds())}
 	w.untilMs = w.fromMs + uint64(config.Measure.Milliseconds())
 	w.endMs = w.untilMs + drainMs
@@ -73,6 +75,11 @@ func (w *world) connect(random *rand.Rand) {
 			other.router.Join(n.id, string(n.id), random.Uint64(), false, false)
 		}
 	}
+	if w.hubs = w.nodes[w.Nodes-w.Hubs:]; w.Hubs > 0 {
+		for i, n := range w.nodes[:w.Nodes-w.Hubs] {
+			n.router.SetHub(w.hubs[i%w.Hubs].id)
+		}
+	}
 }
 
 func (w *world) strangers(random *rand.Rand, n *node, count int) (found []*node) {
@@ -94,14 +101,14 @@ func (w *world) planTransfers(random *rand.Rand) {
 	}
 }
 
-// planProposals has each slot's proposer, which is a sound node, ask once a second as the relay does.
+// planProposals has each block's proposer, which is a sound node, ask once a second as the relay does.
 func (w *world) planProposals(random *rand.Rand) {
 	sound := slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n.faulty })
-	for proposalMs := uint64(0); proposalMs <= w.endMs; proposalMs += slotMs {
+	for proposalMs := uint64(0); proposalMs <= w.endMs; proposalMs += w.BlockEveryMs {
 		n := sound[random.IntN(len(sound))]
 		n.arrivedMs = make([]uint64, len(w.transfers))
 		w.proposers = append(w.proposers, n)
-		sources, youngMs := w.strangers(random, n, w.Sources), uint64(0)
+		sources, youngMs := append(w.strangers(random, n, max(w.Sources-w.Hubs, w.Sources/2)), w.hubs...), uint64(0)
 		if len(sources) > plumtree.SourcesAllMax {
 			youngMs = proposalMs
 		}
@@ -138,10 +145,13 @@ func (w *world) step(untilMs uint64) {
 
 func (w *world) measures(atMs uint64) bool { return w.fromMs <= atMs && atMs < w.untilMs }
 
-// A transfer's encoding is only its number. Its true size is added when bytes are counted.
-func encode(number int) []byte  { return binary.LittleEndian.AppendUint32(nil, uint32(number)) }
+// A transfer's encoding is its number, padded to its true size.
+func encode(number int) []byte {
+	encoded := make([]byte, transferBytes)
+	binary.LittleEndian.PutUint32(encoded, uint32(number))
+	return encoded
+}
+
 func decode(encoded []byte) int { return int(binary.LittleEndian.Uint32(encoded)) }
 
-func wireBytes(m *plumtree.Message) int {
-	return frameBytes + m.Size() + len(m.Pushes)*(transferBytes-len(encode(0)))
-}
+func wireBytes(m *plumtree.Message) int { return frameBytes + m.Size() }

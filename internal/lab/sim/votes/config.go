@@ -48,6 +48,12 @@ type Config struct {
 	Policy           route.Policy
 	Slots            int
 	LinkMin, LinkMax time.Duration // One way.
+	// WarmRounds are left out of the times, since the first votes show who is online and whom to send blocks to.
+	WarmRounds int
+	// BlockBytes, unless zero, has blocks of that size travel from node to node.
+	BlockBytes int
+	// UplinkMbit, unless zero, limits what each node sends in a second.
+	UplinkMbit int
 }
 
 // DefaultConfig returns a network with the proportions of the real one: 1,500
@@ -70,6 +76,8 @@ func (c Config) check() error {
 		return fmt.Errorf("the rest can be %s, %s, %s or %s, not %q", Dead, Lying, Captured, Jammed, c.Rest)
 	case c.Design != AsBuilt && c.Design != OneLevel && c.Design != TwoLevels && c.Design != Gossiped:
 		return fmt.Errorf("the designs are %s, %s, %s and %s, not %q", AsBuilt, OneLevel, TwoLevels, Gossiped, c.Design)
+	case c.BlockBytes < 0 || c.UplinkMbit < 0:
+		return errors.New("a block's size and an uplink's rate cannot be negative")
 	case c.Slots < 1 || c.LinkMin < 0 || c.LinkMax < c.LinkMin:
 		return errors.New("a run needs a slot, and a range of link delays from low to high")
 	}

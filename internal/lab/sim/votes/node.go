@@ -22,9 +22,11 @@ type node struct {
 
 	neighbours []route.Peer
 	links      map[route.Peer]duration // When each dialled aggregator is, or will be, connected.
+	dialled    []route.Peer            // Those of them that are wanted and connected.
 	banned     map[route.Peer]bool
 
 	clock    duration // Runs ahead of the world's while the node is busy.
+	sentAt   duration // When its uplink is next free.
 	wakeMs   uint64   // The group aggregator deadline for which an event exists.
 	cost     cost
 	widthMax int
@@ -88,14 +90,21 @@ func (n *node) send(peer route.Peer, message route.Message, receive func(to *nod
 	for _, vote := range message.Votes {
 		size += voteBytes + len(vote.Signers)
 	}
+	jammed := n.world.Rest == Jammed && (message.Purpose == route.ForFinal || message.Purpose == route.ForGroup)
+	n.transmit(to, size, to.honest() && !n.banned[peer] && !jammed, receive)
+}
+
+func (n *node) transmit(to *node, size int, heard bool, receive func(to *node)) {
 	n.spend(sendPrice)
 	n.cost.messages++
 	n.cost.bytes += size
-	jammed := n.world.Rest == Jammed && (message.Purpose == route.ForFinal || message.Purpose == route.ForGroup)
-	if !to.honest() || n.banned[peer] || jammed {
+	if n.sentAt = max(n.sentAt, n.clock); n.world.UplinkMbit > 0 {
+		n.sentAt += duration(size) * 8 * time.Microsecond / duration(n.world.UplinkMbit)
+	}
+	if !heard {
 		return
 	}
-	n.world.at(n.clock+n.world.delay(n, to), to, func() {
+	n.world.at(n.sentAt+n.world.delay(n, to), to, func() {
 		to.spend(receivePrice)
 		to.cost.messages++
 		to.cost.bytes += size
@@ -110,9 +119,9 @@ func (n *node) tick() {
 		n.widthMax = max(n.widthMax, n.router.Width())
 	}
 	gone := func(peer route.Peer) bool { return n.banned[peer] }
-	aggregators := slices.DeleteFunc(n.router.Wanted(), func(peer route.Peer) bool { return gone(peer) || !n.dial(peer) })
+	n.dialled = slices.DeleteFunc(n.router.Wanted(), func(peer route.Peer) bool { return gone(peer) || !n.dial(peer) })
 	n.neighbours = slices.DeleteFunc(n.neighbours, gone)
-	n.router.SetPeers(n.neighbours, aggregators)
+	n.router.SetPeers(n.neighbours, n.dialled)
 }
 
 // dial reports whether a link is up, and starts to make it if need be.

@@ -56,7 +56,9 @@ func (w *world) result(costs []cost) Result {
 	var notarized, finalized []duration
 	waits := func(moments []duration) (waits []duration) {
 		for round, moment := range moments[:min(len(moments), w.measured)] {
-			waits = append(waits, moment-duration(w.openers[round].slot)*slotLength)
+			if round >= w.WarmRounds {
+				waits = append(waits, moment-duration(w.openers[round].slot)*slotLength)
+			}
 		}
 		return waits
 	}

@@ -54,7 +54,8 @@ type world struct {
 	now    duration
 	events kernel.Schedule[duration, event]
 
-	openers []opener // By round.
+	proposers []*node  // The next few.
+	openers   []opener // By round.
 	// measured counts the openers of the first Slots slots.
 	measured int
 	faults   []error
@@ -62,7 +63,8 @@ type world struct {
 
 // opener is the block that opened a round.
 type opener struct {
-	slot beacon.Slot
+	slot   beacon.Slot
+	heldBy []bool // By node.
 	// notarization is the first certificate that anyone made for it.
 	notarization *beacon.Vote
 }
@@ -166,15 +168,15 @@ func (w *world) connect() {
 
 // propose publishes a slot's block, which opens a round unless its proposer is still in the last.
 func (w *world) propose(slot beacon.Slot) {
-	proposer := w.nodes[w.random.IntN(w.Hosts)]
-	for !proposer.honest() {
-		proposer = w.nodes[w.random.IntN(w.Hosts)]
-	}
-	round := len(w.openers)
+	proposer, round := w.nextProposer(), len(w.openers)
 	if len(proposer.notarizedAt) < round {
 		return
 	}
-	w.openers = append(w.openers, opener{slot: slot})
+	w.openers = append(w.openers, opener{slot: slot, heldBy: make([]bool, w.Nodes)})
+	if w.BlockBytes > 0 {
+		w.at(w.now, proposer, func() { proposer.publish(round) })
+		return
+	}
 	for _, n := range w.nodes {
 		if n.honest() || n.forges {
 			w.at(w.now+w.between(blockDelayMin, blockDelayMax), n, func() { n.receiveBlock(round) })

@@ -3,7 +3,6 @@ package p2ptest
 import (
 	"net/netip"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/lab/link"
@@ -16,9 +15,7 @@ var memory = link.NewMemory(link.Layout{})
 
 // Bubble runs a test, in parallel with others, on a virtual clock. Hosts that it makes from [Config] have
 // sockets in memory. So waiting costs nothing, and a busy machine cannot make the test late.
-//
-// Under the race detector the test runs on the real clock and real sockets instead. That keeps those
-// tested too, and package race says why a large bubble would not do.
+// That holds under the race detector too, at the price that [race.Bubble] names.
 func Bubble(t *testing.T, test func(*testing.T)) {
 	t.Helper()
 	t.Parallel()
@@ -28,11 +25,7 @@ func Bubble(t *testing.T, test func(*testing.T)) {
 // SoleBubble is [Bubble] for a test that must run alone, such as one that measures the heap.
 func SoleBubble(t *testing.T, test func(*testing.T)) {
 	t.Helper()
-	if race.Detector {
-		test(t)
-		return
-	}
-	synctest.Test(t, func(t *testing.T) {
+	race.Bubble(t, func(t *testing.T) {
 		t.Cleanup(func() { time.Sleep(time.Hour) }) // A bubble must outlive the timers of the hosts that it has closed.
 		test(t)
 	})

@@ -33,6 +33,14 @@ func New(t testing.TB, config p2p.Config) *p2p.Host {
 	return host
 }
 
+// RefusePeers has a host turn down all who ask to be its peer. Hosts that are connected would otherwise soon find each other.
+func RefusePeers(host *p2p.Host) {
+	host.Serve(p2p.ServiceConfig{
+		Name: "hello/1", RequestBytesMax: 64 << 10,
+		Handle: func(context.Context, p2p.PeerID, []byte) ([]byte, error) { return nil, p2p.ErrBusy },
+	})
+}
+
 // Start calls run, such as a host's Run, until the test ends or stop is called.
 func Start(t testing.TB, run func(context.Context) error) (stop func()) {
 	t.Helper()
@@ -53,9 +61,13 @@ func Start(t testing.TB, run func(context.Context) error) (stop func()) {
 }
 
 // Await fails the test unless holds comes to be true.
+//
+// It looks a nanosecond later than any timer that was set for a round time. A bubble's clock moves only once all its
+// goroutines wait, so the test then goes on with nothing half done around it.
 func Await(t testing.TB, what string, holds func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(patience); !holds(); time.Sleep(10 * time.Millisecond) {
+	time.Sleep(time.Nanosecond)
+	for deadline := time.Now().Add(patience); !holds(); time.Sleep(10*time.Millisecond + time.Nanosecond) {
 		if time.Now().After(deadline) {
 			t.Fatalf("gave up waiting until %s", what)
 		}

@@ -1,6 +1,6 @@
 // docs/state.md has the rules of the state's tree.
-import { concatBytes, hexToBytes } from "@noble/hashes/utils.js";
-import { hash, uint64 } from "../bytes.js";
+import { concatBytes, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import { hash, toHex, uint64 } from "../bytes.js";
 import { ensure } from "../errors.js";
 import { HASH_BYTES, list, Struct } from "./ssz.js";
 
@@ -10,13 +10,27 @@ const LEAF_ACCOUNTS_MAX = 64;
 
 const numberOf = (pair: Uint8Array) => new Struct(pair, PAIR_BYTES).uint64(HASH_BYTES);
 
-/**
- * Hashes a leaf up to a state root, along the account's key, and returns the balance that the leaf gives it.
- * An account can be in no other leaf, so one that is not there holds nothing.
- */
-export function balanceUnder(root: string, address: Uint8Array, siblings: Uint8Array, leaf: Uint8Array): bigint {
+export function accountKey(address: Uint8Array): Uint8Array {
   const key = hexToBytes(hash("larchmont/state/key/v1", [address]));
   key[0] = address[0]!;
+  return key;
+}
+
+/** A counter's key is the first 16 bytes of its name, and then a tag. Both keys are in hex. */
+export const counterKey = (name: string, kind: "feed" | "days" | "sale") =>
+  name.slice(0, 32) + toHex(utf8ToBytes(`larchmont/${kind}/1`));
+
+export const balanceUnder = (root: string, address: Uint8Array, siblings: Uint8Array, leaf: Uint8Array): bigint =>
+  heldUnder(root, toHex(accountKey(address)), siblings, leaf);
+
+/** Returns what its leaf gives a row. It can be in no other leaf, so one that is not there holds nothing. */
+export function heldUnder(root: string, key: string, siblings: Uint8Array, leaf: Uint8Array): bigint {
+  const row = rowsUnder(root, hexToBytes(key), siblings, leaf).find((row) => toHex(row).startsWith(key));
+  return row ? numberOf(row) : 0n;
+}
+
+/** Hashes a leaf up to a state root, along a key, and returns its rows. */
+function rowsUnder(root: string, key: Uint8Array, siblings: Uint8Array, leaf: Uint8Array): Uint8Array[] {
   const [path, rows] = [list(siblings, PAIR_BYTES, 8 * HASH_BYTES), list(leaf, PAIR_BYTES, LEAF_ACCOUNTS_MAX)];
   let sum = rows.length > 0 ? hash("larchmont/state/leaf/v1", [leaf]) : "00".repeat(HASH_BYTES);
   let accounts = BigInt(rows.length);
@@ -27,6 +41,5 @@ export function balanceUnder(root: string, address: Uint8Array, siblings: Uint8A
     accounts += numberOf(path[depth]!);
   }
   ensure(sum === root, "its leaf is not the account's under the block's state root");
-  const row = rows.find((row) => key.every((byte, i) => byte === row[i]));
-  return row ? numberOf(row) : 0n;
+  return rows;
 }

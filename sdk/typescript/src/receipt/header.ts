@@ -22,5 +22,6 @@ export function ledgerHeader(bytes: Uint8Array) {
     ancestorsRoot: header.hash(181),
     gapCount: BigInt(header.uint32(265)),
     gapsRoot: header.hash(269),
+    hasBundles: header.uint32(301) >= 2,
   };
 }

@@ -15,6 +15,7 @@ export interface NetworkFile {
     accounts?: { address: string; balance: string }[] | null;
     deposits?: { payer: string; amount: string; memo?: string }[];
     filler?: { count: number; balance: string };
+    state?: { root: string; accounts: number; supply: string };
   };
   handoff?: { beacon?: BeaconGenesis; deserted?: boolean };
   checkpoint_lifetime_ms?: number;
@@ -29,6 +30,8 @@ interface BeaconGenesis {
   withdrawal_delay_slots: number;
   suspension_slots?: number;
   notice_slots?: number;
+  version?: number;
+  era_slots?: number;
   deposit_block?: { height: number; hash: string };
   validators: { key: string; owner: string; stake: string }[];
   refunds?: { payee: string; amount: string }[];
@@ -46,7 +49,10 @@ const number = (value: number) => uint64(fromNumber("a number in the network fil
 
 /** The chain id is the hash of the genesis section, in SSZ. */
 export function chainIdOf({ genesis }: NetworkFile): string {
-  return hash("larchmont/chain/v1", encodeGenesis(genesis));
+  if (!genesis.state) return hash("larchmont/chain/v1", encodeGenesis(genesis));
+  const { root, accounts, supply } = genesis.state;
+  const state = [fromHex("the state's root", root, HASH_BYTES), number(accounts), decimal(supply)];
+  return hash("larchmont/chain/v2", [...state, ...encodeGenesis(genesis)]);
 }
 
 function* encodeGenesis(genesis: NetworkFile["genesis"]): Generator<Uint8Array> {
@@ -74,7 +80,8 @@ function* encodeGenesis(genesis: NetworkFile["genesis"]): Generator<Uint8Array> 
 
 /** Validators sign the beacon id, which names the chain and one launch of its beacon chain. */
 export function beaconIdOf(chainId: string, file: NetworkFile): string {
-  const genesis = hash("larchmont/beacon-genesis/v1", encodeBeacon(beaconOf(file)));
+  const beacon = beaconOf(file);
+  const genesis = hash(`larchmont/beacon-genesis/${beacon.version ? "v2" : "v1"}`, encodeBeacon(beacon));
   return hash("larchmont/beacon-id/v1", [hexToBytes(chainId), hexToBytes(genesis)]);
 }
 
@@ -86,6 +93,7 @@ export function beaconOf(file: NetworkFile): BeaconGenesis {
 
 function* encodeBeacon(beacon: BeaconGenesis): Generator<Uint8Array> {
   const { deposit_block: block = { height: 0, hash: "00".repeat(HASH_BYTES) }, validators } = beacon;
+  if (beacon.version) yield* [number(beacon.version), number(beacon.era_slots ?? 0)];
   yield* [number(beacon.time_ms), number(beacon.slot_ms), number(beacon.epoch_slots)];
   yield* [decimal(beacon.min_stake), number(beacon.withdrawal_delay_slots)];
   yield* [number(beacon.suspension_slots ?? 0), number(beacon.notice_slots ?? 0)];
@@ -101,6 +109,7 @@ export function firstValidatorsOf(file: NetworkFile): Validators {
   const members = beaconOf(file).validators.map(({ key, stake }) =>
     concatBytes(fromHex("a validator's key", key, KEY_BYTES), decimal(stake)),
   );
-  // No check reads the first set's seed, and its rules are the first.
-  return Validators.of(0, new Uint8Array(8 + HASH_BYTES + 4), members);
+  // No check reads the first set's anchor or seed.
+  const terms = concatBytes(new Uint8Array(8 + HASH_BYTES), uint32((beaconOf(file).version || 1) - 1));
+  return Validators.of(0, terms, members);
 }

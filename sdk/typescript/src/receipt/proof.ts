@@ -67,6 +67,9 @@ export function openBlockProof(bytes: Uint8Array): BlockProof {
   return { block, ancestry: new Ancestry(ancestry).check(block.height, ancestorLeaf(block)) };
 }
 
+/** A payroll's receipts come block by block, and those of one block end alike. */
+let lastOpened: (BlockProof & { hex: string }) | undefined;
+
 /** Makes every check of a receipt that needs no validators. */
 export function openReceipt(chainId: string, receipt: Receipt): BlockProof & { index: number; bytes: Uint8Array } {
   checkShape(receipt);
@@ -74,7 +77,9 @@ export function openReceipt(chainId: string, receipt: Receipt): BlockProof & { i
   ensure(checkTransfer(chainId, receipt.transfer) === receipt.id, "its transfer is not the one with that id");
   const proof = new Struct(fromHex("its proof", receipt.proof), 4 + GAP_BYTES + 8);
   const [path, blockProof] = proof.variable(4 + GAP_BYTES, 8 + GAP_BYTES);
-  const { block, ancestry } = openBlockProof(blockProof);
+  const blockProofHex = receipt.proof.slice(receipt.proof.length - 2 * blockProof.length);
+  if (lastOpened?.hex !== blockProofHex) lastOpened = { hex: blockProofHex, ...openBlockProof(blockProof) };
+  const { block, ancestry } = lastOpened;
   const index = proof.uint32(0);
   ensure(
     shows(receipt, block, BigInt(index), proof.slice(4, GAP_BYTES), list(path, HASH_BYTES, 32)),

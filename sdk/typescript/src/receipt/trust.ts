@@ -10,7 +10,7 @@ const REMEDY =
 /** How many checked finalizations are remembered, so that a block's receipts cost one pairing. */
 const FINALIZATIONS_MAX = 64;
 /** The last version of the rules that this library knows. */
-const NEWEST_VERSION = 2;
+export const NEWEST_VERSION = 3;
 const SAVES_PER_LIFETIME = 64;
 
 /** Keeps a verifier's checkpoint between runs. Whoever can write to it can make the verifier believe anything. */
@@ -33,6 +33,8 @@ export interface VerifierOptions {
   now?: () => number;
   /** Is told when the checkpoint cannot be saved, or the eras followed. Neither spoils a proof. */
   onError?: (error: unknown) => void;
+  /** Is told, once an hour, while a node gives notice of rules that this release does not know. Defaults to `console.warn`. */
+  onNotice?: (warning: string) => void;
 }
 
 /** Whose word a verifier takes, and until when. It calls no node. */
@@ -62,8 +64,10 @@ export class Trust {
     return this.#at.validators.era;
   }
 
+  /** The newest rules that are proved to be in force. Work blocks have the first, whichever the genesis names. */
   get version(): number {
-    return this.#at.validators.version;
+    const { version } = this.#at.validators;
+    return this.#at.handedOff || version > this.#first.validators.version ? version : 1;
   }
 
   get ageMs(): number {
@@ -86,7 +90,10 @@ export class Trust {
     const { validators, opening, slot } = this.#at;
     if (finality.era > validators.era) throw new OtherEraError("later");
     // Until the new validators have finalized a block, the newest is the one that put them in office.
-    if (finality.finalHash === opening?.finalHash) return opening;
+    if (finality.finalHash === opening?.finalHash) {
+      this.#noteHandoff();
+      return opening;
+    }
     if (finality.era < validators.era) throw new OtherEraError("retired");
 
     const text = toHex(finality.bytes);
@@ -94,6 +101,7 @@ export class Trust {
     orInvalid(() => finality.check(this.#beaconId, validators));
     if (this.#checked.size === FINALIZATIONS_MAX) this.#checked.delete(this.#checked.values().next().value!);
     this.#checked.add(text);
+    this.#noteHandoff();
     if (finality.slot > slot) this.#at = { ...this.#at, slot: finality.slot };
     return finality;
   }
@@ -108,7 +116,8 @@ export class Trust {
     const { store, onError } = this.#options;
     const write = async () => {
       const movedMs = this.#timeOf(this.#at.slot) - this.#timeOf(this.#saved.slot);
-      if (this.era === this.#saved.validators.era && movedMs <= this.lifetimeMs / SAVES_PER_LIFETIME) return;
+      const learned = this.era !== this.#saved.validators.era || (this.#at.handedOff && !this.#saved.handedOff);
+      if (!learned && movedMs <= this.lifetimeMs / SAVES_PER_LIFETIME) return;
       await this.#load(); // Another process may have come further, and must not be set back.
       const at = this.#at;
       if (at !== this.#saved) await store?.save(encodeCheckpoint(this.#beaconId, at));
@@ -117,15 +126,23 @@ export class Trust {
     return (this.#saving = this.#saving.then(write).catch((error: unknown) => onError?.(error)));
   }
 
+  /** It is worth saving only if it changes the rules. The next run may find no node that can prove it. */
+  #noteHandoff(): void {
+    if (!this.#at.handedOff && this.#first.validators.version > 1) this.#at = { ...this.#at, handedOff: true };
+  }
+
   #checkVersion(): void {
-    if (this.version > NEWEST_VERSION) throw new NewerRulesError(this.version);
+    const { version } = this.#at.validators;
+    if (version > NEWEST_VERSION) throw new NewerRulesError(version);
   }
 
   async #load(): Promise<void> {
     const text = await this.#options.store?.load();
     try {
       const stored = text ? decodeCheckpoint(this.#beaconId, this.#first, text) : this.#first;
+      const handedOff = this.#at.handedOff || stored.handedOff;
       if (isAfter(stored, this.#at)) this.#at = this.#saved = stored;
+      if (handedOff) this.#noteHandoff();
       this.#loaded = true;
     } catch (cause) {
       throw new Error(`the saved checkpoint is of no use: ${messageOf(cause)}; ${REMEDY}`, { cause });

@@ -1,4 +1,5 @@
 import type { Eras, FeedEntry, FinalityAnswer, Receipt, Transfer } from "../api.js";
+import { alike, holdsOpenedBy } from "../bundle.js";
 import { fromDecimal, fromHex, toHex } from "../bytes.js";
 import { ensure, hasCode, InvalidReceiptError, messageOf, NoValidatorsError, orInvalid } from "../errors.js";
 import { OtherEraError } from "../errors.js";
@@ -7,7 +8,7 @@ import { transferId } from "../transfer.js";
 import type { LedgerHeader } from "./header.js";
 import { chainIdOf, type NetworkFile } from "./network.js";
 import { ancestorLeaf, Ancestry, openBlockProof, openReceipt, replaceEnd, type BlockProof } from "./proof.js";
-import { Trust, type VerifierOptions } from "./trust.js";
+import { NEWEST_VERSION, Trust, type VerifierOptions } from "./trust.js";
 
 /** About the shortest that an era can be. */
 const FOLLOW_EVERY_MS = 30_000;
@@ -17,10 +18,11 @@ const FOLLOWS_PER_LIFETIME = 8;
 const RENEW_AFTER_MS = 6 * 60 * 60_000;
 /** What a frozen node costs, if no other has anything recent. */
 const RENEW_TIMEOUT_MS = 5000;
+const WARN_EVERY_MS = 60 * 60_000;
 
 /** One node, which need not be trusted. */
 export interface Source {
-  call<Answer>(path: string, options: { signal?: AbortSignal; long?: boolean }): Promise<Answer>;
+  call<Answer>(path: string, options: { signal?: AbortSignal; long?: boolean; body?: string }): Promise<Answer>;
 }
 
 export interface ProveOptions {
@@ -34,6 +36,9 @@ export interface ProveOptions {
  * `index` is the transfer's place in its block. It is not enumerable, so this is stored as a plain receipt.
  */
 export type Proved = Receipt & { readonly index: number };
+
+/** The least fee under the newest rules that this library knows. */
+export const newestMinFee = (genesisFee: bigint): bigint => (genesisFee + 9n) / 10n;
 
 /**
  * Proves outcomes, trusting no node. It takes the word only of the newest validators that it knows,
@@ -49,6 +54,7 @@ export class Verifier {
   readonly #trust: Trust | undefined;
   /** When {@link renew} last asked the nodes. */
   #renewedMs = -Infinity;
+  #warnedMs = -Infinity;
 
   /** Get the network file from a source that you trust, and not from a node. */
   constructor(file: NetworkFile, options: VerifierOptions = {}) {
@@ -72,11 +78,27 @@ export class Verifier {
    * network file's. It has only ever fallen, so a verifier that is behind names one that is still enough.
    */
   get minFee(): bigint {
-    return (this.#trust?.version ?? 1) < 2 ? this.#genesisFee : (this.#genesisFee + 9n) / 10n;
+    return (this.#trust?.version ?? 1) < 2 ? this.#genesisFee : newestMinFee(this.#genesisFee);
+  }
+
+  /** Warns if a node gives notice of rules under which the verifier would stop. That is only its word, so nothing else depends on it. */
+  heed(notice: Eras["notice"]): void {
+    const version = Number(notice?.version);
+    if (!(version > NEWEST_VERSION) || Math.abs(Date.now() - this.#warnedMs) < WARN_EVERY_MS) return;
+    this.#warnedMs = Date.now();
+    (this.#options.onNotice ?? console.warn)(
+      `Larchmont: a node says that version ${version} of the rules is coming, as soon as ` +
+        `${new Date(Number(notice?.at_ms)).toJSON()}. This library can then prove nothing, so install a newer release.`,
+    );
   }
 
   /** Returns the final outcome of a signed transfer: applied, declined or expired. */
   async prove(node: Source, transfer: Transfer, options: ProveOptions = {}): Promise<Proved> {
+    if (transfer.bundle && !options.given) {
+      // It may be too long for a URL.
+      const call = { body: JSON.stringify(transfer), signal: options.signal };
+      options = { ...options, given: await node.call<Receipt>("/v1/receipts", call) };
+    }
     const query = `?transfer=${encodeURIComponent(JSON.stringify(transfer))}`;
     return this.#prove(node, transferId(this.chainId, transfer), query, options);
   }
@@ -96,6 +118,8 @@ export class Verifier {
       (["payer", "payee", "amount", "fee", "reference"] as const).every((field) => entry[field] === transfer[field]) &&
       (["view", "height", "hash", "time_ms"] as const).every((field) => entry.block?.[field] === block[field]) &&
       (entry.memo ?? "") === (transfer.memo ?? "") &&
+      alike(entry.steps, transfer.bundle?.steps) &&
+      alike(entry.holds, outcome === "applied" ? holdsOpenedBy(transfer) : []) &&
       outcome !== "expired" &&
       entry.outcome === outcome;
     if (!same) throw new InvalidReceiptError("the feed's entry differs from the transfer that it proves");
@@ -218,7 +242,8 @@ export class Verifier {
     const trust = await this.#trusted();
     try {
       for (let era = trust.era; era < wanted; era = trust.era) {
-        const { changes, current } = await node.call<Eras>(`/v1/eras?from=${era}`, { signal, long: true });
+        const { changes, current, notice } = await node.call<Eras>(`/v1/eras?from=${era}`, { signal, long: true });
+        this.heed(notice);
         for (const change of changes) {
           await trust.ready();
           try {

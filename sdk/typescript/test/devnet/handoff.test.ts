@@ -189,3 +189,24 @@ test("in Chromium it pays, hears of it, and verifies the receipt", limit, async 
   }, given);
   assert.deepEqual(result, ["finalized", true, "1250", true, "InvalidReceiptError"]);
 });
+
+test("a till hears of a payment from a slow clock, or that its request expired", limit, async (t) => {
+  const payee = sdk.encodeAddress(new Uint8Array(32).fill(0x71));
+  const tip = await client.newRequest({ payee, amount: "any", label: "Tips", lifetimeMs: 600_000 });
+  const heard = client.awaitPayment(tip);
+  const rightNow = Date.now;
+  const slow = t.mock.method(Date, "now", () => rightNow() - 6 * 60_000);
+  const wallet = new Client({ nodes, network: devnet.network });
+  const { id, status } = await wallet.pay(payer, { ...sdk.parseRequest(verifier.chainId, tip), amount: 70n });
+  slow.mock.restore();
+  assert.equal(status, "finalized");
+  const tipped = await heard;
+  assert.deepEqual(tipped.status === "paid" && [tipped.amount, tipped.receipt.id], [70n, id]);
+
+  const sale = await client.newRequest({ payee, amount: 450n, lifetimeMs: 1 });
+  const { reference } = sdk.parseRequest(verifier.chainId, sale);
+  const short = await client.pay(payer, { payee, amount: 449n, reference });
+  assert.equal((await client.pay(payer, sale)).status, "rejected");
+  const unpaid = await client.awaitPayment(sale);
+  assert.deepEqual(unpaid.status === "expired" && unpaid.short.map((entry) => entry.id), [short.id]);
+});

@@ -6,6 +6,7 @@ import type { AddressInfo } from "node:net";
 import { text } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
 import { decodeAddress, transferId } from "../../src/index.js";
+import { ACCEPT_RULES } from "../../src/node.js";
 import { LEDGER_HEADER_BYTES } from "../../src/receipt/header.js";
 
 /** Returns numbers from 0 up to 1, the same ones for the same seed. */
@@ -177,7 +178,7 @@ export class Liar {
   }
 
   async #answer(path: string, body: string | undefined): Promise<Response> {
-    const request = body === undefined ? {} : { method: "POST", body };
+    const request = body === undefined ? { headers: { accept: ACCEPT_RULES } } : { method: "POST", body };
     const ask = (asked = path) => fetch(this.honestURL + asked, request);
     if (path === "/v1/status" && this.random() < 0.7) return ask();
     const suited = BY_PATH.find(([pattern]) => pattern.test(path))?.[1];

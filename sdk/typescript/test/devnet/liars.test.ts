@@ -11,7 +11,7 @@ import { text } from "node:stream/consumers";
 import { after, test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Account, BalanceProof, Feed, FeedEntry, Status } from "../../src/api.js";
-import { Client, signerFromSeed, type Order, type Outcome } from "../../src/index.js";
+import { Client, NotRefundableError, signerFromSeed, type Order, type Outcome } from "../../src/index.js";
 import { inRepository } from "../vectors.js";
 import { ask, program, startDevnet, until } from "./devnet.js";
 import { Liar, seeded } from "./liar.js";
@@ -129,15 +129,55 @@ test("both libraries refund one payment at once, and again later, and it is paid
   assert.ok(paid.status === "finalized");
   const bySDK = async () => (await connect().refund(seller, paid.id)).status === "finalized";
   const byCommand = async () => (await run("refund", paid.id, "--key", inDevnet("payer.key"))).code === 0;
-  for (let round = 0; round < 2; round++) {
+  const round = async () => {
     await Promise.all([bySDK, byCommand, bySDK, byCommand].map((attempt) => until(t.signal, attempt)));
-  }
-  await quiet(t);
-  const moves = (await feedOf(customer.address)).map(({ payee, amount }) => [payee, amount]);
+    await quiet(t);
+    return feedOf(customer.address);
+  };
+  const listed = await round();
+  assert.deepEqual(await round(), listed, "a repeat sent a transfer, and so paid a fee");
+  const moves = listed.flatMap(({ payee, amount, steps, outcome }) =>
+    outcome === "applied" ? (steps?.map(({ to, amount }) => [to, amount]) ?? [[payee, amount]]) : [],
+  );
   assert.deepEqual(moves, [
     [seller.address, "77"],
     [customer.address, "77"],
   ]);
+});
+
+test("partial refunds and a whole one return the sale between them, and are listed", limit, async (t) => {
+  const [customer, seller] = [signerFromSeed(devnet.accounts[7]!.seed), signerFromSeed(devnet.accounts[8]!.seed)];
+  const client = connect();
+  const sold = await client.pay(customer, { payee: seller.address, amount: 1000n });
+  assert.ok(sold.status === "finalized");
+  const { payer } = sold.transfer;
+  const part = (amount: bigint, byte: string) => client.refund(seller, sold.id, { amount, reference: byte.repeat(16) });
+  const first = await part(300n, "01");
+  assert.ok(first.status === "finalized");
+  const [repeat] = await Promise.all([
+    part(300n, "01"),
+    assert.rejects(part(301n, "01"), NotRefundableError),
+    assert.rejects(part(701n, "02"), /700 is left/),
+  ]);
+  assert.ok(repeat.status === "finalized" && repeat.id === first.id);
+  // Whichever of these is first, 700 go back.
+  const [, rest] = await Promise.all([
+    part(200n, "02").catch((error: unknown) => assert.ok(error instanceof NotRefundableError)),
+    client.refund(seller, sold.id),
+  ]);
+  assert.ok(rest.status === "finalized");
+  await quiet(t); // The receipt may have come from the other node, through a liar.
+  const listed = await feedOf(payer);
+  const returned = listed.flatMap(({ outcome, steps = [] }) => (outcome === "applied" ? steps : []));
+  assert.equal(
+    returned.reduce((sum, { amount }) => sum + BigInt(amount), 0n),
+    1000n,
+  );
+  const followed: FeedEntry[] = [];
+  for await (const entry of client.follow(payer, { cursor: `${sold.block.height}-0` })) {
+    if (followed.push(entry) === listed.length) break;
+  }
+  assert.deepEqual(followed, listed);
 });
 
 test("the example's customer, run twice at once with one purchase file, pays once", limit, async (t) => {
@@ -252,8 +292,9 @@ test("a finalized balance is the true one, and with an honest node the newest", 
   await payers.sdk({ payee, amount: 7n });
   await until(t.signal, async () => (await read()).balance === "7");
   const [fresh, truth] = [(await read("/proof")) as unknown as { leaf: string }, await read()];
-  const among = (urls: string[], proof: object) =>
+  const among = (urls: string[], proof: object, maxAgeMs = 0) =>
     new Client({
+      maxAgeMs,
       nodes: urls,
       network: devnet.network,
       fetch: async (url, request) => {
@@ -267,31 +308,37 @@ test("a finalized balance is the true one, and with an honest node the newest", 
   for (const leaf of ["", `${fresh.leaf.slice(0, -2)}01`]) {
     await assert.rejects(among(["http://liar"], { ...fresh, leaf }), /not the account's/);
   }
-  const stale = await among(["http://liar"], old);
+  await assert.rejects(among(["http://liar"], old), /cannot tell what is final now/);
+  const stale = await among(["http://liar"], old, 600_000);
   assert.ok(stale.balance === "0" && stale.block.height < truth.block.height);
   assert.equal((await among(["http://liar", honest.url], old)).balance, "7");
   const amongLiars = await Promise.all(Array.from({ length: 12 }, () => connect().account(payee)));
   for (const { balance } of amongLiars) assert.equal(balance, "7");
 });
 
-test("a node that can prove no balance still shows that a liar's is old", { timeout: 120_000 }, async (t) => {
-  await until(
-    t.signal,
-    async () => (await ask<Status>(honest, "/v1/status")).finalized!.time_ms > firstFinalMs + 60_000,
-  );
-  const beside = (proof: BalanceProof) =>
-    new Client({
-      nodes: ["http://liar", honest.url],
-      network: devnet.network,
-      fetch: async (url, request) => {
-        if (!`${url}`.endsWith("/proof")) return fetch(`${url}`.replace("http://liar", honest.url), request);
-        if (`${url}`.startsWith("http://liar")) return Response.json(proof);
-        return Response.json({ code: "syncing", detail: "" }, { status: 503 });
-      },
-    }).account(shop.address);
-  await beside(await ask<BalanceProof>(honest, `/v1/accounts/${shop.address}/proof`));
-  await assert.rejects(beside(firstBalance), /over a minute before/);
-});
+test(
+  "beside a node that can prove no balance, a liar's counts only up to the stated age",
+  { timeout: 120_000 },
+  async (t) => {
+    await until(
+      t.signal,
+      async () => (await ask<Status>(honest, "/v1/status")).finalized!.time_ms > firstFinalMs + 60_000,
+    );
+    const beside = (proof: BalanceProof) =>
+      new Client({
+        maxAgeMs: 60_000,
+        nodes: ["http://liar", honest.url],
+        network: devnet.network,
+        fetch: async (url, request) => {
+          if (!`${url}`.endsWith("/proof")) return fetch(`${url}`.replace("http://liar", honest.url), request);
+          if (`${url}`.startsWith("http://liar")) return Response.json(proof);
+          return Response.json({ code: "syncing", detail: "" }, { status: 503 });
+        },
+      }).account(shop.address);
+    await beside(await ask<BalanceProof>(honest, `/v1/accounts/${shop.address}/proof`));
+    await assert.rejects(beside(firstBalance), /cannot tell what is final now/);
+  },
+);
 
 test("a liar cannot pass off an old balance beside a node that is busy or late", { timeout: 120_000 }, async (t) => {
   const finalMs = async () => (await ask<Status>(honest, "/v1/status")).finalized!.time_ms;
@@ -308,6 +355,6 @@ test("a liar cannot pass off an old balance beside a node that is busy or late",
       },
     }).account(shop.address);
   const busy = async () => Response.json({ code: "busy", detail: "" }, { status: 503 });
-  await assert.rejects(beside(busy), /over a minute old/);
+  await assert.rejects(beside(busy), /cannot tell what is final now/);
   assert.ok((await beside(() => sleep(2500, undefined))).block.time_ms > firstFinalMs + 60_000);
 });

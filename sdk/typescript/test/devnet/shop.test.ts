@@ -35,6 +35,8 @@ test("whoever has stolen the webhook secret still gets nothing shipped", { timeo
     assert.notEqual((await ask("/webhooks", { method: "POST", headers, body })).status, 401);
     assert.ok(!(await (await ask(`/orders/${reference}`)).json()).shipped, `it shipped on ${body}`);
   }
+  // With no node it cannot tell whether the order has been paid.
+  assert.equal((await ask(`/checks/${reference}`, { method: "POST" })).status, 503);
 });
 
 test("the shop takes up the network file once it has validators", { timeout: 60_000 }, async (t) => {

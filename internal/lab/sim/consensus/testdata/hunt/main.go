@@ -3,6 +3,7 @@
 package main
 
 import (
+	"flag"
 	"fmt"
 
 	"github.com/larchmont-pay/larchmont/internal/lab/sim/consensus"
@@ -10,8 +11,10 @@ import (
 
 func main() {
 	const runs = 200 // As many as larchmont-lab simulate plays by default.
+	rules := flag.Uint("rules", 0, "the version that the genesis names, if any")
+	flag.Parse()
 	for seed := uint64(1); seed <= runs; seed++ {
-		if broken := consensus.Run(consensus.Options{Seed: seed}).Broken; broken != nil {
+		if broken := consensus.Run(consensus.Options{Seed: seed, Rules: uint32(*rules)}).Broken; broken != nil {
 			fmt.Printf("%v (seed %d)\n", broken, seed)
 			return
 		}

@@ -1,0 +1,121 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
+)
+
+// freshPoll is how often a node is asked how far it is final, while a read waits for its block.
+const freshPoll = 100 * time.Millisecond
+
+var (
+	// ErrNotFresh means that the nodes prove only blocks that are too old to answer from. It is never a "no".
+	ErrNotFresh = errors.New("cannot tell what is final now")
+	// ErrNoFinality means that no node proves a finalized block, and one says that the handoff is yet to come.
+	ErrNoFinality = errors.New("nothing is final before the handoff")
+)
+
+// passedMs errs on the long side: the monotonic clock stops while a machine sleeps, and the other can be put back.
+func passedMs(since time.Time) int64 {
+	return max(0, time.Since(since), time.Since(since.Round(0))).Milliseconds()
+}
+
+// fresh returns the first answer that read gives at a block which is fresh ([rest.FreshAfterMs]) for asked by our clock,
+// and for this call by its node's. So one slow clock lets no old block through, and a liar's holds up only the liar.
+func fresh[Answer any](
+	ctx context.Context, c *Client, asked time.Time, read func(context.Context, Node) (_ Answer, dateMs uint64, _ error),
+) (answer Answer, _ error) {
+	if err := c.renew(ctx); err != nil {
+		return answer, err
+	}
+	var early atomic.Bool
+	ourMs, began := c.now().UnixMilli()-passedMs(asked), time.Now()
+	answer, err := firstWithBlock(ctx, c, func(ctx context.Context, node Node) (none Answer, _ error) {
+		for askedMs := ourMs; ; sleep(ctx, freshPoll) {
+			polled, sinceMs, last := c.now(), passedMs(began), time.Since(began) >= rest.FreshWait
+			status, err := node.Status(ctx)
+			if err != nil {
+				return none, err
+			}
+			// Whatever its clock says, the time of a node's newest block has come. Some nodes give no other time.
+			newest := cmp.Or(status.Head, status.Finalized, new(rest.BlockRef))
+			askedMs = max(askedMs, int64(max(status.TimeMs, newest.TimeMs))-sinceMs)
+			afterMs := max(rest.FreshAfterMs(ourMs, c.maxAge), rest.FreshAfterMs(askedMs, c.maxAge)) // A liar's may overflow.
+			undated := status.TimeMs == 0 && status.Syncing && c.maxAge == 0
+			if !last && status.Finalized != nil && (undated || int64(status.Finalized.TimeMs) <= afterMs) {
+				continue
+			}
+			answer, dateMs, err := read(ctx, node)
+			if err == nil && int64(dateMs) > afterMs && !undated {
+				return answer, nil
+			} else if err == nil {
+				err = fmt.Errorf("%w: its finalized block is %v old by this machine's clock; the node is cut off or behind, "+
+					"finality has stalled, or a clock is wrong", ErrNotFresh, c.now().Sub(time.UnixMilli(int64(dateMs))).Round(time.Second))
+				err = blameFastClock(err, polled, status.TimeMs)
+			} else if hasCode(err, rest.CodeNoFinalityYet) {
+				early.Store(true)
+			}
+			if last || !errors.Is(err, ErrNotFresh) && !hasCode(err, rest.CodeSyncing, rest.CodeBusy) ||
+				!sleep(ctx, max(retryPause, node.refusals.retryAfter())) {
+				return none, err
+			}
+		}
+	})
+	if err != nil && early.Load() && !errors.Is(err, ErrNotFresh) {
+		err = fmt.Errorf("%w: %w", ErrNoFinality, err)
+	}
+	return answer, err
+}
+
+// end returns the header of a fresh block.
+func (c *Client) end(ctx context.Context, asked time.Time) (ledger.Header, error) {
+	return fresh(ctx, c, asked, func(ctx context.Context, node Node) (last ledger.Header, _ uint64, _ error) {
+		blocks, err := c.headersFrom(ctx, node, "from=finalized")
+		if len(blocks) == 0 {
+			return last, 0, cmp.Or(err, errors.New("it gave no block"))
+		}
+		last = blocks[len(blocks)-1].Header
+		return last, last.TimeMs, nil
+	})
+}
+
+// FinalHeight returns the height of a fresh block, or 0 before the handoff.
+func (c *Client) FinalHeight(ctx context.Context) (uint64, error) {
+	end, err := c.end(ctx, time.Now())
+	if errors.Is(err, ErrNoFinality) {
+		return 0, nil
+	}
+	return end.Height, err
+}
+
+// Account reads a balance. At [rest.ViewFinalized] it is fresh, and it is proved unless the nodes are trusted.
+// Before the handoff that is [ErrNoFinality], and there is only [rest.ViewHead], which is one node's word.
+func (c *Client) Account(ctx context.Context, address ledger.Address, at rest.View) (rest.Account, error) {
+	if at == rest.ViewHead {
+		return first(ctx, c, func(ctx context.Context, node Node) (rest.Account, error) {
+			account, err := node.Account(ctx, address, at)
+			account.Address, account.Block.View = address, at // Whatever the node calls it.
+			return account, err
+		})
+	} else if at != rest.ViewFinalized && c.trusting { // A height.
+		return first(ctx, c, func(ctx context.Context, node Node) (rest.Account, error) { return node.Account(ctx, address, at) })
+	} else if at != rest.ViewFinalized {
+		return rest.Account{}, fmt.Errorf("a balance can be proved at finalized, or read at head, but not at %.24q", at)
+	}
+	return fresh(ctx, c, time.Now(), func(ctx context.Context, node Node) (account rest.Account, _ uint64, err error) {
+		var proof rest.BalanceProof
+		if c.trusting {
+			account, err = node.Account(ctx, address, at)
+		} else if proof, err = get[rest.BalanceProof](ctx, node, fmt.Sprintf("/v1/accounts/%s/proof", address)); err == nil {
+			account, err = c.verifier.VerifyBalance(ctx, node, address, &proof)
+		}
+		return account, account.Block.TimeMs, err
+	})
+}

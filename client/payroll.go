@@ -1,0 +1,136 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"sync"
+
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// attemptsMax is how many of a row's transfers may expire before it is rejected. What has been saved
+// depends on it, and on [batchTransfers], so every library and release must use the same.
+const attemptsMax = 8
+
+// Pay signs an order, saves the transfer, and answers as [Client.Settle] does. Calls with the same save pay once
+// between them, whether they follow a crash or run at the same time.
+func (c *Client) Pay(ctx context.Context, signer Signer, order Order, save Save) (rest.TransferStatus, error) {
+	p := payroll{batcher: &batcher{Client: c}, signer: signer, save: save, rows: map[wire.Hash]int{}}
+	batch, err := p.prepare(ctx, []row{{Order: order}}, 0)
+	if err != nil {
+		return rest.TransferStatus{}, err
+	}
+	return c.Settle(ctx, batch[0].transfer)
+}
+
+// PayAll is [Client.Pay] for any number of orders, and calls done as [Client.SettleAll] does. It signs and saves each
+// batch when there is room to send it, and signs a row anew if its transfer is proved to have expired.
+//
+// After a crash, an error or a row's [ErrUnknown], call it again with the same orders and save: each row is paid once.
+// A row that is rejected stays so. An error names the row at which it stopped, and those before it have had their results.
+func (c *Client) PayAll(ctx context.Context, signer Signer, orders iter.Seq[Order], save Save, done func(index int, _ Result)) error {
+	p := payroll{batcher: c.newBatcher(done), signer: signer, save: save, rows: map[wire.Hash]int{}}
+	defer p.batches.Wait()
+	rows, count := []row(nil), 0
+	for order := range orders {
+		order.Memo = slices.Clone(order.Memo) // A reader may use its buffer again.
+		if rows, count = append(rows, row{order, count, p.takePlace()}), count+1; len(rows) == batchTransfers {
+			if err := p.begin(ctx, rows); err != nil {
+				return err
+			}
+			rows = nil
+		}
+	}
+	return p.begin(ctx, rows)
+}
+
+type row struct {
+	Order
+	index     int
+	freePlace func()
+}
+
+type payroll struct {
+	*batcher
+	mu     sync.Mutex // Guards all below.
+	signer Signer
+	save   Save
+	// rows has the ids of those that bring a reference. Another run may have signed an equal row at the same time.
+	rows map[wire.Hash]int
+}
+
+func (p *payroll) begin(ctx context.Context, rows []row) error {
+	if len(rows) == 0 {
+		return nil
+	}
+	batch, err := p.prepare(ctx, rows, 0)
+	if err != nil {
+		return fmt.Errorf("this call sent nothing from row %d on: %w", rows[0].index, err)
+	}
+	p.batches.Go(func() { p.settle(ctx, rows, batch, 0) })
+	return nil
+}
+
+// prepare signs rows, and returns what is saved for them, which may be another run's.
+func (p *payroll) prepare(ctx context.Context, rows []row, attempt int) (batch []*payment, err error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	signed := make([]ledger.Transfer, len(rows))
+	for i, r := range rows {
+		for taken := true; taken; _, taken = p.rows[signed[i].ID(p.ChainID())] {
+			if signed[i], err = p.Sign(ctx, p.signer, r.Order); err != nil || ctx.Err() != nil {
+				return nil, fmt.Errorf("sign row %d: %w", r.index, errors.Join(err, ctx.Err()))
+			}
+		}
+	}
+	saved, err := p.save(fmt.Sprintf("%d-%d", rows[0].index/batchTransfers, attempt), signed)
+	if err != nil {
+		return nil, fmt.Errorf("save: %w", err)
+	}
+	if !slices.EqualFunc(rows, saved, func(r row, t ledger.Transfer) bool { return r.Describes(&t) && t.Payer == signed[0].Payer }) {
+		return nil, errors.New("what was saved is for other orders; give the same ones, or save each new payment in its own place")
+	}
+	for i, r := range rows {
+		batch = append(batch, &payment{transfer: saved[i], row: r.index, freePlace: r.freePlace})
+		if err := p.identify(ctx, batch[i]); err != nil {
+			return nil, fmt.Errorf("what was saved for row %d: %w", r.index, err)
+		}
+		if twin, found := p.rows[batch[i].id]; found {
+			return nil, fmt.Errorf("rows %d and %d %w", twin, r.index, errTwins)
+		} else if r.Reference != (ledger.Reference{}) {
+			p.rows[batch[i].id] = r.index
+		}
+	}
+	return batch, nil
+}
+
+// settle makes the next attempt only once all of this one are final. Every run then finds the same rows expired.
+func (p *payroll) settle(ctx context.Context, rows []row, batch []*payment, attempt int) {
+	var err error
+	expired := map[int]bool{}
+	p.deliver(ctx, batch, batchHedgeDelay, p.offerBatch, func(sent *payment, result Result) {
+		if result.Err != nil {
+			err = result.Err
+		}
+		if result.Status.Reason == rest.ReasonExpired && attempt+1 < attemptsMax {
+			expired[sent.row] = true
+		} else {
+			p.finish(sent, result)
+		}
+	})
+	if rows = slices.DeleteFunc(rows, func(r row) bool { return !expired[r.index] }); len(rows) > 0 && err == nil {
+		if batch, err = p.prepare(ctx, rows, attempt+1); err == nil {
+			p.settle(ctx, rows, batch, attempt+1)
+			return
+		}
+	}
+	for _, r := range rows { // They are not rejected, since another run may pay them.
+		p.finish(&payment{row: r.index, freePlace: r.freePlace},
+			Result{Err: fmt.Errorf("%w: its transfer expired, and its batch could not be signed anew: %w", ErrUnknown, err)})
+	}
+}

@@ -1,0 +1,200 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/receipt"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// till is a chain of version 3 with one sale of 1,000. It finalizes each refund step at once, in a block of its own.
+type till struct {
+	chainID wire.Hash
+	seller  Key
+	sale    ledger.Transfer
+	floor   ledger.Amount // A lower bid is turned away.
+
+	mu                sync.Mutex
+	balance, refunded ledger.Amount
+	marks             map[ledger.Row]bool
+	feed              []rest.FeedEntry
+	statuses          map[wire.Hash]rest.TransferStatus
+}
+
+func newTill(v vectors) *till {
+	seller := KeyFromSeed([32]byte{9})
+	c := &till{chainID: v.Network.ChainID(), seller: seller, balance: 1 << 40, marks: map[ledger.Row]bool{}}
+	c.sale = ledger.Transfer{Payer: payer.Address(), Payee: seller.Address(), Amount: 1000}
+	c.statuses = map[wire.Hash]rest.TransferStatus{c.sale.ID(c.chainID): {Block: &rest.BlockRef{Height: 1}}}
+	return c
+}
+
+func (c *till) answer(r *http.Request) any {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	head := ledger.Header{Height: uint64(len(c.feed) + 1), TimeMs: uint64(time.Now().UnixMilli()), Version: ledger.Version3}
+	switch path := r.URL.Path; {
+	case path == "/v1/ledger":
+		block := ledger.Block{Header: head}
+		if r.URL.Query().Get("from") == "1" {
+			block.Header.Height, block.Body.Transfers, block.Body.Outcomes = 1, []ledger.Transfer{c.sale}, []ledger.Outcome{ledger.Applied}
+		}
+		block.CommitBody(block.Body.IDs(c.chainID))
+		return &rest.Run{Blocks: []ledger.Block{block}}
+	case strings.HasPrefix(path, "/v1/rows/"):
+		leaf := c.rows()
+		head.StateRoot = wire.Sum("larchmont/state/leaf/v1", leaf)
+		return rest.BalanceProof{Block: wire.MustMarshal(&receipt.BlockProof{Block: head}), Leaf: leaf}
+	case strings.HasPrefix(path, "/v1/accounts/"):
+		reference, _ := ParseReference(r.URL.Query().Get("reference"))
+		other := func(e rest.FeedEntry) bool { return ledger.Reference(e.Reference) != reference }
+		return rest.Feed{Transfers: slices.DeleteFunc(slices.Clone(c.feed), other), Block: rest.BlockRef{Height: head.Height}}
+	case r.Method == http.MethodPost:
+		body, _ := io.ReadAll(r.Body)
+		bundle, _ := rest.DecodeTransfer(body)
+		return c.take(bundle)
+	default:
+		id, _ := wire.ParseHash(path[len(path)-64:])
+		return c.statuses[id]
+	}
+}
+
+// rows returns the whole state as one leaf.
+func (c *till) rows() (leaf []byte) {
+	add := func(row ledger.Row, held ledger.Amount) {
+		leaf = binary.LittleEndian.AppendUint64(append(leaf, row[:]...), uint64(held))
+	}
+	add(c.seller.Address().Row(), c.balance)
+	for mark := range c.marks {
+		add(mark, ledger.RowDeposit)
+	}
+	sale, _ := c.sale.SaleAt(0)
+	step := sale.Refund(1, ledger.Reference{})
+	total, _ := step.RefundRows()
+	add(total, c.refunded)
+	return leaf
+}
+
+func (c *till) take(bundle ledger.Transfer) any {
+	id, step, at := bundle.ID(c.chainID), bundle.Steps()[0], rest.BlockRef{Height: uint64(len(c.feed) + 2)}
+	if known, ok := c.statuses[id]; ok {
+		return known
+	} else if bundle.Bid() < c.floor {
+		return rest.NewProblem(rest.CodeBusy, "")
+	}
+	status, outcome := rest.TransferStatus{ID: id, Status: rest.Finalized, Final: true, Block: &at, Transfer: &bundle}, ledger.Applied
+	if _, mark := step.RefundRows(); c.marks[mark] || c.refunded+step.Amount > c.sale.Amount {
+		status.Status, status.Reason, outcome = rest.Rejected, rest.ReasonBundleDeclined, ledger.Declined
+	} else {
+		c.marks[mark], c.refunded = true, c.refunded+step.Amount
+	}
+	_, debit := bundle.Moved(bundle.Payer, outcome)
+	c.statuses[id], c.balance = status, c.balance-debit
+	c.feed = append(c.feed, rest.FeedEntry{
+		Cursor: Cursor{Height: at.Height, Index: 1}.String(), Kind: rest.EntryTransfer, ID: &id, Payer: &bundle.Payer,
+		Fee: bundle.Fee, Reference: bundle.Reference[:], Steps: bundle.Steps(), Outcome: outcome, Block: at,
+	})
+	return status
+}
+
+// slowly lets all callers read the state before any refund arrives.
+func (c *till) slowly(r *http.Request) any {
+	if r.Method == http.MethodPost {
+		time.Sleep(100 * time.Millisecond)
+	}
+	return c.answer(r)
+}
+
+func TestTillsThatRefundAtOnceAtDifferentFeesAreAllToldOfOneRefund(t *testing.T) {
+	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+		chain := newTill(v)
+		ids := make([]wire.Hash, 4)
+		var tills sync.WaitGroup
+		for i, multiple := range []ledger.Amount{1, 1, 2, 2} {
+			node := fake{answer: chain.slowly, status: func(s *rest.Status) { s.SuggestedFee = multiple * s.MinFee }}
+			tills.Go(func() {
+				status, err := v.connect(t, trusting, node).Refund(ctx, chain.seller, chain.sale.ID(chain.chainID))
+				if ids[i] = status.ID; err != nil || status.Status != rest.Finalized {
+					t.Errorf("%+v, %v", status, err)
+				}
+			})
+		}
+		tills.Wait()
+		if chain.refunded != 1000 || len(chain.feed) != 2 || len(slices.Compact(ids)) != 1 {
+			t.Errorf("%d went back, %d bundles paid a fee, and the tills were told of %v", chain.refunded, len(chain.feed), ids)
+		}
+	})
+}
+
+func TestAWholeRefundThatAPartOvertakesReturnsTheRest(t *testing.T) {
+	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+		chain := newTill(v)
+		c, id := v.connect(t, trusting, fake{answer: chain.slowly}), chain.sale.ID(chain.chainID)
+		part := make(chan error, 1)
+		go func() {
+			_, err := c.RefundPart(ctx, chain.seller, id, 300, ledger.Reference{1})
+			part <- err
+		}()
+		time.Sleep(50 * time.Millisecond)
+		status, err := c.Refund(ctx, chain.seller, id)
+		if err = cmp.Or(err, <-part); err != nil || status.Status != rest.Finalized || chain.refunded != 1000 || len(chain.feed) != 3 {
+			t.Errorf("%d went back in %d bundles: %+v, %v", chain.refunded, len(chain.feed), status, err)
+		}
+	})
+}
+
+func TestARefundStepOutbidsAFloodThatALiarHides(t *testing.T) {
+	simulate(t, func(_ context.Context, t *testing.T, v vectors) {
+		chain := newTill(v)
+		chain.floor = 4 * v.Network.Genesis.MinFee
+		honest := fake{answer: chain.answer, status: func(s *rest.Status) { s.SuggestedFee = chain.floor }}
+		ctx, cancel := context.WithTimeout(t.Context(), 70*time.Second)
+		defer cancel()
+		status, err := v.connect(t, trusting, fake{answer: chain.answer}, honest).Refund(ctx, chain.seller, chain.sale.ID(chain.chainID))
+		if err != nil || status.Status != rest.Finalized || len(chain.feed) != 1 || chain.feed[0].Fee != 3*chain.floor {
+			t.Errorf("%+v, %v, after %+v", status, err, chain.feed)
+		}
+	})
+}
+
+func TestARefundStepIsSentOnlyIfItsFeeAndDepositsAreCovered(t *testing.T) {
+	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+		chain := newTill(v)
+		c := v.connect(t, trusting, fake{answer: chain.answer})
+		chain.balance = 1000 + 3*v.Network.Genesis.MinFee + 1
+		if _, err := c.Refund(ctx, chain.seller, chain.sale.ID(chain.chainID)); !errors.Is(err, ErrUnknown) || len(chain.feed) > 0 {
+			t.Errorf("with 1 too little, %d bundles were sent: %v", len(chain.feed), err)
+		}
+		chain.balance++
+		for range 2 { // The repeat finds the account empty.
+			if status, err := c.Refund(ctx, chain.seller, chain.sale.ID(chain.chainID)); status.Status != rest.Finalized || chain.balance != 0 {
+				t.Errorf("%+v, %v, and %d is left", status, err, chain.balance)
+			}
+		}
+	})
+}
+
+// The ledger would pay a step beside the plain refund, which it does not count.
+func TestASaleFromBeforeVersion3IsNeverRefundedInPart(t *testing.T) {
+	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+		chain, seller := newTicking(v), KeyFromSeed([32]byte{9})
+		c := v.connect(t, trusting, fake{answer: chain.answer})
+		transfer, _ := c.Sign(ctx, payer, Order{Payee: seller.Address(), Amount: 1250})
+		paid, _ := c.Settle(ctx, transfer)
+		if _, err := c.RefundPart(ctx, seller, paid.ID, 300, ledger.Reference{1}); !errors.Is(err, ErrNotRefundable) || len(chain.waiting) != 1 {
+			t.Errorf("%d transfers were sent: %v", len(chain.waiting), err)
+		}
+	})
+}

@@ -1,0 +1,223 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
+)
+
+// issuedEarly is how long before a request's date a search for its payment begins. The till's clock may be fast, so it
+// dates a request at most that long after a proved block.
+const issuedEarly = time.Minute
+
+// NewRequest returns the request for one sale, which [Client.AwaitPayment] takes. It has the order's reference or a random
+// one, and expires after the order's Lifetime, if that is set. It asks the nodes for nothing but the time.
+func (c *Client) NewRequest(ctx context.Context, order Order) (string, error) {
+	if order.Lifetime < 0 {
+		return "", fmt.Errorf("a request cannot live for %s", order.Lifetime)
+	} else if err := c.knowChain(ctx); err != nil {
+		return "", err
+	}
+	if order.Reference == (ledger.Reference{}) {
+		_, _ = rand.Read(order.Reference[:]) // It cannot fail.
+	}
+	if order.Lifetime != 0 || !order.Expires.IsZero() {
+		now := c.Now(ctx)
+		order.Issued = c.reached(ctx, now.Add(-issuedEarly)).Add(issuedEarly)
+		if order.Lifetime != 0 {
+			order.Expires = now.Add(order.Lifetime)
+		}
+	}
+	request := order.Request(c.ChainID())
+	_, err := ParseRequest(request, c.ChainID()) // The payee hears of a mistake, and not the customer.
+	return request, err
+}
+
+// knowChain asks a trusted node which chain this is, if no network file has said.
+func (c *Client) knowChain(ctx context.Context) (err error) {
+	if c.ChainID().IsZero() && !c.trusting {
+		return ErrNoTrust
+	} else if c.ChainID().IsZero() {
+		_, err = c.Status(ctx)
+	}
+	return err
+}
+
+// Payment is a finalized transfer that pays a request.
+type Payment struct {
+	// Amount is what it paid to the payee, which is at least what was asked.
+	Amount  ledger.Amount `json:"amount"`
+	Receipt rest.Receipt  `json:"receipt"`
+}
+
+// AwaitPayment returns the payment of a request, whether it is made during the call or was made before. That is one applied
+// transfer with the request's reference, which pays the payee the amount or more. It polls every node for that reference
+// and proves what they list, so one honest node is enough.
+//
+// The error is [ErrRequestExpired] once the chain is proved to hold no payment up to the request's expiry, and [ErrUnknown]
+// if ctx ends first. A payer who ignores the expiry can still send money later.
+func (c *Client) AwaitPayment(ctx context.Context, request string) (*Payment, error) {
+	if err := errors.Join(c.knowChain(ctx), c.renew(ctx)); err != nil {
+		return nil, err
+	}
+	order, err := ParseRequest(request, c.ChainID())
+	if err != nil {
+		return nil, err
+	} else if order.Reference == (ledger.Reference{}) {
+		return nil, errors.New("the request has no reference, by which its payment could be told from others")
+	}
+	calls, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var paid *Payment
+	var verdict sync.Once
+	var watchers sync.WaitGroup
+	s, whys := sale{c, order}, make([]error, len(c.nodes)+1)
+	watch := func(i int, until func(context.Context) (*Payment, error)) {
+		watchers.Go(func() {
+			found, why := until(calls)
+			if whys[i] = why; found != nil || errors.Is(why, ErrRequestExpired) {
+				verdict.Do(func() { paid, err = found, why; cancel() })
+			}
+		})
+	}
+	for i := range c.nodes {
+		watch(i, func(ctx context.Context) (*Payment, error) { return s.poll(ctx, i) })
+	}
+	if !order.Expires.IsZero() {
+		watch(len(c.nodes), s.outlive)
+	}
+	watchers.Wait()
+	verdict.Do(func() { err = fmt.Errorf("%w: %w", ErrUnknown, errors.Join(whys...)) })
+	return paid, err
+}
+
+// sale is a request whose payment is awaited.
+type sale struct {
+	*Client
+	order Order
+}
+
+// received returns what an entry paid towards the request.
+func (s sale) received(e *rest.FeedEntry) (sum ledger.Amount) {
+	if e.ID == nil || e.Payer == nil || e.Outcome != ledger.Applied || !bytes.Equal(e.Reference, s.order.Reference[:]) {
+		return 0
+	}
+	steps := e.Steps
+	if len(steps) == 0 {
+		steps = []ledger.Step{{Kind: ledger.StepPay, From: *e.Payer, To: e.Payee, Amount: e.Amount}}
+	}
+	for _, step := range steps {
+		if step.Kind == ledger.StepPay && step.To == s.order.Payee && step.From != step.To {
+			sum += step.Amount
+		}
+	}
+	return sum
+}
+
+// poll reads one node's list for the reference, forwards from now and backwards too, until it has proved a payment.
+func (s sale) poll(ctx context.Context, i int) (paid *Payment, _ error) {
+	later := Query{Account: s.order.Payee, Reference: &s.order.Reference, Limit: searchLimitDefault, Cursor: CursorNow}
+	earlier, hasEarlier := later, true
+	earlier.Newest = true
+	for why := errSilent; ; {
+		err := s.usable(ctx, i)
+		if err == nil {
+			paid, _, err = s.turnPage(ctx, s.nodes[i], &later)
+		}
+		if paid == nil && err == nil && hasEarlier {
+			paid, hasEarlier, err = s.turnPage(ctx, s.nodes[i], &earlier)
+		}
+		if paid != nil {
+			return paid, nil
+		} else if err == nil {
+			why = errors.New("it lists no payment")
+		} else if ctx.Err() == nil {
+			why = err
+		}
+		if !sleep(ctx, max(retryPause, s.backOff(s.nodes[i], err))) {
+			return nil, s.blame(i, why)
+		}
+	}
+}
+
+// turnPage moves a query on only if all went well, so a payment whose receipt did not come is met again.
+func (s sale) turnPage(ctx context.Context, node Node, q *Query) (_ *Payment, more bool, _ error) {
+	page, _, err := node.page(ctx, *q)
+	if err != nil {
+		return nil, true, err
+	}
+	for _, entry := range page.Transfers {
+		if s.received(&entry) >= max(s.order.Amount, 1) {
+			paid, err := s.prove(ctx, node, &entry)
+			return paid, true, err
+		}
+	}
+	q.Cursor = page.NextCursor
+	return nil, page.HasMore, nil
+}
+
+func (s sale) prove(ctx context.Context, node Node, entry *rest.FeedEntry) (*Payment, error) {
+	given, err := node.Receipt(ctx, *entry.ID, nil)
+	if err != nil {
+		return nil, err
+	} else if s.trusting {
+		return &Payment{s.received(entry), given}, nil
+	}
+	proved, err := s.verifier.ProveEntry(ctx, node, entry, &given)
+	if err != nil {
+		return nil, err
+	}
+	return &Payment{s.received(entry), proved.Receipt}, nil
+}
+
+// outlive waits for the request's expiry, and then tries until it has a verdict that rests on no node's word.
+func (s sale) outlive(ctx context.Context) (paid *Payment, why error) {
+	for wait := time.Duration(0); sleep(ctx, wait); wait = time.Second {
+		if s.Now(ctx).Before(s.order.Expires) {
+			continue
+		}
+		paid, err := s.closeBooks(ctx)
+		if paid != nil || errors.Is(err, ErrRequestExpired) {
+			return paid, err
+		} else if ctx.Err() == nil {
+			why = err
+		}
+	}
+	return nil, why
+}
+
+func (s sale) closeBooks(ctx context.Context) (*Payment, error) {
+	// The search must reach the expiry, even if it accepts an aged block, or our clock is slow and a liar plays along.
+	end, err := s.end(ctx, time.Now())
+	if err != nil || int64(end.TimeMs) <= s.order.Expires.Add(s.maxAge+time.Second).UnixMilli() {
+		return nil, err
+	}
+	s.clock.advance(end.TimeMs)
+	q := Query{Account: s.order.Payee, Reference: &s.order.Reference, Limit: searchLimitMax}
+	if !s.order.Issued.IsZero() {
+		q.Since = s.order.Issued.Add(-issuedEarly)
+	}
+	for verdict := fmt.Errorf("%w unpaid", ErrRequestExpired); ; {
+		entries, err := s.Search(ctx, q)
+		for _, entry := range entries {
+			if got := s.received(&entry); got >= max(s.order.Amount, 1) {
+				return first(ctx, s.Client, func(ctx context.Context, node Node) (*Payment, error) { return s.prove(ctx, node, &entry) })
+			} else if got > 0 {
+				verdict = fmt.Errorf("%w, and transfer %s paid only %s of %s; refund that", ErrRequestExpired, entry.ID, got, s.order.Amount)
+			}
+			q.Cursor = entry.Cursor
+		}
+		if err != nil {
+			return nil, err
+		} else if len(entries) < q.Limit {
+			return nil, verdict
+		}
+	}
+}

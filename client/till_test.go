@@ -1,0 +1,176 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+var customer = KeyFromSeed([32]byte{7})
+
+func TestARequestIsReadAsScannersDeliverIt(t *testing.T) {
+	chainID := wire.Hash{0xab}
+	order := Order{
+		Payee: shop, AnyAmount: true, Reference: ledger.Reference{0xcd}, Memo: []byte{}, Label: "Café\u00a0№ 1",
+		Issued: time.UnixMilli(1000), Expires: time.UnixMilli(2000),
+	}
+	uri := order.Request(chainID)
+	for _, text := range []string{uri, uri + "\r\n", uri + "\t", "\x02" + uri + "\x03", "]Q1" + uri, "\ufeff" + uri + "\x00"} {
+		if got, err := ParseRequest(text, chainID); err != nil || !reflect.DeepEqual(got, order) {
+			t.Errorf("%q: %+v, %v", text, got, err)
+		}
+	}
+	for text, want := range map[string]string{
+		strings.ToUpper(uri): "Caps Lock",
+		strings.NewReplacer(":", "Ö", "?", "_").Replace(uri): "keyboard layout",
+		strings.Replace(uri, "=2000", "=-1", 1):              "expires is",
+		strings.Replace(uri, "label=", "label=%1b", 1):       "one line",
+		strings.Replace(uri, "=any", "=0", 1):                "amount is 0",
+		uri + "&AMOUNT=1":                                    "repeated",
+	} {
+		if _, err := ParseRequest(text, chainID); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s: want %q, got %v", text, want, err)
+		}
+	}
+	order.Label = ""
+	if got, err := ParseRequest(strings.ToUpper(order.Request(chainID)), chainID); !reflect.DeepEqual(got, order) {
+		t.Errorf("in capitals: %+v, %v", got, err)
+	}
+}
+
+func TestATransferKeepsToItsStartAndItsRequestsExpiryAndIsStillItsOwn(t *testing.T) {
+	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+		soon, later, ids := time.Now().Add(time.Minute), time.Now().Add(48*time.Hour), map[wire.Hash]bool{}
+		for range 1500 {
+			capped, err := SignOffline(ctx, &v.Network, customer, Order{Payee: shop, Amount: 1, Reference: ledger.Reference{1}, Expires: soon})
+			if atMs := uint64(soon.UnixMilli()); err != nil || capped.LiveAt(atMs+1) || !capped.LiveAt(atMs-3000) {
+				t.Fatalf("for an expiry at %d: %+v, %v", atMs, capped, err)
+			}
+			ahead, err := SignOffline(ctx, &v.Network, customer, Order{Payee: shop, Amount: 1, Reference: ledger.Reference{1}, Start: later})
+			if atMs := uint64(later.UnixMilli()); err != nil || ahead.LiveAt(atMs-1) || !ahead.LiveAt(atMs+3000) {
+				t.Fatalf("for a start at %d: %+v, %v", atMs, ahead, err)
+			}
+			ids[capped.ID(wire.Hash{})], ids[ahead.ID(wire.Hash{})] = true, true
+		}
+		if clear(signedAt.offsetsMs); len(ids) != 3000 { // The next run's fake clock begins at the same time.
+			t.Errorf("3000 orders got %d ids", len(ids))
+		}
+	})
+}
+
+// ahead makes a node say that it is later than our clock does.
+func ahead(by time.Duration) func(*rest.Status) {
+	return func(s *rest.Status) {
+		s.TimeMs = uint64(time.Now().Add(by).UnixMilli())
+		s.Finalized = &rest.BlockRef{TimeMs: s.TimeMs}
+	}
+}
+
+// chainAhead is an honest node of a chain that is ahead of our clock.
+func chainAhead(by time.Duration) fake {
+	return newGrowing(100, time.Second, -by).late(0).with(ahead(by))
+}
+
+func TestOnlyAProvedHeaderMovesTheTimeAndOnlyForward(t *testing.T) {
+	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+		check := func(name string, c *Client, lead, cost time.Duration) {
+			began := time.Now()
+			for range 3 {
+				transfer, err := c.Sign(ctx, customer, Order{Payee: shop, Amount: 1, Fee: v.Network.Genesis.MinFee})
+				if life := time.Until(time.UnixMilli(int64(transfer.ExpiresAtMs))); err != nil || life != lead+DefaultLifetime {
+					t.Errorf("%s: it expires in %v, or %v", name, life, err)
+				}
+			}
+			if time.Since(began) > cost {
+				t.Errorf("%s: signing took %v", name, time.Since(began))
+			}
+		}
+		silent := fake{status: ahead(time.Hour), answer: func(r *http.Request) any { <-r.Context().Done(); return nil }}
+		check("a slow clock", v.connect(t, trusting, chainAhead(6*time.Minute)), 6*time.Minute, 0)
+		check("an old header", v.connect(t, trusting, chainAhead(-6*time.Minute)), 0, 0)
+		check("an old header and a new", v.connect(t, trusting, chainAhead(time.Minute), chainAhead(time.Hour)), time.Hour, 0)
+		check("a header with no proof", v.connect(t, nil, chainAhead(time.Hour)), 0, 0)
+		check("a claim and then silence", v.connect(t, nil, silent), 0, 3*time.Second)
+		check("one node that calls our clock fast", v.connect(t, nil, chainAhead(-2*time.Hour), fake{}), 0, time.Second)
+	})
+}
+
+func TestAFastClockIsNamed(t *testing.T) {
+	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+		c := v.connect(t, func(c *Config) { c.TrustNodes, c.Now = true, time.Now }, chainAhead(-time.Hour), chainAhead(-time.Hour))
+		_, unsigned := c.Sign(ctx, customer, Order{Payee: shop, Amount: 1})
+		_, unread := c.FinalHeight(ctx)
+		for _, err := range []error{unsigned, unread} {
+			if err == nil || !strings.Contains(err.Error(), "clock is 1h0m0s ahead") {
+				t.Errorf("got %v", err)
+			}
+		}
+	})
+}
+
+func TestATillTakesOnlyAProvedPaymentOfItsOwnRequest(t *testing.T) {
+	simulate(t, func(_ context.Context, t *testing.T, v vectors) {
+		// listing shows a receipt's transfer as applied, to a till that looks back, and as alter leaves it.
+		listing := func(r rest.Receipt, alter func(*rest.FeedEntry)) fake {
+			entry := rest.TransferEntry(r.ID, r.Transfer, ledger.Applied)
+			entry.Block = r.Block
+			alter(&entry)
+			return fake{answer: func(call *http.Request) any {
+				if strings.HasSuffix(call.URL.Path, "/receipt") {
+					return r
+				} else if call.URL.Query().Has("order") {
+					return rest.Feed{Transfers: []rest.FeedEntry{entry}}
+				}
+				return rest.Feed{NextCursor: "9-0"}
+			}}
+		}
+		asked := func(r rest.Receipt) Order {
+			return Order{Payee: r.Transfer.Payee, Amount: r.Transfer.Amount, Reference: r.Transfer.Reference}
+		}
+		await := func(order Order, nodes ...fake) (*Payment, error) {
+			return v.connect(t, nil, nodes...).AwaitPayment(within(t, 20*time.Second), order.Request(v.Network.ChainID()))
+		}
+		applied, declined, asIs := v.Valid[0], v.Valid[1], func(*rest.FeedEntry) {}
+		honest, inflating := listing(applied, asIs), listing(applied, func(e *rest.FeedEntry) { e.Amount++ })
+		if paid, err := await(asked(applied), fake{}, saying(rest.Feed{}), inflating, honest); err != nil ||
+			paid.Receipt.ID != applied.ID || paid.Amount != applied.Transfer.Amount {
+			t.Errorf("with one honest node: %+v, %v", paid, err)
+		}
+		dearer, other, elsewhere, over := asked(applied), asked(applied), asked(applied), asked(applied)
+		dearer.Amount++
+		other.Reference[15]++
+		elsewhere.Payee, over.Expires = applied.Transfer.Payer, time.Now()
+		for name, test := range map[string]struct {
+			Order
+			fake
+		}{
+			"too little": {dearer, honest}, "a false amount": {dearer, inflating}, "another reference": {other, honest},
+			"another payee": {elsewhere, honest}, "a hidden decline": {asked(declined), listing(declined, asIs)},
+			"an expiry that no node proves": {over, saying(rest.Feed{})},
+		} {
+			if paid, err := await(test.Order, test.fake); paid != nil || !errors.Is(err, ErrUnknown) {
+				t.Errorf("%s: %+v, %v", name, paid, err)
+			}
+		}
+	})
+}
+
+func TestOnceASlowClockIsMendedALiarWhoSharesItPassesNoOldBlockForFresh(t *testing.T) {
+	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+		honest := newGrowing(500, time.Second, -time.Hour).late(0).with(ahead(time.Hour))
+		c := v.connect(t, func(c *Config) { c.TrustNodes, c.Now, c.MaxAge = true, time.Now, time.Minute }, chainAhead(0), honest)
+		fooled, _ := c.FinalHeight(ctx)
+		c.Now(ctx)
+		if height, err := c.FinalHeight(ctx); fooled != 100 || height < 500 {
+			t.Errorf("it took block %d, and then %d: %v", fooled, height, err)
+		}
+	})
+}

@@ -1,0 +1,223 @@
+package balances
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/backup"
+	"github.com/larchmont-pay/larchmont/internal/consensus/admin"
+	"github.com/larchmont-pay/larchmont/internal/execution/apply"
+	"github.com/larchmont-pay/larchmont/internal/execution/archive"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/branch"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/snapshot"
+	"github.com/larchmont-pay/larchmont/internal/execution/state"
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
+	"github.com/larchmont-pay/larchmont/internal/platform/disk"
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/network"
+)
+
+// A node's two parts learn what is final one after the other, so an export may have to look again.
+const (
+	looksMax    = 5
+	lookAgainIn = 500 * time.Millisecond
+)
+
+var (
+	errNothingFinal = errors.New("no balance is final on this node, since it has not finalized the handoff")
+	errPartsDiffer  = errors.New("a store lacks the last finalized block; run the node until both its parts have caught up")
+)
+
+// Source says what to export.
+type Source struct {
+	// Home is that of a node, which may be running or not.
+	Home home.Home
+	// Height, unless zero, names a finalized block other than the last.
+	Height uint64
+	Logger *slog.Logger
+	// Written hears how many accounts have been.
+	Written func(done, total uint64)
+}
+
+// Exported describes an export. All nodes give the same for the same block.
+type Exported struct {
+	Block  ledger.Ref `json:"block"`
+	TimeMs uint64     `json:"time_ms"`
+	// State is what importing it gives. It differs from the block's own by the money that was Returned from the staking account.
+	State    network.State `json:"state"`
+	Returned ledger.Amount `json:"returned"`
+	// WaitingDeposits counts those, within that sum, that had yet to make validators.
+	WaitingDeposits int `json:"waiting_deposits"`
+}
+
+type exporter struct {
+	Source
+	network *network.File
+	out     io.Writer
+}
+
+// Export writes the accounts after a finalized block, in key order.
+func Export(ctx context.Context, from Source, out io.Writer) (*Exported, error) {
+	file, err := home.ReadNetwork(from.Home.NetworkFile())
+	if err != nil {
+		return nil, err
+	}
+	if file.Beacon() == nil {
+		return nil, errNothingFinal
+	}
+	e := exporter{Source: from, network: file, out: out}
+	for look := 1; ; look++ {
+		exported, err := e.look(ctx)
+		if !errors.Is(err, errPartsDiffer) || look == looksMax || !await.Sleep(ctx, lookAgainIn) {
+			return exported, err
+		}
+	}
+}
+
+// look reads the stakes first. The consensus layer keeps only its newest, and the engine can go back to their block.
+func (e *exporter) look(ctx context.Context) (_ *Exported, err error) {
+	stakes, err := e.stakes(ctx)
+	if err != nil || stakes.Block.IsZero() {
+		return nil, cmp.Or(err, errNothingFinal)
+	}
+	dir, release, err := backup.BorrowStore(ctx, e.Home)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	if err := findStore(dir); err != nil {
+		return nil, err
+	}
+	config := chain.StoreConfig(dir)
+	config.Logger = e.Logger
+	db, err := disk.Open(config)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, db.Close()) }()
+	history := archive.New(db)
+	block, err := e.chooseBlock(ctx, history, stakes)
+	if err != nil {
+		return nil, err
+	}
+	live, err := state.Open(db)
+	if err != nil {
+		return nil, err
+	}
+	rebuilt, err := snapshot.Rebuild(ctx, db, live, history, block, func() bool { return true })
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, rebuilt.Close()) }()
+	waiting := branch.QueueAfter(history, &block.Header)
+	for _, deposit := range waiting {
+		stakes.Claims = append(stakes.Claims, ledger.Withdrawal{Payee: deposit.Payer, Amount: deposit.Amount})
+	}
+	accounts, returned, err := payOut(rebuilt.Accounts(), stakes.Claims)
+	if err != nil {
+		return nil, err
+	}
+	written, err := e.write(ctx, accounts)
+	return &Exported{Block: block.Ref(), TimeMs: block.Header.TimeMs, State: written, Returned: returned, WaitingDeposits: len(waiting)}, err
+}
+
+func (e *exporter) chooseBlock(ctx context.Context, history *archive.Archive, stakes admin.Stakes) (*archive.Record, error) {
+	last := history.Record(stakes.Block)
+	if last == nil || !history.IsCanonical(last) {
+		return nil, errPartsDiffer
+	}
+	if e.Height == 0 {
+		return last, e.checkIsLast(ctx, history, last)
+	}
+	if e.Height > last.Header.Height {
+		return nil, fmt.Errorf("this node has finalized only up to block %d", last.Header.Height)
+	}
+	// The stakes are the same at an earlier block, if none has come, gone or been forfeited since.
+	forfeits := slices.ContainsFunc(stakes.Claims, func(w ledger.Withdrawal) bool { return w.Payee == ledger.BurnAccount })
+	for last.Header.Height > e.Height {
+		block, parent := history.Block(last), history.Record(last.Header.Parent)
+		if forfeits || block == nil || parent == nil || parent.Header.Kind != ledger.KindStaked ||
+			len(block.Body.Requests)+len(block.Body.Withdrawals) > 0 {
+			return nil, fmt.Errorf("this node no longer knows whose the stakes were before block %d; name that one, or a later", last.Header.Height)
+		}
+		if last = parent; ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+	}
+	return last, nil
+}
+
+// checkIsLast refuses a block if the node has called a later one final, since the export would lack final payments.
+// The watermark shows that even of stores that were put back. It is no fault while finality is moving on.
+func (e *exporter) checkIsLast(ctx context.Context, history *archive.Archive, block *archive.Record) error {
+	reached, err := query.WatermarkHeight(e.Home.WatermarkFile(), e.network.ChainID())
+	meta, _ := history.Meta()
+	if final := history.Record(meta.Finalized); final != nil {
+		reached = max(reached, final.Header.Height)
+	}
+	if err != nil || reached <= block.Header.Height {
+		return err
+	}
+	if again, err := e.stakes(ctx); err != nil || again.Block != block.Hash {
+		return err
+	}
+	return fmt.Errorf("%w: it had finalized block %d; to do without the payments after block %d, give that as --height",
+		errPartsDiffer, reached, block.Header.Height)
+}
+
+// payOut empties the staking account.
+func payOut(accounts *state.View, claims []ledger.Withdrawal) (*state.View, ledger.Amount, error) {
+	staked, err := accounts.Balance(ledger.StakingAccount)
+	if err != nil {
+		return nil, 0, err
+	}
+	payer, unclaimed := apply.New(accounts, apply.Terms{}), staked
+	for _, claim := range claims {
+		if err := payer.Withdraw(claim); err != nil {
+			return nil, 0, fmt.Errorf("return the stakes: %w", err)
+		}
+		unclaimed -= claim.Amount
+	}
+	if unclaimed != 0 {
+		return nil, 0, fmt.Errorf("the staking account holds %s that this node knows no owner of; export from another", unclaimed)
+	}
+	accounts, err = payer.Seal()
+	return accounts, staked, err
+}
+
+func (e *exporter) write(ctx context.Context, accounts *state.View) (network.State, error) {
+	written := network.State{Root: accounts.Root()}
+	pinned, err := accounts.Pin()
+	if err != nil {
+		return written, err
+	}
+	defer pinned.Drain()
+	text := []byte(keyHeading + ",balance\n")
+	err = pinned.Each(func(rows []byte) error {
+		for row := range slices.Chunk(rows, state.RowBytes) {
+			balance := binary.LittleEndian.Uint64(row[keyBytes:])
+			text = append(strconv.AppendUint(append(hex.AppendEncode(text, row[:keyBytes]), ','), balance, 10), '\n')
+			written.Accounts, written.Supply = written.Accounts+1, written.Supply+ledger.Row(row).Worth(ledger.Amount(balance))
+		}
+		_, err := e.out.Write(text)
+		text = text[:0]
+		e.Written(written.Accounts, accounts.Accounts())
+		return cmp.Or(err, ctx.Err())
+	})
+	if supply := e.network.Genesis.Supply(); err == nil && written.Supply != supply {
+		err = fmt.Errorf("the balances add up to %s, and the chain began with %s", written.Supply, supply)
+	}
+	return written, err
+}

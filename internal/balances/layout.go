@@ -1,0 +1,77 @@
+package balances
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/larchmont-pay/larchmont/internal/sheet"
+	"github.com/larchmont-pay/larchmont/protocol/network"
+)
+
+// keyHeading is that of a column that may hold accounts' keys. Any other hex is refused, since
+// a public key looks just the same, and money that was put under it could never be spent.
+const keyHeading = "state_key"
+
+// "Closing balance" is a balance. "Balance date" is none, and "Balance (thousands)" is in another unit.
+var surelyBalancePattern = regexp.MustCompile(`(?i)(balance|amount)s?\s*$`)
+
+// layout is where a CSV keeps its accounts.
+type layout struct {
+	*sheet.Table
+	account, balance int // Columns.
+	hasKeys          bool
+	currency         *network.Currency
+	doubt            error // Why the result needs comparing with a known root or supply, if it does.
+}
+
+func findLayout(start []byte, currency *network.Currency) (*layout, error) {
+	table, err := sheet.FindTable(start, isSurelyHeader)
+	if err != nil {
+		return nil, err
+	}
+	l := &layout{Table: table, currency: currency}
+	if err := l.chooseColumns(); err != nil {
+		return nil, &sheet.LineError{Line: table.FirstLine, Cause: err}
+	}
+	return l, nil
+}
+
+func (l *layout) chooseColumns() error {
+	var found bool
+	header := l.Header
+	l.account, found = sheet.Single(header.Where(sheet.Is(keyHeading)), l.First.Where(sheet.IsLikeAccount), header.Where(sheet.Mentions("address")))
+	if !found {
+		return errors.New("several cells could be the account; add a header that calls one column address")
+	}
+	named := header.Where(sheet.Mentions("balance"))
+	if len(named) == 0 {
+		named = header.Where(sheet.Mentions("amount"))
+	}
+	if l.balance, found = sheet.Single(l.Besides(l.account), named); !found {
+		return errors.New("no one cell is clearly the balance; write ADDRESS,BALANCE with no commas in the number, " +
+			"or add a header that calls just one column balance")
+	} else if header == nil {
+		return nil
+	}
+	l.hasKeys = sheet.Is(keyHeading)(header.Cell(l.account))
+	if c := l.currency; c != nil && c.Decimals > 0 && slices.Contains(sheet.Words(header[l.balance]), strings.ToLower(c.Unit)) {
+		return fmt.Errorf("the heading %q suggests whole %s, but a bare number counts the smallest units; "+
+			"call the column balance, and give those or write each like %q", header[l.balance], c.Unit, c.Format(1250))
+	}
+	if l.hasKeys {
+		l.doubt = errors.New("an export that was cut short or damaged looks whole, since keys have no checksum; " +
+			"give --root as `node export` printed it")
+	} else if !surelyBalancePattern.MatchString(header[l.balance]) {
+		l.doubt = fmt.Errorf("the column under %.40q may not hold balances in the smallest unit; "+
+			"if it does, call it balance, or give its total as --supply", header[l.balance])
+	}
+	return nil
+}
+
+func isSurelyHeader(row sheet.Row) bool {
+	return (slices.ContainsFunc(row, sheet.Is(keyHeading)) || slices.ContainsFunc(row, sheet.Is("address"))) &&
+		slices.ContainsFunc(row, sheet.Mentions("balance"))
+}

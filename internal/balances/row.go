@@ -1,0 +1,83 @@
+package balances
+
+import (
+	"cmp"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"regexp"
+	"strconv"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/state"
+	"github.com/larchmont-pay/larchmont/internal/sheet"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+)
+
+var zeroFractionPattern = regexp.MustCompile(`^(\d+)\.0{1,2}$`)
+
+// parse turns a block's text into its entries.
+func (l *layout) parse(b *block, found *sheet.Faults) {
+	b.entries = b.entries[:0]
+	for line, row := range l.Rows(b.text, b.linesBefore, found) {
+		key, accountErr := l.parseAccount(row.Cell(l.account))
+		balance, balanceErr := l.parseBalance(row.Cell(l.balance))
+		if err := cmp.Or(accountErr, balanceErr); err != nil {
+			found.Add(line, err)
+			continue
+		}
+		b.entries = binary.LittleEndian.AppendUint64(append(b.entries, key[:]...), uint64(balance))
+		b.entries = binary.LittleEndian.AppendUint64(b.entries, line)
+	}
+}
+
+var stakingKey = state.KeyOf(ledger.StakingAccount)
+
+func (l *layout) parseAccount(text string) (key state.Key, err error) {
+	isHex := false
+	if len(text) == hex.EncodedLen(len(key)) && text[0] != 'l' {
+		var digits [2 * len(key)]byte
+		copy(digits[:], text)
+		_, err := hex.Decode(key[:], digits[:])
+		isHex = err == nil
+	}
+	switch {
+	case text == "":
+		return key, errors.New("the address is missing")
+	case isHex && !l.hasKeys:
+		return key, fmt.Errorf("%s is no address; write a public key as larch1…, and keep the heading %s above the keys of an export", text, keyHeading)
+	case !isHex:
+		address, err := ledger.ParseAddress(text)
+		if err != nil {
+			return key, fmt.Errorf("%.80q: %w", text, err)
+		} else if address == (ledger.Address{}) {
+			return key, errors.New("anyone can spend from the zero address")
+		}
+		key = state.KeyOf(address)
+	}
+	if key == stakingKey {
+		return key, errors.New("the staking account must start empty; give each stake to its owner")
+	}
+	return key, nil
+}
+
+func (l *layout) parseBalance(text string) (ledger.Amount, error) {
+	if whole, err := strconv.ParseUint(text, 10, 64); err == nil {
+		return ledger.Amount(whole), nil
+	}
+	hasDecimals := l.currency != nil && l.currency.Decimals > 0
+	text, err := sheet.Number("balance", text, "")
+	switch {
+	case err != nil:
+		return 0, err
+	case text == "":
+		return 0, errors.New("the balance is missing")
+	case !hasDecimals:
+		text = zeroFractionPattern.ReplaceAllString(text, "$1")
+	}
+	balance, err := l.currency.Parse(text)
+	if err != nil && hasDecimals {
+		err = fmt.Errorf("%w; give the smallest units, or write it like %q", err, l.currency.Format(1250))
+	}
+	return balance, err
+}

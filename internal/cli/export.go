@@ -1,0 +1,61 @@
+package cli
+
+import (
+	"cmp"
+	"io"
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"github.com/larchmont-pay/larchmont/internal/balances"
+)
+
+// relaunchLimits are argued in journal/losing-a-third.md.
+const relaunchLimits = `If a new network is to begin from this, mind its limits:
+- Another node may have finalized a later block. Ask every operator, and take the highest, once several get its root.
+- If only nodes that are gone saw the last blocks become final, their payments are undone, though receipts may prove them.
+- Payments that were not final are left out. No transfer, receipt or history carries over, so payers must sign those again.
+- Nothing ends the old chain. If two thirds of its stake ever run again, it finalizes beside the new one. Stop its validators for good.
+- Anyone can launch a network from an export, and only people's agreement makes one of them the money.
+- Every stake goes back to its owner at once, absent or not, so an offence that is not yet convicted costs nothing.`
+
+func nodeExportCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "export FILE --home DIR",
+		Short: "Write the finalized balances to a new CSV, or to -, with every stake back at its owner; a new network can begin from it",
+		Args:  cobra.ExactArgs(1),
+	}
+	dir := homeFlag(cmd)
+	height := cmd.Flags().Uint64("height", 0, "a recent finalized block, to compare with another node's export (default: the last)")
+	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+		if err := cmp.Or(dir.Find(), dir.CheckUser()); err != nil {
+			return err
+		}
+		bar := newStageBar(cmd.ErrOrStderr())
+		var exported *balances.Exported
+		export := func(out io.Writer) (err error) {
+			exported, err = balances.Export(cmd.Context(), balances.Source{
+				Home: *dir, Height: *height, Logger: slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelWarn})),
+				Written: func(done, total uint64) { bar.show("writing", done, total, "accounts") },
+			}, out)
+			return err
+		}
+		if args[0] == standardStream {
+			out := cmd.OutOrStdout()
+			cmd.SetOut(cmd.ErrOrStderr())
+			err = export(out)
+		} else if err = refuseExisting(args[0]); err == nil {
+			err = writeLargeFile(args[0], export)
+		}
+		if bar.clear(); err != nil {
+			return err
+		}
+		answer := struct {
+			*balances.Exported
+			Limits string `json:"limits"`
+		}{exported, relaunchLimits}
+		return show(cmd, answer, "exported finalized block %d, %s, of %s:\n%s.\nOf that, %s comes from stakes and from %d waiting deposits.\n\n%s",
+			exported.Block.Height, exported.Block.Hash, formatTime(exported.TimeMs), exported.State, exported.Returned, exported.WaitingDeposits, relaunchLimits)
+	}
+	return cmd
+}

@@ -1,0 +1,164 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/larchmont-pay/larchmont/client"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+func holdCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "hold",
+		Short: "Set money aside for someone, who may take up to that much",
+		Long: "Set money aside for a taker, who may capture up to that much once, or release it. After its deadline\n" +
+			"anyone may return it. A hold is named by the id of the transfer that opened it, or by a file with that\n" +
+			"transfer's receipt, which outlasts the nodes' history.\n\n" +
+			"Exit codes are those of pay, and so is the rule: if a command is killed or exits with 3, run it again.",
+	}
+	cmd.AddCommand(
+		openHoldCommand(),
+		showHoldCommand(),
+		endHoldCommand(ledger.StepCapture, "Take some or all of a hold as its taker, and give back the rest"),
+		endHoldCommand(ledger.StepRelease, "Give a whole hold back, as its taker"),
+		endHoldCommand(ledger.StepReturn, "Give a hold back to its owner after its deadline, as anyone"),
+	)
+	return cmd
+}
+
+func openHoldCommand() *cobra.Command {
+	var p payment
+	cmd := &cobra.Command{
+		Use:   "open --key FILE --to ADDRESS --amount N --deadline TIME",
+		Short: "Set your money aside for a taker",
+		Long: "Set your money aside for a taker. It is saved and repeated as pay's transfer is.\n" +
+			"A repeat that goes on with an earlier run's transfer keeps that one's deadline.",
+		Args: cobra.NoArgs,
+	}
+	connect := p.sendingFlags(cmd)
+	p.payeeFlags(cmd)
+	var deadline time.Time
+	cmd.Flags().Func("deadline", "the last `time` for a capture: a date, a time, or a span from now such as 72h", func(text string) (err error) {
+		deadline, err = parseTime(text)
+		return err
+	})
+	require(cmd, "key", "to", "amount", "deadline")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		if p.order.Amount, err = parseAmount(cmd, "amount", p.amount); err != nil {
+			return err
+		}
+		p.step = ledger.Step{Kind: ledger.StepHold, DeadlineMs: uint64(deadline.UnixMilli())}
+		return p.send(cmd, connect)
+	}
+	return cmd
+}
+
+func endHoldCommand(kind ledger.StepKind, short string) *cobra.Command {
+	var p payment
+	cmd := &cobra.Command{Use: kind.String() + " ID|RECEIPT --key FILE", Short: short, Args: cobra.ExactArgs(1)}
+	connect := p.sendingFlags(cmd)
+	require(cmd, "key")
+	if kind == ledger.StepCapture {
+		cmd.Flags().StringVar(&p.amount, "amount", "", "how much to take")
+		p.splitFlag(cmd)
+		require(cmd, "amount")
+	}
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		nodes, err := connect()
+		if err != nil {
+			return err
+		}
+		hold, reference, err := findHold(cmd.Context(), nodes, args[0], p.timeout)
+		if err != nil {
+			return err
+		}
+		signer, _, err := addressOfKey(p.keyFile)
+		if err != nil {
+			return err
+		} else if kind != ledger.StepReturn && signer != hold.Taker {
+			return fmt.Errorf("only the hold's taker, %s, can %s it", hold.Taker, kind)
+		} else if kind == ledger.StepReturn && time.Now().UnixMilli() <= int64(hold.DeadlineMs) {
+			return fmt.Errorf("the hold's deadline is %s; until then only its taker can release it", formatTime(hold.DeadlineMs))
+		}
+		p.step, p.order.Reference = hold.Release(), reference
+		if p.step.Kind = kind; kind == ledger.StepCapture {
+			if p.step.Amount, err = parseAmount(cmd, "amount", p.amount); err != nil {
+				return err
+			}
+		}
+		return p.send(cmd, func() (*client.Client, error) { return nodes, nil })
+	}
+	return cmd
+}
+
+func showHoldCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "show ID|RECEIPT",
+		Short: "Show a hold's terms, and prove whether it is open",
+		Long:  "Show a hold's terms. Exit code 0 means that it is open, 2 that it is not, and 3 that no node proves either.",
+		Args:  cobra.ExactArgs(1),
+	}
+	connect := freshFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		nodes, err := connect()
+		if err != nil {
+			return err
+		}
+		hold, _, err := findHold(cmd.Context(), nodes, args[0], time.Minute)
+		if err != nil {
+			return err
+		}
+		status, err := nodes.Hold(cmd.Context(), hold)
+		if err != nil {
+			return exitError{exitNotKnown, err}
+		}
+		state := "open"
+		if !status.Open {
+			state, err = "closed", exitError{exitNo, errors.New("the hold is not open")}
+		}
+		return errors.Join(show(cmd, status, "%s at %s: %s from %s for %s, until %s", state, describe(&status.Block),
+			hold.Amount, hold.Owner, hold.Taker, formatTime(hold.DeadlineMs)), err)
+	}
+	return cmd
+}
+
+// findHold returns the terms of the hold that a transfer opens, and that transfer's reference.
+func findHold(ctx context.Context, nodes *client.Client, name string, timeout time.Duration) (ledger.Hold, ledger.Reference, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	opening, err := findOpening(ctx, nodes, name)
+	holds := opening.Opens()
+	if err == nil && len(holds) == 1 {
+		return holds[0], opening.Reference, nil
+	}
+	return ledger.Hold{}, ledger.Reference{}, cmp.Or(err, fmt.Errorf("that transfer opens %d holds; name one that opens one", len(holds)))
+}
+
+// findOpening does not check a receipt's proof, since the ledger ends a hold only on its true terms.
+func findOpening(ctx context.Context, nodes *client.Client, name string) (none ledger.Transfer, _ error) {
+	id, err := wire.ParseHash(name)
+	if err != nil {
+		var kept rest.Receipt
+		if err := readJSON(name, &kept); err != nil {
+			return none, fmt.Errorf("give a transfer's id, or a file with its receipt: %w", err)
+		}
+		return kept.Transfer, nil
+	}
+	switch status, err := nodes.Lookup(ctx, id); {
+	case err != nil || !status.Final:
+		err = fmt.Errorf("no node proves that transfer; if it is old, give its receipt: %w", cmp.Or(err, client.ErrUnknown))
+		return none, exitError{exitNotKnown, err}
+	case status.Status == rest.Rejected:
+		return none, exitError{exitNo, errors.New("that transfer was rejected, so it opened no hold")}
+	default:
+		return *status.Transfer, nil
+	}
+}

@@ -1,0 +1,72 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/larchmont-pay/larchmont/client"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+)
+
+func (p *payment) splitFlag(cmd *cobra.Command) {
+	cmd.Flags().StringArrayVar(&p.splits, "split", nil, "also pay `ADDRESS=AMOUNT`, all or nothing; may be repeated")
+}
+
+// bundled returns the order as it is to be signed: a bundle, unless a plain transfer will do.
+func (p *payment) bundled(cmd *cobra.Command) (client.Order, error) {
+	order, first := p.order, p.step
+	if first.Kind == 0 && len(p.splits) == 0 && p.sponsorFile == "" {
+		return order, nil
+	}
+	own, _, err := addressOfKey(p.keyFile)
+	if err != nil {
+		return order, err
+	}
+	if !first.Kind.EndsHold() {
+		first.Kind, first.From, first.To, first.Amount = max(first.Kind, ledger.StepPay), own, order.Payee, order.Amount
+	}
+	order.Payee, order.Amount, order.Steps = ledger.Address{}, 0, []ledger.Step{first}
+	for _, split := range p.splits {
+		step := ledger.Step{Kind: ledger.StepPay, From: own}
+		address, amount, found := strings.Cut(split, "=")
+		if !found {
+			return order, fmt.Errorf("--split is %.80q; give ADDRESS=AMOUNT", split)
+		}
+		if step.To, err = ledger.ParseAddress(address); err != nil {
+			return order, fmt.Errorf("--split: %w", err)
+		}
+		if step.Amount, err = parseAmount(cmd, "split", amount); err != nil {
+			return order, err
+		}
+		order.Steps = append(order.Steps, step)
+	}
+	return order, nil
+}
+
+// orderSigner signs an order as its fee's payer.
+type orderSigner func(client.Key, client.Order) (ledger.Transfer, error)
+
+// signAll has the sponsor, if there is one, pay the fee.
+func (p *payment) signAll(cmd *cobra.Command, in intent, sign orderSigner) (transfer ledger.Transfer, _ error) {
+	if p.step.Kind == ledger.StepHold && int64(p.step.DeadlineMs) <= time.Now().UnixMilli() {
+		return transfer, errors.New("--deadline has passed, so the hold would be declined")
+	}
+	key, err := readKey(cmd, p.keyFile)
+	if err != nil {
+		return transfer, err
+	} else if p.sponsorFile == "" {
+		return sign(key, in.Order)
+	}
+	sponsor, err := readKey(cmd, p.sponsorFile)
+	if err != nil {
+		return transfer, err
+	}
+	if transfer, err = sign(sponsor, in.Order); err != nil || len(transfer.Signers()) == 1 {
+		return transfer, err
+	}
+	return client.Cosign(cmd.Context(), in.chainID, key, transfer)
+}

@@ -1,0 +1,259 @@
+package cli
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+
+	"github.com/gofrs/flock"
+	"github.com/spf13/cobra"
+
+	"github.com/larchmont-pay/larchmont/client"
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
+	"github.com/larchmont-pay/larchmont/protocol/textfile"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// payments is the folder in which `pay` keeps what it has signed, and what it has said of each:
+//
+//	SERIES/000000001.json   the transfers that were signed for one thing, in order
+//	SERIES/2/lock           with no reference, a series has a numbered lane for each run that was under way at once
+//	shown/ID.paid           an empty file, made once that outcome has been printed
+//	payrolls/CHAIN/NAME/    the record of each payroll
+//
+// Files are only ever created: of two runs that sign a reference's next transfer, one saves it and both send that.
+type payments string
+
+var errNotSaved = errors.New("nothing was sent, since it could not be saved (see --payments and --save)")
+
+// shown is an outcome that the user has been told.
+type shown string
+
+const (
+	shownPaid     shown = "paid" // With exit code 0.
+	shownRejected shown = "rejected"
+	// shownUnsettled is the last word of a run that cannot wait for finality: one before the handoff, or with --sign-only.
+	shownUnsettled shown = "unsettled"
+)
+
+func paymentsFlag(cmd *cobra.Command, dir *payments) {
+	cmd.Flags().StringVar((*string)(dir), "payments", "", "the folder that keeps your payments (default: one in your configuration folder)")
+}
+
+func (dir payments) orDefault() (payments, error) {
+	if dir != "" {
+		return dir, nil
+	}
+	config, err := os.UserConfigDir()
+	if err != nil {
+		return "", fmt.Errorf("there is nowhere to save the payment (%w); name a folder with --payments", err)
+	}
+	return payments(filepath.Join(config, "larchmont", "payments")), nil
+}
+
+func (dir payments) markFile(id wire.Hash, outcome shown) string {
+	return filepath.Join(string(dir), "shown", fmt.Sprintf("%s.%s", id, outcome))
+}
+
+func (dir payments) wasShown(id wire.Hash, outcome shown) bool {
+	return exists(dir.markFile(id, outcome))
+}
+
+// knows reports whether any outcome has been shown for a transfer.
+func (dir payments) knows(id wire.Hash) bool {
+	dir, _ = dir.orDefault()
+	return dir.wasShown(id, shownPaid) || dir.wasShown(id, shownRejected) || dir.wasShown(id, shownUnsettled)
+}
+
+// mark does nothing if there is no folder, since no transfer there can be waiting for it.
+func (dir payments) mark(id wire.Hash, outcome shown) error {
+	dir, _ = dir.orDefault()
+	if _, err := os.Stat(string(dir)); errors.Is(err, fs.ErrNotExist) || dir.wasShown(id, outcome) {
+		return nil
+	}
+	return home.WriteFile(dir.markFile(id, outcome), nil, 0o600)
+}
+
+// intent is a payment as the command line asks for it.
+type intent struct {
+	client.Order
+	chainID wire.Hash
+	payer   ledger.Address
+	once    bool // It has a reference, or is a request.
+	again   bool
+}
+
+// series names what is paid for: a hold's end, the first payee's reference, or without one all the terms.
+func (in intent) series() string {
+	terms := ledger.Transfer{Payer: in.payer, Payee: in.Payee, Reference: in.Reference}
+	switch {
+	case len(in.Steps) > 0 && in.Steps[0].Kind.EndsHold():
+		terms.Memo = in.Steps[0].Hold[:]
+	case len(in.Steps) > 0 && in.Reference != ledger.Reference{}:
+		terms.Payee = in.Steps[0].To
+	case len(in.Steps) > 0:
+		terms.Memo, terms.Bundle = in.Memo, &ledger.Bundle{Steps: undated(in.Steps)}
+	case in.Reference == ledger.Reference{}:
+		terms.Amount, terms.Memo = in.Amount, in.Memo
+	}
+	return terms.ID(in.chainID).String()
+}
+
+// describes is [client.Order.Describes] but for a new hold's deadline.
+func (in intent) describes(t *ledger.Transfer) bool {
+	saved := *t
+	if in.Steps = undated(in.Steps); t.Bundle != nil {
+		saved.Bundle = &ledger.Bundle{Steps: undated(t.Steps())}
+	}
+	return in.Describes(&saved)
+}
+
+// undated leaves out the deadlines of new holds. One that is given as a span differs in each run of the same command.
+func undated(steps []ledger.Step) []ledger.Step {
+	steps = slices.Clone(steps)
+	for i := range steps {
+		if steps[i].Kind == ledger.StepHold {
+			steps[i].DeadlineMs = 0
+		}
+	}
+	return steps
+}
+
+// claim returns the file of the transfer that stands for an intent. It does not exist yet if one must be signed.
+//
+// With no reference, a run that is still alive is making another payment, and one that has died left this one. So each
+// run locks a lane until it ends. It takes one in which a transfer was left, or else the first that is free.
+func (dir payments) claim(in intent) (path string, _ *flock.Flock, err error) {
+	series := filepath.Join(string(dir), in.series())
+	if in.once {
+		path, err = dir.fileIn(series, in)
+		return path, nil, err
+	}
+	var held *flock.Flock
+	for number := 1; ; number++ {
+		lane := filepath.Join(series, strconv.Itoa(number))
+		if held != nil && (exists(path) || !exists(lane)) {
+			return path, held, nil
+		}
+		lock, unmade := flock.New(filepath.Join(lane, "lock")), error(nil)
+		if !exists(lock.Path()) {
+			unmade = home.CreateFile(lock.Path(), nil, 0o600) // It syncs the new folders. Another run may be first.
+		}
+		if free, err := lock.TryLock(); err != nil {
+			return "", held, fmt.Errorf("%w: %w", errNotSaved, cmp.Or(unmade, err))
+		} else if !free {
+			continue
+		}
+		next, err := dir.fileIn(lane, in)
+		if held == nil || exists(next) {
+			path, held, lock = next, lock, held
+		}
+		if unlock(lock); err != nil {
+			return "", held, err
+		}
+	}
+}
+
+func exists(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
+}
+
+func unlock(lane *flock.Flock) {
+	if lane != nil {
+		_ = lane.Unlock()
+	}
+}
+
+func (dir payments) fileIn(folder string, in intent) (string, error) {
+	const name = "%09d.json"
+	entries, err := os.ReadDir(folder)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return "", err
+	}
+	last, standing, other := 0, "", error(nil)
+	for _, entry := range slices.Backward(entries) {
+		var number int
+		if _, err := fmt.Sscanf(entry.Name(), name, &number); err != nil {
+			continue // A draft, a lane or a lock.
+		} else if last = max(last, number); number < last && !in.once {
+			break // Those before are other payments.
+		}
+		path := filepath.Join(folder, entry.Name())
+		transfer, err := readTransfer(path)
+		id := transfer.ID(in.chainID)
+		if err != nil || !transfer.Verify(id) {
+			return "", errors.Join(fmt.Errorf("%s cannot be read, and may have been paid; see `larchmont find %s` before you delete it", path, in.payer), err)
+		}
+		paid := dir.wasShown(id, shownPaid)
+		switch {
+		case dir.wasShown(id, shownRejected) || paid && !in.once:
+		case !in.describes(&transfer) && transfer.Bundle != nil:
+			other = fmt.Errorf("%s was signed for this reference, so nothing was sent; `larchmont pay --save %s` settles that one",
+				describeMoves(0, transfer.Payer, transfer.Payee, transfer.Steps()), path)
+		case !in.describes(&transfer):
+			other = fmt.Errorf("another payment, of %s, was signed for this reference, so nothing was sent; "+
+				"`larchmont pay --save %s` settles that one, and --again makes this one as well", transfer.Amount, path)
+		case !paid && !dir.wasShown(id, shownUnsettled):
+			return path, nil // Even with --again, or a run with that flag could not be repeated.
+		case standing == "":
+			standing = path
+		}
+	}
+	if !in.again && standing != "" {
+		return standing, nil
+	} else if !in.again && other != nil {
+		return "", other
+	}
+	return filepath.Join(folder, fmt.Sprintf(name, last+1)), nil
+}
+
+// signOnce returns the transfer in a file. If there is none, it signs one and saves it there.
+func signOnce(path string, sign func() (ledger.Transfer, error)) (ledger.Transfer, error) {
+	transfer, err := readTransfer(path)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return transfer, err
+	}
+	if transfer, err = sign(); err != nil {
+		return transfer, err
+	}
+	var text bytes.Buffer
+	if err := json.NewEncoder(&text).Encode(transfer); err != nil {
+		return transfer, err
+	}
+	if err = home.CreateFile(path, text.Bytes(), 0o600); errors.Is(err, fs.ErrExist) {
+		return readTransfer(path) // Another run saved first. Ours was never sent, so there is still one payment.
+	} else if err != nil {
+		return transfer, fmt.Errorf("%w: %w", errNotSaved, err)
+	}
+	return transfer, nil
+}
+
+// readTransfer reads a signed transfer, which an editor or a shell may have saved with a byte-order mark.
+func readTransfer(path string) (ledger.Transfer, error) {
+	const bytesMax = 64 << 10
+	file, err := os.Open(path)
+	if err != nil {
+		return ledger.Transfer{}, err
+	}
+	defer file.Close()
+	text, err := io.ReadAll(textfile.NewReader(io.LimitReader(file, bytesMax)))
+	if err != nil {
+		return ledger.Transfer{}, err
+	}
+	transfer, problem := rest.DecodeTransfer(text)
+	if problem != nil {
+		return transfer, fmt.Errorf("%s: %w", path, problem)
+	}
+	return transfer, nil
+}

@@ -1,0 +1,198 @@
+package cli
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	"golang.org/x/text/encoding/unicode"
+
+	"github.com/larchmont-pay/larchmont/client"
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// fate is what a [tillNode] does with the transfers that are new to it, and how it answers.
+type fate int
+
+const (
+	applies    fate = iota
+	unanswered      // It applies, and the command is not told.
+	expires
+	lost // It expires, and the command is not told.
+	mined
+)
+
+type tillNode struct {
+	chainID wire.Hash
+
+	mu      sync.Mutex
+	next    fate
+	applied map[wire.Hash]bool
+	paid    int
+
+	// Until gate is closed, each call that brings a transfer says so to arrivals, and waits.
+	gate, arrivals chan struct{}
+	// held is the transfer that waited. It applies whatever next is, since its call may time out and come again.
+	held wire.Hash
+}
+
+func (n *tillNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	var transfer ledger.Transfer
+	if json.NewDecoder(r.Body).Decode(&transfer) != nil {
+		_ = json.NewEncoder(w).Encode(rest.Status{ChainID: n.chainID, Rules: rest.RulesUpgraded, Phase: rest.PhaseWork})
+		return
+	}
+	if gate := n.gate; gate != nil {
+		n.held = transfer.ID(n.chainID)
+		n.mu.Unlock()
+		select {
+		case n.arrivals <- struct{}{}:
+			<-gate
+		case <-gate:
+		}
+		n.mu.Lock()
+	}
+	status := rest.TransferStatus{ID: transfer.ID(n.chainID), Status: rest.Finalized, Final: true, Block: &rest.BlockRef{}}
+	next := n.next
+	if status.ID == n.held {
+		next = applies
+	}
+	if _, known := n.applied[status.ID]; !known {
+		if n.applied[status.ID] = next != expires && next != lost; n.applied[status.ID] {
+			n.paid++
+		}
+	}
+	switch {
+	case next == unanswered || next == lost:
+		w.WriteHeader(http.StatusConflict)
+		_ = json.NewEncoder(w).Encode(rest.NewProblem(rest.CodeUnfunded, ""))
+		return
+	case !n.applied[status.ID]:
+		status.Status, status.Reason = rest.Rejected, rest.ReasonExpired
+	case next == mined:
+		status.Status, status.Final = rest.Included, false
+	}
+	_ = json.NewEncoder(w).Encode(status)
+}
+
+func enterTill(t *testing.T) (*tillNode, *strings.Replacer) {
+	enterNetwork(t)
+	file, err := home.ReadNetwork("network.json")
+	if err != nil {
+		t.Fatal(err)
+	}
+	node := &tillNode{chainID: file.ChainID(), applied: map[wire.Hash]bool{}}
+	server := httptest.NewServer(node)
+	t.Cleanup(server.Close)
+	t.Setenv("HOME", t.TempDir())
+	t.Setenv("XDG_CONFIG_HOME", "")
+	t.Setenv("LARCHMONT_NODE", server.URL)
+	t.Setenv("LARCHMONT_TRUST_NODE", "true")
+	order := client.Order{Payee: ledger.Address{1}, Amount: 5}
+	plain := "pay --key owner.key --amount 5 --to " + order.Payee.String()
+	return node, strings.NewReplacer("PLAIN", plain, "INVOICE", plain+" --reference "+strings.Repeat("1", 32),
+		"REQUEST", "pay --key owner.key --request "+order.Request(node.chainID), "OFFLINE", "--sign-only --network network.json")
+}
+
+func TestWhatARepeatOfPayPays(t *testing.T) {
+	type step struct {
+		line       string
+		fate       fate
+		exit, paid int
+	}
+	for name, steps := range map[string][]step{
+		"a request":          {{"REQUEST", unanswered, 3, 1}, {"REQUEST", applies, 0, 1}, {"REQUEST", applies, 0, 1}, {"REQUEST --again", applies, 0, 2}},
+		"no reference":       {{"PLAIN", unanswered, 3, 1}, {"PLAIN", applies, 0, 1}, {"PLAIN", applies, 0, 2}},
+		"again is cut short": {{"INVOICE", applies, 0, 1}, {"INVOICE --again", unanswered, 3, 2}, {"INVOICE --again", applies, 0, 2}},
+		"again is rejected":  {{"INVOICE", applies, 0, 1}, {"INVOICE --again", expires, 2, 1}, {"INVOICE", applies, 0, 1}},
+		"after a rejection":  {{"INVOICE", expires, 2, 0}, {"INVOICE", applies, 0, 1}, {"INVOICE", applies, 0, 1}},
+		"it expired unseen":  {{"INVOICE", lost, 3, 0}, {"INVOICE", applies, 0, 1}},
+		"before the handoff": {{"PLAIN", mined, 3, 1}, {"PLAIN", mined, 3, 1}, {"PLAIN --again", mined, 3, 2}},
+		"a file for each":    {{"PLAIN --save a", unanswered, 3, 1}, {"PLAIN --save b", applies, 0, 2}, {"PLAIN --save a --again", applies, 0, 2}},
+		"a reference in two files": {
+			{"INVOICE --save a", lost, 3, 0}, {"pay --save a", applies, 2, 0}, {"INVOICE --save b", applies, 0, 1},
+			{"INVOICE --save c", applies, 0, 1}, {"INVOICE --save d --again", applies, 0, 2},
+		},
+		"instalments": {
+			{"INVOICE", unanswered, 3, 1}, {"INVOICE --amount 6", applies, 1, 1}, {"INVOICE --amount 6 --again", applies, 0, 2},
+			{"INVOICE --again", applies, 0, 2},
+		},
+		"offline": {
+			{"INVOICE OFFLINE --save a", applies, 0, 0}, {"INVOICE OFFLINE --save b", applies, 0, 0}, {"INVOICE OFFLINE --save c --again", applies, 0, 0},
+			{"pay --save a", applies, 0, 1}, {"pay --save b", applies, 0, 1}, {"pay --save c", applies, 0, 2},
+		},
+		"a request after an equal payment": {{"PLAIN", applies, 0, 1}, {"REQUEST", applies, 0, 2}, {"REQUEST", applies, 0, 2}},
+		"nowhere to save":                  {{"PLAIN --payments owner.key", applies, 1, 0}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			node, lines := enterTill(t)
+			for i, step := range steps {
+				node.mu.Lock()
+				node.next = step.fate
+				node.mu.Unlock()
+				output, exit := run(t, lines.Replace(step.line))
+				node.mu.Lock()
+				if exit != step.exit || node.paid != step.paid {
+					t.Errorf("step %d, %+v, exited %d with %d paid: %s", i, step, exit, node.paid, output)
+				}
+				node.mu.Unlock()
+			}
+		})
+	}
+}
+
+func TestEqualPaymentsThatRunAtOnceAreEachPaidAndEachResumed(t *testing.T) {
+	for _, second := range []fate{applies, unanswered, lost} {
+		node, lines := enterTill(t)
+		pay, gate := lines.Replace("PLAIN"), make(chan struct{})
+		set := func(next fate) (paid int) {
+			node.mu.Lock()
+			defer node.mu.Unlock()
+			node.gate, node.next = nil, next
+			return node.paid
+		}
+		node.gate, node.arrivals = gate, make(chan struct{})
+		var first sync.WaitGroup
+		first.Go(func() { succeed(t, pay) })
+		<-node.arrivals
+		set(second)
+		_, exit := run(t, pay)
+		set(applies)
+		close(gate)
+		if first.Wait(); exit != 0 {
+			succeed(t, pay)
+		}
+		if paid := set(applies); paid != 2 {
+			t.Errorf("two runs exited 0, and %d were paid, when the second's fate was %d", paid, second)
+		}
+	}
+}
+
+func TestPaySaysThatItPaidBeforeAndSignsNothingOverADamagedRecord(t *testing.T) {
+	_, lines := enterTill(t)
+	pay := lines.Replace("INVOICE --json --payments kept")
+	if first, second := succeed(t, pay), succeed(t, pay); strings.Contains(first, "paid_before") || !strings.Contains(second, `"paid_before":true`) {
+		t.Errorf("it said %s, and then %s", first, second)
+	}
+	files, _ := filepath.Glob("kept/*/*.json")
+	text, _ := os.ReadFile(files[0])
+	for _, damaged := range []string{"", strings.Replace(string(text), `"5"`, `"7"`, 1)} {
+		writeFile(t, files[0], damaged)
+		refuse(t, pay, "may have been paid")
+	}
+	wide, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(string(text))
+	for _, resaved := range []string{wide, "\ufeff" + string(text)} {
+		writeFile(t, "copy.json", resaved)
+		succeed(t, "pay --save copy.json")
+	}
+}

@@ -1,0 +1,33 @@
+package cli
+
+import (
+	"os"
+	"strings"
+	"testing"
+)
+
+func TestASignersSettingsAreCheckedAndOthersHomesHaveNone(t *testing.T) {
+	enterNetwork(t)
+	succeed(t, "node init --home h --network network.json")
+	if settings, err := os.ReadFile("h/node.toml"); err != nil || strings.Contains(string(settings), "[signer]") {
+		t.Errorf("the first release could not read its settings: %v", err)
+	}
+	id := succeed(t, "signer id --home h")
+	if again := succeed(t, "signer id --home h"); again != id {
+		t.Errorf("the id was %s, and is %s", id, again)
+	}
+	refuse(t, "signer --home h", "set signer.nodes")
+	refuse(t, "signer --home h --signer.nodes 127.0.0.1:1", "want ID@HOST:PORT")
+	refuse(t, "consensus --home h --signer.listen 127.0.0.1:0", "go together")
+	refuse(t, "consensus --home h --signer.nodes "+id+"@127.0.0.1:1", "run `larchmont signer`")
+}
+
+// To start a node in a signer's home would stop the signer, and a key made in a node's home would never sign.
+func TestCommandsGiveNoAdviceThatUndoesASigner(t *testing.T) {
+	enterNetwork(t)
+	id := strings.Repeat("01", 32)
+	succeed(t, "node init --home signer --network network.json --signer.nodes "+id+"@127.0.0.1:1")
+	succeed(t, "node init --home node --network network.json --signer.listen 127.0.0.1:0 --signer.id "+id)
+	refuse(t, "status --home signer", "ask one of its nodes")
+	refuse(t, "validator list --home node", "name each with --validator")
+}

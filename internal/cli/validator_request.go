@@ -1,0 +1,133 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/larchmont-pay/larchmont/client"
+	"github.com/larchmont-pay/larchmont/internal/consensus/admin"
+	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
+	"github.com/larchmont-pay/larchmont/internal/operator"
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// This file is for stake whose owner keeps its key from the node's operator, who is then called the provider.
+
+// request prints what the owner must pay, in place of paying it.
+func (s staking) request(cmd *cobra.Command, chosen []string, orders func(staking) ([]client.Order, error)) error {
+	if len(chosen) == 0 {
+		return errors.New("--owner needs --validator, since the home's other keys may be for other owners")
+	}
+	if s.ownerAddress.Reserved() || s.ownerAddress == (ledger.Address{}) {
+		return fmt.Errorf("--owner %s is nobody's own account", s.ownerAddress)
+	}
+	if err := s.lookUpOrAssume(cmd.Context(), chosen); err != nil {
+		return err
+	}
+	asked, err := orders(s)
+	if err == nil && s.deposits {
+		err = s.payFeesToOwner(asked)
+	}
+	if err != nil {
+		return err
+	}
+	// They have no reference and no time, so one that is printed again is the same, and `pay` pays it only once.
+	requests := make([]string, len(asked))
+	for i, order := range asked {
+		requests[i] = order.Request(s.file.ChainID())
+	}
+	fmt.Fprintln(cmd.ErrOrStderr(), "Nothing was sent. The owner pays each of these with `larchmont validator pay REQUEST --key FILE`.")
+	return show(cmd, map[string]any{"requests": requests}, "%s", strings.Join(requests, "\n"))
+}
+
+// lookUpOrAssume takes a signer's keys to need deposits, since it has no chain to ask. A second one for a key is refunded.
+func (s *staking) lookUpOrAssume(ctx context.Context, chosen []string) error {
+	if settings, err := s.dir.ReadSettings(); err != nil || !s.deposits || len(settings.Signer.Nodes) == 0 {
+		return s.lookUp(ctx, chosen)
+	}
+	keys, err := heldValidators(s.dir, chosen)
+	for _, key := range keys {
+		s.validators = append(s.validators, admin.Validator{Key: key, Stage: operator.StageUnregistered})
+	}
+	return err
+}
+
+// payFeesToOwner keeps the node's fee_account from taking a customer's fees, unless the provider has chosen an account for the key.
+func (s staking) payFeesToOwner(deposits []client.Order) error {
+	return s.dir.ChangeFeeAccounts(func(accounts home.FeeAccounts) {
+		for _, deposit := range deposits {
+			key := bls.PublicKey(deposit.Memo)
+			if _, chosen := accounts[key]; !chosen {
+				accounts[key] = home.FeeAccount{}
+			}
+		}
+	})
+}
+
+func validatorPayCommand() *cobra.Command {
+	var p payment
+	cmd := &cobra.Command{
+		Use: "pay REQUEST --key FILE", Short: "Pay a provider's request for a deposit or an exit, if the stake stays yours", Args: cobra.ExactArgs(1),
+		Long: "Pay a request that a provider has made with `validator deposit --owner` or `validator exit --owner`.\n\n" +
+			"This is `pay --request`, with the same exit codes, but it refuses all except your own deposit or exit. So no\n" +
+			"request can send the money to the provider. It needs no home, and pays a request only once.",
+	}
+	connect := p.sendingFlags(cmd)
+	require(cmd, "key")
+	cobra.CheckErr(cmd.Flags().MarkHidden("memo"))
+	cobra.CheckErr(cmd.Flags().MarkHidden("sponsor"))
+	// It is off because a repeat is nearly always a retry. Turn it on for a key that has been paid out (journal/paying-once.md).
+	cmd.Flags().BoolVar(&p.again, "again", false, "pay once more, though this request has been paid")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if p.request = args[0]; p.sponsorFile != "" || p.memo != "" {
+			return errors.New("a deposit or an exit can have no --sponsor or --memo")
+		}
+		return p.send(cmd, func() (*client.Client, error) {
+			nodes, err := connect()
+			if err == nil && nodes.ChainID().IsZero() {
+				_, err = nodes.Status(cmd.Context()) // A trusted node says which chain this is.
+			}
+			if err != nil {
+				return nil, err
+			}
+			owner, _, err := addressOfKey(p.keyFile)
+			if err != nil {
+				return nil, err
+			}
+			meaning, err := explainStakeRequest(p.request, nodes.ChainID(), owner)
+			if err != nil {
+				return nil, fmt.Errorf("nothing was paid: %w", err)
+			}
+			fmt.Fprintln(cmd.ErrOrStderr(), meaning)
+			return nodes, nil
+		})
+	}
+	return cmd
+}
+
+// explainStakeRequest fails unless paying a request would stake the owner's money in its own name, or ask for an exit.
+func explainStakeRequest(uri string, chainID wire.Hash, owner ledger.Address) (string, error) {
+	order, err := client.ParseRequest(uri, chainID)
+	if err != nil {
+		return "", err
+	}
+	if key, isExit := registry.ParseExit(&ledger.Transfer{Payer: owner, Payee: order.Payee, Memo: order.Memo}); isExit {
+		return fmt.Sprintf("This retires validator %s, if it is yours.", key), nil
+	}
+	if order.Payee != ledger.StakingAccount {
+		return "", fmt.Errorf("this is no deposit, and no exit for %s: it would give %s to %s", owner, order.Amount, order.Payee)
+	}
+	key, err := bls.ParseDepositMemo(order.Memo, chainID, owner)
+	if err != nil {
+		return "", fmt.Errorf("this deposit was not made for %s, so ask the provider for one that is: %w", owner, err)
+	}
+	return fmt.Sprintf("This stakes %s for validator %s. It can return only to %s, but whoever runs the validator can get it burned.",
+		order.Amount, key, owner), nil
+}

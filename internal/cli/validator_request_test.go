@@ -1,0 +1,75 @@
+package cli
+
+import (
+	"errors"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/larchmont-pay/larchmont/client"
+	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/internal/platform/keystore"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+)
+
+// newSignersHome makes the home h, with one key.
+func newSignersHome(t *testing.T) bls.PublicKey {
+	succeed(t, "node init --home h --network network.json --signer.nodes "+strings.Repeat("1", 64)+"@127.0.0.1:1")
+	const dir = home.Home("h")
+	secret := bls.GenerateKey()
+	password, err := dir.Password()
+	if err = errors.Join(err, keystore.Save(dir.ValidatorDir(), []*bls.SecretKey{secret}, password, keystore.Cheap)); err != nil {
+		t.Fatal(err)
+	}
+	return secret.PublicKey()
+}
+
+func TestAnOwnerPaysOnlyItsOwnDepositOrExitAndEachOnce(t *testing.T) {
+	node, _ := enterTill(t)
+	key, provider := newSignersHome(t), ledger.Address{9}
+	customer, _ := ledger.ParseAddress(succeed(t, "keys new customer.key"))
+	request := func(owner ledger.Address) string {
+		text := succeed(t, "validator deposit --home h --owner "+owner.String()+" --validator "+key.String())
+		return regexp.MustCompile(`larchmont:\S+`).FindString(text)
+	}
+	exit := func(owner ledger.Address) string {
+		return client.Order{Payee: owner, Amount: 1, Memo: registry.Exit(owner, key).Memo}.Request(node.chainID)
+	}
+	const pay = "validator pay --key customer.key "
+	refuse(t, "validator deposit --home h --owner "+customer.String(), "needs --validator")
+	refuse(t, pay+strings.Replace(request(customer), ledger.StakingAccount.String(), provider.String(), 1), "it would give 1000000 to")
+	refuse(t, pay+request(provider), "was not made for")
+	refuse(t, pay+exit(provider), "no exit for")
+	refuse(t, pay+exit(customer)+" --sponsor owner.key", "no --sponsor")
+	if node.paid != 0 {
+		t.Fatalf("%d were paid all the same", node.paid)
+	}
+	for range 2 {
+		for _, uri := range []string{request(customer), exit(customer)} {
+			if text := succeed(t, pay+uri); !strings.Contains(text, key.String()) {
+				t.Errorf("it did not name the validator: %s", text)
+			}
+			succeed(t, "pay --key customer.key --request "+uri)
+		}
+	}
+	if node.paid != 2 {
+		t.Errorf("two requests made %d payments", node.paid)
+	}
+}
+
+func TestACustomersFeesGoToItUnlessTheProviderChoosesOtherwise(t *testing.T) {
+	owner, key := enterNetwork(t), " --home h --validator "+newSignersHome(t).String()
+	chosen := ledger.Address{9}.String()
+	for _, step := range [][2]string{
+		{"deposit --owner " + owner, "owner"}, {"fees --to " + chosen, chosen}, {"deposit --owner " + owner, chosen}, {"fees --to default", "default"},
+	} {
+		succeed(t, "validator "+step[0]+key)
+		if text := succeed(t, "validator fees --home h"); !strings.HasSuffix(text, step[1]) {
+			t.Errorf("after %s: %s", step[0], text)
+		}
+	}
+	refuse(t, "validator fees --to "+ledger.BurnAccount.String()+key, "would be lost")
+	refuse(t, "validator fees --home h --to owner --validator "+bls.GenerateKey().PublicKey().String(), "does not hold")
+}

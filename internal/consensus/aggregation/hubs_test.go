@@ -1,0 +1,45 @@
+package aggregation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/larchmont-pay/larchmont/internal/consensus/aggregation/route"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
+)
+
+func TestAComingProposerLearnsOfEveryHubThatANodeSendsTo(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		n := newTestNetwork(t, 20)
+		n.slots.SlotMs, n.peers, n.proposers = 1000, 4, []bls.PublicKey{n.secrets[0].PublicKey()}
+		n.policy = route.Policy{FinalAggregators: 2, GroupAggregators: 1, GroupGapMs: 20, Lanes: true, Downlinks: true, Fanout: 16}
+		var nodes []*testNode
+		for i := range n.secrets {
+			nodes = append(nodes, n.start(n.secrets[i:i+1], vfs.NewMem()))
+		}
+		proposer, listener := nodes[0], n.start(nil, vfs.NewMem())
+		nodes = append(nodes, listener)
+		if _, err := listener.config.Host.Learn(proposer.config.Host.Address()); err != nil {
+			t.Fatal(err)
+		}
+		p2ptest.Await(t, "each node is a hub that the proposer knows, or sends to one", func() bool {
+			listener.hubs.Send(proposer.config.Host.ID(), []byte(listener.config.Host.Address()))
+			for _, node := range nodes {
+				node.Cast(beacon.Statement{Kind: beacon.Here, Slot: n.slots.SlotAt(uint64(time.Now().UnixMilli()))})
+			}
+			time.Sleep(time.Second)
+			known := append([]string{proposer.config.Host.Address()}, proposer.Status().Hubs.All...)
+			return !slices.ContainsFunc(nodes, func(node *testNode) bool {
+				return !slices.Contains(known, node.Status().Hubs.Own) && !slices.Contains(known, node.config.Host.Address())
+			})
+		})
+		if slices.Contains(proposer.Status().Hubs.All, listener.config.Host.Address()) {
+			t.Error("a node that is no aggregator made itself a hub")
+		}
+	})
+}

@@ -1,0 +1,58 @@
+package core
+
+import (
+	"testing"
+
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+)
+
+// missedRounds makes a chain with an opener in each slot from one on, and moves the clock to its end.
+func (b *bench) missedRounds(parent *beacon.Block, from beacon.Slot, count int) (chain []*beacon.Block) {
+	for i := range beacon.Slot(count) {
+		parent = b.opener(parent, from+i)
+		chain = append(chain, parent)
+	}
+	b.at(parent.Header.Slot)
+	return chain
+}
+
+func TestOnlyAFinalizationManyRoundsAndSlotsAheadStopsFetchesByHash(t *testing.T) {
+	for name, c := range map[string]struct {
+		from            beacon.Slot
+		rounds, fillers int
+		statement       func(*beacon.Block) beacon.Statement
+		want            Gap
+	}{
+		"a few rounds":                   {2, gapRoundsMin - 1, 0, finalize, Gap{}},
+		"a short gap":                    {2, farSlots, 0, finalize, Gap{Rounds: farSlots}},
+		"a long gap":                     {2, farSlots + 1, 0, finalize, Gap{Rounds: farSlots + 1, Far: true}},
+		"one beside fillers of its own":  {2, 40, 39, finalize, Gap{Rounds: 40, Far: true}},
+		"one that is only notarized":     {2, 40, 0, notarize, Gap{}},
+		"the first rounds after a stall": {100, gapRoundsMin - 1, 0, finalize, Gap{}},
+	} {
+		b := newBench(t)
+		own := b.opener(b.genesis, 1)
+		b.receive(own)
+		chain := b.missedRounds(own, c.from, c.rounds)
+		for range c.fillers {
+			own = b.block(own, own.Header.Slot+1)
+			b.offer(own, Fetched)
+		}
+		fetches := actions[Fetch](b.vote(certificate(c.statement(chain[len(chain)-1]))))
+		if got := b.core.Gap(); got != c.want || (len(fetches) == 0) != c.want.Far {
+			t.Errorf("%s: the gap is %+v, and %d blocks are fetched", name, got, len(fetches))
+		}
+	}
+}
+
+func TestANodeStaysFarBehindUntilItIsNearAndThenFetchesAgain(t *testing.T) {
+	b := newBench(t)
+	chain := b.missedRounds(b.genesis, 1, 40)
+	b.vote(certificate(finalize(chain[len(chain)-1])))
+	for i, block := range chain[:len(chain)-nearSlots] {
+		fetches, near := actions[Fetch](b.offer(block, Fetched)), i == len(chain)-nearSlots-1
+		if gap := b.core.Gap(); gap.Far == near || (len(fetches) > 0) != near {
+			t.Fatalf("after block %d the gap is %+v, and %d blocks are fetched", i, gap, len(fetches))
+		}
+	}
+}

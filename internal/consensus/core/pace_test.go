@@ -1,0 +1,114 @@
+package core
+
+import (
+	"testing"
+
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+)
+
+// rounds describes the recent past of a node.
+type rounds struct {
+	tripsMs   []uint64 // In a cycle.
+	transfers uint32
+	tookMs    uint64
+}
+
+func (r rounds) fill(block *beacon.Block) {
+	block.Payload().Header.Version, block.Payload().Header.TransferCount = ledger.Version3, r.transfers
+}
+
+// play returns a node that has heard everyone vote, and its head, which is yet to be notarized.
+func (r rounds) play(t *testing.T) (b *bench, head *beacon.Block) {
+	b = rankedBench(t)
+	head = b.genesis
+	for round := range pacedRounds + 1 {
+		if round == 0 {
+			head = b.opener(head, 1, transition, r.fill)
+		} else {
+			b.nowMs += r.tripsMs[round%len(r.tripsMs)]
+			b.vote(signed(notarize(head), 0, 1, 2, 3, 4, 5))
+			b.vote(certificate(finalize(head)))
+			head = b.opener(head, beacon.Slot(round+1), r.fill)
+		}
+		b.at(head.Header.Slot)
+		b.offer(head, Gossiped)
+		b.step(Executed{Block: head.Header.Hash(), Verdict: ledger.Valid, Terminal: terminalBlock(), TookMs: r.tookMs})
+	}
+	return b, head
+}
+
+// nextProposal lets turns pass until the node asks for a block.
+func (b *bench) nextProposal() Propose {
+	b.Helper()
+	for range 4 * beacon.TurnsPerSlot {
+		if proposals := actions[Propose](b.atTurn(b.core.turn + 1)); len(proposals) > 0 {
+			return proposals[0]
+		}
+	}
+	b.Fatal("the node proposes nothing")
+	return Propose{}
+}
+
+// A quick round, in which a hostile proposer has the votes ready, or a slow one, does not move the median.
+func TestTheGapIsTheTimeThatRoundsTakeUnlessTheNodeIsBusy(t *testing.T) {
+	for name, c := range map[string]struct {
+		rounds
+
+		want beacon.Turn
+	}{
+		"fast links":              {rounds{[]uint64{20}, 10, 5}, 1},
+		"a trip just over a turn": {rounds{[]uint64{300}, 10, 5}, 1},
+		"a trip of two turns":     {rounds{[]uint64{330}, 10, 5}, 2},
+		"slow links":              {rounds{[]uint64{1500}, 10, 5}, 3},
+		"a third are slow":        {rounds{[]uint64{200, 200, 1500}, 10, 5}, 1},
+		"a third are quick":       {rounds{[]uint64{700, 700, 1}, 10, 5}, 3},
+		"large blocks":            {rounds{[]uint64{20}, transfersPerTurn, 5}, 3},
+		"an engine that is busy":  {rounds{[]uint64{20}, 10, 50}, 2},
+		"an engine that is slow":  {rounds{[]uint64{20}, 10, 70}, 3},
+	} {
+		b, head := c.play(t)
+		b.hostAll()
+		if p := b.nextProposal(); p.Turn != head.Header.Turn()+c.want || p.OnlyWithTransfers {
+			t.Errorf("with %s it asks for %+v, want any block %d turns after turn %d", name, p, c.want, head.Header.Turn())
+		}
+	}
+}
+
+func TestOnAnIdleNetworkOnlyABlockWithTransfersComesEarly(t *testing.T) {
+	b, head := rounds{tripsMs: []uint64{20}}.play(t)
+	b.hostAll()
+	empty, loaded := new(ledger.Block), &ledger.Block{Header: ledger.Header{TransferCount: 1}}
+	for gap := beacon.Turn(1); gap <= openerGapTurns; gap++ {
+		p := b.nextProposal()
+		if p.Turn != head.Header.Turn()+gap || p.Rank != beacon.FirstRank || !p.Worth(loaded) || p.Worth(empty) != (gap == openerGapTurns) {
+			t.Fatalf("%d turns after an empty block it asks for %+v", gap, p)
+		}
+		b.step(NothingToCarry{Parent: p.Parent, Turn: p.Turn})
+	}
+}
+
+func TestWindowsAreShortOnlyWhileQuickBlocksAreSureAndNoBackupHasRaced(t *testing.T) {
+	const long = openerGapTurns + windowTurns
+	for name, c := range map[string]struct {
+		rounds
+
+		raced bool
+		want  beacon.Turn
+	}{
+		"quick and loaded": {rounds{[]uint64{20}, 10, 5}, false, 1 + briskWindowTurns},
+		"after a race":     {rounds{[]uint64{20}, 10, 5}, true, long},
+		"idle":             {rounds{[]uint64{20}, 0, 5}, false, long},
+		"slower":           {rounds{[]uint64{400}, 10, 5}, false, long},
+	} {
+		b, head := c.play(t)
+		if c.raced {
+			rival := head.SignedHeader()
+			rival.Header.Rank++
+			b.step(VerifiedCompactBlock{signed: rival})
+		}
+		if got := b.core.windowAt(b.core.head, head.Header.Position.NextRound(), 0).until - head.Header.Turn(); got != c.want {
+			t.Errorf("%s: the first backup is due %d turns after the parent, want %d", name, got, c.want)
+		}
+	}
+}

@@ -1,0 +1,66 @@
+package core
+
+import "github.com/larchmont-pay/larchmont/protocol/beacon"
+
+// This file measures how busy the node is, for the waits of rule 5, "Proposing".
+//
+// When processors are full every block is late. If backups and fillers kept to their usual times, each round would have
+// rivals, each rival would cost as much as the block that wins, and the next round would be later still. So a node whose
+// own engine is slow takes its peers' to be slow too, and adds *slack* to each of its waits for them.
+//
+// The measure is the node's own time to execute a payload that it holds whole. A proposer cannot lengthen that by
+// sending its block late or in parts, as it could any measure of arrivals. Nor can it by a large block, since the time
+// is scaled down to one of ordinary size.
+//
+// Lost packets make every block late too, so a node has slack as well while most of its links stall. A proposer can
+// stall only its own.
+const (
+	// slackPayloads is how many recent payloads the slack goes by.
+	slackPayloads = 4
+	// executionsPerWindow is the work that a window must allow for, in executions of one block. The proposer
+	// reconstructs and executes the parent, and builds, which takes twice as long. The next candidate then does
+	// the first two with its block.
+	executionsPerWindow = 6
+	// workTurns is the part of the usual window that is there for that work.
+	workTurns = 2
+	// stallsPerWindow allows for one on the way of a block's transfers, and one on the block's own.
+	stallsPerWindow = 2
+	// slackTurnsMax keeps a proposer that has died from stalling a busy network.
+	slackTurnsMax = 12
+)
+
+// slack is the turns that each of the last few payloads called for.
+type slack struct {
+	turns    [slackPayloads]beacon.Turn
+	payloads int
+	stalled  beacon.Turn // What the links call for.
+	// lastTookMs is for the [pace].
+	lastTookMs uint64
+}
+
+// Stalled says how long lost packets have lately held up most of the node's links. It holds until the next.
+type Stalled struct{ Ms uint64 }
+
+func (e Stalled) applyTo(c *Core) error {
+	slotMs := c.config.Clock.SlotMs
+	c.slack.stalled = min(beacon.Turn(stallsPerWindow*min(e.Ms, slotMs)*beacon.TurnsPerSlot/slotMs), slackTurnsMax)
+	return nil
+}
+
+// noteExecution is told how long the engine took to find a payload valid.
+func (c *Core) noteExecution(tookMs uint64, transfers uint32) {
+	ordinaryMs := tookMs * transfersPerTurn / uint64(max(transfers, transfersPerTurn))
+	turns := beacon.Turn(executionsPerWindow * ordinaryMs * beacon.TurnsPerSlot / c.config.Clock.SlotMs)
+	c.slack.turns[c.slack.payloads%slackPayloads] = min(turns-min(turns, workTurns), slackTurnsMax)
+	c.slack.payloads, c.slack.lastTookMs = c.slack.payloads+1, tookMs
+}
+
+// slackTurns is zero on a node that has time to spare. It goes by the second slowest payload, so that one hiccup of
+// the disk adds nothing, and one quick payload among slow ones takes nothing away.
+func (c *Core) slackTurns() beacon.Turn {
+	var slowest, second beacon.Turn
+	for _, turns := range c.slack.turns {
+		slowest, second = max(slowest, turns), max(second, min(slowest, turns))
+	}
+	return max(second, c.slack.stalled)
+}

@@ -1,0 +1,84 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/consensus/signer"
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/internal/platform/sockets"
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// This file is the side of a node whose keys are with a remote signer. signer.go is the other.
+
+// signerGrace is how long a node waits for its signer's first call, which would make it start again.
+const signerGrace = time.Second
+
+// listenForSigner returns the task that takes the signer's calls.
+func (p *process) listenForSigner(ctx context.Context) (serve func() error, _ error) {
+	settings := p.Settings.Signer
+	seed, err := p.Home.PeerSeed(home.SignerPart)
+	if err != nil {
+		return nil, err
+	}
+	socket, err := sockets.OrSystem(p.Sockets).Listen(ctx, "tcp", settings.Listen)
+	if err != nil {
+		return nil, fmt.Errorf("choose a free address for signer.listen: %w", err)
+	}
+	p.remote = &signer.Listener{
+		Identity: seed, SignerID: settings.ID, Logger: p.Logger, OnRun: func() { await.Nudge(p.keyring.changed) },
+	}
+	return func() error { return p.remote.Serve(ctx, socket) }, nil
+}
+
+// awaitSigner returns at once for a node that has none.
+func (p *process) awaitSigner(ctx context.Context) {
+	for began := time.Now(); p.remote != nil && p.remote.Session() == nil && time.Since(began) < signerGrace && ctx.Err() == nil; {
+		await.Signal(ctx, p.keyring.changed, signerGrace-time.Since(began))
+	}
+}
+
+// latestSession returns the signer's latest run, if that is on this beacon chain.
+func (p *process) latestSession(beaconID beacon.ID) *signer.Session {
+	select {
+	case <-p.keyring.changed: // It is about to be seen to.
+	default:
+	}
+	if session := p.remote.Session(); session != nil && session.BeaconID == wire.Hash(beaconID) {
+		return session
+	}
+	return nil
+}
+
+// signerFaults says what keeps a node from signing through its signer. To be the standby is no fault.
+func (n *node) signerFaults() (faults []rest.KeyFault) {
+	if n.remote == nil {
+		return nil
+	}
+	if own := len(n.keyring.signing()); own > 0 {
+		faults = append(faults, rest.KeyFault{
+			Fault: rest.KeySilent, Keys: own, Detail: "this node has a signer, so it does not sign with the keys in its own home",
+			Remedy: "move them to the signer's home, with `larchmont validator export` and `import`",
+		})
+	}
+	offline := rest.KeyFault{Fault: rest.KeyOffline, Keys: max(len(n.signer.Keys()), 1)}
+	switch latest := n.remote.Session(); {
+	case latest == nil || !latest.Linked():
+		offline.Detail = "the signer is not connected"
+		offline.Remedy = "start `larchmont signer`, and see its log for why it cannot reach this node's signer.listen"
+	case latest.BeaconID != wire.Hash(n.beaconID):
+		offline.Detail, offline.Remedy = "the signer is on another beacon chain", "copy this node's network.json to the signer's home"
+	default:
+		return append(faults, latest.Faults()...)
+	}
+	return append(faults, offline)
+}
+
+// errSignersHome keeps a node from starting in a signer's home, where the two would only take turns at the lock.
+var errSignersHome = errors.New("this home is a signer's, since signer.nodes is set; run `larchmont signer` in it")

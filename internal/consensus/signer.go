@@ -1,0 +1,134 @@
+package consensus
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"slices"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/larchmont-pay/larchmont/internal/consensus/admin"
+	"github.com/larchmont-pay/larchmont/internal/consensus/custody"
+	"github.com/larchmont-pay/larchmont/internal/consensus/signer"
+	"github.com/larchmont-pay/larchmont/internal/consensus/twin"
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
+	"github.com/larchmont-pay/larchmont/protocol/network"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
+)
+
+// signerProcess has a consensus process's keys, record and lock, and no chain.
+type signerProcess struct {
+	process
+
+	config signer.Config
+	held   atomic.Pointer[custody.Keyring] // Nil between runs.
+}
+
+// RunSigner is `larchmont signer`. It returns nil once ctx has ended and all is closed.
+func RunSigner(ctx context.Context, config Config) error {
+	nodes, err := config.Settings.Signer.ParseNodes()
+	if err != nil || len(nodes) == 0 {
+		return errors.Join(err, errors.New("set signer.nodes to the nodes to serve, each as ID@HOST:PORT; `larchmont signer id` prints a home's id"))
+	}
+	release, err := config.Home.Lock(home.ConsensusPart) // A node would sign with the same keys.
+	if err != nil {
+		return err
+	}
+	defer release()
+	seed, err := config.Home.PeerSeed(home.SignerPart)
+	if err != nil {
+		return err
+	}
+	p, metrics := &signerProcess{process: process{Config: config}}, prometheus.NewRegistry()
+	p.keyring.init()
+	p.config = signer.Config{
+		Home: p.Home, Identity: seed, Nodes: nodes, Faults: func() []rest.KeyFault { return p.keyring.faults(p.Home) },
+		Fees: p.keyring.fees.Load, Sockets: p.Sockets, Clock: p.Clock, Logger: p.Logger, Metrics: signer.NewMetrics(metrics),
+	}
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.HandlerFor(prometheus.Gatherers{p.gatherer(), metrics}, promhttp.HandlerOpts{}))
+	mux.HandleFunc("GET /v1/validators/{key}", p.serveHosted)
+
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return p.serveAdmin(ctx, mux) })
+	tasks.Go(func() error { return p.serveOperator(ctx, mux) })
+	tasks.Go(func() error { p.watchKeys(ctx); return nil })
+	tasks.Go(func() error { return p.serveNodes(ctx) })
+	return tasks.Wait()
+}
+
+// serveNodes begins a new run whenever the keys or the beacon genesis change, or the clock jumps.
+func (p *signerProcess) serveNodes(ctx context.Context) error {
+	p.keyring.awaitRead(ctx)
+	for ctx.Err() == nil {
+		file, err := home.ReadNetwork(p.Home.NetworkFile())
+		if err != nil {
+			return err
+		}
+		err = p.untilKeysChange(ctx, func(ctx context.Context) error { return p.serveChain(ctx, file) })
+		if found, ok := errors.AsType[*twin.Error](err); ok {
+			p.giveUp(found)
+		} else if errors.Is(err, signer.ErrClockJumped) {
+			p.Logger.Warn("starting again", "why", err)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// serveChain returns once the home's network file names another beacon chain than this one does, if not before.
+func (p *signerProcess) serveChain(ctx context.Context, file *network.File) error {
+	tasks, ctx := errgroup.WithContext(ctx)
+	ctx, stop := context.WithCancel(ctx)
+	defer func() { stop(); _ = tasks.Wait() }()
+	tasks.Go(func() error {
+		p.Home.WatchNetwork(ctx, home.NetworkStamp{}, func() {
+			// One that cannot be read may be half way through a copy.
+			if next, err := home.ReadNetwork(p.Home.NetworkFile()); err == nil && next.Handoff.BeaconHash() != file.Handoff.BeaconHash() {
+				stop()
+			}
+		})
+		return nil
+	})
+	genesis := file.Beacon()
+	if genesis == nil {
+		p.Logger.Info("waiting for a network file that has a beacon genesis; copy a node's network.json to this home")
+		return tasks.Wait()
+	}
+	config := p.config
+	config.BeaconID, config.Slots = beacon.NewID(file.ChainID(), genesis), beacon.Clock{GenesisMs: genesis.TimeMs, SlotMs: genesis.SlotMs}
+	var err error
+	if config.FirstSet, err = beacon.NewCommittee(beacon.GenesisSet(genesis)); err != nil {
+		return err
+	}
+	if config.Trusted, err = p.readCheckpoint(nil); err != nil {
+		return err
+	}
+	config.Keyring = custody.NewKeyring(config.BeaconID, p.keyring.signing()...)
+	p.held.Store(config.Keyring)
+	defer p.held.Store(nil)
+	p.Logger.Info("calling the nodes", "keys", len(config.Keyring.Keys()), "nodes", len(config.Nodes))
+	tasks.Go(func() error { return signer.Serve(ctx, config) })
+	return tasks.Wait()
+}
+
+// serveHosted tells `validator export` when a key has been dropped. The rest of a validator is known only to nodes.
+func (p *signerProcess) serveHosted(w http.ResponseWriter, r *http.Request) {
+	var key bls.PublicKey
+	if r.URL.Query().Has("current") || key.UnmarshalText([]byte(r.PathValue("key"))) != nil {
+		http.Error(w, "this is a signer, which has no chain; ask one of its nodes", http.StatusMisdirectedRequest)
+		return
+	}
+	held := p.held.Load()
+	// Between runs it may be about to begin one with the keys that it has in memory.
+	hosted := p.keyring.has(key) || held != nil && slices.Contains(held.Keys(), key)
+	_ = json.NewEncoder(w).Encode(admin.Validator{Key: key, Hosted: hosted}) // It fails only if the client has gone.
+}

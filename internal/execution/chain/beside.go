@@ -1,0 +1,73 @@
+package chain
+
+import (
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/branch"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/builder"
+	"github.com/larchmont-pay/larchmont/internal/execution/headers"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// A payload is built or executed just when its parent is being committed, or its grandparent synced. So that work
+// takes no turn. It reads what a query would, a frozen archive, together with the states that the last turn left in memory.
+// It writes nothing, and leaves only a state for the block's import to find, so a crash has no new step to fall between.
+// journal/the-pipeline.md has what this gains.
+
+// beside runs work on a payload's branch, outside the turn. It returns false, and does nothing, if that takes a turn:
+// around the handoff, after a change of settings, or for a fork that is not in memory.
+func (c *Chain) beside(payload wire.Hash, work func(*blocktree.Tree, branch.Branch)) bool {
+	if !c.replacing.TryRLock() {
+		return false
+	}
+	defer c.replacing.RUnlock()
+	if c.closed.Load() || c.refused.Contains(payload) {
+		return false
+	}
+	nodes, now := *c.nodes.Load(), c.Now() // In this order, the archive has every node's block.
+	defer now.Close()
+	on, live := branch.NewForks(&now.Tree, &now.Archive.Archive, c.config.DB, c.Genesis()).With(nodes).Live(payload)
+	if !live || !now.HeadAllowed || on.Last.Header.Kind != ledger.KindStaked || now.CheckFork(on.Last.Record, on.Fork) != nil {
+		return false
+	}
+	work(&now.Tree, on)
+	return true
+}
+
+// shareNodes lets [Chain.beside] use the states that are in memory now.
+func (c *Chain) shareNodes() { c.nodes.Store(new(c.forks.Clone())) }
+
+// alone is [Chain.inTurn] for a change that replaces the accounts, after which no earlier state can be read.
+func (c *Chain) alone(change func() error) error {
+	c.replacing.Lock()
+	defer c.replacing.Unlock()
+	return c.inTurn(change)
+}
+
+// executeBeside passes no verdict. A payload that fails is executed again in its turn.
+func (c *Chain) executeBeside(checked *Checked) {
+	header := &checked.Block.Header
+	if header.Kind != ledger.KindStaked || checked.fault != nil || c.refused.Contains(checked.Hash) ||
+		header.TimeMs > c.DueMs()+payloadAheadMaxMs || c.builder.Knows(*header) || c.archive.Record(checked.Hash) != nil {
+		return
+	}
+	c.beside(header.Parent, func(tree *blocktree.Tree, on branch.Branch) {
+		record := blocktree.ChildRecord(on.Last.Record, header, checked.Hash)
+		if headers.CheckChild(&on.Last.Header, header, c.Genesis().BlockTimeMs) != nil || tree.Check(record) != nil {
+			return
+		}
+		if accounts, err := on.StateAfter(checked.Contents); err == nil {
+			c.builder.Remember(*header, accounts)
+		}
+	})
+}
+
+func (c *Chain) buildBeside(request builder.Request) (block *ledger.Block, built bool, err error) {
+	built = c.beside(request.Parent, func(tree *blocktree.Tree, on branch.Branch) {
+		var draft ledger.Header
+		if draft, err = builder.Draft(tree, on.Last.Record, request, c.Genesis()); err == nil {
+			block, err = c.builder.Build(on, draft, request)
+		}
+	})
+	return block, built, err
+}

@@ -1,0 +1,155 @@
+package builder
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/apply"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/branch"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/parallel"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// Candidates are tried in steps, between which the builder looks at the time. The accounts of a step are read side by
+// side, so steps grow with the block: each weighs half of what has been taken, within these bounds or
+// a quarter of the room.
+const stepMin, stepMax = 512, 4096
+
+// A filler puts transfers into one block.
+type filler struct {
+	*Builder
+	request  Request
+	block    *ledger.Block
+	executor *apply.Executor
+	included branch.Guard
+
+	ids          []wire.Hash // Of the block's transfers.
+	taken        map[wire.Hash]struct{}
+	weight, room int
+
+	// The candidates of the next step. An id is zero if it has yet to be worked out.
+	step       []ledger.Transfer
+	stepIDs    []wire.Hash
+	stepWeight int
+
+	later putOff
+	// spared would be declined now, and may be funded by candidates that have yet to be tried.
+	spared       []candidate
+	sparedWeight int
+}
+
+// fill executes the candidates that fit, and then the withdrawals, which must.
+func (f *filler) fill() error {
+	r, limit := &f.request, f.block.Header.Version.TransfersMax()
+	f.room, f.taken = min(cmp.Or(r.TransfersMax, limit), limit), map[wire.Hash]struct{}{}
+	if soonest := time.Now().Add(r.FillAtLeast); !r.FillUntil.IsZero() && r.FillUntil.Before(soonest) {
+		r.FillUntil = soonest
+	}
+	for id, t := range r.all {
+		f.step, f.stepIDs, f.stepWeight = append(f.step, *t), append(f.stepIDs, id), f.stepWeight+t.Weight()
+		size := min(max(stepMin, min(f.weight/2, max(stepMax, f.room/4), f.room-f.weight)), f.room)
+		if f.stepWeight >= size && !f.takeStep() {
+			break
+		}
+	}
+	f.takeStep()
+	f.takePutOff()
+	if f.takeSpared(); f.weight >= f.room {
+		f.block.Header.MarkFull()
+	}
+	withdrawals := f.block.Body.Withdrawals
+	if len(withdrawals) > ledger.WithdrawalsMax {
+		return fmt.Errorf("%d withdrawals were asked for, and %d fit", len(withdrawals), ledger.WithdrawalsMax)
+	}
+	for _, w := range withdrawals {
+		err := f.executor.Withdraw(w)
+		if errors.Is(err, apply.ErrInvalid) {
+			return err
+		}
+		f.must(err)
+	}
+	return nil
+}
+
+// takeStep reports whether there is room and time for another.
+func (f *filler) takeStep() bool {
+	defer func() { f.step, f.stepIDs, f.stepWeight = f.step[:0], f.stepIDs[:0], 0 }()
+	header, body, until := &f.block.Header, &f.block.Body, f.request.FillUntil
+	if len(f.step) > 0 && !until.IsZero() && time.Now().After(until) {
+		if f.takePutOff(); f.weight >= stepMin {
+			header.MarkFull()
+			return false
+		}
+	}
+	f.screen()
+	f.must(f.executor.Prefetch(f.step))
+	body.Transfers = slices.Grow(body.Transfers, min(len(f.step), f.room-f.weight))
+	full := false
+	for i, id := range f.stepIDs {
+		full = !f.try(id, &f.step[i]) || full
+	}
+	if full = full || f.weight >= f.room; full {
+		header.MarkFull()
+	}
+	return !full
+}
+
+// try takes a transfer or puts it off, unless there is no room for it. What has been put off may turn out to need no
+// room, since its payer may lack even the fee. So that is settled before any other is turned away.
+func (f *filler) try(id wire.Hash, t *ledger.Transfer) (fits bool) {
+	if f.weight+f.later.weight+t.Weight() > f.room {
+		f.takePutOff()
+	}
+	// A bundle that is heavier than a small block goes alone, or it would never go.
+	if _, twice := f.taken[id]; !twice && f.weight > 0 && f.weight+t.Weight() > f.room {
+		return false
+	} else if !f.putOffIfShort(id, t) {
+		f.take(id, t)
+	}
+	return true
+}
+
+// take passes over a transfer that the block has, or may not have.
+func (f *filler) take(id wire.Hash, t *ledger.Transfer) {
+	if _, twice := f.taken[id]; twice {
+		return
+	}
+	outcome, err := f.executor.Transfer(t)
+	if errors.Is(err, apply.ErrInvalid) {
+		return
+	}
+	f.must(err)
+	body := &f.block.Body
+	f.taken[id], f.ids, f.weight = struct{}{}, append(f.ids, id), f.weight+t.Weight()
+	body.Transfers, body.Outcomes = append(body.Transfers, *t), append(body.Outcomes, outcome)
+}
+
+// screen drops the step's candidates that the block may not include. Until the parent has become the head, the first
+// are its own transfers.
+func (f *filler) screen() {
+	_ = parallel.InShares(runtime.GOMAXPROCS(0), len(f.step), func(from, to int) error {
+		for i := from; i < to; i++ {
+			t, id := &f.step[i], &f.stepIDs[i]
+			if id.IsZero() {
+				*id = t.ID(f.chainID)
+			}
+			if !t.LiveAt(f.block.Header.TimeMs) || f.included(*id, t.ExpiresAtMs) {
+				*id = wire.Hash{}
+			}
+		}
+		return nil
+	})
+	usable := 0
+	for i, id := range f.stepIDs {
+		if !id.IsZero() {
+			f.step[usable], f.stepIDs[usable] = f.step[i], id
+			usable++
+		}
+	}
+	f.step, f.stepIDs = f.step[:usable], f.stepIDs[:usable]
+}

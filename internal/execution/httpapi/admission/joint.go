@@ -1,0 +1,80 @@
+package admission
+
+import (
+	"context"
+	"time"
+)
+
+const (
+	// gatherSearchMax is how many waiting jobs are looked at, to find those that can share a turn.
+	gatherSearchMax = 512
+	// gatherLead is how far ahead of its fair share another subnet, or client, may get by joining a turn.
+	gatherLead = 2 * time.Millisecond
+)
+
+// Joint is work that is far cheaper for many items together, such as checking signatures. Calls that are waiting for
+// it share one turn, as transactions share a group commit. No call waits for company, so the turns grow only with the load.
+type Joint[Item any] struct {
+	itemsMax int
+	work     func([]Item)
+}
+
+// NewJoint returns a joint whose work is given up to itemsMax items, unless one call has more.
+func NewJoint[Item any](itemsMax int, work func([]Item)) *Joint[Item] {
+	return &Joint[Item]{itemsMax: itemsMax, work: work}
+}
+
+// Turn is [Call.Turn] for the joint's work on those items.
+func (w *Joint[Item]) Turn(ctx context.Context, c *Call, items ...Item) error {
+	return c.turn(ctx, &job{joint: w, items: items, count: len(items)})
+}
+
+// jointWork is a [Joint] of any type.
+type jointWork interface {
+	room() int
+	run([]*job)
+}
+
+func (w *Joint[Item]) room() int { return w.itemsMax }
+
+func (w *Joint[Item]) run(jobs []*job) {
+	var all []Item
+	for _, j := range jobs {
+		all = append(all, j.items.([]Item)...)
+	}
+	w.work(all)
+}
+
+// gather takes out of line the jobs that can share the first's turn: its client's, and those of clients whose own
+// turns are near. It returns them with the first, and how many items they have. Beside a late block a turn is one call's.
+func (t *turns) gather(first *job) (jobs []*job, count int) {
+	if jobs, count = []*job{first}, max(first.count, 1); first.joint == nil {
+		return jobs, count
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.late(t.workers - 1) {
+		return jobs, count
+	}
+	left := gatherSearchMax
+	take := func(s *timeShare) {
+		for r := favored; r < ranks; r++ {
+			for entry := s.lines[r].Front(); entry != nil && left > 0 && count < first.joint.room(); left-- {
+				j, _ := entry.Value.(*job)
+				if entry = entry.Next(); j.joint == first.joint && count+j.count <= j.joint.room() {
+					t.remove(j)
+					jobs, count = append(jobs, j), count+j.count
+				}
+			}
+		}
+	}
+	take(first.share)
+	for s := range t.waiting {
+		if left--; left < 0 {
+			break
+		} else if s != first.share && s.subnet.used <= t.level+gatherLead && s.used <= s.subnet.level+gatherLead {
+			take(s)
+		}
+	}
+	return jobs, count
+}

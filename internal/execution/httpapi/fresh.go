@@ -1,0 +1,70 @@
+package httpapi
+
+import (
+	"errors"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
+	"github.com/larchmont-pay/larchmont/internal/execution/httpapi/admission"
+	"github.com/larchmont-pay/larchmont/internal/readiness"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
+)
+
+// waitedBlocksMax is several times as many blocks as can be dated within [rest.FreshWait].
+const waitedBlocksMax = 512
+
+// orFresh adds to a read's parameters those that ask for a fresh answer.
+func orFresh(parameters ...parameter) []parameter {
+	return append(parameters, parameter{
+		name: "fresh", in: "query", pattern: "^(true|false)$", example: "true",
+		details: "Answer only once a block that is dated over 2 s after this call is final, so that the answer has all " +
+			"that was final when you asked. That takes about 3 s. After 10 s the answer is syncing.",
+	}, parameter{
+		name: "max_age", in: "query", pattern: "^[0-9]{1,6}(ms|s|m|h)$", example: "30s",
+		details: "As fresh, but a finalized block of up to this age will do, so there is usually no wait.",
+	})
+}
+
+// awaitFresh holds a call that asks for a fresh answer until there can be one. The finalized block never goes back, so
+// whatever the call reads afterwards is fresh.
+func (s *Server) awaitFresh(c *call) (err error) {
+	var maxAge time.Duration
+	switch fresh, age := queryValue(c.r, "fresh"), queryValue(c.r, "max_age"); {
+	case fresh != "" && fresh != "true" && fresh != "false":
+		return rest.NewProblem(rest.CodeMalformed, "fresh is %.24q; give true or false", fresh)
+	case age != "":
+		if maxAge, err = time.ParseDuration(age); err != nil || maxAge < 0 {
+			return rest.NewProblem(rest.CodeMalformed, "max_age is %.24q; give a time with its unit, such as 30s", age)
+		}
+	case fresh != "true":
+		return nil
+	}
+	for askedMs, arrived := s.Clock.NowMs(), time.Now(); ; {
+		final, _ := s.watches.latest()
+		err := s.Chain.CheckFresh(askedMs, maxAge)
+		if c.waited = max(time.Since(arrived), -s.Clock.Until(askedMs)); !errors.Is(err, readiness.ErrSyncing) {
+			return refusal(err)
+		} else if !c.MayWait(admission.Poll) {
+			return admission.ErrNoRoom
+		} else if !s.awaitFinalized(c, final+1, rest.FreshWait-time.Since(arrived)) {
+			return refusal(err)
+		}
+	}
+}
+
+// now returns the place after the finalized block, less the blocks that may have been built while the call waited.
+func (s *Server) now(waited time.Duration) (query.Cursor, error) {
+	final, err := s.Chain.Latest(query.ViewFinalized)
+	place := query.Cursor{Height: final.Header.Height + 1}
+	if err != nil || waited == 0 {
+		return place, refusal(err)
+	}
+	recent, err := s.Chain.Headers(final.Header.Height, waitedBlocksMax)
+	for i := range recent {
+		place.Height = recent[i].Header.Height
+		if recent[i].Header.TimeMs+uint64(waited.Milliseconds())+rest.BackdatedMs <= final.Header.TimeMs {
+			break
+		}
+	}
+	return place, refusal(err)
+}

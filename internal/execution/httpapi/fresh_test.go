@@ -1,0 +1,164 @@
+package httpapi
+
+import (
+	"errors"
+	"net/http"
+	"testing"
+	"time"
+
+	merchant "github.com/larchmont-pay/larchmont/client"
+	"github.com/larchmont-pay/larchmont/internal/engineapi"
+	"github.com/larchmont-pay/larchmont/internal/merchant/statement"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
+)
+
+// after runs work in a while, and returns what waits for that.
+func after(span time.Duration, work func()) (wait func()) {
+	done := make(chan struct{})
+	time.AfterFunc(span, func() { defer close(done); work() })
+	return func() { <-done }
+}
+
+// The node's clock stands still and its lease holds, as after a short pause, or on a machine that is put back with its
+// memory and its clock. So nothing tells it that the others have gone on.
+func TestANodeThatWronglyBelievesItIsAtTheHeadGivesNoFreshAnswer(t *testing.T) {
+	for _, path := range []string{accountPath(shop), proofPath(shop), feedPath(shop), "/v1/feed", "/v1/blocks/finalized", "/v1/blocks/head"} {
+		t.Run(path, func(t *testing.T) {
+			p2ptest.Bubble(t, func(t *testing.T) {
+				n := stakedNode(t, nil)
+				decode[map[string]any](n.get(path), 200)
+				decode[map[string]any](n.get(path+"?max_age=1s"), 200)
+				n.get(path+"?fresh=true").wantProblem(503, rest.CodeSyncing)
+			})
+		})
+	}
+}
+
+func TestAFreshReadWaitsForABlockThatIsDatedOverTwoSecondsAfterIt(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		n := stakedNode(t, nil)
+		twoSales := func() { n.payShop(1); time.Sleep(time.Second); n.payShop(1) } // The first is just 2 s after the call.
+		sold := after(time.Second, twoSales)
+		if got := decode[rest.Account](n.get(accountPath(shop)+"?fresh=true"), 200); got.Balance != 20 {
+			t.Errorf("got %+v", got)
+		}
+		sold()
+		for range 3 { // Now reaches 4 s and a block back.
+			n.payShop(0)
+		}
+		sold = after(time.Second, twoSales)
+		if got := decode[rest.Feed](n.get(feedPath(shop)+"?fresh=true&cursor=now"), 200); len(got.Transfers) != 2 {
+			t.Errorf("from now it lists %d transfers, and two were paid while it waited", len(got.Transfers))
+		}
+		sold()
+		n.nowMs.Add(31_000)
+		n.get(accountPath(shop)+"?max_age=30s").wantProblem(503, rest.CodeSyncing)
+		for _, query := range []string{"?fresh=yes", "?max_age=30", "?max_age=-1s"} {
+			n.get(accountPath(shop)+query).wantProblem(400, rest.CodeMalformed)
+		}
+	})
+}
+
+// Its proposer was late, so it may hold what was paid after the call.
+func TestNowHasABlockThatComesDuringTheWaitAndIsDatedBefore(t *testing.T) {
+	for name, lateMs := range map[string]uint64{"slow": 600, "hung": 20_000} {
+		t.Run(name, func(t *testing.T) {
+			p2ptest.Bubble(t, func(t *testing.T) {
+				n := stakedNode(t, nil)
+				transfer, id := n.sign(nil)
+				n.post(transfer, "").wantStatus(202, "pending")
+				late := n.build(ledger.KindStaked, n.head())
+				n.nowMs.Add(lateMs)
+				defer after(time.Second, func() {
+					n.choose(engineapi.ForkChoice{Head: late.Header.Hash()})
+					n.propose()
+					n.payShop(0)
+				})()
+				got := decode[rest.Feed](n.get(feedPath(shop)+"?fresh=true&cursor=now"), 200)
+				if len(got.Transfers) != 1 || *got.Transfers[0].ID != id {
+					t.Errorf("it lists %+v", got.Transfers)
+				}
+			})
+		})
+	}
+}
+
+// Such a node may be on a fork with its own miners, or on a shadow chain.
+func TestNoMinedHeadIsEverFresh(t *testing.T) {
+	for _, legacy := range []bool{false, true} {
+		n := workNode(t, func(o *options) { o.legacy = legacy })
+		n.get(accountPath(shop)+"?at=head&fresh=true").wantProblem(409, rest.CodeNoFinalityYet)
+		_, balanceErr := n.behind(proving, honest).Account(t.Context(), shop, rest.ViewFinalized)
+		_, listErr := n.behind(trusting, honest).Search(t.Context(), merchant.Query{Account: shop})
+		if !errors.Is(balanceErr, merchant.ErrNoFinality) || !errors.Is(listErr, merchant.ErrNoFinality) {
+			t.Errorf("a balance gave %v, and a list %v", balanceErr, listErr)
+		}
+	}
+}
+
+func TestAClientCannotTellThroughACutOffNodeIfEitherClockIsRight(t *testing.T) {
+	const hourMs = 3_600_000
+	for name, test := range map[string]struct {
+		ourErrorMs, itsErrorMs int64
+		trusted, noClock       bool
+	}{
+		"both are right": {}, "it is trusted": {trusted: true}, "ours is slow": {ourErrorMs: -hourMs},
+		"its own is slow": {itsErrorMs: -hourMs}, "ours is slow, and it gives no time": {ourErrorMs: -hourMs, noClock: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p2ptest.Bubble(t, func(t *testing.T) {
+				n := stakedNode(t, nil)
+				c := n.behind(func(c *merchant.Config) {
+					c.MaxAge, c.TrustNodes = 0, test.trusted
+					c.Now = func() time.Time { return time.UnixMilli(int64(n.nowMs.Load()) + test.ourErrorMs) }
+				}, func(r *http.Request) any {
+					if !test.noClock || r.URL.Path != "/v1/status" {
+						return nil
+					}
+					status := decode[rest.Status](n.get(r.URL.Path), 200)
+					status.TimeMs = 0
+					return status
+				})
+				// It gets some old blocks during the call, as when a cut heals.
+				n.propose()
+				old := n.propose()
+				n.nowMs.Add(75_000)
+				n.stepMs.Store(test.itsErrorMs)
+				if !test.noClock {
+					defer after(time.Second, func() { n.finalize(old) })()
+				}
+				_, balanceErr := c.Account(t.Context(), shop, rest.ViewFinalized)
+				_, listErr := c.Search(t.Context(), merchant.Query{Account: shop})
+				_, statementErr := statement.Fetch(t.Context(), c, shop, statement.Period{}, time.Minute)
+				for _, err := range []error{balanceErr, listErr, statementErr} {
+					if !errors.Is(err, merchant.ErrNotFresh) {
+						t.Errorf("got %v", err)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestNeitherALiarsOldProofNorItsClockKeepsBackAFreshBalance(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		n := stakedNode(t, nil)
+		old, status := decode[rest.BalanceProof](n.get(proofPath(shop)), 200), decode[rest.Status](n.get("/v1/status"), 200)
+		n.payShop(1)
+		status.Finalized = nil
+		for _, timeMs := range []uint64{1, 2 * genesisMs, 1<<63 - 1} {
+			status := status
+			status.TimeMs = timeMs
+			liar := func(r *http.Request) any {
+				return map[string]any{"/v1/status": status, proofPath(shop): old}[r.URL.Path]
+			}
+			moved := after(2*time.Second, func() { n.payShop(0); n.payShop(0) })
+			got, err := n.behind(func(c *merchant.Config) { c.MaxAge = 0 }, liar, honest).Account(t.Context(), shop, rest.ViewFinalized)
+			if moved(); err != nil || got.Balance != 10 {
+				t.Errorf("beside a liar whose time is %d: %+v, %v", timeMs, got, err)
+			}
+		}
+	})
+}

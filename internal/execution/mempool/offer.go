@@ -1,0 +1,141 @@
+package mempool
+
+import (
+	"slices"
+
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+const (
+	// A transfer is normally in a block within 4 s. Its own node offers it again soon after that.
+	// Every other node holds it too, so they speak up only when that one seems to be gone.
+	firstOfferUpkeeps   = 5
+	orphanOfferUpkeeps  = 2
+	relayedOfferDelayMs = 20_000
+	offerDoublingsMax   = 2
+
+	// A second's offers have these budgets, however many transfers wait. On a shadow chain a node's own have twice theirs.
+	ownOffersMax, relayedOffersMax = 1024, 960
+	// crowdedCost is what a transfer takes of those, unless there is reason to think that offering it will help.
+	crowdedCost = 16
+
+	offersPerInclusion = 4
+	earnedOffersMax    = offersPerInclusion * ownOffersMax
+)
+
+// A crowd of transfers that have waited long is one of three things, and no node can see what the others hold.
+//
+//   - A real backlog, which every pool has. Blocks are full, or have stopped.
+//   - Bids that every proposer refuses. Blocks have room, and offering them changes nothing.
+//   - Transfers that only this node has, after a cut or a reorganisation. Blocks have room, and take what is offered.
+//
+// Offering the first two quickly would only fill the links, while the third expires unless it is. So a few of any crowd are
+// offered every second, and each of those that a block then takes earns more. While blocks have room, each payer's first
+// is cheap too, so that no crowd hides another's lost transfer.
+
+// A prospect is what may come of offering a transfer.
+type prospect uint8
+
+const (
+	useless prospect = iota
+	crowdedOut
+	hasRoom
+	unknowable // This chain is a shadow, and says nothing of the real one.
+)
+
+// budget is what is left of a second's.
+type budget struct {
+	units  int
+	earned *int
+}
+
+// pay reports false, and takes nothing, if there is not enough.
+func (b *budget) pay(p prospect, payersFirst bool) bool {
+	cost, spendsEarned := crowdedCost, p == hasRoom && !payersFirst && *b.earned > 0
+	if p == unknowable || p == hasRoom && payersFirst || spendsEarned {
+		cost = 1
+	}
+	if cost > b.units {
+		b.units = 0
+		return false
+	}
+	if b.units -= cost; spendsEarned {
+		*b.earned--
+	}
+	return true
+}
+
+// roomFrom returns the lowest bucket from which a block would surely have taken another transfer.
+func roomFrom(block *ledger.Block) bucket {
+	transfers := block.Body.Transfers
+	if len(transfers) == 0 || !isLarge(block) && !block.Header.IsFull() {
+		return 0
+	}
+	return leastBucket(transfers) + 1
+}
+
+// Offers returns the transfers that may have been lost on the way: those of this node's clients, and those that peers
+// relayed. Call it once a second. shadowed says that the head chain may not be the real one, so that a block here proves nothing.
+func (p *Pool) Offers(shadowed bool) (own, relayed []wire.Hash) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.shadowed = shadowed
+	// All but one of the last blocks had room from here, so no one proposer decides.
+	roomFrom := slices.Sorted(slices.Values(p.roomFrom[:]))[soonBlocks-2]
+	nowMs, uptimeMs, stalled := p.config.Clock.NowMs(), p.uptimeMs(), p.blocksStopped()
+	prospectOf := func(in bucket, expiresAtMs uint64) prospect {
+		switch {
+		case !worthRelaying(expiresAtMs, nowMs):
+			return useless
+		case shadowed:
+			return unknowable
+		case stalled || in < roomFrom:
+			return crowdedOut
+		}
+		return hasRoom
+	}
+	left := &budget{ownOffersMax, &p.earnedOffers}
+	if shadowed {
+		left.units *= 2
+	}
+	own = p.kept.takeDue(left, func(c *charge) prospect {
+		if c.mined && !shadowed {
+			return useless
+		}
+		return prospectOf(c.bucket, c.expiresAtMs)
+	})
+	entries := &p.waiting.entries
+	left.units = relayedOffersMax
+	for looks := min(entries.end(), ledger.TransfersMax); looks > 0 && (shadowed || len(own)+len(relayed) < ownOffersMax); looks-- {
+		i := p.offered%entries.end() + 1
+		if entries.holds(i) && entries.at(i).offerAt <= tenthsOf(uptimeMs) {
+			e := entries.at(i)
+			if hope := prospectOf(p.waiting.lanes.at(e.lane).bucket, e.expiresAtMs); hope != useless && !p.keeps(e.id) {
+				if !left.pay(hope, false) {
+					break
+				}
+				relayed = append(relayed, e.id)
+			}
+			e.offers = min(e.offers+1, offerDoublingsMax)
+			e.scheduleOffer(uptimeMs)
+		}
+		p.offered = i
+	}
+	return own, relayed
+}
+
+// Wanted returns a transfer that a peer has asked for. One that a block here has taken is offered again in a second: the
+// peer may refuse it until its funding is in a block there, and a row of such payments should move on with every block.
+func (p *Pool) Wanted(id wire.Hash) (ledger.Transfer, bool) {
+	p.mu.Lock()
+	if i, c := p.kept.find(id); c != nil && c.wasMined && c.sleepsIn >= 0 {
+		if c.offers = 0; c.mined && p.shadowed && worthRelaying(c.expiresAtMs, p.config.Clock.NowMs()) {
+			p.kept.makeDue(i)
+		} else {
+			p.kept.sleep(i, 1)
+		}
+	}
+	p.mu.Unlock()
+	return p.Get(id)
+}

@@ -1,0 +1,47 @@
+package mempool
+
+import (
+	"errors"
+	"io/fs"
+
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// mergeRestored adds the rows of a backup's log to this one, and only then deletes it. What has since become final goes at its first review.
+func (p *Pool) mergeRestored() error {
+	config := p.config
+	if config.Dir = config.RestoredDir; config.Dir == "" {
+		return nil
+	}
+	// A folder that is partly deleted is no sound store, so it is renamed first.
+	spent := config.Dir + ".merged"
+	if _, err := config.FS.Stat(config.Dir); errors.Is(err, fs.ErrNotExist) {
+		return config.FS.RemoveAll(spent)
+	}
+	restored, err := openLog(config)
+	if err != nil {
+		return err
+	}
+	err = errors.Join(
+		replay(restored, keptTable, func(_ []byte, saved *keptRow) { p.inherit(saved) }),
+		replay(restored, expiryTable, func(_ []byte, gone *expiryRow) { p.expire(gone.ID, gone.ExpiresAtMs) }),
+		replay(restored, shelfTable, func(key []byte, saved *keptRow) {
+			if p.log.set(key, wire.MustMarshal(saved)); p.log.batch.Count()%recheckRows == 0 {
+				_ = p.log.sync(everyRow) // The flush returns its error.
+			}
+		}),
+		restored.db.Close(), p.log.flush())
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(config.FS.RemoveAll(spent), config.FS.Rename(config.Dir, spent)); err != nil {
+		return err
+	}
+	parent, err := config.FS.OpenDir(config.FS.PathDir(spent))
+	if err != nil {
+		return err
+	} else if err := errors.Join(parent.Sync(), parent.Close()); err != nil {
+		return err
+	}
+	return config.FS.RemoveAll(spent)
+}

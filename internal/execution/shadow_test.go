@@ -1,0 +1,81 @@
+package execution
+
+import (
+	"testing"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
+	"github.com/larchmont-pay/larchmont/internal/readiness"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/network"
+	"github.com/larchmont-pay/larchmont/protocol/network/networktest"
+)
+
+// Its only peer mines on, so nothing but the signed file tells it of the handoff.
+func TestALegacyNodeRefusesTransfersOnlyPastASignedPlanAndWithNoUpgradedPeer(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		file := earlierNetwork()
+		legacy := openWired(t, testConfig(t, file))
+		defer legacy.goRun(legacy.run)()
+		join := func(file *network.File) (stop func()) {
+			config := testConfig(t, file)
+			config.Settings.Engine.P2P.Boot = []string{legacy.host.Address()}
+			peer := openWired(t, config)
+			return peer.goRun(peer.run)
+		}
+		defer join(file)()
+		want := func(when string, headless, refuses bool) {
+			t.Helper()
+			time.Sleep(5 * time.Second)
+			if doubt, why := legacy.chain.Status().Syncing, legacy.whyStranded(); (doubt.Cause == readiness.Plan) != headless || why.IsZero() == refuses {
+				t.Errorf("%s, it says of its head %q, and of a transfer %q", when, doubt.Text, why.Text)
+			}
+		}
+		hear := func(plan network.Handoff) {
+			next := *file
+			next.Handoff = &plan
+			file = networktest.Sign(&next)
+			legacy.must(legacy.revisions.Keep(file.Revision()))
+		}
+		hear(network.Handoff{Threshold: 150})
+		want("before the threshold", false, false)
+		terminal := legacy.block(legacy.chain.Head())
+		legacy.must(legacy.chain.Import(terminal))
+		want("past it", true, true)
+		hear(network.Handoff{Threshold: 1 << 40})
+		want("once it is postponed", false, false)
+		hear(network.Handoff{Threshold: 1 << 40, TerminalHash: terminal.Header.Hash()})
+		want("after an override", true, true)
+		defer join(file)()
+		want("with an upgraded peer", true, false)
+	})
+}
+
+// The stake came back, and handed off under a file that nobody has installed here. The node hears no validator, and its peer mines on.
+func TestANodeThatKeepsADesertedFileServesNoShadowChain(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		file := earlierNetwork()
+		key, owner := bls.KeyFromSeed([32]byte{5}), ledger.AddressOf(payerKey)
+		beacon := &network.Beacon{Rules: network.DefaultRules(), TimeMs: file.Genesis.TimeMs}
+		beacon.Validators = []network.Validator{{Key: key.PublicKey(), Owner: owner, Stake: beacon.MinStake}}
+		file.Genesis.Deposits = []ledger.StakeRequest{{Payer: owner, Amount: beacon.MinStake, Memo: bls.DepositMemo(key, [32]byte{}, owner)}}
+		deserted := *file
+		deserted.Handoff = &network.Handoff{Beacon: beacon, Deserted: true}
+		config := testConfig(t, networktest.Sign(&deserted))
+		node := openWired(t, testConfig(t, &deserted))
+		defer node.goRun(node.run)()
+		config.Settings.Engine.P2P.Boot = []string{node.host.Address()}
+		peer := openWired(t, config)
+		defer peer.goRun(peer.run)()
+		day := deserted
+		day.Handoff = &network.Handoff{Beacon: beacon, Threshold: 250}
+		node.must(node.revisions.Keep(networktest.Sign(&day).Revision()))
+		for _, past := range []bool{false, true} {
+			node.must(node.chain.Import(node.block(node.chain.Head())))
+			if time.Sleep(5 * time.Second); (node.chain.Status().Syncing.Cause == readiness.Plan) != past {
+				t.Errorf("past the threshold: %t, and it says %q", past, node.chain.Status().Syncing.Text)
+			}
+		}
+	})
+}

@@ -1,0 +1,12 @@
+module github.com/larchmont-pay/larchmont/internal/execution/state/shapair/_asm
+
+go 1.26.8
+
+require github.com/mmcloughlin/avo v0.6.0
+
+require golang.org/x/tools v0.53.0 // indirect
+
+require (
+	golang.org/x/mod v0.43.0 // indirect
+	golang.org/x/sync v0.25.0 // indirect
+)

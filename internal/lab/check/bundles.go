@@ -1,0 +1,110 @@
+package check
+
+import (
+	"encoding/hex"
+	"fmt"
+	"slices"
+
+	"github.com/larchmont-pay/larchmont/internal/lab/check/receipts"
+	"github.com/larchmont-pay/larchmont/internal/lab/record"
+)
+
+// This file replays bundles by the table of steps in docs/bundles.md. Holds and deposits lie among the replay's balances,
+// under names that no address has. So do numbers that are not money, whose names begin with notMoney.
+const notMoney, deposits = "#", "deposits"
+
+// stepKinds are those that a load with bundles must see applied.
+var stepKinds = []string{"pay", "hold", "capture", "release", "return", "refund", "count"}
+
+// sentBundle has what the replay needs of a bundle, and a block's listing leaves out.
+type sentBundle struct {
+	terms []byte
+	steps []record.Step
+}
+
+func (r *run) keepBundle(t *record.Transfer) {
+	if t.Bundle != nil {
+		r.bundles[t.ID] = sentBundle{receipts.SignedOf(t).Terms(), t.Bundle.Steps}
+	}
+}
+
+// trial is the balances as a bundle's steps would leave them.
+type trial struct {
+	*replay
+	after map[string]uint64
+}
+
+func (t trial) get(name string) uint64 {
+	if value, changed := t.after[name]; changed {
+		return value
+	}
+	return t.balances[name]
+}
+
+func (t trial) move(from, to string, amount uint64) bool {
+	covered := t.get(from) >= amount
+	t.after[from] = t.get(from) - amount
+	t.after[to] = t.get(to) + amount
+	return covered
+}
+
+// raise reports whether the number stays within the limit.
+func (t trial) raise(name string, by, limit uint64) bool {
+	t.after[notMoney+name] = t.get(notMoney+name) + by
+	return by <= limit && t.get(notMoney+name) <= limit
+}
+
+// try returns what a bundle changes once its fee is paid, and whether it applies.
+func (r *replay) try(in *record.Included, timeMs int64) (after map[string]uint64, applies bool) {
+	t := trial{r, map[string]uint64{}}
+	for i := range in.Steps {
+		if !t.take(in, i, timeMs) {
+			return nil, false
+		}
+	}
+	return t.after, true
+}
+
+func (t trial) take(in *record.Included, i int, timeMs int64) bool {
+	s := in.Steps[i]
+	holdOf := func(id string, amount uint64) string { return fmt.Sprintln(id, s.From, s.To, amount, s.DeadlineMs) }
+	end := func() bool { return t.move(holdOf(s.Hold, s.Held), s.From, s.Held) }
+	switch s.Kind {
+	case "pay":
+		return t.move(s.From, s.To, s.Amount)
+	case "hold":
+		return timeMs <= s.DeadlineMs && t.move(s.From, holdOf(receipts.HoldID(t.bundles[in.ID].terms, i), s.Amount), s.Amount)
+	case "capture":
+		return timeMs <= s.DeadlineMs && s.Amount <= s.Held && end() && t.move(s.From, s.To, s.Amount)
+	case "release":
+		return end()
+	case "return":
+		return timeMs > s.DeadlineMs && end()
+	case "refund": // The load refunds only its own bundles.
+		id := hex.EncodeToString(receipts.IDOf(unhex(t.Setup.ChainID), unhex(s.Sale)))
+		sold, sale := t.bundles[id].steps, fmt.Sprintln(id, s.SaleStep)
+		if int(s.SaleStep) >= len(sold) || sold[s.SaleStep].From != s.To || sold[s.SaleStep].To != s.From {
+			return false
+		}
+		return t.raise(sale+"reference "+s.Reference, 1, 1) && t.raise(sale, s.Amount, sold[s.SaleStep].Amount) &&
+			t.move(in.Payer, deposits, 2) && t.move(s.From, s.To, s.Amount)
+	case "count":
+		return t.raise(s.From, 1, 1) && t.move(in.Payer, deposits, 1)
+	}
+	return false
+}
+
+// countSteps adds a finalized bundle to the figures.
+func (r *run) countSteps(in *record.Included) {
+	for _, s := range in.Steps {
+		r.counted.Steps[s.Kind+" "+in.Outcome]++
+	}
+}
+
+// unappliedSteps lists the kinds of step that no finalized bundle applied, in a run that asked for bundles.
+func (r *run) unappliedSteps() []string {
+	if !slices.ContainsFunc(r.Loads, func(l record.Traffic) bool { return l.BundleShare > 0 }) {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(stepKinds), func(kind string) bool { return r.counted.Steps[kind+" applied"] > 0 })
+}

@@ -1,0 +1,56 @@
+package rehearse
+
+import (
+	"errors"
+	"os"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+)
+
+// ownCores lists the processors that this process may run on.
+func ownCores() (cores []int) {
+	var set unix.CPUSet
+	if unix.SchedGetaffinity(0, &set) != nil {
+		return nil
+	}
+	for core := 0; len(cores) < set.Count(); core++ {
+		if set.IsSet(core) {
+			cores = append(cores, core)
+		}
+	}
+	return cores
+}
+
+// confineThread keeps the calling thread, and the processes that it starts, to some processors.
+func confineThread(cores []int) error { return confine(0, cores) }
+
+// confineProcess does so for every thread. It looks again until it finds no new one, which an unconfined one may have made.
+func confineProcess(cores []int) error {
+	for done, before := map[int]bool{}, -1; len(done) > before; {
+		before = len(done)
+		threads, err := os.ReadDir("/proc/self/task")
+		if err != nil {
+			return err
+		}
+		for _, thread := range threads {
+			id, _ := strconv.Atoi(thread.Name())
+			if err := confine(id, cores); err != nil && !errors.Is(err, unix.ESRCH) {
+				return err
+			}
+			done[id] = true
+		}
+	}
+	return nil
+}
+
+func confine(thread int, cores []int) error {
+	var set unix.CPUSet
+	for _, core := range cores {
+		set.Set(core)
+	}
+	return unix.SchedSetaffinity(thread, &set)
+}
+
+// evict drops a file from the system's cache.
+func evict(file *os.File) error { return unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED) }

@@ -1,0 +1,13 @@
+//go:build !linux
+
+package rehearse
+
+import (
+	"errors"
+	"os"
+)
+
+func ownCores() []int            { return nil }
+func confineThread([]int) error  { return errors.ErrUnsupported }
+func confineProcess([]int) error { return errors.ErrUnsupported }
+func evict(*os.File) error       { return errors.ErrUnsupported }

@@ -1,0 +1,197 @@
+// Package payroll pays the rows of a spreadsheet, each once, however often it is killed and run again.
+//
+// Two rules give that, whatever happens to the file between runs:
+//   - every transfer is in the payroll's record before it is sent;
+//   - a row is signed only if each transfer there is proved rejected, or stands for another row.
+//
+// A third guards against a mistyped name: no row is signed that another recent payroll may have paid, unless that is asked for.
+package payroll
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/client"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/network"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// Chain proves outcomes. A [client.Client] is one.
+type Chain interface {
+	ChainID() wire.Hash
+	Account(ctx context.Context, address ledger.Address, at rest.View) (rest.Account, error)
+	Sign(ctx context.Context, signer client.Signer, order client.Order) (ledger.Transfer, error)
+	SettleAll(ctx context.Context, transfers []ledger.Transfer, done func(int, client.Result)) error
+	PayAll(ctx context.Context, signer client.Signer, orders iter.Seq[client.Order], save client.Save, done func(int, client.Result)) error
+}
+
+// Payroll is what is to be paid, and how.
+type Payroll struct {
+	Rows   []Row
+	Chain  Chain
+	Signer client.Signer
+	// Dir keeps this payroll's record, and no other's. It bears the payroll's name, and the other payrolls' are beside it.
+	Dir string
+	// Again pays even the rows that another recent payroll has paid.
+	Again bool
+	// Currency may be nil.
+	Currency *network.Currency
+	// Patience is how long to go on while no transfer becomes final.
+	Patience time.Duration
+	// Progress hears how many of a stage's transfers have.
+	Progress func(stage string, done, total int)
+}
+
+type run struct {
+	*Payroll
+	record *record
+	stall  *time.Timer
+	why    error // Why some transfer has no verdict.
+	// repeated names the other payrolls that may have paid some of the rows that are due.
+	repeated []string
+}
+
+// Check is [Payroll.Pay] up to the point at which that would send anything that could be paid.
+func (p *Payroll) Check(ctx context.Context) (*Report, error) {
+	return p.run(ctx, func(*run, context.Context) error { return nil })
+}
+
+// Pay pays each row that has not been paid. There is a report unless it failed before it could pay anything. The error is
+// [client.ErrUnknown] if the nodes left some outcome open, which another run may settle.
+func (p *Payroll) Pay(ctx context.Context) (*Report, error) { return p.run(ctx, (*run).pay) }
+
+func (p *Payroll) run(ctx context.Context, send func(*run, context.Context) error) (_ *Report, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	r := &run{Payroll: p, stall: time.AfterFunc(rest.FreshWait+p.Patience, cancel)}
+	defer r.stall.Stop()
+	// The locks come first, so that the balance is read after any other run has ended.
+	if r.record, err = openRecord(p.Dir, p.Chain.ChainID()); err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, r.record.close()) }()
+	// Two runs under different names would otherwise each find that the other had signed nothing yet.
+	payerLock, err := takeLock(filepath.Join(filepath.Dir(p.Dir), fmt.Sprintf(".%s.lock", p.Signer.Address())), "from this account")
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, payerLock.Unlock()) }()
+	if err := r.check(ctx); err != nil {
+		return nil, err
+	}
+	earlier := len(r.record.all)
+	if err = send(r, ctx); err != nil && ctx.Err() != nil {
+		err = cmp.Or(r.why, fmt.Errorf("%w: %w", client.ErrUnknown, ctx.Err()))
+	}
+	report := r.report(earlier)
+	if report.Unknown > 0 {
+		err = cmp.Or(err, r.why)
+	}
+	return report, err
+}
+
+func (p *run) check(ctx context.Context) error {
+	if all := p.record.all; len(all) > 0 && all[0].Payer != p.Signer.Address() {
+		return fmt.Errorf("this payroll was begun with the key of %s; give that key, or another name for another payroll", all[0].Payer)
+	}
+	payer, err := p.Chain.Account(ctx, p.Signer.Address(), rest.ViewFinalized)
+	if err != nil {
+		return fmt.Errorf("%w: this run sent nothing, since no node proves the payer's balance: %w", client.ErrUnknown, err)
+	}
+	// To send these again can pay nothing, so it is safe even if their rows are gone.
+	hasEnded := func(s *signed) bool { return s.ExpiresAtMs < payer.Block.TimeMs }
+	if err := p.settle(ctx, hasEnded); err != nil {
+		return err
+	} else if p.why != nil {
+		return fmt.Errorf("an earlier run's transfers have no verdict, so nothing more was signed; if it was days ago, name an archive: %w", p.why)
+	}
+	if strays := match(p.Rows, p.record.all); len(strays) > 0 {
+		return p.strayError(strays)
+	} else if err := p.checkRepeats(payer.Block.TimeMs); err != nil {
+		return err
+	}
+	return p.checkFunds(ctx, payer.Balance)
+}
+
+// checkFunds leaves out the transfers that are under way, since the balance may have paid for them already.
+func (p *run) checkFunds(ctx context.Context, balance ledger.Amount) error {
+	due := p.due()
+	if len(due) == 0 {
+		return nil
+	}
+	sample, err := p.Chain.Sign(ctx, p.Signer, due[0]) // It shows the fee, and goes nowhere.
+	if err != nil {
+		return err
+	}
+	var sum ledger.Amount
+	for _, order := range due {
+		sum += order.Amount
+	}
+	if fees := sample.Fee * ledger.Amount(len(due)); balance < sum || balance-sum < fees {
+		return fmt.Errorf("the %d rows that are due need %s and %s in fees, and %s holds %s, so none of them was sent",
+			len(due), p.Currency.Format(sum), p.Currency.Format(fees), p.Signer.Address(), p.Currency.Format(balance))
+	}
+	return nil
+}
+
+// isDue reports whether no transfer has paid the row, or can pay it.
+func (r Row) isDue() bool { return r.signed == nil || r.signed.Status == rest.Rejected }
+
+func (p *run) due() (orders []client.Order) {
+	for _, row := range p.Rows {
+		if row.isDue() {
+			orders = append(orders, row.Order)
+		}
+	}
+	return orders
+}
+
+func (p *run) pay(ctx context.Context) error {
+	if err := p.allowRepeats(); err != nil {
+		return err
+	}
+	every := func(*signed) bool { return true }
+	if err := p.settle(ctx, every); err != nil || p.why != nil {
+		return err
+	}
+	match(p.Rows, p.record.all)
+	due := p.due()
+	if err := p.Chain.PayAll(ctx, p.Signer, slices.Values(due), p.record.save, p.listen("paying", len(due))); err != nil || p.why != nil {
+		return err
+	}
+	// PayAll keeps quiet about the transfers that expired and were signed anew. Nodes can prove that only for some days.
+	return p.settle(ctx, every)
+}
+
+// settle sends again those of the record's transfers that are chosen, and have no verdict.
+func (p *run) settle(ctx context.Context, chosen func(*signed) bool) error {
+	var open []ledger.Transfer
+	for _, s := range p.record.all {
+		if s.Status == "" && chosen(s) {
+			open = append(open, s.Transfer)
+		}
+	}
+	return p.Chain.SettleAll(ctx, open, p.listen("settling what was signed before", len(open)))
+}
+
+func (p *run) listen(stage string, total int) func(int, client.Result) {
+	done := 0
+	return func(_ int, result client.Result) {
+		if !result.Status.Final {
+			p.why = cmp.Or(p.why, result.Err, client.ErrUnknown)
+			return
+		}
+		p.record.note(result.Status)
+		p.stall.Reset(p.Patience)
+		done++
+		p.Progress(stage, done, total)
+	}
+}

@@ -1,0 +1,128 @@
+package payroll
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"math/bits"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/larchmont-pay/larchmont/client"
+	"github.com/larchmont-pay/larchmont/internal/sheet"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/textfile"
+)
+
+// fileBytesMax is about a million rows, all of which are held in memory.
+const fileBytesMax = 128 << 20
+
+// Row is one payment of a payroll.
+type Row struct {
+	client.Order
+	Line uint64
+
+	signed *signed // The transfer that stands for it, or the last that was rejected, or nil.
+}
+
+// layout is which of a table's columns hold what. Those that it lacks are -1.
+type layout struct {
+	payee, amount, memo, reference, currency int
+	Amounts
+}
+
+// Read returns a CSV's rows, or an error that names each line that is wrong.
+func Read(csv io.Reader, amounts Amounts) (rows []Row, _ error) {
+	text, err := io.ReadAll(io.LimitReader(textfile.NewReader(csv), fileBytesMax+1))
+	if err != nil || len(text) > fileBytesMax {
+		return nil, cmp.Or(err, fmt.Errorf("it has over %d MiB; make it into several payrolls", fileBytesMax>>20))
+	}
+	sheet.EndLinesWithLF(text)
+	table, err := sheet.FindTable(text, func(row sheet.Row) bool {
+		hasAddress := slices.ContainsFunc(row, sheet.Mentions("address"))
+		return slices.ContainsFunc(row, func(cell string) bool {
+			return mentionsAmount(cell) && (hasAddress || len(amounts.strangeWords(cell)) == 0)
+		})
+	})
+	if err != nil {
+		return nil, err
+	}
+	l, err := findLayout(table, amounts)
+	if err != nil {
+		return nil, &sheet.LineError{Line: table.FirstLine, Cause: err}
+	}
+	var found sheet.Faults
+	var total, carry uint64
+	settled := table.HoldsNumbers(text, l.amount+1)
+	for line, cells := range table.Rows(text, 0, &found) {
+		order, err := l.parse(cells)
+		if !settled && table.MayBeSplit(cells, l.amount) {
+			err = fmt.Errorf("%.24s,%s could be one amount, or an amount and a note; put an amount in quotation marks, "+
+				"or move the note's column before the amount's", cells[l.amount], cells[l.amount+1])
+		}
+		if total, carry = bits.Add64(total, uint64(order.Amount), 0); carry > 0 {
+			err = errors.New("the amounts up to here add up to more money than there is")
+		}
+		if errors.Is(err, errNoUnit) { // It would be the same for each row.
+			return nil, &sheet.LineError{Line: line, Cause: err}
+		} else if err != nil {
+			found.Add(line, err)
+		}
+		if rows = append(rows, Row{Order: order, Line: line}); found.Full() {
+			break
+		}
+	}
+	if err := found.Err(); err != nil {
+		return nil, err
+	}
+	return rows, nil
+}
+
+func findLayout(table *sheet.Table, amounts Amounts) (l layout, err error) {
+	var found bool
+	if l.payee, found = sheet.Single(table.First.Where(sheet.IsLikeAccount), table.Header.Where(sheet.Is("address"))); !found {
+		return l, errors.New("several cells could be the payee; add a header that calls one column address")
+	}
+	if l.amount, found = sheet.Single(table.Besides(l.payee), table.Header.Where(mentionsAmount)); !found {
+		return l, errors.New("no one cell is clearly the amount; put a number with a comma in quotation marks, " +
+			"or add a header that calls just one column amount")
+	}
+	for name, column := range map[string]*int{"memo": &l.memo, "reference": &l.reference, "currency": &l.currency} {
+		columns := table.Header.Where(sheet.Is(name))
+		if *column, _ = sheet.Single(columns); len(columns) > 1 {
+			return l, fmt.Errorf("the header above it calls two columns %s", name)
+		}
+	}
+	l.Amounts, err = amounts.under(table.Header.Cell(l.amount))
+	return l, err
+}
+
+func (l layout) parse(cells sheet.Row) (order client.Order, err error) {
+	payee, memo, reference := cells.Cell(l.payee), cells.Cell(l.memo), cells.Cell(l.reference)
+	currency := cells.Cell(l.currency)
+	order.Memo = []byte(memo)
+	switch order.Payee, err = ledger.ParseAddress(payee); {
+	case payee == "":
+		return order, errors.New("the address is missing; delete the row if it is a total or a note")
+	case err != nil:
+		return order, fmt.Errorf("%.80q: %w", payee, err)
+	case order.Payee == ledger.Address{} || order.Payee == ledger.StakingAccount || order.Payee == ledger.BurnAccount:
+		return order, errors.New("money that is paid to this address is lost")
+	case currency != "" && !l.isCurrency(currency):
+		return order, fmt.Errorf("its currency is %.24q, which is not this network's", currency)
+	case !utf8.ValidString(memo):
+		return order, fmt.Errorf("the memo %.40q is not in UTF-8; save the file as CSV UTF-8", memo)
+	case len(memo) > ledger.MemoBytesMax:
+		return order, fmt.Errorf("the memo has %d bytes, and at most %d fit", len(memo), ledger.MemoBytesMax)
+	case strings.ContainsAny(memo, "\r\n") && sheet.IsLikeAccount(memo):
+		return order, errors.New("the memo has swallowed the next row; look for a stray quotation mark")
+	case reference != "":
+		if err := order.SetReference(strings.ToLower(reference)); err != nil {
+			return order, fmt.Errorf("%.40q: %w; to leave the column out, rename it", reference, err)
+		}
+	}
+	order.Amount, err = l.read(cells.Cell(l.amount))
+	return order, err
+}

@@ -1,0 +1,64 @@
+package statement
+
+import (
+	"encoding/xml"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/protocol/network"
+)
+
+var newYork = Locale{Currency: &network.Currency{Unit: "LAR", Decimals: 2}, Zone: time.FixedZone("", -5*3600)}
+
+func TestTheBooksHaveEachChangeOfTheBalanceInUnitsAndOnItsLocalDay(t *testing.T) {
+	s, err := fetch(t, Period{From: time.Unix(1, 0)}, 0, node{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var text strings.Builder
+	if err := s.WriteBooks(&text, newYork); err != nil {
+		t.Fatal(err)
+	}
+	lines := strings.Split(strings.ReplaceAll(strings.TrimSpace(text.String()), other.String(), "other"), "\n")[1:]
+	want := []string{
+		"01,UTC-05:00,transfer,1.00,1.07,LAR,other,'=A1,00000000-0000-",
+		"02,UTC-05:00,fee,-0.02,1.05,LAR,,",
+		`02,UTC-05:00,transfer,-0.30,0.75,LAR,other,"seeds, für Mai"`,
+		"03,UTC-05:00,fee,-0.03,0.72,",
+		"05,UTC-05:00,fee,-0.04,0.68,",
+		"06,UTC-05:00,fees,0.05,0.73,",
+		"07,UTC-05:00,withdrawal,0.50,1.23,",
+	}
+	for i, begins := range want {
+		if len(lines) != len(want) || !strings.HasPrefix(lines[i], "1969-12-31,19:00:"+begins) {
+			t.Fatalf("want %s in\n%s", begins, &text)
+		}
+	}
+}
+
+func TestAMemoStaysTextInOFX(t *testing.T) {
+	s, err := fetch(t, seconds(1, 3), 0, node{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.Rows[1].Memo = []byte("</MEMO>&\x00")
+	var text strings.Builder
+	var read ofxFile
+	if err := s.WriteOFX(&text, newYork); err != nil || xml.Unmarshal([]byte(text.String()), &read) != nil {
+		t.Fatalf("%v\n%s", err, &text)
+	}
+	want := "0.75[{CREDIT 19691231190001.000[-5] 1.00 L1-1-0 other '=A1} {FEE 19691231190002.000[-5] -0.02 L2-1-0  </MEMO>& } " +
+		"{DEBIT 19691231190002.000[-5] -0.30 L2-1-1 other </MEMO>& }]"
+	if got := strings.ReplaceAll(fmt.Sprint(read.Statement.Balance, read.Statement.Postings), other.String()[:ofxNameMax], "other"); got != want {
+		t.Error(got)
+	}
+}
+
+func TestAMemoWithAnyKindOfSpaceIsShown(t *testing.T) {
+	const memo = "10\u00a0kg 東京\u3000店 👩\u200d🍳"
+	if got := plainText([]byte(memo)); got != memo {
+		t.Errorf("got %q", got)
+	}
+}

@@ -1,0 +1,97 @@
+package p2p
+
+import (
+	"io"
+	"net"
+	"os"
+	"syscall"
+	"unsafe"
+)
+
+// A socket makes its own system calls. Package net tells the runtime of each, in case it blocks, and that wakes the
+// runtime's monitor thread, which costs more than the call. These sockets never block.
+type socket struct {
+	net.Conn
+
+	raw    syscall.RawConn
+	holder *holder
+
+	// The rest is for the connection's one reader.
+	hold      *hold
+	muted     bool // The kernel does not report small arrivals.
+	readBytes int  // Since the socket was last found empty.
+	empties   int
+}
+
+func newSocket(conn net.Conn, holder *holder) net.Conn {
+	if system, is := conn.(syscall.Conn); is {
+		if raw, err := system.SyscallConn(); err == nil {
+			return &socket{Conn: conn, raw: raw, holder: holder}
+		}
+	}
+	return conn
+}
+
+func transfer(call, fd uintptr, p []byte) (int, syscall.Errno) {
+	for {
+		n, _, errno := syscall.RawSyscall(call, fd, uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)))
+		if errno == 0 {
+			return int(n), 0
+		} else if errno != syscall.EINTR {
+			return 0, errno
+		}
+	}
+}
+
+func (s *socket) Read(p []byte) (n int, err error) {
+	var errno syscall.Errno
+	try := func(fd uintptr) (done bool) {
+		n, errno = transfer(syscall.SYS_READ, fd, p)
+		return errno != syscall.EAGAIN || s.joinHold(fd)
+	}
+	for err = s.raw.Read(try); err == nil && errno == syscall.EAGAIN; err = s.raw.Read(try) {
+		<-s.hold.ended
+	}
+	switch s.readBytes += n; {
+	case err != nil:
+		return 0, err
+	case errno != 0:
+		return 0, os.NewSyscallError("read", errno)
+	case n == 0 && len(p) > 0:
+		return 0, io.EOF
+	}
+	return n, nil
+}
+
+// joinHold reports whether an empty socket is to be held, and not watched.
+func (s *socket) joinHold(fd uintptr) bool {
+	if s.empties++; s.readBytes > 0 {
+		s.empties = 0
+	}
+	s.hold, s.readBytes = s.holder.pass(s.hold, s.empties < heldEmptyMax && s.readBytes < heldBytesLow), 0
+	if held := s.hold != nil; held != s.muted {
+		lowWater := 1
+		if s.muted = held; held {
+			lowWater = heldBytesLow
+		}
+		// Lowering it reports whatever has come meanwhile. It fails only on a socket that is closed.
+		_ = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVLOWAT, lowWater)
+	}
+	return s.muted
+}
+
+func (s *socket) Write(p []byte) (written int, err error) {
+	var errno syscall.Errno
+	err = s.raw.Write(func(fd uintptr) (done bool) {
+		for errno = 0; errno == 0 && written < len(p); {
+			var n int
+			n, errno = transfer(syscall.SYS_WRITE, fd, p[written:])
+			written += n
+		}
+		return errno != syscall.EAGAIN
+	})
+	if err == nil && errno != 0 {
+		err = os.NewSyscallError("write", errno)
+	}
+	return written, err
+}

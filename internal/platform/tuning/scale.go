@@ -1,0 +1,45 @@
+package tuning
+
+import (
+	"fmt"
+	"io/fs"
+	"os"
+	"path"
+	"runtime"
+	"strings"
+	"sync"
+)
+
+const (
+	// The smallest machine has two cores and 4 GiB, of which an engine may be limited to one.
+	coresPerStep, machineBytesPerStep, limitBytesPerStep = 2, 4 << 30, 1 << 30
+	scaleMax                                             = 8
+)
+
+// coresAtStart is from before [Run] can have taken any away.
+var coresAtStart = runtime.GOMAXPROCS(0)
+
+// Scale is how many times the smallest machine this one is, from 1 to 8, by the scarcer of its cores and its memory.
+// Budgets that are set for the smallest machine are multiplied by it. It is 1 where the memory cannot be read.
+var Scale = sync.OnceValue(func() int { return scaleOf(coresAtStart, os.DirFS("/")) })
+
+func scaleOf(cores int, root fs.FS) int {
+	scale := min(cores/coresPerStep, scaleMax, int(numberIn(root, "proc/meminfo", "MemTotal: %d")<<10/(machineBytesPerStep*15/16))) // The kernel keeps some.
+	groups, _ := fs.ReadFile(root, "proc/self/cgroup")
+	_, group, _ := strings.Cut(strings.TrimSpace(string(groups)), "0::")
+	for group = path.Join("/", group); ; group = path.Dir(group) {
+		if limit := numberIn(root, path.Join("sys/fs/cgroup", group, "memory.max"), "%d"); limit > 0 {
+			scale = min(scale, int(limit/limitBytesPerStep))
+		}
+		if group == "/" {
+			return max(scale, 1)
+		}
+	}
+}
+
+// numberIn returns zero unless the file begins as the format says.
+func numberIn(root fs.FS, name, format string) (number int64) {
+	text, _ := fs.ReadFile(root, name)
+	_, _ = fmt.Sscanf(string(text), format, &number)
+	return number
+}

@@ -1,0 +1,211 @@
+// Package sheet reads lists of accounts as spreadsheets save them, and writes text that spreadsheets will not run.
+//
+// No row is skipped or guessed at. One that could mean two things is an error that names its line.
+package sheet
+
+import (
+	"bytes"
+	"encoding/csv"
+	"errors"
+	"iter"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode"
+)
+
+const separators = ",;\t|"
+
+// ErrNoAccounts means that a text has nothing like an account.
+var ErrNoAccounts = errors.New("it does not begin with rows that have an address and a number; save a spreadsheet as CSV, and unpack a compressed file")
+
+var accountPattern = regexp.MustCompile(`(?i)larch1[0-9a-z]*|[0-9a-z]{40,}`)
+
+// Table is where a CSV keeps its rows.
+type Table struct {
+	// Header is nil if there is none. First is the first row with an account, and is on FirstLine.
+	Header, First Row
+	FirstLine     uint64
+
+	separator rune
+	fromLine  uint64 // Titles and the header are above it.
+	cells     int    // Of the header, or else of the first row.
+	filled    []int  // The columns of those cells that are not empty.
+}
+
+func (t *Table) reader(text []byte) *csv.Reader {
+	r := csv.NewReader(bytes.NewReader(text))
+	r.Comma, r.FieldsPerRecord, r.TrimLeadingSpace = t.separator, -1, t.separator != '\t'
+	return r
+}
+
+// FindTable goes by the first row that has something like an account, and by the header above it, if there is one.
+// Below a row for which isSurelyHeader holds, none is taken for a title.
+func FindTable(start []byte, isSurelyHeader func(Row) bool) (*Table, error) {
+	at := accountPattern.FindIndex(start)
+	if at == nil {
+		return nil, ErrNoAccounts
+	}
+	line := uint64(1 + bytes.Count(start[:at[0]], []byte{'\n'}))
+	t := &Table{separator: separatorBeside(start[:at[0]], start[at[1]:]), fromLine: line}
+	for rows := t.reader(start); t.First == nil; {
+		row, err := rows.Read()
+		if err != nil {
+			return nil, err
+		}
+		begins, _ := rows.FieldPos(0)
+		switch {
+		case rows.InputOffset() > int64(at[0]):
+			t.First, t.FirstLine, t.fromLine = row, uint64(begins), min(t.fromLine, uint64(begins))
+		case isSurelyHeader(t.Header) || slices.ContainsFunc(row, isNumber): // Its account is missing or garbled, unless a header follows.
+			t.fromLine = min(t.fromLine, uint64(begins))
+		case len(Row(row).Where(isFilled)) >= 2:
+			t.Header, t.fromLine = row, line
+		}
+	}
+	model := t.Header
+	if model == nil {
+		model = t.First
+	}
+	t.cells, t.filled = len(model), model.Where(isFilled)
+	return t, nil
+}
+
+// Besides returns the table's other columns.
+func (t *Table) Besides(column int) []int {
+	return slices.DeleteFunc(slices.Clone(t.filled), func(other int) bool { return other == column })
+}
+
+// separatorBeside returns the nearest separator in a cell's line, after the cell or else before it.
+func separatorBeside(before, after []byte) rune {
+	if i := bytes.IndexAny(after, separators+"\n"); i >= 0 && after[i] != '\n' {
+		return rune(after[i])
+	}
+	if i := bytes.LastIndexAny(before, separators+"\n"); i >= 0 && before[i] != '\n' {
+		return rune(before[i])
+	}
+	return ','
+}
+
+// Rows yields each row of a part of the table, with its line, and adds to found those that cannot be read. A row's slice
+// is used again for the next.
+func (t *Table) Rows(text []byte, linesBefore uint64, found *Faults) iter.Seq2[uint64, Row] {
+	return func(yield func(uint64, Row) bool) {
+		rows := t.reader(text)
+		for rows.ReuseRecord = true; ; {
+			row, err := rows.Read()
+			if err != nil {
+				fault, is := errors.AsType[*csv.ParseError](err)
+				if !is {
+					return // The text has ended.
+				}
+				found.Add(linesBefore+uint64(fault.StartLine), fault.Err)
+				continue
+			}
+			within, _ := rows.FieldPos(0)
+			switch line := linesBefore + uint64(within); {
+			case line < t.fromLine || !slices.ContainsFunc(row, isFilled):
+			case t.isTooWide(row):
+				found.Add(line, errors.New("it has more cells than the first row; a cell with a comma in it must be in quotation marks"))
+			case !yield(line, row):
+				return
+			}
+		}
+	}
+}
+
+// isTooWide counts even an empty cell too many, if there are other columns, since that shows that a comma has split one.
+func (t *Table) isTooWide(row Row) bool {
+	headed := t.filled[len(t.filled)-1] + 1
+	return len(row) > headed && (slices.ContainsFunc(row[headed:], isFilled) || len(row) > t.cells && headed > 2)
+}
+
+var (
+	splitPattern = regexp.MustCompile(`^[^,]*\d,\d{1,3}(\.\d+)?( ?[A-Z]+)?$`)
+	// endedPattern finds a point that cannot mark thousands. No number goes on after its decimals.
+	endedPattern = regexp.MustCompile(`\.(\d{1,2}|\d{4,})$`)
+	// numberWords are those of a heading whose column is meant to hold numbers.
+	numberWords = []string{"no", "nr", "num", "number", "id", "code", "ref", "reference", "employee", "dept", "department", "hours", "days", "week", "month"}
+)
+
+// MayBeSplit reports whether a cell and the next could be one number, typed with a comma and no quotation marks.
+func (t *Table) MayBeSplit(row Row, column int) bool {
+	cell := row.Cell(column)
+	return t.separator == ',' && splitPattern.MatchString(cell+","+row.Cell(column+1)) && !endedPattern.MatchString(cell)
+}
+
+// HoldsNumbers reports whether a column's numbers are its own, and not halves of its neighbour's: its heading calls for a
+// number, and every row has one there, and has just the header's cells.
+func (t *Table) HoldsNumbers(text []byte, column int) bool {
+	if !slices.ContainsFunc(Words(t.Header.Cell(column)), func(word string) bool { return slices.Contains(numberWords, word) }) {
+		return false
+	}
+	for _, row := range t.Rows(text, 0, new(Faults)) {
+		if len(row) != t.cells || !isNumber(row.Cell(column)) {
+			return false
+		}
+	}
+	return true
+}
+
+// EndLinesWithLF mends text whose lines end in CR alone, as a spreadsheet's "CSV (Macintosh)" does.
+func EndLinesWithLF(text []byte) {
+	if bytes.IndexByte(text, '\n') < 0 {
+		copy(text, bytes.ReplaceAll(text, []byte{'\r'}, []byte{'\n'}))
+	}
+}
+
+// Row is the cells of a row, or the headings.
+type Row []string
+
+// Cell is empty for a column that the row does not have.
+func (r Row) Cell(column int) string {
+	if column < 0 || column >= len(r) {
+		return ""
+	}
+	return strings.TrimSpace(r[column])
+}
+
+// Where returns the columns of the cells for which something holds.
+func (r Row) Where(holds func(cell string) bool) (columns []int) {
+	for i, cell := range r {
+		if holds(cell) {
+			columns = append(columns, i)
+		}
+	}
+	return columns
+}
+
+// Single returns the column of the first choice that has just one.
+func Single(choices ...[]int) (column int, found bool) {
+	if i := slices.IndexFunc(choices, func(columns []int) bool { return len(columns) == 1 }); i >= 0 {
+		return choices[i][0], true
+	}
+	return -1, false
+}
+
+// IsLikeAccount reports whether a cell has an address or a key, perhaps a mistyped one.
+func IsLikeAccount(cell string) bool { return accountPattern.MatchString(cell) }
+
+// Words returns a heading's, in lower case.
+func Words(heading string) []string {
+	return strings.FieldsFunc(strings.ToLower(heading), func(r rune) bool { return !unicode.IsLetter(r) })
+}
+
+// Mentions returns a test for the headings that contain a word.
+func Mentions(word string) func(heading string) bool {
+	return func(heading string) bool { return strings.Contains(strings.ToLower(heading), word) }
+}
+
+// Is returns a test for the headings that have just those words.
+func Is(name string) func(heading string) bool {
+	return func(heading string) bool { return slices.Equal(Words(heading), Words(name)) }
+}
+
+func isFilled(cell string) bool { return strings.TrimSpace(cell) != "" }
+
+// isNumber reports whether a cell has a digit before any letter.
+func isNumber(cell string) bool {
+	i := strings.IndexFunc(cell, func(r rune) bool { return unicode.IsLetter(r) || unicode.IsDigit(r) })
+	return i >= 0 && unicode.IsDigit(rune(cell[i]))
+}

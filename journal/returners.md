@@ -1,0 +1,164 @@
+# Returners, and the spare uplink
+
+## The problem
+
+In [switch-day-400](four-hundred-nodes.md) a returning engine took 33.6 s for 137 mined blocks, and showed none of them for ten.
+The records of all 16 machines say more than its log did. Its machine was the slow one: every returner there took twice as long as elsewhere, and 3 to 6 s just to start.
+On the others, engines took 17 to 32 s for about 33 MB, at 1 to 2.5 MB a second and half a core. Whole nodes that had been off for a minute took 11 to 21 s.
+
+A trace of each request, on 14 real nodes with round trips of 420 ms, showed the same first 8 s without a block.
+
+- A leg was 1 to 3 MB, and came from one peer at 5 Mbit/s. Peers got two legs each, which then ended together, after 6 to 7 s.
+- Only eight legs were wanted, so five peers of thirteen worked, and all waited for the slowest.
+- Each leg's goroutine went to the fetcher by itself, in any order.
+- Relayed transfers took 3 Mbit/s and some of the engine's time, and were all in blocks before it was back.
+
+## What it gains
+
+The floor is seven round trips before the first block is asked for: one each for TCP, the choice of Noise, Noise itself and the hello, two for headers, and one for the request.
+That is 2.9 s at 420 ms, and slow start adds four more. The first table is `TestAnEngineFarFromItsPeersFetchesFromAllOfThemAtOnce`, in virtual time with slow start imitated, three runs each.
+
+| 122,000 transfers from eight peers; each row adds to the last | First block, s | All, s |
+|---|---|---|
+| Before | 5.7 to 5.9 | 8.5 to 9.5 |
+| Legs of 1,024 transfers, and up to 64 of them | 5.3 | 9.2 to 9.6 |
+| Two pieces for a peer with no score | 4.9 to 5.3 | 9.3 to 10.6 |
+| Spare uplink | 5.1 (one run) | 9.1 |
+| Pieces gathered for 2 ms, and asked for in order | 4.9 to 5.5 | 8.0 to 8.3 |
+| A long gap's first leg ends at 128 transfers (21 runs) | 3.8 to 4.2 | 7.9 to 9.9 |
+
+So where execution is free and all peers are alike and idle, there was little to gain. Real processes gain more. These are single runs, with the three scenarios side by side on 32 cores.
+The run before lost some processor time to its host, so `tight-peak` is no controlled pair. What each change gains by itself there was not measured.
+
+| The slowest returner serves after, s | Before | After | Must |
+|---|---|---|---|
+| Three engines of 14, some 130,000 mined transfers behind, at 420 ms | 21.2 | 9.7 | |
+| `tight-peak`, whose p99 was 32 and 12 s | 52.4 | 24.9 | 20 |
+| `restart-at-8000`, whose p99 was 4.75 and 8.8 s, which is not traced | 18.2 | 18.9 | 25 |
+
+In `tight-peak` a returner has the gap's blocks 12 s after its start, and its starved engine needs 10 more.
+
+## A cut across the threshold
+
+`cut-across-the-threshold-20m` took 33.4 s to finalize again. The fork had come after 17, and the rest was the engine's wait before a deep rival. It then went to the fork, back, and there again.
+That wait gives other proposers time to have a payload notarized, so it now runs during a stall too, and one run took 17.3 s. The price is that a hostile first rank, with a deep fork of its own, is judged at once when a stall ends.
+To leave the journey to the payload, and not its terminal block, also made it one, but cost an invalid payload a block more. The tip now stays where a payload has proved valid.
+At first it stayed only for the *wanted* payload, but the fork choice that names that one races the question, and one or two nodes of three still went three times.
+
+## Serving from spare uplink
+
+Small legs cannot split one block, and a mined block of the peak is up to 2.9 MB. So the server has to go faster, and needs to know when it may.
+A caller drew for 30 s from a line with one queue of any length, at a round trip of 200 ms, in virtual time.
+
+| Line, Mbit/s | A fixed cap | Raise by half in each round of pings | **Try it for 250 ms, and then ping** |
+|---|---|---|---|
+| 8 | 5 | 5.2, longest queue 718 ms | 7.0, 226 ms |
+| 20 | 5 | 7.8, 748 ms | 16.4, 338 ms |
+| 1,000 | 5 | 36.5 | 35.7 |
+
+The first design learned of a queue two rounds late, and then fell too far. The median queue of the second is 5 to 12 ms.
+The kernel's own round trips would need no pings, but behind a proxy they show nothing.
+
+## What failed
+
+- **Asking at once for all the headers that a peer claims.** It saved a round trip, but each of 20 peers that named a moving head was then asked for the whole gap: 15,549 headers for 1,500 blocks.
+- **Two pieces for a peer with no score, even if it is the only one.** That cost a lone server's caller a round trip.
+
+## Crashes just after such a cut
+
+Six real nodes at 800 transfers a second, with six waves of kills after the healing, kept every promise, and finality came 11 s after the last kill. One node still went to the fork, back and there again.
+A larger run in virtual time kept every promise too, but finality came only 28 s after its last kill. Meanwhile its nodes wrongly blamed their network files. A restarted engine probably forgets the stall, and waits its 30 s again.
+
+## Where a returner's seconds go
+
+`tight-peak` missed its 20 s on slow cores. We traced each request and each call to the engine, and profiled all ten returners from their first instruction.
+This is one run of `3f4f5716` without IFMA, in which the slowest took 13.5 s. The times are one node's. The floor is for a core of its own, and round trips of 550 ms.
+
+| Stage | Took, s | Processor, s | Floor, s | What it waited for |
+|---|---|---|---|---|
+| Opening the stores | 2.3 | 0.45 | 0.4 | Its share of the cores. The consensus process dials only once the engine is up |
+| Dialling | 1.4 | 0.25 | 1.4 | Round trips |
+| From the first peer to the first request | 2.1 | 0.4 | 0.55 | A status, and then parsing 1,500 keys for its certificate |
+| Fetching 49 blocks | 5.7 | 1.1 | 1.5 | Only four requests went out in the first second. Then round trips, and three pairings for each block |
+| Executing the rest, until a head is new enough | 1.7 | 0.3 | 1.1 | The next blocks |
+| All | 13.2 | 2.5 | 5 | |
+
+So a returner takes 0.2 core where a running node takes 0.117, and ten of them are what fills the machine. Half of the consensus process's 1.0 s is BLS.
+Of the engine's 1.5 s, about 0.3 went to gossiped transfers before it knew that it was far behind, and 0.4 to the gap's blocks. What it costs its peers was not measured.
+
+| Change | What it gains by itself, from traces of single runs |
+|---|---|
+| The set's keys are parsed while the node dials | The first request follows the first peer by 0.5 s, not 2.1 |
+| Old blocks count as far behind until the survey ends | 10 s after the start the mempool held 0 to 700 transfers, not 2,500 to 5,600. The second run was a slower one, so this overstates it |
+| Blocks that are yet to be fetched count towards the four that make a backlog, and a lone block of 128 transfers makes a run | An engine that kept up with the fetching had checked the signatures of 20 final blocks of 55, for 0.28 s, and a starved one those of 6. While there is a gap, it now checks only those that come with no finalization |
+| Callers get the pieces that chosen peers have no room for | With two chosen peers that are ahead, 16 requests go out in the first round trip, not 4 |
+| The first peer to connect gets two pieces until the next tick | It had got eight, and one that all others waited for took 3.5 to 4.7 s. A lone server's caller loses a quarter of a slot |
+| A peer that is itself catching up is asked last for what it did not claim | Six of one returner's first 14 answers had been empty ones from the others |
+
+Together they were timed on 32 AMD EPYC cores with IFMA off, with both scenarios side by side, and the two commits in turn.
+
+| | `0a0a2799` | With these, and the one that was dropped |
+|---|---|---|
+| `tight-peak`: the slowest returner, s | 31.0, 18.1, 17.4 | 15.5, 18.0, 18.7 |
+| The slowest of six has the gap's blocks, s | 15.6, 13.5, 13.2 | 11.4, 12.9, 12.5 |
+| It is level with its peers, s | 29.7, 17.6, 16.8 | 13.1, 16.2, 15.4 |
+| p99, s | 15.9, 5.6, 7.7 | 5.1, 6.9, 9.6 |
+| `restart-at-8000`: the returner, s | 17.3, 17.1, 18.6 | 16.1, 19.1, 18.0 |
+| p99, s | 4.3, 4.6, 5.6 | 5.2, 4.8, 5.3 |
+
+A returner is level sooner, but **these runs show no gain in when it serves, or in the p99.** It may not serve until its head is under 3 s old, and on a crowded network few blocks are executed so soon.
+The p99 of 15.9 s came from a stall before the return.
+
+**Dropped: no gossip until the engine too is near.** On 7 cores an engine trailed the fetching by 17 s, and took in 12,000 transfers meanwhile.
+But with that change, two runs of three took 3 to 4 s from level to serving, against about 1 s. We suspect the empty mempool, which makes each new block a round trip later.
+Without it there was one pair of runs, cut at 100 s, on a machine that was very busy with other work. Both failed: the slowest returner took 37.2 s before and 25.8 after, and the p99 was 12.3 and 8.8 s.
+There a returner's first full run of final blocks took 6 to 7 s and its second about 2, which is not traced.
+
+**Not built.** Dialling before the engine is up would save 1.4 s, but only the engine can say which network file is in force. Checking several answers' signatures together would save about 0.1 s of processor time.
+A returner cannot lower its own priority for a while, since raising it again takes a privilege.
+
+**The 8.8 s of `restart-at-8000` did not come again** in seven runs. One percent of its transfers is a single block, so its p99 is its slowest round or two.
+In the run that we traced, those came at the handoff, while the node was down, and as it began to vote again.
+
+## No large saving is left in a returner's processor time
+
+We cut `tight-peak` to 16 nodes, of which two return, and sampled every process and the kernel with `perf` at 500 Hz. That was `4bbff5e0` without IFMA, once on six cores and once with the nodes on two.
+The slower returner served after 11.1 and 17.6 s. The second run missed the p99, with 9.1 s. In the first, a returner's two processes took 3.0 s in their first 11, where a running node takes 1.3.
+The table has the mean of that run's two returners. Its rows overlap, and are not the whole.
+
+| Work | Processor, s |
+|---|---|
+| BLS after the first second | 0.33 |
+| Importing final blocks, on the calling goroutine | 0.26 |
+| Fetching accounts, and checking them against their hashes | 0.22 |
+| Page faults | 0.19 |
+| BLS in the first second, in which 1,500 keys are parsed | 0.13 |
+| Hashing the buckets when the accounts are opened | 0.11 |
+| Pebble's flushes and compactions | 0.11 |
+| Garbage collection's marking | 0.10 |
+| Six looks at the stores' formats, each of which replays a log | 0.07 |
+| Noise handshakes | 0.04 |
+
+**We changed nothing.** The keys' subgroup check is repeated at each start, but to skip it would save under 4%, and a set would have to know whether it came from a peer.
+Fewer looks at the formats, or no collection in the first second, would each save under 2%.
+
+On two cores an engine spent about 6 s on the gap, with 1.1 to 1.2 s of processor time. Page faults and collection were about a tenth of that, and no huge pages were gathered.
+So it seems only to wait for its share of the cores. We did not time its first run of blocks apart from its second.
+
+**The first gathering of huge pages costs 0.4 s**, of which 0.3 is the engine's. It comes 20 s after the start, so it cannot make a returner miss its 20 s, though it may delay one that has.
+Nodes that start together pay it together, which would be 4 s for ten returners just as they vote again. To spread it at random might help the p99, and was not tried.
+
+## A starved returner looked idle
+
+A process drops to one core after ten seconds in which it used under 0.4 of one. A returner on a full machine uses 0.2, because it waits, so it lost its other cores in the middle of catching up.
+It now keeps them for its first 30 s. Two runs of 32 nodes on four busy cores gave that to some returners and not to the others. The figures are mean seconds from the return.
+
+| Returners with it; without | Level with its peers | Serving |
+|---|---|---|
+| 5; 1 | 21.5; 26.1 | 26.3; 34.2 |
+| 3; 3 | 19.8; 22.3 | 22.4; 23.4 |
+
+That is few nodes, and what one returner gains another may lose, so it may overstate the gain. The first gathering of huge pages now comes 30 to 50 s after the start, at random. That was not measured by itself.
+
+**In the whole `tight-peak` the two changes show no gain.** In turn on a quiet host, the slowest returner took 18.9, 14.9 and 14.4 s without them, and 16.5, 15.1 and 14.7 with them.
+Those cores were less full than in the two runs above. Delete both unless a comparison on seven cores shows a gain.

@@ -1,0 +1,155 @@
+// A payroll is signed a batch at a time, so that no transfer ages while it waits. Each batch is saved before it is sent,
+// under a name that every run derives alike, and what is sent is what was saved first.
+import type { Transfer } from "./api.js";
+import { BATCH_TRANSFERS, Batcher, claimId, tell, type Member } from "./batch.js";
+import { ensure, messageOf, UnavailableError } from "./errors.js";
+import type { Nodes } from "./nodes.js";
+import type { Verifier } from "./receipt/verifier.js";
+import { Tally, TIMEOUT_MS_DEFAULT, type Outcome } from "./settle.js";
+import { Deadline, giveWay } from "./time.js";
+import { checkTransfer, pays, type Order } from "./transfer.js";
+
+/**
+ * How many of a row's transfers may expire before it is rejected. What has been saved depends on it, and on the size of
+ * a batch, so every library and release must use the same.
+ */
+const ATTEMPTS_MAX = 8;
+
+export const SAVED_FOR_OTHERS =
+  "what was saved is for other orders; give the same ones, or save each new payment in its own place";
+
+export interface PayAllOptions {
+  /**
+   * Stores one part of this payroll durably, unless something is stored under that name, and returns what is stored.
+   * In SQL that is INSERT … ON CONFLICT DO NOTHING, and then SELECT.
+   */
+  save: (transfers: Transfer[], part: string) => Transfer[] | Promise<Transfer[]>;
+  /** How long to go on while nothing is sent and no row has an outcome. Defaults to a minute, and may be `Infinity`. */
+  timeoutMs?: number;
+  /** Aborting makes the rows that are left `unknown`. */
+  signal?: AbortSignal;
+  /** Is told each outcome as soon as there is one. A row that was never reached has none. */
+  onOutcome?: (outcome: Outcome, index: number) => void;
+}
+
+/** How many rows ended in each way. Those that were never reached are `unknown`, since another run may have paid them. */
+export interface Totals {
+  finalized: number;
+  rejected: number;
+  unknown: number;
+}
+
+interface Row {
+  index: number;
+  order: Order;
+}
+
+export class Payroll {
+  readonly #totals: Totals = { finalized: 0, rejected: 0, unknown: 0 };
+  readonly #deadline: Deadline;
+  readonly #batcher: Batcher;
+  readonly #batches = new Set<Promise<void>>();
+  /** The ids of the rows that bring a reference. Another run may have signed an equal row at the same time. */
+  readonly #rows = new Map<string, number>();
+
+  constructor(
+    readonly nodes: Nodes,
+    verifier: Verifier | undefined,
+    readonly sign: (orders: Order[]) => Promise<Transfer[]>,
+    readonly options: PayAllOptions,
+  ) {
+    this.#deadline = new Deadline(Infinity, options.signal);
+    this.#batcher = new Batcher(nodes, verifier, this.#deadline, (outcome, index) => {
+      if (outcome.final) {
+        this.#totals[outcome.status]++;
+        this.#totals.unknown--;
+      }
+      this.#noteProgress();
+      tell(options.onOutcome, outcome, index);
+    });
+  }
+
+  async pay(orders: Iterable<Order> | AsyncIterable<Order>): Promise<Totals> {
+    try {
+      const rows: Row[] = [];
+      let index = 0;
+      for await (const order of orders) {
+        this.#totals.unknown++;
+        // A reader may use its object again.
+        const memo = order.memo instanceof Uint8Array ? new Uint8Array(order.memo) : order.memo;
+        if (rows.push({ index: index++, order: { ...order, memo } }) === BATCH_TRANSFERS)
+          await this.#begin(rows.splice(0));
+      }
+      if (rows.length > 0) await this.#begin(rows);
+    } finally {
+      await Promise.all(this.#batches);
+      this.#deadline.end();
+    }
+    return this.#totals;
+  }
+
+  /** Time runs only while something is out, so that a slow signer or reader is not taken for a stall. */
+  #noteProgress(): void {
+    this.#deadline.reset(this.#batches.size > 0 ? (this.options.timeoutMs ?? TIMEOUT_MS_DEFAULT) : Infinity);
+  }
+
+  async #begin(rows: Row[]): Promise<void> {
+    if (!this.#deadline.signal.aborted) await this.#batcher.takePlaces(rows);
+    const members = await this.#prepare(rows, 0).catch((cause: unknown) => {
+      if (this.#deadline.signal.aborted) return undefined;
+      throw new Error(`this call sent nothing from row ${rows[0]!.index} on: ${messageOf(cause)}`, { cause });
+    });
+    if (!members) return;
+    const batch = this.#settle(rows, members, 0).finally(() => (this.#batches.delete(batch), this.#noteProgress()));
+    this.#batches.add(batch);
+    this.#noteProgress();
+  }
+
+  /** Signs rows, and returns what is saved for them, which may be another run's. */
+  async #prepare(rows: Row[], attempt: number): Promise<Member[]> {
+    this.#deadline.signal.throwIfAborted();
+    const signed = await this.sign(rows.map(({ order }) => order));
+    const [chainId, { payer }] = [this.nodes.chainId!, signed[0]!];
+    for (const [i, { order }] of rows.entries()) {
+      while (order.reference && this.#rows.has(checkTransfer(chainId, signed[i]!)))
+        signed[i] = (await this.sign([order]))[0]!;
+    }
+    const saved = await this.options.save(signed, `${Math.floor(rows[0]!.index / BATCH_TRANSFERS)}-${attempt}`);
+    ensure(Array.isArray(saved), "save must return the transfers that are stored");
+    ensure(
+      saved.length === rows.length && rows.every(({ order }, i) => pays(saved[i]!, payer, order)),
+      SAVED_FOR_OTHERS,
+    );
+    const members: Member[] = [];
+    for (const [i, { index, order }] of rows.entries()) {
+      await giveWay();
+      const id = checkTransfer(chainId, saved[i]!);
+      if (order.reference) claimId(this.#rows, id, index);
+      members.push({ index, id, transfer: saved[i]!, tally: new Tally(this.nodes.all) });
+    }
+    return members;
+  }
+
+  /** Makes the next attempt only once all of this one are final. Every run then finds the same rows expired. */
+  async #settle(rows: Row[], members: Member[], attempt: number): Promise<void> {
+    const expired = new Map<number, Outcome>();
+    let cause: UnavailableError | undefined;
+    await this.#batcher.send(members, (outcome, index) => {
+      if (outcome.status === "unknown") cause = outcome.cause;
+      const again = outcome.status === "rejected" && outcome.reason === "expired" && attempt + 1 < ATTEMPTS_MAX;
+      if (again) expired.set(index, outcome);
+      else this.#batcher.finish(outcome, index);
+    });
+    if (expired.size > 0 && !cause) {
+      const left = rows.filter(({ index }) => expired.has(index));
+      const next = await this.#prepare(left, attempt + 1).catch((error: unknown) => {
+        cause = new UnavailableError([{ url: "signing it anew", error }]);
+      });
+      if (next) return this.#settle(left, next, attempt + 1);
+    }
+    // They are not rejected, since another run may pay them.
+    for (const [index, { id, transfer }] of expired) {
+      this.#batcher.finish({ status: "unknown", final: false, id, transfer, cause: cause! }, index);
+    }
+  }
+}

@@ -1,0 +1,142 @@
+// A till waits for one reference. It polls every node for that, and proves what they list, which costs a few kilobytes.
+// Only "expired" needs a list that is proved whole.
+import type { Feed, FeedEntry, Receipt } from "./api.js";
+import type { ProvedClock } from "./clock.js";
+import { UnavailableError, type Failure } from "./errors.js";
+import { freshEnd, type Chain } from "./fresh.js";
+import type { Node } from "./node.js";
+import { backOffMs } from "./overload.js";
+import type { PaymentRequest } from "./request.js";
+import { search } from "./search.js";
+import { Deadline, pause, RETRY_PAUSE_MS } from "./time.js";
+
+/**
+ * How long before a request's date a search for its payment begins. The till's clock may be fast, so it dates a request at
+ * most that long after a proved block.
+ */
+export const ISSUED_EARLY_MS = 60_000;
+const [POLL_LIMIT, SEARCH_LIMIT] = [20, 1000];
+
+export interface AwaitOptions {
+  /** How long to wait before the outcome is `unknown`. By default it waits until the request is paid or has expired. */
+  timeoutMs?: number;
+  /** Aborting also makes the outcome `unknown`. */
+  signal?: AbortSignal;
+}
+
+export type RequestOutcome =
+  /** `amount` is what the transfer paid to the payee, which is at least what was asked. */
+  | { status: "paid"; amount: bigint; receipt: Receipt }
+  /**
+   * The chain is proved to hold no payment up to the request's expiry. Refund the transfers that paid too little, which
+   * are `short`. A payer who ignores the expiry can still send money later.
+   */
+  | { status: "expired"; short: FeedEntry[] }
+  /** It may have been paid, or may yet be: wait again. */
+  | { status: "unknown"; cause: UnavailableError };
+
+export async function awaitPayment(
+  chain: Chain,
+  clock: ProvedClock,
+  request: PaymentRequest,
+  { timeoutMs = Infinity, signal }: AwaitOptions,
+): Promise<RequestOutcome> {
+  if (!request.reference)
+    throw new Error("the request has no reference, by which its payment could be told from others");
+  const calls = new Deadline(timeoutMs, signal);
+  const sale = new Sale(chain, request, calls.signal);
+  try {
+    const expiry = request.expiresMs === undefined ? [] : [sale.outlive(request.expiresMs, clock)];
+    return await Promise.any([...chain.nodes.all.map((node) => sale.poll(node)), ...expiry]);
+  } catch {
+    return { status: "unknown", cause: new UnavailableError(sale.failures) };
+  } finally {
+    calls.end();
+  }
+}
+
+class Sale {
+  readonly failures: Failure[] = [];
+  readonly #price: bigint;
+
+  constructor(
+    readonly chain: Chain,
+    readonly request: PaymentRequest,
+    readonly signal: AbortSignal,
+  ) {
+    this.#price = request.amount === "any" ? 1n : BigInt(request.amount);
+  }
+
+  /** Reads one node's list for the reference, forwards from now and backwards too, until it has proved a payment. */
+  poll(node: Node): Promise<RequestOutcome> {
+    const [{ payee, reference }, { nodes }, { signal }] = [this.request, this.chain, this];
+    const cursors = new Map(Object.entries({ oldest: "now", newest: "now" }));
+    const turnPages = async () => {
+      await nodes.usable(node, signal);
+      for (const [order, cursor] of cursors) {
+        const query = new URLSearchParams({ reference: reference!, order, cursor, limit: `${POLL_LIMIT}` });
+        const page = await node.call<Feed>(`/v1/accounts/${payee}/transfers?${query}`, { signal });
+        const paid = page.transfers.find((entry) => this.#received(entry) >= this.#price);
+        if (paid) return this.#prove(node, paid); // The cursor stays, in case the receipt does not come.
+        if (order === "newest" && !page.has_more) cursors.delete(order);
+        else cursors.set(order, page.next_cursor);
+      }
+      return undefined;
+    };
+    const restMs = (error: unknown) => Math.max(RETRY_PAUSE_MS, backOffMs(node.refusals, error, nodes.busyCount));
+    return this.#repeat(node.url, turnPages, restMs);
+  }
+
+  /** Waits for the request's expiry, and then tries until it has a verdict that rests on no node's word. */
+  outlive(expiresMs: number, clock: ProvedClock): Promise<RequestOutcome> {
+    const attempt = async () => {
+      if ((await clock.mend(this.signal)) + Date.now() < expiresMs) return undefined;
+      // The search must reach the expiry, even if it accepts an aged block, or our clock is slow and a liar plays along.
+      const { timeMs } = await freshEnd(this.chain, this.signal);
+      clock.advance(timeMs);
+      return timeMs > expiresMs + this.chain.maxAgeMs + 1000 ? this.#closeBooks() : undefined;
+    };
+    return this.#repeat("the chain", attempt, () => 1000);
+  }
+
+  /** Throws only once the signal has aborted, and leaves its last reason among the failures. */
+  async #repeat(url: string, attempt: () => Promise<RequestOutcome | undefined>, restMs: (error: unknown) => number) {
+    const failure: Failure = { url, error: new Error("it has not answered") };
+    for (this.failures.push(failure); ; this.signal.throwIfAborted()) {
+      let error: unknown;
+      const outcome = await attempt().catch((why: unknown) => void (error = why));
+      if (outcome) return outcome;
+      if (!this.signal.aborted) failure.error = error ?? new Error("it lists no payment");
+      await pause(restMs(error), this.signal);
+    }
+  }
+
+  async #closeBooks(): Promise<RequestOutcome> {
+    const [{ payee, reference, issuedMs }, { signal }, short] = [this.request, this, [] as FeedEntry[]];
+    const since = issuedMs === undefined ? undefined : new Date(issuedMs - ISSUED_EARLY_MS);
+    for (let cursor: string | undefined; ;) {
+      const entries = await search(this.chain, payee, { reference, since, cursor, limit: SEARCH_LIMIT, signal });
+      const paid = entries.find((entry) => this.#received(entry) >= this.#price);
+      if (paid) return this.chain.nodes.any((node) => this.#prove(node, paid), signal);
+      short.push(...entries.filter((entry) => this.#received(entry) > 0n));
+      if (entries.length < SEARCH_LIMIT) return { status: "expired", short };
+      cursor = entries.at(-1)!.cursor;
+    }
+  }
+
+  /** Returns what an entry paid towards the request. */
+  #received(entry: FeedEntry): bigint {
+    if (!entry.id || entry.outcome !== "applied" || entry.reference !== this.request.reference) return 0n;
+    const plain = { kind: "pay", from: entry.payer, to: entry.payee, amount: entry.amount };
+    return (entry.steps?.length ? entry.steps : [plain])
+      .filter(({ kind, from, to }) => kind === "pay" && to === this.request.payee && from !== to)
+      .reduce((sum, { amount }) => sum + BigInt(amount), 0n);
+  }
+
+  async #prove(node: Node, entry: FeedEntry): Promise<RequestOutcome> {
+    const [{ verifier }, { signal }] = [this.chain, this];
+    const receipt = await (verifier?.proveEntry(node, entry, { signal }) ??
+      node.call<Receipt>(`/v1/transfers/${entry.id}/receipt`, { signal }));
+    return { status: "paid", amount: this.#received(entry), receipt };
+  }
+}

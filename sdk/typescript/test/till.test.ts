@@ -1,0 +1,81 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Client, formatRequest, parseRequest, signerFromSeed, signOffline, type Receipt } from "../src/index.js";
+import { receipts } from "./vectors.js";
+
+const { chain_id, network } = receipts;
+const applied = receipts.valid[0] as Receipt;
+const { payer, payee, amount, fee, reference, memo } = applied.transfer;
+
+test("a request is read as scanners deliver it", () => {
+  const bare = { payee, amount: "any", reference: "cd".repeat(16), issuedMs: 1000, expiresMs: 2000 };
+  const asked = { ...bare, label: "Café\u00a0№ 1" };
+  const uri = formatRequest(chain_id, asked);
+  for (const text of [uri, `${uri}\r\n`, `${uri}\t`, `\x02${uri}\x03`, `]Q1${uri}`, `\ufeff${uri}\0`]) {
+    assert.deepEqual(parseRequest(chain_id, text), asked);
+  }
+  assert.deepEqual(parseRequest(chain_id, formatRequest(chain_id, bare).toUpperCase()), bare);
+  for (const [text, why] of [
+    [uri.toUpperCase(), /Caps Lock/],
+    [uri.replace(":", "Ö"), /keyboard layout/],
+    [uri.replace("=2000", "=-1"), /expires is/],
+    [uri.replace("label=", "label=%1b"), /one line/],
+    [uri.replace("=any", "=0"), /amount is 0/],
+    [`${uri}&AMOUNT=1`, /repeated/],
+  ] as const) {
+    assert.throws(() => parseRequest(chain_id, text), why);
+  }
+});
+
+test("a transfer keeps to its start and its request's expiry, and is still its own", async () => {
+  const [signer, expiresMs, startMs] = [signerFromSeed(new Uint8Array(32)), Date.now() + 60_000, Date.now() + 1e8];
+  const expiries = new Set<number>();
+  for (let i = 0; i < 50; i++) {
+    const capped = await signOffline(network, signer, formatRequest(chain_id, { payee, amount, reference, expiresMs }));
+    const ahead = await signOffline(network, signer, { payee, amount, reference, startMs });
+    for (const withinMs of [expiresMs - capped.expires_at_ms, ahead.expires_at_ms - 3_600_000 - startMs]) {
+      assert.ok(withinMs >= 0 && withinMs < 1100, `${withinMs}`);
+    }
+    expiries.add(capped.expires_at_ms).add(ahead.expires_at_ms);
+  }
+  assert.equal(expiries.size, 100);
+  await assert.rejects(
+    signOffline(network, signer, formatRequest(chain_id, { payee, amount: "any" })),
+    /leaves the amount/,
+  );
+});
+
+test("a till takes only a proved payment of its own request", async () => {
+  const entry = { kind: "transfer", id: applied.id, payer, payee, amount, fee, reference, memo, outcome: "applied" };
+  const more = `${BigInt(amount) + 1n}`;
+  /** Each node lists the payment with its own changes. The wait ends once all have been polled a few times. */
+  const wait = (asked: object, ...changes: object[]) => {
+    const [stop, polls] = [new AbortController(), changes.map(() => 0)];
+    const fetch = async (url: unknown) => {
+      const { host, pathname } = new URL(String(url));
+      const node = Number(host.slice(1));
+      if (pathname === "/v1/status") return Response.json({ chain_id, rules: "upgraded" });
+      if (pathname.endsWith("/receipt")) return Response.json(applied);
+      if (++polls[node]! && polls.every((count) => count > 3)) stop.abort();
+      return Response.json({ transfers: [{ ...entry, block: applied.block, ...changes[node] }], next_cursor: "9-0" });
+    };
+    const client = new Client({ nodes: changes.map((_, i) => `http://n${i}`), network, fetch, now: () => 0 });
+    return client.awaitPayment(client.request({ payee, amount, reference, ...asked }), { signal: stop.signal });
+  };
+  assert.deepEqual(await wait({}, { amount: more }, {}), { status: "paid", amount: BigInt(amount), receipt: applied });
+  const unpaid = await Promise.all([
+    wait({ amount: more }, {}, { amount: more }),
+    wait({ reference: "ee".repeat(16) }, {}, { reference: "ee".repeat(16) }),
+    wait({ payee: payer }, {}, { payee: payer, payer: payee }),
+    wait({ expiresMs: 1 }, { outcome: "declined" }),
+  ]);
+  assert.deepEqual(new Set(unpaid.map(({ status }) => status)), new Set(["unknown"]));
+});
+
+test("a request's memo keeps its bytes, as a deposit's must", () => {
+  for (const memo of [Uint8Array.from({ length: 144 }, (_, i) => (i * 37) % 256), "\ufeffa+b &memo=%41 é"]) {
+    assert.deepEqual(parseRequest(chain_id, formatRequest(chain_id, { payee, amount, memo })).memo, memo);
+  }
+  const fromGo = `${formatRequest(chain_id, { payee, amount })}&memo=exit+%95%2B~`;
+  assert.deepEqual(parseRequest(chain_id, fromGo).memo, Uint8Array.of(101, 120, 105, 116, 32, 0x95, 43, 126));
+});

@@ -1,0 +1,15 @@
+// A node that has finalized nothing for 3 s may end the calls that it has held for 2 s.
+const [SILENCE_MS, HOLD_MS, STEP_MS] = [3000, 2000, 100];
+
+// mayBeReleased judges a held call by the answers to /v1/status. It is false before any block is final, and if its node
+// showed a new finalized block within every span of 3 s at whose end the call could have been let go.
+export function mayBeReleased({ node, sent, at }, statuses) {
+  const seen = statuses.filter(({ body }) => body.finalized);
+  if (!seen.some((status) => status.sent < at)) return false;
+  const near = seen.filter((status) => status.node === node && status.sent >= sent - SILENCE_MS && status.at <= at);
+  for (let end = sent + HOLD_MS - 5; end <= at; end += STEP_MS) {
+    const within = near.filter((status) => status.sent >= end - SILENCE_MS + 2 * STEP_MS && status.at <= end - STEP_MS);
+    if (new Set(within.map(({ body }) => body.finalized.height)).size <= 1) return true;
+  }
+  return false;
+}

@@ -1,0 +1,53 @@
+//go:build e2e
+
+package merchant
+
+import (
+	"errors"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/client"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
+)
+
+func (w *world) till(t *testing.T) {
+	payee := ledger.Address{0x71, 0x11}
+	ask := func(flags ...string) string {
+		return strings.TrimSpace(string(w.run(t, 0, append([]string{"request", "new", "--to", payee.String()}, flags...)...)))
+	}
+	pay := func(exit int, flags ...string) {
+		w.run(t, exit, append([]string{"pay", "--key", w.path("payer.key")}, flags...)...)
+	}
+
+	tip := ask("--amount", "any", "--label", "Tips", "--lifetime", "2m")
+	w.run(t, 3, "request", "wait", tip, "--timeout", "300ms")
+	pay(1, "--request", tip)
+	pay(0, "--request", "]Q1"+tip+"\r", "--amount", "0.70 DEV", "--split", ledger.Address{0x71}.String()+"=5")
+	if err := os.WriteFile(w.path("tip.json"), w.run(t, 0, "request", "wait", tip), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	w.run(t, 0, "receipt", "verify", w.path("tip.json"))
+	if paid := must(w.nodes.AwaitPayment(patient(t), tip))(t); paid.Amount != 70 {
+		t.Errorf("the tip was %s", paid.Amount)
+	}
+
+	sale := ask("--amount", "450", "--lifetime", "1s")
+	order := must(client.ParseRequest(sale, w.ChainID))(t)
+	short := client.Order{Payee: payee, Amount: 449, Reference: order.Reference, Start: time.Now().Add(2 * time.Second)}
+	status := must(w.nodes.Pay(patient(t), w.key(1), short, client.SaveIn(w.path("short"))))(t)
+	if status.Status != rest.Finalized || int64(status.Block.TimeMs) < short.Start.UnixMilli() {
+		t.Errorf("with a start at %d: %+v", short.Start.UnixMilli(), status)
+	}
+	short.Start, short.Expires = time.Time{}, order.Expires
+	if again := must(w.nodes.Pay(patient(t), w.key(1), short, client.SaveIn(w.path("short"))))(t); again.ID != status.ID {
+		t.Errorf("a repeat after the expiry gave %+v", again)
+	}
+	pay(2, "--request", sale)
+	if _, err := w.nodes.AwaitPayment(patient(t), sale); !errors.Is(err, client.ErrRequestExpired) || !strings.Contains(err.Error(), "only 449 of 450") {
+		t.Errorf("the sale: %v", err)
+	}
+}
