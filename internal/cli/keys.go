@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
@@ -72,6 +73,9 @@ func keysEncryptCommand() *cobra.Command {
 			path, err = filepath.EvalSymlinks(path)
 		}
 		if err == nil {
+			err = checkEncryptable(cmd, args[0], path)
+		}
+		if err == nil {
 			err = writeEncrypted(cmd, path, seed, home.WriteFile)
 		}
 		if err != nil {
@@ -80,6 +84,24 @@ func keysEncryptCommand() *cobra.Command {
 		return showKey(cmd, args)
 	}
 	return cmd
+}
+
+// checkEncryptable refuses a file that looks like an account's key, but whose plain text is needed to open something.
+// The target is where the name leads, if it is a link.
+func checkEncryptable(cmd *cobra.Command, name, target string) error {
+	if home.NamesNodeSecret(name) || home.NamesNodeSecret(target) {
+		return fmt.Errorf("by its name %s is a node's password or peer key, and not the key of an account; "+
+			"a node cannot read those once they are encrypted. If it is an account's key, rename it first", name)
+	}
+	key, err := os.Stat(target)
+	if err != nil {
+		return err
+	}
+	passwordFile, _ := cmd.Flags().GetString("password-file")
+	if given, err := os.Stat(passwordFile); err == nil && os.SameFile(key, given) {
+		return fmt.Errorf("%s cannot be its own password, since encrypting replaces it; name another --password-file", name)
+	}
+	return nil
 }
 
 func writeEncrypted(

@@ -63,3 +63,33 @@ func TestAPasswordMayComeThroughAPipe(t *testing.T) {
 	succeed(t, fmt.Sprintf("keys encrypt network.key --password-file /dev/fd/%d", out.Fd()))
 	succeed(t, "network sign network.json --key network.key --password-file same")
 }
+
+// A home's password and its peer keys are 32 bytes in hex, just as an account's key is.
+func TestEncryptRefusesTheSecretsThatANodeReadsByItself(t *testing.T) {
+	enterNetwork(t)
+	writeFile(t, "chosen", "open sesame")
+	succeed(t, "node init --home h --network network.json")
+	succeed(t, "validator create --home h")
+	if err := errors.Join(os.Symlink("h/keys/password", "link.key"), os.Mkdir("mounted", 0o700),
+		home.WriteSecret("mounted/password", [32]byte{1}), home.WriteSecret("mounted/engine-peer.hex", [32]byte{2}),
+		home.WriteSecret("mounted/secret", [32]byte{3}), os.Symlink("mounted/secret", "password")); err != nil {
+		t.Fatal(err)
+	}
+	for _, path := range []string{"h/keys/password", "link.key", "mounted/password", "mounted/engine-peer.hex", "password"} {
+		before, _ := os.ReadFile(path)
+		refuse(t, "keys encrypt "+path+" --password-file chosen", "not the key of an account")
+		if after, err := os.ReadFile(path); err != nil || string(after) != string(before) {
+			t.Errorf("%s has changed (%v)", path, err)
+		}
+	}
+	succeed(t, "keys new h/keys/owner.key")
+	succeed(t, "keys encrypt h/keys/owner.key --password-file chosen")
+}
+
+func TestEncryptRefusesAKeyAsItsOwnPassword(t *testing.T) {
+	enterNetwork(t)
+	refuse(t, "keys encrypt owner.key --password-file ./owner.key", "its own password")
+	if _, err := home.ReadSecret("owner.key"); err != nil {
+		t.Error(err)
+	}
+}

@@ -129,6 +129,15 @@ func (h Home) ValidatorDir() string { return h.path("keys", "validators") }
 // PasswordFile holds the password of the keystores.
 func (h Home) PasswordFile() string { return h.path("keys", "password") }
 
+// NamesNodeSecret reports whether a file is named as [Home.PasswordFile] or a [Home.PeerKeyFile] is. Nothing in their
+// text tells them from an account's key. The folder does not count, since it may be mounted under any name.
+func NamesNodeSecret(path string) bool {
+	var h Home
+	name := filepath.Base(path)
+	peerKey, _ := filepath.Match(filepath.Base(h.PeerKeyFile("*")), name)
+	return peerKey || name == filepath.Base(h.PasswordFile())
+}
+
 // Password returns the password of the keystores. If there is none, and no keystore that needs it, it makes one.
 func (h Home) Password() (string, error) {
 	if _, err := os.Stat(h.PasswordFile()); errors.Is(err, fs.ErrNotExist) {
