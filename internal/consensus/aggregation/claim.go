@@ -24,8 +24,13 @@ import (
 // stops nobody, whatever the clocks say. Every run claims, even at the address of the last, which may be a copy
 // that is still running.
 
-// reclaimAfter keeps a node from signing claims flat out against a twin that does not stop.
-const reclaimAfter = 30 * time.Second
+// The directory keeps one record for a key, so a third copy's claim can replace an answer before its target has seen
+// it. Both go on voting until the answer arrives, so it is repeated at once. Only after repeatsMax repeats in a row
+// does a node wait for reclaimAfter, which keeps it from signing claims flat out against a twin that does not stop.
+const (
+	repeatsMax   = 16
+	reclaimAfter = 30 * time.Second
+)
 
 // claimKeys signs a new record unless the directory already says what we would.
 func (r *records) claimKeys(ctx context.Context, signal wire.Hash) {
@@ -65,7 +70,7 @@ func (r *records) claimKeys(ctx context.Context, signal wire.Hash) {
 		return
 	}
 	repeats := sameNode(&r.own, &claim) && slices.Equal(r.own.Keys, claim.Keys) && r.own.Outbids == claim.Outbids
-	if repeats && !handedBack && time.Since(r.signedAt) < reclaimAfter {
+	if repeats && !handedBack && r.repeated >= repeatsMax && time.Since(r.signedAt) < reclaimAfter {
 		return
 	}
 	if r.run.SinceMs == 0 {
@@ -80,6 +85,9 @@ func (r *records) claimKeys(ctx context.Context, signal wire.Hash) {
 	record := directory.Sign(r.config.Checker.BeaconID, claim, signature, host.Sign)
 	r.directory.Put(record)
 	r.own, r.signedAt = claim, time.Now()
+	if r.repeated++; !repeats || handedBack {
+		r.repeated = 0
+	}
 	r.news = append(r.news, record)
 	r.changes++
 }

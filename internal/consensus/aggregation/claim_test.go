@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -83,4 +84,49 @@ func TestANodeThatHasYetToVoteDoesNotTurnTheAggregatorsAwayFromItsTwin(t *testin
 	if starting := n.claimant(0, n.secrets...); len(starting.records.directory.Records()) != 0 {
 		t.Error("it claimed its key")
 	}
+}
+
+// The directory keeps one record for a key, so a third copy's claim can replace an answer on its way.
+func TestAnAnswerThatAThirdCopyDisplacedIsGivenAgainAtOnce(t *testing.T) {
+	n := newTestNetwork(t, 1)
+	oldest, second, third := n.claimant(1, n.secrets...), n.claimant(2, n.secrets...), n.claimant(3, n.secrets...)
+	hearAfterHold(oldest, n.claimOver(second, oldest))
+	hearAfterHold(second, n.claimOver(third, oldest))
+	hearAfterHold(oldest, second.records.directory.Records())
+	hearAfterHold(second, oldest.records.directory.Records())
+	if len(oldest.twin) != 0 || len(second.twin) != 1 {
+		t.Errorf("the oldest has %d orders to stop, and the second %d", len(oldest.twin), len(second.twin))
+	}
+}
+
+func TestATwinThatNeverStopsIsAnsweredOnlySoOften(t *testing.T) {
+	n := newTestNetwork(t, 1)
+	older, deaf := n.claimant(1, n.secrets...), n.claimant(2, n.secrets...)
+	answers := 0
+	for range 2 * repeatsMax {
+		before := older.records.own.Sequence
+		older.records.signedAt = time.Now().Add(time.Hour) // However slow the machine, reclaimAfter does not pass.
+		if hearAfterHold(older, n.claimOver(deaf, older)); older.records.own.Sequence != before {
+			answers++
+		}
+	}
+	if answers != 1+repeatsMax {
+		t.Errorf("it answered %d times", answers)
+	}
+}
+
+// claimOver is a claim of c's that replaces the last one of its rival, and names nobody.
+func (n *testNetwork) claimOver(c, rival *Collector) []directory.Record {
+	claim := c.records.own
+	claim.Sequence, claim.Outbids = max(claim.Sequence, rival.records.own.Sequence)+1, 0
+	root := claim.Root(testChain)
+	return []directory.Record{directory.Sign(testChain, claim, n.secrets[0].Sign(root[:]), c.config.Host.Sign)}
+}
+
+// hearAfterHold is [hear] once the directory's wait between two records for one key is over.
+func hearAfterHold(c *Collector, records []directory.Record) {
+	for _, record := range records {
+		c.records.directory.Put(record)
+	}
+	c.records.refresh(context.Background())
 }

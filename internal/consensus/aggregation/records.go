@@ -67,6 +67,7 @@ type records struct {
 	run             directory.Run
 	own             directory.Claim
 	signedAt        time.Time
+	repeated        int // How many claims in a row have said what the one before did.
 	listed, written int // The values of changes when last listed and saved.
 }
 
