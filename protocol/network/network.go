@@ -104,7 +104,7 @@ func decodeStrictly(data []byte, into any) error {
 	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
 		return errors.New("not a network file: text follows the closing brace")
 	}
-	return nil
+	return checkKeysOnce(data)
 }
 
 // Encode is the inverse of [Parse].

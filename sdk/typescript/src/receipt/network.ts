@@ -47,8 +47,31 @@ const VALIDATOR_BYTES = 88;
 const decimal = (text: string) => uint64(fromDecimal("an amount in the network file", text));
 const number = (value: number) => uint64(fromNumber("a number in the network file", value));
 
+const spelt = new WeakSet<NetworkFile>();
+
+/**
+ * Returns the file, unless a key is not in lower case. A node takes "Validators" for "validators", and the file's
+ * name and signatures cover what a node reads. Passing over such a key could leave a value that nobody signed.
+ */
+export function unambiguous(file: NetworkFile): NetworkFile {
+  if (!spelt.has(file)) checkKeys(file);
+  spelt.add(file);
+  return file;
+}
+
+function checkKeys(value: unknown): void {
+  if (Array.isArray(value)) return value.forEach(checkKeys);
+  if (typeof value !== "object" || value === null) return;
+  for (const [key, member] of Object.entries(value)) {
+    const plain = key === key.toUpperCase().toLowerCase(); // By way of upper case, a long s becomes an s.
+    ensure(plain, "the network file has a key that is not in lower case; get the file from its publisher");
+    checkKeys(member);
+  }
+}
+
 /** The chain id is the hash of the genesis section, in SSZ. */
-export function chainIdOf({ genesis }: NetworkFile): string {
+export function chainIdOf(file: NetworkFile): string {
+  const { genesis } = unambiguous(file);
   if (!genesis.state) return hash("larchmont/chain/v1", encodeGenesis(genesis));
   const { root, accounts, supply } = genesis.state;
   const state = [fromHex("the state's root", root, HASH_BYTES), number(accounts), decimal(supply)];
@@ -86,7 +109,7 @@ export function beaconIdOf(chainId: string, file: NetworkFile): string {
 }
 
 export function beaconOf(file: NetworkFile): BeaconGenesis {
-  const beacon = file.handoff?.beacon;
+  const beacon = unambiguous(file).handoff?.beacon;
   ensure(beacon, "the network file lists no validators; get the current one, which has a handoff.beacon section");
   return beacon;
 }
