@@ -46,7 +46,7 @@ func scheduleCommand(use, short string, change func(context.Context, schedule) (
 		if s.node, err = operator.PublicAPI(*dir); err != nil {
 			return err
 		}
-		if s.file, err = operator.Draft(*dir); err != nil {
+		if s.file, err = operator.Draft(*dir, namesSequence(cmd)); err != nil {
 			return err
 		}
 		if s.file.Beacon() == nil {

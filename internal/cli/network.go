@@ -137,6 +137,7 @@ func beaconGenesisCommand() *cobra.Command {
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		plan.Rules.SlotMs = uint64(max(slot.Milliseconds(), 0))
+		plan.Overrule = namesSequence(cmd)
 		file, late, err := operator.WithBeaconGenesis(cmd.Context(), *dir, plan)
 		if err != nil {
 			return err
@@ -222,4 +223,10 @@ func writeNetwork(cmd *cobra.Command, path string, file *network.File, held netw
 	}
 	return show(cmd, answer, "wrote %s: file %s of chain %s, with %s\n%s",
 		path, revision.Name(), revision.ChainID().Short(), what, advice)
+}
+
+// namesSequence reports whether a command with [draftFlags] was given the new file's number.
+func namesSequence(cmd *cobra.Command) bool {
+	sequence, err := cmd.Flags().GetUint64("sequence")
+	return err == nil && sequence != 0
 }

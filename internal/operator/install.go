@@ -169,7 +169,10 @@ func Kept(dir home.Home, name string) (*network.File, error) {
 
 // Draft returns the start of the next network file, from the one that is installed in a home. Its number is above
 // any that the node has heard of, and it lists all their plans.
-func Draft(dir home.Home) (*network.File, error) {
+//
+// It would therefore undo a newer file that the node has only heard of, such as one with a beacon genesis or other
+// signers. That is refused, unless the caller means to overrule the file.
+func Draft(dir home.Home, overrule bool) (*network.File, error) {
 	current, err := home.ReadNetwork(dir.NetworkFile())
 	if err != nil {
 		return nil, err
@@ -181,6 +184,10 @@ func Draft(dir home.Home) (*network.File, error) {
 	if installed := kept.Installed(); installed != nil && installed.Name() != current.Revision().Name() {
 		return nil, fmt.Errorf("%s is not the file that the node runs; put that back with `%s`",
 			dir.NetworkFile(), revisions.InstallCommand(installed.Name(), dir))
+	}
+	if highest := kept.Highest(); highest > current.Sequence && !overrule {
+		return nil, fmt.Errorf("network file %d is signed but not installed here, and a file made now would undo it: %s; "+
+			"if you mean to undo it, give --sequence a number above %d", highest, kept.Report(dir).Advice, highest)
 	}
 	draft := current.Next()
 	draft.Sequence = max(draft.Sequence, kept.Highest()+1)

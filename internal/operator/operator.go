@@ -34,13 +34,15 @@ type BeaconPlan struct {
 	Depth   uint64
 	StartIn time.Duration
 	Rules   network.Rules
+	// Overrule is that of [Draft].
+	Overrule bool
 }
 
 // WithBeaconGenesis returns the next network file for the node that runs in dir, with a beacon genesis
 // derived from the deposits on that node's chain. It also counts the validators who deposited too
 // late for it, and so must wait for the handoff.
 func WithBeaconGenesis(ctx context.Context, dir home.Home, plan BeaconPlan) (file *network.File, late int, err error) {
-	file, err = Draft(dir)
+	file, err = Draft(dir, plan.Overrule)
 	switch {
 	case err != nil:
 		return nil, 0, err
