@@ -30,8 +30,14 @@ func (n *node) report() engineapi.Report {
 		Hub: votes.Hubs.Own, Hubs: votes.Hubs.All,
 		SuspendedStake: view.Finalized.State.SuspendedStake(), Census: n.validators(view, syncing), ConfirmedMs: view.ConfirmedMs,
 		KeyFaults: n.keyFaults(view.Finalized.State, committee, votes.Online), Versions: n.versions(view.Finalized.State),
-		Latency: n.latency(), Unreachable: n.host.Unreachable(),
+		Latency: n.latency(), Unreachable: n.host.Unreachable(), AwaitsGenesis: n.awaitsGenesis(syncing),
 	}
+}
+
+// awaitsGenesis reports whether the process, which is syncing for that reason, lacks only a chain to follow.
+func (n *node) awaitsGenesis(why readiness.Reason) bool {
+	fault := why.Cause == readiness.Halted || why.Cause == readiness.Clock || n.engineClient.Trouble() != nil
+	return !fault && n.Clock.NowMs() < n.slots.GenesisMs
 }
 
 // versions says how the next change of the rules stands, by the finalized block.

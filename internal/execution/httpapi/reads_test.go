@@ -117,6 +117,20 @@ func TestReadinessNeedsBothParts(t *testing.T) {
 	decode[rest.Ready](n.get("/readyz"), 200)
 }
 
+func TestANodeIsReadyWhileItAwaitsTheBeaconGenesis(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		n := workNode(t, nil)
+		report := engineapi.Report{Syncing: readiness.Starting.Because("it has no head")}
+		n.contact.Store(&engine.Contact{At: time.Now(), Report: report})
+		n.get("/readyz").wantProblem(503, rest.CodeSyncing)
+		report.AwaitsGenesis = true
+		n.contact.Store(&engine.Contact{At: time.Now(), Report: report})
+		decode[rest.Ready](n.get("/readyz"), 200)
+		n.contact.Store(&engine.Contact{At: time.Now(), Report: report, Mismatch: engineapi.ErrRefused})
+		n.get("/readyz").wantProblem(503, rest.CodeSyncing)
+	})
+}
+
 func TestTheCauseOfSyncingReachesClientsFromBothLayers(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {
 		n := workNode(t, nil)

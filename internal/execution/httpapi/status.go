@@ -96,6 +96,7 @@ func (s *Server) whyNotReady() readiness.Reason {
 		return readiness.OtherLayer.Because("its consensus process is not running")
 	case contact.Mismatch != nil:
 		return readiness.OtherLayer.Because(contact.Mismatch.Error())
+	case contact.Report.AwaitsGenesis && now.Phase == handoff.PhaseWork: // That may take days, in which the node serves.
 	case !contact.Report.Syncing.IsZero():
 		return contact.Report.Syncing.Cause.Because("its consensus process is syncing: " + contact.Report.Syncing.Text)
 	case contact.Report.NotFinalizing != "":
