@@ -6,7 +6,7 @@ import { OtherEraError } from "../errors.js";
 import { Deadline } from "../time.js";
 import { transferId } from "../transfer.js";
 import type { LedgerHeader } from "./header.js";
-import { chainIdOf, type NetworkFile } from "./network.js";
+import { chainIdOf, unambiguous, type NetworkFile } from "./network.js";
 import { ancestorLeaf, Ancestry, openBlockProof, openReceipt, replaceEnd, type BlockProof } from "./proof.js";
 import { NEWEST_VERSION, Trust, type VerifierOptions } from "./trust.js";
 
@@ -58,6 +58,7 @@ export class Verifier {
 
   /** Get the network file from a source that you trust, and not from a node. */
   constructor(file: NetworkFile, options: VerifierOptions = {}) {
+    unambiguous(file);
     this.chainId = options.chainId ?? chainIdOf(file);
     this.#genesisFee = fromDecimal("the least fee", file.genesis.min_fee);
     this.#options = options;
