@@ -49,7 +49,7 @@ func TestNeitherPartTouchesAHomeWithAStoreOfAnotherFormat(t *testing.T) {
 		before := filesIn(t, "h")
 		for part := range formats {
 			var said bytes.Buffer
-			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second) // It ends a part that has started.
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute) // It only ends a part that has wrongly started.
 			code := Run(ctx, []string{part, "--home", "h"}, &said, &said)
 			if cancel(); code != exitFailed || !strings.Contains(said.String(), refused) || !strings.Contains(said.String(), "do not delete") {
 				t.Errorf("beside %s the %s ended with code %d: %.300s", refused, part, code, &said)
