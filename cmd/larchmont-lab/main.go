@@ -13,12 +13,14 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/larchmont-pay/larchmont/internal/platform/duration"
+	"github.com/larchmont-pay/larchmont/internal/platform/program"
 )
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	root := rootCommand()
 	duration.AcceptDays(root)
+	program.RefuseUnknownCommands(root)
 	err := root.ExecuteContext(ctx)
 	stop()
 	if err != nil {

@@ -5,13 +5,14 @@ import (
 	"context"
 	"os"
 	"os/signal"
-	"syscall"
 
 	"github.com/larchmont-pay/larchmont/internal/cli"
+	"github.com/larchmont-pay/larchmont/internal/platform/program"
 )
 
 func main() {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	program.AbortOnCrash()
+	ctx, stop := signal.NotifyContext(context.Background(), program.StopSignals()...)
 	code := cli.Run(ctx, os.Args[1:], os.Stdout, os.Stderr)
 	stop()
 	os.Exit(code)

@@ -21,6 +21,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/platform/duration"
 	"github.com/larchmont-pay/larchmont/internal/platform/process"
+	"github.com/larchmont-pay/larchmont/internal/platform/program"
 )
 
 // Exit codes, for scripts.
@@ -36,12 +37,36 @@ type exitError struct {
 	error
 }
 
+// unsettled is for a failure when money may have moved. It must not end with exitFailed, after which a caller may pay
+// in another way. An error that has its own code keeps it.
+func unsettled(err error) error {
+	if _, coded := errors.AsType[exitError](err); err == nil || coded {
+		return err
+	}
+	return exitError{exitNotKnown, fmt.Errorf("%w\nDo not pay in any other way. Repeat this command with no --again", err)}
+}
+
+// unsettledIfStopped is [unsettled] after a signal, which may have cut short the repeat of a run that paid.
+func unsettledIfStopped(cmd *cobra.Command) *cobra.Command {
+	run := cmd.RunE
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		err := run(cmd, args)
+		if cmd.Context().Err() != nil {
+			return unsettled(err)
+		}
+		return err
+	}
+	return cmd
+}
+
 // Run runs one command, and returns the exit code.
 func Run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 	root := rootCommand()
 	root.SetArgs(args)
 	root.SetOut(stdout)
 	root.SetErr(stderr)
+	root.InitDefaultCompletionCmd() // It is a group too.
+	program.RefuseUnknownCommands(root)
 	err := root.ExecuteContext(ctx)
 	if err == nil {
 		return 0
@@ -93,12 +118,12 @@ func rootCommand() *cobra.Command {
 	)
 	addGroup(root, "Pay and be paid:",
 		keysCommand(),
-		payCommand(),
-		payrollCommand(),
+		unsettledIfStopped(payCommand()),
+		unsettledIfStopped(payrollCommand()),
 		requestCommand(),
 		holdCommand(),
-		countCommand(),
-		refundCommand(),
+		unsettledIfStopped(countCommand()),
+		unsettledIfStopped(refundCommand()),
 		balanceCommand(),
 		findCommand(),
 		receiptCommand(),
@@ -175,6 +200,14 @@ func show(cmd *cobra.Command, value any, format string, args ...any) error {
 	}
 	_, err := fmt.Fprintf(cmd.OutOrStdout(), format+"\n", args...)
 	return err
+}
+
+// showSent is [show] for a transfer that has been sent. If the output fails, the error has the text.
+func showSent(cmd *cobra.Command, value any, format string, args ...any) error {
+	if err := show(cmd, value, format, args...); err != nil {
+		return unsettled(fmt.Errorf("%s, but that could not be printed: %w", fmt.Sprintf(format, args...), err))
+	}
+	return nil
 }
 
 // textFlag makes a flag of an address, an amount, a hash or the like. It shows no default.

@@ -58,7 +58,7 @@ func openHoldCommand() *cobra.Command {
 		p.step = ledger.Step{Kind: ledger.StepHold, DeadlineMs: uint64(deadline.UnixMilli())}
 		return p.send(cmd, connect)
 	}
-	return cmd
+	return unsettledIfStopped(cmd)
 }
 
 func endHoldCommand(kind ledger.StepKind, short string) *cobra.Command {
@@ -96,7 +96,7 @@ func endHoldCommand(kind ledger.StepKind, short string) *cobra.Command {
 		}
 		return p.send(cmd, func() (*client.Client, error) { return nodes, nil })
 	}
-	return cmd
+	return unsettledIfStopped(cmd)
 }
 
 func showHoldCommand() *cobra.Command {

@@ -219,7 +219,9 @@ func (p *payment) signOffline(cmd *cobra.Command) error {
 	if err != nil {
 		return err
 	}
+	state := "signed earlier, and may have been sent"
 	transfer, err := p.transfer(cmd, file.ChainID(), func(key client.Key, order client.Order) (ledger.Transfer, error) {
+		state = "signed, and not sent"
 		return client.SignOffline(cmd.Context(), file, key, order)
 	})
 	if err != nil {
@@ -227,7 +229,7 @@ func (p *payment) signOffline(cmd *cobra.Command) error {
 	}
 	id := transfer.ID(file.ChainID())
 	p.mark(cmd, id, shownUnsettled)
-	return show(cmd, map[string]any{"id": id, "status": "signed", "final": false}, "signed, and not sent: %s", id)
+	return show(cmd, map[string]any{"id": id, "status": "signed", "final": false}, "%s: %s", state, id)
 }
 
 // transfer returns the one to send, which is on disk by then: under --save, among the payments, or both.
@@ -366,7 +368,7 @@ func showOutcome(cmd *cobra.Command, transfer ledger.Transfer, status outcome, e
 		return err
 	case status.Status == rest.Finalized:
 		status.Receipt = nil // `larchmont receipt get` prints it.
-		return show(cmd, status, "finalized in %s: %s", describe(status.Block), status.ID)
+		return showSent(cmd, status, "finalized in %s: %s", describe(status.Block), status.ID)
 	case status.Status == rest.Rejected:
 		status.Receipt = nil
 		err = errors.New("the transfer will never apply, so it is safe to sign another")
@@ -387,7 +389,7 @@ func showOutcome(cmd *cobra.Command, transfer ledger.Transfer, status outcome, e
 		}
 		return errors.Join(shown, notKnown(err, transfer))
 	case status.Status == rest.Included:
-		shown := show(cmd, status, "included, not final, in %s: %s", describe(status.Block), status.ID)
+		shown := showSent(cmd, status, "included, not final, in %s: %s", describe(status.Block), status.ID)
 		if err == nil && enough != enoughNever {
 			return shown
 		}

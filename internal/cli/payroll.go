@@ -105,9 +105,13 @@ func (f payrollFlags) run(cmd *cobra.Command, p *payroll.Payroll) error {
 	if report == nil {
 		return err
 	} else if wantsJSON(cmd) {
-		return errors.Join(show(cmd, report, ""), err)
+		err = errors.Join(show(cmd, report, ""), err)
+	} else {
+		err = errors.Join(report.WriteCSV(cmd.OutOrStdout()), err)
+		fmt.Fprintln(cmd.ErrOrStderr(), report)
 	}
-	err = errors.Join(report.WriteCSV(cmd.OutOrStdout()), err)
-	fmt.Fprintln(cmd.ErrOrStderr(), report)
-	return err
+	if f.check || report.Finalized+report.Unknown == 0 {
+		return err
+	}
+	return unsettled(err)
 }

@@ -71,7 +71,7 @@ func refundCommand() *cobra.Command {
 			err = exitError{exitNo, errors.New("fund the account, and run this again in ten minutes")}
 			return errors.Join(show(cmd, status, "rejected (%s): %s", status.Reason, status.ID), err)
 		}
-		return show(cmd, status, "refunded in %s: %s", describe(status.Block), status.ID)
+		return showSent(cmd, status, "refunded in %s: %s", describe(status.Block), status.ID)
 	}
 	return cmd
 }
