@@ -31,6 +31,7 @@ var ownFiles = map[string]string{
 	"internal/platform/home":         "it is home.WriteFile",
 	"internal/platform/keystore":     "the checksum of EIP-2335",
 	"internal/platform/process":      "it writes only logs",
+	"internal/platform/program":      "it writes only a setting of the kernel, and stores nothing",
 }
 
 func TestNoStoreBypassesTheDiskGuards(t *testing.T) {
