@@ -217,15 +217,36 @@ func (b *books) crossCheck(ctx context.Context, best, unfinished *draft) error {
 
 // rowsOf takes a draft that has been proved.
 func (b *books) rowsOf(d *draft) (rows []Row) {
-	for balance := d.Opening.Balance; len(rows) < len(d.mentions); {
+	for len(rows) < len(d.mentions) {
 		for _, entry := range b.proved[d.mentions[len(rows)].height] {
-			row := rowOf(b.address, entry)
-			balance += row.Credit - row.Debit
-			row.Balance = balance
-			rows = append(rows, row)
+			rows = append(rows, rowOf(b.address, entry))
 		}
 	}
+	addUp(d.Opening.Balance, rows)
 	return rows
+}
+
+// addUp gives each row its balance, and returns the last. A feed lists a block's fees after its transfers, but the ledger
+// credits each fee at once, so those transfers may spend it. Then the fees move to the front of their block.
+func addUp(balance ledger.Amount, rows []Row) ledger.Amount {
+	for len(rows) > 0 {
+		count, left, needsFees := 0, balance, false
+		for ; count < len(rows) && rows[count].Block.Height == rows[0].Block.Height; count++ {
+			row := rows[count]
+			if row.Kind == rest.EntryFees && needsFees {
+				copy(rows[1:], rows[:count])
+				rows[0] = row
+			}
+			needsFees = needsFees || row.Debit > left
+			left += row.Credit - row.Debit
+		}
+		for i := range count {
+			balance += rows[i].Credit - rows[i].Debit
+			rows[i].Balance = balance
+		}
+		rows = rows[count:]
+	}
+	return balance
 }
 
 // prove reports whether the mentions are, for each block that they name, exactly that block's entries.

@@ -82,13 +82,13 @@ func (n node) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	page := rest.Feed{NextCursor: fmt.Sprint(height+1, "-0"), HasMore: int(height) < len(blocks)-1}
-	entry := client.Entries(wire.Hash{}, &blocks[height], client.Cursor{},
-		func(a ledger.Address) bool { return a == shop })[0]
-	if n.edits != nil {
-		n.edits(&entry.FeedEntry)
-	}
-	if height != n.loses {
-		page.Transfers = append(page.Transfers, entry.FeedEntry)
+	for _, entry := range client.Entries(wire.Hash{}, &blocks[height], client.Cursor{}, func(a ledger.Address) bool { return a == shop }) {
+		if n.edits != nil {
+			n.edits(&entry.FeedEntry)
+		}
+		if height != n.loses {
+			page.Transfers = append(page.Transfers, entry.FeedEntry)
+		}
 	}
 	_ = json.NewEncoder(w).Encode(page)
 }

@@ -33,11 +33,7 @@ func (b *books) readWhole(ctx context.Context, anchor rest.Account, patience tim
 	} else if len(s.Rows) > rowsMax {
 		return nil, fmt.Errorf("there are over %d entries; ask for a shorter period", rowsMax)
 	}
-	s.Closing.Balance = s.Opening.Balance
-	for i := range s.Rows {
-		s.Closing.Balance += s.Rows[i].Credit - s.Rows[i].Debit
-		s.Rows[i].Balance = s.Closing.Balance
-	}
+	s.Closing.Balance = addUp(s.Opening.Balance, s.Rows)
 	return s, nil
 }
 
