@@ -43,6 +43,9 @@ const (
 	// after which peers drop a snapshot that nobody reads.
 	accountsPerPatience = 1_000_000
 	snapshotPatienceMax = 10 * time.Minute
+	// trustedPatience is the least for a begun snapshot of the trusted block. No newer one can stand in for that, so to
+	// drop it is to replay from genesis, and one attempt at frozen servers can use up most of snapshotPatience.
+	trustedPatience = time.Minute
 
 	// A snapshot is dripped if it has taken dripGrace longer than it would at accountsPerSecondMin, which is 1 Mbit/s.
 	accountsPerSecondMin = 3200
@@ -163,6 +166,11 @@ func (r *syncMode) snapshotFailed(took time.Duration, held uint64, gained bool) 
 		r.snapshotTook = 0
 	}
 	return r.snapshotFailingFor < min(snapshotPatience+time.Duration(held/accountsPerPatience)*time.Second, snapshotPatienceMax)
+}
+
+// keepsTrusted reports whether a snapshot of the trusted block, of which so many accounts are held, is still waited for.
+func (r *syncMode) keepsTrusted(held uint64) bool {
+	return held > 0 && r.snapshotFailingFor < trustedPatience
 }
 
 // isDripped judges an attempt that has run for a while, after which so many accounts are held. The node's own line

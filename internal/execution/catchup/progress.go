@@ -55,6 +55,8 @@ type stage struct {
 	progress Progress
 	began    time.Time
 	loggedAt time.Time
+	// estimated is set once the first estimate has been logged.
+	estimated bool
 	// resumedAt was done before this stage began, and says nothing of its pace.
 	resumedAt uint64
 	started   bool
@@ -123,8 +125,10 @@ func (s *stage) set(done, total uint64) {
 		left := float64(time.Since(s.began)) * float64(total-done) / float64(done-s.resumedAt)
 		s.progress.Left = time.Duration(left).Round(time.Second)
 	}
-	if time.Since(s.loggedAt) >= progressLogEvery {
-		s.loggedAt = time.Now()
+	// The first estimate does not wait for the timer, or the log of a quick fetch would lack what `status` showed.
+	firstEstimate := !s.estimated && s.progress.Left > 0 && total > planner.ShortGapMax
+	if firstEstimate || time.Since(s.loggedAt) >= progressLogEvery {
+		s.loggedAt, s.estimated = time.Now(), s.estimated || firstEstimate
 		s.tracker.log.Info("catching up", "progress", s.progress.String())
 	}
 }

@@ -272,7 +272,7 @@ func (d *syncTasks) trySnapshot(ctx context.Context, trusted *ledger.Header) err
 	held := d.accountsFetched()
 	if errors.Is(err, errDripped) {
 		d.mode.dripped++
-	} else if d.mode.snapshotFailed(time.Since(began)+retryAfter, held, held > before) {
+	} else if d.mode.snapshotFailed(time.Since(began)+retryAfter, held, held > before) || d.awaitsTrusted.Load() && d.mode.keepsTrusted(held) {
 		return err
 	}
 	if d.begunSnapshot() != nil {

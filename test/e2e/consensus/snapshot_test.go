@@ -84,8 +84,12 @@ func TestASnapshotFromATrustedBlockOutlastsBadPeersAndItsOwnCrashAndShowsItsProg
 	}
 	c.start(home.ConsensusPart, taker)
 	c.await("it serves", func(n *node) bool { _, err := n.Block(t.Context(), "head"); return err == nil }, taker)
-	if log := c.log(taker); !progress.MatchString(log) || !strings.Contains(log, `msg="installed a snapshot" part=engine block=320:`) {
-		t.Error("its log lacks the progress, or the snapshot that it began")
+	log := c.log(taker)
+	if !progress.MatchString(log) {
+		t.Errorf("its log lacks the progress:\n%s", log)
+	}
+	if !strings.Contains(log, `msg="installed a snapshot" part=engine block=320:`) {
+		t.Errorf("it did not install the snapshot that it began:\n%s", log)
 	}
 
 	c.arm()
