@@ -41,6 +41,8 @@ type payment struct {
 	// These say that the transfer was found among the payments, and that an earlier run exited 0 for it.
 	resumed, paidBefore bool
 	lane                *flock.Flock
+	// expired is an earlier run's transfer, which this one has found expired and replaces.
+	expired wire.Hash
 }
 
 func payCommand() *cobra.Command {
@@ -185,6 +187,7 @@ func (p *payment) run(cmd *cobra.Command, nodes *client.Client) error {
 		if err := p.payments.mark(status.ID, shownRejected); err != nil {
 			return err
 		}
+		p.expired = status.ID
 		return p.run(cmd, nodes)
 	}
 	timedOut := err != nil && !status.WouldDecline
@@ -241,6 +244,7 @@ func (p *payment) transfer(cmd *cobra.Command, chainID wire.Hash, sign orderSign
 		return readTransfer(p.saveFile)
 	}
 	in := intent{chainID: chainID, again: p.again, once: p.request != "" || p.order.Reference != ledger.Reference{} || p.step.Kind.EndsHold()}
+	in.replaces = p.expired
 	if in.Order, err = p.bundled(cmd); err != nil {
 		return transfer, err
 	}

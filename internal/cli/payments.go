@@ -91,6 +91,8 @@ type intent struct {
 	payer   ledger.Address
 	once    bool // It has a reference, or is a request.
 	again   bool
+	// replaces is a transfer that expired. Those that were signed before it are other instalments.
+	replaces wire.Hash
 }
 
 // series names what is paid for: a hold's end, the first payee's reference, or without one all the terms.
@@ -194,6 +196,9 @@ func (dir payments) fileIn(folder string, in intent) (string, error) {
 		id := transfer.ID(in.chainID)
 		if err != nil || !transfer.Verify(id) {
 			return "", errors.Join(fmt.Errorf("%s cannot be read, and may have been paid; see `larchmont find %s` before you delete it", path, in.payer), err)
+		}
+		if id == in.replaces {
+			break
 		}
 		paid := dir.wasShown(id, shownPaid)
 		switch {

@@ -127,6 +127,9 @@ func TestWhatARepeatOfPayPays(t *testing.T) {
 			{"INVOICE", unanswered, 3, 1}, {"INVOICE --amount 6", applies, 1, 1}, {"INVOICE --amount 6 --again", applies, 0, 2},
 			{"INVOICE --again", applies, 0, 2},
 		},
+		"an instalment expired unseen": {
+			{"INVOICE", applies, 0, 1}, {"INVOICE --again", lost, 3, 1}, {"INVOICE", applies, 0, 2}, {"INVOICE", applies, 0, 2},
+		},
 		"offline": {
 			{"INVOICE OFFLINE --save a", applies, 0, 0}, {"INVOICE OFFLINE --save b", applies, 0, 0}, {"INVOICE OFFLINE --save c --again", applies, 0, 0},
 			{"pay --save a", applies, 0, 1}, {"pay --save b", applies, 0, 1}, {"pay --save c", applies, 0, 2},
