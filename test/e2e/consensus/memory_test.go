@@ -43,18 +43,14 @@ func sendOneByteFrames(t *testing.T, environment ...string) {
 	c.awaitFinality(n)
 
 	gather, noIDs, findNode := []byte{8, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0}, make([]byte, 4), []byte{5, 8, 4, 18, 1, 0}
-	// All connect before any writes, since the writers would starve this process's own handshakes.
-	var strangers [connections]struct{ engine, consensus func(string, []byte) }
-	for i := range strangers {
-		strangers[i].engine, strangers[i].consensus = c.stranger(n, home.EnginePart), c.stranger(n, home.ConsensusPart)
-	}
 	var writers sync.WaitGroup
-	for _, s := range strangers {
+	for range connections {
+		engine, consensus := c.stranger(n, home.EnginePart), c.stranger(n, home.ConsensusPart)
 		for range 2 {
-			writers.Go(func() { s.engine("gather/2", gather) })
-			writers.Go(func() { s.engine("transfer-offers/1", noIDs) })
-			writers.Go(func() { s.engine("transfer-wants/1", noIDs) })
-			writers.Go(func() { s.consensus("kad/1.0.0", findNode) })
+			writers.Go(func() { engine("gather/2", gather) })
+			writers.Go(func() { engine("transfer-offers/1", noIDs) })
+			writers.Go(func() { engine("transfer-wants/1", noIDs) })
+			writers.Go(func() { consensus("kad/1.0.0", findNode) })
 		}
 	}
 	writers.Wait()
