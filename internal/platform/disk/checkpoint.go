@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"context"
 	"errors"
 	"strings"
 	"sync"
@@ -64,6 +65,21 @@ func (db *DB) checkpoint(dir string) error {
 		}
 	}
 	return err
+}
+
+// Ingest is Pebble's, but waits for a checkpoint that is being made. Pebble chooses a checkpoint's tables first and
+// copies its log last, so the copy would lack a table that came in between, and yet hold the commits that followed it.
+func (db *DB) Ingest(ctx context.Context, paths []string) error {
+	db.removing.RLock()
+	defer db.removing.RUnlock()
+	return db.DB.Ingest(ctx, paths)
+}
+
+// Excise is Pebble's, but waits for a checkpoint as [DB.Ingest] does, since it too bypasses the log.
+func (db *DB) Excise(ctx context.Context, span pebble.KeyRange) error {
+	db.removing.RLock()
+	defer db.removing.RUnlock()
+	return db.DB.Excise(ctx, span)
 }
 
 // heldRemovals makes the removal of a file wait for a checkpoint that is being made.

@@ -2,7 +2,9 @@ package disk_test
 
 import (
 	"bytes"
+	"errors"
 	"path/filepath"
+	"runtime"
 	"sync/atomic"
 	"testing"
 
@@ -64,6 +66,67 @@ func TestACheckpointOpensThoughTheWriterOvertakesTheCopyOfItsLog(t *testing.T) {
 			dir, _, err := db.Checkpoint()
 			must(t, err)
 			must(t, open(t, disk.Config{Dir: dir, FS: fs}).Close())
+		})
+	}
+}
+
+// slowLinks calls a function before each hard link.
+type slowLinks struct {
+	vfs.FS
+	linking func()
+}
+
+func (s slowLinks) Link(old, name string) error {
+	s.linking()
+	return s.FS.Link(old, name)
+}
+
+// waitsToRead reports whether a goroutine is held up at a read lock, which a virtual clock cannot tell.
+func waitsToRead() bool {
+	stacks := make([]byte, 1<<20)
+	return bytes.Contains(stacks[:runtime.Stack(stacks, true)], []byte("[sync.RWMutex.RLock"))
+}
+
+func TestACheckpointHoldsNoCommitWithoutTheChangeOfTablesBeforeIt(t *testing.T) {
+	for name, change := range map[string]func(*disk.DB) error{
+		"ingest": func(db *disk.DB) error {
+			table, path, err := db.NewTable("new")
+			if err != nil {
+				return err
+			}
+			return errors.Join(table.Set([]byte("k"), []byte("new")), table.Close(), db.Ingest(t.Context(), []string{path}))
+		},
+		"excise": func(db *disk.DB) error {
+			return db.Excise(t.Context(), pebble.KeyRange{Start: []byte("k"), End: []byte("l")})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var db *disk.DB
+			var armed atomic.Bool
+			changed := make(chan error, 1)
+			fs := &slowLinks{vfs.NewMem(), func() {
+				if armed.Swap(false) {
+					go func() { changed <- errors.Join(change(db), db.Set([]byte("done"), []byte("yes"), pebble.Sync)) }()
+					for len(changed) == 0 && !waitsToRead() {
+						runtime.Gosched()
+					}
+				}
+			}}
+			db = open(t, disk.Config{Dir: "d", FS: fs})
+			defer func() { must(t, db.Close()) }()
+			must(t, errors.Join(db.Set([]byte("k"), []byte("old"), pebble.Sync), db.Flush()))
+			armed.Store(true)
+			dir, _, err := db.Checkpoint()
+			must(t, err)
+			must(t, <-changed)
+			copied := open(t, disk.Config{Dir: dir, FS: fs})
+			defer func() { must(t, copied.Close()) }()
+			row, err := copied.Read([]byte("k"))
+			must(t, err)
+			done, err := copied.Read([]byte("done"))
+			if must(t, err); done != nil && string(row) == "old" {
+				t.Error("the copy records a change that it lacks")
+			}
 		})
 	}
 }
