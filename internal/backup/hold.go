@@ -33,6 +33,7 @@ const (
 
 var (
 	errSilent      = errors.New("it may be paused")
+	errInterrupted = errors.New("the backup was interrupted, or the engine stopped meanwhile; make it again")
 	errNoSuchStore = errors.New("the engine has no such store")
 )
 
@@ -92,7 +93,7 @@ type hold struct {
 type heldFile struct{ name, path string }
 
 // holdStores takes the files of a stopped engine, and asks a running one for checkpoints.
-func holdStores(ctx context.Context, dir home.Home) (hold, error) {
+func holdStores(ctx context.Context, dir home.Home, checks []func(*disk.DB) error) (hold, error) {
 	h, stopped, err := lockOrCheckpoint(ctx, dir)
 	if err != nil {
 		return hold{}, err
@@ -103,6 +104,9 @@ func holdStores(ctx context.Context, dir home.Home) (hold, error) {
 		err = fmt.Errorf("there is no store to back up in %s; is its disk mounted?", h.dir)
 	} else {
 		err = h.addMempool(dir, stopped)
+	}
+	if err == nil {
+		err = h.verify(h.dir, checks...)
 	}
 	if err != nil {
 		h.release()
@@ -129,6 +133,18 @@ func (h *hold) addMempool(dir home.Home, stopped bool) (err error) {
 	}
 	if errors.Is(err, errNoSuchStore) || stopped && errors.Is(err, fs.ErrNotExist) {
 		return nil
+	}
+	if err != nil {
+		return err
+	}
+	return h.verify(from)
+}
+
+// verify fails if a held store has lost a file. A running engine has its files open, and would not notice.
+func (h *hold) verify(store string, checks ...func(*disk.DB) error) error {
+	err := disk.Verify(disk.Config{Dir: store, IfCorrupt: "a backup of it would not open, so keep your earlier ones"}, checks...)
+	if err != nil && h.lost.Err() != nil {
+		return errInterrupted
 	}
 	return err
 }

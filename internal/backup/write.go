@@ -12,6 +12,7 @@ import (
 	"path"
 	"path/filepath"
 
+	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 )
 
@@ -39,8 +40,9 @@ func settingsIn(dir string) (names []string) {
 }
 
 // Write writes a backup of a home to out, and returns the size of the files in it.
-func Write(ctx context.Context, dir home.Home, out io.Writer) (bytes int64, err error) {
-	held, err := holdStores(ctx, dir)
+// It refuses a store that has lost a file. The checks are for those that the engine keeps beside Pebble's.
+func Write(ctx context.Context, dir home.Home, out io.Writer, checks ...func(*disk.DB) error) (bytes int64, err error) {
+	held, err := holdStores(ctx, dir, checks)
 	if err != nil {
 		return 0, err
 	}
@@ -54,7 +56,7 @@ func Write(ctx context.Context, dir home.Home, out io.Writer) (bytes int64, err 
 	for _, file := range held.files {
 		err := w.add(file.name, func() (source, error) { return held.open(file) })
 		if held.lost.Err() != nil {
-			return 0, errors.New("the backup was interrupted, or the engine stopped meanwhile; make it again")
+			return 0, errInterrupted
 		} else if err != nil {
 			return 0, err
 		}

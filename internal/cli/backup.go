@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/larchmont-pay/larchmont/internal/backup"
+	"github.com/larchmont-pay/larchmont/internal/execution/state"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 )
 
@@ -46,7 +47,7 @@ func nodeBackupCommand() *cobra.Command {
 func backUpToStream(ctx context.Context, dir home.Home, out io.Writer) error {
 	done := make(chan error, 1)
 	go func() {
-		_, err := backup.Write(ctx, dir, out)
+		_, err := backup.Write(ctx, dir, out, state.CheckFiles)
 		done <- err
 	}()
 	select {
@@ -63,7 +64,7 @@ func backUpTo(ctx context.Context, dir home.Home, path string) (int64, error) {
 	if err != nil {
 		return 0, fmt.Errorf("name a new file for the backup: %w", err)
 	}
-	bytes, err := backup.Write(ctx, dir, file)
+	bytes, err := backup.Write(ctx, dir, file, state.CheckFiles)
 	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return 0, errors.Join(err, os.Remove(path))
 	}

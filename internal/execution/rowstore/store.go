@@ -67,6 +67,16 @@ func Open(db *disk.DB, config Config) (*Store, error) {
 	return s, db.Explain(errors.Join(s.removeUnlisted(), s.scan(recordLog, s.replay)))
 }
 
+// CheckFiles fails if a file that the store lists is missing or short. Unlike [Open] it changes nothing.
+func CheckFiles(db *disk.DB, config Config) error {
+	s, version := &Store{db: db, config: config}, emptyVersion(config.Kinds)
+	err := s.scan(recordListing, func(key, value []byte) error { return s.openListed(version, key, value) })
+	for _, t := range version.tables() {
+		err = errors.Join(err, t.file.Close())
+	}
+	return db.Explain(err)
+}
+
 func (s *Store) openListed(version *Version, key, value []byte) error {
 	listings, err := decodeListings(value)
 	if err != nil || len(key) != 2 || int(binary.BigEndian.Uint16(key)) >= len(version.stacks) {

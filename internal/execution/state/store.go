@@ -113,6 +113,16 @@ func OpenWithin(db *disk.DB, budget Budget) (*Store, error) {
 	return s, s.resumeImport()
 }
 
+// CheckFiles fails if a file of the state in db is missing or short. It only reads.
+func CheckFiles(db *disk.DB) error {
+	for _, in := range []slot{slotA, slotB} {
+		if err := rowstore.CheckFiles(db, rowstore.Config{Prefix: byte(in), Kinds: layouts()}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // adopt starts a generation of views at the state in a slot.
 func (s *Store) adopt(in slot, top *tree) {
 	s.generation++

@@ -75,12 +75,7 @@ func CheckFormat(config Config) error {
 // Pebble itself refuses some stores of other releases. Those must be told from corrupt ones, for which the remedy is
 // to delete what the right release could still use.
 func (db *DB) peekAtFormat(merger *pebble.Merger) error {
-	options := db.pebbleOptions()
-	options.FS, options.ReadOnly, options.Merger = unlocked{db.config.FS}, true, merger
-	// The store's owner may remove a file meanwhile, which Pebble takes for corruption.
-	options.EventListener = &pebble.EventListener{BackgroundError: func(error) {}, DataCorruption: func(pebble.DataCorruptionInfo) {}}
-	var err error
-	if db.DB, err = pebble.Open(db.config.Dir, options); err != nil {
+	if err := db.openToRead(merger); err != nil {
 		if version := otherPebble.FindString(err.Error()); version != "" {
 			return db.refuseFormat("was "+version+" of Pebble", "run the release that wrote it")
 		}
@@ -98,6 +93,15 @@ func (db *DB) peekAtFormat(merger *pebble.Merger) error {
 		return err
 	}
 	return nil
+}
+
+func (db *DB) openToRead(merger *pebble.Merger) (err error) {
+	options := db.pebbleOptions()
+	options.FS, options.ReadOnly, options.Merger = unlocked{db.config.FS}, true, merger
+	// The store's owner may remove a file meanwhile, which Pebble takes for corruption.
+	options.EventListener = &pebble.EventListener{BackgroundError: func(error) {}, DataCorruption: func(pebble.DataCorruptionInfo) {}}
+	db.DB, err = pebble.Open(db.config.Dir, options)
+	return err
 }
 
 // unlocked leaves the store's lock to its owner, which would otherwise fail to start during a peek.

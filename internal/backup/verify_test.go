@@ -1,0 +1,75 @@
+package backup_test
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/larchmont-pay/larchmont/internal/backup"
+	"github.com/larchmont-pay/larchmont/internal/engineapi"
+	"github.com/larchmont-pay/larchmont/internal/execution/rowstore"
+	"github.com/larchmont-pay/larchmont/internal/platform/disk"
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/internal/platform/localhttp"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
+)
+
+func TestABackupOfAStoreWithALostOrShortFileFails(t *testing.T) {
+	cut := func(path string) error { return os.Truncate(path, 10) }
+	for name, test := range map[string]struct {
+		running bool
+		pattern string
+		damage  func(string) error
+		want    error
+	}{
+		"running, whole":       {true, "*.rows", func(string) error { return nil }, nil},
+		"stopped, whole":       {false, "*.rows", func(string) error { return nil }, nil},
+		"running, lost rows":   {true, "*.rows", os.Remove, disk.ErrCorrupt},
+		"running, short rows":  {true, "*.rows", cut, disk.ErrCorrupt},
+		"stopped, lost rows":   {false, "*.rows", os.Remove, disk.ErrCorrupt},
+		"stopped, lost table":  {false, "*.sst", os.Remove, disk.ErrCorrupt},
+		"stopped, short table": {false, "*.sst", cut, disk.ErrCorrupt},
+	} {
+		t.Run(name, func(t *testing.T) {
+			dir := newHome(t)
+			db, err := disk.Open(disk.Config{Dir: dir.DataDir(home.EnginePart)})
+			must(t, err)
+			config := rowstore.Config{Prefix: 'r', Kinds: []rowstore.Layout{{KeyBytes: 1, RowBytes: 8 << 10}}, LogBytes: 1}
+			rows, err := rowstore.Open(db, config)
+			must(t, err)
+			left := make([]byte, 8<<10)
+			must(t, rows.Load(0, 0, func() (next []byte, _ error) {
+				next, left = left, nil
+				return next, nil
+			}))
+			if must(t, db.Flush()); test.running {
+				serveAsEngine(t, dir, db)
+			} else {
+				must(t, db.Close())
+			}
+			files, err := filepath.Glob(db.Path(test.pattern))
+			must(t, err)
+			must(t, test.damage(files[0]))
+			check := func(held *disk.DB) error { return rowstore.CheckFiles(held, config) }
+			if _, err := backup.Write(t.Context(), dir, io.Discard, check); !errors.Is(err, test.want) {
+				t.Errorf("got %v, want %v", err, test.want)
+			}
+		})
+	}
+}
+
+func serveAsEngine(t *testing.T, dir home.Home, db *disk.DB) {
+	release, err := dir.Lock(home.EnginePart)
+	must(t, err)
+	t.Cleanup(release)
+	t.Cleanup(func() { must(t, db.Close()) })
+	socket, err := engineapi.Socket(dir.EngineSocket()).Listen(t.Context())
+	must(t, err)
+	p2ptest.Start(t, func(ctx context.Context) error {
+		return localhttp.Serve(ctx, socket, backup.Handler(db, http.NotFoundHandler()))
+	})
+}
