@@ -15,7 +15,7 @@ import { dirname } from "node:path";
 
 export function load(path) {
   const text = read(path);
-  return text && JSON.parse(text);
+  return text === undefined ? undefined : JSON.parse(text);
 }
 
 export function store(path, value) {
@@ -37,8 +37,14 @@ export function checkpointAt(path) {
   return { load: () => read(path), save: (text) => write(path, text) };
 }
 
+/** Only a missing file is nothing. One that cannot be read just now may be an order that has been paid. */
 function read(path) {
-  return existsSync(path) ? readFileSync(path, "utf8") : undefined;
+  try {
+    return readFileSync(path, "utf8");
+  } catch (error) {
+    if (error.code === "ENOENT") return undefined;
+    throw error;
+  }
 }
 
 function write(path, text, publish = renameSync) {
