@@ -11,9 +11,9 @@ import (
 	"os"
 	"strconv"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/lab/race"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -121,7 +121,7 @@ func trusting(c *Config) { c.TrustNodes = true }
 // simulate runs a test on a fake clock, with a context that ends after a minute.
 func simulate(t *testing.T, test func(ctx context.Context, t *testing.T, v vectors)) {
 	v := readVectors(t)
-	synctest.Test(t, func(t *testing.T) {
+	race.Bubble(t, func(t *testing.T) {
 		defer time.Sleep(time.Hour) // So that the calls to frozen nodes end.
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()

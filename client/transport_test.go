@@ -10,8 +10,9 @@ import (
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/lab/race"
 )
 
 // forgotten is a connection that carries nothing more once its NAT has lost its table, and is not closed.
@@ -63,7 +64,7 @@ func TestAConnectionThatHasDiedSilentlyCostsOneCall(t *testing.T) {
 
 func TestANodeThatNeverAnswersKeepsNoSocket(t *testing.T) {
 	for _, url := range []string{"http://node", "https://node"} {
-		synctest.Test(t, func(t *testing.T) {
+		race.Bubble(t, func(t *testing.T) {
 			ours, theirs := net.Pipe()
 			defer func() { _ = theirs.Close() }()
 			node := Node{URL: url, HTTP: newHTTPClient()}
