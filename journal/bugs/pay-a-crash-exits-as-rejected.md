@@ -8,6 +8,8 @@
 
 **Fix.** A crash ends by SIGABRT, with core dumps off, since memory holds keys. Go still exits with 2 if it fails before `main`, or panics as the first process of a container.
 
-**Test.** `TestACrashHasNoExitCodeAndDumpsNoMemory`.
+No code of ours has run when the runtime fails to start, so only another exit code for "rejected" would mend that, and the codes keep their meanings.
+
+**Test.** `TestACrashHasNoExitCodeAndDumpsNoMemory`. What is left: `TestKnownIssueAFailureBeforeMainExitsWithTheCodeOfARejection`.
 
 **Cost.** There are no core dumps, and a crash prints every goroutine.
