@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/signing"
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/internal/operator"
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
@@ -114,6 +115,25 @@ func TestKeysFromABackupWaitInAStallUntilTheyAreAdopted(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestKnownIssueFinalityWaitsForOperatorsIfOverAThirdHasLostItsRecords(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		c := newCluster(t, 2)
+		c.start(c.nodes...)
+		c.awaitSettling(c.nodes...)
+		c.cutPower(c.nodes[1])
+		c.must(os.RemoveAll(c.nodes[1].config.Home.SigningDir()))
+		time.Sleep(10 * time.Second)
+		before := c.nodes[0].State().Finalized.Height
+		c.start(c.nodes[1])
+		time.Sleep(96 * time.Second)
+		var symptom error
+		if c.nodes[0].State().Finalized.Height == before {
+			symptom = errors.New("nothing became final in 96 s, with all the stake online")
+		}
+		knownissue.Shows(t, symptom)
+	})
 }
 
 // One machine of three is dead, and its key is restored beside another's. That key is silent while the last machine is off.
