@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -8,6 +9,8 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -55,20 +58,34 @@ func (f *receiptFlags) verifier() (*receipt.Verifier, error) {
 	return openVerifier(file, f.checkpoint)
 }
 
-// firstNode tries each node until one succeeds, and otherwise returns all of their errors.
-func (f *receiptFlags) firstNode(try func(client.Node) error) error {
-	errs := []error{}
-	for _, url := range f.urls {
-		err := try(client.Node{URL: url})
-		if err == nil {
-			return nil
-		}
-		errs = append(errs, fmt.Errorf("%s: %w", url, err))
+// firstAnswer asks all the nodes at once, so that a frozen one holds nothing up. If none succeeds it returns all of their errors.
+func firstAnswer[Answer any](
+	ctx context.Context, urls []string, ask func(context.Context, client.Node) (*Answer, error),
+) (*Answer, error) {
+	if len(urls) == 0 {
+		return nil, errors.New("name a node with --node")
 	}
-	if len(errs) == 0 {
-		return errors.New("name a node with --node")
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var (
+		calls sync.WaitGroup
+		first atomic.Pointer[Answer]
+		errs  = make([]error, len(urls))
+	)
+	for i, url := range urls {
+		calls.Go(func() {
+			if answer, err := ask(ctx, client.Node{URL: url}); err != nil {
+				errs[i] = fmt.Errorf("%s: %w", url, err)
+			} else if first.CompareAndSwap(nil, answer) {
+				cancel()
+			}
+		})
 	}
-	return errors.Join(errs...)
+	calls.Wait()
+	if answer := first.Load(); answer != nil {
+		return answer, nil
+	}
+	return nil, errors.Join(errs...)
 }
 
 // openVerifier keeps its checkpoint at a path, or in the usual place if that is empty.
@@ -118,18 +135,18 @@ func receiptGetCommand() *cobra.Command {
 				return err
 			}
 		}
-		var found rest.Receipt
-		err = flags.firstNode(func(node client.Node) (err error) {
-			if found, err = node.Receipt(cmd.Context(), id, transfer); err != nil {
-				return err
+		found, err := firstAnswer(cmd.Context(), flags.urls, func(ctx context.Context, node client.Node) (*rest.Receipt, error) {
+			given, err := node.Receipt(ctx, id, transfer)
+			if err != nil {
+				return nil, err
 			} else if verifier == nil {
-				return receipt.CheckUnsigned(id, &found)
+				return &given, receipt.CheckUnsigned(id, &given)
 			}
-			proved, err := verifier.ProveID(cmd.Context(), node, id, &found)
-			if err == nil {
-				found = proved.Receipt
+			proved, err := verifier.ProveID(ctx, node, id, &given)
+			if err != nil {
+				return nil, err
 			}
-			return err
+			return &proved.Receipt, nil
 		})
 		if err != nil {
 			return err
@@ -186,11 +203,9 @@ func verifyFile(cmd *cobra.Command, flags *receiptFlags, path string) (proved *r
 	if proved, err = verifier.Verify(cmd.Context(), nil, given); !errors.Is(err, receipt.ErrOtherEra) {
 		return proved, err
 	}
-	err = flags.firstNode(func(node client.Node) (err error) {
-		proved, err = verifier.Verify(cmd.Context(), node, given)
-		return err
+	return firstAnswer(cmd.Context(), flags.urls, func(ctx context.Context, node client.Node) (*receipt.Proved, error) {
+		return verifier.Verify(ctx, node, given)
 	})
-	return proved, err
 }
 
 func receiptCheckpointCommand() *cobra.Command {

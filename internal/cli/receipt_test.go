@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"net/http"
@@ -9,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/receipt"
@@ -47,7 +49,9 @@ func TestTheReceiptCommandsPassOverForgeries(t *testing.T) {
 		cmd.SilenceUsage, cmd.SilenceErrors = true, true
 		cmd.SetArgs(append(args, "--checkpoint", filepath.Join(dir, "checkpoint.json")))
 		cmd.SetOut(output)
-		err := cmd.ExecuteContext(t.Context())
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		err := cmd.ExecuteContext(ctx)
 		return strings.TrimSpace(output.String()), err
 	}
 
@@ -65,6 +69,12 @@ func TestTheReceiptCommandsPassOverForgeries(t *testing.T) {
 	}
 	if got, err := run("get", id, file, liars[0], liars[1], node(good)); err != nil || got != good {
 		t.Errorf("it printed %.200s, %v", got, err)
+	}
+	frozen := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }))
+	t.Cleanup(frozen.Close)
+	// Asked in turn, these would outlast the deadline.
+	if got, err := run("get", id, file, "--node="+strings.Repeat(frozen.URL+",", 99)+frozen.URL, node(good)); err != nil || got != good {
+		t.Errorf("behind frozen nodes it printed %.200s, %.200v", got, err)
 	}
 
 	if _, err := run("verify", write("good.json", good), file); err != nil {

@@ -1,0 +1,13 @@
+# `receipt verify` waited a minute for a frozen node
+
+**Who found it.** A model that tested the clients.
+
+**How it showed.** With the first of two nodes paused, a receipt of a later era than the checkpoint took 60 s to verify.
+
+**Cause.** `receipt get` and `receipt verify` asked their nodes in turn.
+
+**Fix.** They ask all at once, and take the first answer that holds up.
+
+**Test.** `TestTheReceiptCommandsPassOverForgeries`. The script clients-9 needs `--era-slots 32` in place of `--suspension-slots 256`.
+
+**Cost.** Each named node is asked for the receipt.
