@@ -1,6 +1,7 @@
 package signing
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -43,15 +44,34 @@ func OpenLog(path string) (*Log, error) {
 }
 
 func (l *Log) open() (err error) {
-	if l.file, err = os.OpenFile(l.path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o644); err != nil {
+	if l.file, err = os.OpenFile(l.path, os.O_RDWR|os.O_APPEND|os.O_CREATE, 0o644); err != nil {
 		return err
 	}
-	info, err := l.file.Stat()
-	if err != nil {
+	if l.bytes, err = dropTornLine(l.file); err != nil {
 		return errors.Join(err, l.file.Close())
 	}
-	l.bytes = info.Size()
 	return nil
+}
+
+// dropTornLine cuts off what a kill or a full disk has left of a last line, and returns the file's size.
+func dropTornLine(file *os.File) (int64, error) {
+	info, err := file.Stat()
+	if err != nil {
+		return 0, err
+	}
+	size := info.Size()
+	for whole := 0; whole == 0 && size > 0; size += int64(whole) {
+		tail := make([]byte, min(size, 4096))
+		size -= int64(len(tail))
+		if _, err := file.ReadAt(tail, size); err != nil {
+			return 0, err
+		}
+		whole = bytes.LastIndexByte(tail, '\n') + 1
+	}
+	if size == info.Size() {
+		return size, nil
+	}
+	return size, file.Truncate(size)
 }
 
 // Close closes the file.
