@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -253,6 +254,9 @@ func (p *payment) transfer(cmd *cobra.Command, chainID wire.Hash, sign orderSign
 	case p.saveFile == "":
 		return p.fromPayments(cmd, in, signNew)
 	case in.once: // A new file must not pay a reference again.
+		if in.owner, err = filepath.Abs(p.saveFile); err != nil {
+			return transfer, err
+		}
 		return p.fromFile(in, func() (ledger.Transfer, error) { return p.fromPayments(cmd, in, signNew) })
 	}
 	return p.fromFile(in, signNew)
@@ -265,7 +269,10 @@ func (p *payment) signNew(cmd *cobra.Command, in intent, sign orderSigner) (ledg
 	}
 	for { // With a fixed expiry, an earlier run may have signed the very same transfer.
 		t, err := p.signAll(cmd, in, sign)
-		if err != nil || !p.payments.knows(t.ID(in.chainID)) {
+		if err != nil {
+			return t, err
+		}
+		if isNew, err := p.payments.adopt(t.ID(in.chainID), in); err != nil || isNew {
 			return t, err
 		}
 	}
@@ -303,15 +310,25 @@ func (p *payment) fromPayments(cmd *cobra.Command, in intent, sign func() (ledge
 	if path, p.lane, err = p.payments.claim(in); err != nil {
 		return transfer, err
 	}
+	if exists(p.saveFile) { // Another run has filled it meanwhile. If that one has ended, path is for a further instalment.
+		return readTransfer(p.saveFile)
+	}
 	p.resumed = exists(path)
-	transfer, err = signOnce(path, sign)
+	if transfer, err = signOnce(path, sign); err != nil {
+		return transfer, err
+	}
+	if anothers, err := p.payments.isAnothers(transfer.ID(in.chainID), in); err != nil {
+		return transfer, err
+	} else if anothers && in.again { // Another instalment was saved in that place first.
+		return p.fromPayments(cmd, in, sign)
+	}
 	p.paidBefore = p.resumed && p.payments.wasShown(transfer.ID(in.chainID), shownPaid)
 	if p.paidBefore {
 		logger(cmd).Warn("this was paid before, so nothing more is paid; to pay it once more, give --again", "saved", path)
 	} else if p.resumed {
 		logger(cmd).Info("an earlier run signed this payment, so this one goes on with that transfer; for a second payment, give --again afterwards", "saved", path)
 	}
-	return transfer, err
+	return transfer, nil
 }
 
 // fromFile fails if the file holds another payment than the flags describe.

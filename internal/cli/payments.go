@@ -28,6 +28,7 @@ import (
 //
 //	SERIES/000000001.json   the transfers that were signed for one thing, in order
 //	SERIES/2/lock           with no reference, a series has a numbered lane for each run that was under way at once
+//	owners/ID               the --save file for which a reference's transfer was signed; empty if there was none
 //	shown/ID.paid           an empty file, made once that outcome has been printed
 //	payrolls/CHAIN/NAME/    the record of each payroll
 //
@@ -84,6 +85,31 @@ func (dir payments) mark(id wire.Hash, outcome shown) error {
 	return home.WriteFile(dir.markFile(id, outcome), nil, 0o600)
 }
 
+func (dir payments) ownerFile(id wire.Hash) string {
+	return filepath.Join(string(dir), "owners", id.String())
+}
+
+// adopt notes whose a transfer is that has just been signed. It reports false if an earlier run signed the very same.
+func (dir payments) adopt(id wire.Hash, in intent) (isNew bool, _ error) {
+	if known := dir.knows(id); known || !in.once {
+		return !known, nil
+	}
+	err := home.CreateFile(dir.ownerFile(id), []byte(in.owner), 0o600)
+	if err != nil && !errors.Is(err, fs.ErrExist) {
+		return false, fmt.Errorf("%w: %w", errNotSaved, err)
+	}
+	return err == nil, nil
+}
+
+// isAnothers reports whether a transfer was signed by a command with another --save file than this one's, if any.
+func (dir payments) isAnothers(id wire.Hash, in intent) (bool, error) {
+	owner, err := os.ReadFile(dir.ownerFile(id))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil // To resume it cannot pay twice.
+	}
+	return string(owner) != in.owner, err
+}
+
 // intent is a payment as the command line asks for it.
 type intent struct {
 	client.Order
@@ -91,6 +117,7 @@ type intent struct {
 	payer   ledger.Address
 	once    bool // It has a reference, or is a request.
 	again   bool
+	owner   string // The absolute path of --save, if that is given.
 	// replaces is a transfer that expired. Those that were signed before it are other instalments.
 	replaces wire.Hash
 }
@@ -197,19 +224,22 @@ func (dir payments) fileIn(folder string, in intent) (string, error) {
 		if err != nil || !transfer.Verify(id) {
 			return "", errors.Join(fmt.Errorf("%s cannot be read, and may have been paid; see `larchmont find %s` before you delete it", path, in.payer), err)
 		}
-		if id == in.replaces {
+		anothers, err := dir.isAnothers(id, in)
+		if err != nil {
+			return "", err
+		} else if id == in.replaces && !anothers {
 			break
 		}
 		paid := dir.wasShown(id, shownPaid)
 		switch {
-		case dir.wasShown(id, shownRejected) || paid && !in.once:
+		case id == in.replaces || dir.wasShown(id, shownRejected) || paid && !in.once:
 		case !in.describes(&transfer) && transfer.Bundle != nil:
 			other = fmt.Errorf("%s was signed for this reference, so nothing was sent; `larchmont pay --save %s` settles that one",
 				describeMoves(0, transfer.Payer, transfer.Payee, transfer.Steps()), path)
 		case !in.describes(&transfer):
 			other = fmt.Errorf("another payment, of %s, was signed for this reference, so nothing was sent; "+
 				"`larchmont pay --save %s` settles that one, and --again makes this one as well", transfer.Amount, path)
-		case !paid && !dir.wasShown(id, shownUnsettled):
+		case !anothers && !paid && !dir.wasShown(id, shownUnsettled):
 			return path, nil // Even with --again, or a run with that flag could not be repeated.
 		case standing == "":
 			standing = path

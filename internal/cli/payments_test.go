@@ -85,6 +85,14 @@ func (n *tillNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	_ = json.NewEncoder(w).Encode(status)
 }
 
+// expect sets the fate of the transfers to come, and returns how many have been paid.
+func (n *tillNode) expect(next fate) (paid int) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.next = next
+	return n.paid
+}
+
 func enterTill(t *testing.T) (*tillNode, *strings.Replacer) {
 	enterNetwork(t)
 	file, err := home.ReadNetwork("network.json")
@@ -129,6 +137,17 @@ func TestWhatARepeatOfPayPays(t *testing.T) {
 		},
 		"an instalment expired unseen": {
 			{"INVOICE", applies, 0, 1}, {"INVOICE --again", lost, 3, 1}, {"INVOICE", applies, 0, 2}, {"INVOICE", applies, 0, 2},
+		},
+		"an instalment in each file": {
+			{"INVOICE --save a", unanswered, 3, 1}, {"INVOICE --save b --again", unanswered, 3, 2}, {"INVOICE --again", unanswered, 3, 3},
+			{"INVOICE --save c --again", applies, 0, 4}, {"INVOICE --save a", applies, 0, 4}, {"INVOICE --save b --again", applies, 0, 4},
+			{"INVOICE --again", applies, 0, 4},
+		},
+		"instalments with one expiry": {
+			{"INVOICE --start 2100-01-01 --save a", unanswered, 3, 1}, {"INVOICE --start 2100-01-01 --save b --again", applies, 0, 2},
+		},
+		"another file's instalment expired unseen": {
+			{"INVOICE", applies, 0, 1}, {"INVOICE --save b --again", lost, 3, 1}, {"INVOICE", applies, 0, 1}, {"pay --save b", applies, 2, 1},
 		},
 		"offline": {
 			{"INVOICE OFFLINE --save a", applies, 0, 0}, {"INVOICE OFFLINE --save b", applies, 0, 0}, {"INVOICE OFFLINE --save c --again", applies, 0, 0},
@@ -197,5 +216,36 @@ func TestPaySaysThatItPaidBeforeAndSignsNothingOverADamagedRecord(t *testing.T) 
 	for _, resaved := range []string{wide, "\ufeff" + string(text)} {
 		writeFile(t, "copy.json", resaved)
 		succeed(t, "pay --save copy.json")
+	}
+}
+
+func TestInstalmentsThatRunAtOnceArePaidOnceForEachFile(t *testing.T) {
+	node, lines := enterTill(t)
+	var runs sync.WaitGroup
+	for _, file := range strings.Fields("a b c d a b c d") {
+		runs.Go(func() {
+			if output, exit := run(t, lines.Replace("INVOICE --again --save "+file)); exit != 0 {
+				t.Errorf("exit code %d: %s", exit, output)
+			}
+		})
+	}
+	runs.Wait()
+	succeed(t, lines.Replace("INVOICE"))
+	if paid := node.expect(applies); paid != 4 {
+		t.Errorf("four files paid %d times", paid)
+	}
+}
+
+func TestAnInstalmentThatNeverReachedItsFileIsResumed(t *testing.T) {
+	node, lines := enterTill(t)
+	node.expect(unanswered)
+	run(t, lines.Replace("INVOICE --again --save a"))
+	if err := os.Remove("a"); err != nil {
+		t.Fatal(err)
+	}
+	node.expect(applies)
+	succeed(t, lines.Replace("INVOICE --again --save ./a"))
+	if paid := node.expect(applies); paid != 1 {
+		t.Errorf("it was paid %d times", paid)
 	}
 }

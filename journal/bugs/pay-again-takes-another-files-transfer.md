@@ -6,4 +6,9 @@
 
 **Cause.** `fileIn` resumes a transfer whose outcome was never shown, even with `--again` and a new file.
 
-**Open.** No fix has been tried, and it has no test yet.
+**Fix.** Before a reference's transfer is saved, the folder notes for which `--save` file it was signed. `--again` resumes only its own, and signs once more if another file's run saved first.
+Always to sign for a new file was rejected: a run that is killed between its two saves would leave a transfer in the folder, which a later repeat would pay as well.
+
+**Tests.** Three rows of `TestWhatARepeatOfPayPays`, from "an instalment in each file" on, and `TestInstalmentsThatRunAtOnceArePaidOnceForEachFile`.
+
+**Cost.** One more synced file for each payment with a reference. A file is known by its path, so the same command resumes an unshown transfer even if its file was moved away.
