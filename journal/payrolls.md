@@ -62,7 +62,7 @@ A node's refusal counts only once every other node has answered for that transfe
 | The file's path | "Save as" pays twice, and next month's file under the same path pays nobody |
 | A name that the user gives, which was chosen | A mistyped name paid again, until [the other payrolls were read](#a-mistyped-name) |
 
-A row is known by its payee and amount, and its reference if it has one. Equal rows are counted. The memo only breaks ties, since a spreadsheet saves `007` as `7`.
+A row is known by its payee, amount and memo, and its reference if it has one. Equal rows are counted. At first the memo only broke ties, since a spreadsheet saves `007` as `7`, and that [called an unpaid row paid](bugs/payroll-a-new-memo-called-paid.md).
 A transfer that has paid or still may, and matches no row, stops the run. Going on would pay a corrected row twice. Once it is proved to have expired, the row may change.
 
 The command also keeps each verdict, as `pay` does, so a repeat proves only what was open. That also lets it resume after the nodes have pruned the paid rows.

@@ -2,6 +2,7 @@ package payroll
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -11,6 +12,8 @@ import (
 )
 
 const straysShownMax = 20
+
+var paddedNumber = regexp.MustCompile(`^0+(\d+)$`)
 
 // terms are what a row and a transfer are compared by.
 type terms struct {
@@ -22,7 +25,9 @@ type terms struct {
 
 // match gives each row its own transfer, if one was signed for it, and returns the strays: those that have paid or still
 // may, and belong to no row. It goes by what a row pays and not by its place, so the file may be sorted, or gain rows.
-func match(rows []Row, all []*signed) (strays []*signed) {
+func match(rows []Row, all []*signed) (strays []*signed) { return matchBy(sameRow, rows, all) }
+
+func matchBy(comparisons []comparison, rows []Row, all []*signed) (strays []*signed) {
 	for i := range rows {
 		rows[i].signed = nil
 	}
@@ -32,8 +37,7 @@ func match(rows []Row, all []*signed) (strays []*signed) {
 		if status != rest.Finalized {
 			slices.Reverse(left) // The newest is the one that counts.
 		}
-		// Rows that bring a reference choose first. A memo only breaks ties, since saving a file again can alter it.
-		for _, by := range []comparison{{true, true}, {true, false}, {false, true}, {false, false}} {
+		for _, by := range comparisons {
 			left = by.assign(rows, left)
 		}
 		if status != rest.Rejected {
@@ -46,6 +50,12 @@ func match(rows []Row, all []*signed) (strays []*signed) {
 // A comparison says what must be equal, besides the payee and the amount.
 type comparison struct{ reference, memo bool }
 
+// In each of these, the rows that bring a reference choose first.
+var (
+	sameRow        = []comparison{{reference: true, memo: true}, {memo: true}}
+	sameButForMemo = []comparison{{reference: true}, {}}
+)
+
 func (c comparison) of(t terms) terms {
 	if !c.reference {
 		t.reference = ledger.Reference{}
@@ -53,6 +63,7 @@ func (c comparison) of(t terms) terms {
 	if !c.memo {
 		t.memo = ""
 	}
+	t.memo = paddedNumber.ReplaceAllString(t.memo, "$1") // A spreadsheet saves 007 as 7.
 	return t
 }
 
@@ -84,6 +95,9 @@ func (p *run) strayError(strays []*signed) error {
 		}
 		if i := slices.IndexFunc(p.Rows, func(r Row) bool { return r.Payee == s.Payee && r.signed == nil }); i >= 0 {
 			state += fmt.Sprintf(", and line %d differs from that", p.Rows[i].Line)
+		}
+		if len(s.Memo) > 0 {
+			state += fmt.Sprintf("; its memo was %q", []byte(s.Memo))
 		}
 		lines = append(lines, fmt.Sprintf("  %s to %s %s", p.Currency.Format(s.Amount), s.Payee, state))
 	}

@@ -113,11 +113,12 @@ func TestEachRowIsPaidOnceThroughKillsEditsDeclinesAndExpiries(t *testing.T) {
 		for range 5 {
 			for range 4 { // Many rows are equal.
 				row := pays(ledger.Address{1, byte(random.IntN(3))}, ledger.Amount(1+random.IntN(2)))
-				row.Reference[0] = byte(random.IntN(2))
+				row.Reference[0], row.Memo = byte(random.IntN(2)), fmt.Append(nil, len(p.Rows)%2)
 				p.Rows, want[row.Payee] = append(p.Rows, row), want[row.Payee]+row.Amount
 			}
 			random.Shuffle(len(p.Rows), func(i, j int) { p.Rows[i], p.Rows[j] = p.Rows[j], p.Rows[i] })
-			p.Rows[0].Memo = fmt.Append(nil, random.IntN(2))
+			memo := p.Rows[0].Memo // A spreadsheet may add or drop zeros before a number.
+			p.Rows[0].Memo = append([]byte("0")[:random.IntN(2)], memo[len(memo)-1])
 			m.steps, m.declines, m.nowMs = random.IntN(16), random.IntN(2), m.nowMs+random.Uint64N(2)*2*lifeMs
 			_, _ = p.Pay(t.Context())
 			verdicts := filepath.Join(p.Dir, verdictsName)
@@ -184,5 +185,21 @@ func TestNothingIsSentWithoutTheMoneyTheSameKeyAndAWholeRecord(t *testing.T) {
 	for _, part := range []int{3, 1} {
 		_ = os.Remove(filepath.Join(p.Dir, fmt.Sprintf(partName, part)))
 		requireRefusal(t, p, m, "is damaged")
+	}
+}
+
+func TestARowWithAnotherMemoIsNeitherPaidNorCalledPaidInPlaceOfTheFirst(t *testing.T) {
+	for _, memos := range [][2]string{{"invoice 1", "invoice 2"}, {"", "bonus"}, {"May", ""}, {"1.10", "1.1"}, {"0", ""}} {
+		for _, steps := range []int{2, 1e6} { // The first run does or does not hear that it paid.
+			m := newModel()
+			first, second := pays(ann, 100), pays(ann, 100)
+			first.Memo, second.Memo, m.steps = []byte(memos[0]), []byte(memos[1]), steps
+			p := newPayroll(t, m, first)
+			_, _ = p.Pay(t.Context())
+			m.steps, p.Rows = 1e6, []Row{second}
+			requireRefusal(t, p, m, "line 1 differs")
+			p.Rows = []Row{second, first}
+			requirePaid(t, p, m, 200)
+		}
 	}
 }

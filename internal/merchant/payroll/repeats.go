@@ -50,7 +50,7 @@ func (p *run) compare(rows []Row, name string, nowMs uint64) (doubt string) {
 	if err != nil {
 		return fmt.Sprintf("the record of the payroll %s is damaged: %v", name, err)
 	}
-	match(rows, theirs)
+	matchBy(sameButForMemo, rows, theirs)
 	shared := slices.DeleteFunc(slices.Clone(rows), Row.isDue)
 	if len(shared) == 0 {
 		return ""
