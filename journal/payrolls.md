@@ -76,7 +76,7 @@ A list of forbidden words would never be whole, so a heading may now have only w
 With `--decimal-mark ,` a file that had both 12.50 and 1.250 paid 12.50 and 1,250. The first of those now shows that the mark is wrong.
 
 `12,50` with no quotation marks can fill the next column, and pay 12. To refuse every short number there also refused `1250,17` under `Amount,Employee no`, and even `1250.00,17`.
-Now an amount with decimals is whole, and so is one whose neighbour is headed as a number and has one in every row. A row that both omits that number and splits its amount is still misread, since it is the same text as a right one.
+Now an amount with decimals is whole. For a time so was one whose neighbour was headed as a number, but that [misread a row which omitted the number](bugs/payroll-a-column-in-another-unit.md).
 
 ## A mistyped name
 

@@ -124,28 +124,12 @@ var (
 	splitPattern = regexp.MustCompile(`^[^,]*\d,\d{1,3}(\.\d+)?( ?[A-Z]+)?$`)
 	// endedPattern finds a point that cannot mark thousands. No number goes on after its decimals.
 	endedPattern = regexp.MustCompile(`\.(\d{1,2}|\d{4,})$`)
-	// numberWords are those of a heading whose column is meant to hold numbers.
-	numberWords = []string{"no", "nr", "num", "number", "id", "code", "ref", "reference", "employee", "dept", "department", "hours", "days", "week", "month"}
 )
 
 // MayBeSplit reports whether a cell and the next could be one number, typed with a comma and no quotation marks.
 func (t *Table) MayBeSplit(row Row, column int) bool {
 	cell := row.Cell(column)
 	return t.separator == ',' && splitPattern.MatchString(cell+","+row.Cell(column+1)) && !endedPattern.MatchString(cell)
-}
-
-// HoldsNumbers reports whether a column's numbers are its own, and not halves of its neighbour's: its heading calls for a
-// number, and every row has one there, and has just the header's cells.
-func (t *Table) HoldsNumbers(text []byte, column int) bool {
-	if !slices.ContainsFunc(Words(t.Header.Cell(column)), func(word string) bool { return slices.Contains(numberWords, word) }) {
-		return false
-	}
-	for _, row := range t.Rows(text, 0, new(Faults)) {
-		if len(row) != t.cells || !isNumber(row.Cell(column)) {
-			return false
-		}
-	}
-	return true
 }
 
 // EndLinesWithLF mends text whose lines end in CR alone, as a spreadsheet's "CSV (Macintosh)" does.

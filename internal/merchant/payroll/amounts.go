@@ -21,7 +21,12 @@ var (
 	spareZeros     = regexp.MustCompile(`^(\d+)(?:\.|(\.\d*[1-9]))0+$`)
 	scaledHeading  = regexp.MustCompile(`(?i)thousand|million|\b(k|m|000s?|1000s?)\b`)
 	mentionsAmount = sheet.Mentions("amount")
-	plainWords     = []string{"amount", "amounts", "net", "due", "to", "pay", "payment", "in", "unit", "units", minor}
+	// headingWord is a run of letters, or of digits and symbols. Only what merely sets words apart is left out.
+	headingWord = regexp.MustCompile(`[\pL\pM]+|[^\pL\pM\pZ\s()\[\]_,.:-]+`)
+	plainWords  = []string{
+		"amount", "amounts", "net", "due", "to", "pay", "payment", "payout", "salary", "wage", "wages", "in", "unit", "units", minor,
+		"bedrag", "belopp", "beløb", "beløp", "betrag", "importe", "importo", "kwota", "montant", "monto", "valor", "сумма", "金額", "金额",
+	}
 )
 
 // Amounts says how a file writes money. Spreadsheets save 12.00 as 12, and 1200 as 1200.00, so a number's look cannot tell
@@ -36,12 +41,9 @@ type Amounts struct {
 }
 
 // strangeWords returns those of a heading that could make its column another sum than the one to pay, or put it in
-// another unit. A heading in another language may begin with any word.
+// another unit. That is any word or symbol that is not known to be harmless.
 func (a Amounts) strangeWords(heading string) []string {
-	words := sheet.Words(heading)
-	if len(words) > 0 && !mentionsAmount(heading) {
-		words = words[1:]
-	}
+	words := headingWord.FindAllString(strings.ToLower(heading), -1)
 	return slices.DeleteFunc(words, func(word string) bool { return slices.Contains(plainWords, word) || a.isCurrency(word) })
 }
 

@@ -55,13 +55,9 @@ func Read(csv io.Reader, amounts Amounts) (rows []Row, _ error) {
 	}
 	var found sheet.Faults
 	var total, carry uint64
-	settled := table.HoldsNumbers(text, l.amount+1)
 	for line, cells := range table.Rows(text, 0, &found) {
 		order, err := l.parse(cells)
-		if !settled && table.MayBeSplit(cells, l.amount) {
-			err = fmt.Errorf("%.24s,%s could be one amount, or an amount and a note; put an amount in quotation marks, "+
-				"or move the note's column before the amount's", cells[l.amount], cells[l.amount+1])
-		}
+		err = cmp.Or(l.checkNotSplit(table, cells), err)
 		if total, carry = bits.Add64(total, uint64(order.Amount), 0); carry > 0 {
 			err = errors.New("the amounts up to here add up to more money than there is")
 		}
@@ -97,6 +93,23 @@ func findLayout(table *sheet.Table, amounts Amounts) (l layout, err error) {
 	}
 	l.Amounts, err = amounts.under(table.Header.Cell(l.amount))
 	return l, err
+}
+
+// checkNotSplit refuses a row in which a comma may have split the amount. If the row also omits the column beside the
+// amount's, it has as many cells as a right one, so neither the heading nor the other rows can tell.
+func (l layout) checkNotSplit(table *sheet.Table, cells sheet.Row) error {
+	from := l.amount
+	if !table.MayBeSplit(cells, from) {
+		if from--; from == l.payee || !table.MayBeSplit(cells, from) {
+			return nil
+		}
+		l.DecimalMark = "" // Whoever typed the row may have used either.
+		if _, err := l.read(cells.Cell(from) + "," + cells.Cell(l.amount)); err != nil && !errors.Is(err, sheet.ErrAmbiguous) {
+			return nil
+		}
+	}
+	return fmt.Errorf("%.24s,%s could be one amount, or an amount and a note; put an amount in quotation marks, "+
+		"or move the note's column away from the amount's", cells[from], cells[from+1])
 }
 
 func (l layout) parse(cells sheet.Row) (order client.Order, err error) {
