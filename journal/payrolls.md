@@ -87,4 +87,5 @@ A run that was repeated as `wgaes` paid the whole file again. The rows that are 
 | Refuse the same file, by a hash of its rows | A late joiner, or one corrected row, would get everyone else paid twice |
 | Refuse only if the other payroll is unfinished | A run can finish and lose its terminal before anyone sees that |
 | Refuse a shared row for ever | Every month would need `--again`, so it would go into the script and guard nobody |
-| Refuse a shared row for 20 days | Chosen. Monthly wages need no flag. Weekly ones do, and a repeat after over 20 days is not caught |
+| Refuse a shared row for 20 days | Chosen at first. Monthly wages need no flag, but [a later repeat is not caught](bugs/payroll-a-late-mistyped-name.md) |
+| Refuse it for 20 days, and for ever if its memo is the same too | Chosen. Monthly wages need no flag if their memos name the month |

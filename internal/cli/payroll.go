@@ -32,7 +32,8 @@ func payrollCommand() *cobra.Command {
 			"Columns that are headed memo or reference are used too, and everyone can read them. Others are ignored.\n\n" +
 			"Nothing is sent unless every row is right, and the payer can cover them all. After a kill or a failure, run it\n" +
 			"again under the same name: it pays only what has not been paid. The file may be sorted or added to in between.\n" +
-			"Rows that you have paid under another name in the last 20 days are refused, unless you give --again.\n\n" +
+			"Rows that you have paid under another name are refused, unless you give --again. After 20 days a new memo\n" +
+			"is enough, so put the month in the memos of monthly wages.\n\n" +
 			"Exit code 0 means that every row is finalized, 2 that some are rejected, and 3 that some are not known yet.",
 	}
 	var f payrollFlags
@@ -47,7 +48,7 @@ func payrollCommand() *cobra.Command {
 	// This shows the total before it is paid. It is off because nothing is then paid. Turn it on to try a new file (journal/payrolls.md).
 	flags.BoolVar(&f.check, "check", false, "only check the file and the balance, and show how each row stands")
 	// This is for equal wages every week. It is off so that a mistyped name pays nobody twice (journal/payrolls.md).
-	flags.BoolVar(&f.again, "again", false, "pay even the rows that another recent payroll has paid")
+	flags.BoolVar(&f.again, "again", false, "pay even the rows that another payroll has paid")
 	require(cmd, "name", "key")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		p, err := f.open(cmd, connect, args[0])

@@ -4,7 +4,7 @@
 //   - every transfer is in the payroll's record before it is sent;
 //   - a row is signed only if each transfer there is proved rejected, or stands for another row.
 //
-// A third guards against a mistyped name: no row is signed that another recent payroll may have paid, unless that is asked for.
+// A third guards against a mistyped name: no row is signed that another payroll may have paid, unless that is asked for.
 package payroll
 
 import (
@@ -40,7 +40,7 @@ type Payroll struct {
 	Signer client.Signer
 	// Dir keeps this payroll's record, and no other's. It bears the payroll's name, and the other payrolls' are beside it.
 	Dir string
-	// Again pays even the rows that another recent payroll has paid.
+	// Again pays even the rows that another payroll has paid.
 	Again bool
 	// Currency may be nil.
 	Currency *network.Currency

@@ -87,16 +87,15 @@ func takeLock(path, what string) (*flock.Flock, error) {
 	return lock, nil
 }
 
-// readRecord returns a record's transfers, if it is that payer's and has grown since then. Otherwise it reads only the
-// last part, so that years of payrolls cost little. The caller holds the payer's lock.
-func readRecord(dir string, chainID wire.Hash, payer ledger.Address, sinceMs uint64) ([]*signed, error) {
+// readRecord returns a record's transfers, if it is that payer's. The caller holds the payer's lock.
+func readRecord(dir string, chainID wire.Hash, payer ledger.Address) ([]*signed, error) {
 	r := &record{dir: dir, chainID: chainID, byID: map[wire.Hash]*signed{}}
 	parts, err := r.countParts()
 	if parts == 0 {
 		return nil, err
 	}
 	last, err := r.readPart(parts)
-	if err != nil || !slices.ContainsFunc(last, func(t ledger.Transfer) bool { return t.Payer == payer && t.ExpiresAtMs >= sinceMs }) {
+	if err != nil || !slices.ContainsFunc(last, func(t ledger.Transfer) bool { return t.Payer == payer }) {
 		return nil, err
 	}
 	err = cmp.Or(r.loadParts(), r.loadVerdicts())

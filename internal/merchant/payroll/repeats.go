@@ -1,6 +1,7 @@
 package payroll
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -11,52 +12,73 @@ import (
 )
 
 const (
-	// recentDays is how long a payroll's rows are refused under any other name. It outlasts a holiday between a failed run
-	// and its repeat, and ends before next month's wages, even early ones (journal/payrolls.md).
-	recentDays = 20
-	recentMs   = recentDays * 24 * 60 * 60 * 1000
+	// recentMs is how long a payroll's rows are refused under another name even with new memos. It outlasts a holiday
+	// between a failed run and its repeat, and ends before next month's wages, even early ones (journal/payrolls.md).
+	recentMs = 20 * 24 * 60 * 60 * 1000
 	// againPrefix and another payroll's name make that of an empty file, which says that this one may pay the same rows.
 	againPrefix = "again-"
+
+	doubtsShownMax = 3
 )
 
 // checkRepeats keeps a mistyped name from paying a file twice. It compares the rows that are due with the payer's other
-// recent payrolls. One row in common is enough, since the other run may have been killed after one, and the file edited since.
+// payrolls. One row in common is enough, since the other run may have been killed after one, and the file edited since.
 func (p *run) checkRepeats(nowMs uint64) error {
 	due := slices.DeleteFunc(slices.Clone(p.Rows), func(row Row) bool { return !row.isDue() })
 	others, err := os.ReadDir(filepath.Dir(p.Dir))
 	if err != nil || len(due) == 0 {
 		return err
 	}
-	var doubts []string
+	p.stall.Stop() // Years of records take a while to read, which is no fault of the nodes.
+	defer p.stall.Reset(p.Patience)
+	var doubts []doubt
 	for _, other := range others {
 		name := other.Name()
 		if _, err := os.Stat(filepath.Join(p.Dir, againPrefix+name)); err == nil || !other.IsDir() || name == filepath.Base(p.Dir) {
 			continue
 		}
-		if doubt := p.compare(due, name, nowMs); doubt != "" {
-			doubts, p.repeated = append(doubts, doubt), append(p.repeated, name)
+		if found := p.compare(due, name, nowMs); found.text != "" {
+			doubts, p.repeated = append(doubts, found), append(p.repeated, name)
 		}
 	}
 	if len(doubts) == 0 || p.Again {
 		return nil
 	}
+	slices.SortStableFunc(doubts, func(a, b doubt) int { return cmp.Compare(b.lastMs, a.lastMs) })
+	var newest []string
+	for _, found := range doubts[:min(len(doubts), doubtsShownMax)] {
+		newest = append(newest, found.text)
+	}
 	return fmt.Errorf("this could pay someone twice, so nothing was signed:\n  %s\n"+
-		"To go on with that payroll, give --name %s. To pay these rows as well, give --again", strings.Join(doubts, "\n  "), p.repeated[0])
+		"To go on with that payroll, give --name %s. To pay these rows as well, give --again.\n"+
+		"Monthly wages need no flag if their memos name the month", strings.Join(newest, "\n  "), doubts[0].name)
 }
 
-// compare says how the payroll of that name may have paid some of the rows, or nothing if it has not.
-func (p *run) compare(rows []Row, name string, nowMs uint64) (doubt string) {
-	theirs, err := readRecord(filepath.Join(filepath.Dir(p.Dir), name), p.Chain.ChainID(), p.Signer.Address(), nowMs-min(nowMs, recentMs))
+// A doubt says how another payroll may have paid some of the rows.
+type doubt struct {
+	name, text string
+	lastMs     uint64 // When that payroll's last transfer expires.
+}
+
+// compare returns a doubt with no text if the payroll of that name has paid none of the rows.
+func (p *run) compare(rows []Row, name string, nowMs uint64) doubt {
+	theirs, err := readRecord(filepath.Join(filepath.Dir(p.Dir), name), p.Chain.ChainID(), p.Signer.Address())
 	if err != nil {
-		return fmt.Sprintf("the record of the payroll %s is damaged: %v", name, err)
+		return doubt{name: name, text: fmt.Sprintf("the record of the payroll %s is damaged: %v", name, err)}
+	} else if len(theirs) == 0 {
+		return doubt{}
 	}
-	matchBy(sameButForMemo, rows, theirs)
+	lastMs, by := theirs[len(theirs)-1].ExpiresAtMs, sameRow
+	if lastMs+recentMs >= nowMs {
+		by = sameButForMemo
+	}
+	matchBy(by, rows, theirs)
 	shared := slices.DeleteFunc(slices.Clone(rows), Row.isDue)
 	if len(shared) == 0 {
-		return ""
+		return doubt{}
 	}
-	return fmt.Sprintf("in the last %d days the payroll %s has paid, or may have paid, %d of these rows, such as line %d (%s to %s)",
-		recentDays, name, len(shared), shared[0].Line, p.Currency.Format(shared[0].Amount), shared[0].Payee)
+	return doubt{name, fmt.Sprintf("the payroll %s has paid, or may have paid, %d of these rows, such as line %d (%s to %s)",
+		name, len(shared), shared[0].Line, p.Currency.Format(shared[0].Amount), shared[0].Payee), lastMs}
 }
 
 // allowRepeats keeps what [Payroll.Again] has allowed, so that a run that resumes this one need not say it.

@@ -43,7 +43,7 @@ func TestAMistypedNamePaysNobodyTwiceWhereverTheFirstRunWasKilled(t *testing.T) 
 
 func TestAPayrollThatRepeatsNoRecentPaymentNeedsNoFlag(t *testing.T) {
 	for name, differ := range map[string]func(*Payroll, *model){
-		"an early next month": func(_ *Payroll, m *model) { m.nowMs += 21 * dayMs },
+		"an early next month": func(p *Payroll, m *model) { p.Rows[0].Memo, m.nowMs = []byte("June"), m.nowMs+21*dayMs },
 		"another payer":       func(p *Payroll, _ *model) { p.Signer = client.KeyFromSeed([32]byte{2}) },
 		"another reference":   func(p *Payroll, _ *model) { p.Rows[0].Reference[0]++ },
 	} {
@@ -97,4 +97,33 @@ func TestAPayrollThatIsRunningOrDamagedIsNotPassedOver(t *testing.T) {
 		t.Fatal(err, tried)
 	}
 	requireRefusal(t, typo, m, "wages is damaged")
+}
+
+func TestAMistypedNameIsRefusedHoweverLateItComes(t *testing.T) {
+	for _, steps := range []int{2, 1e6} {
+		m := newModel()
+		p := newPayroll(t, m, pays(ann, 100), pays(bob, 200))
+		for _, name := range []string{"april", "year-end"} {
+			earlier := renamed(p, name)
+			earlier.Again = true
+			requirePaid(t, earlier, m, m.received[ann]+100)
+		}
+		m.steps, p.Again = steps, true
+		_, _ = p.Pay(t.Context())
+		m.steps, p.Again = 1e6, false
+		for _, days := range []uint64{21, 4000} {
+			m.nowMs += days * dayMs
+			requireRefusal(t, renamed(p, "wgaes"), m, "give --name wages.")
+		}
+		requirePaid(t, p, m, 300)
+	}
+}
+
+func TestANewMemoDoesNotExcuseARecentRow(t *testing.T) {
+	m := newModel()
+	p := newPayroll(t, m, pays(ann, 100))
+	requirePaid(t, p, m, 100)
+	typo := renamed(p, "wgaes")
+	typo.Rows[0].Memo, m.nowMs = []byte("corrected"), m.nowMs+19*dayMs
+	requireRefusal(t, typo, m, "give --name wages.")
 }
