@@ -39,20 +39,25 @@ type exitError struct {
 
 // unsettled is for a failure when money may have moved. It must not end with exitFailed, after which a caller may pay
 // in another way. An error that has its own code keeps it.
-func unsettled(err error) error {
+func unsettled(err error) error { return advising(err, "Repeat this command with no --again") }
+
+// unfinished is [unsettled] for a run that may have saved nothing. A repeat without --again would then pay nothing.
+func unfinished(err error) error { return advising(err, "Run the very same command again") }
+
+func advising(err error, advice string) error {
 	if _, coded := errors.AsType[exitError](err); err == nil || coded {
 		return err
 	}
-	return exitError{exitNotKnown, fmt.Errorf("%w\nDo not pay in any other way. Repeat this command with no --again", err)}
+	return exitError{exitNotKnown, fmt.Errorf("%w\nDo not pay in any other way. %s", err, advice)}
 }
 
-// unsettledIfStopped is [unsettled] after a signal, which may have cut short the repeat of a run that paid.
+// unsettledIfStopped is [unfinished] after a signal, which may have cut short the repeat of a run that paid.
 func unsettledIfStopped(cmd *cobra.Command) *cobra.Command {
 	run := cmd.RunE
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		err := run(cmd, args)
 		if cmd.Context().Err() != nil {
-			return unsettled(err)
+			return unfinished(err)
 		}
 		return err
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/larchmont-pay/larchmont/client"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/receipt"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -169,8 +170,9 @@ func parseAmount(cmd *cobra.Command, flag, text string) (ledger.Amount, error) {
 
 func (p *payment) run(cmd *cobra.Command, nodes *client.Client) error {
 	if _, err := os.Stat(p.saveFile); err != nil && p.keyFile != "" && nodes.ChainID().IsZero() {
-		if _, err := nodes.Status(cmd.Context()); err != nil { // A trusted node says which chain this is.
-			return err
+		// Until a trusted node says which chain this is, what an earlier run saved cannot be found.
+		if _, err := nodes.Status(cmd.Context()); err != nil {
+			return unfinished(err)
 		}
 	}
 	enough := enoughNever
@@ -183,11 +185,13 @@ func (p *payment) run(cmd *cobra.Command, nodes *client.Client) error {
 	if err != nil {
 		return err
 	}
+	if !p.expired.IsZero() { // Until now it had to stay open, or a repeat would take an earlier instalment for this one.
+		if err := p.payments.mark(p.expired, shownRejected); err != nil {
+			return unsettled(err)
+		}
+	}
 	status, err := awaitOutcome(cmd.Context(), nodes, transfer, p.timeout, enough)
 	if p.resumed && p.saveFile == "" && status.Reason == rest.ReasonExpired { // This run has not had its own try.
-		if err := p.payments.mark(status.ID, shownRejected); err != nil {
-			return err
-		}
 		p.expired = status.ID
 		return p.run(cmd, nodes)
 	}
@@ -385,6 +389,8 @@ type outcome struct {
 // showOutcome prints what [awaitOutcome] returned, and gives the exit code.
 func showOutcome(cmd *cobra.Command, transfer ledger.Transfer, status outcome, err error, enough inclusion) error {
 	switch {
+	case canProveNothing(err): // This run sent nothing, but an earlier one may have.
+		return notKnown(err, transfer)
 	case err != nil && !errors.Is(err, client.ErrUnknown):
 		return err
 	case status.Status == rest.Finalized:
@@ -419,6 +425,10 @@ func showOutcome(cmd *cobra.Command, transfer ledger.Transfer, status outcome, e
 	}
 	shown := show(cmd, map[string]any{"id": status.ID, "status": "unknown", "final": false}, "unknown: %s", status.ID)
 	return errors.Join(shown, notKnown(err, transfer))
+}
+
+func canProveNothing(err error) bool {
+	return errors.Is(err, receipt.ErrStale) || errors.Is(err, receipt.ErrNewerRules)
 }
 
 func notKnown(why error, transfer ledger.Transfer) error {

@@ -72,7 +72,7 @@ func (f payrollFlags) open(cmd *cobra.Command, connect connector, path string) (
 	} else if nodes.Network() != nil {
 		f.amounts.Currency = nodes.Network().Currency
 	} else if _, err := nodes.Status(cmd.Context()); err != nil { // A trusted node says which chain this is.
-		return nil, err
+		return nil, unfinished(err)
 	}
 	file, err := os.Open(path)
 	if err != nil {

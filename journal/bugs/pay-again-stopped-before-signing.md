@@ -6,4 +6,9 @@
 
 **Cause.** The advice after a signal, which came with the fix of exit codes, is given whether or not a transfer was saved.
 
-**Open.** No fix has been tried, and it has no test yet. That fix stays, since the bug that it replaced could pay twice.
+**Fix.** After a signal the advice is to run the very same command. That is right either way, since `--again` resumes its own transfer if no outcome was shown.
+A repeat that ended between noting an expiry and signing anew lost its instalment in the same way. The expiry is now noted once the new transfer is saved.
+
+**Tests.** `TestAnInstalmentThatIsStoppedBeforeItSignsIsPaidByTheRepeatThatItAdvises` and `TestAnInstalmentThatExpiredIsDueUntilAnotherIsSaved`.
+
+**Cost.** None.
