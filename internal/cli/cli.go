@@ -76,7 +76,7 @@ func Run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 	if err == nil {
 		return 0
 	}
-	fmt.Fprintln(stderr, "larchmont:", err)
+	fmt.Fprintln(stderr, "larchmont:", harmless(cutLines(err.Error())))
 	if exit, ok := errors.AsType[exitError](err); ok {
 		return exit.code
 	}
@@ -203,7 +203,7 @@ func show(cmd *cobra.Command, value any, format string, args ...any) error {
 	if wantsJSON(cmd) {
 		return json.NewEncoder(cmd.OutOrStdout()).Encode(value)
 	}
-	_, err := fmt.Fprintf(cmd.OutOrStdout(), format+"\n", args...)
+	_, err := fmt.Fprintln(cmd.OutOrStdout(), harmless(fmt.Sprintf(format, args...)))
 	return err
 }
 

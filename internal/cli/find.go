@@ -22,11 +22,12 @@ func findCommand() *cobra.Command {
 			"Whatever is shown as final is proved. A list goes up to a block that is dated after this call, so exit code 0\n" +
 			"means that it is whole, and 2 that there is no such transfer. For the time before `larchmont count` it reads\n" +
 			"every block, so on a busy chain give --since.\n" +
-			"Exit code 3 means that it cannot tell: what it shows is true, and there may be more.",
+			"Exit code 3 means that it cannot tell: what it shows is true, and there may be more.\n\n" +
+			"A transfer that is found may have been rejected, so read its status before you ship.",
 		Args: cobra.ExactArgs(1),
 	}
 	connect, flags := freshFlags(cmd), cmd.Flags()
-	flags.Func("reference", "list only transfers with this UUID, or 16 bytes in `hex`", func(text string) error {
+	flags.Func("reference", "show only transfers with this UUID, or 16 bytes in `hex`", func(text string) error {
 		reference, err := client.ParseReference(text)
 		query.Reference = &reference
 		return err
@@ -52,7 +53,10 @@ func findCommand() *cobra.Command {
 		ctx, cancel := context.WithTimeout(cmd.Context(), *timeout)
 		defer cancel()
 		if id, err := wire.ParseHash(args[0]); err == nil {
-			return showTransfer(ctx, cmd, nodes, id)
+			if !query.Since.IsZero() || query.Cursor != "" {
+				return errors.New("--since and --after go with an address, and not with a transfer's id")
+			}
+			return showTransfer(ctx, cmd, nodes, id, query.Reference)
 		}
 		if query.Account, err = ledger.ParseAddress(args[0]); err != nil {
 			return fmt.Errorf("give a transfer's id or an address: %w", err)
@@ -63,7 +67,7 @@ func findCommand() *cobra.Command {
 	return cmd
 }
 
-func showTransfer(ctx context.Context, cmd *cobra.Command, nodes *client.Client, id wire.Hash) error {
+func showTransfer(ctx context.Context, cmd *cobra.Command, nodes *client.Client, id wire.Hash, reference *ledger.Reference) error {
 	status, err := nodes.Lookup(ctx, id)
 	var stale error
 	if !status.Final { // Only what is final cannot be out of date.
@@ -74,6 +78,8 @@ func showTransfer(ctx context.Context, cmd *cobra.Command, nodes *client.Client,
 	}
 	if err != nil {
 		return exitError{exitNotKnown, errors.Join(fmt.Errorf("no node shows that transfer, which is no verdict: %w", err), stale)}
+	} else if reference != nil && status.Transfer.Reference != *reference {
+		return exitError{exitNo, fmt.Errorf("that transfer has another reference, %x", status.Transfer.Reference[:])}
 	} else if stale != nil {
 		stale = exitError{exitNotKnown, stale}
 	} else if !status.Final {

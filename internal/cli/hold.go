@@ -103,8 +103,9 @@ func showHoldCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "show ID|RECEIPT",
 		Short: "Show a hold's terms, and prove whether it is open",
-		Long:  "Show a hold's terms. Exit code 0 means that it is open, 2 that it is not, and 3 that no node proves either.",
-		Args:  cobra.ExactArgs(1),
+		Long: "Show a hold's terms. Exit code 0 means that it is open, 2 that it is closed or past its deadline,\n" +
+			"and 3 that no node proves either.",
+		Args: cobra.ExactArgs(1),
 	}
 	connect := freshFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -120,14 +121,24 @@ func showHoldCommand() *cobra.Command {
 		if err != nil {
 			return exitError{exitNotKnown, err}
 		}
-		state := "open"
-		if !status.Open {
-			state, err = "closed", exitError{exitNo, errors.New("the hold is not open")}
-		}
-		return errors.Join(show(cmd, status, "%s at %s: %s from %s for %s, until %s", state, describe(&status.Block),
-			hold.Amount, hold.Owner, hold.Taker, formatTime(hold.DeadlineMs)), err)
+		return showHold(cmd, hold, status)
 	}
 	return cmd
+}
+
+func showHold(cmd *cobra.Command, hold ledger.Hold, status rest.HoldStatus) (err error) {
+	state, overdue := "open", status.Open && status.Block.TimeMs > hold.DeadlineMs
+	if !status.Open {
+		state, err = "closed", exitError{exitNo, errors.New("the hold is not open")}
+	} else if overdue {
+		state, err = "overdue", exitError{exitNo, errors.New("the deadline has passed, so the hold cannot be captured; `hold return` gives it back")}
+	}
+	answer := struct {
+		rest.HoldStatus
+		Overdue bool `json:"overdue,omitempty"`
+	}{status, overdue}
+	return errors.Join(show(cmd, answer, "%s at %s: %s from %s for %s, until %s", state, describe(&status.Block),
+		hold.Amount, hold.Owner, hold.Taker, formatTime(hold.DeadlineMs)), err)
 }
 
 // findHold returns the terms of the hold that a transfer opens, and that transfer's reference.

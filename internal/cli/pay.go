@@ -197,6 +197,9 @@ func (p *payment) run(cmd *cobra.Command, nodes *client.Client) error {
 	}
 	timedOut := err != nil && !status.WouldDecline
 	err = showOutcome(cmd, transfer, outcome{status, p.paidBefore && status.Status == rest.Finalized}, err, enough)
+	if p.paidBefore && err == nil { // The earlier run may have been content with a block that was then undone.
+		logger(cmd).Warn("this was paid before, so nothing more is paid; to pay it once more, give --again")
+	}
 	switch {
 	case err == nil:
 		p.mark(cmd, status.ID, shownPaid)
@@ -327,9 +330,7 @@ func (p *payment) fromPayments(cmd *cobra.Command, in intent, sign func() (ledge
 		return p.fromPayments(cmd, in, sign)
 	}
 	p.paidBefore = p.resumed && p.payments.wasShown(transfer.ID(in.chainID), shownPaid)
-	if p.paidBefore {
-		logger(cmd).Warn("this was paid before, so nothing more is paid; to pay it once more, give --again", "saved", path)
-	} else if p.resumed {
+	if p.resumed && !p.paidBefore {
 		logger(cmd).Info("an earlier run signed this payment, so this one goes on with that transfer; for a second payment, give --again afterwards", "saved", path)
 	}
 	return transfer, nil

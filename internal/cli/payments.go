@@ -35,6 +35,9 @@ import (
 // Files are only ever created: of two runs that sign a reference's next transfer, one saves it and both send that.
 type payments string
 
+// transferBytesMax is enough for any signed transfer in JSON.
+const transferBytesMax = 64 << 10
+
 var errNotSaved = errors.New("nothing was sent, since it could not be saved (see --payments and --save)")
 
 // shown is an outcome that the user has been told.
@@ -276,13 +279,12 @@ func signOnce(path string, sign func() (ledger.Transfer, error)) (ledger.Transfe
 
 // readTransfer reads a signed transfer, which an editor or a shell may have saved with a byte-order mark.
 func readTransfer(path string) (ledger.Transfer, error) {
-	const bytesMax = 64 << 10
 	file, err := os.Open(path)
 	if err != nil {
 		return ledger.Transfer{}, err
 	}
 	defer file.Close()
-	text, err := io.ReadAll(textfile.NewReader(io.LimitReader(file, bytesMax)))
+	text, err := io.ReadAll(textfile.NewReader(io.LimitReader(file, transferBytesMax)))
 	if err != nil {
 		return ledger.Transfer{}, err
 	}
