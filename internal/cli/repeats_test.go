@@ -65,9 +65,13 @@ func TestAnInstalmentThatExpiredIsDueUntilAnotherIsSaved(t *testing.T) {
 	node.expect(lost)
 	run(t, words.Replace("INVOICE --again"))
 	node.expect(applies)
-	refuse(t, words.Replace("INVOICE --fee 9 --fee-limit 1"), "fee") // It finds the expiry, and then cannot sign.
+	refuse(t, words.Replace("INVOICE --lifetime 100h"), "up to an hour") // It finds the expiry, and then cannot sign.
 	succeed(t, words.Replace("INVOICE"))
-	marks, _ := filepath.Glob(filepath.Join(os.Getenv("HOME"), ".config/larchmont/payments/shown/*.rejected"))
+	if paid := node.expect(applies); paid != 2 {
+		t.Fatalf("the next repeat exited 0 with %d paid", paid)
+	}
+	dir, _ := payments("").orDefault()
+	marks, _ := filepath.Glob(filepath.Join(string(dir), "shown", "*.rejected"))
 	for _, mark := range marks { // As if it had been killed before it noted the expiry.
 		_ = os.Remove(mark)
 	}
