@@ -178,6 +178,29 @@ func TestALiarsIncludedIsNotTheLastWord(t *testing.T) {
 	})
 }
 
+func TestIncludedDoesNotStandAgainstTheOtherNodes(t *testing.T) {
+	simulate(t, func(_ context.Context, t *testing.T, v vectors) {
+		r := &v.Valid[1]
+		included := saying(rest.TransferStatus{ID: r.ID, Status: rest.Included, Block: &r.Block})
+		pending, unfunded := saying(rest.TransferStatus{ID: r.ID, Status: rest.Pending}), refusing(rest.CodeUnfunded)
+		for i, c := range []struct {
+			nodes  []fake
+			stands bool
+		}{
+			{[]fake{unfunded, unfunded, included}, false},
+			{[]fake{included, unfunded}, false},
+			{[]fake{included, pending, pending}, false},
+			{[]fake{unfunded, included, included}, true},
+		} {
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+			got, err := v.connect(t, nil, c.nodes...).Include(ctx, r.Transfer)
+			if cancel(); (err == nil) != c.stands || (got.Status == rest.Included) != c.stands {
+				t.Errorf("case %d: %+v, %v", i, got, err)
+			}
+		}
+	})
+}
+
 // The honest node needs a second to say busy, as in a backlog. The liar is asked first, and chooses when it refuses.
 func TestALiarThatRefusesLateDoesNotUseUpTheOthersTime(t *testing.T) {
 	for _, late := range []time.Duration{0, 1400 * time.Millisecond, 1900 * time.Millisecond} {

@@ -43,6 +43,7 @@ func (c *Client) Settle(ctx context.Context, transfer ledger.Transfer) (rest.Tra
 // Include is [Client.Settle] for the time before the handoff, when nothing is final: it also returns
 // once a node says that a block holds the transfer. That has no proof, and the block may be orphaned. The other
 // nodes are first sent the transfer too, and may prove an outcome or say that it was declined. A silent one costs two seconds.
+// It waits on while more nodes say that no block holds the transfer, or as many refuse it.
 //
 // If that block declined the transfer, the status has WouldDecline and the error is [ErrUnknown].
 func (c *Client) Include(ctx context.Context, transfer ledger.Transfer) (rest.TransferStatus, error) {
@@ -152,7 +153,7 @@ func (c *Client) deliver(ctx context.Context, batch []*payment, headStart time.D
 	}
 	for _, p := range batch {
 		if !p.closed.Swap(true) {
-			done(p, Result{*cmp.Or(p.heard.included, &p.heard.status), p.heard.unknown(c)})
+			done(p, Result{p.heard.standing(), p.heard.unknown(c)})
 		}
 	}
 }
@@ -175,7 +176,7 @@ func (c *Client) hear(r report) (_ Result, ended bool) {
 		p.freePlace()
 	}
 	switch {
-	case heard.included != nil && !slices.Contains(heard.last, nil):
+	case heard.included != nil && !slices.Contains(heard.last, nil) && !heard.disputed():
 		return Result{Status: *heard.included}, true
 	case heard.refused() && (!p.insistent || heard.unanimous()):
 		return Result{heard.status, heard.refusal(c)}, true
@@ -311,6 +312,32 @@ func (t *tally) refused() bool {
 		return slices.ContainsFunc(t.last, func(r *report) bool { return hasCode(r.err, codes...) })
 	}
 	return said(rest.CodeUnfunded, rest.CodeFeeTooLow, rest.CodeNoBundlesYet) && !said(rest.CodeBusy, rest.CodePastExpiry)
+}
+
+// disputed reports whether the nodes' last words outweigh a claim that a block has applied the transfer. One that still
+// has it pending may only be a block behind, so it takes more of those than of the claimants. Of refusals it takes as many.
+func (t *tally) disputed() bool {
+	var including, pending, refusing int
+	for _, r := range t.last {
+		switch {
+		case r == nil:
+		case hasCode(r.err, rest.CodeUnfunded, rest.CodeFeeTooLow, rest.CodeNoBundlesYet, rest.CodePastExpiry):
+			refusing++
+		case r.status.Status == rest.Included:
+			including++
+		case r.err == nil || hasCode(r.err, rest.CodeBusy):
+			pending++
+		}
+	}
+	return t.included != nil && !t.included.WouldDecline && (pending+refusing > including || refusing >= max(including, 1))
+}
+
+// standing is the status to give when time runs out.
+func (t *tally) standing() rest.TransferStatus {
+	if t.disputed() {
+		return rest.TransferStatus{ID: t.status.ID, Status: rest.Pending}
+	}
+	return *cmp.Or(t.included, &t.status)
 }
 
 // unanimous reports whether every upgraded node has refused the transfer.

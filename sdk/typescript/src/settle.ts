@@ -24,6 +24,7 @@ export const REFUSAL_PATIENCE_MS = 2000;
 export const REFUSALS = ["unfunded", "fee_too_low", "no_bundles_yet"] as const;
 
 const SILENT = "it has not answered";
+const holding = (status: string) => `the transfer is ${status}`;
 
 export interface SettleOptions {
   /** How long to try before the outcome is `unknown`. Defaults to a minute, and may be `Infinity`. */
@@ -85,7 +86,7 @@ class Payment {
   readonly #waits = new Deadline(Infinity);
   readonly #hedge: Hedge;
   /** It has no proof, so it stands only once the other nodes have had their say. */
-  #included: Outcome | undefined;
+  #included: (Outcome & { status: "included" }) | undefined;
   #over = false;
   #finish: (outcome: Outcome) => void = () => {};
 
@@ -166,7 +167,8 @@ class Payment {
   }
 
   #maybeEnd(): void {
-    if (this.#included && this.#tally.heardAll) this.#finish(this.#included);
+    const stands = this.#tally.heardAll && (this.#included?.would_decline || !this.#tally.disputed);
+    if (this.#included && stands) this.#finish(this.#included);
     else if (this.#tally.refused && (!this.manner.insistent || this.#tally.unanimous)) this.#giveUp();
   }
 
@@ -185,7 +187,7 @@ export class Tally {
 
   take(node: Node, status: string): void {
     this.#taken = true;
-    this.#heard.set(node, `the transfer is ${status}`);
+    this.#heard.set(node, holding(status));
   }
 
   fail(node: Node, error: unknown): void {
@@ -208,6 +210,18 @@ export class Tally {
     if (this.#taken || !this.heardAll) return false;
     const said = (code: Problem["code"]) => [...this.#heard.values()].some((why) => hasCode(why, code));
     return REFUSALS.some(said) && !said("busy") && !said("past_expiry");
+  }
+
+  /**
+   * The nodes' last words outweigh a claim that a block has applied the transfer. One that still has it pending may
+   * only be a block behind, so it takes more of those than of the claimants. Of refusals it takes as many.
+   */
+  get disputed(): boolean {
+    const count = (says: (why: unknown) => boolean) => [...this.#heard.values()].filter(says).length;
+    const including = count((why) => why === holding("included"));
+    const pending = count((why) => why === holding("pending") || hasCode(why, "busy"));
+    const refusing = count((why) => hasCode(why, "past_expiry") || REFUSALS.some((code) => hasCode(why, code)));
+    return pending + refusing > including || refusing >= Math.max(including, 1);
   }
 
   /** Every upgraded node has refused the transfer. */

@@ -274,6 +274,17 @@ test("a liar's included is not the last word, and does not keep the transfer fro
   assert.equal(await beside(reject(declined)), "rejected");
 });
 
+timed("included does not stand against the other nodes", async () => {
+  const included = { answer: say({ status: "included", final: false, block: {} }) };
+  const [pending, unfunded] = [{ answer: say({ status: "pending", final: false }) }, { answer: refuse("unfunded") }];
+  const among = async (nodes: Record<string, Script>) =>
+    (await connect(nodes).client.settle(declined.transfer, { until: "included", timeoutMs: 10_000 })).status;
+  assert.equal(await among({ a: unfunded, b: unfunded, c: included }), "unknown");
+  assert.equal(await among({ a: included, b: unfunded }), "unknown");
+  assert.equal(await among({ a: included, b: pending, c: pending }), "unknown");
+  assert.equal(await among({ a: unfunded, b: included, c: included }), "included");
+});
+
 const fallen = { min_fee: "3", suggested_fee: "3" };
 const proving = { status: fallen, answer: (url: URL) => Response.json(receipts.node[url.pathname + url.search]) };
 const stalling = { status: fallen, answer: hang };
