@@ -141,22 +141,35 @@ func (c *Client) proveTime(ctx context.Context, claimants []candidate) {
 
 // checkNotFast refuses an order whose transfer all the nodes would turn away as too far ahead. It could otherwise be paid an hour
 // later, when its payer had given it up. One node's word stops no payment.
-func (c *Client) checkNotFast(ctx context.Context, order Order) (err error) {
+func (c *Client) checkNotFast(ctx context.Context, order Order) error {
 	if !order.Start.IsZero() || !order.Expires.IsZero() { // Its expiry need not come from our clock.
 		return nil
 	}
+	room := max(0, ledger.LifetimeMaxMs*time.Millisecond-cmp.Or(order.Lifetime, DefaultLifetime))
+	if ahead := c.aheadOfAll(ctx, clockSlack+room); ahead > 0 {
+		return fmt.Errorf("no node would take the transfer: %w", fastClockError(ahead))
+	}
+	return nil
+}
+
+// isFast asks the nodes, and reports whether every one finds this machine's clock fast.
+func (c *Client) isFast(ctx context.Context) bool {
+	_, _ = c.allCandidates(ctx)
+	return c.aheadOfAll(ctx, clockSlack) > 0
+}
+
+// aheadOfAll returns how far this machine's clock is ahead, if every node has just put that above a limit. Otherwise it is zero.
+func (c *Client) aheadOfAll(ctx context.Context, limit time.Duration) (ahead time.Duration) {
 	for i := range c.nodes {
 		s := c.survey(ctx, i)
 		if !s.upgraded() && !s.legacy() || s.status.TimeMs == 0 {
-			return nil
+			return 0
 		}
-		ahead := c.now().Sub(time.UnixMilli(int64(s.status.TimeMs)).Add(time.Since(s.began)))
-		if ahead <= clockSlack || ahead <= clockSlack+ledger.LifetimeMaxMs*time.Millisecond-cmp.Or(order.Lifetime, DefaultLifetime) {
-			return nil
+		if ahead = c.now().Sub(time.UnixMilli(int64(s.status.TimeMs)).Add(time.Since(s.began))); ahead <= limit {
+			return 0
 		}
-		err = fmt.Errorf("no node would take the transfer: %w", fastClockError(ahead))
 	}
-	return err
+	return ahead
 }
 
 // A fastClockError is how far this machine's clock is ahead of a node's.

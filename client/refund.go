@@ -71,7 +71,9 @@ func (c *Client) refundByStep(ctx context.Context, signer Signer, paid refundabl
 	var urgent bool
 	var rejections, declinedAt uint64
 	for why := error(nil); sleep(ctx, retryPause); {
-		if why != nil {
+		if errors.Is(why, ErrNotFresh) && c.isFast(ctx) { // To wait would mend nothing.
+			return rest.TransferStatus{}, fmt.Errorf("%w: %w", ErrUnknown, why)
+		} else if why != nil {
 			c.log.Warn("a refund waits; trying on", "why", why)
 		}
 		var state refundState

@@ -41,14 +41,18 @@ func (c *Client) refundPlainly(
 	refund := refundTerms{raised: c.network.Genesis.MinFee, Transfer: ledger.Transfer{
 		Payer: paid.sale.Payee, Payee: paid.sale.Payer, Amount: paid.sale.Amount, Reference: reference,
 	}}
+	var aheadMs int64 // Of this machine's clock.
+	if node, _ := c.Status(ctx); node.TimeMs != 0 {
+		aheadMs = max(0, time.Now().UnixMilli()-int64(node.TimeMs))
+	}
 	err = c.FollowBlocks(ctx, paid.height, func(blocks []ledger.Block) (err error) {
 		refunded := false
 		for i := 0; i < len(blocks) && !refunded; i++ {
 			refund.read(&blocks[i])
 			refunded = len(c.salesIn(&blocks[i], refund.ID(c.ChainID()), refund.Payee)) > 0
 		}
-		// The clock only spares us the windows that are past. Signing for one would be safe.
-		if !refunded && int64(refund.ExpiresAtMs) <= time.Now().UnixMilli() {
+		// The clock only spares us the windows that are past. Signing for one would be safe, so any node may put it back.
+		if !refunded && int64(refund.ExpiresAtMs) <= time.Now().UnixMilli()-aheadMs {
 			return nil
 		}
 		if !refunded {

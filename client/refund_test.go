@@ -27,6 +27,8 @@ type ticking struct {
 	floor func() ledger.Amount
 	// poor says whether every payer has just enough for a fee at the moment.
 	poor atomic.Bool
+	// lag is how far its time is behind the client's.
+	lag time.Duration
 
 	mu      sync.Mutex
 	blocks  []ledger.Block
@@ -45,7 +47,7 @@ func (c *ticking) advance() (last *ledger.Header) {
 	for {
 		last = &c.blocks[len(c.blocks)-1].Header
 		block := ledger.Block{Header: ledger.Header{Parent: last.Hash(), Height: last.Height + 1, TimeMs: last.TimeMs + 10_000}}
-		if int64(block.Header.TimeMs) > time.Now().UnixMilli() {
+		if int64(block.Header.TimeMs) > time.Now().Add(-c.lag).UnixMilli() {
 			return last
 		}
 		for id, transfer := range c.waiting {
@@ -281,4 +283,29 @@ func TestARefundGoesThroughAfterATopUp(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestOnAFastClockARefundIsPaidOrNamesTheClock(t *testing.T) {
+	const lag = 11 * time.Minute
+	behind := func(s *rest.Status) { s.TimeMs = uint64(time.Now().Add(-lag).UnixMilli()) }
+	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+		chain, seller := newTicking(v), KeyFromSeed([32]byte{9})
+		chain.lag = lag
+		chain.blocks[0].Header.TimeMs -= uint64(lag.Milliseconds())
+		c := v.connect(t, trusting, fake{answer: chain.answer, status: behind})
+		transfer, _ := c.Sign(ctx, payer, Order{Payee: seller.Address(), Amount: 1250})
+		paid, _ := c.Settle(ctx, transfer)
+		if status, err := c.Refund(ctx, seller, paid.ID); status.Status != rest.Finalized {
+			t.Errorf("a plain refund: %+v, %v", status, err)
+		}
+	})
+	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+		chain := newTill(v)
+		fast := func(c *Config) { c.TrustNodes, c.Now = true, func() time.Time { return time.Now().Add(lag) } }
+		c := v.connect(t, fast, fake{answer: chain.answer, status: func(s *rest.Status) { s.TimeMs = uint64(time.Now().UnixMilli()) }})
+		_, err := c.Refund(ctx, chain.seller, chain.sale.ID(chain.chainID))
+		if !errors.Is(err, ErrUnknown) || ctx.Err() != nil || !strings.Contains(err.Error(), "clock is 11m0s ahead") {
+			t.Errorf("a refund step: %v", err)
+		}
+	})
 }

@@ -52,13 +52,16 @@ export class CutShortError extends Error {
 /** A node proves only a block that is too old to answer from. It is never a "no". */
 export class NotFreshError extends Error {
   override readonly name = "NotFreshError";
+  /** This machine's clock is well ahead of the node's. */
+  readonly clockIsFast: boolean;
 
-  constructor(ageMs: number, remark = "") {
+  constructor(ageMs: number, clockRemark = "") {
     super(
       `cannot tell what is final now: its finalized block is ${Math.round(ageMs / 1000)} s old by this machine's clock; ` +
         "the node is cut off or behind, finality has stalled, or a clock is wrong" +
-        remark,
+        clockRemark,
     );
+    this.clockIsFast = clockRemark !== "";
   }
 }
 

@@ -64,11 +64,13 @@ export async function refundPlainly(
     const id = transferId(chainId, unsigned);
     return entries.some((entry) => entry.id === id && entry.outcome === "applied");
   };
+  const theirsMs = (await nodes.ranked(signal).catch(() => [])).map(({ status }) => status?.time_ms || Infinity);
+  const aheadMs = Math.max(0, Date.now() - Math.min(...theirsMs));
   const follower = new Follower(nodes, verifier, { signal, onStall: (why) => (cause = why) });
   for await (const blocks of follower.runs(height)) {
     const refunded = blocks.some(read);
-    // The clock only spares us the windows that are past. Signing for one would be safe.
-    if (!refunded && unsigned.expires_at_ms <= Date.now()) continue;
+    // The clock only spares us the windows that are past. Signing for one would be safe, so any node may put it back.
+    if (!refunded && unsigned.expires_at_ms <= Date.now() - aheadMs) continue;
     const obstacle = !refunded && (await findObstacle(nodes, unsigned, signal));
     if (obstacle === "declined") continue;
     if (obstacle) return { status: "unknown", final: false, cause: obstacle };

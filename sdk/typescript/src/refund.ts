@@ -5,7 +5,7 @@ import { decodeAddress } from "./address.js";
 import type { Step, TransferStatus } from "./api.js";
 import { refundRows, weightOf } from "./bundle.js";
 import { fromHex, hash, toHex } from "./bytes.js";
-import { ensure, NotRefundableError, NotWholeError, UnavailableError } from "./errors.js";
+import { ensure, NotFreshError, NotRefundableError, NotWholeError, UnavailableError } from "./errors.js";
 import { fresh, type Chain } from "./fresh.js";
 import type { Node } from "./node.js";
 import { INSIST, RAISE_AFTER_MS, refundPlainly, uncovered, WINDOW_MS, type AskFees } from "./plain-refund.js";
@@ -87,6 +87,8 @@ async function refundByStep(chain: Chain, signer: Signer, asked: Asked, signal: 
   };
   for (; !signal.aborted; await pause(RETRY_PAUSE_MS, signal)) {
     const state = await readState(chain, steps.refund(sale, sale.amount, reference), signal).catch(later);
+    const blaming = cause.errors.filter((why) => why instanceof NotFreshError && why.clockIsFast);
+    if (!state && blaming.length === nodes.all.length) break; // To wait would mend nothing.
     if (!state) continue;
     if (state.used) {
       const earlier = await findEarlier(chain, asked, signal).catch(later);

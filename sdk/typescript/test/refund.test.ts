@@ -21,10 +21,12 @@ function startChain(
   refusal?: () => string | undefined,
 ) {
   t.mock.timers.enable({ apis: ["setTimeout", "Date"], now: 0 });
-  t.mock.method(performance, "now", () => Date.now());
+  const clock = { aheadMs: 0 };
+  const now = () => Date.now() - clock.aheadMs;
+  t.mock.method(performance, "now", now);
   const taken = new Map<string, { transfer: Transfer; height: number }>();
   const account = { balance: "1000000" };
-  const last = () => Math.floor(Date.now() / BLOCK_MS);
+  const last = () => Math.floor(now() / BLOCK_MS);
   const statusOf = (id: string) => {
     if (!taken.has(id)) return Response.json({ code: "unknown_transfer", detail: "" }, { status: 404 });
     const { height } = taken.get(id)!;
@@ -37,7 +39,7 @@ function startChain(
     if (transfer.expires_at_ms < last() * BLOCK_MS) {
       return Response.json({ id, status: "rejected", final: true, reason: "expired" });
     }
-    if (transfer.expires_at_ms < Date.now()) return Response.json({ code: "past_expiry", detail: "" }, { status: 409 });
+    if (transfer.expires_at_ms < now()) return Response.json({ code: "past_expiry", detail: "" }, { status: 409 });
     if (BigInt(transfer.fee) < floor() || transfer.expires_at_ms < height * BLOCK_MS) {
       return Response.json({ code: "busy", detail: "" }, { status: 429 });
     }
@@ -59,7 +61,7 @@ function startChain(
     }
     if (pathname === "/v1/status") {
       const fees = { min_fee: `${least}`, suggested_fee: `${host === "liar" ? least : floor()}` };
-      return Response.json({ chain_id: chainId, rules: "upgraded", syncing: false, ...fees });
+      return Response.json({ chain_id: chainId, rules: "upgraded", syncing: false, time_ms: now(), ...fees });
     }
     if (pathname.startsWith("/v1/accounts/")) return Response.json(host === "liar" ? { balance: "0" } : account);
     if (pathname !== "/v1/ledger") return statusOf(pathname.slice(-64));
@@ -70,6 +72,7 @@ function startChain(
   };
   return {
     account,
+    clock,
     client: new Client({ nodes: ["http://liar", "http://honest"], network, trustNodes: true, fetch }),
     feesPaid: (payer: string, payee: string) =>
       [...taken.values()].flatMap(({ transfer }) =>
@@ -109,6 +112,15 @@ for (const [name, [floor, fee, raises]] of Object.entries(floods)) {
     assert.deepEqual([...new Set(feesPaid(seller.address, seller.address))], raises);
   });
 }
+
+test("a refund is paid on a clock that is over a window fast", async (t) => {
+  const { client, clock, during } = startChain(t, () => least);
+  const paid = await during(client.pay(customer, { payee: seller.address, amount: 1250n }));
+  assert.ok(paid.status === "finalized");
+  clock.aheadMs = 11 * MINUTE_MS;
+  t.mock.timers.tick(clock.aheadMs);
+  assert.equal((await during(client.refund(seller, paid.id, { timeoutMs: 5 * MINUTE_MS }))).status, "finalized");
+});
 
 test("liars cannot have one raise after another signed", async (t) => {
   let floor = least;
