@@ -62,7 +62,7 @@ A node's refusal counts only once every other node has answered for that transfe
 | The file's path | "Save as" pays twice, and next month's file under the same path pays nobody |
 | A name that the user gives, which was chosen | A mistyped name paid again, until [the other payrolls were read](#a-mistyped-name) |
 
-A row is known by its payee and amount, and its reference if it has one. Equal rows are counted. The memo only breaks ties, since a spreadsheet saves `007` as `7`.
+A row is known by its payee, amount and memo, and its reference if it has one. Equal rows are counted. At first the memo only broke ties, since a spreadsheet saves `007` as `7`, and that [called an unpaid row paid](bugs/payroll-a-new-memo-called-paid.md).
 A transfer that has paid or still may, and matches no row, stops the run. Going on would pay a corrected row twice. Once it is proved to have expired, the row may change.
 
 The command also keeps each verdict, as `pay` does, so a repeat proves only what was open. That also lets it resume after the nodes have pruned the paid rows.
@@ -76,7 +76,7 @@ A list of forbidden words would never be whole, so a heading may now have only w
 With `--decimal-mark ,` a file that had both 12.50 and 1.250 paid 12.50 and 1,250. The first of those now shows that the mark is wrong.
 
 `12,50` with no quotation marks can fill the next column, and pay 12. To refuse every short number there also refused `1250,17` under `Amount,Employee no`, and even `1250.00,17`.
-Now an amount with decimals is whole, and so is one whose neighbour is headed as a number and has one in every row. A row that both omits that number and splits its amount is still misread, since it is the same text as a right one.
+Now an amount with decimals is whole. For a time so was one whose neighbour was headed as a number, but that [misread a row which omitted the number](bugs/payroll-a-column-in-another-unit.md).
 
 ## A mistyped name
 
@@ -87,4 +87,5 @@ A run that was repeated as `wgaes` paid the whole file again. The rows that are 
 | Refuse the same file, by a hash of its rows | A late joiner, or one corrected row, would get everyone else paid twice |
 | Refuse only if the other payroll is unfinished | A run can finish and lose its terminal before anyone sees that |
 | Refuse a shared row for ever | Every month would need `--again`, so it would go into the script and guard nobody |
-| Refuse a shared row for 20 days | Chosen. Monthly wages need no flag. Weekly ones do, and a repeat after over 20 days is not caught |
+| Refuse a shared row for 20 days | Chosen at first. Monthly wages need no flag, but [a later repeat is not caught](bugs/payroll-a-late-mistyped-name.md) |
+| Refuse it for 20 days, and for ever if its memo is the same too | Chosen. Monthly wages need no flag if their memos name the month |

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -16,6 +17,7 @@ import (
 	"github.com/larchmont-pay/larchmont/client"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/receipt"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -168,8 +170,9 @@ func parseAmount(cmd *cobra.Command, flag, text string) (ledger.Amount, error) {
 
 func (p *payment) run(cmd *cobra.Command, nodes *client.Client) error {
 	if _, err := os.Stat(p.saveFile); err != nil && p.keyFile != "" && nodes.ChainID().IsZero() {
-		if _, err := nodes.Status(cmd.Context()); err != nil { // A trusted node says which chain this is.
-			return err
+		// Until a trusted node says which chain this is, what an earlier run saved cannot be found.
+		if _, err := nodes.Status(cmd.Context()); err != nil {
+			return unfinished(err)
 		}
 	}
 	enough := enoughNever
@@ -182,16 +185,21 @@ func (p *payment) run(cmd *cobra.Command, nodes *client.Client) error {
 	if err != nil {
 		return err
 	}
+	if !p.expired.IsZero() { // Until now it had to stay open, or a repeat would take an earlier instalment for this one.
+		if err := p.payments.mark(p.expired, shownRejected); err != nil {
+			return unsettled(err)
+		}
+	}
 	status, err := awaitOutcome(cmd.Context(), nodes, transfer, p.timeout, enough)
 	if p.resumed && p.saveFile == "" && status.Reason == rest.ReasonExpired { // This run has not had its own try.
-		if err := p.payments.mark(status.ID, shownRejected); err != nil {
-			return err
-		}
 		p.expired = status.ID
 		return p.run(cmd, nodes)
 	}
 	timedOut := err != nil && !status.WouldDecline
 	err = showOutcome(cmd, transfer, outcome{status, p.paidBefore && status.Status == rest.Finalized}, err, enough)
+	if p.paidBefore && err == nil { // The earlier run may have been content with a block that was then undone.
+		logger(cmd).Warn("this was paid before, so nothing more is paid; to pay it once more, give --again")
+	}
 	switch {
 	case err == nil:
 		p.mark(cmd, status.ID, shownPaid)
@@ -253,6 +261,9 @@ func (p *payment) transfer(cmd *cobra.Command, chainID wire.Hash, sign orderSign
 	case p.saveFile == "":
 		return p.fromPayments(cmd, in, signNew)
 	case in.once: // A new file must not pay a reference again.
+		if in.owner, err = filepath.Abs(p.saveFile); err != nil {
+			return transfer, err
+		}
 		return p.fromFile(in, func() (ledger.Transfer, error) { return p.fromPayments(cmd, in, signNew) })
 	}
 	return p.fromFile(in, signNew)
@@ -265,7 +276,10 @@ func (p *payment) signNew(cmd *cobra.Command, in intent, sign orderSigner) (ledg
 	}
 	for { // With a fixed expiry, an earlier run may have signed the very same transfer.
 		t, err := p.signAll(cmd, in, sign)
-		if err != nil || !p.payments.knows(t.ID(in.chainID)) {
+		if err != nil {
+			return t, err
+		}
+		if isNew, err := p.payments.adopt(t.ID(in.chainID), in); err != nil || isNew {
 			return t, err
 		}
 	}
@@ -303,15 +317,23 @@ func (p *payment) fromPayments(cmd *cobra.Command, in intent, sign func() (ledge
 	if path, p.lane, err = p.payments.claim(in); err != nil {
 		return transfer, err
 	}
+	if exists(p.saveFile) { // Another run has filled it meanwhile. If that one has ended, path is for a further instalment.
+		return readTransfer(p.saveFile)
+	}
 	p.resumed = exists(path)
-	transfer, err = signOnce(path, sign)
+	if transfer, err = signOnce(path, sign); err != nil {
+		return transfer, err
+	}
+	if anothers, err := p.payments.isAnothers(transfer.ID(in.chainID), in); err != nil {
+		return transfer, err
+	} else if anothers && in.again { // Another instalment was saved in that place first.
+		return p.fromPayments(cmd, in, sign)
+	}
 	p.paidBefore = p.resumed && p.payments.wasShown(transfer.ID(in.chainID), shownPaid)
-	if p.paidBefore {
-		logger(cmd).Warn("this was paid before, so nothing more is paid; to pay it once more, give --again", "saved", path)
-	} else if p.resumed {
+	if p.resumed && !p.paidBefore {
 		logger(cmd).Info("an earlier run signed this payment, so this one goes on with that transfer; for a second payment, give --again afterwards", "saved", path)
 	}
-	return transfer, err
+	return transfer, nil
 }
 
 // fromFile fails if the file holds another payment than the flags describe.
@@ -368,6 +390,8 @@ type outcome struct {
 // showOutcome prints what [awaitOutcome] returned, and gives the exit code.
 func showOutcome(cmd *cobra.Command, transfer ledger.Transfer, status outcome, err error, enough inclusion) error {
 	switch {
+	case canProveNothing(err): // This run sent nothing, but an earlier one may have.
+		return notKnown(err, transfer)
 	case err != nil && !errors.Is(err, client.ErrUnknown):
 		return err
 	case status.Status == rest.Finalized:
@@ -402,6 +426,10 @@ func showOutcome(cmd *cobra.Command, transfer ledger.Transfer, status outcome, e
 	}
 	shown := show(cmd, map[string]any{"id": status.ID, "status": "unknown", "final": false}, "unknown: %s", status.ID)
 	return errors.Join(shown, notKnown(err, transfer))
+}
+
+func canProveNothing(err error) bool {
+	return errors.Is(err, receipt.ErrStale) || errors.Is(err, receipt.ErrNewerRules)
 }
 
 func notKnown(why error, transfer ledger.Transfer) error {
