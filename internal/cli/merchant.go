@@ -51,9 +51,10 @@ func webhooksCommand() *cobra.Command {
 	flags.StringVar(&config.CursorFile, "cursor", "",
 		"the file that remembers how far the chain has been read; the queue is kept beside it")
 	flags.StringVar(&config.From, "from", "",
-		"on the first run, a cursor to begin after, or now (default: the beginning)")
+		"while there is no cursor file, a cursor to begin after (default: the beginning); for now, see the command begin")
 	require(cmd, "cursor")
 	cmd.MarkFlagsOneRequired("account", "accounts")
+	cmd.AddCommand(webhooksBeginCommand())
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		nodes, err := connect()
@@ -74,6 +75,33 @@ func webhooksCommand() *cobra.Command {
 			}
 		}
 		return webhook.Run(cmd.Context(), config)
+	}
+	return cmd
+}
+
+func webhooksBeginCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "begin --cursor FILE",
+		Short: "Make the cursor file of a feed that begins now",
+		Long: "Make the cursor file of a feed that begins now. Webhooks that are started on it, however much later,\n" +
+			"announce every payment from this moment on.\n\n" +
+			"Run it once, before you give out the address, and never from a service's start script:\n" +
+			"after the loss of a cursor file it would skip what was paid meanwhile.",
+		Args: cobra.NoArgs,
+	}
+	connect := provingFlags(cmd)
+	cursorFile := cmd.Flags().String("cursor", "", "the file to make; the queue is kept beside it")
+	require(cmd, "cursor")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		nodes, err := connect()
+		if err != nil {
+			return err
+		}
+		config := webhook.Config{Feed: nodes, CursorFile: *cursorFile, Uptime: clock.SystemUptime, Logger: logger(cmd)}
+		if err := webhook.Begin(cmd.Context(), config); err != nil {
+			return err
+		}
+		return show(cmd, map[string]string{"cursor_file": *cursorFile}, "The feed of %s has begun.", *cursorFile)
 	}
 	return cmd
 }

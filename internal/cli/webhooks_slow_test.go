@@ -56,6 +56,11 @@ func TestWebhooksTakeUpTheNetworkFileOnceItHasValidators(t *testing.T) {
 	for _, flag := range []string{"network", "checkpoint", "secret", "cursor"} {
 		line = append(line, "--"+flag, filepath.Join(dir, flag+".json"))
 	}
+	// This is what `webhooks begin` leaves if no node names a head.
+	begun := `{"chain_id": "` + early.ChainID().String() + `", "cursor": "now"}`
+	if err := os.WriteFile(filepath.Join(dir, "cursor.json"), []byte(begun), 0o600); err != nil {
+		t.Fatal(err)
+	}
 	if code := Run(ctx, line, io.Discard, io.Discard); code != 0 || !errors.Is(ctx.Err(), context.Canceled) {
 		t.Errorf("it exited with %d, and did not follow the validators: %v", code, ctx.Err())
 	}

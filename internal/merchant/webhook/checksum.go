@@ -24,7 +24,7 @@ func (p position) checksum() uint32 {
 	if p.Asked != nil {
 		text = fmt.Appendf(text, " %s %d %d", p.Asked.ID, p.Asked.AtMs, p.Asked.TimeMs)
 	}
-	return crc32.ChecksumIEEE(text)
+	return crc32.ChecksumIEEE(append(text, p.Queue...))
 }
 
 func (p position) MarshalJSON() ([]byte, error) {

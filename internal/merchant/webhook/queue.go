@@ -2,6 +2,7 @@ package webhook
 
 import (
 	"bytes"
+	"crypto/rand"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -25,14 +26,26 @@ const (
 	messageIDBytes = 16
 )
 
-// countKey holds how many events have ever been queued. Every other key is an account and an event's
-// number, and its value is the message id and then the body.
-const countKey = "count"
+// countKey holds how many events have ever been queued, and labelKey the [label]. Every other key is an account
+// and an event's number, and its value is the message id and then the body.
+const countKey, labelKey = "count", "label"
+
+// label says whose events a queue holds.
+type label struct {
+	// ID is random, and the cursor file repeats it.
+	ID string `json:"id"`
+	// ChainID is set before the first event is queued.
+	ChainID *wire.Hash `json:"chain_id"`
+	// Followed are the accounts whose events have been queued as far as the cursor. Each other one that was ever listed is in one of Gaps.
+	Followed []ledger.Address `json:"followed"`
+	Gaps     []gap            `json:"gaps"`
+}
 
 // queue holds the events that have not been delivered, in order for each account. One goroutine
 // pushes, while many peek and remove.
 type queue struct {
 	db       *disk.DB
+	label    label
 	count    uint64
 	unsynced bool
 	used     bool // An earlier run has had a cursor.
@@ -54,15 +67,45 @@ func openQueue(dir string, log *slog.Logger) (*queue, error) {
 	if err != nil {
 		return nil, err
 	}
-	count, err := db.Read([]byte(countKey))
-	if err != nil {
+	q := &queue{db: db}
+	if err := q.load(); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
-	q := &queue{db: db, used: count != nil}
-	if q.used {
+	return q, nil
+}
+
+func (q *queue) load() error {
+	count, err := q.db.Read([]byte(countKey))
+	if err != nil {
+		return err
+	}
+	if q.used = count != nil; q.used {
 		q.count = binary.BigEndian.Uint64(count)
 	}
-	return q, nil
+	if text, err := q.db.Read([]byte(labelKey)); err != nil {
+		return err
+	} else if text != nil {
+		return json.Unmarshal(text, &q.label)
+	}
+	q.label.ID = rand.Text()
+	return q.saveLabel()
+}
+
+func (q *queue) saveLabel() error {
+	text, err := json.Marshal(q.label)
+	if err != nil {
+		return err
+	}
+	return q.db.Set([]byte(labelKey), text, pebble.Sync)
+}
+
+// bind names the queue's chain, unless it has one.
+func (q *queue) bind(chainID wire.Hash) error {
+	if q.label.ChainID != nil {
+		return nil
+	}
+	q.label.ChainID = &chainID
+	return q.saveLabel()
 }
 
 // markUsed writes the count, even if it is zero.

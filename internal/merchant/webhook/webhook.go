@@ -8,6 +8,9 @@
 //
 // Each account's events are delivered in order. One that fails is retried for as long as it takes, and
 // holds up only its own account. A backlog costs disk, and no memory.
+//
+// The cursor file names its chain and its queue, and the queue its chain and its accounts. Nothing is
+// delivered until these have been checked, since an event does not say which chain it is from.
 package webhook
 
 import (
@@ -32,8 +35,8 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// begunAfter is how long a first run may take to be refused, before its address may have been given out.
-const begunAfter = 5 * time.Second
+// chainPause is the time between two tries to learn the nodes' chain.
+const chainPause = 2 * time.Second
 
 // Subscription sends one account's events to one URL. Accounts may share a URL.
 type Subscription struct {
@@ -47,6 +50,7 @@ type Subscription struct {
 type Feed interface {
 	FollowEntries(ctx context.Context, accounts []ledger.Address, from client.Cursor, visit func([]client.Entry, client.Cursor) error) error
 	ChainID() wire.Hash
+	Status(ctx context.Context) (rest.Status, error)
 	NowAt(ctx context.Context, asked time.Time) (client.Cursor, error)
 	Resolve(ctx context.Context, cursor string) (client.Cursor, error)
 }
@@ -56,7 +60,8 @@ type Config struct {
 	Feed          Feed
 	Subscriptions []Subscription
 	// CursorFile remembers how far the chain has been read, and the queue is a folder beside it. Until
-	// the file exists, reading begins after From. An account that is added later begins at the cursor.
+	// the file exists, reading begins after From, which must not be "now": that takes [Begin].
+	// An account that is added later begins at the cursor, and one that comes back goes on from where it left.
 	CursorFile string
 	From       string
 	// Uptime is optional. It tells how long ago an earlier run asked for "now", whatever has been done to the clock since.
@@ -71,6 +76,8 @@ type position struct {
 	Cursor string `json:"cursor"`
 	// Asked is set only with that word.
 	Asked *moment `json:"asked,omitempty"`
+	// Queue is the id of the queue that holds the events before Cursor. The first release wrote none.
+	Queue string `json:"queue,omitempty"`
 	// Queued is how many events had ever been queued. A queue that counts fewer has lost some.
 	Queued uint64 `json:"queued"`
 }
@@ -95,22 +102,52 @@ func decodePosition(data []byte) (saved position, _ error) {
 	return saved, err
 }
 
+// Begin makes the cursor file of a feed that begins now. It is a step of its own because [Run] could not tell its
+// first start from one after all its files were lost, where "now" would skip what was paid meanwhile.
+//
+// The moment is saved before any node is asked. If this then fails, both Begin and Run go on from that moment.
+func Begin(ctx context.Context, config Config) error {
+	f, saved, err := open(config)
+	if err != nil {
+		return err
+	}
+	defer f.events.close()
+	switch {
+	case saved != nil && saved.Cursor == client.CursorNow:
+		return f.beginAgain(ctx, saved.Asked)
+	case saved != nil:
+		return fmt.Errorf("the feed of %s has begun already, and is at %s", f.CursorFile, saved.Cursor)
+	case f.events.used:
+		return fmt.Errorf("%[1]s is missing, and %[1]s.queue is from an earlier run, so beginning now would skip events; "+
+			"%[2]s; to begin afresh, delete the queue", f.CursorFile, ifCursorIsLost)
+	}
+	asked := time.Now()
+	if err := f.save(client.CursorNow, &moment{f.Uptime.Boot(asked), asked.UnixMilli()}); err != nil {
+		return err
+	}
+	return f.fixNow(ctx, asked)
+}
+
+const ifCursorIsLost = "restore the cursor file and its queue from one backup, " +
+	"or give --from the cursor of the last event that every server has taken"
+
 // Run delivers until ctx ends.
 func Run(ctx context.Context, config Config) error {
-	events, err := openQueue(config.CursorFile+".queue", config.Logger)
+	f, saved, err := open(config)
 	if err != nil {
 		return err
 	}
-	defer events.close()
-	d, err := newDispatcher(config.Subscriptions, events, config.Logger)
-	if err != nil {
+	defer f.events.close()
+	if f.dispatcher, err = newDispatcher(config.Subscriptions, f.events, config.Logger); err != nil {
 		return err
 	}
-	f := follower{Config: config, events: events, dispatcher: d}
-	group, running := errgroup.WithContext(ctx)
-	group.Go(func() error { return d.run(running) })
-	group.Go(func() error { return f.run(running) })
-	if err := group.Wait(); ctx.Err() == nil {
+	if err = f.resume(ctx, saved); err == nil {
+		group, running := errgroup.WithContext(ctx)
+		group.Go(func() error { return f.dispatcher.run(running) })
+		group.Go(func() error { return f.run(running, saved) })
+		err = group.Wait()
+	}
+	if ctx.Err() == nil {
 		return err
 	}
 	return nil
@@ -121,23 +158,120 @@ type follower struct {
 	events     *queue
 	dispatcher *dispatcher
 	at         client.Cursor // How far the chain has been read.
-	askedMs    int64         // When a run before a reboot asked for "now", by a clock that only the merchant can vouch for.
+	askedMs    int64         // When "now" was asked for before a reboot, by a clock that only the merchant can vouch for.
 }
 
-func (f *follower) run(ctx context.Context) (err error) {
-	var chainID wire.Hash
-	if f.at, chainID, err = f.resume(ctx); err != nil {
+// open returns a follower with its queue, and the cursor file if there is one. The two belong together.
+func open(config Config) (*follower, *position, error) {
+	events, err := openQueue(config.CursorFile+".queue", config.Logger)
+	if err != nil {
+		return nil, nil, err
+	}
+	f := &follower{Config: config, events: events}
+	saved, err := f.load()
+	if err != nil {
+		events.close()
+		return nil, nil, err
+	}
+	return f, saved, nil
+}
+
+func (f *follower) load() (none *position, _ error) {
+	data, err := os.ReadFile(f.CursorFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		return none, nil
+	}
+	var saved position
+	if err == nil {
+		saved, err = decodePosition(data)
+	}
+	if err == nil && saved.Cursor != client.CursorNow {
+		f.at, err = client.ParseCursor(saved.Cursor)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read the cursor in %s: %w", f.CursorFile, err)
+	}
+	if f.events.count < saved.Queued || saved.Queue != "" && saved.Queue != f.events.label.ID {
+		return nil, fmt.Errorf("%[1]s.queue is missing, older than its cursor, or another cursor's, so events would be "+
+			"skipped; restore both from one backup, or move both away and give --from the cursor of the last event "+
+			"that every server has taken, or %[2]s if none was waiting", f.CursorFile, saved.Cursor)
+	}
+	return &saved, nil
+}
+
+// resume refuses a run that would skip events, or deliver another chain's.
+func (f *follower) resume(ctx context.Context, saved *position) (err error) {
+	var cursorChain wire.Hash
+	switch {
+	case saved == nil && f.From == client.CursorNow:
+		return fmt.Errorf("%[1]s is missing, and nothing is announced. For a new feed, first run `larchmont webhooks begin "+
+			"--cursor %[1]s`, once. If the file was lost, that would skip events: %[2]s", f.CursorFile, ifCursorIsLost)
+	case saved == nil:
+		if f.at, err = client.ParseCursor(f.From); err != nil {
+			return err
+		}
+		f.forgetGaps()
+	case saved.Cursor != client.CursorNow: // A moment fits any chain, and a wrong network file may be why no node answered.
+		cursorChain = saved.ChainID
+	}
+	if err := f.checkChain(ctx, cursorChain, f.CursorFile+" is a cursor"); err != nil {
 		return err
 	}
-	if err := f.events.markUsed(); err != nil {
+	if queueChain := f.events.label.ChainID; queueChain != nil {
+		return f.checkChain(ctx, *queueChain, f.CursorFile+".queue holds events")
+	} else if f.events.count == 0 {
+		return nil
+	} else if saved == nil || saved.Cursor == client.CursorNow {
+		return fmt.Errorf("%s.queue is from an earlier release, and only its cursor file could say of which chain; restore that, "+
+			"or delete the queue and give --from the cursor of the last event that every server has taken", f.CursorFile)
+	}
+	return f.events.bind(cursorChain)
+}
+
+// checkChain compares a file's chain, if it names one, with the feed's. Without a network file that waits for a node.
+func (f *follower) checkChain(ctx context.Context, stored wire.Hash, what string) error {
+	for !stored.IsZero() && f.Feed.ChainID().IsZero() {
+		if _, err := f.Feed.Status(ctx); f.Feed.ChainID().IsZero() {
+			f.Logger.Warn("nothing is delivered until a node has said which chain it follows", "why", err)
+			select {
+			case <-time.After(chainPause):
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+	}
+	if ours := f.Feed.ChainID(); !stored.IsZero() && stored != ours {
+		return fmt.Errorf("%s of chain %s, not %s; give each chain its own --cursor", what, stored.Short(), ours.Short())
+	}
+	return nil
+}
+
+func (f *follower) run(ctx context.Context, saved *position) (err error) {
+	accounts := slices.Collect(maps.Keys(f.dispatcher.accounts))
+	if err := errors.Join(f.events.markUsed(), f.events.enrol(accounts)); err != nil {
 		return err
 	}
-	f.Logger.Info("following the feed", "accounts", len(f.Subscriptions), "cursor", f.at.String())
+	if saved != nil && saved.Cursor == client.CursorNow {
+		if err := f.beginAgain(ctx, saved.Asked); err != nil {
+			return err
+		}
+	}
+	f.Logger.Info("following the feed", "accounts", len(accounts), "cursor", f.at.String())
 	// Before the handoff "now" is only a time, and this waits.
 	if f.at, err = f.Feed.Resolve(ctx, f.at.String()); err != nil {
 		return err
 	}
-	err = f.Feed.FollowEntries(ctx, slices.Collect(maps.Keys(f.dispatcher.accounts)), f.at, f.reader(chainID))
+	if err := f.reconcileAccounts(ctx); err != nil {
+		return err
+	}
+	err = f.Feed.FollowEntries(ctx, accounts, f.at, func(entries []client.Entry, next client.Cursor) error {
+		if err := f.enqueue(entries); err != nil {
+			return err
+		}
+		// The cursor moves past empty blocks too, or a quiet shop's would fall behind what nodes keep.
+		f.at = next
+		return f.save(f.at.String(), nil)
+	})
 	if errors.Is(err, client.ErrHistoryMissing) && f.at.Height == 0 {
 		return fmt.Errorf("%w; or, %s", err, f.howToBeginLater())
 	}
@@ -146,110 +280,56 @@ func (f *follower) run(ctx context.Context) (err error) {
 
 func (f *follower) howToBeginLater() string {
 	if f.askedMs == 0 {
-		return fmt.Sprintf("if nobody can have paid since the first run, delete %[1]s and %[1]s.queue, and give --from now", f.CursorFile)
+		return fmt.Sprintf("if nobody can have paid since the first run, delete %[1]s and %[1]s.queue, "+
+			"and run `larchmont webhooks begin`", f.CursorFile)
 	}
 	return fmt.Sprintf("if nobody can have paid before %s, delete %s and give --from %s",
 		time.UnixMilli(f.askedMs).UTC().Format(time.RFC3339), f.CursorFile, client.Cursor{TimeMs: f.askedMs})
 }
 
-// reader returns what queues the events of some entries, and then moves the cursor past them.
-func (f *follower) reader(chainID wire.Hash) func([]client.Entry, client.Cursor) error {
-	return func(entries []client.Entry, next client.Cursor) error {
-		if !chainID.IsZero() && chainID != f.Feed.ChainID() {
-			return fmt.Errorf("%s is a cursor of chain %s; give each chain its own", f.CursorFile, chainID.Short())
-		}
-		if err := f.events.push(entries); err != nil {
-			return err
-		}
-		f.dispatcher.wake(entries)
-		// The cursor moves past empty blocks too, or a quiet shop's would fall behind what nodes keep.
-		if err := f.events.sync(); err != nil {
-			return err
-		}
-		f.at = next
-		return f.save(f.at.String(), nil)
+// enqueue returns once the entries' events are durable.
+func (f *follower) enqueue(entries []client.Entry) error {
+	if len(entries) == 0 {
+		return nil
 	}
+	if err := f.events.bind(f.Feed.ChainID()); err != nil {
+		return err
+	}
+	if err := f.events.push(entries); err != nil {
+		return err
+	}
+	f.dispatcher.wake(entries)
+	return f.events.sync()
 }
 
-// resume returns where to read from, and the chain of the cursor file if there is one.
-func (f *follower) resume(ctx context.Context) (from client.Cursor, chainID wire.Hash, _ error) {
-	data, err := os.ReadFile(f.CursorFile)
-	if errors.Is(err, fs.ErrNotExist) {
-		if f.From == client.CursorNow && f.events.used {
-			return from, chainID, fmt.Errorf("%[1]s is missing, and %[1]s.queue is from an earlier run, so beginning "+
-				"now would skip events; restore both from one backup, or give --from the cursor of the last event "+
-				"that every server has taken; to begin afresh, delete the queue", f.CursorFile)
-		}
-		from, err = f.begin(ctx)
-		return from, chainID, err
+// fixNow replaces the word in the cursor file with that moment's place in the chain.
+func (f *follower) fixNow(ctx context.Context, asked time.Time) (err error) {
+	if f.at, err = f.Feed.NowAt(ctx, asked); err != nil {
+		return fmt.Errorf("%s has the moment at which the feed begins, but not yet its block: %w", f.CursorFile, err)
 	}
-	var saved position
-	if err == nil {
-		saved, err = decodePosition(data)
-	}
-	if err == nil && saved.Cursor != client.CursorNow {
-		from, err = client.ParseCursor(saved.Cursor)
-	}
-	if err != nil {
-		return from, chainID, fmt.Errorf("read the cursor in %s: %w", f.CursorFile, err)
-	}
-	if f.events.count < saved.Queued {
-		return from, chainID, fmt.Errorf("%[1]s.queue is missing, or older than its cursor, so events would be "+
-			"skipped; restore both from one backup, or delete %[1]s and give --from the cursor of the last event "+
-			"that every server has taken", f.CursorFile)
-	}
-	if saved.Cursor == client.CursorNow {
-		from, err = f.beginAgain(ctx, saved.Asked)
-		return from, chainID, err // A moment fits any chain, and a wrong network file may be why no node answered.
-	}
-	return from, saved.ChainID, nil
+	return f.save(f.at.String(), nil)
 }
 
-// begin returns the first run's cursor. "Now" goes on disk at once, first as a word, since the nodes may be down,
-// and then as a block. Otherwise an early restart would skip what came between.
-//
-// A run that is refused at once, as with an old checkpoint, has not begun, and takes the word back.
-func (f *follower) begin(ctx context.Context) (client.Cursor, error) {
-	if f.From != client.CursorNow {
-		return client.ParseCursor(f.From)
-	}
-	asked := time.Now()
-	if err := f.save(client.CursorNow, &moment{f.Uptime.Boot(asked), asked.UnixMilli()}); err != nil {
-		return client.Cursor{}, err
-	}
-	saved := time.Now().Round(0) // The monotonic clock stops while a machine sleeps.
-	from, err := f.Feed.NowAt(ctx, asked)
-	if err != nil {
-		if ctx.Err() == nil && time.Since(saved).Abs() < begunAfter {
-			err = errors.Join(err, os.Remove(f.CursorFile))
-		}
-		return from, err
-	}
-	return from, f.save(from.String(), nil)
-}
-
-// beginAgain fixes the "now" of a run that ended before any node had. The time of day cannot say how long ago that
+// beginAgain fixes a "now" that no node did when it was asked for. The time of day cannot say how long ago that
 // was, since it may have been put back. The time since boot can, and after a reboot only the beginning is sure to skip nothing.
-func (f *follower) beginAgain(ctx context.Context, asked *moment) (client.Cursor, error) {
+func (f *follower) beginAgain(ctx context.Context, asked *moment) error {
 	now := time.Now()
 	if asked != nil {
 		if steppedMs, sameBoot := f.Uptime.Boot(now).SteppedSince(asked.Boot); sameBoot {
 			passedMs := now.UnixMilli() - asked.TimeMs - min(steppedMs, 0)
-			from, err := f.Feed.NowAt(ctx, now.Add(-time.Duration(passedMs)*time.Millisecond))
-			if err != nil {
-				return from, err
-			}
-			return from, f.save(from.String(), nil)
+			return f.fixNow(ctx, now.Add(-time.Duration(passedMs)*time.Millisecond))
 		}
 		f.askedMs = asked.TimeMs
 	}
 	f.Logger.Warn("the first run ended before any node had said where now is, so reading begins at the first block; " +
 		f.howToBeginLater())
-	return client.Cursor{}, nil
+	return nil
 }
 
 func (f *follower) save(cursor string, asked *moment) error {
-	data, err := json.Marshal(position{ChainID: f.Feed.ChainID(), Cursor: cursor, Asked: asked, Queued: f.events.count})
+	data, err := json.Marshal(position{
+		ChainID: f.Feed.ChainID(), Cursor: cursor, Asked: asked, Queue: f.events.label.ID, Queued: f.events.count,
+	})
 	if err != nil {
 		return err
 	}

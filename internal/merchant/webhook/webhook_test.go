@@ -41,6 +41,8 @@ type chain struct {
 
 func (c chain) ChainID() wire.Hash { return c.id }
 
+func (c chain) Status(context.Context) (rest.Status, error) { return rest.Status{ChainID: c.id}, nil }
+
 func (c chain) NowAt(context.Context, time.Time) (client.Cursor, error) {
 	if c.mined {
 		return client.Cursor{TimeMs: 9000}, nil
@@ -116,10 +118,22 @@ func configure(t *testing.T, feed chain, subscriptions ...Subscription) Config {
 	return Config{Feed: feed, Subscriptions: subscriptions, CursorFile: file, Logger: slog.New(slog.DiscardHandler)}
 }
 
+// launch is [Run], after [Begin] if this is the first start of a feed from "now".
+func launch(ctx context.Context, config Config) error {
+	if _, err := os.Stat(config.CursorFile + ".queue"); err != nil && config.From == client.CursorNow {
+		if err := Begin(ctx, config); errors.Is(err, context.Canceled) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+	return Run(ctx, config)
+}
+
 func start(t *testing.T, config Config) (stop func()) {
 	ctx, cancel := context.WithCancel(t.Context())
 	ended := make(chan error)
-	go func() { ended <- Run(ctx, config) }()
+	go func() { ended <- launch(ctx, config) }()
 	return func() {
 		cancel()
 		if err := <-ended; err != nil {
@@ -299,21 +313,21 @@ func (r refused) NowAt(context.Context, time.Time) (client.Cursor, error) {
 	return client.Cursor{}, errRefused
 }
 
-// One that has waited for its nodes seemed to have begun, and so its address may have been given out.
-func TestAFirstRunThatIsRefusedAtOnceHasNotBegun(t *testing.T) {
-	for after, want := range map[time.Duration]uint64{0: 11, time.Minute: 0} {
+// Its address may have been given out all the same.
+func TestABeginningThatIsRefusedKeepsItsMoment(t *testing.T) {
+	for _, after := range []time.Duration{0, time.Minute} {
 		feed := chain{payees: make([][]ledger.Address, 10), read: make(chan uint64)}
 		config := configure(t, feed, Subscription{shop, "http://127.0.0.1:1", secret})
 		config.From, config.Feed = client.CursorNow, refused{feed, after}
 		race.Bubble(t, func(t *testing.T) {
-			if err := Run(t.Context(), config); !errors.Is(err, errRefused) {
+			if err := launch(t.Context(), config); !errors.Is(err, errRefused) {
 				t.Fatal(err)
 			}
 		})
 		config.Feed = feed
 		stop := start(t, config)
-		if from := <-feed.read; from != want {
-			t.Errorf("after a refusal that took %s it read from %d, not %d", after, from, want)
+		if from := <-feed.read; from != 0 {
+			t.Errorf("after a refusal that took %s it read from block %d", after, from)
 		}
 		stop()
 	}
@@ -345,7 +359,7 @@ func refusal(t *testing.T, config Config, feed chain) error {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	ended := make(chan error, 1)
-	go func() { ended <- Run(ctx, config) }()
+	go func() { ended <- launch(ctx, config) }()
 	select {
 	case <-feed.read:
 		cancel()

@@ -24,6 +24,7 @@ export class Webhooks {
   async spawn(flags = []) {
     const { net, name } = this;
     await this.listening;
+    if (flags.includes("--from=now")) await (this.begun ??= this.merchants.beginFeed(name));
     return net.spawn(net.path(`${name}.log`), this.rec.program, ["webhooks", "--account", this.addresses.join(), "--url", `http://${net.nodes[0].ip}:${this.server.address().port}/`,
       "--secret", net.path(`${name}.secret`), "--cursor", net.path(`${name}.cursor`), ...flags, ...this.merchants.flags(name)]);
   }

@@ -30,6 +30,7 @@ export default async function (ctx) {
     () => net.spawn(net.path("shop.log"), "env", [...settings, process.execPath, `${SHOP}shop.js`, address, net.path("shop.secret"), net.path("orders")]),
     () => net.spawn(net.path("webhooks.log"), rec.program, ["webhooks", "--account", address, "--url", `${url}/webhooks`, "--secret", net.path("shop.secret"), "--cursor", net.path("hook.cursor"), "--from=now", ...merchants.flags("hook")]),
   ];
+  await merchants.beginFeed("hook");
   const children = starts.map((start) => start());
   const ask = (path, request) => until(20_000, () => fetch(url + path, { ...request, signal: AbortSignal.timeout(8000) }).then((answer) => answer.json()).catch(() => {}));
   const orders = [];
