@@ -19,6 +19,7 @@ const (
 // The names of the server-sent events of a feed. An entry's event has no name, which makes it
 // a "message", and has its cursor as its id.
 const (
+	EventStart          = "start"           // data: the cursor that "now" stood for, which is also its id
 	EventHistoryMissing = "history_missing" // data: a HistoryGap
 	EventProblem        = "problem"         // data: a Problem; the stream ends after it
 )

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/http"
@@ -36,7 +37,8 @@ func (s *Server) feedRoutes() []route {
 		details: "Give it up to 100 times, or leave it out for all accounts.",
 	}
 	const how = " A page may be short, or empty, while has_more is true. With Accept: text/event-stream " +
-		"the answer is a stream that does not end: each entry is an event whose id is its cursor."
+		"the answer is a stream that does not end: each entry is an event whose id is its cursor. " +
+		"Events that have a name are not entries."
 	answers := []answer{{status: http.StatusOK, details: "A page, or a stream.", shape: rest.Feed{}, event: rest.FeedEntry{}}}
 	problems := []rest.Code{rest.CodeBadAddress, rest.CodeNoFinalityYet, rest.CodeHistoryUnavailable, rest.CodeSyncing}
 	return []route{{
@@ -105,12 +107,12 @@ func (s *Server) parseFeedQuery(c *call) (q query.FeedQuery, err error) {
 	if q.Newest = order == "newest"; order != "" && order != "oldest" && !q.Newest {
 		return q, rest.NewProblem(rest.CodeMalformed, "order is %.24q; give oldest or newest", order)
 	}
-	cursor := r.Header.Get("Last-Event-ID")
-	if cursor == "" {
-		cursor = values.Get("cursor")
-	}
-	q.From, err = s.parseCursor(cursor, q.Newest, c.waited)
+	q.From, err = s.parseCursor(cursorOf(r), q.Newest, c.waited)
 	return q, err
+}
+
+func cursorOf(r *http.Request) string {
+	return cmp.Or(r.Header.Get("Last-Event-ID"), r.Form.Get("cursor"))
 }
 
 func (s *Server) getFeed(c *call) error {
@@ -185,6 +187,10 @@ func (s *Server) streamFeed(c *call) error {
 		var text []byte
 		more := true
 		err = c.Turn(c.r.Context(), func() error {
+			// Some clients drop an id that has no data. Had they no other, they would resume from a later "now".
+			if from := formatCursor(q.From); !c.streaming && cursorOf(c.r) == "now" {
+				text = appendEvent(nil, rest.EventStart, from, map[string]string{"cursor": from})
+			}
 			feed, err := s.page(&q)
 			if err == nil && feed.Block.Height != final {
 				final, finalSince = feed.Block.Height, s.Clock.Mono()
@@ -193,7 +199,7 @@ func (s *Server) streamFeed(c *call) error {
 				err = s.checkFollowing(feed, s.Clock.Since(finalSince))
 			}
 			if err == nil {
-				text, more = events(feed), feed.HasMore
+				text, more = appendFeed(text, feed), feed.HasMore
 			}
 			return err
 		})
@@ -244,9 +250,9 @@ func (s *Server) awaitFinalized(c *call, height uint64, wait time.Duration) bool
 	}
 }
 
-// events ends with a bare id, which raises no event but moves the place that a client resumes
+// appendFeed ends with a bare id, which raises no event but moves the place that a client resumes
 // from. It is the heartbeat too.
-func events(feed *rest.Feed) (text []byte) {
+func appendFeed(text []byte, feed *rest.Feed) []byte {
 	if feed.HistoryMissing != nil {
 		text = appendEvent(text, rest.EventHistoryMissing, "", feed.HistoryMissing)
 	}

@@ -281,7 +281,12 @@ func TestAStreamResumedOnAnotherNodeMissesAndRepeatsNothing(t *testing.T) {
 	resumed.wantTransfers(ids[2])
 	ids = second.payShop(2)
 	resumed.wantTransfers(ids...)
+	start := fromNow.next() // A client that heeds only the ids of events that have data resumes from this one.
+	if start.name != rest.EventStart {
+		t.Fatalf("a stream from now opened with %+v", start)
+	}
 	fromNow.wantTransfers(ids...)
+	second.openStream(feedPath(shop)+"?cursor=now", start.id).wantTransfers(ids...)
 
 	second.stop()
 	if last := resumed.next(); last.name != rest.EventProblem {

@@ -158,7 +158,7 @@ export interface paths {
         };
         /**
          * Follow an account
-         * @description Its finalized transfers in order, with the withdrawals and fees that it received. A page may be short, or empty, while has_more is true. With Accept: text/event-stream the answer is a stream that does not end: each entry is an event whose id is its cursor.
+         * @description Its finalized transfers in order, with the withdrawals and fees that it received. A page may be short, or empty, while has_more is true. With Accept: text/event-stream the answer is a stream that does not end: each entry is an event whose id is its cursor. Events that have a name are not entries.
          */
         get: operations["getFeed"];
         put?: never;
@@ -258,7 +258,7 @@ export interface paths {
         };
         /**
          * Follow many accounts, or all
-         * @description Their feeds as one. An entry that names two of them comes once. A page may be short, or empty, while has_more is true. With Accept: text/event-stream the answer is a stream that does not end: each entry is an event whose id is its cursor.
+         * @description Their feeds as one. An entry that names two of them comes once. A page may be short, or empty, while has_more is true. With Accept: text/event-stream the answer is a stream that does not end: each entry is an event whose id is its cursor. Events that have a name are not entries.
          */
         get: operations["getJointFeed"];
         put?: never;
