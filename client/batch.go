@@ -35,6 +35,8 @@ const (
 	// [refusalPatience] a whole batch has the 10 s that a node allows.
 	uploadPatience = 16 * time.Millisecond
 	eventBytesMax  = 1 << 20
+	// A node tells of a transfer when it is taken, and when it is final.
+	eventsPerTransferMax = 2
 )
 
 // Result is what [Client.Settle] would have returned for one of many transfers.
@@ -59,6 +61,7 @@ func (c *Client) SettleAll(ctx context.Context, transfers []ledger.Transfer, don
 		rows[all[i].id] = i
 	}
 	b := c.newBatcher(done)
+	b.signedAhead = true
 	for batch := range batchesOf(all) {
 		for _, p := range batch {
 			p.freePlace = b.takePlace()
@@ -95,10 +98,19 @@ type batcher struct {
 	batches   sync.WaitGroup
 	reporting sync.Mutex // Held while done runs.
 	done      func(int, Result)
+	// fetching has, for each node, an item for each receipt that it is being asked for.
+	fetching []chan struct{}
+	// signedAhead says that the transfers age while they wait for a place, so one that lacks only its receipt gives
+	// its place up. Otherwise it keeps it, which bounds the memory of a payroll.
+	signedAhead bool
 }
 
 func (c *Client) newBatcher(done func(int, Result)) *batcher {
-	return &batcher{Client: c, up: newUplink(c.nodes), places: make(chan struct{}, batchesMax*batchTransfers), done: done}
+	b := &batcher{Client: c, up: newUplink(c.nodes), places: make(chan struct{}, batchesMax*batchTransfers), done: done}
+	for range c.nodes {
+		b.fetching = append(b.fetching, make(chan struct{}, fetchesMax))
+	}
+	return b
 }
 
 func (b *batcher) takePlace() (free func()) {
@@ -153,7 +165,7 @@ func failAll(members []*payment, why error, tell teller) {
 
 // submitBatch makes one call, and judges each event of its stream as if it answered a single call. A node that
 // has no room holds the members without a word on any, so it is silent only once its signs of life have stopped.
-func (c *Client) submitBatch(ctx context.Context, part upload, tell teller) error {
+func (b *batcher) submitBatch(ctx context.Context, part upload, tell teller) error {
 	open := part.members
 	transfers := make([]ledger.Transfer, len(open))
 	for n, m := range open {
@@ -165,21 +177,31 @@ func (c *Client) submitBatch(ctx context.Context, part upload, tell teller) erro
 		part.end(nil)
 		silence.Reset(refusalPatience)
 	}
+	verdicts := make(chan unproved, eventsPerTransferMax*len(open))
+	var fetcher sync.WaitGroup
+	fetcher.Go(func() { b.fetchReceipts(ctx, part.index, verdicts, tell) })
+	defer fetcher.Wait()
+	defer close(verdicts)
 	judge := func(event rest.BatchEvent) {
 		switch m := open[event.Index]; {
 		case m.isClosed():
 		case event.Problem != nil:
 			part.node.refusals.note(event.Problem)
 			tell(m, rest.TransferStatus{}, printableProblem(event.Problem))
+		case b.lacksReceipt(m, event.Status):
+			if tell(m, rest.TransferStatus{}, errUnproved); b.signedAhead {
+				m.freePlace()
+			}
+			verdicts <- unproved{m, event.Status.Status}
 		default:
-			status, err := c.judge(ctx, part.node, m, *event.Status)
+			status, err := b.judge(ctx, part.node, m, *event.Status)
 			part.note(err)
 			tell(m, status, err)
 		}
 	}
-	err := c.usable(ctx, part.index) // It may have gone while we waited for the uplink.
+	err := b.usable(ctx, part.index) // It may have gone while we waited for the uplink.
 	if err == nil {
-		err = part.node.streamBatch(ctx, transfers, pollWait, !c.trusting,
+		err = part.node.streamBatch(ctx, transfers, pollWait, !b.trusting,
 			func() { alive(); tell(nil, rest.TransferStatus{}, nil) },
 			func(event rest.BatchEvent) { alive(); judge(event) })
 		part.note(err)
@@ -218,7 +240,7 @@ func (n Node) streamBatch(
 	defer stream.Close()
 	lines := bufio.NewScanner(io.LimitReader(stream, answerBytesMax))
 	lines.Buffer(nil, eventBytesMax)
-	for left := 2 * len(transfers); lines.Scan(); {
+	for left := eventsPerTransferMax * len(transfers); lines.Scan(); {
 		if lines.Text() == "event: "+rest.EventProblem {
 			return errors.New("it ended the stream early")
 		} else if lines.Text() == ":" {

@@ -68,8 +68,9 @@ type payment struct {
 
 	// The rest is set only in a batch.
 	row       int
-	sent      bool   // To any node. The uplink's lock guards it.
-	freePlace func() // It may be called again.
+	sent      bool        // To any node. The uplink's lock guards it.
+	freePlace func()      // It may be called again.
+	fetched   atomic.Bool // Some node has been asked for its receipt.
 }
 
 func (p *payment) isClosed() bool { return p.closed.Load() }
@@ -257,16 +258,23 @@ func (c *Client) judge(
 	case claim.Final && c.trusting:
 		return claim, nil
 	case claim.Final:
-		proved, err := c.verifier.Prove(ctx, node, &p.transfer, claim.Receipt)
-		if err != nil {
-			return none, fmt.Errorf("it calls the transfer %s, and has not proved it: %w", claim.Status, err)
-		}
-		return statusOf(&proved.Receipt), nil
+		return c.proveVerdict(ctx, node, p, claim.Status, claim.Receipt)
 	case claim.Status == rest.Included && claim.Block != nil:
 		claim.Block.View = rest.ViewHead
 		return rest.TransferStatus{ID: p.id, Status: rest.Included, Block: claim.Block, WouldDecline: claim.WouldDecline}, nil
 	}
 	return rest.TransferStatus{ID: p.id, Status: rest.Pending}, nil
+}
+
+// proveVerdict fetches the receipt, unless one is given.
+func (c *Client) proveVerdict(
+	ctx context.Context, node Node, p *payment, claim rest.Stage, given *rest.Receipt,
+) (rest.TransferStatus, error) {
+	proved, err := c.verifier.Prove(ctx, node, &p.transfer, given)
+	if err != nil {
+		return rest.TransferStatus{}, fmt.Errorf("it calls the transfer %s, and has not proved it: %w", claim, err)
+	}
+	return statusOf(&proved.Receipt), nil
 }
 
 // statusOf reads the status from a proved receipt, and so takes nothing from the node's own verdict.
@@ -298,6 +306,8 @@ func (t *tally) add(r report) {
 	}
 	if t.last[r.index] = &r; r.err == nil {
 		t.taken, t.status = true, r.status
+	} else if errors.Is(r.err, errUnproved) {
+		t.taken = true
 	}
 }
 

@@ -77,12 +77,22 @@ func (u *uplink) admit(i int, left []*payment) (_ upload, others []*payment) {
 	end := func(err error) {
 		once.Do(func() { u.change(func() { l.land(count, time.Since(began), err) }) })
 	}
-	note := func(err error) {
-		if later := node.after(err); later.timeout > node.timeout {
-			u.change(func() { l.node.timeout = max(l.node.timeout, later.timeout) })
-		}
-	}
+	note := func(err error) { u.note(i, node, err) }
 	return upload{i, node, left[:count:count], end, note}, left[count:]
+}
+
+// node returns node i, with as much time as its calls have come to need.
+func (u *uplink) node(i int) Node {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.lanes[i].node
+}
+
+// note gives node i's later calls more time, if the one that was made with called timed out.
+func (u *uplink) note(i int, called Node, err error) {
+	if later := called.after(err); later.timeout > called.timeout {
+		u.change(func() { u.lanes[i].node.timeout = max(u.lanes[i].node.timeout, later.timeout) })
+	}
 }
 
 func (u *uplink) change(apply func()) {

@@ -1,13 +1,22 @@
 import { createParser } from "eventsource-parser";
-import type { BatchEvent, Transfer } from "./api.js";
+import type { BatchEvent, Transfer, TransferStatus } from "./api.js";
 import { weightOf } from "./bundle.js";
 import { ensure, hasCode, InvalidReceiptError, NodeError } from "./errors.js";
+import { Fetches } from "./fetches.js";
 import { Hedge } from "./hedge.js";
-import type { Node } from "./node.js";
+import { parse, type Node } from "./node.js";
 import { HEDGE_DELAY_MS, type Nodes } from "./nodes.js";
 import { backOffMs } from "./overload.js";
 import type { Verifier } from "./receipt/verifier.js";
-import { judge, POLL_WAIT_MS, REFUSAL_PATIENCE_MS, REFUSALS, Tally, type Outcome } from "./settle.js";
+import {
+  judge,
+  POLL_WAIT_MS,
+  REFUSAL_PATIENCE_MS,
+  REFUSALS,
+  Tally,
+  TIMEOUT_MS_DEFAULT,
+  type Outcome,
+} from "./settle.js";
 import { Deadline, giveWay, pause } from "./time.js";
 import { checkTransfer, transferId } from "./transfer.js";
 import { Uplink, type Upload } from "./uplink.js";
@@ -24,9 +33,10 @@ const BATCH_HEDGE_DELAY_MS = 6000;
 const BATCH_PAUSE_MS = 1000;
 /** How long each transfer may take to reach a node, before that is called silent. A whole batch has 10 s in all. */
 const UPLOAD_PATIENCE_MS = 16;
+const EVENT_LENGTH_MAX = 1 << 20;
 
 export interface SettleAllOptions {
-  /** How long to try, for all of them together. Defaults to a minute, and may be `Infinity`. */
+  /** How long to try, for all of them together. It may be `Infinity`. By default it ends when none has become final for a minute. */
   timeoutMs?: number;
   /** Aborting makes the outcomes that are left `unknown`. */
   signal?: AbortSignal;
@@ -40,6 +50,8 @@ export interface Member {
   id: string;
   transfer: Transfer;
   tally: Tally;
+  /** Some node has been asked for its receipt. */
+  fetched?: boolean;
 }
 
 /** Without a verifier, the nodes' word is taken. */
@@ -48,9 +60,11 @@ export async function settleAll(
   verifier: Verifier | undefined,
   transfers: readonly Transfer[],
   deadline: Deadline,
-  onOutcome?: OnOutcome,
+  { timeoutMs, onOutcome }: SettleAllOptions,
 ): Promise<Outcome[]> {
   const { signal } = deadline;
+  // Each try begins at the first row, so under any fixed limit a list that is long enough would never be reported.
+  const noteProgress = () => timeoutMs === undefined && deadline.reset(TIMEOUT_MS_DEFAULT);
   if (nodes.chainId === undefined) await nodes.any(async () => {}, signal);
   const unsent: Member[] = [];
   const rows = new Map<string, number>();
@@ -60,12 +74,15 @@ export async function settleAll(
     const id = (signal.aborted ? transferId : checkTransfer)(nodes.chainId!, transfer);
     claimId(rows, id, index);
     unsent.push({ index, transfer, id, tally: new Tally(nodes.all) });
+    noteProgress();
   }
   const outcomes: Outcome[] = [];
-  const batcher = new Batcher(nodes, verifier, deadline, (outcome, index) => {
+  const keep: OnOutcome = (outcome, index) => {
     outcomes[index] = outcome;
+    if (outcome.final) noteProgress();
     tell(onOutcome, outcome, index);
-  });
+  };
+  const batcher = new Batcher(nodes, verifier, deadline, keep, true);
   const batches: Promise<void>[] = [];
   while (unsent.length > 0) {
     // A batch of bundles must be no longer than one of plain transfers.
@@ -99,7 +116,8 @@ type OnOutcome = (outcome: Outcome, index: number) => void;
 /** What the batches of one call share. */
 export class Batcher {
   readonly #placed = new Set<number>();
-  readonly #uplink = new Uplink<Member>(BATCH_TRANSFERS, OPEN_MAX);
+  readonly uplink = new Uplink<Member>(BATCH_TRANSFERS, OPEN_MAX);
+  readonly fetches = new Fetches();
   #wake = () => {};
 
   constructor(
@@ -107,9 +125,13 @@ export class Batcher {
     readonly verifier: Verifier | undefined,
     readonly deadline: Deadline,
     readonly onOutcome: OnOutcome,
+    /**
+     * The transfers age while they wait for a place, so one that lacks only its receipt gives its place up. Otherwise it
+     * keeps it, which bounds the memory of a payroll.
+     */
+    readonly signedAhead = false,
   ) {
-    // Each open batch listens, and Node takes over ten listeners for a leak.
-    globalThis.process?.getBuiltinModule?.("node:events").setMaxListeners(0, deadline.signal);
+    allowListeners(deadline.signal);
   }
 
   async takePlaces(rows: { index: number }[]): Promise<void> {
@@ -118,7 +140,7 @@ export class Batcher {
   }
 
   send(members: Member[], done: OnOutcome = this.finish): Promise<void> {
-    return new Batch(this.nodes, this.verifier, this.#uplink, members, done, this.#freePlace).send(this.deadline);
+    return new Batch(this.nodes, this.verifier, this, members, done, this.#freePlace).send(this.deadline);
   }
 
   readonly finish: OnOutcome = (outcome, index) => {
@@ -146,13 +168,14 @@ class Batch {
   constructor(
     readonly nodes: Nodes,
     readonly verifier: Verifier | undefined,
-    readonly uplink: Uplink<Member>,
+    readonly shared: Batcher,
     members: Member[],
     readonly done: (outcome: Outcome, index: number) => void,
     readonly freePlace: (index: number) => void,
   ) {
     this.#open = new Set(members);
     this.#hedge = new Hedge(nodes);
+    allowListeners(this.#calls.signal, this.#over.signal);
   }
 
   async send(deadline: Deadline): Promise<void> {
@@ -177,7 +200,8 @@ class Batch {
         await this.nodes.usable(node, this.#calls.signal).finally(silence.stop);
         const calls: Promise<unknown>[] = [];
         const isOpen = (member: Member) => this.#open.has(member) && !this.#liars.has(node);
-        for await (const upload of this.uplink.admit(node, members, isOpen)) calls.push(this.#call(node, upload));
+        for await (const upload of this.shared.uplink.admit(node, members, isOpen))
+          calls.push(this.#call(node, upload));
         for (const error of await Promise.all(calls)) {
           againMs = Math.max(againMs, performance.now() + backOffMs(node.refusals, error, this.nodes.busyCount));
         }
@@ -195,6 +219,7 @@ class Batch {
   async #call(node: Node, upload: Upload<Member>): Promise<unknown> {
     const { members, callee } = upload;
     const silence = this.#silence(node, members, REFUSAL_PATIENCE_MS + members.length * UPLOAD_PATIENCE_MS);
+    const proofs: Promise<void>[] = [];
     try {
       await this.nodes.usable(node, this.#calls.signal); // It may have gone while we waited for the uplink.
       for await (const event of submit(callee, members, this.verifier !== undefined, this.#calls.signal)) {
@@ -202,17 +227,44 @@ class Batch {
         const headStartMs = this.#hedge.overloaded ? POLL_WAIT_MS : BATCH_HEDGE_DELAY_MS;
         this.#hedge.postpone(Math.min(HEDGE_DELAY_MS, this.#beganMs + headStartMs - performance.now()));
         silence.reset();
-        if (event) await this.#hear(node, upload, event);
+        const member = event && members[event.index]!;
+        if (!member || !this.#open.has(member)) continue;
+        if (this.verifier && lacksReceipt(member, event))
+          proofs.push(this.#fetchReceipt(node, member, event.status!.status));
+        else await this.#hear(node, member, event);
+        if (this.#liars.has(node)) break;
       }
       return undefined;
     } catch (error) {
       silence.stop(); // Otherwise the clock runs on, for a stream that ended without a word on some.
       upload.note(error);
-      if (showsALie(error)) this.#liars.add(node);
       for (const member of members) this.#fail(node, member, error);
       return error;
     } finally {
       upload.end(false);
+      await Promise.all(proofs);
+    }
+  }
+
+  /**
+   * Proves a verdict while the stream is read on. So that the nodes share the work, a receipt that another has been asked
+   * for goes to the back of the line. That one may never answer, and so has it to itself only for a while.
+   */
+  async #fetchReceipt(node: Node, member: Member, status: TransferStatus["status"]): Promise<void> {
+    member.tally.take(node, `${status} by its word, and its receipt has yet to be fetched`);
+    if (this.shared.signedAhead) this.freePlace(member.index);
+    this.#hedge.askAll();
+    for (const insist of [false, true]) {
+      if (insist) await pause(HEDGE_DELAY_MS, this.#over.signal);
+      const release = await this.shared.fetches.turn(node);
+      try {
+        if (!this.#open.has(member) || this.#liars.has(node)) return;
+        if (member.fetched && !insist) continue;
+        member.fetched = true;
+        return await this.#hear(node, member, { status: { id: member.id, status, final: true } });
+      } finally {
+        release();
+      }
     }
   }
 
@@ -236,12 +288,12 @@ class Batch {
   }
 
   /** Judges an event as if it answered a single call. */
-  async #hear(node: Node, upload: Upload<Member>, { index, status, problem }: BatchEvent): Promise<void> {
-    const member = upload.members[index]!;
-    if (!this.#open.has(member)) return;
+  async #hear(node: Node, member: Member, { status, problem }: Pick<BatchEvent, "status" | "problem">): Promise<void> {
     try {
       if (problem) throw node.refusals.note(new NodeError(problem));
-      const outcome = await judge(upload.callee, this.verifier, member, status!, this.#calls.signal);
+      const outcome = await this.shared.uplink.call(node, (callee) =>
+        judge(callee, this.verifier, member, status!, this.#calls.signal),
+      );
       if (outcome?.final) {
         this.nodes.prefer(node);
         this.#finish(member, outcome);
@@ -251,9 +303,8 @@ class Batch {
         if (outcome?.status === "included") this.freePlace(member.index);
       }
     } catch (error) {
-      if (showsALie(error)) throw error;
-      upload.note(error);
-      this.#fail(node, member, error);
+      if (showsALie(error)) this.#liars.add(node);
+      for (const failed of showsALie(error) ? this.#open : [member]) this.#fail(node, failed, error);
     }
   }
 
@@ -275,6 +326,17 @@ class Batch {
   }
 }
 
+/** Each open batch and call listens, and Node takes over ten listeners for a leak. */
+function allowListeners(...signals: AbortSignal[]): void {
+  globalThis.process?.getBuiltinModule?.("node:events").setMaxListeners(0, ...signals);
+}
+
+/** A verdict that is over a few blocks old comes without its receipt. */
+function lacksReceipt({ id }: Member, { status: claim, problem }: BatchEvent): boolean {
+  const verdict = claim?.status === "finalized" || claim?.status === "rejected";
+  return !problem && verdict && claim.id === id && claim.final === true && !claim.receipt;
+}
+
 /** The false proof may be the receipt, or one that the node gave to tie it to the validators in office. */
 function showsALie(error: unknown): boolean {
   return error instanceof InvalidReceiptError || (error instanceof Error && showsALie(error.cause));
@@ -289,13 +351,18 @@ async function* submit(node: Node, members: Member[], receipts: boolean, signal:
   const body = JSON.stringify({ transfers: members.map(({ transfer }) => transfer) });
   const arrived: { event?: string | undefined; data: string }[] = [];
   const parser = createParser({ onEvent: (message) => arrived.push(message) });
-  let left = 2 * members.length;
+  let [left, unended] = [2 * members.length, 0];
   for await (const text of node.stream(path, POLL_WAIT_MS + node.patienceMs, signal, body)) {
     parser.feed(text);
+    unended = arrived.length > 0 ? 0 : unended + text.length;
+    ensure(
+      unended <= EVENT_LENGTH_MAX && arrived.every(({ data }) => data.length <= EVENT_LENGTH_MAX),
+      "its event is too long",
+    );
     yield undefined;
     for (const message of arrived.splice(0)) {
       ensure(message.event !== "problem", "it ended the stream early");
-      const event = JSON.parse(message.data) as BatchEvent;
+      const event = parse(new TextEncoder().encode(message.data)) as BatchEvent;
       ensure(
         left-- > 0 && Number.isInteger(event.index) && members[event.index],
         "its stream is not that of this batch",

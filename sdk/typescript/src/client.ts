@@ -188,7 +188,7 @@ export class Client {
   async settleAll(transfers: readonly Transfer[], options: SettleAllOptions = {}): Promise<Outcome[]> {
     await this.#ready(options.signal);
     const deadline = new Deadline(options.timeoutMs ?? TIMEOUT_MS_DEFAULT, options.signal);
-    return settleAll(this.#nodes, this.verifier, transfers, deadline, options.onOutcome).finally(() => deadline.end());
+    return settleAll(this.#nodes, this.verifier, transfers, deadline, options).finally(() => deadline.end());
   }
 
   /**

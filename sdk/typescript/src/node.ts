@@ -133,7 +133,7 @@ export class Node {
   }
 }
 
-function parse(bytes: Uint8Array): unknown {
+export function parse(bytes: Uint8Array): unknown {
   let items = 0;
   for (let i = 0; i < bytes.length; i++) if (bytes[i] === COMMA || bytes[i] === BRACKET || bytes[i] === BRACE) items++;
   ensure(items <= ANSWER_ITEMS_MAX, "its answer has too many items");

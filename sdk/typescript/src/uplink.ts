@@ -53,6 +53,13 @@ export class Uplink<Member extends object> {
     }
   }
 
+  /** Makes a call that needs no place in the window, to a node that has had an upload. A timeout gives later ones more time. */
+  async call<Answer>(node: Node, call: (callee: Node) => Promise<Answer>): Promise<Answer> {
+    const lane = this.#lanes.get(node)!;
+    const { callee } = lane;
+    return call(callee).catch((error: unknown) => (note(lane, callee, error), Promise.reject(error)));
+  }
+
   /** What no node has been sent goes first, so that the line carries no transfer twice while others wait. */
   #serve(lane: Lane<Member>): void {
     const sent = (member: Member) => Number(this.#sent.has(member));
@@ -81,10 +88,11 @@ export class Uplink<Member extends object> {
       [ended, lane.flying] = [true, lane.flying - count];
       this.#serve(lane);
     };
-    const note = (error: unknown) => {
-      const later = callee.after(error);
-      if (later.patienceMs > lane.callee.patienceMs) lane.callee = later;
-    };
-    return { members, callee, end, note };
+    return { members, callee, end, note: (error) => note(lane, callee, error) };
   }
+}
+
+function note(lane: { callee: Node }, called: Node, error: unknown): void {
+  const later = called.after(error);
+  if (later.patienceMs > lane.callee.patienceMs) lane.callee = later;
 }

@@ -710,3 +710,56 @@ timed("in an overload a payment stays with the node that took it, until that let
   overloaded = false;
   assert.deepEqual([(await client.settle(applied.transfer)).status, hedgedEarly], ["finalized", false]);
 });
+
+/** Calls every transfer finalized, too long ago for a receipt to come with that. Each receipt takes a while. */
+const remembering = (awayMs: (receipt?: sdk.Receipt) => number): Script => ({
+  answer: (url, request) => {
+    if (request.body) return batching({ answer: finalize }).answer!(url, request);
+    const receipt = [applied, declined, expired].find(({ id }) => url.pathname.includes(id));
+    return awayMs(receipt) === Infinity ? hang(url, request) : wait(awayMs(receipt), Response.json(receipt));
+  },
+});
+const oldPayroll = [applied.transfer, declined.transfer, expired.transfer];
+
+timed("old receipts are fetched together, and no other node spoils that", async () => {
+  const [honest, stalling] = [remembering(() => 3000), remembering(() => Infinity)];
+  const others: Record<string, Script>[] = [{}, { liar: batching({ answer: refuse("unfunded") }) }, { stalling }];
+  for (const other of others) {
+    const outcomes = await connect({ ...other, honest }).client.settleAll(oldPayroll, { timeoutMs: 5900 });
+    assert.ok(
+      outcomes.every(({ final }) => final),
+      Object.keys(other).join(),
+    );
+  }
+});
+
+timed("paid rows that wait for their receipts hold up no unpaid one", async () => {
+  const { client, posts } = connect({ node: remembering(() => Infinity) });
+  await client.settleAll([...manyLike(applied.transfer, 8000), applied.transfer], { timeoutMs: 3000 });
+  assert.ok(posts.some(([, body]) => String(body).includes(applied.transfer.signature)));
+});
+
+timed("by default a list is settled for as long as its rows keep becoming final", async () => {
+  const dueMs = (receipt?: sdk.Receipt) => 40_000 * [applied, declined, expired].indexOf(receipt!);
+  const slow = batching({
+    answer: (url, request) => {
+      const receipt = [applied, declined, expired].find(({ transfer }) => JSON.stringify(transfer) === request.body);
+      return (Date.now() < dueMs(receipt) ? say({ status: "pending", final: false }) : reject(receipt))(url, request);
+    },
+  });
+  assert.ok((await connect({ slow }).client.settleAll(oldPayroll)).every(({ final }) => final));
+  const beganMs = Date.now();
+  await connect({ stalling: remembering(() => Infinity) }).client.settleAll(oldPayroll);
+  assert.ok(Date.now() - beganMs < 62_000);
+});
+
+timed("an event that is vast, or has countless items, is refused before it is parsed", async () => {
+  for (const [depth, why] of [
+    [300_000, /too many items/],
+    [600_000, /too long/],
+  ] as const) {
+    const liar = { answer: () => new Response(`data: ${"[".repeat(depth)}${"]".repeat(depth)}\n\n`) };
+    const [outcome] = await connect({ liar }).client.settleAll([applied.transfer], { timeoutMs: 900 });
+    assert.match(outcome!.status === "unknown" ? outcome!.cause.message : "", why);
+  }
+});
