@@ -21,11 +21,12 @@ import (
 
 // vectors are true receipts of a small network: applied, declined and expired, and last one of a later era.
 type vectors struct {
-	Network network.File
-	Node    map[string]json.RawMessage
-	False   map[string]string `json:"false_changes"`
-	Valid   []rest.Receipt
-	Retired *rest.Receipt `json:"retired_forgery"`
+	Network    network.File
+	Node       map[string]json.RawMessage
+	False      map[string]string `json:"false_changes"`
+	Valid      []rest.Receipt
+	Checkpoint string
+	Retired    *rest.Receipt `json:"retired_forgery"`
 }
 
 func readVectors(t *testing.T) (v vectors) {

@@ -123,6 +123,8 @@ func (p *payment) send(cmd *cobra.Command, connect connector) error {
 	p.order.Memo = []byte(p.memo)
 	if cmd.Flags().Changed("fee-limit") && p.order.FeeMax == 0 { // In an order, zero stands for the default.
 		return errors.New("--fee-limit is 0, and every transfer has a fee")
+	} else if cmd.Flags().Changed("fee") && p.order.Fee == 0 {
+		return errors.New("--fee is 0, and every transfer has a fee; raise it, or leave it out")
 	}
 	if p.signOnly {
 		return p.signOffline(cmd)

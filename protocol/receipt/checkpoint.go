@@ -8,6 +8,10 @@ import (
 	"math"
 	"time"
 
+	jsonv2 "github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+	jsonv1 "github.com/go-json-experiment/json/v1"
+
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -74,7 +78,8 @@ func (v *Verifier) load() error {
 	}
 	var saved savedCheckpoint
 	var stored *checkpoint
-	if err = json.Unmarshal(text, &saved); err == nil {
+	// A key may be in any case, but not there twice, which the SDK refuses too.
+	if err = jsonv2.Unmarshal(text, &saved, jsonv1.DefaultOptionsV1(), jsontext.AllowDuplicateNames(false)); err == nil {
 		stored, err = v.openedBy(saved.Proof)
 	}
 	if err == nil && beacon.ID(saved.BeaconID) != v.checker.BeaconID {

@@ -18,7 +18,7 @@ import {
   type Outcome,
 } from "./settle.js";
 import { Deadline, giveWay, pause } from "./time.js";
-import { checkTransfer, transferId } from "./transfer.js";
+import { bare, checkTransfer, transferId } from "./transfer.js";
 import { Uplink, type Upload } from "./uplink.js";
 
 export const BATCH_TRANSFERS = 500;
@@ -348,7 +348,7 @@ function showsALie(error: unknown): boolean {
  */
 async function* submit(node: Node, members: Member[], receipts: boolean, signal: AbortSignal) {
   const path = `/v1/transfers/batch?wait=${POLL_WAIT_MS}ms&receipt=${receipts}`;
-  const body = JSON.stringify({ transfers: members.map(({ transfer }) => transfer) });
+  const body = JSON.stringify({ transfers: members.map(({ transfer }) => bare(transfer)) });
   const arrived: { event?: string | undefined; data: string }[] = [];
   const parser = createParser({ onEvent: (message) => arrived.push(message) });
   let [left, unended] = [2 * members.length, 0];

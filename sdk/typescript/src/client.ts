@@ -20,7 +20,7 @@ import { fresh, stopwatch, type Chain } from "./fresh.js";
 import type { Node } from "./node.js";
 import { HEDGE_DELAY_MS, Nodes } from "./nodes.js";
 import { Payroll, SAVED_FOR_OTHERS, type PayAllOptions, type Totals } from "./payroll.js";
-import { chainIdOf, type NetworkFile } from "./receipt/network.js";
+import { chainIdOf, unambiguous, type NetworkFile } from "./receipt/network.js";
 import type { CheckpointStore } from "./receipt/trust.js";
 import { Verifier } from "./receipt/verifier.js";
 import { refund, type RefundOptions, type RefundOutcome } from "./refund.js";
@@ -79,6 +79,7 @@ export class Client {
   readonly #clock: ProvedClock;
 
   constructor({ nodes, network, checkpoint, trustNodes, maxAgeMs = 0, now, onNotice, fetch: fetcher }: ClientOptions) {
+    network &&= unambiguous(network);
     this.#network = network;
     this.#trusting = trustNodes === true;
     this.#nodes = new Nodes(
@@ -354,7 +355,7 @@ export async function signOffline(
   signer: Signer,
   order: Order | BundleOrder | string,
 ): Promise<Transfer> {
-  const [chainId, least] = [chainIdOf(network), fromDecimal("the least fee", network.genesis.min_fee)];
+  const [chainId, least] = [chainIdOf(network), fromDecimal("the least fee", unambiguous(network).genesis.min_fee)];
   return signOrder(chainId, { least, suggested: least }, signer, orderOf(chainId, order));
 }
 

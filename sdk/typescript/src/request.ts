@@ -3,9 +3,9 @@
 import { utf8ToBytes } from "@noble/hashes/utils.js";
 import { encodeQR } from "qr";
 import { decodeAddress, encodeAddress } from "./address.js";
-import { fromDecimal, toHex } from "./bytes.js";
+import { fromDecimal } from "./bytes.js";
 import { ensure } from "./errors.js";
-import { MEMO_BYTES_MAX, referenceOf } from "./transfer.js";
+import { amountOf, MEMO_BYTES_MAX, memoOf, orderReference } from "./transfer.js";
 
 const PARAMETERS = ["amount", "chain", "expires", "issued", "label", "memo", "reference"];
 const LABEL_BYTES_MAX = 160;
@@ -31,10 +31,11 @@ export interface PaymentRequest {
 }
 
 export function formatRequest(chainId: string, request: PaymentRequest): string {
-  const { payee, amount, expiresMs: expires, issuedMs: issued, label, memo, reference } = request;
-  const query = new URLSearchParams({ amount: String(amount), chain: chainId });
-  const [text, bytes] = memo instanceof Uint8Array ? ["", `&memo=${toHex(memo).replace(/../g, "%$&")}`] : [memo, ""];
-  const optional = { expires, issued, label, memo: text, reference: reference && referenceOf(reference) };
+  const { payee, expiresMs: expires, issuedMs: issued, label, memo, reference } = request;
+  const query = new URLSearchParams({ amount: amountOf(request), chain: chainId });
+  const hex = memoOf({ memo: memo ?? "" });
+  const [text, bytes] = memo && typeof memo !== "string" ? ["", `&memo=${hex.replace(/../g, "%$&")}`] : [memo, ""];
+  const optional = { expires, issued, label, memo: text, reference: reference && orderReference(reference) };
   for (const [name, value] of Object.entries(optional)) if ((value ?? "") !== "") query.set(name, String(value));
   const uri = `larchmont:${payee}?${query}${bytes}`;
   parseRequest(chainId, uri); // The payee hears of a mistake, and not the customer.
@@ -55,24 +56,28 @@ export function parseRequest(chainId: string, uri: string): PaymentRequest {
   const { amount = "", chain, expires, issued, label = "", reference } = readParameters(text!);
   const memo = readMemo(text!);
   ensure(chain?.toLowerCase() === chainId, `the request is for chain ${chain}, and not ${chainId}`);
-  ensure(amount !== "0", "the request's amount is 0; ask for more, or for any");
+  ensure(!/^0+$/.test(amount), "the request's amount is 0; ask for more, or for any");
   ensure(memo.length <= MEMO_BYTES_MAX, `the request's memo has over ${MEMO_BYTES_MAX} bytes`);
   ensure(
     utf8ToBytes(label).length <= LABEL_BYTES_MAX && !UNFIT_FOR_LABEL.test(label),
     `the request's label must be one line of text, of up to ${LABEL_BYTES_MAX} bytes`,
   );
   return {
-    payee: encodeAddress(decodeAddress(payee.toLowerCase())),
-    amount: amount.toLowerCase() === "any" ? "any" : fromDecimal("the request's amount", amount),
+    payee: encodeAddress(decodeAddress(/^[A-Z0-9]+$/.test(payee) ? payee.toLowerCase() : payee)),
+    amount: amount.toLowerCase() === "any" ? "any" : fromDecimal("the request's amount", amount.replace(/^0+/, "")),
     ...(memo.length > 0 && { memo: asTextIfAny(memo) }),
     ...(label && { label }),
-    ...(reference !== undefined && { reference: referenceOf(reference.toLowerCase()) }),
+    ...(reference !== undefined && { reference: orderReference(reference.toLowerCase()) }),
     ...(issued !== undefined && { issuedMs: readTime("issued", issued) }),
     ...(expires !== undefined && { expiresMs: readTime("expires", expires) }),
   };
 }
 
 function readParameters(text: string): Record<string, string> {
+  ensure(
+    !/;|%(?![0-9a-f]{2})/i.test(text),
+    "the request has a ; or a % that is not escaped; ask the payee for another",
+  );
   const query: Record<string, string> = {};
   new URLSearchParams(text).forEach((value, spelt) => {
     const name = spelt.toLowerCase();

@@ -1,5 +1,5 @@
 // Reads an answer of /v1/ledger: consecutive finalized blocks, whole. docs/api.md has the layout.
-import { concatBytes, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import { concatBytes, hexToBytes } from "@noble/hashes/utils.js";
 import { decodeAddress, encodeAddress } from "./address.js";
 import type { FeedEntry, Step } from "./api.js";
 import { BUNDLE_FIXED_BYTES, decodeSteps, holdsOpenedBy, splitSteps, type Unsigned } from "./bundle.js";
@@ -10,7 +10,7 @@ import type { Nodes } from "./nodes.js";
 import { LEDGER_HEADER_BYTES, ledgerHeader } from "./receipt/header.js";
 import { list, Struct } from "./receipt/ssz.js";
 import type { Verifier } from "./receipt/verifier.js";
-import { transferId } from "./transfer.js";
+import { STAKING_ACCOUNT, transferId } from "./transfer.js";
 
 const OFFSET_BYTES = 4;
 const TRANSFER_FIXED_BYTES = 172;
@@ -18,7 +18,6 @@ const TRANSFER_FIXED_BYTES = 172;
 const TRANSFER_SIGNED_BYTES = 104;
 const WITHDRAWAL_BYTES = 40;
 const WITHDRAWALS_MAX = 256;
-export const STAKING_ACCOUNT = toHex(utf8ToBytes("larchmont/account/staking/v1/003"));
 
 export interface Block {
   header: ReturnType<typeof ledgerHeader>;

@@ -7,9 +7,8 @@ import type { Node } from "./node.js";
 import type { Nodes } from "./nodes.js";
 import { backOffMs } from "./overload.js";
 import type { Verifier } from "./receipt/verifier.js";
-import { STAKING_ACCOUNT } from "./run.js";
 import { Deadline, pause, RETRY_PAUSE_MS } from "./time.js";
-import { checkTransfer } from "./transfer.js";
+import { bare, checkTransfer, STAKING_ACCOUNT } from "./transfer.js";
 
 export const TIMEOUT_MS_DEFAULT = 60_000;
 /** How long a node is asked to hold a call while the transfer is not final. */
@@ -161,7 +160,7 @@ class Payment {
   async #submit(node: Node, waitMs: number): Promise<Outcome | undefined> {
     const { signal } = this.#calls;
     const path = this.verifier ? "/v1/transfers?receipt=true" : "/v1/transfers";
-    const claim = await node.call<TransferStatus>(path, { body: JSON.stringify(this.transfer), waitMs, signal });
+    const claim = await node.call<TransferStatus>(path, { body: JSON.stringify(bare(this.transfer)), waitMs, signal });
     return judge(node, this.verifier, this, claim, signal);
   }
 

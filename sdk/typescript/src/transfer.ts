@@ -1,7 +1,7 @@
-import { hexToBytes, randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import { hexToBytes, isBytes, randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { decodeAddress, encodeAddress } from "./address.js";
 import type { Step, Transfer } from "./api.js";
-import { alike, bundleTerms, checkBundle, sealOf, signaturesOf, signersOf, weightOf } from "./bundle.js";
+import { alike, bundleTerms, checkBundle, NO_REFERENCE, sealOf, signaturesOf, signersOf, weightOf } from "./bundle.js";
 import { fromDecimal, fromHex, fromNumber, hash, toHex, uint64, UINT64_MAX } from "./bytes.js";
 import { keyFromSeed, verify } from "./ed25519.js";
 import { ensure } from "./errors.js";
@@ -9,6 +9,9 @@ import { expiryOf } from "./expiry.js";
 
 export const MEMO_BYTES_MAX = 160;
 const REFERENCE_BYTES = 16;
+export const STAKING_ACCOUNT = toHex(utf8ToBytes("larchmont/account/staking/v1/003"));
+const [DEPOSIT_MIN, DEPOSIT_MEMO_BYTES] = [1_000_000n, 144];
+const FIELDS = ["payer", "payee", "amount", "fee", "expires_at_ms", "reference", "memo", "bundle", "signature"];
 /** How many times the network's least fee is paid without being asked for. */
 const FEE_MULTIPLE_MAX = 100n;
 const [NO_PAYEE, NO_SIGNATURE] = [encodeAddress(new Uint8Array(32)), "00".repeat(64)];
@@ -91,6 +94,15 @@ export function transferId(chainId: string, transfer: Omit<Transfer, "signature"
   ]);
 }
 
+/** Leaves out whatever else was saved with a transfer, such as its id, for which a node would refuse it. */
+export function bare(transfer: Transfer): Transfer {
+  const fields = Object.fromEntries(
+    Object.entries(transfer).filter(([name, value]) => FIELDS.includes(name) && value !== null),
+  );
+  const { bundle } = transfer;
+  return { ...fields, ...(bundle && { bundle: { steps: bundle.steps, signatures: bundle.signatures } }) } as Transfer;
+}
+
 /** The ids and signatures that were last found true. A transfer is checked when it is signed, sent and proved. */
 let checked = new Set<string>();
 const CHECKED_MAX = 32_768;
@@ -126,6 +138,18 @@ export function referenceOf(uuidOrHex: string): string {
   return hex;
 }
 
+/** Is {@link referenceOf} for an order or a request, where Go takes zero for none. */
+export function orderReference(uuidOrHex: string): string {
+  const hex = referenceOf(uuidOrHex);
+  ensure(hex !== NO_REFERENCE, "a reference of zero stands for none; number orders from 1");
+  return hex;
+}
+
+export function amountOf({ amount }: Pick<Order, "amount">): string {
+  ensure(typeof amount !== "number", "give the amount as a bigint or a string; a number may have been rounded");
+  return String(amount);
+}
+
 export interface Fees {
   least: bigint;
   suggested: bigint;
@@ -156,7 +180,7 @@ export async function signOrder(
     ...moves,
     fee: String(feeOf(order, fees, weightOf(moves))),
     expires_at_ms: 0,
-    reference: referenceOf(order.reference ?? newReference()),
+    reference: orderReference(order.reference ?? newReference()),
     ...(memo && { memo }),
   };
   unsigned.expires_at_ms = expiryOf(order, JSON.stringify(unsigned), leadMs);
@@ -179,8 +203,7 @@ export function movesOf(
     "the order has no payee; give the address to be paid",
   );
   ensure(order.amount !== "any", "the request leaves the amount to the payer: pay { ...parseRequest(…), amount }");
-  ensure(typeof order.amount !== "number", "give the amount as a bigint or a string; a number may have been rounded");
-  return { payer, payee: order.payee, amount: String(order.amount) };
+  return { payer, payee: order.payee, amount: amountOf(order) };
 }
 
 export function unsignedBundle(payer: string, steps: readonly Step[]) {
@@ -199,6 +222,11 @@ export async function cosign(
   const [id, signers, { bundle }] = [transferId(chainId, transfer), signersOf(transfer), transfer];
   ensure(signers.includes(signer.address), `the transfer needs no signature from ${signer.address}`);
   if (bundle) checkBundle(transfer);
+  ensure(
+    toHex(decodeAddress(transfer.payee)) !== STAKING_ACCOUNT ||
+      (BigInt(transfer.amount) >= DEPOSIT_MIN && transfer.memo?.length === 2 * DEPOSIT_MEMO_BYTES),
+    `the staking account takes only deposits of ${DEPOSIT_MIN} or more, with a validator's key and proof as the memo`,
+  );
   const signature = toHex(await signer.sign(hexToBytes(id)));
   // A module that holds the wrong key is found out before anything is saved.
   if (ownKeys.get(signer.sign) !== signer.address)
@@ -213,7 +241,8 @@ export async function cosign(
   return { ...transfer, signature: sealOf(signatures), bundle: { steps: bundle.steps, signatures } };
 }
 
-function memoOf({ memo = "" }: OrderTerms): string {
+export function memoOf({ memo = "" }: OrderTerms): string {
+  ensure(typeof memo === "string" || isBytes(memo), "give the memo as a string or a Uint8Array");
   return toHex(typeof memo === "string" ? utf8ToBytes(memo) : memo);
 }
 

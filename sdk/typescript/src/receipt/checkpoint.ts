@@ -2,6 +2,7 @@ import { concatBytes } from "@noble/hashes/utils.js";
 import { fromHex, fromNumber, toHex, uint32 } from "../bytes.js";
 import { ensure } from "../errors.js";
 import { Finality } from "./finality.js";
+import { foldKeys } from "./keys.js";
 import { Struct } from "./ssz.js";
 import { Validators } from "./validators.js";
 
@@ -42,7 +43,7 @@ export function encodeCheckpoint(beaconId: string, { validators, opening, slot, 
 }
 
 export function decodeCheckpoint(beaconId: string, first: Checkpoint, text: string): Checkpoint {
-  const saved = JSON.parse(text) as {
+  const saved = foldKeys("it", JSON.parse(text)) as {
     beacon_id: string;
     slot: number;
     proof: string;

@@ -2,6 +2,7 @@ import { concatBytes, hexToBytes } from "@noble/hashes/utils.js";
 import { decodeAddress } from "../address.js";
 import { fromDecimal, fromHex, fromNumber, hash, uint32, uint64 } from "../bytes.js";
 import { ensure } from "../errors.js";
+import { foldKeys } from "./keys.js";
 import { HASH_BYTES } from "./ssz.js";
 import { KEY_BYTES, Validators } from "./validators.js";
 
@@ -47,26 +48,13 @@ const VALIDATOR_BYTES = 88;
 const decimal = (text: string) => uint64(fromDecimal("an amount in the network file", text));
 const number = (value: number) => uint64(fromNumber("a number in the network file", value));
 
-const spelt = new WeakSet<NetworkFile>();
+const folded = new WeakMap<NetworkFile, NetworkFile>();
 
-/**
- * Returns the file, unless a key is not in lower case. A node takes "Validators" for "validators", and the file's
- * name and signatures cover what a node reads. Passing over such a key could leave a value that nobody signed.
- */
+/** Returns the file as a node reads it, which takes "Validators" for "validators". Read nothing from the one that is given. */
 export function unambiguous(file: NetworkFile): NetworkFile {
-  if (!spelt.has(file)) checkKeys(file);
-  spelt.add(file);
-  return file;
-}
-
-function checkKeys(value: unknown): void {
-  if (Array.isArray(value)) return value.forEach(checkKeys);
-  if (typeof value !== "object" || value === null) return;
-  for (const [key, member] of Object.entries(value)) {
-    const plain = key === key.toUpperCase().toLowerCase(); // By way of upper case, a long s becomes an s.
-    ensure(plain, "the network file has a key that is not in lower case; get the file from its publisher");
-    checkKeys(member);
-  }
+  const read = folded.get(file) ?? foldKeys("the network file", file);
+  folded.set(file, read).set(read, read);
+  return read;
 }
 
 /** The chain id is the hash of the genesis section, in SSZ. */

@@ -4,7 +4,7 @@ import { fromDecimal, fromHex, toHex } from "../bytes.js";
 import { ensure, hasCode, InvalidReceiptError, messageOf, NoValidatorsError, orInvalid } from "../errors.js";
 import { OtherEraError } from "../errors.js";
 import { Deadline } from "../time.js";
-import { transferId } from "../transfer.js";
+import { bare, transferId } from "../transfer.js";
 import type { LedgerHeader } from "./header.js";
 import { chainIdOf, unambiguous, type NetworkFile } from "./network.js";
 import { ancestorLeaf, Ancestry, openBlockProof, openReceipt, replaceEnd, type BlockProof } from "./proof.js";
@@ -58,7 +58,7 @@ export class Verifier {
 
   /** Get the network file from a source that you trust, and not from a node. */
   constructor(file: NetworkFile, options: VerifierOptions = {}) {
-    unambiguous(file);
+    file = unambiguous(file);
     this.chainId = options.chainId ?? chainIdOf(file);
     this.#genesisFee = fromDecimal("the least fee", file.genesis.min_fee);
     this.#options = options;
@@ -97,10 +97,10 @@ export class Verifier {
   async prove(node: Source, transfer: Transfer, options: ProveOptions = {}): Promise<Proved> {
     if (transfer.bundle && !options.given) {
       // It may be too long for a URL.
-      const call = { body: JSON.stringify(transfer), signal: options.signal };
+      const call = { body: JSON.stringify(bare(transfer)), signal: options.signal };
       options = { ...options, given: await node.call<Receipt>("/v1/receipts", call) };
     }
-    const query = `?transfer=${encodeURIComponent(JSON.stringify(transfer))}`;
+    const query = `?transfer=${encodeURIComponent(JSON.stringify(bare(transfer)))}`;
     return this.#prove(node, transferId(this.chainId, transfer), query, options);
   }
 
