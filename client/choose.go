@@ -230,7 +230,7 @@ func (c *Client) prefer(i int) {
 	c.preferred = i
 }
 
-func (c *Client) blame(i int, err error) error { return fmt.Errorf("%s: %w", c.nodes[i].URL, err) }
+func (c *Client) blame(i int, err error) error { return fmt.Errorf("%s: %w", c.nodes[i], err) }
 
 // AnyNode calls try on one usable node after another until it succeeds, and otherwise returns every
 // node's error.

@@ -93,7 +93,7 @@ func New(config Config) (_ *Client, err error) {
 	shared := cmp.Or(config.HTTP, newHTTPClient())
 	for _, text := range config.URLs {
 		if parsed, err := url.Parse(text); err != nil || parsed.Scheme != "http" && parsed.Scheme != "https" {
-			return nil, fmt.Errorf("%q is not a node's URL, which begins http:// or https://", text)
+			return nil, fmt.Errorf("%q is not a node's URL, which begins http:// or https:// and has any password escaped", Redact(text))
 		}
 		c.nodes = append(c.nodes, Node{URL: text, HTTP: shared, refusals: new(refusals)})
 	}

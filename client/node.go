@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -50,6 +51,14 @@ type Node struct {
 	itemsMax int           // If set, it replaces answerItemsMax.
 	refusals *refusals     // Nil unless the node is a [Client]'s.
 }
+
+// String is the node's URL without its user and password. Errors and logs name a node only so.
+func (n Node) String() string { return Redact(n.URL) }
+
+var credentials = regexp.MustCompile(`(?s)^(\w+://)?.*@`)
+
+// Redact leaves the user and password out of a URL, even one that does not parse.
+func Redact(url string) string { return credentials.ReplaceAllString(url, "$1") }
 
 // after returns the node for the next try. One whose call timed out has twice the time.
 func (n Node) after(err error) Node {
@@ -158,10 +167,10 @@ func call[Answer any](
 		return answer, err
 	}
 	if bytes.Count(data, []byte(",")) > cmp.Or(n.itemsMax, answerItemsMax) {
-		return answer, fmt.Errorf("unreadable answer from %s: it has too many items", n.URL)
+		return answer, fmt.Errorf("unreadable answer from %s: it has too many items", n)
 	}
 	if err := json.Unmarshal(data, &answer); err != nil {
-		return answer, fmt.Errorf("unreadable answer from %s: %w", n.URL, err)
+		return answer, fmt.Errorf("unreadable answer from %s: %w", n, err)
 	}
 	return answer, nil
 }
@@ -190,7 +199,7 @@ func (n Node) read(ctx context.Context, method, path string, body []byte, flowin
 		if _, err := io.CopyN(&data, answer, pieceBytes); errors.Is(err, io.EOF) {
 			break
 		} else if err != nil {
-			return nil, fmt.Errorf("unreadable answer from %s: %w", n.URL, cutShortError{err})
+			return nil, fmt.Errorf("unreadable answer from %s: %w", n, cutShortError{err})
 		}
 	}
 	return data.Bytes(), nil
@@ -199,8 +208,8 @@ func (n Node) read(ctx context.Context, method, path string, body []byte, flowin
 // open returns the body of a successful answer, unread.
 func (n Node) open(ctx context.Context, method, path string, body []byte, accept string) (io.ReadCloser, error) {
 	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(n.URL, "/")+path, bytes.NewReader(body))
-	if err != nil {
-		return nil, err
+	if err != nil || request.URL.Host == "" { // Package http would quote such a URL whole.
+		return nil, fmt.Errorf("%q is not a node's URL, or its password is not escaped", n)
 	}
 	if request.Header.Set("Accept", accept); body != nil {
 		request.Header.Set("Content-Type", "application/json")
@@ -217,7 +226,7 @@ func (n Node) open(ctx context.Context, method, path string, body []byte, accept
 	data, _ := io.ReadAll(io.LimitReader(response.Body, answerBytesMax)) // What is cut short does not decode.
 	var problem rest.Problem
 	if json.Unmarshal(data, &problem) != nil || problem.Code == "" {
-		return nil, fmt.Errorf("%s answered %d, and not as a Larchmont node would", n.URL, response.StatusCode)
+		return nil, fmt.Errorf("%s answered %d, and not as a Larchmont node would", n, response.StatusCode)
 	}
 	n.refusals.note(&problem)
 	return nil, printableProblem(&problem)

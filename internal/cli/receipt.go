@@ -63,7 +63,7 @@ func (f *receiptFlags) firstNode(try func(client.Node) error) error {
 		if err == nil {
 			return nil
 		}
-		errs = append(errs, fmt.Errorf("%s: %w", url, err))
+		errs = append(errs, fmt.Errorf("%s: %w", client.Redact(url), err))
 	}
 	if len(errs) == 0 {
 		return errors.New("name a node with --node")

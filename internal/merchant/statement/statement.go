@@ -107,7 +107,7 @@ func Fetch(
 	var calls sync.WaitGroup
 	for i, node := range nodes {
 		calls.Go(func() {
-			drafts[i].url = node.URL
+			drafts[i].url = node.String()
 			drafts[i].err = b.draft(drafting, node, &drafts[i])
 		})
 	}

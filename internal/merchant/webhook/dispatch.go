@@ -55,11 +55,12 @@ func newDispatcher(subscriptions []Subscription, events *queue, log *slog.Logger
 	}
 	d.transport.MaxIdleConns, d.transport.MaxIdleConnsPerHost = idleConnectionsMax, idleConnectionsMax
 	d.transport.IdleConnTimeout, d.transport.MaxResponseHeaderBytes = time.Minute, answerHeadersMax
+	keepStatuses(d.transport)
 	endpoints := map[string]*endpoint{}
 	for _, s := range subscriptions {
 		target, err := url.Parse(s.URL)
 		if err != nil || target.Scheme != "http" && target.Scheme != "https" {
-			return nil, fmt.Errorf("the URL of %s, %q, does not begin http:// or https://", s.Account, s.URL)
+			return nil, fmt.Errorf("the URL of %s, %q, does not begin http:// or https://", s.Account, client.Redact(s.URL))
 		}
 		signers, err := parseSecrets(s.Secret)
 		if err != nil {
@@ -142,7 +143,7 @@ func (d *dispatcher) post(ctx context.Context, a *account, event *message) error
 		return err
 	}
 	// Not through a client, which would follow a redirect with a GET and call the login page's 200 a delivery.
-	response, err := d.transport.RoundTrip(request)
+	response, err := roundTrip(d.transport, request)
 	if err != nil {
 		return err
 	}

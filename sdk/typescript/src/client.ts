@@ -56,6 +56,8 @@ export interface ClientOptions {
   now?: () => number;
   /** Is told, once an hour, while a node gives notice of rules that this release does not know. Defaults to `console.warn`. */
   onNotice?: (warning: string) => void;
+  /** Is told when the checkpoint cannot be saved, or `keepUp` fails at a node. Without it, the first goes to `console.warn`. */
+  onError?: (error: unknown) => void;
   fetch?: typeof fetch;
 }
 
@@ -78,7 +80,17 @@ export class Client {
   readonly #fees: FeeQuoter;
   readonly #clock: ProvedClock;
 
-  constructor({ nodes, network, checkpoint, trustNodes, maxAgeMs = 0, now, onNotice, fetch: fetcher }: ClientOptions) {
+  constructor({
+    nodes,
+    network,
+    checkpoint,
+    trustNodes,
+    maxAgeMs = 0,
+    now,
+    onNotice,
+    onError,
+    fetch: fetcher,
+  }: ClientOptions) {
     network &&= unambiguous(network);
     this.#network = network;
     this.#trusting = trustNodes === true;
@@ -90,7 +102,7 @@ export class Client {
       Boolean(network?.handoff?.beacon),
     );
     this.verifier =
-      network && !this.#trusting ? new Verifier(network, { store: checkpoint, now, onNotice }) : undefined;
+      network && !this.#trusting ? new Verifier(network, { store: checkpoint, now, onNotice, onError }) : undefined;
     ensure(maxAgeMs >= 0, `maxAgeMs is ${maxAgeMs}; give a number of milliseconds, or leave it out`);
     this.#nodes.onStatus = ({ notice }) => this.verifier?.heed(notice);
     this.#fees = new FeeQuoter(this.#nodes, network, this.verifier);

@@ -49,16 +49,20 @@ export class Survey {
 
 /** Makes single calls to one node. What it returns is the node's word, whatever its type says. */
 export class Node {
+  /** It has no user or password, so errors may name it. */
   readonly url: string;
   /** How long it has to answer, beyond any wait. */
   readonly patienceMs: number;
   readonly refusals: Refusals;
+  readonly #given: string;
   readonly #fetch: typeof fetch;
   #survey: Survey | undefined;
 
   constructor(url: string, fetcher: typeof fetch, patienceMs = ANSWER_TIMEOUT_MS, refusals = new Refusals()) {
-    if (!/^https?:\/\//.test(url)) throw new Error(`"${url}" is not a node's URL, which begins http:// or https://`);
-    this.url = url.replace(/\/$/, "");
+    this.url = url.replace(/^(\w+:\/\/)?.*@/s, "$1").replace(/\/$/, "");
+    ensure(/^https?:\/\//.test(url), `"${this.url}" is not a node's URL, which begins http:// or https://`);
+    ensure(!url.includes("@") || URL.canParse(url), `the password for ${this.url} must be escaped`);
+    this.#given = url;
     this.#fetch = fetcher;
     this.patienceMs = patienceMs;
     this.refusals = refusals;
@@ -67,7 +71,7 @@ export class Node {
   /** Returns what to call for the next try. After a timeout that is a copy which has twice the time. */
   after(error: unknown): Node {
     if (!timedOut(error)) return this;
-    return new Node(this.url, this.#fetch, Math.min(2 * this.patienceMs, LONG_TIMEOUT_MS), this.refusals);
+    return new Node(this.#given, this.#fetch, Math.min(2 * this.patienceMs, LONG_TIMEOUT_MS), this.refusals);
   }
 
   /** Returns a recent survey, which may still be under way. `check` throws for a status that is of no use. */
@@ -119,18 +123,28 @@ export class Node {
   }
 
   async #open(path: string, accept: string, signal: AbortSignal, body?: string): Promise<Response> {
-    const headers = { Accept: accept, "Content-Type": "application/json" };
-    const response = await this.#fetch.call(globalThis, this.url + path, {
+    const [, scheme, user, rest] = /^(\w+:\/\/)(?:([^/]*)@)?(.*?)\/?$/s.exec(this.#given)!;
+    const headers = { Accept: accept, ...(user && { Authorization: basicAuthorization(user) }) };
+    const response = await this.#fetch.call(globalThis, `${scheme}${rest}${path}`, {
       signal,
       // A node never redirects, and a hostile one must not aim our calls at the merchant's own network.
       redirect: "error",
-      headers: { Accept: accept },
-      ...(body !== undefined && { method: "POST", headers, body }),
+      headers,
+      ...(body !== undefined && { method: "POST", headers: { ...headers, "Content-Type": "application/json" }, body }),
     });
     if (response.ok) return response;
     this.refusals.noteRetryAfter(response.headers);
     throw this.refusals.note(refusalOf(response.status, await readBounded(response, signal)));
   }
+}
+
+/** `fetch` refuses a URL that has a user and password, so they go in a header, as Go sends them. */
+function basicAuthorization(user: string): string {
+  const { username, password } = new URL(`http://${user}@node`);
+  const unescaped = `${username}:${password}`.replace(/%([0-9a-f]{2})/gi, (_, hex) =>
+    String.fromCharCode(parseInt(hex, 16)),
+  );
+  return `Basic ${btoa(unescaped)}`;
 }
 
 export function parse(bytes: Uint8Array): unknown {

@@ -57,3 +57,36 @@ test("a network file and a checkpoint may spell each key in any one way", async 
   await from(shout(receipts.checkpoint)).ready();
   await assert.rejects(from(receipts.checkpoint.replace('"slot"', '"Slot":1,"slot"')).ready(), /twice/);
 });
+
+test("the password in a node's URL is sent, and is in no error", async () => {
+  let given: string | null = null;
+  const fetch: typeof globalThis.fetch = async (...call) => {
+    given = new Request(...call).headers.get("Authorization");
+    return new Response("", { status: 502 });
+  };
+  for (const start of ["http://shop:sesame%2F@", "http://shop:sesame/@", "shop:sesame@"]) {
+    const status = async () => new sdk.Client({ nodes: [`${start}127.0.0.1:1/`], network, fetch }).status();
+    await assert.rejects(status, ({ message }) => message.includes("127.0.0.1:1") && !message.includes("sesame"));
+  }
+  assert.equal(given, `Basic ${btoa("shop:sesame/")}`);
+});
+
+test("a client says that it cannot save its checkpoint", async (t) => {
+  const [warn, onError] = [t.mock.method(console, "warn", () => {}), t.mock.fn()];
+  const checkpoint = { load: () => undefined, save: () => Promise.reject(new Error("no such folder")) };
+  const fetch = async (text: unknown) =>
+    Response.json(receipts.node[String(text).replace("http://node", "")] ?? { chain_id: chainId, rules: "upgraded" });
+  for (const options of [{}, { onError }]) {
+    const client = new sdk.Client({
+      nodes: ["http://node"],
+      network,
+      now: () => receipts.now_ms,
+      checkpoint,
+      fetch,
+      ...options,
+    });
+    await client.verify(receipts.valid.at(-1)!);
+  }
+  assert.equal(warn.mock.callCount(), 1);
+  assert.match(String(onError.mock.calls[0]?.arguments[0]), /no such folder/);
+});

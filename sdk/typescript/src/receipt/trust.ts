@@ -11,6 +11,7 @@ const REMEDY =
 const FINALIZATIONS_MAX = 64;
 /** The last version of the rules that this library knows. */
 export const NEWEST_VERSION = 3;
+export const WARN_EVERY_MS = 60 * 60_000;
 const SAVES_PER_LIFETIME = 64;
 
 /** Keeps a verifier's checkpoint between runs. Whoever can write to it can make the verifier believe anything. */
@@ -31,7 +32,7 @@ export interface VerifierOptions {
   chainId?: string;
   /** The clock, in Unix milliseconds, by which a checkpoint's age is judged. */
   now?: () => number;
-  /** Is told when the checkpoint cannot be saved, or the eras followed. Neither spoils a proof. */
+  /** Is told when the checkpoint cannot be saved, or the eras followed. Neither spoils a proof. Without it, the first goes to `console.warn`. */
   onError?: (error: unknown) => void;
   /** Is told, once an hour, while a node gives notice of rules that this release does not know. Defaults to `console.warn`. */
   onNotice?: (warning: string) => void;
@@ -49,6 +50,7 @@ export class Trust {
   #at: Checkpoint;
   #saved: Checkpoint;
   #loaded = false;
+  #warnedMs = -Infinity;
   #saving = Promise.resolve();
 
   constructor(chainId: string, file: NetworkFile, options: VerifierOptions) {
@@ -113,7 +115,7 @@ export class Trust {
 
   /** Writes the checkpoint if it has come far enough to be worth a write. It never rejects. */
   save(): Promise<void> {
-    const { store, onError } = this.#options;
+    const { store, onError = this.#warn } = this.#options;
     const write = async () => {
       const movedMs = this.#timeOf(this.#at.slot) - this.#timeOf(this.#saved.slot);
       const learned = this.era !== this.#saved.validators.era || (this.#at.handedOff && !this.#saved.handedOff);
@@ -121,10 +123,17 @@ export class Trust {
       await this.#load(); // Another process may have come further, and must not be set back.
       const at = this.#at;
       if (at !== this.#saved) await store?.save(encodeCheckpoint(this.#beaconId, at));
-      this.#saved = at;
+      [this.#saved, this.#warnedMs] = [at, -Infinity];
     };
-    return (this.#saving = this.#saving.then(write).catch((error: unknown) => onError?.(error)));
+    return (this.#saving = this.#saving.then(write).catch((error: unknown) => onError(error)));
   }
+
+  /** Every proof tries the save again, so this speaks once an hour. */
+  readonly #warn = (error: unknown): void => {
+    if (Math.abs(Date.now() - this.#warnedMs) < WARN_EVERY_MS) return;
+    this.#warnedMs = Date.now();
+    console.warn(`Larchmont: the checkpoint was not saved, so a later run may find it too old: ${messageOf(error)}`);
+  };
 
   /** It is worth saving only if it changes the rules. The next run may find no node that can prove it. */
   #noteHandoff(): void {

@@ -8,7 +8,7 @@ import { bare, transferId } from "../transfer.js";
 import type { LedgerHeader } from "./header.js";
 import { chainIdOf, unambiguous, type NetworkFile } from "./network.js";
 import { ancestorLeaf, Ancestry, openBlockProof, openReceipt, replaceEnd, type BlockProof } from "./proof.js";
-import { NEWEST_VERSION, Trust, type VerifierOptions } from "./trust.js";
+import { NEWEST_VERSION, Trust, WARN_EVERY_MS, type VerifierOptions } from "./trust.js";
 
 /** About the shortest that an era can be. */
 const FOLLOW_EVERY_MS = 30_000;
@@ -18,7 +18,6 @@ const FOLLOWS_PER_LIFETIME = 8;
 const RENEW_AFTER_MS = 6 * 60 * 60_000;
 /** What a frozen node costs, if no other has anything recent. */
 const RENEW_TIMEOUT_MS = 5000;
-const WARN_EVERY_MS = 60 * 60_000;
 
 /** One node, which need not be trusted. */
 export interface Source {

@@ -1,0 +1,87 @@
+package webhook
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"net/http/httptrace"
+	"regexp"
+	"strconv"
+	"sync"
+	"sync/atomic"
+)
+
+// finalStatus passes over interim answers, such as 103.
+var finalStatus = regexp.MustCompile(`(?m)^HTTP/1\.[01] ([2-5]\d\d)\s`)
+
+// statusConn keeps the start of an answer. The status alone says whether a server has taken an event, and package http
+// gives none if the headers pass [answerHeadersMax]. To raise that would let each account's server take much memory.
+type statusConn struct {
+	net.Conn
+
+	mu    sync.Mutex
+	start []byte
+}
+
+func (c *statusConn) Read(into []byte) (int, error) {
+	n, err := c.Conn.Read(into)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.start = append(c.start, into[:min(n, answerBytesMax-len(c.start))]...)
+	return n, err
+}
+
+// takeStatus returns the status that has been read since the last call, or zero.
+func (c *statusConn) takeStatus() (status int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if match := finalStatus.FindSubmatch(c.start); match != nil {
+		status, _ = strconv.Atoi(string(match[1])) // They are digits.
+	}
+	c.start = nil
+	return status
+}
+
+// keepStatuses makes each of a transport's connections a [statusConn], but for those that it tunnels through a proxy.
+func keepStatuses(transport *http.Transport) {
+	dial := transport.DialContext
+	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dial(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return &statusConn{Conn: conn}, nil
+	}
+	transport.DialTLSContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := transport.DialContext(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		config := new(tls.Config)
+		if transport.TLSClientConfig != nil {
+			config = transport.TLSClientConfig.Clone()
+		}
+		config.ServerName, _, _ = net.SplitHostPort(address) // It has been dialled.
+		// The handshake comes with the first write, and so ends with the attempt.
+		return &statusConn{Conn: tls.Client(conn, config)}, nil
+	}
+}
+
+// roundTrip returns an answer of only a status, if that came and the headers then failed.
+func roundTrip(transport *http.Transport, request *http.Request) (*http.Response, error) {
+	var used atomic.Pointer[statusConn]
+	trace := &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
+		if conn, ok := got.Conn.(*statusConn); ok {
+			conn.takeStatus()
+			used.Store(conn)
+		}
+	}}
+	response, err := transport.RoundTrip(request.WithContext(httptrace.WithClientTrace(request.Context(), trace)))
+	if conn := used.Load(); err != nil && conn != nil {
+		if status := conn.takeStatus(); status != 0 {
+			return &http.Response{StatusCode: status, Body: http.NoBody}, nil
+		}
+	}
+	return response, err
+}
