@@ -1,7 +1,7 @@
 // A shop that sells one thing. Usage: node shop.js ADDRESS WEBHOOK_SECRET_FILE ORDERS_FOLDER
 import { Client, NoValidatorsError } from "@larchmont/sdk";
 import { createHash, randomBytes } from "node:crypto";
-import { readFileSync, rmSync } from "node:fs";
+import { readFileSync, rmSync, statSync } from "node:fs";
 import { readdir } from "node:fs/promises";
 import { createServer } from "node:http";
 import { join } from "node:path";
@@ -19,17 +19,22 @@ const BACKDATED_MS_MAX = 3_600_000; // A miner can date a block this long before
 const [address, secretFile, ordersFolder] = process.argv.slice(2);
 const { LARCHMONT_NODE, LARCHMONT_NETWORK, LARCHMONT_CHECKPOINT, PORT = 3000 } = process.env;
 
-let client;
+let client, networkStamp;
 connect();
 const webhook = new Webhook(readFileSync(secretFile, "utf8").trim());
 
-/** A network file from before the beacon genesis proves no receipt, so it is read again until it has been replaced. */
+/** A network file from before the beacon genesis proves no receipt, so it is watched until it has been replaced. */
 function connect() {
+  // A large genesis takes many seconds to hash, in which the shop answers nobody.
+  const { ino, size, mtimeMs, ctimeMs } = statSync(LARCHMONT_NETWORK);
+  const stamp = [ino, size, mtimeMs, ctimeMs].join();
+  if (stamp === networkStamp) return void setTimeout(reconnect, REREAD_MS);
   const network = load(LARCHMONT_NETWORK);
   const checkpoint = checkpointAt(LARCHMONT_CHECKPOINT || join(ordersFolder, "checkpoint.json"));
   client = new Client({ nodes: LARCHMONT_NODE.split(","), network, checkpoint });
-  if (network.handoff?.beacon) void client.keepUp(new AbortController().signal);
-  else setTimeout(reconnect, REREAD_MS);
+  networkStamp = stamp;
+  void client.keepUp(new AbortController().signal);
+  if (!network.handoff?.beacon) setTimeout(reconnect, REREAD_MS);
 }
 
 function reconnect() {

@@ -5,12 +5,14 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
 	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -21,7 +23,9 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/tuning"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/receipt"
+	"github.com/larchmont-pay/larchmont/protocol/textfile"
 )
 
 type webhookFlags struct {
@@ -114,20 +118,24 @@ const rereadEvery = 5 * time.Second
 func runUntilValidators(cmd *cobra.Command, config webhook.Config) error {
 	path, _ := cmd.Flags().GetString("network")
 	config.Logger.Warn("the network file lists no validators; replace it once the one with the beacon genesis is published", "file", path)
-	replaced := func() bool {
-		file, err := home.ReadNetwork(path)
+	hasValidators := func(file *network.File, err error) bool {
 		return err == nil && file.Beacon() != nil && file.ChainID() == config.Feed.ChainID()
 	}
 	ctx, stop := context.WithCancel(cmd.Context())
 	defer stop()
 	go func() {
+		var seen [sha256.Size]byte // A large genesis takes far longer to parse than to read.
 		for ctx.Err() == nil {
-			if time.Sleep(rereadEvery); replaced() {
-				stop()
+			time.Sleep(rereadEvery)
+			text, err := os.ReadFile(path)
+			if sum := sha256.Sum256(text); err == nil && sum != seen {
+				if seen = sum; hasValidators(network.Parse(textfile.Decode(text))) {
+					stop()
+				}
 			}
 		}
 	}()
-	if err := webhook.Run(ctx, config); !errors.Is(err, receipt.ErrNoValidators) || !replaced() {
+	if err := webhook.Run(ctx, config); !errors.Is(err, receipt.ErrNoValidators) || !hasValidators(home.ReadNetwork(path)) {
 		return err
 	}
 	return nil

@@ -150,3 +150,20 @@ test("the shop opens no order until LARCHMONT_CHECKPOINT is recent", { timeout: 
   writeFileSync(env.LARCHMONT_CHECKPOINT, receipts.checkpoint);
   assert.equal(await order(), 201);
 });
+
+test("the shop does not read a network file again that has not changed", { timeout: 60_000 }, async (t) => {
+  const dir = mkdtempSync(join(tmpdir(), "shop-"));
+  writeFileSync(join(dir, "secret"), `whsec_${randomBytes(32).toString("base64")}`);
+  writeFileSync(join(dir, "network.json"), JSON.stringify({ ...receipts.network, handoff: {} }));
+  // It hurries the shop's timers, and after five looks at the file exits with 40 plus the number of times that it was parsed.
+  const spy = `const [{ parse }, later] = [JSON, setTimeout];
+    let [reads, looks] = [0, 0];
+    JSON.parse = (text) => ((reads += String(text).includes("genesis")), parse(text));
+    globalThis.setTimeout = (then) => (then.name === "reconnect" && ++looks > 5 ? process.exit(40 + reads) : later(then));`;
+  writeFileSync(join(dir, "spy.mjs"), spy);
+  const env = { PORT: "0", LARCHMONT_NODE: "http://127.0.0.1:1", LARCHMONT_NETWORK: join(dir, "network.json") };
+  const args = [inRepository("examples/shop/shop.js"), receipts.valid[0]!.transfer.payer, join(dir, "secret"), dir];
+  const shop = spawn(process.execPath, [`--import=${join(dir, "spy.mjs")}`, ...args], { env });
+  t.after(() => (shop.kill(), rmSync(dir, { recursive: true })));
+  assert.equal((await once(shop, "exit"))[0] - 40, 1);
+});
