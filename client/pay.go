@@ -306,15 +306,14 @@ func (t *tally) add(r report) {
 	}
 	if t.last[r.index] = &r; r.err == nil {
 		t.taken, t.status = true, r.status
-	} else if errors.Is(r.err, errUnproved) {
-		t.taken = true
 	}
 }
 
 // refused reports whether waiting is of no use: no node has taken the transfer, and one has refused
 // it for a reason that only the payer can mend. That one may lie, so a node that asks for it again is heard out.
+// So is one whose receipt has yet to be fetched.
 func (t *tally) refused() bool {
-	if t.taken || slices.Contains(t.last, nil) {
+	if t.taken || slices.ContainsFunc(t.last, func(r *report) bool { return r == nil || errors.Is(r.err, errUnproved) }) {
 		return false
 	}
 	said := func(codes ...rest.Code) bool {

@@ -55,3 +55,13 @@ func TestPaidRowsThatWaitForTheirReceiptsHoldUpNoUnpaidOne(t *testing.T) {
 		}
 	})
 }
+
+func TestAVerdictThatIsNeverProvedKeepsNoRefusedRowOpen(t *testing.T) {
+	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+		unfunded := batching(func(ledger.Transfer) any { return rest.NewProblem(rest.CodeUnfunded, "") })
+		c := v.connect(t, nil, v.remembering(time.Second, func(ledger.Transfer) {}), unfunded)
+		if r := settleAll(ctx, t, c, v.equalRows(1, 1)...)[0]; ctx.Err() != nil {
+			t.Errorf("it waited until its time was up: %v", r.Err)
+		}
+	})
+}

@@ -15,6 +15,7 @@ import {
   REFUSALS,
   Tally,
   TIMEOUT_MS_DEFAULT,
+  UNPROVED,
   type Outcome,
 } from "./settle.js";
 import { Deadline, giveWay, pause } from "./time.js";
@@ -251,7 +252,7 @@ class Batch {
    * for goes to the back of the line. That one may never answer, and so has it to itself only for a while.
    */
   async #fetchReceipt(node: Node, member: Member, status: TransferStatus["status"]): Promise<void> {
-    member.tally.take(node, `${status} by its word, and its receipt has yet to be fetched`);
+    member.tally.fail(node, UNPROVED);
     if (this.shared.signedAhead) this.freePlace(member.index);
     this.#hedge.askAll();
     for (const insist of [false, true]) {

@@ -22,6 +22,7 @@ export const REFUSAL_PATIENCE_MS = 2000;
 /** What only the payer can mend. */
 export const REFUSALS = ["unfunded", "fee_too_low", "no_bundles_yet"] as const;
 
+export const UNPROVED = "it calls the transfer final, and its receipt has yet to be fetched";
 const SILENT = "it has not answered";
 
 export interface SettleOptions {
@@ -201,10 +202,10 @@ export class Tally {
 
   /**
    * No node has taken the transfer, and one has refused it for a reason that only the payer can mend.
-   * That one may lie, so a node that asks for it again is heard out.
+   * That one may lie, so a node that asks for it again is heard out. So is one whose receipt has yet to be fetched.
    */
   get refused(): boolean {
-    if (this.#taken || !this.heardAll) return false;
+    if (this.#taken || !this.heardAll || [...this.#heard.values()].includes(UNPROVED)) return false;
     const said = (code: Problem["code"]) => [...this.#heard.values()].some((why) => hasCode(why, code));
     return REFUSALS.some(said) && !said("busy") && !said("past_expiry");
   }
