@@ -63,8 +63,14 @@ func keepStatuses(transport *http.Transport) {
 			config = transport.TLSClientConfig.Clone()
 		}
 		config.ServerName, _, _ = net.SplitHostPort(address) // It has been dialled.
-		// The handshake comes with the first write, and so ends with the attempt.
-		return &statusConn{Conn: tls.Client(conn, config)}, nil
+		ctx, cancel := context.WithTimeout(ctx, transport.TLSHandshakeTimeout) // A dial outlives its attempt.
+		defer cancel()
+		secured := tls.Client(conn, config)
+		if err := secured.HandshakeContext(ctx); err != nil {
+			_ = conn.Close() // A timeout has closed it already.
+			return nil, err
+		}
+		return &statusConn{Conn: secured}, nil
 	}
 }
 
