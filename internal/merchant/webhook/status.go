@@ -62,7 +62,7 @@ func keepStatuses(transport *http.Transport) {
 		if transport.TLSClientConfig != nil {
 			config = transport.TLSClientConfig.Clone()
 		}
-		config.ServerName, _, _ = net.SplitHostPort(address) // It has been dialled.
+		config.ServerName, _, _ = net.SplitHostPort(address)                   // It has been dialled.
 		ctx, cancel := context.WithTimeout(ctx, transport.TLSHandshakeTimeout) // A dial outlives its attempt.
 		defer cancel()
 		secured := tls.Client(conn, config)

@@ -1,11 +1,16 @@
 package webhook
 
 import (
+	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"strconv"
 	"strings"
 	"testing"
+
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
 )
 
 func TestTheStatusDecidesADeliveryHoweverLongTheHeadersAre(t *testing.T) {
@@ -34,4 +39,34 @@ func TestTheStatusDecidesADeliveryHoweverLongTheHeadersAre(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestKnownIssueThroughAProxyA200WithLongHeadersIsAFailure(t *testing.T) {
+	server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("webhook-id") == "long" {
+			w.Header().Set("Cache-Tags", strings.Repeat("x", 4*answerHeadersMax))
+		}
+	}))
+	defer server.Close()
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		far, err := new(net.Dialer).DialContext(r.Context(), "tcp", server.Listener.Addr().String())
+		if err != nil {
+			return
+		}
+		defer far.Close()
+		if near, _, err := http.NewResponseController(w).Hijack(); err == nil {
+			defer near.Close()
+			_, _ = io.WriteString(near, "HTTP/1.1 200 OK\r\n\r\n")
+			go func() { _, _ = io.Copy(near, far) }()
+			_, _ = io.Copy(far, near)
+		}
+	}))
+	defer proxy.Close()
+	d, err := newDispatcher([]Subscription{{shop, server.URL, secret}}, nil, nil)
+	mustDo(t, err)
+	defer d.transport.CloseIdleConnections()
+	d.transport.Proxy = func(*http.Request) (*url.URL, error) { return url.Parse(proxy.URL) }
+	d.transport.TLSClientConfig = server.Client().Transport.(*http.Transport).TLSClientConfig
+	mustDo(t, d.post(t.Context(), d.accounts[shop], &message{id: "short"}))
+	knownissue.Shows(t, d.post(t.Context(), d.accounts[shop], &message{id: "long"}))
 }
