@@ -5,12 +5,14 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
 	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -21,7 +23,9 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/tuning"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/receipt"
+	"github.com/larchmont-pay/larchmont/protocol/textfile"
 )
 
 type webhookFlags struct {
@@ -51,9 +55,10 @@ func webhooksCommand() *cobra.Command {
 	flags.StringVar(&config.CursorFile, "cursor", "",
 		"the file that remembers how far the chain has been read; the queue is kept beside it")
 	flags.StringVar(&config.From, "from", "",
-		"on the first run, a cursor to begin after, or now (default: the beginning)")
+		"while there is no cursor file, a cursor to begin after (default: the beginning); for now, see the command begin")
 	require(cmd, "cursor")
 	cmd.MarkFlagsOneRequired("account", "accounts")
+	cmd.AddCommand(webhooksBeginCommand())
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		nodes, err := connect()
@@ -78,6 +83,33 @@ func webhooksCommand() *cobra.Command {
 	return cmd
 }
 
+func webhooksBeginCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "begin --cursor FILE",
+		Short: "Make the cursor file of a feed that begins now",
+		Long: "Make the cursor file of a feed that begins now. Webhooks that are started on it, however much later,\n" +
+			"announce every payment from this moment on.\n\n" +
+			"Run it once, before you give out the address, and never from a service's start script:\n" +
+			"after the loss of a cursor file it would skip what was paid meanwhile.",
+		Args: cobra.NoArgs,
+	}
+	connect := provingFlags(cmd)
+	cursorFile := cmd.Flags().String("cursor", "", "the file to make; the queue is kept beside it")
+	require(cmd, "cursor")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		nodes, err := connect()
+		if err != nil {
+			return err
+		}
+		config := webhook.Config{Feed: nodes, CursorFile: *cursorFile, Uptime: clock.SystemUptime, Logger: logger(cmd)}
+		if err := webhook.Begin(cmd.Context(), config); err != nil {
+			return err
+		}
+		return show(cmd, map[string]string{"cursor_file": *cursorFile}, "The feed of %s has begun.", *cursorFile)
+	}
+	return cmd
+}
+
 // rereadEvery is how often webhooks read a network file that has no validators.
 const rereadEvery = 5 * time.Second
 
@@ -86,20 +118,24 @@ const rereadEvery = 5 * time.Second
 func runUntilValidators(cmd *cobra.Command, config webhook.Config) error {
 	path, _ := cmd.Flags().GetString("network")
 	config.Logger.Warn("the network file lists no validators; replace it once the one with the beacon genesis is published", "file", path)
-	replaced := func() bool {
-		file, err := home.ReadNetwork(path)
+	hasValidators := func(file *network.File, err error) bool {
 		return err == nil && file.Beacon() != nil && file.ChainID() == config.Feed.ChainID()
 	}
 	ctx, stop := context.WithCancel(cmd.Context())
 	defer stop()
 	go func() {
+		var seen [sha256.Size]byte // A large genesis takes far longer to parse than to read.
 		for ctx.Err() == nil {
-			if time.Sleep(rereadEvery); replaced() {
-				stop()
+			time.Sleep(rereadEvery)
+			text, err := os.ReadFile(path)
+			if sum := sha256.Sum256(text); err == nil && sum != seen {
+				if seen = sum; hasValidators(network.Parse(textfile.Decode(text))) {
+					stop()
+				}
 			}
 		}
 	}()
-	if err := webhook.Run(ctx, config); !errors.Is(err, receipt.ErrNoValidators) || !replaced() {
+	if err := webhook.Run(ctx, config); !errors.Is(err, receipt.ErrNoValidators) || !hasValidators(home.ReadNetwork(path)) {
 		return err
 	}
 	return nil

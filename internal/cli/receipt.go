@@ -75,7 +75,7 @@ func firstAnswer[Answer any](
 	for i, url := range urls {
 		calls.Go(func() {
 			if answer, err := ask(ctx, client.Node{URL: url}); err != nil {
-				errs[i] = fmt.Errorf("%s: %w", url, err)
+				errs[i] = fmt.Errorf("%s: %w", client.Redact(url), err)
 			} else if first.CompareAndSwap(nil, answer) {
 				cancel()
 			}

@@ -20,7 +20,7 @@ import { fresh, stopwatch, type Chain } from "./fresh.js";
 import type { Node } from "./node.js";
 import { HEDGE_DELAY_MS, Nodes } from "./nodes.js";
 import { Payroll, SAVED_FOR_OTHERS, type PayAllOptions, type Totals } from "./payroll.js";
-import { chainIdOf, type NetworkFile } from "./receipt/network.js";
+import { chainIdOf, unambiguous, type NetworkFile } from "./receipt/network.js";
 import type { CheckpointStore } from "./receipt/trust.js";
 import { Verifier } from "./receipt/verifier.js";
 import { refund, type RefundOptions, type RefundOutcome } from "./refund.js";
@@ -56,6 +56,8 @@ export interface ClientOptions {
   now?: () => number;
   /** Is told, once an hour, while a node gives notice of rules that this release does not know. Defaults to `console.warn`. */
   onNotice?: (warning: string) => void;
+  /** Is told when the checkpoint cannot be saved, or `keepUp` fails at a node. Without it, the first goes to `console.warn`. */
+  onError?: (error: unknown) => void;
   fetch?: typeof fetch;
 }
 
@@ -78,7 +80,18 @@ export class Client {
   readonly #fees: FeeQuoter;
   readonly #clock: ProvedClock;
 
-  constructor({ nodes, network, checkpoint, trustNodes, maxAgeMs = 0, now, onNotice, fetch: fetcher }: ClientOptions) {
+  constructor({
+    nodes,
+    network,
+    checkpoint,
+    trustNodes,
+    maxAgeMs = 0,
+    now,
+    onNotice,
+    onError,
+    fetch: fetcher,
+  }: ClientOptions) {
+    network &&= unambiguous(network);
     this.#network = network;
     this.#trusting = trustNodes === true;
     this.#nodes = new Nodes(
@@ -89,7 +102,7 @@ export class Client {
       Boolean(network?.handoff?.beacon),
     );
     this.verifier =
-      network && !this.#trusting ? new Verifier(network, { store: checkpoint, now, onNotice }) : undefined;
+      network && !this.#trusting ? new Verifier(network, { store: checkpoint, now, onNotice, onError }) : undefined;
     ensure(maxAgeMs >= 0, `maxAgeMs is ${maxAgeMs}; give a number of milliseconds, or leave it out`);
     this.#nodes.onStatus = ({ notice }) => this.verifier?.heed(notice);
     this.#fees = new FeeQuoter(this.#nodes, network, this.verifier);
@@ -188,7 +201,7 @@ export class Client {
   async settleAll(transfers: readonly Transfer[], options: SettleAllOptions = {}): Promise<Outcome[]> {
     await this.#ready(options.signal);
     const deadline = new Deadline(options.timeoutMs ?? TIMEOUT_MS_DEFAULT, options.signal);
-    return settleAll(this.#nodes, this.verifier, transfers, deadline, options.onOutcome).finally(() => deadline.end());
+    return settleAll(this.#nodes, this.verifier, transfers, deadline, options).finally(() => deadline.end());
   }
 
   /**
@@ -354,7 +367,7 @@ export async function signOffline(
   signer: Signer,
   order: Order | BundleOrder | string,
 ): Promise<Transfer> {
-  const [chainId, least] = [chainIdOf(network), fromDecimal("the least fee", network.genesis.min_fee)];
+  const [chainId, least] = [chainIdOf(network), fromDecimal("the least fee", unambiguous(network).genesis.min_fee)];
   return signOrder(chainId, { least, suggested: least }, signer, orderOf(chainId, order));
 }
 

@@ -7,9 +7,8 @@ import type { Node } from "./node.js";
 import type { Nodes } from "./nodes.js";
 import { backOffMs } from "./overload.js";
 import type { Verifier } from "./receipt/verifier.js";
-import { STAKING_ACCOUNT } from "./run.js";
 import { Deadline, pause, RETRY_PAUSE_MS } from "./time.js";
-import { checkTransfer } from "./transfer.js";
+import { bare, checkTransfer, STAKING_ACCOUNT } from "./transfer.js";
 
 export const TIMEOUT_MS_DEFAULT = 60_000;
 /** How long a node is asked to hold a call while the transfer is not final. */
@@ -23,6 +22,7 @@ export const REFUSAL_PATIENCE_MS = 2000;
 /** What only the payer can mend. */
 export const REFUSALS = ["unfunded", "fee_too_low", "no_bundles_yet"] as const;
 
+export const UNPROVED = "it calls the transfer final, and its receipt has yet to be fetched";
 const SILENT = "it has not answered";
 const holding = (status: string) => `the transfer is ${status}`;
 
@@ -162,7 +162,7 @@ class Payment {
   async #submit(node: Node, waitMs: number): Promise<Outcome | undefined> {
     const { signal } = this.#calls;
     const path = this.verifier ? "/v1/transfers?receipt=true" : "/v1/transfers";
-    const claim = await node.call<TransferStatus>(path, { body: JSON.stringify(this.transfer), waitMs, signal });
+    const claim = await node.call<TransferStatus>(path, { body: JSON.stringify(bare(this.transfer)), waitMs, signal });
     return judge(node, this.verifier, this, claim, signal);
   }
 
@@ -204,10 +204,10 @@ export class Tally {
 
   /**
    * No node has taken the transfer, and one has refused it for a reason that only the payer can mend.
-   * That one may lie, so a node that asks for it again is heard out.
+   * That one may lie, so a node that asks for it again is heard out. So is one whose receipt has yet to be fetched.
    */
   get refused(): boolean {
-    if (this.#taken || !this.heardAll) return false;
+    if (this.#taken || !this.heardAll || [...this.#heard.values()].includes(UNPROVED)) return false;
     const said = (code: Problem["code"]) => [...this.#heard.values()].some((why) => hasCode(why, code));
     return REFUSALS.some(said) && !said("busy") && !said("past_expiry");
   }

@@ -4,11 +4,11 @@ import { fromDecimal, fromHex, toHex } from "../bytes.js";
 import { ensure, hasCode, InvalidReceiptError, messageOf, NoValidatorsError, orInvalid } from "../errors.js";
 import { OtherEraError } from "../errors.js";
 import { Deadline } from "../time.js";
-import { transferId } from "../transfer.js";
+import { bare, transferId } from "../transfer.js";
 import type { LedgerHeader } from "./header.js";
 import { chainIdOf, unambiguous, type NetworkFile } from "./network.js";
 import { ancestorLeaf, Ancestry, openBlockProof, openReceipt, replaceEnd, type BlockProof } from "./proof.js";
-import { NEWEST_VERSION, Trust, type VerifierOptions } from "./trust.js";
+import { NEWEST_VERSION, Trust, WARN_EVERY_MS, type VerifierOptions } from "./trust.js";
 
 /** About the shortest that an era can be. */
 const FOLLOW_EVERY_MS = 30_000;
@@ -18,7 +18,6 @@ const FOLLOWS_PER_LIFETIME = 8;
 const RENEW_AFTER_MS = 6 * 60 * 60_000;
 /** What a frozen node costs, if no other has anything recent. */
 const RENEW_TIMEOUT_MS = 5000;
-const WARN_EVERY_MS = 60 * 60_000;
 
 /** One node, which need not be trusted. */
 export interface Source {
@@ -58,7 +57,7 @@ export class Verifier {
 
   /** Get the network file from a source that you trust, and not from a node. */
   constructor(file: NetworkFile, options: VerifierOptions = {}) {
-    unambiguous(file);
+    file = unambiguous(file);
     this.chainId = options.chainId ?? chainIdOf(file);
     this.#genesisFee = fromDecimal("the least fee", file.genesis.min_fee);
     this.#options = options;
@@ -97,10 +96,10 @@ export class Verifier {
   async prove(node: Source, transfer: Transfer, options: ProveOptions = {}): Promise<Proved> {
     if (transfer.bundle && !options.given) {
       // It may be too long for a URL.
-      const call = { body: JSON.stringify(transfer), signal: options.signal };
+      const call = { body: JSON.stringify(bare(transfer)), signal: options.signal };
       options = { ...options, given: await node.call<Receipt>("/v1/receipts", call) };
     }
-    const query = `?transfer=${encodeURIComponent(JSON.stringify(transfer))}`;
+    const query = `?transfer=${encodeURIComponent(JSON.stringify(bare(transfer)))}`;
     return this.#prove(node, transferId(this.chainId, transfer), query, options);
   }
 
