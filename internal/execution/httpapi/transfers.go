@@ -172,17 +172,21 @@ func submittedCode(status rest.TransferStatus) int {
 	return http.StatusAccepted
 }
 
+const noVerdict = "this is no verdict, so send the same transfer again"
+
+func (s *Server) pastExpiry() error {
+	return rest.NewProblem(rest.CodePastExpiry,
+		"the expiry is behind this node's clock, %d, but not yet behind finalized time; %s for one", s.Clock.NowMs(), noVerdict)
+}
+
 // poolRefusal says what a client can do about the pool's answer, if that was a refusal.
 func (s *Server) poolRefusal(id wire.Hash, err error) error {
-	const noVerdict = "this is no verdict, so send the same transfer again"
 	switch {
 	case errors.Is(err, mempool.ErrPastExpiry):
-		if _, seen := s.Pool.Expiry(id); seen {
+		if _, seen := s.Pool.Expiry(id); seen && !s.Pool.Dropped(id) {
 			return nil
 		}
-		return rest.NewProblem(rest.CodePastExpiry,
-			"the expiry is behind this node's clock, %d, but not yet behind finalized time; %s for one",
-			s.Clock.NowMs(), noVerdict)
+		return s.pastExpiry()
 	case errors.Is(err, mempool.ErrExpiryTooFar):
 		return rest.NewProblem(rest.CodeExpiryTooFar,
 			"the expiry is more than an hour ahead of this node's clock, %d; %s within its last hour",
@@ -205,11 +209,12 @@ func (s *Server) poolRefusal(id wire.Hash, err error) error {
 // the id, and then a transfer that neither chain nor pool knows is an error. held says that a block has it, as one may
 // have a pending transfer while the node names no head.
 func (s *Server) statusOf(id wire.Hash, expiresAtMs uint64, wantsFields bool) (_ rest.TransferStatus, held bool, _ error) {
-	known := expiresAtMs != 0
-	if !known {
+	byID, known := expiresAtMs == 0, true
+	if byID {
 		// The pool comes first, since a transfer leaves it only after the chain has it.
 		expiresAtMs, known = s.Pool.Expiry(id)
 	}
+	dropped := known && expiresAtMs < s.Clock.NowMs() && s.Pool.Dropped(id)
 	fate, err := s.Chain.TransferStatus(id, expiresAtMs)
 	if err != nil {
 		return rest.TransferStatus{}, false, refusal(err)
@@ -224,7 +229,9 @@ func (s *Server) statusOf(id wire.Hash, expiresAtMs uint64, wantsFields bool) (_
 	switch {
 	case fate.Expired:
 		status.Status, status.Reason = rest.Rejected, rest.ReasonExpired
-	case !fate.Held() && !known:
+	case !fate.Held() && dropped && !byID:
+		return status, false, s.pastExpiry()
+	case !fate.Held() && (dropped || !known):
 		return status, false, rest.NewProblem(rest.CodeUnknownTransfer, "this node does not know the transfer, "+
 			"which is no verdict; send it again for its status, or ask an archive if it is old")
 	case fate.Block == nil:

@@ -277,3 +277,14 @@ func TestAnOrphanedTransferIsPendingAgain(t *testing.T) {
 	n.finalize(n.propose())
 	n.get(byID(id)).wantStatus(200, "finalized finalized")
 }
+
+func TestATransferThatExpiredAndWasDroppedIsNotPending(t *testing.T) {
+	n := workNode(t, nil)
+	transfer, id := n.sign(func(t *ledger.Transfer) { t.ExpiresAtMs = n.nowMs.Load() + blockMs/2 })
+	n.mine()
+	n.Pool.NoteExpired(id, transfer.ExpiresAtMs) // That is all that the mempool keeps of it.
+	n.get(byID(id)).wantProblem(404, rest.CodeUnknownTransfer)
+	n.post(transfer, "").wantProblem(409, rest.CodePastExpiry)
+	n.handOff()
+	n.get(byID(id)).wantStatus(200, "rejected expired")
+}
