@@ -12,6 +12,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/dashboard"
 	"github.com/larchmont-pay/larchmont/internal/execution/httpapi/admission"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
+	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -159,4 +160,24 @@ func TestAnOldExpiryWaitsForItsHistoryToBeCheckedWithoutHoldingATurn(t *testing.
 	refused.wantProblem(429, rest.CodeBusy)
 	taken.wantStatus(202, "pending")
 	n.post(old, "").wantStatus(200, "rejected expired")
+}
+
+// HAProxy probes with OPTIONS unless it is told otherwise.
+func TestAProbeWithOptionsFailsOnANodeThatIsNotReady(t *testing.T) {
+	n := startNode(t, func(o *options) { o.legacy = true })
+	probe := func(header http.Header, want int) {
+		t.Helper()
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodOptions, n.url+"/readyz", nil)
+		n.check(err)
+		request.Header = header
+		response, err := n.client.Do(request)
+		n.check(err)
+		if n.check(response.Body.Close()); response.StatusCode != want {
+			t.Errorf("want %d, got %d", want, response.StatusCode)
+		}
+	}
+	probe(nil, 503)
+	probe(http.Header{"Access-Control-Request-Method": {"GET"}}, 204)
+	n.Chain.SetPeering(true, readiness.Reason{})
+	probe(nil, 200)
 }

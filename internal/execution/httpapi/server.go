@@ -110,11 +110,15 @@ func (s *Server) dispatch(at *route, c *call) (err error) {
 			return err
 		}
 	}
-	if c.r.Method == http.MethodOptions && at.method != "" {
+	switch {
+	case c.r.Method != http.MethodOptions || at.method == "":
+		if err := at.checkMethod(c.w, c.r); err != nil {
+			return err
+		}
+	case at.healthCheck && c.r.Header.Get("Access-Control-Request-Method") == "":
+		// This is no browser's preflight. Some load balancers probe so, and take any success for health.
+	default:
 		return c.answer(c.Turn, func(w http.ResponseWriter) error { allowBrowsers(w, at.method); return nil })
-	}
-	if err := at.checkMethod(c.w, c.r); err != nil {
-		return err
 	}
 	if at.method == http.MethodGet {
 		if err := c.YieldToBlocks(c.r.Context(), at.healthCheck); err != nil {
