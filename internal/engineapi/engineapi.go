@@ -99,6 +99,9 @@ type ForkChoice struct {
 	// Stalled says that no notarization is recent enough to vouch for Head. The lease then shows that the node is
 	// in touch with the validators, but neither where the head is nor that they share its plan.
 	Stalled bool `json:"stalled,omitempty"`
+	// Returning says that the consensus layer has yet to see finality reach a head that a quorum vouched for since
+	// it started. Until then a node that is still off may have called a later block final than Finality's.
+	Returning bool `json:"returning,omitempty"`
 	// ClockBehind says that the machine's clock is provably slow. It stops the head being served for
 	// a few seconds, even while blocks are mined and no lease is needed.
 	ClockBehind bool `json:"clock_behind,omitempty"`

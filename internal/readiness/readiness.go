@@ -20,7 +20,10 @@ type State uint8
 const (
 	// Unready answers nothing about the chain. The node has halted, or has yet to catch up, so its disk may be old.
 	Unready State = iota
-	// FinalOnly serves what is final. The node has caught up once, and has since fallen behind or been cut off.
+	// HistoryOnly serves what cannot change: receipts, final statuses, and finalized blocks by height. The node has
+	// its own past back, but more may have become final before it started.
+	HistoryOnly
+	// FinalOnly also serves the newest finalized block. The node has caught up once, and has since fallen behind or been cut off.
 	FinalOnly
 	// InTouch also takes transfers. The node hears the network, but nothing vouches for its head.
 	InTouch

@@ -43,7 +43,7 @@ func (c *Chain) Choose(ctx context.Context, choice engineapi.ForkChoice) error {
 			c.rememberHalt()
 		}
 		c.publisher.Signal(func(s *query.Signals) {
-			s.Lease, s.Halt = c.leaseUntil(choice.LeaseUntilMs), choice.Halt
+			s.Lease, s.Halt, s.Returning = c.leaseUntil(choice.LeaseUntilMs), choice.Halt, choice.Returning
 			s.EmptySlot, s.Stalled, s.ClockBehind = choice.EmptySlot, choice.Stalled, clock.Lease{}
 			if choice.ClockBehind {
 				s.ClockBehind = c.config.Clock.Read().Lease(clockBehindFor)

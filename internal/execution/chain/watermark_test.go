@@ -15,6 +15,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
+	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
@@ -30,6 +31,8 @@ type lostData struct {
 	blocks []*ledger.Block // The terminal block, and the payloads.
 	// older is the watermark as it was when only the first was final.
 	older []byte
+	// returning is what the consensus layer says of itself.
+	returning bool
 }
 
 func newLostData(t *testing.T) *lostData {
@@ -71,7 +74,7 @@ func (h *lostData) answers(node *chaintest.Node, final *ledger.Block, stalled bo
 	check(h.T, node.Choose(h.Context(), engineapi.ForkChoice{
 		Finality: &ledger.Finality{Header: final.Header, Proof: proof},
 
-		Head: final.Header.Hash(), LeaseUntilMs: h.net.NowMs.Load() + chaintest.SlotMs, Stalled: stalled,
+		Head: final.Header.Hash(), LeaseUntilMs: h.net.NowMs.Load() + chaintest.SlotMs, Stalled: stalled, Returning: h.returning,
 	}))
 	return node.Status().ServesFinal
 }
@@ -249,12 +252,32 @@ func TestAHomeThatAQuorumVouchedForBeforeTheHandoffAnswersAfterARestartInAStall(
 	}
 }
 
-func TestAWholeHomeThatIsPutBackInAStallGivesOlderFinalizedAnswers(t *testing.T) {
+func TestAWholeHomeThatIsPutBackInAStallServesOnlyWhatCannotChange(t *testing.T) {
 	h := newLostData(t)
 	check(t, os.WriteFile(h.path, h.older, 0o600))
-	if !h.answers(h.start(), h.blocks[1], true) {
-		t.Error("it does not answer after what looks like a restart in a stall")
+	node, old := h.start(), h.blocks[1].Header.Height
+	h.returning = true
+	for _, stalled := range []bool{true, false} {
+		h.answers(node, h.blocks[1], stalled)
+		_, latest := node.Latest(query.ViewFinalized)
+		_, head := node.Latest(query.ViewHead)
+		_, _, later := node.BalanceAt(old+1, ledger.Address{})
+		_, newest := node.ProveBlock(query.Newest)
+		_, headers := node.Headers(query.Newest, 1)
+		_, feed := node.Feed(query.FeedQuery{CountMax: 1})
+		_, status := node.TransferStatus(wire.Hash{1}, 0)
+		for i, err := range []error{latest, head, later, newest, headers, feed, status} {
+			if !errors.Is(err, readiness.ErrSyncing) {
+				t.Errorf("in a stall: %t, read %d gives %v", stalled, i, err)
+			}
+		}
+		_, _, balance := node.BalanceAt(old, ledger.Address{})
+		_, proof := node.ProveBlock(old)
+		check(t, errors.Join(balance, proof))
 	}
+	h.returning = false
+	h.answers(node, h.blocks[2], false)
+	check(t, node.Status().Syncing.Err())
 }
 
 func TestAWholeHomeThatIsPutBackInAStallGivesNoFreshAnswer(t *testing.T) {

@@ -64,7 +64,7 @@ func (s *Server) getStatus(w http.ResponseWriter, _ *http.Request) error {
 	if !status.Syncing {
 		status.Head, status.TotalWork, status.Terminal = headerRef(query.ViewHead, &now.Head), &now.Head.TotalWork, terminalOf(&now)
 	}
-	if now.ServesFinal && now.Finalized != nil {
+	if now.NamesFinal && now.Finalized != nil {
 		// Work ends at the terminal block, so its total is as final as that is.
 		status.Finalized, status.TotalWork, status.Terminal = headerRef(query.ViewFinalized, now.Finalized), &now.Finalized.TotalWork, terminalOf(&now)
 	}

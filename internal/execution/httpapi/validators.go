@@ -32,7 +32,9 @@ func (s *Server) validators() (*rest.Validators, error) {
 	if settings := s.Chain.Settings(); settings == nil || settings.Beacon == nil {
 		return nil, rest.NewProblem(rest.CodeNoFinalityYet, "this node's network file has no beacon chain, and so no validators")
 	}
-	switch contact := s.Contact(); {
+	switch contact, now := s.Contact(), s.Chain.Status(); {
+	case !now.NamesFinal:
+		return nil, syncing(now.Syncing)
 	case contact == nil || time.Since(contact.At) >= contactAgeMax || contact.Report.Census == nil && contact.Report.Syncing.IsZero():
 		return nil, syncing(readiness.OtherLayer.Because("its consensus process has not listed the validators"))
 	case !contact.Report.Syncing.IsZero():

@@ -42,7 +42,7 @@ type indexedBlock struct {
 func (r *Reader) Outcomes(above uint64, last Outcomes) (next Outcomes, whole bool) {
 	m := r.Now()
 	defer m.Close()
-	if m.checkFinal() != nil {
+	if m.checkFinalAt(m.finalHeight()) != nil {
 		return Outcomes{}, false
 	}
 	height := m.Final.Header.Height
@@ -110,4 +110,4 @@ func (o *Outcome) Receipt() *rest.Receipt {
 }
 
 // ServesFinal is that of [Status].
-func (r *Reader) ServesFinal() bool { return r.peek().require(readiness.FinalOnly) == nil }
+func (r *Reader) ServesFinal() bool { return r.peek().require(readiness.HistoryOnly) == nil }

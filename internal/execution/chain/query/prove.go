@@ -44,7 +44,7 @@ func (r *Reader) ProveAncestry(height uint64) (leaf wire.Hash, ancestry *receipt
 }
 
 func (m *Moment) proveAncestry(height uint64) (leaf wire.Hash, ancestry *receipt.Ancestry, err error) {
-	final, encoded, err := m.Final, m.Meta.Proof, m.checkFinal()
+	final, encoded, err := m.Final, m.Meta.Proof, m.checkFinalAt(height)
 	switch {
 	case err != nil:
 		return leaf, nil, err
@@ -134,11 +134,11 @@ func (r *Reader) prove(id wire.Hash, transfer *ledger.Transfer, depthMax uint64)
 	if transfer != nil {
 		expiresAtMs = max(transfer.ExpiresAtMs, 1) // Zero would mean not known.
 	}
-	final, err := m.latest(ViewFinalized)
-	if err != nil {
+	final := m.finalHeight()
+	if err := m.checkFinalAt(final); err != nil {
 		return nil, err
 	}
-	lowest := final.Header.Height - min(final.Header.Height, depthMax)
+	lowest := final - min(final, depthMax)
 	switch status, err := m.transferStatus(id, expiresAtMs); {
 	case err != nil:
 		return nil, err

@@ -53,7 +53,7 @@ func (m *Moment) viewOf(record *archive.Record) View {
 func (m *Moment) servable(record *archive.Record) (BlockTag, error) {
 	view := m.viewOf(record)
 	if view == ViewFinalized {
-		return blockTag(view, record), m.require(readiness.FinalOnly)
+		return blockTag(view, record), m.require(readiness.HistoryOnly)
 	}
 	return blockTag(view, record), m.require(readiness.AtHead)
 }
@@ -78,6 +78,9 @@ func (r *Reader) Headers(from uint64, countMax int) (tags []BlockTag, err error)
 	m := r.Now()
 	defer m.Close()
 	if m.require(readiness.AtHead) != nil && m.Final != nil {
+		if err := m.checkFinalAt(from); err != nil {
+			return nil, err
+		}
 		from = min(from, m.Final.Header.Height)
 	}
 	for height := min(from, m.Head.Header.Height); len(tags) < countMax && height >= m.Meta.From; height-- {
@@ -112,7 +115,7 @@ func (r *Reader) Balance(view View, address ledger.Address) (ledger.Amount, Bloc
 func (r *Reader) BalanceAt(height uint64, address ledger.Address) (ledger.Amount, BlockTag, error) {
 	m := r.Now()
 	defer m.Close()
-	switch err, oldest := m.checkFinal(), max(m.Meta.From, m.Meta.SnapshotAt); {
+	switch err, oldest := m.checkFinalAt(height), max(m.Meta.From, m.Meta.SnapshotAt); {
 	case err != nil:
 		return 0, BlockTag{}, err
 	case height > m.Final.Header.Height:
@@ -200,7 +203,7 @@ func (r *Reader) TransferStatus(id wire.Hash, expiresAtMs uint64) (TransferStatu
 }
 
 func (m *Moment) transferStatus(id wire.Hash, expiresAtMs uint64) (TransferStatus, error) {
-	if err := m.require(readiness.FinalOnly); err != nil {
+	if err := m.require(readiness.HistoryOnly); err != nil {
 		return TransferStatus{}, err
 	}
 	if place, found := m.FindTransfer(id, expiresAtMs, m.Tip.Header.TimeMs); found {
@@ -253,7 +256,7 @@ func (r *Reader) BlockAt(height uint64) (*ledger.Block, BlockTag, error) {
 	defer m.Close()
 	if height < m.Meta.From {
 		tooOld := fmt.Errorf("%w: its blocks begin at height %d", blocktree.ErrNoHistory, m.Meta.From)
-		return nil, BlockTag{}, cmp.Or(m.require(readiness.FinalOnly), tooOld)
+		return nil, BlockTag{}, cmp.Or(m.require(readiness.HistoryOnly), tooOld)
 	}
 	return m.tagged(m.RecordAt(height))
 }

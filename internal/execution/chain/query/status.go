@@ -36,7 +36,7 @@ type Signals struct {
 	// From the consensus layer, which can take back each of them. The engine API's ForkChoice describes them.
 	Lease, ClockBehind clock.Lease
 	EmptySlot          uint64
-	Stalled            bool
+	Stalled, Returning bool
 	Halt               string
 
 	// MiningSlot is the EmptySlot at which a terminal block came to a node that was serving a mined head, or zero.
@@ -66,8 +66,8 @@ type Status struct {
 
 	// Syncing says why head may not be served, and is zero if it may.
 	Syncing readiness.Reason
-	// ServesFinal says whether what is final may be served.
-	ServesFinal bool
+	// ServesFinal says whether what is final may be served, and NamesFinal whether Finalized may be called the newest of that.
+	ServesFinal, NamesFinal bool
 	// Halted says why the node has stopped serving altogether, if it has.
 	Halted string
 	// ClockJumps counts the jumps of the clock since the start.
@@ -85,8 +85,8 @@ func (r *Reader) Status() Status {
 	state, reason := m.readiness()
 	status := Status{
 		Head: m.Head.Header, Tip: m.Tip.Header, Terminal: m.terminal, Phase: m.Phase(),
-		Syncing: reason, ServesFinal: state >= readiness.FinalOnly, Halted: m.halted(), ClockJumps: m.jumps,
-		HistoryFrom: m.Meta.From, Floor: m.floor, Eras: m.signals.Eras,
+		Syncing: reason, ServesFinal: state >= readiness.HistoryOnly, NamesFinal: state >= readiness.FinalOnly,
+		Halted: m.halted(), ClockJumps: m.jumps, HistoryFrom: m.Meta.From, Floor: m.floor, Eras: m.signals.Eras,
 	}
 	if m.Final != nil {
 		status.Finalized = &m.Final.Header
@@ -107,6 +107,16 @@ func (m *Moment) halted() string { return cmp.Or(m.signals.Fault, m.signals.Halt
 
 // readiness says what the node may serve, and why it may not serve more. It depends on the moment alone, and changes nothing.
 func (m *Moment) readiness() (readiness.State, readiness.Reason) {
+	state, reason := m.standing()
+	if m.progress.rejoined || m.Section == nil || m.workCounts() {
+		return state, reason
+	}
+	return min(state, readiness.HistoryOnly), cmp.Or(reason, readiness.Starting.Because(
+		"it has seen no new block become final since it started, so it cannot tell what is final now"))
+}
+
+// standing is the readiness that the node has once it has rejoined.
+func (m *Moment) standing() (readiness.State, readiness.Reason) {
 	reason := m.whyNotWhole()
 	if reason.IsZero() {
 		reason = m.whyCutOff()
@@ -139,6 +149,8 @@ type progress struct {
 	// These say under which terms the node has caught up since it started. That takes less on the old rules, and while
 	// work counts, so a node must do it again after each.
 	legacy, mined, byQuorum bool
+	// rejoined says that the node has been in touch under a lease that was not marked as returning.
+	rejoined bool
 	// vouched outlives a restart, in the [Watermark].
 	vouched voucher
 	lapse   lapse
@@ -154,7 +166,7 @@ type lapse struct {
 
 // lapsed returns the lapse once this moment is counted.
 func (m *Moment) lapsed() lapse {
-	switch state, _ := m.readiness(); {
+	switch state, _ := m.standing(); {
 	case state < readiness.InTouch:
 		return lapse{open: m.progress.byQuorum}
 	case state < readiness.AtHead && m.progress.lapse.open:
@@ -181,9 +193,10 @@ func (m *Moment) whyNotResumed() readiness.Reason {
 func (m *Moment) advanced() progress {
 	p := m.progress
 	p.lapse = m.lapsed()
-	if state, _ := m.readiness(); state < readiness.InTouch {
+	if state, _ := m.standing(); state < readiness.InTouch {
 		return p
 	}
+	p.rejoined = p.rejoined || m.signals.Lease.Left(m.at) > 0 && !m.signals.Returning
 	p.vouched = max(p.vouched, m.voucher())
 	p.byQuorum = p.byQuorum || p.vouched == byQuorum
 	*m.caughtUpIn(&p) = true
@@ -368,6 +381,15 @@ func (m *Moment) nearHandoff() bool {
 		rule.Armed() && work.Within(&m.Head.Header, rule.Threshold, leaseLeadMs, m.reader.config.Genesis.BlockTimeMs)
 }
 
+// checkFinalAt is [Moment.checkFinal] for a question about one height, whose answer cannot change once that is final.
+func (m *Moment) checkFinalAt(height uint64) error {
+	if m.Final != nil && height <= m.Final.Header.Height {
+		return m.require(readiness.HistoryOnly)
+	}
+	return m.checkFinal()
+}
+
+// checkFinal fails unless there is a finalized block, and it may be called the newest.
 func (m *Moment) checkFinal() error {
 	if err := m.require(readiness.FinalOnly); err != nil {
 		return err

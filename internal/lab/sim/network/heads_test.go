@@ -355,9 +355,9 @@ func TestFinalizedAnswersDoNotGoBackBesideStakeThatSlept(t *testing.T) {
 }
 
 // The key says `here` wherever it finds itself, as one on an old copy of its home does, and as an attacker can.
-func TestBesideAKeyThatIsAdoptedTooSoonStakeThatSleptServesItsOldFinalizedBlock(t *testing.T) {
-	if before, served := playSleeper(t, wholeHome(), true); served[sleeper] == 0 || served[sleeper] >= before {
-		t.Error("it did not serve its old finalized block; correct docs/limits.md")
+func TestBesideAKeyThatIsAdoptedTooSoonStakeThatSleptServesNoOldFinalizedBlock(t *testing.T) {
+	if before, served := playSleeper(t, wholeHome(), true); served[sleeper] != 0 && served[sleeper] < before {
+		t.Errorf("the sleeper served finalized height %d, though %d was final before it started", served[sleeper], before)
 	}
 }
 

@@ -1,0 +1,48 @@
+//go:build e2e
+
+package consensus
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// The node that stays off may have seen one more block become final.
+func TestAfterABlackoutANodeServesOnlyWhatCannotChangeUntilFinalityIsBack(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, quickRules(), 2, 2, 0)
+	back, off := c.nodes[0], c.nodes[1]
+	c.startAll()
+	c.arm()
+	servesFinal := func(n *node) bool { _, err := n.Account(t.Context(), payee, rest.ViewFinalized); return err == nil }
+	c.await("the handoff is final", servesFinal, c.nodes...)
+	paid := []wire.Hash{c.pay(back)}
+	c.requirePaidOnce(paid, c.nodes...)
+	for _, part := range home.Parts() {
+		c.kill(part, c.nodes...)
+	}
+
+	for _, part := range home.Parts() {
+		c.start(part, back, c.nodes[2])
+	}
+	c.await("it gives a final status", func(n *node) bool {
+		status, err := n.Transfer(t.Context(), paid[0], 0)
+		return err == nil && status.Final
+	}, back)
+	_, balanceErr := back.Account(t.Context(), payee, rest.ViewFinalized)
+	_, unknownErr := back.Transfer(t.Context(), wire.Hash{1}, 0)
+	for _, err := range []error{balanceErr, unknownErr} {
+		if problem, ok := errors.AsType[*rest.Problem](err); !ok || problem.Code != rest.CodeSyncing {
+			t.Errorf("want syncing, got %v", err)
+		}
+	}
+
+	for _, part := range home.Parts() {
+		c.start(part, off)
+	}
+	c.await("it serves what is final", servesFinal, c.nodes...)
+}
