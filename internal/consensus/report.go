@@ -19,7 +19,7 @@ import (
 
 // report is what the engine shows operators of this process.
 func (n *node) report() engineapi.Report {
-	view, votes := n.driver.View(), n.collector.Status()
+	made, view, votes := time.Now(), n.driver.View(), n.collector.Status()
 	committee, syncing := view.Verifier.Newest(), n.whySyncing(view.SyncingAt(n.Clock.NowMs()))
 	return engineapi.Report{
 		Slot: uint64(n.slots.SlotAt(n.Clock.NowMs())), HeadSlot: uint64(view.Head.Slot), FinalizedSlot: uint64(view.Finalized.Header.Slot),
@@ -30,7 +30,7 @@ func (n *node) report() engineapi.Report {
 		Hub: votes.Hubs.Own, Hubs: votes.Hubs.All,
 		SuspendedStake: view.Finalized.State.SuspendedStake(), Census: n.validators(view, syncing), ConfirmedMs: view.ConfirmedMs,
 		KeyFaults: n.keyFaults(view.Finalized.State, committee, votes.Online), Versions: n.versions(view.Finalized.State),
-		Latency: n.latency(), Unreachable: n.host.Unreachable(), AwaitsGenesis: n.awaitsGenesis(syncing),
+		Latency: n.latency(), Unreachable: n.host.Unreachable(), AwaitsGenesis: n.awaitsGenesis(syncing), MadeAtMs: made.UnixMilli(),
 	}
 }
 

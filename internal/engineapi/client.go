@@ -15,7 +15,11 @@ import (
 )
 
 // Client is an [Engine] in another process. Calls may overlap, and end when their context does.
-type Client struct{ http *http.Client }
+type Client struct {
+	// Reports have connections of their own. The engine takes the end of one for that of this process, and any
+	// other call closes its connection when it is given up.
+	http, reports *http.Client
+}
 
 var _ Engine = (*Client)(nil)
 
@@ -31,11 +35,14 @@ func NewClientOver(network sockets.Network, socket Socket) *Client {
 		}
 	}
 	transport.MaxIdleConnsPerHost = 16
-	return &Client{http: &http.Client{Transport: transport}}
+	return &Client{http: &http.Client{Transport: transport}, reports: &http.Client{Transport: transport.Clone()}}
 }
 
 // Close drops idle connections.
-func (c *Client) Close() { c.http.CloseIdleConnections() }
+func (c *Client) Close() {
+	c.http.CloseIdleConnections()
+	c.reports.CloseIdleConnections()
+}
 
 // NewPayloads implements [Engine].
 func (c *Client) NewPayloads(ctx context.Context, payloads []*ledger.Block) ([]PayloadStatus, error) {
@@ -131,7 +138,11 @@ func call[Out any](ctx context.Context, c *Client, path string, in any) (out Out
 	if err != nil {
 		return out, err
 	}
-	response, err := c.http.Do(request)
+	via := c.http
+	if path == pathExchangeConfiguration {
+		via = c.reports
+	}
+	response, err := via.Do(request)
 	if err != nil {
 		return out, fmt.Errorf("cannot reach the engine: %w", err)
 	}

@@ -185,6 +185,9 @@ func Compare(consensus, engine Configuration) error {
 
 // Report is the consensus layer's state, for the engine to show operators. No rule depends on it.
 type Report struct {
+	// MadeAtMs is the machine's time, or zero. A report may wait in the socket of an engine that is paused.
+	MadeAtMs int64 `json:"made_at_ms,omitempty"`
+
 	Slot          uint64 `json:"slot"` // By the clock.
 	HeadSlot      uint64 `json:"head_slot"`
 	FinalizedSlot uint64 `json:"finalized_slot"`

@@ -24,6 +24,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/builder"
+	"github.com/larchmont-pay/larchmont/internal/platform/localhttp"
 	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -61,7 +62,22 @@ type Contact struct {
 	// Mismatch says how its settings differed from the engine's, if they did.
 	Mismatch error
 
-	digest wire.Hash // The settings that the report is about.
+	digest   wire.Hash       // The settings that the report is about.
+	censusAt time.Time       // When the report's census was taken.
+	hungUp   <-chan struct{} // Closed with the connection that the report came on.
+}
+
+// censusAgeMax allows for a late report. The consensus layer sends a census every 10 s.
+const censusAgeMax = 15 * time.Second
+
+// Within reports whether the report is younger than age, and its sender has not gone since.
+func (c *Contact) Within(age time.Duration) bool {
+	select {
+	case <-c.hungUp:
+		return false
+	default:
+		return time.Since(c.At) < age
+	}
 }
 
 // New returns the engine of a chain.
@@ -105,7 +121,7 @@ func (e *Engine) Hubs() (own string, all []string) {
 func (e *Engine) FarBehind() bool {
 	const wordLasts = 5 * time.Second // It reports every second.
 	contact := e.contact.Load()
-	return contact != nil && contact.Report.FarBehind && time.Since(contact.At) < wordLasts && e.chain.Status().Finalized != nil
+	return contact != nil && contact.Report.FarBehind && contact.Within(wordLasts) && e.chain.Status().Finalized != nil
 }
 
 // join runs do once for all the callers that overlap with the same key. It runs on even if they all leave.
@@ -298,7 +314,7 @@ func (e *Engine) HandoffSettings(_ context.Context, known wire.Hash) (engineapi.
 }
 
 // ExchangeConfiguration keeps the report for [Engine.Contact].
-func (e *Engine) ExchangeConfiguration(_ context.Context, theirs engineapi.Configuration, report engineapi.Report) (engineapi.Configuration, error) {
+func (e *Engine) ExchangeConfiguration(ctx context.Context, theirs engineapi.Configuration, report engineapi.Report) (engineapi.Configuration, error) {
 	rule := e.chain.Rule()
 	ours := engineapi.Configuration{
 		ChainID: e.chain.ChainID(), Threshold: rule.Threshold, TerminalHash: rule.Pinned, HandoffDigest: e.chain.Digest(),
@@ -307,10 +323,18 @@ func (e *Engine) ExchangeConfiguration(_ context.Context, theirs engineapi.Confi
 	if e.StallMs != nil {
 		ours.StallMs = e.StallMs()
 	}
-	if last := e.contact.Load(); last != nil && report.Census == nil && report.Syncing.IsZero() {
-		report.Census = last.Report.Census
+	at := time.Now()
+	if report.MadeAtMs != 0 {
+		at = at.Add(min(time.UnixMilli(report.MadeAtMs).Sub(at), 0))
 	}
-	e.contact.Store(&Contact{At: time.Now(), Report: report, Mismatch: engineapi.Compare(theirs, ours), digest: theirs.HandoffDigest})
+	contact := &Contact{
+		At: at, Report: report, Mismatch: engineapi.Compare(theirs, ours),
+		digest: theirs.HandoffDigest, censusAt: at, hungUp: localhttp.HungUp(ctx),
+	}
+	if last := e.contact.Load(); last != nil && report.Census == nil && report.Syncing.IsZero() && at.Sub(last.censusAt) < censusAgeMax {
+		contact.Report.Census, contact.censusAt = last.Report.Census, last.censusAt
+	}
+	e.contact.Store(contact)
 	return ours, nil
 }
 

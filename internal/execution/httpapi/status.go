@@ -182,7 +182,7 @@ func (s *Server) consensus(contact *engine.Contact) *rest.Consensus {
 	}
 	age, r := time.Since(contact.At), &contact.Report
 	consensus := &rest.Consensus{
-		Up: age < contactAgeMax, ReportedAtMs: s.Clock.NowMs() - uint64(age.Milliseconds()),
+		Up: contact.Within(contactAgeMax), ReportedAtMs: s.Clock.NowMs() - uint64(age.Milliseconds()),
 		Syncing: r.Syncing.Text, SyncingCause: string(r.Syncing.Cause),
 		Slot: r.Slot, HeadSlot: r.HeadSlot, FinalizedSlot: r.FinalizedSlot, Era: r.Era, Round: r.Round,
 		Validators: r.Validators, TotalStake: r.TotalStake, OnlineStake: r.OnlineStake, SignalledStake: r.SignalledStake,

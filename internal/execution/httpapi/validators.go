@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"net/http"
 	"slices"
-	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
@@ -35,7 +34,7 @@ func (s *Server) validators() (*rest.Validators, error) {
 	switch contact, now := s.Contact(), s.Chain.Status(); {
 	case !now.NamesFinal:
 		return nil, syncing(now.Syncing)
-	case contact == nil || time.Since(contact.At) >= contactAgeMax || contact.Report.Census == nil && contact.Report.Syncing.IsZero():
+	case contact == nil || !contact.Within(contactAgeMax) || contact.Report.Census == nil && contact.Report.Syncing.IsZero():
 		return nil, syncing(readiness.OtherLayer.Because("its consensus process has not listed the validators"))
 	case !contact.Report.Syncing.IsZero():
 		return nil, syncing(contact.Report.Syncing)

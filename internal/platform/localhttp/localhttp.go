@@ -26,7 +26,33 @@ const (
 // Serve answers a trusted caller until ctx ends. It then lets the calls in progress finish, since
 // they read a store that is about to close.
 func Serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
-	return serve(ctx, listener, &http.Server{Handler: endOnPanic(handler)})
+	server := &http.Server{Handler: endOnPanic(handler)}
+	noticeHangUps(server)
+	return serve(ctx, listener, server)
+}
+
+type hungUpKey struct{}
+
+// HungUp returns a channel that is closed with the connection of a call to [Serve], even if the call has long ended.
+// It is nil for any other context.
+func HungUp(call context.Context) <-chan struct{} {
+	closed, _ := call.Value(hungUpKey{}).(chan struct{})
+	return closed
+}
+
+func noticeHangUps(server *http.Server) {
+	var open sync.Map // From each connection to its channel.
+	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
+		closed := make(chan struct{})
+		open.Store(conn, closed)
+		return context.WithValue(ctx, hungUpKey{}, closed)
+	}
+	server.ConnState = func(conn net.Conn, state http.ConnState) {
+		if state == http.StateClosed || state == http.StateHijacked {
+			closed, _ := open.LoadAndDelete(conn)
+			close(closed.(chan struct{}))
+		}
+	}
 }
 
 // endOnPanic makes a panic end the process, as it does on any other goroutine. A trusted call changes the chain, and
