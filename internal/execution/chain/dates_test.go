@@ -10,6 +10,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/network"
 )
 
 // withTransfers returns a copy of a block that has those transfers, and commits to them. It is invalid.
@@ -106,5 +107,19 @@ func TestANodeThatCatchesUpToAnOldTerminalBlockGivesValidatorsNoMoreTime(t *test
 	check(t, node.Import(blocks[3]))
 	if reason := node.Status().Syncing.Text; !strings.Contains(reason, "another plan") {
 		t.Errorf("it says %q", reason)
+	}
+}
+
+func TestTheFirstLeaseEndsTheGraceAfterTheBeaconGenesis(t *testing.T) {
+	net := chaintest.NewNetwork(t)
+	node := net.Node(&network.Handoff{})
+	settings := withDeposit(&network.Handoff{}, mined(node, 1)[1])
+	settings.Beacon.TimeMs = net.NowMs.Load()
+	check(t, node.SetSettings(settings))
+	check(t, node.Status().Syncing.Err())
+	check(t, node.Choose(t.Context(), engineapi.ForkChoice{LeaseUntilMs: net.NowMs.Load() + chaintest.SlotMs}))
+	check(t, node.Status().Syncing.Err())
+	if net.NowMs.Add(chaintest.SlotMs); node.Status().Syncing.IsZero() {
+		t.Error("it serves a head after its lease has run out")
 	}
 }

@@ -151,6 +151,8 @@ type progress struct {
 	legacy, mined, byQuorum bool
 	// rejoined says that the node has been in touch under a lease that was not marked as returning.
 	rejoined bool
+	// leasedUnder is the last beacon genesis under which the node had a lease.
+	leasedUnder wire.Hash
 	// vouched outlives a restart, in the [Watermark].
 	vouched voucher
 	lapse   lapse
@@ -192,7 +194,9 @@ func (m *Moment) whyNotResumed() readiness.Reason {
 // advanced returns the progress once this moment is counted.
 func (m *Moment) advanced() progress {
 	p := m.progress
-	p.lapse = m.lapsed()
+	if p.lapse = m.lapsed(); m.signals.Lease.Left(m.at) > 0 && m.pastGenesisBy(0) {
+		p.leasedUnder = m.Genesis
+	}
 	if state, _ := m.standing(); state < readiness.InTouch {
 		return p
 	}
@@ -354,9 +358,14 @@ func (m *Moment) mayHaveMissedHandoff() bool {
 }
 
 // beaconBegan reports whether validators could have handed off under a file that this node has missed. They are
-// given as long for their first votes as any silence may last.
+// given as long for their first votes as any silence may last, and a lease shows that those have come.
 func (m *Moment) beaconBegan() bool {
-	return m.Section != nil && !m.Genesis.IsZero() && m.Section.Beacon.TimeMs+emptySlotsMax*m.SlotMs <= m.at.WallMs()
+	return m.pastGenesisBy(emptySlotsMax) || m.pastGenesisBy(0) && m.progress.leasedUnder == m.Genesis
+}
+
+// pastGenesisBy reports whether the beacon genesis was at least so many slots ago.
+func (m *Moment) pastGenesisBy(slots uint64) bool {
+	return m.Section != nil && !m.Genesis.IsZero() && m.Section.Beacon.TimeMs+slots*m.SlotMs <= m.at.WallMs()
 }
 
 // deserted reports whether the signers' word stands in for the lease. It takes fresh work too, since nodes that have
