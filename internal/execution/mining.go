@@ -19,7 +19,7 @@ const fillsPerBlockTime = 2
 
 // checkMining passes once the handoff is settled. A terminal block is not enough: a new plan could resume mining.
 func (n *node) checkMining(context.Context) error {
-	if n.chain.Status().Phase == handoff.PhaseStaked {
+	if n.chain.Settled() {
 		return nil
 	}
 	return n.Settings.CheckMining()
@@ -41,7 +41,7 @@ func (m mining) Tip() miner.Tip {
 			tip.Header, tip.Unexecuted = block.Header, true
 		}
 	}
-	tip.Minable = now.Phase == handoff.PhaseWork && now.Halted == "" && now.Tip == now.Head &&
+	tip.Minable = now.Phase == handoff.PhaseWork && !m.chain.Settled() && now.Halted == "" && now.Tip == now.Head &&
 		m.Clock.NowMs() >= m.network.Genesis.TimeMs && wanted.Finalized == nil && !wanted.Accounts &&
 		tip.Header.TimeMs < m.chain.DueMs() && !rule.Terminal(&tip.Header)
 	return tip

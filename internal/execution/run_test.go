@@ -353,3 +353,19 @@ func TestAnEngineRefusesConnectionsUntilItCanAnswerThem(t *testing.T) {
 		}
 	})
 }
+
+func TestAMinerThatLosesItsChainDataAfterTheHandoffDoesNotMineAgain(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		config := ordinaryConfig(t, oldNetwork())
+		e := steer(t, config)
+		if !(mining{e.node}).Tip().Minable {
+			t.Error("a new home does not mine")
+		}
+		grow(2, 1000, e)
+		e.stop()
+		config.FS = vfs.NewMem()
+		if tip := (mining{steer(t, config).node}).Tip(); tip.Minable || tip.Header.Height != 0 {
+			t.Errorf("at height %d, it mines: %t", tip.Header.Height, tip.Minable)
+		}
+	})
+}

@@ -100,6 +100,9 @@ func (r *Reader) Status() Status {
 // Head is [Status].Head, for callers that need nothing else.
 func (r *Reader) Head() ledger.Header { return r.now.Load().Head.Header }
 
+// Settled reports whether the node has ever seen the handoff settle, even if it has lost its chain data since.
+func (r *Reader) Settled() bool { return r.config.Watermark.floor > 0 || r.now.Load().Final != nil }
+
 // DueMs is the latest time that a work block may bear now. One that is dated later counts for nothing yet.
 func (r *Reader) DueMs() uint64 { return r.config.Clock.NowMs() + r.now.Load().SlotMs }
 
