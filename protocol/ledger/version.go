@@ -71,3 +71,6 @@ func (v Version) Suspends() bool { return v < Version3 }
 
 // HasFillers reports whether the beacon chain grows while a round is stalled. Otherwise each of its blocks opens a round.
 func (v Version) HasFillers() bool { return v < Version3 }
+
+// CountsDeclinedExits reports whether an exit retires its validator even if the ledger declined it.
+func (v Version) CountsDeclinedExits() bool { return v < Version3 }

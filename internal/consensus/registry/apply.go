@@ -53,7 +53,7 @@ func (r Rules) Apply(state *State, parent beacon.Ref, block *beacon.Block) (*Sta
 		for _, request := range payload.Body.Requests {
 			t.take(request)
 		}
-		t.takeExits(payload.Body.Transfers)
+		t.takeExits(&payload.Body)
 	}
 	if t.slot >= t.tables.oldestLeftSlot+beacon.Slot(r.WithdrawalDelaySlots) {
 		t.release()
@@ -115,11 +115,12 @@ func (t *transition) finish() *State {
 
 // takeExits retires the validators whose owners ask for it in a payload. An exit moves no money, so
 // there is nothing to queue or refund, and one that is not its owner's costs a look-up.
-func (t *transition) takeExits(transfers []ledger.Transfer) {
+func (t *transition) takeExits(body *ledger.Body) {
+	transfers, outcomes := body.Transfers, body.Outcomes // The engine has yet to check that they are as many.
 	var places map[bls.PublicKey]int
 	for n := range transfers {
 		key, isExit := ParseExit(&transfers[n])
-		if !isExit {
+		if !isExit || n < len(outcomes) && outcomes[n] == ledger.Declined && !t.tables.current.Version.CountsDeclinedExits() {
 			continue
 		}
 		if places == nil {

@@ -1,7 +1,6 @@
 package registry
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -120,19 +119,13 @@ func (v *Validator) retire(slot beacon.Slot) {
 	}
 }
 
-const exitPrefix = "exit"
-
 // Exit returns the unsigned transfer by which a validator's owner asks for its exit. It is a payment to
 // oneself, and takes effect in the payload that includes it. In a work block it does nothing.
 func Exit(owner ledger.Address, key bls.PublicKey) ledger.Transfer {
-	return ledger.Transfer{Payer: owner, Payee: owner, Amount: 1, Memo: slices.Concat([]byte(exitPrefix), key[:])}
+	return ledger.Transfer{Payer: owner, Payee: owner, Amount: 1, Memo: slices.Concat([]byte(ledger.ExitPrefix), key[:])}
 }
 
 // ParseExit returns the validator that a transfer asks to retire, if it is an exit.
 func ParseExit(transfer *ledger.Transfer) (key bls.PublicKey, isExit bool) {
-	rest, isExit := bytes.CutPrefix(transfer.Memo, []byte(exitPrefix))
-	if !isExit || len(rest) != len(key) || transfer.Payee != transfer.Payer || transfer.Bundle != nil {
-		return key, false
-	}
-	return bls.PublicKey(rest), true
+	return transfer.Exit()
 }

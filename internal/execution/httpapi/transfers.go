@@ -200,7 +200,7 @@ func (s *Server) poolRefusal(id wire.Hash, err error) error {
 			"bundles begin with version 3 of the rules, which this node's chain has not reached; %s once it has", noVerdict)
 	case errors.Is(err, mempool.ErrUnfunded):
 		return rest.NewProblem(rest.CodeUnfunded,
-			"the payer cannot cover this fee and those of its waiting transfers; %s once it is funded", noVerdict)
+			"the payer cannot cover this fee, those of its waiting transfers, and the amount if it is an exit; %s once it is funded", noVerdict)
 	}
 	return err
 }

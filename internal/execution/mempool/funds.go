@@ -173,6 +173,9 @@ func (p *Pool) balanceFor(e *item) ledger.Amount {
 // covers counts the fees already promised, so that each place in the pool costs its holder a fee.
 func (p *Pool) covers(balance ledger.Amount, t *ledger.Transfer) bool {
 	fees, fits := p.waiting.held(t.Payer).fees.Add(t.Fee)
+	if _, isExit := t.Exit(); isExit && fits { // Under the old rules it would count even if it were declined.
+		fees, fits = fees.Add(t.Amount)
+	}
 	return fits && fees <= balance
 }
 
