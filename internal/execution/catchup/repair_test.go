@@ -40,3 +40,30 @@ func TestADamagedOldBlockIsFetchedAgainAndStaysMended(t *testing.T) {
 		}
 	})
 }
+
+// withDamagedBlock returns two nodes with one chain. The second's block 2 is damaged, and it has yet to read that.
+func withDamagedBlock(t *testing.T) (sound, damaged *chaintest.Node, block *ledger.Block) {
+	network := chaintest.NewNetwork(t)
+	sound, damaged = network.Node(nil), network.Node(nil)
+	blocks := sound.Extend(ledger.KindWork, sound.GenesisBlock(), 5)
+	damaged.Take(blocks...)
+	if err := damaged.DB.Flush(); err != nil {
+		t.Fatal(err)
+	}
+	damaged.Close()
+	blobs := disktest.Files(t, damaged.FS, "engine")[".blob"]
+	disktest.Flip(t, damaged.FS, blobs[len(blobs)-1], 100)
+	return sound, damaged.Restart(nil), blocks[1]
+}
+
+func TestReadingOneTransferOfADamagedBlockHasItFetchedAgain(t *testing.T) {
+	_, node, block := withDamagedBlock(t)
+	id := block.Body.Transfers[0].ID(node.ChainID())
+	status, err := node.TransferStatus(id, 0)
+	if err != nil || !status.Held() {
+		t.Fatalf("%+v, %v", status, err)
+	}
+	if _, err = node.TransferAt(id, status); !errors.Is(err, readiness.ErrSyncing) || len(node.Damaged()) != 1 {
+		t.Errorf("it says %v, and will fetch %d blocks", err, len(node.Damaged()))
+	}
+}

@@ -153,7 +153,9 @@ func TestVersion3HasBlocksOf65536AndEarlierOnesOf16384(t *testing.T) {
 	taker.WantHead(large)
 	last := &large.Body.Transfers[ledger.TransfersMaxEver-1]
 	status, err := taker.TransferStatus(last.ID(net.ChainID), last.ExpiresAtMs)
-	if check(t, err); status.Index != ledger.TransfersMaxEver-1 || taker.TransferAt(last.ID(net.ChainID), status) == nil {
+	check(t, err)
+	found, err := taker.TransferAt(last.ID(net.ChainID), status)
+	if check(t, err); status.Index != ledger.TransfersMaxEver-1 || found == nil {
 		t.Fatalf("the last transfer is %+v", status)
 	}
 }

@@ -120,10 +120,8 @@ func (s *Server) block(name string) (*ledger.Block, query.BlockTag, error) {
 		if err != nil {
 			return nil, label, err
 		}
-		if block := s.Chain.Block(label.Hash); block != nil {
-			return block, label, nil
-		}
-		return nil, label, blocktree.ErrNoHistory
+		block, _, err := s.Chain.BlockByHash(label.Hash)
+		return block, label, err
 	}
 	// A hash may be all digits, so it is tried first.
 	if hash, err := wire.ParseHash(name); err == nil {

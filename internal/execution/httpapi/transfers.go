@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
 	"github.com/larchmont-pay/larchmont/internal/execution/httpapi/admission"
 	"github.com/larchmont-pay/larchmont/internal/execution/mempool"
@@ -221,7 +222,10 @@ func (s *Server) statusOf(id wire.Hash, expiresAtMs uint64, wantsFields bool) (_
 	}
 	status := rest.TransferStatus{ID: id, Final: fate.Final()}
 	if wantsFields {
-		status.Transfer = s.fieldsOf(id, fate)
+		// A block that has just been pruned takes nothing from the verdict.
+		if status.Transfer, err = s.fieldsOf(id, fate); err != nil && !errors.Is(err, blocktree.ErrNoHistory) {
+			return rest.TransferStatus{}, false, refusal(err)
+		}
 	}
 	if fate.Block != nil {
 		status.Block = new(refOf(fate.Block))
@@ -241,9 +245,8 @@ func (s *Server) statusOf(id wire.Hash, expiresAtMs uint64, wantsFields bool) (_
 	default:
 		fields, transfer := status.Transfer, status.Transfer
 		if transfer == nil && fate.Outcome == ledger.Declined {
-			if transfer = s.Chain.TransferAt(id, fate); transfer == nil {
-				return rest.TransferStatus{}, false, rest.NewProblem(rest.CodeHistoryUnavailable,
-					"this node cannot read the transfer's block; ask an archive")
+			if transfer, err = s.Chain.TransferAt(id, fate); err != nil {
+				return rest.TransferStatus{}, false, refusal(err)
 			}
 		}
 		status = finalStatus(id, fate, transfer)
@@ -305,17 +308,17 @@ func (s *Server) getTransfer(c *call) error {
 }
 
 // fieldsOf returns a transfer that is waiting or in a block, or nil.
-func (s *Server) fieldsOf(id wire.Hash, fate query.TransferStatus) *ledger.Transfer {
+func (s *Server) fieldsOf(id wire.Hash, fate query.TransferStatus) (*ledger.Transfer, error) {
 	if fate.Held() {
 		return s.Chain.TransferAt(id, fate)
 	}
 	if waiting, found := s.Pool.Get(id); found {
-		return &waiting
+		return &waiting, nil
 	}
 	if fate, err := s.Chain.TransferStatus(id, 0); err == nil && fate.Held() {
 		return s.Chain.TransferAt(id, fate) // It has just left the pool for a block.
 	}
-	return nil
+	return nil, nil
 }
 
 func hasCode(err error, code rest.Code) bool {

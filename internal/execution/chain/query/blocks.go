@@ -172,5 +172,6 @@ func (r *Reader) RecentTransfer(id wire.Hash) *ledger.Transfer {
 		return nil
 	}
 	record := m.RecordAt(place.Height)
-	return r.TransferAt(id, TransferStatus{held: &BlockTag{Hash: record.Hash, Header: record.Header}, Index: place.Index})
+	transfer, _ := r.TransferAt(id, TransferStatus{held: new(blockTag(ViewHead, record)), Index: place.Index}) // The peer asks another.
+	return transfer
 }

@@ -223,16 +223,24 @@ func (m *Moment) transferStatus(id wire.Hash, expiresAtMs uint64) (TransferStatu
 	return TransferStatus{Expired: true}, nil
 }
 
-// TransferAt returns the transfer whose status is [TransferStatus.Held], or nil if its block has gone.
-func (r *Reader) TransferAt(id wire.Hash, status TransferStatus) *ledger.Transfer {
+// TransferAt returns the transfer whose status is [TransferStatus.Held]. It is [readiness.ErrSyncing] if its block is
+// damaged, and [blocktree.ErrNoHistory] if that has gone.
+func (r *Reader) TransferAt(id wire.Hash, status TransferStatus) (*ledger.Transfer, error) {
 	m := r.Now()
 	defer m.Close()
-	block := cmp.Or(status.Block, status.held)
-	record := &archive.Record{Hash: block.Hash, Header: block.Header}
+	tag := cmp.Or(status.Block, status.held)
+	record := &archive.Record{Hash: tag.Hash, Header: tag.Header}
 	if transfer, found := m.Archive.Transfer(record, status.Index); found && transfer.ID(m.Meta.ChainID) == id {
-		return &transfer
+		return &transfer, nil
 	}
-	return nil
+	block, err := m.body(record) // Only a whole body shows what is wrong.
+	if err != nil {
+		return nil, err
+	}
+	if all := block.Body.Transfers; int(status.Index) < len(all) && all[status.Index].ID(m.Meta.ChainID) == id {
+		return new(all[status.Index]), nil
+	}
+	return nil, fmt.Errorf("transfer %s is not where the index has it, in block %s", id.Short(), record.Ref())
 }
 
 // CheckHistory has the archive check what a search for a transfer of that expiry will read. The first
