@@ -147,6 +147,8 @@ func syncing(reason readiness.Reason) error {
 	return rest.NewProblem(rest.CodeSyncing, "this node is syncing: %s; try again shortly, or use another node", reason)
 }
 
+func stopping() error { return rest.NewProblem(rest.CodeBusy, "this node is stopping; use another") }
+
 func refOf(label *query.BlockTag) rest.BlockRef {
 	return rest.BlockRef{View: rest.View(label.View), Height: label.Header.Height, Hash: label.Hash, TimeMs: label.Header.TimeMs}
 }

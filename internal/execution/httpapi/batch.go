@@ -61,10 +61,7 @@ func (s *Server) streamBatch(c *call, poll longPoll, inquiries, open []*inquiry)
 			return err
 		}
 	}
-	if c.released {
-		return rest.NewProblem(rest.CodeSyncing, "this node has stopped hearing of finality; send the rest again, to another if you can")
-	}
-	return nil
+	return c.released
 }
 
 func (s *Server) submitBatch(c *call, wish receiptWish) (inquiries []*inquiry, _ error) {

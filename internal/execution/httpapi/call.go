@@ -34,8 +34,8 @@ type call struct {
 	streaming bool
 	// waited is how long it was held for a fresh block.
 	waited time.Duration
-	// released is set if its wait was ended, with some outcome still to come, because the node has stopped hearing of finality.
-	released bool
+	// released says why its wait was ended early, if some outcome was still to come.
+	released error
 }
 
 // turn is [admission.Call.Turn] or [admission.Call.UrgentTurn].

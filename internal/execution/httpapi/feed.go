@@ -216,7 +216,7 @@ func (s *Server) streamFeed(c *call) error {
 func (s *Server) checkFollowing(latest *rest.Feed, unchangedFor time.Duration) error {
 	select {
 	case <-s.stopping:
-		return rest.NewProblem(rest.CodeBusy, "this node is stopping; use another")
+		return stopping()
 	default:
 	}
 	if reason := s.Chain.Status().Syncing; !reason.IsZero() && len(latest.Transfers) == 0 && !latest.HasMore &&

@@ -87,3 +87,16 @@ func TestAStreamThatIsLetGoByASyncingNodeEndsWithAProblem(t *testing.T) {
 		}
 	})
 }
+
+func TestAStreamedBatchEndsWithAProblemWhenItsNodeStops(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		n := stakedNode(t, nil)
+		transfer, _ := n.sign(nil)
+		events, expect := n.streamBatch("5m", transfer)
+		expect(0, "pending")
+		n.stop()
+		if last := events.next(); last.name != rest.EventProblem {
+			t.Errorf("the stream ends with %+v", last)
+		}
+	})
+}

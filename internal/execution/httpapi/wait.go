@@ -145,9 +145,10 @@ func (s *Server) await(c *call, poll longPoll, open []*inquiry, report func([]*i
 		case <-lookAtAll.C:
 			all, last = true, time.Since(poll.arrived) >= poll.wait
 		case <-s.stopping:
-			all, last = true, true
+			all, last, c.released = true, true, stopping()
 		case <-w.released:
-			all, last, c.released = true, true, true
+			all, last, c.released = true, true, rest.NewProblem(rest.CodeSyncing,
+				"this node has stopped hearing of finality; send the rest again, to another if you can")
 		case <-c.r.Context().Done():
 			return admission.ErrGone
 		}
@@ -156,8 +157,9 @@ func (s *Server) await(c *call, poll longPoll, open []*inquiry, report func([]*i
 		if err := s.readAll(c, due); err != nil {
 			return err
 		}
-		open = slices.DeleteFunc(open, (*inquiry).settled)
-		c.released = c.released && len(open) > 0
+		if open = slices.DeleteFunc(open, (*inquiry).settled); len(open) == 0 {
+			c.released = nil
+		}
 		if report != nil {
 			if err := report(append(news, those(due, (*inquiry).settled)...)); err != nil {
 				return err
