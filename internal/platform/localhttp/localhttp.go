@@ -21,6 +21,8 @@ const (
 	drainTimeout  = 5 * time.Second
 	// adminConnectionsMax keeps another user of the machine from using up the process's file descriptors.
 	adminConnectionsMax = 32
+	// adminHeaderBytesMax does the same for its memory. A header of five bytes takes about a hundred.
+	adminHeaderBytesMax = 8 << 10
 )
 
 // Serve answers a trusted caller until ctx ends. It then lets the calls in progress finish, since
@@ -73,7 +75,7 @@ func endOnPanic(handler http.Handler) http.Handler {
 // ServeAdmin is [Serve] for a port that has no log-in, and which any local user or web page can
 // reach. The address is the one that the operator gave it.
 func ServeAdmin(ctx context.Context, listener net.Listener, address string, handler http.Handler) error {
-	server := &http.Server{Handler: refuseWebPages(address, handler), ReadTimeout: headerTimeout}
+	server := &http.Server{Handler: refuseWebPages(address, handler), ReadTimeout: headerTimeout, MaxHeaderBytes: adminHeaderBytesMax}
 	return serve(ctx, netutil.LimitListener(listener, adminConnectionsMax), server)
 }
 
