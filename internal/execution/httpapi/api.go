@@ -95,11 +95,11 @@ func New(config Config) *Server {
 	}
 	s.outcomes.Store(new(query.Outcomes))
 	s.offers = admission.NewJoint(transfersPerTurn, s.offer)
-	noRoom := s.noRoomAnswer()
+	noRoom := lastAnswer(s.problemOf("", admission.ErrNoRoom))
 	s.gate = admission.New(admission.Config{
 		MemoryBytes: config.Limits.MemoryMB << 20, Backlog: config.Pool.Bytes,
 		RequestsPerSecond: config.Limits.RequestsPerSecond, Scale: config.Scale,
-		TrustedProxies: proxies, Logger: config.Logger, OnStrain: s.strain,
+		TrustedProxies: proxies, Logger: config.Logger, OnStrain: s.strain, Unreadable: lastAnswer(unreadable()),
 		NoRoom: func() []byte { s.answers.WithLabelValues("unknown", string(rest.CodeBusy)).Inc(); return noRoom },
 	})
 	gauge := func(name, help string, value func() int) {

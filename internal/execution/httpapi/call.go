@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"mime"
 	"net/http"
 	"slices"
 	"strconv"
@@ -83,8 +84,22 @@ func (c *call) readBody(bytesMax int64, remedy string) ([]byte, error) {
 	return body, nil
 }
 
+// wantsStream is false for a client that would as soon have JSON, since a stream may never end.
 func (c *call) wantsStream() bool {
-	return c.r.Method != http.MethodHead && strings.Contains(c.r.Header.Get("Accept"), eventStream)
+	return c.r.Method != http.MethodHead && c.preference(eventStream) > c.preference("application/json")
+}
+
+// preference returns the weight that Accept gives a media type by name, or zero.
+func (c *call) preference(media string) float64 {
+	for listed := range strings.SplitSeq(strings.Join(c.r.Header.Values("Accept"), ","), ",") {
+		if name, parameters, _ := mime.ParseMediaType(listed); name == media {
+			if weight, err := strconv.ParseFloat(parameters["q"], 64); err == nil {
+				return weight
+			}
+			return 1
+		}
+	}
+	return 0
 }
 
 // sendEvents sends server-sent events, which stay charged to the client until it has taken them.
@@ -127,10 +142,15 @@ func writeProblem(w http.ResponseWriter, problem *rest.Problem) {
 	write(w, problem.Status, append(body, '\n'))
 }
 
-// noRoomAnswer is the whole of what a connection is told when it has no place in the memory budget.
-func (s *Server) noRoomAnswer() []byte {
+// unreadable is for a request that breaks the rules of HTTP, or our limit on its headers.
+func unreadable() *rest.Problem {
+	return rest.NewProblem(rest.CodeMalformed, "the request is not valid HTTP, or its URL or headers are over 8 kB; escape or shorten them")
+}
+
+// lastAnswer is the whole of what a connection is told when no handler will see its request.
+func lastAnswer(problem *rest.Problem) []byte {
 	reply := &draft{header: http.Header{"Access-Control-Allow-Origin": {"*"}, "Cache-Control": {"no-store"}}}
-	writeProblem(reply, s.problemOf("", admission.ErrNoRoom))
+	writeProblem(reply, problem)
 	var whole bytes.Buffer
 	_ = (&http.Response{
 		ProtoMajor: 1, ProtoMinor: 1, StatusCode: reply.status, Header: reply.header, Close: true,

@@ -104,6 +104,9 @@ func (s *Server) dispatch(at *route, c *call) (err error) {
 			err = fmt.Errorf("panic: %v\n%s", failure, debug.Stack())
 		}
 	}()
+	if admission.HeadersTooLong(c.r) {
+		return unreadable()
+	}
 	if c.r.ContentLength != 0 && (at.body == nil || c.r.Method != at.method) {
 		// Until a body has been read, net/http does not notice that the client has gone.
 		if _, err := c.readBody(transferBytesMax, "this call takes none"); err != nil {

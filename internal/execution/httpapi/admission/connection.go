@@ -30,6 +30,9 @@ const sendBufferBytes = 128 << 10
 // interimAnswer begins what asks a client for its body. The real answer may still follow.
 const interimAnswer = "HTTP/1.1 100 "
 
+// ownRefusal follows the status line of the refusals that net/http writes by itself. It has no hook for them.
+const ownRefusal = "Content-Type: text/plain; charset=utf-8\r\nConnection: close\r\n\r\n"
+
 // connection is a client's socket, which charges for what is read from it.
 type connection struct {
 	net.Conn
@@ -65,8 +68,11 @@ func (c *connection) Read(into []byte) (int, error) {
 // its answer waited there for a client that never reads. The kernel has one allowance of memory for all TCP
 // sockets, and the node's peers need it too.
 func (c *connection) Write(text []byte) (int, error) {
-	if !bytes.HasPrefix(text, []byte(interimAnswer)) {
-		c.account.stage.CompareAndSwap(unanswered, answering)
+	if !bytes.HasPrefix(text, []byte(interimAnswer)) && c.account.stage.CompareAndSwap(unanswered, answering) {
+		if _, headers, _ := bytes.Cut(text, []byte("\r\n")); c.gate.config.Unreadable != nil && bytes.HasPrefix(headers, []byte(ownRefusal)) {
+			_, err := c.Write(c.gate.config.Unreadable)
+			return len(text), err
+		}
 	}
 	if c.account.stage.Load() == refused {
 		return 0, net.ErrClosed

@@ -50,6 +50,8 @@ type Config struct {
 	TrustedProxies []netip.Prefix
 	// NoRoom returns the whole HTTP answer to a call that has no place in the budget. It must close the connection.
 	NoRoom func() []byte
+	// Unreadable, unless nil, is likewise the answer to a request that net/http refuses by itself.
+	Unreadable []byte
 	// OnStrain is optional. It is called each time that the node has been far too slow at a block.
 	OnStrain func()
 	Logger   *slog.Logger
@@ -143,6 +145,17 @@ func (g *Gate) Serve(ctx context.Context, handler http.Handler, listeners ...net
 	g.chores.stop()
 	g.turns.stop()
 	return err
+}
+
+// HeadersTooLong applies the limit exactly, where net/http allows 4 kB more.
+func HeadersTooLong(r *http.Request) bool {
+	size := 0
+	for name, values := range r.Header {
+		for _, value := range values {
+			size += len(name) + len(value)
+		}
+	}
+	return size > headerBytesMax
 }
 
 // Prefer wraps the handler of the consensus layer's calls. While those run long, clients' new calls
