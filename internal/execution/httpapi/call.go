@@ -113,9 +113,7 @@ func (c *call) sendEvents(text []byte) error {
 		c.w.Header().Set("X-Accel-Buffering", "no")
 		c.w.Header().Set("Cache-Control", "no-store")
 	}
-	control := http.NewResponseController(c.w)
-	_ = control.SetWriteDeadline(time.Now().Add(writeTimeout))
-	if _, err := c.w.Write(text); err != nil || control.Flush() != nil {
+	if writePieces(c.w, text) != nil || http.NewResponseController(c.w).Flush() != nil {
 		return admission.ErrGone
 	}
 	return c.Reserve(0)
@@ -181,13 +179,19 @@ func write(w http.ResponseWriter, status int, body []byte) {
 	}
 	w.Header().Set("Cache-Control", "no-store")
 	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	w.WriteHeader(status)
+	_ = writePieces(w, body)
+}
+
+// writePieces gives each piece its own deadline.
+func writePieces(w http.ResponseWriter, text []byte) error {
 	control := http.NewResponseController(w)
 	_ = control.SetWriteDeadline(time.Now().Add(writeTimeout))
-	w.WriteHeader(status)
-	for piece := range slices.Chunk(body, pieceBytes) {
+	for piece := range slices.Chunk(text, pieceBytes) {
 		if _, err := w.Write(piece); err != nil || len(piece) < pieceBytes {
-			return
+			return err
 		}
 		_ = control.SetWriteDeadline(time.Now().Add(writeTimeout))
 	}
+	return nil
 }

@@ -1,13 +1,18 @@
 package httpapi
 
 import (
+	"context"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"testing"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/execution/httpapi/admission"
 	"github.com/larchmont-pay/larchmont/internal/lab/race"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
+	"github.com/larchmont-pay/larchmont/internal/platform/sockets"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
@@ -41,4 +46,23 @@ func TestTheLargestBlockCrossesASlowLineButAStalledReaderIsCutOff(t *testing.T) 
 			}
 		})
 	}
+}
+
+func TestAPageOfEventsCrossesASlowLine(t *testing.T) {
+	if race.Detector {
+		t.Skip("it needs the virtual clock")
+	}
+	p2ptest.Bubble(t, func(t *testing.T) {
+		n, gate, sent := startNode(t, nil), admission.New(admission.Config{MemoryBytes: 64 << 20, Logger: slog.New(slog.DiscardHandler)}), make(chan error, 1)
+		listener, err := sockets.OrSystem(p2ptest.Sockets()).Listen(t.Context(), "tcp", "127.0.0.1:0")
+		n.check(err)
+		stream := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			c := &call{Call: gate.Begin(w, r), w: &slowReader{ResponseRecorder: httptest.NewRecorder(), bytesPerSecond: 14_000}, r: r}
+			sent <- c.sendEvents(make([]byte, 3*pieceBytes))
+		})
+		p2ptest.Start(t, func(ctx context.Context) error { return gate.Serve(ctx, stream, listener) })
+		n.url = "http://" + listener.Addr().String()
+		n.get("/events")
+		n.check(<-sent)
+	})
 }
