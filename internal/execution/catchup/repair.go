@@ -16,6 +16,8 @@ const (
 // repair fetches again the blocks that the disk has damaged, until ctx ends. It runs beside the rest and
 // reports no progress, because the node is not behind for lack of an old block.
 func (s *Syncer) repair(ctx context.Context) {
+	var searching bool // Peers have failed, so strangers are asked too.
+	var warnedAt time.Time
 	for pause := repairEvery; ; {
 		if !await.Sleep(ctx, pause) {
 			return
@@ -27,10 +29,20 @@ func (s *Syncer) repair(ctx context.Context) {
 			if cancel(); err == nil {
 				err = s.chain.Repair(blocks[0])
 			}
-			if err != nil {
-				s.log.Debug("no peer has supplied a damaged block yet", "block", header.Ref(), "reason", err)
+			if err != nil && ctx.Err() == nil {
+				if time.Since(warnedAt) > time.Minute && searching {
+					s.log.Warn("no host has supplied a damaged block yet; if it is old, add an archive to engine.p2p.boot",
+						"block", header.Ref(), "reason", err)
+					warnedAt = time.Now()
+				}
 				pause = repairWithin
 			}
 		}
+		if pause == repairWithin {
+			s.search.widen()
+		} else if searching {
+			s.search.narrow()
+		}
+		searching = pause == repairWithin
 	}
 }

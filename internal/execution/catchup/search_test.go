@@ -65,3 +65,28 @@ func TestAnArchiveReplaysAPrunedGapFromAnArchiveThatHasNoRoomForIt(t *testing.T)
 		})
 	}
 }
+
+func TestADamagedBlockIsFetchedFromABootNodeThatHasNoRoomForAPeer(t *testing.T) {
+	if race.Detector {
+		t.Skip("it needs the virtual clock")
+	}
+	p2ptest.Bubble(t, func(t *testing.T) {
+		sound, node, _ := withDamagedBlock(t)
+		empty := prepare(t, sound.Network.Node(nil), Config{}).startServing()
+		config := p2ptest.Config(empty.host)
+		config.PeersTarget = 2
+		archive := prepareOn(t, config, sound, Config{}).startServing()
+		for range 3 {
+			prepare(t, sound.Network.Node(nil), Config{}, archive).startServing()
+		}
+		time.Sleep(time.Minute)
+		if node.Block(node.HashAt(2)) != nil {
+			t.Fatal("the block is sound")
+		}
+		e := prepare(t, node, Config{}, empty, archive).start()
+		p2ptest.Await(t, "it has the block again", func() bool { return len(node.Damaged()) == 0 })
+		if e.host.Remote(archive.host.ID()).IsPeer {
+			t.Error("the archive had room")
+		}
+	})
+}
