@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -328,6 +329,9 @@ func playSleeper(t *testing.T, lost []string, adopted bool) (before uint64, serv
 		if adopted {
 			wantNoFreshRead(t, l, sleeper)
 		}
+		if _, view, err := l.API.Block(context.Background(), forgetful, strconv.FormatUint(before, 10)); lost == nil && view != "finalized" {
+			t.Errorf("it has lost nothing, and calls the block that it had finalized %q (%v)", view, err)
+		}
 		for _, start := range others {
 			start()
 		}
@@ -344,8 +348,8 @@ func TestFinalizedAnswersDoNotGoBackBesideStakeThatSlept(t *testing.T) {
 	for name, lost := range map[string][]string{"control": nil, "chain data lost": {"engine", "consensus"}, "home lost": wholeHome()} {
 		t.Run(name, func(t *testing.T) {
 			before, served := playSleeper(t, lost, false)
-			if after := served[forgetful]; after < before && (after != 0 || lost == nil) {
-				t.Errorf("it served finalized height %d, and then %d", before, after)
+			if after := served[forgetful]; after != 0 {
+				t.Errorf("it served finalized height %d, and then %d, though the others may have had more", before, after)
 			}
 			if served[sleeper] != 0 && served[sleeper] < before {
 				t.Errorf("the sleeper served finalized height %d, though %d was final before it started", served[sleeper], before)
