@@ -4,10 +4,10 @@
 
 **How it showed.** The process was killed 5 s after the genesis. The promise is two slots.
 
-**Cause.** Validators get 8 slots for their first votes, in which the engine asked for no lease, even if it had already had one.
+**Cause.** Validators get 8 slots for their first votes, in which the engine asked nothing of its consensus process.
 
-**Fix.** The first lease under a genesis ends that grace.
+**Fix.** That grace ends two slots after the last fork choice. Ending it at the first lease was tried first, and the bug still showed, probably because no lease had come by then.
 
-**Test.** `TestTheFirstLeaseEndsTheGraceAfterTheBeaconGenesis`.
+**Test.** `TestTheGraceAfterTheBeaconGenesisEndsWithTheConsensusProcess`.
 
-**Cost.** None.
+**Cost.** None. An engine whose consensus process has never called still has the 8 slots.

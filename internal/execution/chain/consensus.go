@@ -45,6 +45,7 @@ func (c *Chain) Choose(ctx context.Context, choice engineapi.ForkChoice) error {
 		c.publisher.Signal(func(s *query.Signals) {
 			s.Lease, s.Halt, s.Returning = c.leaseUntil(choice.LeaseUntilMs), choice.Halt, choice.Returning
 			s.EmptySlot, s.Stalled, s.ClockBehind = choice.EmptySlot, choice.Stalled, clock.Lease{}
+			s.Heard = c.config.Clock.Read().Lease(time.Duration(c.longestLeaseMs()) * time.Millisecond)
 			if choice.ClockBehind {
 				s.ClockBehind = c.config.Clock.Read().Lease(clockBehindFor)
 			}
@@ -53,10 +54,12 @@ func (c *Chain) Choose(ctx context.Context, choice engineapi.ForkChoice) error {
 	})
 }
 
+func (c *Chain) longestLeaseMs() uint64 { return max(leaseMaxMs, leaseSlotsMax*c.tree.SlotMs) }
+
 // leaseUntil turns the end of a lease, which crosses the engine API as a time of day so that a call
 // which was delayed gains nothing, into a span on the monotonic clock.
 func (c *Chain) leaseUntil(untilMs uint64) clock.Lease {
-	now, longestMs := c.config.Clock.Read(), max(leaseMaxMs, leaseSlotsMax*c.tree.SlotMs)
+	now, longestMs := c.config.Clock.Read(), c.longestLeaseMs()
 	// A choice that a pause has held up looks new again if the clock was put back meanwhile. The consensus layer
 	// gives no lease so soon after a jump, so one that comes then was given before it.
 	if c.jumps.Jump(now) != 0 {

@@ -110,16 +110,16 @@ func TestANodeThatCatchesUpToAnOldTerminalBlockGivesValidatorsNoMoreTime(t *test
 	}
 }
 
-func TestTheFirstLeaseEndsTheGraceAfterTheBeaconGenesis(t *testing.T) {
+func TestTheGraceAfterTheBeaconGenesisEndsWithTheConsensusProcess(t *testing.T) {
 	net := chaintest.NewNetwork(t)
 	node := net.Node(&network.Handoff{})
 	settings := withDeposit(&network.Handoff{}, mined(node, 1)[1])
 	settings.Beacon.TimeMs = net.NowMs.Load()
 	check(t, node.SetSettings(settings))
 	check(t, node.Status().Syncing.Err())
-	check(t, node.Choose(t.Context(), engineapi.ForkChoice{LeaseUntilMs: net.NowMs.Load() + chaintest.SlotMs}))
+	check(t, node.Choose(t.Context(), engineapi.ForkChoice{}))
 	check(t, node.Status().Syncing.Err())
-	if net.NowMs.Add(chaintest.SlotMs); node.Status().Syncing.IsZero() {
-		t.Error("it serves a head after its lease has run out")
+	if net.NowMs.Add(2 * chaintest.SlotMs); node.Status().Syncing.IsZero() {
+		t.Error("it serves a head two slots after the last word from its consensus process")
 	}
 }

@@ -39,6 +39,8 @@ type Signals struct {
 	Stalled, Returning bool
 	Halt               string
 
+	// Heard runs from the last fork choice for as long as a lease could. It is zero before the first.
+	Heard clock.Lease
 	// MiningSlot is the EmptySlot at which a terminal block came to a node that was serving a mined head, or zero.
 	MiningSlot uint64
 	// Fault is the engine's own reason to halt, which only new settings or a restart clear.
@@ -154,8 +156,6 @@ type progress struct {
 	legacy, mined, byQuorum bool
 	// rejoined says that the node has been in touch under a lease that was not marked as returning.
 	rejoined bool
-	// leasedUnder is the last beacon genesis under which the node had a lease.
-	leasedUnder wire.Hash
 	// vouched outlives a restart, in the [Watermark].
 	vouched voucher
 	lapse   lapse
@@ -197,9 +197,7 @@ func (m *Moment) whyNotResumed() readiness.Reason {
 // advanced returns the progress once this moment is counted.
 func (m *Moment) advanced() progress {
 	p := m.progress
-	if p.lapse = m.lapsed(); m.signals.Lease.Left(m.at) > 0 && m.pastGenesisBy(0) {
-		p.leasedUnder = m.Genesis
-	}
+	p.lapse = m.lapsed()
 	if state, _ := m.standing(); state < readiness.InTouch {
 		return p
 	}
@@ -361,9 +359,10 @@ func (m *Moment) mayHaveMissedHandoff() bool {
 }
 
 // beaconBegan reports whether validators could have handed off under a file that this node has missed. They are
-// given as long for their first votes as any silence may last, and a lease shows that those have come.
+// given as long for their first votes as any silence may last, unless the process that listens for those has stopped.
 func (m *Moment) beaconBegan() bool {
-	return m.pastGenesisBy(emptySlotsMax) || m.pastGenesisBy(0) && m.progress.leasedUnder == m.Genesis
+	stopped := m.signals.Heard != clock.Lease{} && m.signals.Heard.Left(m.at) == 0
+	return m.pastGenesisBy(emptySlotsMax) || m.pastGenesisBy(0) && stopped
 }
 
 // pastGenesisBy reports whether the beacon genesis was at least so many slots ago.
