@@ -99,6 +99,9 @@ type ForkChoice struct {
 	// Stalled says that no notarization is recent enough to vouch for Head. The lease then shows that the node is
 	// in touch with the validators, but neither where the head is nor that they share its plan.
 	Stalled bool `json:"stalled,omitempty"`
+	// Returning says that the consensus layer has yet to see finality reach a head that a quorum vouched for since
+	// it started. Until then a node that is still off may have called a later block final than Finality's.
+	Returning bool `json:"returning,omitempty"`
 	// ClockBehind says that the machine's clock is provably slow. It stops the head being served for
 	// a few seconds, even while blocks are mined and no lease is needed.
 	ClockBehind bool `json:"clock_behind,omitempty"`
@@ -182,6 +185,9 @@ func Compare(consensus, engine Configuration) error {
 
 // Report is the consensus layer's state, for the engine to show operators. No rule depends on it.
 type Report struct {
+	// MadeAtMs is the machine's time, or zero. A report may wait in the socket of an engine that is paused.
+	MadeAtMs int64 `json:"made_at_ms,omitempty"`
+
 	Slot          uint64 `json:"slot"` // By the clock.
 	HeadSlot      uint64 `json:"head_slot"`
 	FinalizedSlot uint64 `json:"finalized_slot"`

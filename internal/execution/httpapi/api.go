@@ -95,11 +95,11 @@ func New(config Config) *Server {
 	}
 	s.outcomes.Store(new(query.Outcomes))
 	s.offers = admission.NewJoint(transfersPerTurn, s.offer)
-	noRoom := s.noRoomAnswer()
+	noRoom := lastAnswer(s.problemOf("", admission.ErrNoRoom))
 	s.gate = admission.New(admission.Config{
 		MemoryBytes: config.Limits.MemoryMB << 20, Backlog: config.Pool.Bytes,
 		RequestsPerSecond: config.Limits.RequestsPerSecond, Scale: config.Scale,
-		TrustedProxies: proxies, Logger: config.Logger, OnStrain: s.strain,
+		TrustedProxies: proxies, Logger: config.Logger, OnStrain: s.strain, Unreadable: lastAnswer(unreadable()),
 		NoRoom: func() []byte { s.answers.WithLabelValues("unknown", string(rest.CodeBusy)).Inc(); return noRoom },
 	})
 	gauge := func(name, help string, value func() int) {
@@ -146,6 +146,8 @@ func (s *Server) serving() error {
 func syncing(reason readiness.Reason) error {
 	return rest.NewProblem(rest.CodeSyncing, "this node is syncing: %s; try again shortly, or use another node", reason)
 }
+
+func stopping() error { return rest.NewProblem(rest.CodeBusy, "this node is stopping; use another") }
 
 func refOf(label *query.BlockTag) rest.BlockRef {
 	return rest.BlockRef{View: rest.View(label.View), Height: label.Header.Height, Hash: label.Hash, TimeMs: label.Header.TimeMs}

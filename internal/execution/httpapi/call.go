@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"mime"
 	"net/http"
 	"slices"
 	"strconv"
@@ -34,8 +35,8 @@ type call struct {
 	streaming bool
 	// waited is how long it was held for a fresh block.
 	waited time.Duration
-	// released is set if its wait was ended, with some outcome still to come, because the node has stopped hearing of finality.
-	released bool
+	// released says why its wait was ended early, if some outcome was still to come.
+	released error
 }
 
 // turn is [admission.Call.Turn] or [admission.Call.UrgentTurn].
@@ -83,8 +84,22 @@ func (c *call) readBody(bytesMax int64, remedy string) ([]byte, error) {
 	return body, nil
 }
 
+// wantsStream is false for a client that would as soon have JSON, since a stream may never end.
 func (c *call) wantsStream() bool {
-	return c.r.Method != http.MethodHead && strings.Contains(c.r.Header.Get("Accept"), eventStream)
+	return c.r.Method != http.MethodHead && c.preference(eventStream) > c.preference("application/json")
+}
+
+// preference returns the weight that Accept gives a media type by name, or zero.
+func (c *call) preference(media string) float64 {
+	for listed := range strings.SplitSeq(strings.Join(c.r.Header.Values("Accept"), ","), ",") {
+		if name, parameters, _ := mime.ParseMediaType(listed); name == media {
+			if weight, err := strconv.ParseFloat(parameters["q"], 64); err == nil {
+				return weight
+			}
+			return 1
+		}
+	}
+	return 0
 }
 
 // sendEvents sends server-sent events, which stay charged to the client until it has taken them.
@@ -98,9 +113,7 @@ func (c *call) sendEvents(text []byte) error {
 		c.w.Header().Set("X-Accel-Buffering", "no")
 		c.w.Header().Set("Cache-Control", "no-store")
 	}
-	control := http.NewResponseController(c.w)
-	_ = control.SetWriteDeadline(time.Now().Add(writeTimeout))
-	if _, err := c.w.Write(text); err != nil || control.Flush() != nil {
+	if writePieces(c.w, text) != nil || http.NewResponseController(c.w).Flush() != nil {
 		return admission.ErrGone
 	}
 	return c.Reserve(0)
@@ -127,10 +140,15 @@ func writeProblem(w http.ResponseWriter, problem *rest.Problem) {
 	write(w, problem.Status, append(body, '\n'))
 }
 
-// noRoomAnswer is the whole of what a connection is told when it has no place in the memory budget.
-func (s *Server) noRoomAnswer() []byte {
+// unreadable is for a request that breaks the rules of HTTP, or our limit on its headers.
+func unreadable() *rest.Problem {
+	return rest.NewProblem(rest.CodeMalformed, "the request is not valid HTTP, or its URL or headers are over 8 kB; escape or shorten them")
+}
+
+// lastAnswer is the whole of what a connection is told when no handler will see its request.
+func lastAnswer(problem *rest.Problem) []byte {
 	reply := &draft{header: http.Header{"Access-Control-Allow-Origin": {"*"}, "Cache-Control": {"no-store"}}}
-	writeProblem(reply, s.problemOf("", admission.ErrNoRoom))
+	writeProblem(reply, problem)
 	var whole bytes.Buffer
 	_ = (&http.Response{
 		ProtoMajor: 1, ProtoMinor: 1, StatusCode: reply.status, Header: reply.header, Close: true,
@@ -161,13 +179,19 @@ func write(w http.ResponseWriter, status int, body []byte) {
 	}
 	w.Header().Set("Cache-Control", "no-store")
 	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	w.WriteHeader(status)
+	_ = writePieces(w, body)
+}
+
+// writePieces gives each piece its own deadline.
+func writePieces(w http.ResponseWriter, text []byte) error {
 	control := http.NewResponseController(w)
 	_ = control.SetWriteDeadline(time.Now().Add(writeTimeout))
-	w.WriteHeader(status)
-	for piece := range slices.Chunk(body, pieceBytes) {
+	for piece := range slices.Chunk(text, pieceBytes) {
 		if _, err := w.Write(piece); err != nil || len(piece) < pieceBytes {
-			return
+			return err
 		}
 		_ = control.SetWriteDeadline(time.Now().Add(writeTimeout))
 	}
+	return nil
 }

@@ -104,17 +104,24 @@ func (s *Server) dispatch(at *route, c *call) (err error) {
 			err = fmt.Errorf("panic: %v\n%s", failure, debug.Stack())
 		}
 	}()
+	if admission.HeadersTooLong(c.r) {
+		return unreadable()
+	}
 	if c.r.ContentLength != 0 && (at.body == nil || c.r.Method != at.method) {
 		// Until a body has been read, net/http does not notice that the client has gone.
 		if _, err := c.readBody(transferBytesMax, "this call takes none"); err != nil {
 			return err
 		}
 	}
-	if c.r.Method == http.MethodOptions && at.method != "" {
+	switch {
+	case c.r.Method != http.MethodOptions || at.method == "":
+		if err := at.checkMethod(c.w, c.r); err != nil {
+			return err
+		}
+	case at.healthCheck && c.r.Header.Get("Access-Control-Request-Method") == "":
+		// This is no browser's preflight. Some load balancers probe so, and take any success for health.
+	default:
 		return c.answer(c.Turn, func(w http.ResponseWriter) error { allowBrowsers(w, at.method); return nil })
-	}
-	if err := at.checkMethod(c.w, c.r); err != nil {
-		return err
 	}
 	if at.method == http.MethodGet {
 		if err := c.YieldToBlocks(c.r.Context(), at.healthCheck); err != nil {

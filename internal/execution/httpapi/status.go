@@ -64,7 +64,7 @@ func (s *Server) getStatus(w http.ResponseWriter, _ *http.Request) error {
 	if !status.Syncing {
 		status.Head, status.TotalWork, status.Terminal = headerRef(query.ViewHead, &now.Head), &now.Head.TotalWork, terminalOf(&now)
 	}
-	if now.ServesFinal && now.Finalized != nil {
+	if now.NamesFinal && now.Finalized != nil {
 		// Work ends at the terminal block, so its total is as final as that is.
 		status.Finalized, status.TotalWork, status.Terminal = headerRef(query.ViewFinalized, now.Finalized), &now.Finalized.TotalWork, terminalOf(&now)
 	}
@@ -182,7 +182,7 @@ func (s *Server) consensus(contact *engine.Contact) *rest.Consensus {
 	}
 	age, r := time.Since(contact.At), &contact.Report
 	consensus := &rest.Consensus{
-		Up: age < contactAgeMax, ReportedAtMs: s.Clock.NowMs() - uint64(age.Milliseconds()),
+		Up: contact.Within(contactAgeMax), ReportedAtMs: s.Clock.NowMs() - uint64(age.Milliseconds()),
 		Syncing: r.Syncing.Text, SyncingCause: string(r.Syncing.Cause),
 		Slot: r.Slot, HeadSlot: r.HeadSlot, FinalizedSlot: r.FinalizedSlot, Era: r.Era, Round: r.Round,
 		Validators: r.Validators, TotalStake: r.TotalStake, OnlineStake: r.OnlineStake, SignalledStake: r.SignalledStake,

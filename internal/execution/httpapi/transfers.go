@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
 	"github.com/larchmont-pay/larchmont/internal/execution/httpapi/admission"
 	"github.com/larchmont-pay/larchmont/internal/execution/mempool"
@@ -172,17 +173,21 @@ func submittedCode(status rest.TransferStatus) int {
 	return http.StatusAccepted
 }
 
+const noVerdict = "this is no verdict, so send the same transfer again"
+
+func (s *Server) pastExpiry() error {
+	return rest.NewProblem(rest.CodePastExpiry,
+		"the expiry is behind this node's clock, %d, but not yet behind finalized time; %s for one", s.Clock.NowMs(), noVerdict)
+}
+
 // poolRefusal says what a client can do about the pool's answer, if that was a refusal.
 func (s *Server) poolRefusal(id wire.Hash, err error) error {
-	const noVerdict = "this is no verdict, so send the same transfer again"
 	switch {
 	case errors.Is(err, mempool.ErrPastExpiry):
-		if _, seen := s.Pool.Expiry(id); seen {
+		if _, seen := s.Pool.Expiry(id); seen && !s.Pool.Dropped(id) {
 			return nil
 		}
-		return rest.NewProblem(rest.CodePastExpiry,
-			"the expiry is behind this node's clock, %d, but not yet behind finalized time; %s for one",
-			s.Clock.NowMs(), noVerdict)
+		return s.pastExpiry()
 	case errors.Is(err, mempool.ErrExpiryTooFar):
 		return rest.NewProblem(rest.CodeExpiryTooFar,
 			"the expiry is more than an hour ahead of this node's clock, %d; %s within its last hour",
@@ -196,7 +201,7 @@ func (s *Server) poolRefusal(id wire.Hash, err error) error {
 			"bundles begin with version 3 of the rules, which this node's chain has not reached; %s once it has", noVerdict)
 	case errors.Is(err, mempool.ErrUnfunded):
 		return rest.NewProblem(rest.CodeUnfunded,
-			"the payer cannot cover this fee and those of its waiting transfers; %s once it is funded", noVerdict)
+			"the payer cannot cover this fee, those of its waiting transfers, and the amount if it is an exit; %s once it is funded", noVerdict)
 	}
 	return err
 }
@@ -205,18 +210,22 @@ func (s *Server) poolRefusal(id wire.Hash, err error) error {
 // the id, and then a transfer that neither chain nor pool knows is an error. held says that a block has it, as one may
 // have a pending transfer while the node names no head.
 func (s *Server) statusOf(id wire.Hash, expiresAtMs uint64, wantsFields bool) (_ rest.TransferStatus, held bool, _ error) {
-	known := expiresAtMs != 0
-	if !known {
+	byID, known := expiresAtMs == 0, true
+	if byID {
 		// The pool comes first, since a transfer leaves it only after the chain has it.
 		expiresAtMs, known = s.Pool.Expiry(id)
 	}
+	dropped := known && expiresAtMs < s.Clock.NowMs() && s.Pool.Dropped(id)
 	fate, err := s.Chain.TransferStatus(id, expiresAtMs)
 	if err != nil {
 		return rest.TransferStatus{}, false, refusal(err)
 	}
 	status := rest.TransferStatus{ID: id, Final: fate.Final()}
 	if wantsFields {
-		status.Transfer = s.fieldsOf(id, fate)
+		// A block that has just been pruned takes nothing from the verdict.
+		if status.Transfer, err = s.fieldsOf(id, fate); err != nil && !errors.Is(err, blocktree.ErrNoHistory) {
+			return rest.TransferStatus{}, false, refusal(err)
+		}
 	}
 	if fate.Block != nil {
 		status.Block = new(refOf(fate.Block))
@@ -224,7 +233,9 @@ func (s *Server) statusOf(id wire.Hash, expiresAtMs uint64, wantsFields bool) (_
 	switch {
 	case fate.Expired:
 		status.Status, status.Reason = rest.Rejected, rest.ReasonExpired
-	case !fate.Held() && !known:
+	case !fate.Held() && dropped && !byID:
+		return status, false, s.pastExpiry()
+	case !fate.Held() && (dropped || !known):
 		return status, false, rest.NewProblem(rest.CodeUnknownTransfer, "this node does not know the transfer, "+
 			"which is no verdict; send it again for its status, or ask an archive if it is old")
 	case fate.Block == nil:
@@ -234,9 +245,8 @@ func (s *Server) statusOf(id wire.Hash, expiresAtMs uint64, wantsFields bool) (_
 	default:
 		fields, transfer := status.Transfer, status.Transfer
 		if transfer == nil && fate.Outcome == ledger.Declined {
-			if transfer = s.Chain.TransferAt(id, fate); transfer == nil {
-				return rest.TransferStatus{}, false, rest.NewProblem(rest.CodeHistoryUnavailable,
-					"this node cannot read the transfer's block; ask an archive")
+			if transfer, err = s.Chain.TransferAt(id, fate); err != nil {
+				return rest.TransferStatus{}, false, refusal(err)
 			}
 		}
 		status = finalStatus(id, fate, transfer)
@@ -298,17 +308,17 @@ func (s *Server) getTransfer(c *call) error {
 }
 
 // fieldsOf returns a transfer that is waiting or in a block, or nil.
-func (s *Server) fieldsOf(id wire.Hash, fate query.TransferStatus) *ledger.Transfer {
+func (s *Server) fieldsOf(id wire.Hash, fate query.TransferStatus) (*ledger.Transfer, error) {
 	if fate.Held() {
 		return s.Chain.TransferAt(id, fate)
 	}
 	if waiting, found := s.Pool.Get(id); found {
-		return &waiting
+		return &waiting, nil
 	}
 	if fate, err := s.Chain.TransferStatus(id, 0); err == nil && fate.Held() {
 		return s.Chain.TransferAt(id, fate) // It has just left the pool for a block.
 	}
-	return nil
+	return nil, nil
 }
 
 func hasCode(err error, code rest.Code) bool {

@@ -21,12 +21,40 @@ const (
 	drainTimeout  = 5 * time.Second
 	// adminConnectionsMax keeps another user of the machine from using up the process's file descriptors.
 	adminConnectionsMax = 32
+	// adminHeaderBytesMax does the same for its memory. A header of five bytes takes about a hundred.
+	adminHeaderBytesMax = 8 << 10
 )
 
 // Serve answers a trusted caller until ctx ends. It then lets the calls in progress finish, since
 // they read a store that is about to close.
 func Serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
-	return serve(ctx, listener, &http.Server{Handler: endOnPanic(handler)})
+	server := &http.Server{Handler: endOnPanic(handler)}
+	noticeHangUps(server)
+	return serve(ctx, listener, server)
+}
+
+type hungUpKey struct{}
+
+// HungUp returns a channel that is closed with the connection of a call to [Serve], even if the call has long ended.
+// It is nil for any other context.
+func HungUp(call context.Context) <-chan struct{} {
+	closed, _ := call.Value(hungUpKey{}).(chan struct{})
+	return closed
+}
+
+func noticeHangUps(server *http.Server) {
+	var open sync.Map // From each connection to its channel.
+	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
+		closed := make(chan struct{})
+		open.Store(conn, closed)
+		return context.WithValue(ctx, hungUpKey{}, closed)
+	}
+	server.ConnState = func(conn net.Conn, state http.ConnState) {
+		if state == http.StateClosed || state == http.StateHijacked {
+			closed, _ := open.LoadAndDelete(conn)
+			close(closed.(chan struct{}))
+		}
+	}
 }
 
 // endOnPanic makes a panic end the process, as it does on any other goroutine. A trusted call changes the chain, and
@@ -47,7 +75,7 @@ func endOnPanic(handler http.Handler) http.Handler {
 // ServeAdmin is [Serve] for a port that has no log-in, and which any local user or web page can
 // reach. The address is the one that the operator gave it.
 func ServeAdmin(ctx context.Context, listener net.Listener, address string, handler http.Handler) error {
-	server := &http.Server{Handler: refuseWebPages(address, handler), ReadTimeout: headerTimeout}
+	server := &http.Server{Handler: refuseWebPages(address, handler), ReadTimeout: headerTimeout, MaxHeaderBytes: adminHeaderBytesMax}
 	return serve(ctx, netutil.LimitListener(listener, adminConnectionsMax), server)
 }
 
