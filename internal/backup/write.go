@@ -2,6 +2,7 @@ package backup
 
 import (
 	"archive/tar"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/internal/revisions"
 )
 
 const (
@@ -37,6 +39,22 @@ func settingsIn(dir string) (names []string) {
 		names = append(names, matches...)
 	}
 	return names
+}
+
+// CheckSettings fails if a node could not start on the files that [Write] copies beside the store. A running node has
+// read them already, and would not notice that one is lost.
+func CheckSettings(dir home.Home) error {
+	_, settingsErr := dir.ReadSettings()
+	file, networkErr := home.ReadNetwork(dir.NetworkFile())
+	kept, keptErr := revisions.Open(dir)
+	err := cmp.Or(dir.FindSettings(), settingsErr, networkErr, keptErr)
+	if err == nil {
+		err = kept.CheckInstall(file.Revision())
+	}
+	if err != nil {
+		return fmt.Errorf("no node could start from a backup of this home: %w", err)
+	}
+	return nil
 }
 
 // Write writes a backup of a home to out, and returns the size of the files in it.

@@ -20,7 +20,7 @@ const consensusPatience = 30 * time.Second
 
 // stakes asks the consensus process, or reads its store if it is stopped.
 func (e *exporter) stakes(ctx context.Context) (stakes admin.Stakes, err error) {
-	release, err := e.Home.Lock(home.ConsensusPart)
+	release, err := e.Home.Borrow(home.ConsensusPart)
 	if errors.Is(err, home.ErrOtherUser) {
 		return stakes, err
 	} else if err != nil {

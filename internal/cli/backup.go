@@ -26,7 +26,7 @@ func nodeBackupCommand() *cobra.Command {
 	}
 	dir := homeFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if err := dir.Find(); err != nil {
+		if err := cmp.Or(dir.Find(), backup.CheckSettings(*dir)); err != nil {
 			return err
 		}
 		if args[0] == standardStream {

@@ -2,12 +2,9 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/internal/lab/race"
-	"github.com/larchmont-pay/larchmont/internal/platform/disk"
-	"github.com/larchmont-pay/larchmont/internal/platform/home"
 )
 
 type writerFunc func([]byte) (int, error)
@@ -15,14 +12,7 @@ type writerFunc func([]byte) (int, error)
 func (f writerFunc) Write(p []byte) (int, error) { return f(p) }
 
 func TestAnInterruptEndsABackupWhosePipeIsNotRead(t *testing.T) {
-	dir := home.Home(t.TempDir())
-	db, err := disk.Open(disk.Config{Dir: dir.DataDir(home.EnginePart)})
-	if err != nil {
-		t.Fatal(err)
-	}
-	if err := errors.Join(db.Close(), home.WriteFile(dir.NetworkFile(), nil, 0o644)); err != nil {
-		t.Fatal(err)
-	}
+	enterHome(t, "")
 	for stalled, want := range map[bool]int{false: 0, true: exitFailed} {
 		race.Bubble(t, func(t *testing.T) {
 			ctx, interrupt := context.WithCancel(t.Context())
@@ -34,7 +24,7 @@ func TestAnInterruptEndsABackupWhosePipeIsNotRead(t *testing.T) {
 				}
 				return len(p), nil
 			})
-			if code := Run(ctx, []string{"node", "backup", "-", "--home", string(dir)}, pipe, t.Output()); code != want {
+			if code := Run(ctx, []string{"node", "backup", "-", "--home", "h"}, pipe, t.Output()); code != want {
 				t.Errorf("stalled %t: exit code %d", stalled, code)
 			}
 		})

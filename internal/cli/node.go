@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -103,8 +104,10 @@ func superviseParts(cmd *cobra.Command, dir home.Home, settings home.Settings, l
 	}
 	defer release()
 	for _, part := range home.Parts() {
-		release, err := dir.Lock(part)
-		if err != nil {
+		release, err := dir.LockToRun(cmd.Context(), part, log)
+		if errors.Is(err, context.Canceled) {
+			return nil
+		} else if err != nil {
 			return err
 		}
 		release()

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -46,8 +47,10 @@ func (p *process) run(ctx context.Context) error {
 	if len(config.Settings.Signer.Nodes) > 0 {
 		return errSignersHome
 	}
-	release, err := config.Home.Lock(home.ConsensusPart)
-	if err != nil {
+	release, err := config.Home.LockToRun(ctx, home.ConsensusPart, config.Logger)
+	if errors.Is(err, context.Canceled) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	defer release()

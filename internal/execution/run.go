@@ -128,8 +128,8 @@ func (n *node) close() (err error) {
 	return err
 }
 
-func (n *node) enterHome(context.Context) error {
-	release, err := n.Home.Lock(home.EnginePart)
+func (n *node) enterHome(ctx context.Context) error {
+	release, err := n.Home.LockToRun(ctx, home.EnginePart, n.Logger)
 	if err != nil {
 		return err
 	}

@@ -192,7 +192,7 @@ func (h Home) Find() error {
 // Lock keeps a second copy of the part out of this home until release is called or the process ends.
 // Two copies of a validator would sign both ways and be slashed.
 func (h Home) Lock(part Part) (release func(), err error) {
-	return h.lock(string(part), fmt.Errorf("home %s is in use by another %s process; stop that one, or use another --home", h, part))
+	return h.lock(string(part), h.inUse(part))
 }
 
 // LockDeposits keeps a second `validator deposit` out of this home in the same way.
@@ -201,6 +201,14 @@ func (h Home) LockDeposits() (release func(), err error) {
 }
 
 func (h Home) lock(name string, taken error) (release func(), _ error) {
+	lock, err := h.lockFile(name, taken)
+	if err != nil {
+		return nil, err
+	}
+	return func() { _ = lock.Unlock() }, nil
+}
+
+func (h Home) lockFile(name string, taken error) (*flock.Flock, error) {
 	lock := flock.New(h.path(name + ".lock"))
 	if err := h.checkUserIfMissing(lock.Path()); err != nil {
 		return nil, err
@@ -215,7 +223,7 @@ func (h Home) lock(name string, taken error) (release func(), _ error) {
 	if !held {
 		return nil, taken
 	}
-	return func() { _ = lock.Unlock() }, nil
+	return lock, nil
 }
 
 func (h Home) readOrMakeSecret(path string) ([32]byte, error) {
