@@ -47,7 +47,9 @@ func (c *Chain) adoptWindow() error {
 		return nil
 	}
 	held, tip := c.Footprint(), c.tree.Tip.Header.Height
-	shorter := window.Ms < last.Ms && held.HistorySpan > held.Retention
+	// A node that has been off prunes by the age that its blocks have once it has caught up.
+	aged := held.HistorySpan > held.Retention || tip > 0 && c.tree.Meta.FromMs+window.Ms < c.config.Clock.NowMs()
+	shorter := window.Ms < last.Ms && aged
 	smaller := last.Ms > 0 && (last.Bytes == 0 || window.Bytes < last.Bytes) && c.overBudget()
 	if (shorter || smaller) && tip >= c.config.GiveUpHistoryBelow {
 		return fmt.Errorf("the settings would prune history that the store has been keeping; to keep it, set history = %q "+

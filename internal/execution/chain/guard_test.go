@@ -53,3 +53,17 @@ func TestASmallerBudgetNeedsTheOperatorsWordIfItWouldPrune(t *testing.T) {
 	_, err := net.Open(node.FS, settings, guarded(week, 1000), func(c *chain.Config) { c.GiveUpHistoryBelow = 12 })
 	check(t, err)
 }
+
+func TestAShorterWindowNeedsTheOperatorsWordIfTheBlocksHaveAgedWhileTheNodeWasOff(t *testing.T) {
+	net := chaintest.NewNetwork(t)
+	node := net.Node(chaintest.ThresholdAt(1), guarded(7*24*time.Hour, 0))
+	finalize(node, []*ledger.Block{node.Mine(node.GenesisBlock())}, 10)
+	settings := node.Settings()
+	net.NowMs.Store(node.GenesisBlock().Header.TimeMs + 3*3_600_000)
+	node.Restart(settings, guarded(4*time.Hour, 0)).Close()
+	if _, err := net.Open(node.FS, settings, guarded(2*time.Hour, 0)); err == nil {
+		t.Fatal("it started")
+	}
+	_, err := net.Open(node.FS, settings, guarded(2*time.Hour, 0), func(c *chain.Config) { c.GiveUpHistoryBelow = 12 })
+	check(t, err)
+}
