@@ -68,10 +68,30 @@ func Restore(dir home.Home, in io.Reader) error {
 	if err := moveMempool(filepath.Join(draft, mempoolFolder), RestoredMempoolDir(dir)); err != nil {
 		return err
 	}
+	if err := home.WriteFile(filepath.Join(draft, storeFolder, restoredMark), nil, fileMode); err != nil {
+		return err
+	}
 	if err := moveStore(filepath.Join(draft, storeFolder), store); err != nil {
 		return err
 	}
 	return syncFolder(string(dir))
+}
+
+// restoredMark is an empty file in a store that no engine has tried to start on since it was restored.
+const restoredMark = "restored"
+
+// AdmitStart keeps a word to give up history, which was given for an earlier store, from applying to a restored one.
+// A restore cannot see the flags or the environment that the node will start with.
+func AdmitStart(dir home.Home, settings home.Settings) error {
+	mark := filepath.Join(dir.DataDir(home.EnginePart), restoredMark)
+	if _, err := os.Stat(mark); err != nil {
+		return nil //nolint:nilerr // Opening the store reports a folder that cannot be read.
+	}
+	if settings.Engine.GiveUpHistoryBelow > 0 {
+		return errors.New("the store has just been restored, and engine.give_up_history_below might delete its history; " +
+			"take that setting out of node.toml, the flags and LARCHMONT_ENGINE_GIVE_UP_HISTORY_BELOW, and start again")
+	}
+	return os.Remove(mark)
 }
 
 // RestoredMempoolDir is where a restore leaves the backup's transfers. The home may have a log of its own, so the

@@ -40,3 +40,21 @@ func TestABackupHoldsTheTransfersThatWereCalledPending(t *testing.T) {
 		})
 	}
 }
+
+// The word may have stayed in a service's flags or environment, where the restore cannot see it.
+func TestAnEarlierWordToGiveUpHistoryDoesNotApplyToARestoredStore(t *testing.T) {
+	config := testConfig(t, testNetwork())
+	config.Settings.Engine.GiveUpHistoryBelow = 501
+	var saved bytes.Buffer
+	built := BuildGenesis(t.Context(), config)
+	_, err := backup.Write(t.Context(), config.Home, &saved)
+	if err := errors.Join(built, err, os.RemoveAll(config.Home.DataDir(home.EnginePart)), backup.Restore(config.Home, &saved)); err != nil {
+		t.Fatal(err)
+	}
+	for i, word := range []uint64{501, 501, 0, 501} {
+		config.Settings.Engine.GiveUpHistoryBelow = word
+		if err := BuildGenesis(t.Context(), config); (err != nil) != (i < 2) {
+			t.Errorf("start %d, with the word at %d: %v", i, word, err)
+		}
+	}
+}

@@ -134,6 +134,9 @@ func (n *node) enterHome(ctx context.Context) error {
 		return err
 	}
 	n.onClose(release)
+	if err := backup.AdmitStart(n.Home, n.Settings); err != nil {
+		return err
+	}
 	return n.openNetwork()
 }
 
