@@ -5,14 +5,17 @@ import (
 	"os"
 	"testing"
 
+	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/internal/revisions"
 )
 
 // enterHome is [enterNetwork], with a home h that has an empty store.
 func enterHome(t *testing.T, flags string) (account string) {
 	account = enterNetwork(t)
 	succeed(t, "node init --home h --network network.json "+flags)
-	db, err := disk.Open(disk.Config{Dir: "h/engine"})
+	db, err := disk.Open(chain.StoreConfig("h/engine"))
 	noErrors(t, err)
 	noErrors(t, db.Close())
 	return account
@@ -36,5 +39,24 @@ func TestABackupFailsIfItsSettingsWouldNotStartANode(t *testing.T) {
 			noErrors(t, os.Remove("h/"+c.file))
 		}
 		refuse(t, "node backup node.tar --home h", c.file)
+	}
+}
+
+func TestInitKeepsTheChainAndTheNewerFileOfAHomeThatHasLostItsSettings(t *testing.T) {
+	for _, onlyTheRecord := range []bool{false, true} {
+		succeed(t, "network init --out other.json --account "+enterHome(t, "")+"=7")
+		succeed(t, "network upgrade network.json --out newer.json")
+		succeed(t, "network install newer.json --home h")
+		if noErrors(t, os.Remove("h/node.toml")); onlyTheRecord {
+			file, err := home.ReadNetwork("newer.json")
+			kept, keptErr := revisions.Open("h")
+			noErrors(t, err, keptErr)
+			noErrors(t, kept.SetInstalled(file.Revision()), os.Remove("h/network.json"))
+		}
+		refuse(t, "node init --home h --network other.json", "of chain")
+		succeed(t, "node init --home h --network network.json")
+		if held := succeed(t, "network show h/network.json"); held != succeed(t, "network show newer.json") {
+			t.Errorf("the home has: %s", held)
+		}
 	}
 }

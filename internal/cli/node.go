@@ -19,6 +19,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/consensus/store"
 	"github.com/larchmont-pay/larchmont/internal/execution"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/operator"
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
@@ -151,6 +152,9 @@ func nodeInitCommand() *cobra.Command {
 			}
 			if err := file.Revision().CheckFirst(); err != nil {
 				return fmt.Errorf("%s: %w; get the signed file from its publisher", networkFile, err)
+			}
+			if file, err = operator.FileForInit(dir, file); err != nil {
+				return err
 			}
 			if err := giveState(cmd, dir, networkFile, &file.Genesis); err != nil {
 				return err

@@ -34,6 +34,9 @@ func (n *node) wayBack() string {
 	if installed == nil || installed.Name() == n.started.Name() {
 		return ""
 	}
+	if installed.ChainID() != n.started.ChainID() { // A kept file has no genesis, so its name is not enough.
+		return fmt.Sprintf(": get it from its publisher, and run `%s`", revisions.InstallCommand("FILE", n.Home))
+	}
 	return fmt.Sprintf(", or put back the last one with `%s`", revisions.InstallCommand(installed.Name(), n.Home))
 }
 

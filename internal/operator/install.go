@@ -120,11 +120,7 @@ func verdict(before, now *rest.Handoff, name string) (*rest.Refusal, error) {
 // rest when it starts.
 func leaveForNextStart(dir home.Home, kept *revisions.Store, file *network.File) error {
 	revision := file.Revision()
-	installed := kept.Installed()
-	var waiting *network.Revision
-	if there, err := home.ReadNetwork(dir.NetworkFile()); err == nil && kept.CheckInstall(there.Revision()) == nil {
-		waiting = there.Revision()
-	}
+	installed, waiting := kept.Installed(), waitingIn(dir, kept)
 	err := cmp.Or(kept.CheckInstall(revision), checkKeepsHandoff(installed, file))
 	if errors.Is(err, network.ErrUnsigned) && waiting != nil && revision.CheckReplaces(waiting) == nil {
 		return fmt.Errorf("file %s, which changes the signers, is still waiting; start the node so that it takes that one, "+
@@ -149,6 +145,34 @@ func checkKeepsHandoff(old *network.Revision, file *network.File) error {
 		return nil
 	}
 	return handoff.CheckChange(old.Handoff(), file.Handoff)
+}
+
+// FileForInit returns the file that `node init` is to write, in a folder that may be a home which has lost its node.toml.
+// Such a home stays on its chain, and never goes back to an older file.
+func FileForInit(dir home.Home, given *network.File) (*network.File, error) {
+	kept, err := revisions.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	held := cmp.Or(waitingIn(dir, kept), kept.Installed())
+	switch revision := given.Revision(); {
+	case held == nil:
+		return given, nil
+	case held.ChainID() != revision.ChainID():
+		return nil, fmt.Errorf("%s is a home already, of chain %s; give that chain's file, or choose another folder", dir, held.ChainID().Short())
+	case given.Sequence <= held.Notice().Sequence:
+		return held.File(given.Genesis)
+	default:
+		return given, kept.CheckInstall(revision)
+	}
+}
+
+// waitingIn returns the home's network file, or nil if the engine would not start on it.
+func waitingIn(dir home.Home, kept *revisions.Store) *network.Revision {
+	if there, err := home.ReadNetwork(dir.NetworkFile()); err == nil && kept.CheckInstall(there.Revision()) == nil {
+		return there.Revision()
+	}
+	return nil
 }
 
 // Kept returns the file of that name among those that a home keeps.
