@@ -94,7 +94,8 @@ func seat(file *network.File, rule DepositRule, deposits []ledger.StakeRequest) 
 
 // ErrWrongGenesis means that a network file's beacon genesis is not the one that the chain gives.
 var ErrWrongGenesis = errors.New("the network file's beacon genesis does not follow from the deposits; " +
-	"get the file from a source that you trust")
+	"get the file from a source that you trust, and if the node has run on this one, " +
+	"follow \"On another beacon genesis\" in docs/troubleshooting.md")
 
 // CheckGenesis compares a file's beacon genesis with the deposits up to its deposit block.
 // A signature for each can take minutes, so it ends with the error of stopping, once that has one.

@@ -142,7 +142,7 @@ func (r Rule) String() string {
 // CheckChange reports whether a node may go from one handoff section to another, whatever its chain holds.
 func CheckChange(from, to *network.Handoff) error {
 	if from != nil && to == nil {
-		return errors.New("the new network file has no handoff section; a running node does not go back to the old rules")
+		return errors.New("the new network file has no handoff section; a node does not go back to the old rules")
 	}
 	return to.CheckSucceeds(from)
 }

@@ -54,12 +54,9 @@ func Install(ctx context.Context, dir home.Home, file *network.File) (taken bool
 		return false, fmt.Errorf("%w; try again, or stop the node first", err)
 	}
 	// The engine will refuse the twin of its file too, but should see it, so that the whole network is told.
-	if err := kept.CheckInstall(revision); err != nil && !errors.Is(err, network.ErrSameNumber) {
-		return false, err
-	}
-	previous, err := os.ReadFile(dir.NetworkFile())
-	if err != nil {
-		return false, err
+	twin := kept.CheckInstall(revision)
+	if twin != nil && !errors.Is(twin, network.ErrSameNumber) {
+		return false, twin
 	}
 	patience := patienceFor(ctx, dir, kept.Installed(), file)
 	if err := home.WriteNetwork(dir.NetworkFile(), file); err != nil {
@@ -75,14 +72,35 @@ func Install(ctx context.Context, dir home.Home, file *network.File) (taken bool
 	})
 	switch {
 	case refusal != nil:
-		refused := fmt.Errorf("the node refused the file, and the previous one is back in place: %s", refusal.Reason)
-		return false, errors.Join(refused, home.WriteFile(dir.NetworkFile(), previous, 0o644))
+		return false, putBack(dir, file, refusal.Reason)
+	case err != nil && twin != nil:
+		return false, putBack(dir, file, twin.Error())
 	case err != nil:
 		// The engine may take the file yet, and putting the other back would then be a second change of plan.
 		return false, fmt.Errorf("the file is in place, but is not known to be taken (%w); "+
-			"see `larchmont handoff status`", err)
+			"repeat this command, or see `larchmont handoff status`", err)
 	}
 	return true, nil
+}
+
+// putBack replaces a refused file with the one that the engine runs. What the home held before may be a refused one too,
+// if an install was interrupted.
+func putBack(dir home.Home, refused *network.File, reason string) error {
+	kept, err := revisions.Open(dir)
+	if err == nil && kept.Installed() == nil {
+		err = fmt.Errorf("%s has no record of it", dir.NetworksDir())
+	}
+	var running *network.File
+	if err == nil {
+		running, err = kept.Installed().File(refused.Genesis)
+	}
+	if err == nil {
+		err = home.WriteNetwork(dir.NetworkFile(), running)
+	}
+	if err != nil {
+		return fmt.Errorf("the node refused the file (%s), and the previous one could not be put back, so install it before any restart: %w", reason, err)
+	}
+	return fmt.Errorf("the node refused the file, and the previous one is back in place: %s", reason)
 }
 
 // patienceFor allows for the engine's check of a beacon genesis that it has not had before.
@@ -121,7 +139,7 @@ func verdict(before, now *rest.Handoff, name string) (*rest.Refusal, error) {
 func leaveForNextStart(dir home.Home, kept *revisions.Store, file *network.File) error {
 	revision := file.Revision()
 	installed, waiting := kept.Installed(), waitingIn(dir, kept)
-	err := cmp.Or(kept.CheckInstall(revision), checkKeepsHandoff(installed, file))
+	err := kept.CheckInstall(revision)
 	if errors.Is(err, network.ErrUnsigned) && waiting != nil && revision.CheckReplaces(waiting) == nil {
 		return fmt.Errorf("file %s, which changes the signers, is still waiting; start the node so that it takes that one, "+
 			"and then install this", waiting.Name())
@@ -131,20 +149,15 @@ func leaveForNextStart(dir home.Home, kept *revisions.Store, file *network.File)
 	// The file that is there may be waiting for the next start too, and then it is not to be undone by an older
 	// one. But the engine may refuse to start on it, so going back to the file that it last ran is always allowed.
 	if goesBack := installed != nil && installed.Name() == revision.Name(); waiting != nil && !goesBack {
-		if err := cmp.Or(revision.CheckReplaces(waiting), checkKeepsHandoff(waiting, file)); err != nil {
+		// No engine has accepted the waiting file's beacon genesis, so another may take its place.
+		if err = revision.CheckReplaces(waiting); err == nil && file.Beacon() == nil {
+			err = handoff.CheckChange(waiting.Handoff(), file.Handoff)
+		}
+		if err != nil {
 			return err
 		}
 	}
 	return home.WriteNetwork(dir.NetworkFile(), file)
-}
-
-// checkKeepsHandoff refuses a file that drops the handoff section or the beacon genesis of an old one, which may be
-// nil. An engine that has not settled would start on it without complaint.
-func checkKeepsHandoff(old *network.Revision, file *network.File) error {
-	if old == nil || file.Beacon() != nil {
-		return nil
-	}
-	return handoff.CheckChange(old.Handoff(), file.Handoff)
 }
 
 // FileForInit returns the file that `node init` is to write, in a folder that may be a home which has lost its node.toml.

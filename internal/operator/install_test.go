@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"net/http"
@@ -154,4 +155,40 @@ func TestAStoppedNodeIsToldToStartBeforeAFileFromNewSigners(t *testing.T) {
 	refused(later, "start the node")
 	refused(networktest.SignedBy(change.Next(), 2), "not signed")
 	must(kept.SetInstalled(change.Revision()), leaveForNextStart(dir, kept, later))
+}
+
+func TestAnInterruptedOrRepeatedInstallPutsBackTheFileThatTheEngineRuns(t *testing.T) {
+	old := networktest.Sign(&network.File{Genesis: network.Genesis{TimeMs: 1, Difficulty: 1, BlockTimeMs: 1000, MinFee: 1}})
+	for _, interrupted := range []bool{false, true} {
+		bad := old.Next()
+		left := bad // By an earlier run.
+		if interrupted {
+			bad.Sequence, bad.Handoff, left = old.Sequence, &network.Handoff{}, old
+		}
+		name := networktest.SignedBy(bad, 0).Revision().Name()
+		dir, must := home.Home(t.TempDir()), mustFor(t)
+		kept, err := revisions.Open(dir)
+		must(err, home.WriteNetwork(dir.NetworkFile(), left), kept.SetInstalled(old.Revision()))
+		socket, err := engineapi.Socket(dir.APISocket()).Listen(t.Context())
+		must(err)
+		ctx, interrupt := context.WithCancel(t.Context())
+		var calls atomic.Uint64
+		engine := &httptest.Server{Listener: socket, Config: &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			report := rest.Handoff{NetworkFile: rest.NetworkFile{Installed: old.Revision().Name()}}
+			if call := calls.Add(1); !interrupted {
+				report.Refusal = &rest.Refusal{Number: call, File: name}
+			} else if call > 1 {
+				interrupt()
+			}
+			_ = json.NewEncoder(w).Encode(report)
+		})}}
+		engine.Start()
+		_, refusal := Install(ctx, dir, bad)
+		interrupt()
+		engine.Close()
+		there, err := home.ReadNetwork(dir.NetworkFile())
+		if must(err); refusal == nil || there.Revision().Name() != old.Revision().Name() {
+			t.Errorf("interrupted %t: the home has file %s, after: %v", interrupted, there.Revision().Name(), refusal)
+		}
+	}
 }

@@ -24,6 +24,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
@@ -139,19 +140,19 @@ func (s *Store) Installed() *network.Revision {
 	return s.installed
 }
 
-// CheckInstall reports whether a revision's signatures and number let the node install it, and whether the time
-// has come if it replaces the beacon genesis.
+// CheckInstall reports whether a revision's signatures and number let the node install it, and whether it keeps the
+// handoff and its beacon genesis, or replaces that in due time. A running node, a starting one and the commands all ask here.
 func (s *Store) CheckInstall(revision *network.Revision) error {
 	installed := s.Installed()
 	if installed == nil {
 		return revision.CheckFirst()
 	}
-	err := revision.CheckReplaces(installed)
 	old, next := installed.Handoff(), revision.Handoff()
+	err := cmp.Or(revision.CheckReplaces(installed), handoff.CheckChange(old, next))
 	if err != nil || next.Replaced() == old.Replaced() || old.BeaconHash().IsZero() {
 		return err
 	}
-	return cmp.Or(next.CheckSucceeds(old), s.CheckReplaceable())
+	return s.CheckReplaceable()
 }
 
 // SetInstalled records that the engine runs a revision, which has passed [Store.CheckInstall].
