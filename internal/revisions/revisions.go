@@ -6,6 +6,7 @@
 //	networks/installed.json    the file that the engine last took
 //	networks/deserted.json     since when the installed file has said that the validators have left
 //	networks/7-3fa1….json      each signed file, under its name
+//	networks/….json.disowned   a file from signers who had been replaced, which nothing reads
 //
 // Only the engine writes here. The operator's commands read.
 package revisions
@@ -160,8 +161,9 @@ func (s *Store) CheckInstall(revision *network.Revision) error {
 func (s *Store) SetInstalled(revision *network.Revision) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	leftErr := s.setAsideDisowned() // A crash, or an older release, may have left some.
 	if _, kept := s.kept[revision.Name()]; kept && s.installed.Name() == revision.Name() {
-		return s.noteDesertion() // An older release may have installed it.
+		return errors.Join(leftErr, s.noteDesertion()) // An older release may have installed it.
 	}
 	defer s.signal()
 	s.installed, s.unread = revision, nil
@@ -173,7 +175,26 @@ func (s *Store) SetInstalled(revision *network.Revision) error {
 	data := revision.Encode()
 	return errors.Join(
 		home.WriteFile(path(s.dir, revision.Name()), data, 0o644), home.WriteFile(path(s.dir, installedName), data, 0o644),
-		s.noteDesertion())
+		leftErr, s.setAsideDisowned(), s.noteDesertion())
+}
+
+// disowns reports whether a revision was signed for a number at which its signers had been replaced. The caller holds mu.
+func (s *Store) disowns(e entry) bool {
+	return !e.current && e.Sequence >= s.installed.Notice().Sequence && e.Content != s.installed.Notice().Content
+}
+
+// setAsideDisowned renames such revisions, since once the installed number has passed theirs, nothing would tell them
+// from the true files of earlier signers. The caller holds mu.
+func (s *Store) setAsideDisowned() (err error) {
+	for name, e := range s.kept {
+		if s.disowns(e) {
+			delete(s.kept, name)
+			if failed := os.Rename(path(s.dir, name), path(s.dir, name)+".disowned"); !errors.Is(failed, fs.ErrNotExist) {
+				err = errors.Join(err, failed)
+			}
+		}
+	}
+	return err
 }
 
 // Keep saves a revision, if the keys that are held have signed it. The store must have an installed revision.
@@ -235,9 +256,7 @@ func (s *Store) Changed() <-chan struct{} {
 // standing lists, oldest first, the revisions that the node stands by: the installed one and those before it,
 // and later ones that the keys which it holds have signed. The caller holds mu.
 func (s *Store) standing() []entry {
-	entries := slices.DeleteFunc(slices.Collect(maps.Values(s.kept)), func(e entry) bool {
-		return !e.current && e.Sequence >= s.installed.Notice().Sequence && e.Content != s.installed.Notice().Content
-	})
+	entries := slices.DeleteFunc(slices.Collect(maps.Values(s.kept)), s.disowns)
 	slices.SortFunc(entries, func(a, b entry) int {
 		return cmp.Or(cmp.Compare(a.Sequence, b.Sequence), slices.Compare(a.Content[:], b.Content[:]))
 	})

@@ -94,3 +94,16 @@ func TestADamagedFileIsForgottenSoThatItIsFetchedAgain(t *testing.T) {
 		t.Error("it is still kept")
 	}
 }
+
+func TestAReplacedSignersFileStaysVoidOnceItsNumberIsPassed(t *testing.T) {
+	dir, later := home.Home(t.TempDir()), revision(4, 400, 1)
+	s := open(t, dir, revision(1, 100, 0), revision(3, 666, 0))
+	if err := errors.Join(s.SetInstalled(revision(2, 200, 0, 1)), s.SetInstalled(later)); err != nil {
+		t.Fatal(err)
+	}
+	for _, s := range []*Store{s, open(t, dir, later)} {
+		if plans := s.Plans(); !slices.Equal(plans, []network.Plan{{Threshold: 100}, {Threshold: 200}, {Threshold: 400}}) {
+			t.Error(plans)
+		}
+	}
+}
