@@ -3,9 +3,11 @@ package cli
 import (
 	"errors"
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/revisions"
@@ -59,4 +61,30 @@ func TestInitKeepsTheChainAndTheNewerFileOfAHomeThatHasLostItsSettings(t *testin
 			t.Errorf("the home has: %s", held)
 		}
 	}
+}
+
+func TestADraftFromAnOldFileDoesNotOverwriteANewerOne(t *testing.T) {
+	enterNetwork(t)
+	signer := " --signer " + succeed(t, "keys show network.key")
+	succeed(t, "network upgrade network.json --out current.json")
+	succeed(t, "network signers current.json"+signer)
+	refuse(t, "network signers network.json --out current.json"+signer, "holds file 3")
+	if said := succeed(t, "network signers network.json --out keys.json --sequence 4"+signer); !strings.Contains(said, "from 2 to 3, so it undoes") {
+		t.Error(said)
+	}
+}
+
+// The second of two drafts outnumbers a file that neither was made from.
+func TestKnownIssueDraftsFromAnOldFileUndoANewerOne(t *testing.T) {
+	added := " --signer " + enterHome(t, "")
+	signer := " --needed 1 --signer " + succeed(t, "keys show network.key")
+	succeed(t, "network signers network.json --out newer.json"+signer+added)
+	succeed(t, "network install newer.json --home h")
+	succeed(t, "network upgrade network.json --out draft.json")
+	succeed(t, "network signers draft.json"+signer)
+	var symptom error
+	if said, code := run(t, "network install draft.json --home h"); code == 0 {
+		symptom = errors.New(said)
+	}
+	knownissue.Shows(t, symptom)
 }

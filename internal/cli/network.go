@@ -194,11 +194,14 @@ func findNetwork(dir home.Home, pathOrName string) (*network.File, error) {
 	return home.ReadNetwork(pathOrName)
 }
 
-// saveDraft replaces nothing but a network file of the same chain. A mistyped --out may name a key.
+// saveDraft replaces nothing but a network file of the same chain that is no newer. A mistyped --out may name a key.
 func saveDraft(path string, file *network.File) error {
 	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
 		if held, err := home.ReadNetwork(path); err != nil || held.ChainID() != file.ChainID() {
 			return fmt.Errorf("%s exists, and is not a network file of this chain; choose another --out", path)
+		} else if held.Sequence > file.Sequence {
+			return fmt.Errorf("%s holds file %d, and this one, number %d, was made from an older; "+
+				"make it from the newest file, or choose another --out", path, held.Sequence, file.Sequence)
 		}
 	}
 	return home.WriteNetwork(path, file)

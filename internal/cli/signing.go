@@ -71,6 +71,10 @@ func draftFlags(cmd *cobra.Command) func(*network.File, network.Signers, home.Ho
 		if *sequence != 0 && *sequence < file.Sequence {
 			return fmt.Errorf("--sequence must be at least %d", file.Sequence)
 		}
+		if *sequence > file.Sequence {
+			fmt.Fprintf(cmd.ErrOrStderr(), "This file is not made from any with a number from %d to %d, so it undoes whatever those changed.\n",
+				file.Sequence, *sequence-1)
+		}
 		file.Sequence = cmp.Or(*sequence, file.Sequence)
 		signers := slices.Concat(held.Keys, file.Signers.Keys)
 		for _, path := range *paths {
