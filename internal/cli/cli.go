@@ -158,8 +158,10 @@ func environmentName(flag string) string {
 // readEnvironment sets each flag that was not given from its variable, if that is set.
 func readEnvironment(flags *pflag.FlagSet) error {
 	var errs []error
+	var settled []string
+	flags.Visit(func(flag *pflag.Flag) { settled = append(settled, flag.Annotations[standsFor]...) })
 	flags.VisitAll(func(flag *pflag.Flag) {
-		if value, ok := os.LookupEnv(environmentName(flag.Name)); ok && !flag.Changed {
+		if value, ok := os.LookupEnv(environmentName(flag.Name)); ok && !flag.Changed && !slices.Contains(settled, flag.Name) {
 			if err := flags.Set(flag.Name, value); err != nil {
 				errs = append(errs, fmt.Errorf("%s: %w", environmentName(flag.Name), err))
 			}
@@ -167,6 +169,9 @@ func readEnvironment(flags *pflag.FlagSet) error {
 	})
 	return errors.Join(errs...)
 }
+
+// standsFor is the annotation of a flag that is another way to give the listed ones, and so beats their variables too.
+const standsFor = "stands-for"
 
 // isSetting is the annotation of a flag that stands for a key of node.toml.
 const isSetting = "setting"

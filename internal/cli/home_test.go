@@ -2,8 +2,11 @@ package cli
 
 import (
 	"errors"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
@@ -87,4 +90,19 @@ func TestKnownIssueDraftsFromAnOldFileUndoANewerOne(t *testing.T) {
 		symptom = errors.New(said)
 	}
 	knownissue.Shows(t, symptom)
+}
+
+func TestTheNodeFlagBeatsAHomeInTheEnvironment(t *testing.T) {
+	t.Setenv("LARCHMONT_HOME", t.TempDir())
+	var asked atomic.Bool
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		asked.Store(true)
+		http.NotFound(w, r)
+	}))
+	defer node.Close()
+	for _, command := range []string{"status", "handoff status"} {
+		if said, _ := run(t, command+" --node "+node.URL); !asked.Swap(false) {
+			t.Errorf("%s did not ask that node: %s", command, said)
+		}
+	}
 }

@@ -154,6 +154,7 @@ func unreachable(cmd *cobra.Command, err error) error {
 func operatorNodeFlags(cmd *cobra.Command) func() (client.Node, error) {
 	dir := cmd.Flags().String("home", "", "the node's folder")
 	url := cmd.Flags().String("node", "http://"+home.DefaultSettings().API.Listen, "the node's URL, if --home is not given")
+	cobra.CheckErr(cmd.Flags().SetAnnotation("node", standsFor, []string{"home"}))
 	return func() (client.Node, error) {
 		if *dir == "" {
 			return client.Node{URL: *url}, nil
