@@ -149,16 +149,18 @@ func (s *Server) Handoff() *rest.Handoff {
 }
 
 // sampleWork measures up to untilMs and not just to the last block, so that the rate falls when
-// miners quit. It leaves out the wait for block 1, which only says when they were started.
+// miners quit. It leaves out the wait for block 1, which only says when they were started, and pauses that have ended.
 func (s *Server) sampleWork(last *ledger.Header, untilMs uint64, digest wire.Hash) rest.WorkProgress {
 	work := rest.WorkProgress{TotalWork: last.TotalWork, Difficulty: last.Difficulty, LastBlockMs: last.TimeMs}
 	first := *last
+	var waits []blockWait
 	for work.SampleBlocks < workSampleMax && first.Height > 1 {
 		parent, held := s.Chain.Header(first.Parent)
 		if !held {
 			break
 		}
 		work.SampleBlocks++
+		waits = append(waits, blockWait{first.TimeMs - parent.TimeMs, max(first.Difficulty, parent.Difficulty)})
 		if first.Signals(wire.Hash{}) {
 			work.OldRulesBlocks++
 		}
@@ -168,7 +170,7 @@ func (s *Server) sampleWork(last *ledger.Header, untilMs uint64, digest wire.Has
 		first = parent
 	}
 	if work.SampleBlocks > 0 {
-		work.SampleMs = max(untilMs, last.TimeMs) - first.TimeMs
+		work.SampleMs = max(untilMs, last.TimeMs) - first.TimeMs - pausedMs(waits, last.TotalWork-first.TotalWork)
 		work.PerSecond = 1000 * float64(last.TotalWork-first.TotalWork) / float64(work.SampleMs)
 		meanIntervalMs := (last.TimeMs - first.TimeMs) / uint64(work.SampleBlocks)
 		work.Stalled = work.SampleBlocks >= stallSampleMin && untilMs > last.TimeMs+stallIntervals*meanIntervalMs
