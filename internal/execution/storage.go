@@ -22,7 +22,7 @@ func (n *node) tendHistory(ctx context.Context) {
 	n.Logger.Info("disk: " + storage.String())
 	usage, err := n.FS.GetDiskUsage(n.Home.DataDir(home.EnginePart))
 	if err == nil && usage.AvailBytes+storage.StateBytes+storage.HistoryBytes < storage.NeededBytes {
-		n.Logger.Warn("the disk is smaller than that; add space, or lower history or history_gb in node.toml",
+		n.Logger.Warn("the disk is smaller than that; add space, or after the handoff lower history or history_gb in node.toml",
 			"free_gb", usage.AvailBytes/1e9)
 	}
 	if n.Settings.IsArchive() {

@@ -32,6 +32,8 @@ func (s Storage) String() string {
 	keeps := "keeps up to " + span(s.WindowMs)
 	if s.Archive {
 		keeps = "is an archive"
+	} else if s.KeepsMs == 0 && s.WeekBytes > 0 { // The first release reports neither.
+		keeps = "prunes nothing until the handoff"
 	}
 	gb := func(bytes uint64) float64 { return float64(bytes) / 1e9 }
 	var short string

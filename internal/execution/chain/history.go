@@ -220,6 +220,8 @@ type Footprint struct {
 	// Retention and RetentionBytes are those of the [Config], as they are applied.
 	Retention      time.Duration
 	RetentionBytes uint64
+	// NothingFinal says that neither applies yet, since the handoff is still to come.
+	NothingFinal bool
 }
 
 // Footprint estimates the sizes. It leaves out the last few minutes, which are still in the store's log.
@@ -231,6 +233,7 @@ func (c *Chain) Footprint() Footprint {
 		StateBytes: c.state.Bytes(), HistoryBytes: c.archive.Bytes(oldest, tip.Height),
 		HistorySpan: time.Duration(tip.TimeMs-min(tip.TimeMs, now.Meta.FromMs)) * time.Millisecond,
 		Retention:   c.config.Retention, RetentionBytes: c.config.RetentionBytes, RecentPerS: rateOf(now.Tip, now.Recent),
+		NothingFinal: now.Final == nil,
 	}
 }
 

@@ -33,7 +33,7 @@ func Forecast(held chain.Footprint) rest.Storage {
 	}
 	over := func(span time.Duration) uint64 { return uint64(perDay * (float64(span) / float64(day))) }
 	history := held.HistoryBytes + over(year)
-	if held.Retention > 0 {
+	if held.Retention > 0 && !held.NothingFinal {
 		history = over(held.Retention)
 		if held.RetentionBytes > 0 {
 			history = max(min(history, held.RetentionBytes), over(chain.RetentionMin))
@@ -41,7 +41,9 @@ func Forecast(held chain.Footprint) rest.Storage {
 		history = max(history, held.HistoryBytes) + lastingBytesPerYear
 	}
 	present, keeps := max(perDay, recentPerDay), held.Retention
-	if budget := float64(held.RetentionBytes); budget > 0 && present*(float64(keeps)/float64(day)) > budget {
+	if held.NothingFinal {
+		keeps = 0
+	} else if budget := float64(held.RetentionBytes); budget > 0 && present*(float64(keeps)/float64(day)) > budget {
 		keeps = max(time.Duration(budget/present*float64(day)), chain.RetentionMin)
 	}
 	return rest.Storage{

@@ -37,3 +37,12 @@ func TestANodeSaysWithinAMinuteHowLongItWillKeepHistory(t *testing.T) {
 		t.Error("an archive keeps less than all")
 	}
 }
+
+func TestBeforeTheHandoffANodeNeedsTheDiskOfAnArchive(t *testing.T) {
+	net := chaintest.NewNetwork(t)
+	archive := Forecast(net.Node(nil, func(c *chain.Config) { c.Retention = 0 }).Footprint())
+	ordinary := Forecast(net.Node(nil, func(c *chain.Config) { c.Retention, c.RetentionBytes = 7*day, 60e9 }).Footprint())
+	if ordinary.NeededBytes/1e9 != archive.NeededBytes/1e9 || !strings.Contains(ordinary.String(), "until the handoff") {
+		t.Errorf("it says: %s\nand an archive: %s", ordinary, archive)
+	}
+}
