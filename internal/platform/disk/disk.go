@@ -82,6 +82,7 @@ func Open(config Config) (*DB, error) {
 	if err := CheckFormat(config); err != nil {
 		return nil, err
 	}
+	db.freeStaging()
 	db.options.FS, db.stopwatch = db.reportHangs(db.options.FS)
 	if db.DB, err = pebble.Open(config.Dir, db.options); err != nil {
 		return nil, errors.Join(db.explainOpen(err), db.stopwatch.Close())
@@ -175,6 +176,19 @@ type private struct{ vfs.FS }
 func (p private) MkdirAll(dir string, _ os.FileMode) error { return p.FS.MkdirAll(dir, 0o700) }
 
 func (p private) Unwrap() vfs.FS { return p.FS }
+
+// freeStaging gives back the space of unfinished work, such as a backup's checkpoint, since Pebble needs some to open.
+// It leaves alone a store that is in use. The steps that follow report any failure.
+func (db *DB) freeStaging() {
+	fs := db.config.FS
+	if names, _ := fs.List(db.Path(StagingDir)); len(names) == 0 {
+		return
+	}
+	if lock, err := fs.Lock(db.Path("LOCK")); err == nil {
+		_ = fs.RemoveAll(db.Path(StagingDir))
+		_ = lock.Close()
+	}
+}
 
 func (db *DB) clearStaging() error {
 	dir := db.config.FS.PathJoin(db.config.Dir, StagingDir)
