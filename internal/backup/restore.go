@@ -138,12 +138,8 @@ func restoreSettings(dir, draft home.Home) error {
 		return fmt.Errorf("the backup is of chain %s, and %s follows %s; use another backup, or a new home",
 			theirs.ChainID().Short(), dir, ours.ChainID().Short())
 	}
-	// The word to give up history may have been given for this very store, on the strength of this backup.
-	if settings, _ := draft.ReadSettings(); settings.Engine.GiveUpHistoryBelow > 0 {
-		settings.Engine.GiveUpHistoryBelow = 0
-		if err := draft.WriteSettings(settings); err != nil {
-			return err
-		}
+	if err := adaptSettings(dir, draft); err != nil {
+		return err
 	}
 	// The home's file may be under signers that the backup has never heard of, so the engine would not start on it.
 	if oursErr == nil && theirsErr == nil && ours.Sequence > theirs.Sequence {
@@ -163,6 +159,29 @@ func restoreSettings(dir, draft home.Home) error {
 	return nil
 }
 
+// adaptSettings prepares the backup's node.toml for a home that has none, and gives that home the checkpoint that it names.
+func adaptSettings(dir, draft home.Home) error {
+	if _, err := os.Stat(dir.SettingsFile()); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	settings, _ := draft.ReadSettings()
+	checkpoint, err := os.ReadFile(filepath.Join(string(draft), checkpointName))
+	switch {
+	case err != nil && !errors.Is(err, fs.ErrNotExist):
+		return err
+	case err == nil && settings.Consensus.Checkpoint != "":
+		settings.Consensus.Checkpoint = checkpointName // A forged backup must not choose the path.
+		if err := home.WriteFile(dir.CheckpointFile(settings), checkpoint, 0o644); err != nil {
+			return err
+		}
+	case settings.Engine.GiveUpHistoryBelow == 0:
+		return nil
+	}
+	// The word to give up history may have been given for this very store, on the strength of this backup.
+	settings.Engine.GiveUpHistoryBelow = 0
+	return draft.WriteSettings(settings)
+}
+
 // unpack takes only the names that [Write] gives, so a forged backup can put no file anywhere else.
 func unpack(in *tar.Reader, draft string) error {
 	var sums []byte
@@ -177,7 +196,7 @@ func unpack(in *tar.Reader, draft string) error {
 			}
 			return nil
 		}
-		known := slices.ContainsFunc(append(settingsNames(), storeFolder+"/*", mempoolFolder+"/*"), func(pattern string) bool {
+		known := slices.ContainsFunc(append(settingsNames(), checkpointName, storeFolder+"/*", mempoolFolder+"/*"), func(pattern string) bool {
 			matches, _ := path.Match(pattern, header.Name)
 			return matches
 		})

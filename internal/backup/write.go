@@ -23,7 +23,9 @@ const (
 	mempoolFolder = "mempool"
 	// sumsName is the last file of a backup. It lists the others as sha256sum does, so that can check them too.
 	sumsName = "SHA256SUMS"
-	fileMode = 0o600
+	// checkpointName is for the file that node.toml names as its checkpoint, wherever that lay.
+	checkpointName = "restored-checkpoint.json"
+	fileMode       = 0o600
 )
 
 // settingsNames are the patterns of the files in a home that a backup holds beside the store.
@@ -44,17 +46,19 @@ func settingsIn(dir string) (names []string) {
 // CheckSettings fails if a node could not start on the files that [Write] copies beside the store. A running node has
 // read them already, and would not notice that one is lost.
 func CheckSettings(dir home.Home) error {
-	_, settingsErr := dir.ReadSettings()
+	settings, settingsErr := dir.ReadSettings()
 	file, networkErr := home.ReadNetwork(dir.NetworkFile())
 	kept, keptErr := revisions.Open(dir)
 	err := cmp.Or(dir.FindSettings(), settingsErr, networkErr, keptErr)
 	if err == nil {
 		err = kept.CheckInstall(file.Revision())
 	}
-	if err != nil {
-		return fmt.Errorf("no node could start from a backup of this home: %w", err)
+	if checkpoint := dir.CheckpointFile(settings); err == nil && checkpoint != "" {
+		if _, err = os.Stat(checkpoint); err != nil {
+			err = fmt.Errorf("consensus.checkpoint: %w; put a checkpoint there, or clear that setting", err)
+		}
 	}
-	return nil
+	return err
 }
 
 // Write writes a backup of a home to out, and returns the size of the files in it.
@@ -68,6 +72,11 @@ func Write(ctx context.Context, dir home.Home, out io.Writer, checks ...func(*di
 	w := writer{Writer: tar.NewWriter(out)}
 	for _, name := range settingsIn(string(dir)) {
 		if err := w.add(name, func() (source, error) { return open(filepath.Join(string(dir), name)) }); err != nil {
+			return 0, err
+		}
+	}
+	if settings, _ := dir.ReadSettings(); settings.Consensus.Checkpoint != "" {
+		if err := w.add(checkpointName, func() (source, error) { return open(dir.CheckpointFile(settings)) }); err != nil {
 			return 0, err
 		}
 	}

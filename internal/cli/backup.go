@@ -26,8 +26,11 @@ func nodeBackupCommand() *cobra.Command {
 	}
 	dir := homeFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if err := cmp.Or(dir.Find(), backup.CheckSettings(*dir)); err != nil {
+		if err := dir.Find(); err != nil {
 			return err
+		}
+		if err := backup.CheckSettings(*dir); err != nil {
+			return fmt.Errorf("no node could start from a backup of this home: %w", err)
 		}
 		if args[0] == standardStream {
 			return backUpToStream(cmd.Context(), *dir, cmd.OutOrStdout())
@@ -100,9 +103,12 @@ func nodeRestoreCommand() *cobra.Command {
 				return err
 			}
 		}
-		return show(cmd, map[string]any{"home": *dir},
-			"restored %s; start the node, and it will catch up. "+
-				"Give it validator keys only once no other node has them", *dir)
+		answer, next := map[string]any{"home": *dir}, "start the node, and it will catch up"
+		// The home's own settings are kept, and a backup of the first release holds no checkpoint.
+		if err := backup.CheckSettings(*dir); err != nil {
+			answer["before_start"], next = err.Error(), "the node cannot start yet: "+err.Error()
+		}
+		return show(cmd, answer, "restored %s; %s. Give it validator keys only once no other node has them", *dir, next)
 	}
 	return cmd
 }

@@ -106,3 +106,19 @@ func TestTheNodeFlagBeatsAHomeInTheEnvironment(t *testing.T) {
 		}
 	}
 }
+
+func TestARestoredHomeHasTheCheckpointThatItsSettingsName(t *testing.T) {
+	enterHome(t, "--consensus.checkpoint ../era.json")
+	refuse(t, "node backup lacking.tar --home h", "era.json")
+	noErrors(t, os.WriteFile("era.json", []byte("proof"), 0o600))
+	succeed(t, "node backup node.tar --home h")
+	noErrors(t, os.Remove("era.json"), os.RemoveAll("h/engine"))
+	succeed(t, "node restore node.tar --home new")
+	settings, err := home.Home("new").ReadSettings()
+	if text, _ := os.ReadFile("new/" + settings.Consensus.Checkpoint); err != nil || string(text) != "proof" {
+		t.Errorf("its checkpoint holds %q: %v", text, err)
+	}
+	if said := succeed(t, "node restore node.tar --home h"); !strings.Contains(said, "era.json") {
+		t.Errorf("in a home whose own settings name a lost one: %s", said)
+	}
+}

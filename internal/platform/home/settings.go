@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"net"
 	"net/netip"
+	"path/filepath"
 	"strconv"
 	"time"
 
@@ -153,6 +154,15 @@ func DefaultSettings() Settings {
 			P2P:         P2P{Listen: "/ip4/0.0.0.0/tcp/8431", Peers: PeersDefault},
 		},
 	}
+}
+
+// CheckpointFile is the path of the checkpoint that the settings name, or empty.
+func (h Home) CheckpointFile(settings Settings) string {
+	name := settings.Consensus.Checkpoint
+	if name == "" || filepath.IsAbs(name) {
+		return name
+	}
+	return h.path(name)
 }
 
 // FindSettings is for a node that is about to start. On the defaults it would prune all but a week of its
