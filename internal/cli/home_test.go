@@ -122,3 +122,15 @@ func TestARestoredHomeHasTheCheckpointThatItsSettingsName(t *testing.T) {
 		t.Errorf("in a home whose own settings name a lost one: %s", said)
 	}
 }
+
+func TestRootMakesNoHomeInAnotherUsersFolder(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("it needs root")
+	}
+	enterHome(t, "")
+	succeed(t, "node backup node.tar --home h")
+	noErrors(t, os.MkdirAll("lib/roots", 0o700), os.Chown("lib", 65534, 65534))
+	refuse(t, "node restore node.tar --home lib/node", "sudo -u")
+	refuse(t, "node init --network network.json --home lib/nodes/first", "sudo -u")
+	succeed(t, "node restore node.tar --home lib/roots")
+}
