@@ -353,3 +353,15 @@ func TestAStoppedEngineCanStartWhileItsBackupIsRead(t *testing.T) {
 		must(t, restored.db.Close())
 	}
 }
+
+func TestARestoreDoesNotFillTheHolesOfASparseFile(t *testing.T) {
+	var file bytes.Buffer
+	w := tar.NewWriter(&file) // It drops such records under their true names.
+	must(t, errors.Join(w.WriteHeader(&tar.Header{Name: "engine/000001.sst", PAXRecords: map[string]string{
+		"GNU.spars_.size": "1000000", "GNU.spars_.numblocks": "1", "GNU.spars_.map": "1000000,0",
+	}}), w.Close()))
+	sparse := bytes.ReplaceAll(file.Bytes(), []byte("spars_"), []byte("sparse"))
+	if err := backup.Restore(newHome(t), bytes.NewReader(sparse)); err == nil || !strings.Contains(err.Error(), "it holds") {
+		t.Errorf("the file was not refused by its header: %v", err)
+	}
+}

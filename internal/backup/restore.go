@@ -12,6 +12,7 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
@@ -200,7 +201,7 @@ func unpack(in *tar.Reader, draft string) error {
 			matches, _ := path.Match(pattern, header.Name)
 			return matches
 		})
-		if !known || header.Typeflag != tar.TypeReg || !fs.ValidPath(header.Name) {
+		if !known || !isPlain(header) || !fs.ValidPath(header.Name) {
 			return fmt.Errorf("%w (it holds %q)", ErrDamaged, header.Name)
 		}
 		sum := sha256.New()
@@ -211,6 +212,16 @@ func unpack(in *tar.Reader, draft string) error {
 		}
 		sums = appendSum(sums, sum.Sum(nil), header.Name)
 	}
+}
+
+// isPlain rules out a sparse file too. The reader fills its holes with zeros, so a tiny backup could fill a disk.
+func isPlain(header *tar.Header) bool {
+	for key := range header.PAXRecords {
+		if strings.HasPrefix(key, "GNU.sparse.") {
+			return false
+		}
+	}
+	return header.Typeflag == tar.TypeReg
 }
 
 func create(name string, content io.Reader) error {
