@@ -142,7 +142,8 @@ groups:
           summary: "Less than 10 GB of disk is free."
           remedy: "Free some space, or keep less history."
       - alert: LarchmontPoolFilling
-        expr: larchmont_pool_transfers / larchmont_pool_transfers_max > 0.8
+        # The first release has only the second measure.
+        expr: larchmont_pool_full_ratio > 0.8 or larchmont_pool_transfers / larchmont_pool_transfers_max > 0.8
         for: 2m
         labels: { severity: ticket }
         annotations:

@@ -120,3 +120,13 @@ tests:
           - { labels: '{alertname="LarchmontKeySlashed",instance="slashed"}', value: 1 }
           - { labels: '{alertname="LarchmontKeyOffline",instance="offline"}', value: 1 }
           - { labels: '{alertname="LarchmontKeyExiting",instance="exiting"}', value: 1 }
+
+  - interval: 1m
+    input_series:
+      - { series: 'larchmont_pool_full_ratio{instance="healthy"}', values: "0.5x10" }
+      - { series: 'larchmont_pool_full_ratio{instance="memos"}', values: "1x10" }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - { labels: '{alertname="LarchmontPoolFilling",instance="memos"}', value: 1 }

@@ -137,6 +137,7 @@ func (s standing) Collect(out chan<- prometheus.Metric) {
 	gauge("total_work", "The cumulative work of the best chain.", float64(now.Work.TotalWork))
 	gauge("work_per_second", "The rate at which recent mined blocks added work.", now.Work.PerSecond)
 	gauge("pool_transfers", "Transfers waiting for a block.", float64(now.PoolTransfers))
+	gauge("pool_full_ratio", "How full the mempool is, counting memos, bundles and memory. At 1 clients hear busy.", s.pool.Fullness())
 	gauge("pool_transfers_max", "The most transfers that may wait.", float64(s.Settings.Engine.PoolTransfers))
 	gauge("unreachable_parts", "How many of the node's two processes peers cannot dial.", float64(len(now.Unreachable)))
 	gauge("engine_peers", "The engine's peers.", float64(now.Peers.Total))
