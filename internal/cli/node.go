@@ -123,6 +123,7 @@ func superviseParts(cmd *cobra.Command, dir home.Home, settings home.Settings, l
 	parts, ctx := errgroup.WithContext(cmd.Context())
 	for _, part := range home.Parts() {
 		spec := process.Spec{Program: program, Args: append([]string{string(part)}, flags...), Output: cmd.ErrOrStderr()}
+		spec.Prepare = process.SameProgram // A newer one might migrate a store that has not been backed up.
 		parts.Go(func() error {
 			if err := process.Supervise(ctx, spec, log.With("child", part)); err != nil {
 				return fmt.Errorf("the %s %w", part, err)
