@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -62,16 +64,36 @@ func backUpToStream(ctx context.Context, dir home.Home, out io.Writer) error {
 }
 
 // backUpTo never replaces a file, so a backup that fails cannot cost the one before it.
+// The file gets its name only once it is whole, so a run that is killed leaves nothing that passes for a backup.
 func backUpTo(ctx context.Context, dir home.Home, path string) (int64, error) {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return 0, fmt.Errorf("name a new file for the backup: %w", err)
+	checkFree := func() error {
+		if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("name a new file for the backup: %s: %w", path, cmp.Or(err, fs.ErrExist))
+		}
+		return nil
 	}
+	if err := checkFree(); err != nil {
+		return 0, err
+	}
+	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*.partial")
+	if err != nil {
+		return 0, err
+	}
+	defer func() { _ = os.Remove(file.Name()) }()
 	bytes, err := backup.Write(ctx, dir, file, state.CheckFiles)
 	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return 0, errors.Join(err, os.Remove(path))
+		return 0, err
 	}
-	return bytes, nil
+	if os.Link(file.Name(), path) != nil { // A removable disk may have no hard links.
+		if err = checkFree(); err == nil {
+			err = os.Rename(file.Name(), path)
+		}
+	}
+	// A folder that others collect from may not be readable, and not every file system can sync one.
+	if folder, err := os.Open(filepath.Dir(path)); err == nil {
+		_ = errors.Join(folder.Sync(), folder.Close())
+	}
+	return bytes, err
 }
 
 func nodeRestoreCommand() *cobra.Command {

@@ -5,10 +5,12 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
 
+	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
@@ -133,4 +135,27 @@ func TestRootMakesNoHomeInAnotherUsersFolder(t *testing.T) {
 	refuse(t, "node restore node.tar --home lib/node", "sudo -u")
 	refuse(t, "node init --network network.json --home lib/nodes/first", "sudo -u")
 	succeed(t, "node restore node.tar --home lib/roots")
+}
+
+func TestABackupThatIsKilledLeavesItsNameFree(t *testing.T) {
+	enterHome(t, "")
+	dir := home.Home("h")
+	release, err := dir.Lock(home.EnginePart)
+	socket, listenErr := engineapi.Socket(dir.EngineSocket()).Listen(t.Context())
+	noErrors(t, err, listenErr)
+	engine := &httptest.Server{Listener: socket, Config: &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if _, err := os.Stat("node.tar"); err == nil {
+			t.Error("a kill now would leave node.tar")
+		}
+		http.Error(w, "half-way", http.StatusInternalServerError)
+	})}}
+	engine.Start()
+	refuse(t, "node backup node.tar --home h", "half-way")
+	engine.Close()
+	release()
+	succeed(t, "node backup node.tar --home h")
+	refuse(t, "node backup node.tar --home h", "exists")
+	if left, _ := filepath.Glob("node.tar*"); len(left) != 1 {
+		t.Error(left)
+	}
 }
