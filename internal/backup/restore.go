@@ -12,6 +12,7 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
@@ -68,10 +69,30 @@ func Restore(dir home.Home, in io.Reader) error {
 	if err := moveMempool(filepath.Join(draft, mempoolFolder), RestoredMempoolDir(dir)); err != nil {
 		return err
 	}
+	if err := home.WriteFile(filepath.Join(draft, storeFolder, restoredMark), nil, fileMode); err != nil {
+		return err
+	}
 	if err := moveStore(filepath.Join(draft, storeFolder), store); err != nil {
 		return err
 	}
 	return syncFolder(string(dir))
+}
+
+// restoredMark is an empty file in a store that no engine has tried to start on since it was restored.
+const restoredMark = "restored"
+
+// AdmitStart keeps a word to give up history, which was given for an earlier store, from applying to a restored one.
+// A restore cannot see the flags or the environment that the node will start with.
+func AdmitStart(dir home.Home, settings home.Settings) error {
+	mark := filepath.Join(dir.DataDir(home.EnginePart), restoredMark)
+	if _, err := os.Stat(mark); err != nil {
+		return nil //nolint:nilerr // Opening the store reports a folder that cannot be read.
+	}
+	if settings.Engine.GiveUpHistoryBelow > 0 {
+		return errors.New("the store has just been restored, and engine.give_up_history_below might delete its history; " +
+			"take that setting out of node.toml, the flags and LARCHMONT_ENGINE_GIVE_UP_HISTORY_BELOW, and start again")
+	}
+	return os.Remove(mark)
 }
 
 // RestoredMempoolDir is where a restore leaves the backup's transfers. The home may have a log of its own, so the
@@ -118,12 +139,8 @@ func restoreSettings(dir, draft home.Home) error {
 		return fmt.Errorf("the backup is of chain %s, and %s follows %s; use another backup, or a new home",
 			theirs.ChainID().Short(), dir, ours.ChainID().Short())
 	}
-	// The word to give up history may have been given for this very store, on the strength of this backup.
-	if settings, _ := draft.ReadSettings(); settings.Engine.GiveUpHistoryBelow > 0 {
-		settings.Engine.GiveUpHistoryBelow = 0
-		if err := draft.WriteSettings(settings); err != nil {
-			return err
-		}
+	if err := adaptSettings(dir, draft); err != nil {
+		return err
 	}
 	// The home's file may be under signers that the backup has never heard of, so the engine would not start on it.
 	if oursErr == nil && theirsErr == nil && ours.Sequence > theirs.Sequence {
@@ -143,6 +160,29 @@ func restoreSettings(dir, draft home.Home) error {
 	return nil
 }
 
+// adaptSettings prepares the backup's node.toml for a home that has none, and gives that home the checkpoint that it names.
+func adaptSettings(dir, draft home.Home) error {
+	if _, err := os.Stat(dir.SettingsFile()); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	settings, _ := draft.ReadSettings()
+	checkpoint, err := os.ReadFile(filepath.Join(string(draft), checkpointName))
+	switch {
+	case err != nil && !errors.Is(err, fs.ErrNotExist):
+		return err
+	case err == nil && settings.Consensus.Checkpoint != "":
+		settings.Consensus.Checkpoint = checkpointName // A forged backup must not choose the path.
+		if err := home.WriteFile(dir.CheckpointFile(settings), checkpoint, 0o644); err != nil {
+			return err
+		}
+	case settings.Engine.GiveUpHistoryBelow == 0:
+		return nil
+	}
+	// The word to give up history may have been given for this very store, on the strength of this backup.
+	settings.Engine.GiveUpHistoryBelow = 0
+	return draft.WriteSettings(settings)
+}
+
 // unpack takes only the names that [Write] gives, so a forged backup can put no file anywhere else.
 func unpack(in *tar.Reader, draft string) error {
 	var sums []byte
@@ -157,11 +197,11 @@ func unpack(in *tar.Reader, draft string) error {
 			}
 			return nil
 		}
-		known := slices.ContainsFunc(append(settingsNames(), storeFolder+"/*", mempoolFolder+"/*"), func(pattern string) bool {
+		known := slices.ContainsFunc(append(settingsNames(), checkpointName, storeFolder+"/*", mempoolFolder+"/*"), func(pattern string) bool {
 			matches, _ := path.Match(pattern, header.Name)
 			return matches
 		})
-		if !known || header.Typeflag != tar.TypeReg || !fs.ValidPath(header.Name) {
+		if !known || !isPlain(header) || !fs.ValidPath(header.Name) {
 			return fmt.Errorf("%w (it holds %q)", ErrDamaged, header.Name)
 		}
 		sum := sha256.New()
@@ -172,6 +212,16 @@ func unpack(in *tar.Reader, draft string) error {
 		}
 		sums = appendSum(sums, sum.Sum(nil), header.Name)
 	}
+}
+
+// isPlain rules out a sparse file too. The reader fills its holes with zeros, so a tiny backup could fill a disk.
+func isPlain(header *tar.Header) bool {
+	for key := range header.PAXRecords {
+		if strings.HasPrefix(key, "GNU.sparse.") {
+			return false
+		}
+	}
+	return header.Typeflag == tar.TypeReg
 }
 
 func create(name string, content io.Reader) error {

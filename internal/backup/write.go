@@ -2,6 +2,7 @@ package backup
 
 import (
 	"archive/tar"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/internal/revisions"
 )
 
 const (
@@ -21,7 +23,9 @@ const (
 	mempoolFolder = "mempool"
 	// sumsName is the last file of a backup. It lists the others as sha256sum does, so that can check them too.
 	sumsName = "SHA256SUMS"
-	fileMode = 0o600
+	// checkpointName is for the file that node.toml names as its checkpoint, wherever that lay.
+	checkpointName = "restored-checkpoint.json"
+	fileMode       = 0o600
 )
 
 // settingsNames are the patterns of the files in a home that a backup holds beside the store.
@@ -39,6 +43,24 @@ func settingsIn(dir string) (names []string) {
 	return names
 }
 
+// CheckSettings fails if a node could not start on the files that [Write] copies beside the store. A running node has
+// read them already, and would not notice that one is lost.
+func CheckSettings(dir home.Home) error {
+	settings, settingsErr := dir.ReadSettings()
+	file, networkErr := home.ReadNetwork(dir.NetworkFile())
+	kept, keptErr := revisions.Open(dir)
+	err := cmp.Or(dir.FindSettings(), settingsErr, networkErr, keptErr)
+	if err == nil {
+		err = kept.CheckInstall(file.Revision())
+	}
+	if checkpoint := dir.CheckpointFile(settings); err == nil && checkpoint != "" {
+		if _, err = os.Stat(checkpoint); err != nil {
+			err = fmt.Errorf("consensus.checkpoint: %w; put a checkpoint there, or clear that setting", err)
+		}
+	}
+	return err
+}
+
 // Write writes a backup of a home to out, and returns the size of the files in it.
 // It refuses a store that has lost a file. The checks are for those that the engine keeps beside Pebble's.
 func Write(ctx context.Context, dir home.Home, out io.Writer, checks ...func(*disk.DB) error) (bytes int64, err error) {
@@ -50,6 +72,11 @@ func Write(ctx context.Context, dir home.Home, out io.Writer, checks ...func(*di
 	w := writer{Writer: tar.NewWriter(out)}
 	for _, name := range settingsIn(string(dir)) {
 		if err := w.add(name, func() (source, error) { return open(filepath.Join(string(dir), name)) }); err != nil {
+			return 0, err
+		}
+	}
+	if settings, _ := dir.ReadSettings(); settings.Consensus.Checkpoint != "" {
+		if err := w.add(checkpointName, func() (source, error) { return open(dir.CheckpointFile(settings)) }); err != nil {
 			return 0, err
 		}
 	}

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -28,6 +30,9 @@ func nodeBackupCommand() *cobra.Command {
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if err := dir.Find(); err != nil {
 			return err
+		}
+		if err := backup.CheckSettings(*dir); err != nil {
+			return fmt.Errorf("no node could start from a backup of this home: %w", err)
 		}
 		if args[0] == standardStream {
 			return backUpToStream(cmd.Context(), *dir, cmd.OutOrStdout())
@@ -59,16 +64,36 @@ func backUpToStream(ctx context.Context, dir home.Home, out io.Writer) error {
 }
 
 // backUpTo never replaces a file, so a backup that fails cannot cost the one before it.
+// The file gets its name only once it is whole, so a run that is killed leaves nothing that passes for a backup.
 func backUpTo(ctx context.Context, dir home.Home, path string) (int64, error) {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return 0, fmt.Errorf("name a new file for the backup: %w", err)
+	checkFree := func() error {
+		if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("name a new file for the backup: %s: %w", path, cmp.Or(err, fs.ErrExist))
+		}
+		return nil
 	}
+	if err := checkFree(); err != nil {
+		return 0, err
+	}
+	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*.partial")
+	if err != nil {
+		return 0, err
+	}
+	defer func() { _ = os.Remove(file.Name()) }()
 	bytes, err := backup.Write(ctx, dir, file, state.CheckFiles)
 	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return 0, errors.Join(err, os.Remove(path))
+		return 0, err
 	}
-	return bytes, nil
+	if os.Link(file.Name(), path) != nil { // A removable disk may have no hard links.
+		if err = checkFree(); err == nil {
+			err = os.Rename(file.Name(), path)
+		}
+	}
+	// A folder that others collect from may not be readable, and not every file system can sync one.
+	if folder, err := os.Open(filepath.Dir(path)); err == nil {
+		_ = errors.Join(folder.Sync(), folder.Close())
+	}
+	return bytes, err
 }
 
 func nodeRestoreCommand() *cobra.Command {
@@ -100,9 +125,12 @@ func nodeRestoreCommand() *cobra.Command {
 				return err
 			}
 		}
-		return show(cmd, map[string]any{"home": *dir},
-			"restored %s; start the node, and it will catch up. "+
-				"Give it validator keys only once no other node has them", *dir)
+		answer, next := map[string]any{"home": *dir}, "start the node, and it will catch up"
+		// The home's own settings are kept, and a backup of the first release holds no checkpoint.
+		if err := backup.CheckSettings(*dir); err != nil {
+			answer["before_start"], next = err.Error(), "the node cannot start yet: "+err.Error()
+		}
+		return show(cmd, answer, "restored %s; %s. Give it validator keys only once no other node has them", *dir, next)
 	}
 	return cmd
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -18,6 +19,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/consensus/store"
 	"github.com/larchmont-pay/larchmont/internal/execution"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/operator"
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
@@ -103,8 +105,10 @@ func superviseParts(cmd *cobra.Command, dir home.Home, settings home.Settings, l
 	}
 	defer release()
 	for _, part := range home.Parts() {
-		release, err := dir.Lock(part)
-		if err != nil {
+		release, err := dir.LockToRun(cmd.Context(), part, log)
+		if errors.Is(err, context.Canceled) {
+			return nil
+		} else if err != nil {
 			return err
 		}
 		release()
@@ -119,6 +123,7 @@ func superviseParts(cmd *cobra.Command, dir home.Home, settings home.Settings, l
 	parts, ctx := errgroup.WithContext(cmd.Context())
 	for _, part := range home.Parts() {
 		spec := process.Spec{Program: program, Args: append([]string{string(part)}, flags...), Output: cmd.ErrOrStderr()}
+		spec.Prepare = process.SameProgram // A newer one might migrate a store that has not been backed up.
 		parts.Go(func() error {
 			if err := process.Supervise(ctx, spec, log.With("child", part)); err != nil {
 				return fmt.Errorf("the %s %w", part, err)
@@ -148,6 +153,9 @@ func nodeInitCommand() *cobra.Command {
 			}
 			if err := file.Revision().CheckFirst(); err != nil {
 				return fmt.Errorf("%s: %w; get the signed file from its publisher", networkFile, err)
+			}
+			if file, err = operator.FileForInit(dir, file); err != nil {
+				return err
 			}
 			if err := giveState(cmd, dir, networkFile, &file.Genesis); err != nil {
 				return err

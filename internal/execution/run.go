@@ -128,12 +128,15 @@ func (n *node) close() (err error) {
 	return err
 }
 
-func (n *node) enterHome(context.Context) error {
-	release, err := n.Home.Lock(home.EnginePart)
+func (n *node) enterHome(ctx context.Context) error {
+	release, err := n.Home.LockToRun(ctx, home.EnginePart, n.Logger)
 	if err != nil {
 		return err
 	}
 	n.onClose(release)
+	if err := backup.AdmitStart(n.Home, n.Settings); err != nil {
+		return err
+	}
 	return n.openNetwork()
 }
 

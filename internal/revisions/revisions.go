@@ -6,6 +6,7 @@
 //	networks/installed.json    the file that the engine last took
 //	networks/deserted.json     since when the installed file has said that the validators have left
 //	networks/7-3fa1….json      each signed file, under its name
+//	networks/….json.disowned   a file from signers who had been replaced, which nothing reads
 //
 // Only the engine writes here. The operator's commands read.
 package revisions
@@ -24,6 +25,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
@@ -139,19 +141,19 @@ func (s *Store) Installed() *network.Revision {
 	return s.installed
 }
 
-// CheckInstall reports whether a revision's signatures and number let the node install it, and whether the time
-// has come if it replaces the beacon genesis.
+// CheckInstall reports whether a revision's signatures and number let the node install it, and whether it keeps the
+// handoff and its beacon genesis, or replaces that in due time. A running node, a starting one and the commands all ask here.
 func (s *Store) CheckInstall(revision *network.Revision) error {
 	installed := s.Installed()
 	if installed == nil {
 		return revision.CheckFirst()
 	}
-	err := revision.CheckReplaces(installed)
 	old, next := installed.Handoff(), revision.Handoff()
+	err := cmp.Or(revision.CheckReplaces(installed), handoff.CheckChange(old, next))
 	if err != nil || next.Replaced() == old.Replaced() || old.BeaconHash().IsZero() {
 		return err
 	}
-	return cmp.Or(next.CheckSucceeds(old), s.CheckReplaceable())
+	return s.CheckReplaceable()
 }
 
 // SetInstalled records that the engine runs a revision, which has passed [Store.CheckInstall].
@@ -159,8 +161,9 @@ func (s *Store) CheckInstall(revision *network.Revision) error {
 func (s *Store) SetInstalled(revision *network.Revision) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	leftErr := s.setAsideDisowned() // A crash, or an older release, may have left some.
 	if _, kept := s.kept[revision.Name()]; kept && s.installed.Name() == revision.Name() {
-		return s.noteDesertion() // An older release may have installed it.
+		return errors.Join(leftErr, s.noteDesertion()) // An older release may have installed it.
 	}
 	defer s.signal()
 	s.installed, s.unread = revision, nil
@@ -172,7 +175,26 @@ func (s *Store) SetInstalled(revision *network.Revision) error {
 	data := revision.Encode()
 	return errors.Join(
 		home.WriteFile(path(s.dir, revision.Name()), data, 0o644), home.WriteFile(path(s.dir, installedName), data, 0o644),
-		s.noteDesertion())
+		leftErr, s.setAsideDisowned(), s.noteDesertion())
+}
+
+// disowns reports whether a revision was signed for a number at which its signers had been replaced. The caller holds mu.
+func (s *Store) disowns(e entry) bool {
+	return !e.current && e.Sequence >= s.installed.Notice().Sequence && e.Content != s.installed.Notice().Content
+}
+
+// setAsideDisowned renames such revisions, since once the installed number has passed theirs, nothing would tell them
+// from the true files of earlier signers. The caller holds mu.
+func (s *Store) setAsideDisowned() (err error) {
+	for name, e := range s.kept {
+		if s.disowns(e) {
+			delete(s.kept, name)
+			if failed := os.Rename(path(s.dir, name), path(s.dir, name)+".disowned"); !errors.Is(failed, fs.ErrNotExist) {
+				err = errors.Join(err, failed)
+			}
+		}
+	}
+	return err
 }
 
 // Keep saves a revision, if the keys that are held have signed it. The store must have an installed revision.
@@ -234,9 +256,7 @@ func (s *Store) Changed() <-chan struct{} {
 // standing lists, oldest first, the revisions that the node stands by: the installed one and those before it,
 // and later ones that the keys which it holds have signed. The caller holds mu.
 func (s *Store) standing() []entry {
-	entries := slices.DeleteFunc(slices.Collect(maps.Values(s.kept)), func(e entry) bool {
-		return !e.current && e.Sequence >= s.installed.Notice().Sequence && e.Content != s.installed.Notice().Content
-	})
+	entries := slices.DeleteFunc(slices.Collect(maps.Values(s.kept)), s.disowns)
 	slices.SortFunc(entries, func(a, b entry) int {
 		return cmp.Or(cmp.Compare(a.Sequence, b.Sequence), slices.Compare(a.Content[:], b.Content[:]))
 	})

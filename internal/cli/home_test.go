@@ -1,0 +1,161 @@
+package cli
+
+import (
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/larchmont-pay/larchmont/internal/engineapi"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
+	"github.com/larchmont-pay/larchmont/internal/platform/disk"
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/internal/revisions"
+)
+
+// enterHome is [enterNetwork], with a home h that has an empty store.
+func enterHome(t *testing.T, flags string) (account string) {
+	account = enterNetwork(t)
+	succeed(t, "node init --home h --network network.json "+flags)
+	db, err := disk.Open(chain.StoreConfig("h/engine"))
+	noErrors(t, err)
+	noErrors(t, db.Close())
+	return account
+}
+
+func noErrors(t *testing.T, errs ...error) {
+	t.Helper()
+	if err := errors.Join(errs...); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestABackupFailsIfItsSettingsWouldNotStartANode(t *testing.T) {
+	for _, c := range []struct{ file, text string }{
+		{"node.toml", "lost"}, {"node.toml", ""}, {"node.toml", "history = '7"}, {"network.json", "{"}, {"networks/installed.json", ""},
+	} {
+		enterHome(t, "")
+		succeed(t, "node backup whole.tar --home h")
+		noErrors(t, os.MkdirAll("h/networks", 0o700), os.WriteFile("h/"+c.file, []byte(c.text), 0o600))
+		if c.text == "lost" {
+			noErrors(t, os.Remove("h/"+c.file))
+		}
+		refuse(t, "node backup node.tar --home h", c.file)
+	}
+}
+
+func TestInitKeepsTheChainAndTheNewerFileOfAHomeThatHasLostItsSettings(t *testing.T) {
+	for _, onlyTheRecord := range []bool{false, true} {
+		succeed(t, "network init --out other.json --account "+enterHome(t, "")+"=7")
+		succeed(t, "network upgrade network.json --out newer.json")
+		succeed(t, "network install newer.json --home h")
+		if noErrors(t, os.Remove("h/node.toml")); onlyTheRecord {
+			file, err := home.ReadNetwork("newer.json")
+			kept, keptErr := revisions.Open("h")
+			noErrors(t, err, keptErr)
+			noErrors(t, kept.SetInstalled(file.Revision()), os.Remove("h/network.json"))
+		}
+		refuse(t, "node init --home h --network other.json", "of chain")
+		succeed(t, "node init --home h --network network.json")
+		if held := succeed(t, "network show h/network.json"); held != succeed(t, "network show newer.json") {
+			t.Errorf("the home has: %s", held)
+		}
+	}
+}
+
+func TestADraftFromAnOldFileDoesNotOverwriteANewerOne(t *testing.T) {
+	enterNetwork(t)
+	signer := " --signer " + succeed(t, "keys show network.key")
+	succeed(t, "network upgrade network.json --out current.json")
+	succeed(t, "network signers current.json"+signer)
+	refuse(t, "network signers network.json --out current.json"+signer, "holds file 3")
+	if said := succeed(t, "network signers network.json --out keys.json --sequence 4"+signer); !strings.Contains(said, "from 2 to 3, so it undoes") {
+		t.Error(said)
+	}
+}
+
+// The second of two drafts outnumbers a file that neither was made from.
+func TestKnownIssueDraftsFromAnOldFileUndoANewerOne(t *testing.T) {
+	added := " --signer " + enterHome(t, "")
+	signer := " --needed 1 --signer " + succeed(t, "keys show network.key")
+	succeed(t, "network signers network.json --out newer.json"+signer+added)
+	succeed(t, "network install newer.json --home h")
+	succeed(t, "network upgrade network.json --out draft.json")
+	succeed(t, "network signers draft.json"+signer)
+	var symptom error
+	if said, code := run(t, "network install draft.json --home h"); code == 0 {
+		symptom = errors.New(said)
+	}
+	knownissue.Shows(t, symptom)
+}
+
+func TestTheNodeFlagBeatsAHomeInTheEnvironment(t *testing.T) {
+	t.Setenv("LARCHMONT_HOME", t.TempDir())
+	var asked atomic.Bool
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		asked.Store(true)
+		http.NotFound(w, r)
+	}))
+	defer node.Close()
+	for _, command := range []string{"status", "handoff status"} {
+		if said, _ := run(t, command+" --node "+node.URL); !asked.Swap(false) {
+			t.Errorf("%s did not ask that node: %s", command, said)
+		}
+	}
+}
+
+func TestARestoredHomeHasTheCheckpointThatItsSettingsName(t *testing.T) {
+	enterHome(t, "--consensus.checkpoint ../era.json")
+	refuse(t, "node backup lacking.tar --home h", "era.json")
+	noErrors(t, os.WriteFile("era.json", []byte("proof"), 0o600))
+	succeed(t, "node backup node.tar --home h")
+	noErrors(t, os.Remove("era.json"), os.RemoveAll("h/engine"))
+	succeed(t, "node restore node.tar --home new")
+	settings, err := home.Home("new").ReadSettings()
+	if text, _ := os.ReadFile("new/" + settings.Consensus.Checkpoint); err != nil || string(text) != "proof" {
+		t.Errorf("its checkpoint holds %q: %v", text, err)
+	}
+	if said := succeed(t, "node restore node.tar --home h"); !strings.Contains(said, "era.json") {
+		t.Errorf("in a home whose own settings name a lost one: %s", said)
+	}
+}
+
+func TestRootMakesNoHomeInAnotherUsersFolder(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("it needs root")
+	}
+	enterHome(t, "")
+	succeed(t, "node backup node.tar --home h")
+	noErrors(t, os.MkdirAll("lib/roots", 0o700), os.Chown("lib", 65534, 65534))
+	refuse(t, "node restore node.tar --home lib/node", "sudo -u")
+	refuse(t, "node init --network network.json --home lib/nodes/first", "sudo -u")
+	succeed(t, "node restore node.tar --home lib/roots")
+}
+
+func TestABackupThatIsKilledLeavesItsNameFree(t *testing.T) {
+	enterHome(t, "")
+	dir := home.Home("h")
+	release, err := dir.Lock(home.EnginePart)
+	socket, listenErr := engineapi.Socket(dir.EngineSocket()).Listen(t.Context())
+	noErrors(t, err, listenErr)
+	engine := &httptest.Server{Listener: socket, Config: &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if _, err := os.Stat("node.tar"); err == nil {
+			t.Error("a kill now would leave node.tar")
+		}
+		http.Error(w, "half-way", http.StatusInternalServerError)
+	})}}
+	engine.Start()
+	refuse(t, "node backup node.tar --home h", "half-way")
+	engine.Close()
+	release()
+	succeed(t, "node backup node.tar --home h")
+	refuse(t, "node backup node.tar --home h", "exists")
+	if left, _ := filepath.Glob("node.tar*"); len(left) != 1 {
+		t.Error(left)
+	}
+}
