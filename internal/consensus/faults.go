@@ -11,6 +11,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/aggregation/directory"
 	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
+	"github.com/larchmont-pay/larchmont/internal/consensus/signing"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
@@ -104,7 +105,8 @@ func (n *node) keyFaults(state *registry.State, committee *beacon.Committee, onl
 	for _, key := range n.driver.Keys() {
 		record, registered := state.Validator(key)
 		place, member := committee.Index(key)
-		missed := member && !online.Has(place) && settled && slot > record.SinceSlot+offlineGraceSlots
+		missed := member && !online.Has(place) && settled && slot > record.SinceSlot+offlineGraceSlots &&
+			(!slices.Contains(n.onProbation, key) || len(signing.OnProbation(n.Home, []bls.PublicKey{key})) == 0)
 		if fault, detail, remedy := faultOf(record, missed); registered && fault != "" && (fault != rest.KeyOffline || !abstaining) {
 			faults = addFault(faults, key, rest.KeyFault{Fault: fault, Keys: 1, Detail: detail, Remedy: remedy})
 		}

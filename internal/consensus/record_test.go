@@ -329,3 +329,34 @@ func TestKeysThatAreMountedLateAfterABlackoutNeedNoOperator(t *testing.T) {
 		}
 	})
 }
+
+// The quorum needs the key, so no copy can learn of another from the votes of a chain that goes on without it.
+func TestOfThreeNodesThatImportOneExportOnlyOneEverSignsWithIt(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		c := newCluster(t, 7)
+		copies := c.nodes[4:]
+		move := operator.Move{Home: copies[0].config.Home, File: filepath.Join(t.TempDir(), "keys"), Password: "p", Cost: keystore.Cheap}
+		_, err := move.Export(t.Context(), nil)
+		c.must(err)
+		for _, n := range copies {
+			move.Home = n.config.Home
+			c.must(os.RemoveAll(move.Home.ValidatorDir()))
+			_, err = move.Import()
+			c.must(err)
+		}
+		c.start(c.nodes...)
+		c.awaitSettling(c.nodes...)
+		c.cutPower(c.nodes...)
+		signers := 0
+		for _, n := range copies {
+			text, err := os.ReadFile(n.config.Home.SignatureLog())
+			c.must(err)
+			if bytes.Count(text, []byte("\n")) > bytes.Count(text, []byte(`"here"`)) {
+				signers++
+			}
+		}
+		if signers != 1 {
+			t.Errorf("%d copies signed what can be slashed", signers)
+		}
+	})
+}

@@ -177,11 +177,13 @@ func (m Move) Import() (keys []bls.PublicKey, err error) {
 	if err == nil && len(p.FeeAccounts) > 0 {
 		err = m.Home.ChangeFeeAccounts(func(accounts home.FeeAccounts) { maps.Copy(accounts, p.feeAccountsOf(keys)) })
 	}
-	if err == nil { // A key that was taken out by hand has left its mark.
-		err = signing.End(m.Home, slices.DeleteFunc(slices.Clone(keys), func(key bls.PublicKey) bool {
+	if err == nil {
+		arriving := slices.DeleteFunc(slices.Clone(keys), func(key bls.PublicKey) bool {
 			_, absent := os.Stat(keystore.Path(m.Home.ValidatorDir(), key))
 			return absent == nil
-		}))
+		})
+		// A key that was taken out by hand has left its mark.
+		err = errors.Join(signing.End(m.Home, arriving), signing.BeginProbation(m.Home, arriving))
 	}
 	if err != nil {
 		return nil, err

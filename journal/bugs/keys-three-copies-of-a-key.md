@@ -3,7 +3,11 @@
 - **Found by** a model that tested a staking operator's tools.
 - **How it showed.** One export was imported on three nodes, and two of them restarted together. Two copies signed for 21 to 28 s, and the key was slashed.
 - **Cause.** The directory keeps one record for a key, so a third copy's claim can replace the oldest copy's answer before its target has seen it. The same answer was then held back for `reclaimAfter`, 30 s.
-- **Fix, in part.** An answer is repeated at once, up to 16 times in a row, before that wait applies. In one run of 170 s of restarts the longest overlap was 8 s, but **the key was still slashed**.
+- **First fix, in part.** An answer is repeated at once, up to 16 times in a row, before that wait applies. In one run of 170 s of restarts the longest overlap was 8 s, but **the key was still slashed**.
 - **Tests.** `TestAnAnswerThatAThirdCopyDisplacedIsGivenAgainAtOnce`, `TestATwinThatNeverStopsIsAnsweredOnlySoOften`.
 - **Cost.** Up to 16 more host records against a twin that never stops.
-- **Still open.** The directory takes one record for a key in 5 s, and one prompt answer, and the copies vote meanwhile. Which votes were slashed was not traced. To keep an imported key from voting until its claim has stood unanswered was not tried.
+- **Second cause.** The copies voted while their claims crossed. The directory takes one record for a key in 5 s, so no quicker answer could close that gap.
+- **Second fix.** A key that is imported, or was left to a twin, casts only `here` until its node's claim has stood unanswered for 12 s: two such waits, and a second each to travel. Claim and answer are pushed again every half second, and the node listens for the key's votes even while its other keys vote.
+  The key was slashed in the one run before, and in neither of two after, which had 17 restarts.
+- **Tests.** `TestOfThreeNodesThatImportOneExportOnlyOneEverSignsWithIt`, `TestAKeyOnProbationNeitherVotesNorProposesUntilThatEnds`. They replace the known issue's test, which showed only the directory's wait. That stays.
+- **Cost.** A moved key votes 12 s after its node takes it up, and a stall that needs it lasts that long. A key that is copied by hand or lies with a remote signer has no probation: to hold every key with no record would slow each recovery from a lost home.

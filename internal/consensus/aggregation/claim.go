@@ -63,9 +63,10 @@ func (r *records) claimKeys(ctx context.Context, signal wire.Hash) {
 		}
 	}
 	// A claim under a new peer id turns the aggregators away from a twin, whose votes the core is listening for.
-	// So it waits until the node votes, or until a slot has passed with no votes to listen to.
+	// So it waits until the node votes, or until a slot has passed with no votes to listen to. Keys on probation
+	// vote only after a claim, so a node that has no others cannot wait.
 	slot := time.Duration(r.config.Slots.SlotMs) * time.Millisecond
-	listening := r.config.ClaimOnceVoting && !voting && time.Since(*r.heardAt.Load()) < slot
+	listening := r.config.ClaimOnceVoting && !voting && time.Since(*r.heardAt.Load()) < slot && !r.probation.holdsAll(claim.Keys)
 	if current || listening && !ownIdentity || r.config.Signer.Standby() {
 		return
 	}
@@ -84,7 +85,10 @@ func (r *records) claimKeys(ctx context.Context, signal wire.Hash) {
 	}
 	record := directory.Sign(r.config.Checker.BeaconID, claim, signature, host.Sign)
 	r.directory.Put(record)
-	r.own, r.signedAt = claim, time.Now()
+	if answers := claim.Outbids != 0 && r.own.Sequence != 0; answers {
+		r.pushUntil = time.Now().Add(probationSpan)
+	}
+	r.own, r.signedAt, r.pushedAt = claim, time.Now(), time.Now()
 	if r.repeated++; !repeats || handedBack {
 		r.repeated = 0
 	}

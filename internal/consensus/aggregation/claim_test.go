@@ -11,7 +11,6 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/consensus/aggregation/directory"
 	"github.com/larchmont-pay/larchmont/internal/consensus/custody"
 	"github.com/larchmont-pay/larchmont/internal/consensus/twin"
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
@@ -130,24 +129,4 @@ func hearAfterHold(c *Collector, records []directory.Record) {
 		c.records.directory.Put(record)
 	}
 	c.records.refresh(context.Background())
-}
-
-func TestKnownIssueAThirdCopyOfAKeyGoesUnansweredForSeconds(t *testing.T) {
-	n := newTestNetwork(t, 1)
-	oldest, second, third := n.claimant(1, n.secrets...), n.claimant(2, n.secrets...), n.claimant(3, n.secrets...)
-	answers := func(c *Collector, nowMs uint64) bool {
-		if _, err := oldest.records.directory.Add(n.claimOver(c, oldest)[0], nowMs); err != nil {
-			t.Fatal(err)
-		}
-		oldest.records.refresh(t.Context())
-		return oldest.records.own.Outbids == c.records.run.ID
-	}
-	if !answers(second, 1000) {
-		t.Fatal("the second copy was not answered")
-	}
-	var symptom error
-	if !answers(third, 5000) {
-		symptom = errors.New("4 s after the second copy's claim, the third's is still dropped")
-	}
-	knownissue.Shows(t, symptom)
 }

@@ -45,6 +45,9 @@ type Config struct {
 	Run directory.Run
 	// ClaimOnceVoting holds back a record under a new peer id while the node only listens; see claim.go.
 	ClaimOnceVoting bool
+	// OnProbation are keys that wait until the node's claim to them has stood unanswered. OnUnanswered is then told, once of each.
+	OnProbation  []bls.PublicKey
+	OnUnanswered func([]bls.PublicKey)
 	// FS and Dir, which must exist, are where host records are kept across restarts.
 	FS     vfs.FS
 	Dir    string

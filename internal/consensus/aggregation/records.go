@@ -67,12 +67,19 @@ type records struct {
 	run             directory.Run
 	own             directory.Claim
 	signedAt        time.Time
-	repeated        int // How many claims in a row have said what the one before did.
+	repeated        int       // How many claims in a row have said what the one before did.
+	pushUntil       time.Time // Until then our record is pushed again and again.
+	pushedAt        time.Time
+	probation       probation
 	listed, written int // The values of changes when last listed and saved.
 }
 
 func newRecords(c *Collector) *records {
 	r := &records{Collector: c, run: cmp.Or(c.config.Run, directory.Run{ID: rand.Uint64() | 1})}
+	r.probation.since = make(map[bls.PublicKey]time.Time)
+	for _, key := range c.config.OnProbation {
+		r.probation.since[key] = time.Time{}
+	}
 	r.signal.Store(new(wire.Hash))
 	r.push = c.config.Host.Stream(p2p.StreamConfig{
 		Name: "host-news/1", MessageBytesMax: newsBytesMax, PerSecond: 4, Burst: 16,
@@ -111,6 +118,9 @@ func (r *records) maintain(ctx context.Context) {
 			return
 		case <-refresh.C:
 			r.refresh(ctx)
+			if keys := r.probation.takeUnanswered(); len(keys) > 0 {
+				r.config.OnUnanswered(keys)
+			}
 		case <-save.C:
 			r.save()
 		}
@@ -127,7 +137,9 @@ func (r *records) refresh(ctx context.Context) {
 		r.changes++
 	}
 	signal := *r.signal.Load()
+	r.timeProbation() // First, since a new claim would hide a rival's.
 	r.claimKeys(ctx, signal)
+	r.pushAgain()
 	if neighbours := r.config.Host.Peers(); len(r.news) > 0 && len(neighbours) > 0 {
 		encoded := encodeSome(r.news, newsBytesMax)
 		r.news = nil

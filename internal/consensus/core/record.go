@@ -75,7 +75,13 @@ func (c *Core) sittingOut(kind beacon.Kind) []bls.PublicKey {
 	if kind == beacon.Here {
 		return c.unplaced()
 	}
-	return c.pastUnknown()
+	keys := c.pastUnknown()
+	for _, key := range c.onProbation() {
+		if !slices.Contains(keys, key) {
+			keys = append(keys, key)
+		}
+	}
+	return keys
 }
 
 // Imported is the signing record that came with keys from another node. The zero value bars nothing.

@@ -1,6 +1,8 @@
 package core
 
 import (
+	"slices"
+
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 )
@@ -21,6 +23,9 @@ import (
 //
 // It waits only when a quorum is notarizing without it. A network that has stopped is never kept waiting.
 // Twins that start then are found by their host records instead; see package aggregation.
+//
+// That takes seconds, and two copies that each propose once are slashed. So a key that is likely to have a twin, as one
+// that was just imported, begins on probation: it casts only here votes until its host record has stood unanswered.
 const (
 	// listenTurnsMin is when an honest sample has come. A hostile peer can send a thin one sooner.
 	listenTurnsMin = 6
@@ -30,9 +35,9 @@ const (
 
 // listener is what the node has heard of its own keys since it started.
 type listener struct {
-	// voted says that the node has cast a notarize or a finalize, and so can learn no more by listening.
+	// voted says that the node has cast a notarize or a finalize, and so can learn no more by listening, but of keys on probation.
 	voted bool
-	// votedSlot is the newest slot that it knows it voted for, in this run or the last. It is usually before
+	// votedSlot is the newest slot that it knows an earlier run voted for. It is usually before
 	// the first fresh slot, but not if the clock has been set back.
 	votedSlot beacon.Slot
 
@@ -44,7 +49,11 @@ type listener struct {
 // listen looks at a vote before anything else does, so that a twin is reported ahead of any vote of ours.
 func (c *Core) listen(vote *beacon.Vote, committee *beacon.Committee) {
 	l, statement := &c.voter.listener, vote.Statement
-	if l.voted || statement.Slot < c.voter.freshSlot || !c.begun(statement.Slot) {
+	unused := c.config.Keys
+	if l.voted {
+		unused = c.config.OnProbation
+	}
+	if l.voted && len(unused) == 0 || statement.Slot < c.voter.freshSlot || !c.begun(statement.Slot) {
 		return
 	}
 	// Here votes show no twin. We cast them ourselves, and under a fast clock may have done so for any slot.
@@ -53,7 +62,7 @@ func (c *Core) listen(vote *beacon.Vote, committee *beacon.Committee) {
 		return
 	}
 	var twinned []bls.PublicKey
-	for _, key := range c.config.Keys {
+	for _, key := range unused {
 		if place, member := committee.Index(key); member && vote.Signers.Has(place) {
 			twinned = append(twinned, key)
 		}
@@ -62,6 +71,7 @@ func (c *Core) listen(vote *beacon.Vote, committee *beacon.Committee) {
 		c.emit(FoundTwin{Keys: twinned, Vote: *vote})
 	}
 	switch {
+	case l.voted:
 	case !c.trust.confirmed && committee.IsQuorum(vote.Signers):
 		l.waiting, l.since, l.sampled = true, c.turn, false
 	case statement.Kind == beacon.Notarize && statement.Position.Less(c.certificates.position):
@@ -85,7 +95,25 @@ func (l *listener) until() beacon.Turn {
 // cast asks for a notarize or a finalize, once the record of it is on disk.
 func (c *Core) cast(statement beacon.Statement) {
 	l := &c.voter.listener
-	l.voted, l.waiting, l.votedSlot = true, false, max(l.votedSlot, statement.Slot)
+	l.voted, l.waiting = true, false
 	c.saveSafety()
-	c.emit(Sign{Statement: statement, Except: c.pastUnknown(), Certificate: c.certificates.highest})
+	c.emit(Sign{Statement: statement, Except: c.sittingOut(statement.Kind), Certificate: c.certificates.highest})
+}
+
+// ProbationEnded says that no other node has answered this one's claim to some keys.
+type ProbationEnded struct{ Keys []bls.PublicKey }
+
+func (e ProbationEnded) applyTo(c *Core) error {
+	c.config.OnProbation = slices.DeleteFunc(slices.Clone(c.config.OnProbation), func(key bls.PublicKey) bool {
+		return slices.Contains(e.Keys, key)
+	})
+	return nil
+}
+
+// onProbation returns those keys of the set that are.
+func (c *Core) onProbation() []bls.PublicKey {
+	return slices.DeleteFunc(slices.Clone(c.config.OnProbation), func(key bls.PublicKey) bool {
+		_, member := c.verifier.Newest().Index(key)
+		return !member
+	})
 }

@@ -146,3 +146,17 @@ func TestKnownIssueANodeThatLosesItsRecordAsASharedFastClockIsPutRightTakesItsOw
 	}
 	knownissue.Shows(t, symptom)
 }
+
+func TestAKeyOnProbationNeitherVotesNorProposesUntilThatEnds(t *testing.T) {
+	b := newBench(t)
+	b.vote(certificate(notarize(b.genesis)))
+	x := b.opener(b.genesis, 1)
+	b.wantSigned(b.receive(x), notarize(x))
+	b.config.OnProbation = b.config.Keys
+	if out := b.startInStall(x); didSign(out, notarize(x)) || len(actions[Propose](out)) > 0 {
+		t.Error("it signed on probation")
+	}
+	if !didSign(b.step(ProbationEnded{Keys: b.config.Keys}), notarize(x)) {
+		t.Error("it did not vote afterwards")
+	}
+}

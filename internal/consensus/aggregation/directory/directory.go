@@ -7,6 +7,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
@@ -17,6 +18,9 @@ import (
 // holdMs is the least time between two records for one key, since each costs
 // every node a signature check. One that comes sooner is fetched again later.
 const holdMs = 5000
+
+// Hold is how long a node may drop a key's newest record.
+const Hold = holdMs * time.Millisecond
 
 // Directory is the newest record for each member of a set. It is not safe for concurrent use.
 //
