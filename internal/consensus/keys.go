@@ -2,15 +2,18 @@ package consensus
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"io/fs"
 	"maps"
+	"net/http"
 	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/consensus/admin"
 	"github.com/larchmont-pay/larchmont/internal/consensus/aggregation/directory"
 	"github.com/larchmont-pay/larchmont/internal/consensus/custody"
 	"github.com/larchmont-pay/larchmont/internal/consensus/signing"
@@ -42,6 +45,9 @@ type keyring struct {
 	mu                         sync.Mutex // Guards the fields below.
 	keys                       map[bls.PublicKey]*bls.SecretKey
 	unreadable, unreadableFees error
+	// inUse are the keys of the present run, and reading says that the folder is being read.
+	inUse   map[bls.PublicKey]*bls.SecretKey
+	reading bool
 	// heldSince is set while the keys are those that the process began with: it is when it began to read them.
 	heldSince time.Time
 	// silent holds the keys that were left to a twin, each with the proof. Only a restart of the process, or the
@@ -59,16 +65,43 @@ func (k *keyring) awaitRead(ctx context.Context) {
 	}
 }
 
-func (k *keyring) has(key bls.PublicKey) bool {
+// serveHosted tells `validator export` whether the process may yet sign with a key whose file is gone. That needs no chain.
+func (k *keyring) serveHosted(w http.ResponseWriter, r *http.Request) {
+	var key bls.PublicKey
+	if err := key.UnmarshalText([]byte(r.PathValue("key"))); err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+		return
+	}
+	k.mu.Lock()
+	hosted := k.inUse[key] != nil || k.keys[key] != nil || k.reading
+	k.mu.Unlock()
+	w.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(w).Encode(admin.Validator{Key: key, Hosted: hosted}) // It fails only if the client has gone.
+}
+
+// endRun says that the keys from [keyring.beginRun] are used no more.
+func (k *keyring) endRun() {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	return k.keys[key] != nil
+	k.inUse = nil
+}
+
+// beginRun returns the keys with which a run may sign.
+func (k *keyring) beginRun() []*bls.SecretKey {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.inUse = k.keys
+	return k.unsilenced()
 }
 
 // signing returns the keys that may sign.
-func (k *keyring) signing() (secrets []*bls.SecretKey) {
+func (k *keyring) signing() []*bls.SecretKey {
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	return k.unsilenced()
+}
+
+func (k *keyring) unsilenced() (secrets []*bls.SecretKey) {
 	for _, key := range slices.SortedFunc(maps.Keys(k.keys), directory.CompareKeys) {
 		if _, silent := k.silent[key]; !silent {
 			secrets = append(secrets, k.keys[key])
@@ -135,6 +168,7 @@ func (p *process) giveUp(found *twin.Error) {
 }
 
 func (p *process) untilKeysChange(ctx context.Context, run func(context.Context) error) error {
+	defer p.keyring.endRun()
 	var watching sync.WaitGroup
 	defer watching.Wait()
 	ctx, stop := context.WithCancel(ctx)
@@ -177,6 +211,9 @@ func (p *process) keysChangedAt() time.Time {
 func (p *process) readKeys(first bool) (next time.Duration) {
 	k := &p.keyring
 	folderAt, began := p.keysChangedAt(), time.Now()
+	k.mu.Lock()
+	k.reading = true
+	k.mu.Unlock()
 	secrets, err := p.loadKeys()
 	keys := byPublicKey(secrets)
 	k.mu.Lock()
@@ -192,7 +229,7 @@ func (p *process) readKeys(first bool) (next time.Duration) {
 		p.Logger.Error("cannot read some validator keys; "+unreadableRemedy, "why", err)
 	}
 	same := maps.EqualFunc(keys, k.keys, func(_, _ *bls.SecretKey) bool { return true })
-	k.keys, k.unreadable = keys, err
+	k.keys, k.unreadable, k.reading = keys, err, false
 	maps.DeleteFunc(k.silent, func(key bls.PublicKey, _ string) bool { return keys[key] == nil })
 	if first || !same {
 		if k.heldSince = (time.Time{}); first && len(keys) > 0 && p.keysChangedAt().Equal(folderAt) {

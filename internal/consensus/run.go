@@ -114,12 +114,22 @@ func (p *process) serveOperator(ctx context.Context, handler http.Handler) (err 
 }
 
 func (p *process) adminHandler() http.Handler {
-	return admin.NewHandler(p.gatherer(), func() *admin.Snapshot {
+	chain := admin.NewHandler(p.gatherer(), func() *admin.Snapshot {
 		if n := p.node.Load(); n != nil {
 			return n.snapshot()
 		}
 		return nil
 	})
+	mux := http.NewServeMux()
+	mux.Handle("/", chain)
+	mux.HandleFunc("GET /v1/validators/{key}", func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Query().Has("hosted") {
+			p.keyring.serveHosted(w, r)
+		} else {
+			chain.ServeHTTP(w, r)
+		}
+	})
+	return mux
 }
 
 // gatherer adds the metrics of whichever node is running to those of the process.

@@ -2,23 +2,18 @@ package consensus
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"net/http"
-	"slices"
-	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/larchmont-pay/larchmont/internal/consensus/admin"
 	"github.com/larchmont-pay/larchmont/internal/consensus/custody"
 	"github.com/larchmont-pay/larchmont/internal/consensus/signer"
 	"github.com/larchmont-pay/larchmont/internal/consensus/twin"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
-	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
@@ -28,7 +23,6 @@ type signerProcess struct {
 	process
 
 	config signer.Config
-	held   atomic.Pointer[custody.Keyring] // Nil between runs.
 }
 
 // RunSigner is `larchmont signer`. It returns nil once ctx has ended and all is closed.
@@ -112,9 +106,7 @@ func (p *signerProcess) serveChain(ctx context.Context, file *network.File) erro
 	if config.Trusted, err = p.readCheckpoint(nil); err != nil {
 		return err
 	}
-	config.Keyring = custody.NewKeyring(config.BeaconID, p.keyring.signing()...)
-	p.held.Store(config.Keyring)
-	defer p.held.Store(nil)
+	config.Keyring = custody.NewKeyring(config.BeaconID, p.keyring.beginRun()...)
 	p.Logger.Info("calling the nodes", "keys", len(config.Keyring.Keys()), "nodes", len(config.Nodes))
 	tasks.Go(func() error { return signer.Serve(ctx, config) })
 	return tasks.Wait()
@@ -122,13 +114,9 @@ func (p *signerProcess) serveChain(ctx context.Context, file *network.File) erro
 
 // serveHosted tells `validator export` when a key has been dropped. The rest of a validator is known only to nodes.
 func (p *signerProcess) serveHosted(w http.ResponseWriter, r *http.Request) {
-	var key bls.PublicKey
-	if r.URL.Query().Has("current") || key.UnmarshalText([]byte(r.PathValue("key"))) != nil {
+	if r.URL.Query().Has("current") {
 		http.Error(w, "this is a signer, which has no chain; ask one of its nodes", http.StatusMisdirectedRequest)
 		return
 	}
-	held := p.held.Load()
-	// Between runs it may be about to begin one with the keys that it has in memory.
-	hosted := p.keyring.has(key) || held != nil && slices.Contains(held.Keys(), key)
-	_ = json.NewEncoder(w).Encode(admin.Validator{Key: key, Hosted: hosted}) // It fails only if the client has gone.
+	p.keyring.serveHosted(w, r)
 }

@@ -48,6 +48,7 @@ func (p parcel) feeAccountsOf(keys []bls.PublicKey) home.FeeAccounts {
 }
 
 // Export takes keys out of the home, or all if none is chosen. It returns once the node signs with them no more.
+// If it fails, it leaves them in the home.
 func (m Move) Export(ctx context.Context, chosen []bls.PublicKey) (keys []bls.PublicKey, err error) {
 	file, err := home.ReadNetwork(m.Home.NetworkFile())
 	if err != nil {
@@ -88,8 +89,11 @@ func (m Move) Export(ctx context.Context, chosen []bls.PublicKey) (keys []bls.Pu
 		err = m.write(p, home.WriteFile)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("the keys are in %s, but this node may still be signing with them; "+
-			"stop it before you import them: %w", m.File, err)
+		if undoErr := m.undoExport(secrets, keys, unrecorded); undoErr != nil {
+			return nil, fmt.Errorf("the keys are in %s, but this node may still be signing with them; "+
+				"stop it before you import them: %w", m.File, errors.Join(err, undoErr))
+		}
+		return nil, fmt.Errorf("nothing was exported, and the keys are back in the home; stop the node, and export again: %w", err)
 	}
 	_ = signing.End(m.Home, keys) // A failure matters only if a key is copied back by hand.
 	if len(p.FeeAccounts) > 0 {   // A failure matters only if a key comes back with none.
@@ -100,6 +104,23 @@ func (m Move) Export(ctx context.Context, chosen []bls.PublicKey) (keys []bls.Pu
 		})
 	}
 	return keys, nil
+}
+
+// undoExport puts keys back, since a file without their records could end no stall. They have been nowhere else, so the
+// home's record covers those that it did.
+func (m Move) undoExport(secrets []*bls.SecretKey, keys, unrecorded []bls.PublicKey) error {
+	password, err := m.Home.Password()
+	if err == nil {
+		err = keystore.Save(m.Home.ValidatorDir(), secrets, password, m.Cost)
+	}
+	recorded := slices.DeleteFunc(slices.Clone(keys), func(key bls.PublicKey) bool { return slices.Contains(unrecorded, key) })
+	if err == nil && len(recorded) > 0 {
+		err = signing.Begin(m.Home, recorded)
+	}
+	if err != nil {
+		return err
+	}
+	return os.Remove(m.File)
 }
 
 func (m Move) load(chosen []bls.PublicKey) (secrets []*bls.SecretKey, keys []bls.PublicKey, _ error) {
@@ -140,7 +161,7 @@ func awaitDropped(ctx context.Context, dir home.Home, keys []bls.PublicKey) (err
 	poll(ctx, nodePatience, func() bool {
 		for _, key := range keys {
 			validator := admin.Validator{Key: key}
-			if err = askConsensus(ctx, dir, &validator, asItStands); err == nil && validator.Hosted {
+			if err = askConsensus(ctx, dir, &validator, onlyHosted); err == nil && validator.Hosted {
 				err = errors.New("it has not dropped them yet")
 				return false
 			} else if err != nil {

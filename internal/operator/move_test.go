@@ -15,6 +15,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/consensus/admin"
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/internal/consensus/signing"
+	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/keystore"
@@ -302,5 +303,36 @@ func TestAKeysFeeAccountMovesWithItAndNoOtherDoes(t *testing.T) {
 		if got, err := homes[i].ReadFeeAccounts(); err != nil || !reflect.DeepEqual(got, want) {
 			t.Errorf("home %d has %v (%v)", i, got, err)
 		}
+	}
+}
+
+func TestAnExportThatTheNodeDoesNotConfirmCanBeRepeatedWithItsRecord(t *testing.T) {
+	must, secret := mustFor(t), bls.GenerateKey()
+	file, homes := newHomes(t, secret)
+	password, err := homes[0].Password()
+	must(err, signing.SaveNew(homes[0], []*bls.SecretKey{secret}, password, keystore.Cheap))
+	release, err := homes[0].Lock(home.ConsensusPart)
+	must(err)
+	listener, err := engineapi.Socket(homes[0].ConsensusSocket()).Listen(t.Context())
+	must(err)
+	ctx, interrupt := context.WithCancel(t.Context())
+	go func() {
+		defer interrupt()
+		if asking, err := listener.Accept(); err == nil {
+			_ = asking.Close()
+		}
+	}()
+	move := Move{Home: homes[0], File: filepath.Join(t.TempDir(), "keys"), Password: "p", Cost: keystore.Cheap}
+	_, err = move.Export(ctx, nil)
+	if _, absent := os.Stat(move.File); err == nil || absent == nil {
+		t.Errorf("it ended with %v, and of its file: %v", err, absent)
+	}
+	release()
+	must(listener.Close())
+
+	moveAll(t, homes[0], homes[1])
+	_, records, err := signing.Imported(homes[1], beacon.NewID(file.ChainID(), file.Beacon()), []bls.PublicKey{secret.PublicKey()})
+	if must(err); len(records) != 1 {
+		t.Error("the key came without its record")
 	}
 }

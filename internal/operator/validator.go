@@ -27,8 +27,8 @@ const (
 )
 
 // A question to the consensus process ends in one of these. A node that has lost its store knows only the beacon genesis,
-// and so calls a validator active that has long left.
-const asItStands, onceCaughtUp = "", "?current"
+// and so calls a validator active that has long left. Whether it holds a key it knows even with no chain.
+const onlyHosted, onceCaughtUp = "?hosted", "?current"
 
 var (
 	errStarting = errors.New("the consensus process is still starting or syncing; try again, or see `larchmont status`")
