@@ -36,8 +36,15 @@ type parcel struct {
 	Keystores []keystore.Sealed `json:"keystores"`
 	// Records has one for each keystore, or none if there is no beacon chain yet or the export broke off. A key that had none has nil.
 	Records []*signing.Record `json:"signing_records"`
+	// RecordsSum shows damage to the records, as each keystore's checksum does for its key. Earlier releases wrote none.
+	RecordsSum wire.Hash `json:"signing_records_sum,omitzero"`
 	// FeeAccounts has those of the keys that have their own.
 	FeeAccounts home.FeeAccounts `json:"fee_accounts,omitempty"`
+}
+
+func (p parcel) sumRecords() wire.Hash {
+	encoded, _ := json.Marshal(p.Records) // If this fails, so does the writing of the parcel.
+	return wire.Sum("larchmont/exported-records/v1", encoded)
 }
 
 // feeAccountsOf leaves out other keys, so that one customer's file cannot redirect another's fees.
@@ -149,6 +156,7 @@ func (m Move) load(chosen []bls.PublicKey) (secrets []*bls.SecretKey, keys []bls
 }
 
 func (m Move) write(p parcel, publish func(string, []byte, fs.FileMode) error) error {
+	p.RecordsSum = p.sumRecords()
 	encoded, err := json.MarshalIndent(p, "", "  ")
 	if err != nil {
 		return err
@@ -238,6 +246,10 @@ func (m Move) read(chainID wire.Hash) (secrets []*bls.SecretKey, _ *parcel, err 
 	}
 	if err != nil || len(p.Keystores) == 0 || len(p.Records) != 0 && len(p.Records) != len(p.Keystores) {
 		return nil, nil, fmt.Errorf("%s is no EIP-2335 keystore, and was not made by `larchmont validator export`, or is damaged", m.File)
+	}
+	if p.RecordsSum != (wire.Hash{}) && p.RecordsSum != p.sumRecords() {
+		return nil, nil, fmt.Errorf("the signing records in %s are damaged; copy the export again. If no sound copy is left, "+
+			"delete its signing_records and signing_records_sum, and the keys come with no record", m.File)
 	}
 	if p.ChainID != chainID {
 		return nil, nil, fmt.Errorf("those keys are from chain %s, and this node follows %s", p.ChainID.Short(), chainID.Short())

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"strings"
 	"testing"
 	"time"
 
@@ -334,5 +335,37 @@ func TestAnExportThatTheNodeDoesNotConfirmCanBeRepeatedWithItsRecord(t *testing.
 	_, records, err := signing.Imported(homes[1], beacon.NewID(file.ChainID(), file.Beacon()), []bls.PublicKey{secret.PublicKey()})
 	if must(err); len(records) != 1 {
 		t.Error("the key came without its record")
+	}
+}
+
+func TestADamagedRecordIsRefusedOrBarsNoKey(t *testing.T) {
+	must, secret := mustFor(t), bls.GenerateKey()
+	file, homes := newHomes(t, secret)
+	beaconID, safety := beacon.NewID(file.ChainID(), file.Beacon()), core.Safety{Position: beacon.Position{Round: 7}}
+	password, err := homes[0].Password()
+	must(err, signing.SaveNew(homes[0], []*bls.SecretKey{secret}, password, keystore.Cheap))
+	keep(t, homes[0], beaconID, safety)
+	move := Move{Home: homes[0], File: filepath.Join(t.TempDir(), "keys"), Password: "p", Cost: keystore.Cheap}
+	keys, err := move.Export(t.Context(), nil)
+	sound, readErr := os.ReadFile(move.File)
+	must(err, readErr)
+	move.Home = homes[1]
+	importText := func(text string) (beacon.Position, error) {
+		must(os.WriteFile(move.File, []byte(text), 0o600))
+		_, refusal := move.Import()
+		record, _, err := signing.Imported(move.Home, beaconID, keys)
+		must(err)
+		return record.NotarizeFrom, refusal
+	}
+
+	damaged := strings.Replace(string(sound), `"era": 0`, `"era": 8`, 1)
+	if _, err := importText(damaged); err == nil {
+		t.Error("a damaged export was imported")
+	}
+	if from, err := importText(strings.Replace(damaged, "signing_records_sum", "unknown", 1)); err != nil || from.Era != 0 {
+		t.Errorf("one with no checksum bars the node until %s (%v)", from, err)
+	}
+	if from, err := importText(string(sound)); err != nil || from != safety.Position {
+		t.Errorf("after the sound one, the node is barred until %s (%v)", from, err)
 	}
 }

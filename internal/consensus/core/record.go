@@ -106,6 +106,11 @@ func (s Safety) Export() Imported {
 	return Imported{NotarizeFrom: s.Position, FinalizeFrom: finalizeFrom, Turns: s.Proposed, Highest: s.Highest}
 }
 
+// Coherent reports whether the positions lie as close together as an export leaves them.
+func (i Imported) Coherent() bool {
+	return !i.FinalizeFrom.Less(i.NotarizeFrom) && !i.NotarizeFrom.NextRound().NextRound().Less(i.FinalizeFrom)
+}
+
 // With returns a record that bars all that either does.
 func (i Imported) With(other Imported) Imported {
 	if i.NotarizeFrom.Less(other.NotarizeFrom) {

@@ -126,6 +126,10 @@ func Imported(dir home.Home, beaconID beacon.ID, keys []bls.PublicKey) (merged c
 			return merged, nil, fmt.Errorf("the signing record %s cannot be read; import the key again, or delete that file: %w",
 				importedPath(dir, key), err)
 		}
+		// Damage to a position would bar all of the node's keys for good. Without its positions a key sits out a stalled round.
+		if !r.Coherent() {
+			r.Imported = core.Imported{Turns: r.Turns}
+		}
 		if r.BeaconID == wire.Hash(beaconID) {
 			merged, byKey[key] = merged.With(r.Imported), r.Imported
 		}
