@@ -6,12 +6,16 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/admin"
+	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/internal/consensus/signing"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/keystore"
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 )
 
@@ -51,4 +55,30 @@ func TestAProcessWithNoChainSaysWhenItHasDroppedAKey(t *testing.T) {
 	want(true, "while a run is starting with it")
 	p.keyring.endRun()
 	want(false, "after that run")
+}
+
+func TestAKeyThatTheNodeHasYetToNoticeKeepsItsRecordAndOneThatIsAwayDoesNot(t *testing.T) {
+	p := chainlessProcess(t)
+	away, elsewhere := createKey(t, p.Home), filepath.Join(t.TempDir(), "away")
+	if err := os.Rename(p.Home.ValidatorDir(), elsewhere); err != nil {
+		t.Fatal(err)
+	}
+	p.readKeys(true)
+	if err := os.Rename(elsewhere, p.Home.ValidatorDir()); err != nil {
+		t.Fatal(err)
+	}
+	early := createKey(t, p.Home)
+	_, marks := p.keyring.beginRun()
+	keeper, err := signing.OpenKeeper(p.Home, beacon.ID{1}, nil, core.Safety{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	keeper.KeysReadAfter(marks)
+	late := createKey(t, p.Home)
+	if err := errors.Join(keeper.HeardQuorum(), keeper.Close()); err != nil {
+		t.Fatal(err)
+	}
+	if lost := signing.Unrecorded(p.Home, []bls.PublicKey{away, early, late}); len(lost) != 1 || lost[0] != away {
+		t.Errorf("%d keys have no record, want only the one that was away", len(lost))
+	}
 }

@@ -48,6 +48,7 @@ type keyring struct {
 	// inUse are the keys of the present run, and reading says that the folder is being read.
 	inUse   map[bls.PublicKey]*bls.SecretKey
 	reading bool
+	marks   *signing.Marks // From just before the keys were read.
 	// heldSince is set while the keys are those that the process began with: it is when it began to read them.
 	heldSince time.Time
 	// silent holds the keys that were left to a twin, each with the proof. Only a restart of the process, or the
@@ -86,12 +87,12 @@ func (k *keyring) endRun() {
 	k.inUse = nil
 }
 
-// beginRun returns the keys with which a run may sign.
-func (k *keyring) beginRun() []*bls.SecretKey {
+// beginRun returns the keys with which a run may sign, and the marks from before they were read.
+func (k *keyring) beginRun() ([]*bls.SecretKey, *signing.Marks) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.inUse = k.keys
-	return k.unsilenced()
+	return k.unsilenced(), k.marks
 }
 
 // signing returns the keys that may sign.
@@ -214,6 +215,7 @@ func (p *process) readKeys(first bool) (next time.Duration) {
 	k.mu.Lock()
 	k.reading = true
 	k.mu.Unlock()
+	marks := signing.ReadMarks(p.Home)
 	secrets, err := p.loadKeys()
 	keys := byPublicKey(secrets)
 	k.mu.Lock()
@@ -229,7 +231,7 @@ func (p *process) readKeys(first bool) (next time.Duration) {
 		p.Logger.Error("cannot read some validator keys; "+unreadableRemedy, "why", err)
 	}
 	same := maps.EqualFunc(keys, k.keys, func(_, _ *bls.SecretKey) bool { return true })
-	k.keys, k.unreadable, k.reading = keys, err, false
+	k.keys, k.marks, k.unreadable, k.reading = keys, marks, err, false
 	maps.DeleteFunc(k.silent, func(key bls.PublicKey, _ string) bool { return keys[key] == nil })
 	if first || !same {
 		if k.heldSince = (time.Time{}); first && len(keys) > 0 && p.keysChangedAt().Equal(folderAt) {

@@ -106,7 +106,8 @@ func (p *signerProcess) serveChain(ctx context.Context, file *network.File) erro
 	if config.Trusted, err = p.readCheckpoint(nil); err != nil {
 		return err
 	}
-	config.Keyring = custody.NewKeyring(config.BeaconID, p.keyring.beginRun()...)
+	secrets, marks := p.keyring.beginRun()
+	config.Keyring, config.Marks = custody.NewKeyring(config.BeaconID, secrets...), marks
 	p.Logger.Info("calling the nodes", "keys", len(config.Keyring.Keys()), "nodes", len(config.Nodes))
 	tasks.Go(func() error { return signer.Serve(ctx, config) })
 	return tasks.Wait()

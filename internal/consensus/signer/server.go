@@ -34,6 +34,7 @@ type Config struct {
 	BeaconID beacon.ID
 	Slots    beacon.Clock
 	Keyring  *custody.Keyring
+	Marks    *signing.Marks // From just before the keys were read.
 	// FirstSet is that of era 0. Trusted is the operator's checkpoint, which may be nil.
 	FirstSet *beacon.Committee
 	Trusted  *catchup.Trusted

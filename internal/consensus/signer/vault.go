@@ -45,6 +45,7 @@ func openVault(config *Config, nowMs uint64) (v *vault, err error) {
 	if v.keeper, err = signing.OpenKeeper(config.Home, config.BeaconID, v.keyring.Keys(), core.Safety{}); err != nil {
 		return nil, errors.Join(err, v.log.Close())
 	}
+	v.keeper.KeysReadAfter(config.Marks)
 	record, _ := v.keeper.Kept()
 	for _, own := range record.Notarized {
 		v.votedSlot = max(v.votedSlot, own.Slot)

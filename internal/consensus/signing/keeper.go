@@ -121,6 +121,7 @@ type Keeper struct {
 	// writes counts the records of this run, and quorumHeard says that it has heard a quorum.
 	writes      int
 	quorumHeard bool
+	marksAtRead *Marks
 }
 
 // OpenKeeper opens the record of a node that signs with these keys, or starts one. stored is the copy in its chain data.
@@ -196,6 +197,10 @@ func (*Keeper) Twin(found core.FoundTwin) error {
 	return &twin.Error{Keys: found.Keys, Proof: "it signed " + found.Vote.Statement.String()}
 }
 
+// KeysReadAfter gives the marks from just before the node's keys were read, so that [Keeper.HeardQuorum] ends no later one.
+// A mark is made after its key's file. So a later one is of a key that the node has yet to notice, and not of one that is away.
+func (k *Keeper) KeysReadAfter(marks *Marks) { k.marksAtRead = marks }
+
 // HeardQuorum ends the record of any key that the node runs without, and which may be voting elsewhere. Until a quorum
 // has been heard, its folder may only be late to be mounted after a blackout, and the chain waiting for it.
 func (k *Keeper) HeardQuorum() error {
@@ -203,5 +208,5 @@ func (k *Keeper) HeardQuorum() error {
 		return nil
 	}
 	k.quorumHeard = true
-	return endAllBut(k.dir, k.keys)
+	return k.marksAtRead.endAllBut(k.dir, k.keys)
 }

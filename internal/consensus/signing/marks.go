@@ -119,11 +119,26 @@ func (r marker) cover(keys []bls.PublicKey) error {
 	return errors.Join(err, replaceMarks(r.dir, old, fresh))
 }
 
-// endAllBut takes away the marks of all other keys than these.
-func endAllBut(dir home.Home, keys []bls.PublicKey) error {
-	marks, err := readMarks(dir)
+// Marks are those that a home had at one moment.
+type Marks struct {
+	byKey map[string][]mark
+	err   error
+}
+
+// ReadMarks returns the home's marks as they are now.
+func ReadMarks(dir home.Home) *Marks {
+	byKey, err := readMarks(dir)
+	return &Marks{byKey: byKey, err: err}
+}
+
+// endAllBut takes away those of all other keys than these.
+func (m *Marks) endAllBut(dir home.Home, keys []bls.PublicKey) error {
+	if m == nil || m.err != nil {
+		m = ReadMarks(dir)
+	}
+	marks := maps.Clone(m.byKey)
 	for _, key := range keys {
 		delete(marks, key.String())
 	}
-	return errors.Join(err, replaceMarks(dir, slices.Concat(slices.Collect(maps.Values(marks))...), nil))
+	return errors.Join(m.err, replaceMarks(dir, slices.Concat(slices.Collect(maps.Values(marks))...), nil))
 }
