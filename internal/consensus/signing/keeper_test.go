@@ -9,6 +9,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/internal/platform/keystore"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 )
@@ -189,5 +190,16 @@ func TestARecordDoesNotCoverAKeyThatSatItsVoteOut(t *testing.T) {
 	}
 	if must(t, keeper.Keep(atRound(7)), keeper.Close()); len(Unrecorded(dir, keys)) > 0 {
 		t.Error("it has no record, though it has signed since")
+	}
+}
+
+func TestNewKeysThatCannotAllBeSavedLeaveNoneBehind(t *testing.T) {
+	dir := home.Home(t.TempDir())
+	if err := os.WriteFile(dir.SigningDir(), nil, 0o600); err != nil { // No record can begin.
+		t.Fatal(err)
+	}
+	err := SaveNew(dir, []*bls.SecretKey{bls.GenerateKey(), bls.GenerateKey()}, "p", keystore.Cheap)
+	if left, _ := keystore.List(dir.ValidatorDir()); err == nil || len(left) > 0 {
+		t.Errorf("it left %d keys, and ended with %v", len(left), err)
 	}
 }

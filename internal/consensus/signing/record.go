@@ -90,16 +90,31 @@ func End(dir home.Home, keys []bls.PublicKey) error {
 	return errors.Join(err, replaceMarks(dir, ended, nil))
 }
 
-// SaveNew puts keys that have never signed in a home, whose record then covers them.
+// SaveNew puts keys that have never signed in a home, whose record then covers them. If it fails it leaves none,
+// since `validator deposit` would stake them.
 func SaveNew(dir home.Home, secrets []*bls.SecretKey, password string, cost keystore.Cost) error {
 	keys := make([]bls.PublicKey, len(secrets))
 	for i, secret := range secrets {
 		keys[i] = secret.PublicKey()
 	}
-	if err := keystore.Save(dir.ValidatorDir(), secrets, password, cost); err != nil {
-		return err
+	err := keystore.Save(dir.ValidatorDir(), secrets, password, cost)
+	if err == nil {
+		err = Begin(dir, keys)
 	}
-	return Begin(dir, keys)
+	if err == nil {
+		return nil
+	}
+	var stuck error
+	for _, key := range keys {
+		if err := os.Remove(keystore.Path(dir.ValidatorDir(), key)); !errors.Is(err, fs.ErrNotExist) {
+			stuck = errors.Join(stuck, err)
+		}
+	}
+	_ = errors.Join(syncFolders(dir.ValidatorDir()), End(dir, keys)) // Either folder may be what could not be made.
+	if stuck != nil {
+		return fmt.Errorf("%w; delete these before you deposit: %w", err, stuck)
+	}
+	return fmt.Errorf("no key was made: %w", err)
 }
 
 // Save keeps the record that a key comes with, on top of any that it came with before. The key must be put in the home only afterwards.
@@ -138,8 +153,10 @@ func Imported(dir home.Home, beaconID beacon.ID, keys []bls.PublicKey) (merged c
 }
 
 // syncNames makes the names in signing/ durable, and its own.
-func syncNames(dir home.Home) error {
-	for _, path := range []string{dir.SigningDir(), string(dir)} {
+func syncNames(dir home.Home) error { return syncFolders(dir.SigningDir(), string(dir)) }
+
+func syncFolders(paths ...string) error {
+	for _, path := range paths {
 		folder, err := os.Open(path)
 		if err != nil {
 			return err
