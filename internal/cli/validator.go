@@ -230,6 +230,11 @@ func stakingCommand(use, short string, deposits bool, orders func(staking) ([]cl
 
 // lookUp asks the home's node where the validators and the handoff stand.
 func (s *staking) lookUp(ctx context.Context, chosen []string) error {
+	if s.deposits && len(chosen) > 0 { // Only the key itself can sign its deposit.
+		if err := checkHeld(s.dir, chosen); err != nil {
+			return err
+		}
+	}
 	node, err := operator.PublicAPI(s.dir)
 	if err != nil {
 		return err

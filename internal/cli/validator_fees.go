@@ -68,10 +68,19 @@ func heldValidators(dir home.Home, chosen []string) ([]bls.PublicKey, error) {
 	if err := cmp.Or(dir.Find(), dir.CheckUser(), err, listErr); err != nil || len(chosen) == 0 {
 		return held, err
 	}
+	return keys, checkHeld(dir, chosen)
+}
+
+func checkHeld(dir home.Home, chosen []string) error {
+	keys, err := parseValidators(dir, chosen)
+	held, listErr := keystore.List(dir.ValidatorDir())
+	if err := cmp.Or(err, listErr); err != nil {
+		return err
+	}
 	for _, key := range keys {
 		if !slices.Contains(held, key) {
-			return nil, fmt.Errorf("%s does not hold validator %s; if a signer does, run this in its home", dir, key)
+			return fmt.Errorf("%s does not hold validator %s; if a signer does, run this in its home", dir, key)
 		}
 	}
-	return keys, nil
+	return nil
 }

@@ -73,3 +73,12 @@ func TestACustomersFeesGoToItUnlessTheProviderChoosesOtherwise(t *testing.T) {
 	refuse(t, "validator fees --to "+ledger.BurnAccount.String()+key, "would be lost")
 	refuse(t, "validator fees --home h --to owner --validator "+bls.GenerateKey().PublicKey().String(), "does not hold")
 }
+
+func TestADepositIsRefusedIfTheHomeLacksAnyKeyThatItNames(t *testing.T) {
+	owner, absent := enterNetwork(t), bls.GenerateKey().PublicKey().String()
+	succeed(t, "node init --home h --network network.json")
+	held, _, _ := strings.Cut(succeed(t, "validator create --home h"), "\n")
+	for _, payer := range []string{"--key owner.key", "--owner " + owner} {
+		refuse(t, "validator deposit --home h --validator "+held+","+absent+" "+payer, "does not hold validator "+absent)
+	}
+}
