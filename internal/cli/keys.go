@@ -43,6 +43,9 @@ func keysNewCommand() *cobra.Command {
 	encrypt := cmd.Flags().Bool("encrypt", false, "lock it with a password")
 	passwordFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+		if cmd.Flags().Changed(passwordFileFlag) && !*encrypt {
+			return errors.New("--password-file locks a new key only with --encrypt; give both, or neither for a plain key")
+		}
 		var seed [32]byte
 		_, _ = rand.Read(seed[:]) // It cannot fail.
 		if *encrypt {

@@ -93,3 +93,10 @@ func TestEncryptRefusesAKeyAsItsOwnPassword(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAKeyThatIsGivenAPasswordIsNeverSavedInTheClear(t *testing.T) {
+	enterNetwork(t)
+	writeFile(t, "chosen", "open sesame")
+	refuse(t, "keys new new.key --password-file chosen", "--encrypt")
+	succeed(t, "keys new new.key --password-file chosen --encrypt") // It would not replace a file.
+}
