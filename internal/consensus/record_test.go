@@ -360,3 +360,37 @@ func TestOfThreeNodesThatImportOneExportOnlyOneEverSignsWithIt(t *testing.T) {
 		}
 	})
 }
+
+func TestAKeyThatHasMovedIsNotCreditedWithItsOldNodesBlocks(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		c := newCluster(t, 4)
+		from, to := c.nodes[2], c.nodes[3]
+		blocks := func(n *node) int {
+			text, err := os.ReadFile(n.config.Home.SignatureLog())
+			c.must(err)
+			return bytes.Count(text, []byte(`"kind":"block"`))
+		}
+		c.must(os.RemoveAll(to.config.Home.ValidatorDir()))
+		c.start(c.nodes...)
+		for c.awaitSettling(c.nodes...); blocks(from) < 5; {
+			c.awaitSettling(c.nodes...)
+		}
+		c.cutPower(from, to)
+		move := operator.Move{Home: from.config.Home, File: filepath.Join(t.TempDir(), "keys"), Password: "p", Cost: keystore.Cheap}
+		keys, err := move.Export(t.Context(), nil)
+		move.Home = to.config.Home
+		_, importErr := move.Import()
+		c.must(errors.Join(err, importErr))
+		c.start(to)
+		c.awaitSettling(c.nodes[0], c.nodes[1], to)
+		c.cutPower(to)
+
+		var card struct {
+			Scores map[bls.PublicKey]struct{ Blocks int }
+		}
+		text, err := os.ReadFile(to.config.Home.ScorecardFile())
+		if c.must(errors.Join(err, json.Unmarshal(text, &card))); card.Scores[keys[0]].Blocks > blocks(to) {
+			t.Errorf("the new node signed %d blocks, and counts %d", blocks(to), card.Scores[keys[0]].Blocks)
+		}
+	})
+}

@@ -2,8 +2,10 @@ package consensus
 
 import (
 	"context"
+	"slices"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/consensus/driver"
 	"github.com/larchmont-pay/larchmont/internal/consensus/scorecard"
 	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
@@ -18,9 +20,25 @@ func (n *node) keepScores(ctx context.Context) {
 	for running := len(n.signer.Keys()) > 0; running; {
 		running = await.Sleep(ctx, scoresInterval)
 		n.countBlocks()
-		if err := n.scores.Save(n.Home.ScorecardFile()); err != nil {
-			n.Logger.Warn("could not save the validators' scores", "why", err)
-		}
+		n.saveScores()
+	}
+}
+
+// openScores takes a key whose past the signing record does not cover for one that has just arrived.
+func (n *node) openScores(config driver.Config) {
+	n.scores = scorecard.Open(n.Home.ScorecardFile(), n.beaconID, n.signer.Keys())
+	if config.Keeper == nil {
+		return
+	}
+	if _, unrecorded := config.Keeper.Kept(); len(unrecorded)+len(n.onProbation) > 0 {
+		n.scores.Arrive(slices.Concat(unrecorded, n.onProbation), n.slots.SlotAt(n.Clock.NowMs())+1) // No node proposes in the slot of its start.
+		n.saveScores()
+	}
+}
+
+func (n *node) saveScores() {
+	if err := n.scores.Save(n.Home.ScorecardFile()); err != nil {
+		n.Logger.Warn("could not save the validators' scores", "why", err)
 	}
 }
 

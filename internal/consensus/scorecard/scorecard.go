@@ -44,6 +44,8 @@ type saved struct {
 	BeaconID wire.Hash                `json:"beacon_id"`
 	Height   uint64                   `json:"height"` // Of the last block counted.
 	Scores   map[bls.PublicKey]*Score `json:"scores"`
+	// Arrived is the first slot whose blocks count, for each key that may have run on another node before.
+	Arrived map[bls.PublicKey]beacon.Slot `json:"arrived,omitempty"`
 }
 
 // Open takes up the saved scores of these keys. If there are none for this beacon chain, it starts from zero.
@@ -58,9 +60,20 @@ func Open(path string, beaconID beacon.ID, keys []bls.PublicKey) *Card {
 	for _, key := range keys {
 		card.ours[key] = cmp.Or(old.Scores[key], new(Score))
 	}
+	card.saved.Arrived = map[bls.PublicKey]beacon.Slot{}
+	maps.Copy(card.saved.Arrived, old.Arrived)
 	maps.Copy(card.saved.Scores, old.Scores)
 	maps.Copy(card.saved.Scores, card.ours)
 	return card
+}
+
+// Arrive leaves out those of the keys' blocks before a slot that are yet to be counted, since another node made them.
+func (c *Card) Arrive(keys []bls.PublicKey, slot beacon.Slot) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, key := range keys {
+		c.saved.Arrived[key] = slot
+	}
 }
 
 // Save writes the card to a file.
@@ -90,7 +103,7 @@ func (c *Card) CountBlock(header *beacon.Header, payload func() *ledger.Block) {
 	}
 	c.saved.Height = header.Height
 	score := c.ours[header.Proposer]
-	if score == nil {
+	if score == nil || header.Slot < c.saved.Arrived[header.Proposer] {
 		return
 	}
 	score.Blocks++
