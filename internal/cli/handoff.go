@@ -184,8 +184,8 @@ func describeReadiness(r operator.Readiness) string {
 	default:
 		text.WriteString("No handoff is in sight.\n")
 	}
-	fmt.Fprintf(&text, "Stake: %.0f%% online, %.0f%% with these settings. On the old rules: %.0f%% of peers, %.0f%% of recent mined blocks.\n",
-		100*r.StakeOnline, 100*r.StakeSignalled, 100*r.PeersOnOldRules, 100*r.BlocksOnOldRules)
+	fmt.Fprintf(&text, "Stake: %s online, %.0f%% with these settings. On the old rules: %.0f%% of peers, %.0f%% of recent mined blocks.\n",
+		operator.OnlineShare(r.StakeOnline, 0), 100*r.StakeSignalled, 100*r.PeersOnOldRules, 100*r.BlocksOnOldRules)
 	for _, peer := range r.DifferingPeers {
 		fmt.Fprintf(&text, "Peer %s has other handoff settings (%s).\n", peer.ID, peer.Digest.Short())
 	}

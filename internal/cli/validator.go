@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -92,7 +93,11 @@ func validatorStatusCommand() *cobra.Command {
 			case operator.StageDeposited:
 				line += fmt.Sprintf(" %s, and waiting for the beacon genesis or, if that has passed it by, for a block after the handoff to register it", v.Stake)
 			default:
-				line += fmt.Sprintf(" since slot %d, stake %s, online %t, slashed %t", v.SinceSlot, v.Stake, v.Online, v.Slashed)
+				online := strconv.FormatBool(v.Online)
+				if v.OnlineUnknown {
+					online = "unknown"
+				}
+				line += fmt.Sprintf(" since slot %d, stake %s, online %s, slashed %t", v.SinceSlot, v.Stake, online, v.Slashed)
 			}
 			if v.Suspended && v.Stage == registry.Active.String() {
 				line += ", SUSPENDED until its node has shown life"

@@ -43,6 +43,8 @@ func tabulate(validators []admin.Validator) string {
 			stage += ", suspended"
 		case v.Stage == "active" && !v.Hosted:
 			stage += ", not signing here"
+		case v.Stage == "active" && v.OnlineUnknown:
+			stage += ", no votes seen from anyone"
 		case v.Stage == "active" && !v.Online:
 			stage += ", offline"
 		}

@@ -2,8 +2,10 @@ package consensus_test
 
 import (
 	"context"
+	"encoding/json"
 	"net"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -68,6 +70,33 @@ func TestANodeListsTheValidatorsOnlyOnceItHasCaughtUpAndThenAtOnce(t *testing.T)
 			case report.Slot != 0 && report.Syncing.IsZero():
 				t.Fatal("it has caught up, and lists nobody")
 			}
+		}
+	})
+}
+
+func TestWithAThirdOfTheStakeLeftNoValidatorIsCalledOffline(t *testing.T) {
+	if race.Detector {
+		t.Skip("it needs the virtual clock")
+	}
+	p2ptest.Bubble(t, func(t *testing.T) {
+		c := newCluster(t, 3)
+		n, key := c.nodes[0], c.file.Beacon().Validators[0].Key
+		client := http.Client{Transport: &http.Transport{DisableKeepAlives: true, DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+			return n.config.Sockets.DialContext(ctx, "unix", n.config.Home.ConsensusSocket())
+		}}}
+		c.start(c.nodes...)
+		c.awaitSettling(c.nodes...)
+		c.cutPower(c.nodes[1:]...)
+		c.await("it sees no votes", func(s engineState) bool { return s.Report.OnlineStake == 0 && len(s.Report.KeyFaults) > 0 }, n)
+		if remedy := n.State().Report.KeyFaults[0].Remedy; !strings.HasPrefix(remedy, "bring the other validators back") {
+			t.Errorf("its operator is told: %s", remedy)
+		}
+		response, err := client.Do(must(http.NewRequestWithContext(t.Context(), http.MethodGet, "http://node/v1/validators/"+key.String(), nil)))
+		c.must(err)
+		var answer map[string]any
+		c.must(json.NewDecoder(response.Body).Decode(&answer))
+		if c.must(response.Body.Close()); answer["online"] != nil || answer["online_unknown"] == nil {
+			t.Errorf("it answers %v", answer)
 		}
 	})
 }

@@ -27,7 +27,9 @@ const (
 		"run `larchmont validator adopt`, which risks the stake, and restart the consensus process"
 	unplacedRemedy = "bring the other validators back first; only if the key is still silent when all that can return " +
 		"have, run `larchmont validator adopt`, which risks the stake, and restart the consensus process"
-	launchRemedy = "keys that were imported or copied join only once over a third of the stake has launched it; if it needs these, " +
+	missedRemedy  = "see whether the node is syncing, and check its clock, its peers and its ports"
+	unheardRemedy = "bring the other validators back; only if they are running, " + missedRemedy
+	launchRemedy  = "keys that were imported or copied join only once over a third of the stake has launched it; if it needs these, " +
 		"check by another clock that it has not begun, run `larchmont validator adopt`, and restart the consensus process"
 
 	// offlineGraceSlots lets a node start, or a key join the set, before its votes are missed.
@@ -75,8 +77,7 @@ func faultOf(v registry.Validator, missed bool) (fault, detail, remedy string) {
 		return rest.KeyOffline, "is suspended, for a long absence",
 			"keep its node running and at the head, and it returns to the set by itself"
 	case missed:
-		return rest.KeyOffline, "is in the set, and its votes are not being counted",
-			"see whether the node is syncing, and check its clock, its peers and its ports"
+		return rest.KeyOffline, "is in the set, and its votes are not being counted", missedRemedy
 	case v.Stage >= registry.Exiting:
 		return rest.KeyExiting, "is " + v.Stage.String(),
 			"if you asked for that, delete its file once it has left; if not, its owner's key is in other hands"
@@ -108,6 +109,9 @@ func (n *node) keyFaults(state *registry.State, committee *beacon.Committee, onl
 		missed := member && !online.Has(place) && settled && slot > record.SinceSlot+offlineGraceSlots &&
 			(!slices.Contains(n.onProbation, key) || len(signing.OnProbation(n.Home, []bls.PublicKey{key})) == 0)
 		if fault, detail, remedy := faultOf(record, missed); registered && fault != "" && (fault != rest.KeyOffline || !abstaining) {
+			if remedy == missedRemedy && online.Count() == 0 {
+				detail, remedy = "is in the set, but votes are counted only once over a third of the stake is heard", unheardRemedy
+			}
 			faults = addFault(faults, key, rest.KeyFault{Fault: fault, Keys: 1, Detail: detail, Remedy: remedy})
 		}
 	}

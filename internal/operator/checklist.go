@@ -140,7 +140,7 @@ func (r *Readiness) checkConsensus(node rest.Handoff, c rest.Consensus, beacon *
 		"see `larchmont validator status`: deposit for the rest, wait for their activation or reinstatement, or remove those that have left")
 	r.check("finality", c.FinalizedSlot > 0 && c.Slot <= c.FinalizedSlot+finalityLagSlotsMax, fmt.Sprintf("slot %d is final", c.FinalizedSlot), "2/3 of stake must be online and connected; see the runbook")
 	r.check("stake online", node.Phase == rest.PhaseStaked || r.StakeOnline >= safeOnlineShare,
-		fmt.Sprintf("%.1f%% of stake is online; %.0f%% is wanted before the day", 100*r.StakeOnline, 100*safeOnlineShare),
+		fmt.Sprintf("%s of stake is online; %.0f%% is wanted before the day", OnlineShare(r.StakeOnline, 1), 100*safeOnlineShare),
 		"find the missing validators, or put the day off; see the runbook")
 	r.check("stake agrees", r.StakeSignalled >= safeOnlineShare,
 		fmt.Sprintf("%.1f%% of stake has these handoff settings; %.0f%% is wanted",
@@ -161,4 +161,12 @@ func DescribeFault(fault rest.KeyFault) string {
 		return fmt.Sprintf("%s (and %d more keys)", fault.Detail, fault.Keys-1)
 	}
 	return fault.Detail
+}
+
+// OnlineShare words the share of stake that is online. Votes are summed only from over a third, so zero stands for any less.
+func OnlineShare(share float64, decimals int) string {
+	if share == 0 {
+		return "a third or less"
+	}
+	return fmt.Sprintf("%.*f%%", decimals, 100*share)
 }

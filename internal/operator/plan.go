@@ -119,7 +119,7 @@ func CheckBeacon(node rest.Handoff) error {
 	case c.FinalizedSlot == 0 || c.Slot > c.FinalizedSlot+finalityLagSlotsMax:
 		return fmt.Errorf("the beacon chain is not finalizing (slot %d, finalized %d), so ending mining would leave nothing final; see `larchmont handoff status`", c.Slot, c.FinalizedSlot)
 	case share(c.OnlineStake, c.TotalStake) < safeOnlineShare:
-		return fmt.Errorf("only %.0f%% of stake is online, and %.0f%% is the least safe margin over 2/3; find the missing validators first", 100*share(c.OnlineStake, c.TotalStake), 100*safeOnlineShare)
+		return fmt.Errorf("only %s of stake is online, and %.0f%% is the least safe margin over 2/3; find the missing validators first", OnlineShare(share(c.OnlineStake, c.TotalStake), 0), 100*safeOnlineShare)
 	case node.Sync.Syncing && node.Sync.Cause != string(readiness.Mining): // That is what an override is for.
 		return fmt.Errorf("this node is syncing (%s), so it cannot tell where the chain stands; wait, or use another", node.Sync.Reason)
 	}

@@ -58,10 +58,25 @@ type Validator struct {
 	Online         bool        `json:"online"` // Its vote has been seen lately.
 	Hosted         bool        `json:"hosted"` // Its key is on this node.
 	FinalizedSlot  beacon.Slot `json:"finalized_slot"`
+	// OnlineUnknown says that the node sees no votes at all, since they are summed only from over a third of the stake.
+	OnlineUnknown bool `json:"online_unknown,omitempty"`
 	// Syncing is added by the operator's commands, if the node was not serving its head when asked. The rest may then be old.
 	Syncing bool `json:"syncing,omitempty"`
 	// Score is given only for a hosted key.
 	Score *scorecard.Score `json:"score,omitempty"`
+}
+
+// MarshalJSON makes "online" null while it is unknown.
+func (v Validator) MarshalJSON() ([]byte, error) {
+	type plain Validator
+	if !v.OnlineUnknown {
+		return json.Marshal(plain(v))
+	}
+	return json.Marshal(struct {
+		plain
+
+		Online *bool `json:"online"`
+	}{plain: plain(v)})
 }
 
 // Duties answers GET /v1/duties.
@@ -123,6 +138,7 @@ func serveValidator(w http.ResponseWriter, r *http.Request, now *Snapshot) {
 		Key: key, Owner: record.Owner, Stake: record.Stake, Stage: record.Stage.String(), SinceSlot: record.SinceSlot,
 		Slashed: record.Slashed, Online: member && now.Votes.Online.Has(index), Hosted: slices.Contains(now.Keys, key),
 		Suspended: record.Suspended, Forfeit: record.Forfeit(), FinalizedSlot: finalized.Header.Slot, Score: now.Score(key),
+		OnlineUnknown: member && now.Votes.OnlineStake == 0,
 	}
 	if record.Stage == registry.Left {
 		answer.WithdrawalSlot = record.HeldFrom(finalized.State.Current().Version) + beacon.Slot(now.Rules.WithdrawalDelaySlots)
