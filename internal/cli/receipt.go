@@ -171,7 +171,7 @@ func receiptVerifyCommand() *cobra.Command {
 }
 
 func verifyFile(cmd *cobra.Command, flags *receiptFlags, path string) (proved *receipt.Proved, err error) {
-	text, err := textfile.Read(path)
+	text, err := textfile.ReadSmall(path)
 	if err != nil {
 		return nil, err
 	}

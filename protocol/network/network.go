@@ -81,6 +81,11 @@ func (h *Handoff) BeaconHash() wire.Hash {
 
 // Parse reads and checks a network file. An unknown key is an error: a misspelt threshold must not pass for none.
 func Parse(data []byte) (*File, error) {
+	// An empty entry takes far more memory than text. Every entry of a list that may be long has an address or a key.
+	const fieldBytesMin, shortFieldsMax = 16, 1 << 16
+	if bytes.Count(data, []byte(",")) > len(data)/fieldBytesMin+shortFieldsMax {
+		return nil, errors.New("not a network file: it has too many entries for its size")
+	}
 	var f File
 	err := decodeStrictly(data, &f)
 	if err != nil || f.namesZeroAddress() {

@@ -3,6 +3,7 @@
 package textfile
 
 import (
+	"fmt"
 	"io"
 	"os"
 
@@ -29,4 +30,21 @@ func Read(path string) ([]byte, error) {
 		return nil, err
 	}
 	return Decode(saved), nil
+}
+
+// smallBytesMax is hundreds of times the size of any key, password or receipt.
+const smallBytesMax = 2 << 20
+
+// ReadSmall is [os.ReadFile] for a file of those kinds. It refuses a large one without reading it all, and does not decode.
+func ReadSmall(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	saved, err := io.ReadAll(io.LimitReader(file, smallBytesMax+1))
+	if len(saved) > smallBytesMax {
+		return nil, fmt.Errorf("%s is over %d MiB, which is too large for a file of its kind", path, smallBytesMax>>20)
+	}
+	return saved, err
 }

@@ -36,7 +36,7 @@ func readPrivate(path string) ([]byte, error) {
 	if !isPrivate(info) {
 		return nil, fmt.Errorf("others can read the secret in %s; run `chmod 600 %s`, or mount it with the mode 0440", path, path)
 	}
-	return os.ReadFile(path)
+	return textfile.ReadSmall(path)
 }
 
 // WriteFile replaces a file at once and durably: a reader, or a crash, finds the old one or the new.

@@ -31,6 +31,7 @@ const (
 
 	// A file chooses its own cost, so these cap what a damaged one can demand.
 	scryptBlocksMax = 1 << 23 // n·r·p; a block is 128 bytes, so 1 GiB
+	scryptWidthMax  = 1 << 12 // r·p; scrypt takes up to three times that many blocks more, and fills them slowly
 	pbkdf2RoundsMax = 1 << 24
 )
 
@@ -96,7 +97,8 @@ func stretch(kdf module[kdfParams], password string) ([]byte, error) {
 	}, norm.NFKD.String(password))
 
 	switch {
-	case kdf.Function == "scrypt" && min(params.N, params.R, params.P) > 0 && params.N <= scryptBlocksMax/params.R/params.P:
+	case kdf.Function == "scrypt" && min(params.N, params.R, params.P) > 0 &&
+		params.R <= scryptWidthMax/params.P && params.N <= scryptBlocksMax/params.R/params.P:
 		return scrypt.Key([]byte(password), salt, params.N, params.R, params.P, stretchedSize)
 	case kdf.Function == "pbkdf2" && params.PRF == "hmac-sha256" && params.Rounds > 0 && params.Rounds <= pbkdf2RoundsMax:
 		return pbkdf2.Key(sha256.New, password, salt, params.Rounds, stretchedSize)

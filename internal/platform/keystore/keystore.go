@@ -196,9 +196,9 @@ func visitAll(dir string, use func(path string, f *file) error) (first error) {
 		}
 		path := filepath.Join(dir, entry.Name())
 		var f file
-		data, err := textfile.Read(path)
+		data, err := textfile.ReadSmall(path)
 		if err == nil {
-			err = json.Unmarshal(data, &f)
+			err = json.Unmarshal(textfile.Decode(data), &f)
 		}
 		if err == nil {
 			err = use(path, &f)
