@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"io/fs"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -18,6 +19,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/consensus/signing"
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/handoff"
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/keystore"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
@@ -368,4 +370,24 @@ func TestADamagedRecordIsRefusedOrBarsNoKey(t *testing.T) {
 	if from, err := importText(string(sound)); err != nil || from != safety.Position {
 		t.Errorf("after the sound one, the node is barred until %s (%v)", from, err)
 	}
+}
+
+// Both folders have a file named password, so a plain copy of one over the other keeps only one of the two.
+func TestKnownIssueKeysThatAreRestoredOverOthersLockThem(t *testing.T) {
+	must := mustFor(t)
+	_, homes := newHomes(t, bls.GenerateKey())
+	for _, dir := range homes[:2] {
+		password, err := dir.Password()
+		must(err, signing.SaveNew(dir, []*bls.SecretKey{bls.GenerateKey()}, password, keystore.Cheap))
+	}
+	from, to := filepath.Dir(homes[0].PasswordFile()), filepath.Dir(homes[1].PasswordFile())
+	must(fs.WalkDir(os.DirFS(from), ".", func(name string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		text, err := os.ReadFile(filepath.Join(from, name))
+		return errors.Join(err, home.WriteFile(filepath.Join(to, name), text, 0o600))
+	}))
+	_, _, symptom := Move{Home: homes[1]}.load(nil)
+	knownissue.Shows(t, symptom)
 }
