@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -92,7 +93,11 @@ func validatorStatusCommand() *cobra.Command {
 			case operator.StageDeposited:
 				line += fmt.Sprintf(" %s, and waiting for the beacon genesis or, if that has passed it by, for a block after the handoff to register it", v.Stake)
 			default:
-				line += fmt.Sprintf(" since slot %d, stake %s, online %t, slashed %t", v.SinceSlot, v.Stake, v.Online, v.Slashed)
+				online := strconv.FormatBool(v.Online)
+				if v.OnlineUnknown {
+					online = "unknown"
+				}
+				line += fmt.Sprintf(" since slot %d, stake %s, online %s, slashed %t", v.SinceSlot, v.Stake, online, v.Slashed)
 			}
 			if v.Suspended && v.Stage == registry.Active.String() {
 				line += ", SUSPENDED until its node has shown life"
@@ -230,6 +235,11 @@ func stakingCommand(use, short string, deposits bool, orders func(staking) ([]cl
 
 // lookUp asks the home's node where the validators and the handoff stand.
 func (s *staking) lookUp(ctx context.Context, chosen []string) error {
+	if s.deposits && len(chosen) > 0 { // Only the key itself can sign its deposit.
+		if err := checkHeld(s.dir, chosen); err != nil {
+			return err
+		}
+	}
 	node, err := operator.PublicAPI(s.dir)
 	if err != nil {
 		return err

@@ -36,8 +36,15 @@ type parcel struct {
 	Keystores []keystore.Sealed `json:"keystores"`
 	// Records has one for each keystore, or none if there is no beacon chain yet or the export broke off. A key that had none has nil.
 	Records []*signing.Record `json:"signing_records"`
+	// RecordsSum shows damage to the records, as each keystore's checksum does for its key. Earlier releases wrote none.
+	RecordsSum wire.Hash `json:"signing_records_sum,omitzero"`
 	// FeeAccounts has those of the keys that have their own.
 	FeeAccounts home.FeeAccounts `json:"fee_accounts,omitempty"`
+}
+
+func (p parcel) sumRecords() wire.Hash {
+	encoded, _ := json.Marshal(p.Records) // If this fails, so does the writing of the parcel.
+	return wire.Sum("larchmont/exported-records/v1", encoded)
 }
 
 // feeAccountsOf leaves out other keys, so that one customer's file cannot redirect another's fees.
@@ -48,6 +55,7 @@ func (p parcel) feeAccountsOf(keys []bls.PublicKey) home.FeeAccounts {
 }
 
 // Export takes keys out of the home, or all if none is chosen. It returns once the node signs with them no more.
+// If it fails, it leaves them in the home.
 func (m Move) Export(ctx context.Context, chosen []bls.PublicKey) (keys []bls.PublicKey, err error) {
 	file, err := home.ReadNetwork(m.Home.NetworkFile())
 	if err != nil {
@@ -88,8 +96,11 @@ func (m Move) Export(ctx context.Context, chosen []bls.PublicKey) (keys []bls.Pu
 		err = m.write(p, home.WriteFile)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("the keys are in %s, but this node may still be signing with them; "+
-			"stop it before you import them: %w", m.File, err)
+		if undoErr := m.undoExport(secrets, keys, unrecorded); undoErr != nil {
+			return nil, fmt.Errorf("the keys are in %s, but this node may still be signing with them; "+
+				"stop it before you import them: %w", m.File, errors.Join(err, undoErr))
+		}
+		return nil, fmt.Errorf("nothing was exported, and the keys are back in the home; stop the node, and export again: %w", err)
 	}
 	_ = signing.End(m.Home, keys) // A failure matters only if a key is copied back by hand.
 	if len(p.FeeAccounts) > 0 {   // A failure matters only if a key comes back with none.
@@ -100,6 +111,23 @@ func (m Move) Export(ctx context.Context, chosen []bls.PublicKey) (keys []bls.Pu
 		})
 	}
 	return keys, nil
+}
+
+// undoExport puts keys back, since a file without their records could end no stall. They have been nowhere else, so the
+// home's record covers those that it did.
+func (m Move) undoExport(secrets []*bls.SecretKey, keys, unrecorded []bls.PublicKey) error {
+	password, err := m.Home.Password()
+	if err == nil {
+		err = keystore.Save(m.Home.ValidatorDir(), secrets, password, m.Cost)
+	}
+	recorded := slices.DeleteFunc(slices.Clone(keys), func(key bls.PublicKey) bool { return slices.Contains(unrecorded, key) })
+	if err == nil && len(recorded) > 0 {
+		err = signing.Begin(m.Home, recorded)
+	}
+	if err != nil {
+		return err
+	}
+	return os.Remove(m.File)
 }
 
 func (m Move) load(chosen []bls.PublicKey) (secrets []*bls.SecretKey, keys []bls.PublicKey, _ error) {
@@ -128,6 +156,7 @@ func (m Move) load(chosen []bls.PublicKey) (secrets []*bls.SecretKey, keys []bls
 }
 
 func (m Move) write(p parcel, publish func(string, []byte, fs.FileMode) error) error {
+	p.RecordsSum = p.sumRecords()
 	encoded, err := json.MarshalIndent(p, "", "  ")
 	if err != nil {
 		return err
@@ -140,7 +169,7 @@ func awaitDropped(ctx context.Context, dir home.Home, keys []bls.PublicKey) (err
 	poll(ctx, nodePatience, func() bool {
 		for _, key := range keys {
 			validator := admin.Validator{Key: key}
-			if err = askConsensus(ctx, dir, &validator, asItStands); err == nil && validator.Hosted {
+			if err = askConsensus(ctx, dir, &validator, onlyHosted); err == nil && validator.Hosted {
 				err = errors.New("it has not dropped them yet")
 				return false
 			} else if err != nil {
@@ -177,11 +206,13 @@ func (m Move) Import() (keys []bls.PublicKey, err error) {
 	if err == nil && len(p.FeeAccounts) > 0 {
 		err = m.Home.ChangeFeeAccounts(func(accounts home.FeeAccounts) { maps.Copy(accounts, p.feeAccountsOf(keys)) })
 	}
-	if err == nil { // A key that was taken out by hand has left its mark.
-		err = signing.End(m.Home, slices.DeleteFunc(slices.Clone(keys), func(key bls.PublicKey) bool {
+	if err == nil {
+		arriving := slices.DeleteFunc(slices.Clone(keys), func(key bls.PublicKey) bool {
 			_, absent := os.Stat(keystore.Path(m.Home.ValidatorDir(), key))
 			return absent == nil
-		}))
+		})
+		// A key that was taken out by hand has left its mark.
+		err = errors.Join(signing.End(m.Home, arriving), signing.BeginProbation(m.Home, arriving))
 	}
 	if err != nil {
 		return nil, err
@@ -215,6 +246,10 @@ func (m Move) read(chainID wire.Hash) (secrets []*bls.SecretKey, _ *parcel, err 
 	}
 	if err != nil || len(p.Keystores) == 0 || len(p.Records) != 0 && len(p.Records) != len(p.Keystores) {
 		return nil, nil, fmt.Errorf("%s is no EIP-2335 keystore, and was not made by `larchmont validator export`, or is damaged", m.File)
+	}
+	if p.RecordsSum != (wire.Hash{}) && p.RecordsSum != p.sumRecords() {
+		return nil, nil, fmt.Errorf("the signing records in %s are damaged; copy the export again. If no sound copy is left, "+
+			"delete its signing_records and signing_records_sum, and the keys come with no record", m.File)
 	}
 	if p.ChainID != chainID {
 		return nil, nil, fmt.Errorf("those keys are from chain %s, and this node follows %s", p.ChainID.Short(), chainID.Short())

@@ -4,18 +4,22 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"io/fs"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"reflect"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/admin"
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/internal/consensus/signing"
+	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/handoff"
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/keystore"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
@@ -303,4 +307,87 @@ func TestAKeysFeeAccountMovesWithItAndNoOtherDoes(t *testing.T) {
 			t.Errorf("home %d has %v (%v)", i, got, err)
 		}
 	}
+}
+
+func TestAnExportThatTheNodeDoesNotConfirmCanBeRepeatedWithItsRecord(t *testing.T) {
+	must, secret := mustFor(t), bls.GenerateKey()
+	file, homes := newHomes(t, secret)
+	password, err := homes[0].Password()
+	must(err, signing.SaveNew(homes[0], []*bls.SecretKey{secret}, password, keystore.Cheap))
+	release, err := homes[0].Lock(home.ConsensusPart)
+	must(err)
+	listener, err := engineapi.Socket(homes[0].ConsensusSocket()).Listen(t.Context())
+	must(err)
+	ctx, interrupt := context.WithCancel(t.Context())
+	go func() {
+		defer interrupt()
+		if asking, err := listener.Accept(); err == nil {
+			_ = asking.Close()
+		}
+	}()
+	move := Move{Home: homes[0], File: filepath.Join(t.TempDir(), "keys"), Password: "p", Cost: keystore.Cheap}
+	_, err = move.Export(ctx, nil)
+	if _, absent := os.Stat(move.File); err == nil || absent == nil {
+		t.Errorf("it ended with %v, and of its file: %v", err, absent)
+	}
+	release()
+	must(listener.Close())
+
+	moveAll(t, homes[0], homes[1])
+	_, records, err := signing.Imported(homes[1], beacon.NewID(file.ChainID(), file.Beacon()), []bls.PublicKey{secret.PublicKey()})
+	if must(err); len(records) != 1 {
+		t.Error("the key came without its record")
+	}
+}
+
+func TestADamagedRecordIsRefusedOrBarsNoKey(t *testing.T) {
+	must, secret := mustFor(t), bls.GenerateKey()
+	file, homes := newHomes(t, secret)
+	beaconID, safety := beacon.NewID(file.ChainID(), file.Beacon()), core.Safety{Position: beacon.Position{Round: 7}}
+	password, err := homes[0].Password()
+	must(err, signing.SaveNew(homes[0], []*bls.SecretKey{secret}, password, keystore.Cheap))
+	keep(t, homes[0], beaconID, safety)
+	move := Move{Home: homes[0], File: filepath.Join(t.TempDir(), "keys"), Password: "p", Cost: keystore.Cheap}
+	keys, err := move.Export(t.Context(), nil)
+	sound, readErr := os.ReadFile(move.File)
+	must(err, readErr)
+	move.Home = homes[1]
+	importText := func(text string) (beacon.Position, error) {
+		must(os.WriteFile(move.File, []byte(text), 0o600))
+		_, refusal := move.Import()
+		record, _, err := signing.Imported(move.Home, beaconID, keys)
+		must(err)
+		return record.NotarizeFrom, refusal
+	}
+
+	damaged := strings.Replace(string(sound), `"era": 0`, `"era": 8`, 1)
+	if _, err := importText(damaged); err == nil {
+		t.Error("a damaged export was imported")
+	}
+	if from, err := importText(strings.Replace(damaged, "signing_records_sum", "unknown", 1)); err != nil || from.Era != 0 {
+		t.Errorf("one with no checksum bars the node until %s (%v)", from, err)
+	}
+	if from, err := importText(string(sound)); err != nil || from != safety.Position {
+		t.Errorf("after the sound one, the node is barred until %s (%v)", from, err)
+	}
+}
+
+// Both folders have a file named password, so a plain copy of one over the other keeps only one of the two.
+func TestKnownIssueKeysThatAreRestoredOverOthersLockThem(t *testing.T) {
+	must := mustFor(t)
+	_, homes := newHomes(t, bls.GenerateKey())
+	for _, dir := range homes[:2] {
+		password, err := dir.Password()
+		must(err, signing.SaveNew(dir, []*bls.SecretKey{bls.GenerateKey()}, password, keystore.Cheap))
+	}
+	from, to := filepath.Dir(homes[0].PasswordFile()), filepath.Dir(homes[1].PasswordFile())
+	must(fs.WalkDir(os.DirFS(from), ".", func(name string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		text, err := os.ReadFile(filepath.Join(from, name))
+		return errors.Join(err, home.WriteFile(filepath.Join(to, name), text, 0o600))
+	}))
+	_, _, symptom := Move{Home: homes[1]}.load(nil)
+	knownissue.Shows(t, symptom)
 }

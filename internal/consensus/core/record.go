@@ -75,7 +75,13 @@ func (c *Core) sittingOut(kind beacon.Kind) []bls.PublicKey {
 	if kind == beacon.Here {
 		return c.unplaced()
 	}
-	return c.pastUnknown()
+	keys := c.pastUnknown()
+	for _, key := range c.onProbation() {
+		if !slices.Contains(keys, key) {
+			keys = append(keys, key)
+		}
+	}
+	return keys
 }
 
 // Imported is the signing record that came with keys from another node. The zero value bars nothing.
@@ -98,6 +104,11 @@ type Imported struct {
 func (s Safety) Export() Imported {
 	finalizeFrom := s.Position.NextRound().NextRound()
 	return Imported{NotarizeFrom: s.Position, FinalizeFrom: finalizeFrom, Turns: s.Proposed, Highest: s.Highest}
+}
+
+// Coherent reports whether the positions lie as close together as an export leaves them.
+func (i Imported) Coherent() bool {
+	return !i.FinalizeFrom.Less(i.NotarizeFrom) && !i.NotarizeFrom.NextRound().NextRound().Less(i.FinalizeFrom)
 }
 
 // With returns a record that bars all that either does.
