@@ -66,7 +66,7 @@ func read(ctx context.Context, csv io.Reader, options Options, into *parts, foun
 	if err != nil {
 		return err
 	}
-	columns, err := findLayout(next.text, options.Currency)
+	columns, err := findLayout(next.text, options)
 	if err != nil {
 		return err
 	} else if options.Unchecked && columns.doubt != nil {

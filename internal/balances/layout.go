@@ -23,16 +23,17 @@ type layout struct {
 	*sheet.Table
 	account, balance int // Columns.
 	hasKeys          bool
+	unchecked        bool // No known root or supply will show a misread row.
 	currency         *network.Currency
 	doubt            error // Why the result needs comparing with a known root or supply, if it does.
 }
 
-func findLayout(start []byte, currency *network.Currency) (*layout, error) {
+func findLayout(start []byte, options Options) (*layout, error) {
 	table, err := sheet.FindTable(start, isSurelyHeader)
 	if err != nil {
 		return nil, err
 	}
-	l := &layout{Table: table, currency: currency}
+	l := &layout{Table: table, currency: options.Currency, unchecked: options.Unchecked}
 	if err := l.chooseColumns(); err != nil {
 		return nil, &sheet.LineError{Line: table.FirstLine, Cause: err}
 	}
@@ -42,15 +43,16 @@ func findLayout(start []byte, currency *network.Currency) (*layout, error) {
 func (l *layout) chooseColumns() error {
 	var found bool
 	header := l.Header
-	l.account, found = sheet.Single(header.Where(sheet.Is(keyHeading)), l.First.Where(sheet.IsLikeAccount), header.Where(sheet.Mentions("address")))
+	if l.account, found = sheet.Single(header.Where(sheet.Is(keyHeading))); !found {
+		l.account, found = l.AccountColumn(sheet.Mentions("address"))
+	}
 	if !found {
 		return errors.New("several cells could be the account; add a header that calls one column address")
 	}
-	named := header.Where(sheet.Mentions("balance"))
-	if len(named) == 0 {
-		named = header.Where(sheet.Mentions("amount"))
-	}
-	if l.balance, found = sheet.Single(l.Besides(l.account), named); !found {
+	named := header.Where(func(heading string) bool {
+		return sheet.Mentions("balance")(heading) || sheet.Mentions("amount")(heading)
+	})
+	if l.balance, found = sheet.Single(l.Besides(l.account), header.Where(sheet.Is("balance")), named); !found {
 		return errors.New("no one cell is clearly the balance; write ADDRESS,BALANCE with no commas in the number, " +
 			"or add a header that calls just one column balance")
 	} else if header == nil {

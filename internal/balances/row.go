@@ -22,13 +22,22 @@ func (l *layout) parse(b *block, found *sheet.Faults) {
 	for line, row := range l.Rows(b.text, b.linesBefore, found) {
 		key, accountErr := l.parseAccount(row.Cell(l.account))
 		balance, balanceErr := l.parseBalance(row.Cell(l.balance))
-		if err := cmp.Or(accountErr, balanceErr); err != nil {
+		if err := cmp.Or(accountErr, balanceErr, l.checkNotSplit(row)); err != nil {
 			found.Add(line, err)
 			continue
 		}
 		b.entries = binary.LittleEndian.AppendUint64(append(b.entries, key[:]...), uint64(balance))
 		b.entries = binary.LittleEndian.AppendUint64(b.entries, line)
 	}
+}
+
+// checkNotSplit refuses a row that may have left a column out and made up for it with a comma in its balance.
+func (l *layout) checkNotSplit(row sheet.Row) error {
+	before := l.balance - 1
+	if l.unchecked && len(row) > 2 && (l.MayBeSplit(row, l.balance) || before != l.account && l.MayBeSplit(row, before)) {
+		return errors.New("a comma may have split the balance; if the number beside it is a column of its own, give the total as --supply")
+	}
+	return nil
 }
 
 var stakingKey = state.KeyOf(ledger.StakingAccount)

@@ -19,7 +19,10 @@ const separators = ",;\t|"
 // ErrNoAccounts means that a text has nothing like an account.
 var ErrNoAccounts = errors.New("it does not begin with rows that have an address and a number; save a spreadsheet as CSV, and unpack a compressed file")
 
-var accountPattern = regexp.MustCompile(`(?i)larch1[0-9a-z]*|[0-9a-z]{40,}`)
+var (
+	accountPattern = regexp.MustCompile(`(?i)larch1[0-9a-z]*|[0-9a-z]{40,}`)
+	addressPattern = regexp.MustCompile(`(?i)^\s*larch1[0-9a-z]+\s*$`)
+)
 
 // Table is where a CSV keeps its rows.
 type Table struct {
@@ -31,6 +34,7 @@ type Table struct {
 	fromLine  uint64 // Titles and the header are above it.
 	cells     int    // Of the header, or else of the first row.
 	filled    []int  // The columns of those cells that are not empty.
+	accounts  []int  // The columns that have an account in any of the first rows.
 }
 
 func (t *Table) reader(text []byte) *csv.Reader {
@@ -68,7 +72,20 @@ func FindTable(start []byte, isSurelyHeader func(Row) bool) (*Table, error) {
 		model = t.First
 	}
 	t.cells, t.filled = len(model), model.Where(isFilled)
+	t.accounts = t.First.Where(isLikeAccount)
+	if len(t.filled) > 2 { // The first row may lack its own account, and have another.
+		for _, row := range t.Rows(start, 0, new(Faults)) {
+			t.accounts = append(t.accounts, row.Where(addressPattern.MatchString)...)
+		}
+		slices.Sort(t.accounts)
+		t.accounts = slices.Compact(t.accounts)
+	}
 	return t, nil
+}
+
+// AccountColumn returns the only column that has accounts, or else the only one with such a heading.
+func (t *Table) AccountColumn(isHeading func(string) bool) (column int, found bool) {
+	return Single(t.accounts, t.Header.Where(isHeading))
 }
 
 // Besides returns the table's other columns.
@@ -107,6 +124,8 @@ func (t *Table) Rows(text []byte, linesBefore uint64, found *Faults) iter.Seq2[u
 			case line < t.fromLine || !slices.ContainsFunc(row, isFilled):
 			case t.isTooWide(row):
 				found.Add(line, errors.New("it has more cells than the first row; a cell with a comma in it must be in quotation marks"))
+			case slices.ContainsFunc(row, hasSwallowedARow):
+				found.Add(line, errors.New("a cell has swallowed the next row; look for a stray quotation mark"))
 			case !yield(line, row):
 				return
 			}
@@ -168,8 +187,12 @@ func Single(choices ...[]int) (column int, found bool) {
 	return -1, false
 }
 
-// IsLikeAccount reports whether a cell has an address or a key, perhaps a mistyped one.
-func IsLikeAccount(cell string) bool { return accountPattern.MatchString(cell) }
+func hasSwallowedARow(cell string) bool {
+	return strings.ContainsAny(cell, "\r\n") && isLikeAccount(cell)
+}
+
+// isLikeAccount reports whether a cell has an address or a key, perhaps a mistyped one.
+func isLikeAccount(cell string) bool { return accountPattern.MatchString(cell) }
 
 // Words returns a heading's, in lower case.
 func Words(heading string) []string {

@@ -78,7 +78,7 @@ func Read(csv io.Reader, amounts Amounts) (rows []Row, _ error) {
 
 func findLayout(table *sheet.Table, amounts Amounts) (l layout, err error) {
 	var found bool
-	if l.payee, found = sheet.Single(table.First.Where(sheet.IsLikeAccount), table.Header.Where(sheet.Is("address"))); !found {
+	if l.payee, found = table.AccountColumn(sheet.Is("address")); !found {
 		return l, errors.New("several cells could be the payee; add a header that calls one column address")
 	}
 	if l.amount, found = sheet.Single(table.Besides(l.payee), table.Header.Where(mentionsAmount)); !found {
@@ -129,8 +129,6 @@ func (l layout) parse(cells sheet.Row) (order client.Order, err error) {
 		return order, fmt.Errorf("the memo %.40q is not in UTF-8; save the file as CSV UTF-8", memo)
 	case len(memo) > ledger.MemoBytesMax:
 		return order, fmt.Errorf("the memo has %d bytes, and at most %d fit", len(memo), ledger.MemoBytesMax)
-	case strings.ContainsAny(memo, "\r\n") && sheet.IsLikeAccount(memo):
-		return order, errors.New("the memo has swallowed the next row; look for a stray quotation mark")
 	case reference != "":
 		if err := order.SetReference(strings.ToLower(reference)); err != nil {
 			return order, fmt.Errorf("%.40q: %w; to leave the column out, rename it", reference, err)
