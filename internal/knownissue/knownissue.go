@@ -1,7 +1,7 @@
 // Package knownissue marks a test as expected to fail, because it shows a bug that is still open.
 //
 // Such a test is never skipped. It plays the bug and passes only while the bug shows, so whoever mends the bug,
-// even by accident, is told to make it an ordinary test and to take the entry out of docs/known-issues.md.
+// even by accident, is told to make it an ordinary test and to take the entry out of the README.
 package knownissue
 
 import "testing"

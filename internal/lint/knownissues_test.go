@@ -11,7 +11,7 @@ import (
 )
 
 func TestThePageOfKnownIssuesNamesExactlyTheirTests(t *testing.T) {
-	page, err := os.ReadFile(filepath.Join(root, "docs", "known-issues.md"))
+	page, err := os.ReadFile(filepath.Join(root, "README.md"))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -19,12 +19,12 @@ func TestThePageOfKnownIssuesNamesExactlyTheirTests(t *testing.T) {
 	written := testsNamed(t, "TestKnownIssue")
 	for _, name := range written {
 		if !slices.Contains(listed, name) {
-			t.Errorf("%s has no entry in docs/known-issues.md", name)
+			t.Errorf("%s has no entry in the README's known issues", name)
 		}
 	}
 	for _, name := range listed {
 		if !slices.Contains(written, name) {
-			t.Errorf("docs/known-issues.md names %s, and there is no such test", name)
+			t.Errorf("the README names %s, and there is no such test", name)
 		}
 	}
 }
