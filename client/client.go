@@ -123,7 +123,9 @@ func NewTransport() *http.Transport {
 }
 
 func newHTTPClient() *http.Client {
-	return &http.Client{Transport: NewTransport(), CheckRedirect: refuseRedirect}
+	transport := NewTransport()
+	transport.MaxResponseHeaderBytes = 64 << 10 // An error quotes a bad header whole.
+	return &http.Client{Transport: transport, CheckRedirect: refuseRedirect}
 }
 
 // defaultHTTP serves every [Node] that was given none.

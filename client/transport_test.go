@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -76,5 +77,16 @@ func TestANodeThatNeverAnswersKeepsNoSocket(t *testing.T) {
 				t.Errorf("the socket to %s is still open after a minute", url)
 			}
 		})
+	}
+}
+
+func TestANodesHeadersAreBounded(t *testing.T) {
+	liar := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Padding", strings.Repeat("x", 1<<20))
+		_, _ = io.WriteString(w, "{}")
+	}))
+	defer liar.Close()
+	if _, err := (Node{URL: liar.URL}).Status(t.Context()); err == nil || !strings.Contains(err.Error(), "headers") {
+		t.Errorf("after a megabyte of headers: %v", err)
 	}
 }
