@@ -6,8 +6,8 @@
 
 **Cause.** Only a node's problems were made printable.
 
-**Fix.** Every command's error, and every answer in prose, has its control characters replaced where it is printed. Each line of an error is cut at 64 KiB.
+**Fix.** Every command's error, and every answer in prose, has its control characters replaced where it is printed. Each line of an error is cut at 64 KiB, and the client reads no more than that of headers.
 
-**Test.** `TestNoNodeCanSteerOrFloodTheTerminal`.
+**Test.** `TestNoNodeCanSteerOrFloodTheTerminal`, `TestANodesHeadersAreBounded`.
 
 **Cost.** None.
