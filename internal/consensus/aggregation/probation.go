@@ -13,7 +13,7 @@ const (
 	// another record for the key drops it, and would be slow to fetch it.
 	pushAgainEvery = 500 * time.Millisecond
 	// probationSpan lets the claim and then its answer each be dropped for as long as they can be, and cross the network.
-	probationSpan = 2 * (directory.Hold + 2*pushAgainEvery)
+	probationSpan = 2 * (directory.DropsForMs*time.Millisecond + 2*pushAgainEvery)
 )
 
 // probation times the keys that may not vote until a twin has had time to answer the node's claim.

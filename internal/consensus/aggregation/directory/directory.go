@@ -7,7 +7,6 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
@@ -19,8 +18,8 @@ import (
 // every node a signature check. One that comes sooner is fetched again later.
 const holdMs = 5000
 
-// Hold is how long a node may drop a key's newest record.
-const Hold = holdMs * time.Millisecond
+// DropsForMs is how long a node may drop a key's newest record.
+const DropsForMs = holdMs
 
 // Directory is the newest record for each member of a set. It is not safe for concurrent use.
 //
