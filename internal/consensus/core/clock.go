@@ -182,7 +182,7 @@ func (c *Core) doubtClock() {
 		v.freshSlot = max(v.freshSlot, 1)
 	}
 	v.proposeFrom, v.caughtUp, v.resumed = v.freshSlot, false, nil
-	v.listener = listener{votedSlot: v.listener.votedSlot}
+	v.listener = listener{votedSlot: max(v.listener.votedSlot, v.listener.castSlot)}
 	c.lease.quietSlot, c.lease.here = 0, nil
 	c.trust.heardSlot, c.trust.newsSlot, c.trust.timelyUntil, c.trust.lateMs = 0, 0, 0, 0
 	// Before genesis there is nobody to hear from, and nothing to have forgotten.

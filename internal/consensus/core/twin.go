@@ -37,9 +37,11 @@ const (
 type listener struct {
 	// voted says that the node has cast a notarize or a finalize, and so can learn no more by listening, but of keys on probation.
 	voted bool
-	// votedSlot is the newest slot that it knows an earlier run voted for. It is usually before
+	// votedSlot is the newest slot that it knows it voted for before it began to listen. It is usually before
 	// the first fresh slot, but not if the clock has been set back.
 	votedSlot beacon.Slot
+	// castSlot is the newest that it has voted for since. Keys on probation had no part in those votes.
+	castSlot beacon.Slot
 
 	waiting bool
 	since   beacon.Turn // When the wait began.
@@ -95,7 +97,7 @@ func (l *listener) until() beacon.Turn {
 // cast asks for a notarize or a finalize, once the record of it is on disk.
 func (c *Core) cast(statement beacon.Statement) {
 	l := &c.voter.listener
-	l.voted, l.waiting = true, false
+	l.voted, l.waiting, l.castSlot = true, false, max(l.castSlot, statement.Slot)
 	c.saveSafety()
 	c.emit(Sign{Statement: statement, Except: c.sittingOut(statement.Kind), Certificate: c.certificates.highest})
 }
