@@ -140,3 +140,23 @@ func TestALegacyNodeOffersWhatItsBlocksHoldOnceAPeerHasHandedOff(t *testing.T) {
 		}
 	})
 }
+
+func TestAnOrphanThatNoClientSentHereOutlivesAPowerCut(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		config, fs := crashable(t)
+		w := openWired(t, config)
+		genesis, id := w.chain.Head(), w.transfer.ID(w.chain.ChainID())
+		w.must(w.chain.Import(w.block(genesis, w.transfer)))
+		rival := w.block(genesis)
+		w.must(w.chain.Import(rival))
+		w.must(w.chain.Import(w.block(rival.Header)))
+		w.must(w.db.Sync())
+		config.FS = fs.CrashClone(vfs.CrashCloneCfg{})
+		w.stop()
+		w = openWired(t, config)
+		w.goRun(w.pool.Run)() // It ends after its first upkeep.
+		if _, kept := w.pool.Get(id); !kept {
+			t.Error("the transfer is lost")
+		}
+	})
+}

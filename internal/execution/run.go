@@ -22,6 +22,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/execution/catchup"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
 	"github.com/larchmont-pay/larchmont/internal/execution/dashboard"
 	"github.com/larchmont-pay/larchmont/internal/execution/engine"
@@ -220,6 +221,7 @@ func (n *node) openChain(ctx context.Context) error {
 		DB: db, Network: n.network, Clock: n.Clock, Logger: n.Logger, Retention: n.Settings.History.Duration,
 		Verified:     func(ids []wire.Hash, transfers []ledger.Transfer) []bool { return n.pool.VerifiedAll(ids, transfers) },
 		MayFund:      func(account ledger.Address) bool { return n.pool.MayFund(account) },
+		BeforeDrop:   func(blocks []blocktree.Contents) error { return n.pool.SaveOrphans(blocks) },
 		OnHeadChange: n.headMoved,
 		Scale:        n.Scale,
 		OrphansMax:   n.Settings.Engine.PoolTransfers,

@@ -77,8 +77,11 @@ type Config struct {
 	Verified func(ids []wire.Hash, transfers []ledger.Transfer) []bool
 	// MayFund is that of every [builder.Request].
 	MayFund func(ledger.Address) bool
+	// BeforeDrop is given blocks while the chain still has them, so that their transfers are on disk elsewhere
+	// before the commit that drops them. An error stops the engine.
+	BeforeDrop func([]blocktree.Contents) error
 	// OnHeadChange hears of each commit, in order, and holds up the next. It may read the Chain but not
-	// change it. Open calls neither function, so they may refer to a pool that is made afterwards.
+	// change it. Open calls none of these functions, so they may refer to a pool that is made afterwards.
 	OnHeadChange func(HeadChange)
 	// OrphansMax is the size of the pool, and so about how many transfers [Chain.Install] gives OnHeadChange. Zero means all.
 	OrphansMax int
@@ -226,6 +229,9 @@ func (c Config) withDefaults() Config {
 	}
 	if c.Verified == nil {
 		c.Verified = func(ids []wire.Hash, _ []ledger.Transfer) []bool { return make([]bool, len(ids)) }
+	}
+	if c.BeforeDrop == nil {
+		c.BeforeDrop = func([]blocktree.Contents) error { return nil }
 	}
 	if c.OnHeadChange == nil {
 		c.OnHeadChange = func(HeadChange) {}

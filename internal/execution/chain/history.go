@@ -75,7 +75,7 @@ func (c *Chain) Install(pivot *snapshot.Pivot, accounts *state.Import) error {
 		c.must(settled)
 		c.Snapshots.Clear()
 		c.refused.Purge()
-		orphans := c.orphansOf(pivot)
+		orphans := c.saveOrphans(pivot)
 		batch := c.archive.NewBatch()
 		meta := pivot.Restart(&c.tree, batch)
 		c.publisher.Signal(func(s *query.Signals) { s.Lease = clock.Lease{} })
@@ -97,17 +97,24 @@ func (c *Chain) Install(pivot *snapshot.Pivot, accounts *state.Import) error {
 	})
 }
 
-// orphansOf returns the newest of the canonical blocks that are not on a snapshot's chain, and whose transfers it could still include.
-func (c *Chain) orphansOf(pivot *snapshot.Pivot) (newest []blocktree.Contents) {
+// saveOrphans gives [Config].BeforeDrop the canonical blocks that are not on a snapshot's chain, and whose transfers it
+// could still include. They may not fit in memory, so it gives a few at a time, and returns only the newest.
+func (c *Chain) saveOrphans(pivot *snapshot.Pivot) (newest []blocktree.Contents) {
 	now := c.Now()
 	defer now.Close()
-	room := cmp.Or(c.config.OrphansMax, math.MaxInt)
+	var unsaved []blocktree.Contents
+	room, weight := cmp.Or(c.config.OrphansMax, math.MaxInt), 0
 	for block := range now.Newest(pivot.Block.Header.TimeMs, pivot.Orphans) {
-		newest = append(newest, blocktree.Contents{Block: block, IDs: block.Body.IDs(c.chainID)})
-		if room -= block.Body.Weight(); room <= 0 {
-			break
+		contents := blocktree.Contents{Block: block, IDs: block.Body.IDs(c.chainID)}
+		if room > 0 {
+			newest, room = append(newest, contents), room-block.Body.Weight()
+		}
+		if unsaved, weight = append(unsaved, contents), weight+block.Body.Weight(); weight >= ledger.TransfersMax {
+			c.must(c.config.BeforeDrop(unsaved))
+			unsaved, weight = nil, 0
 		}
 	}
+	c.must(c.config.BeforeDrop(unsaved))
 	return newest
 }
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -15,8 +16,15 @@ import (
 func comesBackFromUnder(t *testing.T, blocks, each int, lifeMs uint64, poolSize int) bool {
 	net, settings := chaintest.NewNetwork(t), chaintest.ThresholdAt(5)
 	server := net.Node(settings, snapshotsEvery(25))
+	saved := 0
 	node := net.Node(settings, func(c *chain.Config) {
 		c.Verified, c.OrphansMax = chain.Unchecked, poolSize
+		c.BeforeDrop = func(blocks []blocktree.Contents) error {
+			for _, contents := range blocks {
+				saved += len(contents.IDs)
+			}
+			return nil
+		}
 	})
 	common := finalize(server, mined(server, 5), 21)[:6]
 	node.Take(common[1:]...)
@@ -35,6 +43,9 @@ func comesBackFromUnder(t *testing.T, blocks, each int, lifeMs uint64, poolSize 
 	node.MustFollow(tip, nil)
 
 	install(t, node, server)
+	if saved != blocks*each+1 {
+		t.Errorf("%d transfers of %d were saved", saved, blocks*each+1)
+	}
 	held := 0
 	for _, block := range node.Dropped {
 		held += len(block.Body.Transfers)
@@ -46,7 +57,7 @@ func comesBackFromUnder(t *testing.T, blocks, each int, lifeMs uint64, poolSize 
 	return len(oldest) == 1 && oldest[0].ID(net.ChainID) == buried.ID(net.ChainID)
 }
 
-// The rest are in the logs of the nodes that took them.
+// The rest are only saved.
 func TestASnapshotGivesBackAsManyLiveOrphansAsThePoolHolds(t *testing.T) {
 	for name, c := range map[string]struct {
 		blocks, each int

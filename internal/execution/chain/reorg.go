@@ -140,6 +140,7 @@ func (c *Chain) canonicalAbove(height uint64) []blocktree.Contents {
 
 // commit is the only way in which the tip moves: indexes, accounts and Meta change together.
 func (c *Chain) commit(dropped []blocktree.Contents, added branch.Nodes, tip *branch.Node, asHead bool) {
+	c.must(c.config.BeforeDrop(dropped))
 	t, change := &c.tree, HeadChange{Dropped: dropped}
 	if t.Tip = tip.Record; asHead {
 		t.Head = tip.Record

@@ -203,7 +203,9 @@ func (p *Pool) place(e *item, nowMs, uptimeMs uint64) error {
 	case !p.covers(balance, t):
 		return ErrUnfunded
 	}
-	e.scheduleOffer(uptimeMs)
+	if e.scheduleOffer(uptimeMs); e.orphaned {
+		e.scheduleOrphanOffer(uptimeMs)
+	}
 	fleeting := e.own != nil && t.ExpiresAtMs < nowMs+bidLifeMinMs
 	if e.bucket = p.waiting.bucketFor(t, balance); fleeting {
 		e.bucket = p.waiting.lowest

@@ -165,7 +165,7 @@ func (p *Pool) mayBeDrained(payer ledger.Address) bool {
 // takeBack asks for no funds: what paid for an orphan may be an orphan too, and on its way back.
 // But the money may also exist only on the fork that was left, so a payer who had nothing else waiting is
 // doubted until its balance has been read, and displaces only the doubted.
-// One that finds no place is left to the node whose client sent it.
+// One that finds no place waits on the shelf.
 func (p *Pool) takeBack(orphans []*item) {
 	passedMs := p.passedMs()
 	for _, e := range orphans {
@@ -181,7 +181,7 @@ func (p *Pool) takeBack(orphans []*item) {
 // placeOrphan takes a transfer whose payer's balance has not been read. So its fee displaces nobody,
 // and puts it ahead of others only once the next audit has found the money.
 func (p *Pool) placeOrphan(e *item, doubted bool) {
-	e.offerAt = tenthsOf(p.uptimeMs() + orphanOfferUpkeeps*uint64(upkeepInterval.Milliseconds()))
+	e.scheduleOrphanOffer(p.uptimeMs())
 	if e.bucket = p.waiting.lowest; !p.full() {
 		e.bucket = p.waiting.bucketFor(&e.transfer, math.MaxUint64)
 	}

@@ -37,6 +37,9 @@ func (b *bench) forget(block []blocktree.Contents) {
 }
 
 func (b *bench) undo(block []blocktree.Contents) {
+	if err := b.SaveOrphans(block); err != nil {
+		b.t.Fatal(err)
+	}
 	b.forget(block)
 	b.HeadMoved(block, nil)
 }
@@ -170,6 +173,27 @@ func TestAnOrphanIsRememberedIfItExpiresWhileTheNodeIsOffWhetherOrNotItHadAPlace
 	for _, transfer := range orphans {
 		if _, known := b.Expiry(b.id(transfer)); !known {
 			t.Fatal("it was pending, and is now unknown")
+		}
+	}
+}
+
+func TestOtherNodesOrphansAllReturnAndTakeNoneOfTheClientsRoom(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		b := newBench(t, 10, vfs.NewMem())
+		b.tick() // It finds the shelf empty.
+		penniless, orphans := b.many(2, 70), b.many(1, 95)
+		fork := b.mine(slices.Concat(penniless, orphans)...)
+		b.balances[penniless[0].Payer] = 0
+		if b.undo(fork); restarts {
+			b.open(b.config, b.config.FS)
+		}
+		b.wantMined(orphans)
+		b.mustSubmit(b.unsigned(3))
+		b.nowMs, b.final = b.nowMs+200_000, true
+		b.mine()
+		b.wantKept(0)
+		if b.tick(); !b.shelf.isEmpty {
+			t.Error("orphans that are final or have expired are still on disk")
 		}
 	}
 }

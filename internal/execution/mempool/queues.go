@@ -20,7 +20,8 @@ type item struct {
 	own     *keptRow
 	encoded []byte
 	// yields says that it may take only a free place, or a doubted payer's.
-	yields bool
+	yields   bool
+	orphaned bool // Its block was undone, so peers may lack it.
 	// cameAfter is its charge's, if it has had a place before.
 	cameAfter *uint16
 	// readAt is one more than the count of the head's moves, if its payer's balance was read for it then.

@@ -120,7 +120,6 @@ func (p *Pool) discharge(i slot) {
 	p.kept.remove(i)
 }
 
-// reenter asks for places as any transfer does. Each takes a free one even without the money, which may be on its way back.
 func (p *Pool) reenter(lacking []charge) {
 	var items []*item
 	for i := range lacking {
@@ -128,6 +127,11 @@ func (p *Pool) reenter(lacking []charge) {
 			items = append(items, &item{id: saved.ID, transfer: saved.Transfer, yields: !lacking[i].restored, cameAfter: &lacking[i].cameAfter})
 		}
 	}
+	p.readmit(items)
+}
+
+// readmit asks for places as any transfer does. Each takes a free one even without the money, which may be on its way back.
+func (p *Pool) readmit(items []*item) {
 	p.admit(items)
 	p.mu.Lock()
 	defer p.mu.Unlock()

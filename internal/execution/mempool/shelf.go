@@ -1,11 +1,14 @@
 package mempool
 
 import (
+	"encoding/binary"
 	"errors"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -16,6 +19,8 @@ import (
 //   - Those in blocks that are not final, beyond [Pool.minedMax]. Before the handoff that can be an hour of blocks.
 //     Their keys are their places in the chain, so each is there once, and an undone block's lie together.
 //   - Those whose expiry has passed, but not by finalized time. A stall can leave days of them. They lie at height zero.
+//   - Orphans, which are the transfers of undone blocks, whoever sent them. They get places as those come free, but
+//     no charges, so that no fork can use up the room of this node's clients.
 //
 // A sweep goes round the shelf all the time. It deletes what is final or has finally expired, and gives a charge back to
 // what needs a block or an offer again. When blocks are undone, a second sweep begins at their height.
@@ -25,12 +30,14 @@ const (
 	// expiredBytesMax is some nine million transfers. Nobody has paid for those, so beyond it they keep their charges.
 	expiredBytesMax = 2 << 30
 	noHeight        = everyRow
+	// orphanMark is added to the index in an orphan's key, so that it never replaces the row of a client's transfer.
+	orphanMark = 1 << 63
 )
 
-// shelf is where the sweeps have got to. Only the upkeep uses it.
+// shelf is where the sweeps have got to. Only the upkeep uses it, but for added.
 type shelf struct {
-	lap, recheck []byte // The next keys. Nil means that the sweep is not going on.
-	added        int    // Since the last sweep.
+	lap, recheck []byte       // The next keys. Nil means that the sweep is not going on.
+	added        atomic.Int64 // Since the last sweep.
 	isEmpty      bool
 }
 
@@ -40,6 +47,26 @@ func (p *Pool) minedMax() int { return max(p.config.TransfersMax/2, minedMin) }
 // shelfKey has the id, since another fork may have had another transfer in that place.
 func (l *log) shelfKey(height, index uint64, id wire.Hash) []byte {
 	return append(appendNumber(l.key(shelfTable, height), index), id[:8]...)
+}
+
+func isOrphanKey(key []byte) bool { return binary.BigEndian.Uint64(key[17:]) >= orphanMark }
+
+// SaveOrphans shelves the transfers of blocks that are about to leave the head chain, and returns once they are on disk.
+func (p *Pool) SaveOrphans(blocks []blocktree.Contents) error {
+	saved := 0
+	for _, contents := range blocks {
+		for i, id := range contents.IDs {
+			key := p.log.shelfKey(contents.Block.Header.Height, orphanMark+uint64(i), id)
+			p.log.set(key, wire.MustMarshal(&keptRow{ID: id, Transfer: contents.Block.Body.Transfers[i]}))
+		}
+		saved += len(contents.IDs)
+	}
+	if saved == 0 {
+		return nil
+	}
+	err := p.log.sync(everyRow)
+	p.shelf.added.Add(int64(saved))
+	return err
 }
 
 func (l *log) hasRoomForExpired() bool {
@@ -66,7 +93,7 @@ func (p *Pool) shelve(leavers []leaver) {
 		}
 		if saved := p.log.read(l.row); saved != nil {
 			p.log.set(p.log.shelfKey(l.place.Height, index, saved.ID), wire.MustMarshal(saved))
-			p.shelf.added++
+			p.shelf.added.Add(1)
 			p.mu.Lock()
 			p.discharge(l.slot)
 			p.mu.Unlock()
@@ -81,8 +108,8 @@ func (p *Pool) sweep() error {
 	p.undoneFrom = noHeight
 	p.mu.Unlock()
 	s, first := &p.shelf, p.log.key(shelfTable, 0)
-	rows := lapRows + s.added
-	if s.isEmpty, s.added = s.isEmpty && s.added == 0, 0; s.isEmpty {
+	added := int(s.added.Swap(0))
+	if s.isEmpty = s.isEmpty && added == 0; s.isEmpty {
 		return nil
 	}
 	if from := p.log.key(shelfTable, max(undoneFrom, 1)); undoneFrom != noHeight && (s.recheck == nil || slices.Compare(from, s.recheck) < 0) {
@@ -98,7 +125,7 @@ func (p *Pool) sweep() error {
 	if from == nil {
 		from = first
 	}
-	next, seen, err := p.sweepFrom(from, rows, shadowed)
+	next, seen, err := p.sweepFrom(from, lapRows+added, shadowed)
 	s.lap, s.isEmpty = next, seen == 0 && slices.Equal(from, first)
 	return err
 }
@@ -126,7 +153,8 @@ func (p *Pool) sweepFrom(from []byte, rows int, shadowed bool) (next []byte, see
 			return nil, 0, p.log.db.Explain(err)
 		}
 		if seen += len(keys); len(keys) > 0 {
-			if stop := p.sortOut(keys, saved, shadowed); stop != nil {
+			orphans, stop := p.sortOut(keys, saved, shadowed)
+			if p.readmit(orphans); stop != nil {
 				return stop, seen, nil
 			}
 		}
@@ -134,7 +162,8 @@ func (p *Pool) sweepFrom(from []byte, rows int, shadowed bool) (next []byte, see
 	return next, seen, nil
 }
 
-func (p *Pool) sortOut(keys [][]byte, saved []keptRow, shadowed bool) (stop []byte) {
+// sortOut returns the orphans that should ask for a place.
+func (p *Pool) sortOut(keys [][]byte, saved []keptRow, shadowed bool) (orphans []*item, stop []byte) {
 	p.mu.Lock()
 	moves := p.funds.moves
 	p.mu.Unlock()
@@ -151,10 +180,18 @@ func (p *Pool) sortOut(keys [][]byte, saved []keptRow, shadowed bool) (stop []by
 			if !mined {
 				p.expire(id, expiresAtMs)
 			}
+		case isOrphanKey(keys[i]):
+			if !mined && moves == p.funds.moves {
+				p.included.delete(p.kept.key(id)) // A snapshot does not name every block that it undoes.
+			}
+			if !mined && expiresAtMs >= nowMs && !p.has(id) && !p.fullOfTrusted() {
+				orphans = append(orphans, &item{id: id, transfer: saved[i].Transfer, yields: true, orphaned: true})
+			}
+			continue
 		case expiresAtMs < passedMs || mined && (!shadowed || !worthRelaying(expiresAtMs, nowMs)):
 			continue
 		case mined && p.kept.mined() >= 2*p.minedMax() || !mined && p.kept.waiting >= max(5*p.config.TransfersMax, minedMin):
-			return keys[i]
+			return orphans, keys[i]
 		case p.kept.byID[p.kept.key(id)] != 0:
 			continue
 		default:
@@ -164,5 +201,5 @@ func (p *Pool) sortOut(keys [][]byte, saved []keptRow, shadowed bool) (stop []by
 		}
 		p.log.set(keys[i], nil)
 	}
-	return nil
+	return orphans, nil
 }

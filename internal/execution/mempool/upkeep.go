@@ -102,6 +102,10 @@ func (s *schedule) scheduleOffer(uptimeMs uint64) {
 	s.offerAt = tenthsOf(uptimeMs + relayedOfferDelayMs<<s.offers)
 }
 
+func (s *schedule) scheduleOrphanOffer(uptimeMs uint64) {
+	s.offerAt = tenthsOf(uptimeMs + orphanOfferUpkeeps*uint64(upkeepInterval.Milliseconds()))
+}
+
 // hasSpread works out the transfer's age from its first offer, which is due a fixed time after it came.
 func (s *schedule) hasSpread(uptimeMs uint64) bool {
 	return s.offers > 0 || s.offerAt <= tenthsOf(uptimeMs+relayedOfferDelayMs-spreadAfterMs)
