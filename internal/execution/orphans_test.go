@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/builder"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
@@ -159,4 +160,14 @@ func TestAnOrphanThatNoClientSentHereOutlivesAPowerCut(t *testing.T) {
 			t.Error("the transfer is lost")
 		}
 	})
+}
+
+func TestThePoolTakesUpTheRulesOfASnapshot(t *testing.T) {
+	w := newWired(t)
+	w.headMoved(chain.HeadChange{Snapshot: &ledger.Header{Version: ledger.Version3}})
+	bundle := w.transfer
+	bundle.Payee, bundle.Amount, bundle.Fee = ledger.Address{}, 0, 10
+	bundle.Bundle = &ledger.Bundle{Steps: []ledger.Step{{Kind: ledger.StepPay, From: bundle.Payer, To: ledger.Address{1}, Amount: 1}}}
+	bundle.Sign(w.chain.ChainID(), payerKey)
+	w.must(w.pool.AddRemote([]ledger.Transfer{bundle})[0])
 }

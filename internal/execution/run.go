@@ -240,6 +240,9 @@ func (n *node) openChain(ctx context.Context) error {
 }
 
 func (n *node) headMoved(move chain.HeadChange) {
+	if move.Snapshot != nil {
+		n.pool.HeadJumped(move.Snapshot)
+	}
 	n.pool.HeadMoved(move.Dropped, move.Added)
 	n.chain.State().Squeeze(n.pool.Len() > n.Settings.Engine.PoolTransfers/3 || n.api != nil && n.api.Crowded())
 }

@@ -94,6 +94,8 @@ type HeadChange struct {
 	Dropped []blocktree.Contents
 	// Added blocks, lowest first, have joined it.
 	Added []blocktree.Contents
+	// Snapshot is the new head, if the chain has jumped to it without adding the blocks between.
+	Snapshot *ledger.Header
 }
 
 // Chain is the writer of one engine's ledger. Those who only read should be given its Reader alone.

@@ -84,9 +84,7 @@ func (c *Chain) Install(pivot *snapshot.Pivot, accounts *state.Import) error {
 			c.broken("after installing a snapshot: %w", err)
 		}
 		c.log.Info("installed a snapshot", "block", header.Ref(), "blocks_to_backfill", meta.From-meta.BackfillTo)
-		if len(orphans) > 0 {
-			c.config.OnHeadChange(HeadChange{Dropped: orphans})
-		}
+		c.config.OnHeadChange(HeadChange{Dropped: orphans, Snapshot: header})
 		if c.tree.Target != nil && c.tree.Target.Header.Height <= header.Height {
 			target := c.tree.Target
 			c.tree.Target = nil

@@ -83,3 +83,16 @@ func TestALegacyNodeCanReadEachOfTheLastHoursTransfersBack(t *testing.T) {
 		t.Errorf("it finds %v", found)
 	}
 }
+
+func TestASnapshotIsAnnouncedThoughItOrphansNothing(t *testing.T) {
+	net, settings := chaintest.NewNetwork(t), chaintest.ThresholdAt(5)
+	var announced *ledger.Header
+	server := net.Node(settings, snapshotsEvery(25))
+	node := net.Node(settings, func(c *chain.Config) {
+		c.OnHeadChange = func(change chain.HeadChange) { announced = change.Snapshot }
+	})
+	finalize(server, mined(server, 5), 21)
+	if pivot := install(t, node, server); announced == nil || announced.Hash() != pivot.Hash() {
+		t.Errorf("it announced %v", announced)
+	}
+}

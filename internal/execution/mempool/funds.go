@@ -78,8 +78,7 @@ func (f *funds) spend(t *ledger.Transfer) {
 }
 
 // moved forgets every floor when blocks are undone, since a payer's income may have been in them.
-func (f *funds) moved(removed, added []blocktree.Contents) {
-	undone := len(removed) > 0
+func (f *funds) moved(undone bool, added []blocktree.Contents) {
 	for _, r := range f.readings {
 		r.added, r.undone = append(r.added, added...), r.undone || undone
 	}

@@ -23,7 +23,7 @@ func (p *Pool) HeadMoved(removed, added []blocktree.Contents) {
 
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.funds.moved(removed, added)
+	p.funds.moved(len(removed) > 0, added)
 	if len(orphans) >= p.config.TransfersMax {
 		p.undoneFrom = 0 // A snapshot names no more than that.
 	} else if len(removed) > 0 {
@@ -44,6 +44,16 @@ func (p *Pool) HeadMoved(removed, added []blocktree.Contents) {
 	for _, contents := range removed {
 		p.doubtPayees(contents.Block)
 	}
+}
+
+// HeadJumped takes up the rules and the time of a snapshot, and forgets the balances from before it. The chain cannot
+// say which transfers it holds until it has backfilled, so [Pool.dropSkipped] waits for the next block.
+func (p *Pool) HeadJumped(head *ledger.Header) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.followVersion(head.Version)
+	p.headTimeMs = head.TimeMs
+	p.funds.moved(true, nil)
 }
 
 // doubtPayees doubts all whom an orphaned block may have given their money, until the next audit has read their balances.
@@ -148,7 +158,7 @@ func (p *Pool) letOthersIn(step int) {
 		p.mu.Unlock()
 		runtime.Gosched()
 		p.mu.Lock()
-		p.funds.moved(nil, nil)
+		p.funds.moved(false, nil)
 	}
 }
 
