@@ -2,12 +2,14 @@ package execution
 
 import (
 	"encoding/binary"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
+	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -52,4 +54,19 @@ func TestAnUpgradeKeepsEveryMinedTransferThatIsNotFinal(t *testing.T) {
 	defer upgraded.stop()
 	defer upgraded.goRun(upgraded.pool.Run)()
 	p2ptest.Await(t, "the transfer waits for a block again", func() bool { return upgraded.pool.Has(id) })
+}
+
+func TestTheFirstReleaseRefusesAHomeWhoseTransfersItWouldNotFind(t *testing.T) {
+	config := testConfig(t, earlierNetwork())
+	first := disk.Config{Dir: config.Home.DataDir(home.EnginePart), Format: "engine/10"}
+	db, err := disk.Open(first)
+	if err != nil || db.Close() != nil {
+		t.Fatal(err)
+	}
+	upgraded := openWired(t, config)
+	upgraded.submit()
+	upgraded.stop()
+	if err := disk.CheckFormat(first); !errors.Is(err, disk.ErrFormat) {
+		t.Errorf("it says %v", err)
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/archive"
@@ -29,7 +30,7 @@ import (
 
 // Format is the [disk.Config] format of the store that a Chain expects. A change to it should come with a
 // migration in [StoreConfig], or every archive must fetch its history again.
-const Format = "engine/10"
+const Format = "engine/11"
 
 const (
 	refusedMax     = 4096
@@ -152,7 +153,14 @@ type Chain struct {
 // StoreConfig is how an engine opens its store. The benchmarks use it too, so that they
 // measure what a node runs. The caller adds the file system and the logger.
 func StoreConfig(dir string) disk.Config {
-	return disk.Config{Dir: dir, Format: Format, MemtableBytes: 16 << 20, Replaceable: archive.BodiesTable}
+	return disk.Config{
+		Dir: dir, Format: Format, MemtableBytes: 16 << 20, Replaceable: archive.BodiesTable,
+		Migrations: []disk.Migration{{
+			// No row changes. The waiting transfers leave this store's folder, so a release that looks for them there must refuse it.
+			From: "engine/10", To: "engine/11",
+			Step: func(pebble.Reader, *pebble.Batch, []byte) ([]byte, error) { return nil, nil },
+		}},
+	}
 }
 
 // Open loads the chain, or builds genesis in a new store. Call [Chain.Run] next.
