@@ -23,6 +23,10 @@ func TestEveryAnswerOfPendingOutlivesAPowerCut(t *testing.T) {
 			_, expect := n.streamBatch("20s", t)
 			expect(0, "pending")
 		},
+		"by its id, when only a peer has sent it": func(n *node, t ledger.Transfer, id wire.Hash) {
+			n.check(n.Pool.AddRemote([]ledger.Transfer{t})[0])
+			n.get(byID(id)).wantStatus(http.StatusOK, "pending")
+		},
 		"by its id, beside a held call": func(n *node, t ledger.Transfer, id wire.Hash) {
 			answered := make(chan reply, 1)
 			go func() { answered <- n.post(t, "?wait=20s") }()

@@ -146,7 +146,7 @@ func (s *Server) offer(inquiries []*inquiry) {
 }
 
 // awaitKept comes before each answer, and outside any turn. A status that is not final says that the transfer is on disk,
-// if a client gave it to this node. It has been on its way to peers since it was taken.
+// if the mempool keeps it for a client. It has been on its way to peers since it was taken.
 func (s *Server) awaitKept(inquiries ...*inquiry) {
 	promised := those(inquiries, func(q *inquiry) bool { return q.err == nil && !q.status.Final })
 	if len(promised) == 0 {
@@ -297,6 +297,9 @@ func (s *Server) getTransfer(c *call) error {
 	// An unknown transfer may be on its way from another node. A syncing node sends the client on at once.
 	if !q.status.Final && (q.err == nil || hasCode(q.err, rest.CodeUnknownTransfer)) {
 		err = s.await(c, poll, []*inquiry{q}, nil)
+	}
+	if err == nil && q.err == nil && q.status.Status == rest.Pending {
+		err = s.Pool.Keep(c.Subnet(), id) // It may have come only from a peer.
 	}
 	if err == nil {
 		s.awaitKept(q)

@@ -119,6 +119,19 @@ func (p *Pool) SubmitAll(subnet uint64, all []*Checked) []error {
 	return errs
 }
 
+// Keep treats a waiting transfer as if a client in that subnet had submitted it, since that client is to be told that
+// it is pending. Call [Pool.Sync] before answering.
+func (p *Pool) Keep(subnet uint64, id wire.Hash) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	_, e := p.waiting.find(id)
+	if e == nil || p.keeps(id) {
+		return nil
+	}
+	own := &keptRow{id, subnet, p.waiting.item(e).transfer}
+	return p.adopt(&item{id: id, transfer: own.Transfer, own: own, encoded: wire.MustMarshal(own)})
+}
+
 // adopt keeps a client's transfer that came first from a peer, or in a block.
 func (p *Pool) adopt(e *item) error {
 	if e.bucket = bucketOf(e.transfer.Bid()); p.keeps(e.id) {

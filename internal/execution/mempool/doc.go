@@ -19,7 +19,8 @@
 //     time and the clock must both have. It is in a log on disk (log.go), and if it needs nothing for now, only there (shelf.go).
 //     So it outlives a power cut, an undone block and the loss of its place, and it is offered to peers
 //     meanwhile (offer.go). If no more can be kept a client is refused, and none that was taken is let go (kept.go).
-//   - What peers relay is only in memory, since their own nodes keep it. It leaves when the head chain includes it.
+//   - What peers relay is only in memory, since their own nodes keep it, until a client asks for its status here.
+//     It leaves when the head chain includes it.
 //   - Every transfer of an undone block stays on disk until it is final or has expired, and returns when there is room (shelf.go).
 //   - An expiry is remembered, so that a client can be told so once that time is final.
 //   - Transfers whose payers may have no money on this chain wait behind everything else, and count as no backlog.
