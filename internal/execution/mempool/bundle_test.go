@@ -60,8 +60,8 @@ func TestABundleComesOutAsItWentInThroughARestartAndAReorg(t *testing.T) {
 	want("after a reorg", own, relayed)
 	b.flush()
 	b.restart(b.config.FS)
-	own.Memo = b.candidates()[0].Memo // None decodes as empty.
-	want("after a restart", own)
+	own.Memo, relayed.Memo = []byte{}, []byte{} // None decodes as empty.
+	want("after a restart", own, relayed)
 }
 
 func TestABundleIsRefusedUnlessTheRulesCarryItAllHaveSignedAndEachUnitPays(t *testing.T) {
