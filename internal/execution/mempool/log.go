@@ -47,12 +47,17 @@ type log struct {
 	err     error         // The first failure. No later sync can vouch for what it may have lost.
 }
 
-func openLog(config Config) (*log, error) {
-	db, err := disk.Open(disk.Config{
+func storeConfig(config Config) disk.Config {
+	return disk.Config{
 		Dir: config.Dir, FS: config.FS, Format: logFormat, Logger: config.Logger, Fatal: config.Fatal,
 		CacheBytes: 1 << 18, MemtableBytes: int64(config.Scale) * 2 << 20,
-		IfCorrupt: "delete " + config.Dir + " and start the node again; its clients must send again what is not final",
-	})
+		IfCorrupt: "start the node again, and it keeps what can be read; only if that fails, delete " + config.Dir +
+			", and its clients must send again what is not final",
+	}
+}
+
+func openLog(config Config) (*log, error) {
+	db, err := disk.Open(storeConfig(config))
 	if err != nil {
 		return nil, err
 	}

@@ -147,7 +147,10 @@ func TestNoFlippedBitLosesATransferInSilence(t *testing.T) {
 	b := newBench(t, 1000, fs)
 	var kept []ledger.Transfer
 	for round := range 30 {
-		kept = append(kept, b.fill(1, 10)...)
+		for range 10 {
+			kept = append(kept, b.signed(1, nil))
+			b.mustSubmit(kept[len(kept)-1])
+		}
 		if b.flush(); round == 10 {
 			b.open(b.config, fs) // The first are now in a table.
 		}
@@ -157,7 +160,7 @@ func TestNoFlippedBitLosesATransferInSilence(t *testing.T) {
 		config.FS, config.Fatal = fs, fatal
 		p, err := Open(config, b)
 		if err != nil {
-			return err
+			return errors.New("it does not start: " + err.Error())
 		}
 		lost := slices.DeleteFunc(slices.Clone(kept), func(t ledger.Transfer) bool { got, _ := p.Get(b.id(t)); return b.id(got) == b.id(t) })
 		if err = p.Close(); len(lost) > 0 {

@@ -85,7 +85,6 @@ func (p *Pool) inheritMined() error {
 
 // readOld goes on at the next block of a file after a record that is torn or damaged, as that release did.
 func (p *Pool) readOld(path string, visit func(*oldRecord)) error {
-	const blockBytes = 32 << 10
 	file, err := p.config.FS.Open(path)
 	if err != nil {
 		return err
@@ -107,7 +106,7 @@ func (p *Pool) readOld(path string, visit func(*oldRecord)) error {
 		}
 		if wal.IsInvalidRecord(err) {
 			p.log.db.Logger().Warn("passed over a torn or damaged record of waiting transfers", "file", path)
-			at, err = at+(soundBytes/blockBytes+1)*blockBytes, nil
+			at, err = at+(soundBytes/walBlockBytes+1)*walBlockBytes, nil
 		} else if errors.Is(err, io.EOF) {
 			return nil
 		}

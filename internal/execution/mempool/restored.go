@@ -4,6 +4,8 @@ import (
 	"errors"
 	"io/fs"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
@@ -12,6 +14,9 @@ func (p *Pool) mergeRestored() error {
 	config := p.config
 	if config.Dir = config.RestoredDir; config.Dir == "" {
 		return nil
+	}
+	if err := errors.Join(setAsideIfCorrupt(config), p.salvage(config.Dir+damagedSuffix)); err != nil {
+		return err
 	}
 	// A folder that is partly deleted is no sound store, so it is renamed first.
 	spent := config.Dir + ".merged"
@@ -34,14 +39,19 @@ func (p *Pool) mergeRestored() error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(config.FS.RemoveAll(spent), config.FS.Rename(config.Dir, spent)); err != nil {
-		return err
-	}
-	parent, err := config.FS.OpenDir(config.FS.PathDir(spent))
-	if err != nil {
-		return err
-	} else if err := errors.Join(parent.Sync(), parent.Close()); err != nil {
+	if err := errors.Join(config.FS.RemoveAll(spent), renameSynced(config.FS, config.Dir, spent)); err != nil {
 		return err
 	}
 	return config.FS.RemoveAll(spent)
+}
+
+func renameSynced(files vfs.FS, from, to string) error {
+	if err := files.Rename(from, to); err != nil {
+		return err
+	}
+	parent, err := files.OpenDir(files.PathDir(to))
+	if err != nil {
+		return err
+	}
+	return errors.Join(parent.Sync(), parent.Close())
 }

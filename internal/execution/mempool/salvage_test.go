@@ -1,0 +1,55 @@
+package mempool
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/larchmont-pay/larchmont/internal/platform/disk/disktest"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+func TestACorruptLogIsSalvagedWholeThroughAPowerCutAtAnyWrite(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	b := newBench(t, 100, fs)
+	b.followVersion(ledger.Version3)
+	bundle := b.bundle(1, 2, 3, 1)
+	kept := []ledger.Transfer{b.signed(1, nil), b.signed(2, func(t *ledger.Transfer) { t.Memo = []byte("rent") }), bundle, b.signed(3, nil)}
+	for _, transfer := range kept {
+		b.mustSubmit(transfer)
+	}
+	b.flush()
+	b.open(b.config, fs) // They are now in a table.
+	config := b.config
+	config.TransfersMax = 3 // The last must go by the shelf.
+	b.kill()
+	for _, path := range disktest.Files(t, fs, "pool")[".sst"] {
+		disktest.Flip(t, fs, path, 8*400)
+	}
+	cuts := []*vfs.MemFS{fs}
+	b.open(config, cutAtEachWrite(fs, func(after *vfs.MemFS) { cuts = append(cuts, after) }))
+	b.kill()
+	if !slices.ContainsFunc(cuts, func(after *vfs.MemFS) bool { _, err := after.Stat("pool" + damagedSuffix); return err == nil }) {
+		t.Fatal("the log was never set aside")
+	}
+	for _, after := range cuts {
+		b.open(config, after)
+		b.tick()
+		b.wantFound(kept)
+		if names, _ := after.List(""); !slices.Equal(names, []string{"pool"}) {
+			t.Fatalf("it leaves the folders %v", names)
+		}
+	}
+}
+
+func TestASalvageTakesNoRowWithAFalseSignature(t *testing.T) {
+	b := newBench(t, 10, vfs.NewMem())
+	spoilt := b.signed(1, nil)
+	spoilt.Signature[0] ^= 3
+	s := salvager{pool: b.Pool}
+	if s.search(wire.MustMarshal(&keptRow{ID: b.id(spoilt), Transfer: spoilt})); s.unreadable != 1 || b.keeps(b.id(spoilt)) {
+		t.Errorf("it read %d rows, and gave up %d", s.read, s.unreadable)
+	}
+}
