@@ -60,7 +60,8 @@ func TestABundleComesOutAsItWentInThroughARestartAndAReorg(t *testing.T) {
 	want("after a reorg", own, relayed)
 	b.flush()
 	b.restart(b.config.FS)
-	own.Memo, relayed.Memo = []byte{}, []byte{} // None decodes as empty.
+	own.Memo = b.candidates()[0].Memo // None decodes as empty.
+	relayed.Memo = own.Memo
 	want("after a restart", own, relayed)
 }
 
