@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/builder"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
@@ -139,4 +140,34 @@ func TestALegacyNodeOffersWhatItsBlocksHoldOnceAPeerHasHandedOff(t *testing.T) {
 			t.Error("the real chain's pool lacks the transfer")
 		}
 	})
+}
+
+func TestAnOrphanThatNoClientSentHereOutlivesAPowerCut(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		config, fs := crashable(t)
+		w := openWired(t, config)
+		genesis, id := w.chain.Head(), w.transfer.ID(w.chain.ChainID())
+		w.must(w.chain.Import(w.block(genesis, w.transfer)))
+		rival := w.block(genesis)
+		w.must(w.chain.Import(rival))
+		w.must(w.chain.Import(w.block(rival.Header)))
+		w.must(w.db.Sync())
+		config.FS = fs.CrashClone(vfs.CrashCloneCfg{})
+		w.stop()
+		w = openWired(t, config)
+		w.goRun(w.pool.Run)() // It ends after its first upkeep.
+		if _, kept := w.pool.Get(id); !kept {
+			t.Error("the transfer is lost")
+		}
+	})
+}
+
+func TestThePoolTakesUpTheRulesOfASnapshot(t *testing.T) {
+	w := newWired(t)
+	w.headMoved(chain.HeadChange{Snapshot: &ledger.Header{Version: ledger.Version3}})
+	bundle := w.transfer
+	bundle.Payee, bundle.Amount, bundle.Fee = ledger.Address{}, 0, 10
+	bundle.Bundle = &ledger.Bundle{Steps: []ledger.Step{{Kind: ledger.StepPay, From: bundle.Payer, To: ledger.Address{1}, Amount: 1}}}
+	bundle.Sign(w.chain.ChainID(), payerKey)
+	w.must(w.pool.AddRemote([]ledger.Transfer{bundle})[0])
 }

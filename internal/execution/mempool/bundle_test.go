@@ -61,7 +61,8 @@ func TestABundleComesOutAsItWentInThroughARestartAndAReorg(t *testing.T) {
 	b.flush()
 	b.restart(b.config.FS)
 	own.Memo = b.candidates()[0].Memo // None decodes as empty.
-	want("after a restart", own)
+	relayed.Memo = own.Memo
+	want("after a restart", own, relayed)
 }
 
 func TestABundleIsRefusedUnlessTheRulesCarryItAllHaveSignedAndEachUnitPays(t *testing.T) {

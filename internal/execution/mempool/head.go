@@ -23,7 +23,7 @@ func (p *Pool) HeadMoved(removed, added []blocktree.Contents) {
 
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.funds.moved(removed, added)
+	p.funds.moved(len(removed) > 0, added)
 	if len(orphans) >= p.config.TransfersMax {
 		p.undoneFrom = 0 // A snapshot names no more than that.
 	} else if len(removed) > 0 {
@@ -44,6 +44,16 @@ func (p *Pool) HeadMoved(removed, added []blocktree.Contents) {
 	for _, contents := range removed {
 		p.doubtPayees(contents.Block)
 	}
+}
+
+// HeadJumped takes up the rules and the time of a snapshot, and forgets the balances from before it. The chain cannot
+// say which transfers it holds until it has backfilled, so [Pool.dropSkipped] waits for the next block.
+func (p *Pool) HeadJumped(head *ledger.Header) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.followVersion(head.Version)
+	p.headTimeMs = head.TimeMs
+	p.funds.moved(true, nil)
 }
 
 // doubtPayees doubts all whom an orphaned block may have given their money, until the next audit has read their balances.
@@ -148,7 +158,7 @@ func (p *Pool) letOthersIn(step int) {
 		p.mu.Unlock()
 		runtime.Gosched()
 		p.mu.Lock()
-		p.funds.moved(nil, nil)
+		p.funds.moved(false, nil)
 	}
 }
 
@@ -165,7 +175,7 @@ func (p *Pool) mayBeDrained(payer ledger.Address) bool {
 // takeBack asks for no funds: what paid for an orphan may be an orphan too, and on its way back.
 // But the money may also exist only on the fork that was left, so a payer who had nothing else waiting is
 // doubted until its balance has been read, and displaces only the doubted.
-// One that finds no place is left to the node whose client sent it.
+// One that finds no place waits on the shelf.
 func (p *Pool) takeBack(orphans []*item) {
 	passedMs := p.passedMs()
 	for _, e := range orphans {
@@ -181,7 +191,7 @@ func (p *Pool) takeBack(orphans []*item) {
 // placeOrphan takes a transfer whose payer's balance has not been read. So its fee displaces nobody,
 // and puts it ahead of others only once the next audit has found the money.
 func (p *Pool) placeOrphan(e *item, doubted bool) {
-	e.offerAt = tenthsOf(p.uptimeMs() + orphanOfferUpkeeps*uint64(upkeepInterval.Milliseconds()))
+	e.scheduleOrphanOffer(p.uptimeMs())
 	if e.bucket = p.waiting.lowest; !p.full() {
 		e.bucket = p.waiting.bucketFor(&e.transfer, math.MaxUint64)
 	}
