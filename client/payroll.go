@@ -38,8 +38,7 @@ func (c *Client) PayAll(ctx context.Context, signer Signer, orders iter.Seq[Orde
 	defer p.batches.Wait()
 	rows, count := []row(nil), 0
 	for order := range orders {
-		order.Memo = slices.Clone(order.Memo) // A reader may use its buffer again.
-		if rows, count = append(rows, row{order, count, p.takePlace()}), count+1; len(rows) == batchTransfers {
+		if rows, count = append(rows, row{order.clone(), count, p.takePlace()}), count+1; len(rows) == batchTransfers {
 			if err := p.begin(ctx, rows); err != nil {
 				return err
 			}
@@ -47,6 +46,15 @@ func (c *Client) PayAll(ctx context.Context, signer Signer, orders iter.Seq[Orde
 		}
 	}
 	return p.begin(ctx, rows)
+}
+
+// clone shares no memory with the order, whose reader may use its buffers again.
+func (o Order) clone() Order {
+	o.Memo, o.Steps = slices.Clone(o.Memo), slices.Clone(o.Steps)
+	for i := range o.Steps {
+		o.Steps[i].Sale = slices.Clone(o.Steps[i].Sale)
+	}
+	return o
 }
 
 type row struct {

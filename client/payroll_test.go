@@ -164,3 +164,34 @@ func TestARequestIsReadAsAScannerTypesIt(t *testing.T) {
 		t.Errorf("%+v, %v", order, err)
 	}
 }
+
+func TestAPayrollPaysEachRowAsItWasReadThoughItsReaderReusesItsSteps(t *testing.T) {
+	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+		_, c := newBank(t, v)
+		refundOf := func(row int) ledger.Step {
+			sold := ledger.Transfer{Payer: ledger.Address{byte(row + 1)}, Payee: payer.Address(), Amount: 100}
+			sale, _ := sold.SaleAt(0)
+			return sale.Refund(ledger.Amount(row+1), ledger.Reference{1})
+		}
+		orders := func(yield func(Order) bool) {
+			steps := make([]ledger.Step, 1)
+			for row := range 3 {
+				step := refundOf(row)
+				step.Sale = append(steps[0].Sale[:0], step.Sale...)
+				if steps[0] = step; !yield(Order{Steps: steps}) {
+					return
+				}
+			}
+		}
+		var saved []ledger.Transfer
+		save := func(_ string, signed []ledger.Transfer) ([]ledger.Transfer, error) { saved = signed; return saved, nil }
+		if err := c.PayAll(ctx, payer, orders, save, func(int, Result) {}); err != nil || len(saved) != 3 {
+			t.Fatalf("%d were saved: %v", len(saved), err)
+		}
+		for row := range saved {
+			if !(Order{Steps: []ledger.Step{refundOf(row)}}).Describes(&saved[row]) {
+				t.Errorf("row %d was signed as %+v", row, saved[row].Steps())
+			}
+		}
+	})
+}

@@ -7,7 +7,7 @@ import type { Nodes } from "./nodes.js";
 import type { Verifier } from "./receipt/verifier.js";
 import { Tally, TIMEOUT_MS_DEFAULT, type Outcome } from "./settle.js";
 import { Deadline, giveWay } from "./time.js";
-import { checkTransfer, pays, type Order } from "./transfer.js";
+import { checkTransfer, pays, type BundleOrder, type Order } from "./transfer.js";
 
 /**
  * How many of a row's transfers may expire before it is rejected. What has been saved depends on it, and on the size of
@@ -44,6 +44,17 @@ interface Row {
   order: Order;
 }
 
+/** A reader may use its object again, and any array in it. */
+function copyOf(order: Order & Partial<BundleOrder>): Order {
+  const { memo, steps, cosigners } = order;
+  return {
+    ...order,
+    memo: memo instanceof Uint8Array ? new Uint8Array(memo) : memo,
+    ...(steps && { steps: steps.map((step) => ({ ...step })) }),
+    ...(cosigners && { cosigners: [...cosigners] }),
+  };
+}
+
 export class Payroll {
   readonly #totals: Totals = { finalized: 0, rejected: 0, unknown: 0 };
   readonly #deadline: Deadline;
@@ -75,10 +86,7 @@ export class Payroll {
       let index = 0;
       for await (const order of orders) {
         this.#totals.unknown++;
-        // A reader may use its object again.
-        const memo = order.memo instanceof Uint8Array ? new Uint8Array(order.memo) : order.memo;
-        if (rows.push({ index: index++, order: { ...order, memo } }) === BATCH_TRANSFERS)
-          await this.#begin(rows.splice(0));
+        if (rows.push({ index: index++, order: copyOf(order) }) === BATCH_TRANSFERS) await this.#begin(rows.splice(0));
       }
       if (rows.length > 0) await this.#begin(rows);
     } finally {

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { Client, formatRequest, parseRequest, signerFromSeed, transferId, type Transfer } from "../src/index.js";
+import { Client, formatRequest, parseRequest, signerFromSeed, steps, transferId, type Transfer } from "../src/index.js";
 import { receipts } from "./vectors.js";
 
 const { chain_id: chainId, network } = receipts;
@@ -88,4 +88,21 @@ test("a payroll signs no more than it has room to send, and counts the rest as u
 test("a request is read as a scanner types it", () => {
   const uri = formatRequest(chainId, shift);
   assert.deepEqual(parseRequest(chainId, `${uri.replace("larchmont", "LARCHMONT")}\r\n`), parseRequest(chainId, uri));
+});
+
+test("a payroll pays each row as it was read, though its reader reuses its steps and cosigners", async () => {
+  const { client, stored, save } = startBank();
+  const others = [1, 2, 3].map((seed) => signerFromSeed(new Uint8Array(32).fill(seed)));
+  const wanted = others.map(({ address }, row) => steps.pay(address, signer.address, BigInt(row + 1)));
+  function* orders() {
+    const order = { steps: [{ ...wanted[0]! }], cosigners: [signer] };
+    for (const [row, other] of others.entries()) {
+      Object.assign(order.steps[0]!, wanted[row]);
+      order.cosigners[0] = other;
+      yield order as never;
+    }
+  }
+  assert.equal((await client.payAll(signer, orders(), { save })).finalized, 3);
+  const signed = (JSON.parse(stored.get("0-0")!) as Transfer[]).flatMap(({ bundle }) => bundle!.steps);
+  assert.deepEqual(signed, wanted);
 });
