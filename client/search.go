@@ -107,7 +107,7 @@ func (c *Client) Search(ctx context.Context, q Query) ([]rest.FeedEntry, error) 
 	}
 	var older ledger.Header
 	if !q.Since.IsZero() {
-		older, _ = lastBefore(ctx, c, q.Since, end.Height) // If that fails it is too low, and more is read.
+		older, _ = lastBefore(ctx, c, q.Since, end.Height) // If that fails it is too low: more is read, and left out by its date.
 	}
 	if q.Cursor == CursorNow || q.Newest && q.Cursor == "" {
 		from = Cursor{Height: end.Height + 1}
@@ -241,9 +241,9 @@ func (c *Client) askListAt(ctx context.Context, node Node, l *list) (err error) 
 		}
 		for _, entry := range page.Transfers {
 			after, _ := ParseCursor(entry.Cursor)
-			if entry.Block.Height <= l.older {
+			if entry.Block.Height <= l.older || l.Newest && l.tooOld(&entry) {
 				return nil
-			} else if entry.Kind != rest.EntryTransfer {
+			} else if entry.Kind != rest.EntryTransfer || l.tooOld(&entry) {
 				continue
 			} else if !c.trusting {
 				proved, err := c.verifier.ProveEntry(ctx, node, &entry, nil)
@@ -281,7 +281,9 @@ func (q Query) path() string {
 	return fmt.Sprintf("/v1/accounts/%s/transfers?%s", q.Account, values.Encode())
 }
 
+func (q Query) tooOld(e *rest.FeedEntry) bool { return int64(e.Block.TimeMs) < q.Since.UnixMilli() }
+
 func (q Query) matches(e *rest.FeedEntry) bool {
-	return e.ID != nil && e.Payer != nil && e.Concerns(q.Account) &&
+	return e.ID != nil && e.Payer != nil && e.Concerns(q.Account) && !q.tooOld(e) &&
 		(q.Reference == nil || bytes.Equal(e.Reference, q.Reference[:]))
 }

@@ -1,11 +1,11 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"time"
 
@@ -59,7 +59,7 @@ type Payment struct {
 
 // AwaitPayment returns the payment of a request, whether it is made during the call or was made before. That is one applied
 // transfer with the request's reference, which pays the payee the amount or more. It polls every node for that reference
-// and proves what they list, so one honest node is enough.
+// and proves what they list, so one honest node is enough. A transfer from over a minute before [Order.Issued] does not count.
 //
 // The error is [ErrRequestExpired] once the chain is proved to hold no payment up to the request's expiry, and [ErrUnknown]
 // if ctx ends first. A payer who ignores the expiry can still send money later.
@@ -104,9 +104,18 @@ type sale struct {
 	order Order
 }
 
+// query picks the transfers that may pay the request. An earlier one with its reference paid for something else.
+func (s sale) query(limit int) Query {
+	q := Query{Account: s.order.Payee, Reference: &s.order.Reference, Limit: limit}
+	if !s.order.Issued.IsZero() {
+		q.Since = s.order.Issued.Add(-issuedEarly)
+	}
+	return q
+}
+
 // received returns what an entry paid towards the request.
 func (s sale) received(e *rest.FeedEntry) (sum ledger.Amount) {
-	if e.ID == nil || e.Payer == nil || e.Outcome != ledger.Applied || !bytes.Equal(e.Reference, s.order.Reference[:]) {
+	if e.Outcome != ledger.Applied || !s.query(1).matches(e) {
 		return 0
 	}
 	steps := e.Steps
@@ -114,7 +123,7 @@ func (s sale) received(e *rest.FeedEntry) (sum ledger.Amount) {
 		steps = []ledger.Step{{Kind: ledger.StepPay, From: *e.Payer, To: e.Payee, Amount: e.Amount}}
 	}
 	for _, step := range steps {
-		if step.Kind == ledger.StepPay && step.To == s.order.Payee && step.From != step.To {
+		if (step.Kind == ledger.StepPay || step.Kind == ledger.StepCapture) && step.To == s.order.Payee && step.From != step.To {
 			sum += step.Amount
 		}
 	}
@@ -123,7 +132,8 @@ func (s sale) received(e *rest.FeedEntry) (sum ledger.Amount) {
 
 // poll reads one node's list for the reference, forwards from now and backwards too, until it has proved a payment.
 func (s sale) poll(ctx context.Context, i int) (paid *Payment, _ error) {
-	later := Query{Account: s.order.Payee, Reference: &s.order.Reference, Limit: searchLimitDefault, Cursor: CursorNow}
+	later := s.query(searchLimitDefault)
+	later.Cursor = CursorNow
 	earlier, hasEarlier := later, true
 	earlier.Newest = true
 	for why := errSilent; ; {
@@ -200,24 +210,25 @@ func (s sale) closeBooks(ctx context.Context) (*Payment, error) {
 		return nil, err
 	}
 	s.clock.advance(end.TimeMs)
-	q := Query{Account: s.order.Payee, Reference: &s.order.Reference, Limit: searchLimitMax}
-	if !s.order.Issued.IsZero() {
-		q.Since = s.order.Issued.Add(-issuedEarly)
-	}
-	for verdict := fmt.Errorf("%w unpaid", ErrRequestExpired); ; {
+	var short []string
+	for q := s.query(searchLimitMax); ; {
 		entries, err := s.Search(ctx, q)
 		for _, entry := range entries {
 			if got := s.received(&entry); got >= max(s.order.Amount, 1) {
 				return first(ctx, s.Client, func(ctx context.Context, node Node) (*Payment, error) { return s.prove(ctx, node, &entry) })
 			} else if got > 0 {
-				verdict = fmt.Errorf("%w, and transfer %s paid only %s of %s; refund that", ErrRequestExpired, entry.ID, got, s.order.Amount)
+				short = append(short, fmt.Sprintf("transfer %s paid only %s of %s; refund that", entry.ID, got, s.order.Amount))
 			}
 			q.Cursor = entry.Cursor
 		}
 		if err != nil {
 			return nil, err
 		} else if len(entries) < q.Limit {
-			return nil, verdict
+			break
 		}
 	}
+	if len(short) == 0 {
+		return nil, fmt.Errorf("%w unpaid", ErrRequestExpired)
+	}
+	return nil, fmt.Errorf("%w, and %s", ErrRequestExpired, strings.Join(short, "\nand "))
 }

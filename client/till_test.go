@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -173,4 +174,82 @@ func TestOnceASlowClockIsMendedALiarWhoSharesItPassesNoOldBlockForFresh(t *testi
 			t.Errorf("it took block %d, and then %d: %v", fooled, height, err)
 		}
 	})
+}
+
+// listed is a node of a live chain whose index holds those entries, one to a block. It gives no block by its height.
+func listed(entries ...rest.FeedEntry) fake {
+	return fake{answer: func(r *http.Request) any {
+		query := r.URL.Query()
+		switch {
+		case r.URL.Path == "/v1/ledger" && query.Has("from") && query.Get("from") != "finalized":
+			return rest.NewProblem(rest.CodeSyncing, "")
+		case r.URL.Path == "/v1/ledger":
+			return newGrowing(100, time.Second, 0).run(r)
+		case strings.HasSuffix(r.URL.Path, "/receipt"):
+			return rest.Receipt{}
+		}
+		page := rest.Feed{Block: rest.BlockRef{Height: 100}}
+		for i, entry := range entries {
+			entry.Block.Height = uint64(i + 1)
+			if query.Has("order") {
+				entry.Cursor = Cursor{Height: entry.Block.Height}.String()
+				page.Transfers = slices.Insert(page.Transfers, 0, entry)
+			} else if query.Get("cursor") != CursorNow {
+				entry.Cursor = Cursor{Height: entry.Block.Height, Index: 1}.String()
+				page.Transfers = append(page.Transfers, entry)
+			}
+		}
+		return page
+	}}
+}
+
+var invoice = ledger.Reference{7}
+
+func paidAt(at time.Time, amount ledger.Amount) rest.FeedEntry {
+	transfer := ledger.Transfer{Payer: customer.Address(), Payee: shop, Amount: amount, Reference: invoice}
+	entry := rest.TransferEntry(transfer.ID(wire.Hash{}), transfer, ledger.Applied)
+	entry.Block.TimeMs = uint64(at.UnixMilli())
+	return entry
+}
+
+// awaitInvoice waits for a request of 500 that is issued now, and lives for a second.
+func (v vectors) awaitInvoice(ctx context.Context, t *testing.T, entries ...rest.FeedEntry) (*Payment, error) {
+	order := Order{Payee: shop, Amount: 500, Reference: invoice, Issued: time.Now(), Expires: time.Now().Add(time.Second)}
+	return v.connect(t, trusting, listed(entries...)).AwaitPayment(ctx, order.Request(v.Network.ChainID()))
+}
+
+func TestAPaymentFromBeforeARequestDoesNotPayIt(t *testing.T) {
+	for age, want := range map[time.Duration]error{issuedEarly: nil, issuedEarly + time.Millisecond: ErrRequestExpired} {
+		simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+			if _, err := v.awaitInvoice(ctx, t, paidAt(time.Now().Add(-age), 500)); !errors.Is(err, want) {
+				t.Errorf("paid %s before: %v", age, err)
+			}
+		})
+	}
+}
+
+func TestAnExpiredRequestNamesEveryPaymentThatWasTooSmall(t *testing.T) {
+	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+		short := []rest.FeedEntry{paidAt(time.Now(), 200), paidAt(time.Now(), 300)}
+		_, err := v.awaitInvoice(ctx, t, short...)
+		for _, entry := range short {
+			if !errors.Is(err, ErrRequestExpired) || !strings.Contains(err.Error(), entry.ID.String()) {
+				t.Errorf("the payment of %s is not named: %v", entry.Amount, err)
+			}
+		}
+	})
+}
+
+func TestACapturePaysARequestAndNoOtherStepOfAHoldDoes(t *testing.T) {
+	for kind, want := range map[ledger.StepKind]error{
+		ledger.StepCapture: nil, ledger.StepHold: ErrRequestExpired, ledger.StepRelease: ErrRequestExpired, ledger.StepReturn: ErrRequestExpired,
+	} {
+		simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+			entry := paidAt(time.Now(), 0)
+			entry.Steps = []ledger.Step{{Kind: kind, From: customer.Address(), To: shop, Amount: 500}}
+			if _, err := v.awaitInvoice(ctx, t, entry); !errors.Is(err, want) {
+				t.Errorf("%s: %v", kind, err)
+			}
+		})
+	}
 }

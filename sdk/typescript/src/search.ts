@@ -70,7 +70,7 @@ export async function search(chain: Chain, account: string, options: SearchOptio
   const { cursor = "", since, patienceMs = PATIENCE_MS_DEFAULT, signal } = options;
   const list = new List(account, options);
   const { height } = await freshEnd(chain, signal);
-  // If that block is not found, more is read.
+  // If that block is not found, more is read, and left out by its date.
   const before = since && (await lastBefore(chain, since.getTime(), height, signal).catch(() => undefined));
   const heights = { older: before?.height ?? 0, last: height };
   if (cursor === "now" || (list.newest && !cursor)) list.from = `${height + 1}-0`;
@@ -129,8 +129,14 @@ class List {
     return Object.assign(new List(this.account, this.options), { from: this.from, found: [...this.found] });
   }
 
+  tooOld({ block }: FeedEntry): boolean {
+    return block.time_ms < (this.options.since?.getTime() ?? 0);
+  }
+
   /** Whether an entry is yet to be listed. Its cursor must be the place just after it, whatever the order. */
-  wants({ kind, payer, payee, steps, reference, cursor }: FeedEntry): boolean {
+  wants(entry: FeedEntry): boolean {
+    if (this.tooOld(entry)) return false;
+    const { kind, payer, payee, steps, reference, cursor } = entry;
     const matches =
       partiesOf({ payer, payee, steps }).includes(this.account) && reference === (this.reference ?? reference);
     return kind === "transfer" && matches && !this.full && compareCursors(this.from, cursor) < 0 !== this.newest;
@@ -211,8 +217,8 @@ async function askListAt(
     const missing = page.history_missing && page.history_missing.below_height - 1 > heights.older;
     if (missing && !newest) throw new HistoryMissingError();
     for (const entry of page.transfers) {
-      if (entry.block.height <= heights.older) return;
-      if (entry.kind !== "transfer") continue;
+      if (entry.block.height <= heights.older || (newest && list.tooOld(entry))) return;
+      if (entry.kind !== "transfer" || list.tooOld(entry)) continue;
       const proved = await verifier?.proveEntry(node, entry, { signal });
       entry.cursor = proved ? `${proved.block.height}-${proved.index + 1}` : moved(entry.cursor, newest ? 1 : 0);
       ensure(list.wants(entry), "it listed a transfer that was not asked for, or out of order");

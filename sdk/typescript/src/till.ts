@@ -58,6 +58,8 @@ export async function awaitPayment(
 class Sale {
   readonly failures: Failure[] = [];
   readonly #price: bigint;
+  /** An earlier transfer with the reference paid for something else. */
+  readonly #since: Date | undefined;
 
   constructor(
     readonly chain: Chain,
@@ -65,6 +67,7 @@ class Sale {
     readonly signal: AbortSignal,
   ) {
     this.#price = request.amount === "any" ? 1n : BigInt(request.amount);
+    if (request.issuedMs !== undefined) this.#since = new Date(Math.max(0, request.issuedMs - ISSUED_EARLY_MS));
   }
 
   /** Reads one node's list for the reference, forwards from now and backwards too, until it has proved a payment. */
@@ -112,8 +115,8 @@ class Sale {
   }
 
   async #closeBooks(): Promise<RequestOutcome> {
-    const [{ payee, reference, issuedMs }, { signal }, short] = [this.request, this, [] as FeedEntry[]];
-    const since = issuedMs === undefined ? undefined : new Date(issuedMs - ISSUED_EARLY_MS);
+    const [{ payee, reference }, { signal }, short] = [this.request, this, [] as FeedEntry[]];
+    const since = this.#since;
     for (let cursor: string | undefined; ;) {
       const entries = await search(this.chain, payee, { reference, since, cursor, limit: SEARCH_LIMIT, signal });
       const paid = entries.find((entry) => this.#received(entry) >= this.#price);
@@ -127,9 +130,12 @@ class Sale {
   /** Returns what an entry paid towards the request. */
   #received(entry: FeedEntry): bigint {
     if (!entry.id || entry.outcome !== "applied" || entry.reference !== this.request.reference) return 0n;
+    if (this.#since && entry.block.time_ms < this.#since.getTime()) return 0n;
     const plain = { kind: "pay", from: entry.payer, to: entry.payee, amount: entry.amount };
     return (entry.steps?.length ? entry.steps : [plain])
-      .filter(({ kind, from, to }) => kind === "pay" && to === this.request.payee && from !== to)
+      .filter(
+        ({ kind, from, to }) => (kind === "pay" || kind === "capture") && to === this.request.payee && from !== to,
+      )
       .reduce((sum, { amount }) => sum + BigInt(amount), 0n);
   }
 

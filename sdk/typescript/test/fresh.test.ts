@@ -338,3 +338,14 @@ test("a fast clock dates a request no later than its search can make up for", as
   assert.ok(aheadMs > 0 && aheadMs <= MINUTE, `it is ${aheadMs} ms ahead of the chain`);
   assert.ok((await issuedMs(mining(0))) <= -49 * MINUTE);
 });
+
+test("a search lists nothing older than since, though its first block is not found", async (t) => {
+  const { connect, during } = world(t);
+  for (const order of ["oldest", "newest"] as const) {
+    let backMs: number | undefined;
+    const blinking: Front = ({ height, sinceMs }) =>
+      height && sinceMs < (backMs ??= sinceMs + 1000) ? Promise.reject(new TypeError("refused")) : undefined;
+    const found = await during(connect([blinking], {}).search(shop, { order, since: new Date(BEGAN_MS - 2000) }));
+    assert.equal(Math.min(...found.map(({ amount }) => Number(amount))), 98);
+  }
+});

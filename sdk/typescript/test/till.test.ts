@@ -79,3 +79,38 @@ test("a request's memo keeps its bytes, as a deposit's must", () => {
   const fromGo = `${formatRequest(chain_id, { payee, amount })}&memo=exit+%95%2B~`;
   assert.deepEqual(parseRequest(chain_id, fromGo).memo, Uint8Array.of(101, 120, 105, 116, 32, 0x95, 43, 126));
 });
+
+/** Waits for a request that was issued at 100 s, until a trusted node has listed one entry a few times. */
+async function statusAfter(timeMs: number, steps?: object[]) {
+  const entry = {
+    id: applied.id,
+    payer,
+    payee,
+    amount,
+    reference,
+    steps,
+    outcome: "applied",
+    block: { time_ms: timeMs },
+  };
+  const stop = new AbortController();
+  let polls = 0;
+  const fetch = async (url: unknown) => {
+    if (String(url).endsWith("/v1/status")) return Response.json({ chain_id, rules: "upgraded" });
+    if (String(url).endsWith("/receipt")) return Response.json(applied);
+    if (++polls > 3) stop.abort();
+    return Response.json({ transfers: [entry], next_cursor: "9-0" });
+  };
+  const client = new Client({ nodes: ["http://n"], network, trustNodes: true, fetch });
+  const request = client.request({ payee, amount, reference, issuedMs: 100_000 });
+  return (await client.awaitPayment(request, { signal: stop.signal })).status;
+}
+
+test("a payment from before a request does not pay it", async () => {
+  assert.deepEqual(await Promise.all([statusAfter(40_000), statusAfter(39_999)]), ["paid", "unknown"]);
+});
+
+test("a capture pays a request, and no other step of a hold does", async () => {
+  const after = (kind: string) => statusAfter(100_000, [{ kind, from: payer, to: payee, amount }]);
+  const statuses = await Promise.all(["capture", "hold", "release", "return"].map(after));
+  assert.deepEqual(statuses, ["paid", "unknown", "unknown", "unknown"]);
+});
