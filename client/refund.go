@@ -23,7 +23,7 @@ var ErrNotRefundable = errors.New("that refund cannot be made")
 // however often and from however many machines it is called, and needs nothing saved. A repeat returns the first one's status.
 //
 // The sale is a plain transfer to the signer, or a bundle with one step that pays the signer or captures for it.
-// If the signer cannot cover the refund, nothing is sent and the error is [ErrUnknown].
+// If no node proves the sale, or the signer cannot cover the refund, nothing is sent and the error is [ErrUnknown].
 func (c *Client) Refund(ctx context.Context, signer Signer, id wire.Hash) (rest.TransferStatus, error) {
 	return c.refund(ctx, signer, id, 0, refundReference(id))
 }
@@ -46,9 +46,7 @@ func (c *Client) refund(
 	if c.network == nil {
 		return status, errors.New("a refund needs the network file, which fixes its first fee")
 	}
-	paid, err := firstWithBlock(ctx, c, func(ctx context.Context, node Node) (refundable, error) {
-		return c.findPayment(ctx, node, id, signer.Address())
-	})
+	paid, err := c.findSale(ctx, id, signer.Address())
 	switch {
 	case err != nil:
 		return status, fmt.Errorf("find the payment: %w", err)
@@ -165,35 +163,36 @@ func (c *Client) readRefundState(ctx context.Context, step *ledger.Step) (refund
 	})
 }
 
-// earlierRefund finds the bundle that has used a refund's reference.
-func (c *Client) earlierRefund(ctx context.Context, paid refundable, asked *ledger.Step) (none rest.TransferStatus, _ error) {
+// earlierRefund finds the bundle that has used a refund's reference. One of ours carries that reference itself, which an
+// index finds at once. Another program's may carry any, so failing that all of the account's entries are read.
+func (c *Client) earlierRefund(ctx context.Context, paid refundable, asked *ledger.Step) (none rest.TransferStatus, err error) {
 	_, mark := asked.RefundRows()
 	sameMark := func(step ledger.Step) bool {
 		_, its := step.RefundRows()
 		return step.Kind == ledger.StepRefund && its == mark
 	}
-	query := Query{Account: asked.From, Reference: &asked.Reference, Cursor: Cursor{Height: paid.height}.String(), Patience: earlierRefundPatience}
-	for {
-		entries, err := c.Search(ctx, query)
-		for _, entry := range entries {
-			i := slices.IndexFunc(entry.Steps, sameMark)
-			if query.Cursor = entry.Cursor; i < 0 || entry.Outcome != ledger.Applied {
-				continue
-			} else if amount := entry.Steps[i].Amount; amount != cmp.Or(asked.Amount, amount) {
-				return none, fmt.Errorf("%w: its reference has already returned %s, in %s", ErrNotRefundable, amount, entry.ID)
+	for _, query := range []Query{{Reference: &asked.Reference}, {Limit: searchLimitMax}} {
+		query.Account, query.Cursor, query.Patience = asked.From, Cursor{Height: paid.height}.String(), earlierRefundPatience
+		for more := true; more; {
+			var entries []rest.FeedEntry
+			entries, err = c.Search(ctx, query)
+			for _, entry := range entries {
+				i := slices.IndexFunc(entry.Steps, sameMark)
+				if query.Cursor = entry.Cursor; i < 0 || entry.Outcome != ledger.Applied {
+					continue
+				} else if amount := entry.Steps[i].Amount; amount != cmp.Or(asked.Amount, amount) {
+					return none, fmt.Errorf("%w: its reference has already returned %s, in %s", ErrNotRefundable, amount, entry.ID)
+				}
+				status, err := c.Lookup(ctx, *entry.ID)
+				if status.Transfer = nil; err == nil && !status.Final {
+					return none, fmt.Errorf("no node proves refund %s", entry.ID)
+				}
+				return status, err
 			}
-			status, err := c.Lookup(ctx, *entry.ID)
-			if status.Transfer = nil; err == nil && !status.Final {
-				return none, fmt.Errorf("no node proves refund %s", entry.ID)
-			}
-			return status, err
-		}
-		if len(entries) < searchLimitDefault && c.maxAge > 0 {
-			return none, cmp.Or(err, ErrNotFresh) // The list may end before the refund.
-		} else if len(entries) < searchLimitDefault {
-			return none, cmp.Or(err, fmt.Errorf("%w: another program's bundle has used its reference", ErrNotRefundable))
+			more = len(entries) >= searchLimitDefault // A long list may have been cut short by its patience.
 		}
 	}
+	return none, cmp.Or(err, ErrNotFresh) // The list ends before the refund.
 }
 
 // insist is [Client.Settle] that no liar can end while the honest nodes are away.
@@ -208,33 +207,42 @@ type refundable struct {
 	inParts bool // Its rules have refund steps.
 }
 
-// findPayment takes from a node only where to look.
-func (c *Client) findPayment(ctx context.Context, node Node, id wire.Hash, payee ledger.Address) (refundable, error) {
+// findSale fails with [ErrUnknown] unless the transfer is proved, since an earlier call may have refunded it.
+func (c *Client) findSale(ctx context.Context, id wire.Hash, payee ledger.Address) (refundable, error) {
 	if err := c.ready(); err != nil {
 		return refundable{}, err
 	}
-	claim, err := node.Transfer(ctx, id, 0)
+	block, err := firstWithBlock(ctx, c, func(ctx context.Context, node Node) (*ledger.Block, error) {
+		return c.blockHolding(ctx, node, id)
+	})
 	if err != nil {
-		return refundable{}, err
+		return refundable{}, fmt.Errorf("%w: no node proves a transfer with that id: %w", ErrUnknown, err)
 	}
-	if claim.Block == nil {
-		return refundable{}, errors.New("no block holds it")
-	}
-	blocks, err := c.runFrom(ctx, node, fmt.Sprintf("from=%d&limit=1", claim.Block.Height))
-	if err != nil {
-		return refundable{}, err
-	}
-	var sales []ledger.Sale
-	if len(blocks) > 0 {
-		sales = c.salesIn(&blocks[0], id, payee)
-	}
+	sales := c.salesIn(block, id, payee)
 	switch len(sales) {
 	case 0:
 		return refundable{}, fmt.Errorf("it is not a finalized payment to %s", payee)
 	case 1:
-		return refundable{sales[0], blocks[0].Header.Height, blocks[0].Header.Version.HasBundles()}, nil
+		return refundable{sales[0], block.Header.Height, block.Header.Version.HasBundles()}, nil
 	}
 	return refundable{}, fmt.Errorf("%d of its steps pay %s; refund each by a step of your own bundle", len(sales), payee)
+}
+
+// blockHolding takes from a node only where to look.
+func (c *Client) blockHolding(ctx context.Context, node Node, id wire.Hash) (*ledger.Block, error) {
+	claim, err := node.Transfer(ctx, id, 0)
+	if err != nil {
+		return nil, err
+	} else if claim.Block == nil {
+		return nil, errors.New("no block holds it")
+	}
+	blocks, err := c.runFrom(ctx, node, fmt.Sprintf("from=%d&limit=1", claim.Block.Height))
+	if err != nil {
+		return nil, err
+	} else if len(blocks) == 0 || !slices.Contains(blocks[0].Body.IDs(c.ChainID()), id) {
+		return nil, errors.New("it names no finalized block that holds it")
+	}
+	return &blocks[0], nil
 }
 
 // salesIn lists what the transfer with that id paid to a payee, if the block applied it.

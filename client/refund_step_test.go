@@ -58,8 +58,8 @@ func (c *till) answer(r *http.Request) any {
 		head.StateRoot = wire.Sum("larchmont/state/leaf/v1", leaf)
 		return rest.BalanceProof{Block: wire.MustMarshal(&receipt.BlockProof{Block: head}), Leaf: leaf}
 	case strings.HasPrefix(path, "/v1/accounts/"):
-		reference, _ := ParseReference(r.URL.Query().Get("reference"))
-		other := func(e rest.FeedEntry) bool { return ledger.Reference(e.Reference) != reference }
+		reference, err := ParseReference(r.URL.Query().Get("reference"))
+		other := func(e rest.FeedEntry) bool { return err == nil && ledger.Reference(e.Reference) != reference }
 		return rest.Feed{Transfers: slices.DeleteFunc(slices.Clone(c.feed), other), Block: rest.BlockRef{Height: head.Height}}
 	case r.Method == http.MethodPost:
 		body, _ := io.ReadAll(r.Body)
@@ -195,6 +195,45 @@ func TestASaleFromBeforeVersion3IsNeverRefundedInPart(t *testing.T) {
 		paid, _ := c.Settle(ctx, transfer)
 		if _, err := c.RefundPart(ctx, seller, paid.ID, 300, ledger.Reference{1}); !errors.Is(err, ErrNotRefundable) || len(chain.waiting) != 1 {
 			t.Errorf("%d transfers were sent: %v", len(chain.waiting), err)
+		}
+	})
+}
+
+func TestARefundIsFoundInABundleThatHasAnotherReference(t *testing.T) {
+	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+		chain := newTill(v)
+		c, id := v.connect(t, trusting, fake{answer: chain.answer}), chain.sale.ID(chain.chainID)
+		sale, _ := chain.sale.SaleAt(0)
+		bundle, _ := c.Sign(ctx, chain.seller, Order{Steps: []ledger.Step{sale.Refund(300, ledger.Reference{1})}})
+		first, _ := c.Settle(ctx, bundle)
+		if repeat, err := c.RefundPart(ctx, chain.seller, id, 300, ledger.Reference{1}); err != nil || repeat.ID != first.ID || len(chain.feed) != 1 {
+			t.Errorf("the same refund: %+v, %v", repeat, err)
+		}
+		if _, err := c.RefundPart(ctx, chain.seller, id, 301, ledger.Reference{1}); !errors.Is(err, ErrNotRefundable) {
+			t.Errorf("another amount: %v", err)
+		}
+	})
+}
+
+func TestARefundFailsOnlyIfItsPaymentIsProvedToBeNoSale(t *testing.T) {
+	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+		chain := newTill(v)
+		id := chain.sale.ID(chain.chainID)
+		elsewhere := fake{answer: func(r *http.Request) any {
+			if r.URL.Path == "/v1/ledger" {
+				return chain.answer(r)
+			}
+			return rest.TransferStatus{Block: &rest.BlockRef{Height: 2}}
+		}}
+		for name, node := range map[string]fake{
+			"restarting": refusing(rest.CodeSyncing), "behind": refusing(rest.CodeUnknownTransfer), "naming another block": elsewhere,
+		} {
+			if _, err := v.connect(t, trusting, node).Refund(ctx, chain.seller, id); !errors.Is(err, ErrUnknown) {
+				t.Errorf("with a node that is %s: %v", name, err)
+			}
+		}
+		if _, err := v.connect(t, trusting, fake{answer: chain.answer}).Refund(ctx, customer, id); err == nil || errors.Is(err, ErrUnknown) {
+			t.Errorf("with another's key: %v", err)
 		}
 	})
 }

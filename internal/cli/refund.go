@@ -62,7 +62,7 @@ func refundCommand() *cobra.Command {
 		switch status.Receipt = nil; {
 		case errors.Is(err, client.ErrNotRefundable):
 			return exitError{exitNo, err}
-		case errors.Is(err, client.ErrUnknown) || canProveNothing(err) || err != nil && !anyAnswers(ctx, nodes):
+		case errors.Is(err, client.ErrUnknown) || canProveNothing(err):
 			shown := show(cmd, map[string]any{"status": "unknown", "final": false}, "unknown")
 			return errors.Join(shown, exitError{exitNotKnown, fmt.Errorf("%w\nIt is safe to run this again", err)})
 		case err != nil:
@@ -74,9 +74,4 @@ func refundCommand() *cobra.Command {
 		return showSent(cmd, status, "refunded in %s: %s", describe(status.Block), status.ID)
 	}
 	return cmd
-}
-
-func anyAnswers(ctx context.Context, nodes *client.Client) bool {
-	status, err := nodes.Status(ctx)
-	return err == nil && !status.Syncing
 }

@@ -226,9 +226,10 @@ export class Client {
 
   /**
    * Returns to its payer all that is left of a payment, or the `amount` that goes with a `reference`. It pays at most once,
-   * however often and from wherever it is called, and a repeat gives the first one's outcome. If the signer cannot
-   * cover it, nothing is sent and the outcome is `unknown`. It throws a `NotRefundableError` if less is left, or the
-   * reference has paid another amount. A payment from before version 3 can be returned only whole, and is slow if it is old.
+   * however often and from wherever it is called, and a repeat gives the first one's outcome. If no node proves the payment,
+   * or the signer cannot cover it, nothing is sent and the outcome is `unknown`. It throws a `NotRefundableError` if less
+   * is left, or the reference has paid another amount. A payment from before version 3 can be returned only whole, and is
+   * slow if it is old.
    */
   async refund(signer: Signer, id: string, options: RefundOptions = {}): Promise<RefundOutcome> {
     ensure(this.#network, "a refund needs the network file, which fixes its first fee");

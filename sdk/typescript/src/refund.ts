@@ -22,6 +22,7 @@ const TIMEOUT_MS_DEFAULT = 60 * 60_000;
 const DEPOSITS = 2n;
 /** How long blocks are read for a refund that is known to exist. The nodes' indexes then find it. */
 const EARLIER = { patienceMs: 5000, limit: 20 };
+const SEARCH_LIMIT_MAX = 1000;
 
 export interface RefundOptions {
   /** How much to return, if not all that is left of the sale. It needs a `reference`. */
@@ -60,7 +61,18 @@ export async function refund(
   );
   const deadline = new Deadline(options.timeoutMs ?? TIMEOUT_MS_DEFAULT, options.signal);
   try {
-    const { sale, height, inParts } = await findPayment(chain, id, signer.address, deadline.signal);
+    const paid = await findPayment(chain, id, signer.address, deadline.signal).catch((error: unknown) =>
+      error instanceof UnavailableError ? error : new UnavailableError([{ url: "finding the payment", error }]),
+    );
+    // An earlier call may have refunded it.
+    if (paid instanceof UnavailableError) return { status: "unknown", final: false, cause: paid };
+    const { sales, height, inParts } = paid;
+    const [sale] = sales;
+    ensure(sale, `it is not a finalized payment to ${signer.address}`);
+    ensure(
+      sales.length === 1,
+      `${sales.length} of its steps pay ${signer.address}; refund each by a step of your own bundle`,
+    );
     if (inParts)
       return await refundByStep(
         { ...chain, maxAgeMs: 0 },
@@ -139,42 +151,45 @@ function readState(chain: Chain, step: Step, signal: AbortSignal) {
   return fresh(chain, read, signal);
 }
 
-/** Finds the bundle that has used a refund's reference. It returns nothing if no node proves that yet. */
+/**
+ * Finds the bundle that has used a refund's reference, or nothing if no node proves that yet. One of ours carries that
+ * reference itself, which an index finds at once. Another program's may carry any, so failing that all entries are read.
+ */
 async function findEarlier(chain: Chain, asked: Asked, signal: AbortSignal): Promise<Outcome | undefined> {
   const { sale, reference } = asked;
   const { mark } = refundRows(steps.refund(sale, sale.amount, reference));
-  for (let [cursor, whole] = [`${asked.height}-0`, true]; ;) {
-    const entries = await search(chain, sale.payee, { ...EARLIER, reference, cursor, signal }).catch((error) => {
-      if (!(error instanceof NotWholeError)) throw error;
-      whole = false;
-      return error.found;
-    });
-    for (const entry of entries) {
-      cursor = entry.cursor;
-      const step = entry.steps?.find((step) => step.kind === "refund" && refundRows(step).mark === mark);
-      if (!step || entry.outcome !== "applied") continue;
-      if (step.amount !== String(asked.amount ?? step.amount)) {
-        throw new NotRefundableError(`its reference has already returned ${step.amount}, in ${entry.id}`);
+  for (const query of [{ reference }, { limit: SEARCH_LIMIT_MAX }]) {
+    for (let [cursor, more] = [`${asked.height}-0`, true]; more;) {
+      const entries = await search(chain, sale.payee, { ...EARLIER, ...query, cursor, signal }).catch((error) => {
+        if (!(error instanceof NotWholeError)) throw error;
+        return error.found;
+      });
+      for (const entry of entries) {
+        cursor = entry.cursor;
+        const step = entry.steps?.find((step) => step.kind === "refund" && refundRows(step).mark === mark);
+        if (!step || entry.outcome !== "applied") continue;
+        if (step.amount !== String(asked.amount ?? step.amount)) {
+          throw new NotRefundableError(`its reference has already returned ${step.amount}, in ${entry.id}`);
+        }
+        const found = await lookup(chain.nodes, chain.verifier, entry.id!, signal);
+        return found.final ? found : undefined;
       }
-      const found = await lookup(chain.nodes, chain.verifier, entry.id!, signal);
-      return found.final ? found : undefined;
+      more = entries.length >= EARLIER.limit; // A long list may have been cut short by its patience.
     }
-    if (entries.length === EARLIER.limit) continue;
-    if (whole) throw new NotRefundableError("another program's bundle has used its reference");
-    return undefined;
   }
+  return undefined;
 }
 
-/** Takes from a node only where to look. */
+/** Proves a transfer, and lists what it paid to the payee. It takes from a node only where to look. */
 function findPayment({ nodes, verifier }: Chain, id: string, payee: string, signal: AbortSignal) {
   const find = async (node: Node, signal: AbortSignal) => {
-    const { block } = await node.call<TransferStatus>(`/v1/transfers/${id}`, { signal });
+    const { block, transfer } = await node.call<TransferStatus>(`/v1/transfers/${id}`, { signal });
     const [held] = block ? await fetchRun(node, verifier, Number(block.height), signal) : [];
-    const paid = held && entriesOf(nodes.chainId!, held, 0, accountSet([payee])).find((entry) => entry.id === id);
-    const [sale, ...more] = paid?.outcome === "applied" ? salesOf(transferAt(held!, paid), payee) : [];
-    ensure(sale, `it is not a finalized payment to ${payee}`);
-    ensure(more.length === 0, `${more.length + 1} of its steps pay ${payee}; refund each by a step of your own bundle`);
-    return { sale, height: paid!.block.height, inParts: held!.header.hasBundles };
+    const parties = accountSet([payee, transfer?.payer ?? payee]);
+    const paid = held && entriesOf(nodes.chainId!, held, 0, parties).find((entry) => entry.id === id);
+    ensure(paid, "it names no finalized block that holds the payment");
+    const sales = paid.outcome === "applied" ? salesOf(transferAt(held, paid), payee) : [];
+    return { sales, height: paid.block.height, inParts: held.header.hasBundles };
   };
   return anyWithBlock(nodes, find, signal);
 }

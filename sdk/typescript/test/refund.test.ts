@@ -1,7 +1,10 @@
 // Refunds over many windows, in virtual time. client/refund_slow_test.go plays the same floods, and expects the same fees.
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
-import { Client, signerFromSeed, transferId, type Transfer } from "../src/index.js";
+import { refundRows } from "../src/bundle.js";
+import { hash } from "../src/bytes.js";
+import { Client, salesOf, signerFromSeed, signOffline, steps, transferId, type Transfer } from "../src/index.js";
+import { LEDGER_HEADER_BYTES } from "../src/receipt/header.js";
 import { runOf } from "./chain.js";
 import { receipts } from "./vectors.js";
 
@@ -173,4 +176,56 @@ test("a refund that lacks its fee is not sent, and goes through at once after a 
   assert.deepEqual(feesPaid(seller.address, customer.address), []);
   for (account.balance of ["1000000", "0"]) assert.equal((await refund()).status, "finalized");
   assert.deepEqual(feesPaid(seller.address, customer.address), [1n]);
+});
+
+/** A chain of version 3 with a sale in block 1. In block 2 a bundle with a reference of its own has returned 300. */
+async function refundedInABundle(claim?: () => Response) {
+  const [reference, id] = ["07".repeat(16), (transfer: Transfer) => transferId(chainId, transfer)];
+  const sold = await signOffline(network, customer, { payee: seller.address, amount: 1000n });
+  const step = steps.refund(salesOf(sold, seller.address)[0]!, 300n, reference);
+  const bundle = await signOffline(network, seller, { steps: [step] });
+  const leaf = refundRows(step).mark + "01".padEnd(16, "0");
+  const entry = { ...bundle, id: id(bundle), kind: "transfer", steps: [step], outcome: "applied", cursor: "2-1" };
+  const fetch = async (text: unknown) => {
+    const { pathname: path, searchParams: query } = new URL(String(text));
+    const block = { height: query.get("from") === "1" || path.endsWith(id(sold)) ? 1 : 2 };
+    const run = Buffer.from(
+      await runOf(block.height, Date.now() + 3000, block.height === 1 ? [sold] : []).arrayBuffer(),
+    );
+    const header = run.subarray(12, 12 + LEDGER_HEADER_BYTES);
+    header.writeUInt32LE(2, 301); // The version.
+    header.write(hash("larchmont/state/leaf/v1", [Buffer.from(leaf, "hex")]), 149, "hex"); // The state's root.
+    if (path === "/v1/status") return Response.json({ chain_id: chainId, rules: "upgraded" });
+    if (path === "/v1/ledger") return new Response(run);
+    if (path.startsWith("/v1/rows/")) return Response.json({ block: header.toString("hex"), siblings: "", leaf });
+    if (path.startsWith("/v1/accounts/"))
+      return Response.json({ block, transfers: query.has("reference") ? [] : [{ ...entry, block }] });
+    const transfer = block.height === 1 ? sold : bundle;
+    return claim?.() ?? Response.json({ id: id(transfer), status: "finalized", final: true, block, transfer });
+  };
+  const client = new Client({ nodes: ["http://n"], network, trustNodes: true, fetch });
+  return {
+    id: id(bundle),
+    refund: (amount: bigint, by = seller) => client.refund(by, id(sold), { amount, reference }),
+  };
+}
+
+test("a refund is found in a bundle that has another reference", async () => {
+  const { id, refund } = await refundedInABundle();
+  const repeat = await refund(300n);
+  assert.ok(repeat.status === "finalized" && repeat.id === id);
+  await assert.rejects(refund(301n), /already returned 300/);
+});
+
+test("a refund fails only if its payment is proved to be no sale", async () => {
+  const refusing = (code: string) => () => Response.json({ code, detail: "" }, { status: 409 });
+  for (const claim of [
+    refusing("syncing"),
+    refusing("unknown_transfer"),
+    () => Response.json({ block: { height: 2 } }),
+  ]) {
+    assert.equal((await (await refundedInABundle(claim)).refund(300n)).status, "unknown");
+  }
+  const stranger = signerFromSeed(new Uint8Array(32).fill(5));
+  await assert.rejects((await refundedInABundle()).refund(300n, stranger), /not a finalized payment/);
 });
