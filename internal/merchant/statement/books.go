@@ -41,7 +41,10 @@ type posting struct {
 func (s *Statement) postings(l Locale) (all []posting) {
 	account := s.Opening.Address
 	for _, row := range s.Rows {
-		lines := row.lines(account)
+		var lines []Row
+		for _, line := range row.lines(account) {
+			lines = append(lines, line.apartFromDeposits(account)...)
+		}
 		if len(row.Steps) == 0 && row.Payer != nil && *row.Payer == account {
 			fee := row
 			fee.Kind, fee.Credit, fee.Debit, fee.Balance = kindBundleFee, 0, row.Fee, row.Balance+row.Debit-row.Credit-row.Fee
@@ -55,6 +58,23 @@ func (s *Statement) postings(l Locale) (all []posting) {
 		}
 	}
 	return all
+}
+
+// apartFromDeposits moves a step's deposits, which go to no counterparty, to a fee's line. That comes after it, since
+// what the step brings in may pay for them.
+func (r Row) apartFromDeposits(account ledger.Address) []Row {
+	if len(r.Steps) != 1 || r.Kind == kindBundleFee {
+		return []Row{r}
+	}
+	sponsored := ledger.Transfer{Payer: ledger.Address{^account[0]}, Bundle: &ledger.Bundle{Steps: r.Steps}}
+	_, spent := sponsored.Moved(account, r.Outcome)
+	if spent == r.Debit {
+		return []Row{r}
+	}
+	fee := r
+	fee.Kind, fee.Credit, fee.Debit = kindBundleFee, 0, r.Debit-spent
+	r.Debit, r.Balance = spent, r.Balance+fee.Debit
+	return []Row{r, fee}
 }
 
 const kindFee = "fee"

@@ -7,7 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
 
 var newYork = Locale{Currency: &network.Currency{Unit: "LAR", Decimals: 2}, Zone: time.FixedZone("", -5*3600)}
@@ -60,5 +62,31 @@ func TestAMemoWithAnyKindOfSpaceIsShown(t *testing.T) {
 	const memo = "10\u00a0kg 東京\u3000店 👩\u200d🍳"
 	if got := plainText([]byte(memo)); got != memo {
 		t.Errorf("got %q", got)
+	}
+}
+
+func TestTheBooksShowAStepsDepositsAsAFeeOfWhoeverPaidThem(t *testing.T) {
+	sponsor := ledger.Address{3}
+	refund := ledger.Step{Kind: ledger.StepRefund, From: shop, To: other, Amount: 300}
+	for _, c := range []struct {
+		account, payer ledger.Address
+		step           ledger.Step
+		want           string
+	}{
+		{shop, shop, refund, "fee -0.07 9.93; refund -3.00 6.93; fee -0.02 6.91"},
+		{shop, sponsor, refund, "refund -3.00 7.00"},
+		{sponsor, sponsor, refund, "fee -0.07 9.93; fee -0.02 9.91"},
+		{other, other, refund, "fee -0.07 9.93; refund 3.00 12.93; fee -0.02 12.91"},
+		{shop, shop, ledger.Step{Kind: ledger.StepCount, From: shop, To: shop}, "fee -0.07 9.93; fee -0.01 9.92"},
+	} {
+		row := rowOf(c.account, rest.FeedEntry{Kind: rest.EntryTransfer, Payer: &c.payer, Fee: 7, Steps: []ledger.Step{c.step}})
+		row.Balance = 1000 + row.Credit - row.Debit
+		var got []string
+		for _, p := range (&Statement{Opening: rest.Account{Address: c.account}, Rows: []Row{row}}).postings(newYork) {
+			got = append(got, p.kind+" "+p.amount+" "+p.balance)
+		}
+		if strings.Join(got, "; ") != c.want {
+			t.Errorf("got %q, want %s", got, c.want)
+		}
 	}
 }
