@@ -31,18 +31,25 @@ func countCommand() *cobra.Command {
 		if p.order.Payee, _, err = addressOfKey(p.keyFile); err != nil {
 			return err
 		}
-		ctx, cancel := context.WithTimeout(cmd.Context(), p.timeout)
-		defer cancel()
-		var counted struct {
-			Count uint64        `json:"count"`
-			Block rest.BlockRef `json:"block"`
-		}
-		if counted.Count, counted.Block, err = nodes.FeedCount(ctx, p.order.Payee); err != nil {
-			return exitError{exitNotKnown, err}
-		} else if counted.Count > 0 {
-			return show(cmd, counted, "counted already: %d entries at %s", counted.Count, describe(&counted.Block))
+		if counted, err := p.showIfCounted(cmd, nodes); counted || err != nil {
+			return err
 		}
 		return p.send(cmd, func() (*client.Client, error) { return nodes, nil })
 	}
 	return cmd
+}
+
+func (p *payment) showIfCounted(cmd *cobra.Command, nodes *client.Client) (_ bool, err error) {
+	ctx, cancel := context.WithTimeout(cmd.Context(), p.timeout)
+	defer cancel()
+	var counted struct {
+		Count uint64        `json:"count"`
+		Block rest.BlockRef `json:"block"`
+	}
+	if counted.Count, counted.Block, err = nodes.FeedCount(ctx, p.order.Payee); err != nil {
+		return false, exitError{exitNotKnown, err}
+	} else if counted.Count == 0 {
+		return false, nil
+	}
+	return true, show(cmd, counted, "counted already: %d entries at %s", counted.Count, describe(&counted.Block))
 }

@@ -45,6 +45,8 @@ type payment struct {
 	lane                *flock.Flock
 	// expired is an earlier run's transfer, which this one has found expired and replaces.
 	expired wire.Hash
+	// nodes is nil with --sign-only.
+	nodes *client.Client
 }
 
 func payCommand() *cobra.Command {
@@ -177,6 +179,7 @@ func (p *payment) run(cmd *cobra.Command, nodes *client.Client) error {
 			return unfinished(err)
 		}
 	}
+	p.nodes = nodes
 	enough := enoughNever
 	if p.until == string(rest.Included) {
 		enough = enoughAlways
@@ -196,6 +199,12 @@ func (p *payment) run(cmd *cobra.Command, nodes *client.Client) error {
 	if p.resumed && p.saveFile == "" && status.Reason == rest.ReasonExpired { // This run has not had its own try.
 		p.expired = status.ID
 		return p.run(cmd, nodes)
+	}
+	if p.step.Kind == ledger.StepCount && status.Status == rest.Rejected { // Another run's may have come first.
+		p.mark(cmd, status.ID, shownRejected)
+		if counted, err := p.showIfCounted(cmd, nodes); counted || err != nil {
+			return err
+		}
 	}
 	timedOut := err != nil && !status.WouldDecline
 	err = showOutcome(cmd, transfer, outcome{status, p.paidBefore && status.Status == rest.Finalized}, err, enough)
@@ -332,7 +341,10 @@ func (p *payment) fromPayments(cmd *cobra.Command, in intent, sign func() (ledge
 		return p.fromPayments(cmd, in, sign)
 	}
 	p.paidBefore = p.resumed && p.payments.wasShown(transfer.ID(in.chainID), shownPaid)
-	if p.resumed && !p.paidBefore {
+	if p.resumed && !p.paidBefore && p.needsAnotherPayer(cmd.Context(), in, transfer) {
+		in.passedOver = append(in.passedOver, transfer.ID(in.chainID))
+		return p.fromPayments(cmd, in, sign)
+	} else if p.resumed && !p.paidBefore {
 		logger(cmd).Info("an earlier run signed this payment, so this one goes on with that transfer; for a second payment, give --again afterwards", "saved", path)
 	}
 	return transfer, nil

@@ -1,8 +1,11 @@
 package cli
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -10,6 +13,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/client"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
 
 func (p *payment) splitFlag(cmd *cobra.Command) {
@@ -45,6 +49,26 @@ func (p *payment) bundled(cmd *cobra.Command) (client.Order, error) {
 		order.Steps = append(order.Steps, step)
 	}
 	return order, nil
+}
+
+// needsAnotherPayer reports whether a saved bundle is refused as unfunded, while this run names another to pay the fee.
+// The saved one may yet be funded, so this holds only for what the ledger does once: a count, or a hold's end.
+func (p *payment) needsAnotherPayer(ctx context.Context, in intent, saved ledger.Transfer) bool {
+	if p.nodes == nil || !in.endsHold() && p.step.Kind != ledger.StepCount {
+		return false
+	} else if payer, _, err := addressOfKey(cmp.Or(p.sponsorFile, p.keyFile)); err != nil || payer == saved.Payer {
+		return false
+	}
+	status, err := awaitOutcome(ctx, p.nodes, saved, p.timeout, enoughNever)
+	return status.Status != rest.Included && anyNodeSays(err, rest.CodeUnfunded)
+}
+
+func anyNodeSays(err error, code rest.Code) bool {
+	if problem, ok := errors.AsType[*rest.Problem](err); !ok || problem.Code == code {
+		return ok
+	}
+	var joined interface{ Unwrap() []error }
+	return errors.As(err, &joined) && slices.ContainsFunc(joined.Unwrap(), func(err error) bool { return anyNodeSays(err, code) })
 }
 
 // orderSigner signs an order as its fee's payer.

@@ -123,13 +123,17 @@ type intent struct {
 	owner   string // The absolute path of --save, if that is given.
 	// replaces is a transfer that expired. Those that were signed before it are other instalments.
 	replaces wire.Hash
+	// passedOver are saved transfers that cannot pay their fees, and cannot apply as well as this one.
+	passedOver []wire.Hash
 }
+
+func (in intent) endsHold() bool { return len(in.Steps) > 0 && in.Steps[0].Kind.EndsHold() }
 
 // series names what is paid for: a hold's end, the first payee's reference, or without one all the terms.
 func (in intent) series() string {
 	terms := ledger.Transfer{Payer: in.payer, Payee: in.Payee, Reference: in.Reference}
 	switch {
-	case len(in.Steps) > 0 && in.Steps[0].Kind.EndsHold():
+	case in.endsHold():
 		terms.Memo = in.Steps[0].Hold[:]
 	case len(in.Steps) > 0 && in.Reference != ledger.Reference{}:
 		terms.Payee = in.Steps[0].To
@@ -235,7 +239,7 @@ func (dir payments) fileIn(folder string, in intent) (string, error) {
 		}
 		paid := dir.wasShown(id, shownPaid)
 		switch {
-		case id == in.replaces || dir.wasShown(id, shownRejected) || paid && !in.once:
+		case id == in.replaces || slices.Contains(in.passedOver, id) || dir.wasShown(id, shownRejected) || paid && !in.once:
 		case !in.describes(&transfer) && transfer.Bundle != nil:
 			other = fmt.Errorf("%s was signed for this reference, so nothing was sent; `larchmont pay --save %s` settles that one",
 				describeMoves(0, transfer.Payer, transfer.Payee, transfer.Steps()), path)
@@ -244,6 +248,8 @@ func (dir payments) fileIn(folder string, in intent) (string, error) {
 				"`larchmont pay --save %s` settles that one, and --again makes this one as well", transfer.Amount, path)
 		case !anothers && !paid && !dir.wasShown(id, shownUnsettled):
 			return path, nil // Even with --again, or a run with that flag could not be repeated.
+		case in.endsHold():
+			return path, nil // Any before it were passed over.
 		case standing == "":
 			standing = path
 		}

@@ -9,8 +9,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/larchmont-pay/larchmont/client"
 	"github.com/larchmont-pay/larchmont/internal/merchant/statement"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
 
 const ledgerFormat = "ledger"
@@ -30,7 +32,8 @@ func statementCommand() *cobra.Command {
 		Long: "Export a period as CSV that reconciles with its opening and closing balances.\n\n" +
 			"To prove it whole, your entries since the period began are read, or for the time before `larchmont count`,\n" +
 			"every block. If that fails, or takes over --timeout,\n" +
-			"the exit code is 3: the rows are true, but the balances, and that no row is missing, are the nodes' word."}
+			"the exit code is 3: the rows are true, but the balances, and that no row is missing, are the nodes' word.\n" +
+			"It is 3 too, with nothing printed, if no node holds the period."}
 	connect := freshFlags(cmd)
 	timeout := cmd.Flags().Duration("timeout", time.Minute,
 		"how long to read blocks for the proof; failing that, how long each node has to list the entries")
@@ -60,7 +63,7 @@ func statementCommand() *cobra.Command {
 			return err
 		}
 		s, err := statement.Fetch(cmd.Context(), nodes, address, period, *timeout)
-		if errors.Is(err, statement.ErrNoEnd) {
+		if errors.Is(err, statement.ErrNoEnd) || errors.Is(err, client.ErrHistoryMissing) || anyNodeSays(err, rest.CodeHistoryUnavailable) {
 			return exitError{exitNotKnown, err}
 		} else if err != nil {
 			return err

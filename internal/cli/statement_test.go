@@ -2,6 +2,7 @@ package cli
 
 import (
 	"io"
+	"strings"
 	"testing"
 	"time"
 )
@@ -18,5 +19,13 @@ func TestAStatementsDayBeginsWhenItDoesInItsZone(t *testing.T) {
 		if at, err := f.parseTime(cmd, want[:len(time.DateOnly)]); err != nil || at.Format(time.RFC3339) != want {
 			t.Errorf("%s: got %v, %v; want %s", name, at, err, want)
 		}
+	}
+}
+
+func TestAStatementWhoseHistoryIsMissingIsNotKnown(t *testing.T) {
+	node := &onceNode{}
+	enterShop(t, node)
+	if output, exit := run(t, "statement "+node.shop.String()); exit != exitNotKnown || !strings.Contains(output, "history") {
+		t.Errorf("exit code %d: %s", exit, output)
 	}
 }

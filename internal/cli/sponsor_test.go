@@ -1,0 +1,125 @@
+package cli
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/receipt"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// onceNode applies one bundle, after which the shop is counted, and declines all others. It has pruned its older blocks.
+type onceNode struct {
+	chainID wire.Hash
+	shop    ledger.Address
+
+	mu      sync.Mutex
+	funded  bool // The shop can pay a fee.
+	rival   bool // Another bundle gets in just ahead of the next.
+	applied wire.Hash
+}
+
+func (n *onceNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	answer := n.answer(r)
+	if run, ok := answer.(*rest.Run); ok {
+		_, _ = w.Write(wire.MustMarshal(run))
+		return
+	} else if problem, ok := answer.(*rest.Problem); ok {
+		w.WriteHeader(problem.Status)
+	}
+	_ = json.NewEncoder(w).Encode(answer)
+}
+
+func (n *onceNode) answer(r *http.Request) any {
+	head := ledger.Block{Header: ledger.Header{Height: 9, TimeMs: uint64(time.Now().Add(3 * time.Second).UnixMilli()), Version: ledger.Version3}}
+	head.CommitBody(nil)
+	var bundle ledger.Transfer
+	switch path := r.URL.Path; {
+	case path == "/v1/status":
+		return rest.Status{ChainID: n.chainID, Rules: rest.RulesUpgraded, Phase: rest.PhaseStaked}
+	case path == "/v1/ledger" && !strings.ContainsAny(r.URL.Query().Get("from"), "12345678"):
+		return &rest.Run{Blocks: []ledger.Block{head}}
+	case strings.HasPrefix(path, "/v1/rows/"):
+		row := n.shop.Row().FeedCounter()
+		if n.applied.IsZero() {
+			row = n.shop.Row()
+		}
+		leaf := binary.LittleEndian.AppendUint64(row[:], 1<<48|1)
+		head.Header.StateRoot = wire.Sum("larchmont/state/leaf/v1", leaf)
+		return rest.BalanceProof{Block: wire.MustMarshal(&receipt.BlockProof{Block: head.Header}), Leaf: leaf}
+	case json.NewDecoder(r.Body).Decode(&bundle) != nil:
+		return rest.NewProblem(rest.CodeHistoryUnavailable, "")
+	case bundle.Payer == n.shop && !n.funded:
+		return rest.NewProblem(rest.CodeUnfunded, "")
+	case n.rival:
+		n.applied = wire.Hash{1}
+	case n.applied.IsZero():
+		n.applied, n.funded = bundle.ID(n.chainID), true
+	}
+	status := rest.TransferStatus{ID: bundle.ID(n.chainID), Status: rest.Finalized, Final: true, Block: &rest.BlockRef{}}
+	if status.ID != n.applied {
+		status.Status, status.Reason = rest.Rejected, rest.ReasonBundleDeclined
+	}
+	return status
+}
+
+// enterShop leaves shop.key, and in hold.json a hold that it may take.
+func enterShop(t *testing.T, node *onceNode) {
+	till, _ := enterTill(t)
+	succeed(t, "keys new shop.key")
+	node.chainID = till.chainID
+	node.shop, _, _ = addressOfKey("shop.key")
+	step := ledger.Step{Kind: ledger.StepHold, From: ledger.Address{1}, To: node.shop, Amount: 50, DeadlineMs: 1 << 50}
+	kept, _ := json.Marshal(rest.Receipt{Transfer: ledger.Transfer{Payer: step.From, Bundle: &ledger.Bundle{Steps: []ledger.Step{step}}}})
+	writeFile(t, "hold.json", string(kept))
+	server := httptest.NewServer(node)
+	t.Cleanup(server.Close)
+	t.Setenv("LARCHMONT_NODE", server.URL)
+}
+
+const captureLine, sponsored = "hold capture hold.json --key shop.key --amount 40", " --sponsor owner.key"
+
+func TestASponsorTakesOverWhatAnEmptyAccountCouldNotSendUnlessBothCouldApply(t *testing.T) {
+	for name, c := range map[string]struct {
+		line, more string
+		exit       int
+	}{
+		"a count": {"count --key shop.key", "", 0}, "a capture": {captureLine, "", 0}, "a new file": {captureLine, " --save new.json", 0},
+		"a payment": {"pay --key shop.key --amount 5 --to " + ledger.Address{1}.String() + " --split " + ledger.Address{2}.String() + "=1", "", exitNotKnown},
+	} {
+		t.Run(name, func(t *testing.T) {
+			enterShop(t, &onceNode{})
+			if output, exit := run(t, c.line); exit != exitNotKnown {
+				t.Fatalf("with no sponsor, exit code %d: %s", exit, output)
+			}
+			for try := range 2 {
+				if output, exit := run(t, c.line+sponsored+c.more); exit != c.exit {
+					t.Fatalf("try %d has exit code %d: %s", try, exit, output)
+				}
+			}
+		})
+	}
+}
+
+func TestACaptureThatWasPaidIsNotSignedAgainForASponsor(t *testing.T) {
+	enterShop(t, &onceNode{funded: true})
+	succeed(t, captureLine)
+	succeed(t, captureLine+sponsored)
+}
+
+func TestACountThatAnotherOvertakesHasSucceeded(t *testing.T) {
+	enterShop(t, &onceNode{funded: true, rival: true})
+	if output, exit := run(t, "count --key shop.key"); exit != 0 || !strings.Contains(output, "counted already") {
+		t.Errorf("exit code %d: %s", exit, output)
+	}
+}
