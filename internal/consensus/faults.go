@@ -85,6 +85,17 @@ func faultOf(v registry.Validator, missed bool) (fault, detail, remedy string) {
 	return "", "", ""
 }
 
+// whyKeysCannotSign covers the keys that the core was never given, or that its signer does not sign with. The core cannot
+// know that their stake is missing from finality.
+func (n *node) whyKeysCannotSign() string {
+	for _, fault := range append(n.keyring.faults(n.Home), n.signerFaults()...) {
+		if fault.Remedy != unreadableFeesRemedy { // That one costs no vote.
+			return fault.Detail
+		}
+	}
+	return ""
+}
+
 // keyFaults has one entry for each kind of fault, which names the first key that has it.
 func (n *node) keyFaults(state *registry.State, committee *beacon.Committee, online beacon.Bitmap) []rest.KeyFault {
 	faults := append(n.keyring.faults(n.Home), n.signerFaults()...)

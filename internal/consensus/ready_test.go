@@ -2,10 +2,12 @@ package consensus_test
 
 import (
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
 
 func (c *cluster) awaitReady(nodes ...*node) {
@@ -42,4 +44,27 @@ func TestARestartedValidatorIsReadyOnlyOnceItVotesAgain(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestANodeIsNotReadyWhileItCannotReachItsKeys(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		c := newCluster(t, 2)
+		wantUnready := func(n *node, fault, detail string) {
+			t.Helper()
+			c.await("it reports the fault", hasFault(fault, detail), n)
+			if n.State().Report.NotFinalizing == "" {
+				t.Errorf("it is ready, with a key that is %s", fault)
+			}
+		}
+		other, config := c.nodes[0], c.nodes[1].config
+		c.start(other)
+		front := c.front(&config)
+		wantUnready(front, rest.KeyOffline, "not connected")
+		stop := c.startSigner(config)
+		c.awaitReady(other, front)
+		stop()
+		wantUnready(front, rest.KeyOffline, "not connected")
+		c.must(os.WriteFile(filepath.Join(other.config.Home.ValidatorDir(), "damaged.json"), []byte("{"), 0o600))
+		wantUnready(other, rest.KeyUnreadable, "damaged.json")
+	})
 }

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -25,8 +26,9 @@ func (n *node) report() engineapi.Report {
 		Slot: uint64(n.slots.SlotAt(n.Clock.NowMs())), HeadSlot: uint64(view.Head.Slot), FinalizedSlot: uint64(view.Finalized.Header.Slot),
 		Era: uint64(view.Position.Era), Round: uint64(view.Position.Round), Syncing: syncing, FarBehind: n.syncer.SeemsFarBehind(),
 		Validators: committee.Size(), TotalStake: committee.Total(), OnlineStake: votes.OnlineStake, SignalledStake: votes.SignalledStake,
-		Keys: len(n.signer.Keys()), ActiveKeys: committee.Pick(n.driver.Keys()).Count(), NotFinalizing: view.NotFinalizing,
-		Peers: len(n.host.Peers()), ClockOffsetMs: n.syncer.ClockOffsetMs(), NextProposalMs: n.nextProposalMs(),
+		Keys: len(n.signer.Keys()), ActiveKeys: committee.Pick(n.driver.Keys()).Count(),
+		NotFinalizing: cmp.Or(n.whyKeysCannotSign(), view.NotFinalizing),
+		Peers:         len(n.host.Peers()), ClockOffsetMs: n.syncer.ClockOffsetMs(), NextProposalMs: n.nextProposalMs(),
 		Hub: votes.Hubs.Own, Hubs: votes.Hubs.All,
 		SuspendedStake: view.Finalized.State.SuspendedStake(), Census: n.validators(view, syncing), ConfirmedMs: view.ConfirmedMs,
 		KeyFaults: n.keyFaults(view.Finalized.State, committee, votes.Online), Versions: n.versions(view.Finalized.State),
