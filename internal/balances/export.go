@@ -92,16 +92,18 @@ func (e *exporter) look(ctx context.Context) (_ *Exported, err error) {
 	if err != nil || stakes.Block.IsZero() {
 		return nil, cmp.Or(err, errNothingFinal)
 	}
-	dir, release, err := backup.BorrowStore(ctx, e.Home)
+	store, release, err := backup.BorrowStore(ctx, e.Home)
 	if err != nil {
 		return nil, err
 	}
 	defer release()
-	if err := findStore(dir); err != nil {
+	if err := findStore(store.Dir); err != nil && store.Removed() {
+		return nil, disk.ErrRemoved
+	} else if err != nil {
 		return nil, err
 	}
-	config := chain.StoreConfig(dir)
-	config.Logger = e.Logger
+	config := chain.StoreConfig(store.Dir)
+	config.Logger, config.Removed, config.IfCorrupt = e.Logger, store.Removed, "export from another node"
 	db, err := disk.Open(config)
 	if err != nil {
 		return nil, err

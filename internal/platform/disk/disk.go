@@ -40,6 +40,9 @@ type Config struct {
 	Adopted bool
 	// IfCorrupt says what to do about a corrupt store. Empty means that it is chain data, which peers have too.
 	IfCorrupt string
+	// Removed is for a checkpoint that another process lends. It reports whether that has taken it back, which explains
+	// a failure better than damage does. It may be nil.
+	Removed func() bool
 	// Logger may be nil.
 	Logger *slog.Logger
 	// CacheBytes bounds the block cache. Zero means 16 MiB.

@@ -20,6 +20,7 @@ var (
 	ErrCorrupt = errors.New("store is corrupt")
 	ErrInUse   = errors.New("store is in use")
 	ErrIO      = errors.New("disk failed")
+	ErrRemoved = errors.New("the command was interrupted, or the node stopped while a checkpoint of its store was being read; try again")
 )
 
 // Explain adds the kind of failure and its remedy to an error from Pebble or
@@ -28,7 +29,7 @@ func (db *DB) Explain(err error) error {
 	is := func(kind error) bool { return errors.Is(err, kind) }
 	dir := db.config.Dir
 	switch {
-	case err == nil || slices.ContainsFunc([]error{ErrFormat, ErrFull, ErrCorrupt, ErrInUse, ErrIO}, is):
+	case err == nil || slices.ContainsFunc([]error{ErrFormat, ErrFull, ErrCorrupt, ErrInUse, ErrIO, ErrRemoved}, is):
 		return err
 	case is(syscall.ENOSPC) || is(syscall.EDQUOT):
 		return fmt.Errorf("%w: free some space for %s and start again (%w)", ErrFull, dir, err)
@@ -36,6 +37,8 @@ func (db *DB) Explain(err error) error {
 		return db.Corrupt(err)
 	case is(syscall.EAGAIN):
 		return fmt.Errorf("%w: stop the other process that has %s open (%w)", ErrInUse, dir, err)
+	case db.wasRemoved():
+		return ErrRemoved
 	default:
 		return fmt.Errorf("%w: check the device and permissions of %s and start again (%w)", ErrIO, dir, err)
 	}
@@ -53,8 +56,13 @@ func (db *DB) explainOpen(err error) error {
 
 // Corrupt explains that the store holds something impossible.
 func (db *DB) Corrupt(cause error) error {
+	if db.wasRemoved() {
+		return ErrRemoved
+	}
 	return fmt.Errorf("%w: %s (%w)", ErrCorrupt, db.config.IfCorrupt, cause)
 }
+
+func (db *DB) wasRemoved() bool { return db.config.Removed != nil && db.config.Removed() }
 
 // Fatal stops the process because of a disk error. It does not return.
 func (db *DB) Fatal(err error) {
