@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -29,7 +30,8 @@ const (
 )
 
 const (
-	fileSuffix = ".json"
+	fileSuffix  = ".json"
+	draftPrefix = ".partial-"
 	// writersMax lets the file system merge the syncs of a large batch.
 	writersMax = 16
 )
@@ -145,8 +147,11 @@ func (r *Reader) Load(dir, password string) (keys []*bls.SecretKey, _ error) {
 
 // Remove deletes every file in dir that holds one of these keys, under whatever name.
 func Remove(dir string, keys []bls.PublicKey) error {
-	var paths []string
-	err := visitAll(dir, func(path string, f *file) error {
+	paths, err := draftsOf(dir, keys)
+	if err != nil {
+		return err
+	}
+	err = visitAll(dir, func(path string, f *file) error {
 		if slices.Contains(keys, f.PublicKey) {
 			paths = append(paths, path)
 		}
@@ -159,6 +164,25 @@ func Remove(dir string, keys []bls.PublicKey) error {
 		err = errors.Join(err, os.Remove(path))
 	}
 	return errors.Join(err, syncDir(dir))
+}
+
+// draftsOf finds what a killed [Save] has left of these keys. A draft may be cut short, so it is searched and not parsed.
+func draftsOf(dir string, keys []bls.PublicKey) (paths []string, _ error) {
+	entries, err := os.ReadDir(dir)
+	for _, entry := range entries {
+		if !strings.HasPrefix(entry.Name(), draftPrefix) {
+			continue
+		}
+		path := filepath.Join(dir, entry.Name())
+		data, err := os.ReadFile(path)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) { // A running Save removes its own.
+			return nil, err
+		}
+		if slices.ContainsFunc(keys, func(key bls.PublicKey) bool { return strings.Contains(string(data), key.String()) }) {
+			paths = append(paths, path)
+		}
+	}
+	return paths, err
 }
 
 // List returns the public keys in dir, in the order of [Load]. It needs no password.
@@ -215,7 +239,7 @@ func write(dir string, f *file) error {
 	if err != nil {
 		return err
 	}
-	temporary, err := os.CreateTemp(dir, ".partial-*") // mode 0600
+	temporary, err := os.CreateTemp(dir, draftPrefix+"*") // mode 0600
 	if err != nil {
 		return err
 	}

@@ -123,3 +123,20 @@ func TestAKeyThatIsAddedLaterCostsAReaderNoSecondStretching(t *testing.T) {
 		t.Errorf("%d keys took %d stretchings (%v)", len(keys), len(reader.stretched), err)
 	}
 }
+
+func TestRemovingAKeyRemovesTheDraftsThatAKilledSaveLeftOfIt(t *testing.T) {
+	dir, gone, kept := t.TempDir(), bls.GenerateKey(), bls.GenerateKey()
+	must(t, Save(dir, []*bls.SecretKey{gone, kept}, "password", Cheap))
+	whole, err := os.ReadFile(Path(dir, gone.PublicKey()))
+	must(t, err)
+	must(t, os.WriteFile(filepath.Join(dir, ".partial-1"), whole, 0o600))
+	must(t, os.WriteFile(filepath.Join(dir, ".partial-2"), whole[:len(whole)-5], 0o600))
+	// These two may belong to a save that is running.
+	must(t, os.WriteFile(filepath.Join(dir, ".partial-3"), nil, 0o600))
+	must(t, os.Rename(Path(dir, kept.PublicKey()), filepath.Join(dir, ".partial-4")))
+	must(t, Remove(dir, []bls.PublicKey{gone.PublicKey()}))
+	t.Chdir(dir)
+	if left, _ := filepath.Glob("*"); !slices.Equal(left, []string{".partial-3", ".partial-4"}) {
+		t.Errorf("it left %v", left)
+	}
+}
