@@ -71,7 +71,7 @@ func writeLargeFile(path string, fill func(io.Writer) error) error {
 	return errors.Join(os.Rename(draft, path), folder.Sync(), folder.Close())
 }
 
-// importBalances turns a CSV into a state file. Any root or supply in expected must be what it gives.
+// importBalances turns a CSV into a state file. It must give the root and the supply in expected, if their flags are set.
 func importBalances(cmd *cobra.Command, from, to string, currency *network.Currency, expected network.State) (named network.State, err error) {
 	bar := newStageBar(cmd.ErrOrStderr())
 	defer bar.clear()
@@ -89,15 +89,16 @@ func importBalances(cmd *cobra.Command, from, to string, currency *network.Curre
 	if in.size = sizeOf(in.Reader); in.size == 0 {
 		in.Reader = interruptible(cmd.Context(), in.Reader)
 	}
+	hasRoot, hasSupply := cmd.Flags().Changed("root"), cmd.Flags().Changed("supply")
 	err = writeLargeFile(to, func(out io.Writer) error {
 		named, err = balances.Import(cmd.Context(), bufio.NewReaderSize(in, readAheadBytes), out, balances.Options{
-			ScratchDir: filepath.Dir(to), Currency: currency, Unchecked: expected == network.State{},
+			ScratchDir: filepath.Dir(to), Currency: currency, Unchecked: !hasRoot && !hasSupply,
 			Sorted: func(done, total uint64) { bar.show("sorting", done, total, "rows") },
 		})
 		if err != nil {
 			return fmt.Errorf("%s: %w", from, err)
 		}
-		if cmp.Or(expected.Root, named.Root) != named.Root || cmp.Or(expected.Supply, named.Supply) != named.Supply {
+		if hasRoot && expected.Root != named.Root || hasSupply && expected.Supply != named.Supply {
 			return fmt.Errorf("%s has %s, which is not what --root or --supply says; it may be cut short, or edited", from, named)
 		}
 		return nil

@@ -84,3 +84,12 @@ func TestTwoCommandsNeverShareTheDraftOfAFile(t *testing.T) {
 		t.Errorf("the first got %v and the second %v; the file has %q, and the folder %v", first, second, text, left)
 	}
 }
+
+func TestAZeroRootOrSupplyIsCheckedLikeAnyOther(t *testing.T) {
+	t.Chdir(t.TempDir())
+	if err := os.WriteFile("five.csv", []byte(succeed(t, "keys new owner.key")+",5\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	refuse(t, "network init --balances five.csv --supply 0", "not what --root or --supply says")
+	refuse(t, "network init --balances five.csv --supply 5 --root "+strings.Repeat("0", 64), "not what --root or --supply says")
+}
