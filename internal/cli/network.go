@@ -177,7 +177,9 @@ func installCommand() *cobra.Command {
 			return err
 		}
 		name, text := file.Revision().Name(), "The node has taken file %s (%s)."
-		if !taken {
+		if !taken && dir.IsSigners() {
+			text = "File %s (%s) is in this signer's home. The signer reads it by itself; install it on its nodes too."
+		} else if !taken {
 			text = "The node is not running, so it has not taken file %s (%s) yet. It will check it when it starts."
 		}
 		answer := map[string]any{"name": name, "handoff_digest": file.Handoff.Digest(), "taken": taken}

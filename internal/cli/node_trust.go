@@ -24,6 +24,9 @@ func nodeTrustCommand() *cobra.Command {
 		if err := cmp.Or(dir.Find(), dir.CheckUser()); err != nil {
 			return err
 		}
+		if dir.IsSigners() {
+			return errors.New("this is a signer's home, where trust has no effect; run this in its nodes' homes")
+		}
 		trust := home.Trust{Era: beacon.Era(*era), TimeMs: clock.Clock(nil).NowMs()}
 		if err := dir.WriteTrust(trust); err != nil {
 			return err

@@ -140,8 +140,8 @@ func unreachable(cmd *cobra.Command, err error) error {
 	if dir == "" {
 		return fmt.Errorf("the engine is not running, or not at that URL: %w", err)
 	}
-	switch settings, _ := home.Home(dir).ReadSettings(); {
-	case len(settings.Signer.Nodes) > 0: // Under systemd, to start a node here would stop the signer.
+	switch {
+	case home.Home(dir).IsSigners(): // Under systemd, to start a node here would stop the signer.
 		return operator.ErrSignersHome
 	case errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ECONNREFUSED):
 		return fmt.Errorf("the engine is not running; start it with `sudo systemctl start larchmont.target`, "+

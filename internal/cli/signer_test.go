@@ -31,3 +31,22 @@ func TestCommandsGiveNoAdviceThatUndoesASigner(t *testing.T) {
 	refuse(t, "status --home signer", "ask one of its nodes")
 	refuse(t, "validator list --home node", "name each with --validator")
 }
+
+func TestANodesCommandsInASignersHomeNameARemedyThatWorks(t *testing.T) {
+	enterNetwork(t)
+	id := strings.Repeat("01", 32)
+	succeed(t, "keys new staker.key")
+	succeed(t, "node init --home signer --network network.json --signer.nodes "+id+"@127.0.0.1:1")
+	succeed(t, "node init --home node --network network.json --signer.listen 127.0.0.1:0 --signer.id "+id)
+	for command, remedy := range map[string]string{
+		"validator list --home node":                                      "`larchmont validator status`",
+		"node trust --home signer --era 1":                                "in its nodes' homes",
+		"validator deposit --home signer --key staker.key":                "give --owner",
+		"validator exit --home signer --key staker.key --validator " + id: "ask one of its nodes",
+	} {
+		t.Run(command, func(t *testing.T) { refuse(t, command, remedy) })
+	}
+	if said := succeed(t, "network install network.json --home signer"); !strings.Contains(said, "signer's home") {
+		t.Errorf("install says: %s", said)
+	}
+}

@@ -158,7 +158,8 @@ func lookUpValidators(ctx context.Context, dir home.Home, chosen []string) (vali
 		if keys, err = keystore.List(dir.ValidatorDir()); err == nil && len(keys) == 0 {
 			err = fmt.Errorf("%s has no validator keys; run `larchmont validator create`", dir)
 			if settings, _ := dir.ReadSettings(); settings.Signer.Listen != "" {
-				err = errors.New("this node's keys are with its signer, so name each with --validator; they are the file names in the signer's keys/validators")
+				err = errors.New("this node's keys are with its signer, so run `larchmont validator status`, " +
+					"and name each with --validator; they are the file names in the signer's keys/validators")
 			}
 		}
 	}
@@ -196,8 +197,14 @@ func stakingCommand(use, short string, deposits bool, orders func(staking) ([]cl
 		if s.file, err = home.ReadNetwork(dir.NetworkFile()); err != nil {
 			return err
 		}
-		if *keyFile == "" {
+		switch {
+		case dir.IsSigners() && !deposits:
+			return operator.ErrSignersHome
+		case *keyFile == "":
 			return s.request(cmd, *chosen, orders)
+		case dir.IsSigners():
+			return errors.New("a signer's home has no node to send a deposit to; give --owner in place of --key, " +
+				"and pay the requests with `larchmont validator pay`")
 		}
 		if s.owner, err = readKey(cmd, *keyFile); err != nil {
 			return err

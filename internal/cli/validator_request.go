@@ -49,7 +49,7 @@ func (s staking) request(cmd *cobra.Command, chosen []string, orders func(stakin
 
 // lookUpOrAssume takes a signer's keys to need deposits, since it has no chain to ask. A second one for a key is refunded.
 func (s *staking) lookUpOrAssume(ctx context.Context, chosen []string) error {
-	if settings, err := s.dir.ReadSettings(); err != nil || !s.deposits || len(settings.Signer.Nodes) == 0 {
+	if !s.deposits || !s.dir.IsSigners() {
 		return s.lookUp(ctx, chosen)
 	}
 	keys, err := heldValidators(s.dir, chosen)

@@ -17,6 +17,12 @@ type Signer struct {
 	Nodes  []string  `toml:"nodes,omitempty" comment:"On a signer: the nodes to serve, each as ID@HOST:PORT."`
 }
 
+// IsSigners reports whether the home's settings make it a signer's, in which no node runs.
+func (h Home) IsSigners() bool {
+	settings, _ := h.ReadSettings()
+	return len(settings.Signer.Nodes) > 0
+}
+
 // A SignerNode is one of a signer's nodes.
 type SignerNode struct {
 	ID      wire.Hash
