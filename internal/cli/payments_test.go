@@ -149,6 +149,10 @@ func TestWhatARepeatOfPayPays(t *testing.T) {
 		"another file's instalment expired unseen": {
 			{"INVOICE", applies, 0, 1}, {"INVOICE --save b --again", lost, 3, 1}, {"INVOICE", applies, 0, 1}, {"pay --save b", applies, 2, 1},
 		},
+		"an instalment expired behind a later one": {
+			{"INVOICE", applies, 0, 1}, {"INVOICE --again", lost, 3, 1}, {"INVOICE --again --save c", applies, 0, 2},
+			{"INVOICE", applies, 0, 3}, {"INVOICE", applies, 0, 3},
+		},
 		"offline": {
 			{"INVOICE OFFLINE --save a", applies, 0, 0}, {"INVOICE OFFLINE --save b", applies, 0, 0}, {"INVOICE OFFLINE --save c --again", applies, 0, 0},
 			{"pay --save a", applies, 0, 1}, {"pay --save b", applies, 0, 1}, {"pay --save c", applies, 0, 2},
