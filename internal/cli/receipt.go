@@ -58,7 +58,10 @@ func (f *receiptFlags) verifier() (*receipt.Verifier, error) {
 	return openVerifier(file, f.checkpoint)
 }
 
-// firstAnswer asks all the nodes at once, so that a frozen one holds nothing up. If none succeeds it returns all of their errors.
+const firstNodesHeadStart = 1500 * time.Millisecond
+
+// firstAnswer asks the first node, and all the others once that has failed or had its head start, so that a frozen one
+// holds nothing up. If none succeeds it returns all of their errors.
 func firstAnswer[Answer any](
 	ctx context.Context, urls []string, ask func(context.Context, client.Node) (*Answer, error),
 ) (*Answer, error) {
@@ -67,6 +70,8 @@ func firstAnswer[Answer any](
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	headStart, endHeadStart := context.WithTimeout(ctx, firstNodesHeadStart)
+	defer endHeadStart()
 	var (
 		calls sync.WaitGroup
 		first atomic.Pointer[Answer]
@@ -74,12 +79,14 @@ func firstAnswer[Answer any](
 	)
 	for i, url := range urls {
 		calls.Go(func() {
+			defer endHeadStart()
 			if answer, err := ask(ctx, client.Node{URL: url}); err != nil {
 				errs[i] = fmt.Errorf("%s: %w", client.Redact(url), err)
 			} else if first.CompareAndSwap(nil, answer) {
 				cancel()
 			}
 		})
+		<-headStart.Done()
 	}
 	calls.Wait()
 	if answer := first.Load(); answer != nil {

@@ -6,8 +6,8 @@
 
 **Cause.** `receipt get` and `receipt verify` asked their nodes in turn.
 
-**Fix.** They ask all at once, and take the first answer that holds up.
+**Fix.** They ask the others once the first has failed or had 1.5 s. Asking all at once was tried: a model that tested it got a quicker liar's receipt from `receipt get` with no network file.
 
 **Test.** `TestTheReceiptCommandsPassOverForgeries`. The script clients-9 needs `--era-slots 32` in place of `--suspension-slots 256`.
 
-**Cost.** Each named node is asked for the receipt.
+**Cost.** None.
