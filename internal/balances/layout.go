@@ -49,10 +49,11 @@ func (l *layout) chooseColumns() error {
 	if !found {
 		return errors.New("several cells could be the account; add a header that calls one column address")
 	}
-	named := header.Where(func(heading string) bool {
-		return sheet.Mentions("balance")(heading) || sheet.Mentions("amount")(heading)
-	})
-	if l.balance, found = sheet.Single(l.Besides(l.account), header.Where(sheet.Is("balance")), named); !found {
+	named, amounts := header.Where(sheet.Mentions("balance")), header.Where(sheet.Mentions("amount"))
+	if len(named) == 0 {
+		named = amounts
+	}
+	if l.balance, found = sheet.Single(l.Besides(l.account), named); !found {
 		return errors.New("no one cell is clearly the balance; write ADDRESS,BALANCE with no commas in the number, " +
 			"or add a header that calls just one column balance")
 	} else if header == nil {
@@ -63,10 +64,11 @@ func (l *layout) chooseColumns() error {
 		return fmt.Errorf("the heading %q suggests whole %s, but a bare number counts the smallest units; "+
 			"call the column balance, and give those or write each like %q", header[l.balance], c.Unit, c.Format(1250))
 	}
+	rivalled := len(amounts) > 0 && !slices.Contains(amounts, l.balance) && !sheet.Is("balance")(header[l.balance])
 	if l.hasKeys {
 		l.doubt = errors.New("an export that was cut short or damaged looks whole, since keys have no checksum; " +
 			"give --root as `node export` printed it")
-	} else if !surelyBalancePattern.MatchString(header[l.balance]) {
+	} else if rivalled || !surelyBalancePattern.MatchString(header[l.balance]) {
 		l.doubt = fmt.Errorf("the column under %.40q may not hold balances in the smallest unit; "+
 			"if it does, call it balance, or give its total as --supply", header[l.balance])
 	}
