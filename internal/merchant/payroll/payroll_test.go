@@ -107,13 +107,14 @@ func pays(payee ledger.Address, amount ledger.Amount) Row {
 }
 
 func TestEachRowIsPaidOnceThroughKillsEditsDeclinesAndExpiries(t *testing.T) {
-	for seed := range uint64(40) {
+	for run := range 80 {
+		seed, memos := uint64(run%40), 1+run/40
 		random, m := rand.New(rand.NewPCG(seed, 0)), newModel()
 		p, want := newPayroll(t, m), map[ledger.Address]ledger.Amount{}
 		for range 5 {
 			for range 4 { // Many rows are equal.
 				row := pays(ledger.Address{1, byte(random.IntN(3))}, ledger.Amount(1+random.IntN(2)))
-				row.Reference[0], row.Memo = byte(random.IntN(2)), fmt.Append(nil, len(p.Rows)%2)
+				row.Reference[0], row.Memo = byte(random.IntN(2)), fmt.Append(nil, len(p.Rows)%memos)
 				p.Rows, want[row.Payee] = append(p.Rows, row), want[row.Payee]+row.Amount
 			}
 			random.Shuffle(len(p.Rows), func(i, j int) { p.Rows[i], p.Rows[j] = p.Rows[j], p.Rows[i] })

@@ -108,8 +108,8 @@ func (l layout) checkNotSplit(table *sheet.Table, cells sheet.Row) error {
 			return nil
 		}
 	}
-	return fmt.Errorf("%.24s,%s could be one amount, or an amount and a note; put an amount in quotation marks, "+
-		"or move the note's column away from the amount's", cells[from], cells[from+1])
+	return fmt.Errorf("%.24s,%s could be one amount, or an amount and a note; if it is one, put it all in one pair of quotation marks, "+
+		"and if not move the note's column away from the amount's", cells[from], cells[from+1])
 }
 
 func (l layout) parse(cells sheet.Row) (order client.Order, err error) {
