@@ -148,12 +148,14 @@ func TestABadRowIsNamedByItsLineAndItsCause(t *testing.T) {
 
 func TestASheetThatCouldBeReadInTwoWaysIsRefused(t *testing.T) {
 	for text, want := range map[string]string{
-		"address,referrer,balance\n,@A,5\n@A,@B,7": "line 2: the address is missing",
-		"owner,referrer,balance\n,@A,5\n@A,@B,7":   "several cells could be the account",
-		"address,balance,note\n@A,7,\"\n@B,9,\"\n": "line 2: a cell has swallowed the next row",
-		"address,minimum balance,amount\n@A,5,900": "may not hold balances",
-		"address,balance,note\n@A,1,234\n@B,7,x":   "line 2: a comma may have split",
-		"address,note,balance\n@B,x,7\n@A,1,234":   "line 3: a comma may have split",
+		"address,referrer,balance\n,@A,5\n@A,@B,7":     "line 2: the address is missing",
+		"address,referrer,balance\nTBD,@A,5":           `line 2: "TBD"`,
+		"address,balance,corrected balance\n@A,5,7000": "no one cell is clearly the balance",
+		"owner,referrer,balance\n,@A,5\n@A,@B,7":       "several cells could be the account",
+		"address,balance,note\n@A,7,\"\n@B,9,\"\n":     "line 2: a cell has swallowed the next row",
+		"address,minimum balance,amount\n@A,5,900":     "may not hold balances",
+		"address,balance,note\n@A,1,234\n@B,7,x":       "line 2: a comma may have split",
+		"address,note,balance\n@B,x,7\n@A,1,234":       "line 3: a comma may have split",
 	} {
 		if _, _, err := importText(t, spell(text), Options{Unchecked: true}); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: want %q, got %v", text, want, err)

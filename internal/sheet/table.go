@@ -20,8 +20,9 @@ const separators = ",;\t|"
 var ErrNoAccounts = errors.New("it does not begin with rows that have an address and a number; save a spreadsheet as CSV, and unpack a compressed file")
 
 var (
-	accountPattern = regexp.MustCompile(`(?i)larch1[0-9a-z]*|[0-9a-z]{40,}`)
-	addressPattern = regexp.MustCompile(`(?i)^\s*larch1[0-9a-z]+\s*$`)
+	accountPattern      = regexp.MustCompile(`(?i)larch1[0-9a-z]*|[0-9a-z]{40,}`)
+	ownerHeadingPattern = regexp.MustCompile(`(?i)wallet|account|payee|owner|larch`)
+	addressPattern      = regexp.MustCompile(`(?i)^\s*larch1[0-9a-z]+\s*$`)
 )
 
 // Table is where a CSV keeps its rows.
@@ -85,6 +86,10 @@ func FindTable(start []byte, isSurelyHeader func(Row) bool) (*Table, error) {
 
 // AccountColumn returns the only column that has accounts, or else the only one with such a heading.
 func (t *Table) AccountColumn(isHeading func(string) bool) (column int, found bool) {
+	// An address column without accounts holds postal addresses only if the other's heading says that it is the payee's.
+	if len(t.accounts) == 1 && !ownerHeadingPattern.MatchString(t.Header.Cell(t.accounts[0])) {
+		return Single(t.Header.Where(Is("address")), t.accounts)
+	}
 	return Single(t.accounts, t.Header.Where(isHeading))
 }
 

@@ -6,7 +6,7 @@
 
 **Cause.** The first row alone chose the column of accounts, in `payroll` too. Only `payroll` looked for swallowed rows, in its memo, and for split numbers.
 
-**Fix.** Both choose the column by all of the first rows, and refuse any cell that has swallowed a row. Unless a total will check them, two likely headings are refused, and so is a balance that may be split.
+**Fix.** Both choose the column by its heading and all of the first rows, and refuse any cell that has swallowed a row. Unless a total will check them, two likely headings are refused, and so is a balance that may be split.
 
 **Test.** `TestASheetThatCouldBeReadInTwoWaysIsRefused`.
 
