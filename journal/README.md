@@ -165,6 +165,7 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [steady-tests-processes](steady-tests-processes.md): how near the tests on real processes come to their limits on few cores.
 - [audit](audit.md): a second checker, written from the documents alone.
 - [promises](promises.md): what changed in the check from outside, and what its runs found.
+- [reading-the-changed-tests](reading-the-changed-tests.md): which tests are less strict than at the first release.
 - [promises-at-e175370b](promises-at-e175370b.md): a stricter check, on default settings.
 - [promises-of-the-newer-parts](promises-of-the-newer-parts.md): what the list lacks, and untried leads.
 
