@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/archive"
@@ -29,7 +30,7 @@ import (
 
 // Format is the [disk.Config] format of the store that a Chain expects. A change to it should come with a
 // migration in [StoreConfig], or every archive must fetch its history again.
-const Format = "engine/10"
+const Format = "engine/11"
 
 const (
 	refusedMax     = 4096
@@ -77,8 +78,11 @@ type Config struct {
 	Verified func(ids []wire.Hash, transfers []ledger.Transfer) []bool
 	// MayFund is that of every [builder.Request].
 	MayFund func(ledger.Address) bool
+	// BeforeDrop is given blocks while the chain still has them, so that their transfers are on disk elsewhere
+	// before the commit that drops them. An error stops the engine.
+	BeforeDrop func([]blocktree.Contents) error
 	// OnHeadChange hears of each commit, in order, and holds up the next. It may read the Chain but not
-	// change it. Open calls neither function, so they may refer to a pool that is made afterwards.
+	// change it. Open calls none of these functions, so they may refer to a pool that is made afterwards.
 	OnHeadChange func(HeadChange)
 	// OrphansMax is the size of the pool, and so about how many transfers [Chain.Install] gives OnHeadChange. Zero means all.
 	OrphansMax int
@@ -91,6 +95,8 @@ type HeadChange struct {
 	Dropped []blocktree.Contents
 	// Added blocks, lowest first, have joined it.
 	Added []blocktree.Contents
+	// Snapshot is the new head, if the chain has jumped to it without adding the blocks between.
+	Snapshot *ledger.Header
 }
 
 // Chain is the writer of one engine's ledger. Those who only read should be given its Reader alone.
@@ -147,7 +153,14 @@ type Chain struct {
 // StoreConfig is how an engine opens its store. The benchmarks use it too, so that they
 // measure what a node runs. The caller adds the file system and the logger.
 func StoreConfig(dir string) disk.Config {
-	return disk.Config{Dir: dir, Format: Format, MemtableBytes: 16 << 20, Replaceable: archive.BodiesTable}
+	return disk.Config{
+		Dir: dir, Format: Format, MemtableBytes: 16 << 20, Replaceable: archive.BodiesTable,
+		Migrations: []disk.Migration{{
+			// No row changes. The waiting transfers leave this store's folder, so a release that looks for them there must refuse it.
+			From: "engine/10", To: "engine/11",
+			Step: func(pebble.Reader, *pebble.Batch, []byte) ([]byte, error) { return nil, nil },
+		}},
+	}
 }
 
 // Open loads the chain, or builds genesis in a new store. Call [Chain.Run] next.
@@ -226,6 +239,9 @@ func (c Config) withDefaults() Config {
 	}
 	if c.Verified == nil {
 		c.Verified = func(ids []wire.Hash, _ []ledger.Transfer) []bool { return make([]bool, len(ids)) }
+	}
+	if c.BeforeDrop == nil {
+		c.BeforeDrop = func([]blocktree.Contents) error { return nil }
 	}
 	if c.OnHeadChange == nil {
 		c.OnHeadChange = func(HeadChange) {}
