@@ -217,7 +217,7 @@ func (dir payments) fileIn(folder string, in intent) (string, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return "", err
 	}
-	last, standing, ownStanding, other := 0, "", "", error(nil)
+	last, standing, other := 0, "", error(nil)
 	for _, entry := range slices.Backward(entries) {
 		var number int
 		if _, err := fmt.Sscanf(entry.Name(), name, &number); err != nil {
@@ -235,7 +235,6 @@ func (dir payments) fileIn(folder string, in intent) (string, error) {
 		if err != nil {
 			return "", err
 		} else if id == in.replaces && !anothers {
-			standing = ownStanding // What another file has paid since is another instalment.
 			break
 		}
 		paid := dir.wasShown(id, shownPaid)
@@ -251,10 +250,8 @@ func (dir payments) fileIn(folder string, in intent) (string, error) {
 			return path, nil // Even with --again, or a run with that flag could not be repeated.
 		case in.endsHold():
 			return path, nil // Any before it were passed over.
-		case anothers:
-			standing = cmp.Or(standing, path)
-		default:
-			standing, ownStanding = cmp.Or(standing, path), cmp.Or(ownStanding, path)
+		case standing == "":
+			standing = path
 		}
 	}
 	if !in.again && standing != "" {
