@@ -178,8 +178,15 @@ func (c *cluster) requirePaidOnce(sent []wire.Hash, nodes ...*node) {
 		}, nodes...)
 	}
 	for _, n := range nodes {
-		if account, err := n.Account(c.Context(), payee, rest.ViewFinalized); err != nil || account.Balance != ledger.Amount(len(sent)) {
-			c.Errorf("%s: %d transfers of 1 gave a balance of %d (%v)", n.home, len(sent), account.Balance, err)
-		}
+		// A node that started in a stall gives final statuses before it gives a newest balance. Its first must be right.
+		c.await("it gives its finalized balance", func(n *node) bool {
+			account, err := n.Account(c.Context(), payee, rest.ViewFinalized)
+			if hasCode(err, rest.CodeSyncing) {
+				return false
+			} else if err != nil || account.Balance != ledger.Amount(len(sent)) {
+				c.Errorf("%s: %d transfers of 1 gave a balance of %d (%v)", n.home, len(sent), account.Balance, err)
+			}
+			return true
+		}, n)
 	}
 }

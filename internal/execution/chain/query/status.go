@@ -116,7 +116,11 @@ func (m *Moment) readiness() (readiness.State, readiness.Reason) {
 	if m.progress.rejoined || m.Section == nil || m.workCounts() {
 		return state, reason
 	}
-	return min(state, readiness.HistoryOnly), cmp.Or(reason, readiness.Starting.Because(
+	most := readiness.Unready // While blocks come, it rejoins within seconds, and then serves everything at once.
+	if m.progress.sawStall {
+		most = readiness.HistoryOnly
+	}
+	return min(state, most), cmp.Or(reason, readiness.Starting.Because(
 		"it has seen no new block become final since it started, so it cannot tell what is final now"))
 }
 
@@ -156,6 +160,8 @@ type progress struct {
 	legacy, mined, byQuorum bool
 	// rejoined says that the node has been in touch under a lease that was not marked as returning.
 	rejoined bool
+	// sawStall says that it has been in touch in a stall, so that rejoining may take any time.
+	sawStall bool
 	// vouched outlives a restart, in the [Watermark].
 	vouched voucher
 	lapse   lapse
@@ -202,6 +208,7 @@ func (m *Moment) advanced() progress {
 		return p
 	}
 	p.rejoined = p.rejoined || m.signals.Lease.Left(m.at) > 0 && !m.signals.Returning
+	p.sawStall = p.sawStall || m.signals.Stalled
 	p.vouched = max(p.vouched, m.voucher())
 	p.byQuorum = p.byQuorum || p.vouched == byQuorum
 	*m.caughtUpIn(&p) = true
