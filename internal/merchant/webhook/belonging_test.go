@@ -145,3 +145,19 @@ func TestAnAccountThatWasLeftOutGoesOnFromWhereItLeft(t *testing.T) {
 	mustDo(t, os.Remove(both.CursorFile), readAll(t, both, pruned), readAll(t, both, pruned))
 	wantQueued(t, both, rival, 2, 3, 4, 5, 6, 8)
 }
+
+func TestPassingOverAPrunedGapCostsNoOtherAccountItsEvents(t *testing.T) {
+	all := configure(t, chain{}, unheard(t, ledger.Address{9, 9}, shop, rival)...)
+	for run, listed := range []int{3, 2, 2, 1} {
+		config := all
+		config.Subscriptions = all.Subscriptions[:listed]
+		mustDo(t, readAll(t, config, paying(1, run+1)))
+	}
+	pruned := paying(1, 5)
+	pruned.prunedBelow = 3
+	wantRefusal(t, readAll(t, all, pruned), "--from 5-0")
+	all.From = "5-0"
+	mustDo(t, os.Remove(all.CursorFile), readAll(t, all, pruned))
+	wantQueued(t, all, shop, 1, 2, 3, 4, 5)
+	wantQueued(t, all, rival, 1, 5)
+}

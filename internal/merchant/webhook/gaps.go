@@ -1,6 +1,7 @@
 package webhook
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,6 +19,11 @@ import (
 type gap struct {
 	From     string           `json:"from"`
 	Accounts []ledger.Address `json:"accounts"`
+}
+
+func (g gap) height() uint64 {
+	from, _ := client.ParseCursor(g.From) // Filling the gap reports a bad one.
+	return from.Height
 }
 
 var errGapFilled = errors.New("the gap is filled")
@@ -60,11 +66,12 @@ func (f *follower) reconcileAccounts(ctx context.Context) error {
 			due = append(due, gap{g.From, back})
 		}
 	}
+	// The newest come first, so a refusal leaves only gaps that no node can fill, and its advice passes over no other.
+	slices.SortStableFunc(due, func(a, b gap) int { return cmp.Compare(b.height(), a.height()) })
 	label.Gaps = slices.Concat(due, open)
-	for _, g := range due {
+	for i, g := range due {
 		if err := f.fill(ctx, &label.Gaps[0]); errors.Is(err, client.ErrHistoryMissing) {
-			return fmt.Errorf("%s was last followed at %s: %w; or, to pass over what it has been paid since, "+
-				"delete %s and give --from %s", g.Accounts[0], g.From, err, f.CursorFile, f.at)
+			return f.refuseGaps(due[i:], err)
 		} else if !errors.Is(err, errGapFilled) {
 			return err
 		}
@@ -74,6 +81,15 @@ func (f *follower) reconcileAccounts(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+func (f *follower) refuseGaps(lost []gap, err error) error {
+	count := 0
+	for _, g := range lost {
+		count += len(g.Accounts)
+	}
+	return fmt.Errorf("%s was last followed at %s: %w; or, to pass over the payments of all accounts that have been away so long "+
+		"(%d of those listed), delete %s and give --from %s", lost[0].Accounts[0], lost[0].From, err, count, f.CursorFile, f.at)
 }
 
 // fill queues a gap's events as far as the cursor, and then returns [errGapFilled].
