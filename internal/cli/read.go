@@ -156,7 +156,11 @@ func describeStatus(status rest.Status, detail rest.Handoff) string {
 	} else {
 		line("head", "%s", describe(status.Head))
 	}
-	line("finalized", "%s", describe(status.Finalized))
+	if status.Syncing && status.Finalized == nil {
+		line("finalized", "unknown while the node is syncing")
+	} else {
+		line("finalized", "%s", describe(status.Finalized))
+	}
 	if t := status.Terminal; t != nil {
 		line("terminal", "block %d (%s), settled: %t", t.Height, t.Hash.Short(), t.Settled)
 	} else if status.Threshold != nil {

@@ -3,6 +3,7 @@ package cli
 import (
 	"encoding/json"
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
@@ -59,5 +60,17 @@ func TestStatusFailsUntilAValidatorsConsensusProcessHasStarted(t *testing.T) {
 				t.Errorf("exit code %d: %s", code, output)
 			}
 		})
+	}
+}
+
+func TestStatusDoesNotSayThatNothingIsFinalWhileTheNodeCannotTell(t *testing.T) {
+	for want, status := range map[string]rest.Status{
+		"none":    {},
+		"unknown": {Syncing: true},
+		"block 7": {Syncing: true, Finalized: &rest.BlockRef{Height: 7}},
+	} {
+		if text := describeStatus(status, rest.Handoff{}); !strings.Contains(text, "finalized  "+want) {
+			t.Errorf("want %q in:\n%s", want, text)
+		}
 	}
 }

@@ -75,6 +75,8 @@ type node struct {
 	stop    context.CancelFunc
 	disk    *vfs.MemFS
 	version ledger.Version // Of the payloads that it proposes.
+
+	returning bool // What its consensus layer says of itself.
 }
 
 type options struct {
@@ -239,6 +241,7 @@ func (n *node) finalize(block *ledger.Block) {
 func (n *node) choose(choice engineapi.ForkChoice) {
 	n.t.Helper()
 	choice.LeaseUntilMs = n.nowMs.Load() + 2*blockMs
+	choice.Returning = n.returning
 	n.check(n.Chain.Choose(n.t.Context(), choice))
 }
 

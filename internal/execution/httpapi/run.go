@@ -42,20 +42,23 @@ func (s *Server) getRun(w http.ResponseWriter, r *http.Request) (err error) {
 			return rest.NewProblem(rest.CodeMalformed, "limit is %.24q; give 1 to 999", text)
 		}
 	}
-	final, unserved := s.Chain.Latest(query.ViewFinalized)
-	from := final.Header.Height
-	if text := queryValue(r, "from"); text != "" && text != string(rest.ViewFinalized) {
+	from, text := uint64(query.Newest), queryValue(r, "from")
+	newest := text == "" || text == string(rest.ViewFinalized)
+	if !newest {
 		if from, err = strconv.ParseUint(text, 10, 64); err != nil {
 			return rest.NewProblem(rest.CodeMalformed, "from is %.24q; give a height, or finalized", text)
 		}
 	}
-	if unserved != nil {
-		return refusal(unserved)
+	to, err := s.Chain.FinalUpTo(max(from, from+uint64(limit)-1)) // The sum may wrap around.
+	if err != nil {
+		return refusal(err)
+	}
+	if newest {
+		from = to
 	}
 
 	var run rest.Run
-	for height, size := from, 0; height <= final.Header.Height && len(run.Blocks) < limit &&
-		size < runBytesTarget; height++ {
+	for height, size := from, 0; height <= to && size < runBytesTarget; height++ {
 		block, err := s.runBlock(height, headers)
 		if err != nil {
 			return refusal(err)

@@ -62,6 +62,15 @@ func (m *Moment) servable(record *archive.Record) (BlockTag, error) {
 // [readiness.ErrSyncing] or [blocktree.ErrNoFinality] when that view may not be served.
 func (r *Reader) Latest(view View) (BlockTag, error) { return r.peek().latest(view) }
 
+// FinalUpTo returns that height if it is final, or else the finalized block's, under the terms of [Reader.Latest].
+func (r *Reader) FinalUpTo(height uint64) (uint64, error) {
+	m := r.peek()
+	if err := m.checkFinalAt(height); err != nil {
+		return 0, err
+	}
+	return min(height, m.Final.Header.Height), nil
+}
+
 func (m *Moment) latest(view View) (BlockTag, error) {
 	if view == ViewHead {
 		return blockTag(view, m.Head), m.require(readiness.AtHead)
