@@ -2,6 +2,7 @@ package chain_test
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -15,6 +16,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -326,4 +328,17 @@ func TestANodeHasCaughtUpWhetherOrNotAnyoneAskedItThen(t *testing.T) {
 	if !h.answers(node, h.blocks[2], true) {
 		t.Error("a quorum vouched for its head, and in the next stall it does not serve what is final")
 	}
+}
+
+// Its consensus process has run all along, and so is not returning, but was cut off as the last block became final.
+func TestKnownIssueAnEngineThatRestartsAloneInAStallGivesAnOlderFinalizedBlock(t *testing.T) {
+	h := newLostData(t)
+	check(t, os.WriteFile(h.path, h.older, 0o600))
+	node := h.start()
+	h.answers(node, h.blocks[1], true)
+	var symptom error
+	if served, err := node.Latest(query.ViewFinalized); err == nil && served.Header.Height < h.blocks[2].Header.Height {
+		symptom = fmt.Errorf("it serves block %d, though the next was final elsewhere before it started", served.Header.Height)
+	}
+	knownissue.Shows(t, symptom)
 }
