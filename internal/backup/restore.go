@@ -166,7 +166,7 @@ func adaptSettings(dir, draft home.Home) error {
 		return err
 	}
 	settings, _ := draft.ReadSettings()
-	checkpoint, err := os.ReadFile(filepath.Join(string(draft), checkpointName))
+	checkpoint, err := os.ReadFile(filepath.Join(string(draft), checkpointEntry))
 	switch {
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		return err
@@ -197,7 +197,7 @@ func unpack(in *tar.Reader, draft string) error {
 			}
 			return nil
 		}
-		known := slices.ContainsFunc(append(settingsNames(), checkpointName, storeFolder+"/*", mempoolFolder+"/*"), func(pattern string) bool {
+		known := slices.ContainsFunc(append(settingsNames(), storeFolder+"/*", mempoolFolder+"/*"), func(pattern string) bool {
 			matches, _ := path.Match(pattern, header.Name)
 			return matches
 		})

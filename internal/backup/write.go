@@ -12,6 +12,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
@@ -25,7 +26,9 @@ const (
 	sumsName = "SHA256SUMS"
 	// checkpointName is for the file that node.toml names as its checkpoint, wherever that lay.
 	checkpointName = "restored-checkpoint.json"
-	fileMode       = 0o600
+	// checkpointEntry is its name in a backup. The first release refuses unknown names, but takes any JSON file in that folder.
+	checkpointEntry = "networks/" + checkpointName
+	fileMode        = 0o600
 )
 
 // settingsNames are the patterns of the files in a home that a backup holds beside the store.
@@ -40,7 +43,8 @@ func settingsIn(dir string) (names []string) {
 		matches, _ := fs.Glob(os.DirFS(dir), pattern) // Only a malformed pattern is an error.
 		names = append(names, matches...)
 	}
-	return names
+	// A restore by the first release leaves the checkpoint among the network files.
+	return slices.DeleteFunc(names, func(name string) bool { return name == checkpointEntry })
 }
 
 // CheckSettings fails if a node could not start on the files that [Write] copies beside the store. A running node has
@@ -76,7 +80,7 @@ func Write(ctx context.Context, dir home.Home, out io.Writer, checks ...func(*di
 		}
 	}
 	if settings, _ := dir.ReadSettings(); settings.Consensus.Checkpoint != "" {
-		if err := w.add(checkpointName, func() (source, error) { return open(dir.CheckpointFile(settings)) }); err != nil {
+		if err := w.add(checkpointEntry, func() (source, error) { return open(dir.CheckpointFile(settings)) }); err != nil {
 			return 0, err
 		}
 	}

@@ -1,11 +1,15 @@
 package cli
 
 import (
+	"archive/tar"
+	"bytes"
+	"encoding/json"
 	"errors"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -16,6 +20,9 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/revisions"
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 // enterHome is [enterNetwork], with a home h that has an empty store.
@@ -157,5 +164,39 @@ func TestABackupThatIsKilledLeavesItsNameFree(t *testing.T) {
 	refuse(t, "node backup node.tar --home h", "exists")
 	if left, _ := filepath.Glob("node.tar*"); len(left) != 1 {
 		t.Error(left)
+	}
+}
+
+// writeCheckpoint writes one that a node with no store would start on, and returns its text.
+func writeCheckpoint(t *testing.T, path string) string {
+	next := beacon.Set{Era: 1, AnchorSlot: 40, Members: []beacon.Member{{Stake: 1}}}
+	committee, err := beacon.NewCommittee(next)
+	noErrors(t, err)
+	header := beacon.Header{Slot: 40, Boundary: beacon.Boundary{Slot: 40, NextSet: committee.Hash()}}
+	vote := beacon.Vote{Statement: header.Statement(beacon.Finalize), Signers: beacon.NewBitmap(1, 0)}
+	proof := beacon.EraProof{Closing: beacon.FinalityProof{Finalization: vote, Certified: header}, Next: next}
+	text, err := json.Marshal(rest.Era{Proof: wire.MustMarshal(&proof)})
+	noErrors(t, err, os.WriteFile(path, text, 0o600))
+	return string(text)
+}
+
+func TestABackupsCheckpointHasANameThatTheFirstReleaseTakes(t *testing.T) {
+	enterHome(t, "--consensus.checkpoint era.json")
+	want := writeCheckpoint(t, "h/era.json")
+	// That release's restore of an earlier backup has left this.
+	noErrors(t, os.MkdirAll("h/networks", 0o700), os.WriteFile("h/networks/restored-checkpoint.json", []byte("older"), 0o600))
+	succeed(t, "node backup node.tar --home h")
+	whole, err := os.ReadFile("node.tar")
+	noErrors(t, err)
+	taken := regexp.MustCompile(`^(networks/[^/]*\.json|network\.json|node\.toml|engine/[^/]*|SHA256SUMS)$`)
+	in := tar.NewReader(bytes.NewReader(whole))
+	for header, err := in.Next(); err == nil; header, err = in.Next() {
+		if !taken.MatchString(header.Name) {
+			t.Errorf("the first release refuses %s", header.Name)
+		}
+	}
+	succeed(t, "node restore node.tar --home new")
+	if text, err := os.ReadFile("new/restored-checkpoint.json"); string(text) != want {
+		t.Errorf("its checkpoint holds %q: %v", text, err)
 	}
 }
