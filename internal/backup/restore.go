@@ -162,7 +162,9 @@ func restoreSettings(dir, draft home.Home) error {
 
 // adaptSettings prepares the backup's node.toml for a home that has none, and gives that home the checkpoint that it names.
 func adaptSettings(dir, draft home.Home) error {
-	if _, err := os.Stat(dir.SettingsFile()); !errors.Is(err, fs.ErrNotExist) {
+	if _, err := os.Stat(dir.SettingsFile()); err == nil {
+		return restoreLostCheckpoint(dir, draft)
+	} else if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	settings, _ := draft.ReadSettings()
@@ -181,6 +183,22 @@ func adaptSettings(dir, draft home.Home) error {
 	// The word to give up history may have been given for this very store, on the strength of this backup.
 	settings.Engine.GiveUpHistoryBelow = 0
 	return draft.WriteSettings(settings)
+}
+
+// restoreLostCheckpoint puts the backup's where the home's own settings name one, if that is free and within the home.
+func restoreLostCheckpoint(dir, draft home.Home) error {
+	settings, _ := dir.ReadSettings()
+	name := dir.CheckpointFile(settings)
+	if _, err := os.Lstat(name); !errors.Is(err, fs.ErrNotExist) || !filepath.IsLocal(settings.Consensus.Checkpoint) {
+		return nil
+	}
+	checkpoint, err := os.ReadFile(filepath.Join(string(draft), checkpointEntry))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return home.CreateFile(name, checkpoint, 0o644)
 }
 
 // unpack takes only the names that [Write] gives, so a forged backup can put no file anywhere else.

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/larchmont-pay/larchmont/internal/backup"
+	"github.com/larchmont-pay/larchmont/internal/consensus/catchup"
 	"github.com/larchmont-pay/larchmont/internal/execution/state"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 )
@@ -31,7 +32,7 @@ func nodeBackupCommand() *cobra.Command {
 		if err := dir.Find(); err != nil {
 			return err
 		}
-		if err := backup.CheckSettings(*dir); err != nil {
+		if err := checkStartable(*dir); err != nil {
 			return fmt.Errorf("no node could start from a backup of this home: %w", err)
 		}
 		if args[0] == standardStream {
@@ -46,6 +47,18 @@ func nodeBackupCommand() *cobra.Command {
 			float64(bytes)/1e9, args[0])
 	}
 	return cmd
+}
+
+// checkStartable is [backup.CheckSettings], and also checks the values and the checkpoint as a start does.
+func checkStartable(dir home.Home) error {
+	settings, err := dir.ReadSettings()
+	// The signer's settings go together, and a flag may well give one of them.
+	settings.Signer = home.DefaultSettings().Signer
+	err = cmp.Or(backup.CheckSettings(dir), err, checkSettings(settings))
+	if checkpoint := dir.CheckpointFile(settings); err == nil && checkpoint != "" {
+		_, err = catchup.ReadTrusted(checkpoint, nil)
+	}
+	return err
 }
 
 // backUpToStream returns once ctx has ended, even if a write is waiting for a pipe that nobody reads.
@@ -127,7 +140,7 @@ func nodeRestoreCommand() *cobra.Command {
 		}
 		answer, next := map[string]any{"home": *dir}, "start the node, and it will catch up"
 		// The home's own settings are kept, and a backup of the first release holds no checkpoint.
-		if err := backup.CheckSettings(*dir); err != nil {
+		if err := checkStartable(*dir); err != nil {
 			answer["before_start"], next = err.Error(), "the node cannot start yet: "+err.Error()
 		}
 		return show(cmd, answer, "restored %s; %s. Give it validator keys only once no other node has them", *dir, next)

@@ -119,12 +119,12 @@ func TestTheNodeFlagBeatsAHomeInTheEnvironment(t *testing.T) {
 func TestARestoredHomeHasTheCheckpointThatItsSettingsName(t *testing.T) {
 	enterHome(t, "--consensus.checkpoint ../era.json")
 	refuse(t, "node backup lacking.tar --home h", "era.json")
-	noErrors(t, os.WriteFile("era.json", []byte("proof"), 0o600))
+	want := writeCheckpoint(t, "era.json")
 	succeed(t, "node backup node.tar --home h")
 	noErrors(t, os.Remove("era.json"), os.RemoveAll("h/engine"))
 	succeed(t, "node restore node.tar --home new")
 	settings, err := home.Home("new").ReadSettings()
-	if text, _ := os.ReadFile("new/" + settings.Consensus.Checkpoint); err != nil || string(text) != "proof" {
+	if text, _ := os.ReadFile("new/" + settings.Consensus.Checkpoint); err != nil || string(text) != want {
 		t.Errorf("its checkpoint holds %q: %v", text, err)
 	}
 	if said := succeed(t, "node restore node.tar --home h"); !strings.Contains(said, "era.json") {
@@ -197,6 +197,35 @@ func TestABackupsCheckpointHasANameThatTheFirstReleaseTakes(t *testing.T) {
 	}
 	succeed(t, "node restore node.tar --home new")
 	if text, err := os.ReadFile("new/restored-checkpoint.json"); string(text) != want {
+		t.Errorf("its checkpoint holds %q: %v", text, err)
+	}
+}
+
+func TestBackupAndRestoreReadTheSettingsAsAStartDoes(t *testing.T) {
+	for _, c := range []struct{ file, text, says string }{
+		{"node.toml", "history = '1h'", "history is"},
+		{"node.toml", "[engine.p2p]\nboot = ['nobody']", "engine.p2p.boot"},
+		{"era.json", "", "consensus.checkpoint"},
+	} {
+		enterHome(t, "--consensus.checkpoint era.json")
+		writeCheckpoint(t, "h/era.json")
+		succeed(t, "node backup whole.tar --home h")
+		noErrors(t, os.WriteFile("h/"+c.file, []byte(c.text), 0o600))
+		refuse(t, "node backup node.tar --home h", c.says)
+		noErrors(t, os.RemoveAll("h/engine"))
+		if said := succeed(t, "node restore whole.tar --home h"); !strings.Contains(said, c.says) {
+			t.Errorf("want %q in: %s", c.says, said)
+		}
+	}
+}
+
+func TestARestorePutsBackALostCheckpoint(t *testing.T) {
+	enterHome(t, "--consensus.checkpoint era.json")
+	want := writeCheckpoint(t, "h/era.json")
+	succeed(t, "node backup node.tar --home h")
+	noErrors(t, os.Remove("h/era.json"), os.RemoveAll("h/engine"))
+	succeed(t, "node restore node.tar --home h")
+	if text, err := os.ReadFile("h/era.json"); string(text) != want {
 		t.Errorf("its checkpoint holds %q: %v", text, err)
 	}
 }

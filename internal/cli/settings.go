@@ -72,7 +72,11 @@ func readSettings(cmd *cobra.Command, dir home.Home) (home.Settings, error) {
 	if err != nil {
 		return settings, err
 	}
-	return settings, errors.Join(settings.Check(), checkPeers(home.EnginePart, settings.Engine.P2P), checkPeers(home.ConsensusPart, settings.Consensus.P2P))
+	return settings, checkSettings(settings)
+}
+
+func checkSettings(settings home.Settings) error {
+	return errors.Join(settings.Check(), checkPeers(home.EnginePart, settings.Engine.P2P), checkPeers(home.ConsensusPart, settings.Consensus.P2P))
 }
 
 func checkPeers(part home.Part, peers home.P2P) error {
