@@ -156,11 +156,7 @@ func describeStatus(status rest.Status, detail rest.Handoff) string {
 	} else {
 		line("head", "%s", describe(status.Head))
 	}
-	if status.Syncing && status.Finalized == nil {
-		line("finalized", "unknown while the node is syncing")
-	} else {
-		line("finalized", "%s", describe(status.Finalized))
-	}
+	line("finalized", "%s", describeFinalized(&status))
 	if t := status.Terminal; t != nil {
 		line("terminal", "block %d (%s), settled: %t", t.Height, t.Hash.Short(), t.Settled)
 	} else if status.Threshold != nil {
@@ -211,6 +207,13 @@ func describeStatus(status rest.Status, detail rest.Handoff) string {
 	}
 	line("version", "%s", status.Version)
 	return strings.Join(lines, "\n")
+}
+
+func describeFinalized(status *rest.Status) string {
+	if status.Syncing && status.Finalized == nil {
+		return "unknown while the node is syncing"
+	}
+	return describe(status.Finalized)
 }
 
 func describeVersions(c *rest.Consensus) string {
