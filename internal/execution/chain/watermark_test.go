@@ -342,3 +342,14 @@ func TestKnownIssueAnEngineThatRestartsAloneInAStallGivesAnOlderFinalizedBlock(t
 	}
 	knownissue.Shows(t, symptom)
 }
+
+func TestANodeThatReturnsWhileBlocksComeServesNothingUntilItServesAll(t *testing.T) {
+	h := newLostData(t)
+	node := h.start()
+	for _, h.returning = range []bool{true, false} {
+		h.answers(node, h.blocks[2], false)
+		if status := node.Status(); status.ServesFinal == h.returning || status.NamesFinal == h.returning {
+			t.Errorf("returning: %t, it serves history: %t, and the newest: %t", h.returning, status.ServesFinal, status.NamesFinal)
+		}
+	}
+}

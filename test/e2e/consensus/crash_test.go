@@ -178,15 +178,17 @@ func (c *cluster) requirePaidOnce(sent []wire.Hash, nodes ...*node) {
 		}, nodes...)
 	}
 	for _, n := range nodes {
-		// A node that started in a stall gives final statuses before it gives a newest balance. Its first must be right.
-		c.await("it gives its finalized balance", func(n *node) bool {
-			account, err := n.Account(c.Context(), payee, rest.ViewFinalized)
-			if hasCode(err, rest.CodeSyncing) {
-				return false
-			} else if err != nil || account.Balance != ledger.Amount(len(sent)) {
-				c.Errorf("%s: %d transfers of 1 gave a balance of %d (%v)", n.home, len(sent), account.Balance, err)
-			}
-			return true
-		}, n)
+		if account, err := c.finalAccount(n, payee); err != nil || account.Balance != ledger.Amount(len(sent)) {
+			c.Errorf("%s: %d transfers of 1 gave a balance of %d (%v)", n.home, len(sent), account.Balance, err)
+		}
 	}
+}
+
+// finalAccount returns the first answer that is not `syncing`. A node that started in a stall gives final statuses sooner.
+func (c *cluster) finalAccount(n *node, address ledger.Address) (account rest.Account, err error) {
+	c.await("it gives a finalized balance", func(n *node) bool {
+		account, err = n.Account(c.Context(), address, rest.ViewFinalized)
+		return !hasCode(err, rest.CodeSyncing)
+	}, n)
+	return account, err
 }

@@ -148,7 +148,7 @@ func TestWhatWasCalledPendingOutlivesKillsBadDisksAndARestore(t *testing.T) {
 	}
 	// The stalled round's block may have some of those that expire.
 	paid := hasty.countPaid()
-	if account, err := gateway.Account(t.Context(), hasty.payee, rest.ViewFinalized); err != nil || int(account.Balance) != paid {
+	if account, err := c.finalAccount(gateway, hasty.payee); err != nil || int(account.Balance) != paid {
 		t.Errorf("%d were called paid, and their payee has %d (%v)", paid, account.Balance, err)
 	}
 	t.Logf("%d were paid, and %d expired", patient.count()+paid, hasty.count()-paid)
