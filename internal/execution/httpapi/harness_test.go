@@ -76,7 +76,7 @@ type node struct {
 	disk    *vfs.MemFS
 	version ledger.Version // Of the payloads that it proposes.
 
-	returning bool // Its consensus layer has started in a stall.
+	returning bool // What its consensus layer says of itself.
 }
 
 type options struct {
@@ -241,7 +241,7 @@ func (n *node) finalize(block *ledger.Block) {
 func (n *node) choose(choice engineapi.ForkChoice) {
 	n.t.Helper()
 	choice.LeaseUntilMs = n.nowMs.Load() + 2*blockMs
-	choice.Returning, choice.Stalled = n.returning, choice.Stalled || n.returning
+	choice.Returning = n.returning
 	n.check(n.Chain.Choose(n.t.Context(), choice))
 }
 
