@@ -49,9 +49,13 @@ func renameSynced(files vfs.FS, from, to string) error {
 	if err := files.Rename(from, to); err != nil {
 		return err
 	}
-	parent, err := files.OpenDir(files.PathDir(to))
+	return syncDir(files, files.PathDir(to))
+}
+
+func syncDir(files vfs.FS, path string) error {
+	dir, err := files.OpenDir(path)
 	if err != nil {
 		return err
 	}
-	return errors.Join(parent.Sync(), parent.Close())
+	return errors.Join(dir.Sync(), dir.Close())
 }

@@ -3,6 +3,7 @@ package mempool
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"math/bits"
@@ -47,13 +48,32 @@ func setAsideIfCorrupt(config Config) error {
 			_ = rows.Value()
 		}
 		return db.Explain(rows.Close())
-	})
+	}, func(db *disk.DB) error { return copyAsideIfCutShort(db, config.Dir) })
 	if !errors.Is(err, disk.ErrCorrupt) {
 		return err
 	} else if err := disk.CheckFormat(store); err != nil {
 		return err
 	}
 	return setAside(config.FS, config.Dir)
+}
+
+// copyAsideIfCutShort saves the write-ahead logs for a salvage if the store lacks rows that were synced. Pebble has
+// then taken damage for the log's end, and its first writable opening would delete all that follows.
+func copyAsideIfCutShort(db *disk.DB, dir string) error {
+	l := log{db: db}
+	if _, err := l.readEnds(dir); err != nil || l.marked <= l.lastRow {
+		return err
+	}
+	files, aside := db.FS(), dir+damagedSuffix
+	names, err := files.List(dir)
+	err = errors.Join(err, files.MkdirAll(aside, 0o700))
+	for _, name := range names {
+		if err == nil && strings.HasSuffix(name, ".log") {
+			// The number spares the files of a salvage that was interrupted.
+			err = vfs.Copy(files, db.Path(name), files.PathJoin(aside, fmt.Sprint(l.marked, "-", name)))
+		}
+	}
+	return db.Explain(errors.Join(err, syncDir(files, aside), syncDir(files, files.PathDir(aside))))
 }
 
 // setAside first moves on a folder whose salvage was interrupted.

@@ -53,3 +53,39 @@ func TestASalvageTakesNoRowWithAFalseSignature(t *testing.T) {
 		t.Errorf("it read %d rows, and gave up %d", s.read, s.unreadable)
 	}
 }
+
+// After large commits Pebble takes damage for the log's end, however much follows it.
+func TestAFlippedBitFarFromTheEndOfABusyLogLosesNothing(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	b := newBench(t, 2000, fs)
+	var kept []ledger.Transfer
+	for _, count := range []int{500, 250, 1} {
+		for range count {
+			kept = append(kept, b.signed(1, nil))
+			b.mustSubmit(kept[len(kept)-1])
+		}
+		b.flush()
+	}
+	config := b.config
+	b.kill()
+	for _, path := range disktest.Files(t, fs, "pool")[".log"] {
+		if info, _ := fs.Stat(path); info.Size() > 100_000 {
+			disktest.Flip(t, fs, path, 8*100_000)
+		}
+	}
+	cuts := []*vfs.MemFS{fs}
+	writes := 0
+	b.open(config, cutAtEachWrite(fs, func(after *vfs.MemFS) {
+		if writes++; writes%16 == 0 {
+			cuts = append(cuts, after)
+		}
+	}))
+	b.kill()
+	for _, after := range cuts {
+		b.open(config, after)
+		b.wantFound(kept)
+		if names, _ := after.List(""); !slices.Equal(names, []string{"pool"}) {
+			t.Fatalf("it leaves the folders %v", names)
+		}
+	}
+}

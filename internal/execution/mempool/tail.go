@@ -73,21 +73,30 @@ func (l *log) readTail() (tail []commit) {
 	return tail
 }
 
-// mendTail only reports what is lost from both. To stop would bring nothing back, and would strand the rest.
-func (l *log) mendTail(dir string) error {
+// readEnds finds the last row by the store and by the tail's copies, whose names it returns.
+func (l *log) readEnds(dir string) ([]string, error) {
 	last, err := l.db.Read([]byte{lastRowTable})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	l.lastRow, _ = binary.Uvarint(last)
 	names, err := l.db.FS().List(dir)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, tailPrefix) })
 	for _, name := range names {
 		number, _ := strconv.ParseUint(name[len(tailPrefix):], 10, 64)
 		l.marked = max(l.marked, number)
+	}
+	return names, nil
+}
+
+// mendTail only reports what is missing from both, and leaves that to [Pool.salvage].
+func (l *log) mendTail(dir string) error {
+	names, err := l.readEnds(dir)
+	if err != nil {
+		return err
 	}
 	if stored := l.lastRow; l.marked > stored {
 		lost := l.marked - stored
@@ -102,8 +111,7 @@ func (l *log) mendTail(dir string) error {
 			}
 		}
 		if lost > 0 {
-			l.db.Logger().Error("the disk has lost transfers that this node had called pending; check the device, "+
-				"and have clients send again what is not final", "dir", dir, "transfers", lost)
+			l.db.Logger().Error("damage has cut off transfers that this node had called pending; searching for them", "dir", dir, "transfers", lost)
 		} else {
 			l.db.Logger().Warn("the end of the mempool's log was damaged, and has been mended from its copy; check the device", "dir", dir)
 		}
