@@ -104,7 +104,7 @@ func (e *exporter) look(ctx context.Context) (_ *Exported, err error) {
 	}
 	config := chain.StoreConfig(store.Dir)
 	config.Logger, config.Removed, config.IfCorrupt = e.Logger, store.Removed, "export from another node"
-	db, err := disk.Open(config)
+	db, err := chain.OpenUnmigrated(config)
 	if err != nil {
 		return nil, err
 	}

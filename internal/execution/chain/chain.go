@@ -32,6 +32,9 @@ import (
 // migration in [StoreConfig], or every archive must fetch its history again.
 const Format = "engine/11"
 
+// firstFormat is that of the first release. Its rows are those of [Format], which [OpenUnmigrated] relies on.
+const firstFormat = "engine/10"
+
 const (
 	refusedMax     = 4096
 	upkeepInterval = 250 * time.Millisecond
@@ -157,10 +160,22 @@ func StoreConfig(dir string) disk.Config {
 		Dir: dir, Format: Format, MemtableBytes: 16 << 20, Replaceable: archive.BodiesTable,
 		Migrations: []disk.Migration{{
 			// No row changes. The waiting transfers leave this store's folder, so a release that looks for them there must refuse it.
-			From: "engine/10", To: "engine/11",
+			From: firstFormat, To: "engine/11",
 			Step: func(pebble.Reader, *pebble.Batch, []byte) ([]byte, error) { return nil, nil },
 		}},
 	}
+}
+
+// OpenUnmigrated opens a store for a command that only reads it, so that the release that wrote it can still run it.
+func OpenUnmigrated(store disk.Config) (*disk.DB, error) {
+	store.Migrations = nil
+	if errors.Is(disk.CheckFormat(store), disk.ErrFormat) {
+		first := store
+		if first.Format = firstFormat; disk.CheckFormat(first) == nil {
+			store = first
+		}
+	}
+	return disk.Open(store)
 }
 
 // Open loads the chain, or builds genesis in a new store. Call [Chain.Run] next.
