@@ -163,7 +163,7 @@ func (p *process) giveUp(found *twin.Error) {
 	p.keyring.silence(found)
 	p.Logger.Error("stopped signing with keys that another node is running; "+twinRemedy,
 		"keys", len(found.Keys), "first", found.Keys[0], "proof", found.Proof)
-	if err := errors.Join(signing.End(p.Home, found.Keys), signing.BeginProbation(p.Home, found.Keys)); err != nil {
+	if err := signing.LeaveToTwin(p.Home, found.Keys); err != nil {
 		p.Logger.Warn("could not note that the signing record lacks what that node signs", "why", err)
 	}
 }

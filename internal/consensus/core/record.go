@@ -47,14 +47,18 @@ func (c *Core) mayHaveSigned() []bls.PublicKey {
 		return nil
 	}
 	var open beacon.Position
+	keys := slices.Clone(c.config.Unrecorded)
 	if v.resumed != nil {
 		if open = (beacon.Position{Era: v.resumed.era, Round: v.resumed.notarizeFrom}); open.Less(position) {
 			return nil
 		}
+		if cleared := c.config.Cleared; cleared.Position == position {
+			keys = slices.DeleteFunc(keys, func(key bls.PublicKey) bool { return slices.Contains(cleared.Keys, key) })
+		}
 	}
 	// A third of the stake, with those who have slept since its export, would make a quorum that knows nothing of a later importer.
-	small := set.Stake(set.Pick(c.config.Unrecorded)) <= (set.Total()-1)/3
-	return slices.DeleteFunc(slices.Clone(c.config.Unrecorded), func(key bls.PublicKey) bool {
+	small := set.Stake(set.Pick(keys)) <= (set.Total()-1)/3
+	return slices.DeleteFunc(keys, func(key bls.PublicKey) bool {
 		_, member := set.Index(key)
 		return !member || small && v.resumed != nil && c.config.ImportedByKey[key].bars(beacon.Finalize, open)
 	})
@@ -82,6 +86,25 @@ func (c *Core) sittingOut(kind beacon.Kind) []bls.PublicKey {
 		}
 	}
 	return keys
+}
+
+// A Clearance names keys with no record that only their probation kept from notarizing at a position. That vote would have
+// given them a record. Without one, a restart would keep them out of a round that has stalled for want of them.
+//
+// It says nothing of any other round, since a twin may have gone on with the keys.
+type Clearance struct {
+	Position beacon.Position `json:"position"`
+	Keys     []bls.PublicKey `json:"keys"`
+}
+
+// Cleared returns the clearance of the node's position.
+func (c *Core) Cleared() Clearance {
+	cleared := Clearance{Position: c.certificates.position}
+	if len(c.config.OnProbation) > 0 && c.startAllows(beacon.Notarize, cleared.Position) {
+		unknown := c.pastUnknown()
+		cleared.Keys = slices.DeleteFunc(c.onProbation(), func(key bls.PublicKey) bool { return slices.Contains(unknown, key) })
+	}
+	return cleared
 }
 
 // Imported is the signing record that came with keys from another node. The zero value bars nothing.

@@ -160,3 +160,19 @@ func TestAKeyOnProbationNeitherVotesNorProposesUntilThatEnds(t *testing.T) {
 		t.Error("it did not vote afterwards")
 	}
 }
+
+func TestAClearanceLetsAKeyWithNoRecordIntoItsOwnRoundOnly(t *testing.T) {
+	for round := range beacon.Round(3) {
+		b := newBench(t)
+		x := b.opener(b.genesis, 1)
+		b.config.Unrecorded, b.config.OnProbation = b.config.Keys, b.config.Keys
+		b.config.Cleared = Clearance{Position: beacon.Position{Round: round}, Keys: b.config.Keys}
+		want := b.config.Cleared.Position == x.Header.Position
+		if didSign(b.startInStall(x), notarize(x)) || (len(b.core.Cleared().Keys) > 0) != want {
+			t.Errorf("cleared for round %d, it should not vote on probation, and be cleared again: %t", round, want)
+		}
+		if didSign(b.step(ProbationEnded{Keys: b.config.Keys}), notarize(x)) != want {
+			t.Errorf("cleared for round %d, it should vote: %t", round, want)
+		}
+	}
+}

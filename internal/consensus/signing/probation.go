@@ -1,14 +1,17 @@
 package signing
 
 import (
+	"encoding/json"
 	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 
+	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 // probationPath is an empty file, which says that another node may be running a key.
@@ -42,4 +45,43 @@ func EndProbation(dir home.Home, keys []bls.PublicKey) {
 	for _, key := range keys {
 		_ = os.Remove(probationPath(dir, key))
 	}
+}
+
+// keptClearance is the content of the file at [clearancePath].
+type keptClearance struct {
+	core.Clearance
+
+	// Sum ties it to the beacon chain and to the record's very file, which alone shows what the keys have signed since.
+	Sum wire.Hash `json:"sum"`
+}
+
+func clearancePath(dir home.Home) string { return filepath.Join(dir.SigningDir(), "cleared") }
+
+func (k *Keeper) sum(cleared core.Clearance) wire.Hash {
+	encoded, _ := json.Marshal([]any{k.marker.record, cleared}) // If this fails, so does the writing of the file.
+	return wire.Sum("larchmont/clearance/v1", k.beaconID[:], encoded)
+}
+
+// KeepClearance replaces the one that [Keeper.Cleared] returns.
+func (k *Keeper) KeepClearance(cleared core.Clearance) error {
+	encoded, err := json.Marshal(keptClearance{Clearance: cleared, Sum: k.sum(cleared)})
+	if err != nil {
+		return err
+	}
+	return home.WriteFile(clearancePath(k.dir), encoded, 0o600)
+}
+
+// Cleared returns the last clearance. It names no key if it is damaged, or the record has been lost or copied.
+func (k *Keeper) Cleared() core.Clearance {
+	var kept keptClearance
+	encoded, err := os.ReadFile(clearancePath(k.dir))
+	if err != nil || json.Unmarshal(encoded, &kept) != nil || kept.Sum != k.sum(kept.Clearance) {
+		return core.Clearance{}
+	}
+	return kept.Clearance
+}
+
+// LeaveToTwin notes that another node runs keys, so that the home knows nothing of what they sign.
+func LeaveToTwin(dir home.Home, keys []bls.PublicKey) error {
+	return errors.Join(End(dir, keys), os.RemoveAll(clearancePath(dir)), BeginProbation(dir, keys))
 }
