@@ -50,3 +50,37 @@ func TestAStallThatBeginsOnAKeysProbationEndsThoughItsNodeRestarts(t *testing.T)
 		}
 	})
 }
+
+func TestProbationDoesNotRunOutBeforeTheNetworkIsHeard(t *testing.T) {
+	for name, peers := range map[string]int{"alone": 0, "beside a node with no keys": 1} {
+		t.Run(name, func(t *testing.T) {
+			p2ptest.Bubble(t, func(t *testing.T) {
+				c := newCluster(t, 4)
+				heir := c.nodes[2]
+				keys := c.moveKeys(t, c.nodes[3], heir)
+				c.start(c.nodes[2 : 3+peers]...)
+				time.Sleep(30 * time.Second)
+				if len(signing.OnProbation(heir.config.Home, keys)) == 0 {
+					t.Fatal("the key is free to sign, though no twin could have answered")
+				}
+				c.start(c.nodes[:2]...)
+				c.awaitSettling(c.nodes[:3]...)
+			})
+		})
+	}
+}
+
+func TestTheProbationOfANetworksOnlyValidatorEnds(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		n := c.nodes[0]
+		c.start(n)
+		c.awaitSettling(n)
+		c.cutPower(n)
+		c.must(signing.Begin(n.config.Home, c.moveKeys(t, n, n)))
+		c.start(n)
+		for range 3 { // The last votes may still finalize a block or two.
+			c.awaitSettling(n)
+		}
+	})
+}

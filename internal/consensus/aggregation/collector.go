@@ -107,6 +107,8 @@ type Collector struct {
 	twin   chan *twin.Error
 	// heardAt is when the last aggregate of notarize votes came, or the collector was made.
 	heardAt atomic.Pointer[time.Time]
+	// stakeHeardAt is when the last of any kind came, if one has. Each has over a third of the stake.
+	stakeHeardAt atomic.Pointer[time.Time]
 }
 
 // standing is the node's position, and what follows from that position's set.

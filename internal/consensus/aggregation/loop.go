@@ -145,6 +145,7 @@ func (l *loop) act(out route.Output) {
 		l.config.OnWord(word)
 	}
 	for i, aggregate := range slices.Concat(out.Aggregates, out.Samples) {
+		l.stakeHeardAt.Store(new(time.Now()))
 		if aggregate.Vote().Statement.Kind == beacon.Notarize {
 			l.heardAt.Store(new(time.Now()))
 		}

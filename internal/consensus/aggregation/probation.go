@@ -14,19 +14,31 @@ const (
 	pushAgainEvery = 500 * time.Millisecond
 	// probationSpan lets the claim and then its answer each be dropped for as long as they can be, and cross the network.
 	probationSpan = 2 * (directory.DropsForMs*time.Millisecond + 2*pushAgainEvery)
+	// inTouchSlots is how long a sum of votes shows that the node hears the network. One is due in every slot.
+	inTouchSlots = 2
 )
 
 // probation times the keys that may not vote until a twin has had time to answer the node's claim.
 type probation struct {
-	// since is when the present claim to each key went out, or zero if none stands.
-	since      map[bls.PublicKey]time.Time
+	// stood is how long the present claim to each key has stood where the network could hear it.
+	stood      map[bls.PublicKey]time.Duration
 	unanswered []bls.PublicKey
-	hadPeers   bool
+	// timedAt is when stood was brought up to date, and hadPeers whether the node had any then.
+	timedAt  time.Time
+	hadPeers bool
+}
+
+func newProbation(keys []bls.PublicKey) probation {
+	p := probation{stood: make(map[bls.PublicKey]time.Duration), timedAt: time.Now()}
+	for _, key := range keys {
+		p.stood[key] = 0
+	}
+	return p
 }
 
 func (p *probation) holdsAll(keys []bls.PublicKey) bool {
 	return !slices.ContainsFunc(keys, func(key bls.PublicKey) bool {
-		_, held := p.since[key]
+		_, held := p.stood[key]
 		return !held
 	})
 }
@@ -36,25 +48,31 @@ func (p *probation) takeUnanswered() (keys []bls.PublicKey) {
 	return keys
 }
 
-// timeProbation begins a key's wait anew whenever another run claims it, and when the first peer comes. A node that
-// has had no peer does not wait for one, since it may be the whole network.
+// timeProbation counts only the time in which the node hears the votes of over a third of the stake, since a node that
+// is cut off hears no answer either. A key's wait begins anew when another run claims it, or a lone node finds a peer.
 func (r *records) timeProbation() {
 	p, now := &r.probation, time.Now()
-	if len(p.since) == 0 {
+	if len(p.stood) == 0 {
 		return
 	}
-	firstPeer := !p.hadPeers && len(r.config.Host.Peers()) > 0
-	p.hadPeers = p.hadPeers || firstPeer
+	var passed time.Duration
+	slot := time.Duration(r.config.Slots.SlotMs) * time.Millisecond
+	if at := r.stakeHeardAt.Load(); at != nil && now.Sub(*at) < inTouchSlots*slot {
+		passed = min(now.Sub(p.timedAt), slot) // Any more, and the process was paused.
+	}
+	hasPeers := len(r.config.Host.Peers()) > 0
+	firstPeer := hasPeers && !p.hadPeers
+	p.timedAt, p.hadPeers = now, hasPeers
 	for _, key := range r.signer.keys {
-		since, waits := p.since[key]
+		stood, waits := p.stood[key]
 		switch held := r.directory.Lookup(key); {
 		case !waits:
-		case held == nil || held.Run.ID != r.run.ID:
-			p.since[key] = time.Time{}
-		case since.IsZero() || firstPeer:
-			p.since[key], r.pushUntil = now, now.Add(probationSpan)
-		case now.Sub(since) >= probationSpan:
-			delete(p.since, key)
+		case held == nil || held.Run.ID != r.run.ID || firstPeer:
+			p.stood[key] = 0
+		case stood+passed < probationSpan:
+			p.stood[key], r.pushUntil = stood+passed, now.Add(probationSpan)
+		default:
+			delete(p.stood, key)
 			p.unanswered = append(p.unanswered, key)
 		}
 	}

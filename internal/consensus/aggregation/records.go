@@ -76,10 +76,7 @@ type records struct {
 
 func newRecords(c *Collector) *records {
 	r := &records{Collector: c, run: cmp.Or(c.config.Run, directory.Run{ID: rand.Uint64() | 1})}
-	r.probation.since = make(map[bls.PublicKey]time.Time)
-	for _, key := range c.config.OnProbation {
-		r.probation.since[key] = time.Time{}
-	}
+	r.probation = newProbation(c.config.OnProbation)
 	r.signal.Store(new(wire.Hash))
 	r.push = c.config.Host.Stream(p2p.StreamConfig{
 		Name: "host-news/1", MessageBytesMax: newsBytesMax, PerSecond: 4, Burst: 16,
