@@ -43,6 +43,7 @@ func (r *records) claimKeys(ctx context.Context, signal wire.Hash) {
 		Sequence: nowMs, Signal: signal, Peer: []byte(host.ID()), Address: []byte(host.Address()), Keys: r.signer.keys,
 	}
 	current, ownIdentity, handedBack := true, true, false
+	var rival *directory.Claim
 	for _, key := range claim.Keys {
 		held := r.directory.Lookup(key)
 		if ownIdentity = ownIdentity && r.sharesIdentity(key); held == nil {
@@ -51,14 +52,14 @@ func (r *records) claimKeys(ctx context.Context, signal wire.Hash) {
 		}
 		claim.Sequence = max(claim.Sequence, held.Sequence+1)
 		handedBack = handedBack || held.Run.ID == r.run.ID && !slices.Equal(held.Peer, claim.Peer) // By our signer's other node.
-		if held.Ousts(r.run) {
+		if held.Ousts(r.runAgainst(held)) {
 			r.yieldTo(r.directory.RecordOf(key))
 			return
 		}
 		if held.Outbids == r.run.ID || !sameNode(held, &claim) || held.Run.ID != r.run.ID {
 			current = false
 			if held.Run.ID != r.run.ID {
-				claim.Outbids = held.Run.ID
+				claim.Outbids, rival = held.Run.ID, held
 			}
 		}
 	}
@@ -77,7 +78,7 @@ func (r *records) claimKeys(ctx context.Context, signal wire.Hash) {
 	if r.run.SinceMs == 0 {
 		r.run.SinceMs = nowMs
 	}
-	claim.Run = r.run
+	claim.Run = r.runAgainst(rival)
 	signature, err := r.config.Signer.Sign(ctx, &claim, claim.Keys...)
 	if err != nil {
 		r.log.Debug("our host record was not signed", "why", err)

@@ -130,3 +130,19 @@ func hearAfterHold(c *Collector, records []directory.Record) {
 	}
 	c.records.refresh(context.Background())
 }
+
+// The one on probation hears the other's votes, and gives the key up whatever the records say.
+func TestAKeyOnProbationOustsNoCopyThatVotes(t *testing.T) {
+	for others := range 2 {
+		n := newTestNetwork(t, 2)
+		waiting, voting := n.claimant(1, n.secrets[:1+others]...), n.claimant(2, n.secrets[0])
+		waiting.records.probation = newProbation([]bls.PublicKey{n.secrets[0].PublicKey()})
+		for range 3 {
+			hearAfterHold(waiting, voting.records.directory.Records())
+			hearAfterHold(voting, waiting.records.directory.Records())
+		}
+		if len(voting.twin) != 0 || len(waiting.twin) != 1 {
+			t.Errorf("with %d other keys, it has %d orders to stop, and the copy that votes %d", others, len(waiting.twin), len(voting.twin))
+		}
+	}
+}

@@ -16,6 +16,8 @@ const (
 	probationSpan = 2 * (directory.DropsForMs*time.Millisecond + 2*pushAgainEvery)
 	// inTouchSlots is how long a sum of votes shows that the node hears the network. One is due in every slot.
 	inTouchSlots = 2
+	// yetToVoteMs dates a run after every one that votes, and keeps the order among those that wait.
+	yetToVoteMs = 1 << 62
 )
 
 // probation times the keys that may not vote until a twin has had time to answer the node's claim.
@@ -76,6 +78,20 @@ func (r *records) timeProbation() {
 			p.unanswered = append(p.unanswered, key)
 		}
 	}
+}
+
+// runAgainst returns our run as it ranks against a rival's claim, if there is one. A node that hears a vote of a key on
+// probation gives the key up. So it must not oust the voter too, however early it claimed, or neither would be left.
+func (r *records) runAgainst(rival *directory.Claim) directory.Run {
+	run := r.run
+	if rival == nil || len(r.probation.stood) == 0 {
+		return run
+	}
+	shared := slices.DeleteFunc(slices.Clone(r.signer.keys), func(key bls.PublicKey) bool { return !slices.Contains(rival.Keys, key) })
+	if r.probation.holdsAll(shared) {
+		run.SinceMs += yetToVoteMs
+	}
+	return run
 }
 
 // pushAgain adds our record to the news, if it is due and has gone out before.
