@@ -57,4 +57,5 @@ As of e175370b. Sources: docs/bundles.md, docs/merchants.md, docs/going-live.md,
 - `request wait` for an uncounted account on a busy chain may never finish its search. One request in ten with a life of 2 s was rejected though paid at once.
 - Go's `Pay` and `PayAll` take no cosigners, and save an incomplete bundle before they refuse it.
 - `widen` in the handoff's plan still counts pauses in its wider samples.
+- One stray `.json` among a signer's keys fails `/readyz` on all its nodes. A repeated `hold capture` advises `--again`, which it lacks.
 - `alerts.yml` lacks the two alerts for a signer that the documents advise.
