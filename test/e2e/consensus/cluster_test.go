@@ -57,6 +57,8 @@ type node struct {
 	settings home.Settings
 	keys     []*bls.SecretKey
 	running  map[home.Part]*exec.Cmd
+
+	gaveBalance bool // Since its engine last started.
 }
 
 // newCluster lays out a home for each count of validators, all deposited in genesis. The first node mines.
@@ -159,6 +161,7 @@ func (c *cluster) launch(part home.Part, n *node, spec process.Spec) {
 	child, err := process.Start(context.Background(), spec)
 	c.must(err)
 	n.running[part] = child
+	n.gaveBalance = n.gaveBalance && part != home.EnginePart
 }
 
 func (c *cluster) kill(part home.Part, nodes ...*node) {

@@ -184,11 +184,12 @@ func (c *cluster) requirePaidOnce(sent []wire.Hash, nodes ...*node) {
 	}
 }
 
-// finalAccount returns the first answer that is not `syncing`. A node that started in a stall gives final statuses sooner.
+// finalAccount waits out `syncing` only until an engine has given a balance. One that started in a stall gives final statuses sooner.
 func (c *cluster) finalAccount(n *node, address ledger.Address) (account rest.Account, err error) {
 	c.await("it gives a finalized balance", func(n *node) bool {
 		account, err = n.Account(c.Context(), address, rest.ViewFinalized)
-		return !hasCode(err, rest.CodeSyncing)
+		n.gaveBalance = n.gaveBalance || err == nil
+		return n.gaveBalance || !hasCode(err, rest.CodeSyncing)
 	}, n)
 	return account, err
 }
