@@ -58,4 +58,5 @@ As of e175370b. Sources: docs/bundles.md, docs/merchants.md, docs/going-live.md,
 - Go's `Pay` and `PayAll` take no cosigners, and save an incomplete bundle before they refuse it.
 - `widen` in the handoff's plan still counts pauses in its wider samples.
 - One stray `.json` among a signer's keys fails `/readyz` on all its nodes. A repeated `hold capture` advises `--again`, which it lacks.
+- The audit's "and is final" may fail if a payment becomes final, unseen, just before a blackout: `pay` then hears of it before any status names it.
 - `alerts.yml` lacks the two alerts for a signer that the documents advise.

@@ -89,6 +89,10 @@ func (s *Server) endpoint(at *route) http.Handler {
 			_ = c.Turn(r.Context(), func() error { return nil })
 		}
 		problem := s.problemOf(at.id, err)
+		if problem.Code == rest.CodeBusy && at.needsChain() && !s.Chain.NamesFinal() {
+			// A client that is told busy keeps to its node, and this one may not catch up for as long as a stall lasts.
+			problem = s.problemOf(at.id, syncing(s.Chain.Status().Syncing))
+		}
 		s.answers.WithLabelValues(at.id, string(problem.Code)).Inc()
 		if c.streaming {
 			_ = c.sendEvents(appendEvent(nil, rest.EventProblem, "", problem))
@@ -128,7 +132,7 @@ func (s *Server) dispatch(at *route, c *call) (err error) {
 			return err
 		}
 	}
-	if slices.Contains(at.problems, rest.CodeSyncing) && !at.healthCheck {
+	if at.needsChain() {
 		if err := s.serving(); err != nil {
 			return err
 		}
@@ -149,6 +153,10 @@ func (s *Server) dispatch(at *route, c *call) (err error) {
 		turn = c.UrgentTurn
 	}
 	return c.answer(turn, func(w http.ResponseWriter) error { return at.handle(w, c.r) })
+}
+
+func (r *route) needsChain() bool {
+	return slices.Contains(r.problems, rest.CodeSyncing) && !r.healthCheck
 }
 
 func (r *route) checkMethod(w http.ResponseWriter, request *http.Request) error {

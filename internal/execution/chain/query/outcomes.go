@@ -111,3 +111,6 @@ func (o *Outcome) Receipt() *rest.Receipt {
 
 // ServesFinal is that of [Status].
 func (r *Reader) ServesFinal() bool { return r.peek().require(readiness.HistoryOnly) == nil }
+
+// NamesFinal is that of [Status].
+func (r *Reader) NamesFinal() bool { return r.peek().require(readiness.FinalOnly) == nil }
