@@ -1,10 +1,11 @@
-# The audit failed twice on a starved machine
+# The audit failed three times on a starved machine
 
 **Who found it.** A model that was mending the node, and CI.
 
-**How it showed.** `everyoneIsPaid` failed, with median waits of 148 and 106 s, where a quiet run has 3.5. In the first run `once`, `payExits` and two tries of doctored records failed too. No transfer was included twice.
+**How it showed.** `everyoneIsPaid` failed, with median waits of 148, 106 and 111 s, where a quiet run has 3.5. In the first run `once`, `payExits` and two tries of doctored records failed too. No transfer was included twice.
 
 **Cause.** Very likely want of processor time: the load averages were 136 and 70 on 32 cores, and just after the second the machine's host was withholding over half of that time.
+In the third it did so throughout. The nodes then recovered promptly, but the one thread that sends 900 payments a second managed only about 1,000, and so never cleared its backlog.
 The audit's load does not slow down with its nodes. This is the known issue of a network that is short of processor time.
 
 **Fix.** None. The audit is unchanged.

@@ -84,18 +84,28 @@ func TestAQuorumReturnsAfterPartOfItBootedWithAFastClock(t *testing.T) {
 	c.arm()
 	sent := []wire.Hash{c.pay(struck)}
 	c.requirePaidOnce(sent, struck)
-	c.switchOff(struck)
 
 	// It has over a third of the stake, so while it hears no witness it confirms its own clock and proposes an hour ahead.
-	c.signalBoth(syscall.SIGSTOP, c.nodes[0])
-	setClock, before := c.bootWithClock(time.Hour, struck), c.signatures(struck, "block")
-	c.await("it has proposed ahead of time", func(n *node) bool { return c.signatures(n, "block") > before }, struck)
-	c.signalBoth(syscall.SIGCONT, c.nodes[0])
-	c.await("it warns of its clock", func(n *node) bool { return c.consensusLogHas(n, "ahead of its peers") }, struck)
-	setClock(0)
-	c.requirePaidOnce(append(sent, c.pay(c.nodes[0])), c.nodes...)
-	before = c.signatures(struck, "block")
-	c.await("it proposes again", func(n *node) bool { return c.signatures(n, "block") > before }, struck)
+	// But no block may follow an opener that is not notarized. A fault that finds one must be survived too, and is then played again.
+	for faults, ahead := 0, false; !ahead; faults++ {
+		if faults == 10 {
+			t.Fatal("it never proposed ahead of time")
+		}
+		c.switchOff(struck)
+		c.signalBoth(syscall.SIGSTOP, c.nodes[0])
+		setClock, before := c.bootWithClock(time.Hour, struck), c.signatures(struck, "block")
+		for began := time.Now(); !ahead && time.Since(began) < 30*time.Second; time.Sleep(20 * time.Millisecond) {
+			ahead = c.signatures(struck, "block") > before
+		}
+		t.Logf("it has proposed ahead of time: %t", ahead)
+		c.signalBoth(syscall.SIGCONT, c.nodes[0])
+		c.await("it warns of its clock", func(n *node) bool { return c.consensusLogHas(n, "ahead of its peers") }, struck)
+		setClock(0)
+		sent = append(sent, c.pay(c.nodes[0]))
+		c.requirePaidOnce(sent, c.nodes...)
+		before = c.signatures(struck, "block")
+		c.await("it proposes again", func(n *node) bool { return c.signatures(n, "block") > before }, struck)
+	}
 }
 
 func TestAValidatorThatBootsIn1970OnAnOldDiskServesAndSignsNothingUntilItHearsOthers(t *testing.T) {
