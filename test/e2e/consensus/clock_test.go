@@ -82,8 +82,12 @@ func TestAQuorumReturnsAfterPartOfItBootedWithAFastClock(t *testing.T) {
 	struck := c.nodes[1]
 	c.startAll()
 	c.arm()
-	sent := []wire.Hash{c.pay(struck)}
-	c.requirePaidOnce(sent, struck)
+	var sent []wire.Hash
+	warnings := func() int {
+		log, err := os.ReadFile(struck.home.LogFile(home.ConsensusPart))
+		c.must(err)
+		return strings.Count(string(log), "ahead of its peers")
+	}
 
 	// It has over a third of the stake, so while it hears no witness it confirms its own clock and proposes an hour ahead.
 	// But no block may follow an opener that is not notarized. A fault that finds one must be survived too, and is then played again.
@@ -91,7 +95,10 @@ func TestAQuorumReturnsAfterPartOfItBootedWithAFastClock(t *testing.T) {
 		if faults == 10 {
 			t.Fatal("it never proposed ahead of time")
 		}
+		sent = append(sent, c.pay(struck))
+		c.requirePaidOnce(sent, struck)
 		c.switchOff(struck)
+		warned := warnings()
 		c.signalBoth(syscall.SIGSTOP, c.nodes[0])
 		setClock, before := c.bootWithClock(time.Hour, struck), c.signatures(struck, "block")
 		for began := time.Now(); !ahead && time.Since(began) < 30*time.Second; time.Sleep(20 * time.Millisecond) {
@@ -99,7 +106,7 @@ func TestAQuorumReturnsAfterPartOfItBootedWithAFastClock(t *testing.T) {
 		}
 		t.Logf("it has proposed ahead of time: %t", ahead)
 		c.signalBoth(syscall.SIGCONT, c.nodes[0])
-		c.await("it warns of its clock", func(n *node) bool { return c.consensusLogHas(n, "ahead of its peers") }, struck)
+		c.await("it warns of its clock", func(*node) bool { return warnings() > warned }, struck)
 		setClock(0)
 		sent = append(sent, c.pay(c.nodes[0]))
 		c.requirePaidOnce(sent, c.nodes...)
