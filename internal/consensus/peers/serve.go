@@ -12,8 +12,13 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
+
+// A peer may make so many requests in a slot. One that has nearly caught up asks for each new block by itself, so it
+// gains only if it may ask far more often than blocks are made.
+const statusesPerSlot, blockRequestsPerSlot = 8, 40
 
 // Chain is the part of a node's view that is not in its store.
 type Chain interface {
@@ -56,12 +61,14 @@ func New(config Config) *Exchange {
 		}
 		return config.Host.Serve(service)
 	}
+	// Slots that are longer than the default lower no limit.
+	slotsPerSecond := 1000 / float64(min(config.Slots.SlotMs, network.DefaultRules().SlotMs))
 	e.status = serve(p2p.ServiceConfig{Name: "beacon-status/1", ResponseBytesMax: smallBytesMax,
-		PerSecond: 4, Burst: 16, Handle: answering(e.answerStatus)})
+		PerSecond: statusesPerSlot * slotsPerSecond, Burst: 16, Handle: answering(e.answerStatus)})
 	e.byHash = serve(p2p.ServiceConfig{Name: "beacon-block/1", ResponseBytesMax: blocksBytesMax,
-		ConcurrentMax: 16, Urgent: true, Handle: answering(e.answerHash)})
+		PerSecond: blockRequestsPerSlot * slotsPerSecond, ConcurrentMax: 16, Urgent: true, Handle: answering(e.answerHash)})
 	e.byRange = serve(p2p.ServiceConfig{Name: "beacon-range/1", ResponseBytesMax: blocksBytesMax,
-		ConcurrentMax: 8, UrgentIf: e.isUnfinalized, Handle: answering(e.answerRange)})
+		PerSecond: blockRequestsPerSlot * slotsPerSecond, ConcurrentMax: 8, UrgentIf: e.isUnfinalized, Handle: answering(e.answerRange)})
 	e.eras = serve(p2p.ServiceConfig{Name: "beacon-eras/1", ResponseBytesMax: erasBytesMax,
 		PerSecond: 4, Burst: 16, ConcurrentMax: 8, Handle: answering(e.answerEras)})
 	e.closings = serve(p2p.ServiceConfig{Name: "beacon-closings/1", ResponseBytesMax: erasMax * smallBytesMax,
