@@ -267,17 +267,16 @@ func (p *payment) transfer(cmd *cobra.Command, chainID wire.Hash, sign orderSign
 	if in.Order, err = p.bundled(cmd); err != nil {
 		return transfer, err
 	}
-	signNew := func() (ledger.Transfer, error) { return p.signNew(cmd, in, sign) }
 	switch {
 	case p.saveFile == "":
-		return p.fromPayments(cmd, in, signNew)
+		return p.fromPayments(cmd, in, sign)
 	case in.once: // A new file must not pay a reference again.
 		if in.owner, err = filepath.Abs(p.saveFile); err != nil {
 			return transfer, err
 		}
-		return p.fromFile(in, func() (ledger.Transfer, error) { return p.fromPayments(cmd, in, signNew) })
+		return p.fromFile(in, func() (ledger.Transfer, error) { return p.fromPayments(cmd, in, sign) })
 	}
-	return p.fromFile(in, signNew)
+	return p.fromFile(in, func() (ledger.Transfer, error) { return p.signNew(cmd, in, sign) })
 }
 
 func (p *payment) signNew(cmd *cobra.Command, in intent, sign orderSigner) (ledger.Transfer, error) {
@@ -316,7 +315,7 @@ func (p *payment) readRequest(cmd *cobra.Command, chainID wire.Hash) error {
 	return nil
 }
 
-func (p *payment) fromPayments(cmd *cobra.Command, in intent, sign func() (ledger.Transfer, error)) (transfer ledger.Transfer, err error) {
+func (p *payment) fromPayments(cmd *cobra.Command, in intent, sign orderSigner) (transfer ledger.Transfer, err error) {
 	if in.payer, _, err = addressOfKey(p.keyFile); err != nil {
 		return transfer, err
 	}
@@ -332,12 +331,12 @@ func (p *payment) fromPayments(cmd *cobra.Command, in intent, sign func() (ledge
 		return readTransfer(p.saveFile)
 	}
 	p.resumed = exists(path)
-	if transfer, err = signOnce(path, sign); err != nil {
+	if transfer, err = signOnce(path, func() (ledger.Transfer, error) { return p.signNew(cmd, in, sign) }); err != nil {
 		return transfer, err
 	}
 	if anothers, err := p.payments.isAnothers(transfer.ID(in.chainID), in); err != nil {
 		return transfer, err
-	} else if anothers && in.again { // Another instalment was saved in that place first.
+	} else if anothers && in.again || p.payments.isBeside(transfer.ID(in.chainID), in) { // Another instalment was saved in that place first.
 		return p.fromPayments(cmd, in, sign)
 	}
 	p.paidBefore = p.resumed && p.payments.wasShown(transfer.ID(in.chainID), shownPaid)

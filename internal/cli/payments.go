@@ -29,6 +29,7 @@ import (
 //	SERIES/000000001.json   the transfers that were signed for one thing, in order
 //	SERIES/2/lock           with no reference, a series has a numbered lane for each run that was under way at once
 //	owners/ID               the --save file for which a reference's transfer was signed; empty if there was none
+//	beside/ID.OTHER         an empty file: --again signed ID while OTHER was still open, so it does not replace that one
 //	shown/ID.paid           an empty file, made once that outcome has been printed
 //	payrolls/CHAIN/NAME/    the record of each payroll
 //
@@ -98,10 +99,44 @@ func (dir payments) adopt(id wire.Hash, in intent) (isNew bool, _ error) {
 		return !known, nil
 	}
 	err := home.CreateFile(dir.ownerFile(id), []byte(in.owner), 0o600)
+	if err == nil && in.again && in.owner != "" {
+		err = dir.noteBeside(id, in)
+	}
 	if err != nil && !errors.Is(err, fs.ErrExist) {
 		return false, fmt.Errorf("%w: %w", errNotSaved, err)
 	}
 	return err == nil, nil
+}
+
+func (dir payments) besideFile(id, other wire.Hash) string {
+	return filepath.Join(string(dir), "beside", fmt.Sprintf("%s.%s", id, other))
+}
+
+// noteBeside notes which open transfers a file's instalment is paid on top of. That --again made it is not enough, since a
+// user who has been shown a rejection may give that flag to make up for it. A file's own transfer is never replaced.
+func (dir payments) noteBeside(id wire.Hash, in intent) error {
+	series := filepath.Join(string(dir), in.series())
+	names, _ := fs.Glob(os.DirFS(series), "[0-9]*.json") // The pattern is well formed.
+	for _, name := range names {
+		transfer, err := readTransfer(filepath.Join(series, name))
+		if err != nil {
+			return err
+		}
+		other := transfer.ID(in.chainID)
+		hasFile, err := dir.isAnothers(other, intent{})
+		if err == nil && !hasFile && !dir.wasShown(other, shownPaid) && !dir.wasShown(other, shownRejected) {
+			err = home.WriteFile(dir.besideFile(id, other), nil, 0o600)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// isBeside reports whether a transfer is another instalment than the expired one that this run replaces.
+func (dir payments) isBeside(id wire.Hash, in intent) bool {
+	return exists(dir.besideFile(id, in.replaces))
 }
 
 // isAnothers reports whether a transfer was signed by a command with another --save file than this one's, if any.
@@ -217,7 +252,7 @@ func (dir payments) fileIn(folder string, in intent) (string, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return "", err
 	}
-	last, standing, other := 0, "", error(nil)
+	last, standing, standingIsOwn, other := 0, "", false, error(nil)
 	for _, entry := range slices.Backward(entries) {
 		var number int
 		if _, err := fmt.Sscanf(entry.Name(), name, &number); err != nil {
@@ -239,7 +274,8 @@ func (dir payments) fileIn(folder string, in intent) (string, error) {
 		}
 		paid := dir.wasShown(id, shownPaid)
 		switch {
-		case id == in.replaces || slices.Contains(in.passedOver, id) || dir.wasShown(id, shownRejected) || paid && !in.once:
+		case id == in.replaces || dir.isBeside(id, in) || slices.Contains(in.passedOver, id):
+		case dir.wasShown(id, shownRejected) || paid && !in.once:
 		case !in.describes(&transfer) && transfer.Bundle != nil:
 			other = fmt.Errorf("%s was signed for this reference, so nothing was sent; `larchmont pay --save %s` settles that one",
 				describeMoves(0, transfer.Payer, transfer.Payee, transfer.Steps()), path)
@@ -250,8 +286,8 @@ func (dir payments) fileIn(folder string, in intent) (string, error) {
 			return path, nil // Even with --again, or a run with that flag could not be repeated.
 		case in.endsHold():
 			return path, nil // Any before it were passed over.
-		case standing == "":
-			standing = path
+		case standing == "" || !standingIsOwn && !anothers && !paid: // Another file's says nothing of our own.
+			standing, standingIsOwn = path, !anothers
 		}
 	}
 	if !in.again && standing != "" {

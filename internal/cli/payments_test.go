@@ -2,7 +2,6 @@ package cli
 
 import (
 	"encoding/json"
-	"errors"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -14,7 +13,6 @@ import (
 	"golang.org/x/text/encoding/unicode"
 
 	"github.com/larchmont-pay/larchmont/client"
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
@@ -30,6 +28,7 @@ const (
 	expires
 	lost // It expires, and the command is not told.
 	mined
+	undone // It is mined, and expires once that block is undone.
 )
 
 type tillNode struct {
@@ -70,7 +69,7 @@ func (n *tillNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		next = applies
 	}
 	if _, known := n.applied[status.ID]; !known {
-		if n.applied[status.ID] = next != expires && next != lost; n.applied[status.ID] {
+		if n.applied[status.ID] = next != expires && next != lost && next != undone; n.applied[status.ID] {
 			n.paid++
 		}
 	}
@@ -79,9 +78,9 @@ func (n *tillNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		w.WriteHeader(http.StatusConflict)
 		_ = json.NewEncoder(w).Encode(rest.NewProblem(rest.CodeUnfunded, ""))
 		return
-	case !n.applied[status.ID]:
+	case !n.applied[status.ID] && next != undone:
 		status.Status, status.Reason = rest.Rejected, rest.ReasonExpired
-	case next == mined:
+	case next == mined || next == undone:
 		status.Status, status.Final = rest.Included, false
 	}
 	_ = json.NewEncoder(w).Encode(status)
@@ -150,6 +149,16 @@ func TestWhatARepeatOfPayPays(t *testing.T) {
 		},
 		"another file's instalment expired unseen": {
 			{"INVOICE", applies, 0, 1}, {"INVOICE --save b --again", lost, 3, 1}, {"INVOICE", applies, 0, 1}, {"pay --save b", applies, 2, 1},
+		},
+		"an instalment expired behind another file's": {
+			{"INVOICE", applies, 0, 1}, {"INVOICE --again", lost, 3, 1}, {"INVOICE --again --save c", applies, 0, 2},
+			{"INVOICE", applies, 0, 3}, {"INVOICE", applies, 0, 3}, {"INVOICE --again --save c", applies, 0, 3},
+		},
+		"an instalment expired behind another amount": {
+			{"INVOICE", lost, 3, 0}, {"INVOICE --amount 6 --again --save c", applies, 0, 1}, {"INVOICE", applies, 0, 2}, {"INVOICE", applies, 0, 2},
+		},
+		"an instalment was undone behind another file's": {
+			{"INVOICE", undone, 3, 0}, {"INVOICE --again --save c", applies, 0, 1}, {"INVOICE", applies, 0, 2}, {"INVOICE", applies, 0, 2},
 		},
 		"offline": {
 			{"INVOICE OFFLINE --save a", applies, 0, 0}, {"INVOICE OFFLINE --save b", applies, 0, 0}, {"INVOICE OFFLINE --save c --again", applies, 0, 0},
@@ -252,25 +261,33 @@ func TestAnInstalmentThatNeverReachedItsFileIsResumed(t *testing.T) {
 	}
 }
 
-func TestKnownIssueAnInstalmentThatExpiredBehindAnotherFilesIsCalledPaid(t *testing.T) {
-	node, lines := enterTill(t)
-	pay := func(line string, next fate) (exit, paid int) {
-		node.mu.Lock()
-		node.next = next
-		node.mu.Unlock()
-		_, exit = run(t, lines.Replace(line))
-		node.mu.Lock()
-		defer node.mu.Unlock()
-		return exit, node.paid
+func TestARepeatThatWaitsWhileItsTransferIsReplacedPaysNothingMore(t *testing.T) {
+	for _, replacement := range []string{"INVOICE", "INVOICE --save b", "INVOICE --save b --again"} {
+		node, lines := enterTill(t)
+		t.Setenv("LARCHMONT_PAYMENTS", "kept")
+		node.expect(lost)
+		run(t, lines.Replace("INVOICE"))
+		node.expect(applies)
+		arrived, gate := make(chan struct{}), make(chan struct{})
+		arrive := sync.OnceFunc(func() { close(arrived) })
+		slow := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodPost {
+				arrive()
+				<-gate
+			}
+			node.ServeHTTP(w, r)
+		}))
+		t.Cleanup(slow.Close)
+		var repeat sync.WaitGroup
+		repeat.Go(func() { succeed(t, lines.Replace("INVOICE --node "+slow.URL)) })
+		<-arrived
+		saved, _ := filepath.Glob("kept/*/*.json")
+		_, expired := run(t, "pay --save "+saved[0])
+		_, replaced := run(t, lines.Replace(replacement))
+		close(gate)
+		repeat.Wait()
+		if paid := node.expect(applies); expired != exitNo || replaced != 0 || paid != 1 {
+			t.Errorf("%s: exit codes %d and %d, with %d paid", replacement, expired, replaced, paid)
+		}
 	}
-	pay("INVOICE", applies)
-	pay("INVOICE --again", lost)
-	if exit, paid := pay("INVOICE --again --save c", applies); exit != 0 || paid != 2 {
-		t.Fatalf("the third instalment exited %d with %d paid", exit, paid)
-	}
-	var symptom error
-	if exit, paid := pay("INVOICE", applies); exit == 0 && paid == 2 {
-		symptom = errors.New("the repeat of the second exited 0, and paid nothing")
-	}
-	knownissue.Shows(t, symptom)
 }
