@@ -51,12 +51,12 @@ func advising(err error, advice string) error {
 	return exitError{exitNotKnown, fmt.Errorf("%w\nDo not pay in any other way. %s", err, advice)}
 }
 
-// unsettledIfStopped is [unfinished] after a signal, which may have cut short the repeat of a run that paid.
+// unsettledIfStopped is [unfinished] after a signal or an unreadable file, which may have cut short the repeat of a run that paid.
 func unsettledIfStopped(cmd *cobra.Command) *cobra.Command {
 	run := cmd.RunE
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		err := run(cmd, args)
-		if cmd.Context().Err() != nil {
+		if cmd.Context().Err() != nil || hidesAnEarlierRun(cmd, err) {
 			return unfinished(err)
 		}
 		return err

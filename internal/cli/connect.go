@@ -38,15 +38,19 @@ func provingFlags(cmd *cobra.Command) connector {
 		}
 		if *networkFile != "" {
 			if config.Network, err = home.ReadNetwork(*networkFile); err != nil {
-				return nil, err
+				return nil, unread(err)
 			}
 		}
 		if !*trust {
 			if config.Checkpoint, err = checkpointStore(config.Network, *checkpoint); err != nil {
-				return nil, err
+				return nil, unread(err)
 			}
 		}
-		return client.New(config)
+		if _, err := client.New(client.Config{URLs: *urls}); err != nil {
+			return nil, err
+		}
+		nodes, err := client.New(config) // Only the checkpoint is left to fail.
+		return nodes, unread(err)
 	}
 }
 
@@ -66,7 +70,7 @@ func currencyOf(cmd *cobra.Command) (*network.Currency, error) {
 	}
 	file, err := home.ReadNetwork(path)
 	if err != nil {
-		return nil, err
+		return nil, unread(err)
 	}
 	return file.Currency, nil
 }

@@ -159,7 +159,7 @@ func findOpening(ctx context.Context, nodes *client.Client, name string) (none l
 	if err != nil {
 		var kept rest.Receipt
 		if err := readJSON(name, &kept); err != nil {
-			return none, fmt.Errorf("give a transfer's id, or a file with its receipt: %w", err)
+			return none, fmt.Errorf("give a transfer's id, or a file with its receipt: %w", unread(err))
 		}
 		return kept.Transfer, nil
 	}

@@ -155,7 +155,7 @@ func readKeyFile(path string) (seed [32]byte, locked *keystore.Account, _ error)
 		seed, err = home.ReadSecret(path)
 	}
 	if err != nil {
-		return seed, nil, fmt.Errorf("read the key: %w", err)
+		return seed, nil, unread(fmt.Errorf("read the key: %w", err))
 	}
 	return seed, locked, nil
 }
@@ -172,7 +172,7 @@ func readKey(cmd *cobra.Command, path string) (client.Key, error) {
 			seed, err = locked.Open(given)
 		}
 		if err != nil {
-			return nil, fmt.Errorf("unlock %s: %w", path, err)
+			return nil, unread(fmt.Errorf("unlock %s: %w", path, err))
 		}
 	}
 	return client.KeyFromSeed(seed), nil

@@ -260,7 +260,7 @@ func (p *payment) transfer(cmd *cobra.Command, chainID wire.Hash, sign orderSign
 		return transfer, err
 	}
 	if p.keyFile == "" {
-		return readTransfer(p.saveFile)
+		return p.saved()
 	}
 	in := intent{chainID: chainID, again: p.again, once: p.request != "" || p.order.Reference != ledger.Reference{} || p.step.Kind.EndsHold()}
 	in.replaces = p.expired
@@ -279,6 +279,11 @@ func (p *payment) transfer(cmd *cobra.Command, chainID wire.Hash, sign orderSign
 	return p.fromFile(in, func() (ledger.Transfer, error) { return p.signNew(cmd, in, sign) })
 }
 
+func (p *payment) saved() (ledger.Transfer, error) {
+	transfer, err := readTransfer(p.saveFile)
+	return transfer, unread(err)
+}
+
 func (p *payment) signNew(cmd *cobra.Command, in intent, sign orderSigner) (ledger.Transfer, error) {
 	// Nodes may lack the history to prove an old expiry. A recent one is left to them, since our clock may be fast.
 	if age := time.Since(in.Expires); !in.Expires.IsZero() && age > time.Hour {
@@ -287,7 +292,7 @@ func (p *payment) signNew(cmd *cobra.Command, in intent, sign orderSigner) (ledg
 	for { // With a fixed expiry, an earlier run may have signed the very same transfer.
 		t, err := p.signAll(cmd, in, sign)
 		if err != nil {
-			return t, err
+			return t, unsignedError{err}
 		}
 		if isNew, err := p.payments.adopt(t.ID(in.chainID), in); err != nil || isNew {
 			return t, err
@@ -328,14 +333,14 @@ func (p *payment) fromPayments(cmd *cobra.Command, in intent, sign orderSigner) 
 		return transfer, err
 	}
 	if exists(p.saveFile) { // Another run has filled it meanwhile. If that one has ended, path is for a further instalment.
-		return readTransfer(p.saveFile)
+		return p.saved()
 	}
 	p.resumed = exists(path)
 	if transfer, err = signOnce(path, func() (ledger.Transfer, error) { return p.signNew(cmd, in, sign) }); err != nil {
 		return transfer, err
 	}
 	if anothers, err := p.payments.isAnothers(transfer.ID(in.chainID), in); err != nil {
-		return transfer, err
+		return transfer, unread(err)
 	} else if anothers && in.again || p.payments.isBeside(transfer.ID(in.chainID), in) { // Another instalment was saved in that place first.
 		return p.fromPayments(cmd, in, sign)
 	}
@@ -352,7 +357,9 @@ func (p *payment) fromPayments(cmd *cobra.Command, in intent, sign orderSigner) 
 // fromFile fails if the file holds another payment than the flags describe.
 func (p *payment) fromFile(in intent, sign func() (ledger.Transfer, error)) (ledger.Transfer, error) {
 	transfer, err := signOnce(p.saveFile, sign)
-	if err != nil {
+	if err != nil && p.resumed {
+		return transfer, unfinished(err)
+	} else if err != nil {
 		return transfer, err
 	}
 	if !in.describes(&transfer) {

@@ -221,7 +221,7 @@ func (dir payments) claim(in intent) (path string, _ *flock.Flock, err error) {
 			unmade = home.CreateFile(lock.Path(), nil, 0o600) // It syncs the new folders. Another run may be first.
 		}
 		if free, err := lock.TryLock(); err != nil {
-			return "", held, fmt.Errorf("%w: %w", errNotSaved, cmp.Or(unmade, err))
+			return "", held, unread(fmt.Errorf("%w: %w", errNotSaved, cmp.Or(unmade, err)))
 		} else if !free {
 			continue
 		}
@@ -250,7 +250,7 @@ func (dir payments) fileIn(folder string, in intent) (string, error) {
 	const name = "%09d.json"
 	entries, err := os.ReadDir(folder)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return "", err
+		return "", unread(err)
 	}
 	last, standing, standingIsOwn, other := 0, "", false, error(nil)
 	for _, entry := range slices.Backward(entries) {
@@ -264,11 +264,11 @@ func (dir payments) fileIn(folder string, in intent) (string, error) {
 		transfer, err := readTransfer(path)
 		id := transfer.ID(in.chainID)
 		if err != nil || !transfer.Verify(id) {
-			return "", errors.Join(fmt.Errorf("%s cannot be read, and may have been paid; see `larchmont find %s` before you delete it", path, in.payer), err)
+			return "", unread(errors.Join(fmt.Errorf("%s cannot be read, and may have been paid; see `larchmont find %s` before you delete it", path, in.payer), err))
 		}
 		anothers, err := dir.isAnothers(id, in)
 		if err != nil {
-			return "", err
+			return "", unread(err)
 		} else if id == in.replaces && !anothers {
 			break
 		}
@@ -302,7 +302,7 @@ func (dir payments) fileIn(folder string, in intent) (string, error) {
 func signOnce(path string, sign func() (ledger.Transfer, error)) (ledger.Transfer, error) {
 	transfer, err := readTransfer(path)
 	if !errors.Is(err, fs.ErrNotExist) {
-		return transfer, err
+		return transfer, unread(err)
 	}
 	if transfer, err = sign(); err != nil {
 		return transfer, err
@@ -312,7 +312,8 @@ func signOnce(path string, sign func() (ledger.Transfer, error)) (ledger.Transfe
 		return transfer, err
 	}
 	if err = home.CreateFile(path, text.Bytes(), 0o600); errors.Is(err, fs.ErrExist) {
-		return readTransfer(path) // Another run saved first. Ours was never sent, so there is still one payment.
+		transfer, err = readTransfer(path) // Another run saved first. Ours was never sent, so there is still one payment.
+		return transfer, unread(err)
 	} else if err != nil {
 		return transfer, fmt.Errorf("%w: %w", errNotSaved, err)
 	}

@@ -221,7 +221,7 @@ func TestPaySaysThatItPaidBeforeAndSignsNothingOverADamagedRecord(t *testing.T) 
 	text, _ := os.ReadFile(files[0])
 	for _, damaged := range []string{"", strings.Replace(string(text), `"5"`, `"7"`, 1)} {
 		writeFile(t, files[0], damaged)
-		refuse(t, pay, "may have been paid")
+		leaveOpen(t, pay, "may have been paid")
 	}
 	wide, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(string(text))
 	for _, resaved := range []string{wide, "\ufeff" + string(text)} {

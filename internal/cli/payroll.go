@@ -76,7 +76,7 @@ func (f payrollFlags) open(cmd *cobra.Command, connect connector, path string) (
 	}
 	file, err := os.Open(path)
 	if err != nil {
-		return nil, err
+		return nil, unread(err)
 	}
 	defer file.Close()
 	p := &payroll.Payroll{Chain: nodes, Currency: f.amounts.Currency, Patience: f.timeout, Again: f.again}
@@ -103,7 +103,9 @@ func (f payrollFlags) run(cmd *cobra.Command, p *payroll.Payroll) error {
 	} else if err == nil && report.Finalized < len(report.Rows) && !f.check {
 		err = exitError{exitNo, errors.New("some rows were not paid; fund the payer if it ran short, and run the same command again")}
 	}
-	if report == nil {
+	if errors.Is(err, payroll.ErrNoRecord) {
+		return unread(err)
+	} else if report == nil {
 		return err
 	} else if wantsJSON(cmd) {
 		err = errors.Join(show(cmd, report, ""), err)

@@ -141,7 +141,7 @@ func TestPayTakesNoZeroForItsDefaultAndNoOtherPayersFileForItsOwn(t *testing.T) 
 	}
 	refuse(t, pay+" --key other.key", "another payer, "+account)
 	writeFile(t, "damaged.key", "no key")
-	refuse(t, pay+" --key damaged.key", "read the key")
+	leaveOpen(t, pay+" --key damaged.key", "read the key")
 	succeed(t, pay+" --key absent.key")
 }
 

@@ -24,6 +24,9 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
+// ErrNoRecord means that a run could not learn what earlier ones have paid.
+var ErrNoRecord = errors.New("the payroll's record cannot be used")
+
 // Chain proves outcomes. A [client.Client] is one.
 type Chain interface {
 	ChainID() wire.Hash
@@ -75,13 +78,13 @@ func (p *Payroll) run(ctx context.Context, send func(*run, context.Context) erro
 	defer r.stall.Stop()
 	// The locks come first, so that the balance is read after any other run has ended.
 	if r.record, err = openRecord(p.Dir, p.Chain.ChainID()); err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w: %w", ErrNoRecord, err)
 	}
 	defer func() { err = errors.Join(err, r.record.close()) }()
 	// Two runs under different names would otherwise each find that the other had signed nothing yet.
 	payerLock, err := takeLock(filepath.Join(filepath.Dir(p.Dir), fmt.Sprintf(".%s.lock", p.Signer.Address())), "from this account")
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w: %w", ErrNoRecord, err)
 	}
 	defer func() { err = errors.Join(err, payerLock.Unlock()) }()
 	if err := r.check(ctx); err != nil {
