@@ -163,7 +163,7 @@ func TestALiarsIncludedIsNotTheLastWord(t *testing.T) {
 			other rest.TransferStatus
 			want  string
 		}{
-			{rest.TransferStatus{ID: r.ID, Status: rest.Pending}, "included false"},
+			{included, "included false"},
 			{declined, "included true"},
 			{rest.TransferStatus{ID: r.ID, Status: rest.Rejected, Final: true, Receipt: r}, "rejected false"},
 		} {
@@ -190,7 +190,11 @@ func TestIncludedDoesNotStandAgainstTheOtherNodes(t *testing.T) {
 			{[]fake{unfunded, unfunded, included}, false},
 			{[]fake{included, unfunded}, false},
 			{[]fake{included, pending, pending}, false},
+			{[]fake{included, pending}, false},
+			{[]fake{included, {}, down}, false},
 			{[]fake{unfunded, included, included}, true},
+			{[]fake{{}, down, included, included}, true},
+			{[]fake{pending.with(legacy), included}, true},
 		} {
 			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 			got, err := v.connect(t, nil, c.nodes...).Include(ctx, r.Transfer)

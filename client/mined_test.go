@@ -25,10 +25,10 @@ func inPhase(phase string) func(*rest.Status) { return func(s *rest.Status) { s.
 // down fails its survey at once, as a node does that refuses connections.
 var down = refusing(rest.CodeBusy).with(foreign)
 
-// payOnOldRules signs, sends and reads through a legacy node beside another.
+// payOnOldRules signs, sends and reads through two legacy nodes beside another.
 func (v vectors) payOnOldRules(ctx context.Context, t *testing.T, change func(*Config), other fake) error {
 	included := saying(rest.TransferStatus{ID: v.Valid[0].ID, Status: rest.Included, Block: &v.Valid[0].Block})
-	c, began := v.connect(t, change, other, included.with(legacy)), time.Now()
+	c, began := v.connect(t, change, other, included.with(legacy), included.with(legacy)), time.Now()
 	if _, err := c.Sign(ctx, payer, Order{Payee: shop, Amount: 5}); err != nil {
 		return err
 	} else if time.Since(began) > 2*time.Second {

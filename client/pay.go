@@ -41,9 +41,10 @@ func (c *Client) Settle(ctx context.Context, transfer ledger.Transfer) (rest.Tra
 }
 
 // Include is [Client.Settle] for the time before the handoff, when nothing is final: it also returns
-// once a node says that a block holds the transfer. That has no proof, and the block may be orphaned. The other
+// once two nodes say that a block holds the transfer. That has no proof, and the block may be orphaned. The other
 // nodes are first sent the transfer too, and may prove an outcome or say that it was declined. A silent one costs two seconds.
-// It waits on while more nodes say that no block holds the transfer, or as many refuse it.
+// It waits on while more nodes say that no block holds the transfer, or as many refuse it. One node's word is enough only
+// if it is the only one named, not counting those that are passed over for their old rules.
 //
 // If that block declined the transfer, the status has WouldDecline and the error is [ErrUnknown].
 func (c *Client) Include(ctx context.Context, transfer ledger.Transfer) (rest.TransferStatus, error) {
@@ -325,11 +326,14 @@ func (t *tally) refused() bool {
 
 // disputed reports whether the nodes' last words outweigh a claim that a block has applied the transfer. One that still
 // has it pending may only be a block behind, so it takes more of those than of the claimants. Of refusals it takes as many.
+// And a claim needs a second witness if there could be one, since a liar's looks like any other while the rest are silent.
 func (t *tally) disputed() bool {
-	var including, pending, refusing int
+	var including, pending, refusing, legacy int
 	for _, r := range t.last {
 		switch {
 		case r == nil:
+		case errors.Is(r.err, errLegacy):
+			legacy++
 		case hasCode(r.err, rest.CodeUnfunded, rest.CodeFeeTooLow, rest.CodeNoBundlesYet, rest.CodePastExpiry):
 			refusing++
 		case r.status.Status == rest.Included:
@@ -338,7 +342,8 @@ func (t *tally) disputed() bool {
 			pending++
 		}
 	}
-	return t.included != nil && !t.included.WouldDecline && (pending+refusing > including || refusing >= max(including, 1))
+	alone := including < min(2, len(t.last)-legacy)
+	return t.included != nil && !t.included.WouldDecline && (alone || pending+refusing > including || refusing >= max(including, 1))
 }
 
 // standing is the status to give when time runs out.

@@ -71,7 +71,7 @@ func payCommand() *cobra.Command {
 	// is on a machine with no connection. Nothing was measured, and it has no journal entry.
 	flags.BoolVar(&p.signOnly, "sign-only", false, "sign and save with no node at hand; send the file later with --save")
 	flags.StringVar(&p.until, "until", string(rest.Finalized),
-		"finalized; or included, to exit 0 on a node's word for a block that may be undone")
+		"finalized; or included, to exit 0 on the nodes' word for a block that may be undone")
 	flags.Func("start", "sign a transfer that can apply only in the hour after this `time`, date, or span from now", func(text string) (err error) {
 		p.order.Start, err = parseTime(text)
 		p.order.Lifetime = 0

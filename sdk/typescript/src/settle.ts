@@ -31,7 +31,10 @@ export interface SettleOptions {
   timeoutMs?: number;
   /** Aborting also makes the outcome `unknown`: a transfer that has been sent cannot be called back. */
   signal?: AbortSignal;
-  /** Before the handoff nothing is final. With `included`, a node's word for a block will do. It may be undone, or decline. */
+  /**
+   * Before the handoff nothing is final. With `included`, two nodes' word for a block will do, or your only one's.
+   * It may be undone, or decline.
+   */
   until?: "final" | "included";
 }
 
@@ -215,13 +218,15 @@ export class Tally {
   /**
    * The nodes' last words outweigh a claim that a block has applied the transfer. One that still has it pending may
    * only be a block behind, so it takes more of those than of the claimants. Of refusals it takes as many.
+   * And a claim needs a second witness if there could be one, since a liar's looks like any other while the rest are silent.
    */
   get disputed(): boolean {
     const count = (says: (why: unknown) => boolean) => [...this.#heard.values()].filter(says).length;
     const including = count((why) => why === holding("included"));
     const pending = count((why) => why === holding("pending") || hasCode(why, "busy"));
     const refusing = count((why) => hasCode(why, "past_expiry") || REFUSALS.some((code) => hasCode(why, code)));
-    return pending + refusing > including || refusing >= Math.max(including, 1);
+    const witnesses = Math.min(2, this.nodes.length - count((why) => why instanceof LegacyNodeError));
+    return including < witnesses || pending + refusing > including || refusing >= Math.max(including, 1);
   }
 
   /** Every upgraded node has refused the transfer. */

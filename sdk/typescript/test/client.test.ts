@@ -269,7 +269,7 @@ test("a liar's included is not the last word, and does not keep the transfer fro
     assert.ok(posts.some(([node]) => node === "honest"));
     return outcome.status === "included" && outcome.would_decline ? "declined" : outcome.status;
   };
-  assert.equal(await beside(say({ status: "pending", final: false })), "included");
+  assert.equal(await beside(say(included)), "included");
   assert.equal(await beside(say({ ...included, would_decline: true })), "declined");
   assert.equal(await beside(reject(declined)), "rejected");
 });
@@ -282,6 +282,10 @@ timed("included does not stand against the other nodes", async () => {
   assert.equal(await among({ a: unfunded, b: unfunded, c: included }), "unknown");
   assert.equal(await among({ a: included, b: unfunded }), "unknown");
   assert.equal(await among({ a: included, b: pending, c: pending }), "unknown");
+  assert.equal(await among({ a: included, b: pending }), "unknown");
+  assert.equal(await among({ a: included, b: {}, c: {} }), "unknown");
+  assert.equal(await among({ a: {}, b: {}, c: included, d: included }), "included");
+  assert.equal(await among({ a: { ...pending, status: { rules: "legacy" } }, b: included }), "included");
   assert.equal(await among({ a: unfunded, b: included, c: included }), "included");
 });
 
@@ -616,7 +620,7 @@ test("a node that is down blocks no payment on the old rules", async (t) => {
   const during = virtualTime(t);
   const legacy: Script = { status: { rules: "legacy" }, answer: say({ status: "included", final: false, block: {} }) };
   for (const other of [down, {}]) {
-    const [{ client }, beganMs] = [connect({ other, legacy }, noValidators), Date.now()];
+    const [{ client }, beganMs] = [connect({ other, legacy, second: legacy }, noValidators), Date.now()];
     const transfer = await during(client.sign(signer, order));
     assert.ok(Date.now() - beganMs < 2000);
     assert.equal((await during(client.settle(transfer, { until: "included" }))).status, "included");
