@@ -53,6 +53,7 @@ func FindTable(start []byte, isSurelyHeader func(Row) bool) (*Table, error) {
 	}
 	line := uint64(1 + bytes.Count(start[:at[0]], []byte{'\n'}))
 	t := &Table{separator: separatorBeside(start[:at[0]], start[at[1]:]), fromLine: line}
+	var lone []loneCell
 	for rows := t.reader(start); t.First == nil; {
 		row, err := rows.Read()
 		if err != nil {
@@ -65,7 +66,9 @@ func FindTable(start []byte, isSurelyHeader func(Row) bool) (*Table, error) {
 		case isSurelyHeader(t.Header) || slices.ContainsFunc(row, isNumber): // Its account is missing or garbled, unless a header follows.
 			t.fromLine = min(t.fromLine, uint64(begins))
 		case len(Row(row).Where(isFilled)) >= 2:
-			t.Header, t.fromLine = row, line
+			t.Header, t.fromLine, lone = row, line, nil
+		case slices.ContainsFunc(row, isFilled) && len(row) > 1 && row[0] != "sep=":
+			lone = append(lone, loneCell{row, uint64(begins)})
 		}
 	}
 	model := t.Header
@@ -73,6 +76,7 @@ func FindTable(start []byte, isSurelyHeader func(Row) bool) (*Table, error) {
 		model = t.First
 	}
 	t.cells, t.filled = len(model), model.Where(isFilled)
+	t.placeLoneCells(lone)
 	t.accounts = t.First.Where(isLikeAccount)
 	if len(t.filled) > 2 { // The first row may lack its own account, and have another.
 		for _, row := range t.Rows(start, 0, new(Faults)) {
@@ -82,6 +86,26 @@ func FindTable(start []byte, isSurelyHeader func(Row) bool) (*Table, error) {
 		t.accounts = slices.Compact(t.accounts)
 	}
 	return t, nil
+}
+
+// A loneCell is a row above the first account that has just one cell filled.
+type loneCell struct {
+	row  Row
+	line uint64
+}
+
+// placeLoneCells takes none for a title that stands over a number. It is that column's heading, or a row that lacks its account.
+func (t *Table) placeLoneCells(lone []loneCell) {
+	for _, cell := range lone {
+		column := slices.IndexFunc(cell.row, isFilled)
+		switch below := t.First.Cell(column); {
+		case isLikeAccount(below) || !strings.ContainsFunc(below, unicode.IsDigit):
+		case t.Header == nil && !strings.ContainsFunc(cell.row[column], unicode.IsDigit):
+			t.Header = cell.row
+		default:
+			t.fromLine = min(t.fromLine, cell.line)
+		}
+	}
 }
 
 // AccountColumn returns the only column that has accounts, or else the only one with such a heading.
