@@ -329,7 +329,7 @@ func (p *payment) fromPayments(cmd *cobra.Command, in intent, sign orderSigner) 
 	}
 	unlock(p.lane) // Its transfer has expired.
 	var path string
-	if path, p.lane, err = p.payments.claim(in); err != nil {
+	if path, p.lane, err = p.payments.claim(cmd.Context(), in); err != nil {
 		return transfer, err
 	}
 	if exists(p.saveFile) { // Another run has filled it meanwhile. If that one has ended, path is for a further instalment.
@@ -411,7 +411,7 @@ type outcome struct {
 func showOutcome(cmd *cobra.Command, transfer ledger.Transfer, status outcome, err error, enough inclusion) error {
 	switch {
 	case canProveNothing(err): // This run sent nothing, but an earlier one may have.
-		return notKnown(err, transfer)
+		return notKnown(cmd, err, transfer)
 	case err != nil && !errors.Is(err, client.ErrUnknown):
 		return err
 	case status.Status == rest.Finalized:
@@ -435,27 +435,29 @@ func showOutcome(cmd *cobra.Command, transfer ledger.Transfer, status outcome, e
 			return errors.Join(shown, exitError{exitNotKnown, fmt.Errorf("%w\nEither %s.\n"+
 				"You may deposit with --again: should both apply, the second for a key is refunded after the handoff", err, whyDepositsAreDeclined)})
 		}
-		return errors.Join(shown, notKnown(err, transfer))
+		return errors.Join(shown, notKnown(cmd, err, transfer))
 	case status.Status == rest.Included:
 		shown := showSent(cmd, status, "included, not final, in %s: %s", describe(status.Block), status.ID)
 		if err == nil && enough != enoughNever {
 			return shown
 		}
 		err = cmp.Or(err, errors.New("nothing is final before the handoff, or on a node that has not upgraded"))
-		return errors.Join(shown, notKnown(err, transfer))
+		return errors.Join(shown, notKnown(cmd, err, transfer))
 	}
 	shown := show(cmd, map[string]any{"id": status.ID, "status": "unknown", "final": false}, "unknown: %s", status.ID)
-	return errors.Join(shown, notKnown(err, transfer))
+	return errors.Join(shown, notKnown(cmd, err, transfer))
 }
 
 func canProveNothing(err error) bool {
 	return errors.Is(err, receipt.ErrStale) || errors.Is(err, receipt.ErrNewerRules)
 }
 
-func notKnown(why error, transfer ledger.Transfer) error {
+func notKnown(cmd *cobra.Command, why error, transfer ledger.Transfer) error {
+	dir, _ := cmd.Flags().GetString("payments") // It is empty for a command that has none.
 	signed, _ := json.Marshal(transfer)
 	return exitError{exitNotKnown,
-		fmt.Errorf("%w\nDo not pay in any other way. Repeat this command with no --again, or put this in a file and run `larchmont pay --save FILE`\n%s", why, signed)}
+		fmt.Errorf("%w\nDo not pay in any other way. Repeat this command with no --again, or put this in a file and run %s\n%s",
+			why, payments(dir).sendCommand("FILE"), signed)}
 }
 
 func describe(block *rest.BlockRef) string {

@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -12,11 +13,14 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
+	"time"
 
 	"github.com/gofrs/flock"
 	"github.com/spf13/cobra"
 
 	"github.com/larchmont-pay/larchmont/client"
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
@@ -27,9 +31,10 @@ import (
 // payments is the folder in which `pay` keeps what it has signed, and what it has said of each:
 //
 //	SERIES/000000001.json   the transfers that were signed for one thing, in order
-//	SERIES/2/lock           with no reference, a series has a numbered lane for each run that was under way at once
+//	SERIES/000000001.lock   held by the run that is signing or sending that transfer of a reference
+//	SERIES/2/lock           with no reference, a series has a numbered lane for each payment that was open at once
 //	owners/ID               the --save file for which a reference's transfer was signed; empty if there was none
-//	beside/ID.OTHER         an empty file: --again signed ID while OTHER was still open, so it does not replace that one
+//	beside/ID.OTHER         an empty file: ID is an instalment on top of OTHER, and does not replace it
 //	shown/ID.paid           an empty file, made once that outcome has been printed
 //	payrolls/CHAIN/NAME/    the record of each payroll
 //
@@ -38,6 +43,9 @@ type payments string
 
 // transferBytesMax is enough for any signed transfer in JSON.
 const transferBytesMax = 64 << 10
+
+// signingPoll is how often a run looks whether another has saved the transfer that it is signing.
+const signingPoll = 20 * time.Millisecond
 
 var errNotSaved = errors.New("nothing was sent, since it could not be saved (see --payments and --save)")
 
@@ -99,7 +107,7 @@ func (dir payments) adopt(id wire.Hash, in intent) (isNew bool, _ error) {
 		return !known, nil
 	}
 	err := home.CreateFile(dir.ownerFile(id), []byte(in.owner), 0o600)
-	if err == nil && in.again && in.owner != "" {
+	if err == nil && (in.again || !in.replaces.IsZero()) {
 		err = dir.noteBeside(id, in)
 	}
 	if err != nil && !errors.Is(err, fs.ErrExist) {
@@ -112,8 +120,10 @@ func (dir payments) besideFile(id, other wire.Hash) string {
 	return filepath.Join(string(dir), "beside", fmt.Sprintf("%s.%s", id, other))
 }
 
-// noteBeside notes which open transfers a file's instalment is paid on top of. That --again made it is not enough, since a
+// noteBeside notes which open transfers an instalment is paid on top of. That --again made it is not enough, since a
 // user who has been shown a rejection may give that flag to make up for it. A file's own transfer is never replaced.
+//
+// A replacement stands beside the same instalments as the transfer that it replaces.
 func (dir payments) noteBeside(id wire.Hash, in intent) error {
 	series := filepath.Join(string(dir), in.series())
 	names, _ := fs.Glob(os.DirFS(series), "[0-9]*.json") // The pattern is well formed.
@@ -123,6 +133,9 @@ func (dir payments) noteBeside(id wire.Hash, in intent) error {
 			return err
 		}
 		other := transfer.ID(in.chainID)
+		if !in.replaces.IsZero() && !dir.isBeside(other, in) {
+			continue
+		}
 		hasFile, err := dir.isAnothers(other, intent{})
 		if err == nil && !hasFile && !dir.wasShown(other, shownPaid) && !dir.wasShown(other, shownRejected) {
 			err = home.WriteFile(dir.besideFile(id, other), nil, 0o600)
@@ -136,7 +149,7 @@ func (dir payments) noteBeside(id wire.Hash, in intent) error {
 
 // isBeside reports whether a transfer is another instalment than the expired one that this run replaces.
 func (dir payments) isBeside(id wire.Hash, in intent) bool {
-	return exists(dir.besideFile(id, in.replaces))
+	return exists(dir.besideFile(id, in.replaces)) || exists(dir.besideFile(in.replaces, id))
 }
 
 // isAnothers reports whether a transfer was signed by a command with another --save file than this one's, if any.
@@ -160,6 +173,8 @@ type intent struct {
 	replaces wire.Hash
 	// passedOver are saved transfers that cannot pay their fees, and cannot apply as well as this one.
 	passedOver []wire.Hash
+	// underWay are the files of transfers that other runs are sending.
+	underWay []string
 }
 
 func (in intent) endsHold() bool { return len(in.Steps) > 0 && in.Steps[0].Kind.EndsHold() }
@@ -202,37 +217,98 @@ func undated(steps []ledger.Step) []ledger.Step {
 
 // claim returns the file of the transfer that stands for an intent. It does not exist yet if one must be signed.
 //
-// With no reference, a run that is still alive is making another payment, and one that has died left this one. So each
-// run locks a lane until it ends. It takes one in which a transfer was left, or else the first that is free.
-func (dir payments) claim(in intent) (path string, _ *flock.Flock, err error) {
+// A run that is still alive may be making another payment, and one that has died left this one. So each run holds a
+// lock until it ends, unless its --save file tells it from the others.
+func (dir payments) claim(ctx context.Context, in intent) (path string, _ *flock.Flock, err error) {
 	series := filepath.Join(string(dir), in.series())
-	if in.once {
-		path, err = dir.fileIn(series, in)
-		return path, nil, err
+	switch {
+	case !in.once:
+		return dir.claimLane(series, in)
+	case in.owner == "":
+		return dir.claimInstalment(ctx, series, in)
 	}
-	var held *flock.Flock
+	path, err = dir.fileIn(series, in)
+	return path, nil, err
+}
+
+// claimLane takes a lane whose transfer has no outcome, or else one whose transfer is unsettled, or else the first that is free.
+func (dir payments) claimLane(series string, in intent) (path string, held *flock.Flock, _ error) {
 	for number := 1; ; number++ {
 		lane := filepath.Join(series, strconv.Itoa(number))
-		if held != nil && (exists(path) || !exists(lane)) {
+		if held != nil && (dir.lacksOutcome(path, in) || !exists(lane)) {
 			return path, held, nil
 		}
-		lock, unmade := flock.New(filepath.Join(lane, "lock")), error(nil)
-		if !exists(lock.Path()) {
-			unmade = home.CreateFile(lock.Path(), nil, 0o600) // It syncs the new folders. Another run may be first.
-		}
-		if free, err := lock.TryLock(); err != nil {
-			return "", held, unread(fmt.Errorf("%w: %w", errNotSaved, cmp.Or(unmade, err)))
-		} else if !free {
+		lock, err := tryLock(filepath.Join(lane, "lock"))
+		if err != nil {
+			return "", held, err
+		} else if lock == nil {
 			continue
 		}
 		next, err := dir.fileIn(lane, in)
-		if held == nil || exists(next) {
+		if held == nil && next != "" || exists(next) {
 			path, held, lock = next, lock, held
 		}
 		if unlock(lock); err != nil {
 			return "", held, err
 		}
 	}
+}
+
+// claimInstalment leaves their transfers to the runs that are alive. Without --again it joins one, unless another was left.
+func (dir payments) claimInstalment(ctx context.Context, series string, in intent) (string, *flock.Flock, error) {
+	for {
+		path, err := dir.fileIn(series, in)
+		if len(in.underWay) > 0 && !in.again && !dir.lacksOutcome(path, in) {
+			return in.underWay[0], nil, nil
+		} else if err != nil {
+			return "", nil, err
+		}
+		lock, err := tryLock(strings.TrimSuffix(path, "json") + "lock")
+		switch {
+		case err != nil:
+			return "", nil, err
+		case lock != nil: // Its run may have shown an outcome, and ended, since we looked.
+			if still, err := dir.fileIn(series, in); err != nil || still == path {
+				return path, lock, err
+			}
+			unlock(lock)
+		case exists(path):
+			if still, _ := dir.fileIn(series, in); still == path { // It may have been saved only just now.
+				in.underWay = append(in.underWay, path)
+			}
+		case !await.Sleep(ctx, signingPoll): // To pass it would leave a gap, in which one reference could be signed twice.
+			return "", nil, ctx.Err()
+		}
+	}
+}
+
+// tryLock returns nil if another run has the lock.
+func tryLock(path string) (*flock.Flock, error) {
+	lock, unmade := flock.New(path), error(nil)
+	if !exists(path) {
+		unmade = home.CreateFile(path, nil, 0o600) // It syncs the new folders. Another run may be first.
+	}
+	if free, err := lock.TryLock(); err != nil {
+		return nil, unread(fmt.Errorf("%w: %w", errNotSaved, cmp.Or(unmade, err)))
+	} else if !free {
+		return nil, nil
+	}
+	return lock, nil
+}
+
+// lacksOutcome reports whether a file holds a transfer of which nothing has been shown.
+func (dir payments) lacksOutcome(path string, in intent) bool {
+	transfer, err := readTransfer(path)
+	return err == nil && !dir.knows(transfer.ID(in.chainID))
+}
+
+// sendCommand is the command that sends a saved transfer, and notes its outcome in this folder.
+func (dir payments) sendCommand(file string) string {
+	if usual, _ := payments("").orDefault(); dir == "" || dir == usual {
+		return fmt.Sprintf("`larchmont pay --save %s`", file)
+	}
+	path, _ := filepath.Abs(string(dir))
+	return fmt.Sprintf("`larchmont pay --save %s --payments '%s'`", file, strings.ReplaceAll(cmp.Or(path, string(dir)), "'", `'\''`))
 }
 
 func exists(path string) bool {
@@ -246,13 +322,14 @@ func unlock(lane *flock.Flock) {
 	}
 }
 
+// fileIn returns no path if a new transfer would bury a lane's unsettled one, which no repeat could then reach.
 func (dir payments) fileIn(folder string, in intent) (string, error) {
 	const name = "%09d.json"
 	entries, err := os.ReadDir(folder)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return "", unread(err)
 	}
-	last, standing, standingIsOwn, other := 0, "", false, error(nil)
+	last, standing, nearest, other := 0, "", 0, error(nil)
 	for _, entry := range slices.Backward(entries) {
 		var number int
 		if _, err := fmt.Sscanf(entry.Name(), name, &number); err != nil {
@@ -274,28 +351,41 @@ func (dir payments) fileIn(folder string, in intent) (string, error) {
 		}
 		paid := dir.wasShown(id, shownPaid)
 		switch {
-		case id == in.replaces || dir.isBeside(id, in) || slices.Contains(in.passedOver, id):
+		case id == in.replaces || dir.isBeside(id, in) || slices.Contains(in.passedOver, id) || slices.Contains(in.underWay, path):
 		case dir.wasShown(id, shownRejected) || paid && !in.once:
 		case !in.describes(&transfer) && transfer.Bundle != nil:
-			other = fmt.Errorf("%s was signed for this reference, so nothing was sent; `larchmont pay --save %s` settles that one",
-				describeMoves(0, transfer.Payer, transfer.Payee, transfer.Steps()), path)
+			other = fmt.Errorf("%s was signed for this reference, so nothing was sent; %s settles that one",
+				describeMoves(0, transfer.Payer, transfer.Payee, transfer.Steps()), dir.sendCommand(path))
 		case !in.describes(&transfer):
 			other = fmt.Errorf("another payment, of %s, was signed for this reference, so nothing was sent; "+
-				"`larchmont pay --save %s` settles that one, and --again makes this one as well", transfer.Amount, path)
+				"%s settles that one, and --again makes this one as well", transfer.Amount, dir.sendCommand(path))
 		case !anothers && !paid && !dir.wasShown(id, shownUnsettled):
 			return path, nil // Even with --again, or a run with that flag could not be repeated.
 		case in.endsHold():
 			return path, nil // Any before it were passed over.
-		case standing == "" || !standingIsOwn && !anothers && !paid: // Another file's says nothing of our own.
-			standing, standingIsOwn = path, !anothers
+		case nearness(anothers, paid) > nearest:
+			standing, nearest = path, nearness(anothers, paid)
 		}
 	}
-	if !in.again && standing != "" {
+	if !in.once && standing != "" && (in.again || !in.replaces.IsZero()) {
+		return "", nil
+	} else if !in.again && standing != "" {
 		return standing, nil
 	} else if !in.again && other != nil {
 		return "", other
 	}
 	return filepath.Join(folder, fmt.Sprintf(name, last+1)), nil
+}
+
+// nearness ranks the transfers that a repeat could stand by. Another file's may have been signed to be sent later.
+func nearness(anothers, paid bool) int {
+	switch {
+	case !anothers:
+		return 3
+	case paid:
+		return 2
+	}
+	return 1
 }
 
 // signOnce returns the transfer in a file. If there is none, it signs one and saves it there.

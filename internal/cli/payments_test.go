@@ -10,6 +10,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/gofrs/flock"
 	"golang.org/x/text/encoding/unicode"
 
 	"github.com/larchmont-pay/larchmont/client"
@@ -160,6 +161,14 @@ func TestWhatARepeatOfPayPays(t *testing.T) {
 		"an instalment was undone behind another file's": {
 			{"INVOICE", undone, 3, 0}, {"INVOICE --again --save c", applies, 0, 1}, {"INVOICE", applies, 0, 2}, {"INVOICE", applies, 0, 2},
 		},
+		"two that were only included": {
+			{"PLAIN", mined, 3, 1}, {"PLAIN --again", mined, 3, 2}, {"PLAIN", applies, 0, 2}, {"PLAIN", applies, 0, 2}, {"PLAIN", applies, 0, 3},
+		},
+		"one was included and one lost": {{"PLAIN", mined, 3, 1}, {"PLAIN --again", lost, 3, 1}, {"PLAIN", mined, 3, 2}},
+		"a later instalment was only signed": {
+			{"INVOICE", applies, 0, 1}, {"INVOICE OFFLINE --again --save b", applies, 0, 1}, {"INVOICE", applies, 0, 1},
+			{"INVOICE --save c", applies, 0, 1}, {"pay --save b", applies, 0, 2},
+		},
 		"offline": {
 			{"INVOICE OFFLINE --save a", applies, 0, 0}, {"INVOICE OFFLINE --save b", applies, 0, 0}, {"INVOICE OFFLINE --save c --again", applies, 0, 0},
 			{"pay --save a", applies, 0, 1}, {"pay --save b", applies, 0, 1}, {"pay --save c", applies, 0, 2},
@@ -289,5 +298,77 @@ func TestARepeatThatWaitsWhileItsTransferIsReplacedPaysNothingMore(t *testing.T)
 		if paid := node.expect(applies); expired != exitNo || replaced != 0 || paid != 1 {
 			t.Errorf("%s: exit codes %d and %d, with %d paid", replacement, expired, replaced, paid)
 		}
+	}
+}
+
+func TestAnInstalmentBesideOneThatIsUnderWayIsPaidAsWell(t *testing.T) {
+	for _, first := range []string{"INVOICE", "INVOICE --again"} {
+		for _, second := range []fate{applies, unanswered, lost} {
+			node, lines := enterTill(t)
+			gate := make(chan struct{})
+			node.gate, node.arrivals = gate, make(chan struct{})
+			var waiting sync.WaitGroup
+			waiting.Go(func() { succeed(t, lines.Replace(first)) })
+			<-node.arrivals
+			node.mu.Lock()
+			node.gate, node.next = nil, second
+			node.mu.Unlock()
+			_, exit := run(t, lines.Replace("INVOICE --again"))
+			if node.expect(applies); exit != 0 {
+				succeed(t, lines.Replace("INVOICE"))
+			}
+			close(gate)
+			waiting.Wait()
+			if paid := node.expect(applies); paid != 2 {
+				t.Errorf("beside %s, with fate %d, %d were paid", first, second, paid)
+			}
+		}
+	}
+}
+
+func TestRunsAtOncePayAReferenceOnceUnlessTheySayAgain(t *testing.T) {
+	for line, want := range map[string]int{"INVOICE": 1, "INVOICE --again": 8} {
+		node, lines := enterTill(t)
+		var runs sync.WaitGroup
+		for range 8 {
+			runs.Go(func() { succeed(t, lines.Replace(line)) })
+		}
+		runs.Wait()
+		succeed(t, lines.Replace("INVOICE"))
+		if paid := node.expect(applies); paid != want {
+			t.Errorf("eight runs of %s paid %d times", line, paid)
+		}
+	}
+}
+
+func TestTwoInstalmentsThatExpiredSideBySideAreEachReplacedOnce(t *testing.T) {
+	node, lines := enterTill(t)
+	t.Setenv("LARCHMONT_PAYMENTS", "kept")
+	node.expect(lost)
+	run(t, lines.Replace("INVOICE"))
+	saved, _ := filepath.Glob("kept/*/*.json")
+	alive := flock.New(strings.TrimSuffix(saved[0], "json") + "lock")
+	noErrors(t, alive.Lock())
+	run(t, lines.Replace("INVOICE --again"))
+	noErrors(t, alive.Unlock())
+	node.expect(applies)
+	for _, want := range []int{1, 2, 2} {
+		if succeed(t, lines.Replace("INVOICE")); node.expect(applies) != want {
+			t.Fatalf("%d were paid, want %d", node.expect(applies), want)
+		}
+	}
+}
+
+func TestTheAdviceToSendASavedTransferNamesItsFolder(t *testing.T) {
+	node, lines := enterTill(t)
+	node.expect(unanswered)
+	said, _ := run(t, lines.Replace("PLAIN --payments kept"))
+	_, advice, _ := strings.Cut(said, "`larchmont ")
+	line, transfer, _ := strings.Cut(advice, "`")
+	writeFile(t, "FILE", transfer)
+	node.expect(applies)
+	succeed(t, strings.ReplaceAll(line, "'", ""))
+	if succeed(t, lines.Replace("PLAIN --payments kept")); node.expect(applies) != 2 {
+		t.Errorf("after %s, the next payment paid nothing", line)
 	}
 }
