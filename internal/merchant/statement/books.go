@@ -41,10 +41,7 @@ type posting struct {
 func (s *Statement) postings(l Locale) (all []posting) {
 	account := s.Opening.Address
 	for _, row := range s.Rows {
-		var lines []Row
-		for _, line := range row.lines(account) {
-			lines = append(lines, line.apartFromDeposits(account)...)
-		}
+		lines := row.lines(account)
 		if len(row.Steps) == 0 && row.Payer != nil && *row.Payer == account {
 			fee := row
 			fee.Kind, fee.Credit, fee.Debit, fee.Balance = kindBundleFee, 0, row.Fee, row.Balance+row.Debit-row.Credit-row.Fee
@@ -52,8 +49,10 @@ func (s *Statement) postings(l Locale) (all []posting) {
 			lines = []Row{fee, row}
 		}
 		for i, line := range lines {
-			if line.Credit != line.Debit {
-				all = append(all, line.posting(account, i, l))
+			for part, line := range line.apartFromDeposits(account) {
+				if line.Credit != line.Debit { // Deposits take their step's number, and so shift no other line's name.
+					all = append(all, line.posting(account, fmt.Sprint(i, strings.Repeat("d", part)), l))
+				}
 			}
 		}
 	}
@@ -79,8 +78,8 @@ func (r Row) apartFromDeposits(account ledger.Address) []Row {
 
 const kindFee = "fee"
 
-func (r Row) posting(account ledger.Address, line int, l Locale) posting {
-	p := posting{at: l.time(r.Block.TimeMs), entry: fmt.Sprintf("L%s-%d", r.Cursor, line), kind: r.Kind, memo: sheet.Text(r.Memo), id: optional(r.ID)}
+func (r Row) posting(account ledger.Address, line string, l Locale) posting {
+	p := posting{at: l.time(r.Block.TimeMs), entry: fmt.Sprintf("L%s-%s", r.Cursor, line), kind: r.Kind, memo: sheet.Text(r.Memo), id: optional(r.ID)}
 	p.balance, p.unit = l.money(r.Balance)
 	p.amount, _ = l.money(max(r.Credit, r.Debit) - min(r.Credit, r.Debit))
 	if r.Debit > r.Credit {

@@ -90,3 +90,15 @@ func TestTheBooksShowAStepsDepositsAsAFeeOfWhoeverPaidThem(t *testing.T) {
 		}
 	}
 }
+
+func TestADepositsLineShiftsNoOtherEntrysName(t *testing.T) {
+	refund := ledger.Step{Kind: ledger.StepRefund, From: shop, To: other, Amount: 300}
+	row := rowOf(shop, rest.FeedEntry{Cursor: "5-1", Kind: rest.EntryTransfer, Payer: &shop, Fee: 7, Steps: []ledger.Step{refund, refund}})
+	var got []string
+	for _, p := range (&Statement{Opening: rest.Account{Address: shop}, Rows: []Row{row}}).postings(newYork) {
+		got = append(got, p.entry+" "+p.kind)
+	}
+	if want := "L5-1-0 fee; L5-1-1 refund; L5-1-1d fee; L5-1-2 refund; L5-1-2d fee"; strings.Join(got, "; ") != want {
+		t.Errorf("got %q, want %s", got, want)
+	}
+}
