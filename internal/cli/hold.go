@@ -65,6 +65,7 @@ func endHoldCommand(kind ledger.StepKind, short string) *cobra.Command {
 	var p payment
 	cmd := &cobra.Command{Use: kind.String() + " ID|RECEIPT --key FILE", Short: short, Args: cobra.ExactArgs(1)}
 	connect := p.sendingFlags(cmd)
+	numberFlag(cmd)
 	require(cmd, "key")
 	if kind == ledger.StepCapture {
 		cmd.Flags().StringVar(&p.amount, "amount", "", "how much to take")
@@ -76,7 +77,7 @@ func endHoldCommand(kind ledger.StepKind, short string) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		hold, reference, err := findHold(cmd.Context(), nodes, args[0], p.timeout)
+		hold, reference, err := findHold(cmd, nodes, args[0], p.timeout)
 		if err != nil {
 			return err
 		}
@@ -108,12 +109,13 @@ func showHoldCommand() *cobra.Command {
 		Args: cobra.ExactArgs(1),
 	}
 	connect := freshFlags(cmd)
+	numberFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		nodes, err := connect()
 		if err != nil {
 			return err
 		}
-		hold, _, err := findHold(cmd.Context(), nodes, args[0], time.Minute)
+		hold, _, err := findHold(cmd, nodes, args[0], time.Minute)
 		if err != nil {
 			return err
 		}
@@ -141,16 +143,30 @@ func showHold(cmd *cobra.Command, hold ledger.Hold, status rest.HoldStatus) (err
 		hold.Amount, hold.Owner, hold.Taker, formatTime(hold.DeadlineMs)), err)
 }
 
-// findHold returns the terms of the hold that a transfer opens, and that transfer's reference.
-func findHold(ctx context.Context, nodes *client.Client, name string, timeout time.Duration) (ledger.Hold, ledger.Reference, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+func numberFlag(cmd *cobra.Command) {
+	cmd.Flags().Int("number", 0, "which hold, counted from 1, if the transfer opened several")
+}
+
+// findHold returns the terms of a hold that a transfer opens, and that transfer's reference.
+func findHold(cmd *cobra.Command, nodes *client.Client, name string, timeout time.Duration) (ledger.Hold, ledger.Reference, error) {
+	ctx, cancel := context.WithTimeout(cmd.Context(), timeout)
 	defer cancel()
 	opening, err := findOpening(ctx, nodes, name)
 	holds := opening.Opens()
-	if err == nil && len(holds) == 1 {
-		return holds[0], opening.Reference, nil
+	number, _ := cmd.Flags().GetInt("number")
+	if len(holds) == 1 {
+		number = cmp.Or(number, 1)
 	}
-	return ledger.Hold{}, ledger.Reference{}, cmp.Or(err, fmt.Errorf("that transfer opens %d holds; name one that opens one", len(holds)))
+	switch {
+	case err != nil:
+	case len(holds) == 0:
+		err = errors.New("that transfer opens no hold")
+	case number < 1 || number > len(holds):
+		err = fmt.Errorf("say which of that transfer's holds you mean, with a --number from 1 to %d", len(holds))
+	default:
+		return holds[number-1], opening.Reference, nil
+	}
+	return ledger.Hold{}, ledger.Reference{}, err
 }
 
 // findOpening does not check a receipt's proof, since the ledger ends a hold only on its true terms.

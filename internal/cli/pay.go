@@ -209,7 +209,7 @@ func (p *payment) run(cmd *cobra.Command, nodes *client.Client) error {
 	timedOut := err != nil && !status.WouldDecline
 	err = showOutcome(cmd, transfer, outcome{status, p.paidBefore && status.Status == rest.Finalized}, err, enough)
 	if p.paidBefore && err == nil { // The earlier run may have been content with a block that was then undone.
-		logger(cmd).Warn("this was paid before, so nothing more is paid; to pay it once more, give --again")
+		logger(cmd).Warn("this was paid before, so nothing more is paid" + adviceOnAgain(cmd, "; to pay it once more, give --again"))
 	}
 	switch {
 	case err == nil:
@@ -223,6 +223,14 @@ func (p *payment) run(cmd *cobra.Command, nodes *client.Client) error {
 		p.mark(cmd, status.ID, shownUnsettled)
 	}
 	return err
+}
+
+// adviceOnAgain is empty for a command that has no --again.
+func adviceOnAgain(cmd *cobra.Command, advice string) string {
+	if cmd.Flags().Lookup("again") == nil {
+		return ""
+	}
+	return advice
 }
 
 // mark only warns, since the exit code must tell of the payment.
@@ -349,7 +357,8 @@ func (p *payment) fromPayments(cmd *cobra.Command, in intent, sign orderSigner) 
 		in.passedOver = append(in.passedOver, transfer.ID(in.chainID))
 		return p.fromPayments(cmd, in, sign)
 	} else if p.resumed && !p.paidBefore {
-		logger(cmd).Info("an earlier run signed this payment, so this one goes on with that transfer; for a second payment, give --again afterwards", "saved", path)
+		logger(cmd).Info("an earlier run signed this payment, so this one goes on with that transfer"+
+			adviceOnAgain(cmd, "; for a second payment, give --again afterwards"), "saved", path)
 	}
 	return transfer, nil
 }

@@ -123,3 +123,33 @@ func TestACountThatAnotherOvertakesHasSucceeded(t *testing.T) {
 		t.Errorf("exit code %d: %s", exit, output)
 	}
 }
+
+func TestARepeatedCaptureAdvisesNoFlagThatItLacks(t *testing.T) {
+	node := new(onceNode)
+	enterShop(t, node)
+	run(t, captureLine)
+	node.mu.Lock()
+	node.funded = true
+	node.mu.Unlock()
+	for range 2 {
+		if said, exit := run(t, captureLine); exit != 0 || strings.Contains(said, "--again") {
+			t.Errorf("exit code %d: %s", exit, said)
+		}
+	}
+}
+
+func TestOneOfABundlesHoldsIsNamedByItsNumber(t *testing.T) {
+	enterShop(t, &onceNode{funded: true})
+	var kept rest.Receipt
+	noErrors(t, readJSON("hold.json", &kept))
+	ours := kept.Transfer.Steps()[0]
+	anothers := ours
+	anothers.To = ledger.Address{2}
+	kept.Transfer.Bundle.Steps = []ledger.Step{anothers, ours}
+	text, _ := json.Marshal(kept)
+	writeFile(t, "hold.json", string(text))
+	refuse(t, captureLine, "--number")
+	refuse(t, captureLine+" --number 3", "--number")
+	refuse(t, captureLine+" --number 1", "only the hold's taker")
+	succeed(t, captureLine+" --number 2")
+}
