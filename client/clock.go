@@ -152,10 +152,20 @@ func (c *Client) checkNotFast(ctx context.Context, order Order) error {
 	return nil
 }
 
-// isFast asks the nodes, and reports whether every one finds this machine's clock fast.
-func (c *Client) isFast(ctx context.Context) bool {
-	_, _ = c.allCandidates(ctx)
-	return c.aheadOfAll(ctx, clockSlack) > 0
+// fastBy returns how far this machine's clock is ahead of every node that answers, or zero if it is nearly right.
+// That is the nodes' word, so it is only for a caller to whom an old block can give no wrong answer.
+func (c *Client) fastBy(ctx context.Context) time.Duration {
+	found, _ := c.allCandidates(ctx)
+	var leads []time.Duration
+	for _, node := range found {
+		if s := c.survey(ctx, node.index); s.upgraded() && s.status.TimeMs != 0 {
+			leads = append(leads, c.now().Sub(time.UnixMilli(int64(s.status.TimeMs)).Add(time.Since(s.began))))
+		}
+	}
+	if len(leads) == 0 || slices.Min(leads) <= clockSlack {
+		return 0
+	}
+	return slices.Min(leads)
 }
 
 // aheadOfAll returns how far this machine's clock is ahead, if every node has just put that above a limit. Otherwise it is zero.

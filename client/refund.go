@@ -22,7 +22,8 @@ var ErrNotRefundable = errors.New("that refund cannot be made")
 // Refund returns to its payer all that is left of a sale, and answers as [Client.Settle] does. It pays at most once,
 // however often and from however many machines it is called, and needs nothing saved. A repeat returns the first one's status.
 //
-// The sale is a plain transfer to the signer, or a bundle with one step that pays the signer or captures for it.
+// The sale is a plain transfer to the signer, or a bundle with steps that pay the signer or capture for it. Each of those
+// has its own refund, and the status is that of the last.
 // If no node proves the sale, or the signer cannot cover the refund, nothing is sent and the error is [ErrUnknown].
 func (c *Client) Refund(ctx context.Context, signer Signer, id wire.Hash) (rest.TransferStatus, error) {
 	return c.refund(ctx, signer, id, 0, refundReference(id))
@@ -30,6 +31,7 @@ func (c *Client) Refund(ctx context.Context, signer Signer, id wire.Hash) (rest.
 
 // RefundPart is [Client.Refund] for some of a sale. The ledger pays each reference once for a sale. The error is
 // [ErrNotRefundable] if less is left, if the reference has paid another amount, or if the sale is from before version 3.
+// It refuses a bundle with several steps to the signer, since the ledger would pay the reference once for each.
 func (c *Client) RefundPart(
 	ctx context.Context, signer Signer, id wire.Hash, amount ledger.Amount, reference ledger.Reference,
 ) (rest.TransferStatus, error) {
@@ -46,16 +48,18 @@ func (c *Client) refund(
 	if c.network == nil {
 		return status, errors.New("a refund needs the network file, which fixes its first fee")
 	}
-	paid, err := c.findSale(ctx, id, signer.Address())
+	paid, err := c.findSales(ctx, id, signer.Address())
 	switch {
 	case err != nil:
 		return status, fmt.Errorf("find the payment: %w", err)
-	case paid.inParts:
-		status, err = c.refundByStep(ctx, signer, paid, paid.sale.Refund(amount, reference))
+	case amount != 0 && len(paid) > 1:
+		return status, fmt.Errorf("%d of its steps pay %s; refund it whole, or by a step of your own bundle", len(paid), signer.Address())
+	case paid[0].inParts:
+		status, err = c.refundEach(ctx, signer, paid, amount, reference)
 	case amount != 0:
 		return status, fmt.Errorf("%w: a sale from before version 3 can be refunded only whole", ErrNotRefundable)
 	default:
-		status, err = c.refundPlainly(ctx, signer, paid, reference)
+		status, err = c.refundPlainly(ctx, signer, paid[0], reference)
 	}
 	if err != nil && ctx.Err() != nil && !errors.Is(err, ErrUnknown) {
 		err = fmt.Errorf("%w: %w", ErrUnknown, err)
@@ -63,22 +67,44 @@ func (c *Client) refund(
 	return status, err
 }
 
+// refundEach fails with [ErrNotRefundable] only if each sale does.
+func (c *Client) refundEach(
+	ctx context.Context, signer Signer, sales []refundable, amount ledger.Amount, reference ledger.Reference,
+) (last rest.TransferStatus, refusal error) {
+	for _, paid := range sales {
+		switch status, err := c.refundByStep(ctx, signer, paid, paid.sale.Refund(amount, reference)); {
+		case err == nil:
+			last, refusal = status, nil
+		case !errors.Is(err, ErrNotRefundable):
+			return status, err
+		case !last.Final:
+			refusal = err
+		}
+	}
+	return last, refusal
+}
+
 // refundByStep may sign as often as it likes, since the ledger pays a reference once and never lets refunds pass their
 // sale. But a bundle that is declined costs its fee, so it first reads whether this one would be.
+//
+// What has been refunded only grows, so an old block can cost a fee but gives no wrong verdict. A fast clock may
+// therefore be put back to the nodes'.
 func (c *Client) refundByStep(ctx context.Context, signer Signer, paid refundable, asked ledger.Step) (status rest.TransferStatus, _ error) {
 	var urgent bool
+	var ahead time.Duration
 	var rejections, declinedAt uint64
 	for why := error(nil); sleep(ctx, retryPause); {
-		if errors.Is(why, ErrNotFresh) && c.isFast(ctx) { // To wait would mend nothing.
-			return rest.TransferStatus{}, fmt.Errorf("%w: %w", ErrUnknown, why)
-		} else if why != nil {
+		if errors.Is(why, ErrNotFresh) || ahead > 0 {
+			ahead = c.fastBy(ctx)
+		}
+		if why != nil {
 			c.log.Warn("a refund waits; trying on", "why", why)
 		}
 		var state refundState
-		if state, why = c.readRefundState(ctx, &asked); why != nil || state.at.Height < declinedAt {
+		if state, why = c.readRefundState(ctx, &asked, ahead); why != nil || state.at.Height < declinedAt {
 			continue
 		} else if state.used {
-			if status, why = c.earlierRefund(ctx, paid, &asked); why == nil || errors.Is(why, ErrNotRefundable) {
+			if status, why = c.earlierRefund(ctx, paid, &asked, ahead); why == nil || errors.Is(why, ErrNotRefundable) {
 				return status, why
 			}
 			continue
@@ -93,7 +119,7 @@ func (c *Client) refundByStep(ctx context.Context, signer Signer, paid refundabl
 			continue
 		}
 		// Callers who come at the same time sign the same bundle, and so pay one fee between them.
-		expiresAtMs := (max(state.at.TimeMs, uint64(time.Now().UnixMilli()))/refundWindowMs+2)*refundWindowMs + rejections
+		expiresAtMs := (max(state.at.TimeMs, uint64(time.Now().Add(-ahead).UnixMilli()))/refundWindowMs+2)*refundWindowMs + rejections
 		bundle, err := c.signRefund(ctx, signer, order, least, suggested, expiresAtMs, state.balance)
 		if err != nil {
 			return status, err
@@ -145,9 +171,9 @@ type refundState struct {
 }
 
 // readRefundState reads the reference last, since another caller's refund may be what has moved the other two.
-func (c *Client) readRefundState(ctx context.Context, step *ledger.Step) (refundState, error) {
+func (c *Client) readRefundState(ctx context.Context, step *ledger.Step, ahead time.Duration) (refundState, error) {
 	total, mark := step.RefundRows()
-	return fresh(ctx, c, time.Now(), func(ctx context.Context, node Node) (none refundState, _ uint64, err error) {
+	return fresh(ctx, c, time.Now().Add(-ahead), func(ctx context.Context, node Node) (none refundState, _ uint64, err error) {
 		var reads [3]rowRead
 		for i, row := range []ledger.Row{step.From.Row(), total, mark} {
 			if reads[i], err = c.readRowAt(ctx, node, row); err != nil {
@@ -165,7 +191,7 @@ func (c *Client) readRefundState(ctx context.Context, step *ledger.Step) (refund
 
 // earlierRefund finds the bundle that has used a refund's reference. One of ours carries that reference itself, which an
 // index finds at once. Another program's may carry any, so failing that all of the account's entries are read.
-func (c *Client) earlierRefund(ctx context.Context, paid refundable, asked *ledger.Step) (none rest.TransferStatus, err error) {
+func (c *Client) earlierRefund(ctx context.Context, paid refundable, asked *ledger.Step, ahead time.Duration) (none rest.TransferStatus, err error) {
 	_, mark := asked.RefundRows()
 	sameMark := func(step ledger.Step) bool {
 		_, its := step.RefundRows()
@@ -175,7 +201,7 @@ func (c *Client) earlierRefund(ctx context.Context, paid refundable, asked *ledg
 		query.Account, query.Cursor, query.Patience = asked.From, Cursor{Height: paid.height}.String(), earlierRefundPatience
 		for more := true; more; {
 			var entries []rest.FeedEntry
-			entries, err = c.Search(ctx, query)
+			entries, err = c.search(ctx, query, time.Now().Add(-ahead))
 			for _, entry := range entries {
 				i := slices.IndexFunc(entry.Steps, sameMark)
 				if query.Cursor = entry.Cursor; i < 0 || entry.Outcome != ledger.Applied {
@@ -207,25 +233,24 @@ type refundable struct {
 	inParts bool // Its rules have refund steps.
 }
 
-// findSale fails with [ErrUnknown] unless the transfer is proved, since an earlier call may have refunded it.
-func (c *Client) findSale(ctx context.Context, id wire.Hash, payee ledger.Address) (refundable, error) {
+// findSales fails with [ErrUnknown] unless the transfer is proved, since an earlier call may have refunded it.
+func (c *Client) findSales(ctx context.Context, id wire.Hash, payee ledger.Address) (found []refundable, _ error) {
 	if err := c.ready(); err != nil {
-		return refundable{}, err
+		return nil, err
 	}
 	block, err := firstWithBlock(ctx, c, func(ctx context.Context, node Node) (*ledger.Block, error) {
 		return c.blockHolding(ctx, node, id)
 	})
 	if err != nil {
-		return refundable{}, fmt.Errorf("%w: no node proves a transfer with that id: %w", ErrUnknown, err)
+		return nil, fmt.Errorf("%w: no node proves a transfer with that id: %w", ErrUnknown, err)
 	}
-	sales := c.salesIn(block, id, payee)
-	switch len(sales) {
-	case 0:
-		return refundable{}, fmt.Errorf("it is not a finalized payment to %s", payee)
-	case 1:
-		return refundable{sales[0], block.Header.Height, block.Header.Version.HasBundles()}, nil
+	for _, sale := range c.salesIn(block, id, payee) {
+		found = append(found, refundable{sale, block.Header.Height, block.Header.Version.HasBundles()})
 	}
-	return refundable{}, fmt.Errorf("%d of its steps pay %s; refund each by a step of your own bundle", len(sales), payee)
+	if len(found) == 0 {
+		return nil, fmt.Errorf("it is not a finalized payment to %s", payee)
+	}
+	return found, nil
 }
 
 // blockHolding takes from a node only where to look.

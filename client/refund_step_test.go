@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/receipt"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
@@ -29,6 +30,7 @@ type till struct {
 	mu                sync.Mutex
 	balance, refunded ledger.Amount
 	marks             map[ledger.Row]bool
+	totals            map[ledger.Row]ledger.Amount // What has been refunded of each step.
 	feed              []rest.FeedEntry
 	statuses          map[wire.Hash]rest.TransferStatus
 }
@@ -36,6 +38,7 @@ type till struct {
 func newTill(v vectors) *till {
 	seller := KeyFromSeed([32]byte{9})
 	c := &till{chainID: v.Network.ChainID(), seller: seller, balance: 1 << 40, marks: map[ledger.Row]bool{}}
+	c.totals = map[ledger.Row]ledger.Amount{}
 	c.sale = ledger.Transfer{Payer: payer.Address(), Payee: seller.Address(), Amount: 1000}
 	c.statuses = map[wire.Hash]rest.TransferStatus{c.sale.ID(c.chainID): {Block: &rest.BlockRef{Height: 1}}}
 	return c
@@ -80,10 +83,9 @@ func (c *till) rows() (leaf []byte) {
 	for mark := range c.marks {
 		add(mark, ledger.RowDeposit)
 	}
-	sale, _ := c.sale.SaleAt(0)
-	step := sale.Refund(1, ledger.Reference{})
-	total, _ := step.RefundRows()
-	add(total, c.refunded)
+	for total, refunded := range c.totals {
+		add(total, refunded)
+	}
 	return leaf
 }
 
@@ -95,10 +97,12 @@ func (c *till) take(bundle ledger.Transfer) any {
 		return rest.NewProblem(rest.CodeBusy, "")
 	}
 	status, outcome := rest.TransferStatus{ID: id, Status: rest.Finalized, Final: true, Block: &at, Transfer: &bundle}, ledger.Applied
-	if _, mark := step.RefundRows(); c.marks[mark] || c.refunded+step.Amount > c.sale.Amount {
+	sale, _ := c.sale.SaleAt(int(step.SaleStep))
+	if total, mark := step.RefundRows(); c.marks[mark] || c.totals[total]+step.Amount > sale.Amount {
 		status.Status, status.Reason, outcome = rest.Rejected, rest.ReasonBundleDeclined, ledger.Declined
 	} else {
 		c.marks[mark], c.refunded = true, c.refunded+step.Amount
+		c.totals[total] += step.Amount
 	}
 	_, debit := bundle.Moved(bundle.Payer, outcome)
 	c.statuses[id], c.balance = status, c.balance-debit
@@ -235,5 +239,41 @@ func TestARefundFailsOnlyIfItsPaymentIsProvedToBeNoSale(t *testing.T) {
 		if _, err := v.connect(t, trusting, fake{answer: chain.answer}).Refund(ctx, customer, id); err == nil || errors.Is(err, ErrUnknown) {
 			t.Errorf("with another's key: %v", err)
 		}
+	})
+}
+
+// sellInTwoSteps makes the sale a bundle that pays 600 and 400, and returns its id.
+func (c *till) sellInTwoSteps() wire.Hash {
+	first := ledger.Step{Kind: ledger.StepPay, From: c.sale.Payer, To: c.sale.Payee, Amount: 600}
+	second := first
+	second.Amount = 400
+	c.sale = Order{Steps: []ledger.Step{first, second}}.unsigned(payer)
+	id := c.sale.ID(c.chainID)
+	c.statuses[id] = rest.TransferStatus{Block: &rest.BlockRef{Height: 1}}
+	return id
+}
+
+func TestASaleOfTwoStepsIsRefundedWholeAndOnce(t *testing.T) {
+	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+		chain := newTill(v)
+		c, id := v.connect(t, trusting, fake{answer: chain.answer}), chain.sellInTwoSteps()
+		chain.balance = 700 + 3*v.Network.Genesis.MinFee
+		if status, err := c.Refund(ctx, chain.seller, id); !errors.Is(err, ErrUnknown) || status.Final || chain.refunded != 600 {
+			t.Errorf("with money for one step, %d went back: %+v, %v", chain.refunded, status, err)
+		}
+		chain.balance = 1 << 40
+		for range 2 {
+			if status, err := c.Refund(ctx, chain.seller, id); status.Status != rest.Finalized || chain.refunded != 1000 || len(chain.feed) != 2 {
+				t.Errorf("%d went back in %d bundles: %v", chain.refunded, len(chain.feed), err)
+			}
+		}
+	})
+}
+
+func TestKnownIssueASaleOfTwoStepsCannotBeRefundedInPart(t *testing.T) {
+	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+		chain := newTill(v)
+		_, err := v.connect(t, trusting, fake{answer: chain.answer}).RefundPart(ctx, chain.seller, chain.sellInTwoSteps(), 700, ledger.Reference{1})
+		knownissue.Shows(t, err)
 	})
 }

@@ -285,7 +285,7 @@ func TestARefundGoesThroughAfterATopUp(t *testing.T) {
 	}
 }
 
-func TestOnAFastClockARefundIsPaidOrNamesTheClock(t *testing.T) {
+func TestOnAFastClockARefundIsPaid(t *testing.T) {
 	const lag = 11 * time.Minute
 	behind := func(s *rest.Status) { s.TimeMs = uint64(time.Now().Add(-lag).UnixMilli()) }
 	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
@@ -302,10 +302,12 @@ func TestOnAFastClockARefundIsPaidOrNamesTheClock(t *testing.T) {
 	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
 		chain := newTill(v)
 		fast := func(c *Config) { c.TrustNodes, c.Now = true, func() time.Time { return time.Now().Add(lag) } }
-		c := v.connect(t, fast, fake{answer: chain.answer, status: func(s *rest.Status) { s.TimeMs = uint64(time.Now().UnixMilli()) }})
-		_, err := c.Refund(ctx, chain.seller, chain.sale.ID(chain.chainID))
-		if !errors.Is(err, ErrUnknown) || ctx.Err() != nil || !strings.Contains(err.Error(), "clock is 11m0s ahead") {
-			t.Errorf("a refund step: %v", err)
+		c := v.connect(t, fast, fake{answer: chain.answer, status: func(s *rest.Status) { s.TimeMs = uint64(time.Now().UnixMilli()) }}, down)
+		for range 2 {
+			status, err := c.Refund(ctx, chain.seller, chain.sale.ID(chain.chainID))
+			if status.Status != rest.Finalized || len(chain.feed) != 1 {
+				t.Errorf("a refund step: %+v, %v, after %d bundles", status, err, len(chain.feed))
+			}
 		}
 	})
 }

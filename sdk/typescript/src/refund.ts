@@ -8,6 +8,7 @@ import { fromHex, hash, toHex } from "./bytes.js";
 import { ensure, NotFreshError, NotRefundableError, NotWholeError, UnavailableError } from "./errors.js";
 import { fresh, type Chain } from "./fresh.js";
 import type { Node } from "./node.js";
+import { HEDGE_DELAY_MS } from "./nodes.js";
 import { INSIST, RAISE_AFTER_MS, refundPlainly, uncovered, WINDOW_MS, type AskFees } from "./plain-refund.js";
 import { accountKey } from "./receipt/balance.js";
 import { accountSet, anyWithBlock, entriesOf, fetchRun, transferAt } from "./run.js";
@@ -69,17 +70,13 @@ export async function refund(
     const { sales, height, inParts } = paid;
     const [sale] = sales;
     ensure(sale, `it is not a finalized payment to ${signer.address}`);
+    // The ledger would pay a partial refund's reference once for each step.
     ensure(
-      sales.length === 1,
-      `${sales.length} of its steps pay ${signer.address}; refund each by a step of your own bundle`,
+      sales.length === 1 || !amount,
+      `${sales.length} of its steps pay ${signer.address}; refund it whole, or by a step of your own bundle`,
     );
-    if (inParts)
-      return await refundByStep(
-        { ...chain, maxAgeMs: 0 },
-        signer,
-        { sale, height, amount, reference, fees },
-        deadline.signal,
-      );
+    const each = sales.map((sale) => ({ sale, height, amount, reference, fees }));
+    if (inParts) return await refundEach(chain, signer, each, deadline.signal);
     if (amount) throw new NotRefundableError("a sale from before version 3 can be refunded only whole");
     return await refundPlainly(chain, signer, { sale, height, reference, firstFee, fees }, deadline.signal);
   } finally {
@@ -87,21 +84,45 @@ export async function refund(
   }
 }
 
-/** A bundle that is declined costs its fee, so this first reads whether it would be. */
-async function refundByStep(chain: Chain, signer: Signer, asked: Asked, signal: AbortSignal): Promise<RefundOutcome> {
+/** Throws `NotRefundableError` only if each sale does. */
+async function refundEach(chain: Chain, signer: Signer, each: Asked[], signal: AbortSignal): Promise<RefundOutcome> {
+  let last: RefundOutcome | undefined, refusal: unknown;
+  for (const asked of each) {
+    try {
+      last = await refundByStep(chain, signer, asked, signal);
+      if (last.status !== "finalized") break;
+    } catch (error) {
+      if (!(error instanceof NotRefundableError)) throw error;
+      refusal = error;
+    }
+  }
+  if (!last) throw refusal;
+  return last;
+}
+
+/**
+ * A bundle that is declined costs its fee, so this first reads whether it would be. What has been refunded only grows,
+ * so an old block can cost a fee but gives no wrong verdict. A fast clock may therefore be put back to the nodes'.
+ */
+async function refundByStep(given: Chain, signer: Signer, asked: Asked, signal: AbortSignal): Promise<RefundOutcome> {
+  let aheadMs = 0;
+  const chain = { ...given, maxAgeMs: 0, now: () => given.now() - aheadMs };
   const { nodes, verifier } = chain;
   const { sale, reference } = asked;
-  let [urgent, rejections, cause] = [false, 0, new UnavailableError([])];
+  let [urgent, rejections, declinedAt, cause] = [false, 0, 0, new UnavailableError([])];
   const later = (error: unknown) => {
     if (error instanceof UnavailableError) cause = error;
     else if (!signal.aborted && !(error instanceof NotWholeError)) throw error;
     return undefined;
   };
   for (; !signal.aborted; await pause(RETRY_PAUSE_MS, signal)) {
+    if (aheadMs > 0 || cause.errors.some((why) => why instanceof NotFreshError && why.clockIsFast)) {
+      const answering = await nodes.ranked(signal, HEDGE_DELAY_MS).catch(() => []);
+      const latestMs = Math.max(0, ...answering.map(({ status }) => status?.time_ms ?? 0));
+      aheadMs = latestMs > 0 ? Math.max(0, given.now() - latestMs) : 0;
+    }
     const state = await readState(chain, steps.refund(sale, sale.amount, reference), signal).catch(later);
-    const blaming = cause.errors.filter((why) => why instanceof NotFreshError && why.clockIsFast);
-    if (!state && blaming.length === nodes.all.length) break; // To wait would mend nothing.
-    if (!state) continue;
+    if (!state || state.height < declinedAt) continue;
     if (state.used) {
       const earlier = await findEarlier(chain, asked, signal).catch(later);
       if (earlier) return earlier;
@@ -120,7 +141,8 @@ async function refundByStep(chain: Chain, signer: Signer, asked: Asked, signal: 
       return { status: "unknown", final: false, cause: new UnavailableError([{ url: state.url, error }]) };
     }
     // Callers who come at the same time sign the same bundle, and so pay one fee between them.
-    const expires_at_ms = (Math.floor(Math.max(state.timeMs, Date.now()) / WINDOW_MS) + 2) * WINDOW_MS + rejections;
+    const expires_at_ms =
+      (Math.floor(Math.max(state.timeMs, Date.now() - aheadMs) / WINDOW_MS) + 2) * WINDOW_MS + rejections;
     const bundle = await cosign(nodes.chainId!, signer, { ...unsigned, fee: String(fee), expires_at_ms, reference });
     // A liar can hold the fee down, so one that has waited is signed again at the highest suggestion.
     const waiting = new Deadline(RAISE_AFTER_MS, signal);
@@ -130,8 +152,10 @@ async function refundByStep(chain: Chain, signer: Signer, asked: Asked, signal: 
     });
     const waited = waiting.signal.aborted && !signal.aborted;
     waiting.end();
-    if (outcome.status === "rejected") rejections++;
-    else if (outcome.status === "unknown" && waited) [urgent, cause] = [true, outcome.cause];
+    if (outcome.status === "rejected") {
+      rejections++;
+      if (outcome.receipt?.outcome === "declined") declinedAt = outcome.receipt.block.height;
+    } else if (outcome.status === "unknown" && waited) [urgent, cause] = [true, outcome.cause];
     else return outcome;
   }
   return { status: "unknown", final: false, cause };

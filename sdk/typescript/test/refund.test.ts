@@ -179,7 +179,7 @@ test("a refund that lacks its fee is not sent, and goes through at once after a 
 });
 
 /** A chain of version 3 with a sale in block 1. In block 2 a bundle with a reference of its own has returned 300. */
-async function refundedInABundle(claim?: () => Response) {
+async function refundedInABundle(claim?: () => Response, aheadMs = 0) {
   const [reference, id] = ["07".repeat(16), (transfer: Transfer) => transferId(chainId, transfer)];
   const sold = await signOffline(network, customer, { payee: seller.address, amount: 1000n });
   const step = steps.refund(salesOf(sold, seller.address)[0]!, 300n, reference);
@@ -195,7 +195,8 @@ async function refundedInABundle(claim?: () => Response) {
     const header = run.subarray(12, 12 + LEDGER_HEADER_BYTES);
     header.writeUInt32LE(2, 301); // The version.
     header.write(hash("larchmont/state/leaf/v1", [Buffer.from(leaf, "hex")]), 149, "hex"); // The state's root.
-    if (path === "/v1/status") return Response.json({ chain_id: chainId, rules: "upgraded" });
+    if (path === "/v1/status")
+      return Response.json({ chain_id: chainId, rules: "upgraded", ...(aheadMs && { time_ms: Date.now() }) });
     if (path === "/v1/ledger") return new Response(run);
     if (path.startsWith("/v1/rows/")) return Response.json({ block: header.toString("hex"), siblings: "", leaf });
     if (path.startsWith("/v1/accounts/"))
@@ -203,7 +204,7 @@ async function refundedInABundle(claim?: () => Response) {
     const transfer = block.height === 1 ? sold : bundle;
     return claim?.() ?? Response.json({ id: id(transfer), status: "finalized", final: true, block, transfer });
   };
-  const client = new Client({ nodes: ["http://n"], network, trustNodes: true, fetch });
+  const client = new Client({ nodes: ["http://n"], network, trustNodes: true, fetch, now: () => Date.now() + aheadMs });
   return {
     id: id(bundle),
     refund: (amount: bigint, by = seller) => client.refund(by, id(sold), { amount, reference }),
@@ -228,4 +229,9 @@ test("a refund fails only if its payment is proved to be no sale", async () => {
   }
   const stranger = signerFromSeed(new Uint8Array(32).fill(5));
   await assert.rejects((await refundedInABundle()).refund(300n, stranger), /not a finalized payment/);
+});
+
+test("a refund step has its outcome on a fast clock", async () => {
+  const { refund } = await refundedInABundle(undefined, 11 * MINUTE_MS);
+  assert.equal((await refund(300n)).status, "finalized");
 });
