@@ -72,14 +72,18 @@ func (c *Client) SettleAll(ctx context.Context, transfers []ledger.Transfer, don
 	return nil
 }
 
-// batchesOf cuts by weight, so that a batch of bundles is no longer than one of plain transfers.
+// fitInACall counts by weight, so that a call with bundles is no longer than one with plain transfers.
+func fitInACall(all []*payment) (count int) {
+	for weight := 0; count < len(all) && weight < batchTransfers; count++ {
+		weight += all[count].transfer.Weight()
+	}
+	return count
+}
+
 func batchesOf(all []*payment) iter.Seq[[]*payment] {
 	return func(yield func([]*payment) bool) {
 		for len(all) > 0 {
-			count := 0
-			for weight := 0; count < len(all) && weight < batchTransfers; count++ {
-				weight += all[count].transfer.Weight()
-			}
+			count := fitInACall(all)
 			if !yield(all[:count:count]) {
 				return
 			}

@@ -197,14 +197,21 @@ func (c *Client) identify(ctx context.Context, p *payment) error {
 		}
 	}
 	if p.id = p.transfer.ID(c.ChainID()); !p.transfer.Verify(p.id) {
-		if bundle := p.transfer.Bundle; bundle != nil && slices.Contains(bundle.Signatures, ledger.Signature{}) {
-			return fmt.Errorf("%w: not all of the bundle's signers have signed; they are %s", ledger.ErrBadSignature, p.transfer.Signers())
+		if err := checkCosigned(&p.transfer); err != nil {
+			return err
 		}
 		return fmt.Errorf("%w: the transfer was altered, or signed for a chain other than %s",
 			ledger.ErrBadSignature, c.ChainID().Short())
 	}
 	p.heard = tally{last: make([]*report, len(c.nodes)), status: rest.TransferStatus{ID: p.id, Status: rest.Pending}}
 	return p.transfer.Check()
+}
+
+func checkCosigned(t *ledger.Transfer) error {
+	if t.Bundle != nil && slices.Contains(t.Bundle.Signatures, ledger.Signature{}) {
+		return fmt.Errorf("%w: not all of the bundle's signers have signed; they are %s", ledger.ErrBadSignature, t.Signers())
+	}
+	return nil
 }
 
 // offer is the [offerer] of a single payment. The first call asks for no wait, so that a node that

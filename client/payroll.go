@@ -95,6 +95,9 @@ func (p *payroll) prepare(ctx context.Context, rows []row, attempt int) (batch [
 				return nil, fmt.Errorf("sign row %d: %w", r.index, errors.Join(err, ctx.Err()))
 			}
 		}
+		if err := checkCosigned(&signed[i]); err != nil {
+			return nil, fmt.Errorf("row %d needs Sign and Cosign: %w", r.index, err)
+		}
 	}
 	saved, err := p.save(fmt.Sprintf("%d-%d", rows[0].index/batchTransfers, attempt), signed)
 	if err != nil {

@@ -68,7 +68,7 @@ func (u *uplink) admit(i int, left []*payment) (_ upload, others []*payment) {
 	left = slices.DeleteFunc(left, (*payment).isClosed)
 	// What no node has been sent goes first, so that the line carries no transfer twice while others wait.
 	left = append(slices.DeleteFunc(slices.Clone(left), wasSent), slices.DeleteFunc(left, isUnsent)...)
-	count, began, node := min(len(left), l.window), time.Now(), l.node
+	count, began, node := min(fitInACall(left), l.window), time.Now(), l.node
 	for _, m := range left[:count] {
 		m.sent = true
 	}

@@ -86,16 +86,20 @@ export async function settleAll(
   const batcher = new Batcher(nodes, verifier, deadline, keep, true);
   const batches: Promise<void>[] = [];
   while (unsent.length > 0) {
-    // A batch of bundles must be no longer than one of plain transfers.
-    let count = 0;
-    for (let weight = 0; count < unsent.length && weight < BATCH_TRANSFERS;)
-      weight += weightOf(unsent[count++]!.transfer);
-    const members = unsent.splice(0, count);
+    const members = unsent.splice(0, fitInACall(unsent));
     await batcher.takePlaces(members);
     batches.push(batcher.send(members));
   }
   await Promise.all(batches);
   return outcomes;
+}
+
+/** Counts by weight, so that a call with bundles is no longer than one with plain transfers. */
+function fitInACall(members: Member[]): number {
+  let count = 0;
+  for (let weight = 0; count < members.length && weight < BATCH_TRANSFERS;)
+    weight += weightOf(members[count++]!.transfer);
+  return count;
 }
 
 /** Notes which row has an id, and throws if another has it. */
@@ -117,7 +121,7 @@ type OnOutcome = (outcome: Outcome, index: number) => void;
 /** What the batches of one call share. */
 export class Batcher {
   readonly #placed = new Set<number>();
-  readonly uplink = new Uplink<Member>(BATCH_TRANSFERS, OPEN_MAX);
+  readonly uplink = new Uplink<Member>(BATCH_TRANSFERS, OPEN_MAX, fitInACall);
   readonly fetches = new Fetches();
   #wake = () => {};
 

@@ -124,7 +124,13 @@ export class Client {
     const chainId = this.#nodes.chainId!;
     const id = checkTransfer(chainId, transfer); // A bundle that lacks a cosigner must not be saved.
     const saved = (await options.save?.({ ...transfer }, id)) as Transfer | undefined;
-    if (!saved?.signature || saved.signature === transfer.signature) return this.settle(transfer, options);
+    // A save may return anything that holds no other transfer, such as a database's "OK".
+    const signatures = signaturesIn(saved);
+    if (signatures.length === 0 || signatures.includes(transfer.signature)) return this.settle(transfer, options);
+    ensure(
+      saved?.signature,
+      "another transfer is stored, and may be paid; save must return it itself, not its text or row",
+    );
     ensure(pays(saved, signer.address, orderOf(chainId, order)), SAVED_FOR_OTHERS);
     return this.settle(saved, options);
   }
@@ -374,4 +380,18 @@ export async function signOffline(
 
 function orderOf(chainId: string, order: Order | BundleOrder | string): Order | BundleOrder {
   return typeof order === "string" ? parseRequest(chainId, order) : order;
+}
+
+/** Finds the signed transfers in what a store gave back, be it JSON, its bytes, a row or a list of rows. */
+function signaturesIn(value: unknown, depth = 6): unknown[] {
+  if (depth === 0 || !value) return [];
+  if (value instanceof Uint8Array) return signaturesIn(new TextDecoder().decode(value), depth);
+  if (typeof value === "string") return [...value.matchAll(/"signature\\*":\s*\\*"(\w+)/g)].map((found) => found[1]);
+  if (typeof value !== "object") return [];
+  if ("signature" in value && value.signature) return [value.signature];
+  // An instance of a class may be a whole connection, so only its lists are searched in depth.
+  const isPlain = Array.isArray(value) || [Object.prototype, null].includes(Object.getPrototypeOf(value));
+  return Object.values(value).flatMap((inner) =>
+    signaturesIn(inner, isPlain || Array.isArray(inner) ? depth - 1 : Math.min(depth - 1, 2)),
+  );
 }

@@ -36,6 +36,7 @@ export class Uplink<Member extends object> {
   constructor(
     readonly windowFirst: number,
     readonly windowMax: number,
+    readonly fitInACall: (members: Member[]) => number = (members) => members.length,
   ) {}
 
   /** Yields the members that are still open, in parts, each as soon as the node may be sent it. */
@@ -65,11 +66,11 @@ export class Uplink<Member extends object> {
     const sent = (member: Member) => Number(this.#sent.has(member));
     const hasUnsent = (batch: Lane<Member>["waiting"][0]) => !(batch.allSent ||= batch.left.every(sent));
     for (let next; (next = lane.waiting.find(hasUnsent) ?? lane.waiting[0]);) {
-      const count = Math.min(next.left.length, lane.window);
-      if (lane.flying + count > lane.window) return;
+      if (lane.flying + Math.min(next.left.length, lane.window) > lane.window) return;
       lane.waiting.splice(lane.waiting.indexOf(next), 1);
+      const count = Math.min(this.fitInACall(next.left.sort((a, b) => sent(a) - sent(b))), lane.window);
       lane.flying += count;
-      for (const member of next.left.sort((a, b) => sent(a) - sent(b)).slice(0, count)) this.#sent.add(member);
+      for (const member of next.left.slice(0, count)) this.#sent.add(member);
       next.go(count);
     }
   }

@@ -1,6 +1,8 @@
 // What real nodes will not do on demand: lie, hang, or lack history. test/devnet has the real ones.
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
+import { Batcher, type Member } from "../src/batch.js";
+import { Deadline } from "../src/time.js";
 import * as sdk from "../src/index.js";
 import { manyLike, neutralPayer, runOf } from "./chain.js";
 import { receipts } from "./vectors.js";
@@ -777,4 +779,34 @@ timed("an event that is vast, or has countless items, is refused before it is pa
     const [outcome] = await connect({ liar }).client.settleAll([applied.transfer], { timeoutMs: 900 });
     assert.match(outcome!.status === "unknown" ? outcome!.cause.message : "", why);
   }
+});
+
+test("pay sends nothing new if save returns another transfer as text, or in a row", async () => {
+  const { client, posts } = connect({ node: { answer: refuse("unfunded") } }, trusting);
+  const stored = await client.sign(signer, order);
+  const text = (transfer: sdk.Transfer) => JSON.stringify(transfer);
+  const forms: ((transfer: sdk.Transfer) => unknown)[] = [
+    text,
+    (transfer) => Buffer.from(text(transfer)),
+    (transfer) => ({ id: 1n, transfer }),
+    (transfer) => ({ rows: [{ transfer: text(transfer) }] }),
+  ];
+  for (const form of forms) await assert.rejects(client.pay(signer, order, { save: () => form(stored) }), /itself/);
+  assert.equal(posts.length, 0);
+  for (const save of [...forms, () => "OK"])
+    assert.equal((await client.pay(signer, order, { save })).status, "unknown");
+});
+
+test("a payroll of large bundles is sent in calls that a node takes", async () => {
+  const uplink = new Batcher(undefined!, undefined, new Deadline(Infinity), () => {}).uplink;
+  const steps = Array(16).fill({ kind: "pay", from: signer.address, to: order.payee, amount: "1" });
+  const transfer = await sdk.signOffline(network, signer, { steps });
+  const members = Array.from({ length: 500 }, () => ({ transfer }) as Member);
+  let sent = 0;
+  for await (const upload of uplink.admit(undefined!, members, () => true)) {
+    assert.ok(JSON.stringify(upload.members).length <= 1_200_000);
+    sent += upload.members.length;
+    upload.end(true);
+  }
+  assert.equal(sent, 500);
 });
