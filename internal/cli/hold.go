@@ -177,6 +177,14 @@ func findOpening(ctx context.Context, nodes *client.Client, name string) (none l
 		if err := readJSON(name, &kept); err != nil {
 			return none, fmt.Errorf("give a transfer's id, or a file with its receipt: %w", unread(err))
 		}
+		if nodes.ChainID().IsZero() { // A trusted node says which chain this is.
+			if _, err := nodes.Status(ctx); err != nil {
+				return none, exitError{exitNotKnown, err}
+			}
+		}
+		if kept.Transfer.ID(nodes.ChainID()) != kept.ID { // Other terms name a hold that never was, and so seems closed.
+			return none, unread(fmt.Errorf("%s is damaged, or is a receipt of another chain", name))
+		}
 		return kept.Transfer, nil
 	}
 	switch status, err := nodes.Lookup(ctx, id); {

@@ -206,7 +206,7 @@ func (p *payment) run(cmd *cobra.Command, nodes *client.Client) error {
 			return err
 		}
 	}
-	timedOut := err != nil && !status.WouldDecline
+	timedOut, refusals := err != nil && !status.WouldDecline, err
 	err = showOutcome(cmd, transfer, outcome{status, p.paidBefore && status.Status == rest.Finalized}, err, enough)
 	if p.paidBefore && err == nil { // The earlier run may have been content with a block that was then undone.
 		logger(cmd).Warn("this was paid before, so nothing more is paid" + adviceOnAgain(cmd, "; to pay it once more, give --again"))
@@ -219,10 +219,16 @@ func (p *payment) run(cmd *cobra.Command, nodes *client.Client) error {
 		if expires := p.order.Expires; status.Reason == rest.ReasonExpired && !expires.IsZero() {
 			err = fmt.Errorf("%w\nThe request is good only until %s; after that, ask the payee for another", err, expires.Format(time.RFC3339))
 		}
-	case status.Status == rest.Included && !timedOut:
+	case status.Status == rest.Included && !timedOut, expiredBeforeHandoff(cmd.Context(), nodes, transfer, refusals):
 		p.mark(cmd, status.ID, shownUnsettled)
 	}
 	return err
+}
+
+// expiredBeforeHandoff reports whether a transfer is over, though nothing can prove that until the handoff.
+func expiredBeforeHandoff(ctx context.Context, nodes *client.Client, transfer ledger.Transfer, refusals error) bool {
+	return anyNodeSays(refusals, rest.CodePastExpiry) && time.Now().UnixMilli() > int64(transfer.ExpiresAtMs) &&
+		nodes.BeforeHandoff(context.WithoutCancel(ctx))
 }
 
 // adviceOnAgain is empty for a command that has no --again.

@@ -1,13 +1,16 @@
 package cli
 
 import (
+	"context"
 	"encoding/json"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/gofrs/flock"
@@ -29,7 +32,8 @@ const (
 	expires
 	lost // It expires, and the command is not told.
 	mined
-	undone // It is mined, and expires once that block is undone.
+	tooLate // It is refused as past its expiry, which nothing proves before the handoff.
+	undone  // It is mined, and expires once that block is undone.
 )
 
 type tillNode struct {
@@ -75,6 +79,10 @@ func (n *tillNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 	}
 	switch {
+	case next == tooLate:
+		w.WriteHeader(http.StatusConflict)
+		_ = json.NewEncoder(w).Encode(rest.NewProblem(rest.CodePastExpiry, ""))
+		return
 	case next == unanswered || next == lost:
 		w.WriteHeader(http.StatusConflict)
 		_ = json.NewEncoder(w).Encode(rest.NewProblem(rest.CodeUnfunded, ""))
@@ -370,5 +378,27 @@ func TestTheAdviceToSendASavedTransferNamesItsFolder(t *testing.T) {
 	succeed(t, strings.ReplaceAll(line, "'", ""))
 	if succeed(t, lines.Replace("PLAIN --payments kept")); node.expect(applies) != 2 {
 		t.Errorf("after %s, the next payment paid nothing", line)
+	}
+}
+
+func TestBeforeTheHandoffAgainGetsPastATransferThatExpiredUnsent(t *testing.T) {
+	node, lines := enterTill(t)
+	node.expect(lost)
+	run(t, lines.Replace("PLAIN --start 2020-01-01"))
+	node.expect(tooLate)
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	var calls atomic.Int32
+	refusing := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost && calls.Add(1) == 2 { // It has heard the first refusal.
+			stop()
+		}
+		node.ServeHTTP(w, r)
+	}))
+	Run(ctx, strings.Fields(lines.Replace("PLAIN --node "+refusing.URL)), io.Discard, io.Discard)
+	refusing.Close()
+	node.expect(mined)
+	if said := succeed(t, lines.Replace("PLAIN --again --until included")); strings.Contains(said, "an earlier run") {
+		t.Errorf("it went on with the dead transfer: %s", said)
 	}
 }

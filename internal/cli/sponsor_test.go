@@ -80,7 +80,8 @@ func enterShop(t *testing.T, node *onceNode) {
 	node.chainID = till.chainID
 	node.shop, _, _ = addressOfKey("shop.key")
 	step := ledger.Step{Kind: ledger.StepHold, From: ledger.Address{1}, To: node.shop, Amount: 50, DeadlineMs: 1 << 50}
-	kept, _ := json.Marshal(rest.Receipt{Transfer: ledger.Transfer{Payer: step.From, Bundle: &ledger.Bundle{Steps: []ledger.Step{step}}}})
+	opening := ledger.Transfer{Payer: step.From, Bundle: &ledger.Bundle{Steps: []ledger.Step{step}}}
+	kept, _ := json.Marshal(rest.Receipt{ID: opening.ID(node.chainID), Transfer: opening})
 	writeFile(t, "hold.json", string(kept))
 	server := httptest.NewServer(node)
 	t.Cleanup(server.Close)
@@ -139,17 +140,30 @@ func TestARepeatedCaptureAdvisesNoFlagThatItLacks(t *testing.T) {
 }
 
 func TestOneOfABundlesHoldsIsNamedByItsNumber(t *testing.T) {
-	enterShop(t, &onceNode{funded: true})
+	node := &onceNode{funded: true}
+	enterShop(t, node)
 	var kept rest.Receipt
 	noErrors(t, readJSON("hold.json", &kept))
 	ours := kept.Transfer.Steps()[0]
 	anothers := ours
 	anothers.To = ledger.Address{2}
 	kept.Transfer.Bundle.Steps = []ledger.Step{anothers, ours}
+	kept.ID = kept.Transfer.ID(node.chainID)
 	text, _ := json.Marshal(kept)
 	writeFile(t, "hold.json", string(text))
 	refuse(t, captureLine, "--number")
 	refuse(t, captureLine+" --number 3", "--number")
 	refuse(t, captureLine+" --number 1", "only the hold's taker")
 	succeed(t, captureLine+" --number 2")
+}
+
+func TestADamagedReceiptNamesNoHold(t *testing.T) {
+	enterShop(t, &onceNode{funded: true})
+	var kept rest.Receipt
+	noErrors(t, readJSON("hold.json", &kept))
+	kept.Transfer.Reference[0] ^= 1
+	text, _ := json.Marshal(kept)
+	writeFile(t, "hold.json", string(text))
+	refuse(t, "hold show hold.json", "damaged")
+	refuse(t, captureLine, "damaged")
 }
