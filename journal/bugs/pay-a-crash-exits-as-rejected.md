@@ -10,6 +10,6 @@
 
 No code of ours has run when the runtime fails to start, so only another exit code for "rejected" would mend that, and the codes keep their meanings.
 
-**Test.** `TestACrashHasNoExitCodeAndDumpsNoMemory`. What is left: `TestKnownIssueAFailureBeforeMainExitsWithTheCodeOfARejection`.
+**Test.** `TestACrashHasNoExitCodeAndDumpsNoMemory`. Most of what was left [was mended later](pay-a-crash-before-main.md).
 
 **Cost.** There are no core dumps, and a crash prints every goroutine.
