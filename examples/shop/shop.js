@@ -21,7 +21,20 @@ const { LARCHMONT_NODE, LARCHMONT_NETWORK, LARCHMONT_CHECKPOINT, PORT = 3000 } =
 
 let client, networkStamp;
 connect();
-const webhook = new Webhook(readFileSync(secretFile, "utf8").trim());
+// While a secret is being replaced, the file has both.
+const secrets = readFileSync(secretFile, "utf8")
+  .replace(/\s/g, "")
+  .split(/(?=whsec_)/);
+const webhooks = secrets.map((secret) => new Webhook(secret));
+
+function verify(body, headers, [webhook, ...others] = webhooks) {
+  try {
+    return webhook.verify(body, headers);
+  } catch (error) {
+    if (others.length === 0) throw error;
+    return verify(body, headers, others);
+  }
+}
 
 /** A network file from before the beacon genesis proves no receipt, so it is watched until it has been replaced. */
 function connect() {
@@ -157,7 +170,7 @@ async function answer(request) {
   if (route === "POST /orders") return [201, await openOrder()];
   if (route === "POST /webhooks") {
     if (!(request.headers["content-length"] <= BODY_BYTES_MAX)) return [413, { error: "that is no webhook" }];
-    await hear(webhook.verify(await text(request), request.headers));
+    await hear(verify(await text(request), request.headers));
     return [200, {}];
   }
   const doubted = findOrder(route.replace("POST /checks/", ""));

@@ -16,7 +16,10 @@ test("whoever has stolen the webhook secret still gets nothing shipped", { timeo
   const [dir, secret, spare] = [mkdtempSync(join(tmpdir(), "shop-")), randomBytes(32), createServer().listen(0)];
   const PORT = String((spare.address() as AddressInfo).port);
   await once(spare.close(), "close");
-  writeFileSync(join(dir, "secret"), `whsec_${secret.toString("base64")}`);
+  writeFileSync(
+    join(dir, "secret"),
+    [randomBytes(32), secret].map((key) => `whsec_${key.toString("base64")}\n`).join(""),
+  ); // As in a rotation.
   const handoff = { beacon: { ...receipts.network.handoff!.beacon, time_ms: Date.now() } };
   writeFileSync(join(dir, "network.json"), JSON.stringify({ ...receipts.network, handoff }));
   const env = { PORT, LARCHMONT_NODE: "http://127.0.0.1:1", LARCHMONT_NETWORK: join(dir, "network.json") };
@@ -167,3 +170,24 @@ test("the shop does not read a network file again that has not changed", { timeo
   t.after(() => (shop.kill(), rmSync(dir, { recursive: true })));
   assert.equal((await once(shop, "exit"))[0] - 40, 1);
 });
+
+// It passes only while the bug shows. Once that is mended, take its entry out of the README.
+test(
+  "known issue: the shop parses a replaced network file on the thread that answers",
+  { timeout: 60_000 },
+  async (t) => {
+    const dir = mkdtempSync(join(tmpdir(), "shop-"));
+    writeFileSync(join(dir, "secret"), `whsec_${randomBytes(32).toString("base64")}`);
+    writeFileSync(join(dir, "network.json"), JSON.stringify({ ...receipts.network, handoff: {} }));
+    const spy = `const { parse } = JSON;
+    JSON.parse = (text) => (String(text).includes('"beacon"') ? process.exit(41) : parse(text));`;
+    writeFileSync(join(dir, "spy.mjs"), spy);
+    const env = { PORT: "0", LARCHMONT_NODE: "http://127.0.0.1:1", LARCHMONT_NETWORK: join(dir, "network.json") };
+    const args = [inRepository("examples/shop/shop.js"), receipts.valid[0]!.transfer.payer, join(dir, "secret"), dir];
+    const shop = spawn(process.execPath, [`--import=${join(dir, "spy.mjs")}`, ...args], { env });
+    t.after(() => (shop.kill(), rmSync(dir, { recursive: true })));
+    await once(shop.stdout, "data");
+    writeFileSync(join(dir, "network.json"), JSON.stringify(receipts.network));
+    assert.equal((await once(shop, "exit"))[0], 41);
+  },
+);
