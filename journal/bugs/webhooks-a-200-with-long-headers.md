@@ -10,4 +10,4 @@
 
 **Test.** `TestTheStatusDecidesADeliveryHoweverLongTheHeadersAre`.
 
-**Cost.** Such an answer closes its connection, and its `Retry-After` is not read. Through `HTTPS_PROXY` the limit still holds, since package http makes that TLS connection itself.
+**Cost.** Such an answer closes its connection, and its `Retry-After` is not read. Through `HTTPS_PROXY` the limit held [until a later fix](webhooks-long-headers-through-a-proxy.md).

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptrace"
+	"net/url"
 	"regexp"
 	"strconv"
 	"sync"
@@ -43,8 +44,16 @@ func (c *statusConn) takeStatus() (status int) {
 	return status
 }
 
-// keepStatuses makes each of a transport's connections a [statusConn], but for those that it tunnels through a proxy.
+// keepStatuses makes each of a transport's connections a [statusConn]. Package http would secure a tunnel itself, out of
+// our sight, so it is told of no proxy for a request that [roundTrip] has marked for one.
 func keepStatuses(transport *http.Transport) {
+	proxy := transport.Proxy
+	transport.Proxy = func(request *http.Request) (*url.URL, error) {
+		if request.Context().Value(tunnelKey{}) != nil {
+			return nil, nil
+		}
+		return proxy(request)
+	}
 	dial := transport.DialContext
 	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := dial(ctx, network, address)
@@ -53,25 +62,33 @@ func keepStatuses(transport *http.Transport) {
 		}
 		return &statusConn{Conn: conn}, nil
 	}
-	transport.DialTLSContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-		conn, err := transport.DialContext(ctx, network, address)
+	transport.DialTLSContext = func(ctx context.Context, _, address string) (net.Conn, error) {
+		conn, err := reach(ctx, transport, address)
+		if err == nil {
+			conn, err = secure(ctx, transport, conn, address)
+		}
 		if err != nil {
 			return nil, err
 		}
-		config := new(tls.Config)
-		if transport.TLSClientConfig != nil {
-			config = transport.TLSClientConfig.Clone()
-		}
-		config.ServerName, _, _ = net.SplitHostPort(address)                   // It has been dialled.
-		ctx, cancel := context.WithTimeout(ctx, transport.TLSHandshakeTimeout) // A dial outlives its attempt.
-		defer cancel()
-		secured := tls.Client(conn, config)
-		if err := secured.HandshakeContext(ctx); err != nil {
-			_ = conn.Close() // A timeout has closed it already.
-			return nil, err
-		}
-		return &statusConn{Conn: secured}, nil
+		return &statusConn{Conn: conn}, nil
 	}
+}
+
+// secure closes the connection if it fails.
+func secure(ctx context.Context, transport *http.Transport, conn net.Conn, address string) (net.Conn, error) {
+	config := new(tls.Config)
+	if transport.TLSClientConfig != nil {
+		config = transport.TLSClientConfig.Clone()
+	}
+	config.ServerName, _, _ = net.SplitHostPort(address)                   // It has been dialled.
+	ctx, cancel := context.WithTimeout(ctx, transport.TLSHandshakeTimeout) // A dial outlives its attempt.
+	defer cancel()
+	secured := tls.Client(conn, config)
+	if err := secured.HandshakeContext(ctx); err != nil {
+		_ = conn.Close() // A timeout has closed it already.
+		return nil, err
+	}
+	return secured, nil
 }
 
 // roundTrip returns an answer of only a status, if that came and the headers then failed.
@@ -83,7 +100,7 @@ func roundTrip(transport *http.Transport, request *http.Request) (*http.Response
 			used.Store(conn)
 		}
 	}}
-	response, err := transport.RoundTrip(request.WithContext(httptrace.WithClientTrace(request.Context(), trace)))
+	response, err := transport.RoundTrip(request.WithContext(httptrace.WithClientTrace(markTunnel(transport, request), trace)))
 	if conn := used.Load(); err != nil && conn != nil {
 		if status := conn.takeStatus(); status != 0 {
 			return &http.Response{StatusCode: status, Body: http.NoBody}, nil

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
+	"github.com/larchmont-pay/larchmont/client"
 )
 
 func TestTheStatusDecidesADeliveryHoweverLongTheHeadersAre(t *testing.T) {
@@ -41,7 +41,7 @@ func TestTheStatusDecidesADeliveryHoweverLongTheHeadersAre(t *testing.T) {
 	}
 }
 
-func TestKnownIssueThroughAProxyA200WithLongHeadersIsAFailure(t *testing.T) {
+func TestThroughAProxyA200WithLongHeadersIsADelivery(t *testing.T) {
 	server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Header.Get("webhook-id") == "long" {
 			w.Header().Set("Cache-Tags", strings.Repeat("x", 4*answerHeadersMax))
@@ -49,6 +49,10 @@ func TestKnownIssueThroughAProxyA200WithLongHeadersIsAFailure(t *testing.T) {
 	}))
 	defer server.Close()
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Proxy-Authorization") != "Basic c2hvcDpvcGVu" {
+			w.WriteHeader(http.StatusProxyAuthRequired)
+			return
+		}
 		far, err := new(net.Dialer).DialContext(r.Context(), "tcp", server.Listener.Addr().String())
 		if err != nil {
 			return
@@ -64,9 +68,16 @@ func TestKnownIssueThroughAProxyA200WithLongHeadersIsAFailure(t *testing.T) {
 	defer proxy.Close()
 	d, err := newDispatcher([]Subscription{{shop, server.URL, secret}}, nil, nil)
 	mustDo(t, err)
+	via := &url.URL{Scheme: "http", Host: proxy.Listener.Addr().String()}
+	d.transport = client.NewTransport()
 	defer d.transport.CloseIdleConnections()
-	d.transport.Proxy = func(*http.Request) (*url.URL, error) { return url.Parse(proxy.URL) }
+	d.transport.Proxy, d.transport.MaxResponseHeaderBytes = http.ProxyURL(via), answerHeadersMax
 	d.transport.TLSClientConfig = server.Client().Transport.(*http.Transport).TLSClientConfig
+	keepStatuses(d.transport)
+	if d.post(t.Context(), d.accounts[shop], &message{id: "short"}) == nil {
+		t.Error("it was delivered without the proxy's password")
+	}
+	via.User = url.UserPassword("shop", "open")
 	mustDo(t, d.post(t.Context(), d.accounts[shop], &message{id: "short"}))
-	knownissue.Shows(t, d.post(t.Context(), d.accounts[shop], &message{id: "long"}))
+	mustDo(t, d.post(t.Context(), d.accounts[shop], &message{id: "long"}))
 }
