@@ -161,3 +161,12 @@ func TestPassingOverAPrunedGapCostsNoOtherAccountItsEvents(t *testing.T) {
 	wantQueued(t, all, shop, 1, 2, 3, 4, 5)
 	wantQueued(t, all, rival, 1, 5)
 }
+
+func TestAQueueFromBeforeAnAccountWasLeftOutIsOlderThanItsCursor(t *testing.T) {
+	both := configure(t, chain{}, unheard(t, ledger.Address{9, 9}, shop)...)
+	quiet, folder, backup := both, both.CursorFile+".queue", t.TempDir()
+	quiet.Subscriptions = both.Subscriptions[:1]
+	mustDo(t, readAll(t, both, paying(1, 1)), os.CopyFS(backup, os.DirFS(folder)), readAll(t, quiet, paying(1, 2)))
+	mustDo(t, os.RemoveAll(folder), os.CopyFS(folder, os.DirFS(backup)))
+	wantRefusal(t, readAll(t, both, paying(1, 3)), "older than its cursor")
+}

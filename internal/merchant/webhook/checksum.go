@@ -24,6 +24,9 @@ func (p position) checksum() uint32 {
 	if p.Asked != nil {
 		text = fmt.Appendf(text, " %s %d %d", p.Asked.ID, p.Asked.AtMs, p.Asked.TimeMs)
 	}
+	if p.Revision > 0 {
+		text = fmt.Appendf(text, " r%d ", p.Revision)
+	}
 	return crc32.ChecksumIEEE(append(text, p.Queue...))
 }
 

@@ -39,6 +39,8 @@ type label struct {
 	// Followed are the accounts whose events have been queued as far as the cursor. Each other one that was ever listed is in one of Gaps.
 	Followed []ledger.Address `json:"followed"`
 	Gaps     []gap            `json:"gaps"`
+	// Revision counts the saves, since the accounts can change while no event is queued.
+	Revision uint64 `json:"revision"`
 }
 
 // queue holds the events that have not been delivered, in order for each account. One goroutine
@@ -92,6 +94,7 @@ func (q *queue) load() error {
 }
 
 func (q *queue) saveLabel() error {
+	q.label.Revision++
 	text, err := json.Marshal(q.label)
 	if err != nil {
 		return err

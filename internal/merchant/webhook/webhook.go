@@ -80,6 +80,8 @@ type position struct {
 	Queue string `json:"queue,omitempty"`
 	// Queued is how many events had ever been queued. A queue that counts fewer has lost some.
 	Queued uint64 `json:"queued"`
+	// Revision is that of the queue's label. One that is older may lack a gap.
+	Revision uint64 `json:"revision,omitempty"`
 }
 
 type moment struct {
@@ -191,7 +193,7 @@ func (f *follower) load() (none *position, _ error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the cursor in %s: %w", f.CursorFile, err)
 	}
-	if f.events.count < saved.Queued || saved.Queue != "" && saved.Queue != f.events.label.ID {
+	if f.events.count < saved.Queued || f.events.label.Revision < saved.Revision || saved.Queue != "" && saved.Queue != f.events.label.ID {
 		return nil, fmt.Errorf("%[1]s.queue is missing, older than its cursor, or another cursor's, so events would be "+
 			"skipped; restore both from one backup, or move both away and give --from the cursor of the last event "+
 			"that every server has taken, or %[2]s if none was waiting", f.CursorFile, saved.Cursor)
@@ -329,6 +331,7 @@ func (f *follower) beginAgain(ctx context.Context, asked *moment) error {
 func (f *follower) save(cursor string, asked *moment) error {
 	data, err := json.Marshal(position{
 		ChainID: f.Feed.ChainID(), Cursor: cursor, Asked: asked, Queue: f.events.label.ID, Queued: f.events.count,
+		Revision: f.events.label.Revision,
 	})
 	if err != nil {
 		return err
