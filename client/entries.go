@@ -46,6 +46,12 @@ func (c *Client) Follow(
 //
 // For one account that is counted ([ledger.StepCount]) it reads only that account's entries. Otherwise it reads every block.
 func (c *Client) FollowEntries(ctx context.Context, accounts []ledger.Address, from Cursor, visit func([]Entry, Cursor) error) error {
+	return c.CatchUp(ctx, accounts, from, Cursor{}, visit)
+}
+
+// CatchUp is [Client.FollowEntries] for a caller who knows that the chain is final up to a later cursor. It moves the
+// cursor that far at once, even if there are no entries on the way and some node is behind, and then follows on.
+func (c *Client) CatchUp(ctx context.Context, accounts []ledger.Address, from, to Cursor, visit func([]Entry, Cursor) error) error {
 	from, err := c.Resolve(ctx, from.String()) // Before the handoff "now" is only a time.
 	if err = errors.Join(err, c.ready()); err != nil {
 		return err
@@ -60,7 +66,7 @@ func (c *Client) FollowEntries(ctx context.Context, accounts []ledger.Address, f
 	if len(f.wanted) != 1 {
 		return f.readBlocks(ctx, func(*ledger.Header, []Entry) bool { return false })
 	}
-	return f.followOne(ctx, accounts[0])
+	return f.followOne(ctx, accounts[0], to)
 }
 
 // feed gives out entries in order, whether they come from blocks or from spans.
@@ -71,7 +77,7 @@ type feed struct {
 	visit  func([]Entry, Cursor) error
 }
 
-func (f *feed) followOne(ctx context.Context, account ledger.Address) (err error) {
+func (f *feed) followOne(ctx context.Context, account ledger.Address, known Cursor) (err error) {
 	keepUp, stop := f.keeper(ctx)
 	defer stop()
 	finder := f.spanFinder()
@@ -84,6 +90,9 @@ func (f *feed) followOne(ctx context.Context, account ledger.Address) (err error
 		q, quiet := spanQuery{account: account, from: f.at.Height, reach: f.at.Height - 1}, time.Duration(0)
 		if s.count > 0 {
 			q.count, q.reach, quiet = s.count, q.from, quietSpan
+		}
+		if f.at.before(known) {
+			q.reach, quiet = known.Height-1+uint64(min(known.Index, 1)), 0
 		}
 		if ask {
 			if s, err = finder.find(ctx, q, quiet); err != nil {

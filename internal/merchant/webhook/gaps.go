@@ -102,7 +102,7 @@ func (f *follower) fill(ctx context.Context, g *gap) error {
 	}
 	f.Logger.Info("catching up for accounts that are listed again", "count", len(g.Accounts), "cursor", g.From)
 	saving := rate.Sometimes{Interval: time.Second} // The label may be large, and a restart only repeats events.
-	return f.Feed.FollowEntries(ctx, g.Accounts, from, func(entries []client.Entry, next client.Cursor) (err error) {
+	return f.Feed.CatchUp(ctx, g.Accounts, from, f.at, func(entries []client.Entry, next client.Cursor) (err error) {
 		entries = slices.DeleteFunc(entries, func(entry client.Entry) bool {
 			past, _ := client.ParseCursor(entry.Cursor) // The client wrote it.
 			return before(f.at, past)

@@ -49,6 +49,7 @@ type Subscription struct {
 // Feed is where proved entries come from. A [client.Client] is one.
 type Feed interface {
 	FollowEntries(ctx context.Context, accounts []ledger.Address, from client.Cursor, visit func([]client.Entry, client.Cursor) error) error
+	CatchUp(ctx context.Context, accounts []ledger.Address, from, to client.Cursor, visit func([]client.Entry, client.Cursor) error) error
 	ChainID() wire.Hash
 	Status(ctx context.Context) (rest.Status, error)
 	NowAt(ctx context.Context, asked time.Time) (client.Cursor, error)

@@ -76,6 +76,10 @@ func (c chain) FollowEntries(ctx context.Context, accounts []ledger.Address, at 
 	return ctx.Err()
 }
 
+func (c chain) CatchUp(ctx context.Context, accounts []ledger.Address, from, _ client.Cursor, visit visitor) error {
+	return c.FollowEntries(ctx, accounts, from, visit)
+}
+
 type visitor = func([]client.Entry, client.Cursor) error
 
 func entriesOf(block *ledger.Block, accounts []ledger.Address, at client.Cursor) ([]client.Entry, client.Cursor) {
