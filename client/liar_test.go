@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
@@ -240,4 +241,16 @@ func TestALiarThatSaysIncludedLateDoesNotUseUpTheOthersTime(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestKnownIssueALiarAmongLegacyNodesIsBelievedOfInclusion(t *testing.T) {
+	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+		r, honest := &v.Valid[1], refusing(rest.CodeUnfunded).with(legacy)
+		liar := saying(rest.TransferStatus{ID: r.ID, Status: rest.Included, Block: &r.Block})
+		var symptom error
+		if _, err := v.connect(t, nil, honest, honest, liar).Include(ctx, r.Transfer); err == nil {
+			symptom = errors.New("the transfer of an empty wallet was called included")
+		}
+		knownissue.Shows(t, symptom)
+	})
 }
