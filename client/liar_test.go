@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
@@ -163,7 +164,7 @@ func TestALiarsIncludedIsNotTheLastWord(t *testing.T) {
 			other rest.TransferStatus
 			want  string
 		}{
-			{rest.TransferStatus{ID: r.ID, Status: rest.Pending}, "included false"},
+			{included, "included false"},
 			{declined, "included true"},
 			{rest.TransferStatus{ID: r.ID, Status: rest.Rejected, Final: true, Receipt: r}, "rejected false"},
 		} {
@@ -190,7 +191,11 @@ func TestIncludedDoesNotStandAgainstTheOtherNodes(t *testing.T) {
 			{[]fake{unfunded, unfunded, included}, false},
 			{[]fake{included, unfunded}, false},
 			{[]fake{included, pending, pending}, false},
+			{[]fake{included, pending}, false},
+			{[]fake{included, {}, down}, false},
 			{[]fake{unfunded, included, included}, true},
+			{[]fake{{}, down, included, included}, true},
+			{[]fake{pending.with(legacy), included}, true},
 		} {
 			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 			got, err := v.connect(t, nil, c.nodes...).Include(ctx, r.Transfer)
@@ -236,4 +241,16 @@ func TestALiarThatSaysIncludedLateDoesNotUseUpTheOthersTime(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestKnownIssueALiarAmongLegacyNodesIsBelievedOfInclusion(t *testing.T) {
+	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+		r, honest := &v.Valid[1], refusing(rest.CodeUnfunded).with(legacy)
+		liar := saying(rest.TransferStatus{ID: r.ID, Status: rest.Included, Block: &r.Block})
+		var symptom error
+		if _, err := v.connect(t, nil, honest, honest, liar).Include(ctx, r.Transfer); err == nil {
+			symptom = errors.New("the transfer of an empty wallet was called included")
+		}
+		knownissue.Shows(t, symptom)
+	})
 }

@@ -71,7 +71,7 @@ func payCommand() *cobra.Command {
 	// is on a machine with no connection. Nothing was measured, and it has no journal entry.
 	flags.BoolVar(&p.signOnly, "sign-only", false, "sign and save with no node at hand; send the file later with --save")
 	flags.StringVar(&p.until, "until", string(rest.Finalized),
-		"finalized; or included, to exit 0 on a node's word for a block that may be undone")
+		"finalized; or included, to exit 0 on the nodes' word for a block that may be undone")
 	flags.Func("start", "sign a transfer that can apply only in the hour after this `time`, date, or span from now", func(text string) (err error) {
 		p.order.Start, err = parseTime(text)
 		p.order.Lifetime = 0
@@ -206,10 +206,10 @@ func (p *payment) run(cmd *cobra.Command, nodes *client.Client) error {
 			return err
 		}
 	}
-	timedOut := err != nil && !status.WouldDecline
+	timedOut, refusals := err != nil && !status.WouldDecline, err
 	err = showOutcome(cmd, transfer, outcome{status, p.paidBefore && status.Status == rest.Finalized}, err, enough)
 	if p.paidBefore && err == nil { // The earlier run may have been content with a block that was then undone.
-		logger(cmd).Warn("this was paid before, so nothing more is paid; to pay it once more, give --again")
+		logger(cmd).Warn("this was paid before, so nothing more is paid" + adviceOnAgain(cmd, "; to pay it once more, give --again"))
 	}
 	switch {
 	case err == nil:
@@ -219,10 +219,24 @@ func (p *payment) run(cmd *cobra.Command, nodes *client.Client) error {
 		if expires := p.order.Expires; status.Reason == rest.ReasonExpired && !expires.IsZero() {
 			err = fmt.Errorf("%w\nThe request is good only until %s; after that, ask the payee for another", err, expires.Format(time.RFC3339))
 		}
-	case status.Status == rest.Included && !timedOut:
+	case status.Status == rest.Included && !timedOut, expiredBeforeHandoff(cmd.Context(), nodes, transfer, refusals):
 		p.mark(cmd, status.ID, shownUnsettled)
 	}
 	return err
+}
+
+// expiredBeforeHandoff reports whether a transfer is over, though nothing can prove that until the handoff.
+func expiredBeforeHandoff(ctx context.Context, nodes *client.Client, transfer ledger.Transfer, refusals error) bool {
+	return anyNodeSays(refusals, rest.CodePastExpiry) && time.Now().UnixMilli() > int64(transfer.ExpiresAtMs) &&
+		nodes.BeforeHandoff(context.WithoutCancel(ctx))
+}
+
+// adviceOnAgain is empty for a command that has no --again.
+func adviceOnAgain(cmd *cobra.Command, advice string) string {
+	if cmd.Flags().Lookup("again") == nil {
+		return ""
+	}
+	return advice
 }
 
 // mark only warns, since the exit code must tell of the payment.
@@ -260,24 +274,28 @@ func (p *payment) transfer(cmd *cobra.Command, chainID wire.Hash, sign orderSign
 		return transfer, err
 	}
 	if p.keyFile == "" {
-		return readTransfer(p.saveFile)
+		return p.saved()
 	}
 	in := intent{chainID: chainID, again: p.again, once: p.request != "" || p.order.Reference != ledger.Reference{} || p.step.Kind.EndsHold()}
 	in.replaces = p.expired
 	if in.Order, err = p.bundled(cmd); err != nil {
 		return transfer, err
 	}
-	signNew := func() (ledger.Transfer, error) { return p.signNew(cmd, in, sign) }
 	switch {
 	case p.saveFile == "":
-		return p.fromPayments(cmd, in, signNew)
+		return p.fromPayments(cmd, in, sign)
 	case in.once: // A new file must not pay a reference again.
 		if in.owner, err = filepath.Abs(p.saveFile); err != nil {
 			return transfer, err
 		}
-		return p.fromFile(in, func() (ledger.Transfer, error) { return p.fromPayments(cmd, in, signNew) })
+		return p.fromFile(in, func() (ledger.Transfer, error) { return p.fromPayments(cmd, in, sign) })
 	}
-	return p.fromFile(in, signNew)
+	return p.fromFile(in, func() (ledger.Transfer, error) { return p.signNew(cmd, in, sign) })
+}
+
+func (p *payment) saved() (ledger.Transfer, error) {
+	transfer, err := readTransfer(p.saveFile)
+	return transfer, unread(err)
 }
 
 func (p *payment) signNew(cmd *cobra.Command, in intent, sign orderSigner) (ledger.Transfer, error) {
@@ -288,7 +306,7 @@ func (p *payment) signNew(cmd *cobra.Command, in intent, sign orderSigner) (ledg
 	for { // With a fixed expiry, an earlier run may have signed the very same transfer.
 		t, err := p.signAll(cmd, in, sign)
 		if err != nil {
-			return t, err
+			return t, unsignedError{err}
 		}
 		if isNew, err := p.payments.adopt(t.ID(in.chainID), in); err != nil || isNew {
 			return t, err
@@ -316,7 +334,7 @@ func (p *payment) readRequest(cmd *cobra.Command, chainID wire.Hash) error {
 	return nil
 }
 
-func (p *payment) fromPayments(cmd *cobra.Command, in intent, sign func() (ledger.Transfer, error)) (transfer ledger.Transfer, err error) {
+func (p *payment) fromPayments(cmd *cobra.Command, in intent, sign orderSigner) (transfer ledger.Transfer, err error) {
 	if in.payer, _, err = addressOfKey(p.keyFile); err != nil {
 		return transfer, err
 	}
@@ -325,19 +343,19 @@ func (p *payment) fromPayments(cmd *cobra.Command, in intent, sign func() (ledge
 	}
 	unlock(p.lane) // Its transfer has expired.
 	var path string
-	if path, p.lane, err = p.payments.claim(in); err != nil {
+	if path, p.lane, err = p.payments.claim(cmd.Context(), in); err != nil {
 		return transfer, err
 	}
 	if exists(p.saveFile) { // Another run has filled it meanwhile. If that one has ended, path is for a further instalment.
-		return readTransfer(p.saveFile)
+		return p.saved()
 	}
 	p.resumed = exists(path)
-	if transfer, err = signOnce(path, sign); err != nil {
+	if transfer, err = signOnce(path, func() (ledger.Transfer, error) { return p.signNew(cmd, in, sign) }); err != nil {
 		return transfer, err
 	}
 	if anothers, err := p.payments.isAnothers(transfer.ID(in.chainID), in); err != nil {
-		return transfer, err
-	} else if anothers && in.again { // Another instalment was saved in that place first.
+		return transfer, unread(err)
+	} else if anothers && in.again || p.payments.isBeside(transfer.ID(in.chainID), in) { // Another instalment was saved in that place first.
 		return p.fromPayments(cmd, in, sign)
 	}
 	p.paidBefore = p.resumed && p.payments.wasShown(transfer.ID(in.chainID), shownPaid)
@@ -345,7 +363,8 @@ func (p *payment) fromPayments(cmd *cobra.Command, in intent, sign func() (ledge
 		in.passedOver = append(in.passedOver, transfer.ID(in.chainID))
 		return p.fromPayments(cmd, in, sign)
 	} else if p.resumed && !p.paidBefore {
-		logger(cmd).Info("an earlier run signed this payment, so this one goes on with that transfer; for a second payment, give --again afterwards", "saved", path)
+		logger(cmd).Info("an earlier run signed this payment, so this one goes on with that transfer"+
+			adviceOnAgain(cmd, "; for a second payment, give --again afterwards"), "saved", path)
 	}
 	return transfer, nil
 }
@@ -353,7 +372,9 @@ func (p *payment) fromPayments(cmd *cobra.Command, in intent, sign func() (ledge
 // fromFile fails if the file holds another payment than the flags describe.
 func (p *payment) fromFile(in intent, sign func() (ledger.Transfer, error)) (ledger.Transfer, error) {
 	transfer, err := signOnce(p.saveFile, sign)
-	if err != nil {
+	if err != nil && p.resumed {
+		return transfer, unfinished(err)
+	} else if err != nil {
 		return transfer, err
 	}
 	if !in.describes(&transfer) {
@@ -405,7 +426,7 @@ type outcome struct {
 func showOutcome(cmd *cobra.Command, transfer ledger.Transfer, status outcome, err error, enough inclusion) error {
 	switch {
 	case canProveNothing(err): // This run sent nothing, but an earlier one may have.
-		return notKnown(err, transfer)
+		return notKnown(cmd, err, transfer)
 	case err != nil && !errors.Is(err, client.ErrUnknown):
 		return err
 	case status.Status == rest.Finalized:
@@ -429,27 +450,29 @@ func showOutcome(cmd *cobra.Command, transfer ledger.Transfer, status outcome, e
 			return errors.Join(shown, exitError{exitNotKnown, fmt.Errorf("%w\nEither %s.\n"+
 				"You may deposit with --again: should both apply, the second for a key is refunded after the handoff", err, whyDepositsAreDeclined)})
 		}
-		return errors.Join(shown, notKnown(err, transfer))
+		return errors.Join(shown, notKnown(cmd, err, transfer))
 	case status.Status == rest.Included:
 		shown := showSent(cmd, status, "included, not final, in %s: %s", describe(status.Block), status.ID)
 		if err == nil && enough != enoughNever {
 			return shown
 		}
 		err = cmp.Or(err, errors.New("nothing is final before the handoff, or on a node that has not upgraded"))
-		return errors.Join(shown, notKnown(err, transfer))
+		return errors.Join(shown, notKnown(cmd, err, transfer))
 	}
 	shown := show(cmd, map[string]any{"id": status.ID, "status": "unknown", "final": false}, "unknown: %s", status.ID)
-	return errors.Join(shown, notKnown(err, transfer))
+	return errors.Join(shown, notKnown(cmd, err, transfer))
 }
 
 func canProveNothing(err error) bool {
 	return errors.Is(err, receipt.ErrStale) || errors.Is(err, receipt.ErrNewerRules)
 }
 
-func notKnown(why error, transfer ledger.Transfer) error {
+func notKnown(cmd *cobra.Command, why error, transfer ledger.Transfer) error {
+	dir, _ := cmd.Flags().GetString("payments") // It is empty for a command that has none.
 	signed, _ := json.Marshal(transfer)
 	return exitError{exitNotKnown,
-		fmt.Errorf("%w\nDo not pay in any other way. Repeat this command with no --again, or put this in a file and run `larchmont pay --save FILE`\n%s", why, signed)}
+		fmt.Errorf("%w\nDo not pay in any other way. Repeat this command with no --again, or put this in a file and run %s\n%s",
+			why, payments(dir).sendCommand("FILE"), signed)}
 }
 
 func describe(block *rest.BlockRef) string {

@@ -1,20 +1,22 @@
 package cli
 
 import (
+	"context"
 	"encoding/json"
-	"errors"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
+	"github.com/gofrs/flock"
 	"golang.org/x/text/encoding/unicode"
 
 	"github.com/larchmont-pay/larchmont/client"
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
@@ -30,6 +32,8 @@ const (
 	expires
 	lost // It expires, and the command is not told.
 	mined
+	tooLate // It is refused as past its expiry, which nothing proves before the handoff.
+	undone  // It is mined, and expires once that block is undone.
 )
 
 type tillNode struct {
@@ -70,18 +74,22 @@ func (n *tillNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		next = applies
 	}
 	if _, known := n.applied[status.ID]; !known {
-		if n.applied[status.ID] = next != expires && next != lost; n.applied[status.ID] {
+		if n.applied[status.ID] = next != expires && next != lost && next != undone; n.applied[status.ID] {
 			n.paid++
 		}
 	}
 	switch {
+	case next == tooLate:
+		w.WriteHeader(http.StatusConflict)
+		_ = json.NewEncoder(w).Encode(rest.NewProblem(rest.CodePastExpiry, ""))
+		return
 	case next == unanswered || next == lost:
 		w.WriteHeader(http.StatusConflict)
 		_ = json.NewEncoder(w).Encode(rest.NewProblem(rest.CodeUnfunded, ""))
 		return
-	case !n.applied[status.ID]:
+	case !n.applied[status.ID] && next != undone:
 		status.Status, status.Reason = rest.Rejected, rest.ReasonExpired
-	case next == mined:
+	case next == mined || next == undone:
 		status.Status, status.Final = rest.Included, false
 	}
 	_ = json.NewEncoder(w).Encode(status)
@@ -151,6 +159,24 @@ func TestWhatARepeatOfPayPays(t *testing.T) {
 		"another file's instalment expired unseen": {
 			{"INVOICE", applies, 0, 1}, {"INVOICE --save b --again", lost, 3, 1}, {"INVOICE", applies, 0, 1}, {"pay --save b", applies, 2, 1},
 		},
+		"an instalment expired behind another file's": {
+			{"INVOICE", applies, 0, 1}, {"INVOICE --again", lost, 3, 1}, {"INVOICE --again --save c", applies, 0, 2},
+			{"INVOICE", applies, 0, 3}, {"INVOICE", applies, 0, 3}, {"INVOICE --again --save c", applies, 0, 3},
+		},
+		"an instalment expired behind another amount": {
+			{"INVOICE", lost, 3, 0}, {"INVOICE --amount 6 --again --save c", applies, 0, 1}, {"INVOICE", applies, 0, 2}, {"INVOICE", applies, 0, 2},
+		},
+		"an instalment was undone behind another file's": {
+			{"INVOICE", undone, 3, 0}, {"INVOICE --again --save c", applies, 0, 1}, {"INVOICE", applies, 0, 2}, {"INVOICE", applies, 0, 2},
+		},
+		"two that were only included": {
+			{"PLAIN", mined, 3, 1}, {"PLAIN --again", mined, 3, 2}, {"PLAIN", applies, 0, 2}, {"PLAIN", applies, 0, 2}, {"PLAIN", applies, 0, 3},
+		},
+		"one was included and one lost": {{"PLAIN", mined, 3, 1}, {"PLAIN --again", lost, 3, 1}, {"PLAIN", mined, 3, 2}},
+		"a later instalment was only signed": {
+			{"INVOICE", applies, 0, 1}, {"INVOICE OFFLINE --again --save b", applies, 0, 1}, {"INVOICE", applies, 0, 1},
+			{"INVOICE --save c", applies, 0, 1}, {"pay --save b", applies, 0, 2},
+		},
 		"offline": {
 			{"INVOICE OFFLINE --save a", applies, 0, 0}, {"INVOICE OFFLINE --save b", applies, 0, 0}, {"INVOICE OFFLINE --save c --again", applies, 0, 0},
 			{"pay --save a", applies, 0, 1}, {"pay --save b", applies, 0, 1}, {"pay --save c", applies, 0, 2},
@@ -212,7 +238,7 @@ func TestPaySaysThatItPaidBeforeAndSignsNothingOverADamagedRecord(t *testing.T) 
 	text, _ := os.ReadFile(files[0])
 	for _, damaged := range []string{"", strings.Replace(string(text), `"5"`, `"7"`, 1)} {
 		writeFile(t, files[0], damaged)
-		refuse(t, pay, "may have been paid")
+		leaveOpen(t, pay, "may have been paid")
 	}
 	wide, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(string(text))
 	for _, resaved := range []string{wide, "\ufeff" + string(text)} {
@@ -252,25 +278,127 @@ func TestAnInstalmentThatNeverReachedItsFileIsResumed(t *testing.T) {
 	}
 }
 
-func TestKnownIssueAnInstalmentThatExpiredBehindAnotherFilesIsCalledPaid(t *testing.T) {
+func TestARepeatThatWaitsWhileItsTransferIsReplacedPaysNothingMore(t *testing.T) {
+	for _, replacement := range []string{"INVOICE", "INVOICE --save b", "INVOICE --save b --again"} {
+		node, lines := enterTill(t)
+		t.Setenv("LARCHMONT_PAYMENTS", "kept")
+		node.expect(lost)
+		run(t, lines.Replace("INVOICE"))
+		node.expect(applies)
+		arrived, gate := make(chan struct{}), make(chan struct{})
+		arrive := sync.OnceFunc(func() { close(arrived) })
+		slow := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodPost {
+				arrive()
+				<-gate
+			}
+			node.ServeHTTP(w, r)
+		}))
+		t.Cleanup(slow.Close)
+		var repeat sync.WaitGroup
+		repeat.Go(func() { succeed(t, lines.Replace("INVOICE --node "+slow.URL)) })
+		<-arrived
+		saved, _ := filepath.Glob("kept/*/*.json")
+		_, expired := run(t, "pay --save "+saved[0])
+		_, replaced := run(t, lines.Replace(replacement))
+		close(gate)
+		repeat.Wait()
+		if paid := node.expect(applies); expired != exitNo || replaced != 0 || paid != 1 {
+			t.Errorf("%s: exit codes %d and %d, with %d paid", replacement, expired, replaced, paid)
+		}
+	}
+}
+
+func TestAnInstalmentBesideOneThatIsUnderWayIsPaidAsWell(t *testing.T) {
+	for _, first := range []string{"INVOICE", "INVOICE --again"} {
+		for _, second := range []fate{applies, unanswered, lost} {
+			node, lines := enterTill(t)
+			gate := make(chan struct{})
+			node.gate, node.arrivals = gate, make(chan struct{})
+			var waiting sync.WaitGroup
+			waiting.Go(func() { succeed(t, lines.Replace(first)) })
+			<-node.arrivals
+			node.mu.Lock()
+			node.gate, node.next = nil, second
+			node.mu.Unlock()
+			_, exit := run(t, lines.Replace("INVOICE --again"))
+			if node.expect(applies); exit != 0 {
+				succeed(t, lines.Replace("INVOICE"))
+			}
+			close(gate)
+			waiting.Wait()
+			if paid := node.expect(applies); paid != 2 {
+				t.Errorf("beside %s, with fate %d, %d were paid", first, second, paid)
+			}
+		}
+	}
+}
+
+func TestRunsAtOncePayAReferenceOnceUnlessTheySayAgain(t *testing.T) {
+	for line, want := range map[string]int{"INVOICE": 1, "INVOICE --again": 8} {
+		node, lines := enterTill(t)
+		var runs sync.WaitGroup
+		for range 8 {
+			runs.Go(func() { succeed(t, lines.Replace(line)) })
+		}
+		runs.Wait()
+		succeed(t, lines.Replace("INVOICE"))
+		if paid := node.expect(applies); paid != want {
+			t.Errorf("eight runs of %s paid %d times", line, paid)
+		}
+	}
+}
+
+func TestTwoInstalmentsThatExpiredSideBySideAreEachReplacedOnce(t *testing.T) {
 	node, lines := enterTill(t)
-	pay := func(line string, next fate) (exit, paid int) {
-		node.mu.Lock()
-		node.next = next
-		node.mu.Unlock()
-		_, exit = run(t, lines.Replace(line))
-		node.mu.Lock()
-		defer node.mu.Unlock()
-		return exit, node.paid
+	t.Setenv("LARCHMONT_PAYMENTS", "kept")
+	node.expect(lost)
+	run(t, lines.Replace("INVOICE"))
+	saved, _ := filepath.Glob("kept/*/*.json")
+	alive := flock.New(strings.TrimSuffix(saved[0], "json") + "lock")
+	noErrors(t, alive.Lock())
+	run(t, lines.Replace("INVOICE --again"))
+	noErrors(t, alive.Unlock())
+	node.expect(applies)
+	for _, want := range []int{1, 2, 2} {
+		if succeed(t, lines.Replace("INVOICE")); node.expect(applies) != want {
+			t.Fatalf("%d were paid, want %d", node.expect(applies), want)
+		}
 	}
-	pay("INVOICE", applies)
-	pay("INVOICE --again", lost)
-	if exit, paid := pay("INVOICE --again --save c", applies); exit != 0 || paid != 2 {
-		t.Fatalf("the third instalment exited %d with %d paid", exit, paid)
+}
+
+func TestTheAdviceToSendASavedTransferNamesItsFolder(t *testing.T) {
+	node, lines := enterTill(t)
+	node.expect(unanswered)
+	said, _ := run(t, lines.Replace("PLAIN --payments kept"))
+	_, advice, _ := strings.Cut(said, "`larchmont ")
+	line, transfer, _ := strings.Cut(advice, "`")
+	writeFile(t, "FILE", transfer)
+	node.expect(applies)
+	succeed(t, strings.ReplaceAll(line, "'", ""))
+	if succeed(t, lines.Replace("PLAIN --payments kept")); node.expect(applies) != 2 {
+		t.Errorf("after %s, the next payment paid nothing", line)
 	}
-	var symptom error
-	if exit, paid := pay("INVOICE", applies); exit == 0 && paid == 2 {
-		symptom = errors.New("the repeat of the second exited 0, and paid nothing")
+}
+
+func TestBeforeTheHandoffAgainGetsPastATransferThatExpiredUnsent(t *testing.T) {
+	node, lines := enterTill(t)
+	node.expect(lost)
+	run(t, lines.Replace("PLAIN --start 2020-01-01"))
+	node.expect(tooLate)
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	var calls atomic.Int32
+	refusing := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost && calls.Add(1) == 2 { // It has heard the first refusal.
+			stop()
+		}
+		node.ServeHTTP(w, r)
+	}))
+	Run(ctx, strings.Fields(lines.Replace("PLAIN --node "+refusing.URL)), io.Discard, io.Discard)
+	refusing.Close()
+	node.expect(mined)
+	if said := succeed(t, lines.Replace("PLAIN --again --until included")); strings.Contains(said, "an earlier run") {
+		t.Errorf("it went on with the dead transfer: %s", said)
 	}
-	knownissue.Shows(t, symptom)
 }

@@ -1,6 +1,8 @@
 // What real nodes will not do on demand: lie, hang, or lack history. test/devnet has the real ones.
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
+import { Batcher, type Member } from "../src/batch.js";
+import { Deadline } from "../src/time.js";
 import * as sdk from "../src/index.js";
 import { manyLike, neutralPayer, runOf } from "./chain.js";
 import { receipts } from "./vectors.js";
@@ -269,7 +271,7 @@ test("a liar's included is not the last word, and does not keep the transfer fro
     assert.ok(posts.some(([node]) => node === "honest"));
     return outcome.status === "included" && outcome.would_decline ? "declined" : outcome.status;
   };
-  assert.equal(await beside(say({ status: "pending", final: false })), "included");
+  assert.equal(await beside(say(included)), "included");
   assert.equal(await beside(say({ ...included, would_decline: true })), "declined");
   assert.equal(await beside(reject(declined)), "rejected");
 });
@@ -282,6 +284,10 @@ timed("included does not stand against the other nodes", async () => {
   assert.equal(await among({ a: unfunded, b: unfunded, c: included }), "unknown");
   assert.equal(await among({ a: included, b: unfunded }), "unknown");
   assert.equal(await among({ a: included, b: pending, c: pending }), "unknown");
+  assert.equal(await among({ a: included, b: pending }), "unknown");
+  assert.equal(await among({ a: included, b: {}, c: {} }), "unknown");
+  assert.equal(await among({ a: {}, b: {}, c: included, d: included }), "included");
+  assert.equal(await among({ a: { ...pending, status: { rules: "legacy" } }, b: included }), "included");
   assert.equal(await among({ a: unfunded, b: included, c: included }), "included");
 });
 
@@ -616,7 +622,7 @@ test("a node that is down blocks no payment on the old rules", async (t) => {
   const during = virtualTime(t);
   const legacy: Script = { status: { rules: "legacy" }, answer: say({ status: "included", final: false, block: {} }) };
   for (const other of [down, {}]) {
-    const [{ client }, beganMs] = [connect({ other, legacy }, noValidators), Date.now()];
+    const [{ client }, beganMs] = [connect({ other, legacy, second: legacy }, noValidators), Date.now()];
     const transfer = await during(client.sign(signer, order));
     assert.ok(Date.now() - beganMs < 2000);
     assert.equal((await during(client.settle(transfer, { until: "included" }))).status, "included");
@@ -773,4 +779,34 @@ timed("an event that is vast, or has countless items, is refused before it is pa
     const [outcome] = await connect({ liar }).client.settleAll([applied.transfer], { timeoutMs: 900 });
     assert.match(outcome!.status === "unknown" ? outcome!.cause.message : "", why);
   }
+});
+
+test("pay sends nothing new if save returns another transfer as text, or in a row", async () => {
+  const { client, posts } = connect({ node: { answer: refuse("unfunded") } }, trusting);
+  const stored = await client.sign(signer, order);
+  const text = (transfer: sdk.Transfer) => JSON.stringify(transfer);
+  const forms: ((transfer: sdk.Transfer) => unknown)[] = [
+    text,
+    (transfer) => Buffer.from(text(transfer)),
+    (transfer) => ({ id: 1n, transfer }),
+    (transfer) => ({ rows: [{ transfer: text(transfer) }] }),
+  ];
+  for (const form of forms) await assert.rejects(client.pay(signer, order, { save: () => form(stored) }), /itself/);
+  assert.equal(posts.length, 0);
+  for (const save of [...forms, () => "OK"])
+    assert.equal((await client.pay(signer, order, { save })).status, "unknown");
+});
+
+test("a payroll of large bundles is sent in calls that a node takes", async () => {
+  const uplink = new Batcher(undefined!, undefined, new Deadline(Infinity), () => {}).uplink;
+  const steps = Array(16).fill({ kind: "pay", from: signer.address, to: order.payee, amount: "1" });
+  const transfer = await sdk.signOffline(network, signer, { steps });
+  const members = Array.from({ length: 500 }, () => ({ transfer }) as Member);
+  let sent = 0;
+  for await (const upload of uplink.admit(undefined!, members, () => true)) {
+    assert.ok(JSON.stringify(upload.members).length <= 1_200_000);
+    sent += upload.members.length;
+    upload.end(true);
+  }
+  assert.equal(sent, 500);
 });
