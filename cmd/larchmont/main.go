@@ -5,7 +5,6 @@ import (
 	"context"
 	"os"
 	"os/signal"
-	"syscall"
 
 	"github.com/larchmont-pay/larchmont/internal/cli"
 	"github.com/larchmont-pay/larchmont/internal/platform/program"
@@ -13,7 +12,7 @@ import (
 
 func main() {
 	program.AbortOnCrash()
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	ctx, stop := signal.NotifyContext(context.Background(), program.StopSignals()...)
 	code := cli.Run(ctx, os.Args[1:], os.Stdout, os.Stderr)
 	stop()
 	os.Exit(code)

@@ -1,12 +1,15 @@
 package main
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"os/exec"
 	"syscall"
 	"testing"
+
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
 )
 
 const asProgram = "TEST_AS_PROGRAM"
@@ -48,4 +51,22 @@ func TestACrashHasNoExitCodeAndDumpsNoMemory(t *testing.T) {
 			t.Errorf("after %v: %v", signal, err)
 		}
 	}
+}
+
+func TestKnownIssueAFailureBeforeMainExitsWithTheCodeOfARejection(t *testing.T) {
+	self, err := os.Executable()
+	if err != nil {
+		t.Fatal(err)
+	}
+	child := exec.CommandContext(t.Context(), self, "pay")
+	child.Dir, child.Env = t.TempDir(), []string{asProgram + "=1", "GOMEMLIMIT=1G"} // Go knows only "1GiB".
+	said, err := child.CombinedOutput()
+	if child.ProcessState == nil {
+		t.Fatal(err)
+	}
+	var symptom error
+	if child.ProcessState.ExitCode() == 2 {
+		symptom = fmt.Errorf("it exited with 2 after %.60q", said)
+	}
+	knownissue.Shows(t, symptom)
 }

@@ -20,6 +20,15 @@ func AbortOnCrash() {
 	debug.SetTraceback("crash")
 }
 
+// StopSignals are those on which the program should stop in good order.
+func StopSignals() []os.Signal {
+	signals := []os.Signal{os.Interrupt, syscall.SIGTERM}
+	if os.Getpid() == 1 { // A container's first process cannot end by its own signal, and Go then exits with 2.
+		signals = append(signals, syscall.SIGQUIT, syscall.SIGABRT)
+	}
+	return signals
+}
+
 // RefuseUnknownCommands makes every command that only groups others fail unless one of those is named. Cobra would
 // print help and succeed, so a mistyped check would pass everything. The program's name alone still asks for help.
 func RefuseUnknownCommands(cmd *cobra.Command) {
