@@ -102,6 +102,9 @@ type ForkChoice struct {
 	// Returning says that the consensus layer has yet to see finality reach a head that a quorum vouched for since
 	// it started. Until then a node that is still off may have called a later block final than Finality's.
 	Returning bool `json:"returning,omitempty"`
+	// Restarted says that the engine has started anew beside a running consensus layer, which has yet to see a block
+	// from after that become final. It may have been cut off, so the engine does not call Finality's block the newest.
+	Restarted bool `json:"restarted,omitempty"`
 	// ClockBehind says that the machine's clock is provably slow. It stops the head being served for
 	// a few seconds, even while blocks are mined and no lease is needed.
 	ClockBehind bool `json:"clock_behind,omitempty"`

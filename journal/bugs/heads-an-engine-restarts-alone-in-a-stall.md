@@ -4,10 +4,14 @@
 
 **How it showed.** Four validators were cut apart just as one called a payment final. It and another were killed, and the other two restarted only their engines. They gave the balance before the payment, and called it `pending`, until a third was back.
 
-**Cause.** A consensus process is `returning` only after its own start, so a new engine rejoins on a stalled lease.
+**Cause.** A consensus process was `returning` only after its own start, so a new engine rejoined on its first lease.
 
-**Fix.** None yet. Rejoining only on a lease that is not stalled is untried, and would refuse transfers after such a restart.
+**Fix.** It marks a new engine's leases `restarted`, until a block is final that is above the first head which it vouches for from then on. Meanwhile the engine names no head and no newest finalized block.
+In a stall it takes transfers, and calls `pending` whatever it has not seen become final, as any node in a stall does. That is no verdict.
 
-**Test.** `TestKnownIssueAnEngineThatRestartsAloneInAStallGivesAnOlderFinalizedBlock`.
+**Not chosen.** To rejoin on any lease that is not stalled: a cut takes 16 s to count as a stall, and an engine can restart in that time.
+To be `returning` again was built first. The engine then took no transfers in a stall, which the tests of crashes at the handoff demand.
 
-**Cost.** P15 stays broken in this case. A node that was cut off and never restarted may give the same answers (P41).
+**Test.** `TestAnEngineThatRestartsAloneGivesNoNewestBalanceUntilFinalityIsBack` on real processes, and `TestAnEngineThatRestartsAloneInAStallTakesTransfersAndNamesNoFinalizedBlock`.
+
+**Cost.** An engine that restarts in a stall serves no feed or newest balance until finality is back. Any other restart of it takes about one block longer. The engine API has one more field.

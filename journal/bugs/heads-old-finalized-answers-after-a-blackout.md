@@ -7,7 +7,7 @@
 **Cause.** A restarted node counted as caught up once it had its own finalized height back and heard a third of the stake. Neither shows what another node, or a newer copy of its own home, had called final.
 
 **Fix.** The consensus process marks its leases `returning` until finality reaches the first head that a quorum has vouched for since it started. That rule uses heights, and so needs no clock. Until it has a lease without the mark, the engine serves only what cannot change.
-The mark is the consensus process's, and not the engine's, so an engine that restarts beside a running one takes its word. If that process was cut off, [the engine can still give an older answer](heads-an-engine-restarts-alone-in-a-stall.md).
+Only that process's own start sets the mark, so [an engine that restarts alone needed another](heads-an-engine-restarts-alone-in-a-stall.md).
 
 **Test.** `TestAfterABlackoutANodeServesOnlyWhatCannotChangeUntilFinalityIsBack`, `TestAWholeHomeThatIsPutBackInAStallServesOnlyWhatCannotChange`, `TestBesideAKeyThatIsAdoptedTooSoonStakeThatSleptServesNoOldFinalizedBlock`. The last two used to assert the wrong answers, as limits.
 

@@ -43,7 +43,7 @@ func (c *Chain) Choose(ctx context.Context, choice engineapi.ForkChoice) error {
 			c.rememberHalt()
 		}
 		c.publisher.Signal(func(s *query.Signals) {
-			s.Lease, s.Halt, s.Returning = c.leaseUntil(choice.LeaseUntilMs), choice.Halt, choice.Returning
+			s.Lease, s.Halt, s.Returning, s.Restarted = c.leaseUntil(choice.LeaseUntilMs), choice.Halt, choice.Returning, choice.Restarted
 			s.EmptySlot, s.Stalled, s.ClockBehind = choice.EmptySlot, choice.Stalled, clock.Lease{}
 			s.Heard = c.config.Clock.Read().Lease(time.Duration(c.longestLeaseMs()) * time.Millisecond)
 			if choice.ClockBehind {

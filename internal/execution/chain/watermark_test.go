@@ -2,7 +2,6 @@ package chain_test
 
 import (
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -16,7 +15,6 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -35,6 +33,8 @@ type lostData struct {
 	older []byte
 	// returning is what the consensus layer says of itself.
 	returning bool
+	// restarted is what it says of the engine.
+	restarted bool
 }
 
 func newLostData(t *testing.T) *lostData {
@@ -77,6 +77,7 @@ func (h *lostData) answers(node *chaintest.Node, final *ledger.Block, stalled bo
 		Finality: &ledger.Finality{Header: final.Header, Proof: proof},
 
 		Head: final.Header.Hash(), LeaseUntilMs: h.net.NowMs.Load() + chaintest.SlotMs, Stalled: stalled, Returning: h.returning,
+		Restarted: h.restarted,
 	}))
 	return node.Status().ServesFinal
 }
@@ -331,16 +332,24 @@ func TestANodeHasCaughtUpWhetherOrNotAnyoneAskedItThen(t *testing.T) {
 }
 
 // Its consensus process has run all along, and so is not returning, but was cut off as the last block became final.
-func TestKnownIssueAnEngineThatRestartsAloneInAStallGivesAnOlderFinalizedBlock(t *testing.T) {
+func TestAnEngineThatRestartsAloneInAStallTakesTransfersAndNamesNoFinalizedBlock(t *testing.T) {
 	h := newLostData(t)
 	check(t, os.WriteFile(h.path, h.older, 0o600))
 	node := h.start()
-	h.answers(node, h.blocks[1], true)
-	var symptom error
-	if served, err := node.Latest(query.ViewFinalized); err == nil && served.Header.Height < h.blocks[2].Header.Height {
-		symptom = fmt.Errorf("it serves block %d, though the next was final elsewhere before it started", served.Header.Height)
+	h.restarted = true
+	for _, stalled := range []bool{false, true, false} {
+		h.answers(node, h.blocks[1], stalled)
+		for _, view := range []query.View{query.ViewFinalized, query.ViewHead} {
+			if _, err := node.Latest(view); !errors.Is(err, readiness.ErrSyncing) || node.Status().NamesFinal {
+				t.Errorf("in a stall: %t, it names a block, or gives %v", stalled, err)
+			}
+		}
 	}
-	knownissue.Shows(t, symptom)
+	check(t, refusal(node))
+	h.restarted = false
+	h.answers(node, h.blocks[2], false)
+	_, err := node.Latest(query.ViewFinalized)
+	check(t, err)
 }
 
 func TestANodeThatReturnsWhileBlocksComeServesNothingUntilItServesAll(t *testing.T) {

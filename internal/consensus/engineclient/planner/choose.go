@@ -27,6 +27,7 @@ type (
 		EmptySlot       uint64 // See [engineapi.ForkChoice].
 		Stalled         bool   // Likewise.
 		Returning       bool   // Likewise.
+		Restarted       bool   // Likewise.
 		ClockBehind     bool   // Likewise.
 		Halt            string
 		Certified       wire.Hash // A beacon block. See [engineapi.ForkChoice].
@@ -182,7 +183,7 @@ func (p *Planner) choose() {
 func (p *Planner) compose() *sending {
 	choice, busy, first := p.choice, p.busy(), p.refreshAtMs == 0
 	next := &sending{ForkChoice: engineapi.ForkChoice{
-		Head: p.sent.Head, Wanted: p.wanted, Run: p.run, Returning: choice.Returning,
+		Head: p.sent.Head, Wanted: p.wanted, Run: p.run, Returning: choice.Returning, Restarted: choice.Restarted,
 		EmptySlot: choice.EmptySlot, Stalled: choice.Stalled, ClockBehind: choice.ClockBehind, Halt: choice.Halt,
 	}}
 	if p.engine.finalized == 0 && !choice.Certified.IsZero() {

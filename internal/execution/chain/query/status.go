@@ -37,6 +37,7 @@ type Signals struct {
 	Lease, ClockBehind clock.Lease
 	EmptySlot          uint64
 	Stalled, Returning bool
+	Restarted          bool
 	Halt               string
 
 	// Heard runs from the last fork choice for as long as a lease could. It is zero before the first.
@@ -87,7 +88,7 @@ func (r *Reader) Status() Status {
 	state, reason := m.readiness()
 	status := Status{
 		Head: m.Head.Header, Tip: m.Tip.Header, Terminal: m.terminal, Phase: m.Phase(),
-		Syncing: reason, ServesFinal: state >= readiness.HistoryOnly, NamesFinal: state >= readiness.FinalOnly,
+		Syncing: reason, ServesFinal: state >= readiness.HistoryOnly, NamesFinal: m.allows(state, readiness.FinalOnly),
 		Halted: m.halted(), ClockJumps: m.jumps, HistoryFrom: m.Meta.From, Floor: m.floor, Eras: m.signals.Eras,
 	}
 	if m.Final != nil {
@@ -113,15 +114,28 @@ func (m *Moment) halted() string { return cmp.Or(m.signals.Fault, m.signals.Halt
 // readiness says what the node may serve, and why it may not serve more. It depends on the moment alone, and changes nothing.
 func (m *Moment) readiness() (readiness.State, readiness.Reason) {
 	state, reason := m.standing()
-	if m.progress.rejoined || m.Section == nil || m.workCounts() {
+	if m.knowsNewest() {
 		return state, reason
 	}
 	most := readiness.Unready // While blocks come, it rejoins within seconds, and then serves everything at once.
-	if m.progress.sawStall {
+	if m.progress.sawStall && m.progress.rejoined {
+		most = readiness.InTouch
+	} else if m.progress.sawStall {
 		most = readiness.HistoryOnly
 	}
 	return min(state, most), cmp.Or(reason, readiness.Starting.Because(
 		"it has seen no new block become final since it started, so it cannot tell what is final now"))
+}
+
+// knowsNewest reports whether the node has all that was final anywhere when it started.
+func (m *Moment) knowsNewest() bool {
+	return m.progress.confirmed || m.Section == nil || m.workCounts()
+}
+
+// allows has the one exception to the order of states: an engine that restarts alone in a stall takes transfers, but
+// calls no finalized block the newest.
+func (m *Moment) allows(state, least readiness.State) bool {
+	return state >= least && (least != readiness.FinalOnly || m.knowsNewest())
 }
 
 // standing is the readiness that the node has once it has rejoined.
@@ -147,7 +161,7 @@ func (m *Moment) standing() (readiness.State, readiness.Reason) {
 
 // require fails with [readiness.ErrSyncing] unless the node has reached that state.
 func (m *Moment) require(least readiness.State) error {
-	if state, reason := m.readiness(); state < least {
+	if state, reason := m.readiness(); !m.allows(state, least) {
 		return reason.Err()
 	}
 	return nil
@@ -160,6 +174,8 @@ type progress struct {
 	legacy, mined, byQuorum bool
 	// rejoined says that the node has been in touch under a lease that was not marked as returning.
 	rejoined bool
+	// confirmed says that such a lease was not marked as restarted either.
+	confirmed bool
 	// sawStall says that it has been in touch in a stall, so that rejoining may take any time.
 	sawStall bool
 	// vouched outlives a restart, in the [Watermark].
@@ -207,7 +223,9 @@ func (m *Moment) advanced() progress {
 	if state, _ := m.standing(); state < readiness.InTouch {
 		return p
 	}
-	p.rejoined = p.rejoined || m.signals.Lease.Left(m.at) > 0 && !m.signals.Returning
+	if m.signals.Lease.Left(m.at) > 0 && !m.signals.Returning {
+		p.rejoined, p.confirmed = true, p.confirmed || !m.signals.Restarted
+	}
 	p.sawStall = p.sawStall || m.signals.Stalled
 	p.vouched = max(p.vouched, m.voucher())
 	p.byQuorum = p.byQuorum || p.vouched == byQuorum
