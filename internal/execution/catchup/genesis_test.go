@@ -17,6 +17,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/internal/execution/state"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 )
 
@@ -28,8 +29,13 @@ type namedNetwork struct {
 }
 
 func newNamedNetwork(t *testing.T) *namedNetwork {
-	n := &namedNetwork{Network: crowdedNetwork(t), t: t}
-	accounts, err := n.Node(nil).State().Committed().Pin()
+	return launchFrom(t, crowdedNetwork(t).Node(nil))
+}
+
+// launchFrom makes a node's network begin anew, with the state that the node has reached.
+func launchFrom(t *testing.T, old *chaintest.Node) *namedNetwork {
+	n := &namedNetwork{Network: old.Network, t: t}
+	accounts, err := old.State().Committed().Pin()
 	n.must(err)
 	var content bytes.Buffer
 	file := state.NewFileWriter(&content)
@@ -188,5 +194,43 @@ func TestASnapshotThatIsOnlyOfferedCostsNoneOfTheNamedStateThatWasFetched(t *tes
 			return begun != nil && len(begun.Wanted()) > 1
 		})
 		late.awaitFinal(final)
+	})
+}
+
+// Only a chain that begins with an exported state has counted accounts while its blocks are mined.
+func TestAStopgapThatPaysACountedAccountIsValidAcrossMidnight(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		old := chaintest.NewNetwork(t).Node(chaintest.ThresholdAt(1))
+		terminal, shop := old.Mine(old.GenesisBlock()), old.Network.Address(1)
+		counting := old.Network.Sign(1, ledger.Transfer{
+			Fee: 50, ExpiresAtMs: chaintest.GenesisMs + ledger.LifetimeMaxMs,
+			Bundle: &ledger.Bundle{Steps: []ledger.Step{{Kind: ledger.StepCount, From: shop, To: shop}}},
+		})
+		counted, err := old.Build(builder.Request{
+			Kind: ledger.KindStaked, Version: ledger.Version3, Parent: terminal.Header.Hash(),
+			TimeMs: terminal.Header.TimeMs + chaintest.SlotMs, Candidates: []ledger.Transfer{counting},
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		old.Take(counted)
+		old.MustFollow(counted, counted)
+
+		const dayMs = 24 * 60 * 60 * 1000
+		const midnightMs = (chaintest.GenesisMs/dayMs + 1) * dayMs
+		old.Network.Genesis.TimeMs = midnightMs - 2*chaintest.BlockTimeMs
+		n := launchFrom(t, old)
+		node := start(t, n.Node(nil, n.withFile)).awaitAccounts().Node
+		sale := n.Sign(0, ledger.Transfer{Payee: shop, Amount: 5, Fee: 1, ExpiresAtMs: midnightMs + 60_000})
+		template, err := node.Build(builder.Request{Parent: node.HashAt(0), TimeMs: midnightMs - 2, Candidates: []ledger.Transfer{sale}})
+		n.must(err)
+		empty := node.Mine(node.GenesisBlock())
+		for _, timeMs := range []uint64{midnightMs, midnightMs - 1} {
+			block, err := builder.Stopgap(node.Reader, builder.Request{Parent: empty.Header.Hash(), TimeMs: timeMs}, nil, template)
+			n.must(err)
+			if n.must(node.Import(chaintest.Seal(block))); timeMs < midnightMs && len(block.Body.Transfers) != 1 {
+				t.Error("on the template's own day it lacks the sale")
+			}
+		}
 	})
 }

@@ -78,7 +78,7 @@ func stillHolds(template, empty *ledger.Block, find func(wire.Hash) *ledger.Bloc
 		hash = between.Header.Parent
 	}
 	dead := func(t ledger.Transfer) bool { return !t.LiveAt(empty.Header.TimeMs) }
-	// The queue names each deposit by its block's height.
+	// The queue names each deposit by its block's height, and an account's count has the day of its last entry.
 	return template.Header.FeeAccount == empty.Header.FeeAccount && len(archive.RequestsIn(template)) == 0 &&
-		!slices.ContainsFunc(template.Body.Transfers, dead)
+		ledger.DayOf(template.Header.TimeMs) == ledger.DayOf(empty.Header.TimeMs) && !slices.ContainsFunc(template.Body.Transfers, dead)
 }
