@@ -16,7 +16,8 @@
 //     Nor does any transfer that has waited through several blocks with room for it, nor a crowd that is renewed meanwhile.
 //   - While blocks are being made, clients may lengthen a long backlog only slowly (pace.go).
 //   - A client's transfer is kept until it is final, or finalized time has passed its expiry. Before the handoff the head's
-//     time and the clock must both have. It is in a log on disk (log.go), and if it needs nothing for now, only there (shelf.go).
+//     time and the clock must both have, and for an hour of uptime unless a block has it.
+//     It is in a log on disk (log.go), and if it needs nothing for now, only there (shelf.go).
 //     So it outlives a power cut, an undone block and the loss of its place, and it is offered to peers
 //     meanwhile (offer.go). If no more can be kept a client is refused, and none that was taken is let go (kept.go).
 //   - What peers relay is only in memory, since their own nodes keep it, until a client asks for its status here.

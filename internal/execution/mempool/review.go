@@ -63,7 +63,8 @@ func (p *Pool) reviewAll(slots []slot) (lacking []charge, leavers []leaver) {
 	p.mu.Unlock()
 	found := p.ledger.Inclusions(len(copies), func(i int) (wire.Hash, uint64) { return copies[i].ID, copies[i].ExpiresAtMs })
 	p.mu.Lock()
-	nowMs, passedMs, endedMs := p.config.Clock.NowMs(), p.passedMs(), p.endedMs(finalMs)
+	nowMs, passedMs := p.config.Clock.NowMs(), p.passedMs()
+	endedMs, minedEndedMs := p.endedMs(finalMs)
 	for _, i := range slots {
 		c, place := p.kept.charges.at(i), query.Inclusion{}
 		_, e := p.waiting.find(c.id)
@@ -77,10 +78,12 @@ func (p *Pool) reviewAll(slots []slot) (lacking []charge, leavers []leaver) {
 			p.kept.setMined(c, false)
 		}
 		if !c.mined && c.expiresAtMs < max(passedMs, endedMs) {
-			p.expire(c.id, c.expiresAtMs)
+			if _, noted := p.expired.get(c.id); !noted { // A charge may be reviewed again before it is shelved.
+				p.expire(c.id, c.expiresAtMs)
+			}
 		}
 		switch {
-		case place.Final || c.expiresAtMs < endedMs:
+		case place.Final || c.expiresAtMs < endedMs || c.mined && c.expiresAtMs < minedEndedMs:
 			p.discharge(i)
 		case !c.mined && c.expiresAtMs < passedMs || place.Height > 0 && excess > 0 && (c.offers > 0 || !p.shadowed):
 			p.kept.sleep(i, firstOfferUpkeeps)

@@ -171,13 +171,14 @@ func (p *Pool) sortOut(keys [][]byte, saved []keptRow, shadowed bool) (orphans [
 	found := p.ledger.Inclusions(len(saved), func(i int) (wire.Hash, uint64) { return saved[i].ID, saved[i].Transfer.ExpiresAtMs })
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	nowMs, passedMs, endedMs := p.config.Clock.NowMs(), p.passedMs(), p.endedMs(finalMs)
+	nowMs, passedMs := p.config.Clock.NowMs(), p.passedMs()
+	endedMs, minedEndedMs := p.endedMs(finalMs)
 	for i := range saved {
 		id, expiresAtMs, mined := saved[i].ID, saved[i].Transfer.ExpiresAtMs, found[i].Height > 0
 		switch {
 		case found[i].Final || p.keeps(id):
-		case expiresAtMs < endedMs:
-			if !mined {
+		case expiresAtMs < endedMs || mined && expiresAtMs < minedEndedMs:
+			if !mined && finalMs > 0 { // Otherwise it expired an hour ago, and must not pass for the newest.
 				p.expire(id, expiresAtMs)
 			}
 		case isOrphanKey(keys[i]):

@@ -4,11 +4,13 @@ import (
 	"maps"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
+	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -212,4 +214,42 @@ func TestATransferWhoseBlockIsUndoneAsItComesOffTheShelfIsNotTakenForMined(t *te
 	}}
 	b.tick()
 	b.wantMined([]ledger.Transfer{transfer})
+}
+
+// A miner's own block bears its clock's time, so the two agree however wrong they are.
+func TestAMinerWithAFastClockLosesNoTransfer(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		b := newBench(t, 10, vfs.NewMem())
+		b.config.Clock = func() clock.Reading {
+			return clock.Reading{Wall: time.UnixMilli(int64(b.nowMs)), Mono: time.UnixMilli(startMs)}
+		}
+		b.restart(b.config.FS)
+		waiting := b.fill(1, 10)
+		b.tick()
+		for _, b.nowMs = range []uint64{startMs + 5*ledger.LifetimeMaxMs, startMs} {
+			if restarts {
+				b.restart(b.config.FS)
+			}
+			b.HeadMoved(nil, b.block())
+			for range 2 * firstOfferUpkeeps {
+				b.tick()
+			}
+		}
+		b.wantHeld(waiting...)
+	}
+}
+
+func TestBeforeTheHandoffAnExpiredTransferIsDeletedWithinTwoHours(t *testing.T) {
+	b := newBench(t, 10, vfs.NewMem())
+	b.fill(1, 10)
+	for minutes := 1; minutes <= 125; minutes++ {
+		b.nowMs += 60_000
+		b.HeadMoved(nil, b.block())
+		if b.tick(); minutes == 60 && b.shelved() != 10 {
+			t.Errorf("after an hour %d are on the shelf", b.shelved())
+		}
+	}
+	if b.wantKept(0); b.shelved() > 0 {
+		t.Errorf("%d stay on the shelf", b.shelved())
+	}
 }

@@ -54,6 +54,7 @@ func (p *Pool) retire() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.confirmedMs = confirmedMs
+	p.aging.note(min(p.headTimeMs, p.config.Clock.NowMs()), p.uptimeMs())
 	passedMs := p.passedMs()
 	for i, e := range p.waiting.entries.all() {
 		if e.expiresAtMs < passedMs {
