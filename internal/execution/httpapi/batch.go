@@ -26,14 +26,11 @@ func (s *Server) sendBatch(c *call) error {
 	if err != nil {
 		return err
 	}
-	open := those(inquiries, (*inquiry).open)
-	if len(open) >= priorityTransfersMin {
-		poll.stay = admission.Priority
-	}
 	if c.wantsStream() {
-		return s.streamBatch(c, poll, inquiries, open)
+		return s.streamBatch(c, poll, inquiries)
 	}
-	if err := s.await(c, poll, open, nil); err != nil {
+	s.reconsider(c, inquiries, nil)
+	if err := s.awaitBatch(c, poll, inquiries, nil); err != nil {
 		return err
 	}
 	s.awaitKept(inquiries...)
@@ -46,14 +43,27 @@ func (s *Server) sendBatch(c *call) error {
 	})
 }
 
+func (s *Server) awaitBatch(c *call, poll longPoll, inquiries []*inquiry, report func([]*inquiry) error) error {
+	open := those(inquiries, (*inquiry).open)
+	if len(open) >= priorityTransfersMin {
+		poll.stay = admission.Priority
+	}
+	return s.await(c, poll, open, report)
+}
+
 // streamBatch tells of each transfer when it is taken or refused, and again when it is final. If the wait
 // ends first, it tells of those that the mempool does not have.
-func (s *Server) streamBatch(c *call, poll longPoll, inquiries, open []*inquiry) error {
+func (s *Server) streamBatch(c *call, poll longPoll, inquiries []*inquiry) error {
 	report := func(news []*inquiry) error { return s.streamResults(c, news) }
-	if err := report(those(inquiries, func(q *inquiry) bool { return q.unsent == nil })); err != nil {
+	if err := report(those(inquiries, func(q *inquiry) bool { return q.unsent == nil && !q.unfunded() })); err != nil {
 		return err
 	}
-	if err := s.await(c, poll, open, report); err != nil {
+	if judged := s.reconsider(c, inquiries, report); len(judged) > 0 {
+		if err := report(judged); err != nil {
+			return err
+		}
+	}
+	if err := s.awaitBatch(c, poll, inquiries, report); err != nil {
 		return err
 	}
 	if refused := those(inquiries, func(q *inquiry) bool { return q.unsent != nil }); len(refused) > 0 {
@@ -79,7 +89,7 @@ func (s *Server) submitBatch(c *call, wish receiptWish) (inquiries []*inquiry, _
 			if transfer, problem := rest.DecodeTransfer(text); problem != nil {
 				q.err = problem
 			} else {
-				q.unsent = &transfer
+				q.given, q.unsent = &transfer, &transfer
 			}
 			inquiries = append(inquiries, q)
 		}

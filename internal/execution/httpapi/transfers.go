@@ -29,7 +29,7 @@ func (s *Server) sendTransfer(c *call) error {
 	if problem != nil {
 		return problem
 	}
-	q, backlogged := &inquiry{wish: wish, subnet: c.Subnet(), unsent: &transfer}, s.Pool.Backlogged()
+	q, backlogged := &inquiry{wish: wish, subnet: c.Subnet(), given: &transfer, unsent: &transfer}, s.Pool.Backlogged()
 	// A payer who outbids a backlog may share an address with the flood, as behind a processor or a proxy.
 	if suggested := s.Pool.SuggestedFee(); suggested > s.Pool.MinFee() && transfer.Bid() >= suggested {
 		c.Favor()
@@ -47,11 +47,12 @@ func (s *Server) sendTransfer(c *call) error {
 	if err := s.offers.Turn(c.r.Context(), c.Call, q); err != nil {
 		return err
 	}
+	s.reconsider(c, []*inquiry{q}, nil)
 	// A client who is told no news comes straight back, and a flood of those takes the processor from the
 	// blocks that would end it. So that answer takes a second, even if the client cannot wait or did not ask to.
 	// A strained node may turn transfers away in the second before its mempool shows a backlog.
 	if (q.unsent != nil && (backlogged || s.gate.Strained()) || repeated && q.open()) &&
-		(poll.wait < pauseFor || !c.MayWait(poll.stay)) && s.Chain.Status().Finalized != nil {
+		(poll.wait < pauseFor || !c.MayWait(poll.stay)) && s.hasFinality() {
 		poll.wait, poll.stay = pauseFor, max(poll.stay, admission.Pause)
 	}
 	if q.open() {
@@ -65,6 +66,11 @@ func (s *Server) sendTransfer(c *call) error {
 	}
 	return writeStatus(c.w, submittedCode(q.status), q)
 }
+
+// hasFinality keeps the chain's large status off the stack of a call that goes on to wait.
+//
+//go:noinline
+func (s *Server) hasFinality() bool { return s.Chain.Status().Finalized != nil }
 
 func (s *Server) optionsOf(r *http.Request) (poll longPoll, wish receiptWish, err error) {
 	if poll, err = s.longPollOf(r); err == nil {

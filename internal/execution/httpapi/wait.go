@@ -38,6 +38,8 @@ type inquiry struct {
 	subnet      uint64 // Its caller's.
 	// unsent is the caller's transfer, until it has been taken or refused for another reason than a lack of room.
 	unsent *ledger.Transfer
+	// given is the same, and outlasts a refusal, for [Server.reconsider].
+	given *ledger.Transfer
 
 	status rest.TransferStatus
 	err    error

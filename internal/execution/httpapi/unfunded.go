@@ -1,0 +1,40 @@
+package httpapi
+
+import (
+	"errors"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/httpapi/admission"
+	"github.com/larchmont-pay/larchmont/internal/readiness"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
+)
+
+// fundingWaitMax is far longer than a block that is final elsewhere takes to reach a node that is in touch.
+const fundingWaitMax = 2 * time.Second
+
+func (q *inquiry) unfunded() bool { return hasCode(q.err, rest.CodeUnfunded) }
+
+// reconsider offers the transfers that were refused as unfunded once more, when a block that is as new as the call is
+// final here. Their funding may be in one that another node has just called final. It returns those that are no longer
+// unsent. Meanwhile it calls report, if there is one, as a sign of life.
+func (s *Server) reconsider(c *call, inquiries []*inquiry, report func([]*inquiry) error) []*inquiry {
+	refused := those(inquiries, (*inquiry).unfunded)
+	if len(refused) == 0 || !s.hasFinality() || !c.MayWait(admission.Poll) {
+		return refused
+	}
+	for askedMs, began := s.Clock.NowMs(), time.Now(); ; {
+		final, _ := s.watches.latest()
+		wait, slept := min(pulseInterval, fundingWaitMax-time.Since(began)), time.Now()
+		if wait <= 0 || !errors.Is(s.Chain.CheckFresh(askedMs, time.Millisecond), readiness.ErrSyncing) {
+			break
+		}
+		interrupted := !s.awaitFinalized(c, final+1, wait) && time.Since(slept) < wait
+		if interrupted || report != nil && report(nil) != nil {
+			return refused
+		}
+	}
+	for _, q := range refused {
+		q.unsent = q.given
+	}
+	return s.offerAll(c, refused)
+}
