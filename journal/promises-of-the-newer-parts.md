@@ -50,9 +50,9 @@ As of e175370b. Sources: docs/bundles.md, docs/merchants.md, docs/going-live.md,
 
 ## Leads
 
-- A miner with a fast clock may delete live pending transfers before the handoff (`endedMs`).
-- `stillHolds` may mine an invalid block across midnight on a chain that has counted accounts.
-- After a blackout, the tail of a backlog drained at about 1,024 a block, so a larger one may expire while blocks have room.
+- A miner with a fast clock may delete live pending transfers before the handoff (`endedMs`). [It did](bugs/mempool-a-miner-with-a-fast-clock.md).
+- `stillHolds` may mine an invalid block across midnight on a chain that has counted accounts. [It did](bugs/miner-a-stopgap-across-midnight.md).
+- After a blackout, the tail of a backlog drained at about 1,024 a block, so a larger one may expire while blocks have room. [It does](bugs/mempool-a-vast-backlog-at-one-node.md).
 - A full disk under the mempool's log, or under a signer; wrong clocks on a signer; one-way cuts between it and its nodes.
 - `request wait` for an uncounted account on a busy chain may never finish its search. One request in ten with a life of 2 s was rejected though paid at once.
 - Go's `Pay` and `PayAll` take no cosigners, and save an incomplete bundle before they refuse it.

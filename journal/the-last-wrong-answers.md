@@ -49,3 +49,5 @@ The builder alone knows exactly who is short, and the mempool alone what waits. 
 A block with room has tried everything, and declines it. Sparing earns no fee, so a block does it for 4,096 at most. To put such payers last in the mempool's order was not built: it knows only floors under balances, and none after a reorg.
 
 A bundle is now listed as funding for each payee. With every such link in a slab of its own, a kept transfer took 145 bytes, against a budget of 140. So the first link stays inline, and the others share an eighth of the pool's size.
+
+`TestKnownIssueInAVastBacklogAPaymentIsDeclinedBeforeItsFundingComes` shows the 4,097th such payment being declined.

@@ -8,7 +8,9 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/builder"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/network"
 )
 
 // wired is an engine whose parts are joined as in production, and none of them running. Its pool holds one transfer.
@@ -104,4 +106,19 @@ func TestAMinerMovesToABlockThatAwaitsTheEngineAndComesBackIfItIsInvalid(t *test
 			t.Errorf("refused %t, and the tip is %+v", refused, tip)
 		}
 	}
+}
+
+// The threshold is three blocks away, and the node has heard nobody for minutes, in which the others have handed off.
+func TestKnownIssueANodeThatIsCutOffAtTheHandoffGoesOnMining(t *testing.T) {
+	w := newWired(t)
+	head := w.chain.Head()
+	w.must(w.chain.SetSettings(&network.Handoff{Threshold: head.TotalWork + 3*head.Difficulty}))
+	if w.chain.Status().Syncing.IsZero() {
+		t.Fatal("it does not know that it is cut off")
+	}
+	var symptom error
+	if (mining{w.node}).Tip().Minable {
+		symptom = errors.New("it mines")
+	}
+	knownissue.Shows(t, symptom)
 }

@@ -2,6 +2,7 @@ package chain_test
 
 import (
 	"encoding/binary"
+	"errors"
 	"reflect"
 	"slices"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/builder"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -181,4 +183,25 @@ func TestPaymentsThatCannotPayTheirFeesHoldNoRoomWhileTheyWait(t *testing.T) {
 	if check(t, err); len(block.Body.Transfers) != 2 || block.Header.IsFull() {
 		t.Errorf("the block has %d of the two that can pay a fee, and says that it is full: %t", len(block.Body.Transfers), block.Header.IsFull())
 	}
+}
+
+func TestKnownIssueInAVastBacklogAPaymentIsDeclinedBeforeItsFundingComes(t *testing.T) {
+	const payouts, price = 4097, 1000
+	network := chaintest.NewNetwork(t)
+	shop, supplier := network.Address(1), network.Address(2)
+	node := network.Node(nil, func(c *chain.Config) { c.MayFund = func(a ledger.Address) bool { return a == shop } })
+	waiting := []ledger.Transfer{network.Pay(1, supplier, chaintest.Funds-price)}
+	for range payouts {
+		waiting = append(waiting, network.Pay(1, supplier, price))
+	}
+	block, err := node.Build(builder.Request{
+		Kind: ledger.KindWork, Parent: node.HashAt(0), TimeMs: chaintest.GenesisMs + 1, FeeAccount: ledger.BurnAccount,
+		TransfersMax: 2, Candidates: append(waiting, network.Pay(0, shop, 2*payouts*price)),
+	})
+	check(t, err)
+	var symptom error
+	if slices.Contains(block.Body.Outcomes, ledger.Declined) {
+		symptom = errors.New("a payout is declined, though the takings that cover them all are waiting")
+	}
+	knownissue.Shows(t, symptom)
 }

@@ -3,11 +3,13 @@ package mempool
 import (
 	"cmp"
 	"encoding/binary"
+	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -300,4 +302,19 @@ func TestOnAShadowChainOnePayoutDoesNotStarveTheOtherPayers(t *testing.T) {
 	if len(fetched) < len(all) {
 		t.Errorf("only %d of %d have been offered", len(fetched), len(all))
 	}
+}
+
+// After a blackout a transfer is only at the node that took it, since what peers relay is only in memory.
+func TestKnownIssueAVastBacklogThatOnlyOneNodeHoldsExpiresWhileBlocksHaveRoom(t *testing.T) {
+	const lifeSeconds = 30
+	h := newHolder(t)
+	backlog := h.hold("a client's", 1, 35_000, 1)
+	h.tick()
+	h.nowMs = backlog[0].ExpiresAtMs - 1000*lifeSeconds
+	h.restart(h.config.FS)
+	var symptom error
+	if h.play(lifeSeconds); h.Len() > 0 {
+		symptom = fmt.Errorf("%d of %d are in no block at their expiry, and at most %d were offered in a second", h.Len(), len(backlog), h.busiestList)
+	}
+	knownissue.Shows(t, symptom)
 }

@@ -1,0 +1,13 @@
+# A vast backlog that only one node holds expires while blocks have room
+
+**Who found it.** A model that checked the promises of the newer parts, from how a backlog drained after a blackout.
+
+**How it showed.** In a test of the mempool, a node restarted with 35,000 transfers of one payer that had 30 s to live. Blocks took all that it offered, and 12,643 were left.
+
+**Cause.** What peers relay is only in memory, so after a blackout each transfer is at one node. That offers at most 1,024 a second, and fewer until blocks have taken some. If it has validators, their own blocks take the rest.
+
+**Fix.** None yet. Peers take only four lists of ids a second from a node, for its own and relayed transfers together, so a higher budget would only move the size at which this begins.
+
+**Test.** `TestKnownIssueAVastBacklogThatOnlyOneNodeHoldsExpiresWhileBlocksHaveRoom`.
+
+**Cost.** Those transfers are rejected as expired, which is true, and must be signed again. No money moves.
