@@ -87,15 +87,32 @@ func TestADraftFromAnOldFileDoesNotOverwriteANewerOne(t *testing.T) {
 }
 
 // The second of two drafts outnumbers a file that neither was made from.
-func TestKnownIssueDraftsFromAnOldFileUndoANewerOne(t *testing.T) {
+func TestDraftsFromAnOldFileDoNotUndoANewerOne(t *testing.T) {
 	added := " --signer " + enterHome(t, "")
 	signer := " --needed 1 --signer " + succeed(t, "keys show network.key")
 	succeed(t, "network signers network.json --out newer.json"+signer+added)
 	succeed(t, "network install newer.json --home h")
 	succeed(t, "network upgrade network.json --out draft.json")
 	succeed(t, "network signers draft.json"+signer)
+	refuse(t, "network install draft.json --home h", "who signs")
+	succeed(t, "network install draft.json --home h --undo")
+}
+
+// The draft is, byte for byte, the file that would follow a third one which put the first signers back on purpose.
+func TestKnownIssueAHomeThatNeverHadTheEarlierSignersTakesAFileThatBringsThemBack(t *testing.T) {
+	added := " --signer " + enterHome(t, "")
+	first, err := home.ReadNetwork("network.json")
+	kept, keptErr := revisions.Open("h")
+	noErrors(t, err, keptErr)
+	noErrors(t, kept.SetInstalled(first.Revision()))
+	succeed(t, "network signers network.json --out newer.json --needed 1 --signer "+succeed(t, "keys show network.key")+added)
+	succeed(t, "network install newer.json --home h")
+	succeed(t, "network upgrade network.json --out draft.json --sequence 4")
+	refuse(t, "network install draft.json --home h", "who signs")
+
+	succeed(t, "node init --home late --network newer.json")
 	var symptom error
-	if said, code := run(t, "network install draft.json --home h"); code == 0 {
+	if said, code := run(t, "network install draft.json --home late"); code == 0 {
 		symptom = errors.New(said)
 	}
 	knownissue.Shows(t, symptom)

@@ -167,12 +167,19 @@ func installCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 	}
 	dir := homeFlag(cmd)
+	// This lets signers go back on a file. It is off because a draft from an old file does the same by mistake.
+	// Turn it on when they say that they mean it: journal/bugs/network-a-draft-from-an-old-file.md.
+	undo := cmd.Flags().Bool("undo", false, "take the file although it brings back an earlier plan or earlier signers")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		file, err := findNetwork(*dir, args[0])
 		if err != nil {
 			return err
 		}
-		taken, err := operator.Install(cmd.Context(), *dir, file)
+		install := operator.Install
+		if *undo {
+			install = operator.InstallUndoing
+		}
+		taken, err := install(cmd.Context(), *dir, file)
 		if err != nil {
 			return err
 		}

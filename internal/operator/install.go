@@ -30,7 +30,17 @@ const (
 
 // Install makes file the network file of a home, and reports whether a running node has taken it.
 // The engine decides. A file that it refuses is not left there, since it could not start again on it.
+// Nor is the engine shown a file that would bring back an earlier plan or earlier signers.
 func Install(ctx context.Context, dir home.Home, file *network.File) (taken bool, err error) {
+	return install(ctx, dir, file, false)
+}
+
+// InstallUndoing is [Install] for a file that is meant to bring those back.
+func InstallUndoing(ctx context.Context, dir home.Home, file *network.File) (taken bool, err error) {
+	return install(ctx, dir, file, true)
+}
+
+func install(ctx context.Context, dir home.Home, file *network.File, mayUndo bool) (taken bool, err error) {
 	node, err := PublicAPI(dir)
 	if err := cmp.Or(dir.CheckUser(), err); err != nil {
 		return false, err
@@ -46,6 +56,9 @@ func Install(ctx context.Context, dir home.Home, file *network.File) (taken bool
 		return false, err
 	}
 	revision := file.Revision()
+	if err := checkUndoesNothing(dir, kept, revision); err != nil && !mayUndo {
+		return false, err
+	}
 	before, err := node.Handoff(ctx)
 	switch {
 	case errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, os.ErrNotExist):

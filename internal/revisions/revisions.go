@@ -51,6 +51,7 @@ func InstallCommand(name string, dir home.Home) string {
 type entry struct {
 	network.Notice
 
+	signers      network.Signers
 	replaces     network.Replaced
 	deserted     bool
 	plan         network.Plan
@@ -236,7 +237,7 @@ func (s *Store) verify(notice *network.Notice) error {
 func (s *Store) remember(revision *network.Revision) {
 	s.kept[revision.Name()] = entry{
 		Notice: *revision.Notice(), current: s.verify(revision.Notice()) == nil,
-		replaces: revision.Handoff().Replaced(), deserted: isDeserted(revision),
+		signers: revision.Signers(), replaces: revision.Handoff().Replaced(), deserted: isDeserted(revision),
 		plan: revision.Handoff().Plan(), earlierPlans: revision.EarlierPlans(),
 	}
 }
@@ -279,6 +280,18 @@ func (s *Store) Highest() uint64 {
 		return newest[0].Sequence
 	}
 	return 0
+}
+
+// SignersBefore returns the signers of each kept revision with a lower number.
+func (s *Store) SignersBefore(sequence uint64) (signers []network.Signers) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, e := range s.standing() {
+		if e.Sequence < sequence {
+			signers = append(signers, e.signers)
+		}
+	}
+	return signers
 }
 
 // Plans lists each end to mining that a kept revision has or lists, once. It leaves out those for another beacon genesis.

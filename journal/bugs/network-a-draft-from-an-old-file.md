@@ -6,13 +6,17 @@
 
 **Cause.** A file holds all the settings, and does not name the one that it was made from.
 
-**Fix.** In part. No node takes a file that drops its beacon genesis or the new rules. A draft overwrites no file with a higher number, and one that skips numbers says what it undoes. A single draft with no `--sequence` has a number that is in use, and is refused for that.
-A plan or a change of signers can still be undone by the second of two drafts. Three remedies were weighed, and none was built:
+**Fix.** No node takes a file that drops its beacon genesis or the new rules. A draft overwrites no file with a higher number, and one that skips numbers says what it undoes. A single draft with no `--sequence` has a number that is in use, and is refused for that.
+`network install` also refuses a file that brings back an earlier plan or earlier signers, unless it is given `--undo`. It tells from the settings: a file lists the plan of each that it was made from, the home keeps the earlier files, and no command changes both the signers and the handoff.
+
+**What is left.** A home that began with the newer file, and is given one that skips a number, takes the earlier signers back. No check can tell: that file is byte for byte the one that would follow a deliberate return to them. Every node that ran the older file refuses it, so it spreads only if such a newcomer publishes it. A file that is copied into a home by hand is not checked either.
+
+Three other remedies were weighed:
 
 - To name the parent in the file. The first release refuses a file with a field that it does not know, and a node that skips a file could not check it.
-- To refuse a file that does not list the installed plan. That is also how signers overrule a wrong draft, or a thief's file.
+- To refuse every file that does not list the installed plan. That is also how signers overrule a wrong draft, or a thief's file.
 - A record with each signer's key of what it has signed. It cannot tell a published file from a draft that was thrown away.
 
-**Test.** `TestADraftFromAnOldFileDoesNotOverwriteANewerOne`, and `TestKnownIssueDraftsFromAnOldFileUndoANewerOne` for what is open.
+**Test.** `TestADraftFromAnOldFileDoesNotOverwriteANewerOne`, `TestDraftsFromAnOldFileDoNotUndoANewerOne`, `TestAFileThatInheritsAnOldPlanIsNotInstalled`, and `TestKnownIssueAHomeThatNeverHadTheEarlierSignersTakesAFileThatBringsThemBack` for what is open.
 
-**Cost.** None.
+**Cost.** To return to earlier signers on purpose, or to overrule a plan with a file from before it, each operator gives `--undo`.
