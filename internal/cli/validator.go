@@ -335,7 +335,7 @@ func depositCommand() *cobra.Command {
 				return nil, err
 			}
 			reader := keystore.Reader{Progress: showKeystoresOpened(cmd)}
-			secrets, err := reader.Load(s.dir.ValidatorDir(), password)
+			secrets, err := reader.Load(s.dir.ValidatorDir(), password, s.dir.SparePasswords()...)
 			if err != nil {
 				return nil, err
 			}

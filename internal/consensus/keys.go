@@ -259,7 +259,7 @@ func (p *process) loadKeys() ([]*bls.SecretKey, error) {
 				"done", done, "of", total)
 		}
 	}
-	return p.keyring.reader.Load(p.Home.ValidatorDir(), password)
+	return p.keyring.reader.Load(p.Home.ValidatorDir(), password, p.Home.SparePasswords()...)
 }
 
 func byPublicKey(secrets []*bls.SecretKey) map[bls.PublicKey]*bls.SecretKey {

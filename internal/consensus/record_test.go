@@ -319,7 +319,11 @@ func TestAKeyThatCouldNotBeReadWhileAQuorumWentOnHasNoRecord(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {
 		c := newCluster(t, 3)
 		locked := c.nodes[2]
-		c.must(os.WriteFile(locked.config.Home.PasswordFile(), []byte("another"), 0o600))
+		copies, err := filepath.Glob(locked.config.Home.PasswordFile() + "*")
+		c.must(err)
+		for _, path := range copies {
+			c.must(os.WriteFile(path, []byte("another"), 0o600))
+		}
 		c.start(c.nodes...)
 		c.awaitSettling(c.nodes...)
 		c.cutPower(c.nodes...)

@@ -135,7 +135,7 @@ func (m Move) load(chosen []bls.PublicKey) (secrets []*bls.SecretKey, keys []bls
 	if err != nil {
 		return nil, nil, err
 	}
-	all, err := keystore.Load(m.Home.ValidatorDir(), password)
+	all, err := keystore.Load(m.Home.ValidatorDir(), password, m.Home.SparePasswords()...)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -269,7 +269,7 @@ func PasswordForNewKeys(dir home.Home) (string, error) {
 	}
 	if _, err := new(keystore.Reader).Load(dir.ValidatorDir(), password); errors.Is(err, keystore.ErrWrongPassword) {
 		return "", fmt.Errorf("%s does not open all of the home's keys, so none was added; restore it from a backup, "+
-			"or move those keys away: %w", dir.PasswordFile(), err)
+			"or export the keys and import them again, or move away those that do not open: %w", dir.PasswordFile(), err)
 	}
 	return password, nil
 }
@@ -277,7 +277,7 @@ func PasswordForNewKeys(dir home.Home) (string, error) {
 // checkOpen is needed because a file that was there already is left as it is, and may be damaged or under
 // another password.
 func (m Move) checkOpen(keys []bls.PublicKey, password string) error {
-	secrets, err := new(keystore.Reader).Load(m.Home.ValidatorDir(), password)
+	secrets, err := new(keystore.Reader).Load(m.Home.ValidatorDir(), password, m.Home.SparePasswords()...)
 	opened := map[bls.PublicKey]bool{}
 	for _, secret := range secrets {
 		opened[secret.PublicKey()] = true

@@ -19,7 +19,6 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/consensus/signing"
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/handoff"
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/keystore"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
@@ -373,7 +372,7 @@ func TestADamagedRecordIsRefusedOrBarsNoKey(t *testing.T) {
 }
 
 // Both folders have a file named password, so a plain copy of one over the other keeps only one of the two.
-func TestKnownIssueKeysThatAreRestoredOverOthersLockThem(t *testing.T) {
+func TestKeysThatAreRestoredOverOthersDoNotLockThem(t *testing.T) {
 	must := mustFor(t)
 	_, homes := newHomes(t, bls.GenerateKey())
 	for _, dir := range homes[:2] {
@@ -388,6 +387,10 @@ func TestKnownIssueKeysThatAreRestoredOverOthersLockThem(t *testing.T) {
 		text, err := os.ReadFile(filepath.Join(from, name))
 		return errors.Join(err, home.WriteFile(filepath.Join(to, name), text, 0o600))
 	}))
-	_, _, symptom := Move{Home: homes[1]}.load(nil)
-	knownissue.Shows(t, symptom)
+	move := Move{Home: homes[1], File: filepath.Join(t.TempDir(), "keys"), Password: "right", Cost: keystore.Cheap}
+	_, err := move.Export(t.Context(), nil)
+	must(err)
+	if keys, err := move.Import(); err != nil || len(keys) != 2 {
+		t.Errorf("%d keys came back: %v", len(keys), err)
+	}
 }

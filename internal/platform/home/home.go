@@ -135,7 +135,7 @@ func NamesNodeSecret(path string) bool {
 	var h Home
 	name := filepath.Base(path)
 	peerKey, _ := filepath.Match(filepath.Base(h.PeerKeyFile("*")), name)
-	return peerKey || name == filepath.Base(h.PasswordFile())
+	return peerKey || name == filepath.Base(h.PasswordFile()) || strings.HasPrefix(name, sparePrefix)
 }
 
 // Password returns the password of the keystores. If there is none, and no keystore that needs it, it makes one.
@@ -154,6 +154,9 @@ func (h Home) Password() (string, error) {
 	mayOpenKeys := len(keys) > 0 && strings.Trim(password, "\r\n") != ""
 	if err == nil && IsEmptyPassword(password) && !mayOpenKeys {
 		err = fmt.Errorf("%s is empty; restore it from a backup, or delete it if the home has no keys", h.PasswordFile())
+	}
+	if err == nil {
+		h.keepSpare(password)
 	}
 	return password, err
 }

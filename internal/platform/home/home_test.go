@@ -101,3 +101,19 @@ func TestALostPasswordIsNotReplacedWhileThereAreKeystores(t *testing.T) {
 		t.Error("it made another password")
 	}
 }
+
+func TestAPasswordThatIsMovedOffTheDiskLeavesNoSpare(t *testing.T) {
+	h, elsewhere := Home(t.TempDir()), filepath.Join(t.TempDir(), "secret")
+	wantSpares := func(want int) {
+		t.Helper()
+		_, err := h.Password()
+		if must(t, err); len(h.spareFiles()) != want {
+			t.Fatalf("it has %q", h.spareFiles())
+		}
+	}
+	wantSpares(1)
+	wantSpares(1)
+	must(t, os.Rename(h.PasswordFile(), elsewhere))
+	must(t, os.Symlink(elsewhere, h.PasswordFile()))
+	wantSpares(0)
+}

@@ -101,9 +101,9 @@ func Find(dir string, keys []bls.PublicKey) []string {
 }
 
 // Load decrypts every key in dir, each once, in the order of their files' names.
-// A missing folder holds no keys.
-func Load(dir, password string) ([]*bls.SecretKey, error) {
-	keys, err := new(Reader).Load(dir, password)
+// A missing folder holds no keys. The spares are tried on a key that the password does not open.
+func Load(dir, password string, spares ...string) ([]*bls.SecretKey, error) {
+	keys, err := new(Reader).Load(dir, password, spares...)
 	if err != nil {
 		return nil, err
 	}
@@ -119,7 +119,7 @@ type Reader struct {
 }
 
 // Load is [Load], except that along with an error it returns the keys that it could read.
-func (r *Reader) Load(dir, password string) (keys []*bls.SecretKey, _ error) {
+func (r *Reader) Load(dir, password string, spares ...string) (keys []*bls.SecretKey, _ error) {
 	o := newOpener()
 	o.earlier, r.stretched = r.stretched, o.stretched
 	var kdfs []module[kdfParams]
@@ -129,7 +129,7 @@ func (r *Reader) Load(dir, password string) (keys []*bls.SecretKey, _ error) {
 	})
 	o.stretchAll(kdfs, password, r.Progress)
 	err := visit(dir, func(_ string, f *file) error {
-		stretched, err := o.keyTo(&f.Crypto, password)
+		stretched, err := o.keyTo(&f.Crypto, password, spares...)
 		if err != nil {
 			return err
 		}

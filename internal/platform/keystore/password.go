@@ -68,9 +68,13 @@ func (o *opener) stretchAll(kdfs []module[kdfParams], password string, progress 
 }
 
 // keyTo returns the stretched password that opens a box.
-func (o *opener) keyTo(b *box, password string) (_ []byte, err error) {
+func (o *opener) keyTo(b *box, password string, spares ...string) (_ []byte, err error) {
 	text := textOf(password)
-	for _, form := range slices.Compact([]string{text, password}) {
+	forms := []string{text, password}
+	for _, spare := range spares {
+		forms = append(forms, textOf(spare), spare)
+	}
+	for _, form := range slices.Compact(forms) {
 		id := salted{b.KDF, form}
 		if o.stretched[id] == nil {
 			o.stretched[id] = o.earlier[id]
