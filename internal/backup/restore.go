@@ -25,7 +25,9 @@ var ErrDamaged = errors.New("the backup is damaged or cut short; use another")
 
 // Restore puts a backup into a home, which it makes if need be. The engine must be stopped, and must
 // have no store. Settings that the home already has are kept, since they are likely to be newer.
-func Restore(dir home.Home, in io.Reader) error {
+//
+// A backup of the first release is the way back to that release, so the writers are then given its journal.
+func Restore(dir home.Home, in io.Reader, writers ...JournalWriter) error {
 	if err := os.MkdirAll(string(dir), 0o755); err != nil {
 		return err
 	}
@@ -65,6 +67,13 @@ func Restore(dir home.Home, in io.Reader) error {
 	}
 	if err := restoreSettings(dir, home.Home(draft)); err != nil {
 		return err
+	}
+	if _, err := os.Stat(filepath.Join(draft, mempoolFolder)); errors.Is(err, fs.ErrNotExist) {
+		for _, write := range writers {
+			if err := write(dir, filepath.Join(draft, journalFolder)); err != nil {
+				return err
+			}
+		}
 	}
 	if err := moveMempool(filepath.Join(draft, mempoolFolder), RestoredMempoolDir(dir)); err != nil {
 		return err
@@ -203,30 +212,39 @@ func restoreLostCheckpoint(dir, draft home.Home) error {
 
 // unpack takes only the names that [Write] gives, so a forged backup can put no file anywhere else.
 func unpack(in *tar.Reader, draft string) error {
+	last, err := unpackUpTo(sumsName, in, draft, append(settingsNames(), storeFolder+"/*", mempoolFolder+"/*")...)
+	if err == nil && last.PAXRecords["comment"] != "" {
+		_, err = unpackUpTo(appendixSumsName, in, draft, journalFolder+"/*")
+	}
+	return err
+}
+
+// unpackUpTo checks the files before a list of checksums against that, and returns its header.
+func unpackUpTo(list string, in *tar.Reader, draft string, patterns ...string) (*tar.Header, error) {
 	var sums []byte
 	for {
 		header, err := in.Next()
 		if err != nil {
-			return fmt.Errorf("%w (%w)", ErrDamaged, err)
+			return nil, fmt.Errorf("%w (%w)", ErrDamaged, err)
 		}
-		if header.Name == sumsName {
+		if header.Name == list {
 			if listed, _ := io.ReadAll(io.LimitReader(in, int64(len(sums))+1)); !bytes.Equal(listed, sums) {
-				return fmt.Errorf("%w (its checksums differ)", ErrDamaged)
+				return nil, fmt.Errorf("%w (its checksums differ)", ErrDamaged)
 			}
-			return nil
+			return header, nil
 		}
-		known := slices.ContainsFunc(append(settingsNames(), storeFolder+"/*", mempoolFolder+"/*"), func(pattern string) bool {
+		known := slices.ContainsFunc(patterns, func(pattern string) bool {
 			matches, _ := path.Match(pattern, header.Name)
 			return matches
 		})
 		if !known || !isPlain(header) || !fs.ValidPath(header.Name) {
-			return fmt.Errorf("%w (it holds %q)", ErrDamaged, header.Name)
+			return nil, fmt.Errorf("%w (it holds %q)", ErrDamaged, header.Name)
 		}
 		sum := sha256.New()
 		if err := create(filepath.Join(draft, header.Name), io.TeeReader(in, sum)); errors.Is(err, io.ErrUnexpectedEOF) {
-			return fmt.Errorf("%w (%w)", ErrDamaged, err)
+			return nil, fmt.Errorf("%w (%w)", ErrDamaged, err)
 		} else if err != nil {
-			return err
+			return nil, err
 		}
 		sums = appendSum(sums, sum.Sum(nil), header.Name)
 	}

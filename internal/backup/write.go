@@ -22,7 +22,7 @@ import (
 const (
 	storeFolder   = string(home.EnginePart)
 	mempoolFolder = "mempool"
-	// sumsName is the last file of a backup. It lists the others as sha256sum does, so that can check them too.
+	// sumsName is the last file of a backup, but for an appendix. It lists the others as sha256sum does, so that can check them too.
 	sumsName = "SHA256SUMS"
 	// checkpointName is for the file that node.toml names as its checkpoint, wherever that lay.
 	checkpointName = "restored-checkpoint.json"
@@ -73,6 +73,11 @@ func Write(ctx context.Context, dir home.Home, out io.Writer, checks ...func(*di
 		return 0, err
 	}
 	defer held.release()
+	journal, err := openJournal(dir)
+	if err != nil {
+		return 0, err
+	}
+	defer closeEach(journal)
 	w := writer{Writer: tar.NewWriter(out)}
 	for _, name := range settingsIn(string(dir)) {
 		if err := w.add(name, func() (source, error) { return open(filepath.Join(string(dir), name)) }); err != nil {
@@ -92,10 +97,7 @@ func Write(ctx context.Context, dir home.Home, out io.Writer, checks ...func(*di
 			return 0, err
 		}
 	}
-	if err := w.WriteHeader(&tar.Header{Name: sumsName, Size: int64(len(w.sums)), Mode: fileMode}); err != nil {
-		return 0, err
-	}
-	_, err = w.Write(w.sums)
+	err = w.finish(journal)
 	return w.bytes, errors.Join(err, w.Close())
 }
 
@@ -141,6 +143,32 @@ func (w *writer) add(name string, from func() (source, error)) error {
 	}
 	w.sums, w.bytes = appendSum(w.sums, sum.Sum(nil), name), w.bytes+info.Size()
 	return nil
+}
+
+// finish writes the checksums, and the appendix if there is a journal.
+func (w *writer) finish(journal []source) error {
+	if len(journal) == 0 {
+		return w.addSums(sumsName, nil)
+	}
+	if err := w.addSums(sumsName, map[string]string{"comment": appendixFollows}); err != nil {
+		return err
+	}
+	for _, file := range journal {
+		if err := w.add(journalFolder+"/"+file.info.Name(), func() (source, error) { return file, nil }); err != nil {
+			return err
+		}
+	}
+	return w.addSums(appendixSumsName, nil)
+}
+
+// addSums lists the files since the last such list.
+func (w *writer) addSums(name string, records map[string]string) error {
+	err := w.WriteHeader(&tar.Header{Name: name, Size: int64(len(w.sums)), Mode: fileMode, PAXRecords: records})
+	if err == nil {
+		_, err = w.Write(w.sums)
+	}
+	w.sums = nil
+	return err
 }
 
 func appendSum(sums, sum []byte, name string) []byte { return fmt.Appendf(sums, "%x  %s\n", sum, name) }

@@ -10,10 +10,12 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	"github.com/larchmont-pay/larchmont/internal/backup"
 	"github.com/larchmont-pay/larchmont/internal/consensus/catchup"
+	"github.com/larchmont-pay/larchmont/internal/execution/mempool"
 	"github.com/larchmont-pay/larchmont/internal/execution/state"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 )
@@ -129,7 +131,7 @@ func nodeRestoreCommand() *cobra.Command {
 			defer func() { _ = file.Close() }()
 			in = file
 		}
-		if err := backup.Restore(*dir, interruptible(cmd.Context(), in)); err != nil {
+		if err := backup.Restore(*dir, interruptible(cmd.Context(), in), copyWaitingTransfers); err != nil {
 			return cmp.Or(cmd.Context().Err(), err)
 		}
 		// A backup has no keys, and the engine's service cannot make its peer key: it may not write to keys/.
@@ -146,6 +148,20 @@ func nodeRestoreCommand() *cobra.Command {
 		return show(cmd, answer, "restored %s; %s. Give it validator keys only once no other node has them", *dir, next)
 	}
 	return cmd
+}
+
+// copyWaitingTransfers is a [backup.JournalWriter].
+func copyWaitingTransfers(dir home.Home, journal string) error {
+	file, err := home.ReadNetwork(dir.NetworkFile())
+	if err != nil {
+		return nil //nolint:nilerr // That is left for the node's start to refuse.
+	}
+	config := mempool.Config{ChainID: file.ChainID(), FS: vfs.Default, Dir: dir.MempoolDir(), OldDir: journal}
+	if err := mempool.CopyToOldDir(config); err != nil {
+		return fmt.Errorf("could not copy the waiting transfers for the first release; to restore without them, move %s away: %w",
+			dir.MempoolDir(), err)
+	}
+	return nil
 }
 
 // interruptible fails its reads once ctx has ended, even one that is waiting for a pipe or a terminal.

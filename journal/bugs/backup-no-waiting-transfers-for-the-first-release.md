@@ -1,13 +1,14 @@
-# Going back to the first release leaves pending transfers behind
+# Going back to the first release left pending transfers behind
 
 **Who found it.** A model that tested the fixes.
 
 **How it showed.** After a restore, that release paid none of 20 transfers that the upgraded node had called pending. Upgrading again paid all. A backup of its own stopped home also lacked its waiting transfers.
 
-**Cause.** That release reads only `engine/pool/`, which no backup holds, and never `mempool/`.
+**Cause.** That release reads only `engine/pool/`, which no backup held, and never `mempool/`.
 
-**Fix.** None. Its restore calls a backup damaged if any file of the store lies deeper than `engine/*`, so adding the folder would spoil the very backup that going back needs. The runbook now says what such a backup lacks, and to let transfers become final first.
+**Fix.** Its restore calls a backup damaged if any file lies deeper than `engine/*`, but it stops reading at `SHA256SUMS`. So `engine/pool/` now follows that list, with a list of its own. Either release restores such a backup, and this one brings back the transfers.
+Going back takes a restore in any case, so the restore of such a backup also writes the home's `mempool/` into `engine/pool/`.
 
-**Test.** `TestKnownIssueABackupOfTheFirstReleasesHomeLacksItsWaitingTransfers`.
+**Test.** `TestABackupOfTheFirstReleasesHomeHoldsItsWaitingTransfers`, `TestTransfersThatAreCopiedToTheFirstReleasesJournalNeedNoLog`.
 
-**Cost.** An operator who goes back must wait, or have clients send again.
+**Cost.** The restore must be this release's, since nothing can change what the first release's own commands leave out.

@@ -16,11 +16,13 @@ import (
 // oldRecord is the unit of the first release's journal (N.log) and of its files of orphans (N.orphans).
 type oldRecord struct {
 	ChainID   wire.Hash
-	Transfers []struct {
-		Local    bool
-		Transfer ledger.Transfer
-	} `ssz-max:"1024"`
-	Expired []oldExpiry `ssz-max:"1024"`
+	Transfers []oldTransfer `ssz-max:"1024"`
+	Expired   []oldExpiry   `ssz-max:"1024"`
+}
+
+type oldTransfer = struct {
+	Local    bool
+	Transfer ledger.Transfer
 }
 
 type oldExpiry struct {

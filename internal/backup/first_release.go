@@ -1,0 +1,58 @@
+package backup
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
+)
+
+// The first release keeps its waiting transfers in a journal within the engine's folder, and calls a backup damaged
+// that lists such a file. But it reads no further than the checksums. So the journal follows those, as an appendix with
+// checksums of its own, and either release can restore the backup.
+const (
+	journalFolder    = storeFolder + "/pool"
+	appendixSumsName = sumsName + ".pool"
+	// appendixFollows is a comment on the first checksums, so that a backup which is cut just there is refused.
+	appendixFollows = "an appendix follows"
+)
+
+// A JournalWriter adds the transfers that wait in a home's mempool to a journal of the first release.
+type JournalWriter func(dir home.Home, journal string) error
+
+// openJournal opens the files that the journal had at one moment. A running engine only appends to a file, and deletes
+// one only when another holds what it needs, so they are whole if no name came or went meanwhile.
+func openJournal(dir home.Home) ([]source, error) {
+	const triesMax = 100
+	folder := filepath.Join(string(dir), journalFolder)
+	for range triesMax {
+		before, err := os.ReadDir(folder)
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil, nil
+		}
+		var files []source
+		for i := 0; err == nil && i < len(before); i++ {
+			var file source
+			if file, err = open(filepath.Join(folder, before[i].Name())); err == nil {
+				files = append(files, file)
+			}
+		}
+		after, _ := os.ReadDir(folder) // A failure makes the lists differ.
+		if err == nil && slices.EqualFunc(before, after, func(a, b fs.DirEntry) bool { return a.Name() == b.Name() }) {
+			return files, nil
+		}
+		if closeEach(files); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+	}
+	return nil, errors.New("the files of waiting transfers keep changing; make the backup again, or stop the engine first")
+}
+
+func closeEach(files []source) {
+	for _, file := range files {
+		_ = file.Close()
+	}
+}

@@ -1,0 +1,38 @@
+package backup_test
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/larchmont-pay/larchmont/internal/backup"
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
+)
+
+func TestABackupOfTheFirstReleasesHomeHoldsItsWaitingTransfers(t *testing.T) {
+	dir, waiting := newHome(t), []byte("a waiting transfer")
+	store := openCounter(t, dir)
+	must(t, errors.Join(store.set(7), store.db.Close()))
+	must(t, home.WriteFile(filepath.Join(dir.DataDir(home.EnginePart), "pool", "1.log"), waiting, 0o600))
+	var file bytes.Buffer
+	_, err := backup.Write(t.Context(), dir, &file)
+	must(t, err)
+	restored := home.Home(t.TempDir())
+	must(t, backup.Restore(restored, bytes.NewReader(file.Bytes()), func(_ home.Home, journal string) error {
+		return home.CreateFile(filepath.Join(journal, "2.log"), waiting, 0o600)
+	}))
+	for _, name := range []string{"1.log", "2.log"} {
+		if text, err := os.ReadFile(filepath.Join(restored.DataDir(home.EnginePart), "pool", name)); !bytes.Equal(text, waiting) {
+			t.Fatalf("%s holds %q: %v", name, text, err)
+		}
+	}
+	before, _, _ := bytes.Cut(file.Bytes(), []byte("engine/pool/"))
+	if !bytes.Contains(before, []byte("SHA256SUMS")) {
+		t.Error("the first release would meet a name that it refuses")
+	}
+	if err := backup.Restore(home.Home(t.TempDir()), bytes.NewReader(before)); !errors.Is(err, backup.ErrDamaged) {
+		t.Errorf("one that is cut before the transfers: %v", err)
+	}
+}
