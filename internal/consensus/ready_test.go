@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
+	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
 
@@ -66,5 +67,20 @@ func TestANodeIsNotReadyWhileItCannotReachItsKeys(t *testing.T) {
 		wantUnready(front, rest.KeyOffline, "not connected")
 		c.must(os.WriteFile(filepath.Join(other.config.Home.ValidatorDir(), "damaged.json"), []byte("{"), 0o600))
 		wantUnready(other, rest.KeyUnreadable, "damaged.json")
+	})
+}
+
+func TestANodeMissesItsSignerBeforeThereIsABeaconGenesis(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		config := c.nodes[0].config
+		c.file.Handoff = &network.Handoff{}
+		c.configure(*c.file.Handoff, c.nodes...)
+		front, missed := c.front(&config), hasFault(rest.KeyOffline, "not connected")
+		c.await("it misses its signer", missed, front)
+		stop := c.startSigner(config)
+		c.await("all is well", func(s engineState) bool { return len(s.Report.KeyFaults) == 0 }, front)
+		stop()
+		c.await("it misses it again", missed, front)
 	})
 }

@@ -57,22 +57,33 @@ func (p *process) latestSession(beaconID beacon.ID) *signer.Session {
 }
 
 // signerFaults says what keeps a node from signing through its signer. To be the standby is no fault.
-func (n *node) signerFaults() (faults []rest.KeyFault) {
-	if n.remote == nil {
+func (n *node) signerFaults() []rest.KeyFault {
+	return n.signerFaultsOn(n.beaconID, len(n.signer.Keys()))
+}
+
+// signerFaultsOn takes the zero id while there is no beacon genesis.
+func (p *process) signerFaultsOn(beaconID beacon.ID, keys int) (faults []rest.KeyFault) {
+	if p.remote == nil {
 		return nil
 	}
-	if own := len(n.keyring.signing()); own > 0 {
+	if own := len(p.keyring.signing()); own > 0 {
 		faults = append(faults, rest.KeyFault{
 			Fault: rest.KeySilent, Keys: own, Detail: "this node has a signer, so it does not sign with the keys in its own home",
 			Remedy: "move them to the signer's home, with `larchmont validator export` and `import`",
 		})
 	}
-	offline := rest.KeyFault{Fault: rest.KeyOffline, Keys: max(len(n.signer.Keys()), 1)}
-	switch latest := n.remote.Session(); {
-	case latest == nil || !latest.Linked():
+	offline := rest.KeyFault{Fault: rest.KeyOffline, Keys: max(keys, 1)}
+	latest, early := p.remote.Session(), beaconID == beacon.ID{}
+	told, waiting := p.remote.Waiting()
+	switch linked := latest != nil && latest.Linked(); {
+	case !linked && !waiting:
 		offline.Detail = "the signer is not connected"
 		offline.Remedy = "start `larchmont signer`, and see its log for why it cannot reach this node's signer.listen"
-	case latest.BeaconID != wire.Hash(n.beaconID):
+	case early && !linked:
+		return append(faults, told...)
+	case early:
+		offline.Detail, offline.Remedy = "the signer has a beacon genesis, and this node has none yet", "install the current network file here"
+	case !linked || latest.BeaconID != wire.Hash(beaconID):
 		offline.Detail, offline.Remedy = "the signer is on another beacon chain", "copy this node's network.json to the signer's home"
 	default:
 		return append(faults, latest.Faults()...)

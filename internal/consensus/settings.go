@@ -11,6 +11,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/readiness"
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 )
 
@@ -55,6 +56,8 @@ func (p *process) awaitBeacon(ctx context.Context, genesis network.Genesis) (*ne
 		report := engineapi.Report{Keys: len(p.keyring.signing()), KeyFaults: p.keyring.faults(p.Home)}
 		if file.Beacon() != nil {
 			report.Syncing = readiness.Starting.Because("starting")
+		} else {
+			report.KeyFaults = append(report.KeyFaults, p.signerFaultsOn(beacon.ID{}, 0)...)
 		}
 		// The next round repeats it.
 		_, _ = p.engine.ExchangeConfiguration(ctx, p.configuration(settings.Handoff, settings.Overruling), report)

@@ -95,6 +95,7 @@ func (p *signerProcess) serveChain(ctx context.Context, file *network.File) erro
 	genesis := file.Beacon()
 	if genesis == nil {
 		p.Logger.Info("waiting for a network file that has a beacon genesis; copy a node's network.json to this home")
+		signer.Wait(ctx, p.config)
 		return tasks.Wait()
 	}
 	config := p.config

@@ -62,7 +62,12 @@ func (c *cluster) front(config *consensus.Config) *node {
 	c.must(os.Mkdir(filepath.Dir(n.config.Home.ConsensusSocket()), 0o700)) // A node that is given sockets does not make it.
 	c.nodes = append(c.nodes, n)
 	c.configure(*c.file.Handoff, n)
-	c.start(n)
+	if c.file.Beacon() != nil {
+		c.start(n)
+	} else { // It joins no network yet.
+		c.launch(n)
+		p2ptest.Await(c, "it listens for its signer", func() bool { return socket.address.Load() != nil })
+	}
 	config.Settings.Signer.Nodes = append(config.Settings.Signer.Nodes, fmt.Sprint(c.signerID(n.config.Home), "@", *socket.address.Load()))
 	return n
 }

@@ -8,7 +8,7 @@
 
 **Fix.** The report also counts a signer that is gone or on another chain, and keys that are unreadable or silent, at the node or its signer. Missed votes do not count, since other nodes' faults cause them too.
 
-Until the network file has a beacon genesis a signer calls nobody, so `status` still cannot check the link then. No stake is missing at that time. The documents now say when to check.
+The time before the beacon genesis [was mended later](signer-not-missed-before-the-genesis.md).
 
 **Test.** `TestANodeIsNotReadyWhileItCannotReachItsKeys`.
 

@@ -31,6 +31,7 @@ type Listener struct {
 	OnRun func()
 
 	session atomic.Pointer[Session]
+	waiting atomic.Pointer[status]
 
 	mu         sync.Mutex // Guards what follows, and changes of session.
 	handshakes []net.Conn
@@ -95,6 +96,9 @@ func (l *Listener) converse(ctx context.Context, conn *tls.Conn) error {
 	}
 	defer link.end()
 	first, err := link.receive()
+	if err == nil && first.Waiting != nil {
+		return l.hearWaiting(link, first.Waiting)
+	}
 	if err != nil || first.Greeting == nil {
 		return fmt.Errorf("it sent no greeting, so see its log: %w", err)
 	}

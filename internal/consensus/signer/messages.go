@@ -19,6 +19,8 @@ type toNode struct {
 	Status   *status   `json:",omitempty"`
 	Answer   *answer   `json:",omitempty"`
 	Fees     *feesTold `json:",omitempty"`
+	// Waiting is all that a signer with no beacon genesis says. The node answers with an empty message.
+	Waiting *status `json:",omitempty"`
 }
 
 // toSigner is what a node says. One field is set.

@@ -87,7 +87,7 @@ func Serve(ctx context.Context, config Config) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	for i := range s.Nodes {
-		dialling.Go(func() { s.keepLinked(ctx, i) })
+		dialling.Go(func() { s.keepLinked(ctx, i, s.converse) })
 	}
 	ticker := time.NewTicker(min(slot/beacon.TurnsPerSlot, time.Second))
 	defer ticker.Stop()
@@ -117,28 +117,43 @@ func (s *server) submit(ctx context.Context, job func() error) {
 }
 
 // keepLinked logs each loss of a link, and why a node cannot be reached about once a minute.
-func (s *server) keepLinked(ctx context.Context, i int) {
+func (c *Config) keepLinked(ctx context.Context, i int, converse func(context.Context, int) (answered bool, _ error)) {
 	var warnedAt time.Time
 	for ok := true; ok; ok = await.Sleep(ctx, redialAfter) {
-		if answered, err := s.converse(ctx, i); ctx.Err() == nil && (answered || time.Since(warnedAt) > time.Minute) {
-			s.Logger.Warn("no link to a node", "node", s.Nodes[i].Address, "why", err)
+		if answered, err := converse(ctx, i); ctx.Err() == nil && (answered || time.Since(warnedAt) > time.Minute) {
+			c.Logger.Warn("no link to a node", "node", c.Nodes[i].Address, "why", err)
 			warnedAt = time.Now()
 		}
 	}
 }
 
-func (s *server) converse(ctx context.Context, i int) (answered bool, _ error) {
-	config, err := s.Identity.tlsConfig(s.Nodes[i].ID)
+func (c *Config) dial(ctx context.Context, i int) (*nodeLink, error) {
+	config, err := c.Identity.tlsConfig(c.Nodes[i].ID)
 	if err != nil {
-		return false, err
+		return nil, err
 	}
 	dialling, cancel := context.WithTimeout(ctx, silenceMax)
 	defer cancel()
-	raw, err := sockets.OrSystem(s.Sockets).DialContext(dialling, "tcp", s.Nodes[i].Address)
+	raw, err := sockets.OrSystem(c.Sockets).DialContext(dialling, "tcp", c.Nodes[i].Address)
 	if err != nil {
-		return false, err
+		return nil, err
 	}
-	l, err := openLink[toSigner, toNode](ctx, tls.Client(raw, config))
+	return openLink[toSigner, toNode](ctx, tls.Client(raw, config))
+}
+
+// hear returns a node's next message. answered says that it has sent one over this link before.
+func (c *Config) hear(i int, l *nodeLink, answered bool) (toSigner, error) {
+	message, err := l.receive()
+	if err != nil && !answered {
+		return message, fmt.Errorf("it did not answer, so see its log: %w", err)
+	} else if !answered {
+		c.Logger.Info("linked to a node", "node", c.Nodes[i].Address)
+	}
+	return message, err
+}
+
+func (s *server) converse(ctx context.Context, i int) (answered bool, _ error) {
+	l, err := s.dial(ctx, i)
 	if err != nil {
 		return false, err
 	}
@@ -149,14 +164,9 @@ func (s *server) converse(ctx context.Context, i int) (answered bool, _ error) {
 		return nil
 	})
 	for {
-		message, err := l.receive()
-		if err != nil && !answered {
-			return false, fmt.Errorf("it did not answer, so see its log: %w", err)
-		} else if err != nil {
-			return true, err
-		}
-		if !answered {
-			s.Logger.Info("linked to a node", "node", s.Nodes[i].Address)
+		message, err := s.hear(i, l, answered)
+		if err != nil {
+			return answered, err
 		}
 		answered = true
 		s.submit(ctx, func() error { return s.take(ctx, i, l, message) })
