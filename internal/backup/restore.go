@@ -37,13 +37,16 @@ func Restore(dir home.Home, in io.Reader, writers ...JournalWriter) error {
 	}
 	defer release()
 	store := dir.DataDir(home.EnginePart)
+	if err := undoUnfinishedMove(store); err != nil {
+		return err
+	}
 	entries, err := os.ReadDir(store)
 	isNew := errors.Is(err, fs.ErrNotExist)
 	if err != nil && !isNew {
 		return err
 	}
 	if slices.ContainsFunc(entries, func(e fs.DirEntry) bool {
-		return !slices.Contains([]string{disk.StagingDir, restoredMempool, "lost+found"}, e.Name())
+		return !slices.Contains([]string{disk.StagingDir, restoredMempool, lostAndFound}, e.Name())
 	}) {
 		return fmt.Errorf("%s exists and is not empty, and a restore replaces nothing; move its files away or delete them first", store)
 	}
@@ -55,6 +58,9 @@ func Restore(dir home.Home, in io.Reader, writers ...JournalWriter) error {
 	// Nothing has its real name until all has been checked and synced. The store's folder may be a disk of its own.
 	draft := filepath.Join(store, disk.StagingDir)
 	defer func() {
+		if undoUnfinishedMove(store) != nil {
+			return // The draft tells the next restore to try again.
+		}
 		if _ = os.RemoveAll(draft); isNew {
 			_ = syscall.Rmdir(store) // This leaves a store that was restored, and a link that leads nowhere.
 		}
@@ -138,6 +144,26 @@ func moveStore(from, to string) error {
 		}
 	}
 	return nil
+}
+
+const lostAndFound = "lost+found"
+
+// undoUnfinishedMove deletes what [moveStore] has moved, if it did not get to its last file. The folder was empty
+// when that restore began, and no engine has started on it since.
+func undoUnfinishedMove(store string) (err error) {
+	namesManifest := func(e fs.DirEntry) bool { return disk.NamesManifest(e.Name()) }
+	// Either may be missing.
+	moved, _ := os.ReadDir(store)
+	left, _ := os.ReadDir(filepath.Join(store, disk.StagingDir, storeFolder))
+	if slices.ContainsFunc(moved, namesManifest) || !slices.ContainsFunc(left, namesManifest) {
+		return nil
+	}
+	for _, entry := range moved {
+		if name := entry.Name(); name != disk.StagingDir && name != lostAndFound {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(store, name)))
+		}
+	}
+	return errors.Join(err, syncFolder(store))
 }
 
 // restoreSettings gives a home those that it lacks. Files that cannot be read are left for the node's start to refuse.
