@@ -221,6 +221,9 @@ func visitAll(dir string, use func(path string, f *file) error) (first error) {
 		path := filepath.Join(dir, entry.Name())
 		var f file
 		data, err := textfile.ReadSmall(path)
+		if err == nil && isStray(entry.Name(), textfile.Decode(data)) {
+			continue
+		}
 		if err == nil {
 			err = json.Unmarshal(textfile.Decode(data), &f)
 		}
@@ -232,6 +235,18 @@ func visitAll(dir string, use func(path string, f *file) error) (first error) {
 		}
 	}
 	return first
+}
+
+// isStray reports whether a file is surely no keystore, not even a damaged one: it is not named after a key, and is sound
+// JSON with no sealed secret, or what macOS leaves beside a file that it copies.
+func isStray(name string, text []byte) bool {
+	const appleDouble = "\x00\x05\x16\x07"
+	if new(bls.PublicKey).UnmarshalText([]byte(strings.TrimSuffix(name, fileSuffix))) == nil {
+		return false
+	}
+	lower := strings.ToLower(string(text))
+	sealed := strings.Contains(lower, `"crypto"`) || strings.Contains(lower, `"cipher"`)
+	return json.Valid(text) && !sealed || strings.HasPrefix(lower, appleDouble)
 }
 
 func write(dir string, f *file) error {
