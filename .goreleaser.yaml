@@ -55,10 +55,11 @@ nfpms:
     license: Apache-2.0
     section: net
     dependencies: [passwd]
-    scripts: { postinstall: deploy/debian/postinst, preremove: deploy/debian/prerm }
+    scripts: { preinstall: deploy/debian/preinst, postinstall: deploy/debian/postinst, preremove: deploy/debian/prerm }
     contents:
       - { src: deploy/systemd/larchmont.target, dst: /usr/lib/systemd/system/larchmont.target }
       - { src: deploy/systemd/larchmont-clock.service, dst: /usr/lib/systemd/system/larchmont-clock.service }
+      - { src: deploy/systemd/larchmont-upgrade.service, dst: /usr/lib/systemd/system/larchmont-upgrade.service }
       - { src: deploy/systemd/larchmont@.service, dst: /usr/lib/systemd/system/larchmont@.service }
       - { src: deploy/systemd/larchmont@engine.service.d/*, dst: /usr/lib/systemd/system/larchmont@engine.service.d/ }
       - { src: deploy/systemd/larchmont@consensus.service.d/*, dst: /usr/lib/systemd/system/larchmont@consensus.service.d/ }

@@ -12,7 +12,6 @@ import (
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/internal/cli"
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
@@ -57,14 +56,19 @@ func TestAPartThatDiesAfterAnUpgradeComesBackOnTheOldProgram(t *testing.T) {
 	}
 }
 
-func TestKnownIssueSystemdRestartsAPartOnAReplacedProgram(t *testing.T) {
-	unit, err := os.ReadFile("../../deploy/systemd/larchmont@.service")
-	if err != nil {
-		t.Fatal(err)
+func TestTheUnitsRunTheProgramThatThePackageKeptUntilTheTargetRestarts(t *testing.T) {
+	const kept = "/var/cache/larchmont/running"
+	const bound = "\nBindReadOnlyPaths=-" + kept + ":/usr/bin/larchmont\n"
+	for path, want := range map[string]string{
+		".goreleaser.yaml":      "preinstall: deploy/debian/preinst",
+		"deploy/debian/preinst": "\nkept=" + kept + "\n",
+		"deploy/systemd/larchmont@engine.service.d/engine.conf":       bound,
+		"deploy/systemd/larchmont@consensus.service.d/consensus.conf": bound,
+		"deploy/systemd/larchmont.target":                             "\nWants=larchmont-upgrade.service ",
+		"deploy/systemd/larchmont-upgrade.service":                    "\nExecStart=/bin/rm " + kept + "\n",
+	} {
+		if text, err := os.ReadFile("../../" + path); !strings.Contains(string(text), want) {
+			t.Errorf("%s lacks %q (%v)", path, want, err)
+		}
 	}
-	var symptom error
-	if text := string(unit); strings.Contains(text, "\nExecStart=/usr/bin/larchmont ") && strings.Contains(text, "\nRestart=always") {
-		symptom = errors.New("the unit restarts a part from the path that the package replaces")
-	}
-	knownissue.Shows(t, symptom)
 }

@@ -7,8 +7,9 @@
 **Cause.** Parts were started by the program's path.
 
 **Fix.** `larchmont node` starts them from `/proc/self/exe` once that path names another file.
-The systemd units still use the path. They would need a copy of the program that the target makes as it starts, outside the home, which the engine may write, and outside `/run`, from which Debian executes nothing. That was not built, for lack of time to try it under a real systemd.
+Under systemd, the package first copies the running program aside, and the units mount that copy over the path while it exists. A start of the target deletes it.
+A copy that the target makes at each start would have missed the upgrade from the first release, whose target made none.
 
-**Test.** `TestAPartThatDiesAfterAnUpgradeComesBackOnTheOldProgram`, and `TestKnownIssueSystemdRestartsAPartOnAReplacedProgram` for what is open.
+**Test.** `TestAPartThatDiesAfterAnUpgradeComesBackOnTheOldProgram`, and `TestTheUnitsRunTheProgramThatThePackageKeptUntilTheTargetRestarts`. That one only reads the files, which were also tried by hand under a real systemd.
 
-**Cost.** Until the node restarts, `top` calls such a part `exe`.
+**Cost.** Until the node restarts, `top` calls such a part `exe`. Under systemd, restarting the parts one by one no longer upgrades them.
