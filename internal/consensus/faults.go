@@ -96,21 +96,27 @@ func (n *node) whyKeysCannotSign() string {
 	return ""
 }
 
+// sittingOutFault covers the keys that do not vote for want of a signing record.
+func (n *node) sittingOutFault() (_ rest.KeyFault, found bool) {
+	view := n.driver.View()
+	if view.Unplaced {
+		return rest.KeyFault{
+			Fault: rest.KeyOffline, Keys: view.SittingOut, Remedy: unplacedRemedy,
+			Detail: "a key is silent, since it came with no signing record, and too little stake is online to show where the network stands",
+		}, true
+	}
+	return rest.KeyFault{
+		Fault: rest.KeyOffline, Keys: view.SittingOut, Remedy: unrecordedRemedy,
+		Detail: "a key does not vote in this stalled round, since it has no signing record that reaches it, and may have finalized in it",
+	}, view.Abstaining
+}
+
 // keyFaults has one entry for each kind of fault, which names the first key that has it.
 func (n *node) keyFaults(state *registry.State, committee *beacon.Committee, online beacon.Bitmap) []rest.KeyFault {
 	faults := append(n.keyring.faults(n.Home), n.signerFaults()...)
-	view := n.driver.View()
-	abstaining := view.Abstaining || view.Unplaced
-	if view.Unplaced {
-		faults = append(faults, rest.KeyFault{
-			Fault: rest.KeyOffline, Keys: view.SittingOut, Remedy: unplacedRemedy,
-			Detail: "a key is silent, since it came with no signing record, and too little stake is online to show where the network stands",
-		})
-	} else if abstaining {
-		faults = append(faults, rest.KeyFault{
-			Fault: rest.KeyOffline, Keys: view.SittingOut, Remedy: unrecordedRemedy,
-			Detail: "a key does not vote in this stalled round, since it has no signing record that reaches it, and may have finalized in it",
-		})
+	sitsOut, abstaining := n.sittingOutFault()
+	if abstaining {
+		faults = append(faults, sitsOut)
 	}
 	settled := time.Since(n.startedAt) > offlineGraceSlots*time.Duration(n.slots.SlotMs)*time.Millisecond
 	slot := n.slots.SlotAt(n.Clock.NowMs())

@@ -109,10 +109,17 @@ func (n *node) clockOffsetWarning() string {
 
 // repeatWarnings logs each warning once a minute while it stands, until ctx ends.
 func (n *node) repeatWarnings(ctx context.Context) {
-	var warnedAt [3]time.Time
+	var warnedAt [4]time.Time
+	signedAt := time.Now()
 	for range await.Ticks(ctx, time.Second) {
+		sitsOut := ""
+		if fault, found := n.sittingOutFault(); !found {
+			signedAt = time.Now()
+		} else if time.Since(signedAt) > offlineGraceSlots*time.Duration(n.slots.SlotMs)*time.Millisecond {
+			sitsOut = fault.Detail + "; " + fault.Remedy
+		}
 		tooOld := n.versions(n.driver.View().Finalized.State).Warning()
-		for i, warning := range [len(warnedAt)]string{n.clockOffsetWarning(), tooOld, n.trustWarning()} {
+		for i, warning := range [len(warnedAt)]string{n.clockOffsetWarning(), tooOld, n.trustWarning(), sitsOut} {
 			if warning != "" && time.Since(warnedAt[i]) > time.Minute {
 				n.Logger.Warn(warning)
 				warnedAt[i] = time.Now()

@@ -10,4 +10,4 @@
 - **Second fix.** A key that is imported, or was left to a twin, casts only `here` until its node's claim has stood unanswered for 12 s: two such waits, and a second each to travel. Claim and answer are pushed again every half second, and the node listens for the key's votes even while its other keys vote.
   The key was slashed in the one run before, and in neither of two after, which had 17 restarts.
 - **Tests.** `TestOfThreeNodesThatImportOneExportOnlyOneEverSignsWithIt`, `TestAKeyOnProbationNeitherVotesNorProposesUntilThatEnds`. They replace the known issue's test, which showed only the directory's wait. That stays.
-- **Cost.** A moved key votes 12 s after its node takes it up, and a stall that needs it lasts that long. A key that is copied by hand or lies with a remote signer has no probation: to hold every key with no record would slow each recovery from a lost home.
+- **Cost.** A moved key votes 12 s after its node takes it up, and a stall that needs it lasts that long. Keys that are copied by hand [got probation later](keys-hand-made-copies.md).

@@ -1,8 +1,11 @@
 package signing
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -10,6 +13,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/internal/platform/keystore"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -30,6 +34,35 @@ func BeginProbation(dir home.Home, keys []bls.PublicKey) error {
 		}
 	}
 	return syncNames(dir)
+}
+
+// BeginProbationOfCopies begins that of each key which has no record, and whose file is new since the node's last run.
+// A home that has only lost its record gives no cause to expect a twin, so the list of its files lies beside the keys.
+func BeginProbationOfCopies(dir home.Home, keys []bls.PublicKey) error {
+	list := filepath.Join(filepath.Dir(dir.ValidatorDir()), "seen")
+	before, _ := os.ReadFile(list) // Without it, every file is new.
+	seen := map[string]bool{}
+	for line := range bytes.Lines(before) {
+		seen[string(line)] = true
+	}
+	var now []byte
+	var copies []bls.PublicKey
+	for i, path := range keystore.Find(dir.ValidatorDir(), keys) {
+		madeNs := cmp.Or(birthNs(path), changeNs(path))
+		line := fmt.Appendf(nil, "%s %x\n", keys[i], madeNs)
+		if now = append(now, line...); madeNs == 0 || !seen[string(line)] {
+			copies = append(copies, keys[i])
+		}
+	}
+	if copies = Unrecorded(dir, copies); len(copies) > 0 {
+		if err := BeginProbation(dir, copies); err != nil {
+			return err
+		}
+	}
+	if len(now) > 0 && !bytes.Equal(now, before) {
+		_ = home.WriteFile(list, now, 0o600) // The folder may be read-only.
+	}
+	return nil
 }
 
 // OnProbation picks the keys for which it has yet to.
