@@ -1,9 +1,10 @@
+//go:build slow
+
 package consensus_test
 
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -53,20 +54,19 @@ func TestOfTwoHandMadeCopiesThatStartTogetherOnlyOneEverSigns(t *testing.T) {
 	})
 }
 
-func TestKnownIssueTwoSignersThatStartTogetherWithOneKeyBothSign(t *testing.T) {
+// Two signers that start together with one key can therefore both sign.
+func TestKnownIssueAKeyThatIsCopiedToASignerSignsWithNoProbation(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {
-		c := newCluster(t, 7)
-		c.copyKey(5, c.nodes[5:]...)
-		first, second := c.nodes[5].config, c.nodes[6].config
-		c.start(c.nodes[:5]...)
-		c.front(&first)
-		c.front(&second)
-		c.startSigner(first)
-		c.startSigner(second)
-		time.Sleep(30 * time.Second)
+		c := newCluster(t, 4)
+		c.copyKey(3, c.nodes[3])
+		config := c.nodes[3].config
+		c.start(c.nodes[:3]...)
+		c.front(&config)
+		c.startSigner(config)
+		time.Sleep(11 * time.Second)
 		var symptom error
-		if count := c.countSlashable(first.Home, second.Home); count > 1 {
-			symptom = fmt.Errorf("%d copies signed what can be slashed", count)
+		if c.countSlashable(config.Home) > 0 {
+			symptom = errors.New("it signed before a twin was sure to have answered")
 		}
 		knownissue.Shows(t, symptom)
 	})

@@ -1,0 +1,17 @@
+# Hand-made copies of a key that started together both signed
+
+**Who found it.** A model that tested a staking operator's tools.
+
+**How it showed.** As with [three imported copies](keys-three-copies-of-a-key.md): they voted while their claims crossed.
+
+**Cause.** Only `validator import` began a probation.
+
+**Fix.** A node also begins one for each key that has no record, and whose file is new since its last run. `keys/seen` lists the files with their times of birth, which no copy shares.
+To hold every key with no record passed the same tests. But a node that has only lost `signing/` would then stay 12 s longer without a record, and a stall in that time needs an operator.
+
+**What is left.** A remote signer's keys have no probation. The wait is timed by a node, from its own claim, and a standby makes no claim, so each move would begin it anew. The signer also moves after three slots in which it hears no vote. It would need a wait that the signer times, which was not built.
+A copy that is adopted before its first start does not wait either, and an image of a whole disk cannot be told from its original.
+
+**Test.** `TestOfTwoHandMadeCopiesThatStartTogetherOnlyOneEverSigns`, and `TestKnownIssueAKeyThatIsCopiedToASignerSignsWithNoProbation`.
+
+**Cost.** A key that is restored or copied in votes 12 s later.
