@@ -149,3 +149,16 @@ groups:
         annotations:
           summary: "The pool is nearly full, and clients will soon hear busy."
           remedy: "Check that blocks are being made."
+      - alert: LarchmontSignerNodeDown
+        expr: larchmont_signer_node_answering == 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "One of a signer's nodes does not answer it, so there may be no standby."
+          remedy: "Start that node. The signer's log says why it cannot reach it."
+      - alert: LarchmontSignerKeepsMoving
+        expr: increase(larchmont_signer_moves_total[10m]) > 5
+        labels: { severity: page }
+        annotations:
+          summary: "A signer keeps moving between its nodes, so one of them may be withholding its votes."
+          remedy: "Its log says why. Take that node out of signer.nodes and restart the signer, but never delete signing/."

@@ -130,3 +130,16 @@ tests:
         eval_time: 5m
         exp_samples:
           - { labels: '{alertname="LarchmontPoolFilling",instance="memos"}', value: 1 }
+
+  - interval: 1m
+    input_series:
+      - { series: 'larchmont_signer_node_answering{instance="healthy",node="a"}', values: "1x10" }
+      - { series: 'larchmont_signer_node_answering{instance="alone",node="a"}', values: "0x10" }
+      - { series: 'larchmont_signer_moves_total{instance="healthy"}', values: "0 1 2x8" }
+      - { series: 'larchmont_signer_moves_total{instance="moving"}', values: "0+2x10" }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - { labels: '{alertname="LarchmontSignerNodeDown",instance="alone"}', value: 1 }
+          - { labels: '{alertname="LarchmontSignerKeepsMoving",instance="moving"}', value: 1 }
