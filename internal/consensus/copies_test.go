@@ -18,39 +18,31 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 )
 
-// copyKey makes a validator's key the only one of some nodes, as a copy by hand would.
-func (c *cluster) copyKey(validator byte, to ...*node) {
-	for _, n := range to {
-		dir := n.config.Home
-		password, err := dir.Password()
-		c.must(errors.Join(err, os.RemoveAll(dir.ValidatorDir()), os.RemoveAll(dir.SigningDir())))
-		c.must(keystore.Save(dir.ValidatorDir(), []*bls.SecretKey{bls.KeyFromSeed([32]byte{validator})}, password, keystore.Cheap))
-	}
+// copyKey gives a node its key as a copy by hand would.
+func (c *cluster) copyKey(i byte) {
+	dir := c.nodes[i].config.Home
+	password, err := dir.Password()
+	c.must(errors.Join(err, os.RemoveAll(dir.ValidatorDir()), os.RemoveAll(dir.SigningDir())))
+	c.must(keystore.Save(dir.ValidatorDir(), []*bls.SecretKey{bls.KeyFromSeed([32]byte{i})}, password, keystore.Cheap))
 }
 
-// countSlashable counts the homes that have signed more than here votes.
-func (c *cluster) countSlashable(homes ...home.Home) (count int) {
-	for _, dir := range homes {
-		text, err := os.ReadFile(dir.SignatureLog())
-		if c.must(err); bytes.Contains(text, []byte(`"notarize"`)) || bytes.Contains(text, []byte(`"kind":"block"`)) {
-			count++
-		}
-	}
-	return count
+func (c *cluster) signedSlashable(dir home.Home) bool {
+	text, err := os.ReadFile(dir.SignatureLog())
+	c.must(err)
+	return bytes.Contains(text, []byte(`"notarize"`)) || bytes.Contains(text, []byte(`"kind":"block"`))
 }
 
-func TestOfTwoHandMadeCopiesThatStartTogetherOnlyOneEverSigns(t *testing.T) {
+func TestAKeyThatIsCopiedInSignsOnlyOnceATwinCouldHaveAnswered(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {
-		c := newCluster(t, 7)
-		copies := c.nodes[5:]
-		c.copyKey(5, copies...)
+		c := newCluster(t, 4)
+		heir := c.nodes[3]
+		c.copyKey(3)
 		c.start(c.nodes...)
-		time.Sleep(30 * time.Second)
-		c.await("one signs", func(engineState) bool { return c.notarizesCast(copies[0])+c.notarizesCast(copies[1]) > 0 }, c.nodes[0])
-		c.cutPower(c.nodes...)
-		if count := c.countSlashable(copies[0].config.Home, copies[1].config.Home); count != 1 {
-			t.Errorf("%d copies signed what can be slashed", count)
+		time.Sleep(11 * time.Second)
+		if c.signedSlashable(heir.config.Home) {
+			t.Fatal("it did not wait")
 		}
+		c.await("it signs", func(engineState) bool { return c.signedSlashable(heir.config.Home) }, heir)
 	})
 }
 
@@ -58,14 +50,14 @@ func TestOfTwoHandMadeCopiesThatStartTogetherOnlyOneEverSigns(t *testing.T) {
 func TestKnownIssueAKeyThatIsCopiedToASignerSignsWithNoProbation(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {
 		c := newCluster(t, 4)
-		c.copyKey(3, c.nodes[3])
+		c.copyKey(3)
 		config := c.nodes[3].config
 		c.start(c.nodes[:3]...)
 		c.front(&config)
 		c.startSigner(config)
 		time.Sleep(11 * time.Second)
 		var symptom error
-		if c.countSlashable(config.Home) > 0 {
+		if c.signedSlashable(config.Home) {
 			symptom = errors.New("it signed before a twin was sure to have answered")
 		}
 		knownissue.Shows(t, symptom)
@@ -77,7 +69,7 @@ func TestKnownIssueAKeyWhoseNodeStopsOnProbationSitsOutALaterStall(t *testing.T)
 	p2ptest.Bubble(t, func(t *testing.T) {
 		c := newCluster(t, 4)
 		heir := c.nodes[3]
-		c.copyKey(3, heir)
+		c.copyKey(3)
 		c.start(c.nodes[:3]...)
 		c.awaitSettling(c.nodes[0])
 		c.start(heir)

@@ -12,6 +12,7 @@ To hold every key with no record passed the same tests. But a node that has only
 **What is left.** A remote signer's keys have no probation. The wait is timed by a node, from its own claim, and a standby makes no claim, so each move would begin it anew. The signer also moves after three slots in which it hears no vote. It would need a wait that the signer times, which was not built.
 A copy that is adopted before its first start does not wait either, and an image of a whole disk cannot be told from its original.
 
-**Test.** `TestOfTwoHandMadeCopiesThatStartTogetherOnlyOneEverSigns`, and `TestKnownIssueAKeyThatIsCopiedToASignerSignsWithNoProbation`.
+**Test.** `TestAKeyThatIsCopiedInSignsOnlyOnceATwinCouldHaveAnswered`, `TestAKeyWhoseHomeHasOnlyLostItsRecordIsNoCopy`, and `TestKnownIssueAKeyThatIsCopiedToASignerSignsWithNoProbation`.
+They test the wait. Two copies on the tests' instant links found each other in time even without it.
 
 **Cost.** A key that is restored or copied in votes 12 s later.
