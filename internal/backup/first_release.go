@@ -20,8 +20,8 @@ const (
 	appendixFollows = "an appendix follows"
 )
 
-// A JournalWriter adds the transfers that wait in a home's mempool to a journal of the first release.
-type JournalWriter func(dir home.Home, journal string) error
+// A JournalWriter adds the transfers that wait in a mempool's folder to such a journal, which either release reads at its start.
+type JournalWriter func(dir home.Home, mempool, journal string) error
 
 // openJournal opens the files that the journal had at one moment. A running engine only appends to a file, and deletes
 // one only when another holds what it needs, so they are whole if no name came or went meanwhile.
@@ -55,4 +55,14 @@ func closeEach(files []source) {
 	for _, file := range files {
 		_ = file.Close()
 	}
+}
+
+// fillJournal gives a draft's journal the transfers that its engine would not find otherwise: those of a second mempool
+// in the backup, and the home's own if the backup is of the first release.
+func fillJournal(dir home.Home, draft string, write JournalWriter) error {
+	from := filepath.Join(draft, restoredMempool)
+	if _, err := os.Stat(filepath.Join(draft, mempoolFolder)); errors.Is(err, fs.ErrNotExist) {
+		from = dir.MempoolDir()
+	}
+	return write(dir, from, filepath.Join(draft, journalFolder))
 }

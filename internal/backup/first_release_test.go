@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/internal/backup"
+	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 )
 
@@ -20,7 +21,7 @@ func TestABackupOfTheFirstReleasesHomeHoldsItsWaitingTransfers(t *testing.T) {
 	_, err := backup.Write(t.Context(), dir, &file)
 	must(t, err)
 	restored := home.Home(t.TempDir())
-	must(t, backup.Restore(restored, bytes.NewReader(file.Bytes()), func(_ home.Home, journal string) error {
+	must(t, backup.Restore(restored, bytes.NewReader(file.Bytes()), func(_ home.Home, _, journal string) error {
 		return home.CreateFile(filepath.Join(journal, "2.log"), waiting, 0o600)
 	}))
 	for _, name := range []string{"1.log", "2.log"} {
@@ -34,5 +35,28 @@ func TestABackupOfTheFirstReleasesHomeHoldsItsWaitingTransfers(t *testing.T) {
 	}
 	if err := backup.Restore(home.Home(t.TempDir()), bytes.NewReader(before)); !errors.Is(err, backup.ErrDamaged) {
 		t.Errorf("one that is cut before the transfers: %v", err)
+	}
+}
+
+func TestABackupHoldsTheTransfersOfARestoreThatNoEngineHasStartedOn(t *testing.T) {
+	dir := newHome(t)
+	must(t, openCounter(t, dir).db.Close())
+	for second, folder := range []string{backup.RestoredMempoolDir(dir), dir.MempoolDir()} {
+		mempool, err := disk.Open(disk.Config{Dir: folder})
+		must(t, err)
+		must(t, mempool.Close())
+		var file bytes.Buffer
+		_, err = backup.Write(t.Context(), dir, &file)
+		must(t, err)
+		restored, copied := home.Home(t.TempDir()), 0
+		must(t, backup.Restore(restored, &file, func(_ home.Home, from, _ string) error {
+			if _, err := os.Stat(from); err == nil {
+				copied++
+			}
+			return nil
+		}))
+		if _, err := os.Stat(backup.RestoredMempoolDir(restored)); err != nil || copied != second {
+			t.Errorf("of %d mempools, %d went to the journal, and of the first: %v", second+1, copied, err)
+		}
 	}
 }

@@ -105,6 +105,9 @@ func holdStores(ctx context.Context, dir home.Home, checks []func(*disk.DB) erro
 	} else {
 		err = h.addMempool(dir, stopped)
 	}
+	if err == nil && stopped {
+		err = h.addRestoredMempool(dir)
+	}
 	if err == nil {
 		err = h.verify(h.dir, checks...)
 	}
@@ -140,6 +143,20 @@ func (h *hold) addMempool(dir home.Home, stopped bool) (err error) {
 	return h.verify(from)
 }
 
+// addRestoredMempool adds the transfers of a restore after which no engine has started.
+func (h *hold) addRestoredMempool(dir home.Home) error {
+	folder := mempoolFolder
+	if slices.ContainsFunc(h.files, func(f heldFile) bool { return strings.HasPrefix(f.name, mempoolFolder+"/") }) {
+		folder = restoredMempool
+	}
+	if err := h.list(folder, RestoredMempoolDir(dir)); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return h.verify(RestoredMempoolDir(dir))
+}
+
 // verify fails if a held store has lost a file. A running engine has its files open, and would not notice.
 func (h *hold) verify(store string, checks ...func(*disk.DB) error) error {
 	err := disk.Verify(disk.Config{Dir: store, IfCorrupt: "a backup of it would not open, so keep your earlier ones"}, checks...)
@@ -149,7 +166,7 @@ func (h *hold) verify(store string, checks ...func(*disk.DB) error) error {
 	return err
 }
 
-// list passes over the folders in a store, which hold only unfinished work.
+// list passes over the folders in a store. Those with waiting transfers are added apart.
 func (h *hold) list(folder, from string) error {
 	entries, err := os.ReadDir(from)
 	for _, entry := range slices.DeleteFunc(entries, fs.DirEntry.IsDir) {

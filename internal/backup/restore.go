@@ -74,11 +74,9 @@ func Restore(dir home.Home, in io.Reader, writers ...JournalWriter) error {
 	if err := restoreSettings(dir, home.Home(draft)); err != nil {
 		return err
 	}
-	if _, err := os.Stat(filepath.Join(draft, mempoolFolder)); errors.Is(err, fs.ErrNotExist) {
-		for _, write := range writers {
-			if err := write(dir, filepath.Join(draft, journalFolder)); err != nil {
-				return err
-			}
+	for _, write := range writers {
+		if err := fillJournal(dir, draft, write); err != nil {
+			return err
 		}
 	}
 	if err := moveMempool(filepath.Join(draft, mempoolFolder), RestoredMempoolDir(dir)); err != nil {
@@ -238,7 +236,7 @@ func restoreLostCheckpoint(dir, draft home.Home) error {
 
 // unpack takes only the names that [Write] gives, so a forged backup can put no file anywhere else.
 func unpack(in *tar.Reader, draft string) error {
-	last, err := unpackUpTo(sumsName, in, draft, append(settingsNames(), storeFolder+"/*", mempoolFolder+"/*")...)
+	last, err := unpackUpTo(sumsName, in, draft, append(settingsNames(), storeFolder+"/*", mempoolFolder+"/*", restoredMempool+"/*")...)
 	if err == nil && last.PAXRecords["comment"] != "" {
 		_, err = unpackUpTo(appendixSumsName, in, draft, journalFolder+"/*")
 	}

@@ -151,15 +151,15 @@ func nodeRestoreCommand() *cobra.Command {
 }
 
 // copyWaitingTransfers is a [backup.JournalWriter].
-func copyWaitingTransfers(dir home.Home, journal string) error {
+func copyWaitingTransfers(dir home.Home, from, journal string) error {
 	file, err := home.ReadNetwork(dir.NetworkFile())
 	if err != nil {
 		return nil //nolint:nilerr // That is left for the node's start to refuse.
 	}
-	config := mempool.Config{ChainID: file.ChainID(), FS: vfs.Default, Dir: dir.MempoolDir(), OldDir: journal}
+	config := mempool.Config{ChainID: file.ChainID(), FS: vfs.Default, Dir: from, OldDir: journal}
 	if err := mempool.CopyToOldDir(config); err != nil {
-		return fmt.Errorf("could not copy the waiting transfers for the first release; to restore without them, move %s away: %w",
-			dir.MempoolDir(), err)
+		return fmt.Errorf("could not copy the waiting transfers in %s; if that is the home's own mempool, move it away to restore without them: %w",
+			from, err)
 	}
 	return nil
 }

@@ -17,7 +17,8 @@ import (
 // checkUndoesNothing refuses a file that would take the home back to an earlier plan or earlier signers.
 // It leaves a file with any other fault for the usual checks to refuse.
 func checkUndoesNothing(dir home.Home, kept *revisions.Store, next *network.Revision) error {
-	held, what := cmp.Or(waitingIn(dir, kept), kept.Installed()), ""
+	var what string
+	held := cmp.Or(waitingIn(dir, kept), kept.Installed())
 	switch replaces := held != nil && next.CheckReplaces(held) == nil && kept.CheckInstall(next) == nil; {
 	case replaces && undoesPlan(held, next):
 		what = "where mining ends"
