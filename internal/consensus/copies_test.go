@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/consensus/signing"
 	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/keystore"
@@ -46,22 +47,36 @@ func TestAKeyThatIsCopiedInSignsOnlyOnceATwinCouldHaveAnswered(t *testing.T) {
 	})
 }
 
-// Two signers that start together with one key can therefore both sign.
-func TestKnownIssueAKeyThatIsCopiedToASignerSignsWithNoProbation(t *testing.T) {
+func TestAKeyThatIsImportedInASignerSignsOnlyOnceATwinCouldHaveAnswered(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {
 		c := newCluster(t, 4)
-		c.copyKey(3)
-		config := c.nodes[3].config
+		keys, config := c.moveKeys(t, c.nodes[3], c.nodes[3]), c.nodes[3].config
 		c.start(c.nodes[:3]...)
+		first := c.front(&config)
 		c.front(&config)
 		c.startSigner(config)
 		time.Sleep(11 * time.Second)
-		var symptom error
 		if c.signedSlashable(config.Home) {
-			symptom = errors.New("it signed before a twin was sure to have answered")
+			t.Fatal("it did not wait")
 		}
-		knownissue.Shows(t, symptom)
+		c.await("it signs, and need not wait again", func(engineState) bool {
+			return c.signedSlashable(config.Home) && len(signing.OnProbation(config.Home, keys)) == 0
+		}, first)
 	})
+}
+
+// Two such copies that start together can therefore both sign.
+func TestKnownIssueACopyThatIsAdoptedBeforeItsFirstStartHasNoProbation(t *testing.T) {
+	c := newCluster(t, 1)
+	c.copyKey(0)
+	dir := c.nodes[0].config.Home
+	keys, err := keystore.List(dir.ValidatorDir())
+	c.must(errors.Join(err, signing.Begin(dir, keys), signing.BeginProbationOfCopies(dir, keys)))
+	var symptom error
+	if len(signing.OnProbation(dir, keys)) == 0 {
+		symptom = errors.New("it may sign before a twin has answered")
+	}
+	knownissue.Shows(t, symptom)
 }
 
 // A twin may have gone on with the key while the node was off, and finalized in the stalled round.

@@ -11,7 +11,6 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/aggregation/directory"
 	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
-	"github.com/larchmont-pay/larchmont/internal/consensus/signing"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
@@ -119,12 +118,12 @@ func (n *node) keyFaults(state *registry.State, committee *beacon.Committee, onl
 		faults = append(faults, sitsOut)
 	}
 	settled := time.Since(n.startedAt) > offlineGraceSlots*time.Duration(n.slots.SlotMs)*time.Millisecond
-	slot := n.slots.SlotAt(n.Clock.NowMs())
+	slot, waiting := n.slots.SlotAt(n.Clock.NowMs()), n.stillOnProbation(n.onProbation)
 	for _, key := range n.driver.Keys() {
 		record, registered := state.Validator(key)
 		place, member := committee.Index(key)
 		missed := member && !online.Has(place) && settled && slot > record.SinceSlot+offlineGraceSlots &&
-			(!slices.Contains(n.onProbation, key) || len(signing.OnProbation(n.Home, []bls.PublicKey{key})) == 0)
+			!slices.Contains(waiting, key)
 		if fault, detail, remedy := faultOf(record, missed); registered && fault != "" && (fault != rest.KeyOffline || !abstaining) {
 			if remedy == missedRemedy && online.Count() == 0 {
 				detail, remedy = "is in the set, but votes are counted only once over a third of the stake is heard", unheardRemedy

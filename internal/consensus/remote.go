@@ -7,10 +7,12 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/signer"
+	"github.com/larchmont-pay/larchmont/internal/consensus/signing"
 	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/sockets"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -93,3 +95,19 @@ func (p *process) signerFaultsOn(beaconID beacon.ID, keys int) (faults []rest.Ke
 
 // errSignersHome keeps a node from starting in a signer's home, where the two would only take turns at the lock.
 var errSignersHome = errors.New("this home is a signer's, since signer.nodes is set; run `larchmont signer` in it")
+
+// stillOnProbation picks those that are, from keys that include all of them.
+func (n *node) stillOnProbation(keys []bls.PublicKey) []bls.PublicKey {
+	if n.session != nil {
+		return n.session.Probation()
+	}
+	return signing.OnProbation(n.Home, keys)
+}
+
+func (n *node) endProbation(keys []bls.PublicKey) {
+	if n.session != nil {
+		n.session.EndProbation(keys)
+	} else {
+		signing.EndProbation(n.Home, keys)
+	}
+}

@@ -16,8 +16,6 @@ const (
 	probationSpan = 2 * (directory.DropsForMs*time.Millisecond + 2*pushAgainEvery)
 	// inTouchSlots is how long a sum of votes shows that the node hears the network. One is due in every slot.
 	inTouchSlots = 2
-	// yetToVoteMs dates a run after every one that votes, and keeps the order among those that wait.
-	yetToVoteMs = 1 << 62
 )
 
 // probation times the keys that may not vote until a twin has had time to answer the node's claim.
@@ -89,7 +87,7 @@ func (r *records) runAgainst(rival *directory.Claim) directory.Run {
 	}
 	shared := slices.DeleteFunc(slices.Clone(r.signer.keys), func(key bls.PublicKey) bool { return !slices.Contains(rival.Keys, key) })
 	if r.probation.holdsAll(shared) {
-		run.SinceMs += yetToVoteMs
+		return run.YetToVote()
 	}
 	return run
 }

@@ -29,9 +29,11 @@ type toSigner struct {
 	Request *request `json:",omitempty"`
 	Twin    *twinned `json:",omitempty"`
 	Era     *era     `json:",omitempty"`
+	// Unanswered are keys whose probation is over.
+	Unanswered []bls.PublicKey `json:",omitempty"`
 }
 
-// A Greeting opens each link. All but Unrecorded stay the same for as long as Run does.
+// A Greeting opens each link. All but Unrecorded and OnProbation stay the same for as long as Run does.
 type Greeting struct {
 	Run      directory.Run
 	BeaconID wire.Hash
@@ -40,6 +42,7 @@ type Greeting struct {
 	FreshSlot beacon.Slot
 	// These are for the fields of [core.Config] with the same names.
 	Unrecorded    []bls.PublicKey
+	OnProbation   []bls.PublicKey
 	Imported      core.Imported
 	ImportedByKey map[bls.PublicKey]core.Imported
 }

@@ -81,6 +81,9 @@ func Serve(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	s.vault.imported = g.Imported
+	if err := signing.BeginProbationOfCopies(s.Home, g.Keys); err != nil {
+		return err
+	}
 
 	var dialling sync.WaitGroup
 	defer dialling.Wait()
@@ -176,6 +179,7 @@ func (s *server) converse(ctx context.Context, i int) (answered bool, _ error) {
 func (s *server) greet(i int, l *nodeLink) error {
 	greeting := s.greeting
 	_, greeting.Unrecorded = s.vault.keeper.Kept()
+	greeting.OnProbation = signing.OnProbation(s.Home, greeting.Keys)
 	l.send(toNode{Greeting: &greeting})
 	s.tellFees()
 	l.send(toNode{Fees: &feesTold{s.fees}})
@@ -246,6 +250,8 @@ func (s *server) take(ctx context.Context, i int, l *nodeLink, message toSigner)
 			s.Logger.Warn("could not verify or save an era's proof", "node", s.Nodes[i].Address, "why", err)
 		}
 		return s.tellAll()
+	case message.Unanswered != nil:
+		signing.EndProbation(s.Home, message.Unanswered[:min(len(message.Unanswered), len(s.greeting.Keys))])
 	case message.Request != nil:
 		return s.answer(ctx, i, l, message.Request)
 	case message.Report != nil:

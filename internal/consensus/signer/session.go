@@ -21,13 +21,16 @@ import (
 // castsMax is more votes than wait to be signed at once, unless the link has stalled. Older ones are of no use then.
 const castsMax = 32
 
+// probationGrace is how long the silence of keys on probation is no reason to move to the standby.
+const probationGrace = 20 * time.Second
+
 // ErrStandby refuses a node that the signer does not serve.
 var ErrStandby = errors.New("the signer is not serving this node")
 
 // A Session is a node's view of one run of its signer, over however many links. It stands for the node's keys and for its
 // signing record, as a [custody.Signer] and a driver.Keeper.
 type Session struct {
-	Greeting // Its Unrecorded changes, so read that through [Session.Kept].
+	Greeting // Read its Unrecorded through [Session.Kept], and its OnProbation through [Session.Probation].
 
 	places map[bls.PublicKey]int
 	told   chan struct{} // Holds a token when a status awaits its report.
@@ -41,6 +44,9 @@ type Session struct {
 	waiting map[uint64]chan answer
 	casts   []core.Sign // The latest that the core has asked for, oldest first.
 	twin    *twinned    // The last that was sent. A link may have lost it.
+
+	// unanswered are the keys whose probation this node has seen end. A link may have lost that too.
+	unanswered []bls.PublicKey
 
 	// eras is nil while no node runs. erasSent is the era that the proofs sent over this link lead to.
 	eras     func(from beacon.Era, limit int) []*beacon.EraProof
@@ -72,6 +78,25 @@ func (s *Session) attach(link *signerLink, unrecorded []bls.PublicKey) {
 	if s.twin != nil {
 		link.send(toSigner{Twin: s.twin})
 	}
+	if s.unanswered != nil {
+		link.send(toSigner{Unanswered: s.unanswered})
+	}
+}
+
+// Probation returns the keys that are still on it. All of a signer's nodes claim for one run, so each can time the wait.
+func (s *Session) Probation() []bls.PublicKey {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.OnProbation
+}
+
+// EndProbation tells the signer, so that its next start does not wait again.
+func (s *Session) EndProbation(keys []bls.PublicKey) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.OnProbation = slices.DeleteFunc(slices.Clone(s.OnProbation), func(key bls.PublicKey) bool { return slices.Contains(keys, key) })
+	s.unanswered, s.heardOursAt = slices.Concat(s.unanswered, keys), time.Now()
+	s.link.send(toSigner{Unanswered: s.unanswered})
 }
 
 func (s *Session) take(from *signerLink, message toNode) {
@@ -333,6 +358,9 @@ func (s *Session) report(position beacon.Position) (highest []beacon.Vote, again
 	r := &report{Position: position, Notarizing: s.notarizing, HeardQuorum: s.heardQuorum, Voting: s.casts != nil, Quiet: time.Since(s.heardAt)}
 	if r.Voting {
 		r.Unheard = time.Since(s.heardOursAt)
+	}
+	if len(s.OnProbation) == len(s.places) {
+		r.Unheard = max(r.Unheard-probationGrace, 0)
 	}
 	s.link.send(toSigner{Report: r})
 	s.proveEra(position.Era)

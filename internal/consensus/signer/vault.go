@@ -12,6 +12,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/consensus/custody"
 	"github.com/larchmont-pay/larchmont/internal/consensus/signing"
 	"github.com/larchmont-pay/larchmont/internal/consensus/twin"
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 )
@@ -26,6 +27,7 @@ type vault struct {
 	log      *signing.Log
 	follower *follower
 	run      directory.Run
+	home     home.Home
 	imported core.Imported
 	slots    beacon.Clock
 	// votedSlot is the newest that the keys are known to have voted for.
@@ -37,6 +39,7 @@ type refusal struct{ error }
 
 func openVault(config *Config, nowMs uint64) (v *vault, err error) {
 	v = &vault{
+		home:    config.Home,
 		keyring: config.Keyring, slots: config.Slots, follower: newFollower(config, nowMs), run: directory.Run{ID: rand.Uint64() | 1, SinceMs: nowMs},
 	}
 	if v.log, err = signing.OpenLog(config.Home.SignatureLog()); err != nil {
@@ -75,7 +78,7 @@ func (v *vault) sign(ctx context.Context, nowMs uint64, r *request) (signature b
 		err = v.recordBlock(nowMs, message)
 	case *directory.Claim:
 		// One in another run's name would pass for a twin's, and none could follow one with the highest number.
-		if message.Run != v.run || message.Sequence > nowMs+sequenceLeadMax {
+		if message.Run != v.run && message.Run != v.run.YetToVote() || message.Sequence > nowMs+sequenceLeadMax {
 			err = refusal{errors.New("the host record is not of this run")}
 		}
 	}
@@ -140,7 +143,11 @@ func (v *vault) judge(heard *twinned) error {
 	f := v.follower
 	if record := heard.Record; record != nil {
 		found := twin.ByRecord(v.keyring.Keys(), record)
-		if len(found.Keys) == 0 || !record.Claim.Ousts(v.run) {
+		run := v.run
+		if len(signing.OnProbation(v.home, found.Keys)) == len(found.Keys) {
+			run = run.YetToVote()
+		}
+		if len(found.Keys) == 0 || !record.Claim.Ousts(run) {
 			return nil
 		}
 		if err := record.Verify(f.checker, f.set); err != nil {

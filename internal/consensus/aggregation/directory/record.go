@@ -81,3 +81,9 @@ func (r *Record) verify(checker beacon.Checker, committee *beacon.Committee, roo
 	}
 	return nil
 }
+
+// YetToVote dates a run after every one that votes, and keeps the order among those that wait.
+func (r Run) YetToVote() Run {
+	r.SinceMs += 1 << 62
+	return r
+}

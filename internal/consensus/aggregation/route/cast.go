@@ -53,6 +53,9 @@ func (r *Router) Cast(vote beacon.Vote) {
 	}
 	r.answerAskers(vote)
 	if own := r.awaited(vote.Statement); own != nil {
+		if vote.Signers.Count() > own.vote.Signers.Count() { // A key's probation has ended since.
+			own.vote = vote
+		}
 		clear(own.sentTo)
 		r.sendOwn(own)
 		return
