@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -57,7 +56,7 @@ type records struct {
 	signal  atomic.Pointer[wire.Hash]
 	listing atomic.Pointer[listing]
 
-	mu        sync.Mutex           // Guards the fields below.
+	mu        chanLock             // Guards the fields below.
 	directory *directory.Directory // Nil until the set is known.
 	news      []directory.Record   // Not yet passed on.
 	changes   int                  // Counts changes to the directory.
@@ -75,7 +74,7 @@ type records struct {
 }
 
 func newRecords(c *Collector) *records {
-	r := &records{Collector: c, run: cmp.Or(c.config.Run, directory.Run{ID: rand.Uint64() | 1})}
+	r := &records{mu: make(chanLock, 1), Collector: c, run: cmp.Or(c.config.Run, directory.Run{ID: rand.Uint64() | 1})}
 	r.probation = newProbation(c.config.OnProbation)
 	r.signal.Store(new(wire.Hash))
 	r.push = c.config.Host.Stream(p2p.StreamConfig{
@@ -298,3 +297,9 @@ func (r *records) save() {
 	}
 	r.written = changes
 }
+
+// A chanLock may be held while a remote signer answers. Waiting for a mutex then would stop a virtual clock.
+type chanLock chan struct{}
+
+func (l chanLock) Lock()   { l <- struct{}{} }
+func (l chanLock) Unlock() { <-l }
