@@ -25,7 +25,9 @@ var ErrDamaged = errors.New("the backup is damaged or cut short; use another")
 
 // Restore puts a backup into a home, which it makes if need be. The engine must be stopped, and must
 // have no store. Settings that the home already has are kept, since they are likely to be newer.
-func Restore(dir home.Home, in io.Reader) error {
+//
+// A backup of the first release is the way back to that release, so the writers are then given its journal.
+func Restore(dir home.Home, in io.Reader, writers ...JournalWriter) error {
 	if err := os.MkdirAll(string(dir), 0o755); err != nil {
 		return err
 	}
@@ -35,13 +37,16 @@ func Restore(dir home.Home, in io.Reader) error {
 	}
 	defer release()
 	store := dir.DataDir(home.EnginePart)
+	if err := undoUnfinishedMove(store); err != nil {
+		return err
+	}
 	entries, err := os.ReadDir(store)
 	isNew := errors.Is(err, fs.ErrNotExist)
 	if err != nil && !isNew {
 		return err
 	}
 	if slices.ContainsFunc(entries, func(e fs.DirEntry) bool {
-		return !slices.Contains([]string{disk.StagingDir, restoredMempool, "lost+found"}, e.Name())
+		return !slices.Contains([]string{disk.StagingDir, restoredMempool, lostAndFound}, e.Name())
 	}) {
 		return fmt.Errorf("%s exists and is not empty, and a restore replaces nothing; move its files away or delete them first", store)
 	}
@@ -53,6 +58,9 @@ func Restore(dir home.Home, in io.Reader) error {
 	// Nothing has its real name until all has been checked and synced. The store's folder may be a disk of its own.
 	draft := filepath.Join(store, disk.StagingDir)
 	defer func() {
+		if undoUnfinishedMove(store) != nil {
+			return // The draft tells the next restore to try again.
+		}
 		if _ = os.RemoveAll(draft); isNew {
 			_ = syscall.Rmdir(store) // This leaves a store that was restored, and a link that leads nowhere.
 		}
@@ -65,6 +73,11 @@ func Restore(dir home.Home, in io.Reader) error {
 	}
 	if err := restoreSettings(dir, home.Home(draft)); err != nil {
 		return err
+	}
+	for _, write := range writers {
+		if err := fillJournal(dir, draft, write); err != nil {
+			return err
+		}
 	}
 	if err := moveMempool(filepath.Join(draft, mempoolFolder), RestoredMempoolDir(dir)); err != nil {
 		return err
@@ -129,6 +142,26 @@ func moveStore(from, to string) error {
 		}
 	}
 	return nil
+}
+
+const lostAndFound = "lost+found"
+
+// undoUnfinishedMove deletes what [moveStore] has moved, if it did not get to its last file. The folder was empty
+// when that restore began, and no engine has started on it since.
+func undoUnfinishedMove(store string) (err error) {
+	namesManifest := func(e fs.DirEntry) bool { return disk.NamesManifest(e.Name()) }
+	// Either may be missing.
+	moved, _ := os.ReadDir(store)
+	left, _ := os.ReadDir(filepath.Join(store, disk.StagingDir, storeFolder))
+	if slices.ContainsFunc(moved, namesManifest) || !slices.ContainsFunc(left, namesManifest) {
+		return nil
+	}
+	for _, entry := range moved {
+		if name := entry.Name(); name != disk.StagingDir && name != lostAndFound {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(store, name)))
+		}
+	}
+	return errors.Join(err, syncFolder(store))
 }
 
 // restoreSettings gives a home those that it lacks. Files that cannot be read are left for the node's start to refuse.
@@ -203,30 +236,39 @@ func restoreLostCheckpoint(dir, draft home.Home) error {
 
 // unpack takes only the names that [Write] gives, so a forged backup can put no file anywhere else.
 func unpack(in *tar.Reader, draft string) error {
+	last, err := unpackUpTo(sumsName, in, draft, append(settingsNames(), storeFolder+"/*", mempoolFolder+"/*", restoredMempool+"/*")...)
+	if err == nil && last.PAXRecords["comment"] != "" {
+		_, err = unpackUpTo(appendixSumsName, in, draft, journalFolder+"/*")
+	}
+	return err
+}
+
+// unpackUpTo checks the files before a list of checksums against that, and returns its header.
+func unpackUpTo(list string, in *tar.Reader, draft string, patterns ...string) (*tar.Header, error) {
 	var sums []byte
 	for {
 		header, err := in.Next()
 		if err != nil {
-			return fmt.Errorf("%w (%w)", ErrDamaged, err)
+			return nil, fmt.Errorf("%w (%w)", ErrDamaged, err)
 		}
-		if header.Name == sumsName {
+		if header.Name == list {
 			if listed, _ := io.ReadAll(io.LimitReader(in, int64(len(sums))+1)); !bytes.Equal(listed, sums) {
-				return fmt.Errorf("%w (its checksums differ)", ErrDamaged)
+				return nil, fmt.Errorf("%w (its checksums differ)", ErrDamaged)
 			}
-			return nil
+			return header, nil
 		}
-		known := slices.ContainsFunc(append(settingsNames(), storeFolder+"/*", mempoolFolder+"/*"), func(pattern string) bool {
+		known := slices.ContainsFunc(patterns, func(pattern string) bool {
 			matches, _ := path.Match(pattern, header.Name)
 			return matches
 		})
 		if !known || !isPlain(header) || !fs.ValidPath(header.Name) {
-			return fmt.Errorf("%w (it holds %q)", ErrDamaged, header.Name)
+			return nil, fmt.Errorf("%w (it holds %q)", ErrDamaged, header.Name)
 		}
 		sum := sha256.New()
 		if err := create(filepath.Join(draft, header.Name), io.TeeReader(in, sum)); errors.Is(err, io.ErrUnexpectedEOF) {
-			return fmt.Errorf("%w (%w)", ErrDamaged, err)
+			return nil, fmt.Errorf("%w (%w)", ErrDamaged, err)
 		} else if err != nil {
-			return err
+			return nil, err
 		}
 		sums = appendSum(sums, sum.Sum(nil), header.Name)
 	}

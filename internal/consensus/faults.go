@@ -11,7 +11,6 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/aggregation/directory"
 	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
-	"github.com/larchmont-pay/larchmont/internal/consensus/signing"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
@@ -96,29 +95,35 @@ func (n *node) whyKeysCannotSign() string {
 	return ""
 }
 
+// sittingOutFault covers the keys that do not vote for want of a signing record.
+func (n *node) sittingOutFault() (_ rest.KeyFault, found bool) {
+	view := n.driver.View()
+	if view.Unplaced {
+		return rest.KeyFault{
+			Fault: rest.KeyOffline, Keys: view.SittingOut, Remedy: unplacedRemedy,
+			Detail: "a key is silent, since it came with no signing record, and too little stake is online to show where the network stands",
+		}, true
+	}
+	return rest.KeyFault{
+		Fault: rest.KeyOffline, Keys: view.SittingOut, Remedy: unrecordedRemedy,
+		Detail: "a key does not vote in this stalled round, since it has no signing record that reaches it, and may have finalized in it",
+	}, view.Abstaining
+}
+
 // keyFaults has one entry for each kind of fault, which names the first key that has it.
 func (n *node) keyFaults(state *registry.State, committee *beacon.Committee, online beacon.Bitmap) []rest.KeyFault {
 	faults := append(n.keyring.faults(n.Home), n.signerFaults()...)
-	view := n.driver.View()
-	abstaining := view.Abstaining || view.Unplaced
-	if view.Unplaced {
-		faults = append(faults, rest.KeyFault{
-			Fault: rest.KeyOffline, Keys: view.SittingOut, Remedy: unplacedRemedy,
-			Detail: "a key is silent, since it came with no signing record, and too little stake is online to show where the network stands",
-		})
-	} else if abstaining {
-		faults = append(faults, rest.KeyFault{
-			Fault: rest.KeyOffline, Keys: view.SittingOut, Remedy: unrecordedRemedy,
-			Detail: "a key does not vote in this stalled round, since it has no signing record that reaches it, and may have finalized in it",
-		})
+	sitsOut, abstaining := n.sittingOutFault()
+	if abstaining {
+		faults = append(faults, sitsOut)
 	}
 	settled := time.Since(n.startedAt) > offlineGraceSlots*time.Duration(n.slots.SlotMs)*time.Millisecond
-	slot := n.slots.SlotAt(n.Clock.NowMs())
+	slot, waiting := n.slots.SlotAt(n.Clock.NowMs()), n.stillOnProbation(n.onProbation)
 	for _, key := range n.driver.Keys() {
 		record, registered := state.Validator(key)
 		place, member := committee.Index(key)
 		missed := member && !online.Has(place) && settled && slot > record.SinceSlot+offlineGraceSlots &&
-			(!slices.Contains(n.onProbation, key) || len(signing.OnProbation(n.Home, []bls.PublicKey{key})) == 0)
+			!slices.Contains(waiting, key)
 		if fault, detail, remedy := faultOf(record, missed); registered && fault != "" && (fault != rest.KeyOffline || !abstaining) {
 			if remedy == missedRemedy && online.Count() == 0 {
 				detail, remedy = "is in the set, but votes are counted only once over a third of the stake is heard", unheardRemedy

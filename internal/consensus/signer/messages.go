@@ -19,6 +19,8 @@ type toNode struct {
 	Status   *status   `json:",omitempty"`
 	Answer   *answer   `json:",omitempty"`
 	Fees     *feesTold `json:",omitempty"`
+	// Waiting is all that a signer with no beacon genesis says. The node answers with an empty message.
+	Waiting *status `json:",omitempty"`
 }
 
 // toSigner is what a node says. One field is set.
@@ -27,9 +29,11 @@ type toSigner struct {
 	Request *request `json:",omitempty"`
 	Twin    *twinned `json:",omitempty"`
 	Era     *era     `json:",omitempty"`
+	// Unanswered are keys whose probation is over.
+	Unanswered []bls.PublicKey `json:",omitempty"`
 }
 
-// A Greeting opens each link. All but Unrecorded stay the same for as long as Run does.
+// A Greeting opens each link. All but Unrecorded and OnProbation stay the same for as long as Run does.
 type Greeting struct {
 	Run      directory.Run
 	BeaconID wire.Hash
@@ -38,6 +42,7 @@ type Greeting struct {
 	FreshSlot beacon.Slot
 	// These are for the fields of [core.Config] with the same names.
 	Unrecorded    []bls.PublicKey
+	OnProbation   []bls.PublicKey
 	Imported      core.Imported
 	ImportedByKey map[bls.PublicKey]core.Imported
 }
