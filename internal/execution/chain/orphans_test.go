@@ -78,9 +78,14 @@ func TestASnapshotGivesBackAsManyLiveOrphansAsThePoolHolds(t *testing.T) {
 func TestALegacyNodeCanReadEachOfTheLastHoursTransfersBack(t *testing.T) {
 	net := chaintest.NewNetwork(t)
 	node, paid := net.Node(nil), net.Pay(0, net.Address(1), 1)
-	node.Extend(ledger.KindWork, node.Mine(node.GenesisBlock(), paid), 3)
+	holder := node.Mine(node.GenesisBlock(), paid)
+	tip := chaintest.Last(node.Extend(ledger.KindWork, holder, 3))
 	if found := node.RecentTransfer(paid.ID(net.ChainID)); found == nil || found.Signature != paid.Signature || node.RecentTransfer(wire.Hash{1}) != nil {
 		t.Errorf("it finds %v", found)
+	}
+	node.Make(ledger.KindWork, tip, holder.Header.TimeMs+ledger.LifetimeMaxMs-tip.Header.TimeMs)
+	if id := paid.ID(net.ChainID); node.RecentTransfer(id) == nil || node.Restart(nil).RecentTransfer(id) == nil {
+		t.Error("it is gone in the hour's last millisecond")
 	}
 }
 
