@@ -201,9 +201,31 @@ func TestANodeThatIsAwayForAWhileDoesNotLeaveASearchToALiar(t *testing.T) {
 				}
 				return nil
 			}
+			began := time.Now()
 			got, err := n.behind(proving, keeping(20, rest.CodeBusy, endless), frozen, away).Search(t.Context(), merchant.Query{Account: shop})
-			if !reflect.DeepEqual(got, oldest) || err != nil {
-				t.Errorf("with %v refused it gave %d, and %v", refused, len(got), err)
+			if !reflect.DeepEqual(got, oldest) || err != nil || time.Since(began) > 20*time.Second {
+				t.Errorf("with %v refused it gave %d after %s, and %v", refused, len(got), time.Since(began), err)
+			}
+		}
+	})
+}
+
+func TestANodeThatStaysAwayNeitherHoldsASearchNorCutsItShort(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		n, oldest, _ := shopWithSales(t)
+		away := func(*http.Request) any { return rest.NewProblem(rest.CodeSyncing, "") }
+		slow := func(*http.Request) any { time.Sleep(time.Second); return nil }
+		for name, trust := range map[string]func(*merchant.Config){"proving": proving, "trusting": trusting} {
+			began, q := time.Now(), merchant.Query{Account: shop}
+			got, err := n.behind(trust, away, honest).Search(t.Context(), q)
+			if !reflect.DeepEqual(got, oldest) || err != nil || time.Since(began) >= time.Second {
+				t.Errorf("%s beside a prompt node, it gave %d after %s, and %v", name, len(got), time.Since(began), err)
+			}
+			if _, err := n.behind(trust, away, frozen, frozen).Search(t.Context(), q); err == nil || time.Since(began) > 10*time.Second {
+				t.Errorf("%s beside frozen nodes, it ended after %s with %v", name, time.Since(began), err)
+			}
+			if got, err := n.behind(trust, away, slow).Search(t.Context(), q); !reflect.DeepEqual(got, oldest) || err != nil {
+				t.Errorf("%s beside a slow node, it gave %d, and %v", name, len(got), err)
 			}
 		}
 	})
