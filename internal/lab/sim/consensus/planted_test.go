@@ -71,9 +71,8 @@ func plantedBugs() []plantedBug {
 		{"taking a restart for a reboot", core + "clock.go", "c.drift(past.DriftMs)", "", []string{"clocks", "live"}},
 		{"heeding no witness", core + "clock.go", "|| c.awaitsWitnesses() ||", "||", []string{"clocks"}},
 		{"believing a gap of years", core + "clock.go", "|| c.gapTooLong() ||", "||", []string{"clocks"}},
-		// A storm may put the clocks right when a block from the future is notarized and not yet final, which halts the chain.
-		{"believing a gap of years in a storm", core + "clock.go", "|| c.gapTooLong() ||", "||", []string{"clocks", "live"}},
-		{"following a shared jump in a storm", core + "clock.go", " || c.nowMs < c.trust.holdUntilMs\n", "\n", []string{"clocks", "live"}},
+		{"believing a gap of years in a storm", core + "clock.go", "|| c.gapTooLong() ||", "||", []string{"clocks"}},
+		{"following a shared jump in a storm", core + "clock.go", " || c.nowMs < c.trust.holdUntilMs\n", "\n", []string{"clocks"}},
 		{
 			"barring every slot before the last one proposed", core + "proposed.go",
 			"r.First <= turn && turn <= r.Last", "turn <= r.Last", []string{"live"},
@@ -159,13 +158,19 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 				planted.wantCaughtBy(t, story)
 				return
 			}
-			planted.wantCaughtByAStorm(t, "-rules=0")
+			flags := []string{"-rules=0"}
+			if strings.HasSuffix(planted.name, " in a storm") {
+				// A storm may put the clocks right when a block from the future is notarized and not yet final, which breaks `live` first.
+				flags = append(flags, "-promise=clocks")
+			}
+			planted.wantCaughtByAStorm(t, flags...)
 		})
 	}
 }
 
-func (p plantedBug) wantCaughtByAStorm(t *testing.T, rules string) {
-	output, err := exec.CommandContext(t.Context(), "go", "run", "-overlay", p.overlay(t), "./testdata/hunt", rules).CombinedOutput()
+func (p plantedBug) wantCaughtByAStorm(t *testing.T, flags ...string) {
+	args := append([]string{"run", "-overlay", p.overlay(t), "./testdata/hunt"}, flags...)
+	output, err := exec.CommandContext(t.Context(), "go", args...).CombinedOutput()
 	if err != nil {
 		t.Fatalf("%v\n%s", err, output)
 	}

@@ -12,9 +12,11 @@ import (
 func main() {
 	const runs = 200 // As many as larchmont-lab simulate plays by default.
 	rules := flag.Uint("rules", 0, "the version that the genesis names, if any")
+	promise := flag.String("promise", "", "pass over seeds that break another promise first")
 	flag.Parse()
 	for seed := uint64(1); seed <= runs; seed++ {
-		if broken := consensus.Run(consensus.Options{Seed: seed, Rules: uint32(*rules)}).Broken; broken != nil {
+		broken := consensus.Run(consensus.Options{Seed: seed, Rules: uint32(*rules)}).Broken
+		if broken != nil && (*promise == "" || broken.Promise == *promise) {
 			fmt.Printf("%v (seed %d)\n", broken, seed)
 			return
 		}
