@@ -15,9 +15,9 @@ const turnsPerSlot = 8
 // checkExpiries is the rest of the promise `outcome`: a transfer is called expired only once no block can hold it.
 //
 // Such an answer names no block, so the record must show that the first block after the expiry was final by then.
-// The validators' signature logs show that, however late the lab polled. Where they do not, as when clocks were skewed,
-// some node must have called the block final within a slot of the answer. In both cases the node that answered must
-// have known, so it may not name an earlier block as its newest final one after that slot.
+// Some node must have called that block final within a slot of the answer, and the one that answered may name no earlier
+// block after that slot. The lab may have polled too late to see it. Then the validators' signature logs must show that
+// the block was final, and the node may name no earlier block at any time after its answer.
 func (r *run) checkExpiries(p *Promise) {
 	signedMs := r.finalSignedMs()
 	for _, t := range r.unusual {
@@ -27,12 +27,14 @@ func (r *run) checkExpiries(p *Promise) {
 				continue
 			}
 			var flaw string
-			switch soonMs := a.AtMs + r.Setup.SlotMs; {
+			soonMs := a.AtMs + r.Setup.SlotMs
+			seen := height < len(r.chain) && r.finalSeenMs[height] <= soonMs
+			switch {
 			case r.places[idDigest(t.ID)].included:
 				flaw = "it was included"
-			case height == len(r.chain) || signedMs[height] > a.AtMs && r.finalSeenMs[height] > soonMs:
+			case height == len(r.chain) || !seen && signedMs[height] > a.AtMs:
 				flaw = "finalized time had not passed it"
-			case r.finalTimeToldAfter(a.Node, soonMs) <= t.ExpiresAtMs:
+			case r.finalTimeToldAfter(a.Node, soonMs) <= t.ExpiresAtMs, !seen && r.finalTimeToldAfter(a.Node, a.AtMs) <= t.ExpiresAtMs:
 				flaw = "its own finalized block was still short of that"
 			}
 			p.require(flaw == "", "node %d called transfer %.8s expired at %s, but %s", a.Node, t.ID, r.at(a.AtMs), flaw)

@@ -55,6 +55,9 @@ func TestAnExpiryIsJudgedByWhenItsBlockBecameFinal(t *testing.T) {
 		"the node had not heard": {func(r *record.Record) {
 			r.Nodes[0].Statuses[passingHeight].Finalized = ref("finalized", passingHeight-1)
 		}, "its own finalized block"},
+		"the node had not gathered the votes, and the lab asked at once": {func(r *record.Record) {
+			r.Nodes[0].Statuses[passingHeight-1].LastAskedMs = r.Transfers[7].Answers[0].AtMs + 1
+		}, "its own finalized block"},
 		"no logs, but seen within a slot": {func(r *record.Record) {
 			r.Nodes[1].Signatures, r.Transfers[7].Answers[0].AtMs = nil, timeOf(passingHeight+1)
 		}, ""},
