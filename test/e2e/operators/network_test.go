@@ -253,6 +253,13 @@ func (w *network) createValidators(n *node, count int) []string {
 
 // startBeacon stakes that many validators on each of the first nodes, and waits until they finalize.
 func (w *network) startBeacon(ruleFlags string, validators ...int) {
+	w.draftBeacon(ruleFlags, validators...)
+	w.install("beacon.json", w.nodes...)
+	w.awaitReady(w.nodes...)
+}
+
+// draftBeacon goes as far as writing beacon.json.
+func (w *network) draftBeacon(ruleFlags string, validators ...int) {
 	total := 0
 	for i, count := range validators {
 		w.createValidators(w.nodes[i], count)
@@ -263,8 +270,6 @@ func (w *network) startBeacon(ruleFlags string, validators ...int) {
 		stdout, _, _ := w.try("network beacon-genesis --home %s --out beacon.json --depth 6 --start-in 5s %s", w.nodes[0].home, ruleFlags)
 		return strings.Contains(stdout, fmt.Sprintf("of %d validators", total))
 	})
-	w.install("beacon.json", w.nodes...)
-	w.awaitReady(w.nodes...)
 }
 
 // schedule runs a `handoff` command at the first node, and returns the file that it changed there.
