@@ -1,9 +1,12 @@
 // A node that has finalized nothing for 3 s may end the calls that it has held for 2 s.
 const [SILENCE_MS, HOLD_MS, STEP_MS] = [3000, 2000, 100];
+// A silence excuses only a call that ended within 2 s of it.
+const ANSWER_MS = 2000;
 
 // mayBeReleased judges a held call by the answers to /v1/status. It is false before any block is final, and if its node
 // showed a new finalized block within every span of 3 s at whose end the call could have been let go.
-export function mayBeReleased({ node, sent, at }, statuses) {
+export function mayBeReleased({ node, at, ...call }, statuses) {
+  const sent = Math.max(call.sent, at - ANSWER_MS - HOLD_MS);
   const seen = statuses.filter(({ body }) => body.finalized);
   if (!seen.some((status) => status.sent < at)) return false;
   const near = seen.filter((status) => status.node === node && status.sent >= sent - SILENCE_MS && status.at <= at);

@@ -191,8 +191,9 @@ test("an old program may refuse a fresh read only once its notice has ended, and
 const restarted = () => cutOff().restart(86, "g", "engine");
 const wiped = (story, second) => story.fault(second, "kill", "g", "engine").fault(second, "disk", "g", "engine").fault(second, "start", "g", "engine");
 for (const [what, story, verdict] of [
-  ["what was final when the cut began, on its own disk", restarted().final(90, "g", 60), true],
-  ["the same, on a disk that it lost and filled again before", wiped(new Story(85), 20).head(30, "g", 30).cut(60, "fg").restart(86, "g", "engine").final(90, "g", 60), true],
+  ["what was final a second before, on its own disk", new Story(85).restart(85.5, "g", "engine").final(90, "g", 84), true],
+  ["the same, on a disk that it lost and filled again before", wiped(new Story(85), 20).head(30, "g", 30).restart(85.5, "g", "engine").final(90, "g", 84), true],
+  ["what was final when the cut began", restarted().final(90, "g", 60), false],
   ["less than that", restarted().final(90, "g", 57), false],
   ["it as a head", restarted().head(90, "g", 60), false],
   ["it once the cut has healed", restarted().cut(89).final(90, "g", 60), false],
