@@ -6,9 +6,9 @@
 
 **Cause.** The node was killed while its head was an opener with no notarization. Version 3 has no fillers, so no block can follow that in a stall.
 
-**Fix.** The test requires the whole recovery from such a fault too, and then plays the fault again, until the node has proposed ahead of time.
+**Fix.** The test pauses the node, and kills it only if a copy of its store ends in a notarized block. It plays that fault once, and requires a block that is dated an hour ahead.
 
-**Second reading.** A model that had not written it found two gaps. A replay now needs a new warning of the clock. But the test still does not check why no block came, and so is less strict than the old one.
-A limit of three faults, in place of ten, was tried: on busy cores five replays of ten also gave no block, and one forced run of six failed.
+**What failed.** The first fix played the fault up to ten times, until a block came. A second reader found that less strict, since it never asked why none had.
+The second chose its moment by the signature logs alone, and hung in 2 runs of 40. A node saves its own block before it logs it.
 
-**Cost.** About 40 s, in a run that meets that state.
+**Cost.** None. A run takes about 15 s.

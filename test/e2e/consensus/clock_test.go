@@ -12,8 +12,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/consensus/store"
 	"github.com/larchmont-pay/larchmont/internal/lab/faulty"
 	"github.com/larchmont-pay/larchmont/internal/lab/scenario"
+	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -82,37 +84,69 @@ func TestAQuorumReturnsAfterPartOfItBootedWithAFastClock(t *testing.T) {
 	struck := c.nodes[1]
 	c.startAll()
 	c.arm()
-	var sent []wire.Hash
-	warnings := func() int {
-		log, err := os.ReadFile(struck.home.LogFile(home.ConsensusPart))
-		c.must(err)
-		return strings.Count(string(log), "ahead of its peers")
-	}
+	sent := []wire.Hash{c.pay(struck)}
+	c.requirePaidOnce(sent, struck)
+	c.pauseBetweenRounds(struck)
+	c.switchOff(struck)
 
 	// It has over a third of the stake, so while it hears no witness it confirms its own clock and proposes an hour ahead.
-	// But no block may follow an opener that is not notarized. A fault that finds one must be survived too, and is then played again.
-	for faults, ahead := 0, false; !ahead; faults++ {
-		if faults == 10 {
-			t.Fatal("it never proposed ahead of time")
+	c.signalBoth(syscall.SIGSTOP, c.nodes[0])
+	aheadFrom := c.slots.SlotAt(uint64(time.Now().Add(time.Hour).UnixMilli()))
+	setClock := c.bootWithClock(time.Hour, struck)
+	c.await("it has proposed ahead of time", func(n *node) bool { return c.newestSigned("block", n).Slot >= aheadFrom }, struck)
+	c.signalBoth(syscall.SIGCONT, c.nodes[0])
+	c.await("it warns of its clock", func(n *node) bool { return c.consensusLogHas(n, "ahead of its peers") }, struck)
+	setClock(0)
+	c.requirePaidOnce(append(sent, c.pay(c.nodes[0])), c.nodes...)
+	before := c.signatures(struck, "block")
+	c.await("it proposes again", func(n *node) bool { return c.signatures(n, "block") > before }, struck)
+}
+
+// pauseBetweenRounds stops a consensus process while it holds the notarization of its newest block.
+// No block may follow one that lacks its notarization, so only from there can the node propose alone.
+func (c *cluster) pauseBetweenRounds(n *node) {
+	c.await("it is between two rounds", func(n *node) bool {
+		if c.newestSigned("finalize", n).Block != c.newestSigned("block", c.nodes...).Block {
+			return false
 		}
-		sent = append(sent, c.pay(struck))
-		c.requirePaidOnce(sent, struck)
-		c.switchOff(struck)
-		warned := warnings()
-		c.signalBoth(syscall.SIGSTOP, c.nodes[0])
-		setClock, before := c.bootWithClock(time.Hour, struck), c.signatures(struck, "block")
-		for began := time.Now(); !ahead && time.Since(began) < 30*time.Second; time.Sleep(20 * time.Millisecond) {
-			ahead = c.signatures(struck, "block") > before
+		c.signal(home.ConsensusPart, syscall.SIGSTOP, n)
+		_, err := syscall.Wait4(n.running[home.ConsensusPart].Process.Pid, nil, syscall.WUNTRACED, nil)
+		if c.must(err); c.storeEndsNotarized(n) {
+			return true
 		}
-		t.Logf("it has proposed ahead of time: %t", ahead)
-		c.signalBoth(syscall.SIGCONT, c.nodes[0])
-		c.await("it warns of its clock", func(*node) bool { return warnings() > warned }, struck)
-		setClock(0)
-		sent = append(sent, c.pay(c.nodes[0]))
-		c.requirePaidOnce(sent, c.nodes...)
-		before = c.signatures(struck, "block")
-		c.await("it proposes again", func(n *node) bool { return c.signatures(n, "block") > before }, struck)
+		c.signal(home.ConsensusPart, syscall.SIGCONT, n)
+		return false
+	}, n)
+}
+
+// storeEndsNotarized reads a copy of a paused process's store, which may have a block that no log lists yet.
+func (c *cluster) storeEndsNotarized(n *node) bool {
+	dir := c.TempDir()
+	c.must(os.CopyFS(dir, os.DirFS(n.home.DataDir(home.ConsensusPart))))
+	copied, err := store.Open(disk.Config{Dir: dir}, c.file.Beacon().Hash())
+	c.must(err)
+	defer func() { c.must(errors.Join(copied.Close(), os.RemoveAll(dir))) }()
+	notarized := copied.Block(copied.Safety().Highest[0].Statement.Block)
+	for range copied.From(notarized.Header.Height + 1) {
+		return false
 	}
+	return true
+}
+
+// newestSigned returns the signature of a kind with the latest turn in the nodes' logs, and among equals the last.
+func (c *cluster) newestSigned(kind string, nodes ...*node) (newest signature) {
+	for _, n := range nodes {
+		log, err := os.ReadFile(n.home.SignatureLog())
+		c.must(err)
+		for line := range strings.Lines(string(log)) {
+			var s signature
+			// The last line may be half written.
+			if json.Unmarshal([]byte(line), &s) == nil && s.Kind == kind && s.turn() >= newest.turn() {
+				newest = s
+			}
+		}
+	}
+	return newest
 }
 
 func TestAValidatorThatBootsIn1970OnAnOldDiskServesAndSignsNothingUntilItHearsOthers(t *testing.T) {

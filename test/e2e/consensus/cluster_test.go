@@ -197,21 +197,26 @@ func (c *cluster) finish() {
 	}
 }
 
+// signature is a line of a node's signature log.
+type signature struct {
+	beacon.Position
+
+	Kind       string
+	Slot       beacon.Slot
+	TurnInSlot beacon.Turn `json:"turn_in_slot"`
+	Block      wire.Hash
+}
+
+func (s signature) turn() beacon.Turn { return s.Slot.FirstTurn() + s.TurnInSlot }
+
 func (c *cluster) requireUnslashable(n *node) {
-	type signature struct {
-		beacon.Position
-		Kind       string
-		Slot       beacon.Slot
-		TurnInSlot beacon.Turn `json:"turn_in_slot"`
-		Block      wire.Hash
-	}
 	text, _ := os.ReadFile(n.home.SignatureLog())
 	blocks, votes := map[beacon.Turn]wire.Hash{}, map[beacon.Position][]signature{}
 	for line := range strings.Lines(string(text)) {
 		var s signature
 		c.must(json.Unmarshal([]byte(line), &s))
 		if s.Kind == "block" {
-			turn := s.Slot.FirstTurn() + s.TurnInSlot
+			turn := s.turn()
 			if other, signed := blocks[turn]; signed && other != s.Block {
 				c.Errorf("%s signed two blocks in one turn of slot %d", n.home, s.Slot)
 			}
