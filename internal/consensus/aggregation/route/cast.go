@@ -53,6 +53,7 @@ func (r *Router) Cast(vote beacon.Vote) {
 	}
 	r.answerAskers(vote)
 	if own := r.awaited(vote.Statement); own != nil {
+		own.vote = vote // A key may have joined it, at the end of its probation.
 		clear(own.sentTo)
 		r.sendOwn(own)
 		return

@@ -316,6 +316,19 @@ func TestAnUnansweredFinalizeIsResentEverWiderUntilCertified(t *testing.T) {
 	}
 }
 
+func TestAVoteThatIsCastAgainGoesOutWithTheKeysThatHaveJoinedIt(t *testing.T) {
+	b, stalled := newBench(t, 6, DefaultPolicy()), statement(beacon.Notarize, 0, 1)
+	b.SetPeers(nil, b.allHosts())
+	for _, signers := range [][]int{{0}, {0, 1}} {
+		b.Cast(b.sign(stalled, signers...))
+		if !slices.ContainsFunc(b.Take().Sends, func(s Send) bool {
+			return s.Message.Purpose == ForFinal && s.Message.Votes[0].Signers.Count() == len(signers)
+		}) {
+			t.Errorf("no share of %d keys was sent", len(signers))
+		}
+	}
+}
+
 func TestSilencingTheLeadingHostsDoesNotSilenceASender(t *testing.T) {
 	policy := DefaultPolicy()
 	policy.EveryoneHostsMax = 0
