@@ -1,32 +1,46 @@
 # Reading the changed tests
 
 A model that had not written them read the changes from `8cc7da15` to `e175370b` to existing fault tests, scenarios, checkers and CI,
-and the 126 Go tests whose names are gone. No file in `scenarios/` had a limit, load or seed changed. These are less strict. None of the edits has been made.
+and the 126 Go tests whose names are gone. No file in `scenarios/` had a limit, load or seed changed. It found 22 less strict, and another model has restored what it could.
 
-| Test | How it is less strict | Follows the changelog? | Smallest edit that restores it |
-|---|---|---|---|
-| P15, in `judge/rules.js` | A node that restarts on its own disk need not know what became final behind a standing cut. A replaced disk is judged more strictly | No | In `floorAtStart`, always return `f.final.by(start - 1000)` for its own disk |
-| The lab's `outcome` | `expired` needed a sighting of the final block within a slot. A quorum's logged votes now do instead, even if no node gathered them. A check of the node's own status is new | No | In `checkExpiries`, drop `signedMs` |
-| P34, on full blocks | A dearer transfer that was signed with under 10 s to live no longer counts. The earlier verdict does not name this | No, but the first release's documents allow it | Drop `!hadNoTime(t, f)` |
-| The planted "barring every slot…" | A storm had to catch it, and now only a story must. We played 187 of the 200 storms, and none caught it | No. Witnesses may be why | Take it out of `stories`, and give the storms that story's fault |
-| Two planted bugs of clocks | A storm had to break `clocks`, and may now break `live`, as the shared jump does first. A story must still break `clocks` | No | Drop `"live"` from both "in a storm" rows, and hunt on past it |
-| A snapshot's orphans | All had to come back. With more than a pool holds, the oldest now must not | In part: a node keeps its own clients' | Ask for all in "more than a pool", as clients' own |
-| A legacy node's offers | It need not pass on what a departed peer relayed, unless a client sends it again | In part: the same | Restore `…RelayedOnceThatHasGone`, which needs the old product |
-| Failed writes in the mempool's upkeep | Two tests failed each step of an upkeep in turn, and one then lost the unsynced block. Their successors sweep admission, migration and merging, and cut once after an upkeep | The log does, the gap does not | Run `cutAtEachWrite`, and a failing disk, over an upkeep after a reorg |
-| Expiries across a kill | The test that a kill in a rewrite keeps the newest has no successor that we found | The same | Add `wantNewestExpiries` to that sweep |
-| The word that a handoff is final | That of two peers had to stand against three that mine on. The case is gone, and a bare majority ends it. Liars are judged more strictly | No, only [the journal](the-logs-shelf.md) | Restore "three mine on", which needs the old rule |
-| A search beside a node that is away | It had to end in 20 s if the node was back after 10, and in 1 s beside a prompt node. The successor is not timed | Searches changed, but no time is given | Time `TestANodeThatIsAwayForAWhile…`, and add the prompt case |
-| `TestALegacyNodeCanReadEachOfTheLastHours…` | It no longer tries the hour's last millisecond, or the next | No | Mine a tip at each, and ask again |
-| The audit's two rules on waits | A silence at any time in a call excuses an early answer, however much later. P27 asks that it end within 2 s | The release does, the width does not | Pass `sent: Math.max(call.sent, call.at - 4000)` to `mayBeReleased` |
-| The audit's nodes | They run with `GOMAXPROCS=2`, so fewer races can show | In part: larger machines use more memory | Remove it, and keep the buffers small otherwise |
-| Property tests in CI | They draw the same cases on each run | No | Default `RAPID_SEED` to 0 |
-| CI's `unit` | It may use cached results. The steps under the race detector do not | No | Put back `-count=1` |
-| `.ci/guide` | Its limit is 15 minutes, and was 180 s. It guards only against a hang | No | `timeout 180` |
-| The lab's merchants | Three in four now obey `Retry-After`, so an unchanged scenario presses less in an overload | Yes | `impatient_share = 1` in the older scenarios |
-| P60 | It is judged in one stall, and was in three. It no longer asks that transfers be taken | That blocks stop does | Bound the new heights in every stall, and require a `pending` |
-| Rehearsals, the audit and most of the promises' scenarios | They play version 3 in place of the first rules, which a running chain still has | Yes | Also play `blackout` and `split` with `FirstVersion` 1 |
-| Going back to mining, in `override_test.go` | It undid three or more unfinalized payloads, and now one at most | Yes | Also play it under version 2, with the old wait |
-| A feed's `now` | It could be one block early, and is now 4 s and up to a block | Yes | None |
+## Restored
+
+| Test | What it asks now |
+|---|---|
+| P15 | A node that restarts on its own disk knows all that was final a second before, even behind a cut. It held in seven scenarios. [Two earlier runs](promises.md) broke this form, when only a node that was lost or cut off had seen the last finalization. That may recur, outside CI |
+| P60 | In all three stalls, blocks are made at two heights at most, and a transfer is called `pending` |
+| Two planted bugs of clocks | A storm must break `clocks`. Seeds 22 and 25 do |
+| Failed writes in the mempool's upkeep | Each write of an upkeep after a reorg fails in turn, and the power is cut before each. The unsynced block is lost too |
+| Expiries across a kill | The newest outlive each of those cuts |
+| A search beside a node that is away | It ends in 20 s if the node is back after 10, in 1 s beside a prompt node, and in 10 s beside frozen ones |
+| Going back to mining | Under version 2 too, where it undoes three payloads or more |
+| The audit's two rules on waits | A silence excuses only an answer within 2 s of it, as in P27 |
+| CI's `unit` | It uses no cached results |
+
+## Restored in part
+
+| Test | What it asks now | Why no more |
+|---|---|---|
+| The lab's `outcome` | If no node showed the final block within a slot of `expired`, a quorum's votes must be logged, and the node may show no earlier block at any time after its answer | The old rule failed a correct node whenever the lab polled late |
+| `TestALegacyNodeCanReadEachOfTheLastHours…` | The transfer is found in the hour's last millisecond, after a restart too | It may be found in the next. The old bound ended a scan of blocks, and a look-up by id needs none |
+| Rehearsals under the first rules | `blackout` and `split` are played under version 1 in virtual time, with half the nodes and a tenth of the load | Whole, neither had ended after ten minutes. The audit and the promises' scenarios have real clocks, and a second play would double them |
+| The lab's merchants | In those two plays all ignore `Retry-After` | Elsewhere three in four obey it. More calls make a busy lab late, which voids a run, and we have not measured that |
+
+## Still less strict
+
+| Test | How | Why it stays |
+|---|---|---|
+| P34, on full blocks | A dearer transfer that was signed with under 10 s to live does not count | The first release's documents say that such a transfer waits, and the old rule [failed a correct node](promises.md) |
+| The planted "barring every slot…" | A story must catch it, and no storm. None of 187 does | A new fault would redraw every storm, and so each planted bug's seed. Not tried |
+| A snapshot's orphans | Beyond a pool's worth, the chain only saves them | A node keeps its own clients' transfers. `TestOrphansThatThePoolHasNoRoomForEnterAsItDrains` asks for all of those after a snapshot |
+| A legacy node's offers | It need not pass on what a departed peer relayed | That peer keeps it. The test needs the old product |
+| The word that a handoff is final | Two peers need not stand against three that mine on | It needs [the old rule](the-logs-shelf.md) |
+| A feed's `now` | It may be 4 s and a block early | The changelog says so |
+| The audit's nodes | They run with `GOMAXPROCS=2`, so fewer races can show | Nothing else keeps their write buffers small enough to flush under the day's load |
+| Property tests in CI | They draw the same cases on each run | A failure in CI must be repeatable. A plain `go test` draws new ones |
+| `.ci/guide` | Its limit is 15 minutes, and was 180 s | It guards only against a hang, and covers a build and two installs |
+
+## The rest
 
 **As strict, or stricter.** The rest of what was read, which includes the streaming checker, the known issues that became ordinary tests,
 the narrow line (45 s, from 96), the long cut and stall, and the kills at each step of the handoff. Those last three still play version 2.
