@@ -222,6 +222,11 @@ const LIES_BY_RULE = {
     ],
   },
   payExits: {
+    // It exits when the day begins, before any block is final.
+    "and is final": (facts) => [
+      (e) => e.type === "payment" && e.exit === 0 && e.until === "finalized",
+      (e) => (e.at = facts.all("begin")[0].at),
+    ],
     "it is included, and paid": () => [
       (e) => e.type === "payment" && e.exit === 0,
       (e) => Object.assign(e, { until: "included", output: { ...e.output, status: "included", would_decline: true } }),

@@ -102,11 +102,11 @@ export class Facts {
       .map(({ index, status }) => ({ ...single, id: items[index].id, body: status }));
   }
 
-  // isBlackout is true if every engine was killed within a slot of that time, so that none may have been asked since.
-  isBlackout(timeMs) {
-    return this.description.nodes.every(({ name }) =>
-      this.faultsOf(name, "engine", "kill").some(({ at }) => Math.abs(at - timeMs) < this.slotMs),
-    );
+  // mayHaveFinalized is true if a node showed that height as final when it was first asked after that time.
+  // If its engine ended before it could answer again, there is no telling.
+  mayHaveFinalized({ node, at }, height) {
+    const next = this.served("status").find((call) => call.node === node && call.sent > at);
+    return Boolean(next) && (next.body.finalized?.height >= height || !(this.startedAt(next) < at));
   }
 
   all(type) {

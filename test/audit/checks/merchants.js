@@ -194,9 +194,9 @@ export function payExits(facts, expect) {
     if (exit !== 0 || until === "included") continue;
     const height = facts.included.get(output.id)?.block.height;
     expect(outcome === "applied" && output.status === "finalized", "exit 0 means that the money moved", payment);
-    // Readers ask each node eight times a second, so a slot is ample for one of them to hear of it.
+    // Readers ask each node eight times a second, so one hears of it within a slot, unless a fault strikes first.
     expect(
-      facts.finalizedBy(payment.at + facts.slotMs) >= height || facts.isBlackout(payment.at),
+      facts.finalizedBy(payment.at + facts.slotMs) >= height || facts.mayHaveFinalized(payment, height),
       "and is final",
       payment,
     );

@@ -94,12 +94,13 @@ export class Merchants {
     const inDir = (name) => join(this.devnet.dir, name);
     const saved = inDir(`payment-${n}.json`);
     const until = n % 3 === 2 ? "included" : "finalized";
+    const [payee, node] = [random.pick(this.payers.accounts), random.pick(this.devnet.upgraded)];
     const { exit, output, stderr } = await this.recorder.execute([
-      ...["pay", "--key", inDir("payer.key"), "--to", random.pick(this.payers.accounts).address, "--save", saved],
+      ...["pay", "--key", inDir("payer.key"), "--to", payee.address, "--save", saved],
       ...["--amount", n % 4 === 3 ? String(2n ** 63n) : "7", "--until", until, "--timeout", "6s"],
       ...["--network", inDir("network.json"), "--checkpoint", inDir("checkpoint.json")],
-      ...["--node", random.pick(this.devnet.upgraded).url],
+      ...["--node", node.url],
     ]);
-    this.recorder.note("payment", { until, exit, output, stderr, signed: fs.existsSync(saved) });
+    this.recorder.note("payment", { node: node.name, until, exit, output, stderr, signed: fs.existsSync(saved) });
   }
 }
