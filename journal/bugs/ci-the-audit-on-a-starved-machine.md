@@ -8,4 +8,8 @@
 In the third it did so throughout. The nodes then recovered promptly, but the one thread that sends 900 payments a second managed only about 1,000, and so never cleared its backlog.
 The audit's load does not slow down with its nodes. This is the known issue of a network that is short of processor time.
 
-**Fix.** None. The audit is unchanged.
+**Profiles.** On ten cores at a load average of over 100, the payroll's thread was busy for 83% of the day, and 39% of that was signing.
+With signing moved out it kept up. The main thread, which was 90% busy, then collapsed after a blackout: it timed out its own calls and redialled, while the nodes finalized.
+
+**Fix, in part.** The payroll signs in a thread of its own, and the payers have two. The load and the limits are unchanged.
+Two more days on those cores still failed, with the signer alone up to 96 s behind. So the audit needs cores that nothing else is filling.

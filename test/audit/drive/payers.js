@@ -1,8 +1,13 @@
 // Payers, honest and otherwise. They arrive on a schedule whatever the network is doing.
+import { once } from "node:events";
 import { setTimeout as sleep } from "node:timers/promises";
+import { isMainThread, parentPort, Worker, workerData } from "node:worker_threads";
 import { account, signTransfer } from "../protocol.js";
 import { Random } from "./random.js";
+import { Recorder } from "./recorder.js";
 
+// After a fault thousands retry at once. A thread that falls behind times its own calls out, and so makes yet more.
+const THREADS = 2;
 const ARRIVAL_GAP_MS = 10;
 const LIFETIME_MS = 15 * 60_000;
 const HOLD_MS = 10_000;
@@ -58,20 +63,50 @@ const UNACCEPTABLE = [
   ["unfunded", { payer: account("ab".repeat(32)) }],
 ];
 
+const accountsOf = (devnet) => devnet.description.accounts.map(({ seed }) => account(seed));
+
 export class Payers {
   settled = [];
-  #stopped = false;
 
   constructor(devnet, seed) {
-    Object.assign(this, { devnet, seed, recorder: devnet.recorder });
-    this.accounts = devnet.description.accounts.map(({ seed: keySeed }) => account(keySeed));
+    const { description, nodes, upgraded, legacy } = devnet;
+    this.accounts = accountsOf(devnet);
+    this.workers = Array.from({ length: THREADS }, (_, first) => {
+      const job = { devnet: { description, nodes, upgraded, legacy }, seed, first };
+      return new Worker(new URL(import.meta.url), { workerData: job }).on("message", ({ events, settled }) => {
+        for (const event of events) devnet.recorder.events.push(event);
+        for (const signed of settled) this.settled.push(signed);
+      });
+    });
   }
 
   // run ends once stop has been called and every payer has its answer.
+  run() {
+    return Promise.all(this.workers.map((worker) => once(worker, "exit")));
+  }
+
+  stop() {
+    for (const worker of this.workers) worker.postMessage("stop");
+  }
+}
+
+// A crowd is one thread's share of the arrivals.
+class Crowd {
+  recorder = new Recorder();
+  settled = [];
+  #reported = 0;
+  #stopped = false;
+
+  constructor(job) {
+    Object.assign(this, job, { accounts: accountsOf(job.devnet) });
+    parentPort.on("message", () => (this.#stopped = true));
+  }
+
   async run() {
+    setInterval(() => this.#report(), 100);
     const began = Date.now();
     const payers = [];
-    for (let n = 0; !this.#stopped; n++) {
+    for (let n = this.first; !this.#stopped; n += THREADS) {
       const due = began + n * ARRIVAL_GAP_MS;
       if (due > Date.now()) await sleep(due - Date.now());
       const random = new Random(this.seed, `payer ${n}`);
@@ -79,10 +114,12 @@ export class Payers {
       payers.push(this[kind]({ kind, due, random }));
     }
     await Promise.all(payers);
+    this.#report();
   }
 
-  stop() {
-    this.#stopped = true;
+  #report() {
+    parentPort.postMessage({ events: this.recorder.events.splice(0), settled: this.settled.slice(this.#reported) });
+    this.#reported = this.settled.length;
   }
 
   ordinary(arrival) {
@@ -238,4 +275,9 @@ export class Payers {
       });
     if (!final) await this.#settle(signed, arrival);
   }
+}
+
+if (!isMainThread) {
+  await new Crowd(workerData).run();
+  process.exit();
 }

@@ -1,8 +1,9 @@
 // The bulk of the load: thousands of merchants paying each other, so that blocks are large and stores flush.
-// It has a thread of its own, and records every payout but only a sample of the routine answers.
+// One thread signs and another sends, since on a slow machine one could not also clear the backlog of a fault.
+// It records every payout, but only a sample of the routine answers.
 import { once } from "node:events";
 import { setTimeout as sleep } from "node:timers/promises";
-import { isMainThread, parentPort, Worker, workerData } from "node:worker_threads";
+import { isMainThread, MessageChannel, parentPort, Worker, workerData } from "node:worker_threads";
 import { account, signTransfer } from "../protocol.js";
 import { Random } from "./random.js";
 import { Recorder } from "./recorder.js";
@@ -24,21 +25,22 @@ export class Payroll {
   constructor(devnet, seed) {
     const { chain_id: chainId, accounts } = devnet.description;
     const nodes = devnet.upgraded.map(({ name, url }) => ({ name, url }));
-    this.worker = new Worker(new URL(import.meta.url), {
-      workerData: { chainId, treasurySeed: accounts[2].seed, nodes, seed },
-    });
-    this.worker.on("message", (events) => {
-      for (const event of events) devnet.recorder.events.push(event);
-    });
+    const hire = (job) =>
+      new Worker(new URL(import.meta.url), { workerData: job, transferList: [job.port] }).on("message", (events) => {
+        for (const event of events) devnet.recorder.events.push(event);
+      });
+    const { port1, port2 } = new MessageChannel();
+    this.signer = hire({ signs: true, port: port1, chainId, treasurySeed: accounts[2].seed, seed });
+    this.clerk = hire({ port: port2, nodes, seed });
   }
 
   // run ends once stop has been called and every payout has been seen in a finalized block, or given up on.
   run() {
-    return once(this.worker, "exit");
+    return Promise.all([once(this.signer, "exit"), once(this.clerk, "exit")]);
   }
 
   stop() {
-    this.worker.postMessage("stop");
+    this.signer.postMessage("stop");
   }
 }
 
@@ -61,33 +63,30 @@ class Queue {
   }
 }
 
-class Clerk {
+// The signer hands the clerk each payout when it is due, and hears from it which merchants have been funded.
+class Signer {
   #recorder = new Recorder();
   #merchants = [];
-  #unpaid = new Map();
-  #queue = new Queue();
-  #signed = 0;
-  #calls = 0;
-  #finalizedMs = 0;
   #stopped = false;
 
   constructor({ treasurySeed, ...plan }) {
     Object.assign(this, plan, { treasury: account(treasurySeed), began: Date.now() });
     parentPort.on("message", () => (this.#stopped = true));
+    this.port.on("message", ({ n, fundedAt }) => (this.#merchants[n].fundedAt = fundedAt));
   }
 
   async run() {
-    this.#followFinality();
-    this.#stampede();
-    for (const node of this.nodes) for (let i = 0; i < TILLS_PER_NODE; i++) this.#till(node);
-    for (let beat = 0; !this.#stopped || this.#unpaid.size > 0; beat++) {
+    const report = () => parentPort.postMessage(this.#recorder.events.splice(0));
+    for (let beat = 0, signed = 0; !this.#stopped; beat++) {
       const dueCount = ((Date.now() - this.began) * PER_SECOND) / 1000;
-      while (!this.#stopped && this.#signed < dueCount) this.#sign(this.#signed++);
-      if (beat % 100 === 0) this.#resend();
-      if (beat % 10 === 0) this.#report();
+      const payouts = [];
+      while (signed < dueCount) payouts.push(this.#sign(signed++));
+      this.port.postMessage(payouts);
+      if (beat % 10 === 0) report();
       await sleep(10);
     }
-    this.#report();
+    this.port.postMessage("stop");
+    report();
   }
 
   // Payer and payee go round the merchants half a turn apart, so that a block changes as many accounts as it can.
@@ -106,9 +105,40 @@ class Clerk {
     });
     const { signature, reference, ...transfer } = signed.transfer;
     this.#recorder.note("transfer", { kind: "payout", due, id: signed.id, transfer });
-    const payout = { id: signed.id, payload: JSON.stringify(signed.transfer), due, funds: isFunding && payee };
-    this.#unpaid.set(payout.id, payout);
-    this.#queue.push(payout);
+    return { id: signed.id, payload: JSON.stringify(signed.transfer), due, n };
+  }
+}
+
+class Clerk {
+  #recorder = new Recorder();
+  #unpaid = new Map();
+  #queue = new Queue();
+  #calls = 0;
+  #finalizedMs = 0;
+  #stopped = false;
+
+  constructor(plan) {
+    Object.assign(this, plan);
+    this.port.on("message", (payouts) => (payouts === "stop" ? (this.#stopped = true) : this.#take(payouts)));
+  }
+
+  #take(payouts) {
+    for (const payout of payouts) {
+      this.#unpaid.set(payout.id, payout);
+      this.#queue.push(payout);
+    }
+  }
+
+  async run() {
+    this.#followFinality();
+    this.#stampede();
+    for (const node of this.nodes) for (let i = 0; i < TILLS_PER_NODE; i++) this.#till(node);
+    for (let beat = 0; !this.#stopped || this.#unpaid.size > 0; beat++) {
+      if (beat % 100 === 0) this.#resend();
+      if (beat % 10 === 0) this.#report();
+      await sleep(10);
+    }
+    this.#report();
   }
 
   #post(node, { id, payload }, options) {
@@ -162,7 +192,8 @@ class Clerk {
         this.#recorder.note("sighted", { node: node.name, view: body.view, height, hash: body.hash });
         this.#finalizedMs = body.time_ms;
         for (const { id } of body.transfers) {
-          if (this.#unpaid.get(id)?.funds) this.#unpaid.get(id).funds.fundedAt = Date.now();
+          const n = this.#unpaid.get(id)?.n;
+          if (n < MERCHANTS) this.port.postMessage({ n, fundedAt: Date.now() });
           this.#unpaid.delete(id);
         }
       }
@@ -178,6 +209,6 @@ class Clerk {
 }
 
 if (!isMainThread) {
-  await new Clerk(workerData).run();
+  await (workerData.signs ? new Signer(workerData) : new Clerk(workerData)).run();
   process.exit();
 }
