@@ -100,6 +100,7 @@ func (f *follower) doubt(all []peers.Peer) string {
 	}
 	f.shareEarly(all)
 	v := f.survey(all)
+	v.shown = f.planner.Shown()
 	if proved, _ := f.planner.Leader(); proved != nil {
 		v.proved = proved.Tip()
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/execution/catchup/planner"
 	"github.com/larchmont-pay/larchmont/internal/execution/peers"
 	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
@@ -34,6 +35,8 @@ const (
 	// callersWithin is the same where callers are the witnesses, and most of them claim more. They can come back
 	// under new names, so their claims need never stay failed.
 	callersWithin = time.Minute
+	// rivalShare of the hash rate on the node's own chain makes an unproved chain worth waiting for.
+	rivalShare = 0.5
 	// dialWithin is how long a node gives its own dials before it makes do with callers, or with
 	// the word of whoever answered first.
 	dialWithin = 3 * time.Second
@@ -55,6 +58,8 @@ type survey struct {
 	peers   []peers.Peer
 	// proved is the tip of the heaviest chain whose headers have been checked and are due, or nil.
 	proved *ledger.Header
+	// shown is the work in each proof that is not yet whole.
+	shown []planner.Shown
 	// early holds, for some peers, a checked header of theirs that was not yet due.
 	early map[p2p.PeerID]ledger.Header
 	// unproved holds the peers whose last claim could not be proved.
@@ -137,6 +142,18 @@ func (v *survey) within(timeMs, blocks uint64) bool {
 
 func (v *survey) spanMs(blocks uint64) uint64 { return blocks * max(v.blockTimeMs, blockTimeMinMs) }
 
+// rivalUntilMs is until when the work in some unfinished proof amounts to rivalShare of the hash rate, from the date
+// of its oldest header on. To show the same work again, or under a new name, does not make that later.
+func (v *survey) rivalUntilMs() (untilMs float64) {
+	for _, shown := range v.shown {
+		if shown.SinceMs <= v.dueMs {
+			blocks := shown.Hashes / float64(max(v.head.Difficulty, 1))
+			untilMs = max(untilMs, float64(shown.SinceMs)+blocks*float64(v.spanMs(1))/rivalShare)
+		}
+	}
+	return untilMs
+}
+
 // onEarlyChain reports whether a peer has taken a heavier block that is dated further ahead than the
 // clocks of honest nodes could explain.
 func (v *survey) onEarlyChain(p *peers.Peer) bool {
@@ -173,6 +190,8 @@ type standing struct {
 	inTouch bool
 	// heardSince is when there came to be peers, and levelSince when the node could first have served.
 	heardSince, levelSince time.Time
+	// rivalUntilMs is the latest of any survey. It outlasts a proof that a slow line draws out or breaks off.
+	rivalUntilMs float64
 }
 
 // doubt returns why the head may not be served, or nothing.
@@ -182,7 +201,7 @@ func (s *standing) doubt(v *survey) string {
 		*s = standing{}
 		return "no peers"
 	}
-	s.heardSince = cmp.Or(s.heardSince, v.now)
+	s.heardSince, s.rivalUntilMs = cmp.Or(s.heardSince, v.now), max(s.rivalUntilMs, v.rivalUntilMs())
 	reason := cmp.Or(v.behind(heard), s.unvouched(v, heard))
 	s.serving = reason == ""
 	s.served = s.served || s.serving
@@ -228,7 +247,7 @@ func (s *standing) unvouched(v *survey, heard []peers.Peer) string {
 	switch {
 	case fresh && s.serving:
 		return ""
-	case most(heard, pending), !fresh && most(heard, v.ahead):
+	case most(heard, pending), (!fresh || float64(v.nowMs) < s.rivalUntilMs) && most(heard, v.ahead):
 		return "most of its peers say that they are ahead of it"
 	case fresh && v.resumed && v.now.Sub(s.heardSince) < examineWithin:
 		// Even a peer that serves may have sat out that gap on the same old head.

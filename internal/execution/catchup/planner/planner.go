@@ -121,6 +121,22 @@ func (p *Planner) Leader() (proved *headers.Chain, blocksLeft uint64) {
 	return nil, 0
 }
 
+// Shown is the work that the headers of an unfinished walk have shown, and the date of the oldest.
+type Shown struct {
+	Hashes  float64
+	SinceMs uint64
+}
+
+// Shown returns that of each walk.
+func (p *Planner) Shown() (shown []Shown) {
+	for _, q := range p.pursuits {
+		if q.walk != nil {
+			shown = append(shown, Shown{q.walk.Hashes(), q.walk.Oldest().TimeMs})
+		}
+	}
+	return shown
+}
+
 func (p *Planner) do(action Action) { p.actions = append(p.actions, action) }
 
 func (p *Planner) newTask() Task {
