@@ -3,6 +3,7 @@ package catchup
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/peers"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
@@ -50,7 +51,12 @@ func (s *Syncer) fetchHeaders(ctx context.Context, h hint, wanted span) ([]ledge
 			return err
 		}
 		if oldest := &list.Headers[got-1]; got < int(wanted.Count) && oldest.Height > 0 && !s.chain.Has(oldest.Parent) {
-			return errLacking
+			// The peer's history may end below the oldest block that is held here.
+			joins := slices.IndexFunc(list.Headers, func(header ledger.Header) bool { return s.chain.Has(header.Parent) })
+			if joins < 0 {
+				return errLacking
+			}
+			list.Headers = list.Headers[:joins+1]
 		}
 		return nil
 	})
