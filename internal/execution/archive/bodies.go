@@ -31,11 +31,7 @@ func (a *Archive) Block(record *Record) *ledger.Block {
 	if a.IsDamaged(record.Hash) {
 		return nil
 	}
-	block := &ledger.Block{Header: record.Header}
-	encoded, err := a.readBody(record.Ref())
-	if err == nil {
-		err = errors.Join(wire.Unmarshal(encoded, &block.Body), block.CheckBody())
-	}
+	block, err := a.readBlock(record)
 	if err != nil {
 		// The record is read again, from the disk, because pruning may have run since the caller read it.
 		if held, _ := a.db.Read(headerKey(record.Hash)); held != nil {
@@ -47,6 +43,28 @@ func (a *Archive) Block(record *Record) *ledger.Block {
 	}
 	a.cache(record.Hash, block)
 	return block
+}
+
+func (a *Archive) readBlock(record *Record) (*ledger.Block, error) {
+	block := &ledger.Block{Header: record.Header}
+	encoded, err := a.readBody(record.Ref())
+	if err == nil {
+		err = errors.Join(wire.Unmarshal(encoded, &block.Body), block.CheckBody())
+	}
+	return block, err
+}
+
+// Reread takes a block off the damaged list if it can be read now, since the disk's error may have passed.
+func (a *Archive) Reread(hash wire.Hash) bool {
+	record, listed := a.damaged.Peek(hash)
+	if !listed {
+		return true
+	}
+	_, err := a.readBlock(record)
+	if err == nil {
+		a.damaged.Remove(hash)
+	}
+	return err == nil
 }
 
 // readBody joins a body's parts. It fails only if a part's value cannot be read.

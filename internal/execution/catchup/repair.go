@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/platform/await"
@@ -11,6 +12,8 @@ const (
 	repairEvery = time.Second
 	// repairWithin keeps a block that no peer holds from delaying the others for long.
 	repairWithin = 15 * time.Second
+	// repairWithinMax is what that doubles to while fetches run out of time, as for a full block on a narrow line.
+	repairWithinMax = 32 * repairWithin
 )
 
 // repair fetches again the blocks that the disk has damaged, until ctx ends. It runs beside the rest and
@@ -18,16 +21,22 @@ const (
 func (s *Syncer) repair(ctx context.Context) {
 	var searching bool // Peers have failed, so strangers are asked too.
 	var warnedAt time.Time
-	for pause := repairEvery; ; {
+	for pause, within := repairEvery, repairWithin; ; {
 		if !await.Sleep(ctx, pause) {
 			return
 		}
 		pause = repairEvery
+		next := repairWithin
 		for _, header := range s.chain.Damaged() {
-			asking, cancel := context.WithTimeout(ctx, repairWithin)
+			if s.chain.Reread(header.Hash()) {
+				continue
+			}
+			asking, cancel := context.WithTimeout(ctx, within)
 			blocks, err := s.fetchBlocks(asking, holders(&header), span{Newest: header.Hash(), Count: 1}, 1)
 			if cancel(); err == nil {
 				err = s.chain.Repair(blocks[0])
+			} else if errors.Is(err, context.DeadlineExceeded) {
+				next = min(2*within, repairWithinMax)
 			}
 			if err != nil && ctx.Err() == nil {
 				if time.Since(warnedAt) > time.Minute && searching {
@@ -43,6 +52,6 @@ func (s *Syncer) repair(ctx context.Context) {
 		} else if searching {
 			s.search.narrow()
 		}
-		searching = pause == repairWithin
+		searching, within = pause == repairWithin, next
 	}
 }

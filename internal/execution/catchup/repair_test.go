@@ -1,10 +1,15 @@
 package catchup
 
 import (
+	"context"
 	"errors"
 	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk/disktest"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/internal/readiness"
@@ -66,4 +71,47 @@ func TestReadingOneTransferOfADamagedBlockHasItFetchedAgain(t *testing.T) {
 	if _, err = node.TransferAt(id, status); !errors.Is(err, readiness.ErrSyncing) || len(node.Damaged()) != 1 {
 		t.Errorf("it says %v, and will fetch %d blocks", err, len(node.Damaged()))
 	}
+}
+
+// A full block takes that long at 2 Mbit/s.
+func TestADamagedBlockThatTakesLongToComeIsMended(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		sound, node, _ := withDamagedBlock(t)
+		if _, _, err := node.BlockAt(2); !errors.Is(err, readiness.ErrSyncing) {
+			t.Fatal(err)
+		}
+		slow := prepare(t, sound, Config{})
+		tamper(slow, "blocks/1", func(ctx context.Context, wanted *span) (*blockList, error) {
+			await.Sleep(ctx, 20*time.Second)
+			return slow.honest().blocks(ctx, wanted)
+		})
+		start(t, node, slow.startServing())
+		for began := time.Now(); len(node.Damaged()) > 0; time.Sleep(time.Second) {
+			if time.Since(began) > 5*time.Minute {
+				t.Fatal("it still lacks the block")
+			}
+		}
+	})
+}
+
+func TestABlockThatFailedOneReadNeedsNoPeer(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		_, node, block := withDamagedBlock(t)
+		if _, _, err := node.BlockAt(2); !errors.Is(err, readiness.ErrSyncing) {
+			t.Fatal(err)
+		}
+		// The bit is put back in place, since the store has the file open.
+		blobs := disktest.Files(t, node.FS, "engine")[".blob"]
+		path := blobs[len(blobs)-1]
+		file, err := node.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+		if err != nil {
+			t.Fatal(err)
+		}
+		_, err = file.WriteAt([]byte{disktest.Read(t, node.FS, path)[100/8] ^ 1<<(100%8)}, 100/8)
+		if err = errors.Join(err, file.Close()); err != nil {
+			t.Fatal(err)
+		}
+		start(t, node)
+		p2ptest.Await(t, "it serves the block again", func() bool { return node.Block(block.Header.Hash()) != nil })
+	})
 }

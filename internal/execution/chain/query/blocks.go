@@ -58,6 +58,9 @@ func (r *Reader) Damaged() (headers []ledger.Header) {
 	return headers
 }
 
+// Reread reports whether the disk gives a damaged block after all. It then no longer counts as damaged.
+func (r *Reader) Reread(hash wire.Hash) bool { return r.config.Archive.Reread(hash) }
+
 // ProveAncestor proves the block at height of the tip's chain to the AncestorsRoot of the one at under.
 func (r *Reader) ProveAncestor(height, under uint64) ([]wire.Hash, error) {
 	m := r.Now()
