@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -89,7 +90,8 @@ func keysEncryptCommand() *cobra.Command {
 	return cmd
 }
 
-// checkEncryptable refuses a file that looks like an account's key, but whose plain text is needed to open something.
+// checkEncryptable refuses a file that looks like an account's key, but whose plain text is needed to open something,
+// or would stay under another name.
 // The target is where the name leads, if it is a link.
 func checkEncryptable(cmd *cobra.Command, name, target string) error {
 	if home.NamesNodeSecret(name) || home.NamesNodeSecret(target) {
@@ -99,6 +101,10 @@ func checkEncryptable(cmd *cobra.Command, name, target string) error {
 	key, err := os.Stat(target)
 	if err != nil {
 		return err
+	}
+	if stat, known := key.Sys().(*syscall.Stat_t); known && stat.Nlink > 1 {
+		return fmt.Errorf("%s has a hard link, under which the key would stay in the clear; "+
+			"delete its other names first, which `find DIR -samefile FILE` lists", name)
 	}
 	passwordFile, _ := cmd.Flags().GetString("password-file")
 	if given, err := os.Stat(passwordFile); err == nil && os.SameFile(key, given) {

@@ -100,3 +100,16 @@ func TestAKeyThatIsGivenAPasswordIsNeverSavedInTheClear(t *testing.T) {
 	refuse(t, "keys new new.key --password-file chosen", "--encrypt")
 	succeed(t, "keys new new.key --password-file chosen --encrypt") // It would not replace a file.
 }
+
+func TestEncryptLeavesNoHardLinkInTheClear(t *testing.T) {
+	enterNetwork(t)
+	writeFile(t, "chosen", "open sesame")
+	if err := os.Link("owner.key", "other.key"); err != nil {
+		t.Fatal(err)
+	}
+	refuse(t, "keys encrypt owner.key --password-file chosen", "hard link")
+	if err := os.Remove("other.key"); err != nil {
+		t.Fatal(err)
+	}
+	succeed(t, "keys encrypt owner.key --password-file chosen")
+}
