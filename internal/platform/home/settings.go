@@ -65,6 +65,9 @@ type API struct {
 // apiMemoryMBMin has room for the largest block, beside some connections.
 const apiMemoryMBMin = 8
 
+// sizeMax keeps a setting from wrapping round when it is turned into bytes.
+const sizeMax = 10_000_000_000
+
 // Proxies parses TrustedProxies.
 func (a API) Proxies() (prefixes []netip.Prefix, _ error) {
 	for _, text := range a.TrustedProxies {
@@ -213,6 +216,7 @@ func (s Settings) Check() error {
 	}
 	atLeast := func(name string, value, least int) {
 		require(value >= least, "%s is %d; want %d or more", name, value, least)
+		require(value <= sizeMax, "%s is %d; want %d or less", name, value, sizeMax)
 	}
 	listen := func(name, address string, optional bool) {
 		_, port, _ := net.SplitHostPort(address)
@@ -234,6 +238,7 @@ func (s Settings) Check() error {
 	atLeast("api.memory_mb", s.API.MemoryMB, apiMemoryMBMin)
 	atLeast("engine.pool_transfers", s.Engine.PoolTransfers, 1)
 	atLeast("engine.cache_mb", s.Engine.CacheMB, 0)
+	require(s.Engine.ServeMbitS <= sizeMax, "engine.serve_mbit_s is %d; want %d or less", s.Engine.ServeMbitS, sizeMax)
 	require(s.Engine.ServeMbitS == 0 || s.Engine.ServeMbitS >= serveMbitSMin,
 		"engine.serve_mbit_s is %d; want %d or more, or 0 for no cap", s.Engine.ServeMbitS, serveMbitSMin)
 	atLeast("engine.serve_mbit_s_max", s.Engine.ServeMbitSMax, 0)
