@@ -81,10 +81,8 @@ func (h *Handoff) BeaconHash() wire.Hash {
 
 // Parse reads and checks a network file. An unknown key is an error: a misspelt threshold must not pass for none.
 func Parse(data []byte) (*File, error) {
-	// An empty entry takes far more memory than text. Every entry of a list that may be long has an address or a key.
-	const fieldBytesMin, shortFieldsMax = 16, 1 << 16
-	if bytes.Count(data, []byte(",")) > len(data)/fieldBytesMin+shortFieldsMax {
-		return nil, errors.New("not a network file: it has too many entries for its size")
+	if err := checkEntries(data); err != nil {
+		return nil, err
 	}
 	var f File
 	err := decodeStrictly(data, &f)
@@ -98,6 +96,15 @@ func Parse(data []byte) (*File, error) {
 		return nil, err
 	}
 	return &f, nil
+}
+
+func checkEntries(data []byte) error {
+	// An empty entry takes far more memory than text. Every entry of a list that may be long has an address or a key.
+	const fieldBytesMin, shortFieldsMax = 16, 1 << 16
+	if bytes.Count(data, []byte(",")) > len(data)/fieldBytesMin+shortFieldsMax {
+		return errors.New("not a network file: it has too many entries for its size")
+	}
+	return nil
 }
 
 func decodeStrictly(data []byte, into any) error {

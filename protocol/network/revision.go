@@ -57,6 +57,9 @@ func (r *Revision) Encode() []byte { return encodeRevision(r.chainID, r.file) }
 
 // ParseRevision reads a revision, which may be hostile. It verifies no signature.
 func ParseRevision(data []byte) (*Revision, error) {
+	if err := checkEntries(data); err != nil {
+		return nil, err
+	}
 	var parsed revisionJSON
 	if err := decodeStrictly(data, &parsed); err != nil {
 		return nil, err
