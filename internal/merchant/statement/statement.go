@@ -216,7 +216,8 @@ func (b *books) crossCheck(ctx context.Context, best, unfinished *draft) error {
 }
 
 // rowsOf takes a draft that has been proved.
-func (b *books) rowsOf(d *draft) (rows []Row) {
+func (b *books) rowsOf(d *draft) []Row {
+	rows := []Row{} // In JSON, nil would be null.
 	for len(rows) < len(d.mentions) {
 		for _, entry := range b.proved[d.mentions[len(rows)].height] {
 			rows = append(rows, rowOf(b.address, entry))
