@@ -6,10 +6,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
-	"sync"
 	"unicode/utf8"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/larchmont-pay/larchmont/protocol/textfile"
 )
@@ -33,38 +30,26 @@ type opener struct {
 
 func newOpener() *opener { return &opener{stretched: map[salted][]byte{}} }
 
-// stretchersMax keeps the memory of scrypt, at the standard cost, to 768 MiB.
-const stretchersMax = 3
-
-// stretchAll does side by side what [opener.keyTo] would do in turn, and leaves it to that to report an error.
+// stretchAll does ahead what [opener.keyTo] would do, to tell of its progress, and leaves it to that to report an error.
+// It takes one salt at a time, since two would take a node over its budget of memory.
 func (o *opener) stretchAll(kdfs []module[kdfParams], password string, progress func(done, total int)) {
 	due := map[salted]bool{}
 	for _, kdf := range kdfs {
-		// One of a higher cost takes its turn alone.
-		if id, p := (salted{kdf, textOf(password)}), kdf.Params; o.earlier[id] == nil && p.N <= standardN && p.R <= standardR {
+		if id := (salted{kdf, textOf(password)}); o.earlier[id] == nil {
 			due[id] = true
 		}
 	}
 	if len(due) < 2 {
 		return
 	}
-	var mu sync.Mutex
-	var stretchers errgroup.Group
-	stretchers.SetLimit(min(runtime.GOMAXPROCS(0), stretchersMax))
 	done := 0
 	for id := range due {
-		stretchers.Go(func() error {
-			stretched, _ := stretch(id.kdf, id.password)
-			runtime.GC() // Or the next would take new memory.
-			mu.Lock()
-			defer mu.Unlock()
-			if o.stretched[id], o.worked, done = stretched, true, done+1; progress != nil {
-				progress(done, len(due))
-			}
-			return nil
-		})
+		stretched, _ := stretch(id.kdf, id.password)
+		runtime.GC() // Or the next would take new memory.
+		if o.stretched[id], o.worked, done = stretched, true, done+1; progress != nil {
+			progress(done, len(due))
+		}
 	}
-	_ = stretchers.Wait()
 }
 
 // keyTo returns the stretched password that opens a box.
