@@ -126,7 +126,7 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "The node is on the old rules, and will follow a shadow chain."
-          remedy: "Install the current network file, and restart."
+          remedy: "Install the current network file."
       - alert: LarchmontClockOff
         expr: abs(larchmont_clock_offset_seconds) > 1
         for: 5m
