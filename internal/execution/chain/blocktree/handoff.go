@@ -142,7 +142,7 @@ func (t *Tree) CheckPlan() error {
 			remedy := "choose a later end to mining"
 			if at := t.Meta.SnapshotAt; floor.Header.Height == at && at > max(t.Deposit.Height, t.Meta.Decided) {
 				remedy = "only this node is bound to it, since it began from a snapshot there: if the file is the network's, stop the node, " +
-					"delete its engine folder, clear engine.trusted_block, install the file and start again; otherwise " + remedy
+					"delete its engine folder, remove engine.trusted_block, install the file and start again; otherwise " + remedy
 			}
 			return fmt.Errorf("the settings rule out block %s, which cannot be undone (%w); %s", floor.Ref(), cause, remedy)
 		}
