@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -94,7 +95,7 @@ func (e *Exchange) serveBlocks(_ context.Context, _ p2p.PeerID, encoded []byte) 
 	return wire.Marshal(&list)
 }
 
-func (e *Exchange) servePath(_ context.Context, _ p2p.PeerID, encoded []byte) ([]byte, error) {
+func (e *Exchange) servePath(ctx context.Context, _ p2p.PeerID, encoded []byte) ([]byte, error) {
 	var request pathRequest
 	if err := decode(encoded, &request); err != nil {
 		return nil, err
@@ -105,6 +106,10 @@ func (e *Exchange) servePath(_ context.Context, _ p2p.PeerID, encoded []byte) ([
 	} else if err != nil {
 		return nil, err
 	}
+	// A block that is not final here may be another fork's, and a path to that would pass for a refusal too.
+	if !e.awaitFinal(ctx, request.Under) {
+		return nil, p2p.ErrBusy
+	}
 	path, err := e.Chain.ProveAncestor(request.Height, request.Under)
 	if errors.Is(err, blocktree.ErrNotFound) { // We have the path, but are behind the asker.
 		return nil, p2p.ErrBusy
@@ -112,6 +117,25 @@ func (e *Exchange) servePath(_ context.Context, _ p2p.PeerID, encoded []byte) ([
 		return nil, err
 	}
 	return wire.Marshal(&ancestorPath{Leaf: leaf, Path: path})
+}
+
+// awaitFinal reports whether a height is final. If its block is here it waits a moment, since the asker may have heard first.
+func (e *Exchange) awaitFinal(ctx context.Context, height uint64) bool {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	for {
+		changed, at := e.Chain.Changed(), e.Chain.Status()
+		if at.Finalized != nil && at.Finalized.Height >= height {
+			return true
+		} else if at.Tip.Height < height {
+			return false
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return false
+		}
+	}
 }
 
 // ask makes one request, and bans a host whose answer cannot be decoded.

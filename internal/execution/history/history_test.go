@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -437,4 +438,36 @@ func TestAStoreOfTheFirstReleaseOpensByItself(t *testing.T) {
 	must(t, errors.Join(err, db.Close()))
 	_, err = chaintest.NewNetwork(t).Open(fs, nil)
 	must(t, err)
+}
+
+func TestAPeerOnAnotherForkHasNotSaidThatItLacksAPath(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		source, blocks := newArchive(t, 150)
+		node := fromSnapshot(t, source, blocks)
+		rival := chaintest.Last(blocks)
+		for range 2 {
+			rival = source.Make(ledger.KindStaked, rival, 1234)
+			source.MustFollow(rival, nil)
+		}
+		won := grow(node, blocks, 2)[len(blocks):]
+		final := chaintest.Last(won)
+		exchange := join(t, node, join(t, source).Host)
+		if _, _, err := exchange.BorrowAncestry(t.Context(), 2); !errors.Is(err, blocktree.ErrBusy) {
+			t.Errorf("with a peer on another fork: %v", err)
+		}
+
+		source.Take(won...)
+		source.MustFollow(final, nil)
+		var finalizing sync.WaitGroup
+		defer finalizing.Wait()
+		finalizing.Go(func() {
+			time.Sleep(300 * time.Millisecond)
+			if err := source.Follow(final, final); err != nil {
+				t.Error(err)
+			}
+		})
+		if _, _, err := exchange.BorrowAncestry(t.Context(), 2); err != nil {
+			t.Errorf("with a peer that hears of finality a moment later: %v", err)
+		}
+	})
 }
