@@ -179,6 +179,7 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [unseen-scenarios](unseen-scenarios.md): what 60 odd scenarios found.
 - [known-weaknesses](known-weaknesses.md): closing what the readings and the audit had left open.
 - [attacking-the-fixes](attacking-the-fixes.md): what a second look at each fix found, and which mends have had none.
+- [suspects-tried](suspects-tried.md): what became of the first release's findings and suspicions.
 - [attacking-the-mempool](attacking-the-mempool.md): the log and the API on real processes, under faults and overload.
 
 ## Why is the code shaped and named as it is?
