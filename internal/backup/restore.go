@@ -248,7 +248,9 @@ func unpackUpTo(list string, in *tar.Reader, draft string, patterns ...string) (
 	var sums []byte
 	for {
 		header, err := in.Next()
-		if err != nil {
+		if errors.Is(err, tar.ErrHeader) && list == sumsName && len(sums) == 0 {
+			return nil, fmt.Errorf("this is not a plain tar file: if it is compressed, unpack it first; otherwise %w", ErrDamaged)
+		} else if err != nil {
 			return nil, fmt.Errorf("%w (%w)", ErrDamaged, err)
 		}
 		if header.Name == list {
