@@ -221,6 +221,7 @@ func TestANodeThatStaysAwayNeitherHoldsASearchNorCutsItShort(t *testing.T) {
 			if !reflect.DeepEqual(got, oldest) || err != nil || time.Since(began) >= time.Second {
 				t.Errorf("%s beside a prompt node, it gave %d after %s, and %v", name, len(got), time.Since(began), err)
 			}
+			began = time.Now()
 			if _, err := n.behind(trust, away, frozen, frozen).Search(t.Context(), q); err == nil || time.Since(began) > 10*time.Second {
 				t.Errorf("%s beside frozen nodes, it ended after %s with %v", name, time.Since(began), err)
 			}
