@@ -18,7 +18,7 @@ Models that tested or read 8cc7da15 left findings, suspicions and leads that nob
 | | C. A legacy node loses a row of payments | Gone. Ran: 120 of 120 |
 | | D. `pending` is dropped | Gone: `TestEveryAnswerOfPendingOutlivesAPowerCut` |
 | | E. Paid twice; fees are lost | Gone. Ran both |
-| | F. A quorum reboots on one fast clock | **Still shows** if no validator stayed up. Ran, with the lab's clock and boot id: a block 600 s ahead became final, and `pay` of a live transfer exited 2. No new fix was tried ([why](witnesses.md)). `TestWithNoWitnessASharedFastClockFinalizesTheFuture` |
+| | F. A quorum reboots on one fast clock | **Still shows** if no validator stayed up. Ran, with the lab's clock and boot id: a block 600 s ahead became final, and `pay` of a live transfer exited 2. No new fix was tried ([why](witnesses.md)). `TestKnownIssueWithNoWitnessASharedFastClockFinalizesTheFuture` |
 | | G. A key that is restored behind a cut | Gone. Ran: no slashable pair |
 | | H. Locked deposits | Gone: `TestAGenesisIsReplacedOnlyIfItHadNoPlanOrHasBeenDesertedForAWithdrawalDelay` |
 | | I. Suspension; old trust | `TestOnlyAGenesisThatNamesNoVersionMayAskForSuspension` leaves the first to such a genesis. The second is gone: `TestANodeWhoseTrustIsOlderThanTheWithdrawalDelayFollowsNobody` |
@@ -87,7 +87,7 @@ Models that tested or read 8cc7da15 left findings, suspicions and leads that nob
 | | Go and the SDK differ over a false receipt of another era | Not tried |
 | Homes | Absurd sizes | Ran: they were accepted. [Fixed](bugs/settings-a-vast-size-wraps-round.md) |
 | | `trusted_block = ""` | Ran: still refused. The remedy now says to remove it |
-| | A gzipped backup is called damaged | Ran: still so |
+| | A gzipped backup is called damaged | [Fixed](bugs/backup-a-compressed-one-is-called-damaged.md) |
 | | `node backup -` with its output closed | Ran: it still exits 0, as it would into `/dev/null` |
 | | `LarchmontDiskLow` watches one disk | Read: still so |
 | | Six inodes; a consensus process that keeps failing | Not tried |

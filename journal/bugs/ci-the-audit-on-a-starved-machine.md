@@ -13,3 +13,6 @@ With signing moved out it kept up. The main thread, which was 90% busy, then col
 
 **Fix, in part.** The payroll signs in a thread of its own, and the payers have two. The load and the limits are unchanged.
 Two more days on those cores still failed, with the signer alone up to 96 s behind. So the audit needs cores that nothing else is filling.
+
+In two further runs at such a load, wiping and restoring the disks in a blackout took 90 s in place of one. In one of them 58 payouts were never included. Those that we read fell due in that blackout,
+and the record shows no node taking them. The payroll gives a payout up after 150 s, and records only a sample of answers, so that is likely but not proved to be all.

@@ -37,4 +37,4 @@ The halt after a blackout of one to two jumps is kept: `validator resume` ends i
 - *The halt afterwards.* Blocks are dated by their slots, and a child is later than its parent. So a chain that went on would go on G ahead, and reject as expired every transfer that is signed
   by a right clock to last less than G. To date blocks back instead would revive transfers whose expiry was final, and which their payers may have sent again. That would pay them twice.
 
-**Later.** Validators that stayed up [are now heeded](../witnesses.md), at the price named above. What is left is `TestWithNoWitnessASharedFastClockFinalizesTheFuture`.
+**Later.** Validators that stayed up [are now heeded](../witnesses.md), at the price named above. What is left is `TestKnownIssueWithNoWitnessASharedFastClockFinalizesTheFuture`.
