@@ -16,3 +16,9 @@ func TestASizeThatWouldWrapRoundIsRefused(t *testing.T) {
 		refuse(t, "node init --home h --network network.json --"+flag, why)
 	}
 }
+
+func TestAVastNumberThatCannotWrapRoundIsTaken(t *testing.T) {
+	enterNetwork(t)
+	succeed(t, "node init --home h --network network.json --api.requests-per-second=9223372036854775807"+
+		" --engine.serve-mbit-s=99999999999 --engine.pool-transfers=99999999999")
+}

@@ -6,8 +6,9 @@
 
 **Cause.** Sizes had a least value, and no greatest.
 
-**Fix.** No size may pass ten billion, which is safe in every unit.
+**Fix.** `history_gb` may not pass ten billion, nor any other size a trillion.
+At first every number had the lower limit. A model that tested the fix found that this stopped nodes whose operators had written 99999999999 for no limit.
 
-**Test.** `TestASizeThatWouldWrapRoundIsRefused`.
+**Test.** `TestASizeThatWouldWrapRoundIsRefused`, `TestAVastNumberThatCannotWrapRoundIsTaken`.
 
 **Cost.** A node with such a setting does not start until it is changed. For history, 0 is no limit.

@@ -65,8 +65,8 @@ type API struct {
 // apiMemoryMBMin has room for the largest block, beside some connections.
 const apiMemoryMBMin = 8
 
-// sizeMax keeps a setting from wrapping round when it is turned into bytes.
-const sizeMax = 10_000_000_000
+// These keep a setting from wrapping round when it is turned into bytes. sizeMax is for units of up to a megabyte.
+const gigabytesMax, sizeMax = 10_000_000_000, 1_000_000_000_000
 
 // Proxies parses TrustedProxies.
 func (a API) Proxies() (prefixes []netip.Prefix, _ error) {
@@ -216,7 +216,10 @@ func (s Settings) Check() error {
 	}
 	atLeast := func(name string, value, least int) {
 		require(value >= least, "%s is %d; want %d or more", name, value, least)
-		require(value <= sizeMax, "%s is %d; want %d or less", name, value, sizeMax)
+	}
+	within := func(name string, value, least, most int) {
+		atLeast(name, value, least)
+		require(value <= most, "%s is %d; want %d or less", name, value, most)
 	}
 	listen := func(name, address string, optional bool) {
 		_, port, _ := net.SplitHostPort(address)
@@ -233,15 +236,15 @@ func (s Settings) Check() error {
 	require((s.Signer.Listen == "") == s.Signer.ID.IsZero(),
 		"signer.listen and signer.id go together; `larchmont signer id` in the signer's home prints its id")
 	require(s.Signer.Listen == "" || len(s.Signer.Nodes) == 0, "signer.listen is for a node's home, and signer.nodes for a signer's; set only one")
-	atLeast("history_gb", s.HistoryGB, 0)
+	within("history_gb", s.HistoryGB, 0, gigabytesMax)
 	atLeast("api.requests_per_second", s.API.RequestsPerSecond, 0)
-	atLeast("api.memory_mb", s.API.MemoryMB, apiMemoryMBMin)
-	atLeast("engine.pool_transfers", s.Engine.PoolTransfers, 1)
-	atLeast("engine.cache_mb", s.Engine.CacheMB, 0)
+	within("api.memory_mb", s.API.MemoryMB, apiMemoryMBMin, sizeMax)
+	within("engine.pool_transfers", s.Engine.PoolTransfers, 1, sizeMax)
+	within("engine.cache_mb", s.Engine.CacheMB, 0, sizeMax)
 	require(s.Engine.ServeMbitS <= sizeMax, "engine.serve_mbit_s is %d; want %d or less", s.Engine.ServeMbitS, sizeMax)
 	require(s.Engine.ServeMbitS == 0 || s.Engine.ServeMbitS >= serveMbitSMin,
 		"engine.serve_mbit_s is %d; want %d or more, or 0 for no cap", s.Engine.ServeMbitS, serveMbitSMin)
-	atLeast("engine.serve_mbit_s_max", s.Engine.ServeMbitSMax, 0)
+	within("engine.serve_mbit_s_max", s.Engine.ServeMbitSMax, 0, sizeMax)
 	atLeast("engine.p2p.peers", s.Engine.P2P.Peers, 0)
 	atLeast("consensus.p2p.peers", s.Consensus.P2P.Peers, 0)
 	return errors.Join(errs...)
