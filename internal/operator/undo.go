@@ -38,6 +38,8 @@ func undoesPlan(held, next *network.Revision) bool {
 		return false
 	case from == to && isDeserted(held) == isDeserted(next):
 		return false
+	case from == to && isDeserted(next) && !isOneStep(held, next): // A file between them may have said so.
+		return false
 	case to != none && !slices.Contains(held.EarlierPlans(), to): // The signers chose this plan, and did not inherit it.
 		return false
 	case from != none: // Whatever is made from a file lists its plan.
@@ -53,8 +55,11 @@ func undoesSigners(held, next *network.Revision, earlier []network.Signers) bool
 		return false
 	}
 	// No command changes both the signers and the handoff, which shows the slip to a home that has no earlier files.
-	oneStep := next.Notice().Sequence == held.Notice().Sequence+1
-	return slices.ContainsFunc(earlier, named) || oneStep && next.Handoff().Digest() != held.Handoff().Digest()
+	return slices.ContainsFunc(earlier, named) || isOneStep(held, next) && next.Handoff().Digest() != held.Handoff().Digest()
+}
+
+func isOneStep(held, next *network.Revision) bool {
+	return next.Notice().Sequence == held.Notice().Sequence+1
 }
 
 func isDeserted(file *network.Revision) bool { return file.Handoff() != nil && file.Handoff().Deserted }

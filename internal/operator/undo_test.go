@@ -29,6 +29,8 @@ func TestAFileThatInheritsAnOldPlanIsNotInstalled(t *testing.T) {
 	unplanned := plan(first, 0)
 	planned := plan(unplanned, 1)
 	postponed, calledOff := plan(planned, 2), plan(planned, 0)
+	deserted := plan(unplanned, 0)
+	deserted.Handoff.Deserted = true
 	for name, c := range map[string]struct {
 		held, next *network.File
 		undoes     bool
@@ -40,6 +42,7 @@ func TestAFileThatInheritsAnOldPlanIsNotInstalled(t *testing.T) {
 		"a plan in place of another":    {planned, plan(unplanned, 3), false},
 		"back to the first plan":        {postponed, plan(postponed, 1), false},
 		"on again":                      {calledOff, plan(calledOff, 1), false},
+		"a desertion is skipped":        {unplanned, addSigner(deserted), false},
 		"a file is skipped":             {planned, addSigner(calledOff), false},
 	} {
 		c.next.Sequence += 5
