@@ -49,6 +49,8 @@ func (l *log) shelfKey(height, index uint64, id wire.Hash) []byte {
 	return append(appendNumber(l.key(shelfTable, height), index), id[:8]...)
 }
 
+func isExpiredKey(key []byte) bool { return binary.BigEndian.Uint64(key[9:]) == 0 }
+
 func isOrphanKey(key []byte) bool { return binary.BigEndian.Uint64(key[17:]) >= orphanMark }
 
 // SaveOrphans shelves the transfers of blocks that are about to leave the head chain, and returns once they are on disk.
@@ -178,7 +180,7 @@ func (p *Pool) sortOut(keys [][]byte, saved []keptRow, shadowed bool) (orphans [
 		switch {
 		case found[i].Final || p.keeps(id):
 		case expiresAtMs < endedMs || mined && expiresAtMs < minedEndedMs:
-			if !mined && finalMs > 0 { // Otherwise it expired an hour ago, and must not pass for the newest.
+			if !mined && !isExpiredKey(keys[i]) { // Those were noted when they were shelved, and must not pass for the newest.
 				p.expire(id, expiresAtMs)
 			}
 		case isOrphanKey(keys[i]):

@@ -253,3 +253,24 @@ func TestBeforeTheHandoffAnExpiredTransferIsDeletedWithinTwoHours(t *testing.T) 
 		t.Errorf("%d stay on the shelf", b.shelved())
 	}
 }
+
+func TestAnExpiryThatWasNotedWhenItWasShelvedIsNotNotedAgain(t *testing.T) {
+	b := newBench(t, 10, vfs.NewMem())
+	b.fill(1, 10)
+	pass := func(minutes int) {
+		for range minutes {
+			b.nowMs += 60_000
+			b.HeadMoved(nil, b.block())
+			b.tick()
+		}
+	}
+	if pass(30); b.shelved() != 10 {
+		t.Fatalf("%d are on the shelf", b.shelved())
+	}
+	b.noteExpiries(0, expiredGenerationMax)
+	noted := b.expiries
+	b.final = true
+	if pass(5); b.shelved() > 0 || b.expiries != noted {
+		t.Errorf("after the handoff %d are on the shelf, and %d were noted again", b.shelved(), b.expiries-noted)
+	}
+}
