@@ -6,7 +6,8 @@
 
 **Cause.** A node judges funds at its own head, and that block had yet to become it.
 
-**Fix.** Before it says `unfunded`, a node waits until a block as new as the call is final, for at most 2 s, and tries the transfer again. That holds for batches too, whose streams report their other transfers at once.
+**Fix.** Before it says `unfunded`, a node waits until a block as new as the call is final, for at most 1.25 s, and tries the transfer again. That holds for batches too, whose streams report their other transfers at once.
+The wait was 2 s at first. A model that tested it found that `pay` then called a healthy node silent in a stall, since the libraries wait just as long.
 
 **Test.** `TestANodeThatIsABlockBehindTakesANewlyFundedPayersTransfer`.
 

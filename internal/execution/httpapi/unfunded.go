@@ -10,7 +10,8 @@ import (
 )
 
 // fundingWaitMax is far longer than a block that is final elsewhere takes to reach a node that is in touch.
-const fundingWaitMax = 2 * time.Second
+// It is shorter than the 2 s after which the libraries take a node for frozen.
+const fundingWaitMax = 1250 * time.Millisecond
 
 func (q *inquiry) unfunded() bool { return hasCode(q.err, rest.CodeUnfunded) }
 

@@ -41,3 +41,17 @@ func TestANodeThatIsABlockBehindTakesANewlyFundedPayersTransfer(t *testing.T) {
 		}
 	}
 }
+
+func TestInAStallANodeSaysUnfundedBeforeALibraryTakesItForFrozen(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		const patience, roundTrip = 2 * time.Second, 500 * time.Millisecond
+		n := stakedNode(t, nil)
+		spend, _ := n.sign(nil)
+		spend.Sign(n.Chain.ChainID(), strangerKey)
+		n.nowMs.Add(100)
+		began := time.Now()
+		if got := n.post(spend, "").body; !bytes.Contains(got, []byte(`"unfunded"`)) || time.Since(began)+roundTrip > patience {
+			t.Errorf("after %v it said %s", time.Since(began), got)
+		}
+	})
+}
