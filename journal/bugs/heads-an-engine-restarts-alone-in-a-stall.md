@@ -13,5 +13,6 @@ In a stall it takes transfers, and calls `pending` whatever it has not seen beco
 To be `returning` again was built first. The engine then took no transfers in a stall, which the tests of crashes at the handoff demand.
 
 **Test.** `TestAnEngineThatRestartsAloneGivesNoNewestBalanceUntilFinalityIsBack` on real processes, and `TestAnEngineThatRestartsAloneInAStallTakesTransfersAndNamesNoFinalizedBlock`.
+`TestEnginesThatAllRestartInAStallAnswerAndEndIt` demanded the wrong answer, and failed in CI. With the same faults and limits, it now wants that block served as final by its hash, and not called the newest.
 
-**Cost.** An engine that restarts in a stall serves no feed or newest balance until finality is back. Any other restart of it takes about one block longer. The engine API has one more field.
+**Cost.** An engine that restarts in a stall serves no feed or newest balance until finality is back. Any other restart of it takes about one block longer. If the quorum is lost in just that time, it serves nothing for up to 16 s, until the stall is known. The engine API has one more field.

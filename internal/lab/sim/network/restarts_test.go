@@ -56,9 +56,17 @@ func TestEnginesThatAllRestartInAStallAnswerAndEndIt(t *testing.T) {
 		returnThird := kill(l, scenario.Both, 2)
 		defer kill(l, scenario.Both, 3)()
 		time.Sleep(3 * time.Second)
+		known := []observe.Status{l.API.Status(context.Background(), 0), l.API.Status(context.Background(), 1)}
 		for range 2 { // Before the last notarization is too old to vouch for a head, and after.
 			kill(l, scenario.Engine, 0, 1)()
-			wantWithin(t, l, 8*time.Second, "serve what is final", servesFinal, 0, 1)
+			deadline := time.Now().Add(8 * time.Second)
+			for node, before := range known {
+				// A node that is off may have called a later block final, so this one is served only by its hash.
+				wantWithin(t, l, time.Until(deadline), "serve what is final, without calling it the newest", func(now observe.Status) bool {
+					_, view, err := l.API.Block(context.Background(), node, before.Finalized.Hash)
+					return err == nil && view == "finalized" && !servesFinal(now)
+				}, node)
+			}
 			time.Sleep(16 * time.Second)
 		}
 
