@@ -105,6 +105,7 @@ export class Facts {
   // mayHaveFinalized is true if a node showed that height as final when it was first asked after that time.
   // If its engine ended before it could answer again, there is no telling.
   mayHaveFinalized({ node, at }, height) {
+    if (this.downSince(node, "engine", at - this.slotMs, at)) return false;
     const next = this.served("status").find((call) => call.node === node && call.sent > at);
     return Boolean(next) && (next.body.finalized?.height >= height || !(this.startedAt(next) < at));
   }
