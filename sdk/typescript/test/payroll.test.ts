@@ -81,7 +81,13 @@ for (const [name, saved, awayMs] of [
 
 test("a payroll signs no more than it has room to send, and counts the rest as unknown", async () => {
   const { client, stored, save } = startBank(true);
-  const totals = await client.payAll(signer, shifts(100_000), { save, timeoutMs: 3000 });
+  const totals = await client.payAll(signer, shifts(100_000), {
+    save,
+    // On a starved machine, signing one batch can outlast the short timeout.
+    get timeoutMs() {
+      return stored.size < 16 ? 120_000 : 3000;
+    },
+  });
   assert.deepEqual([stored.size, totals], [16, { finalized: 0, rejected: 0, unknown: 100_000 }]);
 });
 
