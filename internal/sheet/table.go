@@ -95,12 +95,13 @@ type loneCell struct {
 }
 
 // placeLoneCells takes none for a title that stands over a number. It is that column's heading, or a row that lacks its account.
+// It could be a title all the same, so it is never a heading that chooses among columns.
 func (t *Table) placeLoneCells(lone []loneCell) {
 	for _, cell := range lone {
 		column := slices.IndexFunc(cell.row, isFilled)
 		switch below := t.First.Cell(column); {
 		case isLikeAccount(below) || !strings.ContainsFunc(below, unicode.IsDigit):
-		case t.Header == nil && !strings.ContainsFunc(cell.row[column], unicode.IsDigit):
+		case t.Header == nil && len(t.filled) <= 2 && !strings.ContainsFunc(cell.row[column], unicode.IsDigit):
 			t.Header = cell.row
 		default:
 			t.fromLine = min(t.fromLine, cell.line)

@@ -100,6 +100,7 @@ func TestAFileThatSaysSomethingElseOfItsAmountsIsRefused(t *testing.T) {
 		",Amount (cents)\n@A,1250":                                     `has the word "cents"`,
 		"Gross amount;\n12;@A":                                         `has the word "gross"`,
 		"Wallet;Salary\n;LAR 500\n@A;LAR 12":                           "line 2: the address is missing",
+		"Amounts to pay,,,\n1041,Ann,@A,12":                            "no one cell is clearly the amount",
 		"Address;Cents\n@A;14":                                         `has the word "cents"`,
 		"Address;JPY amount\n@A;1500":                                  `has the word "jpy"`,
 		"Employee number;Address\n1041;@A":                             `has the word "employee"`,
