@@ -45,6 +45,10 @@ type payment struct {
 	lane                *flock.Flock
 	// expired is an earlier run's transfer, which this one has found expired and replaces.
 	expired wire.Hash
+	// expiredLocks keep other repeats from a reference's expired transfers, so that each takes an instalment of its own.
+	expiredLocks []*flock.Flock
+	// overtakes are the unsettled transfers with no reference that --again has passed.
+	overtakes []wire.Hash
 	// nodes is nil with --sign-only.
 	nodes *client.Client
 }
@@ -123,7 +127,7 @@ func (p *payment) payeeFlags(cmd *cobra.Command) {
 }
 
 func (p *payment) send(cmd *cobra.Command, connect connector) error {
-	defer func() { unlock(p.lane) }()
+	defer p.release()
 	p.order.Memo = []byte(p.memo)
 	if cmd.Flags().Changed("fee-limit") && p.order.FeeMax == 0 { // In an order, zero stands for the default.
 		return errors.New("--fee-limit is 0, and every transfer has a fee")
@@ -138,6 +142,13 @@ func (p *payment) send(cmd *cobra.Command, connect connector) error {
 		return err
 	}
 	return p.run(cmd, nodes)
+}
+
+func (p *payment) release() {
+	unlock(p.lane)
+	for _, lock := range p.expiredLocks {
+		unlock(lock)
+	}
 }
 
 func (p *payment) readFlags(cmd *cobra.Command) error {
@@ -213,14 +224,23 @@ func (p *payment) run(cmd *cobra.Command, nodes *client.Client) error {
 	}
 	switch {
 	case err == nil:
+		for _, id := range p.overtakes {
+			p.mark(cmd, id, shownOvertaken)
+		}
 		p.mark(cmd, status.ID, shownPaid)
 	case status.Status == rest.Rejected:
 		p.mark(cmd, status.ID, shownRejected)
 		if expires := p.order.Expires; status.Reason == rest.ReasonExpired && !expires.IsZero() {
 			err = fmt.Errorf("%w\nThe request is good only until %s; after that, ask the payee for another", err, expires.Format(time.RFC3339))
 		}
-	case status.Status == rest.Included && !timedOut, expiredBeforeHandoff(cmd.Context(), nodes, transfer, refusals):
+	case status.Status == rest.Included && !timedOut:
 		p.mark(cmd, status.ID, shownUnsettled)
+	case expiredBeforeHandoff(cmd.Context(), nodes, transfer, refusals):
+		if p.again { // The node may only be behind, so a repeat of this very command must not sign anew.
+			logger(cmd).Warn("the transfer is past its expiry, but a block may have it; if none has, run this once with no --again, and then with it")
+		} else {
+			p.mark(cmd, status.ID, shownUnsettled)
+		}
 	}
 	return err
 }
@@ -277,7 +297,9 @@ func (p *payment) transfer(cmd *cobra.Command, chainID wire.Hash, sign orderSign
 		return p.saved()
 	}
 	in := intent{chainID: chainID, again: p.again, once: p.request != "" || p.order.Reference != ledger.Reference{} || p.step.Kind.EndsHold()}
-	in.replaces = p.expired
+	if in.replaces = p.expired; in.once && p.lane != nil {
+		p.expiredLocks, p.lane = append(p.expiredLocks, p.lane), nil
+	}
 	if in.Order, err = p.bundled(cmd); err != nil {
 		return transfer, err
 	}
@@ -341,7 +363,7 @@ func (p *payment) fromPayments(cmd *cobra.Command, in intent, sign orderSigner) 
 	if p.payments, err = p.payments.orDefault(); err != nil {
 		return transfer, err
 	}
-	unlock(p.lane) // Its transfer has expired.
+	unlock(p.lane) // Its transfer has expired, or is not this run's.
 	var path string
 	if path, p.lane, err = p.payments.claim(cmd.Context(), in); err != nil {
 		return transfer, err
@@ -355,8 +377,14 @@ func (p *payment) fromPayments(cmd *cobra.Command, in intent, sign orderSigner) 
 	}
 	if anothers, err := p.payments.isAnothers(transfer.ID(in.chainID), in); err != nil {
 		return transfer, unread(err)
-	} else if anothers && in.again || p.payments.isBeside(transfer.ID(in.chainID), in) { // Another instalment was saved in that place first.
-		return p.fromPayments(cmd, in, sign)
+	} else if anothers && in.again || p.payments.isBeside(transfer.ID(in.chainID), in) || !in.describes(&transfer) {
+		return p.fromPayments(cmd, in, sign) // Another payment was saved in that place first.
+	}
+	if p.payments.wasShown(transfer.ID(in.chainID), shownOvertaken) {
+		return transfer, exitError{exitNotKnown, fmt.Errorf("nothing was sent, since this could be a new payment or the repeat of an equal one "+
+			"that was never shown to be final; %s settles that one, and --again makes a new one", p.payments.sendCommand(path))}
+	} else if in.again && !in.once {
+		p.overtakes = p.payments.unsettledEquals(in)
 	}
 	p.paidBefore = p.resumed && p.payments.wasShown(transfer.ID(in.chainID), shownPaid)
 	if p.resumed && !p.paidBefore && p.needsAnotherPayer(cmd.Context(), in, transfer) {

@@ -35,6 +35,7 @@ import (
 //	SERIES/2/lock           with no reference, a series has a numbered lane for each payment that was open at once
 //	owners/ID               the --save file for which a reference's transfer was signed; empty if there was none
 //	beside/ID.OTHER         an empty file: ID is an instalment on top of OTHER, and does not replace it
+//	replaces/ID             the expired transfer of a reference in whose place ID was signed
 //	shown/ID.paid           an empty file, made once that outcome has been printed
 //	payrolls/CHAIN/NAME/    the record of each payroll
 //
@@ -57,6 +58,9 @@ const (
 	shownRejected shown = "rejected"
 	// shownUnsettled is the last word of a run that cannot wait for finality: one before the handoff, or with --sign-only.
 	shownUnsettled shown = "unsettled"
+	// shownOvertaken is for an unsettled transfer with no reference, once a later equal payment has been shown as paid.
+	// The same command could then be a repeat of the first, or follow the second.
+	shownOvertaken shown = "overtaken"
 )
 
 func paymentsFlag(cmd *cobra.Command, dir *payments) {
@@ -110,10 +114,42 @@ func (dir payments) adopt(id wire.Hash, in intent) (isNew bool, _ error) {
 	if err == nil && (in.again || !in.replaces.IsZero()) {
 		err = dir.noteBeside(id, in)
 	}
+	if err == nil && !in.replaces.IsZero() {
+		err = home.WriteFile(dir.replacesFile(id), []byte(in.replaces.String()), 0o600)
+	}
 	if err != nil && !errors.Is(err, fs.ErrExist) {
 		return false, fmt.Errorf("%w: %w", errNotSaved, err)
 	}
 	return err == nil, nil
+}
+
+func (dir payments) replacesFile(id wire.Hash) string {
+	return filepath.Join(string(dir), "replaces", id.String())
+}
+
+// predecessor returns the expired transfer that another replaces, or zero.
+func (dir payments) predecessor(id wire.Hash) (expired wire.Hash, _ error) {
+	text, err := os.ReadFile(dir.replacesFile(id))
+	if errors.Is(err, fs.ErrNotExist) {
+		return expired, nil
+	} else if err == nil && expired.UnmarshalText(text) != nil {
+		err = fmt.Errorf("%s is damaged", dir.replacesFile(id))
+	}
+	return expired, err
+}
+
+// unsettledEquals returns the unsettled transfers in the lanes of a payment with no reference.
+func (dir payments) unsettledEquals(in intent) (ids []wire.Hash) {
+	for number := 1; ; number++ {
+		lane := filepath.Join(string(dir), in.series(), strconv.Itoa(number))
+		if !exists(lane) {
+			return ids
+		}
+		path, _ := dir.fileIn(lane, intent{Order: in.Order, chainID: in.chainID}) // A run that meets a damaged lane refuses.
+		if transfer, err := readTransfer(path); err == nil && dir.wasShown(transfer.ID(in.chainID), shownUnsettled) {
+			ids = append(ids, transfer.ID(in.chainID))
+		}
+	}
 }
 
 func (dir payments) besideFile(id, other wire.Hash) string {
@@ -258,7 +294,12 @@ func (dir payments) claimLane(series string, in intent) (path string, held *floc
 func (dir payments) claimInstalment(ctx context.Context, series string, in intent) (string, *flock.Flock, error) {
 	for {
 		path, err := dir.fileIn(series, in)
-		if len(in.underWay) > 0 && !in.again && !dir.lacksOutcome(path, in) {
+		if slices.Contains(in.underWay, path) {
+			return path, nil, nil // Another run has replaced the same transfer.
+		} else if len(in.underWay) > 0 && !in.again && !dir.lacksOutcome(path, in) {
+			if still, _ := dir.fileIn(series, in); still != path {
+				continue // Its outcome was shown only just now.
+			}
 			return in.underWay[0], nil, nil
 		} else if err != nil {
 			return "", nil, err
@@ -330,6 +371,7 @@ func (dir payments) fileIn(folder string, in intent) (string, error) {
 		return "", unread(err)
 	}
 	last, standing, nearest, other := 0, "", 0, error(nil)
+	replaced := map[wire.Hash]bool{}
 	for _, entry := range slices.Backward(entries) {
 		var number int
 		if _, err := fmt.Sscanf(entry.Name(), name, &number); err != nil {
@@ -344,15 +386,18 @@ func (dir payments) fileIn(folder string, in intent) (string, error) {
 			return "", unread(errors.Join(fmt.Errorf("%s cannot be read, and may have been paid; see `larchmont find %s` before you delete it", path, in.payer), err))
 		}
 		anothers, err := dir.isAnothers(id, in)
-		if err != nil {
-			return "", unread(err)
+		predecessor, damage := dir.predecessor(id)
+		if replaced[predecessor] = true; err != nil || damage != nil {
+			return "", unread(cmp.Or(err, damage))
 		} else if id == in.replaces && !anothers {
 			break
 		}
 		paid := dir.wasShown(id, shownPaid)
 		switch {
-		case id == in.replaces || dir.isBeside(id, in) || slices.Contains(in.passedOver, id) || slices.Contains(in.underWay, path):
-		case dir.wasShown(id, shownRejected) || paid && !in.once:
+		case replaced[id] || dir.wasShown(id, shownRejected) || paid && !in.once || slices.Contains(in.passedOver, id):
+		case predecessor == in.replaces && !predecessor.IsZero():
+			return path, nil
+		case id == in.replaces || dir.isBeside(id, in) || slices.Contains(in.underWay, path):
 		case !in.describes(&transfer) && transfer.Bundle != nil:
 			other = fmt.Errorf("%s was signed for this reference, so nothing was sent; %s settles that one",
 				describeMoves(0, transfer.Payer, transfer.Payee, transfer.Steps()), dir.sendCommand(path))
