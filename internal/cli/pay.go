@@ -236,7 +236,7 @@ func (p *payment) run(cmd *cobra.Command, nodes *client.Client) error {
 	case status.Status == rest.Included && !timedOut:
 		p.mark(cmd, status.ID, shownUnsettled)
 	case expiredBeforeHandoff(cmd.Context(), nodes, transfer, refusals):
-		if p.again { // The node may only be behind, so a repeat of this very command must not sign anew.
+		if p.again { // The node may be lying or behind, so a repeat of this very command must not sign anew.
 			logger(cmd).Warn("the transfer is past its expiry, but a block may have it; if none has, run this once with no --again, and then with it")
 		} else {
 			p.mark(cmd, status.ID, shownUnsettled)
