@@ -79,7 +79,8 @@ function readParameters(text: string): Record<string, string> {
     "the request has a ; or a % that is not escaped; ask the payee for another",
   );
   const query: Record<string, string> = {};
-  new URLSearchParams(text).forEach((value, spelt) => {
+  // Without the &, URLSearchParams would drop a leading ?, which is part of the first name.
+  new URLSearchParams(`&${text}`).forEach((value, spelt) => {
     const name = spelt.toLowerCase();
     const known = PARAMETERS.includes(name) && !(name in query);
     ensure(known, `the request's parameter "${spelt}" is unknown or repeated; ask the payee for another`);
