@@ -116,7 +116,12 @@ func (f *spanFinder) find(ctx context.Context, q spanQuery, quiet time.Duration)
 	}
 }
 
-func latest(a, b time.Time) time.Time { return a.Add(max(0, b.Sub(a))) }
+func latest(a, b time.Time) time.Time {
+	if b.After(a) {
+		return b
+	}
+	return a
+}
 
 // allFail does not count a node whose present call has lasted, since that has probably come back.
 func (r *spanRound) allFail() bool {
