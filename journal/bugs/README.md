@@ -56,6 +56,10 @@ The ones that are still open are in the README's [known issues](../../docs/known
 - [An invalid block escaped its verdict](turns-T4-an-invalid-block-escapes-its-verdict.md)
 - [When an upgraded peer left a legacy node, its transfers starved a neighbour's (partly open)](txgossip-a-departed-peers-transfers-starve-the-rest.md)
 - [A third could lose nothing, and an accident everything](registry-the-share-was-of-no-real-set.md)
+- [A key that was moved in a stall never joined its node's vote](consensus-a-key-that-never-joined-its-nodes-vote.md)
+- [A node took its own vote for a twin's, after a jump of its clock](core-a-paused-node-takes-its-vote-for-a-twins.md)
+- [An exit that was reported as rejected retired its validator](core-a-rejected-exit-counted.md)
+- [A stall outlasted the probation of the key that it needed](votes-a-repeat-left-out-a-new-key.md)
 
 ## Heads
 - [The checkers could not see some stale heads](heads-E9-checker-blind-in-a-stall.md)
@@ -82,6 +86,16 @@ The ones that are still open are in the README's [known issues](../../docs/known
 - [With a quorum online, an operator was told not to do the one thing that ends the stall](review-heads-told-never-to-adopt.md)
 - [Two liars could stop a node for an hour (partly open)](review-heads-two-liars-for-an-hour.md)
 - [A mined chain took no transfers once its validators had left (partly open)](review-heads-validators-leave.md)
+- [A node on a slow line served a fork with two thirds of the best chain's work](heads-a-fork-served-on-a-slow-line.md)
+- [An engine that restarts alone in a stall gives a balance from before a final payment](heads-an-engine-restarts-alone-in-a-stall.md)
+- [After a restart in a stall, `status` said that nothing was final](heads-finalized-none-after-a-restart-in-a-stall.md)
+- [Just after the beacon genesis, a head outlived the consensus process by 11 s](heads-no-lease-was-needed-just-after-the-genesis.md)
+- [After a blackout, nodes gave a finalized balance from before a final payment](heads-old-finalized-answers-after-a-blackout.md)
+- [A plain read is stale after a cut (open)](heads-plain-reads-after-a-cut.md)
+- [A miner made an invalid block just after midnight](miner-a-stopgap-across-midnight.md)
+- [A node that is cut off at the handoff goes on mining](miner-cut-off-at-the-handoff.md)
+- [A returning node called a transfer final, and then gave no balance](readiness-a-final-status-before-a-balance.md)
+- [Every node failed /readyz until the beacon genesis](readiness-before-the-beacon-genesis.md)
 
 ## Clocks and keys
 - [The simulator had stopped drawing the clocks that broke it](clocks-E2-clocks-that-were-not-drawn.md)
@@ -100,6 +114,28 @@ The ones that are still open are in the README's [known issues](../../docs/known
 - [A twin that was heard only once was slashed](review-keys-a-twin-that-was-heard-once.md)
 - [A key that could not be opened kept its old record](review-keys-an-unreadable-key-kept-its-record.md)
 - [`keys show` printed the zero address for any file of JSON](review-keys-show-invents-an-address.md)
+- [One flipped bit in an export silenced every key of its importer](keys-a-damaged-export-silences-a-node.md)
+- [A `validator create` that failed left keys, which were then staked](keys-a-failed-create-leaves-keys.md)
+- [An export beside a dead engine took the key, failed, and dropped its record](keys-a-failed-export-drops-the-record.md)
+- [`keys encrypt` left a hard link to the key in the clear](keys-a-hard-link-stays-plain.md)
+- [A key that was made as its node started lost its signing record](keys-a-new-key-loses-its-record.md)
+- [A stall that began during a key's probation lasted until `validator adopt`](keys-a-stall-that-began-on-probation.md)
+- [One stray `.json` among the keys failed `/readyz`](keys-a-stray-file-fails-readiness.md)
+- [Both copies of a key fell silent](keys-both-copies-fell-silent.md)
+- [`keys encrypt` took a home's password for an account's key](keys-encrypt-takes-a-homes-password.md)
+- [Hand-made copies of a key that started together both signed](keys-hand-made-copies.md)
+- [Exported keys stayed in the home as drafts](keys-left-in-drafts.md)
+- [`keys new --password-file` wrote the key in the clear](keys-new-ignores-a-password.md)
+- [One `keys/` that was copied over another locked the keys that were there](keys-one-folder-restored-over-another.md)
+- [Probation ran out while nobody could answer](keys-probation-ran-out-with-no-peers.md)
+- [With three copies of a key, two signed side by side for 30 s](keys-three-copies-of-a-key.md)
+- [Opening keystores took a node past its 600 MB](keys-three-keystores-pass-the-budget.md)
+- [Four faults that follow from a missing signing record](keys-what-a-lost-record-cannot-tell.md)
+- [Commands gave a signer's operator advice that could not work](signer-advice-meant-for-a-node.md)
+- [An export that was imported in three signers got its keys slashed](signer-imported-keys-had-no-probation.md)
+- [Before the beacon genesis, `status` passed with no signer](signer-not-missed-before-the-genesis.md)
+- [A node was ready without its signer](signer-ready-without-its-signer.md)
+- [A kill tore a line of `signatures.log`](signing-a-torn-line-in-the-log.md)
 
 ## Catching up and the network
 - [An engine that was catching up panicked on a late answer](peers-P1-catching-up-panics.md)
@@ -138,6 +174,14 @@ The ones that are still open are in the README's [known issues](../../docs/known
 - [Many subnets can have an honest caller's connection dropped](review-net-many-subnets-shed-an-honest-caller.md)
 - [One subnet could deny a fetch of over half a day](review-net-one-subnet-leads-a-fetch-to-aging-snapshots.md)
 - [Hosts that failed quickly could take all eight chosen places](review-net-quick-failures-outrank.md)
+- [On short slots, a returning node never caught up](catching-up-no-faster-than-the-chain.md)
+- [A peer with a short history seemed to lack headers that it had sent](catchup-a-short-history-seemed-to-lack-a-gap.md)
+- [A peer that held a path, but was on another fork, counted as lacking it](history-a-holder-on-a-fork-counted-as-a-no.md)
+- [A restored archive was pruned by a setting that had stayed in the environment](history-an-old-word-in-the-environment.md)
+- [A node that had been off pruned its history unasked](history-pruned-after-an-absence.md)
+- [A quick snapshot logged no progress](snapshot-a-quick-fetch-logged-no-progress.md)
+- [A begun snapshot of the trusted block was dropped after 20 s](snapshot-a-trusted-one-dropped-too-soon.md)
+- [A snapshot's progress was shown before it was on disk](snapshot-progress-ahead-of-the-disk.md)
 
 ## Disks and operators
 - [An archive in its first run deleted its history when it fell behind](disks-1-archive-jumps-in-its-first-run.md)
@@ -197,6 +241,49 @@ The ones that are still open are in the README's [known issues](../../docs/known
 - [validator import reported success, and imported nothing](stake-8-import-leaves-a-bad-file.md)
 - [A suspended validator that had left was told that it would return](stake-9-leaver-told-it-will-return.md)
 - [`status` passed before a restarted validator voted](operator-ready-before-voting.md)
+- [The alert for a full mempool did not fire when transfers had memos](alerts-a-mempool-full-of-memos.md)
+- [The alerts lacked the two that the guide advises for a signer](alerts-none-for-a-signer.md)
+- [A backup's checkpoint kept the engine down after the backup had gone](backup-a-checkpoint-fills-the-disk.md)
+- [A compressed backup was called damaged](backup-a-compressed-one-is-called-damaged.md)
+- [A node that was started as its backup began ended for good](backup-a-start-ends-beside-it.md)
+- [A backup made while a snapshot was fetched counted chunks that it lacked](backup-during-a-snapshot-lacks-its-chunks.md)
+- [A backup that was killed could not be repeated](backup-killed-half-way.md)
+- [Going back to the first release left pending transfers behind](backup-no-waiting-transfers-for-the-first-release.md)
+- [A backup of a home that was just restored lacked its waiting transfers](backup-of-a-home-just-restored.md)
+- [A store that had lost a file of accounts gave a backup that did not open](backup-of-a-store-that-has-lost-a-file.md)
+- [Backup and restore passed settings that start no node](backup-settings-that-start-no-node.md)
+- [The first release called a backup with a checkpoint damaged](backup-the-first-release-refused-its-checkpoint.md)
+- [A restored node did not start if its settings named a checkpoint](backup-without-its-checkpoint.md)
+- [A backup exited 0 with a lost or empty node.toml](backup-without-its-settings.md)
+- [`network init --balances` made a wrong ledger, and exited 0](balances-four-sheets-read-wrongly.md)
+- [An archive with a damaged block said that it lacked the history](engine-a-damaged-block-passed-for-a-pruned-one.md)
+- [An archive never mended an old block unless another archive was its peer](engine-a-damaged-block-was-asked-only-of-peers.md)
+- [A former miner that lost its chain data mined again after the handoff](engine-a-wiped-miner-mined-again.md)
+- [A block stayed damaged on a slow line, or after a passing read error](engine-two-blocks-that-stayed-damaged.md)
+- [An export called a sound store corrupt](export-called-a-sound-store-corrupt.md)
+- [An export migrated a stopped home of the first release](export-migrated-a-stopped-home.md)
+- [The guide said that a restored backup can be exported](export-of-a-restored-backup.md)
+- [Three bad files were refused only after much time or memory](files-refused-only-after-gigabytes.md)
+- [An import ignored a supply or root of zero](import-ignored-a-zero-check.md)
+- [`node init` replaced a home's network file with another chain's](init-replaces-a-homes-network-file.md)
+- [A draft from an old file can undo a newer one](network-a-draft-from-an-old-file.md)
+- [A draft undid a file that its node had only heard of](network-a-draft-undid-a-newer-file.md)
+- [A doctored network file kept its name and signatures](network-a-file-with-two-readings.md)
+- [A peer's network file escaped the guard on empty entries](network-a-hollow-revision.md)
+- [A repeated install left a refused file in place](network-a-repeated-install-keeps-the-refused-file.md)
+- [A replaced signer's file counted again](network-a-replaced-signers-file-comes-back.md)
+- [A start took a file that the running node had refused](network-a-start-takes-a-refused-file.md)
+- [A part that died after an upgrade came back on the new program](node-a-part-returns-on-a-new-program.md)
+- [`validator deposit` passed over a named key that the home lacked](operator-a-deposit-passes-over-a-key.md)
+- [After a move, `validator list` showed fees that went to the old node](operator-a-moved-key-shows-old-fees.md)
+- [With a third of the stake left, running validators were called offline](operator-running-validators-called-offline.md)
+- [A plan made after a pause in mining came far too early](plan-after-a-pause-in-mining.md)
+- [A backup of 10 kB could fill a disk](restore-a-sparse-file.md)
+- [Root could restore into a new home in the node's user's folder](restore-as-root-in-a-users-folder.md)
+- [A restore that was killed in its last step could not be repeated](restore-killed-in-its-last-step.md)
+- [A vast `history_gb` wrapped round to a tiny one](settings-a-vast-size-wraps-round.md)
+- [`status --node` answered for another node](status-a-home-in-the-environment.md)
+- [Before the handoff, the forecast of the disk assumed pruning](status-the-disk-before-the-handoff.md)
 
 ## The API and merchants
 - [A feed's stream hung in silence on a node whose clock was set back](api-API-1-silent-stream.md)
@@ -283,6 +370,89 @@ The ones that are still open are in the README's [known issues](../../docs/known
 - [A new client paid the genesis's fee, up to ten times the minimum](a-new-client-pays-the-first-fee.md)
 - [Equal payments that ran at once were paid as one](pay-equal-payments-at-once-merge.md)
 - [A feed from `now` missed a payment that was made after it began](reads-a-late-block-falls-before-now.md)
+- [A streamed batch ended early, with no problem, when its node stopped](api-a-batch-ended-quietly-at-a-stop.md)
+- [A node that was a block behind refused a newly funded payer](api-a-new-payer-is-called-unfunded.md)
+- [Readiness and the validators were served from a report that no longer held](api-a-report-outlived-its-sender.md)
+- [A stream from `now` skipped payments at a reconnection](api-a-stream-resumed-from-a-later-now.md)
+- [A stream was cut under a reader that kept to the documented speed](api-a-stream-was-cut-under-a-slow-reader.md)
+- [A transfer that had expired and been dropped was called pending](api-an-expired-transfer-was-pending.md)
+- [Four answers differed from the API's description](api-answers-that-were-not-in-the-description.md)
+- [`OPTIONS /readyz` passed on a node that was syncing](api-options-passed-for-readiness.md)
+- [A mistyped command succeeded](cli-a-mistyped-command-succeeds.md)
+- [A node could steer or flood the terminal](cli-a-node-steers-the-terminal.md)
+- [A feed called nodes that should have rested](client-a-feed-called-nodes-that-should-rest.md)
+- [A refund that had been paid was called impossible](clients-a-paid-refund-was-called-impossible.md)
+- [The password in a node's URL reached logs and errors](clients-a-password-in-errors.md)
+- [A payroll of large bundles was never paid](clients-a-payroll-of-large-bundles.md)
+- [A payroll paid every row to the last row's payee](clients-a-payroll-paid-every-row-to-the-last-payee.md)
+- [A payroll that was settled again ended `unknown`, and left rows unpaid](clients-a-payroll-settled-again.md)
+- [A repeated refund failed because no node proved its payment](clients-a-repeated-refund-failed-on-no-proof.md)
+- [A search listed payments from before `--since`](clients-a-search-listed-payments-from-before-since.md)
+- [`count` and `hold capture` ignored `--sponsor` after an unfunded try](clients-a-sponsor-was-ignored-after-an-unfunded-try.md)
+- [An expired request left out money that came under its reference](clients-an-expired-request-left-out-money.md)
+- [Go's `Pay` saved a bundle that it then refused](clients-an-incomplete-bundle-was-saved.md)
+- [A payment from before a request was taken to pay it](clients-an-old-payment-paid-a-new-request.md)
+- [Of two runs of `count` at once, one blamed a lack of money](clients-one-of-two-counts-blamed-a-lack-of-money.md)
+- [`find ID --reference R` passed any transfer](find-an-id-with-another-reference.md)
+- [A damaged receipt made an open hold look closed](hold-a-damaged-receipt.md)
+- [A hold was called open after its deadline](hold-called-open-after-its-deadline.md)
+- [`hold` could not end one of several holds, and advised a flag that it lacks](hold-one-of-several.md)
+- [A miner with a fast clock deleted pending transfers that were still live](mempool-a-miner-with-a-fast-clock.md)
+- [A node called a relayed transfer pending, and forgot it at a restart](mempool-a-relayed-transfer-was-pending-only-in-memory.md)
+- [A vast backlog that only one node holds expires while blocks have room](mempool-a-vast-backlog-at-one-node.md)
+- [Damage passed for the end of a busy node's log](mempool-damage-passed-for-the-end-of-a-busy-log.md)
+- [Going back to the first release dropped pending transfers in silence](mempool-going-back-dropped-pending-transfers.md)
+- [After a snapshot, the mempool kept the first rules until another block came](mempool-old-rules-after-a-snapshot.md)
+- [One flipped bit in the mempool's log cost every pending transfer](mempool-one-flipped-bit-cost-the-whole-log.md)
+- [Transfers that a reorg undid were lost at a restart, or if the mempool was full](mempool-orphans-lost-at-a-restart.md)
+- [A crash exited with the code of a rejection](pay-a-crash-exits-as-rejected.md)
+- [Before the handoff, `--again` could not get past an expired transfer](pay-a-dead-transfer-before-the-handoff.md)
+- [A payment that could not be printed had "failed"](pay-a-full-disk-fails-a-payment.md)
+- [One liar's `included` stood beside silent nodes](pay-a-lone-included.md)
+- [A repeat that could not read a file exited 1, though the first run had paid](pay-a-repeat-cannot-read-a-file.md)
+- [A finalized transfer was "signed, and not sent"](pay-a-sent-transfer-is-called-not-sent.md)
+- [A repeat of a paid `pay --trust-node` exits 1](pay-a-trusting-repeat-exits-1.md)
+- [Repeats with `--again` paid twice before the handoff](pay-again-believed-an-unproved-expiry.md)
+- [A stopped `pay --again` advises a repeat that pays nothing](pay-again-stopped-before-signing.md)
+- [`pay --again --save NEW` takes another file's transfer](pay-again-takes-another-files-transfer.md)
+- [An instalment that expired unseen was called paid](pay-an-expired-instalment-called-paid.md)
+- [A transfer from before the handoff swallowed a new payment](pay-an-included-transfer-swallowed-a-new-payment.md)
+- [An instalment that expired behind another file's is called paid](pay-an-instalment-behind-another-file.md)
+- [A transfer that was undone was called paid before](pay-an-undone-transfer-called-paid-before.md)
+- [Four ways in which `pay` took the wrong saved transfer](pay-four-repeats-took-the-wrong-transfer.md)
+- [One liar's `included` outweighed two honest refusals](pay-one-liar-says-included.md)
+- [Repeats of expired instalments shared a replacement](pay-repeats-shared-a-replacement.md)
+- [`pay` exited 0 on a transfer of another amount](pay-took-another-amount-that-was-saved-first.md)
+- [A payroll pays a column in another unit](payroll-a-column-in-another-unit.md)
+- [A mistyped name paid a payroll again after 20 days](payroll-a-late-mistyped-name.md)
+- [A row with a new memo is called paid](payroll-a-new-memo-called-paid.md)
+- [A title chose the column of amounts](payroll-a-title-chose-the-column.md)
+- [A top row with one filled cell was dropped](payroll-a-top-row-with-one-cell.md)
+- [`receipt verify` waited a minute for a frozen node](receipt-a-frozen-node-holds-it-up.md)
+- [`refund` gave up on a fast clock, and on a sale of two steps](refund-a-fast-clock-or-two-steps.md)
+- [On a fast clock a refund gave no answer for an hour](refund-silent-on-a-fast-clock.md)
+- [The SDK never said that it could not save its checkpoint](sdk-a-checkpoint-unsaved-in-silence.md)
+- [The SDK refused a sound network file for the case of one key](sdk-a-key-in-another-case.md)
+- [The SDK read a request with two question marks](sdk-a-request-with-two-question-marks.md)
+- [The SDK's `pay` paid on every repeat if `save` returned text](sdk-a-save-that-returns-text.md)
+- [One event from a lying node ended a shop's process](sdk-a-vast-event.md)
+- [The SDK took orders and requests that Go refuses](sdk-inputs-that-go-reads-otherwise.md)
+- [The shop never shipped an order that was paid while its file could not be read](shop-an-unreadable-order-is-never-shipped.md)
+- [A large network file kept the shop from answering](shop-rereads-a-large-network-file.md)
+- [The example shop died on a file with two secrets](shop-two-secrets.md)
+- [A proved statement showed a balance of 18 quintillion](statement-a-balance-below-zero.md)
+- [The books showed a refund of 3.00 as 3.02](statement-deposits-were-booked-as-refunds.md)
+- [A statement whose history was missing exited 1](statement-missing-history-exited-1.md)
+- [The books' entries changed their names](statement-names-of-entries-shifted.md)
+- [An empty statement had `"rows": null`](statement-null-rows.md)
+- [A 200 with long headers counted as a failure, for ever](webhooks-a-200-with-long-headers.md)
+- [A node that was behind held up all webhooks for five minutes](webhooks-a-gap-behind-a-stale-node.md)
+- [An account that one run left out lost its payments for good](webhooks-an-account-left-out.md)
+- [An older queue passed for the newest, if no event lay between them](webhooks-an-older-queue-with-as-many-events.md)
+- [A test chain's payment was announced to the live server](webhooks-another-chains-events.md)
+- [Through a proxy, a 200 with long headers still counted as a failure](webhooks-long-headers-through-a-proxy.md)
+- [`--from now` skipped payments after a loss, or a refused first run](webhooks-now-after-a-loss.md)
+- [Passing over one account's pruned gap dropped another's payments](webhooks-passing-over-one-gap-dropped-the-others.md)
 
 ## Found from outside
 - [After a wipe a node took back what it had called final](promises-B1-finalized-goes-back.md)
@@ -343,6 +513,12 @@ The ones that are still open are in the README's [known issues](../../docs/known
 - [The lab dated an era's last block at the start of its slot](lab-L2-boundary-dated-at-its-slot.md)
 - [The lab's merchant slept through the time that the nodes are allowed](lab-L3-merchant-sleeps-too-long.md)
 - [A scenario's slots of 100 s left no room for the 120 s that a transfer may wait](lab-L5-two-minutes-with-slots-of-100-s.md)
+- [A test waited for a block that version 3 forbids](ci-a-fast-clock-that-could-not-propose.md)
+- [A test of the SDK's payroll raced its own signing](ci-a-payroll-test-raced-its-own-signing.md)
+- [A restored test timed two searches as one](ci-a-search-timed-with-the-one-before.md)
+- [The audit doubted a payment that was final](ci-the-audit-missed-a-finalization.md)
+- [The audit failed three times on a starved machine](ci-the-audit-on-a-starved-machine.md)
+- [Three checks failed after fixes that had run only their own tests](ci-three-checks-behind-the-code.md)
 
 ## Others
 - [Three ways to halt a round that ends by ranks alone](ranks-three-halts.md)
@@ -377,3 +553,5 @@ The ones that are still open are in the README's [known issues](../../docs/known
 - [Bundles reached the first release, and catching up did not weigh them](ledger-what-version-3-broke-around-it.md)
 - [A restarted legacy node refused transfers on a long shadow chain](legacy-node-on-a-long-shadow-chain.md)
 - [The model of forks declined a payment that a block rightly made](checks-a-model-that-did-not-put-off.md)
+- [A follower on a narrow line sometimes fell behind again](a-narrow-follower-rejoins-too-soon.md)
+- [Long headers at an admin port took an idle node past 600 MB](guards-long-headers-at-an-admin-port.md)
