@@ -20,9 +20,11 @@ func checkUndoesNothing(dir home.Home, kept *revisions.Store, next *network.Revi
 	var what string
 	held := cmp.Or(waitingIn(dir, kept), kept.Installed())
 	switch replaces := held != nil && next.CheckReplaces(held) == nil && kept.CheckInstall(next) == nil; {
-	case replaces && undoesPlan(held, next):
+	case !replaces || held.Notice().Sequence <= 1: // No file is older than the first.
+		return nil
+	case undoesPlan(held, next):
 		what = "where mining ends"
-	case replaces && undoesSigners(held, next, kept.SignersBefore(held.Notice().Sequence)):
+	case undoesSigners(held, next, kept.SignersBefore(held.Notice().Sequence)):
 		what = "who signs"
 	default:
 		return nil
@@ -55,7 +57,9 @@ func undoesSigners(held, next *network.Revision, earlier []network.Signers) bool
 		return false
 	}
 	// No command changes both the signers and the handoff, which shows the slip to a home that has no earlier files.
-	return slices.ContainsFunc(earlier, named) || isOneStep(held, next) && next.Handoff().Digest() != held.Handoff().Digest()
+	// But signers may do both by hand when they replace a plan, and the file then lists that one.
+	changesBoth := isOneStep(held, next) && next.Handoff().Digest() != held.Handoff().Digest()
+	return slices.ContainsFunc(earlier, named) || changesBoth && !slices.Contains(next.EarlierPlans(), held.Handoff().Plan())
 }
 
 func isOneStep(held, next *network.Revision) bool {
