@@ -21,6 +21,8 @@ const fourValidators = `nodes = 4, validators = 4, validator_nodes = 4, miners =
 func servesHead(s observe.Status) bool  { return s.Head.Hash != "" }
 func servesFinal(s observe.Status) bool { return s.Finalized.Hash != "" }
 
+func namesNoFinal(s observe.Status) bool { return !s.Down && !servesFinal(s) }
+
 // wantWithin fails unless each of the nodes comes to do something in time.
 func wantWithin(t *testing.T, l *rehearse.Live, limit time.Duration, what string, does func(observe.Status) bool, nodes ...int) {
 	t.Helper()
@@ -64,10 +66,11 @@ func TestEnginesThatAllRestartInAStallAnswerAndEndIt(t *testing.T) {
 				// A node that is off may have called a later block final, so this one is served only by its hash.
 				wantWithin(t, l, time.Until(deadline), "serve what is final, without calling it the newest", func(now observe.Status) bool {
 					_, view, err := l.API.Block(context.Background(), node, before.Finalized.Hash)
-					return err == nil && view == "finalized" && !servesFinal(now)
+					return err == nil && view == "finalized" && namesNoFinal(now)
 				}, node)
 			}
 			time.Sleep(16 * time.Second)
+			wantWithin(t, l, 0, "still call no block the newest", namesNoFinal, 0, 1)
 		}
 
 		before := l.API.Status(context.Background(), 0).Finalized.Height
