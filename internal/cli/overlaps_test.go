@@ -144,3 +144,38 @@ func TestPayDoesNotGuessWhetherItRepeatsAPaymentThatAnEqualOneHasOvertaken(t *te
 		t.Errorf("after %s, the next payment paid nothing", settle)
 	}
 }
+
+func TestAPaymentOvertakesAnEqualOneThoughOnlyItsRepeatSeesItPaid(t *testing.T) {
+	node, lines := enterTill(t)
+	pay := lines.Replace("PLAIN")
+	node.expect(mined)
+	run(t, pay)
+	node.expect(unanswered)
+	run(t, pay+" --again")
+	node.expect(applies)
+	succeed(t, pay)
+	if said, exit := run(t, pay); exit != exitNotKnown {
+		t.Errorf("exit code %d with %d paid: %s", exit, node.expect(applies), said)
+	}
+}
+
+func TestAPaymentWithNoReferenceStaysReplacedThoughItsRunDiedBeforeNotingTheExpiry(t *testing.T) {
+	node, lines := enterTill(t)
+	pay := lines.Replace("PLAIN --payments kept")
+	node.expect(applies)
+	succeed(t, pay)
+	locks, _ := filepath.Glob("kept/*/1/lock")
+	alive := flock.New(locks[0])
+	noErrors(t, alive.Lock())
+	node.expect(lost)
+	run(t, pay) // It takes the second lane.
+	noErrors(t, alive.Unlock())
+
+	node.expect(applies)
+	succeed(t, pay)
+	marks, _ := filepath.Glob("kept/shown/*.rejected")
+	noErrors(t, os.Remove(marks[0]))
+	if said, _ := run(t, pay); strings.Contains(said, "an earlier run signed") {
+		t.Errorf("the next payment went on with the transfer that was replaced: %s", said)
+	}
+}

@@ -47,7 +47,7 @@ type payment struct {
 	expired wire.Hash
 	// expiredLocks keep other repeats from a reference's expired transfers, so that each takes an instalment of its own.
 	expiredLocks []*flock.Flock
-	// overtakes are the unsettled transfers with no reference that --again has passed.
+	// overtakes are the unsettled transfers with no reference that --again has passed, in this run or the one that it repeats.
 	overtakes []wire.Hash
 	// nodes is nil with --sign-only.
 	nodes *client.Client
@@ -363,9 +363,14 @@ func (p *payment) fromPayments(cmd *cobra.Command, in intent, sign orderSigner) 
 	if p.payments, err = p.payments.orDefault(); err != nil {
 		return transfer, err
 	}
-	unlock(p.lane) // Its transfer has expired, or is not this run's.
 	var path string
-	if path, p.lane, err = p.payments.claim(cmd.Context(), in); err != nil {
+	if !in.once && !in.replaces.IsZero() && p.lane != nil { // In its own lane, the replacement ends the expired transfer as it is saved.
+		path, err = p.payments.fileIn(filepath.Dir(p.lane.Path()), in)
+	} else {
+		unlock(p.lane) // Its transfer is not this run's.
+		path, p.lane, err = p.payments.claim(cmd.Context(), in)
+	}
+	if err != nil {
 		return transfer, err
 	}
 	if exists(p.saveFile) { // Another run has filled it meanwhile. If that one has ended, path is for a further instalment.
@@ -383,7 +388,7 @@ func (p *payment) fromPayments(cmd *cobra.Command, in intent, sign orderSigner) 
 	if p.payments.wasShown(transfer.ID(in.chainID), shownOvertaken) {
 		return transfer, exitError{exitNotKnown, fmt.Errorf("nothing was sent, since this could be a new payment or the repeat of an equal one "+
 			"that was never shown to be final; %s settles that one, and --again makes a new one", p.payments.sendCommand(path))}
-	} else if in.again && !in.once {
+	} else if !in.once && (in.again || p.resumed && p.payments.lacksOutcome(path, in)) {
 		p.overtakes = p.payments.unsettledEquals(in)
 	}
 	p.paidBefore = p.resumed && p.payments.wasShown(transfer.ID(in.chainID), shownPaid)

@@ -453,6 +453,7 @@ The ones that are still open are in the README's [known issues](../../docs/known
 - [Through a proxy, a 200 with long headers still counted as a failure](webhooks-long-headers-through-a-proxy.md)
 - [`--from now` skipped payments after a loss, or a refused first run](webhooks-now-after-a-loss.md)
 - [Passing over one account's pruned gap dropped another's payments](webhooks-passing-over-one-gap-dropped-the-others.md)
+- [With no reference, `pay` could replace one transfer twice, or exit 0 on an old one](pay-a-replacement-in-another-lane.md)
 
 ## Found from outside
 - [After a wipe a node took back what it had called final](promises-B1-finalized-goes-back.md)
