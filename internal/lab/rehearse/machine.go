@@ -56,8 +56,10 @@ func (r *run) shareCores() error {
 	for _, n := range r.nodes {
 		n.cores.own = all[:r.NodeCores]
 	}
-	r.say("the nodes share the cores %v, and the lab has %v", all[:r.NodeCores], all[r.NodeCores:])
-	return confineProcess(all[r.NodeCores:])
+	shared := max(r.NodeCores, min((1+lentMax)*r.NodeCores, len(all)-labCores))
+	r.sharedCores = all[:shared]
+	r.say("the nodes share the cores %v and may be lent %v, and the lab has %v", all[:r.NodeCores], all[r.NodeCores:shared], all[shared:])
+	return confineProcess(os.Getpid(), all[shared:])
 }
 
 // keepCold plays a state that is far larger than memory, by dropping a node's files from the system's cache again and again.

@@ -25,11 +25,11 @@ func ownCores() (cores []int) {
 // confineThread keeps the calling thread, and the processes that it starts, to some processors.
 func confineThread(cores []int) error { return confine(0, cores) }
 
-// confineProcess does so for every thread. It looks again until it finds no new one, which an unconfined one may have made.
-func confineProcess(cores []int) error {
+// confineProcess does so for every thread of a process. It looks again until it finds no new one, which an unconfined one may have made.
+func confineProcess(pid int, cores []int) error {
 	for done, before := map[int]bool{}, -1; len(done) > before; {
 		before = len(done)
-		threads, err := os.ReadDir("/proc/self/task")
+		threads, err := os.ReadDir("/proc/" + strconv.Itoa(pid) + "/task")
 		if err != nil {
 			return err
 		}

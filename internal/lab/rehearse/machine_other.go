@@ -9,5 +9,5 @@ import (
 
 func ownCores() []int            { return nil }
 func confineThread([]int) error  { return errors.ErrUnsupported }
-func confineProcess([]int) error { return errors.ErrUnsupported }
+func confineProcess(int, []int) error { return errors.ErrUnsupported }
 func evict(*os.File) error       { return errors.ErrUnsupported }

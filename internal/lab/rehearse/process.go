@@ -212,4 +212,13 @@ func (p *process) written() int64 {
 	return observe.Written(p.life.PID())
 }
 
+// confine keeps its present life to some cores.
+func (p *process) confine(cores []int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.life != nil {
+		_ = confineProcess(p.life.PID(), cores) // It may just have died.
+	}
+}
+
 func describe(node int, part any) string { return fmt.Sprintf("node%d-%s", node, part) }

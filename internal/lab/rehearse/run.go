@@ -45,6 +45,7 @@ type Options struct {
 	// RealDelay leaves bandwidth, and gossip_delay or link_delay, to the network between the hosts.
 	RealDelay bool
 	// NodeCores, unless zero, has all nodes share the first so many of this process's cores. It keeps to the rest for good.
+	// If those cores are slower than [referenceChecks] says, spare ones make up the difference.
 	NodeCores int
 	// NodesYield runs the nodes at a lower priority than the lab. On full processors the load is then still sent on time.
 	NodesYield bool
@@ -84,6 +85,8 @@ type run struct {
 	late bool
 	// postponed is true if the nodes were first given an earlier threshold than the run's.
 	postponed bool
+	// sharedCores are the [Options.NodeCores], and then those that may be lent.
+	sharedCores []int
 
 	client, admin, engineAdmin *observe.Client
 	archive                    *observe.Archive
@@ -207,6 +210,7 @@ func (r *run) play(ctx context.Context) error {
 	watchers.Go(func() { r.showProgress(watching) })
 	watchers.Go(func() { r.showFootprints(watching) })
 	watchers.Go(func() { r.announce(watching) })
+	watchers.Go(func() { r.repayLostWork(watching) })
 	if r.manyHosts() {
 		watchers.Go(func() { r.watchOthers(watching) })
 	}

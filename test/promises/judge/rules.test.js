@@ -1,6 +1,7 @@
 // The rules about heads, and some about fees and waits, tried on small made-up records: node --test test/promises/judge/rules.test.js
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { mayBeReleased } from "../../audit/checks/silence.js";
 import { Facts } from "./facts.js";
 import { RULES } from "./rules.js";
 
@@ -179,6 +180,14 @@ test("only a stop of its own node, before the answer, excuses a fresh read", () 
 test("a silent node must let a call go after 8 s, or after a quarter of a long silence", () => {
   const judge = ([second, until]) => new Story(60).waits(second, until, "a", "post", { status: 202, waitMs: 60_000 }).judge(/lets go of a call/);
   assert.deepEqual([[61, 71], [61, 72], [140, 170], [140, 172]].map(judge), [true, false, true, false]);
+});
+
+test("a silence excuses a call that ends 3.5 s after it only if an answer from within it came as late", () => {
+  const status = (sent, at, height, node = "a") => ({ node, sent, at, body: { finalized: { height } } });
+  const prompt = Array.from({ length: 100 }, (_, i) => status(200 * i, 200 * i + 5, Math.max(1, i - 48)));
+  const judge = (more) => mayBeReleased({ node: "a", sent: 5000, at: 13_500 }, [...prompt, ...more].sort((a, b) => a.at - b.at));
+  const others = [[], [status(9000, 13_400, 19)], [status(9000, 11_000, 1)], [status(9000, 13_400, 1, "b")], [status(9000, 13_400, 1)]];
+  assert.deepEqual(others.map(judge), [false, false, false, false, true]);
 });
 
 test("an old program may refuse a fresh read only once its notice has ended, and only for that reason", () => {
