@@ -84,3 +84,34 @@ func TestTheProbationOfANetworksOnlyValidatorEnds(t *testing.T) {
 		}
 	})
 }
+
+func TestAStallThatBeginsOnTheProbationOfASignersKeyEndsThoughEitherRestarts(t *testing.T) {
+	for _, restarted := range []string{"the signer", "its node too"} {
+		t.Run(restarted, func(t *testing.T) {
+			p2ptest.Bubble(t, func(t *testing.T) {
+				c := newCluster(t, 4)
+				keys, config := c.moveKeys(t, c.nodes[2], c.nodes[2]), c.nodes[2].config
+				c.start(c.nodes[0], c.nodes[1], c.nodes[3])
+				front := c.front(&config)
+				c.awaitSettling(c.nodes[0])
+				time.Sleep(10 * time.Second)
+				stop := c.startSigner(config)
+				time.Sleep(8 * time.Second)
+				c.cutPower(c.nodes[3])
+				time.Sleep(2 * time.Second)
+				if stop(); len(signing.OnProbation(config.Home, keys)) == 0 {
+					t.Fatal("the probation is over already")
+				}
+				if restarted == "its node too" {
+					c.cutPower(front)
+					config = c.nodes[2].config
+					front = c.front(&config)
+				}
+				c.startSigner(config)
+				for range 3 { // The last votes may still finalize a block or two.
+					c.awaitSettling(c.nodes[0], c.nodes[1], front)
+				}
+			})
+		})
+	}
+}

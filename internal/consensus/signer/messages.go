@@ -31,9 +31,10 @@ type toSigner struct {
 	Era     *era     `json:",omitempty"`
 	// Unanswered are keys whose probation is over.
 	Unanswered []bls.PublicKey `json:",omitempty"`
+	Cleared    *core.Clearance `json:",omitempty"`
 }
 
-// A Greeting opens each link. All but Unrecorded and OnProbation stay the same for as long as Run does.
+// A Greeting opens each link. All but Unrecorded, OnProbation and Cleared stay the same for as long as Run does.
 type Greeting struct {
 	Run      directory.Run
 	BeaconID wire.Hash
@@ -43,6 +44,7 @@ type Greeting struct {
 	// These are for the fields of [core.Config] with the same names.
 	Unrecorded    []bls.PublicKey
 	OnProbation   []bls.PublicKey
+	Cleared       core.Clearance
 	Imported      core.Imported
 	ImportedByKey map[bls.PublicKey]core.Imported
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/catchup"
+	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/internal/consensus/custody"
 	"github.com/larchmont-pay/larchmont/internal/consensus/signing"
 	"github.com/larchmont-pay/larchmont/internal/platform/await"
@@ -80,7 +81,7 @@ func Serve(ctx context.Context, config Config) (err error) {
 	if g.Imported, g.ImportedByKey, err = signing.Imported(s.Home, s.BeaconID, g.Keys); err != nil {
 		return err
 	}
-	s.vault.imported = g.Imported
+	s.vault.imported, g.Cleared = g.Imported, s.vault.keeper.Cleared()
 	if err := signing.BeginProbationOfCopies(s.Home, g.Keys); err != nil {
 		return err
 	}
@@ -252,6 +253,8 @@ func (s *server) take(ctx context.Context, i int, l *nodeLink, message toSigner)
 		return s.tellAll()
 	case message.Unanswered != nil:
 		signing.EndProbation(s.Home, message.Unanswered[:min(len(message.Unanswered), len(s.greeting.Keys))])
+	case message.Cleared != nil:
+		s.keepClearance(*message.Cleared)
 	case message.Request != nil:
 		return s.answer(ctx, i, l, message.Request)
 	case message.Report != nil:
@@ -263,6 +266,19 @@ func (s *server) take(ctx context.Context, i int, l *nodeLink, message toSigner)
 		}
 	}
 	return nil
+}
+
+// keepClearance takes the word of any node, as a vote takes it for which keys have a record. A node that lags must not undo another's.
+func (s *server) keepClearance(cleared core.Clearance) {
+	kept := &s.greeting.Cleared
+	stale := cleared.Position.Less(kept.Position) || cleared.Position == kept.Position && len(cleared.Keys) <= len(kept.Keys)
+	if stale || len(cleared.Keys) > len(s.greeting.Keys) || len(signing.OnProbation(s.Home, cleared.Keys)) == 0 {
+		return
+	}
+	*kept = cleared
+	if err := s.vault.keeper.KeepClearance(cleared); err != nil {
+		s.Logger.Warn("could not note the round that keys on probation have reached; after a restart they would sit it out", "why", err)
+	}
 }
 
 func (s *server) answer(ctx context.Context, i int, l *nodeLink, r *request) error {

@@ -30,7 +30,7 @@ var ErrStandby = errors.New("the signer is not serving this node")
 // A Session is a node's view of one run of its signer, over however many links. It stands for the node's keys and for its
 // signing record, as a [custody.Signer] and a driver.Keeper.
 type Session struct {
-	Greeting // Read its Unrecorded through [Session.Kept], and its OnProbation through [Session.Probation].
+	Greeting // Read the fields that change through [Session.Kept], [Session.Probation] and [Session.Clearance].
 
 	places map[bls.PublicKey]int
 	told   chan struct{} // Holds a token when a status awaits its report.
@@ -81,6 +81,9 @@ func (s *Session) attach(link *signerLink, unrecorded []bls.PublicKey) {
 	if s.unanswered != nil {
 		link.send(toSigner{Unanswered: s.unanswered})
 	}
+	if len(s.Cleared.Keys) > 0 {
+		link.send(toSigner{Cleared: new(s.Cleared)})
+	}
 }
 
 // Probation returns the keys that are still on it. All of a signer's nodes claim for one run, so each can time the wait.
@@ -97,6 +100,22 @@ func (s *Session) EndProbation(keys []bls.PublicKey) {
 	s.OnProbation = slices.DeleteFunc(slices.Clone(s.OnProbation), func(key bls.PublicKey) bool { return slices.Contains(keys, key) })
 	s.unanswered, s.heardOursAt = slices.Concat(s.unanswered, keys), time.Now()
 	s.link.send(toSigner{Unanswered: s.unanswered})
+}
+
+// Clearance returns the last that the signer had kept, or that this node has given it since.
+func (s *Session) Clearance() core.Clearance {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.Cleared
+}
+
+// KeepClearance has the signer keep one beside its record, for its own next run and for every node's.
+func (s *Session) KeepClearance(cleared core.Clearance) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.Cleared = cleared
+	s.link.send(toSigner{Cleared: &cleared})
+	return nil
 }
 
 func (s *Session) take(from *signerLink, message toNode) {
