@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
@@ -18,6 +19,11 @@ const (
 	unheardSlotsMax = 24
 	// startingSlots lets a node that has yet to notarize cast the here votes that rule 12 ("Starting") needs in a stall.
 	startingSlots = 4
+	// quickerBy is how much shorter a standby's round trip must stay, for quickerFor, to be a reason to move. If the chain needs
+	// the keys, it slows to their pace. The served node then never falls behind, and its late votes are still heard.
+	quickerBy, quickerFor = 500 * time.Millisecond, 2 * time.Second
+	// quickerAgainAfter keeps a node that is near but serves badly from taking every other turn.
+	quickerAgainAfter = 10 * time.Minute
 )
 
 // A candidate is what the signer knows of one node. It is zero while there is no link.
@@ -27,6 +33,17 @@ type candidate struct {
 	answeredAt time.Time
 	// aheadSince is when it got ahead of the served node, or zero if it is not.
 	aheadSince time.Time
+	// roundTrip is that of its last answer. quickerSince is like aheadSince, and triedAt is when it was last served for that reason.
+	roundTrip             time.Duration
+	quickerSince, triedAt time.Time
+}
+
+// since returns when a condition began to hold, or zero if it does not. began is the last such answer.
+func since(began, now time.Time, holds bool) time.Time {
+	if !holds {
+		return time.Time{}
+	}
+	return cmp.Or(began, now)
 }
 
 type chooser struct {
@@ -57,14 +74,11 @@ func (c *chooser) choose(now time.Time) (why string) {
 	for i := range c.nodes {
 		n := &c.nodes[i]
 		if i == c.served || now.Sub(n.answeredAt) > c.slot/2 {
-			n.aheadSince = time.Time{}
+			n.aheadSince, n.quickerSince = time.Time{}, time.Time{}
 			continue
 		}
-		if c.served < 0 || !c.ahead(n, &c.nodes[c.served]) {
-			n.aheadSince = time.Time{}
-		} else if n.aheadSince.IsZero() {
-			n.aheadSince = now
-		}
+		n.aheadSince = since(n.aheadSince, now, c.served >= 0 && c.ahead(n, &c.nodes[c.served]))
+		n.quickerSince = since(n.quickerSince, now, c.served >= 0 && c.nodes[c.served].roundTrip-n.roundTrip > quickerBy)
 		if n.Voting && n.Unheard < now.Sub(c.movedAt)-c.slot {
 			c.fruitless = 0
 		}
@@ -123,6 +137,10 @@ func (c *chooser) whyMove(now time.Time, to *candidate) string {
 			c.fruitless++
 		}
 		return "the other's votes are not being heard"
+	case to.quickerSince.IsZero() || now.Sub(to.quickerSince) < quickerFor || now.Sub(to.triedAt) < quickerAgainAfter:
+	case level && !c.ahead(served, to):
+		to.triedAt = now
+		return "the link to the other is slow"
 	}
 	return ""
 }

@@ -61,6 +61,38 @@ func TestWhenASignerMoves(t *testing.T) {
 	}
 }
 
+func TestASignerLeavesASlowLinkForAStandbyThatCanServe(t *testing.T) {
+	const ms = time.Millisecond
+	sound := report{Voting: true, Notarizing: beacon.Position{Round: 9}}
+	for name, c := range map[string]struct {
+		standby candidate
+		muted   bool
+		want    []int
+	}{
+		"it is sound":             {standby: candidate{report: sound}, want: []int{7}},
+		"it is nearly as slow":    {standby: candidate{report: sound, roundTrip: 600 * ms}},
+		"its engine is down":      {standby: candidate{report: report{Voting: true}}},
+		"its votes are not heard": {standby: candidate{report: sound}, muted: true, want: []int{7, 13}},
+	} {
+		began := time.Unix(1e9, 0)
+		signer := chooser{slot: 2 * time.Second, nodes: []candidate{{report: sound}, c.standby}, movedAt: began}
+		var moves []int
+		for elapsed := time.Duration(0); elapsed < 5*time.Minute; elapsed += 250 * ms {
+			now, slow := began.Add(elapsed), &signer.nodes[0]
+			slow.answeredAt, signer.nodes[1].answeredAt, slow.roundTrip, slow.Unheard = now, now, min(elapsed/10, time.Second), 0
+			if c.muted && signer.served == 1 {
+				slow.Unheard = now.Sub(signer.movedAt)
+			}
+			if signer.choose(now) != "" {
+				moves = append(moves, int(elapsed.Seconds()))
+			}
+		}
+		if !slices.Equal(moves, c.want) {
+			t.Errorf("%s: it moved at %v s, and not %v", name, moves, c.want)
+		}
+	}
+}
+
 func TestAStandbyThatHasJustStartedTakesOverInAStallForLongEnoughToResume(t *testing.T) {
 	stalled := beacon.Position{Round: 9}
 	for name, quiet := range map[string]time.Duration{"the served node hears nobody": time.Minute, "nobody hears it": 0} {

@@ -52,6 +52,8 @@ type Greeting struct {
 // status comes in every turn, and when the signer moves. The node answers with a report.
 type status struct {
 	Served bool
+	// SentAt is the age of the run. The report repeats it, which times the link.
+	SentAt time.Duration
 	// Era is the newest whose set the signer knows.
 	Era beacon.Era
 	// Highest is what took the signer past the position of the node's last report, if anything did.
@@ -64,6 +66,8 @@ type feesTold struct{ Known *custody.Fees }
 
 // report is what the signer chooses between its nodes by.
 type report struct {
+	// AskedAt is the SentAt of the status that it answers. A node of the first release leaves it zero.
+	AskedAt  time.Duration
 	Position beacon.Position
 	// Notarizing is the last position at which the node's core asked for a notarize, whether or not that was signed.
 	Notarizing beacon.Position

@@ -63,6 +63,7 @@ type server struct {
 	fees     *custody.Fees // What all those links have been told.
 	chooser  chooser
 	jumps    clock.Watch
+	beganAt  time.Time
 }
 
 // Serve is one run of a signer. It returns nil once ctx has ended, or else [ErrClockJumped], a twin.Error, or why the
@@ -70,6 +71,7 @@ type server struct {
 func Serve(ctx context.Context, config Config) (err error) {
 	s := &server{Config: config, jobs: make(chan func() error), links: make([]*nodeLink, len(config.Nodes))}
 	slot, start := time.Duration(s.Slots.SlotMs)*time.Millisecond, s.Clock.Read()
+	s.beganAt = s.Clock.Mono()
 	s.chooser = chooser{slot: slot, nodes: make([]candidate, len(s.Nodes)), served: -1}
 	s.jumps.Jump(start)
 	if s.vault, err = openVault(&s.Config, start.WallMs()); err != nil {
@@ -212,7 +214,7 @@ func (s *server) tellAll() error {
 		if l == nil {
 			continue
 		}
-		told := &status{Served: i == s.chooser.served, Era: f.set.Era, Faults: faults}
+		told := &status{Served: i == s.chooser.served, SentAt: now.Sub(s.beganAt), Era: f.set.Era, Faults: faults}
 		if n.Position.Era < f.set.Era {
 			told.Highest = append(told.Highest, *f.closing)
 		}
@@ -259,7 +261,10 @@ func (s *server) take(ctx context.Context, i int, l *nodeLink, message toSigner)
 		return s.answer(ctx, i, l, message.Request)
 	case message.Report != nil:
 		n := &s.chooser.nodes[i]
-		if n.report, n.answeredAt = *message.Report, s.Clock.Mono(); n.HeardQuorum {
+		if n.report, n.answeredAt = *message.Report, s.Clock.Mono(); n.AskedAt > 0 {
+			n.roundTrip = max(n.answeredAt.Sub(s.beganAt)-n.AskedAt, 0)
+		}
+		if n.HeardQuorum {
 			if err := s.vault.keeper.HeardQuorum(); err != nil {
 				s.Logger.Warn("could not note that the signing record lacks what a missing key may sign elsewhere", "why", err)
 			}

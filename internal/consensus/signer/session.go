@@ -375,7 +375,7 @@ func (s *Session) report(position beacon.Position) (highest []beacon.Vote, again
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	r := &report{Position: position, Notarizing: s.notarizing, HeardQuorum: s.heardQuorum, Voting: s.casts != nil, Quiet: time.Since(s.heardAt)}
-	if r.Voting {
+	if r.AskedAt = s.status.SentAt; r.Voting {
 		r.Unheard = time.Since(s.heardOursAt)
 	}
 	if len(s.OnProbation) == len(s.places) {
