@@ -274,7 +274,7 @@ func TestADamagedFileYieldsNoRecords(t *testing.T) {
 	if err := store(disk, "", []directory.Record{{}}); err != nil {
 		t.Fatal(err)
 	}
-	file, err := disk.OpenReadWrite(fileName, vfs.WriteCategoryUnspecified)
+	file, err := disk.OpenReadWrite(FileName, vfs.WriteCategoryUnspecified)
 	if err == nil {
 		_, err = file.WriteAt([]byte{1}, 100)
 	}

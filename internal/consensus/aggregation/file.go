@@ -16,14 +16,14 @@ import (
 // every signature again. A torn file is ignored, but the file is synced all the same: after a power cut
 // that strikes every host, no peer has the records either.
 const (
-	fileName   = "host-records"
+	FileName   = "host-records"
 	fileDomain = "larchmont/host-records-file/v1"
 )
 
 func store(disk vfs.FS, dir string, records []directory.Record) error {
 	encoded := wire.MustMarshal(&batch{Records: records})
 	sum := wire.Sum(fileDomain, encoded)
-	path := disk.PathJoin(dir, fileName)
+	path := disk.PathJoin(dir, FileName)
 	file, err := disk.Create(path+".new", vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
@@ -36,7 +36,7 @@ func store(disk vfs.FS, dir string, records []directory.Record) error {
 }
 
 func load(disk vfs.FS, dir string) ([]directory.Record, error) {
-	file, err := disk.Open(disk.PathJoin(dir, fileName))
+	file, err := disk.Open(disk.PathJoin(dir, FileName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {

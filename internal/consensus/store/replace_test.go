@@ -33,7 +33,29 @@ func storeDeserted(t *testing.T, fs vfs.FS, then func(*consensustest.Chain)) {
 }
 
 func replace(fs vfs.FS) (*store.Store, error) {
-	return store.OpenInPlaceOf(disk.Config{Dir: "consensus", FS: fs}, wire.Hash{2}, wire.Hash{1})
+	return store.OpenInPlaceOf(disk.Config{Dir: "consensus", FS: fs}, wire.Hash{2}, wire.Hash{1}, "companion")
+}
+
+// Under systemd the folder is a mount point, which cannot be renamed or removed.
+func TestAReplacementKeepsTheFolderItself(t *testing.T) {
+	fs := vfs.NewMem()
+	storeDeserted(t, fs, func(*consensustest.Chain) {})
+	if file, err := fs.Create("consensus/companion", vfs.WriteCategoryUnspecified); err != nil || file.Close() != nil {
+		t.Fatal(err)
+	}
+	s, err := replace(errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Path == "consensus" && slices.Contains([]errorfs.OpKind{errorfs.OpRename, errorfs.OpRemove, errorfs.OpRemoveAll}, op.Kind) {
+			return errorfs.ErrInjected
+		}
+		return nil
+	})))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	if _, err := fs.Stat("consensus/companion"); err == nil || s.FinalizedHeight() > 0 {
+		t.Errorf("height %d is final, and of the companion it says %v", s.FinalizedHeight(), err)
+	}
 }
 
 // Others may have finalized it. A running engine refuses the file then, but one that was stopped has forgotten.

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -11,9 +10,9 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -23,7 +22,7 @@ import (
 // of layout alone should come with a [disk.Migration].
 const Format = "consensus/9"
 
-// A table is the first byte of a key. Numbers in keys are big-endian, so that they sort.
+// A table is the first byte of a key, and a small letter. Numbers in keys are big-endian, so that they sort.
 type table byte
 
 const (
@@ -92,20 +91,14 @@ func Open(config disk.Config, genesis wire.Hash) (*Store, error) {
 	return OpenInPlaceOf(config, genesis, wire.Hash{})
 }
 
-// OpenInPlaceOf is [Open], but first deletes the store if it holds the chain of a genesis that has been replaced,
-// unless that has handed off.
-func OpenInPlaceOf(config disk.Config, genesis, replaced wire.Hash) (*Store, error) {
+// OpenInPlaceOf is [Open], but first empties the store if it holds the chain of a genesis that has been replaced,
+// unless that has handed off. The companions are other files in its folder, which then go too.
+func OpenInPlaceOf(config disk.Config, genesis, replaced wire.Hash, companions ...string) (*Store, error) {
 	db, err := disk.Open(WithFormat(config))
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{db: db}
-	s.links, _ = lru.New[wire.Hash, *Link](linksCached) // It fails only for a size below 1.
-	s.recent, _ = lru.New[wire.Hash, *beacon.Block](blocksCached)
-
-	if height := s.read(finalizedKey); len(height) == 8 {
-		s.finalized.Store(binary.BigEndian.Uint64(height))
-	}
+	s := newStore(db)
 	switch found := s.read(genesisKey); {
 	case found == nil:
 		s.set(genesisKey, genesis[:])
@@ -115,7 +108,7 @@ func OpenInPlaceOf(config disk.Config, genesis, replaced wire.Hash) (*Store, err
 			return nil, errors.Join(fmt.Errorf("%s holds a handoff by the validators whom the network file replaces; "+
 				"keep it, and tell the file's signers at once", config.Dir), db.Close())
 		}
-		if err := discard(db, config); err != nil {
+		if err := errors.Join(s.discard(companions), db.Close()); err != nil {
 			return nil, fmt.Errorf("%s holds a beacon chain that has been replaced; empty it: %w", config.Dir, err)
 		}
 		return Open(config, genesis)
@@ -124,11 +117,39 @@ func OpenInPlaceOf(config disk.Config, genesis, replaced wire.Hash) (*Store, err
 			"restore the network file that it was made with; if the network runs on another, "+
 			"see \"On another beacon genesis\" in the runbook", config.Dir), db.Close())
 	}
-	if !replaced.IsZero() {
-		_ = cmp.Or(config.FS, vfs.Default).RemoveAll(config.Dir + asideSuffix) // A crash may have left it. It only takes room.
-	}
 	s.oldest = s.Oldest()
 	return s, nil
+}
+
+func newStore(db *disk.DB) *Store {
+	s := &Store{db: db}
+	s.links, _ = lru.New[wire.Hash, *Link](linksCached) // It fails only for a size below 1.
+	s.recent, _ = lru.New[wire.Hash, *beacon.Block](blocksCached)
+
+	if height := s.read(finalizedKey); len(height) == 8 {
+		s.finalized.Store(binary.BigEndian.Uint64(height))
+	}
+	return s
+}
+
+// ReadCheckpoint is [Store.Checkpoint] of a store that is not in use. It writes nothing, and damage is only an error.
+func ReadCheckpoint(config disk.Config) (checkpoint core.Checkpoint, found bool, _ error) {
+	var damage error
+	config.Fatal = func(err error) { damage = err }
+	config = WithFormat(config)
+	if err := disk.CheckFormat(config); err != nil {
+		return checkpoint, false, err
+	}
+	err := disk.Verify(config, func(db *disk.DB) (err error) {
+		defer func() {
+			if damage != nil {
+				_, err = recover(), damage
+			}
+		}()
+		checkpoint, found = newStore(db).Checkpoint()
+		return nil
+	})
+	return checkpoint, found, err
 }
 
 // handedOff reports whether a payload is final, or is notarized and so may be final elsewhere. A notarization is
@@ -148,22 +169,21 @@ func (s *Store) handedOff() bool {
 	return false
 }
 
-const asideSuffix = ".replaced"
-
-// discard renames a store before it deletes it, so that a crash leaves all of it in its place or none.
-func discard(db *disk.DB, config disk.Config) error {
-	fs, aside := cmp.Or(config.FS, vfs.Default), config.Dir+asideSuffix
-	if err := errors.Join(db.Close(), fs.RemoveAll(aside)); err != nil {
-		return err
-	}
-	parent, err := fs.OpenDir(fs.PathDir(config.Dir))
+// discard empties the store in one write, so that a crash leaves all of it or none. The folder itself stays, since it may
+// be a mount point, or a link to another disk.
+func (s *Store) discard(companions []string) error {
+	folder, err := s.db.FS().OpenDir(s.db.Path(""))
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(fs.Rename(config.Dir, aside), parent.Sync(), parent.Close()); err != nil {
+	for _, name := range companions {
+		err = errors.Join(err, s.db.FS().RemoveAll(s.db.Path(name)))
+	}
+	if err := errors.Join(err, folder.Sync(), folder.Close()); err != nil {
 		return err
 	}
-	return fs.RemoveAll(aside)
+	s.write(func(batch *pebble.Batch) error { return batch.DeleteRange([]byte{'a'}, []byte{'z' + 1}, nil) })
+	return s.db.Sync()
 }
 
 // Close releases the store. Later reads find nothing, and there must be no later write.
