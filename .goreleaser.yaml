@@ -59,6 +59,8 @@ nfpms:
     contents:
       - { src: deploy/systemd/larchmont.target, dst: /usr/lib/systemd/system/larchmont.target }
       - { src: deploy/systemd/larchmont-clock.service, dst: /usr/lib/systemd/system/larchmont-clock.service }
+      - { src: deploy/systemd/larchmont-peer-keys.service, dst: /usr/lib/systemd/system/larchmont-peer-keys.service }
+      - { src: deploy/systemd/larchmont-pin-keys.service, dst: /usr/lib/systemd/system/larchmont-pin-keys.service }
       - { src: deploy/systemd/larchmont-upgrade.service, dst: /usr/lib/systemd/system/larchmont-upgrade.service }
       - { src: deploy/systemd/larchmont@.service, dst: /usr/lib/systemd/system/larchmont@.service }
       - { src: deploy/systemd/larchmont@engine.service.d/*, dst: /usr/lib/systemd/system/larchmont@engine.service.d/ }

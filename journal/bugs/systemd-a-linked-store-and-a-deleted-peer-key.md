@@ -1,0 +1,8 @@
+# Under systemd the engine did not start on a linked store, or without its peer key
+
+- **Found by** a model that tested homes under systemd, in a virtual machine.
+- **How it showed.** With `node/engine` a link to `/mnt`, each start said `disk failed`. With a damaged `engine-peer.hex` deleted, as its error advises, the unit failed with 226.
+- **Cause.** Only the home was writable. And the unit binds the peer key, which the engine may not make, since it cannot write `keys/`.
+- **Fix.** The units name each store as writable, and systemd follows the link. `larchmont-peer-keys.service` makes a missing key before each start of the engine. Both cases now start under systemd 252, as does a home with all four folders linked.
+- **Test.** `TestTheUnitsAllowForTheRunbooksRemedies` reads the settings. CI boots no systemd.
+- **Cost.** Each store is a mount point to its process, which [a replaced beacon genesis](consensus-a-replaced-store-on-its-own-disk.md) had to allow for. A link into a folder that the units hide still fails.
