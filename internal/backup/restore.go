@@ -190,7 +190,17 @@ func restoreSettings(dir, draft home.Home) error {
 			return err
 		}
 	}
-	return nil
+	return restoreStakes(dir, draft)
+}
+
+func restoreStakes(dir, draft home.Home) error {
+	stakes, err := os.ReadFile(filepath.Join(string(draft), stakesEntry))
+	if errors.Is(err, fs.ErrNotExist) {
+		return os.RemoveAll(dir.RestoredStakesFile())
+	} else if err != nil {
+		return err
+	}
+	return home.WriteFile(dir.RestoredStakesFile(), stakes, fileMode)
 }
 
 // adaptSettings prepares the backup's node.toml for a home that has none, and gives that home the checkpoint that it names.

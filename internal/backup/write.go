@@ -2,6 +2,7 @@ package backup
 
 import (
 	"archive/tar"
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/sha256"
@@ -28,7 +29,9 @@ const (
 	checkpointName = "restored-checkpoint.json"
 	// checkpointEntry is its name in a backup. The first release refuses unknown names, but takes any JSON file in that folder.
 	checkpointEntry = "networks/" + checkpointName
-	fileMode        = 0o600
+	// stakesEntry becomes [home.Home.RestoredStakesFile]. It lies there for the same reason.
+	stakesEntry = "networks/restored-stakes.json"
+	fileMode    = 0o600
 )
 
 // settingsNames are the patterns of the files in a home that a backup holds beside the store.
@@ -43,8 +46,8 @@ func settingsIn(dir string) (names []string) {
 		matches, _ := fs.Glob(os.DirFS(dir), pattern) // Only a malformed pattern is an error.
 		names = append(names, matches...)
 	}
-	// A restore by the first release leaves the checkpoint among the network files.
-	return slices.DeleteFunc(names, func(name string) bool { return name == checkpointEntry })
+	// A restore by the first release leaves these among the network files.
+	return slices.DeleteFunc(names, func(name string) bool { return name == checkpointEntry || name == stakesEntry })
 }
 
 // CheckSettings fails if a node could not start on the files that [Write] copies beside the store. A running node has
@@ -67,7 +70,12 @@ func CheckSettings(dir home.Home) error {
 
 // Write writes a backup of a home to out, and returns the size of the files in it.
 // It refuses a store that has lost a file. The checks are for those that the engine keeps beside Pebble's.
-func Write(ctx context.Context, dir home.Home, out io.Writer, checks ...func(*disk.DB) error) (bytes int64, err error) {
+func Write(ctx context.Context, dir home.Home, out io.Writer, checks ...func(*disk.DB) error) (size int64, _ error) {
+	return WriteWithStakes(ctx, dir, nil, out, checks...)
+}
+
+// WriteWithStakes is [Write], and adds a list of the stakes unless that is nil. The list is read first, so that the store has its block.
+func WriteWithStakes(ctx context.Context, dir home.Home, stakes []byte, out io.Writer, checks ...func(*disk.DB) error) (size int64, _ error) {
 	held, err := holdStores(ctx, dir, checks)
 	if err != nil {
 		return 0, err
@@ -86,6 +94,12 @@ func Write(ctx context.Context, dir home.Home, out io.Writer, checks ...func(*di
 	}
 	if settings, _ := dir.ReadSettings(); settings.Consensus.Checkpoint != "" {
 		if err := w.add(checkpointEntry, func() (source, error) { return open(dir.CheckpointFile(settings)) }); err != nil {
+			return 0, err
+		}
+	}
+	if stakes != nil {
+		header := &tar.Header{Name: stakesEntry, Size: int64(len(stakes)), Mode: fileMode}
+		if err := w.addContent(header, bytes.NewReader(stakes)); err != nil {
 			return 0, err
 		}
 	}
@@ -131,17 +145,19 @@ func (w *writer) add(name string, from func() (source, error)) error {
 		return err
 	}
 	defer func() { _ = file.Close() }()
-	info := file.info
-	header := &tar.Header{Name: name, Size: info.Size(), Mode: fileMode, ModTime: info.ModTime()}
+	return w.addContent(&tar.Header{Name: name, Size: file.info.Size(), Mode: fileMode, ModTime: file.info.ModTime()}, file)
+}
+
+func (w *writer) addContent(header *tar.Header, content io.Reader) error {
 	if err := w.WriteHeader(header); err != nil {
 		return err
 	}
 	sum := sha256.New()
 	// A file that the store has not yet listed may still be growing.
-	if _, err := io.CopyN(io.MultiWriter(w, sum), file, info.Size()); err != nil {
-		return fmt.Errorf("copy %s: %w", name, err)
+	if _, err := io.CopyN(io.MultiWriter(w, sum), content, header.Size); err != nil {
+		return fmt.Errorf("copy %s: %w", header.Name, err)
 	}
-	w.sums, w.bytes = appendSum(w.sums, sum.Sum(nil), name), w.bytes+info.Size()
+	w.sums, w.bytes = appendSum(w.sums, sum.Sum(nil), header.Name), w.bytes+header.Size
 	return nil
 }
 

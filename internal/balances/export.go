@@ -66,6 +66,8 @@ type exporter struct {
 	Source
 	network *network.File
 	out     io.Writer
+	// restored says that the stakes are a backup's.
+	restored bool
 }
 
 // Export writes the accounts after a finalized block, in key order.
@@ -78,20 +80,43 @@ func Export(ctx context.Context, from Source, out io.Writer) (*Exported, error) 
 		return nil, errNothingFinal
 	}
 	e := exporter{Source: from, network: file, out: out}
-	for look := 1; ; look++ {
-		exported, err := e.look(ctx)
-		if !errors.Is(err, errPartsDiffer) || look == looksMax || !await.Sleep(ctx, lookAgainIn) {
-			return exported, err
-		}
+	exported, err := e.look(ctx)
+	for look := 1; errors.Is(err, errPartsDiffer) && look < looksMax && await.Sleep(ctx, lookAgainIn); look++ {
+		exported, err = e.look(ctx)
 	}
+	if errors.Is(err, errPartsDiffer) || errors.Is(err, errNothingFinal) || errors.Is(err, errNoStore) {
+		return e.exportRestored(ctx, err)
+	}
+	return exported, err
+}
+
+// exportRestored is for a home whose consensus store cannot say whose the stakes are. It gives that refusal, unless a backup can.
+func (e *exporter) exportRestored(ctx context.Context, refusal error) (*Exported, error) {
+	stakes, found := e.restoredStakes()
+	if !found {
+		return nil, refusal
+	}
+	e.restored = true
+	exported, err := e.exportWith(ctx, stakes)
+	switch {
+	case errors.Is(err, errPartsDiffer):
+		return nil, refusal
+	case err != nil && errors.Is(refusal, errPartsDiffer): // That may name a later block than the backup's.
+		return nil, errors.Join(refusal, err)
+	}
+	return exported, err
 }
 
 // look reads the stakes first. The consensus layer keeps only its newest, and the engine can go back to their block.
-func (e *exporter) look(ctx context.Context) (_ *Exported, err error) {
+func (e *exporter) look(ctx context.Context) (*Exported, error) {
 	stakes, err := e.stakes(ctx)
 	if err != nil || stakes.Block.IsZero() {
 		return nil, cmp.Or(err, errNothingFinal)
 	}
+	return e.exportWith(ctx, stakes)
+}
+
+func (e *exporter) exportWith(ctx context.Context, stakes admin.Stakes) (_ *Exported, err error) {
 	store, release, err := backup.BorrowStore(ctx, e.Home)
 	if err != nil {
 		return nil, err
@@ -139,6 +164,10 @@ func (e *exporter) chooseBlock(ctx context.Context, history *archive.Archive, st
 	last := history.Record(stakes.Block)
 	if last == nil || !history.IsCanonical(last) {
 		return nil, errPartsDiffer
+	}
+	if e.restored && (e.Height == 0 || e.Height > last.Header.Height) {
+		return nil, fmt.Errorf("the backup that was restored here goes only to block %d; to do without the payments after it, give that as --height",
+			last.Header.Height)
 	}
 	if e.Height == 0 {
 		return last, e.checkIsLast(ctx, history, last)

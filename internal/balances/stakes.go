@@ -14,9 +14,49 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-const consensusPatience = 30 * time.Second
+// A backup waits less, since it can do without the stakes.
+const consensusPatience, backupPatience = 30 * time.Second, 5 * time.Second
+
+var errNoStore = errors.New("no store can be read")
+
+// keptStakes is the content of [home.Home.RestoredStakesFile].
+type keptStakes struct {
+	admin.Stakes
+
+	Sum wire.Hash `json:"sum"`
+}
+
+func sumOf(stakes admin.Stakes) wire.Hash {
+	encoded, _ := json.Marshal(stakes) // Nothing in it can fail.
+	return wire.Sum("larchmont/kept-stakes/v1", encoded)
+}
+
+// StakesToBackUp returns what an export of the restored backup needs from the consensus layer. It returns nil if that
+// cannot say, since the ledger is worth saving all the more then.
+func StakesToBackUp(ctx context.Context, dir home.Home) []byte {
+	ctx, cancel := context.WithTimeout(ctx, backupPatience)
+	defer cancel()
+	if findStore(dir.DataDir(home.ConsensusPart)) != nil {
+		return nil
+	}
+	stakes, err := (&exporter{Source: Source{Home: dir}}).stakes(ctx)
+	if err != nil || stakes.Block.IsZero() {
+		return nil
+	}
+	encoded, _ := json.Marshal(keptStakes{Stakes: stakes, Sum: sumOf(stakes)})
+	return encoded
+}
+
+// restoredStakes returns those of the backup that was last restored, if they are sound.
+func (e *exporter) restoredStakes() (_ admin.Stakes, found bool) {
+	var kept keptStakes
+	encoded, err := os.ReadFile(e.Home.RestoredStakesFile())
+	found = err == nil && json.Unmarshal(encoded, &kept) == nil && kept.Sum == sumOf(kept.Stakes)
+	return kept.Stakes, found
+}
 
 // stakes asks the consensus process, or reads its store if it is stopped.
 func (e *exporter) stakes(ctx context.Context) (stakes admin.Stakes, err error) {
@@ -34,20 +74,17 @@ func (e *exporter) stakes(ctx context.Context) (stakes admin.Stakes, err error) 
 	if err := findStore(dir); err != nil {
 		return stakes, err
 	}
-	beacon, err := store.Open(disk.Config{Dir: dir, Logger: e.Logger}, e.network.Beacon().Hash())
-	if err != nil {
-		return stakes, err
-	}
-	if finalized, found := beacon.Checkpoint(); found {
+	finalized, found, err := store.ReadCheckpoint(disk.Config{Dir: dir, Logger: e.Logger})
+	if found {
 		stakes = admin.StakesAt(finalized)
 	}
-	return stakes, beacon.Close()
+	return stakes, err
 }
 
 // findStore keeps an export from making a store where there is none.
 func findStore(dir string) error {
 	if files, _ := os.ReadDir(dir); len(files) == 0 {
-		return fmt.Errorf("no store can be read in %s; export from a node that has followed the chain, as its user", dir)
+		return fmt.Errorf("%w in %s; export from a node that has followed the chain, as its user", errNoStore, dir)
 	}
 	return nil
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/larchmont-pay/larchmont/internal/backup"
+	"github.com/larchmont-pay/larchmont/internal/balances"
 	"github.com/larchmont-pay/larchmont/internal/consensus/catchup"
 	"github.com/larchmont-pay/larchmont/internal/execution/mempool"
 	"github.com/larchmont-pay/larchmont/internal/execution/state"
@@ -67,7 +68,7 @@ func checkStartable(dir home.Home) error {
 func backUpToStream(ctx context.Context, dir home.Home, out io.Writer) error {
 	done := make(chan error, 1)
 	go func() {
-		_, err := backup.Write(ctx, dir, out, state.CheckFiles)
+		_, err := backup.WriteWithStakes(ctx, dir, balances.StakesToBackUp(ctx, dir), out, state.CheckFiles)
 		done <- err
 	}()
 	select {
@@ -95,7 +96,7 @@ func backUpTo(ctx context.Context, dir home.Home, path string) (int64, error) {
 		return 0, err
 	}
 	defer func() { _ = os.Remove(file.Name()) }()
-	bytes, err := backup.Write(ctx, dir, file, state.CheckFiles)
+	bytes, err := backup.WriteWithStakes(ctx, dir, balances.StakesToBackUp(ctx, dir), file, state.CheckFiles)
 	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return 0, err
 	}

@@ -15,6 +15,7 @@
 //	finalized       how far the node's finalized answers have gone
 //	agreed-clock.json  how the clock was set when a quorum last agreed with it, and any jump since
 //	trust.json      when the validators were last known to be in office, if the chain has halted
+//	restored-stakes.json  whose the stakes were when a restored backup was made, for an export
 //	mempool/        the transfers that clients gave this node, until each is final or has expired
 //	engine/         chain data, which may be deleted
 //	consensus/      chain data, which may be deleted
@@ -119,6 +120,9 @@ func (h Home) ScorecardFile() string { return h.path("scorecard.json") }
 
 // DepositsFile holds the transfers that `validator deposit` has signed lately. Hold [Home.LockDeposits] to use it.
 func (h Home) DepositsFile() string { return h.path("deposits.json") }
+
+// RestoredStakesFile comes from a backup, and stands in for the consensus store in an export.
+func (h Home) RestoredStakesFile() string { return h.path("restored-stakes.json") }
 
 // PeerKeyFile holds a part's identity among its peers.
 func (h Home) PeerKeyFile(part Part) string { return h.path("keys", string(part)+"-peer.hex") }

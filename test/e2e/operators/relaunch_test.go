@@ -5,6 +5,7 @@ package operators
 import (
 	"fmt"
 	"hash/crc32"
+	"io"
 	"os"
 	"strings"
 	"syscall"
@@ -70,6 +71,18 @@ func (w *network) checkExportOfOldStores(n *node, held balances.Exported) {
 	}
 }
 
+// exportBackup restores a node's backup in a home that never starts, and exports that at the height which it names.
+func (w *network) exportBackup(n *node, name string) balances.Exported {
+	w.run("node backup %s.tar --home %s", name, n.home)
+	w.run("node restore %s.tar --home %s", name, name)
+	_, err := balances.Export(w.Context(), balances.Source{Home: home.Home(w.path(name))}, io.Discard)
+	var height uint64
+	if _, unread := fmt.Sscanf(fmt.Sprint(err), "the backup that was restored here goes only to block %d;", &height); unread != nil {
+		w.Fatalf("an export with no height gave %v", err)
+	}
+	return ask[balances.Exported](w.shell, "node export %s.csv --home %s --height %d", name, name, height)
+}
+
 func TestAfterAThirdOfTheStakeIsGoneTheRestLaunchAgainFromAnExport(t *testing.T) {
 	old := &network{shell: newShell(t)}
 	old.owner, old.shopper = old.newAccount("owner.key"), old.newAccount("shopper.key")
@@ -95,6 +108,10 @@ func TestAfterAThirdOfTheStakeIsGoneTheRestLaunchAgainFromAnExport(t *testing.T)
 		t.Errorf("one node exported %+v, and the other: %s", live, other)
 	}
 	old.refused("whose the stakes were", "node export early.csv --home %s --height 1", second.home)
+	backedUp := old.exportBackup(first, "running")
+	if want := ask[balances.Exported](old.shell, "node export then.csv --home %s --height %d", first.home, backedUp.Block.Height); backedUp != want {
+		t.Errorf("a running node's backup exported %+v, and not %+v", backedUp, want)
+	}
 
 	// A payload takes 64 deposits, so many of these still wait when the chain stops.
 	const late = 900
@@ -115,6 +132,9 @@ func TestAfterAThirdOfTheStakeIsGoneTheRestLaunchAgainFromAnExport(t *testing.T)
 	}
 	if stopped := ask[balances.Exported](old.shell, "node export stopped.csv --home %s", second.home); stopped != last {
 		t.Fatalf("one survivor exported %+v, and the other %+v", last, stopped)
+	}
+	if backedUp = old.exportBackup(second, "halted"); backedUp != last {
+		t.Errorf("a stopped node's backup exported %+v, and not %+v", backedUp, last)
 	}
 	old.checkExportOfOldStores(second, last)
 	old.writeBooks("replay.csv", accounts)
