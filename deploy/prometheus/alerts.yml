@@ -139,7 +139,7 @@ groups:
         for: 5m
         labels: { severity: ticket }
         annotations:
-          summary: "Less than 10 GB of disk is free."
+          summary: "Less than 10 GB is free on a disk that holds the home or a store."
           remedy: "Free some space, or keep less history."
       - alert: LarchmontPoolFilling
         # The first release has only the second measure.

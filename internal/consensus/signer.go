@@ -3,8 +3,10 @@ package consensus
 import (
 	"context"
 	"errors"
+	"math"
 	"net/http"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/sync/errgroup"
@@ -46,6 +48,8 @@ func RunSigner(ctx context.Context, config Config) error {
 		Home: p.Home, Identity: seed, Nodes: nodes, Faults: func() []rest.KeyFault { return p.keyring.faults(p.Home) },
 		Fees: p.keyring.fees.Load, Sockets: p.Sockets, Clock: p.Clock, Logger: p.Logger, Metrics: signer.NewMetrics(metrics),
 	}
+	metrics.MustRegister(prometheus.NewGaugeFunc(
+		prometheus.GaugeOpts{Name: "larchmont_disk_free_bytes", Help: "Free space on the disk that holds the home."}, p.diskFreeBytes))
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(prometheus.Gatherers{p.gatherer(), metrics}, promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /v1/validators/{key}", p.serveHosted)
@@ -56,6 +60,15 @@ func RunSigner(ctx context.Context, config Config) error {
 	tasks.Go(func() error { p.watchKeys(ctx); return nil })
 	tasks.Go(func() error { return p.serveNodes(ctx) })
 	return tasks.Wait()
+}
+
+// diskFreeBytes is for the alert on a node's disks, since a signer that cannot write its record signs nothing.
+func (p *signerProcess) diskFreeBytes() float64 {
+	usage, err := vfs.Default.GetDiskUsage(string(p.Home))
+	if err != nil {
+		return math.NaN()
+	}
+	return float64(usage.AvailBytes)
 }
 
 // serveNodes begins a new run whenever the keys or the beacon genesis change, or the clock jumps.

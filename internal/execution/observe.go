@@ -27,15 +27,23 @@ const (
 	progressInterval    = time.Minute
 )
 
+// fullestDisk looks at the home, which has the signing record, and at each store, since any may be a disk of its own.
+func (n *node) fullestDisk() (fullest *rest.Disk) {
+	for _, dir := range append(n.Home.StoreDirs(home.EnginePart), n.Home.DataDir(home.ConsensusPart), string(n.Home)) {
+		if usage, err := n.FS.GetDiskUsage(dir); err == nil && (fullest == nil || usage.AvailBytes < fullest.FreeBytes) {
+			fullest = &rest.Disk{FreeBytes: usage.AvailBytes, TotalBytes: usage.TotalBytes}
+		}
+	}
+	return fullest
+}
+
 // describe adds to an operator's report what only the assembled node knows.
 func (n *node) describe(report *rest.Handoff) {
 	if n.Settings.FeeAccount != (ledger.Address{}) {
 		report.FeeAccount = &n.Settings.FeeAccount
 	}
 	report.Mining = n.Settings.Engine.HashesPerSecond > 0 && mining{n}.Tip().Minable
-	if usage, err := n.FS.GetDiskUsage(n.Home.DataDir(home.EnginePart)); err == nil {
-		report.Disk = &rest.Disk{FreeBytes: usage.AvailBytes, TotalBytes: usage.TotalBytes}
-	}
+	report.Disk = n.fullestDisk()
 	report.Storage = new(history.Forecast(n.chain.Footprint()))
 	report.Refusal, report.Warning = n.refusal.Load(), n.planWarning("DIR")
 	report.NetworkFile = n.revisions.Report("DIR") // The report is public, and the home's path is not.
@@ -154,7 +162,7 @@ func (s standing) Collect(out chan<- prometheus.Metric) {
 		gauge("handoff_expected_time_seconds", "When the present work rate reaches the threshold.", seconds(*now.Work.ExpectedAtMs))
 	}
 	if now.Disk != nil {
-		gauge("disk_free_bytes", "Free space where the engine's store is.", float64(now.Disk.FreeBytes))
+		gauge("disk_free_bytes", "The least free space on a disk that holds the home or a store.", float64(now.Disk.FreeBytes))
 	}
 	gauge("history_bytes", "The disk that the blocks held take, with their indexes.", float64(now.Storage.HistoryBytes))
 	gauge("history_from_height", "The oldest block held. On an archive it falls to 0.", float64(status.HistoryFrom))

@@ -111,7 +111,7 @@ type DifferingPeer struct {
 	Digest wire.Hash `json:"digest"`
 }
 
-// Disk is the file system that holds the engine's store.
+// Disk is the file system with the least free space, of those that hold the home and its stores.
 type Disk struct {
 	FreeBytes  uint64 `json:"free_bytes"`
 	TotalBytes uint64 `json:"total_bytes"`
