@@ -30,6 +30,9 @@ func TestCommandsGiveNoAdviceThatUndoesASigner(t *testing.T) {
 	succeed(t, "node init --home node --network network.json --signer.listen 127.0.0.1:0 --signer.id "+id)
 	refuse(t, "status --home signer", "ask one of its nodes")
 	refuse(t, "validator list --home node", "name each with --validator")
+	succeed(t, "node init --home by-flags --network network.json")
+	succeed(t, "signer id --home by-flags")
+	refuse(t, "validator status --home by-flags", "in the signer's home")
 }
 
 func TestANodesCommandsInASignersHomeNameARemedyThatWorks(t *testing.T) {

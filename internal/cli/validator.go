@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -156,17 +157,27 @@ func lookUpValidators(ctx context.Context, dir home.Home, chosen []string) (vali
 	}
 	if len(chosen) == 0 {
 		if keys, err = keystore.List(dir.ValidatorDir()); err == nil && len(keys) == 0 {
-			err = fmt.Errorf("%s has no validator keys; run `larchmont validator create`", dir)
-			if settings, _ := dir.ReadSettings(); settings.Signer.Listen != "" {
-				err = errors.New("this node's keys are with its signer, so run `larchmont validator status`, " +
-					"and name each with --validator; they are the file names in the signer's keys/validators")
-			}
+			err = explainNoKeys(dir)
 		}
 	}
 	if err := cmp.Or(dir.Find(), err); err != nil {
 		return nil, err
 	}
 	return operator.LookUpValidators(ctx, dir, keys)
+}
+
+// explainNoKeys must not have a key made in the home of a signer's node, where it would never sign.
+func explainNoKeys(dir home.Home) error {
+	const withSigner = "make and stake them in the signer's home; here, run `larchmont validator status`, " +
+		"and name each with --validator; they are the file names in the signer's keys/validators"
+	if settings, _ := dir.ReadSettings(); settings.Signer.Listen != "" {
+		return errors.New("this node's keys are with its signer, so " + withSigner)
+	}
+	// Flags or the environment may name a signer too. Only this file shows that.
+	if _, err := os.Stat(dir.PeerKeyFile(home.SignerPart)); err == nil && !dir.IsSigners() {
+		return fmt.Errorf("%s has no validator keys; if they are with a signer, %s. Otherwise run `larchmont validator create`", dir, withSigner)
+	}
+	return fmt.Errorf("%s has no validator keys; run `larchmont validator create`", dir)
 }
 
 // staking is what a deposit and an exit share: both are transfers that the owner signs.
@@ -335,9 +346,9 @@ func depositCommand() *cobra.Command {
 				return nil, err
 			}
 			reader := keystore.Reader{Progress: showKeystoresOpened(cmd)}
-			secrets, err := reader.Load(s.dir.ValidatorDir(), password, s.dir.SparePasswords()...)
-			if err != nil {
-				return nil, err
+			secrets, unopened := reader.Load(s.dir.ValidatorDir(), password, s.dir.SparePasswords()...)
+			if unopened != nil && !holdsAll(secrets, s.validators) {
+				return nil, unopened
 			}
 			chainID := s.file.ChainID()
 			for _, secret := range secrets {
@@ -359,6 +370,14 @@ func depositCommand() *cobra.Command {
 	// It is off because both deposits may apply. Turn it on once you are sure that the first is lost (journal/paying-once.md).
 	cmd.Flags().Bool("again", false, "sign another deposit for a key whose last was paid, or is not proved to have failed")
 	return cmd
+}
+
+func holdsAll(secrets []*bls.SecretKey, validators []admin.Validator) bool {
+	held := map[bls.PublicKey]bool{}
+	for _, secret := range secrets {
+		held[secret.PublicKey()] = true
+	}
+	return !slices.ContainsFunc(validators, func(v admin.Validator) bool { return !held[v.Key] })
 }
 
 func exitCommand() *cobra.Command {

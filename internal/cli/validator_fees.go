@@ -65,21 +65,21 @@ func chooseFeeAccount(dir home.Home, keys []bls.PublicKey, to string) error {
 func heldValidators(dir home.Home, chosen []string) ([]bls.PublicKey, error) {
 	keys, err := parseValidators(dir, chosen)
 	held, listErr := keystore.List(dir.ValidatorDir())
-	if err := cmp.Or(dir.Find(), dir.CheckUser(), err, listErr); err != nil || len(chosen) == 0 {
-		return held, err
+	if err := cmp.Or(dir.Find(), dir.CheckUser(), err); err != nil || len(chosen) == 0 {
+		return held, cmp.Or(err, listErr)
 	}
 	return keys, checkHeld(dir, chosen)
 }
 
 func checkHeld(dir home.Home, chosen []string) error {
 	keys, err := parseValidators(dir, chosen)
-	held, listErr := keystore.List(dir.ValidatorDir())
-	if err := cmp.Or(err, listErr); err != nil {
+	if err != nil {
 		return err
 	}
+	held, listErr := keystore.List(dir.ValidatorDir())
 	for _, key := range keys {
 		if !slices.Contains(held, key) {
-			return fmt.Errorf("%s does not hold validator %s; if a signer does, run this in its home", dir, key)
+			return cmp.Or(listErr, fmt.Errorf("%s does not hold validator %s; if a signer does, run this in its home", dir, key))
 		}
 	}
 	return nil

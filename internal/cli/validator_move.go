@@ -78,17 +78,14 @@ func validatorAdoptCommand() *cobra.Command {
 		if err := cmp.Or(dir.Find(), dir.CheckUser()); err != nil {
 			return err
 		}
-		keys, err := keystore.List(dir.ValidatorDir())
-		if err != nil {
-			return err
-		}
+		keys, unread := keystore.List(dir.ValidatorDir())
 		if keys = signing.Unrecorded(*dir, keys); len(keys) == 0 {
-			return fmt.Errorf("%s has no key without a signing record", *dir)
+			return cmp.Or(unread, fmt.Errorf("%s has no key without a signing record; if a signer has, run this in its home", *dir))
 		}
 		if err := signing.Begin(*dir, keys); err != nil {
 			return err
 		}
-		return show(cmd, map[string]any{"validators": keys}, "%s\nThe signing record now covers these. Restart the consensus process.", lines(keys))
+		return show(cmd, map[string]any{"validators": keys}, "%s\nThe signing record now covers these. Restart the consensus process, or the signer.", lines(keys))
 	}
 	return cmd
 }

@@ -30,6 +30,8 @@ const (
 	unheardRemedy = "bring the other validators back; only if they are running, " + missedRemedy
 	launchRemedy  = "keys that were imported or copied join only once over a third of the stake has launched it; if it needs these, " +
 		"check by another clock that it has not begun, run `larchmont validator adopt`, and restart the consensus process"
+	// atSigner follows a remedy for keys that the node which shows it does not hold.
+	atSigner = "; the keys are with the signer, so that means its home and its process, and not this node's"
 
 	// offlineGraceSlots lets a node start, or a key join the set, before its votes are missed.
 	offlineGraceSlots = 10
@@ -88,11 +90,18 @@ func faultOf(v registry.Validator, missed bool) (fault, detail, remedy string) {
 // know that their stake is missing from finality.
 func (n *node) whyKeysCannotSign() string {
 	for _, fault := range append(n.keyring.faults(n.Home), n.signerFaults()...) {
-		if fault.Remedy != unreadableFeesRemedy { // That one costs no vote.
+		if !strings.HasPrefix(fault.Remedy, unreadableFeesRemedy) { // That one costs no vote.
 			return fault.Detail
 		}
 	}
 	return ""
+}
+
+func (n *node) whereKeysAre(remedy string) string {
+	if n.remote != nil {
+		return remedy + atSigner
+	}
+	return remedy
 }
 
 // sittingOutFault covers the keys that do not vote for want of a signing record.
@@ -100,12 +109,12 @@ func (n *node) sittingOutFault() (_ rest.KeyFault, found bool) {
 	view := n.driver.View()
 	if view.Unplaced {
 		return rest.KeyFault{
-			Fault: rest.KeyOffline, Keys: view.SittingOut, Remedy: unplacedRemedy,
+			Fault: rest.KeyOffline, Keys: view.SittingOut, Remedy: n.whereKeysAre(unplacedRemedy),
 			Detail: "a key is silent, since it came with no signing record, and too little stake is online to show where the network stands",
 		}, true
 	}
 	return rest.KeyFault{
-		Fault: rest.KeyOffline, Keys: view.SittingOut, Remedy: unrecordedRemedy,
+		Fault: rest.KeyOffline, Keys: view.SittingOut, Remedy: n.whereKeysAre(unrecordedRemedy),
 		Detail: "a key does not vote in this stalled round, since it has no signing record that reaches it, and may have finalized in it",
 	}, view.Abstaining
 }

@@ -82,15 +82,24 @@ func (p *process) signerFaultsOn(beaconID beacon.ID, keys int) (faults []rest.Ke
 		offline.Detail = "the signer is not connected"
 		offline.Remedy = "start `larchmont signer`, and see its log for why it cannot reach this node's signer.listen"
 	case early && !linked:
-		return append(faults, told...)
+		return appendSigners(faults, told)
 	case early:
 		offline.Detail, offline.Remedy = "the signer has a beacon genesis, and this node has none yet", "install the current network file here"
 	case !linked || latest.BeaconID != wire.Hash(beaconID):
 		offline.Detail, offline.Remedy = "the signer is on another beacon chain", "copy this node's network.json to the signer's home"
 	default:
-		return append(faults, latest.Faults()...)
+		return appendSigners(faults, latest.Faults())
 	}
 	return append(faults, offline)
+}
+
+// appendSigners adds faults that the signer has worded for its own home.
+func appendSigners(faults, told []rest.KeyFault) []rest.KeyFault {
+	for _, fault := range told {
+		fault.Remedy += atSigner
+		faults = append(faults, fault)
+	}
+	return faults
 }
 
 // errSignersHome keeps a node from starting in a signer's home, where the two would only take turns at the lock.

@@ -75,7 +75,7 @@ func (n *node) whySyncing(why readiness.Reason) readiness.Reason {
 	case !why.IsZero() && n.Clock.NowMs() < n.slots.GenesisMs:
 		why.Text = "the beacon chain has not started yet"
 		if n.driver.View().SittingOut > 0 {
-			why.Text += "; " + launchRemedy
+			why.Text += "; " + n.whereKeysAre(launchRemedy)
 		}
 	}
 	return why

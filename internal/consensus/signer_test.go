@@ -136,6 +136,11 @@ func TestASignerWhoseKeyRunsElsewhereFallsSilent(t *testing.T) {
 		front := c.front(&config)
 		c.startSigner(config)
 		c.await("the signer gives the key up", hasFault(rest.KeySilent, "another node is running"), front)
+		for _, fault := range front.State().Report.KeyFaults {
+			if fault.Fault == rest.KeySilent && !strings.Contains(fault.Remedy, "with the signer") {
+				t.Errorf("the remedy names the wrong home: %s", fault.Remedy)
+			}
+		}
 		before := c.notarizesCast(original)
 		if log, _ := os.ReadFile(config.Home.SignatureLog()); len(log) > 0 {
 			t.Errorf("it first signed %s", log)

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -135,9 +136,10 @@ func (m Move) load(chosen []bls.PublicKey) (secrets []*bls.SecretKey, keys []bls
 	if err != nil {
 		return nil, nil, err
 	}
-	all, err := keystore.Load(m.Home.ValidatorDir(), password, m.Home.SparePasswords()...)
-	if err != nil {
-		return nil, nil, err
+	all, unopened := new(keystore.Reader).Load(m.Home.ValidatorDir(), password, m.Home.SparePasswords()...)
+	if unopened != nil && len(chosen) == 0 {
+		return nil, nil, fmt.Errorf("a key might be left behind, so restore this file or move it away, "+
+			"or name the others with --validator: %w", unopened)
 	}
 	for _, secret := range all {
 		if key := secret.PublicKey(); len(chosen) == 0 || slices.Contains(chosen, key) {
@@ -146,7 +148,7 @@ func (m Move) load(chosen []bls.PublicKey) (secrets []*bls.SecretKey, keys []bls
 	}
 	for _, key := range chosen {
 		if !slices.Contains(keys, key) {
-			return nil, nil, fmt.Errorf("%s does not hold validator %s", m.Home, key)
+			return nil, nil, cmp.Or(unopened, fmt.Errorf("%s does not hold validator %s", m.Home, key))
 		}
 	}
 	if len(keys) == 0 {

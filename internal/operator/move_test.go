@@ -394,3 +394,22 @@ func TestKeysThatAreRestoredOverOthersDoNotLockThem(t *testing.T) {
 		t.Errorf("%d keys came back: %v", len(keys), err)
 	}
 }
+
+func TestAMalformedFileHoldsUpOnlyAnExportOfEveryKey(t *testing.T) {
+	secret, must := bls.KeyFromSeed([32]byte{1}), mustFor(t)
+	_, homes := newHomes(t, secret)
+	dir, keys := homes[0], []bls.PublicKey{secret.PublicKey()}
+	password, err := dir.Password()
+	notes := filepath.Join(dir.ValidatorDir(), "notes.json")
+	must(err, signing.SaveNew(dir, []*bls.SecretKey{secret}, password, keystore.Cheap), os.WriteFile(notes, []byte("move "+keys[0].String()), 0o600))
+	move := Move{Home: dir, File: filepath.Join(t.TempDir(), "keys"), Password: "right", Cost: keystore.Cheap}
+	if _, err := move.Export(t.Context(), nil); err == nil || !strings.Contains(err.Error(), "move it away") {
+		t.Errorf("an export of every key gave %v", err)
+	}
+	_, err = move.Export(t.Context(), keys)
+	_, kept := os.Stat(notes)
+	must(err, kept)
+	if left, _ := keystore.List(dir.ValidatorDir()); len(left) > 0 {
+		t.Error("the key is still in the home")
+	}
+}

@@ -145,7 +145,8 @@ func (r *Reader) Load(dir, password string, spares ...string) (keys []*bls.Secre
 	return keys, err
 }
 
-// Remove deletes every file in dir that holds one of these keys, under whatever name.
+// Remove deletes every file in dir that holds one of these keys, under whatever name. It deletes none if a file cannot be
+// read, since that may be a copy which a node will yet load. No node loads one that is malformed.
 func Remove(dir string, keys []bls.PublicKey) error {
 	paths, err := draftsOf(dir, keys)
 	if err != nil {
@@ -157,9 +158,10 @@ func Remove(dir string, keys []bls.PublicKey) error {
 		}
 		return nil
 	})
-	if err != nil {
+	if isUnread(err) {
 		return err
 	}
+	err = nil
 	for _, path := range paths {
 		err = errors.Join(err, os.Remove(path))
 	}
@@ -208,7 +210,8 @@ func visit(dir string, use func(path string, f *file) error) error {
 	})
 }
 
-// visitAll goes on past a file that fails, and returns the first error. A wrong password comes before any other.
+// visitAll goes on past a file that fails, and returns the first error. A wrong password comes before any other, and
+// a file that cannot be read before one that is malformed.
 func visitAll(dir string, use func(path string, f *file) error) (first error) {
 	entries, err := os.ReadDir(dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -230,12 +233,26 @@ func visitAll(dir string, use func(path string, f *file) error) (first error) {
 		if err == nil {
 			err = use(path, &f)
 		}
-		if err != nil && (first == nil || errors.Is(err, ErrWrongPassword) && !errors.Is(first, ErrWrongPassword)) {
+		if gravity(err) > gravity(first) {
 			first = fmt.Errorf("keystore %s: %w", path, err)
 		}
 	}
 	return first
 }
+
+func gravity(err error) int {
+	switch {
+	case errors.Is(err, ErrWrongPassword):
+		return 3
+	case isUnread(err):
+		return 2
+	case err != nil:
+		return 1
+	}
+	return 0
+}
+
+func isUnread(err error) bool { return errors.As(err, new(*fs.PathError)) }
 
 // isStray reports whether a file is surely no keystore, not even a damaged one: it is not named after a key, and is sound
 // JSON with no sealed secret, or what macOS leaves beside a file that it copies.
