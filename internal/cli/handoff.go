@@ -61,6 +61,9 @@ func scheduleCommand(use, short string, change func(context.Context, schedule) (
 			return err
 		}
 		s.file.Handoff.Threshold, s.file.Handoff.TerminalHash = rule.Threshold, rule.Pinned
+		if s.state.Warning != "" { // A stranger can say this, so it stops nothing.
+			text += fmt.Sprintf("\nThat may be too late. LEFT BEHIND: %s.", withHome(cmd, s.state.Warning))
+		}
 		if *dryRun {
 			return show(cmd, answer, "%s\nNothing was written.", text)
 		}
