@@ -41,12 +41,13 @@ groups:
           summary: "Different network files are signed with one number."
           remedy: "Tell the signers, and install nothing until they publish a higher number. `larchmont status` names the files."
       - alert: LarchmontConsensusDown
-        expr: larchmont_upgraded == 1 and larchmont_consensus_up == 0
+        # One that keeps failing reports between its restarts.
+        expr: larchmont_upgraded == 1 and (larchmont_consensus_up == 0 or changes(larchmont_consensus_up[15m]) > 6)
         for: 1m
         labels: { severity: page }
         annotations:
-          summary: "The consensus process is not reporting to its engine."
-          remedy: "Run both parts with `larchmont node`."
+          summary: "The consensus process is not reporting to its engine, or keeps restarting."
+          remedy: "Run both parts with `larchmont node`, and see the log for why it stops."
       - alert: LarchmontSyncing
         expr: larchmont_syncing == 1
         for: 5m

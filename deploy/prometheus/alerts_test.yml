@@ -143,3 +143,15 @@ tests:
         exp_samples:
           - { labels: '{alertname="LarchmontSignerNodeDown",instance="alone"}', value: 1 }
           - { labels: '{alertname="LarchmontSignerKeepsMoving",instance="moving"}', value: 1 }
+
+  - interval: 15s
+    input_series:
+      - { series: 'larchmont_upgraded{instance="restarted"}', values: "1x24" }
+      - { series: 'larchmont_upgraded{instance="failing"}', values: "1x24" }
+      - { series: 'larchmont_consensus_up{instance="restarted"}', values: "1 0 1 1 1 0 1x18" }
+      - { series: 'larchmont_consensus_up{instance="failing"}', values: "1 0 0 0 1 0 0 0 1 0 0 0 1 0 0 0 1 0 0 0 1 0 0 0 1" }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples:
+          - { labels: '{alertname="LarchmontConsensusDown",instance="failing"}', value: 1 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/signing"
 	"github.com/larchmont-pay/larchmont/internal/knownissue"
+	"github.com/larchmont-pay/larchmont/internal/operator"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/keystore"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
@@ -99,6 +100,33 @@ func TestKnownIssueAKeyWhoseNodeStopsOnProbationSitsOutALaterStall(t *testing.T)
 		var symptom error
 		if c.nodes[0].State().Finalized.Height == before {
 			symptom = errors.New("nothing became final in 96 s, with three quarters of the stake online")
+		}
+		knownissue.Shows(t, symptom)
+	})
+}
+
+// Its export may have been imported elsewhere too, by a node that finalized in the stalled round.
+func TestKnownIssueAMovedKeySitsOutAStallThatTheNextMoveBeginsAtOnce(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		c := newCluster(t, 4)
+		heir, next := c.nodes[2], c.nodes[3]
+		c.moveKeys(t, heir, heir)
+		c.start(c.nodes[0], c.nodes[1], next)
+		c.awaitSettling(c.nodes[0])
+		time.Sleep(5 * time.Second)
+		c.start(heir)
+		c.cutPower(next)
+		move := operator.Move{Home: next.config.Home, File: filepath.Join(t.TempDir(), "keys"), Password: "p", Cost: keystore.Cheap}
+		_, err := move.Export(t.Context(), nil)
+		move.Home = heir.config.Home
+		_, importErr := move.Import()
+		c.must(errors.Join(err, importErr))
+		time.Sleep(5 * time.Second)
+		before := c.nodes[0].State().Finalized.Height
+		time.Sleep(40 * time.Second)
+		var symptom error
+		if c.nodes[0].State().Finalized.Height == before {
+			symptom = errors.New("nothing became final in 40 s, with all of the stake online")
 		}
 		knownissue.Shows(t, symptom)
 	})
