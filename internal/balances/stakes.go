@@ -34,20 +34,20 @@ func sumOf(stakes admin.Stakes) wire.Hash {
 	return wire.Sum("larchmont/kept-stakes/v1", encoded)
 }
 
-// StakesToBackUp returns what an export of the restored backup needs from the consensus layer. It returns nil if that
-// cannot say, since the ledger is worth saving all the more then.
-func StakesToBackUp(ctx context.Context, dir home.Home) []byte {
+// StakesToBackUp returns what an export of the restored backup needs from the consensus layer, and the block that it is of.
+// It returns nil if that layer cannot say, since the ledger is worth saving all the more then.
+func StakesToBackUp(ctx context.Context, dir home.Home) (encoded []byte, block wire.Hash) {
 	ctx, cancel := context.WithTimeout(ctx, backupPatience)
 	defer cancel()
 	if findStore(dir.DataDir(home.ConsensusPart)) != nil {
-		return nil
+		return nil, block
 	}
 	stakes, err := (&exporter{Source: Source{Home: dir}}).stakes(ctx)
 	if err != nil || stakes.Block.IsZero() {
-		return nil
+		return nil, block
 	}
-	encoded, _ := json.Marshal(keptStakes{Stakes: stakes, Sum: sumOf(stakes)})
-	return encoded
+	encoded, _ = json.Marshal(keptStakes{Stakes: stakes, Sum: sumOf(stakes)})
+	return encoded, stakes.Block
 }
 
 // restoredStakes returns those of the backup that was last restored, if they are sound.

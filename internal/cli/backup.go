@@ -18,6 +18,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/consensus/catchup"
 	"github.com/larchmont-pay/larchmont/internal/execution/mempool"
 	"github.com/larchmont-pay/larchmont/internal/execution/state"
+	"github.com/larchmont-pay/larchmont/internal/operator"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 )
 
@@ -64,11 +65,19 @@ func checkStartable(dir home.Home) error {
 	return err
 }
 
+func writeBackup(ctx context.Context, dir home.Home, out io.Writer) (int64, error) {
+	stakes, block := balances.StakesToBackUp(ctx, dir)
+	if stakes != nil {
+		operator.AwaitEngineAt(ctx, dir, block)
+	}
+	return backup.WriteWithStakes(ctx, dir, stakes, out, state.CheckFiles)
+}
+
 // backUpToStream returns once ctx has ended, even if a write is waiting for a pipe that nobody reads.
 func backUpToStream(ctx context.Context, dir home.Home, out io.Writer) error {
 	done := make(chan error, 1)
 	go func() {
-		_, err := backup.WriteWithStakes(ctx, dir, balances.StakesToBackUp(ctx, dir), out, state.CheckFiles)
+		_, err := writeBackup(ctx, dir, out)
 		done <- err
 	}()
 	select {
@@ -96,7 +105,7 @@ func backUpTo(ctx context.Context, dir home.Home, path string) (int64, error) {
 		return 0, err
 	}
 	defer func() { _ = os.Remove(file.Name()) }()
-	bytes, err := backup.WriteWithStakes(ctx, dir, balances.StakesToBackUp(ctx, dir), file, state.CheckFiles)
+	bytes, err := writeBackup(ctx, dir, file)
 	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return 0, err
 	}

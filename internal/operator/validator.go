@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/admin"
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
@@ -16,6 +17,7 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 // The stages of a key that the finalized beacon chain does not know.
@@ -127,6 +129,21 @@ func awaitServing(ctx context.Context, dir home.Home) (status rest.Status, _ err
 		return err != nil || !status.Syncing
 	})
 	return status, err
+}
+
+// AwaitEngineAt gives a running engine a few seconds to finalize a block that its consensus process has.
+func AwaitEngineAt(ctx context.Context, dir home.Home, hash wire.Hash) {
+	const patience = 5 * time.Second
+	node, err := PublicAPI(dir)
+	if err != nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	poll(ctx, patience, func() bool {
+		block, err := node.Block(ctx, hash)
+		return block.View == rest.ViewFinalized || err != nil && !errors.As(err, new(*rest.Problem))
+	})
 }
 
 // addMinedDeposits covers the weeks in which a deposit is known only to the engine. Without it an
