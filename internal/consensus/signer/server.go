@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/catchup"
+	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/internal/consensus/custody"
 	"github.com/larchmont-pay/larchmont/internal/consensus/signing"
 	"github.com/larchmont-pay/larchmont/internal/platform/await"
@@ -62,6 +63,7 @@ type server struct {
 	fees     *custody.Fees // What all those links have been told.
 	chooser  chooser
 	jumps    clock.Watch
+	beganAt  time.Time
 }
 
 // Serve is one run of a signer. It returns nil once ctx has ended, or else [ErrClockJumped], a twin.Error, or why the
@@ -69,6 +71,7 @@ type server struct {
 func Serve(ctx context.Context, config Config) (err error) {
 	s := &server{Config: config, jobs: make(chan func() error), links: make([]*nodeLink, len(config.Nodes))}
 	slot, start := time.Duration(s.Slots.SlotMs)*time.Millisecond, s.Clock.Read()
+	s.beganAt = s.Clock.Mono()
 	s.chooser = chooser{slot: slot, nodes: make([]candidate, len(s.Nodes)), served: -1}
 	s.jumps.Jump(start)
 	if s.vault, err = openVault(&s.Config, start.WallMs()); err != nil {
@@ -80,7 +83,7 @@ func Serve(ctx context.Context, config Config) (err error) {
 	if g.Imported, g.ImportedByKey, err = signing.Imported(s.Home, s.BeaconID, g.Keys); err != nil {
 		return err
 	}
-	s.vault.imported = g.Imported
+	s.vault.imported, g.Cleared = g.Imported, s.vault.keeper.Cleared()
 	if err := signing.BeginProbationOfCopies(s.Home, g.Keys); err != nil {
 		return err
 	}
@@ -211,7 +214,7 @@ func (s *server) tellAll() error {
 		if l == nil {
 			continue
 		}
-		told := &status{Served: i == s.chooser.served, Era: f.set.Era, Faults: faults}
+		told := &status{Served: i == s.chooser.served, SentAt: now.Sub(s.beganAt), Era: f.set.Era, Faults: faults}
 		if n.Position.Era < f.set.Era {
 			told.Highest = append(told.Highest, *f.closing)
 		}
@@ -252,17 +255,35 @@ func (s *server) take(ctx context.Context, i int, l *nodeLink, message toSigner)
 		return s.tellAll()
 	case message.Unanswered != nil:
 		signing.EndProbation(s.Home, message.Unanswered[:min(len(message.Unanswered), len(s.greeting.Keys))])
+	case message.Cleared != nil:
+		s.keepClearance(*message.Cleared)
 	case message.Request != nil:
 		return s.answer(ctx, i, l, message.Request)
 	case message.Report != nil:
 		n := &s.chooser.nodes[i]
-		if n.report, n.answeredAt = *message.Report, s.Clock.Mono(); n.HeardQuorum {
+		if n.report, n.answeredAt = *message.Report, s.Clock.Mono(); n.AskedAt > 0 {
+			n.roundTrip = max(n.answeredAt.Sub(s.beganAt)-n.AskedAt, 0)
+		}
+		if n.HeardQuorum {
 			if err := s.vault.keeper.HeardQuorum(); err != nil {
 				s.Logger.Warn("could not note that the signing record lacks what a missing key may sign elsewhere", "why", err)
 			}
 		}
 	}
 	return nil
+}
+
+// keepClearance takes the word of any node, as a vote takes it for which keys have a record. A node that lags must not undo another's.
+func (s *server) keepClearance(cleared core.Clearance) {
+	kept := &s.greeting.Cleared
+	stale := cleared.Position.Less(kept.Position) || cleared.Position == kept.Position && len(cleared.Keys) <= len(kept.Keys)
+	if stale || len(cleared.Keys) > len(s.greeting.Keys) || len(signing.OnProbation(s.Home, cleared.Keys)) == 0 {
+		return
+	}
+	*kept = cleared
+	if err := s.vault.keeper.KeepClearance(cleared); err != nil {
+		s.Logger.Warn("could not note the round that keys on probation have reached; after a restart they would sit it out", "why", err)
+	}
 }
 
 func (s *server) answer(ctx context.Context, i int, l *nodeLink, r *request) error {
