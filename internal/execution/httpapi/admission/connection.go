@@ -3,9 +3,11 @@ package admission
 import (
 	"bytes"
 	"context"
+	"errors"
 	"net"
 	"net/http"
 	"net/netip"
+	"os"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -44,7 +46,9 @@ type connection struct {
 	awaitSent func() error
 	unsent    atomic.Bool
 	// asked says that some of a request has come since the last answer.
-	asked  atomic.Bool
+	asked atomic.Bool
+	// served says that there has been an answer.
+	served atomic.Bool
 	closed sync.Once
 	// ended is done once the connection is closed, whether or not net/http has noticed.
 	ended context.Context //nolint:containedctx // It is the connection's own lifetime.
@@ -56,10 +60,24 @@ func (c *connection) Read(into []byte) (int, error) {
 		return 0, net.ErrClosed
 	}
 	count, err := c.Conn.Read(into)
+	if err != nil && c.account.stage.Load() == unanswered {
+		count, err = readLate(c.Conn, into, count, err)
+	}
 	if count > 0 {
 		c.asked.Store(true)
 		cost := count*bytesPerByte + bytes.Count(into[:count], []byte{'\n'})*bytesPerLine
 		c.gate.memory.received(c.account, &c.peer.memory, cost, len(into) <= readBufferBytes)
+	}
+	return count, err
+}
+
+// readLate follows a read that gave count and err. A deadline is for a client that is slow, but passes too while the node
+// is paused or starved. So what has come by now is still read.
+func readLate(socket net.Conn, into []byte, count int, err error) (int, error) {
+	if count == 0 && errors.Is(err, os.ErrDeadlineExceeded) {
+		if count = readArrived(socket, into); count > 0 {
+			return count, nil
+		}
 	}
 	return count, err
 }
@@ -97,7 +115,7 @@ func (c *connection) CloseWrite() error {
 // evict ends a connection that has lost its room. Unless an answer has begun, net/http is made to let go of
 // the socket, and the client is then told why.
 func (c *connection) evict() {
-	if c.unsent.Load() || !c.account.stage.CompareAndSwap(unanswered, refused) {
+	if c.account.stage.Load() != refused {
 		_ = c.Close()
 		return
 	}
@@ -108,8 +126,9 @@ func (c *connection) evict() {
 func (c *connection) Close() (err error) {
 	c.closed.Do(func() {
 		c.gate.memory.close(c.account)
-		if c.end(); c.account.stage.Load() == refused {
-			c.gate.refusals.turnAway(c.Conn, c.asked.Load())
+		if c.end(); c.account.stage.Load() == refused && !c.unsent.Load() {
+			asked := c.asked.Load()
+			c.gate.refusals.turnAway(&leaver{Conn: c.Conn, asked: asked, idle: c.served.Load() && !asked})
 			return
 		}
 		if socket, isTCP := c.Conn.(*net.TCPConn); isTCP && c.unsent.Load() {
@@ -153,6 +172,7 @@ func withConnection(_ context.Context, conn net.Conn) context.Context {
 func (g *Gate) follow(conn net.Conn, state http.ConnState) {
 	if c := conn.(*connection); state == http.StateIdle && c.account.stage.CompareAndSwap(answering, unanswered) {
 		c.asked.Store(false)
+		c.served.Store(true)
 		g.memory.rest(c.account)
 	}
 }

@@ -148,8 +148,10 @@ func (m *memory) unlockWithinBudget() {
 		if entry == nil {
 			entry = m.heaviest().victim()
 		}
-		victims = append(victims, entry.Value.(*account))
-		m.remove(victims[len(victims)-1])
+		victim := entry.Value.(*account)
+		victim.stage.CompareAndSwap(unanswered, refused) // Or its answer could begin before it is evicted, and be cut off.
+		victims = append(victims, victim)
+		m.remove(victim)
 	}
 	m.mu.Unlock()
 	for _, victim := range victims {

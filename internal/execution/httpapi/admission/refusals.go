@@ -5,19 +5,20 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 const (
 	// refusalsMax sockets may be on their way out. Each keeps a small goroutine, so together they take about 4 MB.
 	refusalsMax = 1024
-	// refusalTimeout is how long such a socket is given to ask, and then again to hang up.
-	refusalTimeout = 2 * time.Second
+	// idleRefusalTimeout is how long one that was idle is given to ask. Any other has as long as if it had room.
+	idleRefusalTimeout = 2 * time.Second
 )
 
 // refusals tells the connections that have lost their room why, without net/http and its buffers.
 //
-// To write the answer and close would not do. A client takes an answer that comes before its request for an error, and
+// To write the answer and close would not do. Some clients take an answer that comes before its request for an error, and
 // a socket that is closed with bytes unread is reset, which can destroy the answer on its way.
 type refusals struct {
 	answer  func() []byte
@@ -28,39 +29,71 @@ type refusals struct {
 	stopped bool
 }
 
-// turnAway takes over a socket. If too many are on their way out, it closes the oldest, which has had most time.
-func (r *refusals) turnAway(socket net.Conn, asked bool) {
+// A leaver is a connection on its way out.
+type leaver struct {
+	net.Conn
+	// asked says that some of a request has come, and idle that none has since the last answer.
+	asked, idle bool
+	// hurried is set once it may wait no more.
+	hurried atomic.Bool
+}
+
+func (l *leaver) Read(into []byte) (int, error) {
+	count, err := l.Conn.Read(into)
+	return readLate(l.Conn, into, count, err)
+}
+
+// turnAway takes over a socket. If too many are on their way out, it hurries the oldest, which has had most time.
+func (r *refusals) turnAway(l *leaver) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.stopped {
-		_ = socket.Close()
+		_ = l.Close()
 		return
 	}
 	if r.sockets.Len() == refusalsMax {
-		_ = r.sockets.Remove(r.sockets.Front()).(net.Conn).Close()
+		oldest := r.sockets.Remove(r.sockets.Front()).(*leaver)
+		oldest.hurried.Store(true)
+		_ = oldest.SetReadDeadline(time.Unix(1, 0))
 	}
-	entry := r.sockets.PushBack(socket)
+	limit := readTimeout
+	if l.idle {
+		limit = idleRefusalTimeout
+	}
+	_ = l.SetReadDeadline(time.Now().Add(limit))
+	entry := r.sockets.PushBack(l)
 	r.running.Go(func() {
-		r.tell(socket, asked)
-		_ = socket.Close()
+		r.tell(l)
+		_ = l.Close()
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		r.sockets.Remove(entry)
 	})
 }
 
-func (r *refusals) tell(socket net.Conn, asked bool) {
-	_ = socket.SetDeadline(time.Now().Add(refusalTimeout))
+// tell answers a new connection that is hurried even if it has not asked: it is about to, and most clients read only after that.
+func (r *refusals) tell(l *leaver) {
 	unread := make([]byte, 1<<10)
-	if !asked {
-		if _, err := socket.Read(unread); err != nil {
+	if !l.asked {
+		if _, err := l.Read(unread); err != nil && (l.idle || !l.hurried.Load()) {
 			return
 		}
-		_ = socket.SetDeadline(time.Now().Add(refusalTimeout))
+		r.awaitRest(l)
 	}
-	_, err := socket.Write(r.answer())
-	for rest := io.LimitReader(socket, drainBytesMax); err == nil; {
+	answer := r.answer()
+	_ = l.SetWriteDeadline(time.Now().Add(readTimeout))
+	_, err := l.Write(answer)
+	for rest := io.LimitReader(l, drainBytesMax); err == nil; {
 		_, err = rest.Read(unread)
+	}
+}
+
+// awaitRest gives a request that has just begun the time to end.
+func (r *refusals) awaitRest(l *leaver) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !l.hurried.Load() {
+		_ = l.SetReadDeadline(time.Now().Add(readTimeout))
 	}
 }
 

@@ -3,6 +3,7 @@ package admission
 import (
 	"errors"
 	"net"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -31,4 +32,14 @@ func isWritable(fd uintptr) bool {
 			return ready != 0
 		}
 	}
+}
+
+// readArrived reads what the kernel holds for a socket, whatever its deadline, and never waits.
+func readArrived(socket net.Conn, into []byte) (count int) {
+	if file, isFile := socket.(syscall.Conn); isFile {
+		if raw, err := file.SyscallConn(); err == nil {
+			_ = raw.Control(func(fd uintptr) { count, _ = unix.Read(int(fd), into) })
+		}
+	}
+	return max(count, 0)
 }

@@ -1,0 +1,119 @@
+package admission
+
+import (
+	"bufio"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+const (
+	aRequest = "GET / HTTP/1.1\r\nHost: node\r\n\r\n"
+	aRefusal = "HTTP/1.1 429 Too Many Requests\r\nConnection: close\r\nContent-Length: 4\r\n\r\nbusy"
+)
+
+// arrivals is a listener of the sockets that a test makes.
+type arrivals chan net.Conn
+
+func (a arrivals) Addr() net.Addr { return &net.TCPAddr{} }
+func (a arrivals) Close() error   { close(a); return nil }
+
+func (a arrivals) Accept() (net.Conn, error) {
+	if socket, open := <-a; open {
+		return socket, nil
+	}
+	return nil, net.ErrClosed
+}
+
+func (a arrivals) connect(t *testing.T) net.Conn {
+	caller, socket := net.Pipe()
+	t.Cleanup(func() { _ = caller.Close() })
+	a <- socket
+	synctest.Wait()
+	return caller
+}
+
+func serveWithin(t *testing.T, memoryBytes int) arrivals {
+	g := newGate(t, Config{MemoryBytes: memoryBytes, Logger: slog.New(slog.DiscardHandler), NoRoom: func() []byte { return []byte(aRefusal) }})
+	var serving sync.WaitGroup
+	t.Cleanup(serving.Wait)
+	door := make(arrivals)
+	serving.Go(func() { _ = g.Serve(t.Context(), http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}), door) })
+	return door
+}
+
+func wantStatus(t *testing.T, caller net.Conn, status int) {
+	t.Helper()
+	response, err := http.ReadResponse(bufio.NewReader(caller), nil)
+	if err != nil {
+		t.Fatalf("want status %d: %v", status, err)
+	}
+	if _ = response.Body.Close(); response.StatusCode != status {
+		t.Errorf("status %d, want %d", response.StatusCode, status)
+	}
+}
+
+func TestACallerWithNoRoomHasAsLongToAskAsAnyOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		caller := serveWithin(t, 1).connect(t)
+		time.Sleep(readTimeout - time.Millisecond)
+		if _, err := io.WriteString(caller, aRequest); err != nil {
+			t.Fatal(err)
+		}
+		wantStatus(t, caller, http.StatusTooManyRequests)
+	})
+}
+
+func TestACallerThatCannotBeWaitedForIsToldBusyBeforeItAsks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		door := serveWithin(t, 1)
+		oldest := door.connect(t)
+		for range refusalsMax {
+			door.connect(t)
+		}
+		began := time.Now()
+		wantStatus(t, oldest, http.StatusTooManyRequests)
+		if _, err := io.ReadAll(oldest); err != nil || time.Since(began) > 0 {
+			t.Errorf("it was let go after %v: %v", time.Since(began), err)
+		}
+	})
+}
+
+// pausedSocket is in a process that runs again only once the request has come, and each deadline has passed.
+type pausedSocket struct{ *net.TCPConn }
+
+func (s pausedSocket) Read(into []byte) (int, error) {
+	_ = s.SetReadDeadline(time.Unix(1, 0))
+	return s.TCPConn.Read(into)
+}
+
+func TestARequestThatCameWhileTheNodeWasPausedIsAnswered(t *testing.T) {
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	for memoryBytes, status := range map[int]int{1: http.StatusTooManyRequests, 1 << 20: http.StatusOK} {
+		caller, err := net.Dial("tcp", listener.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = caller.Close() })
+		socket, err := listener.AcceptTCP()
+		if err != nil {
+			t.Fatal(err)
+		}
+		// The request comes in one packet, so it has come when the byte before it has.
+		_, _ = io.WriteString(caller, "."+aRequest)
+		if _, err := socket.Read(make([]byte, 1)); err != nil {
+			t.Fatal(err)
+		}
+		serveWithin(t, memoryBytes) <- pausedSocket{socket}
+		wantStatus(t, caller, status)
+	}
+}
