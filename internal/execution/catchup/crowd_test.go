@@ -10,6 +10,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/internal/lab/link"
 	"github.com/larchmont-pay/larchmont/internal/lab/race"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
@@ -63,6 +64,12 @@ func (c crowd) transfers(network *chaintest.Network, parent *ledger.Block, count
 
 // catchUp gives the returners 20 minutes to hold every block of the source.
 func (c crowd) catchUp(t *testing.T, source *chaintest.Node, config Config, returner func() *chaintest.Node) {
+	if err := c.tryToCatchUp(t, source, config, returner); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func (c crowd) tryToCatchUp(t *testing.T, source *chaintest.Node, config Config, returner func() *chaintest.Node) error {
 	layout := link.Layout{Nodes: map[string]int{}, BitsPerSecond: c.bitsPerSecond}
 	address := func(i int) netip.AddrPort {
 		return netip.AddrPortFrom(netip.AddrFrom4([4]byte{60, byte(i), 0, 1}), uint16(9000+i))
@@ -97,10 +104,11 @@ func (c crowd) catchUp(t *testing.T, source *chaintest.Node, config Config, retu
 			lacking, done = append(lacking, left), done && left == 0
 		}
 		if !done && time.Since(began) > 20*time.Minute {
-			t.Fatalf("after 20 minutes they still lack %v of %d blocks", lacking, source.Head().Height)
+			return fmt.Errorf("after 20 minutes they still lack %v of %d blocks", lacking, source.Head().Height)
 		}
 	}
 	t.Logf("all had caught up after %v", time.Since(began))
+	return nil
 }
 
 // catchUpOnMined has the crowd fetch some full blocks, and then some ordinary ones.
@@ -183,4 +191,13 @@ func TestWipedEnginesFetchThePeakBeforeASnapshot(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestKnownIssueOnAVeryNarrowLineANodeNeverCatchesUp(t *testing.T) {
+	c := crowd{servers: 2, returners: 1, bitsPerSecond: 24_000}
+	c.run(t, func(t *testing.T, network *chaintest.Network) {
+		source := network.Node(nil)
+		justMined(network, chaintest.Last(source.Extend(ledger.KindWork, source.GenesisBlock(), headersMax+200)))
+		knownissue.Shows(t, c.tryToCatchUp(t, source, Config{}, func() *chaintest.Node { return network.Node(nil) }))
+	})
 }

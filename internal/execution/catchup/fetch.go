@@ -1,9 +1,13 @@
 package catchup
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/peers"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
@@ -12,6 +16,13 @@ import (
 
 // statusLagBlocks is how far a peer may have moved since it last said where it stands.
 const statusLagBlocks = 8
+
+const (
+	// portionMin headers take 4 s at 64 kbit/s.
+	portionMin = 64
+	// A request that fails only after portionLostAfter may have been too much for the line. One that takes portionTakes is not.
+	portionLostAfter, portionTakes = 10 * time.Second, 3 * time.Second
+)
 
 // holders guesses which peers have a block.
 func holders(header *ledger.Header) hint {
@@ -44,7 +55,54 @@ func checkLinks(wanted span, got int, header func(int) *ledger.Header) error {
 
 // fetchHeaders returns a span's headers, newest first. It returns fewer only if they
 // reach a block that is known here, so that no peer can draw a walk out by dripping them.
-func (s *Syncer) fetchHeaders(ctx context.Context, h hint, wanted span) ([]ledger.Header, error) {
+func (s *Syncer) fetchHeaders(ctx context.Context, h hint, wanted span) (all []ledger.Header, _ error) {
+	for {
+		part, began := span{Newest: wanted.Newest, Count: min(wanted.Count, s.headersAtOnce.get())}, time.Now()
+		some, err := s.askForHeaders(ctx, h, part)
+		if err != nil {
+			if ctx.Err() == nil {
+				s.headersAtOnce.failed(part.Count, time.Since(began))
+			}
+			// The peers may hold nothing below a block that is held here.
+			if joins := s.firstToJoin(all); joins >= 0 && errors.Is(err, errUnavailable) {
+				return all[:joins+1], nil
+			}
+			return nil, err
+		}
+		s.headersAtOnce.came(len(some), time.Since(began))
+		oldest := &some[len(some)-1]
+		if part == wanted || len(some) < int(part.Count) || oldest.Height == 0 {
+			return append(all, some...), nil
+		}
+		all, wanted = append(all, some...), span{Newest: oldest.Parent, Count: wanted.Count - part.Count}
+	}
+}
+
+// firstToJoin returns the index of the first header whose parent is held, or -1.
+func (s *Syncer) firstToJoin(some []ledger.Header) int {
+	return slices.IndexFunc(some, func(header ledger.Header) bool { return s.chain.Has(header.Parent) })
+}
+
+// A portion is how many headers to ask for at once. On a narrow line [headersMax] would outlast the time for an answer,
+// or hold up the connection's pings until it closes. Any peer can make it smaller by withholding an answer, but quick answers undo that.
+type portion struct{ narrowed atomic.Uint32 }
+
+func (p *portion) get() uint32 { return cmp.Or(p.narrowed.Load(), headersMax) }
+
+func (p *portion) failed(count uint32, took time.Duration) {
+	if count > portionMin && took >= portionLostAfter {
+		p.narrowed.Store(max(count/4, portionMin))
+	}
+}
+
+// came raises the portion to what would come in [portionTakes].
+func (p *portion) came(count int, took time.Duration) {
+	fits := min(time.Duration(count)*portionTakes/max(took, 1), headersMax)
+	p.narrowed.Store(max(p.get(), uint32(fits)))
+}
+
+// askForHeaders is [Syncer.fetchHeaders] in one answer.
+func (s *Syncer) askForHeaders(ctx context.Context, h hint, wanted span) ([]ledger.Header, error) {
 	list, err := ask(ctx, s, s.services.headers, h, &wanted, func(list *headerList) error {
 		got := len(list.Headers)
 		if err := checkLinks(wanted, got, func(i int) *ledger.Header { return &list.Headers[i] }); err != nil {
@@ -52,7 +110,7 @@ func (s *Syncer) fetchHeaders(ctx context.Context, h hint, wanted span) ([]ledge
 		}
 		if oldest := &list.Headers[got-1]; got < int(wanted.Count) && oldest.Height > 0 && !s.chain.Has(oldest.Parent) {
 			// The peer's history may end below the oldest block that is held here.
-			joins := slices.IndexFunc(list.Headers, func(header ledger.Header) bool { return s.chain.Has(header.Parent) })
+			joins := s.firstToJoin(list.Headers)
 			if joins < 0 {
 				return errLacking
 			}

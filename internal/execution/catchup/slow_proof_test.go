@@ -8,6 +8,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/catchup/planner"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/internal/execution/peers"
+	"github.com/larchmont-pay/larchmont/internal/lab/race"
 	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -48,6 +49,47 @@ func proveSlowly(t *testing.T) {
 		if node.Status().Syncing.IsZero() {
 			t.Fatalf("after %v it serves its own fork", time.Since(began))
 		}
+	}
+}
+
+// The line brings 16 headers a second, as one of 64 kbit/s does.
+func TestANodeCatchesUpOnALineTooNarrowForAFullAnswerOfHeaders(t *testing.T) {
+	if race.Detector {
+		t.Skip("it needs the virtual clock")
+	}
+	p2ptest.Bubble(t, func(t *testing.T) {
+		network := chaintest.NewNetwork(t)
+		source := prepare(t, network.Node(nil), Config{})
+		best := chaintest.Last(source.Extend(ledger.KindWork, source.GenesisBlock(), headersMax+200))
+		justMined(network, best)
+		tamper(source, "headers/1", func(ctx context.Context, wanted *span) (*headerList, error) {
+			if !await.Sleep(ctx, time.Duration(wanted.Count)*time.Second/16) {
+				return nil, ctx.Err()
+			}
+			return source.honest().headers(ctx, wanted)
+		})
+		node := start(t, network.Node(nil), source.startServing())
+		for began := time.Now(); node.Head() != best.Header; time.Sleep(time.Second) {
+			if time.Since(began) > 5*time.Minute {
+				t.Fatalf("after five minutes it has %d of %d blocks", node.Head().Height, best.Header.Height)
+			}
+		}
+	})
+}
+
+func TestQuickAnswersUndoWhatAWithheldOneDidToThePortionOfHeaders(t *testing.T) {
+	var p portion
+	if p.failed(headersMax, time.Second); p.get() != headersMax {
+		t.Errorf("after a quick refusal it is %d", p.get())
+	}
+	for range 5 {
+		p.failed(p.get(), time.Minute)
+	}
+	for _, want := range []uint32{portionMin, 6 * portionMin, headersMax} {
+		if p.get() != want {
+			t.Errorf("it is %d, want %d", p.get(), want)
+		}
+		p.came(int(want), 500*time.Millisecond)
 	}
 }
 

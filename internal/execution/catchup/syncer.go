@@ -61,6 +61,8 @@ type Syncer struct {
 	farBehind atomic.Bool
 	// woken has Run look again at once.
 	woken chan struct{}
+
+	headersAtOnce portion
 }
 
 // New registers the services with a host that is not yet running.
