@@ -328,31 +328,44 @@ func (s *Syncer) fetchChunk(ctx context.Context, h hint, block wire.Hash, subtre
 
 // backfill fetches the blocks before a snapshot, newest first, for the replay guard.
 func (s *Syncer) backfill(ctx context.Context, newest, oldest uint64) error {
-	count := newest - oldest + 1
-	report := s.progress.begin("fetching the blocks before the snapshot", Blocks, count)
+	report := s.progress.begin("fetching the blocks before the snapshot", Blocks, newest-oldest+1)
 	defer report.end()
-	legs := int((count + backfillLegBlocks - 1) / backfillLegBlocks)
-	return pipeline(ctx, legs, func(ctx context.Context, i int) ([]*ledger.Block, error) {
-		top := newest - uint64(i)*backfillLegBlocks
-		wanted := span{Newest: s.chain.HashAt(top), Count: uint32(min(backfillLegBlocks, top-oldest+1))}
-		digest := s.peers.Digest()
-		want := fetch.Want{Need: fetch.Ahead, Place: uint64(i)}
-		return s.fetchSpan(ctx, hint{want: want, likely: func(p *peers.Peer) bool {
-			return p.Digest == digest && p.HistoryFrom+uint64(wanted.Count) <= top+1 && top <= p.Head.Height
-		}}, wanted)
-	}, func(blocks []*ledger.Block) error {
-		for _, block := range blocks {
-			if err := s.chain.Backfill(block); err != nil {
+	return s.fetchBackwards(ctx, 0, newest, newest-oldest+1, backfillLegBlocks, func(block *ledger.Block) error {
+		defer report.advance(1)
+		return s.chain.Backfill(block)
+	})
+}
+
+// fetchBackwards uses count blocks of the chain, from a height down. Only one answer of each leg is fetched ahead, which
+// bounds the memory. If the blocks are too heavy for that to hold them all, the rest are then fetched as legs of one block.
+// The newest has that place in the fetcher's queue.
+func (s *Syncer) fetchBackwards(ctx context.Context, place, newest, count, legBlocks uint64, use func(*ledger.Block) error) error {
+	type leg struct {
+		top, count uint64
+		blocks     []*ledger.Block
+	}
+	return pipeline(ctx, int((count+legBlocks-1)/legBlocks), func(ctx context.Context, i int) (leg, error) {
+		before, digest := uint64(i)*legBlocks, s.peers.Digest()
+		top, count := newest-before, min(legBlocks, count-before)
+		from := hint{want: fetch.Want{Need: fetch.Ahead, Place: place + before}, likely: func(p *peers.Peer) bool {
+			return p.Digest == digest && p.HistoryFrom+count <= top+1 && top <= p.Head.Height
+		}}
+		blocks, err := s.fetchBlocks(ctx, from, span{Newest: s.chain.HashAt(top), Count: uint32(count)}, int(count))
+		return leg{top, count, blocks}, err
+	}, func(l leg) error {
+		for _, block := range l.blocks {
+			if err := use(block); err != nil {
 				return err
 			}
 		}
-		report.advance(uint64(len(blocks)))
-		return nil
+		got := uint64(len(l.blocks))
+		clear(l.blocks)
+		return s.fetchBackwards(ctx, place+newest-(l.top-got), l.top-got, l.count-got, 1, use)
 	})
 }
 
 // pipeline fetches count items side by side, and uses them in order. A window of them may be on their way, or waiting,
-// while one is used. What a fetch returns with its error is used too.
+// while one is used.
 func pipeline[T any](ctx context.Context, count int, get func(context.Context, int) (T, error), use func(T) error) error {
 	type outcome struct {
 		item T
@@ -373,10 +386,10 @@ func pipeline[T any](ctx context.Context, count int, get func(context.Context, i
 			})
 		}
 		next := <-queue[0]
-		if ctx.Err() != nil {
-			return ctx.Err()
+		if err := cmp.Or(ctx.Err(), next.err); err != nil {
+			return err
 		}
-		if err := cmp.Or(use(next.item), next.err); err != nil {
+		if err := use(next.item); err != nil {
 			return err
 		}
 		queue = queue[1:]
