@@ -7,6 +7,8 @@
 **Cause.** What peers relay is only in memory, so after a blackout each transfer is at one node. That offers at most 1,024 a second, and fewer until blocks have taken some. If it has validators, their own blocks take the rest.
 
 **Fix.** None yet. Peers take only four lists of ids a second from a node, for its own and relayed transfers together, so a higher budget would only move the size at which this begins.
+One was tried: offers that blocks had taken raised the budget, up to three lists a second. All 35,000 were then paid. But it broke the bounds that two tests put on offers, one of them in a real backlog,
+and by arithmetic it is 7 Mbit/s of a node's uplink just when votes and returning nodes need that. It was not kept.
 
 **Test.** `TestKnownIssueAVastBacklogThatOnlyOneNodeHoldsExpiresWhileBlocksHaveRoom`.
 

@@ -3,12 +3,14 @@ package mempool
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"pgregory.net/rapid"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
@@ -167,4 +169,24 @@ func TestTheLogsIndexTakesItsMemoryFromThePlaces(t *testing.T) {
 			t.Errorf("among %d accounts, %d transfers take %.0f bytes, and count as %d", accounts, b.Len(), used, b.Bytes())
 		}
 	}
+}
+
+// This plays a tenth of the default size. The other parts of a node take 450 MB in the plain case of docs/memory.md.
+func TestKnownIssueAFullLogTakesABusyNodePastItsMemory(t *testing.T) {
+	const places, spareBytes = 20_000, (600e6 - 450e6) / 10
+	b := newBench(t, places, vfs.NewMem())
+	before := heapBytes()
+	for i := range uint32(4 * places) {
+		transfer := b.bidding(1, 1<<(2*i/places))
+		binary.BigEndian.PutUint32(transfer.Payer[1:], 2*i)
+		binary.BigEndian.PutUint32(transfer.Payee[1:], 2*i+1)
+		_ = b.submitFrom(uint64(i%64), transfer)
+		b.outbox, b.funds = nil, newFunds(b.waiting.key)
+		b.log.batch.Reset()
+	}
+	var symptom error
+	if used := heapBytes() - before; used > spareBytes {
+		symptom = fmt.Errorf("%d transfers in the log take %.0f MB, where %.0f are spare", len(b.kept.byID), used/1e6, spareBytes/1e6)
+	}
+	knownissue.Shows(t, symptom)
 }

@@ -1,9 +1,11 @@
 package consensus
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 )
 
@@ -101,4 +103,25 @@ func TestABackupThatPublishesEarlyTakesNoTurnFromAValidatorThatOnlyFinalizes(t *
 	if kept, lost := s.turnsOf(s.nodes[1:2], 2*epochSlots); kept < epochSlots/2 || lost > 0 {
 		t.Errorf("it kept %d turns and lost %d", kept, lost)
 	}
+}
+
+// Such a validator still finalizes, as a slow one does, and so keeps a turn in which it can make no block.
+func TestKnownIssueValidatorsWhoseEnginesAreDownLengthenEveryonesWait(t *testing.T) {
+	blocksIf := func(fault func(*node)) int {
+		s := newNearStage(t, equalCast(10))
+		s.run(epochSlots / 2)
+		for _, n := range s.nodes[:3] {
+			fault(n)
+		}
+		s.run(epochSlots)
+		from := len(s.audit.chain)
+		s.run(epochSlots)
+		return len(s.audit.chain) - from
+	}
+	hostsDown, enginesDown := blocksIf((*node).crash), blocksIf(func(n *node) { n.engine.failing = true })
+	var symptom error
+	if 10*enginesDown < 9*hostsDown {
+		symptom = fmt.Errorf("an epoch has %d blocks with three engines of ten down, and %d with their whole hosts down", enginesDown, hostsDown)
+	}
+	knownissue.Shows(t, symptom)
 }
