@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -39,10 +40,16 @@ func (s *Server) awaitFresh(c *call) (err error) {
 	case fresh != "true":
 		return nil
 	}
-	for askedMs, arrived := s.Clock.NowMs(), time.Now(); ; {
+	var slow error
+	for asked, arrived := s.Clock.Read(), time.Now(); ; {
 		final, _ := s.watches.latest()
-		err := s.Chain.CheckFresh(askedMs, maxAge)
-		if c.waited = max(time.Since(arrived), -s.Clock.Until(askedMs)); !errors.Is(err, readiness.ErrSyncing) {
+		wasSlow := slow != nil
+		// A date from a clock that has since proved wrong may be too early, and a later one is always safe.
+		if slow = s.Chain.CheckClock(); wasSlow || s.Clock.Read().JumpSince(asked) > 0 {
+			asked = s.Clock.Read()
+		}
+		err := cmp.Or(s.Chain.CheckFresh(asked.WallMs(), maxAge), slow)
+		if c.waited = max(time.Since(arrived), -s.Clock.Until(asked.WallMs())); !errors.Is(err, readiness.ErrSyncing) {
 			return refusal(err)
 		} else if !c.MayWait(admission.Poll) {
 			return admission.ErrNoRoom

@@ -63,6 +63,37 @@ func TestAFreshReadWaitsForABlockThatIsDatedOverTwoSecondsAfterIt(t *testing.T) 
 	})
 }
 
+// Each block here was made before the call, and only the slow clock makes it seem new.
+func TestANodeThatCanTellThatItsClockIsSlowGivesNoFreshAnswer(t *testing.T) {
+	const slowMs = 60_000
+	for name, story := range map[string]func(n *node, old *ledger.Block) (query string, meanwhile func()){
+		"its block is dated ahead": func(*node, *ledger.Block) (string, func()) { return "fresh=true", func() {} },
+		"the clock is put right during the call": func(n *node, old *ledger.Block) (string, func()) {
+			return "fresh=true", func() { n.stepMs.Store(0); n.finalize(old) }
+		},
+		"the clock reaches that date during the call": func(n *node, old *ledger.Block) (string, func()) {
+			n.nowMs.Add(slowMs - 8000)
+			return "fresh=true", func() { n.nowMs.Add(8000); n.finalize(old) }
+		},
+		"only the consensus layer can tell": func(n *node, old *ledger.Block) (string, func()) {
+			n.nowMs.Add(slowMs)
+			n.choose(engineapi.ForkChoice{Head: old.Header.Hash(), ClockBehind: true})
+			return "max_age=30s", func() {}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p2ptest.Bubble(t, func(t *testing.T) {
+				n := stakedNode(t, nil)
+				old := n.propose()
+				n.stepMs.Store(-slowMs)
+				query, meanwhile := story(n, old)
+				defer after(time.Second, meanwhile)()
+				n.get(accountPath(shop)+"?at=finalized&"+query).wantProblem(503, rest.CodeSyncing)
+			})
+		})
+	}
+}
+
 // Its proposer was late, so it may hold what was paid after the call.
 func TestNowHasABlockThatComesDuringTheWaitAndIsDatedBefore(t *testing.T) {
 	for name, lateMs := range map[string]uint64{"slow": 600, "hung": 20_000} {
@@ -187,4 +218,18 @@ func TestKnownIssueAPlainReadGivesAStaleHeadJustAfterACut(t *testing.T) {
 
 func TestKnownIssueACutOffNodeGivesAFinalizedBlockOfAnyAge(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) { knownissue.Shows(t, staleness(t, "finalized", 24*time.Hour)) })
+}
+
+func TestKnownIssueACutOffNodeWithASlowClockExceedsAMaxAge(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		n := stakedNode(t, nil)
+		n.stepMs.Store(-60_000)
+		n.get("/v1/status") // It notices the jump, which is long past by the next call.
+		n.nowMs.Add(70_000)
+		var symptom error
+		if n.get(accountPath(shop)+"?at=finalized&max_age=30s").status == 200 {
+			symptom = errors.New("it answers from a block that is 70 s old")
+		}
+		knownissue.Shows(t, symptom)
+	})
 }

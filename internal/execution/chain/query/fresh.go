@@ -3,9 +3,19 @@ package query
 import (
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
+
+// CheckClock fails while a quorum's blocks show that the clock is slow. Old blocks then seem fresh by it.
+func (r *Reader) CheckClock() error {
+	m := r.peek()
+	if m.signals.ClockBehind.Left(m.at) > 0 || m.Final != nil && m.Final.Header.TimeMs > m.at.WallMs()+uint64(clock.Tolerance.Milliseconds()) {
+		return readiness.ClockBehind().Err()
+	}
+	return nil
+}
 
 // CheckFresh returns nil if the finalized block may answer a fresh read that was asked at askedMs. It rests on that
 // block's date alone, so it holds even while the node wrongly believes that it is in touch.
