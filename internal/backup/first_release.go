@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 )
 
@@ -60,9 +61,21 @@ func closeEach(files []source) {
 // fillJournal gives a draft's journal the transfers that its engine would not find otherwise: those of a second mempool
 // in the backup, and the home's own if the backup is of the first release.
 func fillJournal(dir home.Home, draft string, write JournalWriter) error {
-	from := filepath.Join(draft, restoredMempool)
-	if _, err := os.Stat(filepath.Join(draft, mempoolFolder)); errors.Is(err, fs.ErrNotExist) {
-		from = dir.MempoolDir()
+	journal := filepath.Join(draft, journalFolder)
+	if _, err := os.Stat(filepath.Join(draft, restoredMempool)); !errors.Is(err, fs.ErrNotExist) {
+		if err := write(dir, filepath.Join(draft, restoredMempool), journal); err != nil {
+			return err
+		}
 	}
-	return write(dir, from, filepath.Join(draft, journalFolder))
+	if !mayBeOfFirstRelease(draft) {
+		return nil
+	}
+	return write(dir, dir.MempoolDir(), journal)
+}
+
+// mayBeOfFirstRelease goes by the store's format. The folders cannot tell, since a home that has gone back to that
+// release still has this one's mempool, and so do its backups.
+func mayBeOfFirstRelease(draft string) bool {
+	const firstFormat = "engine/10"
+	return disk.CheckFormat(disk.Config{Dir: filepath.Join(draft, storeFolder), Format: firstFormat}) == nil
 }

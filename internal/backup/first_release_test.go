@@ -14,11 +14,12 @@ import (
 
 func TestABackupOfTheFirstReleasesHomeHoldsItsWaitingTransfers(t *testing.T) {
 	dir, waiting := newHome(t), []byte("a waiting transfer")
-	store := openCounter(t, dir)
-	must(t, errors.Join(store.set(7), store.db.Close()))
+	store, err := disk.Open(disk.Config{Dir: dir.DataDir(home.EnginePart), Format: "engine/10"})
+	must(t, err)
+	must(t, store.Close())
 	must(t, home.WriteFile(filepath.Join(dir.DataDir(home.EnginePart), "pool", "1.log"), waiting, 0o600))
 	var file bytes.Buffer
-	_, err := backup.Write(t.Context(), dir, &file)
+	_, err = backup.Write(t.Context(), dir, &file)
 	must(t, err)
 	restored := home.Home(t.TempDir())
 	must(t, backup.Restore(restored, bytes.NewReader(file.Bytes()), func(_ home.Home, _, journal string) error {
@@ -57,6 +58,29 @@ func TestABackupHoldsTheTransfersOfARestoreThatNoEngineHasStartedOn(t *testing.T
 		}))
 		if _, err := os.Stat(backup.RestoredMempoolDir(restored)); err != nil || copied != second {
 			t.Errorf("of %d mempools, %d went to the journal, and of the first: %v", second+1, copied, err)
+		}
+	}
+}
+
+func TestASecondReturnToTheFirstReleaseKeepsTheHomesWaitingTransfers(t *testing.T) {
+	for format, want := range map[string]bool{"engine/10": true, "engine/11": false} {
+		dir := newHome(t)
+		// The first return leaves a mempool beside the first release's store.
+		for _, config := range []disk.Config{{Dir: dir.DataDir(home.EnginePart), Format: format}, {Dir: dir.MempoolDir()}} {
+			db, err := disk.Open(config)
+			must(t, err)
+			must(t, db.Close())
+		}
+		var file bytes.Buffer
+		_, err := backup.Write(t.Context(), dir, &file)
+		must(t, errors.Join(err, os.RemoveAll(dir.DataDir(home.EnginePart))))
+		copied := false
+		must(t, backup.Restore(dir, &file, func(_ home.Home, from, _ string) error {
+			copied = copied || from == dir.MempoolDir()
+			return nil
+		}))
+		if copied != want {
+			t.Errorf("%s: the home's mempool went to the journal: %v", format, copied)
 		}
 	}
 }
