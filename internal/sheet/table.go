@@ -35,6 +35,7 @@ type Table struct {
 	fromLine  uint64 // Titles and the header are above it.
 	cells     int    // Of the header, or else of the first row.
 	filled    []int  // The columns of those cells that are not empty.
+	gaps      []int  // Those of the empty ones, if no header says which columns matter.
 	accounts  []int  // The columns that have an account in any of the first rows.
 }
 
@@ -76,6 +77,9 @@ func FindTable(start []byte, isSurelyHeader func(Row) bool) (*Table, error) {
 		model = t.First
 	}
 	t.cells, t.filled = len(model), model.Where(isFilled)
+	if t.Header == nil {
+		t.gaps = model.Where(func(cell string) bool { return !isFilled(cell) })
+	}
 	t.placeLoneCells(lone)
 	t.accounts = t.First.Where(isLikeAccount)
 	if len(t.filled) > 2 { // The first row may lack its own account, and have another.
@@ -154,6 +158,8 @@ func (t *Table) Rows(text []byte, linesBefore uint64, found *Faults) iter.Seq2[u
 			case line < t.fromLine || !slices.ContainsFunc(row, isFilled):
 			case t.isTooWide(row):
 				found.Add(line, errors.New("it has more cells than the first row; a cell with a comma in it must be in quotation marks"))
+			case slices.ContainsFunc(t.gaps, func(column int) bool { return Row(row).Cell(column) != "" }):
+				found.Add(line, errors.New("it fills a column that the first row leaves empty; add a header that names the columns"))
 			case slices.ContainsFunc(row, hasSwallowedARow):
 				found.Add(line, errors.New("a cell has swallowed the next row; look for a stray quotation mark"))
 			case !yield(line, row):
@@ -170,7 +176,9 @@ func (t *Table) isTooWide(row Row) bool {
 }
 
 var (
-	splitPattern = regexp.MustCompile(`^[^,]*\d,\d{1,3}(\.\d+)?( ?[A-Z]+)?$`)
+	// splitPattern lets any text follow the number, since no list has every way to write a unit. Only further digits
+	// in the same word show that the second cell is something else, such as a date or a reference.
+	splitPattern = regexp.MustCompile(`^[^,]*\d,\d{1,3}(\.\d+)?([eE][+-]\d+)?\D*($|[\s\pZ])`)
 	// endedPattern finds a point that cannot mark thousands. No number goes on after its decimals.
 	endedPattern = regexp.MustCompile(`\.(\d{1,2}|\d{4,})$`)
 )
