@@ -44,10 +44,13 @@ func undoesPlan(held, next *network.Revision) bool {
 		return false
 	case to != none && !slices.Contains(held.EarlierPlans(), to): // The signers chose this plan, and did not inherit it.
 		return false
-	case from != none: // Whatever is made from a file lists its plan.
-		return !slices.Contains(next.EarlierPlans(), from)
+	case from != none && !slices.Contains(next.EarlierPlans(), from): // Whatever is made from a file lists its plan.
+		return true
+	case from != none && !slices.Contains(held.EarlierPlans(), from): // No older file could have passed that plan on.
+		return false
 	}
-	// Calling the handoff off leaves no such trace. But the command that names signers changes no plan.
+	// Calling the handoff off leaves no such trace, and neither does going back to a plan, since older files list it too.
+	// But the command that names signers changes no plan.
 	return !sameSigners(held.Signers(), next.Signers())
 }
 

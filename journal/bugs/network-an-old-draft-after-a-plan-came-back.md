@@ -1,0 +1,13 @@
+# An old file's draft called off a day that had been set again
+
+**Who found it.** A model that tested the operator's tools.
+
+**How it showed.** The day was set, called off, and set again with the same threshold. `network install` then took a change of signers that was made from the file that called it off, and the node had no threshold.
+
+**Cause.** [The check](network-a-draft-from-an-old-file.md) held that a file which lists the home's plan was made from the home's file. Once a plan has come back, older files list it too.
+
+**Fix.** The list is proof only if the home's file does not list its own plan. Otherwise the rule is the one for a day that is called off: no command changes both the plan and the signers, so a file that does is refused.
+
+**Test.** `TestAFileThatInheritsAnOldPlanIsNotInstalled`.
+
+**Cost.** Signers who change both by hand, after a file whose plan was not new, need two files or `--undo`.
