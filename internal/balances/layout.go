@@ -33,6 +33,9 @@ func findLayout(start []byte, options Options) (*layout, error) {
 	if err != nil {
 		return nil, err
 	}
+	if c := options.Currency; c != nil {
+		table.Decimals = int(c.Decimals)
+	}
 	l := &layout{Table: table, currency: options.Currency, unchecked: options.Unchecked}
 	if err := l.chooseColumns(); err != nil {
 		return nil, &sheet.LineError{Line: table.FirstLine, Cause: err}

@@ -30,6 +30,8 @@ type Table struct {
 	// Header is nil if there is none. First is the first row with an account, and is on FirstLine.
 	Header, First Row
 	FirstLine     uint64
+	// Decimals is how many the table's currency has. It is for the caller to set.
+	Decimals int
 
 	separator rune
 	fromLine  uint64 // Titles and the header are above it.
@@ -178,7 +180,7 @@ func (t *Table) isTooWide(row Row) bool {
 var (
 	// splitPattern lets any text follow the number, since no list has every way to write a unit. Only further digits
 	// in the same word show that the second cell is something else, such as a date or a reference.
-	splitPattern = regexp.MustCompile(`^[^,]*\d,\d{1,3}(\.\d+)?([eE][+-]\d+)?\D*($|[\s\pZ])`)
+	splitPattern = regexp.MustCompile(`^[^,]*\d,(\d+)(\.\d+)?([eE][+-]\d+)?\D*($|[\s\pZ])`)
 	// endedPattern finds a point that cannot mark thousands. No number goes on after its decimals.
 	endedPattern = regexp.MustCompile(`\.(\d{1,2}|\d{4,})$`)
 )
@@ -186,7 +188,12 @@ var (
 // MayBeSplit reports whether a cell and the next could be one number, typed with a comma and no quotation marks.
 func (t *Table) MayBeSplit(row Row, column int) bool {
 	cell := row.Cell(column)
-	return t.separator == ',' && splitPattern.MatchString(cell+","+row.Cell(column+1)) && !endedPattern.MatchString(cell)
+	if t.separator != ',' {
+		return false
+	}
+	const groupDigits = 3
+	parts := splitPattern.FindStringSubmatch(cell + "," + row.Cell(column+1))
+	return parts != nil && len(parts[1]) <= max(groupDigits, t.Decimals) && !endedPattern.MatchString(cell)
 }
 
 // EndLinesWithLF mends text whose lines end in CR alone, as a spreadsheet's "CSV (Macintosh)" does.

@@ -49,6 +49,9 @@ func Read(csv io.Reader, amounts Amounts) (rows []Row, _ error) {
 	if err != nil {
 		return nil, err
 	}
+	if c := amounts.Currency; c != nil {
+		table.Decimals = int(c.Decimals)
+	}
 	l, err := findLayout(table, amounts)
 	if err != nil {
 		return nil, &sheet.LineError{Line: table.FirstLine, Cause: err}

@@ -143,3 +143,15 @@ func TestANumberAfterTheAmountIsRefusedOnlyIfItCouldBePartOfIt(t *testing.T) {
 		}
 	}
 }
+
+func TestACommaMaySplitOffAsManyDigitsAsTheCurrencyHasDecimals(t *testing.T) {
+	fine := *lar
+	fine.Decimals = 6
+	for cells, want := range map[string]string{
+		"12,5000": "could be one amount", "12,500001 LAR": "could be one amount", "12,5000001": "=12000000",
+	} {
+		if got := readText("address,amount,memo\n@A,"+cells, Amounts{Currency: &fine, Unit: "LAR"}); !strings.Contains(got, want) {
+			t.Errorf("%s: want %q, got %s", cells, want, got)
+		}
+	}
+}
