@@ -56,10 +56,12 @@ func (r *run) shareCores() error {
 	for _, n := range r.nodes {
 		n.cores.own = all[:r.NodeCores]
 	}
-	shared := max(r.NodeCores, min((1+lentMax)*r.NodeCores, len(all)-labCores))
-	r.sharedCores = all[:shared]
-	r.say("the nodes share the cores %v and may be lent %v, and the lab has %v", all[:r.NodeCores], all[r.NodeCores:shared], all[shared:])
-	return confineProcess(os.Getpid(), all[shared:])
+	lab := all[r.NodeCores:]
+	if shared := min((1+lentMax)*r.NodeCores, len(all)-labCores-1); shared > r.NodeCores {
+		r.sharedCores, r.timedCore, lab = all[:shared], all[shared], all[shared+1:]
+	}
+	r.say("the nodes share the cores %v, and the lab has %v", all[:r.NodeCores], lab)
+	return confineProcess(os.Getpid(), lab)
 }
 
 // keepCold plays a state that is far larger than memory, by dropping a node's files from the system's cache again and again.

@@ -7,7 +7,7 @@ import (
 	"os"
 )
 
-func ownCores() []int            { return nil }
-func confineThread([]int) error  { return errors.ErrUnsupported }
+func ownCores() []int                 { return nil }
+func confineThread([]int) error       { return errors.ErrUnsupported }
 func confineProcess(int, []int) error { return errors.ErrUnsupported }
-func evict(*os.File) error       { return errors.ErrUnsupported }
+func evict(*os.File) error            { return errors.ErrUnsupported }

@@ -3,6 +3,7 @@ package rehearse
 import (
 	"context"
 	"crypto/ed25519"
+	"runtime"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/lab/scenario"
@@ -12,9 +13,11 @@ const (
 	// referenceChecks is how many signatures Go checks in a second on one of the cores that [Options.NodeCores] counts.
 	referenceChecks = 15_000
 	// labCores are never lent to the nodes.
-	labCores = 4
+	labCores = 3
 	// lentMax is the most cores that are lent, for each of the nodes' own.
 	lentMax = 2
+	// memorySeconds bounds a debt, and the credit of a fast spell, in seconds of the nodes' own cores.
+	memorySeconds = 2
 )
 
 // A debt is the work that a slow machine has kept from the nodes, in seconds of a reference core.
@@ -28,17 +31,23 @@ type debt struct {
 func (d *debt) afterSecond(speed float64) int {
 	repaid := float64(d.lent) * speed
 	d.repaid += repaid
-	d.owed = max(0, d.owed+float64(d.own)*(1-speed)-repaid)
-	d.lent = min(d.spare, int(d.owed))
+	bound := float64(memorySeconds * d.own)
+	d.owed = min(bound, max(-bound, d.owed+float64(d.own)*(1-speed)-repaid))
+	d.lent = min(d.spare, max(0, int(d.owed)))
 	return d.lent
 }
 
 // repayLostWork lends the nodes spare cores while the machine is slow, so that a run on full cores tests the nodes and not their host.
 func (r *run) repayLostWork(ctx context.Context) {
-	d := debt{own: r.NodeCores, spare: len(r.sharedCores) - r.NodeCores}
-	if d.spare == 0 {
+	if r.sharedCores == nil {
 		return
 	}
+	runtime.LockOSThread() // Never unlocked, so the confined thread ends with this goroutine.
+	if err := confineThread([]int{r.timedCore}); err != nil {
+		r.problem("the machine cannot be timed: %v", err)
+		return
+	}
+	d := debt{own: r.NodeCores, spare: len(r.sharedCores) - r.NodeCores}
 	for ctx.Err() == nil {
 		dealt := r.sharedCores[:d.own+d.afterSecond(timeASecond())]
 		for _, n := range r.nodes {
@@ -47,7 +56,7 @@ func (r *run) repayLostWork(ctx context.Context) {
 			}
 		}
 	}
-	r.say("the machine's slowness was made up with %.0f seconds of a reference core, and %.0f are still owed", d.repaid, d.owed)
+	r.say("the machine's slowness was made up with %.0f seconds of a reference core; timing it took one of the lab's cores", d.repaid)
 }
 
 // timeASecond returns the machine's speed, as a share of the reference. It goes by the wall clock, so it counts what a

@@ -22,7 +22,7 @@ func TestNodesOnASlowMachineGetTheWorkOfTheirCoresAndNoMore(t *testing.T) {
 
 func TestAMachineOfTheReferenceSpeedOrMoreLendsNothing(t *testing.T) {
 	d := debt{own: 4, spare: 8}
-	for _, speed := range []float64{1, 1.6, 1} {
+	for _, speed := range []float64{1, 1.6, 1, 0.5} {
 		if lent := d.afterSecond(speed); lent != 0 {
 			t.Errorf("at a speed of %v it lent %d cores", speed, lent)
 		}

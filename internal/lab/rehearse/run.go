@@ -85,8 +85,10 @@ type run struct {
 	late bool
 	// postponed is true if the nodes were first given an earlier threshold than the run's.
 	postponed bool
-	// sharedCores are the [Options.NodeCores], and then those that may be lent.
+	// sharedCores are the [Options.NodeCores], and then those that may be lent. It is nil if there are none to lend.
 	sharedCores []int
+	// timedCore is kept for timing the machine, so that neither the nodes nor the lab can make it seem slow.
+	timedCore int
 
 	client, admin, engineAdmin *observe.Client
 	archive                    *observe.Archive

@@ -1,6 +1,6 @@
 // A node that has finalized nothing for 3 s may end the calls that it has held for 2 s.
 const [SILENCE_MS, HOLD_MS, STEP_MS] = [3000, 2000, 100];
-// A silence excuses only a call that ended within 2 s of it, unless its node's answers are known to have been slower.
+// A silence excuses only a call that ended within 2 s of it, or up to 4 s if its node's answers are known to have been late.
 const [ANSWER_MS, TOGETHER_MS] = [2000, 500];
 
 // A status that names a lower block than an earlier answer was made before that answer came. So one that came
@@ -8,7 +8,7 @@ const [ANSWER_MS, TOGETHER_MS] = [2000, 500];
 function answerMs(at, statuses) {
   const overtakenAt = (slow) => statuses.find(({ at: then, body }) => then > slow.sent && body.finalized.height > slow.body.finalized.height)?.at;
   const delays = statuses.filter((status) => Math.abs(status.at - at) <= TOGETHER_MS).map((slow) => slow.at - (overtakenAt(slow) ?? slow.at));
-  return ANSWER_MS + Math.max(0, ...delays);
+  return ANSWER_MS + Math.min(ANSWER_MS, Math.max(0, ...delays));
 }
 
 // mayBeReleased judges a held call by the answers to /v1/status. It is false before any block is final, and if its node
