@@ -115,7 +115,7 @@ func (c *Client) refundByStep(ctx context.Context, signer Signer, paid refundabl
 		}
 		order := Order{Steps: []ledger.Step{step}, Reference: step.Reference, Urgent: urgent}
 		var least, suggested ledger.Amount
-		if least, suggested, why = c.fees(ctx, order); why != nil {
+		if least, suggested, why = c.provedFees(ctx, order); why != nil {
 			continue
 		}
 		// Callers who come at the same time sign the same bundle, and so pay one fee between them.
@@ -124,7 +124,7 @@ func (c *Client) refundByStep(ctx context.Context, signer Signer, paid refundabl
 		if err != nil {
 			return status, err
 		}
-		// A liar can hold the fee down, so one that has waited is signed again at the highest suggestion.
+		// A liar can hold the fee down, so one that has waited is signed again at the highest suggestion that blocks bear out.
 		waiting, stop := context.WithTimeout(ctx, raiseAfter)
 		sent, err := c.insist(waiting, bundle)
 		waited := waiting.Err() != nil

@@ -34,7 +34,7 @@ var (
 //
 // The fee is part of the id, so callers must agree on it too, and they take it from those blocks. It is the
 // genesis's least, or the highest fee of a raise in an earlier window: a payment from the signer to itself, with the
-// refund's reference. A caller sends one if its refund waits while a node suggests more, within the usual limit.
+// refund's reference. A caller sends one if its refund waits while a node suggests more, as far as blocks bear that out.
 func (c *Client) refundPlainly(
 	ctx context.Context, signer Signer, paid refundable, reference ledger.Reference,
 ) (status rest.TransferStatus, err error) {
@@ -140,7 +140,7 @@ func (c *Client) settleRefund(ctx context.Context, signer Signer, refund refundT
 // raise reports whether a block has taken one. It is urgent, or one lying node could hold the refund back for ever.
 func (c *Client) raise(ctx context.Context, signer Signer, refund refundTerms) (bool, error) {
 	order := Order{Payee: refund.Payer, Amount: 1, Reference: refund.Reference, Urgent: true}
-	least, suggested, err := c.fees(ctx, order)
+	least, suggested, err := c.provedFees(ctx, order)
 	if err != nil {
 		return false, err
 	}

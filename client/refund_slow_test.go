@@ -41,6 +41,12 @@ func TestARefundOutbidsAFloodAndIsStillPaidOnce(t *testing.T) {
 			paid, _ := nodes.Settle(ctx, transfer)
 			chain.mu.Lock()
 			chain.floor = floor
+			chain.crowd = func(at time.Time) ledger.Amount {
+				if fee := c.flood(at.Sub(began)); fee > priceMultipleMax { // A cheaper flood need not show in blocks.
+					return (fee - 1) * least
+				}
+				return 0
+			}
 			chain.mu.Unlock()
 
 			var callers sync.WaitGroup

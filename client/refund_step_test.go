@@ -173,6 +173,25 @@ func TestARefundStepOutbidsAFloodThatALiarHides(t *testing.T) {
 	})
 }
 
+func TestALiarCannotMakeARefundStepDear(t *testing.T) {
+	for _, alone := range []bool{false, true} {
+		simulate(t, func(_ context.Context, t *testing.T, v vectors) {
+			chain, least := newTill(v), v.Network.Genesis.MinFee
+			chain.floor = 2 * least
+			nodes := []fake{{answer: chain.answer, status: func(s *rest.Status) { s.SuggestedFee = 100 * least }}}
+			if !alone {
+				nodes = append(nodes, fake{answer: chain.answer})
+			}
+			_, err := v.connect(t, trusting, nodes...).Refund(t.Context(), chain.seller, chain.sale.ID(chain.chainID))
+			if err != nil || len(chain.feed) != 1 {
+				t.Fatalf("%d bundles were paid: %v", len(chain.feed), err)
+			} else if fee := chain.feed[0].Fee; fee != 3*4*least {
+				t.Errorf("among %d nodes it paid %s, where the least is %s", len(nodes), fee, 3*least)
+			}
+		})
+	}
+}
+
 func TestARefundStepIsSentOnlyIfItsFeeAndDepositsAreCovered(t *testing.T) {
 	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
 		chain := newTill(v)

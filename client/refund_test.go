@@ -25,6 +25,8 @@ type ticking struct {
 	chainID wire.Hash
 	// floor is the fee below which a transfer is turned away at the moment. It may be nil.
 	floor func() ledger.Amount
+	// crowd is the fee of the transfers that fill a block with that date, or zero if none do. It may be nil.
+	crowd func(time.Time) ledger.Amount
 	// poor says whether every payer has just enough for a fee at the moment.
 	poor atomic.Bool
 	// lag is how far its time is behind the client's.
@@ -55,6 +57,9 @@ func (c *ticking) advance() (last *ledger.Header) {
 				c.heights[id], block.Body.Transfers = block.Header.Height, append(block.Body.Transfers, transfer)
 			}
 		}
+		if c.crowd != nil {
+			block.Body.Transfers = append(block.Body.Transfers, crowdPaying(c.crowd(time.UnixMilli(int64(block.Header.TimeMs))))...)
+		}
 		block.Body.Outcomes = make([]ledger.Outcome, len(block.Body.Transfers))
 		if c.poor.Load() {
 			block.Body.Outcomes = slices.Repeat([]ledger.Outcome{ledger.Declined}, len(block.Body.Transfers))
@@ -64,12 +69,22 @@ func (c *ticking) advance() (last *ledger.Header) {
 	}
 }
 
+func crowdPaying(fee ledger.Amount) []ledger.Transfer {
+	if fee == 0 {
+		return nil
+	}
+	return slices.Repeat([]ledger.Transfer{{Payer: shop, Payee: shop, Amount: 1, Fee: fee}}, pricedWeightMin)
+}
+
 func (c *ticking) answer(r *http.Request) any {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	last := c.advance()
 	if r.URL.Path == "/v1/ledger" {
-		from, _ := strconv.Atoi(r.URL.Query().Get("from"))
+		from, err := strconv.Atoi(r.URL.Query().Get("from"))
+		if err != nil {
+			from = int(last.Height)
+		}
 		return &rest.Run{Blocks: c.blocks[min(from, len(c.blocks)):min(from+7, len(c.blocks))]}
 	}
 	if strings.HasPrefix(r.URL.Path, "/v1/accounts/") {
@@ -194,6 +209,51 @@ func TestALiarCannotHaveOneRaiseAfterAnotherSigned(t *testing.T) {
 			}
 			if raises := chain.feesPaid(seller.Address(), seller.Address()); len(raises) != 1 {
 				t.Errorf("%s: one call paid raises of %v", name, raises)
+			}
+		})
+	}
+}
+
+// Twice the least fee would get in, and the liar suggests 100 times.
+func TestARefundIsRaisedOnlyAsFarAsBlocksBearOut(t *testing.T) {
+	for name, c := range map[string]struct {
+		price, want ledger.Amount
+		over        bool
+	}{
+		"blocks have room":            {price: 0, want: 4},
+		"they are full at the least":  {price: 1, want: 4},
+		"they are full at five times": {price: 5, want: 20},
+		"the liar is right":           {price: 90, want: 100},
+		"it shows an earlier flood":   {price: 90, want: 4, over: true},
+	} {
+		simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+			chain, seller, least, began := newTicking(v), KeyFromSeed([32]byte{9}), v.Network.Genesis.MinFee, time.Now()
+			chain.crowd = func(at time.Time) ledger.Amount {
+				if since := at.Sub(began); since > 10*time.Minute || since > time.Minute && (c.over || since < 8*time.Minute) {
+					return 0
+				}
+				return c.price * least
+			}
+			onTime := func(c *Config) { c.TrustNodes, c.Now = true, time.Now }
+			calm := v.connect(t, onTime, fake{answer: chain.answer})
+			transfer, _ := calm.Sign(ctx, payer, Order{Payee: seller.Address(), Amount: 1250})
+			paid, _ := calm.Settle(ctx, transfer)
+			time.Sleep(8 * time.Minute)
+			chain.mu.Lock()
+			chain.floor = func() ledger.Amount { return 2 * least }
+			chain.mu.Unlock()
+
+			liar := fake{status: func(s *rest.Status) { s.SuggestedFee = 100 * least }, answer: func(r *http.Request) any {
+				if c.over && r.URL.Query().Get("from") == "finalized" {
+					chain.mu.Lock()
+					defer chain.mu.Unlock()
+					return &rest.Run{Blocks: chain.blocks[4:5]}
+				}
+				return chain.answer(r)
+			}}
+			_, err := v.connect(t, onTime, fake{answer: chain.answer}, liar).Refund(t.Context(), seller, paid.ID)
+			if fees := chain.feesPaid(seller.Address(), payer.Address()); err != nil || !slices.Equal(fees, []ledger.Amount{c.want * least}) {
+				t.Errorf("%s: refunds were paid with the fees %v, where the least is %s: %v", name, fees, least, err)
 			}
 		})
 	}

@@ -20,6 +20,7 @@ import { fresh, stopwatch, type Chain } from "./fresh.js";
 import type { Node } from "./node.js";
 import { HEDGE_DELAY_MS, Nodes } from "./nodes.js";
 import { Payroll, SAVED_FOR_OTHERS, type PayAllOptions, type Totals } from "./payroll.js";
+import { provedFees } from "./price.js";
 import { chainIdOf, unambiguous, type NetworkFile } from "./receipt/network.js";
 import type { CheckpointStore } from "./receipt/trust.js";
 import { Verifier } from "./receipt/verifier.js";
@@ -242,7 +243,7 @@ export class Client {
     await this.#ready(options.signal);
     const firstFee = fromDecimal("the least fee", this.#network.genesis.min_fee);
     const fees = async (order: OrderTerms, signal: AbortSignal) =>
-      this.#fees.quote(await this.status(signal), order, signal);
+      provedFees(this.#chain, await this.#fees.quote(await this.status(signal), order, signal), signal);
     return refund(this.#chain, signer, { id, firstFee, fees }, options);
   }
 

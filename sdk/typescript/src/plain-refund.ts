@@ -5,7 +5,7 @@
 //
 // The fee is part of the id, so callers must agree on it too, and they take it from those blocks. It is the genesis's
 // least, or the highest fee of a raise in an earlier window: a payment from the signer to itself, with the refund's
-// reference. A caller sends one if its refund waits while a node suggests more, within the usual limit.
+// reference. A caller sends one if its refund waits while a node suggests more, as far as blocks bear that out.
 import { hexToBytes } from "@noble/hashes/utils.js";
 import type { Account, Problem, Transfer, TransferStatus } from "./api.js";
 import { fromDecimal, toHex } from "./bytes.js";

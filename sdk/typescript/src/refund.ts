@@ -8,8 +8,8 @@ import { fromHex, hash, toHex } from "./bytes.js";
 import { ensure, NotFreshError, NotRefundableError, NotWholeError, UnavailableError } from "./errors.js";
 import { fresh, type Chain } from "./fresh.js";
 import type { Node } from "./node.js";
-import { HEDGE_DELAY_MS } from "./nodes.js";
 import { INSIST, RAISE_AFTER_MS, refundPlainly, uncovered, WINDOW_MS, type AskFees } from "./plain-refund.js";
+import { fastByMs } from "./price.js";
 import { accountKey } from "./receipt/balance.js";
 import { accountSet, anyWithBlock, entriesOf, fetchRun, transferAt } from "./run.js";
 import { lookup, search } from "./search.js";
@@ -117,9 +117,7 @@ async function refundByStep(given: Chain, signer: Signer, asked: Asked, signal: 
   };
   for (; !signal.aborted; await pause(RETRY_PAUSE_MS, signal)) {
     if (aheadMs > 0 || cause.errors.some((why) => why instanceof NotFreshError && why.clockIsFast)) {
-      const answering = await nodes.ranked(signal, HEDGE_DELAY_MS).catch(() => []);
-      const latestMs = Math.max(0, ...answering.map(({ status }) => status?.time_ms ?? 0));
-      aheadMs = latestMs > 0 ? Math.max(0, given.now() - latestMs) : 0;
+      aheadMs = await fastByMs(given, signal);
     }
     const state = await readState(chain, steps.refund(sale, sale.amount, reference), signal).catch(later);
     if (!state || state.height < declinedAt) continue;
@@ -144,7 +142,7 @@ async function refundByStep(given: Chain, signer: Signer, asked: Asked, signal: 
     const expires_at_ms =
       (Math.floor(Math.max(state.timeMs, Date.now() - aheadMs) / WINDOW_MS) + 2) * WINDOW_MS + rejections;
     const bundle = await cosign(nodes.chainId!, signer, { ...unsigned, fee: String(fee), expires_at_ms, reference });
-    // A liar can hold the fee down, so one that has waited is signed again at the highest suggestion.
+    // A liar can hold the fee down, so one that has waited is signed again at the highest suggestion that blocks bear out.
     const waiting = new Deadline(RAISE_AFTER_MS, signal);
     const outcome = await settle(nodes, verifier, bundle, { ...INSIST, signal: waiting.signal }).catch((error) => {
       waiting.end();

@@ -2,7 +2,7 @@
 import { concatBytes, hexToBytes } from "@noble/hashes/utils.js";
 import { decodeAddress, encodeAddress } from "./address.js";
 import type { FeedEntry, Step } from "./api.js";
-import { BUNDLE_FIXED_BYTES, decodeSteps, holdsOpenedBy, splitSteps, type Unsigned } from "./bundle.js";
+import { BUNDLE_FIXED_BYTES, decodeSteps, holdsOpenedBy, splitSteps, weightOf, type Unsigned } from "./bundle.js";
 import { hash, toHex } from "./bytes.js";
 import { CutShortError, ensure, hasCode } from "./errors.js";
 import type { Node } from "./node.js";
@@ -168,6 +168,16 @@ function listsOf(body: Uint8Array) {
   const fixedBytes = new Struct(body, OFFSET_BYTES).uint32(0);
   const [encoded, outcomes, , withdrawals] = new Struct(body, fixedBytes).variable(0, 4, 8, 12);
   return { transfers: items(encoded).map((bytes) => new Struct(bytes, TRANSFER_FIXED_BYTES)), outcomes, withdrawals };
+}
+
+/** Returns the fee and the weight of each of a block's transfers. */
+export function feesIn({ body }: Block): { fee: bigint; weight: number }[] {
+  return listsOf(body).transfers.map((transfer) => {
+    const fee = transfer.uint64(72);
+    if (transfer.uint32(168) !== BUNDLE_FIXED_BYTES) return { fee, weight: 1 };
+    const [memo, steps] = new Struct(transfer.bytes, BUNDLE_FIXED_BYTES).variable(168, 172, 176);
+    return { fee, weight: weightOf(unsignedOf(transfer, memo, decodeSteps(steps))) };
+  });
 }
 
 /** Returns all that the id of an entry's transfer covers. */

@@ -29,6 +29,8 @@ function startChain(
   t.mock.method(performance, "now", now);
   const taken = new Map<string, { transfer: Transfer; height: number }>();
   const account = { balance: "1000000" };
+  /** What the liar suggests, and the fee of the transfers that fill a block with some date, if any do. */
+  const market = { lie: least, crowd: (_timeMs: number) => 0n };
   const last = () => Math.floor(now() / BLOCK_MS);
   const statusOf = (id: string) => {
     if (!taken.has(id)) return Response.json({ code: "unknown_transfer", detail: "" }, { status: 404 });
@@ -63,19 +65,22 @@ function startChain(
       return denied ? Response.json({ code: "unfunded", detail: "" }, { status: 409 }) : answer;
     }
     if (pathname === "/v1/status") {
-      const fees = { min_fee: `${least}`, suggested_fee: `${host === "liar" ? least : floor()}` };
+      const fees = { min_fee: `${least}`, suggested_fee: `${host === "liar" ? market.lie : floor()}` };
       return Response.json({ chain_id: chainId, rules: "upgraded", syncing: false, time_ms: now(), ...fees });
     }
     if (pathname.startsWith("/v1/accounts/")) return Response.json(host === "liar" ? { balance: "0" } : account);
     if (pathname !== "/v1/ledger") return statusOf(pathname.slice(-64));
-    const from = Number(searchParams.get("from"));
+    const from = searchParams.get("from") === "finalized" ? last() : Number(searchParams.get("from"));
     if (from > last()) return new Response(Uint32Array.of(8, 8));
     const held = [...taken.values()].filter(({ height }) => height === from).map(({ transfer }) => transfer);
+    const [fee, [sample]] = [market.crowd(from * BLOCK_MS), taken.values()];
+    if (fee > 0n) held.push(...Array(512).fill({ ...sample!.transfer, payee: customer.address, fee: `${fee}` }));
     return runOf(from, from * BLOCK_MS, held);
   };
   return {
     account,
     clock,
+    market,
     client: new Client({ nodes: ["http://liar", "http://honest"], network, trustNodes: true, fetch }),
     feesPaid: (payer: string, payee: string) =>
       [...taken.values()].flatMap(({ transfer }) =>
@@ -101,7 +106,12 @@ const floods: Record<string, [floor: (minute: number) => bigint, refund: bigint,
 for (const [name, [floor, fee, raises]] of Object.entries(floods)) {
   test(`a refund outbids a flood and is still paid once: ${name}`, async (t) => {
     let flooded = false;
-    const { client, feesPaid, during } = startChain(t, () => least * (flooded ? floor(Date.now() / MINUTE_MS) : 1n));
+    const { client, feesPaid, during, market } = startChain(
+      t,
+      () => least * (flooded ? floor(Date.now() / MINUTE_MS) : 1n),
+    );
+    // A flood of up to four times the least fee need not show in blocks.
+    market.crowd = (timeMs) => (floor(timeMs / MINUTE_MS) > 4n ? least * (floor(timeMs / MINUTE_MS) - 1n) : 0n);
     const paid = await during(client.pay(customer, { payee: seller.address, amount: 1250n }));
     assert.ok(paid.status === "finalized");
     const refund = () => client.refund(seller, paid.id, { timeoutMs: 25 * MINUTE_MS });
@@ -116,6 +126,24 @@ for (const [name, [floor, fee, raises]] of Object.entries(floods)) {
   });
 }
 
+for (const [price, fee] of [
+  [0n, 4n],
+  [1n, 4n],
+  [5n, 20n],
+  [90n, 100n],
+] as const) {
+  test(`a refund is raised only as far as blocks bear out: their price is ${price} times the least fee`, async (t) => {
+    let floor = least;
+    const { client, feesPaid, during, market } = startChain(t, () => floor);
+    const paid = await during(client.pay(customer, { payee: seller.address, amount: 1250n }));
+    floor = 2n * least;
+    market.lie = 100n * least;
+    market.crowd = (timeMs) => (timeMs < 5 * MINUTE_MS ? price * least : 0n);
+    assert.equal((await during(client.refund(seller, paid.id!))).status, "finalized");
+    assert.deepEqual(feesPaid(seller.address, customer.address), [fee]);
+  });
+}
+
 test("a refund is paid on a clock that is over a window fast", async (t) => {
   const { client, clock, during } = startChain(t, () => least);
   const paid = await during(client.pay(customer, { payee: seller.address, amount: 1250n }));
@@ -127,10 +155,11 @@ test("a refund is paid on a clock that is over a window fast", async (t) => {
 
 test("liars cannot have one raise after another signed", async (t) => {
   let floor = least;
-  const { client, feesPaid, during } = startChain(t, () => floor, "raises are unfunded");
+  const { client, feesPaid, during, market } = startChain(t, () => floor, "raises are unfunded");
   const paid = await during(client.pay(customer, { payee: seller.address, amount: 1250n }));
   assert.ok(paid.status === "finalized");
   floor = 100n * least;
+  market.crowd = () => 90n * least;
   const outcome = await during(client.refund(seller, paid.id, { timeoutMs: 5 * MINUTE_MS }));
   assert.equal(outcome.status, "unknown");
   assert.deepEqual(feesPaid(seller.address, seller.address), [100n]);
