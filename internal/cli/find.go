@@ -37,8 +37,8 @@ func findCommand() *cobra.Command {
 	// This lists payments in the order in which they were made. It is off because people mostly look for a recent one. Turn
 	// it on to page through a whole history. Nothing was measured, and it has no journal entry.
 	oldest := flags.Bool("oldest", false, "list the oldest first")
-	flags.Func("since", "look only at blocks from this `time` on: a date, a time, or a span from now such as -1h", func(text string) (err error) {
-		if query.Since, err = parseTime(text); err == nil && query.Since.After(time.Now()) {
+	flags.Func("since", "look only at blocks from this `time` on: a local date, a time, or a span from now such as -1h", func(text string) (err error) {
+		if query.Since, err = parseStart(text, time.Local); err == nil && query.Since.After(time.Now()) {
 			return errors.New("that is in the future; a span back from now has a minus, as in -1h")
 		}
 		return err

@@ -46,8 +46,8 @@ func openHoldCommand() *cobra.Command {
 	connect := p.sendingFlags(cmd)
 	p.payeeFlags(cmd)
 	var deadline time.Time
-	cmd.Flags().Func("deadline", "the last `time` for a capture: a date, a time, or a span from now such as 72h", func(text string) (err error) {
-		deadline, err = parseTime(text)
+	cmd.Flags().Func("deadline", "the last `time` for a capture: a local date, to its end, a time, or a span from now such as 72h", func(text string) (err error) {
+		deadline, err = parseDeadline(text, time.Local)
 		return err
 	})
 	require(cmd, "key", "to", "amount", "deadline")

@@ -76,8 +76,8 @@ func payCommand() *cobra.Command {
 	flags.BoolVar(&p.signOnly, "sign-only", false, "sign and save with no node at hand; send the file later with --save")
 	flags.StringVar(&p.until, "until", string(rest.Finalized),
 		"finalized; or included, to exit 0 on the nodes' word for a block that may be undone")
-	flags.Func("start", "sign a transfer that can apply only in the hour after this `time`, date, or span from now", func(text string) (err error) {
-		p.order.Start, err = parseTime(text)
+	flags.Func("start", "sign a transfer that can apply only in the hour after this `time`, local date, or span from now", func(text string) (err error) {
+		p.order.Start, err = parseStart(text, time.Local)
 		p.order.Lifetime = 0
 		return err
 	})

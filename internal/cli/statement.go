@@ -103,13 +103,11 @@ func (f *statementFlags) read(cmd *cobra.Command) (period statement.Period, err 
 
 // parseTime takes a date for the start of that day in the zone, and says so unless the user named the zone.
 func (f *statementFlags) parseTime(cmd *cobra.Command, text string) (time.Time, error) {
-	at, err := time.ParseInLocation(time.DateOnly, text, f.Zone)
+	date, err := time.Parse(time.DateOnly, text)
 	if err != nil {
 		return parseTime(text)
 	}
-	if at.Format(time.DateOnly) != text { // Summer time began at midnight, so the day began at one.
-		_, at = at.ZoneBounds()
-	}
+	at := startOf(date, f.Zone)
 	if !cmd.Flags().Changed("zone") {
 		logger(cmd).Info("for the days of another time zone, give --zone", "date", text, "begins", at.Format(time.RFC3339))
 	}
