@@ -15,7 +15,9 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/receipt"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 // What the nodes said is shown to a person, who could be told on a cleared screen to pay again.
@@ -195,7 +197,7 @@ func TestIncludedDoesNotStandAgainstTheOtherNodes(t *testing.T) {
 			{[]fake{included, {}, down}, false},
 			{[]fake{unfunded, included, included}, true},
 			{[]fake{{}, down, included, included}, true},
-			{[]fake{pending.with(legacy), included}, true},
+			{[]fake{included.with(legacy), included}, true},
 		} {
 			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 			got, err := v.connect(t, nil, c.nodes...).Include(ctx, r.Transfer)
@@ -243,12 +245,54 @@ func TestALiarThatSaysIncludedLateDoesNotUseUpTheOthersTime(t *testing.T) {
 	}
 }
 
-func TestKnownIssueALiarAmongLegacyNodesIsBelievedOfInclusion(t *testing.T) {
+func TestALoneUpgradedNodesIncludedNeedsALegacyWitness(t *testing.T) {
+	simulate(t, func(_ context.Context, t *testing.T, v vectors) {
+		r := &v.Valid[1]
+		included := saying(rest.TransferStatus{ID: r.ID, Status: rest.Included, Block: &r.Block})
+		declined := saying(rest.TransferStatus{ID: r.ID, Status: rest.Included, Block: &r.Block, WouldDecline: true})
+		unaware, witness := refusing(rest.CodeUnknownTransfer).with(legacy), included.with(legacy)
+		for name, c := range map[string]struct {
+			nodes  []fake
+			stands bool
+		}{
+			"one has seen the block":       {[]fake{unaware, witness, included}, true},
+			"none has":                     {[]fake{unaware, unaware, included}, false},
+			"the liar hides a decline":     {[]fake{included, declined.with(legacy)}, false},
+			"it may be a shadow block":     {[]fake{witness, included.with(func(s *rest.Status) { s.Phase = rest.PhaseStaked })}, false},
+			"only they have seen it":       {[]fake{witness, witness, saying(rest.TransferStatus{ID: r.ID, Status: rest.Pending})}, false},
+			"another node may be upgraded": {[]fake{witness, included, down}, false},
+		} {
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+			got, err := v.connect(t, nil, c.nodes...).Include(ctx, r.Transfer)
+			if cancel(); (err == nil) != c.stands || (got.Status == rest.Included) != c.stands {
+				t.Errorf("%s: %+v, %v", name, got, err)
+			}
+		}
+	})
+}
+
+// That takes no keys to see, so it is false even where a true one could not be checked. The SDK says the same.
+func TestAReceiptWhoseVoteDoesNotFitIsFalseInAnyEra(t *testing.T) {
+	v := readVectors(t)
+	for _, r := range v.Valid {
+		var proof receipt.Proof
+		if err := wire.Unmarshal(r.Proof, &proof); err != nil {
+			t.Fatal(err)
+		}
+		proof.BlockProof.Ancestry.Finality.Finalization.Statement.Position.Round++
+		r.Proof = wire.MustMarshal(&proof)
+		if _, err := v.connect(t, nil, down).verifier.Verify(t.Context(), nil, &r); !errors.Is(err, receipt.ErrInvalid) {
+			t.Errorf("in era %d: %v", r.Era, err)
+		}
+	}
+}
+
+func TestKnownIssueTwoLiarsAreBelievedOfInclusion(t *testing.T) {
 	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
-		r, honest := &v.Valid[1], refusing(rest.CodeUnfunded).with(legacy)
+		r := &v.Valid[1]
 		liar := saying(rest.TransferStatus{ID: r.ID, Status: rest.Included, Block: &r.Block})
 		var symptom error
-		if _, err := v.connect(t, nil, honest, honest, liar).Include(ctx, r.Transfer); err == nil {
+		if _, err := v.connect(t, nil, refusing(rest.CodeUnfunded), liar, liar).Include(ctx, r.Transfer); err == nil {
 			symptom = errors.New("the transfer of an empty wallet was called included")
 		}
 		knownissue.Shows(t, symptom)

@@ -28,7 +28,10 @@ const (
 // same one again, and do not sign another.
 var ErrUnknown = errors.New("the outcome is not known yet")
 
-var errSilent = errors.New("it has not answered")
+var (
+	errSilent        = errors.New("it has not answered")
+	errLegacySeconds = fmt.Errorf("%w, and a block of its chain holds the transfer", errLegacy)
+)
 
 // Settle sends a transfer until its outcome is proved final, which includes being rejected. The
 // status then has the receipt, unless the nodes are trusted.
@@ -44,7 +47,7 @@ func (c *Client) Settle(ctx context.Context, transfer ledger.Transfer) (rest.Tra
 // once two nodes say that a block holds the transfer. That has no proof, and the block may be orphaned. The other
 // nodes are first sent the transfer too, and may prove an outcome or say that it was declined. A silent one costs two seconds.
 // It waits on while more nodes say that no block holds the transfer, or as many refuse it. One node's word is enough only
-// if it is the only one named, not counting those that are passed over for their old rules.
+// if it is the only one named. Beside a single upgraded node the second may be on the old rules, until mining has ended.
 //
 // If that block declined the transfer, the status has WouldDecline and the error is [ErrUnknown].
 func (c *Client) Include(ctx context.Context, transfer ledger.Transfer) (rest.TransferStatus, error) {
@@ -231,6 +234,8 @@ func (c *Client) offer(ctx context.Context, i int, only []*payment, tell teller,
 				status, err = c.judge(ctx, node, p, claim)
 			}
 			node = node.after(err)
+		} else if p.untilIncluded && errors.Is(err, errLegacy) && c.seconds(ctx, node, p.id) {
+			err = errLegacySeconds
 		}
 		silence.Stop()
 		if tell(p, status, err); status.Final {
@@ -240,6 +245,19 @@ func (c *Client) offer(ctx context.Context, i int, only []*payment, tell teller,
 			return
 		}
 	}
+}
+
+// seconds reports whether a legacy node says that a block has applied a transfer. Its chain may be a shadow chain, so it
+// is sent nothing, its word counts only beside an upgraded node's, and not at all once any node says that mining has ended.
+func (c *Client) seconds(ctx context.Context, node Node, id wire.Hash) bool {
+	c.mu.Lock()
+	handedOff := c.handedOff
+	c.mu.Unlock()
+	if handedOff {
+		return false
+	}
+	claim, err := node.Transfer(ctx, id, 0)
+	return err == nil && claim.Status == rest.Included && !claim.WouldDecline
 }
 
 // restUntil waits for all the timers, and reports false if over is closed first.
@@ -335,12 +353,14 @@ func (t *tally) refused() bool {
 // has it pending may only be a block behind, so it takes more of those than of the claimants. Of refusals it takes as many.
 // And a claim needs a second witness if there could be one, since a liar's looks like any other while the rest are silent.
 func (t *tally) disputed() bool {
-	var including, pending, refusing, legacy int
+	var including, pending, refusing, legacy, seconding int
 	for _, r := range t.last {
 		switch {
 		case r == nil:
 		case errors.Is(r.err, errLegacy):
-			legacy++
+			if legacy++; errors.Is(r.err, errLegacySeconds) {
+				seconding++
+			}
 		case hasCode(r.err, rest.CodeUnfunded, rest.CodeFeeTooLow, rest.CodeNoBundlesYet, rest.CodePastExpiry):
 			refusing++
 		case r.status.Status == rest.Included:
@@ -349,7 +369,7 @@ func (t *tally) disputed() bool {
 			pending++
 		}
 	}
-	alone := including < min(2, len(t.last)-legacy)
+	alone := including < min(2, len(t.last)-legacy) || including+seconding < min(2, len(t.last))
 	return t.included != nil && !t.included.WouldDecline && (alone || pending+refusing > including || refusing >= max(including, 1))
 }
 

@@ -20,8 +20,8 @@ export class Nodes {
   readonly #trusted: boolean;
   /** The node that succeeded last, and so is asked first. */
   #preferred = 0;
-  /** The network file has validators, or some node has said that mining has ended. So there may be a shadow chain. */
-  #mayHaveHandedOff: boolean;
+  readonly #hasValidators: boolean;
+  #handedOff = false;
 
   constructor(
     urls: readonly string[],
@@ -34,11 +34,17 @@ export class Nodes {
     this.all = urls.map((url) => new Node(url, fetcher));
     this.chainId = chainId;
     this.#trusted = trusted;
-    this.#mayHaveHandedOff = hasValidators;
+    this.#hasValidators = hasValidators;
   }
 
+  /** Some node has said that mining has ended. */
+  get handedOff(): boolean {
+    return this.#handedOff;
+  }
+
+  /** There may be a shadow chain. */
   get mayHaveHandedOff(): boolean {
-    return this.#mayHaveHandedOff;
+    return this.#hasValidators || this.#handedOff;
   }
 
   get inOrder(): Node[] {
@@ -66,7 +72,7 @@ export class Nodes {
     if (survey.status.rules !== "legacy") return survey.status;
     const surveys = (await this.#surveyAll(0, signal)).map(({ survey }) => survey);
     signal?.throwIfAborted();
-    if (surveys.some((other) => (other.status ? upgraded(other) : this.#mayHaveHandedOff))) throw new LegacyNodeError();
+    if (surveys.some((other) => (other.status ? upgraded(other) : this.mayHaveHandedOff))) throw new LegacyNodeError();
     return survey.status;
   }
 
@@ -96,7 +102,7 @@ export class Nodes {
   async #surveyAll(graceMs: number, signal?: AbortSignal): Promise<{ node: Node; survey: Survey }[]> {
     const surveys = this.inOrder.map((node) => ({ node, survey: this.#survey(node) }));
     while (!signal?.aborted) {
-      const legacyWillDo = !this.#mayHaveHandedOff && surveys.some(({ survey }) => survey.status);
+      const legacyWillDo = !this.mayHaveHandedOff && surveys.some(({ survey }) => survey.status);
       const waitMs = surveys.some(({ survey }) => upgraded(survey))
         ? graceMs
         : legacyWillDo
@@ -186,7 +192,7 @@ export class Nodes {
       if (this.#trusted) this.chainId ??= status.chain_id;
       const wanted = this.chainId ?? status.chain_id;
       ensure(status.chain_id === wanted, `it follows chain ${status.chain_id}, not ${wanted}`);
-      this.#mayHaveHandedOff ||= status.phase === "handoff" || status.phase === "staked";
+      this.#handedOff ||= status.phase === "handoff" || status.phase === "staked";
       this.onStatus(status);
       return status;
     });

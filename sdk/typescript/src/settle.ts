@@ -149,11 +149,24 @@ class Payment {
       } catch (error) {
         this.#tally.fail(node, error);
         this.#hedge.failed(node, error);
+        if (untilIncluded && error instanceof LegacyNodeError) this.#tally.second(node, await this.#seconds(node));
         this.#maybeEnd();
         againMs = Math.max(againMs, performance.now() + backOffMs(node.refusals, error, this.nodes.busyCount));
       }
       await pause(Math.max(0, againMs - performance.now()), this.#waits.signal);
     }
+  }
+
+  /**
+   * Whether a legacy node says that a block has applied the transfer. Its chain may be a shadow chain, so it is sent
+   * nothing, its word counts only beside an upgraded node's, and not at all once any node says that mining has ended.
+   */
+  async #seconds(node: Node): Promise<boolean> {
+    if (this.nodes.handedOff) return false;
+    return node
+      .call<TransferStatus>(`/v1/transfers/${this.id}`, { signal: this.#calls.signal })
+      .then((claim) => claim.status === "included" && !claim.would_decline)
+      .catch(() => false);
   }
 
   #hearOf(included: Outcome & { status: "included" }): void {
@@ -184,6 +197,8 @@ class Payment {
 export class Tally {
   /** Why each node that has answered, failed or fallen silent has not ended the payment. */
   readonly #heard = new Map<Node, unknown>();
+  /** The legacy nodes that say that a block has applied it. */
+  readonly #seconding = new Set<Node>();
   #taken = false;
 
   constructor(readonly nodes: readonly Node[]) {}
@@ -195,6 +210,11 @@ export class Tally {
 
   fail(node: Node, error: unknown): void {
     this.#heard.set(node, error);
+  }
+
+  second(node: Node, seconds: boolean): void {
+    if (seconds) this.#seconding.add(node);
+    else this.#seconding.delete(node);
   }
 
   noteSilence(node: Node): void {
@@ -226,7 +246,8 @@ export class Tally {
     const pending = count((why) => why === holding("pending") || hasCode(why, "busy"));
     const refusing = count((why) => hasCode(why, "past_expiry") || REFUSALS.some((code) => hasCode(why, code)));
     const witnesses = Math.min(2, this.nodes.length - count((why) => why instanceof LegacyNodeError));
-    return including < witnesses || pending + refusing > including || refusing >= Math.max(including, 1);
+    const alone = including < witnesses || including + this.#seconding.size < Math.min(2, this.nodes.length);
+    return alone || pending + refusing > including || refusing >= Math.max(including, 1);
   }
 
   /** Every upgraded node has refused the transfer. */

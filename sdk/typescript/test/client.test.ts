@@ -287,7 +287,16 @@ timed("included does not stand against the other nodes", async () => {
   assert.equal(await among({ a: included, b: pending }), "unknown");
   assert.equal(await among({ a: included, b: {}, c: {} }), "unknown");
   assert.equal(await among({ a: {}, b: {}, c: included, d: included }), "included");
-  assert.equal(await among({ a: { ...pending, status: { rules: "legacy" } }, b: included }), "included");
+  const legacy = ({ answer }: Script): Script => ({
+    status: { rules: "legacy" },
+    answer: (url) => answer!(url, { body: JSON.stringify(declined.transfer) }),
+  });
+  const declining = { answer: say({ status: "included", final: false, block: {}, would_decline: true }) };
+  assert.equal(await among({ a: legacy(included), b: included }), "included");
+  assert.equal(await among({ a: legacy(pending), b: legacy(unfunded), c: included }), "unknown");
+  assert.equal(await among({ a: legacy(declining), b: included }), "unknown");
+  assert.equal(await among({ a: legacy(included), b: { ...included, status: { phase: "staked" } } }), "unknown");
+  assert.equal(await among({ a: legacy(included), b: legacy(included), c: pending }), "unknown");
   assert.equal(await among({ a: unfunded, b: included, c: included }), "included");
 });
 
