@@ -94,9 +94,12 @@ func (s *Server) endpoint(at *route) http.Handler {
 			problem = s.problemOf(at.id, syncing(s.Chain.Status().Syncing))
 		}
 		s.answers.WithLabelValues(at.id, string(problem.Code)).Inc()
-		if c.streaming {
+		// An EventSource that is answered with an error status closes for good, and it resumes just when a node is starting.
+		resuming := r.Method == http.MethodGet && c.wantsStream() && r.Header.Get("Last-Event-ID") != ""
+		if c.streaming || resuming && problem.Code == rest.CodeSyncing {
 			_ = c.sendEvents(appendEvent(nil, rest.EventProblem, "", problem))
-		} else {
+		}
+		if !c.streaming {
 			writeProblem(w, problem)
 		}
 	})
