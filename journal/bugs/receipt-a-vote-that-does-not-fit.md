@@ -6,7 +6,7 @@
 
 **Cause.** Go compared the two only when it came to the signatures.
 
-**Fix.** It does so with the other checks that need no keys.
+**Fix.** It does so before it looks at the era.
 
 **Test.** `TestAReceiptWhoseVoteDoesNotFitIsFalseInAnyEra`.
 

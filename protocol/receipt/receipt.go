@@ -152,5 +152,5 @@ func (a *Ancestry) check(height uint64, leaf wire.Hash) error {
 	case a.Finality.Final().Payload != final:
 		return errors.New("its finalization is of another block")
 	}
-	return a.Finality.CheckShape()
+	return nil
 }

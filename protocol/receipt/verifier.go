@@ -275,6 +275,9 @@ var (
 
 // finalized checks a finalization, and first follows the eras up to it if need be.
 func (v *Verifier) finalized(ctx context.Context, node Source, proof *beacon.FinalityProof) error {
+	if err := proof.CheckShape(); err != nil { // It needs no keys, so it holds in any era.
+		return invalid(err)
+	}
 	err := v.checkFinality(proof)
 	if !errors.Is(err, errUnknown) || node == nil {
 		return err
