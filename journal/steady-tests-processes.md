@@ -49,4 +49,4 @@ We kept the rule, since it is all that shows that the load was offered.
 ## Not taken
 
 `tight` could get the same amount of processor on every machine, by timing Go's own Ed25519 and dealing out more cores where that is slow.
-The quickest of 500 short runs was steady, at 40.9 to 41.9 µs under load. CI keeps four cores, so `tight` needs about three quarters of this machine's speed.
+The quickest of 500 short runs was steady, at 40.9 to 41.9 µs under load. CI kept four cores, so `tight` needed about three quarters of this machine's speed, [until that failed](bugs/ci-tight-measured-its-host.md).

@@ -70,7 +70,13 @@ Models that tested or read 8cc7da15 left findings, suspicions and leads that nob
 | | The shop retries postponed orders one by one | Read: still so. It costs only time |
 | | A full-width `＝` in a memo | Read: gone |
 | | `X-Forwarded-For` | `TestAClientIsAnAddressOrASiteAndOnlyATrustedProxySpeaksForAnother` |
-| | `EventSource` at a restart; pruning under a feed; real power cuts; generated clients; 1,024 open files | Not tried |
+| | A request that lives 2 s | Ran nine, of 1 to 3 s. `pay` and `request wait` agreed each time. Three that were paid with 0.5 to 1.5 s left expired |
+| | An expired `pay`, repeated after pruning | Ran: `unknown` at a pruned node, and nothing is signed anew. Beside an archive the verdict is right |
+| | `--since DATE`, `--deadline DATE` | Ran, and showed. No document said UTC. [Fixed](bugs/cli-a-date-was-midnight-in-utc.md) |
+| | `request wait` on a busy chain | Ran once, after 30 s at 2,200 a second: three payments were seen within about 1 s, and an expiry was proved 5 s after it |
+| | Pruning under a feed | Ran from a cursor that was pruned already: the SDK and the stream report the gap, and beside an archive the SDK lists all. Pruning during a read was not tried |
+| | `EventSource` at a restart | Ran in Chromium, and showed. [Fixed](bugs/api-an-eventsource-closes-at-a-restart.md) |
+| | Real power cuts; generated clients; 1,024 open files | Not tried |
 | Core | A `halt` stays in the engine | Read: still so while the consensus process is down. The node refuses, and says why |
 | | A wiped engine mines | Gone: `TestAMinerThatLosesItsChainDataAfterTheHandoffDoesNotMineAgain` |
 | | The planner's `Delivered` | Not tried |
@@ -84,16 +90,19 @@ Models that tested or read 8cc7da15 left findings, suspicions and leads that nob
 | | `keys encrypt` leaves a hard link | Ran, and showed. [Fixed](bugs/keys-a-hard-link-stays-plain.md) |
 | | `keys show` trusts a locked file's address | Read: still so. Whoever can edit the file can also replace the key |
 | | 32 long profiles hold an admin port | Read: still so. That port has no log-in, and any 32 connections do the same |
-| | Go and the SDK differ over a false receipt of another era | Not tried |
+| | Go and the SDK differ over a false receipt of another era | Showed in a test. [Fixed](bugs/receipt-a-vote-that-does-not-fit.md) |
 | Homes | Absurd sizes | Ran: they were accepted. [Fixed](bugs/settings-a-vast-size-wraps-round.md) |
 | | `trusted_block = ""` | Ran: still refused. The remedy now says to remove it |
 | | A gzipped backup is called damaged | [Fixed](bugs/backup-a-compressed-one-is-called-damaged.md) |
 | | `node backup -` with its output closed | Ran: it still exits 0, as it would into `/dev/null` |
-| | `LarchmontDiskLow` watches one disk | Read: still so |
-| | Six inodes; a consensus process that keeps failing | Not tried |
+| | `LarchmontDiskLow` watches one disk | [Fixed](bugs/alerts-only-the-engines-disk.md) |
+| | Six inodes | Ran 12 starts, with 0 to 12 left. None panicked. Each with under 8 said that the disk is full, and worked once there was room |
+| | A consensus process that keeps failing | Ran, and showed. [Fixed](bugs/alerts-a-consensus-process-that-keeps-failing.md) |
 | Record | A fee of 2 after a refill | Not tried |
 | Stakes | `keys new --password-file` | Gone: `TestAKeyThatIsGivenAPasswordIsNeverSavedInTheClear` |
-| | Quick batches of moves; a refused file is passed on; `override --threshold 0` | Not tried |
+| | Quick batches of moves | Ran, and showed. [Open](bugs/keys-quick-moves-halt-the-chain.md) |
+| | A refused file is passed on | Read: still so, if its signers signed it. The node advises `install`, which then gives the reason and changes nothing |
+| | `override --threshold 0` | Showed in a test. [Fixed](bugs/override-silent-on-a-node-left-behind.md) |
 | Documents | 1. Three epochs "at worst" | **Stands.** The promise is kept as it is, and the attacks that break it are known issues |
 | | 2. Statements from fetched blocks | Read. The runbook was behind, and is mended |
 | | 3. `validator status`; 5. tokens; 6. relaying; 9. first events; 12. clocks; 13. corrupt stores | Read. In each, the shorter text now says what the fuller one does |

@@ -98,6 +98,11 @@ The ones that are still open are in the README's [known issues](../../docs/known
 - [Every node failed /readyz until the beacon genesis](readiness-before-the-beacon-genesis.md)
 
 ## Clocks and keys
+- [A signer's node gave remedies that belong in the signer's home](signer-advice-named-the-wrong-home.md)
+- [With a signer, a stall that began during a key's probation lasted until `validator adopt`](signer-a-stall-that-began-on-probation.md)
+- [A signer stayed with a node whose link slowed gradually](signer-a-link-that-slows-gradually.md)
+- [Keys that are moved in quick batches can halt the chain until `validator adopt`](keys-quick-moves-halt-the-chain.md)
+- [One malformed `.json` among the keys held up commands about the others](keys-a-malformed-file-held-up-the-others.md)
 - [The simulator had stopped drawing the clocks that broke it](clocks-E2-clocks-that-were-not-drawn.md)
 - [An imported signing record jammed a round for good](clocks-J1-an-imported-record-jams.md)
 - [A wipe in a stall got an honest validator slashed](clocks-K14-a-wipe-in-a-stall.md)
@@ -138,6 +143,8 @@ The ones that are still open are in the README's [known issues](../../docs/known
 - [A kill tore a line of `signatures.log`](signing-a-torn-line-in-the-log.md)
 
 ## Catching up and the network
+- [An engine that joined by a snapshot after a surge passed a node's 600 MB](catchup-the-hour-before-a-snapshot-passes-the-budget.md)
+- [On a narrow line a node that was over 1,024 blocks behind never caught up (partly open)](catchup-headers-outlast-a-narrow-line.md)
 - [An engine that was catching up panicked on a late answer](peers-P1-catching-up-panics.md)
 - [Returning engines asked for more than could arrive in 30 s, so nothing arrived](peers-P2-legs-time-out-together.md)
 - [The consensus layer asked for more than could come, and then for the same again](peers-P3-ranges-time-out-together.md)
@@ -184,6 +191,16 @@ The ones that are still open are in the README's [known issues](../../docs/known
 - [A snapshot's progress was shown before it was on disk](snapshot-progress-ahead-of-the-disk.md)
 
 ## Disks and operators
+- [A `keys/` that was deleted and restored could be read by the running engine](systemd-restored-keys-were-shown-to-the-engine.md)
+- [The runbook's upgrade started an engine on a signer's machine](systemd-an-engine-on-a-signers-machine.md)
+- [Under systemd the engine did not start on a linked store, or without its peer key](systemd-a-linked-store-and-a-deleted-peer-key.md)
+- [`override --threshold 0` said only "mining goes on" on a node that was left behind](override-silent-on-a-node-left-behind.md)
+- [An old file's draft called off a day that had been set again](network-an-old-draft-after-a-plan-came-back.md)
+- [A restored backup could not be exported without a peer](export-a-backup-now-lists-the-stakes.md)
+- [A replaced beacon genesis could not be taken up if `consensus/` was a mount point](consensus-a-replaced-store-on-its-own-disk.md)
+- [A second return to the first release dropped pending transfers](backup-a-second-return-to-the-first-release.md)
+- [`LarchmontDiskLow` watched only the engine's disk](alerts-only-the-engines-disk.md)
+- [`LarchmontConsensusDown` missed a consensus process that kept failing](alerts-a-consensus-process-that-keeps-failing.md)
 - [An archive in its first run deleted its history when it fell behind](disks-1-archive-jumps-in-its-first-run.md)
 - [An empty keys/password was taken for a password](disks-10-empty-password-file.md)
 - [An archive deleted its history when its peers had pruned the gap](disks-2-archive-jumps-a-pruned-gap.md)
@@ -286,6 +303,15 @@ The ones that are still open are in the README's [known issues](../../docs/known
 - [Before the handoff, the forecast of the disk assumed pruning](status-the-disk-before-the-handoff.md)
 
 ## The API and merchants
+- [An empty first balance made another column the balances](sheet-an-empty-cell-in-the-first-row.md)
+- [A payroll paid 1.00 for `1,250.00 dev`](sheet-a-split-amount-with-its-unit.md)
+- [A liar could have a waiting refund pay 100 times the least fee](refund-a-liar-raises-the-fee.md)
+- [Go could not check a receipt that the SDK called false](receipt-a-vote-that-does-not-fit.md)
+- [The only upgraded node was believed of `included`](pay-a-liar-among-legacy-nodes.md)
+- [A date meant midnight in UTC, and nothing said so](cli-a-date-was-midnight-in-utc.md)
+- [A browser's `EventSource` closed for good when its node restarted](api-an-eventsource-closes-at-a-restart.md)
+- [A node that knew its clock was slow gave stale answers to fresh reads](api-a-fresh-read-on-a-slow-clock.md)
+- [On a starved machine, calls of a crowd got a closed connection](api-a-crowd-gets-closed-connections.md)
 - [A feed's stream hung in silence on a node whose clock was set back](api-API-1-silent-stream.md)
 - [A held call said `pending` of a transfer that the node had dropped](api-API-2-pending-but-dropped.md)
 - [Beside a slow block a lone client got one answer a second](api-API-3-missed-wake-up.md)
@@ -499,6 +525,7 @@ The ones that are still open are in the README's [known issues](../../docs/known
 - [With more calls at once than a node has room for, a backlog drains slowly (open)](known-U6-more-calls-than-connections.md)
 
 ## Checks that were wrong or blind
+- [The step `tight` measured its host, and not the nodes](ci-tight-measured-its-host.md)
 - [A test allowed 105 s for the promised 96](checks-E1-a-test-allowed-105-s.md)
 - [CI dropped every ceiling on recovery](checks-E7-ci-dropped-the-ceilings-on-recovery.md)
 - [CI played no attack, no peak and no fault of minutes](checks-E8-what-ci-did-not-play.md)

@@ -16,3 +16,13 @@ Two more days on those cores still failed, with the signer alone up to 96 s behi
 
 In two further runs at such a load, wiping and restoring the disks in a blackout took 90 s in place of one. In one of them 58 payouts were never included. Those that we read fell due in that blackout,
 and the record shows no node taking them. The payroll gives a payout up after 150 s, and records only a sample of answers, so that is likely but not proved to be all.
+
+**It then failed CI,** at `f87229b5`, in `everyoneIsPaid` alone. That machine was about 1.45 times slower than ours, and the audit ran beside the end-to-end tests. CI's output did not say which transfers were late.
+
+On two cores the same check failed, and the record shows where: payouts waited 124 s at the median, and other payers 2.4 s. So the nodes kept up, and the backlog was in the payroll's one sending thread, which takes 47% of a quiet core.
+A payout that is sent again joins the end of that backlog, and is given up there after 150 s. That fits the ones that were never included.
+
+**Second fix.** Two more threads make the payroll's posts. The audit takes a rehearsal's place in their stage, where it has cores of its own. CI's last lines now name the rule that was broken.
+
+**A second false failure** showed on those two cores. A node released six calls in a silence, and the audit read them 3.5 s later, along with two statuses from the same moment. Its rule allowed 2 s.
+It now allows up to 4, but only as far as such a status proves the delay. A model that did not write this found it narrowly less strict, and asked for that bound.

@@ -1,5 +1,5 @@
 // The bulk of the load: thousands of merchants paying each other, so that blocks are large and stores flush.
-// One thread signs and another sends, since on a slow machine one could not also clear the backlog of a fault.
+// One thread signs, one keeps the books and two post, since on a slow machine fewer could not clear the backlog of a fault.
 // It records every payout, but only a sample of the routine answers.
 import { once } from "node:events";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -18,6 +18,7 @@ const LIFETIME_MS = 15 * 60_000;
 const RESEND_AFTER_MS = 10_000;
 const GIVE_UP_MS = 150_000;
 const TILLS_PER_NODE = 16;
+const COURIERS = 2;
 const ROUTINE_SAMPLE = 100;
 const STAMPEDE = { everyMs: 30_000, callers: 1500, waitMs: 10_000 };
 
@@ -109,8 +110,33 @@ class Signer {
   }
 }
 
+// A courier makes a clerk's posts in a thread of its own, and hands back the event of each.
+class Courier {
+  #waiting = new Map();
+  #posts = 0;
+  #worker = new Worker(new URL(import.meta.url), { workerData: { posts: true } }).on("message", ([key, call]) => {
+    this.#waiting.get(key)(call);
+    this.#waiting.delete(key);
+  });
+
+  post(node, options) {
+    const key = this.#posts++;
+    this.#worker.postMessage([key, node, options]);
+    return new Promise((resolve) => this.#waiting.set(key, resolve));
+  }
+
+  static serve() {
+    const recorder = new Recorder();
+    parentPort.on("message", async ([key, node, options]) => {
+      parentPort.postMessage([key, await recorder.call(node, "/v1/transfers", options)]);
+      recorder.events.length = 0;
+    });
+  }
+}
+
 class Clerk {
   #recorder = new Recorder();
+  #couriers = Array.from({ length: COURIERS }, () => new Courier());
   #unpaid = new Map();
   #queue = new Queue();
   #calls = 0;
@@ -141,8 +167,10 @@ class Clerk {
     this.#report();
   }
 
-  #post(node, { id, payload }, options) {
-    return this.#recorder.call(node, "/v1/transfers", { method: "POST", payload, id, ...options });
+  async #post(node, { id, payload, n }, options) {
+    const call = await this.#couriers[n % COURIERS].post(node, { method: "POST", payload, id, ...options });
+    this.#recorder.events.push(call);
+    return call;
   }
 
   // A till takes from the common queue, so the nodes that answer carry the load of those that do not.
@@ -208,7 +236,8 @@ class Clerk {
   }
 }
 
-if (!isMainThread) {
+if (workerData?.posts) Courier.serve();
+else if (!isMainThread) {
   await (workerData.signs ? new Signer(workerData) : new Clerk(workerData)).run();
   process.exit();
 }
