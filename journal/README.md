@@ -168,6 +168,7 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [reading-the-changed-tests](reading-the-changed-tests.md): which tests are less strict than at the first release.
 - [promises-at-e175370b](promises-at-e175370b.md): a stricter check, on default settings.
 - [promises-at-0fd347ad](promises-at-0fd347ad.md): the same, after the first fixes.
+- [promises-at-f87229b5](promises-at-f87229b5.md): the same after the second fixes, with the long runs.
 - [promises-of-the-newer-parts](promises-of-the-newer-parts.md): what the list lacks, and untried leads.
 
 ## What did reviews and attacks find?
