@@ -40,6 +40,12 @@ func (o Order) expiryMs(terms wire.Hash, lead time.Duration) (int64, error) {
 	return endMs - signedAt.nextOffsetMs(terms, endMs), nil
 }
 
+// hasFewIDs reports whether an earlier process may have given an equal order the same id: it may end at a fixed time, and
+// its reference is not random.
+func (o Order) hasFewIDs() bool {
+	return o.Reference != ledger.Reference{} && (!o.Start.IsZero() || !o.Expires.IsZero())
+}
+
 // signedAt is shared by all the clients of a process, since they may share a key.
 var signedAt stamps
 

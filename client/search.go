@@ -9,12 +9,10 @@ import (
 	"net/url"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
-	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 const (
@@ -33,43 +31,6 @@ var (
 	// ErrBadQuery means that no node was asked.
 	ErrBadQuery = errors.New("give a limit of 1 to 1000, and an entry's cursor or none")
 )
-
-// Lookup returns a transfer's status and its fields. The fields are checked against the id, and the
-// status is final only on proof. No node keeps the fields of a transfer that expired.
-func (c *Client) Lookup(ctx context.Context, id wire.Hash) (rest.TransferStatus, error) {
-	if err := c.renew(ctx); err != nil {
-		return rest.TransferStatus{}, err
-	}
-	// A status that is not final has no proof, so it stands only if the other nodes have had time to give one.
-	var open atomic.Pointer[rest.TransferStatus]
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	status, err := first(ctx, c, func(ctx context.Context, node Node) (none rest.TransferStatus, _ error) {
-		claim, err := node.Transfer(ctx, id, 0)
-		switch {
-		case err != nil:
-			return none, err
-		case claim.Transfer == nil:
-			return none, fmt.Errorf("it calls the transfer %.20q, and does not hold it", claim.Status)
-		case claim.Transfer.ID(c.ChainID()) != id || !claim.Transfer.Verify(id):
-			return none, errors.New("the fields that it gave are not those of that transfer")
-		}
-		status, err := c.judge(ctx, node, &payment{transfer: *claim.Transfer, id: id}, claim)
-		if status.Transfer = claim.Transfer; err != nil || status.Final {
-			return status, err
-		}
-		if open.CompareAndSwap(nil, &status) {
-			time.AfterFunc(refusalPatience, cancel)
-		} else if status.WouldDecline { // To hide that is the lie that gets goods shipped.
-			open.Store(&status)
-		}
-		return none, errors.New("it is not final there")
-	})
-	if err != nil && open.Load() != nil {
-		return *open.Load(), nil
-	}
-	return status, err
-}
 
 // Query picks among an account's finalized transfers.
 type Query struct {

@@ -82,14 +82,15 @@ type Order struct {
 
 // Sign makes an order into a transfer. It sends nothing, and refuses if this client could not prove
 // the outcome or no node answers. Each call makes another payment, even of an equal order.
+//
+// Only the expiry tells apart equal orders that have one reference. So separate processes can still make the same transfer, if
+// each signs before the other has sent. Give such payments their own references or memos.
 func (c *Client) Sign(ctx context.Context, signer Signer, order Order) (ledger.Transfer, error) {
 	if err := c.renew(ctx); err != nil {
 		return ledger.Transfer{}, err
 	}
-	if c.verifier != nil {
-		if err := c.verifier.Ready(); err != nil && c.allInPhase(ctx, rest.PhaseStaked) {
-			return ledger.Transfer{}, fmt.Errorf("the handoff is over, and no outcome could be proved: %w", err)
-		}
+	if err := c.checkProvable(ctx); err != nil {
+		return ledger.Transfer{}, err
 	}
 	least, suggested, err := c.fees(ctx, order.perWeight(signer))
 	if err != nil {
@@ -98,7 +99,22 @@ func (c *Client) Sign(ctx context.Context, signer Signer, order Order) (ledger.T
 	if err := c.checkNotFast(ctx, order); err != nil {
 		return ledger.Transfer{}, err
 	}
-	return order.sign(ctx, signer, c.ChainID(), least, suggested, c.mendClock(ctx))
+	for lead := c.mendClock(ctx); ; {
+		transfer, err := order.sign(ctx, signer, c.ChainID(), least, suggested, lead)
+		if err != nil || !order.hasFewIDs() || !c.wasSent(ctx, transfer.ID(c.ChainID())) {
+			return transfer, err
+		}
+	}
+}
+
+// checkProvable fails if this client can prove nothing, though every node says that the handoff is over.
+func (c *Client) checkProvable(ctx context.Context) error {
+	if c.verifier != nil {
+		if err := c.verifier.Ready(); err != nil && c.allInPhase(ctx, rest.PhaseStaked) {
+			return fmt.Errorf("the handoff is over, and no outcome could be proved: %w", err)
+		}
+	}
+	return nil
 }
 
 // SignOffline is [Client.Sign] for a machine with no node at hand. The fee defaults to the network file's

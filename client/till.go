@@ -18,12 +18,16 @@ import (
 const issuedEarly = time.Minute
 
 // NewRequest returns the request for one sale, which [Client.AwaitPayment] takes. It has the order's reference or a random
-// one, and expires after the order's Lifetime, if that is set. It asks the nodes for nothing but the time.
+// one, and expires after the order's Lifetime, if that is set. It refuses after the handoff, if the network file has no validators.
 func (c *Client) NewRequest(ctx context.Context, order Order) (string, error) {
 	if order.Lifetime < 0 {
 		return "", fmt.Errorf("a request cannot live for %s", order.Lifetime)
 	} else if err := c.knowChain(ctx); err != nil {
 		return "", err
+	} else if c.lacksValidators() {
+		if err := c.checkProvable(ctx); err != nil {
+			return "", err
+		}
 	}
 	if order.Reference == (ledger.Reference{}) {
 		_, _ = rand.Read(order.Reference[:]) // It cannot fail.
@@ -38,6 +42,10 @@ func (c *Client) NewRequest(ctx context.Context, order Order) (string, error) {
 	request := order.Request(c.ChainID())
 	_, err := ParseRequest(request, c.ChainID()) // The payee hears of a mistake, and not the customer.
 	return request, err
+}
+
+func (c *Client) lacksValidators() bool {
+	return c.verifier != nil && needsValidators(c.verifier.Ready())
 }
 
 // knowChain asks a trusted node which chain this is, if no network file has said.
@@ -62,7 +70,8 @@ type Payment struct {
 // and proves what they list, so one honest node is enough. A transfer from over a minute before [Order.Issued] does not count.
 //
 // The error is [ErrRequestExpired] once the chain is proved to hold no payment up to the request's expiry, and [ErrUnknown]
-// if ctx ends first. A payer who ignores the expiry can still send money later.
+// if ctx ends first. A payer who ignores the expiry can still send money later. If the network file has no validators, it fails
+// at the handoff, as a feed does.
 func (c *Client) AwaitPayment(ctx context.Context, request string) (*Payment, error) {
 	if err := errors.Join(c.knowChain(ctx), c.renew(ctx)); err != nil {
 		return nil, err
@@ -93,6 +102,13 @@ func (c *Client) AwaitPayment(ctx context.Context, request string) (*Payment, er
 	if !order.Expires.IsZero() {
 		watch(len(c.nodes), s.outlive)
 	}
+	watchers.Go(func() {
+		for wait := time.Duration(0); c.lacksValidators() && sleep(calls, wait); wait = surveyLife {
+			if why := c.checkProvable(calls); why != nil {
+				verdict.Do(func() { err = why; cancel() })
+			}
+		}
+	})
 	watchers.Wait()
 	verdict.Do(func() { err = fmt.Errorf("%w: %w", ErrUnknown, errors.Join(whys...)) })
 	return paid, err

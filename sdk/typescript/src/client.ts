@@ -13,6 +13,7 @@ import {
   StaleCheckpointError,
   UnavailableError,
 } from "./errors.js";
+import { hasFewIds } from "./expiry.js";
 import { FeeQuoter } from "./fee.js";
 import { follow } from "./entries.js";
 import type { FollowOptions } from "./feed.js";
@@ -26,11 +27,11 @@ import type { CheckpointStore } from "./receipt/trust.js";
 import { Verifier } from "./receipt/verifier.js";
 import { refund, type RefundOptions, type RefundOutcome } from "./refund.js";
 import { formatRequest, parseRequest, type PaymentRequest } from "./request.js";
-import { lookup, search, type Found, type SearchOptions } from "./search.js";
+import { lookup, search, wasSent, type Found, type SearchOptions } from "./search.js";
 import { settle, TIMEOUT_MS_DEFAULT, type Outcome, type SettleOptions } from "./settle.js";
 import { awaitPayment, ISSUED_EARLY_MS, type AwaitOptions, type RequestOutcome } from "./till.js";
 import { Deadline, giveWay } from "./time.js";
-import { checkTransfer, cosign, movesOf, newReference, pays, signOrder } from "./transfer.js";
+import { checkTransfer, cosign, movesOf, newReference, pays, signOrder, transferId } from "./transfer.js";
 import type { BundleOrder, Fees, Order, OrderTerms, Signer } from "./transfer.js";
 
 /** Paying and following need `network`, or else `trustNodes`. */
@@ -154,9 +155,17 @@ export class Client {
   /**
    * Makes an order or a payment request into a transfer, which is plain JSON. It sends nothing, and throws
    * if this client could not prove the outcome or no node answers. Each call makes another payment, even of an equal order.
+   *
+   * Only the expiry tells apart equal orders that have one reference. So separate processes can still make the same transfer,
+   * if each signs before the other has sent. Give such payments their own references or memos.
    */
   async sign(signer: Signer, order: Order | BundleOrder | string, signal?: AbortSignal): Promise<Transfer> {
-    return (await this.#signAll(signer, [order], signal))[0]!;
+    for (;;) {
+      const transfer = (await this.#signAll(signer, [order], signal))[0]!;
+      const chainId = this.#nodes.chainId!;
+      const id = transferId(chainId, transfer);
+      if (!hasFewIds(orderOf(chainId, order)) || !(await wasSent(this.#nodes, id, signal))) return transfer;
+    }
   }
 
   /**
@@ -168,14 +177,28 @@ export class Client {
     return cosign(this.#nodes.chainId!, signer, bundle);
   }
 
-  async #signAll(signer: Signer, orders: (Order | BundleOrder | string)[], signal?: AbortSignal): Promise<Transfer[]> {
-    await this.#ready(signal);
-    const best = await this.status(signal);
+  /** Throws if this client can prove nothing, though the handoff is over. One node's word for that must stop no payment. */
+  async #checkProvable(best: Status, signal?: AbortSignal): Promise<void> {
     if (this.verifier && best.phase === "staked" && (await this.verifier.ready().then(() => false, Boolean))) {
-      // One node's word must stop no payment. If all agree, no outcome could be proved, and this throws.
       const ranked = await this.#nodes.ranked(signal, HEDGE_DELAY_MS);
       if (ranked.every(({ status }) => (status ?? best).phase === "staked")) await this.verifier.ready();
     }
+  }
+
+  /** Throws once the handoff is over, if the network file has no validators. Nodes that are away are no error. */
+  async #checkValidators(signal?: AbortSignal): Promise<void> {
+    if (!((await this.verifier?.ready().catch((error: unknown) => error)) instanceof NoValidatorsError)) return;
+    try {
+      await this.#checkProvable(await this.status(signal), signal);
+    } catch (error) {
+      if (error instanceof NoValidatorsError) throw error;
+    }
+  }
+
+  async #signAll(signer: Signer, orders: (Order | BundleOrder | string)[], signal?: AbortSignal): Promise<Transfer[]> {
+    await this.#ready(signal);
+    const best = await this.status(signal);
+    await this.#checkProvable(best, signal);
     const chainId = this.#nodes.chainId!;
     const leadMs = await this.#clock.mend(signal);
     const [transfers, quotes] = [[] as Transfer[], new Map<string, Fees>()];
@@ -307,6 +330,7 @@ export class Client {
     const { lifetimeMs, reference = newReference() } = sale;
     ensure(lifetimeMs === undefined || lifetimeMs > 0, `a request cannot live for ${lifetimeMs} ms`);
     if (!this.#nodes.chainId) await this.status(signal);
+    await this.#checkValidators(signal);
     if (!lifetimeMs && !sale.expiresMs) return this.request({ ...sale, reference });
     const nowMs = await this.now(signal);
     const issuedMs = (await this.#clock.reached(nowMs - ISSUED_EARLY_MS, signal)) + ISSUED_EARLY_MS;
@@ -317,11 +341,13 @@ export class Client {
   /**
    * Waits for the payment of a request, whether it is made during the call or was made before. That is one applied transfer
    * with the request's reference, which pays the payee the amount or more. One honest node is enough.
+   * It throws a `NoValidatorsError` at the handoff, as {@link follow} does.
    */
   async awaitPayment(request: string, options: AwaitOptions = {}): Promise<RequestOutcome> {
     await this.#ready(options.signal);
     if (!this.#nodes.chainId) await this.status(options.signal);
-    return awaitPayment(this.#chain, this.#clock, parseRequest(this.#nodes.chainId!, request), options);
+    const sale = parseRequest(this.#nodes.chainId!, request);
+    return awaitPayment(this.#chain, this.#clock, sale, options, (signal) => this.#checkValidators(signal));
   }
 
   /** Returns the time by which this client signs: the machine's, unless a node proves a finalized block with a later date. */

@@ -34,6 +34,14 @@ export function expiryOf(order: OrderTerms, terms: string, leadMs: number): numb
   return Math.floor(expiresMs) - nextOffsetMs(terms, expiresMs);
 }
 
+/**
+ * Whether an earlier process may have given an equal order the same id: it may end at a fixed time, and its reference
+ * is not random.
+ */
+export function hasFewIds({ reference, startMs, expiresMs }: OrderTerms): boolean {
+  return reference !== undefined && (startMs ?? expiresMs) !== undefined;
+}
+
 /** All clients share these, since they may share a key. They are dropped once the clock has passed them all. */
 const signedAtMs = new Map<string, number>();
 let [clockMs, latestMs] = [0, 0];

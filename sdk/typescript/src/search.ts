@@ -2,12 +2,12 @@ import { decodeAddress } from "./address.js";
 import type { Feed as Page, FeedEntry, Transfer, TransferStatus } from "./api.js";
 import { partiesOf } from "./bundle.js";
 import { fromHex } from "./bytes.js";
-import { CutShortError, ensure, HistoryMissingError, NotWholeError, UnavailableError } from "./errors.js";
+import { CutShortError, ensure, hasCode, HistoryMissingError, NotWholeError, UnavailableError } from "./errors.js";
 import { Feed, spanOf } from "./entries.js";
 import { emptySpan, type Span } from "./extract.js";
 import { freshEnd, lastBefore, type Chain } from "./fresh.js";
 import type { Node } from "./node.js";
-import type { Nodes } from "./nodes.js";
+import { HEDGE_DELAY_MS, type Nodes } from "./nodes.js";
 import type { Verifier } from "./receipt/verifier.js";
 import { compareCursors } from "./run.js";
 import { judge, REFUSAL_PATIENCE_MS, type Outcome } from "./settle.js";
@@ -20,6 +20,8 @@ const FIRST_STRETCH = 16;
 /** Each span repeats the later ones, so a search leaps to where its list should fill, by up to this many times as far. */
 const LEAP_MAX = 10;
 const PATIENCE_MS_DEFAULT = 20_000;
+/** How long a node that is answering has to prove an outcome, once another has said that there is none. */
+const PROOF_PATIENCE_MS = 15_000;
 
 /** A transfer's fields, and how it stands. */
 export type Found = Outcome | { status: "pending"; final: false; id: string; transfer: Transfer };
@@ -46,23 +48,67 @@ export async function lookup(
   signal?: AbortSignal,
 ): Promise<Found> {
   fromHex("a transfer's id", id, 32);
-  // A status that is not final has no proof, so it stands only if the other nodes have had time to give one.
   let open: Found | undefined;
-  const calls = new Deadline(Infinity, signal);
-  const proved = nodes.any(async (node, signal) => {
-    const claim = await node.call<TransferStatus>(`/v1/transfers/${id}`, { signal });
-    const { transfer } = claim;
+  // Some node has called the transfer final and given no fields, or has not heard of it.
+  let [ended, unknown] = [false, false];
+  const ask = async (node: Node, signal: AbortSignal, fields?: Transfer) => {
+    const claim = await node.call<TransferStatus>(`/v1/transfers/${id}`, { signal }).catch((error): TransferStatus => {
+      if (!verifier || !hasCode(error, "unknown_transfer")) throw error;
+      unknown = true;
+      if (!fields) throw error;
+      return { id, status: "rejected", final: true }; // It is asked to prove this.
+    });
+    ended ||= claim.final && !claim.transfer;
+    const transfer = claim.transfer ?? (claim.final ? fields : undefined);
     ensure(transfer, "it does not hold the transfer");
     ensure(checkTransfer(nodes.chainId!, transfer) === id, "the fields that it gave are not those of that transfer");
     const outcome = await judge(node, verifier, { id, transfer }, claim, signal);
     if (outcome?.final) return outcome;
-    if (!open) calls.reset(REFUSAL_PATIENCE_MS);
     // To hide a decline is the lie that gets goods shipped.
     if (outcome?.status === "included" && outcome.would_decline) open = outcome;
     open ??= outcome ?? { status: "pending", final: false, id, transfer };
     throw new Error("it is not final there");
-  }, calls.signal);
-  return proved.catch((error: unknown) => open ?? Promise.reject(error)).finally(() => calls.end());
+  };
+  // A status that is not final has no proof, so it ends the calls only when the nodes that are answering have finished,
+  // and the silent ones have had their time.
+  const askAll = (fields?: Transfer) => {
+    const calls = new Deadline(Infinity, signal);
+    let answering = 0;
+    let openSinceMs: number | undefined;
+    const count = (more: number) => {
+      answering += more;
+      if (!open || calls.signal.aborted) return;
+      openSinceMs ??= performance.now();
+      const patienceMs = answering > 0 ? PROOF_PATIENCE_MS : REFUSAL_PATIENCE_MS;
+      calls.reset(Math.max(0, openSinceMs + patienceMs - performance.now()));
+    };
+    const attempt = (node: Node, signal: AbortSignal) => (count(1), ask(node, signal, fields).finally(() => count(-1)));
+    return nodes.any(attempt, calls.signal).finally(() => calls.end());
+  };
+  return askAll().catch((error: unknown) => {
+    if (!open) throw error;
+    // With the fields, a node that lacks them can prove an expiry.
+    const mayBeOver = ended || (unknown && open.transfer.expires_at_ms < Date.now());
+    return mayBeOver ? askAll(open.transfer).catch(() => open!) : open;
+  });
+}
+
+/** Whether a node already holds a transfer of that id. No liar can pretend to, since it must show the signature. */
+export async function wasSent(nodes: Nodes, id: string, signal?: AbortSignal): Promise<boolean> {
+  const calls = new Deadline(HEDGE_DELAY_MS, signal);
+  try {
+    const answers = (await nodes.ranked(calls.signal)).map(async ({ node, status }) => {
+      ensure(status, "it has not answered");
+      const { transfer } = await node.call<TransferStatus>(`/v1/transfers/${id}`, { signal: calls.signal });
+      ensure(transfer && checkTransfer(nodes.chainId!, transfer) === id, "it does not hold the transfer");
+      return true;
+    });
+    return await Promise.any(answers);
+  } catch {
+    return false;
+  } finally {
+    calls.end();
+  }
 }
 
 /** The account's count, or else whole blocks, show that none was left out. Trusted nodes are just asked. */

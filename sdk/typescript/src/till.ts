@@ -2,7 +2,7 @@
 // Only "expired" needs a list that is proved whole.
 import type { Feed, FeedEntry, Receipt } from "./api.js";
 import type { ProvedClock } from "./clock.js";
-import { UnavailableError, type Failure } from "./errors.js";
+import { NoValidatorsError, UnavailableError, type Failure } from "./errors.js";
 import { freshEnd, type Chain } from "./fresh.js";
 import type { Node } from "./node.js";
 import { backOffMs } from "./overload.js";
@@ -16,6 +16,7 @@ import { Deadline, pause, RETRY_PAUSE_MS } from "./time.js";
  */
 export const ISSUED_EARLY_MS = 60_000;
 const [POLL_LIMIT, SEARCH_LIMIT] = [20, 1000];
+const HANDOFF_POLL_MS = 2000;
 
 export interface AwaitOptions {
   /** How long to wait before the outcome is `unknown`. By default it waits until the request is paid or has expired. */
@@ -40,15 +41,24 @@ export async function awaitPayment(
   clock: ProvedClock,
   request: PaymentRequest,
   { timeoutMs = Infinity, signal }: AwaitOptions,
+  checkValidators: (signal: AbortSignal) => Promise<void>,
 ): Promise<RequestOutcome> {
   if (!request.reference)
     throw new Error("the request has no reference, by which its payment could be told from others");
   const calls = new Deadline(timeoutMs, signal);
   const sale = new Sale(chain, request, calls.signal);
+  const watch = async (): Promise<never> => {
+    for (; ; calls.signal.throwIfAborted()) {
+      await checkValidators(calls.signal);
+      await pause(HANDOFF_POLL_MS, calls.signal);
+    }
+  };
   try {
     const expiry = request.expiresMs === undefined ? [] : [sale.outlive(request.expiresMs, clock)];
-    return await Promise.any([...chain.nodes.all.map((node) => sale.poll(node)), ...expiry]);
-  } catch {
+    const verdict = Promise.any([...chain.nodes.all.map((node) => sale.poll(node)), ...expiry]);
+    return await Promise.race([verdict, watch()]);
+  } catch (error) {
+    if (error instanceof NoValidatorsError) throw error;
     return { status: "unknown", cause: new UnavailableError(sale.failures) };
   } finally {
     calls.end();

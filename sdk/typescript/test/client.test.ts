@@ -380,6 +380,37 @@ test("a liar cannot keep a final payment pending", async () => {
   assert.equal((await connect({ shy, frozen: {} }).client.lookup(id)).status, "pending");
 });
 
+test("a look-up hears out an honest node that is slow, or lacks the fields", async (t) => {
+  const during = virtualTime(t);
+  const rejected = (id: string, transfer?: sdk.Transfer) => () =>
+    Response.json({ id, status: "rejected", final: true, transfer });
+  for (const [receipt, claim, delayMs] of [
+    [declined, rejected(declined.id, declined.transfer), 2500],
+    [expired, rejected(expired.id), 0],
+    [expired, refuse("unknown_transfer"), 0],
+  ] as const) {
+    const { id, block, transfer } = receipt;
+    const liar: Script = { answer: () => Response.json({ id, status: "included", final: false, block, transfer }) };
+    const honest: Script = {
+      answer: ({ pathname }) => wait(delayMs, pathname.endsWith(id) ? claim() : Response.json(receipt)),
+    };
+    assert.equal((await during(connect({ liar, honest }).client.lookup(id))).status, "rejected");
+    assert.equal((await during(connect({ honest, liar, frozen: {} }).client.lookup(id))).status, "rejected");
+  }
+});
+
+test("a transfer that an earlier process has sent is not signed as a new payment", async (t) => {
+  const during = virtualTime(t);
+  const sale = { ...order, reference: "03".repeat(16), expiresMs: Date.now() + 60_000 };
+  const last = await sdk.signOffline(network, signer, sale);
+  // This process would sign that one next.
+  const sent = { ...last, expires_at_ms: last.expires_at_ms - 1 };
+  sent.signature = Buffer.from(await signer.sign(Buffer.from(transferId(chainId, sent), "hex"))).toString("hex");
+  const holder: Script = { answer: () => Response.json({ status: "pending", final: false, transfer: sent }) };
+  const { client } = connect({ behind: { answer: refuse("unknown_transfer") }, holder });
+  assert.equal((await during(client.sign(signer, sale))).expires_at_ms, sent.expires_at_ms - 1);
+});
+
 test("a look-up tells of a decline, whichever node says so", async () => {
   const { id, block, transfer } = applied;
   const included = (would_decline?: true) => ({
@@ -647,6 +678,18 @@ test("a legacy node does not stand in for one that may have handed off", async (
   assert.equal((await during(client.status())).phase, "staked");
   Object.assign(dying, down);
   await assert.rejects(during(wait(5000, 0).then(() => client.status())), /old rules/);
+});
+
+test("a till whose file has no validators ends at the handoff", async (t) => {
+  const during = virtualTime(t);
+  const answer = refuse("no_finality_yet");
+  const honest: Script = { status: { phase: "work" }, answer };
+  const { client } = connect({ liar: { status: { phase: "staked" }, answer }, honest }, noValidators);
+  const request = await during(client.newRequest(order));
+  assert.equal((await during(client.awaitPayment(request, { timeoutMs: 5000 }))).status, "unknown");
+  void wait(3000).then(() => (honest.status = { phase: "staked" }));
+  await assert.rejects(during(client.awaitPayment(request, { timeoutMs: 30_000 })), sdk.NoValidatorsError);
+  await assert.rejects(during(client.newRequest(order)), sdk.NoValidatorsError);
 });
 
 test("after the handoff a file with no validators signs nothing, and ends a feed", async (t) => {
