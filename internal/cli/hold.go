@@ -10,10 +10,14 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/larchmont-pay/larchmont/client"
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
+
+// openingPoll is how often the nodes are asked for a hold's transfer while it is not final.
+const openingPoll = 500 * time.Millisecond
 
 func holdCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -151,7 +155,7 @@ func numberFlag(cmd *cobra.Command) {
 func findHold(cmd *cobra.Command, nodes *client.Client, name string, timeout time.Duration) (ledger.Hold, ledger.Reference, error) {
 	ctx, cancel := context.WithTimeout(cmd.Context(), timeout)
 	defer cancel()
-	opening, err := findOpening(ctx, nodes, name)
+	opening, err := findOpening(ctx, cmd, nodes, name)
 	holds := opening.Opens()
 	number, _ := cmd.Flags().GetInt("number")
 	if len(holds) == 1 {
@@ -170,7 +174,7 @@ func findHold(cmd *cobra.Command, nodes *client.Client, name string, timeout tim
 }
 
 // findOpening does not check a receipt's proof, since the ledger ends a hold only on its true terms.
-func findOpening(ctx context.Context, nodes *client.Client, name string) (none ledger.Transfer, _ error) {
+func findOpening(ctx context.Context, cmd *cobra.Command, nodes *client.Client, name string) (none ledger.Transfer, _ error) {
 	id, err := wire.ParseHash(name)
 	if err != nil {
 		var kept rest.Receipt
@@ -182,12 +186,19 @@ func findOpening(ctx context.Context, nodes *client.Client, name string) (none l
 				return none, exitError{exitNotKnown, err}
 			}
 		}
-		if kept.Transfer.ID(nodes.ChainID()) != kept.ID { // Other terms name a hold that never was, and so seems closed.
-			return none, unread(fmt.Errorf("%s is damaged, or is a receipt of another chain", name))
+		openedOn := cmp.Or(kept.ChainID, nodes.ChainID())
+		if kept.Transfer.ID(openedOn) != kept.ID { // Other terms name a hold that never was, and so seems closed.
+			return none, unread(fmt.Errorf("%s is damaged", name))
+		} else if openedOn != nodes.ChainID() {
+			logger(cmd).Warn("the hold was opened on another chain, and is on this one only if an export carried it over", "opened_on", openedOn.Short())
 		}
 		return kept.Transfer, nil
 	}
-	switch status, err := nodes.Lookup(ctx, id); {
+	status, err := nodes.Lookup(ctx, id)
+	for err == nil && !status.Final && await.Sleep(ctx, openingPoll) { // It may soon be final, or a liar may have been quickest.
+		status, err = nodes.Lookup(ctx, id)
+	}
+	switch {
 	case err != nil || !status.Final:
 		err = fmt.Errorf("no node proves that transfer; if it is old, give its receipt: %w", cmp.Or(err, client.ErrUnknown))
 		return none, exitError{exitNotKnown, err}

@@ -35,6 +35,9 @@ type payment struct {
 	until    string
 	memo     string
 
+	// unreferenced is the request, with the amount to be paid, if it has no reference to name it.
+	unreferenced *client.Order
+
 	// Any of these makes it a bundle. Its first step is a payment unless step has a kind.
 	step        ledger.Step
 	splits      []string
@@ -297,7 +300,7 @@ func (p *payment) transfer(cmd *cobra.Command, chainID wire.Hash, sign orderSign
 		return p.saved()
 	}
 	in := intent{chainID: chainID, again: p.again, once: p.request != "" || p.order.Reference != ledger.Reference{} || p.step.Kind.EndsHold()}
-	if in.replaces = p.expired; in.once && p.lane != nil {
+	if in.request, in.replaces = p.unreferenced, p.expired; in.once && p.lane != nil {
 		p.expiredLocks, p.lane = append(p.expiredLocks, p.lane), nil
 	}
 	if in.Order, err = p.bundled(cmd); err != nil {
@@ -353,6 +356,10 @@ func (p *payment) readRequest(cmd *cobra.Command, chainID wire.Hash) error {
 	}
 	p.order.Payee, p.order.Reference, p.order.Memo, p.order.Expires = asked.Payee, asked.Reference, asked.Memo, asked.Expires
 	p.order.Amount = cmp.Or(asked.Amount, p.order.Amount)
+	if asked.Reference == (ledger.Reference{}) {
+		asked.Amount, asked.AnyAmount = p.order.Amount, false
+		p.unreferenced = &asked
+	}
 	return nil
 }
 
@@ -363,6 +370,7 @@ func (p *payment) fromPayments(cmd *cobra.Command, in intent, sign orderSigner) 
 	if p.payments, err = p.payments.orDefault(); err != nil {
 		return transfer, err
 	}
+	in.formerSeries = p.payments.formerSeries(in)
 	var path string
 	if !in.once && !in.replaces.IsZero() && p.lane != nil { // In its own lane, the replacement ends the expired transfer as it is saved.
 		path, err = p.payments.fileIn(filepath.Dir(p.lane.Path()), in)
@@ -392,7 +400,10 @@ func (p *payment) fromPayments(cmd *cobra.Command, in intent, sign orderSigner) 
 		p.overtakes = p.payments.unsettledEquals(in)
 	}
 	p.paidBefore = p.resumed && p.payments.wasShown(transfer.ID(in.chainID), shownPaid)
-	if p.resumed && !p.paidBefore && p.needsAnotherPayer(cmd.Context(), in, transfer) {
+	if p.paidBefore && in.mayBeAnotherRequest() {
+		return transfer, exitError{exitNotKnown, fmt.Errorf("nothing was sent, since an earlier version paid this request or one like it, "+
+			"and did not note which; %s shows that payment, and --again makes a new one", p.payments.sendCommand(path))}
+	} else if p.resumed && !p.paidBefore && p.needsAnotherPayer(cmd.Context(), in, transfer) {
 		in.passedOver = append(in.passedOver, transfer.ID(in.chainID))
 		return p.fromPayments(cmd, in, sign)
 	} else if p.resumed && !p.paidBefore {

@@ -1,0 +1,68 @@
+package cli
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/client"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// payBill pays a request for 5 with no reference, and checks the exit code and how many payments there are by then.
+func payBill(t *testing.T, node *tillNode, bill client.Order, flags string, exit, paid int) {
+	t.Helper()
+	bill.Payee, bill.Amount = ledger.Address{1}, 5
+	said, got := run(t, "pay --key owner.key --request "+bill.Request(node.chainID)+flags)
+	if count := node.expect(applies); got != exit || count != paid {
+		t.Fatalf("exit code %d with %d paid, want %d with %d: %s", got, count, exit, paid, said)
+	}
+}
+
+func TestEachRequestWithNoReferenceIsPaidOnce(t *testing.T) {
+	node, _ := enterTill(t)
+	succeed(t, "keys new sponsor.key")
+	for i, bill := range []client.Order{{}, {Label: "January"}, {Label: "February"}, {Issued: time.Now()}, {Expires: time.Now().Add(time.Hour)}} {
+		payBill(t, node, bill, "", 0, i+1)
+		payBill(t, node, bill, "", 0, i+1)
+		payBill(t, node, bill, " --sponsor sponsor.key", 1, i+1)
+	}
+}
+
+func TestARequestThatAnEarlierVersionSavedIsNotPaidTwice(t *testing.T) {
+	for first, other := range map[string]string{"": sponsored, sponsored: ""} {
+		t.Run("flags:"+first, func(t *testing.T) {
+			node, words := enterTill(t)
+			node.expect(unanswered)
+			run(t, words.Replace("PLAIN")+first)
+			node.expect(applies)
+			dir, _ := payments("").orDefault()
+			saved, _ := filepath.Glob(filepath.Join(string(dir), "*", "1", "*.json"))
+			noErrors(t, os.Rename(saved[0], filepath.Join(saved[0], "../..", "000000001.json"))) // A request lay above the lanes.
+
+			january := client.Order{Label: "January", Issued: time.Now()}
+			payBill(t, node, january, other, 1, 1)
+			payBill(t, node, january, first, 0, 1)
+			payBill(t, node, client.Order{}, first, 0, 1)
+			payBill(t, node, client.Order{Label: "Undated"}, first, exitNotKnown, 1)
+			payBill(t, node, client.Order{Label: "Undated"}, first+" --again", 0, 2)
+			payBill(t, node, client.Order{Label: "Undated"}, first, 0, 2)
+			payBill(t, node, client.Order{Label: "February", Issued: time.Now().AddDate(0, 1, 0)}, first, 0, 3)
+		})
+	}
+}
+
+func TestAHoldThatAnExportCarriedOverIsEndedByItsOldReceipt(t *testing.T) {
+	enterShop(t, &onceNode{funded: true})
+	var kept rest.Receipt
+	noErrors(t, readJSON("hold.json", &kept))
+	kept.ChainID = wire.Hash{7}
+	kept.ID = kept.Transfer.ID(kept.ChainID)
+	text, _ := json.Marshal(kept)
+	writeFile(t, "hold.json", string(text))
+	succeed(t, captureLine)
+}
