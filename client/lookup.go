@@ -23,13 +23,12 @@ func (c *Client) Lookup(ctx context.Context, id wire.Hash) (rest.TransferStatus,
 	}
 	l := lookup{Client: c, id: id}
 	status, err := l.askAll(ctx, nil)
-	if open := l.open.Load(); err != nil && open != nil {
-		if l.ended.Load() || l.unknown.Load() && int64(open.Transfer.ExpiresAtMs) < time.Now().UnixMilli() {
-			status, err = l.askAll(ctx, open.Transfer) // With the fields, a node that lacks them can prove an expiry.
-		}
-		if err != nil {
-			return *l.open.Load(), nil
-		}
+	open := l.open.Load()
+	if err != nil && open != nil && (l.ended.Load() || l.unknown.Load() && int64(open.Transfer.ExpiresAtMs) < time.Now().UnixMilli()) {
+		status, err = l.askAll(ctx, open.Transfer) // With the fields, a node that lacks them can prove an expiry.
+	}
+	if !status.Final && open != nil {
+		status, err = *l.open.Load(), nil
 	}
 	return status, err
 }
