@@ -191,6 +191,7 @@ The ones that are still open are in the README's [known issues](../../docs/known
 - [A snapshot's progress was shown before it was on disk](snapshot-progress-ahead-of-the-disk.md)
 
 ## Disks and operators
+- [Separate processes gave equal orders one id (partly fixed)](sign-equal-orders-in-separate-processes.md)
 - [A `keys/` that was deleted and restored could be read by the running engine](systemd-restored-keys-were-shown-to-the-engine.md)
 - [The runbook's upgrade started an engine on a signer's machine](systemd-an-engine-on-a-signers-machine.md)
 - [Under systemd the engine did not start on a linked store, or without its peer key](systemd-a-linked-store-and-a-deleted-peer-key.md)
@@ -303,6 +304,10 @@ The ones that are still open are in the README's [known issues](../../docs/known
 - [Before the handoff, the forecast of the disk assumed pruning](status-the-disk-before-the-handoff.md)
 
 ## The API and merchants
+- [`pay --request` mixed up requests that have no reference](pay-requests-with-no-reference.md)
+- [In a look-up one liar beat an honest node](lookup-a-liar-beat-an-honest-node.md)
+- [No command could end a hold that an export had carried over](hold-after-a-relaunch.md)
+- [A till with an old network file waited for ever](till-a-file-with-no-validators.md)
 - [An empty first balance made another column the balances](sheet-an-empty-cell-in-the-first-row.md)
 - [A payroll paid 1.00 for `1,250.00 dev`](sheet-a-split-amount-with-its-unit.md)
 - [A liar could have a waiting refund pay 100 times the least fee](refund-a-liar-raises-the-fee.md)
