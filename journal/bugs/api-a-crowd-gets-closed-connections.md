@@ -21,3 +21,6 @@ A connection is also marked as refused when it is chosen, since by reading, its 
 **Test.** `TestACallerWithNoRoomHasAsLongToAskAsAnyOther`, `TestACallerThatCannotBeWaitedForIsToldBusyBeforeItAsks` and `TestARequestThatCameWhileTheNodeWasPausedIsAnswered`.
 
 **Cost.** The 1,024 connections on their way out may stay for 20 s, and not 4. A client that reads before it asks, as Go's can, takes an early `busy` for a failed connection, as it did the closing. Only on Linux is a late read made.
+
+**Tried by** a model with crowds of up to 3,500, silent and dripping clients, and pauses of 12 s. Every whole request got a status. A refused client that ignores `Content-Length`, and reads until the socket closes, now waits 10 s and not 2.
+A request whose headers drip for over 10 s is closed or gets 400, as before, where the manual promises `busy`.

@@ -11,3 +11,6 @@
 **Test.** `TestANodeThatCanTellThatItsClockIsSlowGivesNoFreshAnswer`.
 
 **Cost.** Such a node gives no fresh answer, and nor does any while the network waits for a future that a quorum has finalized. A node that is both slow and cut off can still exceed a `max_age`, so callers still check the block's date. `TestKnownIssueACutOffNodeWithASlowClockExceedsAMaxAge` shows that.
+
+**The fix's own bug.** A model that tested it found that the new date also shortened the wait by which a feed's `now` reaches back. After a step forward of 5.5 s, `cursor=now` passed over a payment.
+The wait counts from the first date again. `TestNowHasWhatWasPaidWhileTheMachineWasSuspended`.

@@ -41,15 +41,16 @@ func (s *Server) awaitFresh(c *call) (err error) {
 		return nil
 	}
 	var slow error
-	for asked, arrived := s.Clock.Read(), time.Now(); ; {
+	first, arrived := s.Clock.Read(), time.Now()
+	for asked := first; ; {
 		final, _ := s.watches.latest()
 		wasSlow := slow != nil
-		// A date from a clock that has since proved wrong may be too early, and a later one is always safe.
+		// A date from a clock that has since proved wrong may be too early, and a later one only asks for a newer block.
 		if slow = s.Chain.CheckClock(); wasSlow || s.Clock.Read().JumpSince(asked) > 0 {
 			asked = s.Clock.Read()
 		}
 		err := cmp.Or(s.Chain.CheckFresh(asked.WallMs(), maxAge), slow)
-		if c.waited = max(time.Since(arrived), -s.Clock.Until(asked.WallMs())); !errors.Is(err, readiness.ErrSyncing) {
+		if c.waited = max(time.Since(arrived), -s.Clock.Until(first.WallMs())); !errors.Is(err, readiness.ErrSyncing) {
 			return refusal(err)
 		} else if !c.MayWait(admission.Poll) {
 			return admission.ErrNoRoom

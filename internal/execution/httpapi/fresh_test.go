@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	merchant "github.com/larchmont-pay/larchmont/client"
@@ -116,6 +117,29 @@ func TestNowHasABlockThatComesDuringTheWaitAndIsDatedBefore(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A machine that wakes finds that the time of day has gone on, and its monotonic clock has not.
+func TestNowHasWhatWasPaidWhileTheMachineWasSuspended(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		n := stakedNode(t, nil)
+		defer after(time.Second, func() {
+			n.payShop(1)
+			synctest.Wait()
+			fellAsleepMs := n.nowMs.Load()
+			for range 8 {
+				n.propose()
+			}
+			n.sleptMs.Store(int64(n.nowMs.Load() - fellAsleepMs))
+			for range 8 {
+				n.payShop(0)
+				synctest.Wait()
+			}
+		})()
+		if got := decode[rest.Feed](n.get(feedPath(shop)+"?fresh=true&cursor=now"), 200); len(got.Transfers) != 1 {
+			t.Errorf("it lists %d transfers, and one was paid while it waited", len(got.Transfers))
+		}
+	})
 }
 
 // Such a node may be on a fork with its own miners, or on a shadow chain.

@@ -69,6 +69,7 @@ type node struct {
 	client  *http.Client
 	nowMs   atomic.Uint64
 	stepMs  atomic.Int64 // How far the time of day has been stepped.
+	sleptMs atomic.Int64 // How long the monotonic clock has stood still.
 	contact atomic.Pointer[engine.Contact]
 	serial  atomic.Uint64
 	spec    *huma.OpenAPI
@@ -100,7 +101,7 @@ func startNode(t *testing.T, change func(*options)) *node {
 	n.nowMs.Store(genesisMs)
 	now := clock.Clock(func() clock.Reading {
 		at := int64(n.nowMs.Load())
-		return clock.Reading{Wall: time.UnixMilli(at + n.stepMs.Load()), Mono: time.UnixMilli(at)}
+		return clock.Reading{Wall: time.UnixMilli(at + n.stepMs.Load()), Mono: time.UnixMilli(at - n.sleptMs.Load())}
 	})
 	n.file = &network.File{Genesis: network.Genesis{
 		TimeMs: genesisMs, Difficulty: difficulty, BlockTimeMs: blockMs, MinFee: 1,

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"bufio"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -10,6 +11,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
 )
 
 const (
@@ -81,6 +84,20 @@ func TestACallerThatCannotBeWaitedForIsToldBusyBeforeItAsks(t *testing.T) {
 		if _, err := io.ReadAll(oldest); err != nil || time.Since(began) > 0 {
 			t.Errorf("it was let go after %v: %v", time.Since(began), err)
 		}
+	})
+}
+
+func TestKnownIssueHeadersThatTakeTooLongAreNotToldBusy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		caller := serveWithin(t, 1<<20).connect(t)
+		if _, err := io.WriteString(caller, aRequest[:len(aRequest)-2]); err != nil {
+			t.Fatal(err)
+		}
+		var symptom error
+		if answer, _ := io.ReadAll(caller); string(answer) != aRefusal {
+			symptom = fmt.Errorf("it is told %q", answer)
+		}
+		knownissue.Shows(t, symptom)
 	})
 }
 
