@@ -210,7 +210,7 @@ func (c *Core) begun(slot beacon.Slot) bool {
 }
 
 // confirmClock is told that more than a third of the stake has just been heard signing for a slot.
-// Certificates in blocks or on the disk do not come here, because history holds one for any slow clock.
+// Certificates in blocks, in ranges or on the disk do not come here, because history holds one for any slow clock.
 func (c *Core) confirmClock(slot beacon.Slot) (agrees bool) {
 	t := &c.trust
 	if slot < c.voter.freshSlot || !c.begun(slot) || slot+silenceSlots <= c.slot || c.clockBehind() {

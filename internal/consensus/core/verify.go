@@ -27,6 +27,13 @@ var errNoRank = errors.New("it has no rank, and its era has no fillers")
 type VerifiedVote struct {
 	vote      *beacon.Vote
 	committee *beacon.Committee
+	historic  bool
+}
+
+// Historic marks a certificate that was fetched with its blocks. It may be of any age, so it confirms no clock.
+func (v VerifiedVote) Historic() VerifiedVote {
+	v.historic = true
+	return v
 }
 
 // VerifiedEvidence is the event of evidence that convicts someone.
