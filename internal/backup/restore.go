@@ -23,6 +23,9 @@ import (
 // ErrDamaged means that a file is not a whole backup.
 var ErrDamaged = errors.New("the backup is damaged or cut short; use another")
 
+// ErrFinished means that the home has a restored store, on which no engine has yet started.
+var ErrFinished = errors.New("an earlier restore has finished, so the node can be started")
+
 // Restore puts a backup into a home, which it makes if need be. The engine must be stopped, and must
 // have no store. Settings that the home already has are kept, since they are likely to be newer.
 //
@@ -48,7 +51,7 @@ func Restore(dir home.Home, in io.Reader, writers ...JournalWriter) error {
 	if slices.ContainsFunc(entries, func(e fs.DirEntry) bool {
 		return !slices.Contains([]string{disk.StagingDir, restoredMempool, lostAndFound}, e.Name())
 	}) {
-		return fmt.Errorf("%s exists and is not empty, and a restore replaces nothing; move its files away or delete them first", store)
+		return finishOrRefuse(dir, tar.NewReader(in))
 	}
 	// Settings that cannot be read are left for the node's start to refuse.
 	if settings, _ := dir.ReadSettings(); settings.Engine.GiveUpHistoryBelow > 0 {
@@ -61,7 +64,7 @@ func Restore(dir home.Home, in io.Reader, writers ...JournalWriter) error {
 		if undoUnfinishedMove(store) != nil {
 			return // The draft tells the next restore to try again.
 		}
-		if _ = os.RemoveAll(draft); isNew {
+		if _ = removeDraft(draft); isNew {
 			_ = syscall.Rmdir(store) // This leaves a store that was restored, and a link that leads nowhere.
 		}
 	}()
@@ -89,6 +92,50 @@ func Restore(dir home.Home, in io.Reader, writers ...JournalWriter) error {
 		return err
 	}
 	return syncFolder(string(dir))
+}
+
+// finishOrRefuse is for a home that has a store. It succeeds only if a restore of the same backup put that in
+// place, and was killed before it had cleaned up. A start deletes the draft, so the store is still the backup's.
+func finishOrRefuse(dir home.Home, in *tar.Reader) error {
+	store := dir.DataDir(home.EnginePart)
+	draft := filepath.Join(store, disk.StagingDir)
+	refusal := fmt.Errorf("%s exists and is not empty, and a restore replaces nothing; move its files away or delete them first", store)
+	if _, err := os.Stat(filepath.Join(store, restoredMark)); err != nil {
+		return refusal
+	}
+	if sums, err := os.ReadFile(filepath.Join(draft, sumsName)); err != nil || !hasSums(in, sums) {
+		return fmt.Errorf("%w. To restore anew: %w", ErrFinished, refusal)
+	}
+	if err := errors.Join(syncFolder(store), syncFolder(string(dir))); err != nil {
+		return err
+	}
+	return removeDraft(draft)
+}
+
+func hasSums(in *tar.Reader, sums []byte) bool {
+	for {
+		if header, err := in.Next(); err != nil {
+			return false
+		} else if header.Name == sumsName {
+			return holdsOnly(in, sums)
+		}
+	}
+}
+
+func holdsOnly(in io.Reader, want []byte) bool {
+	got, _ := io.ReadAll(io.LimitReader(in, int64(len(want))+1))
+	return bytes.Equal(got, want)
+}
+
+// removeDraft deletes the list of checksums last, since [finishOrRefuse] knows the backup by it.
+func removeDraft(draft string) error {
+	entries, _ := os.ReadDir(draft) // The last step reports any failure.
+	for _, entry := range entries {
+		if entry.Name() != sumsName {
+			_ = os.RemoveAll(filepath.Join(draft, entry.Name()))
+		}
+	}
+	return os.RemoveAll(draft)
 }
 
 // restoredMark is an empty file in a store that no engine has tried to start on since it was restored.
@@ -253,7 +300,7 @@ func unpack(in *tar.Reader, draft string) error {
 	return err
 }
 
-// unpackUpTo checks the files before a list of checksums against that, and returns its header.
+// unpackUpTo checks the files before a list of checksums against that. It keeps the list too, and returns its header.
 func unpackUpTo(list string, in *tar.Reader, draft string, patterns ...string) (*tar.Header, error) {
 	var sums []byte
 	for {
@@ -264,10 +311,10 @@ func unpackUpTo(list string, in *tar.Reader, draft string, patterns ...string) (
 			return nil, fmt.Errorf("%w (%w)", ErrDamaged, err)
 		}
 		if header.Name == list {
-			if listed, _ := io.ReadAll(io.LimitReader(in, int64(len(sums))+1)); !bytes.Equal(listed, sums) {
+			if !holdsOnly(in, sums) {
 				return nil, fmt.Errorf("%w (its checksums differ)", ErrDamaged)
 			}
-			return header, nil
+			return header, create(filepath.Join(draft, list), bytes.NewReader(sums))
 		}
 		known := slices.ContainsFunc(patterns, func(pattern string) bool {
 			matches, _ := path.Match(pattern, header.Name)

@@ -141,7 +141,8 @@ func nodeRestoreCommand() *cobra.Command {
 			defer func() { _ = file.Close() }()
 			in = file
 		}
-		if err := backup.Restore(*dir, interruptible(cmd.Context(), in), copyWaitingTransfers); err != nil {
+		err := backup.Restore(*dir, interruptible(cmd.Context(), in), copyWaitingTransfers)
+		if err != nil && !errors.Is(err, backup.ErrFinished) { // One that finished may have been killed before the next step.
 			return cmp.Or(cmd.Context().Err(), err)
 		}
 		// A backup has no keys, and the engine's service cannot make its peer key: it may not write to keys/.
@@ -149,6 +150,9 @@ func nodeRestoreCommand() *cobra.Command {
 			if _, err := dir.PeerSeed(part); err != nil {
 				return err
 			}
+		}
+		if err != nil {
+			return err
 		}
 		answer, next := map[string]any{"home": *dir}, "start the node, and it will catch up"
 		// The home's own settings are kept, and a backup of the first release holds no checkpoint.
