@@ -265,7 +265,7 @@ func TestNoKeyIsImportedUnderAPasswordThatOpensNoneOfTheHomes(t *testing.T) {
 	must(err, home.WriteFile(homes[1].PasswordFile(), []byte(passwords[0]), 0o600))
 
 	move.Home = homes[1]
-	if _, err := move.Import(); !errors.Is(err, keystore.ErrWrongPassword) {
+	if _, err := move.Import(); !errors.Is(err, keystore.ErrWrongPassword) || !strings.Contains(err.Error(), "finality stalls") {
 		t.Errorf("under another home's password, it ended with %v", err)
 	}
 	must(home.WriteFile(homes[1].PasswordFile(), []byte(passwords[1]), 0o600))
