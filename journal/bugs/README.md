@@ -98,6 +98,7 @@ The ones that are still open are in the README's [known issues](../../docs/known
 - [Every node failed /readyz until the beacon genesis](readiness-before-the-beacon-genesis.md)
 
 ## Clocks and keys
+- [The advice for a wrong password could stall finality](keys-advice-that-could-stall-finality.md)
 - [A signer's node gave remedies that belong in the signer's home](signer-advice-named-the-wrong-home.md)
 - [With a signer, a stall that began during a key's probation lasted until `validator adopt`](signer-a-stall-that-began-on-probation.md)
 - [A signer stayed with a node whose link slowed gradually](signer-a-link-that-slows-gradually.md)
@@ -191,6 +192,8 @@ The ones that are still open are in the README's [known issues](../../docs/known
 - [A snapshot's progress was shown before it was on disk](snapshot-progress-ahead-of-the-disk.md)
 
 ## Disks and operators
+- [A restore that was killed as it cleaned up could not be repeated](restore-killed-as-it-cleans-up.md)
+- [A node with a slow clock served a head in the middle of its catch-up](clock-a-fetched-finalization-confirmed-a-slow-clock.md)
 - [Separate processes gave equal orders one id (partly fixed)](sign-equal-orders-in-separate-processes.md)
 - [A `keys/` that was deleted and restored could be read by the running engine](systemd-restored-keys-were-shown-to-the-engine.md)
 - [The runbook's upgrade started an engine on a signer's machine](systemd-an-engine-on-a-signers-machine.md)
