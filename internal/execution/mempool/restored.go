@@ -15,7 +15,7 @@ func (p *Pool) mergeRestored() error {
 	if config.Dir = config.RestoredDir; config.Dir == "" {
 		return nil
 	}
-	if err := errors.Join(setAsideIfCorrupt(config), p.salvage(config.Dir+damagedSuffix)); err != nil {
+	if err := errors.Join(setAsideIfCorrupt(config), p.salvageStore(config.Dir)); err != nil {
 		return err
 	}
 	// A folder that is partly deleted is no sound store, so it is renamed first.

@@ -21,7 +21,10 @@ import (
 // proves itself by its id and signature. So a start sets a corrupt store aside, and searches its bytes for rows.
 // Some will have been deleted since they were written. Those are final or have expired, and go again at their first review.
 const (
-	damagedSuffix = ".damaged"
+	// asideFolder lies within the store's. If it exists, the next has a damagedSuffix, and so on.
+	asideFolder, damagedSuffix = "damaged", ".damaged"
+	// settingAsideMark is an empty file that keeps half a store from being opened.
+	settingAsideMark = "setting-aside"
 	// repairsMax bounds the rows in which a flipped bit is looked for, since a vain search takes most of a second.
 	repairsMax = 32
 
@@ -37,6 +40,9 @@ const (
 func setAsideIfCorrupt(config Config) error {
 	if _, err := config.FS.Stat(config.Dir); errors.Is(err, fs.ErrNotExist) {
 		return nil
+	}
+	if _, err := config.FS.Stat(config.FS.PathJoin(config.Dir, settingAsideMark)); err == nil {
+		return setAside(config.FS, config.Dir)
 	}
 	store := storeConfig(config)
 	err := disk.Verify(store, func(db *disk.DB) error {
@@ -64,7 +70,7 @@ func copyAsideIfCutShort(db *disk.DB, dir string) error {
 	if _, err := l.readEnds(dir); err != nil || l.marked <= l.lastRow {
 		return err
 	}
-	files, aside := db.FS(), dir+damagedSuffix
+	files, aside := db.FS(), db.Path(asideFolder)
 	names, err := files.List(dir)
 	err = errors.Join(err, files.MkdirAll(aside, 0o700))
 	for _, name := range names {
@@ -73,17 +79,43 @@ func copyAsideIfCutShort(db *disk.DB, dir string) error {
 			err = vfs.Copy(files, db.Path(name), files.PathJoin(aside, fmt.Sprint(l.marked, "-", name)))
 		}
 	}
-	return db.Explain(errors.Join(err, syncDir(files, aside), syncDir(files, files.PathDir(aside))))
+	return db.Explain(errors.Join(err, syncDir(files, aside), syncDir(files, dir)))
 }
 
-// setAside first moves on a folder whose salvage was interrupted.
+// setAside moves the store's files, and not its folder, which may be a mount point or a link to another disk.
+// Each attempt has a new folder within that, so it overwrites nothing of one that was interrupted.
 func setAside(files vfs.FS, dir string) error {
-	if _, err := files.Stat(dir); errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err := setAside(files, dir+damagedSuffix); err != nil {
+	mark, aside := files.PathJoin(dir, settingAsideMark), files.PathJoin(dir, asideFolder)
+	names, err := files.List(dir)
+	if err != nil {
 		return err
 	}
-	return renameSynced(files, dir, dir+damagedSuffix)
+	for slices.Contains(names, files.PathBase(aside)) {
+		aside += damagedSuffix
+	}
+	if file, err := files.OpenReadWrite(mark, vfs.WriteCategoryUnspecified); err != nil { // Create would first remove it.
+		return err
+	} else if err := errors.Join(file.Close(), files.MkdirAll(aside, 0o700), syncDir(files, dir)); err != nil {
+		return err
+	}
+	for _, name := range names {
+		info, err := files.Stat(files.PathJoin(dir, name))
+		if err == nil && !info.IsDir() && name != settingAsideMark {
+			err = renameSynced(files, files.PathJoin(dir, name), files.PathJoin(aside, name))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if err := syncDir(files, dir); err != nil {
+		return err
+	}
+	return errors.Join(files.Remove(mark), syncDir(files, dir))
+}
+
+// salvageStore also looks beside the store, where earlier releases set it aside.
+func (p *Pool) salvageStore(dir string) error {
+	return errors.Join(p.salvage(dir+damagedSuffix), p.salvage(p.config.FS.PathJoin(dir, asideFolder)))
 }
 
 // salvage adds to the log what it finds in a folder that was set aside, and only then deletes that.

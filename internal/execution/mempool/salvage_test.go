@@ -2,9 +2,12 @@ package mempool
 
 import (
 	"slices"
+	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/larchmont-pay/larchmont/internal/platform/disk/disktest"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -31,16 +34,14 @@ func TestACorruptLogIsSalvagedWholeThroughAPowerCutAtAnyWrite(t *testing.T) {
 	cuts := []*vfs.MemFS{fs}
 	b.open(config, cutAtEachWrite(fs, func(after *vfs.MemFS) { cuts = append(cuts, after) }))
 	b.kill()
-	if !slices.ContainsFunc(cuts, func(after *vfs.MemFS) bool { _, err := after.Stat("pool" + damagedSuffix); return err == nil }) {
+	if !slices.ContainsFunc(cuts, func(after *vfs.MemFS) bool { _, err := after.Stat("pool/damaged"); return err == nil }) {
 		t.Fatal("the log was never set aside")
 	}
 	for _, after := range cuts {
 		b.open(config, after)
 		b.tick()
 		b.wantFound(kept)
-		if names, _ := after.List(""); !slices.Equal(names, []string{"pool"}) {
-			t.Fatalf("it leaves the folders %v", names)
-		}
+		wantNothingAside(t, after)
 	}
 }
 
@@ -84,8 +85,71 @@ func TestAFlippedBitFarFromTheEndOfABusyLogLosesNothing(t *testing.T) {
 	for _, after := range cuts {
 		b.open(config, after)
 		b.wantFound(kept)
-		if names, _ := after.List(""); !slices.Equal(names, []string{"pool"}) {
-			t.Fatalf("it leaves the folders %v", names)
-		}
+		wantNothingAside(t, after)
 	}
+}
+
+func wantNothingAside(t *testing.T, fs vfs.FS) {
+	t.Helper()
+	beside, _ := fs.List("")
+	within, _ := fs.List("pool")
+	if all := strings.Join(within, " "); !slices.Equal(beside, []string{"pool"}) || strings.Contains(all, "damaged") || strings.Contains(all, "aside") {
+		t.Fatalf("it leaves the folders %v, and in the log's %v", beside, within)
+	}
+}
+
+// damagedBench is stopped, with one transfer in a damaged table and another in the write-ahead log.
+func damagedBench(t *testing.T) (*bench, Config, *vfs.MemFS, []ledger.Transfer) {
+	fs := vfs.NewCrashableMem()
+	b := newBench(t, 100, fs)
+	kept := []ledger.Transfer{b.signed(1, nil), b.signed(2, nil)}
+	b.mustSubmit(kept[0])
+	b.flush()
+	b.open(b.config, fs)
+	b.mustSubmit(kept[1])
+	b.flush()
+	config := b.config
+	b.kill()
+	for _, path := range disktest.Files(t, fs, "pool")[".sst"] {
+		disktest.Flip(t, fs, path, 8*5)
+	}
+	return b, config, fs, kept
+}
+
+// The start fails at each move in turn, which leaves what a kill there would.
+func TestALogOnAMountPointIsSalvagedThoughAStartStopsHalfWay(t *testing.T) {
+	for stopAt, stopped := 1, true; stopped; stopAt++ {
+		b, config, fs, kept := damagedBench(t)
+		mounted := errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Path == "pool" && slices.Contains([]errorfs.OpKind{errorfs.OpRename, errorfs.OpRemove, errorfs.OpRemoveAll}, op.Kind) {
+				return syscall.EBUSY
+			}
+			return nil
+		}))
+		moves := 0
+		config.FS = errorfs.Wrap(mounted, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpRename {
+				if moves++; moves >= stopAt {
+					return errorfs.ErrInjected
+				}
+			}
+			return nil
+		}))
+		if stopped = setAsideIfCorrupt(config) != nil; moves == 0 {
+			t.Fatal("no file was set aside")
+		}
+		b.open(config, mounted)
+		b.wantFound(kept)
+		wantNothingAside(t, fs)
+	}
+}
+
+func TestALogThatAnEarlierReleaseSetAsideIsSalvaged(t *testing.T) {
+	b, config, fs, kept := damagedBench(t)
+	if err := fs.Rename("pool", "pool.damaged"); err != nil {
+		t.Fatal(err)
+	}
+	b.open(config, fs)
+	b.wantFound(kept)
+	wantNothingAside(t, fs)
 }
