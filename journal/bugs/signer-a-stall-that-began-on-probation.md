@@ -6,7 +6,7 @@
 - **Fix.** The node sends it to the signer, which keeps it in `signing/cleared` and names it in each greeting. As on a node, it holds for that one round, and is void once the record is lost or copied, or a twin is found.
   So the key signs only what it would have signed with no restart, and still only after a whole probation.
 - **Tests.** `TestAStallThatBeginsOnTheProbationOfASignersKeyEndsThoughEitherRestarts`, `TestASignerKeepsTheLatestClearanceUntilATwinIsFound`.
-- **Cost.** One more message on the link, which the first release ignores, and one small synced file a round during probation. An intruder on a node can spoil the note, which leaves the old halt.
+- **Cost.** One more message on the link, and one small synced file a round during probation. An intruder on a node can spoil the note, which leaves the old halt.
 
 ## What stays open: a stall that begins after the stop
 

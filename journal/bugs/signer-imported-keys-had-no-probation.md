@@ -10,4 +10,4 @@
 
 **Test.** `TestAKeyThatIsImportedInASignerSignsOnlyOnceATwinCouldHaveAnswered`.
 
-**Cost.** Such a key votes 12 s later. If a stall begins in that time and the signer or its node restarts, the key sits it out. A node of the first release does not wait, and an intruder on a node can cut the wait short.
+**Cost.** Such a key votes 12 s later. If a stall begins in that time and the signer or its node restarts, the key sits it out. An intruder on a node can cut the wait short.

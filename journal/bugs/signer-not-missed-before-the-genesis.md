@@ -10,4 +10,4 @@
 
 **Test.** `TestANodeMissesItsSignerBeforeThereIsABeaconGenesis`.
 
-**Cost.** One more message on the link. Before the genesis, a node calls a signer of the first release not connected, and a node of that release logs a new signer's calls as failed. Both end with the genesis.
+**Cost.** One more message on the link.

@@ -5,4 +5,4 @@
 - **Cause.** The target wants both parts, and the signer's unit conflicted only with consensus.
 - **Fix.** It conflicts with both. The same command now restarts the signer alone.
 - **Test.** `TestTheUnitsAllowForTheRunbooksRemedies` reads the setting.
-- **Cost.** None. A signer that dies after an upgrade comes back on the new program, as before. It has no store to migrate, and serves nodes of either release.
+- **Cost.** None. A signer that dies after an upgrade comes back on the new program, as before. It has no store to migrate.

@@ -33,7 +33,8 @@ type candidate struct {
 	answeredAt time.Time
 	// aheadSince is when it got ahead of the served node, or zero if it is not.
 	aheadSince time.Time
-	// roundTrip is that of its last answer. quickerSince is like aheadSince, and triedAt is when it was last served for that reason.
+	// roundTrip is that of its last answer. quickerSince is like aheadSince, and triedAt is when it was last served for that reason,
+	// or zero if it then served well for longer than unheardSlots.
 	roundTrip             time.Duration
 	quickerSince, triedAt time.Time
 }
@@ -81,6 +82,10 @@ func (c *chooser) choose(now time.Time) (why string) {
 		n.quickerSince = since(n.quickerSince, now, c.served >= 0 && c.nodes[c.served].roundTrip-n.roundTrip > quickerBy)
 		if n.Voting && n.Unheard < now.Sub(c.movedAt)-c.slot {
 			c.fruitless = 0
+		}
+		// It takes a standby's word that a trial went well, since a node hears its own votes.
+		if c.served >= 0 && n.Voting && n.quickerSince.IsZero() && max(n.Unheard, 0) < now.Sub(c.keptUntil) {
+			c.nodes[c.served].triedAt = time.Time{}
 		}
 		if best < 0 || c.ahead(n, &c.nodes[best]) {
 			best = i

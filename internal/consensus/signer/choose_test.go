@@ -184,3 +184,33 @@ func TestNoLieKeepsTheSignerFromAnHonestNode(t *testing.T) {
 		t.Logf("stalls %t: at worst %v on end, and %.0f%% of the time", stalls, worst, 100*worstShare)
 	}
 }
+
+func TestOnlyANodeThatServedWellIsSoonTriedAgainForASlowLink(t *testing.T) {
+	sound := report{Voting: true, Notarizing: beacon.Position{Round: 9}}
+	for name, c := range map[string]struct {
+		isSlow func(node, served, second int) bool
+		want   []int
+	}{
+		"each hiccups in turn":     {func(node, _, second int) bool { return second/15%2 == node && second%15 < 5 }, []int{2, 17, 32, 47}},
+		"each is slow when served": {func(node, served, _ int) bool { return node == served }, []int{2, 8}},
+	} {
+		began := time.Unix(1e9, 0)
+		signer := chooser{slot: 2 * time.Second, nodes: []candidate{{report: sound}, {report: sound}}, movedAt: began}
+		var moves []int
+		for elapsed := time.Duration(0); elapsed < time.Minute; elapsed += 250 * time.Millisecond {
+			now, second := began.Add(elapsed), int(elapsed.Seconds())
+			for i := range signer.nodes {
+				n := &signer.nodes[i]
+				if n.answeredAt, n.roundTrip = now, 0; c.isSlow(i, signer.served, second) {
+					n.roundTrip = 700 * time.Millisecond
+				}
+			}
+			if signer.choose(now) != "" {
+				moves = append(moves, second)
+			}
+		}
+		if !slices.Equal(moves, c.want) {
+			t.Errorf("%s: it moved at %v s, and not %v", name, moves, c.want)
+		}
+	}
+}

@@ -66,7 +66,7 @@ type feesTold struct{ Known *custody.Fees }
 
 // report is what the signer chooses between its nodes by.
 type report struct {
-	// AskedAt is the SentAt of the status that it answers. A node of the first release leaves it zero.
+	// AskedAt is the SentAt of the status that it answers.
 	AskedAt  time.Duration
 	Position beacon.Position
 	// Notarizing is the last position at which the node's core asked for a notarize, whether or not that was signed.
