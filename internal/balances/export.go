@@ -38,6 +38,7 @@ const (
 var (
 	errNothingFinal = errors.New("no balance is final on this node, since it has not finalized the handoff")
 	errPartsDiffer  = errors.New("a store lacks the last finalized block; run the node until both its parts have caught up")
+	errNotReached   = errors.New("this node has finalized only up to block")
 )
 
 // Source says what to export.
@@ -84,7 +85,7 @@ func Export(ctx context.Context, from Source, out io.Writer) (*Exported, error) 
 	for look := 1; errors.Is(err, errPartsDiffer) && look < looksMax && await.Sleep(ctx, lookAgainIn); look++ {
 		exported, err = e.look(ctx)
 	}
-	if errors.Is(err, errPartsDiffer) || errors.Is(err, errNothingFinal) || errors.Is(err, errNoStore) {
+	if errors.Is(err, errPartsDiffer) || errors.Is(err, errNothingFinal) || errors.Is(err, errNoStore) || errors.Is(err, errNotReached) {
 		return e.exportRestored(ctx, err)
 	}
 	return exported, err
@@ -101,7 +102,7 @@ func (e *exporter) exportRestored(ctx context.Context, refusal error) (*Exported
 	switch {
 	case errors.Is(err, errPartsDiffer):
 		return nil, refusal
-	case err != nil && errors.Is(refusal, errPartsDiffer): // That may name a later block than the backup's.
+	case err != nil && (errors.Is(refusal, errPartsDiffer) || errors.Is(refusal, errNotReached)): // Those may name a later block than the backup's.
 		return nil, errors.Join(refusal, err)
 	}
 	return exported, err
@@ -173,7 +174,7 @@ func (e *exporter) chooseBlock(ctx context.Context, history *archive.Archive, st
 		return last, e.checkIsLast(ctx, history, last)
 	}
 	if e.Height > last.Header.Height {
-		return nil, fmt.Errorf("this node has finalized only up to block %d", last.Header.Height)
+		return nil, fmt.Errorf("%w %d", errNotReached, last.Header.Height)
 	}
 	// The stakes are the same at an earlier block, if none has come, gone or been forfeited since.
 	forfeits := slices.ContainsFunc(stakes.Claims, func(w ledger.Withdrawal) bool { return w.Payee == ledger.BurnAccount })

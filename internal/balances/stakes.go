@@ -39,11 +39,23 @@ func sumOf(stakes admin.Stakes) wire.Hash {
 func StakesToBackUp(ctx context.Context, dir home.Home) (encoded []byte, block wire.Hash) {
 	ctx, cancel := context.WithTimeout(ctx, backupPatience)
 	defer cancel()
-	if findStore(dir.DataDir(home.ConsensusPart)) != nil {
-		return nil, block
+	// Nothing can interrupt a read from a disk that hangs, so that is left behind.
+	read := make(chan admin.Stakes, 1)
+	go func() {
+		defer close(read)
+		if findStore(dir.DataDir(home.ConsensusPart)) != nil {
+			return
+		}
+		if stakes, err := (&exporter{Source: Source{Home: dir}}).stakes(ctx); err == nil {
+			read <- stakes
+		}
+	}()
+	var stakes admin.Stakes
+	select {
+	case stakes = <-read:
+	case <-ctx.Done():
 	}
-	stakes, err := (&exporter{Source: Source{Home: dir}}).stakes(ctx)
-	if err != nil || stakes.Block.IsZero() {
+	if stakes.Block.IsZero() {
 		return nil, block
 	}
 	encoded, _ = json.Marshal(keptStakes{Stakes: stakes, Sum: sumOf(stakes)})

@@ -3,15 +3,19 @@
 package operators
 
 import (
+	"encoding/json"
 	"fmt"
 	"hash/crc32"
 	"io"
+	"net/http"
 	"os"
 	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/internal/balances"
+	"github.com/larchmont-pay/larchmont/internal/consensus/admin"
+	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
@@ -83,6 +87,25 @@ func (w *network) exportBackup(n *node, name string) balances.Exported {
 	return ask[balances.Exported](w.shell, "node export %s.csv --home %s --height %d", name, name, height)
 }
 
+// checkExportBesideOlderStakes gives a restored home a consensus layer that has finalized less than the backup holds.
+func (w *network) checkExportBesideOlderStakes(name string, older wire.Hash, held balances.Exported) {
+	dir := home.Home(w.path(name))
+	unlock, err := dir.Lock(home.ConsensusPart)
+	w.must(err)
+	defer unlock()
+	listener, err := engineapi.Socket(dir.ConsensusSocket()).Listen(w.Context())
+	w.must(err)
+	server := &http.Server{Handler: http.HandlerFunc(func(out http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(out).Encode(admin.Stakes{Block: older})
+	})}
+	go func() { _ = server.Serve(listener) }()
+	defer server.Close()
+	w.refused("finalized only up to", "node export beside.csv --home %s --height %d", dir, held.Block.Height+1)
+	if got := ask[balances.Exported](w.shell, "node export beside.csv --home %s --height %d", dir, held.Block.Height); got != held {
+		w.Errorf("beside older stakes it exported %+v, not %+v", got, held)
+	}
+}
+
 func TestAfterAThirdOfTheStakeIsGoneTheRestLaunchAgainFromAnExport(t *testing.T) {
 	old := &network{shell: newShell(t)}
 	old.owner, old.shopper = old.newAccount("owner.key"), old.newAccount("shopper.key")
@@ -136,6 +159,7 @@ func TestAfterAThirdOfTheStakeIsGoneTheRestLaunchAgainFromAnExport(t *testing.T)
 	if backedUp = old.exportBackup(second, "halted"); backedUp != last {
 		t.Errorf("a stopped node's backup exported %+v, and not %+v", backedUp, last)
 	}
+	old.checkExportBesideOlderStakes("halted", live.Block.Hash, last)
 	old.checkExportOfOldStores(second, last)
 	old.writeBooks("replay.csv", accounts)
 	old.run("network init --balances replay.csv --out replay.json --root %s", last.State.Root)
