@@ -85,6 +85,9 @@ func validatorAdoptCommand() *cobra.Command {
 		if err := signing.Begin(*dir, keys); err != nil {
 			return err
 		}
+		if unread != nil {
+			fmt.Fprintf(cmd.ErrOrStderr(), "A key may have been left out. Restore this file, and adopt again: %v\n", unread)
+		}
 		return show(cmd, map[string]any{"validators": keys}, "%s\nThe signing record now covers these. Restart the consensus process, or the signer.", lines(keys))
 	}
 	return cmd

@@ -7,3 +7,10 @@
   So is any export beside a file that cannot be read at all, which may be a second copy that the node would later sign with.
 - **Test.** `TestAMalformedFileHoldsUpOnlyAnExportOfEveryKey`.
 - **Cost.** None.
+
+## `adopt` then passed over a truncated keystore in silence
+
+- **Found by** a model that tested this fix.
+- **Cause.** It dropped the error if any other key was adopted.
+- **Fix.** It names the file on standard error, with the remedy. Of several such files it names one at a time.
+- **Test.** `TestAdoptNamesAKeystoreThatItCannotRead`.
