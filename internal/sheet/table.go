@@ -179,8 +179,8 @@ func (t *Table) isTooWide(row Row) bool {
 
 var (
 	// splitPattern lets any text follow the number, since no list has every way to write a unit. Only further digits
-	// in the same word show that the second cell is something else, such as a date or a reference.
-	splitPattern = regexp.MustCompile(`^[^,]*\d,(\d+)(\.\d+)?([eE][+-]\d+)?\D*($|[\s\pZ])`)
+	// in the same word show that the second cell is something else, such as a date or a reference, and not after decimals.
+	splitPattern = regexp.MustCompile(`^[^,]*\d,(\d+)(\.\d+[^\d.]|(\.\d+)?([eE][+-]\d+)?\D*($|[^\w./:-]))`)
 	// endedPattern finds a point that cannot mark thousands. No number goes on after its decimals.
 	endedPattern = regexp.MustCompile(`\.(\d{1,2}|\d{4,})$`)
 )

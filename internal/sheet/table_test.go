@@ -41,7 +41,7 @@ func TestANumberMayBeSplitWhateverFollowsIt(t *testing.T) {
 	for want, cells := range map[bool][]string{
 		true: {
 			"250", "250.00 DEV", "250.00\u00a0DEV", "250.00  DEV", "250.00\tDEV", "250.00 dev", "250.-", "250.", "250/-",
-			"50 €", "50€", "5k", "25E+06", "250.00 DEV for week 3", "250 net\nof tax",
+			"50 €", "50€", "5k", "25E+06", "250.00 DEV for week 3", "250 net\nof tax", "250.00;Q1", "250.00/wk3", "250;Q1", "250(Q1)",
 		},
 		false: {"", "May", "week 3", "1041", "2027 bonus", "2027-01-31", "31.01.2027", "1/31/2027", "12:30", "3fa1c09b5e2d48a6"},
 	} {

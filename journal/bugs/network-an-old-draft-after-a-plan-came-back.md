@@ -11,3 +11,7 @@
 **Test.** `TestAFileThatInheritsAnOldPlanIsNotInstalled`.
 
 **Cost.** Signers who change both by hand, after a file whose plan was not new, need two files or `--undo`.
+
+**A further cost,** which a model that tested the fix found. If a plan that has come back is called off again, a home that misses that file refuses the next one that names new signers, until it is given `--undo`.
+Plans and signers cannot tell that file from an old draft that skips a number. We kept the refusal, since it changes nothing and names its remedy, where the draft would cancel a handoff in silence.
+`TestKnownIssueAHomeThatMissedAFileRefusesTheNextOnceAPlanHasComeBack`.
