@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -100,20 +101,31 @@ func (c *Client) wasSent(ctx context.Context, id wire.Hash) bool {
 	ctx, cancel := context.WithTimeout(ctx, hedgeDelay)
 	defer cancel()
 	found, _ := c.candidates(ctx)
-	holds := make(chan bool, len(found))
+	type reply struct {
+		index         int
+		prompt, holds bool
+	}
+	replies := make(chan reply, len(found))
 	for _, node := range found {
 		go func() {
 			var claim rest.TransferStatus
 			if node.answered {
 				claim, _ = c.nodes[node.index].Transfer(ctx, id, 0)
 			}
-			holds <- claim.Transfer != nil && claim.Transfer.ID(c.ChainID()) == id && claim.Transfer.Verify(id)
+			holds := claim.Transfer != nil && claim.Transfer.ID(c.ChainID()) == id && claim.Transfer.Verify(id)
+			replies <- reply{node.index, node.answered && ctx.Err() == nil, holds}
 		}()
 	}
+	var prompt []int
 	for range found {
-		if <-holds {
+		if r := <-replies; r.holds {
 			return true
+		} else if r.prompt {
+			prompt = append(prompt, r.index)
 		}
+	}
+	if len(prompt) > 0 && !slices.Contains(prompt, found[0].index) {
+		c.prefer(prompt[0]) // The silent node has had its time.
 	}
 	return false
 }

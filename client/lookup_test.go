@@ -65,6 +65,20 @@ func TestALaterProcessDoesNotSignATransferThatWasSentBefore(t *testing.T) {
 	})
 }
 
+func TestANodeThatFreezesAsAnOrderIsSignedIsNotAskedFirstToPayIt(t *testing.T) {
+	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+		frozen := fake{answer: func(r *http.Request) any {
+			<-r.Context().Done()
+			return rest.NewProblem(rest.CodeSyncing, "")
+		}}
+		c := v.connect(t, nil, frozen, refusing(rest.CodeUnknownTransfer))
+		signAfresh(ctx, t, c, time.Now().Add(time.Minute))
+		if found, err := c.candidates(ctx); err != nil || found[0].index != 1 {
+			t.Errorf("the frozen node would have its time twice: %v", err)
+		}
+	})
+}
+
 func TestKnownIssueProcessesThatSignBeforeEitherSendsMayShareAnID(t *testing.T) {
 	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
 		c, expires := v.connect(t, nil, refusing(rest.CodeUnknownTransfer)), time.Now().Add(time.Minute)

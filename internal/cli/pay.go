@@ -370,7 +370,6 @@ func (p *payment) fromPayments(cmd *cobra.Command, in intent, sign orderSigner) 
 	if p.payments, err = p.payments.orDefault(); err != nil {
 		return transfer, err
 	}
-	in.formerSeries = p.payments.formerSeries(in)
 	var path string
 	if !in.once && !in.replaces.IsZero() && p.lane != nil { // In its own lane, the replacement ends the expired transfer as it is saved.
 		path, err = p.payments.fileIn(filepath.Dir(p.lane.Path()), in)
@@ -400,10 +399,7 @@ func (p *payment) fromPayments(cmd *cobra.Command, in intent, sign orderSigner) 
 		p.overtakes = p.payments.unsettledEquals(in)
 	}
 	p.paidBefore = p.resumed && p.payments.wasShown(transfer.ID(in.chainID), shownPaid)
-	if p.paidBefore && in.mayBeAnotherRequest() {
-		return transfer, exitError{exitNotKnown, fmt.Errorf("nothing was sent, since an earlier version paid this request or one like it, "+
-			"and did not note which; %s shows that payment, and --again makes a new one", p.payments.sendCommand(path))}
-	} else if p.resumed && !p.paidBefore && p.needsAnotherPayer(cmd.Context(), in, transfer) {
+	if p.resumed && !p.paidBefore && p.needsAnotherPayer(cmd.Context(), in, transfer) {
 		in.passedOver = append(in.passedOver, transfer.ID(in.chainID))
 		return p.fromPayments(cmd, in, sign)
 	} else if p.resumed && !p.paidBefore {

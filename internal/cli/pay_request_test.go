@@ -2,8 +2,6 @@ package cli
 
 import (
 	"encoding/json"
-	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -30,29 +28,6 @@ func TestEachRequestWithNoReferenceIsPaidOnce(t *testing.T) {
 		payBill(t, node, bill, "", 0, i+1)
 		payBill(t, node, bill, "", 0, i+1)
 		payBill(t, node, bill, " --sponsor sponsor.key", 1, i+1)
-	}
-}
-
-func TestARequestThatAnEarlierVersionSavedIsNotPaidTwice(t *testing.T) {
-	for first, other := range map[string]string{"": sponsored, sponsored: ""} {
-		t.Run("flags:"+first, func(t *testing.T) {
-			node, words := enterTill(t)
-			node.expect(unanswered)
-			run(t, words.Replace("PLAIN")+first)
-			node.expect(applies)
-			dir, _ := payments("").orDefault()
-			saved, _ := filepath.Glob(filepath.Join(string(dir), "*", "1", "*.json"))
-			noErrors(t, os.Rename(saved[0], filepath.Join(saved[0], "../..", "000000001.json"))) // A request lay above the lanes.
-
-			january := client.Order{Label: "January", Issued: time.Now()}
-			payBill(t, node, january, other, 1, 1)
-			payBill(t, node, january, first, 0, 1)
-			payBill(t, node, client.Order{}, first, 0, 1)
-			payBill(t, node, client.Order{Label: "Undated"}, first, exitNotKnown, 1)
-			payBill(t, node, client.Order{Label: "Undated"}, first+" --again", 0, 2)
-			payBill(t, node, client.Order{Label: "Undated"}, first, 0, 2)
-			payBill(t, node, client.Order{Label: "February", Issued: time.Now().AddDate(0, 1, 0)}, first, 0, 3)
-		})
 	}
 }
 

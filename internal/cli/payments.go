@@ -205,9 +205,8 @@ type intent struct {
 	once    bool // It has a reference, or is a request.
 	again   bool
 	owner   string // The absolute path of --save, if that is given.
-	// request is set for a request with no reference, and formerSeries if an earlier version may have saved its transfer.
-	request      *client.Order
-	formerSeries string
+	// request is set for a request with no reference.
+	request *client.Order
 	// replaces is a transfer that expired. Those that were signed before it are other instalments.
 	replaces wire.Hash
 	// passedOver are saved transfers that cannot pay their fees, and cannot apply as well as this one.
@@ -222,8 +221,6 @@ func (in intent) endsHold() bool { return len(in.Steps) > 0 && in.Steps[0].Kind.
 func (in intent) series() string {
 	terms := ledger.Transfer{Payer: in.payer, Payee: in.Payee, Reference: in.Reference}
 	switch {
-	case in.formerSeries != "":
-		return in.formerSeries
 	case in.request != nil:
 		return wire.Sum("larchmont/request/v1", in.payer[:], []byte(in.request.Request(in.chainID))).String()
 	case in.endsHold():

@@ -6,10 +6,11 @@
 
 **Cause.** Such a request was filed under its transfer's terms. Those lack its label and times, and change with a sponsor.
 
-**Fix.** It is filed under a hash of the payer and the whole request. The old places, with and without a sponsor, are still searched for a transfer that fits the request's times.
+**Fix.** It is filed under a hash of the payer and the whole request.
 To derive the reference from that hash was not chosen: a reference that is no longer random lets [equal payments share an id](sign-equal-orders-in-separate-processes.md).
 
-**Cost.** An old file does not say which request it was for. If it was shown as paid, a request with a label or a time exits 3, and `--again` pays.
-If it has no outcome yet, any request that fits goes on with it, as before. An old payment with `--split` is found only with the same splits.
+**What failed.** The old places were at first still searched. A model that tested that found that February then took January's open transfer, even with `--again`. That search is gone.
 
-**Tests.** `TestEachRequestWithNoReferenceIsPaidOnce`, `TestARequestThatAnEarlierVersionSavedIsNotPaidTwice`.
+**Cost.** None for the first release, which kept no such folder. A request with no reference that was begun by an unreleased build between the two is not found, and a repeat pays again. So does going back to such a build.
+
+**Test.** `TestEachRequestWithNoReferenceIsPaidOnce`.

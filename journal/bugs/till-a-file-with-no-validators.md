@@ -8,6 +8,6 @@
 
 **Fix.** Making a request and waiting for its payment use the check that signing has, in Go and the SDK: they fail once every node that answers says that the handoff is over.
 
-**Cost.** With such a file, a new request asks for the nodes' status.
+**Cost.** With such a file, a new request asks for the nodes' status, which takes 5 s if the only one is frozen.
 
 **Tests.** `TestATillWhoseFileHasNoValidatorsEndsAtTheHandoff`, and the SDK's test of the same name.

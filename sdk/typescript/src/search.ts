@@ -97,13 +97,20 @@ export async function lookup(
 export async function wasSent(nodes: Nodes, id: string, signal?: AbortSignal): Promise<boolean> {
   const calls = new Deadline(HEDGE_DELAY_MS, signal);
   try {
-    const answers = (await nodes.ranked(calls.signal)).map(async ({ node, status }) => {
+    const ranked = await nodes.ranked(calls.signal);
+    const prompt: number[] = [];
+    const answers = ranked.map(async ({ node, status }, rank) => {
       ensure(status, "it has not answered");
-      const { transfer } = await node.call<TransferStatus>(`/v1/transfers/${id}`, { signal: calls.signal });
+      const { transfer } = await node
+        .call<TransferStatus>(`/v1/transfers/${id}`, { signal: calls.signal })
+        .finally(() => calls.signal.aborted || prompt.push(rank));
       ensure(transfer && checkTransfer(nodes.chainId!, transfer) === id, "it does not hold the transfer");
       return true;
     });
-    return await Promise.any(answers);
+    const held = await Promise.any(answers).catch(() => false);
+    // A silent node has had its time.
+    if (!held && prompt.length > 0 && !prompt.includes(0)) nodes.prefer(ranked[prompt[0]!]!.node);
+    return held;
   } catch {
     return false;
   } finally {

@@ -411,6 +411,23 @@ test("a transfer that an earlier process has sent is not signed as a new payment
   assert.equal((await during(client.sign(signer, sale))).expires_at_ms, sent.expires_at_ms - 1);
 });
 
+test("a node that freezes as an order is signed is not asked first to pay it", async (t) => {
+  const during = virtualTime(t);
+  const posted: string[] = [];
+  const named = (name: string, delayMs: number): Script => ({
+    answer: ({ pathname }) => {
+      if (pathname === "/v1/transfers") posted.push(name);
+      return wait(delayMs, Response.json({ status: "pending", final: false }));
+    },
+  });
+  const { client } = connect({ frozen: named("frozen", 60_000), sound: named("sound", 10) });
+  const transfer = await during(
+    client.sign(signer, { ...order, reference: "04".repeat(16), expiresMs: Date.now() + 60_000 }),
+  );
+  await during(client.settle(transfer, { timeoutMs: 1000 }));
+  assert.equal(posted[0], "sound");
+});
+
 test("a look-up tells of a decline, whichever node says so", async () => {
   const { id, block, transfer } = applied;
   const included = (would_decline?: true) => ({
