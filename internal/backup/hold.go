@@ -16,6 +16,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
@@ -168,6 +170,9 @@ func (h *hold) verify(store string, checks ...func(*disk.DB) error) error {
 
 // list passes over the folders in a store. Those with waiting transfers are added apart.
 func (h *hold) list(folder, from string) error {
+	if err := disk.CheckSalvaged(vfs.Default, from); err != nil {
+		return err
+	}
 	entries, err := os.ReadDir(from)
 	for _, entry := range slices.DeleteFunc(entries, fs.DirEntry.IsDir) {
 		h.files = append(h.files, heldFile{folder + "/" + entry.Name(), filepath.Join(from, entry.Name())})

@@ -66,3 +66,14 @@ func TestARestoreThatIsKilledAsItCleansUpCanBeRepeated(t *testing.T) {
 	}
 	must(t, store.db.Close())
 }
+
+func TestNoBackupIsMadeOfAMempoolWhoseSalvageWasKilled(t *testing.T) {
+	dir := newHome(t)
+	must(t, openCounter(t, dir).db.Close())
+	pool, err := disk.Open(disk.Config{Dir: dir.MempoolDir()})
+	must(t, err)
+	must(t, errors.Join(pool.Close(), os.Mkdir(filepath.Join(dir.MempoolDir(), disk.AsideFolder), 0o700)))
+	if _, err := backup.Write(t.Context(), dir, new(bytes.Buffer)); !errors.Is(err, disk.ErrUnsalvaged) {
+		t.Errorf("a backup that lacks the waiting transfers gave %v", err)
+	}
+}

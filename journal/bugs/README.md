@@ -192,6 +192,8 @@ The ones that are still open are in the README's [known issues](../../docs/known
 - [A snapshot's progress was shown before it was on disk](snapshot-progress-ahead-of-the-disk.md)
 
 ## Disks and operators
+- [A backup after an interrupted salvage exited 0, and held no pending transfer](backup-after-a-killed-salvage.md)
+- [After a kill during a start, live backups called a sound store corrupt](backup-after-a-kill-during-a-start.md)
 - [A restore that was killed as it cleaned up could not be repeated](restore-killed-as-it-cleans-up.md)
 - [A node with a slow clock served a head in the middle of its catch-up](clock-a-fetched-finalization-confirmed-a-slow-clock.md)
 - [Separate processes gave equal orders one id (partly fixed)](sign-equal-orders-in-separate-processes.md)

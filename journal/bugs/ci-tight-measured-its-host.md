@@ -29,6 +29,7 @@ and that debts had no bound and fast spells no credit. Those three are mended.
 
 **Left open.**
 
+- Other work on the timed core looks like a slow machine. One such run gave each node 0.19 of a core, and not 0.13. CI runs nothing beside this step.
 - The product still does badly when it is well short. With 65% of the time it carried 31% of the load, and merchants posted each transfer 19 times. That repeats the run of `tight-peak` that had a p99 of 282 s.
 - One more run stopped finalizing for 24 s, with nothing taken by us, on a machine that had other work. Every stage was about five times slower, and nine writes waited for the disk.
   Four runs under a watch on the disk and the host did not repeat it, so its cause is unknown. Lending would not make up for a disk.

@@ -9,22 +9,25 @@ import (
 	wal "github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 // CopyToOldDir adds a closed pool's transfers to the first release's journal, for a node that goes back to that release.
 // The log stays as it is, and an upgrade takes each transfer only once.
 func CopyToOldDir(config Config) (err error) {
-	disk, dir := config.FS, config.OldDir
-	if _, err := disk.Stat(config.Dir); errors.Is(err, fs.ErrNotExist) {
+	files, dir := config.FS, config.OldDir
+	if err := disk.CheckSalvaged(files, config.Dir); errors.Is(err, fs.ErrNotExist) {
 		return nil
+	} else if err != nil {
+		return err
 	}
 	from, err := openLog(config)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, from.db.Close()) }()
-	file, err := createOldSegment(disk, dir)
+	file, err := createOldSegment(files, dir)
 	if err != nil {
 		return err
 	}
@@ -37,21 +40,21 @@ func CopyToOldDir(config Config) (err error) {
 	if err != nil {
 		return err
 	}
-	folder, err := disk.OpenDir(dir)
+	folder, err := files.OpenDir(dir)
 	if err != nil {
 		return err
 	}
 	return errors.Join(folder.Sync(), folder.Close())
 }
 
-func createOldSegment(disk vfs.FS, dir string) (vfs.File, error) {
-	if err := disk.MkdirAll(dir, 0o700); err != nil {
+func createOldSegment(files vfs.FS, dir string) (vfs.File, error) {
+	if err := files.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
-	names, err := disk.List(dir)
+	names, err := files.List(dir)
 	for number := 1; err == nil; number++ {
 		if name := strconv.Itoa(number) + ".log"; !slices.Contains(names, name) {
-			return disk.Create(disk.PathJoin(dir, name), vfs.WriteCategoryUnspecified)
+			return files.Create(files.PathJoin(dir, name), vfs.WriteCategoryUnspecified)
 		}
 	}
 	return nil, err

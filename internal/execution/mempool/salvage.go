@@ -21,10 +21,8 @@ import (
 // proves itself by its id and signature. So a start sets a corrupt store aside, and searches its bytes for rows.
 // Some will have been deleted since they were written. Those are final or have expired, and go again at their first review.
 const (
-	// asideFolder lies within the store's. If it exists, the next has a damagedSuffix, and so on.
-	asideFolder, damagedSuffix = "damaged", ".damaged"
-	// settingAsideMark is an empty file that keeps half a store from being opened.
-	settingAsideMark = "setting-aside"
+	// damagedSuffix names the next folder if [disk.AsideFolder] exists, and so on.
+	damagedSuffix = ".damaged"
 	// repairsMax bounds the rows in which a flipped bit is looked for, since a vain search takes most of a second.
 	repairsMax = 32
 
@@ -41,7 +39,7 @@ func setAsideIfCorrupt(config Config) error {
 	if _, err := config.FS.Stat(config.Dir); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	if _, err := config.FS.Stat(config.FS.PathJoin(config.Dir, settingAsideMark)); err == nil {
+	if _, err := config.FS.Stat(config.FS.PathJoin(config.Dir, disk.SettingAsideMark)); err == nil {
 		return setAside(config.FS, config.Dir)
 	}
 	store := storeConfig(config)
@@ -70,7 +68,7 @@ func copyAsideIfCutShort(db *disk.DB, dir string) error {
 	if _, err := l.readEnds(dir); err != nil || l.marked <= l.lastRow {
 		return err
 	}
-	files, aside := db.FS(), db.Path(asideFolder)
+	files, aside := db.FS(), db.Path(disk.AsideFolder)
 	names, err := files.List(dir)
 	err = errors.Join(err, files.MkdirAll(aside, 0o700))
 	for _, name := range names {
@@ -85,7 +83,7 @@ func copyAsideIfCutShort(db *disk.DB, dir string) error {
 // setAside moves the store's files, and not its folder, which may be a mount point or a link to another disk.
 // Each attempt has a new folder within that, so it overwrites nothing of one that was interrupted.
 func setAside(files vfs.FS, dir string) error {
-	mark, aside := files.PathJoin(dir, settingAsideMark), files.PathJoin(dir, asideFolder)
+	mark, aside := files.PathJoin(dir, disk.SettingAsideMark), files.PathJoin(dir, disk.AsideFolder)
 	names, err := files.List(dir)
 	if err != nil {
 		return err
@@ -100,7 +98,7 @@ func setAside(files vfs.FS, dir string) error {
 	}
 	for _, name := range names {
 		info, err := files.Stat(files.PathJoin(dir, name))
-		if err == nil && !info.IsDir() && name != settingAsideMark {
+		if err == nil && !info.IsDir() && name != disk.SettingAsideMark {
 			err = renameSynced(files, files.PathJoin(dir, name), files.PathJoin(aside, name))
 		}
 		if err != nil {
@@ -115,7 +113,7 @@ func setAside(files vfs.FS, dir string) error {
 
 // salvageStore also looks beside the store, where earlier releases set it aside.
 func (p *Pool) salvageStore(dir string) error {
-	return errors.Join(p.salvage(dir+damagedSuffix), p.salvage(p.config.FS.PathJoin(dir, asideFolder)))
+	return errors.Join(p.salvage(dir+damagedSuffix), p.salvage(p.config.FS.PathJoin(dir, disk.AsideFolder)))
 }
 
 // salvage adds to the log what it finds in a folder that was set aside, and only then deletes that.

@@ -3,6 +3,7 @@ package disk
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"sync"
 
@@ -45,10 +46,27 @@ func (db *DB) checkpointAs(name string) (dir string, remove func() error, err er
 	fs := db.config.FS
 	dir = fs.PathJoin(db.config.Dir, StagingDir, name)
 	remove = func() error { return db.Explain(fs.RemoveAll(dir)) }
-	if err := db.checkpoint(dir); err != nil {
+	// Pebble copies only a manifest that it has begun since the store opened, and with no log to replay it waits for a flush.
+	if err = db.checkpoint(dir); err == nil && hasEmptyManifest(fs, dir) {
+		if err = errors.Join(fs.RemoveAll(dir), db.Flush()); err == nil {
+			err = db.checkpoint(dir)
+		}
+	}
+	if err != nil {
 		return "", nil, errors.Join(db.Explain(err), remove())
 	}
 	return dir, remove, nil
+}
+
+func hasEmptyManifest(fs vfs.FS, dir string) bool {
+	names, _ := fs.List(dir) // Whoever opens the checkpoint reports a folder that cannot be read.
+	return slices.ContainsFunc(names, func(name string) bool {
+		if !strings.HasPrefix(name, "MANIFEST-") {
+			return false
+		}
+		info, err := fs.Stat(fs.PathJoin(dir, name))
+		return err == nil && info.Size() == 0
+	})
 }
 
 func (db *DB) checkpoint(dir string) error {

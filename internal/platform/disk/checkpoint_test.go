@@ -130,3 +130,33 @@ func TestACheckpointHoldsNoCommitWithoutTheChangeOfTablesBeforeIt(t *testing.T) 
 		})
 	}
 }
+
+// A start that is killed after it has flushed one log, and before it makes the next, leaves none to replay.
+func TestACheckpointOpensThoughTheStoreHadNoLogToReplay(t *testing.T) {
+	fs := vfs.NewMem()
+	db := open(t, disk.Config{Dir: "d", FS: fs})
+	must(t, db.Set([]byte("key"), []byte("kept"), pebble.Sync))
+	must(t, db.Close())
+	if _, err := disk.Open(disk.Config{Dir: "d", FS: noNewLogs{fs}}); !errors.Is(err, errNoNewLog) {
+		t.Fatalf("the start that should stop half-way gave %v", err)
+	}
+	db = open(t, disk.Config{Dir: "d", FS: fs})
+	defer func() { must(t, db.Close()) }()
+	dir, _, err := db.Checkpoint()
+	must(t, err)
+	copied := open(t, disk.Config{Dir: dir, FS: fs})
+	_, held, err := copied.DB.Get([]byte("key"))
+	must(t, err)
+	must(t, errors.Join(held.Close(), copied.Close()))
+}
+
+var errNoNewLog = errors.New("it may make no log")
+
+type noNewLogs struct{ vfs.FS }
+
+func (n noNewLogs) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if filepath.Ext(name) == ".log" {
+		return nil, errNoNewLog
+	}
+	return n.FS.Create(name, category)
+}
