@@ -145,7 +145,7 @@ func TestACheckpointOpensThoughTheStoreHadNoLogToReplay(t *testing.T) {
 	dir, _, err := db.Checkpoint()
 	must(t, err)
 	copied := open(t, disk.Config{Dir: dir, FS: fs})
-	_, held, err := copied.DB.Get([]byte("key"))
+	_, held, err := copied.Get([]byte("key"))
 	must(t, err)
 	must(t, errors.Join(held.Close(), copied.Close()))
 }

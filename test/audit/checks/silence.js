@@ -17,7 +17,11 @@ export function mayBeReleased({ node, at, ...call }, statuses) {
   const seen = statuses.filter(({ body }) => body.finalized);
   if (!seen.some((status) => status.sent < at)) return false;
   const own = seen.filter((status) => status.node === node);
-  const sent = Math.max(call.sent, at - answerMs(at, own) - HOLD_MS);
+  const within = (allowedMs) => maySinceHaveBeenSilent(Math.max(call.sent, at - allowedMs - HOLD_MS), at, own);
+  return within(ANSWER_MS) || within(answerMs(at, own));
+}
+
+function maySinceHaveBeenSilent(sent, at, own) {
   const near = own.filter((status) => status.sent >= sent - SILENCE_MS && status.at <= at);
   for (let end = sent + HOLD_MS - 5; end <= at; end += STEP_MS) {
     const within = near.filter((status) => status.sent >= end - SILENCE_MS + 2 * STEP_MS && status.at <= end - STEP_MS);
