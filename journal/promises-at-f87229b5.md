@@ -128,4 +128,8 @@ These ran side by side on 32 cores.
 | `tight-peak`, four times | The p99 was 5.35, **32.3**, 5.72 and 5.05 s, against 8. In the second the host withheld up to 27% of the time. Every promise held |
 | `restart-at-8000`, once | The node returned in 15.7 s. The p99 was **5.5** s, against 5 |
 | `loss-5`, once | Every promise held. The p99 was **10.3** s, against 9 |
+| The 18 cuts, in virtual time, here and on the commit before | Eleven passed: the three of one minute, four of five minutes, and `across-the-threshold`, `50-50`, `60-40` and `60-40-narrow` of twenty. We stopped the other seven for memory and time |
 | The scripts of the 90 bugs that were known at `8cc7da15` | 86 were gone. An engine took 630 MB, and three scripts did not run. Two of those hid bugs in the systemd units. All three bugs are now mended |
+
+At `0b27f973`, `tight-peak` had a p99 of **9.84** and 6.70 s, and its first run's returner took **23.7** s against 20. Every promise held.
+Time ended after 29 of the 90 scripts: 25 bugs were gone, and four scripts failed in their set-up.

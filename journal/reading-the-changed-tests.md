@@ -33,6 +33,7 @@ and the 126 Go tests whose names are gone. No file in `scenarios/` had a limit, 
 | The audit's "and is final" | A restart of the one engine that `pay` used, just after it exited, excuses it | No status can then be had of that moment, and the old rule [failed a correct node](bugs/ci-the-audit-missed-a-finalization.md) |
 | A wait that ends early | It may come 4 s after a silence, and not 2, if a status from its node came as late | The old rule [failed a correct node](bugs/ci-the-audit-on-a-starved-machine.md) |
 | `tight` | A slow machine no longer makes it harder | It [failed a correct node](bugs/ci-tight-measured-its-host.md), and still fails the first release |
+| The refund's floods | A refund need not outbid a flood that blocks do not show | The old rule let a liar raise the fee. A model that tested the clients read the change |
 | P34, on full blocks | A dearer transfer that was signed with under 10 s to live does not count | The first release's documents say that such a transfer waits, and the old rule [failed a correct node](promises.md) |
 | The planted "barring every slot…" | A story must catch it, and no storm. None of 187 does | A new fault would redraw every storm, and so each planted bug's seed. Not tried |
 | A snapshot's orphans | Beyond a pool's worth, the chain only saves them | A node keeps its own clients' transfers. `TestOrphansThatThePoolHasNoRoomForEnterAsItDrains` asks for all of those after a snapshot |
