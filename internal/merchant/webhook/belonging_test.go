@@ -170,3 +170,33 @@ func TestAQueueFromBeforeAnAccountWasLeftOutIsOlderThanItsCursor(t *testing.T) {
 	mustDo(t, os.RemoveAll(folder), os.CopyFS(folder, os.DirFS(backup)))
 	wantRefusal(t, readAll(t, both, paying(1, 3)), "older than its cursor")
 }
+
+// awayFromBlock2 has read three blocks, with the rival listed only for the first, and has then lost its cursor file.
+func awayFromBlock2(t *testing.T) Config {
+	both := configure(t, chain{}, unheard(t, shop, rival)...)
+	one := both
+	one.Subscriptions = both.Subscriptions[:1]
+	mustDo(t, readAll(t, both, paying(1, 1)), readAll(t, one, paying(1, 3)), os.Remove(both.CursorFile))
+	both.From = "4-0"
+	return both
+}
+
+func TestAnAccountThatWasLeftOutCatchesUpAfterALostCursor(t *testing.T) {
+	config := awayFromBlock2(t)
+	mustDo(t, readAll(t, config, paying(1, 4)))
+	wantQueued(t, config, shop, 1, 2, 3, 4)
+	wantQueued(t, config, rival, 1, 2, 3, 4)
+}
+
+func TestAfterALostCursorAPrunedGapIsPassedOverOnlyAsItsRefusalSays(t *testing.T) {
+	config, pruned := awayFromBlock2(t), paying(1, 5)
+	pruned.prunedBelow = 3
+	for range 2 { // A service that restarts by itself has not chosen to pass over anything.
+		wantRefusal(t, readAll(t, config, pruned), "--from 4-0")
+	}
+	config.From = "5-0"
+	mustDo(t, os.Remove(config.CursorFile))
+	wantRefusal(t, readAll(t, config, pruned), "--from 5-0")
+	mustDo(t, os.Remove(config.CursorFile), readAll(t, config, pruned))
+	wantQueued(t, config, rival, 1, 5)
+}

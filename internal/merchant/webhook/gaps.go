@@ -19,6 +19,8 @@ import (
 type gap struct {
 	From     string           `json:"from"`
 	Accounts []ledger.Address `json:"accounts"`
+	// RefusedAt is the cursor at which a run ended because no node had these events. Only a --from of that passes over them.
+	RefusedAt string `json:"refused_at,omitempty"`
 }
 
 func (g gap) height() uint64 {
@@ -51,7 +53,7 @@ func (f *follower) reconcileAccounts(ctx context.Context) error {
 	if stay, gone := partition(label.Followed, f.listed); len(gone) > 0 {
 		f.Logger.Warn("some accounts are no longer listed; each will go on from here if it is listed again",
 			"count", len(gone), "first", gone[0], "cursor", f.at.String())
-		label.Followed, label.Gaps = stay, append(label.Gaps, gap{f.at.String(), gone})
+		label.Followed, label.Gaps = stay, append(label.Gaps, gap{From: f.at.String(), Accounts: gone})
 		if err := f.events.saveLabel(); err != nil {
 			return err
 		}
@@ -60,10 +62,10 @@ func (f *follower) reconcileAccounts(ctx context.Context) error {
 	for _, g := range label.Gaps {
 		back, away := partition(g.Accounts, f.listed)
 		if len(away) > 0 {
-			open = append(open, gap{g.From, away})
+			open = append(open, gap{From: g.From, Accounts: away})
 		}
 		if len(back) > 0 {
-			due = append(due, gap{g.From, back})
+			due = append(due, gap{From: g.From, Accounts: back})
 		}
 	}
 	// The newest come first, so a refusal leaves only gaps that no node can fill, and its advice passes over no other.
@@ -71,7 +73,7 @@ func (f *follower) reconcileAccounts(ctx context.Context) error {
 	label.Gaps = slices.Concat(due, open)
 	for i, g := range due {
 		if err := f.fill(ctx, &label.Gaps[0]); errors.Is(err, client.ErrHistoryMissing) {
-			return f.refuseGaps(due[i:], err)
+			return f.refuseGaps(label.Gaps[:len(due)-i], err)
 		} else if !errors.Is(err, errGapFilled) {
 			return err
 		}
@@ -83,10 +85,18 @@ func (f *follower) reconcileAccounts(ctx context.Context) error {
 	return nil
 }
 
+// refuseGaps marks some of the label's gaps. It saves the cursor too, or a run that began at --from would pass over them when restarted.
 func (f *follower) refuseGaps(lost []gap, err error) error {
+	if err := f.save(f.at.String(), nil); err != nil {
+		return err
+	}
 	count := 0
-	for _, g := range lost {
-		count += len(g.Accounts)
+	for i := range lost {
+		lost[i].RefusedAt = f.at.String()
+		count += len(lost[i].Accounts)
+	}
+	if err := f.events.saveLabel(); err != nil {
+		return err
 	}
 	return fmt.Errorf("%s was last followed at %s: %w; or, to pass over the payments of all accounts that have been away so long "+
 		"(%d of those listed), delete %s and give --from %s", lost[0].Accounts[0], lost[0].From, err, count, f.CursorFile, f.at)
@@ -118,11 +128,13 @@ func (f *follower) fill(ctx context.Context, g *gap) error {
 	})
 }
 
-// forgetGaps has the listed accounts begin at the cursor, as new ones do. [queue.enrol] saves that.
-func (f *follower) forgetGaps() {
+// forgetRefusedGaps follows a refusal's advice: its accounts begin at the cursor, as new ones do, which [queue.enrol] saves.
+// Other gaps stay, since --from also replaces a lost cursor.
+func (f *follower) forgetRefusedGaps() {
 	for i := range f.events.label.Gaps {
-		g := &f.events.label.Gaps[i]
-		g.Accounts = slices.DeleteFunc(g.Accounts, f.listed)
+		if g := &f.events.label.Gaps[i]; g.RefusedAt == f.at.String() {
+			g.Accounts = slices.DeleteFunc(g.Accounts, f.listed)
+		}
 	}
 }
 

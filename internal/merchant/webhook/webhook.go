@@ -213,7 +213,7 @@ func (f *follower) resume(ctx context.Context, saved *position) (err error) {
 		if f.at, err = client.ParseCursor(f.From); err != nil {
 			return err
 		}
-		f.forgetGaps()
+		f.forgetRefusedGaps()
 	case saved.Cursor != client.CursorNow: // A moment fits any chain, and a wrong network file may be why no node answered.
 		cursorChain = saved.ChainID
 	}
