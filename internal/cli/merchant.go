@@ -97,11 +97,12 @@ func webhooksBeginCommand() *cobra.Command {
 	cursorFile := cmd.Flags().String("cursor", "", "the file to make; the queue is kept beside it")
 	require(cmd, "cursor")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		asked := time.Now() // A large network file takes many seconds to read.
 		nodes, err := connect()
 		if err != nil {
 			return err
 		}
-		config := webhook.Config{Feed: nodes, CursorFile: *cursorFile, Uptime: clock.SystemUptime, Logger: logger(cmd)}
+		config := webhook.Config{Feed: nodes, CursorFile: *cursorFile, Asked: asked, Uptime: clock.SystemUptime, Logger: logger(cmd)}
 		if err := webhook.Begin(cmd.Context(), config); err != nil {
 			return err
 		}

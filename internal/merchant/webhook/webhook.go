@@ -14,6 +14,7 @@
 package webhook
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -65,6 +66,8 @@ type Config struct {
 	// An account that is added later begins at the cursor, and one that comes back goes on from where it left.
 	CursorFile string
 	From       string
+	// Asked is optional. It is when [Begin] was asked for, if that was before the call, and must come from [time.Now].
+	Asked time.Time
 	// Uptime is optional. It tells how long ago an earlier run asked for "now", whatever has been done to the clock since.
 	Uptime clock.Uptime
 	Logger *slog.Logger
@@ -124,8 +127,9 @@ func Begin(ctx context.Context, config Config) error {
 		return fmt.Errorf("%[1]s is missing, and %[1]s.queue is from an earlier run, so beginning now would skip events; "+
 			"%[2]s; to begin afresh, delete the queue", f.CursorFile, ifCursorIsLost)
 	}
-	asked := time.Now()
-	if err := f.save(client.CursorNow, &moment{f.Uptime.Boot(asked), asked.UnixMilli()}); err != nil {
+	now := time.Now()
+	asked := now.Add(cmp.Or(f.Asked, now).Sub(now)) // The time of day may have been stepped since.
+	if err := f.save(client.CursorNow, &moment{f.Uptime.Boot(now), asked.UnixMilli()}); err != nil {
 		return err
 	}
 	return f.fixNow(ctx, asked)
