@@ -92,6 +92,24 @@ func TestKnownIssueProcessesThatSignBeforeEitherSendsMayShareAnID(t *testing.T) 
 	})
 }
 
+// A transfer expires up to a second before its request, so that equal orders get different ids, and must then wait for a block.
+func TestKnownIssueARequestThatIsPaidInItsLastMomentsExpiresUnpaid(t *testing.T) {
+	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+		c := v.connect(t, nil, refusing(rest.CodeUnknownTransfer))
+		time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(1900 * time.Millisecond)))
+		expires := time.Now().Add(800 * time.Millisecond)
+		transfer := signAfresh(ctx, t, c, expires)
+		if !time.Now().Before(expires) {
+			t.Fatal("the request expired while it was being signed")
+		}
+		var symptom error
+		if int64(transfer.ExpiresAtMs) < time.Now().UnixMilli() {
+			symptom = errors.New("the request is open, and its payment has expired as it is signed")
+		}
+		knownissue.Shows(t, symptom)
+	})
+}
+
 func TestATillWhoseFileHasNoValidatorsEndsAtTheHandoff(t *testing.T) {
 	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
 		var over atomic.Bool
