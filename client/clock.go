@@ -142,10 +142,14 @@ func (c *Client) proveTime(ctx context.Context, claimants []candidate) {
 // checkNotFast refuses an order whose transfer all the nodes would turn away as too far ahead. It could otherwise be paid an hour
 // later, when its payer had given it up. One node's word stops no payment.
 func (c *Client) checkNotFast(ctx context.Context, order Order) error {
-	if !order.Start.IsZero() || !order.Expires.IsZero() { // Its expiry need not come from our clock.
+	if !order.Start.IsZero() { // Its expiry does not come from our clock.
 		return nil
 	}
-	room := max(0, ledger.LifetimeMaxMs*time.Millisecond-cmp.Or(order.Lifetime, DefaultLifetime))
+	lifetime := cmp.Or(order.Lifetime, DefaultLifetime)
+	if !order.Expires.IsZero() {
+		lifetime = min(lifetime, order.Expires.Sub(c.now()))
+	}
+	room := max(0, ledger.LifetimeMaxMs*time.Millisecond-lifetime)
 	if ahead := c.aheadOfAll(ctx, clockSlack+room); ahead > 0 {
 		return fmt.Errorf("no node would take the transfer: %w", fastClockError(ahead))
 	}

@@ -72,6 +72,7 @@ Models that tested or read 8cc7da15 left findings, suspicions and leads that nob
 | | `X-Forwarded-For` | `TestAClientIsAnAddressOrASiteAndOnlyATrustedProxySpeaksForAnother` |
 | | A request that lives 2 s | Ran nine, of 1 to 3 s. `pay` and `request wait` agreed each time. Three that were paid with 0.5 to 1.5 s left expired |
 | | An expired `pay`, repeated after pruning | Ran: `unknown` at a pruned node, and nothing is signed anew. Beside an archive the verdict is right |
+| | `hold show ID` waits a minute in a stall | Ran. It exits 3 after 10 s, as `balance` does, and answers at once with `--max-age`. It waits the minute only for an opening that is not final, as `pay` would, and now gives that as the reason |
 | | `--since DATE`, `--deadline DATE` | Ran, and showed. No document said UTC. [Fixed](bugs/cli-a-date-was-midnight-in-utc.md) |
 | | `request wait` on a busy chain | Ran once, after 30 s at 2,200 a second: three payments were seen within about 1 s, and an expiry was proved 5 s after it |
 | | Pruning under a feed | Ran from a cursor that was pruned already: the SDK and the stream report the gap, and beside an archive the SDK lists all. Pruning during a read was not tried |

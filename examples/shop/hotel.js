@@ -3,7 +3,7 @@ import { holdsOpenedBy, steps } from "@larchmont/sdk";
 import { business as hotel, client, customer as guest, finalized, once } from "./connect.js";
 
 // If the hotel has done nothing by then, anyone can give the money back with steps.return.
-const deadline = once("deadline", Date.now() + 3 * 86_400_000);
+const deadline = once("deadline", (await client.now()) + 3 * 86_400_000);
 const reserve = { steps: [steps.hold(guest.address, hotel.address, 2000n, deadline)], memo: "room 12" };
 const checkIn = finalized(await client.pay(guest, reserve, { save: (transfer) => once("check-in", transfer) }));
 

@@ -52,6 +52,7 @@ func openHoldCommand() *cobra.Command {
 	var deadline time.Time
 	cmd.Flags().Func("deadline", "the last `time` for a capture: a local date, to its end, a time, or a span from now such as 72h", func(text string) (err error) {
 		deadline, err = parseDeadline(text, time.Local)
+		p.when = text
 		return err
 	})
 	require(cmd, "key", "to", "amount", "deadline")
@@ -90,7 +91,7 @@ func endHoldCommand(kind ledger.StepKind, short string) *cobra.Command {
 			return err
 		} else if kind != ledger.StepReturn && signer != hold.Taker {
 			return fmt.Errorf("only the hold's taker, %s, can %s it", hold.Taker, kind)
-		} else if kind == ledger.StepReturn && time.Now().UnixMilli() <= int64(hold.DeadlineMs) {
+		} else if kind == ledger.StepReturn && nodes.Now(cmd.Context()).UnixMilli() <= int64(hold.DeadlineMs) {
 			return fmt.Errorf("the hold's deadline is %s; until then only its taker can release it", formatTime(hold.DeadlineMs))
 		}
 		p.step, p.order.Reference = hold.Release(), reference
@@ -199,9 +200,10 @@ func findOpening(ctx context.Context, cmd *cobra.Command, nodes *client.Client, 
 		status, err = nodes.Lookup(ctx, id)
 	}
 	switch {
-	case err != nil || !status.Final:
-		err = fmt.Errorf("no node proves that transfer; if it is old, give its receipt: %w", cmp.Or(err, client.ErrUnknown))
-		return none, exitError{exitNotKnown, err}
+	case err != nil:
+		return none, exitError{exitNotKnown, fmt.Errorf("no node proves that transfer; if it is old, give its receipt: %w", err)}
+	case !status.Final:
+		return none, exitError{exitNotKnown, fmt.Errorf("%w: the transfer that opens the hold is not final", client.ErrUnknown)}
 	case status.Status == rest.Rejected:
 		return none, exitError{exitNo, errors.New("that transfer was rejected, so it opened no hold")}
 	default:

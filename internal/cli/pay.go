@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/larchmont-pay/larchmont/client"
+	"github.com/larchmont-pay/larchmont/internal/platform/duration"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/receipt"
@@ -34,6 +35,7 @@ type payment struct {
 	timeout  time.Duration
 	until    string
 	memo     string
+	when     string // The text of --start or --deadline.
 
 	// unreferenced is the request, with the amount to be paid, if it has no reference to name it.
 	unreferenced *client.Order
@@ -81,7 +83,7 @@ func payCommand() *cobra.Command {
 		"finalized; or included, to exit 0 on the nodes' word for a block that may be undone")
 	flags.Func("start", "sign a transfer that can apply only in the hour after this `time`, local date, or span from now", func(text string) (err error) {
 		p.order.Start, err = parseStart(text, time.Local)
-		p.order.Lifetime = 0
+		p.order.Lifetime, p.when = 0, text
 		return err
 	})
 	cmd.MarkFlagsMutuallyExclusive("start", "lifetime")
@@ -144,6 +146,8 @@ func (p *payment) send(cmd *cobra.Command, connect connector) error {
 	if err != nil {
 		return err
 	}
+	p.nodes = nodes
+	p.dateSpan(cmd.Context())
 	return p.run(cmd, nodes)
 }
 
@@ -325,7 +329,7 @@ func (p *payment) saved() (ledger.Transfer, error) {
 
 func (p *payment) signNew(cmd *cobra.Command, in intent, sign orderSigner) (ledger.Transfer, error) {
 	// Nodes may lack the history to prove an old expiry. A recent one is left to them, since our clock may be fast.
-	if age := time.Since(in.Expires); !in.Expires.IsZero() && age > time.Hour {
+	if age := time.Since(in.Expires); !in.Expires.IsZero() && age > time.Hour && !p.nodeIsBefore(cmd.Context(), in.Expires.Add(time.Hour)) {
 		return ledger.Transfer{}, exitError{exitNo, fmt.Errorf("the request expired %v ago, by this machine's clock; ask the payee for another", age.Round(time.Minute))}
 	}
 	for { // With a fixed expiry, an earlier run may have signed the very same transfer.
@@ -336,6 +340,36 @@ func (p *payment) signNew(cmd *cobra.Command, in intent, sign orderSigner) (ledg
 		if isNew, err := p.payments.adopt(t.ID(in.chainID), in); err != nil || isNew {
 			return t, err
 		}
+	}
+}
+
+// nodeIsBefore reports whether a node's clock has yet to reach a time. That is only its word.
+func (p *payment) nodeIsBefore(ctx context.Context, at time.Time) bool {
+	if p.nodes == nil {
+		return false
+	}
+	status, err := p.nodes.Status(ctx)
+	return err == nil && status.TimeMs != 0 && int64(status.TimeMs) < at.UnixMilli()
+}
+
+// now is the time by which a transfer would be signed.
+func (p *payment) now(ctx context.Context) time.Time {
+	if p.nodes == nil {
+		return time.Now()
+	}
+	return p.nodes.Now(ctx)
+}
+
+// dateSpan counts a span of --start or --deadline from the time by which the transfer is signed, since our clock may be slow.
+func (p *payment) dateSpan(ctx context.Context) {
+	span, err := duration.Parse(p.when)
+	if err != nil {
+		return // It is a time, or there is none.
+	}
+	if at := p.now(ctx).Add(span); p.step.Kind == ledger.StepHold {
+		p.step.DeadlineMs = uint64(at.UnixMilli())
+	} else {
+		p.order.Start = at
 	}
 }
 

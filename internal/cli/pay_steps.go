@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -76,7 +75,7 @@ type orderSigner func(client.Key, client.Order) (ledger.Transfer, error)
 
 // signAll has the sponsor, if there is one, pay the fee.
 func (p *payment) signAll(cmd *cobra.Command, in intent, sign orderSigner) (transfer ledger.Transfer, _ error) {
-	if p.step.Kind == ledger.StepHold && int64(p.step.DeadlineMs) <= time.Now().UnixMilli() {
+	if p.step.Kind == ledger.StepHold && int64(p.step.DeadlineMs) <= p.now(cmd.Context()).UnixMilli() {
 		return transfer, errors.New("--deadline has passed, so the hold would be declined")
 	}
 	key, err := readKey(cmd, p.keyFile)
