@@ -13,6 +13,7 @@ const PRICE = "1250";
 const BODY_BYTES_MAX = 65_536; // Anyone can send us a long bundle, and a webhook that is refused holds up all later ones.
 const REREAD_MS = 5000;
 const RECEIPT_WAIT_MS = 10_000; // A webhook must be answered within 15 s.
+const STATUS_WAIT_MS = 2000;
 const RETRY_MS = 5000;
 const BACKDATED_MS_MAX = 3_600_000; // A miner can date a block this long before a payment in it was made.
 
@@ -63,6 +64,15 @@ const isReference = (reference) => /^[0-9a-f]{32}$/.test(reference);
 const orderFile = (reference) => join(ordersFolder, `${reference}.json`);
 const findOrder = (reference) => (isReference(reference) ? load(orderFile(reference)) : undefined);
 
+let newestBlockMs;
+
+/** Our clock may be fast, and a search from too late a time would miss a payment. With no date, it begins at the first block. */
+async function notAfterNowMs() {
+  const status = await client.status(AbortSignal.timeout(STATUS_WAIT_MS)).catch(() => ({}));
+  newestBlockMs = (status.finalized ?? status.head)?.time_ms ?? newestBlockMs;
+  return newestBlockMs && Math.min(newestBlockMs, Date.now());
+}
+
 /** The customer puts the order's reference into the transfer, which is how the two are matched. */
 async function openOrder() {
   // With a checkpoint that is too old, the shop would take the money and never ship. Validators that are yet to come only delay it.
@@ -70,7 +80,7 @@ async function openOrder() {
     if (!(error instanceof NoValidatorsError)) throw error;
   });
   const order = { reference: randomBytes(16).toString("hex"), payee: address, amount: PRICE, state: "open" };
-  Object.assign(order, { request: client.request(order), opened_ms: Date.now() });
+  Object.assign(order, { request: client.request(order), opened_ms: await notAfterNowMs() });
   store(orderFile(order.reference), order);
   return order;
 }

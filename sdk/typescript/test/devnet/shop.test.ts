@@ -154,6 +154,32 @@ test("the shop opens no order until LARCHMONT_CHECKPOINT is recent", { timeout: 
   assert.equal(await order(), 201);
 });
 
+test("a shop whose clock is fast dates its orders by the chain", { timeout: 60_000 }, async (t) => {
+  const finalized = { view: "finalized", height: 1, hash: "00".repeat(32), time_ms: receipts.now_ms };
+  const status = { chain_id: receipts.chain_id, rules: "upgraded", syncing: false, finalized };
+  const node = createHttpServer(({ url }, response) =>
+    response.writeHead(url === "/v1/status" ? 200 : 404).end(JSON.stringify(status)),
+  ).listen(0, "127.0.0.1");
+  await once(node, "listening");
+  const [dir, spare] = [mkdtempSync(join(tmpdir(), "shop-")), createServer().listen(0)];
+  const PORT = String((spare.address() as AddressInfo).port);
+  await once(spare.close(), "close");
+  writeFileSync(join(dir, "secret"), `whsec_${randomBytes(32).toString("base64")}`);
+  writeFileSync(join(dir, "network.json"), JSON.stringify(receipts.network));
+  const LARCHMONT_NODE = `http://127.0.0.1:${(node.address() as AddressInfo).port}`;
+  const clock = `--import=data:text/javascript,Date.now=()=>${receipts.now_ms + 7_200_000}`;
+  const payee = receipts.valid[0]!.transfer.payee;
+  const args = [clock, inRepository("examples/shop/shop.js"), payee, join(dir, "secret"), dir];
+  const env = { PORT, LARCHMONT_NODE, LARCHMONT_NETWORK: join(dir, "network.json") };
+  const shop = spawn(process.execPath, args, { env });
+  t.after(() => (shop.kill(), node.close(), rmSync(dir, { recursive: true })));
+  await once(shop.stdout, "data");
+  const open = async () => (await fetch(`http://127.0.0.1:${PORT}/orders`, { method: "POST" })).json();
+  let order = await open();
+  while (!order.opened_ms) order = await open(); // It has no date until the node has answered in time.
+  assert.equal(order.opened_ms, receipts.now_ms);
+});
+
 test("the shop does not read a network file again that has not changed", { timeout: 60_000 }, async (t) => {
   const dir = mkdtempSync(join(tmpdir(), "shop-"));
   writeFileSync(join(dir, "secret"), `whsec_${randomBytes(32).toString("base64")}`);
