@@ -188,7 +188,7 @@ var (
 // MayBeSplit reports whether a cell and the next could be one number, typed with a comma and no quotation marks.
 func (t *Table) MayBeSplit(row Row, column int) bool {
 	cell := row.Cell(column)
-	if t.separator != ',' {
+	if t.separator != ',' || strings.Contains(cell, ",") { // It had quotation marks.
 		return false
 	}
 	const groupDigits = 3

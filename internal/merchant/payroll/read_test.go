@@ -121,6 +121,14 @@ func TestAFileThatSaysSomethingElseOfItsAmountsIsRefused(t *testing.T) {
 	}
 }
 
+func TestAnAmountInQuotationMarksIsNotSplit(t *testing.T) {
+	for _, text := range []string{"address,amount\n@A,\"1250,50\"", "address,amount\n@A,\"1.250,50\"", "address,amount,note\n@A,\"1250,50\",Wages"} {
+		if got := readText(text, Amounts{Currency: lar, Unit: "LAR"}); got != spell("@A=125050") {
+			t.Errorf("%q: %s", text, got)
+		}
+	}
+}
+
 func TestANumberAfterTheAmountIsRefusedOnlyIfItCouldBePartOfIt(t *testing.T) {
 	for text, want := range map[string]string{
 		"address,amount,Employee No.\n@A,1250,17\n@B,12,104":       "line 3: 12,104 could be one amount",
