@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -84,20 +85,29 @@ func (p *payroll) begin(ctx context.Context, rows []row) error {
 	return nil
 }
 
+func (p *payroll) signRow(ctx context.Context, r row) (signed ledger.Transfer, err error) {
+	for taken := true; taken; _, taken = p.rows[signed.ID(p.ChainID())] {
+		if signed, err = p.signAny(ctx, p.signer, r.Order); err != nil || ctx.Err() != nil {
+			return signed, fmt.Errorf("sign row %d: %w", r.index, errors.Join(err, ctx.Err()))
+		}
+	}
+	if err := checkCosigned(&signed); err != nil {
+		return signed, fmt.Errorf("row %d needs Sign and Cosign: %w", r.index, err)
+	}
+	return signed, nil
+}
+
 // prepare signs rows, and returns what is saved for them, which may be another run's.
 func (p *payroll) prepare(ctx context.Context, rows []row, attempt int) (batch []*payment, err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	signed := make([]ledger.Transfer, len(rows))
+	orders := make([]Order, len(rows))
 	for i, r := range rows {
-		for taken := true; taken; _, taken = p.rows[signed[i].ID(p.ChainID())] {
-			if signed[i], err = p.Sign(ctx, p.signer, r.Order); err != nil || ctx.Err() != nil {
-				return nil, fmt.Errorf("sign row %d: %w", r.index, errors.Join(err, ctx.Err()))
-			}
-		}
-		if err := checkCosigned(&signed[i]); err != nil {
-			return nil, fmt.Errorf("row %d needs Sign and Cosign: %w", r.index, err)
-		}
+		orders[i] = r.Order
+	}
+	signed, err := p.signNew(ctx, orders, func(i int) (ledger.Transfer, error) { return p.signRow(ctx, rows[i]) })
+	if err = cmp.Or(err, ctx.Err()); err != nil { // If ctx has ended, the nodes may not have been heard.
+		return nil, err
 	}
 	saved, err := p.save(fmt.Sprintf("%d-%d", rows[0].index/batchTransfers, attempt), signed)
 	if err != nil {

@@ -86,6 +86,40 @@ type Order struct {
 // Only the expiry tells apart equal orders that have one reference. So separate processes can still make the same transfer, if
 // each signs before the other has sent. Give such payments their own references or memos.
 func (c *Client) Sign(ctx context.Context, signer Signer, order Order) (ledger.Transfer, error) {
+	signed, err := c.signNew(ctx, []Order{order}, func(int) (ledger.Transfer, error) { return c.signAny(ctx, signer, order) })
+	if err != nil {
+		return ledger.Transfer{}, err
+	}
+	return signed[0], nil
+}
+
+// signNew has each order signed, and signed again for as long as an earlier process is found to have sent that very transfer.
+func (c *Client) signNew(ctx context.Context, orders []Order, sign func(int) (ledger.Transfer, error)) (_ []ledger.Transfer, err error) {
+	signed, isNew := make([]ledger.Transfer, len(orders)), make([]bool, len(orders))
+	for {
+		var doubted []int
+		var ids []wire.Hash
+		for i, order := range orders {
+			if isNew[i] {
+				continue
+			} else if signed[i], err = sign(i); err != nil {
+				return nil, err
+			} else if isNew[i] = !order.hasFewIDs(); !isNew[i] {
+				doubted, ids = append(doubted, i), append(ids, signed[i].ID(c.ChainID()))
+			}
+		}
+		if len(doubted) == 0 {
+			return signed, nil
+		}
+		sent := c.wereSent(ctx, ids)
+		for k, i := range doubted {
+			isNew[i] = !sent[k].Load()
+		}
+	}
+}
+
+// signAny is [Client.Sign], but may give a transfer that an earlier process has sent.
+func (c *Client) signAny(ctx context.Context, signer Signer, order Order) (ledger.Transfer, error) {
 	if err := c.renew(ctx); err != nil {
 		return ledger.Transfer{}, err
 	}
@@ -99,12 +133,8 @@ func (c *Client) Sign(ctx context.Context, signer Signer, order Order) (ledger.T
 	if err := c.checkNotFast(ctx, order); err != nil {
 		return ledger.Transfer{}, err
 	}
-	for lead := c.mendClock(ctx); ; {
-		transfer, err := order.sign(ctx, signer, c.ChainID(), least, suggested, lead)
-		if err != nil || !order.hasFewIDs() || !c.wasSent(ctx, transfer.ID(c.ChainID())) {
-			return transfer, err
-		}
-	}
+	lead := c.mendClock(ctx)
+	return order.sign(ctx, signer, c.ChainID(), least, suggested, lead)
 }
 
 // checkProvable fails if this client can prove nothing, though every node says that the handoff is over.

@@ -8,7 +8,7 @@
 
 **Fix.** For an order with a reference and a start or an expiry, `Sign` and `sign` ask the nodes for the new id, and sign again if one shows the signed transfer. No liar can make that up.
 
-**What failed.** The same case then made 119 of 120. No node knows a transfer that is signed and not yet sent, so overlapping processes, offline signers and transfers that start later can still collide. Payrolls do not ask.
+**What failed.** The same case then made 119 of 120. No node knows a transfer that is signed and not yet sent, so overlapping processes, offline signers and transfers that start later can still collide. Payrolls [ask for a batch at a time](payroll-equal-rows-of-an-earlier-run.md).
 A wider scatter would only be rarer, and would take time from the request. A random fee costs the payer money, and a random memo changes what was asked for. A whole fix needs a nonce in the transfer, and so a new version of the rules.
 
 **Cost.** One more call to each node for such an order. One that gives its status and then hangs costs 1.5 s.

@@ -27,7 +27,7 @@ import type { CheckpointStore } from "./receipt/trust.js";
 import { Verifier } from "./receipt/verifier.js";
 import { refund, type RefundOptions, type RefundOutcome } from "./refund.js";
 import { formatRequest, parseRequest, type PaymentRequest } from "./request.js";
-import { lookup, search, wasSent, type Found, type SearchOptions } from "./search.js";
+import { lookup, search, wereSent, type Found, type SearchOptions } from "./search.js";
 import { settle, TIMEOUT_MS_DEFAULT, type Outcome, type SettleOptions } from "./settle.js";
 import { awaitPayment, ISSUED_EARLY_MS, type AwaitOptions, type RequestOutcome } from "./till.js";
 import { Deadline, giveWay } from "./time.js";
@@ -148,7 +148,7 @@ export class Client {
     options: PayAllOptions,
   ): Promise<Totals> {
     ensure(typeof options?.save === "function", "give payAll a save, without which a crash would pay twice");
-    const sign = (batch: Order[]) => this.#signAll(signer, batch, options.signal);
+    const sign = (batch: Order[]) => this.#signNew(signer, batch, options.signal);
     return new Payroll(this.#nodes, this.verifier, sign, options).pay(orders);
   }
 
@@ -160,12 +160,7 @@ export class Client {
    * if each signs before the other has sent. Give such payments their own references or memos.
    */
   async sign(signer: Signer, order: Order | BundleOrder | string, signal?: AbortSignal): Promise<Transfer> {
-    for (;;) {
-      const transfer = (await this.#signAll(signer, [order], signal))[0]!;
-      const chainId = this.#nodes.chainId!;
-      const id = transferId(chainId, transfer);
-      if (!hasFewIds(orderOf(chainId, order)) || !(await wasSent(this.#nodes, id, signal))) return transfer;
-    }
+    return (await this.#signNew(signer, [order], signal))[0]!;
   }
 
   /**
@@ -193,6 +188,26 @@ export class Client {
     } catch (error) {
       if (error instanceof NoValidatorsError) throw error;
     }
+  }
+
+  /** Signs each order again for as long as an earlier process is found to have sent that very transfer. */
+  async #signNew(signer: Signer, orders: (Order | BundleOrder | string)[], signal?: AbortSignal): Promise<Transfer[]> {
+    const transfers = await this.#signAll(signer, orders, signal);
+    const chainId = this.#nodes.chainId!;
+    const idOf = (i: number) => transferId(chainId, transfers[i]!);
+    let doubted = [...orders.keys()].filter((i) => hasFewIds(orderOf(chainId, orders[i]!)));
+    while (doubted.length > 0) {
+      const sent = await wereSent(this.#nodes, doubted.map(idOf), signal);
+      if (sent.size === 0) break;
+      doubted = doubted.filter((i) => sent.has(idOf(i)));
+      const again = await this.#signAll(
+        signer,
+        doubted.map((i) => orders[i]!),
+        signal,
+      );
+      doubted.forEach((i, k) => (transfers[i] = again[k]!));
+    }
+    return transfers;
   }
 
   async #signAll(signer: Signer, orders: (Order | BundleOrder | string)[], signal?: AbortSignal): Promise<Transfer[]> {

@@ -411,6 +411,27 @@ test("a transfer that an earlier process has sent is not signed as a new payment
   assert.equal((await during(client.sign(signer, sale))).expires_at_ms, sent.expires_at_ms - 1);
 });
 
+test("a payroll signs no transfer that an earlier process has sent, and a stuck node costs it little", async (t) => {
+  const during = virtualTime(t);
+  const rows = Array.from({ length: 40 }, (_, i) => ({ ...order, reference: `${i + 10}`.repeat(16), startMs: 0 }));
+  const sent = new Map<string, sdk.Transfer>();
+  for (const row of rows) {
+    const last = await sdk.signOffline(network, signer, row);
+    const next = { ...last, expires_at_ms: last.expires_at_ms + 1 }; // This process would sign that one next.
+    next.signature = Buffer.from(await signer.sign(Buffer.from(transferId(chainId, next), "hex"))).toString("hex");
+    sent.set(transferId(chainId, next), next);
+  }
+  const holder: Script = {
+    answer: ({ pathname }) => Response.json({ status: "pending", transfer: sent.get(pathname.slice(-64)) }),
+  };
+  const { client } = connect({ stuck: { answer: () => wait(60_000, Response.json({})) }, holder });
+  let signed: sdk.Transfer[] = [];
+  const save = (batch: sdk.Transfer[]) => ((signed = batch), Promise.reject(new Error("seen")));
+  await assert.rejects(during(client.payAll(signer, rows, { save })), /seen/);
+  assert.equal(signed.filter((transfer) => !sent.has(transferId(chainId, transfer))).length, rows.length);
+  assert.ok(Date.now() < 6000, `signing took ${Date.now()} ms`);
+});
+
 test("a node that freezes as an order is signed is not asked first to pay it", async (t) => {
   const during = virtualTime(t);
   const posted: string[] = [];
