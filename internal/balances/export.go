@@ -93,7 +93,7 @@ func Export(ctx context.Context, from Source, out io.Writer) (*Exported, error) 
 
 // exportRestored is for a home whose consensus store cannot say whose the stakes are. It gives that refusal, unless a backup can.
 func (e *exporter) exportRestored(ctx context.Context, refusal error) (*Exported, error) {
-	stakes, found := e.restoredStakes()
+	stakes, found := restoredStakes(e.Home)
 	if !found {
 		return nil, refusal
 	}

@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
+	"log/slog"
 	"net/http"
 	"os"
 	"time"
@@ -12,12 +14,13 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/consensus/admin"
 	"github.com/larchmont-pay/larchmont/internal/consensus/store"
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// A backup waits less, since it can do without the stakes.
+// A backup waits less for an answer, since it can read the store instead.
 const consensusPatience, backupPatience = 30 * time.Second, 5 * time.Second
 
 var errNoStore = errors.New("no store can be read")
@@ -35,37 +38,67 @@ func sumOf(stakes admin.Stakes) wire.Hash {
 }
 
 // StakesToBackUp returns what an export of the restored backup needs from the consensus layer, and the block that it is of.
-// It returns nil if that layer cannot say, since the ledger is worth saving all the more then.
-func StakesToBackUp(ctx context.Context, dir home.Home) (encoded []byte, block wire.Hash) {
-	ctx, cancel := context.WithTimeout(ctx, backupPatience)
-	defer cancel()
-	// Nothing can interrupt a read from a disk that hangs, so that is left behind.
-	read := make(chan admin.Stakes, 1)
-	go func() {
-		defer close(read)
-		if findStore(dir.DataDir(home.ConsensusPart)) != nil {
-			return
-		}
-		if stakes, err := (&exporter{Source: Source{Home: dir}}).stakes(ctx); err == nil {
-			read <- stakes
-		}
-	}()
-	var stakes admin.Stakes
-	select {
-	case stakes = <-read:
-	case <-ctx.Done():
+// It returns nil with no error if the home knows of no final block.
+func StakesToBackUp(ctx context.Context, dir home.Home) (encoded []byte, block wire.Hash, _ error) {
+	asking, cancel := context.WithTimeout(ctx, backupPatience)
+	stakes, err := askStakes(asking, dir)
+	if cancel(); err != nil { // The process is stopped, starting or hung, or is of the first release.
+		stakes, err = peekAtStakes(ctx, dir)
+	}
+	if err != nil {
+		return nil, block, err
 	}
 	if stakes.Block.IsZero() {
-		return nil, block
+		var found bool
+		if stakes, found = restoredStakes(dir); !found {
+			return nil, block, nil
+		}
 	}
-	encoded, _ = json.Marshal(keptStakes{Stakes: stakes, Sum: sumOf(stakes)})
-	return encoded, stakes.Block
+	encoded, err = json.Marshal(keptStakes{Stakes: stakes, Sum: sumOf(stakes)})
+	return encoded, stakes.Block, err
+}
+
+// peekAtStakes reads a store that may be in use. A read fails if its owner replaces a file meanwhile, so it is repeated.
+// It cannot give wrong stakes, since the store checks them against the finalized block.
+func peekAtStakes(ctx context.Context, dir home.Home) (admin.Stakes, error) {
+	const triesMax, tryAgainIn = 10, 200 * time.Millisecond
+	if _, err := os.Stat(dir.DataDir(home.ConsensusPart)); errors.Is(err, fs.ErrNotExist) {
+		return admin.Stakes{}, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, consensusPatience)
+	defer cancel()
+	// Nothing can interrupt a read from a disk that hangs, so that is left behind.
+	var stakes admin.Stakes
+	read := make(chan error, 1)
+	go func() {
+		var err error
+		for try := 1; ; try++ {
+			if stakes, err = readStakes(dir, nil); err == nil || try == triesMax || !await.Sleep(ctx, tryAgainIn) {
+				break
+			}
+		}
+		read <- err
+	}()
+	select {
+	case err := <-read:
+		return stakes, err
+	case <-ctx.Done():
+		return admin.Stakes{}, fmt.Errorf("read %s: %w", dir.DataDir(home.ConsensusPart), ctx.Err())
+	}
+}
+
+func readStakes(dir home.Home, logger *slog.Logger) (stakes admin.Stakes, _ error) {
+	finalized, found, err := store.ReadCheckpoint(disk.Config{Dir: dir.DataDir(home.ConsensusPart), Logger: logger})
+	if found {
+		stakes = admin.StakesAt(finalized)
+	}
+	return stakes, err
 }
 
 // restoredStakes returns those of the backup that was last restored, if they are sound.
-func (e *exporter) restoredStakes() (_ admin.Stakes, found bool) {
+func restoredStakes(dir home.Home) (_ admin.Stakes, found bool) {
 	var kept keptStakes
-	encoded, err := os.ReadFile(e.Home.RestoredStakesFile())
+	encoded, err := os.ReadFile(dir.RestoredStakesFile())
 	found = err == nil && json.Unmarshal(encoded, &kept) == nil && kept.Sum == sumOf(kept.Stakes)
 	return kept.Stakes, found
 }
@@ -82,15 +115,10 @@ func (e *exporter) stakes(ctx context.Context) (stakes admin.Stakes, err error) 
 		return stakes, err
 	}
 	defer release()
-	dir := e.Home.DataDir(home.ConsensusPart)
-	if err := findStore(dir); err != nil {
+	if err := findStore(e.Home.DataDir(home.ConsensusPart)); err != nil {
 		return stakes, err
 	}
-	finalized, found, err := store.ReadCheckpoint(disk.Config{Dir: dir, Logger: e.Logger})
-	if found {
-		stakes = admin.StakesAt(finalized)
-	}
-	return stakes, err
+	return readStakes(e.Home, e.Logger)
 }
 
 // findStore keeps an export from making a store where there is none.

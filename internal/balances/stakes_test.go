@@ -29,7 +29,7 @@ func TestABackupGivesUpOnAConsensusDiskThatHangs(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	listed := make(chan []byte)
 	go func() {
-		stakes, _ := StakesToBackUp(ctx, dir)
+		stakes, _, _ := StakesToBackUp(ctx, dir)
 		listed <- stakes
 	}()
 	pipe, err := os.OpenFile(manifest, os.O_WRONLY, 0) // This waits for the reader.

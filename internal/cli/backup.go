@@ -65,12 +65,19 @@ func checkStartable(dir home.Home) error {
 	return err
 }
 
+// errNoStakes fails the command but keeps its backup, since the ledger is worth saving all the more beside a bad disk.
+var errNoStakes = errors.New("the backup was written, but lacks the list of stakes, so it can be exported only by a node that has caught up")
+
 func writeBackup(ctx context.Context, dir home.Home, out io.Writer) (int64, error) {
-	stakes, block := balances.StakesToBackUp(ctx, dir)
+	stakes, block, unread := balances.StakesToBackUp(ctx, dir)
 	if stakes != nil {
 		operator.AwaitEngineAt(ctx, dir, block)
 	}
-	return backup.WriteWithStakes(ctx, dir, stakes, out, state.CheckFiles)
+	bytes, err := backup.WriteWithStakes(ctx, dir, stakes, out, state.CheckFiles)
+	if err == nil && unread != nil {
+		err = cmp.Or(ctx.Err(), fmt.Errorf("%w: %w", errNoStakes, unread))
+	}
+	return bytes, err
 }
 
 // backUpToStream returns once ctx has ended, even if a write is waiting for a pipe that nobody reads.
@@ -106,6 +113,10 @@ func backUpTo(ctx context.Context, dir home.Home, path string) (int64, error) {
 	}
 	defer func() { _ = os.Remove(file.Name()) }()
 	bytes, err := writeBackup(ctx, dir, file)
+	var lacking error
+	if errors.Is(err, errNoStakes) {
+		lacking, err = err, nil
+	}
 	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return 0, err
 	}
@@ -118,7 +129,7 @@ func backUpTo(ctx context.Context, dir home.Home, path string) (int64, error) {
 	if folder, err := os.Open(filepath.Dir(path)); err == nil {
 		_ = errors.Join(folder.Sync(), folder.Close())
 	}
-	return bytes, err
+	return bytes, cmp.Or(err, lacking)
 }
 
 func nodeRestoreCommand() *cobra.Command {

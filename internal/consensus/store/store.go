@@ -132,20 +132,23 @@ func newStore(db *disk.DB) *Store {
 	return s
 }
 
-// ReadCheckpoint is [Store.Checkpoint] of a store that is not in use. It writes nothing, and damage is only an error.
-func ReadCheckpoint(config disk.Config) (checkpoint core.Checkpoint, found bool, _ error) {
+// ReadCheckpoint is [Store.Checkpoint] of a store that this process has not opened. It writes and locks nothing,
+// and damage is only an error. A store that is in use may seem damaged for a moment.
+func ReadCheckpoint(config disk.Config) (checkpoint core.Checkpoint, found bool, err error) {
 	var damage error
 	config.Fatal = func(err error) { damage = err }
+	catch := func(err *error) {
+		if damage != nil {
+			_, *err = recover(), damage
+		}
+	}
+	defer catch(&err) // Pebble may also give up as it opens.
 	config = WithFormat(config)
 	if err := disk.CheckFormat(config); err != nil {
 		return checkpoint, false, err
 	}
-	err := disk.Verify(config, func(db *disk.DB) (err error) {
-		defer func() {
-			if damage != nil {
-				_, err = recover(), damage
-			}
-		}()
+	err = disk.Verify(config, func(db *disk.DB) (err error) {
+		defer catch(&err)
 		checkpoint, found = newStore(db).Checkpoint()
 		return nil
 	})
