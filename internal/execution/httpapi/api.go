@@ -95,12 +95,11 @@ func New(config Config) *Server {
 	}
 	s.outcomes.Store(new(query.Outcomes))
 	s.offers = admission.NewJoint(transfersPerTurn, s.offer)
-	noRoom := lastAnswer(s.problemOf("", admission.ErrNoRoom))
 	s.gate = admission.New(admission.Config{
 		MemoryBytes: config.Limits.MemoryMB << 20, Backlog: config.Pool.Bytes,
 		RequestsPerSecond: config.Limits.RequestsPerSecond, Scale: config.Scale,
 		TrustedProxies: proxies, Logger: config.Logger, OnStrain: s.strain, Unreadable: lastAnswer(unreadable()),
-		NoRoom: func() []byte { s.answers.WithLabelValues("unknown", string(rest.CodeBusy)).Inc(); return noRoom },
+		NoRoom: s.refuseWith(admission.ErrNoRoom), TooSlow: s.refuseWith(admission.ErrTooSlow),
 	})
 	gauge := func(name, help string, value func() int) {
 		metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(value()) })
@@ -151,4 +150,13 @@ func stopping() error { return rest.NewProblem(rest.CodeBusy, "this node is stop
 
 func refOf(label *query.BlockTag) rest.BlockRef {
 	return rest.BlockRef{View: rest.View(label.View), Height: label.Header.Height, Hash: label.Hash, TimeMs: label.Header.TimeMs}
+}
+
+// refuseWith is for the calls that the gate answers by itself.
+func (s *Server) refuseWith(why admission.Refusal) func() []byte {
+	answer := lastAnswer(s.problemOf("", why))
+	return func() []byte {
+		s.answers.WithLabelValues("unknown", string(rest.CodeBusy)).Inc()
+		return answer
+	}
 }

@@ -24,6 +24,7 @@ const (
 	ErrTooFast Refusal = "your address is over this node's limit on requests a second"
 	ErrNoTurn  Refusal = "this node has more calls than it can answer"
 	ErrNoRoom  Refusal = "your address has as many calls open, or answers unread, as this node has room for"
+	ErrTooSlow Refusal = "the headers did not arrive in time"
 	ErrGone    Refusal = "the connection has ended"
 )
 
@@ -47,6 +48,7 @@ type Call struct {
 func (g *Gate) Begin(w http.ResponseWriter, r *http.Request) *Call {
 	conn := r.Context().Value(connectionKey{}).(*connection)
 	conn.asked.Store(true) // It may have come with the last request.
+	conn.handled.Store(true)
 	c := conn.peer
 	if origin := g.origin(conn.address, r.Header); origin != conn.address {
 		c = g.clientAt(origin)

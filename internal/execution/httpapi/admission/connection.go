@@ -49,7 +49,11 @@ type connection struct {
 	asked atomic.Bool
 	// served says that there has been an answer.
 	served atomic.Bool
-	closed sync.Once
+	// handled says that the present call's headers have all come, and late that they did not in time.
+	handled, late atomic.Bool
+	closed        sync.Once
+	// ending keeps an eviction from setting a deadline once the socket has passed to [refusals], which sets its own.
+	ending sync.Mutex
 	// ended is done once the connection is closed, whether or not net/http has noticed.
 	ended context.Context //nolint:containedctx // It is the connection's own lifetime.
 	end   context.CancelFunc
@@ -62,6 +66,11 @@ func (c *connection) Read(into []byte) (int, error) {
 	count, err := c.Conn.Read(into)
 	if err != nil && c.account.stage.Load() == unanswered {
 		count, err = readLate(c.Conn, into, count, err)
+	}
+	// net/http would close in silence, or take half a header for a malformed one. A late body is the handler's to refuse.
+	if errors.Is(err, os.ErrDeadlineExceeded) && c.asked.Load() && !c.handled.Load() && c.gate.config.TooSlow != nil &&
+		c.account.stage.CompareAndSwap(unanswered, refused) {
+		c.late.Store(true)
 	}
 	if count > 0 {
 		c.asked.Store(true)
@@ -119,16 +128,23 @@ func (c *connection) evict() {
 		_ = c.Close()
 		return
 	}
-	c.end()
-	_ = c.SetDeadline(time.Unix(1, 0))
+	c.ending.Lock()
+	defer c.ending.Unlock()
+	if c.ended.Err() == nil {
+		c.end()
+		_ = c.SetDeadline(time.Unix(1, 0))
+	}
 }
 
 func (c *connection) Close() (err error) {
 	c.closed.Do(func() {
 		c.gate.memory.close(c.account)
-		if c.end(); c.account.stage.Load() == refused && !c.unsent.Load() {
+		c.ending.Lock()
+		c.end()
+		c.ending.Unlock()
+		if c.account.stage.Load() == refused && !c.unsent.Load() {
 			asked := c.asked.Load()
-			c.gate.refusals.turnAway(&leaver{Conn: c.Conn, asked: asked, idle: c.served.Load() && !asked})
+			c.gate.refusals.turnAway(&leaver{Conn: c.Conn, asked: asked, idle: c.served.Load() && !asked, late: c.late.Load()})
 			return
 		}
 		if socket, isTCP := c.Conn.(*net.TCPConn); isTCP && c.unsent.Load() {
@@ -172,6 +188,7 @@ func withConnection(_ context.Context, conn net.Conn) context.Context {
 func (g *Gate) follow(conn net.Conn, state http.ConnState) {
 	if c := conn.(*connection); state == http.StateIdle && c.account.stage.CompareAndSwap(answering, unanswered) {
 		c.asked.Store(false)
+		c.handled.Store(false)
 		c.served.Store(true)
 		g.memory.rest(c.account)
 	}

@@ -50,6 +50,8 @@ type Config struct {
 	TrustedProxies []netip.Prefix
 	// NoRoom returns the whole HTTP answer to a call that has no place in the budget. It must close the connection.
 	NoRoom func() []byte
+	// TooSlow, unless nil, likewise returns the answer to a request whose headers do not come in time.
+	TooSlow func() []byte
 	// Unreadable, unless nil, is likewise the answer to a request that net/http refuses by itself.
 	Unreadable []byte
 	// OnStrain is optional. It is called each time that the node has been far too slow at a block.
@@ -107,7 +109,7 @@ func New(config Config) *Gate {
 	return &Gate{
 		config: config, clients: clients, subnets: subnets,
 		memory: newMemory(config.budget), turns: calls, chores: newTurns(1),
-		refusals: &refusals{answer: config.NoRoom}, sharedReads: newReads(sharedReadsPerSecond),
+		refusals: &refusals{answer: config.NoRoom, lateAnswer: config.TooSlow}, sharedReads: newReads(sharedReadsPerSecond),
 	}
 }
 

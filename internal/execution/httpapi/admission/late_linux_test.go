@@ -2,7 +2,6 @@ package admission
 
 import (
 	"bufio"
-	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -11,13 +10,12 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
 )
 
 const (
-	aRequest = "GET / HTTP/1.1\r\nHost: node\r\n\r\n"
-	aRefusal = "HTTP/1.1 429 Too Many Requests\r\nConnection: close\r\nContent-Length: 4\r\n\r\nbusy"
+	aRequest     = "GET / HTTP/1.1\r\nHost: node\r\n\r\n"
+	aRefusal     = "HTTP/1.1 429 Too Many Requests\r\nConnection: close\r\nContent-Length: 4\r\n\r\nbusy"
+	aLateRefusal = "HTTP/1.1 429 Too Many Requests\r\nConnection: close\r\nContent-Length: 4\r\n\r\nlate"
 )
 
 // arrivals is a listener of the sockets that a test makes.
@@ -42,11 +40,16 @@ func (a arrivals) connect(t *testing.T) net.Conn {
 }
 
 func serveWithin(t *testing.T, memoryBytes int) arrivals {
-	g := newGate(t, Config{MemoryBytes: memoryBytes, Logger: slog.New(slog.DiscardHandler), NoRoom: func() []byte { return []byte(aRefusal) }})
+	g := newGate(t, Config{
+		MemoryBytes: memoryBytes, Logger: slog.New(slog.DiscardHandler),
+		NoRoom: func() []byte { return []byte(aRefusal) }, TooSlow: func() []byte { return []byte(aLateRefusal) },
+	})
 	var serving sync.WaitGroup
 	t.Cleanup(serving.Wait)
 	door := make(arrivals)
-	serving.Go(func() { _ = g.Serve(t.Context(), http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}), door) })
+	serving.Go(func() {
+		_ = g.Serve(t.Context(), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { g.Begin(w, r) }), door)
+	})
 	return door
 }
 
@@ -87,17 +90,47 @@ func TestACallerThatCannotBeWaitedForIsToldBusyBeforeItAsks(t *testing.T) {
 	})
 }
 
-func TestKnownIssueHeadersThatTakeTooLongAreNotToldBusy(t *testing.T) {
+func TestHeadersThatTakeTooLongAreToldBusy(t *testing.T) {
+	for sent := range len(aRequest) {
+		for _, served := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				caller := serveWithin(t, 1<<20).connect(t)
+				if served {
+					_, _ = io.WriteString(caller, aRequest)
+					wantStatus(t, caller, http.StatusOK)
+					synctest.Wait()
+				}
+				want := ""
+				if sent > 0 {
+					_, _ = io.WriteString(caller, aRequest[:sent])
+					want = aLateRefusal
+				}
+				if answer, _ := io.ReadAll(caller); string(answer) != want {
+					t.Errorf("after %q it is told %q; served before: %t", aRequest[:sent], answer, served)
+				}
+			})
+		}
+	}
+}
+
+// A victim is chosen under a lock and evicted after it, so net/http may have let go of the socket by then.
+func TestAnEvictionThatComesLateLeavesTheRefusalItsTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		caller := serveWithin(t, 1<<20).connect(t)
-		if _, err := io.WriteString(caller, aRequest[:len(aRequest)-2]); err != nil {
+		g := newGate(t, Config{MemoryBytes: 1 << 20, NoRoom: func() []byte { return []byte(aRefusal) }})
+		defer g.refusals.stop()
+		door := make(arrivals, 1)
+		caller := door.connect(t)
+		conn, err := entrance{door, g}.Accept()
+		if err != nil {
 			t.Fatal(err)
 		}
-		var symptom error
-		if answer, _ := io.ReadAll(caller); string(answer) != aRefusal {
-			symptom = fmt.Errorf("it is told %q", answer)
-		}
-		knownissue.Shows(t, symptom)
+		victim := conn.(*connection)
+		victim.account.stage.Store(refused)
+		_ = victim.Close()
+		victim.evict()
+		synctest.Wait()
+		_, _ = io.WriteString(caller, aRequest)
+		wantStatus(t, caller, http.StatusTooManyRequests)
 	})
 }
 

@@ -21,8 +21,8 @@ const (
 // To write the answer and close would not do. Some clients take an answer that comes before its request for an error, and
 // a socket that is closed with bytes unread is reset, which can destroy the answer on its way.
 type refusals struct {
-	answer  func() []byte
-	running sync.WaitGroup
+	answer, lateAnswer func() []byte
+	running            sync.WaitGroup
 
 	mu      sync.Mutex
 	sockets list.List // Oldest first.
@@ -34,6 +34,8 @@ type leaver struct {
 	net.Conn
 	// asked says that some of a request has come, and idle that none has since the last answer.
 	asked, idle bool
+	// late says that it had room, but its headers did not come in time.
+	late bool
 	// hurried is set once it may wait no more.
 	hurried atomic.Bool
 }
@@ -80,9 +82,15 @@ func (r *refusals) tell(l *leaver) {
 		}
 		r.awaitRest(l)
 	}
-	answer := r.answer()
+	answer := r.answer
+	if l.late {
+		answer = r.lateAnswer
+	}
 	_ = l.SetWriteDeadline(time.Now().Add(readTimeout))
-	_, err := l.Write(answer)
+	_, err := l.Write(answer())
+	if socket, isTCP := l.Conn.(*net.TCPConn); isTCP && l.late {
+		_ = socket.CloseWrite() // It has had its time, and is only drained so that no reset destroys the answer.
+	}
 	for rest := io.LimitReader(l, drainBytesMax); err == nil; {
 		_, err = rest.Read(unread)
 	}
