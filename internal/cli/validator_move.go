@@ -58,9 +58,11 @@ func validatorImportCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return show(cmd, map[string]any{"validators": keys},
-			"%s\nA running node loads them by itself. Delete %s once `larchmont validator list` shows their votes.",
-			lines(keys), args[0])
+		next := "A running node loads them by itself. Move no more keys yet, and delete %s only once `larchmont validator list` shows their votes."
+		if operator.AwaitVoting(cmd.Context(), *dir, keys) {
+			next = "The node is voting with them. Delete %s."
+		}
+		return show(cmd, map[string]any{"validators": keys}, "%s\n"+next, lines(keys), args[0])
 	}
 	return cmd
 }

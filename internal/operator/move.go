@@ -10,8 +10,10 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/admin"
+	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
 	"github.com/larchmont-pay/larchmont/internal/consensus/signing"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/keystore"
@@ -223,6 +225,42 @@ func (m Move) Import() (keys []bls.PublicKey, err error) {
 		return nil, err
 	}
 	return keys, m.checkOpen(keys, password)
+}
+
+// AwaitVoting gives a running node the time to take up imported keys, and reports whether it votes with them all. Until
+// then they would sit out a stall, so the next export could halt the chain.
+//
+// It does not wait for a signer, for a key that has no seat, or in a long stall, which the next import may be needed to end.
+func AwaitVoting(ctx context.Context, dir home.Home, keys []bls.PublicKey) (voting bool) {
+	const patience, stalledAfter = time.Minute, 30 * time.Second
+	file, err := home.ReadNetwork(dir.NetworkFile())
+	if err != nil || file.Beacon() == nil {
+		return false
+	}
+	slots := beacon.Clock{GenesisMs: file.Beacon().TimeMs, SlotMs: file.Beacon().SlotMs}
+	age := func(slot beacon.Slot) time.Duration { return time.Since(time.UnixMilli(int64(slots.StartMs(slot)))) }
+	if age(0) < 0 {
+		return false
+	}
+	poll(ctx, patience, func() bool {
+		allSeated := true
+		for _, key := range keys {
+			v, one := admin.Validator{Key: key}, []bls.PublicKey{key}
+			switch err := askConsensus(ctx, dir, &v, ""); {
+			case err != nil:
+				return !errors.Is(err, errStarting)
+			case v.Stage != registry.Active.String() || v.Slashed || v.Suspended:
+				allSeated = false
+			case age(v.FinalizedSlot) > stalledAfter:
+				return true
+			case !v.Hosted || len(signing.OnProbation(dir, one)) > 0 || len(signing.Unrecorded(dir, one)) > 0:
+				return false
+			}
+		}
+		voting = allSeated
+		return true
+	})
+	return voting
 }
 
 // read takes an export, a plain EIP-2335 keystore, or a folder of those. Only an export has records.

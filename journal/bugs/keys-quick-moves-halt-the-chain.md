@@ -3,6 +3,10 @@
 - **Found by** a model that tested a staking operator's tools, by reading.
 - **How it showed.** Four of six keys were moved to one node, one every 8 s. Nothing was final in the 50 s after the last. When each move waited until `status` passed on that node, the chain went on.
 - **Cause.** Each import restarts the node, which takes seconds to find the network's round. The third export stalled the chain before it had, so the earlier keys had no record of that round.
-- **Still open.** To trust the export's record is slashable if the file was also imported elsewhere, [as for a twin](signer-a-stall-that-began-on-probation.md#what-stays-open-a-stall-that-begins-after-the-stop). The guide now says to wait for each batch, which is no fix.
-- **Left to try.** `import` could return only once a running node has voted with the keys, as `export` waits until it has dropped them. That would cover moves that are made in turn.
-- **Test.** `TestKnownIssueAMovedKeySitsOutAStallThatTheNextMoveBeginsAtOnce`.
+- **Not possible.** To trust the export's record is slashable if the file was also imported elsewhere, [as for a twin](signer-a-stall-that-began-on-probation.md#what-stays-open-a-stall-that-begins-after-the-stop).
+- **Fix, for moves that are made in turn.** `import` returns once a running node has ended the keys' probation and its record covers them, as `export` waits until it has dropped them.
+  It does not wait for a key with no seat, or if nothing has been final for 30 s, since the next import may be what ends the stall. After a minute it gives up. Its last line says whether the node votes with the keys.
+  On a devnet of six, four keys were moved to one node with no pause. Before, nothing became final in the next 48 s. Now the chain went on.
+- **Cost.** Each of those imports took 20 to 25 s, and not 4 or 5.
+- **Tests.** `TestAnImportWaitsUntilTheNodeVotesWithTheKeys`, `TestAnImportDoesNotWaitForAVoteThatMayNeverCome`.
+- **Still open** where the import does not wait: into a stopped node or a signer, or if the next export begins before it has returned. `TestKnownIssueAMovedKeySitsOutAStallThatTheNextMoveBeginsAtOnce`.
