@@ -67,7 +67,7 @@ The kernel's own round trips would need no pings, but behind a proxy they show n
 ## Crashes just after such a cut
 
 Six real nodes at 800 transfers a second, with six waves of kills after the healing, kept every promise, and finality came 11 s after the last kill. One node still went to the fork, back and there again.
-A larger run in virtual time kept every promise too, but finality came only 28 s after its last kill. Meanwhile its nodes wrongly blamed their network files. A restarted engine probably forgets the stall, and waits its 30 s again.
+A larger run in virtual time kept every promise too, but finality came only 28 s after its last kill. Meanwhile its nodes wrongly blamed their network files. A restarted engine forgets the stall, and waits its 30 s again: `TestKnownIssueAnEngineThatRestartsAfterALongCutWaitsAgainForTheWinningFork`.
 
 ## Where a returner's seconds go
 

@@ -15,3 +15,5 @@
 **A further cost,** which a model that tested the fix found. If a plan that has come back is called off again, a home that misses that file refuses the next one that names new signers, until it is given `--undo`.
 Plans and signers cannot tell that file from an old draft that skips a number. We kept the refusal, since it changes nothing and names its remedy, where the draft would cancel a handoff in silence.
 `TestKnownIssueAHomeThatMissedAFileRefusesTheNextOnceAPlanHasComeBack`.
+
+**Looked at again, and left.** The two files can have the same plan, list of earlier plans, signers and number, so no rule of `install` can tell them apart. A file would have to name its ancestors, which changes a signed format.
