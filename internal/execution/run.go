@@ -210,6 +210,7 @@ func (n *node) openChain(ctx context.Context) error {
 	store := chain.StoreConfig(n.Home.DataDir(home.EnginePart))
 	store.FS, store.Logger, store.CacheBytes = n.FS, n.Logger, int64(n.Settings.Engine.CacheMB)<<20
 	store.MemtableBytes = tuning.Stagger(store.MemtableBytes * int64(min(n.Scale, writeBufferScaleMax)))
+	chain.BeforeLeavingFirstFormat(&store, func() error { return mempool.CopyFromOldDir(n.poolFiles()) })
 	db, err := disk.Open(store)
 	if err != nil {
 		return err
@@ -250,26 +251,32 @@ func (n *node) headMoved(move chain.HeadChange) {
 	n.chain.State().Squeeze(n.pool.Len() > n.Settings.Engine.PoolTransfers/3 || n.api != nil && n.api.Crowded())
 }
 
-func (n *node) assemble(context.Context) (err error) {
-	n.pool, err = mempool.Open(mempool.Config{
-		ChainID: n.chain.ChainID(), MinFee: n.network.Genesis.MinFee, TransfersMax: n.Settings.Engine.PoolTransfers,
-		Scale: n.Scale, Clock: n.Clock, FS: n.FS, Dir: n.Home.MempoolDir(), Logger: n.Logger, Version: n.chain.Status().Head.Version,
+// poolFiles is the part of the mempool's settings that needs no chain.
+func (n *node) poolFiles() mempool.Config {
+	return mempool.Config{
+		ChainID: n.network.ChainID(), MinFee: n.network.Genesis.MinFee, TransfersMax: n.Settings.Engine.PoolTransfers,
+		Scale: n.Scale, Clock: n.Clock, FS: n.FS, Dir: n.Home.MempoolDir(), Logger: n.Logger,
 		OldDir:      n.FS.PathJoin(n.Home.DataDir(home.EnginePart), "pool"),
-		OldMined:    n.chain.Unfinalized(),
 		RestoredDir: backup.RestoredMempoolDir(n.Home),
-		ConfirmedMs: func() uint64 {
-			if contact := n.engine.Contact(); contact != nil {
-				return contact.Report.ConfirmedMs
-			}
-			return 0
-		},
-		Unfinalized: func() uint64 {
-			if now := n.chain.Status(); now.Finalized != nil {
-				return now.Head.Height - min(now.Finalized.Height, now.Head.Height)
-			}
-			return 0
-		},
-	}, n.chain)
+	}
+}
+
+func (n *node) assemble(context.Context) (err error) {
+	pool := n.poolFiles()
+	pool.Version, pool.OldMined = n.chain.Status().Head.Version, n.chain.Unfinalized()
+	pool.ConfirmedMs = func() uint64 {
+		if contact := n.engine.Contact(); contact != nil {
+			return contact.Report.ConfirmedMs
+		}
+		return 0
+	}
+	pool.Unfinalized = func() uint64 {
+		if now := n.chain.Status(); now.Finalized != nil {
+			return now.Head.Height - min(now.Finalized.Height, now.Head.Height)
+		}
+		return 0
+	}
+	n.pool, err = mempool.Open(pool, n.chain)
 	if err != nil {
 		return err
 	}

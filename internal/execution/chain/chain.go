@@ -166,6 +166,18 @@ func StoreConfig(dir string) disk.Config {
 	}
 }
 
+// BeforeLeavingFirstFormat has a [StoreConfig] call prepare before it locks the first release out. If that fails, it does not.
+func BeforeLeavingFirstFormat(store *disk.Config, prepare func() error) {
+	first := &store.Migrations[0]
+	step := first.Step
+	first.Step = func(rows pebble.Reader, batch *pebble.Batch, cursor []byte) ([]byte, error) {
+		if err := prepare(); err != nil {
+			return nil, err
+		}
+		return step(rows, batch, cursor)
+	}
+}
+
 // OpenUnmigrated opens a store for a command that only reads it, so that the release that wrote it can still run it.
 func OpenUnmigrated(store disk.Config) (*disk.DB, error) {
 	store.Migrations = nil

@@ -31,6 +31,25 @@ type oldExpiry struct {
 	Evicted                 bool
 }
 
+// CopyFromOldDir puts the transfers of those files in the log, and leaves the files as they are. It is for a node that is
+// about to lock the first release out: to go back it must then delete the engine's folder, which holds them.
+func CopyFromOldDir(config Config) error {
+	dir := config.OldDir
+	names, err := config.FS.List(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	config.OldDir, config.RestoredDir = "", ""
+	p, err := Open(config, nil) // It only loads and saves, so it needs no ledger.
+	if err != nil {
+		return err
+	}
+	_, err = p.inheritOld(dir, names)
+	return errors.Join(err, p.Close())
+}
+
 // migrate moves those files into the log, and only then deletes them. That release promised to keep
 // what peers had relayed too, so all of it is kept.
 func (p *Pool) migrate() error {
@@ -39,11 +58,24 @@ func (p *Pool) migrate() error {
 	if dir == "" || errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	slices.SortFunc(names, func(a, b string) int { return cmp.Or(len(a)-len(b), cmp.Compare(a, b)) })
 	err = errors.Join(err, p.inheritMined())
-	var expired []oldExpiry
+	expired, readErr := p.inheritOld(dir, names)
+	slices.SortStableFunc(expired, func(a, b oldExpiry) int { return cmp.Compare(a.Generation, b.Generation) })
+	for _, gone := range expired {
+		if !gone.Evicted {
+			p.expire(gone.ID, gone.ExpiresAtMs)
+		}
+	}
+	if err := errors.Join(err, readErr, p.log.flush()); err != nil {
+		return err
+	}
+	return disk.RemoveAll(dir)
+}
+
+func (p *Pool) inheritOld(dir string, names []string) (expired []oldExpiry, err error) {
+	slices.SortFunc(names, func(a, b string) int { return cmp.Or(len(a)-len(b), cmp.Compare(a, b)) })
 	for _, name := range names {
-		err = errors.Join(err, p.readOld(disk.PathJoin(dir, name), func(r *oldRecord) {
+		err = errors.Join(err, p.readOld(p.config.FS.PathJoin(dir, name), func(r *oldRecord) {
 			for i := range r.Transfers {
 				t := &r.Transfers[i].Transfer
 				p.inherit(&keptRow{ID: t.ID(p.config.ChainID), Transfer: *t})
@@ -51,16 +83,7 @@ func (p *Pool) migrate() error {
 			expired = append(expired, r.Expired...)
 		}))
 	}
-	slices.SortStableFunc(expired, func(a, b oldExpiry) int { return cmp.Compare(a.Generation, b.Generation) })
-	for _, gone := range expired {
-		if !gone.Evicted {
-			p.expire(gone.ID, gone.ExpiresAtMs)
-		}
-	}
-	if err := errors.Join(err, p.log.flush()); err != nil {
-		return err
-	}
-	return disk.RemoveAll(dir)
+	return expired, err
 }
 
 func (p *Pool) inherit(saved *keptRow) {
