@@ -14,9 +14,12 @@ import (
 )
 
 // CopyToOldDir adds a closed pool's transfers to the first release's journal, for a node that goes back to that release.
-// The log stays as it is, and an upgrade takes each transfer only once.
+// The log stays as it is, and an upgrade takes each transfer only once. A damaged log is refused until a start has salvaged it.
 func CopyToOldDir(config Config) (err error) {
 	files, dir := config.FS, config.OldDir
+	if err := setAsideIfCorrupt(config); err != nil { // Or the opening could delete what a start would salvage.
+		return err
+	}
 	if err := disk.CheckSalvaged(files, config.Dir); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {

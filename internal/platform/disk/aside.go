@@ -16,7 +16,7 @@ const (
 )
 
 // ErrUnsalvaged means that some of a store's rows are only in the files that it has set aside.
-var ErrUnsalvaged = errors.New("a repair was interrupted; start the node once, so that it finishes")
+var ErrUnsalvaged = errors.New("it was damaged, and is not yet repaired; start the node once, which does that")
 
 // CheckSalvaged is for whatever copies a closed store without salvaging it.
 func CheckSalvaged(fs vfs.FS, dir string) error {
