@@ -68,6 +68,8 @@ type DB struct {
 	stopwatch io.Closer   // See [DB.reportHangs].
 	marked    bool        // This opening gave the store its format.
 	opened    atomic.Bool // Until then Pebble returns the failures of its log.
+	// markerMoved says that the folder has not been synced since. Pebble panics if that sync fails, even as it opens.
+	markerMoved atomic.Bool
 
 	committing sync.Mutex // Guards commits, and keeps their numbers in order.
 	commits    uint64

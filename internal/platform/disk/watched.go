@@ -1,6 +1,10 @@
 package disk
 
-import "github.com/cockroachdb/pebble/v2/vfs"
+import (
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
 
 // logCategory is what Pebble calls the writes to its live log. The copy of a log in a checkpoint is not among them.
 const logCategory vfs.DiskWriteCategory = "pebble-wal"
@@ -20,6 +24,8 @@ func (w watched) Create(name string, category vfs.DiskWriteCategory) (vfs.File, 
 		return w.watchLog(file, err)
 	case err == nil && holdsReplaceable(name):
 		return watchedFile{file, w.checkBlob}, nil
+	case err == nil && strings.HasPrefix(w.PathBase(name), "marker."):
+		w.db.markerMoved.Store(true)
 	}
 	return file, err
 }
@@ -35,7 +41,7 @@ func (w watched) OpenDir(name string) (vfs.File, error) {
 	if err != nil || name != w.db.config.Dir {
 		return dir, err
 	}
-	return watchedFile{dir, w.checkLog}, nil
+	return watchedFile{dir, w.checkDir}, nil
 }
 
 func (w watched) Unwrap() vfs.FS { return w.FS }
@@ -52,6 +58,14 @@ func (w watched) checkLog(err error) error {
 	if err != nil && w.db.opened.Load() {
 		w.db.config.Fatal(w.db.Explain(err))
 	}
+	return err
+}
+
+func (w watched) checkDir(err error) error {
+	if moved := w.db.markerMoved.Swap(false); !moved || err == nil {
+		return w.checkLog(err)
+	}
+	w.db.config.Fatal(w.db.Explain(err))
 	return err
 }
 
