@@ -224,7 +224,7 @@ func restoreSettings(dir, draft home.Home) error {
 	}
 	// The home's file may be under signers that the backup has never heard of, so the engine would not start on it.
 	if oursErr == nil && theirsErr == nil && ours.Sequence > theirs.Sequence {
-		if err := revisions.ForgetInstalled(draft); err != nil {
+		if err := revisions.Supersede(draft, theirs.Revision(), ours.Revision()); err != nil {
 			return err
 		}
 	}

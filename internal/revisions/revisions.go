@@ -95,8 +95,24 @@ func Open(dir home.Home) (*Store, error) {
 
 func path(dir home.Home, name string) string { return filepath.Join(dir.NetworksDir(), name+".json") }
 
-// ForgetInstalled makes a home that is not in use like one in which the engine has never started.
-func ForgetInstalled(dir home.Home) error { return os.RemoveAll(path(dir, installedName)) }
+// Supersede prepares the files of a home that is not in use, and follows old, for joining those of one that follows newer.
+// It forgets which was installed. Of those that were yet to be, it drops any that newer's signers have not signed, since
+// its own signers may have been replaced before its number came.
+func Supersede(dir home.Home, old, newer *network.Revision) error {
+	err := os.RemoveAll(path(dir, installedName))
+	files, _ := os.ReadDir(dir.NetworksDir()) // There may be no such folder.
+	for _, file := range files {
+		name := strings.TrimSuffix(file.Name(), ".json")
+		if !IsName(name) || name == old.Name() {
+			continue
+		}
+		if kept, unread := Read(dir, name); unread == nil && kept.Notice().Sequence >= old.Notice().Sequence &&
+			newer.Signers().Verify(newer.ChainID(), kept.Notice()) != nil {
+			err = errors.Join(err, os.Remove(path(dir, name)))
+		}
+	}
+	return err
+}
 
 // Read returns the kept revision of that name.
 func Read(dir home.Home, name string) (*network.Revision, error) {
