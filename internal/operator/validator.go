@@ -30,7 +30,7 @@ const (
 
 // A question to the consensus process ends in one of these. A node that has lost its store knows only the beacon genesis,
 // and so calls a validator active that has long left. Whether it holds a key it knows even with no chain.
-const onlyHosted, onceCaughtUp = "?hosted", "?current"
+const onlyHosted, onceCaughtUp, asItStands = "?hosted", "?current", ""
 
 var (
 	errStarting = errors.New("the consensus process is still starting or syncing; try again, or see `larchmont status`")
@@ -49,8 +49,13 @@ func LookUpValidators(ctx context.Context, dir home.Home, keys []bls.PublicKey) 
 		validators[i] = admin.Validator{Key: key, Stage: StageUnregistered}
 	}
 	if file.Beacon() != nil {
-		serving := isServing(ctx, dir) // This comes first, so that the answers are no older.
-		if err := fillUnregistered(ctx, dir, validators); err != nil {
+		phase, serving := servedPhase(ctx, dir) // This comes first, so that the answers are no older.
+		when := onceCaughtUp
+		// Catching up takes the votes of validators who have left. With no handoff, the beacon genesis lists all that there were.
+		if serving && phase == rest.PhaseWork && file.Handoff.Deserted {
+			when = asItStands
+		}
+		if err := fillUnregistered(ctx, dir, validators, when); err != nil {
 			return nil, err
 		}
 		for i := range validators {
@@ -81,7 +86,7 @@ func addPendingDeposits(ctx context.Context, dir home.Home, file *network.File, 
 	if err != nil {
 		return fmt.Errorf("look for deposits: %w", err)
 	}
-	if err := fillUnregistered(ctx, dir, validators); err != nil {
+	if err := fillUnregistered(ctx, dir, validators, onceCaughtUp); err != nil {
 		return err
 	}
 	addDeposits(file, append(make([]ledger.StakeRequest, len(file.Genesis.Deposits)), requests...), validators)
@@ -89,14 +94,14 @@ func addPendingDeposits(ctx context.Context, dir home.Home, file *network.File, 
 }
 
 // fillUnregistered asks the consensus process about each validator that is not known yet.
-func fillUnregistered(ctx context.Context, dir home.Home, validators []admin.Validator) (err error) {
+func fillUnregistered(ctx context.Context, dir home.Home, validators []admin.Validator, when string) (err error) {
 	for i := range validators {
 		if validators[i].Stage != StageUnregistered {
 			continue
 		}
 		// New keys make the beacon node start again, which is just when an operator asks.
 		poll(ctx, nodePatience, func() bool {
-			err = askConsensus(ctx, dir, &validators[i], onceCaughtUp)
+			err = askConsensus(ctx, dir, &validators[i], when)
 			return !errors.Is(err, errStarting)
 		})
 		if err != nil {
@@ -106,16 +111,16 @@ func fillUnregistered(ctx context.Context, dir home.Home, validators []admin.Val
 	return nil
 }
 
-// isServing asks the engine, whose lease lapses by itself. A consensus process that has just been resumed may not know yet that it is behind.
-func isServing(ctx context.Context, dir home.Home) bool {
+// servedPhase asks the engine, whose lease lapses by itself. A consensus process that has just been resumed may not know yet that it is behind.
+func servedPhase(ctx context.Context, dir home.Home) (phase string, serving bool) {
 	node, err := PublicAPI(dir)
 	if err != nil {
-		return false
+		return "", false
 	}
 	ctx, cancel := context.WithTimeout(ctx, nodePatience)
 	defer cancel()
 	status, err := node.Status(ctx)
-	return err == nil && !status.Syncing
+	return status.Phase, err == nil && !status.Syncing
 }
 
 // awaitServing returns the node's status once it is not syncing, or when the time is up.

@@ -13,6 +13,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
 
@@ -135,5 +136,44 @@ func TestAStageThatASyncingNodeGivesIsMarkedAsSuch(t *testing.T) {
 		if found, err := LookUpValidators(t.Context(), homes[0], []bls.PublicKey{secret.PublicKey()}); err != nil || found[0].Syncing != syncing {
 			t.Errorf("syncing %t: got %+v, %v", syncing, found, err)
 		}
+	}
+}
+
+// Its consensus process has started since the validators left, and so will never hear a quorum.
+func TestOnceTheValidatorsHaveLeftARestartedNodeStillLooksUpKeys(t *testing.T) {
+	for name, c := range map[string]struct {
+		deserted, answers bool
+		status            rest.Status
+	}{
+		"they have left":           {true, true, rest.Status{Phase: rest.PhaseWork}},
+		"no file says so":          {false, false, rest.Status{Phase: rest.PhaseWork}},
+		"the engine is behind":     {true, false, rest.Status{Phase: rest.PhaseWork, Syncing: true}},
+		"they handed off, in fact": {true, false, rest.Status{Phase: rest.PhaseStaked}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			old, fresh := bls.GenerateKey(), bls.GenerateKey()
+			file, homes := newHomes(t, old)
+			file.Handoff.Deserted = c.deserted
+			mustFor(t)(home.WriteNetwork(homes[0].NetworkFile(), file))
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			serveOn(t, homes[0].ConsensusSocket(), func(w http.ResponseWriter, r *http.Request) {
+				if r.URL.Query().Has("current") {
+					cancel() // It would be asked again until the time is up.
+					w.WriteHeader(http.StatusServiceUnavailable)
+				} else {
+					http.NotFound(w, r)
+				}
+			})
+			serveOn(t, homes[0].APISocket(), func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(c.status) })
+			owner := ledger.Address{1}
+			deposit := ledger.StakeRequest{Payer: owner, Amount: network.DefaultRules().MinStake, Memo: bls.DepositMemo(fresh, file.ChainID(), owner)}
+			engine := &queuedEngine{deposits: []ledger.StakeRequest{file.Genesis.Deposits[0], deposit}}
+			serveOn(t, homes[0].EngineSocket(), engineapi.NewHandler(engine).ServeHTTP)
+			found, err := LookUpValidators(ctx, homes[0], []bls.PublicKey{fresh.PublicKey(), bls.GenerateKey().PublicKey()})
+			if err == nil != c.answers || c.answers && (found[0].Stage != StageDeposited || found[1].Stage != StageUnregistered) {
+				t.Errorf("got %+v, %v", found, err)
+			}
+		})
 	}
 }
