@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -16,6 +17,13 @@ import (
 // issuedEarly is how long before a request's date a search for its payment begins. The till's clock may be fast, so it
 // dates a request at most that long after a proved block.
 const issuedEarly = time.Minute
+
+// missesMax is how many searches in a row must lack history before a wait ends. One that fails to find the block of the
+// request's date begins too far back, and so may lack history that it does not need.
+const missesMax = 3
+
+// errPruned ends a wait that no node can answer.
+var errPruned = fmt.Errorf("%w: the request is older than the nodes' history, so it may have been paid: %w", ErrUnknown, ErrHistoryMissing)
 
 // NewRequest returns the request for one sale, which [Client.AwaitPayment] takes. It has the order's reference or a random
 // one, and expires after the order's Lifetime, if that is set. It refuses after the handoff, if the network file has no validators.
@@ -70,7 +78,8 @@ type Payment struct {
 // and proves what they list, so one honest node is enough. A transfer from over a minute before [Order.Issued] does not count.
 //
 // The error is [ErrRequestExpired] once the chain is proved to hold no payment up to the request's expiry, and [ErrUnknown]
-// if ctx ends first. A payer who ignores the expiry can still send money later. If the network file has no validators, it fails
+// if ctx ends first. It is that and [ErrHistoryMissing] once the request has expired, if no node goes back to its date.
+// A payer who ignores the expiry can still send money later. If the network file has no validators, it fails
 // at the handoff, as a feed does.
 func (c *Client) AwaitPayment(ctx context.Context, request string) (*Payment, error) {
 	if err := errors.Join(c.knowChain(ctx), c.renew(ctx)); err != nil {
@@ -87,11 +96,11 @@ func (c *Client) AwaitPayment(ctx context.Context, request string) (*Payment, er
 	var paid *Payment
 	var verdict sync.Once
 	var watchers sync.WaitGroup
-	s, whys := sale{c, order}, make([]error, len(c.nodes)+1)
+	s, whys := sale{c, order, make([]atomic.Bool, len(c.nodes))}, make([]error, len(c.nodes)+1)
 	watch := func(i int, until func(context.Context) (*Payment, error)) {
 		watchers.Go(func() {
 			found, why := until(calls)
-			if whys[i] = why; found != nil || errors.Is(why, ErrRequestExpired) {
+			if whys[i] = why; found != nil || errors.Is(why, ErrRequestExpired) || errors.Is(why, errPruned) {
 				verdict.Do(func() { paid, err = found, why; cancel() })
 			}
 		})
@@ -118,6 +127,8 @@ func (c *Client) AwaitPayment(ctx context.Context, request string) (*Payment, er
 type sale struct {
 	*Client
 	order Order
+	// exhausted marks each node that has no more to tell of the past: it has listed all that it has not pruned, or is on the old rules.
+	exhausted []atomic.Bool
 }
 
 // query picks the transfers that may pay the request. An earlier one with its reference paid for something else.
@@ -152,16 +163,23 @@ func (s sale) poll(ctx context.Context, i int) (paid *Payment, _ error) {
 	later.Cursor = CursorNow
 	earlier, hasEarlier := later, true
 	earlier.Newest = true
+	var gap *rest.HistoryGap
 	for why := errSilent; ; {
 		err := s.usable(ctx, i)
 		if err == nil {
 			paid, _, err = s.turnPage(ctx, s.nodes[i], &later)
 		}
 		if paid == nil && err == nil && hasEarlier {
-			paid, hasEarlier, err = s.turnPage(ctx, s.nodes[i], &earlier)
+			var page rest.Feed
+			if paid, page, err = s.turnPage(ctx, s.nodes[i], &earlier); err == nil && !page.HasMore {
+				hasEarlier, gap = false, page.HistoryMissing
+			}
 		}
 		if paid != nil {
 			return paid, nil
+		}
+		if s.exhausted[i].Store(gap != nil || errors.Is(err, errLegacy)); err == nil && gap != nil {
+			why = fmt.Errorf("it lists no payment from block %d on; for an older one, add a node that keeps all history", gap.BelowHeight)
 		} else if err == nil {
 			why = errors.New("it lists no payment")
 		} else if ctx.Err() == nil {
@@ -174,19 +192,19 @@ func (s sale) poll(ctx context.Context, i int) (paid *Payment, _ error) {
 }
 
 // turnPage moves a query on only if all went well, so a payment whose receipt did not come is met again.
-func (s sale) turnPage(ctx context.Context, node Node, q *Query) (_ *Payment, more bool, _ error) {
+func (s sale) turnPage(ctx context.Context, node Node, q *Query) (*Payment, rest.Feed, error) {
 	page, _, err := node.page(ctx, *q)
 	if err != nil {
-		return nil, true, err
+		return nil, page, err
 	}
 	for _, entry := range page.Transfers {
 		if s.received(&entry) >= max(s.order.Amount, 1) {
 			paid, err := s.prove(ctx, node, &entry)
-			return paid, true, err
+			return paid, page, err
 		}
 	}
 	q.Cursor = page.NextCursor
-	return nil, page.HasMore, nil
+	return nil, page, nil
 }
 
 func (s sale) prove(ctx context.Context, node Node, entry *rest.FeedEntry) (*Payment, error) {
@@ -204,7 +222,9 @@ func (s sale) prove(ctx context.Context, node Node, entry *rest.FeedEntry) (*Pay
 }
 
 // outlive waits for the request's expiry, and then tries until it has a verdict that rests on no node's word.
+// It gives up only if every node lacks the blocks. One that is merely down may have them.
 func (s sale) outlive(ctx context.Context) (paid *Payment, why error) {
+	told, misses := time.Time{}, 0
 	for wait := time.Duration(0); sleep(ctx, wait); wait = time.Second {
 		if s.Now(ctx).Before(s.order.Expires) {
 			continue
@@ -215,8 +235,26 @@ func (s sale) outlive(ctx context.Context) (paid *Payment, why error) {
 		} else if ctx.Err() == nil {
 			why = err
 		}
+		if !errors.Is(err, ErrHistoryMissing) || !s.allExhausted() {
+			misses = 0
+		} else if misses++; misses == missesMax {
+			return nil, errPruned
+		}
+		if errors.Is(err, ErrNotWhole) && misses == 0 && ctx.Err() == nil && time.Since(told) >= stallAfter {
+			told = time.Now()
+			s.log.Warn("the request has expired, and no node proves whether it was paid; trying on", "why", err)
+		}
 	}
 	return nil, why
+}
+
+func (s sale) allExhausted() bool {
+	for i := range s.exhausted {
+		if !s.exhausted[i].Load() {
+			return false
+		}
+	}
+	return true
 }
 
 func (s sale) closeBooks(ctx context.Context) (*Payment, error) {

@@ -253,3 +253,38 @@ func TestACapturePaysARequestAndNoOtherStepOfAHoldDoes(t *testing.T) {
 		})
 	}
 }
+
+func TestATillSaysWhenNoNodeGoesBackToItsRequest(t *testing.T) {
+	simulate(t, func(_ context.Context, t *testing.T, v vectors) {
+		chain, began := newGrowing(1000, time.Second, 0), time.Now()
+		pruned := fake{answer: func(r *http.Request) any {
+			if !strings.HasSuffix(r.URL.Path, "/transfers") {
+				return chain.after(0, "", 800).answer(r)
+			}
+			page := rest.Feed{Block: rest.BlockRef{Height: 1 << 20}, NextCursor: "1000-0"}
+			if from, _ := ParseCursor(r.URL.Query().Get("cursor")); r.URL.Query().Has("order") || from.Height > 0 && from.Height < 800 {
+				page.HistoryMissing = &rest.HistoryGap{BelowHeight: 800}
+			}
+			return page
+		}}
+		await := func(order Order, nodes ...fake) (ended bool, _ error) {
+			ctx := within(t, time.Minute)
+			order.Payee, order.Amount, order.Reference = shop, 500, invoice
+			_, err := v.connect(t, timely, nodes...).AwaitPayment(ctx, order.Request(v.Network.ChainID()))
+			return ctx.Err() == nil, err
+		}
+		old := Order{Issued: began.Add(-10 * time.Minute), Expires: began.Add(-9 * time.Minute)}
+		if ended, err := await(old, pruned, pruned); !ended || !errors.Is(err, ErrUnknown) || !errors.Is(err, ErrHistoryMissing) {
+			t.Errorf("an old request: ended %t, %v", ended, err)
+		}
+		if ended, err := await(old, pruned, refusing(rest.CodeSyncing)); ended || !errors.Is(err, ErrUnknown) {
+			t.Errorf("beside a node that may be an archive: ended %t, %v", ended, err)
+		}
+		if _, err := await(Order{Issued: began, Expires: began.Add(time.Second)}, pruned); !errors.Is(err, ErrRequestExpired) {
+			t.Errorf("a recent request: %v", err)
+		}
+		if ended, err := await(Order{}, pruned); ended || !strings.Contains(err.Error(), "no payment from block 800 on") {
+			t.Errorf("a request that never expires: ended %t, %v", ended, err)
+		}
+	})
+}

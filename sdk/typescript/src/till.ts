@@ -2,7 +2,7 @@
 // Only "expired" needs a list that is proved whole.
 import type { Feed, FeedEntry, Receipt } from "./api.js";
 import type { ProvedClock } from "./clock.js";
-import { NoValidatorsError, UnavailableError, type Failure } from "./errors.js";
+import { HistoryMissingError, LegacyNodeError, NoValidatorsError, UnavailableError, type Failure } from "./errors.js";
 import { freshEnd, type Chain } from "./fresh.js";
 import type { Node } from "./node.js";
 import { backOffMs } from "./overload.js";
@@ -17,6 +17,11 @@ import { Deadline, pause, RETRY_PAUSE_MS } from "./time.js";
 export const ISSUED_EARLY_MS = 60_000;
 const [POLL_LIMIT, SEARCH_LIMIT] = [20, 1000];
 const HANDOFF_POLL_MS = 2000;
+/**
+ * How many searches in a row must lack history before a wait ends. One that fails to find the block of the request's date
+ * begins too far back, and so may lack history that it does not need.
+ */
+const MISSES_MAX = 3;
 
 export interface AwaitOptions {
   /** How long to wait before the outcome is `unknown`. By default it waits until the request is paid or has expired. */
@@ -33,7 +38,10 @@ export type RequestOutcome =
    * are `short`. A payer who ignores the expiry can still send money later.
    */
   | { status: "expired"; short: FeedEntry[] }
-  /** It may have been paid, or may yet be: wait again. */
+  /**
+   * It may have been paid, or may yet be: wait again. If the cause's `errors` has a `HistoryMissingError`, first add a
+   * node that goes back to the request's date.
+   */
   | { status: "unknown"; cause: UnavailableError };
 
 export async function awaitPayment(
@@ -68,6 +76,8 @@ export async function awaitPayment(
 class Sale {
   readonly failures: Failure[] = [];
   readonly #price: bigint;
+  /** The nodes that have no more to tell of the past: they have listed all that they have not pruned, or are on the old rules. */
+  readonly #exhausted = new Set<Node>();
   /** An earlier transfer with the reference paid for something else. */
   readonly #since: Date | undefined;
 
@@ -84,30 +94,51 @@ class Sale {
   poll(node: Node): Promise<RequestOutcome> {
     const [{ payee, reference }, { nodes }, { signal }] = [this.request, this.chain, this];
     const cursors = new Map(Object.entries({ oldest: "now", newest: "now" }));
+    let gap: Feed["history_missing"];
     const turnPages = async () => {
-      await nodes.usable(node, signal);
+      await nodes.usable(node, signal).catch((why: unknown) => {
+        if (why instanceof LegacyNodeError) this.#exhausted.add(node);
+        throw why;
+      });
+      if (!gap) this.#exhausted.delete(node);
       for (const [order, cursor] of cursors) {
         const query = new URLSearchParams({ reference: reference!, order, cursor, limit: `${POLL_LIMIT}` });
         const page = await node.call<Feed>(`/v1/accounts/${payee}/transfers?${query}`, { signal });
         const paid = page.transfers.find((entry) => this.#received(entry) >= this.#price);
         if (paid) return this.#prove(node, paid); // The cursor stays, in case the receipt does not come.
-        if (order === "newest" && !page.has_more) cursors.delete(order);
-        else cursors.set(order, page.next_cursor);
+        if (order === "newest" && !page.has_more) {
+          cursors.delete(order);
+          gap = page.history_missing;
+        } else cursors.set(order, page.next_cursor);
       }
-      return undefined;
+      if (!gap) return undefined;
+      this.#exhausted.add(node);
+      throw new Error(
+        `it lists no payment from block ${gap.below_height} on; for an older one, add a node that keeps all history`,
+      );
     };
     const restMs = (error: unknown) => Math.max(RETRY_PAUSE_MS, backOffMs(node.refusals, error, nodes.busyCount));
     return this.#repeat(node.url, turnPages, restMs);
   }
 
-  /** Waits for the request's expiry, and then tries until it has a verdict that rests on no node's word. */
+  /**
+   * Waits for the request's expiry, and then tries until it has a verdict that rests on no node's word.
+   * It gives up only if every node lacks the blocks. One that is merely down may have them.
+   */
   outlive(expiresMs: number, clock: ProvedClock): Promise<RequestOutcome> {
     const attempt = async () => {
       if ((await clock.mend(this.signal)) + Date.now() < expiresMs) return undefined;
       // The search must reach the expiry, even if it accepts an aged block, or our clock is slow and a liar plays along.
       const { timeMs } = await freshEnd(this.chain, this.signal);
       clock.advance(timeMs);
-      return timeMs > expiresMs + this.chain.maxAgeMs + 1000 ? this.#closeBooks() : undefined;
+      return timeMs > expiresMs + this.chain.maxAgeMs + 1000 ? this.#closeBooks().catch(giveUp) : undefined;
+    };
+    let misses = 0;
+    const giveUp = (error: unknown): RequestOutcome => {
+      const missed = error instanceof HistoryMissingError && this.#exhausted.size === this.chain.nodes.all.length;
+      misses = missed ? misses + 1 : 0;
+      if (misses < MISSES_MAX) throw error;
+      return { status: "unknown", cause: new UnavailableError([{ url: "the chain", error }]) };
     };
     return this.#repeat("the chain", attempt, () => 1000);
   }

@@ -349,3 +349,21 @@ test("a search lists nothing older than since, though its first block is not fou
     assert.equal(Math.min(...found.map(({ amount }) => Number(amount))), 98);
   }
 });
+
+test("a till says when no node goes back to its request", async (t) => {
+  const { connect, during } = world(t, { periodMs: 10_000 });
+  const pruned = listing({ history_missing: { below_height: 80 } }, [], keeping(80));
+  const outcome = async (fronts: Front[], ageMs?: number) => {
+    const [client, beganMs] = [connect(fronts, {}), Date.now()];
+    const dates = ageMs === undefined ? {} : { issuedMs: BEGAN_MS - ageMs, expiresMs: BEGAN_MS - ageMs + 1000 };
+    const request = client.request({ payee: shop, amount: "5", reference: "09".repeat(16), ...dates });
+    const result = await during(client.awaitPayment(request, { timeoutMs: 2 * MINUTE }));
+    const cause = result.status === "unknown" ? result.cause : undefined;
+    return { status: result.status, cause, ended: Date.now() - beganMs < 2 * MINUTE };
+  };
+  const old = await outcome([pruned, pruned], 10 * MINUTE);
+  assert.ok(old.ended && old.cause?.errors.some((why) => why instanceof sdk.HistoryMissingError));
+  assert.equal((await outcome([pruned, down], 10 * MINUTE)).ended, false);
+  assert.equal((await outcome([pruned], 0)).status, "expired");
+  assert.match((await outcome([pruned])).cause!.message, /no payment from block 80 on/);
+});
