@@ -30,6 +30,9 @@ type Row struct {
 // layout is which of a table's columns hold what. Those that it lacks are -1.
 type layout struct {
 	payee, amount, memo, reference, currency int
+	// units are the other columns that may say what an amount counts, if its own heading names no currency.
+	units  []int
+	header sheet.Row
 	Amounts
 }
 
@@ -94,7 +97,11 @@ func findLayout(table *sheet.Table, amounts Amounts) (l layout, err error) {
 			return l, fmt.Errorf("the header above it calls two columns %s", name)
 		}
 	}
-	l.Amounts, err = amounts.under(table.Header.Cell(l.amount))
+	heading := table.Header.Cell(l.amount)
+	if l.header = table.Header; !slices.ContainsFunc(sheet.Words(heading), amounts.isCurrency) {
+		l.units = slices.DeleteFunc(l.header.Where(headsUnits), func(column int) bool { return column == l.amount || column == l.payee })
+	}
+	l.Amounts, err = amounts.under(heading)
 	return l, err
 }
 
@@ -135,6 +142,11 @@ func (l layout) parse(cells sheet.Row) (order client.Order, err error) {
 	case reference != "":
 		if err := order.SetReference(strings.ToLower(reference)); err != nil {
 			return order, fmt.Errorf("%.40q: %w; to leave the column out, rename it", reference, err)
+		}
+	}
+	for _, column := range l.units {
+		if heading, cell := l.header.Cell(column), cells.Cell(column); l.isOtherUnit(heading, cell, cells.Cell(l.amount)) {
+			return order, fmt.Errorf("%.24q under %.24q says that its amount is in another unit; if it is not, rename that column", cell, heading)
 		}
 	}
 	order.Amount, err = l.read(cells.Cell(l.amount))

@@ -163,3 +163,24 @@ func TestACommaMaySplitOffAsManyDigitsAsTheCurrencyHasDecimals(t *testing.T) {
 		}
 	}
 }
+
+func TestAColumnThatNamesAnotherUnitIsHeededUnderAnyUsualHeading(t *testing.T) {
+	for text, refused := range map[string]bool{
+		"Amount;Currency code\n@A;12;EUR": true, "Amount;Currency (ISO 4217)\n@A;12;BTC": true, "Amount;Ccy\n@A;12;Euro": true,
+		"Amount;Payment currency\n@A;12;EUR": true, "Betrag Amount;Währung\n@A;12;EUR": true, "Amount;Unit\n@A;12;EUR": true,
+		"Amount;Unit\n@A;12;€": true, "Amount;Unit\n@A;12;minor": true, "Amount;Currency;Unit\n@A;12;LAR;cents": true,
+
+		"Amount;Currency code\n@A;12;lar": false, "Amount;Currency code\n@A;12;": false, "Amount;Unit\n@A;12;Sales": false,
+		"Amount;Unit\n@A;12;ICU": false, "Amount;Units\n@A;12;40": false, "Amount;Business unit\n@A;12;CAD": false,
+		"Amount;Currency rate\n@A;12;1.08": false, "Amount (LAR);Salary currency\n@A;12;EUR": false,
+		"Amount;Salary currency\n@A;12 LAR;EUR": false,
+	} {
+		got := readText("Address;"+text, Amounts{Currency: lar, Unit: "LAR"})
+		if refused && !strings.Contains(got, "is in another unit") || !refused && got != spell("@A=1200") {
+			t.Errorf("%q: %s", text, got)
+		}
+	}
+	if got := readText("Address;Amount;Unit\n@A;12;minor", Amounts{Currency: lar, Unit: "minor"}); got != spell("@A=12") {
+		t.Error(got)
+	}
+}
