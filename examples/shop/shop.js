@@ -20,7 +20,7 @@ const BACKDATED_MS_MAX = 3_600_000; // A miner can date a block this long before
 const [address, secretFile, ordersFolder] = process.argv.slice(2);
 const { LARCHMONT_NODE, LARCHMONT_NETWORK, LARCHMONT_CHECKPOINT, PORT = 3000 } = process.env;
 
-let client, networkStamp;
+let client, networkStamp, beacon, keepingUp;
 connect();
 // While a secret is being replaced, the file has both.
 const secrets = readFileSync(secretFile, "utf8")
@@ -37,18 +37,23 @@ function verify(body, headers, [webhook, ...others] = webhooks) {
   }
 }
 
-/** A network file from before the beacon genesis proves no receipt, so it is watched until it has been replaced. */
+/** Only a network file with the current beacon genesis proves a receipt. It may come late, or replace a deserted one. */
 function connect() {
   // A large genesis takes many seconds to hash, in which the shop answers nobody.
   const { ino, size, mtimeMs, ctimeMs } = statSync(LARCHMONT_NETWORK);
   const stamp = [ino, size, mtimeMs, ctimeMs].join();
   if (stamp === networkStamp) return void setTimeout(reconnect, REREAD_MS);
   const network = load(LARCHMONT_NETWORK);
-  const checkpoint = checkpointAt(LARCHMONT_CHECKPOINT || join(ordersFolder, "checkpoint.json"));
-  client = new Client({ nodes: LARCHMONT_NODE.split(","), network, checkpoint });
+  const named = JSON.stringify(network.handoff?.beacon);
+  if (!beacon || (named && named !== beacon)) {
+    const checkpoint = checkpointAt(LARCHMONT_CHECKPOINT || join(ordersFolder, "checkpoint.json"));
+    client = new Client({ nodes: LARCHMONT_NODE.split(","), network, checkpoint });
+    keepingUp?.abort();
+    [beacon, keepingUp] = [named, new AbortController()];
+    void client.keepUp(keepingUp.signal);
+  }
   networkStamp = stamp;
-  void client.keepUp(new AbortController().signal);
-  if (!network.handoff?.beacon) setTimeout(reconnect, REREAD_MS);
+  setTimeout(reconnect, REREAD_MS);
 }
 
 function reconnect() {

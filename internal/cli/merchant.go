@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"crypto/sha256"
 	"encoding/base64"
 	"encoding/json"
 	"errors"
@@ -19,13 +18,14 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/execution/httpapi"
 	"github.com/larchmont-pay/larchmont/internal/merchant/webhook"
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/tuning"
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/receipt"
-	"github.com/larchmont-pay/larchmont/protocol/textfile"
 )
 
 type webhookFlags struct {
@@ -61,6 +61,8 @@ func webhooksCommand() *cobra.Command {
 	cmd.AddCommand(webhooksBeginCommand())
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		path, _ := flags.GetString("network")
+		read, _ := os.Stat(path) // It is nil if there is none.
 		nodes, err := connect()
 		if err != nil {
 			return err
@@ -70,13 +72,15 @@ func webhooksCommand() *cobra.Command {
 		}
 		config.Feed, config.Logger, config.Uptime = nodes, logger(cmd), clock.SystemUptime
 		go tuning.Run(cmd.Context(), tuning.WebhooksBudget())
-		if nodes.Verifier() != nil && nodes.Network().Beacon() == nil {
-			if err := runUntilValidators(cmd, config); err != nil || cmd.Context().Err() != nil {
+		for nodes.Verifier() != nil {
+			if err := runUntilNewValidators(cmd, config, nodes.Network(), read); err != nil || cmd.Context().Err() != nil {
 				return err
 			}
-			if config.Feed, err = connect(); err != nil {
+			read, _ = os.Stat(path)
+			if nodes, err = connect(); err != nil {
 				return err
 			}
+			config.Feed = nodes
 		}
 		return webhook.Run(cmd.Context(), config)
 	}
@@ -111,32 +115,35 @@ func webhooksBeginCommand() *cobra.Command {
 	return cmd
 }
 
-// rereadEvery is how often webhooks read a network file that has no validators.
+// rereadEvery is how often webhooks look whether their network file has changed.
 const rereadEvery = 5 * time.Second
 
-// runUntilValidators runs webhooks that can prove nothing yet, until their network file is replaced by one that has
-// validators. If the handoff comes first, they end with an error.
-func runUntilValidators(cmd *cobra.Command, config webhook.Config) error {
+// runUntilNewValidators runs webhooks until their network file is replaced by one with a beacon genesis that the held one
+// lacks: the first, or one that follows a desertion. If the handoff comes before the first, they end with an error.
+func runUntilNewValidators(cmd *cobra.Command, config webhook.Config, held *network.File, read fs.FileInfo) error {
 	path, _ := cmd.Flags().GetString("network")
-	config.Logger.Warn("the network file lists no validators; replace it once the one with the beacon genesis is published", "file", path)
-	hasValidators := func(file *network.File, err error) bool {
-		return err == nil && file.Beacon() != nil && file.ChainID() == config.Feed.ChainID()
+	if held.Beacon() == nil {
+		config.Logger.Warn("the network file lists no validators; replace it once the one with the beacon genesis is published", "file", path)
+	}
+	chainID := config.Feed.ChainID()
+	hasNewValidators := func() bool {
+		file, err := home.ReadNetwork(path)
+		return err == nil && file.Beacon() != nil && file.ChainID() == chainID &&
+			(held.Beacon() == nil || beacon.NewID(chainID, file.Beacon()) != beacon.NewID(chainID, held.Beacon()))
 	}
 	ctx, stop := context.WithCancel(cmd.Context())
 	defer stop()
 	go func() {
-		var seen [sha256.Size]byte // A large genesis takes far longer to parse than to read.
-		for ctx.Err() == nil {
-			time.Sleep(rereadEvery)
-			text, err := os.ReadFile(path)
-			if sum := sha256.Sum256(text); err == nil && sum != seen {
-				if seen = sum; hasValidators(network.Parse(textfile.Decode(text))) {
-					stop()
-				}
+		for await.Sleep(ctx, rereadEvery) { // A large genesis takes many seconds to parse.
+			now, err := os.Stat(path)
+			if err != nil || os.SameFile(now, read) && now.Size() == read.Size() && now.ModTime().Equal(read.ModTime()) {
+				continue
+			} else if read = now; hasNewValidators() {
+				stop()
 			}
 		}
 	}()
-	if err := webhook.Run(ctx, config); !errors.Is(err, receipt.ErrNoValidators) || !hasValidators(home.ReadNetwork(path)) {
+	if err := webhook.Run(ctx, config); !errors.Is(err, receipt.ErrNoValidators) || !hasNewValidators() {
 		return err
 	}
 	return nil

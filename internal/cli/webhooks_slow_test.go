@@ -11,12 +11,14 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
+	"github.com/larchmont-pay/larchmont/protocol/receipt"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
 
@@ -63,5 +65,44 @@ func TestWebhooksTakeUpTheNetworkFileOnceItHasValidators(t *testing.T) {
 	}
 	if code := Run(ctx, line, io.Discard, io.Discard); code != 0 || !errors.Is(ctx.Err(), context.Canceled) {
 		t.Errorf("it exited with %d, and did not follow the validators: %v", code, ctx.Err())
+	}
+}
+
+// The second validators are too old to trust, so a process that takes them up says so and ends.
+func TestWebhooksTakeUpANewBeaconGenesis(t *testing.T) {
+	var vectors struct{ Network network.File }
+	data, err := os.ReadFile("../../protocol/receipt/testdata/receipts.json")
+	if err = errors.Join(err, json.Unmarshal(data, &vectors)); err != nil {
+		t.Fatal(err)
+	}
+	t.Chdir(t.TempDir())
+	second, _ := json.Marshal(&vectors.Network)
+	vectors.Network.Handoff.Beacon.TimeMs = uint64(time.Now().UnixMilli())
+	first, _ := json.Marshal(&vectors.Network)
+	writeFile(t, "network.json", string(first))
+
+	var replace sync.Once
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		replace.Do(func() { _ = os.WriteFile("network.json", second, 0o600) })
+		var answer any = rest.Status{ChainID: vectors.Network.ChainID(), Rules: rest.RulesUpgraded, Phase: rest.PhaseWork}
+		if r.URL.Path != "/v1/status" {
+			w.WriteHeader(http.StatusConflict)
+			answer = rest.NewProblem(rest.CodeNoFinalityYet, "")
+		}
+		_ = json.NewEncoder(w).Encode(answer)
+	}))
+	defer node.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	log, err := os.Create("log")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer log.Close()
+	line := "webhooks --network network.json --checkpoint checkpoint --secret secret --cursor cursor --account " +
+		ledger.Address{1}.String() + " --url " + node.URL + " --node " + node.URL
+	code := Run(ctx, strings.Fields(line), io.Discard, log)
+	if said, _ := os.ReadFile("log"); code == 0 || !strings.Contains(string(said), receipt.ErrStale.Error()) {
+		t.Errorf("it exited with %d: %s", code, said)
 	}
 }

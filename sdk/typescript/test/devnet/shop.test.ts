@@ -154,6 +154,24 @@ test("the shop opens no order until LARCHMONT_CHECKPOINT is recent", { timeout: 
   assert.equal(await order(), 201);
 });
 
+test("the shop takes up a new beacon genesis", { timeout: 60_000 }, async (t) => {
+  const [dir, spare] = [mkdtempSync(join(tmpdir(), "shop-")), createServer().listen(0)];
+  const PORT = String((spare.address() as AddressInfo).port);
+  await once(spare.close(), "close");
+  writeFileSync(join(dir, "secret"), `whsec_${randomBytes(32).toString("base64")}`);
+  writeFileSync(join(dir, "network.json"), JSON.stringify(receipts.network)); // Its validators are too old to trust.
+  const env = { PORT, LARCHMONT_NODE: "http://127.0.0.1:1", LARCHMONT_NETWORK: join(dir, "network.json") };
+  const args = [inRepository("examples/shop/shop.js"), receipts.valid[0]!.transfer.payee, join(dir, "secret"), dir];
+  const shop = spawn(process.execPath, args, { env });
+  t.after(() => (shop.kill(), rmSync(dir, { recursive: true })));
+  await once(shop.stdout, "data");
+  const order = async () => (await fetch(`http://127.0.0.1:${PORT}/orders`, { method: "POST" })).status;
+  assert.equal(await order(), 503);
+  const handoff = { beacon: { ...receipts.network.handoff!.beacon, time_ms: Date.now() } };
+  writeFileSync(env.LARCHMONT_NETWORK, JSON.stringify({ ...receipts.network, handoff }));
+  while ((await order()) !== 201) await sleep(200, undefined, { signal: t.signal });
+});
+
 test("a shop whose clock is fast dates its orders by the chain", { timeout: 60_000 }, async (t) => {
   const finalized = { view: "finalized", height: 1, hash: "00".repeat(32), time_ms: receipts.now_ms };
   const status = { chain_id: receipts.chain_id, rules: "upgraded", syncing: false, finalized };
