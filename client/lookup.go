@@ -132,7 +132,8 @@ func (c *Client) wereSent(ctx context.Context, ids []wire.Hash) []atomic.Bool {
 	for range found {
 		if index := <-finished; index >= 0 {
 			prompt = append(prompt, index)
-			defer time.AfterFunc(sentPatience-time.Since(began), cancel).Stop()
+			limit := time.AfterFunc(sentPatience-time.Since(began), cancel)
+			defer limit.Stop()
 		}
 	}
 	if len(prompt) > 0 && !slices.Contains(prompt, found[0].index) && heldCount.Load() < int64(len(ids)) {
