@@ -160,8 +160,8 @@ func (s *Server) answerReceipt(c *call, id wire.Hash, transfer *ledger.Transfer)
 
 func (s *Server) whyNoReceipt(id wire.Hash, expiresAtMs uint64) error {
 	status, _, err := s.statusOf(id, expiresAtMs, false)
-	switch {
-	case err != nil:
+	switch problem, refused := errors.AsType[*rest.Problem](err); {
+	case err != nil && (!refused || problem.Code != rest.CodePastExpiry): // That is for a sender. Here it is only not final.
 		return err
 	case status.Reason != rest.ReasonExpired:
 		return rest.NewProblem(rest.CodeNoReceipt, "the transfer is not final yet; wait for that with /v1/transfers/{id}?wait=30s")

@@ -103,3 +103,12 @@ func TestAVerifierFollowsMoreErasThanOneAnswerHolds(t *testing.T) {
 		t.Errorf("it followed to slot %d of %d", saved.Slot, set.AnchorSlot)
 	}
 }
+
+func TestATransferThatWasDroppedBeforeItsExpiryIsFinalHasNoReceiptYet(t *testing.T) {
+	n := stakedNode(t, nil)
+	dropped, id := n.sign(func(t *ledger.Transfer) { t.ExpiresAtMs = n.nowMs.Load() })
+	n.nowMs.Add(1)
+	n.Pool.NoteExpired(id, dropped.ExpiresAtMs)
+	text, _ := json.Marshal(dropped)
+	n.get(byID(id)+"/receipt?transfer="+url.QueryEscape(string(text))).wantProblem(409, rest.CodeNoReceipt)
+}
