@@ -100,3 +100,28 @@ func TestWithAThirdOfTheStakeLeftNoValidatorIsCalledOffline(t *testing.T) {
 		}
 	})
 }
+
+// For all that it knows, its disk is old, and so is that of the one peer that it hears.
+func TestANodeThatStartsInAStallListsTheValidatorsOnlyOnceAQuorumHasVouched(t *testing.T) {
+	if race.Detector {
+		t.Skip("it needs the virtual clock")
+	}
+	p2ptest.Bubble(t, func(t *testing.T) {
+		c := newCluster(t, 4)
+		n := c.nodes[0]
+		c.start(c.nodes...)
+		c.awaitSettling(c.nodes...)
+		c.cutPower(c.nodes...)
+		time.Sleep(time.Minute)
+		c.start(c.nodes[:2]...)
+		c.await("it is in touch", func(s engineState) bool { return s.Report.Slot != 0 && s.Report.Syncing.IsZero() }, n)
+		for range 1200 {
+			if census := n.State().Report.Census; census != nil {
+				t.Fatalf("it lists them as of slot %d", census.FinalizedSlot)
+			}
+			time.Sleep(10 * time.Millisecond)
+		}
+		c.start(c.nodes[2:]...)
+		c.await("it lists them", func(s engineState) bool { return s.Report.Census != nil }, n)
+	})
+}

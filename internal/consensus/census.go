@@ -18,20 +18,24 @@ const censusInterval = 10 * time.Second
 type census struct {
 	mu         sync.Mutex
 	takenAt    time.Time
+	inStall    bool // It was taken in one, so the network may have been far ahead.
 	lastSeenMs map[bls.PublicKey]uint64
 }
 
-// validators returns the list if one is due, or else nil. None is due while the node is syncing, and one is as soon as that ends.
+// validators returns the list if one is due, or else nil. None is due while the node is syncing, and one is as soon as that ends,
+// or a stall does. Nor is one due of an old block before a quorum has vouched for the node, whose disk may be as old as that.
 func (n *node) validators(view *driver.View, syncing readiness.Reason) *rest.Validators {
 	n.census.mu.Lock()
 	defer n.census.mu.Unlock()
-	if !syncing.IsZero() {
+	old := n.Clock.NowMs() > n.slots.StartMs(view.Finalized.Header.Slot+1)+uint64(censusInterval.Milliseconds())
+	if !syncing.IsZero() || old && !view.WasVouched {
 		n.census.takenAt = time.Time{}
 		return nil
 	}
-	if time.Since(n.census.takenAt) < censusInterval {
+	if time.Since(n.census.takenAt) < censusInterval && (view.Stalled || !n.census.inStall) {
 		return nil
 	}
+	n.census.inStall = view.Stalled
 	committee, online := view.Verifier.Newest(), n.collector.Status().Online
 	records, lags := view.Finalized.State.Validators(), n.attendance.Lags()
 	list := n.census.take(records, n.Clock.NowMs(), func(key bls.PublicKey) bool {
