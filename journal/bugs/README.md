@@ -62,6 +62,7 @@ The ones that are still open are in the README's [known issues](../../docs/known
 - [A stall outlasted the probation of the key that it needed](votes-a-repeat-left-out-a-new-key.md)
 
 ## Heads
+- [As a stall begins, a node that is in touch refuses transfers for some milliseconds (open)](lease-a-gap-as-a-stall-begins.md)
 - [The checkers could not see some stale heads](heads-E9-checker-blind-in-a-stall.md)
 - [In a stall a node served the losing fork](heads-K10-both-sides-of-a-cut.md)
 - [Engines that were cut off together vouched for each other without end](heads-K11-engines-vouch-for-each-other.md)
@@ -192,6 +193,12 @@ The ones that are still open are in the README's [known issues](../../docs/known
 - [A snapshot's progress was shown before it was on disk](snapshot-progress-ahead-of-the-disk.md)
 
 ## Disks and operators
+- [Going back after an upgrade that failed lost pending transfers](upgrade-going-back-after-a-failed-start.md)
+- [The restore that goes back destroyed transfers that a start would have salvaged](restore-going-back-destroyed-a-damaged-log.md)
+- [A restore brought back a replaced signer's network file](restore-brought-back-a-disowned-file.md)
+- [Once the validators had left for good, a node that restarted could make no deposit](operator-no-deposit-after-the-validators-left.md)
+- [A failed sync of a store's folder during a start was a panic with no remedy](disks-a-markers-sync-panicked-at-a-start.md)
+- [A backup lacked its list of stakes, and exited with 0](backup-lacked-the-stakes-in-silence.md)
 - [A backup after an interrupted salvage exited 0, and held no pending transfer](backup-after-a-killed-salvage.md)
 - [After a kill during a start, live backups called a sound store corrupt](backup-after-a-kill-during-a-start.md)
 - [A restore that was killed as it cleaned up could not be repeated](restore-killed-as-it-cleans-up.md)
@@ -309,6 +316,20 @@ The ones that are still open are in the README's [known issues](../../docs/known
 - [Before the handoff, the forecast of the disk assumed pruning](status-the-disk-before-the-handoff.md)
 
 ## The API and merchants
+- [`webhooks begin` took its moment only after reading the network file](webhooks-begin-after-a-large-file.md)
+- [After a new beacon genesis, `webhooks` and the shop kept the old validators](webhooks-a-new-beacon-genesis.md)
+- [After a lost cursor, an account that was listed again missed its payments](webhooks-a-lost-cursor-dropped-a-gap.md)
+- [A till waited for ever for a request that was older than its nodes' history](till-a-request-older-than-the-history.md)
+- [The shop called a paid order unpaid, if its clock was fast when the order was opened](shop-a-fast-clock-hid-a-payment.md)
+- [`payroll` crashed on an amount with a comma in quotation marks](sheet-a-quoted-comma.md)
+- [The SDK called rows paid that were an earlier payroll's, and Go asked about each in turn](payroll-equal-rows-of-an-earlier-run.md)
+- [A payroll paid rows in another currency, if their column was not headed just "Currency"](payroll-a-currency-under-another-heading.md)
+- [On a slow clock, `--deadline 3h` held for one hour, and `--start 90m` paid at once](pay-spans-on-a-slow-clock.md)
+- [On a fast clock, `pay --request` signed for an hour later, or called a live request expired](pay-a-request-on-a-fast-clock.md)
+- [Headers that took over 10 s were not told `busy`](api-late-headers-were-not-told-busy.md)
+- [After a blackout, `/v1/validators` served the list of an old disk](api-an-old-list-of-validators-after-a-blackout.md)
+- [The receipt calls answered `past_expiry`](api-a-receipt-call-said-past-expiry.md)
+- [An eviction that came late closed a connection without `busy`](api-a-late-eviction-took-a-refusals-time.md)
 - [`pay --request` mixed up requests that have no reference](pay-requests-with-no-reference.md)
 - [In a look-up one liar beat an honest node](lookup-a-liar-beat-an-honest-node.md)
 - [No command could end a hold that an export had carried over](hold-after-a-relaunch.md)
@@ -535,6 +556,7 @@ The ones that are still open are in the README's [known issues](../../docs/known
 - [With more calls at once than a node has room for, a backlog drains slowly (open)](known-U6-more-calls-than-connections.md)
 
 ## Checks that were wrong or blind
+- [CI ran out of time on a slow host](ci-ran-out-of-time.md)
 - [The step `tight` measured its host, and not the nodes](ci-tight-measured-its-host.md)
 - [A test allowed 105 s for the promised 96](checks-E1-a-test-allowed-105-s.md)
 - [CI dropped every ceiling on recovery](checks-E7-ci-dropped-the-ceilings-on-recovery.md)
