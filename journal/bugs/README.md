@@ -316,6 +316,7 @@ The ones that are still open are in the README's [known issues](../../docs/known
 - [Before the handoff, the forecast of the disk assumed pruning](status-the-disk-before-the-handoff.md)
 
 ## The API and merchants
+- [`max_age` overrode `fresh=true`](api-max-age-overrode-fresh.md)
 - [`webhooks begin` took its moment only after reading the network file](webhooks-begin-after-a-large-file.md)
 - [After a new beacon genesis, `webhooks` and the shop kept the old validators](webhooks-a-new-beacon-genesis.md)
 - [After a lost cursor, an account that was listed again missed its payments](webhooks-a-lost-cursor-dropped-a-gap.md)

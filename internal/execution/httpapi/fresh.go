@@ -36,6 +36,8 @@ func (s *Server) awaitFresh(c *call) (err error) {
 	case age != "":
 		if maxAge, err = time.ParseDuration(age); err != nil || maxAge < 0 {
 			return rest.NewProblem(rest.CodeMalformed, "max_age is %.24q; give a time with its unit, such as 30s", age)
+		} else if fresh == "true" {
+			maxAge = 0
 		}
 	case fresh != "true":
 		return nil

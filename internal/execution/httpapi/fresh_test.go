@@ -56,6 +56,7 @@ func TestAFreshReadWaitsForABlockThatIsDatedOverTwoSecondsAfterIt(t *testing.T) 
 			t.Errorf("from now it lists %d transfers, and two were paid while it waited", len(got.Transfers))
 		}
 		sold()
+		n.get(accountPath(shop)+"?fresh=true&max_age=1h").wantProblem(503, rest.CodeSyncing) // The stricter one counts.
 		n.nowMs.Add(31_000)
 		n.get(accountPath(shop)+"?max_age=30s").wantProblem(503, rest.CodeSyncing)
 		for _, query := range []string{"?fresh=yes", "?max_age=30", "?max_age=-1s"} {
