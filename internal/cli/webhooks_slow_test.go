@@ -39,7 +39,7 @@ func TestWebhooksTakeUpTheNetworkFileOnceItHasValidators(t *testing.T) {
 	}
 	install(&early)
 
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Minute)
 	defer cancel()
 	var replace sync.Once
 	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -92,7 +92,7 @@ func TestWebhooksTakeUpANewBeaconGenesis(t *testing.T) {
 		_ = json.NewEncoder(w).Encode(answer)
 	}))
 	defer node.Close()
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Minute)
 	defer cancel()
 	log, err := os.Create("log")
 	if err != nil {

@@ -25,6 +25,9 @@
 **Fix.** All that has no real clock starts first, in Linux's idle class and with its files in memory, and runs behind `unit` and `race`. Each package's tests are built once, and run one to a process.
 The guards against a hang are 70 and 75 minutes. No test, seed, load or limit on the product changed. The whole networks still wait for a quiet machine, but only until minute 55.
 
+**Checked by** a model that did not write it, which found the same tests and seeds, and none less strict. It also found a step that could vanish and two kinds of failure that went unnamed, which are mended.
+Three guards against a hang ran on the real clock, and could have tripped in the idle class: in `locks_test.go`, in `webhooks_slow_test.go`, and the simulator's watch on its own clock. They are now 20 or 30 minutes.
+
 **Tried, and left.**
 
 | Option | Result |

@@ -48,7 +48,7 @@ func (s *stall) during(t *testing.T, kind errorfs.OpKind, stalled, meanwhile fun
 	second := start(meanwhile)
 	select {
 	case <-second:
-	case <-time.After(20 * time.Second):
+	case <-time.After(20 * time.Minute): // A second that waits does so for ever, so this need not be short.
 		t.Error("the second waited for the first")
 	}
 	close(s.released)

@@ -29,8 +29,9 @@ const (
 	homesDir     = "homes"
 )
 
-// stuckAfter is real time. A run reports its progress every few virtual seconds, which take about one real one.
-const stuckAfter = 5 * time.Minute
+// stuckAfter is real time. A run reports its progress every few virtual seconds, which take about one real one,
+// or a hundred on a machine that has other work first.
+const stuckAfter = 30 * time.Minute
 
 // PlayApart plays a scenario in a process of its own, so that a panic or a hang costs only that run. The
 // command must call [PlayAndExit] with the folder that is added to it. A run that fails leaves its trace there.
