@@ -20,7 +20,7 @@ const BACKDATED_MS_MAX = 3_600_000; // A miner can date a block this long before
 const [address, secretFile, ordersFolder] = process.argv.slice(2);
 const { LARCHMONT_NODE, LARCHMONT_NETWORK, LARCHMONT_CHECKPOINT, PORT = 3000 } = process.env;
 
-let client, networkStamp, beacon, keepingUp;
+let client, networkStamp, beacon, sequence, keepingUp;
 connect();
 // While a secret is being replaced, the file has both.
 const secrets = readFileSync(secretFile, "utf8")
@@ -45,15 +45,21 @@ function connect() {
   if (stamp === networkStamp) return void setTimeout(reconnect, REREAD_MS);
   const network = load(LARCHMONT_NETWORK);
   const named = JSON.stringify(network.handoff?.beacon);
-  if (!beacon || (named && named !== beacon)) {
-    const checkpoint = checkpointAt(LARCHMONT_CHECKPOINT || join(ordersFolder, "checkpoint.json"));
-    client = new Client({ nodes: LARCHMONT_NODE.split(","), network, checkpoint });
-    keepingUp?.abort();
-    [beacon, keepingUp] = [named, new AbortController()];
-    void client.keepUp(keepingUp.signal);
-  }
+  if (!beacon || (named && named !== beacon)) takeUp(network, named);
   networkStamp = stamp;
   setTimeout(reconnect, REREAD_MS);
+}
+
+function takeUp(network, named) {
+  const checkpoint = checkpointAt(LARCHMONT_CHECKPOINT || join(ordersFolder, "checkpoint.json"));
+  const next = new Client({ nodes: LARCHMONT_NODE.split(","), network, checkpoint });
+  const older = beacon && (network.sequence ?? 0) < sequence;
+  if (older || (client && next.verifier.chainId !== client.verifier.chainId)) {
+    return console.error("the network file is another chain's, or older than the one in use; put the current one back");
+  }
+  keepingUp?.abort();
+  [client, beacon, sequence, keepingUp] = [next, named, network.sequence ?? 0, new AbortController()];
+  void client.keepUp(keepingUp.signal);
 }
 
 function reconnect() {
@@ -85,7 +91,7 @@ async function openOrder() {
     if (!(error instanceof NoValidatorsError)) throw error;
   });
   const order = { reference: randomBytes(16).toString("hex"), payee: address, amount: PRICE, state: "open" };
-  Object.assign(order, { request: client.request(order), opened_ms: await notAfterNowMs() });
+  Object.assign(order, { request: client.request(order), clock_ms: Date.now(), opened_ms: await notAfterNowMs() });
   store(orderFile(order.reference), order);
   return order;
 }
@@ -158,19 +164,28 @@ let checking = false;
  * For a customer who says that they have paid: an open order may only mean that the webhook is late. A search is fresh
  * and whole, or it throws, so an order that is still open after this had not been paid when it was asked.
  */
-async function checkOrder({ reference, opened_ms }) {
+async function checkOrder({ reference, opened_ms, clock_ms }) {
   if (checking) throw new Error("another order is being checked"); // It reads blocks, and anyone can ask.
   checking = true;
   try {
-    const since = opened_ms && new Date(opened_ms - BACKDATED_MS_MAX);
-    for (let cursor = ""; cursor !== undefined && findOrder(reference).state === "open";) {
-      const found = await client.search(address, { reference, since, cursor, limit: 1000 });
-      for (const entry of found) await fulfil(entry, AbortSignal.timeout(RECEIPT_WAIT_MS));
-      cursor = found[999]?.cursor;
-    }
+    await fulfilSince(reference, opened_ms).catch(async (error) => {
+      if (findOrder(reference).state !== "open") throw error;
+      // That date may be before all that the nodes hold. Our own may be too late, so it can prove only that the order is paid.
+      if (clock_ms > (opened_ms ?? 0)) await fulfilSince(reference, clock_ms);
+      if (findOrder(reference).state === "open") throw error;
+    });
     return findOrder(reference);
   } finally {
     checking = false;
+  }
+}
+
+async function fulfilSince(reference, dateMs) {
+  const since = dateMs > BACKDATED_MS_MAX ? new Date(dateMs - BACKDATED_MS_MAX) : undefined;
+  for (let cursor = ""; cursor !== undefined && findOrder(reference).state === "open";) {
+    const found = await client.search(address, { reference, since, cursor, limit: 1000 });
+    for (const entry of found) await fulfil(entry, AbortSignal.timeout(RECEIPT_WAIT_MS));
+    cursor = found[999]?.cursor;
   }
 }
 

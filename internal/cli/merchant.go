@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"log/slog"
 	"os"
 	"time"
 
@@ -26,6 +27,7 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/receipt"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 type webhookFlags struct {
@@ -125,28 +127,60 @@ func runUntilNewValidators(cmd *cobra.Command, config webhook.Config, held *netw
 	if held.Beacon() == nil {
 		config.Logger.Warn("the network file lists no validators; replace it once the one with the beacon genesis is published", "file", path)
 	}
-	chainID := config.Feed.ChainID()
-	hasNewValidators := func() bool {
-		file, err := home.ReadNetwork(path)
-		return err == nil && file.Beacon() != nil && file.ChainID() == chainID &&
-			(held.Beacon() == nil || beacon.NewID(chainID, file.Beacon()) != beacon.NewID(chainID, held.Beacon()))
-	}
+	watch := networkWatch{path: path, chainID: config.Feed.ChainID(), held: held, logger: config.Logger}
 	ctx, stop := context.WithCancel(cmd.Context())
 	defer stop()
 	go func() {
-		for await.Sleep(ctx, rereadEvery) { // A large genesis takes many seconds to parse.
-			now, err := os.Stat(path)
-			if err != nil || os.SameFile(now, read) && now.Size() == read.Size() && now.ModTime().Equal(read.ModTime()) {
-				continue
-			} else if read = now; hasNewValidators() {
-				stop()
-			}
-		}
+		defer stop()
+		watch.awaitNewValidators(ctx, read)
 	}()
-	if err := webhook.Run(ctx, config); !errors.Is(err, receipt.ErrNoValidators) || !hasNewValidators() {
-		return err
+	err := webhook.Run(ctx, config)
+	if errors.Is(err, receipt.ErrNoValidators) {
+		if found, _ := watch.hasNewValidators(); found {
+			return nil
+		}
 	}
-	return nil
+	return err
+}
+
+// A networkWatch compares the network file at a path with the one that webhooks run on.
+type networkWatch struct {
+	path    string
+	chainID wire.Hash
+	held    *network.File
+	logger  *slog.Logger
+}
+
+// awaitNewValidators returns once the file has them, or ctx ends. The version that was last read is not parsed again,
+// since a large genesis takes many seconds.
+func (w networkWatch) awaitNewValidators(ctx context.Context, read fs.FileInfo) {
+	for await.Sleep(ctx, rereadEvery) {
+		now, err := os.Stat(w.path)
+		if err != nil || os.SameFile(now, read) && now.Size() == read.Size() && now.ModTime().Equal(read.ModTime()) {
+			continue
+		}
+		switch found, err := w.hasNewValidators(); {
+		case err != nil: // It may become readable with no other change.
+			w.logger.Warn("the network file cannot be read; trying again", "error", err)
+		case found:
+			return
+		default:
+			read = now
+		}
+	}
+}
+
+func (w networkWatch) hasNewValidators() (bool, error) {
+	file, err := home.ReadNetwork(w.path)
+	if err != nil || file.Beacon() == nil {
+		return false, err
+	}
+	held := w.held.Beacon()
+	if file.ChainID() != w.chainID || held != nil && file.Sequence < w.held.Sequence {
+		w.logger.Warn("the network file is another chain's, or older than the one in use; put the current one back", "file", w.path)
+		return false, nil
+	}
+	return held == nil || beacon.NewID(w.chainID, file.Beacon()) != beacon.NewID(w.chainID, held), nil
 }
 
 func (f webhookFlags) subscriptions() (all []webhook.Subscription, err error) {

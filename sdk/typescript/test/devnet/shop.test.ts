@@ -3,12 +3,12 @@ import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { createHmac, randomBytes } from "node:crypto";
 import { once } from "node:events";
-import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
+import { mkdtempSync, renameSync, rmSync, writeFileSync } from "node:fs";
 import { createServer as createHttpServer } from "node:http";
 import { createServer, type AddressInfo } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { test } from "node:test";
+import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { inRepository, receipts } from "../vectors.js";
 
@@ -235,3 +235,68 @@ test(
     assert.equal((await once(shop, "exit"))[0], 41);
   },
 );
+
+/** Starts a shop with no node, on revision 5 of the network file. The spy runs first, and has the SDK's `Client`. */
+async function spiedShop(t: TestContext, spy: string) {
+  const [dir, spare] = [mkdtempSync(join(tmpdir(), "shop-")), createServer().listen(0)];
+  const PORT = String((spare.address() as AddressInfo).port);
+  await once(spare.close(), "close");
+  const env = { PORT, LARCHMONT_NODE: "http://127.0.0.1:1", LARCHMONT_NETWORK: join(dir, "network.json") };
+  const install = (network: object) => {
+    writeFileSync(join(dir, "next"), JSON.stringify(network));
+    renameSync(join(dir, "next"), env.LARCHMONT_NETWORK);
+  };
+  const handoff = { beacon: { ...receipts.network.handoff!.beacon, time_ms: Date.now() } };
+  install({ ...receipts.network, handoff, sequence: 5 });
+  writeFileSync(join(dir, "secret"), `whsec_${randomBytes(32).toString("base64")}`);
+  const sdk = new URL("../../src/index.js", import.meta.url);
+  writeFileSync(join(dir, "spy.mjs"), `import { Client } from "${sdk.href}";\n${spy}`);
+  const args = [inRepository("examples/shop/shop.js"), receipts.valid[0]!.transfer.payee, join(dir, "secret"), dir];
+  const shop = spawn(process.execPath, [`--import=${join(dir, "spy.mjs")}`, ...args], { env });
+  t.after(() => (shop.kill(), rmSync(dir, { recursive: true })));
+  await once(shop.stdout, "data");
+  const post = (path: string) => fetch(`http://127.0.0.1:${PORT}${path}`, { method: "POST" });
+  return { shop, install, post };
+}
+
+/** Nodes that name a block of that date, and have pruned all that is a day old. Only the first order is paid. */
+const prunedNodes = (blockMs: number | undefined) => `let paid;
+  Client.prototype.status = async () => ({ finalized: { time_ms: ${blockMs} } });
+  Client.prototype.receipt = async (id) => ({ id, outcome: "applied", transfer: paid });
+  Client.prototype.search = async (payee, { reference, since }) => {
+    if (!(since > Date.now() - 86_400_000)) throw new Error("pruned");
+    paid ??= { id: "01", payee, amount: "1250", reference, outcome: "applied" };
+    return [paid].filter((entry) => entry.reference === reference && since <= ${Date.now()});
+  };`;
+
+for (const [what, blockMs] of Object.entries({ "no date": undefined, "too early a date": 1 })) {
+  test(`the shop finds on pruned nodes the payment of an order with ${what}`, { timeout: 60_000 }, async (t) => {
+    const { post } = await spiedShop(t, prunedNodes(blockMs));
+    const check = async () => post(`/checks/${(await (await post("/orders")).json()).reference}`);
+    assert.equal((await (await check()).json()).state, "paid");
+    assert.equal((await check()).status, 503); // Its own clock may have been fast, so it cannot tell.
+  });
+}
+
+for (const [what, network] of Object.entries({
+  "an older": { ...receipts.network, sequence: 4 },
+  "another chain's": { ...receipts.network, sequence: 6, genesis: { ...receipts.network.genesis, min_fee: "77" } },
+})) {
+  test(`the shop does not take up ${what} network file`, { timeout: 60_000 }, async (t) => {
+    const hurry = `const later = setTimeout;
+      globalThis.setTimeout = (then, ms, ...rest) => later(then, then.name === "reconnect" ? 20 : ms, ...rest);
+      Client.prototype.status = async () => ({});`;
+    const { shop, install, post } = await spiedShop(t, hurry);
+    install(network); // Its validators are too old to trust, so it would shut the shop.
+    for (let said = ""; !said.includes("put the current one back");) said += await once(shop.stderr, "data");
+    assert.equal((await post("/orders")).status, 201);
+  });
+}
+
+// It passes only while the bug shows. Once that is mended, take its entry out of the README.
+test("known issue: a fast clock and a lying node make the shop miss a payment", { timeout: 60_000 }, async (t) => {
+  const fastMs = Date.now() + 7_200_000;
+  const { post } = await spiedShop(t, `Date.now = () => ${fastMs};\n${prunedNodes(fastMs)}`);
+  const { reference } = await (await post("/orders")).json();
+  assert.equal((await (await post(`/checks/${reference}`)).json()).state, "open");
+});
