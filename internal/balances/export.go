@@ -167,8 +167,7 @@ func (e *exporter) chooseBlock(ctx context.Context, history *archive.Archive, st
 		return nil, errPartsDiffer
 	}
 	if e.restored && (e.Height == 0 || e.Height > last.Header.Height) {
-		return nil, fmt.Errorf("the backup that was restored here goes only to block %d; to do without the payments after it, give that as --height",
-			last.Header.Height)
+		return nil, refuseBeyondBackup(last.Header.Height, finalHeight(history))
 	}
 	if e.Height == 0 {
 		return last, e.checkIsLast(ctx, history, last)
@@ -191,15 +190,29 @@ func (e *exporter) chooseBlock(ctx context.Context, history *archive.Archive, st
 	return last, nil
 }
 
+func finalHeight(history *archive.Archive) uint64 {
+	meta, _ := history.Meta()
+	if final := history.Record(meta.Finalized); final != nil {
+		return final.Header.Height
+	}
+	return 0
+}
+
+// refuseBeyondBackup also names the ledger's last final block, since the restore may be long past.
+func refuseBeyondBackup(listed, final uint64) error {
+	var later string
+	if final > listed {
+		later = fmt.Sprintf(". But the ledger here is final to block %d, and to export that the node must catch up first", final)
+	}
+	return fmt.Errorf("the backup that was restored here goes only to block %d; to do without the payments after it, give that as --height%s",
+		listed, later)
+}
+
 // checkIsLast refuses a block if the node has called a later one final, since the export would lack final payments.
 // The watermark shows that even of stores that were put back. It is no fault while finality is moving on.
 func (e *exporter) checkIsLast(ctx context.Context, history *archive.Archive, block *archive.Record) error {
 	reached, err := query.WatermarkHeight(e.Home.WatermarkFile(), e.network.ChainID())
-	meta, _ := history.Meta()
-	if final := history.Record(meta.Finalized); final != nil {
-		reached = max(reached, final.Header.Height)
-	}
-	if err != nil || reached <= block.Header.Height {
+	if reached = max(reached, finalHeight(history)); err != nil || reached <= block.Header.Height {
 		return err
 	}
 	if again, err := e.stakes(ctx); err != nil || again.Block != block.Hash {

@@ -45,14 +45,8 @@ func StakesToBackUp(ctx context.Context, dir home.Home) (encoded []byte, block w
 	if cancel(); err != nil { // The process is stopped, starting or hung, or is of the first release.
 		stakes, err = peekAtStakes(ctx, dir)
 	}
-	if err != nil {
+	if err != nil || stakes.Block.IsZero() { // A restored list is not passed on, since the ledger may be far ahead of it.
 		return nil, block, err
-	}
-	if stakes.Block.IsZero() {
-		var found bool
-		if stakes, found = restoredStakes(dir); !found {
-			return nil, block, nil
-		}
 	}
 	encoded, err = json.Marshal(keptStakes{Stakes: stakes, Sum: sumOf(stakes)})
 	return encoded, stakes.Block, err

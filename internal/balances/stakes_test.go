@@ -6,6 +6,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -40,4 +41,13 @@ func TestABackupGivesUpOnAConsensusDiskThatHangs(t *testing.T) {
 	}
 	must(t, os.Remove(manifest))
 	must(t, pipe.Close())
+}
+
+func TestTheRefusalOfAnOldRestoreNamesTheLedgersHeightToo(t *testing.T) {
+	if err := refuseBeyondBackup(88, 121); !strings.Contains(err.Error(), "final to block 121") {
+		t.Error(err)
+	}
+	if err := refuseBeyondBackup(88, 88); strings.Contains(err.Error(), "final to") {
+		t.Error(err)
+	}
 }

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bytes"
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
@@ -51,9 +50,10 @@ func TestABackupOfARunningFirstReleaseListsTheStakes(t *testing.T) {
 		t.Errorf("it lists %s", listed)
 	}
 
+	// The list outlives the node's catching up, so it may be far older than the ledger.
 	succeed(t, "node backup second.tar --home restored")
 	succeed(t, "node restore second.tar --home second")
-	if again, err := os.ReadFile(home.Home("second").RestoredStakesFile()); !bytes.Equal(again, listed) {
+	if again, err := os.ReadFile(home.Home("second").RestoredStakesFile()); !os.IsNotExist(err) {
 		t.Errorf("a backup of the restored home lists %s: %v", again, err)
 	}
 }
