@@ -12,3 +12,19 @@ Under a word for currency, any other value refuses the row. `Unit` may hold depa
 **Test.** `TestAColumnThatNamesAnotherUnitIsHeededUnderAnyUsualHeading`.
 
 **Cost.** A `Unit` column with a department such as `CAD` must be renamed, or the amounts headed with their currency. The headings come from a list, so an unusual one is still ignored.
+
+## What that missed, and what it refused for nothing
+
+**Found by** a model that tested this fix.
+
+**How it showed.** `minor units` or `Euro` under `Unit`, `EUR` under `Transaction currency`, and `cents` beside `Amount (DEV)` were still paid in DEV. `DEV` under `Unit` was paid in minor units.
+Meanwhile a department `All`, a number under `Curr. salary`, a date under `Valuta`, and a name or symbol beside a right `Currency` were refused.
+
+**Cause.** A heading with any unlisted word was passed over, the scale was not checked once the currency was named, and under a word for currency any value counted.
+
+**Fix.** The scale is always checked. Under any heading that mentions a currency, a code, a symbol or a common name of money refuses the row, unless the row names the network's currency.
+A date or a salary does not, nor does a code that is also a word and is not in capitals.
+
+**Test.** `TestAUnitsColumnRefusesOnlyWhatNamesOtherMoneyOrAnotherScale`.
+
+**Cost.** `CAD` under `Unit` is still refused, since nothing tells that department from the dollar. The names of money come from a list, so a rare one under `Unit` is ignored.

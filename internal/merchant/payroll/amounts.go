@@ -7,9 +7,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"unicode"
-
-	"golang.org/x/text/currency"
 
 	"github.com/larchmont-pay/larchmont/internal/sheet"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -29,10 +26,6 @@ var (
 	plainWords  = []string{
 		"amount", "amounts", "net", "due", "to", "pay", "payment", "payout", "salary", "wage", "wages", "in", "unit", "units", minor,
 		"bedrag", "belopp", "beløb", "beløp", "betrag", "importe", "importo", "kwota", "montant", "monto", "valor", "сумма", "金額", "金额",
-	}
-	currencyWords = []string{
-		"currency", "currencies", "currencycode", "ccy", "cur", "curr",
-		"devise", "divisa", "moeda", "moneda", "valuta", "waluta", "währung", "валюта", "通貨", "币种",
 	}
 )
 
@@ -56,33 +49,6 @@ func (a Amounts) strangeWords(heading string) []string {
 
 func (a Amounts) isCurrency(name string) bool {
 	return a.Currency != nil && strings.EqualFold(name, a.Currency.Unit)
-}
-
-func saysCurrency(word string) bool { return slices.Contains(currencyWords, word) }
-
-// headsUnits reports whether a heading is like "Currency code" or "Unit", and not like "Business unit" or "Currency rate".
-func headsUnits(heading string) bool {
-	words := sheet.Words(heading)
-	isOther := func(word string) bool {
-		return !saysCurrency(word) && !slices.Contains(plainWords, word) && !slices.Contains([]string{"code", "iso", "name", "symbol", "of"}, word)
-	}
-	return !slices.ContainsFunc(words, isOther) &&
-		(slices.ContainsFunc(words, saysCurrency) || slices.Contains(words, "unit") || slices.Contains(words, "units"))
-}
-
-// isOtherUnit reports whether a cell in such a column contradicts the unit in which an amount would be read.
-// A column headed "Unit" may hold departments, so there only the name of some money counts.
-func (a Amounts) isOtherUnit(heading, cell, amount string) bool {
-	_, unlisted := currency.ParseISO(cell)
-	switch name := strings.ToLower(cell); {
-	case cell == "" || a.isCurrency(cell) || slices.ContainsFunc(sheet.Words(amount), a.isCurrency):
-		return false
-	case name == minor || name == "cent" || name == "cents":
-		return a.Unit != minor
-	case slices.ContainsFunc(sheet.Words(heading), saysCurrency):
-		return true
-	}
-	return unlisted == nil || strings.ContainsFunc(cell, func(r rune) bool { return unicode.Is(unicode.Sc, r) }) && !strings.ContainsAny(cell, "0123456789")
 }
 
 // under adds what the column's heading says.

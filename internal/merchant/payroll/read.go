@@ -30,9 +30,8 @@ type Row struct {
 // layout is which of a table's columns hold what. Those that it lacks are -1.
 type layout struct {
 	payee, amount, memo, reference, currency int
-	// units are the other columns that may say what an amount counts, if its own heading names no currency.
-	units  []int
-	header sheet.Row
+	units                                    []unitColumn
+	amountHeading                            string
 	Amounts
 }
 
@@ -97,11 +96,13 @@ func findLayout(table *sheet.Table, amounts Amounts) (l layout, err error) {
 			return l, fmt.Errorf("the header above it calls two columns %s", name)
 		}
 	}
-	heading := table.Header.Cell(l.amount)
-	if l.header = table.Header; !slices.ContainsFunc(sheet.Words(heading), amounts.isCurrency) {
-		l.units = slices.DeleteFunc(l.header.Where(headsUnits), func(column int) bool { return column == l.amount || column == l.payee })
+	for index := range table.Header {
+		if column, found := findUnitColumn(index, table.Header.Cell(index)); found && index != l.amount && index != l.payee {
+			l.units = append(l.units, column)
+		}
 	}
-	l.Amounts, err = amounts.under(heading)
+	l.amountHeading = table.Header.Cell(l.amount)
+	l.Amounts, err = amounts.under(l.amountHeading)
 	return l, err
 }
 
@@ -145,8 +146,9 @@ func (l layout) parse(cells sheet.Row) (order client.Order, err error) {
 		}
 	}
 	for _, column := range l.units {
-		if heading, cell := l.header.Cell(column), cells.Cell(column); l.isOtherUnit(heading, cell, cells.Cell(l.amount)) {
-			return order, fmt.Errorf("%.24q under %.24q says that its amount is in another unit; if it is not, rename that column", cell, heading)
+		if l.contradicts(column, cells) {
+			return order, fmt.Errorf("%.24q under %.24q says that its amount is in another unit; if it is not, rename that column",
+				cells.Cell(column.index), column.heading)
 		}
 	}
 	order.Amount, err = l.read(cells.Cell(l.amount))

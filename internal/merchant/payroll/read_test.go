@@ -184,3 +184,33 @@ func TestAColumnThatNamesAnotherUnitIsHeededUnderAnyUsualHeading(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+func TestAUnitsColumnRefusesOnlyWhatNamesOtherMoneyOrAnotherScale(t *testing.T) {
+	for unit, cases := range map[string]map[string]bool{
+		"LAR": {
+			"Amount;Unit\n@A;12;minor units": true, "Amount;Unit\n@A;12;Euro": true, "Amount;Unit\n@A;12;US dollars": true,
+			"Amount (LAR);Unit\n@A;12;cents": true, "Amount;Unit\n@A;12 LAR;LAR cents": true, "Amount;Unit\n@A;12;eur": true,
+			"Amount;Transaction currency\n@A;12;EUR": true, "Amount;PaymentCurrency\n@A;12;EUR": true, "Amount;Currency ID\n@A;12;EUR": true,
+			"Amount;CurrencyIsoCode\n@A;12;EUR": true, "Amount;Currency code\n@A;12;978": true, "Amount;Unit\n@A;12;ALL": true,
+			"Amount;Currency name\n@A;12;Zloty": true, "Amount;Currency;Payment currency\n@A;12;LAR;EUR": true,
+
+			"Amount;Unit\n@A;12;All": false, "Amount;Unit name\n@A;12;Top": false, "Amount;Unit\n@A;12;Minor injuries": false,
+			"Amount;Unit\n@A;12;LAR": false, "Amount;Unit\n@A;12;units": false, "Amount;Curr. salary\n@A;12;300": false,
+			"Amount;Valuta\n@A;12;09.01.2027": false, "Amount;Currency code\n@A;12;-": false,
+			"Amount;Currency;Currency name\n@A;12;LAR;Larchcoin": false, "Amount;Currency;Currency symbol\n@A;12;LAR;£": false,
+			"Amount;Currency;Home currency\n@A;12;LAR;EUR": false, "Amount;Currency note\n@A;12;as agreed": false,
+		},
+		minor: {
+			"Amount;Unit\n@A;1200;LAR": true, "Amount;Unit\n@A;1200;EUR cents": true, "Amount;Currency;Unit\n@A;1200;LAR;€": true,
+
+			"Amount;Unit\n@A;12 LAR;LAR": false, "Amount;Currency code\n@A;1200;LAR": false, "Amount;Unit\n@A;1200;LAR cents": false,
+		},
+	} {
+		for text, refused := range cases {
+			got := readText("Address;"+text, Amounts{Currency: lar, Unit: unit})
+			if refused && !strings.Contains(got, "is in another unit") || !refused && got != spell("@A=1200") {
+				t.Errorf("%q in %s: %s", text, unit, got)
+			}
+		}
+	}
+}
