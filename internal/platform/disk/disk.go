@@ -2,6 +2,7 @@ package disk
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"os"
@@ -54,7 +55,7 @@ type Config struct {
 	// them is an error for its reader, and does not stop the process.
 	Replaceable byte
 	// Fatal is called, on any goroutine, when the store can no longer be
-	// trusted. Nil logs the error and ends the process. If it returns, the
+	// trusted. Nil logs the error, or prints it if there is no Logger, and ends the process. If it returns, the
 	// goroutine that met the error panics.
 	Fatal func(error)
 }
@@ -113,7 +114,8 @@ func (c Config) withDefaults() Config {
 	if c.FS == nil {
 		c.FS = vfs.Default
 	}
-	if c.Logger == nil {
+	logged := c.Logger != nil
+	if !logged {
 		c.Logger = slog.New(slog.DiscardHandler)
 	}
 	if c.CacheBytes == 0 {
@@ -128,6 +130,9 @@ func (c Config) withDefaults() Config {
 	if c.Fatal == nil {
 		c.Fatal = func(err error) {
 			c.Logger.Error("stopping: the store cannot be trusted", "error", err)
+			if !logged {
+				fmt.Fprintln(os.Stderr, "larchmont:", err)
+			}
 			os.Exit(process.DiskFaultCode())
 		}
 	}
