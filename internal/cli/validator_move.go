@@ -58,11 +58,12 @@ func validatorImportCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		next := "A running node loads them by itself. Move no more keys yet, and delete %s only once `larchmont validator list` shows their votes."
-		if operator.AwaitVoting(cmd.Context(), *dir, keys) {
+		next := "A running node loads them by itself. Move more keys, and delete %s, only once `larchmont validator list` shows their votes."
+		voting := operator.AwaitVoting(cmd.Context(), *dir, keys)
+		if voting {
 			next = "The node is voting with them. Delete %s."
 		}
-		return show(cmd, map[string]any{"validators": keys}, "%s\n"+next, lines(keys), args[0])
+		return show(cmd, map[string]any{"validators": keys, "voting": voting}, "%s\n"+next, lines(keys), args[0])
 	}
 	return cmd
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"math"
 	"os"
 	"slices"
 	"time"
@@ -231,8 +232,10 @@ func (m Move) Import() (keys []bls.PublicKey, err error) {
 // then they would sit out a stall, so the next export could halt the chain.
 //
 // It does not wait for a signer, for a key that has no seat, or in a long stall, which the next import may be needed to end.
+// Nor does it for a node of the first release, which does not note that it has begun to vote.
 func AwaitVoting(ctx context.Context, dir home.Home, keys []bls.PublicKey) (voting bool) {
 	const patience, stalledAfter = time.Minute, 30 * time.Second
+	const unsaid = math.MaxUint64 // Only the first release's answers have no forfeit.
 	file, err := home.ReadNetwork(dir.NetworkFile())
 	if err != nil || file.Beacon() == nil {
 		return false
@@ -245,13 +248,13 @@ func AwaitVoting(ctx context.Context, dir home.Home, keys []bls.PublicKey) (voti
 	poll(ctx, patience, func() bool {
 		allSeated := true
 		for _, key := range keys {
-			v, one := admin.Validator{Key: key}, []bls.PublicKey{key}
+			v, one := admin.Validator{Key: key, Forfeit: unsaid}, []bls.PublicKey{key}
 			switch err := askConsensus(ctx, dir, &v, ""); {
 			case err != nil:
 				return !errors.Is(err, errStarting)
 			case v.Stage != registry.Active.String() || v.Slashed || v.Suspended:
 				allSeated = false
-			case age(v.FinalizedSlot) > stalledAfter:
+			case v.Forfeit == unsaid || age(v.FinalizedSlot) > stalledAfter:
 				return true
 			case !v.Hosted || len(signing.OnProbation(dir, one)) > 0 || len(signing.Unrecorded(dir, one)) > 0:
 				return false

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
@@ -19,13 +20,19 @@ import (
 
 // answerOnSocket stands for a home's consensus process, and returns the count of the calls to it.
 func answerOnSocket(t *testing.T, dir home.Home, answer func(call int32) (status int, _ admin.Validator)) *atomic.Int32 {
+	return serveOnSocket(t, dir, func(w http.ResponseWriter, call int32) {
+		status, validator := answer(call)
+		w.WriteHeader(status)
+		_ = json.NewEncoder(w).Encode(validator)
+	})
+}
+
+func serveOnSocket(t *testing.T, dir home.Home, serve func(w http.ResponseWriter, call int32)) *atomic.Int32 {
 	listener, err := engineapi.Socket(dir.ConsensusSocket()).Listen(t.Context())
 	mustFor(t)(err)
 	calls := new(atomic.Int32)
 	server := &httptest.Server{Listener: listener, Config: &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		status, validator := answer(calls.Add(1))
-		w.WriteHeader(status)
-		_ = json.NewEncoder(w).Encode(validator)
+		serve(w, calls.Add(1))
 	})}}
 	server.Start()
 	t.Cleanup(server.Close)
@@ -79,5 +86,18 @@ func TestAnImportDoesNotWaitForAVoteThatMayNeverCome(t *testing.T) {
 		if voting := AwaitVoting(t.Context(), homes[0], keys); voting || calls.Load() != 1 {
 			t.Errorf("%s: after %d calls it says %t", name, calls.Load(), voting)
 		}
+	}
+}
+
+func TestAnImportDoesNotWaitForANodeOfTheFirstRelease(t *testing.T) {
+	secret := bls.GenerateKey()
+	file, homes := newHomes(t, secret)
+	slots := beacon.Clock{GenesisMs: file.Beacon().TimeMs, SlotMs: file.Beacon().SlotMs}
+	calls := serveOnSocket(t, homes[0], func(w http.ResponseWriter, _ int32) {
+		now, _ := json.Marshal(slots.SlotAt(uint64(time.Now().UnixMilli())))
+		_, _ = fmt.Fprintf(w, `{"stage":"active","finalized_slot":%s}`, now)
+	})
+	if voting := AwaitVoting(t.Context(), homes[0], []bls.PublicKey{secret.PublicKey()}); voting || calls.Load() != 1 {
+		t.Errorf("after %d calls it says %t", calls.Load(), voting)
 	}
 }

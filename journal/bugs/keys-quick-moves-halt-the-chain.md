@@ -10,3 +10,11 @@
 - **Cost.** Each of those imports took 20 to 25 s, and not 4 or 5.
 - **Tests.** `TestAnImportWaitsUntilTheNodeVotesWithTheKeys`, `TestAnImportDoesNotWaitForAVoteThatMayNeverCome`.
 - **Still open** where the import does not wait: into a stopped node or a signer, or if the next export begins before it has returned. `TestKnownIssueAMovedKeySitsOutAStallThatTheNextMoveBeginsAtOnce`.
+
+## Two faults of the wait
+
+Both were found by a model that tested this fix.
+
+- **Beside a running node of the first release, `import` took 65 s,** since that never removes the mark of probation. Its answers have no `forfeit`, which is how the wait now knows it and ends at once.
+  So there, as with a stopped node, the operator must watch for the votes. `TestAnImportDoesNotWaitForANodeOfTheFirstRelease`.
+- **`import --json` gave the same answer whether the node voted or not.** It now has `voting`. `TestAnImportTellsAScriptThatAStoppedNodeDoesNotVote`.
