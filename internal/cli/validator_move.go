@@ -58,7 +58,8 @@ func validatorImportCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		next := "A running node loads them by itself. Move more keys, and delete %s, only once `larchmont validator list` shows their votes."
+		next := "A running node loads them by itself. Move more keys, and delete %s, only once " +
+			"`larchmont validator status` calls them online, and then `larchmont status` passes."
 		voting := operator.AwaitVoting(cmd.Context(), *dir, keys)
 		if voting {
 			next = "The node is voting with them. Delete %s."

@@ -18,3 +18,6 @@ Both were found by a model that tested this fix.
 - **Beside a running node of the first release, `import` took 65 s,** since that never removes the mark of probation. Its answers have no `forfeit`, which is how the wait now knows it and ends at once.
   So there, as with a stopped node, the operator must watch for the votes. `TestAnImportDoesNotWaitForANodeOfTheFirstRelease`.
 - **`import --json` gave the same answer whether the node voted or not.** It now has `voting`. `TestAnImportTellsAScriptThatAStoppedNodeDoesNotVote`.
+
+The same model found that **the advice for a move that `import` does not wait for was too weak.** `validator status` called a key online 3 to 6 s after its new node's start, while it was still on probation. No halt came of it.
+"Online" means that a vote was seen lately, from any node. So the guide and both messages now say to wait until `larchmont status` passes too, which was never early. Only words changed, so there is no new test.
