@@ -78,6 +78,9 @@ func (p *provedClock) advance(provedMs uint64) {
 // Now returns the time by which this client signs. That is the machine's, unless a node proves a finalized block with a
 // later date. A node that only claims one costs three seconds at most, once a minute.
 func (c *Client) Now(ctx context.Context) time.Time {
+	if found, _ := c.candidates(ctx); len(found) > 0 && found[0].status.Syncing {
+		_, _ = c.allCandidates(ctx) // Only a node that is further away may be able to prove the time.
+	}
 	lead := c.mendClock(ctx)
 	return time.Now().Add(lead)
 }

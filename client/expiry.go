@@ -40,10 +40,10 @@ func (o Order) expiryMs(terms wire.Hash, lead time.Duration) (int64, error) {
 	return endMs - signedAt.nextOffsetMs(terms, endMs), nil
 }
 
-// hasFewIDs reports whether an earlier process may have given an equal order the same id: it may end at a fixed time, and
-// its reference is not random.
+// hasFewIDs reports whether an earlier process may have given an order that has just been signed the same id: it ends at a
+// fixed time, and its reference is not random.
 func (o Order) hasFewIDs() bool {
-	return o.Reference != ledger.Reference{} && (!o.Start.IsZero() || !o.Expires.IsZero())
+	return o.Reference != ledger.Reference{} && (!o.Start.IsZero() || !o.Expires.IsZero() && signedAt.hasOffsets(o.Expires.UnixMilli()))
 }
 
 // signedAt is shared by all the clients of a process, since they may share a key.
@@ -83,4 +83,11 @@ func (s *stamps) nextOffsetMs(terms wire.Hash, endMs int64) int64 {
 	}
 	s.offsetsMs[endMs][terms] = cmp.Or(s.offsetsMs[endMs][terms], nowMs%scatterMs) + 1
 	return s.offsetsMs[endMs][terms]
+}
+
+// hasOffsets reports whether a transfer was dated from that fixed time, and not by our clock.
+func (s *stamps) hasOffsets(endMs int64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.offsetsMs[endMs] != nil || endMs < time.Now().UnixMilli() // Those may have been dropped.
 }

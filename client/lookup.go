@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -95,80 +93,4 @@ func (l *lookup) ask(ctx context.Context, node Node, fields *ledger.Transfer) (n
 		l.open.Store(&status)
 	}
 	return none, errors.New("it is not final there")
-}
-
-const (
-	// sentCallsMax is how many ids one node is asked for at once.
-	sentCallsMax = 32
-	// sentPatience is how long the nodes have for a batch's ids, if one of them needs no longer.
-	sentPatience = 3 * hedgeDelay
-)
-
-// wereSent reports which of these ids a node already holds a transfer of. No liar can pretend to, since it must show the signature.
-func (c *Client) wereSent(ctx context.Context, ids []wire.Hash) []atomic.Bool {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	began, held := time.Now(), make([]atomic.Bool, len(ids))
-	surveying, stop := context.WithTimeout(ctx, hedgeDelay)
-	found, _ := c.candidates(surveying)
-	stop()
-	var heldCount atomic.Int64
-	hold := func(i int) {
-		if !held[i].Swap(true) && heldCount.Add(1) == int64(len(ids)) {
-			cancel()
-		}
-	}
-	finished := make(chan int, len(found)) // Each node's index, or -1 if it fell silent.
-	for _, node := range found {
-		go func() {
-			if node.answered && c.askForIDs(ctx, c.nodes[node.index], ids, began, hold) {
-				finished <- node.index
-			} else {
-				finished <- -1
-			}
-		}()
-	}
-	var prompt []int
-	for range found {
-		if index := <-finished; index >= 0 {
-			prompt = append(prompt, index)
-			limit := time.AfterFunc(sentPatience-time.Since(began), cancel)
-			defer limit.Stop()
-		}
-	}
-	if len(prompt) > 0 && !slices.Contains(prompt, found[0].index) && heldCount.Load() < int64(len(ids)) {
-		c.prefer(prompt[0]) // The silent node has had its time.
-	}
-	return held
-}
-
-// askForIDs calls hold for each that a node shows, and reports whether no answer took it over [hedgeDelay].
-func (c *Client) askForIDs(ctx context.Context, node Node, ids []wire.Hash, began time.Time, hold func(int)) bool {
-	var taken, answered atomic.Int64
-	ask := func(i int, since time.Time) bool {
-		ctx, cancel := context.WithDeadline(ctx, since.Add(hedgeDelay))
-		defer cancel()
-		claim, err := node.Transfer(ctx, ids[i], 0)
-		// A large payroll meets the node's limit on calls.
-		for len(ids) > 1 && hasCode(err, rest.CodeBusy) && sleep(ctx, max(retryPause, node.refusals.retryAfter())) {
-			claim, err = node.Transfer(ctx, ids[i], 0)
-		}
-		if claim.Transfer != nil && claim.Transfer.ID(c.ChainID()) == ids[i] && claim.Transfer.Verify(ids[i]) {
-			hold(i)
-		}
-		return ctx.Err() == nil
-	}
-	var callers sync.WaitGroup
-	for range min(len(ids), sentCallsMax) {
-		callers.Go(func() {
-			for since := began; ; since = time.Now() {
-				if i := int(taken.Add(1)) - 1; i >= len(ids) || !ask(i, since) {
-					return
-				}
-				answered.Add(1)
-			}
-		})
-	}
-	callers.Wait()
-	return answered.Load() == int64(len(ids))
 }

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -106,7 +105,7 @@ func (p *payroll) prepare(ctx context.Context, rows []row, attempt int) (batch [
 		orders[i] = r.Order
 	}
 	signed, err := p.signNew(ctx, orders, func(i int) (ledger.Transfer, error) { return p.signRow(ctx, rows[i]) })
-	if err = cmp.Or(err, ctx.Err()); err != nil { // If ctx has ended, the nodes may not have been heard.
+	if err != nil {
 		return nil, err
 	}
 	saved, err := p.save(fmt.Sprintf("%d-%d", rows[0].index/batchTransfers, attempt), signed)

@@ -7,9 +7,26 @@ In Go, 40 such rows took 60 s beside a node that gave only its status.
 
 **Cause.** Such rows [have few ids](sign-equal-orders-in-separate-processes.md). The SDK's `payAll` did not ask the nodes whether one had been sent. Go's asked for each row before it signed the next, and waited 1.5 s each time.
 
-**Fix.** Both ask for a batch's ids together, 32 at a time of each node, and sign again those that a node shows. A node is dropped once a call has taken 1.5 s. Once one has answered for all, the batch's wait ends at 4.5 s.
+**What failed.** The first fix asked for a batch's ids together, 32 at a time, and dropped a node once a call had taken 1.5 s. It took whatever was left for new. A model that tested that fix found four faults:
 
-**Test.** `TestALaterPayrollSignsNoTransferThatWasSentBeforeAndIsNotHeldUp`, and the SDK's "a payroll signs no transfer that an earlier process has sent, and a stuck node costs it little".
+- A pause of 2 s at the only node, or its limit on calls, left the rest of a batch unchecked. Of 500 rows called `finalized`, 490 to 498 were paid.
+- A near node's `syncing` counted as an answer, so a sound node 400 ms away was never asked.
+- The SDK saved unchecked transfers if it was aborted as it asked.
+- At a node 200 ms away the SDK signed 120 rows a second, and 2,500 of 8,000 expired.
+
+**Fix.** Both ask every node for a batch's ids, 125 at a time, and sign again those that a node shows. Only a status or `unknown_transfer` is an answer. Until each id has one, every node is asked again.
+After a minute with no new answer, or on an abort, the call fails and saves nothing of that batch. Once each id has an answer, a node is dropped if it has failed, been busy or silent for 1.5 s, or had 4.5 s.
+Nothing is asked about a transfer whose expiry came from our own clock, or has passed by our clock and by the nodes'.
+
+All four cases then paid every row, and the 8,000 took 23 s, against 15 s with no asking.
+
+The same tester found that `--start 90m` and `--deadline 3h` were dated by a slow clock if the near node was syncing and the sound one far. `Client.Now` now waits for the far nodes in that case.
+
+**Test.** `TestALaterPayrollSignsNoTransferThatWasSentBeforeAndIsNotHeldUp`, `TestNoRefusalOrSilenceIsTakenForATransferNotHavingBeenSent`, `TestOnlyRowsThatMayHaveBeenSentNeedANodesAnswer` and `TestNowWaitsForAFarNodeIfTheNearOneIsSyncing`.
+The SDK's are "a payroll signs no transfer that an earlier process has sent, and a stuck node costs it little" and the two after it.
 
 **Cost.** Each such row is one call to every node, so a node's limit of 2,000 calls a second paces such a payroll. A stuck node costs 1.5 s a batch.
-If the only node that holds the earlier rows is over about 280 ms away, and another is quicker, the last rows of a full batch go unchecked.
+If every node is syncing for over a minute, such an order fails unsent, where it used to wait to be sent.
+
+**What is left.** If one node wrongly says that it does not know a transfer, and the only one that holds it is too slow, the row goes unchecked: `TestKnownIssueAPayrollMayShareATransferThatOnlyASlowNodeHolds`.
+To wait for every node would let one that is stuck stop all such payments. A row that is signed after its expiry is not checked either, so it can be called `finalized` for an earlier run's payment, where it should be called expired.

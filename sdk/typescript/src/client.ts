@@ -27,7 +27,8 @@ import type { CheckpointStore } from "./receipt/trust.js";
 import { Verifier } from "./receipt/verifier.js";
 import { refund, type RefundOptions, type RefundOutcome } from "./refund.js";
 import { formatRequest, parseRequest, type PaymentRequest } from "./request.js";
-import { lookup, search, wereSent, type Found, type SearchOptions } from "./search.js";
+import { lookup, search, type Found, type SearchOptions } from "./search.js";
+import { earliestMs, wereSent } from "./sent.js";
 import { settle, TIMEOUT_MS_DEFAULT, type Outcome, type SettleOptions } from "./settle.js";
 import { awaitPayment, ISSUED_EARLY_MS, type AwaitOptions, type RequestOutcome } from "./till.js";
 import { Deadline, giveWay } from "./time.js";
@@ -157,7 +158,8 @@ export class Client {
    * if this client could not prove the outcome or no node answers. Each call makes another payment, even of an equal order.
    *
    * Only the expiry tells apart equal orders that have one reference. So separate processes can still make the same transfer,
-   * if each signs before the other has sent. Give such payments their own references or memos.
+   * if each signs before the other has sent. Give such payments their own references or memos. If such an order ends at a fixed
+   * time that has not passed, the nodes are asked whether its transfer was sent before, and it throws if none will say for a minute.
    */
   async sign(signer: Signer, order: Order | BundleOrder | string, signal?: AbortSignal): Promise<Transfer> {
     return (await this.#signNew(signer, [order], signal))[0]!;
@@ -197,6 +199,9 @@ export class Client {
     const idOf = (i: number) => transferId(chainId, transfers[i]!);
     let doubted = [...orders.keys()].filter((i) => hasFewIds(orderOf(chainId, orders[i]!)));
     while (doubted.length > 0) {
+      const nowMs = await earliestMs(this.#nodes, signal);
+      doubted = doubted.filter((i) => !(transfers[i]!.expires_at_ms < nowMs));
+      if (doubted.length === 0) break;
       const sent = await wereSent(this.#nodes, doubted.map(idOf), signal);
       if (sent.size === 0) break;
       doubted = doubted.filter((i) => sent.has(idOf(i)));

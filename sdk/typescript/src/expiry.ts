@@ -35,11 +35,13 @@ export function expiryOf(order: OrderTerms, terms: string, leadMs: number): numb
 }
 
 /**
- * Whether an earlier process may have given an equal order the same id: it may end at a fixed time, and its reference
- * is not random.
+ * Whether an earlier process may have given an order that has just been signed the same id: it ends at a fixed time, and
+ * its reference is not random.
  */
 export function hasFewIds({ reference, startMs, expiresMs }: OrderTerms): boolean {
-  return reference !== undefined && (startMs ?? expiresMs) !== undefined;
+  // The offsets from a time that has passed may have been dropped.
+  const endsWithRequest = expiresMs !== undefined && (offsetsMs.has(expiresMs) || expiresMs < Date.now());
+  return reference !== undefined && (startMs !== undefined || endsWithRequest);
 }
 
 /** All clients share these, since they may share a key. They are dropped once the clock has passed them all. */

@@ -76,6 +76,12 @@ export class Nodes {
     return survey.status;
   }
 
+  /** When a node was asked for a status that has yet to come, or else now. */
+  silentSinceMs(node: Node): number {
+    const { beganMs, endedMs } = this.#survey(node);
+    return endedMs === undefined ? beganMs : performance.now();
+  }
+
   /** Waits for one upgraded node's status, until {@link HEDGE_DELAY_MS} after it was asked for. */
   async timelyStatus(node: Node, signal?: AbortSignal): Promise<Status | undefined> {
     const survey = this.#survey(node);

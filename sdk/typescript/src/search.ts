@@ -7,11 +7,11 @@ import { Feed, spanOf } from "./entries.js";
 import { emptySpan, type Span } from "./extract.js";
 import { freshEnd, lastBefore, type Chain } from "./fresh.js";
 import type { Node } from "./node.js";
-import { HEDGE_DELAY_MS, type Nodes } from "./nodes.js";
+import type { Nodes } from "./nodes.js";
 import type { Verifier } from "./receipt/verifier.js";
 import { compareCursors } from "./run.js";
 import { judge, REFUSAL_PATIENCE_MS, type Outcome } from "./settle.js";
-import { Deadline, pause, RETRY_PAUSE_MS } from "./time.js";
+import { Deadline } from "./time.js";
 import { checkTransfer, referenceOf } from "./transfer.js";
 
 const [LIMIT_DEFAULT, LIMIT_MAX] = [20, 1000];
@@ -22,10 +22,6 @@ const LEAP_MAX = 10;
 const PATIENCE_MS_DEFAULT = 20_000;
 /** How long a node that is answering has to prove an outcome, once another has said that there is none. */
 const PROOF_PATIENCE_MS = 15_000;
-/** How many ids one node is asked for at once. */
-const SENT_CALLS_MAX = 32;
-/** How long the nodes have for a batch's ids, if one of them needs no longer. */
-const SENT_PATIENCE_MS = 4500;
 
 /** A transfer's fields, and how it stands. */
 export type Found = Outcome | { status: "pending"; final: false; id: string; transfer: Transfer };
@@ -95,44 +91,6 @@ export async function lookup(
     const mayBeOver = ended || (unknown && open.transfer.expires_at_ms < Date.now());
     return mayBeOver ? askAll(open.transfer).catch(() => open!) : open;
   });
-}
-
-/** Returns the ids that a node already holds a transfer of. No liar can pretend to, since it must show the signature. */
-export async function wereSent(nodes: Nodes, ids: string[], signal?: AbortSignal): Promise<Set<string>> {
-  const [held, beganMs, all] = [new Set<string>(), performance.now(), new Deadline(HEDGE_DELAY_MS, signal)];
-  const ranked = await nodes.ranked(all.signal).catch(() => []);
-  all.reset(Infinity);
-  const callers: Deadline[] = [];
-  const ended = all.passed.then(() => callers.forEach((caller) => caller.end()));
-  const ask = async (node: Node, id: string, signal: AbortSignal): Promise<void> => {
-    try {
-      const { transfer } = await node.call<TransferStatus>(`/v1/transfers/${id}`, { signal });
-      if (transfer && checkTransfer(nodes.chainId!, transfer) === id && held.add(id).size === ids.length) all.end();
-    } catch (error) {
-      if (ids.length === 1 || !hasCode(error, "busy")) return;
-      await pause(Math.max(RETRY_PAUSE_MS, node.refusals.retryAfterMs), signal); // A large payroll meets its limit on calls.
-      if (!signal.aborted) return ask(node, id, signal);
-    }
-  };
-  const prompt: Node[] = [];
-  const askAll = async (node: Node) => {
-    let [taken, answered] = [0, 0];
-    const call = async () => {
-      const caller = new Deadline(beganMs + HEDGE_DELAY_MS - performance.now());
-      for (callers.push(caller); taken < ids.length; answered++, caller.reset(HEDGE_DELAY_MS)) {
-        await ask(node, ids[taken++]!, caller.signal);
-        if (caller.signal.aborted) return;
-      }
-    };
-    await Promise.all(ids.slice(0, SENT_CALLS_MAX).map(call));
-    if (answered < ids.length || all.signal.aborted) return;
-    if (prompt.push(node) === 1) all.reset(beganMs + SENT_PATIENCE_MS - performance.now());
-  };
-  await Promise.race([ended, Promise.all(ranked.map(({ node, status }) => status && askAll(node)))]);
-  all.end();
-  // A silent node has had its time.
-  if (held.size < ids.length && prompt.length > 0 && !prompt.includes(ranked[0]!.node)) nodes.prefer(prompt[0]!);
-  return held;
 }
 
 /** The account's count, or else whole blocks, show that none was left out. Trusted nodes are just asked. */

@@ -432,6 +432,41 @@ test("a payroll signs no transfer that an earlier process has sent, and a stuck 
   assert.ok(Date.now() < 6000, `signing took ${Date.now()} ms`);
 });
 
+test("no refusal or silence is taken for a transfer's not having been sent", async (t) => {
+  const during = virtualTime(t);
+  for (const [i, fault] of [refuse("busy"), refuse("syncing"), hang, undefined].entries()) {
+    const sale = { ...order, reference: `5${i}`.repeat(16), startMs: 0 };
+    const last = await sdk.signOffline(network, signer, sale);
+    const sent = { ...last, expires_at_ms: last.expires_at_ms + 1 }; // This process would sign that one next.
+    sent.signature = Buffer.from(await signer.sign(Buffer.from(transferId(chainId, sent), "hex"))).toString("hex");
+    const untilMs = Date.now() + 4000;
+    const holder: Script = {
+      awayMs: 400,
+      answer: (url, request) =>
+        fault && Date.now() < untilMs ? fault(url, request) : Response.json({ status: "pending", transfer: sent }),
+    };
+    const { client } = connect({ cut: { answer: refuse("syncing") }, holder });
+    assert.equal((await during(client.sign(signer, sale))).expires_at_ms, sent.expires_at_ms + 1, `fault ${i}`);
+  }
+});
+
+test("a payroll saves no row that may have been sent until a node has answered, and asks about no other", async (t) => {
+  const during = virtualTime(t);
+  const { client } = connect({ cut: { answer: refuse("syncing") } });
+  const save = () => Promise.reject(new Error("seen"));
+  const pay = (terms: object) =>
+    during(client.payAll(signer, [{ ...order, reference: "06".repeat(16), ...terms }], { save }));
+  for (const expiresMs of [undefined, Date.now() + 360_000, Date.now() + 1]) {
+    await during(wait(2000));
+    await assert.rejects(pay({ expiresMs }), /seen/);
+  }
+  await assert.rejects(pay({ startMs: 0 }), /sent nothing from row 0 on: http:..cut/);
+  const { signal } = new Deadline(500);
+  const saved = t.mock.fn(save);
+  await during(client.payAll(signer, [{ ...order, reference: "07".repeat(16), startMs: 0 }], { save: saved, signal }));
+  assert.equal(saved.mock.callCount(), 0);
+});
+
 test("a node that freezes as an order is signed is not asked first to pay it", async (t) => {
   const during = virtualTime(t);
   const posted: string[] = [];
