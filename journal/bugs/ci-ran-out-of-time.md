@@ -22,7 +22,7 @@
 - Each of 211 slow tests linked its own program, and `unit` and `race` linked every program twice.
 - The simulations synced their files to the real disk, 150 times a second each.
 
-**Fix.** All that has no real clock starts first, in Linux's idle class and with its files in memory, and runs behind `unit` and `race`. Each package's tests are built once, and run one to a process.
+**Fix.** All that has no real clock starts first, at the lowest priorities and with its files in memory, and runs behind `unit` and `race`. Each package's tests are built once, and run one to a process.
 The guards against a hang are 70 and 75 minutes. No test, seed, load or limit on the product changed. The whole networks still wait for a quiet machine, but only until minute 55.
 
 **Checked by** a model that did not write it, which found the same tests and seeds, and none less strict. It also found a step that could vanish and two kinds of failure that went unnamed, which are mended.
