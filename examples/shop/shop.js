@@ -53,9 +53,10 @@ function connect() {
 function takeUp(network, named) {
   const checkpoint = checkpointAt(LARCHMONT_CHECKPOINT || join(ordersFolder, "checkpoint.json"));
   const next = new Client({ nodes: LARCHMONT_NODE.split(","), network, checkpoint });
-  const older = beacon && (network.sequence ?? 0) < sequence;
-  if (older || (client && next.verifier.chainId !== client.verifier.chainId)) {
-    return console.error("the network file is another chain's, or older than the one in use; put the current one back");
+  if (beacon && ((network.sequence ?? 0) < sequence || next.verifier.chainId !== client.verifier.chainId)) {
+    return console.error(
+      "the network file is another chain's, or older than the one in use; put the current one back, or restart if this is it",
+    );
   }
   keepingUp?.abort();
   [client, beacon, sequence, keepingUp] = [next, named, network.sequence ?? 0, new AbortController()];

@@ -177,7 +177,7 @@ func (w networkWatch) hasNewValidators() (bool, error) {
 	}
 	held := w.held.Beacon()
 	if file.ChainID() != w.chainID || held != nil && file.Sequence < w.held.Sequence {
-		w.logger.Warn("the network file is another chain's, or older than the one in use; put the current one back", "file", w.path)
+		w.logger.Warn("the network file is another chain's, or older than the one in use; put the current one back, or restart if this is it", "file", w.path)
 		return false, nil
 	}
 	return held == nil || beacon.NewID(w.chainID, file.Beacon()) != beacon.NewID(w.chainID, held), nil

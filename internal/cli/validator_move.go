@@ -59,7 +59,7 @@ func validatorImportCommand() *cobra.Command {
 			return err
 		}
 		next := "A running node loads them by itself. Move more keys, and delete %s, only once " +
-			"`larchmont validator status` calls them online, and then `larchmont status` passes."
+			"`larchmont status` passes, and counts them among the keys that are voting."
 		voting := operator.AwaitVoting(cmd.Context(), *dir, keys)
 		if voting {
 			next = "The node is voting with them. Delete %s."

@@ -314,7 +314,7 @@ func PasswordForNewKeys(dir home.Home) (string, error) {
 		return "", fmt.Errorf("%s does not open all of the home's keys, so none was added; restore it from a backup, "+
 			"or put the new keys in another home. You can also export the keys and import them again, or move away those that do not open, "+
 			"but finality stalls if a third of the stake is away at once. So move well under that at a time, "+
-			"and go on only once `validator status` calls those keys online, and then `larchmont status` passes: %w", dir.PasswordFile(), err)
+			"and go on only once `larchmont status` passes, and counts those keys as voting: %w", dir.PasswordFile(), err)
 	}
 	return password, nil
 }

@@ -28,3 +28,9 @@ A date or a salary does not, nor does a code that is also a word and is not in c
 **Test.** `TestAUnitsColumnRefusesOnlyWhatNamesOtherMoneyOrAnotherScale`.
 
 **Cost.** `CAD` under `Unit` is still refused, since nothing tells that department from the dollar. The names of money come from a list, so a rare one under `Unit` is ignored.
+
+## What is left (open)
+
+A third model found that `in cents`, `EUR cents` and `¢` beside `Amount (DEV)` still passed. They are now refused, under the same test.
+No list of words covers every note: `EUR/month` under `Unit` is ignored, and so is `DEV` under `Currency unit` with `--unit minor`. `TestKnownIssueAnUnusualNoteOfAnotherUnitIsIgnored` shows it.
+`Currency code` = `DEV` beside `Account currency` = `EUR` is refused for nothing, with advice to rename the column.

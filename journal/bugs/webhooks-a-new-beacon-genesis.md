@@ -20,3 +20,5 @@
 - Any other beacon genesis counted as new, so both went back to the deserted validators when an older file was put back. The shop even took another chain's.
   Both now keep what they have, and log it, if the file has a lower `sequence` or is another chain's. To go back on purpose takes a restart.
   `TestWebhooksDoNotGoBackToAnOlderNetworkFile`, and "the shop does not take up an older network file" and its twin for another chain.
+
+A third model found that a wrong file, once in use, then kept the right one out. The shop again takes any file in place of one that lists no validators, and both messages now say to restart. That has no test.

@@ -91,7 +91,9 @@ func (g *generator) request(t *rapid.T, n *node, op *huma.Operation) reply {
 	}
 	if age, err := time.ParseDuration(cmp.Or(query.Get("max_age"), "0")); err == nil && age >= 0 &&
 		(query.Get("fresh") == "true" || query.Has("max_age")) {
-		query.Del("fresh")
+		if query.Get("fresh") == "true" {
+			query.Del("fresh")
+		}
 		query.Set("max_age", "1h") // With less it would wait for a block.
 	}
 	var body []byte

@@ -1,12 +1,14 @@
 package payroll
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
 	"golang.org/x/text/encoding/unicode"
 
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 )
@@ -193,6 +195,7 @@ func TestAUnitsColumnRefusesOnlyWhatNamesOtherMoneyOrAnotherScale(t *testing.T) 
 			"Amount;Transaction currency\n@A;12;EUR": true, "Amount;PaymentCurrency\n@A;12;EUR": true, "Amount;Currency ID\n@A;12;EUR": true,
 			"Amount;CurrencyIsoCode\n@A;12;EUR": true, "Amount;Currency code\n@A;12;978": true, "Amount;Unit\n@A;12;ALL": true,
 			"Amount;Currency name\n@A;12;Zloty": true, "Amount;Currency;Payment currency\n@A;12;LAR;EUR": true,
+			"Amount (LAR);Unit\n@A;12;in cents": true, "Amount (LAR);Unit\n@A;12;¢": true, "Amount;Unit\n@A;12;cents (EUR)": true,
 
 			"Amount;Unit\n@A;12;All": false, "Amount;Unit name\n@A;12;Top": false, "Amount;Unit\n@A;12;Minor injuries": false,
 			"Amount;Unit\n@A;12;LAR": false, "Amount;Unit\n@A;12;units": false, "Amount;Curr. salary\n@A;12;300": false,
@@ -213,4 +216,12 @@ func TestAUnitsColumnRefusesOnlyWhatNamesOtherMoneyOrAnotherScale(t *testing.T) 
 			}
 		}
 	}
+}
+
+func TestKnownIssueAnUnusualNoteOfAnotherUnitIsIgnored(t *testing.T) {
+	var symptom error
+	if readText("Address;Amount;Unit\n@A;12;EUR/month", Amounts{Currency: lar, Unit: "LAR"}) == spell("@A=1200") {
+		symptom = errors.New("12 EUR a month is paid as 12 LAR")
+	}
+	knownissue.Shows(t, symptom)
 }

@@ -78,6 +78,8 @@ func (l layout) contradicts(c unitColumn, cells sheet.Row) bool {
 	switch {
 	case l.namesMinor(cell):
 		return !readsMinor
+	case c.plain && !readsMinor && (sheet.Mentions("cents")(cell) || strings.Contains(cell, "¢")):
+		return true
 	case l.isCurrency(cell): // Minor units are of that currency too, but are not that unit.
 		return !c.currency && readsMinor && l.Currency.Decimals > 0
 	case inCell || slices.ContainsFunc(sheet.Words(l.amountHeading), l.isCurrency):
