@@ -21,4 +21,4 @@ Both were found by a model that tested this fix.
 
 The same model found that **the advice for a move that `import` does not wait for was too weak.** `validator status` called a key online 3 to 6 s after its new node's start, while it was still on probation. No halt came of it.
 "Online" means that a vote was seen lately, from any node. Waiting until `larchmont status` passes too was not enough: another model found that it passes on a signer that has yet to notice its first keys, and halted the chain so in three runs of three.
-The guide and both messages now ask that it also counts the new keys as voting. Only words changed, so there is no new test.
+The guide and both messages now ask that it also counts the new keys as voting. With that, the same script finalized. Only words changed, so there is no new test.
