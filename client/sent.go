@@ -19,7 +19,7 @@ const (
 	sentCallsMax = 125
 	// sentPatience is how long a node has for a batch's ids, if others have answered for them all.
 	sentPatience = 3 * hedgeDelay
-	// sentTimeout is how long the asking goes on while no more ids are answered for.
+	// sentTimeout is how long the asking goes on while no more ids are answered for, unless the caller has a deadline.
 	sentTimeout = time.Minute
 )
 
@@ -40,9 +40,14 @@ type inquiry struct {
 func (c *Client) wereSent(ctx context.Context, ids []wire.Hash) ([]atomic.Bool, error) {
 	calls, cancel := context.WithCancel(ctx)
 	defer cancel()
+	giveUp := func() {
+		if _, bounded := ctx.Deadline(); !bounded {
+			cancel()
+		}
+	}
 	q := inquiry{
 		Client: c, ids: ids, began: time.Now(), heard: make([]atomic.Bool, len(ids)), held: make([]atomic.Bool, len(ids)),
-		allHeard: make(chan struct{}), timeout: time.AfterFunc(sentTimeout, cancel), end: cancel,
+		allHeard: make(chan struct{}), timeout: time.AfterFunc(sentTimeout, giveUp), end: cancel,
 	}
 	defer q.timeout.Stop()
 	errs := make([]error, len(c.nodes))
@@ -157,16 +162,4 @@ func (q *inquiry) ask(ctx context.Context, node Node, i int) error {
 		q.end()
 	}
 	return nil
-}
-
-// earliestMs is the time by this machine's clock, or by a node's if that is earlier.
-func (c *Client) earliestMs(ctx context.Context) uint64 {
-	found, _ := c.candidates(ctx)
-	nowMs := uint64(time.Now().UnixMilli())
-	for _, node := range found {
-		if node.status.TimeMs != 0 {
-			nowMs = min(nowMs, node.status.TimeMs)
-		}
-	}
-	return nowMs
 }

@@ -85,15 +85,28 @@ func TestNoRefusalOrSilenceIsTakenForATransferNotHavingBeenSent(t *testing.T) {
 func TestOnlyRowsThatMayHaveBeenSentNeedANodesAnswer(t *testing.T) {
 	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
 		c, now := v.connect(t, nil, refusing(rest.CodeSyncing)), time.Now()
-		for _, order := range []Order{{}, {Expires: now.Add(6 * time.Minute)}, {Expires: now.Add(-time.Minute)}} {
+		for _, order := range []Order{{}, {Expires: now.Add(6 * time.Minute)}} {
 			if _, err := savedAfresh(ctx, c, order, 2); !errors.Is(err, errSaved) {
 				t.Errorf("expiring at %v: %v", order.Expires, err)
 			}
 		}
-		if signed, err := savedAfresh(within(t, 2*sentTimeout), c, Order{Start: now}, 2); signed != nil || !hasCode(err, rest.CodeSyncing) {
-			t.Errorf("%d were saved unchecked: %v", len(signed), err)
+		for _, order := range []Order{{Start: now}, {Start: now.Add(-2 * time.Hour)}, {Expires: now.Add(-time.Minute)}} {
+			if signed, err := savedAfresh(t.Context(), c, order, 2); signed != nil || !hasCode(err, rest.CodeSyncing) {
+				t.Errorf("starting at %v, expiring at %v: %d were saved unchecked: %v", order.Start, order.Expires, len(signed), err)
+			}
 		}
 	})
+}
+
+func TestTheNodesAreAskedWhetherATransferWasSentUntilTheCallersDeadline(t *testing.T) {
+	for _, limit := range []time.Duration{sentTimeout / 2, 2 * sentTimeout} {
+		simulate(t, func(_ context.Context, t *testing.T, v vectors) {
+			c, began := v.connect(t, nil, refusing(rest.CodeSyncing)), time.Now()
+			if signed, err := savedAfresh(within(t, limit), c, Order{Start: began}, 2); signed != nil || time.Since(began) != limit {
+				t.Errorf("%d were saved, after %s of %s: %v", len(signed), time.Since(began), limit, err)
+			}
+		})
+	}
 }
 
 func TestKnownIssueAPayrollMayShareATransferThatOnlyASlowNodeHolds(t *testing.T) {

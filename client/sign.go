@@ -84,8 +84,8 @@ type Order struct {
 // the outcome or no node answers. Each call makes another payment, even of an equal order.
 //
 // Only the expiry tells apart equal orders that have one reference. So separate processes can still make the same transfer, if
-// each signs before the other has sent. Give such payments their own references or memos. If such an order ends at a fixed time
-// that has not passed, the nodes are asked whether its transfer was sent before, and Sign fails if none will say for a minute.
+// each signs before the other has sent. Give such payments their own references or memos. If such an order ends at a fixed time,
+// the nodes are asked whether its transfer was sent before. Sign fails if none will say by ctx's deadline, or for a minute if it has none.
 func (c *Client) Sign(ctx context.Context, signer Signer, order Order) (ledger.Transfer, error) {
 	signed, err := c.signNew(ctx, []Order{order}, func(int) (ledger.Transfer, error) { return c.signAny(ctx, signer, order) })
 	if err != nil {
@@ -105,7 +105,7 @@ func (c *Client) signNew(ctx context.Context, orders []Order, sign func(int) (le
 				continue
 			} else if signed[i], err = sign(i); err != nil {
 				return nil, err
-			} else if isNew[i] = !order.hasFewIDs() || signed[i].ExpiresAtMs < c.earliestMs(ctx); !isNew[i] {
+			} else if isNew[i] = !order.hasFewIDs(); !isNew[i] {
 				doubted, ids = append(doubted, i), append(ids, signed[i].ID(c.ChainID()))
 			}
 		}

@@ -202,8 +202,9 @@ func (p *payment) run(cmd *cobra.Command, nodes *client.Client) error {
 	if p.until == string(rest.Included) {
 		enough = enoughAlways
 	}
+	left := p.timeout
 	transfer, err := p.transfer(cmd, nodes.ChainID(), func(key client.Key, order client.Order) (ledger.Transfer, error) {
-		return nodes.Sign(cmd.Context(), key, order)
+		return signWithin(cmd.Context(), nodes, key, order, &left)
 	})
 	if err != nil {
 		return err
@@ -213,7 +214,7 @@ func (p *payment) run(cmd *cobra.Command, nodes *client.Client) error {
 			return unsettled(err)
 		}
 	}
-	status, err := awaitOutcome(cmd.Context(), nodes, transfer, p.timeout, enough)
+	status, err := awaitOutcome(cmd.Context(), nodes, transfer, max(left, min(p.timeout, stepTimeMin)), enough)
 	if p.resumed && p.saveFile == "" && status.Reason == rest.ReasonExpired { // This run has not had its own try.
 		p.expired = status.ID
 		return p.run(cmd, nodes)
@@ -250,6 +251,24 @@ func (p *payment) run(cmd *cobra.Command, nodes *client.Client) error {
 		}
 	}
 	return err
+}
+
+// stepTimeMin lets signing, and then sending, get past a stuck node.
+const stepTimeMin = 5 * time.Second
+
+// signWithin spends the time that is left on an order that may end at a fixed time, since that waits for a node's answer.
+func signWithin(ctx context.Context, nodes *client.Client, key client.Key, order client.Order, left *time.Duration) (ledger.Transfer, error) {
+	if order.Reference == (ledger.Reference{}) || order.Start.IsZero() && order.Expires.IsZero() {
+		return nodes.Sign(ctx, key, order)
+	}
+	began := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, max(*left, stepTimeMin))
+	defer cancel()
+	transfer, err := nodes.Sign(ctx, key, order)
+	if *left -= time.Since(began); ctx.Err() != nil {
+		return ledger.Transfer{}, unfinished(cmp.Or(err, ctx.Err()))
+	}
+	return transfer, err
 }
 
 // expiredBeforeHandoff reports whether a transfer is over, though nothing can prove that until the handoff.

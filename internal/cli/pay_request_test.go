@@ -2,6 +2,9 @@ package cli
 
 import (
 	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
 
@@ -29,6 +32,22 @@ func TestEachRequestWithNoReferenceIsPaidOnce(t *testing.T) {
 		payBill(t, node, bill, "", 0, i+1)
 		payBill(t, node, bill, " --sponsor sponsor.key", 1, i+1)
 	}
+}
+
+func TestTheTimeoutBoundsTheWaitToLearnWhetherARequestWasPaid(t *testing.T) {
+	node, _ := enterTill(t)
+	syncing := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !strings.HasPrefix(r.URL.Path, "/v1/transfers/") {
+			node.ServeHTTP(w, r)
+			return
+		}
+		w.WriteHeader(http.StatusServiceUnavailable)
+		_ = json.NewEncoder(w).Encode(rest.NewProblem(rest.CodeSyncing, ""))
+	}))
+	defer syncing.Close()
+	bill := client.Order{Reference: ledger.Reference{1}, Expires: time.Now().Add(4 * time.Minute)}
+	payBill(t, node, bill, " --timeout 1s --node "+syncing.URL, exitNotKnown, 0)
+	payBill(t, node, bill, "", 0, 1)
 }
 
 func TestAHoldThatAnExportCarriedOverIsEndedByItsOldReceipt(t *testing.T) {

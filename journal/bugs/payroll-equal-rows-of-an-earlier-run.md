@@ -16,17 +16,32 @@ In Go, 40 such rows took 60 s beside a node that gave only its status.
 
 **Fix.** Both ask every node for a batch's ids, 125 at a time, and sign again those that a node shows. Only a status or `unknown_transfer` is an answer. Until each id has one, every node is asked again.
 After a minute with no new answer, or on an abort, the call fails and saves nothing of that batch. Once each id has an answer, a node is dropped if it has failed, been busy or silent for 1.5 s, or had 4.5 s.
-Nothing is asked about a transfer whose expiry came from our own clock, or has passed by our clock and by the nodes'.
+Nothing is asked about a transfer whose expiry came from our own clock.
 
 All four cases then paid every row, and the 8,000 took 23 s, against 15 s with no asking.
 
-The same tester found that `--start 90m` and `--deadline 3h` were dated by a slow clock if the near node was syncing and the sound one far. `Client.Now` now waits for the far nodes in that case.
+A model that tested the second fix found two faults in it:
+
+- It asked nothing about a row that had expired. Each of a row's eight attempts could then meet an earlier run's id: up to 56 of 500 unpaid rows were called `finalized`. Such rows are now asked about like any others.
+- With every node syncing, `pay` exited 1 after a minute, whatever its `--timeout`. That now bounds signing and sending together, though signing gets at least 5 s, and sending 5 s or the whole timeout if that is less. It exits 3.
+  In the libraries a context's deadline, or a longer `timeoutMs`, replaces the minute.
+
+The first tester also found that `--start 90m` and `--deadline 3h` were dated by a slow clock if the near node was syncing and the sound one far. `Client.Now` now waits for the far nodes in that case.
 
 **Test.** `TestALaterPayrollSignsNoTransferThatWasSentBeforeAndIsNotHeldUp`, `TestNoRefusalOrSilenceIsTakenForATransferNotHavingBeenSent`, `TestOnlyRowsThatMayHaveBeenSentNeedANodesAnswer` and `TestNowWaitsForAFarNodeIfTheNearOneIsSyncing`.
-The SDK's are "a payroll signs no transfer that an earlier process has sent, and a stuck node costs it little" and the two after it.
+The SDK's are "a payroll signs no transfer that an earlier process has sent, and a stuck node costs it little" and the three after it.
+`TestTheNodesAreAskedWhetherATransferWasSentUntilTheCallersDeadline` and `TestTheTimeoutBoundsTheWaitToLearnWhetherARequestWasPaid` show the limits on time.
 
 **Cost.** Each such row is one call to every node, so a node's limit of 2,000 calls a second paces such a payroll. A stuck node costs 1.5 s a batch.
-If every node is syncing for over a minute, such an order fails unsent, where it used to wait to be sent.
+If every node is syncing for all of that time, such an order fails unsent, where it used to wait to be sent.
+So does the rerun of a payroll that was saved and paid, which used to get its outcomes at once. A `save` cannot be read without being offered transfers to keep, so they must be checked first.
+A row that has expired costs a call to every node for each of its eight attempts.
 
 **What is left.** If one node wrongly says that it does not know a transfer, and the only one that holds it is too slow, the row goes unchecked: `TestKnownIssueAPayrollMayShareATransferThatOnlyASlowNodeHolds`.
-To wait for every node would let one that is stuck stop all such payments. A row that is signed after its expiry is not checked either, so it can be called `finalized` for an earlier run's payment, where it should be called expired.
+To wait for every node would let one that is stuck stop all such payments.
+
+An honest node can give that wrong answer. The second tester cut the payer's only node off from its peers for 6 s, and finalized 12 equal runs through another in the first 3 s.
+Until its lease lapsed the node said `unknown_transfer`, so all 300 rows were called `finalized` and 295 to 299 were paid. With both nodes named, all were paid.
+No fix was tried. The node could be made to pass a fresh read first, or a row could be flagged if its block was finalized before it was signed.
+
+By reading, a node that has just pruned a block answers `finalized` without the transfer's fields, and that too counts as not sent. To count it as sent would let a liar keep a payer signing for ever.

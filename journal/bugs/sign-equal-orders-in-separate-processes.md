@@ -11,7 +11,7 @@
 **What failed.** The same case then made 119 of 120. No node knows a transfer that is signed and not yet sent, so overlapping processes, offline signers and transfers that start later can still collide. Payrolls [ask for a batch at a time](payroll-equal-rows-of-an-earlier-run.md).
 A wider scatter would only be rarer, and would take time from the request. A random fee costs the payer money, and a random memo changes what was asked for. A whole fix needs a nonce in the transfer, and so a new version of the rules.
 
-**Cost.** One more call to each node for such an order. One that hangs or is busy costs up to 1.5 s, and signing fails if [no node answers for a minute](payroll-equal-rows-of-an-earlier-run.md).
+**Cost.** One more call to each node for such an order. One that hangs or is busy costs up to 1.5 s, and signing fails if [no node answers in time](payroll-equal-rows-of-an-earlier-run.md).
 A model that tested this found that it cost that twice, since the payment then went to it first. It no longer does: `TestANodeThatFreezesAsAnOrderIsSignedIsNotAskedFirstToPayIt`, and the SDK's test of that name.
 
 **Tests.** `TestALaterProcessDoesNotSignATransferThatWasSentBefore`, and the SDK's "a transfer that an earlier process has sent is not signed as a new payment".

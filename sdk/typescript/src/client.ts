@@ -28,7 +28,7 @@ import { Verifier } from "./receipt/verifier.js";
 import { refund, type RefundOptions, type RefundOutcome } from "./refund.js";
 import { formatRequest, parseRequest, type PaymentRequest } from "./request.js";
 import { lookup, search, type Found, type SearchOptions } from "./search.js";
-import { earliestMs, wereSent } from "./sent.js";
+import { wereSent } from "./sent.js";
 import { settle, TIMEOUT_MS_DEFAULT, type Outcome, type SettleOptions } from "./settle.js";
 import { awaitPayment, ISSUED_EARLY_MS, type AwaitOptions, type RequestOutcome } from "./till.js";
 import { Deadline, giveWay } from "./time.js";
@@ -123,7 +123,7 @@ export class Client {
    * sent. Calls whose `save` keeps one place pay once between them, whether they follow a crash or run at the same time.
    */
   async pay(signer: Signer, order: Order | BundleOrder | string, options: PayOptions = {}): Promise<Outcome> {
-    const transfer = await this.sign(signer, order, options.signal);
+    const transfer = (await this.#signNew(signer, [order], options.signal, options.timeoutMs))[0]!;
     const chainId = this.#nodes.chainId!;
     const id = checkTransfer(chainId, transfer); // A bundle that lacks a cosigner must not be saved.
     const saved = (await options.save?.({ ...transfer }, id)) as Transfer | undefined;
@@ -149,7 +149,7 @@ export class Client {
     options: PayAllOptions,
   ): Promise<Totals> {
     ensure(typeof options?.save === "function", "give payAll a save, without which a crash would pay twice");
-    const sign = (batch: Order[]) => this.#signNew(signer, batch, options.signal);
+    const sign = (batch: Order[]) => this.#signNew(signer, batch, options.signal, options.timeoutMs);
     return new Payroll(this.#nodes, this.verifier, sign, options).pay(orders);
   }
 
@@ -159,7 +159,7 @@ export class Client {
    *
    * Only the expiry tells apart equal orders that have one reference. So separate processes can still make the same transfer,
    * if each signs before the other has sent. Give such payments their own references or memos. If such an order ends at a fixed
-   * time that has not passed, the nodes are asked whether its transfer was sent before, and it throws if none will say for a minute.
+   * time, the nodes are asked whether its transfer was sent before, and it throws if none will say for a minute.
    */
   async sign(signer: Signer, order: Order | BundleOrder | string, signal?: AbortSignal): Promise<Transfer> {
     return (await this.#signNew(signer, [order], signal))[0]!;
@@ -193,16 +193,18 @@ export class Client {
   }
 
   /** Signs each order again for as long as an earlier process is found to have sent that very transfer. */
-  async #signNew(signer: Signer, orders: (Order | BundleOrder | string)[], signal?: AbortSignal): Promise<Transfer[]> {
+  async #signNew(
+    signer: Signer,
+    orders: (Order | BundleOrder | string)[],
+    signal?: AbortSignal,
+    timeoutMs?: number,
+  ): Promise<Transfer[]> {
     const transfers = await this.#signAll(signer, orders, signal);
     const chainId = this.#nodes.chainId!;
     const idOf = (i: number) => transferId(chainId, transfers[i]!);
     let doubted = [...orders.keys()].filter((i) => hasFewIds(orderOf(chainId, orders[i]!)));
     while (doubted.length > 0) {
-      const nowMs = await earliestMs(this.#nodes, signal);
-      doubted = doubted.filter((i) => !(transfers[i]!.expires_at_ms < nowMs));
-      if (doubted.length === 0) break;
-      const sent = await wereSent(this.#nodes, doubted.map(idOf), signal);
+      const sent = await wereSent(this.#nodes, doubted.map(idOf), signal, timeoutMs);
       if (sent.size === 0) break;
       doubted = doubted.filter((i) => sent.has(idOf(i)));
       const again = await this.#signAll(

@@ -10,16 +10,17 @@ import { checkTransfer } from "./transfer.js";
 const CALLS_MAX = 125;
 /** How long a node has for a batch's ids, if others have answered for them all. */
 const PATIENCE_MS = 4500;
-/** How long the asking goes on while no more ids are answered for. */
+/** How long the asking goes on while no more ids are answered for, unless the caller allows longer. */
 const TIMEOUT_MS = 60_000;
 
 /**
  * Returns the ids that a node already holds a transfer of. No liar can pretend to, since it must show the signature. It throws
  * unless some node answers for each, with a status or `unknown_transfer`. No other refusal says that it was not sent.
  */
-export async function wereSent(nodes: Nodes, ids: string[], signal?: AbortSignal): Promise<Set<string>> {
+export async function wereSent(nodes: Nodes, ids: string[], signal?: AbortSignal, timeoutMs = 0): Promise<Set<string>> {
+  const limitMs = Math.max(TIMEOUT_MS, timeoutMs);
   const [heard, held, beganMs] = [new Set<string>(), new Set<string>(), performance.now()];
-  const [all, unheard] = [new Deadline(TIMEOUT_MS, signal), new Deadline(Infinity)];
+  const [all, unheard] = [new Deadline(limitMs, signal), new Deadline(Infinity)];
   const [ended, allHeard] = [all.passed, unheard.passed];
 
   const ask = async (node: Node, id: string, signal: AbortSignal): Promise<void> => {
@@ -27,7 +28,7 @@ export async function wereSent(nodes: Nodes, ids: string[], signal?: AbortSignal
       if (!hasCode(error, "unknown_transfer")) throw error;
     });
     if (!heard.has(id) && !all.signal.aborted) {
-      all.reset(TIMEOUT_MS);
+      all.reset(limitMs);
       if (heard.add(id).size === ids.length) unheard.end();
     }
     if (claim && shows(nodes.chainId!, claim, id) && held.add(id).size === ids.length) all.end();
@@ -93,9 +94,4 @@ function shows(chainId: string, { transfer }: TransferStatus, id: string): boole
   } catch {
     return false;
   }
-}
-
-/** The time by this machine's clock, or by a node's if that is earlier. */
-export async function earliestMs(nodes: Nodes, signal?: AbortSignal): Promise<number> {
-  return Math.min(Date.now(), ...(await nodes.ranked(signal)).map(({ status }) => status?.time_ms || Infinity));
 }

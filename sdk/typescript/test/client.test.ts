@@ -456,15 +456,25 @@ test("a payroll saves no row that may have been sent until a node has answered, 
   const save = () => Promise.reject(new Error("seen"));
   const pay = (terms: object) =>
     during(client.payAll(signer, [{ ...order, reference: "06".repeat(16), ...terms }], { save }));
-  for (const expiresMs of [undefined, Date.now() + 360_000, Date.now() + 1]) {
+  for (const expiresMs of [undefined, Date.now() + 360_000]) {
     await during(wait(2000));
     await assert.rejects(pay({ expiresMs }), /seen/);
   }
-  await assert.rejects(pay({ startMs: 0 }), /sent nothing from row 0 on: http:..cut/);
+  for (const terms of [{ startMs: 0 }, { expiresMs: Date.now() - 1000 }]) {
+    await assert.rejects(pay(terms), /sent nothing from row 0 on: http:..cut/);
+  }
   const { signal } = new Deadline(500);
   const saved = t.mock.fn(save);
   await during(client.payAll(signer, [{ ...order, reference: "07".repeat(16), startMs: 0 }], { save: saved, signal }));
   assert.equal(saved.mock.callCount(), 0);
+});
+
+test("the nodes are asked whether a transfer was sent for all of a longer timeout", async (t) => {
+  const during = virtualTime(t);
+  const { client } = connect({ cut: { answer: refuse("syncing") } });
+  const [sale, beganMs] = [{ ...order, reference: "08".repeat(16), startMs: 0 }, Date.now()];
+  await assert.rejects(during(client.pay(signer, sale, { timeoutMs: 90_000 })), /http:..cut/);
+  assert.ok(Date.now() - beganMs >= 90_000);
 });
 
 test("a node that freezes as an order is signed is not asked first to pay it", async (t) => {
