@@ -35,7 +35,7 @@ The SDK's are "a payroll signs no transfer that an earlier process has sent, and
 **Cost.** Each such row is one call to every node, so a node's limit of 2,000 calls a second paces such a payroll. A stuck node costs 1.5 s a batch.
 If every node is syncing for all of that time, such an order fails unsent, where it used to wait to be sent.
 So does the rerun of a payroll that was saved and paid, which used to get its outcomes at once. A `save` cannot be read without being offered transfers to keep, so they must be checked first.
-A row that has expired costs a call to every node for each of its eight attempts.
+A row that has expired costs a call to every node for each of its eight attempts. The 8,000 rows at 200 ms were all paid in time: in 21 s, or 36 s on a busy machine, against 5 to 7 s before any asking. Rows that do expire slow those behind them.
 
 **What is left.** If one node wrongly says that it does not know a transfer, and the only one that holds it is too slow, the row goes unchecked: `TestKnownIssueAPayrollMayShareATransferThatOnlyASlowNodeHolds`.
 To wait for every node would let one that is stuck stop all such payments.
