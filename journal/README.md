@@ -169,6 +169,7 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [promises-at-e175370b](promises-at-e175370b.md): a stricter check, on default settings.
 - [promises-at-0fd347ad](promises-at-0fd347ad.md): the same, after the first fixes.
 - [promises-at-f87229b5](promises-at-f87229b5.md): the same after the second fixes, with the long runs.
+- [promises-at-de7674e4](promises-at-de7674e4.md): both checks, after the fourth fixes.
 - [promises-of-the-newer-parts](promises-of-the-newer-parts.md): what the list lacks, and untried leads.
 
 ## What did reviews and attacks find?

@@ -43,6 +43,7 @@ and the 126 Go tests whose names are gone. No file in `scenarios/` had a limit, 
 | The audit's nodes | They run with `GOMAXPROCS=2`, so fewer races can show | Nothing else keeps their write buffers small enough to flush under the day's load |
 | Property tests in CI | They draw the same cases on each run | A failure in CI must be repeatable. A plain `go test` draws new ones |
 | `.ci/guide` | Its limit is 15 minutes, and was 180 s | It guards only against a hang, and covers a build and two installs |
+| Guards against a hang | Those of CI's steps, and three in tests, are 20 to 75 minutes | [A slow host](bugs/ci-ran-out-of-time.md) tripped four of them. None is a limit on the product |
 
 ## The rest
 

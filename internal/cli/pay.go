@@ -266,7 +266,7 @@ func signWithin(ctx context.Context, nodes *client.Client, key client.Key, order
 	defer cancel()
 	transfer, err := nodes.Sign(ctx, key, order)
 	if *left -= time.Since(began); ctx.Err() != nil {
-		return ledger.Transfer{}, unfinished(cmp.Or(err, ctx.Err()))
+		return ledger.Transfer{}, advising(cmp.Or(err, ctx.Err()), "Run the same command again, with a longer --timeout if the nodes are slow")
 	}
 	return transfer, err
 }

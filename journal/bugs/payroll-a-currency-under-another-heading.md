@@ -31,6 +31,6 @@ A date or a salary does not, nor does a code that is also a word and is not in c
 
 ## What is left (open)
 
-A third model found that `in cents`, `EUR cents` and `¢` beside `Amount (DEV)` still passed. They are now refused, under the same test.
+A third model found that `in cents`, `EUR cents` and `¢` beside `Amount (DEV)` still passed. They are now refused, under the same test. The first mend also refused `Adolescents`, as a fourth found, so only whole words count.
 No list of words covers every note: `EUR/month` under `Unit` is ignored, and so is `DEV` under `Currency unit` with `--unit minor`. `TestKnownIssueAnUnusualNoteOfAnotherUnitIsIgnored` shows it.
 `Currency code` = `DEV` beside `Account currency` = `EUR` is refused for nothing, with advice to rename the column.

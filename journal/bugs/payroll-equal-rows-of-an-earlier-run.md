@@ -45,3 +45,5 @@ Until its lease lapsed the node said `unknown_transfer`, so all 300 rows were ca
 No fix was tried. The node could be made to pass a fresh read first, or a row could be flagged if its block was finalized before it was signed.
 
 By reading, a node that has just pruned a block answers `finalized` without the transfer's fields, and that too counts as not sent. To count it as sent would let a liar keep a payer signing for ever.
+
+A model that tested the last mend found no false verdict. It found one more cost: if each call takes 2.6 s, `pay --request --timeout 5s` never gets as far as sending. The message now advises a longer timeout.

@@ -196,7 +196,9 @@ func TestAUnitsColumnRefusesOnlyWhatNamesOtherMoneyOrAnotherScale(t *testing.T) 
 			"Amount;CurrencyIsoCode\n@A;12;EUR": true, "Amount;Currency code\n@A;12;978": true, "Amount;Unit\n@A;12;ALL": true,
 			"Amount;Currency name\n@A;12;Zloty": true, "Amount;Currency;Payment currency\n@A;12;LAR;EUR": true,
 			"Amount (LAR);Unit\n@A;12;in cents": true, "Amount (LAR);Unit\n@A;12;¢": true, "Amount;Unit\n@A;12;cents (EUR)": true,
+			"Amount (LAR);Unit\n@A;12;euro cent": true, "Amount;Unit\n@A;12;in pence": true, "Amount;Unit\n@A;12;in minor units": true,
 
+			"Amount;Unit\n@A;12;Adolescents": false, "Amount;Unit\n@A;12;St Vincents": false,
 			"Amount;Unit\n@A;12;All": false, "Amount;Unit name\n@A;12;Top": false, "Amount;Unit\n@A;12;Minor injuries": false,
 			"Amount;Unit\n@A;12;LAR": false, "Amount;Unit\n@A;12;units": false, "Amount;Curr. salary\n@A;12;300": false,
 			"Amount;Valuta\n@A;12;09.01.2027": false, "Amount;Currency code\n@A;12;-": false,
@@ -207,6 +209,7 @@ func TestAUnitsColumnRefusesOnlyWhatNamesOtherMoneyOrAnotherScale(t *testing.T) 
 			"Amount;Unit\n@A;1200;LAR": true, "Amount;Unit\n@A;1200;EUR cents": true, "Amount;Currency;Unit\n@A;1200;LAR;€": true,
 
 			"Amount;Unit\n@A;12 LAR;LAR": false, "Amount;Currency code\n@A;1200;LAR": false, "Amount;Unit\n@A;1200;LAR cents": false,
+			"Amount;Unit\n@A;1200;in cents": false,
 		},
 	} {
 		for text, refused := range cases {

@@ -13,7 +13,7 @@ import (
 
 var (
 	currencyWords = []string{"ccy", "cur", "curr", "devise", "divisa", "moeda", "moneda", "valuta", "waluta", "währung", "валюта", "通貨", "币种"}
-	minorWords    = []string{minor, "cent", "cents", "penny", "pence"}
+	centWords     = []string{"cent", "cents", "penny", "pence"}
 	moneyNames    = []string{
 		"euro", "dollar", "pound", "sterling", "franc", "yen", "yuan", "rupee", "peso", "krona", "kronor", "krone", "kroner",
 		"cent", "bitcoin", "btc", "eth", "usdc", "usdt",
@@ -66,9 +66,13 @@ func namesMoney(cell string) bool {
 
 // namesMinor is true of "cents" and "minor units", and not of "Minor injuries".
 func (a Amounts) namesMinor(cell string) bool {
-	words := slices.DeleteFunc(sheet.Words(cell), func(word string) bool { return a.isCurrency(word) || word == "unit" || word == "units" })
-	return len(words) == 1 && slices.Contains(minorWords, words[0])
+	words := slices.DeleteFunc(sheet.Words(cell), func(word string) bool {
+		return a.isCurrency(word) || word == "in" || word == "unit" || word == "units"
+	})
+	return len(words) == 1 && (words[0] == minor || saysCents(words[0]))
 }
+
+func saysCents(word string) bool { return slices.Contains(centWords, word) }
 
 // contradicts reports whether a row's cell in that column is at odds with the unit in which its amount would be read.
 func (l layout) contradicts(c unitColumn, cells sheet.Row) bool {
@@ -78,7 +82,7 @@ func (l layout) contradicts(c unitColumn, cells sheet.Row) bool {
 	switch {
 	case l.namesMinor(cell):
 		return !readsMinor
-	case c.plain && !readsMinor && (sheet.Mentions("cents")(cell) || strings.Contains(cell, "¢")):
+	case c.plain && !readsMinor && (slices.ContainsFunc(sheet.Words(cell), saysCents) || strings.Contains(cell, "¢")):
 		return true
 	case l.isCurrency(cell): // Minor units are of that currency too, but are not that unit.
 		return !c.currency && readsMinor && l.Currency.Decimals > 0
