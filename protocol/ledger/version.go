@@ -21,9 +21,11 @@ const (
 	// Version3 burns an offender's stake only as far as others offended too, and ends suspension.
 	// It also brings bundles, and larger blocks.
 	Version3
+	// Version4 is not released yet, so its rules may still change.
+	Version4
 
-	// NewestVersion is the last that this program knows. The TypeScript SDK repeats it in receipt/trust.ts.
-	NewestVersion = Version3
+	// NewestVersion is the last that this program knows. The TypeScript SDK repeats it in rules.ts.
+	NewestVersion = Version4
 )
 
 // Number is the version as people count it, from 1.

@@ -26,7 +26,7 @@ func TestAnAccountsBlocksComeInOrderFromBothIndexes(t *testing.T) {
 			chain = chain[:len(chain)-1]
 		}
 		// Only the header says how large a block is. Some stretches have none that is dense.
-		header := ledger.Header{Height: first + uint64(len(chain)), Version: ledger.NewestVersion - ledger.Version(random.IntN(4)/3)}
+		header := ledger.Header{Height: first + uint64(len(chain)), Version: []ledger.Version{ledger.NewestVersion, ledger.Version2}[random.IntN(4)/3]}
 		header.TransferCount = uint32(denseTransfersMin - random.IntN(2) - len(chain)/100%2)
 		paid := ledger.Transfer{Payer: ledger.Address{byte(random.IntN(accounts))}, Payee: ledger.Address{byte(random.IntN(3))}}
 		block := Indexed{

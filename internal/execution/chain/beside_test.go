@@ -121,7 +121,7 @@ func TestAPayloadThatRepeatsOneOfItsUncommittedParentsTransfersIsRefused(t *test
 	}
 }
 
-func TestVersion3HasBlocksOf65536AndEarlierOnesOf16384(t *testing.T) {
+func TestTheNewestRulesHaveBlocksOf65536AndVersion2Of16384(t *testing.T) {
 	t.Parallel()
 	net, settings := chaintest.NewNetwork(t), chaintest.ThresholdAt(1)
 	maker, taker := net.Node(settings, vouch), net.Node(settings, vouch)
@@ -131,7 +131,7 @@ func TestVersion3HasBlocksOf65536AndEarlierOnesOf16384(t *testing.T) {
 		transfers[i].Amount = ledger.Amount(i + 1)
 	}
 	blocks := []*ledger.Block{terminal}
-	for _, version := range []ledger.Version{ledger.NewestVersion - 1, ledger.NewestVersion} {
+	for _, version := range []ledger.Version{ledger.Version2, ledger.NewestVersion} {
 		request := payloadOn(chaintest.Last(blocks), transfers)
 		request.Version = version
 		block, err := maker.Build(request)
@@ -143,7 +143,7 @@ func TestVersion3HasBlocksOf65536AndEarlierOnesOf16384(t *testing.T) {
 	}
 	large := chaintest.Last(blocks)
 	taker.Take(blocks[:2]...)
-	if err := taker.Import(chaintest.Altered(large, func(b *ledger.Block) { b.Header.Version-- })); !errors.Is(err, ledger.ErrWrongBody) {
+	if err := taker.Import(chaintest.Altered(large, func(b *ledger.Block) { b.Header.Version = ledger.Version2 })); !errors.Is(err, ledger.ErrWrongBody) {
 		t.Fatalf("as version 2, the large block gives %v", err)
 	}
 	taker.Take(large)

@@ -19,7 +19,7 @@ func (s *Server) runRoute() route {
 		summary: "Read finalized blocks, with proof",
 		details: "Consecutive finalized blocks, whole, and a proof that the last is final. A reader who checks them " +
 			"knows that no entry was invented or left out. There are none if from is not final yet. " +
-			"Blocks of version 3 go only to a reader who says that it knows those rules, by Accept: */*; rules=3.",
+			"From version 3 on, a block goes only to a reader who says that it knows its rules, as by Accept: */*; rules=4.",
 		parameters: []parameter{
 			{name: "from", in: "query", pattern: "^(finalized|[0-9]{1,19})$", example: "1",
 				details: "The first height, or finalized (the default) for the newest block."},

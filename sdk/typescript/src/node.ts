@@ -2,10 +2,9 @@ import { concatBytes } from "@noble/hashes/utils.js";
 import type { Problem, Status } from "./api.js";
 import { CutShortError, ensure, NodeError } from "./errors.js";
 import { Refusals } from "./overload.js";
+import { ACCEPT_RULES } from "./rules.js";
 import { Deadline, timedOut } from "./time.js";
 
-/** A node gives no block of later rules than its reader names. receipt/trust.ts has the same number. */
-export const ACCEPT_RULES = "*/*; rules=3";
 /** How long a node has to answer, beyond any wait that it was asked for. */
 export const ANSWER_TIMEOUT_MS = 5000;
 /** Lets a large answer arrive over a slow line. Other nodes must be asked meanwhile. */

@@ -358,7 +358,7 @@ export interface paths {
         };
         /**
          * Read finalized blocks, with proof
-         * @description Consecutive finalized blocks, whole, and a proof that the last is final. A reader who checks them knows that no entry was invented or left out. There are none if from is not final yet. Blocks of version 3 go only to a reader who says that it knows those rules, by Accept: *\/*; rules=3.
+         * @description Consecutive finalized blocks, whole, and a proof that the last is final. A reader who checks them knows that no entry was invented or left out. There are none if from is not final yet. From version 3 on, a block goes only to a reader who says that it knows its rules, as by Accept: *\/*; rules=4.
          */
         get: operations["getLedger"];
         put?: never;

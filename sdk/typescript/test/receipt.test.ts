@@ -228,7 +228,7 @@ test("a genesis that names a version has its own id, and its fee waits for a pay
   const verifier = start({}, under(3));
   await verifier.ready();
   assert.equal(verifier.minFee, 25n);
-  await assert.rejects(start({}, under(4)).ready(), { name: "NewerRulesError", message: /version 4/ });
+  await assert.rejects(start({}, under(5)).ready(), { name: "NewerRulesError", message: /version 5/ });
 });
 
 test("the proof that the fee has fallen outlasts the process", async () => {
@@ -256,6 +256,6 @@ test("a verifier proves that the fee has fallen, and stops at rules that it does
   assert.equal(verifier.minFee, 3n);
 
   const later = start({ store: storeOf(receipts.unknown_rules_checkpoint) });
-  await assert.rejects(later.ready(), { name: "NewerRulesError", message: /version 4/ });
+  await assert.rejects(later.ready(), { name: "NewerRulesError", message: /version 5/ });
   await assert.rejects(later.verify(nodeWith(), newest), { name: "NewerRulesError" });
 });

@@ -70,7 +70,7 @@ export class Merchants {
   #readLedger(random) {
     const from = random.between(1, this.#finalizedHeight + 2);
     const query = Object.entries({ from, limit: 2 });
-    return this.recorder.call(random.pick(this.devnet.upgraded), "/v1/ledger", { query, from, accept: "*/*; rules=3" });
+    return this.recorder.call(random.pick(this.devnet.upgraded), "/v1/ledger", { query, from, accept: "*/*; rules=4" });
   }
 
   #explore(random) {

@@ -318,7 +318,7 @@ func (v *visit) warnsWithRemedies() {
 		c.KeyFaults = []rest.KeyFault{{Fault: rest.KeySilent, Keys: 2, Detail: "<i>ab12</i>", Remedy: "stop one node"}}
 	}))
 	v.awaitText("#warnings", "newer network file.*2 validator keys.*<i>ab12</i>.*Stop one node.*"+
-		`20\.0% of the stake is suspended.*start their nodes.*Version 4 of the rules is coming.*2027-01-15`)
+		`20\.0% of the stake is suspended.*start their nodes.*Version 5 of the rules is coming.*2027-01-15`)
 	v.awaitText("#warnings code", "^larchmont network install 9-abc --home DIR$")
 	v.inspect("warnings")
 

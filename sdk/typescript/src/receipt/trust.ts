@@ -1,6 +1,7 @@
 import { toHex } from "../bytes.js";
 import { messageOf, NoValidatorsError, OtherEraError, orInvalid, StaleCheckpointError } from "../errors.js";
 import { NewerRulesError } from "../errors.js";
+import { NEWEST_VERSION } from "../rules.js";
 import { decodeCheckpoint, encodeCheckpoint, isAfter, nextCheckpoint, type Checkpoint } from "./checkpoint.js";
 import type { Finality } from "./finality.js";
 import { beaconIdOf, beaconOf, firstValidatorsOf, type NetworkFile } from "./network.js";
@@ -9,8 +10,6 @@ const REMEDY =
   "take a new one with `larchmont receipt checkpoint --network FILE --node URL`, from a node that you trust";
 /** How many checked finalizations are remembered, so that a block's receipts cost one pairing. */
 const FINALIZATIONS_MAX = 64;
-/** The last version of the rules that this library knows. */
-export const NEWEST_VERSION = 3;
 export const WARN_EVERY_MS = 60 * 60_000;
 const SAVES_PER_LIFETIME = 64;
 

@@ -8,7 +8,8 @@ import { bare, transferId } from "../transfer.js";
 import type { LedgerHeader } from "./header.js";
 import { chainIdOf, unambiguous, type NetworkFile } from "./network.js";
 import { ancestorLeaf, Ancestry, openBlockProof, openReceipt, replaceEnd, type BlockProof } from "./proof.js";
-import { NEWEST_VERSION, Trust, WARN_EVERY_MS, type VerifierOptions } from "./trust.js";
+import { NEWEST_VERSION } from "../rules.js";
+import { Trust, WARN_EVERY_MS, type VerifierOptions } from "./trust.js";
 
 /** About the shortest that an era can be. */
 const FOLLOW_EVERY_MS = 30_000;

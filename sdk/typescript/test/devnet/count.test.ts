@@ -114,14 +114,14 @@ test("no liar hides or invents an entry, or makes a client read blocks", limit, 
 
 test("a client warns once while a node gives notice of rules that it does not know", limit, async () => {
   for (const [version, wanted] of [
-    [3, 0],
-    [4, 1],
+    [4, 0],
+    [5, 1],
   ]) {
     const warnings: string[] = [];
     const noticing: typeof fetch = async (url) =>
       Response.json({ ...((await (await fetch(url)).json()) as object), notice: { version, at_ms: 0 } });
     const options = { nodes: [node.url, node.url], network: devnet.network, fetch: noticing };
     await new Client({ ...options, onNotice: (warning) => warnings.push(warning) }).status();
-    assert.equal(warnings.filter((warning) => /version 4 .* 1970-01-01/.test(warning)).length, wanted);
+    assert.equal(warnings.filter((warning) => /version 5 .* 1970-01-01/.test(warning)).length, wanted);
   }
 });

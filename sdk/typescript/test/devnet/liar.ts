@@ -6,7 +6,7 @@ import type { AddressInfo } from "node:net";
 import { text } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
 import { decodeAddress, transferId } from "../../src/index.js";
-import { ACCEPT_RULES } from "../../src/node.js";
+import { ACCEPT_RULES } from "../../src/rules.js";
 import { LEDGER_HEADER_BYTES } from "../../src/receipt/header.js";
 
 /** Returns numbers from 0 up to 1, the same ones for the same seed. */
