@@ -46,6 +46,7 @@ func rootCommand() *cobra.Command {
 		simulateCommand(),
 		checkCommand(),
 		modelcheckCommand(),
+		awaitQuietCommand(),
 	)
 	return root
 }

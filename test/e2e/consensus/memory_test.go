@@ -28,7 +28,7 @@ import (
 func TestOneByteFramesFromManySubnetsLeaveANodeWithinItsMemory(t *testing.T) {
 	t.Parallel()
 	t.Run("on the smallest machine", func(t *testing.T) { sendOneByteFrames(t, "GOMAXPROCS=2") })
-	t.Run("on this machine", func(t *testing.T) { sendOneByteFrames(t) })
+	t.Run("on the largest", func(t *testing.T) { sendOneByteFrames(t, "GOMAXPROCS=32") })
 }
 
 func sendOneByteFrames(t *testing.T, environment ...string) {

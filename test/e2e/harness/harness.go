@@ -29,6 +29,10 @@ func Main(m *testing.M) {
 	}
 	defer func() { _ = os.RemoveAll(dir) }()
 	program = build(dir, "larchmont")
+	// A node sizes its budgets by its cores, so without this each machine would test another configuration.
+	if err := os.Setenv("GOMAXPROCS", "4"); err != nil {
+		panic(err)
+	}
 	m.Run()
 }
 
