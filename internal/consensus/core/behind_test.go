@@ -18,25 +18,24 @@ func (b *bench) missedRounds(parent *beacon.Block, from beacon.Slot, count int) 
 
 func TestOnlyAFinalizationManyRoundsAndSlotsAheadStopsFetchesByHash(t *testing.T) {
 	for name, c := range map[string]struct {
-		from            beacon.Slot
-		rounds, fillers int
-		statement       func(*beacon.Block) beacon.Statement
-		want            Gap
+		from           beacon.Slot
+		rounds, rivals int
+		statement      func(*beacon.Block) beacon.Statement
+		want           Gap
 	}{
-		"a few rounds":                   {2, gapRoundsMin - 1, 0, finalize, Gap{}},
-		"a short gap":                    {2, farSlots, 0, finalize, Gap{Rounds: farSlots}},
-		"a long gap":                     {2, farSlots + 1, 0, finalize, Gap{Rounds: farSlots + 1, Far: true}},
-		"one beside fillers of its own":  {2, 40, 39, finalize, Gap{Rounds: 40, Far: true}},
-		"one that is only notarized":     {2, 40, 0, notarize, Gap{}},
-		"the first rounds after a stall": {100, gapRoundsMin - 1, 0, finalize, Gap{}},
+		"a few rounds": {2, gapRoundsMin - 1, 0, finalize, Gap{}},
+		"a short gap":  {2, farSlots, 0, finalize, Gap{Rounds: farSlots}},
+		"a long gap":   {2, farSlots + 1, 0, finalize, Gap{Rounds: farSlots + 1, Far: true}},
+		"one beside late blocks of its own round": {2, 40, 39, finalize, Gap{Rounds: 40, Far: true}},
+		"one that is only notarized":              {2, 40, 0, notarize, Gap{}},
+		"the first rounds after a stall":          {100, gapRoundsMin - 1, 0, finalize, Gap{}},
 	} {
 		b := newBench(t)
 		own := b.opener(b.genesis, 1)
 		b.receive(own)
 		chain := b.missedRounds(own, c.from, c.rounds)
-		for range c.fillers {
-			own = b.block(own, own.Header.Slot+1)
-			b.offer(own, Fetched)
+		for i := range c.rivals {
+			b.offer(b.opener(b.genesis, beacon.Slot(2+i), ranked(beacon.Rank(2+i))), Fetched)
 		}
 		fetches := actions[Fetch](b.vote(certificate(c.statement(chain[len(chain)-1]))))
 		if got := b.core.Gap(); got != c.want || (len(fetches) == 0) != c.want.Far {

@@ -20,19 +20,20 @@ func TestABlockThatBreaksARuleIsRefusedAndNotSaved(t *testing.T) {
 		spoil func(block, parent, rival *beacon.Block)
 		want  string
 	}{
-		"height":               {func(x, _, _ *beacon.Block) { x.Header.Height++ }, doesNotFollow},
-		"position":             {func(x, _, _ *beacon.Block) { x.Header.Position.Round++ }, doesNotFollow},
-		"state root":           {func(x, _, _ *beacon.Block) { x.Header.StateRoot[0]++ }, doesNotFollow},
-		"boundary":             {func(x, _, _ *beacon.Block) { x.Header.Boundary.NextSet[0]++ }, doesNotFollow},
-		"too soon":             {func(x, p, _ *beacon.Block) { x.Header.Slot, x.Header.TurnInSlot = p.Header.Slot, 2 }, "less than 3 turns"},
-		"rank":                 {func(x, _, _ *beacon.Block) { x.Header.Rank = 64 }, "less than 66 turns"},
-		"proposer":             {func(x, _, _ *beacon.Block) { x.Header.Proposer[0] = (x.Header.Proposer[0] + 1) % validators }, "another validator's"},
-		"a filler in mid-slot": {func(x, _, _ *beacon.Block) { x.Header.Rank, x.Header.TurnInSlot = 0, 1 }, "must begin a slot"},
-		"no payload":           {func(x, _, _ *beacon.Block) { x.Payloads = nil }, "no payload"},
-		"work block":           {func(x, _, _ *beacon.Block) { x.Payload().Header.Kind = ledger.KindWork }, "not a staked block"},
-		"payload gap":          {func(x, _, _ *beacon.Block) { x.Payload().Header.Parent[0]++ }, "does not extend"},
-		"late":                 {func(x, _, _ *beacon.Block) { x.Payload().Header.TimeMs++ }, "not timed"},
-		"theft":                {func(x, _, _ *beacon.Block) { x.Payload().Body.Withdrawals = []ledger.Withdrawal{{Amount: 1}} }, "withdrawals"},
+		"height":             {func(x, _, _ *beacon.Block) { x.Header.Height++ }, doesNotFollow},
+		"position":           {func(x, _, _ *beacon.Block) { x.Header.Position.Round++ }, doesNotFollow},
+		"state root":         {func(x, _, _ *beacon.Block) { x.Header.StateRoot[0]++ }, doesNotFollow},
+		"boundary":           {func(x, _, _ *beacon.Block) { x.Header.Boundary.NextSet[0]++ }, doesNotFollow},
+		"too soon":           {func(x, p, _ *beacon.Block) { x.Header.Slot = p.Header.Slot }, "less than 1 turn"},
+		"no rank":            {func(x, _, _ *beacon.Block) { x.Header.Rank = 0 }, "no rank"},
+		"proposer":           {func(x, _, _ *beacon.Block) { x.Header.Proposer[0] = (x.Header.Proposer[0] + 1) % validators }, "another validator's"},
+		"a here certificate": {func(x, p, _ *beacon.Block) { x.Body.Presence = []beacon.Vote{*certificate(here(p.Header.Position, 2))} }, "here certificate"},
+		"version":            {func(x, _, _ *beacon.Block) { x.Payload().Header.Version-- }, "of the rules"},
+		"no payload":         {func(x, _, _ *beacon.Block) { x.Payloads = nil }, "no payload"},
+		"work block":         {func(x, _, _ *beacon.Block) { x.Payload().Header.Kind = ledger.KindWork }, "not a staked block"},
+		"payload gap":        {func(x, _, _ *beacon.Block) { x.Payload().Header.Parent[0]++ }, "does not extend"},
+		"late":               {func(x, _, _ *beacon.Block) { x.Payload().Header.TimeMs++ }, "not timed"},
+		"theft":              {func(x, _, _ *beacon.Block) { x.Payload().Body.Withdrawals = []ledger.Withdrawal{{Amount: 1}} }, "withdrawals"},
 
 		"a finalization that is not closing":   {func(x, p, _ *beacon.Block) { x.Body.Closings = []beacon.Vote{*certificate(finalize(p))} }, "opens nothing"},
 		"a closing that is a notarization":     {func(x, p, _ *beacon.Block) { x.Body.Closings = []beacon.Vote{*certificate(notarize(p))} }, "opens nothing"},
@@ -92,8 +93,8 @@ func TestTheVerifierPassesNothingForged(t *testing.T) {
 func TestAFutureBlockWaitsForItsSlotAndAnOrphanForItsParent(t *testing.T) {
 	b := newBench(t)
 	x := b.opener(b.genesis, 2)
-	y := b.block(x, 3)
-	z := b.block(y, 4)
+	y := b.opener(x, 3)
+	z := b.opener(y, 4)
 	b.offer(x, Gossiped)
 	b.at(1)
 	b.wantHead(b.genesis)
@@ -133,8 +134,8 @@ func (b *bench) pastBoundary() (boundary, later *beacon.Block) {
 	b.receive(x)
 	b.judge(x, ledger.Valid)
 	before := b.opener(b.aged(x, ledger.Valid), 48)
-	boundary = b.block(before, 49)
-	later = b.block(boundary, 50, carrying(certificate(notarize(before))))
+	boundary = b.opener(before, 49)
+	later = b.opener(boundary, 50)
 	for _, block := range []*beacon.Block{before, boundary, later} {
 		b.receive(block)
 		b.judge(block, ledger.Valid)
@@ -158,9 +159,9 @@ func TestAClosingFinalizationMakesOnlyTheBoundaryFinal(t *testing.T) {
 	}
 
 	// A longer fork that leaves out the finalized block cannot open the next era, so it loses.
-	fork := b.block(boundary, 51)
-	b.receive(fork)
-	b.receive(b.block(fork, 52))
+	fork := b.opener(boundary, 51, ranked(2))
+	b.fetched(fork)
+	b.fetched(b.opener(fork, 52))
 	b.wantHead(later)
 	opener := b.block(later, 53, carrying(certificate(finalize(later))))
 	b.receive(opener)
@@ -220,13 +221,14 @@ func TestAnHourWithoutFinalityKeepsNoTransfersAndThenFinalizes(t *testing.T) {
 
 func TestAFloodOfForksAndOrphansIsBoundedAndSparesWhatWasVotedFor(t *testing.T) {
 	b := newBench(t)
-	voted, rival := b.opener(b.genesis, 1), b.opener(b.genesis, 2)
-	head := b.block(rival, 3)
-	for _, block := range []*beacon.Block{voted, rival, head} {
-		b.fetched(block)
+	b.vote(certificate(notarize(b.genesis)))
+	b.at(3)
+	voted, head := b.opener(b.genesis, 1, ranked(2)), b.opener(b.genesis, 2)
+	for _, block := range []*beacon.Block{voted, head} {
+		b.wantSigned(b.fetched(block), notarize(block))
 	}
 	for i := range 1000 {
-		b.offer(b.opener(b.genesis, 1, variant(i+1)), Fetched)
+		b.offer(b.opener(b.genesis, 1, variant(i+1), ranked(3)), Fetched)
 		b.offer(b.block(b.block(head, 4, variant(i)), 5), Fetched)
 		b.vote(signed(beacon.Statement{Kind: beacon.Notarize, Position: beacon.Position{Round: beacon.Round(i)}, Block: wire.Hash{1}}, 5))
 		b.vote(signed(here(voted.Header.Position, beacon.Slot(i)), 5))
@@ -253,9 +255,8 @@ func TestAMadeUpDepositThatOverflowsTheSetIsRefusedAtTheBoundary(t *testing.T) {
 	b.judge(x, ledger.Invalid)
 
 	x = b.aged(x, ledger.Invalid)
-	boundary := b.block(x, 40)
-	boundary.Header.Slot, boundary.Header.Proposer = 49, b.checkpoint.State.Proposer(b.config.Rules, beacon.Duty{Slot: 49})
-	extending(x.Header.Payload)(boundary)
+	boundary := b.opener(x, 40)
+	boundary.Header.Slot, boundary.Payload().Header.TimeMs = 49, b.config.Clock.StartMs(49)
 	commit(boundary)
 	if out := b.receive(boundary); out.Refused == nil || !strings.Contains(out.Refused.Error(), "2^64") {
 		t.Errorf("got %v, want a refusal of the set", out.Refused)
@@ -267,7 +268,7 @@ func TestOneProposersOrphansCrowdOutNeitherOthersBlocksNorCertifiedFetches(t *te
 	parent := b.opener(b.genesis, 3)
 	b.at(4)
 	for i := range heldMax {
-		b.offer(b.block(b.opener(b.genesis, 1, variant(i)), 2), Fetched)
+		b.offer(b.block(b.opener(b.genesis, 1, variant(i)), 2, ranked(2)), Fetched)
 	}
 	b.vote(certificate(notarize(parent)))
 	if fetches := actions[Fetch](b.at(5)); fetches[0].Block != parent.Header.Hash() {

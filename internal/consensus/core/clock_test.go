@@ -144,6 +144,9 @@ func TestABootWithAFastClockLeavesNoMark(t *testing.T) {
 
 func TestBlocksProposedAheadOfTimeBarOnlyTheirOwnSlots(t *testing.T) {
 	b := newBench(t)
+	b.hostAll()
+	b.config.Keys = b.core.config.Keys
+	b.vote(certificate(notarize(b.genesis)))
 	// publish carries out the proposals of some slots, and returns those slots.
 	publish := func(from, until beacon.Slot) (slots []beacon.Slot) {
 		over(from, until, func(slot beacon.Slot) Output {
@@ -190,6 +193,8 @@ func TestTheRecordOfProposalsStaysBoundedAndForgetsNone(t *testing.T) {
 
 func TestABlockThatWasBeingBuiltAtAJumpIsWithheld(t *testing.T) {
 	b := newBench(t)
+	b.vote(certificate(notarize(b.genesis)))
+	b.hostAll()
 	var proposals []Propose
 	for slot := beacon.Slot(1); len(proposals) == 0; slot++ {
 		proposals = actions[Propose](b.hearOthers(slot))

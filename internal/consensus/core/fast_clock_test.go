@@ -65,7 +65,8 @@ func TestInAStallANodeThatHearsOnlyLateVotesStillMakesBlocksButDatesThemBack(t *
 		b.restart()
 		b.hostAll()
 		b.step(Surveyed{})
-		proposed := 0
+		b.vote(certificate(notarize(b.genesis)))
+		var proposed []Propose // No build ends, so one rank after another has its turn.
 		for slot := beacon.Slot(20); slot < 40; slot++ {
 			outs := []Output{b.at(slot + lateBy), b.vote(signed(here(b.core.certificates.position, slot), 1, 2, 3))}
 			for _, proposal := range append(actions[Propose](outs[0]), actions[Propose](outs[1])...) {
@@ -73,12 +74,14 @@ func TestInAStallANodeThatHearsOnlyLateVotesStillMakesBlocksButDatesThemBack(t *
 				if barred := (slot + 3).FirstTurn(); proposal.Turn >= barred {
 					t.Fatalf("%d slots late, it proposed for turn %d in slot %d", lateBy, proposal.Turn, slot)
 				}
-				b.offer(must(b.core.Assemble(proposal, bls.Signature{}, nil, wire.Hash{})), Proposed)
-				proposed++
+				proposed = append(proposed, proposal)
 			}
 		}
-		if proposed < 5 {
-			t.Errorf("%d slots late, it made %d blocks in 20 slots", lateBy, proposed)
+		if len(proposed) < 5 {
+			t.Fatalf("%d slots late, it asked for %d blocks in 20 slots", lateBy, len(proposed))
+		}
+		if out := b.offer(must(b.core.Assemble(proposed[len(proposed)-1], bls.Signature{}, nil, wire.Hash{})), Proposed); len(actions[Publish](out)) != 1 {
+			t.Errorf("%d slots late, it keeps its block back: %v", lateBy, out.Refused)
 		}
 	}
 }

@@ -26,6 +26,13 @@ func worstFirst(blocks []*beacon.Block) {
 	})
 }
 
+// outlast doubles the rank of some rivals, and waits until that counts again. Only then do more of its blocks get votes.
+func (b *bench) outlast(rivals []*beacon.Block) {
+	b.offered(rivals[0])
+	b.offered(rivals[1])
+	b.atTurn((b.core.turn+lapTurns)/(2*spellTurns)*2*spellTurns + 2*spellTurns)
+}
+
 // flood has the node fetch forks, and reports whether it deleted a block for them.
 func (b *bench) flood(forks []*beacon.Block, watched *beacon.Block) (deleted bool) {
 	for _, fork := range forks {
@@ -55,9 +62,12 @@ func TestABlockThatWasVotedForStaysUntilTheHeadIsInALaterRound(t *testing.T) {
 			b.at(1)
 			blocks := b.rivals(b.genesis, 1, 1+forks+c.votes)
 			missing, worse, voted := blocks[0], blocks[1:1+forks], blocks[1+forks:]
+			b.outlast(worse)
 			for i, block := range voted {
 				if i >= notarizedMax {
-					b.atTurn(b.core.turn + 1)
+					if b.atTurn(b.core.turn + 1); b.core.turn/spellTurns%2 == 1 {
+						b.atTurn(b.core.turn + spellTurns)
+					}
 				}
 				b.wantSigned(b.offer(block, Fetched), notarize(block))
 			}
@@ -65,7 +75,7 @@ func TestABlockThatWasVotedForStaysUntilTheHeadIsInALaterRound(t *testing.T) {
 				b.vote(certificate(notarize(missing)))
 			}
 			if c.goesOn {
-				b.receive(b.opener(voted[1], 2))
+				b.fetched(b.opener(voted[1], 2))
 			}
 			if c.restarts {
 				b.restart()
@@ -88,17 +98,19 @@ func TestEverBetterOpenersGetOneVoteATurn(t *testing.T) {
 	b.vote(certificate(notarize(b.genesis)))
 	b.at(1)
 	blocks, votes := b.rivals(b.genesis, 1, perTurn*beacon.TurnsPerSlot), 0
+	b.outlast(blocks)
+	began := b.core.turn
 	for i, block := range blocks {
-		b.nowMs = b.config.Clock.TurnStartMs(block.Header.Turn() + beacon.Turn(i/perTurn))
+		b.nowMs = b.config.Clock.TurnStartMs(began + beacon.Turn(i/perTurn))
 		out := b.offer(block, Fetched)
 		if votes += len(actions[Sign](out)); i == len(blocks)-1 && out.WakeMs > b.config.Clock.TurnStartMs(b.core.turn+1) {
 			t.Error("it does not wake for the next turn")
 		}
 	}
-	if votes > 16 {
+	if votes < beacon.TurnsPerSlot || votes > 16 {
 		t.Fatalf("it cast %d votes in a slot", votes)
 	}
-	b.wantSigned(b.at(2), notarize(blocks[len(blocks)-1]))
+	b.wantSigned(b.at(b.core.slot+1), notarize(blocks[len(blocks)-1]))
 }
 
 // The node repeats a vote that is in its record, so it must keep that block too.
@@ -124,7 +136,7 @@ func TestForksThatMustStayLeaveRoomForOthers(t *testing.T) {
 	}
 	b.offer(b.opener(notarized[0], 2), Fetched)
 	backup := b.early(notarized[1], 2)
-	if b.flood([]*beacon.Block{backup, b.early(notarized[1], 3), b.early(notarized[1], 4), b.block(b.genesis, 3), b.block(b.genesis, 2)}, backup) {
+	if b.flood([]*beacon.Block{backup, b.early(notarized[1], 3), b.early(notarized[1], 4), b.opener(b.genesis, 3, ranked(3)), b.opener(b.genesis, 2, ranked(2))}, backup) {
 		t.Error("a backup's block was deleted for four forks")
 	}
 }
@@ -178,52 +190,6 @@ func TestAnInvalidBlockCannotEscapeItsVerdict(t *testing.T) {
 		}
 		if !voted || b.core.slot > 6 {
 			t.Errorf("with %d forks for each invalid block, the backup has a vote in slot %d: %t", forksEach, b.core.slot, voted)
-		}
-	}
-}
-
-// Each invalid opener stands on a valid filler of its own, and a better one comes while the engine has that filler. A full
-// block takes a whole call, and the engine leaves a fork that is no longer wanted, so no opener ever has its verdict.
-func TestAnInvalidOpenerCannotHideBehindAFullFiller(t *testing.T) {
-	for _, full := range []bool{false, true} {
-		b := newBench(t)
-		x := b.opener(b.genesis, 1, transition)
-		b.receive(x)
-		b.judge(x, ledger.Valid)
-		b.vote(certificate(notarize(x)))
-		b.at(4)
-		var invalid []*beacon.Block
-		fillers := map[wire.Hash]*beacon.Block{}
-		for n := range 400 {
-			filler := b.block(x, 2, variant(n))
-			fillers[filler.Header.Hash()], invalid = filler, append(invalid, b.opener(filler, 3, carrying(certificate(notarize(x)))))
-		}
-		worstFirst(invalid)
-		show := func(opener *beacon.Block) {
-			b.offer(fillers[opener.Header.Parent], Fetched)
-			b.offer(opener, Fetched)
-		}
-		show(invalid[0])
-		backup, voted := b.early(x, 2), false
-		for n := 1; n < len(invalid) && !voted; n++ {
-			b.offer(backup, Fetched)
-			job := b.core.unvalidated()
-			if full {
-				job = job[:1]
-			}
-			b.nowMs += 500
-			show(invalid[n])
-			for _, judged := range job {
-				verdict := ledger.Valid
-				if judged.header.Rank == beacon.FirstRank {
-					verdict = ledger.Invalid
-				}
-				out := b.step(Executed{Block: judged.hash, Verdict: verdict})
-				voted = voted || slices.ContainsFunc(actions[Sign](out), func(s Sign) bool { return s.Statement == notarize(backup) })
-			}
-		}
-		if !voted || b.core.slot > 6 {
-			t.Errorf("full fillers: %t; the backup has a vote in slot %d: %t", full, b.core.slot, voted)
 		}
 	}
 }

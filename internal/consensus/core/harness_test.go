@@ -56,15 +56,13 @@ func newBench(t *testing.T) *bench {
 
 func newBenchWith(t *testing.T, stakes [validators]ledger.Amount) *bench {
 	t.Helper()
-	return newBenchUnder(t, ledger.Version1, stakes)
+	return newBenchUnder(t, ledger.NewestVersion, stakes)
 }
 
 func newBenchUnder(t *testing.T, rules ledger.Version, stakes [validators]ledger.Amount) *bench {
 	t.Helper()
 	genesis := &network.Beacon{TimeMs: genesisMs, Rules: network.DefaultRules()}
-	if genesis.FirstVersion = rules.Number(); rules == ledger.Version1 {
-		genesis.FirstVersion, genesis.SuspensionSlots = 0, 43_200
-	}
+	genesis.FirstVersion = rules.Number()
 	genesis.WithdrawalDelaySlots = registry.SeedsPerDelay * genesis.EpochSlots // So that a seed is taken every 16 rounds.
 	for i, stake := range stakes {
 		genesis.Validators = append(genesis.Validators, network.Validator{Key: bls.PublicKey{byte(i)}, Stake: stake})
@@ -195,16 +193,19 @@ func actions[T Action](out Output) (found []T) {
 
 type blockOption func(*beacon.Block)
 
-// block makes a valid child of parent. It has a payload if its parent has.
+// block makes the first rank's child of parent, without the certificate that it needs. It has a payload if its parent has.
 func (b *bench) block(parent *beacon.Block, slot beacon.Slot, options ...blockOption) *beacon.Block {
 	under := b.maker.tree.nodes[parent.Header.Hash()]
-	block := &beacon.Block{Header: beacon.Header{Parent: under.hash, Slot: slot}}
+	block := &beacon.Block{Header: beacon.Header{Parent: under.hash, Slot: slot, Rank: beacon.FirstRank}}
 	if !parent.Header.Payload.IsZero() {
 		extending(parent.Header.Payload)(block)
 		block.Payload().Body.Withdrawals = under.state.Withdrawals()
 	}
 	for _, option := range options {
 		option(block)
+	}
+	if p := block.Payload(); p != nil {
+		p.Header.Version = under.childVersion(len(block.Body.Closings) > 0)
 	}
 	commit(block)
 	block.Header.Position, _ = b.maker.opened(under, block)
@@ -221,7 +222,7 @@ func (b *bench) block(parent *beacon.Block, slot beacon.Slot, options ...blockOp
 	return block
 }
 
-// opener makes a child that carries the notarization of its parent, which must itself be an opener.
+// opener makes a child that carries the notarization of its parent.
 func (b *bench) opener(parent *beacon.Block, slot beacon.Slot, options ...blockOption) *beacon.Block {
 	return b.block(parent, slot, append([]blockOption{carrying(certificate(notarize(parent)))}, options...)...)
 }
@@ -252,7 +253,7 @@ func commit(block *beacon.Block) {
 
 func carrying(certificate *beacon.Vote) blockOption {
 	return func(block *beacon.Block) {
-		if block.Header.Rank = beacon.FirstRank; certificate.Statement.Kind == beacon.Finalize {
+		if certificate.Statement.Kind == beacon.Finalize {
 			block.Body.Closings = []beacon.Vote{*certificate}
 		} else {
 			block.Notarizations = []beacon.Vote{*certificate}

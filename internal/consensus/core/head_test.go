@@ -23,24 +23,23 @@ func (b *bench) wantExecuted(out Output, want ...*beacon.Block) {
 	}
 }
 
-func TestReachBeatsHeight(t *testing.T) {
+func TestReachBeatsRank(t *testing.T) {
 	b := newBench(t)
-	short, long := b.opener(b.genesis, 1), b.opener(b.genesis, 2)
-	for _, block := range []*beacon.Block{short, long, b.block(long, 3)} {
-		b.fetched(block)
-	}
-	b.wantHead(b.block(long, 3))
-	b.vote(certificate(notarize(short)))
-	b.wantHead(short)
+	backup, first := b.opener(b.genesis, 1, ranked(2)), b.opener(b.genesis, 2)
+	b.fetched(backup)
+	b.fetched(first)
+	b.wantHead(first)
+	b.vote(certificate(notarize(backup)))
+	b.wantHead(backup)
 }
 
 func TestAForkIsExecutedOnlyOnceItWouldWin(t *testing.T) {
 	b := newBench(t)
-	x, y := b.opener(b.genesis, 1, transition), b.opener(b.genesis, 2, transition)
+	x, y := b.opener(b.genesis, 1, transition), b.opener(b.genesis, 2, transition, ranked(2))
 	b.wantExecuted(b.receive(x), x)
 	b.judge(x, ledger.Valid)
 	b.wantExecuted(b.fetched(y))
-	z := b.block(y, 3)
+	z := b.opener(y, 3)
 	b.wantExecuted(b.receive(z), y, z)
 	b.judge(z, ledger.Valid)
 	b.wantHead(x) // The word on z does not stand in for the check of y's terminal block.
@@ -61,7 +60,7 @@ func TestAnEngineErrorIsNoVerdict(t *testing.T) {
 
 func TestAPendingBranchNeitherHidesAnotherNorEndsTheLeaseUntilItIsNotarized(t *testing.T) {
 	b := newBench(t)
-	withheld, known := b.opener(b.genesis, 1, transition), b.opener(b.genesis, 3, transition)
+	withheld, known := b.opener(b.genesis, 1, transition), b.opener(b.genesis, 3, transition, ranked(2))
 	b.receive(withheld)
 	b.judge(withheld, ledger.Syncing)
 	b.wantExecuted(b.receive(b.block(withheld, 2)), withheld)
@@ -115,14 +114,14 @@ func TestFinalityThatOutrunsTheEngineHaltsIfThePayloadProvesInvalid(t *testing.T
 
 func TestMergeCase17EveryBranchInvalidThenAValidOneArrives(t *testing.T) {
 	b := newBench(t)
-	for _, slot := range []beacon.Slot{1, 3} {
-		x := b.opener(b.genesis, slot, transition)
+	for i, slot := range []beacon.Slot{1, 3} {
+		x := b.opener(b.genesis, slot, transition, ranked(beacon.FirstRank+beacon.Rank(i)))
 		b.receive(x)
 		b.receive(b.block(x, slot+1))
 		b.wantSigned(b.judge(x, ledger.Invalid))
 		b.wantHead(b.genesis)
 	}
-	valid := b.opener(b.genesis, 5, transition, ranked(2))
+	valid := b.opener(b.genesis, 5, transition, ranked(3))
 	b.wantExecuted(b.receive(valid), valid)
 	b.wantSigned(b.judge(valid, ledger.Valid), notarize(valid))
 	b.wantHead(valid)
@@ -189,7 +188,7 @@ func TestTheLeaseOutlastsEightQuietSlotsOnlyOnHereVotesOfOverAThird(t *testing.T
 	b.vote(signed(here(x.Header.Position, 10), 1, 2, 3))
 	b.vote(signed(here(position, 8), 1, 2))
 	b.wantSyncing()
-	b.receive(b.block(x, b.slotOf(x, 10, false)))
+	b.receive(b.openerBy(x, 10, false))
 	b.wantSyncing()
 	b.vote(signed(here(position, 10), 3))
 	b.at(15)
@@ -221,36 +220,37 @@ func TestPastABoundaryHereVotesLeaseTheHeadOnlyIfTheNextSetCannotGoOnWithoutThem
 	}
 }
 
-// slotOf returns the first slot, from some slot on, whose filler is the bench's own to make, or else another's.
-func (b *bench) slotOf(parent *beacon.Block, slot beacon.Slot, own bool) beacon.Slot {
-	for (b.block(parent, slot).Header.Proposer == b.config.Keys[0]) != own {
-		slot++
+// openerBy makes the child of the best rank that is the bench's own, or else another's.
+func (b *bench) openerBy(parent *beacon.Block, slot beacon.Slot, own bool) *beacon.Block {
+	for rank := beacon.FirstRank; ; rank++ {
+		if block := b.opener(parent, slot, ranked(rank)); (block.Header.Proposer == b.config.Keys[0]) == own {
+			return block
+		}
 	}
-	return slot
 }
 
 // Two nodes that are cut off together never lose their last peer, so no new survey follows the cut.
-func TestHereVotesDoNotLeaseTheHeadOfANodeThatHasMissedTheFillersOfAStall(t *testing.T) {
-	for _, meanwhile := range []string{"nothing", "its own filler", "a filler of the node that was cut off with it"} {
+func TestHereVotesDoNotLeaseTheHeadOfANodeThatHasMissedTheRoundsBeforeAStall(t *testing.T) {
+	for _, meanwhile := range []string{"nothing", "its own block", "a block of the node that was cut off with it"} {
 		t.Run(meanwhile, func(t *testing.T) {
 			b := newBench(t)
 			missed := []*beacon.Block{b.genesis}
 			for slot := beacon.Slot(1); slot <= 10; slot++ {
-				missed = append(missed, b.block(missed[slot-1], slot))
+				missed = append(missed, b.opener(missed[slot-1], slot))
 			}
-			now := b.slotOf(b.genesis, 100, meanwhile == "its own filler")
+			now := beacon.Slot(100)
 			b.hearOthers(now)
 			b.wantNoHead()
-			if meanwhile == "its own filler" {
-				b.receive(b.block(b.genesis, now))
+			if meanwhile == "its own block" {
+				b.fetched(b.openerBy(b.genesis, now, true))
 				b.wantNoHead()
 			}
-			now = b.slotOf(missed[10], now+1, false)
-			newest := b.block(missed[10], now)
+			now++
+			newest := b.opener(missed[10], now)
 			b.hearOthers(now)
 			b.receive(newest)
-			if meanwhile == "a filler of the node that was cut off with it" {
-				b.receive(b.block(b.genesis, now))
+			if meanwhile == "a block of the node that was cut off with it" {
+				b.fetched(b.openerBy(b.genesis, now, false))
 			}
 			for _, block := range missed[1:] {
 				b.wantNoHead()
@@ -269,18 +269,18 @@ func TestWhenAStallEndsOnAnotherForkTheHeadGetsNoGrace(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			b := newBench(t)
 			b.vote(certificate(notarize(b.genesis)))
-			now := b.slotOf(b.genesis, 100, false)
+			now := beacon.Slot(100)
 			if b.at(now); heard {
 				b.hearOthers(now)
-				b.receive(b.block(b.genesis, now))
+				b.receive(b.openerBy(b.genesis, now, false))
 				b.wantLeaseUntil(now + leaseSlots)
 				b.wantNoHead()
 			}
 			theirs := b.genesis
 			for slot := beacon.Slot(1); slot <= 50; slot++ {
-				theirs = b.block(theirs, slot)
+				theirs = b.opener(theirs, slot)
 			}
-			b.vote(certificate(notarize(b.opener(theirs, now, carrying(certificate(notarize(b.genesis)))))))
+			b.vote(certificate(notarize(b.opener(theirs, now))))
 			b.wantSyncing()
 		})
 	}
@@ -454,14 +454,15 @@ func TestTheEngineStoresAnOpenerOnlyOnceItIsNotarized(t *testing.T) {
 	b.vote(certificate(notarize(first)))
 	wantStored(first)
 
-	// A round that stalls must not keep the ledger from its fillers.
+	// The notarization may come only in the child.
 	opener := b.opener(first, b.core.slot+1)
-	filler := b.block(opener, opener.Header.Slot+1)
-	for _, block := range []*beacon.Block{opener, filler} {
+	child := b.opener(opener, opener.Header.Slot+1)
+	for _, block := range []*beacon.Block{opener, child} {
 		b.receive(block)
 		b.judge(block, ledger.Valid)
 	}
-	wantStored(filler)
+	b.wantHead(child)
+	wantStored(opener)
 }
 
 // The node's lease runs out behind a cut. What was queued then comes oldest first, and slowly, as on a crowded machine.

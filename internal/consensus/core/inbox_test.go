@@ -191,7 +191,7 @@ func TestOnlyTheFirstRankOfAPositionThatTheHeadCanOpenIsRelayedBeyondTheAllowanc
 	} {
 		b, x := opened(t)
 		relayed := func(parent wire.Hash, turn beacon.Turn) bool {
-			signed := b.orphan(duty.Position, duty.Rank, x.Header.Turn()+gapTurns(duty.Rank)+turn).SignedHeader()
+			signed := b.orphan(duty.Position, duty.Rank, x.Header.Turn()+openerGapTurns+beacon.Turn(duty.Rank-beacon.FirstRank)+turn).SignedHeader()
 			signed.Header.Parent = parent
 			return b.step(VerifiedCompactBlock{signed: signed}).Relay
 		}

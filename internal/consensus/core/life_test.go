@@ -80,7 +80,8 @@ func TestANodeShowsLifeOnlyAtTheHeadAndAgainInEachEraUntilThatIsFinal(t *testing
 	b := newBench(t)
 	opener, _ := b.nextEra(b.genesis)
 	opener, _ = b.nextEra(opener)
-	opener, _ = b.nextEra(opener) // A quarter of the period has passed.
+	opener, _ = b.nextEra(opener)
+	b.core.config.KnownVersion++ // So it has to say that it is ready.
 	if asked := actions[ShowLife](b.at(opener.Header.Slot + b.config.Rules.RetrySlots())); len(asked) > 0 {
 		t.Fatal("a node that has heard nothing for half an hour showed life")
 	}
@@ -98,13 +99,15 @@ func TestANodeShowsLifeOnlyAtTheHeadAndAgainInEachEraUntilThatIsFinal(t *testing
 	if asked := b.settle(opener); len(asked) != 1 || asked[0].Sign.Era != 4 {
 		t.Fatalf("in the next era, before its next beat, it asked for %v", asked)
 	}
-	if _, asked := b.nextEra(opener, showing(life(4, 0))); len(asked) > 0 {
+	ready := life(4, 0)
+	ready.Ready = true
+	if _, asked := b.nextEra(opener, showing(ready)); len(asked) > 0 {
 		t.Errorf("once heard, it asked for %v", asked)
 	}
 }
 
 func TestANodeThatIsReadyForNewRulesSaysSoAtItsFirstBeat(t *testing.T) {
-	for known, want := range map[ledger.Version]int{ledger.Version1: 0, ledger.Version2: 1} {
+	for known, want := range map[ledger.Version]int{ledger.NewestVersion: 0, ledger.NewestVersion + 1: 1} {
 		b := newBench(t)
 		b.core.config.KnownVersion = known
 		asked := b.settle(b.opener(b.genesis, b.config.Rules.RetrySlots()))

@@ -15,7 +15,7 @@ type rounds struct {
 }
 
 func (r rounds) fill(block *beacon.Block) {
-	block.Payload().Header.Version, block.Payload().Header.TransferCount = ledger.Version3, r.transfers
+	block.Payload().Header.TransferCount = r.transfers
 }
 
 // play returns a node that has heard everyone vote, and its head, which is yet to be notarized.

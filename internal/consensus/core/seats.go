@@ -26,6 +26,8 @@ const (
 	spellTurns = 8 * beacon.TurnsPerSlot
 	// offerEveryTurns is the most that passes between the end of a cut and the first offer across it.
 	offerEveryTurns = beacon.TurnsPerSlot / 2
+	// seatedRounds is how many unfinalized rounds keep their seats.
+	seatedRounds = 64
 )
 
 // A seat is one proposer's rank in one round. Only blocks that come with their certificate take it, so a child that was
@@ -103,6 +105,16 @@ func (c *Core) takeSeat(outline *beacon.Block) *seat {
 		}
 	}
 	return s
+}
+
+// vacateOldSeats forgets the seats of a round far below a new block. Only the node's own round is offered, and while
+// rounds end unfinalized, their outlines would double the memory that each block takes.
+func (c *Core) vacateOldSeats(n *node) {
+	if n.header.Height > c.tree.root.header.Height+seatedRounds {
+		old := n.ancestor(n.header.Height - seatedRounds)
+		old.seat, old.outline = nil, nil
+		delete(c.seats, old.header.Position)
+	}
 }
 
 // sitsOut reports whether a seat's blocks may be neither the head nor executed. That ends with their round, since one may have won it.

@@ -10,9 +10,9 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// rankedBench is under version 3, in round 1, which no block has opened yet.
+// rankedBench is in round 1, which no block has opened yet.
 func rankedBench(t *testing.T) *bench {
-	b := newBenchUnder(t, ledger.Version3, [validators]ledger.Amount{10, 10, 10, 10, 10, 10})
+	b := newBench(t)
 	b.core.config.Keys = nil // So that it proposes nothing, and still votes.
 	b.vote(certificate(notarize(b.genesis)))
 	b.at(1)
@@ -36,7 +36,22 @@ func (b *bench) wantOffers(out Output, want ...*beacon.Block) {
 	}
 }
 
-func TestUnderVersion3NoFillerIsTakenOrMade(t *testing.T) {
+// stall lets so many slots pass with no notarization, and returns how many blocks the node has added. In each, a quorum may say `here`.
+func (b *bench) stall(slots beacon.Slot, present bool) int {
+	before := b.core.Status().Blocks
+	for last := (b.core.slot + slots).FirstTurn(); b.core.turn < last; {
+		proposals := actions[Propose](b.atTurn(b.core.turn + 1))
+		if present && b.core.turn%beacon.TurnsPerSlot == beacon.TurnsPerSlot-1 {
+			proposals = append(proposals, actions[Propose](b.vote(certificate(here(b.core.certificates.position, b.core.slot))))...)
+		}
+		for _, proposal := range proposals {
+			b.offer(must(b.core.Assemble(proposal, bls.Signature{}, nil, wire.Hash{})), Gossiped)
+		}
+	}
+	return b.core.Status().Blocks - before
+}
+
+func TestNoBlockWithoutARankIsTakenOrMade(t *testing.T) {
 	b := rankedBench(t)
 	x := b.opener(b.genesis, 1)
 	b.receive(x)
@@ -53,7 +68,7 @@ func TestUnderVersion3NoFillerIsTakenOrMade(t *testing.T) {
 	b.hostAll()
 	for _, slot := range []beacon.Slot{4, 48 * hourSlots} {
 		b.at(slot)
-		if added := b.fill(100, false) + b.fill(100, true); added != 0 {
+		if added := b.stall(100, false) + b.stall(100, true); added != 0 {
 			t.Errorf("from slot %d on, with a quorum here and without, it added %d blocks", slot, added)
 		}
 	}
@@ -171,7 +186,7 @@ func TestDoubledRanksWhoseWindowsAreYetToComeAreNotOffered(t *testing.T) {
 // Every block of the round is invalid, as after a bug in every engine.
 func TestARankProposesOnceInARoundUntilALapHasBroughtNoValidBlock(t *testing.T) {
 	b := rankedBench(t)
-	x := b.opener(b.genesis, 1, transition, func(block *beacon.Block) { block.Payload().Header.Version = ledger.Version3 })
+	x := b.opener(b.genesis, 1, transition)
 	b.receive(x)
 	b.judge(x, ledger.Valid)
 	b.vote(certificate(notarize(x)))

@@ -3,11 +3,8 @@ package core
 import (
 	"testing"
 
-	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
-	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
-	"github.com/larchmont-pay/larchmont/protocol/network"
 )
 
 // handedOff returns a bench whose head is a final payload, for which everyone has voted.
@@ -64,7 +61,6 @@ func TestRivalsThatLoseAndRoundsThatAreNotFinalizedLeaveOpenersFull(t *testing.T
 	b, head := handedOff(t)
 	for range stallSlots {
 		next := b.opener(head, head.Header.Slot+2)
-		b.announce(b.block(head, head.Header.Slot+1))
 		b.announce(b.early(head, 2))
 		head = next
 		b.notarizeByAll(head)
@@ -81,31 +77,6 @@ func TestAfterAStallOpenersGoWholeUntilOneIsFinal(t *testing.T) {
 	b.wantRoom(beacon.FirstRank, wholeTransfersMax)
 	b.vote(certificate(finalize(head)))
 	b.wantRoom(beacon.FirstRank, ledger.TransfersMax)
-}
-
-func TestWithoutAQuorumOnlyAMajoritysFillersCarryAnOrdinaryLoad(t *testing.T) {
-	for heard, want := range map[int]uint32{3: 64, 4: 512} {
-		genesis := &network.Beacon{TimeMs: genesisMs, Rules: network.DefaultRules()}
-		genesis.FirstVersion = 0
-		for i := range 7 {
-			genesis.Validators = append(genesis.Validators, network.Validator{Key: bls.PublicKey{byte(i)}, Stake: 10})
-		}
-		b := newBench(t)
-		b.checkpoint, b.nowMs = Genesis(must(registry.Genesis(genesis))), genesisMs-2*slotMs
-		b.restart()
-		b.step(Surveyed{})
-		b.at(5)
-		b.vote(&beacon.Vote{Statement: here(beacon.Position{}, 5), Signers: beacon.NewBitmap(7, []int{0, 1, 2, 3}[:heard]...)})
-		b.hostAll()
-		b.core.config.Keys = append(b.core.config.Keys, bls.PublicKey{6})
-		if proposals := actions[Propose](b.at(6)); len(proposals) != 1 || proposals[0].TransfersMax != want {
-			t.Errorf("with %d of 7 heard, got %+v", heard, proposals)
-		}
-		b.at(stallSlots)
-		if got := b.core.sizeLimit(beacon.Duty{Slot: stallSlots}); got != want {
-			t.Errorf("with %d of 7 heard and nothing final for long, a filler has room for %d", heard, got)
-		}
-	}
 }
 
 func TestRoomDoublesAfterLargeBlocksUntilOneIsLate(t *testing.T) {

@@ -69,16 +69,19 @@ func TestABlockThatIsAnnouncedAndWithheldHoldsUpOnlyABusyBackupForLong(t *testin
 	}
 }
 
-func TestABusyNodeWaitsLongerForANotarizationBeforeItMakesAFiller(t *testing.T) {
-	for tookMs, want := range map[uint64]beacon.Slot{20: 1, 420: 2} {
+func TestABusyNodeWaitsLongerForANotarizationBeforeItOffersItsHead(t *testing.T) {
+	for tookMs, want := range map[uint64]beacon.Turn{20: 3, 420: 11} {
 		b, head := afterExecutions(t, 1000, tookMs, tookMs)
 		opener := b.opener(head, b.core.slot+1)
 		b.atTurn(opener.Header.Turn())
 		b.offer(opener, Gossiped)
 		b.judge(opener, ledger.Valid)
-		b.hostAll()
-		if turn, _ := b.firstProposal(0); turn != (opener.Header.Slot + want).FirstTurn() {
-			t.Errorf("after executions of %d ms the first filler came in turn %d, want %d slots after the opener", tookMs, turn, want)
+		waited := beacon.Turn(1)
+		for waited < expectTurns && len(actions[Offer](b.atTurn(opener.Header.Turn()+waited))) == 0 {
+			waited++
+		}
+		if waited != want {
+			t.Errorf("after executions of %d ms it offered its head after %d turns, want %d", tookMs, waited, want)
 		}
 	}
 }

@@ -41,6 +41,7 @@ func doubleVote() []beacon.Vote {
 // wantNextBlockToSlash has the core propose on its head, and take its own block as a peer would.
 func (b *bench) wantNextBlockToSlash(offender int) {
 	b.Helper()
+	b.vote(certificate(b.core.head.opening()))
 	proposal, _ := b.core.Proposal(b.core.slot + 1)
 	block := must(b.core.Assemble(proposal, bls.Signature{}, nil, wire.Hash{}))
 	b.receive(block)
@@ -57,7 +58,7 @@ func TestCompactBlocksAreLimitedAndConvictButAreOtherwiseUnknownUntilReconstruct
 	b.at(1)
 	var first *beacon.Block
 	for n, wantRelay := range []bool{true, true, false} {
-		block := b.block(b.genesis, 1, variant(n))
+		block := b.opener(b.genesis, 1, variant(n))
 		first = cmp.Or(first, block)
 		out := b.step(VerifiedCompactBlock{signed: block.SignedHeader()})
 		if accused := len(actions[FoundEvidence](out)); out.Relay != wantRelay || (accused == 1) != (n == 1) || len(out.Then) != accused || len(out.Save.Blocks) > 0 {

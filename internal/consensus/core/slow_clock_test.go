@@ -87,6 +87,12 @@ func TestAnEraThatSeemedNewToASlowClockIsNotNewOnceThatIsSlewed(t *testing.T) {
 // With an empty disk and no peers, a slow clock that runs through genesis looks just like the first day.
 func TestANodeThatStartedBeforeGenesisMakesNoBlockUntilItHearsOthers(t *testing.T) {
 	b := newBench(t)
+	b.nowMs = genesisMs - 2*slotMs
+	b.restart()
+	b.hostAll()
+	b.step(Surveyed{})
+	b.vote(certificate(notarize(b.genesis))) // By its clock, that is yet to be said.
+	b.at(0)
 	b.wantNothingSlashable(over(1, 60, b.at))
 	if len(actions[Propose](over(60, 120, b.hearOthers))) == 0 {
 		t.Error("it makes no block though others are heard")

@@ -9,7 +9,6 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
-	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 // When windows skipped the ranks whose turns they covered, eight silent validators could have all the windows of
@@ -18,7 +17,6 @@ func TestEveryRankGetsAWindowHoweverManyBeforeItAreSilent(t *testing.T) {
 	const size = 200
 	for _, silentRanks := range [][]beacon.Rank{{1, 9, 17, 25, 33, 41, 49}, {1, 9, 17, 25, 33, 41, 49, 57}} {
 		genesis := &network.Beacon{TimeMs: genesisMs, Rules: network.DefaultRules()}
-		genesis.FirstVersion = 0
 		everyone := beacon.NewBitmap(size)
 		for i := range size {
 			genesis.Validators = append(genesis.Validators, network.Validator{Key: bls.PublicKey{byte(i)}, Stake: 10})
@@ -84,26 +82,21 @@ func TestASeriesOfInvalidBlocksDoesNotKeepABackupFromBeingExecuted(t *testing.T)
 	}
 }
 
-// Each node is given blocks of its own, so none is notarized, and only a filler can settle the round.
-func TestEverBetterOpenersDoNotPutOffAFiller(t *testing.T) {
-	for _, count := range []int{1, 100} {
+// Each node is given blocks of its own, so none is notarized, and only a backup can settle the round.
+func TestEverBetterOpenersDoNotPutOffABackup(t *testing.T) {
+	for _, count := range []int{2, 100} {
 		b, x := opened(t)
 		b.vote(certificate(notarize(x)))
-		var openers []*beacon.Block
-		for n := range count {
-			openers = append(openers, b.opener(x, 2, variant(n)))
-		}
-		hash := func(block *beacon.Block) wire.Hash { return block.Header.Hash() }
-		slices.SortFunc(openers, func(a, z *beacon.Block) int { x, y := hash(z), hash(a); return slices.Compare(x[:], y[:]) })
+		openers := b.rivals(x, 2, count)
 		b.at(2)
 		b.hostAll()
-		filled := false
+		proposed := false
 		for i := 0; b.core.slot < 2+4; i++ {
-			b.offer(openers[min(i, count-1)], Fetched)
-			filled = slices.ContainsFunc(b.proposalsUntil(b.core.turn+4), func(p Propose) bool { return p.Rank == 0 }) || filled
+			proposals := append(actions[Propose](b.offer(openers[min(i, count-1)], Fetched)), b.proposalsUntil(b.core.turn+4)...)
+			proposed = proposed || slices.ContainsFunc(proposals, func(p Propose) bool { return p.Parent == x.Header.Hash() && p.Rank > beacon.FirstRank })
 		}
-		if !filled {
-			t.Errorf("with %d openers, no filler is made in four slots", count)
+		if !proposed {
+			t.Errorf("with %d openers, no backup proposes in four slots", count)
 		}
 	}
 }
@@ -118,70 +111,6 @@ func TestANotarizationThatCameInABlockIsPassedOn(t *testing.T) {
 		}
 		if forwards := actions[Forward](out); len(forwards) != 1 || forwards[0].Certificate.Statement != notarize(x) {
 			t.Errorf("it passes on %v", forwards)
-		}
-	}
-}
-
-// The rest of the network has voted for the backup, and is no quorum without this node.
-func TestANodeThatAloneHasAHeavierChainVotesWithTheNextFiller(t *testing.T) {
-	b := newBench(t)
-	b.vote(certificate(notarize(b.genesis)))
-	b.at(8)
-	hidden, backup := b.opener(b.genesis, 1), b.opener(b.genesis, 8, ranked(2))
-	b.wantSigned(b.offer(hidden, Fetched), notarize(hidden))
-	for slot := range beacon.Slot(6) {
-		hidden = b.block(hidden, slot+2)
-		b.offer(hidden, Fetched)
-	}
-	b.offer(backup, Fetched)
-	filler := b.block(backup, 9)
-	b.wantSigned(b.at(9)) // A backup alone does not beat a rank.
-	b.wantSigned(b.offer(filler, Gossiped), notarize(backup))
-	b.wantHead(filler)
-
-	b.atTurn(b.core.turn + settlingTurns)
-	b.wantHead(hidden)
-}
-
-// A cut has healed. The other side's chain is the heavier, but has the second of two fillers for a slot. The attacker's
-// chains are heavier still, and each begins with an invalid filler. The other side is kept from our chain in the same way.
-func TestInvalidChainsDoNotKeepTheOtherSidesSuspectChainFromTheEngine(t *testing.T) {
-	for _, junkChains := range []int{1, 1000} {
-		b := newBench(t)
-		b.vote(certificate(notarize(b.genesis)))
-		chain := func(tip *beacon.Block, length beacon.Slot, name int) (blocks []*beacon.Block) {
-			for slot := range length {
-				tip = b.block(tip, slot+2, variant(name))
-				b.offer(tip, Fetched)
-				blocks = append(blocks, tip)
-			}
-			return blocks
-		}
-		b.at(1)
-		ours, theirs := b.opener(b.genesis, 1, transition), b.opener(b.genesis, 1, transition, variant(1))
-		b.offer(ours, Fetched)
-		b.judge(ours, ledger.Valid)
-		b.at(40)
-		b.judge(chain(ours, 1, 0)[0], ledger.Valid)
-		chain(ours, 3, 1)
-		b.offer(theirs, Fetched)
-		valid := chain(theirs, 2, 0)
-		for n := 2; b.core.slot < 40+16 && b.core.head.hash != valid[1].Header.Hash(); n++ {
-			if n <= junkChains {
-				chain(ours, 3, n)
-			}
-			// The engine takes half a second for each, and works only on the wanted chain.
-			b.nowMs += 500
-			if jobs := b.core.unvalidated(); len(jobs) > 0 {
-				verdict := ledger.Invalid
-				if jobs[0].opening() == notarize(theirs) {
-					verdict = ledger.Valid
-				}
-				b.step(Executed{Block: jobs[0].hash, Verdict: verdict, Terminal: terminalBlock()})
-			}
-		}
-		if b.choice.Head != valid[1].Header.Ref() {
-			t.Errorf("with up to %d invalid chains, the other side's is not the head after an epoch", junkChains)
 		}
 	}
 }

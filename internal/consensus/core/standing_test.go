@@ -20,16 +20,6 @@ func overruled(earlier ledger.Work) RuleChanged {
 	return RuleChanged{postponed200, &handoff.Overruling{TotalWork: terminalBlock().TotalWork, Plans: plans}}
 }
 
-// withAndWithoutFillers plays a story under versions 1 and 3. The option gives a payload that version.
-func withAndWithoutFillers(t *testing.T, play func(b *bench, versioned blockOption)) {
-	for _, rules := range []ledger.Version{ledger.Version1, ledger.Version3} {
-		t.Run(rules.String(), func(t *testing.T) {
-			b := newBenchUnder(t, rules, [validators]ledger.Amount{10, 10, 10, 10, 10, 10})
-			play(b, func(block *beacon.Block) { block.Payload().Header.Version = rules })
-		})
-	}
-}
-
 func (b *bench) wantCertified(block *beacon.Block) {
 	b.Helper()
 	if block == nil && !b.choice.Certified.IsZero() || block != nil && b.choice.Certified != block.Header.Hash() {
@@ -189,7 +179,7 @@ func TestInAStallAPayloadOnTheHeadDoesNotHideHowLongValidatorsWentWithoutOne(t *
 	b := newBench(t)
 	head := b.genesis
 	extend := func(options ...blockOption) {
-		head = b.block(head, head.Header.Slot+1, options...)
+		head = b.opener(head, head.Header.Slot+1, options...)
 		b.receive(head)
 		b.judge(head, ledger.Valid)
 		b.wantHead(head)
@@ -212,43 +202,41 @@ func TestInAStallAPayloadOnTheHeadDoesNotHideHowLongValidatorsWentWithoutOne(t *
 // The era's boundary has no payload, so the handoff rests on the closing finalization alone. The notarization of its
 // block is not repeated by peers, carried by the next opener, or kept in the signing record.
 func TestATransitionBlockUnderAClosingFinalizationStands(t *testing.T) {
-	withAndWithoutFillers(t, func(b *bench, versioned blockOption) {
-		b.step(RuleChanged{Rule: postponed200})
-		boundary := b.opener(b.genesis, eraSlots)
-		x := b.opener(boundary, eraSlots+1, transition, versioned)
-		b.receive(boundary)
-		b.receive(x)
-		b.judge(x, ledger.Invalid)
-		b.vote(certificate(finalize(x)))
-		b.wantCertified(x)
+	b := newBench(t)
+	b.step(RuleChanged{Rule: postponed200})
+	boundary := b.opener(b.genesis, eraSlots)
+	x := b.opener(boundary, eraSlots+1, transition)
+	b.receive(boundary)
+	b.receive(x)
+	b.judge(x, ledger.Invalid)
+	b.vote(certificate(finalize(x)))
+	b.wantCertified(x)
 
-		b.step(overruled(100))
-		b.judge(x, ledger.Valid)
-		if b.choice.Finalized != boundary.Header.Ref() || b.choice.Halt != "" {
-			b.Fatalf("%s is final, and the halt is %q", b.choice.Finalized, b.choice.Halt)
-		}
-		b.wantCertified(x)
-		b.wantHead(x)
-		next := b.block(x, eraSlots+2, carrying(certificate(finalize(x))), versioned)
-		b.receive(next)
-		b.wantSigned(b.judge(next, ledger.Valid), notarize(next))
-		b.vote(certificate(notarize(next)))
-		b.wantCertified(x)
-	})
+	b.step(overruled(100))
+	b.judge(x, ledger.Valid)
+	if b.choice.Finalized != boundary.Header.Ref() || b.choice.Halt != "" {
+		b.Fatalf("%s is final, and the halt is %q", b.choice.Finalized, b.choice.Halt)
+	}
+	b.wantCertified(x)
+	b.wantHead(x)
+	next := b.block(x, eraSlots+2, carrying(certificate(finalize(x))))
+	b.receive(next)
+	b.wantSigned(b.judge(next, ledger.Valid), notarize(next))
+	b.vote(certificate(notarize(next)))
+	b.wantCertified(x)
 }
 
 // The next era may leave such a block behind, and only some nodes can know of its notarization.
 func TestATransitionBlockThatIsOnlyNotarizedDoesNotStandOnceItsEraHasClosedBeneathIt(t *testing.T) {
-	withAndWithoutFillers(t, func(b *bench, versioned blockOption) {
-		boundary := b.opener(b.genesis, eraSlots)
-		x := b.opener(boundary, eraSlots+1, transition, versioned)
-		b.receive(boundary)
-		b.receive(x)
-		b.vote(certificate(notarize(x)))
-		b.wantCertified(x)
-		b.vote(certificate(finalize(boundary)))
-		b.wantCertified(nil)
-	})
+	b := newBench(t)
+	boundary := b.opener(b.genesis, eraSlots)
+	x := b.opener(boundary, eraSlots+1, transition)
+	b.receive(boundary)
+	b.receive(x)
+	b.vote(certificate(notarize(x)))
+	b.wantCertified(x)
+	b.vote(certificate(finalize(boundary)))
+	b.wantCertified(nil)
 }
 
 // Anybody can replay a certificate, and a halted node does not vote. So if this one halted the node each time, a

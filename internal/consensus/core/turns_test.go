@@ -117,7 +117,7 @@ func TestABackupWaitsLongerAfterALargeBlockButOnlyWhileRoundsAreFinalized(t *tes
 		head := b.core.head
 		head.transfers = c.transfers
 		b.core.certificates.position.Round += c.unfinalized
-		if w := b.core.windowAt(head, x.Header.Position.NextRound(), 0); w.until-w.from != c.want {
+		if w := b.core.windowAt(head, x.Header.Position.NextRound(), 0); w.from != x.Header.Turn()+1 || w.until != x.Header.Turn()+openerGapTurns+c.want {
 			t.Errorf("%+v: the window is %+v", c, w)
 		}
 		if got := b.core.fillForMs(); got != 200+50*uint32(c.want) {
@@ -126,7 +126,7 @@ func TestABackupWaitsLongerAfterALargeBlockButOnlyWhileRoundsAreFinalized(t *tes
 	}
 }
 
-func TestWithoutAQuorumOneEarlyOpenerIsFollowedByABlockASlot(t *testing.T) {
+func TestWithoutAQuorumOneEarlyOpenerIsFollowedByNoOtherBlock(t *testing.T) {
 	b, x := opened(t)
 	b.hostAll()
 	var turns []beacon.Turn
@@ -139,7 +139,7 @@ func TestWithoutAQuorumOneEarlyOpenerIsFollowedByABlockASlot(t *testing.T) {
 			turns = append(turns, p.Turn)
 		}
 	}
-	if want := []beacon.Turn{11, 16, 24, 32, 40, 48}; !slices.Equal(turns, want) {
+	if want := []beacon.Turn{11}; !slices.Equal(turns, want) {
 		t.Errorf("blocks in turns %v, want %v", turns, want)
 	}
 }
@@ -189,21 +189,6 @@ func TestAParentThatComesLateSkipsNoRankAndABackdatedBackupGainsNothing(t *testi
 	if got := actions[Propose](b.offer(x, Gossiped)); len(got) != 1 || got[0].Rank != beacon.FirstRank {
 		t.Errorf("on a late parent it proposes %v, want the first rank", got)
 	}
-}
-
-func TestABackupsChainNeedsALeadOfFourBlocksToBeatTheRankBefore(t *testing.T) {
-	b := newBench(t)
-	first, tip := b.opener(b.genesis, 1), b.opener(b.genesis, 1, ranked(2))
-	b.receive(first)
-	b.atTurn(b.core.turn + expectTurns + settlingTurns) // Until then, the newest filler would win.
-	// The opener and four fillers are not enough.
-	for range 1 + 4 {
-		b.fetched(tip)
-		b.wantHead(first)
-		tip = b.block(tip, tip.Header.Slot+1)
-	}
-	b.fetched(tip)
-	b.wantHead(tip)
 }
 
 // The block claims the next era but lacks the closing, so it waits for a notarization that nobody will sign.
@@ -297,7 +282,7 @@ func TestABackupThatIsNotDueHereDoesNotKeepTheFirstRankFromProposing(t *testing.
 
 func TestABackupGainsNothingByKeepingBackTheNotarizationOfABlockThatIsNotTheHead(t *testing.T) {
 	b, x := opened(t)
-	bait := b.opener(b.genesis, 2)
+	bait := b.opener(b.genesis, 2, ranked(2))
 	b.at(2)
 	b.offer(bait, Fetched)
 	b.at(3)

@@ -9,6 +9,9 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
+// nextVersion stands for the rules of a later release.
+const nextVersion = ledger.NewestVersion + 1
+
 func under(version ledger.Version) blockOption {
 	return func(block *beacon.Block) { block.Payload().Header.Version = version }
 }
@@ -28,37 +31,37 @@ func beforeNewRules(t *testing.T, known ledger.Version) (b *bench, boundary *bea
 }
 
 func TestNewRulesBeginWithTheErasFirstBlockAndNoProposerChoosesThem(t *testing.T) {
-	b, boundary := beforeNewRules(t, ledger.Version2)
+	b, boundary := beforeNewRules(t, nextVersion)
 	closing, parent := certificate(finalize(boundary)), b.maker.tree.nodes[boundary.Header.Hash()]
 	slot := boundary.Header.Slot + 1
-	last, first := b.opener(boundary, slot), b.block(boundary, slot, carrying(closing), under(ledger.Version2))
-	under(ledger.Version2)(last)
-	under(ledger.Version1)(first)
+	last, first := b.opener(boundary, slot), b.block(boundary, slot, carrying(closing))
+	under(nextVersion)(last)
+	under(ledger.NewestVersion)(first)
 	for _, block := range []*beacon.Block{last, first} {
 		if _, _, err := b.maker.derive(parent, block); err == nil || !strings.Contains(err.Error(), "of the rules") {
 			t.Errorf("a block at %s with %s: %v", block.Header.Position, block.Payload().Header.Version, err)
 		}
 	}
 	b.vote(closing)
-	if proposal, _ := b.core.Proposal(slot); proposal.Version != ledger.Version2 || b.choice.Halt != "" {
+	if proposal, _ := b.core.Proposal(slot); proposal.Version != nextVersion || b.choice.Halt != "" {
 		t.Errorf("it would propose under %s; halted: %q", proposal.Version, b.choice.Halt)
 	}
 }
 
 func TestAnOldProgramClosesItsLastEraAndThenTakesAndSignsNothing(t *testing.T) {
-	b, boundary := beforeNewRules(t, ledger.Version1)
+	b, boundary := beforeNewRules(t, ledger.NewestVersion)
 	b.wantSigned(b.vote(certificate(notarize(boundary))), finalize(boundary))
 	closing := certificate(finalize(boundary))
 	if out := b.vote(closing); len(actions[Forward](out)) != 1 || b.choice.Finalized != boundary.Header.Ref() {
 		t.Fatal("it did not finalize the boundary and pass that on")
 	}
-	first := b.block(boundary, boundary.Header.Slot+1, carrying(closing), under(ledger.Version2))
+	first := b.block(boundary, boundary.Header.Slot+1, carrying(closing))
 	for range 2 { // The second time, after a restart.
 		b.hostAll()
 		if out := b.at(b.core.slot + 10); len(actions[Sign](out))+len(actions[Propose](out)) > 0 {
 			t.Errorf("it asked for %v", out.Then)
 		}
-		if b.wantSyncing(); !strings.Contains(b.choice.Halt, "version 2 from era 2") {
+		if b.wantSyncing(); !strings.Contains(b.choice.Halt, nextVersion.String()+" from era 2") {
 			t.Errorf("it says %q", b.choice.Halt)
 		}
 		_, blockErr := b.core.Verifier().Block(first)

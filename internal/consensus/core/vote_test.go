@@ -32,10 +32,10 @@ func TestAnOrdinaryRoundEndsInASyncedFinalization(t *testing.T) {
 
 func TestAValidatorThatNotarizedARivalDoesNotFinalize(t *testing.T) {
 	b := newBench(t)
-	x, y := b.opener(b.genesis, 1), b.opener(b.genesis, 2)
-	b.receive(x)
-	b.wantSigned(b.fetched(y)) // A tie goes to the earlier opener.
-	b.wantSigned(b.receive(b.block(y, 3)), notarize(y))
+	b.vote(certificate(notarize(b.genesis)))
+	x, y := b.opener(b.genesis, 1, ranked(2)), b.opener(b.genesis, 2)
+	b.wantSigned(b.receive(x), notarize(x))
+	b.wantSigned(b.receive(y), notarize(y))
 	b.wantSigned(b.vote(certificate(notarize(y))))
 }
 
@@ -59,7 +59,7 @@ func TestPatienceGoesInCyclesWhosePeaksGrowToEightSlots(t *testing.T) {
 		b.atTurn(max(b.core.turn, x.Header.Turn()+openerGapTurns))
 		b.vote(certificate(notarize(x)))
 		x = b.early(x, beacon.FirstRank)
-		due := b.core.head.firstTurn() + wait
+		due := max(b.core.head.firstTurn(), x.Header.Turn()) + wait
 		out := b.offer(x, Fetched)
 		for b.core.turn < due {
 			b.wantSigned(out)
@@ -76,10 +76,12 @@ func TestPatienceGoesInCyclesWhosePeaksGrowToEightSlots(t *testing.T) {
 
 func TestAStalledNodeRepeatsTheVoteForItsHeadEvenIfThatWasNotItsLatest(t *testing.T) {
 	b := newBench(t)
-	x, y := b.opener(b.genesis, 1), b.opener(b.genesis, 2)
-	for _, block := range []*beacon.Block{x, y, b.block(y, 3), b.block(x, 4), b.block(b.block(x, 4), 5)} {
-		b.receive(block)
+	b.vote(certificate(notarize(b.genesis)))
+	x, y := b.opener(b.genesis, 1, ranked(2)), b.opener(b.genesis, 2)
+	for _, block := range []*beacon.Block{x, y} {
+		b.wantSigned(b.receive(block), notarize(block))
 	}
+	b.receive(b.opener(b.genesis, 5)) // It doubles y's rank.
 	out := b.at(6)
 	signs, forwards := actions[Sign](out), actions[Forward](out)
 	if len(signs) != 2 || signs[0].Statement != notarize(x) || !signs[0].Again || signs[1].Statement != here(x.Header.Position, 6) {
@@ -126,30 +128,29 @@ func TestARestartedNodeDoesNotNotarizeBelowTheRoundThatFreedIt(t *testing.T) {
 	b.wantSigned(b.receive(b.opener(b.genesis, 12)))
 }
 
-func TestAProposerUsesOnlyFreshSlotsAndEachOnce(t *testing.T) {
+func TestAProposerUsesOnlyFreshSlotsAndEachTurnOnce(t *testing.T) {
+	const started, fresh = 10, 13
 	b := newBench(t)
-	slot := beacon.Slot(10)
-	ours := func(slot beacon.Slot) bool { _, ours := b.core.Proposal(slot); return ours }
-	for !ours(slot) {
-		slot++
+	b.at(started)
+	b.safety = Safety{}
+	b.restart()
+	b.hostAll()
+	b.vote(certificate(notarize(b.genesis)))
+	proposals := actions[Propose](b.step(Surveyed{}))
+	for now := b.core.slot; now <= fresh; now++ {
+		// Others are heard in every slot. The first fresh one confirms the clock, for the slots after it.
+		proposals = slices.Concat(proposals, actions[Propose](b.hearOthers(now)), b.proposalsUntil((now+1).FirstTurn()-1))
 	}
-	for startedBefore, want := range []int{0, 0, 0, 1} {
-		b.at(slot - beacon.Slot(startedBefore))
-		b.safety = Safety{}
-		b.restart()
-		proposals := actions[Propose](b.step(Surveyed{}))
-		for now := b.core.slot; now <= slot; now++ {
-			// Others are heard in every slot. The first fresh one confirms the clock, for the slots after it.
-			proposals = slices.Concat(proposals, actions[Propose](b.at(now)), actions[Propose](b.vote(signed(here(beacon.Position{}, now), 1, 2, 3))))
-		}
-		proposals = slices.DeleteFunc(proposals, func(p Propose) bool { return p.Slot != slot })
-		if len(proposals) != want {
-			t.Fatalf("started %d slots before its turn, it proposed %d times", startedBefore, len(proposals))
+	for i, p := range proposals {
+		if p.Slot != fresh || i > 0 && p.Turn <= proposals[i-1].Turn {
+			t.Fatalf("started in slot %d, it proposed for turn %d", started, p.Turn)
 		}
 	}
-	proposal, _ := b.core.Proposal(slot)
-	out := b.offer(must(b.core.Assemble(proposal, bls.Signature{}, nil, wire.Hash{})), Proposed)
-	if len(actions[Publish](out)) != 1 || len(out.Save.Blocks) != 1 || !out.Save.Sync || !proposedTurns(b.safety.Proposed).has(slot.FirstTurn()) {
+	if len(proposals) == 0 {
+		t.Fatal("it did not propose in the first fresh slot")
+	}
+	out := b.offer(must(b.core.Assemble(proposals[0], bls.Signature{}, nil, wire.Hash{})), Proposed)
+	if len(actions[Publish](out)) != 1 || len(out.Save.Blocks) != 1 || !out.Save.Sync || !proposedTurns(b.safety.Proposed).has(proposals[0].Turn) {
 		t.Fatalf("the block must be saved and synced, then published: %+v", out)
 	}
 }
@@ -168,16 +169,17 @@ func TestConflictingVotesAreFoundAndCostTheStakeOfThoseInBoth(t *testing.T) {
 		t.Fatalf("want one accusation, and no second relay of it; got %v", accused)
 	}
 
+	b.vote(certificate(notarize(x)))
 	proposal, _ := b.core.Proposal(3)
 	payload := b.block(x, 3).Payload()
 	block := must(b.core.Assemble(proposal, bls.Signature{}, payload, wire.Hash{}))
 	b.receive(block)
 	b.judge(block, ledger.Valid)
 	state := b.core.Status().HeadState
-	if v, _ := state.Validator(bls.PublicKey{5}); !v.Slashed {
-		t.Error("the offender was not slashed")
+	if v, _ := state.Validator(bls.PublicKey{5}); !v.Slashed || v.Forfeit() != 2 { // A sixth of the stake loses two sevenths.
+		t.Errorf("the offender is left with %+v", v)
 	}
-	if want := []ledger.Withdrawal{{Payee: ledger.BurnAccount, Amount: 10}}; !slices.Equal(state.Withdrawals(), want) {
-		t.Errorf("withdrawals are %v, want %v", state.Withdrawals(), want)
+	if len(state.Withdrawals()) > 0 {
+		t.Errorf("%v is burned before its payout", state.Withdrawals())
 	}
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// A rival is a chain of fillers that the node has missed, and peers that answer each fetch at once with one block.
+// A rival is a chain that the node has missed, and peers that answer each fetch at once with one block.
 type rival struct {
 	*bench
 	blocks  map[wire.Hash]*beacon.Block
@@ -26,7 +26,7 @@ func newRival(t *testing.T, missed int) *rival {
 }
 
 func (r *rival) grow() *beacon.Block {
-	r.tip = r.block(r.tip, r.tip.Header.Slot+1)
+	r.tip = r.opener(r.tip, r.tip.Header.Slot+1)
 	r.blocks[r.tip.Header.Hash()] = r.tip
 	return r.tip
 }
@@ -93,11 +93,7 @@ func TestACertifiedBlockIsFetchedHoweverLongItsChain(t *testing.T) {
 func TestALongWalkDoesNotHoldUpTheParentOfAnotherBlock(t *testing.T) {
 	r := newRival(t, 150)
 	r.gossip()
-	first := r.blocks[r.tip.Header.Hash()]
-	for first.Header.Height > 2 {
-		first = r.blocks[first.Header.Parent]
-	}
-	parent := r.block(first, r.tip.Header.Slot+1)
+	parent := r.opener(r.blocks[r.tip.Header.Parent], r.tip.Header.Slot+1, ranked(2))
 	orphan := r.block(parent, r.tip.Header.Slot+2)
 	r.serve(r.at(orphan.Header.Slot))
 	if fetches := actions[Fetch](r.offer(orphan, Gossiped)); len(fetches) != 1 || fetches[0].Block != parent.Header.Hash() {

@@ -83,7 +83,7 @@ func TestAKeyThatIsStakedAgainAnswersOnlyForNewOffences(t *testing.T) {
 	h := newHistory(3)
 	first := h.state.Current()
 	taken := func(evidence beacon.Evidence) bool {
-		block := &beacon.Block{Header: beacon.Header{Slot: h.slot + 1}, Body: beacon.Body{Evidence: []beacon.Evidence{evidence}}}
+		block := &beacon.Block{Header: beacon.Header{Slot: h.slot + 1, Rank: backup}, Body: beacon.Body{Evidence: []beacon.Evidence{evidence}}}
 		_, err := h.rules.Apply(h.state, beacon.Ref{}, block)
 		return err == nil
 	}
@@ -125,8 +125,9 @@ func TestAChangeWaitsForSixtyFourRevealsOfFirstRanksHoweverLongTheyTake(t *testi
 		h.at(h.slot, deposit(7, stake))
 		reveals := 0
 		for ; h.state.Next() == nil; reveals++ {
-			open(0)
-			open(beacon.FirstRank + 1)
+			if reveals > 0 { // Every other round is a backup's, and the deposit's block was the first.
+				open(backup)
+			}
 			open(beacon.FirstRank)
 		}
 		if h.wantStage(t, 7, Joining); reveals < 64 || reveals > 80 {
@@ -160,7 +161,7 @@ func TestOnlyRevealsUpToTheLastSixteenthRoundOfAnEraChooseTheSeed(t *testing.T) 
 			}
 			add(4098, beacon.FirstRank, body)
 		}
-		add(2*4096, 0, beacon.Body{})
+		add(2*4096, backup, beacon.Body{})
 		return h.state.Next().Seed
 	}
 	for _, lastEra := range []int{1, 7} {

@@ -23,7 +23,7 @@ func TestClaimsReturnStakesAndRefundsButNotWhatSlashingTakes(t *testing.T) {
 
 func TestFromAConvictionToItsPayoutClaimsAndPaymentsAddUpToTheSameForfeits(t *testing.T) {
 	const offenders, lost = 13, 5000
-	h := newUnderVersion3(equalStakes(60)...)
+	h := newWithLongDelay(equalStakes(60)...)
 	want := map[ledger.Address]ledger.Amount{ledger.BurnAccount: offenders * lost}
 	for n := range 60 {
 		if want[owner(n)] = 10_000; n < offenders {

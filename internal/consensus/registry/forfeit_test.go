@@ -1,7 +1,6 @@
 package registry
 
 import (
-	"maps"
 	"slices"
 	"testing"
 
@@ -14,10 +13,10 @@ import (
 
 const longDelay = 2000
 
-// newUnderVersion3 returns a chain on which sets change within a few epochs, and stake is held for many.
-func newUnderVersion3(stakes ...ledger.Amount) *history {
+// newWithLongDelay returns a chain on which sets change within a few epochs, and stake is held for many.
+func newWithLongDelay(stakes ...ledger.Amount) *history {
 	h := newHistory(1)
-	h.rules.WithdrawalDelaySlots, h.rules.FirstVersion = longDelay, ledger.Version3.Number()
+	h.rules.WithdrawalDelaySlots = longDelay
 	return h.foundedBy(&network.Beacon{Rules: h.rules.Rules}, stakes)
 }
 
@@ -54,7 +53,7 @@ func (h *history) wantLost(t *testing.T, lost ledger.Amount, validators ...int) 
 
 func TestOffendersLoseNothingUpToATenthOfTheStakeAndEverythingFromAThird(t *testing.T) {
 	for offenders, lost := range map[int]ledger.Amount{1: 0, 6: 0, 7: 714, 13: 5000, 19: 9285, 20: 10_000, 59: 10_000} {
-		h := newUnderVersion3(equalStakes(60)...)
+		h := newWithLongDelay(equalStakes(60)...)
 		if h.convict(span(0, offenders)...); len(h.state.Withdrawals()) > 0 {
 			t.Errorf("%d convictions burn %v at once", offenders, h.state.Withdrawals())
 		}
@@ -69,7 +68,7 @@ func TestOffendersLoseNothingUpToATenthOfTheStakeAndEverythingFromAThird(t *test
 }
 
 func TestAThirdThatIsConvictedPiecemealLosesEverything(t *testing.T) {
-	h := newUnderVersion3(equalStakes(60)...)
+	h := newWithLongDelay(equalStakes(60)...)
 	for n := range 20 {
 		h.convict(n)
 		h.pass(longDelay/19 - 1)
@@ -78,7 +77,7 @@ func TestAThirdThatIsConvictedPiecemealLosesEverything(t *testing.T) {
 }
 
 func TestATenthThatIsConvictedPiecemealLosesNothingThoughTheSetShrinks(t *testing.T) {
-	h := newUnderVersion3(equalStakes(60)...)
+	h := newWithLongDelay(equalStakes(60)...)
 	for n := range 6 {
 		h.convict(n)
 		h.pass(200)
@@ -87,7 +86,7 @@ func TestATenthThatIsConvictedPiecemealLosesNothingThoughTheSetShrinks(t *testin
 }
 
 func TestAccidentsThatAreOverADelayApartDoNotAddUp(t *testing.T) {
-	h := newUnderVersion3(equalStakes(60)...)
+	h := newWithLongDelay(equalStakes(60)...)
 	h.convict(span(0, 5)...)
 	h.pass(longDelay + 400)
 	h.convict(span(5, 10)...)
@@ -96,7 +95,7 @@ func TestAccidentsThatAreOverADelayApartDoNotAddUp(t *testing.T) {
 
 // Nobody is convicted twice, and a third can keep its era from closing. It might so hope to fork with nothing to lose.
 func TestAThirdGainsNothingByStallingBetweenItsConvictions(t *testing.T) {
-	h := newUnderVersion3(equalStakes(60)...)
+	h := newWithLongDelay(equalStakes(60)...)
 	for n := 0; n < 20; n += 5 {
 		h.convict(span(n, n+5)...)
 		h.at(h.slot + 2*longDelay)
@@ -105,7 +104,7 @@ func TestAThirdGainsNothingByStallingBetweenItsConvictions(t *testing.T) {
 }
 
 func TestAThirdGainsNothingFromStakeThatJoinsBeforeItIsConvicted(t *testing.T) {
-	h := newUnderVersion3(equalStakes(60)...)
+	h := newWithLongDelay(equalStakes(60)...)
 	h.pass(2 * longDelay)
 	h.at(h.slot+1, deposit(100, 10_000_000))
 	h.pass(longDelay)
@@ -114,7 +113,7 @@ func TestAThirdGainsNothingFromStakeThatJoinsBeforeItIsConvicted(t *testing.T) {
 }
 
 func TestAThirdGainsNothingFromJoinersWhomItKeepsWaiting(t *testing.T) {
-	h := newUnderVersion3(equalStakes(60)...)
+	h := newWithLongDelay(equalStakes(60)...)
 	h.at(1, deposit(100, 10_000_000))
 	h.at(100)
 	h.at(100 + longDelay)
@@ -127,7 +126,7 @@ func TestAThirdGainsNothingFromJoinersWhomItKeepsWaiting(t *testing.T) {
 // One large stake has left the set, and another is due to join the next. The block that opens the era ends it too.
 func TestAThirdOfASetThatLastsOneBlockLosesEverything(t *testing.T) {
 	for _, closingSlots := range []beacon.Slot{0, 1} {
-		h := newUnderVersion3(append(equalStakes(60), 10_000_000)...)
+		h := newWithLongDelay(append(equalStakes(60), 10_000_000)...)
 		h.at(1, exit(60, 60))
 		h.at(100)
 		h.at(101, deposit(100, 10_000_000))
@@ -143,7 +142,7 @@ func TestAThirdOfASetThatLastsOneBlockLosesEverything(t *testing.T) {
 // Nobody is convicted twice, so these could now fork with nothing more to lose.
 func TestOffendersWhoBecomeAThirdBeforeTheyAreEjectedLoseEverything(t *testing.T) {
 	for large, lost := range map[ledger.Amount]ledger.Amount{10_000_000: 10_000, 10_000: 0} {
-		h := newUnderVersion3(append(equalStakes(59), large, 10_010_000-large)...)
+		h := newWithLongDelay(append(equalStakes(59), large, 10_010_000-large)...)
 		h.at(1, exit(59, 59))
 		h.at(40)
 		h.convict(span(0, 20)...)
@@ -157,7 +156,7 @@ func TestOffendersWhoBecomeAThirdBeforeTheyAreEjectedLoseEverything(t *testing.T
 
 // The founder is a sixtieth of the first set, and both together are 4% of the second.
 func TestANewcomersAccidentIsNotCountedInASetFromBeforeItJoined(t *testing.T) {
-	h := newUnderVersion3(equalStakes(60)...)
+	h := newWithLongDelay(equalStakes(60)...)
 	h.at(1, deposit(100, 5_000_000), deposit(101, 200_000))
 	h.pass(400)
 	h.convict(0, 101)
@@ -168,7 +167,7 @@ func TestANewcomersAccidentIsNotCountedInASetFromBeforeItJoined(t *testing.T) {
 func TestTheBurnFollowsTheSetsThatReallyHeldOffice(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		amount := rapid.SampledFrom([]ledger.Amount{100, 1000, 10_000, 100_000})
-		h := newUnderVersion3(rapid.SliceOfN(amount, 10, 10).Draw(t, "stakes")...)
+		h := newWithLongDelay(rapid.SliceOfN(amount, 10, 10).Draw(t, "stakes")...)
 		sets, ended, count := []*beacon.Committee{h.state.Current()}, map[beacon.Era]beacon.Slot{}, 10
 		for range 25 {
 			slot := h.slot + rapid.SampledFrom([]beacon.Slot{0, 1, 60, 60, 60, longDelay / 2}).Draw(t, "gap")
@@ -207,7 +206,7 @@ func TestTheBurnFollowsTheSetsThatReallyHeldOffice(t *testing.T) {
 
 func TestAnOffenderIsNotMeasuredByASetFromBeforeItJoinedOrOverADelayAgo(t *testing.T) {
 	for offender, wait := range map[int]beacon.Slot{101: 200, 0: longDelay + 200} {
-		h := newUnderVersion3(equalStakes(3)...)
+		h := newWithLongDelay(equalStakes(3)...)
 		h.at(1, deposit(100, 1_000_000), deposit(101, 10_000))
 		h.pass(wait)
 		h.convict(offender)
@@ -216,7 +215,7 @@ func TestAnOffenderIsNotMeasuredByASetFromBeforeItJoinedOrOverADelayAgo(t *testi
 }
 
 func TestALeaverThatIsConvictedJustBeforeItsPayoutWaitsForItsAccomplices(t *testing.T) {
-	h := newUnderVersion3(equalStakes(60)...)
+	h := newWithLongDelay(equalStakes(60)...)
 	h.at(1, exit(0, 0))
 	h.pass(longDelay)
 	h.convict(0)
@@ -226,7 +225,7 @@ func TestALeaverThatIsConvictedJustBeforeItsPayoutWaitsForItsAccomplices(t *test
 }
 
 func TestAnEjectedStakeDoesNotWaitBehindTheLastValidator(t *testing.T) {
-	h := newUnderVersion3(300_000, 10_000, 10_000, 10_000)
+	h := newWithLongDelay(300_000, 10_000, 10_000, 10_000)
 	h.convict(1, 2, 3)
 	h.pass(32)
 	h.at(h.slot+1, exit(0, 0))
@@ -239,7 +238,7 @@ func TestAnEjectedStakeDoesNotWaitBehindTheLastValidator(t *testing.T) {
 func TestConvictionNeverShortensAnExitAndEveryUnitIsPaidOnce(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		stakes := rapid.SliceOfN(rapid.SampledFrom([]ledger.Amount{100, 1000, 10_000}), 8, 30).Draw(t, "stakes")
-		asked, convicted := newUnderVersion3(stakes...), newUnderVersion3(stakes...)
+		asked, convicted := newWithLongDelay(stakes...), newWithLongDelay(stakes...)
 		total := convicted.state.Staked()
 		leavers := rapid.SliceOfNDistinct(rapid.IntRange(1, len(stakes)-1), 1, len(stakes)-1, rapid.ID).Draw(t, "leavers")
 		for _, n := range leavers {
@@ -272,41 +271,26 @@ func TestConvictionNeverShortensAnExitAndEveryUnitIsPaidOnce(t *testing.T) {
 	})
 }
 
-// toVersion3 has some validators stay ready until the rules are version 3.
-func (h *history) toVersion3(alive ...int) {
-	for h.state.Current().Version < ledger.Version3 {
-		h.signal(true, alive...)
-	}
-}
-
-func TestVersion3PaysOutWhoeverIsStillSuspendedAndSuspendsNobodyElse(t *testing.T) {
-	h := newAttended(1_000_000, 100, 100)
-	h.eras(11, 0, 2)
-	h.wantSuspended(t, 1)
-	h.toVersion3(0) // The third has been silent for a period by then.
-	h.wantStage(t, 1, Left)
-	h.eras(30)
-	h.wantSuspended(t)
-	if due := h.rules.SignsDue(h.state, slices.Collect(maps.Keys(h.state.Keyring())), ledger.Version3); len(due) > 0 {
-		t.Errorf("signs of life are still due: %v", due)
-	}
-	if h.paid[owner(1)] != 100 || len(h.paid) != 1 || h.state.Current().Size() != 2 {
-		t.Errorf("paid %v, and %d are in the set", h.paid, h.state.Current().Size())
-	}
-}
-
 func TestAStakeThatVersion2BurnedIsNotBurnedAgainAndStillCountsAsConvicted(t *testing.T) {
 	h := newAttended(equalStakes(60)...)
 	h.rules.WithdrawalDelaySlots = 20 * eraSlots
 	h.convict(span(0, 19)...)
-	h.toVersion3(span(19, 60)...)
+	// Version 2 burned each stake at once, and left the record so.
+	old := transition{Rules: h.rules, State: *h.state}
+	for n := range 19 {
+		v := &old.edit()[n]
+		old.owe(ledger.BurnAccount, v.Stake)
+		v.Stake, v.Burned = 0, v.Stake
+	}
+	h.state = old.finish()
+	h.eras(4)
 	h.convict(19)
-	h.eras(25)
+	h.eras(45)
 	h.wantLost(t, 10_000, span(0, 20)...)
 }
 
 func BenchmarkConviction(b *testing.B) {
-	h := newUnderVersion3(equalStakes(beacon.MembersMax)...)
+	h := newWithLongDelay(equalStakes(beacon.MembersMax)...)
 	vote := beacon.Vote{Statement: beacon.Statement{Kind: beacon.Finalize}, Signers: beacon.NewBitmap(beacon.MembersMax, span(0, 2700)...)}
 	rival := vote
 	rival.Statement.Block[0] = 1

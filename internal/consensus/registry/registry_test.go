@@ -17,6 +17,8 @@ import (
 const (
 	stake      = 100
 	delaySlots = 50
+	// backup is a rank whose blocks add nothing to the seed.
+	backup = beacon.FirstRank + 1
 )
 
 func key(n int) bls.PublicKey { return bls.PublicKey{byte(n), byte(n >> 8)} }
@@ -51,7 +53,7 @@ type history struct {
 }
 
 func newHistory(validators int) *history {
-	genesis := &network.Beacon{Rules: network.Rules{EpochSlots: 16, MinStake: stake, WithdrawalDelaySlots: delaySlots}}
+	genesis := &network.Beacon{Rules: network.Rules{EpochSlots: 16, MinStake: stake, WithdrawalDelaySlots: delaySlots, FirstVersion: ledger.NewestVersion.Number()}}
 	for n := range validators {
 		genesis.Validators = append(genesis.Validators, network.Validator{Key: key(n), Owner: owner(n), Stake: stake})
 	}
@@ -85,9 +87,11 @@ func (h *history) add(slot beacon.Slot, body beacon.Body, requests ...ledger.Sta
 	for skipped := 2 * h.slot; skipped < 2*slot && !h.stalled; skipped++ {
 		before.reveals.count(skipped/2+1, h.rules.EpochSlots)
 		before.mix = wire.Sum("", before.mix[:])
-		before.countRound(false)
+		if skipped+1 < 2*slot { // The block itself opens the last round.
+			before.countRound(false)
+		}
 	}
-	block := &beacon.Block{Header: beacon.Header{Slot: slot}, Body: body, Payloads: []ledger.Block{payload}}
+	block := &beacon.Block{Header: beacon.Header{Slot: slot, Rank: backup}, Body: body, Payloads: []ledger.Block{payload}}
 	state, err := h.rules.Apply(&before.State, beacon.Ref{Slot: h.slot, Hash: wire.Hash{1}}, block)
 	if err != nil {
 		panic(err)
@@ -171,14 +175,14 @@ func TestABlockFullOfOthersExitsDelaysNoExitAndLeavesNothingOwed(t *testing.T) {
 	}
 }
 
-func TestChurnIsLimitedButSlashingIsNot(t *testing.T) {
+func TestChurnIsLimitedButEjectionIsNot(t *testing.T) {
 	h := newHistory(64)
 	for n := range 5 {
-		h.add(beacon.Slot(1+n), beacon.Body{Evidence: []beacon.Evidence{doubleProposalIn(1, n), doubleProposalIn(1, n)}}, deposit(100+n, stake), exit(10+n, 10+n))
+		h.add(beacon.Slot(1+n), beacon.Body{Evidence: []beacon.Evidence{doubleProposalIn(1, 20+n), doubleProposalIn(1, 20+n)}}, deposit(100+n, stake), exit(10+n, 10+n))
 	}
 	h.at(53)
 	for n := range 5 {
-		h.wantStage(t, n, Leaving)
+		h.wantStage(t, 20+n, Ejected)
 		if n < 2 {
 			h.wantStage(t, 10+n, Leaving)
 			h.wantStage(t, 100+n, Joining)
@@ -190,8 +194,8 @@ func TestChurnIsLimitedButSlashingIsNot(t *testing.T) {
 	h.openEra(54)
 	h.at(54 + delaySlots)
 	h.at(55 + delaySlots)
-	if h.paid[ledger.BurnAccount] != 5*stake || h.paid[owner(0)] != 0 {
-		t.Errorf("burned %d, and paid an offender %d", h.paid[ledger.BurnAccount], h.paid[owner(0)])
+	if size := h.state.Current().Size(); size != 64-5 || len(h.paid) != 2 || h.paid[owner(10)] != stake || h.paid[owner(11)] != stake {
+		t.Errorf("%d are in the set, and it has paid %v", size, h.paid)
 	}
 }
 
@@ -204,8 +208,8 @@ func TestALeaverIsSlashableUntilItIsPaid(t *testing.T) {
 		return beacon.Vote{Statement: beacon.Statement{Kind: kind, Block: wire.Hash{block}}, Signers: beacon.NewBitmap(3, 0)}
 	}
 	h.add(49+delaySlots, beacon.Body{Evidence: []beacon.Evidence{{Votes: []beacon.Vote{conflicting(beacon.Notarize, 1), conflicting(beacon.Finalize, 2)}}}})
-	h.at(50 + delaySlots)
-	h.at(51 + delaySlots)
+	h.at(49 + 2*delaySlots) // Its accomplices have a whole delay in which to be found.
+	h.at(50 + 2*delaySlots)
 	if h.paid[ledger.BurnAccount] != stake || h.paid[owner(0)] != 0 {
 		t.Errorf("paid %v", h.paid)
 	}
@@ -278,7 +282,7 @@ func (h *history) accuse(t *rapid.T, slot beacon.Slot, n int) {
 	body := beacon.Body{Evidence: []beacon.Evidence{doubleProposalIn(slot, n)}}
 	if v, registered := h.state.Validator(key(n)); registered && v.Joined && !v.Slashed {
 		h.add(slot, body)
-	} else if _, err := h.rules.Apply(h.state, beacon.Ref{}, &beacon.Block{Header: beacon.Header{Slot: slot}, Body: body}); err == nil {
+	} else if _, err := h.rules.Apply(h.state, beacon.Ref{}, &beacon.Block{Header: beacon.Header{Slot: slot, Rank: backup}, Body: body}); err == nil {
 		t.Fatal("evidence that costs no stake was taken")
 	}
 }

@@ -6,29 +6,31 @@ import (
 
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// Nodes of the first release run beside newer ones until the rules change, so each state must be theirs to the byte.
-// The digest is what this test gives at that release, 8cc7da15. It must never be changed.
-func TestVersions1And2GiveTheStatesOfTheFirstRelease(t *testing.T) {
-	const want = "d5e01445126bd876be87feb2cc1d4f66c72ff12eb4ce2f2a478a23292a0b60b0"
+// Nodes of the last release run beside newer ones until the rules change, so each state must be theirs to the byte.
+// The digest is what this test gives at that release, 70e3f0b2. It must never be changed.
+func TestVersion3GivesTheStatesOfTheLastRelease(t *testing.T) {
+	const want = "334ee07badc83f1a7f7865d1837aeb84d59baf39a65fe5d85124a98b4df84a71"
 	var digest wire.Hash
-	seen := map[string]bool{}
+	var burned, noticed bool
 	for seed := range uint64(20) {
-		r, h := rand.New(rand.NewPCG(seed, 0)), newAttended(append(equalStakes(36), 100, 200, 300, 400)...)
-		h.rules.WithdrawalDelaySlots = 5 * eraSlots
+		r, h := rand.New(rand.NewPCG(seed, 0)), newAttended(1000)
+		h.rules.FirstVersion, h.rules.WithdrawalDelaySlots, h.rules.NoticeSlots = ledger.Version3.Number(), 5*eraSlots, 1000*eraSlots
+		h.foundedBy(&network.Beacon{Rules: h.rules.Rules}, append(equalStakes(36), 100, 200, 300, 400))
+		h.rules.SuspensionSlots = seed % 2 * 10 * eraSlots // As on a chain that began under version 1.
 		for step := range 600 {
-			h.playAtRandom(r, step > 200 && h.state.List(false).Version == ledger.Version1)
+			h.playAtRandom(r, step > 200)
 			root := h.state.Root()
 			digest = wire.Sum("", digest[:], root[:], h.state.Summary(), h.state.Tables())
-			seen[h.state.Current().Version.String()] = true
-			seen["suspension"] = seen["suspension"] || h.state.SuspendedStake() > 0
+			noticed = noticed || h.state.RuleChange().DueSlot != 0
 		}
-		seen["burn"] = seen["burn"] || h.paid[ledger.BurnAccount] > 0
+		burned = burned || h.paid[ledger.BurnAccount] > 0
 	}
-	if digest.String() != want || len(seen) != 4 || !seen["suspension"] || !seen["burn"] {
-		t.Errorf("the digest is %s, having seen %v", digest, seen)
+	if digest.String() != want || !burned || !noticed {
+		t.Errorf("the digest is %s; stake was burned: %t; notice was given: %t", digest, burned, noticed)
 	}
 }
 

@@ -137,7 +137,7 @@ func barredAmong(validators []Validator, set *beacon.Committee) map[bls.PublicKe
 			members.Add(place)
 		}
 	}
-	if set.Blocks(members) {
+	if len(barred) == 0 || set.Blocks(members) {
 		return nil
 	}
 	return barred

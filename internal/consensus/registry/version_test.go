@@ -25,13 +25,13 @@ func (h *history) wantRules(t *testing.T, version ledger.Version, due beacon.Slo
 func TestTheRulesChangeWithAnEraOnceNineTenthsHaveBeenReadyForTheNoticePeriod(t *testing.T) {
 	h := newAttended(900, 1, 100)
 	h.signal(true, 0)
-	h.wantRules(t, ledger.Version1, 0) // 900 of 1,001.
+	h.wantRules(t, ledger.NewestVersion, 0) // 900 of 1,001.
 	h.signal(true, 1)
 	for range 3 {
-		h.wantRules(t, ledger.Version1, 5*eraSlots)
+		h.wantRules(t, ledger.NewestVersion, 5*eraSlots)
 		h.endEra()
 	}
-	h.wantRules(t, ledger.Version2, 0)
+	h.wantRules(t, ledger.NewestVersion+1, 0)
 	if h.endEra(); h.state.RuleChange() != (RuleChange{}) {
 		t.Errorf("being ready for one version counts for the next: %+v", h.state.RuleChange())
 	}
@@ -42,14 +42,14 @@ func TestValidatorsWhoGoBackToTheOldProgramWithdrawTheNotice(t *testing.T) {
 	h.signal(true, 0, 1)
 	h.endEra()
 	keys := []bls.PublicKey{key(1)}
-	if due := h.rules.SignsDue(h.state, keys, ledger.Version2); len(due) != 0 {
+	if due := h.rules.SignsDue(h.state, keys, ledger.NewestVersion+1); len(due) != 0 {
 		t.Fatalf("one that has said that it is ready must say so again: %v", due)
 	}
-	h.add(h.slot, beacon.Body{Signs: h.rules.SignsDue(h.state, keys, ledger.Version1)})
+	h.add(h.slot, beacon.Body{Signs: h.rules.SignsDue(h.state, keys, ledger.NewestVersion)})
 	h.endEra()
-	h.wantRules(t, ledger.Version1, 0)
+	h.wantRules(t, ledger.NewestVersion, 0)
 	h.signal(true, 1)
-	h.wantRules(t, ledger.Version1, 7*eraSlots)
+	h.wantRules(t, ledger.NewestVersion, 7*eraSlots)
 }
 
 // Nodes warn of a change only once its notice is final, so time without finality must not use the notice up.
@@ -60,13 +60,13 @@ func TestAStallDoesNotUseUpTheNotice(t *testing.T) {
 	h.stalled = true
 	h.openEra(100 * eraSlots)
 	h.openEra(h.slot + 1)
-	h.wantRules(t, ledger.Version1, 102*eraSlots)
+	h.wantRules(t, ledger.NewestVersion, 102*eraSlots)
 }
 
 func TestNoNoticeIsGivenBeforeTheHandoff(t *testing.T) {
 	h := newAttended(1000)
 	h.add(1, beacon.Body{Signs: h.signs(true, 0)})
-	state, err := h.rules.Apply(h.state, beacon.Ref{}, &beacon.Block{Header: beacon.Header{Slot: eraSlots}})
+	state, err := h.rules.Apply(h.state, beacon.Ref{}, &beacon.Block{Header: beacon.Header{Slot: eraSlots, Rank: backup}})
 	if err != nil || state.Next() == nil || state.RuleChange() != (RuleChange{ReadyStake: 1000}) {
 		t.Errorf("got %+v, %v", state.RuleChange(), err)
 	}
