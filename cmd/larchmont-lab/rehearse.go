@@ -57,6 +57,9 @@ func rehearseCommand() *cobra.Command {
 	// This keeps a delay from counting twice. It is off because loopback has none. Turn it on across machines whose links
 	// have the scenario's delay. Nothing was measured, and it has no journal entry.
 	flags.BoolVar(&options.RealDelay, "real-delay", false, "add no delay: the network between the hosts has its own")
+	// This shows what loss costs, which the ordinary links hide. It is off because it needs root. Turn it on for any
+	// scenario with loss or narrow lines (journal/real-tcp.md).
+	flags.StringVar(&options.TCP, "tcp", "", "carry packets of 1,500 bytes over the kernel's TCP, with this congestion control: cubic or bbr; needs root")
 	cobra.CheckErr(cmd.MarkFlagRequired("out"))
 	return cmd
 }

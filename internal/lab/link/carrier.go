@@ -19,8 +19,10 @@ type Layout struct {
 	Seed   uint64
 	Delays Range
 	// Nodes tells which node listens at each host:port that may be dialled.
-	Nodes   map[string]int
+	Nodes map[string]int
+	// Links have either Proxies, which carry streams, or Hosts, whose packets are carried.
 	Proxies []Proxy
+	Hosts   []Host
 	// BitsPerSecond, if not zero, limits each node. LinesFile is then where carriers share their queues.
 	BitsPerSecond uint64
 	LinesFile     string
@@ -69,6 +71,11 @@ func Carry(ctx context.Context, orders io.Reader, receipts io.Writer) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	servers, ctx := errgroup.WithContext(ctx)
+	w, err := openWire(n, layout.Hosts)
+	if err != nil {
+		return err
+	}
+	servers.Go(func() error { w.run(ctx); return nil })
 	for _, p := range layout.Proxies {
 		listener, err := net.Listen("tcp", p.Listen)
 		if err != nil {

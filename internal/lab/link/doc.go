@@ -13,6 +13,9 @@
 // full one stops the sender. A node's line is kept on its own host, so a connection to
 // another host then goes through the proxies of both ends.
 //
+// So streams flatter a lossy link. Where nodes are [Host]s, their IP packets are carried instead, with the same delays,
+// lines and rules, and the kernel's own TCP meets the loss. That needs root.
+//
 // A Network lives in one process. A Fleet spreads one over as many as its size needs. A Memory
 // is one for nodes that share the process, and needs neither sockets nor proxies.
 package link

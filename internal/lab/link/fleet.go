@@ -38,7 +38,11 @@ type carrier struct {
 // input and output, and so ends when this process does. onLoss hears of a carrier that fails later.
 func StartFleet(command []string, layout Layout, onLoss func(error)) (*Fleet, error) {
 	f := &Fleet{stopping: make(chan struct{}), onLoss: onLoss}
-	for share := range slices.Chunk(layout.Proxies, proxiesPerCarrier) {
+	shares := slices.Collect(slices.Chunk(layout.Proxies, proxiesPerCarrier))
+	if len(layout.Hosts) > 0 { // A device can be open in only one process.
+		shares = [][]Proxy{nil}
+	}
+	for _, share := range shares {
 		part := layout
 		part.Proxies = share
 		if err := f.start(command, part); err != nil {
@@ -54,7 +58,8 @@ func (f *Fleet) start(command []string, layout Layout) error {
 	var receipts io.Reader
 	cmd, err := process.Start(context.Background(), process.Spec{
 		// With more threads, each small message would wake one to look for work that is not there.
-		Program: command[0], Args: command[1:], Env: []string{"GOMAXPROCS=1"}, Output: os.Stderr,
+		Env:     []string{fmt.Sprint("GOMAXPROCS=", max(1, threadsFor(len(layout.Hosts))))},
+		Program: command[0], Args: command[1:], Output: os.Stderr,
 		Prepare: func(cmd *exec.Cmd) (err error) {
 			orders, receipts, err = process.Pipes(cmd)
 			return err

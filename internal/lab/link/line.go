@@ -32,7 +32,11 @@ type lines struct{ up, down line }
 
 // book queues size bytes, and returns when the last of them will have passed.
 func (l *line) book(now time.Time, size int, bitsPerSecond uint64) time.Time {
-	onWire := size + (size+segmentBytes-1)/segmentBytes*headerBytes
+	return l.bookOnWire(now, size+(size+segmentBytes-1)/segmentBytes*headerBytes, bitsPerSecond)
+}
+
+// bookOnWire is book for bytes that include their headers.
+func (l *line) bookOnWire(now time.Time, onWire int, bitsPerSecond uint64) time.Time {
 	takesNs := int64(uint64(onWire) * 8 * uint64(time.Second) / bitsPerSecond)
 	for {
 		free := l.freeAtNs.Load()

@@ -15,6 +15,8 @@ const (
 	// retransmitFloor is what Linux adds to a round trip before it sends a segment again.
 	retransmitFloor = 200 * time.Millisecond
 	retransmitsMax  = 6
+	// goldenRatio spreads small numbers over all of a seed's bits.
+	goldenRatio = 0x9e3779b97f4a7c15
 )
 
 // Layer is one of the two peer-to-peer networks.
@@ -38,11 +40,13 @@ type Rule struct {
 	// OneWay, nothing from the rest to the targets.
 	Loss   float64
 	OneWay bool
+	// Burst, unless zero, loses that share of the time in stretches this long. Only packets can be lost so.
+	Burst time.Duration
 
 	bites atomic.Int64
 }
 
-// Bites counts the writes and dials that the rule has held up.
+// Bites counts the writes, dials and packets that the rule has held up or lost.
 func (r *Rule) Bites() int64 { return r.bites.Load() }
 
 // outside is the far end of a connection that another host's proxy has opened. That proxy adds the
@@ -123,7 +127,7 @@ func (n *Network) delay(p path) time.Duration {
 		return 0
 	}
 	pair := uint64(min(p.from, p.to))<<32 | uint64(max(p.from, p.to))
-	draw := rand.New(rand.NewPCG(n.seed, pair*0x9e3779b97f4a7c15)).Float64()
+	draw := rand.New(rand.NewPCG(n.seed, pair*goldenRatio)).Float64()
 	return n.delays.Min + time.Duration(draw*float64(n.delays.Max-n.delays.Min))
 }
 

@@ -408,7 +408,7 @@ func (f *fault) order(n *node) faulty.Order {
 
 // harmLinks runs on every host, since a connection is shaped where it was dialled.
 func (f *fault) harmLinks(ctx context.Context) {
-	rule := &link.Rule{Targets: map[int]bool{}, Loss: f.Share, OneWay: f.OneWay}
+	rule := &link.Rule{Targets: map[int]bool{}, Loss: f.Share, Burst: f.Burst.Duration, OneWay: f.OneWay}
 	for _, target := range f.targets {
 		rule.Targets[target] = true
 	}
@@ -421,7 +421,7 @@ func (f *fault) harmLinks(ctx context.Context) {
 	lift := f.links.Impose(rule)
 	<-ctx.Done()
 	lift()
-	f.bit(f.nodes[0].Index, "writes and dials held up on this node's host", rule.Bites())
+	f.bit(f.nodes[0].Index, "writes, dials and packets held up or lost on this node's host", rule.Bites())
 }
 
 // dutyTargets asks whichever of this host's nodes answers first who has the duties now.

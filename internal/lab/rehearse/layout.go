@@ -85,11 +85,11 @@ func oneHostLayout(nodes int) (*layout, error) {
 	return l, nil
 }
 
-// stageLayout gives each node the address that the stage has for it, and ports that no other has.
-func stageLayout(stage Stage, nodes int) *layout {
+// ownAddressLayout gives each node an address, and ports, that no other has.
+func ownAddressLayout(address func(node int) string, nodes int) *layout {
 	l := &layout{listenIP: "0.0.0.0", peerNodes: map[string]int{}}
 	for node := range nodes {
-		l.add(stage.Address(node), fixedPortsFrom+node*portsPerNode)
+		l.add(address(node), fixedPortsFrom+node*portsPerNode)
 	}
 	return l
 }

@@ -42,7 +42,10 @@ func (r *run) prepare(ctx context.Context) (err error) {
 		genesisAt = r.StartAt
 		r.layout, err = manyHostsLayout(ctx, r.plan, r.Hosts)
 	} else if r.Stage != nil {
-		r.layout = stageLayout(r.Stage, len(r.plan.Nodes)+strangersIn(r.plan.Faults))
+		r.layout = ownAddressLayout(r.Stage.Address, len(r.plan.Nodes)+strangersIn(r.plan.Faults))
+	} else if r.TCP != "" {
+		r.layout, r.sockets = ownAddressLayout(hostAddress, len(r.plan.Nodes)), &r.hosts
+		err = r.hosts.make(r.layout, r.plan.Nodes, r.TCP)
 	} else {
 		r.layout, err = oneHostLayout(len(r.plan.Nodes) + strangersIn(r.plan.Faults))
 	}
@@ -144,9 +147,9 @@ func (r *run) start(from *programs, on cores, p Program) (Instance, error) {
 		}
 		return startChild([]string{from.lab, "strangers", path}, true, on, p)
 	case len(p.Orders) > 0 || r.needsOrders(p.Node, scenario.Part(p.Part)):
-		return startChild(append([]string{from.lab, "faulty"}, arguments...), true, on, p)
+		return startChild(append(r.hosts.command(p.Node, from.lab, "faulty"), arguments...), true, on, p)
 	default:
-		return startChild(append([]string{from.node}, arguments...), false, on, p)
+		return startChild(append(r.hosts.command(p.Node, from.node), arguments...), false, on, p)
 	}
 }
 
@@ -202,7 +205,7 @@ func (r *run) gossipRange() link.Range {
 // proxied is false if there is nothing for the proxies to do.
 func (r *run) proxied() bool {
 	shaped := r.gossipRange().Max > 0 || r.plan.Network.Bandwidth.BitsPerSecond > 0
-	return r.Stage == nil && (!r.RealDelay && shaped || slices.ContainsFunc(r.plan.Faults, func(f scenario.Fault) bool {
+	return r.Stage == nil && r.TCP == "" && (!r.RealDelay && shaped || slices.ContainsFunc(r.plan.Faults, func(f scenario.Fault) bool {
 		return f.Action == scenario.Partition || f.Action == scenario.Loss
 	}))
 }
@@ -221,7 +224,7 @@ func (r *run) startLinks() error {
 	if limit > 0 {
 		r.say("%s a limit of %g Mbit/s each way on each node", who, float64(limit)/1e6)
 	}
-	layout := link.Layout{Seed: r.plan.Seed, Nodes: r.layout.peerNodes, LinesFile: filepath.Join(r.DataDir, "lines")}
+	layout := link.Layout{Seed: r.plan.Seed, Nodes: r.layout.peerNodes, Hosts: r.hosts.all, LinesFile: filepath.Join(r.DataDir, "lines")}
 	if !r.RealDelay {
 		layout.Delays, layout.BitsPerSecond = delays, limit
 	}

@@ -44,6 +44,8 @@ type Options struct {
 	Drain     time.Duration
 	// RealDelay leaves bandwidth, and gossip_delay or link_delay, to the network between the hosts.
 	RealDelay bool
+	// TCP, unless empty, gives each node a network namespace, and the kernel's TCP with that congestion control.
+	TCP string
 	// NodeCores, unless zero, has all nodes share the first so many of this process's cores. It keeps to the rest for good.
 	// If those cores are slower than [referenceChecks] says, spare ones make up the difference.
 	NodeCores int
@@ -94,6 +96,7 @@ type run struct {
 	archive                    *observe.Archive
 	spool                      *record.Spool
 	links                      Links
+	hosts                      hosts
 	sockets                    sockets.Network // Nil for the system's.
 	own, release               *programs       // The latter is nil without Options.Release.
 	merchants                  *load.Merchants // Nil on a host without clients.
@@ -169,6 +172,9 @@ func newRun(options Options) (*run, error) {
 	}
 	var err error
 	if r.plan, err = plan.New(r.Scenario, max(1, len(r.Hosts))); err != nil {
+		return nil, err
+	}
+	if err := r.checkTCP(); err != nil {
 		return nil, err
 	}
 	r.timeline = timeline{terminal: newEvent(), finality: newEvent(), runUntil: r.plan.RunUntil}
@@ -313,6 +319,7 @@ func (r *run) shutDown(stop context.CancelFunc) {
 	if r.links != nil {
 		r.links.Stop()
 	}
+	r.hosts.release()
 	if r.layout != nil {
 		r.layout.release()
 	}

@@ -140,6 +140,7 @@ func (s *Scenario) checkFault(r *rules, f *Fault) {
 	setting("age", Restore, f.Age.Duration != 0, f.Age.Duration > 0, "a duration above 0")
 	setting("one_way", Partition, f.OneWay, true, "")
 	setting("share", Loss, f.Share != 0, f.Share > 0 && f.Share <= 1, "above 0 and at most 1")
+	setting("burst", Loss, f.Burst.Duration != 0, f.Burst.Duration >= 0, "a duration above 0")
 	shifted := ClockSkew
 	if f.Action == Postpone {
 		shifted = Postpone

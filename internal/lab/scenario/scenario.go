@@ -141,6 +141,7 @@ type Fault struct {
 	// to test what a deaf node serves. Nothing was measured, and it has no journal entry.
 	OneWay bool     `toml:"one_way"`
 	Share  float64  `toml:"share"`
+	Burst  Duration `toml:"burst"`
 	By     Duration `toml:"by"`
 	Factor float64  `toml:"factor"`
 	Count  int      `toml:"count"`

@@ -86,6 +86,7 @@ func TestNothingIsIgnored(t *testing.T) {
 		fault + "action = \"kill\"\ntarget = { racks = 1 }":                                     "unknown key",
 		fault + "action = \"kill\"\ntarget = { nodes = 1, stake = 0.1 }":                        "exactly one",
 		fault + "action = \"kill\"\ntarget = { nodes = 1 }\nfactor = 3":                         "factor belongs to slow_engine",
+		fault + "action = \"kill\"\nburst = \"1s\"\ntarget = { nodes = 1 }":                     "burst belongs to loss",
 		fault + "action = \"loss\"\ntarget = { nodes = 1 }":                                     "share must be",
 		fault + "action = \"equivocate\"\ntarget = { nodes = 1 }\npart = \"engine\"":            "part must be",
 		fault + "action = \"kill\"\ntarget = { nodes = 1 }\nfor = \"1s\"\nuntil = \"start+2s\"": "not both",
