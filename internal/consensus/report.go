@@ -30,7 +30,7 @@ func (n *node) report() engineapi.Report {
 		NotFinalizing: cmp.Or(n.whyKeysCannotSign(), view.NotFinalizing),
 		Peers:         len(n.host.Peers()), ClockOffsetMs: n.syncer.ClockOffsetMs(), NextProposalMs: n.nextProposalMs(),
 		Hub: votes.Hubs.Own, Hubs: votes.Hubs.All,
-		SuspendedStake: view.Finalized.State.SuspendedStake(), Census: n.validators(view, syncing), ConfirmedMs: view.ConfirmedMs,
+		Census: n.validators(view, syncing), ConfirmedMs: view.ConfirmedMs,
 		KeyFaults: n.keyFaults(view.Finalized.State, committee, votes.Online), Versions: n.versions(view.Finalized.State),
 		Latency: n.latency(), Unreachable: n.host.Unreachable(), AwaitsGenesis: n.awaitsGenesis(syncing), MadeAtMs: made.UnixMilli(),
 	}
@@ -46,7 +46,7 @@ func (n *node) awaitsGenesis(why readiness.Reason) bool {
 func (n *node) versions(final *registry.State) rest.Versions {
 	change := final.RuleChange()
 	versions := rest.Versions{
-		InForce: final.List(false).Version.Number(), Known: n.knownVersion().Number(), ReadyStake: change.ReadyStake,
+		InForce: final.Newest().Version.Number(), Known: n.knownVersion().Number(), ReadyStake: change.ReadyStake,
 	}
 	if change.DueSlot != 0 {
 		versions.ChangeAtMs = new(n.slots.StartMs(change.DueSlot))

@@ -130,7 +130,7 @@ type Body struct {
 	Closings []Vote        `ssz-max:"1"` // The last era's closing finalization, if the block opens an era.
 	Evidence []Evidence    `ssz-max:"2"`
 	Signs    []SignOfLife  `ssz-max:"4"`
-	// Presence is a here certificate, if the block is a filler that a long stall would not allow without one.
+	// Presence is empty, but for a here certificate in some blocks of the retired rules.
 	Presence []Vote `ssz-max:"1"`
 }
 

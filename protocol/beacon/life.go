@@ -12,11 +12,11 @@ import (
 const SignsOfLifeMax = 4
 
 // SignOfLife says that some validators, usually all those of one host, have followed the chain into
-// an era. It is what keeps them from being suspended, and what reinstates them (rule 17, "Suspension").
-// Votes could not serve: a certificate holds only the quickest two thirds, and the suspended cast none.
+// an era. It tells whether they are ready for new rules (rule 17, "Signs of life").
+// Votes could not serve: a certificate holds only the quickest two thirds.
 type SignOfLife struct {
 	Era Era
-	// Suspended says that Signers picks from the era's suspended validators, and not from its set.
+	// Suspended is set only in blocks of the retired rules.
 	Suspended bool
 	// Ready says that the signers' program knows the version of the rules after the era's (rule 18, "Versions").
 	Ready     bool
@@ -34,10 +34,9 @@ func (s *SignOfLife) Root(id ID, list *Committee) wire.Hash {
 	return wire.Sum("larchmont/sign-of-life/v1", id[:], hash[:], ready)
 }
 
-// Check makes every check on a sign except that of its signature. The list is nil if it is of the
-// suspended, and there are none.
+// Check makes every check on a sign except that of its signature.
 func (s *SignOfLife) Check(list *Committee) error {
-	if list == nil || s.Era != list.Era || !s.Signers.Fits(list.Size()) || s.Signers.Count() == 0 {
+	if s.Suspended || s.Era != list.Era || !s.Signers.Fits(list.Size()) || s.Signers.Count() == 0 {
 		return errors.New("a sign of life does not name validators of the era")
 	}
 	return nil

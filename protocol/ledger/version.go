@@ -63,16 +63,6 @@ func (v Version) TransfersMax() int {
 // still. It is two blocks' worth, so a backlog drains even while every block is full.
 func (v Version) GapsMax() int { return 2 * v.TransfersMax() }
 
-// BurnsAtPayout reports whether an offender's loss is fixed when it is paid out, by how much stake was convicted
-// with it. Otherwise its conviction burns its whole stake at once.
-func (v Version) BurnsAtPayout() bool { return v >= Version3 }
-
-// Suspends reports whether silent validators are left out of the set, if the beacon genesis asks for that.
-// Otherwise nobody is, and whoever still was is paid out.
-func (v Version) Suspends() bool { return v < Version3 }
-
-// HasFillers reports whether the beacon chain grows while a round is stalled. Otherwise each of its blocks opens a round.
-func (v Version) HasFillers() bool { return v < Version3 }
-
-// CountsDeclinedExits reports whether an exit retires its validator even if the ledger declined it.
-func (v Version) CountsDeclinedExits() bool { return v < Version3 }
+// Retired reports whether this program has ceased to vote under these rules. It still executes their blocks, and
+// verifies their receipts.
+func (v Version) Retired() bool { return v < Version3 }

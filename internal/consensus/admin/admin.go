@@ -141,7 +141,7 @@ func serveValidator(w http.ResponseWriter, r *http.Request, now *Snapshot) {
 		OnlineUnknown: member && now.Votes.OnlineStake == 0,
 	}
 	if record.Stage == registry.Left {
-		answer.WithdrawalSlot = record.HeldFrom(finalized.State.Current().Version) + beacon.Slot(now.Rules.WithdrawalDelaySlots)
+		answer.WithdrawalSlot = record.HeldFrom() + beacon.Slot(now.Rules.WithdrawalDelaySlots)
 	}
 	writeJSON(w, answer)
 }

@@ -148,7 +148,7 @@ func (c *Chain) growCertified(count int, kinds ...beacon.Kind) *Chain {
 	for range count {
 		c.add()
 		status := c.Status()
-		opener := status.HeadState.Opener(status.Head.Ref())
+		opener := status.Head.Ref()
 		for _, kind := range kinds {
 			statement := beacon.Statement{Kind: kind, Position: status.Head.Position, Slot: opener.Slot, Block: opener.Hash}
 			c.step(c.core.Verifier().Vote(c.Certificate(status.HeadState.Current(), statement)))

@@ -30,11 +30,10 @@ func (c *Core) measureGap() {
 	if c.inbox.gap = (Gap{}); len(waiting) == 0 {
 		return
 	}
-	// Fillers do not count, since a node that was cut off has made its own.
 	reached, openedIn := root.Position, root.Turn()
 	for _, tip := range c.tree.tips {
 		if reached.Less(tip.header.Position) {
-			reached, openedIn = tip.header.Position, tip.openedIn
+			reached, openedIn = tip.header.Position, tip.header.Turn()
 		}
 	}
 	final := waiting[len(waiting)-1].Statement

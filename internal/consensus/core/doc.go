@@ -39,7 +39,6 @@
 //	witness.go       16 Clocks: asking those who stayed up, after a reboot or a jump
 //	life.go          17 Suspension: sending signs of life, and keeping others' for our blocks
 //	version.go       18 Versions: stopping at rules that the program does not know
-//	fillers*.go      what only versions 1 and 2 need
 //	slasher.go       evidence of what rule 8 makes slashable
 //	sizelimit.go     how many transfers our own blocks take
 //	assert.go        what must hold after every step

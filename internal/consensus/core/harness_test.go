@@ -205,7 +205,7 @@ func (b *bench) block(parent *beacon.Block, slot beacon.Slot, options ...blockOp
 		option(block)
 	}
 	if p := block.Payload(); p != nil {
-		p.Header.Version = under.childVersion(len(block.Body.Closings) > 0)
+		p.Header.Version = under.state.ChildVersion(len(block.Body.Closings) > 0)
 	}
 	commit(block)
 	block.Header.Position, _ = b.maker.opened(under, block)

@@ -271,6 +271,8 @@ func (c *Core) announce() {
 	switch clockFault, behind := c.clockFault(), c.behind(overdueMs); {
 	case choice.Halt != "":
 		choice.Syncing = readiness.Halted.Because(choice.Halt)
+	case c.verifier.retired:
+		choice.Syncing = readiness.Behind.Because(c.whyRetired())
 	case !clockFault.IsZero():
 		choice.Syncing = clockFault
 	case !c.lease.surveyed:

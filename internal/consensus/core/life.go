@@ -12,7 +12,7 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// signPool keeps the newest era's signs of life until they are final (rule 17, "Suspension").
+// signPool keeps the newest era's signs of life until they are final (rule 17, "Signs of life").
 type signPool struct {
 	// waiting has first the signs of those who have been silent longest, so validators who sign in every
 	// era cannot keep anyone else out of the blocks. Each came with a signer whom no earlier one had, so
@@ -21,8 +21,8 @@ type signPool struct {
 	// known holds the signers of all that have waited, and of all that were final when the pool began. A
 	// sign that is final already may thus wait once, until the next block is.
 	known registry.Attendance
-	// lastHeard caches [registry.State.LastHeard], by its argument.
-	lastHeard map[bool][]beacon.Slot
+	// lastHeard caches [registry.State.LastHeard].
+	lastHeard []beacon.Slot
 }
 
 type waitingSign struct {
@@ -67,7 +67,7 @@ func (c *Core) maybeShowLife() {
 	signs := c.config.Rules.SignsDue(root.state, c.config.Keys, c.config.KnownVersion)
 	h.beat, h.era, h.owed = beat, era, len(signs) > 0
 	for _, sign := range signs {
-		c.emit(ShowLife{Sign: sign, List: root.state.List(sign.Suspended)})
+		c.emit(ShowLife{Sign: sign, List: root.state.Newest()})
 	}
 }
 
@@ -82,9 +82,6 @@ func (v *Verifier) Sign(sign *beacon.SignOfLife) (VerifiedSign, error) {
 	}
 	if list != v.Newest() {
 		return VerifiedSign{}, fmt.Errorf("a sign of life of era %d: %w", sign.Era, ErrPastEra)
-	}
-	if sign.Suspended {
-		list = v.suspended
 	}
 	if err := v.checker.SignOfLife(list, sign); err != nil {
 		return VerifiedSign{}, err
@@ -111,12 +108,12 @@ func (e VerifiedSign) applyTo(c *Core) error {
 		return nil
 	}
 	if p.lastHeard == nil {
-		p.lastHeard = map[bool][]beacon.Slot{false: state.LastHeard(false), true: state.LastHeard(true)}
+		p.lastHeard = state.LastHeard()
 	}
 	// Anyone can add a silent validator's sign to its own, so those heard already earn a sign no priority.
 	added := waitingSign{SignOfLife: sign, lastHeard: math.MaxUint64}
 	for place := range p.known.Unheard(sign).All() {
-		added.lastHeard = min(added.lastHeard, p.lastHeard[sign.Suspended][place])
+		added.lastHeard = min(added.lastHeard, p.lastHeard[place])
 	}
 	after, _ := slices.BinarySearchFunc(p.waiting, added.lastHeard, func(w waitingSign, lastHeard beacon.Slot) int {
 		return cmp.Or(cmp.Compare(w.lastHeard, lastHeard), -1)

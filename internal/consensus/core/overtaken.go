@@ -13,7 +13,7 @@ import "github.com/larchmont-pay/larchmont/protocol/beacon"
 // This holds only while rounds are ending without the node, so it cannot keep a stall going.
 func (c *Core) Overtaken(p Propose) bool {
 	parent := c.tree.nodes[p.Parent]
-	if parent == nil || parent.hasFillers() || !c.roundsAreEnding() {
+	if parent == nil || !c.roundsAreEnding() {
 		return false
 	}
 	// The others leave one turn at most to a node that has been away, and do not wait for it to execute the parent.

@@ -86,7 +86,7 @@ func (c *Core) noteAllowance(notarized *node) {
 
 // paceTurns is the gap for a child of a block, if it has transfers to carry.
 func (c *Core) paceTurns(parent *node) beacon.Turn {
-	if parent.hasFillers() || parent.header.Payload.IsZero() || c.pace.turns == 0 ||
+	if parent.header.Payload.IsZero() || c.pace.turns == 0 ||
 		c.largeBlockTurns(parent) > 0 || c.unfinalizedRounds() > patienceAfterRounds {
 		return openerGapTurns
 	}

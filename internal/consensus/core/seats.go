@@ -131,7 +131,7 @@ func (c *Core) wouldDouble(header *beacon.Header) bool {
 	if c.seatOf(header) != nil {
 		return c.turn < c.windowsFrom(c.head, header.Position)+lapTurns
 	}
-	return !c.head.hasFillers() && slices.ContainsFunc(c.inbox.held, func(h heldBlock) bool {
+	return slices.ContainsFunc(c.inbox.held, func(h heldBlock) bool {
 		return h.block.Header.Parent == header.Parent && isSameTask(&h.block.Header, header)
 	})
 }
@@ -176,7 +176,7 @@ func (v *Verifier) Offer(offered *beacon.Block) (VerifiedOffer, error) {
 		return VerifiedOffer{}, err
 	}
 	certificate, header := outline.Certificate(), &outline.Header
-	if certificate == nil || !header.Opens() {
+	if certificate == nil {
 		return VerifiedOffer{}, errors.New("an offered block opens no round")
 	}
 	if s := certificate.Statement; len(outline.Body.Closings) == 0 && (s.Block != header.Parent || s.Position.NextRound() != header.Position) {
@@ -191,7 +191,7 @@ func (v *Verifier) Offer(offered *beacon.Block) (VerifiedOffer, error) {
 // An offer is relayed only by becoming the node's own. [Output.Relay] says that its block is being fetched.
 func (e VerifiedOffer) applyTo(c *Core) error {
 	header := &e.outline.Header
-	if header.Position != c.certificates.position || c.verifier.Newest().Version.HasFillers() {
+	if header.Position != c.certificates.position {
 		return nil
 	}
 	s := c.takeSeat(e.outline)

@@ -32,17 +32,12 @@ var roomAfterLate = [...]uint32{ledger.TransfersMax, 8192, 4096, 1024, wholeTran
 // The first openers after a stall are small too. After a cut or a power loss mempools differ, so a full one would
 // take seconds to spread, and all the transfers of the stall wait for it.
 func (c *Core) sizeLimit(duty beacon.Duty) uint32 {
-	if duty.Rank == 0 {
-		return c.fillerSizeLimit()
-	}
 	if c.endsAStall() {
 		return wholeTransfersMax
 	}
 	earlier := 0
-	for n, rounds := c.head, 0; n != nil && rounds < shrunkRounds; rounds++ {
-		position := n.header.Position
-		earlier += c.lateOpeners(position, n.openerRank)
-		n = n.last(func(ancestor *node) bool { return ancestor.header.Position.Less(position) })
+	for n, rounds := c.head, 0; n != nil && rounds < shrunkRounds; n, rounds = n.parent, rounds+1 {
+		earlier += c.lateOpeners(n.header.Position, n.header.Rank)
 	}
 	late := c.lateOpeners(duty.Position, duty.Rank) + min(earlier, earlierLateMax)
 	if late == 0 {
@@ -66,7 +61,7 @@ func (n *node) largestLately() (transfers uint32) {
 func (c *Core) lateOpeners(position beacon.Position, before beacon.Rank) (count int) {
 	var counted [beacon.Ranks + 1]bool
 	for header := range c.seenLately {
-		if header.Position == position && header.Opens() && header.Rank < before && !header.Payload.IsZero() && !counted[header.Rank] {
+		if header.Position == position && header.Rank < before && !header.Payload.IsZero() && !counted[header.Rank] {
 			counted[header.Rank] = true
 			count++
 		}

@@ -4,7 +4,7 @@ import "github.com/larchmont-pay/larchmont/protocol/beacon"
 
 // This file measures how busy the node is, for the waits of rule 5, "Proposing".
 //
-// When processors are full every block is late. If backups and fillers kept to their usual times, each round would have
+// When processors are full every block is late. If backups kept to their usual times, each round would have
 // rivals, each rival would cost as much as the block that wins, and the next round would be later still. So a node whose
 // own engine is slow takes its peers' to be slow too, and adds *slack* to each of its waits for them.
 //

@@ -111,7 +111,7 @@ func (c *Core) handoffIsStalled() bool {
 
 // givesWayToEmpty reports whether a transition block does so now.
 func (c *Core) givesWayToEmpty(n *node) bool {
-	if n.extends.IsZero() || n.hasFillers() || n.header.Position != c.certificates.position || !c.handoffIsStalled() {
+	if n.extends.IsZero() || n.header.Position != c.certificates.position || !c.handoffIsStalled() {
 		return false
 	}
 	return slices.ContainsFunc(c.tree.tips, func(rival *node) bool {

@@ -31,5 +31,5 @@ func (s Status) Outruns(header *beacon.Header) bool {
 		return false
 	}
 	return header.Position.Less(head.Position) ||
-		head.Opens() && head.Position == header.Position && head.Parent == header.Parent && head.Rank < header.Rank
+		head.Position == header.Position && head.Parent == header.Parent && head.Rank < header.Rank
 }

@@ -21,8 +21,6 @@ var (
 	ErrPastEra = errors.New("the era is over")
 )
 
-var errNoRank = errors.New("it has no rank, and its era has no fillers")
-
 // VerifiedVote is the event of a vote, of any weight, whose signature is good.
 type VerifiedVote struct {
 	vote      *beacon.Vote
@@ -63,8 +61,8 @@ type Verifier struct {
 	rules   registry.Rules
 	// committees are of consecutive eras, at most three, ending with the newest known.
 	committees   []*beacon.Committee
-	suspended    *beacon.Committee // From the newest of them; nil if nobody is.
 	knownVersion ledger.Version
+	retired      bool // See [Checkpoint.Retired].
 	// proved holds every key that a later block's evidence may count; see [registry.Slashing.Admits].
 	proved beacon.Keyring
 	// vouched are blocks that a quorum has certified, or has certified a descendant of.
@@ -76,7 +74,7 @@ type Verifier struct {
 // Newest returns the set of the newest era known, which is that of the node's position.
 func (v *Verifier) Newest() *beacon.Committee { return v.committees[len(v.committees)-1] }
 
-// Committee returns an era's set, [ErrUnknownEra], [ErrPastEra] or [ErrNewerRules].
+// Committee returns an era's set, [ErrUnknownEra], [ErrPastEra], [ErrNewerRules] or [ErrRetiredRules].
 func (v *Verifier) Committee(era beacon.Era) (*beacon.Committee, error) {
 	switch oldest := v.committees[0].Era; {
 	case era < oldest:
@@ -85,6 +83,8 @@ func (v *Verifier) Committee(era beacon.Era) (*beacon.Committee, error) {
 		return nil, fmt.Errorf("era %d: %w", era, ErrNewerRules)
 	case era > v.Newest().Era:
 		return nil, fmt.Errorf("era %d: %w", era, ErrUnknownEra)
+	case v.retired:
+		return nil, fmt.Errorf("era %d: %w", era, ErrRetiredRules)
 	default:
 		return v.committees[era-oldest], nil
 	}
@@ -180,7 +180,10 @@ func (v *Verifier) checkProposer(compact *beacon.CompactBlock) (*beacon.Committe
 	if _, err := v.Committee(block.Header.Position.Era); errors.Is(err, ErrNewerRules) {
 		return nil, err
 	}
-	if !block.Header.Opens() && !current.Version.HasFillers() {
+	if current.Version.Retired() { // It is below the finalized block, and its sender may hold it valid whatever its rank.
+		return nil, fmt.Errorf("era %d: %w", parentEra, ErrPastEra)
+	}
+	if !block.Header.Opens() {
 		return nil, fmt.Errorf("block %s: %w", block.Header.Ref(), errNoRank)
 	}
 	previous, err := v.Committee(max(parentEra, 1) - 1)
@@ -207,6 +210,7 @@ func (v *Verifier) checkContents(block *beacon.Block, current *beacon.Committee)
 		if err := v.checkSigns(block.Body.Signs, current.Era); err != nil {
 			return err
 		}
+		// No valid block has a here certificate. But release 70e3f0b2 relays one that is genuine, and bans for one that is not.
 		for _, certificate := range slices.Concat(block.Body.Closings, block.Body.Presence) {
 			if err := v.checker.Certificate(current, &certificate); err != nil {
 				return err
@@ -216,7 +220,7 @@ func (v *Verifier) checkContents(block *beacon.Block, current *beacon.Committee)
 	// No hash covers the notarization, so nobody has vouched for it.
 	for i := range block.Notarizations {
 		notarization := &block.Notarizations[i]
-		if s := notarization.Statement; s.Kind != beacon.Notarize || s.Position.NextRound() != block.Header.Position || !block.Header.Opens() {
+		if s := notarization.Statement; s.Kind != beacon.Notarize || s.Position.NextRound() != block.Header.Position {
 			return fmt.Errorf("%s cannot be what it opens its round by", s)
 		}
 		if err := v.checker.Certificate(current, notarization); err != nil {

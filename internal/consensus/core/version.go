@@ -1,17 +1,30 @@
 package core
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
-
-	"github.com/larchmont-pay/larchmont/protocol/beacon"
-	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
 // ErrNewerRules is a [Verifier]'s answer to whatever belongs to an era whose rules this program does not
 // know (rule 18, "Versions"). It is no fault of the sender's.
 var ErrNewerRules = errors.New("the era has newer rules than this program")
+
+// ErrRetiredRules is its answer while the finalized block is under [ledger.Version.Retired] rules. Nor is that the sender's fault.
+var ErrRetiredRules = errors.New("the chain has older rules than this program votes under")
+
+// Retired reports whether the block is under rules that this program cannot follow block by block.
+func (c Checkpoint) Retired() bool { return c.State.Current().Version.Retired() }
+
+// whyRetired says why the node waits, if its finalized block is under such rules. It then takes and signs nothing, so the last
+// release that knew them can go on from the same disk. Only a checkpoint under later rules ends the wait.
+func (c *Core) whyRetired() string {
+	if !c.verifier.retired {
+		return ""
+	}
+	return fmt.Sprintf("this node's chain is under %s of the rules, which this program only reads; it goes on by itself once a peer has "+
+		"finalized a block under version 3, and if the network has yet to get there, run release 70e3f0b2 on the same home until it has",
+		c.tree.root.state.Current().Version)
+}
 
 // tooOld says why the node has stopped, if the era that it has reached has rules that it does not know.
 //
@@ -25,24 +38,4 @@ func (c *Core) tooOld() string {
 	}
 	return fmt.Sprintf("the network's rules are %s from era %d on, and this program knows only %s; "+
 		"install a newer release and start it on the same home", set.Version, set.Era, c.config.KnownVersion)
-}
-
-// childVersion returns the rules of a child of n.
-func (n *node) childVersion(opensEra bool) ledger.Version {
-	return n.state.ChildVersion(opensEra)
-}
-
-// CheckGossip refuses a block that peers whose programs know only its era's rules could not decode, and would ban us for.
-// It comes before the other checks, since a block is passed on before its payload's version is compared with its parent's.
-// The sender may be such a program, which does not look. If the era is yet to be known, the last one's rules stand in:
-// a block that is right after all will be fetched.
-func (v *Verifier) CheckGossip(block *beacon.Block, shortIDs int) error {
-	set, err := v.Committee(block.Header.Position.Era)
-	if errors.Is(err, ErrUnknownEra) {
-		set = v.Newest()
-	}
-	if payload := block.Payload(); set == nil || payload == nil || payload.FitsEncoding(set.Version, shortIDs) {
-		return nil
-	}
-	return fmt.Errorf("block %s has more than %s can encode: %w", block.Header.Ref(), set.Version, cmp.Or(err, ErrNewerRules))
 }

@@ -24,7 +24,7 @@ func (d *Driver) showLife(ctx context.Context, action core.ShowLife) {
 	}
 	d.world.Outbox.PublishSign(sign)
 	_, _ = d.GossipedSign(ctx, sign) // It fails only if the era has ended meanwhile, and then the core asks again.
-	d.log.Info("sent a sign of life", "era", sign.Era, "validators", len(keys), "suspended", sign.Suspended,
+	d.log.Info("sent a sign of life", "era", sign.Era, "validators", len(keys),
 		"ready_for_next_rules", sign.Ready)
 }
 

@@ -20,7 +20,7 @@ func (r Rules) Apply(state *State, parent beacon.Ref, block *beacon.Block) (*Sta
 		t.reveals.count(t.slot, r.EpochSlots)
 		t.mix = wire.Sum("larchmont/mix/v1", state.mix[:], block.Body.Reveal[:])
 	}
-	t.opener, t.past = state.Opener(parent), state.Past(parent)
+	t.opener, t.past = beacon.Ref{}, state.Past(parent)
 
 	payload := block.Payload()
 	if t.handedOff = payload != nil; t.handedOff {
@@ -35,17 +35,14 @@ func (r Rules) Apply(state *State, parent beacon.Ref, block *beacon.Block) (*Sta
 		if err != nil {
 			return nil, err
 		}
-		t.slash(offenders, state.ChildVersion(len(block.Body.Closings) > 0))
+		t.slash(offenders)
 	}
 	for i := range block.Body.Signs {
 		if err := t.hear(&block.Body.Signs[i]); err != nil {
 			return nil, err
 		}
 	}
-	if block.Header.Opens() {
-		t.opener = beacon.Ref{}
-		t.countRound(len(block.Body.Closings) > 0)
-	}
+	t.countRound(len(block.Body.Closings) > 0)
 	if len(block.Body.Closings) > 0 {
 		t.openEra()
 	}
@@ -120,7 +117,7 @@ func (t *transition) takeExits(body *ledger.Body) {
 	var places map[bls.PublicKey]int
 	for n := range transfers {
 		key, isExit := ParseExit(&transfers[n])
-		if !isExit || n < len(outcomes) && outcomes[n] == ledger.Declined && !t.tables.current.Version.CountsDeclinedExits() {
+		if !isExit || n < len(outcomes) && outcomes[n] == ledger.Declined {
 			continue
 		}
 		if places == nil {
@@ -152,7 +149,7 @@ func (t *transition) release() {
 	kept := validators[:0]
 	var burned ledger.Amount
 	for _, v := range validators {
-		if v.Stage == Left && t.slot >= v.HeldFrom(t.tables.current.Version)+beacon.Slot(t.WithdrawalDelaySlots) {
+		if v.Stage == Left && t.slot >= v.HeldFrom()+beacon.Slot(t.WithdrawalDelaySlots) {
 			t.owe(v.Owner, v.Stake-v.Forfeit())
 			burned += v.Forfeit()
 		} else {
@@ -168,10 +165,8 @@ func (t *transition) release() {
 func (t *transition) openEra() {
 	validators := t.edit()
 	t.tables.previous, t.tables.current, t.tables.next = t.tables.current, t.tables.next, nil
-	set, opened := t.tables.current, t.slot
-	if set.Version.BurnsAtPayout() {
-		opened = max(opened, set.AnchorSlot+1) // So no two eras open in one slot, and the roll shows every set.
-	}
+	set := t.tables.current
+	opened := max(t.slot, set.AnchorSlot+1) // So no two eras open in one slot, and the roll shows every set.
 	var convicted ledger.Amount
 	for i := range validators {
 		v := &validators[i]
@@ -182,7 +177,7 @@ func (t *transition) openEra() {
 			v.become(Left, opened)
 		case Queued, Active, Exiting, Ejected, Left:
 		}
-		if set.Version.BurnsAtPayout() && v.FirstSet.Era == set.Era {
+		if v.FirstSet.Era == set.Era {
 			v.WaitedUntil = opened
 		}
 		if v.Slashed && v.seated() {
@@ -190,7 +185,7 @@ func (t *transition) openEra() {
 		}
 	}
 	// Nobody is convicted twice, so offenders who have come to be a third of the set could fork at no further cost.
-	if set.Version.BurnsAtPayout() && isAThird(convicted, set.Total()) {
+	if isAThird(convicted, set.Total()) {
 		t.raiseForfeits()
 	}
 }

@@ -47,7 +47,7 @@ func (h *history) signs(ready bool, validators ...int) (signs []beacon.SignOfLif
 	for _, n := range validators {
 		keys = append(keys, key(n))
 	}
-	set := h.state.List(false)
+	set := h.state.Newest()
 	if sign := (beacon.SignOfLife{Era: set.Era, Ready: ready, Signers: set.Pick(keys)}); h.state.Attendance().Lacks(&sign) {
 		signs = append(signs, sign)
 	}

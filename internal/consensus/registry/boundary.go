@@ -14,7 +14,7 @@ import (
 // the set, even by one unit of stake, each change would give it another schedule, and it could try
 // millions until one had only its own validators for minutes on end.
 //
-// So a set depends on no deposit, exit, slashing or silence until 64 reveals have been added to the seed since.
+// So a set depends on no deposit, exit or slashing until 64 reveals have been added to the seed since.
 // One honest reveal among them makes the seed a surprise to everyone who had a say in the set. Time
 // alone would not do, since a proposer can make its round last for many slots; but a change also waits
 // changeAgeEpochs. journal/steering-the-draw.md says why the spans are this long. The longest wait is for the next [nextSeed].
@@ -43,7 +43,7 @@ func (a *revealAges) count(slot beacon.Slot, batch uint64) {
 // 2^k seeds. Anyone can time a boundary with a deposit. If the boundary took the mix as it is, an attacker
 // would put it at the end of its longest run of rounds, wherever that lay.
 type nextSeed struct {
-	Rounds uint64 // Those opened in this era. Before version 3, only those since Mix was taken.
+	Rounds uint64 // Those opened in this era.
 	Mix    wire.Hash
 	// ChangesBefore is the slot before which a change was old enough, in reveals, when Mix was taken.
 	ChangesBefore beacon.Slot
@@ -57,9 +57,6 @@ func (t *transition) countRound(opensEra bool) {
 		return
 	}
 	t.seed.Mix, t.seed.ChangesBefore = t.mix, t.reveals.Ends[0]
-	if t.ChildVersion(opensEra).HasFillers() {
-		t.seed.Rounds = 0
-	}
 }
 
 // oldEnough reports whether something that happened in a slot may have a say in a set fixed now.
@@ -86,7 +83,7 @@ func (t *transition) atBoundary() bool {
 // judged yet.
 func (t *transition) fixNextSet() (err error) {
 	before, current := t.edit(), t.tables.current
-	counted := t.closeAttendance(before)
+	t.closeAttendance(before)
 	set := beacon.Set{Era: current.Era + 1, AnchorSlot: t.slot, Seed: t.seed.Mix, Version: t.nextVersion(before)}
 	validators := slices.Clone(before)
 	if set.Members = t.seat(set, validators); len(set.Members) == 0 {
@@ -100,13 +97,9 @@ func (t *transition) fixNextSet() (err error) {
 			}
 		}
 	}
-	if t.tables.next, err = beacon.NewCommittee(set); err == nil {
-		t.tables.suspended, err = listSuspended(set, validators)
-	}
-	if err != nil {
+	if t.tables.next, err = beacon.NewCommittee(set); err != nil {
 		return fmt.Errorf("its chain's deposits make no validator set: %w", err)
 	}
-	t.mark(validators, counted)
 	t.validators = validators
 	return nil
 }
@@ -127,16 +120,14 @@ func (t *transition) seat(set beacon.Set, validators []Validator) (members []bea
 		case exiting && v.Slashed && t.oldEnough(v.SlashedSlot):
 			v.become(Leaving, t.slot)
 			// A conviction may cost nothing, so it must not be a way past the limit on exits.
-			if set.Version.BurnsAtPayout() && !v.Suspended && !exits.admit(v.weight()) {
+			if !exits.admit(v.weight()) {
 				v.Stage = Ejected
 			}
-		case exiting && t.oldEnough(v.SinceSlot) && (v.Suspended || exits.admit(v.weight())),
+		case exiting && t.oldEnough(v.SinceSlot) && exits.admit(v.weight()),
 			v.Stage == Ejected && exits.admit(v.weight()):
 			v.become(Leaving, t.slot)
-		case v.serving() && set.Version.Suspends():
-			t.actOnMark(v, &joins)
-		case v.serving():
-			t.endSuspension(v, &joins)
+		case v.seated():
+			v.MarkedSlot, v.Saved = 0, 0 // If version 3 began with no change of the set, they may be left over.
 		}
 		if v.seated() {
 			members = append(members, beacon.Member{Key: v.Key, Stake: v.weight()})

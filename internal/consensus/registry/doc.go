@@ -8,15 +8,15 @@
 // The package promises that:
 //   - every unit paid into the staking account is a validator's stake, or is withdrawn once: to its
 //     payer, or to the burn account;
-//   - a set changes only at a boundary, by slashings, requests and silences that are three epochs old, and is
+//   - a set changes only at a boundary, by slashings and requests that are three epochs old, and is
 //     never empty;
-//   - a validator is suspended only after a whole period without a sign of life, and it loses nothing;
 //   - the rules change only with an era, after nine tenths of the set have been ready for a whole notice period;
-//   - from version 3 on, offenders with up to a tenth of the stake lose nothing, those with a third lose everything,
+//   - offenders with up to a tenth of the stake lose nothing, those with a third lose everything,
 //     and none is paid sooner than if it had asked to exit;
 //   - one offence burns at most one stake, however often its key is staked;
 //   - a validator's stake leaves no sooner than the withdrawal delay after the last era it voted in,
 //     and an era's votes can be punished for that long after it.
 //
-// It checks no signature but a deposit's: blocks reach it verified.
+// It checks no signature but a deposit's: blocks reach it verified. It decodes the states of versions 1 and 2,
+// and applies no block of theirs.
 package registry

@@ -44,8 +44,8 @@ func NewRules(chainID wire.Hash, rules network.Rules) Rules {
 
 func (r Rules) epochs(count uint64) beacon.Slot { return beacon.Slot(count * r.EpochSlots) }
 
-// eraSlotsMax is how long an era lasts if nothing changes. Silence is noticed only at boundaries, so a
-// network with a short suspension period has shorter eras.
+// eraSlotsMax is how long an era lasts if nothing changes. A genesis of the first release could
+// shorten that only by its suspension period, which has no other effect now.
 func (r Rules) eraSlotsMax() beacon.Slot {
 	const erasPerPeriodMin = 8
 	if r.SuspensionSlots == 0 {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
-	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
 // One offence burns one stake. A key is forgotten once its withdrawal delay has passed, and may then
@@ -63,7 +62,7 @@ func (s Slashing) Early(evidence *beacon.Evidence, slot beacon.Slot) bool {
 // Admits reports whether every key that evidence takes on trust has a deposit's proof behind it. It
 // must be in this era's set or the last, or be registered and have been in an earlier one. That covers all
 // who ever voted and have yet to be paid out. A certificate cannot be split, so leaving out even one of
-// them, such as a validator that has been suspended since, would shield all its other signers.
+// them, such as a validator that has left since, would shield all its other signers.
 //
 // Newcomers are left out so that a verifier can refuse made-up keys without the block's parent: every
 // key admitted here is on the [State.Keyring] of any ancestor that knows this era's set and the last.
@@ -98,27 +97,19 @@ func (s Slashing) convicts(evidence *beacon.Evidence, slot beacon.Slot) ([]bls.P
 }
 
 // slash convicts each offender who has not been slashed already, and starts it on its way out.
-func (t *transition) slash(offenders []bls.PublicKey, version ledger.Version) {
+func (t *transition) slash(offenders []bls.PublicKey) {
 	guilty := make(map[bls.PublicKey]bool, len(offenders))
 	for _, key := range offenders {
 		guilty[key] = true
 	}
-	var burned ledger.Amount
 	for i := range t.read() {
 		if guilty[t.validators[i].Key] && !t.validators[i].Slashed {
 			v := &t.edit()[i]
 			v.Slashed, v.SlashedSlot = true, t.slot
 			v.retire(t.slot)
-			if !version.BurnsAtPayout() {
-				burned += v.Stake
-				v.Stake, v.Burned = 0, v.Stake
-			}
 		}
 	}
-	t.owe(ledger.BurnAccount, burned)
-	if version.BurnsAtPayout() {
-		t.raiseForfeits()
-	}
+	t.raiseForfeits()
 }
 
 // Bars reports whether a validator may not propose a child of the block (rule 10, "Proposers"). An offender stays in
@@ -127,9 +118,6 @@ func (s *State) Bars(proposer bls.PublicKey) bool { return s.tables.barred[propo
 
 // barredAmong returns the convicted members of a set, unless they are so many that a quorum might have few others to propose.
 func barredAmong(validators []Validator, set *beacon.Committee) map[bls.PublicKey]bool {
-	if set.Version.HasFillers() {
-		return nil
-	}
 	barred, members := map[bls.PublicKey]bool{}, beacon.NewBitmap(set.Size())
 	for i := range validators {
 		if place, member := set.Index(validators[i].Key); validators[i].Slashed && member {

@@ -18,10 +18,9 @@ type State struct {
 	mix     wire.Hash // Of every first rank's reveal so far.
 	reveals revealAges
 	seed    nextSeed
-	// opener opened the block's position. Its hash is zero if it is the block itself, which a state
-	// that is hashed into the block cannot name.
+	// opener is zero but in a block of the retired rules that opened no round.
 	opener     beacon.Ref
-	past       Past // For the same reason, a boundary's lacks that block.
+	past       Past // A boundary's lacks that block, into which it is hashed.
 	owed       payouts
 	attendance Attendance
 	tables     *tables
@@ -43,13 +42,10 @@ type tables struct {
 	previous, current *beacon.Committee // The same in era 0.
 	next              *beacon.Committee // Nil before the boundary.
 	roll              *roll
-	// countedSlots is the clock that silence and notice go by: the lengths of the eras so far, with stalls cut short.
+	// countedSlots is the clock that notice goes by: the lengths of the eras so far, with stalls cut short.
 	countedSlots beacon.Slot
 	// changeAt is the count at which the notice of new rules runs out. It is zero if none has been given.
 	changeAt beacon.Slot
-
-	// suspended follows from the roll, and changes only with the newest set. It is nil if nobody is.
-	suspended *beacon.Committee
 
 	// These follow from the above; seal computes them.
 	root             wire.Hash
@@ -75,7 +71,7 @@ func (t *tables) seal(validators []Validator) *tables {
 		case Queued, Exiting, Ejected:
 			t.oldestChangeSlot = min(t.oldestChangeSlot, v.SinceSlot)
 		case Left:
-			t.oldestLeftSlot = min(t.oldestLeftSlot, v.HeldFrom(t.current.Version))
+			t.oldestLeftSlot = min(t.oldestLeftSlot, v.HeldFrom())
 		case Joining, Active, Leaving:
 		}
 	}
@@ -112,14 +108,6 @@ func (t *tables) committees() []*beacon.Committee {
 // Root is the header's StateRoot.
 func (s *State) Root() wire.Hash {
 	return wire.Sum("larchmont/registry/v1", s.SummaryWithoutPayouts(), s.owed.root[:], s.tables.root[:])
-}
-
-// Opener returns the block that opened the position of self, the block whose state this is.
-func (s *State) Opener(self beacon.Ref) beacon.Ref {
-	if s.opener.Hash.IsZero() {
-		return self
-	}
-	return s.opener
 }
 
 // Past commits to the boundaries that ended the first eras. A node that starts from a checkpoint has no other way to tell
@@ -302,10 +290,6 @@ func decodeTables(encoded encodedTables) (*tables, error) {
 		t.previous, t.current = committees[0], committees[1]
 	default:
 		return nil, errors.New("it does not hold the sets of its era and the one before")
-	}
-	var err error
-	if t.suspended, err = listSuspended(t.newest().Set, encoded.Validators); err != nil {
-		return nil, err
 	}
 	return t.seal(encoded.Validators), nil
 }

@@ -18,7 +18,7 @@ type Stage uint8
 const (
 	Queued  Stage = iota // Deposited, and waiting for a boundary.
 	Joining              // In the next era's set.
-	Active               // In the set, unless it is suspended.
+	Active               // In the set.
 	Exiting              // Asked to leave, or slashed, and waiting for a boundary.
 	Leaving              // Left out of the next era's set.
 	Left                 // Waiting out the withdrawal delay, and still slashable.
@@ -41,7 +41,7 @@ type Validator struct {
 	SinceSlot beacon.Slot    // When it reached its stage.
 	Stage     Stage
 	Slashed   bool
-	// Suspended leaves it out of the newest set, whatever its stage.
+	// Suspended, MarkedSlot and Saved were set by the retired rules, and are kept because records are hashed.
 	Suspended bool
 	// Ready says that by its last sign of life it knows the next version of the rules.
 	Ready bool
@@ -50,20 +50,18 @@ type Validator struct {
 	Joined   bool
 	FirstSet SetRef
 	// WaitedUntil is when it stopped waiting for a seat, or zero. A queued one does if its owner asks for its exit.
-	// From version 3 on, any does when its first era opens.
+	// Any other does when its first era opens.
 	WaitedUntil beacon.Slot
 	SlashedSlot beacon.Slot
-	// Burned is what being slashed costs it. That is either all its stake, which is then gone and zero, or the part of
-	// Stake that its payout would burn as things stand: see [ledger.Version.BurnsAtPayout].
+	// Burned is what being slashed costs it. That is the part of Stake that its payout would burn as things stand,
+	// unless the retired rules burned all its stake at once, which is then zero.
 	Burned ledger.Amount
 
-	// MarkedSlot is when a boundary marked it to be suspended, or reinstated if it is. It is usually zero.
 	MarkedSlot beacon.Slot
 	// HeardAt is the count of slots, as [transition.closeAttendance] keeps it, at the end of the last era in
 	// which it showed life, or else when it joined.
 	HeardAt beacon.Slot
-	// Saved is how much of the allowance for suspensions has been put aside for it.
-	Saved ledger.Amount
+	Saved   ledger.Amount
 }
 
 // weight is its stake as sets count it. One that was burned at once still counts until it has left the set.
@@ -72,22 +70,14 @@ func (v *Validator) weight() ledger.Amount { return max(v.Stake, v.Burned) }
 // Forfeit is the part of Stake that its payout would burn. It can rise until then, and never falls.
 func (v *Validator) Forfeit() ledger.Amount { return min(v.Stake, v.Burned) }
 
-// HeldFrom returns the slot from which the withdrawal delay of one that has [Left] runs under some rules. Where
-// the burn depends on who else is convicted, those must have a whole delay in which to be found.
-func (v *Validator) HeldFrom(version ledger.Version) beacon.Slot {
-	if version.BurnsAtPayout() {
-		return max(v.SinceSlot, v.SlashedSlot)
-	}
-	return v.SinceSlot
-}
-
-// serving reports whether it has joined and not left, so that it is either in the newest set or suspended from it.
-func (v *Validator) serving() bool {
-	return v.Stage == Joining || v.Stage == Active || v.Stage == Exiting
-}
+// HeldFrom returns the slot from which the withdrawal delay of one that has [Left] runs. An offender's burn
+// depends on who else is convicted, so those must have a whole delay in which to be found.
+func (v *Validator) HeldFrom() beacon.Slot { return max(v.SinceSlot, v.SlashedSlot) }
 
 // seated reports whether it is in the newest set.
-func (v *Validator) seated() bool { return v.serving() && !v.Suspended }
+func (v *Validator) seated() bool {
+	return slices.Contains([]Stage{Joining, Active, Exiting}, v.Stage) && !v.Suspended
+}
 
 // SetRef is a [beacon.Set] without its members.
 type SetRef struct {

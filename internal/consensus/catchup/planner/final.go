@@ -16,7 +16,7 @@ const staleBlocks = 16
 // wantsFinal reports whether the finalized chain should be pursued. That is tried once from each finalized block.
 func (p *Planner) wantsFinal(v View) bool {
 	from := v.Finalized.Header.Height + 1
-	return v.Gap.Rounds > 0 && v.Gap.Rounds <= checkpointGap && v.TrustedHeight == 0 && from != p.finalPursuedFrom &&
+	return v.Gap.Rounds > 0 && v.Gap.Rounds <= checkpointGap && v.TrustedHeight == 0 && !v.Retired && from != p.finalPursuedFrom &&
 		len(p.finalSources(NewFinalPull(v), from)) > 0
 }
 

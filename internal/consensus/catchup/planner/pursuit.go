@@ -90,7 +90,7 @@ func (p *Planner) nextTurn(v View, ahead []*Claim) *Pursuit {
 	for _, lead := range ahead {
 		next := &Pursuit{Lead: *lead, Restart: true}
 		switch {
-		case v.TrustedHeight > 0:
+		case v.TrustedHeight > 0, v.Retired:
 			next.AboveHeight = v.Finalized.Header.Height
 		case lead.Status.FinalizedHeight > v.TopHeight+checkpointGap:
 			next.AboveHeight = v.TopHeight + checkpointGap
