@@ -9,14 +9,15 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/larchmont-pay/larchmont/internal/lab/sim/consensus"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
 func simulateCommand() *cobra.Command {
 	var (
-		seed                        uint64
-		runs                        int
-		rules                       uint32
-		trace, attackersStay, quick bool
+		seed                                 uint64
+		runs                                 int
+		rules                                uint32
+		trace, attackersStay, quick, upgrade bool
 	)
 	cmd := &cobra.Command{
 		Use:   "simulate",
@@ -25,7 +26,11 @@ func simulateCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			out := cmd.OutOrStdout()
 			if trace {
-				options := consensus.Options{Seed: seed, Rules: rules, AttackersStay: attackersStay, Quick: quick, Trace: out}
+				version, err := simulatedVersion(rules)
+				if err != nil {
+					return err
+				}
+				options := consensus.Options{Seed: seed, Version: version, Upgrade: upgrade, AttackersStay: attackersStay, Quick: quick, Trace: out}
 				if broken := consensus.Run(options).Broken; broken != nil {
 					return broken
 				}
@@ -56,11 +61,20 @@ func simulateCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&attackersStay, "attackers-stay", false, "with --trace: play the variant in which the attackers are left on")
 	// Likewise, it plays slow links by default. Turn this on if the variant with a block in every turn failed (journal/pacing.md).
 	cmd.Flags().BoolVar(&quick, "quick", false, "with --trace: play the variant with quick links and engines")
-	cmd.Flags().Uint32Var(&rules, "rules", 0, "with --trace: play the variant whose genesis names this version of the rules")
+	cmd.Flags().Uint32Var(&rules, "rules", ledger.NewestVersion.Number(), "with --trace: play the variant whose genesis names this version of the rules")
+	// And it keeps the genesis's rules. Turn this on if the variant in which they change failed (journal/simulator-under-the-newest-rules.md).
+	cmd.Flags().BoolVar(&upgrade, "upgrade", false, "with --trace and --rules: play the variant in which the rules move on to the newest")
 	cmd.AddCommand(simulateVotesCommand(), simulateTransfersCommand())
 	cmd.AddCommand(simulateWaitsCommand(), simulateNetworkCommand())
 	cmd.AddCommand(simulateYearsCommand())
 	return cmd
+}
+
+func simulatedVersion(number uint32) (ledger.Version, error) {
+	if oldest, newest := consensus.OldestVersion.Number(), ledger.NewestVersion.Number(); number < oldest || number > newest {
+		return 0, fmt.Errorf("--rules must be from %d to %d, not %d", oldest, newest, number)
+	}
+	return ledger.Version(number - 1), nil
 }
 
 func printSimulation(out io.Writer, summary consensus.Summary) {
@@ -78,8 +92,11 @@ func printSimulation(out io.Writer, summary consensus.Summary) {
 		if run.Quick {
 			variant += " --quick"
 		}
-		if run.Rules != 0 {
-			variant += fmt.Sprintf(" --rules %d", run.Rules)
+		if run.Version != 0 {
+			variant += fmt.Sprintf(" --rules %d", run.Version.Number())
+		}
+		if run.Upgrade {
+			variant += " --upgrade"
 		}
 		fmt.Fprintf(out, "BROKEN %v\n  replay: larchmont-lab simulate --trace --seed %d%s\n", run.Broken, run.Seed, variant)
 	}

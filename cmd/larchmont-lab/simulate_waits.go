@@ -13,6 +13,7 @@ import (
 func simulateWaitsCommand() *cobra.Command {
 	var (
 		s     consensus.Steady
+		rules uint32
 		trace bool
 	)
 	cmd := &cobra.Command{
@@ -22,6 +23,10 @@ func simulateWaitsCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if s.Slots == 0 || s.Hosts > 250 || min(s.Down, s.Attackers) < 0 || s.Down+s.Attackers >= s.Hosts || s.LinkMinMs > s.LinkMaxMs {
 				return errors.New("a run needs a slot, an honest host that is up, at most 250 hosts, and link delays from low to high")
+			}
+			var err error
+			if s.Version, err = simulatedVersion(rules); err != nil {
+				return err
 			}
 			if trace {
 				s.Trace = cmd.OutOrStdout()
@@ -38,12 +43,12 @@ func simulateWaitsCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.Uint64Var(&s.Seed, "seed", 1, "draws the schedule and the delays")
 	flags.Uint64Var(&s.Slots, "slots", 300, "how long to measure")
-	flags.Uint32Var(&s.Rules, "rules", ledger.NewestVersion.Number(), "the version of the rules")
+	flags.Uint32Var(&rules, "rules", ledger.NewestVersion.Number(), "the version of the rules")
 	flags.IntVar(&s.Hosts, "hosts", 15, "nodes with equal stakes")
 	flags.IntVar(&s.Down, "down", 0, "how many of them never start")
 	flags.IntVar(&s.Attackers, "attackers", 0, "how many of them attack")
 	flags.StringVar(&s.Attack, "attack", "spoil",
-		"how: withhold, spoil, equivocate, forge, ambush, fork, crowd, scatter, linger, whisper, usurp, silence or drop")
+		"how: withhold, spoil, equivocate, forge, ambush, crowd, scatter, linger, whisper, usurp, silence or drop")
 	flags.Uint64Var(&s.LinkMinMs, "link-min-ms", 300, "the least delay of a link")
 	flags.Uint64Var(&s.LinkMaxMs, "link-max-ms", 800, "the greatest delay of a link")
 	// Quick engines let blocks come every 250 ms, which takes a third off the wait on links of 160 ms. It is off because the

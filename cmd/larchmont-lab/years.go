@@ -14,7 +14,7 @@ func simulateYearsCommand() *cobra.Command {
 	var years consensus.Years
 	cmd := &cobra.Command{
 		Use:   "years " + strings.Join(consensus.Stories(), "|"),
-		Short: "Play weeks of absent stake or a change of the rules, with short days; exit 1 on a broken promise",
+		Short: "Play weeks of a cut or a change of the rules, with short days; exit 1 on a broken promise",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			years.Story = args[0]
@@ -23,8 +23,8 @@ func simulateYearsCommand() *cobra.Command {
 				return err
 			}
 			fmt.Fprintf(cmd.OutOrStdout(),
-				"%.1f days, %d eras, %d signs of life; at most %d%% suspended; longest stall %d slots\n",
-				o.Days, o.Eras, o.Counts["signs of life"], o.SuspendedPercent, o.StallSlots)
+				"%.1f days, %d eras, %d signs of life; longest stall %d slots\n",
+				o.Days, o.Eras, o.Counts["signs of life"], o.StallSlots)
 			if o.Broken != nil {
 				return errors.New("BROKEN " + o.Broken.Error())
 			}
@@ -32,9 +32,9 @@ func simulateYearsCommand() *cobra.Command {
 		},
 	}
 	cmd.Flags().Uint64Var(&years.Seed, "seed", 1, "the seed")
-	cmd.Flags().StringVar(&years.Attack, "attack", "fork", "how the attackers behave, as for `simulate waits`")
-	// The control shows that the story can fail: without suspension, `vanish` ended finality on day 14. It is off because it
-	// breaks a promise on purpose. Turn it on after changing a story or its checks (journal/suspension.md).
+	cmd.Flags().StringVar(&years.Attack, "attack", "ambush", "how the attackers behave, as for `simulate waits`")
+	// The control shows that the story can fail. It is off because it breaks a promise on purpose. Turn it on
+	// after changing a story or its checks (journal/simulator-under-the-newest-rules.md).
 	cmd.Flags().BoolVar(&years.Control, "control", false, "play the story's control, which must break a promise")
 	return cmd
 }

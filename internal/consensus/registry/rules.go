@@ -102,7 +102,11 @@ func (r Rules) newcomer(request ledger.StakeRequest, validators []Validator) (ke
 
 // Genesis returns the state of the beacon chain's first block.
 func Genesis(genesis *network.Beacon) (*State, error) {
-	set := beacon.GenesisSet(genesis)
+	return GenesisWithSet(genesis, beacon.GenesisSet(genesis))
+}
+
+// GenesisWithSet is [Genesis] for the simulator, which chooses the first set's seed itself.
+func GenesisWithSet(genesis *network.Beacon, set beacon.Set) (*State, error) {
 	var validators []Validator
 	for _, v := range genesis.Validators {
 		validators = append(validators, Validator{Key: v.Key, Owner: v.Owner, Stake: v.Stake, Stage: Active, Joined: true})

@@ -10,13 +10,11 @@ import (
 )
 
 func TestEachStoryKeepsEveryPromiseAndItsControlBreaksOne(t *testing.T) {
-	broken := map[string]string{
-		"vanish": "live", "censor": "present", "storm": "present", "upgrade": "live", "split": "final", "payout": "suspended",
-	}
+	broken := map[string]string{"censor": "upgraded", "storm": "upgraded", "upgrade": "live", "split": "final"}
 	for _, story := range consensus.Stories() {
 		t.Run(story, func(t *testing.T) {
 			t.Parallel()
-			years := consensus.Years{Seed: 1, Story: story, Attack: "fork"}
+			years := consensus.Years{Seed: 1, Story: story, Attack: "ambush"}
 			if outcome, err := consensus.PlayYears(years); err != nil || outcome.Broken != nil {
 				t.Fatalf("%v, %v", outcome.Broken, err)
 			}

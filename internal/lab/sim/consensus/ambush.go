@@ -15,10 +15,8 @@ import (
 const (
 	// plottedRanks is how far down a round's ranking they look for their own validators.
 	plottedRanks = 12
-	// plottedSlots is the same for the slots in which they could add a filler to a block.
-	plottedSlots = 3
-	// These are rule 2's least gaps, in turns.
-	openerGap, fillerGap = 3, beacon.TurnsPerSlot
+	// openerGap is the turns from a block to its child at the slowest pace.
+	openerGap = 3
 )
 
 // ambush is a block that only the attackers have seen.
@@ -31,14 +29,6 @@ func (n *node) plots() bool { return n.attacking() && n.conduct >= ambusher }
 
 func (n *node) crowds() bool { return n.conduct == crowder || n.conduct == dropper }
 
-// gap is the least time from a block to a child of some rank.
-func (w *world) gap(rank beacon.Rank) beacon.Turn {
-	if w.audit.sets[len(w.audit.sets)-1].Version.HasFillers() {
-		return openerGap + beacon.Turn(rank-beacon.FirstRank)
-	}
-	return 1
-}
-
 // plot makes this attacker's children of a block that has just entered its tree.
 func (n *node) plot(parent *beacon.Block) {
 	if n.conduct == whisperer {
@@ -50,18 +40,10 @@ func (n *node) plot(parent *beacon.Block) {
 		return
 	}
 	for rank := beacon.FirstRank; rank <= plottedRanks; rank++ {
-		turn := header.Turn() + n.w.gap(rank)
+		turn := header.Turn() + 1
 		duty := beacon.Duty{Slot: turn.Slot(), Position: header.Position.NextRound(), Rank: rank}
 		if n.plotChild(parent, duty, turn) && !n.crowds() {
 			break
-		}
-	}
-	if n.conduct == forker {
-		first := (header.Turn() + 2*fillerGap - 1).Slot()
-		for slot := first; slot < first+plottedSlots; slot++ {
-			if n.plotChild(parent, beacon.Duty{Slot: slot, Position: header.Position}, slot.FirstTurn()) {
-				break
-			}
 		}
 	}
 }
@@ -152,7 +134,7 @@ func (w *world) spring(voter *node, statement beacon.Statement) {
 func (n *node) show(block *beacon.Block) {
 	w, era := n.w, block.Header.Position.Era
 	n.deal([]*beacon.Block{block})
-	if !block.Header.Opens() || int(era) >= len(w.audit.sets) {
+	if int(era) >= len(w.audit.sets) {
 		return
 	}
 	var signers beacon.Bitmap

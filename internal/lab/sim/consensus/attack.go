@@ -52,7 +52,7 @@ func (n *node) misPropose(p core.Propose) (replaced bool) {
 			n.after(p.TimeMs+slotMs+w.between(100, 700)-min(n.nowMs(), p.TimeMs+slotMs), func() { n.deal([]*beacon.Block{block, nil}) })
 		}
 		return true
-	case ambusher, forker, crowder, scatterer, lingerer, whisperer, usurper, dropper:
+	case ambusher, crowder, scatterer, lingerer, whisperer, usurper, dropper:
 		return true
 	case honest, forgetful, twin, withholder:
 	}
@@ -87,7 +87,7 @@ func (n *node) forge(p core.Propose) *ledger.Block {
 
 // misVote has an equivocator sign everything that can be said of a block, for some of the nodes.
 func (n *node) misVote(block *beacon.Block) {
-	if !n.up() || !n.attacking() || n.conduct != equivocator || !block.Header.Opens() {
+	if !n.up() || !n.attacking() || n.conduct != equivocator {
 		return
 	}
 	w, header := n.w, &block.Header

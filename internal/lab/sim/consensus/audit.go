@@ -110,8 +110,8 @@ func (a *audit) action(n *node, action core.Action) {
 		if a.w.fewAreMisled && n.errorMs > shortErrorMaxMs {
 			a.fail("clocks", "%s proposes %d s ahead of the time that most of the stake keeps", n.name, n.errorMs/1000)
 		}
-		if header := &act.Block.Header; !header.Opens() && a.sets[header.Position.Era].Version >= ledger.Version3 {
-			a.fail("valid", "%s made a filler under %s", n.name, a.sets[header.Position.Era].Version)
+		if act.Block.Header.Rank < beacon.FirstRank {
+			a.fail("valid", "%s made a block that has no rank", n.name)
 		}
 		ref := act.Block.Header.Ref()
 		key := proposalKey{host: n.host, turn: act.Block.Header.Turn()}
@@ -121,7 +121,7 @@ func (a *audit) action(n *node, action core.Action) {
 		a.proposals[key] = ref.Hash
 		// A block that awaits its notarization is in no chain yet, so only the record of its turn is saved.
 		recorded := slices.ContainsFunc(n.disk.durableSafety.Proposed, func(r core.TurnRange) bool { return r.First <= key.turn && key.turn <= r.Last })
-		if early := act.Block.Header.Opens() && act.Block.Certificate() == nil; !recorded || !early && !n.disk.durable(ref) {
+		if early := act.Block.Certificate() == nil; !recorded || !early && !n.disk.durable(ref) {
 			a.fail("durable", "%s published %s before it was synced", n.name, ref)
 		}
 	case core.ForkChoice:
@@ -182,7 +182,7 @@ func (a *audit) served(n *node, choice core.ForkChoice) {
 	if choice.Finalized != n.disk.durableFinal {
 		a.fail("durable", "%s called %s final before that was synced", n.name, choice.Finalized)
 	}
-	tooOld := n.knownVersion < ledger.NewestVersion && n.knownVersion < n.disk.checkpoint.State.List(false).Version
+	tooOld := n.knownVersion < ledger.NewestVersion && n.knownVersion < n.disk.checkpoint.State.ChildVersion(true)
 	if choice.Halt != "" && !tooOld && n.rule == networkRule() && n.engine.rule == networkRule() {
 		a.fail("live", "%s halted: %s", n.name, choice.Halt)
 	}
@@ -262,15 +262,8 @@ func (a *audit) proved(n *node, checkpoint core.Checkpoint) {
 // checkOpening requires that a block which is voted for or final opened its round on a notarized block. A block is published
 // before that is known, so nothing in its hash shows it.
 func (a *audit) checkOpening(block *beacon.Block) {
-	if !block.Header.Opens() || block.Header.Position.Round == 0 {
-		return
-	}
-	opener := a.blocks[block.Header.Parent]
-	for opener != nil && !opener.Header.Opens() {
-		opener = a.blocks[opener.Header.Parent]
-	}
-	if opener != nil && !a.notarized[opener.Header.Hash()] {
-		a.fail("final", "block %s opened a round on %s, which no quorum notarized", block.Header.Ref(), opener.Header.Ref())
+	if parent := a.blocks[block.Header.Parent]; parent != nil && block.Header.Position.Round > 0 && !a.notarized[block.Header.Parent] {
+		a.fail("final", "block %s opened a round on %s, which no quorum notarized", block.Header.Ref(), parent.Header.Ref())
 	}
 }
 

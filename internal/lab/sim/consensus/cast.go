@@ -24,7 +24,6 @@ const (
 	equivocator         // Proposes two blocks, and signs every vote there is.
 	forger              // Proposes invalid payloads, and transitions from anything.
 	ambusher            // Hides its best opener until honest votes are being cast for a rival; see ambush.go.
-	forker              // An ambusher that also hides fillers, to make its chain the longest.
 	crowder             // Sends a block for every rank that it has, ahead of time, to split votes at a window's edge.
 	scatterer           // Opens a round three times over, and shows one node a block that the rest have no room for.
 	lingerer            // Has every first rank of a long run of rounds, and makes each last; see linger.go.
@@ -48,11 +47,10 @@ type cast struct {
 	quick      bool // See [world.quicken].
 	hosts      []conduct
 	validators []validator
-	// These are as in [network.Rules]. Only the stories of years.go set them.
-	suspensionSlots, noticeSlots uint64
-	// These are as in the network file, where a genesis may have neither.
-	firstVersion uint32
-	eraSlots     uint64
+	// version is that of the genesis, which is the newest unless it is set.
+	version ledger.Version
+	// These are as in [network.Rules].
+	noticeSlots, eraSlots uint64
 	// withdrawalDelaySlots is three epochs unless it is set.
 	withdrawalDelaySlots uint64
 }
@@ -96,8 +94,8 @@ func drawCast(r *rand.Rand, changesUntilMs uint64) cast {
 
 	kinds := [][]conduct{
 		{forgetful}, {forgetful}, {forgetful}, {forgetful}, {twin}, {withholder}, {equivocator}, {forger}, {spoiler},
-		{ambusher, forker}, {crowder, scatterer},
-		{forgetful, twin, withholder, spoiler, equivocator, forger, ambusher, forker, crowder, scatterer},
+		{ambusher}, {crowder, scatterer},
+		{forgetful, twin, withholder, spoiler, equivocator, forger, ambusher, crowder, scatterer},
 	}
 	faults := kinds[r.IntN(len(kinds))]
 	for _, host := range r.Perm(len(c.hosts)) {

@@ -10,9 +10,8 @@ import (
 )
 
 // The attacker has just under a third of the stake and does not vote, so a quorum needs the victim, which is too small
-// to have a rank. In a round whose first rank it leaves unused, the attacker moves the victim's head off the honest
-// backup's parent with a filler. Then it gossips one opener after another on that parent. If each began the windows
-// again, the backup's would never be due there. The control sends the filler alone.
+// to have a rank. In a round whose first rank it leaves unused, the attacker gossips one block after another, of its later ranks.
+// If each began the windows again, the honest backup's would never be due there. The control sends none.
 func TestASeriesOfOpenersDoesNotKeepABackupFromFallingDue(t *testing.T) {
 	for _, series := range []bool{false, true} {
 		t.Run(fmt.Sprint("series=", series), func(t *testing.T) {
@@ -30,7 +29,7 @@ func TestASeriesOfOpenersDoesNotKeepABackupFromFallingDue(t *testing.T) {
 			attacker.after(1, attacker.lookOnline) // As each slot begins, before the honest here votes are a quorum.
 
 			var parent *beacon.Block
-			if !s.runUntil(s.nowMs+16*epochMs, func() bool { parent = s.moveHead(attacker, victim); return parent != nil }) {
+			if !s.runUntil(s.nowMs+16*epochMs, func() bool { parent = s.headBeforeRankOf(attacker, victim); return parent != nil }) {
 				t.Fatal("the attacker had no chance, so this shows nothing")
 			}
 			if series {
@@ -44,22 +43,15 @@ func TestASeriesOfOpenersDoesNotKeepABackupFromFallingDue(t *testing.T) {
 	}
 }
 
-// moveHead shows the victim alone a filler on its head, if that is notarized and the attacker has both this slot and
-// the next first rank. It returns the old head, or nil.
-func (s *stage) moveHead(attacker, victim *node) *beacon.Block {
+// headBeforeRankOf returns the victim's head, if that is notarized and the attacker has the next first rank, or else nil.
+func (s *stage) headBeforeRankOf(attacker, victim *node) *beacon.Block {
 	status, slot := victim.core.Status(), s.clock().SlotAt(s.nowMs)
 	head := status.Head
 	first := status.HeadState.Proposer(s.rules, beacon.Duty{Slot: slot, Position: status.Position, Rank: beacon.FirstRank})
 	if status.Position != head.Position.NextRound() || status.Wanted != head.Hash() || first != attacker.keys[0] {
 		return nil
 	}
-	parent := s.audit.blocks[head.Hash()]
-	filler := attacker.child(parent, beacon.Duty{Position: head.Position}, slot.FirstTurn())
-	if filler == nil {
-		return nil
-	}
-	victim.receiveBlock(attacker, filler, core.Fetched)
-	return parent
+	return s.audit.blocks[head.Hash()]
 }
 
 // openAgainAndAgain gossips an opener every three turns, with each of the attacker's late ranks in rotation.

@@ -11,21 +11,19 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
-var hours = flag.Uint64("hours", 3, "how many hours of the worst known attack to play for each share of the stake")
+var hours = flag.Uint64("hours", 3, "how many hours of each long attack to play for each share of the stake")
 
-// worstHabits were bred to hold finality up. Both the victim and the rest are given fillers that the others never see. The
-// victim is also given the attacker's best opener in every round, and its inbox is kept full. Late in a round all are given one.
-func worstHabits() []habit {
+// besieging was bred to hold finality up. The victim is given the attacker's best opener in every round, and its inbox
+// is kept full. Late in a round all are given one.
+func besieging() []habit {
 	return append(whispering(), junk(),
-		habit{Kind: "filler", On: "other", Date: "newest", To: "rest", Chance: 0.55, Times: 1},
-		habit{Kind: "filler", On: "other", Date: "oldest", To: "rest", Chance: 1, Times: 1000},
 		habit{Kind: "opener", On: "victim", Date: "newest", Rank: "best", To: "all", Chance: 1, AfterMs: 4334, Times: 1},
 		habit{Kind: "crowd", To: "victim", Chance: 1, Times: 1},
 	)
 }
 
-// The victim has just enough stake that the rest are no quorum. The figures in docs/known-issues.md are from this test, with more hours.
-func TestTheWorstKnownAttackSeldomHoldsFinalityPastThreeEpochs(t *testing.T) {
+// The victim has just enough stake that the rest are no quorum.
+func TestASiegeOfOneNodeSeldomHoldsFinalityPastThreeEpochs(t *testing.T) {
 	for name, c := range map[string]struct {
 		hostile ledger.Amount
 		lateMax uint64
@@ -33,7 +31,7 @@ func TestTheWorstKnownAttackSeldomHoldsFinalityPastThreeEpochs(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			var late uint64
 			for seed := uint64(1); seed <= *hours; seed++ {
-				s := newSiegeWith(t, seed, c.hostile, 3334-c.hostile).play(1800, worstHabits())
+				s := newSiegeWith(t, seed, c.hostile, 3334-c.hostile).play(1800, besieging())
 				if s.counts["final evidence"] > 0 {
 					t.Fatal("the attacker was slashed, so this shows nothing")
 				}
@@ -54,7 +52,7 @@ func TestKnownIssueAThirdOfTheStakeCanHoldFinalityPastThreeEpochs(t *testing.T) 
 	s := newSiege(t, 7136, 3333)
 	s.awaitRun(16)
 	var symptom error
-	if s.play(80, worstHabits()); s.longestMs > LivenessMs {
+	if s.play(80, besieging()); s.longestMs > LivenessMs {
 		symptom = fmt.Errorf("nothing became final for %d s, with every honest node online", s.longestMs/1000)
 	}
 	knownissue.Shows(t, symptom)

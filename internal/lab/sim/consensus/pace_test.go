@@ -16,7 +16,7 @@ func TestBlocksComeAboutATripOfVotesApart(t *testing.T) {
 		"two links":       {Steady{LinkMinMs: 160, LinkMaxMs: 200, VoteHops: 2}, 1.8, 2, 1700},
 		"links of 550 ms": {Steady{LinkMinMs: 500, LinkMaxMs: 600, VoteHops: 1}, 1.2, 1.34, 3100},
 	} {
-		c.Seed, c.Rules, c.Slots, c.Hosts, c.Quick = 1, 3, 30, 10, true
+		c.Seed, c.Slots, c.Hosts, c.Quick = 1, 30, 10, true
 		waits, err := MeasureWaits(c.Steady)
 		if err != nil || waits.FinalPerSecond < c.blocksMin || waits.BlocksPerSecond > c.blocksMax || waits.P99Ms > c.p99MaxMs {
 			t.Errorf("%s: got %+v, %v", name, waits, err)

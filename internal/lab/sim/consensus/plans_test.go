@@ -7,10 +7,8 @@ import (
 )
 
 // Two nodes of five have missed a postponement. Each side holds the other's choice of plan wrong, and neither is a quorum.
-func TestUnderVersion3RoundsGoOnWhileTheStakeIsSplitBetweenTwoPlans(t *testing.T) {
-	c := equalCast(5)
-	c.firstVersion = 3
-	s := newStage(t, c)
+func TestRoundsGoOnWhileTheStakeIsSplitBetweenTwoPlans(t *testing.T) {
+	s := newStage(t, equalCast(5))
 	install := func(rule handoff.Rule) {
 		for _, n := range s.nodes[2:] {
 			n.crash()

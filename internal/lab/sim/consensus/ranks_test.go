@@ -14,17 +14,11 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
-// This file attacks version 3, whose rounds end by ranks alone. The other sieges are of the versions that have fillers.
-
-func newRankedSiege(t *testing.T, seed uint64, hostile ledger.Amount) *siege {
-	s := newSiegeUnder(t, ledger.Version3.Number(), seed, hostile, 1)
-	s.run(2) // What the attacker's own node last proposed would double its rank.
-	return s
-}
+// This file attacks the way in which rounds end: by ranks, offers and doubling.
 
 // newPacedSiege has about the slowest links on which a block comes in every turn.
 func newPacedSiege(t *testing.T, seed uint64, hostile ledger.Amount) *siege {
-	s := newSiegeOn(t, cast{firstVersion: ledger.Version3.Number(), quick: true}, seed, hostile, 1)
+	s := newSiegeOn(t, cast{quick: true}, seed, hostile, 1)
 	s.weather = weather{delayMinMs: 80, delayMaxMs: 140}
 	s.run(2)
 	return s
@@ -58,14 +52,14 @@ func (s *siege) cutFor(slots, waitMaxMs uint64) {
 }
 
 func TestFinalityReturnsWithinTenSecondsOfSeventeenHoursWithoutAQuorum(t *testing.T) {
-	newRankedSiege(t, 1, 3333).cutFor(17*1800, 10_000)
+	newSiege(t, 1, 3333).cutFor(17*1800, 10_000)
 }
 
 // Each side of the cut has voted for another block of one rank, so the round needs a backup's block as well.
-func TestUnderVersion3FinalityReturnsAsSoonAfterFiveHoursOfASplitVoteAsAfterAMinute(t *testing.T) {
+func TestFinalityReturnsAsSoonAfterFiveHoursOfASplitVoteAsAfterAMinute(t *testing.T) {
 	for slots, seeds := range map[uint64]uint64{30: 10, 9000: 2} {
 		for seed := uint64(1); seed <= seeds; seed++ {
-			s := newRankedSiege(t, seed, 3333)
+			s := newSiege(t, seed, 3333)
 			blocks := s.rivals(s.await(anyBlock), 2)
 			for i, n := range s.honest {
 				s.show(blocks[i%2], core.Fetched, n)
@@ -78,7 +72,7 @@ func TestUnderVersion3FinalityReturnsAsSoonAfterFiveHoursOfASplitVoteAsAfterAMin
 // Enough nodes vote for a rank's block. The attacker doubles the rank with more forks than a node keeps, and only then notarizes the block.
 func TestADoubledRanksBlockThatIsNotarizedIsKeptAndFollowed(t *testing.T) {
 	for seed := uint64(1); seed <= 3; seed++ {
-		s := newRankedSiege(t, seed, 3333)
+		s := newSiege(t, seed, 3333)
 		parent := s.await(anyBlock)
 		blocks := s.rivals(parent, 100)
 		s.show(blocks[0], core.Fetched, s.honest...)
@@ -100,7 +94,7 @@ func TestADoubledRanksBlockThatIsNotarizedIsKeptAndFollowed(t *testing.T) {
 // Only the victim knows that the block which the rest vote for is doubled, and they are no quorum without it.
 func TestOneNodeThatKnowsOfADoublingBringsTheRestRound(t *testing.T) {
 	for seed := uint64(1); seed <= 3; seed++ {
-		s := newRankedSiege(t, seed, 3333)
+		s := newSiege(t, seed, 3333)
 		parent := s.await(anyBlock)
 		blocks := s.rivals(parent, 2)
 		s.victim.side = 1
@@ -116,7 +110,7 @@ func TestOneNodeThatKnowsOfADoublingBringsTheRestRound(t *testing.T) {
 
 func TestADoubledRanksInvalidBlocksHoldNoRound(t *testing.T) {
 	for seed := uint64(1); seed <= 3; seed++ {
-		s := newRankedSiege(t, seed, 3333)
+		s := newSiege(t, seed, 3333)
 		parent := s.await(func(parent *beacon.Block) bool { return s.leadingRanks(parent) == 1 })
 		s.spoilRound(parent, s.honest...)
 		if !s.runUntil(s.nowMs+3*slotMs, func() bool { return parent.Header.Position.NextRound().Less(s.position) }) {
@@ -126,17 +120,8 @@ func TestADoubledRanksInvalidBlocksHoldNoRound(t *testing.T) {
 	}
 }
 
-// drawRankedHabit turns those that make fillers into ones that use rank after rank, or only offer their blocks.
-func drawRankedHabit(dice *rand.Rand) habit {
-	h := drawHabit(dice)
-	if h.Kind == "filler" {
-		h.Kind, h.Rank = []string{"opener", "offer"}[dice.IntN(2)], "next"
-	}
-	return h
-}
-
-func TestUnderVersion3AttackersWithDrawnHabitsDoNotStopFinality(t *testing.T) {
-	playDrawnHabits(t, newRankedSiege)
+func TestAttackersWithDrawnHabitsDoNotStopFinality(t *testing.T) {
+	playDrawnHabits(t, newSiege)
 }
 
 func TestAtTheQuickestPaceAttackersWithDrawnHabitsDoNotStopFinality(t *testing.T) {
@@ -150,7 +135,7 @@ func playDrawnHabits(t *testing.T, besiege siegeMaker) {
 		dice := rand.New(rand.NewPCG(seed, 2))
 		habits := make([]habit, 2+dice.IntN(7))
 		for i := range habits {
-			habits[i] = drawRankedHabit(dice)
+			habits[i] = drawHabit(dice)
 		}
 		if s := besiege(t, seed, 3333).play(100, habits); s.longestMs > LivenessMs {
 			t.Errorf("seed %d: nothing was final for %d s under %+v", seed, s.longestMs/1000, habits)
@@ -178,9 +163,9 @@ func playRun(t *testing.T, besiege siegeMaker, rounds beacon.Round, habits []hab
 	return s.play(8, habits).longestMs
 }
 
-func TestUnderVersion3ARunOfTwelveFirstRanksEndsWithinThreeEpochs(t *testing.T) {
-	for name, habits := range map[string][]habit{"whispering": worstHabits(), "doubling": doubling()} {
-		longestMs := playRun(t, newRankedSiege, 12, habits)
+func TestARunOfTwelveFirstRanksEndsWithinThreeEpochs(t *testing.T) {
+	for name, habits := range map[string][]habit{"whispering": besieging(), "doubling": doubling()} {
+		longestMs := playRun(t, newSiege, 12, habits)
 		if t.Logf("%s: %d ms", name, longestMs); longestMs > LivenessMs || longestMs < 12*slotMs/2 {
 			t.Errorf("%s: want an attack that holds each round for a second, and ends within three epochs", name)
 		}
@@ -189,7 +174,7 @@ func TestUnderVersion3ARunOfTwelveFirstRanksEndsWithinThreeEpochs(t *testing.T) 
 
 // Three times the rounds give an attacker three times the runs. The chances in docs/known-issues.md count on its rounds being shorter.
 func TestAtTheQuickestPaceAHostileRoundTakesUnderSixSeconds(t *testing.T) {
-	for name, habits := range map[string][]habit{"whispering": worstHabits(), "doubling": doubling()} {
+	for name, habits := range map[string][]habit{"whispering": besieging(), "doubling": doubling()} {
 		for _, rounds := range []beacon.Round{12, 16} {
 			roundMs := playRun(t, newPacedSiege, rounds, habits) / uint64(rounds)
 			if t.Logf("%s, %d rounds: %d ms each", name, rounds, roundMs); roundMs > 6000 {
@@ -199,7 +184,7 @@ func TestAtTheQuickestPaceAHostileRoundTakesUnderSixSeconds(t *testing.T) {
 	}
 	// Offers soon undo those habits on quick links. This attacker does keep its run.
 	waits, err := MeasureWaits(Steady{
-		Seed: 1, Rules: 3, Slots: 16, Hosts: 7, Attackers: 2, Attack: "linger", Quick: true, LinkMinMs: 130, LinkMaxMs: 140, VoteHops: 2,
+		Seed: 1, Slots: 16, Hosts: 7, Attackers: 2, Attack: "linger", Quick: true, LinkMinMs: 130, LinkMaxMs: 140, VoteHops: 2,
 	})
 	roundMs := waits.MaxMs / stolenRounds
 	if t.Logf("lingering: %d ms each", roundMs); err != nil || roundMs > 6000 || roundMs < slotMs/2 {
@@ -207,11 +192,11 @@ func TestAtTheQuickestPaceAHostileRoundTakesUnderSixSeconds(t *testing.T) {
 	}
 }
 
-func TestUnderVersion3TheWorstKnownAttackSeldomHoldsFinalityPastThreeEpochs(t *testing.T) {
+func TestDoublingSeldomHoldsFinalityPastThreeEpochs(t *testing.T) {
 	for name, hostile := range map[string]ledger.Amount{"a third": 3333, "a fifth": 2000, "a tenth": 1000} {
 		t.Run(name, func(t *testing.T) {
 			for seed := uint64(1); seed <= *hours/3; seed++ {
-				s := newSiegeUnder(t, ledger.Version3.Number(), seed, hostile, 3334-hostile).play(1800, doubling())
+				s := newSiegeWith(t, seed, hostile, 3334-hostile).play(1800, doubling())
 				if t.Logf("seed %d: nothing became final for %d ms at the longest", seed, s.longestMs); s.longestMs > LivenessMs || s.counts["final evidence"] > 0 {
 					t.Error("want under three epochs, from an attacker who is not slashed")
 				}
@@ -227,7 +212,7 @@ func TestNoAttackerThatIsBredMakesARunOfTwelveOutlastThreeEpochs(t *testing.T) {
 	if *breedFor == 0 {
 		t.Skip("it needs -breed")
 	}
-	t.Run("slow", func(t *testing.T) { breed(t, newRankedSiege) })
+	t.Run("slow", func(t *testing.T) { breed(t, newSiege) })
 	t.Run("quick", func(t *testing.T) { breed(t, newPacedSiege) })
 }
 
@@ -235,7 +220,7 @@ func breed(t *testing.T, besiege siegeMaker) {
 	dice, best := rand.New(rand.NewPCG(1, 1)), doubling()
 	bestMs := playRun(t, besiege, 12, best)
 	for began := time.Now(); time.Since(began) < *breedFor; {
-		next, i, drawn := slices.Clone(best), dice.IntN(len(best)), drawRankedHabit(dice)
+		next, i, drawn := slices.Clone(best), dice.IntN(len(best)), drawHabit(dice)
 		switch way := dice.IntN(5); {
 		case way == 0 && len(next) > 2:
 			next = slices.Delete(next, i, i+1)
@@ -257,11 +242,11 @@ func breed(t *testing.T, besiege siegeMaker) {
 	}
 }
 
-// Eras are short and the notice too, so that the fork choice changes in the thick of a storm.
+// Eras are short and the notice too, so that the rules change in the thick of a storm.
 func TestEveryPromiseHoldsInStormsThatTheRulesChangeIn(t *testing.T) {
 	changes := 0
 	for seed := uint64(1); seed <= 16; seed++ {
-		options := Options{Seed: seed, Rules: ledger.Version2.Number(), NoticeSlots: 2 * epochSlots, AttackersStay: seed%2 == 0}
+		options := Options{Seed: seed, Version: OldestVersion, Upgrade: true, AttackersStay: seed%2 == 0}
 		result := Run(options)
 		if changes += result.Counts["changes of the rules"]; result.Broken != nil {
 			t.Errorf("%+v: %v", options, result.Broken)

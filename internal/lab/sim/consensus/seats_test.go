@@ -11,13 +11,13 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
-// This file attacks version 3 where a rank's one seat does not settle a round: at an era's end, at the change of schedule, and after a lap.
+// This file attacks where a rank's one seat does not settle a round: at an era's end, at the change of schedule, and after a lap.
 
 // scheduleSlots is how long after its anchor an era keeps the last one's proposers.
 const scheduleSlots = 2 * epochSlots
 
 func newSiegeOfShortEras(t *testing.T, seed uint64, hostile ledger.Amount) *siege {
-	s := newSiegeOn(t, cast{firstVersion: ledger.Version3.Number(), eraSlots: 3 * epochSlots}, seed, hostile, 3334-hostile)
+	s := newSiegeOn(t, cast{eraSlots: 3 * epochSlots}, seed, hostile, 3334-hostile)
 	s.run(2)
 	s.lookOnline()
 	return s
@@ -109,7 +109,7 @@ func TestADoublingIsOfferedThoughTheHeadHasTheSameRank(t *testing.T) {
 // head. The attacker gives each half of the nodes a newer one in every other turn.
 func TestHonestRanksProposeAgainThoughADoubledRankHasTheHead(t *testing.T) {
 	withControlOn(t, 3, func(t *testing.T, seed uint64, attack bool) {
-		s := newRankedSiege(t, seed, 3333)
+		s := newSiege(t, seed, 3333)
 		vanish := func(gone bool) {
 			for _, n := range s.honest {
 				for _, key := range n.keys {
@@ -205,7 +205,7 @@ func (r *relay) hold(parent *beacon.Block) (longestMs uint64) {
 
 // This schedule gives the attacker twelve first ranks in a row.
 func TestRanksThatAreDoubledInTurnDoNotRenewARoundsPatience(t *testing.T) {
-	r := &relay{siege: newRankedSiege(t, 2235, 3333), allAtOnce: true}
+	r := &relay{siege: newSiege(t, 2235, 3333), allAtOnce: true}
 	if r.lookOnline(); r.hold(r.awaitRun(12)) > 12*2*slotMs {
 		t.Error("want two slots a round at most")
 	}
@@ -213,7 +213,7 @@ func TestRanksThatAreDoubledInTurnDoNotRenewARoundsPatience(t *testing.T) {
 
 // This one gives it the first nine ranks of a round, as it has about six times a day.
 func TestRanksThatAreDoubledInTurnDoNotRenewEachOthersWindows(t *testing.T) {
-	r := &relay{siege: newRankedSiege(t, 44, 3333)}
+	r := &relay{siege: newSiege(t, 44, 3333)}
 	if r.lookOnline(); r.hold(r.await(func(parent *beacon.Block) bool { return r.leadingRanks(parent) >= 9 })) > epochMs {
 		t.Error("want an epoch at most")
 	}

@@ -32,12 +32,12 @@ type Options struct {
 	Seed uint64
 	// AttackersStay has the attackers wake shortly before the healing, and go on after it.
 	AttackersStay bool
-	// Rules is the version that the genesis names, if it names one.
-	Rules uint32
+	// Version is that of the genesis, which is the newest unless it is set.
+	Version ledger.Version
 	// Quick has links and engines so quick, between faults, that blocks come at their quickest pace.
 	Quick bool
-	// NoticeSlots, unless zero, has the rules move on to the newest amid the storm, in eras of that length.
-	NoticeSlots uint64
+	// Upgrade has eras and the notice so short that an older version moves on to the newest amid the storm.
+	Upgrade bool
 	// Trace, if set, gets a line for each thing that happens.
 	Trace io.Writer
 }
@@ -73,8 +73,9 @@ func Run(options Options) (result Result) {
 	}
 	healMs := genesisMs + (60+r.Uint64N(stormSlotsMax))*slotMs + r.Uint64N(slotMs)
 	c := drawCast(r, healMs)
-	c.firstVersion, c.noticeSlots, c.eraSlots = options.Rules, options.NoticeSlots, options.NoticeSlots
-	c.quick = options.Quick
+	if c.version, c.quick = options.Version, options.Quick; options.Upgrade {
+		c.noticeSlots, c.eraSlots = 2*epochSlots, 2*epochSlots
+	}
 	w, err := newWorld(r, c)
 	if err != nil {
 		panic(err)
@@ -154,16 +155,26 @@ type Summary struct {
 	Counts               Counts
 }
 
-// RunMany plays consecutive seeds on all processors, each under the first rules, the newest, and the newest on a quick
-// network. A seed that has attackers is played again with them left on.
+// variants are the ways in which a seed is played. A quick network costs most, so few seeds have one under the oldest rules.
+func variants(seed uint64) []Options {
+	const quickEvery = 8
+	return []Options{
+		{Seed: seed},
+		{Seed: seed, Quick: true},
+		{Seed: seed, Version: OldestVersion, Quick: seed%quickEvery == 1},
+		{Seed: seed, Version: OldestVersion, Quick: seed%quickEvery == 2, Upgrade: true},
+	}
+}
+
+// RunMany plays consecutive seeds on all processors: under the newest rules on a slow and a quick network, under the oldest, and
+// across the change between them. A seed that has attackers is played again with them left on.
 func RunMany(ctx context.Context, firstSeed uint64, runs int) (Summary, error) {
 	results := make([][]Result, runs)
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for i := 0; i < runs && ctx.Err() == nil; i++ {
 		group.Go(func() error {
-			seed, newest := firstSeed+uint64(i), ledger.NewestVersion.Number()
-			for _, options := range []Options{{Seed: seed}, {Seed: seed, Rules: newest}, {Seed: seed, Rules: newest, Quick: true}} {
+			for _, options := range variants(firstSeed + uint64(i)) {
 				first := Run(options)
 				results[i] = append(results[i], first)
 				if options.AttackersStay = true; first.Attackers {

@@ -7,11 +7,12 @@ import (
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
 // CI plays hundreds of seeds through larchmont-lab simulate. These few keep the test quick.
 func TestEveryPromiseHoldsAndASeedReplaysExactly(t *testing.T) {
-	for _, options := range []Options{{Seed: 1}, {Seed: 2, AttackersStay: true}, {Seed: 2, AttackersStay: true, Rules: 3}} {
+	for _, options := range []Options{{Seed: 1}, {Seed: 2, AttackersStay: true}, {Seed: 2, AttackersStay: true, Version: OldestVersion, Upgrade: true}} {
 		first := Run(options)
 		if first.Broken != nil {
 			t.Fatalf("seed %d: %v", options.Seed, first.Broken)
@@ -44,34 +45,8 @@ func TestFaultyHostsStayBelowAThirdOfEverySet(t *testing.T) {
 	}
 }
 
-func TestExactlyTwoThirdsFinalizeAndOneFewerOnlyMakeBlocks(t *testing.T) {
+func TestExactlyTwoThirdsFinalizeAndOneFewerMakeNoMoreBlocks(t *testing.T) {
 	s := newStage(t, equalCast(9))
-	for _, n := range s.nodes[6:] {
-		n.crash()
-	}
-	s.run(epochSlots)
-	watched := s.nodes[0]
-	if watched.choice.Finalized.Slot < epochSlots/2 {
-		t.Fatalf("six of nine do not finalize:\n%s", s.status())
-	}
-	s.nodes[5].crash()
-	s.run(2)
-	stalled := watched.choice
-	s.run(4 * epochSlots)
-	if watched.choice.Finalized != stalled.Finalized || watched.choice.Head.Slot < stalled.Head.Slot+3*epochSlots || !watched.choice.Syncing.IsZero() {
-		t.Fatalf("five of nine must go on making and serving blocks, and finalize none:\n%s", s.status())
-	}
-	returned := s.clock().SlotAt(s.nowMs)
-	s.nodes[5].start()
-	if s.run(3 * epochSlots); watched.choice.Finalized.Slot <= returned {
-		t.Fatalf("finality did not come back with the sixth:\n%s", s.status())
-	}
-}
-
-func TestUnderVersion3ExactlyTwoThirdsFinalizeAndOneFewerMakeNoMoreBlocks(t *testing.T) {
-	c := equalCast(9)
-	c.firstVersion = 3
-	s := newStage(t, c)
 	for _, n := range s.nodes[6:] {
 		n.crash()
 	}
@@ -157,7 +132,7 @@ func TestMergeCase15ATerminalBlockTimedAtOrPastASlotIsTakenByALaterOne(t *testin
 // When a round went to the opener with the earliest date, this median was over 20 s.
 func TestAttackersWhoBackdateTheirBlocksDoNotShutOutHonestProposers(t *testing.T) {
 	waits, err := MeasureWaits(Steady{
-		Seed: 1, Slots: 60, Hosts: 10, Attackers: 3, Attack: "fork", LinkMinMs: 300, LinkMaxMs: 800, VoteHops: 1,
+		Seed: 1, Slots: 60, Hosts: 10, Attackers: 3, Attack: "ambush", LinkMinMs: 300, LinkMaxMs: 800, VoteHops: 1,
 	})
 	if err != nil || waits.P50Ms > 4*slotMs {
 		t.Errorf("got %+v, %v", waits, err)
@@ -176,20 +151,9 @@ func TestTheLongestRunThatGrindingBuysHoldsTransfersBackForUnderThreeEpochs(t *t
 	}
 }
 
-// When the backup's chain had to outgrow the hidden block's rank, each such round took over 25 s.
 // A slow test plays more schedules.
-func TestABlockShownToOneNodeHoldsItsRoundOnlyUntilAFiller(t *testing.T) { playWhisper(t, 1) }
+func TestABlockShownToOneNodeIsOfferedToTheRest(t *testing.T) { playWhisper(t, 1) }
 
-func TestUnderVersion3ABlockShownToOneNodeIsOfferedToTheRest(t *testing.T) {
-	waits, err := MeasureWaits(Steady{
-		Seed: 1, Rules: 3, Slots: 100, Hosts: 10, Attackers: 3, Attack: "whisper", WhisperMs: 25_000, LinkMinMs: 50, LinkMaxMs: 200, VoteHops: 2,
-	})
-	if err != nil || waits.MaxMs > epochMs/2 {
-		t.Errorf("got %+v, %v", waits, err)
-	}
-}
-
-// Under version 2, each absent rank costs a turn.
 func TestAbsentProposersCostNothingAndDroppedVotesLittle(t *testing.T) {
 	p99 := func(s Steady) uint64 {
 		s.Seed, s.Slots, s.Hosts, s.LinkMinMs, s.LinkMaxMs, s.VoteHops = 1, 100, 10, 140, 180, 1
@@ -199,11 +163,11 @@ func TestAbsentProposersCostNothingAndDroppedVotesLittle(t *testing.T) {
 		}
 		return waits.P99Ms
 	}
-	if all, some, old := p99(Steady{Rules: 3}), p99(Steady{Rules: 3, Down: 3}), p99(Steady{Rules: 2, Down: 3}); some > all+all/20 || old < all+all/5 {
-		t.Errorf("the p99 wait is %d ms with all up, %d with 30%% down, and %d under version 2", all, some, old)
+	if all, some := p99(Steady{}), p99(Steady{Down: 3}); some > all+all/20 {
+		t.Errorf("the p99 wait is %d ms with all up, and %d with 30%% down", all, some)
 	}
-	if now, old := p99(Steady{Rules: 3, Attackers: 3, Attack: "drop"}), p99(Steady{Rules: 2, Attackers: 3, Attack: "drop"}); now > 3*slotMs {
-		t.Errorf("with votes dropped it is %d ms, and %d under version 2", now, old)
+	if dropped := p99(Steady{Attackers: 3, Attack: "drop"}); dropped > 3*slotMs {
+		t.Errorf("with votes dropped it is %d ms", dropped)
 	}
 }
 
@@ -212,18 +176,20 @@ func playWhisper(t *testing.T, seed uint64) {
 	waits, err := MeasureWaits(Steady{
 		Seed: seed, Slots: 100, Hosts: 10, Attackers: 3, Attack: "whisper", WhisperMs: 25_000, LinkMinMs: 50, LinkMaxMs: 200, VoteHops: 2,
 	})
-	if err != nil || waits.MaxMs > epochMs {
+	if err != nil || waits.MaxMs > epochMs/2 {
 		t.Errorf("got %+v, %v", waits, err)
 	}
-	if waits.MaxMs < 3*slotMs {
+	if waits.MaxMs < 2*slotMs {
 		t.Errorf("nobody waited over %d ms, so the attack has failed and this shows nothing", waits.MaxMs)
 	}
 }
 
 // Each is convicted by its first two blocks, and is then passed over.
-func TestUnderVersion3AnEquivocatorSpoilsOnlyAFewRounds(t *testing.T) {
+func TestAnEquivocatorSpoilsOnlyAFewRounds(t *testing.T) { underEachVersion(t, playEquivocator) }
+
+func playEquivocator(t *testing.T, version ledger.Version) {
 	c := equalCast(7)
-	c.firstVersion, c.hosts[0], c.withdrawalDelaySlots = 3, equivocator, 1_000_000
+	c.version, c.hosts[0], c.withdrawalDelaySlots = version, equivocator, 1_000_000
 	s := newStage(t, c)
 	s.mine("A", "below", s.nowMs, s.nodes...)
 	s.attacking = true

@@ -12,7 +12,7 @@ import (
 // newNearStage is a loaded network with quick engines, on links of 5 to 40 ms.
 func newNearStage(t *testing.T, c cast) *stage {
 	t.Helper()
-	c.firstVersion, c.quick = 3, true
+	c.quick = true
 	s := newStage(t, c)
 	s.weather, s.voteHops = weather{delayMinMs: 5, delayMaxMs: 40}, 1
 	s.mine("A", "below", s.nowMs, s.nodes...)

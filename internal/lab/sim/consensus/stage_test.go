@@ -33,6 +33,13 @@ func newStage(t *testing.T, c cast) *stage {
 	return &stage{world: w, t: t, named: map[string]*ledger.Header{"below": w.ledger.lastBelow()}}
 }
 
+// underEachVersion plays a story under every version that nodes vote under. Those about what is slashable need that.
+func underEachVersion(t *testing.T, play func(*testing.T, ledger.Version)) {
+	for version := OldestVersion; version <= ledger.NewestVersion; version++ {
+		t.Run(version.String(), func(t *testing.T) { play(t, version) })
+	}
+}
+
 // run lets whole slots pass, and stops just before the next begins.
 func (s *stage) run(slots uint64) {
 	s.t.Helper()

@@ -11,19 +11,33 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/internal/knownissue"
-	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
 func runningWorld(t *testing.T, seed uint64, hosts int) *world {
-	w, err := newWorld(rand.New(rand.NewPCG(seed, 0)), equalCast(hosts))
+	return runningCast(t, seed, equalCast(hosts))
+}
+
+func runningWorldUnder(t *testing.T, version ledger.Version, seed uint64, hosts int) *world {
+	c := equalCast(hosts)
+	c.version = version
+	return runningCast(t, seed, c)
+}
+
+func runningCast(t *testing.T, seed uint64, c cast) *world {
+	w, err := newWorld(rand.New(rand.NewPCG(seed, 0)), c)
 	if err != nil {
 		t.Fatal(err)
 	}
+	w.startAll()
+	w.runSlots(14)
+	return w
+}
+
+func (w *world) startAll() {
 	for _, n := range w.nodes {
 		n.start()
 	}
-	w.runSlots(14)
-	return w
 }
 
 func (w *world) runSlots(slots uint64) { w.runUntil(w.nowMs+slots*slotMs, nil) }
@@ -61,117 +75,6 @@ func (w *world) awaitNewFinality() error {
 		return errors.New("no new block was final in three epochs")
 	}
 	return nil
-}
-
-// Four of six are online, which is exactly a quorum. The first two share a fast clock, or in the control only the first has it.
-// As soon as it has signed a block well ahead of time, it is wiped, and started with the right time.
-func TestTwoFastClocksAndAWipeDoNotCostASecondBlock(t *testing.T) {
-	for name, fast := range map[string]int{"control": 1, "shared": 2} {
-		t.Run(name, func(t *testing.T) {
-			var ahead, broken int
-			const seeds = 60
-			for seed := range uint64(seeds) {
-				w := runningWorld(t, seed, 6)
-				w.weather = weather{delayMinMs: 20, delayMaxMs: 150}
-				w.nodes[4].crash()
-				w.nodes[5].crash()
-				for _, n := range w.nodes[:fast] {
-					n.boot(int64(10+seed%5)*1000, false)
-				}
-				n := w.nodes[0]
-				if w.runUntil(w.nowMs+200*slotMs, func() bool {
-					signed := n.disk.safety.Proposed
-					return len(signed) > 0 && signed[len(signed)-1].Last.Slot() >= w.clock().SlotAt(w.nowMs)+beacon.Slot(5)
-				}) {
-					ahead++
-					n.boot(0, true)
-					w.runSlots(20)
-				}
-				if v := w.audit.broken; v != nil && v.Promise == "no_double_vote" {
-					broken++
-					t.Errorf("seed %d: %v", seed, v)
-				}
-			}
-			t.Logf("of %d runs, %d signed five slots ahead, and %d twice in a turn", seeds, ahead, broken)
-		})
-	}
-}
-
-// Storms draw clocks that are hours fast, to which the round is so old that few slots may have a filler. This one jumps by ten
-// minutes, in a node that has heard no quorum since it booted, and is now alone.
-func TestANodeThatIsAloneOnAFastClockProposesNothing(t *testing.T) {
-	w := runningWorld(t, 1, 6)
-	for _, n := range w.nodes[2:] {
-		n.crash()
-	}
-	w.runSlots(4)
-	w.fewAreMisled, w.nodes[0].agreed.ThisBoot = true, false
-	w.nodes[0].boot(0, false)
-	w.runSlots(10)
-	w.nodes[1].crash()
-	w.runSlots(1) // A last vote that was still on its way would make that node a witness.
-	w.nodes[0].setClockError(600_000)
-	w.runSlots(100)
-	reboot(600_000)(w.nodes[1]) // That lets its hearing end, and two of six confirm nothing.
-	w.runSlots(100)
-	w.putClocksRight()
-	for _, n := range w.nodes[1:] {
-		n.start()
-	}
-	wantFinality(t, w)
-}
-
-// Two of five are over a third, so while no witness is up they confirm each other's fast clocks, and make fillers.
-func TestANodeThatSignedAheadUsesItsTurnsOnceItsClockIsRight(t *testing.T) {
-	w := runningWorld(t, 1, 5)
-	for _, n := range w.nodes[2:] {
-		n.crash()
-	}
-	w.manyAreMisled = true
-	for _, n := range w.nodes[:2] {
-		reboot(600_000)(n)
-	}
-	w.runSlots(100)
-	w.putClocksRight()
-	for _, n := range w.nodes[2:] {
-		n.start()
-	}
-	wantFinality(t, w)
-	if w.awaitProposals(); w.audit.broken != nil {
-		t.Fatal(w.audit.broken)
-	}
-	if w.counts["healed nodes with a block signed ahead"] == 0 {
-		t.Error("no block was signed ahead")
-	}
-}
-
-// Half of the stake is online and makes fillers. It is all started again on old disks, with clocks that are as old.
-func TestOldDisksOnOneSlowClockDoNotCostASecondBlock(t *testing.T) {
-	for name, errorMs := range map[string]int64{"control": 0, "slow": -40 * slotMs} {
-		t.Run(name, func(t *testing.T) {
-			w := runningWorld(t, 1, 6)
-			for _, n := range w.nodes[3:] {
-				n.crash()
-			}
-			w.runSlots(10)
-			var writes [3]int
-			for i := range writes {
-				writes[i] = len(w.nodes[i].disk.log)
-			}
-			w.runSlots(40)
-			for i, n := range w.nodes[:3] {
-				n.crash()
-				n.disk = replay(w.genesis, n.disk.log[:writes[i]])
-			}
-			for _, n := range w.nodes[:3] {
-				n.boot(errorMs, false)
-			}
-			w.runSlots(30)
-			w.putClocksRight()
-			w.nodes[3].start()
-			wantFinality(t, w)
-		})
-	}
 }
 
 // Exactly two thirds are online, so a node that only abstained from the round in which it finalized would jam it.

@@ -8,12 +8,8 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-const (
-	// usurpEveryMs is how often the usurpers look at the honest nodes.
-	usurpEveryMs = 20
-	// usurpedSlots is for how many slots the node that they hold back must have no filler to make.
-	usurpedSlots = 4
-)
+// usurpEveryMs is how often the usurpers look at the honest nodes.
+const usurpEveryMs = 20
 
 // usurpation is the state of attackers who try to take rounds from the honest ranks before their own.
 //
@@ -37,10 +33,9 @@ type usurpation struct {
 	sinceMs    uint64
 
 	silences bool
-	// lured are to be shown second once they have made more proposals than this. skipped are the ranks before the bait's.
-	lured   map[*node]int
-	second  *beacon.Block
-	skipped []*node
+	// lured are to be shown second once they have made more proposals than this.
+	lured  map[*node]int
+	second *beacon.Block
 }
 
 // lure shows each misled node its second parent when it has had time to build on the first.
@@ -55,13 +50,6 @@ func (u *usurpation) lure() {
 	}
 }
 
-// exposed reports whether a silenced rank is about to make a filler, which would lead everyone to its opener.
-func (u *usurpation) exposed() bool {
-	const aheadMs = 100
-	filler := beacon.Duty{Slot: u.w.clock().SlotAt(u.w.nowMs + aheadMs), Position: u.bait.Header.Position}
-	return u.w.nowMs > u.sinceMs+slotMs && slices.Contains(u.skipped, u.host(filler))
-}
-
 func (u *usurpation) noteVote(statement beacon.Statement, signers beacon.Bitmap) {
 	if u != nil && statement.Kind == beacon.Notarize {
 		u.votes[statement.Block] = u.votes[statement.Block].Union(signers)
@@ -74,7 +62,7 @@ func (u *usurpation) watch() {
 		u.lure()
 		status := u.heldBack.core.Status()
 		holds := status.Wanted == u.best.Header.Hash() && status.Position == bait.Header.Position
-		if u.w.nowMs < u.sinceMs+slotMs/2 || holds && !u.exposed() {
+		if u.w.nowMs < u.sinceMs+slotMs/2 || holds {
 			return
 		}
 		u.bait = nil
@@ -83,7 +71,7 @@ func (u *usurpation) watch() {
 	}
 	status := u.attackers[0].core.Status()
 	next := status.Head.Position.NextRound()
-	if !status.Head.Opens() || !u.opened.Less(next) {
+	if !u.opened.Less(next) {
 		return
 	}
 	// A round begins for them when they have its first rank, and a quorum has voted in the one before.
@@ -132,16 +120,13 @@ func (u *usurpation) open(parent *beacon.Block, signers beacon.Bitmap) {
 	if u.silences {
 		made++
 	}
-	turn := max(parent.Header.Turn()+w.gap(duty.Rank), w.clock().TurnAt(w.nowMs)+1-made)
+	turn := max(parent.Header.Turn()+1, w.clock().TurnAt(w.nowMs)+1-made)
 	best, second, bait := maker.child(parent, duty, turn), maker.child(parent, duty, turn+1), maker.child(parent, duty, turn+made-1)
 	misled := u.ranksBefore(position.NextRound())
 	busy, decoy := slices.Clone(misled), second
 	if u.silences {
 		busy, decoy = append(busy, ranks...), maker.child(parent, duty, turn+2)
-		u.second, u.lured, u.skipped = second, map[*node]int{}, ranks[:len(ranks)-1]
-	}
-	for slot := range beacon.Slot(usurpedSlots) {
-		busy = append(busy, u.host(beacon.Duty{Slot: turn.Slot() + 1 + slot, Position: position}))
+		u.second, u.lured = second, map[*node]int{}
 	}
 	idle := slices.IndexFunc(u.honest, func(n *node) bool { return !slices.Contains(busy, n) })
 	if best == nil || second == nil || decoy == nil || bait == nil || idle < 0 {

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
@@ -15,8 +16,8 @@ import (
 type Steady struct {
 	Seed  uint64
 	Slots uint64
-	// Rules is the version that the genesis names, if it names one.
-	Rules uint32
+	// Version is that of the rules, which is the newest unless it is set.
+	Version ledger.Version
 	// Hosts have equal stakes. Of them Down never start, and Attackers behave as Attack names.
 	Hosts, Down, Attackers int
 	Attack                 string
@@ -45,7 +46,7 @@ type Waits struct {
 func attacks() map[string]conduct {
 	return map[string]conduct{
 		"withhold": withholder, "spoil": spoiler, "equivocate": equivocator, "forge": forger,
-		"ambush": ambusher, "fork": forker, "crowd": crowder, "scatter": scatterer, "linger": lingerer, "whisper": whisperer,
+		"ambush": ambusher, "crowd": crowder, "scatter": scatterer, "linger": lingerer, "whisper": whisperer,
 		"usurp": usurper, "silence": usurper, "drop": dropper,
 	}
 }
@@ -71,7 +72,7 @@ func MeasureWaits(s Steady) (Waits, error) {
 	for host := range s.Attackers {
 		c.hosts[host] = attack
 	}
-	c.firstVersion = s.Rules
+	c.version = s.Version
 	w, err := newWorld(rand.New(rand.NewPCG(s.Seed, 0)), c)
 	if err != nil {
 		return Waits{}, err

@@ -7,7 +7,7 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 )
 
-// whisperUsualMs is about when the first filler on a backup's block is due.
+// whisperUsualMs is long enough for the rest to have voted for a backup.
 const whisperUsualMs = 7000
 
 // whisper is what a whisperer does about a block that has just entered its tree.
@@ -17,9 +17,6 @@ const whisperUsualMs = 7000
 // After [Steady.WhisperMs] the attackers show everyone the block with their own votes, and the backup's is left out.
 func (n *node) whisper(block *beacon.Block) {
 	w, header := n.w, &block.Header
-	if !header.Opens() {
-		return
-	}
 	turn := max(header.Turn()+openerGap, w.clock().TurnAt(w.nowMs))
 	if child := n.child(block, beacon.Duty{Position: header.Position.NextRound(), Rank: beacon.FirstRank}, turn); child != nil {
 		n.admitLater(child)

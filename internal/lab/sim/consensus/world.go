@@ -25,6 +25,9 @@ const (
 	epochMs    = epochSlots * slotMs
 )
 
+// OldestVersion is the first version of the rules that nodes still vote under. A run plays the newest unless it names another.
+const OldestVersion = ledger.Version3
+
 // weather is the state of every link.
 type weather struct {
 	delayMinMs, delayMaxMs uint64
@@ -103,10 +106,9 @@ type world struct {
 
 func newWorld(r *rand.Rand, c cast) (*world, error) {
 	rules := network.Rules{SlotMs: slotMs, EpochSlots: epochSlots, MinStake: 1, WithdrawalDelaySlots: cmp.Or(c.withdrawalDelaySlots, 3*epochSlots)}
-	rules.SuspensionSlots, rules.NoticeSlots = c.suspensionSlots, c.noticeSlots
-	rules.FirstVersion, rules.EraSlots = c.firstVersion, c.eraSlots
+	rules.FirstVersion, rules.NoticeSlots, rules.EraSlots = cmp.Or(c.version, ledger.NewestVersion).Number(), c.noticeSlots, c.eraSlots
 	depositBlock := ledger.Ref{Height: r.Uint64()} // Gives each run its own schedule.
-	state, err := registry.Genesis(&network.Beacon{TimeMs: genesisMs, Rules: rules, DepositBlock: depositBlock, Validators: c.founders()})
+	state, err := genesisState(network.Beacon{TimeMs: genesisMs, Rules: rules, DepositBlock: depositBlock, Validators: c.founders()})
 	if err != nil {
 		return nil, err
 	}
@@ -141,6 +143,15 @@ func newWorld(r *rand.Rand, c cast) (*world, error) {
 		}
 	}
 	return w, nil
+}
+
+// genesisState draws the same proposers under every version, so that a story whose seed was found for its
+// schedule keeps that when a version is added.
+func genesisState(genesis network.Beacon) (*registry.State, error) {
+	set, drawn := beacon.GenesisSet(&genesis), genesis
+	drawn.FirstVersion = ledger.Version3.Number()
+	set.Seed = drawn.Hash()
+	return registry.GenesisWithSet(&genesis, set)
 }
 
 func (w *world) clock() beacon.Clock { return beacon.Clock{GenesisMs: genesisMs, SlotMs: slotMs} }

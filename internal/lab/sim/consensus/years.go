@@ -12,12 +12,14 @@ import (
 )
 
 const (
-	// daySlots stands for a day. It is the shortest suspension period that a network may have, so its eras
-	// are an eighth of a day, and every step that waits for a boundary is slower than on the real network.
+	// daySlots stands for a day. Its eras are the shortest that a network may have, an eighth of that,
+	// so every step that waits for a boundary is slower than on the real network.
 	daySlots = 16 * epochSlots
 	dayMs    = daySlots * slotMs
 	// percentStake is the stake of each of the hundred validators of a story.
 	percentStake = 1_000_000
+	// formerVersion is the one from which stories change to the newest.
+	formerVersion = ledger.NewestVersion - 1
 )
 
 // Years describes a run of days or weeks after the handoff, audited like any other.
@@ -36,31 +38,31 @@ type Outcome struct {
 	Eras   int
 	// StallSlots is the longest that the first honest node went without finalizing a block.
 	StallSlots uint64
-	// SuspendedPercent is the most of the first set that was suspended at once.
-	SuspendedPercent int
-	Counts           Counts
+	Counts     Counts
 }
 
 // A story has its hosts' shares of the stake, in percent. The first host is an attacker.
 type story struct {
 	percents  []int
 	attackers int
-	play      func(*saga)
+	// version is the genesis's, and the last that the hosts' programs know at first.
+	version ledger.Version
+	play    func(*saga)
 }
 
 func stories(control bool) map[string]story {
-	partition := story{[]int{3, 34, 33, 15, 15}, 1, (*saga).partition}
+	partition := story{[]int{3, 34, 33, 15, 15}, 1, ledger.NewestVersion, (*saga).partition}
+	split := story{[]int{24, 23, 23, 15, 15}, 1, ledger.NewestVersion, (*saga).split}
 	if control {
-		partition.percents = []int{24, 23, 23, 15, 15}
+		split.percents = []int{36, 31, 31, 1, 1}
+		partition = split
 	}
 	return map[string]story{
-		"vanish":    {[]int{5, 19, 19, 19, 19, 19}, 1, (*saga).vanish},
 		"partition": partition,
-		"censor":    {[]int{15, 15, 23, 23, 23, 1}, 2, (*saga).censor},
-		"upgrade":   {[]int{10, 8, 22, 20, 20, 20}, 1, (*saga).upgrade},
-		"split":     {[]int{24, 23, 23, 15, 15}, 1, (*saga).split},
-		"payout":    {[]int{15, 17, 17, 17, 17, 17}, 1, (*saga).payout},
-		"storm":     {[]int{15, 17, 17, 17, 17, 17}, 1, (*saga).storm},
+		"split":     split,
+		"censor":    {[]int{15, 15, 20, 20, 19, 11}, 2, formerVersion, (*saga).censor},
+		"storm":     {[]int{15, 17, 17, 17, 17, 17}, 1, formerVersion, (*saga).storm},
+		"upgrade":   {[]int{10, 8, 22, 20, 20, 20}, 1, formerVersion, (*saga).upgrade},
 	}
 }
 
@@ -92,7 +94,7 @@ func PlayYears(y Years) (Outcome, error) {
 	if !known || attack == honest || attack == lingerer || attack == whisperer {
 		return Outcome{}, fmt.Errorf("no story is called %q, or no attack that lasts %q", y.Story, y.Attack)
 	}
-	c := cast{hosts: make([]conduct, len(story.percents)), suspensionSlots: daySlots, noticeSlots: daySlots}
+	c := cast{hosts: make([]conduct, len(story.percents)), version: story.version, noticeSlots: daySlots, eraSlots: daySlots / 8}
 	for host, percent := range story.percents {
 		for range percent {
 			c.add(host, percentStake)
@@ -101,13 +103,7 @@ func PlayYears(y Years) (Outcome, error) {
 			c.hosts[host] = attack
 		}
 	}
-	switch {
-	case y.Story == "vanish" && y.Control:
-		c.suspensionSlots = 0
-	case y.Story == "split" && !y.Control:
-		c.hosts[0], c.suspensionSlots = twin, 0
-		c.firstVersion, c.eraSlots = ledger.NewestVersion.Number(), daySlots/8
-	case y.Story == "partition" || y.Story == "split": // An attacker that withheld its votes would leave the larger side no quorum.
+	if y.Story == "partition" || y.Story == "split" { // An attacker that withheld its votes would leave the larger side no quorum.
 		c.hosts[0] = twin
 	}
 	w, err := newWorld(rand.New(rand.NewPCG(y.Seed, 0)), c)
@@ -118,11 +114,7 @@ func PlayYears(y Years) (Outcome, error) {
 	terminal := w.ledger.mine(w.ledger.lastBelow(), w.nowMs)
 	for i, n := range w.nodes {
 		n.engine.learn(terminal)
-		if y.Story == "upgrade" {
-			n.knownVersion = ledger.Version1
-		} else if c.firstVersion == 0 {
-			n.knownVersion = ledger.Version2 // The last with suspension.
-		}
+		n.knownVersion = story.version
 		n.silenced = i >= len(c.hosts) // A second twin, until its story wakes it.
 		n.start()
 	}
@@ -143,7 +135,6 @@ func (s *saga) passSlots(slots uint64, check func()) {
 		s.outcome.Days = float64(s.nowMs-genesisMs) / dayMs
 		if final := s.final(); final.Header.Slot > s.finalSlot {
 			s.finalMs, s.finalSlot = s.nowMs, final.Header.Slot
-			s.outcome.SuspendedPercent = max(s.outcome.SuspendedPercent, int(final.State.SuspendedStake()/percentStake))
 		}
 		s.outcome.StallSlots = max(s.outcome.StallSlots, (s.nowMs-s.finalMs)/slotMs)
 		check()
@@ -158,31 +149,12 @@ func (s *saga) wantLive() {
 	}
 }
 
-// wantPresent requires that no validator is suspended unless it has vanished or is an attacker's.
-func (s *saga) wantPresent() {
-	suspended := s.final().State.List(true)
-	for _, n := range s.nodes {
-		if suspended != nil && !n.conduct.attacks() && suspended.Pick(s.present(n.keys)).Count() > 0 {
-			s.audit.fail("present", "a validator of %s is suspended on day %.1f, though it is alive",
-				n.name, s.outcome.Days)
-		}
-	}
-}
-
 // wantAllFinalizing requires that every honest node has finalized a recent block.
 func (s *saga) wantAllFinalizing() {
 	for _, n := range s.nodes {
 		if !n.conduct.attacks() && s.clock().StartMs(n.choice.Finalized.Slot)+LivenessMs < s.nowMs {
 			s.audit.fail("live", "%s has finalized nothing since slot %d", n.name, n.choice.Finalized.Slot)
 		}
-	}
-}
-
-// wantSuspended keeps a story from passing because nothing happened in it.
-func (s *saga) wantSuspended(percentMin int) {
-	if s.outcome.SuspendedPercent < percentMin {
-		s.audit.fail("suspended", "only %d%% of the stake was suspended, not %d%%",
-			s.outcome.SuspendedPercent, percentMin)
 	}
 }
 
@@ -198,30 +170,14 @@ func (s *saga) honestKeys() (keys []bls.PublicKey) {
 	return keys
 }
 
-// vanish loses 2% of the first set each day for a month, and finality must never be. The control has no suspension.
-func (s *saga) vanish() {
-	keys := s.honestKeys()
-	for day := range 30 {
-		s.vanished[keys[2*day]], s.vanished[keys[2*day+1]] = true, true
-		s.pass(1, func() { s.wantLive(); s.wantPresent() })
-	}
-	s.wantSuspended(50)
-}
-
 // partition cuts off 30% for two weeks, with an attacker that signs on both sides. Nothing may conflict, and all
-// of the minority must be suspended and then reinstated. Its control is that of [saga.split].
+// of the minority must catch up. Its control is that of [saga.split].
 func (s *saga) partition() {
-	if s.Control {
-		s.split()
-		return
-	}
 	s.nodes[3].side, s.nodes[4].side = 1, 1
 	s.wakeTwin(1)
 	s.pass(14, s.wantLive)
-	s.wantSuspended(30)
 	s.reconnect()
 	s.pass(3, s.wantLive)
-	s.wantPresent()
 	s.wantAllFinalizing()
 }
 
@@ -232,73 +188,55 @@ func (s *saga) wakeTwin(side int) {
 	second.start()
 }
 
-// split cuts off 30% for two weeks, and then an attacker with 24% splits the rest in two. On a new genesis nothing
-// may conflict. The control is an old one that asks for suspension. The attacker then has over a third of what is
-// left of the set, and both halves finalize.
+// split cuts off 30% for two weeks, and then an attacker with 24% splits the rest in two. Nothing may conflict, so
+// the absent must still count. In the control the attacker has over a third, and both halves finalize.
 func (s *saga) split() {
 	s.nodes[3].side, s.nodes[4].side = 1, 1
 	s.pass(14, s.wantLive)
-	if s.Control {
-		s.wantSuspended(30)
-	}
 	s.nodes[2].side = 2
 	s.wakeTwin(2)
 	s.pass(1, func() {})
 }
 
-// payout has 6% suspended under version 2, and then upgrades every host. They must be paid out with finality never
-// lost, and 6% more that fall silent must stay in the set. In the control one host is left old, so the rules stay.
-func (s *saga) payout() {
-	const gone = 6
-	keys := s.honestKeys()
-	for _, key := range keys[:gone] {
-		s.vanished[key] = true
-	}
-	s.pass(4, s.wantLive)
-	s.wantSuspended(gone)
-	for _, n := range s.nodes[:len(s.cast.hosts)] {
-		if !s.Control || n != s.witness {
-			n.upgrade(ledger.Version3)
-		}
+// upgradeAll restarts the hosts on the newest program, one by one.
+func (s *saga) upgradeAll() {
+	for _, n := range s.nodes {
+		n.upgrade(ledger.NewestVersion)
 		s.passSlots(epochSlots, s.wantLive)
-	}
-	s.pass(2, s.wantLive)
-	for _, key := range keys[gone : 2*gone] {
-		s.vanished[key] = true
-	}
-	s.pass(3, s.wantLive)
-	if state := s.final().State; state.Staked() != (100-gone)*percentStake || state.Current().Size() != 100-gone {
-		s.audit.fail("suspended", "%s is staked, and %d validators are in the set", state.Staked(), state.Current().Size())
 	}
 }
 
-// censor has 30% neither relay nor include an honest sign of life for a week, and nobody honest may be suspended,
-// not even a host with 1%. In the control, every other host censors that one too.
+// censor has 30% neither relay nor include an honest sign of life, which is how a host says that it is ready. The rules
+// must change all the same. In the control, every other host censors one with 11% too.
 func (s *saga) censor() {
 	smallest := s.nodes[len(s.nodes)-1]
 	s.censors = func(n, author *node) bool {
 		return n.attacking() && !author.attacking() || s.Control && author == smallest
 	}
-	s.pass(7, s.wantPresent)
+	s.upgradeAll()
+	s.pass(2, s.wantLive)
+	s.wantVersion(ledger.NewestVersion)
 	s.wantAllFinalizing()
 	if s.counts["signs of life censored"] == 0 {
-		s.audit.fail("suspended", "no sign of life was censored, so the run shows nothing")
+		s.audit.fail("upgraded", "no sign of life was censored, so the run shows nothing")
 	}
 }
 
-// storm suspends 6% and changes the rules while every kind of fault strikes. Once those end and the 6% are back,
-// everyone honest must be in the set and finalizing. In the control, the signs of life of one host are all lost.
+// storm changes the rules while 6% is gone and every kind of fault strikes. Once those end and the 6% are back,
+// everyone honest must be finalizing. In the control, the signs of life of one host are all lost.
 func (s *saga) storm() {
 	for _, key := range s.honestKeys()[:6] {
 		s.vanished[key] = true
 	}
+	s.censors = func(_, author *node) bool { return s.Control && author == s.witness }
+	s.upgradeAll()
 	s.world.storm()
-	for days := 0; days < 30 && s.outcome.SuspendedPercent < 6 && s.audit.broken == nil; days++ {
+	const daysMax = 12
+	for days := 0; days < daysMax && s.final().State.Current().Version == formerVersion && s.audit.broken == nil; days++ {
 		s.pass(1, func() {})
 	}
-	s.wantSuspended(6)
+	s.wantVersion(ledger.NewestVersion)
 	clear(s.vanished)
-	s.censors = func(_, author *node) bool { return s.Control && author == s.witness }
 	s.pass(1, func() {})
 
 	s.stormOver = true
@@ -309,9 +247,7 @@ func (s *saga) storm() {
 		n.start()
 	}
 	s.pass(3, func() {})
-	s.wantPresent()
 	s.wantAllFinalizing()
-	s.wantVersion(ledger.Version2)
 }
 
 func (s *saga) wantVersion(want ledger.Version) {
@@ -329,8 +265,8 @@ func (s *saga) upgrade() {
 	s.witness = s.nodes[2]
 	for _, n := range slices.Concat(s.nodes[:1], s.nodes[2:]) {
 		s.passSlots(daySlots/2, s.wantLive)
-		s.wantVersion(ledger.Version1)
-		n.upgrade(ledger.Version2)
+		s.wantVersion(formerVersion)
+		n.upgrade(ledger.NewestVersion)
 	}
 	var warnedSlots uint64
 	liar := s.nodes[3]
@@ -339,18 +275,18 @@ func (s *saga) upgrade() {
 		if old.disk.checkpoint.State.RuleChange().DueSlot != 0 {
 			warnedSlots++
 		}
-		if s.Control && liar.knownVersion > ledger.Version1 && s.final().State.List(false).Version > ledger.Version1 {
-			liar.upgrade(ledger.Version1)
+		if s.Control && liar.knownVersion > formerVersion && s.final().State.ChildVersion(true) > formerVersion {
+			liar.upgrade(formerVersion)
 		}
 	})
-	s.wantVersion(ledger.Version2)
+	s.wantVersion(ledger.NewestVersion)
 	// It learns of the notice and of the change when each is final, and the two lags may differ.
 	if stopped := old.disk.checkpoint; warnedSlots < daySlots-epochSlots || old.choice.Halt == "" ||
-		stopped.State.Current().Version != ledger.Version1 || !stopped.Header.Boundary.Reached() {
+		stopped.State.Current().Version != formerVersion || !stopped.Header.Boundary.Reached() {
 		s.audit.fail("upgraded", "the old node had %d slots' notice, and stands at %s: %q", warnedSlots,
 			stopped.Header.Ref(), old.choice.Halt)
 	}
-	old.upgrade(ledger.Version2)
+	old.upgrade(ledger.NewestVersion)
 	s.pass(1, s.wantLive)
 	s.wantAllFinalizing()
 }
