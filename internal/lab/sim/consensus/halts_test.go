@@ -229,8 +229,14 @@ func TestInvalidOpenersMakeARunOfHostileRoundsNoLonger(t *testing.T) {
 		s.follow(h)
 	}
 	s.runUntil(s.nowMs+600_000, func() bool { return s.position.Round > parent.Header.Position.Round+rounds && s.finalMs > s.positionMs })
-	if t.Logf("nothing became final for %d ms", s.longestMs); s.audit.broken != nil || s.longestMs > rounds*roundMs || s.longestMs < rounds*slotMs/2 {
-		t.Errorf("want an attack that works, with rounds of 7.3 s at most: %v", s.audit.broken)
+	spoiled := map[beacon.Position]bool{}
+	for _, block := range s.audit.blocks {
+		if s.ledger.corrupt[block.Header.Payload] {
+			spoiled[block.Header.Position] = true
+		}
+	}
+	if t.Logf("nothing became final for %d ms, in %d spoiled rounds", s.longestMs, len(spoiled)); s.audit.broken != nil || s.longestMs > rounds*roundMs || len(spoiled) < rounds {
+		t.Errorf("want every round spoiled, and rounds of 7.3 s at most: %v", s.audit.broken)
 	}
 }
 

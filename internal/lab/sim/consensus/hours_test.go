@@ -46,14 +46,18 @@ func TestASiegeOfOneNodeSeldomHoldsFinalityPastThreeEpochs(t *testing.T) {
 	}
 }
 
-// This schedule gives the attacker sixteen first ranks in a row by chance. Only a proposer can make a block, and
-// each must be waited for, so no rule of this kind can make such a run short.
+// Only a proposer can make a block, and each must be waited for, so no rule of this kind can make a run of first ranks short.
+// Any run can be drawn, but no search finds one this long, so the simulator lends it.
 func TestKnownIssueAThirdOfTheStakeCanHoldFinalityPastThreeEpochs(t *testing.T) {
-	s := newSiege(t, 7136, 3333)
-	s.awaitRun(16)
+	waits, err := MeasureWaits(Steady{
+		Seed: 1, Slots: 16, Hosts: 10, Attackers: 3, Attack: "linger", StolenRounds: 32, LinkMinMs: 300, LinkMaxMs: 800, VoteHops: 2,
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
 	var symptom error
-	if s.play(80, besieging()); s.longestMs > LivenessMs {
-		symptom = fmt.Errorf("nothing became final for %d s, with every honest node online", s.longestMs/1000)
+	if waits.MaxMs > LivenessMs {
+		symptom = fmt.Errorf("a transfer waited for %d s, with every honest node online", waits.MaxMs/1000)
 	}
 	knownissue.Shows(t, symptom)
 }

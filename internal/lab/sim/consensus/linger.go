@@ -21,23 +21,24 @@ const (
 // They show each block only when a quorum has voted for a backup. All then vote for theirs too, so that
 // nobody may finalize, patience grows, and the chain goes on from their block and leaves out the backup's.
 type stolenRun struct {
-	first beacon.Position
-	cast  map[beacon.Statement]beacon.Bitmap
+	first  beacon.Position
+	rounds beacon.Round
+	cast   map[beacon.Statement]beacon.Bitmap
 	// answered is the last position for which they have a block, and tip the last block that they showed.
 	answered beacon.Position
 	tip      *beacon.Block
 }
 
-func newStolenRun(w *world) *stolenRun {
+func newStolenRun(w *world, rounds beacon.Round) *stolenRun {
 	first := w.nodes[0].core.Status().Position
 	first.Round += stolenAfterRounds
-	return &stolenRun{first: first, cast: map[beacon.Statement]beacon.Bitmap{}}
+	return &stolenRun{first: first, rounds: rounds, cast: map[beacon.Statement]beacon.Bitmap{}}
 }
 
 // takes reports whether a duty is the attackers', whoever was drawn for it.
 func (r *stolenRun) takes(duty beacon.Duty) bool {
 	return r != nil && duty.Rank == beacon.FirstRank && duty.Position.Era == r.first.Era &&
-		duty.Position.Round >= r.first.Round && duty.Position.Round < r.first.Round+stolenRounds
+		duty.Position.Round >= r.first.Round && duty.Position.Round < r.first.Round+r.rounds
 }
 
 // noteVote watches the honest votes as they are cast.

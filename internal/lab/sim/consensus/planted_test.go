@@ -4,12 +4,15 @@ package consensus
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
 // plantedBug is a change to the production source, which the compiler sees through an overlay, so
@@ -87,7 +90,8 @@ func plantedBugs() []plantedBug {
 		},
 		{
 			"admitting an opener without its notarization", core + "blocks.go",
-			"if held == nil {\n\t\t\treturn nil", "if held == nil {\n\t\t\treturn block", []string{"final", "live"},
+			"if held == nil {\n\t\t\treturn nil", "if held == nil {\n\t\t\treturn block",
+			[]string{"final", "live", "valid"}, // Peers may refuse the offer of such a block first.
 		},
 		{
 			"admitting an opener on a rival's notarization", core + "blocks.go", "if held == nil {",
@@ -109,56 +113,47 @@ func plantedBugs() []plantedBug {
 			[]string{"kept"},
 		},
 		{"keeping a refund", "internal/consensus/registry/apply.go", "t.owe(request.Payer, request.Amount)", "", []string{"conserved"}},
-	}
-}
-
-// rankedBugs are in what only version 3 has.
-func rankedBugs() []plantedBug {
-	const core = "internal/consensus/core/"
-	return []plantedBug{
 		{"offering nothing", core + "core.go", "c.maybeOffer()", "", []string{"live"}},
 		{"offering a block only once", core + "seats.go", "(s.toldIn == now || !overdue)", "(true || !overdue)", []string{"live"}},
 		{"fetching no offered block", core + "seats.go", "c.out.Relay = c.fetch(header.Hash())", "", []string{"live"}},
-		{"making fillers still", "protocol/ledger/version.go", "HasFillers() bool { return v < Version3 }", "HasFillers() bool { return true }", []string{"valid"}},
 	}
 }
 
-func TestPlantedBugsAreCaughtUnderVersion3(t *testing.T) {
-	// These are the others that the rules of voting and of notarized parents guard against.
-	shared := []string{
-		"a quorum one vote short", "finalizing after mixed votes", "no restart rule", "never sending a notarize again",
-		"notarizing only the first opener", "finalizing past the boundary", "holding a pending block invalid",
-		"admitting an opener without its notarization", "deleting forks that were voted for",
+// Networks still run the oldest rules, which slash more. These are the bugs that could cost a stake there, and those that
+// the rules of voting, of offers and of notarized parents guard against.
+func TestPlantedBugsAreCaughtUnderTheOldestRules(t *testing.T) {
+	others := []string{
+		"never sending a notarize again", "notarizing only the first opener", "finalizing past the boundary",
+		"holding a pending block invalid", "admitting an opener without its notarization", "deleting forks that were voted for",
+		"offering nothing", "offering a block only once", "fetching no offered block",
 	}
-	bugs := slices.DeleteFunc(plantedBugs(), func(p plantedBug) bool { return !slices.Contains(shared, p.name) })
-	for _, planted := range append(bugs, rankedBugs()...) {
-		t.Run(planted.name, func(t *testing.T) {
-			t.Parallel()
-			if planted.name == "admitting an opener without its notarization" {
-				planted.breaks = append(planted.breaks, "valid") // Peers refuse the offer of such a block first.
-			}
-			planted.wantCaughtByAStorm(t, "-rules=3")
-		})
-	}
+	wantCaught(t, OldestVersion, slices.DeleteFunc(plantedBugs(), func(p plantedBug) bool {
+		return !slices.Contains(p.breaks, "no_double_vote") && !slices.Contains(others, p.name)
+	}))
 }
 
-func TestPlantedBugsAreCaught(t *testing.T) {
+func TestPlantedBugsAreCaught(t *testing.T) { wantCaught(t, ledger.NewestVersion, plantedBugs()) }
+
+func wantCaught(t *testing.T, version ledger.Version, bugs []plantedBug) {
 	// Storms seldom come upon these, so each has a story that always does, under the same audit.
+	under := fmt.Sprintf("/version_%d", version.Number()) // See [underEachVersion].
 	stories := map[string]string{
-		"proposing on a clock that nobody has confirmed":  "TestANodeThatIsAloneOnAFastClockProposesNothing",
+		"proposing on a clock that nobody has confirmed":  "TestANodeThatIsAloneOnAFastClockProposesNothing" + under,
+		"forgetting the slots proposed ahead of time":     "TestANodeThatSignedAheadTwiceUsesNeitherTurnAgain" + under,
+		"two blocks in one turn":                          "TestAProposerWhoseParentLosesWithinATurnDoesNotUseThatTurnAgain" + under,
 		"heeding no witness":                              "TestOneFastClockFinalizesNothingWhileATenthStaysUp",
 		"believing a gap of years":                        "TestOneFastTimeSourceDoesNotHaltTheChain",
 		"following a shared jump ahead at once":           "TestOneFastTimeSourceDoesNotHaltTheChain",
 		"barring every slot before the last one proposed": "TestANodeThatSignedAheadUsesItsTurnsOnceItsClockIsRight",
 	}
-	for _, planted := range plantedBugs() {
+	for _, planted := range bugs {
 		t.Run(planted.name, func(t *testing.T) {
 			t.Parallel()
 			if story := stories[planted.name]; story != "" {
 				planted.wantCaughtBy(t, story)
 				return
 			}
-			flags := []string{"-rules=0"}
+			flags := []string{fmt.Sprint("-rules=", version.Number())}
 			if strings.HasSuffix(planted.name, " in a storm") {
 				// A storm may put the clocks right when a block from the future is notarized and not yet final, which breaks `live` first.
 				flags = append(flags, "-promise=clocks")

@@ -105,6 +105,7 @@ func (s *stage) status() string {
 //	start hosts=N                  N nodes, each with one equal validator
 //	run slots=N                    prints every node's view
 //	mine name=A on=below|B NODE... a work block, known at first only to those nodes
+//	lag ms=N                       every engine takes that much longer to build a block
 //	isolate NODE...                those nodes against the rest; none heals
 //	crash|wipe|restart NODE...
 func TestTranscripts(t *testing.T) {
@@ -147,6 +148,12 @@ func (s *stage) play(t *testing.T, d *datadriven.TestData) string {
 		d.ScanArgs(t, "name", &name)
 		d.ScanArgs(t, "on", &parent)
 		s.mine(name, parent, s.nowMs, named...)
+	case "lag":
+		var lagMs uint64
+		d.ScanArgs(t, "ms", &lagMs)
+		for _, n := range s.nodes {
+			n.engine.buildLagMs = lagMs
+		}
 	case "isolate":
 		s.reconnect()
 		each(func(n *node) { n.side = 1 })

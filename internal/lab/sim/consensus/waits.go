@@ -30,7 +30,9 @@ type Steady struct {
 	ClocksApartMs uint64
 	// WhisperMs is how long whisperers keep a block from the rest, if not for [whisperUsualMs].
 	WhisperMs uint64
-	Trace     io.Writer
+	// StolenRounds is the length of the lingerers' run of first ranks, if not [stolenRounds].
+	StolenRounds beacon.Round
+	Trace        io.Writer
 }
 
 // Waits are what a [Steady] run showed.
@@ -91,7 +93,7 @@ func MeasureWaits(s Steady) (Waits, error) {
 	w.runUntil(fromMs, nil)
 	w.attacking = true
 	if s.Attackers > 0 && attack == lingerer {
-		w.run = newStolenRun(w)
+		w.run = newStolenRun(w, cmp.Or(s.StolenRounds, stolenRounds))
 	}
 	if s.Attackers > 0 && attack == usurper {
 		w.usurpation = &usurpation{
