@@ -48,7 +48,7 @@ func simulateWaitsCommand() *cobra.Command {
 	flags.IntVar(&s.Down, "down", 0, "how many of them never start")
 	flags.IntVar(&s.Attackers, "attackers", 0, "how many of them attack")
 	flags.StringVar(&s.Attack, "attack", "spoil",
-		"how: withhold, spoil, equivocate, forge, ambush, crowd, scatter, linger, whisper, usurp, silence or drop")
+		"how: withhold, spoil, equivocate, forge, ambush, crowd, scatter, linger, outlast, whisper, usurp, silence or drop")
 	flags.Uint64Var(&s.LinkMinMs, "link-min-ms", 300, "the least delay of a link")
 	flags.Uint64Var(&s.LinkMaxMs, "link-max-ms", 800, "the greatest delay of a link")
 	// Quick engines let blocks come every 250 ms, which takes a third off the wait on links of 160 ms. It is off because the

@@ -13,6 +13,8 @@
 // rest silenced, and a new payload must become final everywhere within 3 epochs. The audit checks
 // safety at every step of both.
 //
+// A run plays the newest rules unless it names a version, so every story follows when the rules change.
+//
 // One goroutine and one random source drive a run, and no map's order reaches an output, so a seed
 // replays exactly.
 package consensus

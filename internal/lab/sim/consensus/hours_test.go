@@ -47,13 +47,13 @@ func TestASiegeOfOneNodeSeldomHoldsFinalityPastThreeEpochs(t *testing.T) {
 }
 
 // Only a proposer can make a block, and each must be waited for, so no rule of this kind can make a run of first ranks short.
-// Any run can be drawn, but no search finds one this long, so the simulator lends it.
+// This is the longest run that grinding buys. The chances in docs/known-issues.md count on rounds of under 6 s.
 func TestKnownIssueAThirdOfTheStakeCanHoldFinalityPastThreeEpochs(t *testing.T) {
 	waits, err := MeasureWaits(Steady{
-		Seed: 1, Slots: 16, Hosts: 10, Attackers: 3, Attack: "linger", StolenRounds: 32, LinkMinMs: 300, LinkMaxMs: 800, VoteHops: 2,
+		Seed: 1, Slots: 16, Hosts: 10, Attackers: 3, Attack: "outlast", LinkMinMs: 300, LinkMaxMs: 800, VoteHops: 2,
 	})
-	if err != nil {
-		t.Fatal(err)
+	if err != nil || waits.MaxMs > stolenRounds*6000 {
+		t.Fatalf("got %+v, %v", waits, err)
 	}
 	var symptom error
 	if waits.MaxMs > LivenessMs {

@@ -21,24 +21,26 @@ const (
 // They show each block only when a quorum has voted for a backup. All then vote for theirs too, so that
 // nobody may finalize, patience grows, and the chain goes on from their block and leaves out the backup's.
 type stolenRun struct {
-	first  beacon.Position
-	rounds beacon.Round
-	cast   map[beacon.Statement]beacon.Bitmap
+	first beacon.Position
+	cast  map[beacon.Statement]beacon.Bitmap
 	// answered is the last position for which they have a block, and tip the last block that they showed.
 	answered beacon.Position
 	tip      *beacon.Block
+	// recent has them date each block two slots back. Otherwise they date it as early as they may, and their
+	// run breaks off once its blocks are about a minute old.
+	recent bool
 }
 
-func newStolenRun(w *world, rounds beacon.Round) *stolenRun {
+func newStolenRun(w *world, recent bool) *stolenRun {
 	first := w.nodes[0].core.Status().Position
 	first.Round += stolenAfterRounds
-	return &stolenRun{first: first, rounds: rounds, cast: map[beacon.Statement]beacon.Bitmap{}}
+	return &stolenRun{first: first, recent: recent, cast: map[beacon.Statement]beacon.Bitmap{}}
 }
 
 // takes reports whether a duty is the attackers', whoever was drawn for it.
 func (r *stolenRun) takes(duty beacon.Duty) bool {
 	return r != nil && duty.Rank == beacon.FirstRank && duty.Position.Era == r.first.Era &&
-		duty.Position.Round >= r.first.Round && duty.Position.Round < r.first.Round+r.rounds
+		duty.Position.Round >= r.first.Round && duty.Position.Round < r.first.Round+stolenRounds
 }
 
 // noteVote watches the honest votes as they are cast.
@@ -61,7 +63,11 @@ func (r *stolenRun) noteVote(voter *node, statement beacon.Statement) {
 		waitMs = w.weather.delayMinMs
 	}
 	maker.after(waitMs, func() {
-		if block := maker.child(parent, duty, parent.Header.Turn()+openerGap); block != nil {
+		turn := parent.Header.Turn() + openerGap
+		if r.recent {
+			turn = max(turn, w.clock().TurnAt(w.nowMs-2*slotMs))
+		}
+		if block := maker.child(parent, duty, turn); block != nil {
 			r.tip = block
 			maker.show(block)
 		}

@@ -30,9 +30,7 @@ type Steady struct {
 	ClocksApartMs uint64
 	// WhisperMs is how long whisperers keep a block from the rest, if not for [whisperUsualMs].
 	WhisperMs uint64
-	// StolenRounds is the length of the lingerers' run of first ranks, if not [stolenRounds].
-	StolenRounds beacon.Round
-	Trace        io.Writer
+	Trace     io.Writer
 }
 
 // Waits are what a [Steady] run showed.
@@ -49,7 +47,7 @@ func attacks() map[string]conduct {
 	return map[string]conduct{
 		"withhold": withholder, "spoil": spoiler, "equivocate": equivocator, "forge": forger,
 		"ambush": ambusher, "crowd": crowder, "scatter": scatterer, "linger": lingerer, "whisper": whisperer,
-		"usurp": usurper, "silence": usurper, "drop": dropper,
+		"outlast": lingerer, "usurp": usurper, "silence": usurper, "drop": dropper,
 	}
 }
 
@@ -93,7 +91,7 @@ func MeasureWaits(s Steady) (Waits, error) {
 	w.runUntil(fromMs, nil)
 	w.attacking = true
 	if s.Attackers > 0 && attack == lingerer {
-		w.run = newStolenRun(w, cmp.Or(s.StolenRounds, stolenRounds))
+		w.run = newStolenRun(w, s.Attack == "outlast")
 	}
 	if s.Attackers > 0 && attack == usurper {
 		w.usurpation = &usurpation{
