@@ -10,7 +10,7 @@ attacker of 5% withholding its votes, finality ended on day 14 and nothing could
 | Heartbeats as transfers, as in Algorand | No change to beacon blocks | Dust could crowd them out, and each validator would need a funded account on its node |
 | **Signs of life in beacon blocks, with suspension only by finalized blocks** | Slow and small validators count. A minority can suspend nobody | A new topic and block field. Useless once a third has gone |
 
-No design tells a dead validator from a silenced one. [security.md](../docs/old-rules.md#suspension-trades-some-safety-for-liveness) says what that costs.
+No design tells a dead validator from a silenced one. [The bug that followed](bugs/known-K2-suspension-finalizes-two-chains.md) shows what that costs.
 
 ## What is signed, and where it is kept
 A sign covers the hash of the era's set. That is as fresh as a finalized block's hash, since it covers the seed, and a verifier holds it without the block's parent.

@@ -107,13 +107,6 @@ groups:
         annotations:
           summary: "Less than 80% of stake is voting."
           remedy: "Find the missing validators before another eighth goes."
-      - alert: LarchmontStakeSuspended
-        expr: larchmont_stake_suspended_ratio >= 0.05
-        for: 5m
-        labels: { severity: page }
-        annotations:
-          summary: "5% of the stake is suspended, which raises the share of everyone else, an attacker's too."
-          remedy: "Find out whether those validators have gone or are being silenced. See docs/old-rules.md."
       - alert: LarchmontSettingsDiffer
         expr: larchmont_consensus_mismatch == 1 or larchmont_stake_signalled_ratio < 0.5
         for: 15m

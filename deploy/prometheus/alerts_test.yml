@@ -11,7 +11,6 @@ tests:
       - { series: 'larchmont_consensus_up{job="larchmont",instance="healthy"}', values: "1+0x70" }
       - { series: 'larchmont_syncing{job="larchmont",instance="healthy"}', values: "0+0x70" }
       - { series: 'larchmont_finality_lag_slots{job="larchmont",instance="healthy"}', values: "2+0x70" }
-      - { series: 'larchmont_stake_suspended_ratio{job="larchmont",instance="healthy"}', values: "0.049+0x70" }
       - { series: 'larchmont_stake_online_ratio{job="larchmont",instance="healthy"}', values: "0.95+0x70" }
       - { series: 'larchmont_consensus_mismatch{job="larchmont",instance="healthy"}', values: "0+0x70" }
       - { series: 'larchmont_stake_signalled_ratio{job="larchmont",instance="healthy"}', values: "0.9+0x70" }
@@ -26,7 +25,6 @@ tests:
       - { series: 'larchmont_consensus_up{job="larchmont",instance="sick"}', values: "0+0x70" }
       - { series: 'larchmont_syncing{job="larchmont",instance="sick"}', values: "1+0x70" }
       - { series: 'larchmont_finality_lag_slots{job="larchmont",instance="sick"}', values: "49+0x70" }
-      - { series: 'larchmont_stake_suspended_ratio{job="larchmont",instance="sick"}', values: "0.05+0x70" }
       - { series: 'larchmont_stake_online_ratio{job="larchmont",instance="sick"}', values: "0.7+0x70" }
       - { series: 'larchmont_stake_signalled_ratio{job="larchmont",instance="sick"}', values: "0.1+0x70" }
       - { series: 'larchmont_clock_offset_seconds{job="larchmont",instance="sick"}', values: "-2+0x70" }
@@ -44,7 +42,6 @@ tests:
           - { labels: '{alertname="LarchmontConsensusDown",instance="sick"}', value: 1 }
           - { labels: '{alertname="LarchmontSyncing",instance="sick"}', value: 1 }
           - { labels: '{alertname="LarchmontFinalityLate",instance="sick"}', value: 1 }
-          - { labels: '{alertname="LarchmontStakeSuspended",instance="sick"}', value: 1 }
           - { labels: '{alertname="LarchmontProgramTooOld",instance="sick"}', value: 1 }
           - { labels: '{alertname="LarchmontStakeThin",instance="sick"}', value: 1 }
           - { labels: '{alertname="LarchmontSettingsDiffer",instance="sick"}', value: 1 }

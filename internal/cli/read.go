@@ -187,10 +187,6 @@ func describeStatus(status rest.Status, detail rest.Handoff) string {
 		line("consensus", "slot %d, finalized slot %d; %d of this node's %d keys are voting", c.HeadSlot, c.FinalizedSlot, c.ActiveKeys, c.Keys)
 	}
 	if c := detail.Consensus; c != nil && c.TotalStake > 0 {
-		line("suspended", "%.1f%% of the stake", 100*c.SuspendedShare())
-		if c.SuspendedShare() >= rest.SuspendedShareAlert {
-			line("WARNING", "with so much suspended, under a third of all stake could break finality; see the runbook")
-		}
 		line("rules", "%s", describeVersions(c))
 		if warning := c.Versions.Warning(); warning != "" {
 			line("WARNING", "%s", warning)

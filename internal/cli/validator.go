@@ -100,9 +100,6 @@ func validatorStatusCommand() *cobra.Command {
 				}
 				line += fmt.Sprintf(" since slot %d, stake %s, online %s, slashed %t", v.SinceSlot, v.Stake, online, v.Slashed)
 			}
-			if v.Suspended && v.Stage == registry.Active.String() {
-				line += ", SUSPENDED until its node has shown life"
-			}
 			if v.Slashed && v.Stake > 0 {
 				line += fmt.Sprintf(", %s to be burned so far", v.Forfeit)
 			}

@@ -39,8 +39,6 @@ func tabulate(validators []admin.Validator) string {
 		switch {
 		case v.Slashed:
 			stage += ", slashed"
-		case v.Suspended:
-			stage += ", suspended"
 		case v.Stage == "active" && !v.Hosted:
 			stage += ", not signing here"
 		case v.Stage == "active" && v.OnlineUnknown:

@@ -7,15 +7,13 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
 
-func TestStatusWarnsOfSuspendedStakeAndOfRulesThatTheProgramDoesNotKnow(t *testing.T) {
+func TestStatusWarnsOfRulesThatTheProgramDoesNotKnow(t *testing.T) {
 	notice := new(uint64(1))
 	for _, c := range []struct {
 		consensus rest.Consensus
 		says      string
 		warns     bool
 	}{
-		{rest.Consensus{TotalStake: 951, SuspendedStake: 49}, "4.9% of the stake", false},
-		{rest.Consensus{TotalStake: 950, SuspendedStake: 50}, "5.0% of the stake", true},
 		{rest.Consensus{TotalStake: 1, Versions: rest.Versions{InForce: 1, Known: 2, ChangeAtMs: notice}}, "takes effect", false},
 		{rest.Consensus{TotalStake: 1, Versions: rest.Versions{InForce: 2, Known: 2, ChangeAtMs: notice}}, "will stop", true},
 		{rest.Consensus{TotalStake: 1, Versions: rest.Versions{InForce: 3, Known: 2}}, "has stopped", true},

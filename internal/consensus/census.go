@@ -54,8 +54,7 @@ func (c *census) take(records []registry.Validator, nowMs uint64, online func(bl
 	for i, record := range records {
 		list[i] = rest.Validator{
 			Key: record.Key[:], Owner: record.Owner, Stake: record.Stake,
-			Stage: record.Stage.String(), SinceSlot: uint64(record.SinceSlot), Slashed: record.Slashed,
-			Suspended: record.Suspended, Forfeit: record.Forfeit(),
+			Stage: record.Stage.String(), SinceSlot: uint64(record.SinceSlot), Slashed: record.Slashed, Forfeit: record.Forfeit(),
 		}
 		seenMs, seen := c.lastSeenMs[record.Key]
 		if online(record.Key) {

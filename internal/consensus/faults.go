@@ -74,9 +74,6 @@ func faultOf(v registry.Validator, missed bool) (fault, detail, remedy string) {
 		}
 		return rest.KeySlashed, "signed twice, and " + cost,
 			"find and stop the second copy before it costs you other keys, and then delete this one's file"
-	case v.Suspended && v.Stage < registry.Exiting: // The flag stays on one that leaves, which will not return.
-		return rest.KeyOffline, "is suspended, for a long absence",
-			"keep its node running and at the head, and it returns to the set by itself"
 	case missed:
 		return rest.KeyOffline, "is in the set, and its votes are not being counted", missedRemedy
 	case v.Stage >= registry.Exiting:

@@ -20,7 +20,6 @@ func TestAKeyIsReportedForItsWorstFault(t *testing.T) {
 		{registry.Validator{Stage: registry.Active}, false, ""},
 		{registry.Validator{Stage: registry.Active}, true, rest.KeyOffline},
 		{registry.Validator{Stage: registry.Exiting}, true, rest.KeyOffline},
-		{registry.Validator{Stage: registry.Active, Suspended: true}, false, rest.KeyOffline},
 		{registry.Validator{Stage: registry.Left}, false, rest.KeyExiting},
 		{registry.Validator{Stage: registry.Exiting, Suspended: true}, false, rest.KeyExiting},
 		{registry.Validator{Stage: registry.Left, Suspended: true}, false, rest.KeyExiting},

@@ -211,8 +211,6 @@ type Report struct {
 	// OnlineStake has voted lately, and SignalledStake has announced this node's handoff settings.
 	OnlineStake    ledger.Amount `json:"online_stake"`
 	SignalledStake ledger.Amount `json:"signalled_stake"`
-	// SuspendedStake is left out of the set for its silence, and so is no part of TotalStake.
-	SuspendedStake ledger.Amount `json:"suspended_stake"`
 	Versions       rest.Versions `json:"versions"`
 
 	// Keys is how many validator keys the node holds, and ActiveKeys how many of them are in the set.

@@ -176,7 +176,6 @@ func (s standing) Collect(out chan<- prometheus.Metric) {
 			gauge("stake_online_ratio", "The share of stake that has voted lately.", float64(c.OnlineStake)/float64(c.TotalStake))
 		}
 		gauge("stake_signalled_ratio", "The share of stake with this node's handoff settings.", float64(c.SignalledStake)/float64(c.TotalStake))
-		gauge("stake_suspended_ratio", "The share of all stake that is suspended for its silence.", c.SuspendedShare())
 		gauge("rules_version", "The version of the rules in force.", float64(c.Versions.InForce))
 		gauge("stake_ready_ratio", "The share of stake that is ready for the next rules.",
 			float64(c.Versions.ReadyStake)/float64(c.TotalStake))

@@ -252,7 +252,7 @@ func AwaitVoting(ctx context.Context, dir home.Home, keys []bls.PublicKey) (voti
 			switch err := askConsensus(ctx, dir, &v, ""); {
 			case err != nil:
 				return !errors.Is(err, errStarting)
-			case v.Stage != registry.Active.String() || v.Slashed || v.Suspended:
+			case v.Stage != registry.Active.String() || v.Slashed:
 				allSeated = false
 			case v.Forfeit == unsaid || age(v.FinalizedSlot) > stalledAfter:
 				return true

@@ -32,9 +32,8 @@ type Rules struct {
 	MinStake ledger.Amount `json:"min_stake"`
 	// WithdrawalDelaySlots keeps a leaver's stake slashable. A trusted checkpoint must be newer than this.
 	WithdrawalDelaySlots uint64 `json:"withdrawal_delay_slots"`
-	// SuspensionSlots is how long a validator may show no life before versions 1 and 2 leave it out of the set. That let 24%
-	// of the stake finalize two chains (journal/bugs/known-K2-suspension-finalizes-two-chains.md), so only a genesis
-	// from before FirstVersion may have it.
+	// SuspensionSlots is how long a validator could be silent before the retired rules left it out of the set. Only a genesis
+	// from before FirstVersion may have it. An eighth of it is still the most that an era lasts.
 	SuspensionSlots uint64 `json:"suspension_slots"`
 	// NoticeSlots is how long the validators must have been ready for a change of the rules before it
 	// takes effect. Zero keeps the first rules for ever.

@@ -7,7 +7,7 @@ const (
 	FreshWait = 10 * time.Second
 	// clocksDifferMs is the most by which honest clocks differ (rule 16, "Clocks").
 	clocksDifferMs = 2000
-	// BackdatedMs is how long before it is begun an honest block may be dated: a filler bears the start of its slot, by a clock
+	// BackdatedMs is how long before it is begun an honest block may be dated: up to a slot, by a clock
 	// that may be slow. Building it can then take any time. So a block is sure to have been built before a moment only if
 	// its child is dated this much earlier.
 	BackdatedMs = 2000 + clocksDifferMs

@@ -135,7 +135,6 @@ type Consensus struct {
 	TotalStake     ledger.Amount `json:"total_stake"`
 	OnlineStake    ledger.Amount `json:"online_stake"`
 	SignalledStake ledger.Amount `json:"signalled_stake" doc:"Stake that has announced this node's handoff settings."`
-	SuspendedStake ledger.Amount `json:"suspended_stake" doc:"Left out of the set for its silence, and so no part of total_stake."`
 
 	Versions Versions `json:"versions"`
 	TooOld   string   `json:"too_old,omitempty" doc:"What to do, if the program does not know the rules that are coming."`
@@ -194,13 +193,4 @@ func (v Versions) Warning() string {
 			"as soon as %s", v.InForce+1, at) + remedy
 	}
 	return ""
-}
-
-// SuspendedShareAlert is the [Consensus.SuspendedShare] at which an operator should look into it. An attacker
-// with 30% of all stake has a third of the set once 10% is suspended. deploy/prometheus/alerts.yml repeats it.
-const SuspendedShareAlert = 0.05
-
-// SuspendedShare is the part, from 0 to 1, of the set and the suspended together that is suspended.
-func (c *Consensus) SuspendedShare() float64 {
-	return float64(c.SuspendedStake) / max(float64(c.SuspendedStake)+float64(c.TotalStake), 1)
 }

@@ -20,7 +20,6 @@ type Validator struct {
 	SinceSlot  uint64         `json:"since_slot" doc:"When it reached its stage."`
 	Slashed    bool           `json:"slashed"`
 	Forfeit    ledger.Amount  `json:"forfeit" doc:"The part of a slashed stake that its payout will burn. It rises if more stake is convicted before then."`
-	Suspended  bool           `json:"suspended" doc:"Left out of the set until it shows life again. It loses nothing."`
 	LastSeenMs *uint64        `json:"last_seen_ms" doc:"When this node last found that it had voted lately, if ever since the node started."`
 	Lag        string         `json:"lag,omitempty" enum:"late,absent" doc:"Set if its votes lag, as consensus.latency in /v1/handoff explains."`
 }

@@ -50,7 +50,6 @@ type Validator struct {
 	Stage     string         `json:"stage"`
 	SinceSlot beacon.Slot    `json:"since_slot"`
 	Slashed   bool           `json:"slashed"`
-	Suspended bool           `json:"suspended"`
 	// Forfeit is the part of a slashed validator's stake that its payout would burn as things stand.
 	Forfeit ledger.Amount `json:"forfeit"`
 	// WithdrawalSlot is when a validator that has left is paid out.
@@ -137,7 +136,7 @@ func serveValidator(w http.ResponseWriter, r *http.Request, now *Snapshot) {
 	answer := Validator{
 		Key: key, Owner: record.Owner, Stake: record.Stake, Stage: record.Stage.String(), SinceSlot: record.SinceSlot,
 		Slashed: record.Slashed, Online: member && now.Votes.Online.Has(index), Hosted: slices.Contains(now.Keys, key),
-		Suspended: record.Suspended, Forfeit: record.Forfeit(), FinalizedSlot: finalized.Header.Slot, Score: now.Score(key),
+		Forfeit: record.Forfeit(), FinalizedSlot: finalized.Header.Slot, Score: now.Score(key),
 		OnlineUnknown: member && now.Votes.OnlineStake == 0,
 	}
 	if record.Stage == registry.Left {

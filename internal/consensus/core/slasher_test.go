@@ -194,7 +194,6 @@ func TestARivalToAnErasClosingFinalizationIsNoticed(t *testing.T) {
 func TestEveryOffenderIsConvictedHoweverManyCameBefore(t *testing.T) {
 	const members, alone = 300, 100
 	genesis := &network.Beacon{Rules: network.DefaultRules()}
-	genesis.FirstVersion = 0
 	for i := range members {
 		genesis.Validators = append(genesis.Validators, network.Validator{Key: bls.PublicKey{byte(i), byte(i >> 8)}, Stake: 1})
 	}

@@ -72,3 +72,56 @@ func TestAnOldProgramClosesItsLastEraAndThenTakesAndSignsNothing(t *testing.T) {
 		b.restart()
 	}
 }
+
+func TestUnderRetiredRulesANodeTakesAndSignsNothingAndNamesTheReleaseThatCan(t *testing.T) {
+	for _, rules := range []ledger.Version{ledger.Version1, ledger.Version2} {
+		b := newBenchUnder(t, rules, [validators]ledger.Amount{10, 10, 10, 10, 10, 10})
+		b.hostAll()
+		x := b.opener(b.genesis, 1)
+		_, blockErr := b.core.Verifier().Block(x)
+		_, voteErr := b.core.Verifier().Vote(certificate(notarize(x)))
+		if !errors.Is(blockErr, ErrRetiredRules) || !errors.Is(voteErr, ErrRetiredRules) {
+			t.Errorf("under %s, a block: %v; a vote: %v", rules, blockErr, voteErr)
+		}
+		// That is how catch-up hears that a peer is ahead.
+		if _, err := b.core.Verifier().Vote(certificate(here(beacon.Position{Era: 1}, 1))); !errors.Is(err, ErrUnknownEra) {
+			t.Errorf("under %s, a vote of a later era: %v", rules, err)
+		}
+		if out := b.step(BlockRecalled{Block: x}); out.Refused != nil || b.core.Status().Blocks != 1 {
+			t.Errorf("under %s, it judged a stored block: %v", rules, out.Refused)
+		}
+		if out := over(1, 20, b.at); len(actions[Sign](out))+len(actions[Propose](out)) > 0 {
+			t.Errorf("under %s, it asked for %v", rules, out.Then)
+		}
+		b.wantSyncing()
+		if status := b.core.Status(); !status.Retired || b.choice.Halt != "" || !strings.Contains(b.choice.Syncing.Text, "70e3f0b2") ||
+			status.NotFinalizing != b.choice.Syncing.Text {
+			t.Errorf("under %s, it says %+v, and %q", rules, b.choice, status.NotFinalizing)
+		}
+	}
+}
+
+// Release 70e3f0b2 relays both of these, and must not be banned for it.
+func TestTheVerifierBlamesNobodyForWhatTheLastReleaseRelays(t *testing.T) {
+	b := newBench(t)
+	present := b.opener(b.genesis, 1)
+	present.Body.Presence = []beacon.Vote{*certificate(here(beacon.Position{}, 1))}
+	commit(present)
+	if _, err := b.core.Verifier().Block(present); err != nil {
+		t.Errorf("a block with a genuine here certificate: %v", err)
+	}
+	present.Body.Presence[0].Signature[0] = 1
+	commit(present)
+	if _, err := b.core.Verifier().Block(present); !errors.Is(err, beacon.ErrBadSignature) {
+		t.Errorf("one with a forged certificate, for which that release would ban us: %v", err)
+	}
+
+	b.closeEras(1)
+	verifier := *b.core.Verifier()
+	last := verifier.committees[0].Set
+	last.Version = ledger.Version2
+	verifier.committees = []*beacon.Committee{must(beacon.NewCommittee(last)), verifier.Newest()}
+	if _, err := verifier.Block(b.orphan(beacon.Position{Round: 1}, 0, beacon.TurnsPerSlot)); !errors.Is(err, ErrPastEra) {
+		t.Errorf("a block with no rank, from the last era of version 2: %v", err)
+	}
+}

@@ -829,8 +829,6 @@ export interface components {
              * @description By the clock.
              */
             slot: number;
-            /** @description Left out of the set for its silence, and so no part of total_stake. */
-            suspended_stake: string;
             /** @description Why it is not at the beacon chain's head. */
             syncing?: string;
             /** @description The kind of that reason, as in sync.cause. */
@@ -1411,8 +1409,6 @@ export interface components {
             stage: "queued" | "joining" | "active" | "exiting" | "ejected" | "leaving" | "left";
             /** @description Before version 3 of the rules, 0 once slashed. */
             stake: string;
-            /** @description Left out of the set until it shows life again. It loses nothing. */
-            suspended: boolean;
         } & {
             [key: string]: unknown;
         };

@@ -314,11 +314,11 @@ func (v *visit) warnsWithRemedies() {
 	v.open(altered(v.browser, v.url, "/v1/handoff", func(report *rest.Handoff) {
 		report.NetworkFile.Advice = "network file 9-abc has been signed: run `larchmont network install 9-abc --home DIR`"
 		c := report.Consensus
-		c.SuspendedStake, c.Versions.ChangeAtMs = c.TotalStake/4, new(uint64(1_800_000_000_000))
+		c.Versions.ChangeAtMs = new(uint64(1_800_000_000_000))
 		c.KeyFaults = []rest.KeyFault{{Fault: rest.KeySilent, Keys: 2, Detail: "<i>ab12</i>", Remedy: "stop one node"}}
 	}))
 	v.awaitText("#warnings", "newer network file.*2 validator keys.*<i>ab12</i>.*Stop one node.*"+
-		`20\.0% of the stake is suspended.*start their nodes.*Version 5 of the rules is coming.*2027-01-15`)
+		`Version 5 of the rules is coming.*2027-01-15`)
 	v.awaitText("#warnings code", "^larchmont network install 9-abc --home DIR$")
 	v.inspect("warnings")
 

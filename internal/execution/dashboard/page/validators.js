@@ -19,11 +19,10 @@ const stages = [
   ["left", "Left", "Waits for its stake"],
 ];
 
-const inSet = (validator) => ["active", "exiting", "leaving"].includes(validator.stage) && !validator.suspended;
+const inSet = (validator) => ["active", "exiting", "leaving"].includes(validator.stage);
 
 function standing(validator, nowMs) {
   if (validator.slashed) return badge("bad", "Slashed");
-  if (validator.suspended) return badge("wait", "Suspended");
   if (validator.stage !== "active") return badge("plain", stages.find(([name]) => name === validator.stage)?.[1]);
   if (validator.lag) return badge("wait", validator.lag === "late" ? "Late" : "Not seen");
   return nowMs - (validator.last_seen_ms ?? -Infinity) < seenLatelyMs
@@ -40,7 +39,7 @@ export function validators(page) {
   const refresh = every(pollMs, async ({ handoff }) => {
     const { validators } = await get("/v1/validators");
     const [rows, links] = pageOf(
-      validators.sort((a, b) => b.suspended - a.suspended || !a.lag - !b.lag || b.stake - a.stake),
+      validators.sort((a, b) => !a.lag - !b.lag || b.stake - a.stake),
       page,
       "#/validators",
     );
@@ -90,10 +89,6 @@ export function validator(key = "") {
           ["Owner", fullLink("account", one.owner)],
           ["In this stage since", `Slot ${number(one.since_slot)}`],
           ["Last seen voting", lastSeen(one, handoff.time_ms), h("span.quiet", " · by this node, since it started")],
-          one.suspended && [
-            "Suspended",
-            "It was silent for too long. It loses nothing, and returns once its node runs again.",
-          ],
           one.slashed && ["Slashed", "It signed two things that contradict each other, and loses its seat."],
           one.slashed && one.stake !== "0" && ["To be burned so far", money(one.forfeit, handoff.currency)],
         ),

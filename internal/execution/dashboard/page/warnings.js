@@ -53,7 +53,7 @@ export function warnings({ down, handoff }) {
 
 function aboutValidators(consensus) {
   const { versions } = consensus;
-  const [suspended, total, online] = ["suspended", "total", "online"].map((kind) => BigInt(consensus[`${kind}_stake`]));
+  const [total, online] = ["total", "online"].map((kind) => BigInt(consensus[`${kind}_stake`]));
   return [
     consensus.too_old && warning("bad", "This program is too old for the chain's rules", sentence(consensus.too_old)),
     (consensus.key_faults ?? []).map(({ fault, keys, detail, remedy }) =>
@@ -73,14 +73,6 @@ function aboutValidators(consensus) {
         "Too little stake is online to finalize",
         "Finality needs two thirds, and returns by itself with the stake. Ship nothing that is not final, " +
           "and find the missing validators' operators.",
-      ),
-    suspended > 0n &&
-      warning(
-        "wait",
-        `${percent(suspended, suspended + total, 1)} of the stake is suspended`,
-        "It was silent for too long and no longer counts, so less of the whole stake could break finality. " +
-          "See Validators for whose it is. Ask them to start their nodes, and it returns by itself, or else to exit. " +
-          "If their nodes are running, they are being cut off: treat that as an attack.",
       ),
     versions.change_at_ms &&
       !consensus.too_old &&
