@@ -47,7 +47,7 @@ func newTill(v vectors) *till {
 func (c *till) answer(r *http.Request) any {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	head := ledger.Header{Height: uint64(len(c.feed) + 1), TimeMs: uint64(time.Now().UnixMilli()), Version: ledger.Version3}
+	head := ledger.Header{Height: uint64(len(c.feed) + 1), TimeMs: uint64(time.Now().UnixMilli()), Version: ledger.NewestVersion}
 	switch path := r.URL.Path; {
 	case path == "/v1/ledger":
 		block := ledger.Block{Header: head}

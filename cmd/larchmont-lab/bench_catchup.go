@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"runtime"
-	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -31,16 +30,12 @@ func benchCatchupCommand() *cobra.Command {
   quarter   the same, on a quarter of one core
   restart   it is killed at the head, and started again
   empty     it has no disk, and takes a checkpoint and a snapshot
-  stalled   an hour's blocks lack finality; the time is from the quorum's return until all are final
   serving   it has a quarter of a core and 20 Mbit/s, and its votes are timed while others take a snapshot from it`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			options.StateBytes, options.Logger = stateMB*1e6, slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
 			for _, name := range cases {
 				options.Cases = append(options.Cases, bench.Case(name))
-			}
-			if slices.Contains(options.Cases, bench.Stalled) && !cmd.Flags().Changed("blocks") {
-				options.Blocks = hourBlocks
 			}
 			if options.Seed == 0 {
 				options.Seed = uint64(rand.Uint32())
@@ -59,7 +54,7 @@ func benchCatchupCommand() *cobra.Command {
 	flags.Uint64Var(&stateMB, "state-mb", 2000, "size of the state")
 	flags.IntVar(&options.Validators, "validators", 1500, "validators, all of whom vote")
 	flags.IntVar(&options.Rate, "rate", 104, "transfers a second")
-	flags.IntVar(&options.Blocks, "blocks", 500, "blocks that the node lacks; stalled has 1800 by default")
+	flags.IntVar(&options.Blocks, "blocks", 500, "blocks that the node lacks")
 	flags.IntVar(&options.HistoryBlocks, "history", hourBlocks, "blocks before those, at least")
 	flags.Float64Var(&options.Cores, "cores", float64(min(4, runtime.NumCPU())), "cores for both of the node's processes")
 	flags.IntVar(&options.Takers, "takers", 3, "in serving, nodes that take the snapshot at once")

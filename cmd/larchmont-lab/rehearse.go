@@ -48,7 +48,7 @@ func rehearseCommand() *cobra.Command {
 	// a machine, as in CI. The gain was not measured (journal/bugs/checks-E7-ci-dropped-the-ceilings-on-recovery.md).
 	flags.BoolVar(&promisesOnly, "promises-only", false, "for a busy machine: leave out the expected waits and gap, and allow three times as long to recover")
 	flags.StringVar(&options.DataDir, "data", "", "directory for the nodes' homes, which are kept (default: a temporary one)")
-	flags.StringVar(&options.Release, "release", "", "folder with an earlier release's larchmont and larchmont-lab, for the nodes to run")
+	flags.StringVar(&options.Release, "release", "", "folder with the last release's larchmont and larchmont-lab, for the nodes to run")
 	flags.IntVar(&options.NodeCores, "node-cores", 0, "on Linux, have all nodes share this many cores, and keep the lab to the rest")
 	flags.StringSliceVar(&options.Hosts, "hosts", nil, "names or addresses of all the hosts, in the same order on each")
 	flags.IntVar(&options.HostIndex, "host-index", 0, "this host's place in --hosts, from 0")

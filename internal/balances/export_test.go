@@ -16,7 +16,7 @@ func TestAnExportCarriesHoldsRefundsAndCountsOverToANewChain(t *testing.T) {
 		t.Helper()
 		transfer := ledger.Transfer{Payer: guest, Bundle: &ledger.Bundle{Steps: steps}}
 		must(t, transfer.AddSignature(guest, ledger.Signature{}))
-		executor := apply.New(parent, apply.Terms{Version: ledger.Version3})
+		executor := apply.New(parent, apply.Terms{Version: ledger.NewestVersion})
 		if outcome, err := executor.Transfer(&transfer); outcome != want || err != nil {
 			t.Fatalf("got %s, %v; want %s", outcome, err, want)
 		}

@@ -30,7 +30,7 @@ func enterSkewed(t *testing.T, ahead time.Duration) (chainID wire.Hash, sent *at
 				ChainID: shop.chainID, Rules: rest.RulesUpgraded, Phase: rest.PhaseStaked, TimeMs: nowMs, Finalized: &rest.BlockRef{TimeMs: nowMs},
 			})
 		case r.URL.Path == "/v1/ledger":
-			block := ledger.Block{Header: ledger.Header{Height: 9, TimeMs: nowMs, Version: ledger.Version3}}
+			block := ledger.Block{Header: ledger.Header{Height: 9, TimeMs: nowMs, Version: ledger.NewestVersion}}
 			_, _ = w.Write(wire.MustMarshal(&rest.Run{Blocks: []ledger.Block{block}}))
 		case json.NewDecoder(r.Body).Decode(&transfer) != nil:
 			w.WriteHeader(http.StatusNotFound)

@@ -41,7 +41,7 @@ func (n *onceNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func (n *onceNode) answer(r *http.Request) any {
-	head := ledger.Block{Header: ledger.Header{Height: 9, TimeMs: uint64(time.Now().Add(3 * time.Second).UnixMilli()), Version: ledger.Version3}}
+	head := ledger.Block{Header: ledger.Header{Height: 9, TimeMs: uint64(time.Now().Add(3 * time.Second).UnixMilli()), Version: ledger.NewestVersion}}
 	head.CommitBody(nil)
 	var bundle ledger.Transfer
 	switch path := r.URL.Path; {

@@ -164,7 +164,8 @@ func playOddBlocks(t *testing.T, seed uint64) {
 	}
 	genesis := &network.Beacon{TimeMs: nowMs + 8000, Rules: network.Rules{
 		SlotMs: 2000, EpochSlots: 2, MinStake: ledger.DepositMin, WithdrawalDelaySlots: 10,
-		SuspensionSlots: []uint64{0, 64, 128}[seed%3], NoticeSlots: seed / 2 % 2 * 8,
+		EraSlots: []uint64{0, 8, 16}[seed%3], NoticeSlots: 8,
+		FirstVersion: ledger.NewestVersion.Number() - uint32(seed/2%2), // Half of the seeds change the rules on the way.
 	}}
 	genesis.Validators, genesis.Refunds = handoff.Derive(w.file, genesis.Rules, w.file.Genesis.Deposits)
 	w.file.Handoff = &network.Handoff{Threshold: 200 * 45, Beacon: genesis}
@@ -605,7 +606,7 @@ func (w *oddWorld) oddBeaconBlock(n *node, own *beacon.Block, state *registry.St
 		c := w.nodes[honestNodes].chain.Load()
 		head := c.Head()
 		block.Payloads = []ledger.Block{{Header: ledger.Header{
-			Kind: ledger.KindStaked, Parent: oneOf(r, head.Hash(), head.Parent, oneOf(r, w.hashes...), wire.Hash{1}),
+			Kind: ledger.KindStaked, Version: head.Version, Parent: oneOf(r, head.Hash(), head.Parent, oneOf(r, w.hashes...), wire.Hash{1}),
 			Height: head.Height + 1, TimeMs: n.slots.TurnStartMs(header.Turn()), TotalWork: oneOf(r, head.TotalWork, w.file.Handoff.Threshold),
 		}, Body: ledger.Body{Withdrawals: state.Withdrawals()}}}
 		block.Payloads[0].CommitBody(nil)

@@ -110,10 +110,10 @@ func grow(count int, stepMs uint64, engines ...*steered) (last *ledger.Block, pa
 	maker := engines[0]
 	for range count {
 		parent := maker.chain.Head()
-		request := builder.Request{Kind: ledger.KindStaked, Parent: parent.Hash(), TimeMs: parent.TimeMs + stepMs}
+		request := builder.Request{Kind: ledger.KindStaked, Version: ledger.NewestVersion, Parent: parent.Hash(), TimeMs: parent.TimeMs + stepMs}
 		switch parent.Height {
 		case 0:
-			request.Kind = ledger.KindWork
+			request.Kind, request.Version = ledger.KindWork, ledger.Version1
 		case 1:
 			payment := ledger.Transfer{Payee: shop, Amount: 5, Fee: 1, ExpiresAtMs: request.TimeMs + 1000}
 			paid = payment.Sign(maker.chain.ChainID(), payerKey)

@@ -127,7 +127,7 @@ func TestALegacyNodeOffersWhatItsBlocksHoldOnceAPeerHasHandedOff(t *testing.T) {
 		if time.Sleep(30 * time.Second); upgraded.pool.Len() != 0 {
 			t.Fatal("the transfer came before the handoff")
 		}
-		payload, err := upgraded.chain.Build(builder.Request{Kind: ledger.KindStaked, Parent: terminal.Header.Hash(), TimeMs: upgraded.Clock.NowMs()})
+		payload, err := upgraded.chain.Build(builder.Request{Kind: ledger.KindStaked, Version: ledger.NewestVersion, Parent: terminal.Header.Hash(), TimeMs: upgraded.Clock.NowMs()})
 		upgraded.must(err)
 		upgraded.must(upgraded.chain.Import(chaintest.Seal(payload)))
 		hash := payload.Header.Hash()
@@ -164,7 +164,7 @@ func TestAnOrphanThatNoClientSentHereOutlivesAPowerCut(t *testing.T) {
 
 func TestThePoolTakesUpTheRulesOfASnapshot(t *testing.T) {
 	w := newWired(t)
-	w.headMoved(chain.HeadChange{Snapshot: &ledger.Header{Version: ledger.Version3}})
+	w.headMoved(chain.HeadChange{Snapshot: &ledger.Header{Version: ledger.NewestVersion}})
 	bundle := w.transfer
 	bundle.Payee, bundle.Amount, bundle.Fee = ledger.Address{}, 0, 10
 	bundle.Bundle = &ledger.Bundle{Steps: []ledger.Step{{Kind: ledger.StepPay, From: bundle.Payer, To: ledger.Address{1}, Amount: 1}}}

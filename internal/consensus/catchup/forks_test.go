@@ -18,7 +18,7 @@ import (
 
 // fillWithMemos makes a filler as large as a late one may be, so that a range holds one.
 func fillWithMemos(payload *ledger.Block) {
-	payload.Body.Transfers = slices.Repeat([]ledger.Transfer{{Memo: make([]byte, ledger.MemoBytesMax)}}, core.LateFillerTransfersMax)
+	payload.Body.Transfers = slices.Repeat([]ledger.Transfer{{Memo: make([]byte, ledger.MemoBytesMax)}}, 512)
 	payload.Header.BodyHash = payload.Body.Hash()
 }
 

@@ -19,7 +19,7 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// Network is a beacon genesis some slots ago. Its epoch is one slot, so an era lasts 256.
+// Network is a beacon genesis some slots ago, under the newest rules. Its epoch is one slot, so an era lasts 256.
 type Network struct {
 	Core     core.Config
 	Genesis  core.Checkpoint
@@ -34,10 +34,10 @@ func NewNetwork(t testing.TB, slotsAgo uint64, refunds ...ledger.Withdrawal) *Ne
 	const slotMs = 200
 	genesis := &network.Beacon{
 		TimeMs:  uint64(time.Now().UnixMilli()) - slotsAgo*slotMs,
-		Rules:   network.Rules{SlotMs: slotMs, EpochSlots: 1, MinStake: 1, WithdrawalDelaySlots: 1},
+		Rules:   network.Rules{SlotMs: slotMs, EpochSlots: 1, MinStake: 1, WithdrawalDelaySlots: 1, FirstVersion: ledger.NewestVersion.Number()},
 		Refunds: refunds,
 	}
-	n := &Network{Settings: engineapi.Configuration{ChainID: wire.Hash{1}, Threshold: Threshold}, Terminal: WorkBlock(1, Threshold, 0)}
+	n := &Network{Settings: engineapi.Configuration{ChainID: wire.Hash{1}, Threshold: Threshold, KnownVersion: ledger.NewestVersion}, Terminal: WorkBlock(1, Threshold, 0)}
 	for i := range byte(3) {
 		n.Secrets = append(n.Secrets, bls.KeyFromSeed([32]byte{i}))
 		genesis.Validators = append(genesis.Validators, network.Validator{Key: n.Secrets[i].PublicKey(), Stake: 1})
@@ -50,7 +50,7 @@ func NewNetwork(t testing.TB, slotsAgo uint64, refunds ...ledger.Withdrawal) *Ne
 	n.Core = core.Config{
 		Checker: beacon.Checker{BeaconID: beacon.NewID(n.Settings.ChainID, genesis), Scheme: Stamps{}},
 		Clock:   beacon.Clock{GenesisMs: genesis.TimeMs, SlotMs: slotMs},
-		Rules:   registry.NewRules(n.Settings.ChainID, genesis.Rules), Handoff: handoff.Rule{Threshold: Threshold},
+		Rules:   registry.NewRules(n.Settings.ChainID, genesis.Rules), Handoff: handoff.Rule{Threshold: Threshold}, KnownVersion: ledger.NewestVersion,
 	}
 	return n
 }
@@ -127,7 +127,7 @@ func (c *Chain) Status() core.Status { return c.core.Status() }
 // Tip returns the newest block.
 func (c *Chain) Tip() *beacon.Block { return c.Blocks[len(c.Blocks)-1] }
 
-// Grow adds blocks that nobody votes for.
+// Grow adds blocks that are not final. Each is notarized only as its child is made, so the newest has no votes.
 func (c *Chain) Grow(count int) *Chain {
 	for range count {
 		c.add()
@@ -135,8 +135,7 @@ func (c *Chain) Grow(count int) *Chain {
 	return c
 }
 
-// GrowFinal adds blocks, each notarized and finalized in its slot. At genesis, or after [Chain.Grow],
-// the first only ends the round that was left open.
+// GrowFinal adds blocks, each notarized and finalized in its slot.
 func (c *Chain) GrowFinal(count int) *Chain {
 	return c.growCertified(count, beacon.Notarize, beacon.Finalize)
 }
@@ -147,14 +146,18 @@ func (c *Chain) GrowNotarized(count int) *Chain { return c.growCertified(count, 
 func (c *Chain) growCertified(count int, kinds ...beacon.Kind) *Chain {
 	for range count {
 		c.add()
-		status := c.Status()
-		opener := status.HeadState.Opener(status.Head.Ref())
 		for _, kind := range kinds {
-			statement := beacon.Statement{Kind: kind, Position: status.Head.Position, Slot: opener.Slot, Block: opener.Hash}
-			c.step(c.core.Verifier().Vote(c.Certificate(status.HeadState.Current(), statement)))
+			c.certify(kind)
 		}
 	}
 	return c
+}
+
+// certify has everyone cast a vote for the head.
+func (c *Chain) certify(kind beacon.Kind) {
+	status := c.Status()
+	statement := beacon.Statement{Kind: kind, Position: status.Head.Position, Slot: status.Head.Slot, Block: status.Head.Hash()}
+	c.step(c.core.Verifier().Vote(c.Certificate(status.HeadState.Current(), statement)))
 }
 
 // Charge gives the chain's maker evidence for its next block.
@@ -168,6 +171,9 @@ func (n *Network) Certificate(committee *beacon.Committee, statement beacon.Stat
 
 func (c *Chain) add() {
 	c.t.Helper()
+	if status := c.Status(); status.Position == status.Head.Position {
+		c.certify(beacon.Notarize)
+	}
 	c.Slot++
 	proposal, _ := c.core.Proposal(c.Slot)
 	parent := c.Parent
@@ -180,11 +186,6 @@ func (c *Chain) add() {
 	}
 	reveal := Stamp(beacon.RevealRoot(c.Core.Checker.BeaconID, proposal.Duty))
 	block, err := c.core.Assemble(proposal, reveal, payload, wire.Hash{})
-	if err != nil && proposal.Rank == 0 { // In a long stall, a filler in every slot needs a quorum that is here.
-		here := beacon.Statement{Kind: beacon.Here, Position: proposal.Position, Slot: c.Slot}
-		c.step(c.core.Verifier().Vote(c.Certificate(c.Status().HeadState.Current(), here)))
-		block, err = c.core.Assemble(proposal, reveal, payload, wire.Hash{})
-	}
 	if err != nil {
 		c.t.Fatal(err)
 	}

@@ -27,7 +27,7 @@ const BadNonce = 666
 // Payload returns an empty payload on a parent.
 func Payload(parent *ledger.Header, timeMs uint64, withdrawals []ledger.Withdrawal) *ledger.Block {
 	payload := &ledger.Block{
-		Header: ledger.Header{Parent: parent.Hash(), Height: parent.Height + 1, TimeMs: timeMs, Kind: ledger.KindStaked},
+		Header: ledger.Header{Parent: parent.Hash(), Height: parent.Height + 1, TimeMs: timeMs, Kind: ledger.KindStaked, Version: ledger.NewestVersion},
 		Body:   ledger.Body{Withdrawals: withdrawals},
 	}
 	payload.CommitBody(nil)

@@ -138,7 +138,7 @@ func TestABlockThatLiesIsInvalid(t *testing.T) {
 		"mined payout":    func(b *ledger.Block) { b.Header.Kind = ledger.KindWork },
 	} {
 		block := &ledger.Block{
-			Header: ledger.Header{Kind: ledger.KindStaked, TimeMs: terms.TimeMs, FeeAccount: maker, StateRoot: honest.Root()},
+			Header: ledger.Header{Kind: ledger.KindStaked, Version: ledger.NewestVersion, TimeMs: terms.TimeMs, FeeAccount: maker, StateRoot: honest.Root()},
 			Body: ledger.Body{
 				Transfers: []ledger.Transfer{pay(alice, bob, 10, 1)}, Outcomes: []ledger.Outcome{ledger.Applied},
 				Withdrawals: []ledger.Withdrawal{{Payee: bob, Amount: 50}},
@@ -156,7 +156,7 @@ func TestABlockThatLiesIsInvalid(t *testing.T) {
 // build makes a random block, and does to want what docs/ledger.md says that it should.
 func build(t *rapid.T, parent *state.View, want balances) *ledger.Block {
 	anyone, money := rapid.SampledFrom(everyone), rapid.Uint64Range(1, 60)
-	block := &ledger.Block{Header: ledger.Header{Kind: ledger.KindStaked, TimeMs: terms.TimeMs, FeeAccount: maker}}
+	block := &ledger.Block{Header: ledger.Header{Kind: ledger.KindStaked, Version: ledger.NewestVersion, TimeMs: terms.TimeMs, FeeAccount: maker}}
 	executor, body := apply.New(parent, terms), &block.Body
 	for range rapid.IntRange(0, 12).Draw(t, "transfers") {
 		x := pay(anyone.Draw(t, "payer"), anyone.Draw(t, "payee"), ledger.Amount(money.Draw(t, "amount")), ledger.Amount(money.Draw(t, "fee")))

@@ -17,7 +17,7 @@ import (
 var (
 	carol  = ledger.Address{4}
 	people = []ledger.Address{alice, bob, maker, carol}
-	staked = apply.Terms{Kind: ledger.KindStaked, Version: ledger.Version3, TimeMs: 5000, FeeAccount: maker, MinFee: 1}
+	staked = apply.Terms{Kind: ledger.KindStaked, Version: ledger.NewestVersion, TimeMs: 5000, FeeAccount: maker, MinFee: 1}
 )
 
 // bundle pays the least fee. Its signatures are blank, since they are the caller's to check.
@@ -134,8 +134,8 @@ func TestABlocksRoomGoesByWeightAndByVersion(t *testing.T) {
 		fit      int
 	}{
 		{ledger.Version2, pay(alice, bob, 1, 1), 16384},
-		{ledger.Version3, pay(alice, bob, 1, 1), 65536},
-		{ledger.Version3, bundle(alice, slices.Repeat([]ledger.Step{payStep(alice, bob, 1)}, 16)...), 65536 / 17},
+		{ledger.NewestVersion, pay(alice, bob, 1, 1), 65536},
+		{ledger.NewestVersion, bundle(alice, slices.Repeat([]ledger.Step{payStep(alice, bob, 1)}, 16)...), 65536 / 17},
 	} {
 		terms := staked
 		terms.Version = test.version
@@ -220,7 +220,7 @@ func (p *play) build(parent *state.View) *ledger.Block {
 	p.timeMs++
 	p.today = ledger.DayOf(p.timeMs)
 	block := &ledger.Block{Header: ledger.Header{
-		Kind: ledger.KindStaked, Version: ledger.Version3, TimeMs: p.timeMs, FeeAccount: recent(p, people),
+		Kind: ledger.KindStaked, Version: ledger.NewestVersion, TimeMs: p.timeMs, FeeAccount: recent(p, people),
 	}}
 	body, executor := &block.Body, apply.New(parent, apply.TermsOf(block, 1))
 	for range p.IntN(8) {

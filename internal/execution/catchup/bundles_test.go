@@ -27,7 +27,7 @@ func TestBlocksOfLongBundlesComeInAnswersThatFit(t *testing.T) {
 	node := network.Node(chaintest.ThresholdAt(1), func(c *chain.Config) { c.Verified = chain.Unchecked })
 	head, counts := node.Mine(node.GenesisBlock()), []int{3600, 900, 3600, 3600}
 	for _, count := range counts {
-		request := builder.Request{Kind: ledger.KindStaked, Parent: head.Header.Hash(), TimeMs: head.Header.TimeMs + 1000, Version: ledger.Version3}
+		request := builder.Request{Kind: ledger.KindStaked, Parent: head.Header.Hash(), TimeMs: head.Header.TimeMs + 1000, Version: ledger.NewestVersion}
 		for range count {
 			request.Candidates = append(request.Candidates, longBundle(network))
 		}

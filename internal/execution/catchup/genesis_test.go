@@ -207,7 +207,7 @@ func TestAStopgapThatPaysACountedAccountIsValidAcrossMidnight(t *testing.T) {
 			Bundle: &ledger.Bundle{Steps: []ledger.Step{{Kind: ledger.StepCount, From: shop, To: shop}}},
 		})
 		counted, err := old.Build(builder.Request{
-			Kind: ledger.KindStaked, Version: ledger.Version3, Parent: terminal.Header.Hash(),
+			Kind: ledger.KindStaked, Version: ledger.NewestVersion, Parent: terminal.Header.Hash(),
 			TimeMs: terminal.Header.TimeMs + chaintest.SlotMs, Candidates: []ledger.Transfer{counting},
 		})
 		if err != nil {

@@ -131,7 +131,7 @@ func newLongChain() *longChain {
 	var parent wire.Hash
 	for height := range dayOfBlocks + 32 + 1 {
 		c.headers = append(c.headers, ledger.Header{
-			Parent: parent, Height: uint64(height), Kind: ledger.KindStaked, StateRoot: wire.Sum("test", parent[:]),
+			Parent: parent, Height: uint64(height), Kind: ledger.KindStaked, Version: ledger.NewestVersion, StateRoot: wire.Sum("test", parent[:]),
 		})
 		parent = c.headers[height].Hash()
 		c.heights[parent] = height

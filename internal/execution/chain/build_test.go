@@ -68,6 +68,7 @@ func TestNoFloodLeavesARefundOutOfABlock(t *testing.T) {
 	}
 	refund := []ledger.Withdrawal{{Payee: network.Address(0), Amount: ledger.DepositMin}}
 	for name, request := range map[string]builder.Request{"full": {TransfersMax: 512}, "late": {FillUntil: time.Now()}} {
+		request.Version = ledger.NewestVersion
 		request.Kind, request.Parent, request.TimeMs = ledger.KindStaked, terminal.Header.Hash(), terminal.Header.TimeMs+1
 		request.Candidates, request.Withdrawals = flood, refund
 		block, err := node.Build(request)

@@ -13,7 +13,7 @@ import (
 func proposeBundles(t *testing.T, node *chaintest.Node, parent *ledger.Block, want string, transfers ...ledger.Transfer) *ledger.Block {
 	t.Helper()
 	block, err := node.Build(builder.Request{
-		Kind: ledger.KindStaked, Version: ledger.Version3, Parent: parent.Header.Hash(), TimeMs: parent.Header.TimeMs + chaintest.SlotMs,
+		Kind: ledger.KindStaked, Version: ledger.NewestVersion, Parent: parent.Header.Hash(), TimeMs: parent.Header.TimeMs + chaintest.SlotMs,
 		FeeAccount: node.Network.Address(1), Candidates: transfers,
 	})
 	check(t, err)
@@ -86,8 +86,10 @@ func TestABlockIsInvalidWithABundleBeforeVersion3OrWithAFalseCosignature(t *test
 	blocks := mined(maker, 2)
 	node.Take(blocks[1:]...)
 	own := bundleBy(net, 0, ledger.Step{Kind: ledger.StepPay, From: net.Address(0), To: net.Address(1), Amount: 5})
-	if early := maker.Propose(blocks[2], own); len(early.Body.Transfers) > 0 {
-		t.Error("a payload of version 1 took a bundle")
+	old := builder.Request{Kind: ledger.KindStaked, Version: ledger.Version2, Parent: blocks[2].Header.Hash(), TimeMs: blocks[2].Header.TimeMs + 1}
+	old.Candidates = []ledger.Transfer{own}
+	if early, err := maker.Build(old); err != nil || len(early.Body.Transfers) > 0 {
+		t.Errorf("a payload of version 2 took a bundle (%v)", err)
 	}
 	good := proposeBundles(t, maker, blocks[2], "a", own)
 	wantError(t, node.Import(chaintest.Altered(good, func(b *ledger.Block) { b.Header.Version = ledger.Version2 })), ledger.ErrWrongBody)
@@ -98,7 +100,7 @@ func TestABlockIsInvalidWithABundleBeforeVersion3OrWithAFalseCosignature(t *test
 	check(t, theft.AddSignature(net.Address(1), theft.Bundle.Signatures[0]))
 	// A builder takes its candidates' signatures on trust.
 	stolen, err := maker.Build(builder.Request{
-		Kind: ledger.KindStaked, Version: ledger.Version3, Parent: good.Header.Parent, TimeMs: good.Header.TimeMs, Candidates: []ledger.Transfer{theft},
+		Kind: ledger.KindStaked, Version: ledger.NewestVersion, Parent: good.Header.Parent, TimeMs: good.Header.TimeMs, Candidates: []ledger.Transfer{theft},
 	})
 	check(t, err)
 	wantError(t, node.Import(stolen), blocktree.ErrInvalid)

@@ -80,7 +80,7 @@ func (p *past) grow(t *testing.T) {
 		})
 	}
 	block, err := p.Build(builder.Request{
-		Kind: ledger.KindStaked, Parent: parent.Header.Hash(), TimeMs: parent.Header.TimeMs + pastBlockMs,
+		Kind: ledger.KindStaked, Version: ledger.NewestVersion, Parent: parent.Header.Hash(), TimeMs: parent.Header.TimeMs + pastBlockMs,
 		FeeAccount: p.Network.Address(0), Candidates: transfers,
 	})
 	if err != nil {
@@ -173,7 +173,7 @@ func (s *survivor) checkTransfers() error {
 		}
 	}
 	head := s.Head()
-	next, err := s.Build(builder.Request{Kind: ledger.KindStaked, Parent: head.Hash(), TimeMs: head.TimeMs + 1, Candidates: all})
+	next, err := s.Build(builder.Request{Kind: ledger.KindStaked, Version: ledger.NewestVersion, Parent: head.Hash(), TimeMs: head.TimeMs + 1, Candidates: all})
 	if err == nil && len(next.Body.Transfers) > 0 {
 		return fmt.Errorf("it would apply %d transfers again", len(next.Body.Transfers))
 	}

@@ -134,7 +134,8 @@ func TestABacklogOfExpiriesDrainsAndASnapshotBringsWhatItNeeds(t *testing.T) {
 		return &block.Header
 	}
 	model := expiring(net, chaintest.Last(blocks).Header.TimeMs+minuteMs)
-	for round, count := range []int{ledger.TransfersMax, ledger.TransfersMax, 2000} {
+	full := ledger.NewestVersion.TransfersMax()
+	for round, count := range []int{full, full, 2000} {
 		transfers := slices.Repeat([]ledger.Transfer{model}, count)
 		for i := range transfers {
 			transfers[i].Reference = ledger.Reference{15: byte(round), 14: byte(i), 13: byte(i >> 8)}
@@ -143,7 +144,7 @@ func TestABacklogOfExpiriesDrainsAndASnapshotBringsWhatItNeeds(t *testing.T) {
 	}
 	behind := extend(2 * ledger.LifetimeMaxMs)
 	wantExpiries(t, net, blocks)
-	if behind.Expiries.GapCount != 2*ledger.TransfersMax || behind.Expiries.Cursor.AtMs != model.ExpiresAtMs {
+	if int(behind.Expiries.GapCount) != 2*full || behind.Expiries.Cursor.AtMs != model.ExpiresAtMs {
 		t.Fatalf("the header after the stop commits to %+v", behind.Expiries)
 	}
 	late := model

@@ -40,7 +40,7 @@ func newBacklog(t *testing.T, payloads int) *backlog {
 	for i := range payloads {
 		parent := &chaintest.Last(b.blocks).Header
 		request := builder.Request{
-			Kind: ledger.KindStaked, Parent: parent.Hash(), TimeMs: parent.TimeMs + chaintest.SlotMs, FeeAccount: b.net.Address(i % 3),
+			Kind: ledger.KindStaked, Version: ledger.NewestVersion, Parent: parent.Hash(), TimeMs: parent.TimeMs + chaintest.SlotMs, FeeAccount: b.net.Address(i % 3),
 		}
 		if i%6 == 2 {
 			request.Candidates = []ledger.Transfer{b.net.Pay(2, request.FeeAccount, 1)}
@@ -181,7 +181,7 @@ func TestFinalityDoesNotExcuseABlockThatWasRefusedOrLiesOffTheChain(t *testing.T
 	forged := b.net.Pay(0, b.net.Address(1), 1)
 	forged.Signature[0]++
 	bad, err := b.maker.Build(builder.Request{
-		Kind: ledger.KindStaked, Parent: b.tip().Header.Hash(), TimeMs: b.tip().Header.TimeMs + 1, Candidates: []ledger.Transfer{forged},
+		Kind: ledger.KindStaked, Version: ledger.NewestVersion, Parent: b.tip().Header.Hash(), TimeMs: b.tip().Header.TimeMs + 1, Candidates: []ledger.Transfer{forged},
 	})
 	check(t, err)
 	node := b.node()

@@ -210,7 +210,7 @@ func TestADeepRivalIsExecutedOnceWhileConsensusKeepsToItsOwnFork(t *testing.T) {
 		net.NowMs.Add(5000) // However slowly they come.
 		choose(ours[58+i%2])
 		wantError(t, node.Import(ours[60]), readiness.ErrSyncing)
-		_, err := node.Build(builder.Request{Kind: ledger.KindStaked, Parent: ours[59].Header.Hash(), TimeMs: ours[60].Header.TimeMs})
+		_, err := node.Build(builder.Request{Kind: ledger.KindStaked, Version: ledger.NewestVersion, Parent: ours[59].Header.Hash(), TimeMs: ours[60].Header.TimeMs})
 		wantError(t, err, readiness.ErrSyncing)
 		_, _, err = node.Balance(query.ViewHead, net.Address(0))
 		wantError(t, err, readiness.ErrSyncing)

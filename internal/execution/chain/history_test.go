@@ -106,7 +106,7 @@ func TestFeedsReconcileWithBalancesAtAnyPageSize(t *testing.T) {
 	node := net.Node(chaintest.ThresholdAt(3))
 	shop, blocks := net.Address(1), mined(node, 3)
 	busy, err := node.Build(builder.Request{
-		Kind: ledger.KindStaked, Parent: blocks[3].Header.Hash(), TimeMs: blocks[3].Header.TimeMs + 1, FeeAccount: shop,
+		Kind: ledger.KindStaked, Version: ledger.NewestVersion, Parent: blocks[3].Header.Hash(), TimeMs: blocks[3].Header.TimeMs + 1, FeeAccount: shop,
 		Candidates:  []ledger.Transfer{net.Pay(0, ledger.StakingAccount, ledger.DepositMin), net.Pay(1, shop, 7), net.Pay(2, shop, 5*chaintest.Funds), net.Pay(3, shop, 11)},
 		Withdrawals: []ledger.Withdrawal{{Payee: shop, Amount: 200}, {Payee: ledger.BurnAccount, Amount: 30}},
 	})

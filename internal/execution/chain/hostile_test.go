@@ -181,7 +181,7 @@ func TestInvalidTerminalBlocksCountTowardsTheLimitButCannotShutOutTheFirstValidO
 func TestAPayloadDatedAgesAheadIsNotTaken(t *testing.T) {
 	node := chaintest.NewNetwork(t).Node(chaintest.ThresholdAt(2))
 	terminal := chaintest.Last(mined(node, 2))
-	payload, err := node.Build(builder.Request{Kind: ledger.KindStaked, Parent: terminal.Header.Hash(), TimeMs: 1 << 63})
+	payload, err := node.Build(builder.Request{Kind: ledger.KindStaked, Version: ledger.NewestVersion, Parent: terminal.Header.Hash(), TimeMs: 1 << 63})
 	check(t, err)
 	if wantError(t, node.Import(payload), readiness.ErrSyncing); node.Has(payload.Header.Hash()) {
 		t.Error("it is stored")

@@ -160,7 +160,7 @@ func (r *replays) extend(parent *paidBlock) *paidBlock {
 		r.signed = append(r.signed, r.net.Sign(0, payment))
 	}
 	block, err := r.node.Build(builder.Request{
-		Kind: ledger.KindStaked, Version: ledger.Version3, Parent: parent.Header.Hash(), TimeMs: timeMs, Candidates: r.signed,
+		Kind: ledger.KindStaked, Version: ledger.NewestVersion, Parent: parent.Header.Hash(), TimeMs: timeMs, Candidates: r.signed,
 	})
 	check(r.T, err)
 	child := &paidBlock{Block: block, parent: parent, paid: maps.Clone(parent.paid)}

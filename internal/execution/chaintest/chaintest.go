@@ -183,13 +183,21 @@ func (node *Node) Restart(settings *network.Handoff, options ...func(*chain.Conf
 // GenesisBlock is the genesis block, unless it has been pruned.
 func (node *Node) GenesisBlock() *ledger.Block { return node.Block(node.HashAt(0)) }
 
+// VersionOf returns the rules under which a new network makes blocks of a kind.
+func VersionOf(kind ledger.Kind) ledger.Version {
+	if kind == ledger.KindWork {
+		return ledger.Version1
+	}
+	return ledger.NewestVersion
+}
+
 // Make builds, seals and imports a new block, intervalMs after its parent, with a new fee account.
 func (node *Node) Make(kind ledger.Kind, parent *ledger.Block, intervalMs uint64, transfers ...ledger.Transfer) *ledger.Block {
 	node.Network.t.Helper()
 	node.Network.serial++
 	node.Network.NowMs.Add(SlotMs)
 	block, err := node.Build(builder.Request{
-		Kind: kind, Parent: parent.Header.Hash(), TimeMs: parent.Header.TimeMs + intervalMs, Candidates: transfers,
+		Kind: kind, Version: VersionOf(kind), Parent: parent.Header.Hash(), TimeMs: parent.Header.TimeMs + intervalMs, Candidates: transfers,
 		FeeAccount: ledger.Address(wire.Sum("maker", binary.BigEndian.AppendUint64(nil, node.Network.serial))),
 	})
 	node.must(err)

@@ -28,7 +28,7 @@ func TestABuildThatItsProposerHasGivenUpUndoesNothing(t *testing.T) {
 
 	abandoned, giveUp := context.WithCancel(t.Context())
 	giveUp()
-	request := engineapi.PayloadRequest{Parent: left.Header.Hash(), TimeMs: left.Header.TimeMs + 2000}
+	request := engineapi.PayloadRequest{Version: ledger.NewestVersion, Parent: left.Header.Hash(), TimeMs: left.Header.TimeMs + 2000}
 	if _, err := s.engine.GetPayload(abandoned, request); err == nil {
 		t.Error("it was answered")
 	}

@@ -74,7 +74,7 @@ func TestAPayloadHasNoMoreTransfersThanWereAskedFor(t *testing.T) {
 	}
 	terminal := chaintest.Last(blocks).Header
 	for limit, want := range map[uint32]int{0: 5, 3: 3} {
-		payload, err := s.engine.GetPayload(t.Context(), engineapi.PayloadRequest{Parent: terminal.Hash(), TimeMs: terminal.TimeMs + 1, TransfersMax: limit})
+		payload, err := s.engine.GetPayload(t.Context(), engineapi.PayloadRequest{Version: ledger.NewestVersion, Parent: terminal.Hash(), TimeMs: terminal.TimeMs + 1, TransfersMax: limit})
 		if err != nil || len(payload.Body.Transfers) != want {
 			t.Errorf("with a limit of %d: %+v, %v", limit, payload, err)
 		}
@@ -98,7 +98,7 @@ func TestAPayloadIsFilledForNoLongerThanTheProposerAllows(t *testing.T) {
 	}, nil)
 	terminal := chaintest.Last(blocks).Header
 	for fillForMs, want := range map[uint32]int{0: 600, 1: 512} {
-		request := engineapi.PayloadRequest{Parent: terminal.Hash(), TimeMs: terminal.TimeMs + 1, FillForMs: fillForMs}
+		request := engineapi.PayloadRequest{Version: ledger.NewestVersion, Parent: terminal.Hash(), TimeMs: terminal.TimeMs + 1, FillForMs: fillForMs}
 		if payload, err := slow.GetPayload(t.Context(), request); err != nil || len(payload.Body.Transfers) != want {
 			t.Errorf("given %d ms, it did not take %d transfers (%v)", fillForMs, want, err)
 		}

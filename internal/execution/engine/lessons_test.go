@@ -80,7 +80,7 @@ func (s *scene) forkChoice(head *ledger.Block, want ledger.Verdict) engineapi.Fo
 }
 
 func (s *scene) getPayload(parent *ledger.Block) (*ledger.Block, error) {
-	return s.engine.GetPayload(s.Context(), engineapi.PayloadRequest{Parent: parent.Header.Hash(), TimeMs: parent.Header.TimeMs + 2000})
+	return s.engine.GetPayload(s.Context(), engineapi.PayloadRequest{Version: ledger.NewestVersion, Parent: parent.Header.Hash(), TimeMs: parent.Header.TimeMs + 2000})
 }
 
 func (s *scene) adopt(payload *ledger.Block) {
@@ -94,7 +94,7 @@ func (s *scene) adopt(payload *ledger.Block) {
 func bareChild(parent *ledger.Block) *ledger.Block {
 	h := &parent.Header
 	child := &ledger.Block{Header: ledger.Header{
-		Parent: h.Hash(), Height: h.Height + 1, TimeMs: h.TimeMs + 1, Kind: ledger.KindStaked, StateRoot: h.StateRoot, TotalWork: h.TotalWork,
+		Parent: h.Hash(), Height: h.Height + 1, TimeMs: h.TimeMs + 1, Kind: ledger.KindStaked, Version: ledger.NewestVersion, StateRoot: h.StateRoot, TotalWork: h.TotalWork,
 	}}
 	child.CommitBody(nil)
 	return child
@@ -377,7 +377,7 @@ func TestCallsInFlightAreJoined(t *testing.T) {
 		<-release
 		return nil
 	}
-	request := engineapi.PayloadRequest{Parent: terminal.Header.Hash(), TimeMs: terminal.Header.TimeMs + 1}
+	request := engineapi.PayloadRequest{Version: ledger.NewestVersion, Parent: terminal.Header.Hash(), TimeMs: terminal.Header.TimeMs + 1}
 	gaveUp, cancel := context.WithCancel(t.Context())
 	cancel()
 	for range 5 {

@@ -127,7 +127,7 @@ func playOddTree(t *testing.T, r *rand.Rand, verdicts map[ledger.Verdict]int) {
 		request := builder.Request{Parent: parent.Header.Hash(), FeeAccount: address()}
 		request.TimeMs = parent.Header.TimeMs + oneOf[uint64](r, 1, 1, 250, 1000, 1000, 1000, 9000, ledger.LifetimeMaxMs, 1<<22, 2<<22)
 		if parent.Header.Kind == ledger.KindStaked || author.Rule().Terminal(&parent.Header) {
-			request.Kind, request.Version = ledger.KindStaked, max(parent.Header.Version, ledger.Version(r.IntN(20)/19))
+			request.Kind, request.Version = ledger.KindStaked, max(parent.Header.Version, ledger.NewestVersion-1+ledger.Version(r.IntN(20)/19))
 			for range oneOf(r, 0, 0, 0, 1, 3, ledger.WithdrawalsMax) {
 				request.Withdrawals = append(request.Withdrawals, ledger.Withdrawal{Payee: address(), Amount: ledger.Amount(r.IntN(3))})
 			}

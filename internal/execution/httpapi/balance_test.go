@@ -256,7 +256,7 @@ func TestKnownIssueANodeProvesNoBalanceWhileThreeFullBlocksAreNotFinal(t *testin
 		var symptom error
 		var last *ledger.Block
 		for count := range 3 {
-			request := builder.Request{Kind: ledger.KindStaked, Parent: n.head(), TimeMs: n.nowMs.Add(blockMs), FeeAccount: maker}
+			request := builder.Request{Kind: ledger.KindStaked, Version: ledger.NewestVersion, Parent: n.head(), TimeMs: n.nowMs.Add(blockMs), FeeAccount: maker}
 			for range ledger.TransfersMax {
 				transfer, _ := n.sign(func(t *ledger.Transfer) { t.Amount = 1 })
 				request.Candidates = append(request.Candidates, transfer)

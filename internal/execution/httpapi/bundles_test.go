@@ -23,7 +23,6 @@ var hotel = ledger.AddressOf(strangerKey)
 
 func bundlingNode(t *testing.T) *node {
 	n := workNode(t, nil)
-	n.version = ledger.Version3
 	n.handOff()
 	return n
 }
@@ -70,7 +69,7 @@ func TestABundleIsRefusedUntilVersion3AndThenPaid(t *testing.T) {
 	n.version = ledger.Version2
 	n.handOff()
 	n.post(transfer, "").wantProblem(409, rest.CodeNoBundlesYet)
-	n.version = ledger.Version3
+	n.version = ledger.NewestVersion
 	n.finalize(n.propose())
 	n.post(transfer, "").wantStatus(202, "pending")
 	n.finalize(n.propose())

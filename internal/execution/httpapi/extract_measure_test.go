@@ -48,7 +48,6 @@ func measuredNode(t *testing.T) *node {
 		t.Skip("give -measure-feeds")
 	}
 	n := workNode(t, func(o *options) { o.limits.MemoryMB, o.extra = 100, 1e9 })
-	n.version = ledger.Version3
 	n.handOff()
 	return n
 }

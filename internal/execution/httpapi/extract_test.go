@@ -87,7 +87,6 @@ func (n *node) hotelsFeed(query string) []rest.FeedEntry {
 func hotelWithHistory(t *testing.T) *node {
 	n := stakedNode(t, nil)
 	n.payHotel(2)
-	n.version = ledger.Version3
 	n.payHotel(1)
 	n.countHotel()
 	n.payHotel(2)

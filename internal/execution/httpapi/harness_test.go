@@ -96,7 +96,7 @@ func startNode(t *testing.T, change func(*options)) *node {
 		change(&o)
 	}
 	ends := sockets.OrSystem(p2ptest.Sockets())
-	n := &node{t: t, client: &http.Client{Transport: &http.Transport{DialContext: ends.DialContext}}, spec: describe(new(Server).routes())}
+	n := &node{t: t, version: ledger.NewestVersion, client: &http.Client{Transport: &http.Transport{DialContext: ends.DialContext}}, spec: describe(new(Server).routes())}
 	n.client.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 	n.nowMs.Store(genesisMs)
 	now := clock.Clock(func() clock.Reading {
@@ -267,7 +267,9 @@ type reply struct {
 	body   []byte
 }
 
-func (n *node) get(path string) reply { return n.do(http.MethodGet, path, nil, nil) }
+func (n *node) get(path string) reply {
+	return n.do(http.MethodGet, path, nil, http.Header{"Accept": {rest.AcceptRules()}})
+}
 
 func (n *node) post(transfer ledger.Transfer, query string) reply {
 	body, _ := json.Marshal(transfer)

@@ -15,7 +15,6 @@ import (
 
 func newBundleBench(t *testing.T, places int) *bench {
 	b := newBench(t, places, vfs.NewMem())
-	b.config.Version = ledger.Version3
 	b.restart(b.config.FS)
 	return b
 }

@@ -116,7 +116,7 @@ func BenchmarkFlow(b *testing.B) {
 			var used, admitting, listing, including time.Duration
 			for b.Loop() {
 				p, chain := newBench(b, 200_000, vfs.NewMem()), &slowLedger{read: c.read}
-				p.config.Dir, p.config.Version = b.TempDir(), ledger.Version3
+				p.config.Dir, p.config.Version = b.TempDir(), ledger.NewestVersion
 				p.open(p.config, vfs.Default)
 				p.ledger = chain
 				before := processorTime()

@@ -41,7 +41,7 @@ type bench struct {
 func newBench(t testing.TB, transfersMax int, fs vfs.FS) *bench {
 	b := &bench{t: t, nowMs: startMs, balances: map[ledger.Address]ledger.Amount{}, chain: map[wire.Hash]bool{}}
 	b.open(Config{
-		ChainID: wire.Hash{1}, MinFee: 1, TransfersMax: transfersMax, Dir: "pool",
+		ChainID: wire.Hash{1}, MinFee: 1, Version: ledger.NewestVersion, TransfersMax: transfersMax, Dir: "pool",
 		Clock: clock.Steady(func() time.Time { return time.UnixMilli(int64(b.nowMs)) }),
 	}, fs)
 	t.Cleanup(b.kill)

@@ -28,16 +28,13 @@ const (
 	Restart Case = "restart"
 	// Empty starts a node with no disk, which takes a checkpoint and a snapshot.
 	Empty Case = "empty"
-	// Stalled has the newest blocks made without a quorum, and so small. A node takes them in, and the time is
-	// from the start of the missing validators until it has finalized them all.
-	Stalled Case = "stalled"
 	// Serving times the votes of a small node on a narrow link, while others take a snapshot from it.
 	Serving Case = "serving"
 )
 
 // CatchupOptions describe a run of [Catchup].
 type CatchupOptions struct {
-	// Cases share one history, so [Stalled] must be alone.
+	// Cases share one history.
 	Cases []Case
 	// Dir keeps the nodes' logs. If it is empty, they are kept only after a failure.
 	Dir        string
@@ -61,7 +58,7 @@ type CatchupResult struct {
 	Blocks     uint64  `json:"blocks"`
 	Seconds    float64 `json:"seconds"`
 	CPUSeconds float64 `json:"cpu_seconds"`
-	// ResidentBytes is the sum of each process's peak. In [Stalled] it is of the node with the most.
+	// ResidentBytes is the sum of each process's peak.
 	ResidentBytes uint64         `json:"resident_bytes"`
 	Cores         float64        `json:"cores"`
 	Accounts      uint64         `json:"accounts"`
@@ -71,13 +68,13 @@ type CatchupResult struct {
 
 func (o *CatchupOptions) check() error {
 	for _, c := range o.Cases {
-		if !slices.Contains([]Case{Behind, Quarter, Restart, Empty, Stalled, Serving}, c) {
-			return fmt.Errorf("there is no case %q; choose from behind, quarter, restart, empty, stalled and serving", c)
+		if !slices.Contains([]Case{Behind, Quarter, Restart, Empty, Serving}, c) {
+			return fmt.Errorf("there is no case %q; choose from behind, quarter, restart, empty and serving", c)
 		}
 	}
 	switch {
-	case len(o.Cases) == 0 || len(o.Cases) > 1 && slices.Contains(o.Cases, Stalled):
-		return errors.New("name at least one case; stalled needs a history of its own, so run it alone")
+	case len(o.Cases) == 0:
+		return errors.New("name at least one case")
 	case o.Validators < 2 || o.HistoryBlocks < 2 || o.Blocks < 1 || o.Cores <= 0:
 		return errors.New("ask for at least two validators, two blocks of history, one to catch up, and some of a core")
 	case slices.Contains(o.Cases, Serving) && (o.Takers < 1 || o.Slots < 2):
@@ -144,7 +141,7 @@ func (s *stage) prepare(ctx context.Context) (err error) {
 		return err
 	}
 	s.Logger.Info("building the state and its history", "accounts", s.history.file.Genesis.Filler.Count, "blocks", before)
-	if err := s.history.extend(ctx, s.current, before, true); err != nil {
+	if err := s.history.extend(ctx, s.current, before); err != nil {
 		return err
 	}
 	if err := cloneStores(s.current, s.old); err != nil {
@@ -152,5 +149,5 @@ func (s *stage) prepare(ctx context.Context) (err error) {
 	}
 	s.oldHeight = s.history.tip.Height
 	s.Logger.Info("making the blocks to catch up", "blocks", s.Blocks)
-	return s.history.extend(ctx, s.current, s.Blocks, s.Cases[0] != Stalled)
+	return s.history.extend(ctx, s.current, s.Blocks)
 }

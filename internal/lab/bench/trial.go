@@ -58,7 +58,7 @@ func (s *stage) try(ctx context.Context, c Case, dir string) (result CatchupResu
 
 	s.Logger.Info("starting the network", "case", c)
 	run := map[Case]func(context.Context) error{
-		Behind: t.behind, Quarter: t.behind, Restart: t.restart, Empty: t.empty, Stalled: t.stalled, Serving: t.serving,
+		Behind: t.behind, Quarter: t.behind, Restart: t.restart, Empty: t.empty, Serving: t.serving,
 	}
 	if err := run[c](ctx); err != nil {
 		return result, err
@@ -94,7 +94,7 @@ func (t *trial) layOut(dir string) (err error) {
 	case Empty:
 		// This history is shorter than any real one, and by default the node would replay it.
 		stores, t.subject.settings.Engine.SnapshotBeyond = "", t.oldHeight
-	case Behind, Restart, Stalled, Serving:
+	case Behind, Restart, Serving:
 	}
 	t.subject.cores = t.result.Cores
 	return t.subject.furnish(file, stores, nil)
@@ -220,55 +220,6 @@ func (t *trial) empty(ctx context.Context) error {
 	}
 	if log, _ := os.ReadFile(t.subject.home.LogFile(home.EnginePart)); !strings.Contains(string(log), "installed a snapshot") {
 		return errors.New("the node replayed the chain, and took no snapshot; ask for a longer history")
-	}
-	return nil
-}
-
-// awaitHolding returns once a node has the whole history, and its finality. In a stall it serves no head.
-func (t *trial) awaitHolding(ctx context.Context, n *node) (rest.SyncProgress, error) {
-	for await.Sleep(ctx, pollEvery) && !n.ended.Load() {
-		if detail, err := n.Handoff(ctx); err == nil && detail.Sync.Height >= t.history.tip.Height && detail.Sync.FinalizedHeight > 0 {
-			return detail.Sync, nil
-		}
-	}
-	return rest.SyncProgress{}, errors.Join(fmt.Errorf("%s never held the history", n.home), ctx.Err())
-}
-
-func (t *trial) stalled(ctx context.Context) error {
-	if err := t.peers[0].start(ctx); err != nil {
-		return err
-	}
-	if _, err := t.awaitHolding(ctx, t.peers[0]); err != nil {
-		return err
-	}
-	started := time.Now()
-	if err := t.subject.start(ctx); err != nil {
-		return err
-	}
-	before, err := t.awaitHolding(ctx, t.subject)
-	if err != nil {
-		return err
-	}
-	t.Logger.Info("the node holds the blocks that lack finality", "blocks", before.Height-t.oldHeight, "seconds", time.Since(started).Seconds())
-	if !before.Syncing {
-		return fmt.Errorf("it served height %d as the head, with no quorum", before.Height)
-	}
-	if before.FinalizedHeight != t.oldHeight {
-		return fmt.Errorf("it has finalized height %d, and the last quorum was at %d", before.FinalizedHeight, t.oldHeight)
-	}
-	began := time.Now()
-	if err := t.peers[1].start(ctx); err != nil {
-		return err
-	}
-	after, err := awaitStatus(ctx, t.subject, finalizedAbove(before.Height))
-	if err != nil {
-		return err
-	}
-	cpu, _ := t.subject.usage()
-	t.result.Blocks, t.result.Seconds, t.result.CPUSeconds = after.Finalized.Height-t.oldHeight, time.Since(began).Seconds(), cpu.Seconds()
-	for _, n := range t.nodes() {
-		_, peakBytes := n.usage()
-		t.result.ResidentBytes = max(t.result.ResidentBytes, peakBytes)
 	}
 	return nil
 }

@@ -154,7 +154,7 @@ func (r *run) publishNetwork() error {
 // foundNetwork makes the first revision of the network file, which settles the genesis.
 func (r *run) foundNetwork() error {
 	if r.Release != "" {
-		r.file.Beacon().Rules = releasedRules(r.file.Beacon().Rules)
+		r.file.Beacon().FirstVersion = releasedVersion.Number()
 	}
 	first, text, err := r.sign(&network.File{Sequence: 1, Signers: r.file.Signers, Genesis: r.file.Genesis})
 	if err == nil {

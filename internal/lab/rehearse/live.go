@@ -49,10 +49,14 @@ func (l *Live) Kill(node int, part scenario.Part) (restart func()) {
 	return l.stop(node, part, syscall.SIGKILL)
 }
 
-// Upgrade stops a node of [Options.Release] with a signal. It restarts with this source's program, on the same home.
-func (l *Live) Upgrade(node int, by syscall.Signal) (restart func()) {
-	l.run.nodes[node].programs.Store(l.run.own)
-	return l.stop(node, scenario.Both, by)
+// Upgrade stops a node with a signal. It restarts on the same home with the programs in a folder.
+func (l *Live) Upgrade(node int, programsDir string, by syscall.Signal) (restart func(), err error) {
+	next, err := programsIn(programsDir)
+	if err != nil {
+		return nil, err
+	}
+	l.run.nodes[node].programs.Store(next)
+	return l.stop(node, scenario.Both, by), nil
 }
 
 func (l *Live) stop(node int, part scenario.Part, by syscall.Signal) (restart func()) {

@@ -15,7 +15,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	system "github.com/larchmont-pay/larchmont/internal/platform/process"
-	"github.com/larchmont-pay/larchmont/protocol/network"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
 // programs are the paths of one build's larchmont and larchmont-lab.
@@ -48,13 +48,8 @@ func (r *run) findPrograms(ctx context.Context) (err error) {
 	return err
 }
 
-// releasedRules keeps the constants that every release knows. A release refuses a network file that names others.
-func releasedRules(rules network.Rules) network.Rules {
-	return network.Rules{
-		SlotMs: rules.SlotMs, EpochSlots: rules.EpochSlots, MinStake: rules.MinStake,
-		WithdrawalDelaySlots: rules.WithdrawalDelaySlots, NoticeSlots: rules.NoticeSlots,
-	}
-}
+// releasedVersion is the newest that the last release knows. A release refuses a genesis that names a later one.
+const releasedVersion = ledger.Version3
 
 // initHome has the program write its own node.toml. It is told only what differs from this program's
 // defaults, so it keeps its own, and meets no setting that is newer than it.

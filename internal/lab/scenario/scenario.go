@@ -51,8 +51,6 @@ type Network struct {
 	DepositBlock    uint64     `toml:"deposit_block"`
 	// EraSlots, unless zero, makes eras that short, and epochs half as long. Only a test can set it.
 	EraSlots uint64 `toml:"-"`
-	// FirstVersion, unless zero, is the version of the rules that the beacon genesis names. Only a test can set it.
-	FirstVersion uint32 `toml:"-"`
 }
 
 // LegacyNodes is how many nodes start on the old rules.

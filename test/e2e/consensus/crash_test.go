@@ -3,7 +3,6 @@
 package consensus
 
 import (
-	"fmt"
 	"syscall"
 	"testing"
 	"time"
@@ -21,19 +20,17 @@ var payee = ledger.Address{3}
 // Each step of the handoff is held open, by keeping back the proposers or the quorum, while a
 // process is killed in it.
 func TestKillingEitherProcessAtEachStepOfTheHandoffChangesNoOutcome(t *testing.T) {
-	for _, version := range []uint32{2, 3} {
-		for _, part := range home.Parts() {
-			t.Run(fmt.Sprintf("%s under version %d", part, version), func(t *testing.T) {
-				t.Parallel()
-				killAtEachStep(t, part, version)
-			})
-		}
+	for _, part := range home.Parts() {
+		t.Run(string(part), func(t *testing.T) {
+			t.Parallel()
+			killAtEachStep(t, part)
+		})
 	}
 }
 
-func killAtEachStep(t *testing.T, part home.Part, version uint32) {
+func killAtEachStep(t *testing.T, part home.Part) {
 	rules := network.DefaultRules()
-	rules.SlotMs, rules.FirstVersion = 500, version
+	rules.SlotMs = 500
 	c := newCluster(t, rules, 2, 1, 3)
 	victim, half, otherHalf := c.nodes[0], c.nodes[:2], c.nodes[2]
 	crash := func(nodes ...*node) {
@@ -53,23 +50,17 @@ func killAtEachStep(t *testing.T, part home.Part, version uint32) {
 	crash(victim) // After the terminal block, before any transition block.
 
 	c.signal(home.ConsensusPart, syscall.SIGCONT, half...)
-	awaitPayload := c.awaitUnfinalizedPayload
-	if version >= 3 { // Half of the stake makes no blocks, so the first payload comes with the quorum.
-		sent = append(sent, c.pay(victim))
-		crash(victim) // In the stall.
-		c.start(home.ConsensusPart, otherHalf)
-		awaitPayload = c.awaitPayload
-	}
-	builtOn := awaitPayload(victim)
+	// Half of the stake makes no blocks, so the first payload comes with the quorum.
+	sent = append(sent, c.pay(victim))
+	crash(victim) // In the stall.
+	c.start(home.ConsensusPart, otherHalf)
+	builtOn := c.awaitPayload(victim)
 	minedByMs := uint64(time.Now().UnixMilli())
 	sent = append(sent, c.pay(victim))
-	crash(victim) // After the transition block, and with fillers before its finalization.
+	crash(victim) // After the transition block.
 
-	awaitPayload(victim)
+	c.awaitPayload(victim)
 	sent = append(sent, c.pay(victim))
-	if version < 3 {
-		c.start(home.ConsensusPart, otherHalf)
-	}
 	var final rest.Block
 	c.await("a payload is final", func(n *node) bool {
 		var err error
@@ -110,24 +101,14 @@ func (c *cluster) arm() {
 	}, c.nodes...)
 }
 
-func (c *cluster) awaitPayload(n *node) rest.Terminal {
-	return c.watchForPayload(n, true)
-}
-
-func (c *cluster) awaitUnfinalizedPayload(n *node) rest.Terminal {
-	return c.watchForPayload(n, false)
-}
-
-func (c *cluster) watchForPayload(n *node, mayBeFinal bool) (terminal rest.Terminal) {
+func (c *cluster) awaitPayload(n *node) (terminal rest.Terminal) {
 	c.await("the head is a payload", func(n *node) bool {
 		// With no quorum it names no head, so this goes by the blocks that it holds.
 		detail, err := n.Handoff(c.Context())
 		if err != nil || detail.Terminal == nil {
 			return false
 		}
-		if terminal = *detail.Terminal; detail.Sync.FinalizedHeight != 0 && !mayBeFinal {
-			c.Fatal("half of the stake finalized a payload")
-		}
+		terminal = *detail.Terminal
 		return detail.Sync.Height > terminal.Height
 	}, n)
 	return terminal

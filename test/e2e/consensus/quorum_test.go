@@ -10,19 +10,11 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
-	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 )
 
 func TestOf1500Validators1000FinalizeAnd999DoNotUntilTheRestReturn(t *testing.T) {
-	for _, version := range []ledger.Version{ledger.Version2, ledger.Version3} {
-		t.Run(version.String(), func(t *testing.T) { playOneShortOfAQuorum(t, version) })
-	}
-}
-
-func playOneShortOfAQuorum(t *testing.T, version ledger.Version) {
 	rules := network.DefaultRules()
-	rules.FirstVersion = version.Number()
 	slot := time.Duration(rules.SlotMs) * time.Millisecond
 	threeEpochs := 3 * time.Duration(rules.EpochSlots) * slot
 	c := newCluster(t, rules, slices.Repeat([]int{100}, 15)...)
@@ -42,7 +34,7 @@ func playOneShortOfAQuorum(t *testing.T, version ledger.Version) {
 	}
 
 	c.kill(home.ConsensusPart, last)
-	lostAt, proposed := c.slot(), c.blocksProposed()
+	lostAt := c.slot()
 	c.giveKeys(last, last.keys[1:])
 	c.start(home.ConsensusPart, last)
 	time.Sleep(time.Duration(rules.EpochSlots) * slot)
@@ -53,10 +45,7 @@ func playOneShortOfAQuorum(t *testing.T, version ledger.Version) {
 			t.Fatalf("with 999 online since slot %d, %s has finalized slot %d", lostAt, n.home, finalized)
 		}
 	}
-	if count := c.blocksProposed() - proposed; version.HasFillers() && count < 6 {
-		t.Errorf("only %d blocks were proposed in 24 slots", count)
-	}
-	if count := c.blocksProposed() - stalledWith; !version.HasFillers() && count > 0 {
+	if count := c.blocksProposed() - stalledWith; count > 0 {
 		t.Errorf("%d blocks were proposed after 16 slots of a stall", count)
 	}
 

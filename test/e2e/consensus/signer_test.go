@@ -31,6 +31,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/operator"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/keystore"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 	"github.com/larchmont-pay/larchmont/test/e2e/harness"
@@ -330,9 +331,9 @@ func TestASignerMovesToItsStandbyAndSignsNothingSlashable(t *testing.T) {
 func TestASignerFollowsTheErasIntoNewRulesAndFromTheFirstAgain(t *testing.T) {
 	t.Parallel()
 	rules := network.DefaultRules()
-	rules.FirstVersion, rules.EpochSlots, rules.EraSlots, rules.NoticeSlots = 2, 1, 6, 6
+	rules.FirstVersion, rules.EpochSlots, rules.EraSlots, rules.NoticeSlots = ledger.NewestVersion.Number()-1, 1, 6, 6
 	s := newSite(t, rules, 3)
-	s.await("the rules have changed", func(n *node) bool { return s.versions(n).InForce == 3 }, s.nodes...)
+	s.await("the rules have changed", func(n *node) bool { return s.versions(n).InForce == ledger.NewestVersion.Number() }, s.nodes...)
 	s.kill(home.SignerPart, s.signer)
 	s.must(os.Remove(s.signer.home.SignerEraFile()))
 	s.start(home.SignerPart, s.signer)

@@ -24,13 +24,14 @@ import (
 )
 
 // Slots are the real 2 s, since the test is about how long transfers wait. Only eras and the notice are short.
-func TestARollingUpgradeLowersTheFeeWithNoLongWaitAndStopsTheNodeThatIsLeftOld(t *testing.T) {
+func TestARollingUpgradeChangesTheRulesWithNoLongWaitAndStopsTheNodeThatIsLeftOld(t *testing.T) {
 	t.Parallel()
 	harness.Lab()
-	const genesisFee, waitMax = 10, 10 * time.Second
+	const waitMax = 10 * time.Second
+	newest := ledger.NewestVersion.Number()
 	rules := network.DefaultRules()
-	rules.FirstVersion, rules.EpochSlots, rules.EraSlots, rules.NoticeSlots = 1, 1, 6, 6
-	c := newClusterWithFee(t, rules, genesisFee, 23, 23, 23, 23, 8)
+	rules.FirstVersion, rules.EpochSlots, rules.EraSlots, rules.NoticeSlots = newest-1, 1, 6, 6
+	c := newCluster(t, rules, 23, 23, 23, 23, 8)
 	upgraded, old := c.nodes[:4], c.nodes[4]
 	c.startOld(c.nodes...)
 	c.arm()
@@ -40,17 +41,10 @@ func TestARollingUpgradeLowersTheFeeWithNoLongWaitAndStopsTheNodeThatIsLeftOld(t
 	payments, err := client.New(client.Config{URLs: []string{old.URL, upgraded[0].URL, upgraded[1].URL}, Network: c.file})
 	c.must(err)
 	stopLoad := c.load(payments)
-	cheap := ledger.Transfer{Payer: c.payer.Address(), Payee: payee, Amount: 1, Fee: 1}
-	cheap.ExpiresAtMs = uint64(time.Now().Add(30 * time.Minute).UnixMilli())
-	cheap.Signature, _ = c.payer.Sign(t.Context(), cheap.ID(c.file.ChainID()))
-	status, err := payments.Settle(t.Context(), cheap)
-	if status.Final || !errors.Is(err, client.ErrUnknown) ||
-		!strings.Contains(err.Error(), "only once this one has expired") {
-		t.Fatalf("a fee that is too low for now: %+v, %v", status, err)
-	}
+	early := c.pay(old)
 
 	for _, n := range upgraded {
-		if v := c.versions(upgraded[3]); v.InForce != 1 || v.ChangeAtMs != nil {
+		if v := c.versions(upgraded[3]); v.InForce != newest-1 || v.ChangeAtMs != nil {
 			t.Fatalf("with under 90%% upgraded: %+v", v)
 		}
 		c.switchOff(n)
@@ -62,20 +56,8 @@ func TestARollingUpgradeLowersTheFeeWithNoLongWaitAndStopsTheNodeThatIsLeftOld(t
 	c.await("the old node warns", func(n *node) bool {
 		return strings.Contains(c.versions(n).Warning(), "will stop")
 	}, old)
-	warned := c.await("the fee has fallen", func(n *node) bool {
-		status := c.status(n)
-		return status.ProtocolVersion == 2 && status.MinFee == 1
-	}, upgraded...)
-	c.requireStoppedForNewRules(old)
-
-	// The transfer that was refused is paid after all, which is why its payer was not told to sign another.
-	if status, err := payments.Settle(t.Context(), cheap); err != nil || status.Status != rest.Finalized {
-		t.Fatalf("the cheap transfer under the new rules: %+v, %v", status, err)
-	}
-	c.await("the library pays the lower fee", func(*node) bool { // It keeps the nodes' suggestions for a moment.
-		next, err := payments.Sign(t.Context(), c.payer, client.Order{Payee: payee, Amount: 1})
-		return err == nil && next.Fee == 1
-	}, old)
+	warned := c.await("the rules have changed", func(n *node) bool { return c.status(n).ProtocolVersion == newest }, upgraded...)
+	c.requireStoppedForNewRules(old, ledger.NewestVersion-1)
 	c.awaitFinality(upgraded...)
 	c.awaitFinality(upgraded...)
 	waits := stopLoad()
@@ -92,10 +74,10 @@ func TestARollingUpgradeLowersTheFeeWithNoLongWaitAndStopsTheNodeThatIsLeftOld(t
 		account, err := n.Account(t.Context(), payee, rest.ViewFinalized)
 		return err == nil && account.Balance == ledger.Amount(len(waits)+1)
 	}, c.nodes...)
-	c.await("the rules have gone on to the newest", func(n *node) bool {
-		return c.status(n).ProtocolVersion == ledger.NewestVersion.Number()
+	c.await("the rules are the newest everywhere", func(n *node) bool {
+		return c.status(n).ProtocolVersion == newest
 	}, c.nodes...)
-	c.requireReceipts([]wire.Hash{cheap.ID(c.file.ChainID())}, old)
+	c.requireReceipts([]wire.Hash{early}, old)
 }
 
 func TestUnderANewGenesisANewClientPaysTheMinersFeeAndThenTheLowerOne(t *testing.T) {
@@ -113,17 +95,36 @@ func TestUnderANewGenesisANewClientPaysTheMinersFeeAndThenTheLowerOne(t *testing
 	c.startAll()
 	c.awaitFinality(c.nodes...)
 	requireFee(10)
+	payments, err := client.New(client.Config{URLs: []string{c.nodes[0].URL}, Network: c.file})
+	c.must(err)
+	cheap := ledger.Transfer{Payer: c.payer.Address(), Payee: payee, Amount: 1, Fee: 1}
+	cheap.ExpiresAtMs = uint64(time.Now().Add(30 * time.Minute).UnixMilli())
+	cheap.Signature, _ = c.payer.Sign(t.Context(), cheap.ID(c.file.ChainID()))
+	status, err := payments.Settle(t.Context(), cheap)
+	if status.Final || !errors.Is(err, client.ErrUnknown) || !strings.Contains(err.Error(), "only once this one has expired") {
+		t.Fatalf("a fee that is too low for now: %+v, %v", status, err)
+	}
 	c.arm()
 	c.await("the handoff is settled", func(n *node) bool { return c.status(n).Phase == rest.PhaseStaked }, c.nodes...)
 	requireFee(1)
+
+	// The transfer that was refused is paid after all, which is why its payer was not told to sign another.
+	if status, err := payments.Settle(t.Context(), cheap); err != nil || status.Status != rest.Finalized {
+		t.Fatalf("the cheap transfer under the new rules: %+v, %v", status, err)
+	}
+	c.await("the library pays the lower fee", func(*node) bool { // It keeps the nodes' suggestions for a moment.
+		next, err := payments.Sign(t.Context(), c.payer, client.Order{Payee: payee, Amount: 1})
+		return err == nil && next.Fee == 1
+	}, c.nodes[0])
+	c.requireReceipts([]wire.Hash{cheap.ID(c.file.ChainID())}, c.nodes[0])
 }
 
-// startOld starts nodes as a release that knows only the first rules.
+// startOld starts nodes as a release that does not know the newest rules.
 func (c *cluster) startOld(nodes ...*node) {
 	for _, n := range nodes {
 		c.start(home.EnginePart, n)
 		orders := c.startFaulty(home.ConsensusPart, n)
-		c.must(json.NewEncoder(orders).Encode(slices.Repeat([]faulty.Order{{Action: faulty.OldProgram}}, int(ledger.NewestVersion))))
+		c.must(json.NewEncoder(orders).Encode([]faulty.Order{{Action: faulty.OldProgram}}))
 	}
 }
 
@@ -140,12 +141,12 @@ func (c *cluster) versions(n *node) rest.Versions {
 	return rest.Versions{}
 }
 
-func (c *cluster) requireStoppedForNewRules(n *node) {
+func (c *cluster) requireStoppedForNewRules(n *node, known ledger.Version) {
 	c.await("it says why it has stopped", func(n *node) bool {
 		detail, err := n.Handoff(c.Context())
-		return err == nil && strings.Contains(detail.Sync.Reason, "this program knows only version 1")
+		return err == nil && strings.Contains(detail.Sync.Reason, "this program knows only "+known.String())
 	}, n)
-	if status := c.status(n); !status.Syncing || status.Head != nil || status.ProtocolVersion != 1 {
+	if status := c.status(n); !status.Syncing || status.Head != nil || status.ProtocolVersion != known.Number() {
 		c.Errorf("the old node says %+v", status)
 	}
 	if log, _ := os.ReadFile(n.home.LogFile(home.ConsensusPart)); !strings.Contains(string(log), "this program is too old") {

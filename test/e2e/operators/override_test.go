@@ -11,7 +11,6 @@ import (
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
-	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
 
@@ -131,12 +130,6 @@ func TestANodeWithTheWrongThresholdIsNamedBeforeTheDayByItselfAndByItsPeers(t *t
 
 func TestWithStakeMissingTheNetworkGoesBackToMiningAndALaterDayTakesTheStragglerToo(t *testing.T) {
 	t.Parallel()
-	for _, rules := range []ledger.Version{ledger.Version2, ledger.NewestVersion} {
-		t.Run(rules.String(), func(t *testing.T) { goBackToMining(t, rules) })
-	}
-}
-
-func goBackToMining(t *testing.T, rules ledger.Version) {
 	w := newNetwork(t, 0.4, 0.4, 0, 0, 0.2)
 	validators, present, missing, straggler := w.nodes[:4], w.nodes[:2], w.nodes[2:4], w.nodes[4]
 	first := present[0]
@@ -144,13 +137,6 @@ func goBackToMining(t *testing.T, rules ledger.Version) {
 	w.nodes = validators // The straggler's operator hears nothing of these steps.
 	w.upgradeAll()
 	w.draftBeacon("--slot 1s", 1, 1, 1, 1)
-	if rules != ledger.NewestVersion { // No command begins a chain under older rules.
-		file, err := home.ReadNetwork(w.path("beacon.json"))
-		w.must(err)
-		file.Handoff.Beacon.FirstVersion, file.Signatures = rules.Number(), nil
-		w.must(home.WriteNetwork(w.path("beacon.json"), file))
-		w.run("network sign beacon.json --key network.key")
-	}
 	w.install("beacon.json", w.nodes...)
 	w.awaitReady(w.nodes...)
 	w.nodes = all
@@ -161,20 +147,14 @@ func goBackToMining(t *testing.T, rules ledger.Version) {
 		w.stop(n.supervisor, syscall.SIGTERM)
 	}
 	w.install("day.json", validators...)
-	if rules.HasFillers() {
-		w.awaitEach("has payloads that are not final", func(h rest.Handoff) bool {
-			return h.Phase == rest.PhaseHandoff && h.Sync.Height > h.Terminal.Height+2
-		}, present...)
-	} else {
-		// The stalled round has one block, which is usually from before the day, and no other is made.
-		w.awaitEach("has ended mining", func(h rest.Handoff) bool { return h.Phase == rest.PhaseHandoff }, present...)
-		ended, err := first.Handoff(t.Context())
-		w.must(err)
-		w.awaitEach("has made no payloads in eight slots", func(h rest.Handoff) bool {
-			return h.Phase == rest.PhaseHandoff && h.Sync.Syncing && h.Sync.Height <= h.Terminal.Height+1 &&
-				h.Consensus != nil && h.Consensus.Slot > ended.Consensus.Slot+8
-		}, present...)
-	}
+	// The stalled round has one block, which is usually from before the day, and no other is made.
+	w.awaitEach("has ended mining", func(h rest.Handoff) bool { return h.Phase == rest.PhaseHandoff }, present...)
+	ended, err := first.Handoff(t.Context())
+	w.must(err)
+	w.awaitEach("has made no payloads in eight slots", func(h rest.Handoff) bool {
+		return h.Phase == rest.PhaseHandoff && h.Sync.Syncing && h.Sync.Height <= h.Terminal.Height+1 &&
+			h.Consensus != nil && h.Consensus.Slot > ended.Consensus.Slot+8
+	}, present...)
 
 	w.install(w.schedule("override --threshold 0 --force"), validators[1:]...)
 	w.awaitEach("mines again", func(h rest.Handoff) bool { return h.Phase == rest.PhaseWork && h.Mining }, present...)

@@ -11,21 +11,21 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/network"
 )
 
-// author takes the network file one step further with the release's own commands, which sign with network.key.
+// author takes the network file one step further with the first release's own commands, which sign with network.key.
 func (s shell) author(draft *network.File, at home.Home) ([]byte, error) {
 	switch {
 	case draft.Handoff == nil:
 		s.initNetwork(draft)
 	case draft.Beacon() == nil:
-		s.run(s.released, "network upgrade network.json")
+		s.run(s.first, "network upgrade network.json")
 	case draft.Handoff.Threshold == 0:
-		// The rules change at an era's end, and the release has only suspension with which to make eras short. These last 32 slots.
-		s.awaitSuccess(s.released,
-			"network beacon-genesis --home %s --out beacon.json --depth 12 --start-in 4s --slot %dms --suspension-slots 256 --notice-slots 1",
+		// The rules change at an era's end, and the release has only suspension with which to make eras short. These last 16 slots.
+		s.awaitSuccess(s.first,
+			"network beacon-genesis --home %s --out beacon.json --depth 12 --start-in 4s --slot %dms --epoch-slots 4 --suspension-slots 128 --notice-slots 1",
 			at, draft.Beacon().SlotMs)
 		s.write("network.json", s.read("beacon.json"))
 	default:
-		s.awaitSuccess(s.released, "handoff plan --home %s --out plan.json --at 30s", at)
+		s.awaitSuccess(s.first, "handoff plan --home %s --out plan.json --at 20s", at)
 		s.write("network.json", s.read("plan.json"))
 	}
 	return s.read("network.json"), nil
@@ -37,7 +37,7 @@ func (s shell) initNetwork(draft *network.File) {
 	for _, account := range draft.Genesis.Accounts {
 		fmt.Fprintf(&accounts, " --account %s=%d", account.Address, account.Balance)
 	}
-	s.run(s.released, "network init --signer %s --block-time %dms --difficulty %d --filler %d %s",
+	s.run(s.first, "network init --signer %s --block-time %dms --difficulty %d --filler %d %s",
 		draft.Signers.Keys[0], draft.Genesis.BlockTimeMs, draft.Genesis.Difficulty, draft.Genesis.Filler.Count, &accounts)
 
 	var file, genesis map[string]json.RawMessage
@@ -47,7 +47,7 @@ func (s shell) initNetwork(draft *network.File) {
 	file["genesis"] = s.encode(genesis)
 	delete(file, "signatures")
 	s.write("network.json", s.encode(file))
-	s.run(s.released, "network sign network.json --key network.key")
+	s.run(s.first, "network sign network.json --key network.key")
 }
 
 func (s shell) encode(value any) []byte {

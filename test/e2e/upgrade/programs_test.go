@@ -1,11 +1,12 @@
 //go:build e2e
 
-// Package upgrade runs the last release, built from git, beside this source's program, and replaces it as operators would.
+// Package upgrade runs the releases, built from git, beside this source's program, and replaces them as operators would.
 package upgrade
 
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -19,18 +20,20 @@ import (
 	"github.com/larchmont-pay/larchmont/test/e2e/harness"
 )
 
-const (
-	// release is the commit that operators upgrade from.
-	release = "8cc7da1589c3283988b2d00293ccd50455a14832"
-	// patience ends a wait for something that is bound to happen. It is no measure of speed.
-	patience = 2 * time.Minute
+// patience ends a wait for something that is bound to happen. It is no measure of speed.
+const patience = 2 * time.Minute
+
+// The releases, each built once.
+var (
+	buildFirst  = sync.OnceValues(func() (string, error) { return build("8cc7da1589c3283988b2d00293ccd50455a14832") })
+	buildSecond = sync.OnceValues(func() (string, error) { return build("70e3f0b28e352445b4f9c126ae4a484c865929bf") })
 )
 
 func TestMain(m *testing.M) { harness.Main(m) }
 
-// buildRelease returns the folder of the release's programs. It lies within the harness's, and goes with that.
-var buildRelease = sync.OnceValues(func() (string, error) {
-	dir := filepath.Join(filepath.Dir(harness.Program()), "release")
+// build returns the folder of a release's programs. It lies within the harness's, and goes with that.
+func build(release string) (string, error) {
+	dir := filepath.Join(filepath.Dir(harness.Program()), release[:8])
 	if err := os.Mkdir(dir, 0o755); err != nil {
 		return "", err
 	}
@@ -48,22 +51,28 @@ var buildRelease = sync.OnceValues(func() (string, error) {
 		}
 	}
 	return filepath.Join(dir, "bin"), nil
-})
+}
 
-// shell runs either program in a folder of the test's own.
+// shell runs any of the programs in a folder of the test's own.
 type shell struct {
 	*testing.T
 
-	dir               string
-	released, current string
+	dir                    string
+	first, second, current string
 }
 
 func newShell(t *testing.T) shell {
-	programs, err := buildRelease()
-	if err != nil {
+	t.Parallel()
+	first, firstErr := buildFirst()
+	second, secondErr := buildSecond()
+	if err := errors.Join(firstErr, secondErr); err != nil {
 		t.Fatal(err)
 	}
-	return shell{T: t, dir: t.TempDir(), released: filepath.Join(programs, "larchmont"), current: harness.Program()}
+	harness.Lab() // It lies beside the program, as a release's does.
+	return shell{
+		T: t, dir: t.TempDir(), current: harness.Program(),
+		first: filepath.Join(first, "larchmont"), second: filepath.Join(second, "larchmont"),
+	}
 }
 
 func (s shell) must(err error) {
@@ -87,7 +96,7 @@ func (s shell) write(name string, content []byte) {
 	s.must(os.WriteFile(s.path(name), content, 0o600))
 }
 
-// try runs a command line, whose words hold no spaces, to its end. Both programs share one configuration folder.
+// try runs a command line, whose words hold no spaces, to its end. Its configuration folder is the shell's.
 func (s shell) try(program, format string, args ...any) (stdout string, err error) {
 	ctx, cancel := context.WithTimeout(s.Context(), patience)
 	defer cancel()

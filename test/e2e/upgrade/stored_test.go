@@ -6,7 +6,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"path/filepath"
 	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/client"
@@ -17,15 +19,82 @@ import (
 	"github.com/larchmont-pay/larchmont/test/e2e/harness"
 )
 
-func TestKeysOfTheReleaseOpen(t *testing.T) {
+func TestKeysOfTheReleasesOpen(t *testing.T) {
 	s := newShell(t)
-	s.write("password", []byte("correct horse\n"))
-	for name, flags := range map[string]string{"plain.key": "", "locked.key": "--encrypt"} {
-		address := s.run(s.released, "keys new %s --password-file password %s", name, flags)
-		s.run(s.released, "network init --account %s=1000 --signer %[1]s --unit LAR --decimals 2 --out %s.json", address, name)
-		s.run(s.current, "network sign %s.json --key %[1]s --password-file password", name)
-		// The release takes only a file that its signer has signed.
-		s.run(s.released, "node init --home %s.home --network %[1]s.json", name)
+	for _, release := range []string{s.first, s.second} {
+		s.dir = t.TempDir()
+		s.write("password", []byte("correct horse\n"))
+		for name, flags := range map[string]string{"plain.key": "", "locked.key": "--encrypt"} {
+			address := s.run(release, "keys new %s --password-file password %s", name, flags)
+			s.run(release, "network init --account %s=1000 --signer %[1]s --unit LAR --decimals 2 --out %s.json", address, name)
+			s.run(s.current, "network sign %s.json --key %[1]s --password-file password", name)
+			// The release takes only a file that its signer has signed.
+			s.run(release, "node init --home %s.home --network %[1]s.json", name)
+		}
+	}
+}
+
+// leftovers are what a release stored while the network ran it, in a folder of their own.
+type leftovers struct {
+	rollout
+
+	paid        string
+	finalHeight uint64
+	till        *till
+	wakeSleeper func()
+}
+
+// leave has the release that is being replaced store one of each kind of file.
+func (r *rollout) leave() *leftovers {
+	l := &leftovers{rollout: *r}
+	l.dir = r.TempDir()
+	l.write("network.json", r.read("network.json"))
+	old := r.waiting[0]
+	block := r.awaitFinalBlockOf(r.waiting)
+	l.paid, l.finalHeight = block.Transfers[0].ID, block.Height
+	r.Logf("the receipt is of version %d", r.version(old))
+	l.saveReceipt("early.json", r.from, l.paid, old)
+	l.verifyReceipt("early.json", r.from, old) // This leaves a checkpoint as the release keeps it.
+	l.saveReceipt("crossed.json", r.from, l.paid, r.upgraded[0])
+	l.verifyReceipt("crossed.json", r.from, r.upgraded[0])
+	l.till = l.queueWebhooks()
+	l.run(r.from, "node backup backup.tar --home %s", r.Home(old))
+	return l
+}
+
+// requireWhole opens them with this source, and restores the backup on a node.
+func (l *leftovers) requireWhole(node int) {
+	l.deliverWebhooks(l.till, l.awaitFinalBlockOf(l.upgraded).Height)
+	l.requireBackupHolds("backup.tar", l.finalHeight)
+	l.restore("backup.tar", node)
+}
+
+// requireReceipts verifies the release's receipts from the checkpoint that it left, and one that each node makes now.
+func (l *leftovers) requireReceipts() {
+	for _, node := range l.Plan.Upgraded() {
+		l.saveReceipt("again.json", l.current, l.paid, node)
+		for _, name := range []string{"early.json", "crossed.json", "again.json"} {
+			l.verifyReceipt(name, l.current, node)
+		}
+	}
+}
+
+// keepStores copies a stopped node's chain data. It returns a call that puts them back, as if the node had slept since.
+func (r *rollout) keepStores(node int) (wake func()) {
+	kept := r.TempDir()
+	for _, part := range home.Parts() {
+		r.must(os.CopyFS(filepath.Join(kept, string(part)), os.DirFS(r.Home(node).DataDir(part))))
+	}
+	return func() {
+		restart := r.Kill(node, scenario.Both)
+		r.must(os.RemoveAll(r.Home(node).MempoolDir()))
+		for _, part := range home.Parts() {
+			r.must(os.RemoveAll(r.Home(node).DataDir(part)))
+			r.must(os.Rename(filepath.Join(kept, string(part)), r.Home(node).DataDir(part)))
+		}
+		restart()
+		r.awaitSuccess(r.current, "status --home %s", r.Home(node))
+		r.awaitFinalBlockOf([]int{node})
 	}
 }
 
@@ -35,7 +104,7 @@ func (r *rollout) requireSigningRecord(node int) {
 	r.Helper()
 	var keys []bls.PublicKey
 	for _, v := range r.Plan.Nodes[node].Validators {
-		if key := r.Plan.ValidatorKey(v).PublicKey(); key != r.moved {
+		if key := r.Plan.ValidatorKey(v).PublicKey(); !slices.Contains(r.moved, key) {
 			keys = append(keys, key)
 		}
 	}
@@ -44,18 +113,21 @@ func (r *rollout) requireSigningRecord(node int) {
 	}
 }
 
-// moveValidator has the release export one of a node's keys. This source takes it through a spare home, which must give
-// back all of its signing record, to another node.
+// moveValidator has the release export one of a node's keys, which goes to an upgraded node. This source also takes it
+// through a spare home, which must give back all of its signing record.
 func (r *rollout) moveValidator(from, to int) {
-	r.moved = r.Plan.ValidatorKey(r.Plan.Nodes[from].Validators[0]).PublicKey()
-	r.write("password", []byte("correct horse\n"))
-	r.run(r.released, "validator export --home %s --validator %s --out old.json --password-file password", r.Home(from), r.moved)
-	r.run(r.current, "node init --home spare --network network.json")
-	r.run(r.current, "validator import old.json --home spare --password-file password")
-	r.run(r.current, "validator export --home spare --out new.json --password-file password")
-	r.run(r.current, "validator import new.json --home %s --password-file password", r.Home(to))
+	key := r.Plan.ValidatorKey(r.Plan.Nodes[from].Validators[len(r.moved)]).PublicKey()
+	r.moved = append(r.moved, key)
+	s := r.shell
+	s.dir = r.TempDir()
+	s.write("password", []byte("correct horse\n"))
+	s.run(r.from, "validator export --home %s --validator %s --out old.json --password-file password", r.Home(from), key)
+	s.run(r.to, "validator import old.json --home %s --password-file password", r.Home(to))
+	s.run(r.current, "node init --home spare --network %s", r.path("network.json"))
+	s.run(r.current, "validator import old.json --home spare --password-file password")
+	s.run(r.current, "validator export --home spare --out new.json --password-file password")
 
-	before, after := r.exportedRecord("old.json"), r.exportedRecord("new.json")
+	before, after := s.exportedRecord("old.json"), s.exportedRecord("new.json")
 	for field, value := range before {
 		if !reflect.DeepEqual(after[field], value) {
 			r.Errorf("the signing record's %s was %v, and is %v", field, value, after[field])

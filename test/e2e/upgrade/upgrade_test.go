@@ -22,37 +22,50 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
-	"github.com/larchmont-pay/larchmont/test/e2e/harness"
 )
 
-// Of six nodes with equal stake, two begin on this source's program and one more changes to it while miners still
-// mine, so that no quorum at the handoff is all of one program. The rest follow. A seventh is a legacy miner that
-// stays on the release. The rules go from version 1 to 2, which the release knows too, and to 3 once it is gone.
-// The checker is told of no restart, so it excuses nothing.
-func TestNodesOfTheReleaseHandOffBesideNewOnesAndUpgradeOneByOneUnderLoad(t *testing.T) {
+// Six nodes with equal stake, and a legacy miner, begin on the first release. One at a time they change to the second,
+// three of them while miners still mine, and the rules go from version 1 to 3. Then the six change to this source, and
+// the rules to the newest. The checker is told of no restart, so it excuses nothing.
+func TestANetworkGoesThroughEveryReleaseToTheNewestRulesOneNodeAtATimeUnderLoad(t *testing.T) {
 	s := newShell(t)
+	r := &rollout{shell: s}
+	rec := s.rehearse(rehearse.Options{Scenario: s.scenario(), Author: s.author, Release: filepath.Dir(s.first), Meanwhile: r.play})
+	s.requireRelay(rec, r.halves)
+}
+
+// Half of the stake runs each program, so no quorum at the handoff is all of one.
+func TestNodesOfTheLastReleaseHandOffBesideNewOnes(t *testing.T) {
+	s := newShell(t)
+	played := s.scenario()
+	played.Loads = played.Loads[:1]
+	s.rehearse(rehearse.Options{Scenario: played, Release: filepath.Dir(s.second), Unreleased: 3, Meanwhile: func(live *rehearse.Live) {
+		r := &rollout{shell: s, Live: live}
+		r.awaitFinalBlockOfEach(live.Plan.Upgraded())
+	}})
+}
+
+func (s shell) scenario() *scenario.Scenario {
 	played, err := scenario.Read("upgrade.toml")
 	s.must(err)
 	planned, err := plan.New(played, 1)
 	s.must(err)
 	s.must(home.WriteSecret(s.path("network.key"), [32]byte(planned.NetworkKey().Seed())))
-	out, staked := s.outDir(), planned.Upgraded()
-	operators := &rollout{shell: s, upgraded: slices.Clone(staked[:2]), waiting: staked[2:]}
+	return played
+}
 
-	s.must(rehearse.Run(t.Context(), rehearse.Options{
-		Scenario: played, OutDir: out, Progress: t.Output(), Author: s.author,
-		Programs: filepath.Dir(harness.Lab()), Release: filepath.Dir(s.released), Unreleased: staked[2],
-		Meanwhile: operators.play,
-	}))
-
-	rec, err := record.Load(out)
+// rehearse plays a run, and has the checker judge its promises and its waits.
+func (s shell) rehearse(options rehearse.Options) *record.Record {
+	options.OutDir, options.Progress, options.Programs = s.outDir(), s.Output(), filepath.Dir(s.current)
+	s.must(rehearse.Run(s.Context(), options))
+	rec, err := record.Load(options.OutDir)
 	s.must(err)
 	result := check.Run(rec, false)
-	report.Summarize(t.Output(), result)
-	if s.must(report.Write(out, rec, result)); !result.Passed() {
-		t.Error("the checker failed the run")
+	report.Summarize(s.Output(), result)
+	if s.must(report.Write(options.OutDir, rec, result)); !result.Passed() {
+		s.Error("the checker failed the run")
 	}
-	s.requireRelay(rec, operators.halves)
+	return rec
 }
 
 // outDir is kept if the test fails.
@@ -74,41 +87,56 @@ type rollout struct {
 	shell
 	*rehearse.Live
 
-	// upgraded and waiting are the staked nodes that run this source's program, and the release.
+	// from is the program that is being replaced, and to is the next.
+	from, to string
+	// upgraded and waiting are the staked nodes that run the next program, and the one before.
 	upgraded, waiting []int
-	// moved is the validator that has left its first node, if any has.
-	moved bls.PublicKey
-	// halves is when each program had half of the stake, after the handoff.
+	// moved are the validators that have left their first node.
+	moved []bls.PublicKey
+	// halves is when each program last had half of the stake, after the handoff.
 	halves mix
 }
 
 func (r *rollout) play(live *rehearse.Live) {
 	r.Live = live
-	r.awaitBlockOf(r.waiting)
-	r.upgradeNext(syscall.SIGTERM)
+	r.awaitBlockOf(r.Plan.Upgraded())
+	r.upgrade(slices.IndexFunc(r.Plan.Nodes, func(n plan.Node) bool { return n.Legacy }), r.second, syscall.SIGTERM)()
+	first := r.replace(r.first, r.second)
+	r.awaitVersion(ledger.Version3)
+	second := r.replace(r.second, r.current)
 
+	// The first node keeps the stores that were upgraded in place, which the checker is yet to read.
+	first.requireWhole(r.upgraded[1])
+	second.requireWhole(r.upgraded[2])
+	first.wakeSleeper()
+
+	r.awaitVersion(ledger.NewestVersion)
+	r.awaitFinalBlockOfEach(r.upgraded)
+	r.awaitEachKindOfStep()
+	first.requireReceipts()
+	second.requireReceipts()
+	first.saveReceipt("late.json", r.current, r.awaitFinalBlockOf(r.upgraded).Transfers[0].ID, r.upgraded[0])
+	first.verifyReceipt("late.json", r.current, r.upgraded[0])
+}
+
+// replace takes every staked node from one program to the next, and returns what the first of those stored.
+func (r *rollout) replace(from, to string) *leftovers {
+	r.from, r.to, r.upgraded, r.waiting = from, to, nil, r.Plan.Upgraded()
+	for range 3 {
+		r.upgradeNext(syscall.SIGTERM)
+	}
 	r.awaitFinalBlockOf(r.upgraded)
 	r.halves = mix{from: time.Now(), upgraded: slices.Clone(r.upgraded)}
-	old := r.waiting[0]
-	first := r.awaitFinalBlockOf(r.waiting)
-	early := first.Transfers[0].ID
-	r.Logf("the early receipt is of version %d", r.version(old))
-	r.saveReceipt("early.json", r.released, early, old)
-	r.verifyReceipt("early.json", r.released, old) // This leaves a checkpoint as the release keeps it.
-	r.saveReceipt("crossed.json", r.released, early, r.upgraded[0])
-	r.verifyReceipt("crossed.json", r.released, r.upgraded[0])
-
-	till, stopWebhooks := r.queueWebhooks()
-	r.run(r.released, "node backup backup.tar --home %s", r.Home(old))
-
+	left := r.leave()
 	r.awaitFinalBlockOfEach(r.Plan.Upgraded())
 	r.halves.until = time.Now()
 	r.upgradeNext(syscall.SIGKILL) // Its stores are left as a crash leaves them.
 	r.upgradeNext(syscall.SIGTERM)
 
-	// The last staked node of the release falls behind, and has only new ones to catch up from.
+	// The last node of the release falls behind, and has only new ones to catch up from.
 	last := r.waiting[0]
 	restart := r.Kill(last, scenario.Both)
+	left.wakeSleeper = r.keepStores(last)
 	for range 3 {
 		r.awaitFinalBlockOf(r.upgraded)
 	}
@@ -116,35 +144,24 @@ func (r *rollout) play(live *rehearse.Live) {
 	r.awaitFinalBlockOf([]int{last})
 	r.moveValidator(last, r.upgraded[1])
 	r.upgradeNext(syscall.SIGTERM)
-
-	stopWebhooks()
-	r.deliverWebhooks(till, r.awaitFinalBlockOf(r.upgraded).Height)
-	r.requireBackupHolds("backup.tar", first.Height)
-	r.restore("backup.tar", r.upgraded[1]) // The checker is yet to read the stores that were upgraded in place.
-
-	r.awaitVersion(ledger.Version3)
-	r.awaitFinalBlockOfEach(r.upgraded)
-	r.awaitEachKindOfStep()
-	late := r.awaitFinalBlockOf(r.upgraded).Transfers[0].ID
-	r.saveReceipt("late.json", r.current, late, old)
-	for _, name := range []string{"early.json", "crossed.json", "late.json"} {
-		r.verifyReceipt(name, r.current, old)
-	}
-	for _, node := range r.upgraded {
-		r.saveReceipt("again.json", r.current, early, node)
-		r.verifyReceipt("again.json", r.current, node)
-	}
+	return left
 }
 
-// upgradeNext follows the runbook: it restarts a node on the new program, and waits until its `status` passes.
+// upgradeNext follows the runbook: it restarts a node on the next program, and waits until its `status` passes.
 func (r *rollout) upgradeNext(stop syscall.Signal) {
 	node := r.waiting[0]
-	r.Logf("upgrading node %d (%v)", node, stop)
-	restart := r.Upgrade(node, stop)
+	restart := r.upgrade(node, r.to, stop)
 	r.requireSigningRecord(node)
 	restart()
 	r.upgraded, r.waiting = append(r.upgraded, node), r.waiting[1:]
-	r.awaitSuccess(r.current, "status --home %s", r.Home(node))
+	r.awaitSuccess(r.to, "status --home %s", r.Home(node))
+}
+
+func (r *rollout) upgrade(node int, program string, stop syscall.Signal) (restart func()) {
+	r.Logf("%s: upgrading node %d to %s (%v)", time.Now().Format(time.TimeOnly), node, program, stop)
+	restart, err := r.Upgrade(node, filepath.Dir(program), stop)
+	r.must(err)
+	return restart
 }
 
 // version is that of a node's rules, or zero if it does not answer.
@@ -223,7 +240,7 @@ func (r *rollout) awaitFinalBlockOfEach(nodes []int) {
 // first that applies a transfer and whose maker is wanted, with only its applied transfers.
 func (r *rollout) awaitBlock(final bool, wanted func(maker int) bool) (block *record.Block) {
 	r.Helper()
-	witness := r.upgraded[0] // It is never restarted.
+	witness := r.Plan.Upgraded()[0]
 	var height uint64
 	r.await("a node names its head", func() error {
 		if height = r.API.Status(r.Context(), witness).Head.Height; height == 0 {

@@ -33,14 +33,14 @@ func (t *till) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// queueWebhooks starts the release's webhooks for the busiest merchant, and returns once they have events to retry.
-func (r *rollout) queueWebhooks() (_ *till, stop func()) {
+// queueWebhooks starts the release's webhooks for the busiest merchant, and stops them once they have events to retry.
+func (r *rollout) queueWebhooks() *till {
 	t := &till{account: r.Accounts.Merchants[0].String(), refused: map[string]string{}, taken: map[string]string{}}
 	server := httptest.NewServer(t)
 	r.Cleanup(server.Close)
 	t.command = fmt.Sprintf("webhooks --account %s --url %s --secret secret --cursor cursor --network network.json --node %s",
 		t.account, server.URL, r.URLs[r.upgraded[0]])
-	stop = r.daemon(r.released, t.command)
+	defer r.daemon(r.from, t.command)()
 	r.await("the release has tried a webhook", func() error {
 		t.mu.Lock()
 		defer t.mu.Unlock()
@@ -49,7 +49,7 @@ func (r *rollout) queueWebhooks() (_ *till, stop func()) {
 		}
 		return nil
 	})
-	return t, stop
+	return t
 }
 
 // deliverWebhooks resumes the queue with this source. It must deliver each event that was refused under the same id,

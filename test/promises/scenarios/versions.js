@@ -1,16 +1,16 @@
-// With periods of seconds: stake that is silent is suspended and returns, and new rules come while one node keeps the old program.
+// With periods of seconds: stake that is silent keeps its seat, and new rules come while one node keeps the old program.
 import { Clients } from "../drive/clients.js";
-import { Net } from "../drive/net.js";
+import { Net, NEWEST_VERSION } from "../drive/net.js";
 import { sleep, until } from "../drive/recorder.js";
 
 export const needsLab = true;
-const [SLOT_MS, PERIOD_SLOTS, NOTICE_SLOTS] = [500, 64, 40];
+const [SLOT_MS, ERA_SLOTS, NOTICE_SLOTS] = [500, 8, 40];
 
 export default async function (ctx) {
   const { rec } = ctx;
-  // Each order takes one version away. Only a genesis of the first release, which names no version, has suspension.
-  const specs = [7, 7, 7, 1, 1, 1].map((validators, i) => ({ validators, mines: i === 0, lab: true, orders: ["old_program", "old_program"] }));
-  const net = (ctx.net = new Net(ctx, specs, { slotMs: SLOT_MS, beacon: { version: undefined, epoch_slots: 4, suspension_slots: PERIOD_SLOTS, notice_slots: NOTICE_SLOTS } }));
+  // The order takes one version away.
+  const specs = [7, 7, 7, 1, 1, 1].map((validators, i) => ({ validators, mines: i === 0, lab: true, orders: ["old_program"] }));
+  const net = (ctx.net = new Net(ctx, specs, { slotMs: SLOT_MS, beacon: { version: NEWEST_VERSION - 1, epoch_slots: 4, era_slots: ERA_SLOTS, notice_slots: NOTICE_SLOTS } }));
   const { nodes: n } = net;
   const [absent, old] = n.slice(4);
   const clients = (ctx.clients = new Clients(ctx, net));
@@ -22,14 +22,12 @@ export default async function (ctx) {
 
   ctx.story("one validator stops");
   await net.kill(absent);
-  const stoppedAt = rec.now();
-  const suspended = await poll(150_000, n[0], "validators", ({ validators }) => validators?.some((v) => v.suspended) && validators.filter((v) => v.suspended));
-  rec.trial("P65", "the silent validator alone is suspended, with its stake whole", suspended?.map(({ key, stake }) => [key, stake]), [[absent.keys[0], "1000000"]]);
-  // It has over 3% of the set, so one period is not enough.
-  rec.trial("P65", "it is not suspended within a period", rec.now() - stoppedAt > PERIOD_SLOTS * SLOT_MS, true);
+  await sleep(10 * ERA_SLOTS * SLOT_MS);
+  const seats = await poll(5000, n[0], "validators", ({ validators }) => validators?.map(({ stage, stake, suspended }) => [stage, stake, !!suspended]));
+  rec.trial("P65", "ten eras later every validator has its seat, and its stake whole", seats, Array(24).fill(["active", "1000000", false]));
   ctx.story("it returns");
   net.start(absent);
-  rec.trial("P65", "it is reinstated by itself", await poll(90_000, n[0], "validators", ({ validators }) => validators?.every((v) => !v.suspended && v.stake === "1000000")), true);
+  await clients.recover("P65", [absent]);
 
   ctx.story("all but one are upgraded, in turn");
   const versions = ({ consensus }) => consensus?.versions;
@@ -44,10 +42,10 @@ export default async function (ctx) {
   const changeAtMs = await poll(60_000, old, "handoff", (body) => versions(body)?.change_at_ms);
   rec.trial("P65", "the old program is warned", changeAtMs > rec.now(), true);
   rec.note("outdated", { node: old.name, changeAtMs });
-  rec.trial("P111", "a status gives the notice", await poll(5000, n[0], "status", ({ notice }) => notice?.version), 2);
-  rec.trial("P65", "the new rules come", await poll(90_000, n[0], "status", (body) => body.protocol_version === 2 && body.min_fee === "1"), true);
+  rec.trial("P111", "a status gives the notice", await poll(5000, n[0], "status", ({ notice }) => notice?.version), NEWEST_VERSION);
+  rec.trial("P65", "the new rules come", await poll(90_000, n[0], "status", (body) => body.protocol_version === NEWEST_VERSION), true);
   rec.trial("P65", "they do not come before the notice is over", rec.now() - readyAt > NOTICE_SLOTS * SLOT_MS, true);
-  rec.trial("P65", "the old program stops, and says why", await poll(20_000, old, "handoff", ({ sync }) => sync?.syncing && /knows only version 1/.test(sync.reason)), true);
+  rec.trial("P65", "the old program stops, and says why", await poll(20_000, old, "handoff", ({ sync }) => sync?.syncing && sync.reason.includes(`knows only version ${NEWEST_VERSION - 1}`)), true);
   await clients.watch([old], 8000, 200);
   await net.kill(old);
   old.orders = [];

@@ -77,7 +77,7 @@ func (m *model) grow(parent *modelBlock, count int) *modelBlock {
 			if on == nil {
 				on = &m.terminal
 			}
-			b.Payloads = []ledger.Header{{Parent: on.Hash(), Height: on.Height + 1, Kind: ledger.KindStaked, TimeMs: uint64(1000 + len(m.blocks))}}
+			b.Payloads = []ledger.Header{{Parent: on.Hash(), Height: on.Height + 1, Kind: ledger.KindStaked, Version: ledger.NewestVersion, TimeMs: uint64(1000 + len(m.blocks))}}
 			b.Header.Payload = b.Payloads[0].Hash()
 			m.byPayload[b.Header.Payload] = b
 		}

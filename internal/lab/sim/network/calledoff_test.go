@@ -8,7 +8,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
-	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -40,21 +39,13 @@ type closingDay struct {
 }
 
 func TestAHandoffWhoseFirstFinalizationClosesAnEraStandsThoughItIsCalledOff(t *testing.T) {
-	playCallingOff(t, ledger.Version2)
-}
-
-func TestUnderVersion3AHandoffWhoseFirstFinalizationClosesAnEraStands(t *testing.T) {
-	playCallingOff(t, ledger.Version3)
-}
-
-func playCallingOff(t *testing.T, rules ledger.Version) {
 	for name, story := range map[string]struct{ callOff, restart bool }{
 		"validators restart":                     {callOff: true, restart: true},
 		"the quorum needs one that missed it":    {callOff: true},
 		"it is not called off, and they restart": {restart: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			playClosingDay(t, rules, story.callOff, func(d *closingDay, returnNode2, returnNode3 func()) {
+			playClosingDay(t, story.callOff, func(d *closingDay, returnNode2, returnNode3 func()) {
 				if story.callOff { // The runbook's "Going back to mining".
 					d.install(0)
 					time.Sleep(5 * time.Second)
@@ -74,7 +65,7 @@ func playCallingOff(t *testing.T, rules ledger.Version) {
 }
 
 // playClosingDay tries seeds until the day has come about, since the order of proposers decides that.
-func playClosingDay(t *testing.T, rules ledger.Version, callOff bool, then func(d *closingDay, returnNode2, returnNode3 func())) {
+func playClosingDay(t *testing.T, callOff bool, then func(d *closingDay, returnNode2, returnNode3 func())) {
 	for seed, reached := 0, false; !reached; seed++ {
 		played, err := scenario.Parse(fmt.Appendf(nil, `
 name = "closing-day"
@@ -86,13 +77,13 @@ load = [{ rate = 0.5 }]
 		if err != nil || seed == 20 {
 			t.Fatalf("the day has not come about in %d seeds: %v", seed, err)
 		}
-		played.Network.EraSlots, played.Network.FirstVersion = eraSlots, rules.Number()
+		played.Network.EraSlots = eraSlots
 		meanwhile := func(live *rehearse.Live) {
 			d := &closingDay{Live: live, t: t, newest: live.File}
-			returnNode2, returnNode3 := d.closeEraAtTheHandoff(rules)
+			returnNode2, returnNode3 := d.closeEraAtTheHandoff()
 			defer returnNode2()
 			defer returnNode3()
-			if final := d.finalizedSlot(0); final >= eraSlots && final < eraSlots+8 && d.closedOnTheHandoff(rules, callOff) {
+			if final := d.finalizedSlot(0); final >= eraSlots && final < eraSlots+8 && d.closedOnTheHandoff(callOff) {
 				reached = true
 				t.Logf("it came about with seed %d", seed)
 				then(d, returnNode2, returnNode3)
@@ -105,24 +96,15 @@ load = [{ rate = 0.5 }]
 	}
 }
 
-func (d *closingDay) closeEraAtTheHandoff(rules ledger.Version) (returnNode2, returnNode3 func()) {
+func (d *closingDay) closeEraAtTheHandoff() (returnNode2, returnNode3 func()) {
 	atSlot := func(slot uint64) {
 		time.Sleep(time.Until(time.UnixMilli(int64(d.File.Beacon().TimeMs + slot*d.File.Beacon().SlotMs))))
 	}
-	// Node 3 is off, and node 2 is cut off. Meanwhile the era reaches its boundary, and then mining ends.
-	cutNode2 := func() (heal func()) {
-		return d.Links.Impose(&link.Rule{Targets: map[int]bool{2: true}, Layers: link.Consensus})
-	}
+	// Nodes 3 and 2 are off. Meanwhile the era reaches its boundary, and then mining ends.
 	atSlot(eraSlots - 4)
 	returnNode3 = d.Kill(3, scenario.Consensus)
-	var heal func()
-	if rules.HasFillers() {
-		atSlot(eraSlots - 2)
-		heal = cutNode2()
-	} else { // The stalled round's block is then the boundary. After its restart, node 2 first finalizes two rounds later.
-		atSlot(eraSlots)
-		heal = d.Kill(2, scenario.Consensus)
-	}
+	atSlot(eraSlots) // The stalled round's block is then the boundary. After its restart, node 2 first finalizes two rounds later.
+	heal := d.Kill(2, scenario.Consensus)
 	atSlot(miningEndsSlot)
 	var handoff rest.Handoff
 	if err := d.API.Get(context.Background(), 0, "/v1/handoff", &handoff); err != nil {
@@ -136,7 +118,7 @@ func (d *closingDay) closeEraAtTheHandoff(rules ledger.Version) (returnNode2, re
 	for end := time.Now().Add(time.Minute); d.finalizedSlot(2) < eraSlots && time.Now().Before(end); {
 		time.Sleep(5 * time.Millisecond)
 	}
-	heal = cutNode2()
+	heal = d.Links.Impose(&link.Rule{Targets: map[int]bool{2: true}, Layers: link.Consensus})
 	time.Sleep(10 * time.Second)
 	return sync.OnceFunc(heal), sync.OnceFunc(returnNode3)
 }
@@ -161,31 +143,20 @@ func (d *closingDay) finalizedSlot(node int) uint64 {
 	return uint64(duties.FinalizedSlot)
 }
 
-// closedOnTheHandoff judges the round that closed the era. With fillers, it must be the only one opened past the boundary.
-//
-// Without them, it must follow the end of mining, if the handoff is to be called off.
+// closedOnTheHandoff judges the round that closed the era. It must follow the end of mining, if the handoff is to be called off.
 // A killed node runs on for up to a fifth of a slot, in which node 2 may finalize the boundary itself.
 // The era then closes with no transition block, and the newer file rightly calls the handoff off.
-func (d *closingDay) closedOnTheHandoff(rules ledger.Version, callOff bool) bool {
-	var signatures []record.Signature
-	var closing uint64
+func (d *closingDay) closedOnTheHandoff(callOff bool) bool {
 	for node := range 4 {
 		text, _ := os.ReadFile(d.Home(node).SignatureLog())
 		for line := range bytes.Lines(text) {
 			var s record.Signature
-			if json.Unmarshal(line, &s) == nil && s.Era == 0 {
-				if signatures = append(signatures, s); s.Kind == "finalize" {
-					closing = max(closing, s.Round)
-				}
+			if json.Unmarshal(line, &s) == nil && s.Era == 0 && s.Kind == "finalize" && s.Slot >= miningEndsSlot {
+				return true
 			}
 		}
 	}
-	if !rules.HasFillers() {
-		return !callOff || slices.ContainsFunc(signatures, func(s record.Signature) bool { return s.Kind == "finalize" && s.Slot >= miningEndsSlot })
-	}
-	return !slices.ContainsFunc(signatures, func(s record.Signature) bool {
-		return s.Round > closing || s.Kind == "notarize" && s.Slot > eraSlots && s.Round < closing
-	})
+	return !callOff
 }
 
 // requireSettled waits until some nodes all serve, and have settled on one terminal block.

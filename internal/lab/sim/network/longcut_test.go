@@ -13,22 +13,12 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/lab/link"
 	"github.com/larchmont-pay/larchmont/internal/lab/rehearse"
 	"github.com/larchmont-pay/larchmont/internal/lab/scenario"
-	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
 
-// Node 3 holds 30% of the stake, and is cut off. The other 70% finalize 2,400 blocks, and then lose power. Node 3 makes fillers
-// all the while. Once those pass that height the cut heals, and nodes 0 and 2 come back. Then 80% of the stake is online and connected.
-func TestFinalityResumesThoughANeededNodesFillersHavePassedIt(t *testing.T) {
-	playLongCut(t, ledger.Version2)
-}
-
-// Under version 3 node 3 makes no block meanwhile.
-func TestUnderVersion3FinalityResumesThoughANeededNodeWasLongCutOff(t *testing.T) {
-	playLongCut(t, ledger.Version3)
-}
-
-func playLongCut(t *testing.T, rules ledger.Version) {
+// Node 3 holds 30% of the stake, and is cut off. The other 70% finalize 2,400 blocks, and then lose power. Node 3 makes no block
+// meanwhile. Then the cut heals, and nodes 0 and 2 come back, so that 80% of the stake is online and connected.
+func TestFinalityResumesThoughANeededNodeWasLongCutOff(t *testing.T) {
 	const slot, cutSlots = 500 * time.Millisecond, 8800
 	played, err := scenario.Parse([]byte(`
 name = "long-cut"
@@ -40,7 +30,6 @@ load = [{ rate = 0.5, until = "terminal+10s" }]
 	if err != nil {
 		t.Fatal(err)
 	}
-	played.Network.FirstVersion = rules.Number()
 	ctx, out := context.Background(), t.TempDir()
 	meanwhile := func(live *rehearse.Live) {
 		finalized := func(node int) (height uint64) {
@@ -77,8 +66,8 @@ load = [{ rate = 0.5, until = "terminal+10s" }]
 		defer live.Kill(1, scenario.Both)()
 		start0, start2 := live.Kill(0, scenario.Both), live.Kill(2, scenario.Both)
 		time.Sleep(time.Until(cutAt.Add(time.Duration(cutSlots) * slot)))
-		if head := headSlot(3); (head > cutIn) != rules.HasFillers() {
-			t.Errorf("under %s the head of node 3 went from slot %d to %d while it was cut off", rules, cutIn, head)
+		if head := headSlot(3); head > cutIn {
+			t.Errorf("the head of node 3 went from slot %d to %d while it was cut off", cutIn, head)
 		}
 		heal()
 		start0()
@@ -92,8 +81,8 @@ load = [{ rate = 0.5, until = "terminal+10s" }]
 				return
 			}
 		}
-		if t.Logf("finality came back after %v", time.Since(began)); !rules.HasFillers() && time.Since(began) > 3*epoch {
-			t.Error("want three epochs at most, with no fillers to undo")
+		if t.Logf("finality came back after %v", time.Since(began)); time.Since(began) > 3*epoch {
+			t.Error("want three epochs at most")
 		}
 	}
 	if _, _, err := Play(t, Options{Scenario: played, OutDir: out, Meanwhile: meanwhile}); err != nil {

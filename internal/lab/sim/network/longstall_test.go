@@ -13,23 +13,13 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/lab/rehearse"
 	"github.com/larchmont-pay/larchmont/internal/lab/scenario"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
-	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
 
-// Exactly two thirds of the stake are left, and one of those nodes loses its engine. It still says `here`, so past the first hour
-// fillers in odd slots carry certificates. Then it stops, and they thin out. It returns with no chain, and must fetch them all.
-func TestANodeCatchesUpThroughFillersWithHereCertificatesAndFinalityReturns(t *testing.T) {
-	playLongStall(t, ledger.Version2)
-}
-
-// In the same stall under version 3, the round gets one block and the head then stays, with a quorum here or without.
-func TestUnderVersion3ALongStallAddsOneBlockAndFinalityReturns(t *testing.T) {
-	playLongStall(t, ledger.Version3)
-}
-
-func playLongStall(t *testing.T, rules ledger.Version) {
-	const slot, fullRate, needed = 16 * time.Second, 4096 * time.Second, 1
+// Exactly two thirds of the stake are left, and one of those nodes loses its engine. It still says `here`, and later stops.
+// The round gets one block and the head then stays, with a quorum here or without. The node returns with no chain.
+func TestALongStallAddsOneBlockAndFinalityReturns(t *testing.T) {
+	const slot, stallLasts, needed = 16 * time.Second, 4096 * time.Second, 1
 	played, err := scenario.Parse([]byte(`
 name = "long-stall"
 seed = 1
@@ -40,7 +30,6 @@ load = [{ rate = 0.01 }]
 	if err != nil {
 		t.Fatal(err)
 	}
-	played.Network.FirstVersion = rules.Number()
 	meanwhile := func(l *rehearse.Live) {
 		view := func() (consensus rest.Consensus) {
 			var handoff rest.Handoff
@@ -50,16 +39,6 @@ load = [{ rate = 0.01 }]
 			return consensus
 		}
 		finalized := func(node int) uint64 { return l.API.Status(context.Background(), node).Finalized.Height }
-		oddHeadWithin := func(slots int) bool {
-			from := view().Slot
-			for range slots {
-				time.Sleep(slot)
-				if head := view().HeadSlot; head > from && head%2 == 1 {
-					return true
-				}
-			}
-			return false
-		}
 		for finalized(0) == 0 {
 			time.Sleep(slot)
 		}
@@ -67,7 +46,7 @@ load = [{ rate = 0.01 }]
 		startEngine := l.Kill(needed, "engine")
 		time.Sleep(4 * slot)
 		// The stalled round gets one block, once a rank of the sound node has its window. There are two windows to a slot.
-		stalled, fullRateEnds := view(), time.Now().Add(fullRate)
+		stalled := view()
 		for range beacon.Ranks / 2 * beacon.TurnsPerSlot {
 			if stalled.HeadSlot != stalled.FinalizedSlot {
 				break
@@ -76,15 +55,10 @@ load = [{ rate = 0.01 }]
 			stalled = view()
 		}
 		stalledIn := stalled.HeadSlot
-		time.Sleep(time.Until(fullRateEnds))
-		if oddHeadWithin(120) != rules.HasFillers() {
-			t.Errorf("with a quorum here, a filler must take an odd slot exactly if %s has fillers", rules)
-		}
+		time.Sleep(stallLasts + 120*slot)
 		startConsensus := l.Kill(needed, "consensus")
-		if time.Sleep(18 * slot); oddHeadWithin(30) {
-			t.Error("with no quorum here, a filler took an odd slot")
-		}
-		if head := view().HeadSlot; !rules.HasFillers() && head != stalledIn {
+		time.Sleep(48 * slot)
+		if head := view().HeadSlot; head != stalledIn {
 			t.Errorf("the head moved from slot %d to %d", stalledIn, head)
 		}
 		for _, name := range []string{"engine", "consensus"} {

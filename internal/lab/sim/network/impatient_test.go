@@ -10,21 +10,22 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/lab/scenario"
 )
 
-func TestABlackoutUnderTheFirstRulesBreaksNoPromise(t *testing.T) {
-	playUnderTheFirstRules(t, "blackout")
+func TestABlackoutWithImpatientMerchantsBreaksNoPromise(t *testing.T) {
+	playWithImpatientMerchants(t, "blackout")
 }
 
-func TestASplitUnderTheFirstRulesBreaksNoPromise(t *testing.T) { playUnderTheFirstRules(t, "split") }
+func TestASplitWithImpatientMerchantsBreaksNoPromise(t *testing.T) {
+	playWithImpatientMerchants(t, "split")
+}
 
-// playUnderTheFirstRules plays a rehearsal as a chain from the first release meets it, with merchants who ignore Retry-After.
+// playWithImpatientMerchants plays a rehearsal with merchants who ignore Retry-After.
 // It has half the nodes and a tenth of the load, and so takes a core for under three minutes.
-func playUnderTheFirstRules(t *testing.T, name string) {
+func playWithImpatientMerchants(t *testing.T, name string) {
 	played, err := scenario.Read("../../../../scenarios/" + name + ".toml")
 	if err != nil {
 		t.Fatal(err)
 	}
 	n := &played.Network
-	n.FirstVersion = 1
 	n.Nodes, n.ValidatorNodes, n.Miners = n.Nodes/2, (n.ValidatorNodes+1)/2, n.Miners/2
 	n.Validators, n.Accounts, n.Merchants = 120, 5000, 400
 	for i := range played.Loads {

@@ -6,18 +6,16 @@ import (
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
-	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/receipt"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 // Two hosts have 1% each, so they rarely propose and no certificate needs them. One is switched off.
-func TestAnAbsentValidatorIsSuspendedAndReinstatedByItsOwnNodeWhileASmallOneStays(t *testing.T) {
+func TestAnAbsentValidatorKeepsItsSeatThroughManyErasAndVotesOnItsReturn(t *testing.T) {
 	t.Parallel()
 	rules := network.DefaultRules()
-	rules.SlotMs, rules.EpochSlots, rules.SuspensionSlots = 400, 4, 64
-	rules.FirstVersion = 0 // Only a genesis from before versions were named has suspension.
+	rules.SlotMs, rules.EpochSlots, rules.EraSlots = 400, 4, 8
 	c := newCluster(t, rules, 49, 49, 1, 1)
 	watcher, small, absent := c.nodes[0], c.nodes[2], c.nodes[3]
 	c.startAll()
@@ -25,29 +23,31 @@ func TestAnAbsentValidatorIsSuspendedAndReinstatedByItsOwnNodeWhileASmallOneStay
 	sent := []wire.Hash{c.pay(absent)}
 	c.requirePaidOnce(sent, c.nodes...)
 
-	awaitSuspended := func(what string, stake ledger.Amount) {
-		took := c.await(what, func(n *node) bool {
+	requireWholeSet := func(slots uint64) {
+		until := uint64(c.slot()) + slots
+		c.await("eras have passed", func(n *node) bool {
 			detail, err := n.Handoff(t.Context())
 			if err != nil || detail.Consensus == nil || detail.Consensus.TotalStake == 0 {
 				return false
 			}
-			if n == small && detail.Consensus.ActiveKeys != 1 {
-				t.Fatal("the small validator that is running has been suspended")
+			if now := detail.Consensus; now.TotalStake != 100*rules.MinStake || n == small && now.ActiveKeys != 1 {
+				t.Fatalf("a validator has lost its seat: %+v", now)
 			}
-			return detail.Consensus.SuspendedStake == stake && detail.Consensus.TotalStake == 100*rules.MinStake-stake
+			return detail.Consensus.FinalizedSlot > until
 		}, small, watcher)
-		t.Logf("%s after %v", what, took)
 	}
 	for _, part := range home.Parts() {
 		c.kill(part, absent)
 	}
-	awaitSuspended("it is suspended", rules.MinStake)
+	requireWholeSet(8 * rules.EraSlots)
 	sent = append(sent, c.pay(watcher))
 
 	for _, part := range home.Parts() {
 		c.start(part, absent)
 	}
-	awaitSuspended("it is reinstated", 0)
+	votes := c.signatures(absent, "finalize")
+	c.await("it votes again", func(n *node) bool { return c.signatures(n, "finalize") > votes }, absent)
+	requireWholeSet(rules.EraSlots)
 	sent = append(sent, c.pay(absent))
 	c.requirePaidOnce(sent, c.nodes...)
 	c.requireReceipts(sent, absent)
