@@ -124,7 +124,7 @@ func (w *world) joinAs(host p2p.Config, on *store.Store, trusted *catchup.Truste
 	syncer := catchup.New(catchup.Config{Host: c.host, Store: on, Driver: d, Checker: w.Core.Checker, Slots: w.Core.Clock, Trusted: trusted, Logger: log})
 	c.syncer = syncer
 	p2ptest.Start(w, func(ctx context.Context) error {
-		return d.Run(ctx, driver.World{Collector: nowhere{}, Engine: feed, Fetch: syncer.Fetch})
+		return d.Run(ctx, driver.World{Collector: nowhere{}, Engine: feed, Fetch: syncer.Fetch, Offer: func(*beacon.Block) {}})
 	})
 	p2ptest.Start(w, func(ctx context.Context) error { feed.Run(ctx); return nil })
 	p2ptest.Start(w, func(ctx context.Context) error { syncer.Run(ctx); return nil })
