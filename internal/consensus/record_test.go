@@ -47,7 +47,7 @@ func (c *cluster) doubleBlocks(n *node) (doubles int) {
 	return doubles
 }
 
-// Whole consensus processes, with real signatures and homes. Two of four are online and make fillers. Both are started
+// Whole consensus processes, with real signatures and homes. Two of four are online, in a stalled round. Both are started
 // again on a backup of their chain data, with clocks that are right, or as old as the backup.
 func TestProcessesOnOldDisksAndOneSlowClockSignNoSecondBlock(t *testing.T) {
 	const age = 120 * slotMs * time.Millisecond

@@ -147,7 +147,7 @@ func TestRangesBringAChainThroughTheTransitionAndAcrossEras(t *testing.T) {
 		chain := w.chain()
 		chain.Parent = nil
 		chain.GrowFinal(20).Parent = &w.Terminal
-		chain.GrowFinal(300).Grow(100).GrowFinal(200).Grow(70)
+		chain.GrowFinal(300).Grow(100).GrowFinal(200).GrowNotarized(70)
 		for range 3 {
 			w.serve(&server{Chain: chain})
 		}
@@ -191,13 +191,13 @@ func TestANodeOnADeepDeadForkFindsTheLiveChain(t *testing.T) {
 	})
 }
 
-// The node was cut off at height 10, and made fillers. Its peers finalized five more blocks, stalled, and came back by a checkpoint.
-func TestANodeWhoseFillersReachItsPeersFinalizedHeightTakesTheirCheckpoint(t *testing.T) {
-	for name, fillers := range map[string]int{"they fall short": 4, "they reach it": 5, "they pass it": 40} {
+// The node was cut off at height 10, with blocks that never became final. Its peers finalized five others, stalled, and came back by a checkpoint.
+func TestANodeWhoseOwnBlocksReachItsPeersFinalizedHeightTakesTheirCheckpoint(t *testing.T) {
+	for name, own := range map[string]int{"they fall short": 4, "they reach it": 5, "they pass it": 40} {
 		t.Run(name, func(t *testing.T) {
 			p2ptest.Bubble(t, func(t *testing.T) {
 				w := newWorld(t)
-				stale, live := w.chain().GrowFinal(10).Grow(fillers), w.chain().GrowFinal(10)
+				stale, live := w.chain().GrowFinal(10).Grow(own), w.chain().GrowFinal(10)
 				live.Slot++
 				live.GrowFinal(5).Store = consensustest.NewStore(t)
 				live.Store.Restart(live.Status().Finalized, live.Tip())
@@ -211,19 +211,19 @@ func TestANodeWhoseFillersReachItsPeersFinalizedHeightTakesTheirCheckpoint(t *te
 	}
 }
 
-func TestAfterACutAShorterChainWithABetterOpenerIsFetchedWithoutASearchForTheFork(t *testing.T) {
+func TestAfterACutARivalChainWithABetterRankIsFetchedWithoutASearchForTheFork(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {
 		w := newWorld(t)
 		ours := w.chain().GrowFinal(10).Grow(12)
 		theirs := w.chain().GrowFinal(10)
 		theirs.Slot++
-		theirs.Grow(11)
+		theirs.Grow(12)
 		// The test's chains have only first ranks, so the server claims the one rank that is better.
 		s := w.serve(&server{Chain: theirs, claim: func(status *core.Status) { status.OpenerRank = 0 }})
 		c := w.join(ours.Store, nil)
 		p2ptest.Await(t, "the node has the chain", func() bool { return c.store.Link(theirs.Tip().Header.Hash()) != nil })
-		if served := s.served.Load(); served > 11 {
-			t.Errorf("%d blocks were sent, where 11 were lacking", served)
+		if served := s.served.Load(); served > 12 {
+			t.Errorf("%d blocks were sent, where 12 were lacking", served)
 		}
 	})
 }

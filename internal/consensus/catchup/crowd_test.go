@@ -25,8 +25,8 @@ type comeback struct {
 	servers, returners int
 	// The chain has so many empty blocks, then heavy ones of so many transfers, and then empty ones again.
 	before, heavy, transfers, after int
-	// fillers follow those, and are not final.
-	fillers int
+	// unfinalized blocks follow those.
+	unfinalized int
 	// hogs are peers, each in a subnet of its own, that keep asking the first server for its checkpoint.
 	hogs int
 	// bitsPerSecond limits each node's line, unless it is zero.
@@ -45,7 +45,7 @@ func (c comeback) play(t *testing.T) {
 			payload.Header.BodyHash = payload.Body.Hash()
 		}
 		chain.GrowFinal(c.heavy).Alter = nil
-		chain.GrowFinal(c.after).Grow(c.fillers)
+		chain.GrowFinal(c.after).Grow(c.unfinalized)
 
 		hosts := c.hosts()
 		for _, config := range hosts[:c.servers] {
@@ -136,8 +136,8 @@ func TestEightNodesCatchUpThroughFullBlocksFromOneServer(t *testing.T) {
 }
 
 // A node asks for up to twelve ranges at once, and a peer serves eight.
-func TestAPeerThatIsBusyWithOurOwnRangesIsEnoughAfterALongStall(t *testing.T) {
+func TestAPeerThatIsBusyWithOurOwnRangesIsEnoughAfterALongTimeWithoutFinality(t *testing.T) {
 	for name, servers := range map[string]int{"one peer": 1, "three peers": 3} {
-		t.Run(name, comeback{servers: servers, returners: 1, before: 10, fillers: 10_000, within: 96 * time.Second}.play)
+		t.Run(name, comeback{servers: servers, returners: 1, before: 10, unfinalized: 10_000, within: 96 * time.Second}.play)
 	}
 }

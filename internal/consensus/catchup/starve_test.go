@@ -20,7 +20,7 @@ import (
 const threeEpochs = 96 * time.Second
 
 // healBusyCut has four nodes meet the one node of the other side of a cut, which serves at the default pace. It has made
-// a full filler in three slots of five, and goes on doing so. The result is how long it took until one of the four was
+// a large block in three slots of five, none of them final, and goes on doing so. The result is how long it took until one of the four was
 // level with it, or five minutes.
 func healBusyCut(t *testing.T, cut time.Duration, gossip bool) (took time.Duration) {
 	const slot, patience, takers = 2 * time.Second, 5 * time.Minute, 4
@@ -66,7 +66,7 @@ func healBusyCut(t *testing.T, cut time.Duration, gossip bool) (took time.Durati
 	return took
 }
 
-// Each gossiped filler of the other side is an orphan, whose ancestors are fetched by hash beside the ranges.
+// Each gossiped block of the other side is an orphan, whose ancestors are fetched by hash beside the ranges.
 func TestFetchesByHashDoNotStarveTheCatchUpAfterABusyCut(t *testing.T) {
 	if healBusyCut(t, 300*time.Second, true) > threeEpochs {
 		t.Error("no node had the other side's chain in three epochs")
@@ -80,16 +80,16 @@ func TestRangesAloneCloseTheGapOfABusyCut(t *testing.T) {
 	}
 }
 
-// Only versions 1 and 2 have so much to fetch after a cut.
-func TestTheFillersOfABusyCutOfTwentyMinutesAreFetchedInTheEnd(t *testing.T) {
+func TestTheBlocksOfABusyCutOfTwentyMinutesAreFetchedInTheEnd(t *testing.T) {
 	if healBusyCut(t, 20*time.Minute, true) > 2*threeEpochs {
 		t.Error("no node had the other side's chain in six epochs")
 	}
 }
 
-// The chain is 7 MB, which takes 12 s at the default cap. In the control it is final, and only the half that comes by hash passes that.
+// The chain is 7 MB, which takes 12 s at the default cap. In the control it is final.
+// The server shows no notarization, which would have blocks fetched by hash too, from the same allowance.
 func TestOnlyRangesThatAreNotYetFinalPassTheServersCap(t *testing.T) {
-	for name, final := range map[string]bool{"fillers": false, "final blocks": true} {
+	for name, final := range map[string]bool{"notarized blocks": false, "final blocks": true} {
 		t.Run(name, func(t *testing.T) {
 			p2ptest.Bubble(t, func(t *testing.T) {
 				w := newWorld(t)
@@ -102,7 +102,7 @@ func TestOnlyRangesThatAreNotYetFinalPassTheServersCap(t *testing.T) {
 				}
 				config := p2ptest.Config()
 				config.Proxy, config.BulkBytesPerSecond = "127.0.0.1:1", capFor(home.DefaultSettings().Engine.ServeMbitS*1e6/8)
-				w.serve(&server{Chain: theirs, host: p2ptest.New(t, config)})
+				w.serve(&server{Chain: theirs, host: p2ptest.New(t, config), claim: func(status *core.Status) { status.Highest = nil }})
 				c, began := w.join(w.chain().GrowFinal(10).Store, nil), time.Now()
 				p2ptest.Await(t, "it has the chain", func() bool { return c.View().TopHeight >= theirs.Tip().Header.Height })
 				if took := time.Since(began); (took > 3*time.Second) != final {

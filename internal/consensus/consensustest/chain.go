@@ -19,7 +19,7 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// Network is a beacon genesis some slots ago, under the newest rules. Its epoch is one slot, so an era lasts 256.
+// Network is a beacon genesis some slots ago. Its epoch is one slot, so an era lasts 256.
 type Network struct {
 	Core     core.Config
 	Genesis  core.Checkpoint
@@ -28,13 +28,19 @@ type Network struct {
 	Terminal ledger.Header
 }
 
-// NewNetwork returns a network of three validators whose signatures are checked by [Stamps].
+// NewNetwork returns a network under the newest rules, of three validators whose signatures are checked by [Stamps].
 func NewNetwork(t testing.TB, slotsAgo uint64, refunds ...ledger.Withdrawal) *Network {
+	t.Helper()
+	return NewNetworkUnder(t, ledger.NewestVersion, slotsAgo, refunds...)
+}
+
+// NewNetworkUnder is [NewNetwork] with other first rules.
+func NewNetworkUnder(t testing.TB, rules ledger.Version, slotsAgo uint64, refunds ...ledger.Withdrawal) *Network {
 	t.Helper()
 	const slotMs = 200
 	genesis := &network.Beacon{
 		TimeMs:  uint64(time.Now().UnixMilli()) - slotsAgo*slotMs,
-		Rules:   network.Rules{SlotMs: slotMs, EpochSlots: 1, MinStake: 1, WithdrawalDelaySlots: 1, FirstVersion: ledger.NewestVersion.Number()},
+		Rules:   network.Rules{SlotMs: slotMs, EpochSlots: 1, MinStake: 1, WithdrawalDelaySlots: 1, FirstVersion: rules.Number()},
 		Refunds: refunds,
 	}
 	n := &Network{Settings: engineapi.Configuration{ChainID: wire.Hash{1}, Threshold: Threshold, KnownVersion: ledger.NewestVersion}, Terminal: WorkBlock(1, Threshold, 0)}
@@ -176,10 +182,15 @@ func (c *Chain) add() {
 	}
 	c.Slot++
 	proposal, _ := c.core.Proposal(c.Slot)
+	for state := c.Status().HeadState; state.Bars(proposal.Proposer); { // A slashed validator's rank is passed over.
+		proposal.Rank++
+		proposal.Proposer = state.Proposer(c.Core.Rules, proposal.Duty)
+	}
 	parent := c.Parent
 	var payload *ledger.Block
 	if parent != nil {
-		if payload = Payload(parent, proposal.TimeMs, proposal.Withdrawals); c.Alter != nil {
+		payload = Payload(parent, proposal.TimeMs, proposal.Withdrawals)
+		if payload.Header.Version = proposal.Version; c.Alter != nil {
 			c.Alter(payload)
 		}
 		c.Parent = &payload.Header

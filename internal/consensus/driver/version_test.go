@@ -29,7 +29,7 @@ func TestBeforeVersion3ABlockWithWhatOnlyThatHasIsNotPassedOn(t *testing.T) {
 		"a bundle among many": {body: bundled, shortIDs: 99},
 	} {
 		t.Run(name, func(t *testing.T) {
-			network, on := consensustest.NewNetwork(t, 2), consensustest.NewStore(t)
+			network, on := consensustest.NewNetworkUnder(t, ledger.Version2, 2), consensustest.NewStore(t)
 			compact := beacon.CompactBlock{Block: *network.NewChain(t, consensustest.NewStore(t)).Grow(1).Tip(), ShortIDs: make([]ledger.ShortID, c.shortIDs)}
 			block, payload := &compact.Block, *compact.Block.Payload()
 			payload.Header.Version, payload.Body = ledger.Version3, c.body

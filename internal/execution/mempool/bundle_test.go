@@ -13,12 +13,6 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
-func newBundleBench(t *testing.T, places int) *bench {
-	b := newBench(t, places, vfs.NewMem())
-	b.restart(b.config.FS)
-	return b
-}
-
 func keyOf(payer byte) ed25519.PrivateKey {
 	return ed25519.NewKeyFromSeed(slices.Repeat([]byte{payer}, ed25519.SeedSize))
 }
@@ -37,7 +31,7 @@ func (b *bench) bundle(feePayer, from byte, steps int, bid ledger.Amount) ledger
 }
 
 func TestABundleComesOutAsItWentInThroughARestartAndAReorg(t *testing.T) {
-	b := newBundleBench(t, 100)
+	b := newBench(t, 100, vfs.NewMem())
 	own, relayed := b.bundle(1, 2, 3, 1), b.bundle(3, 3, 16, 1)
 	checked, errs := b.CheckAll([]*ledger.Transfer{&own})
 	if err := errors.Join(errs[0], b.SubmitAll(0, checked)[0], b.AddRemote([]ledger.Transfer{relayed})[0]); err != nil {
@@ -65,7 +59,9 @@ func TestABundleComesOutAsItWentInThroughARestartAndAReorg(t *testing.T) {
 }
 
 func TestABundleIsRefusedUnlessTheRulesCarryItAllHaveSignedAndEachUnitPays(t *testing.T) {
-	old, b := newBench(t, 100, vfs.NewMem()), newBundleBench(t, 100)
+	old, b := newBench(t, 100, vfs.NewMem()), newBench(t, 100, vfs.NewMem())
+	old.config.Version = ledger.Version2
+	old.restart(old.config.FS)
 	sound, forged, cheap := b.bundle(1, 2, 3, 1), b.bundle(1, 2, 3, 1), b.bundle(1, 2, 3, 1)
 	if err := forged.AddSignature(forged.Bundle.Steps[0].From, sound.Bundle.Signatures[1]); err != nil {
 		t.Fatal(err)
@@ -81,7 +77,7 @@ func TestABundleIsRefusedUnlessTheRulesCarryItAllHaveSignedAndEachUnitPays(t *te
 }
 
 func TestABundleRanksByItsFeeForEachUnitAndHoldsItsWeightInPlaces(t *testing.T) {
-	b := newBundleBench(t, 40)
+	b := newBench(t, 40, vfs.NewMem())
 	large, bid := b.bundle(1, 2, 16, 2), b.bidding(3, 3)
 	if b.mustSubmit(large, bid); b.id(b.candidates()[0]) != b.id(bid) {
 		t.Errorf("a fee of %d for %d units goes before 3 for one", large.Fee, large.Weight())
@@ -92,7 +88,7 @@ func TestABundleRanksByItsFeeForEachUnitAndHoldsItsWeightInPlaces(t *testing.T) 
 }
 
 func TestAnAccountThatAnothersBundleEmptiesVouchesForNothing(t *testing.T) {
-	b := newBundleBench(t, 100)
+	b := newBench(t, 100, vfs.NewMem())
 	waiting, drain := b.signed(2, func(t *ledger.Transfer) { t.Fee = 2 }), b.bundle(1, 2, 2, 1)
 	b.balances[waiting.Payer] = 10
 	b.mustSubmit(waiting)

@@ -33,7 +33,7 @@ func TestABuilderIsToldOfAPayoutsTakingsUntilBlocksHaveThemAll(t *testing.T) {
 // The bundle pays two, and waits behind a crowd of its payer's. One of those two then pays out.
 func TestABundleIsOfferedAheadOfEachOfItsPayeesTransfers(t *testing.T) {
 	offeredAlone := func(payee byte) bool {
-		h := &holder{bench: newBundleBench(t, 200_000)}
+		h := &holder{bench: newBench(t, 200_000, vfs.NewMem())}
 		bundle := h.bundle(1, 1, 2, 1)
 		bundle.Bundle.Steps[0].To, bundle.Bundle.Steps[1].To = ledger.Address{2}, ledger.Address{3}
 		for _, transfer := range h.many(1, 2*ownOffersMax) {
@@ -56,7 +56,7 @@ func TestABundleIsOfferedAheadOfEachOfItsPayeesTransfers(t *testing.T) {
 }
 
 func TestABundleLeavesNoCreditBehind(t *testing.T) {
-	b := newBundleBench(t, 200_000)
+	b := newBench(t, 200_000, vfs.NewMem())
 	bundle := b.bundle(1, 1, 4, 1)
 	for i := range bundle.Bundle.Steps {
 		bundle.Bundle.Steps[i].To = ledger.Address{byte(2 + i%3)}

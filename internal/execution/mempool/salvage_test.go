@@ -19,7 +19,6 @@ import (
 func TestACorruptLogIsSalvagedWholeThroughAPowerCutAtAnyWrite(t *testing.T) {
 	fs := vfs.NewCrashableMem()
 	b := newBench(t, 100, fs)
-	b.followVersion(ledger.NewestVersion)
 	bundle := b.bundle(1, 2, 3, 1)
 	kept := []ledger.Transfer{b.signed(1, nil), b.signed(2, func(t *ledger.Transfer) { t.Memo = []byte("rent") }), bundle, b.signed(3, nil)}
 	for _, transfer := range kept {

@@ -14,7 +14,7 @@ import (
 func TestTheMinimumFallsWithTheFirstBlockOfNewRulesAndThoseWaitingGainNoPlace(t *testing.T) {
 	b := newBench(t, 10, vfs.NewMem())
 	config := b.config
-	config.MinFee = 100
+	config.MinFee, config.Version = 100, ledger.Version1
 	b.open(config, vfs.NewMem())
 	submit := func(payer byte, fee ledger.Amount) error {
 		return b.submit(b.signed(payer, func(t *ledger.Transfer) { t.Fee = fee }))
@@ -22,7 +22,7 @@ func TestTheMinimumFallsWithTheFirstBlockOfNewRulesAndThoseWaitingGainNoPlace(t 
 	if err := submit(1, 10); !errors.Is(err, ErrFeeTooLow) || submit(1, 100) != nil {
 		t.Fatalf("under the first rules: %v", err)
 	}
-	for _, version := range []ledger.Version{ledger.Version2, ledger.Version1} { // The second stands for a reorg.
+	for _, version := range []ledger.Version{ledger.NewestVersion, ledger.Version1} { // The second stands for a reorg.
 		b.HeadMoved(nil, []blocktree.Contents{{Block: &ledger.Block{Header: ledger.Header{Version: version}}}})
 	}
 	if err := errors.Join(submit(2, 10), submit(3, 20)); err != nil ||
