@@ -33,6 +33,13 @@ func newStage(t *testing.T, c cast) *stage {
 	return &stage{world: w, t: t, named: map[string]*ledger.Header{"below": w.ledger.lastBelow()}}
 }
 
+// underEachVersion plays a story under every version that nodes vote under. Those about what is slashable need that.
+func underEachVersion(t *testing.T, play func(*testing.T, ledger.Version)) {
+	for version := OldestVersion; version <= ledger.NewestVersion; version++ {
+		t.Run(version.String(), func(t *testing.T) { play(t, version) })
+	}
+}
+
 // run lets whole slots pass, and stops just before the next begins.
 func (s *stage) run(slots uint64) {
 	s.t.Helper()
@@ -98,6 +105,7 @@ func (s *stage) status() string {
 //	start hosts=N                  N nodes, each with one equal validator
 //	run slots=N                    prints every node's view
 //	mine name=A on=below|B NODE... a work block, known at first only to those nodes
+//	lag ms=N                       every engine takes that much longer to build a block
 //	isolate NODE...                those nodes against the rest; none heals
 //	crash|wipe|restart NODE...
 func TestTranscripts(t *testing.T) {
@@ -140,6 +148,12 @@ func (s *stage) play(t *testing.T, d *datadriven.TestData) string {
 		d.ScanArgs(t, "name", &name)
 		d.ScanArgs(t, "on", &parent)
 		s.mine(name, parent, s.nowMs, named...)
+	case "lag":
+		var lagMs uint64
+		d.ScanArgs(t, "ms", &lagMs)
+		for _, n := range s.nodes {
+			n.engine.buildLagMs = lagMs
+		}
 	case "isolate":
 		s.reconnect()
 		each(func(n *node) { n.side = 1 })
