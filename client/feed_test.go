@@ -114,7 +114,7 @@ func newGrowing(height int, period, skew time.Duration) growing {
 	for h := 1; h < len(g.blocks); h++ {
 		at := g.began.Add(time.Duration(h-height)*period - skew)
 		g.blocks[h] = ledger.Block{
-			Header: ledger.Header{Height: uint64(h), Parent: g.blocks[h-1].Header.Hash(), TimeMs: uint64(at.UnixMilli()), Kind: ledger.KindStaked, Version: ledger.NewestVersion},
+			Header: ledger.Header{Height: uint64(h), Parent: g.blocks[h-1].Header.Hash(), TimeMs: uint64(at.UnixMilli()), Kind: ledger.KindStaked},
 			Body: ledger.Body{
 				Transfers: []ledger.Transfer{{Payee: shop, Amount: ledger.Amount(h)}}, Outcomes: make([]ledger.Outcome, 1),
 			},
