@@ -16,24 +16,21 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// fillWithMemos makes a filler as large as a late one may be, so that a range holds one.
+// fillWithMemos makes a block so large that a range holds one.
 func fillWithMemos(payload *ledger.Block) {
-	payload.Body.Transfers = slices.Repeat([]ledger.Transfer{{Memo: make([]byte, ledger.MemoBytesMax)}}, core.LateFillerTransfersMax)
+	payload.Body.Transfers = slices.Repeat([]ledger.Transfer{{Memo: make([]byte, ledger.MemoBytesMax)}}, 512)
 	payload.Header.BodyHash = payload.Body.Hash()
 }
 
 // forker claims a better opener than a chain's, once the honest peer has begun to serve. Asked for its blocks, it serves most of
-// that chain, and then a fork from each of the rest. All are copies of the chain's last filler, so one slot is all the stake that it needs.
+// that chain, and then a rival of each of the rest.
 func (w *world) forker(on *consensustest.Chain, honest *server, name byte, forks int) *server {
 	first := len(on.Blocks) - forks
 	own := w.chain().GrowFinal(10)
 	own.Blocks = slices.Clone(on.Blocks[:first])
-	for _, parent := range on.Blocks[first-1:][:forks] {
-		fork := *on.Tip()
-		fork.Payloads = slices.Clone(fork.Payloads)
-		fork.Payload().Header.Parent = parent.Header.Payload
-		fork.Header.Parent, fork.Header.Height = parent.Header.Hash(), parent.Header.Height+1
-		fork.Header.Payload, fork.Header.Signal = fork.Payload().Header.Hash(), wire.Hash{name}
+	for _, block := range on.Blocks[first:] {
+		fork := *block
+		fork.Header.Signal = wire.Hash{name}
 		fork.Signature = consensustest.Stamp(fork.Header.Root(w.Core.Checker.BeaconID))
 		own.Blocks = append(own.Blocks, &fork)
 	}
@@ -45,7 +42,7 @@ func (w *world) forker(on *consensustest.Chain, honest *server, name byte, forks
 	}}
 }
 
-// heal has a node with 220 large fillers meet one peer with the other side's 230, which it serves at 3 Mbit/s. Though the
+// heal has a node with 220 large blocks that are not final meet one peer with the other side's 230, which it serves at 3 Mbit/s. Though the
 // first 8 MB are not paced, that takes longer than one pursuit may last. The node also has the peers that others makes.
 func heal(others func(w *world, ours *consensustest.Chain, honest *server) []*server) func(*testing.T) {
 	return func(t *testing.T) {
@@ -101,14 +98,14 @@ func TestForksDoNotPushOutAChainThatIsHalfFetched(t *testing.T) {
 }
 
 // The node is far behind, and so fetches nothing by hash. Its liars claim that every height is final. Some never answer,
-// and the others serve the node's own fillers, which connect.
+// and the others serve the node's own blocks, which connect.
 func TestLiarsDoNotKeepTheFinalizedChainFromANodeOnAnotherFork(t *testing.T) {
 	for _, liars := range []struct{ silent, forked int }{{0, 0}, {3, 0}, {0, 3}, {3, 3}} {
 		t.Run(fmt.Sprintf("%+v", liars), func(t *testing.T) {
 			p2ptest.Bubble(t, func(t *testing.T) {
 				w := newWorld(t)
 				w.Core.Clock = beacon.Clock{GenesisMs: uint64(time.Now().Add(-time.Hour).UnixMilli()), SlotMs: 2000}
-				ours, live := w.chain().GrowFinal(10).Grow(100), w.chain().GrowFinal(10)
+				ours, live := w.chain().GrowFinal(10).Grow(30), w.chain().GrowFinal(10)
 				live.Slot++
 				w.serve(&server{Chain: live.Grow(30).GrowFinal(60)})
 				for range liars.silent {
@@ -121,7 +118,7 @@ func TestLiarsDoNotKeepTheFinalizedChainFromANodeOnAnotherFork(t *testing.T) {
 						status.Head.Position.Round, status.Finalized.Header.Height = 1000, status.Head.Height
 					}})
 				}
-				c, began := w.join(w.chain().GrowFinal(10).Grow(100).Store, nil), time.Now()
+				c, began := w.join(w.chain().GrowFinal(10).Grow(30).Store, nil), time.Now()
 				for ; c.View().Finalized.Header != live.Tip().Header; time.Sleep(time.Second) {
 					if time.Since(began) > threeEpochs {
 						t.Fatalf("beside liars %+v it has finalized height %d", liars, c.store.FinalizedHeight())
