@@ -20,6 +20,9 @@ func (r *run) checkLegacyTakes(p *Promise, t *record.Transfer) {
 		return
 	}
 	a := &t.Answers[first]
+	if !r.legacyAt(a.Node, a.AskedMs) { // It has upgraded, and is now judged as any other node that catches up.
+		return
+	}
 	p.require(a.Code == "" || !r.surelyHasUpgradedPeer(a.Node, interval{a.AskedMs - redialMs, a.AtMs}),
 		"legacy node %d refused transfer %.8s as %s at %s, though it had an upgraded peer", a.Node, t.ID, a.Code, r.at(a.AtMs))
 }

@@ -58,12 +58,15 @@ func TestALegacyNodeMayRefuseATransferOnlyIfFaultsMayHaveTakenItsUpgradedPeers(t
 		fault   record.Fault
 		excused bool
 	}{
-		"no fault":           {},
-		"one peer is down":   {fault: fault("kill", 50, 70, 0)},
-		"strangers":          {fault: fault("strangers", 50, 70, 3)},
-		"a cut long ago":     {fault: fault("partition", 20, 30, 3)},
-		"it is cut off":      {fault("partition", 50, 70, 3), true},
-		"its peers are gone": {fault("partition", 50, 70, 0, 1, 2), true},
+		"no fault":            {},
+		"one peer is down":    {fault: fault("kill", 50, 70, 0)},
+		"strangers":           {fault: fault("strangers", 50, 70, 3)},
+		"a cut long ago":      {fault: fault("partition", 20, 30, 3)},
+		"it will upgrade":     {fault: fault("upgrade", 70, 71, 3)},
+		"a peer has upgraded": {fault: fault("upgrade", 10, 11, 0)},
+		"it has upgraded":     {fault("upgrade", 10, 11, 3), true},
+		"it is cut off":       {fault("partition", 50, 70, 3), true},
+		"its peers are gone":  {fault("partition", 50, 70, 0, 1, 2), true},
 	} {
 		rec := honest()
 		refusal := record.Reply{Node: 3, AskedMs: timeOf(60), AtMs: timeOf(60), HTTP: 503, Code: "syncing"}
