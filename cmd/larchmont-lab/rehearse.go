@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"runtime/debug"
 	"strconv"
 	"time"
 
@@ -14,6 +15,9 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/lab/scenario"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 )
+
+// labGCPercent trades the lab's memory, which is mostly the transfers that wait, for the processor time that nodes need.
+const labGCPercent = 300
 
 func rehearseCommand() *cobra.Command {
 	var options rehearse.Options
@@ -30,6 +34,7 @@ func rehearseCommand() *cobra.Command {
 			if options.StartAt, err = parseStartAt(startAt); err != nil {
 				return err
 			}
+			debug.SetGCPercent(labGCPercent)
 			options.Progress, options.NodesYield = cmd.ErrOrStderr(), promisesOnly
 			if err := rehearse.Run(cmd.Context(), options); err != nil {
 				return err

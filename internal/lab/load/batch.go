@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/lab/record"
@@ -19,41 +20,34 @@ type batcher struct {
 	*Merchants
 	load, size int
 
-	gathering *crowdLock
+	gathering sync.Mutex
 	byNode    map[int]*batch
 }
 
 type batch struct {
-	node    int
-	bodies  [][]byte
-	answers []chan record.Answer
-	full    chan struct{}
-	// wait is how long the node may hold the call. It is set before any answer is given.
-	wait time.Duration
+	node     int
+	payments []*payment
+	full     chan struct{}
 }
 
-// submit sends a transfer with the next batch, and returns as soon as it has its own answer.
-func (b *batcher) submit(ctx context.Context, p *payment) (record.Answer, time.Duration) {
+// add has a payment's first call go with the next batch, which decides which node gets it.
+func (b *batcher) add(ctx context.Context, p *payment) {
 	key := anyNode
 	if p.till != nil {
 		key = p.entry
 	}
-	answer := make(chan record.Answer, 1)
 	b.gathering.Lock()
+	defer b.gathering.Unlock()
 	next := b.byNode[key]
 	if next == nil {
 		next = &batch{node: p.entry, full: make(chan struct{})}
 		b.byNode[key] = next
 		b.calls.Go(func() { b.send(ctx, key, next) })
 	}
-	next.bodies, next.answers = append(next.bodies, p.body), append(next.answers, answer)
-	if len(next.bodies) == b.size {
+	if next.payments = append(next.payments, p); len(next.payments) == b.size {
 		delete(b.byNode, key)
 		close(next.full)
 	}
-	b.gathering.Unlock()
-	a := <-answer
-	return a, next.wait
 }
 
 func (b *batcher) send(ctx context.Context, key int, next *batch) {
@@ -69,6 +63,17 @@ func (b *batcher) send(ctx context.Context, key int, next *batch) {
 
 	wait, release := b.longPoll(b.load)
 	defer release()
-	next.wait = wait
-	b.Client.SubmitBatch(ctx, next.node, next.bodies, wait, func(i int, a record.Answer) { next.answers[i] <- a })
+	bodies := make([][]byte, len(next.payments))
+	for i, p := range next.payments {
+		bodies[i] = p.body
+	}
+	b.Client.SubmitBatch(ctx, next.node, bodies, wait, func(i int, a record.Answer) {
+		p := next.payments[i]
+		if a = b.noteSubmission(ctx, p, a); a.Final && p.sequel == nil {
+			b.end(p)
+			return
+		}
+		p.shared = &submission{a, wait}
+		b.calls.Go(func() { b.follow(ctx, p) })
+	})
 }

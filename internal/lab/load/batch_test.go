@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"sync"
 	"testing"
 	"time"
 
@@ -41,13 +40,12 @@ func TestEachTransferOfABatchIsAnsweredAndRetriedByItself(t *testing.T) {
 		})
 		m.Plan.Loads[0].Batch = 3
 		source := newSource(m, 0)
-		var paying sync.WaitGroup
 		for range 31 {
 			p := source.draw(time.Now())
 			source.route(p)
-			paying.Go(func() { m.pay(t.Context(), p) })
+			m.pay(t.Context(), p)
 		}
-		paying.Wait()
+		m.calls.Wait()
 		stories := map[string]int{}
 		for _, transfer := range m.transfers {
 			var story string

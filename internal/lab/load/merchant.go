@@ -4,7 +4,6 @@ import (
 	"context"
 	"math/rand/v2"
 	"net/http"
-	"sync"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/lab/observe"
@@ -34,26 +33,26 @@ const (
 	invalidTries = 8
 )
 
-// pay sees transfers through, from their signing to their outcomes. It returns with the first one's.
+// pay signs transfers and sees them through. Given only one, it returns with the outcome, unless that goes in a batch.
+// Most of those in a batch never get a goroutine, for a crowd of stacks cost the lab more than all its calls.
 func (m *Merchants) pay(ctx context.Context, group ...*payment) {
-	// Signing needs a large stack, which a merchant should not keep while it waits.
-	var signing sync.WaitGroup
-	signing.Go(func() {
-		for _, p := range group {
-			p.sign(m.ChainID, m.GenesisMs)
+	for _, p := range group {
+		p.sign(m.ChainID, m.GenesisMs)
+		switch m.begin(ctx, p); {
+		case p.batcher != nil:
+			p.batcher.add(ctx, p)
+		case len(group) > 1:
+			m.calls.Go(func() { m.follow(ctx, p) })
+		default:
+			m.follow(ctx, p)
 		}
-	})
-	signing.Wait()
-	for _, p := range group[1:] {
-		m.calls.Go(func() { m.follow(ctx, p) })
 	}
-	m.follow(ctx, group[0])
 }
 
-func (m *Merchants) follow(ctx context.Context, p *payment) {
-	defer m.open.Add(-1)
+// begin schedules a payment's reads and repeats. It is followed by [Merchants.end].
+func (m *Merchants) begin(ctx context.Context, p *payment) {
 	p.callers.Add(1)
-	defer m.leave(p)
+	p.early = !closed(m.Terminal)
 	if time.Since(time.UnixMilli(p.ArrivalMs)) > lateAfter {
 		m.mu.Lock()
 		m.traffic[p.Load].Late++
@@ -71,6 +70,16 @@ func (m *Merchants) follow(ctx context.Context, p *payment) {
 			})
 		}
 	}
+}
+
+func (m *Merchants) end(p *payment) {
+	m.leave(p)
+	m.open.Add(-1)
+}
+
+// follow returns when a payment that has begun needs no more calls.
+func (m *Merchants) follow(ctx context.Context, p *payment) {
+	defer m.end(p)
 	switch {
 	case p.Kind == record.Invalid:
 		m.offerInvalid(ctx, p)
@@ -84,10 +93,18 @@ func (m *Merchants) follow(ctx context.Context, p *payment) {
 // later runs a call after a delay, unless the run has drained by then.
 func (m *Merchants) later(ctx context.Context, p *payment, delay time.Duration, call func()) {
 	p.callers.Add(1)
-	m.calls.Go(func() {
-		defer m.leave(p)
-		if await.Sleep(m.closing, delay) && ctx.Err() == nil {
-			call()
+	m.calls.Add(1)
+	done := func() {
+		m.leave(p)
+		m.calls.Done()
+	}
+	claim := context.AfterFunc(m.closing, done)
+	time.AfterFunc(delay, func() {
+		if claim() {
+			defer done()
+			if ctx.Err() == nil {
+				call()
+			}
 		}
 	})
 }
@@ -107,7 +124,7 @@ func (m *Merchants) note(ctx context.Context, p *payment, call string, a record.
 // pursue sends a transfer to one node after another until an answer is final.
 func (m *Merchants) pursue(ctx context.Context, p *payment) {
 	node := p.entry
-	if !closed(m.Terminal) {
+	if p.early {
 		var final bool
 		if node, final = m.awaitFinality(ctx, p); final {
 			return
@@ -128,28 +145,34 @@ func (m *Merchants) pursue(ctx context.Context, p *payment) {
 	}
 }
 
-// submit posts a transfer, and returns how long the node was allowed to hold the call. In a load that
-// is sent in batches, a transfer's first call is shared, and the batch decides which node gets it.
-func (m *Merchants) submit(ctx context.Context, p *payment, node int) (a record.Answer, wait time.Duration) {
-	if p.batcher != nil {
-		a, wait = p.batcher.submit(ctx, p)
-		p.batcher = nil
-	} else {
-		if at, asked := p.askAgainAt[node]; asked {
-			await.Sleep(ctx, time.Until(at))
-		}
-		var release func()
-		wait, release = m.longPoll(p.Load)
-		a = m.Client.Submit(ctx, node, p.body, wait)
-		release()
+// A submission is the answer to a post, and how long the node was allowed to hold the call.
+type submission struct {
+	record.Answer
+	wait time.Duration
+}
+
+// submit posts a transfer, unless its batch has just done so.
+func (m *Merchants) submit(ctx context.Context, p *payment, node int) (_ record.Answer, wait time.Duration) {
+	if s := p.shared; s != nil {
+		p.shared = nil
+		return s.Answer, s.wait
 	}
+	if at, asked := p.askAgainAt[node]; asked {
+		await.Sleep(ctx, time.Until(at))
+	}
+	wait, release := m.longPoll(p.Load)
+	defer release()
+	return m.noteSubmission(ctx, p, m.Client.Submit(ctx, node, p.body, wait)), wait
+}
+
+func (m *Merchants) noteSubmission(ctx context.Context, p *payment, a record.Answer) record.Answer {
 	if a.RetryAfterS > 0 && !p.Impatient {
 		if p.askAgainAt == nil {
 			p.askAgainAt = map[int]time.Time{}
 		}
 		p.askAgainAt[a.Node] = time.Now().Add(time.Duration(a.RetryAfterS) * time.Second)
 	}
-	return m.note(ctx, p, record.Submit, a), wait
+	return m.note(ctx, p, record.Submit, a)
 }
 
 // next returns the node to try after one has failed: the till's own in turn, and then any other.

@@ -81,10 +81,7 @@ func newSource(m *Merchants, block int) *source {
 	}
 	if l.Batch > 0 {
 		s.sleepMin = groupEvery
-		s.batcher = &batcher{
-			Merchants: m, load: block, size: l.Batch,
-			gathering: newCrowdLock(), byNode: map[int]*batch{},
-		}
+		s.batcher = &batcher{Merchants: m, load: block, size: l.Batch, byNode: map[int]*batch{}}
 	}
 	return s
 }
@@ -114,8 +111,11 @@ type payment struct {
 	askAgainAt map[int]time.Time
 	// callers counts the goroutines that may still add an answer.
 	callers atomic.Int32
-	// batcher is set until the first call, if that is to be shared.
+	// batcher is set if the first call is to be shared. What that came to is in shared, until the merchant has acted on it.
 	batcher *batcher
+	shared  *submission
+	// early is true if it was first sent before the terminal block was seen.
+	early bool
 }
 
 // arrive draws what arrives at a time. It leaves the signing to the merchant, so
@@ -216,9 +216,13 @@ func (p *payment) sign(chainID wire.Hash, genesisMs uint64) {
 	case record.Overflow:
 		t.Amount = math.MaxUint64
 	}
-	t.Sign(signFor, p.key)
-	for _, key := range p.cosigners {
-		_, _ = t.Cosign(signFor, key) // It refuses a key that is not needed.
+	t.Payer = ledger.AddressOf(p.key)
+	if t.Bundle == nil {
+		t.Signature = signCheaply(p.key, t.ID(signFor))
+	} else {
+		for _, key := range append(p.cosigners, p.key) {
+			_, _ = t.Cosign(signFor, key) // It refuses a key that is not needed.
+		}
 	}
 	if p.Flaw == record.BadSignature {
 		t.Signature[t.Reference[0]%ed25519.SignatureSize] ^= 1
