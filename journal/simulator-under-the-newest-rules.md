@@ -57,3 +57,17 @@ Every `TestUnderVersion3…` lost that prefix, and plays the newest rules.
 | `years partition`, `years split` | No suspension. The control's attacker has 36% |
 | `years censor`, `years storm` | Signs of life now only say who is ready, so the rules must change in spite of censors, or amid a storm. The controls silence a host with over a tenth |
 | Every siege | A node asks a peer for a chain of a better rank, not a heavier one. `newSiege` waits two slots, as those of version 3 did |
+
+## Planted bugs
+
+All run under the newest rules. Those that could cost a stake, and nine about votes and offers, also run under version 3. None of the four that went uncaught was harmless.
+
+| Bug | Why it was missed | What catches it |
+|---|---|---|
+| Proposing on a clock that nobody has confirmed | The stalled round had a block, so nobody proposed | `TestANodeThatIsAloneOnAFastClockProposesNothing`, in an empty round |
+| Barring every slot before the last one proposed | The same | `TestANodeThatSignedAheadUsesItsTurnsOnceItsClockIsRight`, likewise |
+| Forgetting the slots proposed ahead of time | A fast clock now signs one block in a stall, and the bug remembers one | `TestANodeThatSignedAheadTwiceUsesNeitherTurnAgain` |
+| Two blocks in one turn | Two other guards cover the usual cases | `TestAProposerWhoseParentLosesDoesNotUseItsTurnAgain` |
+
+The last took two wrong guesses. A better parent within the turn is not enough, since `startWindows` then skips that turn. Nor is a second request on the same parent, even with payloads that
+differ, since `wouldDouble` withholds the block. It takes a new parent and then a clock that is set back by a fraction of a second, which is no jump, and brings the used turn back.

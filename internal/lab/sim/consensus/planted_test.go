@@ -140,7 +140,7 @@ func wantCaught(t *testing.T, version ledger.Version, bugs []plantedBug) {
 	stories := map[string]string{
 		"proposing on a clock that nobody has confirmed":  "TestANodeThatIsAloneOnAFastClockProposesNothing" + under,
 		"forgetting the slots proposed ahead of time":     "TestANodeThatSignedAheadTwiceUsesNeitherTurnAgain" + under,
-		"two blocks in one turn":                          "TestAProposerWhoseParentLosesWithinATurnDoesNotUseThatTurnAgain" + under,
+		"two blocks in one turn":                          "TestAProposerWhoseParentLosesDoesNotUseItsTurnAgain" + under,
 		"heeding no witness":                              "TestOneFastClockFinalizesNothingWhileATenthStaysUp",
 		"believing a gap of years":                        "TestOneFastTimeSourceDoesNotHaltTheChain",
 		"following a shared jump ahead at once":           "TestOneFastTimeSourceDoesNotHaltTheChain",

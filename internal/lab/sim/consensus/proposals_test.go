@@ -3,7 +3,6 @@
 package consensus
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
@@ -215,34 +214,49 @@ func TestOldDisksOnOneSlowClockDoNotCostASecondBlock(t *testing.T) {
 }
 
 // An attacker shows the next round's first rank a backup's block, on which it builds at once, and then a better one within the
-// same turn. It may build on that one too, but only in a later turn.
-func TestAProposerWhoseParentLosesWithinATurnDoesNotUseThatTurnAgain(t *testing.T) {
+// same turn. It may build on that one too, but only in a later turn. Nor may it if its clock is then corrected by a
+// fraction of a second, which is too little to count as a jump, and the turn comes again.
+func TestAProposerWhoseParentLosesDoesNotUseItsTurnAgain(t *testing.T) {
 	underEachVersion(t, func(t *testing.T, version ledger.Version) {
-		s := newSiegeOn(t, cast{version: version}, 1, 3333, 1)
-		s.run(2)
-		s.lookOnline()
-		rebuilt := 0
-		for range 20 {
-			var proposer *node
-			parent := s.await(func(parent *beacon.Block) bool {
-				next := beacon.Duty{Slot: s.turn().Slot(), Position: parent.Header.Position.NextRound().NextRound(), Rank: beacon.FirstRank}
-				proposer = s.holder(parent, next)
-				return s.leadingRanks(parent) >= 3 && proposer != s.attacker
-			})
-			blocks, before := slices.Concat(s.rivalsOf(parent, 2, 1), s.rivals(parent, 1)), proposer.proposals
-			s.wait(slotMs) // Until the second rank is due.
-			s.runUntil(s.clock().TurnStartMs(s.turn()+1), nil)
-			s.show(blocks[0], core.Fetched, proposer)
-			s.runUntil(s.nowMs+slotMs, func() bool { return proposer.proposals > before })
-			s.wait(80) // For the engine to build.
-			s.show(blocks[1], core.Fetched, proposer)
-			if s.wait(slotMs / 2); proposer.proposals > before+1 {
-				rebuilt++
+		for _, setBack := range []bool{false, true} {
+			s := newSiegeOn(t, cast{version: version}, 1, 3333, 1)
+			s.run(2)
+			s.lookOnline()
+			rebuilt := 0
+			for range 10 {
+				if s.replaceParent(setBack) {
+					rebuilt++
+				}
 			}
-			s.check(parent)
-		}
-		if rebuilt == 0 {
-			t.Error("no proposer built on both, so this shows nothing")
+			if rebuilt == 0 {
+				t.Error("no proposer built on both, so this shows nothing")
+			}
 		}
 	})
+}
+
+// replaceParent plays one such round, and reports whether the proposer came to build on both blocks.
+func (s *siege) replaceParent(setBack bool) (rebuilt bool) {
+	var proposer *node
+	parent := s.await(func(parent *beacon.Block) bool {
+		next := beacon.Duty{Slot: s.turn().Slot(), Position: parent.Header.Position.NextRound().NextRound(), Rank: beacon.FirstRank}
+		proposer = s.holder(parent, next)
+		return s.leadingRanks(parent) >= 3 && proposer != s.attacker
+	})
+	buildsOn := func(block *beacon.Block) bool {
+		before := proposer.proposals
+		s.show(block, core.Fetched, proposer)
+		return s.runUntil(s.nowMs+slotMs/2, func() bool { return proposer.proposals > before })
+	}
+	backup, best := s.rivalsOf(parent, 2, 1)[0], s.rivals(parent, 1)[0]
+	s.runUntil(s.clock().TurnStartMs(s.turn()+beacon.TurnsPerSlot), nil) // Until the second rank is due.
+	built, usedMs := buildsOn(backup), s.nowMs
+	s.wait(80) // For the engine to build.
+	if rebuilt = buildsOn(best) && built; rebuilt && setBack {
+		proposer.skewMs = -int64(s.nowMs - usedMs)
+		proposer.step(core.Tick{})
+	}
+	s.check(parent)
+	proposer.skewMs = 0
+	return rebuilt
 }
