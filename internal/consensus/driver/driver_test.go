@@ -58,7 +58,7 @@ func run(t *testing.T, network *consensustest.Network, d *driver.Driver, on *sto
 		Report: func() engineapi.Report { return engineapi.Report{} }}, network.Settings)
 	p2ptest.Start(t, func(ctx context.Context) error { feed.Run(ctx); return nil })
 	p2ptest.Start(t, func(ctx context.Context) error {
-		return d.Run(ctx, driver.World{Outbox: outbox, Collector: nowhere{}, Engine: feed, Fetch: func(wire.Hash) {}})
+		return d.Run(ctx, driver.World{Outbox: outbox, Collector: nowhere{}, Engine: feed, Fetch: func(wire.Hash) {}, Offer: func(*beacon.Block) {}})
 	})
 }
 

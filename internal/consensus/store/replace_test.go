@@ -64,7 +64,7 @@ func TestAStoreWithANotarizedHandoffIsNotReplaced(t *testing.T) {
 		grow func(*consensustest.Chain)
 		kept bool
 	}{
-		"proposed": {func(c *consensustest.Chain) { c.Grow(2) }, false},
+		"proposed": {func(c *consensustest.Chain) { c.Grow(1) }, false},
 		"built on": {func(c *consensustest.Chain) { c.GrowNotarized(1).Grow(1) }, true},
 		"voted on": {func(c *consensustest.Chain) {
 			c.Store.Save(core.Save{Safety: &core.Safety{Highest: []beacon.Vote{*c.GrowNotarized(1).Status().Highest}}})
