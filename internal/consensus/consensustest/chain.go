@@ -28,16 +28,22 @@ type Network struct {
 	Terminal ledger.Header
 }
 
-// NewNetwork returns a network of three validators whose signatures are checked by [Stamps].
+// NewNetwork returns a network under the newest rules, of three validators whose signatures are checked by [Stamps].
 func NewNetwork(t testing.TB, slotsAgo uint64, refunds ...ledger.Withdrawal) *Network {
+	t.Helper()
+	return NewNetworkUnder(t, ledger.NewestVersion, slotsAgo, refunds...)
+}
+
+// NewNetworkUnder is [NewNetwork] with other first rules.
+func NewNetworkUnder(t testing.TB, rules ledger.Version, slotsAgo uint64, refunds ...ledger.Withdrawal) *Network {
 	t.Helper()
 	const slotMs = 200
 	genesis := &network.Beacon{
 		TimeMs:  uint64(time.Now().UnixMilli()) - slotsAgo*slotMs,
-		Rules:   network.Rules{SlotMs: slotMs, EpochSlots: 1, MinStake: 1, WithdrawalDelaySlots: 1},
+		Rules:   network.Rules{SlotMs: slotMs, EpochSlots: 1, MinStake: 1, WithdrawalDelaySlots: 1, FirstVersion: rules.Number()},
 		Refunds: refunds,
 	}
-	n := &Network{Settings: engineapi.Configuration{ChainID: wire.Hash{1}, Threshold: Threshold}, Terminal: WorkBlock(1, Threshold, 0)}
+	n := &Network{Settings: engineapi.Configuration{ChainID: wire.Hash{1}, Threshold: Threshold, KnownVersion: ledger.NewestVersion}, Terminal: WorkBlock(1, Threshold, 0)}
 	for i := range byte(3) {
 		n.Secrets = append(n.Secrets, bls.KeyFromSeed([32]byte{i}))
 		genesis.Validators = append(genesis.Validators, network.Validator{Key: n.Secrets[i].PublicKey(), Stake: 1})
@@ -50,7 +56,7 @@ func NewNetwork(t testing.TB, slotsAgo uint64, refunds ...ledger.Withdrawal) *Ne
 	n.Core = core.Config{
 		Checker: beacon.Checker{BeaconID: beacon.NewID(n.Settings.ChainID, genesis), Scheme: Stamps{}},
 		Clock:   beacon.Clock{GenesisMs: genesis.TimeMs, SlotMs: slotMs},
-		Rules:   registry.NewRules(n.Settings.ChainID, genesis.Rules), Handoff: handoff.Rule{Threshold: Threshold},
+		Rules:   registry.NewRules(n.Settings.ChainID, genesis.Rules), Handoff: handoff.Rule{Threshold: Threshold}, KnownVersion: ledger.NewestVersion,
 	}
 	return n
 }
@@ -127,7 +133,7 @@ func (c *Chain) Status() core.Status { return c.core.Status() }
 // Tip returns the newest block.
 func (c *Chain) Tip() *beacon.Block { return c.Blocks[len(c.Blocks)-1] }
 
-// Grow adds blocks that nobody votes for.
+// Grow adds blocks that are not final. Each is notarized only as its child is made, so the newest has no votes.
 func (c *Chain) Grow(count int) *Chain {
 	for range count {
 		c.add()
@@ -135,8 +141,7 @@ func (c *Chain) Grow(count int) *Chain {
 	return c
 }
 
-// GrowFinal adds blocks, each notarized and finalized in its slot. At genesis, or after [Chain.Grow],
-// the first only ends the round that was left open.
+// GrowFinal adds blocks, each notarized and finalized in its slot.
 func (c *Chain) GrowFinal(count int) *Chain {
 	return c.growCertified(count, beacon.Notarize, beacon.Finalize)
 }
@@ -147,14 +152,18 @@ func (c *Chain) GrowNotarized(count int) *Chain { return c.growCertified(count, 
 func (c *Chain) growCertified(count int, kinds ...beacon.Kind) *Chain {
 	for range count {
 		c.add()
-		status := c.Status()
-		opener := status.HeadState.Opener(status.Head.Ref())
 		for _, kind := range kinds {
-			statement := beacon.Statement{Kind: kind, Position: status.Head.Position, Slot: opener.Slot, Block: opener.Hash}
-			c.step(c.core.Verifier().Vote(c.Certificate(status.HeadState.Current(), statement)))
+			c.certify(kind)
 		}
 	}
 	return c
+}
+
+// certify has everyone cast a vote for the head.
+func (c *Chain) certify(kind beacon.Kind) {
+	status := c.Status()
+	statement := beacon.Statement{Kind: kind, Position: status.Head.Position, Slot: status.Head.Slot, Block: status.Head.Hash()}
+	c.step(c.core.Verifier().Vote(c.Certificate(status.HeadState.Current(), statement)))
 }
 
 // Charge gives the chain's maker evidence for its next block.
@@ -168,23 +177,26 @@ func (n *Network) Certificate(committee *beacon.Committee, statement beacon.Stat
 
 func (c *Chain) add() {
 	c.t.Helper()
+	if status := c.Status(); status.Position == status.Head.Position {
+		c.certify(beacon.Notarize)
+	}
 	c.Slot++
 	proposal, _ := c.core.Proposal(c.Slot)
+	for state := c.Status().HeadState; state.Bars(proposal.Proposer); { // A slashed validator's rank is passed over.
+		proposal.Rank++
+		proposal.Proposer = state.Proposer(c.Core.Rules, proposal.Duty)
+	}
 	parent := c.Parent
 	var payload *ledger.Block
 	if parent != nil {
-		if payload = Payload(parent, proposal.TimeMs, proposal.Withdrawals); c.Alter != nil {
+		payload = Payload(parent, proposal.TimeMs, proposal.Withdrawals)
+		if payload.Header.Version = proposal.Version; c.Alter != nil {
 			c.Alter(payload)
 		}
 		c.Parent = &payload.Header
 	}
 	reveal := Stamp(beacon.RevealRoot(c.Core.Checker.BeaconID, proposal.Duty))
 	block, err := c.core.Assemble(proposal, reveal, payload, wire.Hash{})
-	if err != nil && proposal.Rank == 0 { // In a long stall, a filler in every slot needs a quorum that is here.
-		here := beacon.Statement{Kind: beacon.Here, Position: proposal.Position, Slot: c.Slot}
-		c.step(c.core.Verifier().Vote(c.Certificate(c.Status().HeadState.Current(), here)))
-		block, err = c.core.Assemble(proposal, reveal, payload, wire.Hash{})
-	}
 	if err != nil {
 		c.t.Fatal(err)
 	}

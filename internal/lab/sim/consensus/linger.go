@@ -26,12 +26,15 @@ type stolenRun struct {
 	// answered is the last position for which they have a block, and tip the last block that they showed.
 	answered beacon.Position
 	tip      *beacon.Block
+	// recent has them date each block two slots back. Otherwise they date it as early as they may, and their
+	// run breaks off once its blocks are about a minute old.
+	recent bool
 }
 
-func newStolenRun(w *world) *stolenRun {
+func newStolenRun(w *world, recent bool) *stolenRun {
 	first := w.nodes[0].core.Status().Position
 	first.Round += stolenAfterRounds
-	return &stolenRun{first: first, cast: map[beacon.Statement]beacon.Bitmap{}}
+	return &stolenRun{first: first, recent: recent, cast: map[beacon.Statement]beacon.Bitmap{}}
 }
 
 // takes reports whether a duty is the attackers', whoever was drawn for it.
@@ -60,7 +63,11 @@ func (r *stolenRun) noteVote(voter *node, statement beacon.Statement) {
 		waitMs = w.weather.delayMinMs
 	}
 	maker.after(waitMs, func() {
-		if block := maker.child(parent, duty, parent.Header.Turn()+openerGap); block != nil {
+		turn := parent.Header.Turn() + openerGap
+		if r.recent {
+			turn = max(turn, w.clock().TurnAt(w.nowMs-2*slotMs))
+		}
+		if block := maker.child(parent, duty, turn); block != nil {
 			r.tip = block
 			maker.show(block)
 		}
