@@ -64,6 +64,8 @@ type Merchants struct {
 	sent, open atomic.Int64
 	parked     atomic.Int64
 	lastWaitMs atomic.Int64
+	// turn counts the payers drawn, where they pay in turn.
+	turn atomic.Int64
 
 	mu *crowdLock // Guards what follows, and each transfer's Answers.
 	// transfers have ended, and are yet to be spooled.

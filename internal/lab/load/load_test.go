@@ -174,3 +174,15 @@ func TestManyPayersAreAllFundedAndAFewAreVeryBusy(t *testing.T) {
 		t.Errorf("%d transfers had %d payers, of whom two busy ones sent %d and %d", draws, len(sent), sent[0], sent[3])
 	}
 }
+
+func TestPayersInTurnPayOnceUntilAllHave(t *testing.T) {
+	m := merchants(t, []string{""})
+	m.Plan.Network.PayersInTurn = true
+	sources, seen := []*source{newSource(m, 0), newSource(m, 0)}, map[int]bool{}
+	for i := range m.Accounts.Payers {
+		seen[sources[i%2].drawPayer()] = true
+	}
+	if len(seen) != len(m.Accounts.Payers) {
+		t.Errorf("%d transfers had %d payers", len(m.Accounts.Payers), len(seen))
+	}
+}

@@ -193,7 +193,11 @@ func (s *source) drawPayer() int {
 	if s.Plan.Network.Payers > busyPayers && s.random.Float64() < busyShare {
 		return s.random.IntN(busyPayers)
 	}
-	return s.payers.draw(s.random)
+	if !s.Plan.Network.PayersInTurn {
+		return s.payers.draw(s.random)
+	}
+	// All of a host's loads share the turn, and hosts keep out of each other's way.
+	return (int(s.turn.Add(1))*s.Plan.ClientHosts + s.Host) % len(s.Accounts.Payers)
 }
 
 // another draws an upgraded node other than the given one, if there is one.

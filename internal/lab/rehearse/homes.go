@@ -70,9 +70,13 @@ func (r *run) writeSettings(ctx context.Context, n *node, pattern home.Home) err
 }
 
 func (r *run) makeHome(ctx context.Context, n *node, pattern home.Home) error {
+	clone := cloneTree
+	if r.plan.Network.OwnFiles { // Linked tables would share one copy in the system's cache.
+		clone = func(from, to string) error { return os.CopyFS(to, os.DirFS(from)) }
+	}
 	err := errors.Join(
 		os.RemoveAll(string(n.home)),
-		cloneTree(pattern.DataDir(home.EnginePart), n.home.DataDir(home.EnginePart)),
+		clone(pattern.DataDir(home.EnginePart), n.home.DataDir(home.EnginePart)),
 		home.WriteSecret(n.home.PeerKeyFile(home.EnginePart), r.identity(n.Index, home.EnginePart)),
 		home.WriteSecret(n.home.PeerKeyFile(home.ConsensusPart), r.identity(n.Index, home.ConsensusPart)),
 		r.writeSettings(ctx, n, pattern))

@@ -38,6 +38,8 @@ type Network struct {
 	Accounts        uint64     `toml:"accounts"`
 	State           Size       `toml:"state"`
 	Payers          uint64     `toml:"payers"`
+	PayersInTurn    bool       `toml:"payers_in_turn"`
+	OwnFiles        bool       `toml:"own_files"`
 	CoresPerNode    int        `toml:"cores_per_node"`
 	ColdFiles       Size       `toml:"cold_files"`
 	Merchants       uint64     `toml:"merchants"`
