@@ -101,10 +101,10 @@ func (r Row) posting(account ledger.Address, line string, l Locale) posting {
 
 // WriteBooks writes a CSV for an accounting program. Its amounts add up to the change of the balance.
 func (s *Statement) WriteBooks(out io.Writer, l Locale) error {
-	records := [][]string{{"date", "time", "zone", "kind", "amount", "balance", "currency", "counterparty", "memo", "reference", "id", "entry"}}
+	records := [][]string{{"date", "time", "kind", "amount", "balance", "currency", "counterparty", "memo", "reference", "id", "entry"}}
 	for _, p := range s.postings(l) {
 		records = append(records, []string{
-			p.at.Format(time.DateOnly), p.at.Format(time.TimeOnly), p.at.Format("UTC-07:00"),
+			p.at.Format(time.DateOnly), p.at.Format(timeLayout),
 			p.kind, p.amount, p.balance, p.unit, p.counterparty, p.memo, p.reference, p.id, p.entry,
 		})
 	}

@@ -25,16 +25,16 @@ func TestTheBooksHaveEachChangeOfTheBalanceInUnitsAndOnItsLocalDay(t *testing.T)
 	}
 	lines := strings.Split(strings.ReplaceAll(strings.TrimSpace(text.String()), other.String(), "other"), "\n")[1:]
 	want := []string{
-		"01,UTC-05:00,transfer,1.00,1.07,LAR,other,'=A1,00000000-0000-",
-		"02,UTC-05:00,fee,-0.02,1.05,LAR,,",
-		`02,UTC-05:00,transfer,-0.30,0.75,LAR,other,"seeds, für Mai"`,
-		"03,UTC-05:00,fee,-0.03,0.72,",
-		"05,UTC-05:00,fee,-0.04,0.68,",
-		"06,UTC-05:00,fees,0.05,0.73,",
-		"07,UTC-05:00,withdrawal,0.50,1.23,",
+		"01.000-05:00,transfer,1.00,1.07,LAR,other,'=A1,00000000-0000-",
+		"02.000-05:00,fee,-0.02,1.05,LAR,,",
+		`02.000-05:00,transfer,-0.30,0.75,LAR,other,"seeds, für Mai"`,
+		"03.000-05:00,fee,-0.03,0.72,",
+		"05.000-05:00,fee,-0.04,0.68,",
+		"06.000-05:00,fees,0.05,0.73,",
+		"07.000-05:00,withdrawal,0.50,1.23,",
 	}
 	for i, begins := range want {
-		if len(lines) != len(want) || !strings.HasPrefix(lines[i], "1969-12-31,19:00:"+begins) {
+		if len(lines) != len(want) || !strings.HasPrefix(lines[i], "1969-12-31,1969-12-31T19:00:"+begins) {
 			t.Fatalf("want %s in\n%s", begins, &text)
 		}
 	}
