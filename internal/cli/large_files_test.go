@@ -1,10 +1,29 @@
 package cli
 
 import (
+	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
+
+func TestWebhooksTakeAFileOfFortyThousandMerchants(t *testing.T) {
+	const merchants = 40_000
+	var text strings.Builder
+	for i := range merchants {
+		fmt.Fprintf(&text, `{"account": "%s", "url": "https://shop%d.example/paid", "secret": "whsec_%044d"}`+"\n", ledger.Address{1, byte(i), byte(i >> 8)}, i, i)
+	}
+	path := filepath.Join(t.TempDir(), "accounts")
+	if err := os.WriteFile(path, []byte(text.String()), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if all, err := readSubscriptions(path); len(all) != merchants {
+		t.Fatalf("it took %d: %v", len(all), err)
+	}
+}
 
 func TestFilesThatWouldTakeMuchMemoryAreRefusedFirst(t *testing.T) {
 	enterNetwork(t)

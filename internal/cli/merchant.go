@@ -25,6 +25,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/tuning"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/textfile"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/receipt"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -214,7 +215,7 @@ func (f webhookFlags) subscriptions() (all []webhook.Subscription, err error) {
 }
 
 func readSubscriptions(path string) (all []webhook.Subscription, _ error) {
-	data, err := home.ReadPrivate(path)
+	data, err := home.ReadPrivateUpTo(path, textfile.ListBytesMax)
 	if err != nil {
 		return nil, err
 	}

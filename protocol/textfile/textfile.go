@@ -32,19 +32,26 @@ func Read(path string) ([]byte, error) {
 	return Decode(saved), nil
 }
 
-// smallBytesMax is hundreds of times the size of any key, password or receipt.
-const smallBytesMax = 2 << 20
+const (
+	// SmallBytesMax is hundreds of times the size of any key, password or receipt.
+	SmallBytesMax = 2 << 20
+	// ListBytesMax is for a file with a line for each merchant, of which it holds over half a million.
+	ListBytesMax = 128 << 20
+)
 
-// ReadSmall is [os.ReadFile] for a file of those kinds. It refuses a large one without reading it all, and does not decode.
-func ReadSmall(path string) ([]byte, error) {
+// ReadSmall is [ReadUpTo] with [SmallBytesMax].
+func ReadSmall(path string) ([]byte, error) { return ReadUpTo(path, SmallBytesMax) }
+
+// ReadUpTo is [os.ReadFile], but refuses a larger file without reading it all. It does not decode.
+func ReadUpTo(path string, bytesMax int) ([]byte, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	saved, err := io.ReadAll(io.LimitReader(file, smallBytesMax+1))
-	if len(saved) > smallBytesMax {
-		return nil, fmt.Errorf("%s is over %d MiB, which is too large for a file of its kind", path, smallBytesMax>>20)
+	saved, err := io.ReadAll(io.LimitReader(file, int64(bytesMax)+1))
+	if len(saved) > bytesMax {
+		return nil, fmt.Errorf("%s is over %d MiB, which is too large for a file of its kind", path, bytesMax>>20)
 	}
 	return saved, err
 }

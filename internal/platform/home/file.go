@@ -12,14 +12,17 @@ import (
 )
 
 // ReadPrivate returns the text of a file that only its owner can read, without the space around it.
-func ReadPrivate(path string) ([]byte, error) {
-	saved, err := readPrivate(path)
+func ReadPrivate(path string) ([]byte, error) { return ReadPrivateUpTo(path, textfile.SmallBytesMax) }
+
+// ReadPrivateUpTo is [ReadPrivate] for a file that holds many secrets.
+func ReadPrivateUpTo(path string, bytesMax int) ([]byte, error) {
+	saved, err := readPrivate(path, bytesMax)
 	return bytes.TrimSpace(textfile.Decode(saved)), err
 }
 
 // ReadPassword returns such a file as it was saved, which is how package keystore takes it.
 func ReadPassword(path string) (string, error) {
-	saved, err := readPrivate(path)
+	saved, err := readPrivate(path, textfile.SmallBytesMax)
 	return string(saved), err
 }
 
@@ -28,7 +31,7 @@ func IsEmptyPassword(saved string) bool {
 	return len(bytes.Trim(textfile.Decode([]byte(saved)), "\r\n")) == 0
 }
 
-func readPrivate(path string) ([]byte, error) {
+func readPrivate(path string, bytesMax int) ([]byte, error) {
 	info, err := os.Stat(path)
 	if err != nil {
 		return nil, err
@@ -36,7 +39,7 @@ func readPrivate(path string) ([]byte, error) {
 	if !isPrivate(info) {
 		return nil, fmt.Errorf("others can read the secret in %s; run `chmod 600 %s`, or mount it with the mode 0440", path, path)
 	}
-	return textfile.ReadSmall(path)
+	return textfile.ReadUpTo(path, bytesMax)
 }
 
 // WriteFile replaces a file at once and durably: a reader, or a crash, finds the old one or the new.
