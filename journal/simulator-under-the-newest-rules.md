@@ -44,6 +44,7 @@ Every `TestUnderVersion3…` lost that prefix, and plays the newest rules.
 | `TestAbsentProposersCostNothingAndDroppedVotesLittle` | No comparison with version 2 |
 | `TestASeriesOfOpenersDoesNotKeepABackupFromFallingDue`, `TestForksDoNotKeepABackupFromFallingDue` | No filler moves the head. In the second the victim gets no first rank's block, which would end the round by an offer |
 | `TestANotarizedBlockOutlivesItsRound` | Three ranks' blocks, since one rank's would be doubled. The attacker has a third, so that it is drawn for them |
+| `TestANotarizedBlockIsKeptByThoseWhoVotedForIt` | It passed with no vote for the better blocks, whose rank was doubled. It now waits out a lap, and requires those votes. Their number is no longer exact, so the control with seven is gone. This and the last both fail if a node keeps only the blocks in its signing record |
 | `TestAnHonestOpenerIsExecutedInTheEnd`, `TestASpoiledRanksOpenerThatTheRestFollowIsExecutedInTheEnd`, `TestASpoiledRanksOpenerThatForksPushOutIsExecutedInTheEnd` (was `TestASuspectChain…`) | Invalid openers stand in for invalid fillers |
 | `TestInvalidOpenersMakeARunOfHostileRoundsNoLonger` | Version 3's schedule of twelve, and 7.3 s a round, not 9. Invalid openers now shorten the run, to a stall of 7 s, so it requires twelve spoiled rounds and not a stall of an epoch |
 | `TestJunkDoesNotHideTheBlockThatSettlesARound` (was `…TheFiller…`), `TestASiegeOfOneNodeSeldomHoldsFinalityPastThreeEpochs` (was `TestTheWorstKnownAttack…`) | The same habits, less those that made fillers |
@@ -52,11 +53,13 @@ Every `TestUnderVersion3…` lost that prefix, and plays the newest rules.
 | `TestKnownIssueAThirdOfTheStakeCanHoldFinalityPastThreeEpochs` | Plays `outlast`, and also requires under 6 s a round |
 | `TestKnownIssueANodeThatIsPutBackJustAfterAFastClockSignsATurnTwice` | A story under each version, in place of one storm under version 1. It is now tagged `slow` |
 | `TestANodeThatIsAloneOnAFastClockProposesNothing`, `TestANodeThatSignedAheadUsesItsTurnsOnceItsClockIsRight`, `TestOldDisksOnOneSlowClockDoNotCostASecondBlock` | The stalled round has no block. The first and last play each version |
-| `TestTwoFastClocksAndAWipeDoNotCostASecondBlock`, `TestAnEquivocatorSpoilsOnlyAFewRounds` | Play each version |
+| `TestTwoFastClocksAndAWipeDoNotCostASecondBlock`, `TestAnEquivocatorSpoilsOnlyAFewRounds` | Play each version. In the first, no run signs five slots ahead, and none with a shared clock did under version 1 |
 | `TestEveryPromiseHoldsInStormsThatTheRulesChangeIn`, `years upgrade` | Change from version 3 to the newest |
 | `years partition`, `years split` | No suspension. The control's attacker has 36% |
 | `years censor`, `years storm` | Signs of life now only say who is ready, so the rules must change in spite of censors, or amid a storm. The controls silence a host with over a tenth |
 | Every siege | A node asks a peer for a chain of a better rank, not a heavier one. `newSiege` waits two slots, as those of version 3 did |
+
+The stories whose invalid fillers became invalid openers, and the two about a backup's falling due, were not tried against a broken core. A doubled rank is passed over, so they may press it less than they did.
 
 ## Planted bugs
 

@@ -99,36 +99,44 @@ func TestASpoiledRanksOpenerThatTheRestFollowIsExecutedInTheEnd(t *testing.T) {
 	})
 }
 
-// An attacker with 1% has hosts with 66% vote for a block, and then for eight better ones, which
-// is all that the signing record holds. It floods them with forks, and publishes the first block's notarization.
-// The control has seven better ones.
+// An attacker with 1% has hosts with 66% vote for a block, and then for eight better ones or more, which is all that the signing
+// record holds. Its rank is doubled, so that takes a lap in which no other makes a block. It floods them with forks, and
+// publishes the first block's notarization.
 func TestANotarizedBlockIsKeptByThoseWhoVotedForIt(t *testing.T) {
-	withControl(t, func(t *testing.T, seed uint64, attack bool) {
-		const forks, executeMs = 70, 125
-		s, better := newSiege(t, seed, 100), 7
-		if attack {
-			better++
-		}
+	for seed := uint64(1); seed <= 3; seed++ {
+		const forks = 70
+		s, better := newSiege(t, seed, 100), 8
+		s.lookOnline()
 		parent := s.await(anyBlock)
-		blocks, voters := s.rivals(parent, forks+1+better), s.honest[3:]
+		blocks, voters := s.rivals(parent, forks+1), s.honest[3:]
+		for i, n := range s.honest {
+			n.side, n.engine.buildLagMs = min(i/3, 1), yearMs
+		}
 		s.show(blocks[forks], core.Fetched, voters...)
 		s.runUntil(s.nowMs+slotMs, func() bool { return s.certificate(blocks[forks]) != nil })
-		for _, block := range blocks[forks+1:] {
+		for untilMs := s.nowMs + 4*epochMs; better > 0 && s.nowMs < untilMs; {
+			block := s.make(parent, beacon.FirstRank, s.turn(), form{Twice: true})
+			block.Notarizations = blocks[forks].Notarizations
 			s.show(block, core.Fetched, voters...)
-			s.wait(executeMs)
+			if s.wait(slotMs / 2); s.audit.backers[block.Header.Hash()].Count() == len(voters) {
+				better--
+			}
 		}
 		for _, block := range blocks[:forks] {
 			s.show(block, core.Fetched, voters...)
 		}
 		certificate := s.certificate(blocks[forks])
-		if certificate == nil {
-			t.Fatal("too few voted, so this shows nothing")
+		if certificate == nil || better > 0 {
+			t.Fatalf("too few voted, so this shows nothing: %v", s.audit.broken)
 		}
+		s.build()
+		s.reconnect()
+		s.finalMs, s.longestMs = s.nowMs, 0
 		for _, n := range s.honest {
 			n.receiveVote(s.attacker, certificate)
 		}
 		s.check(parent)
-	})
+	}
 }
 
 // The attacker leaves a round's leading ranks unused. The victim fetches 48 forks a second, the same 140 over and over, which
