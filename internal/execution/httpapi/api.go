@@ -90,7 +90,7 @@ func New(config Config) *Server {
 		}, []string{"call", "code"}),
 		waited: metrics.NewHistogram(prometheus.HistogramOpts{
 			Name: "larchmont_api_wait_seconds", Help: "From a transfer's submission here with ?wait= to its final status.",
-			Buckets: []float64{1, 2, 3, 4, 5, 6, 8, 10, 15, 20, 30, 60, 120},
+			Buckets: []float64{0.1, 0.25, 0.5, 0.75, 1, 1.5, 2, 3, 4, 5, 6, 8, 10, 15, 20, 30, 60, 120},
 		}),
 	}
 	s.outcomes.Store(new(query.Outcomes))

@@ -86,7 +86,7 @@ func newKDF(cost Cost) module[kdfParams] {
 func stretch(kdf module[kdfParams], password string) ([]byte, error) {
 	params := kdf.Params
 	salt, err := hex.DecodeString(params.Salt)
-	if err != nil || params.Size != stretchedSize {
+	if err != nil || params.Size < stretchedSize { // EIP-2335 uses only these bytes, which are the same at any length.
 		return nil, errors.New("its salt or key length is malformed")
 	}
 	password = strings.Map(func(r rune) rune {

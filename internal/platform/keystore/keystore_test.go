@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/protocol/bls"
@@ -138,5 +139,15 @@ func TestRemovingAKeyRemovesTheDraftsThatAKilledSaveLeftOfIt(t *testing.T) {
 	t.Chdir(dir)
 	if left, _ := filepath.Glob("*"); !slices.Equal(left, []string{".partial-3", ".partial-4"}) {
 		t.Errorf("it left %v", left)
+	}
+}
+
+func TestADerivedKeyMayBeLongerThanIsUsedButNotShorter(t *testing.T) {
+	for size, opens := range map[string]bool{"64": true, "16": false} {
+		dir := t.TempDir()
+		must(t, os.WriteFile(filepath.Join(dir, "key.json"), []byte(strings.Replace(vector, `"dklen": 32`, `"dklen": `+size, 1)), 0o600))
+		if _, err := Load(dir, vectorPassword); (err == nil) != opens {
+			t.Errorf("with a dklen of %s: %v", size, err)
+		}
 	}
 }

@@ -112,7 +112,7 @@ func (h *Host) subnetAt(id PeerID, location ma.Multiaddr) Subnet {
 		return subnetOfItsOwn([]byte(id))
 	case err != nil:
 		return Subnet{} // Names are free, so all hosts that go by a name count as one subnet.
-	case ip.IsPrivate():
+	case zoneOf(location) == privateNetwork:
 		return subnetOfItsOwn(ip.To16()) // No stranger has such an address, and an operator's nodes share a block.
 	}
 	return SubnetOf(address)

@@ -26,13 +26,27 @@ var Scale = sync.OnceValue(func() int { return scaleOf(coresAtStart, os.DirFS("/
 func scaleOf(cores int, root fs.FS) int {
 	scale := min(cores/coresPerStep, scaleMax, int(numberIn(root, "proc/meminfo", "MemTotal: %d")<<10/(machineBytesPerStep*15/16))) // The kernel keeps some.
 	groups, _ := fs.ReadFile(root, "proc/self/cgroup")
-	_, group, _ := strings.Cut(strings.TrimSpace(string(groups)), "0::")
+	for line := range strings.Lines(string(groups)) {
+		_, line, _ = strings.Cut(strings.TrimSpace(line), ":")
+		switch controllers, group, _ := strings.Cut(line, ":"); controllers {
+		case "": // Version 2.
+			scale = min(scale, stepsAllowed(root, "sys/fs/cgroup", group, "memory.max"))
+		case "memory":
+			scale = min(scale, stepsAllowed(root, "sys/fs/cgroup/memory", group, "memory.limit_in_bytes"))
+		}
+	}
+	return max(scale, 1)
+}
+
+// stepsAllowed goes by the least limit of a control group and of those above it.
+func stepsAllowed(root fs.FS, mount, group, file string) int {
+	steps := scaleMax
 	for group = path.Join("/", group); ; group = path.Dir(group) {
-		if limit := numberIn(root, path.Join("sys/fs/cgroup", group, "memory.max"), "%d"); limit > 0 {
-			scale = min(scale, int(limit/limitBytesPerStep))
+		if limit := numberIn(root, path.Join(mount, group, file), "%d"); limit > 0 {
+			steps = min(steps, int(limit/limitBytesPerStep))
 		}
 		if group == "/" {
-			return max(scale, 1)
+			return steps
 		}
 	}
 }

@@ -26,3 +26,19 @@ func TestTheScaleGoesByTheScarcestOfCoresMemoryAndItsLimits(t *testing.T) {
 		}
 	}
 }
+
+func TestTheLimitOfAVersion1ControlGroupLowersTheScaleToo(t *testing.T) {
+	// A container sees its own group at the top, and a service sees it under its path.
+	for _, group := range []string{"", "docker/abc/"} {
+		for limit, want := range map[string]int{"2147483648": 2, "9223372036854771712": 8} {
+			root := fstest.MapFS{
+				"proc/meminfo":     {Data: []byte("MemTotal:       65280000 kB\n")},
+				"proc/self/cgroup": {Data: []byte("4:memory:/docker/abc\n1:cpu:/other\n0::/\n")},
+				"sys/fs/cgroup/memory/" + group + "memory.limit_in_bytes": {Data: []byte(limit + "\n")},
+			}
+			if got := scaleOf(16, root); got != want {
+				t.Errorf("a limit of %s at /%s gives %d", limit, group, got)
+			}
+		}
+	}
+}
