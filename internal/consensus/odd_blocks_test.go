@@ -648,8 +648,8 @@ func (w *oddWorld) oddBeaconBlock(n *node, own *beacon.Block, state *registry.St
 	case 6:
 		body.Signs = nil
 		for range 1 + r.IntN(4) {
-			sign := beacon.SignOfLife{Suspended: state.List(true) != nil && r.IntN(2) == 0, Ready: r.IntN(2) == 0}
-			list := state.List(sign.Suspended)
+			sign := beacon.SignOfLife{Ready: r.IntN(2) == 0}
+			list := state.Newest()
 			sign.Era, sign.Signers = list.Era, list.Pick([]bls.PublicKey{oneOf(r, w.hostile...).PublicKey()})
 			if r.IntN(3) == 0 {
 				w.mutate(&sign)
