@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
 func TestWebhooksTakeAFileOfFortyThousandMerchants(t *testing.T) {
