@@ -22,13 +22,9 @@ func TestABackupOfTheFirstReleasesHomeHoldsItsWaitingTransfers(t *testing.T) {
 	_, err = backup.Write(t.Context(), dir, &file)
 	must(t, err)
 	restored := home.Home(t.TempDir())
-	must(t, backup.Restore(restored, bytes.NewReader(file.Bytes()), func(_ home.Home, _, journal string) error {
-		return home.CreateFile(filepath.Join(journal, "2.log"), waiting, 0o600)
-	}))
-	for _, name := range []string{"1.log", "2.log"} {
-		if text, err := os.ReadFile(filepath.Join(restored.DataDir(home.EnginePart), "pool", name)); !bytes.Equal(text, waiting) {
-			t.Fatalf("%s holds %q: %v", name, text, err)
-		}
+	must(t, backup.Restore(restored, bytes.NewReader(file.Bytes())))
+	if text, err := os.ReadFile(filepath.Join(restored.DataDir(home.EnginePart), "pool", "1.log")); !bytes.Equal(text, waiting) {
+		t.Fatalf("the journal holds %q: %v", text, err)
 	}
 	before, _, _ := bytes.Cut(file.Bytes(), []byte("engine/pool/"))
 	if !bytes.Contains(before, []byte("SHA256SUMS")) {
@@ -57,30 +53,7 @@ func TestABackupHoldsTheTransfersOfARestoreThatNoEngineHasStartedOn(t *testing.T
 			return nil
 		}))
 		if _, err := os.Stat(backup.RestoredMempoolDir(restored)); err != nil || copied != second {
-			t.Errorf("of %d mempools, %d went to the journal, and of the first: %v", second+1, copied, err)
-		}
-	}
-}
-
-func TestASecondReturnToTheFirstReleaseKeepsTheHomesWaitingTransfers(t *testing.T) {
-	for format, want := range map[string]bool{"engine/10": true, "engine/11": false} {
-		dir := newHome(t)
-		// The first return leaves a mempool beside the first release's store.
-		for _, config := range []disk.Config{{Dir: dir.DataDir(home.EnginePart), Format: format}, {Dir: dir.MempoolDir()}} {
-			db, err := disk.Open(config)
-			must(t, err)
-			must(t, db.Close())
-		}
-		var file bytes.Buffer
-		_, err := backup.Write(t.Context(), dir, &file)
-		must(t, errors.Join(err, os.RemoveAll(dir.DataDir(home.EnginePart))))
-		copied := false
-		must(t, backup.Restore(dir, &file, func(_ home.Home, from, _ string) error {
-			copied = copied || from == dir.MempoolDir()
-			return nil
-		}))
-		if copied != want {
-			t.Errorf("%s: the home's mempool went to the journal: %v", format, copied)
+			t.Errorf("of %d mempools, %d were merged, and of the first: %v", second+1, copied, err)
 		}
 	}
 }

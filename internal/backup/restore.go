@@ -29,8 +29,8 @@ var ErrFinished = errors.New("an earlier restore has finished, so the node can b
 // Restore puts a backup into a home, which it makes if need be. The engine must be stopped, and must
 // have no store. Settings that the home already has are kept, since they are likely to be newer.
 //
-// A backup of the first release is the way back to that release, so the writers are then given its journal.
-func Restore(dir home.Home, in io.Reader, writers ...JournalWriter) error {
+// A backup that was made between a restore and the next start has two mempools. The mergers add one to the other.
+func Restore(dir home.Home, in io.Reader, mergers ...func(dir home.Home, from, into string) error) error {
 	if err := os.MkdirAll(string(dir), 0o755); err != nil {
 		return err
 	}
@@ -77,9 +77,12 @@ func Restore(dir home.Home, in io.Reader, writers ...JournalWriter) error {
 	if err := restoreSettings(dir, home.Home(draft)); err != nil {
 		return err
 	}
-	for _, write := range writers {
-		if err := fillJournal(dir, draft, write); err != nil {
-			return err
+	second := filepath.Join(draft, restoredMempool)
+	if _, err := os.Stat(second); !errors.Is(err, fs.ErrNotExist) {
+		for _, merge := range mergers {
+			if err := merge(dir, second, filepath.Join(draft, mempoolFolder)); err != nil {
+				return fmt.Errorf("merge the backup's waiting transfers: %w", err)
+			}
 		}
 	}
 	if err := moveMempool(filepath.Join(draft, mempoolFolder), RestoredMempoolDir(dir)); err != nil {

@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/larchmont-pay/larchmont/internal/compat"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/revisions"
@@ -32,6 +33,15 @@ const (
 	// stakesEntry becomes [home.Home.RestoredStakesFile]. It lies there for the same reason.
 	stakesEntry = "networks/restored-stakes.json"
 	fileMode    = 0o600
+)
+
+// The backup of a home of the first release ends with an appendix, which has that release's waiting transfers and
+// checksums of its own.
+const (
+	journalFolder    = storeFolder + "/" + compat.JournalFolder
+	appendixSumsName = sumsName + ".pool"
+	// appendixFollows is a comment on the first checksums, so that a backup which is cut just there is refused.
+	appendixFollows = "an appendix follows"
 )
 
 // settingsNames are the patterns of the files in a home that a backup holds beside the store.
@@ -81,11 +91,13 @@ func WriteWithStakes(ctx context.Context, dir home.Home, stakes []byte, out io.W
 		return 0, err
 	}
 	defer held.release()
-	journal, err := openJournal(dir)
+	journal, err := compat.OpenJournalFiles(filepath.Join(string(dir), journalFolder), open)
 	if err != nil {
 		return 0, err
 	}
-	defer closeEach(journal)
+	for _, file := range journal {
+		defer file.Close()
+	}
 	w := writer{Writer: tar.NewWriter(out)}
 	for _, name := range settingsIn(string(dir)) {
 		if err := w.add(name, func() (source, error) { return open(filepath.Join(string(dir), name)) }); err != nil {

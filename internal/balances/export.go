@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/backup"
+	"github.com/larchmont-pay/larchmont/internal/compat"
 	"github.com/larchmont-pay/larchmont/internal/consensus/admin"
 	"github.com/larchmont-pay/larchmont/internal/execution/apply"
 	"github.com/larchmont-pay/larchmont/internal/execution/archive"
@@ -130,7 +131,7 @@ func (e *exporter) exportWith(ctx context.Context, stakes admin.Stakes) (_ *Expo
 	}
 	config := chain.StoreConfig(store.Dir)
 	config.Logger, config.Removed, config.IfCorrupt = e.Logger, store.Removed, "export from another node"
-	db, err := chain.OpenUnmigrated(config)
+	db, err := compat.OpenUnmigrated(config)
 	if err != nil {
 		return nil, err
 	}

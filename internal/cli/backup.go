@@ -10,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	"github.com/larchmont-pay/larchmont/internal/backup"
@@ -152,7 +151,7 @@ func nodeRestoreCommand() *cobra.Command {
 			defer func() { _ = file.Close() }()
 			in = file
 		}
-		err := backup.Restore(*dir, interruptible(cmd.Context(), in), copyWaitingTransfers)
+		err := backup.Restore(*dir, interruptible(cmd.Context(), in), mergeMempools)
 		if err != nil && !errors.Is(err, backup.ErrFinished) { // One that finished may have been killed before the next step.
 			return cmp.Or(cmd.Context().Err(), err)
 		}
@@ -175,18 +174,12 @@ func nodeRestoreCommand() *cobra.Command {
 	return cmd
 }
 
-// copyWaitingTransfers is a [backup.JournalWriter].
-func copyWaitingTransfers(dir home.Home, from, journal string) error {
+func mergeMempools(dir home.Home, from, into string) error {
 	file, err := home.ReadNetwork(dir.NetworkFile())
 	if err != nil {
-		return nil //nolint:nilerr // That is left for the node's start to refuse.
+		return err
 	}
-	config := mempool.Config{ChainID: file.ChainID(), FS: vfs.Default, Dir: from, OldDir: journal}
-	if err := mempool.CopyToOldDir(config); err != nil {
-		return fmt.Errorf("could not copy the waiting transfers in %s; if that is the home's own mempool, move it away to restore without them: %w",
-			from, err)
-	}
-	return nil
+	return mempool.Merge(file.ChainID(), from, into)
 }
 
 // interruptible fails its reads once ctx has ended, even one that is waiting for a pipe or a terminal.

@@ -19,6 +19,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/backup"
 	"github.com/larchmont-pay/larchmont/internal/compactblock"
+	"github.com/larchmont-pay/larchmont/internal/compat"
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/execution/catchup"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
@@ -210,7 +211,6 @@ func (n *node) openChain(ctx context.Context) error {
 	store := chain.StoreConfig(n.Home.DataDir(home.EnginePart))
 	store.FS, store.Logger, store.CacheBytes = n.FS, n.Logger, int64(n.Settings.Engine.CacheMB)<<20
 	store.MemtableBytes = tuning.Stagger(store.MemtableBytes * int64(min(n.Scale, writeBufferScaleMax)))
-	chain.BeforeLeavingFirstFormat(&store, func() error { return mempool.CopyFromOldDir(n.poolFiles()) })
 	db, err := disk.Open(store)
 	if err != nil {
 		return err
@@ -251,19 +251,14 @@ func (n *node) headMoved(move chain.HeadChange) {
 	n.chain.State().Squeeze(n.pool.Len() > n.Settings.Engine.PoolTransfers/3 || n.api != nil && n.api.Crowded())
 }
 
-// poolFiles is the part of the mempool's settings that needs no chain.
-func (n *node) poolFiles() mempool.Config {
-	return mempool.Config{
+func (n *node) assemble(context.Context) (err error) {
+	pool := mempool.Config{
 		ChainID: n.network.ChainID(), MinFee: n.network.Genesis.MinFee, TransfersMax: n.Settings.Engine.PoolTransfers,
 		Scale: n.Scale, Clock: n.Clock, FS: n.FS, Dir: n.Home.MempoolDir(), Logger: n.Logger,
-		OldDir:      n.FS.PathJoin(n.Home.DataDir(home.EnginePart), "pool"),
+		OldDir:      n.FS.PathJoin(n.Home.DataDir(home.EnginePart), compat.JournalFolder),
 		RestoredDir: backup.RestoredMempoolDir(n.Home),
+		Version:     n.chain.Status().Head.Version, OldMined: n.chain.Unfinalized(),
 	}
-}
-
-func (n *node) assemble(context.Context) (err error) {
-	pool := n.poolFiles()
-	pool.Version, pool.OldMined = n.chain.Status().Head.Version, n.chain.Unfinalized()
 	pool.ConfirmedMs = func() uint64 {
 		if contact := n.engine.Contact(); contact != nil {
 			return contact.Report.ConfirmedMs

@@ -29,7 +29,7 @@ var rules = []struct {
 	{"the layers meet only in engineapi", []string{"internal/consensus"}, []string{"internal/execution"}},
 	{
 		"what both layers stand on knows neither",
-		[]string{"internal/engineapi", "internal/handoff", "internal/platform", "internal/readiness", "internal/compactblock", "internal/backup"},
+		[]string{"internal/engineapi", "internal/handoff", "internal/platform", "internal/readiness", "internal/compactblock", "internal/backup", "internal/compat"},
 		[]string{"internal/consensus", "internal/execution"},
 	},
 	{"merchants import these from outside", []string{"protocol", "client"}, []string{"internal"}},

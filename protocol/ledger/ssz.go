@@ -19,11 +19,6 @@ const bundleFixedBytes = transferFixedBytes + 4 + 4
 // TransferBytesMax is the longest encoding of a plain transfer.
 const TransferBytesMax = transferFixedBytes + MemoBytesMax
 
-// EncodesBundle reports whether the encoding of a transfer is that of a bundle.
-func EncodesBundle(encoded []byte) bool {
-	return len(encoded) >= transferFixedBytes && binary.LittleEndian.Uint32(encoded[transferFixedBytes-4:]) == bundleFixedBytes
-}
-
 // SizeSSZ is the length of the encoding.
 func (t *Transfer) SizeSSZ() int {
 	if t.Bundle == nil {

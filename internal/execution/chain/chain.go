@@ -9,9 +9,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"github.com/larchmont-pay/larchmont/internal/compat"
 	"github.com/larchmont-pay/larchmont/internal/execution/archive"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/branch"
@@ -31,9 +31,6 @@ import (
 // Format is the [disk.Config] format of the store that a Chain expects. A change to it should come with a
 // migration in [StoreConfig], or every archive must fetch its history again.
 const Format = "engine/11"
-
-// firstFormat is that of the first release. Its rows are those of [Format], which [OpenUnmigrated] relies on.
-const firstFormat = "engine/10"
 
 const (
 	refusedMax     = 4096
@@ -158,36 +155,8 @@ type Chain struct {
 func StoreConfig(dir string) disk.Config {
 	return disk.Config{
 		Dir: dir, Format: Format, MemtableBytes: 16 << 20, Replaceable: archive.BodiesTable,
-		Migrations: []disk.Migration{{
-			// No row changes. The waiting transfers leave this store's folder, so a release that looks for them there must refuse it.
-			From: firstFormat, To: "engine/11",
-			Step: func(pebble.Reader, *pebble.Batch, []byte) ([]byte, error) { return nil, nil },
-		}},
+		Migrations: compat.EngineMigrations(),
 	}
-}
-
-// BeforeLeavingFirstFormat has a [StoreConfig] call prepare before it locks the first release out. If that fails, it does not.
-func BeforeLeavingFirstFormat(store *disk.Config, prepare func() error) {
-	first := &store.Migrations[0]
-	step := first.Step
-	first.Step = func(rows pebble.Reader, batch *pebble.Batch, cursor []byte) ([]byte, error) {
-		if err := prepare(); err != nil {
-			return nil, err
-		}
-		return step(rows, batch, cursor)
-	}
-}
-
-// OpenUnmigrated opens a store for a command that only reads it, so that the release that wrote it can still run it.
-func OpenUnmigrated(store disk.Config) (*disk.DB, error) {
-	store.Migrations = nil
-	if errors.Is(disk.CheckFormat(store), disk.ErrFormat) {
-		first := store
-		if first.Format = firstFormat; disk.CheckFormat(first) == nil {
-			store = first
-		}
-	}
-	return disk.Open(store)
 }
 
 // Open loads the chain, or builds genesis in a new store. Call [Chain.Run] next.

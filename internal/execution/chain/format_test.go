@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/larchmont-pay/larchmont/internal/compat"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 )
@@ -19,7 +20,7 @@ func TestAStoreThatIsOpenedForAnExportKeepsItsFormat(t *testing.T) {
 		}
 		store := chain.StoreConfig(written.Dir)
 		store.FS = written.FS
-		if db, err = chain.OpenUnmigrated(store); err == nil {
+		if db, err = compat.OpenUnmigrated(store); err == nil {
 			err = db.Close()
 		}
 		if refusal := disk.CheckFormat(written); !errors.Is(err, want) || refusal != nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/larchmont-pay/larchmont/internal/compat"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -72,7 +73,7 @@ func (b *bench) oldJournal(transfers []ledger.Transfer) []byte {
 	var file bytes.Buffer
 	records := wal.NewWriter(&file)
 	for _, transfer := range transfers {
-		r := oldRecord{ChainID: b.config.ChainID}
+		r := compat.JournalRecord{ChainID: b.config.ChainID}
 		r.Transfers = slices.Grow(r.Transfers, 1)[:1]
 		r.Transfers[0].Transfer = transfer
 		if _, err := records.WriteRecord(wire.MustMarshal(&r)); err != nil {

@@ -9,6 +9,15 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
+// Merge adds the rows of one closed log to another, and then deletes the first.
+func Merge(chainID wire.Hash, from, into string) error {
+	p, err := Open(Config{ChainID: chainID, FS: vfs.Default, Dir: into, RestoredDir: from}, nil) // It only loads and saves, so it needs no ledger.
+	if err != nil {
+		return err
+	}
+	return p.Close()
+}
+
 // mergeRestored adds the rows of a backup's log to this one, and only then deletes it. What has since become final goes at its first review.
 func (p *Pool) mergeRestored() error {
 	config := p.config

@@ -1,7 +1,6 @@
 package mempool
 
 import (
-	"errors"
 	"slices"
 	"strings"
 	"syscall"
@@ -10,7 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk/disktest"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -153,14 +151,4 @@ func TestALogThatAnEarlierReleaseSetAsideIsSalvaged(t *testing.T) {
 	b.open(config, fs)
 	b.wantFound(kept)
 	wantNothingAside(t, fs)
-}
-
-func TestAHalfSalvagedLogIsNotCopiedForTheFirstRelease(t *testing.T) {
-	_, config, _, _ := damagedBench(t)
-	if err := setAsideIfCorrupt(config); err != nil {
-		t.Fatal(err)
-	}
-	if err := CopyToOldDir(config); !errors.Is(err, disk.ErrUnsalvaged) {
-		t.Errorf("a copy that lacks the waiting transfers gave %v", err)
-	}
 }

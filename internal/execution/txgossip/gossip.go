@@ -77,7 +77,6 @@ type Gossip struct {
 	config    Config
 	stream    *p2p.Stream
 	asks      *p2p.Stream
-	bundles   *p2p.Stream
 	offers    *p2p.Stream
 	wants     *p2p.Stream
 	count     counters
@@ -120,7 +119,8 @@ func New(config Config) *Gossip {
 		PerSecond: messagesPerSecond, Burst: 400, Handle: r.receive,
 	})
 	r.asks = config.Host.Stream(p2p.StreamConfig{Name: "gather/2", MessageBytesMax: askBytes, PerSecond: 2, Burst: 8, Handle: r.receiveAsk})
-	r.bundles = config.Host.Stream(p2p.StreamConfig{Name: bundlesStream, PerSecond: 1, Burst: 1, Handle: func(p2p.PeerID, []byte) error { return nil }})
+	// This one carries nothing. A node of the second release pushes bundles only to a host that lists it.
+	config.Host.Stream(p2p.StreamConfig{Name: "bundles/1", PerSecond: 1, Burst: 1, Handle: func(p2p.PeerID, []byte) error { return nil }})
 	r.offers, r.wants = r.idStream(offerStream, r.receiveOffer), r.idStream(wantStream, r.receiveWant)
 	config.Host.WatchPeers(r.onPeer)
 	return r
@@ -247,7 +247,6 @@ func (r *Gossip) beat() {
 	out, _ := r.router.Beat(r.nowMs())
 	r.mu.Unlock()
 	for _, e := range out {
-		r.spareOldPeer(e)
 		r.count.sent(e.Message)
 		r.stream.Send(p2p.PeerID(e.To), e.Message.Encode())
 	}

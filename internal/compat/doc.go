@@ -1,0 +1,18 @@
+// Package compat reads what earlier releases stored in formats that this one no longer writes.
+//
+// What a release stored opens whole in every later one, so a reader is never deleted. Nothing here writes an old format:
+// there is no way back to the first release. Both layers may import this package, so it knows neither.
+//
+//	journal.go   the first release's waiting transfers
+//	stores.go    its engine's store, "engine/10"
+//
+// A format that has only gained a field is read by the code that writes it, which takes the field's absence into account:
+//
+//	internal/backup              backups with no mempool, checkpoint or stakes
+//	internal/execution/archive   blocks with no filter or tally
+//	internal/merchant/webhook    cursors with no checksum, and queues with no id
+//	internal/operator            exported keys with no sum of their signing records
+//	internal/platform/disk       stores that were opened with Pebble's defaults
+//	internal/platform/keystore   keys sealed with a password's byte order mark
+//	protocol/network             a beacon genesis that names no version; its rules are in protocol/ledger/version.go
+package compat
