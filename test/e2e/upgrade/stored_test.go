@@ -64,8 +64,8 @@ func (r *rollout) leave() *leftovers {
 
 // requireWhole opens them with this source, and restores the backup on a node.
 func (l *leftovers) requireWhole(node int) {
-	l.deliverWebhooks(l.till, l.awaitFinalBlockOf(l.upgraded).Height)
-	l.requireBackupHolds("backup.tar", l.finalHeight)
+	l.aside("webhooks", func(r *rollout) { r.deliverWebhooks(l.till, r.awaitFinalBlockOf(r.upgraded).Height) })
+	l.aside("backup", func(r *rollout) { r.requireBackupHolds("backup.tar", l.finalHeight) })
 	l.restore("backup.tar", node)
 }
 
@@ -118,21 +118,23 @@ func (r *rollout) requireSigningRecord(node int) {
 func (r *rollout) moveValidator(from, to int) {
 	key := r.Plan.ValidatorKey(r.Plan.Nodes[from].Validators[len(r.moved)]).PublicKey()
 	r.moved = append(r.moved, key)
-	s := r.shell
-	s.dir = r.TempDir()
-	s.write("password", []byte("correct horse\n"))
-	s.run(r.from, "validator export --home %s --validator %s --out old.json --password-file password", r.Home(from), key)
-	s.run(r.to, "validator import old.json --home %s --password-file password", r.Home(to))
-	s.run(r.current, "node init --home spare --network %s", r.path("network.json"))
-	s.run(r.current, "validator import old.json --home spare --password-file password")
-	s.run(r.current, "validator export --home spare --out new.json --password-file password")
-
-	before, after := s.exportedRecord("old.json"), s.exportedRecord("new.json")
-	for field, value := range before {
-		if !reflect.DeepEqual(after[field], value) {
-			r.Errorf("the signing record's %s was %v, and is %v", field, value, after[field])
+	r.write("password", []byte("correct horse\n"))
+	name := fmt.Sprint("key", len(r.moved))
+	r.run(r.from, "validator export --home %s --validator %s --out %s.old --password-file password", r.Home(from), key, name)
+	r.aside("import", func(r *rollout) {
+		r.run(r.to, "validator import %s.old --home %s --password-file password", name, r.Home(to))
+	})
+	r.aside("record", func(r *rollout) {
+		r.run(r.current, "node init --home %s --network network.json", name)
+		r.run(r.current, "validator import %s.old --home %[1]s --password-file password", name)
+		r.run(r.current, "validator export --home %s --out %[1]s.new --password-file password", name)
+		after := r.exportedRecord(name + ".new")
+		for field, value := range r.exportedRecord(name + ".old") {
+			if !reflect.DeepEqual(after[field], value) {
+				r.Errorf("the signing record's %s was %v, and is %v", field, value, after[field])
+			}
 		}
-	}
+	})
 }
 
 func (s shell) exportedRecord(name string) map[string]any {

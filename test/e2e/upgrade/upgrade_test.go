@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -95,19 +96,22 @@ type rollout struct {
 	moved []bls.PublicKey
 	// halves is when each program last had half of the stake, after the handoff.
 	halves mix
+	asides *sync.WaitGroup
 }
 
 func (r *rollout) play(live *rehearse.Live) {
-	r.Live = live
+	r.Live, r.asides = live, new(sync.WaitGroup)
+	defer r.asides.Wait()
 	r.awaitBlockOf(r.Plan.Upgraded())
 	r.upgrade(slices.IndexFunc(r.Plan.Nodes, func(n plan.Node) bool { return n.Legacy }), r.second, syscall.SIGTERM)()
 	first := r.replace(r.first, r.second)
 	r.awaitVersion(ledger.Version3)
+	r.asides.Wait()
 	second := r.replace(r.second, r.current)
 
 	// The first node keeps the stores that were upgraded in place, which the checker is yet to read.
 	first.requireWhole(r.upgraded[1])
-	second.requireWhole(r.upgraded[2])
+	second.requireWhole(r.upgraded[3])
 	first.wakeSleeper()
 
 	r.awaitVersion(ledger.NewestVersion)
@@ -117,6 +121,17 @@ func (r *rollout) play(live *rehearse.Live) {
 	second.requireReceipts()
 	first.saveReceipt("late.json", r.current, r.awaitFinalBlockOf(r.upgraded).Transfers[0].ID, r.upgraded[0])
 	first.verifyReceipt("late.json", r.current, r.upgraded[0])
+}
+
+// aside runs a slow check that stops no node beside what follows.
+func (r *rollout) aside(name string, check func(r *rollout)) {
+	own := *r
+	r.asides.Go(func() {
+		own.Run(name, func(t *testing.T) {
+			own.T = t
+			check(&own)
+		})
+	})
 }
 
 // replace takes every staked node from one program to the next, and returns what the first of those stored.
@@ -142,7 +157,7 @@ func (r *rollout) replace(from, to string) *leftovers {
 	}
 	restart()
 	r.awaitFinalBlockOf([]int{last})
-	r.moveValidator(last, r.upgraded[1])
+	r.moveValidator(last, r.upgraded[2])
 	r.upgradeNext(syscall.SIGTERM)
 	return left
 }
