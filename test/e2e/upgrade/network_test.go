@@ -19,9 +19,9 @@ func (s shell) author(draft *network.File, at home.Home) ([]byte, error) {
 	case draft.Beacon() == nil:
 		s.run(s.first, "network upgrade network.json")
 	case draft.Handoff.Threshold == 0:
-		// The rules change at an era's end, and the release has only suspension with which to make eras short. These last 16 slots.
+		// The rules change at an era's end, and the release has only suspension with which to make eras short. These last 32 slots.
 		s.awaitSuccess(s.first,
-			"network beacon-genesis --home %s --out beacon.json --depth 12 --start-in 4s --slot %dms --epoch-slots 4 --suspension-slots 128 --notice-slots 1",
+			"network beacon-genesis --home %s --out beacon.json --depth 12 --start-in 4s --slot %dms --suspension-slots 256 --notice-slots 1",
 			at, draft.Beacon().SlotMs)
 		s.write("network.json", s.read("beacon.json"))
 	default:
