@@ -9,8 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
-	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/receipt"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
@@ -40,73 +38,6 @@ func TestALookUpHearsOutAnHonestNodeThatIsSlowOrLacksTheFields(t *testing.T) {
 				}
 			}
 		}
-	})
-}
-
-// signAfresh signs an order as a new process would, which knows nothing of what others have signed.
-func signAfresh(ctx context.Context, t *testing.T, c *Client, expires time.Time) ledger.Transfer {
-	defer func() { clear(signedAt.offsetsMs) }()
-	transfer, err := c.Sign(ctx, customer, Order{Payee: shop, Amount: 3, Reference: ledger.Reference{3}, Expires: expires})
-	if err != nil {
-		t.Fatal(err)
-	}
-	return transfer
-}
-
-func TestALaterProcessDoesNotSignATransferThatWasSentBefore(t *testing.T) {
-	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
-		expires := time.Now().Add(time.Minute)
-		sent := signAfresh(ctx, t, v.connect(t, nil, refusing(rest.CodeUnknownTransfer)), expires)
-		time.Sleep(scatterMs * time.Millisecond)
-		holder := saying(rest.TransferStatus{Status: rest.Pending, Transfer: &sent})
-		if next := signAfresh(ctx, t, v.connect(t, nil, refusing(rest.CodeUnknownTransfer), holder), expires); next.Signature == sent.Signature {
-			t.Error("two payments are one transfer")
-		}
-	})
-}
-
-func TestANodeThatFreezesAsAnOrderIsSignedIsNotAskedFirstToPayIt(t *testing.T) {
-	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
-		frozen := fake{answer: func(r *http.Request) any {
-			<-r.Context().Done()
-			return rest.NewProblem(rest.CodeSyncing, "")
-		}}
-		c := v.connect(t, nil, frozen, refusing(rest.CodeUnknownTransfer))
-		signAfresh(ctx, t, c, time.Now().Add(time.Minute))
-		if found, err := c.candidates(ctx); err != nil || found[0].index != 1 {
-			t.Errorf("the frozen node would have its time twice: %v", err)
-		}
-	})
-}
-
-func TestKnownIssueProcessesThatSignBeforeEitherSendsMayShareAnID(t *testing.T) {
-	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
-		c, expires := v.connect(t, nil, refusing(rest.CodeUnknownTransfer)), time.Now().Add(time.Minute)
-		unsent := signAfresh(ctx, t, c, expires)
-		time.Sleep(scatterMs * time.Millisecond)
-		var symptom error
-		if signAfresh(ctx, t, c, expires).Signature == unsent.Signature {
-			symptom = errors.New("two payments are one transfer")
-		}
-		knownissue.Shows(t, symptom)
-	})
-}
-
-// A transfer expires up to a second before its request, so that equal orders get different ids, and must then wait for a block.
-func TestKnownIssueARequestThatIsPaidInItsLastMomentsExpiresUnpaid(t *testing.T) {
-	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
-		c := v.connect(t, nil, refusing(rest.CodeUnknownTransfer))
-		time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(1900 * time.Millisecond)))
-		expires := time.Now().Add(800 * time.Millisecond)
-		transfer := signAfresh(ctx, t, c, expires)
-		if !time.Now().Before(expires) {
-			t.Fatal("the request expired while it was being signed")
-		}
-		var symptom error
-		if int64(transfer.ExpiresAtMs) < time.Now().UnixMilli() {
-			symptom = errors.New("the request is open, and its payment has expired as it is signed")
-		}
-		knownissue.Shows(t, symptom)
 	})
 }
 

@@ -68,7 +68,7 @@ type payroll struct {
 	mu     sync.Mutex // Guards all below.
 	signer Signer
 	save   Save
-	// rows has the ids of those that bring a reference. Another run may have signed an equal row at the same time.
+	// rows has the ids of those that bring a reference. What was saved for two of them may lack a salt, and be one transfer.
 	rows map[wire.Hash]int
 }
 
@@ -85,10 +85,8 @@ func (p *payroll) begin(ctx context.Context, rows []row) error {
 }
 
 func (p *payroll) signRow(ctx context.Context, r row) (signed ledger.Transfer, err error) {
-	for taken := true; taken; _, taken = p.rows[signed.ID(p.ChainID())] {
-		if signed, err = p.signAny(ctx, p.signer, r.Order); err != nil || ctx.Err() != nil {
-			return signed, fmt.Errorf("sign row %d: %w", r.index, errors.Join(err, ctx.Err()))
-		}
+	if signed, err = p.Sign(ctx, p.signer, r.Order); err != nil || ctx.Err() != nil {
+		return signed, fmt.Errorf("sign row %d: %w", r.index, errors.Join(err, ctx.Err()))
 	}
 	if err := checkCosigned(&signed); err != nil {
 		return signed, fmt.Errorf("row %d needs Sign and Cosign: %w", r.index, err)
@@ -100,13 +98,11 @@ func (p *payroll) signRow(ctx context.Context, r row) (signed ledger.Transfer, e
 func (p *payroll) prepare(ctx context.Context, rows []row, attempt int) (batch []*payment, err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	orders := make([]Order, len(rows))
+	signed := make([]ledger.Transfer, len(rows))
 	for i, r := range rows {
-		orders[i] = r.Order
-	}
-	signed, err := p.signNew(ctx, orders, func(i int) (ledger.Transfer, error) { return p.signRow(ctx, rows[i]) })
-	if err != nil {
-		return nil, err
+		if signed[i], err = p.signRow(ctx, r); err != nil {
+			return nil, err
+		}
 	}
 	saved, err := p.save(fmt.Sprintf("%d-%d", rows[0].index/batchTransfers, attempt), signed)
 	if err != nil {

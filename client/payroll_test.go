@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"net/http"
 	"slices"
 	"strings"
 	"sync"
@@ -81,7 +80,6 @@ func TestAPayrollThatIsCutShortAndRunAgainPaysEachRowOnce(t *testing.T) {
 				t.Errorf("%s: the first run paid %d: %v", name, len(b.ids), err)
 			}
 			time.Sleep(c.away)
-			signedAt = stamps{} // It is a new process, and may begin in the same millisecond.
 			var runs sync.WaitGroup
 			for range 2 {
 				runs.Go(func() {
@@ -193,53 +191,6 @@ func TestAPayrollPaysEachRowAsItWasReadThoughItsReaderReusesItsSteps(t *testing.
 			if !(Order{Steps: []ledger.Step{refundOf(row)}}).Describes(&saved[row]) {
 				t.Errorf("row %d was signed as %+v", row, saved[row].Steps())
 			}
-		}
-	})
-}
-
-// A node that gives only its status is named too, and a far one that is busy at first has the earlier payroll.
-func TestALaterPayrollSignsNoTransferThatWasSentBeforeAndIsNotHeldUp(t *testing.T) {
-	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
-		orders, start := make([]Order, 100), time.Now()
-		for i := range orders {
-			orders[i] = Order{Payee: shop, Amount: 1, Reference: ledger.Reference{5, byte(i)}, Start: start}
-		}
-		sign := func(c *Client) (signed []ledger.Transfer) {
-			defer func() { clear(signedAt.offsetsMs) }() // The next is another process.
-			errSeen := errors.New("seen")
-			save := func(_ string, batch []ledger.Transfer) ([]ledger.Transfer, error) {
-				signed = batch
-				return nil, errSeen
-			}
-			if err := c.PayAll(ctx, payer, slices.Values(orders), save, nil); !errors.Is(err, errSeen) {
-				t.Fatal(err)
-			}
-			return signed
-		}
-		sent := map[string]*ledger.Transfer{}
-		pathOf := func(transfer ledger.Transfer) string {
-			return "/v1/transfers/" + transfer.ID(v.Network.ChainID()).String()
-		}
-		for _, transfer := range sign(v.connect(t, nil, refusing(rest.CodeUnknownTransfer))) {
-			sent[pathOf(transfer)] = &transfer
-		}
-		time.Sleep(scatterMs * time.Millisecond)
-		began := time.Now()
-		holder := fake{retryAfter: "1", answer: func(r *http.Request) any {
-			if time.Since(began) < time.Second/2 {
-				return rest.NewProblem(rest.CodeBusy, "")
-			}
-			time.Sleep(200 * time.Millisecond)
-			return rest.TransferStatus{Status: rest.Pending, Transfer: sent[r.URL.Path]}
-		}}
-		stuck := fake{answer: func(r *http.Request) any { <-r.Context().Done(); return nil }}
-		for i, transfer := range sign(v.connect(t, nil, stuck, holder)) {
-			if sent[pathOf(transfer)] != nil {
-				t.Fatalf("row %d is the earlier payroll's transfer", i)
-			}
-		}
-		if took := time.Since(began); took > 6*time.Second {
-			t.Errorf("signing took %v", took)
 		}
 	})
 }

@@ -54,7 +54,8 @@ type Order struct {
 	// Steps make it a bundle, whose fee the signer pays. Whoever else they need must then [Cosign] it. The fee's
 	// default and its limit are for each unit of the bundle's weight.
 	Steps []ledger.Step
-	Memo  []byte
+	// Memo holds 160 bytes, or [ledger.SaltedMemoBytesMax] beside a Reference.
+	Memo []byte
 	// Fee defaults to the lowest that any node suggests, so that no single node can raise it.
 	Fee ledger.Amount
 	// Urgent takes the highest suggestion instead, so that no single node can hold the fee down while blocks are full. It is
@@ -83,47 +84,9 @@ type Order struct {
 // Sign makes an order into a transfer. It sends nothing, and refuses if this client could not prove
 // the outcome or no node answers. Each call makes another payment, even of an equal order.
 //
-// Only the expiry tells apart equal orders that have one reference. So separate processes can still make the same transfer, if
-// each signs before the other has sent. Give such payments their own references or memos. If such an order ends at a fixed time,
-// the nodes are asked whether its transfer was sent before. Sign fails if none will say by ctx's deadline, or for a minute if it has none.
+// An order that brings its reference gets a salt in its memo ([ledger.Unsalted]), so no other process can sign the same transfer.
+// Deposits, exits, refunds and bundles that several parties sign get none, so give each of those its own reference, or none.
 func (c *Client) Sign(ctx context.Context, signer Signer, order Order) (ledger.Transfer, error) {
-	signed, err := c.signNew(ctx, []Order{order}, func(int) (ledger.Transfer, error) { return c.signAny(ctx, signer, order) })
-	if err != nil {
-		return ledger.Transfer{}, err
-	}
-	return signed[0], nil
-}
-
-// signNew has each order signed, and signed again for as long as an earlier process is found to have sent that very transfer.
-func (c *Client) signNew(ctx context.Context, orders []Order, sign func(int) (ledger.Transfer, error)) (_ []ledger.Transfer, err error) {
-	signed, isNew := make([]ledger.Transfer, len(orders)), make([]bool, len(orders))
-	for {
-		var doubted []int
-		var ids []wire.Hash
-		for i, order := range orders {
-			if isNew[i] {
-				continue
-			} else if signed[i], err = sign(i); err != nil {
-				return nil, err
-			} else if isNew[i] = !order.hasFewIDs(); !isNew[i] {
-				doubted, ids = append(doubted, i), append(ids, signed[i].ID(c.ChainID()))
-			}
-		}
-		if len(doubted) == 0 {
-			return signed, nil
-		}
-		sent, err := c.wereSent(ctx, ids)
-		if err != nil {
-			return nil, err
-		}
-		for k, i := range doubted {
-			isNew[i] = !sent[k].Load()
-		}
-	}
-}
-
-// signAny is [Client.Sign], but may give a transfer that an earlier process has sent.
-func (c *Client) signAny(ctx context.Context, signer Signer, order Order) (ledger.Transfer, error) {
 	if err := c.renew(ctx); err != nil {
 		return ledger.Transfer{}, err
 	}
@@ -172,15 +135,37 @@ func (o Order) sign(
 	if transfer.Fee, err = o.fee(least, suggested, transfer.Weight()); err != nil {
 		return ledger.Transfer{}, err
 	}
-	if transfer.Reference == (ledger.Reference{}) {
+	nowMs, offsetMs := time.Now().UnixMilli(), int64(0)
+	switch {
+	case transfer.Reference == ledger.Reference{}:
 		_, _ = rand.Read(transfer.Reference[:]) // It cannot fail.
+	case !takesSalt(&transfer):
+		nowMs = nextStampMs()
+		offsetMs = nowMs % scatterMs
+	case len(o.Memo) > ledger.SaltedMemoBytesMax:
+		return ledger.Transfer{}, errLongMemo(o.Memo)
+	default:
+		transfer.Memo = ledger.Salted(o.Memo)
 	}
-	expiryMs, err := o.expiryMs(transfer.ID(chainID), lead)
+	expiryMs, err := o.expiryMs(nowMs+lead.Milliseconds(), offsetMs)
 	if err != nil {
 		return ledger.Transfer{}, err
 	}
 	transfer.ExpiresAtMs = uint64(expiryMs)
 	return Cosign(ctx, chainID, signer, transfer)
+}
+
+// takesSalt leaves out the memos that the chain reads, refunds, which the ledger pays once for a reference, and what other
+// parties have to consent to.
+func takesSalt(t *ledger.Transfer) bool {
+	_, isExit := t.Exit()
+	isRefund := slices.ContainsFunc(t.Steps(), func(s ledger.Step) bool { return s.Kind == ledger.StepRefund })
+	return t.Payee != ledger.StakingAccount && !isExit && !isRefund && len(t.Signers()) == 1
+}
+
+func errLongMemo(memo []byte) error {
+	return fmt.Errorf("the memo has %d bytes, and beside a reference at most %d fit; shorten it, or settle the transfer that was saved for it",
+		len(memo), ledger.SaltedMemoBytesMax)
 }
 
 // unsigned has no fee or expiry yet.
@@ -224,9 +209,10 @@ func Cosign(ctx context.Context, chainID wire.Hash, signer Signer, transfer ledg
 	return transfer, err
 }
 
-// Describes reports whether a transfer pays this order, at whatever fee and time it was signed.
+// Describes reports whether a transfer pays this order, with whatever fee, time and salt it was signed.
 func (o Order) Describes(t *ledger.Transfer) bool {
-	return t.Payee == o.Payee && t.Amount == o.Amount && bytes.Equal(t.Memo, o.Memo) && t.Reference == cmp.Or(o.Reference, t.Reference) &&
+	sameMemo := bytes.Equal(t.Memo, o.Memo) || bytes.Equal(ledger.Unsalted(t.Memo), o.Memo)
+	return t.Payee == o.Payee && t.Amount == o.Amount && sameMemo && t.Reference == cmp.Or(o.Reference, t.Reference) &&
 		slices.EqualFunc(t.Steps(), o.Steps, func(a, b ledger.Step) bool { return reflect.DeepEqual(a, b) })
 }
 

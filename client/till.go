@@ -30,6 +30,8 @@ var errPruned = fmt.Errorf("%w: the request is older than the nodes' history, so
 func (c *Client) NewRequest(ctx context.Context, order Order) (string, error) {
 	if order.Lifetime < 0 {
 		return "", fmt.Errorf("a request cannot live for %s", order.Lifetime)
+	} else if len(order.Memo) > ledger.SaltedMemoBytesMax {
+		return "", errLongMemo(order.Memo)
 	} else if err := c.knowChain(ctx); err != nil {
 		return "", err
 	} else if c.lacksValidators() {
@@ -71,9 +73,13 @@ type Payment struct {
 	// Amount is what it paid to the payee, which is at least what was asked.
 	Amount  ledger.Amount `json:"amount"`
 	Receipt rest.Receipt  `json:"receipt"`
+	// Others are the later payments of the same request that [Client.AwaitPayment] saw. Refund them.
+	Others []Payment `json:"others,omitempty"`
+
+	index uint64 // Its place in its block, if that is proved.
 }
 
-// AwaitPayment returns the payment of a request, whether it is made during the call or was made before. That is one applied
+// AwaitPayment returns the first payment of a request, whether it is made during the call or was made before. That is one applied
 // transfer with the request's reference, which pays the payee the amount or more. It polls every node for that reference
 // and proves what they list, so one honest node is enough. A transfer from over a minute before [Order.Issued] does not count.
 //
@@ -120,6 +126,12 @@ func (c *Client) AwaitPayment(ctx context.Context, request string) (*Payment, er
 	})
 	watchers.Wait()
 	verdict.Do(func() { err = fmt.Errorf("%w: %w", ErrUnknown, errors.Join(whys...)) })
+	if paid != nil {
+		all, _ := s.payments(ctx, *paid) // No node's failure undoes a payment that is proved.
+		if paid = &all[0]; len(all) > 1 {
+			paid.Others = all[1:]
+		}
+	}
 	return paid, err
 }
 
@@ -212,13 +224,13 @@ func (s sale) prove(ctx context.Context, node Node, entry *rest.FeedEntry) (*Pay
 	if err != nil {
 		return nil, err
 	} else if s.trusting {
-		return &Payment{s.received(entry), given}, nil
+		return &Payment{Amount: s.received(entry), Receipt: given}, nil
 	}
 	proved, err := s.verifier.ProveEntry(ctx, node, entry, &given)
 	if err != nil {
 		return nil, err
 	}
-	return &Payment{s.received(entry), proved.Receipt}, nil
+	return &Payment{Amount: s.received(entry), Receipt: proved.Receipt, index: uint64(proved.Index)}, nil
 }
 
 // outlive waits for the request's expiry, and then tries until it has a verdict that rests on no node's word.

@@ -61,7 +61,7 @@ func TestATransferKeepsToItsStartAndItsRequestsExpiryAndIsStillItsOwn(t *testing
 			}
 			ids[capped.ID(wire.Hash{})], ids[ahead.ID(wire.Hash{})] = true, true
 		}
-		if clear(signedAt.offsetsMs); len(ids) != 3000 { // The next run's fake clock begins at the same time.
+		if len(ids) != 3000 {
 			t.Errorf("3000 orders got %d ids", len(ids))
 		}
 	})

@@ -30,7 +30,7 @@ func requestNewCommand() *cobra.Command {
 	connect, flags := provingFlags(cmd), cmd.Flags()
 	flags.Var(textFlag{&order.Payee, "address"}, "to", "the payee")
 	amount := flags.String("amount", "", `a whole amount, one with the network's unit, as in "12.50 LAR", or any, for the payer to choose`)
-	memo := flags.String("memo", "", "up to 160 bytes of text for the transfer, which everyone can read")
+	memo := flags.String("memo", "", "up to 146 bytes of text for the transfer, which everyone can read")
 	flags.StringVar(&order.Label, "label", "", "your name, for the payer's wallet to show")
 	flags.Func("reference", "a UUID, or 16 bytes in `hex` (default: random)", order.SetReference)
 	flags.DurationVar(&order.Lifetime, "lifetime", 0, "how long until the request expires (default: it never does)")
@@ -76,7 +76,7 @@ func requestWaitCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "wait REQUEST", Short: "Wait until a request is paid, and print the receipt", Args: cobra.ExactArgs(1),
 		Long: "Wait until one transfer with the request's reference has paid its amount or more, and print the receipt, as JSON.\n" +
-			"It also finds a payment that was made before it began.\n\n" +
+			"It also finds a payment that was made before it began. Of several it gives the first, and names the others on stderr.\n\n" +
 			"Exit code 0 means paid, 2 that the request is proved to have expired unpaid, and 3 that --timeout came first,\n" +
 			"or that it has expired and no node's history goes back to it.",
 	}
@@ -100,6 +100,9 @@ func requestWaitCommand() *cobra.Command {
 			return exitError{exitNotKnown, err}
 		case err != nil:
 			return err
+		}
+		for _, other := range paid.Others {
+			cmd.PrintErrf("the request was paid again, by transfer %s; refund that\n", other.Receipt.ID)
 		}
 		return json.NewEncoder(cmd.OutOrStdout()).Encode(paid.Receipt)
 	}

@@ -175,6 +175,9 @@ func (v *Verifier) ProveEntry(ctx context.Context, node Source, e *rest.FeedEntr
 	}
 	want := rest.TransferEntry(proved.ID, proved.Transfer, e.Outcome)
 	want.Cursor, want.Block = e.Cursor, proved.Block
+	if ordered := ledger.Unsalted(want.Memo); bytes.Equal(e.Memo, ordered) { // A webhook's has no salt.
+		want.Memo = ordered
+	}
 	if rest.OutcomeOf(e.Outcome) != proved.Outcome || !writtenAlike(e, &want) {
 		return nil, invalid(errors.New("the feed's entry differs from the transfer that it proves"))
 	}

@@ -63,6 +63,10 @@ func (c comparison) of(t terms) terms {
 	if !c.memo {
 		t.memo = ""
 	}
+	// A row's own memo may end as a salt does, so both sides lose every one.
+	for memo := ""; memo != t.memo; {
+		memo, t.memo = t.memo, string(ledger.Unsalted([]byte(t.memo)))
+	}
 	t.memo = paddedNumber.ReplaceAllString(t.memo, "$1") // A spreadsheet saves 007 as 7.
 	return t
 }
@@ -96,8 +100,8 @@ func (p *run) strayError(strays []*signed) error {
 		if i := slices.IndexFunc(p.Rows, func(r Row) bool { return r.Payee == s.Payee && r.signed == nil }); i >= 0 {
 			state += fmt.Sprintf(", and line %d differs from that", p.Rows[i].Line)
 		}
-		if len(s.Memo) > 0 {
-			state += fmt.Sprintf("; its memo was %q", []byte(s.Memo))
+		if memo := ledger.Unsalted(s.Memo); len(memo) > 0 {
+			state += fmt.Sprintf("; its memo was %q", memo)
 		}
 		lines = append(lines, fmt.Sprintf("  %s to %s %s", p.Currency.Format(s.Amount), s.Payee, state))
 	}

@@ -347,6 +347,7 @@ func (f *follower) save(cursor string, asked *moment) error {
 func eventOf(entry client.Entry) rest.WebhookEvent {
 	at := time.UnixMilli(int64(entry.Block.TimeMs)).UTC()
 	event := rest.WebhookEvent{Timestamp: at, Account: entry.Account, Data: entry.FeedEntry}
+	event.Data.Memo = ledger.Unsalted(entry.Memo)
 	switch {
 	case entry.Kind == rest.EntryFees:
 		event.Type = "fees.earned"

@@ -1,0 +1,59 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
+)
+
+// receipted is [listed], with each entry's receipt. It lists only the last few, as a node that hides the others would.
+func receipted(hidden int, entries ...rest.FeedEntry) fake {
+	return fake{answer: func(r *http.Request) any {
+		for i, entry := range entries {
+			if strings.HasSuffix(r.URL.Path, entry.ID.String()+"/receipt") {
+				return rest.Receipt{ID: *entry.ID, Block: rest.BlockRef{Height: uint64(i + 1)}}
+			}
+		}
+		return listed(entries[hidden:]...).answer(r)
+	}}
+}
+
+func TestARequestThatIsPaidAgainGivesItsFirstPaymentAndNamesTheOthers(t *testing.T) {
+	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+		now := time.Now()
+		entries := []rest.FeedEntry{paidAt(now.Add(-time.Hour), 503), paidAt(now, 500), paidAt(now, 499), paidAt(now, 501), paidAt(now, 502)}
+		request := Order{Payee: shop, Amount: 500, Reference: invoice, Issued: now}.Request(v.Network.ChainID())
+		c := v.connect(t, trusting, receipted(4, entries...), fake{}, late(50*time.Millisecond, receipted(0, entries...)))
+		paid, err := c.AwaitPayment(ctx, request)
+		if err != nil || paid.Receipt.ID != *entries[1].ID || time.Since(now) > time.Second {
+			t.Fatalf("after %s: %+v, %v", time.Since(now), paid, err)
+		}
+		all, err := c.PaymentsOf(ctx, request)
+		var amounts []ledger.Amount
+		for _, p := range slices.Concat(paid.Others, all) {
+			amounts = append(amounts, p.Amount)
+		}
+		if err != nil || !slices.Equal(amounts, []ledger.Amount{501, 502, 500, 501, 502}) {
+			t.Errorf("the others, and then all: %v, %v", amounts, err)
+		}
+	})
+}
+
+func TestARequestIsCalledPaidOnlyOnProof(t *testing.T) {
+	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+		request := Order{Payee: shop, Amount: 500, Reference: invoice}.Request(v.Network.ChainID())
+		liar := receipted(0, paidAt(time.Now(), 500))
+		if all, err := v.connect(t, nil, liar, listed()).PaymentsOf(ctx, request); err != nil || len(all) > 0 {
+			t.Errorf("beside a liar: %+v, %v", all, err)
+		}
+		if _, err := v.connect(t, nil, refusing(rest.CodeSyncing)).PaymentsOf(ctx, request); !hasCode(err, rest.CodeSyncing) {
+			t.Errorf("with no node that can tell: %v", err)
+		}
+	})
+}

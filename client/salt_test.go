@@ -1,0 +1,96 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// No node answers for an id, and no time passes, so only the salt can tell these apart.
+func TestEqualOrdersAndEqualPayrollRowsNeverShareAnID(t *testing.T) {
+	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+		now, errSeen := time.Now(), errors.New("seen")
+		for _, order := range []Order{{}, {Start: now}, {Expires: now.Add(time.Minute)}, {Expires: now.Add(-time.Minute)}} {
+			order.Payee, order.Amount, order.Reference, order.Memo = shop, 3, ledger.Reference{3}, []byte("tea")
+			ids, expiries := map[wire.Hash]bool{}, map[uint64]bool{}
+			save := func(_ string, signed []ledger.Transfer) ([]ledger.Transfer, error) {
+				for _, transfer := range signed {
+					if ids[transfer.ID(wire.Hash{})], expiries[transfer.ExpiresAtMs] = true, true; !order.Describes(&transfer) {
+						t.Errorf("%+v is not what was ordered", transfer)
+					}
+				}
+				return nil, errSeen
+			}
+			for range 60 {
+				c := v.connect(t, nil, refusing(rest.CodeSyncing))
+				if err := c.PayAll(ctx, payer, slices.Values([]Order{order, order}), save, nil); !errors.Is(err, errSeen) {
+					t.Fatal(err)
+				}
+			}
+			if fixed := !order.Start.IsZero() || !order.Expires.IsZero(); len(ids) != 120 || fixed && len(expiries) != 1 {
+				t.Errorf("120 orders got %d ids and %d expiries", len(ids), len(expiries))
+			}
+		}
+	})
+}
+
+func TestARequestThatIsPaidInItsLastMomentsLivesToItsEnd(t *testing.T) {
+	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+		c := v.connect(t, nil, refusing(rest.CodeUnknownTransfer))
+		time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(1900 * time.Millisecond)))
+		expires := time.Now().Add(800 * time.Millisecond)
+		transfer, err := c.Sign(ctx, customer, Order{Payee: shop, Amount: 3, Reference: ledger.Reference{3}, Expires: expires})
+		if err != nil || int64(transfer.ExpiresAtMs) != expires.UnixMilli() {
+			t.Errorf("it expires at %d, and its request at %d: %v", transfer.ExpiresAtMs, expires.UnixMilli(), err)
+		}
+	})
+}
+
+func TestDepositsExitsRefundsAndSharedBundlesTakeNoSalt(t *testing.T) {
+	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+		me, other := payer.Address(), KeyFromSeed([32]byte{77}).Address()
+		sale, _ := (&ledger.Transfer{Payer: other, Payee: me, Amount: 100}).SaleAt(0)
+		for name, order := range map[string]Order{
+			"deposit": {Payee: ledger.StakingAccount, Amount: ledger.DepositMin, Memo: make([]byte, ledger.DepositMemoBytes)},
+			"exit":    {Payee: me, Amount: 1, Memo: append([]byte(ledger.ExitPrefix), make([]byte, 48)...)},
+			"refund":  {Steps: []ledger.Step{sale.Refund(1, ledger.Reference{1})}},
+			"shared":  {Steps: []ledger.Step{{Kind: ledger.StepPay, From: other, To: me, Amount: 1}}, Start: time.Now()},
+		} {
+			order.Reference = ledger.Reference{1}
+			a, errA := SignOffline(ctx, &v.Network, payer, order)
+			b, errB := SignOffline(ctx, &v.Network, payer, order)
+			if errA != nil || errB != nil || !bytes.Equal(a.Memo, order.Memo) || a.ID(wire.Hash{}) == b.ID(wire.Hash{}) {
+				t.Errorf("%s: %+v and %+v: %v, %v", name, a, b, errA, errB)
+			}
+		}
+	})
+}
+
+func TestAMemoLeavesRoomForItsSaltAndMatchesWithoutOne(t *testing.T) {
+	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+		for _, memo := range []string{"", "tea", "tea ~ABCDEFGHIJKL", strings.Repeat("x", ledger.SaltedMemoBytesMax)} {
+			order := Order{Payee: shop, Amount: 1, Reference: ledger.Reference{1}, Memo: []byte(memo)}
+			signed, err := SignOffline(ctx, &v.Network, payer, order)
+			if saved := order.unsigned(payer); err != nil || string(ledger.Unsalted(signed.Memo)) != memo || !order.Describes(&saved) {
+				t.Errorf("%q was signed as %q: %v", memo, signed.Memo, err)
+			}
+		}
+		for _, memo := range []string{"~", "tea ~for Saturday", "tea ~ABCDE1GHIJKL", "tea~ABCDEFGHIJKL"} {
+			if got := ledger.Unsalted([]byte(memo)); string(got) != memo {
+				t.Errorf("%q is shown as %q", memo, got)
+			}
+		}
+		long := Order{Payee: shop, Amount: 1, Reference: ledger.Reference{1}, Memo: make([]byte, ledger.SaltedMemoBytesMax+1)}
+		if _, err := SignOffline(ctx, &v.Network, payer, long); err == nil || !strings.Contains(err.Error(), "shorten it") {
+			t.Errorf("a memo with no room: %v", err)
+		}
+	})
+}
