@@ -24,11 +24,18 @@ type BlockRef struct {
 	TimeMs uint64    `json:"time_ms"`
 }
 
+// Age says how old an answer about now is. An answer about a block that the caller named has none.
+type Age struct {
+	AgeMs uint64 `json:"age_ms,omitempty" doc:"How old the block is that this was read at, by whichever of the node's clocks says more. Absent if you named the block."`
+	Stale bool   `json:"stale,omitempty" doc:"Finality has stalled, or you accepted an age and the node is out of touch. What it says is final, but may not be the newest."`
+}
+
 // Account answers GET /v1/accounts/{address}.
 type Account struct {
 	Address ledger.Address `json:"address"`
 	Balance ledger.Amount  `json:"balance"`
 	Block   BlockRef       `json:"block"`
+	Age
 }
 
 // HoldStatus answers GET /v1/holds/{id}.
@@ -36,6 +43,7 @@ type HoldStatus struct {
 	Hold  ledger.Hold `json:"hold"`
 	Open  bool        `json:"open" doc:"False if the hold has ended, has not opened yet, or never had these terms."`
 	Block BlockRef    `json:"block"`
+	Age
 }
 
 // BalanceProof answers GET /v1/accounts/{address}/proof and GET /v1/rows/{row}/proof.
@@ -43,6 +51,7 @@ type BalanceProof struct {
 	Block    wire.Bytes `json:"block" doc:"The proof that a block is final, as in a receipt."`
 	Siblings wire.Bytes `json:"siblings" doc:"From that block's state root down: each sibling's hash and count."`
 	Leaf     wire.Bytes `json:"leaf" doc:"The keys and balances where the account or row belongs. There may be none."`
+	Age
 }
 
 // The kinds of block.
@@ -64,6 +73,7 @@ type Block struct {
 	FeeAccount  ledger.Address  `json:"fee_account"`
 	Transfers   []BlockTransfer `json:"transfers" nullable:"false"`
 	Withdrawals []Withdrawal    `json:"withdrawals" nullable:"false" doc:"Every move out of the staking account."`
+	Age
 }
 
 // BlockTransfer is a transfer as a block lists it.

@@ -32,6 +32,7 @@ type Feed struct {
 	HasMore        bool            `json:"has_more" doc:"False once the page reaches the finalized block, or with order=newest the oldest."`
 	Block          BlockRef        `json:"block" doc:"The finalized block that the page was read at."`
 	HistoryMissing *HistoryGap     `json:"history_missing,omitempty" doc:"Present if the cursor lies before this node's history."`
+	Age
 }
 
 // HistoryGap says that a node cannot list what happened below a height. Another node may.

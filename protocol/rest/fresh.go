@@ -5,6 +5,8 @@ import "time"
 const (
 	// FreshWait is how long a fresh read waits for its block, which takes about 3 s when all is well.
 	FreshWait = 10 * time.Second
+	// HeadWait is how long a read waits for the next head, or for the height that it names, before it is told syncing.
+	HeadWait = 3 * time.Second
 	// clocksDifferMs is the most by which honest clocks differ (rule 16, "Clocks").
 	clocksDifferMs = 2000
 	// BackdatedMs is how long before it is begun an honest block may be dated: up to a slot, by a clock

@@ -34,6 +34,7 @@ type Status struct {
 	MinFee     ledger.Amount `json:"min_fee"`
 	SlotMs     *uint64       `json:"slot_ms"`
 	EpochSlots *uint64       `json:"epoch_slots"`
+	Age                      // Of Finalized.
 
 	Version         string        `json:"version" doc:"The program's."`
 	ProtocolVersion uint32        `json:"protocol_version" doc:"Of the rules in force."`

@@ -52,6 +52,7 @@ type TransferStatus struct {
 	Block  *BlockRef `json:"block,omitempty" doc:"Goes with included, finalized, and every reason but expired."`
 
 	WouldDecline bool `json:"would_decline,omitempty" doc:"Goes with included, if that block declined the transfer, so the money has not moved. It is no verdict: the block may be undone."`
+	PastExpiry   bool `json:"past_expiry,omitempty" doc:"Goes with pending, once the expiry is behind the node's clock. It is no verdict: wait for one."`
 
 	Receipt  *Receipt         `json:"receipt,omitempty" doc:"Goes with a recent final status, on request. Otherwise ask for it."`
 	Transfer *ledger.Transfer `json:"transfer,omitempty" doc:"In an answer to GET, if the node holds it."`

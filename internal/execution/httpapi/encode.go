@@ -72,6 +72,9 @@ func (t text) status(before string, s *rest.TransferStatus) text {
 	if s.WouldDecline {
 		t = t.raw(`,"would_decline":true`)
 	}
+	if s.PastExpiry {
+		t = t.raw(`,"past_expiry":true`)
+	}
 	if s.Receipt != nil {
 		t = t.receipt(`,"receipt":`, s.Receipt)
 	}

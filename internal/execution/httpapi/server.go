@@ -147,6 +147,9 @@ func (s *Server) dispatch(at *route, c *call) (err error) {
 		if err := s.awaitFresh(c); err != nil {
 			return err
 		}
+		if err := s.awaitMinHeight(c); err != nil {
+			return err
+		}
 	}
 	if at.serve != nil {
 		return at.serve(c)
