@@ -37,7 +37,7 @@ func TestEachRequestWithNoReferenceIsPaidOnce(t *testing.T) {
 func TestTheTimeoutBoundsTheWaitToLearnWhetherARequestWasPaid(t *testing.T) {
 	node, _ := enterTill(t)
 	syncing := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if !strings.HasPrefix(r.URL.Path, "/v1/transfers/") {
+		if !strings.HasPrefix(r.URL.Path, "/v1/transfers") {
 			node.ServeHTTP(w, r)
 			return
 		}
