@@ -15,8 +15,8 @@ the check that kept large blocks from the first release's gossip; four methods o
 | Option | Result |
 |---|---|
 | Refuse to start | A node that slept through the change, or a new one on an old genesis, could never join |
-| Halt, as the prototype did | A halted engine answers nothing, and tells its operator to act. Every new node on an old genesis would begin so |
-| **Say `behind`, and wait for a checkpoint** | Chosen. Final history is served, and the reason names the release that can vote |
+| Halt, as the prototype did | A halt tells the operator to act, and the engine remembers it. Every new node on an old genesis would begin so |
+| **Say `behind`, and wait for a checkpoint** | Chosen. The reason names the release that can vote. Export and backup work. The API serves no history, since the disk may be old |
 
 The prototype had four more faults, found by reading it.
 
@@ -24,6 +24,8 @@ The prototype had four more faults, found by reading it.
 - It took checkpoints that were themselves under retired rules, one after another. Those are refused, so the chain stays as the last release left it.
 - A node that had stored its peers' head never asked them for a checkpoint.
 - It stopped checking a block's `Presence` certificate. Release 70e3f0b2 bans whoever relays a forged one. To refuse every such block at the door would be as bad, since that release relays a genuine one.
+
+With real processes, catch-up's progress hid the reason from `status`, which also called the node's keys offline. Both are mended.
 
 **One migration still runs at once:** engine/10 becomes engine/11, as it does on 70e3f0b2, which is the only release to go back to. It changes no row.
 To put it off would have kept only the way back to 8cc7da15. `TestAHomeThatIsUpgradedTooSoonIsReadAndGoesBackToTheLastRelease` fails if a later format is applied as early.

@@ -124,6 +124,7 @@ func (n *node) keyFaults(state *registry.State, committee *beacon.Committee, onl
 		faults = append(faults, sitsOut)
 	}
 	settled := time.Since(n.startedAt) > offlineGraceSlots*time.Duration(n.slots.SlotMs)*time.Millisecond
+	settled = settled && !n.driver.View().Retired // It then counts no votes, and says why.
 	slot, waiting := n.slots.SlotAt(n.Clock.NowMs()), n.stillOnProbation(n.onProbation)
 	for _, key := range n.driver.Keys() {
 		record, registered := state.Validator(key)

@@ -66,6 +66,10 @@ func (n *node) whySyncing(why readiness.Reason) readiness.Reason {
 		return readiness.Peers.Because(n.clockOffsetWarning() + "; " + n.trustWarning())
 	case n.driver.TrustExpired():
 		return readiness.Peers.Because(n.trustWarning())
+	case n.driver.View().Retired && obstacle == "":
+		if progress != "" { // It may be fetching only to find that the network has not moved on.
+			why.Text += "; " + progress
+		}
 	case !why.IsZero() && progress != "":
 		return readiness.Behind.Because(progress)
 	case obstacle != "":

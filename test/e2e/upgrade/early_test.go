@@ -27,26 +27,26 @@ func TestAHomeThatIsUpgradedTooSoonIsReadAndGoesBackToTheLastRelease(t *testing.
 
 func (r *rollout) upgradeTooSoon(node int) {
 	block := r.awaitFinalBlockOf([]int{node})
-	r.saveReceipt("before.json", r.first, block.Transfers[0].ID, node)
+	r.saveReceipt("before.json", r.first, block.Transfers[0].ID, node) // So this node has finalized it.
 	r.upgrade(node, r.current, syscall.SIGTERM)()
 	requireAdvice := func() {
 		r.await("the node names the release that can vote", func() error {
 			text, err := r.try(r.current, "status --home %s", r.Home(node))
-			if err == nil || !strings.Contains(text, "run release 70e3f0b2") {
+			if err == nil || !strings.Contains(text, "run release 70e3f0b2") || strings.Contains(text, "OFFLINE") {
 				return fmt.Errorf("it says %q (%w)", text, err)
 			}
 			return nil
 		})
 	}
 	requireAdvice()
-	r.saveReceipt("after.json", r.current, block.Transfers[0].ID, node)
-	r.verifyReceipt("after.json", r.current, r.Plan.Upgraded()[0])
+	r.verifyReceipt("before.json", r.current, r.Plan.Upgraded()[0])
 	r.run(r.current, "node backup backup.tar --home %s", r.Home(node))
 	r.requireBackupHolds("backup.tar", block.Height)
 	requireAdvice() // Its peers have offered their checkpoints by now.
+	r.run(r.current, "node export running.csv --home %s", r.Home(node))
 
 	restart := r.upgrade(node, r.second, syscall.SIGTERM)
-	r.run(r.current, "node export balances.csv --home %s", r.Home(node))
+	r.run(r.current, "node export stopped.csv --home %s", r.Home(node))
 	r.requireSigningRecord(node)
 	restart()
 	r.awaitSuccess(r.second, "status --home %s", r.Home(node))
