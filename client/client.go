@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/protocol/network"
@@ -66,6 +67,7 @@ type Client struct {
 	now      func() time.Time
 	clock    provedClock
 	log      *slog.Logger
+	written  atomic.Uint64 // See [ownWrites].
 	// feeProofsDue is when each node may next be asked to prove a lower fee. Whoever is asking has taken it out.
 	feeProofsDue chan []time.Time
 
@@ -95,7 +97,7 @@ func New(config Config) (_ *Client, err error) {
 		if parsed, err := url.Parse(text); err != nil || parsed.Scheme != "http" && parsed.Scheme != "https" {
 			return nil, fmt.Errorf("%q is not a node's URL, which begins http:// or https:// and has any password escaped", Redact(text))
 		}
-		c.nodes = append(c.nodes, Node{URL: text, HTTP: shared, refusals: new(refusals)})
+		c.nodes = append(c.nodes, Node{URL: text, HTTP: shared, refusals: new(refusals), own: &ownWrites{height: &c.written}})
 	}
 	if c.network != nil {
 		c.chainID = c.network.ChainID()

@@ -20,6 +20,8 @@ var (
 	ErrNotFresh = errors.New("cannot tell what is final now")
 	// ErrNoFinality means that no node proves a finalized block, and one says that the handoff is yet to come.
 	ErrNoFinality = errors.New("nothing is final before the handoff")
+
+	errBehind = fmt.Errorf("%w: it is behind this client's last payment", ErrNotFresh)
 )
 
 // passedMs errs on the long side: the monotonic clock stops while a machine sleeps, and the other can be put back.
@@ -49,10 +51,17 @@ func fresh[Answer any](
 			askedMs = max(askedMs, int64(max(status.TimeMs, newest.TimeMs))-sinceMs)
 			afterMs := max(rest.FreshAfterMs(ourMs, c.maxAge), rest.FreshAfterMs(askedMs, c.maxAge)) // A liar's may overflow.
 			undated := status.TimeMs == 0 && status.Syncing && c.maxAge == 0
-			if !last && status.Finalized != nil && (undated || int64(status.Finalized.TimeMs) <= afterMs) {
+			old := status.Finalized != nil && int64(status.Finalized.TimeMs) <= afterMs
+			behind := status.Finalized != nil && status.Finalized.Height < c.written.Load()
+			if !last && (old || behind || undated && status.Finalized != nil) {
 				continue
+			} else if behind {
+				return none, errBehind
 			}
 			answer, dateMs, err := read(ctx, node)
+			if old && hasCode(err, rest.CodeSyncing) { // A node that is cut off will not show its old block.
+				dateMs, err = status.Finalized.TimeMs, nil
+			}
 			if err == nil && int64(dateMs) > afterMs && !undated {
 				return answer, nil
 			} else if err == nil {
@@ -78,6 +87,11 @@ func fresh[Answer any](
 func (c *Client) end(ctx context.Context, asked time.Time) (ledger.Header, error) {
 	return fresh(ctx, c, asked, func(ctx context.Context, node Node) (last ledger.Header, _ uint64, _ error) {
 		blocks, err := c.headersFrom(ctx, node, "from=finalized")
+		if c.maxAge > 0 && hasCode(err, rest.CodeSyncing) { // A node that is cut off gives its block to one who names it.
+			if status, _ := node.Status(ctx); status.Finalized != nil {
+				blocks, err = c.headersFrom(ctx, node, fmt.Sprintf("from=%d&limit=1", status.Finalized.Height))
+			}
+		}
 		if len(blocks) == 0 {
 			return last, 0, cmp.Or(err, errors.New("it gave no block"))
 		}
@@ -101,7 +115,10 @@ func (c *Client) Account(ctx context.Context, address ledger.Address, at rest.Vi
 	if at == rest.ViewHead {
 		return first(ctx, c, func(ctx context.Context, node Node) (rest.Account, error) {
 			account, err := node.Account(ctx, address, at)
-			account.Address, account.Block.View = address, at // Whatever the node calls it.
+			account.Address, account.Block.View = address, at          // Whatever the node calls it.
+			if err == nil && account.Block.Height < c.written.Load() { // A node of an earlier release does not wait.
+				return rest.Account{}, errBehind
+			}
 			return account, err
 		})
 	} else if at != rest.ViewFinalized && c.trusting { // A height.
@@ -112,10 +129,20 @@ func (c *Client) Account(ctx context.Context, address ledger.Address, at rest.Vi
 	return fresh(ctx, c, time.Now(), func(ctx context.Context, node Node) (account rest.Account, _ uint64, err error) {
 		var proof rest.BalanceProof
 		if c.trusting {
-			account, err = node.Account(ctx, address, at)
-		} else if proof, err = get[rest.BalanceProof](ctx, node, fmt.Sprintf("/v1/accounts/%s/proof", address)); err == nil {
+			account, err = getAged[rest.Account](ctx, c, node, fmt.Sprintf("/v1/accounts/%s?at=%s", address, at))
+		} else if proof, err = getAged[rest.BalanceProof](ctx, c, node, fmt.Sprintf("/v1/accounts/%s/proof", address)); err == nil {
 			account, err = c.verifier.VerifyBalance(ctx, node, address, &proof)
+			account.Age = proof.Age
 		}
 		return account, account.Block.TimeMs, err
 	})
+}
+
+// getAged reads at the finalized block. A node that is cut off refuses that, unless it is told that an age is accepted.
+func getAged[Answer any](ctx context.Context, c *Client, node Node, path string) (Answer, error) {
+	answer, err := getCurrent[Answer](ctx, node, path, 0)
+	if c.maxAge > 0 && hasCode(err, rest.CodeSyncing) {
+		return getCurrent[Answer](ctx, node, withParameter(path, "max_age", fmt.Sprint((c.maxAge.Milliseconds()+999)/1000, "s")), 0)
+	}
+	return answer, err
 }

@@ -50,6 +50,7 @@ type Node struct {
 	timeout  time.Duration // If set, it replaces answerTimeout.
 	itemsMax int           // If set, it replaces answerItemsMax.
 	refusals *refusals     // Nil unless the node is a [Client]'s.
+	own      *ownWrites    // So is this.
 }
 
 // String is the node's URL without its user and password. Errors and logs name a node only so.
@@ -91,7 +92,7 @@ func (n Node) Tree(ctx context.Context) (rest.Tree, error) { return get[rest.Tre
 
 // Account reads a balance.
 func (n Node) Account(ctx context.Context, address ledger.Address, at rest.View) (rest.Account, error) {
-	return get[rest.Account](ctx, n, fmt.Sprintf("/v1/accounts/%s?at=%s", address, at))
+	return getCurrent[rest.Account](ctx, n, fmt.Sprintf("/v1/accounts/%s?at=%s", address, at), 0)
 }
 
 // AccountAt reads a balance as it was after the finalized block at that height.
@@ -107,7 +108,7 @@ func (n Node) Block(ctx context.Context, name any) (rest.Block, error) {
 
 // Transfer reads a transfer's status, and waits up to wait for it to be final.
 func (n Node) Transfer(ctx context.Context, id wire.Hash, wait time.Duration) (rest.TransferStatus, error) {
-	return call[rest.TransferStatus](ctx, n, http.MethodGet, "/v1/transfers/"+id.String(), wait, nil)
+	return getCurrent[rest.TransferStatus](ctx, n, "/v1/transfers/"+id.String(), wait)
 }
 
 // Submit sends a transfer, and waits up to wait for it to be final. The status is the node's word.
@@ -138,8 +139,11 @@ func (n Node) Feed(ctx context.Context, address ledger.Address, cursor string) (
 
 // page asks for an eighth as many entries each time that the answer is cut short. It returns the limit that it came to.
 func (n Node) page(ctx context.Context, q Query) (_ rest.Feed, limit int, _ error) {
+	if q.Cursor != CursorNow {
+		n.own = nil // A node that is behind can still give the past.
+	}
 	for ; ; q.Limit = max(1, q.Limit/8) {
-		feed, err := get[rest.Feed](ctx, n, q.path())
+		feed, err := getCurrent[rest.Feed](ctx, n, q.path(), 0)
 		if !wasCutShort(err) || q.Limit <= 1 {
 			return feed, q.Limit, err
 		}
@@ -154,11 +158,7 @@ func call[Answer any](
 	ctx context.Context, n Node, method, path string, wait time.Duration, body []byte,
 ) (answer Answer, err error) {
 	if wait > 0 {
-		separator := "?"
-		if strings.Contains(path, "?") {
-			separator = "&"
-		}
-		path += fmt.Sprintf("%swait=%dms", separator, wait.Milliseconds())
+		path = withParameter(path, "wait", fmt.Sprint(wait.Milliseconds(), "ms"))
 	}
 	ctx, cancel := context.WithTimeout(ctx, wait+n.patience())
 	defer cancel()

@@ -168,6 +168,7 @@ func (c *Client) hear(r report) (_ Result, ended bool) {
 	p, heard := r.of, &r.of.heard
 	if r.status.Final {
 		c.prefer(r.index)
+		c.noteWrite(r.status)
 		return Result{Status: r.status}, true
 	}
 	heard.add(r)
@@ -290,7 +291,7 @@ func (c *Client) judge(
 		claim.Block.View = rest.ViewHead
 		return rest.TransferStatus{ID: p.id, Status: rest.Included, Block: claim.Block, WouldDecline: claim.WouldDecline}, nil
 	}
-	return rest.TransferStatus{ID: p.id, Status: rest.Pending}, nil
+	return rest.TransferStatus{ID: p.id, Status: rest.Pending, PastExpiry: claim.PastExpiry}, nil
 }
 
 // proveVerdict fetches the receipt, unless one is given.
@@ -361,7 +362,7 @@ func (t *tally) disputed() bool {
 			if legacy++; errors.Is(r.err, errLegacySeconds) {
 				seconding++
 			}
-		case hasCode(r.err, rest.CodeUnfunded, rest.CodeFeeTooLow, rest.CodeNoBundlesYet, rest.CodePastExpiry):
+		case r.status.PastExpiry || hasCode(r.err, rest.CodeUnfunded, rest.CodeFeeTooLow, rest.CodeNoBundlesYet, rest.CodePastExpiry):
 			refusing++
 		case r.status.Status == rest.Included:
 			including++
@@ -400,6 +401,8 @@ func (t *tally) reasons(c *Client) (all error) {
 		why := errSilent
 		if r != nil && r.err != nil {
 			why = r.err
+		} else if r != nil && r.status.PastExpiry {
+			why = rest.NewProblem(rest.CodePastExpiry, "the transfer is pending past its expiry, which is no verdict")
 		} else if r != nil {
 			why = fmt.Errorf("the transfer is %s", r.status.Status)
 		}

@@ -13,8 +13,16 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// earlierRefundPatience is how long blocks are read for a refund that is known to exist. The nodes' indexes then find it.
-const earlierRefundPatience = 5 * time.Second
+const (
+	// earlierRefundPatience is how long blocks are read for a refund that is known to exist. The nodes' indexes then find it.
+	earlierRefundPatience = 5 * time.Second
+	// plainRefundPatience is how long blocks are read to prove that an old sale has no plain refund.
+	plainRefundPatience = time.Hour
+	// refundWindowMs rounds a refund's expiry, so that callers who come together sign one bundle. Every library uses the same.
+	refundWindowMs = 10 * 60 * 1000
+	// raiseAfter is how long a refund waits before its fee is suspected.
+	raiseAfter = time.Minute
+)
 
 // ErrNotRefundable means that the ledger will never take a refund as it was asked for.
 var ErrNotRefundable = errors.New("that refund cannot be made")
@@ -24,13 +32,14 @@ var ErrNotRefundable = errors.New("that refund cannot be made")
 //
 // The sale is a plain transfer to the signer, or a bundle with steps that pay the signer or capture for it. Each of those
 // has its own refund, and the status is that of the last.
+// A sale from before version 3 is slower, since every block after it is searched for a plain refund by an earlier release.
 // If no node proves the sale, or the signer cannot cover the refund, nothing is sent and the error is [ErrUnknown].
 func (c *Client) Refund(ctx context.Context, signer Signer, id wire.Hash) (rest.TransferStatus, error) {
 	return c.refund(ctx, signer, id, 0, refundReference(id))
 }
 
 // RefundPart is [Client.Refund] for some of a sale. The ledger pays each reference once for a sale. The error is
-// [ErrNotRefundable] if less is left, if the reference has paid another amount, or if the sale is from before version 3.
+// [ErrNotRefundable] if less is left, or if the reference has paid another amount.
 // It refuses a bundle with several steps to the signer, since the ledger would pay the reference once for each.
 func (c *Client) RefundPart(
 	ctx context.Context, signer Signer, id wire.Hash, amount ledger.Amount, reference ledger.Reference,
@@ -46,7 +55,7 @@ func (c *Client) refund(
 	ctx context.Context, signer Signer, id wire.Hash, amount ledger.Amount, reference ledger.Reference,
 ) (status rest.TransferStatus, err error) {
 	if c.network == nil {
-		return status, errors.New("a refund needs the network file, which fixes its first fee")
+		return status, errors.New("a refund needs the network file, which bounds its fee")
 	}
 	paid, err := c.findSales(ctx, id, signer.Address())
 	switch {
@@ -54,17 +63,49 @@ func (c *Client) refund(
 		return status, fmt.Errorf("find the payment: %w", err)
 	case amount != 0 && len(paid) > 1:
 		return status, fmt.Errorf("%d of its steps pay %s; refund it whole, or by a step of your own bundle", len(paid), signer.Address())
-	case paid[0].inParts:
+	case paid[0].old:
+		status, err = c.plainRefundOf(ctx, paid[0], refundReference(id))
+	}
+	if status.Final && amount != 0 {
+		return rest.TransferStatus{}, fmt.Errorf("%w: transfer %s has returned the whole sale", ErrNotRefundable, status.ID)
+	} else if !status.Final && err == nil {
 		status, err = c.refundEach(ctx, signer, paid, amount, reference)
-	case amount != 0:
-		return status, fmt.Errorf("%w: a sale from before version 3 can be refunded only whole", ErrNotRefundable)
-	default:
-		status, err = c.refundPlainly(ctx, signer, paid[0], reference)
 	}
 	if err != nil && ctx.Err() != nil && !errors.Is(err, ErrUnknown) {
 		err = fmt.Errorf("%w: %w", ErrUnknown, err)
 	}
 	return status, err
+}
+
+// plainRefundOf returns the status of the transfer by which an earlier release returned an old sale, or none if that is proved
+// never to have happened. The ledger does not count such a refund, and would pay a step beside it.
+func (c *Client) plainRefundOf(ctx context.Context, paid refundable, reference ledger.Reference) (none rest.TransferStatus, _ error) {
+	q := Query{
+		Account: paid.sale.Payee, Reference: &reference, Cursor: Cursor{Height: paid.height}.String(),
+		Limit: searchLimitMax, Patience: plainRefundPatience,
+	}
+	for asked := time.Now().Add(-c.fastBy(ctx)); ; {
+		entries, err := c.search(ctx, q, asked)
+		for _, e := range entries {
+			if q.Cursor = e.Cursor; e.Outcome == ledger.Applied && *e.Payer == paid.sale.Payee && e.Payee == paid.sale.Payer && e.Amount == paid.sale.Amount {
+				return c.provedRefund(ctx, *e.ID)
+			}
+		}
+		if err != nil {
+			return none, fmt.Errorf("%w: an earlier release may have refunded the sale: %w", ErrUnknown, err)
+		} else if len(entries) < q.Limit {
+			return none, nil
+		}
+	}
+}
+
+// provedRefund returns the final status of a refund that a search has found.
+func (c *Client) provedRefund(ctx context.Context, id wire.Hash) (rest.TransferStatus, error) {
+	status, err := c.Lookup(ctx, id)
+	if status.Transfer = nil; err != nil || !status.Final {
+		return rest.TransferStatus{}, errors.Join(fmt.Errorf("%w: no node proves refund %s", ErrUnknown, id), err)
+	}
+	return status, nil
 }
 
 // refundEach fails with [ErrNotRefundable] only if each sale does.
@@ -209,11 +250,7 @@ func (c *Client) earlierRefund(ctx context.Context, paid refundable, asked *ledg
 				} else if amount := entry.Steps[i].Amount; amount != cmp.Or(asked.Amount, amount) {
 					return none, fmt.Errorf("%w: its reference has already returned %s, in %s", ErrNotRefundable, amount, entry.ID)
 				}
-				status, err := c.Lookup(ctx, *entry.ID)
-				if status.Transfer = nil; err == nil && !status.Final {
-					return none, fmt.Errorf("no node proves refund %s", entry.ID)
-				}
-				return status, err
+				return c.provedRefund(ctx, *entry.ID)
 			}
 			more = len(entries) >= searchLimitDefault // A long list may have been cut short by its patience.
 		}
@@ -228,9 +265,9 @@ func (c *Client) insist(ctx context.Context, transfer ledger.Transfer) (rest.Tra
 
 // refundable is a finalized sale.
 type refundable struct {
-	sale    ledger.Sale
-	height  uint64
-	inParts bool // Its rules have refund steps.
+	sale   ledger.Sale
+	height uint64
+	old    bool // Its rules had no refund steps.
 }
 
 // findSales fails with [ErrUnknown] unless the transfer is proved, since an earlier call may have refunded it.
@@ -245,7 +282,7 @@ func (c *Client) findSales(ctx context.Context, id wire.Hash, payee ledger.Addre
 		return nil, fmt.Errorf("%w: no node proves a transfer with that id: %w", ErrUnknown, err)
 	}
 	for _, sale := range c.salesIn(block, id, payee) {
-		found = append(found, refundable{sale, block.Header.Height, block.Header.Version.HasBundles()})
+		found = append(found, refundable{sale, block.Header.Height, !block.Header.Version.HasBundles()})
 	}
 	if len(found) == 0 {
 		return nil, fmt.Errorf("it is not a finalized payment to %s", payee)

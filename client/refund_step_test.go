@@ -26,6 +26,7 @@ type till struct {
 	seller  Key
 	sale    ledger.Transfer
 	floor   ledger.Amount // A lower bid is turned away.
+	old     bool          // The sale is from before version 3.
 
 	mu                sync.Mutex
 	balance, refunded ledger.Amount
@@ -53,6 +54,9 @@ func (c *till) answer(r *http.Request) any {
 		block := ledger.Block{Header: head}
 		if r.URL.Query().Get("from") == "1" {
 			block.Header.Height, block.Body.Transfers, block.Body.Outcomes = 1, []ledger.Transfer{c.sale}, []ledger.Outcome{ledger.Applied}
+			if c.old {
+				block.Header.Version = 0
+			}
 		}
 		block.CommitBody(block.Body.IDs(c.chainID))
 		return &rest.Run{Blocks: []ledger.Block{block}}
@@ -205,19 +209,6 @@ func TestARefundStepIsSentOnlyIfItsFeeAndDepositsAreCovered(t *testing.T) {
 			if status, err := c.Refund(ctx, chain.seller, chain.sale.ID(chain.chainID)); status.Status != rest.Finalized || chain.balance != 0 {
 				t.Errorf("%+v, %v, and %d is left", status, err, chain.balance)
 			}
-		}
-	})
-}
-
-// The ledger would pay a step beside the plain refund, which it does not count.
-func TestASaleFromBeforeVersion3IsNeverRefundedInPart(t *testing.T) {
-	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
-		chain, seller := newTicking(v), KeyFromSeed([32]byte{9})
-		c := v.connect(t, trusting, fake{answer: chain.answer})
-		transfer, _ := c.Sign(ctx, payer, Order{Payee: seller.Address(), Amount: 1250})
-		paid, _ := c.Settle(ctx, transfer)
-		if _, err := c.RefundPart(ctx, seller, paid.ID, 300, ledger.Reference{1}); !errors.Is(err, ErrNotRefundable) || len(chain.waiting) != 1 {
-			t.Errorf("%d transfers were sent: %v", len(chain.waiting), err)
 		}
 	})
 }

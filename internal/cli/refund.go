@@ -19,7 +19,7 @@ func refundCommand() *cobra.Command {
 		Short: "Return a payment or part of it, at most once however often it is run",
 		Long: "Return to its payer all that is left of a payment, or with --amount a part of it. It is safe to repeat, from\n" +
 			"any machine, and saves nothing: the ledger pays each reference once, and never more than the payment.\n" +
-			"A payment from before version 3 of the rules can be returned only whole, and the chain since is read.\n\n" +
+			"For a payment from before version 3 of the rules, it first reads the chain since for an earlier refund.\n\n" +
 			"Exit codes are those of pay. With 2, less is left than was asked, or the reference has paid another amount.",
 		Args: cobra.ExactArgs(1),
 	}
@@ -67,9 +67,6 @@ func refundCommand() *cobra.Command {
 			return errors.Join(shown, exitError{exitNotKnown, fmt.Errorf("%w\nIt is safe to run this again", err)})
 		case err != nil:
 			return err
-		case status.Status == rest.Rejected:
-			err = exitError{exitNo, errors.New("fund the account, and run this again in ten minutes")}
-			return errors.Join(show(cmd, status, "rejected (%s): %s", status.Reason, status.ID), err)
 		}
 		return showSent(cmd, status, "refunded in %s: %s", describe(status.Block), status.ID)
 	}
