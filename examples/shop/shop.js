@@ -13,9 +13,8 @@ const PRICE = "1250";
 const BODY_BYTES_MAX = 65_536; // Anyone can send us a long bundle, and a webhook that is refused holds up all later ones.
 const REREAD_MS = 5000;
 const RECEIPT_WAIT_MS = 10_000; // A webhook must be answered within 15 s.
-const STATUS_WAIT_MS = 2000;
+const HEIGHT_WAIT_MS = 2000;
 const RETRY_MS = 5000;
-const BACKDATED_MS_MAX = 3_600_000; // A miner can date a block this long before a payment in it was made.
 
 const [address, secretFile, ordersFolder] = process.argv.slice(2);
 const { LARCHMONT_NODE, LARCHMONT_NETWORK, LARCHMONT_CHECKPOINT, PORT = 3000 } = process.env;
@@ -76,15 +75,6 @@ const isReference = (reference) => /^[0-9a-f]{32}$/.test(reference);
 const orderFile = (reference) => join(ordersFolder, `${reference}.json`);
 const findOrder = (reference) => (isReference(reference) ? load(orderFile(reference)) : undefined);
 
-let newestBlockMs;
-
-/** Our clock may be fast, and a search from too late a time would miss a payment. With no date, it begins at the first block. */
-async function notAfterNowMs() {
-  const status = await client.status(AbortSignal.timeout(STATUS_WAIT_MS)).catch(() => ({}));
-  newestBlockMs = (status.finalized ?? status.head)?.time_ms ?? newestBlockMs;
-  return newestBlockMs && Math.min(newestBlockMs, Date.now());
-}
-
 /** The customer puts the order's reference into the transfer, which is how the two are matched. */
 async function openOrder() {
   // With a checkpoint that is too old, the shop would take the money and never ship. Validators that are yet to come only delay it.
@@ -92,7 +82,9 @@ async function openOrder() {
     if (!(error instanceof NoValidatorsError)) throw error;
   });
   const order = { reference: randomBytes(16).toString("hex"), payee: address, amount: PRICE, state: "open" };
-  Object.assign(order, { request: client.request(order), clock_ms: Date.now(), opened_ms: await notAfterNowMs() });
+  // Its payment can only be in a later block. A date would not do, since our clock may be fast and a node may lie.
+  const height = await client.provedHeight(AbortSignal.timeout(HEIGHT_WAIT_MS));
+  Object.assign(order, { request: client.request(order), height });
   store(orderFile(order.reference), order);
   return order;
 }
@@ -165,26 +157,27 @@ let checking = false;
  * For a customer who says that they have paid: an open order may only mean that the webhook is late. A search is fresh
  * and whole, or it throws, so an order that is still open after this had not been paid when it was asked.
  */
-async function checkOrder({ reference, opened_ms, clock_ms }) {
+async function checkOrder({ reference, request, height = 0 }) {
   if (checking) throw new Error("another order is being checked"); // It reads blocks, and anyone can ask.
   checking = true;
   try {
-    await fulfilSince(reference, opened_ms).catch(async (error) => {
-      if (findOrder(reference).state !== "open") throw error;
-      // That date may be before all that the nodes hold. Our own may be too late, so it can prove only that the order is paid.
-      if (clock_ms > (opened_ms ?? 0)) await fulfilSince(reference, clock_ms);
-      if (findOrder(reference).state === "open") throw error;
-    });
+    // The nodes' indexes find a payment at once, even if the order is older than their history. They cannot prove that there is none.
+    for (const { receipt } of await client.paymentsOf(request).catch(() => [])) {
+      await fulfil(
+        { ...receipt.transfer, id: receipt.id, outcome: receipt.outcome },
+        AbortSignal.timeout(RECEIPT_WAIT_MS),
+      );
+    }
+    await fulfilAfter(reference, height);
     return findOrder(reference);
   } finally {
     checking = false;
   }
 }
 
-async function fulfilSince(reference, dateMs) {
-  const since = dateMs > BACKDATED_MS_MAX ? new Date(dateMs - BACKDATED_MS_MAX) : undefined;
-  for (let cursor = ""; cursor !== undefined && findOrder(reference).state === "open";) {
-    const found = await client.search(address, { reference, since, cursor, limit: 1000 });
+async function fulfilAfter(reference, height) {
+  for (let cursor = `${height + 1}-0`; cursor !== undefined && findOrder(reference).state === "open";) {
+    const found = await client.search(address, { reference, cursor, limit: 1000 });
     for (const entry of found) await fulfil(entry, AbortSignal.timeout(RECEIPT_WAIT_MS));
     cursor = found[999]?.cursor;
   }

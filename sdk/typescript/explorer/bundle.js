@@ -13,7 +13,7 @@ const notices = ["@noble/curves", "@noble/hashes", "@scure/base"].map(
 );
 
 const { outputFiles } = await build({
-  stdin: { contents: `export { parseReceipt, Verifier } from "./src/index.ts";`, resolveDir: sdk },
+  stdin: { contents: `export { parseReceipt, unsalted, Verifier } from "./src/index.ts";`, resolveDir: sdk },
   absWorkingDir: sdk,
   bundle: true,
   minify: true,

@@ -1,10 +1,14 @@
 import { decodeAddress } from "./address.js";
 import type { Account, BalanceProof } from "./api.js";
 import { fromHex } from "./bytes.js";
+import { ensure } from "./errors.js";
 import type { Node } from "./node.js";
 import { balanceUnder, heldUnder } from "./receipt/balance.js";
 import { LEDGER_HEADER_BYTES, ledgerHeader } from "./receipt/header.js";
 import type { Verifier } from "./receipt/verifier.js";
+
+/** It is the node's word, even beside a proof. */
+const ageOf = ({ age_ms, stale }: Account | BalanceProof) => ({ ...(age_ms && { age_ms }), ...(stale && { stale }) });
 
 /** Returns a node's word for a balance, under the label that was asked for. */
 export async function askAccount(
@@ -12,9 +16,12 @@ export async function askAccount(
   address: string,
   at: "finalized" | "head",
   signal: AbortSignal,
+  maxAgeMs = 0,
 ): Promise<Account> {
-  const { balance, block } = await node.call<Account>(`/v1/accounts/${address}?at=${at}`, { signal });
-  return { address, balance, block: { ...block, view: at } };
+  const answer = await node.current<Account>(`/v1/accounts/${address}?at=${at}`, signal, maxAgeMs);
+  // A node of an earlier release does not wait.
+  ensure(!(answer.block?.height < node.written.height), "it is behind this client's last payment");
+  return { address, balance: answer.balance, block: { ...answer.block, view: at }, ...ageOf(answer) };
 }
 
 /** Returns a balance that is true at its block, which may be old. */
@@ -23,17 +30,23 @@ export async function proveAccount(
   verifier: Verifier,
   address: string,
   signal: AbortSignal,
+  maxAgeMs = 0,
 ): Promise<Account> {
-  const proof = await node.call<BalanceProof>(`/v1/accounts/${address}/proof`, { signal });
+  const proof = await node.current<BalanceProof>(`/v1/accounts/${address}/proof`, signal, maxAgeMs);
   const { stateRoot, height, hash, timeMs } = await verifier.verifyBlock(node, fromHex("a proof", proof.block), signal);
   const [siblings, leaf] = [fromHex("a path", proof.siblings), fromHex("a leaf", proof.leaf)];
   const balance = String(balanceUnder(stateRoot, decodeAddress(address), siblings, leaf));
-  return { address, balance, block: { view: "finalized", height: Number(height), hash, time_ms: Number(timeMs) } };
+  return {
+    address,
+    balance,
+    block: { view: "finalized", height: Number(height), hash, time_ms: Number(timeMs) },
+    ...ageOf(proof),
+  };
 }
 
 /** Returns what the row with that key holds. Its block may be old. */
 export async function proveRow(node: Node, verifier: Verifier | undefined, key: string, signal: AbortSignal) {
-  const proof = await node.call<BalanceProof>(`/v1/rows/${key}/proof`, { signal });
+  const proof = await node.current<BalanceProof>(`/v1/rows/${key}/proof`, signal);
   const block = fromHex("a proof", proof.block);
   const { stateRoot, height, timeMs } = verifier
     ? await verifier.verifyBlock(node, block, signal)

@@ -13,7 +13,6 @@ import {
   StaleCheckpointError,
   UnavailableError,
 } from "./errors.js";
-import { hasFewIds } from "./expiry.js";
 import { FeeQuoter } from "./fee.js";
 import { follow } from "./entries.js";
 import type { FollowOptions } from "./feed.js";
@@ -27,12 +26,20 @@ import type { CheckpointStore } from "./receipt/trust.js";
 import { Verifier } from "./receipt/verifier.js";
 import { refund, type RefundOptions, type RefundOutcome } from "./refund.js";
 import { formatRequest, parseRequest, type PaymentRequest } from "./request.js";
+import { fetchHeader } from "./run.js";
+import { ensureRoomForSalt } from "./salt.js";
 import { lookup, search, type Found, type SearchOptions } from "./search.js";
-import { wereSent } from "./sent.js";
 import { settle, TIMEOUT_MS_DEFAULT, type Outcome, type SettleOptions } from "./settle.js";
-import { awaitPayment, ISSUED_EARLY_MS, type AwaitOptions, type RequestOutcome } from "./till.js";
+import {
+  awaitPayment,
+  ISSUED_EARLY_MS,
+  paymentsOf,
+  type AwaitOptions,
+  type Payment,
+  type RequestOutcome,
+} from "./till.js";
 import { Deadline, giveWay } from "./time.js";
-import { checkTransfer, cosign, movesOf, newReference, pays, signOrder, transferId } from "./transfer.js";
+import { checkTransfer, cosign, movesOf, memoOf, newReference, pays, signOrder } from "./transfer.js";
 import type { BundleOrder, Fees, Order, OrderTerms, Signer } from "./transfer.js";
 
 /** Paying and following need `network`, or else `trustNodes`. */
@@ -82,6 +89,7 @@ export class Client {
   readonly #chain: Chain;
   readonly #fees: FeeQuoter;
   readonly #clock: ProvedClock;
+  #provedHeight = 0;
 
   constructor({
     nodes,
@@ -123,7 +131,7 @@ export class Client {
    * sent. Calls whose `save` keeps one place pay once between them, whether they follow a crash or run at the same time.
    */
   async pay(signer: Signer, order: Order | BundleOrder | string, options: PayOptions = {}): Promise<Outcome> {
-    const transfer = (await this.#signNew(signer, [order], options.signal, options.timeoutMs))[0]!;
+    const transfer = await this.sign(signer, order, options.signal);
     const chainId = this.#nodes.chainId!;
     const id = checkTransfer(chainId, transfer); // A bundle that lacks a cosigner must not be saved.
     const saved = (await options.save?.({ ...transfer }, id)) as Transfer | undefined;
@@ -149,7 +157,7 @@ export class Client {
     options: PayAllOptions,
   ): Promise<Totals> {
     ensure(typeof options?.save === "function", "give payAll a save, without which a crash would pay twice");
-    const sign = (batch: Order[]) => this.#signNew(signer, batch, options.signal, options.timeoutMs);
+    const sign = (batch: Order[]) => this.#signAll(signer, batch, options.signal);
     return new Payroll(this.#nodes, this.verifier, sign, options).pay(orders);
   }
 
@@ -157,12 +165,11 @@ export class Client {
    * Makes an order or a payment request into a transfer, which is plain JSON. It sends nothing, and throws
    * if this client could not prove the outcome or no node answers. Each call makes another payment, even of an equal order.
    *
-   * Only the expiry tells apart equal orders that have one reference. So separate processes can still make the same transfer,
-   * if each signs before the other has sent. Give such payments their own references or memos. If such an order ends at a fixed
-   * time, the nodes are asked whether its transfer was sent before, and it throws if none will say for a minute.
+   * An order that brings its reference gets a salt in its memo (see `unsalted`), so no other process can sign the same transfer.
+   * Deposits, exits, refunds and bundles that several parties sign get none, so give each of those its own reference, or none.
    */
   async sign(signer: Signer, order: Order | BundleOrder | string, signal?: AbortSignal): Promise<Transfer> {
-    return (await this.#signNew(signer, [order], signal))[0]!;
+    return (await this.#signAll(signer, [order], signal))[0]!;
   }
 
   /**
@@ -190,31 +197,6 @@ export class Client {
     } catch (error) {
       if (error instanceof NoValidatorsError) throw error;
     }
-  }
-
-  /** Signs each order again for as long as an earlier process is found to have sent that very transfer. */
-  async #signNew(
-    signer: Signer,
-    orders: (Order | BundleOrder | string)[],
-    signal?: AbortSignal,
-    timeoutMs?: number,
-  ): Promise<Transfer[]> {
-    const transfers = await this.#signAll(signer, orders, signal);
-    const chainId = this.#nodes.chainId!;
-    const idOf = (i: number) => transferId(chainId, transfers[i]!);
-    let doubted = [...orders.keys()].filter((i) => hasFewIds(orderOf(chainId, orders[i]!)));
-    while (doubted.length > 0) {
-      const sent = await wereSent(this.#nodes, doubted.map(idOf), signal, timeoutMs);
-      if (sent.size === 0) break;
-      doubted = doubted.filter((i) => sent.has(idOf(i)));
-      const again = await this.#signAll(
-        signer,
-        doubted.map((i) => orders[i]!),
-        signal,
-      );
-      doubted.forEach((i, k) => (transfers[i] = again[k]!));
-    }
-    return transfers;
   }
 
   async #signAll(signer: Signer, orders: (Order | BundleOrder | string)[], signal?: AbortSignal): Promise<Transfer[]> {
@@ -280,16 +262,15 @@ export class Client {
    * Returns to its payer all that is left of a payment, or the `amount` that goes with a `reference`. It pays at most once,
    * however often and from wherever it is called, and a repeat gives the first one's outcome. If no node proves the payment,
    * or the signer cannot cover it, nothing is sent and the outcome is `unknown`. It throws a `NotRefundableError` if less
-   * is left, or the reference has paid another amount. A payment from before version 3 can be returned only whole, and is
-   * slow if it is old.
+   * is left, or the reference has paid another amount. A payment from before version 3 is slower, since every block after it
+   * is searched for a plain refund by an earlier release.
    */
   async refund(signer: Signer, id: string, options: RefundOptions = {}): Promise<RefundOutcome> {
-    ensure(this.#network, "a refund needs the network file, which fixes its first fee");
+    ensure(this.#network, "a refund needs the network file, which bounds its fee");
     await this.#ready(options.signal);
-    const firstFee = fromDecimal("the least fee", this.#network.genesis.min_fee);
     const fees = async (order: OrderTerms, signal: AbortSignal) =>
       provedFees(this.#chain, await this.#fees.quote(await this.status(signal), order, signal), signal);
-    return refund(this.#chain, signer, { id, firstFee, fees }, options);
+    return refund(this.#chain, signer, { id, fees }, options);
   }
 
   /**
@@ -351,6 +332,7 @@ export class Client {
   async newRequest(sale: PaymentRequest & { lifetimeMs?: number }, signal?: AbortSignal): Promise<string> {
     const { lifetimeMs, reference = newReference() } = sale;
     ensure(lifetimeMs === undefined || lifetimeMs > 0, `a request cannot live for ${lifetimeMs} ms`);
+    ensureRoomForSalt(memoOf(sale));
     if (!this.#nodes.chainId) await this.status(signal);
     await this.#checkValidators(signal);
     if (!lifetimeMs && !sale.expiresMs) return this.request({ ...sale, reference });
@@ -361,7 +343,7 @@ export class Client {
   }
 
   /**
-   * Waits for the payment of a request, whether it is made during the call or was made before. That is one applied transfer
+   * Waits for the first payment of a request, whether it is made during the call or was made before. That is one applied transfer
    * with the request's reference, which pays the payee the amount or more. One honest node is enough.
    * It throws a `NoValidatorsError` at the handoff, as {@link follow} does.
    */
@@ -370,6 +352,32 @@ export class Client {
     if (!this.#nodes.chainId) await this.status(options.signal);
     const sale = parseRequest(this.#nodes.chainId!, request);
     return awaitPayment(this.#chain, this.#clock, sale, options, (signal) => this.#checkValidators(signal));
+  }
+
+  /**
+   * Returns the payments of a request so far, oldest first, as {@link awaitPayment} counts them. Ask before paying a request
+   * that someone else may have paid. One with no reference has none.
+   *
+   * It is quick, because it asks every node's index. So each payment is proved, but an empty list is no proof: a payment may
+   * be under way, or known only to a slow node. It throws if no node can list them, as before the handoff.
+   */
+  async paymentsOf(request: string, signal?: AbortSignal): Promise<Payment[]> {
+    await this.#ready(signal);
+    if (!this.#nodes.chainId) await this.status(signal);
+    return paymentsOf(this.#chain, parseRequest(this.#nodes.chainId!, request), signal);
+  }
+
+  /**
+   * Returns a height that the chain is proved to have reached, so every payment from now on is in a later block. A liar can
+   * only lower it, and no clock has a part in it. If no node proves one, it is the last that was, or the network file's.
+   */
+  async provedHeight(signal?: AbortSignal): Promise<number> {
+    await this.#ready(signal);
+    const header = await this.#nodes
+      .any((node, signal) => fetchHeader(node, this.verifier, "finalized", signal), signal)
+      .catch(() => undefined);
+    const deposits = this.#network?.handoff?.beacon?.deposit_block?.height ?? 0;
+    return (this.#provedHeight = Math.max(this.#provedHeight, Number(header?.height ?? deposits)));
   }
 
   /** Returns the time by which this client signs: the machine's, unless a node proves a finalized block with a later date. */
@@ -385,11 +393,11 @@ export class Client {
     decodeAddress(address);
     if (at === "head") return this.#nodes.any((node, signal) => askAccount(node, address, at, signal), signal);
     await this.#ready(signal);
-    const { verifier } = this;
+    const { verifier, maxAgeMs } = this.#chain;
     const read = async (node: Node, signal: AbortSignal): Promise<[Account, number]> => {
       const account = await (verifier
-        ? proveAccount(node, verifier, address, signal)
-        : askAccount(node, address, at, signal));
+        ? proveAccount(node, verifier, address, signal, maxAgeMs)
+        : askAccount(node, address, at, signal, maxAgeMs));
       return [account, account.block.time_ms];
     };
     return fresh(this.#chain, read, signal);

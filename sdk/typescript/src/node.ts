@@ -1,6 +1,6 @@
 import { concatBytes } from "@noble/hashes/utils.js";
 import type { Problem, Status } from "./api.js";
-import { CutShortError, ensure, NodeError } from "./errors.js";
+import { CutShortError, ensure, hasCode, NodeError } from "./errors.js";
 import { Refusals } from "./overload.js";
 import { ACCEPT_RULES } from "./rules.js";
 import { Deadline, timedOut } from "./time.js";
@@ -18,6 +18,14 @@ const ANSWER_ITEMS_MAX = 1 << 18;
 const [COMMA, BRACKET, BRACE] = [0x2c, 0x5b, 0x7b];
 /** A status is kept briefly, so that payments do not each ask for it. */
 const SURVEY_LIFE_MS = 2000;
+
+/** How long a node that does not know `min_height` is asked without it. It may be upgraded at any time. */
+const OLDER_NODE_REST_MS = 60_000;
+
+/** The height of the last block that is proved to hold one of a client's payments. All its nodes share it. */
+export interface Written {
+  height: number;
+}
 
 interface Call {
   signal?: AbortSignal;
@@ -56,8 +64,15 @@ export class Node {
   readonly #given: string;
   readonly #fetch: typeof fetch;
   #survey: Survey | undefined;
+  #olderUntilMs = -Infinity;
 
-  constructor(url: string, fetcher: typeof fetch, patienceMs = ANSWER_TIMEOUT_MS, refusals = new Refusals()) {
+  constructor(
+    url: string,
+    fetcher: typeof fetch,
+    readonly written: Written = { height: 0 },
+    patienceMs = ANSWER_TIMEOUT_MS,
+    refusals = new Refusals(),
+  ) {
     this.url = url.replace(/^(\w+:\/\/)?.*@/s, "$1").replace(/\/$/, "");
     ensure(/^https?:\/\//.test(url), `"${this.url}" is not a node's URL, which begins http:// or https://`);
     ensure(!url.includes("@") || URL.canParse(url), `the password for ${this.url} must be escaped`);
@@ -70,7 +85,13 @@ export class Node {
   /** Returns what to call for the next try. After a timeout that is a copy which has twice the time. */
   after(error: unknown): Node {
     if (!timedOut(error)) return this;
-    return new Node(this.#given, this.#fetch, Math.min(2 * this.patienceMs, LONG_TIMEOUT_MS), this.refusals);
+    return new Node(
+      this.#given,
+      this.#fetch,
+      this.written,
+      Math.min(2 * this.patienceMs, LONG_TIMEOUT_MS),
+      this.refusals,
+    );
   }
 
   /** Returns a recent survey, which may still be under way. `check` throws for a status that is of no use. */
@@ -82,8 +103,28 @@ export class Node {
   }
 
   async call<Answer>(path: string, { signal, body, waitMs = 0, long }: Call = {}): Promise<Answer> {
-    if (waitMs > 0) path += `${path.includes("?") ? "&" : "?"}wait=${Math.ceil(waitMs)}ms`;
+    if (waitMs > 0) path = withParameter(path, `wait=${Math.ceil(waitMs)}ms`);
     return parse(await this.fetch(path, waitMs + (long ? LONG_TIMEOUT_MS : this.patienceMs), signal, body)) as Answer;
+  }
+
+  /**
+   * Is {@link call} for a read about now, which the node then holds until it has the client's last payment. A node of an
+   * earlier release refuses the parameter, and is asked without it. One that is cut off refuses, unless an age is accepted.
+   */
+  async current<Answer>(path: string, signal: AbortSignal, maxAgeMs = 0): Promise<Answer> {
+    const { height } = this.written;
+    const sendsHeight = height > 0 && performance.now() > this.#olderUntilMs;
+    try {
+      return await this.call(sendsHeight ? withParameter(path, `min_height=${height}`) : path, { signal });
+    } catch (error) {
+      if (maxAgeMs > 0 && hasCode(error, "syncing")) {
+        return this.current(withParameter(path, `max_age=${Math.min(Math.ceil(maxAgeMs / 1000), 999_999)}s`), signal);
+      }
+      if (!sendsHeight || !hasCode(error, "malformed")) throw error;
+    }
+    const answer = await this.call<Answer>(path, { signal });
+    this.#olderUntilMs = performance.now() + OLDER_NODE_REST_MS;
+    return answer;
   }
 
   /** Returns the body of a successful answer. It reads every answer to its end, which keeps the connection. */
@@ -136,6 +177,8 @@ export class Node {
     throw this.refusals.note(refusalOf(response.status, await readBounded(response, signal)));
   }
 }
+
+const withParameter = (path: string, parameter: string) => `${path}${path.includes("?") ? "&" : "?"}${parameter}`;
 
 /** `fetch` refuses a URL that has a user and password, so they go in a header, as Go sends them. */
 function basicAuthorization(user: string): string {

@@ -31,7 +31,8 @@ export class Nodes {
     hasValidators = false,
   ) {
     ensure(urls.length > 0, "a client needs the URL of at least one node");
-    this.all = urls.map((url) => new Node(url, fetcher));
+    const written = { height: 0 };
+    this.all = urls.map((url) => new Node(url, fetcher, written));
     this.chainId = chainId;
     this.#trusted = trusted;
     this.#hasValidators = hasValidators;

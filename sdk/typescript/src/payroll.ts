@@ -60,7 +60,7 @@ export class Payroll {
   readonly #deadline: Deadline;
   readonly #batcher: Batcher;
   readonly #batches = new Set<Promise<void>>();
-  /** The ids of the rows that bring a reference. Another run may have signed an equal row at the same time. */
+  /** The ids of the rows that bring a reference. What was saved for two of them may lack a salt, and be one transfer. */
   readonly #rows = new Map<string, number>();
 
   constructor(
@@ -118,10 +118,6 @@ export class Payroll {
     this.#deadline.signal.throwIfAborted();
     const signed = await this.sign(rows.map(({ order }) => order));
     const [chainId, { payer }] = [this.nodes.chainId!, signed[0]!];
-    for (const [i, { order }] of rows.entries()) {
-      while (order.reference && this.#rows.has(checkTransfer(chainId, signed[i]!)))
-        signed[i] = (await this.sign([order]))[0]!;
-    }
     const saved = await this.options.save(signed, `${Math.floor(rows[0]!.index / BATCH_TRANSFERS)}-${attempt}`);
     ensure(Array.isArray(saved), "save must return the transfers that are stored");
     ensure(

@@ -2,13 +2,12 @@
 // and may be signed as often as need be. client/refund.go signs the same bundles.
 import { proveRow } from "./account.js";
 import { decodeAddress } from "./address.js";
-import type { Step, TransferStatus } from "./api.js";
+import type { FeedEntry, Problem, Step, TransferStatus } from "./api.js";
 import { refundRows, weightOf } from "./bundle.js";
 import { fromHex, hash, toHex } from "./bytes.js";
-import { ensure, NotFreshError, NotRefundableError, NotWholeError, UnavailableError } from "./errors.js";
+import { ensure, NodeError, NotFreshError, NotRefundableError, NotWholeError, UnavailableError } from "./errors.js";
 import { fresh, type Chain } from "./fresh.js";
 import type { Node } from "./node.js";
-import { INSIST, RAISE_AFTER_MS, refundPlainly, uncovered, WINDOW_MS, type AskFees } from "./plain-refund.js";
 import { fastByMs } from "./price.js";
 import { accountKey } from "./receipt/balance.js";
 import { accountSet, anyWithBlock, entriesOf, fetchRun, transferAt } from "./run.js";
@@ -16,7 +15,7 @@ import { lookup, search } from "./search.js";
 import { settle, type Outcome } from "./settle.js";
 import { amountOf, salesOf, steps, type Sale } from "./steps.js";
 import { Deadline, pause, RETRY_PAUSE_MS } from "./time.js";
-import { cosign, feeOf, referenceOf, unsignedBundle, type Signer } from "./transfer.js";
+import { cosign, feeOf, referenceOf, unsignedBundle, type Fees, type OrderTerms, type Signer } from "./transfer.js";
 
 const TIMEOUT_MS_DEFAULT = 60 * 60_000;
 /** What a refund leaves in the state. */
@@ -24,6 +23,13 @@ const DEPOSITS = 2n;
 /** How long blocks are read for a refund that is known to exist. The nodes' indexes then find it. */
 const EARLIER = { patienceMs: 5000, limit: 20 };
 const SEARCH_LIMIT_MAX = 1000;
+/** Rounds a refund's expiry, so that callers who come together sign one bundle. Every library uses the same. */
+const WINDOW_MS = 10 * 60_000;
+/** How long a refund waits before its fee is suspected. */
+const RAISE_AFTER_MS = 60_000;
+const INSIST = { insistent: true, timeoutMs: Infinity };
+
+type AskFees = (order: OrderTerms, signal: AbortSignal) => Promise<Fees>;
 
 export interface RefundOptions {
   /** How much to return, if not all that is left of the sale. It needs a `reference`. */
@@ -50,7 +56,7 @@ interface Asked {
 export async function refund(
   chain: Chain,
   signer: Signer,
-  { id, firstFee, fees }: { id: string; firstFee: bigint; fees: AskFees },
+  { id, fees }: { id: string; fees: AskFees },
   options: RefundOptions,
 ): Promise<RefundOutcome> {
   const whole = hash("larchmont/refund/v1", [fromHex("a transfer's id", id, 32)]).slice(0, 32);
@@ -67,7 +73,7 @@ export async function refund(
     );
     // An earlier call may have refunded it.
     if (paid instanceof UnavailableError) return { status: "unknown", final: false, cause: paid };
-    const { sales, height, inParts } = paid;
+    const { sales, height, old } = paid;
     const [sale] = sales;
     ensure(sale, `it is not a finalized payment to ${signer.address}`);
     // The ledger would pay a partial refund's reference once for each step.
@@ -76,12 +82,44 @@ export async function refund(
       `${sales.length} of its steps pay ${signer.address}; refund it whole, or by a step of your own bundle`,
     );
     const each = sales.map((sale) => ({ sale, height, amount, reference, fees }));
-    if (inParts) return await refundEach(chain, signer, each, deadline.signal);
-    if (amount) throw new NotRefundableError("a sale from before version 3 can be refunded only whole");
-    return await refundPlainly(chain, signer, { sale, height, reference, firstFee, fees }, deadline.signal);
+    const plain = old && (await plainRefundOf(chain, sale, height, whole, deadline.signal).catch(unproved));
+    if (plain && plain.final && amount)
+      throw new NotRefundableError(`transfer ${plain.id} has returned the whole sale`);
+    return plain || (await refundEach(chain, signer, each, deadline.signal));
   } finally {
     deadline.end();
   }
+}
+
+function unproved(error: unknown): RefundOutcome {
+  const cause = new UnavailableError([{ url: "an earlier release may have refunded the sale", error }]);
+  return { status: "unknown", final: false, cause };
+}
+
+/**
+ * Returns the outcome of the transfer by which an earlier release returned an old sale, or nothing if that is proved never to
+ * have happened. The ledger does not count such a refund, and would pay a step beside it.
+ */
+async function plainRefundOf(given: Chain, sale: Sale, height: number, reference: string, signal: AbortSignal) {
+  const aheadMs = await fastByMs(given, signal);
+  const chain = { ...given, maxAgeMs: 0, now: () => given.now() - aheadMs };
+  const returnsSale = ({ outcome, payer, payee, amount }: FeedEntry) =>
+    outcome === "applied" && payer === sale.payee && payee === sale.payer && amount === sale.amount;
+  for (let cursor: string | undefined = `${height}-0`; cursor;) {
+    const query = { reference, cursor, limit: SEARCH_LIMIT_MAX, patienceMs: Infinity, signal };
+    const entries: FeedEntry[] = await search(chain, sale.payee, query).catch((error: unknown) => {
+      if (error instanceof NotWholeError && error.found.some(returnsSale)) return error.found;
+      throw error;
+    });
+    const { id } = entries.find(returnsSale) ?? {};
+    if (id) {
+      const found = await lookup(chain.nodes, chain.verifier, id, signal);
+      ensure(found.final, `no node proves refund ${id}`);
+      return found;
+    }
+    cursor = entries[SEARCH_LIMIT_MAX - 1]?.cursor;
+  }
+  return undefined;
 }
 
 /** Throws `NotRefundableError` only if each sale does. */
@@ -135,7 +173,8 @@ async function refundByStep(given: Chain, signer: Signer, asked: Asked, signal: 
     const unsigned = unsignedBundle(signer.address, order.steps);
     const fee = feeOf(order, quote, weightOf(unsigned));
     if (state.balance < amount + fee + DEPOSITS) {
-      const error = uncovered(state.balance, amount + fee + DEPOSITS);
+      const detail = `the account holds ${state.balance}, and needs ${amount + fee + DEPOSITS} with the fee`;
+      const error = new NodeError({ code: "unfunded", detail } as Problem);
       return { status: "unknown", final: false, cause: new UnavailableError([{ url: state.url, error }]) };
     }
     // Callers who come at the same time sign the same bundle, and so pay one fee between them.
@@ -205,13 +244,13 @@ async function findEarlier(chain: Chain, asked: Asked, signal: AbortSignal): Pro
 /** Proves a transfer, and lists what it paid to the payee. It takes from a node only where to look. */
 function findPayment({ nodes, verifier }: Chain, id: string, payee: string, signal: AbortSignal) {
   const find = async (node: Node, signal: AbortSignal) => {
-    const { block, transfer } = await node.call<TransferStatus>(`/v1/transfers/${id}`, { signal });
+    const { block, transfer } = await node.current<TransferStatus>(`/v1/transfers/${id}`, signal);
     const [held] = block ? await fetchRun(node, verifier, Number(block.height), signal) : [];
     const parties = accountSet([payee, transfer?.payer ?? payee]);
     const paid = held && entriesOf(nodes.chainId!, held, 0, parties).find((entry) => entry.id === id);
     ensure(paid, "it names no finalized block that holds the payment");
     const sales = paid.outcome === "applied" ? salesOf(transferAt(held, paid), payee) : [];
-    return { sales, height: paid.block.height, inParts: held.header.hasBundles };
+    return { sales, height: paid.block.height, old: !held.header.hasBundles };
   };
   return anyWithBlock(nodes, find, signal);
 }

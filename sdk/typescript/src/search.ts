@@ -24,7 +24,7 @@ const PATIENCE_MS_DEFAULT = 20_000;
 const PROOF_PATIENCE_MS = 15_000;
 
 /** A transfer's fields, and how it stands. */
-export type Found = Outcome | { status: "pending"; final: false; id: string; transfer: Transfer };
+export type Found = Outcome | { status: "pending"; final: false; id: string; transfer: Transfer; past_expiry?: true };
 
 export interface SearchOptions {
   /** Only the transfers that carry this UUID, or these 16 bytes in hex. */
@@ -52,7 +52,7 @@ export async function lookup(
   // Some node has called the transfer final and given no fields, or has not heard of it.
   let [ended, unknown] = [false, false];
   const ask = async (node: Node, signal: AbortSignal, fields?: Transfer) => {
-    const claim = await node.call<TransferStatus>(`/v1/transfers/${id}`, { signal }).catch((error): TransferStatus => {
+    const claim = await node.current<TransferStatus>(`/v1/transfers/${id}`, signal).catch((error): TransferStatus => {
       if (!verifier || !hasCode(error, "unknown_transfer")) throw error;
       unknown = true;
       if (!fields) throw error;
@@ -66,7 +66,13 @@ export async function lookup(
     if (outcome?.final) return outcome;
     // To hide a decline is the lie that gets goods shipped.
     if (outcome?.status === "included" && outcome.would_decline) open = outcome;
-    open ??= outcome ?? { status: "pending", final: false, id, transfer };
+    open ??= outcome ?? {
+      status: "pending",
+      final: false,
+      id,
+      transfer,
+      ...(claim.past_expiry && { past_expiry: true }),
+    };
     throw new Error("it is not final there");
   };
   // A status that is not final has no proof, so it ends the calls only when the nodes that are answering have finished,

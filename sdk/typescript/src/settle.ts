@@ -1,7 +1,7 @@
 import { decodeAddress } from "./address.js";
 import type { BlockRef, Problem, Receipt, Transfer, TransferStatus } from "./api.js";
 import { toHex } from "./bytes.js";
-import { ensure, hasCode, LegacyNodeError, UnavailableError } from "./errors.js";
+import { ensure, hasCode, LegacyNodeError, NodeError, UnavailableError } from "./errors.js";
 import { Hedge } from "./hedge.js";
 import type { Node } from "./node.js";
 import type { Nodes } from "./nodes.js";
@@ -179,6 +179,12 @@ class Payment {
     const { signal } = this.#calls;
     const path = this.verifier ? "/v1/transfers?receipt=true" : "/v1/transfers";
     const claim = await node.call<TransferStatus>(path, { body: JSON.stringify(bare(this.transfer)), waitMs, signal });
+    if (claim.status === "pending" && claim.past_expiry) {
+      throw new NodeError({
+        code: "past_expiry",
+        detail: "the transfer is pending past its expiry, which is no verdict",
+      } as Problem);
+    }
     return judge(node, this.verifier, this, claim, signal);
   }
 
@@ -277,9 +283,10 @@ export async function judge(
   const { status, final, block, reason } = claim;
   ensure(claim.id === id, "it answered for another transfer");
   ensure(final === (status === "finalized" || status === "rejected"), "its answer contradicts itself");
-  if (final && verifier) {
-    return outcomeOf(transfer, await verifier.prove(node, transfer, { given: claim.receipt, signal }));
-  }
+  const proved = final && verifier && (await verifier.prove(node, transfer, { given: claim.receipt, signal }));
+  const height = final ? (proved || claim).block?.height : 0;
+  if (height && height > node.written.height) node.written.height = height;
+  if (proved) return outcomeOf(transfer, proved);
   if (status === "finalized" && block) return { status, final: true, id, transfer, block };
   if (status === "rejected" && reason) return { status, final: true, id, transfer, reason };
   if (status !== "included" || !block) return undefined;

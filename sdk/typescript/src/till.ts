@@ -4,7 +4,7 @@ import type { Feed, FeedEntry, Receipt } from "./api.js";
 import type { ProvedClock } from "./clock.js";
 import { HistoryMissingError, LegacyNodeError, NoValidatorsError, UnavailableError, type Failure } from "./errors.js";
 import { freshEnd, type Chain } from "./fresh.js";
-import type { Node } from "./node.js";
+import { ANSWER_TIMEOUT_MS, type Node } from "./node.js";
 import { backOffMs } from "./overload.js";
 import type { PaymentRequest } from "./request.js";
 import { search } from "./search.js";
@@ -17,6 +17,8 @@ import { Deadline, pause, RETRY_PAUSE_MS } from "./time.js";
 export const ISSUED_EARLY_MS = 60_000;
 const [POLL_LIMIT, SEARCH_LIMIT] = [20, 1000];
 const HANDOFF_POLL_MS = 2000;
+/** How long the other nodes have to list a request's payments, once one has. */
+const LIST_GRACE_MS = 250;
 /**
  * How many searches in a row must lack history before a wait ends. One that fails to find the block of the request's date
  * begins too far back, and so may lack history that it does not need.
@@ -30,9 +32,16 @@ export interface AwaitOptions {
   signal?: AbortSignal;
 }
 
+/** A finalized transfer that pays a request. */
+export interface Payment {
+  /** What it paid to the payee, which is at least what was asked. */
+  amount: bigint;
+  receipt: Receipt;
+}
+
 export type RequestOutcome =
-  /** `amount` is what the transfer paid to the payee, which is at least what was asked. */
-  | { status: "paid"; amount: bigint; receipt: Receipt }
+  /** The first payment. `others` is there if later ones were seen: refund them. */
+  | (Payment & { status: "paid"; others?: Payment[] })
   /**
    * The chain is proved to hold no payment up to the request's expiry. Refund the transfers that paid too little, which
    * are `short`. A payer who ignores the expiry can still send money later.
@@ -64,13 +73,20 @@ export async function awaitPayment(
   try {
     const expiry = request.expiresMs === undefined ? [] : [sale.outlive(request.expiresMs, clock)];
     const verdict = Promise.any([...chain.nodes.all.map((node) => sale.poll(node)), ...expiry]);
-    return await Promise.race([verdict, watch()]);
+    const outcome = await Promise.race([verdict, watch()]);
+    if (outcome.status !== "paid") return outcome;
+    const [first, ...others] = await sale.payments([{ amount: outcome.amount, receipt: outcome.receipt }]);
+    return { status: "paid", ...first!, ...(others.length > 0 && { others }) };
   } catch (error) {
     if (error instanceof NoValidatorsError) throw error;
     return { status: "unknown", cause: new UnavailableError(sale.failures) };
   } finally {
     calls.end();
   }
+}
+
+export async function paymentsOf(chain: Chain, request: PaymentRequest, signal = new AbortController().signal) {
+  return request.reference ? new Sale(chain, request, signal).payments([]) : [];
 }
 
 class Sale {
@@ -80,6 +96,8 @@ class Sale {
   readonly #exhausted = new Set<Node>();
   /** An earlier transfer with the reference paid for something else. */
   readonly #since: Date | undefined;
+  /** The place in its block of each payment that was proved, by its id. */
+  readonly #places = new Map<string, number>();
 
   constructor(
     readonly chain: Chain,
@@ -92,7 +110,7 @@ class Sale {
 
   /** Reads one node's list for the reference, forwards from now and backwards too, until it has proved a payment. */
   poll(node: Node): Promise<RequestOutcome> {
-    const [{ payee, reference }, { nodes }, { signal }] = [this.request, this.chain, this];
+    const [{ nodes }, { signal }] = [this.chain, this];
     const cursors = new Map(Object.entries({ oldest: "now", newest: "now" }));
     let gap: Feed["history_missing"];
     const turnPages = async () => {
@@ -102,10 +120,9 @@ class Sale {
       });
       if (!gap) this.#exhausted.delete(node);
       for (const [order, cursor] of cursors) {
-        const query = new URLSearchParams({ reference: reference!, order, cursor, limit: `${POLL_LIMIT}` });
-        const page = await node.call<Feed>(`/v1/accounts/${payee}/transfers?${query}`, { signal });
+        const page = await this.#page(node, order, cursor, signal);
         const paid = page.transfers.find((entry) => this.#received(entry) >= this.#price);
-        if (paid) return this.#prove(node, paid); // The cursor stays, in case the receipt does not come.
+        if (paid) return { status: "paid" as const, ...(await this.#prove(node, paid, signal)) }; // The cursor stays, in case the receipt does not come.
         if (order === "newest" && !page.has_more) {
           cursors.delete(order);
           gap = page.history_missing;
@@ -143,6 +160,50 @@ class Sale {
     return this.#repeat("the chain", attempt, () => 1000);
   }
 
+  /** Adds all that the nodes list and prove to the payments that are known. It throws if there is none, and no node could tell. */
+  async payments(known: Payment[]): Promise<Payment[]> {
+    const [calls, { all }] = [new Deadline(ANSWER_TIMEOUT_MS, this.signal), this.chain.nodes];
+    const lists = all.map((): Payment[] => []);
+    const failures: Failure[] = [];
+    let heard = false;
+    const hear = async (node: Node, i: number) => {
+      await this.#listAt(node, known, lists[i]!, calls.signal);
+      if (!heard) calls.reset(LIST_GRACE_MS);
+      heard = true;
+    };
+    await Promise.all(all.map((node, i) => hear(node, i).catch((error) => failures.push({ url: node.url, error }))));
+    calls.end();
+    const found = [...new Map([...lists.flat(), ...known].map((paid) => [paid.receipt.id, paid])).values()];
+    if (found.length === 0 && !heard) throw new UnavailableError(failures);
+    const place = ({ receipt }: Payment) => this.#places.get(receipt.id) ?? 0;
+    return found.sort((a, b) => a.receipt.block.height - b.receipt.block.height || place(a) - place(b));
+  }
+
+  /** Goes back through one node's list to the request's date, and fills `found` oldest first. */
+  async #listAt(node: Node, known: Payment[], found: Payment[], signal: AbortSignal): Promise<void> {
+    await this.chain.nodes.usable(node, signal);
+    for (let cursor = "now"; ; signal.throwIfAborted()) {
+      const page = await this.#page(node, "newest", cursor, signal);
+      for (const entry of page.transfers) {
+        if (this.#tooOld(entry)) return;
+        if (this.#received(entry) < this.#price) continue;
+        found.unshift(known.find(({ receipt }) => receipt.id === entry.id) ?? (await this.#prove(node, entry, signal)));
+      }
+      if (!page.has_more) return;
+      cursor = page.next_cursor;
+    }
+  }
+
+  #page(node: Node, order: string, cursor: string, signal: AbortSignal): Promise<Feed> {
+    const query = new URLSearchParams({ reference: this.request.reference!, order, cursor, limit: `${POLL_LIMIT}` });
+    const path = `/v1/accounts/${this.request.payee}/transfers?${query}`;
+    return cursor === "now" ? node.current<Feed>(path, signal) : node.call<Feed>(path, { signal });
+  }
+
+  #tooOld(entry: FeedEntry): boolean {
+    return this.#since !== undefined && entry.block.time_ms < this.#since.getTime();
+  }
+
   /** Throws only once the signal has aborted, and leaves its last reason among the failures. */
   async #repeat(url: string, attempt: () => Promise<RequestOutcome | undefined>, restMs: (error: unknown) => number) {
     const failure: Failure = { url, error: new Error("it has not answered") };
@@ -161,7 +222,8 @@ class Sale {
     for (let cursor: string | undefined; ;) {
       const entries = await search(this.chain, payee, { reference, since, cursor, limit: SEARCH_LIMIT, signal });
       const paid = entries.find((entry) => this.#received(entry) >= this.#price);
-      if (paid) return this.chain.nodes.any((node) => this.#prove(node, paid), signal);
+      if (paid)
+        return { status: "paid", ...(await this.chain.nodes.any((node) => this.#prove(node, paid, signal), signal)) };
       short.push(...entries.filter((entry) => this.#received(entry) > 0n));
       if (entries.length < SEARCH_LIMIT) return { status: "expired", short };
       cursor = entries.at(-1)!.cursor;
@@ -171,7 +233,7 @@ class Sale {
   /** Returns what an entry paid towards the request. */
   #received(entry: FeedEntry): bigint {
     if (!entry.id || entry.outcome !== "applied" || entry.reference !== this.request.reference) return 0n;
-    if (this.#since && entry.block.time_ms < this.#since.getTime()) return 0n;
+    if (this.#tooOld(entry)) return 0n;
     const plain = { kind: "pay", from: entry.payer, to: entry.payee, amount: entry.amount };
     return (entry.steps?.length ? entry.steps : [plain])
       .filter(
@@ -180,10 +242,10 @@ class Sale {
       .reduce((sum, { amount }) => sum + BigInt(amount), 0n);
   }
 
-  async #prove(node: Node, entry: FeedEntry): Promise<RequestOutcome> {
-    const [{ verifier }, { signal }] = [this.chain, this];
-    const receipt = await (verifier?.proveEntry(node, entry, { signal }) ??
-      node.call<Receipt>(`/v1/transfers/${entry.id}/receipt`, { signal }));
-    return { status: "paid", amount: this.#received(entry), receipt };
+  async #prove(node: Node, entry: FeedEntry, signal: AbortSignal): Promise<Payment> {
+    const proved = await this.chain.verifier?.proveEntry(node, entry, { signal });
+    if (proved) this.#places.set(proved.id, proved.index);
+    const receipt = proved ?? (await node.call<Receipt>(`/v1/transfers/${entry.id}/receipt`, { signal }));
+    return { amount: this.#received(entry), receipt };
   }
 }

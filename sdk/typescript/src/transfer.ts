@@ -6,11 +6,14 @@ import { fromDecimal, fromHex, fromNumber, hash, toHex, uint64, UINT64_MAX } fro
 import { keyFromSeed, verify } from "./ed25519.js";
 import { ensure } from "./errors.js";
 import { expiryOf } from "./expiry.js";
+import { salted, unsalted } from "./salt.js";
 
 export const MEMO_BYTES_MAX = 160;
 const REFERENCE_BYTES = 16;
 export const STAKING_ACCOUNT = toHex(utf8ToBytes("larchmont/account/staking/v1/003"));
 const [DEPOSIT_MIN, DEPOSIT_MEMO_BYTES] = [1_000_000n, 144];
+/** "exit", and a validator's key. */
+const EXIT_MEMO = /^65786974.{96}$/;
 const FIELDS = ["payer", "payee", "amount", "fee", "expires_at_ms", "reference", "memo", "bundle", "signature"];
 /** How many times the network's least fee is paid without being asked for. */
 const FEE_MULTIPLE_MAX = 100n;
@@ -63,7 +66,7 @@ export interface OrderTerms {
   feeMax?: bigint | string;
   /** A UUID or 16 bytes in hex, by which the payee can tell what is being paid for. Defaults to random bytes. */
   reference?: string;
-  /** Up to 160 bytes, which everyone can read. Text is sent as UTF-8. */
+  /** Up to 160 bytes, or 146 beside a reference, which everyone can read. Text is sent as UTF-8. */
   memo?: string | Uint8Array;
   /** Defaults to five minutes, and may be up to an hour. */
   lifetimeMs?: number;
@@ -175,18 +178,29 @@ export async function signOrder(
   order: Order | BundleOrder,
   leadMs = 0,
 ): Promise<Transfer> {
-  const [memo, moves] = [memoOf(order), movesOf(signer.address, order)];
+  const [ordered, moves] = [memoOf(order), movesOf(signer.address, order)];
+  const mayBeEqual = order.reference !== undefined && order.reference !== null;
+  const memo = mayBeEqual && takesSalt(moves, ordered) ? salted(ordered) : ordered;
   const unsigned = {
     ...moves,
     fee: String(feeOf(order, fees, weightOf(moves))),
-    expires_at_ms: 0,
+    expires_at_ms: expiryOf(order, leadMs, mayBeEqual && memo === ordered),
     reference: orderReference(order.reference ?? newReference()),
     ...(memo && { memo }),
   };
-  unsigned.expires_at_ms = expiryOf(order, JSON.stringify(unsigned), leadMs);
   let transfer = await cosign(chainId, signer, unsigned);
   for (const other of ("steps" in order && order.cosigners) || []) transfer = await cosign(chainId, other, transfer);
   return transfer;
+}
+
+/**
+ * Leaves out the memos that the chain reads, refunds, which the ledger pays once for a reference, and what other parties
+ * have to consent to.
+ */
+function takesSalt(moves: ReturnType<typeof movesOf>, memo: string): boolean {
+  const { payer, payee, bundle } = moves;
+  if (bundle) return signersOf(moves).length === 1 && !bundle.steps.some(({ kind }) => kind === "refund");
+  return toHex(decodeAddress(payee)) !== STAKING_ACCOUNT && !(payee === payer && EXIT_MEMO.test(memo));
 }
 
 /** Returns the fields that say who pays whom. */
@@ -246,7 +260,7 @@ export function memoOf({ memo = "" }: OrderTerms): string {
   return toHex(typeof memo === "string" ? utf8ToBytes(memo) : memo);
 }
 
-/** Whether a transfer pays an order, at whatever fee and time it was signed. */
+/** Whether a transfer pays an order, with whatever fee, time and salt it was signed. */
 export function pays(transfer: Transfer, payer: string, order: Order | BundleOrder): boolean {
   const { payee, amount, bundle } = movesOf(payer, order);
   return (
@@ -254,7 +268,7 @@ export function pays(transfer: Transfer, payer: string, order: Order | BundleOrd
     transfer.payee === payee &&
     transfer.amount === amount &&
     alike(transfer.bundle?.steps, bundle?.steps) &&
-    (transfer.memo ?? "") === memoOf(order) &&
+    [transfer.memo ?? "", unsalted(transfer.memo)].includes(memoOf(order)) &&
     transfer.reference === referenceOf(order.reference ?? transfer.reference)
   );
 }

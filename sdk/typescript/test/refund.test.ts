@@ -1,9 +1,11 @@
-// Refunds over many windows, in virtual time. client/refund_slow_test.go plays the same floods, and expects the same fees.
+// Refunds in virtual time. client/refund_test.go plays the same floods, and expects the same fees.
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { refundRows } from "../src/bundle.js";
-import { hash } from "../src/bytes.js";
+import { hash, toHex } from "../src/bytes.js";
+import { cosign, decodeAddress, type RefundOptions, type Signer } from "../src/index.js";
 import { Client, salesOf, signerFromSeed, signOffline, steps, transferId, type Transfer } from "../src/index.js";
+import { accountKey } from "../src/receipt/balance.js";
 import { LEDGER_HEADER_BYTES } from "../src/receipt/header.js";
 import { runOf } from "./chain.js";
 import { receipts } from "./vectors.js";
@@ -11,118 +13,122 @@ import { receipts } from "./vectors.js";
 const { chain_id: chainId, network } = receipts;
 const [customer, seller] = [signerFromSeed(new Uint8Array(32)), signerFromSeed(new Uint8Array(32).fill(9))];
 const least = BigInt(network.genesis.min_fee);
-const [BLOCK_MS, MINUTE_MS] = [20_000, 60_000];
+const MINUTE_MS = 60_000;
+const problem = (code: string) => Response.json({ code, detail: "" }, { status: 409 });
 
 /**
- * A chain that begins with the clock at zero. It applies an id once, and turns away a fee below the floor.
- * With `refusal` the liar takes no transfer, and the honest node none while that gives a code.
+ * A chain whose block 1 has a sale of 1,000 from before version 3. It finalizes each refund step at once, and turns away
+ * a bid below the floor. The liar suggests `lie`, and either node may refuse what it is sent.
  */
-function startChain(
-  t: TestContext,
-  floor: () => bigint,
-  lie?: "raises are unfunded" | "all is unfunded",
-  refusal?: () => string | undefined,
-) {
+async function startChain(t: TestContext) {
   t.mock.timers.enable({ apis: ["setTimeout", "Date"], now: 0 });
-  const clock = { aheadMs: 0 };
-  const now = () => Date.now() - clock.aheadMs;
+  const chain = { aheadMs: 0, floor: least, lie: least, crowd: 0n, balance: 1_000_000n, refunded: 0n, pruned: false };
+  const now = () => Date.now() - chain.aheadMs;
   t.mock.method(performance, "now", now);
-  const taken = new Map<string, { transfer: Transfer; height: number }>();
-  const account = { balance: "1000000" };
-  /** What the liar suggests, and the fee of the transfers that fill a block with some date, if any do. */
-  const market = { lie: least, crowd: (_timeMs: number) => 0n };
-  const last = () => Math.floor(now() / BLOCK_MS);
+  const refusals: Record<string, string | undefined> = {};
+  const sold = await signOffline(network, customer, { payee: seller.address, amount: 1000n });
+  const id = transferId(chainId, sold);
+  const reference = hash("larchmont/refund/v1", [Buffer.from(id, "hex")]).slice(0, 32);
+  const taken: (Transfer & { id: string; outcome: string })[] = [];
+  const rows = new Map<string, bigint>();
   const statusOf = (id: string) => {
-    if (!taken.has(id)) return Response.json({ code: "unknown_transfer", detail: "" }, { status: 404 });
-    const { height } = taken.get(id)!;
-    const status = height <= last() ? { status: "finalized", final: true, block: { height } } : { status: "pending" };
-    return Response.json({ id, final: false, ...status });
+    const i = taken.findIndex((transfer) => transfer.id === id);
+    const applied = { status: "finalized", block: { height: i + 2 }, transfer: i < 0 ? sold : taken[i] };
+    return Response.json({ id, final: true, ...applied });
   };
-  const post = (transfer: Transfer) => {
-    const [id, height] = [transferId(chainId, transfer), last() + 1];
-    if (taken.has(id)) return statusOf(id);
-    if (transfer.expires_at_ms < last() * BLOCK_MS) {
-      return Response.json({ id, status: "rejected", final: true, reason: "expired" });
-    }
-    if (transfer.expires_at_ms < now()) return Response.json({ code: "past_expiry", detail: "" }, { status: 409 });
-    if (BigInt(transfer.fee) < floor() || transfer.expires_at_ms < height * BLOCK_MS) {
-      return Response.json({ code: "busy", detail: "" }, { status: 429 });
-    }
-    taken.set(id, { transfer, height });
+  const post = (bundle: Transfer) => {
+    const [id, step] = [transferId(chainId, bundle), bundle.bundle!.steps[0]!];
+    if (taken.some((other) => other.id === id)) return statusOf(id);
+    if (BigInt(bundle.fee) < 3n * chain.floor) return problem("busy");
+    const { total, mark } = refundRows(step);
+    rows.set(mark, 1n).set(total, (chain.refunded += BigInt(step.amount)));
+    taken.push({ ...bundle, id, outcome: "applied" });
     return statusOf(id);
   };
   const fetch = async (text: unknown, { body }: RequestInit = {}) => {
-    const { host, pathname, searchParams } = new URL(String(text));
-    if (body) {
-      if (refusal?.() && host === "honest") return Response.json({ code: refusal(), detail: "" }, { status: 409 });
-      if (refusal && host === "liar") return Response.json({ code: "unfunded", detail: "" }, { status: 409 });
-      const transfer = JSON.parse(body as string) as Transfer;
-      const answer = post(transfer);
-      const denied =
-        lie === "all is unfunded"
-          ? host === "liar"
-          : lie === "raises are unfunded" && transfer.payer === transfer.payee;
-      return denied ? Response.json({ code: "unfunded", detail: "" }, { status: 409 }) : answer;
-    }
-    if (pathname === "/v1/status") {
-      const fees = { min_fee: `${least}`, suggested_fee: `${host === "liar" ? market.lie : floor()}` };
+    const { host, pathname: path, searchParams: query } = new URL(String(text));
+    const height = taken.length + 2;
+    if (body) return refusals[host] ? problem(refusals[host]) : post(JSON.parse(body as string) as Transfer);
+    if (path === "/v1/status") {
+      const fees = { min_fee: `${least}`, suggested_fee: `${host === "liar" ? chain.lie : chain.floor}` };
       return Response.json({ chain_id: chainId, rules: "upgraded", syncing: false, time_ms: now(), ...fees });
     }
-    if (pathname.startsWith("/v1/accounts/")) return Response.json(host === "liar" ? { balance: "0" } : account);
-    if (pathname !== "/v1/ledger") return statusOf(pathname.slice(-64));
-    const from = searchParams.get("from") === "finalized" ? last() : Number(searchParams.get("from"));
-    if (from > last()) return new Response(Uint32Array.of(8, 8));
-    const held = [...taken.values()].filter(({ height }) => height === from).map(({ transfer }) => transfer);
-    const [fee, [sample]] = [market.crowd(from * BLOCK_MS), taken.values()];
-    if (fee > 0n) held.push(...Array(512).fill({ ...sample!.transfer, payee: customer.address, fee: `${fee}` }));
-    return runOf(from, from * BLOCK_MS, held);
+    if (path.startsWith("/v1/accounts/")) {
+      const transfers = taken.map((transfer, i) => ({
+        ...{ ...transfer, kind: "transfer", steps: transfer.bundle?.steps },
+        ...{ cursor: `${i + 2}-1`, block: { height: i + 2 } },
+      }));
+      return Response.json({
+        block: { height },
+        transfers: transfers.filter((entry) => entry.reference === query.get("reference")),
+        ...(chain.pruned && { history_missing: { below_height: 9 } }),
+      });
+    }
+    if (query.get("from") === "1") return runOf(1, 0, [sold]);
+    if (path.startsWith("/v1/transfers/")) return statusOf(path.slice(-64));
+    const crowd = Array(chain.crowd ? 512 : 0).fill({ ...sold, fee: `${chain.crowd * least}` });
+    const run = runOf(height, now() + 3000, crowd);
+    if (path === "/v1/ledger") return run;
+    rows.set(toHex(accountKey(decodeAddress(seller.address))), chain.balance);
+    const leaf = [...rows]
+      .map(([key, held]) => key + Buffer.from(BigUint64Array.of(held).buffer).toString("hex"))
+      .join("");
+    const header = Buffer.from(await run.arrayBuffer()).subarray(12, 12 + LEDGER_HEADER_BYTES);
+    header.write(hash("larchmont/state/leaf/v1", [Buffer.from(leaf, "hex")]), 149, "hex"); // The state's root.
+    return Response.json({ block: header.toString("hex"), siblings: "", leaf });
   };
-  return {
-    account,
-    clock,
-    market,
-    client: new Client({ nodes: ["http://liar", "http://honest"], network, trustNodes: true, fetch }),
-    feesPaid: (payer: string, payee: string) =>
-      [...taken.values()].flatMap(({ transfer }) =>
-        transfer.payer === payer && transfer.payee === payee ? [BigInt(transfer.fee) / least] : [],
-      ),
-    /** Moves the clock on until the work is done. */
-    async during<T>(work: Promise<T>): Promise<T> {
-      const done = work.then(() => true);
-      while (!(await Promise.race([done, new Promise((turn) => setImmediate(turn, false))]))) t.mock.timers.tick(1000);
+  const client = new Client({ nodes: ["http://liar", "http://honest"], network, trustNodes: true, fetch });
+  return Object.assign(chain, {
+    refusals,
+    /** The multiples of the least fee that the bundles paid. */
+    feesPaid: () => taken.flatMap(({ bundle, fee }) => (bundle ? [BigInt(fee) / least / 3n] : [])),
+    /** Finalizes a plain transfer that has the reference of the sale's refund. */
+    async addPlain(from: Signer, payee: string, amount: string, outcome = "applied") {
+      const terms = { payer: from.address, payee, amount, fee: `${taken.length}`, reference, expires_at_ms: 1 };
+      const plain = await cosign(chainId, from, terms);
+      taken.push({ ...plain, id: transferId(chainId, plain), outcome });
+      return taken.at(-1)!.id;
+    },
+    /** Moves the clock on until the refund has an outcome. */
+    async refund(options: RefundOptions = {}) {
+      const work = client.refund(seller, id, { timeoutMs: 5 * MINUTE_MS, ...options });
+      const done = work.then(Boolean, Boolean);
+      while (!(await Promise.race([done, new Promise((turn) => setImmediate(turn, false))]))) t.mock.timers.tick(100);
       return work;
     },
-  };
+  });
 }
 
-/** The multiple of the least fee that gets in, by the minute; and what the refund and the raises should pay. */
-const floods: Record<string, [floor: (minute: number) => bigint, refund: bigint, raises: bigint[]]> = {
-  "there is none": [() => 1n, 1n, []],
-  "it is steady": [() => 4n, 4n, [4n]],
-  "it rises": [(minute) => (minute < 9 ? 2n : 5n), 5n, [2n, 5n]],
-  "it ends after the raise": [(minute) => (minute < 5 ? 4n : 1n), 1n, [4n]],
-};
+const part = { amount: 300n, reference: "07".repeat(16) };
 
-for (const [name, [floor, fee, raises]] of Object.entries(floods)) {
-  test(`a refund outbids a flood and is still paid once: ${name}`, async (t) => {
-    let flooded = false;
-    const { client, feesPaid, during, market } = startChain(
-      t,
-      () => least * (flooded ? floor(Date.now() / MINUTE_MS) : 1n),
-    );
-    // A flood of up to four times the least fee need not show in blocks.
-    market.crowd = (timeMs) => (floor(timeMs / MINUTE_MS) > 4n ? least * (floor(timeMs / MINUTE_MS) - 1n) : 0n);
-    const paid = await during(client.pay(customer, { payee: seller.address, amount: 1250n }));
-    assert.ok(paid.status === "finalized");
-    const refund = () => client.refund(seller, paid.id, { timeoutMs: 25 * MINUTE_MS });
-    flooded = true;
-    for (const callers of [2, 1]) {
-      const outcomes = await during(Promise.all(Array.from({ length: callers }, refund)));
-      assert.ok(outcomes.every(({ status }) => status === "finalized"));
-      t.mock.timers.tick(11 * MINUTE_MS);
-    }
-    assert.deepEqual(feesPaid(seller.address, customer.address), [fee]);
-    assert.deepEqual([...new Set(feesPaid(seller.address, seller.address))], raises);
+test("an old sale is refunded once, whoever asks and whenever", async (t) => {
+  const chain = await startChain(t);
+  await chain.addPlain(seller, customer.address, "1000", "declined"); // None of these is the sale's refund.
+  await chain.addPlain(customer, seller.address, "1000");
+  await chain.addPlain(seller, seller.address, "1");
+  for (const options of [part, {}, {}, part]) {
+    assert.equal((await chain.refund(options)).status, "finalized");
+    t.mock.timers.tick(11 * MINUTE_MS);
+  }
+  assert.deepEqual([chain.refunded, chain.feesPaid()], [1000n, [1n, 1n]]);
+});
+
+test("an old sale that was refunded plainly is not refunded again", async (t) => {
+  const chain = await startChain(t);
+  const plain = await chain.addPlain(seller, customer.address, "1000");
+  const repeat = await chain.refund();
+  assert.ok(repeat.status === "finalized" && repeat.id === plain);
+  await assert.rejects(chain.refund(part), /returned the whole sale/);
+  chain.pruned = true;
+  assert.deepEqual([(await chain.refund()).status, chain.refunded], ["unknown", 0n]);
+});
+
+for (const lie of [undefined, "unfunded"]) {
+  test(`a refund outbids a flood that a liar hides, and is still paid once; the liar says ${lie}`, async (t) => {
+    const chain = await startChain(t);
+    [chain.floor, chain.refusals.liar] = [4n * least, lie];
+    for (const _ of [1, 2]) assert.equal((await chain.refund()).status, "finalized");
+    assert.deepEqual(chain.feesPaid(), [4n]);
   });
 }
 
@@ -133,78 +139,36 @@ for (const [price, fee] of [
   [90n, 100n],
 ] as const) {
   test(`a refund is raised only as far as blocks bear out: their price is ${price} times the least fee`, async (t) => {
-    let floor = least;
-    const { client, feesPaid, during, market } = startChain(t, () => floor);
-    const paid = await during(client.pay(customer, { payee: seller.address, amount: 1250n }));
-    floor = 2n * least;
-    market.lie = 100n * least;
-    market.crowd = (timeMs) => (timeMs < 5 * MINUTE_MS ? price * least : 0n);
-    assert.equal((await during(client.refund(seller, paid.id!))).status, "finalized");
-    assert.deepEqual(feesPaid(seller.address, customer.address), [fee]);
+    const chain = Object.assign(await startChain(t), { floor: 2n * least, lie: 100n * least, crowd: price });
+    assert.equal((await chain.refund()).status, "finalized");
+    assert.deepEqual(chain.feesPaid(), [fee]);
   });
 }
 
 test("a refund is paid on a clock that is over a window fast", async (t) => {
-  const { client, clock, during } = startChain(t, () => least);
-  const paid = await during(client.pay(customer, { payee: seller.address, amount: 1250n }));
-  assert.ok(paid.status === "finalized");
-  clock.aheadMs = 11 * MINUTE_MS;
-  t.mock.timers.tick(clock.aheadMs);
-  assert.equal((await during(client.refund(seller, paid.id, { timeoutMs: 5 * MINUTE_MS }))).status, "finalized");
-});
-
-test("liars cannot have one raise after another signed", async (t) => {
-  let floor = least;
-  const { client, feesPaid, during, market } = startChain(t, () => floor, "raises are unfunded");
-  const paid = await during(client.pay(customer, { payee: seller.address, amount: 1250n }));
-  assert.ok(paid.status === "finalized");
-  floor = 100n * least;
-  market.crowd = () => 90n * least;
-  const outcome = await during(client.refund(seller, paid.id, { timeoutMs: 5 * MINUTE_MS }));
-  assert.equal(outcome.status, "unknown");
-  assert.deepEqual(feesPaid(seller.address, seller.address), [100n]);
-});
-
-test("in a flood a liar cannot end a refund before its raise", async (t) => {
-  let floor = least;
-  const { client, feesPaid, during } = startChain(t, () => floor, "all is unfunded");
-  const paid = await during(client.pay(customer, { payee: seller.address, amount: 1250n }));
-  assert.ok(paid.status === "finalized");
-  floor = 4n * least;
-  const outcome = await during(client.refund(seller, paid.id, { timeoutMs: 15 * MINUTE_MS }));
-  assert.equal(outcome.status, "finalized");
-  assert.deepEqual(feesPaid(seller.address, customer.address), [4n]);
+  const chain = await startChain(t);
+  t.mock.timers.tick((chain.aheadMs = 11 * MINUTE_MS));
+  assert.equal((await chain.refund()).status, "finalized");
 });
 
 test("a refund is given up only if every node refuses it", async (t) => {
-  let refusal: string | undefined;
-  const { client, during } = startChain(
-    t,
-    () => least,
-    undefined,
-    () => refusal,
-  );
-  const paid = await during(client.pay(customer, { payee: seller.address, amount: 1250n }));
-  assert.ok(paid.status === "finalized");
-  const beganMs = Date.now();
-  refusal = "unfunded";
-  assert.equal((await during(client.refund(seller, paid.id))).status, "unknown");
-  assert.ok(Date.now() < beganMs + MINUTE_MS);
-  refusal = "syncing";
-  setTimeout(() => (refusal = undefined), MINUTE_MS);
-  assert.equal((await during(client.refund(seller, paid.id))).status, "finalized");
+  const { refusals, refund } = await startChain(t);
+  refusals.liar = refusals.honest = "unfunded";
+  assert.equal((await refund()).status, "unknown");
+  assert.ok(Date.now() < MINUTE_MS);
+  refusals.honest = "syncing";
+  setTimeout(() => (refusals.honest = undefined), MINUTE_MS);
+  assert.equal((await refund()).status, "finalized");
 });
 
 test("a refund that lacks its fee is not sent, and goes through at once after a top-up", async (t) => {
-  const { account, client, feesPaid, during } = startChain(t, () => least);
-  const paid = await during(client.pay(customer, { payee: seller.address, amount: 1250n }));
-  const refund = () => during(client.refund(seller, paid.id!, { timeoutMs: MINUTE_MS }));
-  account.balance = "1250";
-  const short = await refund();
+  const chain = Object.assign(await startChain(t), { balance: 1000n });
+  const short = await chain.refund();
   assert.ok(short.status === "unknown" && short.cause.has("unfunded"));
-  assert.deepEqual(feesPaid(seller.address, customer.address), []);
-  for (account.balance of ["1000000", "0"]) assert.equal((await refund()).status, "finalized");
-  assert.deepEqual(feesPaid(seller.address, customer.address), [1n]);
+  assert.deepEqual(chain.feesPaid(), []);
+  for (chain.balance of [1_000_000n, 0n])
+    assert.equal((await chain.refund({ timeoutMs: MINUTE_MS })).status, "finalized");
+  assert.deepEqual(chain.feesPaid(), [1n]);
 });
 
 /** A chain of version 3 with a sale in block 1. In block 2 a bundle with a reference of its own has returned 300. */

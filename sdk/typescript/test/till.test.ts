@@ -1,6 +1,14 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { Client, formatRequest, parseRequest, signerFromSeed, signOffline, type Receipt } from "../src/index.js";
+import {
+  Client,
+  formatRequest,
+  parseRequest,
+  signerFromSeed,
+  signOffline,
+  transferId,
+  type Receipt,
+} from "../src/index.js";
 import { receipts } from "./vectors.js";
 
 const { chain_id, network } = receipts;
@@ -29,16 +37,16 @@ test("a request is read as scanners deliver it", () => {
 
 test("a transfer keeps to its start and its request's expiry, and is still its own", async () => {
   const [signer, expiresMs, startMs] = [signerFromSeed(new Uint8Array(32)), Date.now() + 60_000, Date.now() + 1e8];
-  const expiries = new Set<number>();
+  const ids = new Set<string>();
   for (let i = 0; i < 50; i++) {
     const capped = await signOffline(network, signer, formatRequest(chain_id, { payee, amount, reference, expiresMs }));
     const ahead = await signOffline(network, signer, { payee, amount, reference, startMs });
     for (const withinMs of [expiresMs - capped.expires_at_ms, ahead.expires_at_ms - 3_600_000 - startMs]) {
-      assert.ok(withinMs >= 0 && withinMs < 1100, `${withinMs}`);
+      assert.ok(withinMs === 0, `${withinMs}`);
     }
-    expiries.add(capped.expires_at_ms).add(ahead.expires_at_ms);
+    ids.add(transferId(chain_id, capped)).add(transferId(chain_id, ahead));
   }
-  assert.equal(expiries.size, 100);
+  assert.equal(ids.size, 100);
   await assert.rejects(
     signOffline(network, signer, formatRequest(chain_id, { payee, amount: "any" })),
     /leaves the amount/,
@@ -113,4 +121,27 @@ test("a capture pays a request, and no other step of a hold does", async () => {
   const after = (kind: string) => statusAfter(100_000, [{ kind, from: payer, to: payee, amount }]);
   const statuses = await Promise.all(["capture", "hold", "release", "return"].map(after));
   assert.deepEqual(statuses, ["paid", "unknown", "unknown", "unknown"]);
+});
+
+test("a request that is paid again gives its first payment, and names the others", async () => {
+  const entries = [3n, 0n, -1n, 1n].map((more, i) => ({
+    ...{ id: `0${i}`, payer, payee, reference, amount: `${BigInt(amount) + more}`, outcome: "applied" },
+    block: { height: i, time_ms: i * 100_000 },
+  }));
+  const fetch = async (url: unknown) => {
+    const { host, pathname, searchParams } = new URL(String(url));
+    if (pathname === "/v1/status") return Response.json({ chain_id, rules: "upgraded" });
+    if (pathname.endsWith("/receipt")) return Response.json(entries.find(({ id }) => pathname.includes(`/${id}/`)));
+    const listed = searchParams.get("order") === "newest" ? entries.slice(host === "hiding" ? 3 : 0) : [];
+    return Response.json({ transfers: listed.reverse(), next_cursor: "9-0" });
+  };
+  const client = new Client({ nodes: ["http://hiding", "http://n"], network, trustNodes: true, fetch });
+  const request = client.request({ payee, amount, reference, issuedMs: 100_000 });
+  const paid = await client.awaitPayment(request);
+  assert.ok(paid.status === "paid");
+  const all = [paid, ...paid.others!, ...(await client.paymentsOf(request))];
+  assert.deepEqual(
+    all.map(({ receipt }) => receipt.id),
+    ["01", "03", "01", "03"],
+  );
 });

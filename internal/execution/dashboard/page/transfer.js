@@ -45,7 +45,11 @@ function way({ reason, final, block, would_decline }, summary, { handoff }) {
   return [sent, { title: "Included", ...included }, last];
 }
 
-function memo({ memo, payee }) {
+/** The SDK's, which is loaded once there is a memo to show. */
+let unsalted = (memo) => memo;
+
+function memo(transfer) {
+  const [memo, payee] = [unsalted(transfer.memo), transfer.payee];
   const text = !reserved.has(payee) && memoText(memo);
   const remark = text ? "The payer's own words. Nobody has checked them." : "Bytes, in hex.";
   return [text ? h("p.memo", h("bdi", text)) : h("p.hash", memo), h("p.quiet", remark)];
@@ -68,7 +72,7 @@ function fields(transfer, currency) {
     ...moves,
     ["Fee", money(transfer.fee, currency)],
     ["Reference", h("span.hash", transfer.reference)],
-    transfer.memo && ["Memo", memo(transfer)],
+    unsalted(transfer.memo) && ["Memo", memo(transfer)],
     ["Valid until", date(transfer.expires_at_ms)],
   );
 }
@@ -105,6 +109,7 @@ export function transfer(id = "") {
         // The node drops an expired transfer's fields, and the proof of its expiry needs them.
         status = next && { transfer: status?.transfer, ...next };
       }
+      if (status?.transfer?.memo) ({ unsalted } = await import("./verifier.js"));
       if (!status) {
         return show(
           body,

@@ -4,6 +4,7 @@ import { fromDecimal, fromHex, toHex } from "../bytes.js";
 import { ensure, hasCode, InvalidReceiptError, messageOf, NoValidatorsError, orInvalid } from "../errors.js";
 import { OtherEraError } from "../errors.js";
 import { Deadline } from "../time.js";
+import { unsalted } from "../salt.js";
 import { bare, transferId } from "../transfer.js";
 import type { LedgerHeader } from "./header.js";
 import { chainIdOf, unambiguous, type NetworkFile } from "./network.js";
@@ -118,7 +119,7 @@ export class Verifier {
     const same =
       (["payer", "payee", "amount", "fee", "reference"] as const).every((field) => entry[field] === transfer[field]) &&
       (["view", "height", "hash", "time_ms"] as const).every((field) => entry.block?.[field] === block[field]) &&
-      (entry.memo ?? "") === (transfer.memo ?? "") &&
+      [transfer.memo ?? "", unsalted(transfer.memo)].includes(entry.memo ?? "") && // A webhook's has no salt.
       alike(entry.steps, transfer.bundle?.steps) &&
       alike(entry.holds, outcome === "applied" ? holdsOpenedBy(transfer) : []) &&
       outcome !== "expired" &&

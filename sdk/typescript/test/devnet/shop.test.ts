@@ -259,22 +259,26 @@ async function spiedShop(t: TestContext, spy: string) {
   return { shop, install, post };
 }
 
-/** Nodes that name a block of that date, and have pruned all that is a day old. Only the first order is paid. */
-const prunedNodes = (blockMs: number | undefined) => `let paid;
-  Client.prototype.status = async () => ({ finalized: { time_ms: ${blockMs} } });
+/** Nodes that prove that height, and have pruned all below 100. Only the first order is paid, in block 200. */
+const prunedNodes = (height: number, indexed: boolean) => `let paid;
+  Client.prototype.provedHeight = async () => ${height};
   Client.prototype.receipt = async (id) => ({ id, outcome: "applied", transfer: paid });
-  Client.prototype.search = async (payee, { reference, since }) => {
-    if (!(since > Date.now() - 86_400_000)) throw new Error("pruned");
+  Client.prototype.paymentsOf = async (request) => {
+    const [, payee, reference] = /:(\\w+).*reference=(\\w+)/.exec(request);
     paid ??= { id: "01", payee, amount: "1250", reference, outcome: "applied" };
-    return [paid].filter((entry) => entry.reference === reference && since <= ${Date.now()});
+    return ${indexed} && paid.reference === reference ? [{ receipt: { ...paid, transfer: paid } }] : [];
+  };
+  Client.prototype.search = async (payee, { reference, since, cursor }) => {
+    if (!(parseInt(cursor) >= 100)) throw new Error("pruned");
+    return [paid].filter((entry) => entry.reference === reference && parseInt(cursor) <= 200 && !(since > ${Date.now()}));
   };`;
 
-for (const [what, blockMs] of Object.entries({ "no date": undefined, "too early a date": 1 })) {
+for (const [what, height] of Object.entries({ "no height": 0, "too low a height": 1 })) {
   test(`the shop finds on pruned nodes the payment of an order with ${what}`, { timeout: 60_000 }, async (t) => {
-    const { post } = await spiedShop(t, prunedNodes(blockMs));
+    const { post } = await spiedShop(t, prunedNodes(height, true));
     const check = async () => post(`/checks/${(await (await post("/orders")).json()).reference}`);
     assert.equal((await (await check()).json()).state, "paid");
-    assert.equal((await check()).status, 503); // Its own clock may have been fast, so it cannot tell.
+    assert.equal((await check()).status, 503); // No whole search is possible, so it cannot tell.
   });
 }
 
@@ -293,10 +297,11 @@ for (const [what, network] of Object.entries({
   });
 }
 
-// It passes only while the bug shows. Once that is mended, take its entry out of the README.
-test("known issue: a fast clock and a lying node make the shop miss a payment", { timeout: 60_000 }, async (t) => {
+test("a fast clock and a lying node do not make the shop miss a payment", { timeout: 60_000 }, async (t) => {
   const fastMs = Date.now() + 7_200_000;
-  const { post } = await spiedShop(t, `Date.now = () => ${fastMs};\n${prunedNodes(fastMs)}`);
-  const { reference } = await (await post("/orders")).json();
-  assert.equal((await (await post(`/checks/${reference}`)).json()).state, "open");
+  const lies = `Date.now = () => ${fastMs};
+    Client.prototype.status = async () => ({ finalized: { height: 999, time_ms: ${fastMs} } });`;
+  const { post } = await spiedShop(t, `${lies}\n${prunedNodes(199, false)}`);
+  const check = async () => (await post(`/checks/${(await (await post("/orders")).json()).reference}`)).json();
+  assert.deepEqual([(await check()).state, (await check()).state], ["paid", "open"]);
 });
