@@ -74,6 +74,12 @@ groups:
         annotations:
           summary: "A validator signed twice, and loses its seat. Its stake is at risk."
           remedy: "Find the second copy of the key before it costs you others."
+      - alert: LarchmontSignedTwice
+        expr: larchmont_beacon_signed_twice > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "A validator signed two things that conflict."
+          remedy: "If the key in the label is yours, find its second copy. Under version 4 only a fork costs its stake."
       - alert: LarchmontKeyOffline
         expr: larchmont_validator_key_faults{fault="offline"} > 0
         for: 2m

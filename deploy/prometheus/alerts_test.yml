@@ -107,6 +107,7 @@ tests:
       - { series: 'larchmont_validator_key_faults{fault="silent",instance="silent"}', values: "1x10" }
       - { series: 'larchmont_validator_key_faults{fault="slashed",instance="healthy"}', values: "0x10" }
       - { series: 'larchmont_validator_key_faults{fault="slashed",instance="slashed"}', values: "1x10" }
+      - { series: 'larchmont_beacon_signed_twice{validator="a1",instance="witness"}', values: "1x10" }
       - { series: 'larchmont_validator_key_faults{fault="offline",instance="healthy"}', values: "0x10" }
       - { series: 'larchmont_validator_key_faults{fault="offline",instance="offline"}', values: "1x10" }
       - { series: 'larchmont_validator_key_faults{fault="exiting",instance="healthy"}', values: "0x10" }
@@ -118,6 +119,7 @@ tests:
           - { labels: '{alertname="LarchmontKeyUnreadable",instance="unreadable"}', value: 1 }
           - { labels: '{alertname="LarchmontKeySilent",instance="silent"}', value: 1 }
           - { labels: '{alertname="LarchmontKeySlashed",instance="slashed"}', value: 1 }
+          - { labels: '{alertname="LarchmontSignedTwice",instance="witness"}', value: 1 }
           - { labels: '{alertname="LarchmontKeyOffline",instance="offline"}', value: 1 }
           - { labels: '{alertname="LarchmontKeyExiting",instance="exiting"}', value: 1 }
 

@@ -103,6 +103,9 @@ func validatorStatusCommand() *cobra.Command {
 			if v.Suspended && v.Stage == registry.Active.String() {
 				line += ", SUSPENDED until its node has shown life"
 			}
+			if v.SignedTwice {
+				line += ", SIGNED TWICE: look for a second copy of its key"
+			}
 			if v.Slashed && v.Stake > 0 {
 				line += fmt.Sprintf(", %s to be burned so far", v.Forfeit)
 			}

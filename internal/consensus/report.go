@@ -134,7 +134,7 @@ func (n *node) snapshot() *admin.Snapshot {
 		Stale: !n.driver.View().WasCurrent && n.Clock.NowMs() >= n.slots.GenesisMs,
 		Slot:  n.slots.SlotAt(n.Clock.NowMs()), Rules: n.rules,
 		Chain: n.driver.Status(), Votes: n.collector.Status(), Keys: n.driver.Keys(), Charge: n.submitEvidence,
-		Score: n.score,
+		Score: n.score, SignedTwice: n.driver.SignedTwice,
 	}
 }
 

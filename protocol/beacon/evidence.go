@@ -7,7 +7,8 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 )
 
-// Evidence proves a slashable offence. It holds two headers or two votes, never both.
+// Evidence proves that keys signed two things that conflict. It holds two headers or two votes, never both. The registry
+// says what that costs them.
 type Evidence struct {
 	Headers []SignedHeader `ssz-max:"2"` // Different blocks of one turn and proposer.
 	Votes   []Vote         `ssz-max:"2"` // Conflicting votes; whoever is in both is guilty.
@@ -51,6 +52,18 @@ func (e *Evidence) Offenders(committee *Committee) (offenders []bls.PublicKey) {
 		}
 	}
 	return offenders
+}
+
+// Signers returns the keys that signed each of two votes. The committee is as for [Evidence.Offenders].
+func (e *Evidence) Signers(committee *Committee) (signers [2][]bls.PublicKey) {
+	for i, member := range e.members(committee) {
+		for n := range signers {
+			if e.Votes[n].Signers.Has(i) {
+				signers[n] = append(signers[n], member.Key)
+			}
+		}
+	}
+	return signers
 }
 
 // Unproved returns the signers whom only the evidence's own set names. Unless every one is known to

@@ -53,7 +53,7 @@ func (s Statement) Check() error {
 	return nil
 }
 
-// Conflicts reports whether signing both is slashable: they name different blocks at one position,
+// Conflicts reports whether no validator may sign both: they name different blocks at one position,
 // and at least one is a finalize.
 func (s Statement) Conflicts(other Statement) bool {
 	return s.Position == other.Position && s.Block != other.Block &&

@@ -67,6 +67,10 @@ func (v Version) GapsMax() int { return 2 * v.TransfersMax() }
 // with it. Otherwise its conviction burns its whole stake at once.
 func (v Version) BurnsAtPayout() bool { return v >= Version3 }
 
+// SlashesOnlyForks reports whether the only evidence is two certificates that conflict, which costs all who signed both
+// their whole stakes. Otherwise any two conflicting votes are, and so are two blocks in a turn.
+func (v Version) SlashesOnlyForks() bool { return v >= Version4 }
+
 // Suspends reports whether silent validators are left out of the set, if the beacon genesis asks for that.
 // Otherwise nobody is, and whoever still was is paid out.
 func (v Version) Suspends() bool { return v < Version3 }

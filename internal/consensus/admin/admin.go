@@ -38,6 +38,8 @@ type Snapshot struct {
 	Keys  []bls.PublicKey // Those held here.
 	// Score is nil for a key that is not held here.
 	Score func(bls.PublicKey) *scorecard.Score
+	// SignedTwice reports whether the node has seen a key sign two things that conflict.
+	SignedTwice func(bls.PublicKey) bool
 	// Charge offers two conflicting votes of any era, and reports whether they are kept for a block.
 	Charge func(ctx context.Context, votes []beacon.Vote) (kept bool, err error)
 }
@@ -62,6 +64,8 @@ type Validator struct {
 	OnlineUnknown bool `json:"online_unknown,omitempty"`
 	// Syncing is added by the operator's commands, if the node was not serving its head when asked. The rest may then be old.
 	Syncing bool `json:"syncing,omitempty"`
+	// SignedTwice says that this node has seen it sign two things that conflict, since it started. That need not cost anything.
+	SignedTwice bool `json:"signed_twice,omitempty"`
 	// Score is given only for a hosted key.
 	Score *scorecard.Score `json:"score,omitempty"`
 }
@@ -138,7 +142,7 @@ func serveValidator(w http.ResponseWriter, r *http.Request, now *Snapshot) {
 		Key: key, Owner: record.Owner, Stake: record.Stake, Stage: record.Stage.String(), SinceSlot: record.SinceSlot,
 		Slashed: record.Slashed, Online: member && now.Votes.Online.Has(index), Hosted: slices.Contains(now.Keys, key),
 		Suspended: record.Suspended, Forfeit: record.Forfeit(), FinalizedSlot: finalized.Header.Slot, Score: now.Score(key),
-		OnlineUnknown: member && now.Votes.OnlineStake == 0,
+		OnlineUnknown: member && now.Votes.OnlineStake == 0, SignedTwice: now.SignedTwice(key),
 	}
 	if record.Stage == registry.Left {
 		answer.WithdrawalSlot = record.HeldFrom(finalized.State.Current().Version) + beacon.Slot(now.Rules.WithdrawalDelaySlots)
@@ -164,7 +168,8 @@ func takeEvidence(w http.ResponseWriter, r *http.Request, now *Snapshot) {
 	case err != nil:
 		http.Error(w, err.Error(), http.StatusUnprocessableEntity)
 	case !kept:
-		http.Error(w, "not kept: the offenders are already charged or slashed, or a signer has been paid out", http.StatusConflict)
+		http.Error(w, "not kept: the offenders are already charged or slashed, a signer has been paid out, "+
+			"or the votes are not two certificates, as version 4 requires", http.StatusConflict)
 	default:
 		w.WriteHeader(http.StatusAccepted)
 	}

@@ -82,10 +82,14 @@ type Sign struct {
 // Forward asks for a certificate to be gossiped. It may be dropped if it went out within the last slot.
 type Forward struct{ Certificate *beacon.Vote }
 
-// FoundEvidence tells the operator that a validator signed two things that conflict. The core keeps
-// the evidence for its own blocks, and nothing need be sent: both votes, or both blocks, are gossiped
-// anyway, so other proposers find the same.
-type FoundEvidence struct{ Evidence *beacon.Evidence }
+// FoundEvidence tells the operator that keys signed two things that conflict. Nothing need be sent: both votes, or both
+// blocks, are gossiped anyway, so other nodes find the same.
+type FoundEvidence struct {
+	Evidence *beacon.Evidence
+	Keys     []bls.PublicKey
+	// Kept says that it costs a stake, and so will go into the node's blocks.
+	Kept bool
+}
 
 // FoundTwin says that another node is voting with some of this node's keys (rule 12, "Starting"). The driver
 // must carry out no later action, and start again without those keys.

@@ -9,13 +9,17 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 )
 
-// slasher looks for slashable votes, and keeps evidence until it has been finalized.
+// slasher looks for conflicting votes. It reports their signers, and keeps what would cost a stake until that has been finalized.
 type slasher struct {
 	// position is the node's, and lastEra the one at which it left the era before. A closing
 	// finalization moves the node to a new era at once, and its rival may come a moment later.
 	position, lastEra beacon.Position
 	// ballots holds each member's votes at the positions within [beacon.NearRounds] of those two (rule 15, "Limits").
 	ballots map[beacon.Position][]ballot
+	// certificates does the same for quorums' votes alone, which a member's ballot may have had no room for.
+	certificates map[beacon.Position]*ballot
+	// reported are the keys that the operator has been told of in this era.
+	reported map[bls.PublicKey]bool
 	// pending has those with the most offenders first. Each outlasts what was held against some validator,
 	// so there are only a few for each, and none need be dropped for lack of room.
 	pending []pendingEvidence
@@ -88,8 +92,20 @@ func (c *Core) stillUsable(ch *pendingEvidence, slashing registry.Slashing) bool
 }
 
 func newSlasher() slasher {
-	return slasher{ballots: make(map[beacon.Position][]ballot), offenders: make(map[bls.PublicKey]term)}
+	return slasher{
+		ballots: make(map[beacon.Position][]ballot), certificates: make(map[beacon.Position]*ballot),
+		reported: make(map[bls.PublicKey]bool), offenders: make(map[bls.PublicKey]term),
+	}
 }
+
+// slashing judges evidence for the blocks that are yet to become final.
+func (c *Core) slashing() registry.Slashing {
+	return c.config.Rules.Slashing(c.tree.root.state, c.verifier.Newest().Version, c.slot)
+}
+
+// sparesAccidents reports whether no block can ever again slash a lone double signature. A block of the last era still can,
+// so it takes a finalized one of version 4. A node that is behind errs towards caution.
+func (c *Core) sparesAccidents() bool { return c.tree.root.state.Current().Version.SlashesOnlyForks() }
 
 func (w *slasher) covers(p beacon.Position) bool {
 	near := func(q beacon.Position) bool {
@@ -101,9 +117,11 @@ func (w *slasher) covers(p beacon.Position) bool {
 func (w *slasher) moveTo(position beacon.Position) {
 	if position.Era != w.position.Era {
 		w.lastEra = w.position
+		clear(w.reported)
 	}
 	w.position = position
 	maps.DeleteFunc(w.ballots, func(p beacon.Position, _ []ballot) bool { return !w.covers(p) })
+	maps.DeleteFunc(w.certificates, func(p beacon.Position, _ *ballot) bool { return !w.covers(p) })
 }
 
 // cast records a vote, and returns an earlier one that conflicts with it, if any.
@@ -132,7 +150,12 @@ func (c *Core) noteVote(vote *beacon.Vote, committee *beacon.Committee) {
 	ballots := w.ballots[position]
 	if ballots == nil {
 		ballots = make([]ballot, committee.Size())
-		w.ballots[position] = ballots
+		w.ballots[position], w.certificates[position] = ballots, new(ballot)
+	}
+	if committee.IsQuorum(vote.Signers) {
+		if earlier := w.certificates[position].cast(vote); earlier != nil {
+			c.reportEvidence(&beacon.Evidence{Votes: []beacon.Vote{*earlier, *vote}}, committee)
+		}
 	}
 	var tried []*beacon.Vote
 	for i := range vote.Signers.All() {
@@ -143,14 +166,23 @@ func (c *Core) noteVote(vote *beacon.Vote, committee *beacon.Committee) {
 	}
 }
 
-func (c *Core) reportEvidence(evidence *beacon.Evidence, committee *beacon.Committee) {
-	if c.keepEvidence(evidence, committee) {
-		c.emit(FoundEvidence{Evidence: evidence})
+// reportEvidence keeps evidence for a block if it costs a stake. It names each signer once in an era, even if it does not.
+func (c *Core) reportEvidence(evidence *beacon.Evidence, committee *beacon.Committee) (kept bool) {
+	found := FoundEvidence{Evidence: evidence, Keys: evidence.Offenders(committee), Kept: c.keepEvidence(evidence, committee)}
+	if !found.Kept {
+		found.Keys = slices.DeleteFunc(found.Keys, func(key bls.PublicKey) bool { return c.slasher.reported[key] })
 	}
+	for _, key := range found.Keys {
+		c.slasher.reported[key] = true
+	}
+	if len(found.Keys) > 0 {
+		c.emit(found)
+	}
+	return found.Kept
 }
 
 func (e VerifiedEvidence) applyTo(c *Core) error {
-	c.out.Relay = c.keepEvidence(e.evidence, e.committee)
+	c.out.Relay = c.reportEvidence(e.evidence, e.committee)
 	return nil
 }
 
@@ -163,7 +195,7 @@ func (c *Core) keepEvidence(evidence *beacon.Evidence, committee *beacon.Committ
 	if committee != nil {
 		ch.sets = []beacon.Set{committee.Set}
 	}
-	if len(offenders) == 0 || !c.stillUsable(&ch, c.tree.root.state.Slashing()) {
+	if len(offenders) == 0 || !c.stillUsable(&ch, c.slashing()) {
 		return false
 	}
 	w.add(ch, good)
@@ -179,7 +211,7 @@ func (c *Core) paysForItsSets(all []beacon.Evidence) bool {
 		if len(evidence.Sets) == 0 {
 			continue
 		}
-		if !c.stillUsable(&pendingEvidence{evidence: &evidence, offenders: evidence.Offenders(nil)}, c.tree.root.state.Slashing()) {
+		if !c.stillUsable(&pendingEvidence{evidence: &evidence, offenders: evidence.Offenders(nil)}, c.slashing()) {
 			return false
 		}
 		c.keepEvidence(&evidence, nil)
@@ -193,7 +225,7 @@ func (c *Core) dropSpentEvidence() {
 	if len(w.pending) == 0 {
 		return
 	}
-	slashing, before := c.tree.root.state.Slashing(), w.pending
+	slashing, before := c.slashing(), w.pending
 	w.pending = nil
 	clear(w.offenders)
 	for _, ch := range before {
@@ -205,12 +237,13 @@ func (c *Core) dropSpentEvidence() {
 	}
 }
 
-// pick returns the evidence for a child of parent in a slot.
-func (w *slasher) pick(parent *node, slot beacon.Slot) (picked []beacon.Evidence) {
+// evidenceFor returns what a proposal should carry.
+func (c *Core) evidenceFor(parent *node, p Propose) (picked []beacon.Evidence) {
+	w, slot := &c.slasher, p.Slot
 	if len(w.pending) == 0 {
 		return nil
 	}
-	slashing := parent.state.Slashing()
+	slashing := c.config.Rules.Slashing(parent.state, p.Version, slot)
 	for _, ch := range w.pending {
 		evidence := ch.carried(parent)
 		if slashing.Early(evidence, slot) || len(slashing.Liable(evidence, ch.offenders)) == 0 || !slashing.Admits(evidence) {

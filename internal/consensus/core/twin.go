@@ -24,13 +24,18 @@ import (
 // It waits only when a quorum is notarizing without it. A network that has stopped is never kept waiting.
 // Twins that start then are found by their host records instead; see package aggregation.
 //
-// That takes seconds, and two copies that each propose once are slashed. So a key that is likely to have a twin, as one
-// that was just imported, begins on probation: it casts only here votes until its host record has stood unanswered.
+// That takes seconds, and under version 3 two copies that each propose once are slashed. So there a key that is likely to
+// have a twin, as one that was just imported, begins on probation: it casts only here votes until its host record has stood unanswered.
+//
+// Version 4 slashes neither copy, so it has no probation, and can afford to doubt the first fresh vote. That may be the node's
+// own, from a run on a fast clock whose record is lost. The node starts anew and listens. A twin goes on voting, and so proves itself.
 const (
 	// listenTurnsMin is when an honest sample has come. A hostile peer can send a thin one sooner.
 	listenTurnsMin = 6
 	// listenTurnsMax ends the wait if no sample comes, so that aggregators cannot keep a validator out.
 	listenTurnsMax = 8 * beacon.TurnsPerSlot
+	// lastVotesSlots is how far past a vote that was heard a run that has ended is taken to have voted.
+	lastVotesSlots = 2
 )
 
 // listener is what the node has heard of its own keys since it started.
@@ -46,6 +51,9 @@ type listener struct {
 	waiting bool
 	since   beacon.Turn // When the wait began.
 	sampled bool
+	// suspected says that a fresh vote of its keys has been heard and doubted. suspectUntil ends the wait for another.
+	suspected    bool
+	suspectUntil beacon.Turn
 }
 
 // listen looks at a vote before anything else does, so that a twin is reported ahead of any vote of ours.
@@ -53,7 +61,7 @@ func (c *Core) listen(vote *beacon.Vote, committee *beacon.Committee) {
 	l, statement := &c.voter.listener, vote.Statement
 	unused := c.config.Keys
 	if l.voted {
-		unused = c.config.OnProbation
+		unused = c.onProbation()
 	}
 	if l.voted && len(unused) == 0 || statement.Slot < c.voter.freshSlot || !c.begun(statement.Slot) {
 		return
@@ -70,6 +78,11 @@ func (c *Core) listen(vote *beacon.Vote, committee *beacon.Committee) {
 		}
 	}
 	if len(twinned) > 0 && statement.Slot > l.votedSlot {
+		if c.sparesAccidents() && !l.suspected {
+			c.suspectTwin(statement.Slot)
+			return
+		}
+		l.suspectUntil = 0 // A remote signer may find that the votes were its own, for another node.
 		c.emit(FoundTwin{Keys: twinned, Vote: *vote})
 	}
 	switch {
@@ -81,17 +94,25 @@ func (c *Core) listen(vote *beacon.Vote, committee *beacon.Committee) {
 	}
 }
 
-// listening reports whether the node must wait to hear if its keys are voting elsewhere.
-func (c *Core) listening() bool {
-	l := &c.voter.listener
-	return l.waiting && c.turn < l.until()
+// suspectTwin begins rule 12 ("Starting") anew, since the keys have signed in a slot what their record lacks.
+func (c *Core) suspectTwin(slot beacon.Slot) {
+	v := &c.voter
+	v.freshSlot = max(v.freshSlot, FreshSlot(c.config.Clock, c.nowMs), slot+lastVotesSlots+1)
+	v.proposeFrom, v.resumed = max(v.proposeFrom, v.freshSlot), nil
+	v.listener.suspected, v.listener.suspectUntil = true, c.turn+listenTurnsMax
 }
 
+// listening reports whether the node must wait to hear if its keys are voting elsewhere.
+func (c *Core) listening() bool { return c.turn < c.voter.listener.until() }
+
 func (l *listener) until() beacon.Turn {
-	if l.sampled {
-		return l.since + listenTurnsMin
+	switch {
+	case !l.waiting:
+		return l.suspectUntil
+	case l.sampled:
+		return max(l.suspectUntil, l.since+listenTurnsMin)
 	}
-	return l.since + listenTurnsMax
+	return max(l.suspectUntil, l.since+listenTurnsMax)
 }
 
 // cast asks for a notarize or a finalize, once the record of it is on disk.
@@ -114,6 +135,9 @@ func (e ProbationEnded) applyTo(c *Core) error {
 
 // onProbation returns those keys of the set that are.
 func (c *Core) onProbation() []bls.PublicKey {
+	if c.sparesAccidents() {
+		return nil
+	}
 	return slices.DeleteFunc(slices.Clone(c.config.OnProbation), func(key bls.PublicKey) bool {
 		_, member := c.verifier.Newest().Index(key)
 		return !member

@@ -8,6 +8,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
 )
 
 // FoundEvidence takes evidence of conflicting votes. It is rare, so it is verified in full.
@@ -15,6 +16,23 @@ func (d *Driver) FoundEvidence(ctx context.Context, evidence beacon.Evidence) {
 	if verified, err := d.View().Verifier.Evidence(&evidence); err == nil {
 		d.submit(ctx, func() { d.step(verified) })
 	}
+}
+
+// reportEvidence names each key in the log and the metrics. Under version 4 nothing else may follow.
+func (d *Driver) reportEvidence(found core.FoundEvidence) {
+	const lone, kept = "a validator signed two things that conflict; if it is yours, look for a second copy of its key",
+		"a validator signed both ways; the evidence will go into a block"
+	for _, key := range found.Keys {
+		d.log.Warn(map[bool]string{false: lone, true: kept}[found.Kept], "validator", key, "era", found.Evidence.Era())
+		d.signedTwice.Store(key, true)
+		d.config.Metrics.signedTwice.WithLabelValues(key.String()).Set(1)
+	}
+}
+
+// SignedTwice reports whether this run has seen a key sign two things that conflict.
+func (d *Driver) SignedTwice(key bls.PublicKey) bool {
+	_, seen := d.signedTwice.Load(key)
+	return seen
 }
 
 // SubmitEvidence is [Driver.FoundEvidence] for evidence of any era, and for one who waits to hear whether it is kept

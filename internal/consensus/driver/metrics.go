@@ -15,6 +15,7 @@ type Metrics struct {
 	syncSeconds prometheus.Histogram
 	proposed    prometheus.Counter
 	clockJumps  prometheus.Counter
+	signedTwice *prometheus.GaugeVec
 }
 
 // NewMetrics registers the metrics, unless registerer is nil.
@@ -35,6 +36,10 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 			Name: "larchmont_beacon_blocks_proposed_total",
 			Help: "Blocks made by this node's validators.",
 		}),
+		signedTwice: with.NewGaugeVec(prometheus.GaugeOpts{
+			Name: "larchmont_beacon_signed_twice",
+			Help: "1 for each validator, of any node, that this process has seen sign two things that conflict.",
+		}, []string{"validator"}),
 		clockJumps: with.NewCounter(prometheus.CounterOpts{
 			Name: "larchmont_beacon_clock_jumps_total",
 			Help: "Steps of the clock by over 2 s, and suspensions of the machine.",

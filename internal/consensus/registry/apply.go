@@ -30,12 +30,13 @@ func (r Rules) Apply(state *State, parent beacon.Ref, block *beacon.Block) (*Sta
 		}
 		t.paid = len(due)
 	}
+	version := state.ChildVersion(len(block.Body.Closings) > 0)
 	for i := range block.Body.Evidence {
-		offenders, err := state.Slashing().convicts(&block.Body.Evidence[i], t.slot)
+		offenders, err := r.Slashing(state, version, t.slot).convicts(&block.Body.Evidence[i], t.slot)
 		if err != nil {
 			return nil, err
 		}
-		t.slash(offenders, state.ChildVersion(len(block.Body.Closings) > 0))
+		t.slash(offenders, version)
 	}
 	for i := range block.Body.Signs {
 		if err := t.hear(&block.Body.Signs[i]); err != nil {
@@ -189,8 +190,8 @@ func (t *transition) openEra() {
 			convicted += v.weight()
 		}
 	}
-	// Nobody is convicted twice, so offenders who have come to be a third of the set could fork at no further cost.
-	if set.Version.BurnsAtPayout() && isAThird(convicted, set.Total()) {
+	// Under version 3 nobody is convicted twice, so offenders who have come to be a third of the set could fork at no further cost.
+	if set.Version.BurnsAtPayout() && !set.Version.SlashesOnlyForks() && isAThird(convicted, set.Total()) {
 		t.raiseForfeits()
 	}
 }

@@ -10,8 +10,8 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
-// One key that runs twice is an accident, and harms nobody. Two final chains take a third of the stake. So from
-// version 3 on, what an offender's payout burns depends on how much stake was convicted with it: nothing up to a
+// One key that runs twice is an accident, and harms nobody. Two final chains take a third of the stake. So under
+// version 3, what an offender's payout burns depends on how much stake was convicted with it: nothing up to a
 // tenth, everything from a third, and in a straight line between (journal/burn-at-payout.md).
 //
 // An offender stays on the roll for at least a withdrawal delay after its conviction, and after its last vote. Each

@@ -17,8 +17,9 @@ import (
 //   - no block may carry evidence dated after itself, so whatever burned one stake is older than the next.
 
 // answersFor reports whether this stake can be burned for an offence of its key.
-func (v *Validator) answersFor(evidence *beacon.Evidence) bool {
-	if v.Slashed || !v.Joined {
+// One that version 3 convicted and spared can still lose the rest for a fork.
+func (v *Validator) answersFor(evidence *beacon.Evidence, version ledger.Version) bool {
+	if spared := version.SlashesOnlyForks() && v.Burned < v.Stake; v.Slashed && !spared || !v.Joined {
 		return false
 	}
 	if len(evidence.Headers) > 0 {
@@ -30,25 +31,30 @@ func (v *Validator) answersFor(evidence *beacon.Evidence) bool {
 // Slashing judges evidence against one state. Making it reads every validator, and each question
 // after that costs only as much as its evidence is long.
 type Slashing struct {
-	tables  *tables
+	at      *transition // To the child, which has changed nothing yet.
+	version ledger.Version
 	records map[bls.PublicKey]*Validator
 }
 
-// Slashing returns the judge of the evidence in the block's children.
-func (s *State) Slashing() Slashing {
-	validators := s.tables.roll.list()
+// Slashing returns the judge of the evidence in a child of a block, which has this version and slot. Evidence is judged by
+// the rules of the block that carries it, whenever it was signed.
+func (r Rules) Slashing(parent *State, version ledger.Version, slot beacon.Slot) Slashing {
+	validators := parent.tables.roll.list()
 	records := make(map[bls.PublicKey]*Validator, len(validators))
 	for i := range validators {
 		records[validators[i].Key] = &validators[i]
 	}
-	return Slashing{tables: s.tables, records: records}
+	return Slashing{at: &transition{Rules: r, State: *parent, slot: slot}, version: version, records: records}
 }
 
 // Liable returns those of the evidence's offenders who would lose a stake by it.
 func (s Slashing) Liable(evidence *beacon.Evidence, offenders []bls.PublicKey) []bls.PublicKey {
+	if s.version.SlashesOnlyForks() && !s.showsFork(evidence) {
+		return nil
+	}
 	return slices.DeleteFunc(slices.Clone(offenders), func(key bls.PublicKey) bool {
 		v := s.records[key]
-		return v == nil || !v.answersFor(evidence)
+		return v == nil || !v.answersFor(evidence, s.version)
 	})
 }
 
@@ -57,7 +63,7 @@ func (s Slashing) Early(evidence *beacon.Evidence, slot beacon.Slot) bool {
 	if len(evidence.Headers) > 0 {
 		return evidence.Headers[0].Header.Slot > slot
 	}
-	return evidence.Era() > s.tables.current.Era
+	return evidence.Era() > s.at.tables.current.Era
 }
 
 // Admits reports whether every key that evidence takes on trust has a deposit's proof behind it. It
@@ -69,10 +75,10 @@ func (s Slashing) Early(evidence *beacon.Evidence, slot beacon.Slot) bool {
 // key admitted here is on the [State.Keyring] of any ancestor that knows this era's set and the last.
 func (s Slashing) Admits(evidence *beacon.Evidence) bool {
 	return !slices.ContainsFunc(evidence.Unproved(), func(key bls.PublicKey) bool {
-		_, inPrevious := s.tables.previous.Index(key)
-		_, inCurrent := s.tables.current.Index(key)
+		_, inPrevious := s.at.tables.previous.Index(key)
+		_, inCurrent := s.at.tables.current.Index(key)
 		v := s.records[key]
-		inEarlier := v != nil && v.Joined && v.FirstSet.Era <= s.tables.current.Era
+		inEarlier := v != nil && v.Joined && v.FirstSet.Era <= s.at.tables.current.Era
 		return !inPrevious && !inCurrent && !inEarlier
 	})
 }
@@ -86,18 +92,18 @@ func (s Slashing) convicts(evidence *beacon.Evidence, slot beacon.Slot) ([]bls.P
 	if !s.Admits(evidence) {
 		return nil, errors.New("its evidence counts a signer who is not registered, or has never been in a set")
 	}
-	committee := s.tables.current
+	committee := s.at.tables.current
 	if evidence.Era() != committee.Era {
-		committee = s.tables.previous
+		committee = s.at.tables.previous
 	}
 	liable := s.Liable(evidence, evidence.Offenders(committee))
 	if len(liable) == 0 {
-		return nil, errors.New("its evidence is against validators who have no stake left to lose by it")
+		return nil, errors.New("its evidence costs nothing: it is against validators who have no stake left to lose by it, or shows no fork")
 	}
 	return liable, nil
 }
 
-// slash convicts each offender who has not been slashed already, and starts it on its way out.
+// slash convicts each offender, and starts it on its way out.
 func (t *transition) slash(offenders []bls.PublicKey, version ledger.Version) {
 	guilty := make(map[bls.PublicKey]bool, len(offenders))
 	for _, key := range offenders {
@@ -105,6 +111,9 @@ func (t *transition) slash(offenders []bls.PublicKey, version ledger.Version) {
 	}
 	var burned ledger.Amount
 	for i := range t.read() {
+		if guilty[t.validators[i].Key] && version.SlashesOnlyForks() {
+			t.edit()[i].Burned = t.validators[i].weight()
+		}
 		if guilty[t.validators[i].Key] && !t.validators[i].Slashed {
 			v := &t.edit()[i]
 			v.Slashed, v.SlashedSlot = true, t.slot
@@ -116,7 +125,7 @@ func (t *transition) slash(offenders []bls.PublicKey, version ledger.Version) {
 		}
 	}
 	t.owe(ledger.BurnAccount, burned)
-	if version.BurnsAtPayout() {
+	if version.BurnsAtPayout() && !version.SlashesOnlyForks() {
 		t.raiseForfeits()
 	}
 }

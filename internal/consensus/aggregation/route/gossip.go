@@ -57,7 +57,7 @@ func (g *gossiping) carryOver(previous *Roster, committee *beacon.Committee) gos
 	next := gossiping{
 		results:     make(map[beacon.Statement]result),
 		onlineUntil: make([]beacon.Slot, committee.Size()),
-		offenders:   offenders{committee: committee, known: beacon.NewBitmap(committee.Size())},
+		offenders:   newOffenders(committee),
 	}
 	for i, until := range g.onlineUntil {
 		if index, stays := committee.Index(previous.committee.Members[i].Key); stays {

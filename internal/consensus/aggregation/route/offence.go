@@ -11,13 +11,28 @@ import (
 // adds to them, which bounds how much of it the network can be made to carry.
 type offenders struct {
 	committee *beacon.Committee
-	known     beacon.Bitmap
+	// known signed any two votes that conflict, and forked two certificates. Version 4 slashes only those, so a lone
+	// offence must not use up a member's place.
+	known, forked beacon.Bitmap
 }
 
-// wouldGrow reports whether two conflicting votes share a signer who is not yet known to have offended.
+func newOffenders(committee *beacon.Committee) offenders {
+	return offenders{committee: committee, known: beacon.NewBitmap(committee.Size()), forked: beacon.NewBitmap(committee.Size())}
+}
+
+// of returns those who are known for an offence as grave as that of two votes.
+func (o *offenders) of(a, b *beacon.Vote) beacon.Bitmap {
+	if o.committee.IsQuorum(a.Signers) && o.committee.IsQuorum(b.Signers) {
+		return o.forked
+	}
+	return o.known
+}
+
+// wouldGrow reports whether two conflicting votes share a signer who is not yet known to have offended so.
 func (o *offenders) wouldGrow(a, b *beacon.Vote) bool {
+	known := o.of(a, b)
 	for i := range a.Signers.All() {
-		if i < o.committee.Size() && b.Signers.Has(i) && !o.known.Has(i) {
+		if i < o.committee.Size() && b.Signers.Has(i) && !known.Has(i) {
 			return true
 		}
 	}
@@ -103,9 +118,11 @@ func (r *Router) receiveOffence(from Peer, o *offenders, evidence beacon.Evidenc
 
 // acceptOffence sends evidence to every neighbour. It goes out only once, so none may be left to chance.
 func (r *Router) acceptOffence(from Peer, o *offenders, evidence beacon.Evidence) {
+	known := o.of(&evidence.Votes[0], &evidence.Votes[1])
 	for i := range evidence.Votes[0].Signers.All() {
 		if evidence.Votes[1].Signers.Has(i) {
 			o.known.Add(i)
+			known.Add(i)
 		}
 	}
 	r.out.Evidence = append(r.out.Evidence, evidence)
