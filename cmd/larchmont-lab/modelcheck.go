@@ -33,6 +33,12 @@ func modelcheckCommand() *cobra.Command {
 					return report(flaw == r.Want, fmt.Sprintf("%s: %s in %d states", r, cmp.Or(flaw, "no flaw"), states))
 				})
 			}
+			for _, c := range modelcheck.WaiverCases() {
+				searches.Go(func() error {
+					r := c.Search()
+					return report(r.Flaw == c.Want, fmt.Sprintf("%s: %s in %d states %q", c, cmp.Or(r.Flaw, "no flaw"), r.States, r.Trace))
+				})
+			}
 			for _, c := range modelcheck.Cases() {
 				searches.Go(func() error {
 					result := modelcheck.Search(c)

@@ -75,7 +75,7 @@ func showKeystoresOpened(cmd *cobra.Command) func(done, total int) {
 
 func validatorAdoptCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "adopt --home DIR", Short: "Let keys whose past the home does not know vote in a stalled round, at a risk to their stake", Args: cobra.NoArgs,
+		Use: "adopt --home DIR", Short: "Let keys with no signing record vote in a stalled round that the others cannot waive, at a risk to their stake", Args: cobra.NoArgs,
 	}
 	dir := homeFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -85,6 +85,9 @@ func validatorAdoptCommand() *cobra.Command {
 		keys, unread := keystore.List(dir.ValidatorDir())
 		if keys = signing.Unrecorded(*dir, keys); len(keys) == 0 {
 			return cmp.Or(unread, fmt.Errorf("%s has no key without a signing record; if a signer has, run this in its home", *dir))
+		}
+		if err := operator.CheckAdoption(cmd.Context(), *dir); err != nil {
+			return err
 		}
 		if err := signing.Begin(*dir, keys); err != nil {
 			return err

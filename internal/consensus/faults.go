@@ -113,6 +113,12 @@ func (n *node) sittingOutFault() (_ rest.KeyFault, found bool) {
 			Detail: "a key is silent, since it came with no signing record, and too little stake is online to show where the network stands",
 		}, true
 	}
+	if view.Verifier.Newest().Version.HasWaivers() {
+		return rest.KeyFault{
+			Fault: rest.KeyOffline, Keys: view.SittingOut, Remedy: "wait: it joins by itself, within a minute",
+			Detail: "a key has no signing record, and waits for the others to waive this stalled round",
+		}, view.SittingOut > 0 && view.Stalled && view.Syncing.IsZero()
+	}
 	return rest.KeyFault{
 		Fault: rest.KeyOffline, Keys: view.SittingOut, Remedy: n.whereKeysAre(unrecordedRemedy),
 		Detail: "a key does not vote in this stalled round, since it has no signing record that reaches it, and may have finalized in it",

@@ -1,16 +1,19 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
 	"net/http"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/larchmont-pay/larchmont/internal/consensus/admin"
 	"github.com/larchmont-pay/larchmont/internal/consensus/custody"
 	"github.com/larchmont-pay/larchmont/internal/consensus/signer"
 	"github.com/larchmont-pay/larchmont/internal/consensus/twin"
@@ -25,6 +28,8 @@ type signerProcess struct {
 	process
 
 	config signer.Config
+	// adoption is nil until the first run.
+	adoption atomic.Pointer[admin.Adoption]
 }
 
 // RunSigner is `larchmont signer`. It returns nil once ctx has ended and all is closed.
@@ -47,12 +52,16 @@ func RunSigner(ctx context.Context, config Config) error {
 	p.config = signer.Config{
 		Home: p.Home, Identity: seed, Nodes: nodes, Faults: func() []rest.KeyFault { return p.keyring.faults(p.Home) },
 		Fees: p.keyring.fees.Load, Sockets: p.Sockets, Clock: p.Clock, Logger: p.Logger, Metrics: signer.NewMetrics(metrics),
+		OnAdoption: func(refusal string) { p.adoption.Store(&admin.Adoption{Refusal: refusal}) },
 	}
 	metrics.MustRegister(prometheus.NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "larchmont_disk_free_bytes", Help: "Free space on the disk that holds the home."}, p.diskFreeBytes))
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(prometheus.Gatherers{p.gatherer(), metrics}, promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /v1/validators/{key}", p.serveHosted)
+	mux.HandleFunc("GET /v1/adoption", func(w http.ResponseWriter, _ *http.Request) {
+		cmp.Or(p.adoption.Load(), &admin.Adoption{Refusal: "the signer is starting, so try again soon"}).Serve(w)
+	})
 
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return p.serveAdmin(ctx, mux) })

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/larchmont-pay/larchmont/protocol/bls"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
@@ -16,7 +17,7 @@ const (
 	Notarize Kind = iota + 1
 	// Finalize says that the voter saw the block notarized, and never notarized a rival.
 	Finalize
-	// Here says only that the voter was at a position in a slot.
+	// Here says that the voter was at a position in a slot. It may be a waiver too; see [Statement.Waives].
 	Here
 )
 
@@ -58,6 +59,15 @@ func (s Statement) Check() error {
 func (s Statement) Conflicts(other Statement) bool {
 	return s.Position == other.Position && s.Block != other.Block &&
 		s.Kind != Here && other.Kind != Here && (s.Kind == Finalize || other.Kind == Finalize)
+}
+
+// waiverEverySlots leaves most slots to here votes that promise nothing, which a slow round needs too.
+const waiverEverySlots = 4
+
+// Waives reports whether a statement of an era with these rules is a waiver: a here by which the voter promises that it has not
+// finalized that round, and never will.
+func (s Statement) Waives(rules ledger.Version) bool {
+	return s.Kind == Here && s.Slot%waiverEverySlots == 0 && rules.HasWaivers()
 }
 
 func (s Statement) String() string {

@@ -71,6 +71,10 @@ func (v Version) BurnsAtPayout() bool { return v >= Version3 }
 // their whole stakes. Otherwise any two conflicting votes are, and so are two blocks in a turn.
 func (v Version) SlashesOnlyForks() bool { return v >= Version4 }
 
+// HasWaivers reports whether a here vote can be a promise not to finalize its round, which lets keys with no signing
+// record join that round. Otherwise they sit it out.
+func (v Version) HasWaivers() bool { return v >= Version4 }
+
 // Suspends reports whether silent validators are left out of the set, if the beacon genesis asks for that.
 // Otherwise nobody is, and whoever still was is paid out.
 func (v Version) Suspends() bool { return v < Version3 }

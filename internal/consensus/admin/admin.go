@@ -105,6 +105,7 @@ func NewHandler(metrics prometheus.Gatherer, look func() *Snapshot) http.Handler
 	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
 	for pattern, serve := range map[string]func(http.ResponseWriter, *http.Request, *Snapshot){
 		"GET /v1/validators/{key}": serveValidator,
+		"GET /v1/adoption":         serveAdoption,
 		"GET /v1/duties":           serveDuties,
 		"GET /v1/stakes":           serveStakes,
 		"POST /v1/evidence":        takeEvidence,

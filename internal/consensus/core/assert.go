@@ -36,7 +36,7 @@ func (o *Output) assertRecorded() {
 		case Publish:
 			assert(durable, "our own block's turn is recorded before the block is sent")
 		case Sign:
-			if a.Again || a.Statement.Kind == beacon.Here {
+			if a.Again || a.Statement.Kind == beacon.Here && !a.Waiver {
 				continue // The one was recorded when first cast, and the other can conflict with nothing.
 			}
 			assert(durable && safety.covers(a.Statement), "a vote is recorded before it is signed")
@@ -48,6 +48,9 @@ func (o *Output) assertRecorded() {
 func (s *Safety) covers(vote beacon.Statement) bool {
 	if vote.Kind == beacon.Finalize {
 		return vote.Position.Less(s.Position) // It will never notarize in that round again.
+	}
+	if vote.Kind == beacon.Here {
+		return vote.Position == s.Position && slices.Contains(s.Notarized, waived)
 	}
 	return vote.Position == s.Position && slices.Contains(s.Notarized, beacon.Ref{Slot: vote.Slot, Hash: vote.Block})
 }

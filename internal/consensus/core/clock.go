@@ -183,6 +183,7 @@ func (c *Core) doubtClock() {
 	}
 	v.proposeFrom, v.caughtUp, v.resumed = v.freshSlot, false, nil
 	v.listener = listener{votedSlot: max(v.listener.votedSlot, v.listener.castSlot)}
+	v.waivers.restart(c.slot)
 	c.lease.quietSlot, c.lease.here = 0, nil
 	c.trust.heardSlot, c.trust.newsSlot, c.trust.timelyUntil, c.trust.lateMs = 0, 0, 0, 0
 	// Before genesis there is nobody to hear from, and nothing to have forgotten.

@@ -34,13 +34,14 @@
 //	slack.go         5 Proposing: longer waits on a node that is busy
 //	vote.go          6 Notarizing, 7 Finalizing, 8 The disk comes first, 11 Here, 12 Starting
 //	twin.go          12 Starting: listening for the node's own keys, and records that came with imported ones
+//	waiver.go        11 Here, 12 Starting: giving up a stalled round, so that keys with no record can join it
 //	lease.go         13 Head or syncing
 //	clock.go         16 Clocks: what a wrong clock may and may not do
 //	witness.go       16 Clocks: asking those who stayed up, after a reboot or a jump
 //	life.go          17 Suspension: sending signs of life, and keeping others' for our blocks
 //	version.go       18 Versions: stopping at rules that the program does not know
 //	fillers*.go      what only versions 1 and 2 need
-//	slasher.go       evidence of what rule 8 makes slashable
+//	slasher.go       evidence of conflicting signatures (rule 8)
 //	sizelimit.go     how many transfers our own blocks take
 //	assert.go        what must hold after every step
 package core

@@ -23,17 +23,7 @@ func (s Safety) WithVote(statement beacon.Statement, certificate *beacon.Vote, i
 	}
 	switch statement.Kind {
 	case beacon.Notarize:
-		if s.Position != position {
-			s.Position, s.Highest, s.Notarized = position, nil, nil
-			if certificate != nil && opens(certificate.Statement, position) {
-				s.Highest = []beacon.Vote{*certificate}
-			}
-		}
-		// By hash alone, or one block under many slots could push its rivals out.
-		if !slices.ContainsFunc(s.Notarized, func(own beacon.Ref) bool { return own.Hash == statement.Block }) {
-			kept := s.Notarized[max(len(s.Notarized)+1-notarizedMax, 0):]
-			s.Notarized = append(slices.Clone(kept), beacon.Ref{Slot: statement.Slot, Hash: statement.Block})
-		}
+		s = s.withNotarize(position, beacon.Ref{Slot: statement.Slot, Hash: statement.Block}, certificate)
 	case beacon.Finalize:
 		notarized := statement
 		notarized.Kind = beacon.Notarize
@@ -42,11 +32,34 @@ func (s Safety) WithVote(statement beacon.Statement, certificate *beacon.Vote, i
 			return s, fmt.Errorf("%s comes without its notarization", statement)
 		}
 		if s.Position == position && slices.ContainsFunc(s.Notarized, func(own beacon.Ref) bool { return own.Hash != statement.Block }) {
-			return s, fmt.Errorf("%s follows a notarize for another block", statement)
+			return s, fmt.Errorf("%s follows a notarize for another block, or a waiver", statement)
 		}
 		s.Position, s.Highest, s.Notarized = position.NextRound(), []beacon.Vote{*certificate}, nil
 	}
 	return s, nil
+}
+
+// WithWaiver is [Safety.WithVote] for a here that waives its round.
+func (s Safety) WithWaiver(statement beacon.Statement, certificate *beacon.Vote, imported Imported) (Safety, error) {
+	s, err := s.WithVote(statement, certificate, imported)
+	if err != nil {
+		return s, err
+	}
+	return s.withNotarize(statement.Position, waived, certificate), nil
+}
+
+func (s Safety) withNotarize(position beacon.Position, block beacon.Ref, certificate *beacon.Vote) Safety {
+	if s.Position != position {
+		s.Position, s.Highest, s.Notarized = position, nil, nil
+		if certificate != nil && opens(certificate.Statement, position) {
+			s.Highest = []beacon.Vote{*certificate}
+		}
+	}
+	// By hash alone, or one block under many slots could push its rivals out.
+	if !slices.ContainsFunc(s.Notarized, func(own beacon.Ref) bool { return own.Hash == block.Hash }) {
+		s.Notarized = append(slices.Clone(s.Notarized[max(len(s.Notarized)+1-notarizedMax, 0):]), block)
+	}
+	return s
 }
 
 // opens reports whether a certificate of a statement can take a node to a position (rule 3, "Position").

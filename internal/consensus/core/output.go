@@ -46,7 +46,7 @@ type Safety struct {
 	Position  beacon.Position
 	Proposed  []TurnRange   `ssz-max:"16"` // Covers each turn in which a block may have been signed.
 	Highest   []beacon.Vote `ssz-max:"1"`  // The certificate that gave Position.
-	Notarized []beacon.Ref  `ssz-max:"8"`  // At Position; the newest, if there were more.
+	Notarized []beacon.Ref  `ssz-max:"8"`  // At Position; the newest, if there were more. A zero one is a waiver.
 }
 
 // Checkpoint is a finalized block with all that is needed to go on from it.
@@ -74,7 +74,11 @@ type Sign struct {
 	Again bool
 	// Except are keys that must not sign it (rule 12, "Starting").
 	Except []bls.PublicKey
-	// Certificate goes with a notarize or a finalize, for a remote signer to pass on. It is the one that gave the node its
+	// Unrecorded are keys that the record must not come to cover by it, even if they sign it.
+	Unrecorded []bls.PublicKey
+	// Waiver says that it is a here which promises never to finalize its round, and so is recorded like a vote.
+	Waiver bool
+	// Certificate goes with a notarize, a finalize or a waiver, for a remote signer to pass on. It is the one that gave the node its
 	// position, which for a finalize is the block's notarization. It is nil at first.
 	Certificate *beacon.Vote
 }

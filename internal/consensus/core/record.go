@@ -33,7 +33,12 @@ func (c *Core) recall() {
 // take for whole. The genesis block has no rival, so its round is safe.
 //
 // The node's other keys sign without these. A new key restarts the node, which stalls a chain that needs them.
+//
+// Version 4 has a better way, in waiver.go, and needs none of the exceptions below.
 func (c *Core) pastUnknown() []bls.PublicKey {
+	if c.hasWaivers() {
+		return c.awaitingWaivers()
+	}
 	if c.certificates.position == (beacon.Position{}) {
 		return nil
 	}
@@ -68,10 +73,23 @@ func (c *Core) mayHaveSigned() []bls.PublicKey {
 // make stake that slept pass for the network. That ends when over a third of the stake has been heard without them.
 // The genesis block is no exception, since a slow clock can run through the genesis again.
 func (c *Core) unplaced() []bls.PublicKey {
+	if c.hasWaivers() {
+		return c.awaitingWaivers()
+	}
 	if c.trust.confirmed {
 		return nil
 	}
 	return c.mayHaveSigned()
+}
+
+// abstaining and longUnplaced are the two cases in which keys wait for their operator; see [Status].
+func (c *Core) abstaining() bool {
+	resumed := c.voter.resumed
+	return !c.hasWaivers() && resumed != nil && resumed.era == c.certificates.position.Era && len(c.pastUnknown()) > 0
+}
+
+func (c *Core) longUnplaced() bool {
+	return len(c.unplaced()) > 0 && c.maySign() && c.slot >= c.voter.freshSlot+silenceSlots && (!c.hasWaivers() || c.waiversFail())
 }
 
 // sittingOut returns the keys of the set that must be left out of a vote.
@@ -100,7 +118,7 @@ type Clearance struct {
 // Cleared returns the clearance of the node's position.
 func (c *Core) Cleared() Clearance {
 	cleared := Clearance{Position: c.certificates.position}
-	if len(c.config.OnProbation) > 0 && c.startAllows(beacon.Notarize, cleared.Position) {
+	if len(c.config.OnProbation) > 0 && !c.hasWaivers() && c.startAllows(beacon.Notarize, cleared.Position) {
 		unknown := c.pastUnknown()
 		cleared.Keys = slices.DeleteFunc(c.onProbation(), func(key bls.PublicKey) bool { return slices.Contains(unknown, key) })
 	}

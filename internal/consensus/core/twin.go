@@ -99,6 +99,7 @@ func (c *Core) suspectTwin(slot beacon.Slot) {
 	v := &c.voter
 	v.freshSlot = max(v.freshSlot, FreshSlot(c.config.Clock, c.nowMs), slot+lastVotesSlots+1)
 	v.proposeFrom, v.resumed = max(v.proposeFrom, v.freshSlot), nil
+	v.waivers.restart(c.slot)
 	v.listener.suspected, v.listener.suspectUntil = true, c.turn+listenTurnsMax
 }
 
@@ -120,7 +121,7 @@ func (c *Core) cast(statement beacon.Statement) {
 	l := &c.voter.listener
 	l.voted, l.waiting, l.castSlot = true, false, max(l.castSlot, statement.Slot)
 	c.saveSafety()
-	c.emit(Sign{Statement: statement, Except: c.sittingOut(statement.Kind), Certificate: c.certificates.highest})
+	c.sign(Sign{Statement: statement, Except: c.sittingOut(statement.Kind), Certificate: c.certificates.highest})
 }
 
 // ProbationEnded says that no other node has answered this one's claim to some keys.

@@ -9,6 +9,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
@@ -99,7 +100,7 @@ func (f *follower) take(certificate *beacon.Vote) error {
 	return nil
 }
 
-// admit says why a notarize or a finalize must not be signed. Otherwise it returns the certificate for the record, if there is one.
+// admit says why a notarize, a finalize or a waiver must not be signed. Otherwise it returns the certificate for the record, if there is one.
 func (f *follower) admit(asked *vote) (certificate *beacon.Vote, _ error) {
 	statement, position := asked.Statement, asked.Statement.Position
 	if position.Era != f.set.Era {
@@ -112,7 +113,7 @@ func (f *follower) admit(asked *vote) (certificate *beacon.Vote, _ error) {
 			}
 		}
 	}
-	if statement.Kind == beacon.Notarize && position.Round == 0 {
+	if statement.Kind != beacon.Finalize && position.Round == 0 {
 		certificate = f.closing
 	} else if len(asked.Certificate) > 0 {
 		certificate = &asked.Certificate[0]
@@ -120,12 +121,13 @@ func (f *follower) admit(asked *vote) (certificate *beacon.Vote, _ error) {
 			return nil, err
 		}
 	}
-	if statement.Kind == beacon.Notarize && position.Round > 0 && position == f.reached {
+	if statement.Kind != beacon.Finalize && position.Round > 0 && position == f.reached {
 		certificate = f.opener
 	}
 	switch {
 	case f.reached.Less(position):
 		return nil, fmt.Errorf("%s is beyond %s, and no certificate shows the network any further", statement, f.reached)
+	case statement.Kind == beacon.Here: // After a blackout, waivers must come before any fresh certificate.
 	case f.set.AnchorSlot >= f.freshSlot: // No earlier run can have signed in this era.
 	case f.resumed == nil:
 		return nil, fmt.Errorf("%s comes with no certificate of slot %d or later, when the signer had started; if that lasts, check its clock", statement, f.freshSlot)
@@ -133,6 +135,14 @@ func (f *follower) admit(asked *vote) (certificate *beacon.Vote, _ error) {
 		return nil, fmt.Errorf("%s may conflict with a vote from before the signer's start", statement)
 	}
 	return certificate, nil
+}
+
+// mayWaive reports whether a statement could be a waiver. The rules of an era that is yet to be proved may be any.
+func (f *follower) mayWaive(statement beacon.Statement) bool {
+	if statement.Position.Era > f.set.Era {
+		return statement.Waives(ledger.NewestVersion)
+	}
+	return statement.Waives(f.set.Version)
 }
 
 // committee returns an era's set.

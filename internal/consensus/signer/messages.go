@@ -77,6 +77,8 @@ type report struct {
 	// none of those is in the set.
 	Quiet, Unheard time.Duration
 	HeardQuorum    bool
+	// NoAdoption is that of [core.Status].
+	NoAdoption string `json:",omitempty"`
 }
 
 // request asks for one signature. It holds the message itself, and never a hash, so that the signer knows what it signs.
@@ -112,11 +114,15 @@ type vote struct {
 	Certificate []beacon.Vote `ssz-max:"1"`
 	// Shown are other certificates that the node has heard; see [Session.Heard].
 	Shown []beacon.Vote `ssz-max:"2"`
-	// Unrecorded picks the greeting's keys that sit it out, since their past is unknown.
+	// Unrecorded picks the greeting's keys whose past is still unknown.
 	Unrecorded beacon.Bitmap `ssz-max:"65536"`
 }
 
 func (v *vote) Root(id beacon.ID) wire.Hash { return v.Statement.Root(id) }
+
+// waiver is a vote under a kind of its own. A signer that does not know waivers thus refuses it, where it would take it for a
+// plain here. One that does goes by the statement alone.
+type waiver struct{ *vote }
 
 type life struct {
 	Ready bool
@@ -127,6 +133,8 @@ func encode(message custody.Message) (kind string, body []byte, _ error) {
 	switch message := message.(type) {
 	case *vote:
 		return "vote", wire.MustMarshal(message), nil
+	case waiver:
+		return "waiver", wire.MustMarshal(message.vote), nil
 	case *beacon.Header:
 		return "block", wire.MustMarshal(message), nil
 	case *beacon.CompactBlock:
@@ -143,7 +151,7 @@ func encode(message custody.Message) (kind string, body []byte, _ error) {
 
 func decode(kind string, body []byte) (message custody.Message, err error) {
 	switch kind {
-	case "vote":
+	case "vote", "waiver":
 		message = new(vote)
 	case "block":
 		message = new(beacon.Header)

@@ -43,6 +43,8 @@ type Config struct {
 	Faults func() []rest.KeyFault
 	// Fees, unless nil, says where the nodes should send the keys' fees. It returns the same until that changes.
 	Fees func() *custody.Fees
+	// OnAdoption, unless nil, is told in every turn why `validator adopt` must refuse, or else an empty string.
+	OnAdoption func(refusal string)
 
 	Sockets sockets.Network
 	Clock   clock.Clock
@@ -206,6 +208,9 @@ func (s *server) tellFees() {
 // tellAll hands the record's certificate to any node that is below it, whether or not that one is served yet.
 func (s *server) tellAll() error {
 	s.tellFees()
+	if s.OnAdoption != nil {
+		s.OnAdoption(s.whyNotAdopt())
+	}
 	record, _ := s.vault.keeper.Kept()
 	f, faults, now := s.vault.follower, s.Faults(), s.Clock.Mono()
 	for i, l := range s.links {
@@ -224,6 +229,20 @@ func (s *server) tellAll() error {
 		l.send(toNode{Status: told})
 	}
 	return nil
+}
+
+// whyNotAdopt heeds any node that objects, since the other may be cut off.
+func (s *server) whyNotAdopt() string {
+	answered := false
+	for _, n := range s.chooser.nodes {
+		if answered = answered || !n.answeredAt.IsZero(); n.NoAdoption != "" {
+			return n.NoAdoption
+		}
+	}
+	if !answered && s.vault.follower.set.Version.HasWaivers() {
+		return "no node is connected to the signer, so start one first"
+	}
+	return ""
 }
 
 func (s *server) maybeMove() error {

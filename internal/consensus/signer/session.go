@@ -220,7 +220,7 @@ func (s *Session) pick(keys []bls.PublicKey) beacon.Bitmap {
 }
 
 // voteFor adds to a statement what the core said with it. If that is forgotten, the vote brings no key under the record.
-func (s *Session) voteFor(statement beacon.Statement) *vote {
+func (s *Session) voteFor(statement beacon.Statement) custody.Message {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.proveEra(statement.Position.Era)
@@ -230,7 +230,7 @@ func (s *Session) voteFor(statement beacon.Statement) *vote {
 			asked = cast
 		}
 	}
-	v := &vote{Statement: statement, Unrecorded: s.pick(asked.Except)}
+	v := &vote{Statement: statement, Unrecorded: s.pick(slices.Concat(asked.Except, asked.Unrecorded))}
 	if asked.Certificate != nil {
 		v.Certificate = []beacon.Vote{*asked.Certificate}
 	}
@@ -238,6 +238,9 @@ func (s *Session) voteFor(statement beacon.Statement) *vote {
 		if shown != nil && shown.Statement.Position.Era == statement.Position.Era {
 			v.Shown = append(v.Shown, *shown)
 		}
+	}
+	if asked.Waiver {
+		return waiver{v}
 	}
 	return v
 }
@@ -336,6 +339,8 @@ func (s *Session) Heard(votes beacon.Vote, committee *beacon.Committee) {
 // A Node is what a session needs of the rest of the node.
 type Node struct {
 	Position func() beacon.Position
+	// NoAdoption, unless nil, returns that of [core.Status].
+	NoAdoption func() string
 	// Eras returns the proofs that close an era and later ones.
 	Eras func(from beacon.Era, limit int) []*beacon.EraProof
 	// Certified verifies a certificate, and returns once the core has it.
@@ -353,7 +358,11 @@ func (s *Session) Answer(ctx context.Context, node Node) {
 			return
 		case <-s.told:
 		}
-		highest, again := s.report(node.Position())
+		var noAdoption string
+		if node.NoAdoption != nil {
+			noAdoption = node.NoAdoption()
+		}
+		highest, again := s.report(node.Position(), noAdoption)
 		for _, cast := range again {
 			node.Cast(cast.Statement, cast.Except...)
 		}
@@ -371,11 +380,11 @@ func (s *Session) readErasFrom(eras func(beacon.Era, int) []*beacon.EraProof) {
 
 // report returns the signer's certificate. If the signer has just moved here, it also returns the votes of this round and the
 // finalize of the last, which the core would repeat only after seconds of stall.
-func (s *Session) report(position beacon.Position) (highest []beacon.Vote, again []core.Sign) {
+func (s *Session) report(position beacon.Position, noAdoption string) (highest []beacon.Vote, again []core.Sign) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	r := &report{Position: position, Notarizing: s.notarizing, HeardQuorum: s.heardQuorum, Voting: s.casts != nil, Quiet: time.Since(s.heardAt)}
-	if r.AskedAt = s.status.SentAt; r.Voting {
+	if r.AskedAt, r.NoAdoption = s.status.SentAt, noAdoption; r.Voting {
 		r.Unheard = time.Since(s.heardOursAt)
 	}
 	if len(s.OnProbation) == len(s.places) {

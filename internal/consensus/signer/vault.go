@@ -73,7 +73,7 @@ func (v *vault) sign(ctx context.Context, nowMs uint64, r *request) (signature b
 	}
 	switch message := message.(type) {
 	case *vote:
-		err = v.recordVote(nowMs, message)
+		err = v.recordVote(nowMs, message, keys)
 	case *beacon.Header:
 		err = v.recordBlock(nowMs, message)
 	case *directory.Claim:
@@ -88,10 +88,13 @@ func (v *vault) sign(ctx context.Context, nowMs uint64, r *request) (signature b
 	return v.keyring.Sign(ctx, message, keys...)
 }
 
-func (v *vault) recordVote(nowMs uint64, asked *vote) (err error) {
+func (v *vault) recordVote(nowMs uint64, asked *vote, keys []bls.PublicKey) (err error) {
 	// After a restart, a vote for a slot that was yet to come would pass for a twin's.
 	if slot := asked.Statement.Slot; slot > v.slots.SlotAt(nowMs+core.ClockToleranceMs) {
 		return refusal{fmt.Errorf("slot %d is ahead of the signer's clock, which is at slot %d; check both clocks", slot, v.slots.SlotAt(nowMs))}
+	}
+	if v.follower.mayWaive(asked.Statement) {
+		return v.recordWaiver(asked, keys)
 	}
 	var certificate *beacon.Vote
 	if asked.Statement.Kind != beacon.Here {
@@ -115,6 +118,23 @@ func (v *vault) recordVote(nowMs uint64, asked *vote) (err error) {
 	}
 	v.votedSlot = max(v.votedSlot, asked.Statement.Slot)
 	return v.log.Vote(nowMs, asked.Statement)
+}
+
+// recordWaiver sees to it that the keys never finalize that round, whichever node asks. Only keys with a record can
+// promise that they have not done so already.
+func (v *vault) recordWaiver(asked *vote, keys []bls.PublicKey) error {
+	record, unrecorded := v.keeper.Kept()
+	if slices.ContainsFunc(keys, func(key bls.PublicKey) bool { return slices.Contains(unrecorded, key) }) {
+		return refusal{fmt.Errorf("%s is a waiver, and a key has no signing record", asked.Statement)}
+	}
+	certificate, err := v.follower.admit(asked)
+	if err == nil {
+		record, err = record.WithWaiver(asked.Statement, certificate, v.imported)
+	}
+	if err != nil {
+		return refusal{err}
+	}
+	return v.keeper.Keep(record, unrecorded...)
 }
 
 // recordBlock takes only turns that began after the start, and none from the future. So no two runs share one, whatever

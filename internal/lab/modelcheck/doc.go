@@ -9,6 +9,7 @@
 //     at any time or never, which covers every delay, partition and fork choice.
 //
 // [Rounds] is a second model, of one round with its fork choice, which shows that a round always ends.
+// [Waivers] is a third, of several lost signing records under version 4.
 //
 // A search that finds nothing proves little unless it can find something, so [Cases] also weakens
 // each rule in turn, and requires a counterexample.
