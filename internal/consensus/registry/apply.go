@@ -20,7 +20,7 @@ func (r Rules) Apply(state *State, parent beacon.Ref, block *beacon.Block) (*Sta
 		t.reveals.count(t.slot, r.EpochSlots)
 		t.mix = wire.Sum("larchmont/mix/v1", state.mix[:], block.Body.Reveal[:])
 	}
-	t.opener, t.past = state.Opener(parent), state.Past(parent)
+	t.opener, t.past = beacon.Ref{}, state.Past(parent)
 
 	payload := block.Payload()
 	if t.handedOff = payload != nil; t.handedOff {
@@ -43,10 +43,7 @@ func (r Rules) Apply(state *State, parent beacon.Ref, block *beacon.Block) (*Sta
 			return nil, err
 		}
 	}
-	if block.Header.Opens() {
-		t.opener = beacon.Ref{}
-		t.countRound(len(block.Body.Closings) > 0)
-	}
+	t.countRound(len(block.Body.Closings) > 0)
 	if len(block.Body.Closings) > 0 {
 		t.openEra()
 	}
@@ -121,7 +118,7 @@ func (t *transition) takeExits(body *ledger.Body) {
 	var places map[bls.PublicKey]int
 	for n := range transfers {
 		key, isExit := ParseExit(&transfers[n])
-		if !isExit || n < len(outcomes) && outcomes[n] == ledger.Declined && !t.tables.current.Version.CountsDeclinedExits() {
+		if !isExit || n < len(outcomes) && outcomes[n] == ledger.Declined {
 			continue
 		}
 		if places == nil {
@@ -153,7 +150,7 @@ func (t *transition) release() {
 	kept := validators[:0]
 	var burned ledger.Amount
 	for _, v := range validators {
-		if v.Stage == Left && t.slot >= v.HeldFrom(t.tables.current.Version)+beacon.Slot(t.WithdrawalDelaySlots) {
+		if v.Stage == Left && t.slot >= v.HeldFrom()+beacon.Slot(t.WithdrawalDelaySlots) {
 			t.owe(v.Owner, v.Stake-v.Forfeit())
 			burned += v.Forfeit()
 		} else {
@@ -169,10 +166,8 @@ func (t *transition) release() {
 func (t *transition) openEra() {
 	validators := t.edit()
 	t.tables.previous, t.tables.current, t.tables.next = t.tables.current, t.tables.next, nil
-	set, opened := t.tables.current, t.slot
-	if set.Version.BurnsAtPayout() {
-		opened = max(opened, set.AnchorSlot+1) // So no two eras open in one slot, and the roll shows every set.
-	}
+	set := t.tables.current
+	opened := max(t.slot, set.AnchorSlot+1) // So no two eras open in one slot, and the roll shows every set.
 	var convicted ledger.Amount
 	for i := range validators {
 		v := &validators[i]
@@ -183,7 +178,7 @@ func (t *transition) openEra() {
 			v.become(Left, opened)
 		case Queued, Active, Exiting, Ejected, Left:
 		}
-		if set.Version.BurnsAtPayout() && v.FirstSet.Era == set.Era {
+		if v.FirstSet.Era == set.Era {
 			v.WaitedUntil = opened
 		}
 		if v.Slashed && v.seated() {
@@ -191,7 +186,7 @@ func (t *transition) openEra() {
 		}
 	}
 	// Under version 3 nobody is convicted twice, so offenders who have come to be a third of the set could fork at no further cost.
-	if set.Version.BurnsAtPayout() && !set.Version.SlashesOnlyForks() && isAThird(convicted, set.Total()) {
+	if !set.Version.SlashesOnlyForks() && isAThird(convicted, set.Total()) {
 		t.raiseForfeits()
 	}
 }
