@@ -54,6 +54,12 @@ func newBench(t *testing.T) *bench {
 	return newBenchWith(t, [validators]ledger.Amount{10, 10, 10, 10, 10, 10})
 }
 
+// newBenchOfVersion3 is for what version 4 ends: the slashing of accidents, probation, and waiting for adoption.
+func newBenchOfVersion3(t *testing.T) *bench {
+	t.Helper()
+	return newBenchUnder(t, ledger.Version3, [validators]ledger.Amount{10, 10, 10, 10, 10, 10})
+}
+
 func newBenchWith(t *testing.T, stakes [validators]ledger.Amount) *bench {
 	t.Helper()
 	return newBenchUnder(t, ledger.NewestVersion, stakes)

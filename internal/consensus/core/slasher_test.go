@@ -38,6 +38,10 @@ func doubleVote() []beacon.Vote {
 	}
 }
 
+func (b *bench) evidenceFor(parent *node, slot beacon.Slot) []beacon.Evidence {
+	return b.core.evidenceFor(parent, Propose{Duty: beacon.Duty{Slot: slot}, Version: parent.state.ChildVersion(false)})
+}
+
 // wantNextBlockToSlash has the core propose on its head, and take its own block as a peer would.
 func (b *bench) wantNextBlockToSlash(offender int) {
 	b.Helper()
@@ -171,7 +175,7 @@ func TestANewcomerWhoVotesBothWaysInItsFirstRoundIsConvicted(t *testing.T) {
 	}
 	opener := b.block(boundary, 51, carrying(closing))
 	b.fetched(opener) // The newcomer is a quorum by itself, so its votes have ended this round.
-	if early, due := b.core.slasher.pick(b.core.tree.root, 51), b.core.slasher.pick(b.core.tree.nodes[opener.Header.Hash()], 52); len(early) != 0 || len(due) != 1 {
+	if early, due := b.evidenceFor(b.core.tree.root, 51), b.evidenceFor(b.core.tree.nodes[opener.Header.Hash()], 52); len(early) != 0 || len(due) != 1 {
 		t.Errorf("%d would go in the block that opens the era, and %d in the next", len(early), len(due))
 	}
 }
@@ -210,7 +214,7 @@ func TestEveryOffenderIsConvictedHoweverManyCameBefore(t *testing.T) {
 		offend(i)
 	}
 	offend(alone, alone+1, alone+2)
-	if picked := c.slasher.pick(c.tree.root, 1); len(picked) == 0 || picked[0].Votes[0].Signers.Count() != 3 {
+	if picked := (&bench{core: c}).evidenceFor(c.tree.root, 1); len(picked) == 0 || picked[0].Votes[0].Signers.Count() != 3 {
 		t.Error("the largest offence waits behind the small ones")
 	}
 }
@@ -257,7 +261,7 @@ func TestABlockIsRelayedWithASetOnlyIfItsEvidenceCostsAStake(t *testing.T) {
 				t.Errorf("%s (compact: %t) is relayed: %t (%v)", name, compact, relayed, err)
 			}
 			// The block is on a made-up parent, so it is for this node to make the offender pay.
-			if kept := len(b.core.slasher.pick(b.core.tree.root, 4)) > 0; kept != (c.relayed && block.Body.Evidence != nil) {
+			if kept := len(b.core.evidenceFor(b.core.tree.root, Propose{Duty: beacon.Duty{Slot: 4}, Version: b.core.verifier.Newest().Version})) > 0; kept != (c.relayed && block.Body.Evidence != nil) {
 				t.Errorf("%s (compact: %t) is kept for the node's own blocks: %t", name, compact, kept)
 			}
 		}
@@ -301,7 +305,7 @@ func TestEvidenceThatIsAboutToLapseShieldsNobody(t *testing.T) {
 			}
 			b.vote(certificate(finalize(payout)))
 
-			picked := b.core.slasher.pick(b.core.head, payout.Header.Slot+1)
+			picked := b.core.evidenceFor(b.core.head, Propose{Duty: beacon.Duty{Slot: payout.Header.Slot+1}, Version: b.core.verifier.Newest().Version})
 			next := accept(b.opener(payout, payout.Header.Slot+1, func(block *beacon.Block) { block.Body.Evidence = picked }))
 			b.wantHead(next)
 			if v, _ := b.core.head.state.Validator(bls.PublicKey{offender}); !v.Slashed {
@@ -362,7 +366,7 @@ func TestVotesOfTheEraBeforeThatAreAboutToLapseShieldNobody(t *testing.T) {
 			}
 			b.vote(certificate(finalize(opener)))
 
-			picked := b.core.slasher.pick(b.core.head, opener.Header.Slot+1)
+			picked := b.core.evidenceFor(b.core.head, Propose{Duty: beacon.Duty{Slot: opener.Header.Slot+1}, Version: b.core.verifier.Newest().Version})
 			b.wantHead(accept(b.opener(opener, opener.Header.Slot+1, func(block *beacon.Block) { block.Body.Evidence = picked })))
 			if v, _ := b.core.head.state.Validator(bls.PublicKey{offender}); !v.Slashed {
 				t.Error("it voted both ways, and keeps its stake")
@@ -400,7 +404,7 @@ func TestAnOffenderHasOneChargeOfEachTermRelayedInAnEra(t *testing.T) {
 		}
 		b.core.dropSpentEvidence()
 	}
-	picked := b.core.slasher.pick(b.core.head, 52)
+	picked := b.core.evidenceFor(b.core.head, Propose{Duty: beacon.Duty{Slot: 52}, Version: b.core.verifier.Newest().Version})
 	b.wantHead(accept(b.opener(opener, 52, func(block *beacon.Block) { block.Body.Evidence = picked })))
 	if v, _ := b.core.head.state.Validator(bls.PublicKey{3}); !v.Slashed {
 		t.Error("it voted both ways, and keeps its stake")

@@ -19,7 +19,7 @@ func (h *history) act(t *rapid.T, slot beacon.Slot) {
 	switch step := rapid.IntRange(0, 2).Draw(t, "step"); {
 	case step == 0:
 		h.at(slot, deposit(n, stake+ledger.Amount(n)))
-	case step == 1 && len(h.state.Slashing().Liable(&evidence, evidence.Offenders(nil))) > 0:
+	case step == 1 && len(h.rules.Slashing(h.state, h.state.ChildVersion(false), h.slot).Liable(&evidence, evidence.Offenders(nil))) > 0:
 		h.add(slot, beacon.Body{Evidence: []beacon.Evidence{evidence}})
 	default:
 		h.at(slot, exit(n, n))
@@ -31,7 +31,7 @@ func (h *history) act(t *rapid.T, slot beacon.Slot) {
 func TestNothingInTheLastThreeEpochsBeforeABoundaryChangesItsSet(t *testing.T) {
 	compared := 0
 	rapid.Check(t, func(t *rapid.T) {
-		quiet := newHistory(6)
+		quiet := newHistoryUnder(ledger.Version3, 6)
 		for range rapid.IntRange(1, 30).Draw(t, "blocks") {
 			if quiet.act(t, quiet.slot+beacon.Slot(rapid.IntRange(1, 8).Draw(t, "gap"))); quiet.state.Next() != nil {
 				quiet.openEra(quiet.slot + 1)
@@ -80,7 +80,7 @@ func TestAKeyThatIsStakedAgainAnswersOnlyForNewOffences(t *testing.T) {
 		}
 		return evidence
 	}
-	h := newHistory(3)
+	h := newHistoryUnder(ledger.Version3, 3)
 	first := h.state.Current()
 	taken := func(evidence beacon.Evidence) bool {
 		block := &beacon.Block{Header: beacon.Header{Slot: h.slot + 1, Rank: backup}, Body: beacon.Body{Evidence: []beacon.Evidence{evidence}}}

@@ -9,7 +9,7 @@ import (
 )
 
 func TestClaimsReturnStakesAndRefundsButNotWhatSlashingTakes(t *testing.T) {
-	h := newHistory(2)
+	h := newHistoryUnder(ledger.Version3, 2)
 	h.add(4, beacon.Body{Evidence: []beacon.Evidence{doubleProposalIn(3, 1)}}, deposit(7, 150), deposit(8, stake-1))
 	got := map[ledger.Address]ledger.Amount{}
 	for _, claim := range h.state.Claims() {

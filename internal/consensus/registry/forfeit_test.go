@@ -15,7 +15,7 @@ const longDelay = 2000
 
 // newWithLongDelay returns a chain on which sets change within a few epochs, and stake is held for many.
 func newWithLongDelay(stakes ...ledger.Amount) *history {
-	h := newHistory(1)
+	h := newHistoryUnder(ledger.Version3, 1)
 	h.rules.WithdrawalDelaySlots = longDelay
 	return h.foundedBy(&network.Beacon{Rules: h.rules.Rules}, stakes)
 }

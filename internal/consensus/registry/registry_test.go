@@ -52,8 +52,11 @@ type history struct {
 	stalled bool
 }
 
-func newHistory(validators int) *history {
-	genesis := &network.Beacon{Rules: network.Rules{EpochSlots: 16, MinStake: stake, WithdrawalDelaySlots: delaySlots, FirstVersion: ledger.NewestVersion.Number()}}
+func newHistory(validators int) *history { return newHistoryUnder(ledger.NewestVersion, validators) }
+
+// newHistoryUnder is for tests that convict by a lone offence, which takes version 3.
+func newHistoryUnder(version ledger.Version, validators int) *history {
+	genesis := &network.Beacon{Rules: network.Rules{EpochSlots: 16, MinStake: stake, WithdrawalDelaySlots: delaySlots, FirstVersion: version.Number()}}
 	for n := range validators {
 		genesis.Validators = append(genesis.Validators, network.Validator{Key: key(n), Owner: owner(n), Stake: stake})
 	}
@@ -176,7 +179,7 @@ func TestABlockFullOfOthersExitsDelaysNoExitAndLeavesNothingOwed(t *testing.T) {
 }
 
 func TestChurnIsLimitedButEjectionIsNot(t *testing.T) {
-	h := newHistory(64)
+	h := newHistoryUnder(ledger.Version3, 64)
 	for n := range 5 {
 		h.add(beacon.Slot(1+n), beacon.Body{Evidence: []beacon.Evidence{doubleProposalIn(1, 20+n), doubleProposalIn(1, 20+n)}}, deposit(100+n, stake), exit(10+n, 10+n))
 	}
@@ -200,7 +203,7 @@ func TestChurnIsLimitedButEjectionIsNot(t *testing.T) {
 }
 
 func TestALeaverIsSlashableUntilItIsPaid(t *testing.T) {
-	h := newHistory(3)
+	h := newHistoryUnder(ledger.Version3, 3)
 	h.at(1, exit(0, 0))
 	h.at(49)
 	h.openEra(50)
@@ -312,7 +315,7 @@ func TestEvidenceMayCountWhoeverHasVotedAndNobodyWhoIsOffAnAncestorsKeyring(t *t
 				_, member := h.state.Current().Index(key(n))
 				v, registered := h.state.Validator(key(n))
 				voted[n] = member || voted[n] && registered && v.Stage != Queued
-				admitted := h.state.Slashing().Admits(&beacon.Evidence{
+				admitted := h.rules.Slashing(h.state, h.state.ChildVersion(false), h.slot).Admits(&beacon.Evidence{
 					Votes: []beacon.Vote{{Signers: beacon.NewBitmap(1, 0)}}, Sets: []beacon.Set{{Members: []beacon.Member{{Key: key(n)}}}},
 				})
 				if voted[n] && !admitted {

@@ -37,3 +37,14 @@ func TestTwoCoresOnOneSignerHoldInASmallNetwork(t *testing.T) {
 		t.Error(result)
 	}
 }
+
+func TestLostRecordsForkNothingUnlessARuleOfWaiversIsWeakened(t *testing.T) {
+	for _, c := range WaiverCases() {
+		if c.Want == None && c.Validators > 3 || c.Narrow { // Those take seconds each.
+			continue
+		}
+		if result := c.Search(); result.Flaw != c.Want {
+			t.Errorf("%s: want %q, got %q after %q", c, c.Want, result.Flaw, result.Trace)
+		}
+	}
+}

@@ -33,8 +33,8 @@ type Waivers struct {
 	// past the boundary, and anybody may come upon the closing finalization at any time, or never. A key that has joined
 	// the last of those may have got its record before it does.
 	NextEraRounds int8
-	// Narrow keeps a large case in reach. Rounds before the watched one were notarized long ago, and get no more such votes,
-	// and the rival gets none until its round is finalized.
+	// Narrow keeps a large case in reach. The era's rounds before the watched one were notarized long ago, and get no more
+	// such votes. The rival gets none until its round is finalized. Neither the leaver nor the newcomer loses a record.
 	Narrow bool
 	// Slow makes each round last so long that every validator says here in it.
 	Slow      bool
@@ -50,8 +50,8 @@ func WaiverCases() []Waivers {
 		{Validators: 6, Losses: 3, Rounds: 1},
 		{Validators: 6, Losses: 3, Rounds: 2, Narrow: true},
 		{Validators: 7, Dishonest: 1, Losses: 1, Rounds: 2},
-		{Validators: 4, Losses: 1, Rounds: 1, NextEraRounds: 2},
-		{Validators: 4, Losses: 2, Rounds: 1, NextEraRounds: 1},
+		{Validators: 3, Losses: 1, Rounds: 1, NextEraRounds: 2},
+		{Validators: 4, Losses: 2, Rounds: 1, NextEraRounds: 1, Narrow: true},
 		{Validators: 3, Losses: 1, Rounds: 1, Slow: true},
 
 		{Validators: 6, Dishonest: 1, Losses: 1, Rounds: 1, Want: Fork}, // Together they are a third.
@@ -63,7 +63,7 @@ func WaiverCases() []Waivers {
 		{Validators: 4, Losses: 2, Rounds: 1, Weakening: WaiverDoesNotBind, Want: Fork},
 		{Validators: 6, Losses: 2, Rounds: 1, Weakening: AThirdWaives, Want: Fork},
 		{Validators: 3, Losses: 1, Rounds: 2, Weakening: JoinerFinalizesEarly, Want: Fork},
-		{Validators: 4, Losses: 2, Rounds: 1, NextEraRounds: 1, Weakening: NextSetIgnored, Want: Fork},
+		{Validators: 4, Losses: 2, Rounds: 1, NextEraRounds: 1, Narrow: true, Weakening: NextSetIgnored, Want: Fork},
 	}
 }
 
@@ -194,7 +194,7 @@ func (s watch) successors(w *keys, visit func(step, keys)) {
 			s.normalize(&next)
 			visit(step{verb: verb, block: b}, next)
 		}
-		if k := was; int8(w.losses) < s.Losses {
+		if k := was; int8(w.losses) < s.Losses && (!s.Narrow || s.inSet(i, 0) && s.inSet(i, s.watched)) {
 			k[at], k[lostAt], k[joined], k[barred] = 0, w.losses+1, 0, 0
 			become("loses its record", genesis, k)
 		}
@@ -265,7 +265,8 @@ func (s watch) vote(w *keys, k key, become func(string, block, key)) {
 func (s watch) mayNotarize(w *keys, b block) bool {
 	watched, rival := b.position() == s.watched, b == rivalsAt(b.position())[1]
 	if s.Narrow {
-		return watched && (!rival || s.complete(w))
+		oldEra := b.position() < s.Rounds && s.watched >= s.Rounds
+		return (watched || oldEra) && (!rival || watched && s.complete(w))
 	}
 	return watched || !rival
 }
@@ -285,6 +286,9 @@ func (s watch) normalize(w *keys) {
 	for i := range all {
 		k := &all[i]
 		k[notarizes], k[votedAt+s.watched] = k[notarizes]|byte(certified), 0
+		if !s.inSet(i, s.watched) || int8(k[at]) > s.watched {
+			k[barred] = 0
+		}
 	}
 	for i := range all {
 		for field := waivedAt; field < keyFields; field++ {
