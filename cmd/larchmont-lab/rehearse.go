@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"runtime/debug"
 	"strconv"
 	"time"
 
@@ -14,6 +15,9 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/lab/scenario"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 )
+
+// labGCPercent trades the lab's memory, which is mostly the transfers that wait, for the processor time that nodes need.
+const labGCPercent = 300
 
 func rehearseCommand() *cobra.Command {
 	var options rehearse.Options
@@ -30,6 +34,7 @@ func rehearseCommand() *cobra.Command {
 			if options.StartAt, err = parseStartAt(startAt); err != nil {
 				return err
 			}
+			debug.SetGCPercent(labGCPercent)
 			options.Progress, options.NodesYield = cmd.ErrOrStderr(), promisesOnly
 			if err := rehearse.Run(cmd.Context(), options); err != nil {
 				return err
@@ -48,7 +53,7 @@ func rehearseCommand() *cobra.Command {
 	// a machine, as in CI. The gain was not measured (journal/bugs/checks-E7-ci-dropped-the-ceilings-on-recovery.md).
 	flags.BoolVar(&promisesOnly, "promises-only", false, "for a busy machine: leave out the expected waits and gap, and allow three times as long to recover")
 	flags.StringVar(&options.DataDir, "data", "", "directory for the nodes' homes, which are kept (default: a temporary one)")
-	flags.StringVar(&options.Release, "release", "", "folder with an earlier release's larchmont and larchmont-lab, for the nodes to run")
+	flags.StringVar(&options.Release, "release", "", "folder with the last release's larchmont and larchmont-lab, for the nodes to run")
 	flags.IntVar(&options.NodeCores, "node-cores", 0, "on Linux, have all nodes share this many cores, and keep the lab to the rest")
 	flags.StringSliceVar(&options.Hosts, "hosts", nil, "names or addresses of all the hosts, in the same order on each")
 	flags.IntVar(&options.HostIndex, "host-index", 0, "this host's place in --hosts, from 0")

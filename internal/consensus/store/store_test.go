@@ -211,7 +211,7 @@ func TestTheStoreOfAReplacedGenesisIsDeletedUnlessItHasHandedOff(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		chain := consensustest.NewNetwork(t, 0).NewChain(t, old).Grow(2)
+		chain := consensustest.NewNetwork(t, 0).NewChain(t, old).Grow(1)
 		if handedOff {
 			chain.GrowFinal(10)
 		}
