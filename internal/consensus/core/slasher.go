@@ -82,7 +82,7 @@ func (ch *pendingEvidence) carried(parent *node) *beacon.Evidence {
 // narrows to those who would lose by it. Evidence that is early is kept only if its time is about to
 // come, or it would stand in the way of evidence against the same validator that can be used now.
 func (c *Core) stillUsable(ch *pendingEvidence, slashing registry.Slashing) bool {
-	if ch.offenders = slashing.Liable(ch.evidence, ch.offenders); len(ch.offenders) == 0 {
+	if ch.offenders = slashing.Liable(ch.carried(c.tree.root), ch.offenders); len(ch.offenders) == 0 {
 		return false
 	}
 	if slashing.Early(ch.evidence, c.slot+heldSlots) {

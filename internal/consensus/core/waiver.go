@@ -39,6 +39,8 @@ type waivers struct {
 	lasted    [2]beacon.Slot
 	// heard have waived that position since the start.
 	heard beacon.Bitmap
+	// fresh is a fresh notarization that is yet to be weighed.
+	fresh *beacon.Vote
 	// placed is a round that was waived or freshly notarized, so that no later one had a notarization at the start.
 	// It is kept only for keys with no record.
 	placed *beacon.Position
@@ -76,16 +78,30 @@ func (c *Core) noteWaiver(vote *beacon.Vote, committee *beacon.Committee) {
 	}
 }
 
-// maybeJoin lets keys with no record into a round that over a third of the stake has waived.
+func (c *Core) noteFresh(certificate *beacon.Vote) {
+	w, s := &c.voter.waivers, certificate.Statement
+	if w.fresh == nil && s.Kind == beacon.Notarize && s.Slot >= c.voter.freshSlot && c.begun(s.Slot) && len(c.config.Unrecorded) > 0 {
+		w.fresh = new(*certificate) // A pointer into a block would keep its transfers alive.
+	}
+}
+
+// maybeJoin places keys with no record, by a fresh notarization or by the waivers of over a third of the stake.
 //
-// Those validators may have slept through the end of their era, while the keys went on to vote in the next. So past a
-// boundary they must be over a third of the next set too. Only a head that reaches the round is sure to show that boundary.
+// Their signers may have slept through the end of their era, while the keys went on to vote in the next. So past a
+// boundary they must be over a third of the next set too. Only a head that reaches their round is sure to show that boundary.
 func (c *Core) maybeJoin() {
-	heard, set := c.voter.waivers.heard, c.verifier.Newest()
-	if len(c.config.Unrecorded) == 0 || !set.Blocks(heard) {
+	w, set := &c.voter.waivers, c.verifier.Newest()
+	if len(c.config.Unrecorded) == 0 || !c.hasWaivers() {
+		w.fresh = nil
 		return
 	}
-	if reach, _ := c.reach(c.head); reach == c.certificates.position && c.blocksNextEra(heard, set) {
+	reach, _ := c.reach(c.head)
+	if fresh := w.fresh; fresh != nil && fresh.Statement.Position.Less(reach) {
+		if w.fresh = nil; fresh.Statement.Position.Era == set.Era && c.blocksNextEra(fresh.Signers, set) {
+			c.place(fresh.Statement.Position)
+		}
+	}
+	if reach == c.certificates.position && set.Blocks(w.heard) && c.blocksNextEra(w.heard, set) {
 		c.place(reach)
 	}
 }
@@ -93,8 +109,7 @@ func (c *Core) maybeJoin() {
 // place keeps the first round that it is told of in an era, once the clock is beyond doubt; see [Core.maybeResume].
 func (c *Core) place(position beacon.Position) {
 	w := &c.voter.waivers
-	if len(c.config.Unrecorded) > 0 && c.hasWaivers() &&
-		(w.placed == nil || w.placed.Era < position.Era || w.placed.Less(position) && c.trust.inDoubt()) {
+	if w.placed == nil || w.placed.Era < position.Era || w.placed.Less(position) && c.trust.inDoubt() {
 		w.placed = &position
 	}
 }

@@ -272,7 +272,7 @@ func TestConvictionNeverShortensAnExitAndEveryUnitIsPaidOnce(t *testing.T) {
 }
 
 func TestAStakeThatVersion2BurnedIsNotBurnedAgainAndStillCountsAsConvicted(t *testing.T) {
-	h := newAttended(equalStakes(60)...)
+	h := newWithLongDelay(equalStakes(60)...)
 	h.rules.WithdrawalDelaySlots = 20 * eraSlots
 	h.convict(span(0, 19)...)
 	// Version 2 burned each stake at once, and left the record so.

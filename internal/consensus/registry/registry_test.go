@@ -242,7 +242,7 @@ func TestAQuietEraEndsAt4096SlotsAndItsScheduleRunsOn32More(t *testing.T) {
 
 func TestStakeIsConservedAndNoSetIsEmptyWhateverIsAsked(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		h, someone := newHistory(3), rapid.IntRange(0, 5)
+		h, someone := newHistoryUnder(ledger.Version3, 3), rapid.IntRange(0, 5)
 		held := h.state.Staked()
 		for range 60 {
 			before, root, slot := h.state, h.state.Root(), h.slot+beacon.Slot(rapid.IntRange(1, 20).Draw(t, "gap"))
@@ -293,7 +293,7 @@ func (h *history) accuse(t *rapid.T, slot beacon.Slot, n int) {
 // Otherwise a verifier would refuse a valid block, or an old offence would go unpunished.
 func TestEvidenceMayCountWhoeverHasVotedAndNobodyWhoIsOffAnAncestorsKeyring(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		h, voted := newHistory(3), map[int]bool{}
+		h, voted := newHistoryUnder(ledger.Version3, 3), map[int]bool{}
 		h.rules.WithdrawalDelaySlots = rapid.SampledFrom([]uint64{1, 50, 500}).Draw(t, "delay")
 		var rings []beacon.Keyring
 		var newestEras []beacon.Era // That each ring's state knew.

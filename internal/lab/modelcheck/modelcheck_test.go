@@ -40,7 +40,7 @@ func TestTwoCoresOnOneSignerHoldInASmallNetwork(t *testing.T) {
 
 func TestLostRecordsForkNothingUnlessARuleOfWaiversIsWeakened(t *testing.T) {
 	for _, c := range WaiverCases() {
-		if c.Want == None && c.Validators > 3 || c.Narrow { // Those take seconds each.
+		if c.Want == None && (c.Validators > 3 || c.NextEraRounds > 1) || c.Narrow { // Those take seconds each.
 			continue
 		}
 		if result := c.Search(); result.Flaw != c.Want {

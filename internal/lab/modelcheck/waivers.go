@@ -14,7 +14,7 @@ const (
 	WaiverDoesNotBind    Weakening = "a waiver is forgotten, or a plain here counts as one"
 	AThirdWaives         Weakening = "exactly a third of the stake can waive a round"
 	JoinerFinalizesEarly Weakening = "a key finalizes in the round after the one that it joined"
-	NextSetIgnored       Weakening = "waivers past a boundary need not block the next set"
+	NextSetIgnored       Weakening = "votes past a boundary need not block the next set"
 
 	Fork       Flaw = "a finalization beside the notarization of a rival"
 	NoFinality Flaw = "no round can be finalized"
@@ -52,6 +52,7 @@ func WaiverCases() []Waivers {
 		{Validators: 7, Dishonest: 1, Losses: 1, Rounds: 2},
 		{Validators: 3, Losses: 1, Rounds: 1, NextEraRounds: 2},
 		{Validators: 4, Losses: 2, Rounds: 1, NextEraRounds: 1, Narrow: true},
+		{Validators: 4, Losses: 2, Rounds: 1, NextEraRounds: 2, Narrow: true},
 		{Validators: 3, Losses: 1, Rounds: 1, Slow: true},
 
 		{Validators: 6, Dishonest: 1, Losses: 1, Rounds: 1, Want: Fork}, // Together they are a third.
@@ -63,6 +64,7 @@ func WaiverCases() []Waivers {
 		{Validators: 4, Losses: 2, Rounds: 1, Weakening: WaiverDoesNotBind, Want: Fork},
 		{Validators: 6, Losses: 2, Rounds: 1, Weakening: AThirdWaives, Want: Fork},
 		{Validators: 3, Losses: 1, Rounds: 2, Weakening: JoinerFinalizesEarly, Want: Fork},
+		{Validators: 3, Losses: 1, Rounds: 1, NextEraRounds: 1, Weakening: NextSetIgnored, Want: Fork},
 		{Validators: 4, Losses: 2, Rounds: 1, NextEraRounds: 1, Narrow: true, Weakening: NextSetIgnored, Want: Fork},
 	}
 }
@@ -230,11 +232,13 @@ func (s watch) comeBack(w *keys, k key, become func(string, block, key)) {
 		}
 		return
 	}
-	nextToo := s.NextEraRounds == 0 || s.Weakening == NextSetIgnored || s.blocks(fresh(waivedAt, s.Rounds))
-	if s.blocks(fresh(waivedAt, position)) && nextToo {
+	nextToo := func(field int) bool {
+		return s.NextEraRounds == 0 || s.Weakening == NextSetIgnored || s.blocks(fresh(field, s.Rounds))
+	}
+	if s.blocks(fresh(waivedAt, position)) && nextToo(waivedAt) {
 		become("joins on waivers at", b, placed)
 	}
-	if position < s.watched && s.isQuorum(fresh(votedAt, position)) {
+	if position < s.watched && s.isQuorum(fresh(votedAt, position)) && nextToo(votedAt) {
 		become("follows a fresh notarization of", b, placed.movedTo(position+1))
 	}
 }
