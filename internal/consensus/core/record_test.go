@@ -7,6 +7,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 )
 
@@ -333,6 +334,7 @@ func TestAnOldCopyOfAWholeHomeSignsTwiceAndLosesItsSeatButNoStake(t *testing.T) 
 		t.Fatal("it does not vote, so a node that was only off would not either")
 	}
 	genesis := &network.Beacon{Rules: network.DefaultRules()}
+	genesis.FirstVersion = ledger.Version3.Number()
 	for i := range 10 {
 		genesis.Validators = append(genesis.Validators, network.Validator{Key: bls.PublicKey{byte(i)}, Stake: 1000})
 	}

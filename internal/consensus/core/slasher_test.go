@@ -75,7 +75,7 @@ func TestCompactBlocksAreLimitedAndConvictButAreOtherwiseUnknownUntilReconstruct
 }
 
 func TestConflictingVotesArePunishedThoughErasPassBeforeAnHonestProposersTurn(t *testing.T) {
-	b := newBench(t)
+	b := newBenchOfVersion3(t)
 	for _, vote := range doubleVote() {
 		b.vote(&vote)
 	}
@@ -84,7 +84,7 @@ func TestConflictingVotesArePunishedThoughErasPassBeforeAnHonestProposersTurn(t 
 }
 
 func TestConflictingVotesThatComeToLightErasLaterArePunished(t *testing.T) {
-	b := newBench(t)
+	b := newBenchOfVersion3(t)
 	evidence := &beacon.Evidence{Votes: doubleVote(), Sets: []beacon.Set{b.core.Verifier().Newest().Set}}
 	b.closeEras(4)
 	b.step(must(b.core.Verifier().Evidence(evidence)))
@@ -136,7 +136,7 @@ func (s wary) SignedByAll(committee *beacon.Committee, _ beacon.Bitmap, _ wire.H
 }
 
 func TestEvidenceCannotBeRepeatedOnceItHasBeenActedOn(t *testing.T) {
-	b := newBench(t)
+	b := newBenchOfVersion3(t)
 	accusing := func(block *beacon.Block) { block.Body.Evidence = []beacon.Evidence{{Votes: doubleVote()}} }
 	first := b.opener(b.genesis, 1, accusing)
 	b.receive(first)
@@ -198,6 +198,7 @@ func TestARivalToAnErasClosingFinalizationIsNoticed(t *testing.T) {
 func TestEveryOffenderIsConvictedHoweverManyCameBefore(t *testing.T) {
 	const members, alone = 300, 100
 	genesis := &network.Beacon{Rules: network.DefaultRules()}
+	genesis.FirstVersion = ledger.Version3.Number()
 	for i := range members {
 		genesis.Validators = append(genesis.Validators, network.Validator{Key: bls.PublicKey{byte(i), byte(i >> 8)}, Stake: 1})
 	}
@@ -236,7 +237,7 @@ func TestABlockIsRelayedWithASetOnlyIfItsEvidenceCostsAStake(t *testing.T) {
 		"false evidence":             {evidence: padding},
 	} {
 		for _, compact := range []bool{false, true} {
-			b := newBench(t)
+			b := newBenchOfVersion3(t)
 			if c.spent {
 				slashing := b.opener(b.genesis, 1, func(block *beacon.Block) { block.Body.Evidence = withSet(b) })
 				b.receive(slashing)
@@ -273,7 +274,7 @@ func TestEvidenceThatIsAboutToLapseShieldsNobody(t *testing.T) {
 	const offender, leaver = 3, 5
 	for name, decoy := range map[string]bool{"with a decoy": true, "without": false} {
 		t.Run(name, func(t *testing.T) {
-			b := newBench(t)
+			b := newBenchOfVersion3(t)
 			firstSet := b.core.Verifier().Newest().Set
 			accept := func(block *beacon.Block) *beacon.Block {
 				b.receive(block)
@@ -315,7 +316,7 @@ func TestEvidenceThatIsAboutToLapseShieldsNobody(t *testing.T) {
 }
 
 func TestAnOffenderHasTwoChargesRelayedAtMost(t *testing.T) {
-	b := newBench(t)
+	b := newBenchOfVersion3(t)
 	own := []beacon.Set{b.core.Verifier().Newest().Set}
 	for n, c := range []struct {
 		sets []beacon.Set
@@ -337,7 +338,7 @@ func TestVotesOfTheEraBeforeThatAreAboutToLapseShieldNobody(t *testing.T) {
 	const offender, leaver = 3, 5
 	for name, decoy := range map[string]bool{"with a decoy": true, "without": false} {
 		t.Run(name, func(t *testing.T) {
-			b := newBench(t)
+			b := newBenchOfVersion3(t)
 			accept := func(block *beacon.Block) *beacon.Block {
 				b.receive(block)
 				b.judge(block, ledger.Valid)
@@ -375,7 +376,7 @@ func TestVotesOfTheEraBeforeThatAreAboutToLapseShieldNobody(t *testing.T) {
 }
 
 func TestAnOffenderHasOneChargeOfEachTermRelayedInAnEra(t *testing.T) {
-	b := newBench(t)
+	b := newBenchOfVersion3(t)
 	own := []beacon.Set{b.core.Verifier().Newest().Set}
 	accept := func(block *beacon.Block) *beacon.Block {
 		b.receive(block)

@@ -67,7 +67,7 @@ func TestAnEraThatSeemedNewToASlowClockIsNotNewOnceThatIsSlewed(t *testing.T) {
 		b.vote(certificate(b.maker.tree.nodes[boundary.Header.Parent].header.Statement(beacon.Finalize)))
 
 		// It starts on a disk from just before the boundary, and is cut off until its clock is right.
-		b.config.Keys, b.nowMs, b.safety = []bls.PublicKey{{1}}, b.config.Clock.StartMs(restarted-slowBy), Safety{}
+		b.config.Keys, b.nowMs, b.safety = []bls.PublicKey{{5}}, b.config.Clock.StartMs(restarted-slowBy), Safety{}
 		b.restart()
 		b.at(heard)
 		for _, block := range []*beacon.Block{boundary, later} {

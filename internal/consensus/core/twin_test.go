@@ -1,17 +1,16 @@
 package core
 
 import (
-	"errors"
 	"testing"
 
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 )
 
 // restarted starts the bench's node in slot 10 with an empty disk, so that slot 12 is the first fresh one.
 // The others have gone on without it, and x is their block of that slot.
-func restarted(t *testing.T) (b *bench, old, x *beacon.Block) {
-	b = newBench(t)
+func restarted(t *testing.T) (b *bench, old, x *beacon.Block) { return newBench(t).restarted() }
+
+func (b *bench) restarted() (_ *bench, old, x *beacon.Block) {
 	old = b.opener(b.genesis, 11)
 	x = b.opener(old, 12)
 	b.at(10)
@@ -26,7 +25,7 @@ func restarted(t *testing.T) (b *bench, old, x *beacon.Block) {
 func foundTwin(out Output) bool { return len(actions[FoundTwin](out)) > 0 }
 
 func TestAStartingNodeFindsATwinThatWasTooSlowForTheCertificate(t *testing.T) {
-	b, _, x := restarted(t)
+	b, _, x := newBenchOfVersion3(t).restarted()
 	if foundTwin(b.vote(certificate(notarize(x)))) {
 		t.Fatal("found a twin in a certificate without our key")
 	}
@@ -63,21 +62,79 @@ func TestANodeWhoseClockWasSetBackDoesNotTakeItsLastVoteForATwins(t *testing.T) 
 	}
 }
 
-// As above, but the record is put back too. The quorum shared the fast clock, so honest peers have the vote.
-func TestKnownIssueANodeThatVotedOnAFastClockAndLostItsRecordTakesThatVoteForATwins(t *testing.T) {
-	b := newBench(t)
+// putBackAfterAFastClock has the node vote in slot 12, and then start in slot 10 with an older record, or with none.
+func (b *bench) putBackAfterAFastClock(lost bool) (x *beacon.Block) {
 	b.vote(certificate(notarize(b.genesis)))
 	x, old := b.opener(b.genesis, 12), b.safety
 	b.wantSigned(b.receive(x), notarize(x))
 	b.at(10)
-	b.safety = old
-	b.restart()
-	b.at(12)
-	var symptom error
-	if foundTwin(b.vote(signed(notarize(x), 0, 1, 2, 3))) {
-		symptom = errors.New("it gave up its key")
+	if b.safety = old; lost {
+		b.safety, b.config.Unrecorded = Safety{}, b.config.Keys
 	}
-	knownissue.Shows(t, symptom)
+	b.restart()
+	b.step(Surveyed{})
+	b.at(12)
+	return x
+}
+
+// A quorum shared the fast clock, so honest peers have the vote, and repeat it.
+func TestANodeThatVotedOnAFastClockAndLostItsRecordListensAgainAndThenVotes(t *testing.T) {
+	for _, lost := range []bool{false, true} {
+		b := newBench(t)
+		x := b.putBackAfterAFastClock(lost)
+		own, head, voted := signed(notarize(x), 0, 1, 2, 3), x, false
+		b.receive(x)
+		for slot := beacon.Slot(13); slot <= 23 && !voted; slot++ {
+			if foundTwin(b.vote(own)) {
+				t.Fatal("it gave up its key")
+			}
+			head = b.opener(head, slot)
+			if voted = didSign(b.receive(head), notarize(head)); voted && slot < 20 {
+				t.Fatalf("it votes in slot %d, before a twin could have been heard again", slot)
+			}
+			b.vote(certificate(notarize(head)))
+		}
+		if !voted {
+			t.Errorf("it stays silent (its record was lost: %t)", lost)
+		}
+	}
+}
+
+// Version 3 would slash a real twin that was given the benefit of the doubt. docs/limits.md names this test.
+func TestUnderVersion3ANodeThatVotedOnAFastClockAndLostItsRecordTakesThatVoteForATwins(t *testing.T) {
+	for _, lost := range []bool{false, true} {
+		b := newBenchOfVersion3(t)
+		if x := b.putBackAfterAFastClock(lost); !foundTwin(b.vote(signed(notarize(x), 0, 1, 2, 3))) {
+			t.Errorf("it kept its key (its record was lost: %t)", lost)
+		}
+	}
+}
+
+func TestATwinThatIsTooSlowForCertificatesIsFoundByItsSecondVoteBeforeTheNodeCastsAny(t *testing.T) {
+	b, _, x := restarted(t)
+	b.vote(certificate(notarize(x)))
+	b.wantSigned(b.vote(signed(notarize(x), 0, 1, 2, 3, 4, 5)))
+	for slot := beacon.Slot(13); slot <= 15; slot++ {
+		x = b.opener(x, slot)
+		b.wantSigned(b.receive(x))
+		b.wantSigned(b.vote(certificate(notarize(x))))
+	}
+	if out := b.vote(signed(notarize(x), 0, 1, 2, 3, 4, 5)); len(out.Then) == 0 || !foundTwin(Output{Then: out.Then[:1]}) {
+		t.Errorf("the twin must be reported before all else, but the actions are %v", out.Then)
+	}
+}
+
+func TestUnderVersion4ProbationHoldsNoKeyBackAndItsVotesAreNoTwins(t *testing.T) {
+	b := newBench(t)
+	b.vote(certificate(notarize(b.genesis)))
+	x := b.opener(b.genesis, 1)
+	b.config.OnProbation = b.config.Keys
+	if !didSign(b.startInStall(x), notarize(x)) {
+		t.Error("it did not vote")
+	}
+	if y := b.opener(x, b.core.slot); foundTwin(b.vote(signed(notarize(y), 0, 1, 2, 3))) {
+		t.Error("it took its own vote for a twin's")
+	}
 }
 
 func TestListeningEndsWithTheLateVotesAndANodeThatHasVotedNeverYields(t *testing.T) {
@@ -130,25 +187,8 @@ func TestAnImportedRecordBarsTheVotesThatCouldContradictIt(t *testing.T) {
 	b.wantSigned(b.vote(certificate(notarize(x3))), finalize(x3))
 }
 
-// It voted in slot 12 by a fast clock that a quorum shared. Nothing is left to tell that vote from another node's.
-func TestKnownIssueANodeThatLosesItsRecordAsASharedFastClockIsPutRightTakesItsOwnVoteForATwins(t *testing.T) {
-	b := newBench(t)
-	b.vote(certificate(notarize(b.genesis)))
-	x := b.opener(b.genesis, 12)
-	b.wantSigned(b.receive(x), notarize(x))
-	b.at(10)
-	b.safety = Safety{}
-	b.restart()
-	b.at(12)
-	var symptom error
-	if foundTwin(b.vote(signed(notarize(x), 0, 1, 2, 3))) {
-		symptom = errors.New("it has no twin, and gives up its keys")
-	}
-	knownissue.Shows(t, symptom)
-}
-
 func TestAKeyOnProbationNeitherVotesNorProposesUntilThatEnds(t *testing.T) {
-	b := newBench(t)
+	b := newBenchOfVersion3(t)
 	b.vote(certificate(notarize(b.genesis)))
 	x := b.opener(b.genesis, 1)
 	b.wantSigned(b.receive(x), notarize(x))
@@ -163,7 +203,7 @@ func TestAKeyOnProbationNeitherVotesNorProposesUntilThatEnds(t *testing.T) {
 
 func TestAClearanceLetsAKeyWithNoRecordIntoItsOwnRoundOnly(t *testing.T) {
 	for round := range beacon.Round(3) {
-		b := newBench(t)
+		b := newBenchOfVersion3(t)
 		x := b.opener(b.genesis, 1)
 		b.config.Unrecorded, b.config.OnProbation = b.config.Keys, b.config.Keys
 		b.config.Cleared = Clearance{Position: beacon.Position{Round: round}, Keys: b.config.Keys}

@@ -156,7 +156,7 @@ func TestAProposerUsesOnlyFreshSlotsAndEachTurnOnce(t *testing.T) {
 }
 
 func TestConflictingVotesAreFoundAndCostTheStakeOfThoseInBoth(t *testing.T) {
-	b := newBench(t)
+	b := newBenchOfVersion3(t)
 	x, y := b.opener(b.genesis, 1, transition), b.opener(b.genesis, 2)
 	b.receive(x)
 	b.judge(x, ledger.Valid)

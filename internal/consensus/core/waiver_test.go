@@ -44,28 +44,21 @@ func (b *bench) stallAmong(until beacon.Slot, says func(beacon.Slot) bool, other
 func always(beacon.Slot) bool { return true }
 
 func TestAStalledRoundIsWaivedOnTheRecordAndThenNeverFinalized(t *testing.T) {
-	for _, restarts := range []bool{false, true} {
-		b := newBench(t)
-		x := b.stallOn()
-		if didSign(b.at(4), here(x.Header.Position, 4)) || !didSign(b.at(5), here(x.Header.Position, 5)) {
-			t.Fatal("a young round gets a plain here, and no waiver")
-		}
-		if out := b.at(8); !didSign(out, here(x.Header.Position, 8)) || !out.Save.Sync || !slices.Contains(b.safety.Notarized, waived) {
-			t.Fatalf("the waiver must be synced: %+v", out)
-		}
-		if restarts {
-			// Its start bars no finalize, so only the record can.
-			b.nowMs = genesisMs - 2*slotMs
-			b.wipe()
-			b.restart()
-			b.step(Surveyed{})
-			b.receive(x)
-		}
-		b.wantSigned(b.vote(certificate(notarize(x))))
-		y := b.opener(x, 9)
-		b.wantSigned(b.receive(y), notarize(y))
-		b.wantSigned(b.vote(certificate(notarize(y))), finalize(y))
+	b := newBench(t)
+	x := b.stallOn()
+	if didSign(b.at(4), here(x.Header.Position, 4)) || !didSign(b.at(5), here(x.Header.Position, 5)) {
+		t.Fatal("a young round gets a plain here, and no waiver")
 	}
+	if out := b.at(8); !didSign(out, here(x.Header.Position, 8)) || !out.Save.Sync {
+		t.Fatalf("the waiver must be synced: %+v", out)
+	}
+	if _, err := b.safety.WithVote(finalize(x), certificate(notarize(x)), Imported{}); err == nil {
+		t.Error("the record admits a finalize")
+	}
+	b.wantSigned(b.vote(certificate(notarize(x))))
+	y := b.opener(x, 9)
+	b.wantSigned(b.receive(y), notarize(y))
+	b.wantSigned(b.vote(certificate(notarize(y))), finalize(y))
 }
 
 func TestUnderVersion3AHerePromisesNothing(t *testing.T) {
@@ -131,7 +124,7 @@ func TestAKeyWithNoRecordStaysOutWithoutWaiversFromOverAThirdAndOnlyThenMayBeAdo
 		if b.comeBackUnrecorded(b.stallOn()); b.core.Status().NoAdoption == "" {
 			t.Errorf("%s: it may be adopted before it has listened", name)
 		}
-		if signs, status := stall(b), b.core.Status(); len(signs) > 0 || status.NoAdoption != "" || !status.Unplaced {
+		if signs, status := stall(b), b.core.Status(); len(signs) > 0 || status.NoAdoption != "" || status.SittingOut != 1 {
 			t.Errorf("%s: it signed %v, and its status is %+v", name, signs, status)
 		}
 	}

@@ -35,6 +35,10 @@ type audit struct {
 	votes     map[voteKey][]signing
 	proposals map[proposalKey]wire.Hash
 	notarized map[wire.Hash]bool
+	// waivers are the honest ones of each position.
+	waivers map[beacon.Position]beacon.Bitmap
+	// signedAhead has the host's count of lost disks when it published a block before its turn had truly come.
+	signedAhead map[proposalKey]int
 	// freshest is the newest slot of any notarization or here certificate in each era.
 	freshest map[beacon.Era]beacon.Slot
 
@@ -62,16 +66,18 @@ type proposalKey struct {
 
 func newAudit(w *world) audit {
 	return audit{
-		w:         w,
-		blocks:    make(map[wire.Hash]*beacon.Block),
-		chain:     []wire.Hash{w.genesis.Header.Hash()},
-		sets:      []*beacon.Committee{w.genesis.State.Current()},
-		staked:    w.genesis.State.Current().Total(),
-		votes:     make(map[voteKey][]signing),
-		notarized: make(map[wire.Hash]bool),
-		backers:   make(map[wire.Hash]beacon.Bitmap),
-		freshest:  make(map[beacon.Era]beacon.Slot),
-		proposals: make(map[proposalKey]wire.Hash),
+		w:           w,
+		blocks:      make(map[wire.Hash]*beacon.Block),
+		chain:       []wire.Hash{w.genesis.Header.Hash()},
+		sets:        []*beacon.Committee{w.genesis.State.Current()},
+		staked:      w.genesis.State.Current().Total(),
+		votes:       make(map[voteKey][]signing),
+		waivers:     make(map[beacon.Position]beacon.Bitmap),
+		signedAhead: make(map[proposalKey]int),
+		notarized:   make(map[wire.Hash]bool),
+		backers:     make(map[wire.Hash]beacon.Bitmap),
+		freshest:    make(map[beacon.Era]beacon.Slot),
+		proposals:   make(map[proposalKey]wire.Hash),
 	}
 }
 
@@ -95,9 +101,12 @@ func (a *audit) action(n *node, action core.Action) {
 		if set := a.sets[act.Statement.Position.Era]; set.Version > n.knownVersion {
 			a.fail("upgraded", "%s signed %s, though it does not know %s", n.name, act.Statement, set.Version)
 		}
+		if a.waives(act.Statement) {
+			a.waiver(n, act)
+		}
 		if act.Statement.Kind != beacon.Here {
 			a.recorded(n, act.Statement)
-			a.unslashable(n, act.Statement)
+			a.unslashable(n, act.Statement, a.joins(n, act))
 			a.resumed(n, act.Statement)
 		}
 		if block := a.blocks[act.Statement.Block]; block != nil && act.Statement.Kind == beacon.Notarize {
@@ -115,10 +124,7 @@ func (a *audit) action(n *node, action core.Action) {
 		}
 		ref := act.Block.Header.Ref()
 		key := proposalKey{host: n.host, turn: act.Block.Header.Turn()}
-		if earlier, proposed := a.proposals[key]; proposed && earlier != ref.Hash {
-			a.fail("no_double_vote", "%s published two blocks in one turn of slot %d", n.name, ref.Slot)
-		}
-		a.proposals[key] = ref.Hash
+		a.oneBlockATurn(n, key, &act.Block.Header)
 		// A block that awaits its notarization is in no chain yet, so only the record of its turn is saved.
 		recorded := slices.ContainsFunc(n.disk.durableSafety.Proposed, func(r core.TurnRange) bool { return r.First <= key.turn && key.turn <= r.Last })
 		if early := act.Block.Certificate() == nil; !recorded || !early && !n.disk.durable(ref) {
@@ -153,11 +159,16 @@ func (a *audit) resumed(n *node, s beacon.Statement) {
 	}
 }
 
-func (a *audit) unslashable(n *node, s beacon.Statement) {
+func (a *audit) unslashable(n *node, s beacon.Statement, joinsOnWaivers bool) {
 	key := voteKey{host: n.host, position: s.Position}
 	for _, earlier := range a.votes[key] {
 		switch {
-		case earlier.Block == s.Block || earlier.Kind == beacon.Notarize && s.Kind == beacon.Notarize:
+		case earlier.Block == s.Block || earlier.Kind != beacon.Finalize && s.Kind != beacon.Finalize:
+		case joinsOnWaivers:
+			a.w.counts["votes against a forgotten finalize, in a waived round"]++
+		case s.Kind == beacon.Here && earlier.disksLost < n.disksLost:
+			// An old record passes for a whole one. Its stake counts among the dishonest, and `final` must hold all the same.
+			a.w.counts["waivers after a forgotten finalize"]++
 		case s.Kind == beacon.Notarize && earlier.disksLost < n.disksLost && n.hereCertified[s.Position]:
 			// The one risk that rule 12 ("Starting") leaves: the notarization behind a forgotten finalize stayed
 			// hidden from a whole here quorum.
@@ -275,6 +286,7 @@ func (a *audit) extend(hash wire.Hash, block *beacon.Block) {
 		a.fail("clocks", "block %s is final long before its slot", block.Header.Ref())
 	}
 	a.w.counts["final evidence"] += len(block.Body.Evidence)
+	a.onlyForks(block)
 	payload := block.Payload()
 	if payload == nil {
 		return

@@ -45,7 +45,7 @@ func plantedBugs() []plantedBug {
 			"|| statement.Slot < v.freshSlot ", "", []string{"no_double_vote"},
 		},
 		{"no here votes", core + "vote.go", "c.mayVote(beacon.Here, cs.position) {", "false {", []string{"live", "labelled"}},
-		{"never sending a notarize again", core + "vote.go", "c.emit(Sign{Statement: opening, Again: true, Except: c.sittingOut(beacon.Notarize), Certificate: cs.highest})", "", []string{"live"}},
+		{"never sending a notarize again", core + "vote.go", "c.sign(Sign{Statement: opening, Again: true, Except: c.sittingOut(beacon.Notarize), Certificate: cs.highest})", "", []string{"live"}},
 		{
 			"notarizing only the first opener", core + "vote.go",
 			"!c.head.validated || slices.Contains(v.notarized, opener) ||", "!c.head.validated || len(v.notarized) > 0 ||", []string{"live"},

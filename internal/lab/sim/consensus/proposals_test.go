@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
@@ -157,10 +156,10 @@ func TestANodeThatSignedAheadTwiceUsesNeitherTurnAgain(t *testing.T) {
 
 // A node signs a block a minute ahead. Its clock is put right, and it is put back to a snapshot from before that block.
 // When the turn comes, it signs another. The test before this one is the control.
-func TestKnownIssueANodeThatIsPutBackJustAfterAFastClockSignsATurnTwice(t *testing.T) {
+// Version 3 slashes that, which docs/limits.md admits. Under version 4 it costs nothing.
+func TestANodeThatIsPutBackJustAfterAFastClockSignsATurnTwiceAndOnlyVersion3SlashesThat(t *testing.T) {
 	underEachVersion(t, func(t *testing.T, version ledger.Version) {
-		var symptom error
-		for seed := uint64(0); seed < reuseSeeds && symptom == nil; seed++ {
+		for seed := range uint64(reuseSeeds) {
 			w := runningWorldUnder(t, version, seed, 5)
 			n := w.nodes[0]
 			n.conduct = forgetful
@@ -170,13 +169,21 @@ func TestKnownIssueANodeThatIsPutBackJustAfterAFastClockSignsATurnTwice(t *testi
 			w.signAhead(t, 60_000)
 			n.putBack(taken)
 			w.startAll()
-			if w.runSlots(40); w.audit.broken != nil {
-				if symptom = w.audit.broken; w.audit.broken.Promise != "no_double_vote" {
-					t.Fatalf("seed %d: %v", seed, symptom)
+			w.runSlots(40)
+			switch broken := w.audit.broken; {
+			case broken != nil && (version.SlashesOnlyForks() || broken.Promise != "no_double_vote"):
+				t.Fatalf("seed %d: %v", seed, broken)
+			case broken != nil:
+				return
+			case w.counts["second blocks in a turn that was used ahead of time"] > 0:
+				wantFinality(t, w)
+				if v, _ := w.nodes[1].disk.checkpoint.State.Validator(n.keys[0]); v.Slashed || w.counts["final evidence"] > 0 {
+					t.Errorf("seed %d: it was slashed", seed)
 				}
+				return
 			}
 		}
-		knownissue.Shows(t, symptom)
+		t.Error("no turn was signed twice, so this shows nothing")
 	})
 }
 

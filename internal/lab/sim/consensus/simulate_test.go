@@ -185,10 +185,28 @@ func playWhisper(t *testing.T, seed uint64) {
 	}
 }
 
-// Each is convicted by its first two blocks, and is then passed over.
-func TestAnEquivocatorSpoilsOnlyAFewRounds(t *testing.T) { underEachVersion(t, playEquivocator) }
+// Under version 3 each is convicted by its first two blocks, and is then passed over.
+func TestAnEquivocatorSpoilsOnlyAFewRounds(t *testing.T) {
+	if spoiled := playEquivocator(t, ledger.Version3).counts["double proposals"]; spoiled > 3 {
+		t.Errorf("it had %d rounds", spoiled)
+	}
+}
 
-func playEquivocator(t *testing.T, version ledger.Version) {
+// Under version 4 it keeps its seat, and doubling its rank is all that limits it.
+func TestAnEquivocatorThatIsNeverSlashedHoldsFinalityUpForLessThanAnEpoch(t *testing.T) {
+	s := playEquivocator(t, ledger.NewestVersion)
+	for range 100 {
+		before := s.nodes[1].choice.Finalized
+		if !s.runUntil(s.nowMs+epochMs/2, func() bool { return s.nodes[1].choice.Finalized != before }) {
+			t.Fatalf("nothing became final in half an epoch: %v", s.audit.broken)
+		}
+	}
+	if s.counts["final evidence"] > 0 {
+		t.Error("it was slashed")
+	}
+}
+
+func playEquivocator(t *testing.T, version ledger.Version) *stage {
 	c := equalCast(7)
 	c.version, c.hosts[0], c.withdrawalDelaySlots = version, equivocator, 1_000_000
 	s := newStage(t, c)
@@ -198,7 +216,5 @@ func playEquivocator(t *testing.T, version ledger.Version) {
 	if s.wantSettledOn("A"); len(s.audit.sets) != 1 || s.counts["double proposals"] == 0 {
 		t.Fatal("the offender has left the set, or never offended, so this shows nothing")
 	}
-	if spoiled := s.counts["double proposals"]; spoiled > 3 {
-		t.Errorf("it had %d rounds", spoiled)
-	}
+	return s
 }

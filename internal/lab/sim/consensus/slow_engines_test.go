@@ -1,11 +1,9 @@
 package consensus
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 )
 
@@ -106,7 +104,7 @@ func TestABackupThatPublishesEarlyTakesNoTurnFromAValidatorThatOnlyFinalizes(t *
 }
 
 // Such a validator still finalizes, as a slow one does, and so keeps a turn in which it can make no block.
-func TestKnownIssueValidatorsWhoseEnginesAreDownLengthenEveryonesWait(t *testing.T) {
+func TestValidatorsWhoseEnginesAreDownCostNoMoreThanIfTheirHostsWere(t *testing.T) {
 	blocksIf := func(fault func(*node)) int {
 		s := newNearStage(t, equalCast(10))
 		s.run(epochSlots / 2)
@@ -119,9 +117,7 @@ func TestKnownIssueValidatorsWhoseEnginesAreDownLengthenEveryonesWait(t *testing
 		return len(s.audit.chain) - from
 	}
 	hostsDown, enginesDown := blocksIf((*node).crash), blocksIf(func(n *node) { n.engine.failing = true })
-	var symptom error
 	if 10*enginesDown < 9*hostsDown {
-		symptom = fmt.Errorf("an epoch has %d blocks with three engines of ten down, and %d with their whole hosts down", enginesDown, hostsDown)
+		t.Errorf("an epoch has %d blocks with three engines of ten down, and %d with their whole hosts down", enginesDown, hostsDown)
 	}
-	knownissue.Shows(t, symptom)
 }

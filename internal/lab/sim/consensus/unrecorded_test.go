@@ -106,6 +106,39 @@ func TestAQuorumWhoseKeysMoveGoesOnByItselfBesideOverAThirdThatStayed(t *testing
 	}
 }
 
+// Under version 4 it does not matter how the records were lost.
+func TestAQuorumWithLostRecordsGoesOnByItselfBesideOverAThirdThatKeptTheirs(t *testing.T) {
+	joined := 0
+	for seed, played := uint64(0), 0; played < rehomingSeeds/3; seed++ {
+		w, stopped := stopSome(t, seed)
+		if len(slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return !n.up() })) != 3 {
+			continue
+		}
+		played++
+		w.replaceHomes(stopped, func() bool { return false })
+		if err := w.awaitNewFinality(); err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+		joined += w.counts["votes in a waived round with no record"]
+	}
+	if joined == 0 {
+		t.Error("the runs are void: no key joined a waived round")
+	}
+}
+
+// Every round lasts longer than a validator first waits before it waives one. If every here were a waiver, none would finalize.
+func TestVerySlowRoundsStillFinalize(t *testing.T) {
+	w := runningWorld(t, 1, 6)
+	w.weather = weather{delayMinMs: 5000, delayMaxMs: 6000}
+	w.runSlots(60)
+	for range 20 {
+		before := w.nodes[0].choice.Finalized
+		if !w.runUntil(w.nowMs+epochMs, func() bool { return w.nodes[0].choice.Finalized != before }) {
+			t.Fatalf("nothing became final in an epoch: %v", w.audit.broken)
+		}
+	}
+}
+
 // Some keys are moved, and the rest come from backups. Only nodes that ask for it have their keys adopted, one at a time.
 func TestAQuorumWithLostRecordsFinalizesOrAsksForItsOperators(t *testing.T) {
 	adoptions := 0
