@@ -50,11 +50,15 @@ type node struct {
 var terminal = consensustest.WorkBlock(1, consensustest.Threshold, 1)
 
 func newCluster(t *testing.T, size int) *cluster {
+	return newClusterUnder(t, ledger.NewestVersion, size)
+}
+
+func newClusterUnder(t *testing.T, version ledger.Version, size int) *cluster {
 	c := &cluster{T: t, file: network.File{
 		Genesis: network.Genesis{TimeMs: 1, Difficulty: 100, BlockTimeMs: 1000, MinFee: 1, Accounts: []network.Account{{Address: ledger.Address{1}, Balance: 1}}},
 		Handoff: &network.Handoff{Threshold: consensustest.Threshold, Beacon: &network.Beacon{
 			TimeMs: uint64(time.Now().UnixMilli()) + 3*slotMs,
-			Rules:  network.Rules{SlotMs: slotMs, EpochSlots: 16, MinStake: 1, WithdrawalDelaySlots: 100, FirstVersion: ledger.NewestVersion.Number()},
+			Rules:  network.Rules{SlotMs: slotMs, EpochSlots: 16, MinStake: 1, WithdrawalDelaySlots: 100, FirstVersion: version.Number()},
 		}},
 	}}
 	c.file.CheckpointLifetimeMs = 21 * 24 * 60 * 60 * 1000 // The real withdrawal delay.

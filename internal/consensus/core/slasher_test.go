@@ -305,7 +305,7 @@ func TestEvidenceThatIsAboutToLapseShieldsNobody(t *testing.T) {
 			}
 			b.vote(certificate(finalize(payout)))
 
-			picked := b.core.evidenceFor(b.core.head, Propose{Duty: beacon.Duty{Slot: payout.Header.Slot+1}, Version: b.core.verifier.Newest().Version})
+			picked := b.core.evidenceFor(b.core.head, Propose{Duty: beacon.Duty{Slot: payout.Header.Slot + 1}, Version: b.core.verifier.Newest().Version})
 			next := accept(b.opener(payout, payout.Header.Slot+1, func(block *beacon.Block) { block.Body.Evidence = picked }))
 			b.wantHead(next)
 			if v, _ := b.core.head.state.Validator(bls.PublicKey{offender}); !v.Slashed {
@@ -366,7 +366,7 @@ func TestVotesOfTheEraBeforeThatAreAboutToLapseShieldNobody(t *testing.T) {
 			}
 			b.vote(certificate(finalize(opener)))
 
-			picked := b.core.evidenceFor(b.core.head, Propose{Duty: beacon.Duty{Slot: opener.Header.Slot+1}, Version: b.core.verifier.Newest().Version})
+			picked := b.core.evidenceFor(b.core.head, Propose{Duty: beacon.Duty{Slot: opener.Header.Slot + 1}, Version: b.core.verifier.Newest().Version})
 			b.wantHead(accept(b.opener(opener, opener.Header.Slot+1, func(block *beacon.Block) { block.Body.Evidence = picked })))
 			if v, _ := b.core.head.state.Validator(bls.PublicKey{offender}); !v.Slashed {
 				t.Error("it voted both ways, and keeps its stake")
