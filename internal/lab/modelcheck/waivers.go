@@ -177,7 +177,7 @@ func (s watch) isOpen(w *keys, position int8) bool {
 }
 
 // movedTo gives a key that has joined its record, once it is past that round.
-func (k key) movedTo( position int8) key {
+func (k key) movedTo(position int8) key {
 	if int8(k[at]) != position {
 		k[at], k[joined] = byte(position), 0
 	}

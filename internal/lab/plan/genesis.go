@@ -105,6 +105,9 @@ func (p *Plan) NetworkFile(a *Accounts, start time.Time) *network.File {
 
 	beacon := &network.Beacon{TimeMs: genesis.TimeMs, Rules: network.DefaultRules(), Validators: make([]network.Validator, len(p.Stakes))}
 	beacon.SlotMs = uint64(p.Network.Slot.Milliseconds())
+	if rules := p.Network.Rules; rules > 0 {
+		beacon.FirstVersion = rules
+	}
 	if slots := p.Network.EraSlots; slots > 0 {
 		beacon.EpochSlots, beacon.EraSlots = slots/2, slots
 	}

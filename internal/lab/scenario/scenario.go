@@ -51,6 +51,7 @@ type Network struct {
 	Slot            Duration   `toml:"slot"`
 	History         Duration   `toml:"history"`
 	DepositBlock    uint64     `toml:"deposit_block"`
+	Rules           uint32     `toml:"rules"`
 	// EraSlots, unless zero, makes eras that short, and epochs half as long. Only a test can set it.
 	EraSlots uint64 `toml:"-"`
 }

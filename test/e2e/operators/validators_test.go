@@ -33,7 +33,13 @@ func TestUnderLoadOneValidatorJoinsOneIsPaidOutAndOneIsSlashed(t *testing.T) {
 	w := newNetwork(t, 0.25, 0.25, 0.25, 0.25, 0)
 	first, careless, spare := w.nodes[0], w.nodes[3], w.nodes[4]
 	w.upgradeAll()
-	w.startBeacon("--epoch-slots 8 --withdrawal-delay-slots 8", 2, 2, 2, 1)
+	w.draftBeacon("--epoch-slots 8 --withdrawal-delay-slots 8", 2, 2, 2, 1)
+	draft, err := home.ReadNetwork(w.path("beacon.json"))
+	w.must(err)
+	draft.Beacon().FirstVersion = ledger.Version3.Number() // Version 4 slashes no lone offender.
+	w.must(home.WriteNetwork(w.path("beacon.json"), draft))
+	w.install("beacon.json", w.nodes...)
+	w.awaitReady(w.nodes...)
 	w.install(w.schedule("plan --at 15s"), w.nodes[1:]...)
 	w.awaitSettled(w.nodes...)
 	load := w.startLoad(w.nodes...)

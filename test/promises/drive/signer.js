@@ -42,7 +42,7 @@ export class Signer {
       fs.renameSync(join(home, name), join(this.home, name));
     }
     fs.rmSync(join(home, "signing"), { recursive: true });
-    await this.rec.must("validator", "adopt", "--home", this.home);
+    await this.net.adoptUnused(this.home);
     for (const node of this.nodes) {
       setSigner(node.home, `listen = "${node.ip}:${PORTS.node}"\nid = "${await this.#idOf(this.home)}"`);
       this.#relay(node);

@@ -45,8 +45,11 @@ export default async function (ctx) {
     net.start(n[3]);
     await Promise.all([clients.watch([n[3]], 4000, 100), clients.recover("P66")]);
   }
-  const slashed = async () => (await sleep(1000), (await rec.call(n[0], "validators", "/v1/validators")).body?.validators?.filter((v) => v.slashed).map(({ key }) => key));
-  rec.trial("P66", "all who signed twice are slashed", await until(60_000, async () => { const keys = await slashed(); return n[4].keys.every((key) => keys?.includes(key)); }), true);
+  const reported = async () => (await sleep(1000), parseJson((await rec.run(["validator", "status", "--home", n[0].home, "--validator", n[4].keys.join(), "--json"])).text)?.validators);
+  rec.trial("P66", "all who signed twice are reported by key, and keep their seats", await until(60_000, async () => {
+    const list = await reported();
+    return list?.length === n[4].keys.length && list.every((v) => v.signed_twice && v.stage === "active" && !v.slashed);
+  }), true);
   await until(150_000, () => ctx.elapsedMs() > 150_000);
   await clients.recover("P66");
   crowd.kill("SIGKILL");

@@ -1,4 +1,4 @@
-// 2 of 24 validators sign twice and are paid out, and then 4 of the 22 that are left, while nodes restart. No validator has a fee account.
+// Under version 3, 2 of 24 validators sign twice and are paid out, and then 4 of the 22 that are left, while nodes restart. No validator has a fee account.
 import fs from "node:fs";
 import { Clients } from "../drive/clients.js";
 import { Net } from "../drive/net.js";
@@ -9,7 +9,7 @@ export const needsLab = true;
 export default async function (ctx) {
   const { rec } = ctx;
   const staked = [7, 6, 5, 2, 4].map((validators, i) => ({ validators, noFeeAccount: true, lab: i > 2, hostile: i > 2 }));
-  const net = (ctx.net = new Net(ctx, [{ mines: true }, ...staked], { slotMs: 500, beacon: { epoch_slots: 4, withdrawal_delay_slots: 64 } }));
+  const net = (ctx.net = new Net(ctx, [{ mines: true }, ...staked], { slotMs: 500, beacon: { version: 3, epoch_slots: 4, withdrawal_delay_slots: 64 } }));
   const { nodes: n, owner: { address: owner } } = net;
   const clients = (ctx.clients = new Clients(ctx, net));
   await net.create({ handoffInMs: 8000 });

@@ -54,5 +54,16 @@ export default async function (ctx) {
       await clients.recover("P59");
     }
   }
+
+  // Two thirds need the nodes that have lost their records, and over a third have kept theirs.
+  ctx.story("a node dies, and two others lose their signing records");
+  await Promise.all([second, victim, taker].map((node) => net.kill(node)));
+  for (const node of [victim, taker]) await net.loseHome(node), net.start(node);
+  await sleep(12_000);
+  const adoption = await rec.run(["validator", "adopt", "--home", victim.home]);
+  rec.trial("P59", "`validator adopt` refuses where a waiver will do", [adoption.exit, /nothing was adopted/.test(adoption.stderr)], [1, true]);
+  await clients.recover("P59");
+  net.start(second);
+  await clients.recover("P59");
   await clients.close();
 }

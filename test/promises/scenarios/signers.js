@@ -51,7 +51,7 @@ export default async function (ctx) {
     await signer.signal("SIGKILL");
     await sleep(3000);
     for (const node of signer.nodes) rec.trial("P102", "status exits 2 while the signer is not connected", await exitOfStatus(node), 2);
-    spoil?.();
+    if (spoil) spoil(), rec.note("recordLost", { node: signer.name });
     signer.start();
     await whole(signer.nodes);
   };

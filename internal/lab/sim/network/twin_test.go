@@ -39,27 +39,50 @@ func signedBlocks(t *testing.T, dir home.Home) (blocks map[blockTurn]string, sig
 	return blocks, signatures
 }
 
-// A copy of a key is started beside its working node, which is then cut off, and goes on making blocks alone.
-// After 7 s the copy has heard that node vote in one or two fresh slots.
-func TestACopyOfAKeyThatHasHeardItVoteStaysSilentThoughTheOlderNodeIsThenCutOff(t *testing.T) {
+// copyAndCutOff starts a copy of a key beside its working node, and later cuts that node off for a while.
+func copyAndCutOff(t *testing.T, l *rehearse.Live, heardFor time.Duration) (older, newer home.Home) {
+	awaitFinality(l)
+	first, spare := staked(l, true)[0], staked(l, false)[0]
+	older, newer = l.Home(first), l.Home(spare)
+	restart := l.Kill(spare, "consensus")
+	password, err := os.ReadFile(older.PasswordFile())
+	must(t, err)
+	must(t, os.WriteFile(newer.PasswordFile(), password, 0o600))
+	must(t, os.CopyFS(newer.ValidatorDir(), os.DirFS(older.ValidatorDir())))
+	restart()
+	time.Sleep(heardFor)
+	heal := cutOff(l, link.Engine|link.Consensus, first)
+	time.Sleep(80 * time.Second)
+	heal()
+	time.Sleep(20 * time.Second)
+	return older, newer
+}
+
+// Under version 4 one vote proves no twin, so a copy that has heard only one takes over. That costs nothing, and one copy stops once they meet.
+func TestUnderVersion4OneCopyOfAKeyGoesOnThoughTheOlderNodeIsCutOffForAWhile(t *testing.T) {
 	for name, heardFor := range map[string]time.Duration{"control": 20 * time.Second, "heard briefly": 7 * time.Second} {
 		t.Run(name, func(t *testing.T) {
 			playStory(t, `nodes = 5, validators = 4, validator_nodes = 4, miners = 2, handoff_after = "5s"`, "terminal+1s", "", func(l *rehearse.Live) {
-				awaitFinality(l)
-				first, spare := staked(l, true)[0], staked(l, false)[0]
-				older, newer := l.Home(first), l.Home(spare)
-				restart := l.Kill(spare, "consensus")
-				password, err := os.ReadFile(older.PasswordFile())
-				must(t, err)
-				must(t, os.WriteFile(newer.PasswordFile(), password, 0o600))
-				must(t, os.CopyFS(newer.ValidatorDir(), os.DirFS(older.ValidatorDir())))
-				restart()
-				time.Sleep(heardFor)
-				heal := cutOff(l, link.Engine|link.Consensus, first)
-				time.Sleep(80 * time.Second)
-				heal()
-				time.Sleep(20 * time.Second)
+				older, newer := copyAndCutOff(t, l, heardFor)
+				count := func(dir home.Home) int { _, signatures := signedBlocks(t, dir); return signatures }
+				olders, newers := count(older), count(newer)
+				if name == "control" && newers > 0 {
+					t.Errorf("the copy made %d signatures", newers)
+				}
+				if time.Sleep(10 * time.Second); (count(older) > olders) == (count(newer) > newers) {
+					t.Errorf("the older node went on to sign %d times, and the copy %d", count(older)-olders, count(newer)-newers)
+				}
+			})
+		})
+	}
+}
 
+// Under version 3 it would be slashed. After 7 s the copy has heard that node vote in one or two fresh slots.
+func TestACopyOfAKeyThatHasHeardItVoteStaysSilentThoughTheOlderNodeIsThenCutOff(t *testing.T) {
+	for name, heardFor := range map[string]time.Duration{"control": 20 * time.Second, "heard briefly": 7 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			playStory(t, `nodes = 5, validators = 4, validator_nodes = 4, miners = 2, handoff_after = "5s", rules = 3`, "terminal+1s", "", func(l *rehearse.Live) {
+				older, newer := copyAndCutOff(t, l, heardFor)
 				olders, _ := signedBlocks(t, older)
 				newers, signatures := signedBlocks(t, newer)
 				if signatures > 0 {
