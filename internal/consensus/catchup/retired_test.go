@@ -36,7 +36,10 @@ func TestANodeUnderRetiredRulesTakesACheckpointHoweverNearItIs(t *testing.T) {
 				}
 				w.retire()
 				c := w.join(own, nil)
-				if w.awaitLevel(c, chain); c.View().Retired {
+				p2ptest.Await(t, "the node has the chain", func() bool {
+					return c.View().Finalized.Header.Height == 5 && c.View().Blocks == 3
+				})
+				if c.View().Retired {
 					t.Error("it still says that its rules are retired")
 				}
 			})
