@@ -12,12 +12,12 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/signing"
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/internal/operator"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/keystore"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
 // copyKey gives a node its key as a copy by hand would.
@@ -36,7 +36,7 @@ func (c *cluster) signedSlashable(dir home.Home) bool {
 
 func TestAKeyThatIsCopiedInSignsOnlyOnceATwinCouldHaveAnswered(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {
-		c := newCluster(t, 4)
+		c := newClusterUnder(t, ledger.Version3, 4)
 		heir := c.nodes[3]
 		c.copyKey(3)
 		c.start(c.nodes...)
@@ -50,7 +50,7 @@ func TestAKeyThatIsCopiedInSignsOnlyOnceATwinCouldHaveAnswered(t *testing.T) {
 
 func TestAKeyThatIsImportedInASignerSignsOnlyOnceATwinCouldHaveAnswered(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {
-		c := newCluster(t, 4)
+		c := newClusterUnder(t, ledger.Version3, 4)
 		keys, config := c.moveKeys(t, c.nodes[3], c.nodes[3]), c.nodes[3].config
 		c.start(c.nodes[:3]...)
 		first := c.front(&config)
@@ -67,23 +67,20 @@ func TestAKeyThatIsImportedInASignerSignsOnlyOnceATwinCouldHaveAnswered(t *testi
 }
 
 // Two such copies that start together can therefore both sign.
-func TestKnownIssueACopyThatIsAdoptedBeforeItsFirstStartHasNoProbation(t *testing.T) {
-	c := newCluster(t, 1)
+func TestUnderVersion3ACopyThatIsAdoptedBeforeItsFirstStartHasNoProbation(t *testing.T) {
+	c := newClusterUnder(t, ledger.Version3, 1)
 	c.copyKey(0)
 	dir := c.nodes[0].config.Home
 	keys, err := keystore.List(dir.ValidatorDir())
 	c.must(errors.Join(err, signing.Begin(dir, keys), signing.BeginProbationOfCopies(dir, keys)))
-	var symptom error
-	if len(signing.OnProbation(dir, keys)) == 0 {
-		symptom = errors.New("it may sign before a twin has answered")
+	if len(signing.OnProbation(dir, keys)) > 0 {
+		t.Error("it waits for a twin to answer, so take this out of docs/limits.md")
 	}
-	knownissue.Shows(t, symptom)
 }
 
 // A twin may have gone on with the key while the node was off, and finalized in the stalled round.
-func TestKnownIssueAKeyWhoseNodeStopsOnProbationSitsOutALaterStall(t *testing.T) {
-	p2ptest.Bubble(t, func(t *testing.T) {
-		c := newCluster(t, 4)
+func TestOnlyUnderVersion3AKeyWhoseNodeStopsOnProbationSitsOutALaterStall(t *testing.T) {
+	haltsOnlyUnderVersion3(t, 4, func(t *testing.T, c *cluster) (halted bool) {
 		heir := c.nodes[3]
 		c.copyKey(3)
 		c.start(c.nodes[:3]...)
@@ -97,18 +94,13 @@ func TestKnownIssueAKeyWhoseNodeStopsOnProbationSitsOutALaterStall(t *testing.T)
 		before := c.nodes[0].State().Finalized.Height
 		c.start(heir)
 		time.Sleep(96 * time.Second)
-		var symptom error
-		if c.nodes[0].State().Finalized.Height == before {
-			symptom = errors.New("nothing became final in 96 s, with three quarters of the stake online")
-		}
-		knownissue.Shows(t, symptom)
+		return c.nodes[0].State().Finalized.Height == before
 	})
 }
 
 // Its export may have been imported elsewhere too, by a node that finalized in the stalled round.
-func TestKnownIssueAMovedKeySitsOutAStallThatTheNextMoveBeginsAtOnce(t *testing.T) {
-	p2ptest.Bubble(t, func(t *testing.T) {
-		c := newCluster(t, 4)
+func TestOnlyUnderVersion3AMovedKeySitsOutAStallThatTheNextMoveBeginsAtOnce(t *testing.T) {
+	haltsOnlyUnderVersion3(t, 4, func(t *testing.T, c *cluster) (halted bool) {
 		heir, next := c.nodes[2], c.nodes[3]
 		c.moveKeys(t, heir, heir)
 		c.start(c.nodes[0], c.nodes[1], next)
@@ -124,11 +116,7 @@ func TestKnownIssueAMovedKeySitsOutAStallThatTheNextMoveBeginsAtOnce(t *testing.
 		time.Sleep(5 * time.Second)
 		before := c.nodes[0].State().Finalized.Height
 		time.Sleep(40 * time.Second)
-		var symptom error
-		if c.nodes[0].State().Finalized.Height == before {
-			symptom = errors.New("nothing became final in 40 s, with all of the stake online")
-		}
-		knownissue.Shows(t, symptom)
+		return c.nodes[0].State().Finalized.Height == before
 	})
 }
 

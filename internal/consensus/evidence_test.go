@@ -13,6 +13,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/sockets"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -20,7 +21,7 @@ import (
 
 func TestVotesThatAnOperatorHandsInGetTheirSignerSlashedAndForgeriesDoNot(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {
-		c := newCluster(t, 3)
+		c := newClusterUnder(t, ledger.Version3, 3)
 		machine := sockets.OrSystem(p2ptest.Sockets())
 		client := &http.Client{Transport: &http.Transport{DialContext: machine.DialContext}}
 		listener, err := machine.Listen(t.Context(), "tcp", "127.0.0.1:0")
@@ -90,7 +91,7 @@ func (o equivocator) Cast(statement beacon.Statement, except ...bls.PublicKey) {
 
 func TestAValidatorThatVotesBothWaysIsSlashedThoughNobodyHandsInEvidence(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {
-		c := newCluster(t, 4)
+		c := newClusterUnder(t, ledger.Version3, 4)
 		honest, cheat := c.nodes[:3], c.nodes[3]
 		cheat.config.WrapOutbox = func(inner consensus.Outbox) consensus.Outbox { return equivocator{inner} }
 		c.start(c.nodes...)

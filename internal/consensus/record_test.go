@@ -15,7 +15,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/signing"
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/internal/operator"
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
@@ -117,9 +116,8 @@ func TestKeysFromABackupWaitInAStallUntilTheyAreAdopted(t *testing.T) {
 	}
 }
 
-func TestKnownIssueFinalityWaitsForOperatorsIfOverAThirdHasLostItsRecords(t *testing.T) {
-	p2ptest.Bubble(t, func(t *testing.T) {
-		c := newCluster(t, 2)
+func TestOnlyUnderVersion3FinalityWaitsForOperatorsIfHalfHasLostItsRecords(t *testing.T) {
+	haltsOnlyUnderVersion3(t, 2, func(t *testing.T, c *cluster) (halted bool) {
 		c.start(c.nodes...)
 		c.awaitSettling(c.nodes...)
 		c.cutPower(c.nodes[1])
@@ -128,11 +126,7 @@ func TestKnownIssueFinalityWaitsForOperatorsIfOverAThirdHasLostItsRecords(t *tes
 		before := c.nodes[0].State().Finalized.Height
 		c.start(c.nodes[1])
 		time.Sleep(96 * time.Second)
-		var symptom error
-		if c.nodes[0].State().Finalized.Height == before {
-			symptom = errors.New("nothing became final in 96 s, with all the stake online")
-		}
-		knownissue.Shows(t, symptom)
+		return c.nodes[0].State().Finalized.Height == before
 	})
 }
 
