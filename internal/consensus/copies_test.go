@@ -122,7 +122,7 @@ func TestOnlyUnderVersion3AMovedKeySitsOutAStallThatTheNextMoveBeginsAtOnce(t *t
 
 func TestTheLogNamesTheRemedyWhenFinalityWaitsForAKeyWithNoRecord(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {
-		c := newCluster(t, 2)
+		c := newClusterUnder(t, ledger.Version3, 2)
 		lost := c.nodes[1]
 		c.start(c.nodes...)
 		c.awaitSettling(c.nodes...)

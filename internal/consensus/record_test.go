@@ -21,6 +21,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/keystore"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
 // doubleBlocks counts the turns for which a node's log has two different blocks.
@@ -89,7 +90,7 @@ func TestKeysFromABackupWaitInAStallUntilTheyAreAdopted(t *testing.T) {
 	}{"one node": {1, home.Home.SigningDir}, "both nodes": {2, home.Home.SigningDir}, "the record alone": {1, home.Home.SigningRecord}} {
 		t.Run(name, func(t *testing.T) {
 			p2ptest.Bubble(t, func(t *testing.T) {
-				c := newCluster(t, 2)
+				c := newClusterUnder(t, ledger.Version3, 2)
 				lost := c.nodes[2-loss.nodes:]
 				c.start(c.nodes...)
 				c.awaitSettling(c.nodes...)
@@ -213,7 +214,7 @@ func TestKeysThatWereCopiedInByHandHaveARecordOnceTheyHaveVoted(t *testing.T) {
 // A key that has long been idle is imported into the second node as the third goes off, so the quorum needs it.
 func TestAKeyThatSatOutBesideAnotherVotesOnceItIsAdopted(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {
-		c := newCluster(t, 4)
+		c := newClusterUnder(t, ledger.Version3, 4)
 		n, move := c.nodes[1], operator.Move{Home: c.nodes[3].config.Home, File: filepath.Join(t.TempDir(), "keys"), Password: "p", Cost: keystore.Cheap}
 		c.start(c.nodes[:3]...)
 		c.awaitSettling(c.nodes[:3]...)
@@ -287,7 +288,7 @@ func TestAKeyThatWasLeftToATwinHasNoRecordHere(t *testing.T) {
 
 		c.cutPower(heir, first)
 		c.start(first)
-		c.await("the key sits the round out", remedy("validator adopt"), first)
+		c.await("the key waits for waivers", remedy("it joins by itself"), first)
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -108,29 +109,31 @@ func TestUnderVersion4ALoneOffenderIsReportedAndOnlyAForkIsSlashed(t *testing.T)
 // In the second case the other two may have finalized a block alone.
 func TestFinalityWaitsForOperatorsIfOnlyAThirdHasItsRecords(t *testing.T) {
 	for kept, waits := range map[int]bool{2: false, 1: true} {
-		p2ptest.Bubble(t, func(t *testing.T) {
-			c := newCluster(t, kept+2)
-			lost := c.nodes[kept:]
-			call := c.adminOf(&lost[0].config)
-			c.start(c.nodes...)
-			c.awaitSettling(c.nodes...)
-			c.cutPower(lost...)
-			for _, n := range lost {
-				c.must(os.RemoveAll(n.config.Home.SigningDir()))
-			}
-			time.Sleep(10 * time.Second)
-			before := c.nodes[0].State().Finalized.Height
-			c.start(lost...)
-			var adoption admin.Adoption
-			for range 96 {
-				time.Sleep(time.Second)
-				if call("/v1/adoption", nil, &adoption); !waits && adoption.Refusal == "" {
-					t.Fatal("its key may be adopted, though waivers will do")
+		t.Run(strconv.Itoa(kept), func(t *testing.T) {
+			p2ptest.Bubble(t, func(t *testing.T) {
+				c := newCluster(t, kept+2)
+				lost := c.nodes[kept:]
+				call := c.adminOf(&lost[0].config)
+				c.start(c.nodes...)
+				c.awaitSettling(c.nodes...)
+				c.cutPower(lost...)
+				for _, n := range lost {
+					c.must(os.RemoveAll(n.config.Home.SigningDir()))
 				}
-			}
-			if halted := c.nodes[0].State().Finalized.Height == before; halted != waits || waits && adoption.Refusal != "" {
-				t.Errorf("with %d records, finality has halted: %t, and adoption is refused: %q", kept, halted, adoption.Refusal)
-			}
+				time.Sleep(10 * time.Second)
+				before := c.nodes[0].State().Finalized.Height
+				c.start(lost...)
+				var adoption admin.Adoption
+				for range 96 {
+					time.Sleep(time.Second)
+					if call("/v1/adoption", nil, &adoption); !waits && adoption.Refusal == "" {
+						t.Fatal("its key may be adopted, though waivers will do")
+					}
+				}
+				if halted := c.nodes[0].State().Finalized.Height == before; halted != waits || waits && adoption.Refusal != "" {
+					t.Errorf("with %d records, finality has halted: %t, and adoption is refused: %q", kept, halted, adoption.Refusal)
+				}
+			})
 		})
 	}
 }
@@ -141,9 +144,10 @@ func TestASignerWaivesARoundAndASignerWithNoRecordJoinsIt(t *testing.T) {
 		c := newCluster(t, 2)
 		kept, lost := c.nodes[0].config, c.nodes[1].config
 		witness := c.front(&kept)
+		c.startSigner(kept)
+		time.Sleep(time.Second) // The node starts again for its signer, on another port.
 		c.front(&lost)
 		call := c.adminOf(&lost)
-		c.startSigner(kept)
 		stop := c.startSigner(lost)
 		c.awaitSettling(witness)
 		stop()

@@ -184,7 +184,7 @@ func (e *Engine) GetPayload(_ context.Context, request engineapi.PayloadRequest)
 			return nil, engineapi.ErrRefused
 		}
 		payload := Payload(&parent, request.TimeMs, request.Withdrawals)
-		payload.Header.FeeAccount = request.FeeAccount
+		payload.Header.FeeAccount, payload.Header.Version = request.FeeAccount, request.Version
 		payload.Body.Transfers = s.Pool
 		if payload.Header.BodyHash = payload.Body.Hash(); s.BuildsBad {
 			payload.Header.Nonce = BadNonce

@@ -136,7 +136,8 @@ func (e ProbationEnded) applyTo(c *Core) error {
 
 // onProbation returns those keys of the set that are.
 func (c *Core) onProbation() []bls.PublicKey {
-	if c.sparesAccidents() {
+	// At a launch there is no vote to hear a twin by, and no waiver to wait for.
+	if c.sparesAccidents() && c.certificates.position != (beacon.Position{}) {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(c.config.OnProbation), func(key bls.PublicKey) bool {
