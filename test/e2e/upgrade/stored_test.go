@@ -24,8 +24,8 @@ func TestKeysOfTheReleasesOpen(t *testing.T) {
 	for _, release := range []string{s.first, s.second} {
 		s.dir = t.TempDir()
 		s.write("password", []byte("correct horse\n"))
-		for name, flags := range map[string]string{"plain.key": "", "locked.key": "--encrypt"} {
-			address := s.run(release, "keys new %s --password-file password %s", name, flags)
+		for name, flags := range map[string]string{"plain.key": "", "locked.key": "--encrypt --password-file password"} {
+			address := s.run(release, "keys new %s %s", name, flags)
 			s.run(release, "network init --account %s=1000 --signer %[1]s --unit LAR --decimals 2 --out %s.json", address, name)
 			s.run(s.current, "network sign %s.json --key %[1]s --password-file password", name)
 			// The release takes only a file that its signer has signed.
