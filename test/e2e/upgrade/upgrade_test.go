@@ -143,7 +143,9 @@ func (r *rollout) replace(from, to string) *leftovers {
 	r.awaitFinalBlockOf(r.upgraded)
 	r.halves = mix{from: time.Now(), upgraded: slices.Clone(r.upgraded)}
 	left := r.leave()
-	r.awaitFinalBlockOfEach(r.Plan.Upgraded())
+	for range 2 { // Enough blocks to judge the relay by.
+		r.awaitFinalBlockOfEach(r.Plan.Upgraded())
+	}
 	r.halves.until = time.Now()
 	r.upgradeNext(syscall.SIGKILL) // Its stores are left as a crash leaves them.
 	r.upgradeNext(syscall.SIGTERM)
