@@ -1,7 +1,7 @@
 // What is wrong with the node, and what to do about it. Wherever the node has words for that, they are its own, so
 // that the page says what the log and `larchmont handoff status` say.
 import { h } from "./dom.js";
-import { count, date, percent, sentence } from "./format.js";
+import { count, date, sentence } from "./format.js";
 import { prose } from "./parts.js";
 
 const warning = (tone, title, ...texts) =>
