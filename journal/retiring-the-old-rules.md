@@ -39,7 +39,7 @@ Two bounds on memory did not hold under version 3. Both were met by changing the
 
 A wrong guess: that a test which passes under both versions tests the same thing. With no fillers a node proposes nothing until a round can be opened, so a test that it *does not* propose passes with no notarization at all.
 Deleting each condition of `mayPropose` in turn, before and after the port, showed three tests that had stopped noticing: those of probation, of fetched history, and of a key with no record before genesis.
-`TestWhatHoldsAProposerBackDoesSoThoughItsRoundCanBeOpened` now covers those conditions. No test notices `aloneSinceGenesis` any longer, which seems to have mattered only for fillers:
+`TestWhatHoldsAProposerBackDoesSoThoughItsRoundCanBeOpened` now covers those conditions, with probation under version 3. No test notices `aloneSinceGenesis` any longer, which seems to have mattered only for fillers:
 a node that holds a notarization has either heard of it or doubts its clock. It is kept.
 
 **Nothing changed under the live rules.** 24 traces of the simulator, from 8 seeds under versions 3 and 4, are the same to the byte before and after the deletion.

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
 // A node proposes nothing in any case until a round can be opened, and then only if one of its ranks has a window.
@@ -12,11 +13,12 @@ func TestWhatHoldsAProposerBackDoesSoThoughItsRoundCanBeOpened(t *testing.T) {
 	const started, released = 10, 40
 	alone := func(b *bench) Output { return over(started, released, b.at) }
 	for name, c := range map[string]struct {
+		rules     ledger.Version
 		before    func(b *bench)
 		meanwhile func(b *bench) Output
 	}{
-		"a clock that nobody has confirmed": {func(*bench) {}, alone},
-		"a clock that only fetched history agrees with": {func(*bench) {}, func(b *bench) Output {
+		"a clock that nobody has confirmed": {ledger.NewestVersion, func(*bench) {}, alone},
+		"a clock that only fetched history agrees with": {ledger.NewestVersion, func(*bench) {}, func(b *bench) Output {
 			x := b.genesis
 			return over(started+2, released, func(slot beacon.Slot) Output {
 				x = b.opener(x, slot)
@@ -26,12 +28,13 @@ func TestWhatHoldsAProposerBackDoesSoThoughItsRoundCanBeOpened(t *testing.T) {
 			})
 		}},
 		"probation": {
+			ledger.Version3, // Under which a second copy of a key is slashed.
 			func(b *bench) { b.config.OnProbation = b.config.Keys },
 			func(b *bench) Output { return over(started, released, b.hearOthers) },
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			b := newBench(t)
+			b := newBenchUnder(t, c.rules, [validators]ledger.Amount{10, 10, 10, 10, 10, 10})
 			b.at(started)
 			b.hostAll()
 			b.config.Keys = b.core.config.Keys
