@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -51,17 +52,13 @@ func fresh[Answer any](
 			askedMs = max(askedMs, int64(max(status.TimeMs, newest.TimeMs))-sinceMs)
 			afterMs := max(rest.FreshAfterMs(ourMs, c.maxAge), rest.FreshAfterMs(askedMs, c.maxAge)) // A liar's may overflow.
 			undated := status.TimeMs == 0 && status.Syncing && c.maxAge == 0
-			old := status.Finalized != nil && int64(status.Finalized.TimeMs) <= afterMs
 			behind := status.Finalized != nil && status.Finalized.Height < c.written.Load()
-			if !last && (old || behind || undated && status.Finalized != nil) {
+			if !last && status.Finalized != nil && (undated || behind || int64(status.Finalized.TimeMs) <= afterMs) {
 				continue
 			} else if behind {
 				return none, errBehind
 			}
 			answer, dateMs, err := read(ctx, node)
-			if old && hasCode(err, rest.CodeSyncing) { // A node that is cut off will not show its old block.
-				dateMs, err = status.Finalized.TimeMs, nil
-			}
 			if err == nil && int64(dateMs) > afterMs && !undated {
 				return answer, nil
 			} else if err == nil {
@@ -86,12 +83,7 @@ func fresh[Answer any](
 // end returns the header of a fresh block.
 func (c *Client) end(ctx context.Context, asked time.Time) (ledger.Header, error) {
 	return fresh(ctx, c, asked, func(ctx context.Context, node Node) (last ledger.Header, _ uint64, _ error) {
-		blocks, err := c.headersFrom(ctx, node, "from=finalized")
-		if c.maxAge > 0 && hasCode(err, rest.CodeSyncing) { // A node that is cut off gives its block to one who names it.
-			if status, _ := node.Status(ctx); status.Finalized != nil {
-				blocks, err = c.headersFrom(ctx, node, fmt.Sprintf("from=%d&limit=1", status.Finalized.Height))
-			}
-		}
+		blocks, err := orAged(c, "from=finalized", func(query string) ([]ledger.Block, error) { return c.headersFrom(ctx, node, query) })
 		if len(blocks) == 0 {
 			return last, 0, cmp.Or(err, errors.New("it gave no block"))
 		}
@@ -129,8 +121,8 @@ func (c *Client) Account(ctx context.Context, address ledger.Address, at rest.Vi
 	return fresh(ctx, c, time.Now(), func(ctx context.Context, node Node) (account rest.Account, _ uint64, err error) {
 		var proof rest.BalanceProof
 		if c.trusting {
-			account, err = getAged[rest.Account](ctx, c, node, fmt.Sprintf("/v1/accounts/%s?at=%s", address, at))
-		} else if proof, err = getAged[rest.BalanceProof](ctx, c, node, fmt.Sprintf("/v1/accounts/%s/proof", address)); err == nil {
+			account, err = getAged[rest.Account](ctx, c, node, fmt.Sprint("/v1/accounts/", address), fmt.Sprint("at=", at))
+		} else if proof, err = getAged[rest.BalanceProof](ctx, c, node, fmt.Sprintf("/v1/accounts/%s/proof", address), ""); err == nil {
 			account, err = c.verifier.VerifyBalance(ctx, node, address, &proof)
 			account.Age = proof.Age
 		}
@@ -138,11 +130,19 @@ func (c *Client) Account(ctx context.Context, address ledger.Address, at rest.Vi
 	})
 }
 
-// getAged reads at the finalized block. A node that is cut off refuses that, unless it is told that an age is accepted.
-func getAged[Answer any](ctx context.Context, c *Client, node Node, path string) (Answer, error) {
-	answer, err := getCurrent[Answer](ctx, node, path, 0)
+// orAged reads at the finalized block. A node that is cut off refuses that, unless it is told that an age is accepted.
+func orAged[Answer any](c *Client, query string, read func(query string) (Answer, error)) (Answer, error) {
+	answer, err := read(query)
 	if c.maxAge > 0 && hasCode(err, rest.CodeSyncing) {
-		return getCurrent[Answer](ctx, node, withParameter(path, "max_age", fmt.Sprint((c.maxAge.Milliseconds()+999)/1000, "s")), 0)
+		if aged, err := read(fmt.Sprintf("%s&max_age=%ds", query, (c.maxAge.Milliseconds()+999)/1000)); err == nil {
+			return aged, nil
+		}
 	}
 	return answer, err
+}
+
+func getAged[Answer any](ctx context.Context, c *Client, node Node, path, query string) (Answer, error) {
+	return orAged(c, query, func(query string) (Answer, error) {
+		return getCurrent[Answer](ctx, node, strings.TrimSuffix(path+"?"+strings.TrimPrefix(query, "&"), "?"), 0)
+	})
 }

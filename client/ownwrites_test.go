@@ -49,11 +49,11 @@ func TestAClientSeesItsOwnPaymentAtANodeThatIsBehind(t *testing.T) {
 func TestACutOffNodeAnswersOnlyAClientThatAcceptsAnAge(t *testing.T) {
 	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
 		final := rest.BlockRef{Height: 100, TimeMs: uint64(time.Now().UnixMilli())}
-		cutOff := fake{status: func(s *rest.Status) { s.Finalized, s.Syncing = &final, true }, answer: func(r *http.Request) any {
-			if r.URL.Query().Has("max_age") {
-				return rest.Account{Block: final, Age: rest.Age{AgeMs: 9, Stale: true}}
-			} else if r.URL.Query().Get("from") == "100" {
+		cutOff := fake{status: func(s *rest.Status) { s.Syncing = true }, answer: func(r *http.Request) any {
+			if aged := r.URL.Query().Get("max_age") == "60s"; aged && r.URL.Path == "/v1/ledger" {
 				return newGrowing(100, time.Second, 0).run(r)
+			} else if aged {
+				return rest.Account{Block: final, Age: rest.Age{AgeMs: 9, Stale: true}}
 			}
 			return rest.NewProblem(rest.CodeSyncing, "")
 		}}

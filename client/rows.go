@@ -48,7 +48,7 @@ func (c *Client) readRow(ctx context.Context, row ledger.Row) (rowRead, error) {
 
 // readRowAt may give an old block.
 func (c *Client) readRowAt(ctx context.Context, node Node, row ledger.Row) (read rowRead, _ error) {
-	proof, err := getAged[rest.BalanceProof](ctx, c, node, fmt.Sprintf("/v1/rows/%s/proof", wire.Hash(row)))
+	proof, err := getAged[rest.BalanceProof](ctx, c, node, fmt.Sprintf("/v1/rows/%s/proof", wire.Hash(row)), "")
 	if err == nil && c.trusting {
 		read.leaf, read.at, err = receipt.OpenRow(row, &proof)
 	} else if err == nil {

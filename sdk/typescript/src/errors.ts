@@ -55,9 +55,10 @@ export class NotFreshError extends Error {
   /** This machine's clock is well ahead of the node's. */
   readonly clockIsFast: boolean;
 
-  constructor(ageMs: number, clockRemark = "") {
+  constructor(ageMs: number | undefined, clockRemark = "") {
+    const age = ageMs === undefined ? "withheld" : `${Math.round(ageMs / 1000)} s old by this machine's clock`;
     super(
-      `cannot tell what is final now: its finalized block is ${Math.round(ageMs / 1000)} s old by this machine's clock; ` +
+      `cannot tell what is final now: its finalized block is ${age}; ` +
         "the node is cut off or behind, finality has stalled, or a clock is wrong" +
         clockRemark,
     );

@@ -3,7 +3,7 @@
 import type { Status } from "./api.js";
 import { blameFastClock } from "./clock.js";
 import { ensure, hasCode, NotFreshError, UnavailableError } from "./errors.js";
-import { ANSWER_TIMEOUT_MS, type Node } from "./node.js";
+import { ANSWER_TIMEOUT_MS, orAged, type Node } from "./node.js";
 import type { Nodes } from "./nodes.js";
 import type { Verifier } from "./receipt/verifier.js";
 import { anyWithBlock, fetchHeader } from "./run.js";
@@ -55,23 +55,18 @@ export function fresh<Answer>(
       askedMs = Math.max(askedMs, Math.max(time_ms ?? 0, (head ?? finalized)?.time_ms ?? 0) - sinceMs);
       const afterMs = askedMs + (maxAgeMs > 0 ? -maxAgeMs : CLOCKS_DIFFER_MS);
       const undated = !time_ms && syncing && maxAgeMs === 0;
-      const [old, behind] = [
-        finalized && finalized.time_ms <= afterMs,
-        finalized && finalized.height < node.written.height,
-      ];
-      if (!last && finalized && (undated || old || behind)) continue;
+      const behind = finalized && finalized.height < node.written.height;
+      if (!last && finalized && (undated || behind || finalized.time_ms <= afterMs)) continue;
       try {
         ensure(!behind, "it is behind this client's last payment");
-        const [answer, dateMs] = await read(node, signal).catch((error: unknown) => {
-          // A node that is cut off will not show its old block.
-          if (!old || !hasCode(error, "syncing")) throw error;
-          throw new NotFreshError(now() - finalized!.time_ms, blameFastClock(polledMs, time_ms));
-        });
+        const [answer, dateMs] = await read(node, signal);
         if (dateMs > afterMs && !undated) return answer;
         throw new NotFreshError(now() - dateMs, blameFastClock(polledMs, time_ms));
       } catch (error) {
         const passes = error instanceof NotFreshError || hasCode(error, "syncing") || hasCode(error, "busy");
         if (passes && !last) await pause(Math.max(RETRY_PAUSE_MS, node.refusals.retryAfterMs), signal);
+        // A node that is cut off will not show its old block.
+        if (last && hasCode(error, "syncing")) throw new NotFreshError(undefined);
         if (!passes || last || signal.aborted) throw error;
       }
     }
@@ -88,13 +83,8 @@ export function freshEnd(
   return fresh(
     chain,
     async (node, signal) => {
-      const last = await fetchHeader(node, chain.verifier, "finalized", signal).catch(async (error: unknown) => {
-        // A node that is cut off gives its block to one who names it.
-        if (chain.maxAgeMs === 0 || !hasCode(error, "syncing")) throw error;
-        const { finalized } = await node.call<Status>("/v1/status", { signal });
-        if (!finalized) throw error;
-        return fetchHeader(node, chain.verifier, finalized.height, signal);
-      });
+      const read = (query?: string) => fetchHeader(node, chain.verifier, "finalized", signal, query);
+      const last = await orAged(chain.maxAgeMs, (age) => read(age && `&${age}`));
       return [{ height: Number(last.height), timeMs: Number(last.timeMs) }, Number(last.timeMs)];
     },
     signal,

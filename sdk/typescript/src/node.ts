@@ -109,17 +109,15 @@ export class Node {
 
   /**
    * Is {@link call} for a read about now, which the node then holds until it has the client's last payment. A node of an
-   * earlier release refuses the parameter, and is asked without it. One that is cut off refuses, unless an age is accepted.
+   * earlier release refuses the parameter, and is asked without it.
    */
   async current<Answer>(path: string, signal: AbortSignal, maxAgeMs = 0): Promise<Answer> {
+    if (maxAgeMs > 0) return orAged(maxAgeMs, (age) => this.current(age ? withParameter(path, age) : path, signal));
     const { height } = this.written;
     const sendsHeight = height > 0 && performance.now() > this.#olderUntilMs;
     try {
       return await this.call(sendsHeight ? withParameter(path, `min_height=${height}`) : path, { signal });
     } catch (error) {
-      if (maxAgeMs > 0 && hasCode(error, "syncing")) {
-        return this.current(withParameter(path, `max_age=${Math.min(Math.ceil(maxAgeMs / 1000), 999_999)}s`), signal);
-      }
       if (!sendsHeight || !hasCode(error, "malformed")) throw error;
     }
     const answer = await this.call<Answer>(path, { signal });
@@ -176,6 +174,14 @@ export class Node {
     this.refusals.noteRetryAfter(response.headers);
     throw this.refusals.note(refusalOf(response.status, await readBounded(response, signal)));
   }
+}
+
+/** Reads at the finalized block. A node that is cut off refuses that, unless it is told that an age is accepted. */
+export function orAged<Answer>(maxAgeMs: number, read: (parameter?: string) => Promise<Answer>): Promise<Answer> {
+  return read().catch((error: unknown) => {
+    if (maxAgeMs === 0 || !hasCode(error, "syncing")) throw error;
+    return read(`max_age=${Math.min(Math.ceil(maxAgeMs / 1000), 999_999)}s`).catch(() => Promise.reject(error));
+  });
 }
 
 const withParameter = (path: string, parameter: string) => `${path}${path.includes("?") ? "&" : "?"}${parameter}`;

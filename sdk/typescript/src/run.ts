@@ -45,8 +45,9 @@ export async function fetchHeader(
   verifier: Verifier | undefined,
   at: number | "finalized",
   signal: AbortSignal,
+  parameters = "",
 ) {
-  const fetch = (query: string) => fetchChain(node, verifier, at, signal, `&limit=1${query}`);
+  const fetch = (query: string) => fetchChain(node, verifier, at, signal, `&limit=1${query}${parameters}`);
   const blocks = await fetch("&headers=true").catch((error: unknown) =>
     hasCode(error, "malformed") ? fetch("") : Promise.reject(error),
   );

@@ -399,99 +399,17 @@ test("a look-up hears out an honest node that is slow, or lacks the fields", asy
   }
 });
 
-test("a transfer that an earlier process has sent is not signed as a new payment", async (t) => {
-  const during = virtualTime(t);
-  const sale = { ...order, reference: "03".repeat(16), expiresMs: Date.now() + 60_000 };
-  const last = await sdk.signOffline(network, signer, sale);
-  // This process would sign that one next.
-  const sent = { ...last, expires_at_ms: last.expires_at_ms - 1 };
-  sent.signature = Buffer.from(await signer.sign(Buffer.from(transferId(chainId, sent), "hex"))).toString("hex");
-  const holder: Script = { answer: () => Response.json({ status: "pending", final: false, transfer: sent }) };
-  const { client } = connect({ behind: { answer: refuse("unknown_transfer") }, holder });
-  assert.equal((await during(client.sign(signer, sale))).expires_at_ms, sent.expires_at_ms - 1);
-});
-
-test("a payroll signs no transfer that an earlier process has sent, and a stuck node costs it little", async (t) => {
-  const during = virtualTime(t);
-  const rows = Array.from({ length: 40 }, (_, i) => ({ ...order, reference: `${i + 10}`.repeat(16), startMs: 0 }));
-  const sent = new Map<string, sdk.Transfer>();
-  for (const row of rows) {
-    const last = await sdk.signOffline(network, signer, row);
-    const next = { ...last, expires_at_ms: last.expires_at_ms + 1 }; // This process would sign that one next.
-    next.signature = Buffer.from(await signer.sign(Buffer.from(transferId(chainId, next), "hex"))).toString("hex");
-    sent.set(transferId(chainId, next), next);
+test("equal orders and equal rows never share an id, and no node is asked for one", async () => {
+  const { client } = connect({ n: { answer: () => assert.fail("a node was asked") } });
+  const equal = { ...order, reference: "03".repeat(16), memo: "tea" };
+  for (const fixed of [{ startMs: Date.now() }, { expiresMs: Date.now() + 800 }, { expiresMs: 1 }]) {
+    const signed: sdk.Transfer[] = [];
+    const save = (batch: sdk.Transfer[]) => (signed.push(...batch), Promise.reject(new Error("seen")));
+    const rows = [equal, equal].map((row) => ({ ...row, ...fixed }));
+    for (let run = 0; run < 60; run++) await assert.rejects(client.payAll(signer, rows, { save }), /seen/);
+    assert.equal(new Set(signed.map((transfer) => transferId(chainId, transfer))).size, 120);
+    assert.ok(signed.every(({ expires_at_ms }) => expires_at_ms === (fixed.expiresMs ?? fixed.startMs + 3_600_000)));
   }
-  const holder: Script = {
-    answer: ({ pathname }) => Response.json({ status: "pending", transfer: sent.get(pathname.slice(-64)) }),
-  };
-  const { client } = connect({ stuck: { answer: () => wait(60_000, Response.json({})) }, holder });
-  let signed: sdk.Transfer[] = [];
-  const save = (batch: sdk.Transfer[]) => ((signed = batch), Promise.reject(new Error("seen")));
-  await assert.rejects(during(client.payAll(signer, rows, { save })), /seen/);
-  assert.equal(signed.filter((transfer) => !sent.has(transferId(chainId, transfer))).length, rows.length);
-  assert.ok(Date.now() < 6000, `signing took ${Date.now()} ms`);
-});
-
-test("no refusal or silence is taken for a transfer's not having been sent", async (t) => {
-  const during = virtualTime(t);
-  for (const [i, fault] of [refuse("busy"), refuse("syncing"), hang, undefined].entries()) {
-    const sale = { ...order, reference: `5${i}`.repeat(16), startMs: 0 };
-    const last = await sdk.signOffline(network, signer, sale);
-    const sent = { ...last, expires_at_ms: last.expires_at_ms + 1 }; // This process would sign that one next.
-    sent.signature = Buffer.from(await signer.sign(Buffer.from(transferId(chainId, sent), "hex"))).toString("hex");
-    const untilMs = Date.now() + 4000;
-    const holder: Script = {
-      awayMs: 400,
-      answer: (url, request) =>
-        fault && Date.now() < untilMs ? fault(url, request) : Response.json({ status: "pending", transfer: sent }),
-    };
-    const { client } = connect({ cut: { answer: refuse("syncing") }, holder });
-    assert.equal((await during(client.sign(signer, sale))).expires_at_ms, sent.expires_at_ms + 1, `fault ${i}`);
-  }
-});
-
-test("a payroll saves no row that may have been sent until a node has answered, and asks about no other", async (t) => {
-  const during = virtualTime(t);
-  const { client } = connect({ cut: { answer: refuse("syncing") } });
-  const save = () => Promise.reject(new Error("seen"));
-  const pay = (terms: object) =>
-    during(client.payAll(signer, [{ ...order, reference: "06".repeat(16), ...terms }], { save }));
-  for (const expiresMs of [undefined, Date.now() + 360_000]) {
-    await during(wait(2000));
-    await assert.rejects(pay({ expiresMs }), /seen/);
-  }
-  for (const terms of [{ startMs: 0 }, { expiresMs: Date.now() - 1000 }]) {
-    await assert.rejects(pay(terms), /sent nothing from row 0 on: http:..cut/);
-  }
-  const { signal } = new Deadline(500);
-  const saved = t.mock.fn(save);
-  await during(client.payAll(signer, [{ ...order, reference: "07".repeat(16), startMs: 0 }], { save: saved, signal }));
-  assert.equal(saved.mock.callCount(), 0);
-});
-
-test("the nodes are asked whether a transfer was sent for all of a longer timeout", async (t) => {
-  const during = virtualTime(t);
-  const { client } = connect({ cut: { answer: refuse("syncing") } });
-  const [sale, beganMs] = [{ ...order, reference: "08".repeat(16), startMs: 0 }, Date.now()];
-  await assert.rejects(during(client.pay(signer, sale, { timeoutMs: 90_000 })), /http:..cut/);
-  assert.ok(Date.now() - beganMs >= 90_000);
-});
-
-test("a node that freezes as an order is signed is not asked first to pay it", async (t) => {
-  const during = virtualTime(t);
-  const posted: string[] = [];
-  const named = (name: string, delayMs: number): Script => ({
-    answer: ({ pathname }) => {
-      if (pathname === "/v1/transfers") posted.push(name);
-      return wait(delayMs, Response.json({ status: "pending", final: false }));
-    },
-  });
-  const { client } = connect({ frozen: named("frozen", 60_000), sound: named("sound", 10) });
-  const transfer = await during(
-    client.sign(signer, { ...order, reference: "04".repeat(16), expiresMs: Date.now() + 60_000 }),
-  );
-  await during(client.settle(transfer, { timeoutMs: 1000 }));
-  assert.equal(posted[0], "sound");
 });
 
 test("a look-up tells of a decline, whichever node says so", async () => {
@@ -512,7 +430,7 @@ test("a request names one order on one chain, and can be signed with no node at 
   const uri = sdk.formatRequest(chainId, asked);
   assert.equal(uri, `larchmont:${order.payee}?amount=5&chain=${chainId}&memo=a+%26+b&reference=${reference}`);
   const transfer = await sdk.signOffline(network, signer, uri);
-  assert.deepEqual([transfer.amount, transfer.reference, transfer.memo], ["5", reference, "6120262062"]);
+  assert.deepEqual([transfer.amount, transfer.reference, sdk.unsalted(transfer.memo)], ["5", reference, "6120262062"]);
   for (const bad of [`${uri}&amount=1`, `${uri}&fee=9`, sdk.formatRequest("ff".repeat(32), asked), uri.slice(1)]) {
     assert.throws(() => sdk.parseRequest(chainId, bad), bad);
   }

@@ -9,10 +9,10 @@ const receipt = receipts.valid[0] as Receipt;
 const { id, block, transfer } = receipt;
 const problem = (code: string) => Response.json({ code, detail: "" }, { status: 409 });
 
-function clientOf(answer: (url: URL) => Response, options: Partial<ClientOptions> = {}, status = {}) {
+function clientOf(answer: (url: URL) => Response, options: Partial<ClientOptions> = {}) {
   const fetch = async (text: unknown) => {
     const url = new URL(String(text));
-    return url.pathname === "/v1/status" ? Response.json({ chain_id, rules: "upgraded", ...status }) : answer(url);
+    return url.pathname === "/v1/status" ? Response.json({ chain_id, rules: "upgraded" }) : answer(url);
   };
   return new Client({ nodes: ["http://a", "http://b"], network, trustNodes: true, fetch, ...options });
 }
@@ -40,11 +40,11 @@ test("a node that is cut off answers only a client that accepts an age", async (
   const finalized = { height: 100, time_ms: Date.now() };
   const cutOff = ({ searchParams }: URL) =>
     searchParams.has("max_age") ? Response.json({ block: finalized, age_ms: 9, stale: true }) : problem("syncing");
-  const { age_ms, stale } = await clientOf(cutOff, { maxAgeMs: 60_000 }, { finalized }).account(transfer.payee);
+  const { age_ms, stale } = await clientOf(cutOff, { maxAgeMs: 60_000 }).account(transfer.payee);
   assert.deepEqual([age_ms, stale], [9, true]);
   let nowMs = 0;
   t.mock.method(performance, "now", () => (nowMs += 1000));
-  await assert.rejects(clientOf(cutOff, {}, { finalized }).account(transfer.payee), (error: UnavailableError) =>
+  await assert.rejects(clientOf(cutOff).account(transfer.payee), (error: UnavailableError) =>
     error.errors.some((why) => why instanceof NotFreshError),
   );
 });

@@ -22,7 +22,16 @@ const problem = (code: string) => Response.json({ code, detail: "" }, { status: 
  */
 async function startChain(t: TestContext) {
   t.mock.timers.enable({ apis: ["setTimeout", "Date"], now: 0 });
-  const chain = { aheadMs: 0, floor: least, lie: least, crowd: 0n, balance: 1_000_000n, refunded: 0n, pruned: false };
+  const chain = {
+    aheadMs: 0,
+    floor: least,
+    suggested: least,
+    lie: least,
+    crowd: 0n,
+    balance: 1_000_000n,
+    refunded: 0n,
+    pruned: false,
+  };
   const now = () => Date.now() - chain.aheadMs;
   t.mock.method(performance, "now", now);
   const refusals: Record<string, string | undefined> = {};
@@ -50,7 +59,7 @@ async function startChain(t: TestContext) {
     const height = taken.length + 2;
     if (body) return refusals[host] ? problem(refusals[host]) : post(JSON.parse(body as string) as Transfer);
     if (path === "/v1/status") {
-      const fees = { min_fee: `${least}`, suggested_fee: `${host === "liar" ? chain.lie : chain.floor}` };
+      const fees = { min_fee: `${least}`, suggested_fee: `${host === "liar" ? chain.lie : chain.suggested}` };
       return Response.json({ chain_id: chainId, rules: "upgraded", syncing: false, time_ms: now(), ...fees });
     }
     if (path.startsWith("/v1/accounts/")) {
@@ -126,7 +135,7 @@ test("an old sale that was refunded plainly is not refunded again", async (t) =>
 for (const lie of [undefined, "unfunded"]) {
   test(`a refund outbids a flood that a liar hides, and is still paid once; the liar says ${lie}`, async (t) => {
     const chain = await startChain(t);
-    [chain.floor, chain.refusals.liar] = [4n * least, lie];
+    [chain.floor, chain.suggested, chain.refusals.liar] = [4n * least, 4n * least, lie];
     for (const _ of [1, 2]) assert.equal((await chain.refund()).status, "finalized");
     assert.deepEqual(chain.feesPaid(), [4n]);
   });
@@ -147,7 +156,8 @@ for (const [price, fee] of [
 
 test("a refund is paid on a clock that is over a window fast", async (t) => {
   const chain = await startChain(t);
-  t.mock.timers.tick((chain.aheadMs = 11 * MINUTE_MS));
+  chain.aheadMs = 11 * MINUTE_MS;
+  t.mock.timers.tick(12 * MINUTE_MS);
   assert.equal((await chain.refund()).status, "finalized");
 });
 

@@ -58,8 +58,10 @@ func TestAMerchantThroughTheHandoff(t *testing.T) {
 		{"refunds are listed, and never pass their sale", (*world).partialRefund},
 		{"splits and holds that are killed and run again are made once", (*world).killedBundles},
 		{"a till hears of its own payment, or that there was none", (*world).till},
+		{"equal orders are each paid", (*world).equalOrders},
 		{"a payroll that is killed, edited and run again pays each row once", (*world).killedPayroll},
 		{"a feed outlasts its node", (*world).feed},
+		{"a mined sale is refunded by steps, once", (*world).minedRefund},
 	} {
 		if !t.Run(chapter.name, func(t *testing.T) { chapter.test(w, t) }) {
 			return

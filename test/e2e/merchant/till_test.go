@@ -3,9 +3,12 @@
 package merchant
 
 import (
+	"encoding/json"
 	"errors"
 	"os"
+	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -49,5 +52,44 @@ func (w *world) till(t *testing.T) {
 	pay(2, "--request", sale)
 	if _, err := w.nodes.AwaitPayment(patient(t), sale); !errors.Is(err, client.ErrRequestExpired) || !strings.Contains(err.Error(), "only 449 of 450") {
 		t.Errorf("the sale: %v", err)
+	}
+}
+
+// equalOrders has 120 processes sign one request before any of them is sent. The request's end fixes every expiry.
+func (w *world) equalOrders(t *testing.T) {
+	const count = 120
+	payee, memo := ledger.Address{0x71, 0x12}, "one coffee"
+	request := must(w.nodes.NewRequest(patient(t), client.Order{Payee: payee, Amount: 7, Memo: []byte(memo), Lifetime: 4 * time.Minute}))(t)
+	signed := make([]ledger.Transfer, count)
+	for i := range signed {
+		own := filepath.Join(t.TempDir(), "saved.json") // Each is another machine, with its own payments.
+		w.run(t, 0, "pay", "--key", w.path("payer.key"), "--request", request, "--sign-only", "--save", own, "--payments", own+".d")
+		if err := json.Unmarshal(must(os.ReadFile(own))(t), &signed[i]); err != nil {
+			t.Fatal(err)
+		}
+	}
+	first := must(w.nodes.Settle(patient(t), signed[0]))(t)
+	var finalized atomic.Int64
+	if err := w.nodes.SettleAll(patient(t), signed, func(_ int, r client.Result) {
+		if r.Status.Status == rest.Finalized {
+			finalized.Add(1)
+		}
+	}); err != nil || finalized.Load() != count {
+		t.Fatalf("%d were finalized: %v", finalized.Load(), err)
+	}
+	w.requireBalance(t, payee, 7*count)
+	if paid := must(w.nodes.AwaitPayment(patient(t), request))(t); paid.Receipt.ID != first.ID || len(paid.Others) == 0 {
+		t.Errorf("the till got %s and %d others, and the first was %s", paid.Receipt.ID, len(paid.Others), first.ID)
+	}
+	if rows := string(w.run(t, 0, "statement", payee.String())); strings.Count(rows, ","+memo+",") != count {
+		t.Errorf("the statement does not show each memo as it was ordered:\n%s", rows)
+	}
+}
+
+func (w *world) minedRefund(t *testing.T) {
+	part := must(w.nodes.RefundPart(patient(t), shop, w.mined.ID, 300, ledger.Reference{1}))(t)
+	left, repeat := must(w.nodes.Refund(patient(t), shop, w.mined.ID))(t), must(w.nodes.Refund(patient(t), shop, w.mined.ID))(t)
+	if a, b := part.Receipt.Transfer.Steps(), left.Receipt.Transfer.Steps(); a[0].Amount != 300 || b[0].Amount != 700 || repeat.ID != left.ID {
+		t.Errorf("%+v and %+v went back, and a repeat gave %s", a, b, repeat.ID)
 	}
 }
