@@ -1,0 +1,22 @@
+# CI's one queue
+
+## The problem
+
+CI took 38 minutes, 27 of them in steps on real clocks, and refused seven of eight submissions, mostly on a slow host.
+`e2e` and `sdk` had a stage to themselves, and every rehearsal held six cores, though some have three nodes.
+
+## What changed
+
+- Whole networks start from one queue, the longest first, each with the cores that its size needs. A model gives 18.8 minutes for 26.4. This deleted the stages, and the marks `~` and `+`.
+- Before each, `larchmont-lab await-quiet` waits until a core has reached 0.8 of the reference speed for two seconds. It waits three minutes at most, and fifteen in all. Nothing is retried.
+- End-to-end nodes get `GOMAXPROCS=4`. They had run at scale 8 in CI and at 4 on eight cores, so a repeat of a failure tested something else. The test of memory names its own, 2 and 32.
+- The seeds of `network` follow from the hash of the Go files, and there are always 17. A trial run then plays what the gate will.
+- The GitHub workflow gives each step its own runner. The whole could never pass on four cores. `tight` needs a larger runner, and is left out without one. The workflow passes `actionlint`, and has not run on GitHub.
+
+## Left out
+
+| Option | Why not |
+|---|---|
+| Run the steps in virtual time beneath the queue | It would save about ten minutes, but idle priority does not protect a core's sibling or the caches, and steadiness was the complaint |
+| Cache deterministic steps | CI starts from a fresh clone |
+| Five cores for a large rehearsal | 1.7 minutes, against the same risk |
