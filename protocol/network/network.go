@@ -35,6 +35,8 @@ type File struct {
 	// EarlierPlans are where earlier revisions ended mining. Validators may have handed off under one of them
 	// just as this revision came out, and a newcomer, who is given only this one, must be able to follow.
 	EarlierPlans []Plan `json:"earlier_plans,omitempty"`
+	// Predecessors are the chains from which this one was launched again, oldest first. Payers' tools heed what was paid there.
+	Predecessors []Predecessor `json:"predecessors,omitempty"`
 	// Currency is optional.
 	Currency *Currency `json:"currency,omitempty"`
 	// CheckpointLifetimeMs is for a network whose money is worthless and whose withdrawal delay is
