@@ -27,6 +27,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 // A node's two parts learn what is final one after the other, so an export may have to look again.
@@ -47,20 +48,24 @@ type Source struct {
 	Home home.Home
 	// Height, unless zero, names a finalized block other than the last.
 	Height uint64
-	Logger *slog.Logger
+	// HandoffBy is when a chain that begins from this export is expected to take bundles.
+	HandoffBy time.Time
+	Logger    *slog.Logger
 	// Written hears how many accounts have been.
 	Written func(done, total uint64)
 }
 
-// Exported describes an export. All nodes give the same for the same block.
+// Exported describes an export. All nodes give the same for the same block, but for the holds that they can list.
 type Exported struct {
-	Block  ledger.Ref `json:"block"`
-	TimeMs uint64     `json:"time_ms"`
+	ChainID wire.Hash  `json:"chain_id"`
+	Block   ledger.Ref `json:"block"`
+	TimeMs  uint64     `json:"time_ms"`
 	// State is what importing it gives. It differs from the block's own by the money that was Returned from the staking account.
 	State    network.State `json:"state"`
 	Returned ledger.Amount `json:"returned"`
 	// WaitingDeposits counts those, within that sum, that had yet to make validators.
-	WaitingDeposits int `json:"waiting_deposits"`
+	WaitingDeposits int          `json:"waiting_deposits"`
+	Lapsing         LapsingHolds `json:"lapsing"`
 }
 
 type exporter struct {
@@ -157,8 +162,12 @@ func (e *exporter) exportWith(ctx context.Context, stakes admin.Stakes) (_ *Expo
 	if err != nil {
 		return nil, err
 	}
-	written, err := e.write(ctx, accounts)
-	return &Exported{Block: block.Ref(), TimeMs: block.Header.TimeMs, State: written, Returned: returned, WaitingDeposits: len(waiting)}, err
+	exported := &Exported{ChainID: e.network.ChainID(), Block: block.Ref(), TimeMs: block.Header.TimeMs, Returned: returned, WaitingDeposits: len(waiting)}
+	if exported.Lapsing, err = findLapsingHolds(ctx, history, block, rebuilt.Accounts(), uint64(max(e.HandoffBy.UnixMilli(), 0))); err != nil {
+		return nil, err
+	}
+	exported.State, err = e.write(ctx, accounts, network.Predecessor{ChainID: exported.ChainID, Block: exported.Block})
+	return exported, err
 }
 
 func (e *exporter) chooseBlock(ctx context.Context, history *archive.Archive, stakes admin.Stakes) (*archive.Record, error) {
@@ -242,14 +251,14 @@ func payOut(accounts *state.View, claims []ledger.Withdrawal) (*state.View, ledg
 	return accounts, staked, err
 }
 
-func (e *exporter) write(ctx context.Context, accounts *state.View) (network.State, error) {
+func (e *exporter) write(ctx context.Context, accounts *state.View, origin network.Predecessor) (network.State, error) {
 	written := network.State{Root: accounts.Root()}
 	pinned, err := accounts.Pin()
 	if err != nil {
 		return written, err
 	}
 	defer pinned.Drain()
-	text := []byte(keyHeading + ",balance\n")
+	text := append(appendTitle(nil, append(slices.Clone(e.network.Predecessors), origin)), keyHeading+",balance\n"...)
 	err = pinned.Each(func(rows []byte) error {
 		for row := range slices.Chunk(rows, state.RowBytes) {
 			balance := binary.LittleEndian.Uint64(row[keyBytes:])

@@ -35,7 +35,7 @@ func TestAnExportCarriesHoldsRefundsAndCountsOverToANewChain(t *testing.T) {
 	old, _ = run(old, ledger.Applied, sale.Refund(60, ledger.Reference{1}))
 
 	var text strings.Builder
-	written, err := (&exporter{Source: Source{Written: func(uint64, uint64) {}}, network: file, out: &text}).write(t.Context(), old)
+	written, err := (&exporter{Source: Source{Written: func(uint64, uint64) {}}, network: file, out: &text}).write(t.Context(), old, network.Predecessor{})
 	must(t, err)
 	named, content, err := importText(t, text.String(), Options{})
 	if err != nil || named != written {

@@ -26,6 +26,9 @@ type Options struct {
 	// Unchecked says that the result will not be compared with a known root or supply. A file is then refused if only
 	// that could show that it was read rightly.
 	Unchecked bool
+	// Origin, which may be nil, hears at the start which chains an export names, and whether the file has an export's keys.
+	// An error ends the import.
+	Origin func(predecessors []network.Predecessor, hasKeys bool) error
 	// Sorted, which may be nil, hears how many rows are in order. That begins once all have been read.
 	Sorted func(done, total uint64)
 
@@ -66,11 +69,19 @@ func read(ctx context.Context, csv io.Reader, options Options, into *parts, foun
 	if err != nil {
 		return err
 	}
+	predecessors, err := takeTitle(next)
+	if err != nil {
+		return err
+	}
 	columns, err := findLayout(next.text, options)
 	if err != nil {
 		return err
 	} else if options.Unchecked && columns.doubt != nil {
 		return columns.doubt
+	} else if options.Origin != nil {
+		if err := options.Origin(predecessors, columns.hasKeys); err != nil {
+			return err
+		}
 	}
 	parsers, parsing := errgroup.WithContext(ctx)
 	parsers.SetLimit(min(runtime.GOMAXPROCS(0)+1, parsersMax))

@@ -31,7 +31,7 @@ func TestFindHoldsAnIdAgainstTheReferenceThatIsGiven(t *testing.T) {
 	}))
 	defer node.Close()
 	zeros := strings.Repeat("0", 30)
-	for flags, want := range map[string]int{"": 0, "--reference 01" + zeros: 0, "--reference 02" + zeros: exitNo, "--since -1h": exitFailed} {
+	for flags, want := range map[string]int{"": 0, "--reference 01" + zeros: 0, "--reference 02" + zeros: exitRejected, "--since -1h": exitFailed} {
 		if output, exit := run(t, "find "+id.String()+" --trust-node --node "+node.URL+" "+flags); exit != want {
 			t.Errorf("%s: exit code %d: %s", flags, exit, output)
 		}
@@ -81,7 +81,7 @@ func TestAHoldIsNotCalledOpenOnceItCannotBeCaptured(t *testing.T) {
 		cmd.SetOut(&said)
 		hold := ledger.Hold{DeadlineMs: 1000}
 		err := showHold(cmd, hold, rest.HoldStatus{Hold: hold, Open: true, Block: rest.BlockRef{TimeMs: timeMs}})
-		if coded, _ := errors.AsType[exitError](err); !strings.HasPrefix(said.String(), want) || (coded.code == exitNo) == (want == "open") {
+		if coded, _ := errors.AsType[exitError](err); !strings.HasPrefix(said.String(), want) || (coded.code == exitRejected) == (want == "open") {
 			t.Errorf("at %d: %s%v", timeMs, &said, err)
 		}
 	}

@@ -71,8 +71,13 @@ func writeLargeFile(path string, fill func(io.Writer) error) error {
 	return errors.Join(os.Rename(draft, path), folder.Sync(), folder.Close())
 }
 
-// importBalances turns a CSV into a state file. It must give the root and the supply in expected, if their flags are set.
-func importBalances(cmd *cobra.Command, from, to string, currency *network.Currency, expected network.State) (named network.State, err error) {
+var errNoOrigin = errors.New("this export does not name its chain, as none of an earlier release does, so payers' tools would pay again what was paid there. " +
+	"Export again with this release; or, only for a network that nobody will take for the old one, give --no-predecessor")
+
+// importBalances turns a CSV into a state file, and notes an export's chains in the network file. It must give that file's
+// root and supply, if their flags are set.
+func importBalances(cmd *cobra.Command, from, to string, into *network.File) (named network.State, err error) {
+	currency, expected := into.Currency, into.Genesis.State
 	bar := newStageBar(cmd.ErrOrStderr())
 	defer bar.clear()
 	in := &watchedReader{Reader: cmd.InOrStdin(), bar: bar}
@@ -93,6 +98,14 @@ func importBalances(cmd *cobra.Command, from, to string, currency *network.Curre
 	err = writeLargeFile(to, func(out io.Writer) error {
 		named, err = balances.Import(cmd.Context(), bufio.NewReaderSize(in, readAheadBytes), out, balances.Options{
 			ScratchDir: filepath.Dir(to), Currency: currency, Unchecked: !hasRoot && !hasSupply,
+			Origin: func(predecessors []network.Predecessor, hasKeys bool) error {
+				if unrelated, _ := cmd.Flags().GetBool("no-predecessor"); unrelated {
+					return nil
+				} else if into.Predecessors = predecessors; hasKeys && len(predecessors) == 0 {
+					return errNoOrigin
+				}
+				return nil
+			},
 			Sorted: func(done, total uint64) { bar.show("sorting", done, total, "rows") },
 		})
 		if err != nil {

@@ -27,8 +27,11 @@ import (
 // Exit codes, for scripts.
 const (
 	exitFailed   = 1 // The command could not do its work.
-	exitNo       = 2 // It did, and the answer is no: rejected, not ready, not verified.
+	exitNo       = 2 // It did, and the node is not ready.
 	exitNotKnown = 3 // There is no answer yet. Ask again.
+	// exitRejected is every "no" about money: rejected, not found, not verified. A caller may pay again after it, so it
+	// is a code that Go's runtime never exits with, as it does with 2, 4 and 5.
+	exitRejected = 20
 )
 
 // exitError is an error with an exit code other than exitFailed.
@@ -39,10 +42,7 @@ type exitError struct {
 
 // unsettled is for a failure when money may have moved. It must not end with exitFailed, after which a caller may pay
 // in another way. An error that has its own code keeps it.
-func unsettled(err error) error { return advising(err, "Repeat this command with no --again") }
-
-// unfinished is [unsettled] for a run that may have saved nothing. A repeat without --again would then pay nothing.
-func unfinished(err error) error { return advising(err, "Run the very same command again") }
+func unsettled(err error) error { return advising(err, "Run the same command again") }
 
 func advising(err error, advice string) error {
 	if _, coded := errors.AsType[exitError](err); err == nil || coded {
@@ -51,13 +51,13 @@ func advising(err error, advice string) error {
 	return exitError{exitNotKnown, fmt.Errorf("%w\nDo not pay in any other way. %s", err, advice)}
 }
 
-// unsettledIfStopped is [unfinished] after a signal or an unreadable file, which may have cut short the repeat of a run that paid.
+// unsettledIfStopped is [unsettled] after a signal or an unreadable file, which may have cut short the repeat of a run that paid.
 func unsettledIfStopped(cmd *cobra.Command) *cobra.Command {
 	run := cmd.RunE
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		err := run(cmd, args)
 		if cmd.Context().Err() != nil || hidesAnEarlierRun(cmd, err) {
-			return unfinished(err)
+			return unsettled(err)
 		}
 		return err
 	}
@@ -99,7 +99,7 @@ func rootCommand() *cobra.Command {
 		Short: "A payments chain that hands off from mining to stake while it runs",
 		Long: "A payments chain that hands off from mining to stake while it runs.\n\n" +
 			"Any flag can be given in the environment instead: --api.listen is LARCHMONT_API_LISTEN.\n" +
-			"Exit codes: 1 the command failed; 2 the answer is no; 3 there is no answer yet.",
+			"Exit codes: 1 the command failed; 2 the node is not ready; 3 there is no answer yet; 20 the answer about a payment is no.",
 		SilenceUsage:  true,
 		SilenceErrors: true,
 		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error {

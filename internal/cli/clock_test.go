@@ -76,7 +76,7 @@ func TestOnAFastClockARequestIsPaidOrTheClockIsNamed(t *testing.T) {
 		left time.Duration
 		exit int
 		says string
-	}{{7 * 24 * time.Hour, exitFailed, "ahead of the node's"}, {-2 * time.Hour, exitNo, "expired"}, {10 * time.Minute, 0, "finalized"}} {
+	}{{7 * 24 * time.Hour, exitFailed, "ahead of the node's"}, {-2 * time.Hour, exitRejected, "expired"}, {10 * time.Minute, 0, "finalized"}} {
 		order := client.Order{Payee: ledger.Address{1}, Amount: 5, Reference: ledger.Reference{1, byte(i)}, Expires: time.Now().Add(c.left - fast)}
 		output, exit := run(t, "pay --key shop.key --request "+order.Request(chainID))
 		if exit != c.exit || !strings.Contains(output, c.says) || (sent.Swap(nil) != nil) != (c.exit == 0) {

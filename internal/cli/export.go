@@ -2,8 +2,11 @@ package cli
 
 import (
 	"cmp"
+	"fmt"
 	"io"
 	"log/slog"
+	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -14,7 +17,7 @@ import (
 const relaunchLimits = `If a new network is to begin from this, mind its limits:
 - Another node may have finalized a later block. Ask every operator, and take the highest, once several get its root.
 - If only nodes that are gone saw the last blocks become final, their payments are undone, though receipts may prove them.
-- Payments that were not final are left out. No transfer, receipt or history carries over, so payers must sign those again.
+- Payments that were not final are left out, and no receipt or history carries over. Keep this home running, without its validators, so that payers can learn what was paid.
 - Nothing ends the old chain. If two thirds of its stake ever run again, it finalizes beside the new one. Stop its validators for good.
 - Anyone can launch a network from an export, and only people's agreement makes one of them the money.
 - Every stake goes back to its owner at once, absent or not, so an offence that is not yet convicted costs nothing.`
@@ -27,6 +30,7 @@ func nodeExportCommand() *cobra.Command {
 	}
 	dir := homeFlag(cmd)
 	height := cmd.Flags().Uint64("height", 0, "a recent finalized block, to compare with another node's export (default: the last)")
+	handoffIn := cmd.Flags().Duration("handoff-in", 30*24*time.Hour, "how soon a new chain could hand off; the holds that lapse before then are listed")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		if err := cmp.Or(dir.Find(), dir.CheckUser()); err != nil {
 			return err
@@ -35,7 +39,8 @@ func nodeExportCommand() *cobra.Command {
 		var exported *balances.Exported
 		export := func(out io.Writer) (err error) {
 			exported, err = balances.Export(cmd.Context(), balances.Source{
-				Home: *dir, Height: *height, Logger: slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelWarn})),
+				Home: *dir, Height: *height, HandoffBy: time.Now().Add(*handoffIn),
+				Logger:  slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelWarn})),
 				Written: func(done, total uint64) { bar.show("writing", done, total, "accounts") },
 			}, out)
 			return err
@@ -54,8 +59,19 @@ func nodeExportCommand() *cobra.Command {
 			*balances.Exported
 			Limits string `json:"limits"`
 		}{exported, relaunchLimits}
-		return show(cmd, answer, "exported finalized block %d, %s, of %s:\n%s.\nOf that, %s comes from stakes and from %d waiting deposits.\n\n%s",
-			exported.Block.Height, exported.Block.Hash, formatTime(exported.TimeMs), exported.State, exported.Returned, exported.WaitingDeposits, relaunchLimits)
+		return show(cmd, answer, "exported finalized block %d, %s, of %s, on chain %s:\n%s.\nOf that, %s comes from stakes and from %d waiting deposits.\n\n%s\n\n%s",
+			exported.Block.Height, exported.Block.Hash, formatTime(exported.TimeMs), exported.ChainID,
+			exported.State, exported.Returned, exported.WaitingDeposits, describeLapsing(exported.Lapsing), relaunchLimits)
 	}
 	return cmd
+}
+
+func describeLapsing(lapsing balances.LapsingHolds) string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "A new chain captures no hold until its handoff. Of the holds opened from block %d on, %d are open, and return to their owners "+
+		"unless it hands off before their deadlines (listed up to %s).", lapsing.FromHeight, len(lapsing.Holds), formatTime(lapsing.BeforeMs))
+	for _, hold := range lapsing.Holds {
+		fmt.Fprintf(&text, "\n  %s: %s from %s for %s, reference %x", formatTime(hold.DeadlineMs), hold.Amount, hold.Owner, hold.Taker, hold.Reference[:])
+	}
+	return text.String()
 }

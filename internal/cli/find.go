@@ -20,7 +20,7 @@ func findCommand() *cobra.Command {
 		Short: "Show one transfer, or an account's newest",
 		Long: "Show a transfer's fields and status by its id, or list an account's finalized transfers, newest first.\n\n" +
 			"Whatever is shown as final is proved. A list goes up to a block that is dated after this call, so exit code 0\n" +
-			"means that it is whole, and 2 that there is no such transfer. For the time before `larchmont count` it reads\n" +
+			"means that it is whole, and 20 that there is no such transfer. For the time before `larchmont count` it reads\n" +
 			"every block, so on a busy chain give --since.\n" +
 			"Exit code 3 means that it cannot tell: what it shows is true, and there may be more.\n\n" +
 			"A transfer that is found may have been rejected, so read its status before you ship.",
@@ -79,7 +79,7 @@ func showTransfer(ctx context.Context, cmd *cobra.Command, nodes *client.Client,
 	if err != nil {
 		return exitError{exitNotKnown, errors.Join(fmt.Errorf("no node shows that transfer, which is no verdict: %w", err), stale)}
 	} else if reference != nil && status.Transfer.Reference != *reference {
-		return exitError{exitNo, fmt.Errorf("that transfer has another reference, %x", status.Transfer.Reference[:])}
+		return exitError{exitRejected, fmt.Errorf("that transfer has another reference, %x", status.Transfer.Reference[:])}
 	} else if stale != nil {
 		stale = exitError{exitNotKnown, stale}
 	} else if !status.Final {
@@ -117,7 +117,7 @@ func listTransfers(ctx context.Context, cmd *cobra.Command, nodes *client.Client
 			at, e.ID, e.Outcome, describeMoves(e.Amount, *e.Payer, e.Payee, e.Steps), []byte(e.Reference), e.Cursor))
 	}
 	if err == nil && len(entries) == 0 {
-		return exitError{exitNo, errors.New("the finalized blocks that were searched hold no such transfer")}
+		return exitError{exitRejected, errors.New("the finalized blocks that were searched hold no such transfer")}
 	}
 	return err
 }

@@ -43,7 +43,7 @@ func openHoldCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "open --key FILE --to ADDRESS --amount N --deadline TIME",
 		Short: "Set your money aside for a taker",
-		Long: "Set your money aside for a taker. It is saved and repeated as pay's transfer is.\n" +
+		Long: "Set your money aside for a taker. It is named, saved and repeated as a payment is.\n" +
 			"A repeat that goes on with an earlier run's transfer keeps that one's deadline.",
 		Args: cobra.NoArgs,
 	}
@@ -109,7 +109,7 @@ func showHoldCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "show ID|RECEIPT",
 		Short: "Show a hold's terms, and prove whether it is open",
-		Long: "Show a hold's terms. Exit code 0 means that it is open, 2 that it is closed or past its deadline,\n" +
+		Long: "Show a hold's terms. Exit code 0 means that it is open, 20 that it is closed or past its deadline,\n" +
 			"and 3 that no node proves either.",
 		Args: cobra.ExactArgs(1),
 	}
@@ -136,9 +136,9 @@ func showHoldCommand() *cobra.Command {
 func showHold(cmd *cobra.Command, hold ledger.Hold, status rest.HoldStatus) (err error) {
 	state, overdue := "open", status.Open && status.Block.TimeMs > hold.DeadlineMs
 	if !status.Open {
-		state, err = "closed", exitError{exitNo, errors.New("the hold is not open")}
+		state, err = "closed", exitError{exitRejected, errors.New("the hold is not open")}
 	} else if overdue {
-		state, err = "overdue", exitError{exitNo, errors.New("the deadline has passed, so the hold cannot be captured; `hold return` gives it back")}
+		state, err = "overdue", exitError{exitRejected, errors.New("the deadline has passed, so the hold cannot be captured; `hold return` gives it back")}
 	}
 	answer := struct {
 		rest.HoldStatus
@@ -205,7 +205,7 @@ func findOpening(ctx context.Context, cmd *cobra.Command, nodes *client.Client, 
 	case !status.Final:
 		return none, exitError{exitNotKnown, fmt.Errorf("%w: the transfer that opens the hold is not final", client.ErrUnknown)}
 	case status.Status == rest.Rejected:
-		return none, exitError{exitNo, errors.New("that transfer was rejected, so it opened no hold")}
+		return none, exitError{exitRejected, errors.New("that transfer was rejected, so it opened no hold")}
 	default:
 		return *status.Transfer, nil
 	}

@@ -41,6 +41,8 @@ func networkInitCommand() *cobra.Command {
 	csv := flags.String("balances", "", "a CSV of addresses and their opening balances, of any size, or - for standard input")
 	flags.Var(textFlag{&genesis.State.Root, "hash"}, "root", "refuse --balances unless they have this root, as the export printed it")
 	flags.Var(textFlag{&genesis.State.Supply, "amount"}, "supply", "refuse --balances unless they add up to this")
+	// It is off because payers' tools then pay again what the old chain paid. Turn it on for a test copy (journal/relaunching-pays-once.md).
+	flags.Bool("no-predecessor", false, "do not name the chain that --balances was exported from")
 	cmd.MarkFlagsOneRequired("account", "balances")
 	for _, flag := range []string{"balances", "root", "supply"} {
 		cmd.MarkFlagsMutuallyExclusive("account", flag)
@@ -67,6 +69,9 @@ func networkInitCommand() *cobra.Command {
 				return err
 			}
 			what += fmt.Sprintf("\nIt names %s.\nThose are in %s: publish it too.", file.Genesis.State, besideNetwork(*out, ".state"))
+			for _, old := range file.Predecessors {
+				what += fmt.Sprintf("\nIt follows %s.", old)
+			}
 		}
 		file.Genesis.TimeMs = uint64(time.Now().UnixMilli())
 		note, err := nameFirstSigners(file, signers, *out)
@@ -101,7 +106,7 @@ func nameState(cmd *cobra.Command, file *network.File, csv, out string, signers 
 	if err := cmp.Or(err, trial.Check(), refuseExisting(path)); err != nil {
 		return err
 	}
-	file.Genesis.State, err = importBalances(cmd, csv, path, file.Currency, file.Genesis.State)
+	file.Genesis.State, err = importBalances(cmd, csv, path, file)
 	return err
 }
 

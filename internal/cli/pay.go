@@ -6,18 +6,15 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"time"
 
-	"github.com/gofrs/flock"
 	"github.com/spf13/cobra"
 
 	"github.com/larchmont-pay/larchmont/client"
 	"github.com/larchmont-pay/larchmont/internal/platform/duration"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/receipt"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -30,7 +27,7 @@ type payment struct {
 	keyFile  string
 	saveFile string
 	payments payments
-	again    bool
+	oldNodes []string
 	signOnly bool
 	timeout  time.Duration
 	until    string
@@ -45,15 +42,15 @@ type payment struct {
 	splits      []string
 	sponsorFile string
 
-	// These say that the transfer was found among the payments, and that an earlier run exited 0 for it.
-	resumed, paidBefore bool
-	lane                *flock.Flock
-	// expired is an earlier run's transfer, which this one has found expired and replaces.
-	expired wire.Hash
-	// expiredLocks keep other repeats from a reference's expired transfers, so that each takes an instalment of its own.
-	expiredLocks []*flock.Flock
-	// overtakes are the unsettled transfers with no reference that --again has passed, in this run or the one that it repeats.
-	overtakes []wire.Hash
+	// isForStake says that it is a deposit or an exit.
+	isForStake bool
+	// madeUpName is the flag that a repeat must add, if the command had no name.
+	madeUpName string
+
+	// resumed says that an earlier run signed the transfer, and hasInstalments that an earlier release signed more for its name.
+	resumed, hasInstalments bool
+	// network is nil until it is known. If a trusted node has given it, it has only the predecessors.
+	network *network.File
 	// nodes is nil with --sign-only.
 	nodes *client.Client
 }
@@ -64,11 +61,10 @@ func payCommand() *cobra.Command {
 		Use:   "pay --key FILE --to ADDRESS --amount N",
 		Short: "Sign a transfer once, and send it until its outcome is proved",
 		Long: "Sign a transfer once, and send it until some node proves its outcome.\n\n" +
-			"Exit code 0 means finalized, 2 rejected, and 3 that the outcome is not known yet. Before the handoff\n" +
+			"Exit code 0 means finalized, 20 rejected, and 3 that the outcome is not known yet. Before the handoff\n" +
 			"nothing is final, so it stops with 3 once a block includes the transfer.\n\n" +
-			"The transfer is saved before it is sent. If the command is killed or exits with 3, run it again: it sends\n" +
-			"the same one. A reference or a request is paid only once, unless you give --again. Any other payment is\n" +
-			"made anew if an equal one is still running, or has shown that it was paid.",
+			"Every payment has a name: its --reference, its --request or its --save file. One name is one payment, so if\n" +
+			"the command is killed or exits with 3, run it again. At a terminal a name is made up if you give none.",
 		Args: cobra.NoArgs,
 	}
 	connect := p.sendingFlags(cmd)
@@ -80,7 +76,7 @@ func payCommand() *cobra.Command {
 	// is on a machine with no connection. Nothing was measured, and it has no journal entry.
 	flags.BoolVar(&p.signOnly, "sign-only", false, "sign and save with no node at hand; send the file later with --save")
 	flags.StringVar(&p.until, "until", string(rest.Finalized),
-		"finalized; or included, to exit 0 on the nodes' word for a block that may be undone")
+		"finalized; or included, with --trust-node, to exit 0 on the nodes' word for a block that may be undone")
 	flags.Func("start", "sign a transfer that can apply only in the hour after this `time`, local date, or span from now", func(text string) (err error) {
 		p.order.Start, err = parseStart(text, time.Local)
 		p.order.Lifetime, p.when = 0, text
@@ -117,6 +113,7 @@ func (p *payment) sendingFlags(cmd *cobra.Command) connector {
 	flags.DurationVar(&p.order.Lifetime, "lifetime", client.DefaultLifetime, "how long until the transfer expires")
 	flags.StringVar(&p.saveFile, "save", "", "keep the signed transfer in this file; if it exists, send that one")
 	paymentsFlag(cmd, &p.payments)
+	oldNodesFlag(cmd, &p.oldNodes)
 	flags.DurationVar(&p.timeout, "timeout", time.Minute, "how long to wait for the outcome")
 	return provingFlags(cmd)
 }
@@ -126,13 +123,10 @@ func (p *payment) payeeFlags(cmd *cobra.Command) {
 	flags.Var(textFlag{&p.order.Payee, "address"}, "to", "the payee")
 	flags.StringVar(&p.amount, "amount", "",
 		`how much to pay: a whole amount, or with the network's unit, as in "12.50 LAR"`)
-	flags.Func("reference", "a UUID, or 16 bytes in `hex` (default: random)", p.order.SetReference)
-	// It is off because a repeat is nearly always a retry. Turn it on for an instalment (journal/paying-once.md).
-	flags.BoolVar(&p.again, "again", false, "pay once more, though this reference or request has been paid")
+	flags.Func("reference", "a UUID, or 16 bytes in `hex`, that names this payment", p.order.SetReference)
 }
 
 func (p *payment) send(cmd *cobra.Command, connect connector) error {
-	defer p.release()
 	p.order.Memo = []byte(p.memo)
 	if cmd.Flags().Changed("fee-limit") && p.order.FeeMax == 0 { // In an order, zero stands for the default.
 		return errors.New("--fee-limit is 0, and every transfer has a fee")
@@ -141,21 +135,20 @@ func (p *payment) send(cmd *cobra.Command, connect connector) error {
 	}
 	if p.signOnly {
 		return p.signOffline(cmd)
+	} else if err := p.requireName(cmd); err != nil {
+		return err
 	}
 	nodes, err := connect()
 	if err != nil {
 		return err
 	}
-	p.nodes = nodes
+	p.nodes, p.network = nodes, nodes.Network()
 	p.dateSpan(cmd.Context())
-	return p.run(cmd, nodes)
-}
-
-func (p *payment) release() {
-	unlock(p.lane)
-	for _, lock := range p.expiredLocks {
-		unlock(lock)
+	err = p.run(cmd, nodes)
+	if coded, _ := errors.AsType[exitError](err); err != nil && p.madeUpName != "" && (coded.code == exitNotKnown || cmd.Context().Err() != nil) {
+		return exitError{exitNotKnown, fmt.Errorf("%w\nAny repeat must add %s, or it is a second payment", err, p.madeUpName)}
 	}
+	return err
 }
 
 func (p *payment) readFlags(cmd *cobra.Command) error {
@@ -166,6 +159,8 @@ func (p *payment) readFlags(cmd *cobra.Command) error {
 	}
 	if p.until != string(rest.Finalized) && p.until != string(rest.Included) {
 		return fmt.Errorf("--until is %q; give finalized or included", p.until)
+	} else if trusts, _ := cmd.Flags().GetBool("trust-node"); p.until == string(rest.Included) && !trusts {
+		return errors.New("--until included needs --trust-node, since nothing proves that a block holds a transfer until it is final; name only nodes that you run")
 	}
 	if p.request == "" && described != (p.amount != "") {
 		return errors.New("--to and --amount go together")
@@ -191,13 +186,11 @@ func parseAmount(cmd *cobra.Command, flag, text string) (ledger.Amount, error) {
 }
 
 func (p *payment) run(cmd *cobra.Command, nodes *client.Client) error {
-	if _, err := os.Stat(p.saveFile); err != nil && p.keyFile != "" && nodes.ChainID().IsZero() {
-		// Until a trusted node says which chain this is, what an earlier run saved cannot be found.
+	if nodes.ChainID().IsZero() { // Until a trusted node says which chain this is, what an earlier run saved cannot be found.
 		if _, err := nodes.Status(cmd.Context()); err != nil {
-			return unfinished(err)
+			return unsettled(err)
 		}
 	}
-	p.nodes = nodes
 	enough := enoughNever
 	if p.until == string(rest.Included) {
 		enough = enoughAlways
@@ -209,46 +202,30 @@ func (p *payment) run(cmd *cobra.Command, nodes *client.Client) error {
 	if err != nil {
 		return err
 	}
-	if !p.expired.IsZero() { // Until now it had to stay open, or a repeat would take an earlier instalment for this one.
-		if err := p.payments.mark(p.expired, shownRejected); err != nil {
-			return unsettled(err)
-		}
+	if isOld, err := p.showIfPredecessors(cmd, nodes.ChainID(), transfer); isOld || err != nil {
+		return err
 	}
+	paidBefore := p.resumed && p.payments.wasShown(transfer.ID(nodes.ChainID()), shownPaid)
 	status, err := awaitOutcome(cmd.Context(), nodes, transfer, max(left, min(p.timeout, stepTimeMin)), enough)
-	if p.resumed && p.saveFile == "" && status.Reason == rest.ReasonExpired { // This run has not had its own try.
-		p.expired = status.ID
+	if unnoted := p.payments.note(status); unnoted != nil { // It only warns, since the exit code must tell of the payment.
+		logger(cmd).Warn("the outcome could not be noted, so a repeat will ask the nodes for it", "why", unnoted)
+	} else if p.resumed && p.saveFile == "" && !p.hasInstalments && status.Reason == rest.ReasonExpired { // This run has not had its own try.
+		p.resumed = false
 		return p.run(cmd, nodes)
 	}
 	if p.step.Kind == ledger.StepCount && status.Status == rest.Rejected { // Another run's may have come first.
-		p.mark(cmd, status.ID, shownRejected)
 		if counted, err := p.showIfCounted(cmd, nodes); counted || err != nil {
 			return err
 		}
 	}
-	timedOut, refusals := err != nil && !status.WouldDecline, err
-	err = showOutcome(cmd, transfer, outcome{status, p.paidBefore && status.Status == rest.Finalized}, err, enough)
-	if p.paidBefore && err == nil { // The earlier run may have been content with a block that was then undone.
-		logger(cmd).Warn("this was paid before, so nothing more is paid" + adviceOnAgain(cmd, "; to pay it once more, give --again"))
+	if paidBefore = paidBefore && status.Status == rest.Finalized; paidBefore {
+		logger(cmd).Warn("this was paid before, so nothing more is paid")
 	}
-	switch {
-	case err == nil:
-		for _, id := range p.overtakes {
-			p.mark(cmd, id, shownOvertaken)
-		}
-		p.mark(cmd, status.ID, shownPaid)
-	case status.Status == rest.Rejected:
-		p.mark(cmd, status.ID, shownRejected)
-		if expires := p.order.Expires; status.Reason == rest.ReasonExpired && !expires.IsZero() {
-			err = fmt.Errorf("%w\nThe request is good only until %s; after that, ask the payee for another", err, expires.Format(time.RFC3339))
-		}
-	case status.Status == rest.Included && !timedOut:
-		p.mark(cmd, status.ID, shownUnsettled)
-	case expiredBeforeHandoff(cmd.Context(), nodes, transfer, refusals):
-		if p.again { // The node may be lying or behind, so a repeat of this very command must not sign anew.
-			logger(cmd).Warn("the transfer is past its expiry, but a block may have it; if none has, run this once with no --again, and then with it")
-		} else {
-			p.mark(cmd, status.ID, shownUnsettled)
-		}
+	err = showOutcome(cmd, transfer, outcome{status, paidBefore}, err, enough)
+	if expires := p.order.Expires; status.Reason == rest.ReasonExpired && !expires.IsZero() {
+		err = fmt.Errorf("%w\nThe request is good only until %s; after that, ask the payee for another", err, expires.Format(time.RFC3339))
+	} else if status.Status == rest.Rejected && p.hasInstalments {
+		err = fmt.Errorf("%w\nThat was one of several instalments under this name, so give its replacement a name of its own", err)
 	}
 	return err
 }
@@ -271,27 +248,6 @@ func signWithin(ctx context.Context, nodes *client.Client, key client.Key, order
 	return transfer, err
 }
 
-// expiredBeforeHandoff reports whether a transfer is over, though nothing can prove that until the handoff.
-func expiredBeforeHandoff(ctx context.Context, nodes *client.Client, transfer ledger.Transfer, refusals error) bool {
-	return anyNodeSays(refusals, rest.CodePastExpiry) && time.Now().UnixMilli() > int64(transfer.ExpiresAtMs) &&
-		nodes.BeforeHandoff(context.WithoutCancel(ctx))
-}
-
-// adviceOnAgain is empty for a command that has no --again.
-func adviceOnAgain(cmd *cobra.Command, advice string) string {
-	if cmd.Flags().Lookup("again") == nil {
-		return ""
-	}
-	return advice
-}
-
-// mark only warns, since the exit code must tell of the payment.
-func (p *payment) mark(cmd *cobra.Command, id wire.Hash, outcome shown) {
-	if err := p.payments.mark(id, outcome); err != nil {
-		logger(cmd).Warn("the outcome could not be noted, so the same command would send this transfer again", "why", err)
-	}
-}
-
 func (p *payment) signOffline(cmd *cobra.Command) error {
 	path, _ := cmd.Flags().GetString("network")
 	if path == "" || p.saveFile == "" {
@@ -301,6 +257,7 @@ func (p *payment) signOffline(cmd *cobra.Command) error {
 	if err != nil {
 		return err
 	}
+	p.network = file
 	state := "signed earlier, and may have been sent"
 	transfer, err := p.transfer(cmd, file.ChainID(), func(key client.Key, order client.Order) (ledger.Transfer, error) {
 		state = "signed, and not sent"
@@ -309,57 +266,29 @@ func (p *payment) signOffline(cmd *cobra.Command) error {
 	if err != nil {
 		return err
 	}
+	if isOld, err := p.showIfPredecessors(cmd, file.ChainID(), transfer); isOld || err != nil {
+		return err
+	}
 	id := transfer.ID(file.ChainID())
-	p.mark(cmd, id, shownUnsettled)
 	return show(cmd, map[string]any{"id": id, "status": "signed", "final": false}, "%s: %s", state, id)
-}
-
-// transfer returns the one to send, which is on disk by then: under --save, among the payments, or both.
-func (p *payment) transfer(cmd *cobra.Command, chainID wire.Hash, sign orderSigner) (transfer ledger.Transfer, err error) {
-	if err := p.readRequest(cmd, chainID); err != nil {
-		return transfer, err
-	}
-	if p.keyFile == "" {
-		return p.saved()
-	}
-	in := intent{chainID: chainID, again: p.again, once: p.request != "" || p.order.Reference != ledger.Reference{} || p.step.Kind.EndsHold()}
-	if in.request, in.replaces = p.unreferenced, p.expired; in.once && p.lane != nil {
-		p.expiredLocks, p.lane = append(p.expiredLocks, p.lane), nil
-	}
-	if in.Order, err = p.bundled(cmd); err != nil {
-		return transfer, err
-	}
-	switch {
-	case p.saveFile == "":
-		return p.fromPayments(cmd, in, sign)
-	case in.once: // A new file must not pay a reference again.
-		if in.owner, err = filepath.Abs(p.saveFile); err != nil {
-			return transfer, err
-		}
-		return p.fromFile(in, func() (ledger.Transfer, error) { return p.fromPayments(cmd, in, sign) })
-	}
-	return p.fromFile(in, func() (ledger.Transfer, error) { return p.signNew(cmd, in, sign) })
-}
-
-func (p *payment) saved() (ledger.Transfer, error) {
-	transfer, err := readTransfer(p.saveFile)
-	return transfer, unread(err)
 }
 
 func (p *payment) signNew(cmd *cobra.Command, in intent, sign orderSigner) (ledger.Transfer, error) {
 	// Nodes may lack the history to prove an old expiry. A recent one is left to them, since our clock may be fast.
 	if age := time.Since(in.Expires); !in.Expires.IsZero() && age > time.Hour && !p.nodeIsBefore(cmd.Context(), in.Expires.Add(time.Hour)) {
-		return ledger.Transfer{}, exitError{exitNo, fmt.Errorf("the request expired %v ago, by this machine's clock; ask the payee for another", age.Round(time.Minute))}
+		return ledger.Transfer{}, exitError{exitRejected, fmt.Errorf("the request expired %v ago, by this machine's clock; ask the payee for another", age.Round(time.Minute))}
 	}
-	for { // With a fixed expiry, an earlier run may have signed the very same transfer.
-		t, err := p.signAll(cmd, in, sign)
-		if err != nil {
-			return t, unsignedError{err}
-		}
-		if isNew, err := p.payments.adopt(t.ID(in.chainID), in); err != nil || isNew {
-			return t, err
+	if dir, err := p.payments.orDefault(); err == nil && !p.isOnceByLedger() {
+		predecessors, err := p.predecessors(cmd.Context())
+		if err := cmp.Or(err, dir.refuseOpenNameless(in, predecessors)); err != nil {
+			return ledger.Transfer{}, err
 		}
 	}
+	transfer, err := p.signAll(cmd, in, sign)
+	if err != nil {
+		return transfer, unsignedError{err}
+	}
+	return transfer, nil
 }
 
 // nodeIsBefore reports whether a node's clock has yet to reach a time. That is only its word.
@@ -407,82 +336,14 @@ func (p *payment) readRequest(cmd *cobra.Command, chainID wire.Hash) error {
 	case asked.Label != "":
 		logger(cmd).Info("the request names its payee", "label", asked.Label, "payee", asked.Payee.String())
 	}
-	p.order.Payee, p.order.Reference, p.order.Memo, p.order.Expires = asked.Payee, asked.Reference, asked.Memo, asked.Expires
+	p.order.Payee, p.order.Memo, p.order.Expires = asked.Payee, asked.Memo, asked.Expires
+	p.order.Reference = cmp.Or(asked.Reference, p.order.Reference) // Only `validator pay` takes both.
 	p.order.Amount = cmp.Or(asked.Amount, p.order.Amount)
-	if asked.Reference == (ledger.Reference{}) {
+	if p.order.Reference == (ledger.Reference{}) {
 		asked.Amount, asked.AnyAmount = p.order.Amount, false
 		p.unreferenced = &asked
 	}
 	return nil
-}
-
-func (p *payment) fromPayments(cmd *cobra.Command, in intent, sign orderSigner) (transfer ledger.Transfer, err error) {
-	if in.payer, _, err = addressOfKey(p.keyFile); err != nil {
-		return transfer, err
-	}
-	if p.payments, err = p.payments.orDefault(); err != nil {
-		return transfer, err
-	}
-	var path string
-	if !in.once && !in.replaces.IsZero() && p.lane != nil { // In its own lane, the replacement ends the expired transfer as it is saved.
-		path, err = p.payments.fileIn(filepath.Dir(p.lane.Path()), in)
-	} else {
-		unlock(p.lane) // Its transfer is not this run's.
-		path, p.lane, err = p.payments.claim(cmd.Context(), in)
-	}
-	if err != nil {
-		return transfer, err
-	}
-	if exists(p.saveFile) { // Another run has filled it meanwhile. If that one has ended, path is for a further instalment.
-		return p.saved()
-	}
-	p.resumed = exists(path)
-	if transfer, err = signOnce(path, func() (ledger.Transfer, error) { return p.signNew(cmd, in, sign) }); err != nil {
-		return transfer, err
-	}
-	if anothers, err := p.payments.isAnothers(transfer.ID(in.chainID), in); err != nil {
-		return transfer, unread(err)
-	} else if anothers && in.again || p.payments.isBeside(transfer.ID(in.chainID), in) || !in.describes(&transfer) {
-		return p.fromPayments(cmd, in, sign) // Another payment was saved in that place first.
-	}
-	if p.payments.wasShown(transfer.ID(in.chainID), shownOvertaken) {
-		return transfer, exitError{exitNotKnown, fmt.Errorf("nothing was sent, since this could be a new payment or the repeat of an equal one "+
-			"that was never shown to be final; %s settles that one, and --again makes a new one", p.payments.sendCommand(path))}
-	} else if !in.once && (in.again || p.resumed && p.payments.lacksOutcome(path, in)) {
-		p.overtakes = p.payments.unsettledEquals(in)
-	}
-	p.paidBefore = p.resumed && p.payments.wasShown(transfer.ID(in.chainID), shownPaid)
-	if p.resumed && !p.paidBefore && p.needsAnotherPayer(cmd.Context(), in, transfer) {
-		in.passedOver = append(in.passedOver, transfer.ID(in.chainID))
-		return p.fromPayments(cmd, in, sign)
-	} else if p.resumed && !p.paidBefore {
-		logger(cmd).Info("an earlier run signed this payment, so this one goes on with that transfer"+
-			adviceOnAgain(cmd, "; for a second payment, give --again afterwards"), "saved", path)
-	}
-	return transfer, nil
-}
-
-// fromFile fails if the file holds another payment than the flags describe.
-func (p *payment) fromFile(in intent, sign func() (ledger.Transfer, error)) (ledger.Transfer, error) {
-	transfer, err := signOnce(p.saveFile, sign)
-	if err != nil && p.resumed {
-		return transfer, unfinished(err)
-	} else if err != nil {
-		return transfer, err
-	}
-	if !in.describes(&transfer) {
-		return transfer, fmt.Errorf("%s holds another payment, of %s; give each payment its own file", p.saveFile,
-			describeMoves(transfer.Amount, transfer.Payer, transfer.Payee, transfer.Steps()))
-	} else if transfer.Bundle != nil {
-		return transfer, nil // Its steps name who pays.
-	}
-	// The key need not be at hand to send a saved transfer again.
-	if payer, _, err := addressOfKey(p.keyFile); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return transfer, err
-	} else if err == nil && payer != transfer.Payer {
-		return transfer, fmt.Errorf("%s holds a payment by another payer, %s; give each payment its own file", p.saveFile, transfer.Payer)
-	}
-	return transfer, nil
 }
 
 // inclusion says when a block that is not final is enough for a command to succeed.
@@ -535,13 +396,13 @@ func showOutcome(cmd *cobra.Command, transfer ledger.Transfer, status outcome, e
 		} else if status.Reason == rest.ReasonExpired && time.Now().UnixMilli() < int64(transfer.ExpiresAtMs) {
 			err = fmt.Errorf("this machine's clock is behind the network's, so set it right; %w", err)
 		}
-		err = exitError{exitNo, err}
+		err = exitError{exitRejected, err}
 		return errors.Join(show(cmd, status, "rejected (%s): %s", status.Reason, status.ID), err)
 	case status.Status == rest.Included && status.WouldDecline:
 		shown := show(cmd, status, "declined, not final, in %s: %s", describe(status.Block), status.ID)
 		if transfer.Payee == ledger.StakingAccount {
 			return errors.Join(shown, exitError{exitNotKnown, fmt.Errorf("%w\nEither %s.\n"+
-				"You may deposit with --again: should both apply, the second for a key is refunded after the handoff", err, whyDepositsAreDeclined)})
+				"You may deposit again, by `validator deposit --again` or under another name: should both apply, the second for a key is refunded after the handoff", err, whyDepositsAreDeclined)})
 		}
 		return errors.Join(shown, notKnown(cmd, err, transfer))
 	case status.Status == rest.Included:
@@ -564,7 +425,7 @@ func notKnown(cmd *cobra.Command, why error, transfer ledger.Transfer) error {
 	dir, _ := cmd.Flags().GetString("payments") // It is empty for a command that has none.
 	signed, _ := json.Marshal(transfer)
 	return exitError{exitNotKnown,
-		fmt.Errorf("%w\nDo not pay in any other way. Repeat this command with no --again, or put this in a file and run %s\n%s",
+		fmt.Errorf("%w\nDo not pay in any other way. Repeat this command, or put this in a file and run %s\n%s",
 			why, payments(dir).sendCommand("FILE"), signed)}
 }
 

@@ -52,8 +52,8 @@ func (p *payment) bundled(cmd *cobra.Command) (client.Order, error) {
 
 // needsAnotherPayer reports whether a saved bundle is refused as unfunded, while this run names another to pay the fee.
 // The saved one may yet be funded, so this holds only for what the ledger does once: a count, or a hold's end.
-func (p *payment) needsAnotherPayer(ctx context.Context, in intent, saved ledger.Transfer) bool {
-	if p.nodes == nil || !in.endsHold() && p.step.Kind != ledger.StepCount {
+func (p *payment) needsAnotherPayer(ctx context.Context, saved ledger.Transfer) bool {
+	if p.nodes == nil || !p.isOnceByLedger() {
 		return false
 	} else if payer, _, err := addressOfKey(cmp.Or(p.sponsorFile, p.keyFile)); err != nil || payer == saved.Payer {
 		return false

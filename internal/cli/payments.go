@@ -1,9 +1,7 @@
 package cli
 
 import (
-	"bytes"
 	"cmp"
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -12,56 +10,47 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
-	"time"
 
-	"github.com/gofrs/flock"
 	"github.com/spf13/cobra"
 
 	"github.com/larchmont-pay/larchmont/client"
-	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 	"github.com/larchmont-pay/larchmont/protocol/textfile"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// payments is the folder in which `pay` keeps what it has signed, and what it has said of each:
+// payments is the folder in which `pay` keeps what it has signed, and what became of each:
 //
-//	SERIES/000000001.json   the transfers that were signed for one thing, in order
-//	SERIES/000000001.lock   held by the run that is signing or sending that transfer of a reference
-//	SERIES/2/lock           with no reference, a series has a numbered lane for each payment that was open at once
-//	owners/ID               the --save file for which a reference's transfer was signed; empty if there was none
-//	beside/ID.OTHER         an empty file: ID is an instalment on top of OTHER, and does not replace it
-//	replaces/ID             the expired transfer of a reference in whose place ID was signed
-//	shown/ID.paid           an empty file, made once that outcome has been printed
+//	SERIES/000000001.json   the transfers that were signed for one name on one chain, in order; never replaced
+//	shown/ID.paid           the finalized block that applied it
+//	shown/ID.rejected       an empty file, as are the other kinds of [shown]
 //	payrolls/CHAIN/NAME/    the record of each payroll
-//
-// Files are only ever created: of two runs that sign a reference's next transfer, one saves it and both send that.
 type payments string
 
 // transferBytesMax is enough for any signed transfer in JSON.
 const transferBytesMax = 64 << 10
 
-// signingPoll is how often a run looks whether another has saved the transfer that it is signing.
-const signingPoll = 20 * time.Millisecond
+const seriesFileName = "%09d.json"
 
 var errNotSaved = errors.New("nothing was sent, since it could not be saved (see --payments and --save)")
 
-// shown is an outcome that the user has been told.
+// shown is an outcome that a run has learned.
 type shown string
 
 const (
-	shownPaid     shown = "paid" // With exit code 0.
+	shownPaid     shown = "paid"
 	shownRejected shown = "rejected"
-	// shownUnsettled is the last word of a run that cannot wait for finality: one before the handoff, or with --sign-only.
-	shownUnsettled shown = "unsettled"
-	// shownOvertaken is for an unsettled transfer with no reference, once a later equal payment has been shown as paid.
-	// The same command could then be a repeat of the first, or follow the second.
-	shownOvertaken shown = "overtaken"
+	shownIncluded shown = "included" // It is no verdict.
 )
+
+// shownLeftOut names the export, since another network may begin from a later one.
+func shownLeftOut(old network.Predecessor) shown {
+	return shown(fmt.Sprint("left-out-at-", old.Block.Height))
+}
 
 func paymentsFlag(cmd *cobra.Command, dir *payments) {
 	cmd.Flags().StringVar((*string)(dir), "payments", "", "the folder that keeps your payments (default: one in your configuration folder)")
@@ -82,119 +71,42 @@ func (dir payments) markFile(id wire.Hash, outcome shown) string {
 	return filepath.Join(string(dir), "shown", fmt.Sprintf("%s.%s", id, outcome))
 }
 
-func (dir payments) wasShown(id wire.Hash, outcome shown) bool {
-	return exists(dir.markFile(id, outcome))
+// wasShown reports whether any of these outcomes is noted.
+func (dir payments) wasShown(id wire.Hash, outcomes ...shown) bool {
+	dir, err := dir.orDefault()
+	return err == nil && slices.ContainsFunc(outcomes, func(outcome shown) bool { return exists(dir.markFile(id, outcome)) })
 }
 
-// knows reports whether any outcome has been shown for a transfer.
-func (dir payments) knows(id wire.Hash) bool {
-	dir, _ = dir.orDefault()
-	return dir.wasShown(id, shownPaid) || dir.wasShown(id, shownRejected) || dir.wasShown(id, shownUnsettled)
+func (dir payments) mark(id wire.Hash, outcome shown, details []byte) error {
+	dir, err := dir.orDefault()
+	if err != nil {
+		return err
+	}
+	return home.WriteFile(dir.markFile(id, outcome), details, 0o600)
 }
 
-// mark does nothing if there is no folder, since no transfer there can be waiting for it.
-func (dir payments) mark(id wire.Hash, outcome shown) error {
-	dir, _ = dir.orDefault()
-	if _, err := os.Stat(string(dir)); errors.Is(err, fs.ErrNotExist) || dir.wasShown(id, outcome) {
+// note keeps what a status says, if it says anything.
+func (dir payments) note(status rest.TransferStatus) error {
+	switch status.Status {
+	case rest.Finalized:
+		block, err := json.Marshal(status.Block)
+		return cmp.Or(err, dir.mark(status.ID, shownPaid, block))
+	case rest.Rejected:
+		return dir.mark(status.ID, shownRejected, nil)
+	case rest.Included:
+		return dir.mark(status.ID, shownIncluded, nil)
+	default:
 		return nil
 	}
-	return home.WriteFile(dir.markFile(id, outcome), nil, 0o600)
 }
 
-func (dir payments) ownerFile(id wire.Hash) string {
-	return filepath.Join(string(dir), "owners", id.String())
-}
-
-// adopt notes whose a transfer is that has just been signed. It reports false if an earlier run signed the very same.
-func (dir payments) adopt(id wire.Hash, in intent) (isNew bool, _ error) {
-	if known := dir.knows(id); known || !in.once {
-		return !known, nil
+// paidIn returns nil unless the block that applied a transfer is noted.
+func (dir payments) paidIn(id wire.Hash) (block *rest.BlockRef) {
+	dir, err := dir.orDefault()
+	if err != nil || readJSON(dir.markFile(id, shownPaid), &block) != nil {
+		return nil
 	}
-	err := home.CreateFile(dir.ownerFile(id), []byte(in.owner), 0o600)
-	if err == nil && (in.again || !in.replaces.IsZero()) {
-		err = dir.noteBeside(id, in)
-	}
-	if err == nil && !in.replaces.IsZero() {
-		err = home.WriteFile(dir.replacesFile(id), []byte(in.replaces.String()), 0o600)
-	}
-	if err != nil && !errors.Is(err, fs.ErrExist) {
-		return false, fmt.Errorf("%w: %w", errNotSaved, err)
-	}
-	return err == nil, nil
-}
-
-func (dir payments) replacesFile(id wire.Hash) string {
-	return filepath.Join(string(dir), "replaces", id.String())
-}
-
-// predecessor returns the expired transfer that another replaces, or zero.
-func (dir payments) predecessor(id wire.Hash) (expired wire.Hash, _ error) {
-	text, err := os.ReadFile(dir.replacesFile(id))
-	if errors.Is(err, fs.ErrNotExist) {
-		return expired, nil
-	} else if err == nil && expired.UnmarshalText(text) != nil {
-		err = fmt.Errorf("%s is damaged", dir.replacesFile(id))
-	}
-	return expired, err
-}
-
-// unsettledEquals returns the unsettled transfers in the lanes of a payment with no reference.
-func (dir payments) unsettledEquals(in intent) (ids []wire.Hash) {
-	for number := 1; ; number++ {
-		lane := filepath.Join(string(dir), in.series(), strconv.Itoa(number))
-		if !exists(lane) {
-			return ids
-		}
-		path, _ := dir.fileIn(lane, intent{Order: in.Order, chainID: in.chainID}) // A run that meets a damaged lane refuses.
-		if transfer, err := readTransfer(path); err == nil && dir.wasShown(transfer.ID(in.chainID), shownUnsettled) {
-			ids = append(ids, transfer.ID(in.chainID))
-		}
-	}
-}
-
-func (dir payments) besideFile(id, other wire.Hash) string {
-	return filepath.Join(string(dir), "beside", fmt.Sprintf("%s.%s", id, other))
-}
-
-// noteBeside notes which open transfers an instalment is paid on top of. That --again made it is not enough, since a
-// user who has been shown a rejection may give that flag to make up for it. A file's own transfer is never replaced.
-//
-// A replacement stands beside the same instalments as the transfer that it replaces.
-func (dir payments) noteBeside(id wire.Hash, in intent) error {
-	series := filepath.Join(string(dir), in.series())
-	names, _ := fs.Glob(os.DirFS(series), "[0-9]*.json") // The pattern is well formed.
-	for _, name := range names {
-		transfer, err := readTransfer(filepath.Join(series, name))
-		if err != nil {
-			return err
-		}
-		other := transfer.ID(in.chainID)
-		if !in.replaces.IsZero() && !dir.isBeside(other, in) {
-			continue
-		}
-		hasFile, err := dir.isAnothers(other, intent{})
-		if err == nil && !hasFile && !dir.wasShown(other, shownPaid) && !dir.wasShown(other, shownRejected) {
-			err = home.WriteFile(dir.besideFile(id, other), nil, 0o600)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// isBeside reports whether a transfer is another instalment than the expired one that this run replaces.
-func (dir payments) isBeside(id wire.Hash, in intent) bool {
-	return exists(dir.besideFile(id, in.replaces)) || exists(dir.besideFile(in.replaces, id))
-}
-
-// isAnothers reports whether a transfer was signed by a command with another --save file than this one's, if any.
-func (dir payments) isAnothers(id wire.Hash, in intent) (bool, error) {
-	owner, err := os.ReadFile(dir.ownerFile(id))
-	if errors.Is(err, fs.ErrNotExist) {
-		return false, nil // To resume it cannot pay twice.
-	}
-	return string(owner) != in.owner, err
+	return block
 }
 
 // intent is a payment as the command line asks for it.
@@ -202,22 +114,14 @@ type intent struct {
 	client.Order
 	chainID wire.Hash
 	payer   ledger.Address
-	once    bool // It has a reference, or is a request.
-	again   bool
-	owner   string // The absolute path of --save, if that is given.
 	// request is set for a request with no reference.
 	request *client.Order
-	// replaces is a transfer that expired. Those that were signed before it are other instalments.
-	replaces wire.Hash
-	// passedOver are saved transfers that cannot pay their fees, and cannot apply as well as this one.
-	passedOver []wire.Hash
-	// underWay are the files of transfers that other runs are sending.
-	underWay []string
 }
 
 func (in intent) endsHold() bool { return len(in.Steps) > 0 && in.Steps[0].Kind.EndsHold() }
 
 // series names what is paid for: a hold's end, the first payee's reference, or without one the request, or else all the terms.
+// Earlier releases' payments are filed under it, so it must never change.
 func (in intent) series() string {
 	terms := ledger.Transfer{Payer: in.payer, Payee: in.Payee, Reference: in.Reference}
 	switch {
@@ -255,96 +159,49 @@ func undated(steps []ledger.Step) []ledger.Step {
 	return steps
 }
 
-// claim returns the file of the transfer that stands for an intent. It does not exist yet if one must be signed.
-//
-// A run that is still alive may be making another payment, and one that has died left this one. So each run holds a
-// lock until it ends, unless its --save file tells it from the others.
-func (dir payments) claim(ctx context.Context, in intent) (path string, _ *flock.Flock, err error) {
-	series := filepath.Join(string(dir), in.series())
-	switch {
-	case !in.once:
-		return dir.claimLane(series, in)
-	case in.owner == "":
-		return dir.claimInstalment(ctx, series, in)
-	}
-	path, err = dir.fileIn(series, in)
-	return path, nil, err
+type savedTransfer struct {
+	ledger.Transfer
+	id     wire.Hash
+	number int
+	path   string
 }
 
-// claimLane takes a lane whose transfer has no outcome, or else one whose transfer is unsettled, or else the first that is free.
-func (dir payments) claimLane(series string, in intent) (path string, held *flock.Flock, _ error) {
-	for number := 1; ; number++ {
-		lane := filepath.Join(series, strconv.Itoa(number))
-		if held != nil && (dir.lacksOutcome(path, in) || !exists(lane)) {
-			return path, held, nil
-		}
-		lock, err := tryLock(filepath.Join(lane, "lock"))
-		if err != nil {
-			return "", held, err
-		} else if lock == nil {
-			continue
-		}
-		next, err := dir.fileIn(lane, in)
-		if held == nil && next != "" || exists(next) {
-			path, held, lock = next, lock, held
-		}
-		if unlock(lock); err != nil {
-			return "", held, err
-		}
+// readSeries returns a folder's transfers, oldest first.
+func readSeries(folder string, chainID wire.Hash) (all []savedTransfer, _ error) {
+	entries, err := os.ReadDir(folder)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, unread(err)
 	}
+	for _, entry := range entries {
+		s := savedTransfer{path: filepath.Join(folder, entry.Name())}
+		if _, err := fmt.Sscanf(entry.Name(), seriesFileName, &s.number); err != nil {
+			continue // A draft, or an earlier release's lock.
+		} else if s.Transfer, err = readTransfer(s.path); err != nil {
+			return nil, unread(err)
+		} else if s.id = s.ID(chainID); !s.Verify(s.id) {
+			return nil, damaged(s.path, ledger.ErrBadSignature)
+		}
+		all = append(all, s)
+	}
+	return all, nil
 }
 
-// claimInstalment leaves their transfers to the runs that are alive. Without --again it joins one, unless another was left.
-func (dir payments) claimInstalment(ctx context.Context, series string, in intent) (string, *flock.Flock, error) {
-	for {
-		path, err := dir.fileIn(series, in)
-		if slices.Contains(in.underWay, path) {
-			return path, nil, nil // Another run has replaced the same transfer.
-		} else if len(in.underWay) > 0 && !in.again && !dir.lacksOutcome(path, in) {
-			if still, _ := dir.fileIn(series, in); still != path {
-				continue // Its outcome was shown only just now.
-			}
-			return in.underWay[0], nil, nil
-		} else if err != nil {
-			return "", nil, err
-		}
-		lock, err := tryLock(strings.TrimSuffix(path, "json") + "lock")
-		switch {
-		case err != nil:
-			return "", nil, err
-		case lock != nil: // Its run may have shown an outcome, and ended, since we looked.
-			if still, err := dir.fileIn(series, in); err != nil || still == path {
-				return path, lock, err
-			}
-			unlock(lock)
-		case exists(path):
-			if still, _ := dir.fileIn(series, in); still == path { // It may have been saved only just now.
-				in.underWay = append(in.underWay, path)
-			}
-		case !await.Sleep(ctx, signingPoll): // To pass it would leave a gap, in which one reference could be signed twice.
-			return "", nil, ctx.Err()
-		}
+func nextInSeries(folder string, all []savedTransfer) string {
+	number := 1
+	if len(all) > 0 {
+		number += all[len(all)-1].number
 	}
+	return filepath.Join(folder, fmt.Sprintf(seriesFileName, number))
 }
 
-// tryLock returns nil if another run has the lock.
-func tryLock(path string) (*flock.Flock, error) {
-	lock, unmade := flock.New(path), error(nil)
-	if !exists(path) {
-		unmade = home.CreateFile(path, nil, 0o600) // It syncs the new folders. Another run may be first.
-	}
-	if free, err := lock.TryLock(); err != nil {
-		return nil, unread(fmt.Errorf("%w: %w", errNotSaved, cmp.Or(unmade, err)))
-	} else if !free {
-		return nil, nil
-	}
-	return lock, nil
-}
-
-// lacksOutcome reports whether a file holds a transfer of which nothing has been shown.
-func (dir payments) lacksOutcome(path string, in intent) bool {
-	transfer, err := readTransfer(path)
-	return err == nil && !dir.knows(transfer.ID(in.chainID))
+// standing returns those of a name's transfers that have paid, or still may. The one for a repeat to go on with is first.
+func (dir payments) standing(all []savedTransfer, saveFile string) []savedTransfer {
+	left := slices.DeleteFunc(slices.Clone(all), func(s savedTransfer) bool { return dir.wasShown(s.id, shownRejected) || dir.wasReplaced(s.id, all) })
+	slices.Reverse(left)
+	slices.SortStableFunc(left, func(a, b savedTransfer) int {
+		return dir.claimOnRepeat(b.id, saveFile) - dir.claimOnRepeat(a.id, saveFile)
+	})
+	return left
 }
 
 // sendCommand is the command that sends a saved transfer, and notes its outcome in this folder.
@@ -361,82 +218,6 @@ func exists(path string) bool {
 	return err == nil
 }
 
-func unlock(lane *flock.Flock) {
-	if lane != nil {
-		_ = lane.Unlock()
-	}
-}
-
-// fileIn returns no path if a new transfer would bury a lane's unsettled one, which no repeat could then reach.
-func (dir payments) fileIn(folder string, in intent) (string, error) {
-	const name = "%09d.json"
-	entries, err := os.ReadDir(folder)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return "", unread(err)
-	}
-	last, standing, nearest, other := 0, "", 0, error(nil)
-	replaced := map[wire.Hash]bool{}
-	for _, entry := range slices.Backward(entries) {
-		var number int
-		if _, err := fmt.Sscanf(entry.Name(), name, &number); err != nil {
-			continue // A draft, a lane or a lock.
-		} else if last = max(last, number); number < last && !in.once {
-			break // Those before are other payments.
-		}
-		path := filepath.Join(folder, entry.Name())
-		transfer, err := readTransfer(path)
-		id := transfer.ID(in.chainID)
-		if err != nil || !transfer.Verify(id) {
-			return "", unread(errors.Join(fmt.Errorf("%s cannot be read, and may have been paid; see `larchmont find %s` before you delete it", path, in.payer), err))
-		}
-		anothers, err := dir.isAnothers(id, in)
-		predecessor, damage := dir.predecessor(id)
-		if replaced[predecessor] = true; err != nil || damage != nil {
-			return "", unread(cmp.Or(err, damage))
-		} else if id == in.replaces && !anothers {
-			break
-		}
-		paid := dir.wasShown(id, shownPaid)
-		switch {
-		case replaced[id] || dir.wasShown(id, shownRejected) || paid && !in.once || slices.Contains(in.passedOver, id):
-		case predecessor == in.replaces && !predecessor.IsZero():
-			return path, nil
-		case id == in.replaces || dir.isBeside(id, in) || slices.Contains(in.underWay, path):
-		case !in.describes(&transfer) && transfer.Bundle != nil:
-			other = fmt.Errorf("%s was signed for this reference, so nothing was sent; %s settles that one",
-				describeMoves(0, transfer.Payer, transfer.Payee, transfer.Steps()), dir.sendCommand(path))
-		case !in.describes(&transfer):
-			other = fmt.Errorf("another payment, of %s, was signed for this reference, so nothing was sent; "+
-				"%s settles that one, and --again makes this one as well", transfer.Amount, dir.sendCommand(path))
-		case !anothers && !paid && !dir.wasShown(id, shownUnsettled):
-			return path, nil // Even with --again, or a run with that flag could not be repeated.
-		case in.endsHold():
-			return path, nil // Any before it were passed over.
-		case nearness(anothers, paid) > nearest:
-			standing, nearest = path, nearness(anothers, paid)
-		}
-	}
-	if !in.once && standing != "" && (in.again || !in.replaces.IsZero()) {
-		return "", nil
-	} else if !in.again && standing != "" {
-		return standing, nil
-	} else if !in.again && other != nil {
-		return "", other
-	}
-	return filepath.Join(folder, fmt.Sprintf(name, last+1)), nil
-}
-
-// nearness ranks the transfers that a repeat could stand by. Another file's may have been signed to be sent later.
-func nearness(anothers, paid bool) int {
-	switch {
-	case !anothers:
-		return 3
-	case paid:
-		return 2
-	}
-	return 1
-}
-
 // signOnce returns the transfer in a file. If there is none, it signs one and saves it there.
 func signOnce(path string, sign func() (ledger.Transfer, error)) (ledger.Transfer, error) {
 	transfer, err := readTransfer(path)
@@ -446,17 +227,27 @@ func signOnce(path string, sign func() (ledger.Transfer, error)) (ledger.Transfe
 	if transfer, err = sign(); err != nil {
 		return transfer, err
 	}
-	var text bytes.Buffer
-	if err := json.NewEncoder(&text).Encode(transfer); err != nil {
-		return transfer, err
-	}
-	if err = home.CreateFile(path, text.Bytes(), 0o600); errors.Is(err, fs.ErrExist) {
+	if err = saveTransfer(path, transfer); errors.Is(err, fs.ErrExist) {
 		transfer, err = readTransfer(path) // Another run saved first. Ours was never sent, so there is still one payment.
 		return transfer, unread(err)
-	} else if err != nil {
-		return transfer, fmt.Errorf("%w: %w", errNotSaved, err)
 	}
-	return transfer, nil
+	return transfer, err
+}
+
+// saveTransfer never replaces a file.
+func saveTransfer(path string, transfer ledger.Transfer) error {
+	text, err := json.Marshal(transfer)
+	if err = cmp.Or(err, home.CreateFile(path, append(text, '\n'), 0o600)); err != nil {
+		return fmt.Errorf("%w: %w", errNotSaved, err)
+	}
+	return nil
+}
+
+// damaged has advice of its own, since no repeat can get past such a file.
+func damaged(path string, why error) error {
+	return exitError{exitNotKnown, fmt.Errorf("%s is damaged, and the transfer that it held may have been paid: %w\n"+
+		"Put back a copy of the file, if you have one. If not, wait until that transfer has expired, which is at most an hour after it was signed "+
+		"or after its --start, and look for it with `larchmont statement`. Only if it is not there, delete the file and pay again", path, why)}
 }
 
 // readTransfer reads a signed transfer, which an editor or a shell may have saved with a byte-order mark.
@@ -472,7 +263,7 @@ func readTransfer(path string) (ledger.Transfer, error) {
 	}
 	transfer, problem := rest.DecodeTransfer(text)
 	if problem != nil {
-		return transfer, fmt.Errorf("%s: %w", path, problem)
+		return transfer, damaged(path, problem)
 	}
 	return transfer, nil
 }

@@ -303,7 +303,7 @@ func TestARepeatThatWaitsWhileItsTransferIsReplacedPaysNothingMore(t *testing.T)
 		_, replaced := run(t, lines.Replace(replacement))
 		close(gate)
 		repeat.Wait()
-		if paid := node.expect(applies); expired != exitNo || replaced != 0 || paid != 1 {
+		if paid := node.expect(applies); expired != exitRejected || replaced != 0 || paid != 1 {
 			t.Errorf("%s: exit codes %d and %d, with %d paid", replacement, expired, replaced, paid)
 		}
 	}

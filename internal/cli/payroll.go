@@ -13,28 +13,31 @@ import (
 
 	"github.com/larchmont-pay/larchmont/client"
 	"github.com/larchmont-pay/larchmont/internal/merchant/payroll"
+	"github.com/larchmont-pay/larchmont/internal/merchant/relaunch"
 )
 
 var payrollName = regexp.MustCompile(`^[a-z0-9][a-z0-9._-]{0,99}$`)
 
 type payrollFlags struct {
-	name, keyFile string
-	payments      payments
-	amounts       payroll.Amounts
-	timeout       time.Duration
-	check, again  bool
+	name, keyFile    string
+	payments         payments
+	amounts          payroll.Amounts
+	timeout          time.Duration
+	check, again     bool
+	ignore, oldNodes []string
 }
 
 func payrollCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "payroll FILE --name NAME --key FILE", Short: "Pay each row of a spreadsheet once", Args: cobra.ExactArgs(1),
 		Long: "Pay each row of a CSV once, and print a CSV of the outcomes. The file has an address and an amount in each row.\n" +
-			"Columns that are headed memo or reference are used too, and everyone can read them. Others are ignored.\n\n" +
+			"Columns that are headed memo or reference are used too, and everyone can read them. Any other is refused,\n" +
+			"unless --ignore names it.\n\n" +
 			"Nothing is sent unless every row is right, and the payer can cover them all. After a kill or a failure, run it\n" +
 			"again under the same name: it pays only what has not been paid. The file may be sorted or added to in between.\n" +
 			"Rows that you have paid under another name are refused, unless you give --again. After 20 days a new memo\n" +
 			"is enough, so put the month in the memos of monthly wages.\n\n" +
-			"Exit code 0 means that every row is finalized, 2 that some are rejected, and 3 that some are not known yet.",
+			"Exit code 0 means that every row is finalized, 20 that some are rejected, and 3 that some are not known yet.",
 	}
 	var f payrollFlags
 	connect, flags := provingFlags(cmd), cmd.Flags()
@@ -42,6 +45,8 @@ func payrollCommand() *cobra.Command {
 	flags.StringVar(&f.keyFile, "key", "", "the payer's key file")
 	passwordFlag(cmd)
 	paymentsFlag(cmd, &f.payments)
+	oldNodesFlag(cmd, &f.oldNodes)
+	flags.StringSliceVar(&f.ignore, "ignore", nil, "the `headings` of columns that say nothing of what is due, or their numbers, as in name,#4")
 	flags.StringVar(&f.amounts.Unit, "unit", "", "what the amounts count, unless the file says: the network's unit, such as LAR, or minor for its smallest")
 	flags.StringVar(&f.amounts.DecimalMark, "decimal-mark", "", "a point or a comma, if the file has amounts such as 1,250")
 	flags.DurationVar(&f.timeout, "timeout", time.Minute, "how long to go on while no row becomes final")
@@ -72,7 +77,7 @@ func (f payrollFlags) open(cmd *cobra.Command, connect connector, path string) (
 	} else if nodes.Network() != nil {
 		f.amounts.Currency = nodes.Network().Currency
 	} else if _, err := nodes.Status(cmd.Context()); err != nil { // A trusted node says which chain this is.
-		return nil, unfinished(err)
+		return nil, unsettled(err)
 	}
 	file, err := os.Open(path)
 	if err != nil {
@@ -80,11 +85,15 @@ func (f payrollFlags) open(cmd *cobra.Command, connect connector, path string) (
 	}
 	defer file.Close()
 	p := &payroll.Payroll{Chain: nodes, Currency: f.amounts.Currency, Patience: f.timeout, Again: f.again}
-	if p.Rows, err = payroll.Read(file, f.amounts); err != nil {
+	if p.Rows, err = payroll.Read(file, f.amounts, f.ignore...); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	} else if f.payments, err = f.payments.orDefault(); err != nil {
 		return nil, err
 	}
+	if p.Predecessors, err = nodes.Predecessors(cmd.Context()); err != nil {
+		return nil, unsettled(err)
+	}
+	p.OldChains = relaunch.OldNodes{URLs: f.oldNodes, Patience: f.timeout}
 	p.Dir = filepath.Join(string(f.payments), "payrolls", nodes.ChainID().String(), f.name)
 	p.Signer, err = readKey(cmd, f.keyFile)
 	return p, err
@@ -101,7 +110,7 @@ func (f payrollFlags) run(cmd *cobra.Command, p *payroll.Payroll) error {
 	if errors.Is(err, client.ErrUnknown) {
 		err = exitError{exitNotKnown, fmt.Errorf("%w\nDo not pay these rows in any other way. Run the same command again", err)}
 	} else if err == nil && report.Finalized < len(report.Rows) && !f.check {
-		err = exitError{exitNo, errors.New("some rows were not paid; fund the payer if it ran short, and run the same command again")}
+		err = exitError{exitRejected, errors.New("some rows were not paid; fund the payer if it ran short, and run the same command again")}
 	}
 	if errors.Is(err, payroll.ErrNoRecord) {
 		return unread(err)

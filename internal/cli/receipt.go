@@ -166,7 +166,7 @@ func receiptGetCommand() *cobra.Command {
 func receiptVerifyCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "verify FILE --network FILE",
-		Short: "Check a receipt, trusting no node; exit code 2 if it is false, or proves that the money did not move",
+		Short: "Check a receipt, trusting no node; exit code 20 if it is false, or proves that the money did not move",
 		Long: "Check a receipt against the validators who are in office. They are followed era by era from the saved\n" +
 			"checkpoint, or at first from the network file. A node is needed only if others signed the receipt.",
 		Args: cobra.ExactArgs(1),
@@ -178,7 +178,7 @@ func receiptVerifyCommand() *cobra.Command {
 		if errors.Is(err, receipt.ErrInvalid) {
 			// A script that asked for JSON gets its "no" in JSON too.
 			shown := show(cmd, map[string]any{"verified": false, "reason": err.Error()}, "not verified")
-			return exitError{exitNo, errors.Join(err, shown)}
+			return exitError{exitRejected, errors.Join(err, shown)}
 		} else if err != nil {
 			return err
 		}
@@ -187,7 +187,7 @@ func receiptVerifyCommand() *cobra.Command {
 		err = show(cmd, answer, "verified: %s was %s in finalized %s",
 			describeMoves(t.Amount, t.Payer, t.Payee, t.Steps()), proved.Outcome, describe(&proved.Block))
 		if err == nil && proved.Outcome != rest.Applied {
-			err = exitError{exitNo, errors.New("the receipt is true, and proves that the money did not move")}
+			err = exitError{exitRejected, errors.New("the receipt is true, and proves that the money did not move")}
 		}
 		return err
 	}

@@ -85,14 +85,14 @@ func TestTheReceiptCommandsPassOverForgeries(t *testing.T) {
 	}
 	// The exit code says only that this is no proof of payment. The output says that the receipt is true.
 	said, err := run("verify", write("declined.json", encode(vectors.Valid[1])), file, "--json")
-	if exit, ok := errors.AsType[exitError](err); !ok || exit.code != exitNo ||
+	if exit, ok := errors.AsType[exitError](err); !ok || exit.code != exitRejected ||
 		!strings.Contains(said, `"verified":true`) || !strings.Contains(said, `"outcome":"declined"`) {
 		t.Errorf("of a declined transfer it said %s, and %v", said, err)
 	}
 	twoAmounts := strings.Replace(good, `"amount":"50"`, `"amount":"5000","Amount":"50"`, 1)
 	for _, text := range []string{twoAmounts, encode(vectors.Valid[2])} {
 		_, err := run("verify", write("no.json", text), file)
-		if exit, ok := errors.AsType[exitError](err); !ok || exit.code != exitNo {
+		if exit, ok := errors.AsType[exitError](err); !ok || exit.code != exitRejected {
 			t.Errorf("%.300s: %v", text, err)
 		}
 	}

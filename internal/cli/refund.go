@@ -20,7 +20,7 @@ func refundCommand() *cobra.Command {
 		Long: "Return to its payer all that is left of a payment, or with --amount a part of it. It is safe to repeat, from\n" +
 			"any machine, and saves nothing: the ledger pays each reference once, and never more than the payment.\n" +
 			"A payment from before version 3 of the rules can be returned only whole, and the chain since is read.\n\n" +
-			"Exit codes are those of pay. With 2, less is left than was asked, or the reference has paid another amount.",
+			"Exit codes are those of pay. With 20, less is left than was asked, or the reference has paid another amount.",
 		Args: cobra.ExactArgs(1),
 	}
 	connect := provingFlags(cmd)
@@ -61,14 +61,14 @@ func refundCommand() *cobra.Command {
 		}
 		switch status.Receipt = nil; {
 		case errors.Is(err, client.ErrNotRefundable):
-			return exitError{exitNo, err}
+			return exitError{exitRejected, err}
 		case errors.Is(err, client.ErrUnknown) || canProveNothing(err):
 			shown := show(cmd, map[string]any{"status": "unknown", "final": false}, "unknown")
 			return errors.Join(shown, exitError{exitNotKnown, fmt.Errorf("%w\nIt is safe to run this again", err)})
 		case err != nil:
 			return err
 		case status.Status == rest.Rejected:
-			err = exitError{exitNo, errors.New("fund the account, and run this again in ten minutes")}
+			err = exitError{exitRejected, errors.New("fund the account, and run this again in ten minutes")}
 			return errors.Join(show(cmd, status, "rejected (%s): %s", status.Reason, status.ID), err)
 		}
 		return showSent(cmd, status, "refunded in %s: %s", describe(status.Block), status.ID)

@@ -77,7 +77,7 @@ func requestWaitCommand() *cobra.Command {
 		Use: "wait REQUEST", Short: "Wait until a request is paid, and print the receipt", Args: cobra.ExactArgs(1),
 		Long: "Wait until one transfer with the request's reference has paid its amount or more, and print the receipt, as JSON.\n" +
 			"It also finds a payment that was made before it began.\n\n" +
-			"Exit code 0 means paid, 2 that the request is proved to have expired unpaid, and 3 that --timeout came first,\n" +
+			"Exit code 0 means paid, 20 that the request is proved to have expired unpaid, and 3 that --timeout came first,\n" +
 			"or that it has expired and no node's history goes back to it.",
 	}
 	connect := provingFlags(cmd)
@@ -95,7 +95,7 @@ func requestWaitCommand() *cobra.Command {
 		paid, err := nodes.AwaitPayment(ctx, args[0])
 		switch {
 		case errors.Is(err, client.ErrRequestExpired):
-			return exitError{exitNo, err}
+			return exitError{exitRejected, err}
 		case errors.Is(err, client.ErrUnknown):
 			return exitError{exitNotKnown, err}
 		case err != nil:

@@ -304,6 +304,9 @@ func describeNetwork(file *network.File) string {
 	if file.Genesis.NamesState() {
 		fmt.Fprintf(&text, "  it began with %s\n", file.Genesis.State)
 	}
+	for _, old := range file.Predecessors {
+		fmt.Fprintf(&text, "  it follows %s\n", old)
+	}
 	if c := file.Currency; c != nil {
 		fmt.Fprintf(&text, "  money is written in %s, with %d decimals: an amount of 1 is %s\n", c.Unit, c.Decimals, c.Format(1))
 	}

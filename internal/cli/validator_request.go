@@ -72,7 +72,7 @@ func (s staking) payFeesToOwner(deposits []client.Order) error {
 }
 
 func validatorPayCommand() *cobra.Command {
-	var p payment
+	p := payment{isForStake: true}
 	cmd := &cobra.Command{
 		Use: "pay REQUEST --key FILE", Short: "Pay a provider's request for a deposit or an exit, if the stake stays yours", Args: cobra.ExactArgs(1),
 		Long: "Pay a request that a provider has made with `validator deposit --owner` or `validator exit --owner`.\n\n" +
@@ -83,8 +83,7 @@ func validatorPayCommand() *cobra.Command {
 	require(cmd, "key")
 	cobra.CheckErr(cmd.Flags().MarkHidden("memo"))
 	cobra.CheckErr(cmd.Flags().MarkHidden("sponsor"))
-	// It is off because a repeat is nearly always a retry. Turn it on for a key that has been paid out (journal/paying-once.md).
-	cmd.Flags().BoolVar(&p.again, "again", false, "pay once more, though this request has been paid")
+	cmd.Flags().Func("reference", "a UUID, or 16 bytes in `hex`, to pay a request once more, as for a key that has been paid out", p.order.SetReference)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if p.request = args[0]; p.sponsorFile != "" || p.memo != "" {
 			return errors.New("a deposit or an exit can have no --sponsor or --memo")

@@ -190,9 +190,9 @@ func (d *devnet) publish(context.Context) error {
 	if err := home.WriteFile(path, append(data, '\n'), 0o600); err != nil {
 		return err
 	}
-	d.say("Funded accounts and process ids are in %s. Try a payment:\n\n    %s pay --network %s --node %s --key %s --to %s --amount 1250\n",
+	d.say("Funded accounts and process ids are in %s. Try a payment:\n\n    %s pay --network %s --node %s --key %s --to %s --amount 1250 --reference %x\n",
 		path, d.Program, filepath.Join(d.Dir, "network.json"), d.manifest.Nodes[0].URL,
-		filepath.Join(d.Dir, payerKeyFile), d.manifest.Accounts[1].Address)
+		filepath.Join(d.Dir, payerKeyFile), d.manifest.Accounts[1].Address, ledger.Reference{15: 1})
 	if d.ManifestOutput != nil {
 		return json.NewEncoder(d.ManifestOutput).Encode(d.manifest)
 	}

@@ -5,6 +5,7 @@
 //   - a row is signed only if each transfer there is proved rejected, or stands for another row.
 //
 // A third guards against a mistyped name: no row is signed that another payroll may have paid, unless that is asked for.
+// After a relaunch, all three take in the records of the chains before.
 package payroll
 
 import (
@@ -42,7 +43,11 @@ type Payroll struct {
 	Chain  Chain
 	Signer client.Signer
 	// Dir keeps this payroll's record, and no other's. It bears the payroll's name, and the other payrolls' are beside it.
+	// The folder above bears the chain's id, and the predecessors' are beside that.
 	Dir string
+	// Predecessors are the network file's. OldChains is asked of what was left open on them.
+	Predecessors []network.Predecessor
+	OldChains    OldChains
 	// Again pays even the rows that another payroll has paid.
 	Again bool
 	// Currency may be nil.
@@ -56,8 +61,10 @@ type Payroll struct {
 type run struct {
 	*Payroll
 	record *record
-	stall  *time.Timer
-	why    error // Why some transfer has no verdict.
+	// inherited are this payroll's transfers that a predecessor paid.
+	inherited []*signed
+	stall     *time.Timer
+	why       error // Why some transfer has no verdict.
 	// repeated names the other payrolls that may have paid some of the rows that are due.
 	repeated []string
 }
@@ -87,10 +94,12 @@ func (p *Payroll) run(ctx context.Context, send func(*run, context.Context) erro
 		return nil, fmt.Errorf("%w: %w", ErrNoRecord, err)
 	}
 	defer func() { err = errors.Join(err, payerLock.Unlock()) }()
-	if err := r.check(ctx); err != nil {
+	if err := r.inherit(ctx); err != nil {
+		return nil, err
+	} else if err := r.check(ctx); err != nil {
 		return nil, err
 	}
-	earlier := len(r.record.all)
+	earlier := len(r.all())
 	if err = send(r, ctx); err != nil && ctx.Err() != nil {
 		err = cmp.Or(r.why, fmt.Errorf("%w: %w", client.ErrUnknown, ctx.Err()))
 	}
@@ -101,8 +110,11 @@ func (p *Payroll) run(ctx context.Context, send func(*run, context.Context) erro
 	return report, err
 }
 
+// all returns every transfer that may stand for a row, oldest first.
+func (p *run) all() []*signed { return slices.Concat(p.inherited, p.record.all) }
+
 func (p *run) check(ctx context.Context) error {
-	if all := p.record.all; len(all) > 0 && all[0].Payer != p.Signer.Address() {
+	if all := p.all(); len(all) > 0 && all[0].Payer != p.Signer.Address() {
 		return fmt.Errorf("this payroll was begun with the key of %s; give that key, or another name for another payroll", all[0].Payer)
 	}
 	payer, err := p.Chain.Account(ctx, p.Signer.Address(), rest.ViewFinalized)
@@ -116,7 +128,7 @@ func (p *run) check(ctx context.Context) error {
 	} else if p.why != nil {
 		return fmt.Errorf("an earlier run's transfers have no verdict, so nothing more was signed; if it was days ago, name an archive: %w", p.why)
 	}
-	if strays := match(p.Rows, p.record.all); len(strays) > 0 {
+	if strays := match(p.Rows, p.all()); len(strays) > 0 {
 		return p.strayError(strays)
 	} else if err := p.checkRepeats(payer.Block.TimeMs); err != nil {
 		return err
@@ -165,7 +177,7 @@ func (p *run) pay(ctx context.Context) error {
 	if err := p.settle(ctx, every); err != nil || p.why != nil {
 		return err
 	}
-	match(p.Rows, p.record.all)
+	match(p.Rows, p.all())
 	due := p.due()
 	if err := p.Chain.PayAll(ctx, p.Signer, slices.Values(due), p.record.save, p.listen("paying", len(due))); err != nil || p.why != nil {
 		return err

@@ -30,13 +30,18 @@ type Row struct {
 // layout is which of a table's columns hold what. Those that it lacks are -1.
 type layout struct {
 	payee, amount, memo, reference, currency int
-	units                                    []unitColumn
-	amountHeading                            string
+	header                                   sheet.Row
+	ignore                                   []string
 	Amounts
 }
 
-// Read returns a CSV's rows, or an error that names each line that is wrong.
-func Read(csv io.Reader, amounts Amounts) (rows []Row, _ error) {
+func (l *layout) knows(column int) bool {
+	return slices.Contains([]int{l.payee, l.amount, l.memo, l.reference, l.currency}, column) || isIgnored(l.ignore, l.header, column)
+}
+
+// Read returns a CSV's rows, or an error that names each line that is wrong. It refuses any column that it does not use,
+// unless ignore has its heading, or its number as in #3.
+func Read(csv io.Reader, amounts Amounts, ignore ...string) (rows []Row, _ error) {
 	text, err := io.ReadAll(io.LimitReader(textfile.NewReader(csv), fileBytesMax+1))
 	if err != nil || len(text) > fileBytesMax {
 		return nil, cmp.Or(err, fmt.Errorf("it has over %d MiB; make it into several payrolls", fileBytesMax>>20))
@@ -54,13 +59,15 @@ func Read(csv io.Reader, amounts Amounts) (rows []Row, _ error) {
 	if c := amounts.Currency; c != nil {
 		table.Decimals = int(c.Decimals)
 	}
-	l, err := findLayout(table, amounts)
+	l, err := findLayout(table, amounts, ignore)
 	if err != nil {
 		return nil, &sheet.LineError{Line: table.FirstLine, Cause: err}
 	}
 	var found sheet.Faults
 	var total, carry uint64
+	unknown := unknownColumns{}
 	for line, cells := range table.Rows(text, 0, &found) {
+		unknown.look(&l, cells)
 		order, err := l.parse(cells)
 		err = cmp.Or(l.checkNotSplit(table, cells), err)
 		if total, carry = bits.Add64(total, uint64(order.Amount), 0); carry > 0 {
@@ -75,34 +82,34 @@ func Read(csv io.Reader, amounts Amounts) (rows []Row, _ error) {
 			break
 		}
 	}
-	if err := found.Err(); err != nil {
+	if err := errors.Join(found.Err(), unknown.refusal(&l)); err != nil {
 		return nil, err
 	}
 	return rows, nil
 }
 
-func findLayout(table *sheet.Table, amounts Amounts) (l layout, err error) {
+func findLayout(table *sheet.Table, amounts Amounts, ignore []string) (l layout, err error) {
+	l.header, l.ignore = table.Header, ignore
+	heeded := func(columns []int) []int {
+		return slices.DeleteFunc(columns, func(column int) bool { return isIgnored(ignore, l.header, column) })
+	}
 	var found bool
 	if l.payee, found = table.AccountColumn(sheet.Is("address")); !found {
 		return l, errors.New("several cells could be the payee; add a header that calls one column address")
+	} else if isIgnored(ignore, l.header, l.payee) {
+		return l, errors.New("--ignore names the column that has the payees; add a header that calls the right one address")
 	}
-	if l.amount, found = sheet.Single(table.Besides(l.payee), table.Header.Where(mentionsAmount)); !found {
+	if l.amount, found = sheet.Single(table.Besides(l.payee), table.Header.Where(mentionsAmount)); !found || isIgnored(ignore, l.header, l.amount) {
 		return l, errors.New("no one cell is clearly the amount; put a number with a comma in quotation marks, " +
 			"or add a header that calls just one column amount")
 	}
 	for name, column := range map[string]*int{"memo": &l.memo, "reference": &l.reference, "currency": &l.currency} {
-		columns := table.Header.Where(sheet.Is(name))
+		columns := heeded(table.Header.Where(sheet.Is(name)))
 		if *column, _ = sheet.Single(columns); len(columns) > 1 {
 			return l, fmt.Errorf("the header above it calls two columns %s", name)
 		}
 	}
-	for index := range table.Header {
-		if column, found := findUnitColumn(index, table.Header.Cell(index)); found && index != l.amount && index != l.payee {
-			l.units = append(l.units, column)
-		}
-	}
-	l.amountHeading = table.Header.Cell(l.amount)
-	l.Amounts, err = amounts.under(l.amountHeading)
+	l.Amounts, err = amounts.under(table.Header.Cell(l.amount))
 	return l, err
 }
 
@@ -142,13 +149,7 @@ func (l layout) parse(cells sheet.Row) (order client.Order, err error) {
 		return order, fmt.Errorf("the memo has %d bytes, and at most %d fit", len(memo), ledger.MemoBytesMax)
 	case reference != "":
 		if err := order.SetReference(strings.ToLower(reference)); err != nil {
-			return order, fmt.Errorf("%.40q: %w; to leave the column out, rename it", reference, err)
-		}
-	}
-	for _, column := range l.units {
-		if l.contradicts(column, cells) {
-			return order, fmt.Errorf("%.24q under %.24q says that its amount is in another unit; if it is not, rename that column",
-				cells.Cell(column.index), column.heading)
+			return order, fmt.Errorf("%.40q: %w; to leave the column out, give --ignore reference", reference, err)
 		}
 	}
 	order.Amount, err = l.read(cells.Cell(l.amount))

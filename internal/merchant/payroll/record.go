@@ -24,12 +24,16 @@ import (
 const (
 	partName     = "signed-%06d.json"
 	verdictsName = "verdicts.jsonl"
+	// stageLeftOut is that of a line which gives a transfer's leftOutAt.
+	stageLeftOut rest.Stage = "left_out"
 )
 
 // signed is a transfer of a payroll, and what is proved of it.
 type signed struct {
 	ledger.Transfer
 	verdict
+	// leftOutAt is a height up to which no block holds it. That is a verdict only once the chain has been exported there.
+	leftOutAt uint64
 }
 
 // verdict has no status until one is final.
@@ -129,12 +133,15 @@ func (r *record) loadVerdicts() error {
 	text, err := os.ReadFile(filepath.Join(r.dir, verdictsName))
 	for line := range bytes.Lines(text) {
 		var v verdict
-		if json.Unmarshal(line, &v) != nil || v.Status != rest.Finalized && v.Status != rest.Rejected {
-			continue // A kill tore it.
-		} else if r.byID[v.Hash] == nil {
+		switch {
+		case json.Unmarshal(line, &v) != nil || !slices.Contains([]rest.Stage{rest.Finalized, rest.Rejected, stageLeftOut}, v.Status): // A kill tore it.
+		case r.byID[v.Hash] == nil:
 			return fmt.Errorf("it lacks transfer %s", v.Hash)
+		case v.Status == stageLeftOut:
+			r.byID[v.Hash].leftOutAt = v.Height
+		default:
+			r.byID[v.Hash].verdict = v
 		}
-		r.byID[v.Hash].verdict = v
 	}
 	if slices.ContainsFunc(r.all, func(s *signed) bool { return s.Status == "" && !s.Verify(s.Hash) }) {
 		return ledger.ErrBadSignature
@@ -149,7 +156,7 @@ func (r *record) partPath(number int) string {
 func (r *record) add(batch []ledger.Transfer) {
 	for _, transfer := range batch {
 		if id := transfer.ID(r.chainID); r.byID[id] == nil { // A transfer pays one row, however often it was signed.
-			r.byID[id] = &signed{transfer, verdict{Hash: id}}
+			r.byID[id] = &signed{Transfer: transfer, verdict: verdict{Hash: id}}
 			r.all = append(r.all, r.byID[id])
 		}
 	}
@@ -177,6 +184,13 @@ func (r *record) note(status rest.TransferStatus) {
 	v := verdict{status.ID, status.Status, status.Reason, cmp.Or(status.Block, new(rest.BlockRef)).Height}
 	r.byID[v.Hash].verdict = v
 	_ = json.NewEncoder(r.verdicts).Encode(v)
+}
+
+func (r *record) noteLeftOut(id wire.Hash, height uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.byID[id].leftOutAt = height
+	_ = json.NewEncoder(r.verdicts).Encode(verdict{Hash: id, Status: stageLeftOut, Height: height})
 }
 
 func (r *record) sync() error { return cmp.Or(r.verdicts.Flush(), r.file.Sync()) }

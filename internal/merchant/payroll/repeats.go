@@ -2,13 +2,18 @@ package payroll
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/network"
 )
 
 const (
@@ -25,18 +30,14 @@ const (
 // payrolls. One row in common is enough, since the other run may have been killed after one, and the file edited since.
 func (p *run) checkRepeats(nowMs uint64) error {
 	due := slices.DeleteFunc(slices.Clone(p.Rows), func(row Row) bool { return !row.isDue() })
-	others, err := os.ReadDir(filepath.Dir(p.Dir))
+	others, err := p.otherNames()
 	if err != nil || len(due) == 0 {
 		return err
 	}
 	p.stall.Stop() // Years of records take a while to read, which is no fault of the nodes.
 	defer p.stall.Reset(p.Patience)
 	var doubts []doubt
-	for _, other := range others {
-		name := other.Name()
-		if _, err := os.Stat(filepath.Join(p.Dir, againPrefix+name)); err == nil || !other.IsDir() || name == filepath.Base(p.Dir) {
-			continue
-		}
+	for _, name := range others {
 		if found := p.compare(due, name, nowMs); found.text != "" {
 			doubts, p.repeated = append(doubts, found), append(p.repeated, name)
 		}
@@ -54,6 +55,37 @@ func (p *run) checkRepeats(nowMs uint64) error {
 		"Monthly wages need no flag if their memos name the month", strings.Join(newest, "\n  "), doubts[0].name)
 }
 
+// chains returns the folders that have payrolls, oldest first, and the chain of each. The last has no exported block.
+func (p *run) chains() (folders []string, chains []network.Predecessor) {
+	for _, old := range p.Predecessors {
+		folders = append(folders, p.folderOf(old))
+	}
+	return append(folders, filepath.Dir(p.Dir)),
+		append(slices.Clone(p.Predecessors), network.Predecessor{ChainID: p.Chain.ChainID(), Block: ledger.Ref{Height: math.MaxUint64}})
+}
+
+// otherNames returns the payrolls whose rows this one may not repeat.
+func (p *run) otherNames() (names []string, _ error) {
+	folders, _ := p.chains()
+	for _, folder := range folders {
+		entries, err := os.ReadDir(folder)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		for _, entry := range entries {
+			isAllowed := slices.ContainsFunc(folders, func(folder string) bool {
+				_, err := os.Stat(filepath.Join(folder, filepath.Base(p.Dir), againPrefix+entry.Name()))
+				return err == nil
+			})
+			if entry.IsDir() && !isAllowed && entry.Name() != filepath.Base(p.Dir) {
+				names = append(names, entry.Name())
+			}
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names), nil
+}
+
 // A doubt says how another payroll may have paid some of the rows.
 type doubt struct {
 	name, text string
@@ -62,10 +94,17 @@ type doubt struct {
 
 // compare returns a doubt with no text if the payroll of that name has paid none of the rows.
 func (p *run) compare(rows []Row, name string, nowMs uint64) doubt {
-	theirs, err := readRecord(filepath.Join(filepath.Dir(p.Dir), name), p.Chain.ChainID(), p.Signer.Address())
-	if err != nil {
-		return doubt{name: name, text: fmt.Sprintf("the record of the payroll %s is damaged: %v", name, err)}
-	} else if len(theirs) == 0 {
+	var theirs []*signed
+	folders, chains := p.chains()
+	for i, chain := range chains {
+		all, err := readRecord(filepath.Join(folders[i], name), chain.ChainID, p.Signer.Address())
+		if err != nil {
+			return doubt{name: name, text: fmt.Sprintf("the record of the payroll %s is damaged: %v", name, err)}
+		}
+		heedExport(all, chain)
+		theirs = append(theirs, all...)
+	}
+	if len(theirs) == 0 {
 		return doubt{}
 	}
 	lastMs, by := theirs[len(theirs)-1].ExpiresAtMs, sameRow

@@ -43,12 +43,12 @@ type Outcome struct {
 // report is told how many of the record's transfers were there before this run.
 func (p *run) report(earlier int) *Report {
 	r := &Report{currency: p.Currency}
-	for _, s := range p.record.all[:earlier] {
+	for _, s := range p.all()[:earlier] {
 		if s.Status == rest.Finalized {
 			r.Earlier++
 		}
 	}
-	match(p.Rows, p.record.all)
+	match(p.Rows, p.all())
 	for _, row := range p.Rows {
 		o, count := Outcome{Line: row.Line, Address: row.Payee, Amount: row.Amount, Memo: string(row.Memo), Status: "unsent"}, &r.Unsent
 		if s := row.signed; s != nil {

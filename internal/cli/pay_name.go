@@ -1,0 +1,152 @@
+package cli
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// This file finds the transfer that stands for a payment. Every payment has a name: a reference, a request, a hold's end,
+// an account's count, or else a file. A name has one transfer at a time, and gets another only once that one is rejected.
+
+var errNoName = errors.New("nothing was sent, since this payment has no name by which a repeat could be told from a new one; " +
+	"give --reference UUID, --request URI or --save FILE, and the same again if you repeat it")
+
+// isAtTerminal reports whether a person is there to read a name that is made up. Tests replace it.
+var isAtTerminal = func(cmd *cobra.Command) bool {
+	in, isFile := cmd.InOrStdin().(*os.File)
+	return isFile && isTerminal(in) && isTerminal(cmd.OutOrStdout()) && isTerminal(cmd.ErrOrStderr()) && !wantsJSON(cmd)
+}
+
+// isOnceByLedger reports whether the ledger would decline a second transfer for the same thing.
+func (p *payment) isOnceByLedger() bool {
+	return p.step.Kind.EndsHold() || p.step.Kind == ledger.StepCount
+}
+
+// isFiled reports whether the payment's name is one by which the payments folder keeps it.
+func (p *payment) isFiled() bool {
+	return p.request != "" || p.order.Reference != ledger.Reference{} || p.isOnceByLedger()
+}
+
+// requireName makes up a name for a person, and refuses a script.
+func (p *payment) requireName(cmd *cobra.Command) error {
+	if p.isFiled() || p.saveFile != "" {
+		return nil
+	} else if !isAtTerminal(cmd) {
+		return errNoName
+	}
+	_, _ = rand.Read(p.order.Reference[:]) // It cannot fail.
+	p.madeUpName = fmt.Sprintf("--reference %x", p.order.Reference[:])
+	fmt.Fprintf(cmd.ErrOrStderr(), "This is a new payment. To repeat the command without paying twice, add %s\n", p.madeUpName)
+	return nil
+}
+
+// transfer returns the one to send, which is on disk by then: under --save, among the payments, or both. It may be a
+// predecessor's, and is then only to be reported.
+func (p *payment) transfer(cmd *cobra.Command, chainID wire.Hash, sign orderSigner) (transfer ledger.Transfer, err error) {
+	if err := p.readRequest(cmd, chainID); err != nil {
+		return transfer, err
+	}
+	if p.keyFile == "" {
+		transfer, err = readTransfer(p.saveFile)
+		return transfer, unread(err)
+	}
+	in := intent{chainID: chainID, request: p.unreferenced}
+	if in.Order, err = p.bundled(cmd); err != nil {
+		return transfer, err
+	}
+	find := func() (_ ledger.Transfer, err error) {
+		if in.payer, _, err = addressOfKey(p.keyFile); err != nil {
+			return transfer, err
+		} else if !p.isFiled() {
+			return p.signNew(cmd, in, sign)
+		}
+		return p.fromPayments(cmd, in, sign) // A new file must not pay a reference again.
+	}
+	if p.saveFile == "" {
+		return find()
+	}
+	return p.fromFile(in, find)
+}
+
+// fromPayments takes no lock. Of two runs that sign a name's next transfer, one saves it, and both send that.
+func (p *payment) fromPayments(cmd *cobra.Command, in intent, sign orderSigner) (none ledger.Transfer, err error) {
+	if p.payments, err = p.payments.orDefault(); err != nil {
+		return none, err
+	}
+	for series := filepath.Join(string(p.payments), in.series()); ; {
+		all, err := readSeries(series, in.chainID)
+		if err != nil {
+			return none, err
+		}
+		standing := p.payments.standing(all, p.saveFile)
+		chosen, err := p.choose(in, standing)
+		if err != nil {
+			return none, err
+		} else if chosen != nil && (p.payments.wasShown(chosen.id, shownPaid) || !p.needsAnotherPayer(cmd.Context(), chosen.Transfer)) {
+			p.resumed, p.hasInstalments = true, len(standing) > 1 && !p.isOnceByLedger()
+			if !p.payments.wasShown(chosen.id, shownPaid) {
+				logger(cmd).Info("an earlier run signed this payment, so this one goes on with that transfer", "saved", chosen.path)
+			}
+			return chosen.Transfer, nil
+		}
+		if paid, err := p.paidByPredecessor(cmd.Context(), in); err != nil {
+			return none, err
+		} else if paid != nil {
+			p.resumed = true
+			return paid.Transfer, nil
+		}
+		transfer, err := p.signNew(cmd, in, sign)
+		if err != nil {
+			return none, err
+		}
+		path := nextInSeries(series, all)
+		if err := saveTransfer(path, transfer); !errors.Is(err, fs.ErrExist) || !exists(path) {
+			return transfer, err
+		}
+	}
+}
+
+// choose returns the first of a name's transfers that is the payment asked for, and fails if there are only others.
+func (p *payment) choose(in intent, standing []savedTransfer) (*savedTransfer, error) {
+	if i := slices.IndexFunc(standing, func(s savedTransfer) bool { return in.describes(&s.Transfer) }); i >= 0 {
+		return &standing[i], nil
+	} else if len(standing) == 0 {
+		return nil, nil
+	}
+	other := standing[0]
+	return nil, fmt.Errorf("another payment, of %s, was signed for this reference, so nothing was sent; give each payment its own. %s settles that one",
+		describeMoves(other.Amount, other.Payer, other.Payee, other.Steps()), p.payments.sendCommand(other.path))
+}
+
+// fromFile fails if the file holds another payment than the flags describe.
+func (p *payment) fromFile(in intent, find func() (ledger.Transfer, error)) (ledger.Transfer, error) {
+	transfer, err := signOnce(p.saveFile, find)
+	if err != nil && p.resumed {
+		return transfer, unsettled(err)
+	} else if err != nil {
+		return transfer, err
+	}
+	if !in.describes(&transfer) {
+		return transfer, fmt.Errorf("%s holds another payment, of %s; give each payment its own file", p.saveFile,
+			describeMoves(transfer.Amount, transfer.Payer, transfer.Payee, transfer.Steps()))
+	} else if transfer.Bundle != nil {
+		return transfer, nil // Its steps name who pays.
+	}
+	// The key need not be at hand to send a saved transfer again.
+	if payer, _, err := addressOfKey(p.keyFile); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return transfer, err
+	} else if err == nil && payer != transfer.Payer {
+		return transfer, fmt.Errorf("%s holds a payment by another payer, %s; give each payment its own file", p.saveFile, transfer.Payer)
+	}
+	return transfer, nil
+}

@@ -1,0 +1,106 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/larchmont-pay/larchmont/internal/merchant/relaunch"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/network"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// This file keeps a payment that was made before a relaunch from being made again after it.
+
+func oldNodesFlag(cmd *cobra.Command, urls *[]string) {
+	cmd.Flags().StringSliceVar(urls, "old-node", nil, "after a relaunch, a node of the old chain, to settle what was left open there")
+}
+
+// paidByPredecessor returns the transfer by which an earlier chain paid a name, or nil if none did.
+func (p *payment) paidByPredecessor(ctx context.Context, in intent) (*savedTransfer, error) {
+	if p.step.Kind == ledger.StepCount || p.isForStake { // The ledger shows a count, and an export ends every stake.
+		return nil, nil
+	}
+	predecessors, err := p.predecessors(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var paid []savedTransfer
+	for _, old := range predecessors {
+		in.chainID = old.ChainID
+		all, err := readSeries(filepath.Join(string(p.payments), in.series()), old.ChainID)
+		if err != nil {
+			return nil, err
+		}
+		for _, saved := range p.payments.standing(all, p.saveFile) {
+			if status, err := p.settleOnPredecessor(ctx, old, saved.Transfer); err != nil {
+				return nil, err
+			} else if status.Status == rest.Finalized {
+				paid = append(paid, saved)
+			}
+		}
+	}
+	return p.choose(in, paid)
+}
+
+// settleOnPredecessor says whether a transfer is in the balances that were exported. It asks a node only if no verdict is noted.
+func (p *payment) settleOnPredecessor(ctx context.Context, old network.Predecessor, transfer ledger.Transfer) (rest.TransferStatus, error) {
+	id := transfer.ID(old.ChainID)
+	switch block := p.payments.paidIn(id); {
+	case block != nil && block.Height <= old.Block.Height:
+		return rest.TransferStatus{ID: id, Status: rest.Finalized, Final: true, Block: block}, nil
+	case block != nil || p.payments.wasShown(id, shownLeftOut(old)):
+		return relaunch.LeftOut(id), nil
+	case p.payments.wasShown(id, shownRejected):
+		return rest.TransferStatus{ID: id, Status: rest.Rejected, Final: true, Reason: "before the relaunch"}, nil
+	}
+	statuses, err := relaunch.OldNodes{URLs: p.oldNodes, Patience: p.timeout}.Settle(ctx, old, []ledger.Transfer{transfer})
+	if err != nil {
+		return rest.TransferStatus{}, exitError{exitNotKnown, fmt.Errorf("%w\nNothing was sent. Do not pay in any other way", err)}
+	}
+	if statuses[0].Reason == relaunch.ReasonLeftOut {
+		err = p.payments.mark(id, shownLeftOut(old), nil)
+	} else {
+		err = p.payments.note(statuses[0])
+	}
+	return statuses[0], unsettled(err)
+}
+
+// showIfPredecessors reports whether a transfer was signed for an earlier chain, and if so prints what became of it.
+func (p *payment) showIfPredecessors(cmd *cobra.Command, chainID wire.Hash, transfer ledger.Transfer) (bool, error) {
+	if transfer.Verify(transfer.ID(chainID)) {
+		return false, nil
+	}
+	predecessors, err := p.predecessors(cmd.Context())
+	i := slices.IndexFunc(predecessors, func(old network.Predecessor) bool { return transfer.Verify(transfer.ID(old.ChainID)) })
+	if i < 0 {
+		return false, err
+	}
+	status, err := p.settleOnPredecessor(cmd.Context(), predecessors[i], transfer)
+	if err != nil {
+		return true, err
+	}
+	isPaid := status.Status == rest.Finalized
+	if isPaid {
+		logger(cmd).Warn("this was paid before the network was launched again, so nothing more is paid", "on_chain", predecessors[i].ChainID.Short())
+	}
+	return true, showOutcome(cmd, transfer, outcome{status, isPaid}, nil, enoughNever)
+}
+
+// predecessors may have to ask a trusted node, and so is called only when a transfer is to be signed, or is another chain's.
+func (p *payment) predecessors(ctx context.Context) ([]network.Predecessor, error) {
+	if p.network == nil {
+		found, err := p.nodes.Predecessors(ctx)
+		if err != nil {
+			return nil, unsettled(errors.Join(errors.New("no node says whether this network was launched again, so nothing was sent"), err))
+		}
+		p.network = &network.File{Predecessors: found}
+	}
+	return p.network.Predecessors, nil
+}
