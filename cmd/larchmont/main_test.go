@@ -1,15 +1,20 @@
 package main
 
 import (
-	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"os/exec"
+	"strings"
 	"syscall"
 	"testing"
+	"time"
 
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
+	"github.com/larchmont-pay/larchmont/client"
+	"github.com/larchmont-pay/larchmont/internal/cli"
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
 const asProgram = "TEST_AS_PROGRAM"
@@ -53,7 +58,7 @@ func TestACrashHasNoExitCodeAndDumpsNoMemory(t *testing.T) {
 	}
 }
 
-func TestKnownIssueAFailureBeforeMainExitsWithTheCodeOfARejection(t *testing.T) {
+func TestAFailureBeforeMainDoesNotExitWithTheCodeOfARejection(t *testing.T) {
 	self, err := os.Executable()
 	if err != nil {
 		t.Fatal(err)
@@ -64,9 +69,26 @@ func TestKnownIssueAFailureBeforeMainExitsWithTheCodeOfARejection(t *testing.T) 
 	if child.ProcessState == nil {
 		t.Fatal(err)
 	}
-	var symptom error
-	if child.ProcessState.ExitCode() == 2 {
-		symptom = fmt.Errorf("it exited with 2 after %.60q", said)
+	if code := child.ProcessState.ExitCode(); code == 0 || code == rejection(t) {
+		t.Errorf("it exited with %d after %.60q", code, said)
 	}
-	knownissue.Shows(t, symptom)
+}
+
+// rejection returns the exit code by which the program says no about money.
+func rejection(t *testing.T) int {
+	t.Chdir(t.TempDir())
+	run := func(line string) int { return cli.Run(t.Context(), strings.Fields(line), io.Discard, io.Discard) }
+	payee := ledger.Address{1}
+	run("keys new payer.key")
+	run("network init --account " + payee.String() + "=1")
+	file, err := home.ReadNetwork("network.json")
+	if err != nil {
+		t.Fatal(err)
+	}
+	expired := client.Order{Payee: payee, Amount: 1, Expires: time.Unix(1e9, 0)}.Request(file.ChainID())
+	code := run("pay --sign-only --network network.json --payments kept --save a --key payer.key --request " + expired)
+	if code != 20 {
+		t.Fatalf("a request that has expired is refused with %d", code)
+	}
+	return code
 }

@@ -209,7 +209,7 @@ func TestALargeImportIsTheStateThatAListedGenesisGivesAndItsExportReturnsTheStak
 	must(t, err)
 	var csv strings.Builder
 	e := exporter{Source: Source{Written: func(uint64, uint64) {}}, network: &network.File{Genesis: genesis}, out: &csv}
-	exported, err := e.write(t.Context(), paid)
+	exported, err := e.write(t.Context(), paid, network.Predecessor{})
 	must(t, err)
 	if _, again, err := importText(t, csv.String(), Options{}); exported != want || !bytes.Equal(again, file) {
 		t.Errorf("the export has %s, and importing it gives another file, or %v", exported, err)

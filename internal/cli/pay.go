@@ -186,7 +186,8 @@ func parseAmount(cmd *cobra.Command, flag, text string) (ledger.Amount, error) {
 }
 
 func (p *payment) run(cmd *cobra.Command, nodes *client.Client) error {
-	if nodes.ChainID().IsZero() { // Until a trusted node says which chain this is, what an earlier run saved cannot be found.
+	if p.keyFile != "" && !exists(p.saveFile) && nodes.ChainID().IsZero() {
+		// Until a trusted node says which chain this is, what an earlier run saved cannot be found.
 		if _, err := nodes.Status(cmd.Context()); err != nil {
 			return unsettled(err)
 		}
@@ -202,11 +203,13 @@ func (p *payment) run(cmd *cobra.Command, nodes *client.Client) error {
 	if err != nil {
 		return err
 	}
-	if isOld, err := p.showIfPredecessors(cmd, nodes.ChainID(), transfer); isOld || err != nil {
-		return err
-	}
 	paidBefore := p.resumed && p.payments.wasShown(transfer.ID(nodes.ChainID()), shownPaid)
 	status, err := awaitOutcome(cmd.Context(), nodes, transfer, max(left, min(p.timeout, stepTimeMin)), enough)
+	if errors.Is(err, ledger.ErrBadSignature) { // It was not sent.
+		if isOld, err := p.showIfPredecessors(cmd, nodes.ChainID(), transfer); isOld || err != nil {
+			return err
+		}
+	}
 	if unnoted := p.payments.note(status); unnoted != nil { // It only warns, since the exit code must tell of the payment.
 		logger(cmd).Warn("the outcome could not be noted, so a repeat will ask the nodes for it", "why", unnoted)
 	} else if p.resumed && p.saveFile == "" && !p.hasInstalments && status.Reason == rest.ReasonExpired { // This run has not had its own try.

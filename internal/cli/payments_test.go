@@ -1,24 +1,23 @@
 package cli
 
 import (
-	"context"
 	"encoding/json"
-	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 
-	"github.com/gofrs/flock"
+	"github.com/spf13/cobra"
 	"golang.org/x/text/encoding/unicode"
 
 	"github.com/larchmont-pay/larchmont/client"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -32,22 +31,18 @@ const (
 	expires
 	lost // It expires, and the command is not told.
 	mined
-	tooLate // It is refused as past its expiry, which nothing proves before the handoff.
-	undone  // It is mined, and expires once that block is undone.
+	undone // It is mined, and expires once that block is undone.
 )
 
 type tillNode struct {
-	chainID wire.Hash
+	chainID      wire.Hash
+	predecessors []network.Predecessor
+	height       uint64 // Of the block that applies a transfer.
 
 	mu      sync.Mutex
 	next    fate
 	applied map[wire.Hash]bool
 	paid    int
-
-	// Until gate is closed, each call that brings a transfer says so to arrivals, and waits.
-	gate, arrivals chan struct{}
-	// held is the transfer that waited. It applies whatever next is, since its call may time out and come again.
-	held wire.Hash
 }
 
 func (n *tillNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -55,34 +50,21 @@ func (n *tillNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	defer n.mu.Unlock()
 	var transfer ledger.Transfer
 	if json.NewDecoder(r.Body).Decode(&transfer) != nil {
+		if r.URL.Path == "/v1/network" {
+			_ = json.NewEncoder(w).Encode(map[string]any{"file": network.File{Predecessors: n.predecessors}})
+			return
+		}
 		_ = json.NewEncoder(w).Encode(rest.Status{ChainID: n.chainID, Rules: rest.RulesUpgraded, Phase: rest.PhaseWork})
 		return
 	}
-	if gate := n.gate; gate != nil {
-		n.held = transfer.ID(n.chainID)
-		n.mu.Unlock()
-		select {
-		case n.arrivals <- struct{}{}:
-			<-gate
-		case <-gate:
-		}
-		n.mu.Lock()
-	}
-	status := rest.TransferStatus{ID: transfer.ID(n.chainID), Status: rest.Finalized, Final: true, Block: &rest.BlockRef{}}
+	status := rest.TransferStatus{ID: transfer.ID(n.chainID), Status: rest.Finalized, Final: true, Block: &rest.BlockRef{Height: n.height}}
 	next := n.next
-	if status.ID == n.held {
-		next = applies
-	}
 	if _, known := n.applied[status.ID]; !known {
 		if n.applied[status.ID] = next != expires && next != lost && next != undone; n.applied[status.ID] {
 			n.paid++
 		}
 	}
 	switch {
-	case next == tooLate:
-		w.WriteHeader(http.StatusConflict)
-		_ = json.NewEncoder(w).Encode(rest.NewProblem(rest.CodePastExpiry, ""))
-		return
 	case next == unanswered || next == lost:
 		w.WriteHeader(http.StatusConflict)
 		_ = json.NewEncoder(w).Encode(rest.NewProblem(rest.CodeUnfunded, ""))
@@ -119,6 +101,7 @@ func enterTill(t *testing.T) (*tillNode, *strings.Replacer) {
 	order := client.Order{Payee: ledger.Address{1}, Amount: 5}
 	plain := "pay --key owner.key --amount 5 --to " + order.Payee.String()
 	return node, strings.NewReplacer("PLAIN", plain, "INVOICE", plain+" --reference "+strings.Repeat("1", 32),
+		"OTHER", plain+" --reference "+strings.Repeat("2", 32),
 		"REQUEST", "pay --key owner.key --request "+order.Request(node.chainID), "OFFLINE", "--sign-only --network network.json")
 }
 
@@ -129,60 +112,32 @@ func TestWhatARepeatOfPayPays(t *testing.T) {
 		exit, paid int
 	}
 	for name, steps := range map[string][]step{
-		"a request":          {{"REQUEST", unanswered, 3, 1}, {"REQUEST", applies, 0, 1}, {"REQUEST", applies, 0, 1}, {"REQUEST --again", applies, 0, 2}},
-		"no reference":       {{"PLAIN", unanswered, 3, 1}, {"PLAIN", applies, 0, 1}, {"PLAIN", applies, 0, 2}},
-		"again is cut short": {{"INVOICE", applies, 0, 1}, {"INVOICE --again", unanswered, 3, 2}, {"INVOICE --again", applies, 0, 2}},
-		"again is rejected":  {{"INVOICE", applies, 0, 1}, {"INVOICE --again", expires, 2, 1}, {"INVOICE", applies, 0, 1}},
-		"after a rejection":  {{"INVOICE", expires, 2, 0}, {"INVOICE", applies, 0, 1}, {"INVOICE", applies, 0, 1}},
-		"it expired unseen":  {{"INVOICE", lost, 3, 0}, {"INVOICE", applies, 0, 1}},
-		"before the handoff": {{"PLAIN", mined, 3, 1}, {"PLAIN", mined, 3, 1}, {"PLAIN --again", mined, 3, 2}},
-		"a file for each":    {{"PLAIN --save a", unanswered, 3, 1}, {"PLAIN --save b", applies, 0, 2}, {"PLAIN --save a --again", applies, 0, 2}},
+		"a request":           {{"REQUEST", unanswered, 3, 1}, {"REQUEST", applies, 0, 1}, {"REQUEST", applies, 0, 1}, {"REQUEST --again", applies, 1, 1}},
+		"no name":             {{"PLAIN", applies, 1, 0}},
+		"a reference":         {{"INVOICE", unanswered, 3, 1}, {"INVOICE", applies, 0, 1}, {"INVOICE", applies, 0, 1}, {"INVOICE --again", applies, 1, 1}},
+		"two references":      {{"INVOICE", unanswered, 3, 1}, {"OTHER", applies, 0, 2}, {"INVOICE", applies, 0, 2}},
+		"after a rejection":   {{"INVOICE", expires, 20, 0}, {"INVOICE", applies, 0, 1}, {"INVOICE", applies, 0, 1}},
+		"it expired unseen":   {{"INVOICE", lost, 3, 0}, {"INVOICE", applies, 0, 1}, {"INVOICE", applies, 0, 1}},
+		"it expires twice":    {{"INVOICE", lost, 3, 0}, {"INVOICE", expires, 20, 0}, {"INVOICE", applies, 0, 1}},
+		"its block is undone": {{"INVOICE", undone, 3, 0}, {"INVOICE", applies, 0, 1}, {"INVOICE", applies, 0, 1}},
+		"before the handoff":  {{"INVOICE", mined, 3, 1}, {"INVOICE", mined, 3, 1}, {"OTHER", mined, 3, 2}, {"INVOICE", applies, 0, 2}},
+		"a file for each":     {{"PLAIN --save a", unanswered, 3, 1}, {"PLAIN --save b", applies, 0, 2}, {"PLAIN --save a", applies, 0, 2}},
 		"a reference in two files": {
-			{"INVOICE --save a", lost, 3, 0}, {"pay --save a", applies, 2, 0}, {"INVOICE --save b", applies, 0, 1},
-			{"INVOICE --save c", applies, 0, 1}, {"INVOICE --save d --again", applies, 0, 2},
+			{"INVOICE --save a", lost, 3, 0}, {"pay --save a", applies, 20, 0}, {"INVOICE --save b", applies, 0, 1},
+			{"INVOICE --save c", applies, 0, 1}, {"INVOICE", applies, 0, 1},
 		},
-		"instalments": {
-			{"INVOICE", unanswered, 3, 1}, {"INVOICE --amount 6", applies, 1, 1}, {"INVOICE --amount 6 --again", applies, 0, 2},
-			{"INVOICE --again", applies, 0, 2},
+		"another amount": {
+			{"INVOICE", unanswered, 3, 1}, {"INVOICE --amount 6", applies, 1, 1}, {"INVOICE --amount 6 --save a", applies, 1, 1}, {"INVOICE", applies, 0, 1},
+			{"INVOICE --amount 6", applies, 1, 1},
 		},
-		"an instalment expired unseen": {
-			{"INVOICE", applies, 0, 1}, {"INVOICE --again", lost, 3, 1}, {"INVOICE", applies, 0, 2}, {"INVOICE", applies, 0, 2},
-		},
-		"an instalment in each file": {
-			{"INVOICE --save a", unanswered, 3, 1}, {"INVOICE --save b --again", unanswered, 3, 2}, {"INVOICE --again", unanswered, 3, 3},
-			{"INVOICE --save c --again", applies, 0, 4}, {"INVOICE --save a", applies, 0, 4}, {"INVOICE --save b --again", applies, 0, 4},
-			{"INVOICE --again", applies, 0, 4},
-		},
-		"instalments with one expiry": {
-			{"INVOICE --start 2100-01-01 --save a", unanswered, 3, 1}, {"INVOICE --start 2100-01-01 --save b --again", applies, 0, 2},
-		},
-		"another file's instalment expired unseen": {
-			{"INVOICE", applies, 0, 1}, {"INVOICE --save b --again", lost, 3, 1}, {"INVOICE", applies, 0, 1}, {"pay --save b", applies, 2, 1},
-		},
-		"an instalment expired behind another file's": {
-			{"INVOICE", applies, 0, 1}, {"INVOICE --again", lost, 3, 1}, {"INVOICE --again --save c", applies, 0, 2},
-			{"INVOICE", applies, 0, 3}, {"INVOICE", applies, 0, 3}, {"INVOICE --again --save c", applies, 0, 3},
-		},
-		"an instalment expired behind another amount": {
-			{"INVOICE", lost, 3, 0}, {"INVOICE --amount 6 --again --save c", applies, 0, 1}, {"INVOICE", applies, 0, 2}, {"INVOICE", applies, 0, 2},
-		},
-		"an instalment was undone behind another file's": {
-			{"INVOICE", undone, 3, 0}, {"INVOICE --again --save c", applies, 0, 1}, {"INVOICE", applies, 0, 2}, {"INVOICE", applies, 0, 2},
-		},
-		"two that were only included": {
-			{"PLAIN", mined, 3, 1}, {"PLAIN --again", mined, 3, 2}, {"PLAIN", applies, 0, 2}, {"PLAIN", applies, 0, 2}, {"PLAIN", applies, 0, 3},
-		},
-		"one was included and one lost": {{"PLAIN", mined, 3, 1}, {"PLAIN --again", lost, 3, 1}, {"PLAIN", mined, 3, 2}},
-		"a later instalment was only signed": {
-			{"INVOICE", applies, 0, 1}, {"INVOICE OFFLINE --again --save b", applies, 0, 1}, {"INVOICE", applies, 0, 1},
-			{"INVOICE --save c", applies, 0, 1}, {"pay --save b", applies, 0, 2},
-		},
+		"files with one expiry": {{"PLAIN --start 2100-01-01 --save a", unanswered, 3, 1}, {"PLAIN --start 2100-01-01 --save b", applies, 0, 2}},
 		"offline": {
-			{"INVOICE OFFLINE --save a", applies, 0, 0}, {"INVOICE OFFLINE --save b", applies, 0, 0}, {"INVOICE OFFLINE --save c --again", applies, 0, 0},
+			{"INVOICE OFFLINE --save a", applies, 0, 0}, {"INVOICE OFFLINE --save b", applies, 0, 0}, {"OTHER OFFLINE --save c", applies, 0, 0},
 			{"pay --save a", applies, 0, 1}, {"pay --save b", applies, 0, 1}, {"pay --save c", applies, 0, 2},
 		},
-		"a request after an equal payment": {{"PLAIN", applies, 0, 1}, {"REQUEST", applies, 0, 2}, {"REQUEST", applies, 0, 2}},
-		"nowhere to save":                  {{"PLAIN --payments owner.key", applies, 1, 0}},
+		"a request after an equal payment": {{"INVOICE", applies, 0, 1}, {"REQUEST", applies, 0, 2}, {"REQUEST", applies, 0, 2}},
+		"nowhere to save":                  {{"INVOICE --payments owner.key", applies, 1, 0}},
+		"included without trust":           {{"INVOICE --until included --trust-node=false --network network.json", mined, 1, 0}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			node, lines := enterTill(t)
@@ -201,29 +156,24 @@ func TestWhatARepeatOfPayPays(t *testing.T) {
 	}
 }
 
-func TestEqualPaymentsThatRunAtOnceAreEachPaidAndEachResumed(t *testing.T) {
-	for _, second := range []fate{applies, unanswered, lost} {
-		node, lines := enterTill(t)
-		pay, gate := lines.Replace("PLAIN"), make(chan struct{})
-		set := func(next fate) (paid int) {
-			node.mu.Lock()
-			defer node.mu.Unlock()
-			node.gate, node.next = nil, next
-			return node.paid
-		}
-		node.gate, node.arrivals = gate, make(chan struct{})
-		var first sync.WaitGroup
-		first.Go(func() { succeed(t, pay) })
-		<-node.arrivals
-		set(second)
-		_, exit := run(t, pay)
-		set(applies)
-		close(gate)
-		if first.Wait(); exit != 0 {
-			succeed(t, pay)
-		}
-		if paid := set(applies); paid != 2 {
-			t.Errorf("two runs exited 0, and %d were paid, when the second's fate was %d", paid, second)
+func TestAtATerminalEachPaymentIsGivenANameThatItsRepeatCanUse(t *testing.T) {
+	node, lines := enterTill(t)
+	refuse(t, lines.Replace("PLAIN"), "no name")
+	refuse(t, "hold open --key owner.key --amount 5 --deadline 1h --to "+ledger.Address{1}.String(), "no name")
+	defer func(usual func(*cobra.Command) bool) { isAtTerminal = usual }(isAtTerminal)
+	isAtTerminal = func(*cobra.Command) bool { return true }
+	node.expect(unanswered)
+	said, exit := run(t, lines.Replace("PLAIN"))
+	name := regexp.MustCompile(`repeat must add (--reference \w+)`).FindStringSubmatch(said)
+	if node.expect(applies); exit != exitNotKnown || name == nil {
+		t.Fatalf("exit code %d: %s", exit, said)
+	}
+	for _, step := range []struct {
+		line string
+		paid int
+	}{{"PLAIN " + name[1], 1}, {"PLAIN", 2}, {"PLAIN", 3}, {"PLAIN " + name[1], 3}} {
+		if succeed(t, lines.Replace(step.line)); node.expect(applies) != step.paid {
+			t.Errorf("after %s, %d were paid", step.line, node.expect(applies))
 		}
 	}
 }
@@ -240,6 +190,10 @@ func TestPaySaysThatItPaidBeforeAndSignsNothingOverADamagedRecord(t *testing.T) 
 		writeFile(t, files[0], damaged)
 		leaveOpen(t, pay, "may have been paid")
 	}
+	writeFile(t, "cut.json", string(text[:len(text)/2]))
+	if said, exit := run(t, "pay --save cut.json"); exit != exitNotKnown || !strings.Contains(said, "Put back a copy") || strings.Contains(said, "same command again") {
+		t.Errorf("exit code %d: %s", exit, said)
+	}
 	wide, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(string(text))
 	for _, resaved := range []string{wide, "\ufeff" + string(text)} {
 		writeFile(t, "copy.json", resaved)
@@ -247,39 +201,22 @@ func TestPaySaysThatItPaidBeforeAndSignsNothingOverADamagedRecord(t *testing.T) 
 	}
 }
 
-func TestInstalmentsThatRunAtOnceArePaidOnceForEachFile(t *testing.T) {
-	node, lines := enterTill(t)
-	var runs sync.WaitGroup
-	for _, file := range strings.Fields("a b c d a b c d") {
-		runs.Go(func() {
-			if output, exit := run(t, lines.Replace("INVOICE --again --save "+file)); exit != 0 {
-				t.Errorf("exit code %d: %s", exit, output)
-			}
-		})
-	}
-	runs.Wait()
-	succeed(t, lines.Replace("INVOICE"))
-	if paid := node.expect(applies); paid != 4 {
-		t.Errorf("four files paid %d times", paid)
-	}
-}
-
-func TestAnInstalmentThatNeverReachedItsFileIsResumed(t *testing.T) {
+func TestAPaymentThatNeverReachedItsFileIsResumed(t *testing.T) {
 	node, lines := enterTill(t)
 	node.expect(unanswered)
-	run(t, lines.Replace("INVOICE --again --save a"))
+	run(t, lines.Replace("INVOICE --save a"))
 	if err := os.Remove("a"); err != nil {
 		t.Fatal(err)
 	}
 	node.expect(applies)
-	succeed(t, lines.Replace("INVOICE --again --save ./a"))
+	succeed(t, lines.Replace("INVOICE --save ./a"))
 	if paid := node.expect(applies); paid != 1 {
 		t.Errorf("it was paid %d times", paid)
 	}
 }
 
 func TestARepeatThatWaitsWhileItsTransferIsReplacedPaysNothingMore(t *testing.T) {
-	for _, replacement := range []string{"INVOICE", "INVOICE --save b", "INVOICE --save b --again"} {
+	for _, replacement := range []string{"INVOICE", "INVOICE --save b"} {
 		node, lines := enterTill(t)
 		t.Setenv("LARCHMONT_PAYMENTS", "kept")
 		node.expect(lost)
@@ -309,96 +246,53 @@ func TestARepeatThatWaitsWhileItsTransferIsReplacedPaysNothingMore(t *testing.T)
 	}
 }
 
-func TestAnInstalmentBesideOneThatIsUnderWayIsPaidAsWell(t *testing.T) {
-	for _, first := range []string{"INVOICE", "INVOICE --again"} {
-		for _, second := range []fate{applies, unanswered, lost} {
-			node, lines := enterTill(t)
-			gate := make(chan struct{})
-			node.gate, node.arrivals = gate, make(chan struct{})
-			var waiting sync.WaitGroup
-			waiting.Go(func() { succeed(t, lines.Replace(first)) })
-			<-node.arrivals
-			node.mu.Lock()
-			node.gate, node.next = nil, second
-			node.mu.Unlock()
-			_, exit := run(t, lines.Replace("INVOICE --again"))
-			if node.expect(applies); exit != 0 {
-				succeed(t, lines.Replace("INVOICE"))
-			}
-			close(gate)
-			waiting.Wait()
-			if paid := node.expect(applies); paid != 2 {
-				t.Errorf("beside %s, with fate %d, %d were paid", first, second, paid)
-			}
-		}
-	}
-}
-
-func TestRunsAtOncePayAReferenceOnceUnlessTheySayAgain(t *testing.T) {
-	for line, want := range map[string]int{"INVOICE": 1, "INVOICE --again": 8} {
+func TestRunsAtOncePayEachNameOnce(t *testing.T) {
+	for _, first := range []fate{applies, lost} { // After lost, they all find the same transfer expired.
 		node, lines := enterTill(t)
+		node.expect(first)
+		if first == lost {
+			run(t, lines.Replace("INVOICE"))
+		}
+		node.expect(applies)
 		var runs sync.WaitGroup
 		for range 8 {
-			runs.Go(func() { succeed(t, lines.Replace(line)) })
+			for _, line := range []string{"INVOICE", "OTHER", "OTHER --save a", "OTHER --save b", "PLAIN --save c", "PLAIN --save d"} {
+				runs.Go(func() { succeed(t, lines.Replace(line)) })
+			}
 		}
 		runs.Wait()
-		succeed(t, lines.Replace("INVOICE"))
-		if paid := node.expect(applies); paid != want {
-			t.Errorf("eight runs of %s paid %d times", line, paid)
+		if paid := node.expect(applies); paid != 4 {
+			t.Errorf("four names paid %d times", paid)
 		}
 	}
 }
 
-func TestTwoInstalmentsThatExpiredSideBySideAreEachReplacedOnce(t *testing.T) {
-	node, lines := enterTill(t)
-	t.Setenv("LARCHMONT_PAYMENTS", "kept")
-	node.expect(lost)
-	run(t, lines.Replace("INVOICE"))
-	saved, _ := filepath.Glob("kept/*/*.json")
-	alive := flock.New(strings.TrimSuffix(saved[0], "json") + "lock")
-	noErrors(t, alive.Lock())
-	run(t, lines.Replace("INVOICE --again"))
-	noErrors(t, alive.Unlock())
-	node.expect(applies)
-	for _, want := range []int{1, 2, 2} {
-		if succeed(t, lines.Replace("INVOICE")); node.expect(applies) != want {
-			t.Fatalf("%d were paid, want %d", node.expect(applies), want)
-		}
+func TestARunDoesNotTakeAnotherAmountThatWasSavedWhileItSigned(t *testing.T) {
+	_, lines := enterTill(t)
+	file, err := home.ReadNetwork("network.json")
+	p := payment{keyFile: "owner.key", payments: "kept", network: file, order: client.Order{Payee: ledger.Address{1}, Amount: 5}}
+	noErrors(t, err, p.order.SetReference(strings.Repeat("1", 32)))
+	cmd := payCommand()
+	cmd.SetContext(t.Context())
+	_, err = p.transfer(cmd, file.ChainID(), func(key client.Key, order client.Order) (ledger.Transfer, error) {
+		succeed(t, lines.Replace("INVOICE --amount 6 --save a --payments kept"))
+		return client.SignOffline(t.Context(), file, key, order)
+	})
+	if err == nil || !strings.Contains(err.Error(), "another payment, of 6") {
+		t.Errorf("got %v", err)
 	}
 }
 
 func TestTheAdviceToSendASavedTransferNamesItsFolder(t *testing.T) {
 	node, lines := enterTill(t)
 	node.expect(unanswered)
-	said, _ := run(t, lines.Replace("PLAIN --payments kept"))
+	said, _ := run(t, lines.Replace("INVOICE --payments kept"))
 	_, advice, _ := strings.Cut(said, "`larchmont ")
 	line, transfer, _ := strings.Cut(advice, "`")
 	writeFile(t, "FILE", transfer)
 	node.expect(applies)
 	succeed(t, strings.ReplaceAll(line, "'", ""))
-	if succeed(t, lines.Replace("PLAIN --payments kept")); node.expect(applies) != 2 {
-		t.Errorf("after %s, the next payment paid nothing", line)
-	}
-}
-
-func TestBeforeTheHandoffAgainGetsPastATransferThatExpiredUnsent(t *testing.T) {
-	node, lines := enterTill(t)
-	node.expect(lost)
-	run(t, lines.Replace("PLAIN --start 2020-01-01"))
-	node.expect(tooLate)
-	ctx, stop := context.WithCancel(t.Context())
-	defer stop()
-	var calls atomic.Int32
-	refusing := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.Method == http.MethodPost && calls.Add(1) == 2 { // It has heard the first refusal.
-			stop()
-		}
-		node.ServeHTTP(w, r)
-	}))
-	Run(ctx, strings.Fields(lines.Replace("PLAIN --node "+refusing.URL)), io.Discard, io.Discard)
-	refusing.Close()
-	node.expect(mined)
-	if said := succeed(t, lines.Replace("PLAIN --again --until included")); strings.Contains(said, "an earlier run") {
-		t.Errorf("it went on with the dead transfer: %s", said)
+	if said := succeed(t, lines.Replace("INVOICE --payments kept")); !strings.Contains(said, "paid before") {
+		t.Errorf("after %s, the folder lacks the outcome: %s", line, said)
 	}
 }

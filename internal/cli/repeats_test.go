@@ -1,14 +1,10 @@
 package cli
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
-	"os"
-	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -41,42 +37,15 @@ func TestARepeatThatCanProveNothingHasNotFailed(t *testing.T) {
 	}
 }
 
-func TestAnInstalmentThatIsStoppedBeforeItSignsIsPaidByTheRepeatThatItAdvises(t *testing.T) {
+func TestAPaymentThatExpiredIsDueThoughItsRepeatCannotSign(t *testing.T) {
 	node, words := enterTill(t)
-	succeed(t, words.Replace("INVOICE"))
-	ctx, stop := context.WithCancel(t.Context())
-	stop()
-	var said strings.Builder
-	line := words.Replace("INVOICE --network network.json --again")
-	if exit := Run(ctx, strings.Fields(line), &said, &said); exit != exitNotKnown {
-		t.Fatalf("exit code %d: %s", exit, &said)
-	} else if strings.Contains(said.String(), "no --again") {
-		line = strings.TrimSuffix(line, "--again")
-	}
-	succeed(t, line)
-	if paid := node.expect(applies); paid != 2 {
-		t.Errorf("%d were paid after this advice: %s", paid, &said)
-	}
-}
-
-func TestAnInstalmentThatExpiredIsDueUntilAnotherIsSaved(t *testing.T) {
-	node, words := enterTill(t)
-	succeed(t, words.Replace("INVOICE"))
 	node.expect(lost)
-	run(t, words.Replace("INVOICE --again"))
+	run(t, words.Replace("INVOICE"))
 	node.expect(applies)
 	refuse(t, words.Replace("INVOICE --lifetime 100h"), "up to an hour") // It finds the expiry, and then cannot sign.
-	succeed(t, words.Replace("INVOICE"))
-	if paid := node.expect(applies); paid != 2 {
-		t.Fatalf("the next repeat exited 0 with %d paid", paid)
-	}
-	dir, _ := payments("").orDefault()
-	marks, _ := filepath.Glob(filepath.Join(string(dir), "shown", "*.rejected"))
-	for _, mark := range marks { // As if it had been killed before it noted the expiry.
-		_ = os.Remove(mark)
-	}
-	succeed(t, words.Replace("INVOICE"))
-	if paid := node.expect(applies); paid != 2 {
-		t.Errorf("%d were paid", paid)
+	for range 2 {
+		if succeed(t, words.Replace("INVOICE")); node.expect(applies) != 1 {
+			t.Fatalf("a repeat exited 0 with %d paid", node.expect(applies))
+		}
 	}
 }

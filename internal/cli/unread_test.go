@@ -21,7 +21,7 @@ func TestARepeatThatCannotReadAFileHasNotFailed(t *testing.T) {
 			spoil()
 			for _, line := range []string{
 				"INVOICE", "refund --key owner.key " + id, "count --key owner.key", "payroll wages.csv --name a --unit minor --key owner.key",
-				"hold open --key owner.key --amount 5 --deadline 1h --to " + ledger.Address{1}.String(), "hold release lost.json --key owner.key",
+				"hold open --key owner.key --amount 5 --deadline 1h --save hold.json --to " + ledger.Address{1}.String(), "hold release lost.json --key owner.key",
 			} {
 				if said, exit := run(t, words.Replace(line)); exit != exitNotKnown {
 					t.Errorf("without %s, %s exited %d: %s", file, line, exit, said)

@@ -24,7 +24,7 @@ func TestAMistypedCommandFails(t *testing.T) {
 func TestAPaymentThatCannotBePrintedHasNotFailedAndIsPaidOnce(t *testing.T) {
 	node, words := enterTill(t)
 	payments := 0
-	for line, next := range map[string]fate{"PLAIN": applies, "PLAIN --json": applies, "PLAIN --until included": mined} {
+	for line, next := range map[string]fate{"INVOICE": applies, "OTHER --json": applies, "REQUEST --until included": mined} {
 		node.mu.Lock()
 		node.next = next
 		node.mu.Unlock()

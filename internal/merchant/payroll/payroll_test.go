@@ -26,20 +26,22 @@ var employer = client.KeyFromSeed([32]byte{1})
 
 // model is a ledger, and a client of it that dies after some steps. Saving, sending and hearing are each a step.
 type model struct {
-	nowMs    uint64
-	steps    int
-	balance  ledger.Amount
-	declines int // Of the next transfers.
-	received map[ledger.Address]ledger.Amount
-	final    map[wire.Hash]rest.Stage
+	nowMs      uint64
+	steps      int
+	balance    ledger.Amount
+	declines   int // Of the next transfers.
+	received   map[ledger.Address]ledger.Amount
+	final      map[wire.Hash]rest.Stage
+	relaunches byte
+	heights    map[wire.Hash]uint64 // Each applied transfer has a block of its own.
 }
 
 func newModel() *model {
-	return &model{steps: 1e6, balance: 1e6, received: map[ledger.Address]ledger.Amount{}, final: map[wire.Hash]rest.Stage{}}
+	return &model{steps: 1e6, balance: 1e6, received: map[ledger.Address]ledger.Amount{}, final: map[wire.Hash]rest.Stage{}, heights: map[wire.Hash]uint64{}}
 }
 
 func (m *model) step() bool         { m.steps--; return m.steps >= 0 }
-func (m *model) ChainID() wire.Hash { return wire.Hash{1} }
+func (m *model) ChainID() wire.Hash { return wire.Hash{1, m.relaunches} }
 
 func (m *model) Account(context.Context, ledger.Address, rest.View) (rest.Account, error) {
 	return rest.Account{Balance: m.balance, Block: rest.BlockRef{TimeMs: m.nowMs}}, nil
@@ -60,7 +62,7 @@ func (m *model) apply(t ledger.Transfer, id wire.Hash) {
 	case m.declines > 0:
 		m.final[id], m.declines = rest.Rejected, m.declines-1
 	default:
-		m.final[id] = rest.Finalized
+		m.final[id], m.heights[id] = rest.Finalized, uint64(len(m.heights)+1)
 		m.received[t.Payee] += t.Amount
 	}
 }
@@ -72,7 +74,7 @@ func (m *model) SettleAll(_ context.Context, transfers []ledger.Transfer, done f
 			m.apply(t, id)
 		}
 		if m.step() {
-			done(i, client.Result{Status: rest.TransferStatus{ID: id, Status: m.final[id], Final: true}})
+			done(i, client.Result{Status: rest.TransferStatus{ID: id, Status: m.final[id], Final: true, Block: &rest.BlockRef{Height: m.heights[id]}}})
 		} else {
 			done(i, client.Result{Err: client.ErrUnknown})
 		}

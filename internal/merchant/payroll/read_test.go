@@ -1,14 +1,13 @@
 package payroll
 
 import (
-	"errors"
+	"encoding/csv"
 	"fmt"
 	"strings"
 	"testing"
 
 	"golang.org/x/text/encoding/unicode"
 
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 )
@@ -19,8 +18,18 @@ var (
 	spell    = strings.NewReplacer("@A", ann.String(), "@B", bob.String()).Replace
 )
 
+// readText gives the flag that a refusal of other columns advises, as a user would who finds them harmless.
 func readText(text string, amounts Amounts) string {
-	rows, err := Read(strings.NewReader(spell(text)), amounts)
+	got := readIgnoring(text, amounts)
+	if _, flag, found := strings.Cut(got, "give --ignore '"); found {
+		ignore, _ := csv.NewReader(strings.NewReader(strings.TrimSuffix(flag, "'"))).Read()
+		return readIgnoring(text, amounts, ignore...)
+	}
+	return got
+}
+
+func readIgnoring(text string, amounts Amounts, ignore ...string) string {
+	rows, err := Read(strings.NewReader(spell(text)), amounts, ignore...)
 	if err != nil {
 		return err.Error()
 	}
@@ -73,7 +82,7 @@ func TestEachFaultOrAmbiguityIsNamedWithItsLine(t *testing.T) {
 		head + "@B,-5":                                  `line 3: the amount "-5" is not a number`,
 		head + "@B,0\n\n,1\n":                           "line 3: the amount is 0; delete the row if nothing is due\n  line 5: the address is missing",
 		head + "@B,1,Zo\xeb":                            "not in UTF-8",
-		head + "@B,1,,EMP-1":                            "to leave the column out, rename it",
+		head + "@B,1,,EMP-1":                            "to leave the column out, give --ignore reference",
 		head + "@B,1,\"x\n@A,1,y\"":                     "line 3: a cell has swallowed",
 		"address,referrer,amount (LAR)\n,@A,5\n@A,@B,7": "line 2: ",
 		head + "@B,184467440737095516.15":               "line 3: the amounts up to here",
@@ -166,65 +175,34 @@ func TestACommaMaySplitOffAsManyDigitsAsTheCurrencyHasDecimals(t *testing.T) {
 	}
 }
 
-func TestAColumnThatNamesAnotherUnitIsHeededUnderAnyUsualHeading(t *testing.T) {
-	for text, refused := range map[string]bool{
-		"Amount;Currency code\n@A;12;EUR": true, "Amount;Currency (ISO 4217)\n@A;12;BTC": true, "Amount;Ccy\n@A;12;Euro": true,
-		"Amount;Payment currency\n@A;12;EUR": true, "Betrag Amount;Währung\n@A;12;EUR": true, "Amount;Unit\n@A;12;EUR": true,
-		"Amount;Unit\n@A;12;€": true, "Amount;Unit\n@A;12;minor": true, "Amount;Currency;Unit\n@A;12;LAR;cents": true,
-
-		"Amount;Currency code\n@A;12;lar": false, "Amount;Currency code\n@A;12;": false, "Amount;Unit\n@A;12;Sales": false,
-		"Amount;Unit\n@A;12;ICU": false, "Amount;Units\n@A;12;40": false, "Amount;Business unit\n@A;12;CAD": false,
-		"Amount;Currency rate\n@A;12;1.08": false, "Amount (LAR);Salary currency\n@A;12;EUR": false,
-		"Amount;Salary currency\n@A;12 LAR;EUR": false,
+func TestEveryColumnThatIsNotReadIsRefusedUntilItIsNamed(t *testing.T) {
+	for text, flag := range map[string]string{
+		"Amount;Unit\n@A;12;EUR/month":          "Unit",
+		"Amount;Currency code\n@A;12;EUR":       "Currency code",
+		"Amount;Currency;Unit\n@A;12;LAR;cents": "Unit",
+		"Amount;Währung;Name\n@A;12;EUR;Ann":    "Währung,Name",
+		"Amount;all in cents\n@A;12;":           "all in cents",
+		"Amount;;Memo\n@A;12;EUR;":              "#3",
+		"Amount;Name, first\n@A;12;Ann":         `"Name, first"`,
+		"Amount;\"Paid\nin cash\"\n@A;12;yes":   "#3",
 	} {
-		got := readText("Address;"+text, Amounts{Currency: lar, Unit: "LAR"})
-		if refused && !strings.Contains(got, "is in another unit") || !refused && got != spell("@A=1200") {
+		amounts := Amounts{Currency: lar, Unit: "LAR"}
+		if got := readIgnoring("Address;"+text, amounts); !strings.HasSuffix(got, "give --ignore '"+flag+"'") {
 			t.Errorf("%q: %s", text, got)
+		} else if got := readText("Address;"+text, amounts); got != spell("@A=1200") {
+			t.Errorf("%q with that flag: %s", text, got)
 		}
-	}
-	if got := readText("Address;Amount;Unit\n@A;12;minor", Amounts{Currency: lar, Unit: "minor"}); got != spell("@A=12") {
-		t.Error(got)
 	}
 }
 
-func TestAUnitsColumnRefusesOnlyWhatNamesOtherMoneyOrAnotherScale(t *testing.T) {
-	for unit, cases := range map[string]map[string]bool{
-		"LAR": {
-			"Amount;Unit\n@A;12;minor units": true, "Amount;Unit\n@A;12;Euro": true, "Amount;Unit\n@A;12;US dollars": true,
-			"Amount (LAR);Unit\n@A;12;cents": true, "Amount;Unit\n@A;12 LAR;LAR cents": true, "Amount;Unit\n@A;12;eur": true,
-			"Amount;Transaction currency\n@A;12;EUR": true, "Amount;PaymentCurrency\n@A;12;EUR": true, "Amount;Currency ID\n@A;12;EUR": true,
-			"Amount;CurrencyIsoCode\n@A;12;EUR": true, "Amount;Currency code\n@A;12;978": true, "Amount;Unit\n@A;12;ALL": true,
-			"Amount;Currency name\n@A;12;Zloty": true, "Amount;Currency;Payment currency\n@A;12;LAR;EUR": true,
-			"Amount (LAR);Unit\n@A;12;in cents": true, "Amount (LAR);Unit\n@A;12;¢": true, "Amount;Unit\n@A;12;cents (EUR)": true,
-			"Amount (LAR);Unit\n@A;12;euro cent": true, "Amount;Unit\n@A;12;in pence": true, "Amount;Unit\n@A;12;in minor units": true,
-
-			"Amount;Unit\n@A;12;Adolescents": false, "Amount;Unit\n@A;12;St Vincents": false,
-			"Amount;Unit\n@A;12;All": false, "Amount;Unit name\n@A;12;Top": false, "Amount;Unit\n@A;12;Minor injuries": false,
-			"Amount;Unit\n@A;12;LAR": false, "Amount;Unit\n@A;12;units": false, "Amount;Curr. salary\n@A;12;300": false,
-			"Amount;Valuta\n@A;12;09.01.2027": false, "Amount;Currency code\n@A;12;-": false,
-			"Amount;Currency;Currency name\n@A;12;LAR;Larchcoin": false, "Amount;Currency;Currency symbol\n@A;12;LAR;£": false,
-			"Amount;Currency;Home currency\n@A;12;LAR;EUR": false, "Amount;Currency note\n@A;12;as agreed": false,
-		},
-		minor: {
-			"Amount;Unit\n@A;1200;LAR": true, "Amount;Unit\n@A;1200;EUR cents": true, "Amount;Currency;Unit\n@A;1200;LAR;€": true,
-
-			"Amount;Unit\n@A;12 LAR;LAR": false, "Amount;Currency code\n@A;1200;LAR": false, "Amount;Unit\n@A;1200;LAR cents": false,
-			"Amount;Unit\n@A;1200;in cents": false,
-		},
+func TestIgnoreNamesColumnsOneByOne(t *testing.T) {
+	const text = "Address;Amount;Name;Unit;Memo\n@A;12;Ann;;private\n@B;1;Bob;EUR;"
+	for ignore, want := range map[string]string{
+		"name": `"Unit", which holds "EUR"`, "NAME,#4": "@A=1200private @B=100", "name,unit,memo": "@A=1200 @B=100",
+		"name,unit,address": "has the payees", "name,unit,amount": "no one cell is clearly the amount",
 	} {
-		for text, refused := range cases {
-			got := readText("Address;"+text, Amounts{Currency: lar, Unit: unit})
-			if refused && !strings.Contains(got, "is in another unit") || !refused && got != spell("@A=1200") {
-				t.Errorf("%q in %s: %s", text, unit, got)
-			}
+		if got := readIgnoring(text, Amounts{Currency: lar, Unit: "LAR"}, strings.Split(ignore, ",")...); !strings.Contains(got, spell(want)) {
+			t.Errorf("--ignore %s: %s", ignore, got)
 		}
 	}
-}
-
-func TestKnownIssueAnUnusualNoteOfAnotherUnitIsIgnored(t *testing.T) {
-	var symptom error
-	if readText("Address;Amount;Unit\n@A;12;EUR/month", Amounts{Currency: lar, Unit: "LAR"}) == spell("@A=1200") {
-		symptom = errors.New("12 EUR a month is paid as 12 LAR")
-	}
-	knownissue.Shows(t, symptom)
 }
