@@ -49,14 +49,14 @@ type Source struct {
 	Home home.Home
 	// Height, unless zero, names a finalized block other than the last.
 	Height uint64
-	// HandoffBy is when a chain that begins from this export is expected to take bundles.
-	HandoffBy time.Time
-	Logger    *slog.Logger
+	// Lapsing, unless nil, is given its holds. Its BeforeMs says when a new chain is expected to take bundles.
+	Lapsing *LapsingHolds
+	Logger  *slog.Logger
 	// Written hears how many accounts have been.
 	Written func(done, total uint64)
 }
 
-// Exported describes an export. All nodes give the same for the same block, but for the holds that they can list.
+// Exported describes an export. All nodes give the same for the same block.
 type Exported struct {
 	ChainID wire.Hash  `json:"chain_id"`
 	Block   ledger.Ref `json:"block"`
@@ -65,8 +65,7 @@ type Exported struct {
 	State    network.State `json:"state"`
 	Returned ledger.Amount `json:"returned"`
 	// WaitingDeposits counts those, within that sum, that had yet to make validators.
-	WaitingDeposits int          `json:"waiting_deposits"`
-	Lapsing         LapsingHolds `json:"lapsing"`
+	WaitingDeposits int `json:"waiting_deposits"`
 }
 
 type exporter struct {
@@ -164,8 +163,10 @@ func (e *exporter) exportWith(ctx context.Context, stakes admin.Stakes) (_ *Expo
 		return nil, err
 	}
 	exported := &Exported{ChainID: e.network.ChainID(), Block: block.Ref(), TimeMs: block.Header.TimeMs, Returned: returned, WaitingDeposits: len(waiting)}
-	if exported.Lapsing, err = findLapsingHolds(ctx, history, block, rebuilt.Accounts(), uint64(max(e.HandoffBy.UnixMilli(), 0))); err != nil {
-		return nil, err
+	if e.Lapsing != nil {
+		if err := e.Lapsing.find(ctx, history, block, rebuilt.Accounts()); err != nil {
+			return nil, err
+		}
 	}
 	exported.State, err = e.write(ctx, accounts, network.Predecessor{ChainID: exported.ChainID, Block: exported.Block})
 	return exported, err

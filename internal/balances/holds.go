@@ -27,22 +27,22 @@ type LapsingHold struct {
 	Reference ledger.Reference `json:"reference"`
 }
 
-// findLapsingHolds goes back from a block for as far as the node has blocks that may hold bundles.
-func findLapsingHolds(ctx context.Context, history *archive.Archive, from *archive.Record, accounts *state.View, beforeMs uint64) (LapsingHolds, error) {
-	found := LapsingHolds{Holds: []LapsingHold{}, BeforeMs: beforeMs}
+// find goes back from a block for as far as the node has blocks that may hold bundles.
+func (l *LapsingHolds) find(ctx context.Context, history *archive.Archive, from *archive.Record, accounts *state.View) error {
+	l.Holds, l.FromHeight = []LapsingHold{}, from.Header.Height+1
 	for record := from; record != nil && record.Header.Version.HasBundles() && ctx.Err() == nil; record = history.Record(record.Header.Parent) {
 		if header := &record.Header; header.Weight() > header.TransferCount { // It has bundles.
 			block := history.Block(record)
 			if block == nil {
 				break
-			} else if err := found.add(block, accounts.Draft()); err != nil {
-				return found, err
+			} else if err := l.add(block, accounts.Draft()); err != nil {
+				return err
 			}
 		}
-		found.FromHeight = record.Header.Height
+		l.FromHeight = record.Header.Height
 	}
-	slices.SortStableFunc(found.Holds, func(a, b LapsingHold) int { return cmp.Compare(a.DeadlineMs, b.DeadlineMs) })
-	return found, ctx.Err()
+	slices.SortStableFunc(l.Holds, func(a, b LapsingHold) int { return cmp.Compare(a.DeadlineMs, b.DeadlineMs) })
+	return ctx.Err()
 }
 
 func (l *LapsingHolds) add(block *ledger.Block, accounts *state.Draft) error {

@@ -2,9 +2,15 @@ package cli
 
 import (
 	"errors"
+	"fmt"
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/network"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -51,13 +57,13 @@ func TestAnImportThatRestsOnAGuessNeedsItsRootOrSupply(t *testing.T) {
 	t.Chdir(t.TempDir())
 	account := succeed(t, "keys new owner.key")
 	for text, why := range map[string]string{
-		"address,customer id\n@,7\n":                             `"customer id"`,
-		"address,balance date,amount\n@,7,5\n":                   `"balance date"`,
-		"address,Balance (thousands)\n@,7\n":                     `"Balance (thousands)"`,
-		"address,Balance ($000)\n@,7\n":                          `"Balance ($000)"`,
-		"address,amount\nalice,70\n#N/A,#N/A\n@,7\n":             `"#N/A"`,
-		"#REF!,#REF!\n@,7\n":                                     `"#REF!"`,
-		"state_key,balance\n" + strings.Repeat("1", 64) + ",7\n": "cut short",
+		"address,customer id\n@,7\n":                 `"customer id"`,
+		"address,balance date,amount\n@,7,5\n":       `"balance date"`,
+		"address,Balance (thousands)\n@,7\n":         `"Balance (thousands)"`,
+		"address,Balance ($000)\n@,7\n":              `"Balance ($000)"`,
+		"address,amount\nalice,70\n#N/A,#N/A\n@,7\n": `"#N/A"`,
+		"#REF!,#REF!\n@,7\n":                         `"#REF!"`,
+		exportOf(network.Predecessor{}):              "cut short",
 	} {
 		t.Chdir(t.TempDir())
 		if err := os.WriteFile("in.csv", []byte(strings.ReplaceAll(text, "@", account)), 0o600); err != nil {
@@ -66,6 +72,33 @@ func TestAnImportThatRestsOnAGuessNeedsItsRootOrSupply(t *testing.T) {
 		refuse(t, "network init --balances in.csv", why)
 		succeed(t, "network init --balances in.csv --supply 7 --out checked.json")
 	}
+}
+
+func exportOf(predecessors ...network.Predecessor) (text string) {
+	for _, old := range predecessors {
+		text += fmt.Sprintf("exported from chain %s at block %d %s\n", old.ChainID, old.Block.Height, old.Block.Hash)
+	}
+	return text + "state_key,balance\n" + strings.Repeat("1", 64) + ",7\n"
+}
+
+func TestANetworkThatBeginsFromAnExportNamesEveryChainBeforeIt(t *testing.T) {
+	chains := []network.Predecessor{{ChainID: wire.Hash{1}, Block: ledger.Ref{Height: 70, Hash: wire.Hash{2}}}, {ChainID: wire.Hash{3}}}
+	text, init := exportOf(chains...), "network init --balances in.csv --supply 7"
+	resaved := "\ufeff" + strings.Replace(strings.ReplaceAll(text, "\n", "\r\n"), "\r", ",\r", 2)
+	for _, text := range []string{text, resaved} {
+		t.Chdir(t.TempDir())
+		writeFile(t, "in.csv", text)
+		succeed(t, init)
+		if file, err := home.ReadNetwork("network.json"); err != nil || !slices.Equal(file.Predecessors, chains) {
+			t.Errorf("%q gave %+v: %v", text, file, err)
+		}
+	}
+	t.Chdir(t.TempDir())
+	writeFile(t, "in.csv", strings.Replace(text, "at block 70 ", "at block 70 0", 1))
+	refuse(t, init, "damaged")
+	writeFile(t, "in.csv", exportOf())
+	refuse(t, init, "does not name its chain")
+	succeed(t, init+" --no-predecessor")
 }
 
 func TestTwoCommandsNeverShareTheDraftOfAFile(t *testing.T) {

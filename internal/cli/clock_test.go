@@ -29,6 +29,8 @@ func enterSkewed(t *testing.T, ahead time.Duration) (chainID wire.Hash, sent *at
 			_ = json.NewEncoder(w).Encode(rest.Status{
 				ChainID: shop.chainID, Rules: rest.RulesUpgraded, Phase: rest.PhaseStaked, TimeMs: nowMs, Finalized: &rest.BlockRef{TimeMs: nowMs},
 			})
+		case r.URL.Path == "/v1/network":
+			_, _ = w.Write([]byte("{}"))
 		case r.URL.Path == "/v1/ledger":
 			block := ledger.Block{Header: ledger.Header{Height: 9, TimeMs: nowMs, Version: ledger.NewestVersion}}
 			_, _ = w.Write(wire.MustMarshal(&rest.Run{Blocks: []ledger.Block{block}}))
@@ -54,18 +56,18 @@ func TestOnASlowClockSpansAndDeadlinesGoByTheChainsTime(t *testing.T) {
 			t.Errorf("%s is in %v by the chain's time, want %v", what, got, span)
 		}
 	}
-	succeed(t, "pay --start 90m"+order)
+	succeed(t, "pay --save a --start 90m"+order)
 	wantIn("the start", sent.Load().ExpiresAtMs-ledger.LifetimeMaxMs, 90*time.Minute)
-	succeed(t, "hold open --deadline "+time.Now().Add(slow+time.Hour).Format(time.RFC3339)+order)
+	succeed(t, "hold open --save b --deadline "+time.Now().Add(slow+time.Hour).Format(time.RFC3339)+order)
 	wantIn("a deadline that is a time", sent.Load().Steps()[0].DeadlineMs, time.Hour)
-	succeed(t, "hold open --deadline 3h"+order)
+	succeed(t, "hold open --save c --deadline 3h"+order)
 	wantIn("a deadline that is a span", sent.Load().Steps()[0].DeadlineMs, 3*time.Hour)
 
 	opening, passed := *sent.Load(), time.Now().Add(slow/2)
 	opening.Bundle.Steps[0].DeadlineMs = uint64(passed.UnixMilli())
 	kept, _ := json.Marshal(rest.Receipt{ID: opening.ID(chainID), Transfer: opening})
 	writeFile(t, "overdue.json", string(kept))
-	refuse(t, "hold open --deadline "+passed.Format(time.RFC3339)+order, "--deadline has passed")
+	refuse(t, "hold open --save d --deadline "+passed.Format(time.RFC3339)+order, "--deadline has passed")
 	succeed(t, "hold return overdue.json --key shop.key")
 }
 

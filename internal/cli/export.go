@@ -37,9 +37,10 @@ func nodeExportCommand() *cobra.Command {
 		}
 		bar := newStageBar(cmd.ErrOrStderr())
 		var exported *balances.Exported
+		lapsing := &balances.LapsingHolds{BeforeMs: uint64(time.Now().Add(max(*handoffIn, 0)).UnixMilli())}
 		export := func(out io.Writer) (err error) {
 			exported, err = balances.Export(cmd.Context(), balances.Source{
-				Home: *dir, Height: *height, HandoffBy: time.Now().Add(*handoffIn),
+				Home: *dir, Height: *height, Lapsing: lapsing,
 				Logger:  slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelWarn})),
 				Written: func(done, total uint64) { bar.show("writing", done, total, "accounts") },
 			}, out)
@@ -57,16 +58,17 @@ func nodeExportCommand() *cobra.Command {
 		}
 		answer := struct {
 			*balances.Exported
-			Limits string `json:"limits"`
-		}{exported, relaunchLimits}
+			Lapsing *balances.LapsingHolds `json:"lapsing"`
+			Limits  string                 `json:"limits"`
+		}{exported, lapsing, relaunchLimits}
 		return show(cmd, answer, "exported finalized block %d, %s, of %s, on chain %s:\n%s.\nOf that, %s comes from stakes and from %d waiting deposits.\n\n%s\n\n%s",
 			exported.Block.Height, exported.Block.Hash, formatTime(exported.TimeMs), exported.ChainID,
-			exported.State, exported.Returned, exported.WaitingDeposits, describeLapsing(exported.Lapsing), relaunchLimits)
+			exported.State, exported.Returned, exported.WaitingDeposits, describeLapsing(lapsing), relaunchLimits)
 	}
 	return cmd
 }
 
-func describeLapsing(lapsing balances.LapsingHolds) string {
+func describeLapsing(lapsing *balances.LapsingHolds) string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "A new chain captures no hold until its handoff. Of the holds opened from block %d on, %d are open, and return to their owners "+
 		"unless it hands off before their deadlines (listed up to %s).", lapsing.FromHeight, len(lapsing.Holds), formatTime(lapsing.BeforeMs))

@@ -52,7 +52,7 @@ func TestAPaymentThatAnEarlierReleaseLeftOpenWithNoNameIsSettledFirst(t *testing
 func TestARepeatGoesOnWithTheRightOneOfAnEarlierReleasesInstalments(t *testing.T) {
 	var order client.Order
 	noErrors(t, order.SetReference(strings.Repeat("1", 32)))
-	for second, wantsSecond := range map[string]bool{"open": true, "unsettled": false, "rejected": false, "another file's": false, "expired": true} {
+	for second, wantsSecond := range map[string]bool{"open": true, "unsettled": true, "rejected": false, "another file's": false, "expired": true} {
 		node, lines := enterTill(t)
 		ids := map[bool]wire.Hash{
 			false: keepAsOldRelease(t, order.Reference, "000000001.json", "paid"), true: keepAsOldRelease(t, order.Reference, "000000002.json", second),

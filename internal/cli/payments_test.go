@@ -59,6 +59,9 @@ func (n *tillNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	status := rest.TransferStatus{ID: transfer.ID(n.chainID), Status: rest.Finalized, Final: true, Block: &rest.BlockRef{Height: n.height}}
 	next := n.next
+	if !transfer.Verify(status.ID) { // A call from before a relaunch has come late.
+		return
+	}
 	if _, known := n.applied[status.ID]; !known {
 		if n.applied[status.ID] = next != expires && next != lost && next != undone; n.applied[status.ID] {
 			n.paid++

@@ -47,6 +47,8 @@ func (n *onceNode) answer(r *http.Request) any {
 	switch path := r.URL.Path; {
 	case path == "/v1/status":
 		return rest.Status{ChainID: n.chainID, Rules: rest.RulesUpgraded, Phase: rest.PhaseStaked}
+	case path == "/v1/network":
+		return struct{}{}
 	case path == "/v1/ledger" && !strings.ContainsAny(r.URL.Query().Get("from"), "12345678"):
 		return &rest.Run{Blocks: []ledger.Block{head}}
 	case strings.HasPrefix(path, "/v1/rows/"):
@@ -96,7 +98,7 @@ func TestASponsorTakesOverWhatAnEmptyAccountCouldNotSendUnlessBothCouldApply(t *
 		exit       int
 	}{
 		"a count": {"count --key shop.key", "", 0}, "a capture": {captureLine, "", 0}, "a new file": {captureLine, " --save new.json", 0},
-		"a payment": {"pay --key shop.key --amount 5 --to " + ledger.Address{1}.String() + " --split " + ledger.Address{2}.String() + "=1", "", exitNotKnown},
+		"a payment": {"pay --key shop.key --amount 5 --to " + ledger.Address{1}.String() + " --split " + ledger.Address{2}.String() + "=1 --reference " + strings.Repeat("1", 32), "", exitNotKnown},
 	} {
 		t.Run(name, func(t *testing.T) {
 			enterShop(t, &onceNode{})

@@ -163,7 +163,7 @@ func TestARowMayBeChangedOnlyOnceItsTransferCanNeverBePaid(t *testing.T) {
 		t.Errorf("%s%v", &csv, err)
 	}
 	p.Rows[0].Amount = 150
-	requireRefusal(t, p, m, spell("1.00 LAR to @A was paid in block 0, and line 1 differs"))
+	requireRefusal(t, p, m, spell("1.00 LAR to @A was paid in block 1, and line 1 differs"))
 }
 
 func TestNothingIsSentWithoutTheMoneyTheSameKeyAndAWholeRecord(t *testing.T) {

@@ -235,9 +235,9 @@ const LIES_BY_RULE = {
       (e) => e.type === "payment" && e.exit === 3 && e.until === "finalized",
       (e) => (e.exit = 0),
     ],
-    "exit 2 means that the money never moves": () => [
+    "exit 20 means that the money never moves": () => [
       (e) => e.type === "payment" && e.exit === 0 && e.until === "finalized",
-      (e) => (e.exit = 2),
+      (e) => (e.exit = 20),
     ],
   },
   batchesWait: {

@@ -186,9 +186,9 @@ export function payExits(facts, expect) {
     );
   for (const payment of payments) {
     const { exit, output, signed, until } = payment;
-    expect(signed ? [0, 2, 3].includes(exit) : exit === 1, "once it has signed, pay reports an outcome", payment);
+    expect(signed ? [0, 3, 20].includes(exit) : exit === 1, "once it has signed, pay reports an outcome", payment);
     const outcome = facts.included.get(output?.id)?.outcome;
-    if (exit === 2) expect(outcome !== "applied", "exit 2 means that the money never moves", payment);
+    if (exit === 20) expect(outcome !== "applied", "exit 20 means that the money never moves", payment);
     if (exit === 0 && until === "included")
       expect(/^(included|finalized)/.test(output.status) && !output.would_decline, "it is included, and paid", payment);
     if (exit !== 0 || until === "included") continue;

@@ -25,9 +25,9 @@ export async function tryCommands(devnet) {
   fs.writeFileSync(receipt, JSON.stringify(proof));
   await recorder.command(verify);
   fs.writeFileSync(receipt, JSON.stringify({ ...proof, transfer: { ...proof.transfer, amount: "12500" } }));
-  await recorder.command(["pay", "--key", key, "--to", address, "--amount", "9999", ...node, ...network], 2);
+  await recorder.command(["pay", "--key", key, "--to", address, "--amount", "9999", "--save", join(dir, "overdraft.json"), ...node, ...network], 20);
   await Promise.all([
-    recorder.command(verify, 2),
+    recorder.command(verify, 20),
     recorder.command(["version"]),
     recorder.command(["keys", "show", key]),
     recorder.command(["balance", address, ...node, ...network]),

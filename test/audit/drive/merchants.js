@@ -99,7 +99,7 @@ export class Merchants {
       ...["pay", "--key", inDir("payer.key"), "--to", payee.address, "--save", saved],
       ...["--amount", n % 4 === 3 ? String(2n ** 63n) : "7", "--until", until, "--timeout", "6s"],
       ...["--network", inDir("network.json"), "--checkpoint", inDir("checkpoint.json")],
-      ...["--node", node.url],
+      ...["--node", node.url, ...(until === "included" ? ["--trust-node"] : [])],
     ]);
     this.recorder.note("payment", { node: node.name, until, exit, output, stderr, signed: fs.existsSync(saved) });
   }

@@ -85,7 +85,7 @@ func TestThroughACutOffNodeAMerchantIsNeverToldNoForAFinalPayment(t *testing.T) 
 	right := []reading{
 		{"find PAYEE", 0, paid[0].String()}, {"find PAYEE --trust-node", 0, paid[0].String()}, {"find " + paid[0].String(), 0, "finalized"},
 		{"balance PAYEE", 0, "1 at finalized"}, {"statement PAYEE", 0, paid[0].String()},
-		{"find " + ledger.Address{0xEE}.String(), 2, "no such transfer"},
+		{"find " + ledger.Address{0xEE}.String(), 20, "no such transfer"},
 	}
 	c.requireReadings(victim.URL+","+others[0].URL, right...)
 	c.signal(home.ConsensusPart, syscall.SIGCONT, victim)

@@ -106,13 +106,13 @@ func (w *world) killedBundles(t *testing.T) {
 	w.run(t, 1, "hold", "capture", captured, "--key", hotelKey, "--amount", "1001")
 	w.run(t, 1, "hold", "return", captured, "--key", guestKey)
 	killed("hold", "capture", captured, "--key", hotelKey, "--amount", "700", "--split", tax.String()+"=70")
-	w.run(t, 2, "hold", "release", captured, "--key", hotelKey, sponsor, "--payments", w.path("another machine"))
+	w.run(t, 20, "hold", "release", captured, "--key", hotelKey, sponsor, "--payments", w.path("another machine"))
 	if err := os.WriteFile(w.path("hold.json"), w.run(t, 0, "receipt", "get", released), 0o600); err != nil {
 		t.Fatal(err)
 	}
 	killed("hold", "release", w.path("hold.json"), "--key", hotelKey)
 	time.Sleep(time.Until(deadline))
-	w.run(t, 2, "hold", "show", released) // Its fresh block is past the deadline too.
+	w.run(t, 20, "hold", "show", released) // Its fresh block is past the deadline too.
 	killed("hold", "return", lapsing, "--key", guestKey)
 
 	for address, want := range map[string]ledger.Amount{guest: 2300, hotel: 630, tax.String(): 75} {

@@ -4,6 +4,7 @@ package merchant
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"sync"
 	"testing"
@@ -51,9 +52,9 @@ func (w *world) equalPays(t *testing.T) {
 	const payments = 10
 	payee := ledger.Address{0xca, 0xfd}
 	var runs sync.WaitGroup
-	for range payments {
+	for i := range payments {
 		runs.Go(func() {
-			if output, err := w.command(t, "pay", "--key", w.path("payer.key"), "--to", payee.String(), "--amount", "5").CombinedOutput(); err != nil {
+			if output, err := w.command(t, "pay", "--key", w.path("payer.key"), "--to", payee.String(), "--amount", "5", "--reference", fmt.Sprintf("%032x", i+1)).CombinedOutput(); err != nil {
 				t.Errorf("%v: %s", err, output)
 			}
 		})
@@ -85,10 +86,10 @@ func (w *world) equalRows(t *testing.T) {
 func (w *world) firstRefund(t *testing.T) {
 	stall := string(bytes.TrimSpace(w.run(t, 0, "keys", "new", w.path("stall.key"))))
 	pay := []string{"pay", "--key", w.path("payer.key"), "--to", stall, "--amount", "1000"}
-	sale := bytes.Fields(w.run(t, 0, pay...))
+	sale := bytes.Fields(w.run(t, 0, append(pay, "--save", w.path("sale.json"))...))
 	refund := []string{"refund", string(sale[len(sale)-1]), "--key", w.path("stall.key"), "--timeout", "20s"}
 	w.run(t, 3, refund...)
-	w.run(t, 0, pay...)
+	w.run(t, 0, append(pay, "--save", w.path("top-up.json"))...)
 	w.run(t, 0, refund...)
 	w.run(t, 0, refund...)
 	w.requireBalance(t, must(ledger.ParseAddress(stall))(t), 995) // The refund weighs 3, and leaves 2 in the state.

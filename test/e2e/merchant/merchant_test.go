@@ -73,7 +73,7 @@ func (w *world) minedPayment(t *testing.T) {
 	if output := w.run(t, 3, "pay", "--save", w.path("mined.json")); !bytes.HasPrefix(output, []byte("included, not final")) {
 		t.Fatalf("before the handoff, pay said %q", output)
 	}
-	w.run(t, 0, "pay", "--save", w.path("mined.json"), "--until", "included")
+	w.run(t, 0, "pay", "--save", w.path("mined.json"), "--until", "included", "--trust-node")
 	transfer, problem := rest.DecodeTransfer(must(os.ReadFile(w.path("mined.json")))(t))
 	if problem != nil {
 		t.Fatal(problem)
@@ -109,15 +109,16 @@ func (w *world) racingPays(t *testing.T) {
 func (w *world) payGuards(t *testing.T) {
 	order := []string{"pay", "--to", w.key(3).Address().String(), "--amount", "1", "--key"}
 	funded := slices.Clip(append(order, w.path("payer.key")))
-	if output := w.run(t, 3, append(funded, "--node", w.urls[0], "--timeout", "10s")...); !bytes.HasPrefix(output, []byte("unknown")) {
+	w.run(t, 1, funded...) // A script must name its payment.
+	if output := w.run(t, 3, append(funded, "--save", w.path("shadow.json"), "--node", w.urls[0], "--timeout", "10s")...); !bytes.HasPrefix(output, []byte("unknown")) {
 		t.Errorf("on the shadow chain, pay said %q", output)
 	}
-	w.run(t, 1, append(funded, "--network=")...)
-	w.run(t, 0, append(funded, "--network=", "--trust-node")...)
-	w.run(t, 1, append(funded, "--fee", "5000000000")...)
+	w.run(t, 1, append(funded, "--save", w.path("trusted.json"), "--network=")...)
+	w.run(t, 0, append(funded, "--save", w.path("trusted.json"), "--network=", "--trust-node")...)
+	w.run(t, 1, append(funded, "--save", w.path("dear.json"), "--fee", "5000000000")...)
 	// The test's patience would run out long before this timeout.
 	w.run(t, 0, "keys", "new", w.path("empty.key"))
-	w.run(t, 3, append(order, w.path("empty.key"), "--timeout", "1h")...)
+	w.run(t, 3, append(order, w.path("empty.key"), "--save", w.path("empty.json"), "--timeout", "1h")...)
 }
 
 func (w *world) statements(t *testing.T) {
@@ -278,7 +279,7 @@ func (w *world) receipts(t *testing.T) {
 	mined := must(client.Node{URL: w.urls[0]}.Tree(t.Context()))(t).Blocks
 	shadow := mined[len(mined)-1]
 	later.Block.Height, later.Block.Hash, later.Block.TimeMs = shadow.Height, shadow.Hash, shadow.TimeMs
-	if output := w.run(t, 2, "receipt", "verify", save(later), "--json"); !bytes.Contains(output, []byte(`"verified":false`)) {
+	if output := w.run(t, 20, "receipt", "verify", save(later), "--json"); !bytes.Contains(output, []byte(`"verified":false`)) {
 		t.Fatalf("a false receipt must be answered in JSON too, got %q", output)
 	}
 	w.run(t, 1, "receipt", "get", w.mined.ID.String(), "--node", w.urls[0])

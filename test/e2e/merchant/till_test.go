@@ -46,7 +46,7 @@ func (w *world) till(t *testing.T) {
 	if again := must(w.nodes.Pay(patient(t), w.key(1), short, client.SaveIn(w.path("short"))))(t); again.ID != status.ID {
 		t.Errorf("a repeat after the expiry gave %+v", again)
 	}
-	pay(2, "--request", sale)
+	pay(20, "--request", sale)
 	if _, err := w.nodes.AwaitPayment(patient(t), sale); !errors.Is(err, client.ErrRequestExpired) || !strings.Contains(err.Error(), "only 449 of 450") {
 		t.Errorf("the sale: %v", err)
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/larchmont-pay/larchmont/client"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 // hostileMemo has markup, and a character that would make the rest of the line read backwards.
@@ -61,7 +62,7 @@ func TestTheDashboardShowsTheHandoffAndExploresTheChain(t *testing.T) {
 
 func (v *visit) pay(flags string) rest.TransferStatus {
 	return ask[rest.TransferStatus](v.shell, "pay --network %s --checkpoint checkpoint.json --node %s "+
-		"--key devnet/payer.key %s", v.networkFile, v.url, flags)
+		"--key devnet/payer.key --save %s.json %s", v.networkFile, v.url, wire.Sum("payment", []byte(flags)), flags)
 }
 
 func (v *visit) whileMining() {
@@ -81,7 +82,7 @@ func (v *visit) whileMining() {
 }
 
 func (v *visit) followsAPaymentToFinality() {
-	v.id = v.pay(fmt.Sprintf("--until included --to %s --amount 1250 --memo %s", v.payee, hostileMemo)).ID.String()
+	v.id = v.pay(fmt.Sprintf("--until included --trust-node --to %s --amount 1250 --memo %s", v.payee, hostileMemo)).ID.String()
 	v.search(v.id)
 	v.awaitText("#way .done b", "^Sent Included")
 	// The page is not loaded again, so it has to follow the transfer by itself.

@@ -35,7 +35,7 @@ export default async function (ctx) {
   const askWhileCut = async (signed) => {
     const [alone, helped] = await Promise.all([ask(victims, signed), ask([...victims.toReversed(), n[1]], signed)]);
     rec.trial("P80", "through nodes that are cut off, find, balance and statement cannot tell", alone, [3, 3, 3, 3]);
-    rec.trial("P80", "one sound node beside them is enough", helped, [0, 2, 0, 0]);
+    rec.trial("P80", "one sound node beside them is enough", helped, [0, 20, 0, 0]);
     net.heal();
   };
   const askEach = (signed) => Promise.all(victims.map((node) => ask([node], signed)));

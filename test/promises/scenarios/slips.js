@@ -21,8 +21,9 @@ export default async function (ctx) {
   };
 
   ctx.story("before the handoff, one customer can pay and one cannot");
+  ctx.rec.trial("P51", "pay --until included is refused without --trust-node", (await ctx.rec.run(pay("500", ["--until=included", ...merchants.flags("pay")])[0])).exit, 1);
   for (const [amount, isPaid] of [["500", true], ["9000000000000000", false]]) {
-    const { exit } = await ctx.rec.run(pay(amount, ["--until=included", ...merchants.flags("pay")])[0]);
+    const { exit } = await ctx.rec.run(pay(amount, ["--until=included", "--trust-node", ...merchants.flags("pay")])[0]);
     ctx.rec.trial("P51", `pay --until included exits 0 only if that block moved the money (${amount})`, exit, isPaid ? 0 : 3);
   }
   await net.plan(5000);

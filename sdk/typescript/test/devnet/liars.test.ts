@@ -68,8 +68,8 @@ const payers = {
     for (let signed = 0; ;) {
       const { code, errors } = await run("pay", ...order, "--save", inDevnet(`${reference}-${signed}.json`));
       if (code === 0) return;
-      assert.ok(code === 2 || code === 3, errors);
-      if (code === 2) signed++;
+      assert.ok(code === 20 || code === 3, errors);
+      if (code === 20) signed++;
     }
   },
 };
