@@ -89,6 +89,9 @@ func (p *payment) fromPayments(cmd *cobra.Command, in intent, sign orderSigner) 
 			return none, err
 		}
 		standing := p.payments.standing(all, p.saveFile)
+		if p.isOnceByLedger() { // Any before the newest were passed over for a sponsor's.
+			slices.SortFunc(standing, func(a, b savedTransfer) int { return b.number - a.number })
+		}
 		chosen, err := p.choose(in, standing)
 		if err != nil {
 			return none, err

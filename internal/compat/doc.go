@@ -9,6 +9,7 @@
 // A format that has only gained a field is read by the code that writes it, which takes the field's absence into account:
 //
 //	internal/backup              backups with no mempool, checkpoint or stakes
+//	internal/cli                 payments with no name, or several to a name (payments_old.go); exports that name no chain
 //	internal/execution/archive   blocks with no filter or tally
 //	internal/merchant/webhook    cursors with no checksum, and queues with no id
 //	internal/operator            exported keys with no sum of their signing records
