@@ -98,7 +98,7 @@ func showTransfer(ctx context.Context, cmd *cobra.Command, nodes *client.Client,
 	}
 	return errors.Join(stale, show(cmd, status,
 		"status     %s\nblock      %s\npayer      %s\n%s\nfee        %s\nreference  %x\nmemo       %q",
-		outcome, describe(status.Block), t.Payer, moves, t.Fee, t.Reference[:], []byte(t.Memo)))
+		outcome, describe(status.Block), t.Payer, moves, t.Fee, t.Reference[:], ledger.Unsalted(t.Memo)))
 }
 
 func listTransfers(ctx context.Context, cmd *cobra.Command, nodes *client.Client, query client.Query) error {

@@ -196,15 +196,14 @@ func (p *payment) run(cmd *cobra.Command, nodes *client.Client) error {
 	if p.until == string(rest.Included) {
 		enough = enoughAlways
 	}
-	left := p.timeout
 	transfer, err := p.transfer(cmd, nodes.ChainID(), func(key client.Key, order client.Order) (ledger.Transfer, error) {
-		return signWithin(cmd.Context(), nodes, key, order, &left)
+		return nodes.Sign(cmd.Context(), key, order)
 	})
 	if err != nil {
 		return err
 	}
 	paidBefore := p.resumed && p.payments.wasShown(transfer.ID(nodes.ChainID()), shownPaid)
-	status, err := awaitOutcome(cmd.Context(), nodes, transfer, max(left, min(p.timeout, stepTimeMin)), enough)
+	status, err := awaitOutcome(cmd.Context(), nodes, transfer, p.timeout, enough)
 	if errors.Is(err, ledger.ErrBadSignature) { // It was not sent.
 		if isOld, err := p.showIfPredecessors(cmd, nodes.ChainID(), transfer); isOld || err != nil {
 			return err
@@ -233,24 +232,6 @@ func (p *payment) run(cmd *cobra.Command, nodes *client.Client) error {
 	return err
 }
 
-// stepTimeMin lets signing, and then sending, get past a stuck node.
-const stepTimeMin = 5 * time.Second
-
-// signWithin spends the time that is left on an order that may end at a fixed time, since that waits for a node's answer.
-func signWithin(ctx context.Context, nodes *client.Client, key client.Key, order client.Order, left *time.Duration) (ledger.Transfer, error) {
-	if order.Reference == (ledger.Reference{}) || order.Start.IsZero() && order.Expires.IsZero() {
-		return nodes.Sign(ctx, key, order)
-	}
-	began := time.Now()
-	ctx, cancel := context.WithTimeout(ctx, max(*left, stepTimeMin))
-	defer cancel()
-	transfer, err := nodes.Sign(ctx, key, order)
-	if *left -= time.Since(began); ctx.Err() != nil {
-		return ledger.Transfer{}, advising(cmp.Or(err, ctx.Err()), "Run the same command again, with a longer --timeout if the nodes are slow")
-	}
-	return transfer, err
-}
-
 func (p *payment) signOffline(cmd *cobra.Command) error {
 	path, _ := cmd.Flags().GetString("network")
 	if path == "" || p.saveFile == "" {
@@ -277,6 +258,9 @@ func (p *payment) signOffline(cmd *cobra.Command) error {
 }
 
 func (p *payment) signNew(cmd *cobra.Command, in intent, sign orderSigner) (ledger.Transfer, error) {
+	if paid, err := p.paymentOfRequest(cmd.Context(), in); err != nil || paid != nil {
+		return *cmp.Or(paid, new(ledger.Transfer)), err
+	}
 	// Nodes may lack the history to prove an old expiry. A recent one is left to them, since our clock may be fast.
 	if age := time.Since(in.Expires); !in.Expires.IsZero() && age > time.Hour && !p.nodeIsBefore(cmd.Context(), in.Expires.Add(time.Hour)) {
 		return ledger.Transfer{}, exitError{exitRejected, fmt.Errorf("the request expired %v ago, by this machine's clock; ask the payee for another", age.Round(time.Minute))}
@@ -292,6 +276,26 @@ func (p *payment) signNew(cmd *cobra.Command, in intent, sign orderSigner) (ledg
 		return transfer, unsignedError{err}
 	}
 	return transfer, nil
+}
+
+// paymentOfRequest refuses a request that someone has paid. If that was this very payment, made from another machine, it
+// returns that transfer. It is a courtesy and no guarantee: where no node can list payments, the request is paid.
+func (p *payment) paymentOfRequest(ctx context.Context, in intent) (*ledger.Transfer, error) {
+	if p.request == "" || p.nodes == nil {
+		return nil, nil
+	}
+	found, _ := p.nodes.PaymentsOf(ctx, p.request)
+	for _, payment := range found {
+		if t := &payment.Receipt.Transfer; in.describes(t) && (t.Bundle != nil || t.Payer == in.payer) { // A bundle's steps name who pays.
+			p.resumed = true
+			return t, unsettled(p.payments.note(rest.TransferStatus{ID: payment.Receipt.ID, Status: rest.Finalized, Block: &payment.Receipt.Block}))
+		}
+	}
+	if len(found) > 0 {
+		return nil, fmt.Errorf("nothing was sent, since this request is paid already, by transfer %s from %s; if more is due, ask the payee for another",
+			found[0].Receipt.ID, found[0].Receipt.Transfer.Payer)
+	}
+	return nil, nil
 }
 
 // nodeIsBefore reports whether a node's clock has yet to reach a time. That is only its word.
