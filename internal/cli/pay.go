@@ -109,7 +109,7 @@ func (p *payment) sendingFlags(cmd *cobra.Command) connector {
 	flags.Var(textFlag{&p.order.FeeMax, "amount"}, "fee-limit",
 		"the most that the fee may be (default: 100 times the network's least)")
 	flags.StringVar(&p.sponsorFile, "sponsor", "", "the key file of another account, which pays the fee")
-	flags.StringVar(&p.memo, "memo", "", "up to 160 bytes of text, which everyone can read")
+	flags.StringVar(&p.memo, "memo", "", "up to 160 bytes of text, or 146 beside a reference, which everyone can read")
 	flags.DurationVar(&p.order.Lifetime, "lifetime", client.DefaultLifetime, "how long until the transfer expires")
 	flags.StringVar(&p.saveFile, "save", "", "keep the signed transfer in this file; if it exists, send that one")
 	paymentsFlag(cmd, &p.payments)

@@ -109,6 +109,11 @@ func (p *payment) fromPayments(cmd *cobra.Command, in intent, sign orderSigner) 
 			return paid.Transfer, nil
 		}
 		transfer, err := p.signNew(cmd, in, sign)
+		for range all { // A sponsored bundle has no salt, so with a fixed expiry it may be a rejected one over again.
+			if err == nil && !p.resumed && slices.ContainsFunc(all, func(s savedTransfer) bool { return s.id == transfer.ID(in.chainID) }) {
+				transfer, err = p.signAll(cmd, in, sign)
+			}
+		}
 		if err != nil {
 			return none, err
 		}

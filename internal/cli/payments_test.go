@@ -104,6 +104,7 @@ func enterTill(t *testing.T) (*tillNode, *strings.Replacer) {
 	order := client.Order{Payee: ledger.Address{1}, Amount: 5}
 	plain := "pay --key owner.key --amount 5 --to " + order.Payee.String()
 	return node, strings.NewReplacer("PLAIN", plain, "INVOICE", plain+" --reference "+strings.Repeat("1", 32),
+		"SPONSORED", "--sponsor sponsor.key --start 2100-01-01",
 		"OTHER", plain+" --reference "+strings.Repeat("2", 32),
 		"REQUEST", "pay --key owner.key --request "+order.Request(node.chainID), "OFFLINE", "--sign-only --network network.json")
 }
@@ -134,6 +135,9 @@ func TestWhatARepeatOfPayPays(t *testing.T) {
 			{"INVOICE --amount 6", applies, 1, 1},
 		},
 		"files with one expiry": {{"PLAIN --start 2100-01-01 --save a", unanswered, 3, 1}, {"PLAIN --start 2100-01-01 --save b", applies, 0, 2}},
+		"a sponsored one with a fixed expiry": {
+			{"INVOICE SPONSORED", expires, 20, 0}, {"INVOICE SPONSORED", expires, 20, 0}, {"INVOICE SPONSORED", applies, 0, 1},
+		},
 		"offline": {
 			{"INVOICE OFFLINE --save a", applies, 0, 0}, {"INVOICE OFFLINE --save b", applies, 0, 0}, {"OTHER OFFLINE --save c", applies, 0, 0},
 			{"pay --save a", applies, 0, 1}, {"pay --save b", applies, 0, 1}, {"pay --save c", applies, 0, 2},
@@ -144,6 +148,7 @@ func TestWhatARepeatOfPayPays(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			node, lines := enterTill(t)
+			succeed(t, "keys new sponsor.key")
 			for i, step := range steps {
 				node.mu.Lock()
 				node.next = step.fate

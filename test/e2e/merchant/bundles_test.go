@@ -57,13 +57,13 @@ func (w *world) partialRefund(t *testing.T) {
 		}
 		return w.run(t, code, args...)
 	}
-	giveBack(2, "02", "701")
+	giveBack(20, "02", "701")
 	if first, repeat := giveBack(0, "02", "200"), giveBack(0, "02", "200"); !bytes.Equal(first, repeat) {
 		t.Errorf("a refund said %s, and its repeat %s", first, repeat)
 	}
-	giveBack(2, "02", "201")
+	giveBack(20, "02", "201")
 	giveBack(0, "", "")
-	giveBack(2, "03", "1")
+	giveBack(20, "03", "1")
 	w.requireBalance(t, till.Address(), 2700-700-2*5)
 }
 
