@@ -100,6 +100,9 @@ func validatorStatusCommand() *cobra.Command {
 				}
 				line += fmt.Sprintf(" since slot %d, stake %s, online %s, slashed %t", v.SinceSlot, v.Stake, online, v.Slashed)
 			}
+			if v.SignedTwice {
+				line += ", SIGNED TWICE: look for a second copy of its key"
+			}
 			if v.Slashed && v.Stake > 0 {
 				line += fmt.Sprintf(", %s to be burned so far", v.Forfeit)
 			}

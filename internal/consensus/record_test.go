@@ -15,13 +15,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/signing"
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/internal/operator"
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/keystore"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
 // doubleBlocks counts the turns for which a node's log has two different blocks.
@@ -90,7 +90,7 @@ func TestKeysFromABackupWaitInAStallUntilTheyAreAdopted(t *testing.T) {
 	}{"one node": {1, home.Home.SigningDir}, "both nodes": {2, home.Home.SigningDir}, "the record alone": {1, home.Home.SigningRecord}} {
 		t.Run(name, func(t *testing.T) {
 			p2ptest.Bubble(t, func(t *testing.T) {
-				c := newCluster(t, 2)
+				c := newClusterUnder(t, ledger.Version3, 2)
 				lost := c.nodes[2-loss.nodes:]
 				c.start(c.nodes...)
 				c.awaitSettling(c.nodes...)
@@ -117,9 +117,8 @@ func TestKeysFromABackupWaitInAStallUntilTheyAreAdopted(t *testing.T) {
 	}
 }
 
-func TestKnownIssueFinalityWaitsForOperatorsIfOverAThirdHasLostItsRecords(t *testing.T) {
-	p2ptest.Bubble(t, func(t *testing.T) {
-		c := newCluster(t, 2)
+func TestOnlyUnderVersion3FinalityWaitsForOperatorsIfHalfHasLostItsRecords(t *testing.T) {
+	haltsOnlyUnderVersion3(t, 2, func(t *testing.T, c *cluster) (halted bool) {
 		c.start(c.nodes...)
 		c.awaitSettling(c.nodes...)
 		c.cutPower(c.nodes[1])
@@ -128,11 +127,7 @@ func TestKnownIssueFinalityWaitsForOperatorsIfOverAThirdHasLostItsRecords(t *tes
 		before := c.nodes[0].State().Finalized.Height
 		c.start(c.nodes[1])
 		time.Sleep(96 * time.Second)
-		var symptom error
-		if c.nodes[0].State().Finalized.Height == before {
-			symptom = errors.New("nothing became final in 96 s, with all the stake online")
-		}
-		knownissue.Shows(t, symptom)
+		return c.nodes[0].State().Finalized.Height == before
 	})
 }
 
@@ -219,7 +214,7 @@ func TestKeysThatWereCopiedInByHandHaveARecordOnceTheyHaveVoted(t *testing.T) {
 // A key that has long been idle is imported into the second node as the third goes off, so the quorum needs it.
 func TestAKeyThatSatOutBesideAnotherVotesOnceItIsAdopted(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {
-		c := newCluster(t, 4)
+		c := newClusterUnder(t, ledger.Version3, 4)
 		n, move := c.nodes[1], operator.Move{Home: c.nodes[3].config.Home, File: filepath.Join(t.TempDir(), "keys"), Password: "p", Cost: keystore.Cheap}
 		c.start(c.nodes[:3]...)
 		c.awaitSettling(c.nodes[:3]...)
@@ -293,7 +288,7 @@ func TestAKeyThatWasLeftToATwinHasNoRecordHere(t *testing.T) {
 
 		c.cutPower(heir, first)
 		c.start(first)
-		c.await("the key sits the round out", remedy("validator adopt"), first)
+		c.await("the key waits for waivers", remedy("it joins by itself"), first)
 	})
 }
 
