@@ -3,16 +3,17 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"github.com/larchmont-pay/larchmont/internal/platform/home"
-	"github.com/larchmont-pay/larchmont/protocol/ledger"
-	"github.com/larchmont-pay/larchmont/protocol/network"
-	"github.com/larchmont-pay/larchmont/protocol/wire"
 	"io"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/network"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 func TestAnImportThatFailsLeavesNothingAndAHomeTakesOnlyTheRightStateFile(t *testing.T) {
