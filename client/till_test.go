@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -285,6 +286,23 @@ func TestATillSaysWhenNoNodeGoesBackToItsRequest(t *testing.T) {
 		}
 		if ended, err := await(Order{}, pruned); ended || !strings.Contains(err.Error(), "no payment from block 800 on") {
 			t.Errorf("a request that never expires: ended %t, %v", ended, err)
+		}
+	})
+}
+
+func TestNowWaitsForAFarNodeIfTheNearOneIsSyncing(t *testing.T) {
+	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+		var asked atomic.Bool
+		near := refusing(rest.CodeSyncing).with(func(s *rest.Status) { s.Syncing = true })
+		far := fake{
+			status: func(s *rest.Status) {
+				time.Sleep(2 * surveyGrace)
+				s.Finalized = &rest.BlockRef{TimeMs: uint64(time.Now().Add(2 * time.Hour).UnixMilli())}
+			},
+			answer: func(*http.Request) any { asked.Store(true); return rest.NewProblem(rest.CodeBusy, "") },
+		}
+		if v.connect(t, trusting, near, far).Now(ctx); !asked.Load() {
+			t.Error("the far node was not asked to prove its later time")
 		}
 	})
 }
