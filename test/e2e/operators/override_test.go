@@ -129,7 +129,6 @@ func TestANodeWithTheWrongThresholdIsNamedBeforeTheDayByItselfAndByItsPeers(t *t
 }
 
 func TestWithStakeMissingTheNetworkGoesBackToMiningAndALaterDayTakesTheStragglerToo(t *testing.T) {
-	t.Parallel()
 	w := newNetwork(t, 0.4, 0.4, 0, 0, 0.2)
 	validators, present, missing, straggler := w.nodes[:4], w.nodes[:2], w.nodes[2:4], w.nodes[4]
 	first := present[0]
