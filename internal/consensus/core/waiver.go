@@ -66,9 +66,9 @@ func (c *Core) maybeWaive(statement beacon.Statement) {
 	}
 	if v.hereIn = c.slot; !again {
 		v.notarized = append(v.notarized[max(len(v.notarized)+1-notarizedMax, 0):], waived)
-		c.saveRecord()
 	}
-	c.sign(Sign{Statement: statement, Waiver: true, Again: again, Except: c.config.Unrecorded, Certificate: c.certificates.highest})
+	c.saveRecord() // A repeat too, since the first may be known only from a record that outlived the chain data.
+	c.sign(Sign{Statement: statement, Waiver: true, Except: c.config.Unrecorded, Certificate: c.certificates.highest})
 }
 
 func (c *Core) noteWaiver(vote *beacon.Vote, committee *beacon.Committee) {

@@ -112,6 +112,8 @@ func plantedBugs() []plantedBug {
 				"return !n.voted || n == c.head || n == c.wanted || n == c.certificates.closed })...)\n}",
 			[]string{"kept"},
 		},
+		{"syncing no waiver", core + "waiver.go", "c.saveRecord() //", "c.sign(Sign{Statement: statement, Except: c.config.Unrecorded})\nreturn\n//", []string{"durable"}},
+		{"slashing a lone offender", "internal/consensus/registry/slashing.go", "&& !s.showsFork(evidence) {", "&& false {", []string{"no_double_vote"}},
 		{"keeping a refund", "internal/consensus/registry/apply.go", "t.owe(request.Payer, request.Amount)", "", []string{"conserved"}},
 		{"offering nothing", core + "core.go", "c.maybeOffer()", "", []string{"live"}},
 		{"offering a block only once", core + "seats.go", "(s.toldIn == now || !overdue)", "(true || !overdue)", []string{"live"}},
@@ -128,7 +130,7 @@ func TestPlantedBugsAreCaughtUnderTheOldestRules(t *testing.T) {
 		"offering nothing", "offering a block only once", "fetching no offered block",
 	}
 	wantCaught(t, OldestVersion, slices.DeleteFunc(plantedBugs(), func(p plantedBug) bool {
-		return !slices.Contains(p.breaks, "no_double_vote") && !slices.Contains(others, p.name)
+		return !slices.Contains(p.breaks, "no_double_vote") && !slices.Contains(others, p.name) || p.name == "slashing a lone offender"
 	}))
 }
 

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
 // rehome gives a node that is down a home with no signing record, and with the chain data of one that only followed.
@@ -21,8 +22,8 @@ func (n *node) rehome(imported core.Imported) {
 
 // stopSome leaves four to six of six nodes running, and then stops some of those, at any moment and one after another.
 // Those that are left are no quorum. In half of the runs the others stop hearing the first, which may then be a round ahead.
-func stopSome(t *testing.T, seed uint64) (w *world, stopped []*node) {
-	w = runningWorld(t, seed, 6)
+func stopSome(t *testing.T, version ledger.Version, seed uint64) (w *world, stopped []*node) {
+	w = runningWorldUnder(t, version, seed, 6)
 	online := w.nodes[:4+w.rand.IntN(3)]
 	for _, n := range w.nodes[len(online):] {
 		n.crash()
@@ -89,28 +90,30 @@ func (w *world) adoptUntilFinal(t *testing.T) (adoptions int) {
 // Operators are needed only to bring the stake that has its records to over a third, which is three nodes.
 // So many stay in only a quarter of the runs, and more of those are played.
 func TestAQuorumWhoseKeysMoveGoesOnByItselfBesideOverAThirdThatStayed(t *testing.T) {
-	for seed, unattended := uint64(0), 0; unattended < rehomingSeeds; seed++ {
-		w, stopped := stopSome(t, seed)
-		stayed := len(slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return !n.up() }))
-		if stayed == 3 {
-			unattended++
-		} else if seed >= rehomingSeeds {
-			continue
-		}
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			w.replaceHomes(stopped, func() bool { return true })
-			if adoptions := w.adoptUntilFinal(t); adoptions > 3-stayed {
-				t.Errorf("%d nodes stayed, and %d had to be adopted", stayed, adoptions)
+	underEachVersion(t, func(t *testing.T, version ledger.Version) {
+		for seed, unattended := uint64(0), 0; unattended < rehomingSeeds; seed++ {
+			w, stopped := stopSome(t, version, seed)
+			stayed := len(slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return !n.up() }))
+			if stayed == 3 {
+				unattended++
+			} else if seed >= rehomingSeeds {
+				continue
 			}
-		})
-	}
+			t.Run(fmt.Sprint(seed), func(t *testing.T) {
+				w.replaceHomes(stopped, func() bool { return true })
+				if adoptions := w.adoptUntilFinal(t); adoptions > 3-stayed {
+					t.Errorf("%d nodes stayed, and %d had to be adopted", stayed, adoptions)
+				}
+			})
+		}
+	})
 }
 
 // Under version 4 it does not matter how the records were lost.
 func TestAQuorumWithLostRecordsGoesOnByItselfBesideOverAThirdThatKeptTheirs(t *testing.T) {
 	joined := 0
 	for seed, played := uint64(0), 0; played < rehomingSeeds/3; seed++ {
-		w, stopped := stopSome(t, seed)
+		w, stopped := stopSome(t, ledger.NewestVersion, seed)
 		if len(slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return !n.up() })) != 3 {
 			continue
 		}
@@ -141,15 +144,17 @@ func TestVerySlowRoundsStillFinalize(t *testing.T) {
 
 // Some keys are moved, and the rest come from backups. Only nodes that ask for it have their keys adopted, one at a time.
 func TestAQuorumWithLostRecordsFinalizesOrAsksForItsOperators(t *testing.T) {
-	adoptions := 0
-	for seed := range uint64(rehomingSeeds) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			w, stopped := stopSome(t, seed)
-			w.replaceHomes(stopped, func() bool { return w.chance(0.5) })
-			adoptions += w.adoptUntilFinal(t)
-		})
-	}
-	if adoptions == 0 {
-		t.Error("the runs are void: no key had to be adopted")
-	}
+	underEachVersion(t, func(t *testing.T, version ledger.Version) {
+		adoptions := 0
+		for seed := range uint64(rehomingSeeds) {
+			t.Run(fmt.Sprint(seed), func(t *testing.T) {
+				w, stopped := stopSome(t, version, seed)
+				w.replaceHomes(stopped, func() bool { return w.chance(0.5) })
+				adoptions += w.adoptUntilFinal(t)
+			})
+		}
+		if adoptions == 0 {
+			t.Error("the runs are void: no key had to be adopted")
+		}
+	})
 }
