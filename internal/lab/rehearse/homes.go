@@ -63,8 +63,8 @@ func (r *run) buildGenesis(ctx context.Context, pattern home.Home) error {
 }
 
 func (r *run) writeSettings(ctx context.Context, n *node, pattern home.Home) error {
-	if n.programs.Load() == r.release {
-		return r.release.initHome(ctx, n.home, pattern.NetworkFile(), r.settings(n))
+	if release := n.programs.Load(); release != r.own {
+		return release.initHome(ctx, n.home, pattern.NetworkFile(), r.settings(n))
 	}
 	return n.home.WriteSettings(r.settings(n))
 }

@@ -111,6 +111,13 @@ func (r *run) makeNodes(ctx context.Context) error {
 		if n.programs.Store(r.own); r.release != nil && i >= r.Unreleased {
 			n.programs.Store(r.release)
 		}
+		if n.Legacy && r.LegacyRelease != "" {
+			legacy, err := programsIn(r.LegacyRelease)
+			if err != nil {
+				return err
+			}
+			n.programs.Store(legacy)
+		}
 		start := func(p Program) (Instance, error) { return r.start(n.programs.Load(), n.cores, p) }
 		newProcess := func(part home.Part) *process {
 			p := &process{

@@ -57,6 +57,8 @@ type Options struct {
 	// and all nodes but the first Unreleased run them, until [Live.Upgrade].
 	Release    string
 	Unreleased int
+	// LegacyRelease, unless empty, is such a folder for the legacy nodes, which are never restarted.
+	LegacyRelease string
 	// Programs is such a folder for this source, if the caller is not larchmont-lab itself.
 	Programs string
 	// Author, unless nil, writes and signs each revision of the network file in place of the lab's draft.

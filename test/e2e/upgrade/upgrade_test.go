@@ -25,13 +25,15 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
 
-// Six nodes with equal stake, and a legacy miner, begin on the first release. One at a time they change to the second,
+// Six nodes with equal stake begin on the first release. One at a time they change to the second,
 // three of them while miners still mine, and the rules go from version 1 to 3. Then the six change to this source, and
-// the rules to the newest. The checker is told of no restart, so it excuses nothing.
+// the rules to the newest. A legacy miner runs the second release throughout. The checker is told of no restart, so it excuses nothing.
 func TestANetworkGoesThroughEveryReleaseToTheNewestRulesOneNodeAtATimeUnderLoad(t *testing.T) {
 	s := newShell(t)
 	r := &rollout{shell: s}
-	rec := s.rehearse(rehearse.Options{Scenario: s.scenario(), Author: s.author, Release: filepath.Dir(s.first), Meanwhile: r.play})
+	rec := s.rehearse(rehearse.Options{
+		Scenario: s.scenario(), Author: s.author, Meanwhile: r.play, Release: filepath.Dir(s.first), LegacyRelease: filepath.Dir(s.second),
+	})
 	s.requireRelay(rec, r.halves)
 }
 
@@ -103,7 +105,6 @@ func (r *rollout) play(live *rehearse.Live) {
 	r.Live, r.asides = live, new(sync.WaitGroup)
 	defer r.asides.Wait()
 	r.awaitBlockOf(r.Plan.Upgraded())
-	r.upgrade(slices.IndexFunc(r.Plan.Nodes, func(n plan.Node) bool { return n.Legacy }), r.second, syscall.SIGTERM)()
 	first := r.replace(r.first, r.second)
 	r.awaitVersion(ledger.Version3)
 	r.asides.Wait()
