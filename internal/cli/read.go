@@ -59,7 +59,7 @@ func balanceCommand() *cobra.Command {
 
 func statusCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "status", Short: "Show where a node stands; exit code 2 if it is syncing, or a key has a fault or may not finalize yet",
+		Use: "status", Short: "Show where a node stands; exit code 2 if it is syncing or copied, or a key has a fault or may not finalize yet",
 		Args: cobra.NoArgs,
 	}
 	node := operatorNodeFlags(cmd)
@@ -83,7 +83,8 @@ func statusCommand() *cobra.Command {
 			NetworkFile rest.NetworkFile  `json:"network_file"`
 			Storage     *rest.Storage     `json:"storage,omitempty"`
 			Warning     string            `json:"warning,omitempty"`
-		}{status, detail.Sync, detail.Consensus, detail.NetworkFile, detail.Storage, detail.Warning}
+			Copy        *rest.Copy        `json:"copy,omitempty"`
+		}{status, detail.Sync, detail.Consensus, detail.NetworkFile, detail.Storage, detail.Warning, detail.Copy}
 		text := withHome(cmd, describeStatus(status, detail))
 		if isStandby(cmd, detail.Consensus) {
 			text += "\nstandby    the signer is not serving this node"
@@ -94,6 +95,8 @@ func statusCommand() *cobra.Command {
 		switch c := detail.Consensus; {
 		case detail.Warning != "" && detail.NetworkFile.Newer != "": // The signed file is proof; peers alone are not.
 			return exitError{exitNo, errors.New("the node has missed a network file")}
+		case detail.Copy != nil:
+			return exitError{exitNo, errors.New("another running node has the same peer id")}
 		case status.Syncing:
 			return exitError{exitNo, errors.New("the node is syncing")}
 		case c != nil && len(c.KeyFaults) > 0:
@@ -193,6 +196,7 @@ func describeStatus(status rest.Status, detail rest.Handoff) string {
 		}
 		if c.Up {
 			describeLatency(c, line)
+			describeDispute(c, line)
 		}
 	}
 	if c := detail.Consensus; c != nil {

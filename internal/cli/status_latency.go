@@ -40,3 +40,13 @@ func describeLatency(c *rest.Consensus, line func(name, format string, args ...a
 		}
 	}
 }
+
+// describeDispute gives a remedy only if more than one faulty proposer is behind it.
+func describeDispute(c *rest.Consensus, line func(name, format string, args ...any)) {
+	if dispute := c.SeriousDispute(); dispute != "" {
+		line("DISPUTED", "%s", dispute)
+		line("", "to do: %s", rest.DisputeRemedy)
+	} else if c.Dispute != nil {
+		line("refused", "%s", c.Dispute.Describe(c.TotalStake))
+	}
+}

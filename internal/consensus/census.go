@@ -37,7 +37,7 @@ func (n *node) validators(view *driver.View, syncing readiness.Reason) *rest.Val
 	}
 	n.census.inStall = view.Stalled
 	committee, online := view.Verifier.Newest(), n.collector.Status().Online
-	records, lags := view.Finalized.State.Validators(), n.attendance.Lags()
+	records, lags := view.Finalized.State.Validators(), n.lags()
 	list := n.census.take(records, n.Clock.NowMs(), func(key bls.PublicKey) bool {
 		index, member := committee.Index(key)
 		return member && online.Has(index)

@@ -24,8 +24,16 @@ func (n *node) timeVotes(vote beacon.Vote, sample bool) {
 
 func (n *node) latency() (report rest.Latency) {
 	n.stages.Describe(&report)
-	n.attendance.Lags().Describe(&report)
+	n.lags().Describe(&report)
 	return report
+}
+
+// lags calls nobody late in a serious dispute, where each side has voted promptly for its own block.
+func (n *node) lags() latency.Lags {
+	if dispute := n.dispute(); dispute != nil && dispute.Serious {
+		return n.attendance.Lags().WithoutLate()
+	}
+	return n.attendance.Lags()
 }
 
 // logLatency leaves a record from which a slow hour can be explained afterwards. It runs until ctx ends.

@@ -13,6 +13,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/platform/await"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
@@ -22,6 +23,7 @@ import (
 func (n *node) report() engineapi.Report {
 	made, view, votes := time.Now(), n.driver.View(), n.collector.Status()
 	committee, syncing := view.Verifier.Newest(), n.whySyncing(view.SyncingAt(n.Clock.NowMs()))
+	copied := n.host.Copy()
 	return engineapi.Report{
 		Slot: uint64(n.slots.SlotAt(n.Clock.NowMs())), HeadSlot: uint64(view.Head.Slot), FinalizedSlot: uint64(view.Finalized.Header.Slot),
 		Era: uint64(view.Position.Era), Round: uint64(view.Position.Round), Syncing: syncing, FarBehind: n.syncer.SeemsFarBehind(),
@@ -33,6 +35,7 @@ func (n *node) report() engineapi.Report {
 		Census: n.validators(view, syncing), ConfirmedMs: view.ConfirmedMs,
 		KeyFaults: n.keyFaults(view.Finalized.State, committee, votes.Online), Versions: n.versions(view.Finalized.State),
 		Latency: n.latency(), Unreachable: n.host.Unreachable(), AwaitsGenesis: n.awaitsGenesis(syncing), MadeAtMs: made.UnixMilli(),
+		Dispute: n.dispute(), Copied: copied != p2p.NoCopy, CopyIsNewer: copied == p2p.NewerCopy,
 	}
 }
 

@@ -233,6 +233,11 @@ type Report struct {
 	Latency rest.Latency `json:"latency,omitzero"`
 	// Unreachable says that peers have tried to dial this process, and cannot.
 	Unreachable bool `json:"unreachable,omitempty"`
+	// Copied says that another running process has this one's peer id, and CopyIsNewer that this one started first.
+	Copied      bool `json:"copied,omitempty"`
+	CopyIsNewer bool `json:"copy_is_newer,omitempty"`
+	// Dispute is nil unless the node has refused a payload, or the votes of a stalled round are split.
+	Dispute *rest.Dispute `json:"dispute,omitempty"`
 	// Census comes only with a report every ten seconds or so. The engine keeps the last for clients, until one says Syncing.
 	Census *rest.Validators `json:"census,omitempty"`
 }

@@ -148,6 +148,7 @@ func (s standing) Collect(out chan<- prometheus.Metric) {
 	gauge("pool_full_ratio", "How full the mempool is, counting memos, bundles and memory. At 1 clients hear busy.", s.pool.Fullness())
 	gauge("pool_transfers_max", "The most transfers that may wait.", float64(s.Settings.Engine.PoolTransfers))
 	gauge("unreachable_parts", "How many of the node's two processes peers cannot dial.", float64(len(now.Unreachable)))
+	gauge("peer_id_copied", "1 while another running node has this one's peer id.", flag(now.Copy != nil))
 	gauge("engine_peers", "The engine's peers.", float64(now.Peers.Total))
 	gauge("engine_peers_old_rules", "The engine's peers on the old rules.", float64(now.Peers.OldRules))
 	gauge("engine_peers_differing", "Upgraded peers with other handoff settings.", float64(len(now.Peers.Differing)))
@@ -183,6 +184,10 @@ func (s standing) Collect(out chan<- prometheus.Metric) {
 			flag(c.Versions.Warning() != ""))
 		gauge("finality_lag_slots", "Slots since the finalized beacon block.", float64(c.Slot)-float64(c.FinalizedSlot))
 		gauge("clock_offset_seconds", "How far the clock seems to be ahead of the peers'.", float64(c.ClockOffsetMs)/1000)
+		gauge("payload_refused", "1 while this node refuses a payload of the open round. One faulty proposer can cause that.",
+			flag(c.Up && c.Dispute != nil && c.Dispute.Refused != nil))
+		gauge("block_disputed", "1 while a stalled round's votes are split, or over a third of the stake backs a payload that this node refuses.",
+			flag(c.SeriousDispute() != ""))
 		collectLatency(out, c)
 	}
 }

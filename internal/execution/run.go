@@ -308,7 +308,7 @@ func (n *node) assemble(context.Context) (err error) {
 	n.api = httpapi.New(httpapi.Config{
 		Dashboard: dashboard.Handler(), BorrowAncestry: n.history.BorrowAncestry, Revision: n.revisions.Installed,
 		Chain: n.chain.Reader, Pool: n.pool, Contact: n.engine.Contact, Describe: n.describe, WhyStranded: n.whyStranded,
-		Limits: n.Settings.API, Scale: n.Scale, Clock: n.Clock, Logger: n.Logger, Metrics: n.metrics,
+		Copy: n.copyOfHome, Limits: n.Settings.API, Scale: n.Scale, Clock: n.Clock, Logger: n.Logger, Metrics: n.metrics,
 	})
 	n.registerMetrics()
 	return nil

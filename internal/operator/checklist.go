@@ -93,6 +93,10 @@ func (r *Readiness) checkEngine(node rest.Handoff) {
 	if p := node.Peers; p.Total >= peersMin || p.Total > 0 && p.OldRules == p.Total {
 		peersRemedy = "too few of its peers have upgraded: wait for them, or name upgraded nodes in engine.p2p.boot"
 	}
+	if node.Copy != nil {
+		r.check("peer id", false, rest.CopyDetail, rest.CopyRemedy)
+		peersRemedy = rest.CopyRemedy
+	}
 	r.check("engine peers", node.Peers.Total-node.Peers.OldRules >= peersMin, fmt.Sprintf("%d, of which %d on the old rules", node.Peers.Total, node.Peers.OldRules),
 		peersRemedy)
 	r.check("peers agree", node.Peers.ChosenDiffering <= node.Peers.ChosenAgreeing,
@@ -126,12 +130,20 @@ func (r *Readiness) checkConsensus(node rest.Handoff, c rest.Consensus, beacon *
 	r.check("program", c.Versions.Warning() == "",
 		fmt.Sprintf("it knows version %d of the rules, and version %d is in force",
 			c.Versions.Known, c.Versions.InForce), c.Versions.Warning())
-	r.check("consensus peers", c.Peers >= peersMin, fmt.Sprint(c.Peers), "open the peer-to-peer port, and check consensus.p2p.boot")
+	peersRemedy := "open the peer-to-peer port, and check consensus.p2p.boot"
+	if node.Copy != nil {
+		peersRemedy = rest.CopyRemedy
+	}
+	r.check("consensus peers", c.Peers >= peersMin, fmt.Sprint(c.Peers), peersRemedy)
 	r.check("clock", max(c.ClockOffsetMs, -c.ClockOffsetMs) <= clockOffsetMaxMs, fmt.Sprintf("%+d ms from the peers'", c.ClockOffsetMs), "turn on time synchronisation, such as chrony")
 	if beacon != nil && node.TimeMs < beacon.TimeMs {
 		// Nobody votes yet, so the checks below would fail, with remedies for faults that are not there.
 		start := time.UnixMilli(int64(beacon.TimeMs)).UTC().Format(time.RFC3339)
 		r.check("beacon started", false, "it starts at "+start, "nothing is wrong; check again after that time")
+		return
+	}
+	if dispute := c.SeriousDispute(); dispute != "" { // The checks below would blame the clock, the peers or absent stake.
+		r.check("blocks agree", false, dispute, rest.DisputeRemedy)
 		return
 	}
 	r.check("consensus synced", c.Syncing == "", withReason(fmt.Sprintf("at slot %d of %d", c.HeadSlot, c.Slot), c.Syncing),

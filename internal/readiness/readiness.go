@@ -100,6 +100,10 @@ func (r Reason) Err() error {
 	return fmt.Errorf("%w: %s", ErrSyncing, r.Text)
 }
 
+// RefusesFinal begins the text of a halt at an invalid block. The engine adds the remedy, which depends on whether the
+// handoff has settled there.
+const RefusesFinal = "the network finalized a block that this node refuses"
+
 // ClockRemedy ends the text of a reason whose cause is [Clock].
 const ClockRemedy = "check this machine's time service (timedatectl, chronyc tracking); the node resumes by itself"
 

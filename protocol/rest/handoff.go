@@ -38,10 +38,14 @@ type Handoff struct {
 	Consensus *Consensus   `json:"consensus" doc:"Null until the consensus process has reported."`
 
 	Unreachable []string `json:"unreachable,omitempty" nullable:"false" doc:"The parts, engine or consensus, that peers have tried to dial and cannot."`
+	Copy        *Copy    `json:"copy,omitempty" doc:"Set while another running node has this one's peer id."`
 }
 
-// ReachWarnings says what to do about each part that peers cannot dial.
+// ReachWarnings says what to do about each part that peers cannot dial, or about the copy that they reach instead.
 func (h *Handoff) ReachWarnings() (warnings []string) {
+	if h.Copy != nil {
+		return []string{CopyDetail + ": " + CopyRemedy}
+	}
 	for _, part := range h.Unreachable {
 		warnings = append(warnings, fmt.Sprintf("nobody can dial this node's %s process: open or forward the port of %[1]s.p2p.listen, "+
 			"and set %[1]s.p2p.advertise to the address at which others reach it", part))
@@ -148,7 +152,8 @@ type Consensus struct {
 
 	KeyFaults []KeyFault `json:"key_faults,omitempty" nullable:"false" doc:"At most one of each kind."`
 
-	Latency Latency `json:"latency"`
+	Latency Latency  `json:"latency"`
+	Dispute *Dispute `json:"dispute,omitempty"`
 }
 
 // What can be wrong with a validator key.

@@ -82,6 +82,8 @@ type Status struct {
 	// BlockTargets are the hosts that count on this node, as their group's aggregator, for new blocks.
 	BlockTargets []p2p.PeerID
 	Hubs         Hubs
+	// StalledVotes is from [route.Router.StalledVotes]. The caller must not change it.
+	StalledVotes map[wire.Hash]beacon.Bitmap
 
 	signal wire.Hash // What SignalledStake was counted for.
 }

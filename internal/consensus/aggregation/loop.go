@@ -102,7 +102,7 @@ func (l *loop) tick() {
 
 	status := Status{
 		SignalledStake: l.listing.signalled, signal: l.listing.signal, Hosts: len(l.listing.hosts),
-		Width: l.router.Width(), Aggregators: l.router.OnDuty(), Hubs: l.tendHubs(),
+		Width: l.router.Width(), Aggregators: l.router.OnDuty(), Hubs: l.tendHubs(), StalledVotes: l.router.StalledVotes(),
 	}
 	for _, peer := range l.router.BlockTargets() {
 		status.BlockTargets = append(status.BlockTargets, p2p.PeerID(peer))

@@ -112,6 +112,12 @@ func (a *Attendance) Lags() Lags {
 	return lags
 }
 
+// WithoutLate names only the absent.
+func (l Lags) WithoutLate() Lags {
+	l.late = l.late.Without(l.late)
+	return l
+}
+
 // Of returns [rest.LagLate], [rest.LagAbsent] or nothing.
 func (l Lags) Of(key bls.PublicKey) string {
 	if l.committee == nil {

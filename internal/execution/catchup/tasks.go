@@ -17,6 +17,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/state"
 	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
+	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
@@ -253,8 +254,7 @@ func (s *Syncer) wouldLoseALongHistory(final *ledger.Header) bool {
 // haltIfRefused is given the plan under which the attempt began, since a walk keeps that rule to its end.
 func (d *syncTasks) haltIfRefused(plan *blocktree.Plan, final *ledger.Header, err error) error {
 	if errors.Is(err, blocktree.ErrInvalid) || errors.Is(err, blocktree.ErrWrongSide) || errors.Is(err, headers.ErrInvalid) {
-		d.chain.HaltUnder(plan, fmt.Sprintf("the network finalized block %s, on a chain that this node refuses (%v); check the network file and the software's version",
-			final.Ref(), err))
+		d.chain.HaltUnder(plan, fmt.Sprintf("%s: %s, or one before it (%v)", readiness.RefusesFinal, final.Ref(), err))
 	}
 	return err
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
 	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
+	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -151,9 +152,7 @@ func (c *Chain) adoptFinality(finality *ledger.Finality) error {
 	case blocktree.IsRefusal(err):
 		c.tree.Target = nil
 		c.publish()
-		c.Halt(fmt.Sprintf("the network finalized block %s, which this node refuses (%v); if it has missed a plan, "+
-			"get the current network file and run `larchmont network install` with it, and otherwise check the software's version",
-			finality.Header.Ref(), err))
+		c.Halt(fmt.Sprintf("%s: %s (%v)", readiness.RefusesFinal, finality.Header.Ref(), err))
 	case (errors.Is(err, blocktree.ErrUnknownParent) || errors.Is(err, blocktree.ErrNoHistory)) &&
 		(c.tree.Target == nil || c.tree.Target.Header.Height < finality.Header.Height):
 		c.tree.Target = finality

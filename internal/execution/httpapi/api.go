@@ -37,6 +37,8 @@ type Config struct {
 	Pool  *mempool.Pool
 	// WhyStranded says why the node could pass no transfer on to the real chain. It may be nil.
 	WhyStranded func() readiness.Reason
+	// Copy returns nil unless another running node has this one's peer id. It may be nil.
+	Copy func() *rest.Copy
 	// Contact returns what the consensus process last said, or nil.
 	Contact func() *engine.Contact
 	// Describe fills in what the chain does not know: peers, fetching, disk and mining.

@@ -80,7 +80,7 @@ func (s *Server) notice() *rest.Notice {
 }
 
 func (s *Server) getReady(w http.ResponseWriter, _ *http.Request) error {
-	if reason := s.whyNotReady(); !reason.IsZero() {
+	if reason := s.whyUnfit(); !reason.IsZero() {
 		return rest.NewProblem(rest.CodeSyncing, "this node is not ready: %s; `larchmont handoff status` gives the remedy", reason)
 	}
 	return writeJSON(w, http.StatusOK, &rest.Ready{Ready: true})
@@ -120,9 +120,9 @@ func (s *Server) Handoff() *rest.Handoff {
 	report := &rest.Handoff{
 		ChainID: s.Chain.ChainID(), Rules: rulesOf(settings), Phase: string(now.Phase), TimeMs: s.Clock.NowMs(),
 		Digest: settings.Digest(), Threshold: thresholdOf(settings), Terminal: terminalOf(&now),
-		PoolTransfers: s.Pool.Len(), Consensus: s.consensus(s.Contact()),
+		PoolTransfers: s.Pool.Len(), Consensus: s.consensus(s.Contact()), Copy: s.copyOfHome(),
 		Sync: rest.SyncProgress{
-			Syncing: !now.Syncing.IsZero(), Cause: string(now.Syncing.Cause), Reason: now.Syncing.Text,
+			Syncing: !now.Syncing.IsZero(), Cause: string(now.Syncing.Cause), Reason: s.trueCause(now.Syncing).Text,
 			Height: now.Tip.Height, OldestHeight: now.HistoryFrom,
 		},
 		Peers: rest.PeerCensus{Differing: []rest.DifferingPeer{}},
@@ -190,7 +190,7 @@ func (s *Server) consensus(contact *engine.Contact) *rest.Consensus {
 		Validators: r.Validators, TotalStake: r.TotalStake, OnlineStake: r.OnlineStake, SignalledStake: r.SignalledStake,
 		Keys: r.Keys, ActiveKeys: r.ActiveKeys, Peers: r.Peers, ClockOffsetMs: r.ClockOffsetMs,
 		KeyFaults: r.KeyFaults, Versions: r.Versions,
-		TooOld: r.Versions.Warning(), NotFinalizing: r.NotFinalizing, Latency: r.Latency,
+		TooOld: r.Versions.Warning(), NotFinalizing: r.NotFinalizing, Latency: r.Latency, Dispute: r.Dispute,
 	}
 	if contact.Mismatch != nil {
 		consensus.Mismatch = contact.Mismatch.Error()

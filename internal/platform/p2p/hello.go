@@ -19,6 +19,8 @@ type hello struct {
 	Self      referral   `json:"self"`
 	Welcome   bool       `json:"welcome,omitempty"`
 	Referrals []referral `json:"referrals,omitempty"`
+	// Doubled says that the caller's id has another connection here, which may be a copy's; see copies.go.
+	Doubled bool `json:"doubled,omitempty"`
 }
 
 type referral struct {
@@ -54,12 +56,14 @@ func (h *Host) answerHello(_ context.Context, from PeerID, request []byte) ([]by
 		return nil, err
 	}
 	caller.Self.contact.subnet = h.Remote(from).Subnet
+	doubled := len(h.libp2p.Network().ConnsToPeer(from)) > 1
 	defer h.nudge()
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	answer := hello{
 		Self:    referral{Address: h.Address(), ForkID: h.table.forkID},
 		Welcome: h.table.admit(caller.Self.contact, caller.Self.ForkID, time.Now()),
+		Doubled: doubled,
 	}
 	for _, e := range h.table.referrals(from, caller.Self.ForkID) {
 		answer.Referrals = append(answer.Referrals, referral{Address: e.String(), ForkID: e.forkID})
@@ -76,6 +80,9 @@ func (h *Host) greet(c contact) {
 		err = errors.New("it hung up")
 	}
 	h.noteAnswer(c, &answer, err)
+	if answer.Doubled {
+		h.copies.suspect(c.id)
+	}
 	// A boot node turns thousands away, and should not have to hold their connections.
 	if err == nil && !answer.Welcome && !inUse && !h.isPeer(c.id) {
 		h.hangUp(c.id)

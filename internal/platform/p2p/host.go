@@ -112,6 +112,7 @@ type Host struct {
 	kademlia *dht.IpfsDHT
 	greeter  *Service
 	dialBack dialBack
+	copies   copies
 	tap      atomic.Pointer[Tap]
 
 	// life ends when the host closes.
@@ -177,6 +178,7 @@ func New(config Config) (*Host, error) {
 		PerSecond: 2, Burst: 8, ConcurrentMax: 1024, Handle: h.answerHello,
 	})
 	h.openDialBack()
+	h.openCopies()
 	return h, nil
 }
 
@@ -191,6 +193,7 @@ func (h *Host) Run(ctx context.Context) error {
 	var tasks sync.WaitGroup
 	tasks.Go(h.discover)
 	tasks.Go(h.checkReach)
+	tasks.Go(h.lookForCopies)
 	h.manage(&tasks)
 	tasks.Wait()
 	return nil

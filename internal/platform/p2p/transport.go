@@ -210,6 +210,10 @@ func (h *Host) open(ctx context.Context, id PeerID, name protocol.ID) (*outbound
 	if err != nil {
 		return nil, err
 	}
+	return openOn(ctx, conn, name)
+}
+
+func openOn(ctx context.Context, conn network.Conn, name protocol.ID) (*outbound, error) {
 	stream, err := conn.NewStream(ctx)
 	if err != nil {
 		return nil, err

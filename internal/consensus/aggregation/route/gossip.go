@@ -50,6 +50,7 @@ type gossiping struct {
 	sampleSigners beacon.Bitmap
 	onlineUntil   []beacon.Slot // By member.
 	offenders     offenders
+	sampled       sampled
 }
 
 // carryOver begins an era, remembering only who was online.
@@ -326,5 +327,6 @@ func (r *Router) acceptSample(from Peer, checked beacon.CheckedVote) {
 	r.sampleSigners = r.sampleSigners.Union(vote.Signers)
 	r.out.Samples = append(r.out.Samples, checked)
 	r.noteOnline(&vote)
+	r.keepSample(&vote)
 	r.gossip(from, r.Policy.Fanout/4, single(Participation, vote))
 }

@@ -2,6 +2,7 @@ package query
 
 import (
 	"cmp"
+	"strings"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
 	"github.com/larchmont-pay/larchmont/internal/execution/work"
@@ -9,6 +10,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
@@ -109,7 +111,18 @@ func (r *Reader) Settled() bool { return r.config.Watermark.floor > 0 || r.now.L
 // DueMs is the latest time that a work block may bear now. One that is dated later counts for nothing yet.
 func (r *Reader) DueMs() uint64 { return r.config.Clock.NowMs() + r.now.Load().SlotMs }
 
-func (m *Moment) halted() string { return cmp.Or(m.signals.Fault, m.signals.Halt) }
+// halted says why the node has stopped. Once the handoff has settled here, no network file changes which blocks are valid.
+func (m *Moment) halted() string {
+	switch why := cmp.Or(m.signals.Fault, m.signals.Halt); {
+	case !strings.HasPrefix(why, readiness.RefusesFinal):
+		return why
+	case m.Final != nil:
+		return why + "; " + rest.DisputeRemedy
+	default:
+		return why + "; if it has missed a plan, get the current network file and run `larchmont network install` with it, " +
+			"and otherwise check the software's version"
+	}
+}
 
 // readiness says what the node may serve, and why it may not serve more. It depends on the moment alone, and changes nothing.
 func (m *Moment) readiness() (readiness.State, readiness.Reason) {
@@ -287,7 +300,7 @@ func (m *Moment) whyUnvouched() readiness.Reason {
 	case !m.PastWork() && !m.signals.Doubt.IsZero():
 		return m.signals.Doubt
 	case m.signals.Stalled && (m.PastWork() || m.nearHandoff()):
-		return readiness.Peers.Because("under two thirds of the stake is voting where this node can hear it, so no " +
+		return readiness.Peers.Because("this node hears of no new block that two thirds of the stake have voted for, so no " +
 			"block is known to be the head")
 	}
 	return readiness.Reason{}
