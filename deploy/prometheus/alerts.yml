@@ -13,7 +13,22 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "The node has stopped serving: the network finalized what it holds invalid, or has newer rules."
-          remedy: "`larchmont status` says which. Compare the network file with other operators. See the runbook."
+          remedy: "`larchmont status` says which, and what to do."
+      - alert: LarchmontBlockDisputed
+        # Not larchmont_payload_refused, which any one proposer can set on every node.
+        expr: larchmont_block_disputed == 1
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "The stake's votes are split, or much of it backs a block that this node refuses. Releases most likely disagree."
+          remedy: "`larchmont status` shows the error and the votes. Compare releases with other operators, and go back to the one that all ran before."
+      - alert: LarchmontPeerIdCopied
+        expr: larchmont_peer_id_copied == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "Another running node has this one's peer id, so both miss messages."
+          remedy: "Stop the copy, delete keys/engine-peer.hex and keys/consensus-peer.hex in its home, and start it again."
       - alert: LarchmontProgramTooOld
         expr: larchmont_program_too_old == 1
         for: 1m
@@ -89,7 +104,7 @@ groups:
           summary: "A validator is leaving the set, or has left."
           remedy: "If you did not ask for that, its owner's key is in other hands."
       - alert: LarchmontFinalityLate
-        expr: larchmont_finality_lag_slots > 48
+        expr: larchmont_finality_lag_slots > 48 unless larchmont_block_disputed == 1
         labels: { severity: page }
         annotations:
           summary: "Nothing has been finalized for three epochs."

@@ -141,6 +141,25 @@ tests:
           - { labels: '{alertname="LarchmontSignerNodeDown",instance="alone"}', value: 1 }
           - { labels: '{alertname="LarchmontSignerKeepsMoving",instance="moving"}', value: 1 }
 
+  # One proposer's invalid block wakes nobody, and a dispute is not put down to absent stake.
+  - interval: 15s
+    input_series:
+      - { series: 'larchmont_payload_refused{instance="bystander"}', values: "1x8" }
+      - { series: 'larchmont_block_disputed{instance="bystander"}', values: "0x8" }
+      - { series: 'larchmont_peer_id_copied{instance="bystander"}', values: "0x8" }
+      - { series: 'larchmont_block_disputed{instance="split"}', values: "1x8" }
+      - { series: 'larchmont_finality_lag_slots{instance="split"}', values: "60x8" }
+      - { series: 'larchmont_block_disputed{instance="deserted"}', values: "0x8" }
+      - { series: 'larchmont_finality_lag_slots{instance="deserted"}', values: "60x8" }
+      - { series: 'larchmont_peer_id_copied{instance="copy"}', values: "1x8" }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - { labels: '{alertname="LarchmontBlockDisputed",instance="split"}', value: 1 }
+          - { labels: '{alertname="LarchmontFinalityLate",instance="deserted"}', value: 1 }
+          - { labels: '{alertname="LarchmontPeerIdCopied",instance="copy"}', value: 1 }
+
   - interval: 15s
     input_series:
       - { series: 'larchmont_upgraded{instance="restarted"}', values: "1x24" }

@@ -45,6 +45,7 @@ type EngineState struct {
 	Down      bool // Every call fails.
 	Credulous bool // Any work block may be extended.
 	BuildsBad bool // Its payloads have [BadNonce].
+	TakesBad  bool // It finds those valid, as a release with a bug would.
 
 	Head, Finalized ledger.Ref
 	Choice          engineapi.ForkChoice // The last that it was given.
@@ -115,7 +116,7 @@ func (s *EngineState) header(hash wire.Hash) (ledger.Header, bool) {
 
 func (s *EngineState) judge(payload *ledger.Header) engineapi.PayloadStatus {
 	switch parent, found := s.header(payload.Parent); {
-	case payload.Nonce == BadNonce:
+	case payload.Nonce == BadNonce && !s.TakesBad:
 		return engineapi.PayloadStatus{Verdict: ledger.Invalid, Reason: "bad nonce"}
 	case !found:
 		return engineapi.PayloadStatus{Verdict: ledger.Syncing}

@@ -39,6 +39,14 @@ export function warnings({ down, handoff }) {
         sentence(file.advice),
       ),
     refusal && warning("wait", `Network file ${refusal.file} was refused`, sentence(refusal.reason)),
+    handoff.copy &&
+      warning(
+        "bad",
+        "Another running node has this one's peer id",
+        "Stop the copy, delete `keys/engine-peer.hex` and `keys/consensus-peer.hex` in its home, and start it again.",
+      ),
+    consensus?.dispute?.serious &&
+      warning("bad", "Validators disagree on a block", "`larchmont status` shows the votes, and what to do."),
     (handoff.unreachable ?? []).map((part) =>
       warning(
         "wait",
