@@ -15,7 +15,7 @@ const longDelay = 2000
 
 // newWithLongDelay returns a chain on which sets change within a few epochs, and stake is held for many.
 func newWithLongDelay(stakes ...ledger.Amount) *history {
-	h := newHistory(1)
+	h := newHistoryUnder(ledger.Version3, 1)
 	h.rules.WithdrawalDelaySlots = longDelay
 	return h.foundedBy(&network.Beacon{Rules: h.rules.Rules}, stakes)
 }
@@ -272,7 +272,7 @@ func TestConvictionNeverShortensAnExitAndEveryUnitIsPaidOnce(t *testing.T) {
 }
 
 func TestAStakeThatVersion2BurnedIsNotBurnedAgainAndStillCountsAsConvicted(t *testing.T) {
-	h := newAttended(equalStakes(60)...)
+	h := newWithLongDelay(equalStakes(60)...)
 	h.rules.WithdrawalDelaySlots = 20 * eraSlots
 	h.convict(span(0, 19)...)
 	// Version 2 burned each stake at once, and left the record so.
