@@ -611,8 +611,15 @@ export interface components {
         Account: {
             /** @description An Ed25519 public key in bech32m. */
             address: string;
+            /**
+             * Format: int64
+             * @description How old the block is that this was read at, by whichever of the node's clocks says more. Absent if you named the block.
+             */
+            age_ms?: number;
             balance: string;
             block: components["schemas"]["BlockRef"];
+            /** @description Finality has stalled, or you accepted an age and the node is out of touch. What it says is final, but may not be the newest. */
+            stale?: boolean;
         } & {
             [key: string]: unknown;
         };
@@ -674,12 +681,19 @@ export interface components {
             [key: string]: unknown;
         };
         BalanceProof: {
+            /**
+             * Format: int64
+             * @description How old the block is that this was read at, by whichever of the node's clocks says more. Absent if you named the block.
+             */
+            age_ms?: number;
             /** @description The proof that a block is final, as in a receipt. */
             block: string;
             /** @description The keys and balances where the account or row belongs. There may be none. */
             leaf: string;
             /** @description From that block's state root down: each sibling's hash and count. */
             siblings: string;
+            /** @description Finality has stalled, or you accepted an age and the node is out of touch. What it says is final, but may not be the newest. */
+            stale?: boolean;
         } & {
             [key: string]: unknown;
         };
@@ -710,6 +724,11 @@ export interface components {
             [key: string]: unknown;
         };
         Block: {
+            /**
+             * Format: int64
+             * @description How old the block is that this was read at, by whichever of the node's clocks says more. Absent if you named the block.
+             */
+            age_ms?: number;
             /** @description An Ed25519 public key in bech32m. */
             fee_account: string;
             hash: string;
@@ -721,6 +740,8 @@ export interface components {
             /** @enum {string} */
             kind: "work" | "staked";
             parent_hash: string;
+            /** @description Finality has stalled, or you accepted an age and the node is out of touch. What it says is final, but may not be the newest. */
+            stale?: boolean;
             state_root: string;
             /** Format: int64 */
             time_ms: number;
@@ -785,6 +806,12 @@ export interface components {
         } & {
             [key: string]: unknown;
         };
+        BlockVotes: {
+            block: string;
+            stake: string;
+        } & {
+            [key: string]: unknown;
+        };
         Bundle: {
             signatures: string[];
             steps: components["schemas"]["Step"][];
@@ -797,6 +824,7 @@ export interface components {
              * @description How far the node's clock seems to be ahead of its peers'.
              */
             clock_offset_ms: number;
+            dispute?: components["schemas"]["Dispute"];
             /** Format: int64 */
             era: number;
             /** Format: int64 */
@@ -844,6 +872,12 @@ export interface components {
         } & {
             [key: string]: unknown;
         };
+        Copy: {
+            /** @description This node did. If not, it fails /readyz. */
+            started_first: boolean;
+        } & {
+            [key: string]: unknown;
+        };
         Currency: {
             /** Format: int32 */
             decimals: number;
@@ -862,6 +896,18 @@ export interface components {
             free_bytes: number;
             /** Format: int64 */
             total_bytes: number;
+        } & {
+            [key: string]: unknown;
+        };
+        Dispute: {
+            /** @description Alone it may show no more than one faulty proposer. */
+            refused?: components["schemas"]["RefusedPayload"];
+            /** @description The votes are split, or over a third of the stake is behind the refused payload. Releases most likely disagree. */
+            serious?: boolean;
+            /** @description Two thirds of the stake have voted in that round, and yet no block has two thirds. */
+            split?: boolean;
+            /** @description The notarize votes that this node has seen in a stalled round, largest first. */
+            votes?: components["schemas"]["BlockVotes"][];
         } & {
             [key: string]: unknown;
         };
@@ -891,6 +937,11 @@ export interface components {
         Feed: {
             /** @description An Ed25519 public key in bech32m. In one account's feed only. */
             address?: string;
+            /**
+             * Format: int64
+             * @description How old the block is that this was read at, by whichever of the node's clocks says more. Absent if you named the block.
+             */
+            age_ms?: number;
             /** @description The finalized block that the page was read at. */
             block: components["schemas"]["BlockRef"];
             /** @description False once the page reaches the finalized block, or with order=newest the oldest. */
@@ -899,6 +950,8 @@ export interface components {
             history_missing?: components["schemas"]["HistoryGap"];
             /** @description Pass as cursor, to any node, to go on from here. */
             next_cursor: string;
+            /** @description Finality has stalled, or you accepted an age and the node is out of touch. What it says is final, but may not be the newest. */
+            stale?: boolean;
             transfers: components["schemas"]["FeedEntry"][];
         } & {
             [key: string]: unknown;
@@ -940,6 +993,8 @@ export interface components {
             chain_id: string;
             /** @description Null until the consensus process has reported. */
             consensus: components["schemas"]["Consensus"] | null;
+            /** @description Set while another running node has this one's peer id. */
+            copy?: components["schemas"]["Copy"];
             /** @description If that file names one. */
             currency?: components["schemas"]["Currency"];
             /** @description Of the node's handoff settings; zero on the old rules. */
@@ -1003,10 +1058,17 @@ export interface components {
             [key: string]: unknown;
         };
         HoldStatus: {
+            /**
+             * Format: int64
+             * @description How old the block is that this was read at, by whichever of the node's clocks says more. Absent if you named the block.
+             */
+            age_ms?: number;
             block: components["schemas"]["BlockRef"];
             hold: components["schemas"]["Hold"];
             /** @description False if the hold has ended, has not opened yet, or never had these terms. */
             open: boolean;
+            /** @description Finality has stalled, or you accepted an age and the node is out of touch. What it says is final, but may not be the newest. */
+            stale?: boolean;
         } & {
             [key: string]: unknown;
         };
@@ -1162,6 +1224,15 @@ export interface components {
         } & {
             [key: string]: unknown;
         };
+        RefusedPayload: {
+            /** @description The beacon block that carries it. */
+            block: string;
+            error: string;
+            /** Format: int64 */
+            round: number;
+        } & {
+            [key: string]: unknown;
+        };
         StageWait: {
             /** Format: int64 */
             max_ms: number;
@@ -1175,6 +1246,11 @@ export interface components {
             [key: string]: unknown;
         };
         Status: {
+            /**
+             * Format: int64
+             * @description How old the block is that this was read at, by whichever of the node's clocks says more. Absent if you named the block.
+             */
+            age_ms?: number;
             chain_id: string;
             /** Format: int64 */
             epoch_slots: number | null;
@@ -1194,6 +1270,8 @@ export interface components {
             rules: "upgraded" | "legacy";
             /** Format: int64 */
             slot_ms: number | null;
+            /** @description Finality has stalled, or you accepted an age and the node is out of touch. What it says is final, but may not be the newest. */
+            stale?: boolean;
             /** @description Enough to be included soon. It is only this node's word, so cap it. */
             suggested_fee: string;
             /** @description Head reads are refused. New transfers may be taken, and are then pending. */
@@ -1336,6 +1414,8 @@ export interface components {
             /** @description True for finalized and rejected, which never change on any node. */
             final: boolean;
             id: string;
+            /** @description Goes with pending, once the expiry is behind the node's clock. It is no verdict: wait for one. */
+            past_expiry?: boolean;
             /**
              * @description Goes with rejected. A deposit is declined for want of funds, or because the stake queue has no place for that amount. A bundle is declined if any of its steps cannot be taken.
              * @enum {string}
@@ -1776,6 +1856,11 @@ export interface operations {
                  * @example 30s
                  */
                 max_age?: string;
+                /**
+                 * @description Answer from this height or a later one. Give that of your last payment, and any node's answer has it. A node that does not get there within 3 s says syncing.
+                 * @example 1
+                 */
+                min_height?: string;
             };
             header?: never;
             path: {
@@ -1967,6 +2052,11 @@ export interface operations {
                  * @example 30s
                  */
                 max_age?: string;
+                /**
+                 * @description Answer from this height or a later one. Give that of your last payment, and any node's answer has it. A node that does not get there within 3 s says syncing.
+                 * @example 1
+                 */
+                min_height?: string;
             };
             header?: never;
             path: {
@@ -2067,6 +2157,11 @@ export interface operations {
                  * @example 30s
                  */
                 max_age?: string;
+                /**
+                 * @description Answer from this height or a later one. Give that of your last payment, and any node's answer has it. A node that does not get there within 3 s says syncing.
+                 * @example 1
+                 */
+                min_height?: string;
             };
             header?: {
                 /** @description The cursor from which a stream resumes. */
@@ -2214,6 +2309,11 @@ export interface operations {
                  * @example 30s
                  */
                 max_age?: string;
+                /**
+                 * @description Answer from this height or a later one. Give that of your last payment, and any node's answer has it. A node that does not get there within 3 s says syncing.
+                 * @example 1
+                 */
+                min_height?: string;
             };
             header?: never;
             path: {
@@ -2442,6 +2542,11 @@ export interface operations {
                  * @example 30s
                  */
                 max_age?: string;
+                /**
+                 * @description Answer from this height or a later one. Give that of your last payment, and any node's answer has it. A node that does not get there within 3 s says syncing.
+                 * @example 1
+                 */
+                min_height?: string;
             };
             header?: {
                 /** @description The cursor from which a stream resumes. */
@@ -2717,6 +2822,11 @@ export interface operations {
                  * @example 30s
                  */
                 max_age?: string;
+                /**
+                 * @description Answer from this height or a later one. Give that of your last payment, and any node's answer has it. A node that does not get there within 3 s says syncing.
+                 * @example 1
+                 */
+                min_height?: string;
             };
             header?: never;
             path: {
@@ -3003,6 +3113,11 @@ export interface operations {
                  * @example 30s
                  */
                 max_age?: string;
+                /**
+                 * @description Answer from this height or a later one. Give that of your last payment, and any node's answer has it. A node that does not get there within 3 s says syncing.
+                 * @example 1
+                 */
+                min_height?: string;
             };
             header?: never;
             path: {
@@ -3303,6 +3418,11 @@ export interface operations {
                  * @example 30s
                  */
                 max_age?: string;
+                /**
+                 * @description Answer from this height or a later one. Give that of your last payment, and any node's answer has it. A node that does not get there within 3 s says syncing.
+                 * @example 1
+                 */
+                min_height?: string;
             };
             header?: never;
             path: {
