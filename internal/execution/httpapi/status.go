@@ -190,7 +190,10 @@ func (s *Server) consensus(contact *engine.Contact) *rest.Consensus {
 		Validators: r.Validators, TotalStake: r.TotalStake, OnlineStake: r.OnlineStake, SignalledStake: r.SignalledStake,
 		Keys: r.Keys, ActiveKeys: r.ActiveKeys, Peers: r.Peers, ClockOffsetMs: r.ClockOffsetMs,
 		KeyFaults: r.KeyFaults, Versions: r.Versions,
-		TooOld: r.Versions.Warning(), NotFinalizing: r.NotFinalizing, Latency: r.Latency, Dispute: r.Dispute,
+		TooOld: r.Versions.Warning(), NotFinalizing: r.NotFinalizing, Latency: r.Latency,
+	}
+	if r.Dispute != nil && s.Chain.Status().Phase == handoff.PhaseStaked { // Until then the cause may be a missed plan.
+		consensus.Dispute = r.Dispute
 	}
 	if contact.Mismatch != nil {
 		consensus.Mismatch = contact.Mismatch.Error()
