@@ -29,6 +29,8 @@ func enterSkewed(t *testing.T, ahead time.Duration) (chainID wire.Hash, sent *at
 			_ = json.NewEncoder(w).Encode(rest.Status{
 				ChainID: shop.chainID, Rules: rest.RulesUpgraded, Phase: rest.PhaseStaked, TimeMs: nowMs, Finalized: &rest.BlockRef{TimeMs: nowMs},
 			})
+		case r.URL.Path == "/v1/network":
+			_, _ = w.Write([]byte("{}"))
 		case r.URL.Path == "/v1/ledger":
 			block := ledger.Block{Header: ledger.Header{Height: 9, TimeMs: nowMs, Version: ledger.NewestVersion}}
 			_, _ = w.Write(wire.MustMarshal(&rest.Run{Blocks: []ledger.Block{block}}))
@@ -54,18 +56,18 @@ func TestOnASlowClockSpansAndDeadlinesGoByTheChainsTime(t *testing.T) {
 			t.Errorf("%s is in %v by the chain's time, want %v", what, got, span)
 		}
 	}
-	succeed(t, "pay --start 90m"+order)
+	succeed(t, "pay --save a --start 90m"+order)
 	wantIn("the start", sent.Load().ExpiresAtMs-ledger.LifetimeMaxMs, 90*time.Minute)
-	succeed(t, "hold open --deadline "+time.Now().Add(slow+time.Hour).Format(time.RFC3339)+order)
+	succeed(t, "hold open --save b --deadline "+time.Now().Add(slow+time.Hour).Format(time.RFC3339)+order)
 	wantIn("a deadline that is a time", sent.Load().Steps()[0].DeadlineMs, time.Hour)
-	succeed(t, "hold open --deadline 3h"+order)
+	succeed(t, "hold open --save c --deadline 3h"+order)
 	wantIn("a deadline that is a span", sent.Load().Steps()[0].DeadlineMs, 3*time.Hour)
 
 	opening, passed := *sent.Load(), time.Now().Add(slow/2)
 	opening.Bundle.Steps[0].DeadlineMs = uint64(passed.UnixMilli())
 	kept, _ := json.Marshal(rest.Receipt{ID: opening.ID(chainID), Transfer: opening})
 	writeFile(t, "overdue.json", string(kept))
-	refuse(t, "hold open --deadline "+passed.Format(time.RFC3339)+order, "--deadline has passed")
+	refuse(t, "hold open --save d --deadline "+passed.Format(time.RFC3339)+order, "--deadline has passed")
 	succeed(t, "hold return overdue.json --key shop.key")
 }
 
@@ -76,7 +78,7 @@ func TestOnAFastClockARequestIsPaidOrTheClockIsNamed(t *testing.T) {
 		left time.Duration
 		exit int
 		says string
-	}{{7 * 24 * time.Hour, exitFailed, "ahead of the node's"}, {-2 * time.Hour, exitNo, "expired"}, {10 * time.Minute, 0, "finalized"}} {
+	}{{7 * 24 * time.Hour, exitFailed, "ahead of the node's"}, {-2 * time.Hour, exitRejected, "expired"}, {10 * time.Minute, 0, "finalized"}} {
 		order := client.Order{Payee: ledger.Address{1}, Amount: 5, Reference: ledger.Reference{1, byte(i)}, Expires: time.Now().Add(c.left - fast)}
 		output, exit := run(t, "pay --key shop.key --request "+order.Request(chainID))
 		if exit != c.exit || !strings.Contains(output, c.says) || (sent.Swap(nil) != nil) != (c.exit == 0) {

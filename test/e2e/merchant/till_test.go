@@ -27,6 +27,9 @@ func (w *world) till(t *testing.T) {
 	w.run(t, 3, "request", "wait", tip, "--timeout", "300ms")
 	pay(1, "--request", tip)
 	pay(0, "--request", "]Q1"+tip+"\r", "--amount", "0.70 DEV", "--split", ledger.Address{0x71}.String()+"=5")
+	pay(1, "--request", tip, "--amount", "0.80 DEV", "--payments", w.path("another customer"))
+	pay(0, "--request", tip, "--amount", "0.70 DEV", "--split", ledger.Address{0x71}.String()+"=5", "--payments", w.path("another phone"))
+	w.requireBalance(t, payee, 70)
 	if err := os.WriteFile(w.path("tip.json"), w.run(t, 0, "request", "wait", tip), 0o600); err != nil {
 		t.Fatal(err)
 	}
@@ -46,7 +49,7 @@ func (w *world) till(t *testing.T) {
 	if again := must(w.nodes.Pay(patient(t), w.key(1), short, client.SaveIn(w.path("short"))))(t); again.ID != status.ID {
 		t.Errorf("a repeat after the expiry gave %+v", again)
 	}
-	pay(2, "--request", sale)
+	pay(20, "--request", sale)
 	if _, err := w.nodes.AwaitPayment(patient(t), sale); !errors.Is(err, client.ErrRequestExpired) || !strings.Contains(err.Error(), "only 449 of 450") {
 		t.Errorf("the sale: %v", err)
 	}
