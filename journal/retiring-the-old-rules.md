@@ -79,4 +79,5 @@ Changed only in their set-up:
 - A rival has a rank of its own, where a second block would double the first's. The two tests of many votes in one round double it, and wait out its lap.
 - The tests of proposing in `clock_test.go`, `fast_clock_test.go` and `slow_clock_test.go` open a round, and host every rank.
 - The tests of versions and of signs of life go from the newest version to one after it. Two in `standing_test.go` lost their half under version 1.
+- `TestASignOfLifeHoldsForOneChainOneListAndOneAnswer` refuses a sign that says `Suspended`, where it refused one for a list of the suspended that was nil.
 - The registry's blocks have a backup's rank, where they had none. `TestAStakeThatVersion2Burned…` writes the old records by hand.

@@ -25,14 +25,14 @@ func TestASignOfLifeHoldsForOneChainOneListAndOneAnswer(t *testing.T) {
 	if err := checker.SignOfLife(list(1), &sign); err != nil {
 		t.Fatal(err)
 	}
-	ready, both := sign, sign
-	ready.Ready, both.Signers = true, NewBitmap(2, 0, 1)
+	ready, both, suspended := sign, sign, sign
+	ready.Ready, both.Signers, suspended.Suspended = true, NewBitmap(2, 0, 1), true
 	for name, err := range map[string]error{
 		"on another chain":           NewChecker(ID{2}).SignOfLife(list(1), &sign),
 		"for another seed":           checker.SignOfLife(list(2), &sign),
 		"as readiness for new rules": checker.SignOfLife(list(1), &ready),
 		"for one who did not sign":   checker.SignOfLife(list(1), &both),
-		"for no list":                checker.SignOfLife(nil, &sign),
+		"as one of the suspended":    checker.SignOfLife(list(1), &suspended),
 	} {
 		if err == nil {
 			t.Errorf("it passed %s", name)
