@@ -806,6 +806,12 @@ export interface components {
         } & {
             [key: string]: unknown;
         };
+        BlockVotes: {
+            block: string;
+            stake: string;
+        } & {
+            [key: string]: unknown;
+        };
         Bundle: {
             signatures: string[];
             steps: components["schemas"]["Step"][];
@@ -818,6 +824,7 @@ export interface components {
              * @description How far the node's clock seems to be ahead of its peers'.
              */
             clock_offset_ms: number;
+            dispute?: components["schemas"]["Dispute"];
             /** Format: int64 */
             era: number;
             /** Format: int64 */
@@ -865,6 +872,12 @@ export interface components {
         } & {
             [key: string]: unknown;
         };
+        Copy: {
+            /** @description This node did. If not, it fails /readyz. */
+            started_first: boolean;
+        } & {
+            [key: string]: unknown;
+        };
         Currency: {
             /** Format: int32 */
             decimals: number;
@@ -883,6 +896,18 @@ export interface components {
             free_bytes: number;
             /** Format: int64 */
             total_bytes: number;
+        } & {
+            [key: string]: unknown;
+        };
+        Dispute: {
+            /** @description Alone it may show no more than one faulty proposer. */
+            refused?: components["schemas"]["RefusedPayload"];
+            /** @description The votes are split, or over a third of the stake is behind the refused payload. Releases most likely disagree. */
+            serious?: boolean;
+            /** @description Two thirds of the stake have voted in that round, and yet no block has two thirds. */
+            split?: boolean;
+            /** @description The notarize votes that this node has seen in a stalled round, largest first. */
+            votes?: components["schemas"]["BlockVotes"][];
         } & {
             [key: string]: unknown;
         };
@@ -968,6 +993,8 @@ export interface components {
             chain_id: string;
             /** @description Null until the consensus process has reported. */
             consensus: components["schemas"]["Consensus"] | null;
+            /** @description Set while another running node has this one's peer id. */
+            copy?: components["schemas"]["Copy"];
             /** @description If that file names one. */
             currency?: components["schemas"]["Currency"];
             /** @description Of the node's handoff settings; zero on the old rules. */
@@ -1194,6 +1221,15 @@ export interface components {
              */
             number: number;
             reason: string;
+        } & {
+            [key: string]: unknown;
+        };
+        RefusedPayload: {
+            /** @description The beacon block that carries it. */
+            block: string;
+            error: string;
+            /** Format: int64 */
+            round: number;
         } & {
             [key: string]: unknown;
         };
