@@ -55,6 +55,13 @@ groups:
         annotations:
           summary: "The node has served no head for five minutes."
           remedy: "`larchmont status` says why."
+      - alert: LarchmontEngineIsolated
+        expr: larchmont_engine_isolated == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "The engine has no peers, so the node refuses new transfers."
+          remedy: "Check the firewall for the engine's port, and engine.p2p in the settings."
       - alert: LarchmontKeyUnreadable
         expr: larchmont_validator_key_faults{fault="unreadable"} > 0
         for: 1m

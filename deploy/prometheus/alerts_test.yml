@@ -10,6 +10,7 @@ tests:
       - { series: 'larchmont_upgraded{job="larchmont",instance="healthy"}', values: "1+0x70" }
       - { series: 'larchmont_consensus_up{job="larchmont",instance="healthy"}', values: "1+0x70" }
       - { series: 'larchmont_syncing{job="larchmont",instance="healthy"}', values: "0+0x70" }
+      - { series: 'larchmont_engine_isolated{job="larchmont",instance="healthy"}', values: "0+0x70" }
       - { series: 'larchmont_finality_lag_slots{job="larchmont",instance="healthy"}', values: "2+0x70" }
       - { series: 'larchmont_stake_online_ratio{job="larchmont",instance="healthy"}', values: "0.95+0x70" }
       - { series: 'larchmont_consensus_mismatch{job="larchmont",instance="healthy"}', values: "0+0x70" }
@@ -24,6 +25,7 @@ tests:
       - { series: 'larchmont_upgraded{job="larchmont",instance="sick"}', values: "1+0x70" }
       - { series: 'larchmont_consensus_up{job="larchmont",instance="sick"}', values: "0+0x70" }
       - { series: 'larchmont_syncing{job="larchmont",instance="sick"}', values: "1+0x70" }
+      - { series: 'larchmont_engine_isolated{job="larchmont",instance="sick"}', values: "1+0x70" }
       - { series: 'larchmont_finality_lag_slots{job="larchmont",instance="sick"}', values: "49+0x70" }
       - { series: 'larchmont_stake_online_ratio{job="larchmont",instance="sick"}', values: "0.7+0x70" }
       - { series: 'larchmont_stake_signalled_ratio{job="larchmont",instance="sick"}', values: "0.1+0x70" }
@@ -41,6 +43,7 @@ tests:
           - { labels: '{alertname="LarchmontHalted",instance="sick"}', value: 1 }
           - { labels: '{alertname="LarchmontConsensusDown",instance="sick"}', value: 1 }
           - { labels: '{alertname="LarchmontSyncing",instance="sick"}', value: 1 }
+          - { labels: '{alertname="LarchmontEngineIsolated",instance="sick"}', value: 1 }
           - { labels: '{alertname="LarchmontFinalityLate",instance="sick"}', value: 1 }
           - { labels: '{alertname="LarchmontProgramTooOld",instance="sick"}', value: 1 }
           - { labels: '{alertname="LarchmontStakeThin",instance="sick"}', value: 1 }

@@ -87,7 +87,10 @@ func Export(ctx context.Context, from Source, out io.Writer) (*Exported, error) 
 		exported, err = e.look(ctx)
 	}
 	if errors.Is(err, errPartsDiffer) || errors.Is(err, errNothingFinal) || errors.Is(err, errNoStore) || errors.Is(err, errNotReached) {
-		return e.exportRestored(ctx, err)
+		exported, err = e.exportRestored(ctx, err)
+	}
+	if err == nil {
+		e.markHome(exported.Block.Height)
 	}
 	return exported, err
 }

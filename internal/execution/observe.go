@@ -54,6 +54,9 @@ func (n *node) describe(report *rest.Handoff) {
 	if contact := n.engine.Contact(); contact != nil && contact.Report.Unreachable {
 		report.Unreachable = append(report.Unreachable, string(home.ConsensusPart))
 	}
+	if n.isolated.Load() {
+		report.Isolated = n.whyStranded().Text
+	}
 	census := n.peers.Census()
 	report.Peers.Total = census.Agreeing + census.Legacy + len(census.Differing)
 	report.Peers.Agreeing, report.Peers.OldRules = census.Agreeing, census.Legacy
@@ -69,7 +72,9 @@ func (n *node) describe(report *rest.Handoff) {
 // narrate logs each change between syncing and serving, and now and then where the node stands.
 func (n *node) narrate(ctx context.Context) {
 	serving, rule, progressAt := false, n.chain.Rule(), time.Now().Add(progressIntervalMin)
+	accompaniedAt := time.Now()
 	for range await.Ticks(ctx, narrateInterval) {
+		accompaniedAt = n.noteIsolation(accompaniedAt)
 		now := n.chain.Status()
 		if was := serving; was != (now.Syncing.IsZero()) {
 			if serving = !was; serving {
@@ -95,6 +100,9 @@ func (n *node) logProgress(now *rest.Handoff) (next time.Duration) {
 		return progressIntervalMin
 	case now.Sync.Syncing:
 		log.Info("still syncing", "reason", now.Sync.Reason)
+		return progressIntervalMin
+	case now.Isolated != "":
+		log.Warn("new transfers are refused", "reason", now.Isolated)
 		return progressIntervalMin
 	case now.Work.Stalled:
 		log.Warn("the miners seem to have quit; see the runbook", "total_work", now.Work.TotalWork)
@@ -149,6 +157,7 @@ func (s standing) Collect(out chan<- prometheus.Metric) {
 	gauge("pool_transfers_max", "The most transfers that may wait.", float64(s.Settings.Engine.PoolTransfers))
 	gauge("unreachable_parts", "How many of the node's two processes peers cannot dial.", float64(len(now.Unreachable)))
 	gauge("engine_peers", "The engine's peers.", float64(now.Peers.Total))
+	gauge("engine_isolated", "1 while transfers are refused because only the consensus process has peers.", flag(now.Isolated != ""))
 	gauge("engine_peers_old_rules", "The engine's peers on the old rules.", float64(now.Peers.OldRules))
 	gauge("engine_peers_differing", "Upgraded peers with other handoff settings.", float64(len(now.Peers.Differing)))
 	if status.Finalized != nil {

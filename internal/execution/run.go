@@ -55,12 +55,13 @@ const writeBufferScaleMax = 4
 // node is the parts of one engine.
 type node struct {
 	Config
-	network *network.File                // The one that the engine started with.
-	started *network.Revision            // Of network.
-	stamp   home.NetworkStamp            // Of network.
-	refusal atomic.Pointer[rest.Refusal] // Of the last network file that was refused.
-	metrics *prometheus.Registry
-	closers []func() error // Run last first.
+	network  *network.File                // The one that the engine started with.
+	started  *network.Revision            // Of network.
+	stamp    home.NetworkStamp            // Of network.
+	refusal  atomic.Pointer[rest.Refusal] // Of the last network file that was refused.
+	isolated atomic.Bool                  // See [node.noteIsolation].
+	metrics  *prometheus.Registry
+	closers  []func() error // Run last first.
 
 	public, operator, local, admin net.Listener // admin may be nil.
 
@@ -221,6 +222,9 @@ func (n *node) openChain(ctx context.Context) error {
 		return err
 	}
 	n.closers = append(n.closers, watermark.Close)
+	if watermark.Exported, err = query.WatermarkHeight(n.Home.ExportedFile(), n.network.ChainID()); err != nil {
+		n.Logger.Warn("cannot tell whether this home has made an export, so it catches up before it answers", "error", err)
+	}
 	n.chain, err = chain.Open(ctx, chain.Config{
 		DB: db, Network: n.network, Clock: n.Clock, Logger: n.Logger, Retention: n.Settings.History.Duration,
 		Verified:     func(ids []wire.Hash, transfers []ledger.Transfer) []bool { return n.pool.VerifiedAll(ids, transfers) },
@@ -300,7 +304,7 @@ func (n *node) assemble(context.Context) (err error) {
 	}
 	n.fileGossip = filegossip.New(n.host, n.revisions, n.Logger)
 	n.syncer = catchup.New(catchup.Config{
-		Host: n.host, Chain: n.chain, Peers: n.peers, Logger: n.Logger, PastMissedPlan: n.pastMissedPlan,
+		Host: n.host, Chain: n.chain, Peers: n.peers, Logger: n.Logger, PastMissedPlan: n.mayBePastMissedPlan,
 		TrustedBlock: n.Settings.Engine.TrustedBlock, SnapshotBeyondBlocks: n.Settings.Engine.SnapshotBeyond,
 		SpareBytesPerSecond: cmp.Or(n.Settings.Engine.ServeMbitSMax, home.ServeMbitSMaxDefault) * 1e6 / 8,
 	})

@@ -1,6 +1,12 @@
 package execution
 
 import (
+	"slices"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
+	"github.com/larchmont-pay/larchmont/internal/execution/peers"
+	"github.com/larchmont-pay/larchmont/internal/execution/work"
 	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/internal/readiness"
@@ -18,6 +24,15 @@ func (n *node) pastMissedPlan() bool {
 	return terminal != nil && now.IsCanonical(terminal)
 }
 
+// mayBePastMissedPlan also covers a legacy node behind a cut, whose own chain reaches the threshold late or never. From the
+// plan's last hour on, it needs an upgraded peer to say that it serves a mined head, which that does only under a lease.
+func (n *node) mayBePastMissedPlan() bool {
+	plan, head := n.revisions.MissedPlan(), n.chain.Head()
+	near := !plan.TerminalHash.IsZero() || plan.Threshold != 0 && work.Within(&head, plan.Threshold, query.LeaseLeadMs, n.chain.Genesis().BlockTimeMs)
+	vouches := func(p peers.Peer) bool { return !p.Legacy() && p.Serving && p.Head == p.LastWork }
+	return n.pastMissedPlan() || near && n.chain.Settings() == nil && !slices.ContainsFunc(n.peers.All(), vouches)
+}
+
 // shadowed reports whether the node's blocks may be a shadow chain, and if so which peers say that they are on the real one.
 func (n *node) shadowed() (_ bool, handedOff []p2p.PeerID) {
 	if n.chain.Settings() != nil && n.chain.Status().Syncing.Cause != readiness.Plan {
@@ -27,8 +42,26 @@ func (n *node) shadowed() (_ bool, handedOff []p2p.PeerID) {
 	return len(handedOff) > 0 || n.pastMissedPlan(), handedOff
 }
 
-// whyStranded returns why a node on the old rules has no way to the real chain for a transfer. No peer's word is enough for that.
+// isolatedAfter is as long as a node may take to notice any other cut.
+const isolatedAfter = 16 * time.Second
+
+// noteIsolation is called every second, with the last time at which the engine was not alone, and returns that time.
+// Blocks then still come through the consensus process, whose peers also show that this is no network of one node.
+func (n *node) noteIsolation(accompaniedAt time.Time) time.Time {
+	if contact := n.engine.Contact(); len(n.peers.All()) > 0 || contact == nil || contact.Report.Peers == 0 {
+		accompaniedAt = time.Now()
+	}
+	n.isolated.Store(time.Since(accompaniedAt) >= isolatedAfter)
+	return accompaniedAt
+}
+
+// whyStranded returns why a transfer has no way to the real chain: the engine has no peers, or is on the old rules
+// among others that are. No peer's word is enough for that.
 func (n *node) whyStranded() readiness.Reason {
+	if n.isolated.Load() {
+		return readiness.Peers.Because("its engine has no peers, though its consensus process has, so it can pass no " +
+			"transfer on: check the firewall for the engine's port, and engine.p2p in the settings")
+	}
 	if n.chain.Settings() != nil || !n.pastMissedPlan() || len(n.peers.Census().Differing) > 0 {
 		return readiness.Reason{}
 	}

@@ -23,7 +23,7 @@ const (
 	// HistoryOnly serves what cannot change: receipts, final statuses, and finalized blocks by height. The node has
 	// its own past back, but more may have become final before it started.
 	HistoryOnly
-	// FinalOnly also serves the newest finalized block. The node has caught up once, and has since fallen behind or been cut off.
+	// FinalOnly also serves its newest finalized block, to a client that accepts its age. The node has caught up once, and has since fallen behind or been cut off.
 	FinalOnly
 	// InTouch also takes transfers. The node hears the network, but nothing vouches for its head.
 	// An engine that has restarted alone in a stall is in this state, and yet names no newest finalized block.
@@ -31,19 +31,6 @@ const (
 	// AtHead also serves the head. It is the only state with no [Reason].
 	AtHead
 )
-
-// TooOldToResume keeps a node that has stopped serving from beginning again with a head that was made long ago. Either
-// layer can stop without the other's knowledge, so each asks this after its own stops.
-//
-// All the other evidence dates from its arrival, or is weighed in whole slots, and what a cut has queued arrives like news.
-// Only the time that a block bears limits how long ago the network can have left it. But to a fast clock, or over slow
-// links, every block is old. So the node gives in once all else has been well for lateSlots.
-func TooOldToResume(nowMs, headMs, wellSinceMs, slotMs uint64) bool {
-	return nowMs >= headMs+slotMs*3/2 && nowMs < wellSinceMs+lateSlots*slotMs
-}
-
-// lateSlots is long enough for what a cut has queued to drain.
-const lateSlots = 4
 
 // Cause sorts reasons by what an operator should look at. Programs may rely on it, unlike the text.
 type Cause string
@@ -107,9 +94,4 @@ const ClockRemedy = "check this machine's time service (timedatectl, chronyc tra
 func ClockBehind() Reason {
 	return Clock.Because("the clock is behind a block that the network has certified: " +
 		ClockRemedy + " once the clock is right")
-}
-
-// OldHead is the engine's reason while [TooOldToResume] holds.
-func OldHead() Reason {
-	return Behind.Because("it fell behind, and its newest block is still too old to be called the head")
 }

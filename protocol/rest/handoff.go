@@ -38,6 +38,7 @@ type Handoff struct {
 	Consensus *Consensus   `json:"consensus" doc:"Null until the consensus process has reported."`
 
 	Unreachable []string `json:"unreachable,omitempty" nullable:"false" doc:"The parts, engine or consensus, that peers have tried to dial and cannot."`
+	Isolated    string   `json:"isolated,omitempty" doc:"Says why new transfers are refused, if only the consensus process has peers."`
 }
 
 // ReachWarnings says what to do about each part that peers cannot dial.

@@ -1,7 +1,6 @@
 package core
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
@@ -43,8 +42,6 @@ type lease struct {
 	behindMs uint64
 	// stalled is what [Core.stalled] last found.
 	stalled bool
-	// oldSinceMs is since when only the age of the head has kept the node from serving it, or zero.
-	oldSinceMs uint64
 }
 
 type hereVotes struct {
@@ -240,17 +237,6 @@ func (c *Core) stalled(silent bool) bool {
 	return stalled
 }
 
-// tooOldToResume applies [readiness.TooOldToResume] once the core has stopped vouching for the head.
-func (c *Core) tooOldToResume(allElseWell bool) bool {
-	l, clock := &c.lease, c.config.Clock
-	if serving := !c.announced.Stalled && c.nowMs < c.announced.LeaseUntilMs; serving || !allElseWell {
-		l.oldSinceMs = 0
-		return false
-	}
-	l.oldSinceMs = min(cmp.Or(l.oldSinceMs, c.nowMs), c.nowMs) // The clock may have been put back.
-	return readiness.TooOldToResume(c.nowMs, clock.TurnStartMs(c.head.header.Turn()), l.oldSinceMs, clock.SlotMs)
-}
-
 // announce applies rule 13 ("Head or syncing"), and tells the engine of any change.
 func (c *Core) announce() {
 	root, clock, silent := c.tree.root, c.config.Clock, c.silent()
@@ -282,7 +268,6 @@ func (c *Core) announce() {
 	case silent:
 		choice.Syncing = readiness.Peers.Because("no recent word from more than a third of the stake")
 	}
-	choice.Stalled = c.tooOldToResume(choice.Syncing.IsZero() && !choice.Stalled) || choice.Stalled
 	switch {
 	case !choice.Syncing.IsZero():
 	case choice.Stalled:

@@ -140,7 +140,7 @@ func (f *forks) compare(t chaintest.T, node *chaintest.Node) {
 	if f.final != nil {
 		final = f.final.Block
 	}
-	node.MustResume(head, final)
+	node.MustFollow(head, final)
 	node.WantHead(f.head.Block)
 	for view, m := range map[query.View]*modelBlock{query.ViewHead: f.head, query.ViewFinalized: f.final} {
 		for payer := range chaintest.Payers {

@@ -334,18 +334,18 @@ func TestReadinessFollowsPeersThenTheLease(t *testing.T) {
 	check(t, node.SetSettings(chaintest.ThresholdAt(2)))
 	want("with a terminal block, only the lease decides", nil, blocktree.ErrNoFinality)
 	transition := node.Propose(last)
-	node.MustResume(transition, transition)
+	node.MustFollow(transition, transition)
 	want("settled", nil, nil)
 	net.NowMs.Add(4000)
 	want("the lease has lapsed", readiness.ErrSyncing, nil)
 	next := node.Propose(transition) // Building needs no lease.
-	node.MustResume(transition, transition)
+	node.MustFollow(transition, transition)
 	wantError(t, node.Follow(chaintest.Altered(next, func(b *ledger.Block) { b.Header.Signal[0]++ }), nil), blocktree.ErrUnknownParent)
 	want("consensus has a head that the engine lacks", readiness.ErrSyncing, nil)
 
 	node = node.Restart(node.Settings())
 	want("after a start, until it has caught up", readiness.ErrSyncing, readiness.ErrSyncing)
-	node.MustResume(next, transition)
+	node.MustFollow(next, transition)
 	want("caught up", nil, nil)
 }
 
@@ -378,7 +378,7 @@ func TestNoLaterPlanMovesASettledNode(t *testing.T) {
 		node := net.Node(chaintest.ThresholdAt(4))
 		node.Take(blocks[1:5]...)
 		final := node.Propose(blocks[4])
-		node.MustResume(final, final)
+		node.MustFollow(final, final)
 		check(t, node.SetSettings(later))
 		for range 2 {
 			for _, shadow := range blocks[5:] {
@@ -392,7 +392,7 @@ func TestNoLaterPlanMovesASettledNode(t *testing.T) {
 				}
 			}
 			final = node.Propose(final)
-			node.MustResume(final, final)
+			node.MustFollow(final, final)
 			if s := node.Status(); s.Phase != handoff.PhaseStaked || *s.Terminal != blocks[4].Header ||
 				*s.Finalized != final.Header || s.Head != final.Header || !s.Syncing.IsZero() {
 				t.Fatalf("%s: %+v", name, s)

@@ -374,7 +374,7 @@ func TestAReadMatchesItsLabelWhileForksChange(t *testing.T) {
 		rival := node.Propose(first, net.Pay(2, payee, amount+1))
 		paid[rival.Header.Hash()], rivals = amount+1, append(rivals, rival)
 	}
-	node.MustResume(first, nil) // The lease ran out while the rivals were made.
+	node.MustFollow(first, nil) // The lease ran out while the rivals were made.
 	var readers sync.WaitGroup
 	for _, view := range []query.View{query.ViewHead, query.ViewFinalized} {
 		readers.Go(func() {

@@ -103,10 +103,10 @@ func undoDuring(t *testing.T, ask func(node *chaintest.Node, paid *ledger.Block,
 	for i := range 8 {
 		head = node.Propose(head, node.Network.Pay(1, ledger.Address{byte(i), 2}, 7))
 	}
-	node.MustResume(head, nil)
+	node.MustFollow(head, nil)
 	rival := node.Propose(final)
 	check(t, node.DB.Flush())
-	node.MustResume(head, nil) // This renews the lease.
+	node.MustFollow(head, nil) // This renews the lease.
 	before := node.Now()
 	defer before.Close()
 	before.HashAt(1) // This opens the new file. Pebble has all who need a file wait for the one who is opening it.
@@ -126,7 +126,7 @@ func TestABlockStuckInTheStoreHoldsUpNoQuery(t *testing.T) {
 	node, disk, final := stalling(t)
 	payment := node.Network.Pay(0, ledger.Address{1}, 7)
 	id, next := payment.ID(node.ChainID()), node.Propose(final, payment)
-	node.MustResume(next, nil)
+	node.MustFollow(next, nil)
 
 	check(t, node.DB.Sync())
 

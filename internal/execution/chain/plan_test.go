@@ -114,7 +114,7 @@ func TestATerminalBlockThatValidatorsIgnoreIsNotServedAsTheHead(t *testing.T) {
 			t.Fatalf("after nine it says %q", reason)
 		}
 	}
-	node.MustResume(transition, transition)
+	node.MustFollow(transition, transition)
 	if reason := node.Status().Syncing.Text; reason != "" {
 		t.Fatalf("the validators were only late, and it still says %q", reason)
 	}

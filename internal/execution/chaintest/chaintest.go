@@ -270,20 +270,8 @@ func (node *Node) Follow(head, finalized *ledger.Block) error {
 	return node.Choose(context.Background(), choice)
 }
 
-// MustResume is MustFollow, repeated for the four slots in which a node that had stopped serving keeps back an old head.
-func (node *Node) MustResume(head, finalized *ledger.Block) {
-	node.Network.t.Helper()
-	node.MustFollow(head, finalized)
-	for waited := 0; waited < 4 && node.Status().Syncing == readiness.OldHead(); waited++ {
-		node.MustFollow(head, finalized)
-	}
-}
-
-// Vouched reports whether the node serves its head, or has taken the lease for it and waits only because it is old.
-func (node *Node) Vouched() bool {
-	why := node.Status().Syncing
-	return why.IsZero() || why == readiness.OldHead()
-}
+// Vouched reports whether the node has a lease for its head.
+func (node *Node) Vouched() bool { return node.Status().Syncing.IsZero() }
 
 // MustFollow is Follow for a choice that must be adopted.
 func (node *Node) MustFollow(head, finalized *ledger.Block) {

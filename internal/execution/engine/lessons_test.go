@@ -179,7 +179,7 @@ func TestCase03ATransferFromTheLosingTerminalBlockIsIncludedAgainOnce(t *testing
 		s.peer.Take(payload)
 		head = payload
 	}
-	s.node.MustResume(head, nil)
+	s.node.MustFollow(head, nil)
 	if balance, _, err := s.node.Balance(query.ViewHead, payee); balance != 120 {
 		t.Errorf("the payee has %d (%v), want each payment once", balance, err)
 	}

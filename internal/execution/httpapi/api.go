@@ -35,7 +35,7 @@ const failureLogInterval = time.Second
 type Config struct {
 	Chain *query.Reader
 	Pool  *mempool.Pool
-	// WhyStranded says why the node could pass no transfer on to the real chain. It may be nil.
+	// WhyStranded says why the node could pass no transfer on to the real chain. It is then not ready. It may be nil.
 	WhyStranded func() readiness.Reason
 	// Contact returns what the consensus process last said, or nil.
 	Contact func() *engine.Contact

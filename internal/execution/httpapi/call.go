@@ -35,6 +35,8 @@ type call struct {
 	streaming bool
 	// waited is how long it was held for a fresh block.
 	waited time.Duration
+	// dated says that the caller has set its own limit on the answer's age, which has been met.
+	dated bool
 	// released says why its wait was ended early, if some outcome was still to come.
 	released error
 }

@@ -1,12 +1,137 @@
 package httpapi
 
 import (
+	"strconv"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
 	"github.com/larchmont-pay/larchmont/internal/execution/httpapi/admission"
 	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
+
+// aheadBlocksMax is more blocks than can become final within [rest.HeadWait].
+const aheadBlocksMax = 16
+
+// claim is what an answer says of the present.
+type claim uint8
+
+const (
+	// ofPast is an answer about a block that the caller has named, and that is final. It is true for ever.
+	ofPast claim = iota
+	// ofFinalized says that no later block is final.
+	ofFinalized
+	// ofHead says that no later block has been made.
+	ofHead
+)
+
+func always(claimed claim) func(*call) claim { return func(*call) claim { return claimed } }
+
+func (s *Server) recency() query.Recency {
+	if contact := s.Contact(); contact != nil {
+		return s.Chain.Recency(contact.Report.ConfirmedMs)
+	}
+	return s.Chain.Recency(0)
+}
+
+// cannotTell reports whether the node may have missed a final block. In a stall it knows that it has not.
+func cannotTell(now query.Recency) bool { return !now.Doubt.IsZero() && !now.Stalled }
+
+// awaitHead holds a call while the next head is only late, and returns how the node then stands.
+func (s *Server) awaitHead(c *call) query.Recency {
+	now := s.recency()
+	// It takes a while longer to hear that the chain has stalled, than to know that the head is not just late.
+	awaited := func() bool {
+		return now.Leased && now.Overdue > 0 && (now.Overdue < rest.HeadWait || !now.Stalled && now.Overdue < 2*rest.HeadWait)
+	}
+	if awaited() {
+		s.awaitChain(c, rest.HeadWait, func() bool { now = s.recency(); return !awaited() })
+		now = s.recency()
+	}
+	return now
+}
+
+// awaitPresent holds a read until its claim can be true, or refuses it. The chain never goes back, so the
+// read that follows is at least as new.
+func (s *Server) awaitPresent(c *call, claimOf func(*call) claim) error {
+	claimed := ofPast
+	if claimOf != nil {
+		claimed = claimOf(c)
+	}
+	if err := s.awaitMinHeight(c, claimed); err != nil {
+		return err
+	}
+	if claimed == ofPast || claimed == ofFinalized && (c.dated || !s.hasFinality()) {
+		return nil
+	}
+	if now := s.awaitHead(c); cannotTell(now) || claimed == ofHead && !now.Doubt.IsZero() {
+		return syncing(now.Doubt)
+	}
+	return nil
+}
+
+// ageOf is for an answer that was read at the head or at the finalized block.
+func (s *Server) ageOf(view query.View) rest.Age {
+	now := s.recency()
+	if view == query.ViewHead {
+		return rest.Age{AgeMs: uint64(now.HeadAge.Milliseconds())}
+	}
+	return rest.Age{AgeMs: uint64(now.FinalAge.Milliseconds()), Stale: now.Stale}
+}
+
+// claimAt is the claim of a read at a height. Above the finalized block even "no such block" is about the present.
+func (s *Server) claimAt(height uint64, otherwise claim) claim {
+	if final := s.Chain.Status().Finalized; final != nil && height <= final.Height {
+		return ofPast
+	}
+	return otherwise
+}
+
+// claimFrom is for a read of finalized blocks that may name a height in that parameter.
+func (s *Server) claimFrom(name string) func(*call) claim {
+	return func(c *call) claim {
+		if height, err := strconv.ParseUint(queryValue(c.r, name), 10, 64); err == nil {
+			return s.claimAt(height, ofFinalized)
+		}
+		return ofFinalized
+	}
+}
+
+// accountClaim first waits for a height that is a moment ahead, as one that the client has from another node may be.
+func (s *Server) accountClaim(c *call) claim {
+	at := queryValue(c.r, "at")
+	if at == string(rest.ViewHead) {
+		return ofHead
+	}
+	height, err := strconv.ParseUint(at, 10, 64)
+	if final := s.Chain.Status().Finalized; err == nil && final != nil && height <= final.Height+aheadBlocksMax {
+		s.awaitChain(c, rest.HeadWait, func() bool { return s.claimAt(height, ofFinalized) == ofPast })
+	}
+	return s.claimFrom("at")(c)
+}
+
+func (s *Server) blockClaim(c *call) claim {
+	name := c.r.PathValue("block")
+	if name == string(rest.ViewFinalized) {
+		return ofFinalized
+	} else if hash, err := wire.ParseHash(name); err == nil {
+		if header, found := s.Chain.Header(hash); found {
+			return s.claimAt(header.Height, ofHead)
+		}
+	} else if height, err := strconv.ParseUint(name, 10, 64); err == nil {
+		return s.claimAt(height, ofHead)
+	}
+	return ofHead
+}
+
+// feedClaim takes a cursor as a height, so that a reader can go on with what a cut-off node has. The page is marked stale.
+func feedClaim(c *call) claim {
+	if cursor := cursorOf(c.r); cursor != "" && cursor != "now" {
+		return ofPast
+	}
+	return ofFinalized
+}
 
 // awaitChain holds a call until the chain passes a test, for at most so long, and reports whether it does.
 func (s *Server) awaitChain(c *call, wait time.Duration, passes func() bool) bool {
@@ -14,7 +139,7 @@ func (s *Server) awaitChain(c *call, wait time.Duration, passes func() bool) boo
 		changed := s.Chain.Changed()
 		if passes() {
 			return true
-		} else if wait <= 0 || !c.MayWait(admission.Poll) {
+		} else if !c.MayWait(admission.Poll) {
 			return false
 		}
 		select {
@@ -29,15 +154,14 @@ func (s *Server) awaitChain(c *call, wait time.Duration, passes func() bool) boo
 }
 
 // awaitMinHeight holds a call until the block that it will be answered from is as high as it asks.
-func (s *Server) awaitMinHeight(c *call) error {
+func (s *Server) awaitMinHeight(c *call, claimed claim) error {
 	least, err := numberIn(c.r, "min_height", 0)
 	if err != nil || least == 0 {
 		return err
 	}
-	ofHead := queryValue(c.r, "at") == string(rest.ViewHead) || c.r.PathValue("block") == string(rest.ViewHead)
 	reached := func() bool {
 		now := s.Chain.Status()
-		if ofHead || now.Finalized == nil {
+		if claimed == ofHead || now.Finalized == nil {
 			return now.Head.Height >= least
 		}
 		return now.Finalized.Height >= least

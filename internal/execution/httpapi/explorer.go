@@ -3,6 +3,7 @@ package httpapi
 import (
 	"context"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/activity"
@@ -20,7 +21,7 @@ const (
 // explorerRoutes are the calls that the node's own page needs, besides those that merchants use.
 func (s *Server) explorerRoutes() []route {
 	return []route{{
-		id: "getHeaders", method: http.MethodGet, path: "/v1/headers", handle: s.getHeaders,
+		id: "getHeaders", method: http.MethodGet, path: "/v1/headers", handle: s.getHeaders, claim: s.claimFrom("from"),
 		summary: "List blocks",
 		details: "Up to 25 blocks of the head's chain, without their transfers.",
 		parameters: []parameter{{
@@ -64,6 +65,9 @@ func (s *Server) getHeaders(w http.ResponseWriter, r *http.Request) error {
 	tags, err := s.Chain.Headers(from, headersPerPage)
 	if err != nil {
 		return refusal(err)
+	}
+	if !s.recency().Doubt.IsZero() {
+		tags = slices.DeleteFunc(tags, func(tag query.BlockTag) bool { return tag.View == query.ViewHead })
 	}
 	answer := rest.Headers{Blocks: make([]rest.BlockSummary, len(tags))}
 	for i := range tags {

@@ -42,12 +42,12 @@ func (s *Server) feedRoutes() []route {
 	answers := []answer{{status: http.StatusOK, details: "A page, or a stream.", shape: rest.Feed{}, event: rest.FeedEntry{}}}
 	problems := []rest.Code{rest.CodeBadAddress, rest.CodeNoFinalityYet, rest.CodeHistoryUnavailable, rest.CodeSyncing}
 	return []route{{
-		id: "getFeed", method: http.MethodGet, path: "/v1/accounts/{address}/transfers", serve: s.getFeed,
+		id: "getFeed", method: http.MethodGet, path: "/v1/accounts/{address}/transfers", serve: s.getFeed, claim: feedClaim,
 		summary:    "Follow an account",
 		details:    "Its finalized transfers in order, with the withdrawals and fees that it received." + how,
 		parameters: append([]parameter{addressParameter}, orFresh(paging...)...), answers: answers, problems: problems,
 	}, {
-		id: "getJointFeed", method: http.MethodGet, path: "/v1/feed", serve: s.getFeed,
+		id: "getJointFeed", method: http.MethodGet, path: "/v1/feed", serve: s.getFeed, claim: feedClaim,
 		summary:    "Follow many accounts, or all",
 		details:    "Their feeds as one. An entry that names two of them comes once." + how,
 		parameters: append([]parameter{accounts}, orFresh(paging...)...), answers: answers, problems: problems,
@@ -144,7 +144,7 @@ func (s *Server) page(q *query.FeedQuery) (*rest.Feed, error) {
 	q.From = page.Next
 	feed := &rest.Feed{
 		Transfers:  make([]rest.FeedEntry, len(page.Entries)),
-		NextCursor: formatCursor(page.Next), HasMore: page.More, Block: refOf(&page.Finalized),
+		NextCursor: formatCursor(page.Next), HasMore: page.More, Block: refOf(&page.Finalized), Age: s.ageOf(query.ViewFinalized),
 	}
 	if page.MissingBelow != 0 {
 		feed.HistoryMissing = &rest.HistoryGap{BelowHeight: page.MissingBelow}

@@ -46,6 +46,7 @@ func (s *Server) awaitFresh(c *call) (err error) {
 	case fresh != "true":
 		return nil
 	}
+	c.dated = true
 	var slow error
 	first, arrived := s.Clock.Read(), time.Now()
 	for asked := first; ; {

@@ -31,7 +31,11 @@ func (s *Server) getAccount(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return blockRefusal(err)
 	}
-	return writeJSON(w, http.StatusOK, &rest.Account{Address: address, Balance: balance, Block: refOf(&label)})
+	answer := rest.Account{Address: address, Balance: balance, Block: refOf(&label)}
+	if at := query.View(queryValue(r, "at")); at == "" || at == label.View {
+		answer.Age = s.ageOf(label.View)
+	}
+	return writeJSON(w, http.StatusOK, &answer)
 }
 
 func (s *Server) getBalanceProof(w http.ResponseWriter, r *http.Request) error {
@@ -47,6 +51,7 @@ func (s *Server) proveRow(w http.ResponseWriter, row ledger.Row) error {
 	if err != nil {
 		return refusal(err)
 	}
+	proof.Age = s.ageOf(query.ViewFinalized)
 	return writeJSON(w, http.StatusOK, proof)
 }
 
@@ -81,6 +86,9 @@ func (s *Server) getBlock(w http.ResponseWriter, r *http.Request) error {
 		View: rest.View(label.View), Height: header.Height, Hash: label.Hash, ParentHash: header.Parent, TimeMs: header.TimeMs,
 		Kind: header.Kind.String(), TotalWork: header.TotalWork, StateRoot: header.StateRoot, FeeAccount: header.FeeAccount,
 		Transfers: []rest.BlockTransfer{}, Withdrawals: make([]rest.Withdrawal, len(body.Withdrawals)),
+	}
+	if r.PathValue("block") == string(label.View) {
+		answer.Age = s.ageOf(label.View)
 	}
 	for i, withdrawal := range body.Withdrawals {
 		answer.Withdrawals[i] = rest.Withdrawal{Payer: ledger.StakingAccount, Payee: withdrawal.Payee, Amount: withdrawal.Amount}
@@ -133,9 +141,14 @@ func (s *Server) block(name string) (*ledger.Block, query.BlockTag, error) {
 	return nil, query.BlockTag{}, rest.NewProblem(rest.CodeMalformed, "%.24q names no block; give head, finalized, a height, or a hash in lower-case hex", name)
 }
 
-// getTree labels blocks as head, so it is refused whenever head is.
-func (s *Server) getTree(w http.ResponseWriter, _ *http.Request) error {
-	recent, err := s.Chain.Tree()
+// getTree calls no block head while a read of the head would be refused.
+func (s *Server) getTree(c *call) error {
+	sure := s.awaitHead(c).Doubt.IsZero()
+	return c.answer(c.Turn, func(w http.ResponseWriter) error { return s.writeTree(w, sure) })
+}
+
+func (s *Server) writeTree(w http.ResponseWriter, sure bool) error {
+	recent, err := s.Chain.Tree(sure)
 	if err != nil {
 		return refusal(err)
 	}

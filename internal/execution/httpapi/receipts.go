@@ -44,7 +44,7 @@ func (s *Server) receiptRoutes() []route {
 		answers:  ok("The receipt.", rest.Receipt{}),
 		problems: problems,
 	}, {
-		id: "getFinality", method: http.MethodGet, path: "/v1/finality", serve: s.getFinality,
+		id: "getFinality", method: http.MethodGet, path: "/v1/finality", serve: s.getFinality, claim: s.claimFrom("height"),
 		summary: "Tie a block to the newest finalization",
 		details: "This renews an old receipt, whose signers have been replaced. " +
 			"A node that has pruned the block can still answer, and one that never had it asks its peers.",
@@ -160,8 +160,10 @@ func (s *Server) answerReceipt(c *call, id wire.Hash, transfer *ledger.Transfer)
 
 func (s *Server) whyNoReceipt(id wire.Hash, expiresAtMs uint64) error {
 	status, _, err := s.statusOf(id, expiresAtMs, false)
-	switch problem, refused := errors.AsType[*rest.Problem](err); {
-	case err != nil && (!refused || problem.Code != rest.CodePastExpiry): // That is for a sender. Here it is only not final.
+	switch now := s.recency(); {
+	case hasCode(err, rest.CodeUnknownTransfer) && cannotTell(now):
+		return syncing(now.Doubt)
+	case err != nil:
 		return err
 	case status.Reason != rest.ReasonExpired:
 		return rest.NewProblem(rest.CodeNoReceipt, "the transfer is not final yet; wait for that with /v1/transfers/{id}?wait=30s")

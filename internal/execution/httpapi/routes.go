@@ -16,6 +16,8 @@ type route struct {
 	answers          []answer
 	problems         []rest.Code // Besides busy and malformed, which any call may give.
 
+	// claim, if set, says what the answer will claim of the present. It may wait for a block.
+	claim func(*call) claim
 	// healthCheck marks a call that is never told busy.
 	healthCheck bool
 	// anyQuery marks a page whose query is for its own scripts.
@@ -119,17 +121,17 @@ func (s *Server) transferRoutes() []route {
 
 func (s *Server) ledgerRoutes() []route {
 	return []route{{
-		id: "getAccount", method: http.MethodGet, path: "/v1/accounts/{address}", handle: s.getAccount,
+		id: "getAccount", method: http.MethodGet, path: "/v1/accounts/{address}", handle: s.getAccount, claim: s.accountClaim,
 		summary: "Read a balance",
 		details: "An unused address has balance 0.",
 		parameters: orFresh(addressParameter,
-			parameter{name: "at", in: "query", details: "finalized (the default), head, or a finalized height.", pattern: "^(finalized|head|[0-9]{1,19})$", example: "head"}),
+			parameter{name: "at", in: "query", details: "finalized (the default), head, or a finalized height. One that is a moment ahead is waited for.", pattern: "^(finalized|head|[0-9]{1,19})$", example: "head"}),
 		answers: ok("The balance, and the block that it was read at.", rest.Account{}),
 		problems: []rest.Code{
 			rest.CodeMalformed, rest.CodeBadAddress, rest.CodeUnknownBlock, rest.CodeNoFinalityYet, rest.CodeHistoryUnavailable, rest.CodeSyncing,
 		},
 	}, {
-		id: "getBalanceProof", method: http.MethodGet, path: "/v1/accounts/{address}/proof", handle: s.getBalanceProof,
+		id: "getBalanceProof", method: http.MethodGet, path: "/v1/accounts/{address}/proof", handle: s.getBalanceProof, claim: always(ofFinalized),
 		summary: "Prove a balance",
 		details: "It is of the finalized block, and also shows the count of the feed, if it has one. " +
 			"In a stall a node may have no proof until finality returns, and says syncing.",
@@ -137,7 +139,7 @@ func (s *Server) ledgerRoutes() []route {
 		answers:    ok("The proof; docs/api.md says how to check it.", rest.BalanceProof{}),
 		problems:   []rest.Code{rest.CodeMalformed, rest.CodeBadAddress, rest.CodeNoFinalityYet, rest.CodeSyncing},
 	}, {
-		id: "getBlock", method: http.MethodGet, path: "/v1/blocks/{block}", handle: s.getBlock,
+		id: "getBlock", method: http.MethodGet, path: "/v1/blocks/{block}", handle: s.getBlock, claim: s.blockClaim,
 		summary: "Read a block",
 		details: "By hash, a recent orphan is found too.",
 		parameters: orFresh(parameter{name: "block", in: "path", details: "head, finalized, a height or a hash.",
@@ -147,7 +149,7 @@ func (s *Server) ledgerRoutes() []route {
 			rest.CodeMalformed, rest.CodeUnknownBlock, rest.CodeNoFinalityYet, rest.CodeHistoryUnavailable, rest.CodeSyncing,
 		},
 	}, {
-		id: "getTree", method: http.MethodGet, path: "/v1/tree", handle: s.getTree,
+		id: "getTree", method: http.MethodGet, path: "/v1/tree", serve: s.getTree,
 		summary:  "See the recent forks",
 		answers:  ok("The recent blocks.", rest.Tree{}),
 		problems: []rest.Code{rest.CodeSyncing},
@@ -156,9 +158,9 @@ func (s *Server) ledgerRoutes() []route {
 
 func (s *Server) nodeRoutes() []route {
 	return []route{{
-		id: "getStatus", method: http.MethodGet, path: "/v1/status", handle: s.getStatus, healthCheck: true,
+		id: "getStatus", method: http.MethodGet, path: "/v1/status", serve: s.getStatus, healthCheck: true,
 		summary: "Read the node's status",
-		answers: ok("The status, even while syncing.", rest.Status{}),
+		answers: ok("The status, even while syncing. If a block is late it waits, for up to 3 s.", rest.Status{}),
 	}, {
 		id: "getHandoff", method: http.MethodGet, path: "/v1/handoff", handle: s.getHandoff,
 		summary: "See the handoff coming",
@@ -167,7 +169,7 @@ func (s *Server) nodeRoutes() []route {
 	}, {
 		id: "getReady", method: http.MethodGet, path: "/readyz", handle: s.getReady, healthCheck: true,
 		summary:  "Check readiness",
-		answers:  ok("Both parts are up, neither is syncing, and any validators may finalize.", rest.Ready{}),
+		answers:  ok("Both parts are up and in touch with the network, and any validators may finalize.", rest.Ready{}),
 		problems: []rest.Code{rest.CodeSyncing},
 	}, {
 		id: "getMetrics", method: http.MethodGet, path: "/metrics", handle: s.getMetrics,

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"strconv"
 
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/receipt"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
@@ -14,7 +15,7 @@ import (
 // rowRoutes read the parts of the state that are not accounts.
 func (s *Server) rowRoutes() []route {
 	return []route{{
-		id: "getHold", method: http.MethodGet, path: "/v1/holds/{id}", handle: s.getHold,
+		id: "getHold", method: http.MethodGet, path: "/v1/holds/{id}", handle: s.getHold, claim: always(ofFinalized),
 		summary: "See whether a hold is open",
 		details: "It is as of the finalized block. The ledger keeps only a hash of a hold's terms, so give them all. " +
 			"The entry that opened it, in the feeds of its owner and its taker, has them.",
@@ -27,7 +28,7 @@ func (s *Server) rowRoutes() []route {
 		answers:  ok("The hold's status.", rest.HoldStatus{}),
 		problems: []rest.Code{rest.CodeMalformed, rest.CodeNoFinalityYet, rest.CodeSyncing},
 	}, {
-		id: "getRowProof", method: http.MethodGet, path: "/v1/rows/{row}/proof", handle: s.getRowProof,
+		id: "getRowProof", method: http.MethodGet, path: "/v1/rows/{row}/proof", handle: s.getRowProof, claim: always(ofFinalized),
 		summary:    "Prove a hold, or a sale's refunds",
 		details:    "It is a balance's proof, for any row of the state. docs/bundles.md says which row holds what.",
 		parameters: orFresh(parameter{name: "row", in: "path", details: "The row's key.", pattern: hashPattern}),
@@ -57,7 +58,7 @@ func (s *Server) getHold(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return writeJSON(w, http.StatusOK, &rest.HoldStatus{Hold: hold, Open: leaf.Held(hold.Row()) > 0, Block: at})
+	return writeJSON(w, http.StatusOK, &rest.HoldStatus{Hold: hold, Open: leaf.Held(hold.Row()) > 0, Block: at, Age: s.ageOf(query.ViewFinalized)})
 }
 
 func parseHold(r *http.Request) (hold ledger.Hold, err error) {

@@ -15,17 +15,17 @@ const runBytesTarget = 2 << 20
 
 func (s *Server) runRoute() route {
 	return route{
-		id: "getLedger", method: http.MethodGet, path: "/v1/ledger", handle: s.getRun,
+		id: "getLedger", method: http.MethodGet, path: "/v1/ledger", handle: s.getRun, claim: s.claimFrom("from"),
 		summary: "Read finalized blocks, with proof",
 		details: "Consecutive finalized blocks, whole, and a proof that the last is final. A reader who checks them " +
 			"knows that no entry was invented or left out. There are none if from is not final yet. " +
 			"From version 3 on, a block goes only to a reader who says that it knows its rules, as by Accept: */*; rules=4.",
-		parameters: []parameter{
+		parameters: orFresh([]parameter{
 			{name: "from", in: "query", pattern: "^(finalized|[0-9]{1,19})$", example: "1",
 				details: "The first height, or finalized (the default) for the newest block."},
 			{name: "limit", in: "query", pattern: "^[1-9][0-9]{0,2}$", details: "The most blocks to give: 1 to 999."},
 			{name: "headers", in: "query", pattern: "^(true|false)$", details: "With true, each body is left empty."},
-		},
+		}...),
 		answers:  page("The blocks in SSZ; docs/api.md has the layout.", rest.RunContentType),
 		problems: []rest.Code{rest.CodeMalformed, rest.CodeNoFinalityYet, rest.CodeHistoryUnavailable, rest.CodeSyncing},
 	}
@@ -49,7 +49,7 @@ func (s *Server) getRun(w http.ResponseWriter, r *http.Request) (err error) {
 			return rest.NewProblem(rest.CodeMalformed, "from is %.24q; give a height, or finalized", text)
 		}
 	}
-	to, err := s.Chain.FinalUpTo(max(from, from+uint64(limit)-1)) // The sum may wrap around.
+	to, err := s.Chain.FinalUpTo(from, max(from, from+uint64(limit)-1)) // The sum may wrap around.
 	if err != nil {
 		return refusal(err)
 	}

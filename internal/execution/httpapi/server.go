@@ -147,7 +147,7 @@ func (s *Server) dispatch(at *route, c *call) (err error) {
 		if err := s.awaitFresh(c); err != nil {
 			return err
 		}
-		if err := s.awaitMinHeight(c); err != nil {
+		if err := s.awaitPresent(c, at.claim); err != nil {
 			return err
 		}
 	}

@@ -49,11 +49,16 @@ func headerRef(view query.View, header *ledger.Header) *rest.BlockRef {
 	return new(refOf(&query.BlockTag{View: view, Hash: header.Hash(), Header: *header}))
 }
 
-func (s *Server) getStatus(w http.ResponseWriter, _ *http.Request) error {
+func (s *Server) getStatus(c *call) error {
+	recency := s.awaitHead(c)
+	return c.answer(c.UrgentTurn, func(w http.ResponseWriter) error { return s.writeStatus(w, recency) })
+}
+
+func (s *Server) writeStatus(w http.ResponseWriter, recency query.Recency) error {
 	now, settings := s.Chain.Status(), s.Chain.Settings()
 	status := rest.Status{
 		TimeMs:  s.Clock.NowMs(),
-		ChainID: s.Chain.ChainID(), Rules: rulesOf(settings), Phase: string(now.Phase), Syncing: !now.Syncing.IsZero(),
+		ChainID: s.Chain.ChainID(), Rules: rulesOf(settings), Phase: string(now.Phase), Syncing: !now.Syncing.IsZero() || !recency.Doubt.IsZero(),
 		Threshold: thresholdOf(settings), MinFee: s.Pool.MinFee(),
 		Version: s.version, ProtocolVersion: now.Head.Version.Number(), SuggestedFee: s.Pool.SuggestedFee(),
 		Notice: s.notice(),
@@ -64,7 +69,8 @@ func (s *Server) getStatus(w http.ResponseWriter, _ *http.Request) error {
 	if !status.Syncing {
 		status.Head, status.TotalWork, status.Terminal = headerRef(query.ViewHead, &now.Head), &now.Head.TotalWork, terminalOf(&now)
 	}
-	if now.NamesFinal && now.Finalized != nil {
+	if now.NamesFinal && now.Finalized != nil && !cannotTell(recency) {
+		status.Age = s.ageOf(query.ViewFinalized)
 		// Work ends at the terminal block, so its total is as final as that is.
 		status.Finalized, status.TotalWork, status.Terminal = headerRef(query.ViewFinalized, now.Finalized), &now.Finalized.TotalWork, terminalOf(&now)
 	}
@@ -86,10 +92,14 @@ func (s *Server) getReady(w http.ResponseWriter, _ *http.Request) error {
 	return writeJSON(w, http.StatusOK, &rest.Ready{Ready: true})
 }
 
-// whyNotReady asks both layers. A legacy node is only an engine, and so is one whose validators have left.
+// whyNotReady asks both layers, and goes by the lease, so that a late block takes no node out of service.
+// A legacy node is only an engine, and so is one whose validators have left.
 func (s *Server) whyNotReady() readiness.Reason {
 	now, settings, contact := s.Chain.Status(), s.Chain.Settings(), s.Contact()
 	why := now.Syncing
+	if why.IsZero() && s.WhyStranded != nil {
+		why = s.WhyStranded()
+	}
 	switch {
 	case !why.IsZero() || settings == nil || settings.Deserted && now.Phase == handoff.PhaseWork:
 	case contact == nil || !s.consensus(contact).Up:

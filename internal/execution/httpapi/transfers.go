@@ -181,19 +181,15 @@ func submittedCode(status rest.TransferStatus) int {
 
 const noVerdict = "this is no verdict, so send the same transfer again"
 
-func (s *Server) pastExpiry() error {
-	return rest.NewProblem(rest.CodePastExpiry,
-		"the expiry is behind this node's clock, %d, but not yet behind finalized time; %s for one", s.Clock.NowMs(), noVerdict)
-}
-
 // poolRefusal says what a client can do about the pool's answer, if that was a refusal.
 func (s *Server) poolRefusal(id wire.Hash, err error) error {
 	switch {
 	case errors.Is(err, mempool.ErrPastExpiry):
-		if _, seen := s.Pool.Expiry(id); seen && !s.Pool.Dropped(id) {
+		if _, seen := s.Pool.Expiry(id); seen {
 			return nil
 		}
-		return s.pastExpiry()
+		return rest.NewProblem(rest.CodePastExpiry,
+			"the expiry is behind this node's clock, %d, but not yet behind finalized time; %s for one", s.Clock.NowMs(), noVerdict)
 	case errors.Is(err, mempool.ErrExpiryTooFar):
 		return rest.NewProblem(rest.CodeExpiryTooFar,
 			"the expiry is more than an hour ahead of this node's clock, %d; %s within its last hour",
@@ -216,12 +212,11 @@ func (s *Server) poolRefusal(id wire.Hash, err error) error {
 // the id, and then a transfer that neither chain nor pool knows is an error. held says that a block has it, as one may
 // have a pending transfer while the node names no head.
 func (s *Server) statusOf(id wire.Hash, expiresAtMs uint64, wantsFields bool) (_ rest.TransferStatus, held bool, _ error) {
-	byID, known := expiresAtMs == 0, true
-	if byID {
+	known := true
+	if expiresAtMs == 0 {
 		// The pool comes first, since a transfer leaves it only after the chain has it.
 		expiresAtMs, known = s.Pool.Expiry(id)
 	}
-	dropped := known && expiresAtMs < s.Clock.NowMs() && s.Pool.Dropped(id)
 	fate, err := s.Chain.TransferStatus(id, expiresAtMs)
 	if err != nil {
 		return rest.TransferStatus{}, false, refusal(err)
@@ -239,13 +234,11 @@ func (s *Server) statusOf(id wire.Hash, expiresAtMs uint64, wantsFields bool) (_
 	switch {
 	case fate.Expired:
 		status.Status, status.Reason = rest.Rejected, rest.ReasonExpired
-	case !fate.Held() && dropped && !byID:
-		return status, false, s.pastExpiry()
-	case !fate.Held() && (dropped || !known):
+	case !fate.Held() && !known:
 		return status, false, rest.NewProblem(rest.CodeUnknownTransfer, "this node does not know the transfer, "+
 			"which is no verdict; send it again for its status, or ask an archive if it is old")
-	case fate.Block == nil:
-		status.Status = rest.Pending
+	case fate.Block == nil || !status.Final && !s.recency().Doubt.IsZero():
+		status.Status, status.Block, status.PastExpiry = rest.Pending, nil, !fate.Held() && expiresAtMs < s.Clock.NowMs()
 	case !status.Final:
 		status.Status, status.WouldDecline = rest.Included, fate.Outcome == ledger.Declined
 	default:
@@ -304,6 +297,9 @@ func (s *Server) getTransfer(c *call) error {
 	if !q.status.Final && (q.err == nil || hasCode(q.err, rest.CodeUnknownTransfer)) {
 		err = s.await(c, poll, []*inquiry{q}, nil)
 	}
+	if err == nil {
+		err = s.confirm(c, q)
+	}
 	if err == nil && q.err == nil && q.status.Status == rest.Pending {
 		err = s.Pool.Keep(c.Subnet(), id) // It may have come only from a peer.
 	}
@@ -314,6 +310,20 @@ func (s *Server) getTransfer(c *call) error {
 		return err
 	}
 	return writeStatus(c.w, http.StatusOK, q)
+}
+
+// confirm looks again once the head is the present one, if the answer rests on that. "No block has it" and "this
+// block has it" both do. A transfer that only waits here is pending under the lease, as it was when it was taken.
+func (s *Server) confirm(c *call, q *inquiry) error {
+	restsOnHead := q.held && !q.status.Final || hasCode(q.err, rest.CodeUnknownTransfer)
+	if !restsOnHead || q.status.Status == rest.Included || q.err != nil && (c.dated || s.recency().Doubt.IsZero()) {
+		return nil
+	}
+	now := s.awaitHead(c)
+	if err := s.readAll(c, []*inquiry{q}); err != nil || q.status.Final || !cannotTell(now) {
+		return err
+	}
+	return syncing(now.Doubt)
 }
 
 // fieldsOf returns a transfer that is waiting or in a block, or nil.

@@ -17,25 +17,41 @@ func (q *inquiry) unfunded() bool { return hasCode(q.err, rest.CodeUnfunded) }
 
 // reconsider offers the transfers that were refused as unfunded once more, when a block that is as new as the call is
 // final here. Their funding may be in one that another node has just called final. It returns those that are no longer
-// unsent. Meanwhile it calls report, if there is one, as a sign of life.
+// unsent. Meanwhile it calls report, if there is one, as a sign of life. A node that may have missed the funding says syncing.
 func (s *Server) reconsider(c *call, inquiries []*inquiry, report func([]*inquiry) error) []*inquiry {
 	refused := those(inquiries, (*inquiry).unfunded)
-	if len(refused) == 0 || !s.hasFinality() || !c.MayWait(admission.Poll) {
+	if len(refused) == 0 || !s.hasFinality() {
 		return refused
+	}
+	if s.awaitFunding(c, report) {
+		s.awaitHead(c)
+		for _, q := range refused {
+			q.unsent = q.given
+		}
+		refused = s.offerAll(c, refused)
+	}
+	if now := s.recency(); cannotTell(now) {
+		for _, q := range those(refused, (*inquiry).unfunded) {
+			q.err = syncing(now.Doubt)
+		}
+	}
+	return refused
+}
+
+// awaitFunding reports whether the call has waited, and is still to be answered.
+func (s *Server) awaitFunding(c *call, report func([]*inquiry) error) bool {
+	if !c.MayWait(admission.Poll) {
+		return false
 	}
 	for askedMs, began := s.Clock.NowMs(), time.Now(); ; {
 		final, _ := s.watches.latest()
 		wait, slept := min(pulseInterval, fundingWaitMax-time.Since(began)), time.Now()
 		if wait <= 0 || !errors.Is(s.Chain.CheckFresh(askedMs, time.Millisecond), readiness.ErrSyncing) {
-			break
+			return true
 		}
 		interrupted := !s.awaitFinalized(c, final+1, wait) && time.Since(slept) < wait
 		if interrupted || report != nil && report(nil) != nil {
-			return refused
+			return false
 		}
 	}
-	for _, q := range refused {
-		q.unsent = q.given
-	}
-	return s.offerAll(c, refused)
 }

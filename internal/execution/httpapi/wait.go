@@ -42,6 +42,7 @@ type inquiry struct {
 	given *ledger.Transfer
 
 	status rest.TransferStatus
+	held   bool // A block has it, though the status may not name that.
 	err    error
 	// due says that the status may have changed. It is the only field that another goroutine writes.
 	due atomic.Bool
@@ -68,7 +69,7 @@ func (q *inquiry) settled() bool {
 // read takes the status from the chain, so a mistake in waking can delay an answer but not falsify one.
 func (s *Server) read(q *inquiry) {
 	if !s.recall(q) {
-		q.status, _, q.err = s.statusOf(q.id, q.expiresAtMs, q.wantsFields)
+		q.status, q.held, q.err = s.statusOf(q.id, q.expiresAtMs, q.wantsFields)
 		s.attachReceipt(&q.status, q.wish)
 	}
 }

@@ -13,6 +13,7 @@
 //	scorecard.json  their blocks, votes and earnings
 //	deposits.json   the deposits that may yet apply, so that none is signed twice
 //	finalized       how far the node's finalized answers have gone
+//	exported        the last block that was exported, if any
 //	agreed-clock.json  how the clock was set when a quorum last agreed with it, and any jump since
 //	trust.json      when the validators were last known to be in office, if the chain has halted
 //	restored-stakes.json  whose the stakes were when a restored backup was made, for an export
@@ -114,6 +115,9 @@ func (h Home) SigningRecord() string { return h.path("signing", "last") }
 
 // WatermarkFile lies outside the chain data, so that a node does not take back its answers after a wipe.
 func (h Home) WatermarkFile() string { return h.path("finalized") }
+
+// ExportedFile names the last block that was exported from the home. With it, a node serves what is final without validators.
+func (h Home) ExportedFile() string { return h.path("exported") }
 
 // ScorecardFile holds the counts that `validator list` shows.
 func (h Home) ScorecardFile() string { return h.path("scorecard.json") }

@@ -18,15 +18,18 @@ func (r *Reader) CheckClock() error {
 }
 
 // CheckFresh returns nil if the finalized block may answer a fresh read that was asked at askedMs. It rests on that
-// block's date alone, so it holds even while the node wrongly believes that it is in touch.
+// block's age alone, so it holds even while the node wrongly believes that it is in touch.
 func (r *Reader) CheckFresh(askedMs uint64, maxAge time.Duration) error {
 	m := r.peek()
 	if err := m.checkFinal(); err != nil {
 		return err
 	}
-	if dateMs := int64(m.Final.Header.TimeMs); dateMs <= rest.FreshAfterMs(int64(askedMs), maxAge) {
-		return readiness.Behind.Becausef("its finalized block is %v old by its clock, so it cannot tell what is final now",
-			time.Duration(int64(m.at.WallMs())-dateMs)*time.Millisecond).Err()
+	age, dateMs := m.ageOf(m.Final, m.arrivals.final), int64(m.Final.Header.TimeMs)
+	if maxAge > 0 {
+		dateMs = int64(m.at.WallMs()) - age.Milliseconds()
+	}
+	if dateMs <= rest.FreshAfterMs(int64(askedMs), maxAge) {
+		return readiness.Behind.Becausef("its finalized block is %v old, so it cannot tell what is final now", age).Err()
 	}
 	return nil
 }

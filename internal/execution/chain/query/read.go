@@ -62,10 +62,11 @@ func (m *Moment) servable(record *archive.Record) (BlockTag, error) {
 // [readiness.ErrSyncing] or [blocktree.ErrNoFinality] when that view may not be served.
 func (r *Reader) Latest(view View) (BlockTag, error) { return r.peek().latest(view) }
 
-// FinalUpTo returns that height if it is final, or else the finalized block's, under the terms of [Reader.Latest].
-func (r *Reader) FinalUpTo(height uint64) (uint64, error) {
+// FinalUpTo returns that height if it is final, or else the finalized block's. Unless from is final, it does so under
+// the terms of [Reader.Latest].
+func (r *Reader) FinalUpTo(from, height uint64) (uint64, error) {
 	m := r.peek()
-	if err := m.checkFinalAt(height); err != nil {
+	if err := m.checkFinalAt(from); err != nil {
 		return 0, err
 	}
 	return min(height, m.Final.Header.Height), nil
@@ -311,14 +312,15 @@ func (m *Moment) body(record *archive.Record) (*ledger.Block, error) {
 	return nil, fmt.Errorf("%w: the block has been pruned", blocktree.ErrNoHistory)
 }
 
-// Tree is [Reader.Recent] for clients. A node that is in touch gives it even while syncing, but then calls no block head.
-func (r *Reader) Tree() ([]BlockTag, error) {
+// Tree is [Reader.Recent] for clients. A node that is in touch gives it even while syncing, but then calls no
+// block head. Nor does it unless the caller is sure of the head too.
+func (r *Reader) Tree(sure bool) ([]BlockTag, error) {
 	m := r.Now()
 	defer m.Close()
 	if err := m.require(readiness.InTouch); err != nil {
 		return nil, err
 	}
-	tags, sure := m.recent(), m.whyUnvouched().IsZero()
+	tags, sure := m.recent(), sure && m.whyUnvouched().IsZero()
 	for i := range tags {
 		if !sure && tags[i].View == ViewHead {
 			tags[i].View = ViewUnsure

@@ -8,6 +8,7 @@
 //     reads one moment from start to end, however long it takes and whatever is committed meanwhile.
 //   - Every answer names its block. None is called head unless [Status].Syncing is zero, and a
 //     transfer is called expired only by a node that holds every block that could have included it.
+//   - That rests on a lease, which outlasts a cut by up to 16 s. Whoever tells a client about now asks [Reader.Recency] too.
 //
 // Blocks and headers that are returned are shared, and nobody may change them.
 package query
@@ -80,6 +81,7 @@ type published struct {
 	// These follow from the tree. Every call of a client needs them, and should not ask the disk.
 	floor    uint64
 	terminal *ledger.Header
+	arrivals arrivals
 	changed  chan struct{} // Closed when the next moment is published.
 }
 
@@ -154,7 +156,10 @@ func (p *Publisher) Publish(next Ledger) {
 	frozen, floor, terminal := p.Reader.config.Archive.Freeze(), next.Floor(), next.Terminal()
 	next.Store = frozen
 	p.Reader.raiseWatermark(next.finalHeight(), byNothing)
-	old := p.replace(func(m *published) { m.Ledger, m.Archive, m.floor, m.terminal = next, frozen, floor, terminal })
+	old := p.replace(func(m *published) {
+		m.arrivals.note(&m.Ledger, &next, p.Reader.config.Clock.Read())
+		m.Ledger, m.Archive, m.floor, m.terminal = next, frozen, floor, terminal
+	})
 	if old.Archive != nil {
 		old.Archive.Release()
 	}
@@ -189,9 +194,6 @@ func (p *Publisher) replace(change func(*published)) (old *published) {
 	defer p.mu.Unlock()
 	old = p.Reader.now.Load()
 	next, now := *old, p.Reader.readClock()
-	if old.Archive != nil { // A lease runs out with no change to mark it.
-		next.progress.lapse = (&Moment{published: old, instant: now}).lapsed()
-	}
 	if change(&next); next.Archive != nil {
 		next.progress = (&Moment{published: &next, instant: now}).advanced()
 		p.Reader.raiseWatermark(0, next.progress.vouched)

@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// leaseLeadMs is how long before the threshold head starts to need the lease. From then on, a
+	// LeaseLeadMs is how long before the threshold head starts to need the lease. From then on, a
 	// node that is cut off cannot tell that the handoff has not happened elsewhere.
-	leaseLeadMs = 60 * 60 * 1000
+	LeaseLeadMs = 60 * 60 * 1000
 	// emptySlotsMax is how long after a terminal block the beacon chain may go on without a payload
 	// before the node stops serving. Any honest proposer who has the node's settings would have added one.
 	emptySlotsMax = 8
@@ -67,7 +67,7 @@ type Status struct {
 	Terminal *ledger.Header
 	Phase    handoff.Phase
 
-	// Syncing says why head may not be served, and is zero if it may.
+	// Syncing says why head may not be served, and is zero if it may. It goes by the lease alone; see [Recency].
 	Syncing readiness.Reason
 	// ServesFinal says whether what is final may be served, and NamesFinal whether Finalized may be called the newest of that.
 	ServesFinal, NamesFinal bool
@@ -113,6 +113,22 @@ func (m *Moment) halted() string { return cmp.Or(m.signals.Fault, m.signals.Halt
 
 // readiness says what the node may serve, and why it may not serve more. It depends on the moment alone, and changes nothing.
 func (m *Moment) readiness() (readiness.State, readiness.Reason) {
+	state, reason := m.rejoining()
+	if state == readiness.Unready && m.holdsExport() {
+		state = readiness.HistoryOnly
+	}
+	return state, reason
+}
+
+// holdsExport reports whether the home has made an export, and still has all that it ever called final. The validators
+// may then be gone for good, so it cannot wait for their word before it tells payers what was paid.
+func (m *Moment) holdsExport() bool {
+	exported := m.reader.config.Watermark.Exported
+	return exported > 0 && m.finalHeight() >= max(exported, m.reader.config.Watermark.floor) && m.halted() == "" && !m.Backfilling()
+}
+
+// rejoining holds [Moment.standing] down until the node knows what became final while it was away.
+func (m *Moment) rejoining() (readiness.State, readiness.Reason) {
 	state, reason := m.standing()
 	if m.knowsNewest() {
 		return state, reason
@@ -153,7 +169,7 @@ func (m *Moment) standing() (readiness.State, readiness.Reason) {
 		}
 		return readiness.Unready, reason
 	}
-	if reason = cmp.Or(m.whyUnvouched(), m.whyNotResumed()); !reason.IsZero() {
+	if reason = m.whyUnvouched(); !reason.IsZero() {
 		return readiness.InTouch, reason
 	}
 	return readiness.AtHead, reason
@@ -180,46 +196,11 @@ type progress struct {
 	sawStall bool
 	// vouched outlives a restart, in the [Watermark].
 	vouched voucher
-	lapse   lapse
-}
-
-// lapse lasts from when a node that has had a quorum's word falls behind or out of touch, until it serves its head again.
-// The consensus layer may know nothing of it. A start and a stall are that layer's to judge.
-type lapse struct {
-	open bool
-	// backMs is since when the node has been in touch again, or zero. It runs during a stall, so the layers' waits do not add up.
-	backMs uint64
-}
-
-// lapsed returns the lapse once this moment is counted.
-func (m *Moment) lapsed() lapse {
-	switch state, _ := m.standing(); {
-	case state < readiness.InTouch:
-		return lapse{open: m.progress.byQuorum}
-	case state < readiness.AtHead && m.progress.lapse.open:
-		return lapse{open: true, backMs: m.backMs()}
-	}
-	return lapse{}
-}
-
-func (m *Moment) backMs() uint64 {
-	nowMs := m.at.WallMs()
-	return min(cmp.Or(m.progress.lapse.backMs, nowMs), nowMs) // The clock may have been put back.
-}
-
-// whyNotResumed keeps back the payloads that a node passes on its way through a backlog.
-func (m *Moment) whyNotResumed() readiness.Reason {
-	head := &m.Head.Header
-	if m.progress.lapse.open && head.Kind == ledger.KindStaked && readiness.TooOldToResume(m.at.WallMs(), head.TimeMs, m.backMs(), m.SlotMs) {
-		return readiness.OldHead()
-	}
-	return readiness.Reason{}
 }
 
 // advanced returns the progress once this moment is counted.
 func (m *Moment) advanced() progress {
 	p := m.progress
-	p.lapse = m.lapsed()
 	if state, _ := m.standing(); state < readiness.InTouch {
 		return p
 	}
@@ -283,7 +264,7 @@ func (m *Moment) whyUnvouched() readiness.Reason {
 	switch {
 	case m.Section == nil && m.signals.SaidHandedOff:
 		return readiness.Plan.Because("it is on the old rules, and a signed file or most of its chosen peers say that the network has switched to " +
-			"stake: get the current network file, and run `larchmont network install` with it")
+			"stake, or may have by now: get the current network file, and run `larchmont network install` with it")
 	case !m.PastWork() && !m.signals.Doubt.IsZero():
 		return m.signals.Doubt
 	case m.signals.Stalled && (m.PastWork() || m.nearHandoff()):
@@ -414,7 +395,7 @@ func (m *Moment) headIsEarly() bool {
 func (m *Moment) nearHandoff() bool {
 	rule := m.Rule
 	return !rule.Pinned.IsZero() ||
-		rule.Armed() && work.Within(&m.Head.Header, rule.Threshold, leaseLeadMs, m.reader.config.Genesis.BlockTimeMs)
+		rule.Armed() && work.Within(&m.Head.Header, rule.Threshold, LeaseLeadMs, m.reader.config.Genesis.BlockTimeMs)
 }
 
 // checkFinalAt is [Moment.checkFinal] for a question about one height, whose answer cannot change once that is final.

@@ -19,6 +19,8 @@ import (
 // A file that is lost or damaged counts as that of a new home.
 // The zero Watermark has no file. It is safe for concurrent use.
 type Watermark struct {
+	// Exported is the block that the home has exported, or zero. Set it before the chain is opened.
+	Exported uint64
 	// floor is the height at the start.
 	floor   uint64
 	chainID wire.Hash
@@ -54,6 +56,11 @@ func OpenWatermark(path string, chainID wire.Hash) (*Watermark, error) {
 		return nil, err
 	}
 	return ReadWatermark(file, chainID)
+}
+
+// WatermarkText is a file from which [WatermarkHeight] reads that height.
+func WatermarkText(height uint64, chainID wire.Hash) []byte {
+	return []byte((&Watermark{chainID: chainID, height: height}).text())
 }
 
 // WatermarkHeight only reads the file, which may be another process's.

@@ -1,0 +1,100 @@
+package query
+
+import (
+	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/archive"
+	"github.com/larchmont-pay/larchmont/internal/platform/clock"
+	"github.com/larchmont-pay/larchmont/internal/readiness"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+)
+
+// A cut looks just like a late block. The lease must outlast the latest honest block, since its end makes a node unready.
+// A head's life can be far shorter, since its end only makes a read wait for the next.
+//
+// These spans are for slots of up to [usualSlot], and grow with a longer one.
+const (
+	usualSlot = 2 * time.Second
+	// headLife is how long a payload is the head, from its arrival. No time of day enters into it.
+	headLife = 1500 * time.Millisecond
+	// headAgeMax keeps out any head that is dated so long ago. It allows for the trip, and for a clock that is 2 s fast.
+	headAgeMax = 4 * time.Second
+	// lagSlack is how much later than usual a head may come with its whole life. What a cut has queued comes later.
+	lagSlack = 500 * time.Millisecond
+	// staleAfter is the age of a finalized block that shows a stall, even while heads come.
+	staleAfter = 8 * time.Second
+	// quorumWordMax is how old the newest slot may be in which a node that is in touch has heard from the validators.
+	quorumWordMax = 4 * usualSlot
+)
+
+// arrivals is when the head and the finalized block became so, by the monotonic clock.
+type arrivals struct {
+	head, final time.Time
+	// headLag is how long after its date the head came, and usualLag the least of those lately. That is the
+	// trip and the clock's error. It falls at once, and rises too slowly for a backlog to move it.
+	headLag, usualLag time.Duration
+}
+
+func (a *arrivals) note(old, next *Ledger, now clock.Reading) {
+	if next.finalHeight() != old.finalHeight() {
+		a.final = now.Mono
+	}
+	if old.Head == nil || old.Head.Hash != next.Head.Hash {
+		rise := min(now.Mono.Sub(a.head), time.Second) / 8
+		a.head, a.headLag = now.Mono, sinceDate(now, next.Head)
+		a.usualLag = max(0, min(a.headLag, a.usualLag+rise))
+	}
+}
+
+func sinceDate(now clock.Reading, block *archive.Record) time.Duration {
+	return time.Duration(int64(now.WallMs())-int64(block.Header.TimeMs)) * time.Millisecond
+}
+
+// ageOf goes by both clocks: the time of day may have been put back, and the monotonic one stops in a suspension.
+func (m *Moment) ageOf(block *archive.Record, arrived time.Time) time.Duration {
+	return max(sinceDate(m.at, block), m.at.Mono.Sub(arrived).Truncate(time.Millisecond))
+}
+
+func (m *Moment) scaled(span time.Duration) time.Duration {
+	return span * time.Duration(max(m.SlotMs, uint64(usualSlot.Milliseconds()))) / time.Duration(usualSlot.Milliseconds())
+}
+
+// Recency is whether the chain here may stand for the network's just now.
+type Recency struct {
+	// Doubt says why the head may not be called the present one, and is zero if it may.
+	Doubt readiness.Reason
+	// Overdue is how long ago the head's life ended. A mined head's never does.
+	Overdue time.Duration
+	// Leased says that the lease holds, so that the next head may be on its way.
+	Leased bool
+	// Stalled says that the head is old because the network makes none, as the validators' recent word shows.
+	Stalled bool
+
+	HeadAge, FinalAge time.Duration
+	// Stale says that the finalized block may not be the newest, or that finality has stopped.
+	Stale bool
+}
+
+// Recency reads only memory. confirmedMs is the start of the newest slot in which over a third of the stake has been
+// heard at the node's position, or zero.
+func (r *Reader) Recency(confirmedMs uint64) Recency {
+	m := r.peek()
+	state, doubt := m.readiness()
+	now := Recency{Doubt: doubt, Leased: state >= readiness.InTouch, HeadAge: m.ageOf(m.Head, m.arrivals.head)}
+	if a := &m.arrivals; m.Head.Header.Kind == ledger.KindStaked {
+		lived := m.at.Mono.Sub(a.head) + max(0, a.headLag-a.usualLag-lagSlack)
+		now.Overdue = max(0, lived-m.scaled(headLife), sinceDate(m.at, m.Head)-m.scaled(headAgeMax))
+	}
+	if now.Overdue > 0 && doubt.IsZero() {
+		now.Doubt = readiness.Behind.Becausef("its newest block is %v old, so it may be cut off, or the chain may have stalled", now.HeadAge)
+	}
+	// As a stall begins, one lease runs out a moment before the next is given. One that was taken back is zero.
+	renewing := state == readiness.FinalOnly && doubt.Cause == readiness.OtherLayer && m.signals.Lease != clock.Lease{} && m.signals.Heard.Left(m.at) > 0
+	heard := confirmedMs > m.Head.Header.TimeMs && m.at.WallMs() < confirmedMs+uint64(m.scaled(quorumWordMax).Milliseconds())
+	now.Stalled = !now.Doubt.IsZero() && (heard && (now.Leased || renewing) || now.Leased && confirmedMs == 0 && m.signals.Stalled)
+	if m.Final != nil {
+		now.FinalAge = m.ageOf(m.Final, m.arrivals.final)
+		now.Stale = !now.Doubt.IsZero() || now.FinalAge > m.scaled(staleAfter)
+	}
+	return now
+}
