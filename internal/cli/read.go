@@ -96,6 +96,8 @@ func statusCommand() *cobra.Command {
 			return exitError{exitNo, errors.New("the node has missed a network file")}
 		case status.Syncing:
 			return exitError{exitNo, errors.New("the node is syncing")}
+		case detail.Isolated != "":
+			return exitError{exitNo, errors.New("the engine has no peers")}
 		case c != nil && len(c.KeyFaults) > 0:
 			return exitError{exitNo, fmt.Errorf("a validator key is %s", c.KeyFaults[0].Fault)}
 		case !hasStarted(c) && (c != nil && c.Keys > 0 || status.Rules != rest.RulesLegacy && hasValidators(cmd)):
@@ -163,6 +165,9 @@ func describeStatus(status rest.Status, detail rest.Handoff) string {
 		line("work", "%s of %s", detail.Work.TotalWork, status.Threshold)
 	}
 	line("peers", "%d, of which %d on the old rules", detail.Peers.Total, detail.Peers.OldRules)
+	if detail.Isolated != "" {
+		line("WARNING", "new transfers are refused: %s", detail.Isolated)
+	}
 	for _, warning := range detail.ReachWarnings() {
 		line("WARNING", "%s", warning)
 	}

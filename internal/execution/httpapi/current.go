@@ -11,8 +11,12 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// aheadBlocksMax is more blocks than can become final within [rest.HeadWait].
-const aheadBlocksMax = 16
+const (
+	// aheadBlocksMax is more blocks than are made within [rest.HeadWait]. No call waits for a height beyond those.
+	aheadBlocksMax = 16
+	// statusWait is for the calls that monitors poll. They soon take a silent node for dead, and so do the libraries.
+	statusWait = time.Second
+)
 
 // claim is what an answer says of the present.
 type claim uint8
@@ -39,14 +43,14 @@ func (s *Server) recency() query.Recency {
 func cannotTell(now query.Recency) bool { return !now.Doubt.IsZero() && !now.Stalled }
 
 // awaitHead holds a call while the next head is only late, and returns how the node then stands.
-func (s *Server) awaitHead(c *call) query.Recency {
+func (s *Server) awaitHead(c *call, wait time.Duration) query.Recency {
 	now := s.recency()
 	// It takes a while longer to hear that the chain has stalled, than to know that the head is not just late.
 	awaited := func() bool {
 		return now.Leased && now.Overdue > 0 && (now.Overdue < rest.HeadWait || !now.Stalled && now.Overdue < 2*rest.HeadWait)
 	}
 	if awaited() {
-		s.awaitChain(c, rest.HeadWait, func() bool { now = s.recency(); return !awaited() })
+		s.awaitChain(c, wait, func() bool { now = s.recency(); return !awaited() })
 		now = s.recency()
 	}
 	return now
@@ -65,7 +69,7 @@ func (s *Server) awaitPresent(c *call, claimOf func(*call) claim) error {
 	if claimed == ofPast || claimed == ofFinalized && (c.dated || !s.hasFinality()) {
 		return nil
 	}
-	if now := s.awaitHead(c); cannotTell(now) || claimed == ofHead && !now.Doubt.IsZero() {
+	if now := s.awaitHead(c, rest.HeadWait); cannotTell(now) || claimed == ofHead && !now.Doubt.IsZero() {
 		return syncing(now.Doubt)
 	}
 	return nil
@@ -166,7 +170,7 @@ func (s *Server) awaitMinHeight(c *call, claimed claim) error {
 		}
 		return now.Finalized.Height >= least
 	}
-	if !s.awaitChain(c, rest.HeadWait, reached) {
+	if least > s.Chain.Head().Height+aheadBlocksMax || !s.awaitChain(c, rest.HeadWait, reached) {
 		return syncing(readiness.Behind.Becausef("it has yet to reach height %d", least))
 	}
 	return nil

@@ -143,7 +143,7 @@ func (s *Server) block(name string) (*ledger.Block, query.BlockTag, error) {
 
 // getTree calls no block head while a read of the head would be refused.
 func (s *Server) getTree(c *call) error {
-	sure := s.awaitHead(c).Doubt.IsZero()
+	sure := s.awaitHead(c, statusWait).Doubt.IsZero()
 	return c.answer(c.Turn, func(w http.ResponseWriter) error { return s.writeTree(w, sure) })
 }
 

@@ -160,7 +160,7 @@ func (s *Server) nodeRoutes() []route {
 	return []route{{
 		id: "getStatus", method: http.MethodGet, path: "/v1/status", serve: s.getStatus, healthCheck: true,
 		summary: "Read the node's status",
-		answers: ok("The status, even while syncing. If a block is late it waits, for up to 3 s.", rest.Status{}),
+		answers: ok("The status, even while syncing. If a block is late it waits, for up to 1 s.", rest.Status{}),
 	}, {
 		id: "getHandoff", method: http.MethodGet, path: "/v1/handoff", handle: s.getHandoff,
 		summary: "See the handoff coming",

@@ -50,7 +50,7 @@ func headerRef(view query.View, header *ledger.Header) *rest.BlockRef {
 }
 
 func (s *Server) getStatus(c *call) error {
-	recency := s.awaitHead(c)
+	recency := s.awaitHead(c, statusWait)
 	return c.answer(c.UrgentTurn, func(w http.ResponseWriter) error { return s.writeStatus(w, recency) })
 }
 
@@ -127,6 +127,9 @@ func (s *Server) getHandoff(w http.ResponseWriter, _ *http.Request) error {
 // Handoff is the answer to GET /v1/handoff.
 func (s *Server) Handoff() *rest.Handoff {
 	now, settings := s.Chain.Status(), s.Chain.Settings()
+	if recency := s.recency(); recency.Overdue >= statusWait {
+		now.Syncing = recency.Doubt
+	}
 	report := &rest.Handoff{
 		ChainID: s.Chain.ChainID(), Rules: rulesOf(settings), Phase: string(now.Phase), TimeMs: s.Clock.NowMs(),
 		Digest: settings.Digest(), Threshold: thresholdOf(settings), Terminal: terminalOf(&now),

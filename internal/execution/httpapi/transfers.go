@@ -319,7 +319,7 @@ func (s *Server) confirm(c *call, q *inquiry) error {
 	if !restsOnHead || q.status.Status == rest.Included || q.err != nil && (c.dated || s.recency().Doubt.IsZero()) {
 		return nil
 	}
-	now := s.awaitHead(c)
+	now := s.awaitHead(c, rest.HeadWait)
 	if err := s.readAll(c, []*inquiry{q}); err != nil || q.status.Final || !cannotTell(now) {
 		return err
 	}

@@ -147,7 +147,7 @@ func (a *Archive) ReadChain(ctx context.Context, n *record.Node) error {
 	for {
 		block, view, err := a.client.Block(ctx, n.Index, name)
 		if err != nil && name == "head" {
-			name = "finalized" // A node that is behind still serves what is final.
+			name = "finalized?max_age=999999h" // A node that is behind still serves what is final, to one who accepts its age.
 			continue
 		}
 		if err == nil && name == "head" {
