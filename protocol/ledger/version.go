@@ -63,6 +63,14 @@ func (v Version) TransfersMax() int {
 // still. It is two blocks' worth, so a backlog drains even while every block is full.
 func (v Version) GapsMax() int { return 2 * v.TransfersMax() }
 
+// SlashesOnlyForks reports whether the only evidence is two certificates that conflict, which costs all who signed both
+// their whole stakes. Otherwise any two conflicting votes are, and so are two blocks in a turn.
+func (v Version) SlashesOnlyForks() bool { return v >= Version4 }
+
+// HasWaivers reports whether a here vote can be a promise not to finalize its round, which lets keys with no signing
+// record join that round. Otherwise they sit it out.
+func (v Version) HasWaivers() bool { return v >= Version4 }
+
 // Retired reports whether this program has ceased to vote under these rules. It still executes their blocks, and
 // verifies their receipts.
 func (v Version) Retired() bool { return v < Version3 }

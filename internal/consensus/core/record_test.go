@@ -7,6 +7,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 )
 
@@ -95,7 +96,7 @@ func TestAnImportedRecordDoesNotJamTheRoundInWhichItFinalized(t *testing.T) {
 // A third imports it too, and cannot tell that it is not the first.
 func TestAnExportThatIsImportedAgainNeverNotarizesAgainstAFinalize(t *testing.T) {
 	for stalled := beacon.Round(1); stalled <= 5; stalled++ {
-		b := newBench(t)
+		b := newBenchOfVersion3(t)
 		export := Safety{Position: beacon.Position{Round: 1}}.Export()
 		b.importInto(export)
 		b.nowMs = genesisMs - 2*slotMs
@@ -127,7 +128,7 @@ func TestAnExportThatIsImportedAgainNeverNotarizesAgainstAFinalize(t *testing.T)
 // Those that say here may be stake that has slept since the export, and one attacker, while an earlier importer went on with the rest.
 func TestAnImportedThirdOfTheStakeSitsOutEvenTheRoundOfItsExport(t *testing.T) {
 	for sixths, votes := range map[int]bool{1: true, 2: false} {
-		b := newBench(t)
+		b := newBenchOfVersion3(t)
 		b.config.Keys = []bls.PublicKey{{0}, {5}}[:sixths]
 		b.importInto(Safety{Position: beacon.Position{Round: 1}}.Export())
 		x := b.opener(b.genesis, 1)
@@ -190,7 +191,7 @@ func TestReplayedVotesDoNotLeadASlowClockToFinalizeAgainstItsNotarize(t *testing
 func TestKeysWithNoRecordDoNotNotarizeAgainstTheirFinalize(t *testing.T) {
 	for name, seen := range map[string]bool{"control": true, "unseen": false} {
 		t.Run(name, func(t *testing.T) {
-			b := newBench(t)
+			b := newBenchOfVersion3(t)
 			x, theirs := b.finalizeAlone()
 			b.config.Unrecorded = b.config.Keys
 			if b.safety = (Safety{}); seen {
@@ -214,7 +215,7 @@ func TestKeysWithNoRecordDoNotNotarizeAgainstTheirFinalize(t *testing.T) {
 func TestKeysWithNoRecordSayHereOnlyWhereAThirdOfTheOthersHave(t *testing.T) {
 	for name, recorded := range map[string]bool{"control": true, "no record": false} {
 		t.Run(name, func(t *testing.T) {
-			b := newBench(t)
+			b := newBenchOfVersion3(t)
 			x := b.opener(b.genesis, 1)
 			if !recorded {
 				b.config.Unrecorded = b.config.Keys
@@ -264,7 +265,7 @@ func TestAtTheGenesisBlockTooAKeyWithNoRecordSaysHereOnlyWhereAThirdOfTheOthersH
 				t.Errorf("it says that it is unplaced: %t, with %d keys", status.Unplaced, status.SittingOut)
 			}
 			b.vote(signed(here(beacon.Position{}, 1019), 1, 2, 3))
-			if !didSign(b.at(1020), here(beacon.Position{}, 1020)) {
+			if !didSign(b.at(1021), here(beacon.Position{}, 1021)) { // A here in slot 1020 would be a waiver.
 				t.Error("it does not join a third of the others")
 			}
 		})
@@ -280,7 +281,7 @@ func TestAKeyWithNoRecordWhoseNodeStartedBeforeGenesisWaitsForAThirdOfTheOthers(
 	if out := over(0, 40, b.at); len(actions[Sign](out))+len(actions[Propose](out)) > 0 || !b.core.Status().Unplaced {
 		t.Error("it signs on the word of its clock, or does not say why not")
 	}
-	if !didSign(b.hearOthers(40), here(beacon.Position{}, 40)) {
+	if !didSign(b.hearOthers(41), here(beacon.Position{}, 41)) { // A here in slot 40 would be a waiver.
 		t.Error("it is silent")
 	}
 }
@@ -299,7 +300,7 @@ func TestOnlyAKeyOfTheSetThatHasNoRecordKeepsANodeOutOfAStalledRound(t *testing.
 }
 
 func TestAKeyWithNoRecordSitsOutAStalledRoundAlone(t *testing.T) {
-	b, copied := newBench(t), []bls.PublicKey{{5}}
+	b, copied := newBenchOfVersion3(t), []bls.PublicKey{{5}}
 	b.config.Keys, b.config.Unrecorded = append(b.config.Keys, copied...), copied
 	x := b.opener(b.genesis, 1)
 	out := b.startInStall(x)
@@ -324,7 +325,7 @@ func TestAKeyWithNoRecordSitsOutAStalledRoundAlone(t *testing.T) {
 // The disk is put back to an old image, signing record and all. It is then that of a node which was off since the image,
 // so nothing can keep it from signing twice.
 func TestAnOldCopyOfAWholeHomeSignsTwiceAndLosesItsSeatButNoStake(t *testing.T) {
-	b := newBench(t)
+	b := newBenchOfVersion3(t)
 	b.vote(certificate(notarize(b.genesis)))
 	old := b.safety
 	x, rival := b.finalizeAlone()
@@ -333,6 +334,7 @@ func TestAnOldCopyOfAWholeHomeSignsTwiceAndLosesItsSeatButNoStake(t *testing.T) 
 		t.Fatal("it does not vote, so a node that was only off would not either")
 	}
 	genesis := &network.Beacon{Rules: network.DefaultRules()}
+	genesis.FirstVersion = ledger.Version3.Number()
 	for i := range 10 {
 		genesis.Validators = append(genesis.Validators, network.Validator{Key: bls.PublicKey{byte(i)}, Stake: 1000})
 	}
