@@ -68,6 +68,9 @@ func fresh[Answer any](
 			}
 		}
 	})
+	if hasCode(err, rest.CodeSyncing) && !early.Load() && !errors.Is(err, ErrNotFresh) { // So says a node that is cut off.
+		err = fmt.Errorf("%w: %w", ErrNotFresh, err)
+	}
 	if err != nil && early.Load() && !errors.Is(err, ErrNotFresh) {
 		err = fmt.Errorf("%w: %w", ErrNoFinality, err)
 	}

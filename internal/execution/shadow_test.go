@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
@@ -38,8 +39,10 @@ func TestALegacyNodeRefusesTransfersOnlyPastASignedPlanAndWithNoUpgradedPeer(t *
 			file = networktest.Sign(&next)
 			legacy.must(legacy.revisions.Keep(file.Revision()))
 		}
+		hear(network.Handoff{Threshold: 1 << 40})
+		want("long before the threshold", false, false)
 		hear(network.Handoff{Threshold: 150})
-		want("before the threshold", false, false)
+		want("in the last hour, with no upgraded peer to vouch", true, false)
 		terminal := legacy.block(legacy.chain.Head())
 		legacy.must(legacy.chain.Import(terminal))
 		want("past it", true, true)
@@ -49,6 +52,30 @@ func TestALegacyNodeRefusesTransfersOnlyPastASignedPlanAndWithNoUpgradedPeer(t *
 		want("after an override", true, true)
 		defer join(file)()
 		want("with an upgraded peer", true, false)
+	})
+}
+
+func TestAnEngineWithNoPeersTakesNoTransfersUnlessItsNodeIsTheWholeNetwork(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		file := earlierNetwork()
+		node := openWired(t, testConfig(t, file))
+		defer node.goRun(node.run)()
+		want := func(consensusPeers int, after time.Duration, isolated bool) {
+			t.Helper()
+			_, _ = node.engine.ExchangeConfiguration(t.Context(), engineapi.Configuration{}, engineapi.Report{Peers: consensusPeers}) // It notes the report of any process.
+			time.Sleep(after)
+			if why, told := node.whyStranded(), node.api.Handoff().Isolated; (why.Cause == readiness.Peers) != isolated || told != why.Text {
+				t.Errorf("with %d consensus peers, after %v, it says %q and reports %q", consensusPeers, after, why, told)
+			}
+		}
+		want(0, time.Minute, false)
+		want(2, isolatedAfter-2*time.Second, false)
+		want(2, 4*time.Second, true)
+		config := testConfig(t, file)
+		config.Settings.Engine.P2P.Boot = []string{node.host.Address()}
+		peer := openWired(t, config)
+		defer peer.goRun(peer.run)()
+		want(2, 5*time.Second, false)
 	})
 }
 

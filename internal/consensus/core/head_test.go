@@ -464,37 +464,3 @@ func TestTheEngineStoresAnOpenerOnlyOnceItIsNotarized(t *testing.T) {
 	b.wantHead(child)
 	wantStored(opener)
 }
-
-// The node's lease runs out behind a cut. What was queued then comes oldest first, and slowly, as on a crowded machine.
-func TestANodeThatStoppedServingResumesByTheDateOfItsHead(t *testing.T) {
-	for name, c := range map[string]struct{ lagSlots, resumesAfter beacon.Slot }{
-		"blocks that are new":               {1, 0},
-		"blocks that are all two slots old": {2, 4},
-	} {
-		t.Run(name, func(t *testing.T) {
-			b := newBench(t)
-			head := b.genesis
-			next := func(slot beacon.Slot) {
-				head = b.opener(head, slot, carrying(certificate(notarize(head))))
-				b.vote(certificate(notarize(head)))
-			}
-			b.vote(certificate(notarize(b.genesis)))
-			b.at(20)
-			next(20)
-			b.fetched(head)
-			b.at(31)
-			next(30)
-			b.wantSyncing()
-			for waited := range c.resumesAfter + 1 {
-				if b.at(30 + waited + c.lagSlots); waited > 0 {
-					next(30 + waited)
-				}
-				b.fetched(head)
-				b.wantLeaseUntil(b.core.slot + leaseSlots) // It takes transfers.
-				if serves := !b.choice.Stalled; serves != (waited == c.resumesAfter) {
-					t.Fatalf("after %d slots it serves its head: %t", waited, serves)
-				}
-			}
-		})
-	}
-}

@@ -78,7 +78,7 @@ func TestAProvedBalanceIsTheFinalizedOneWhileTheHeadMovesOn(t *testing.T) {
 		for range 3 {
 			for _, address := range []ledger.Address{shop, payer, maker, {0xEE}} {
 				want := decode[rest.Account](n.get(accountPath(address)), 200)
-				if got, err := n.accountAmong(address, rest.ViewFinalized, n.url); err != nil || got != want {
+				if got, err := n.accountAmong(address, rest.ViewFinalized, n.url); err != nil || got.Address != address || got.Balance != want.Balance || got.Block != want.Block {
 					t.Errorf("got %+v (%v), want %+v", got, err, want)
 				}
 			}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
@@ -28,9 +29,11 @@ func TestHeadersArePagedDownToGenesisAndLabelledLikeBlocks(t *testing.T) {
 	}
 
 	n.lapseLease()
+	n.get("/v1/headers").wantProblem(503, rest.CodeSyncing)
+	n.choose(engineapi.ForkChoice{Head: n.head(), Stalled: true})
 	for _, path := range []string{"/v1/headers", fmt.Sprint("/v1/headers?from=", head)} {
 		if first := decode[rest.Headers](n.get(path), 200).Blocks[0]; first.Hash != newest[1].Hash || first.View != rest.ViewFinalized {
-			t.Errorf("%s: a node that has lost the head begins at %+v, and not at its finalized block", path, first)
+			t.Errorf("%s: in a stall a node begins at %+v, and not at its finalized block", path, first)
 		}
 	}
 	if final := decode[rest.Headers](n.get("/v1/headers?from=1"), 200).Blocks; len(final) != 2 {

@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"errors"
-	"fmt"
 	"net/http"
 	"testing"
 	"testing/synctest"
@@ -10,7 +9,6 @@ import (
 
 	merchant "github.com/larchmont-pay/larchmont/client"
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/internal/merchant/statement"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -221,40 +219,15 @@ func TestNeitherALiarsOldProofNorItsClockKeepsBackAFreshBalance(t *testing.T) {
 	})
 }
 
-// staleness returns an error if a node gives the shop's balance without a sale that has become final at another.
-func staleness(t *testing.T, view string, cutFor time.Duration) error {
-	cutOff, other := stakedNode(t, nil), stakedNode(t, nil)
-	if cutOff.head() != other.head() {
-		t.Fatal("the nodes are not on one chain")
-	}
-	other.payShop(1)
-	cutOff.nowMs.Add(uint64(cutFor.Milliseconds()))
-	path := accountPath(shop) + "?at=" + view
-	want := decode[rest.Account](other.get(path), 200).Balance
-	if got := cutOff.get(path); got.status == 200 && decode[rest.Account](got, 200).Balance != want {
-		return fmt.Errorf("%v after a cut, the balance at %s lacks a final sale", cutFor, view)
-	}
-	return nil
-}
-
-func TestKnownIssueAPlainReadGivesAStaleHeadJustAfterACut(t *testing.T) {
-	p2ptest.Bubble(t, func(t *testing.T) { knownissue.Shows(t, staleness(t, "head", 3*time.Second)) })
-}
-
-func TestKnownIssueACutOffNodeGivesAFinalizedBlockOfAnyAge(t *testing.T) {
-	p2ptest.Bubble(t, func(t *testing.T) { knownissue.Shows(t, staleness(t, "finalized", 24*time.Hour)) })
-}
-
-func TestKnownIssueACutOffNodeWithASlowClockExceedsAMaxAge(t *testing.T) {
+func TestACutOffNodeWithASlowClockKeepsToAMaxAge(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {
 		n := stakedNode(t, nil)
 		n.stepMs.Store(-60_000)
 		n.get("/v1/status") // It notices the jump, which is long past by the next call.
 		n.nowMs.Add(70_000)
-		var symptom error
-		if n.get(accountPath(shop)+"?at=finalized&max_age=30s").status == 200 {
-			symptom = errors.New("it answers from a block that is 70 s old")
+		n.get(accountPath(shop)+"?at=finalized&max_age=30s").wantProblem(503, rest.CodeSyncing)
+		if got := decode[rest.Account](n.get(accountPath(shop)+"?max_age=80s"), 200); got.Age != (rest.Age{AgeMs: 70_000, Stale: true}) {
+			t.Errorf("got %+v", got)
 		}
-		knownissue.Shows(t, symptom)
 	})
 }

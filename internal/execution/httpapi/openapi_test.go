@@ -69,8 +69,8 @@ func (g *generator) body(t *rapid.T, schema *huma.Schema, good ledger.Transfer) 
 func (g *generator) request(t *rapid.T, n *node, op *huma.Operation) reply {
 	path, query, header := op.Path, url.Values{}, http.Header{}
 	for _, p := range op.Parameters {
-		// These two are checked first, and so would often keep a request from its handler.
-		rare := p.Name == "fresh" || p.Name == "max_age"
+		// These are checked first, and so would often keep a request from its handler.
+		rare := p.Name == "fresh" || p.Name == "max_age" || p.Name == "min_height"
 		omitted := !p.Required && rapid.Bool().Draw(t, "omitted")
 		if op.OperationID == "getHold" { // It needs all four of its own, so it would too seldom have them.
 			omitted = omitted && rapid.Bool().Draw(t, "really") && rapid.Bool().Draw(t, "surely")
@@ -85,6 +85,8 @@ func (g *generator) request(t *rapid.T, n *node, op *huma.Operation) reply {
 			header.Set(p.Name, url.PathEscape(value))
 		case p.Name == "wait" && regexp.MustCompile(`^\+?[0-9.].*[smh]$`).MatchString(value):
 			query.Set(p.Name, "1ms") // Any longer would be kept.
+		case (p.Name == "min_height" || p.Name == "at") && regexp.MustCompile(`^0*([2-9]|[12][0-9])$`).MatchString(value):
+			query.Set(p.Name, "1") // A height that is a moment ahead would be waited for.
 		default:
 			query.Set(p.Name, value)
 		}

@@ -66,20 +66,21 @@ func TestANodeThatLosesTheHeadStillServesWhatIsFinal(t *testing.T) {
 	n.post(fresh, "").wantProblem(503, rest.CodeSyncing)
 	for _, path := range []string{
 		byID(unsettledID), accountPath(shop) + "?at=head", "/v1/blocks/head", "/v1/blocks/6", "/v1/blocks/" + head.Header.Hash().String(), "/v1/tree", "/readyz",
+		accountPath(shop), "/v1/blocks/finalized",
 	} {
 		n.get(path).wantProblem(503, rest.CodeSyncing)
 	}
 	n.post(settled, "").wantStatus(200, "finalized finalized")
 	decode[rest.Receipt](n.get(byID(settledID)+"/receipt"), 200)
-	decode[rest.Account](n.get(accountPath(shop)), 200)
-	for _, name := range []string{"finalized", "5", final.Header.Hash().String()} {
+	decode[rest.Account](n.get(accountPath(shop)+"?at=5"), 200)
+	for _, name := range []string{"finalized?max_age=1m", "5", final.Header.Hash().String()} {
 		block := decode[rest.Block](n.get("/v1/blocks/"+name), 200)
 		if block.View != rest.ViewFinalized || block.Kind != rest.KindStaked || len(block.Transfers) != 1 || block.Transfers[0].ID != settledID {
 			t.Errorf("block %s: %+v", name, block)
 		}
 	}
 	status := decode[rest.Status](n.get("/v1/status"), 200)
-	if !status.Syncing || status.Head != nil || status.Finalized.Height != 5 || *status.Terminal != (rest.Terminal{Height: 3, Hash: n.Chain.HashAt(3), Settled: true}) {
+	if !status.Syncing || status.Head != nil || status.Finalized != nil || *status.Terminal != (rest.Terminal{Height: 3, Hash: n.Chain.HashAt(3), Settled: true}) {
 		t.Errorf("%+v", status)
 	}
 }

@@ -69,10 +69,12 @@ func (s *Server) writeStatus(w http.ResponseWriter, recency query.Recency) error
 	if !status.Syncing {
 		status.Head, status.TotalWork, status.Terminal = headerRef(query.ViewHead, &now.Head), &now.Head.TotalWork, terminalOf(&now)
 	}
-	if now.NamesFinal && now.Finalized != nil && !cannotTell(recency) {
-		status.Age = s.ageOf(query.ViewFinalized)
+	if now.NamesFinal && now.Finalized != nil {
 		// Work ends at the terminal block, so its total is as final as that is.
-		status.Finalized, status.TotalWork, status.Terminal = headerRef(query.ViewFinalized, now.Finalized), &now.Finalized.TotalWork, terminalOf(&now)
+		status.TotalWork, status.Terminal = &now.Finalized.TotalWork, terminalOf(&now)
+		if !cannotTell(recency) {
+			status.Finalized, status.Age = headerRef(query.ViewFinalized, now.Finalized), s.ageOf(query.ViewFinalized)
+		}
 	}
 	return writeJSON(w, http.StatusOK, &status)
 }

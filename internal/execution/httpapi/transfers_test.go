@@ -278,13 +278,15 @@ func TestAnOrphanedTransferIsPendingAgain(t *testing.T) {
 	n.get(byID(id)).wantStatus(200, "finalized finalized")
 }
 
-func TestATransferThatExpiredAndWasDroppedIsNotPending(t *testing.T) {
+func TestATransferThatExpiredAndWasDroppedIsPendingUntilItsVerdict(t *testing.T) {
 	n := workNode(t, nil)
 	transfer, id := n.sign(func(t *ledger.Transfer) { t.ExpiresAtMs = n.nowMs.Load() + blockMs/2 })
 	n.mine()
 	n.Pool.NoteExpired(id, transfer.ExpiresAtMs) // That is all that the mempool keeps of it.
-	n.get(byID(id)).wantProblem(404, rest.CodeUnknownTransfer)
-	n.post(transfer, "").wantProblem(409, rest.CodePastExpiry)
+	want := rest.TransferStatus{ID: id, Status: rest.Pending, PastExpiry: true}
+	if read, sent := decode[rest.TransferStatus](n.get(byID(id)), 200), decode[rest.TransferStatus](n.post(transfer, ""), 202); read != want || sent != want {
+		t.Errorf("reading it gave %+v, and sending it %+v", read, sent)
+	}
 	n.handOff()
 	n.get(byID(id)).wantStatus(200, "rejected expired")
 }

@@ -24,7 +24,6 @@ func (s *Server) reconsider(c *call, inquiries []*inquiry, report func([]*inquir
 		return refused
 	}
 	if s.awaitFunding(c, report) {
-		s.awaitHead(c, statusWait)
 		for _, q := range refused {
 			q.unsent = q.given
 		}

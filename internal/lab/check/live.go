@@ -13,6 +13,8 @@ const (
 	signingSlackMs = 1000
 	// staleSlots is how long the consensus rules let a cut-off node go on: 8 slots, and the rest of the one it was cut off in.
 	staleSlots = 9
+	// payloadStaleMs is how long after a later block is final a payload may be called the head, with slots of up to 2 s.
+	payloadStaleMs = 2000
 	// quietBlocks is the 60 block times for which a mined head may be served, and a few for the node to notice.
 	quietBlocks = 65
 )
@@ -201,7 +203,7 @@ func wellLabelled(a record.Answer) bool {
 
 // checkFresh requires a head to extend whatever the network had finalized a while before.
 func (r *run) checkFresh(p *Promise, s sighting) {
-	allowedMs := staleSlots * r.Setup.SlotMs
+	allowedMs := r.allowedStaleMs(s)
 	finalCount, _ := slices.BinarySearch(r.finalSeenMs, s.lastMs-allowedMs)
 	if shared := r.sharedHeight(s.BlockRef); shared+1 < uint64(finalCount) {
 		p.require(false, "node %d served block %d (%.8s) as head at %s, though block %d had been final since %s",
@@ -209,6 +211,22 @@ func (r *run) checkFresh(p *Promise, s sighting) {
 	} else {
 		p.Checked++
 	}
+}
+
+// allowedStaleMs is 2 s for a payload. A node to which every block comes late cannot tell that from a fast clock,
+// and is held only to the head's greatest age. A mined head lasts for as long as the lease.
+func (r *run) allowedStaleMs(s sighting) int64 {
+	if head := r.blocks[s.Hash]; head != nil && head.Kind == "work" || head == nil && s.TimeMs <= r.terminalMs {
+		return staleSlots * r.Setup.SlotMs
+	}
+	allowedMs := max(r.Setup.SlotMs, payloadStaleMs)
+	if slices.ContainsFunc(r.Faults, func(f record.Fault) bool {
+		slows := f.Action == "slow_engine" || f.Action == "loss" || f.Action == "clock_skew"
+		return slows && slices.Contains(f.Targets, s.node) && interval{s.lastMs - 2*allowedMs, s.lastMs}.overlaps(f)
+	}) {
+		return 2 * allowedMs
+	}
+	return allowedMs
 }
 
 // checkLeftBehind is [run.checkFresh] for the blocks that nobody had finalized yet. It holds in a stall, and across any cut.

@@ -1,5 +1,5 @@
 // For each check, at least one lie that it must catch. A lie changes a copy of a real record.
-import { asksFinalized, isFateOf, routeOf, wasKeptInLine } from "./facts.js";
+import { asksFinalized, heightNamedIn, isFateOf, routeOf, wasKeptInLine } from "./facts.js";
 
 const OTHER_HASH = "f".repeat(64);
 
@@ -119,7 +119,11 @@ const LIES = {
   ],
   leaseLapses: (facts) => [stakedStatus((e) => facts.downSince(e.node, "consensus", e.sent - 4000, e.at)), claimHead],
   cutOffIsSyncing: (facts) => [stakedStatus(lateIn(facts.spellsBelow(1 / 3))), claimHead],
-  finalIsStillServed: (facts) => [stakedStatus(lateIn(facts.spellsBelow(1 / 3))), (e) => (e.body.finalized = null)],
+  finalIsStillServed: (facts) => [
+    (e) => heightNamedIn(e) >= 0 && e.status === 200 && lateIn(facts.spellsBelow(1 / 3))(e),
+    (e) => Object.assign(e, { status: 503, body: { code: "syncing" } }),
+    { everywhere: true },
+  ],
   catchesUpFirst: (facts) => [stakedStatus((e) => facts.startedAt(e) > 0), (e) => (e.body.finalized.height = 1)],
   noDoubleVotes: () => [
     ofType("signatures"),
@@ -151,7 +155,20 @@ const LIES_BY_RULE = {
       { everywhere: true },
     ],
   },
-  headIsFresh: { "nor 4 s before, if its consensus could hear": (facts) => staleBy(facts, 4000) },
+  headIsFresh: {
+    "nor 4 s before, if its consensus could hear": (facts) => staleBy(facts, 4000),
+    "nor a payload 2 s before": (facts) => [
+      stakedStatus((e) => e.body.head && facts.chain[facts.finalizedBy(e.sent - 2000) - 1]?.kind === "staked"),
+      staleBy(facts, 2000)[1],
+    ],
+  },
+  finalIsStillServed: {
+    "one that is out of touch calls no block the newest that is final": (facts) => [
+      served("status", lateIn(facts.spellsBelow(1 / 3))),
+      (e) => (e.body.finalized = { view: "finalized", height: 1, hash: OTHER_HASH }),
+      { everywhere: true },
+    ],
+  },
   receipts: {
     "its gap is in its block": () => [expiryReceipt, (e) => (e.body.proof = flip(e.body.proof, 2 * 20))],
     "its outcome is the chain's": () => [

@@ -34,6 +34,7 @@ export const wasKeptInLine = (call) => isCrowdedOut(call) || (!call.waitMs && ca
 export const isFateOf = (call) => succeeded(call) && ["post", "transfer"].includes(routeOf(call));
 export const asksHead = (call) => call.path.endsWith("head");
 export const asksFinalized = (call) => !call.expectedCode && /finalized$|^\/v1\/accounts\/\w+$/.test(call.path);
+export const heightNamedIn = (call) => Number(/(?:^\/v1\/blocks\/|\?at=)(\d{1,9})$/.exec(call.path)?.[1]);
 
 // blocksIn lists the labelled blocks that an answer names.
 export function blocksIn(call) {
@@ -189,13 +190,14 @@ export class Facts {
   }
 
   // isStillCatchingUpAfter is true if the engine that answered a call, asked afterwards, had nothing final to serve.
+  // One that is only out of touch names no finalized block either, but still names the terminal block.
   isStillCatchingUpAfter(call) {
     return this.served("status").some(
       (status) =>
         status.node === call.node &&
         status.sent > call.at &&
         status.body.syncing &&
-        !status.body.finalized &&
+        !status.body.terminal &&
         this.startedAt(status) === this.startedAt(call),
     );
   }

@@ -1,10 +1,11 @@
 // Live, Labelled and Durable: what was answered, against what was being done to the nodes at the time.
 // A call is judged by when it was sent, so a slow machine cannot make a right answer look stale.
-import { asksFinalized, asksHead, blocksIn, groupBy, isCrowdedOut, routeOf, succeeded } from "./facts.js";
+import { asksFinalized, asksHead, blocksIn, groupBy, heightNamedIn, isCrowdedOut, routeOf, succeeded } from "./facts.js";
 
 const WAIT_MAX_MS = 120_000;
 const LEASE_SLOTS = 2;
 const SILENCE_SLOTS = 8;
+const QUORUM_WORD_SLOTS = 5;
 // A node that loses its disk may not have passed on what it has just taken, and its client must send that again.
 const HANDOVER_MS = 3000;
 
@@ -88,6 +89,8 @@ export function headIsFresh(facts, expect) {
     );
     const floor = facts.finalizedBy(call.sent - LEASE_SLOTS * facts.slotMs);
     expect(headIn(call).height >= floor, "nor 4 s before, if its consensus could hear", call);
+    if (facts.chain[headIn(call).height]?.kind === "staked")
+      expect(headIn(call).height >= facts.finalizedBy(call.sent - facts.slotMs), "nor a payload 2 s before", call);
   }
 }
 
@@ -130,16 +133,22 @@ export function cutOffIsSyncing(facts, expect) {
 
 export function finalIsStillServed(facts, expect) {
   const firstServed = new Map();
-  let whileSyncing = 0;
-  for (const call of facts.answers.filter((answer) => isStatus(answer) || asksFinalized(answer))) {
+  const isSilent = (call) =>
+    facts.spellsBelow(1 / 3).some(({ from, to }) => call.sent > from + QUORUM_WORD_SLOTS * facts.slotMs && call.at < to);
+  let whileSilent = 0;
+  for (const call of facts.answers.filter((answer) => answer.node !== facts.legacy && !answer.expectedCode)) {
     if (Number.isNaN(facts.startedAt(call)) || isCrowdedOut(call)) continue;
     const life = `${call.node} ${facts.startedAt(call)}`;
-    if (!firstServed.has(life) && finalizedIn(call)) firstServed.set(life, call.at);
-    if (!(firstServed.get(life) < call.sent)) continue;
-    if (call.body.syncing) whileSyncing++;
-    expect(finalizedIn(call), "a node that has caught up goes on serving what is final", call);
+    if (!firstServed.has(life) && finalizedIn(call)) firstServed.set(life, { ...finalizedIn(call), at: call.at });
+    if (!(firstServed.get(life)?.at < call.sent)) continue;
+    if (isStatus(call) && call.body.head) expect(finalizedIn(call), "a node that names a head names what is final", call);
+    if ((isStatus(call) || asksFinalized(call)) && isSilent(call))
+      expect(!finalizedIn(call), "one that is out of touch calls no block the newest that is final", call);
+    if (!(heightNamedIn(call) <= firstServed.get(life).height)) continue;
+    if (isSilent(call)) whileSilent++;
+    expect(call.body.code !== "syncing", "a node that has caught up goes on serving what is final, by height", call);
   }
-  expect(whileSyncing > 0, "some such node was syncing");
+  expect(whileSilent > 0, "some such node was out of touch");
 }
 
 export function catchesUpFirst(facts, expect) {

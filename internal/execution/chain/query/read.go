@@ -62,10 +62,13 @@ func (m *Moment) servable(record *archive.Record) (BlockTag, error) {
 // [readiness.ErrSyncing] or [blocktree.ErrNoFinality] when that view may not be served.
 func (r *Reader) Latest(view View) (BlockTag, error) { return r.peek().latest(view) }
 
-// FinalUpTo returns that height if it is final, or else the finalized block's. Unless from is final, it does so under
-// the terms of [Reader.Latest].
+// FinalUpTo returns that height if it is final, or else the finalized block's. That is under the terms of
+// [Reader.Latest], except in a home that has made an export, whose chain may have ended there.
 func (r *Reader) FinalUpTo(from, height uint64) (uint64, error) {
 	m := r.peek()
+	if !m.holdsExport() {
+		from = height
+	}
 	if err := m.checkFinalAt(from); err != nil {
 		return 0, err
 	}

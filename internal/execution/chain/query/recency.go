@@ -42,7 +42,7 @@ func (a *arrivals) note(old, next *Ledger, now clock.Reading) {
 	if old.Head == nil || old.Head.Hash != next.Head.Hash {
 		rise := min(now.Mono.Sub(a.head), time.Second) / 8
 		a.head, a.headLag = now.Mono, sinceDate(now, next.Head)
-		a.usualLag = max(0, min(a.headLag, a.usualLag+rise))
+		a.usualLag = max(-clock.Tolerance, min(a.headLag, a.usualLag+rise))
 	}
 }
 

@@ -1,0 +1,207 @@
+package httpapi
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/engineapi"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/builder"
+	"github.com/larchmont-pay/larchmont/internal/execution/engine"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
+	"github.com/larchmont-pay/larchmont/internal/readiness"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// finalizedReads all say that no later block is final.
+func finalizedReads() []string {
+	return []string{
+		accountPath(shop), proofPath(shop), feedPath(shop), feedPath(shop) + "?cursor=now", feedPath(shop) + "?order=newest", "/v1/feed",
+		"/v1/blocks/finalized", "/v1/ledger?from=finalized", "/v1/finality?", "/v1/headers?",
+	}
+}
+
+// hear is the consensus process's report that over a third of the stake last voted at the node's position then.
+func (n *node) hear(atMs uint64) {
+	n.contact.Store(&engine.Contact{At: time.Now(), Report: engineapi.Report{ConfirmedMs: atMs}})
+}
+
+func TestUnderItsLeaseACutOffNodeSaysNothingOfNowAndYetTakesTransfers(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		n := stakedNode(t, nil)
+		transfer, id := n.sign(nil)
+		n.post(transfer, "")
+		head := n.propose()
+		n.nowMs.Add(1500)
+		n.get(byID(id)).wantStatus(200, "included head")
+		if got := decode[rest.Account](n.get(accountPath(shop)), 200); got.Age != (rest.Age{AgeMs: blockMs + 1500}) {
+			t.Errorf("got %+v", got)
+		}
+
+		n.nowMs.Add(1)
+		n.hear(head.Header.TimeMs)
+		for _, path := range append(finalizedReads(),
+			accountPath(shop)+"?at=head", accountPath(shop)+"?at=head&max_age=1h", accountPath(shop)+"?min_height=4", accountPath(shop)+"?at=5",
+			"/v1/blocks/head", "/v1/blocks/5", "/v1/blocks/6", "/v1/blocks/"+head.Header.Hash().String(),
+			byID(id), byID(wire.Hash{1}), byID(wire.Hash{1})+"/receipt",
+		) {
+			n.get(path).wantProblem(503, rest.CodeSyncing)
+		}
+		if status := decode[rest.Status](n.get("/v1/status"), 200); !status.Syncing || status.Head != nil || status.Finalized != nil {
+			t.Errorf("got %+v", status)
+		}
+		for _, block := range decode[rest.Tree](n.get("/v1/tree"), 200).Blocks {
+			if block.View == rest.ViewHead {
+				t.Errorf("the tree has %+v", block)
+			}
+		}
+		unfunded, _ := n.sign(nil)
+		unfunded.Sign(n.Chain.ChainID(), strangerKey)
+		n.post(unfunded, "").wantProblem(503, rest.CodeSyncing)
+
+		another, _ := n.sign(nil)
+		n.post(another, "").wantStatus(202, "pending")
+		n.post(transfer, "").wantStatus(202, "pending")
+		n.hear(head.Header.TimeMs) // The last report has grown old.
+		decode[rest.Ready](n.get("/readyz"), 200)
+	})
+}
+
+func TestACutOffNodeServesWhatIsFinalToOneWhoNamesAHeightOrAcceptsAnAge(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		const dayMs = 24 * 3600 * 1000
+		n := stakedNode(t, nil)
+		n.nowMs.Add(dayMs)
+		for _, path := range finalizedReads() {
+			n.get(path).wantProblem(503, rest.CodeSyncing)
+		}
+		stale := rest.Age{AgeMs: dayMs, Stale: true}
+		for path, want := range map[string]rest.Age{
+			accountPath(shop) + "?max_age=25h": stale, proofPath(shop) + "?max_age=25h": stale, "/v1/blocks/finalized?max_age=25h": stale,
+			feedPath(shop) + "?cursor=1-0": stale, accountPath(shop) + "?at=4": {}, "/v1/blocks/4": {},
+		} {
+			if got := decode[rest.Age](n.get(path), 200); got != want {
+				t.Errorf("%s has %+v", path, got)
+			}
+		}
+		for _, path := range []string{"/v1/ledger?from=4", "/v1/ledger?max_age=25h", "/v1/finality?height=4", "/v1/headers?from=4"} {
+			if got := n.get(path); got.status != 200 {
+				t.Errorf("%s gives %s", path, got.body)
+			}
+		}
+	})
+}
+
+func TestAReadWaitsForALateBlock(t *testing.T) {
+	for _, query := range []string{"", "?at=head", "?at=5", "?min_height=5"} {
+		t.Run(query, func(t *testing.T) {
+			p2ptest.Bubble(t, func(t *testing.T) {
+				n := stakedNode(t, nil)
+				if query == "" || query == "?at=head" {
+					n.nowMs.Add(1600)
+				}
+				defer after(2500*time.Millisecond, func() { n.payShop(1) })()
+				if got := decode[rest.Account](n.get(accountPath(shop)+query), 200); got.Block.Height != 5 && query != "" || got.Stale {
+					t.Errorf("%q gave %+v", query, got)
+				}
+			})
+		})
+	}
+}
+
+func TestANodeThatDoesNotReachAHeightSaysSo(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		n := stakedNode(t, nil)
+		n.propose()
+		decode[rest.Account](n.get(accountPath(shop)+"?at=head&min_height=5"), 200)
+		for _, query := range []string{"?min_height=5", "?at=head&min_height=6", "?min_height=1000"} {
+			n.get(accountPath(shop)+query).wantProblem(503, rest.CodeSyncing)
+		}
+		n.get(accountPath(shop)+"?at=5").wantProblem(404, rest.CodeUnknownBlock)
+		n.get(accountPath(shop)+"?min_height=soon").wantProblem(400, rest.CodeMalformed)
+	})
+}
+
+func TestInAStallANodeThatIsInTouchAnswersAndSaysStale(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		n := stakedNode(t, nil)
+		for _, ms := range []uint64{5000, 60_000} { // Before the consensus layer calls it a stall, and after.
+			n.nowMs.Add(ms)
+			n.choose(engineapi.ForkChoice{Head: n.head(), Stalled: ms > 16_000})
+			n.hear(n.nowMs.Load())
+			want := rest.Age{AgeMs: n.nowMs.Load() - n.Chain.Head().TimeMs, Stale: true}
+			for _, path := range []string{accountPath(shop), proofPath(shop), feedPath(shop), "/v1/blocks/finalized", "/v1/status"} {
+				if got := decode[rest.Age](n.get(path), 200); got != want {
+					t.Errorf("%s has %+v", path, got)
+				}
+			}
+			n.get(accountPath(shop)+"?at=head").wantProblem(503, rest.CodeSyncing)
+			n.get(byID(wire.Hash{1})).wantProblem(404, rest.CodeUnknownTransfer)
+		}
+		n.nowMs.Add(8000) // Then it is cut off, and its lease goes on for a while.
+		n.choose(engineapi.ForkChoice{Head: n.head(), Stalled: true})
+		n.get(accountPath(shop)).wantProblem(503, rest.CodeSyncing)
+	})
+}
+
+// A cut has healed, and its backlog comes oldest first. The consensus layer vouches for every head on the way.
+func TestNoHeadOfABacklogIsServedHoweverOftenTheNodeIsCutOff(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		n := stakedNode(t, nil)
+		for range 5 {
+			for _, lagMs := range []uint64{9000, 3900, 2400, 1000} {
+				madeMs := n.nowMs.Load() + blockMs
+				block := n.buildAt(madeMs, madeMs+lagMs)
+				n.choose(engineapi.ForkChoice{Head: block.Header.Hash()})
+				if got := n.get("/v1/blocks/head"); (got.status == 200) != (lagMs < 2000) {
+					t.Fatalf("a head that came %d ms late gave %s", lagMs, got.body)
+				}
+			}
+			for range 2 {
+				n.propose()
+			}
+		}
+	})
+}
+
+// To such a node every block is late, and it must not stop for good. It could not tell a longer lag from a backlog.
+func TestANodeOnASlowLineOrAFastClockServesItsHeadUnlessThatIsFourSecondsOld(t *testing.T) {
+	for lagMs, want := range map[uint64]int{2500: 200, 4100: 503} {
+		t.Run(fmt.Sprint(lagMs), func(t *testing.T) {
+			p2ptest.Bubble(t, func(t *testing.T) {
+				n := stakedNode(t, nil)
+				for range 40 {
+					madeMs := n.Chain.Head().TimeMs + 500
+					n.choose(engineapi.ForkChoice{Head: n.buildAt(madeMs, madeMs+lagMs).Header.Hash()})
+				}
+				if got := n.get("/v1/blocks/head"); got.status != want {
+					t.Errorf("got %s", got.body)
+				}
+			})
+		})
+	}
+}
+
+// buildAt makes a payload of one date, and leaves the clock at another.
+func (n *node) buildAt(madeMs, arrivesMs uint64) *ledger.Block {
+	block, err := n.Chain.Build(builder.Request{Kind: ledger.KindStaked, Parent: n.head(), TimeMs: madeMs, FeeAccount: maker, Version: n.version})
+	n.check(err)
+	n.nowMs.Store(arrivesMs)
+	n.check(n.Chain.Import(block))
+	return block
+}
+
+func TestANodeThatCanPassNoTransferOnIsNotReadyAndStillServesReads(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		n := stakedNode(t, nil)
+		n.hear(n.nowMs.Load())
+		decode[rest.Ready](n.get("/readyz"), 200)
+		n.WhyStranded = func() readiness.Reason { return readiness.Peers.Because("no peers") }
+		transfer, _ := n.sign(nil)
+		n.post(transfer, "").wantProblem(503, rest.CodeSyncing)
+		n.get("/readyz").wantProblem(503, rest.CodeSyncing)
+		decode[rest.Account](n.get(accountPath(shop)+"?at=head"), 200)
+	})
+}

@@ -1,0 +1,51 @@
+# A read about now is not stale
+
+**Problem.** A head was served for as long as the lease, which outlasts a cut by up to 16 s. On six real nodes it was 11.7 s stale. A cut-off node gave its finalized block at any age.
+The lease cannot be shorter, since its end is an error and it must outlast the latest honest block.
+
+**Choice.** A second, short limit whose end makes a read *wait*. A payload is the head for 1.5 s from its arrival, and never once it is dated 4 s ago.
+`chain/query/recency.go` decides, and `httpapi/current.go` holds or refuses each call by what its answer would claim: the past, the finalized block or the head.
+`/readyz`, peers' `Serving`, mining and the taking of transfers never see the short limit.
+
+| Question | Options | Taken |
+|---|---|---|
+| Where the limit lives | In `readiness`, as the prototype had it; or beside it | Beside it. In `readiness` every late block would flap `/readyz` |
+| A backlog after a cut | The 4 s limit alone; a limit of 2.25 s; the usual lag | By arithmetic the first serves a head 3.5 s stale, and the second stops a node whose clock is 2 s fast. So a head that comes over 0.5 s later than usual has that much less life |
+| A stall or a cut? | The `Stalled` lease; the validators' `here` votes | The votes. The lease says `Stalled` only after 16 s. A third of the stake, heard at the node's position after its head was made, shows that nothing newer was final |
+| Does `min_height` lift the refusal? | | No. The libraries send it with every read, so it would lift it for everyone |
+| The limits as settings | | Not done. They grow with the slot, and a node whose blocks are all 4 s old is not at the head |
+
+**Wrong guesses.**
+- `/v1/status` first waited 3 s like any read. The lab's observers and both libraries take a node that is silent for 2 s for dead. It waits 1 s, and `unfunded` keeps its 1.25 s.
+- A short run of `/v1/ledger` seemed harmless from any node. It says that the chain ends there, so a node that has just returned still refuses it, unless its home has made an export.
+
+**Deleted.** `TooOldToResume`, `OldHead`, the engine's `lapse`, the core's `tooOldToResume`, `Pool.Dropped` and `chaintest.MustResume`. The node's code is larger all the same, by the claims and the ages.
+
+## With it
+
+- **A legacy node** names a head in a signed plan's last hour only while an upgraded peer serves a mined one. Behind a cut its own chain reached the threshold late, and it served shadow heads 42 s after finality.
+- **An exported home** has the file `exported`, with the block's height. If its store reaches that and its watermark, it serves what cannot change with no validators.
+- **A status never goes back to unknown.** A remembered transfer is `pending` with `past_expiry`. Waiting for a peer's acknowledgement before `pending` was not built.
+- **An engine with no peers** for 16 s, whose consensus process has some, refuses new transfers and fails `/readyz`. Two engines that have only each other are not caught.
+
+## What cannot be mended
+
+A mined fork behind a cut looks like miners quitting. In a model, a rule that required half the usual hash rate still served heads six blocks behind in half of all cuts,
+and refused 5% of the time once a fifth of the miners had left. So a mined head is only the heaviest that the node can reach.
+
+## Tests that changed
+
+| Test | Why | Twin |
+|---|---|---|
+| `TestKnownIssueAPlainReadGivesAStaleHeadJustAfterACut` | Mended | `TestUnderItsLeaseACutOffNodeSaysNothingOfNowAndYetTakesTransfers` |
+| `TestKnownIssueACutOffNodeGivesAFinalizedBlockOfAnyAge` | Mended | `TestACutOffNodeServesWhatIsFinalToOneWhoNamesAHeightOrAcceptsAnAge` |
+| `TestKnownIssueACutOffNodeWithASlowClockExceedsAMaxAge` | Mended | `TestACutOffNodeWithASlowClockKeepsToAMaxAge` |
+| `TestKnownIssueAnEngineWhoseLeaseKeepsLapsingNamesNoOldHead`, `TestAnEngineThatStoppedServingResumesByTheDateOfItsHead`, the core's `TestANodeThatStoppedServingResumesByTheDateOfItsHead` | Their rule is gone | `TestNoHeadOfABacklogIsServedHoweverOftenTheNodeIsCutOff`, `TestANodeOnASlowLineOrAFastClockServesItsHeadUnlessThatIsFourSecondsOld` |
+| `TestATransferThatExpiredAndWasDroppedIsNotPending` | The opposite rule | `…IsPendingUntilItsVerdict` |
+| `TestANodeThatLosesTheHeadStillServesWhatIsFinal`, `TestHeadersArePagedDownToGenesisAndLabelledLikeBlocks` | They read `finalized` from a cut-off node | They require its refusal, and read by height, by age or in a stall |
+| `TestALegacyNodeRefusesTransfersOnlyPastASignedPlanAndWithNoUpgradedPeer` | The last hour | It has one more step |
+| `TestGeneratedRequestsGetOnlyDocumentedAnswers` | A height just ahead would be waited for | `TestAReadWaitsForALateBlock`, `TestANodeThatDoesNotReachAHeightSaysSo` |
+| The chain's tests that called `MustResume` | It only waited out the old rule | They call `MustFollow`; `Vouched` is stricter |
+| The judge's rule for P41, and the audit's `finalIsStillServed` | They required `finalized` from a cut-off node | They require reads by height there, and the refusal. The judge also requires an answer in calm, and a stale one in a stall |
+| The audit's `isStillCatchingUpAfter` | A null `finalized` no longer shows that | It goes by a null `terminal` |
+| The bound on a payload head, in the judge, the audit and the lab | | It is 2 s. The lab allows 4 s to a node under a fault that makes all its blocks late |
