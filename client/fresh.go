@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -20,6 +21,8 @@ var (
 	ErrNotFresh = errors.New("cannot tell what is final now")
 	// ErrNoFinality means that no node proves a finalized block, and one says that the handoff is yet to come.
 	ErrNoFinality = errors.New("nothing is final before the handoff")
+
+	errBehind = fmt.Errorf("%w: it is behind this client's last payment", ErrNotFresh)
 )
 
 // passedMs errs on the long side: the monotonic clock stops while a machine sleeps, and the other can be put back.
@@ -49,8 +52,11 @@ func fresh[Answer any](
 			askedMs = max(askedMs, int64(max(status.TimeMs, newest.TimeMs))-sinceMs)
 			afterMs := max(rest.FreshAfterMs(ourMs, c.maxAge), rest.FreshAfterMs(askedMs, c.maxAge)) // A liar's may overflow.
 			undated := status.TimeMs == 0 && status.Syncing && c.maxAge == 0
-			if !last && status.Finalized != nil && (undated || int64(status.Finalized.TimeMs) <= afterMs) {
+			behind := status.Finalized != nil && status.Finalized.Height < c.written.Load()
+			if !last && status.Finalized != nil && (undated || behind || int64(status.Finalized.TimeMs) <= afterMs) {
 				continue
+			} else if behind {
+				return none, errBehind
 			}
 			answer, dateMs, err := read(ctx, node)
 			if err == nil && int64(dateMs) > afterMs && !undated {
@@ -80,7 +86,7 @@ func fresh[Answer any](
 // end returns the header of a fresh block.
 func (c *Client) end(ctx context.Context, asked time.Time) (ledger.Header, error) {
 	return fresh(ctx, c, asked, func(ctx context.Context, node Node) (last ledger.Header, _ uint64, _ error) {
-		blocks, err := c.headersFrom(ctx, node, "from=finalized")
+		blocks, err := orAged(c, "from=finalized", func(query string) ([]ledger.Block, error) { return c.headersFrom(ctx, node, query) })
 		if len(blocks) == 0 {
 			return last, 0, cmp.Or(err, errors.New("it gave no block"))
 		}
@@ -104,7 +110,10 @@ func (c *Client) Account(ctx context.Context, address ledger.Address, at rest.Vi
 	if at == rest.ViewHead {
 		return first(ctx, c, func(ctx context.Context, node Node) (rest.Account, error) {
 			account, err := node.Account(ctx, address, at)
-			account.Address, account.Block.View = address, at // Whatever the node calls it.
+			account.Address, account.Block.View = address, at          // Whatever the node calls it.
+			if err == nil && account.Block.Height < c.written.Load() { // A node of an earlier release does not wait.
+				return rest.Account{}, errBehind
+			}
 			return account, err
 		})
 	} else if at != rest.ViewFinalized && c.trusting { // A height.
@@ -115,10 +124,28 @@ func (c *Client) Account(ctx context.Context, address ledger.Address, at rest.Vi
 	return fresh(ctx, c, time.Now(), func(ctx context.Context, node Node) (account rest.Account, _ uint64, err error) {
 		var proof rest.BalanceProof
 		if c.trusting {
-			account, err = node.Account(ctx, address, at)
-		} else if proof, err = get[rest.BalanceProof](ctx, node, fmt.Sprintf("/v1/accounts/%s/proof", address)); err == nil {
+			account, err = getAged[rest.Account](ctx, c, node, fmt.Sprint("/v1/accounts/", address), fmt.Sprint("at=", at))
+		} else if proof, err = getAged[rest.BalanceProof](ctx, c, node, fmt.Sprintf("/v1/accounts/%s/proof", address), ""); err == nil {
 			account, err = c.verifier.VerifyBalance(ctx, node, address, &proof)
+			account.Age = proof.Age
 		}
 		return account, account.Block.TimeMs, err
+	})
+}
+
+// orAged reads at the finalized block. A node that is cut off refuses that, unless it is told that an age is accepted.
+func orAged[Answer any](c *Client, query string, read func(query string) (Answer, error)) (Answer, error) {
+	answer, err := read(query)
+	if c.maxAge > 0 && hasCode(err, rest.CodeSyncing) {
+		if aged, err := read(fmt.Sprintf("%s&max_age=%ds", query, (c.maxAge.Milliseconds()+999)/1000)); err == nil {
+			return aged, nil
+		}
+	}
+	return answer, err
+}
+
+func getAged[Answer any](ctx context.Context, c *Client, node Node, path, query string) (Answer, error) {
+	return orAged(c, query, func(query string) (Answer, error) {
+		return getCurrent[Answer](ctx, node, strings.TrimSuffix(path+"?"+strings.TrimPrefix(query, "&"), "?"), 0)
 	})
 }
