@@ -976,6 +976,8 @@ export interface components {
             disk: components["schemas"]["Disk"] | null;
             /** @description An Ed25519 public key in bech32m. */
             fee_account: string | null;
+            /** @description Says why new transfers are refused, if only the consensus process has peers. */
+            isolated?: string;
             mining: boolean;
             network_file: components["schemas"]["NetworkFile"];
             peers: components["schemas"]["PeerCensus"];
@@ -1771,7 +1773,7 @@ export interface operations {
         };
         requestBody?: never;
         responses: {
-            /** @description Both parts are up, neither is syncing, and any validators may finalize. */
+            /** @description Both parts are up and in touch with the network, and any validators may finalize. */
             200: {
                 headers: {
                     [name: string]: unknown;
@@ -1806,7 +1808,7 @@ export interface operations {
         parameters: {
             query?: {
                 /**
-                 * @description finalized (the default), head, or a finalized height.
+                 * @description finalized (the default), head, or a finalized height. One that is a moment ahead is waited for.
                  * @example head
                  */
                 at?: string;
@@ -2873,6 +2875,21 @@ export interface operations {
                 limit?: string;
                 /** @description With true, each body is left empty. */
                 headers?: string;
+                /**
+                 * @description Answer only once a block that is dated over 2 s after this call is final, so that the answer has all that was final when you asked. That takes about 3 s. After 10 s the answer is syncing.
+                 * @example true
+                 */
+                fresh?: string;
+                /**
+                 * @description As fresh, but a finalized block of up to this age will do, so there is usually no wait.
+                 * @example 30s
+                 */
+                max_age?: string;
+                /**
+                 * @description Answer from this height or a later one. Give that of your last payment, and any node's answer has it. A node that does not get there within 3 s says syncing.
+                 * @example 1
+                 */
+                min_height?: string;
             };
             header?: never;
             path?: never;
@@ -3161,7 +3178,7 @@ export interface operations {
         };
         requestBody?: never;
         responses: {
-            /** @description The status, even while syncing. */
+            /** @description The status, even while syncing. If a block is late it waits, for up to 1 s. */
             200: {
                 headers: {
                     [name: string]: unknown;
