@@ -86,7 +86,7 @@ func (r *Reader) Recency(confirmedMs uint64) Recency {
 		now.Overdue = max(0, lived-m.scaled(headLife), sinceDate(m.at, m.Head)-m.scaled(headAgeMax))
 	}
 	if now.Overdue > 0 && doubt.IsZero() {
-		now.Doubt = readiness.Behind.Becausef("its newest block is %v old, so it may be cut off, or the chain may have stalled", now.HeadAge)
+		now.Doubt = readiness.Peers.Becausef("its newest block is %v old, so it may be cut off, or the chain may have stalled", now.HeadAge)
 	}
 	// As a stall begins, one lease runs out a moment before the next is given. One that was taken back is zero.
 	renewing := state == readiness.FinalOnly && doubt.Cause == readiness.OtherLayer && m.signals.Lease != clock.Lease{} && m.signals.Heard.Left(m.at) > 0
