@@ -39,6 +39,8 @@ These now name version 3, and are otherwise as they were.
 | The registry's that convict by two blocks: all on `newWithLongDelay`, and `TestAKeyThatIsStakedAgain…`, `TestClaimsReturnStakes…`, `TestChurnIsLimited…`, `TestALeaverIsSlashable…`, `TestNothingInTheLastThreeEpochs…`, `TestStakeIsConserved…`, `TestEvidenceMayCount…`, `TestAStakeThatVersion2Burned…` | `registry/fork_test.go`. The property tests have none |
 | The core's of lone evidence: `TestConflictingVotes…` (three), `TestEvidenceCannotBeRepeated…`, `TestEveryOffenderIsConvicted…`, `TestABlockIsRelayedWithASet…`, `TestAnOffenderHas…` (two), `Test…AboutToLapse…` (two), `TestAnOldCopyOfAWholeHome…` | `core/fork_evidence_test.go` |
 | `TestVotesThatAnOperatorHandsIn…`, `TestAValidatorThatVotesBothWays…`, `TestUnderLoadOneValidatorJoins…`, the scenarios `offences` and `slashed-then-killed` | `TestUnderVersion4ALoneOffenderIsReportedAndOnlyAForkIsSlashed`, the scenario `attackers` |
+| The driver's `evidence_test.go`, and `TestEvidenceThatCountsAnUnregisteredKey…` | The forks in `TestEvidenceThatWaitsForABlockOutlivesAPowerCut` |
+| `TestTheLayersAgreeOnEveryUnitOfStake…` | None: the payouts of version 4 are among those of version 3 |
 | `TestAnEquivocatorSpoilsOnlyAFewRounds` | `TestAnEquivocatorThatIsNeverSlashed…` |
 | `TestAKeyOnProbation…`, `TestAClearanceLets…`, `TestAKeyThatIsCopiedIn…`, `TestAKeyThatIsImportedInASigner…` | `TestUnderVersion4ProbationHoldsNoKeyBack…`, `TestOnlyOneOfTwoCopies…` |
 | `TestAStartingNodeFindsATwin…`, `TestACopyOfAKeyThatHasHeardItVote…` | `TestATwinThatIsTooSlow…`, `TestUnderVersion4OneCopyOfAKeyGoesOn…` |

@@ -93,7 +93,7 @@ func TestConflictingVotesThatComeToLightErasLaterArePunished(t *testing.T) {
 
 // A key without a proof of possession can be made to cancel an honest one, so that a stranger signs for both.
 func TestEvidenceThatCountsAnUnregisteredKeyConvictsNobody(t *testing.T) {
-	b := newBench(t)
+	b := newBenchOfVersion3(t)
 	set := b.core.Verifier().Newest().Set
 	set.Members = slices.Clone(set.Members)
 	set.Members[4].Key = bls.PublicKey{99}

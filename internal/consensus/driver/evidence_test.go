@@ -15,16 +15,25 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// doubleVote is validator 2's, in the first era.
-func doubleVote(network *consensustest.Network) *beacon.Evidence {
+// fork is two certificates of the first era.
+func fork(network *consensustest.Network) *beacon.Evidence {
 	evidence := new(beacon.Evidence)
 	for i, kind := range []beacon.Kind{beacon.Notarize, beacon.Finalize} {
 		vote := network.Certificate(network.Genesis.State.Current(), beacon.Statement{Kind: kind, Block: wire.Hash{byte(i + 1)}})
-		vote.Signers = beacon.NewBitmap(3, 2)
 		evidence.Votes = append(evidence.Votes, *vote)
+	}
+	return evidence
+}
+
+// doubleVote is validator 2's alone. Only version 3 slashes that, or a [doubleBlock].
+func doubleVote(network *consensustest.Network) *beacon.Evidence {
+	evidence := fork(network)
+	for i := range evidence.Votes {
+		evidence.Votes[i].Signers = beacon.NewBitmap(3, 2)
 	}
 	return evidence
 }
@@ -57,14 +66,21 @@ func TestEvidenceThatWaitsForABlockOutlivesAPowerCut(t *testing.T) {
 	for name, c := range map[string]struct {
 		offence   func(*consensustest.Network) *beacon.Evidence
 		erasLater beacon.Era
+		fork      bool
 	}{
-		"two votes":                {offence: doubleVote},
-		"two blocks":               {offence: doubleBlock},
-		"votes of a forgotten set": {offence: doubleVote, erasLater: 3},
+		"two votes":                 {offence: doubleVote},
+		"two blocks":                {offence: doubleBlock},
+		"votes of a forgotten set":  {offence: doubleVote, erasLater: 3},
+		"a fork":                    {offence: fork, fork: true},
+		"a fork of a forgotten set": {offence: fork, fork: true, erasLater: 3},
 	} {
 		t.Run(name, func(t *testing.T) {
 			p2ptest.Bubble(t, func(t *testing.T) {
-				network := consensustest.NewNetwork(t, 2000)
+				version, votes := ledger.Version3, doubleVote
+				if c.fork {
+					version, votes = ledger.NewestVersion, fork
+				}
+				network := consensustest.NewNetworkUnder(t, version, 2000)
 				open := func(disk *vfs.MemFS) *store.Store {
 					on := consensustest.OpenStore(t, disk)
 					t.Cleanup(func() { _ = on.Close() })
@@ -80,7 +96,7 @@ func TestEvidenceThatWaitsForABlockOutlivesAPowerCut(t *testing.T) {
 						chain.GrowFinal(1)
 					}
 				}
-				another := doubleVote(network)
+				another := votes(network)
 				slices.Reverse(another.Votes)
 				if !isNews(t, network, blank, another) {
 					t.Fatal("other evidence against the offender is refused even by a node that holds none")
@@ -99,7 +115,7 @@ func TestEvidenceThatBringsASetOfItsOwnOutlivesARestart(t *testing.T) {
 	for name, seed := range map[string]*wire.Hash{"the true set": nil, "a made-up set": {1}} {
 		t.Run(name, func(t *testing.T) {
 			p2ptest.Bubble(t, func(t *testing.T) {
-				network, disk := consensustest.NewNetwork(t, 2000), vfs.NewCrashableMem()
+				network, disk := consensustest.NewNetworkUnder(t, ledger.Version3, 2000), vfs.NewCrashableMem()
 				on := consensustest.OpenStore(t, disk)
 				t.Cleanup(func() { _ = on.Close() })
 				for chain := network.NewChain(t, on); chain.Status().Position.Era < 3; {
@@ -124,7 +140,7 @@ func TestEvidenceThatBringsASetOfItsOwnOutlivesARestart(t *testing.T) {
 }
 
 func TestSpentEvidenceDoesNotTakeAlongAnotherWithTheSameVotes(t *testing.T) {
-	network, on := consensustest.NewNetwork(t, 2000), consensustest.NewStore(t)
+	network, on := consensustest.NewNetworkUnder(t, ledger.Version3, 2000), consensustest.NewStore(t)
 	lasting, decoy := doubleVote(network), doubleVote(network)
 	decoy.Sets = []beacon.Set{network.Genesis.State.Current().Set}
 	on.Save(core.Save{Evidence: []*beacon.Evidence{decoy, lasting}})
@@ -135,7 +151,7 @@ func TestSpentEvidenceDoesNotTakeAlongAnotherWithTheSameVotes(t *testing.T) {
 
 func TestEvidenceOfEveryEraOutlivesARestartAtEveryHeight(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {
-		network := consensustest.NewNetwork(t, 2000)
+		network := consensustest.NewNetworkUnder(t, ledger.Version3, 2000)
 		chain := network.NewChain(t, consensustest.NewStore(t))
 		for chain.Status().Position.Era < 2 {
 			status := chain.GrowFinal(1).Status()
@@ -167,7 +183,7 @@ func TestEvidenceOutlivesAStartWithAClockThatIsSetBack(t *testing.T) {
 	for _, back := range []time.Duration{0, 3 * time.Second} {
 		t.Run(back.String(), func(t *testing.T) {
 			p2ptest.Bubble(t, func(t *testing.T) {
-				network, on := consensustest.NewNetwork(t, 2000), consensustest.NewStore(t)
+				network, on := consensustest.NewNetworkUnder(t, ledger.Version3, 2000), consensustest.NewStore(t)
 				on.Save(core.Save{Evidence: []*beacon.Evidence{doubleBlockIn(network, 2000)}})
 				slow := clock.Steady(func() time.Time { return time.Now().Add(-back) })
 				d := newDriver(t, network, driver.Config{Store: on, Clock: slow})
@@ -186,7 +202,7 @@ func TestEvidenceOutlivesAStartWithAClockThatIsSetBack(t *testing.T) {
 
 func TestEvidenceThatIsHeardAgainBeforeItsSlotStaysOnTheDisk(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {
-		network, on := consensustest.NewNetwork(t, 2000), consensustest.NewStore(t)
+		network, on := consensustest.NewNetworkUnder(t, ledger.Version3, 2000), consensustest.NewStore(t)
 		offence := doubleBlockIn(network, 2004)
 		on.Save(core.Save{Evidence: []*beacon.Evidence{offence}})
 		d := newDriver(t, network, driver.Config{Store: on})
@@ -202,7 +218,7 @@ func TestEvidenceThatIsHeardAgainBeforeItsSlotStaysOnTheDisk(t *testing.T) {
 
 func TestEvidenceLeavesTheDiskOnceAFinalizedBlockHasActedOnIt(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {
-		network := consensustest.NewNetwork(t, 100)
+		network := consensustest.NewNetworkUnder(t, ledger.Version3, 100)
 		chain := network.NewChain(t, consensustest.NewStore(t)).GrowFinal(2)
 		if chain.Charge(doubleVote(network)); len(chain.Grow(1).Store.Evidence()) != 1 {
 			t.Fatal("it is not stored until its block is final")

@@ -187,7 +187,8 @@ func deposited(block *ledger.Block) (sum ledger.Amount) {
 // openLayers mines deposits on both sides of the deposit block, with a losing fork on each side.
 func openLayers(t *testing.T, seed uint64) (*layers, layersTip) {
 	l := &layers{t: t, net: chaintest.NewNetwork(t), random: rand.New(rand.NewPCG(seed, 0))}
-	genesis := &network.Beacon{Rules: network.Rules{EpochSlots: 1, MinStake: 2 * ledger.DepositMin, WithdrawalDelaySlots: 6, FirstVersion: ledger.NewestVersion.Number()}}
+	// Version 3 convicts lone offenders, and so burns every part of a stake from none to all.
+	genesis := &network.Beacon{Rules: network.Rules{EpochSlots: 1, MinStake: 2 * ledger.DepositMin, WithdrawalDelaySlots: 6, FirstVersion: ledger.Version3.Number()}}
 	l.rules = registry.NewRules(l.net.ChainID, genesis.Rules)
 	for i := range byte(12) {
 		secret, memos := bls.KeyFromSeed([32]byte{i}), [chaintest.Payers][]byte{}
@@ -221,7 +222,7 @@ func openLayers(t *testing.T, seed uint64) (*layers, layersTip) {
 func (l *layers) extend(parent layersTip) layersTip {
 	count := []int{0, 1, 2, 3, 5, 5, 5, 5, 5, 5, 5, 5, 5, 5, 65, 80, 150}[l.random.IntN(17)]
 	block, err := l.node.Build(builder.Request{
-		Kind: ledger.KindStaked, Version: ledger.NewestVersion, Parent: parent.block.Header.Hash(),
+		Kind: ledger.KindStaked, Version: ledger.Version3, Parent: parent.block.Header.Hash(),
 		TimeMs:      parent.block.Header.TimeMs + 3*minuteMs + uint64(l.random.IntN(1000)),
 		FeeAccount:  l.net.Address(l.random.IntN(chaintest.Payers)),
 		Withdrawals: parent.state.Withdrawals(), Candidates: l.transfers(parent.block, count),
