@@ -11,6 +11,34 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
+func (n *node) poolAfterAPowerCut() *mempool.Pool {
+	after, err := mempool.Open(mempool.Config{ChainID: n.Chain.ChainID(), FS: n.disk.CrashClone(vfs.CrashCloneCfg{}), Dir: "pool"}, nil)
+	n.check(err)
+	n.t.Cleanup(func() { n.check(after.Close()) })
+	return after
+}
+
+// Otherwise the status of its id would go back to unknown.
+func TestAnAnswerOfExpiredOutlivesAPowerCut(t *testing.T) {
+	for name, ask := range map[string]func(*node, ledger.Transfer){
+		"a call":  func(n *node, t ledger.Transfer) { n.post(t, "").wantStatus(http.StatusOK, "rejected expired") },
+		"a batch": func(n *node, t ledger.Transfer) { n.do(http.MethodPost, batchPath, batchOf(t), nil) },
+		"a stream": func(n *node, t ledger.Transfer) {
+			_, expect := n.streamBatch("20s", t)
+			expect(0, "rejected expired")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := stakedNode(t, nil)
+			late, id := n.sign(func(t *ledger.Transfer) { t.ExpiresAtMs = n.nowMs.Load() - 1 })
+			ask(n, late)
+			if expiresAtMs, _ := n.poolAfterAPowerCut().Expiry(id); expiresAtMs != late.ExpiresAtMs {
+				t.Errorf("its expiry is %d, and was %d", expiresAtMs, late.ExpiresAtMs)
+			}
+		})
+	}
+}
+
 // The mempool's upkeep is not running, so only the answer can have caused a sync.
 func TestEveryAnswerOfPendingOutlivesAPowerCut(t *testing.T) {
 	for name, ask := range map[string]func(*node, ledger.Transfer, wire.Hash){
@@ -39,10 +67,7 @@ func TestEveryAnswerOfPendingOutlivesAPowerCut(t *testing.T) {
 			n := stakedNode(t, nil)
 			transfer, id := n.sign(nil)
 			ask(n, transfer, id)
-			after, err := mempool.Open(mempool.Config{ChainID: n.Chain.ChainID(), FS: n.disk.CrashClone(vfs.CrashCloneCfg{}), Dir: "pool"}, nil)
-			n.check(err)
-			defer after.Close()
-			if _, kept := after.Get(id); !kept {
+			if _, kept := n.poolAfterAPowerCut().Get(id); !kept {
 				t.Error("it is lost")
 			}
 		})

@@ -152,9 +152,11 @@ func (s *Server) offer(inquiries []*inquiry) {
 }
 
 // awaitKept comes before each answer, and outside any turn. A status that is not final says that the transfer is on disk,
-// if the mempool keeps it for a client. It has been on its way to peers since it was taken.
+// if the mempool keeps it for a client. It has been on its way to peers since it was taken. One that has expired says that its expiry is.
 func (s *Server) awaitKept(inquiries ...*inquiry) {
-	promised := those(inquiries, func(q *inquiry) bool { return q.err == nil && !q.status.Final })
+	promised := those(inquiries, func(q *inquiry) bool {
+		return q.err == nil && (!q.status.Final || q.status.Reason == rest.ReasonExpired)
+	})
 	if len(promised) == 0 {
 		return
 	}

@@ -87,6 +87,13 @@ func (l *log) keep(value []byte) uint64 {
 	return l.lastRow
 }
 
+// nextRow is the number of the next kept row. To sync that syncs all that has been written so far.
+func (l *log) nextRow() uint64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.lastRow + 1
+}
+
 // set deletes the row if the value is nil.
 func (l *log) set(key, value []byte) {
 	l.mu.Lock()

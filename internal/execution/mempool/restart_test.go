@@ -126,8 +126,10 @@ func TestAnExpiryIsRememberedThroughARestart(t *testing.T) {
 			b := newBench(t, 10, fs)
 			late := b.unsigned(1)
 			expire(b, late)
-			b.tick()
-			b.restart(fs)
+			if err := b.Sync(b.id(late)); err != nil { // As before any answer.
+				t.Fatal(err)
+			}
+			b.open(b.config, fs)
 			if expiresAtMs, _ := b.Expiry(b.id(late)); expiresAtMs != late.ExpiresAtMs {
 				t.Errorf("its expiry is %d, and was %d", expiresAtMs, late.ExpiresAtMs)
 			}
