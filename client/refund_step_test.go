@@ -102,7 +102,7 @@ func (c *till) take(bundle ledger.Transfer) any {
 	}
 	status, outcome := rest.TransferStatus{ID: id, Status: rest.Finalized, Final: true, Block: &at, Transfer: &bundle}, ledger.Applied
 	sale, _ := c.sale.SaleAt(int(step.SaleStep))
-	if total, mark := step.RefundRows(); c.marks[mark] || c.totals[total]+step.Amount > sale.Amount {
+	if total, mark := step.RefundRows(); c.marks[mark] || c.totals[total]+step.Amount > sale.Amount || step.Amount > c.balance {
 		status.Status, status.Reason, outcome = rest.Rejected, rest.ReasonBundleDeclined, ledger.Declined
 	} else {
 		c.marks[mark], c.refunded = true, c.refunded+step.Amount
@@ -211,6 +211,40 @@ func TestARefundStepIsSentOnlyIfItsFeeAndDepositsAreCovered(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestARefundWhoseAccountIsEmptiedWhileItWaitsGoesThroughAfterATopUp(t *testing.T) {
+	for _, old := range []bool{false, true} {
+		simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+			chain := newTill(v)
+			chain.old = old
+			c, id, funds := v.connect(t, trusting, fake{answer: chain.slowly}), chain.sale.ID(chain.chainID), chain.balance
+			leave := func(balance ledger.Amount) {
+				chain.mu.Lock()
+				defer chain.mu.Unlock()
+				chain.balance = balance
+			}
+			emptying := fake{answer: func(r *http.Request) any {
+				if r.Method == http.MethodPost {
+					leave(chain.sale.Amount - 1)
+				}
+				return chain.answer(r)
+			}}
+			first, err := v.connect(t, trusting, emptying).Refund(ctx, chain.seller, id)
+			if first.Status == rest.Finalized || len(chain.feed) != 1 {
+				t.Errorf("old %t: the first try gave %+v, %v, after %d bundles", old, first, err, len(chain.feed))
+			}
+			leave(funds)
+			paid, err := c.Refund(t.Context(), chain.seller, id)
+			if paid.Status != rest.Finalized || chain.refunded != chain.sale.Amount {
+				t.Errorf("old %t: after the top-up it gave %+v, %v", old, paid, err)
+			}
+			leave(0)
+			if repeat, err := c.Refund(t.Context(), chain.seller, id); repeat.ID != paid.ID {
+				t.Errorf("old %t: once the refund had emptied the account, a repeat gave %+v, %v", old, repeat, err)
+			}
+		})
+	}
 }
 
 func TestARefundIsFoundInABundleThatHasAnotherReference(t *testing.T) {

@@ -38,6 +38,27 @@ func doubleVote() []beacon.Vote {
 	}
 }
 
+// underEachVersion plays a test of evidence with a maker of benches. Under version 4 only two certificates convict, so there
+// validator 3 has a quorum by itself.
+func underEachVersion(t *testing.T, play func(t *testing.T, newBench func(*testing.T) *bench)) {
+	t.Run("version 3", func(t *testing.T) { play(t, newBenchOfVersion3) })
+	t.Run("newest", func(t *testing.T) {
+		play(t, func(t *testing.T) *bench { return newBenchWith(t, [validators]ledger.Amount{10, 10, 10, 100, 10, 10}) })
+	})
+}
+
+// offendAt shows the node a double vote. Two certificates come as evidence, since as votes they would move it to their fork.
+func (b *bench) offendAt(position beacon.Position) {
+	votes := doubleVote()
+	votes[0].Statement.Position, votes[1].Statement.Position = position, position
+	if b.core.sparesAccidents() {
+		b.step(must(b.core.Verifier().Evidence(&beacon.Evidence{Votes: votes})))
+		return
+	}
+	b.vote(&votes[0])
+	b.vote(&votes[1])
+}
+
 func (b *bench) evidenceFor(parent *node, slot beacon.Slot) []beacon.Evidence {
 	return b.core.evidenceFor(parent, Propose{Duty: beacon.Duty{Slot: slot}, Version: parent.state.ChildVersion(false)})
 }
@@ -75,49 +96,55 @@ func TestCompactBlocksAreLimitedAndConvictButAreOtherwiseUnknownUntilReconstruct
 }
 
 func TestConflictingVotesArePunishedThoughErasPassBeforeAnHonestProposersTurn(t *testing.T) {
-	b := newBenchOfVersion3(t)
-	for _, vote := range doubleVote() {
-		b.vote(&vote)
-	}
-	b.closeEras(4)
-	b.wantNextBlockToSlash(3)
+	underEachVersion(t, func(t *testing.T, newBench func(*testing.T) *bench) {
+		b := newBench(t)
+		for _, vote := range doubleVote() {
+			b.vote(&vote)
+		}
+		b.closeEras(4)
+		b.wantNextBlockToSlash(3)
+	})
 }
 
 func TestConflictingVotesThatComeToLightErasLaterArePunished(t *testing.T) {
-	b := newBenchOfVersion3(t)
-	evidence := &beacon.Evidence{Votes: doubleVote(), Sets: []beacon.Set{b.core.Verifier().Newest().Set}}
-	b.closeEras(4)
-	b.step(must(b.core.Verifier().Evidence(evidence)))
-	b.wantNextBlockToSlash(3)
+	underEachVersion(t, func(t *testing.T, newBench func(*testing.T) *bench) {
+		b := newBench(t)
+		evidence := &beacon.Evidence{Votes: doubleVote(), Sets: []beacon.Set{b.core.Verifier().Newest().Set}}
+		b.closeEras(4)
+		b.step(must(b.core.Verifier().Evidence(evidence)))
+		b.wantNextBlockToSlash(3)
+	})
 }
 
 // A key without a proof of possession can be made to cancel an honest one, so that a stranger signs for both.
 func TestEvidenceThatCountsAnUnregisteredKeyConvictsNobody(t *testing.T) {
-	b := newBenchOfVersion3(t)
-	set := b.core.Verifier().Newest().Set
-	set.Members = slices.Clone(set.Members)
-	set.Members[4].Key = bls.PublicKey{99}
-	evidence := beacon.Evidence{Votes: doubleVote(), Sets: []beacon.Set{set}}
-	block := b.opener(b.genesis, 1)
-	block.Body.Evidence = []beacon.Evidence{evidence}
-	commit(block)
-	// It is refused at the door, before any of its keys is parsed: a set can list thousands.
-	verifier := *b.core.Verifier()
-	verifier.checker.Scheme = wary{t: t, key: set.Members[4].Key}
-	if _, err := verifier.Evidence(&evidence); !errors.Is(err, beacon.ErrUnknownSigner) {
-		t.Errorf("by itself: got %v", err)
-	}
-	if _, err := verifier.Block(block); !errors.Is(err, beacon.ErrUnknownSigner) {
-		t.Errorf("a block with it: got %v", err)
-	}
-	// The chain's rule does not rest on that.
-	if out := b.step(VerifiedEvidence{evidence: &evidence}); out.Relay {
-		t.Error("it was kept for a block")
-	}
-	b.at(1)
-	if out := b.step(BlockReceived{Block: VerifiedBlock{block: block}}); out.Refused == nil || !strings.Contains(out.Refused.Error(), "not registered") {
-		t.Errorf("a block with it: got %v", out.Refused)
-	}
+	underEachVersion(t, func(t *testing.T, newBench func(*testing.T) *bench) {
+		b := newBench(t)
+		set := b.core.Verifier().Newest().Set
+		set.Members = slices.Clone(set.Members)
+		set.Members[4].Key = bls.PublicKey{99}
+		evidence := beacon.Evidence{Votes: doubleVote(), Sets: []beacon.Set{set}}
+		block := b.opener(b.genesis, 1)
+		block.Body.Evidence = []beacon.Evidence{evidence}
+		commit(block)
+		// It is refused at the door, before any of its keys is parsed: a set can list thousands.
+		verifier := *b.core.Verifier()
+		verifier.checker.Scheme = wary{t: t, key: set.Members[4].Key}
+		if _, err := verifier.Evidence(&evidence); !errors.Is(err, beacon.ErrUnknownSigner) {
+			t.Errorf("by itself: got %v", err)
+		}
+		if _, err := verifier.Block(block); !errors.Is(err, beacon.ErrUnknownSigner) {
+			t.Errorf("a block with it: got %v", err)
+		}
+		// The chain's rule does not rest on that.
+		if out := b.step(VerifiedEvidence{evidence: &evidence}); out.Relay {
+			t.Error("it was kept for a block")
+		}
+		b.at(1)
+		if out := b.step(BlockReceived{Block: VerifiedBlock{block: block}}); out.Refused == nil || !strings.Contains(out.Refused.Error(), "not registered") {
+			t.Errorf("a block with it: got %v", out.Refused)
+		}
+	})
 }
 
 // wary fails the test if it is asked to add up the keys of a set that holds this one.
@@ -136,17 +163,19 @@ func (s wary) SignedByAll(committee *beacon.Committee, _ beacon.Bitmap, _ wire.H
 }
 
 func TestEvidenceCannotBeRepeatedOnceItHasBeenActedOn(t *testing.T) {
-	b := newBenchOfVersion3(t)
-	accusing := func(block *beacon.Block) { block.Body.Evidence = []beacon.Evidence{{Votes: doubleVote()}} }
-	first := b.opener(b.genesis, 1, accusing)
-	b.receive(first)
-	b.wantHead(first)
-	second := b.opener(first, 2)
-	accusing(second)
-	commit(second)
-	if out := b.receive(second); out.Relay || out.Refused == nil || !strings.Contains(out.Refused.Error(), "no stake") {
-		t.Errorf("relayed: %t, refused: %v", out.Relay, out.Refused)
-	}
+	underEachVersion(t, func(t *testing.T, newBench func(*testing.T) *bench) {
+		b := newBench(t)
+		accusing := func(block *beacon.Block) { block.Body.Evidence = []beacon.Evidence{{Votes: doubleVote()}} }
+		first := b.opener(b.genesis, 1, accusing)
+		b.receive(first)
+		b.wantHead(first)
+		second := b.opener(first, 2)
+		accusing(second)
+		commit(second)
+		if out := b.receive(second); out.Relay || out.Refused == nil || !strings.Contains(out.Refused.Error(), "no stake") {
+			t.Errorf("relayed: %t, refused: %v", out.Relay, out.Refused)
+		}
+	})
 }
 
 // Until its era has a final block, the finalized registry has the newcomer in no set.
@@ -221,192 +250,196 @@ func TestEveryOffenderIsConvictedHoweverManyCameBefore(t *testing.T) {
 
 // Evidence that brings its own set can be half a megabyte, and a block is relayed before it joins any chain.
 func TestABlockIsRelayedWithASetOnlyIfItsEvidenceCostsAStake(t *testing.T) {
-	withSet := func(b *bench) []beacon.Evidence {
-		return []beacon.Evidence{{Votes: doubleVote(), Sets: []beacon.Set{b.core.Verifier().Newest().Set}}}
-	}
-	padding := func(*bench) []beacon.Evidence {
-		return []beacon.Evidence{{Sets: []beacon.Set{{Members: make([]beacon.Member, beacon.MembersMax)}}}}
-	}
-	for name, c := range map[string]struct {
-		evidence       func(*bench) []beacon.Evidence
-		spent, relayed bool
-	}{
-		"no evidence":                {evidence: func(*bench) []beacon.Evidence { return nil }, relayed: true},
-		"evidence that costs":        {evidence: withSet, relayed: true},
-		"evidence that has been met": {evidence: withSet, spent: true},
-		"false evidence":             {evidence: padding},
-	} {
-		for _, compact := range []bool{false, true} {
-			b := newBenchOfVersion3(t)
-			if c.spent {
-				slashing := b.opener(b.genesis, 1, func(block *beacon.Block) { block.Body.Evidence = withSet(b) })
-				b.receive(slashing)
-				b.vote(certificate(finalize(slashing)))
-			}
-			b.at(3)
-			block := b.block(b.genesis, 3, transition, func(block *beacon.Block) { block.Payload().CommitBody(nil) })
-			block.Header.Parent, block.Header.Height, block.Body.Evidence = wire.Hash{1}, 9, c.evidence(b)
-			commit(block)
+	underEachVersion(t, func(t *testing.T, newBench func(*testing.T) *bench) {
+		withSet := func(b *bench) []beacon.Evidence {
+			return []beacon.Evidence{{Votes: doubleVote(), Sets: []beacon.Set{b.core.Verifier().Newest().Set}}}
+		}
+		padding := func(*bench) []beacon.Evidence {
+			return []beacon.Evidence{{Sets: []beacon.Set{{Members: make([]beacon.Member, beacon.MembersMax)}}}}
+		}
+		for name, c := range map[string]struct {
+			evidence       func(*bench) []beacon.Evidence
+			spent, relayed bool
+		}{
+			"no evidence":                {evidence: func(*bench) []beacon.Evidence { return nil }, relayed: true},
+			"evidence that costs":        {evidence: withSet, relayed: true},
+			"evidence that has been met": {evidence: withSet, spent: true},
+			"false evidence":             {evidence: padding},
+		} {
+			for _, compact := range []bool{false, true} {
+				b := newBench(t)
+				if c.spent {
+					slashing := b.opener(b.genesis, 1, func(block *beacon.Block) { block.Body.Evidence = withSet(b) })
+					b.receive(slashing)
+					b.vote(certificate(finalize(slashing)))
+				}
+				b.at(3)
+				block := b.block(b.genesis, 3, transition, func(block *beacon.Block) { block.Payload().CommitBody(nil) })
+				block.Header.Parent, block.Header.Height, block.Body.Evidence = wire.Hash{1}, 9, c.evidence(b)
+				commit(block)
 
-			var event Event
-			var err error
-			if compact {
-				event, err = b.core.Verifier().CompactBlock(&beacon.CompactBlock{Block: *block})
-			} else {
-				var verified VerifiedBlock
-				verified, err = b.core.Verifier().Block(block)
-				event = BlockReceived{Block: verified, Source: Gossiped}
-			}
-			if relayed := err == nil && b.step(event).Relay; relayed != c.relayed {
-				t.Errorf("%s (compact: %t) is relayed: %t (%v)", name, compact, relayed, err)
-			}
-			// The block is on a made-up parent, so it is for this node to make the offender pay.
-			if kept := len(b.core.evidenceFor(b.core.tree.root, Propose{Duty: beacon.Duty{Slot: 4}, Version: b.core.verifier.Newest().Version})) > 0; kept != (c.relayed && block.Body.Evidence != nil) {
-				t.Errorf("%s (compact: %t) is kept for the node's own blocks: %t", name, compact, kept)
+				var event Event
+				var err error
+				if compact {
+					event, err = b.core.Verifier().CompactBlock(&beacon.CompactBlock{Block: *block})
+				} else {
+					var verified VerifiedBlock
+					verified, err = b.core.Verifier().Block(block)
+					event = BlockReceived{Block: verified, Source: Gossiped}
+				}
+				if relayed := err == nil && b.step(event).Relay; relayed != c.relayed {
+					t.Errorf("%s (compact: %t) is relayed: %t (%v)", name, compact, relayed, err)
+				}
+				// The block is on a made-up parent, so it is for this node to make the offender pay.
+				if kept := len(b.core.evidenceFor(b.core.tree.root, Propose{Duty: beacon.Duty{Slot: 4}, Version: b.core.verifier.Newest().Version})) > 0; kept != (c.relayed && block.Body.Evidence != nil) {
+					t.Errorf("%s (compact: %t) is kept for the node's own blocks: %t", name, compact, kept)
+				}
 			}
 		}
-	}
+	})
 }
 
 // Evidence that brings its own set is void once any of its signers is paid out. Between that block and its finality,
 // an offender can hand in such evidence against itself, which no block will ever carry.
 func TestEvidenceThatIsAboutToLapseShieldsNobody(t *testing.T) {
-	const offender, leaver = 3, 5
-	for name, decoy := range map[string]bool{"with a decoy": true, "without": false} {
-		t.Run(name, func(t *testing.T) {
-			b := newBenchOfVersion3(t)
-			firstSet := b.core.Verifier().Newest().Set
-			accept := func(block *beacon.Block) *beacon.Block {
-				b.receive(block)
-				b.judge(block, ledger.Valid)
-				return block
-			}
-			closeEra := func(parent *beacon.Block, boundarySlot, openerSlot beacon.Slot) *beacon.Block {
-				boundary := accept(b.opener(parent, boundarySlot))
-				closing := certificate(finalize(boundary))
-				b.vote(closing)
-				return accept(b.block(boundary, openerSlot, carrying(closing)))
-			}
-			exit := accept(b.opener(b.genesis, 1, transition, func(block *beacon.Block) {
-				block.Payload().Body.Transfers = []ledger.Transfer{registry.Exit(ledger.Address{}, bls.PublicKey{leaver})}
-			}))
-			left := closeEra(b.aged(exit, ledger.Valid), 50, 2000)
-			opener := closeEra(left, 4200, 4201)
-			b.vote(certificate(finalize(opener)))
-			payout := accept(b.opener(opener, left.Header.Slot+beacon.Slot(b.config.Rules.WithdrawalDelaySlots)))
+	underEachVersion(t, func(t *testing.T, newBench func(*testing.T) *bench) {
+		const offender, leaver = 3, 5
+		for name, decoy := range map[string]bool{"with a decoy": true, "without": false} {
+			t.Run(name, func(t *testing.T) {
+				b := newBench(t)
+				firstSet := b.core.Verifier().Newest().Set
+				accept := func(block *beacon.Block) *beacon.Block {
+					b.receive(block)
+					b.judge(block, ledger.Valid)
+					return block
+				}
+				closeEra := func(parent *beacon.Block, boundarySlot, openerSlot beacon.Slot) *beacon.Block {
+					boundary := accept(b.opener(parent, boundarySlot))
+					closing := certificate(finalize(boundary))
+					b.vote(closing)
+					return accept(b.block(boundary, openerSlot, carrying(closing)))
+				}
+				exit := accept(b.opener(b.genesis, 1, transition, func(block *beacon.Block) {
+					block.Payload().Body.Transfers = []ledger.Transfer{registry.Exit(ledger.Address{}, bls.PublicKey{leaver})}
+				}))
+				left := closeEra(b.aged(exit, ledger.Valid), 50, 2000)
+				opener := closeEra(left, 4200, 4201)
+				b.vote(certificate(finalize(opener)))
+				payout := accept(b.opener(opener, left.Header.Slot+beacon.Slot(b.config.Rules.WithdrawalDelaySlots)))
 
-			if votes := doubleVote(); decoy {
-				votes[0].Signers, votes[1].Signers = beacon.NewBitmap(validators, offender), beacon.NewBitmap(validators, offender, leaver)
-				b.step(must(b.core.Verifier().Evidence(&beacon.Evidence{Votes: votes, Sets: []beacon.Set{firstSet}})))
-			}
-			for _, vote := range doubleVote() {
-				vote.Statement.Position = payout.Header.Position.NextRound()
-				b.vote(&vote)
-			}
-			b.vote(certificate(finalize(payout)))
+				if votes := doubleVote(); decoy {
+					votes[0].Signers, votes[1].Signers = beacon.NewBitmap(validators, offender), beacon.NewBitmap(validators, offender, leaver)
+					b.step(must(b.core.Verifier().Evidence(&beacon.Evidence{Votes: votes, Sets: []beacon.Set{firstSet}})))
+				}
+				b.offendAt(payout.Header.Position.NextRound())
+				b.vote(certificate(finalize(payout)))
 
-			picked := b.core.evidenceFor(b.core.head, Propose{Duty: beacon.Duty{Slot: payout.Header.Slot + 1}, Version: b.core.verifier.Newest().Version})
-			next := accept(b.opener(payout, payout.Header.Slot+1, func(block *beacon.Block) { block.Body.Evidence = picked }))
-			b.wantHead(next)
-			if v, _ := b.core.head.state.Validator(bls.PublicKey{offender}); !v.Slashed {
-				t.Error("it voted both ways, and keeps its stake")
-			}
-		})
-	}
+				picked := b.core.evidenceFor(b.core.head, Propose{Duty: beacon.Duty{Slot: payout.Header.Slot + 1}, Version: b.core.verifier.Newest().Version})
+				next := accept(b.opener(payout, payout.Header.Slot+1, func(block *beacon.Block) { block.Body.Evidence = picked }))
+				b.wantHead(next)
+				if v, _ := b.core.head.state.Validator(bls.PublicKey{offender}); !v.Slashed {
+					t.Error("it voted both ways, and keeps its stake")
+				}
+			})
+		}
+	})
 }
 
 func TestAnOffenderHasTwoChargesRelayedAtMost(t *testing.T) {
-	b := newBenchOfVersion3(t)
-	own := []beacon.Set{b.core.Verifier().Newest().Set}
-	for n, c := range []struct {
-		sets []beacon.Set
-		kept bool
-	}{{own, true}, {own, false}, {nil, true}, {nil, false}, {own, false}} {
-		votes := doubleVote()
-		votes[1].Statement.Block = wire.Hash{2, byte(n)}
-		if kept := b.step(must(b.core.Verifier().Evidence(&beacon.Evidence{Votes: votes, Sets: c.sets}))).Relay; kept != c.kept {
-			t.Errorf("piece %d is kept: %t", n, kept)
+	underEachVersion(t, func(t *testing.T, newBench func(*testing.T) *bench) {
+		b := newBench(t)
+		own := []beacon.Set{b.core.Verifier().Newest().Set}
+		for n, c := range []struct {
+			sets []beacon.Set
+			kept bool
+		}{{own, true}, {own, false}, {nil, true}, {nil, false}, {own, false}} {
+			votes := doubleVote()
+			votes[1].Statement.Block = wire.Hash{2, byte(n)}
+			if kept := b.step(must(b.core.Verifier().Evidence(&beacon.Evidence{Votes: votes, Sets: c.sets}))).Relay; kept != c.kept {
+				t.Errorf("piece %d is kept: %t", n, kept)
+			}
+			b.core.dropSpentEvidence()
 		}
-		b.core.dropSpentEvidence()
-	}
-	b.wantNextBlockToSlash(3)
+		b.wantNextBlockToSlash(3)
+	})
 }
 
 // Votes of the era before need no set until the next era opens. If this one outlasted the withdrawal delay, one of
 // their signers has been paid out, and they lapse at that moment.
 func TestVotesOfTheEraBeforeThatAreAboutToLapseShieldNobody(t *testing.T) {
-	const offender, leaver = 3, 5
-	for name, decoy := range map[string]bool{"with a decoy": true, "without": false} {
-		t.Run(name, func(t *testing.T) {
-			b := newBenchOfVersion3(t)
-			accept := func(block *beacon.Block) *beacon.Block {
-				b.receive(block)
-				b.judge(block, ledger.Valid)
-				return block
-			}
-			closeEra := func(parent *beacon.Block, slot beacon.Slot) *beacon.Block {
-				boundary := accept(b.opener(parent, slot))
-				closing := certificate(finalize(boundary))
-				b.vote(closing)
-				return accept(b.block(boundary, slot+1, carrying(closing)))
-			}
-			exit := accept(b.opener(b.genesis, 1, transition, func(block *beacon.Block) {
-				block.Payload().Body.Transfers = []ledger.Transfer{registry.Exit(ledger.Address{}, bls.PublicKey{leaver})}
-			}))
-			left := closeEra(b.aged(exit, ledger.Valid), 50)
-			opener := closeEra(left, 4200+beacon.Slot(b.config.Rules.WithdrawalDelaySlots))
+	underEachVersion(t, func(t *testing.T, newBench func(*testing.T) *bench) {
+		const offender, leaver = 3, 5
+		for name, decoy := range map[string]bool{"with a decoy": true, "without": false} {
+			t.Run(name, func(t *testing.T) {
+				b := newBench(t)
+				accept := func(block *beacon.Block) *beacon.Block {
+					b.receive(block)
+					b.judge(block, ledger.Valid)
+					return block
+				}
+				closeEra := func(parent *beacon.Block, slot beacon.Slot) *beacon.Block {
+					boundary := accept(b.opener(parent, slot))
+					closing := certificate(finalize(boundary))
+					b.vote(closing)
+					return accept(b.block(boundary, slot+1, carrying(closing)))
+				}
+				exit := accept(b.opener(b.genesis, 1, transition, func(block *beacon.Block) {
+					block.Payload().Body.Transfers = []ledger.Transfer{registry.Exit(ledger.Address{}, bls.PublicKey{leaver})}
+				}))
+				left := closeEra(b.aged(exit, ledger.Valid), 50)
+				opener := closeEra(left, 4200+beacon.Slot(b.config.Rules.WithdrawalDelaySlots))
 
-			if votes := doubleVote(); decoy {
-				votes[0].Signers, votes[1].Signers = beacon.NewBitmap(validators, offender), beacon.NewBitmap(validators, offender, leaver)
-				b.step(must(b.core.Verifier().Evidence(&beacon.Evidence{Votes: votes})))
-			}
-			for _, vote := range doubleVote() {
-				vote.Statement.Position = opener.Header.Position.NextRound()
-				b.vote(&vote)
-			}
-			b.vote(certificate(finalize(opener)))
+				if votes := doubleVote(); decoy {
+					votes[0].Signers, votes[1].Signers = beacon.NewBitmap(validators, offender), beacon.NewBitmap(validators, offender, leaver)
+					b.step(must(b.core.Verifier().Evidence(&beacon.Evidence{Votes: votes})))
+				}
+				b.offendAt(opener.Header.Position.NextRound())
+				b.vote(certificate(finalize(opener)))
 
-			picked := b.core.evidenceFor(b.core.head, Propose{Duty: beacon.Duty{Slot: opener.Header.Slot + 1}, Version: b.core.verifier.Newest().Version})
-			b.wantHead(accept(b.opener(opener, opener.Header.Slot+1, func(block *beacon.Block) { block.Body.Evidence = picked })))
-			if v, _ := b.core.head.state.Validator(bls.PublicKey{offender}); !v.Slashed {
-				t.Error("it voted both ways, and keeps its stake")
-			}
-		})
-	}
+				picked := b.core.evidenceFor(b.core.head, Propose{Duty: beacon.Duty{Slot: opener.Header.Slot + 1}, Version: b.core.verifier.Newest().Version})
+				b.wantHead(accept(b.opener(opener, opener.Header.Slot+1, func(block *beacon.Block) { block.Body.Evidence = picked })))
+				if v, _ := b.core.head.state.Validator(bls.PublicKey{offender}); !v.Slashed {
+					t.Error("it voted both ways, and keeps its stake")
+				}
+			})
+		}
+	})
 }
 
 func TestAnOffenderHasOneChargeOfEachTermRelayedInAnEra(t *testing.T) {
-	b := newBenchOfVersion3(t)
-	own := []beacon.Set{b.core.Verifier().Newest().Set}
-	accept := func(block *beacon.Block) *beacon.Block {
-		b.receive(block)
-		b.judge(block, ledger.Valid)
-		return block
-	}
-	exit := accept(b.opener(b.genesis, 1, transition, func(block *beacon.Block) {
-		block.Payload().Body.Transfers = []ledger.Transfer{registry.Exit(ledger.Address{}, bls.PublicKey{5})}
-	}))
-	boundary := accept(b.opener(b.aged(exit, ledger.Valid), 50))
-	closing := certificate(finalize(boundary))
-	b.vote(closing)
-	opener := accept(b.block(boundary, 51, carrying(closing)))
-	b.vote(certificate(finalize(opener)))
-	for n, c := range []struct {
-		era  beacon.Era
-		sets []beacon.Set
-		kept bool
-	}{{0, own, true}, {0, own, false}, {0, nil, true}, {0, nil, false}, {0, own, false}, {1, nil, true}, {1, nil, false}, {0, nil, false}} {
-		votes := doubleVote()
-		votes[0].Statement.Position.Era, votes[1].Statement.Position.Era = c.era, c.era
-		votes[1].Statement.Block = wire.Hash{2, byte(n)}
-		if kept := b.step(must(b.core.Verifier().Evidence(&beacon.Evidence{Votes: votes, Sets: c.sets}))).Relay; kept != c.kept {
-			t.Errorf("piece %d is kept: %t", n, kept)
+	underEachVersion(t, func(t *testing.T, newBench func(*testing.T) *bench) {
+		b := newBench(t)
+		own := []beacon.Set{b.core.Verifier().Newest().Set}
+		accept := func(block *beacon.Block) *beacon.Block {
+			b.receive(block)
+			b.judge(block, ledger.Valid)
+			return block
 		}
-		b.core.dropSpentEvidence()
-	}
-	picked := b.core.evidenceFor(b.core.head, Propose{Duty: beacon.Duty{Slot: 52}, Version: b.core.verifier.Newest().Version})
-	b.wantHead(accept(b.opener(opener, 52, func(block *beacon.Block) { block.Body.Evidence = picked })))
-	if v, _ := b.core.head.state.Validator(bls.PublicKey{3}); !v.Slashed {
-		t.Error("it voted both ways, and keeps its stake")
-	}
+		exit := accept(b.opener(b.genesis, 1, transition, func(block *beacon.Block) {
+			block.Payload().Body.Transfers = []ledger.Transfer{registry.Exit(ledger.Address{}, bls.PublicKey{5})}
+		}))
+		boundary := accept(b.opener(b.aged(exit, ledger.Valid), 50))
+		closing := certificate(finalize(boundary))
+		b.vote(closing)
+		opener := accept(b.block(boundary, 51, carrying(closing)))
+		b.vote(certificate(finalize(opener)))
+		for n, c := range []struct {
+			era  beacon.Era
+			sets []beacon.Set
+			kept bool
+		}{{0, own, true}, {0, own, false}, {0, nil, true}, {0, nil, false}, {0, own, false}, {1, nil, true}, {1, nil, false}, {0, nil, false}} {
+			votes := doubleVote()
+			votes[0].Statement.Position.Era, votes[1].Statement.Position.Era = c.era, c.era
+			votes[1].Statement.Block = wire.Hash{2, byte(n)}
+			if kept := b.step(must(b.core.Verifier().Evidence(&beacon.Evidence{Votes: votes, Sets: c.sets}))).Relay; kept != c.kept {
+				t.Errorf("piece %d is kept: %t", n, kept)
+			}
+			b.core.dropSpentEvidence()
+		}
+		picked := b.core.evidenceFor(b.core.head, Propose{Duty: beacon.Duty{Slot: 52}, Version: b.core.verifier.Newest().Version})
+		b.wantHead(accept(b.opener(opener, 52, func(block *beacon.Block) { block.Body.Evidence = picked })))
+		if v, _ := b.core.head.state.Validator(bls.PublicKey{3}); !v.Slashed {
+			t.Error("it voted both ways, and keeps its stake")
+		}
+	})
 }

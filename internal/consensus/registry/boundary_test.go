@@ -15,7 +15,7 @@ import (
 // act adds a block in which some validator deposits, exits, or is slashed if it can be.
 func (h *history) act(t *rapid.T, slot beacon.Slot) {
 	n := rapid.IntRange(0, 9).Draw(t, "validator")
-	evidence := doubleProposalIn(slot, n)
+	evidence := h.offence(slot, n)
 	switch step := rapid.IntRange(0, 2).Draw(t, "step"); {
 	case step == 0:
 		h.at(slot, deposit(n, stake+ledger.Amount(n)))
@@ -29,32 +29,34 @@ func (h *history) act(t *rapid.T, slot beacon.Slot) {
 // Two chains share their past, and then one goes on with any deposits, exits and slashings at all.
 // If those could change the next set, whoever foresaw the seed could search them for a schedule.
 func TestNothingInTheLastThreeEpochsBeforeABoundaryChangesItsSet(t *testing.T) {
-	compared := 0
-	rapid.Check(t, func(t *rapid.T) {
-		quiet := newHistoryUnder(ledger.Version3, 6)
-		for range rapid.IntRange(1, 30).Draw(t, "blocks") {
-			if quiet.act(t, quiet.slot+beacon.Slot(rapid.IntRange(1, 8).Draw(t, "gap"))); quiet.state.Next() != nil {
-				quiet.openEra(quiet.slot + 1)
+	underEachVersion(t, func(t *testing.T, version ledger.Version) {
+		compared := 0
+		rapid.Check(t, func(t *rapid.T) {
+			quiet := newHistoryUnder(version, 6)
+			for range rapid.IntRange(1, 30).Draw(t, "blocks") {
+				if quiet.act(t, quiet.slot+beacon.Slot(rapid.IntRange(1, 8).Draw(t, "gap"))); quiet.state.Next() != nil {
+					quiet.openEra(quiet.slot + 1)
+				}
 			}
-		}
-		busy, last := *quiet, quiet.slot+quiet.rules.epochs(3)
-		for quiet.slot < last && quiet.state.Next() == nil && busy.state.Next() == nil {
-			quiet.at(quiet.slot + 1)
-			busy.act(t, busy.slot+1)
-		}
-		a, b := quiet.state.Next(), busy.state.Next()
-		if (a == nil) != (b == nil) {
-			t.Fatal("only one chain has reached a boundary")
-		}
-		if a != nil {
-			if compared++; !slices.Equal(a.Members, b.Members) {
-				t.Fatalf("the sets differ:\n%v\n%v", a.Members, b.Members)
+			busy, last := *quiet, quiet.slot+quiet.rules.epochs(3)
+			for quiet.slot < last && quiet.state.Next() == nil && busy.state.Next() == nil {
+				quiet.at(quiet.slot + 1)
+				busy.act(t, busy.slot+1)
 			}
+			a, b := quiet.state.Next(), busy.state.Next()
+			if (a == nil) != (b == nil) {
+				t.Fatal("only one chain has reached a boundary")
+			}
+			if a != nil {
+				if compared++; !slices.Equal(a.Members, b.Members) {
+					t.Fatalf("the sets differ:\n%v\n%v", a.Members, b.Members)
+				}
+			}
+		})
+		if compared == 0 {
+			t.Error("no chain reached a boundary")
 		}
 	})
-	if compared == 0 {
-		t.Error("no chain reached a boundary")
-	}
 }
 
 func TestADepositThatIsCancelledLeavesEitherWay(t *testing.T) {
@@ -70,41 +72,48 @@ func TestADepositThatIsCancelledLeavesEitherWay(t *testing.T) {
 }
 
 func TestAKeyThatIsStakedAgainAnswersOnlyForNewOffences(t *testing.T) {
-	votesOf := func(era beacon.Era, set *beacon.Committee) beacon.Evidence {
-		place, _ := set.Index(key(0))
-		evidence := beacon.Evidence{Sets: []beacon.Set{set.Set}}
-		for block := range byte(2) {
-			statement := beacon.Statement{Kind: beacon.Finalize, Position: beacon.Position{Era: era}}
-			statement.Block[0] = block + 1
-			evidence.Votes = append(evidence.Votes, beacon.Vote{Statement: statement, Signers: beacon.NewBitmap(set.Size(), place)})
+	underEachVersion(t, func(t *testing.T, version ledger.Version) {
+		votesOf := func(era beacon.Era, set *beacon.Committee) beacon.Evidence {
+			if version.SlashesOnlyForks() {
+				fork := forkBy(set, 0)
+				fork.Sets[0].Era, fork.Votes[0].Statement.Position.Era, fork.Votes[1].Statement.Position.Era = era, era, era
+				return fork
+			}
+			place, _ := set.Index(key(0))
+			evidence := beacon.Evidence{Sets: []beacon.Set{set.Set}}
+			for block := range byte(2) {
+				statement := beacon.Statement{Kind: beacon.Finalize, Position: beacon.Position{Era: era}}
+				statement.Block[0] = block + 1
+				evidence.Votes = append(evidence.Votes, beacon.Vote{Statement: statement, Signers: beacon.NewBitmap(set.Size(), place)})
+			}
+			return evidence
 		}
-		return evidence
-	}
-	h := newHistoryUnder(ledger.Version3, 3)
-	first := h.state.Current()
-	taken := func(evidence beacon.Evidence) bool {
-		block := &beacon.Block{Header: beacon.Header{Slot: h.slot + 1, Rank: backup}, Body: beacon.Body{Evidence: []beacon.Evidence{evidence}}}
-		_, err := h.rules.Apply(h.state, beacon.Ref{}, block)
-		return err == nil
-	}
-	if taken(doubleProposalIn(1000, 0)) || taken(votesOf(5, first)) {
-		t.Fatal("evidence from the future was taken, so it would still be new to the key's next stake")
-	}
-	h.add(1, beacon.Body{Evidence: []beacon.Evidence{votesOf(0, first)}})
-	h.at(49)
-	h.openEra(50)
-	h.at(50 + delaySlots)
-	h.at(200, deposit(0, stake))
-	h.at(248)
-	h.openEra(249)
-	h.wantStage(t, 0, Active)
+		h := newHistoryUnder(version, 3)
+		first := h.state.Current()
+		taken := func(evidence beacon.Evidence) bool {
+			block := &beacon.Block{Header: beacon.Header{Slot: h.slot + 1, Rank: backup}, Body: beacon.Body{Evidence: []beacon.Evidence{evidence}}}
+			_, err := h.rules.Apply(h.state, beacon.Ref{}, block)
+			return err == nil
+		}
+		if taken(doubleProposalIn(1000, 0)) || taken(votesOf(5, first)) {
+			t.Fatal("evidence from the future was taken, so it would still be new to the key's next stake")
+		}
+		h.add(1, beacon.Body{Evidence: []beacon.Evidence{votesOf(0, first)}})
+		h.at(49)
+		h.openEra(50)
+		h.at(50 + delaySlots)
+		h.at(200, deposit(0, stake))
+		h.at(248)
+		h.openEra(249)
+		h.wantStage(t, 0, Active)
 
-	if taken(votesOf(0, first)) || taken(doubleProposalIn(1, 0)) {
-		t.Error("an old offence burned the new stake")
-	}
-	if !taken(votesOf(2, h.state.Current())) || !taken(doubleProposalIn(249, 0)) {
-		t.Error("a new offence went unpunished")
-	}
+		if taken(votesOf(0, first)) || taken(doubleProposalIn(1, 0)) {
+			t.Error("an old offence burned the new stake")
+		}
+		if !taken(votesOf(2, h.state.Current())) || taken(doubleProposalIn(249, 0)) == version.SlashesOnlyForks() {
+			t.Error("a new offence went unpunished")
+		}
+	})
 }
 
 func TestAChangeWaitsForSixtyFourRevealsOfFirstRanksHoweverLongTheyTake(t *testing.T) {

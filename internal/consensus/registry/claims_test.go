@@ -9,16 +9,18 @@ import (
 )
 
 func TestClaimsReturnStakesAndRefundsButNotWhatSlashingTakes(t *testing.T) {
-	h := newHistoryUnder(ledger.Version3, 2)
-	h.add(4, beacon.Body{Evidence: []beacon.Evidence{doubleProposalIn(3, 1)}}, deposit(7, 150), deposit(8, stake-1))
-	got := map[ledger.Address]ledger.Amount{}
-	for _, claim := range h.state.Claims() {
-		got[claim.Payee] += claim.Amount
-	}
-	want := map[ledger.Address]ledger.Amount{owner(0): stake, ledger.BurnAccount: stake, owner(7): 150, owner(8): stake - 1}
-	if !maps.Equal(got, want) {
-		t.Errorf("got %v, want %v", got, want)
-	}
+	underEachVersion(t, func(t *testing.T, version ledger.Version) {
+		h := newHistoryUnder(version, 3)
+		h.add(4, beacon.Body{Evidence: []beacon.Evidence{h.offence(3, 1)}}, deposit(7, 150), deposit(8, stake-1))
+		got := map[ledger.Address]ledger.Amount{}
+		for _, claim := range h.state.Claims() {
+			got[claim.Payee] += claim.Amount
+		}
+		want := map[ledger.Address]ledger.Amount{owner(0): stake, owner(2): stake, ledger.BurnAccount: stake, owner(7): 150, owner(8): stake - 1}
+		if !maps.Equal(got, want) {
+			t.Errorf("got %v, want %v", got, want)
+		}
+	})
 }
 
 func TestFromAConvictionToItsPayoutClaimsAndPaymentsAddUpToTheSameForfeits(t *testing.T) {

@@ -42,6 +42,36 @@ func doubleProposalIn(slot beacon.Slot, n int) beacon.Evidence {
 	return beacon.Evidence{Headers: []beacon.SignedHeader{{Header: header}, {Header: rival}}}
 }
 
+// forkBy has two quorums of a set conflict. They share one member, and as few others as they can.
+func forkBy(set *beacon.Committee, n int) beacon.Evidence {
+	var quorums [2][]int
+	members := slices.Clone(set.Members)
+	for i := range quorums {
+		keys := []bls.PublicKey{key(n)}
+		for quorums[i] = []int{n}; !set.IsQuorum(set.Pick(keys)); members = append(members[1:], members[0]) {
+			keys, quorums[i] = append(keys, members[0].Key), append(quorums[i], int(members[0].Key[0]))
+		}
+	}
+	return conflict(set.Set, quorums[0], quorums[1])
+}
+
+// offence is the least that a validator can be convicted by. Under version 4 one that has no seat needs another in its place.
+func (h *history) offence(slot beacon.Slot, n int) beacon.Evidence {
+	set := h.state.Current()
+	if !set.Version.SlashesOnlyForks() {
+		return doubleProposalIn(slot, n)
+	} else if _, seated := set.Index(key(n)); !seated {
+		n = int(set.Members[n%set.Size()].Key[0])
+	}
+	return forkBy(set, n)
+}
+
+func underEachVersion(t *testing.T, play func(*testing.T, ledger.Version)) {
+	for version := ledger.Version3; version <= ledger.NewestVersion; version++ {
+		t.Run(version.String(), func(t *testing.T) { play(t, version) })
+	}
+}
+
 // history is one chain, on which a deposit's memo is just its key.
 type history struct {
 	rules Rules
@@ -203,20 +233,25 @@ func TestChurnIsLimitedButEjectionIsNot(t *testing.T) {
 }
 
 func TestALeaverIsSlashableUntilItIsPaid(t *testing.T) {
-	h := newHistoryUnder(ledger.Version3, 3)
-	h.at(1, exit(0, 0))
-	h.at(49)
-	h.openEra(50)
-	conflicting := func(kind beacon.Kind, block byte) beacon.Vote {
-		return beacon.Vote{Statement: beacon.Statement{Kind: kind, Block: wire.Hash{block}}, Signers: beacon.NewBitmap(3, 0)}
-	}
-	h.add(49+delaySlots, beacon.Body{Evidence: []beacon.Evidence{{Votes: []beacon.Vote{conflicting(beacon.Notarize, 1), conflicting(beacon.Finalize, 2)}}}})
-	h.at(49 + 2*delaySlots) // Its accomplices have a whole delay in which to be found.
-	h.at(50 + 2*delaySlots)
-	if h.paid[ledger.BurnAccount] != stake || h.paid[owner(0)] != 0 {
-		t.Errorf("paid %v", h.paid)
-	}
-	h.wantStage(t, 1, Active) // It has the offender's place in the new set.
+	underEachVersion(t, func(t *testing.T, version ledger.Version) {
+		h := newHistoryUnder(version, 3)
+		first := h.state.Current()
+		h.at(1, exit(0, 0))
+		h.at(49)
+		h.openEra(50)
+		offence := conflict(first.Set, []int{0}, []int{0})
+		if version.SlashesOnlyForks() {
+			offence = forkBy(first, 0)
+		}
+		offence.Sets = nil
+		h.add(49+delaySlots, beacon.Body{Evidence: []beacon.Evidence{offence}})
+		h.at(49 + 2*delaySlots) // Its accomplices have a whole delay in which to be found.
+		h.at(50 + 2*delaySlots)
+		if h.paid[ledger.BurnAccount] != stake || h.paid[owner(0)] != 0 {
+			t.Errorf("paid %v", h.paid)
+		}
+		h.wantStage(t, 1, Active) // It has the offender's place in the new set.
+	})
 }
 
 func TestAQuietEraEndsAt4096SlotsAndItsScheduleRunsOn32More(t *testing.T) {
@@ -241,49 +276,54 @@ func TestAQuietEraEndsAt4096SlotsAndItsScheduleRunsOn32More(t *testing.T) {
 }
 
 func TestStakeIsConservedAndNoSetIsEmptyWhateverIsAsked(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		h, someone := newHistoryUnder(ledger.Version3, 3), rapid.IntRange(0, 5)
-		held := h.state.Staked()
-		for range 60 {
-			before, root, slot := h.state, h.state.Root(), h.slot+beacon.Slot(rapid.IntRange(1, 20).Draw(t, "gap"))
-			switch n := someone.Draw(t, "validator"); rapid.IntRange(0, 3).Draw(t, "step") {
-			case 0:
-				amount := ledger.Amount(rapid.IntRange(stake-1, stake+1).Draw(t, "amount"))
-				h.at(slot, deposit(n, amount))
-				held += amount
-			case 1:
-				h.at(slot, exit(n, n))
-			case 2:
-				h.accuse(t, slot, n)
-			default:
-				if h.state.Next() != nil {
-					h.openEra(slot)
+	underEachVersion(t, func(t *testing.T, version ledger.Version) {
+		rapid.Check(t, func(t *rapid.T) {
+			h, someone := newHistoryUnder(version, 3), rapid.IntRange(0, 5)
+			held := h.state.Staked()
+			for range 60 {
+				before, root, slot := h.state, h.state.Root(), h.slot+beacon.Slot(rapid.IntRange(1, 20).Draw(t, "gap"))
+				switch n := someone.Draw(t, "validator"); rapid.IntRange(0, 3).Draw(t, "step") {
+				case 0:
+					amount := ledger.Amount(rapid.IntRange(stake-1, stake+1).Draw(t, "amount"))
+					h.at(slot, deposit(n, amount))
+					held += amount
+				case 1:
+					h.at(slot, exit(n, n))
+				case 2:
+					h.accuse(t, slot, n)
+				default:
+					if h.state.Next() != nil {
+						h.openEra(slot)
+					}
+				}
+				left := held
+				for _, amount := range h.paid {
+					left -= amount
+				}
+				decoded, err := Decode(h.state.Summary(), h.state.Tables())
+				if err != nil || decoded.Root() != h.state.Root() || decoded.Staked() != left {
+					t.Fatalf("%d is left, the registry accounts for %d (decoding: %v)", left, h.state.Staked(), err)
+				}
+				if again, _ := Decode(before.Summary(), before.Tables()); again.Root() != root {
+					t.Fatal("a block changed its parent's state")
+				}
+				for _, member := range h.state.Current().Members {
+					if v, registered := h.state.Validator(member.Key); !registered || v.Stage == Queued || v.Stage == Left {
+						t.Fatalf("a member of the set is %s (registered: %t)", v.Stage, registered)
+					}
 				}
 			}
-			left := held
-			for _, amount := range h.paid {
-				left -= amount
-			}
-			decoded, err := Decode(h.state.Summary(), h.state.Tables())
-			if err != nil || decoded.Root() != h.state.Root() || decoded.Staked() != left {
-				t.Fatalf("%d is left, the registry accounts for %d (decoding: %v)", left, h.state.Staked(), err)
-			}
-			if again, _ := Decode(before.Summary(), before.Tables()); again.Root() != root {
-				t.Fatal("a block changed its parent's state")
-			}
-			for _, member := range h.state.Current().Members {
-				if v, registered := h.state.Validator(member.Key); !registered || v.Stage == Queued || v.Stage == Left {
-					t.Fatalf("a member of the set is %s (registered: %t)", v.Stage, registered)
-				}
-			}
-		}
+		})
 	})
 }
 
 // accuse adds a block that slashes a validator, or finds it refused if there is nothing to slash.
 func (h *history) accuse(t *rapid.T, slot beacon.Slot, n int) {
-	body := beacon.Body{Evidence: []beacon.Evidence{doubleProposalIn(slot, n)}}
-	if v, registered := h.state.Validator(key(n)); registered && v.Joined && !v.Slashed {
+	body := beacon.Body{Evidence: []beacon.Evidence{h.offence(slot, n)}}
+	if slices.ContainsFunc(body.Evidence[0].Offenders(nil), func(key bls.PublicKey) bool {
+		v, registered := h.state.Validator(key)
+		return registered && v.Joined && !v.Slashed
+	}) {
 		h.add(slot, body)
 	} else if _, err := h.rules.Apply(h.state, beacon.Ref{}, &beacon.Block{Header: beacon.Header{Slot: slot, Rank: backup}, Body: body}); err == nil {
 		t.Fatal("evidence that costs no stake was taken")
@@ -292,42 +332,44 @@ func (h *history) accuse(t *rapid.T, slot beacon.Slot, n int) {
 
 // Otherwise a verifier would refuse a valid block, or an old offence would go unpunished.
 func TestEvidenceMayCountWhoeverHasVotedAndNobodyWhoIsOffAnAncestorsKeyring(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		h, voted := newHistoryUnder(ledger.Version3, 3), map[int]bool{}
-		h.rules.WithdrawalDelaySlots = rapid.SampledFrom([]uint64{1, 50, 500}).Draw(t, "delay")
-		var rings []beacon.Keyring
-		var newestEras []beacon.Era // That each ring's state knew.
-		for range 50 {
-			committees := h.state.Committees()
-			rings, newestEras = append(rings, h.state.Keyring()), append(newestEras, committees[len(committees)-1].Era)
-			slot, n := h.slot+beacon.Slot(rapid.IntRange(1, 40).Draw(t, "gap")), rapid.IntRange(0, 5).Draw(t, "validator")
-			switch step := rapid.IntRange(0, 3).Draw(t, "step"); {
-			case step == 0:
-				h.at(slot, deposit(n, stake))
-			case step == 1:
-				h.accuse(t, slot, n)
-			case step == 2 && h.state.Next() != nil:
-				h.openEra(slot)
-			default:
-				h.at(slot, exit(n, n))
-			}
-			for n := range 6 {
-				_, member := h.state.Current().Index(key(n))
-				v, registered := h.state.Validator(key(n))
-				voted[n] = member || voted[n] && registered && v.Stage != Queued
-				admitted := h.rules.Slashing(h.state, h.state.ChildVersion(false), h.slot).Admits(&beacon.Evidence{
-					Votes: []beacon.Vote{{Signers: beacon.NewBitmap(1, 0)}}, Sets: []beacon.Set{{Members: []beacon.Member{{Key: key(n)}}}},
-				})
-				if voted[n] && !admitted {
-					t.Fatalf("validator %d has voted and is %s, but cannot be counted", n, v.Stage)
+	underEachVersion(t, func(t *testing.T, version ledger.Version) {
+		rapid.Check(t, func(t *rapid.T) {
+			h, voted := newHistoryUnder(version, 3), map[int]bool{}
+			h.rules.WithdrawalDelaySlots = rapid.SampledFrom([]uint64{1, 50, 500}).Draw(t, "delay")
+			var rings []beacon.Keyring
+			var newestEras []beacon.Era // That each ring's state knew.
+			for range 50 {
+				committees := h.state.Committees()
+				rings, newestEras = append(rings, h.state.Keyring()), append(newestEras, committees[len(committees)-1].Era)
+				slot, n := h.slot+beacon.Slot(rapid.IntRange(1, 40).Draw(t, "gap")), rapid.IntRange(0, 5).Draw(t, "validator")
+				switch step := rapid.IntRange(0, 3).Draw(t, "step"); {
+				case step == 0:
+					h.at(slot, deposit(n, stake))
+				case step == 1:
+					h.accuse(t, slot, n)
+				case step == 2 && h.state.Next() != nil:
+					h.openEra(slot)
+				default:
+					h.at(slot, exit(n, n))
 				}
-				for i, ring := range rings {
-					if admitted && newestEras[i] >= h.state.Current().Era && ring[key(n)] == nil {
-						t.Fatalf("validator %d is counted, but was off the keyring at block %d", n, i)
+				for n := range 6 {
+					_, member := h.state.Current().Index(key(n))
+					v, registered := h.state.Validator(key(n))
+					voted[n] = member || voted[n] && registered && v.Stage != Queued
+					admitted := h.rules.Slashing(h.state, h.state.ChildVersion(false), h.slot).Admits(&beacon.Evidence{
+						Votes: []beacon.Vote{{Signers: beacon.NewBitmap(1, 0)}}, Sets: []beacon.Set{{Members: []beacon.Member{{Key: key(n)}}}},
+					})
+					if voted[n] && !admitted {
+						t.Fatalf("validator %d has voted and is %s, but cannot be counted", n, v.Stage)
+					}
+					for i, ring := range rings {
+						if admitted && newestEras[i] >= h.state.Current().Era && ring[key(n)] == nil {
+							t.Fatalf("validator %d is counted, but was off the keyring at block %d", n, i)
+						}
 					}
 				}
 			}
-		}
+		})
 	})
 }
 

@@ -185,10 +185,9 @@ func deposited(block *ledger.Block) (sum ledger.Amount) {
 }
 
 // openLayers mines deposits on both sides of the deposit block, with a losing fork on each side.
-func openLayers(t *testing.T, seed uint64) (*layers, layersTip) {
+func openLayers(t *testing.T, version ledger.Version, seed uint64) (*layers, layersTip) {
 	l := &layers{t: t, net: chaintest.NewNetwork(t), random: rand.New(rand.NewPCG(seed, 0))}
-	// Version 3 convicts lone offenders, and so burns every part of a stake from none to all.
-	genesis := &network.Beacon{Rules: network.Rules{EpochSlots: 1, MinStake: 2 * ledger.DepositMin, WithdrawalDelaySlots: 6, FirstVersion: ledger.Version3.Number()}}
+	genesis := &network.Beacon{Rules: network.Rules{EpochSlots: 1, MinStake: 2 * ledger.DepositMin, WithdrawalDelaySlots: 6, FirstVersion: version.Number()}}
 	l.rules = registry.NewRules(l.net.ChainID, genesis.Rules)
 	for i := range byte(12) {
 		secret, memos := bls.KeyFromSeed([32]byte{i}), [chaintest.Payers][]byte{}
@@ -218,11 +217,25 @@ func openLayers(t *testing.T, seed uint64) (*layers, layersTip) {
 	return l, tip
 }
 
+// forkBy has two quorums of a set conflict. They share one member, and as few others as they can.
+func forkBy(set *beacon.Committee, offender bls.PublicKey) (fork beacon.Evidence) {
+	next := 0
+	for block := range byte(2) {
+		vote := beacon.Vote{Signers: set.Pick([]bls.PublicKey{offender})}
+		vote.Statement = beacon.Statement{Kind: beacon.Finalize, Position: beacon.Position{Era: set.Era}, Block: [32]byte{block}}
+		for ; !set.IsQuorum(vote.Signers); next++ {
+			vote.Signers.Add(next % set.Size())
+		}
+		fork.Votes = append(fork.Votes, vote)
+	}
+	return fork
+}
+
 // extend makes a payload and its beacon block, and reconciles the layers.
 func (l *layers) extend(parent layersTip) layersTip {
 	count := []int{0, 1, 2, 3, 5, 5, 5, 5, 5, 5, 5, 5, 5, 5, 65, 80, 150}[l.random.IntN(17)]
 	block, err := l.node.Build(builder.Request{
-		Kind: ledger.KindStaked, Version: ledger.Version3, Parent: parent.block.Header.Hash(),
+		Kind: ledger.KindStaked, Version: parent.state.Current().Version, Parent: parent.block.Header.Hash(),
 		TimeMs:      parent.block.Header.TimeMs + 3*minuteMs + uint64(l.random.IntN(1000)),
 		FeeAccount:  l.net.Address(l.random.IntN(chaintest.Payers)),
 		Withdrawals: parent.state.Withdrawals(), Candidates: l.transfers(parent.block, count),
@@ -240,6 +253,9 @@ func (l *layers) extend(parent layersTip) layersTip {
 		rival := offence
 		rival.Height++
 		carrier.Body.Evidence = []beacon.Evidence{{Headers: []beacon.SignedHeader{{Header: offence}, {Header: rival}}}}
+		if set := parent.state.Current(); set.Version.SlashesOnlyForks() {
+			carrier.Body.Evidence = []beacon.Evidence{forkBy(set, offence.Proposer)}
+		}
 	}
 	tip.state, err = l.rules.Apply(parent.state, beacon.Ref{}, carrier)
 	check(l.t, err)
@@ -278,10 +294,11 @@ func (l *layers) replaceNode(final *ledger.Block) {
 }
 
 func TestTheLayersAgreeOnEveryUnitOfStakeThroughForksRestartsAndSnapshots(t *testing.T) {
-	for seed := range uint64(2) {
+	// Version 3 convicts lone offenders, and so burns every part of a stake from none to all.
+	for seed, version := range []ledger.Version{ledger.Version3, ledger.Version3, ledger.NewestVersion, ledger.NewestVersion} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			l, first := openLayers(t, seed)
+			l, first := openLayers(t, version, uint64(seed))
 			unfinal := []layersTip{first}
 			for range 150 {
 				if l.random.IntN(6) == 0 { // A fork from any block that is not final.

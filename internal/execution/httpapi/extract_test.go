@@ -85,8 +85,11 @@ func (n *node) hotelsFeed(query string) []rest.FeedEntry {
 
 // hotelWithHistory has entries under two versions, and its counting begins with the fourth. The rest span four days.
 func hotelWithHistory(t *testing.T) *node {
-	n := stakedNode(t, nil)
+	n := workNode(t, nil)
+	n.version = ledger.Version2
+	n.handOff()
 	n.payHotel(2)
+	n.version = ledger.NewestVersion
 	n.payHotel(1)
 	n.countHotel()
 	n.payHotel(2)
