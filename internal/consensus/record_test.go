@@ -47,8 +47,8 @@ func (c *cluster) doubleBlocks(n *node) (doubles int) {
 	return doubles
 }
 
-// Whole consensus processes, with real signatures and homes. Two of four are online, in a stalled round. Both are started
-// again on a backup of their chain data, with clocks that are right, or as old as the backup.
+// Whole consensus processes, with real signatures and homes. Two of four are online, and make a stalled round's block. Both are
+// started again on a backup of their chain data from before that, with clocks that are right, or as old as the backup.
 func TestProcessesOnOldDisksAndOneSlowClockSignNoSecondBlock(t *testing.T) {
 	const age = 120 * slotMs * time.Millisecond
 	for name, slowBy := range map[string]time.Duration{"control": 0, "slow": age} {
@@ -57,13 +57,33 @@ func TestProcessesOnOldDisksAndOneSlowClockSignNoSecondBlock(t *testing.T) {
 				c := newCluster(t, 4)
 				c.start(c.nodes...)
 				c.awaitSettling(c.nodes...)
+				engines := func(down bool) {
+					for _, n := range c.nodes {
+						n.Change(func(s *engineState) { s.Down = down })
+					}
+				}
+				engines(true) // Nobody proposes in a round that has a block.
+				time.Sleep(10 * time.Second)
 				c.cutPower(c.nodes[2:]...)
 				time.Sleep(20 * time.Second)
 				online := c.nodes[:2]
 				backups := []*vfs.MemFS{online[0].disk.CrashClone(vfs.CrashCloneCfg{}), online[1].disk.CrashClone(vfs.CrashCloneCfg{})}
+				blocks := func() (count int) {
+					for _, n := range online {
+						text, err := os.ReadFile(n.config.Home.SignatureLog())
+						c.must(err)
+						count += bytes.Count(text, []byte(`"kind":"block"`))
+					}
+					return count
+				}
+				backedUp := blocks()
+				engines(false)
 				time.Sleep(age)
-				c.cutPower(online...)
+				if c.cutPower(online...); blocks() == backedUp {
+					t.Fatal("the backups lack no block, so this shows nothing")
+				}
 				for i, n := range online {
+					n.Change(func(s *engineState) { s.Pool = []ledger.Transfer{{Amount: 1}} }) // So a second block would differ.
 					n.disk, n.config.Clock = backups[i], clock.Skewed(func() time.Duration { return -slowBy })
 				}
 				c.start(online...)

@@ -87,25 +87,33 @@ func TestTheBlocksOfABusyCutOfTwentyMinutesAreFetchedInTheEnd(t *testing.T) {
 }
 
 // The chain is 7 MB, which takes 12 s at the default cap. In the control it is final.
-// The server shows no notarization, which would have blocks fetched by hash too, from the same allowance.
+// A notarization in the server's status has blocks fetched by hash too, from the same allowance.
 func TestOnlyRangesThatAreNotYetFinalPassTheServersCap(t *testing.T) {
-	for name, final := range map[string]bool{"notarized blocks": false, "final blocks": true} {
+	hide, show := func(status *core.Status) { status.Highest = nil }, func(*core.Status) {}
+	for name, story := range map[string]struct {
+		final bool
+		claim func(*core.Status)
+		limit time.Duration
+	}{
+		"ranges alone": {false, hide, 3 * time.Second}, "beside fetches by hash": {false, show, 5 * time.Second},
+		"final blocks": {true, show, 5 * time.Second},
+	} {
 		t.Run(name, func(t *testing.T) {
 			p2ptest.Bubble(t, func(t *testing.T) {
 				w := newWorld(t)
 				w.Core.Clock = beacon.Clock{GenesisMs: uint64(time.Now().Add(-time.Hour).UnixMilli()), SlotMs: 2000}
 				theirs := w.chain().GrowFinal(10)
-				if theirs.Alter = fillWithMemos; final {
+				if theirs.Alter = fillWithMemos; story.final {
 					theirs.GrowFinal(48)
 				} else {
 					theirs.Grow(48)
 				}
 				config := p2ptest.Config()
 				config.Proxy, config.BulkBytesPerSecond = "127.0.0.1:1", capFor(home.DefaultSettings().Engine.ServeMbitS*1e6/8)
-				w.serve(&server{Chain: theirs, host: p2ptest.New(t, config), claim: func(status *core.Status) { status.Highest = nil }})
+				w.serve(&server{Chain: theirs, host: p2ptest.New(t, config), claim: story.claim})
 				c, began := w.join(w.chain().GrowFinal(10).Store, nil), time.Now()
 				p2ptest.Await(t, "it has the chain", func() bool { return c.View().TopHeight >= theirs.Tip().Header.Height })
-				if took := time.Since(began); (took > 3*time.Second) != final {
+				if took := time.Since(began); (took > story.limit) != story.final {
 					t.Errorf("it took %v", took)
 				}
 			})

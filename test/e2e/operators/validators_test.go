@@ -30,13 +30,21 @@ const (
 )
 
 func TestUnderLoadOneValidatorJoinsOneIsPaidOutAndOneIsSlashed(t *testing.T) {
+	playComingsAndGoings(t, ledger.Version3)
+}
+
+func TestUnderLoadOneValidatorJoinsOneIsPaidOutAndOneThatSignsTwiceIsOnlyReported(t *testing.T) {
+	playComingsAndGoings(t, ledger.NewestVersion)
+}
+
+func playComingsAndGoings(t *testing.T, version ledger.Version) {
 	w := newNetwork(t, 0.25, 0.25, 0.25, 0.25, 0)
 	first, careless, spare := w.nodes[0], w.nodes[3], w.nodes[4]
 	w.upgradeAll()
 	w.draftBeacon("--epoch-slots 8 --withdrawal-delay-slots 8", 2, 2, 2, 1)
 	draft, err := home.ReadNetwork(w.path("beacon.json"))
 	w.must(err)
-	draft.Beacon().FirstVersion = ledger.Version3.Number() // Version 4 slashes no lone offender.
+	draft.Beacon().FirstVersion = version.Number()
 	w.must(home.WriteNetwork(w.path("beacon.json"), draft))
 	w.install("beacon.json", w.nodes...)
 	w.awaitReady(w.nodes...)
@@ -51,13 +59,24 @@ func TestUnderLoadOneValidatorJoinsOneIsPaidOutAndOneIsSlashed(t *testing.T) {
 	w.run("validator exit --home %s --key owner.key --validator %s", w.nodes[1].home, leaver)
 	w.awaitFault(w.nodes[1], rest.KeyExiting)
 	w.signBothWays(careless, w.nodes[2])
-	w.awaitFault(careless, rest.KeySlashed)
 
 	status := func(key string) admin.Validator {
 		answer := ask[struct{ Validators []admin.Validator }](w.shell, "validator status --home %s --validator %s", first.home, key)
 		return append(answer.Validators, admin.Validator{})[0]
 	}
-	w.await("the cheat is slashed", func() bool { v := status(cheat); return v.Slashed && v.Forfeit == forfeit })
+	gone, want := []string{leaver}, []rest.Withdrawal{{Payer: ledger.StakingAccount, Payee: w.owner, Amount: stake}}
+	if version.SlashesOnlyForks() {
+		w.await("the node that was handed its votes reports the cheat", func() bool {
+			answer := ask[struct{ Validators []admin.Validator }](w.shell, "validator status --home %s --validator %s", w.nodes[2].home, cheat)
+			return answer.Validators[0].SignedTwice
+		})
+	} else {
+		w.awaitFault(careless, rest.KeySlashed)
+		w.await("the cheat is slashed", func() bool { v := status(cheat); return v.Slashed && v.Forfeit == forfeit })
+		gone, want = append(gone, cheat), append(want,
+			rest.Withdrawal{Payer: ledger.StakingAccount, Payee: w.owner, Amount: stake - forfeit},
+			rest.Withdrawal{Payer: ledger.StakingAccount, Payee: ledger.BurnAccount, Amount: forfeit})
+	}
 	w.await("the joiner votes", func() bool { v := status(joiner); return v.Stage == "active" && v.Online && v.Hosted })
 	w.run("validator status --home %s", first.home)
 	w.await("the list shows blocks, votes and earnings", func() bool {
@@ -75,12 +94,12 @@ func TestUnderLoadOneValidatorJoinsOneIsPaidOutAndOneIsSlashed(t *testing.T) {
 		list := ask[struct{ Validators []admin.Validator }](w.shell, "validator list --home %s", spare.home)
 		return list.Validators[0].Score != nil && list.Validators[0].Score.SlotsVoted > 0 && !list.Validators[0].Slashed
 	})
-	for _, key := range []string{leaver, cheat} {
+	for _, key := range gone {
 		w.await("those who left are forgotten", func() bool { return status(key).Stage == operator.StageUnregistered })
 	}
-	w.await("only the six who remain have stake", func() bool {
+	w.await("only those who remain have stake", func() bool {
 		account, _ := first.Account(t.Context(), ledger.StakingAccount, rest.ViewFinalized)
-		return account.Balance == 6*stake
+		return account.Balance == ledger.Amount(8-len(gone))*stake
 	})
 
 	var paid []rest.Withdrawal
@@ -88,11 +107,6 @@ func TestUnderLoadOneValidatorJoinsOneIsPaidOutAndOneIsSlashed(t *testing.T) {
 	for _, block := range load.finish(w.nodes...) {
 		paid = append(paid, block.Withdrawals...)
 		earners[block.FeeAccount] = earners[block.FeeAccount] || block.Kind == rest.KindStaked && len(block.Transfers) > 0
-	}
-	want := []rest.Withdrawal{
-		{Payer: ledger.StakingAccount, Payee: w.owner, Amount: stake},
-		{Payer: ledger.StakingAccount, Payee: w.owner, Amount: stake - forfeit},
-		{Payer: ledger.StakingAccount, Payee: ledger.BurnAccount, Amount: forfeit},
 	}
 	if len(paid) != len(want) || slices.ContainsFunc(want, func(one rest.Withdrawal) bool { return !slices.Contains(paid, one) }) {
 		t.Errorf("the staking account paid %+v", paid)
@@ -138,7 +152,7 @@ func (w *network) signBothWays(owner *node, witness *node) {
 	response, err := http.DefaultClient.Do(request)
 	w.must(err)
 	defer response.Body.Close()
-	if response.StatusCode != http.StatusAccepted {
+	if want := map[bool]int{false: http.StatusAccepted, true: http.StatusConflict}[state.Current().Version.SlashesOnlyForks()]; response.StatusCode != want {
 		w.Fatalf("the evidence was answered with %s", response.Status)
 	}
 }
