@@ -43,6 +43,7 @@ func rootCommand() *cobra.Command {
 		faultyCommand(),
 		strangersCommand(),
 		carryCommand(),
+		timeServerCommand(),
 		simulateCommand(),
 		checkCommand(),
 		modelcheckCommand(),

@@ -14,7 +14,7 @@ import (
 
 func validatorResumeCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "resume --home DIR --now TIME", Short: "Vouch for a clock that has jumped ahead together with most others", Args: cobra.NoArgs,
+		Use: "resume --home DIR --now TIME", Short: "Vouch for the clock after a mass reboot or jump, when no time server does", Args: cobra.NoArgs,
 	}
 	dir := homeFlag(cmd)
 	told := cmd.Flags().String("now", "", "the time, as 2027-01-31T14:05:00Z, read from something other than this machine or its time service")

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/larchmont-pay/larchmont/internal/platform/timeserver"
 	"github.com/larchmont-pay/larchmont/internal/consensus/driver"
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
@@ -27,6 +28,8 @@ type Config struct {
 	Scale int
 
 	Clock clock.Clock
+	// TimeSource stands for the time servers where time is virtual.
+	TimeSource timeserver.Source
 	// FS carries all the I/O of chain data.
 	FS vfs.FS
 	// Sockets carry all that the process says and hears.

@@ -15,6 +15,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/platform/timeserver"
 	"github.com/larchmont-pay/larchmont/client"
 	"github.com/larchmont-pay/larchmont/internal/platform/ports"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -75,6 +76,8 @@ type devnet struct {
 	// upgraded reaches the upgraded nodes, or all of them if none is.
 	upgraded *client.Client
 
+	timeServer *timeserver.Server
+
 	claim  ports.Claim
 	tasks  sync.WaitGroup
 	saying sync.Mutex
@@ -101,6 +104,10 @@ func Run(ctx context.Context, config Config) (err error) {
 
 	d := &devnet{Config: config, started: time.Now()}
 	defer d.claim.Release()
+	if d.timeServer, err = timeserver.StartLocal(nil); err != nil {
+		return err
+	}
+	defer d.timeServer.Close()
 	running, stop := context.WithCancel(ctx)
 	defer d.tasks.Wait()
 	defer stop()

@@ -229,6 +229,8 @@ type Report struct {
 	Hubs []string `json:"hubs,omitempty"`
 	// ClockOffsetMs estimates how far the clock is ahead of the peers'.
 	ClockOffsetMs int64 `json:"clock_offset_ms"`
+	// TimeServers is nil until they have been asked.
+	TimeServers *rest.TimeServers `json:"time_servers,omitempty"`
 	// Latency says where the wait for finality goes.
 	Latency rest.Latency `json:"latency,omitzero"`
 	// Unreachable says that peers have tried to dial this process, and cannot.

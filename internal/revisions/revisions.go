@@ -77,7 +77,7 @@ type Store struct {
 func Open(dir home.Home) (*Store, error) {
 	s := &Store{dir: dir, kept: map[string]entry{}, changed: make(chan struct{})}
 	var err error
-	if s.installed, err = Read(dir, installedName); errors.Is(err, fs.ErrNotExist) {
+	if s.installed, err = ReadInstalled(dir); errors.Is(err, fs.ErrNotExist) {
 		return s, nil
 	} else if err != nil {
 		return nil, fmt.Errorf("%w; if it is damaged, check network.json against its publisher's, and then delete it", err)
@@ -129,6 +129,9 @@ func Read(dir home.Home, name string) (*network.Revision, error) {
 	}
 	return revision, nil
 }
+
+// ReadInstalled returns the revision that the engine last took.
+func ReadInstalled(dir home.Home) (*network.Revision, error) { return Read(dir, installedName) }
 
 // ReadPart returns up to limit bytes of a kept revision's encoding, from an offset on.
 func (s *Store) ReadPart(name string, offset int64, limit int) ([]byte, error) {

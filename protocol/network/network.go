@@ -35,6 +35,8 @@ type File struct {
 	// EarlierPlans are where earlier revisions ended mining. Validators may have handed off under one of them
 	// just as this revision came out, and a newcomer, who is given only this one, must be able to follow.
 	EarlierPlans []Plan `json:"earlier_plans,omitempty"`
+	// TimeServers vouch for validators' clocks after a reboot. See [ParseTimeServers].
+	TimeServers []string `json:"time_servers,omitempty"`
 	// Currency is optional.
 	Currency *Currency `json:"currency,omitempty"`
 	// CheckpointLifetimeMs is for a network whose money is worthless and whose withdrawal delay is
@@ -138,6 +140,9 @@ func (f *File) Check() error {
 	}
 	if err := f.Currency.check(); err != nil {
 		return fmt.Errorf("network file: currency: %w", err)
+	}
+	if _, err := ParseTimeServers(f.TimeServers); err != nil {
+		return fmt.Errorf("network file: time_servers: %w", err)
 	}
 	if b := f.Beacon(); b != nil {
 		if err := b.check(); err != nil {

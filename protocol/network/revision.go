@@ -88,6 +88,9 @@ func (r *Revision) Handoff() *Handoff { return r.file.Handoff }
 // Currency is nil if the file names none. It must not be changed.
 func (r *Revision) Currency() *Currency { return r.file.Currency }
 
+// TimeServers are the names that it lists.
+func (r *Revision) TimeServers() []string { return r.file.TimeServers }
+
 // EarlierPlans are the plans that it lists for earlier revisions.
 func (r *Revision) EarlierPlans() []Plan { return r.file.EarlierPlans }
 

@@ -143,6 +143,7 @@ type Consensus struct {
 	ActiveKeys    int   `json:"active_keys"`
 	Peers         int   `json:"peers"`
 	ClockOffsetMs int64 `json:"clock_offset_ms" doc:"How far the node's clock seems to be ahead of its peers'."`
+	TimeServers *TimeServers `json:"time_servers,omitempty" doc:"Absent until they have been asked."`
 
 	NotFinalizing string `json:"not_finalizing,omitempty" doc:"Why the node's validators may not finalize yet, as after a start."`
 
@@ -193,4 +194,10 @@ func (v Versions) Warning() string {
 			"as soon as %s", v.InForce+1, at) + remedy
 	}
 	return ""
+}
+
+// TimeServers is how a node's time servers stood when it last asked them.
+type TimeServers struct {
+	Named    int `json:"named" doc:"By the network file and the node's settings."`
+	Answered int `json:"answered" doc:"Over half must, for a blackout to end without operators."`
 }

@@ -60,8 +60,6 @@ type Config struct {
 	OnEvidence  func(beacon.Evidence)
 	// OnSample, unless nil, receives each participation sample once more, for a caller that must tell them apart.
 	OnSample func(beacon.CheckedVote)
-	// OnWord likewise receives what hosts say of the time, after [Collector.SetDoubt].
-	OnWord func(route.Word)
 	// Proposers names those who should propose in the next few seconds. It may be nil.
 	Proposers func() []bls.PublicKey
 	// EngineAddress is where peers reach this node's engine, or empty. It may be nil.
@@ -95,7 +93,6 @@ type Collector struct {
 	records *records
 
 	standing atomic.Pointer[standing]
-	doubt    atomic.Pointer[route.Doubt]
 	status   atomic.Pointer[Status]
 	orders   chan func(*loop)
 	ballots  chan ballot
@@ -139,7 +136,6 @@ func New(config Config) (*Collector, error) {
 		return nil, errors.New("collecting votes: the slot length is not set")
 	}
 	c.status.Store(&Status{})
-	c.doubt.Store(&route.Doubt{})
 	c.heardAt.Store(new(time.Now()))
 	c.records = newRecords(c)
 	c.votes = config.Host.Stream(p2p.StreamConfig{
@@ -164,11 +160,6 @@ func (c *Collector) SetPosition(
 		next.signer, next.salts = last.signer, last.salts
 	}
 	c.standing.Store(next)
-}
-
-// SetDoubt says whether the node is unsure of its clock, and whether it needs to hear from witnesses.
-func (c *Collector) SetDoubt(unsure, asking bool) {
-	c.doubt.Store(&route.Doubt{Unsure: unsure, Asking: asking})
 }
 
 // SetSignal gives the digest of the node's handoff settings, to announce and to compare others' with.

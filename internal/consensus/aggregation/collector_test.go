@@ -78,7 +78,6 @@ func (n *testNetwork) start(keys []*bls.SecretKey, disk vfs.FS) *testNode {
 		},
 		Proposers: func() []bls.PublicKey { return n.proposers }, EngineAddress: host.Address,
 		OnEvidence: func(e beacon.Evidence) { node.locked(func() { node.evidence = append(node.evidence, e) }) },
-		OnWord:     func(route.Word) {},
 	})
 	if err != nil {
 		n.Fatal(err)

@@ -81,7 +81,6 @@ func (l *loop) catchUp() {
 		l.router.SetRoster(route.NewRoster(l.signer.committee, standing.salts, listing.hosts))
 	}
 	l.router.SetRound(standing.round)
-	l.router.SetDoubt(*l.doubt.Load())
 }
 
 func (l *loop) tick() {
@@ -140,9 +139,6 @@ func (l *loop) act(out route.Output) {
 	}
 	for _, ban := range out.Bans {
 		l.config.Host.Ban(p2p.PeerID(ban.Peer), ban.Reason)
-	}
-	for _, word := range out.Words {
-		l.config.OnWord(word)
 	}
 	for i, aggregate := range slices.Concat(out.Aggregates, out.Samples) {
 		l.stakeHeardAt.Store(new(time.Now()))

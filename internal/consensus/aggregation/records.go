@@ -188,9 +188,7 @@ func (r *records) add(record directory.Record, passOn bool) (added bool, err err
 
 // fetch compares directories with one neighbour after another, less often while that finds nothing.
 //
-// It goes round them all before it asks any again. After a mass reboot a witness's record may be with one neighbour
-// alone, and the witness cannot be heard without it. So a node that looks for witnesses does not slow down for
-// neighbours that it has yet to ask.
+// It goes round them all before it asks any again.
 func (r *records) fetch(ctx context.Context) {
 	slot := time.Duration(r.config.Slots.SlotMs) * time.Millisecond
 	asked := make(map[p2p.PeerID]bool)
@@ -199,8 +197,7 @@ func (r *records) fetch(ctx context.Context) {
 	}
 	var wait time.Duration
 	for due := time.Now(); await.Sleep(ctx, r.tickEvery()); {
-		urgent := r.doubt.Load().Asking && len(unasked()) > 0
-		if !urgent && time.Now().Before(due) {
+		if time.Now().Before(due) {
 			continue
 		}
 		if len(unasked()) == 0 {

@@ -1,7 +1,6 @@
 package core
 
 import (
-	"math"
 	"slices"
 
 	"github.com/larchmont-pay/larchmont/internal/readiness"
@@ -12,15 +11,17 @@ import (
 // may be wrong by years. So the core treats its clock as a claim. Until more than a third of the stake has
 // been heard to agree with it, the node serves no head and signs nothing but here votes, which are never
 // slashable. When the clock is seen to be wrong, everything that was derived from it is dropped.
+//
+// Here votes must wait too, if the clock may be fast. To validators that have rebooted, an hour's blackout and a clock
+// that is an hour fast look the same. If they confirmed each other, a block from the future would become final, and halt
+// the chain until its time came. So after a reboot or a jump ahead, a node signs nothing until it knows that the time on
+// its clock has come: from over a third of the stake, from most of its time servers, or from its operator.
 
 const (
 	// ClockToleranceMs is how far honest clocks are assumed to differ at most.
 	ClockToleranceMs = 2000
-	// CorrectionMaxMs is the largest jump ahead that a quorum follows by itself. If the new time is wrong the chain halts
-	// for that long, and still returns within three epochs.
+	// CorrectionMaxMs is the largest step that counts as a correction of a clock that was about right.
 	CorrectionMaxMs = 35_000
-	// gapMaxMs is the longest gap that a node takes from its clock alone, after a reboot.
-	gapMaxMs = 14 * 24 * 60 * 60 * 1000
 
 	resumeRemedy = "run `larchmont validator resume`, and restart the consensus process"
 )
@@ -33,21 +34,9 @@ type AgreedClock struct {
 	// agreed time; see [SetBack].
 	ThisBoot bool
 	DriftMs  int64
-	// Jump is the one for which the node was silent when it last ran, if any.
-	Jump Jump
-}
-
-// A Jump is a step of the clock, too far ahead for a correction, that nobody has confirmed.
-type Jump struct {
-	ByMs int64
-	// ShownMs is the last that the clock showed after it.
-	ShownMs uint64
-}
-
-// outlasts reports whether a clock that shows this time after a reboot is likely to be as far ahead as before. It may
-// also be right, but then the machine was off for longer than the jump, where otherwise it was off for less.
-func (j Jump) outlasts(nowMs uint64) bool {
-	return j.ByMs > 0 && nowMs+ClockToleranceMs >= j.ShownMs && nowMs < j.ShownMs+uint64(j.ByMs)
+	// Launch says that the home has never known the time, and has no time server. Its operator's start then vouches
+	// for the clock, until the chain has a certified block.
+	Launch bool
 }
 
 // SetBack reports whether a clock is so far behind the agreed time that the old time is kept, though a quorum agrees with the
@@ -64,18 +53,15 @@ type clockTrust struct {
 	// jumpedMs is the size of the jump that put the clock in doubt, if one did.
 	jumpedMs int64
 
-	// agreed says that a quorum has agreed with the clock since the machine booted, and driftMs is how far the clock is set
-	// ahead of the agreed time. agreedMs is when one last did, or zero if the node has since started or jumped.
-	agreed   bool
+	// vouched says that the clock was known not to be fast at some time since the machine booted, and driftMs is how far it
+	// has been set ahead since. agreedMs is when a quorum last agreed with it, or zero if the node has since started or jumped.
+	vouched  bool
 	driftMs  int64
 	agreedMs uint64
-	// holdUntilMs ends the silence that follows a jump ahead of the agreed time.
-	holdUntilMs uint64
-	// knownMs is what the clock showed when it was last confirmed. gapEndMs is when that was, or the start if that
-	// came later, by the clock as it is set now.
-	knownMs, gapEndMs uint64
-
-	hearing hearing
+	// knownMs is a time that has come: what the clock showed when it was last confirmed, or what the time servers said.
+	knownMs uint64
+	// leadMs is how far the clock was ahead of the time servers, if they have answered since it last jumped.
+	leadMs uint64
 
 	// heardSlot is the newest slot for which votes have been heard.
 	heardSlot beacon.Slot
@@ -88,12 +74,8 @@ type clockTrust struct {
 
 func (e ClockJumped) applyTo(c *Core) error {
 	t := &c.trust
-	t.jumpedMs, t.agreedMs = e.ByMs, 0
-	t.gapEndMs = uint64(max(int64(t.gapEndMs)+e.ByMs, 0))
-	if t.hearing.shift(e); !t.unsure() && e.ByMs > 0 {
-		t.hearing.fromSlot = c.config.Clock.SlotAt(c.nowMs-uint64(e.ByMs)+ClockToleranceMs) + 1
-	}
-	c.drift(e.ByMs - e.SleptMs)
+	t.jumpedMs, t.agreedMs, t.leadMs = e.ByMs, 0, 0
+	t.driftMs += e.ByMs - e.SleptMs
 	c.doubtClock()
 
 	// What was waiting is now of unknown age, and so gets no grace.
@@ -105,62 +87,42 @@ func (e ClockJumped) applyTo(c *Core) error {
 	return nil
 }
 
-// recallClock takes up what an earlier run knew, so that neither a restart nor a quick reboot hides a jump.
+// recallClock takes up what an earlier run knew, so that a restart hides no jump.
 func (c *Core) recallClock() {
 	t, past := &c.trust, c.config.Agreed
-	t.agreed, t.knownMs, t.gapEndMs = past.ThisBoot, past.TimeMs, c.nowMs
-	if !past.ThisBoot && past.Jump.outlasts(c.nowMs) {
-		t.agreed, past.DriftMs = true, past.Jump.ByMs
+	if t.vouched, t.knownMs = past.ThisBoot, past.TimeMs; past.ThisBoot {
+		t.driftMs = past.DriftMs
 	}
-	c.drift(past.DriftMs)
 }
 
-// ClockNotes returns what a run after a reboot should be told: the latest time that is known to have come, and any [Jump].
-// No block shows the first in a stall.
-func (c *Core) ClockNotes() (knownMs uint64, jump Jump) {
+// TimeTold is the word of most of the time servers that a time has come. That stays true however late the word is,
+// and whatever the clock has done since they were asked.
+type TimeTold struct{ ReachedMs uint64 }
+
+func (e TimeTold) applyTo(c *Core) error {
 	t := &c.trust
-	if !t.agreed {
-		return t.knownMs + c.nowMs - min(t.gapEndMs, c.nowMs), jump
-	}
-	if t.holdUntilMs == math.MaxUint64 {
-		jump = Jump{ByMs: t.driftMs, ShownMs: c.nowMs}
-	}
-	return c.nowMs - min(uint64(max(t.driftMs, 0)), c.nowMs), jump
+	t.knownMs, t.leadMs = max(t.knownMs, e.ReachedMs), c.nowMs-min(e.ReachedMs, c.nowMs)
+	return nil
 }
 
-// drift takes note of a step of the clock.
-//
-// If one bad time source has moved most clocks ahead, their here votes would confirm each other, and a block from the
-// future would become final and halt the chain until that time came. So a node that leaves the agreed time stays silent
-// until nodes that did not jump confirm the new one. If all have jumped, they wait for their operators. Only to a small
-// correction do they give in, once the wait has cost as much as a wrong one would.
-func (c *Core) drift(byMs int64) {
+// weighClock notes when the clock shows a time that is known to have come. It must be the time that it shows now:
+// the network also passes, some day, the time that a fast clock showed at the start.
+func (c *Core) weighClock() {
 	t := &c.trust
-	if !t.agreed {
+	if c.nowMs > max(c.config.Clock.GenesisMs, t.certifiedMs, t.knownMs)+ClockToleranceMs {
 		return
 	}
-	switch t.driftMs += byMs; {
-	case t.driftMs > CorrectionMaxMs:
-		t.holdUntilMs = math.MaxUint64
-	case t.driftMs > ClockToleranceMs:
-		t.holdUntilMs = c.nowMs + uint64(t.driftMs)
-	default:
-		t.holdUntilMs = 0
+	if !t.vouched || t.driftMs > 0 {
+		t.driftMs = 0
 	}
+	t.vouched, t.leadMs = true, 0
 }
 
-// gapTooLong reports whether a machine that has rebooted shows a time far beyond any that the node knows to have come.
-//
-// After a reboot, a fast clock looks just like a network that was off. A network must return from a blackout by itself,
-// so a node that finds no witness believes its clock, but not for a gap so long that an error is likelier.
-func (c *Core) gapTooLong() bool {
+// mayBeFast reports whether the clock shows a time that the node has neither lived through nor been told of.
+func (c *Core) mayBeFast() bool {
 	t := &c.trust
-	return !t.agreed && t.gapEndMs > c.reachedMs()+gapMaxMs
-}
-
-// reachedMs is the latest time that the node knows to have come.
-func (c *Core) reachedMs() uint64 {
-	return max(c.config.Clock.GenesisMs, c.trust.certifiedMs, c.trust.knownMs)
+	launching := c.config.Agreed.Launch && t.certifiedMs <= c.config.Clock.GenesisMs
+	return !t.confirmed && (t.driftMs > ClockToleranceMs || !t.vouched && !launching)
 }
 
 // FreshSlot returns the first slot that is fresh after a start (rule 12, "Starting"). Counting in time lets a node that starts
@@ -220,8 +182,8 @@ func (c *Core) confirmClock(slot beacon.Slot) (agrees bool) {
 		// After a blackout all nodes get here at about the same time, however far apart they started.
 		c.voter.proposeFrom, c.head.readyIn, c.reached = slot+1, c.turn, entry{}
 	}
-	t.confirmed, t.jumpedMs, t.holdUntilMs = true, 0, 0
-	t.knownMs, t.gapEndMs = c.nowMs, c.nowMs
+	t.confirmed, t.jumpedMs, t.knownMs = true, 0, c.nowMs
+	c.weighClock()
 	return true
 }
 
@@ -232,7 +194,7 @@ func (c *Core) agreeClock(statement beacon.Statement) {
 	if !c.confirmClock(statement.Slot) {
 		return
 	}
-	t.agreed, t.agreedMs = true, c.nowMs
+	t.agreedMs = c.nowMs
 	if !SetBack(t.driftMs) {
 		t.driftMs = 0
 	}
@@ -288,7 +250,7 @@ func (c *Core) leadTurns() beacon.Turn {
 
 // clockSilences reports whether the clock forbids even here votes.
 func (c *Core) clockSilences() bool {
-	return c.clockBehind() || c.gapTooLong() || c.awaitsWitnesses() || c.nowMs < c.trust.holdUntilMs
+	return c.clockBehind() || c.mayBeFast()
 }
 
 // clockFault says what is known to be wrong with the clock, and what to do. It is usually empty.
@@ -296,16 +258,15 @@ func (c *Core) clockFault() readiness.Reason {
 	switch t := &c.trust; {
 	case c.clockBehind():
 		return readiness.ClockBehind()
-	case c.nowMs < t.holdUntilMs:
+	case c.mayBeFast() && t.leadMs > 0:
+		return readiness.Clock.Becausef("the clock is %.0f s ahead of the network's time, by its time servers: %s once the clock is right; "+
+			"if it is right and they are wrong, "+resumeRemedy, float64(t.leadMs)/1000, readiness.ClockRemedy)
+	case c.mayBeFast() && t.vouched:
 		return readiness.Clock.Becausef("the clock has jumped %.0f s ahead of the network's time: %s once the clock is right; "+
-			"if the new time is right and most validators jumped together, "+resumeRemedy,
-			float64(t.driftMs)/1000, readiness.ClockRemedy)
-	case t.hearing.overruled:
-		return readiness.Clock.Because("the clock is ahead of the network's time, as signed by a tenth of the stake that stayed up: " +
-			readiness.ClockRemedy + " once the clock is right; if it is right and they are wrong, " + resumeRemedy)
-	case c.gapTooLong() && c.voter.signers.Count() > 0 && c.voter.caughtUp && c.slot >= c.voter.freshSlot+silenceSlots:
-		return readiness.Clock.Becausef("the clock is over two weeks ahead of the network's time as last known: %s once the clock is right; "+
-			"if it is right and the whole network was off, "+resumeRemedy, readiness.ClockRemedy)
+			"if the new time is right and no time server answers, "+resumeRemedy, float64(t.driftMs)/1000, readiness.ClockRemedy)
+	case c.mayBeFast() && c.voter.signers.Count() > 0 && c.voter.caughtUp && c.slot >= c.voter.freshSlot+silenceSlots:
+		return readiness.Clock.Because("neither the time servers nor a third of the stake have confirmed the clock since the machine booted: " +
+			"check consensus.time_servers; or, if the clock is right, " + resumeRemedy)
 	case t.jumpedMs != 0 && !t.confirmed:
 		return readiness.Clock.Becausef("the clock has jumped by %+.0f s: %s once a third of the stake agrees with the clock",
 			float64(t.jumpedMs)/1000, readiness.ClockRemedy)

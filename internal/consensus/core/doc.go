@@ -36,7 +36,6 @@
 //	twin.go          12 Starting: listening for the node's own keys, and records that came with imported ones
 //	lease.go         13 Head or syncing
 //	clock.go         16 Clocks: what a wrong clock may and may not do
-//	witness.go       16 Clocks: asking those who stayed up, after a reboot or a jump
 //	life.go          17 Suspension: sending signs of life, and keeping others' for our blocks
 //	version.go       18 Versions: stopping at rules that the program does not know
 //	slasher.go       evidence of what rule 8 makes slashable

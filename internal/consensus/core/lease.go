@@ -80,7 +80,6 @@ func (Disconnected) applyTo(c *Core) error {
 func (Paused) applyTo(c *Core) error {
 	// The slot before counts too, since word of it can only have come during the pause.
 	c.lease.backSlot = max(c.lease.backSlot, max(c.slot, 1)-1)
-	c.trust.hearing.beganMs = 0 // It heard no witness meanwhile.
 	return nil
 }
 

@@ -1,17 +1,11 @@
 package driver
 
 import (
-	"cmp"
+	"context"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
-)
-
-// How old the two parts of [core.Core.ClockNotes] may grow on disk.
-const (
-	renewKnownMs = 60 * 60 * 1000
-	renewJumpMs  = 10_000
 )
 
 // readClock returns the time of day, having first told the core of any jump or pause.
@@ -41,42 +35,27 @@ func (d *Driver) readClock() (nowMs uint64) {
 // agreedClock is what a new core is told of the clock's past.
 func (d *Driver) agreedClock() core.AgreedClock {
 	driftMs, sameBoot := d.boot.SteppedSince(d.config.Agreed.Boot)
-	jump := core.Jump{ByMs: d.config.Agreed.JumpedByMs, ShownMs: d.config.Agreed.ShownMs}
-	return core.AgreedClock{TimeMs: d.config.Agreed.TimeMs, ThisBoot: sameBoot, DriftMs: driftMs, Jump: jump}
+	launch := d.config.Agreed.TimeMs == 0 && !d.config.HasTimeServers
+	return core.AgreedClock{TimeMs: d.config.Agreed.TimeMs, ThisBoot: sameBoot, DriftMs: driftMs, Launch: launch}
+}
+
+// TimeTold takes the time servers' word that a time has come.
+func (d *Driver) TimeTold(ctx context.Context, reached time.Time) {
+	d.submit(ctx, func() { d.step(core.TimeTold{ReachedMs: uint64(max(reached.UnixMilli(), 0))}) })
 }
 
 // keepAgreedClock saves how the clock is set, once after each start or jump, when a quorum has agreed with it.
 // A failure stops nothing: at worst the next start counts as a reboot, or waits for others to confirm its clock.
 func (d *Driver) keepAgreedClock(atMs uint64) {
-	if d.config.KeepAgreed == nil {
-		return
-	}
-	if atMs == 0 || d.agreedKept {
-		d.renewClockNotes()
+	if d.config.KeepAgreed == nil || atMs == 0 || d.agreedKept {
 		return
 	}
 	boot := d.boot
 	if steppedMs, _ := d.boot.SteppedSince(d.config.Agreed.Boot); core.SetBack(steppedMs) {
 		boot = d.config.Agreed.Boot
 	}
-	d.agreedKept = true
-	d.saveAgreedClock(home.AgreedClock{Boot: boot, TimeMs: atMs})
-}
-
-// renewClockNotes keeps the rest of that file fresh, for a start after a reboot.
-func (d *Driver) renewClockNotes() {
-	kept := d.config.Agreed
-	knownMs, jump := d.core.ClockNotes()
-	if knownMs < kept.TimeMs+renewKnownMs && jump.ByMs == kept.JumpedByMs && jump.ShownMs < kept.ShownMs+renewJumpMs {
-		return
-	}
-	kept = cmp.Or(d.config.ReadAgreed(), kept) // `validator resume` may have written it since.
-	d.saveAgreedClock(home.AgreedClock{Boot: kept.Boot, TimeMs: max(knownMs, kept.TimeMs), JumpedByMs: jump.ByMs, ShownMs: jump.ShownMs})
-}
-
-func (d *Driver) saveAgreedClock(agreed home.AgreedClock) {
-	d.config.Agreed = agreed
-	if err := d.config.KeepAgreed(agreed); err != nil {
+	d.agreedKept, d.config.Agreed = true, home.AgreedClock{Boot: boot, TimeMs: atMs}
+	if err := d.config.KeepAgreed(d.config.Agreed); err != nil {
 		d.log.Warn("could not save how the clock is set", "why", err)
 	}
 }

@@ -188,7 +188,7 @@ func (s *Server) consensus(contact *engine.Contact) *rest.Consensus {
 		Syncing: r.Syncing.Text, SyncingCause: string(r.Syncing.Cause),
 		Slot: r.Slot, HeadSlot: r.HeadSlot, FinalizedSlot: r.FinalizedSlot, Era: r.Era, Round: r.Round,
 		Validators: r.Validators, TotalStake: r.TotalStake, OnlineStake: r.OnlineStake, SignalledStake: r.SignalledStake,
-		Keys: r.Keys, ActiveKeys: r.ActiveKeys, Peers: r.Peers, ClockOffsetMs: r.ClockOffsetMs,
+		Keys: r.Keys, ActiveKeys: r.ActiveKeys, Peers: r.Peers, ClockOffsetMs: r.ClockOffsetMs, TimeServers: r.TimeServers,
 		KeyFaults: r.KeyFaults, Versions: r.Versions,
 		TooOld: r.Versions.Warning(), NotFinalizing: r.NotFinalizing, Latency: r.Latency,
 	}

@@ -14,6 +14,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/protocol/network"
+	"github.com/larchmont-pay/larchmont/internal/platform/timeserver"
 	"github.com/larchmont-pay/larchmont/client"
 	"github.com/larchmont-pay/larchmont/internal/consensus"
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
@@ -121,7 +123,7 @@ func (p *process) run(ctx context.Context) error {
 	return consensus.Run(ctx, consensus.Config{
 		Home: p.home, Settings: settings, Logger: log, Clock: clock.Skewed(p.orders.skew), FS: p.disk,
 		Sockets: p.sockets, CountAs: p.countAs, OnNetwork: onNetwork, WrapOutbox: validator.wrap,
-		Uptime: p.uptime, Scale: p.scale,
+		Uptime: p.uptime, Scale: p.scale, TimeSource: p.askTime,
 		VersionsBehind: uint32(len(p.orders.all(OldProgram))),
 		WrapEngine: func(engine engineapi.Engine) engineapi.Engine {
 			validator.engine = engine
@@ -164,4 +166,12 @@ const BootFile = "lab-boot"
 func (p *process) uptime() (bootID string, since time.Duration) {
 	id, _ := os.ReadFile(filepath.Join(string(p.home), BootFile))
 	return string(id), time.Since(time.Unix(0, 0))
+}
+
+// askTime models the time servers on a stage, whose time is virtual and whose sockets carry no UDP.
+func (p *process) askTime(ctx context.Context, server network.TimeServer) (time.Time, error) {
+	if p.sockets != nil {
+		return time.Now(), nil
+	}
+	return timeserver.Ask(ctx, server)
 }

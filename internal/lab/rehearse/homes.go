@@ -30,6 +30,11 @@ const (
 // makeHomes builds the genesis state once, and clones it into each node's home. A
 // host that lost its power and runs again finds its homes made, and keeps them.
 func (r *run) makeHomes(ctx context.Context) error {
+	for _, n := range r.nodes {
+		if err := r.startTimeServer(n); err != nil {
+			return err
+		}
+	}
 	done := filepath.Join(r.DataDir, "made-for-run")
 	if madeFor, err := os.ReadFile(done); err == nil && string(madeFor) == r.record.RunID {
 		return nil
@@ -66,7 +71,9 @@ func (r *run) writeSettings(ctx context.Context, n *node, pattern home.Home) err
 	if n.programs.Load() == r.release {
 		return r.release.initHome(ctx, n.home, pattern.NetworkFile(), r.settings(n))
 	}
-	return n.home.WriteSettings(r.settings(n))
+	settings := r.settings(n)
+	settings.Consensus.TimeServers = []string{n.timeServer} // No release knows that setting yet.
+	return n.home.WriteSettings(settings)
 }
 
 func (r *run) makeHome(ctx context.Context, n *node, pattern home.Home) error {

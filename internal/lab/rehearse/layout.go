@@ -24,6 +24,7 @@ const (
 	consensusAdminPort
 	engineProxyPort
 	consensusProxyPort
+	timePort
 	portsPerNode = 8
 )
 

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/platform/timeserver"
 	"github.com/larchmont-pay/larchmont/internal/lab/load"
 	"github.com/larchmont-pay/larchmont/internal/lab/observe"
 	"github.com/larchmont-pay/larchmont/internal/lab/plan"
@@ -97,6 +98,7 @@ type run struct {
 	spool                      *record.Spool
 	links                      Links
 	hosts                      hosts
+	timeServers []*timeserver.Server
 	sockets                    sockets.Network // Nil for the system's.
 	own, release               *programs       // The latter is nil without Options.Release.
 	merchants                  *load.Merchants // Nil on a host without clients.

@@ -9,11 +9,8 @@ import (
 type AgreedClock struct {
 	clock.Boot
 
-	// TimeMs is a time that is known to have come. A running node renews it.
+	// TimeMs is a time that is known to have come.
 	TimeMs uint64 `json:"time_ms"`
-	// JumpedByMs is the jump ahead for which the node is silent, if any, and ShownMs the last that the clock showed after it.
-	JumpedByMs int64  `json:"jumped_by_ms,omitempty"`
-	ShownMs    uint64 `json:"shown_ms,omitempty"`
 }
 
 func (h Home) agreedClockFile() string { return h.path("agreed-clock.json") }

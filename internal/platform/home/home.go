@@ -13,7 +13,7 @@
 //	scorecard.json  their blocks, votes and earnings
 //	deposits.json   the deposits that may yet apply, so that none is signed twice
 //	finalized       how far the node's finalized answers have gone
-//	agreed-clock.json  how the clock was set when a quorum last agreed with it, and any jump since
+//	agreed-clock.json  how the clock was set when a quorum last agreed with it
 //	trust.json      when the validators were last known to be in office, if the chain has halted
 //	restored-stakes.json  whose the stakes were when a restored backup was made, for an export
 //	mempool/        the transfers that clients gave this node, until each is final or has expired

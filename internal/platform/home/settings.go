@@ -14,6 +14,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/internal/platform/duration"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/textfile"
@@ -118,6 +119,8 @@ type Consensus struct {
 	// it a false chain. It is off because only the operator knows a source to trust. Set it for a node that is new, or was
 	// off for longer than the withdrawal delay. The gain is safety, and was not measured (journal/chosen-peers.md).
 	Checkpoint string `toml:"checkpoint" comment:"File with a trusted era proof, relative to the home, for an empty disk; empty starts from genesis."`
+	// TimeServers is left out unless set, so that earlier releases can read the file.
+	TimeServers []string `toml:"time_servers,omitempty" comment:"NTS time servers, besides the network file's. After a reboot, most of them must confirm the clock."`
 	P2P        P2P    `toml:"p2p"`
 }
 
@@ -229,6 +232,8 @@ func (s Settings) Check() error {
 	require(!s.FeeAccount.Reserved(), "fee_account is the staking or the burn account; name one whose key you hold")
 	require(s.IsArchive() || s.History.Duration >= historyMin,
 		"history is %s; want 0s to keep everything, or from 70m (minutes) up, such as 180d", s.History)
+	_, err = network.ParseTimeServers(s.Consensus.TimeServers)
+	require(err == nil, "consensus.time_servers: %w", err)
 	listen("api.listen", s.API.Listen, false)
 	listen("engine.admin_listen", s.Engine.AdminListen, true)
 	listen("consensus.admin_listen", s.Consensus.AdminListen, true)

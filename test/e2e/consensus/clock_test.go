@@ -89,11 +89,13 @@ func TestAQuorumReturnsAfterPartOfItBootedWithAFastClock(t *testing.T) {
 	c.pauseBetweenRounds(struck)
 	c.switchOff(struck)
 
-	// It has over a third of the stake, so while it hears no witness it confirms its own clock and proposes an hour ahead.
+	// It has over a third of the stake, so while its time server is wrong too it confirms its own clock and proposes an hour ahead.
+	c.passed.Store(int64(time.Hour))
 	c.signalBoth(syscall.SIGSTOP, c.nodes[0])
 	aheadFrom := c.slots.SlotAt(uint64(time.Now().Add(time.Hour).UnixMilli()))
 	setClock := c.bootWithClock(time.Hour, struck)
 	c.await("it has proposed ahead of time", func(n *node) bool { return c.newestSigned("block", n).Slot >= aheadFrom }, struck)
+	c.passed.Store(0)
 	c.signalBoth(syscall.SIGCONT, c.nodes[0])
 	c.await("it warns of its clock", func(n *node) bool { return c.consensusLogHas(n, "ahead of its peers") }, struck)
 	setClock(0)
@@ -219,6 +221,24 @@ func TestValidatorsThatAllRestartOnOneFastClockFinalizeNothingAheadOfTime(t *tes
 	c.requirePaidOnce(append(sent, c.pay(c.nodes[0])), c.nodes...)
 }
 
+func TestValidatorsThatAllRebootOnOneFastClockHeedTheirTimeServer(t *testing.T) {
+	c := newClockCluster(t, 1, 1, 1)
+	c.bootWithClock(0, c.nodes...)
+	c.arm()
+	sent := []wire.Hash{c.pay(c.nodes[0])}
+	c.requirePaidOnce(sent, c.nodes...)
+	c.switchOff(c.nodes...)
+	setClock := c.bootWithClock(time.Minute, c.nodes...)
+	c.await("it says what is wrong", func(n *node) bool { return c.consensusLogHas(n, "by its time servers") }, c.nodes...)
+	c.refusesHeadFor(10*time.Second, c.nodes[0])
+	setClock(0)
+	c.awaitFinality(c.nodes...)
+	if final, now := c.finalizedSlot(c.nodes[0]), c.slot(); final > now {
+		t.Fatalf("slot %d is final in slot %d", final, now)
+	}
+	c.requirePaidOnce(append(sent, c.pay(c.nodes[0])), c.nodes...)
+}
+
 func TestAConnectedValidatorOutlivesStepsOfItsClock(t *testing.T) {
 	c := newClockCluster(t, 3, 1)
 	struck := c.nodes[1]
@@ -246,6 +266,7 @@ func TestANetworkThatWasOffForTenDaysStarts(t *testing.T) {
 	c.requirePaidOnce([]wire.Hash{c.pay(c.nodes[0])}, c.nodes...)
 	c.switchOff(c.nodes...)
 	backMs := uint64(time.Now().Add(away).UnixMilli())
+	c.passed.Store(int64(away))
 	c.bootWithClock(away, c.nodes[:2]...)
 	c.await("a new payload is final", func(n *node) bool {
 		final, err := n.Block(c.Context(), "finalized")

@@ -4,6 +4,7 @@
 package consensus
 
 import (
+	"sync/atomic"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -47,6 +48,10 @@ type cluster struct {
 	slots beacon.Clock
 	payer client.Key
 	nodes []*node
+
+	timeServer string
+	// passed is how far the true time is ahead of this machine's.
+	passed atomic.Int64
 }
 
 type node struct {
@@ -69,6 +74,7 @@ func newCluster(t *testing.T, rules network.Rules, validators ...int) *cluster {
 func newClusterWithFee(t *testing.T, rules network.Rules, minFee ledger.Amount, validators ...int) *cluster {
 	dir := t.TempDir()
 	c := &cluster{T: t, payer: client.KeyFromSeed([32]byte{1})}
+	c.timeServer = harness.TimeServer(t, func() time.Duration { return time.Duration(c.passed.Load()) })
 	c.file = &network.File{Sequence: 1, Genesis: network.Genesis{
 		TimeMs: uint64(time.Now().UnixMilli()), BlockTimeMs: 500, Difficulty: 1000, MinFee: minFee,
 		Accounts: []network.Account{{Address: c.payer.Address(), Balance: 1_000_000}},
@@ -97,6 +103,7 @@ func newClusterWithFee(t *testing.T, rules network.Rules, minFee ledger.Amount, 
 func (c *cluster) newNode(dir string) *node {
 	n := &node{home: home.Home(dir), settings: home.DefaultSettings(), running: map[home.Part]*exec.Cmd{}}
 	s := &n.settings
+	s.Consensus.TimeServers = []string{c.timeServer}
 	s.FeeAccount, s.API.RequestsPerSecond = ledger.Address{2}, 0
 	s.API.Listen, s.Consensus.AdminListen, s.Engine.AdminListen = harness.FreePort(), harness.FreePort(), ""
 	for part, settings := range map[home.Part]*home.P2P{home.EnginePart: &s.Engine.P2P, home.ConsensusPart: &s.Consensus.P2P} {

@@ -4,6 +4,7 @@
 package harness
 
 import (
+	"time"
 	"fmt"
 	"os"
 	"os/exec"
@@ -11,6 +12,8 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/larchmont-pay/larchmont/internal/platform/timeserver"
+	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/internal/platform/ports"
 )
 
@@ -64,4 +67,14 @@ func ShowIfFailed(t *testing.T, path string) {
 	if text, _ := os.ReadFile(path); t.Failed() {
 		t.Logf("%s:\n%s", path, text[max(len(text)-logTailBytes, 0):])
 	}
+}
+
+// TimeServer runs one until the test ends, and returns its name. Its time is the machine's, plus whatever ahead returns.
+func TimeServer(t *testing.T, ahead func() time.Duration) string {
+	server, err := timeserver.StartLocal(clock.Skewed(ahead))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(server.Close)
+	return server.Name
 }

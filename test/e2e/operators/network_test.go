@@ -166,6 +166,7 @@ func (w *network) newNode(hashShare float64) *node {
 	for _, listener := range []string{"engine.p2p.listen", "consensus.admin-listen", "consensus.p2p.listen"} {
 		flags += fmt.Sprintf(" --%s %s", listener, harness.FreePort())
 	}
+	flags += " --consensus.time-servers " + harness.TimeServer(w.T, func() time.Duration { return 0 })
 	boot := w.run("node init --home %s --network network.json --fee-account %s %s %s", name, n.feeAccount, flags, w.bootFlags)
 	if w.nodes = append(w.nodes, n); len(w.nodes) == 1 {
 		w.bootFlags = boot

@@ -51,7 +51,6 @@ func (r *Router) Cast(vote beacon.Vote) {
 	if vote.Check(r.committee()) != nil {
 		return // Signed for an era that has since closed.
 	}
-	r.answerAskers(vote)
 	if own := r.awaited(vote.Statement); own != nil {
 		if vote.Signers.Count() > own.vote.Signers.Count() { // A key's probation has ended since.
 			own.vote = vote
@@ -100,7 +99,7 @@ func (r *Router) Wanted() []Peer {
 				}
 			}
 		}
-		wanted = slices.Concat(wanted, r.partners, r.toAsk(), r.proposersToDial())
+		wanted = slices.Concat(wanted, r.partners, r.proposersToDial())
 	}
 	return slices.DeleteFunc(distinct(wanted), func(p Peer) bool { return p == r.Self })
 }
@@ -231,7 +230,7 @@ func (r *Router) sendOwn(own *ownVote) {
 	for _, peer := range to {
 		own.sentTo[peer] = true
 	}
-	r.sendShare(to, purpose, own.vote)
+	r.send(to, single(purpose, own.vote))
 }
 
 // forgetCertified forgets the votes that a certificate has made needless.

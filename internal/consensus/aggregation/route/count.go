@@ -76,9 +76,6 @@ func (r *Router) fresh(slot beacon.Slot) bool {
 func (r *Router) receivePartial(from Peer, purpose Purpose, vote *beacon.Vote) error {
 	r.answerLateSender(from, vote.Statement)
 	sender := r.roster.byPeer[from]
-	if err := r.hearWitness(sender, vote); err != nil {
-		return err
-	}
 	key := tallyKey{statement: vote.Statement, purpose: purpose}
 	t := r.byKey[key]
 	if !r.timely(vote.Statement) && (t == nil || !r.keeps(t)) || r.barred(sender) || purpose == ForGroup && !r.ofOurGroup(vote.Signers) {

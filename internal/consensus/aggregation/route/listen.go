@@ -104,10 +104,9 @@ func (r *Router) looksAbsent(host Peer) bool {
 	return true
 }
 
+// receiveListen ignores a host, which gets our shares anyway. One that runs an older release asks after a reboot.
 func (r *Router) receiveListen(from Peer) {
-	if sender := r.roster.byPeer[from]; sender != nil {
-		r.receiveAsk(sender)
-	} else if _, known := r.listeners[from]; known || len(r.listeners) < ListenersMax {
+	if _, known := r.listeners[from]; r.roster.byPeer[from] == nil && (known || len(r.listeners) < ListenersMax) {
 		r.listeners[from] = r.slot() + 3*listenSlots
 	}
 }

@@ -24,7 +24,7 @@ const (
 	Participation
 	// Offence is two conflicting votes. It is gossiped.
 	Offence
-	// Listen asks a host for its shares. From another host it has the meaning in witness.go.
+	// Listen asks a host for its shares.
 	Listen
 	// Offer opens an exchange. Its one vote has no signature, and names the shares that the sender holds.
 	Offer
@@ -88,6 +88,4 @@ type Output struct {
 	// Evidence convicts someone whom this router has not reported in this era.
 	Evidence []beacon.Evidence
 	Bans     []Ban
-	// Words come only while the node is unsure of its clock.
-	Words []Word
 }

@@ -76,7 +76,6 @@ type Router struct {
 	listening
 	downlinks
 	exchanging
-	witnessing
 }
 
 // New returns a router at round 0 of the roster's era, with no peers.
@@ -88,8 +87,6 @@ func New(config Config, roster *Roster, nowMs uint64) *Router {
 		connected: map[Peer]bool{config.Self: true},
 		listening: listening{listeners: make(map[Peer]beacon.Slot), lot: config.Seed},
 		downlinks: downlinks{voters: make(map[Peer]beacon.Slot)},
-
-		witnessing: witnessing{askedIn: make(map[Peer]beacon.Slot), askers: make(map[Peer]beacon.Slot)},
 	}
 	r.SetRoster(roster)
 	return r
@@ -105,7 +102,6 @@ func (r *Router) Tick() {
 	r.takeSample()
 	r.maybeWiden()
 	r.keepListening()
-	r.askWitnesses()
 	r.unblock()
 	r.exchange()
 }
@@ -120,7 +116,7 @@ func (r *Router) Take() Output {
 // SetRoster takes in newly found hosts, or a new era, which ends all business of the last.
 func (r *Router) SetRoster(roster *Roster) {
 	previous := r.roster
-	r.roster, r.rankings, r.askOrder = roster, nil, nil
+	r.roster, r.rankings = roster, nil
 	if previous == nil || previous.committee.Hash() != roster.committee.Hash() {
 		r.round, r.pending = 0, nil
 		r.lastEra = r.endEra(previous)

@@ -271,7 +271,7 @@ func (a *audit) extend(hash wire.Hash, block *beacon.Block) {
 	a.chain = append(a.chain, hash)
 	a.w.counts["final blocks"]++
 	a.checkOpening(block)
-	if a.w.clock().StartMs(block.Header.Slot) > a.w.nowMs+shortErrorMaxMs+slotMs {
+	if a.w.clock().StartMs(block.Header.Slot) > a.w.nowMs+2*toleranceMs {
 		a.fail("clocks", "block %s is final long before its slot", block.Header.Ref())
 	}
 	a.w.counts["final evidence"] += len(block.Body.Evidence)

@@ -6,7 +6,6 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
-	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
@@ -37,8 +36,7 @@ func (n *node) setMs() int64 { return int64(n.nowMs()) - int64(n.w.nowMs-n.lostM
 
 // keepAgreedClock does what the driver does after each step.
 func (n *node) keepAgreedClock() {
-	knownMs, jump := n.core.ClockNotes()
-	if n.agreed.TimeMs, n.agreed.Jump = max(n.agreed.TimeMs, knownMs), jump; n.agreedKept {
+	if n.agreedKept {
 		return
 	}
 	if atMs := n.core.Status().AgreedMs; atMs != 0 {
@@ -56,27 +54,16 @@ func (n *node) agreedClock() core.AgreedClock {
 	return agreed
 }
 
-// wordOf is what a node's own vote tells others of the time, if it is a here vote.
-func (n *node) wordOf(vote *beacon.Vote) (word core.HostHeard) {
-	if vote.Statement.Kind != beacon.Here {
-		return word
-	}
-	committee, _ := n.core.Verifier().Committee(vote.Statement.Position.Era) // It has just signed in that era.
-	for i := range vote.Signers.All() {
-		word.Keys = append(word.Keys, committee.Members[i].Key)
-	}
-	word.Unsure, word.Signed, word.Slot = n.core.Status().ClockUnsure, true, vote.Statement.Slot
-	return word
-}
-
-// askWitnesses does what the router does once a slot, which tells the others that this node is no witness.
-func (n *node) askWitnesses() {
-	slot := n.w.clock().SlotAt(n.nowMs())
-	if n.agreedKept || n.askedIn == slot || !n.core.Status().AsksWitnesses {
+// askTimeServers does what the node does while its clock may be fast. Their answer is true when they give it, and then late.
+func (n *node) askTimeServers() {
+	slot := n.w.clock().SlotAt(n.w.nowMs)
+	if n.w.noTimeServers || n.askedIn == slot+1 || !n.core.Status().ClockUnvouched {
 		return
 	}
-	n.askedIn = slot
-	n.w.broadcast(n, 1, func(to *node) { to.step(core.HostHeard{Keys: n.keys, Unsure: true}) })
+	n.askedIn = slot + 1
+	n.w.counts["time servers asked"]++
+	told := core.TimeTold{ReachedMs: n.w.nowMs}
+	n.after(20+n.w.nowMs%380, func() { n.step(told) })
 }
 
 func (n *node) nowMs() uint64 { return uint64(max(int64(n.w.nowMs)+n.skewMs+n.errorMs, 0)) }
@@ -155,23 +142,16 @@ func (w *world) stepClocks() {
 }
 
 // bootWithWrongClocks starts some or all of the nodes again with one wrong time, some of them on old disks.
-//
-// A quorum that reboots with a clock that is hours fast cannot be told from one that has been off for that long, unless
-// it hears a witness, and a storm may cut those off. So with that error, either less than a quorum reboots, or only the processes restart.
 func (w *world) bootWithWrongClocks() {
 	if !w.badTime() {
 		return
 	}
 	w.counts["boots with wrong clocks"]++
 	errorMs, struck := w.drawClockError(), make([]bool, len(w.cast.hosts))
-	reboot, hoursFast := w.chance(0.5), errorMs > shortErrorMaxMs && errorMs < yearMs
+	reboot := w.chance(0.5)
 	misled := func(host int) bool { return struck[host] || w.cast.hosts[host].attacks() } // Attackers vote for any time.
 	for _, host := range w.rand.Perm(len(struck))[:1+w.rand.IntN(len(struck))] {
 		struck[host] = true
-		in, out := w.cast.worstCase(misled)
-		// With no quorum's word since it booted, a node is as one that has just rebooted.
-		unwarned := slices.ContainsFunc(w.nodes, func(n *node) bool { return struck[n.host] && (reboot || !n.agreed.ThisBoot) })
-		struck[host] = in < 2*out || !hoursFast || !unwarned
 	}
 	in, out := w.cast.worstCase(misled)
 	if w.fewAreMisled, w.manyAreMisled = 2*in <= out, 2*in > out; in >= 2*out {

@@ -76,6 +76,7 @@ type world struct {
 	oneWay    bool
 	attacking bool
 	timeIsBad bool
+	noTimeServers bool
 	// ambushes wait for an honest vote at a position after sprung. plotted is the turns that their makers have used.
 	ambushes   []ambush
 	sprung     beacon.Position

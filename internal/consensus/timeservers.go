@@ -1,0 +1,69 @@
+package consensus
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
+	"github.com/larchmont-pay/larchmont/internal/platform/timeserver"
+	"github.com/larchmont-pay/larchmont/internal/revisions"
+	"github.com/larchmont-pay/larchmont/protocol/network"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
+)
+
+// timeServers returns those of the file that the engine last took, and those of the settings.
+func (p *process) timeServers() []network.TimeServer {
+	servers, _ := network.ParseTimeServers(p.Settings.Consensus.TimeServers) // Both lists have been checked.
+	if installed, err := revisions.ReadInstalled(p.Home); err == nil {
+		named, _ := network.ParseTimeServers(installed.TimeServers())
+		for _, server := range named {
+			if !slices.ContainsFunc(servers, func(s network.TimeServer) bool { return s.Address == server.Address }) {
+				servers = append(servers, server)
+			}
+		}
+	}
+	return servers
+}
+
+// pollInterval is how long the time servers are left alone. They are asked even if nothing waits for them, so that an
+// operator hears of a dead one before a blackout.
+func pollInterval(needed, answered bool) time.Duration {
+	switch {
+	case needed && !answered:
+		return 2 * time.Second
+	case needed:
+		return 10 * time.Second
+	case !answered:
+		return time.Minute
+	default:
+		return time.Hour
+	}
+}
+
+// askTimeServers tells the core the time whenever its validators wait for that (rule 16, "Clocks"), until ctx ends.
+func (n *node) askTimeServers(ctx context.Context) {
+	source := n.TimeSource
+	if source == nil {
+		source = timeserver.Ask
+	}
+	needed := func() bool { return n.driver.View().ClockUnvouched && len(n.driver.Keys()) > 0 }
+	tell := func(poll timeserver.Poll) {
+		if reached, known := poll.Reached(); known && needed() {
+			n.driver.TimeTold(ctx, reached)
+		}
+	}
+	var poll timeserver.Poll
+	var polledAt time.Time
+	for ok := true; ok; ok = await.Sleep(ctx, time.Duration(n.slots.SlotMs)*time.Millisecond/4) {
+		if _, answered := poll.Reached(); time.Since(polledAt) < pollInterval(needed(), answered) {
+			tell(poll) // The clock may have been put right since.
+			continue
+		}
+		poll, polledAt = timeserver.Run(ctx, source, n.timeServers(), tell), time.Now()
+		report := rest.TimeServers{Named: poll.Asked, Answered: poll.Answered()}
+		if last := n.polled.Swap(&report); poll.Failure != nil && ctx.Err() == nil && (last == nil || *last != report) {
+			n.Logger.Warn("a time server does not answer", "why", poll.Failure, "answered", report.Answered, "of", report.Named)
+		}
+	}
+}
