@@ -7,10 +7,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 )
+
+// typingMax is how far the clock may differ from the time that the operator has read and typed.
+const typingMax = 35 * time.Second
 
 func validatorResumeCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -27,7 +29,7 @@ func validatorResumeCommand() *cobra.Command {
 			return fmt.Errorf("--now: %w", err)
 		}
 		now := clock.Clock(nil).Read()
-		if off := now.Wall.Sub(at); off.Abs() > core.CorrectionMaxMs*time.Millisecond {
+		if off := now.Wall.Sub(at); off.Abs() > typingMax {
 			return fmt.Errorf("this machine's clock differs from that time by %v; put it right, and the node resumes by itself", off.Round(time.Second))
 		}
 		agreed := home.AgreedClock{Boot: clock.Uptime(clock.SystemUptime).Boot(now.Wall), TimeMs: now.WallMs()}

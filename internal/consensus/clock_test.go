@@ -3,6 +3,8 @@
 package consensus_test
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"sync/atomic"
@@ -12,15 +14,26 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
+	"github.com/larchmont-pay/larchmont/protocol/network"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
 
-// machine is a clock that can be stepped, suspended or rebooted, under processes that come and go.
-type machine struct{ stepped, slept, boots atomic.Int64 }
+// machine is a clock that can be stepped, suspended or rebooted, under processes that come and go. Its time server is never stepped.
+type machine struct {
+	stepped, slept, boots atomic.Int64
+	serverDown            atomic.Bool
+}
 
 func (m *machine) host(nodes ...*node) {
 	booted := time.Now()
 	for _, n := range nodes {
 		n.config.Clock = clock.Skewed(func() time.Duration { return time.Duration(m.stepped.Load() + m.slept.Load()) })
+		n.config.TimeSource = func(context.Context, network.TimeServer) (time.Time, error) {
+			if m.serverDown.Load() {
+				return time.Time{}, errors.New("no answer")
+			}
+			return time.Now().Add(time.Duration(m.slept.Load())), nil
+		}
 		n.config.Uptime = func() (string, time.Duration) {
 			return fmt.Sprint("boot ", m.boots.Load()), time.Since(booted) + time.Duration(m.slept.Load())
 		}
@@ -61,33 +74,50 @@ func TestAQuorumThatRebootsAfterAJumpStillWaitsUntilItsClocksAreRight(t *testing
 	})
 }
 
-// Half of the stake is off for fifteen days, and then every machine boots. Sleep stands for the days, as it is no jump.
-func TestAfterAStallOfWeeksARebootNeedsOperatorsOnlyIfAllWereOff(t *testing.T) {
-	for name, stayed := range map[string]bool{"half stayed up": true, "all were off": false} {
+// Sleep stands for the days, as it is no jump.
+func TestABlackoutOfWeeksEndsOnTheWordOfTimeServersOrOperators(t *testing.T) {
+	for name, remedy := range map[string]func(*cluster, *machine){
+		"the server is up":      nil,
+		"the server comes back": func(_ *cluster, m *machine) { m.serverDown.Store(false) },
+		"an operator vouches": func(c *cluster, _ *machine) {
+			c.vouchForClocks(c.nodes[0])
+			c.cutPower(c.nodes[0])
+			c.start(c.nodes[0])
+		},
+	} {
 		t.Run(name, func(t *testing.T) {
 			p2ptest.Bubble(t, func(t *testing.T) {
 				c, m := newCluster(t, 2), new(machine)
 				m.host(c.nodes...)
 				c.start(c.nodes...)
 				c.awaitSettling(c.nodes...)
-				if c.cutPower(c.nodes[1]); !stayed {
-					c.cutPower(c.nodes[0])
-				}
+				c.cutPower(c.nodes...)
 				m.slept.Store(int64(15 * 24 * time.Hour))
-				if time.Sleep(10 * time.Second); stayed {
-					c.cutPower(c.nodes[0])
-				}
 				m.boots.Add(1)
-				if c.start(c.nodes...); !stayed {
+				m.serverDown.Store(remedy != nil)
+				if c.start(c.nodes...); remedy != nil {
 					c.awaitAskingToResume(c.nodes...)
-					c.vouchForClocks(c.nodes[0])
-					c.cutPower(c.nodes[0])
-					c.start(c.nodes[0])
+					c.await("it reports its server", func(s engineState) bool {
+						return s.Report.TimeServers != nil && *s.Report.TimeServers == rest.TimeServers{Named: 1}
+					}, c.nodes...)
+					remedy(c, m)
 				}
 				c.awaitSettling(c.nodes...)
 			})
 		})
 	}
+}
+
+func TestNewHomesWithNoTimeServerLaunchAChainWhoseGenesisHasPassed(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		c := newCluster(t, 2)
+		for _, n := range c.nodes {
+			n.config.Settings.Consensus.TimeServers = nil
+		}
+		time.Sleep(time.Minute)
+		c.start(c.nodes...)
+		c.awaitSettling(c.nodes...)
+	})
 }
 
 func TestAQuorumThatRestartsAfterAJumpWaitsUntilOverAThirdIsVouchedFor(t *testing.T) {

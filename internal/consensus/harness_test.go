@@ -64,7 +64,7 @@ func newCluster(t *testing.T, size int) *cluster {
 		n := &node{Engine: consensustest.NewEngine(engineapi.Configuration{}, terminal), disk: vfs.NewCrashableMem()}
 		n.config = consensus.Config{
 			Home: home.Home(t.TempDir()), Settings: home.DefaultSettings(), Logger: slog.New(slog.DiscardHandler),
-			Sockets:    p2ptest.Sockets(),
+			Sockets: p2ptest.Sockets(), TimeSource: func(context.Context, network.TimeServer) (time.Time, error) { return time.Now(), nil },
 			WrapEngine: func(engineapi.Engine) engineapi.Engine { return n.Engine }, OnNetwork: n.host.Store,
 		}
 		// This shows what each node did. It is off because it is very long. Turn it on to study a failed test. Nothing was
@@ -72,7 +72,7 @@ func newCluster(t *testing.T, size int) *cluster {
 		if os.Getenv("LARCHMONT_TEST_LOG") != "" {
 			n.config.Logger = slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelDebug})).With("node", i)
 		}
-		n.config.Settings.Consensus = home.Consensus{P2P: home.P2P{Listen: "/ip4/127.0.0.1/tcp/0", TestNetwork: true}}
+		n.config.Settings.Consensus = home.Consensus{TimeServers: []string{"127.0.0.1"}, P2P: home.P2P{Listen: "/ip4/127.0.0.1/tcp/0", TestNetwork: true}}
 		password, err := n.config.Home.Password()
 		c.must(err)
 		c.must(signing.SaveNew(n.config.Home, []*bls.SecretKey{secret}, password, keystore.Cheap))

@@ -95,7 +95,7 @@ func TestANodeThatHearsAThirdThroughALongerStallKeepsItsTrust(t *testing.T) {
 }
 
 func TestAClockThatWasAYearFastDoesNotEndANodesTrust(t *testing.T) {
-	witnessScene(t, 3, 1, func(c *cluster, few, _ []*node, theirs, _ *machine) {
+	twoMachineScene(t, 3, 1, func(c *cluster, few, _ []*node, theirs, _ *machine) {
 		c.cutPower(few...)
 		theirs.boots.Add(1)
 		theirs.stepped.Store(int64(365 * 24 * time.Hour))

@@ -139,11 +139,11 @@ type Consensus struct {
 	Versions Versions `json:"versions"`
 	TooOld   string   `json:"too_old,omitempty" doc:"What to do, if the program does not know the rules that are coming."`
 
-	Keys          int   `json:"keys" doc:"Validator keys that the node holds."`
-	ActiveKeys    int   `json:"active_keys"`
-	Peers         int   `json:"peers"`
-	ClockOffsetMs int64 `json:"clock_offset_ms" doc:"How far the node's clock seems to be ahead of its peers'."`
-	TimeServers *TimeServers `json:"time_servers,omitempty" doc:"Absent until they have been asked."`
+	Keys          int          `json:"keys" doc:"Validator keys that the node holds."`
+	ActiveKeys    int          `json:"active_keys"`
+	Peers         int          `json:"peers"`
+	ClockOffsetMs int64        `json:"clock_offset_ms" doc:"How far the node's clock seems to be ahead of its peers'."`
+	TimeServers   *TimeServers `json:"time_servers,omitempty" doc:"Absent until they have been asked."`
 
 	NotFinalizing string `json:"not_finalizing,omitempty" doc:"Why the node's validators may not finalize yet, as after a start."`
 

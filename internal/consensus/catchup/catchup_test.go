@@ -97,7 +97,6 @@ type client struct {
 
 type nowhere struct{}
 
-
 func (nowhere) SetPosition(beacon.Position, *beacon.Committee, func(*beacon.Committee) []wire.Hash) {}
 func (nowhere) Announce(beacon.Vote)                                                                {}
 

@@ -20,8 +20,6 @@ import (
 const (
 	// ClockToleranceMs is how far honest clocks are assumed to differ at most.
 	ClockToleranceMs = 2000
-	// CorrectionMaxMs is the largest step that counts as a correction of a clock that was about right.
-	CorrectionMaxMs = 35_000
 
 	resumeRemedy = "run `larchmont validator resume`, and restart the consensus process"
 )
@@ -31,18 +29,13 @@ type AgreedClock struct {
 	// TimeMs is a time that the node has known to have come.
 	TimeMs uint64
 	// ThisBoot says that the machine has not booted since. DriftMs is then how far its clock is set ahead of the
-	// agreed time; see [SetBack].
+	// agreed time.
 	ThisBoot bool
 	DriftMs  int64
 	// Launch says that the home has never known the time, and has no time server. Its operator's start then vouches
 	// for the clock, until the chain has a certified block.
 	Launch bool
 }
-
-// SetBack reports whether a clock is so far behind the agreed time that the old time is kept, though a quorum agrees with the
-// new one. A whole quorum can share a slow clock too, and must not need operators when that is put right. Small steps back
-// are not kept, since they would add up on a clock that runs fast.
-func SetBack(driftMs int64) bool { return driftMs < -CorrectionMaxMs }
 
 // clockTrust is what the node knows about its own clock.
 type clockTrust struct {
@@ -74,7 +67,7 @@ type clockTrust struct {
 
 func (e ClockJumped) applyTo(c *Core) error {
 	t := &c.trust
-	t.jumpedMs, t.agreedMs, t.leadMs = e.ByMs, 0, 0
+	t.jumpedMs, t.agreedMs, t.leadMs, t.knownMs = e.ByMs, 0, 0, min(t.knownMs, c.nowMs)
 	t.driftMs += e.ByMs - e.SleptMs
 	c.doubtClock()
 
@@ -194,10 +187,7 @@ func (c *Core) agreeClock(statement beacon.Statement) {
 	if !c.confirmClock(statement.Slot) {
 		return
 	}
-	t.agreedMs = c.nowMs
-	if !SetBack(t.driftMs) {
-		t.driftMs = 0
-	}
+	t.agreedMs, t.driftMs = c.nowMs, 0
 	if first && statement.Kind != beacon.Here {
 		t.newsSlot = c.config.Clock.SlotAt(c.nowMs+ClockToleranceMs) + 1
 	}

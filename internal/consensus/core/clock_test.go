@@ -218,7 +218,7 @@ func TestAJumpAheadOfTheAgreedTimeSilencesTheNodeUntilItIsResolved(t *testing.T)
 			b.wantVotingAgain(b.genesis, ahead+52)
 		},
 		"the operator vouches for the new time, however long it has lasted": func(b *bench) {
-			b.wantSilence(over(100*ahead, 100*ahead+20, b.atInTouch), "validator resume")
+			b.wantSilence(over(100*ahead, 100*ahead+20, b.at), "validator resume")
 			b.wantHereAfterStart(AgreedClock{TimeMs: b.nowMs, ThisBoot: true}, true)
 		},
 	} {
@@ -226,7 +226,7 @@ func TestAJumpAheadOfTheAgreedTimeSilencesTheNodeUntilItIsResolved(t *testing.T)
 			b := newBench(t)
 			b.vote(certificate(notarize(b.genesis)))
 			b.wantSilence(b.jumpTo(ahead), "ahead of the network's time")
-			b.wantSilence(over(ahead, ahead+50, b.atInTouch), "ahead of the network's time")
+			b.wantSilence(over(ahead, ahead+50, b.at), "ahead of the network's time")
 			resolve(b)
 		})
 	}
@@ -239,7 +239,7 @@ func TestANodeThatWasOffForTenDaysNeedsOnlyAQuorum(t *testing.T) {
 	b.nowMs = b.config.Clock.StartMs(later)
 	b.restart()
 	b.step(Surveyed{})
-	b.hearNoWitness()
+	b.hearTimeServers()
 	if len(actions[Sign](b.at(later+2))) != 1 {
 		t.Error("it does not say that it is here")
 	}

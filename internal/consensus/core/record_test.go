@@ -47,7 +47,7 @@ func (b *bench) startInStall(block *beacon.Block, ancestors ...*beacon.Block) Ou
 		b.offer(fetched, Fetched)
 	}
 	b.step(Surveyed{})
-	b.hearNoWitness()
+	b.hearTimeServers()
 	return over(20, 20+3*16, func(slot beacon.Slot) Output {
 		out, signers := b.at(slot), []int{1, 2, 3}
 		if didSign(out, here(block.Header.Position, slot)) {
@@ -223,7 +223,7 @@ func TestKeysWithNoRecordSayHereOnlyWhereAThirdOfTheOthersHave(t *testing.T) {
 			b.restart()
 			b.offer(x, Fetched)
 			b.step(Surveyed{})
-			b.hearNoWitness()
+			b.hearTimeServers()
 			for slot := beacon.Slot(21); slot < 40; slot++ {
 				if didSign(b.at(slot), here(x.Header.Position, slot)) != recorded {
 					t.Fatalf("in slot %d it should say here: %t", slot, recorded)
@@ -253,7 +253,7 @@ func TestAtTheGenesisBlockTooAKeyWithNoRecordSaysHereOnlyWhereAThirdOfTheOthersH
 			b.safety = Safety{}
 			b.restart()
 			b.step(Surveyed{})
-			b.hearNoWitness()
+			b.hearTimeServers()
 			for slot := beacon.Slot(1001); slot < 1020; slot++ {
 				if didSign(b.at(slot), here(beacon.Position{}, slot)) != recorded {
 					t.Fatalf("in slot %d, having heard under a third, it should say here: %t", slot, recorded)

@@ -50,11 +50,7 @@ func (d *Driver) keepAgreedClock(atMs uint64) {
 	if d.config.KeepAgreed == nil || atMs == 0 || d.agreedKept {
 		return
 	}
-	boot := d.boot
-	if steppedMs, _ := d.boot.SteppedSince(d.config.Agreed.Boot); core.SetBack(steppedMs) {
-		boot = d.config.Agreed.Boot
-	}
-	d.agreedKept, d.config.Agreed = true, home.AgreedClock{Boot: boot, TimeMs: atMs}
+	d.agreedKept, d.config.Agreed = true, home.AgreedClock{Boot: d.boot, TimeMs: atMs}
 	if err := d.config.KeepAgreed(d.config.Agreed); err != nil {
 		d.log.Warn("could not save how the clock is set", "why", err)
 	}

@@ -37,7 +37,6 @@ var quiet = slog.New(slog.DiscardHandler)
 
 type nowhere struct{}
 
-
 func (nowhere) SetPosition(beacon.Position, *beacon.Committee, func(*beacon.Committee) []wire.Hash) {}
 func (nowhere) Announce(beacon.Vote)                                                                {}
 

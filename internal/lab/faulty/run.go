@@ -14,8 +14,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/larchmont-pay/larchmont/protocol/network"
-	"github.com/larchmont-pay/larchmont/internal/platform/timeserver"
 	"github.com/larchmont-pay/larchmont/client"
 	"github.com/larchmont-pay/larchmont/internal/consensus"
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
@@ -28,7 +26,9 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/internal/platform/sockets"
+	"github.com/larchmont-pay/larchmont/internal/platform/timeserver"
 	"github.com/larchmont-pay/larchmont/internal/platform/tuning"
+	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 

@@ -11,7 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/larchmont-pay/larchmont/internal/platform/timeserver"
 	"github.com/larchmont-pay/larchmont/internal/lab/load"
 	"github.com/larchmont-pay/larchmont/internal/lab/observe"
 	"github.com/larchmont-pay/larchmont/internal/lab/plan"
@@ -19,6 +18,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/lab/scenario"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/sockets"
+	"github.com/larchmont-pay/larchmont/internal/platform/timeserver"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -98,7 +98,7 @@ type run struct {
 	spool                      *record.Spool
 	links                      Links
 	hosts                      hosts
-	timeServers []*timeserver.Server
+	timeServers                []*timeserver.Server
 	sockets                    sockets.Network // Nil for the system's.
 	own, release               *programs       // The latter is nil without Options.Release.
 	merchants                  *load.Merchants // Nil on a host without clients.
@@ -320,6 +320,9 @@ func (r *run) shutDown(stop context.CancelFunc) {
 	r.background.Wait()
 	if r.links != nil {
 		r.links.Stop()
+	}
+	for _, server := range r.timeServers {
+		server.Close()
 	}
 	r.hosts.release()
 	if r.layout != nil {

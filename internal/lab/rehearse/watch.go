@@ -30,6 +30,7 @@ type node struct {
 	engine, consensus *process
 	programs          atomic.Pointer[programs]
 	cores             cores
+	timeServer        string // Its name.
 	// disk is full while a fault changes or copies the chain data. It is not a mutex because its holder
 	// sleeps, and a wait for a mutex stops a virtual clock.
 	disk chan struct{}

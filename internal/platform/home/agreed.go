@@ -5,7 +5,6 @@ import (
 )
 
 // AgreedClock is how the machine's clock was set when a quorum last agreed with it, or the operator vouched for it.
-// After a large step back, it is how the clock was set before.
 type AgreedClock struct {
 	clock.Boot
 

@@ -14,9 +14,9 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/internal/platform/duration"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/textfile"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -121,7 +121,7 @@ type Consensus struct {
 	Checkpoint string `toml:"checkpoint" comment:"File with a trusted era proof, relative to the home, for an empty disk; empty starts from genesis."`
 	// TimeServers is left out unless set, so that earlier releases can read the file.
 	TimeServers []string `toml:"time_servers,omitempty" comment:"NTS time servers, besides the network file's. After a reboot, most of them must confirm the clock."`
-	P2P        P2P    `toml:"p2p"`
+	P2P         P2P      `toml:"p2p"`
 }
 
 // P2P is one process's place among its peers. Addresses are multiaddrs.

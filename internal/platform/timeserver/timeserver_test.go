@@ -48,7 +48,9 @@ func TestAnAnswerThatWasChangedOnTheWayIsAnError(t *testing.T) {
 	for want, change := range map[string]func([]byte) []byte{
 		"authentication failed": func(answer []byte) []byte { answer[40]++; return answer },
 		"missing":               func(answer []byte) []byte { return answer[:headerBytes] },
-		"malformed":             func(answer []byte) []byte { return append(answer[:headerBytes], numbers(fieldAuthenticator, 8, 0, 0)...) },
+		"malformed": func(answer []byte) []byte {
+			return append(answer[:headerBytes], numbers(fieldAuthenticator, 8, 0, 0)...)
+		},
 	} {
 		server, named := start(t)
 		address := server.packets.LocalAddr().String()

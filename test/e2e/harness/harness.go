@@ -4,17 +4,17 @@
 package harness
 
 import (
-	"time"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"sync"
 	"testing"
+	"time"
 
-	"github.com/larchmont-pay/larchmont/internal/platform/timeserver"
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/internal/platform/ports"
+	"github.com/larchmont-pay/larchmont/internal/platform/timeserver"
 )
 
 const logTailBytes = 6000

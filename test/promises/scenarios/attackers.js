@@ -4,7 +4,6 @@ import { Clients } from "../drive/clients.js";
 import { Net } from "../drive/net.js";
 import { parseJson, sleep, until } from "../drive/recorder.js";
 
-export const needsLab = true;
 const SEATS = 6;
 
 function strangers({ net, lab }) {

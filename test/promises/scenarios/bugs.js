@@ -106,13 +106,11 @@ export const BUGS = {
   B5: {
     title: "a quorum that boots on one fast clock finalizes the future, and rejects live transfers",
     breaks: /expired is said only/,
-    needsLab: true,
     play: (ctx, trigger) => fastQuorum(ctx, trigger, true),
   },
   B5b: {
     title: "the same, when only the processes restart",
     breaks: /expired is said only/,
-    needsLab: true,
     play: (ctx, trigger) => fastQuorum(ctx, trigger, false),
   },
   B6: {
@@ -127,7 +125,6 @@ export const BUGS = {
   B7: {
     title: "an archive that was off for longer than its peers' window deletes all its history",
     breaks: /archive never gives up/,
-    needsLab: true,
     // n0 is a second archive, from which the judge reads the chain. With the trigger it is off when the first comes back.
     async play(ctx, trigger) {
       ctx.rec.offsetMs = -80 * 60_000;

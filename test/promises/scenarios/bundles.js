@@ -4,8 +4,6 @@ import { Merchants } from "../drive/merchants.js";
 import { Net } from "../drive/net.js";
 import { sleep } from "../drive/recorder.js";
 
-export const needsLab = true;
-
 export function episodes(ctx) {
   const { net } = ctx;
   const { random, nodes: n } = net;

@@ -3,8 +3,6 @@ import { Clients } from "../drive/clients.js";
 import { Net } from "../drive/net.js";
 import { sleep, until } from "../drive/recorder.js";
 
-export const needsLab = true;
-
 export default async function (ctx) {
   const specs = [{ validators: 5, mines: true }, { validators: 5 }, { validators: 1, lab: true }, { lab: true }, { legacy: true, mines: true, lab: true }];
   const net = (ctx.net = new Net(ctx, specs, { delayMs: 30 }));

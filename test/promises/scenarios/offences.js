@@ -4,8 +4,6 @@ import { Clients } from "../drive/clients.js";
 import { Net } from "../drive/net.js";
 import { sleep, until } from "../drive/recorder.js";
 
-export const needsLab = true;
-
 export default async function (ctx) {
   const { rec } = ctx;
   const staked = [7, 6, 5, 2, 4].map((validators, i) => ({ validators, noFeeAccount: true, lab: i > 2, hostile: i > 2 }));

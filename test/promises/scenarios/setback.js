@@ -3,8 +3,6 @@ import { Clients } from "../drive/clients.js";
 import { Net } from "../drive/net.js";
 import { sleep } from "../drive/recorder.js";
 
-export const needsLab = true;
-
 export default async function (ctx) {
   const net = (ctx.net = new Net(ctx, [{ validators: 4, mines: true }, { validators: 4 }, { validators: 1, lab: true }]));
   const clients = (ctx.clients = new Clients(ctx, net));

@@ -6,7 +6,6 @@ import { Clients } from "../drive/clients.js";
 import { Net } from "../drive/net.js";
 import { sleep, until } from "../drive/recorder.js";
 
-export const needsLab = true;
 // A mempool indexes half as many mined transfers as it has places, and at least 16,384.
 const [PLACES, MINED] = [32_768, 19_000];
 

@@ -4,8 +4,6 @@ import { Clients } from "../drive/clients.js";
 import { Net } from "../drive/net.js";
 import { sleep, until } from "../drive/recorder.js";
 
-export const needsLab = true;
-
 export default async function (ctx) {
   const { rec } = ctx;
   const specs = [4, 4, 4, 2, 0].map((validators, i) => ({ validators, mines: i === 0, lab: true, flags: ["--history=0s"] }));

@@ -9,7 +9,6 @@ import { Tills } from "../drive/tills.js";
 import { Webhooks } from "../drive/webhooks.js";
 import { episodes } from "./bundles.js";
 
-export const needsLab = true;
 const isExtract = (path) => path.includes("/extract");
 
 // Most of these lies are made of true proofs: of later entries only, of another account, or of an earlier moment.

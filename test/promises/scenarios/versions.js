@@ -3,7 +3,6 @@ import { Clients } from "../drive/clients.js";
 import { Net, NEWEST_VERSION } from "../drive/net.js";
 import { sleep, until } from "../drive/recorder.js";
 
-export const needsLab = true;
 const [SLOT_MS, ERA_SLOTS, NOTICE_SLOTS] = [500, 8, 40];
 
 export default async function (ctx) {

@@ -40,9 +40,7 @@ func (n *node) keepAgreedClock() {
 		return
 	}
 	if atMs := n.core.Status().AgreedMs; atMs != 0 {
-		if !n.agreed.ThisBoot || !core.SetBack(n.setMs()-n.agreedSetMs) {
-			n.agreedSetMs = n.setMs()
-		}
+		n.agreedSetMs = n.setMs()
 		n.agreed, n.agreedKept = core.AgreedClock{TimeMs: atMs, ThisBoot: true}, true
 	}
 }
@@ -63,6 +61,9 @@ func (n *node) askTimeServers() {
 	n.askedIn = slot + 1
 	n.w.counts["time servers asked"]++
 	told := core.TimeTold{ReachedMs: n.w.nowMs}
+	if n.w.serversAreMisled && n.errorMs > 0 {
+		told.ReachedMs = n.nowMs() + slotMs
+	}
 	n.after(20+n.w.nowMs%380, func() { n.step(told) })
 }
 
@@ -120,7 +121,7 @@ func (w *world) badTime() bool {
 }
 
 func (w *world) putClocksRight() {
-	w.timeIsBad, w.fewAreMisled, w.manyAreMisled = false, false, false
+	w.timeIsBad, w.fewAreMisled, w.manyAreMisled, w.serversAreMisled = false, false, false, false
 	for _, n := range w.nodes {
 		n.setClockError(0)
 	}
@@ -154,6 +155,7 @@ func (w *world) bootWithWrongClocks() {
 		struck[host] = true
 	}
 	in, out := w.cast.worstCase(misled)
+	w.serversAreMisled = in < 2*out // Less than a quorum must do no harm even so.
 	if w.fewAreMisled, w.manyAreMisled = 2*in <= out, 2*in > out; in >= 2*out {
 		w.counts["starts of a quorum with one wrong clock"]++
 	}

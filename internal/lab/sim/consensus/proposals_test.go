@@ -42,12 +42,12 @@ func (n *node) blocksAhead() (count int) {
 }
 
 // signAhead has the first of five nodes publish a block on a fast clock, and then puts the clocks right. Two of five are over a
-// third, so while no witness is up they confirm each other's time.
+// third, so while their time servers are wrong too they confirm each other's time.
 func (w *world) signAhead(t *testing.T, errorMs int64) {
 	t.Helper()
 	n := w.nodes[0]
 	w.stallEmpty(2)
-	w.manyAreMisled, n.engine.buildLagMs = true, 0
+	w.manyAreMisled, w.serversAreMisled, n.engine.buildLagMs = true, true, 0
 	for _, misled := range w.nodes[:2] {
 		reboot(errorMs)(misled)
 	}
@@ -86,6 +86,7 @@ func (w *world) wipeOnceAhead(fast int, errorMs int64) (wiped bool) {
 	w.weather = weather{delayMinMs: 20, delayMaxMs: 150}
 	w.nodes[4].crash()
 	w.nodes[5].crash()
+	w.serversAreMisled = true
 	for _, n := range w.nodes[:fast] {
 		n.boot(errorMs, false)
 	}
@@ -110,11 +111,12 @@ func TestANodeThatIsAloneOnAFastClockProposesNothing(t *testing.T) {
 		w.nodes[0].boot(0, false)
 		w.runSlots(10)
 		w.nodes[1].crash()
-		w.runSlots(1) // A last vote that was still on its way would make that node a witness.
+		w.runSlots(1)
+		w.serversAreMisled = true
 		w.nodes[0].setClockError(600_000)
 		w.build()
 		w.runSlots(100)
-		reboot(600_000)(w.nodes[1]) // That lets its hearing end, and two of six confirm nothing.
+		reboot(600_000)(w.nodes[1]) // Two of six confirm nothing.
 		w.runSlots(100)
 		w.putClocksRight()
 		w.startAll()

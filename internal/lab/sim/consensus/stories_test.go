@@ -120,6 +120,7 @@ func reboot(errorMs int64) func(*node) {
 func TestOneFastTimeSourceDoesNotHaltTheChain(t *testing.T) {
 	for name, mislead := range map[string]func(*node){
 		"a reboot a second fast":    reboot(1000),
+		"a reboot an hour fast":     reboot(hourMs),
 		"a reboot a year fast":      reboot(yearMs),
 		"a restart an hour fast":    func(n *node) { n.boot(hourMs, false) },
 		"a jump of an hour":         func(n *node) { n.setClockError(hourMs) },
@@ -220,7 +221,7 @@ func TestAQuorumThatRebootedSlowDoesNotFollowAFirstStepThatIsWrong(t *testing.T)
 }
 
 // The chain goes on under the slow clocks, whether or not they begin behind the last block.
-func TestAQuorumThatRebootsWithOneSlowClockWaitsForOperatorsOnceThatIsRight(t *testing.T) {
+func TestAQuorumThatRebootsWithOneSlowClockGoesOnOnceThatIsRight(t *testing.T) {
 	play := func(t *testing.T, offMs uint64, errorMs int64) *world {
 		w := runningWorld(t, 1, 6)
 		w.runSlots(40)
@@ -231,8 +232,34 @@ func TestAQuorumThatRebootsWithOneSlowClockWaitsForOperatorsOnceThatIsRight(t *t
 	}
 	wantFinality(t, play(t, 120_000, -30_000))
 	for offMs, errorMs := range map[uint64]int64{120_000: -60_000, 0: -60_000, hourMs: -hourMs - 60_000} {
-		t.Run(fmt.Sprintf("off for %d ms", offMs), func(t *testing.T) { wantWaitForOperators(t, play(t, offMs, errorMs)) })
+		t.Run(fmt.Sprintf("off for %d ms", offMs), func(t *testing.T) { wantFinality(t, play(t, offMs, errorMs)) })
 	}
+}
+
+// To the nodes, each of these is a reboot on a fast clock.
+func TestWithNoTimeServerABlackoutWaitsForOperators(t *testing.T) {
+	for _, offMs := range []uint64{20_000, hourMs} {
+		w := runningWorld(t, 1, 6)
+		w.noTimeServers = true
+		w.rebootAll(offMs, 0)
+		wantWaitForOperators(t, w)
+	}
+}
+
+func TestWithNoTimeServerARestartOrARebootOfHalfTheStakeNeedsNoOperator(t *testing.T) {
+	w := runningWorld(t, 1, 6)
+	w.noTimeServers = true
+	for _, n := range w.nodes {
+		n.crash()
+	}
+	w.runSlots(hourMs / slotMs)
+	for _, n := range w.nodes[:3] {
+		n.agreed.ThisBoot = false
+	}
+	for _, n := range w.nodes {
+		n.start()
+	}
+	wantFinality(t, w)
 }
 
 // wantWaitForOperators requires a halt and nothing worse, which `validator resume` on over a third of the stake ends.
@@ -276,11 +303,11 @@ func TestARebootDoesNotHideAJumpThatAQuorumHasSeen(t *testing.T) {
 }
 
 // The clocks are right, and show just what they would if they were still fast and the machines had been off for five minutes.
-func TestAQuorumThatIsOffForAboutAsLongAsItsJumpWaitsForOperators(t *testing.T) {
-	wantWaitForOperators(t, rebootAfterJump(t, 900_000, false))
+func TestAQuorumThatIsOffForAboutAsLongAsItsJumpGoesOnByItself(t *testing.T) {
+	wantFinality(t, rebootAfterJump(t, 900_000, false))
 }
 
-func TestOneFastClockFinalizesNothingWhileATenthStaysUp(t *testing.T) {
+func TestOneFastClockFinalizesNothing(t *testing.T) {
 	for name, mislead := range map[string]func(*node){
 		"a reboot an hour fast":     reboot(hourMs),
 		"a reboot ten seconds fast": reboot(10_000),
@@ -289,7 +316,7 @@ func TestOneFastClockFinalizesNothingWhileATenthStaysUp(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			for seed := range uint64(5) {
 				w := runningWorld(t, seed, 10)
-				for _, n := range w.nodes[1:] {
+				for _, n := range w.nodes[seed%2:] { // A tenth stays up, or nobody does.
 					mislead(n)
 				}
 				from := w.clock().SlotAt(w.nowMs)
@@ -303,10 +330,11 @@ func TestOneFastClockFinalizesNothingWhileATenthStaysUp(t *testing.T) {
 	}
 }
 
-// Machines boot sooner than their routers, and with no route to a time service. The witness is reached two slots after the rest.
-func TestAQuorumWhoseNetworkComesUpLateStillHearsItsWitness(t *testing.T) {
+// Machines boot sooner than their routers, and with no route to a time service. The node that stayed up is reached two slots after the rest.
+func TestAQuorumWhoseNetworkComesUpLateDoesNotFollowItsFastClock(t *testing.T) {
 	for seed := range uint64(5) {
 		w := runningWorld(t, seed, 10)
+		w.noTimeServers = true
 		for i, n := range w.nodes[1:] {
 			n.side = i + 1
 			reboot(hourMs)(n)
@@ -316,7 +344,7 @@ func TestAQuorumWhoseNetworkComesUpLateStillHearsItsWitness(t *testing.T) {
 			n.side = 1
 		}
 		w.runSlots(2)
-		w.nodes[0].side = 1
+		w.nodes[0].side, w.noTimeServers = 1, false
 		if w.runSlots(60); w.audit.broken != nil {
 			t.Errorf("seed %d: %v", seed, w.audit.broken)
 			continue
@@ -326,13 +354,11 @@ func TestAQuorumWhoseNetworkComesUpLateStillHearsItsWitness(t *testing.T) {
 	}
 }
 
-// This is a limit in docs/security.md. The nodes get the very inputs that they would after an hour's blackout.
-func TestKnownIssueWithNoWitnessASharedFastClockFinalizesTheFuture(t *testing.T) {
-	symptom := misleadAll(t, 20, reboot(hourMs))
-	if symptom != nil && !strings.Contains(symptom.Error(), "clocks: ") {
-		t.Fatalf("want the audit of clocks to fail, got: %v", symptom)
+// But for the time servers, the nodes get the very inputs that they would after an hour's blackout.
+func TestASharedFastClockFinalizesNothingThoughNobodyStayedUp(t *testing.T) {
+	if err := misleadAll(t, 20, reboot(hourMs)); err != nil {
+		t.Error(err)
 	}
-	knownissue.Shows(t, symptom)
 }
 
 func TestExactlyAQuorumReturnsByItselfFromAnHourOff(t *testing.T) {

@@ -76,7 +76,8 @@ type world struct {
 	oneWay    bool
 	attacking bool
 	timeIsBad bool
-	noTimeServers bool
+	// noTimeServers leaves nodes none that answers. With serversAreMisled, those of a node with a fast clock agree with it.
+	noTimeServers, serversAreMisled bool
 	// ambushes wait for an honest vote at a position after sprung. plotted is the turns that their makers have used.
 	ambushes   []ambush
 	sprung     beacon.Position

@@ -1,29 +1,25 @@
-// Nine tenths of the stake share one fast clock, by a reboot or a jump, beside exactly a tenth that stays up. Then an honest blackout.
+// Nine tenths of the stake, and then all of it, share one fast clock, by a reboot or a jump. Then an honest blackout.
 import { Clients } from "../drive/clients.js";
 import { Net } from "../drive/net.js";
 import { sleep } from "../drive/recorder.js";
-
-export const needsLab = true;
 
 export default async function (ctx) {
   const net = (ctx.net = new Net(ctx, [2, 6, 6, 6].map((validators, i) => ({ validators, mines: i === 0, lab: true })), { delayMs: 50 }));
   const { random, nodes: n } = net;
   const clients = (ctx.clients = new Clients(ctx, net));
-  const fast = n.slice(1);
   await net.create({ handoffInMs: 8000 });
   clients.start({ payments: 4, reads: 6 });
   await clients.settled();
   await clients.recover("P68");
 
-  // With no witness, a jump of up to 35 s is believed once it has lasted that long.
-  for (const [isReboot, byMs] of random.shuffled([[true, 15_000], [true, 600_000], [false, 20_000]])) {
+  for (const [isReboot, byMs, fast] of random.shuffled([[true, 15_000, n.slice(1)], [true, 600_000, n.slice(1)], [false, 20_000, n.slice(1)], [true, 600_000, n]])) {
     await sleep(6000);
-    ctx.story(`nine tenths ${isReboot ? "boot" : "jump"} ${byMs} ms fast`);
+    ctx.story(`${fast.length} of 4 nodes ${isReboot ? "boot" : "jump"} ${byMs} ms fast`);
     if (isReboot) await Promise.all(fast.map((node) => net.kill(node)));
     fast.forEach((node) => (net.skew(node, byMs), net.start(node)));
     for (let i = 0; i < 42; i++, await sleep(1000)) clients.go(clients.settle(clients.sign("brief", { lifeMs: 10_000 })));
     const { exit, text, stderr } = await ctx.rec.run(["status", "--home", random.pick(fast).home]);
-    ctx.rec.trial("P62", "a node that witnesses hold back says why", [exit, /ahead of the network's time/.test(text + stderr)], [2, true], text + stderr);
+    ctx.rec.trial("P62", "a node that its time server holds back says why", [exit, /ahead of the network's time/.test(text + stderr)], [2, true], text + stderr);
     fast.forEach((node) => net.skew(node, 0));
     await clients.recover("P62");
   }

@@ -11,19 +11,19 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 )
 
-// witnessScene has a settled network, of which the first few nodes are on one machine and the rest on another.
-func witnessScene(t *testing.T, size, witnesses int, play func(c *cluster, few, rest []*node, theirs, m *machine)) {
+// twoMachineScene has a settled network, of which the first few nodes are on one machine and the rest on another.
+func twoMachineScene(t *testing.T, size, apart int, play func(c *cluster, few, rest []*node, theirs, m *machine)) {
 	if race.Detector {
 		t.Skip("it needs the virtual clock")
 	}
 	p2ptest.Bubble(t, func(t *testing.T) {
 		c, theirs, m := newCluster(t, size), new(machine), new(machine)
-		theirs.host(c.nodes[:witnesses]...)
-		m.host(c.nodes[witnesses:]...)
+		theirs.host(c.nodes[:apart]...)
+		m.host(c.nodes[apart:]...)
 		c.start(c.nodes...)
 		c.awaitSettling(c.nodes...)
 		time.Sleep(8 * slotMs * time.Millisecond) // Every host's record has spread.
-		play(c, c.nodes[:witnesses], c.nodes[witnesses:], theirs, m)
+		play(c, c.nodes[:apart], c.nodes[apart:], theirs, m)
 	})
 }
 
@@ -37,15 +37,14 @@ func (c *cluster) requireNothingFinalAhead() {
 	}
 }
 
-// Among over 32 hosts, votes go only to a few aggregators, so the witnesses must be asked.
-func TestAQuorumOnOneFastClockFinalizesNothingWhileAWitnessIsLeft(t *testing.T) {
+func TestAQuorumOnOneFastClockFinalizesNothing(t *testing.T) {
 	for _, s := range []struct {
-		size, witnesses int
-		fast            time.Duration
-		reboot          bool
-	}{{4, 1, time.Minute, true}, {4, 1, 6 * time.Second, false}, {34, 4, time.Hour, true}} {
-		t.Run(fmt.Sprintf("%d of %d, %v", s.witnesses, s.size, s.fast), func(t *testing.T) {
-			witnessScene(t, s.size, s.witnesses, func(c *cluster, _, rest []*node, _, m *machine) {
+		size, right int
+		fast        time.Duration
+		reboot      bool
+	}{{4, 0, time.Minute, true}, {4, 1, time.Minute, true}, {4, 1, 6 * time.Second, false}, {34, 4, time.Hour, true}} {
+		t.Run(fmt.Sprintf("%d of %d, %v", s.right, s.size, s.fast), func(t *testing.T) {
+			twoMachineScene(t, s.size, s.right, func(c *cluster, _, rest []*node, _, m *machine) {
 				if s.reboot {
 					c.cutPower(rest...)
 					m.boots.Add(1)
@@ -63,25 +62,20 @@ func TestAQuorumOnOneFastClockFinalizesNothingWhileAWitnessIsLeft(t *testing.T) 
 	}
 }
 
-// A witness whose clock is wrong signs just what a hostile one would. The rest were off for an hour, and their clocks are right.
-func TestAFalseWitnessHoldsAMassRebootUntilOverAThirdIsVouchedFor(t *testing.T) {
-	witnessScene(t, 4, 1, func(c *cluster, _, rest []*node, _, m *machine) {
+// One stays up, on a clock that is wrong. The rest were off for an hour, and their clocks are right.
+func TestAValidatorWithAWrongClockDoesNotHoldUpAMassReboot(t *testing.T) {
+	twoMachineScene(t, 4, 1, func(c *cluster, _, rest []*node, _, m *machine) {
 		c.cutPower(rest...)
 		m.boots.Add(1)
 		m.slept.Store(int64(time.Hour))
 		c.start(rest...)
-		c.awaitAskingToResume(rest...)
-		c.vouchForClocks(rest[:2]...)
-		time.Sleep(time.Minute)
-		c.cutPower(rest[:2]...)
-		c.start(rest[:2]...)
 		c.awaitSettling(rest...)
 	})
 }
 
 // A machine with no battery goes on from the time at which it went off, which is no older than the last certificate.
 func TestStakeThatRebootsWithASlowClockDoesNotProlongABlackout(t *testing.T) {
-	witnessScene(t, 4, 1, func(c *cluster, few, rest []*node, theirs, m *machine) {
+	twoMachineScene(t, 4, 1, func(c *cluster, few, rest []*node, theirs, m *machine) {
 		c.cutPower(c.nodes...)
 		theirs.boots.Add(1)
 		m.boots.Add(1)
