@@ -16,11 +16,11 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/revisions"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -87,8 +87,8 @@ func TestADraftFromAnOldFileDoesNotOverwriteANewerOne(t *testing.T) {
 }
 
 // The second of two drafts outnumbers a file that neither was made from.
-func TestDraftsFromAnOldFileDoNotUndoANewerOne(t *testing.T) {
-	added := " --signer " + enterHome(t, "")
+func TestDraftsFromAnOldFileOfTheFirstFormatDoNotUndoANewerOne(t *testing.T) {
+	added := " --signer " + enterFirstFormat(t)
 	signer := " --needed 1 --signer " + succeed(t, "keys show network.key")
 	succeed(t, "network signers network.json --out newer.json"+signer+added)
 	succeed(t, "network install newer.json --home h")
@@ -98,24 +98,72 @@ func TestDraftsFromAnOldFileDoNotUndoANewerOne(t *testing.T) {
 	succeed(t, "network install draft.json --home h --undo")
 }
 
-// The draft is, byte for byte, the file that would follow a third one which put the first signers back on purpose.
-func TestKnownIssueAHomeThatNeverHadTheEarlierSignersTakesAFileThatBringsThemBack(t *testing.T) {
-	added := " --signer " + enterHome(t, "")
-	first, err := home.ReadNetwork("network.json")
-	kept, keptErr := revisions.Open("h")
-	noErrors(t, err, keptErr)
-	noErrors(t, kept.SetInstalled(first.Revision()))
-	succeed(t, "network signers network.json --out newer.json --needed 1 --signer "+succeed(t, "keys show network.key")+added)
-	succeed(t, "network install newer.json --home h")
-	succeed(t, "network upgrade network.json --out draft.json --sequence 4")
-	refuse(t, "network install draft.json --home h", "who signs")
+// enterFirstFormat is [enterHome] for a network that an earlier release began.
+func enterFirstFormat(t *testing.T) (account string) {
+	account = enterNetwork(t)
+	file, err := home.ReadNetwork("network.json")
+	noErrors(t, err)
+	file.Format = 0
+	noErrors(t, home.WriteNetwork("network.json", file))
+	succeed(t, "network sign network.json --key network.key")
+	succeed(t, "node init --home h --network network.json")
+	return account
+}
 
+func TestAHomeThatNeverHadTheEarlierSignersRefusesAFileThatBringsThemBack(t *testing.T) {
+	added := " --signer " + enterNetwork(t)
+	succeed(t, "network signers network.json --out newer.json --needed 1 --signer "+succeed(t, "keys show network.key")+added)
+	succeed(t, "network upgrade network.json --out draft.json --sequence 4")
 	succeed(t, "node init --home late --network newer.json")
-	var symptom error
-	if said, code := run(t, "network install draft.json --home late"); code == 0 {
-		symptom = errors.New(said)
+	refuse(t, "network install draft.json --home late", "not made from")
+	refuse(t, "network install draft.json --home late --undo", "not made from")
+
+	// The engine asks the same of a file that is copied in by hand.
+	newer, err := home.ReadNetwork("newer.json")
+	draft, draftErr := home.ReadNetwork("draft.json")
+	kept, keptErr := revisions.Open("late")
+	noErrors(t, err, draftErr, keptErr)
+	noErrors(t, kept.SetInstalled(newer.Revision()))
+	if err := kept.CheckInstall(draft.Revision()); !errors.Is(err, network.ErrNotDescendant) {
+		t.Errorf("a copy gave %v", err)
 	}
-	knownissue.Shows(t, symptom)
+}
+
+func TestAMergeReplacesBothParents(t *testing.T) {
+	enterNetwork(t)
+	succeed(t, "network upgrade network.json --out left.json")
+	succeed(t, "network time-servers network.json --out right.json --time-server a.invalid")
+	succeed(t, "network time-servers right.json --out later.json --time-server b.invalid")
+	succeed(t, "network time-servers left.json --out merged.json --time-server b.invalid --replaces later.json")
+	for _, parent := range []string{"network", "left", "right", "later"} {
+		succeed(t, "node init --home "+parent+" --network "+parent+".json")
+		succeed(t, "network install merged.json --home "+parent)
+	}
+	refuse(t, "network time-servers merged.json --time-server https://a.invalid", "no time server")
+	refuse(t, "network time-servers merged.json --time-server a.invalid --time-server A.invalid:4460", "twice")
+}
+
+func TestNoNewFieldIsWrittenWhileTheLastReleaseMayFollowTheChain(t *testing.T) {
+	enterFirstFormat(t)
+	succeed(t, "network upgrade network.json")
+	refuse(t, "network time-servers network.json --time-server a.invalid", "consensus.time_servers")
+	text, err := os.ReadFile("network.json")
+	if noErrors(t, err); strings.Contains(string(text), "ancestors") || strings.Contains(string(text), "format") {
+		t.Errorf("it wrote %s", text)
+	}
+
+	file, err := home.ReadNetwork("network.json")
+	noErrors(t, err)
+	rules := network.DefaultRules()
+	file.Handoff.Beacon = &network.Beacon{Rules: rules, Validators: []network.Validator{{Stake: rules.MinStake}}}
+	noErrors(t, home.WriteNetwork("four.json", file))
+	succeed(t, "network time-servers four.json --time-server a.invalid")
+	if said := succeed(t, "network show four.json"); !strings.Contains(said, file.Revision().Name()) || !strings.Contains(said, "a.invalid") {
+		t.Error(said)
+	}
+	file.Beacon().FirstVersion = 3
+	noErrors(t, home.WriteNetwork("three.json", file))
+	refuse(t, "network time-servers three.json --time-server a.invalid", "--node")
 }
 
 func TestTheNodeFlagBeatsAHomeInTheEnvironment(t *testing.T) {

@@ -20,7 +20,7 @@ import (
 func networkCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "network", Short: "Make the network file, and take it toward the handoff"}
 	cmd.AddCommand(networkInitCommand(), networkUpgradeCommand(), beaconGenesisCommand(),
-		signersCommand(), signCommand(), showNetworkCommand(), installCommand())
+		signersCommand(), timeServersCommand(), signCommand(), showNetworkCommand(), installCommand())
 	return cmd
 }
 
@@ -37,7 +37,7 @@ func networkInitCommand() *cobra.Command {
 	var currency network.Currency
 	flags.StringVar(&currency.Unit, "unit", "", "what people call the money, such as LAR")
 	flags.Uint8Var(&currency.Decimals, "decimals", 0, "how many decimals the unit has")
-	signers := signerFlags(cmd)
+	signers, timeServers := signerFlags(cmd), timeServerFlag(cmd)
 	csv := flags.String("balances", "", "a CSV of addresses and their opening balances, of any size, or - for standard input")
 	flags.Var(textFlag{&genesis.State.Root, "hash"}, "root", "refuse --balances unless they have this root, as the export printed it")
 	flags.Var(textFlag{&genesis.State.Supply, "amount"}, "supply", "refuse --balances unless they add up to this")
@@ -58,7 +58,7 @@ func networkInitCommand() *cobra.Command {
 		if genesis.Accounts, err = parseAccounts(*accounts); err != nil {
 			return err
 		}
-		file, what := &network.File{Sequence: 1, Genesis: genesis}, "the old rules"
+		file, what := &network.File{Format: network.Format2, Sequence: 1, TimeServers: *timeServers, Genesis: genesis}, "the old rules"
 		if currency != (network.Currency{}) {
 			file.Currency = &currency
 		}
@@ -107,7 +107,7 @@ func nameState(cmd *cobra.Command, file *network.File, csv, out string, signers 
 
 func networkUpgradeCommand() *cobra.Command {
 	return reviseCommand("upgrade FILE", "Put a network file on the new rules, with nothing scheduled yet",
-		func(file *network.File) (string, error) {
+		func(_, file *network.File) (string, error) {
 			if file.Handoff != nil {
 				return "", errors.New("that file is on the new rules already")
 			}
@@ -169,7 +169,7 @@ func installCommand() *cobra.Command {
 	dir := homeFlag(cmd)
 	// This lets signers go back on a file. It is off because a draft from an old file does the same by mistake.
 	// Turn it on when they say that they mean it: journal/bugs/network-a-draft-from-an-old-file.md.
-	undo := cmd.Flags().Bool("undo", false, "take the file although it brings back an earlier plan or earlier signers")
+	undo := cmd.Flags().Bool("undo", false, "take a file of the first format although it brings back an earlier plan or earlier signers")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		file, err := findNetwork(*dir, args[0])
 		if err != nil {

@@ -9,12 +9,14 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/internal/revisions"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 )
@@ -66,13 +68,18 @@ func draftFlags(cmd *cobra.Command) func(*network.File, network.Signers, home.Ho
 	sequence := cmd.Flags().Uint64("sequence", 0, "the new file's number, if another with the next one has been signed")
 	paths := cmd.Flags().StringArray("sign", nil, "a signer's key file to sign with (default: "+
 		defaultSigningKey+", here or in the home's keys, if it is a signer's)")
+	replaces := cmd.Flags().StringArray("replaces", nil, "another file, or its name, that some homes have installed, and that this one is to replace too")
 	passwordFlag(cmd)
 	return func(file *network.File, held network.Signers, dir home.Home) error {
+		if err := addParents(file, *replaces); err != nil {
+			return err
+		}
 		if *sequence != 0 && *sequence < file.Sequence {
 			return fmt.Errorf("--sequence must be at least %d", file.Sequence)
 		}
 		if *sequence > file.Sequence {
-			fmt.Fprintf(cmd.ErrOrStderr(), "This file is not made from any with a number from %d to %d, so it undoes whatever those changed.\n",
+			fmt.Fprintf(cmd.ErrOrStderr(), "This file is not made from any with a number from %d to %d, so it undoes whatever those changed, "+
+				"and a home that has one may refuse it: see --replaces.\n",
 				file.Sequence, *sequence-1)
 		}
 		file.Sequence = cmp.Or(*sequence, file.Sequence)
@@ -91,6 +98,33 @@ func draftFlags(cmd *cobra.Command) func(*network.File, network.Signers, home.Ho
 		}
 		return nil
 	}
+}
+
+// addParents lists other files among a draft's ancestors, given their paths or names, and numbers it above them.
+func addParents(draft *network.File, parents []string) error {
+	for _, name := range parents {
+		if draft.Format != network.Format2 {
+			return errors.New("this network's files list no ancestors, so leave out --replaces, and give --sequence")
+		}
+		if !revisions.IsName(name) {
+			parent, err := home.ReadNetwork(name)
+			if err != nil {
+				return err
+			} else if parent.ChainID() != draft.ChainID() {
+				return fmt.Errorf("%s is for another chain", name)
+			}
+			for _, plan := range append(parent.EarlierPlans, parent.Handoff.Plan()) {
+				draft.AddEarlierPlan(plan)
+			}
+			draft.AddAncestors(parent.Ancestors...)
+			name = parent.Revision().Name()
+		}
+		number, _, _ := strings.Cut(name, "-")
+		sequence, _ := strconv.ParseUint(number, 10, 64)
+		draft.AddAncestors(name)
+		draft.Sequence = max(draft.Sequence, sequence+1)
+	}
+	return nil
 }
 
 var errNoSigner = errors.New("is not one of the network file's signers")
@@ -129,7 +163,7 @@ func signingAdvice(revision *network.Revision, held network.Signers, path string
 }
 
 // reviseCommand is a command that replaces a file with its next revision, and needs no node.
-func reviseCommand(use, short string, change func(*network.File) (what string, err error)) *cobra.Command {
+func reviseCommand(use, short string, change func(previous, file *network.File) (what string, err error)) *cobra.Command {
 	cmd := &cobra.Command{Use: use, Short: short, Args: cobra.ExactArgs(1)}
 	out := cmd.Flags().String("out", "", "the file to write (default: FILE itself)")
 	finish := draftFlags(cmd)
@@ -139,7 +173,7 @@ func reviseCommand(use, short string, change func(*network.File) (what string, e
 			return err
 		}
 		file := previous.Next()
-		what, err := change(file)
+		what, err := change(previous, file)
 		if err != nil {
 			return err
 		}
@@ -154,7 +188,7 @@ func reviseCommand(use, short string, change func(*network.File) (what string, e
 func signersCommand() *cobra.Command {
 	var named func() (network.Signers, error)
 	cmd := reviseCommand("signers FILE --signer KEY…", "Replace a network file's signers; the old and the new must sign",
-		func(file *network.File) (what string, err error) {
+		func(_, file *network.File) (what string, err error) {
 			file.Signers, err = named()
 			return fmt.Sprintf("%d signers", len(file.Signers.Keys)), err
 		})
@@ -306,6 +340,12 @@ func describeNetwork(file *network.File) string {
 	}
 	if c := file.Currency; c != nil {
 		fmt.Fprintf(&text, "  money is written in %s, with %d decimals: an amount of 1 is %s\n", c.Unit, c.Decimals, c.Format(1))
+	}
+	for _, server := range file.TimeServers {
+		fmt.Fprintf(&text, "  a time server: %s\n", server)
+	}
+	if len(file.Ancestors) > 0 {
+		fmt.Fprintf(&text, "  it replaces only these files: %q\n", file.Ancestors)
 	}
 	if file.CheckpointLifetimeMs != 0 {
 		fmt.Fprintf(&text, "  FOR TEST NETWORKS ONLY: verifiers trust a checkpoint for %s, whatever the withdrawal delay\n",

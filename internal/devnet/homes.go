@@ -64,7 +64,7 @@ func (d *devnet) makeGenesis() error {
 	}
 	d.signerSeed = randomSeed()
 	d.legacyFile = &network.File{
-		Sequence: 1, Genesis: genesis, Currency: &network.Currency{Unit: "DEV", Decimals: 2}, TimeServers: []string{d.timeServer.Name},
+		Format: network.Format2, Sequence: 1, Genesis: genesis, Currency: &network.Currency{Unit: "DEV", Decimals: 2}, TimeServers: []string{d.timeServer.Name},
 		Signers: network.Signers{Needed: 1, Keys: []ledger.Address{client.KeyFromSeed(d.signerSeed).Address()}},
 	}
 	d.sign(d.legacyFile)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"syscall"
 	"time"
@@ -218,7 +219,7 @@ func Kept(dir home.Home, name string) (*network.File, error) {
 }
 
 // Draft returns the start of the next network file, from the one that is installed in a home. Its number is above
-// any that the node has heard of, and it lists all their plans.
+// any that the node has heard of, and it lists them and their plans.
 //
 // It would therefore undo a newer file that the node has only heard of, such as one with a beacon genesis or other
 // signers. That is refused, unless the caller means to overrule the file.
@@ -241,6 +242,9 @@ func Draft(dir home.Home, overrule bool) (*network.File, error) {
 	}
 	draft := current.Next()
 	draft.Sequence = max(draft.Sequence, kept.Highest()+1)
+	for _, heard := range kept.Notices(math.MaxInt) {
+		draft.AddAncestors(heard.Name())
+	}
 	for _, plan := range kept.Plans() {
 		draft.AddEarlierPlan(plan)
 	}

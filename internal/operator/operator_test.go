@@ -211,7 +211,10 @@ func healthy() rest.Handoff {
 		Peers: rest.PeerCensus{ // Callers that claim other settings outnumber the rest, and count for nothing.
 			Total: 20, Agreeing: 7, OldRules: 1, Differing: make([]rest.DifferingPeer, 12), ChosenAgreeing: 7, ChosenDiffering: 1,
 		},
-		Consensus: &rest.Consensus{Up: true, Slot: 50, FinalizedSlot: 48, TotalStake: 100, OnlineStake: 95, SignalledStake: 90, Keys: 1, ActiveKeys: 1, Peers: 8},
+		Consensus: &rest.Consensus{
+			Up: true, Slot: 50, FinalizedSlot: 48, TotalStake: 100, OnlineStake: 95, SignalledStake: 90, Keys: 1, ActiveKeys: 1, Peers: 8,
+			TimeServers: &rest.TimeServers{Named: 3, Answered: 2},
+		},
 	}
 }
 
@@ -253,6 +256,7 @@ func TestEachFaultFailsItsOwnCheckWithARemedy(t *testing.T) {
 		"beacon chain":     func(h *rest.Handoff) { h.Consensus.TotalStake = 0 },
 		"consensus synced": func(h *rest.Handoff) { h.Consensus.Syncing = "behind" },
 		"consensus peers":  func(h *rest.Handoff) { h.Consensus.Peers = 0 },
+		"time servers":     func(h *rest.Handoff) { h.Consensus.TimeServers = &rest.TimeServers{} },
 		"clock":            func(h *rest.Handoff) { h.Consensus.ClockOffsetMs = -1500 },
 		"keys":             func(h *rest.Handoff) { h.Consensus.ActiveKeys = 0 },
 		"finality":         func(h *rest.Handoff) { h.Consensus.Slot = 100 },

@@ -11,8 +11,8 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/network"
 )
 
-// A file holds all the settings, so one that was made from an old file carries that one's plan and signers. It cannot
-// name its parent, since the first release refuses a field that it does not know. This file tells from the settings.
+// A file holds all the settings, so one that was made from an old file carries that one's plan and signers. One in the
+// first format cannot name its parent, so this file tells from the settings. It can go when no chain is on version 3.
 
 // checkUndoesNothing refuses a file that would take the home back to an earlier plan or earlier signers.
 // It leaves a file with any other fault for the usual checks to refuse.
@@ -20,7 +20,7 @@ func checkUndoesNothing(dir home.Home, kept *revisions.Store, next *network.Revi
 	var what string
 	held := cmp.Or(waitingIn(dir, kept), kept.Installed())
 	switch replaces := held != nil && next.CheckReplaces(held) == nil && kept.CheckInstall(next) == nil; {
-	case !replaces || held.Notice().Sequence <= 1: // No file is older than the first.
+	case !replaces || next.HasAncestry() || held.Notice().Sequence <= 1: // No file is older than the first.
 		return nil
 	case undoesPlan(held, next):
 		what = "where mining ends"

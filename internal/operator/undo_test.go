@@ -4,7 +4,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -65,18 +64,17 @@ func TestAFileThatInheritsAnOldPlanIsNotInstalled(t *testing.T) {
 	}
 }
 
-func TestKnownIssueAHomeThatMissedAFileRefusesTheNextOnceAPlanHasComeBack(t *testing.T) {
+func TestAHomeThatMissedAFileTakesTheNextThoughAPlanHasComeBack(t *testing.T) {
 	must := mustFor(t)
 	_, homes := newHomes(t, bls.GenerateKey())
 	first, err := home.ReadNetwork(homes[0].NetworkFile())
 	must(err)
+	first.Format = network.Format2
 	onAgain := withPlan(withPlan(withPlan(first, 1), 0), 1)
 	newest := withSigner(withPlan(onAgain, 0))
 	onAgain.Sign(networktest.Key(0))
 	newest.Sign(networktest.Key(0))
 	must(home.WriteNetwork(homes[0].NetworkFile(), onAgain))
-	if _, err = Install(t.Context(), homes[0], newest); err != nil && !strings.Contains(err.Error(), "where mining ends") {
-		t.Fatal(err)
-	}
-	knownissue.Shows(t, err)
+	_, err = Install(t.Context(), homes[0], newest)
+	must(err)
 }

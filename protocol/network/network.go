@@ -24,8 +24,12 @@ import (
 // File is network.json. Signatures cover its JSON form, so a field that is added here or below must be left
 // out when it is empty, or the files that were signed before it will no longer verify.
 type File struct {
+	// Format is zero for the first, or [Format2].
+	Format uint32 `json:"format,omitempty"`
 	// Sequence rises with each revision.
 	Sequence uint64 `json:"sequence,omitempty"`
+	// Ancestors are the names of the revisions that this one was made from, oldest first. It replaces no other.
+	Ancestors []string `json:"ancestors,omitempty"`
 	// Signers may sign this revision and the next. A file that names none can never be replaced.
 	Signers    Signers     `json:"signers,omitzero"`
 	Signatures []Signature `json:"signatures,omitempty"`
@@ -141,8 +145,8 @@ func (f *File) Check() error {
 	if err := f.Currency.check(); err != nil {
 		return fmt.Errorf("network file: currency: %w", err)
 	}
-	if _, err := ParseTimeServers(f.TimeServers); err != nil {
-		return fmt.Errorf("network file: time_servers: %w", err)
+	if err := f.checkFormat(); err != nil {
+		return fmt.Errorf("network file: %w", err)
 	}
 	if b := f.Beacon(); b != nil {
 		if err := b.check(); err != nil {

@@ -143,6 +143,8 @@ func (r *Revision) CheckReplaces(installed *Revision) error {
 	case err == nil && r.notice.Sequence == installed.notice.Sequence:
 		return fmt.Errorf("%w (%s, and %s, which is installed); the signers must publish one with a higher number",
 			ErrSameNumber, r.Name(), installed.Name())
+	case err == nil:
+		return r.checkDescends(installed)
 	}
 	return err
 }

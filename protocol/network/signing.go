@@ -85,7 +85,7 @@ func (f *File) Sign(key ed25519.PrivateKey) {
 }
 
 // Next returns the start of the revision that follows f: a copy with the next number and no signatures,
-// which lists the plan of f among the earlier ones. Its handoff section may be changed without changing that of f.
+// which lists f and its plan among the earlier ones. Its handoff section may be changed without changing that of f.
 func (f *File) Next() *File {
 	next := *f
 	next.Sequence, next.Signatures = f.Sequence+1, nil
@@ -93,6 +93,9 @@ func (f *File) Next() *File {
 		next.Handoff = new(*f.Handoff)
 	}
 	next.AddEarlierPlan(f.Handoff.Plan())
+	if f.Format == Format2 { // The name takes a hash of the whole genesis.
+		next.AddAncestors(f.Revision().Name())
+	}
 	return &next
 }
 
