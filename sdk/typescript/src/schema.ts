@@ -611,8 +611,15 @@ export interface components {
         Account: {
             /** @description An Ed25519 public key in bech32m. */
             address: string;
+            /**
+             * Format: int64
+             * @description How old the block is that this was read at, by whichever of the node's clocks says more. Absent if you named the block.
+             */
+            age_ms?: number;
             balance: string;
             block: components["schemas"]["BlockRef"];
+            /** @description Finality has stalled, or you accepted an age and the node is out of touch. What it says is final, but may not be the newest. */
+            stale?: boolean;
         } & {
             [key: string]: unknown;
         };
@@ -674,12 +681,19 @@ export interface components {
             [key: string]: unknown;
         };
         BalanceProof: {
+            /**
+             * Format: int64
+             * @description How old the block is that this was read at, by whichever of the node's clocks says more. Absent if you named the block.
+             */
+            age_ms?: number;
             /** @description The proof that a block is final, as in a receipt. */
             block: string;
             /** @description The keys and balances where the account or row belongs. There may be none. */
             leaf: string;
             /** @description From that block's state root down: each sibling's hash and count. */
             siblings: string;
+            /** @description Finality has stalled, or you accepted an age and the node is out of touch. What it says is final, but may not be the newest. */
+            stale?: boolean;
         } & {
             [key: string]: unknown;
         };
@@ -710,6 +724,11 @@ export interface components {
             [key: string]: unknown;
         };
         Block: {
+            /**
+             * Format: int64
+             * @description How old the block is that this was read at, by whichever of the node's clocks says more. Absent if you named the block.
+             */
+            age_ms?: number;
             /** @description An Ed25519 public key in bech32m. */
             fee_account: string;
             hash: string;
@@ -721,6 +740,8 @@ export interface components {
             /** @enum {string} */
             kind: "work" | "staked";
             parent_hash: string;
+            /** @description Finality has stalled, or you accepted an age and the node is out of touch. What it says is final, but may not be the newest. */
+            stale?: boolean;
             state_root: string;
             /** Format: int64 */
             time_ms: number;
@@ -833,6 +854,8 @@ export interface components {
             syncing?: string;
             /** @description The kind of that reason, as in sync.cause. */
             syncing_cause?: string;
+            /** @description Absent until they have been asked. */
+            time_servers?: components["schemas"]["TimeServers"];
             /** @description What to do, if the program does not know the rules that are coming. */
             too_old?: string;
             total_stake: string;
@@ -891,6 +914,11 @@ export interface components {
         Feed: {
             /** @description An Ed25519 public key in bech32m. In one account's feed only. */
             address?: string;
+            /**
+             * Format: int64
+             * @description How old the block is that this was read at, by whichever of the node's clocks says more. Absent if you named the block.
+             */
+            age_ms?: number;
             /** @description The finalized block that the page was read at. */
             block: components["schemas"]["BlockRef"];
             /** @description False once the page reaches the finalized block, or with order=newest the oldest. */
@@ -899,6 +927,8 @@ export interface components {
             history_missing?: components["schemas"]["HistoryGap"];
             /** @description Pass as cursor, to any node, to go on from here. */
             next_cursor: string;
+            /** @description Finality has stalled, or you accepted an age and the node is out of touch. What it says is final, but may not be the newest. */
+            stale?: boolean;
             transfers: components["schemas"]["FeedEntry"][];
         } & {
             [key: string]: unknown;
@@ -1003,10 +1033,17 @@ export interface components {
             [key: string]: unknown;
         };
         HoldStatus: {
+            /**
+             * Format: int64
+             * @description How old the block is that this was read at, by whichever of the node's clocks says more. Absent if you named the block.
+             */
+            age_ms?: number;
             block: components["schemas"]["BlockRef"];
             hold: components["schemas"]["Hold"];
             /** @description False if the hold has ended, has not opened yet, or never had these terms. */
             open: boolean;
+            /** @description Finality has stalled, or you accepted an age and the node is out of touch. What it says is final, but may not be the newest. */
+            stale?: boolean;
         } & {
             [key: string]: unknown;
         };
@@ -1175,6 +1212,11 @@ export interface components {
             [key: string]: unknown;
         };
         Status: {
+            /**
+             * Format: int64
+             * @description How old the block is that this was read at, by whichever of the node's clocks says more. Absent if you named the block.
+             */
+            age_ms?: number;
             chain_id: string;
             /** Format: int64 */
             epoch_slots: number | null;
@@ -1194,6 +1236,8 @@ export interface components {
             rules: "upgraded" | "legacy";
             /** Format: int64 */
             slot_ms: number | null;
+            /** @description Finality has stalled, or you accepted an age and the node is out of touch. What it says is final, but may not be the newest. */
+            stale?: boolean;
             /** @description Enough to be included soon. It is only this node's word, so cap it. */
             suggested_fee: string;
             /** @description Head reads are refused. New transfers may be taken, and are then pending. */
@@ -1314,6 +1358,20 @@ export interface components {
         } & {
             [key: string]: unknown;
         };
+        TimeServers: {
+            /**
+             * Format: int64
+             * @description Over half must, for a blackout to end without operators.
+             */
+            answered: number;
+            /**
+             * Format: int64
+             * @description By the network file and the node's settings.
+             */
+            named: number;
+        } & {
+            [key: string]: unknown;
+        };
         Transfer: {
             amount: string;
             bundle?: components["schemas"]["Bundle"];
@@ -1336,6 +1394,8 @@ export interface components {
             /** @description True for finalized and rejected, which never change on any node. */
             final: boolean;
             id: string;
+            /** @description Goes with pending, once the expiry is behind the node's clock. It is no verdict: wait for one. */
+            past_expiry?: boolean;
             /**
              * @description Goes with rejected. A deposit is declined for want of funds, or because the stake queue has no place for that amount. A bundle is declined if any of its steps cannot be taken.
              * @enum {string}
@@ -1776,6 +1836,11 @@ export interface operations {
                  * @example 30s
                  */
                 max_age?: string;
+                /**
+                 * @description Answer from this height or a later one. Give that of your last payment, and any node's answer has it. A node that does not get there within 3 s says syncing.
+                 * @example 1
+                 */
+                min_height?: string;
             };
             header?: never;
             path: {
@@ -1967,6 +2032,11 @@ export interface operations {
                  * @example 30s
                  */
                 max_age?: string;
+                /**
+                 * @description Answer from this height or a later one. Give that of your last payment, and any node's answer has it. A node that does not get there within 3 s says syncing.
+                 * @example 1
+                 */
+                min_height?: string;
             };
             header?: never;
             path: {
@@ -2067,6 +2137,11 @@ export interface operations {
                  * @example 30s
                  */
                 max_age?: string;
+                /**
+                 * @description Answer from this height or a later one. Give that of your last payment, and any node's answer has it. A node that does not get there within 3 s says syncing.
+                 * @example 1
+                 */
+                min_height?: string;
             };
             header?: {
                 /** @description The cursor from which a stream resumes. */
@@ -2214,6 +2289,11 @@ export interface operations {
                  * @example 30s
                  */
                 max_age?: string;
+                /**
+                 * @description Answer from this height or a later one. Give that of your last payment, and any node's answer has it. A node that does not get there within 3 s says syncing.
+                 * @example 1
+                 */
+                min_height?: string;
             };
             header?: never;
             path: {
@@ -2442,6 +2522,11 @@ export interface operations {
                  * @example 30s
                  */
                 max_age?: string;
+                /**
+                 * @description Answer from this height or a later one. Give that of your last payment, and any node's answer has it. A node that does not get there within 3 s says syncing.
+                 * @example 1
+                 */
+                min_height?: string;
             };
             header?: {
                 /** @description The cursor from which a stream resumes. */
@@ -2717,6 +2802,11 @@ export interface operations {
                  * @example 30s
                  */
                 max_age?: string;
+                /**
+                 * @description Answer from this height or a later one. Give that of your last payment, and any node's answer has it. A node that does not get there within 3 s says syncing.
+                 * @example 1
+                 */
+                min_height?: string;
             };
             header?: never;
             path: {
@@ -3003,6 +3093,11 @@ export interface operations {
                  * @example 30s
                  */
                 max_age?: string;
+                /**
+                 * @description Answer from this height or a later one. Give that of your last payment, and any node's answer has it. A node that does not get there within 3 s says syncing.
+                 * @example 1
+                 */
+                min_height?: string;
             };
             header?: never;
             path: {
@@ -3303,6 +3398,11 @@ export interface operations {
                  * @example 30s
                  */
                 max_age?: string;
+                /**
+                 * @description Answer from this height or a later one. Give that of your last payment, and any node's answer has it. A node that does not get there within 3 s says syncing.
+                 * @example 1
+                 */
+                min_height?: string;
             };
             header?: never;
             path: {
