@@ -45,7 +45,7 @@ The simulator's audit now allows a final block 4 s ahead, where it allowed 32, a
 | `core/witness_test.go` (8), `route/witness_test.go` (6), `TestANodeThatLooksForWitnessesAsks…` | Deleted with the witnesses | `TestWhatVouchesForAClockAfterAReboot`, package `timeserver` |
 | `TestKnownIssueWithNoWitnessASharedFastClock…` | Requires the fix | `TestASharedFastClockFinalizesNothingThoughNobodyStayedUp`; on real processes, `TestValidatorsThatAllRebootOnOneFastClockHeedTheirTimeServer` |
 | `TestAStartBelievesItsClockUnless…` | A correction of 20 s and any reboot are now silent | `TestAStartBelievesOnlyATimeThat…` |
-| Core tests that called `hearNoWitness` | They hear the time servers | The same |
+| Core tests that called `hearTimeServers` | They hear the time servers | The same |
 | `…RebootsWithOneSlowClockWaitsForOperators…`, `…AsLongAsItsJumpWaitsForOperators` | They require finality with no operator | `…GoesOn…`; the wait is `TestWithNoTimeServerABlackoutWaitsForOperators` |
 | `TestOneFastClockFinalizesNothingWhileATenthStaysUp`, `TestAQuorumOnOneFastClock…WhileAWitnessIsLeft`, `…StillHearsItsWitness` | Renamed. The first two also play with nobody up, and the third with no server at first | The same |
 | `TestAFalseWitnessHoldsAMassReboot…` | It must no longer hold it | `TestAValidatorWithAWrongClockDoesNotHoldUpAMassReboot` |

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -42,10 +43,11 @@ func timeServersCommand() *cobra.Command {
 
 // versionInForce asks the node only if the file cannot tell.
 func versionInForce(cmd *cobra.Command, file *network.File, url string) (ledger.Version, error) {
+	numbered := func(number uint32) ledger.Version { return ledger.Version(max(number, 1) - 1) }
 	if beacon := file.Beacon(); beacon == nil {
-		return ledger.Version1, nil
-	} else if beacon.FirstVersion >= ledger.Version4.Number() {
-		return ledger.Version4, nil
+		return 0, nil
+	} else if first := numbered(beacon.FirstVersion); first.AllowsSecondFileFormat() {
+		return first, nil
 	} else if url == "" {
 		return 0, errors.New("only a chain on version 4 can name time servers in its file; give --node, to show that this one is")
 	}
@@ -57,8 +59,8 @@ func versionInForce(cmd *cobra.Command, file *network.File, url string) (ledger.
 		return 0, fmt.Errorf("%s follows another chain, %s", url, status.ChainID.Short())
 	}
 	state, err := node.Handoff(cmd.Context())
-	if err != nil || state.Consensus == nil || state.Consensus.Versions.InForce < ledger.Version4.Number() {
-		return ledger.Version1, err
+	if err != nil || state.Consensus == nil {
+		return 0, cmp.Or(err, fmt.Errorf("%s runs no consensus process, so it cannot tell", url))
 	}
-	return ledger.Version4, nil
+	return numbered(state.Consensus.Versions.InForce), nil
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
-// Format2 adds time servers and ancestors. The first two releases refuse a file with a field that they do not know,
+// Format2 adds time servers, ancestors and predecessors. The first two releases refuse a file with a field that they do not know,
 // so a file has this format only if none of them can be following its chain: the network is new, or on version 4.
 const Format2 = 2
 
@@ -20,7 +20,7 @@ var ErrNotDescendant = errors.New("the network file was not made from the one th
 
 // BeginFormat2 changes the format of a draft that [File.Next] made from parent, given the version of the rules in force.
 func (f *File) BeginFormat2(parent string, inForce ledger.Version) error {
-	if inForce < ledger.Version4 {
+	if !inForce.AllowsSecondFileFormat() {
 		return errors.New("nodes of the last release may still follow this chain, and would refuse such a file; " +
 			"until version 4 is in force, each operator names time servers in consensus.time_servers")
 	}
@@ -42,8 +42,8 @@ func (f *File) checkFormat() error {
 	switch {
 	case f.Format != 0 && f.Format != Format2:
 		return fmt.Errorf("its format is %d, which needs a newer release", f.Format)
-	case f.Format == 0 && len(f.TimeServers)+len(f.Ancestors) > 0:
-		return errors.New("time_servers and ancestors need format 2, which `larchmont network time-servers` begins")
+	case f.Format == 0 && len(f.TimeServers)+len(f.Ancestors)+len(f.Predecessors) > 0:
+		return errors.New("time_servers, ancestors and predecessors need format 2, which `larchmont network time-servers` begins")
 	case len(f.Ancestors) > ancestorsMax:
 		return fmt.Errorf("at most %d ancestors can be listed", ancestorsMax)
 	}

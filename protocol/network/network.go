@@ -41,6 +41,8 @@ type File struct {
 	EarlierPlans []Plan `json:"earlier_plans,omitempty"`
 	// TimeServers vouch for validators' clocks after a reboot. See [ParseTimeServers].
 	TimeServers []string `json:"time_servers,omitempty"`
+	// Predecessors are the chains from which this one was launched again, oldest first. Payers' tools heed what was paid there.
+	Predecessors []Predecessor `json:"predecessors,omitempty"`
 	// Currency is optional.
 	Currency *Currency `json:"currency,omitempty"`
 	// CheckpointLifetimeMs is for a network whose money is worthless and whose withdrawal delay is
