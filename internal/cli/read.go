@@ -59,7 +59,7 @@ func balanceCommand() *cobra.Command {
 
 func statusCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "status", Short: "Show where a node stands; exit code 2 if it is syncing, or a key has a fault or may not finalize yet",
+		Use: "status", Short: "Show where a node stands; exit code 2 if it is syncing, copied or without peers, or a key has a fault or may not finalize yet",
 		Args: cobra.NoArgs,
 	}
 	node := operatorNodeFlags(cmd)
@@ -83,7 +83,8 @@ func statusCommand() *cobra.Command {
 			NetworkFile rest.NetworkFile  `json:"network_file"`
 			Storage     *rest.Storage     `json:"storage,omitempty"`
 			Warning     string            `json:"warning,omitempty"`
-		}{status, detail.Sync, detail.Consensus, detail.NetworkFile, detail.Storage, detail.Warning}
+			Copy        *rest.Copy        `json:"copy,omitempty"`
+		}{status, detail.Sync, detail.Consensus, detail.NetworkFile, detail.Storage, detail.Warning, detail.Copy}
 		text := withHome(cmd, describeStatus(status, detail))
 		if isStandby(cmd, detail.Consensus) {
 			text += "\nstandby    the signer is not serving this node"
@@ -94,8 +95,12 @@ func statusCommand() *cobra.Command {
 		switch c := detail.Consensus; {
 		case detail.Warning != "" && detail.NetworkFile.Newer != "": // The signed file is proof; peers alone are not.
 			return exitError{exitNo, errors.New("the node has missed a network file")}
+		case detail.Copy != nil:
+			return exitError{exitNo, errors.New("another running node has the same peer id")}
 		case status.Syncing:
 			return exitError{exitNo, errors.New("the node is syncing")}
+		case detail.Isolated != "":
+			return exitError{exitNo, errors.New("the engine has no peers")}
 		case c != nil && len(c.KeyFaults) > 0:
 			return exitError{exitNo, fmt.Errorf("a validator key is %s", c.KeyFaults[0].Fault)}
 		case !hasStarted(c) && (c != nil && c.Keys > 0 || status.Rules != rest.RulesLegacy && hasValidators(cmd)):
@@ -163,6 +168,9 @@ func describeStatus(status rest.Status, detail rest.Handoff) string {
 		line("work", "%s of %s", detail.Work.TotalWork, status.Threshold)
 	}
 	line("peers", "%d, of which %d on the old rules", detail.Peers.Total, detail.Peers.OldRules)
+	if detail.Isolated != "" {
+		line("WARNING", "new transfers are refused: %s", detail.Isolated)
+	}
 	for _, warning := range detail.ReachWarnings() {
 		line("WARNING", "%s", warning)
 	}
@@ -193,6 +201,7 @@ func describeStatus(status rest.Status, detail rest.Handoff) string {
 		}
 		if c.Up {
 			describeLatency(c, line)
+			describeDispute(c, line)
 		}
 	}
 	if c := detail.Consensus; c != nil {

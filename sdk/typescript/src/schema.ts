@@ -806,6 +806,12 @@ export interface components {
         } & {
             [key: string]: unknown;
         };
+        BlockVotes: {
+            block: string;
+            stake: string;
+        } & {
+            [key: string]: unknown;
+        };
         Bundle: {
             signatures: string[];
             steps: components["schemas"]["Step"][];
@@ -818,6 +824,7 @@ export interface components {
              * @description How far the node's clock seems to be ahead of its peers'.
              */
             clock_offset_ms: number;
+            dispute?: components["schemas"]["Dispute"];
             /** Format: int64 */
             era: number;
             /** Format: int64 */
@@ -867,6 +874,12 @@ export interface components {
         } & {
             [key: string]: unknown;
         };
+        Copy: {
+            /** @description This node did. If not, it fails /readyz. */
+            started_first: boolean;
+        } & {
+            [key: string]: unknown;
+        };
         Currency: {
             /** Format: int32 */
             decimals: number;
@@ -885,6 +898,18 @@ export interface components {
             free_bytes: number;
             /** Format: int64 */
             total_bytes: number;
+        } & {
+            [key: string]: unknown;
+        };
+        Dispute: {
+            /** @description Alone it may show no more than one faulty proposer. */
+            refused?: components["schemas"]["RefusedPayload"];
+            /** @description The votes are split, or over a third of the stake is behind the refused payload. Releases most likely disagree. */
+            serious?: boolean;
+            /** @description Two thirds of the stake have voted in that round, and yet no block has two thirds. */
+            split?: boolean;
+            /** @description The notarize votes that this node has seen in a stalled round, largest first. */
+            votes?: components["schemas"]["BlockVotes"][];
         } & {
             [key: string]: unknown;
         };
@@ -970,6 +995,8 @@ export interface components {
             chain_id: string;
             /** @description Null until the consensus process has reported. */
             consensus: components["schemas"]["Consensus"] | null;
+            /** @description Set while another running node has this one's peer id. */
+            copy?: components["schemas"]["Copy"];
             /** @description If that file names one. */
             currency?: components["schemas"]["Currency"];
             /** @description Of the node's handoff settings; zero on the old rules. */
@@ -978,6 +1005,8 @@ export interface components {
             disk: components["schemas"]["Disk"] | null;
             /** @description An Ed25519 public key in bech32m. */
             fee_account: string | null;
+            /** @description Says why new transfers are refused, if only the consensus process has peers. */
+            isolated?: string;
             mining: boolean;
             network_file: components["schemas"]["NetworkFile"];
             peers: components["schemas"]["PeerCensus"];
@@ -1196,6 +1225,15 @@ export interface components {
              */
             number: number;
             reason: string;
+        } & {
+            [key: string]: unknown;
+        };
+        RefusedPayload: {
+            /** @description The beacon block that carries it. */
+            block: string;
+            error: string;
+            /** Format: int64 */
+            round: number;
         } & {
             [key: string]: unknown;
         };
@@ -1787,7 +1825,7 @@ export interface operations {
         };
         requestBody?: never;
         responses: {
-            /** @description Both parts are up, neither is syncing, and any validators may finalize. */
+            /** @description Both parts are up and in touch with the network, and any validators may finalize. */
             200: {
                 headers: {
                     [name: string]: unknown;
@@ -1822,7 +1860,7 @@ export interface operations {
         parameters: {
             query?: {
                 /**
-                 * @description finalized (the default), head, or a finalized height.
+                 * @description finalized (the default), head, or a finalized height. One that is a moment ahead is waited for.
                  * @example head
                  */
                 at?: string;
@@ -2889,6 +2927,21 @@ export interface operations {
                 limit?: string;
                 /** @description With true, each body is left empty. */
                 headers?: string;
+                /**
+                 * @description Answer only once a block that is dated over 2 s after this call is final, so that the answer has all that was final when you asked. That takes about 3 s. After 10 s the answer is syncing.
+                 * @example true
+                 */
+                fresh?: string;
+                /**
+                 * @description As fresh, but a finalized block of up to this age will do, so there is usually no wait.
+                 * @example 30s
+                 */
+                max_age?: string;
+                /**
+                 * @description Answer from this height or a later one. Give that of your last payment, and any node's answer has it. A node that does not get there within 3 s says syncing.
+                 * @example 1
+                 */
+                min_height?: string;
             };
             header?: never;
             path?: never;
@@ -3177,7 +3230,7 @@ export interface operations {
         };
         requestBody?: never;
         responses: {
-            /** @description The status, even while syncing. */
+            /** @description The status, even while syncing. If a block is late it waits, for up to 1 s. */
             200: {
                 headers: {
                     [name: string]: unknown;
