@@ -26,3 +26,4 @@ An old network moves by `network time-servers`, and not by itself: its signers s
 
 The two known issues now require the fix, in the second format: `TestAHomeThatNeverHadTheEarlierSignersRefuses…` and `TestAHomeThatMissedAFileTakesTheNext…`.
 `TestDraftsFromAnOldFileDoNotUndoANewerOne` is pinned to the first format, and the former is its twin.
+In `TestANodeWithTheWrongThresholdIsNamed…`, one home installs a draft that the right file was not made from. That file now needs `--replaces`, and nothing else in the test changes.

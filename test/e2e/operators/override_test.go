@@ -94,7 +94,7 @@ func TestANodeWithTheWrongThresholdIsNamedBeforeTheDayByItselfAndByItsPeers(t *t
 	w.upgradeAll()
 	w.startBeacon("--slot 1s", 1, 1, 1, 1)
 	w.run("handoff plan --home %s --at 48h --out first-draft.json", right[0].home)
-	w.run("handoff plan --home %s --at 24h --out day.json --sequence 9", right[0].home)
+	w.run("handoff plan --home %s --at 24h --out day.json --sequence 9 --replaces first-draft.json", right[0].home)
 	w.install("day.json", right...)
 	w.install("first-draft.json", wrong)
 
