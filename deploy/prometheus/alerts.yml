@@ -71,7 +71,7 @@ groups:
           summary: "The node has served no head for five minutes."
           remedy: "`larchmont status` says why."
       - alert: LarchmontEngineIsolated
-        expr: larchmont_engine_isolated == 1
+        expr: larchmont_engine_isolated == 1 unless larchmont_peer_id_copied == 1
         for: 1m
         labels: { severity: page }
         annotations:

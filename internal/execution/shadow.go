@@ -59,8 +59,11 @@ func (n *node) noteIsolation(accompaniedAt time.Time) time.Time {
 // among others that are. No peer's word is enough for that.
 func (n *node) whyStranded() readiness.Reason {
 	if n.isolated.Load() {
-		return readiness.Peers.Because("its engine has no peers, though its consensus process has, so it can pass no " +
-			"transfer on: check the firewall for the engine's port, and engine.p2p in the settings")
+		remedy := "check the firewall for the engine's port, and engine.p2p in the settings"
+		if n.copyOfHome() != nil {
+			remedy = "its peers take another running node for it, which has the same peer id"
+		}
+		return readiness.Peers.Because("its engine has no peers, though its consensus process has, so it can pass no transfer on: " + remedy)
 	}
 	if n.chain.Settings() != nil || !n.pastMissedPlan() || len(n.peers.Census().Differing) > 0 {
 		return readiness.Reason{}

@@ -13,7 +13,7 @@ func (s *Server) trueCause(why readiness.Reason) readiness.Reason {
 	if dispute := s.consensus(s.Contact()).SeriousDispute(); dispute != "" {
 		why.Text = "validators disagree on a block: " + dispute
 	} else if s.copyOfHome() != nil {
-		why.Text += "; " + rest.CopyDetail
+		why.Text += "; " + rest.CopyDetail + ": " + rest.CopyRemedy
 	}
 	return why
 }
