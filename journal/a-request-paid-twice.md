@@ -10,3 +10,4 @@ The known issue's test now requires the fix, and the two tests of "no date" and 
 
 **Own writes.** A client sends the height of its last proved outcome as `min_height`. It does not with a feed's cursor, which a node that is behind can still serve.
 A node of 70e3f0b2 refuses the parameter, and is asked without it for a minute. The client then checks a balance's height itself, and passes over a node that is behind.
+The liars of the SDK's devnet tests knew a proof's path by its end, and so missed a call with parameters. They now look anywhere in it.

@@ -24,4 +24,5 @@ To narrow that, both libraries scattered expiries over a second and asked every 
 | `TestNoRefusalOrSilenceIsTakenForATransferNotHavingBeenSent`, `TestOnlyRowsThatMayHaveBeenSentNeedANodesAnswer`, `TestTheNodesAreAskedWhetherATransferWasSentUntilTheCallersDeadline`, `TestANodeThatFreezesAsAnOrderIsSignedIsNotAskedFirstToPayIt` | They tested the asking | The first twin, whose node answers for no id |
 | `TestTheTimeoutBoundsTheWaitToLearnWhetherARequestWasPaid` | Its node refused only the asking | It now refuses the sending too |
 | The SDK's six, from "a transfer that an earlier process has sent…" to "a node that freezes as an order is signed…" | The same | "equal orders and equal rows never share an id…" |
+| "feeds, webhooks and statements hold exactly what the chain does" | Webhooks and statements drop the salt | It requires exactly that, and a feed as it was signed |
 | "a transfer keeps to its start…" counted expiries, and "a request names one order…" compared the signed memo | The salt | They count ids at exact expiries, and compare the unsalted memo |

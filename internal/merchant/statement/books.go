@@ -79,7 +79,7 @@ func (r Row) apartFromDeposits(account ledger.Address) []Row {
 const kindFee = "fee"
 
 func (r Row) posting(account ledger.Address, line string, l Locale) posting {
-	p := posting{at: l.time(r.Block.TimeMs), entry: fmt.Sprintf("L%s-%s", r.Cursor, line), kind: r.Kind, memo: sheet.Text(ledger.Unsalted(r.Memo)), id: optional(r.ID)}
+	p := posting{at: l.time(r.Block.TimeMs), entry: fmt.Sprintf("L%s-%s", r.Cursor, line), kind: r.Kind, memo: sheet.Text(r.Memo), id: optional(r.ID)}
 	p.balance, p.unit = l.money(r.Balance)
 	p.amount, _ = l.money(max(r.Credit, r.Debit) - min(r.Credit, r.Debit))
 	if r.Debit > r.Credit {

@@ -28,14 +28,14 @@ func (s *Statement) WriteCSV(out io.Writer, l Locale) error {
 	balance("opening", s.Opening)
 	for _, row := range s.Rows {
 		for _, r := range row.lines(s.Opening.Address) {
-			payee, memo := r.Payee.String(), ledger.Unsalted(r.Memo)
+			payee := r.Payee.String()
 			if r.Kind == kindBundleFee {
 				payee = ""
 			}
 			records = append(records, []string{
 				l.time(r.Block.TimeMs).Format(timeLayout), fmt.Sprint(r.Block.Height), r.Kind, optional(r.ID), optional(r.Payer),
 				payee, r.Amount.String(), r.Fee.String(), r.Outcome.String(), hex.EncodeToString(r.Reference),
-				hex.EncodeToString(memo), plainText(memo), r.Credit.String(), r.Debit.String(), r.Balance.String(),
+				hex.EncodeToString(r.Memo), plainText(r.Memo), r.Credit.String(), r.Debit.String(), r.Balance.String(),
 			})
 		}
 	}

@@ -340,6 +340,7 @@ func (b *books) balance(ctx context.Context, node client.Node, at rest.BlockRef)
 
 func rowOf(address ledger.Address, entry rest.FeedEntry) Row {
 	row := Row{FeedEntry: entry}
+	row.Memo = ledger.Unsalted(entry.Memo)
 	row.Credit, row.Debit = entry.Moved(address)
 	return row
 }

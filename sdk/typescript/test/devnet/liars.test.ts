@@ -11,7 +11,7 @@ import { text } from "node:stream/consumers";
 import { after, test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Account, BalanceProof, Feed, FeedEntry, Status } from "../../src/api.js";
-import { Client, NotRefundableError, signerFromSeed, type Order, type Outcome } from "../../src/index.js";
+import { Client, NotRefundableError, signerFromSeed, unsalted, type Order, type Outcome } from "../../src/index.js";
 import { inRepository } from "../vectors.js";
 import { ask, program, startDevnet, until } from "./devnet.js";
 import { Liar, seeded } from "./liar.js";
@@ -245,6 +245,9 @@ test("every paid order ships, and no other, with the shop and its webhooks kille
   t.diagnostic(`${hooks.kills + server.kills} kills; ${shipments.length} calls to ship ${bought.length} orders`);
 });
 
+const asOrdered = (entries: FeedEntry[]) =>
+  entries.map(({ memo, ...entry }) => ({ ...entry, ...(unsalted(memo) && { memo: unsalted(memo) }) }));
+
 test("feeds, webhooks and statements hold exactly what the chain does", limit, async (t) => {
   await quiet(t);
   const truth = await feedOf(shop.address);
@@ -271,13 +274,13 @@ test("feeds, webhooks and statements hold exactly what the chain does", limit, a
   const heardOf = (address: string) => [...heard.values()].filter((e) => e.account === address).map((e) => e.data);
   const pauperTruth = await feedOf(pauper.address);
   await until(t.signal, async () => heard.size >= truth.length + pauperTruth.length);
-  assert.deepEqual([heardOf(shop.address), heardOf(pauper.address)], [truth, pauperTruth]);
+  assert.deepEqual([heardOf(shop.address), heardOf(pauper.address)], [asOrdered(truth), asOrdered(pauperTruth)]);
 
   const statements = Array.from({ length: 12 }, () => run("statement", shop.address, "--json", "--timeout=8s"));
   for (const { code, output, errors } of await Promise.all(statements)) {
     assert.equal(code, 0, errors);
     const rows = JSON.parse(output).rows.map(({ credit: _c, debit: _d, balance: _b, ...entry }: any) => entry);
-    assert.deepEqual(rows, truth);
+    assert.deepEqual(rows, asOrdered(truth));
     assert.ok(JSON.parse(output).proved);
   }
   t.diagnostic(
@@ -300,7 +303,7 @@ test("a finalized balance is the true one, and with an honest node the newest", 
       fetch: async (url, request) => {
         if (!`${url}`.startsWith("http://liar")) return fetch(url, request);
         if (`${url}`.includes("/accounts/"))
-          return Response.json(`${url}`.endsWith("/proof") ? proof : { ...truth, balance: "9" });
+          return Response.json(`${url}`.includes("/proof") ? proof : { ...truth, balance: "9" });
         return fetch(`${url}`.replace("http://liar", honest.url), request);
       },
     }).account(payee);
@@ -330,7 +333,7 @@ test(
         nodes: ["http://liar", honest.url],
         network: devnet.network,
         fetch: async (url, request) => {
-          if (!`${url}`.endsWith("/proof")) return fetch(`${url}`.replace("http://liar", honest.url), request);
+          if (!`${url}`.includes("/proof")) return fetch(`${url}`.replace("http://liar", honest.url), request);
           if (`${url}`.startsWith("http://liar")) return Response.json(proof);
           return Response.json({ code: "syncing", detail: "" }, { status: 503 });
         },
@@ -348,7 +351,7 @@ test("a liar cannot pass off an old balance beside a node that is busy or late",
       nodes: ["http://liar", honest.url],
       network: devnet.network,
       fetch: async (url, request) => {
-        if (!`${url}`.endsWith("/proof")) return fetch(`${url}`.replace("http://liar", honest.url), request);
+        if (!`${url}`.includes("/proof")) return fetch(`${url}`.replace("http://liar", honest.url), request);
         return `${url}`.startsWith("http://liar")
           ? Response.json(firstBalance)
           : ((await trouble()) ?? fetch(url, request));
