@@ -37,7 +37,6 @@
 //	waiver.go        11 Here, 12 Starting: giving up a stalled round, so that keys with no record can join it
 //	lease.go         13 Head or syncing
 //	clock.go         16 Clocks: what a wrong clock may and may not do
-//	witness.go       16 Clocks: asking those who stayed up, after a reboot or a jump
 //	life.go          17 Suspension: sending signs of life, and keeping others' for our blocks
 //	version.go       18 Versions: stopping at rules that the program does not know
 //	slasher.go       evidence of conflicting signatures (rule 8)

@@ -14,7 +14,7 @@
 //	deposits.json   the deposits that may yet apply, so that none is signed twice
 //	finalized       how far the node's finalized answers have gone
 //	exported        the last block that was exported, if any
-//	agreed-clock.json  how the clock was set when a quorum last agreed with it, and any jump since
+//	agreed-clock.json  how the clock was set when a quorum last agreed with it
 //	trust.json      when the validators were last known to be in office, if the chain has halted
 //	restored-stakes.json  whose the stakes were when a restored backup was made, for an export
 //	mempool/        the transfers that clients gave this node, until each is final or has expired

@@ -46,6 +46,7 @@ func playComingsAndGoings(t *testing.T, version ledger.Version) {
 	w.must(err)
 	draft.Beacon().FirstVersion = version.Number()
 	w.must(home.WriteNetwork(w.path("beacon.json"), draft))
+	w.run("network sign beacon.json --key network.key")
 	w.install("beacon.json", w.nodes...)
 	w.awaitReady(w.nodes...)
 	w.install(w.schedule("plan --at 15s"), w.nodes[1:]...)
