@@ -38,6 +38,7 @@ func TestUnderLoadOneValidatorJoinsOneIsPaidOutAndOneIsSlashed(t *testing.T) {
 	w.must(err)
 	draft.Beacon().FirstVersion = ledger.Version3.Number() // Version 4 slashes no lone offender.
 	w.must(home.WriteNetwork(w.path("beacon.json"), draft))
+	w.run("network sign beacon.json --key network.key")
 	w.install("beacon.json", w.nodes...)
 	w.awaitReady(w.nodes...)
 	w.install(w.schedule("plan --at 15s"), w.nodes[1:]...)
