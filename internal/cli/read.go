@@ -59,7 +59,7 @@ func balanceCommand() *cobra.Command {
 
 func statusCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "status", Short: "Show where a node stands; exit code 2 if it is syncing or copied, or a key has a fault or may not finalize yet",
+		Use: "status", Short: "Show where a node stands; exit code 2 if it is syncing, copied or without peers, or a key has a fault or may not finalize yet",
 		Args: cobra.NoArgs,
 	}
 	node := operatorNodeFlags(cmd)
@@ -99,6 +99,8 @@ func statusCommand() *cobra.Command {
 			return exitError{exitNo, errors.New("another running node has the same peer id")}
 		case status.Syncing:
 			return exitError{exitNo, errors.New("the node is syncing")}
+		case detail.Isolated != "":
+			return exitError{exitNo, errors.New("the engine has no peers")}
 		case c != nil && len(c.KeyFaults) > 0:
 			return exitError{exitNo, fmt.Errorf("a validator key is %s", c.KeyFaults[0].Fault)}
 		case !hasStarted(c) && (c != nil && c.Keys > 0 || status.Rules != rest.RulesLegacy && hasValidators(cmd)):
@@ -166,6 +168,9 @@ func describeStatus(status rest.Status, detail rest.Handoff) string {
 		line("work", "%s of %s", detail.Work.TotalWork, status.Threshold)
 	}
 	line("peers", "%d, of which %d on the old rules", detail.Peers.Total, detail.Peers.OldRules)
+	if detail.Isolated != "" {
+		line("WARNING", "new transfers are refused: %s", detail.Isolated)
+	}
 	for _, warning := range detail.ReachWarnings() {
 		line("WARNING", "%s", warning)
 	}
