@@ -71,8 +71,8 @@ func TestThroughACutOffNodeAMerchantIsNeverToldNoForAFinalPayment(t *testing.T) 
 	c.signal(home.ConsensusPart, syscall.SIGSTOP, victim)
 	paid := []wire.Hash{c.pay(others[0])}
 	c.requirePaidOnce(paid, others...)
-	if account, err := victim.Account(t.Context(), payee, rest.ViewFinalized); err != nil || account.Balance != 0 {
-		t.Fatalf("the run is void: a plain read gives %+v, %v", account, err)
+	if account, err := victim.AccountAt(t.Context(), payee, c.lastFinal(victim)); err != nil || account.Balance != 0 {
+		t.Fatalf("the run is void: its last finalized block gives %+v, %v", account, err)
 	}
 	c.requireFreshAnswer(victim, http.StatusServiceUnavailable)
 	const unsure = "cannot tell what is final now"

@@ -27,6 +27,14 @@ func hasCode(err error, code rest.Code) bool {
 	return ok && problem.Code == code
 }
 
+// lastFinal is the height of a node's finalized block, even if it is out of touch.
+func (c *cluster) lastFinal(n *node) uint64 {
+	c.Helper()
+	detail, err := n.Handoff(c.Context())
+	c.must(err)
+	return detail.Sync.FinalizedHeight
+}
+
 // requireNoHead asks a node for the head again and again, for longer than a lease can last.
 func (c *cluster) requireNoHead(n *node, when string) {
 	c.Helper()
@@ -63,7 +71,11 @@ func TestAStaleOrIsolatedNodeNeverServesTheHeadBeyondRule13(t *testing.T) {
 	signalAll(syscall.SIGSTOP, others...)
 	outlastLease()
 	c.requireNoHead(victim, "cut off")
-	if _, err := victim.Account(t.Context(), payee, rest.ViewFinalized); err != nil {
+	c.await("it calls no block the newest that is final", func(n *node) bool {
+		_, err := n.Account(t.Context(), payee, rest.ViewFinalized)
+		return hasCode(err, rest.CodeSyncing)
+	}, victim)
+	if _, err := victim.AccountAt(t.Context(), payee, c.lastFinal(victim)); err != nil {
 		t.Errorf("cut off, it does not serve what is final: %v", err)
 	}
 	signalAll(syscall.SIGCONT, others...)

@@ -101,6 +101,14 @@ func wantNoFreshRead(t *testing.T, l *rehearse.Live, node int) {
 	}
 }
 
+// lastFinal is a node's finalized block, however old. One that is out of touch leaves that out of its status.
+func lastFinal(t *testing.T, l *rehearse.Live, node int) *record.Block {
+	t.Helper()
+	block, _, err := l.API.Block(context.Background(), node, "finalized?max_age=1000h")
+	must(t, err)
+	return block
+}
+
 func cutOff(l *rehearse.Live, layers link.Layer, nodes ...int) (heal func()) {
 	rule := &link.Rule{Targets: map[int]bool{}, Layers: layers}
 	for _, node := range nodes {

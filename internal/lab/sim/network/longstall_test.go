@@ -64,7 +64,7 @@ load = [{ rate = 0.01 }]
 		for _, name := range []string{"engine", "consensus"} {
 			must(t, os.RemoveAll(filepath.Join(string(l.Home(needed)), name)))
 		}
-		before := finalized(0)
+		before := lastFinal(t, l, 0).Height
 		startEngine()
 		startConsensus()
 		for began := time.Now(); finalized(needed) <= before+10; time.Sleep(time.Second) {

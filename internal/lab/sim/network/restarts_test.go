@@ -58,14 +58,14 @@ func TestEnginesThatAllRestartInAStallAnswerAndEndIt(t *testing.T) {
 		returnThird := kill(l, scenario.Both, 2)
 		defer kill(l, scenario.Both, 3)()
 		time.Sleep(3 * time.Second)
-		known := []observe.Status{l.API.Status(context.Background(), 0), l.API.Status(context.Background(), 1)}
+		known := []string{lastFinal(t, l, 0).Hash, lastFinal(t, l, 1).Hash}
 		for range 2 { // Before the last notarization is too old to vouch for a head, and after.
 			kill(l, scenario.Engine, 0, 1)()
 			deadline := time.Now().Add(8 * time.Second)
 			for node, before := range known {
 				// A node that is off may have called a later block final, so this one is served only by its hash.
 				wantWithin(t, l, time.Until(deadline), "serve what is final, without calling it the newest", func(now observe.Status) bool {
-					_, view, err := l.API.Block(context.Background(), node, before.Finalized.Hash)
+					_, view, err := l.API.Block(context.Background(), node, before)
 					return err == nil && view == "finalized" && namesNoFinal(now)
 				}, node)
 			}

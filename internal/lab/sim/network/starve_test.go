@@ -55,7 +55,7 @@ load = [{ rate = 0.3, until = "terminal+1s" }]
 		for began := time.Now(); time.Since(began) < cut; {
 			payForASecond()
 		}
-		stalledAt, healed := l.API.Status(ctx, large).Finalized.Height, time.Now()
+		stalledAt, healed := lastFinal(t, l, large).Height, time.Now()
 		for heal(); l.API.Status(ctx, large).Finalized.Height <= stalledAt; payForASecond() {
 			if time.Since(healed) > patience {
 				t.Errorf("nothing became final in %v", patience)
