@@ -15,7 +15,17 @@ The lease cannot be shorter, since its end is an error and it must outlast the l
 | Does `min_height` lift the refusal? | | No. The libraries send it with every read, so it would lift it for everyone |
 | The limits as settings | | Not done. They grow with the slot, and a node whose blocks are all 4 s old is not at the head |
 
+**Measured** on six real nodes, with 80 ms a hop, three cuts and a busy machine. It is one run each.
+
+| | Before | After |
+|---|---|---|
+| Stalest head after a cut | 11.7 s | 1.1 s |
+| After the consensus process dies | 2.9 s | 1.1 s |
+| Head reads refused in calm | 0 of 779 | 0 of 988 |
+| With a fifth of the stake killed | 0 of 955 | 0 of 980 |
+
 **Wrong guesses.**
+- "Out of touch" first covered every node that names no head. A legacy node then said `syncing` of the transfers that it had taken. A mined head goes by the lease alone.
 - `/v1/status` first waited 3 s like any read. The lab's observers and both libraries take a node that is silent for 2 s for dead. It waits 1 s, and `unfunded` keeps its 1.25 s.
 - A short run of `/v1/ledger` seemed harmless from any node. It says that the chain ends there, so a node that has just returned still refuses it, unless its home has made an export.
 
@@ -45,6 +55,7 @@ and refused 5% of the time once a fifth of the miners had left. So a mined head 
 | `TestANodeThatLosesTheHeadStillServesWhatIsFinal`, `TestHeadersArePagedDownToGenesisAndLabelledLikeBlocks` | They read `finalized` from a cut-off node | They require its refusal, and read by height, by age or in a stall |
 | `TestALegacyNodeRefusesTransfersOnlyPastASignedPlanAndWithNoUpgradedPeer` | The last hour | It has one more step |
 | `TestGeneratedRequestsGetOnlyDocumentedAnswers` | A height just ahead would be waited for | `TestAReadWaitsForALateBlock`, `TestANodeThatDoesNotReachAHeightSaysSo` |
+| `TestAStaleOrIsolatedNodeNeverServesTheHeadBeyondRule13`, `TestThroughACutOffNodeAMerchantIsNeverToldNoForAFinalPayment`, and three stories of whole networks (`lastFinal`) | They read `finalized` from a node that is or may be out of touch | They read it by height or by age, and the first requires the refusal |
 | The chain's tests that called `MustResume` | It only waited out the old rule | They call `MustFollow`; `Vouched` is stricter |
 | The judge's rule for P41, and the audit's `finalIsStillServed` | They required `finalized` from a cut-off node | They require reads by height there, and the refusal. The judge also requires an answer in calm, and a stale one in a stall |
 | The audit's `isStillCatchingUpAfter` | A null `finalized` no longer shows that | It goes by a null `terminal` |

@@ -39,15 +39,12 @@ func (s *Server) recency() query.Recency {
 	return s.Chain.Recency(0)
 }
 
-// cannotTell reports whether the node may have missed a final block. In a stall it knows that it has not.
-func cannotTell(now query.Recency) bool { return !now.Doubt.IsZero() && !now.Stalled }
-
 // awaitHead holds a call while the next head is only late, and returns how the node then stands.
 func (s *Server) awaitHead(c *call, wait time.Duration) query.Recency {
 	now := s.recency()
 	// It takes a while longer to hear that the chain has stalled, than to know that the head is not just late.
 	awaited := func() bool {
-		return now.Leased && now.Overdue > 0 && (now.Overdue < rest.HeadWait || !now.Stalled && now.Overdue < 2*rest.HeadWait)
+		return now.Leased && now.Overdue > 0 && (now.Overdue < rest.HeadWait || now.OutOfTouch && now.Overdue < 2*rest.HeadWait)
 	}
 	if awaited() {
 		s.awaitChain(c, wait, func() bool { now = s.recency(); return !awaited() })
@@ -69,7 +66,7 @@ func (s *Server) awaitPresent(c *call, claimOf func(*call) claim) error {
 	if claimed == ofPast || claimed == ofFinalized && (c.dated || !s.hasFinality()) {
 		return nil
 	}
-	if now := s.awaitHead(c, rest.HeadWait); cannotTell(now) || claimed == ofHead && !now.Doubt.IsZero() {
+	if now := s.awaitHead(c, rest.HeadWait); now.OutOfTouch || claimed == ofHead && !now.Doubt.IsZero() {
 		return syncing(now.Doubt)
 	}
 	return nil

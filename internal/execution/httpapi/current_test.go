@@ -146,6 +146,16 @@ func TestInAStallANodeThatIsInTouchAnswersAndSaysStale(t *testing.T) {
 	})
 }
 
+func TestANodeThatIsInTouchAndNamesNoMinedHeadStillSaysPending(t *testing.T) {
+	n := workNode(t, func(o *options) { o.legacy = true })
+	transfer, id := n.sign(nil)
+	n.post(transfer, "")
+	n.mine()
+	n.Chain.SetSaidHandedOff(true)
+	n.get("/v1/blocks/head").wantProblem(503, rest.CodeSyncing)
+	n.get(byID(id)).wantStatus(200, "pending")
+}
+
 // A cut has healed, and its backlog comes oldest first. The consensus layer vouches for every head on the way.
 func TestNoHeadOfABacklogIsServedHoweverOftenTheNodeIsCutOff(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {

@@ -161,7 +161,7 @@ func (s *Server) answerReceipt(c *call, id wire.Hash, transfer *ledger.Transfer)
 func (s *Server) whyNoReceipt(id wire.Hash, expiresAtMs uint64) error {
 	status, _, err := s.statusOf(id, expiresAtMs, false)
 	switch now := s.recency(); {
-	case hasCode(err, rest.CodeUnknownTransfer) && cannotTell(now):
+	case hasCode(err, rest.CodeUnknownTransfer) && now.OutOfTouch:
 		return syncing(now.Doubt)
 	case err != nil:
 		return err

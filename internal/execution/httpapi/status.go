@@ -72,7 +72,7 @@ func (s *Server) writeStatus(w http.ResponseWriter, recency query.Recency) error
 	if now.NamesFinal && now.Finalized != nil {
 		// Work ends at the terminal block, so its total is as final as that is.
 		status.TotalWork, status.Terminal = &now.Finalized.TotalWork, terminalOf(&now)
-		if !cannotTell(recency) {
+		if !recency.OutOfTouch {
 			status.Finalized, status.Age = headerRef(query.ViewFinalized, now.Finalized), s.ageOf(query.ViewFinalized)
 		}
 	}

@@ -320,7 +320,7 @@ func (s *Server) confirm(c *call, q *inquiry) error {
 		return nil
 	}
 	now := s.awaitHead(c, rest.HeadWait)
-	if err := s.readAll(c, []*inquiry{q}); err != nil || q.status.Final || !cannotTell(now) {
+	if err := s.readAll(c, []*inquiry{q}); err != nil || q.status.Final || !now.OutOfTouch {
 		return err
 	}
 	return syncing(now.Doubt)

@@ -29,7 +29,7 @@ func (s *Server) reconsider(c *call, inquiries []*inquiry, report func([]*inquir
 		}
 		refused = s.offerAll(c, refused)
 	}
-	if now := s.recency(); cannotTell(now) {
+	if now := s.recency(); now.OutOfTouch {
 		for _, q := range those(refused, (*inquiry).unfunded) {
 			q.err = syncing(now.Doubt)
 		}

@@ -67,8 +67,9 @@ type Recency struct {
 	Overdue time.Duration
 	// Leased says that the lease holds, so that the next head may be on its way.
 	Leased bool
-	// Stalled says that the head is old because the network makes none, as the validators' recent word shows.
-	Stalled bool
+	// OutOfTouch says that the node may have missed a final block. In a stall it has a Doubt, and yet the validators'
+	// recent word shows that it has not. A node with a mined head goes by its lease.
+	OutOfTouch bool
 
 	HeadAge, FinalAge time.Duration
 	// Stale says that the finalized block may not be the newest, or that finality has stopped.
@@ -81,20 +82,32 @@ func (r *Reader) Recency(confirmedMs uint64) Recency {
 	m := r.peek()
 	state, doubt := m.readiness()
 	now := Recency{Doubt: doubt, Leased: state >= readiness.InTouch, HeadAge: m.ageOf(m.Head, m.arrivals.head)}
-	if a := &m.arrivals; m.Head.Header.Kind == ledger.KindStaked {
+	mined := m.Head.Header.Kind != ledger.KindStaked
+	if a := &m.arrivals; !mined {
 		lived := m.at.Mono.Sub(a.head) + max(0, a.headLag-a.usualLag-lagSlack)
 		now.Overdue = max(0, lived-m.scaled(headLife), sinceDate(m.at, m.Head)-m.scaled(headAgeMax))
 	}
 	if now.Overdue > 0 && doubt.IsZero() {
 		now.Doubt = readiness.Peers.Becausef("its newest block is %v old, so it may be cut off, or the chain may have stalled", now.HeadAge)
 	}
-	// As a stall begins, one lease runs out a moment before the next is given. One that was taken back is zero.
-	renewing := state == readiness.FinalOnly && doubt.Cause == readiness.OtherLayer && m.signals.Lease != clock.Lease{} && m.signals.Heard.Left(m.at) > 0
-	heard := confirmedMs > m.Head.Header.TimeMs && m.at.WallMs() < confirmedMs+uint64(m.scaled(quorumWordMax).Milliseconds())
-	now.Stalled = !now.Doubt.IsZero() && (heard && (now.Leased || renewing) || now.Leased && confirmedMs == 0 && m.signals.Stalled)
+	now.OutOfTouch = !now.Doubt.IsZero() && (!mined || !now.Leased) && !m.hearsStall(state, doubt, confirmedMs)
 	if m.Final != nil {
 		now.FinalAge = m.ageOf(m.Final, m.arrivals.final)
 		now.Stale = !now.Doubt.IsZero() || now.FinalAge > m.scaled(staleAfter)
 	}
 	return now
+}
+
+// hearsStall reports whether the validators have lately been heard where the node is, and after its head was made.
+func (m *Moment) hearsStall(state readiness.State, doubt readiness.Reason, confirmedMs uint64) bool {
+	leased := state >= readiness.InTouch
+	if confirmedMs == 0 { // The consensus process has yet to report.
+		return leased && m.signals.Stalled
+	}
+	// As a stall begins, one lease runs out a moment before the next is given. One that was taken back is zero.
+	ranOut := state == readiness.FinalOnly && doubt.Cause == readiness.OtherLayer && m.signals.Lease != clock.Lease{}
+	if !leased && (!ranOut || m.signals.Heard.Left(m.at) == 0) {
+		return false
+	}
+	return confirmedMs > m.Head.Header.TimeMs && m.at.WallMs() < confirmedMs+uint64(m.scaled(quorumWordMax).Milliseconds())
 }
