@@ -18,6 +18,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/lab/scenario"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/sockets"
+	"github.com/larchmont-pay/larchmont/internal/platform/timeserver"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -57,6 +58,8 @@ type Options struct {
 	// and all nodes but the first Unreleased run them, until [Live.Upgrade].
 	Release    string
 	Unreleased int
+	// LegacyRelease, unless empty, is such a folder for the legacy nodes, which are never restarted.
+	LegacyRelease string
 	// Programs is such a folder for this source, if the caller is not larchmont-lab itself.
 	Programs string
 	// Author, unless nil, writes and signs each revision of the network file in place of the lab's draft.
@@ -97,6 +100,7 @@ type run struct {
 	spool                      *record.Spool
 	links                      Links
 	hosts                      hosts
+	timeServers                []*timeserver.Server
 	sockets                    sockets.Network // Nil for the system's.
 	own, release               *programs       // The latter is nil without Options.Release.
 	merchants                  *load.Merchants // Nil on a host without clients.
@@ -318,6 +322,9 @@ func (r *run) shutDown(stop context.CancelFunc) {
 	r.background.Wait()
 	if r.links != nil {
 		r.links.Stop()
+	}
+	for _, server := range r.timeServers {
+		server.Close()
 	}
 	r.hosts.release()
 	if r.layout != nil {

@@ -861,6 +861,8 @@ export interface components {
             syncing?: string;
             /** @description The kind of that reason, as in sync.cause. */
             syncing_cause?: string;
+            /** @description Absent until they have been asked. */
+            time_servers?: components["schemas"]["TimeServers"];
             /** @description What to do, if the program does not know the rules that are coming. */
             too_old?: string;
             total_stake: string;
@@ -1391,6 +1393,20 @@ export interface components {
             /** Format: int64 */
             height: number;
             settled: boolean;
+        } & {
+            [key: string]: unknown;
+        };
+        TimeServers: {
+            /**
+             * Format: int64
+             * @description Over half must, for a blackout to end without operators.
+             */
+            answered: number;
+            /**
+             * Format: int64
+             * @description By the network file and the node's settings.
+             */
+            named: number;
         } & {
             [key: string]: unknown;
         };
