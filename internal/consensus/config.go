@@ -12,6 +12,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/internal/platform/sockets"
+	"github.com/larchmont-pay/larchmont/internal/platform/timeserver"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
@@ -27,6 +28,8 @@ type Config struct {
 	Scale int
 
 	Clock clock.Clock
+	// TimeSource stands for the time servers where time is virtual.
+	TimeSource timeserver.Source
 	// FS carries all the I/O of chain data.
 	FS vfs.FS
 	// Sockets carry all that the process says and hears.

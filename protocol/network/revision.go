@@ -88,6 +88,9 @@ func (r *Revision) Handoff() *Handoff { return r.file.Handoff }
 // Currency is nil if the file names none. It must not be changed.
 func (r *Revision) Currency() *Currency { return r.file.Currency }
 
+// TimeServers are the names that it lists.
+func (r *Revision) TimeServers() []string { return r.file.TimeServers }
+
 // EarlierPlans are the plans that it lists for earlier revisions.
 func (r *Revision) EarlierPlans() []Plan { return r.file.EarlierPlans }
 
@@ -140,6 +143,8 @@ func (r *Revision) CheckReplaces(installed *Revision) error {
 	case err == nil && r.notice.Sequence == installed.notice.Sequence:
 		return fmt.Errorf("%w (%s, and %s, which is installed); the signers must publish one with a higher number",
 			ErrSameNumber, r.Name(), installed.Name())
+	case err == nil:
+		return r.checkDescends(installed)
 	}
 	return err
 }
