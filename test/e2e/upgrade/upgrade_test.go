@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -23,6 +24,7 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
+	"github.com/larchmont-pay/larchmont/test/e2e/harness"
 )
 
 // Six nodes with equal stake begin on the first release. One at a time they change to the second,
@@ -115,6 +117,7 @@ func (r *rollout) play(live *rehearse.Live) {
 	second.requireWhole(r.upgraded[3])
 	first.wakeSleeper()
 
+	r.requireTimeServers()
 	r.awaitVersion(ledger.NewestVersion)
 	r.awaitFinalBlockOfEach(r.upgraded)
 	r.awaitEachKindOfStep()
@@ -170,9 +173,37 @@ func (r *rollout) upgradeNext(stop syscall.Signal) {
 	node := r.waiting[0]
 	restart := r.upgrade(node, r.to, stop)
 	r.requireSigningRecord(node)
+	if r.to == r.current {
+		r.nameTimeServer(node)
+	}
 	restart()
 	r.upgraded, r.waiting = append(r.upgraded, node), r.waiting[1:]
 	r.awaitSuccess(r.to, "status --home %s", r.Home(node))
+}
+
+// nameTimeServer is the changelog's step. The releases refuse that setting, so it is added while the node is down.
+func (r *rollout) nameTimeServer(node int) {
+	const section = "[consensus]\n"
+	text, err := os.ReadFile(r.Home(node).SettingsFile())
+	r.must(err)
+	server := harness.TimeServer(r.T, func() time.Duration { return 0 })
+	named := strings.Replace(string(text), section, fmt.Sprintf("%stime_servers = [%q]\n", section, server), 1)
+	r.must(os.WriteFile(r.Home(node).SettingsFile(), []byte(named), 0o644))
+}
+
+func (r *rollout) requireTimeServers() {
+	for _, node := range r.upgraded {
+		r.await("a node's time server has answered", func() error {
+			var handoff rest.Handoff
+			if err := r.API.Get(r.Context(), node, "/v1/handoff", &handoff); err != nil || handoff.Consensus == nil {
+				return errors.Join(errors.New("it has no report"), err)
+			}
+			if servers := handoff.Consensus.TimeServers; servers == nil || *servers != (rest.TimeServers{Named: 1, Answered: 1}) {
+				return fmt.Errorf("node %d reports %+v", node, servers)
+			}
+			return nil
+		})
+	}
 }
 
 func (r *rollout) upgrade(node int, program string, stop syscall.Signal) (restart func()) {
