@@ -22,7 +22,7 @@ One network goes from 8cc7da15 through 70e3f0b2 to this source and the newest ru
 and the rest change. At the end this source opens both releases' files, and one node wakes on the stores that the first left under version 1.
 Half of the first step happens during mining, and slow checks that stop no node run beside the rest. Epochs of 4 slots were tried, for shorter eras. But the checker allows
 three epochs of `syncing`, and 12 s were too few for the node that wakes, so epochs have their 16 slots again. The legacy miner was at first upgraded too, but one run broke `live`: the checker, which is told of no restart, allows a legacy node no `syncing`. It now runs the second release from its start.
-On four cores it takes 4.8 minutes, and its longest wait was 2.7 s. A handoff between two programs needs a genesis that both vote under, so it is a second, short test.
+On four cores it takes about five minutes, and its longest wait in five runs was 2.7 s. A handoff between two programs needs a genesis that both vote under, so it is a second, short test.
 
 ## Tests that were deleted or changed
 
