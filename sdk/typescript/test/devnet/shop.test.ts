@@ -172,8 +172,8 @@ test("the shop takes up a new beacon genesis", { timeout: 60_000 }, async (t) =>
   while ((await order()) !== 201) await sleep(200, undefined, { signal: t.signal });
 });
 
-test("a shop whose clock is fast dates its orders by the chain", { timeout: 60_000 }, async (t) => {
-  const finalized = { view: "finalized", height: 1, hash: "00".repeat(32), time_ms: receipts.now_ms };
+test("a shop takes an order's height from neither its clock nor a node's word", { timeout: 60_000 }, async (t) => {
+  const finalized = { view: "finalized", height: 999, hash: "00".repeat(32), time_ms: receipts.now_ms };
   const status = { chain_id: receipts.chain_id, rules: "upgraded", syncing: false, finalized };
   const node = createHttpServer(({ url }, response) =>
     response.writeHead(url === "/v1/status" ? 200 : 404).end(JSON.stringify(status)),
@@ -192,10 +192,9 @@ test("a shop whose clock is fast dates its orders by the chain", { timeout: 60_0
   const shop = spawn(process.execPath, args, { env });
   t.after(() => (shop.kill(), node.close(), rmSync(dir, { recursive: true })));
   await once(shop.stdout, "data");
-  const open = async () => (await fetch(`http://127.0.0.1:${PORT}/orders`, { method: "POST" })).json();
-  let order = await open();
-  while (!order.opened_ms) order = await open(); // It has no date until the node has answered in time.
-  assert.equal(order.opened_ms, receipts.now_ms);
+  const order = await (await fetch(`http://127.0.0.1:${PORT}/orders`, { method: "POST" })).json();
+  assert.equal(order.height, receipts.network.handoff!.beacon!.deposit_block?.height ?? 0);
+  assert.deepEqual(Object.keys(order).sort(), ["amount", "height", "payee", "reference", "request", "state"]);
 });
 
 test("the shop does not read a network file again that has not changed", { timeout: 60_000 }, async (t) => {
