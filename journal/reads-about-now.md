@@ -59,4 +59,6 @@ and refused 5% of the time once a fifth of the miners had left. So a mined head 
 | The chain's tests that called `MustResume` | It only waited out the old rule | They call `MustFollow`; `Vouched` is stricter |
 | The judge's rule for P41, and the audit's `finalIsStillServed` | They required `finalized` from a cut-off node | They require reads by height there, and the refusal. The judge also requires an answer in calm, and a stale one in a stall |
 | The audit's `isStillCatchingUpAfter` | A null `finalized` no longer shows that | It goes by a null `terminal` |
+| The audit's doctored records for `leaseLapses`, `cutOffIsSyncing` and `withoutQuorum` | They looked for a status with `finalized` from a node that is out of touch | They make the same false claim in one with `terminal` |
+| The lab's merchants | They gave up on a read after 2 s | They allow the 3 s more for which it may be held, so a refusal is recorded |
 | The bound on a payload head, in the judge, the audit and the lab | | It is 2 s. The lab allows 4 s to a node under a fault that makes all its blocks late |

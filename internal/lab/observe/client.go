@@ -20,6 +20,8 @@ import (
 const (
 	// patience is how long a node may take beyond any wait that it was asked for.
 	patience = 2 * time.Second
+	// headWait is how long a node may hold a read for a late block.
+	headWait = 3 * time.Second
 	// blockPatience is longer, because a full block is megabytes of JSON.
 	blockPatience      = 15 * time.Second
 	answerBytesMax     = 64 << 20
@@ -97,6 +99,9 @@ func (c *Client) merchantCall(ctx context.Context, node int, path string, body [
 		case <-time.After(patience):
 			return record.Reply{Node: node, AskedMs: began.UnixMilli(), AtMs: time.Now().UnixMilli()}
 		}
+	}
+	if body == nil {
+		wait += headWait
 	}
 	return c.call(ctx, node, path, body, wait+patience, answer)
 }

@@ -13,7 +13,9 @@ const closingBlock = (facts, also) =>
   served("block", (e) => e.closing && e.node === facts.description.nodes[0].name && also(e.body));
 const lateIn = (spells) => (e) => spells.some(({ from, to }) => e.sent > from + 17_000 && e.at < to);
 const stakedStatus = (also = () => true) => served("status", (e) => e.body.finalized && also(e));
-const claimHead = (e) => Object.assign(e.body, { syncing: false, head: { ...e.body.finalized, view: "head" } });
+// A node that is out of touch names no finalized block, but still names the terminal one.
+const settledStatus = (also) => served("status", (e) => e.body.terminal?.settled && also(e));
+const claimHead = (e) => Object.assign(e.body, { syncing: false, head: { ...e.body.terminal, view: "head" } });
 const busyAfter = (ms) => (e) => Object.assign(e, { status: 429, body: { code: "busy" }, sent: e.at - ms });
 const expiryReceipt = served("receipt", (e) => e.body.outcome === "expired");
 const heldStream = served(
@@ -117,8 +119,8 @@ const LIES = {
     (e) => Object.assign(e.body, { syncing: false, head: { view: "head", height: 1, hash: OTHER_HASH } }),
     { everywhere: true },
   ],
-  leaseLapses: (facts) => [stakedStatus((e) => facts.downSince(e.node, "consensus", e.sent - 4000, e.at)), claimHead],
-  cutOffIsSyncing: (facts) => [stakedStatus(lateIn(facts.spellsBelow(1 / 3))), claimHead],
+  leaseLapses: (facts) => [settledStatus((e) => facts.downSince(e.node, "consensus", e.sent - 4000, e.at)), claimHead],
+  cutOffIsSyncing: (facts) => [settledStatus(lateIn(facts.spellsBelow(1 / 3))), claimHead],
   finalIsStillServed: (facts) => [
     (e) => heightNamedIn(e) >= 0 && e.status === 200 && lateIn(facts.spellsBelow(1 / 3))(e),
     (e) => Object.assign(e, { status: 503, body: { code: "syncing" } }),
@@ -150,7 +152,7 @@ const LIES_BY_RULE = {
   },
   withoutQuorum: {
     "no head is served 16 s after the slot of the last quorum": (facts) => [
-      stakedStatus(lateIn(facts.spellsBelow(2 / 3))),
+      settledStatus(lateIn(facts.spellsBelow(2 / 3))),
       claimHead,
       { everywhere: true },
     ],
