@@ -71,6 +71,9 @@ func (v Version) SlashesOnlyForks() bool { return v >= Version4 }
 // record join that round. Otherwise they sit it out.
 func (v Version) HasWaivers() bool { return v >= Version4 }
 
+// AllowsSecondFileFormat reports whether every program that follows these rules can read network files of format 2.
+func (v Version) AllowsSecondFileFormat() bool { return v >= Version4 }
+
 // Retired reports whether this program has ceased to vote under these rules. It still executes their blocks, and
 // verifies their receipts.
 func (v Version) Retired() bool { return v < Version3 }

@@ -72,7 +72,7 @@ func (s *Server) writeStatus(w http.ResponseWriter, recency query.Recency) error
 	if now.NamesFinal && now.Finalized != nil {
 		// Work ends at the terminal block, so its total is as final as that is.
 		status.TotalWork, status.Terminal = &now.Finalized.TotalWork, terminalOf(&now)
-		if !cannotTell(recency) {
+		if !recency.OutOfTouch {
 			status.Finalized, status.Age = headerRef(query.ViewFinalized, now.Finalized), s.ageOf(query.ViewFinalized)
 		}
 	}
@@ -203,7 +203,7 @@ func (s *Server) consensus(contact *engine.Contact) *rest.Consensus {
 		Syncing: r.Syncing.Text, SyncingCause: string(r.Syncing.Cause),
 		Slot: r.Slot, HeadSlot: r.HeadSlot, FinalizedSlot: r.FinalizedSlot, Era: r.Era, Round: r.Round,
 		Validators: r.Validators, TotalStake: r.TotalStake, OnlineStake: r.OnlineStake, SignalledStake: r.SignalledStake,
-		Keys: r.Keys, ActiveKeys: r.ActiveKeys, Peers: r.Peers, ClockOffsetMs: r.ClockOffsetMs,
+		Keys: r.Keys, ActiveKeys: r.ActiveKeys, Peers: r.Peers, ClockOffsetMs: r.ClockOffsetMs, TimeServers: r.TimeServers,
 		KeyFaults: r.KeyFaults, Versions: r.Versions,
 		TooOld: r.Versions.Warning(), NotFinalizing: r.NotFinalizing, Latency: r.Latency,
 	}
