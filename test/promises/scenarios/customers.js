@@ -51,7 +51,9 @@ export default async function (ctx) {
   for (const { name, home } of [n[0], n[3]]) {
     const path = net.path(`${name}.csv`);
     const { block } = await rec.must("node", "export", path, "--home", home, "--json");
-    rec.note("export", { block, customer: owner, rows: fs.readFileSync(path, "utf8").trim().split("\n").slice(1) });
+    const [origin, , ...rows] = fs.readFileSync(path, "utf8").trim().split("\n");
+    rec.trial("P114", "an export names its chain and block", origin, `exported from chain ${net.chainId} at block ${block.height} ${block.hash}`);
+    rec.note("export", { block, customer: owner, rows });
   }
   net.start(n[3]);
   rec.note("feesMoved", { since: movedAt, from: net.accounts[1].address, to: earner });
