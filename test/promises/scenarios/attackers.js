@@ -44,7 +44,7 @@ export default async function (ctx) {
     net.start(n[3]);
     await Promise.all([clients.watch([n[3]], 4000, 100), clients.recover("P66")]);
   }
-  const reported = async () => (await sleep(1000), parseJson((await rec.run(["validator", "status", "--home", n[0].home, "--validator", n[4].keys.join(), "--json"])).text)?.validators);
+  const reported = async () => (await sleep(1000), (await rec.run(["validator", "status", "--home", n[0].home, "--validator", n[4].keys.join(), "--json"])).output?.validators);
   rec.trial("P66", "all who signed twice are reported by key, and keep their seats", await until(60_000, async () => {
     const list = await reported();
     return list?.length === n[4].keys.length && list.every((v) => v.signed_twice && v.stage === "active" && !v.slashed);
