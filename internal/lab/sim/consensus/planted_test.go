@@ -60,7 +60,7 @@ func plantedBugs() []plantedBug {
 		{"serving the head through any silence", core + "lease.go", "silenceSlots = beacon.FreshSlots", "silenceSlots = 800", []string{"labelled"}},
 		{
 			"not starting afresh after a jump", core + "clock.go",
-			"SleptMs)\n\tc.doubtClock()\n", "SleptMs)\n", []string{"no_double_vote", "labelled", "live"},
+			"SleptMs\n\tc.doubtClock()\n", "SleptMs\n\tt.confirmed = t.confirmed && t.driftMs <= ClockToleranceMs\n", []string{"no_double_vote", "labelled", "live"},
 		},
 		{
 			"proposing on a clock that nobody has confirmed", core + "propose.go",
