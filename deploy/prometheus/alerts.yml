@@ -156,6 +156,13 @@ groups:
         annotations:
           summary: "The clock is over a second from the peers'."
           remedy: "Turn on time synchronisation."
+      - alert: LarchmontNoTimeServers
+        expr: larchmont_time_servers_ok == 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Most time servers do not answer, or none is named, so a blackout would wait for operators."
+          remedy: "Name NTS servers in consensus.time_servers, and let the node reach them. The log says which fails."
       - alert: LarchmontDiskLow
         expr: larchmont_disk_free_bytes < 10e9
         for: 5m

@@ -16,6 +16,7 @@ tests:
       - { series: 'larchmont_consensus_mismatch{job="larchmont",instance="healthy"}', values: "0+0x70" }
       - { series: 'larchmont_stake_signalled_ratio{job="larchmont",instance="healthy"}', values: "0.9+0x70" }
       - { series: 'larchmont_clock_offset_seconds{job="larchmont",instance="healthy"}', values: "0.05+0x70" }
+      - { series: 'larchmont_time_servers_ok{job="larchmont",instance="healthy"}', values: "1+0x70" }
       - { series: 'larchmont_disk_free_bytes{job="larchmont",instance="healthy"}', values: "50000000000+0x70" }
       - { series: 'larchmont_pool_transfers{job="larchmont",instance="healthy"}', values: "100+0x70" }
       - { series: 'larchmont_pool_transfers_max{job="larchmont",instance="healthy"}', values: "1000+0x70" }
@@ -30,6 +31,7 @@ tests:
       - { series: 'larchmont_stake_online_ratio{job="larchmont",instance="sick"}', values: "0.7+0x70" }
       - { series: 'larchmont_stake_signalled_ratio{job="larchmont",instance="sick"}', values: "0.1+0x70" }
       - { series: 'larchmont_clock_offset_seconds{job="larchmont",instance="sick"}', values: "-2+0x70" }
+      - { series: 'larchmont_time_servers_ok{job="larchmont",instance="sick"}', values: "0+0x70" }
       - { series: 'larchmont_disk_free_bytes{job="larchmont",instance="sick"}', values: "1000000000+0x70" }
       - { series: 'larchmont_pool_transfers{job="larchmont",instance="sick"}', values: "900+0x70" }
       - { series: 'larchmont_pool_transfers_max{job="larchmont",instance="sick"}', values: "1000+0x70" }
@@ -50,6 +52,7 @@ tests:
           - { labels: '{alertname="LarchmontSettingsDiffer",instance="sick"}', value: 1 }
           - { labels: '{alertname="LarchmontOldRules",instance="legacy"}', value: 1 }
           - { labels: '{alertname="LarchmontClockOff",instance="sick"}', value: 1 }
+          - { labels: '{alertname="LarchmontNoTimeServers",instance="sick"}', value: 1 }
           - { labels: '{alertname="LarchmontDiskLow",instance="sick"}', value: 1 }
           - { labels: '{alertname="LarchmontPoolFilling",instance="sick"}', value: 1 }
       # A restart passes before anyone is woken.

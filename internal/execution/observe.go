@@ -192,6 +192,9 @@ func (s standing) Collect(out chan<- prometheus.Metric) {
 		gauge("program_too_old", "1 from the notice of rules that this program does not know.",
 			flag(c.Versions.Warning() != ""))
 		gauge("finality_lag_slots", "Slots since the finalized beacon block.", float64(c.Slot)-float64(c.FinalizedSlot))
+		if s := c.TimeServers; s != nil {
+			gauge("time_servers_ok", "1 if over half of the time servers answered when last asked.", flag(s.MostAnswer()))
+		}
 		gauge("clock_offset_seconds", "How far the clock seems to be ahead of the peers'.", float64(c.ClockOffsetMs)/1000)
 		gauge("payload_refused", "1 while this node refuses a payload of the open round. One faulty proposer can cause that.",
 			flag(c.Up && c.Dispute != nil && c.Dispute.Refused != nil))

@@ -137,7 +137,7 @@ func (r *Readiness) checkConsensus(node rest.Handoff, c rest.Consensus, beacon *
 	r.check("consensus peers", c.Peers >= peersMin, fmt.Sprint(c.Peers), peersRemedy)
 	r.check("clock", max(c.ClockOffsetMs, -c.ClockOffsetMs) <= clockOffsetMaxMs, fmt.Sprintf("%+d ms from the peers'", c.ClockOffsetMs), "turn on time synchronisation, such as chrony")
 	servers := cmp.Or(c.TimeServers, new(rest.TimeServers))
-	r.check("time servers", 2*servers.Answered > servers.Named, fmt.Sprintf("%d of %d answer", servers.Answered, servers.Named),
+	r.check("time servers", servers.MostAnswer(), fmt.Sprintf("%d of %d answer", servers.Answered, servers.Named),
 		"name NTS servers in consensus.time_servers, and let the node reach them; without most of them, a blackout ends only by `validator resume`")
 	if beacon != nil && node.TimeMs < beacon.TimeMs {
 		// Nobody votes yet, so the checks below would fail, with remedies for faults that are not there.

@@ -207,3 +207,6 @@ type TimeServers struct {
 	Named    int `json:"named" doc:"By the network file and the node's settings."`
 	Answered int `json:"answered" doc:"Over half must, for a blackout to end without operators."`
 }
+
+// MostAnswer is false if none is named.
+func (s TimeServers) MostAnswer() bool { return 2*s.Answered > s.Named }
