@@ -54,3 +54,8 @@ The simulator's audit now allows a final block 4 s ahead, where it allowed 32, a
 | `TestANetworkThatWasOffForTenDaysStarts` | Its server is ten days on too | The same |
 | Planted bugs on clocks | Replanted in the new lines. "Heeding no witness" is now "taking any answer of the time servers" | The same |
 | The promises' scenario `witnesses` | It is `fastclocks`, and also boots every node fast | The same |
+
+The wider storms draw other schedules. One of them (`simulate --trace --seed 1 --quick --rules 3`) put a machine back, and restarted it a quarter of a second later on a clock that was 6.5 s slow.
+It took its own last vote for a twin's. That is an old limit of version 3, where going on would risk the stake, and storms already avoided it for a replaced disk but not for a snapshot.
+The audit now excuses just that case, under version 3 alone (`cannotKnowOwnVote`): the node stops, is restarted, and must still meet every other promise. This is a loosening.
+Time servers could show a slow clock too, but then a false answer could silence a validator whose clock is right, so that was not built.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -26,6 +27,8 @@ type machineClock struct {
 	errorOutlivesProcess bool
 	// lostMs is how far the monotonic clock has been put back along with the machine's memory.
 	lostMs uint64
+	// putBackMs is when that last happened.
+	putBackMs uint64
 	// agreed is what the home holds of the last time that a quorum agreed with the clock, and agreedSetMs how that was set.
 	agreed      core.AgreedClock
 	agreedSetMs int64
@@ -250,10 +253,16 @@ func (n *node) putBack(to snapshot) {
 	w.counts["machines put back with their memory"]++
 	w.note("%s is put back %d ms, with its memory", n.name, w.nowMs-to.atMs)
 	n.lives, n.disksLost, n.lostMs = n.lives+1, n.disksLost+1, n.lostMs+w.nowMs-to.atMs
-	n.disk, n.doomed = replay(w.genesis, n.disk.log[:to.writes]), nil
+	n.disk, n.doomed, n.putBackMs = replay(w.genesis, n.disk.log[:to.writes]), nil, w.nowMs
 	n.disk.sync()
 	n.record = to.record
 	n.resume(to.process)
+}
+
+// cannotKnowOwnVote reports a limit of version 3 (docs/limits.md): the vote is from before the node was put back, and its
+// clock is so slow that the vote's slot seems fresh. To go on would risk its stake.
+func (n *node) cannotKnowOwnVote(vote beacon.Statement) bool {
+	return !n.core.Verifier().Newest().Version.SlashesOnlyForks() && n.errorMs < -toleranceMs && n.w.clock().StartMs(vote.Slot) <= n.putBackMs
 }
 
 // resume rebuilds the process of a snapshot, whose connections and calls are all dead.
