@@ -192,10 +192,7 @@ func (s standing) Collect(out chan<- prometheus.Metric) {
 		gauge("program_too_old", "1 from the notice of rules that this program does not know.",
 			flag(c.Versions.Warning() != ""))
 		gauge("finality_lag_slots", "Slots since the finalized beacon block.", float64(c.Slot)-float64(c.FinalizedSlot))
-		if s := c.TimeServers; s != nil {
-			gauge("time_servers_ok", "1 if over half of the time servers answered when last asked.", flag(s.MostAnswer()))
-		}
-		gauge("clock_offset_seconds", "How far the clock seems to be ahead of the peers'.", float64(c.ClockOffsetMs)/1000)
+		collectClock(gauge, c)
 		gauge("payload_refused", "1 while this node refuses a payload of the open round. One faulty proposer can cause that.",
 			flag(c.Up && c.Dispute != nil && c.Dispute.Refused != nil))
 		gauge("block_disputed", "1 while a stalled round's votes are split, or over a third of the stake backs a payload that this node refuses.",
@@ -244,4 +241,11 @@ func flag(set bool) float64 {
 		return 1
 	}
 	return 0
+}
+
+func collectClock(gauge func(name, help string, value float64), c *rest.Consensus) {
+	gauge("clock_offset_seconds", "How far the clock seems to be ahead of the peers'.", float64(c.ClockOffsetMs)/1000)
+	if s := c.TimeServers; s != nil {
+		gauge("time_servers_ok", "1 if over half of the time servers answered when last asked.", flag(s.MostAnswer()))
+	}
 }
