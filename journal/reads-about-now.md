@@ -24,6 +24,9 @@ The lease cannot be shorter, since its end is an error and it must outlast the l
 | Head reads refused in calm | 0 of 779 | 0 of 988 |
 | With a fifth of the stake killed | 0 of 955 | 0 of 980 |
 
+On `ordinary-day`, upgraded nodes refused none of 1,624 reads after the terminal block, and held none for over 0.33 s.
+An earlier run, on a machine with far too little processor time, refused none either. But it had a gap of 4 s between the second and third payloads, in which the lab gave up on 4 reads, and most statuses said `syncing`.
+
 **Wrong guesses.**
 - "Out of touch" first covered every node that names no head. A legacy node then said `syncing` of the transfers that it had taken. A mined head goes by the lease alone.
 - `/v1/status` first waited 3 s like any read. The lab's observers and both libraries take a node that is silent for 2 s for dead. It waits 1 s, and `unfunded` keeps its 1.25 s.
