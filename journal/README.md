@@ -90,6 +90,7 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [damaged-disks](damaged-disks.md): finding what a store has lost, and surviving a damaged block.
 - [checking-both-stores](checking-both-stores.md): why each part checks both formats before it starts.
 - [a-named-genesis](a-named-genesis.md): bringing a ledger of any size in, and taking it out.
+- [old-formats](old-formats.md): old formats are read, and never written.
 
 ## How does mining end, and how do the rules change?
 - [difficulty](difficulty.md): a moving average that needs only the parent.
@@ -100,6 +101,8 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [replacing-a-genesis](replacing-a-genesis.md): new validators refund those who left before the handoff.
 - [rule-versions](rule-versions.md): signalling, notice and old programs; and what a falling minimum fee could have paid twice.
 - [version-3](version-3.md): a genesis that names its rules, and the end of suspension.
+- [ancestors](ancestors.md): a network file replaces only one that it lists.
+- [retiring-the-old-rules](retiring-the-old-rules.md): no more votes under versions 1 and 2.
 
 ## How is stake deposited, kept safe and punished?
 - [staking-rides-the-ledger](staking-rides-the-ledger.md): deposits are transfers, and history is their queue.
@@ -112,11 +115,14 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [suspension](suspension.md): absent stake stops counting, without a way to steer the draw.
 - [losing-a-third](losing-a-third.md): a restart that was designed and not built.
 - [expired-trust](expired-trust.md): refusing a set that may have been paid out, without stranding a halted network.
+- [slash-only-forks](slash-only-forks.md): an accident never burns a stake.
+- [waivers](waivers.md): a key with no record rejoins a stalled round.
 
 ## What if a clock is wrong?
 - [clocks](clocks.md): what a wrong clock may not leave behind, and why a jump ahead is waited out.
 - [witnesses](witnesses.md): a tenth that stayed up overrules a shared fast clock, and why only first-hand votes can count.
 - [waiting-for-a-synchronized-clock](waiting-for-a-synchronized-clock.md): what the systemd units wait for.
+- [time-servers](time-servers.md): no validator signs a time that nobody vouches for.
 
 ## What may a merchant believe, and how is nobody paid twice?
 - [merchant-libraries](merchant-libraries.md): what a client may believe.
@@ -137,6 +143,12 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [the-queue-behind-the-disk-guards](the-queue-behind-the-disk-guards.md): a flipped bit that lost half the events.
 - [the-last-wrong-answers](the-last-wrong-answers.md): an unheard witness, a stale head, a double refund, and a payment ahead of its funding.
 - [explorer](explorer.md): a receipt checked in the browser, whose word that takes, and history for the plots.
+- [a-request-paid-twice](a-request-paid-twice.md): a request's payments, the shop's height, and a client's own writes.
+- [naming-payments](naming-payments.md): one name is one payment, and the guesses that went.
+- [reads-about-now](reads-about-now.md): a head lives for 1.5 s, and a read waits for the next.
+- [refunds-of-old-sales](refunds-of-old-sales.md): the ledger's step for every sale.
+- [relaunching-pays-once](relaunching-pays-once.md): a new chain names the old one, and the tools heed it.
+- [salted-memos](salted-memos.md): equal orders are kept apart without asking any node.
 
 ## What do operators need?
 - [operators-road](operators-road.md): a stranger follows the runbook, what tripped them, and why two nodes restart slowly.
@@ -144,6 +156,7 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [releases](releases.md): a static program, and units that keep the keys from the engine.
 - [portable-blst](portable-blst.md): a BLS library that starts on any processor.
 - [engine-socket](engine-socket.md): why the engine API has no port and no token.
+- [true-causes](true-causes.md): a copied home and a disputed block say their own names.
 
 ## What happened on many machines?
 - [real-machines](real-machines.md): what loopback had hidden, on the way to 3,200 nodes.
@@ -171,6 +184,11 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [promises-at-f87229b5](promises-at-f87229b5.md): the same after the second fixes, with the long runs.
 - [promises-at-de7674e4](promises-at-de7674e4.md): both checks, after the fourth fixes.
 - [promises-of-the-newer-parts](promises-of-the-newer-parts.md): what the list lacks, and untried leads.
+- [a-cheaper-load](a-cheaper-load.md): where the lab's own processor time went, and what is left.
+- [one-queue](one-queue.md): CI's whole networks, longest first, on a quiet machine.
+- [real-tcp](real-tcp.md): a namespace for each node, and the collapse that our links hid.
+- [simulator-under-the-newest-rules](simulator-under-the-newest-rules.md): stories that tested nothing, and four planted bugs that went uncaught.
+- [tests-under-the-newest-rules](tests-under-the-newest-rules.md): every test that was ported, pinned or deleted.
 
 ## What did reviews and attacks find?
 - [review-consensus](review-consensus.md): a hostile reading of consensus and the handoff.
