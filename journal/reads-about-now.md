@@ -28,6 +28,7 @@ On `ordinary-day`, upgraded nodes refused none of 1,624 reads after the terminal
 An earlier run, on a machine with far too little processor time, refused none either. But it had a gap of 4 s between the second and third payloads, in which the lab gave up on 4 reads, and most statuses said `syncing`.
 
 **Wrong guesses.**
+- The age was first taken from the newest block, after the read. A strict check of the promises found one answer in 8,070 with the next block's age. It now also goes by the answer's own block.
 - "Out of touch" first covered every node that names no head. A legacy node then said `syncing` of the transfers that it had taken. A mined head goes by the lease alone.
 - `/v1/status` first waited 3 s like any read. The lab's observers and both libraries take a node that is silent for 2 s for dead. It waits 1 s, and `unfunded` keeps its 1.25 s.
 - A short run of `/v1/ledger` seemed harmless from any node. It says that the chain ends there, so a node that has just returned still refuses it, unless its home has made an export.

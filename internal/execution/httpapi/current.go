@@ -72,13 +72,14 @@ func (s *Server) awaitPresent(c *call, claimOf func(*call) claim) error {
 	return nil
 }
 
-// ageOf is for an answer that was read at the head or at the finalized block.
-func (s *Server) ageOf(view query.View) rest.Age {
-	now := s.recency()
+// ageOf is for an answer that was read at the head or at the finalized block, of that date. A newer one may have come since.
+func (s *Server) ageOf(view query.View, timeMs uint64) rest.Age {
+	now, dated := s.recency(), -s.Clock.Until(timeMs)
 	if view == query.ViewHead {
-		return rest.Age{AgeMs: uint64(now.HeadAge.Milliseconds())}
+		return rest.Age{AgeMs: uint64(max(now.HeadAge, dated).Milliseconds())}
 	}
-	return rest.Age{AgeMs: uint64(now.FinalAge.Milliseconds()), Stale: now.Stale}
+	age := max(now.FinalAge, dated)
+	return rest.Age{AgeMs: uint64(age.Milliseconds()), Stale: !now.Doubt.IsZero() || age > now.StaleAfter}
 }
 
 // claimAt is the claim of a read at a height. Above the finalized block even "no such block" is about the present.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/builder"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
 	"github.com/larchmont-pay/larchmont/internal/execution/engine"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/internal/readiness"
@@ -154,6 +155,16 @@ func TestANodeThatIsInTouchAndNamesNoMinedHeadStillSaysPending(t *testing.T) {
 	n.Chain.SetSaidHandedOff(true)
 	n.get("/v1/blocks/head").wantProblem(503, rest.CodeSyncing)
 	n.get(byID(id)).wantStatus(200, "pending")
+}
+
+func TestAnAnswerHasTheAgeOfItsOwnBlockThoughANewerOneHasComeSince(t *testing.T) {
+	n := stakedNode(t, nil)
+	readAtMs := n.Chain.Head().TimeMs
+	n.nowMs.Add(60_000)
+	n.finalize(n.propose())
+	if got := n.ageOf(query.ViewFinalized, readAtMs); got != (rest.Age{AgeMs: 60_000 + blockMs, Stale: true}) {
+		t.Errorf("got %+v", got)
+	}
 }
 
 // A cut has healed, and its backlog comes oldest first. The consensus layer vouches for every head on the way.

@@ -144,7 +144,7 @@ func (s *Server) page(q *query.FeedQuery) (*rest.Feed, error) {
 	q.From = page.Next
 	feed := &rest.Feed{
 		Transfers:  make([]rest.FeedEntry, len(page.Entries)),
-		NextCursor: formatCursor(page.Next), HasMore: page.More, Block: refOf(&page.Finalized), Age: s.ageOf(query.ViewFinalized),
+		NextCursor: formatCursor(page.Next), HasMore: page.More, Block: refOf(&page.Finalized), Age: s.ageOf(query.ViewFinalized, page.Finalized.Header.TimeMs),
 	}
 	if page.MissingBelow != 0 {
 		feed.HistoryMissing = &rest.HistoryGap{BelowHeight: page.MissingBelow}

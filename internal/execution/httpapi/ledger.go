@@ -33,7 +33,7 @@ func (s *Server) getAccount(w http.ResponseWriter, r *http.Request) error {
 	}
 	answer := rest.Account{Address: address, Balance: balance, Block: refOf(&label)}
 	if at := query.View(queryValue(r, "at")); at == "" || at == label.View {
-		answer.Age = s.ageOf(label.View)
+		answer.Age = s.ageOf(label.View, label.Header.TimeMs)
 	}
 	return writeJSON(w, http.StatusOK, &answer)
 }
@@ -47,11 +47,12 @@ func (s *Server) getBalanceProof(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (s *Server) proveRow(w http.ResponseWriter, row ledger.Row) error {
+	age := s.ageOf(query.ViewFinalized, s.Clock.NowMs()) // The proof that follows is of this block, or a newer one.
 	proof, err := s.Chain.ProveRow(row)
 	if err != nil {
 		return refusal(err)
 	}
-	proof.Age = s.ageOf(query.ViewFinalized)
+	proof.Age = age
 	return writeJSON(w, http.StatusOK, proof)
 }
 
@@ -88,7 +89,7 @@ func (s *Server) getBlock(w http.ResponseWriter, r *http.Request) error {
 		Transfers: []rest.BlockTransfer{}, Withdrawals: make([]rest.Withdrawal, len(body.Withdrawals)),
 	}
 	if r.PathValue("block") == string(label.View) {
-		answer.Age = s.ageOf(label.View)
+		answer.Age = s.ageOf(label.View, label.Header.TimeMs)
 	}
 	for i, withdrawal := range body.Withdrawals {
 		answer.Withdrawals[i] = rest.Withdrawal{Payer: ledger.StakingAccount, Payee: withdrawal.Payee, Amount: withdrawal.Amount}

@@ -58,7 +58,7 @@ func (s *Server) getHold(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return writeJSON(w, http.StatusOK, &rest.HoldStatus{Hold: hold, Open: leaf.Held(hold.Row()) > 0, Block: at, Age: s.ageOf(query.ViewFinalized)})
+	return writeJSON(w, http.StatusOK, &rest.HoldStatus{Hold: hold, Open: leaf.Held(hold.Row()) > 0, Block: at, Age: s.ageOf(query.ViewFinalized, at.TimeMs)})
 }
 
 func parseHold(r *http.Request) (hold ledger.Hold, err error) {

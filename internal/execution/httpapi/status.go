@@ -73,7 +73,7 @@ func (s *Server) writeStatus(w http.ResponseWriter, recency query.Recency) error
 		// Work ends at the terminal block, so its total is as final as that is.
 		status.TotalWork, status.Terminal = &now.Finalized.TotalWork, terminalOf(&now)
 		if !recency.OutOfTouch {
-			status.Finalized, status.Age = headerRef(query.ViewFinalized, now.Finalized), s.ageOf(query.ViewFinalized)
+			status.Finalized, status.Age = headerRef(query.ViewFinalized, now.Finalized), s.ageOf(query.ViewFinalized, now.Finalized.TimeMs)
 		}
 	}
 	return writeJSON(w, http.StatusOK, &status)

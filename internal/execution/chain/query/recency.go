@@ -72,8 +72,8 @@ type Recency struct {
 	OutOfTouch bool
 
 	HeadAge, FinalAge time.Duration
-	// Stale says that the finalized block may not be the newest, or that finality has stopped.
-	Stale bool
+	// StaleAfter is the age of a finalized block that shows finality to have stopped.
+	StaleAfter time.Duration
 }
 
 // Recency reads only memory. confirmedMs is the start of the newest slot in which over a third of the stake has been
@@ -92,8 +92,7 @@ func (r *Reader) Recency(confirmedMs uint64) Recency {
 	}
 	now.OutOfTouch = !now.Doubt.IsZero() && (!mined || !now.Leased) && !m.hearsStall(state, doubt, confirmedMs)
 	if m.Final != nil {
-		now.FinalAge = m.ageOf(m.Final, m.arrivals.final)
-		now.Stale = !now.Doubt.IsZero() || now.FinalAge > m.scaled(staleAfter)
+		now.FinalAge, now.StaleAfter = m.ageOf(m.Final, m.arrivals.final), m.scaled(staleAfter)
 	}
 	return now
 }
