@@ -39,15 +39,12 @@ func (s *Server) recency() query.Recency {
 	return s.Chain.Recency(0)
 }
 
-// cannotTell reports whether the node may have missed a final block. In a stall it knows that it has not.
-func cannotTell(now query.Recency) bool { return !now.Doubt.IsZero() && !now.Stalled }
-
 // awaitHead holds a call while the next head is only late, and returns how the node then stands.
 func (s *Server) awaitHead(c *call, wait time.Duration) query.Recency {
 	now := s.recency()
 	// It takes a while longer to hear that the chain has stalled, than to know that the head is not just late.
 	awaited := func() bool {
-		return now.Leased && now.Overdue > 0 && (now.Overdue < rest.HeadWait || !now.Stalled && now.Overdue < 2*rest.HeadWait)
+		return now.Leased && now.Overdue > 0 && (now.Overdue < rest.HeadWait || now.OutOfTouch && now.Overdue < 2*rest.HeadWait)
 	}
 	if awaited() {
 		s.awaitChain(c, wait, func() bool { now = s.recency(); return !awaited() })
@@ -69,19 +66,20 @@ func (s *Server) awaitPresent(c *call, claimOf func(*call) claim) error {
 	if claimed == ofPast || claimed == ofFinalized && (c.dated || !s.hasFinality()) {
 		return nil
 	}
-	if now := s.awaitHead(c, rest.HeadWait); cannotTell(now) || claimed == ofHead && !now.Doubt.IsZero() {
+	if now := s.awaitHead(c, rest.HeadWait); now.OutOfTouch || claimed == ofHead && !now.Doubt.IsZero() {
 		return syncing(now.Doubt)
 	}
 	return nil
 }
 
-// ageOf is for an answer that was read at the head or at the finalized block.
-func (s *Server) ageOf(view query.View) rest.Age {
-	now := s.recency()
+// ageOf is for an answer that was read at the head or at the finalized block, of that date. A newer one may have come since.
+func (s *Server) ageOf(view query.View, timeMs uint64) rest.Age {
+	now, dated := s.recency(), -s.Clock.Until(timeMs)
 	if view == query.ViewHead {
-		return rest.Age{AgeMs: uint64(now.HeadAge.Milliseconds())}
+		return rest.Age{AgeMs: uint64(max(now.HeadAge, dated).Milliseconds())}
 	}
-	return rest.Age{AgeMs: uint64(now.FinalAge.Milliseconds()), Stale: now.Stale}
+	age := max(now.FinalAge, dated)
+	return rest.Age{AgeMs: uint64(age.Milliseconds()), Stale: !now.Doubt.IsZero() || age > now.StaleAfter}
 }
 
 // claimAt is the claim of a read at a height. Above the finalized block even "no such block" is about the present.

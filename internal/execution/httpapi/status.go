@@ -72,8 +72,8 @@ func (s *Server) writeStatus(w http.ResponseWriter, recency query.Recency) error
 	if now.NamesFinal && now.Finalized != nil {
 		// Work ends at the terminal block, so its total is as final as that is.
 		status.TotalWork, status.Terminal = &now.Finalized.TotalWork, terminalOf(&now)
-		if !cannotTell(recency) {
-			status.Finalized, status.Age = headerRef(query.ViewFinalized, now.Finalized), s.ageOf(query.ViewFinalized)
+		if !recency.OutOfTouch {
+			status.Finalized, status.Age = headerRef(query.ViewFinalized, now.Finalized), s.ageOf(query.ViewFinalized, now.Finalized.TimeMs)
 		}
 	}
 	return writeJSON(w, http.StatusOK, &status)
