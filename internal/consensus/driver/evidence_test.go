@@ -38,6 +38,15 @@ func doubleVote(network *consensustest.Network) *beacon.Evidence {
 	return evidence
 }
 
+type offence func(*consensustest.Network) *beacon.Evidence
+
+// underEachVersion plays a test with the least votes that each version slashes.
+func underEachVersion(t *testing.T, play func(*testing.T, ledger.Version, offence)) {
+	for version, least := range map[ledger.Version]offence{ledger.Version3: doubleVote, ledger.NewestVersion: fork} {
+		t.Run(version.String(), func(t *testing.T) { play(t, version, least) })
+	}
+}
+
 func doubleBlock(network *consensustest.Network) *beacon.Evidence { return doubleBlockIn(network, 1) }
 
 func doubleBlockIn(network *consensustest.Network, slot beacon.Slot) *beacon.Evidence {
@@ -112,31 +121,33 @@ func TestEvidenceThatWaitsForABlockOutlivesAPowerCut(t *testing.T) {
 // An offender can gossip a block with evidence against itself that names a made-up set. True evidence of an old era is
 // then no news, so the node must not lose the one that it kept.
 func TestEvidenceThatBringsASetOfItsOwnOutlivesARestart(t *testing.T) {
-	for name, seed := range map[string]*wire.Hash{"the true set": nil, "a made-up set": {1}} {
-		t.Run(name, func(t *testing.T) {
-			p2ptest.Bubble(t, func(t *testing.T) {
-				network, disk := consensustest.NewNetworkUnder(t, ledger.Version3, 2000), vfs.NewCrashableMem()
-				on := consensustest.OpenStore(t, disk)
-				t.Cleanup(func() { _ = on.Close() })
-				for chain := network.NewChain(t, on); chain.Status().Position.Era < 3; {
-					chain.GrowFinal(1)
-				}
-				decoy, set := doubleVote(network), network.Genesis.State.Current().Set
-				set.Seed = *cmp.Or(seed, &set.Seed)
-				for i := range decoy.Votes {
-					decoy.Votes[i].Signature = network.Certificate(&beacon.Committee{Set: set}, decoy.Votes[i].Statement).Signature
-				}
-				if decoy.Sets = []beacon.Set{set}; !isNews(t, network, on, decoy) {
-					t.Fatal("a node that had never heard of the offence did not keep it")
-				}
-				left := consensustest.OpenStore(t, disk.CrashClone(vfs.CrashCloneCfg{}))
-				t.Cleanup(func() { _ = left.Close() })
-				if isNews(t, network, left, doubleVote(network)) {
-					t.Error("the offender is forgotten")
-				}
+	underEachVersion(t, func(t *testing.T, version ledger.Version, offence offence) {
+		for name, seed := range map[string]*wire.Hash{"the true set": nil, "a made-up set": {1}} {
+			t.Run(name, func(t *testing.T) {
+				p2ptest.Bubble(t, func(t *testing.T) {
+					network, disk := consensustest.NewNetworkUnder(t, version, 2000), vfs.NewCrashableMem()
+					on := consensustest.OpenStore(t, disk)
+					t.Cleanup(func() { _ = on.Close() })
+					for chain := network.NewChain(t, on); chain.Status().Position.Era < 3; {
+						chain.GrowFinal(1)
+					}
+					decoy, set := offence(network), network.Genesis.State.Current().Set
+					set.Seed = *cmp.Or(seed, &set.Seed)
+					for i := range decoy.Votes {
+						decoy.Votes[i].Signature = network.Certificate(&beacon.Committee{Set: set}, decoy.Votes[i].Statement).Signature
+					}
+					if decoy.Sets = []beacon.Set{set}; !isNews(t, network, on, decoy) {
+						t.Fatal("a node that had never heard of the offence did not keep it")
+					}
+					left := consensustest.OpenStore(t, disk.CrashClone(vfs.CrashCloneCfg{}))
+					t.Cleanup(func() { _ = left.Close() })
+					if isNews(t, network, left, offence(network)) {
+						t.Error("the offender is forgotten")
+					}
+				})
 			})
-		})
-	}
+		}
+	})
 }
 
 func TestSpentEvidenceDoesNotTakeAlongAnotherWithTheSameVotes(t *testing.T) {
@@ -150,25 +161,27 @@ func TestSpentEvidenceDoesNotTakeAlongAnotherWithTheSameVotes(t *testing.T) {
 }
 
 func TestEvidenceOfEveryEraOutlivesARestartAtEveryHeight(t *testing.T) {
-	p2ptest.Bubble(t, func(t *testing.T) {
-		network := consensustest.NewNetworkUnder(t, ledger.Version3, 2000)
-		chain := network.NewChain(t, consensustest.NewStore(t))
-		for chain.Status().Position.Era < 2 {
-			status := chain.GrowFinal(1).Status()
-			d := newDriver(t, network, driver.Config{Store: chain.Store})
-			evidence := new(beacon.Evidence)
-			for i, kind := range []beacon.Kind{beacon.Notarize, beacon.Finalize} {
-				statement := beacon.Statement{Kind: kind, Position: status.Position, Block: wire.Hash{byte(i + 1)}}
-				vote := network.Certificate(d.View().Verifier.Newest(), statement)
-				vote.Signers = beacon.NewBitmap(3, 2)
-				evidence.Votes = append(evidence.Votes, *vote)
+	underEachVersion(t, func(t *testing.T, version ledger.Version, offence offence) {
+		p2ptest.Bubble(t, func(t *testing.T) {
+			network := consensustest.NewNetworkUnder(t, version, 2000)
+			chain := network.NewChain(t, consensustest.NewStore(t))
+			for chain.Status().Position.Era < 2 {
+				status := chain.GrowFinal(1).Status()
+				d := newDriver(t, network, driver.Config{Store: chain.Store})
+				evidence := new(beacon.Evidence)
+				for i, kind := range []beacon.Kind{beacon.Notarize, beacon.Finalize} {
+					statement := beacon.Statement{Kind: kind, Position: status.Position, Block: wire.Hash{byte(i + 1)}}
+					vote := network.Certificate(d.View().Verifier.Newest(), statement)
+					vote.Signers = offence(network).Votes[i].Signers
+					evidence.Votes = append(evidence.Votes, *vote)
+				}
+				chain.Store.Save(core.Save{Evidence: []*beacon.Evidence{evidence}})
+				if newDriver(t, network, driver.Config{Store: chain.Store}); len(chain.Store.Evidence()) != 1 {
+					t.Fatalf("a start at %v deleted it", status.Position)
+				}
+				chain.Store.Save(core.Save{Spent: []*beacon.Evidence{evidence}})
 			}
-			chain.Store.Save(core.Save{Evidence: []*beacon.Evidence{evidence}})
-			if newDriver(t, network, driver.Config{Store: chain.Store}); len(chain.Store.Evidence()) != 1 {
-				t.Fatalf("a start at %v deleted it", status.Position)
-			}
-			chain.Store.Save(core.Save{Spent: []*beacon.Evidence{evidence}})
-		}
+		})
 	})
 }
 
@@ -217,20 +230,22 @@ func TestEvidenceThatIsHeardAgainBeforeItsSlotStaysOnTheDisk(t *testing.T) {
 }
 
 func TestEvidenceLeavesTheDiskOnceAFinalizedBlockHasActedOnIt(t *testing.T) {
-	p2ptest.Bubble(t, func(t *testing.T) {
-		network := consensustest.NewNetworkUnder(t, ledger.Version3, 100)
-		chain := network.NewChain(t, consensustest.NewStore(t)).GrowFinal(2)
-		if chain.Charge(doubleVote(network)); len(chain.Grow(1).Store.Evidence()) != 1 {
-			t.Fatal("it is not stored until its block is final")
-		}
-		if chain.GrowFinal(2); len(chain.Store.Evidence()) > 0 {
-			t.Error("it is still stored")
-		}
+	underEachVersion(t, func(t *testing.T, version ledger.Version, offence offence) {
+		p2ptest.Bubble(t, func(t *testing.T) {
+			network := consensustest.NewNetworkUnder(t, version, 100)
+			chain := network.NewChain(t, consensustest.NewStore(t)).GrowFinal(2)
+			if chain.Charge(offence(network)); len(chain.Grow(1).Store.Evidence()) != 1 {
+				t.Fatal("it is not stored until its block is final")
+			}
+			if chain.GrowFinal(2); len(chain.Store.Evidence()) > 0 {
+				t.Error("it is still stored")
+			}
 
-		// A node that took a checkpoint never saw that block.
-		chain.Store.Save(core.Save{Evidence: []*beacon.Evidence{doubleVote(network)}})
-		if newDriver(t, network, driver.Config{Store: chain.Store}); len(chain.Store.Evidence()) > 0 {
-			t.Error("a start left it there")
-		}
+			// A node that took a checkpoint never saw that block.
+			chain.Store.Save(core.Save{Evidence: []*beacon.Evidence{offence(network)}})
+			if newDriver(t, network, driver.Config{Store: chain.Store}); len(chain.Store.Evidence()) > 0 {
+				t.Error("a start left it there")
+			}
+		})
 	})
 }
