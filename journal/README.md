@@ -179,6 +179,8 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [audit](audit.md): a second checker, written from the documents alone.
 - [promises](promises.md): what changed in the check from outside, and what its runs found.
 - [reading-the-changed-tests](reading-the-changed-tests.md): which tests are less strict than at the first release.
+- [the-eighteen-easings](the-eighteen-easings.md): a verdict on each of those, and a lost expiry that one more had hidden.
+- [checking-the-tests-since-the-second-release](checking-the-tests-since-the-second-release.md): what had gone easy under the newest rules, and what still is.
 - [promises-at-e175370b](promises-at-e175370b.md): a stricter check, on default settings.
 - [promises-at-0fd347ad](promises-at-0fd347ad.md): the same, after the first fixes.
 - [promises-at-f87229b5](promises-at-f87229b5.md): the same after the second fixes, with the long runs.

@@ -3,6 +3,7 @@
 package catchup_test
 
 import (
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/internal/consensus/peers"
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
@@ -86,39 +88,49 @@ func TestTheBlocksOfABusyCutOfTwentyMinutesAreFetchedInTheEnd(t *testing.T) {
 	}
 }
 
-// The chain is 7 MB, which takes 12 s at the default cap. In the control it is final.
-// A notarization in the server's status has blocks fetched by hash too, from the same allowance.
+// timeToFetch serves a chain of 7 MB, which takes 12 s at the default cap.
+func timeToFetch(t *testing.T, final bool, claim func(*core.Status)) (took time.Duration) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.Core.Clock = beacon.Clock{GenesisMs: uint64(time.Now().Add(-time.Hour).UnixMilli()), SlotMs: 2000}
+		theirs := w.chain().GrowFinal(10)
+		if theirs.Alter = fillWithMemos; final {
+			theirs.GrowFinal(48)
+		} else {
+			theirs.Grow(48)
+		}
+		config := p2ptest.Config()
+		config.Proxy, config.BulkBytesPerSecond = "127.0.0.1:1", capFor(home.DefaultSettings().Engine.ServeMbitS*1e6/8)
+		w.serve(&server{Chain: theirs, host: p2ptest.New(t, config), claim: claim})
+		c, began := w.join(w.chain().GrowFinal(10).Store, nil), time.Now()
+		p2ptest.Await(t, "it has the chain", func() bool { return c.View().TopHeight >= theirs.Tip().Header.Height })
+		took = time.Since(began)
+	})
+	return took
+}
+
 func TestOnlyRangesThatAreNotYetFinalPassTheServersCap(t *testing.T) {
-	hide, show := func(status *core.Status) { status.Highest = nil }, func(*core.Status) {}
-	for name, story := range map[string]struct {
-		final bool
-		claim func(*core.Status)
-		limit time.Duration
-	}{
-		"ranges alone": {false, hide, 3 * time.Second}, "beside fetches by hash": {false, show, 5 * time.Second},
-		"final blocks": {true, show, 5 * time.Second},
-	} {
-		t.Run(name, func(t *testing.T) {
-			p2ptest.Bubble(t, func(t *testing.T) {
-				w := newWorld(t)
-				w.Core.Clock = beacon.Clock{GenesisMs: uint64(time.Now().Add(-time.Hour).UnixMilli()), SlotMs: 2000}
-				theirs := w.chain().GrowFinal(10)
-				if theirs.Alter = fillWithMemos; story.final {
-					theirs.GrowFinal(48)
-				} else {
-					theirs.Grow(48)
-				}
-				config := p2ptest.Config()
-				config.Proxy, config.BulkBytesPerSecond = "127.0.0.1:1", capFor(home.DefaultSettings().Engine.ServeMbitS*1e6/8)
-				w.serve(&server{Chain: theirs, host: p2ptest.New(t, config), claim: story.claim})
-				c, began := w.join(w.chain().GrowFinal(10).Store, nil), time.Now()
-				p2ptest.Await(t, "it has the chain", func() bool { return c.View().TopHeight >= theirs.Tip().Header.Height })
-				if took := time.Since(began); (took > story.limit) != story.final {
-					t.Errorf("it took %v", took)
-				}
-			})
-		})
+	t.Run("notarized blocks", func(t *testing.T) {
+		if took := timeToFetch(t, false, func(status *core.Status) { status.Highest = nil }); took > 3*time.Second {
+			t.Errorf("it took %v", took)
+		}
+	})
+	t.Run("final blocks", func(t *testing.T) {
+		if took := timeToFetch(t, true, nil); took < 5*time.Second {
+			t.Errorf("it took %v", took)
+		}
+	})
+}
+
+// The notarization in the server's status has blocks fetched by hash beside the ranges, from the same allowance.
+func TestKnownIssueBlocksThatAreNotarizedAndNotFinalAreFetchedTwice(t *testing.T) {
+	var symptom error
+	if took := timeToFetch(t, false, nil); took > 5*time.Second {
+		t.Fatalf("it took %v", took)
+	} else if took > 3*time.Second {
+		symptom = fmt.Errorf("it took %v", took)
 	}
+	knownissue.Shows(t, symptom)
 }
 
 // The chain has gained one block a slot, and so does the cap allow. Six are asked for.
