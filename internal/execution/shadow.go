@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
 	"github.com/larchmont-pay/larchmont/internal/execution/peers"
 	"github.com/larchmont-pay/larchmont/internal/execution/work"
@@ -48,11 +49,16 @@ const isolatedAfter = 16 * time.Second
 // noteIsolation is called every second, with the last time at which the engine was not alone, and returns that time.
 // Blocks then still come through the consensus process, whose peers also show that this is no network of one node.
 func (n *node) noteIsolation(accompaniedAt time.Time) time.Time {
-	if contact := n.engine.Contact(); len(n.peers.All()) > 0 || contact == nil || contact.Report.Peers == 0 {
+	if contact := n.engine.Contact(); len(n.peers.All()) > 0 || contact == nil || contact.Report.Peers == 0 || makesEveryBlock(&contact.Report) {
 		accompaniedAt = time.Now()
 	}
 	n.isolated.Store(time.Since(accompaniedAt) >= isolatedAfter)
 	return accompaniedAt
+}
+
+// makesEveryBlock reports whether the node runs all the validators, so that it needs no peer to take a transfer to one.
+func makesEveryBlock(report *engineapi.Report) bool {
+	return report.ActiveKeys == report.Validators && report.NextProposalMs != 0
 }
 
 // whyStranded returns why a transfer has no way to the real chain: the engine has no peers, or is on the old rules

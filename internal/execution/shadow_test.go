@@ -1,10 +1,12 @@
 package execution
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
@@ -76,6 +78,50 @@ func TestAnEngineWithNoPeersTakesNoTransfersUnlessItsNodeIsTheWholeNetwork(t *te
 		peer := openWired(t, config)
 		defer peer.goRun(peer.run)()
 		want(2, 5*time.Second, false)
+	})
+}
+
+func TestANodeThatMakesEveryBlockNeedsNoEnginePeer(t *testing.T) {
+	for name, play := range map[string]struct {
+		report   engineapi.Report
+		isolated bool
+	}{
+		"it runs every validator": {engineapi.Report{Peers: 2, Validators: 3, ActiveKeys: 3, NextProposalMs: 1}, false},
+		"it runs some":            {engineapi.Report{Peers: 2, Validators: 3, ActiveKeys: 2, NextProposalMs: 1}, true},
+		"it proposes nothing":     {engineapi.Report{Peers: 2, Validators: 3, ActiveKeys: 3}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p2ptest.Bubble(t, func(t *testing.T) {
+				node := openWired(t, testConfig(t, earlierNetwork()))
+				defer node.goRun(node.run)()
+				_, _ = node.engine.ExchangeConfiguration(t.Context(), engineapi.Configuration{}, play.report) // It notes the report of any process.
+				time.Sleep(2 * isolatedAfter)
+				if why := node.whyStranded(); why.IsZero() == play.isolated {
+					t.Errorf("it says %q", why.Text)
+				}
+			})
+		})
+	}
+}
+
+// Both hear of three validators through their consensus processes, and neither can reach the engine of any.
+func TestKnownIssueEnginesThatHaveOnlyEachOtherTakeTransfersThatExpire(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		file := earlierNetwork()
+		first, config := openWired(t, testConfig(t, file)), testConfig(t, file)
+		defer first.goRun(first.run)()
+		config.Settings.Engine.P2P.Boot = []string{first.host.Address()}
+		second := openWired(t, config)
+		defer second.goRun(second.run)()
+		for _, node := range []wired{first, second} {
+			_, _ = node.engine.ExchangeConfiguration(t.Context(), engineapi.Configuration{}, engineapi.Report{Peers: 4, Validators: 3}) // It notes the report of any process.
+		}
+		time.Sleep(10 * isolatedAfter)
+		var symptom error
+		if first.whyStranded().IsZero() && second.whyStranded().IsZero() {
+			symptom = errors.New("neither knows that a transfer has no way to a proposer")
+		}
+		knownissue.Shows(t, symptom)
 	})
 }
 

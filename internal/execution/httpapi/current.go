@@ -135,6 +135,14 @@ func feedClaim(c *call) claim {
 	return ofFinalized
 }
 
+// extractClaim takes a first height as a feed does its cursor.
+func extractClaim(c *call) claim {
+	if queryValue(c.r, "from") != "" {
+		return ofPast
+	}
+	return ofFinalized
+}
+
 // awaitChain holds a call until the chain passes a test, for at most so long, and reports whether it does.
 func (s *Server) awaitChain(c *call, wait time.Duration, passes func() bool) bool {
 	for over := time.After(wait); ; {

@@ -20,7 +20,7 @@ import (
 func finalizedReads() []string {
 	return []string{
 		accountPath(shop), proofPath(shop), feedPath(shop), feedPath(shop) + "?cursor=now", feedPath(shop) + "?order=newest", "/v1/feed",
-		"/v1/blocks/finalized", "/v1/ledger?from=finalized", "/v1/finality?", "/v1/headers?",
+		"/v1/blocks/finalized", "/v1/ledger?from=finalized", "/v1/finality?", "/v1/headers?", accountPath(shop) + "/extract",
 	}
 }
 
@@ -87,7 +87,7 @@ func TestACutOffNodeServesWhatIsFinalToOneWhoNamesAHeightOrAcceptsAnAge(t *testi
 				t.Errorf("%s has %+v", path, got)
 			}
 		}
-		for _, path := range []string{"/v1/ledger?from=4", "/v1/ledger?max_age=25h", "/v1/finality?height=4", "/v1/headers?from=4"} {
+		for _, path := range []string{"/v1/ledger?from=4", "/v1/ledger?max_age=25h", "/v1/finality?height=4", "/v1/headers?from=4", accountPath(shop) + "/extract?from=4"} {
 			if got := n.get(path); got.status != 200 {
 				t.Errorf("%s gives %s", path, got.body)
 			}
@@ -203,6 +203,58 @@ func TestANodeOnASlowLineOrAFastClockServesItsHeadUnlessThatIsFourSecondsOld(t *
 			})
 		})
 	}
+}
+
+// Such a node refuses every read about now, so a load balancer must not be told to send it any.
+func TestANodeToWhichEveryBlockComesTooLateIsNotReadyAndNamesItsClock(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		n := stakedNode(t, nil)
+		follow := func(blocks int, lagMs uint64, ready bool) {
+			t.Helper()
+			for range blocks {
+				madeMs := max(n.Chain.Head().TimeMs, n.nowMs.Load()-lagMs) + 500
+				n.choose(engineapi.ForkChoice{Head: n.buildAt(madeMs, madeMs+lagMs).Header.Hash()})
+			}
+			n.hear(n.Chain.Head().TimeMs)
+			if got, cause := n.get("/readyz"), n.Handoff().Sync.Cause; (got.status == 200) != ready || (cause != "clock") != ready {
+				t.Fatalf("after %d blocks that were %d ms late the cause is %q, and /readyz gives %s", blocks, lagMs, cause, got.body)
+			}
+		}
+		follow(40, 3500, true)
+		follow(32, 4100, true)
+		follow(1, 4100, false)
+		follow(1, 3500, true)
+		follow(1, 60_000, true)
+	})
+}
+
+// After a cut or a pause, blocks can be executed well before their finalizations are.
+func TestAFinalizedBlockThatTrailsARecentHeadIsStale(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		n := stakedNode(t, nil)
+		want := func(stale bool) {
+			t.Helper()
+			for _, path := range []string{accountPath(shop), proofPath(shop), feedPath(shop), "/v1/blocks/finalized", "/v1/status"} {
+				if got := decode[rest.Age](n.get(path), 200); got.Stale != stale {
+					t.Errorf("%s has %+v", path, got)
+				}
+			}
+		}
+		extend := func(afterMs uint64) *ledger.Block {
+			madeMs := n.nowMs.Load() + afterMs
+			block := n.buildAt(madeMs, madeMs)
+			n.choose(engineapi.ForkChoice{Head: block.Header.Hash()})
+			return block
+		}
+		extend(4000) // A proposer has missed its turn, and nothing newer can be final yet.
+		want(false)
+		extend(1500)
+		want(false)
+		head := extend(100)
+		want(true)
+		n.finalize(head)
+		want(false)
+	})
 }
 
 // buildAt makes a payload of one date, and leaves the clock at another.

@@ -18,7 +18,7 @@ const (
 
 func (s *Server) extractRoute() route {
 	return route{
-		id: "getExtract", method: http.MethodGet, path: "/v1/accounts/{address}/extract", serve: s.getExtract,
+		id: "getExtract", method: http.MethodGet, path: "/v1/accounts/{address}/extract", serve: s.getExtract, claim: extractClaim,
 		summary: "Read a counted account's entries, with proof",
 		details: "The account's count at the finalized block, and each of its entries up to that block. A reader who checks them " +
 			"knows that none was invented or left out, and reads nobody else's. An account that is not counted has no entries here.",

@@ -94,13 +94,16 @@ func (s *Server) getReady(w http.ResponseWriter, _ *http.Request) error {
 	return writeJSON(w, http.StatusOK, &rest.Ready{Ready: true})
 }
 
-// whyNotReady asks both layers, and goes by the lease, so that a late block takes no node out of service.
+// whyNotReady asks both layers, and goes by the lease, so that one late block takes no node out of service.
 // A legacy node is only an engine, and so is one whose validators have left.
 func (s *Server) whyNotReady() readiness.Reason {
 	now, settings, contact := s.Chain.Status(), s.Chain.Settings(), s.Contact()
 	why := now.Syncing
 	if why.IsZero() && s.WhyStranded != nil {
 		why = s.WhyStranded()
+	}
+	if recency := s.recency(); why.IsZero() && recency.AlwaysLate {
+		why = recency.Doubt
 	}
 	switch {
 	case !why.IsZero() || settings == nil || settings.Deserted && now.Phase == handoff.PhaseWork:
@@ -129,7 +132,7 @@ func (s *Server) getHandoff(w http.ResponseWriter, _ *http.Request) error {
 // Handoff is the answer to GET /v1/handoff.
 func (s *Server) Handoff() *rest.Handoff {
 	now, settings := s.Chain.Status(), s.Chain.Settings()
-	if recency := s.recency(); recency.Overdue >= statusWait {
+	if recency := s.recency(); recency.Overdue >= statusWait || recency.AlwaysLate {
 		now.Syncing = recency.Doubt
 	}
 	report := &rest.Handoff{

@@ -21,10 +21,12 @@ const (
 	headAgeMax = 4 * time.Second
 	// lagSlack is how much later than usual a head may come with its whole life. What a cut has queued comes later.
 	lagSlack = 500 * time.Millisecond
-	// staleAfter is the age of a finalized block that shows a stall, even while heads come.
-	staleAfter = 8 * time.Second
+	// finalAgeMax is the age of a finalized block that shows a stall, even while heads come.
+	finalAgeMax = 8 * time.Second
 	// quorumWordMax is how old the newest slot may be in which a node that is in touch has heard from the validators.
 	quorumWordMax = 4 * usualSlot
+	// lateRunMax is how long every head may come too late to be served, before that is a fault. The lease allows as long for one.
+	lateRunMax = 8 * usualSlot
 )
 
 // arrivals is when the head and the finalized block became so, by the monotonic clock.
@@ -33,6 +35,10 @@ type arrivals struct {
 	// headLag is how long after its date the head came, and usualLag the least of those lately. That is the
 	// trip and the clock's error. It falls at once, and rises too slowly for a backlog to move it.
 	headLag, usualLag time.Duration
+	// lateFrom is when the first came of the payloads that have all been too old to serve, or zero if the head was not.
+	lateFrom time.Time
+	// nextFinalMs is the date of the block that should be final next, or zero if there is none yet.
+	nextFinalMs uint64
 }
 
 func (a *arrivals) note(old, next *Ledger, now clock.Reading) {
@@ -41,22 +47,32 @@ func (a *arrivals) note(old, next *Ledger, now clock.Reading) {
 	}
 	if old.Head == nil || old.Head.Hash != next.Head.Hash {
 		rise := min(now.Mono.Sub(a.head), time.Second) / 8
-		a.head, a.headLag = now.Mono, sinceDate(now, next.Head)
+		a.head, a.headLag = now.Mono, sinceDate(now, next.Head.Header.TimeMs)
 		a.usualLag = max(-clock.Tolerance, min(a.headLag, a.usualLag+rise))
+		if next.Head.Header.Kind != ledger.KindStaked || a.headLag < next.scaled(headAgeMax) {
+			a.lateFrom = time.Time{}
+		} else if a.lateFrom.IsZero() {
+			a.lateFrom = now.Mono
+		}
+	}
+	if a.nextFinalMs = 0; next.Final != nil {
+		if child := next.AncestorAt(next.Head, next.finalHeight()+1); child != nil {
+			a.nextFinalMs = child.Header.TimeMs
+		}
 	}
 }
 
-func sinceDate(now clock.Reading, block *archive.Record) time.Duration {
-	return time.Duration(int64(now.WallMs())-int64(block.Header.TimeMs)) * time.Millisecond
+func sinceDate(now clock.Reading, timeMs uint64) time.Duration {
+	return time.Duration(int64(now.WallMs())-int64(timeMs)) * time.Millisecond
 }
 
 // ageOf goes by both clocks: the time of day may have been put back, and the monotonic one stops in a suspension.
 func (m *Moment) ageOf(block *archive.Record, arrived time.Time) time.Duration {
-	return max(sinceDate(m.at, block), m.at.Mono.Sub(arrived).Truncate(time.Millisecond))
+	return max(sinceDate(m.at, block.Header.TimeMs), m.at.Mono.Sub(arrived).Truncate(time.Millisecond))
 }
 
-func (m *Moment) scaled(span time.Duration) time.Duration {
-	return span * time.Duration(max(m.SlotMs, uint64(usualSlot.Milliseconds()))) / time.Duration(usualSlot.Milliseconds())
+func (l *Ledger) scaled(span time.Duration) time.Duration {
+	return span * time.Duration(max(l.SlotMs, uint64(usualSlot.Milliseconds()))) / time.Duration(usualSlot.Milliseconds())
 }
 
 // Recency is whether the chain here may stand for the network's just now.
@@ -70,9 +86,11 @@ type Recency struct {
 	// OutOfTouch says that the node may have missed a final block. In a stall it has a Doubt, and yet the validators'
 	// recent word shows that it has not. A node with a mined head goes by its lease.
 	OutOfTouch bool
+	// AlwaysLate says that blocks keep coming, and none has been recent enough to serve for as long as a lease allows for one.
+	AlwaysLate bool
 
 	HeadAge, FinalAge time.Duration
-	// StaleAfter is the age of a finalized block that shows finality to have stopped.
+	// StaleAfter is the age of a finalized block from which a later one may have been final elsewhere for some time.
 	StaleAfter time.Duration
 }
 
@@ -85,16 +103,29 @@ func (r *Reader) Recency(confirmedMs uint64) Recency {
 	mined := m.Head.Header.Kind != ledger.KindStaked
 	if a := &m.arrivals; !mined {
 		lived := m.at.Mono.Sub(a.head) + max(0, a.headLag-a.usualLag-lagSlack)
-		now.Overdue = max(0, lived-m.scaled(headLife), sinceDate(m.at, m.Head)-m.scaled(headAgeMax))
+		now.Overdue = max(0, lived-m.scaled(headLife), sinceDate(m.at, m.Head.Header.TimeMs)-m.scaled(headAgeMax))
 	}
-	if now.Overdue > 0 && doubt.IsZero() {
+	if a := &m.arrivals; !a.lateFrom.IsZero() && a.head.Sub(a.lateFrom) >= m.scaled(lateRunMax) && doubt.IsZero() {
+		now.AlwaysLate, now.Doubt = true, readiness.Clock.Becausef("every block reaches it too late to be called the head, the last "+
+			"%v after its date: check that this machine's clock is not fast (NTP), and then its line and its load", a.headLag)
+	} else if now.Overdue > 0 && doubt.IsZero() {
 		now.Doubt = readiness.Peers.Becausef("its newest block is %v old, so it may be cut off, or the chain may have stalled", now.HeadAge)
 	}
 	now.OutOfTouch = !now.Doubt.IsZero() && (!mined || !now.Leased) && !m.hearsStall(state, doubt, confirmedMs)
 	if m.Final != nil {
-		now.FinalAge, now.StaleAfter = m.ageOf(m.Final, m.arrivals.final), m.scaled(staleAfter)
+		now.FinalAge, now.StaleAfter = m.ageOf(m.Final, m.arrivals.final), m.staleAfter()
 	}
 	return now
+}
+
+// staleAfter is the age that the finalized block has once its child has been due here for a head's life. A recent head
+// does not show that finality is recent too: after a cut or a pause, blocks can come well before their finalizations.
+func (m *Moment) staleAfter() time.Duration {
+	left, a := m.scaled(headLife), &m.arrivals
+	if a.nextFinalMs != 0 {
+		left -= sinceDate(m.at, a.nextFinalMs) - a.usualLag
+	}
+	return min(m.scaled(finalAgeMax), m.ageOf(m.Final, a.final)+left)
 }
 
 // hearsStall reports whether the validators have lately been heard where the node is, and after its head was made.
