@@ -58,7 +58,7 @@ func (n *node) noteIsolation(accompaniedAt time.Time) time.Time {
 
 // makesEveryBlock reports whether the node runs all the validators, so that it needs no peer to take a transfer to one.
 func makesEveryBlock(report *engineapi.Report) bool {
-	return report.ActiveKeys == report.Validators && report.NextProposalMs != 0
+	return report.ActiveKeys > 0 && report.ActiveKeys == report.Validators && report.NotFinalizing == ""
 }
 
 // whyStranded returns why a transfer has no way to the real chain: the engine has no peers, or is on the old rules

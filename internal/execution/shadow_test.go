@@ -86,9 +86,9 @@ func TestANodeThatMakesEveryBlockNeedsNoEnginePeer(t *testing.T) {
 		report   engineapi.Report
 		isolated bool
 	}{
-		"it runs every validator": {engineapi.Report{Peers: 2, Validators: 3, ActiveKeys: 3, NextProposalMs: 1}, false},
-		"it runs some":            {engineapi.Report{Peers: 2, Validators: 3, ActiveKeys: 2, NextProposalMs: 1}, true},
-		"it proposes nothing":     {engineapi.Report{Peers: 2, Validators: 3, ActiveKeys: 3}, true},
+		"it runs every validator": {engineapi.Report{Peers: 2, Validators: 3, ActiveKeys: 3}, false},
+		"it runs some":            {engineapi.Report{Peers: 2, Validators: 3, ActiveKeys: 2}, true},
+		"its keys may not sign":   {engineapi.Report{Peers: 2, Validators: 3, ActiveKeys: 3, NotFinalizing: "no signer"}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			p2ptest.Bubble(t, func(t *testing.T) {
