@@ -49,7 +49,7 @@ const isolatedAfter = 16 * time.Second
 // noteIsolation is called every second, with the last time at which the engine was not alone, and returns that time.
 // Blocks then still come through the consensus process, whose peers also show that this is no network of one node.
 func (n *node) noteIsolation(accompaniedAt time.Time) time.Time {
-	if contact := n.engine.Contact(); len(n.peers.All()) > 0 || contact == nil || contact.Report.Peers == 0 || makesEveryBlock(&contact.Report) {
+	if contact := n.engine.Contact(); len(n.peers.All()) > 0 || contact == nil || contact.Report.Peers == 0 || n.makesEveryBlock(&contact.Report) {
 		accompaniedAt = time.Now()
 	}
 	n.isolated.Store(time.Since(accompaniedAt) >= isolatedAfter)
@@ -57,8 +57,9 @@ func (n *node) noteIsolation(accompaniedAt time.Time) time.Time {
 }
 
 // makesEveryBlock reports whether the node runs all the validators, so that it needs no peer to take a transfer to one.
-func makesEveryBlock(report *engineapi.Report) bool {
-	return report.ActiveKeys > 0 && report.ActiveKeys == report.Validators && report.NotFinalizing == ""
+// With a signer it may be the standby.
+func (n *node) makesEveryBlock(report *engineapi.Report) bool {
+	return n.Settings.Signer.Listen == "" && report.ActiveKeys > 0 && report.ActiveKeys == report.Validators && report.NotFinalizing == ""
 }
 
 // whyStranded returns why a transfer has no way to the real chain: the engine has no peers, or is on the old rules

@@ -84,15 +84,19 @@ func TestAnEngineWithNoPeersTakesNoTransfersUnlessItsNodeIsTheWholeNetwork(t *te
 func TestANodeThatMakesEveryBlockNeedsNoEnginePeer(t *testing.T) {
 	for name, play := range map[string]struct {
 		report   engineapi.Report
+		signer   string
 		isolated bool
 	}{
-		"it runs every validator": {engineapi.Report{Peers: 2, Validators: 3, ActiveKeys: 3}, false},
-		"it runs some":            {engineapi.Report{Peers: 2, Validators: 3, ActiveKeys: 2}, true},
-		"its keys may not sign":   {engineapi.Report{Peers: 2, Validators: 3, ActiveKeys: 3, NotFinalizing: "no signer"}, true},
+		"it may be a standby":     {engineapi.Report{Peers: 2, Validators: 3, ActiveKeys: 3}, "127.0.0.1:1", true},
+		"it runs every validator": {engineapi.Report{Peers: 2, Validators: 3, ActiveKeys: 3}, "", false},
+		"it runs some":            {engineapi.Report{Peers: 2, Validators: 3, ActiveKeys: 2}, "", true},
+		"its keys may not sign":   {engineapi.Report{Peers: 2, Validators: 3, ActiveKeys: 3, NotFinalizing: "a key is silent"}, "", true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			p2ptest.Bubble(t, func(t *testing.T) {
-				node := openWired(t, testConfig(t, earlierNetwork()))
+				config := testConfig(t, earlierNetwork())
+				config.Settings.Signer.Listen = play.signer
+				node := openWired(t, config)
 				defer node.goRun(node.run)()
 				_, _ = node.engine.ExchangeConfiguration(t.Context(), engineapi.Configuration{}, play.report) // It notes the report of any process.
 				time.Sleep(2 * isolatedAfter)

@@ -5,7 +5,7 @@ The two others passed `/readyz`, and one took a payment that expired. Before the
 
 **Cause.** The rule counts peers, and what matters is a way to a proposer.
 
-**Fix.** A node that runs every validator, and may sign, needs no peer. One that runs only some still refuses, since its turns may be too rare.
+**Fix.** A node that runs every validator from its own home, and may sign, needs no peer. One that runs only some still refuses, since its turns may be too rare.
 
 **Open.** The pair. An engine cannot tell what its peers reach, and transfers that wait through blocks with room may be its payers' fault.
 
