@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/client"
+	"github.com/larchmont-pay/larchmont/internal/sheet"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
@@ -130,10 +131,23 @@ func (p *run) check(ctx context.Context) error {
 	}
 	if strays := match(p.Rows, p.all()); len(strays) > 0 {
 		return p.strayError(strays)
+	} else if err := p.checkMemos(); err != nil {
+		return err
 	} else if err := p.checkRepeats(payer.Block.TimeMs); err != nil {
 		return err
 	}
 	return p.checkFunds(ctx, payer.Balance)
+}
+
+// checkMemos looks only at the rows that are due, since an earlier release may have paid the others with no salt.
+func (p *run) checkMemos() error {
+	var found sheet.Faults
+	for _, row := range p.Rows {
+		if row.isDue() && row.Reference != (ledger.Reference{}) && len(row.Memo) > ledger.SaltedMemoBytesMax {
+			found.Add(row.Line, fmt.Errorf("the memo has %d bytes, and beside a reference at most %d fit", len(row.Memo), ledger.SaltedMemoBytesMax))
+		}
+	}
+	return found.Err()
 }
 
 // checkFunds leaves out the transfers that are under way, since the balance may have paid for them already.

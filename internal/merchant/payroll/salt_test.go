@@ -20,3 +20,21 @@ func TestARowFindsItsTransferWithOrWithoutASalt(t *testing.T) {
 		}
 	}
 }
+
+func TestAMemoWithNoRoomForItsSaltStopsThePayrollOnlyIfItsRowIsDue(t *testing.T) {
+	m, long := newModel(), pays(bob, 200)
+	long.Reference, long.Memo = ledger.Reference{1}, make([]byte, ledger.SaltedMemoBytesMax+1)
+	p := newPayroll(t, m, pays(ann, 100), long)
+	requireRefusal(t, p, m, "line 2: the memo has 147 bytes")
+
+	record, err := openRecord(p.Dir, m.ChainID())
+	if err != nil {
+		t.Fatal(err)
+	}
+	unsalted, _ := m.Sign(t.Context(), employer, long.Order) // As an earlier release signed it.
+	if _, err := record.save("", []ledger.Transfer{unsalted}); err != nil || record.close() != nil {
+		t.Fatal(err)
+	} else if report, err := p.Pay(t.Context()); err != nil || report.Finalized != 2 {
+		t.Fatalf("%v, %v", report, err)
+	}
+}
