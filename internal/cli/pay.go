@@ -36,6 +36,8 @@ type payment struct {
 
 	// unreferenced is the request, with the amount to be paid, if it has no reference to name it.
 	unreferenced *client.Order
+	// requestIsOld says that the request names a predecessor, and so is only to be looked up.
+	requestIsOld bool
 
 	// Any of these makes it a bundle. Its first step is a payment unless step has a kind.
 	step        ledger.Step
@@ -71,7 +73,7 @@ func payCommand() *cobra.Command {
 	p.payeeFlags(cmd)
 	p.splitFlag(cmd)
 	flags := cmd.Flags()
-	flags.StringVar(&p.request, "request", "", "a larchmont: URI, in place of --to, --reference and --memo, and of --amount unless it asks for any")
+	flags.StringVar(&p.request, "request", "", "a larchmont: URI, in place of --to and --memo, and of --amount and --reference unless it leaves those to you")
 	// This keeps the key off the network. It is off because nothing is paid until the file is sent. Turn it on where the key
 	// is on a machine with no connection. Nothing was measured, and it has no journal entry.
 	flags.BoolVar(&p.signOnly, "sign-only", false, "sign and save with no node at hand; send the file later with --save")
@@ -84,7 +86,7 @@ func payCommand() *cobra.Command {
 	})
 	cmd.MarkFlagsMutuallyExclusive("start", "lifetime")
 	cmd.MarkFlagsOneRequired("key", "save")
-	for _, flag := range []string{"to", "reference", "memo"} {
+	for _, flag := range []string{"to", "memo"} {
 		cmd.MarkFlagsMutuallyExclusive("request", flag)
 	}
 
@@ -186,8 +188,8 @@ func parseAmount(cmd *cobra.Command, flag, text string) (ledger.Amount, error) {
 }
 
 func (p *payment) run(cmd *cobra.Command, nodes *client.Client) error {
-	if p.keyFile != "" && !exists(p.saveFile) && nodes.ChainID().IsZero() {
-		// Until a trusted node says which chain this is, what an earlier run saved cannot be found.
+	if (p.request != "" || p.keyFile != "" && !exists(p.saveFile)) && nodes.ChainID().IsZero() {
+		// Until a trusted node says which chain this is, no request can be read, and what an earlier run saved cannot be found.
 		if _, err := nodes.Status(cmd.Context()); err != nil {
 			return unsettled(err)
 		}
@@ -258,7 +260,9 @@ func (p *payment) signOffline(cmd *cobra.Command) error {
 }
 
 func (p *payment) signNew(cmd *cobra.Command, in intent, sign orderSigner) (ledger.Transfer, error) {
-	if paid, err := p.paymentOfRequest(cmd.Context(), in); err != nil || paid != nil {
+	if p.requestIsOld {
+		return ledger.Transfer{}, errOldRequest
+	} else if paid, err := p.paymentOfRequest(cmd.Context(), in); err != nil || paid != nil {
 		return *cmp.Or(paid, new(ledger.Transfer)), err
 	}
 	// Nodes may lack the history to prove an old expiry. A recent one is left to them, since our clock may be fast.
@@ -332,10 +336,12 @@ func (p *payment) readRequest(cmd *cobra.Command, chainID wire.Hash) error {
 	if p.request == "" {
 		return nil
 	}
-	asked, err := client.ParseRequest(p.request, chainID)
+	asked, err := p.parseRequest(cmd.Context(), chainID)
 	switch {
 	case err != nil:
 		return err
+	case asked.Reference != ledger.Reference{} && asked.Reference != cmp.Or(p.order.Reference, asked.Reference):
+		return errors.New("the request has its own reference, so leave out --reference; if more is due, ask the payee for another")
 	case asked.AnyAmount && p.amount == "":
 		return errors.New("the request leaves the amount to you, so give --amount")
 	case !asked.AnyAmount && p.amount != "":
@@ -344,7 +350,7 @@ func (p *payment) readRequest(cmd *cobra.Command, chainID wire.Hash) error {
 		logger(cmd).Info("the request names its payee", "label", asked.Label, "payee", asked.Payee.String())
 	}
 	p.order.Payee, p.order.Memo, p.order.Expires = asked.Payee, asked.Memo, asked.Expires
-	p.order.Reference = cmp.Or(asked.Reference, p.order.Reference) // Only `validator pay` takes both.
+	p.order.Reference = cmp.Or(asked.Reference, p.order.Reference)
 	p.order.Amount = cmp.Or(asked.Amount, p.order.Amount)
 	if p.order.Reference == (ledger.Reference{}) {
 		asked.Amount, asked.AnyAmount = p.order.Amount, false

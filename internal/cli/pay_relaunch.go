@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/larchmont-pay/larchmont/client"
 	"github.com/larchmont-pay/larchmont/internal/merchant/relaunch"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
@@ -20,6 +21,26 @@ import (
 
 func oldNodesFlag(cmd *cobra.Command, urls *[]string) {
 	cmd.Flags().StringSliceVar(urls, "old-node", nil, "after a relaunch, a node of the old chain, to settle what was left open there")
+}
+
+// A till on this chain would not wait for such a request, so it is never paid here.
+var errOldRequest = errors.New("nothing was sent, since the request is from before the network was launched again. " +
+	"This payments folder has not paid it; if nobody else has, ask the payee for another")
+
+// parseRequest also reads a predecessor's request, so that its payer can learn whether it was paid. An export ends every stake.
+func (p *payment) parseRequest(ctx context.Context, chainID wire.Hash) (client.Order, error) {
+	asked, refusal := client.ParseRequest(p.request, chainID)
+	if refusal == nil {
+		return asked, nil
+	}
+	predecessors, err := p.predecessors(ctx)
+	for _, old := range predecessors {
+		if asked, err := client.ParseRequest(p.request, old.ChainID); err == nil && asked.Payee != ledger.StakingAccount {
+			p.requestIsOld = true
+			return asked, nil
+		}
+	}
+	return asked, errors.Join(refusal, err)
 }
 
 // paidByPredecessor returns the transfer by which an earlier chain paid a name, or nil if none did.

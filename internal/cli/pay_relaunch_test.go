@@ -85,3 +85,22 @@ func TestAnEarlierReleasesWordThatItPaidIsNoVerdictAfterARelaunch(t *testing.T) 
 	node.relaunchAt(t, 10)
 	leaveOpen(t, lines.Replace("INVOICE --payments kept"), "--old-node")
 }
+
+func TestARequestFromBeforeARelaunchIsLookedUpAndNeverPaid(t *testing.T) {
+	for _, flags := range []string{"", " --save a", " --network network.json"} {
+		for fate, want := range map[fate]struct {
+			exit int
+			said string
+		}{applies: {0, "paid before"}, unanswered: {exitNotKnown, "--old-node"}, expires: {1, "ask the payee for another"}} {
+			t.Run(want.said+flags, func(t *testing.T) {
+				node, lines := enterTill(t)
+				node.expect(fate)
+				run(t, lines.Replace("REQUEST"))
+				node.relaunchAt(t, 10)
+				if said, exit := run(t, lines.Replace("REQUEST")+flags); exit != want.exit || !strings.Contains(said, want.said) || node.expect(applies) != 0 {
+					t.Errorf("exit code %d with %d paid: %s", exit, node.expect(applies), said)
+				}
+			})
+		}
+	}
+}

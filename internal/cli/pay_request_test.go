@@ -34,6 +34,21 @@ func TestEachRequestWithNoReferenceIsPaidOnce(t *testing.T) {
 	}
 }
 
+func TestARequestWithNoReferenceIsPaidOnceMoreForEachThatThePayerGives(t *testing.T) {
+	node, _ := enterTill(t)
+	for i, flags := range []string{"", " --reference " + strings.Repeat("1", 32), " --reference " + strings.Repeat("2", 32)} {
+		payBill(t, node, client.Order{}, flags, 0, i+1)
+		payBill(t, node, client.Order{}, flags, 0, i+1)
+	}
+	payBill(t, node, client.Order{Reference: ledger.Reference{3}}, " --reference "+strings.Repeat("4", 32), 1, 3)
+}
+
+func TestARequestThatWasSavedToAFileIsRepeatedWithNoNetworkFile(t *testing.T) {
+	node, _ := enterTill(t)
+	payBill(t, node, client.Order{}, " --save a", 0, 1)
+	payBill(t, node, client.Order{}, " --save a", 0, 1)
+}
+
 func TestTheTimeoutBoundsTheWaitToLearnWhetherARequestWasPaid(t *testing.T) {
 	node, _ := enterTill(t)
 	syncing := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
