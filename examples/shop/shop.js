@@ -168,6 +168,9 @@ async function checkOrder({ reference, request, height = 0 }) {
         AbortSignal.timeout(RECEIPT_WAIT_MS),
       );
     }
+    if (findOrder(reference).state === "open" && request?.includes(client.verifier.chainId) === false) {
+      throw new Error(`order ${reference} is from before a relaunch; look for its payment on the old chain`);
+    }
     await fulfilAfter(reference, height);
     return findOrder(reference);
   } finally {

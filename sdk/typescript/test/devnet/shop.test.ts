@@ -296,6 +296,17 @@ for (const [what, network] of Object.entries({
   });
 }
 
+test("the shop does not call an order from before a relaunch unpaid", { timeout: 60_000 }, async (t) => {
+  const oldChain = `const { request } = Client.prototype;
+    Client.prototype.request = function (order) {
+      return request.call(this, order).replace(/chain=\\w+/, "chain=${"07".repeat(32)}");
+    };
+    Client.prototype.provedHeight = async () => 199;
+    Client.prototype.search = async () => [];`;
+  const { post } = await spiedShop(t, oldChain);
+  assert.equal((await post(`/checks/${(await (await post("/orders")).json()).reference}`)).status, 503);
+});
+
 test("a fast clock and a lying node do not make the shop miss a payment", { timeout: 60_000 }, async (t) => {
   const fastMs = Date.now() + 7_200_000;
   const lies = `Date.now = () => ${fastMs};
