@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -93,4 +94,24 @@ func TestAMemoLeavesRoomForItsSaltAndMatchesWithoutOne(t *testing.T) {
 			t.Errorf("a memo with no room: %v", err)
 		}
 	})
+}
+
+// Only the expiry tells them apart, and at a fixed time it has a thousand values.
+func TestKnownIssueEqualBundlesOfSeveralSignersCanMerge(t *testing.T) {
+	var symptom error
+	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+		step := ledger.Step{Kind: ledger.StepPay, From: KeyFromSeed([32]byte{77}).Address(), To: shop, Amount: 1}
+		order, ids := Order{Steps: []ledger.Step{step}, Reference: ledger.Reference{1}, Start: time.Now()}, map[wire.Hash]bool{}
+		for range scatterMs + 1 {
+			bundle, err := SignOffline(ctx, &v.Network, payer, order)
+			if err != nil {
+				t.Fatal(err)
+			}
+			ids[bundle.ID(wire.Hash{})] = true
+		}
+		if len(ids) <= scatterMs {
+			symptom = errors.New("two orders became one bundle")
+		}
+	})
+	knownissue.Shows(t, symptom)
 }
