@@ -158,7 +158,11 @@ func (c *Core) whyNotAdopt() string {
 		return ""
 	case !c.voter.caughtUp:
 		return "the node has yet to catch up with the beacon chain, so try again soon"
-	case !c.hasWaivers() || c.waiversFail():
+	case !c.hasWaivers():
+		return ""
+	case c.clockSilences(): // To a fast clock all votes are old, as if nobody were online.
+		return "the node cannot tell who is online until its clock is confirmed, so see `larchmont status`"
+	case c.waiversFail():
 		return ""
 	case c.lease.quietSlot == 0:
 		return "the node is still listening for other validators, so try again in half a minute"

@@ -121,12 +121,26 @@ func TestAKeyWithNoRecordStaysOutWithoutWaiversFromOverAThirdAndOnlyThenMayBeAdo
 		},
 	} {
 		b := newBench(t)
-		if b.comeBackUnrecorded(b.stallOn()); b.core.Status().NoAdoption == "" {
+		b.comeBackUnrecorded(b.stallOn())
+		if b.hearTimeServers(); b.core.Status().NoAdoption == "" {
 			t.Errorf("%s: it may be adopted before it has listened", name)
 		}
 		if signs, status := stall(b), b.core.Status(); len(signs) > 0 || status.NoAdoption != "" || status.SittingOut != 1 {
 			t.Errorf("%s: it signed %v, and its status is %+v", name, signs, status)
 		}
+	}
+}
+
+func TestAKeyMayNotBeAdoptedWhileAFastClockMayHideTheOthers(t *testing.T) {
+	b := newBench(t)
+	b.comeBackUnrecorded(b.stallOn())
+	b.jumpTo(100)
+	b.step(Surveyed{})
+	if over(101, 120, b.at); b.core.Status().NoAdoption == "" {
+		t.Error("it takes a clock that nobody vouches for as proof that nobody is online")
+	}
+	if b.hearTimeServers(); b.core.Status().NoAdoption != "" {
+		t.Errorf("with a right clock it says: %s", b.core.Status().NoAdoption)
 	}
 }
 

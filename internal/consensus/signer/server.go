@@ -239,7 +239,7 @@ func (s *server) whyNotAdopt() string {
 			return n.NoAdoption
 		}
 	}
-	if !answered && s.vault.follower.set.Version.HasWaivers() {
+	if !answered { // The signer's own set says nothing of the rules: with a new disk, it is the first era's.
 		return "no node is connected to the signer, so start one first"
 	}
 	return ""

@@ -108,9 +108,18 @@ func TestANodeAsksForAWaiverInAWayThatAnOlderSignerRefuses(t *testing.T) {
 }
 
 func TestASignerRefusesAdoptionUntilItsNodesAllowIt(t *testing.T) {
+	wantAdoptionLeftToTheNodes(t, ledger.Version4)
+}
+
+// With a new disk it knows only the first era, whose rules may have changed since.
+func TestASignerOfAChainThatBeganUnderVersion3RefusesAdoptionToo(t *testing.T) {
+	wantAdoptionLeftToTheNodes(t, ledger.Version3)
+}
+
+func wantAdoptionLeftToTheNodes(t *testing.T, first ledger.Version) {
 	p2ptest.Bubble(t, func(t *testing.T) {
 		b, refusals := newBench(t, 1), make(chan string, 1)
-		b.config.FirstSet, b.config.OnAdoption = firstSetUnder(ledger.Version4), func(refusal string) {
+		b.config.FirstSet, b.config.OnAdoption = firstSetUnder(first), func(refusal string) {
 			select {
 			case refusals <- refusal:
 			default:
