@@ -14,6 +14,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
+	"github.com/larchmont-pay/larchmont/internal/revisions"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
@@ -106,6 +107,24 @@ func TestABlackoutOfWeeksEndsOnTheWordOfTimeServersOrOperators(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestTheTimeServersOfANewFileAreAskedAtOnce(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		c.start(c.nodes...)
+		c.awaitSettling(c.nodes...)
+		file := c.file
+		file.Format, file.TimeServers = network.Format2, []string{"127.0.0.2", "127.0.0.3"}
+		kept, err := revisions.Open(c.nodes[0].config.Home)
+		c.must(errors.Join(err, kept.SetInstalled(file.Revision())))
+		time.Sleep(10 * time.Second)
+		c.nodes[0].Change(func(s *engineState) {
+			if got := *s.Report.TimeServers; got != (rest.TimeServers{Named: 3, Answered: 3}) {
+				t.Errorf("it reports %+v", got)
+			}
+		})
+	})
 }
 
 func TestNewHomesWithNoTimeServerLaunchAChainWhoseGenesisHasPassed(t *testing.T) {

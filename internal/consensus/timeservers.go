@@ -54,13 +54,14 @@ func (n *node) askTimeServers(ctx context.Context) {
 		}
 	}
 	var poll timeserver.Poll
-	var polledAt time.Time
+	var polledAt, fileAt time.Time
 	for ok := true; ok; ok = await.Sleep(ctx, time.Duration(n.slots.SlotMs)*time.Millisecond/4) {
-		if _, answered := poll.Reached(); time.Since(polledAt) < pollInterval(needed(), answered) {
+		installedAt := revisions.InstalledAt(n.Home) // A new file may name other servers.
+		if _, answered := poll.Reached(); installedAt.Equal(fileAt) && time.Since(polledAt) < pollInterval(needed(), answered) {
 			tell(poll) // The clock may have been put right since.
 			continue
 		}
-		poll, polledAt = timeserver.Run(ctx, source, n.timeServers(), tell), time.Now()
+		poll, polledAt, fileAt = timeserver.Run(ctx, source, n.timeServers(), tell), time.Now(), installedAt
 		report := rest.TimeServers{Named: poll.Asked, Answered: poll.Answered()}
 		if last := n.polled.Swap(&report); poll.Failure != nil && ctx.Err() == nil && (last == nil || *last != report) {
 			n.Logger.Warn("a time server does not answer", "why", poll.Failure, "answered", report.Answered, "of", report.Named)

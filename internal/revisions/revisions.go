@@ -24,6 +24,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
@@ -132,6 +133,14 @@ func Read(dir home.Home, name string) (*network.Revision, error) {
 
 // ReadInstalled returns the revision that the engine last took.
 func ReadInstalled(dir home.Home) (*network.Revision, error) { return Read(dir, installedName) }
+
+// InstalledAt returns when the engine took that revision, or zero. It is far cheaper than reading it.
+func InstalledAt(dir home.Home) time.Time {
+	if info, err := os.Stat(path(dir, installedName)); err == nil {
+		return info.ModTime()
+	}
+	return time.Time{}
+}
 
 // ReadPart returns up to limit bytes of a kept revision's encoding, from an offset on.
 func (s *Store) ReadPart(name string, offset int64, limit int) ([]byte, error) {

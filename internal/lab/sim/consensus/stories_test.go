@@ -328,6 +328,24 @@ func TestOneFastClockFinalizesNothing(t *testing.T) {
 	}
 }
 
+// Each machine heeds a bad time source at its own next poll. Its error is small enough for the others' votes to seem merely late.
+func TestClocksThatGoFastOneByOneFinalizeNothingAheadOfTime(t *testing.T) {
+	for name, mislead := range map[string]func(*node){"reboots": reboot(12_000), "jumps": func(n *node) { n.setClockError(12_000) }} {
+		t.Run(name, func(t *testing.T) {
+			w := runningWorld(t, 1, 4)
+			for _, n := range w.nodes {
+				mislead(n)
+				w.runSlots(15)
+			}
+			if w.runSlots(15); w.audit.broken != nil {
+				t.Fatal(w.audit.broken)
+			}
+			w.putClocksRight()
+			wantFinality(t, w)
+		})
+	}
+}
+
 // Machines boot sooner than their routers, and with no route to a time service. The node that stayed up is reached two slots after the rest.
 func TestAQuorumWhoseNetworkComesUpLateDoesNotFollowItsFastClock(t *testing.T) {
 	for seed := range uint64(5) {
