@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
@@ -324,6 +325,24 @@ func TestOneFastClockFinalizesNothing(t *testing.T) {
 				w.putClocksRight()
 				wantFinality(t, w)
 			}
+		})
+	}
+}
+
+// Each machine heeds a bad time source at its own next poll. Its error is small enough for the others' votes to seem merely late.
+func TestKnownIssueClocksThatGoFastOneByOneFinalizeAheadOfTime(t *testing.T) {
+	for name, mislead := range map[string]func(*node){"reboots": reboot(12_000), "jumps": func(n *node) { n.setClockError(12_000) }} {
+		t.Run(name, func(t *testing.T) {
+			w := runningWorld(t, 1, 4)
+			for _, n := range w.nodes {
+				mislead(n)
+				w.runSlots(15)
+			}
+			var symptom error
+			if w.runSlots(15); w.audit.broken != nil && w.audit.broken.Promise == "clocks" {
+				symptom = w.audit.broken
+			}
+			knownissue.Shows(t, symptom)
 		})
 	}
 }
