@@ -42,7 +42,7 @@ func TestAfterARelaunchOnlyWhatTheExportLacksIsPaid(t *testing.T) {
 		} {
 			t.Run(name+", "+outcome, func(t *testing.T) {
 				node, lines := enterTill(t)
-				node.height = c.height
+				node.height.Store(c.height)
 				node.expect(c.fate)
 				run(t, lines.Replace(name))
 				if isFile && c.paid > 0 { // A file's transfer is never replaced.
@@ -50,7 +50,7 @@ func TestAfterARelaunchOnlyWhatTheExportLacksIsPaid(t *testing.T) {
 				}
 				for range 2 { // What the second chain pays must stand on the third.
 					node.relaunchAt(t, 10)
-					node.height = 1
+					node.height.Store(1)
 					for range 2 {
 						if said, exit := run(t, lines.Replace(name)); exit != c.exit || node.expect(applies) != c.paid {
 							t.Fatalf("exit code %d with %d paid: %s", exit, node.expect(applies), said)

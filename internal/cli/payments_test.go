@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/spf13/cobra"
@@ -37,7 +38,7 @@ const (
 type tillNode struct {
 	chainID      wire.Hash
 	predecessors []network.Predecessor
-	height       uint64 // Of the block that applies a transfer.
+	height       atomic.Uint64 // Of the block that applies a transfer.
 
 	mu      sync.Mutex
 	next    fate
@@ -57,7 +58,7 @@ func (n *tillNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		_ = json.NewEncoder(w).Encode(rest.Status{ChainID: n.chainID, Rules: rest.RulesUpgraded, Phase: rest.PhaseWork})
 		return
 	}
-	status := rest.TransferStatus{ID: transfer.ID(n.chainID), Status: rest.Finalized, Final: true, Block: &rest.BlockRef{Height: n.height}}
+	status := rest.TransferStatus{ID: transfer.ID(n.chainID), Status: rest.Finalized, Final: true, Block: &rest.BlockRef{Height: n.height.Load()}}
 	next := n.next
 	if !transfer.Verify(status.ID) { // A call from before a relaunch has come late.
 		return

@@ -183,7 +183,7 @@ func TestEachDoctoredRecordBreaksItsPromise(t *testing.T) {
 		},
 
 		"labelled: read \"head\"":  func(r *record.Record) { r.Reads[9].Block.View = "head" },
-		"labelled: as head at":     func(r *record.Record) { r.Nodes[1].Statuses[40].Head = ref("head", 29) },
+		"labelled: as head at":     func(r *record.Record) { r.Nodes[1].Statuses[40].Head = ref("head", 37) },
 		"labelled: not caught up":  func(r *record.Record) { r.Nodes[1].FinalizedCount = 50 },
 		"labelled: with final tru": func(r *record.Record) { r.Transfers[7].Answers[0].Status = "included" },
 
@@ -243,7 +243,7 @@ func TestEachDoctoredRecordBreaksItsPromise(t *testing.T) {
 func TestWhatThePromisesAllowIsNotHeldAgainstARun(t *testing.T) {
 	rec := honest()
 	rec.Faults = []record.Fault{fault("kill", 20, 40, 0)} // Exactly 2/3 remains.
-	rec.Nodes[1].Statuses[40].Head = ref("head", 30)      // At the very edge of the lease.
+	rec.Nodes[1].Statuses[40].Head = ref("head", 38)      // At the very edge of what is fresh.
 	rec.Nodes[1].Signatures = []record.Signature{{Kind: "notarize", Round: 9, Block: "a"}, {Kind: "notarize", Round: 9, Block: "b"}}
 	rec.Setup.Expect.WaitP99Ms = 1
 	if report := Run(rec, true); !report.Passed() {
