@@ -96,6 +96,17 @@ func TestAMemoLeavesRoomForItsSaltAndMatchesWithoutOne(t *testing.T) {
 	})
 }
 
+func TestAMemoThatEndsLikeASaltIsShownWholeWithNoReferenceToo(t *testing.T) {
+	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+		for memo, isSalted := range map[string]bool{"tea": false, "tea ~APPROXIMATED": true} {
+			signed, err := SignOffline(ctx, &v.Network, payer, Order{Payee: shop, Amount: 1, Memo: []byte(memo)})
+			if err != nil || string(ledger.Unsalted(signed.Memo)) != memo || (string(signed.Memo) != memo) != isSalted {
+				t.Errorf("%q was signed as %q: %v", memo, signed.Memo, err)
+			}
+		}
+	})
+}
+
 // Only the expiry tells them apart, and at a fixed time it has a thousand values.
 func TestKnownIssueEqualBundlesOfSeveralSignersCanMerge(t *testing.T) {
 	var symptom error

@@ -139,6 +139,9 @@ func (o Order) sign(
 	switch {
 	case transfer.Reference == ledger.Reference{}:
 		_, _ = rand.Read(transfer.Reference[:]) // It cannot fail.
+		if len(ledger.Unsalted(o.Memo)) < len(o.Memo) && len(o.Memo) <= ledger.SaltedMemoBytesMax && takesSalt(&transfer) {
+			transfer.Memo = ledger.Salted(o.Memo) // Readers would take its own end for a salt, and drop that.
+		}
 	case !takesSalt(&transfer):
 		nowMs = nextStampMs()
 		offsetMs = nowMs % scatterMs

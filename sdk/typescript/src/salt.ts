@@ -18,6 +18,9 @@ export function ensureRoomForSalt(memo: string): void {
   );
 }
 
+/** Whether readers would take a memo's own end for a salt, and there is room for a real one after it. */
+export const looksSalted = (memo: string): boolean => SALT.test(memo) && memo.length <= 2 * SALTED_MEMO_BYTES_MAX;
+
 /** Returns a memo with a new salt. Both are in hex. */
 export function salted(memo: string): string {
   ensureRoomForSalt(memo);

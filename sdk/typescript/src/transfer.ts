@@ -6,7 +6,7 @@ import { fromDecimal, fromHex, fromNumber, hash, toHex, uint64, UINT64_MAX } fro
 import { keyFromSeed, verify } from "./ed25519.js";
 import { ensure } from "./errors.js";
 import { expiryOf } from "./expiry.js";
-import { salted, unsalted } from "./salt.js";
+import { looksSalted, salted, unsalted } from "./salt.js";
 
 export const MEMO_BYTES_MAX = 160;
 const REFERENCE_BYTES = 16;
@@ -180,7 +180,7 @@ export async function signOrder(
 ): Promise<Transfer> {
   const [ordered, moves] = [memoOf(order), movesOf(signer.address, order)];
   const mayBeEqual = order.reference !== undefined && order.reference !== null;
-  const memo = mayBeEqual && takesSalt(moves, ordered) ? salted(ordered) : ordered;
+  const memo = (mayBeEqual || looksSalted(ordered)) && takesSalt(moves, ordered) ? salted(ordered) : ordered;
   const unsigned = {
     ...moves,
     fee: String(feeOf(order, fees, weightOf(moves))),

@@ -37,3 +37,9 @@ test("deposits, exits, refunds and shared bundles take no salt", async () => {
     assert.notEqual(transferId(chainId, first), transferId(chainId, second));
   }
 });
+
+test("a memo that ends like a salt is shown whole with no reference too", async () => {
+  const sign = (memo: string) => signOffline(network, me, { payee: other.address, amount: 3n, memo });
+  assert.equal((await sign("tea")).memo, memoOf({ memo: "tea" }));
+  assert.equal(unsalted((await sign("tea ~APPROXIMATED")).memo), memoOf({ memo: "tea ~APPROXIMATED" }));
+});
