@@ -42,7 +42,7 @@ func TestAfterARelaunchOnlyWhatTheExportLacksIsPaid(t *testing.T) {
 		} {
 			t.Run(name+", "+outcome, func(t *testing.T) {
 				node, lines := enterTill(t)
-				node.height = c.height
+				node.height.Store(c.height)
 				node.expect(c.fate)
 				run(t, lines.Replace(name))
 				if isFile && c.paid > 0 { // A file's transfer is never replaced.
@@ -50,7 +50,7 @@ func TestAfterARelaunchOnlyWhatTheExportLacksIsPaid(t *testing.T) {
 				}
 				for range 2 { // What the second chain pays must stand on the third.
 					node.relaunchAt(t, 10)
-					node.height = 1
+					node.height.Store(1)
 					for range 2 {
 						if said, exit := run(t, lines.Replace(name)); exit != c.exit || node.expect(applies) != c.paid {
 							t.Fatalf("exit code %d with %d paid: %s", exit, node.expect(applies), said)
@@ -84,4 +84,23 @@ func TestAnEarlierReleasesWordThatItPaidIsNoVerdictAfterARelaunch(t *testing.T) 
 	noErrors(t, os.Truncate(marks[0], 0))
 	node.relaunchAt(t, 10)
 	leaveOpen(t, lines.Replace("INVOICE --payments kept"), "--old-node")
+}
+
+func TestARequestFromBeforeARelaunchIsLookedUpAndNeverPaid(t *testing.T) {
+	for _, flags := range []string{"", " --save a", " --network network.json"} {
+		for fate, want := range map[fate]struct {
+			exit int
+			said string
+		}{applies: {0, "paid before"}, unanswered: {exitNotKnown, "--old-node"}, expires: {1, "ask the payee for another"}} {
+			t.Run(want.said+flags, func(t *testing.T) {
+				node, lines := enterTill(t)
+				node.expect(fate)
+				run(t, lines.Replace("REQUEST"))
+				node.relaunchAt(t, 10)
+				if said, exit := run(t, lines.Replace("REQUEST")+flags); exit != want.exit || !strings.Contains(said, want.said) || node.expect(applies) != 0 {
+					t.Errorf("exit code %d with %d paid: %s", exit, node.expect(applies), said)
+				}
+			})
+		}
+	}
 }
