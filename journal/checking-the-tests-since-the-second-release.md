@@ -1,6 +1,6 @@
 # Checking the tests since the second release
 
-A model that wrote none of them read every change since `70e3f0b2` to an existing test, scenario, checker or step of CI, from the diff and not from the authors' lists.
+A model that wrote none of them read every change from `70e3f0b2` to `29df2aec` to an existing test, scenario, checker or step of CI, from the diff and not from the authors' lists.
 The authors were the models that ported the core, the simulator and the other tests, and those that built version 4, time servers, reads about now, the libraries, the commands and CI's queue.
 The changes below are the checker's own, and nobody else has read them.
 
@@ -30,6 +30,8 @@ None of these showed a wrong answer. [The expiry's test](the-eighteen-easings.md
 | `TestLiarsDoNotKeepTheFinalizedChain…` | The dead fork has 30 blocks, not 100, so the node is no longer higher than the live chain | Only fillers could grow such a fork with under a third cheating |
 | The upgrade test | No legacy miner of the first release runs beside this source | The way back is gone. The miner was never restarted at `70e3f0b2` either, and epochs had 16 slots there too |
 | Refunds in a flood | No flood rises or ends midway | Those cases timed the raises, which are gone |
+| Equal orders | The deleted tests of asking the nodes have no twin for bundles that several parties sign | Those take no salt, and can now merge: `TestKnownIssueEqualBundlesOfSeveralSignersCanMerge` |
+| The lab's checker's own test | Its edge moved to a payload's 2 s, which is right. Nothing now tests the edge of a mined head's lease | The rule itself is unchanged |
 | The lab's merchants | They wait 5 s for a read, not 2 | A node may now hold one for 3 s. The wait counts against the node |
 
 ## As strict
