@@ -40,8 +40,9 @@ type Server struct {
 	clock   clock.Clock
 	keys    net.Listener
 	packets net.PacketConn
-	cookies cipher.AEAD
 	tasks   sync.WaitGroup
+	// cookieKey makes a cipher for each use, since one is not safe for two goroutines.
+	cookieKey []byte
 }
 
 // Start listens on an address, whose port may be 0. The same seed gives the same key, and so with one address the same name.
@@ -49,7 +50,7 @@ func Start(address string, seed [32]byte, told clock.Clock) (*Server, error) {
 	key := ed25519.NewKeyFromSeed(seed[:])
 	certificate, err := x509.CreateCertificate(rand.Reader, &x509.Certificate{}, &x509.Certificate{}, key.Public(), key)
 	public, publicErr := x509.MarshalPKIXPublicKey(key.Public())
-	s := &Server{clock: told, cookies: newCipher(randomBytes(keyBytes))}
+	s := &Server{clock: told, cookieKey: randomBytes(keyBytes)}
 	if err = errors.Join(err, publicErr); err == nil {
 		s.keys, err = tls.Listen("tcp", address, &tls.Config{
 			Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: key}},
@@ -118,7 +119,7 @@ func (s *Server) exchangeKeys(conn *tls.Conn) error {
 	_, err := conn.Write(slices.Concat(
 		record(critical|recordProtocol, numbers(0)), record(recordAlgorithm, numbers(algorithmSIV)),
 		record(recordPort, numbers(s.packets.LocalAddr().(*net.UDPAddr).Port)),
-		record(recordCookie, s.cookies.Seal(nil, nil, aligned(keys), nil)), record(critical|recordEnd, nil)))
+		record(recordCookie, newCipher(s.cookieKey).Seal(nil, nil, aligned(keys), nil)), record(critical|recordEnd, nil)))
 	return err
 }
 
@@ -143,7 +144,7 @@ func (s *Server) answer(request []byte) []byte {
 		}
 		fields[binary.BigEndian.Uint16(rest)], rest = rest[4:size], rest[size:]
 	}
-	keys, err := s.cookies.Open(nil, nil, aligned(fields[fieldCookie]), nil)
+	keys, err := newCipher(s.cookieKey).Open(nil, nil, aligned(fields[fieldCookie]), nil)
 	if err != nil {
 		return nil
 	}
