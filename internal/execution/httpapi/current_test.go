@@ -205,6 +205,42 @@ func TestANodeOnASlowLineOrAFastClockServesItsHeadUnlessThatIsFourSecondsOld(t *
 	}
 }
 
+// On very slow links every node gets every block late. One slow payload in two is only an absent proposer.
+func TestAHeadLivesLongerOnlyWhileTheWholeChainIsSlow(t *testing.T) {
+	for name, c := range map[string]struct {
+		gapsMs        []uint64
+		lagMs, idleMs uint64
+		want          int
+	}{
+		"slow links":                    {[]uint64{2000}, 4500, 2500, 200},
+		"few blocks, and then a cut":    {[]uint64{2000}, 500, 1600, 503},
+		"slow links, and then a cut":    {[]uint64{2000}, 4500, 4100, 503},
+		"absent proposers, and a cut":   {[]uint64{2000, 750}, 2000, 1600, 503},
+		"a crawl, and then a cut":       {[]uint64{6000}, 3500, 4600, 503},
+		"a crawl, with a block to come": {[]uint64{6000}, 3500, 4400, 200},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p2ptest.Bubble(t, func(t *testing.T) {
+				n := stakedNode(t, nil)
+				for i := range 60 {
+					madeMs := n.Chain.Head().TimeMs + c.gapsMs[i%len(c.gapsMs)]
+					n.choose(engineapi.ForkChoice{Head: n.buildAt(madeMs, madeMs+c.lagMs).Header.Hash()})
+				}
+				n.nowMs.Add(c.idleMs)
+				head := n.Chain.Head()
+				n.choose(engineapi.ForkChoice{Head: head.Hash()}) // It renews the lease.
+				if got := n.get("/v1/blocks/head"); got.status != c.want {
+					t.Errorf("got %s", got.body)
+				}
+				n.hear(head.TimeMs)
+				if got := n.get("/readyz"); got.status != 200 {
+					t.Errorf("/readyz gives %s", got.body)
+				}
+			})
+		})
+	}
+}
+
 // Such a node refuses every read about now, so a load balancer must not be told to send it any.
 func TestANodeToWhichEveryBlockComesTooLateIsNotReadyAndNamesItsClock(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {

@@ -79,7 +79,7 @@ func (t *trial) layOutServing(ctx context.Context, dir string, proxies *sync.Wai
 		}
 	}()
 	for i := range 2 + 2*t.Takers {
-		n, err := newNode(t.program, filepath.Join(dir, fmt.Sprint("node", i)), &t.ports, all[:min(i, 2)])
+		n, err := t.newNode(filepath.Join(dir, fmt.Sprint("node", i)), all[:min(i, 2)])
 		if err != nil {
 			return err
 		}

@@ -18,6 +18,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/ports"
+	"github.com/larchmont-pay/larchmont/internal/platform/timeserver"
 	"github.com/larchmont-pay/larchmont/protocol/receipt"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
@@ -35,12 +36,18 @@ type trial struct {
 	peers             []*node
 	subject           *node
 	takers, followers []*node // Only in [Serving].
-	ports             ports.Claim
-	result            CatchupResult
+	// timeServer lets the peers sign, who both start on a history that ended a while ago.
+	timeServer *timeserver.Server
+	ports      ports.Claim
+	result     CatchupResult
 }
 
 func (s *stage) try(ctx context.Context, c Case, dir string) (result CatchupResult, err error) {
 	t := &trial{stage: s, result: CatchupResult{Case: c, Cores: s.Cores, Seed: s.Seed}}
+	if t.timeServer, err = timeserver.StartLocal(nil); err != nil {
+		return result, err
+	}
+	defer t.timeServer.Close()
 	defer func() { err = errors.Join(err, t.clear()) }()
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	var tasks sync.WaitGroup
@@ -75,7 +82,7 @@ func (s *stage) try(ctx context.Context, c Case, dir string) (result CatchupResu
 func (t *trial) layOut(dir string) (err error) {
 	keys, file := t.history.keys, t.history.file
 	for i := range 2 {
-		peer, err := newNode(t.program, filepath.Join(dir, fmt.Sprint("peer", i)), &t.ports, t.peers)
+		peer, err := t.newNode(filepath.Join(dir, fmt.Sprint("peer", i)), t.peers)
 		if err != nil {
 			return err
 		}
@@ -84,7 +91,7 @@ func (t *trial) layOut(dir string) (err error) {
 			return err
 		}
 	}
-	if t.subject, err = newNode(t.program, filepath.Join(dir, "subject"), &t.ports, t.peers); err != nil {
+	if t.subject, err = t.newNode(filepath.Join(dir, "subject"), t.peers); err != nil {
 		return err
 	}
 	stores := t.old
@@ -98,6 +105,14 @@ func (t *trial) layOut(dir string) (err error) {
 	}
 	t.subject.cores = t.result.Cores
 	return t.subject.furnish(file, stores, nil)
+}
+
+func (t *trial) newNode(dir string, boot []*node) (*node, error) {
+	n, err := newNode(t.program, dir, &t.ports, boot)
+	if err == nil {
+		n.settings.Consensus.TimeServers = []string{t.timeServer.Name}
+	}
+	return n, err
 }
 
 func (t *trial) nodes() []*node {

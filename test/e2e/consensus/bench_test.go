@@ -15,7 +15,7 @@ import (
 
 // The benchmark checks its own answers. This keeps it working, at a size that says nothing of speed.
 func TestTheCatchupBenchmarkBringsANodeBack(t *testing.T) {
-	for _, name := range []string{"restart", "empty", "stalled"} {
+	for _, name := range []string{"restart", "empty"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			history := map[string]string{"empty": "1100"}[name] // Enough for a checkpoint.

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"slices"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/archive"
@@ -12,9 +13,13 @@ import (
 // A cut looks just like a late block. The lease must outlast the latest honest block, since its end makes a node unready.
 // A head's life can be far shorter, since its end only makes a read wait for the next.
 //
-// These spans are for slots of up to [usualSlot], and grow with a longer one.
+// These spans are for slots of up to [usualSlot], and grow with a longer one. Those of a head also grow with a slow pace.
 const (
 	usualSlot = 2 * time.Second
+	// On links of ordinary length payloads are at most usualGap apart, and come within usualTrip of their dates.
+	usualGap, usualTrip = 750 * time.Millisecond, time.Second
+	// gapsKept payloads show the pace, and a slow one stretches a head's spans by stretchMax at most.
+	gapsKept, stretchMax = 8, 3
 	// headLife is how long a payload is the head, from its arrival. No time of day enters into it.
 	headLife = 1500 * time.Millisecond
 	// headAgeMax keeps out any head that is dated so long ago. It allows for the trip, and for a clock that is 2 s fast.
@@ -39,6 +44,8 @@ type arrivals struct {
 	lateFrom time.Time
 	// nextFinalMs is the date of the block that should be final next, or zero if there is none yet.
 	nextFinalMs uint64
+	// gaps are those between the dates of the latest payloads, the newest last.
+	gaps [gapsKept]time.Duration
 }
 
 func (a *arrivals) note(old, next *Ledger, now clock.Reading) {
@@ -46,10 +53,11 @@ func (a *arrivals) note(old, next *Ledger, now clock.Reading) {
 		a.final = now.Mono
 	}
 	if old.Head == nil || old.Head.Hash != next.Head.Hash {
+		a.noteGap(old.Head, next.Head)
 		rise := min(now.Mono.Sub(a.head), time.Second) / 8
 		a.head, a.headLag = now.Mono, sinceDate(now, next.Head.Header.TimeMs)
 		a.usualLag = max(-clock.Tolerance, min(a.headLag, a.usualLag+rise))
-		if next.Head.Header.Kind != ledger.KindStaked || a.headLag < next.scaled(headAgeMax) {
+		if next.Head.Header.Kind != ledger.KindStaked || a.headLag < a.paced(next, headAgeMax) {
 			a.lateFrom = time.Time{}
 		} else if a.lateFrom.IsZero() {
 			a.lateFrom = now.Mono
@@ -60,6 +68,24 @@ func (a *arrivals) note(old, next *Ledger, now clock.Reading) {
 			a.nextFinalMs = child.Header.TimeMs
 		}
 	}
+}
+
+func (a *arrivals) noteGap(old, next *archive.Record) {
+	if old == nil || old.Header.Kind != ledger.KindStaked || next.Header.Parent != old.Hash {
+		return
+	}
+	copy(a.gaps[:], a.gaps[1:])
+	a.gaps[gapsKept-1] = time.Duration(next.Header.TimeMs-old.Header.TimeMs) * time.Millisecond
+}
+
+// paced stretches a span while payloads both come late and are nearly all dated far apart. The whole network is then slow,
+// so a child takes as much longer to become final, and a head to become stale. The dates are the chain's, so a node's own
+// line or clock stretches nothing. Nor do absent proposers, since the payloads between theirs keep the usual pace.
+func (a *arrivals) paced(l *Ledger, span time.Duration) time.Duration {
+	gaps := a.gaps
+	slices.Sort(gaps[:])
+	stretch := min(float64(gaps[1])/float64(usualGap), float64(a.usualLag)/float64(usualTrip), stretchMax)
+	return max(l.scaled(span), time.Duration(float64(span)*stretch))
 }
 
 func sinceDate(now clock.Reading, timeMs uint64) time.Duration {
@@ -102,8 +128,8 @@ func (r *Reader) Recency(confirmedMs uint64) Recency {
 	now := Recency{Doubt: doubt, Leased: state >= readiness.InTouch, HeadAge: m.ageOf(m.Head, m.arrivals.head)}
 	mined := m.Head.Header.Kind != ledger.KindStaked
 	if a := &m.arrivals; !mined {
-		lived := m.at.Mono.Sub(a.head) + max(0, a.headLag-a.usualLag-lagSlack)
-		now.Overdue = max(0, lived-m.scaled(headLife), sinceDate(m.at, m.Head.Header.TimeMs)-m.scaled(headAgeMax))
+		lived := m.at.Mono.Sub(a.head) + max(0, a.headLag-a.usualLag-a.paced(&m.Ledger, lagSlack))
+		now.Overdue = max(0, lived-a.paced(&m.Ledger, headLife), sinceDate(m.at, m.Head.Header.TimeMs)-a.paced(&m.Ledger, headAgeMax))
 	}
 	if a := &m.arrivals; !a.lateFrom.IsZero() && a.head.Sub(a.lateFrom) >= m.scaled(lateRunMax) && doubt.IsZero() {
 		now.AlwaysLate, now.Doubt = true, readiness.Clock.Becausef("every block reaches it too late to be called the head, the last "+
@@ -121,11 +147,12 @@ func (r *Reader) Recency(confirmedMs uint64) Recency {
 // staleAfter is the age that the finalized block has once its child has been due here for a head's life. A recent head
 // does not show that finality is recent too: after a cut or a pause, blocks can come well before their finalizations.
 func (m *Moment) staleAfter() time.Duration {
-	left, a := m.scaled(headLife), &m.arrivals
+	a := &m.arrivals
+	left := a.paced(&m.Ledger, headLife)
 	if a.nextFinalMs != 0 {
 		left -= sinceDate(m.at, a.nextFinalMs) - a.usualLag
 	}
-	return min(m.scaled(finalAgeMax), m.ageOf(m.Final, a.final)+left)
+	return min(a.paced(&m.Ledger, finalAgeMax), m.ageOf(m.Final, a.final)+left)
 }
 
 // hearsStall reports whether the validators have lately been heard where the node is, and after its head was made.
