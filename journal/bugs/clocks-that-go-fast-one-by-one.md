@@ -6,7 +6,9 @@ Found by a model that tested the time servers.
 
 **Cause.** Votes of a third confirm a clock for 8 slots, for the sake of slow links. So the right clocks let each fast one in, whatever its servers had said, until the fast ones were a quorum.
 
-**Open.** `TestKnownIssueClocksThatGoFastOneByOneFinalizeAheadOfTime`. The fix is that late votes do not confirm a clock which the servers put ahead (`shownFast`, in this file's history).
-It held on real processes, but it changes the simulator's schedules, and waits for a run of all seeds and planted bugs.
+**Fix.** Late votes do not confirm a clock that the servers put ahead. Timely ones still do, so false servers alone silence nobody.
+To refuse all late votes would shut out a rebooted node on a slow line that has no server. With no server the fault therefore stays, and docs/security.md lists it.
+
+**Tests.** `TestClocksThatGoFastOneByOneFinalizeNothingAheadOfTime`, and three cases of `TestWhatVouchesForAClockAfterAReboot`.
 
 **Also.** After a new file changed the servers, `handoff status` reported on the old ones for up to an hour. `TestTheTimeServersOfANewFileAreAskedAtOnce`.

@@ -169,7 +169,7 @@ func (c *Core) begun(slot beacon.Slot) bool {
 // Certificates in blocks, in ranges or on the disk do not come here, because history holds one for any slow clock.
 func (c *Core) confirmClock(slot beacon.Slot) (agrees bool) {
 	t := &c.trust
-	if slot < c.voter.freshSlot || !c.begun(slot) || slot+silenceSlots <= c.slot || c.clockBehind() {
+	if slot < c.voter.freshSlot || !c.begun(slot) || slot+silenceSlots <= c.slot || c.clockBehind() || c.shownFast(slot) {
 		return false
 	}
 	if !t.confirmed {
@@ -179,6 +179,12 @@ func (c *Core) confirmClock(slot beacon.Slot) (agrees bool) {
 	t.confirmed, t.jumpedMs, t.knownMs = true, 0, c.nowMs
 	c.weighClock()
 	return true
+}
+
+// shownFast reports whether the time servers and the votes for a slot both put the clock ahead. Late votes must otherwise
+// count, for the sake of slow links. But then a third could let clocks in that are seconds fast, one by one, until those made a quorum.
+func (c *Core) shownFast(heard beacon.Slot) bool {
+	return c.mayBeFast() && c.trust.leadMs > ClockToleranceMs && c.nowMs > c.config.Clock.StartMs(heard+1)+ClockToleranceMs
 }
 
 // agreeClock is [Core.confirmClock] for a whole quorum, whose time is the network's. A smaller group may

@@ -73,6 +73,7 @@ func rebootedAnHourOn(t *testing.T, agreed AgreedClock) *bench {
 func TestWhatVouchesForAClockAfterAReboot(t *testing.T) {
 	tell := func(b *bench, behindMs uint64) { b.step(TimeTold{ReachedMs: b.nowMs - behindMs}) }
 	hear := func(b *bench, who ...int) { b.vote(signed(here(b.core.Status().Position, b.core.slot), who...)) }
+	hearLate := func(b *bench) { b.vote(signed(here(b.core.Status().Position, b.core.slot-6), 1, 2, 3)) }
 	for name, c := range map[string]struct {
 		happen func(*bench)
 		signs  bool
@@ -85,6 +86,9 @@ func TestWhatVouchesForAClockAfterAReboot(t *testing.T) {
 		"servers that pass its boot time": {func(b *bench) { b.at(b.core.slot + 100); tell(b, 10*slotMs) }, false},
 		"over a third of the stake":       {func(b *bench) { hear(b, 1, 2, 3) }, true},
 		"a third of the stake":            {func(b *bench) { hear(b, 1, 2) }, false},
+		"late votes":                      {hearLate, true},
+		"late votes, against the servers": {func(b *bench) { tell(b, 6*slotMs); hearLate(b) }, false},
+		"timely votes, against them":      {func(b *bench) { tell(b, 6*slotMs); hear(b, 1, 2, 3) }, true},
 		"a step back to a certified time": {func(b *bench) { b.jumpTo(10) }, true},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
@@ -330,7 +329,7 @@ func TestOneFastClockFinalizesNothing(t *testing.T) {
 }
 
 // Each machine heeds a bad time source at its own next poll. Its error is small enough for the others' votes to seem merely late.
-func TestKnownIssueClocksThatGoFastOneByOneFinalizeAheadOfTime(t *testing.T) {
+func TestClocksThatGoFastOneByOneFinalizeNothingAheadOfTime(t *testing.T) {
 	for name, mislead := range map[string]func(*node){"reboots": reboot(12_000), "jumps": func(n *node) { n.setClockError(12_000) }} {
 		t.Run(name, func(t *testing.T) {
 			w := runningWorld(t, 1, 4)
@@ -338,11 +337,11 @@ func TestKnownIssueClocksThatGoFastOneByOneFinalizeAheadOfTime(t *testing.T) {
 				mislead(n)
 				w.runSlots(15)
 			}
-			var symptom error
-			if w.runSlots(15); w.audit.broken != nil && w.audit.broken.Promise == "clocks" {
-				symptom = w.audit.broken
+			if w.runSlots(15); w.audit.broken != nil {
+				t.Fatal(w.audit.broken)
 			}
-			knownissue.Shows(t, symptom)
+			w.putClocksRight()
+			wantFinality(t, w)
 		})
 	}
 }
