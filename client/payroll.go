@@ -94,21 +94,40 @@ func (p *payroll) signRow(ctx context.Context, r row) (signed ledger.Transfer, e
 	return signed, nil
 }
 
-// prepare signs rows, and returns what is saved for them, which may be another run's.
-func (p *payroll) prepare(ctx context.Context, rows []row, attempt int) (batch []*payment, err error) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	signed := make([]ledger.Transfer, len(rows))
+// signAndSave returns what is saved for rows. If one has no room for a salt, an earlier release may have saved them all the same.
+// A [Save] cannot be read without a write, so it is then offered a blank, and corrected rows go under a second name.
+func (p *payroll) signAndSave(ctx context.Context, rows []row, part string) (saved []ledger.Transfer, err error) {
+	payer, signed, refusal := p.signer.Address(), make([]ledger.Transfer, len(rows)), error(nil)
 	for i, r := range rows {
-		if signed[i], err = p.signRow(ctx, r); err != nil {
-			return nil, err
+		if signed[i], refusal = p.signRow(ctx, r); errors.Is(refusal, errNoRoomForSalt) {
+			signed = []ledger.Transfer{{Payer: payer, Payee: payer, Amount: 1}}
+			break
+		} else if refusal != nil {
+			return nil, refusal
 		}
 	}
-	saved, err := p.save(fmt.Sprintf("%d-%d", rows[0].index/batchTransfers, attempt), signed)
+	saved, err = p.save(part, signed)
+	if err == nil && len(saved) == 1 && saved[0].Payee == payer && saved[0].ExpiresAtMs == 0 {
+		if refusal != nil {
+			return nil, refusal
+		}
+		saved, err = p.save(part+"-corrected", signed)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("save: %w", err)
 	}
-	if !slices.EqualFunc(rows, saved, func(r row, t ledger.Transfer) bool { return r.Describes(&t) && t.Payer == signed[0].Payer }) {
+	return saved, nil
+}
+
+// prepare signs rows, and returns what is saved for them, which may be another run's.
+func (p *payroll) prepare(ctx context.Context, rows []row, attempt int) (batch []*payment, _ error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	saved, err := p.signAndSave(ctx, rows, fmt.Sprintf("%d-%d", rows[0].index/batchTransfers, attempt))
+	if err != nil {
+		return nil, err
+	}
+	if !slices.EqualFunc(rows, saved, func(r row, t ledger.Transfer) bool { return r.Describes(&t) && t.Payer == p.signer.Address() }) {
 		return nil, errors.New("what was saved is for other orders; give the same ones, or save each new payment in its own place")
 	}
 	for i, r := range rows {
@@ -128,25 +147,28 @@ func (p *payroll) prepare(ctx context.Context, rows []row, attempt int) (batch [
 // settle makes the next attempt only once all of this one are final. Every run then finds the same rows expired.
 func (p *payroll) settle(ctx context.Context, rows []row, batch []*payment, attempt int) {
 	var err error
-	expired := map[int]bool{}
+	expired := map[int]Result{}
 	p.deliver(ctx, batch, batchHedgeDelay, p.offerBatch, func(sent *payment, result Result) {
 		if result.Err != nil {
 			err = result.Err
 		}
 		if result.Status.Reason == rest.ReasonExpired && attempt+1 < attemptsMax {
-			expired[sent.row] = true
+			expired[sent.row] = result
 		} else {
 			p.finish(sent, result)
 		}
 	})
-	if rows = slices.DeleteFunc(rows, func(r row) bool { return !expired[r.index] }); len(rows) > 0 && err == nil {
+	if rows = slices.DeleteFunc(rows, func(r row) bool { return !expired[r.index].Status.Final }); len(rows) > 0 && err == nil {
 		if batch, err = p.prepare(ctx, rows, attempt+1); err == nil {
 			p.settle(ctx, rows, batch, attempt+1)
 			return
 		}
 	}
-	for _, r := range rows { // They are not rejected, since another run may pay them.
-		p.finish(&payment{row: r.index, freePlace: r.freePlace},
-			Result{Err: fmt.Errorf("%w: its transfer expired, and its batch could not be signed anew: %w", ErrUnknown, err)})
+	for _, r := range rows {
+		result := expired[r.index]
+		if !errors.Is(err, errNoRoomForSalt) { // Another run may pay it, unless a blank has taken the next attempt's place.
+			result = Result{Err: fmt.Errorf("%w: its transfer expired, and its batch could not be signed anew: %w", ErrUnknown, err)}
+		}
+		p.finish(&payment{row: r.index, freePlace: r.freePlace}, result)
 	}
 }

@@ -126,3 +126,43 @@ func TestKnownIssueEqualBundlesOfSeveralSignersCanMerge(t *testing.T) {
 	})
 	knownissue.Shows(t, symptom)
 }
+
+func TestAMemoWithNoRoomForItsSaltIsPaidOnlyIfItsTransferWasSaved(t *testing.T) {
+	old, stale, fresh := SaveIn(t.TempDir()), SaveIn(t.TempDir()), SaveIn(t.TempDir())
+	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+		b, c := newBank(t, v)
+		long := shift
+		long.Memo = bytes.Repeat([]byte("x"), ledger.SaltedMemoBytesMax+1)
+		saveUnsalted := func(save Save, life time.Duration) {
+			transfer := long.unsigned(payer)
+			transfer.Fee, transfer.ExpiresAtMs = 1, uint64(time.Now().Add(life).UnixMilli())
+			if signed, err := Cosign(ctx, v.Network.ChainID(), payer, transfer); err != nil {
+				t.Fatal(err)
+			} else if _, err := save("0-0", []ledger.Transfer{signed}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		payAll := func(order Order, save Save) (ended rest.Stage, err error) {
+			err = c.PayAll(ctx, payer, slices.Values([]Order{order}), save, func(_ int, r Result) { ended = r.Status.Status })
+			return ended, err
+		}
+		saveUnsalted(old, time.Minute)
+		saveUnsalted(stale, -time.Minute)
+		for range 2 {
+			if ended, err := payAll(long, old); err != nil || ended != rest.Finalized {
+				t.Errorf("saved: %q, %v", ended, err)
+			}
+			if ended, err := payAll(long, stale); err != nil || ended != rest.Rejected {
+				t.Errorf("saved and expired: %q, %v", ended, err)
+			}
+			if _, err := c.Pay(ctx, payer, long, fresh); !errors.Is(err, errNoRoomForSalt) || len(b.ids) != 1 {
+				t.Errorf("new: %d were paid, %v", len(b.ids), err)
+			}
+		}
+		for range 2 {
+			if ended, err := payAll(shift, fresh); err != nil || ended != rest.Finalized || len(b.ids) != 2 {
+				t.Errorf("corrected: %q, %d were paid, %v", ended, len(b.ids), err)
+			}
+		}
+	})
+}

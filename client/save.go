@@ -14,6 +14,7 @@ import (
 
 // Save keeps the signed transfers of one payment or payroll, in parts. If nothing is stored under that part's name, it
 // stores them durably. It never replaces, and returns what is stored: in SQL, INSERT … ON CONFLICT DO NOTHING, then SELECT.
+// For an order whose memo has no room for a salt it is given one blank, unsigned transfer, which it stores like any other.
 type Save func(part string, signed []ledger.Transfer) (stored []ledger.Transfer, _ error)
 
 // SaveIn returns a [Save] that keeps files in a folder. Give each payment or payroll its own.

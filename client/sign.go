@@ -166,9 +166,10 @@ func takesSalt(t *ledger.Transfer) bool {
 	return t.Payee != ledger.StakingAccount && !isExit && !isRefund && len(t.Signers()) == 1
 }
 
+var errNoRoomForSalt = fmt.Errorf("beside a reference at most %d fit; shorten it", ledger.SaltedMemoBytesMax)
+
 func errLongMemo(memo []byte) error {
-	return fmt.Errorf("the memo has %d bytes, and beside a reference at most %d fit; shorten it, or settle the transfer that was saved for it",
-		len(memo), ledger.SaltedMemoBytesMax)
+	return fmt.Errorf("the memo has %d bytes, and %w", len(memo), errNoRoomForSalt)
 }
 
 // unsigned has no fee or expiry yet.

@@ -10,7 +10,9 @@ To narrow that, both libraries scattered expiries over a second and asked every 
 - Deposits and exits have memos that the chain reads. A refund is paid once for its reference anyway. A bundle of several signers is left as they agreed it.
 - With the old scatter gone, two equal bundles of that kind would have merged whenever one process signed them in a millisecond, or for a fixed time. So unsalted orders keep a stamp that never repeats, and a scatter of a second.
   **Between processes they can still collide,** about once in 1,000 for a fixed time, and nodes are no longer asked. The guide says to give each its own reference.
-- A memo of 147 to 160 bytes is refused beside a reference. `Pay` signs before it reads what is saved, so such a payment from an earlier release must go through `Settle`. Signing it without a salt would have brought the merges back.
+- A memo of 147 to 160 bytes is refused beside a reference. Signing it without a salt would have brought the merges back.
+  An earlier release may have saved one, and a save cannot be read without a write. So it is offered a blank, unsigned transfer: if another comes back, that is settled. An empty list would not do, since a faulty save may return one for a part that is paid.
+  Corrected rows go under the part's name plus `-corrected`. The SDK's `pay` has no parts, so it asks for a new place. If such a saved row expired, it and its batch's other expired rows are rejected.
 - A webhook has no salt, so `ProveEntry` takes a memo with or without one. A payroll strips both sides, since a row's own memo may end like a salt.
 
 **Deleted.** `client/sent.go`, `sent.ts`, and the maps of stamps and offsets.

@@ -144,7 +144,8 @@ func (p *run) checkMemos() error {
 	var found sheet.Faults
 	for _, row := range p.Rows {
 		if row.isDue() && row.Reference != (ledger.Reference{}) && len(row.Memo) > ledger.SaltedMemoBytesMax {
-			found.Add(row.Line, fmt.Errorf("the memo has %d bytes, and beside a reference at most %d fit", len(row.Memo), ledger.SaltedMemoBytesMax))
+			found.Add(row.Line, fmt.Errorf("the memo has %d bytes, and beside a reference at most %d fit; shorten it, and run this again under the same name",
+				len(row.Memo), ledger.SaltedMemoBytesMax))
 		}
 	}
 	return found.Err()
@@ -192,6 +193,9 @@ func (p *run) pay(ctx context.Context) error {
 		return err
 	}
 	match(p.Rows, p.all())
+	if err := p.checkMemos(); err != nil { // What was open may have been rejected since.
+		return err
+	}
 	due := p.due()
 	if err := p.Chain.PayAll(ctx, p.Signer, slices.Values(due), p.record.save, p.listen("paying", len(due))); err != nil || p.why != nil {
 		return err

@@ -19,7 +19,7 @@ import type { FollowOptions } from "./feed.js";
 import { fresh, stopwatch, type Chain } from "./fresh.js";
 import type { Node } from "./node.js";
 import { HEDGE_DELAY_MS, Nodes } from "./nodes.js";
-import { Payroll, SAVED_FOR_OTHERS, type PayAllOptions, type Totals } from "./payroll.js";
+import { blankAfter, isBlank, Payroll, SAVED_FOR_OTHERS, type PayAllOptions, type Totals } from "./payroll.js";
 import { provedFees } from "./price.js";
 import { chainIdOf, unambiguous, type NetworkFile } from "./receipt/network.js";
 import type { CheckpointStore } from "./receipt/trust.js";
@@ -39,7 +39,7 @@ import {
   type RequestOutcome,
 } from "./till.js";
 import { Deadline, giveWay } from "./time.js";
-import { checkTransfer, cosign, movesOf, memoOf, newReference, pays, signOrder } from "./transfer.js";
+import { checkTransfer, cosign, movesOf, memoOf, newReference, pays, signOrder, transferId } from "./transfer.js";
 import type { BundleOrder, Fees, Order, OrderTerms, Signer } from "./transfer.js";
 
 /** Paying and following need `network`, or else `trustNodes`. */
@@ -131,13 +131,23 @@ export class Client {
    * sent. Calls whose `save` keeps one place pay once between them, whether they follow a crash or run at the same time.
    */
   async pay(signer: Signer, order: Order | BundleOrder | string, options: PayOptions = {}): Promise<Outcome> {
-    const transfer = await this.sign(signer, order, options.signal);
+    let refusal: unknown;
+    const transfer = await this.sign(signer, order, options.signal).catch((error: unknown) =>
+      blankAfter((refusal = error), signer.address),
+    );
     const chainId = this.#nodes.chainId!;
-    const id = checkTransfer(chainId, transfer); // A bundle that lacks a cosigner must not be saved.
+    const id = (refusal ? transferId : checkTransfer)(chainId, transfer); // A bundle that lacks a cosigner must not be saved.
     const saved = (await options.save?.({ ...transfer }, id)) as Transfer | undefined;
     // A save may return anything that holds no other transfer, such as a database's "OK".
     const signatures = signaturesIn(saved);
-    if (signatures.length === 0 || signatures.includes(transfer.signature)) return this.settle(transfer, options);
+    if (signatures.length === 0 || signatures.includes(transfer.signature)) {
+      if (refusal) throw refusal;
+      return this.settle(transfer, options);
+    }
+    ensure(
+      !isBlank(saved),
+      "an order that was saved here was refused for its memo, and not paid; save this one in a new place",
+    );
     ensure(
       saved?.signature,
       "another transfer is stored, and may be paid; save must return it itself, not its text or row",
@@ -158,7 +168,7 @@ export class Client {
   ): Promise<Totals> {
     ensure(typeof options?.save === "function", "give payAll a save, without which a crash would pay twice");
     const sign = (batch: Order[]) => this.#signAll(signer, batch, options.signal);
-    return new Payroll(this.#nodes, this.verifier, sign, options).pay(orders);
+    return new Payroll(this.#nodes, this.verifier, signer.address, sign, options).pay(orders);
   }
 
   /**

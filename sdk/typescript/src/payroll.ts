@@ -5,9 +5,10 @@ import { BATCH_TRANSFERS, Batcher, claimId, tell, type Member } from "./batch.js
 import { ensure, messageOf, UnavailableError } from "./errors.js";
 import type { Nodes } from "./nodes.js";
 import type { Verifier } from "./receipt/verifier.js";
+import { NoRoomForSaltError } from "./salt.js";
 import { Tally, TIMEOUT_MS_DEFAULT, type Outcome } from "./settle.js";
 import { Deadline, giveWay } from "./time.js";
-import { checkTransfer, pays, type BundleOrder, type Order } from "./transfer.js";
+import { checkTransfer, newReference, pays, type BundleOrder, type Order } from "./transfer.js";
 
 /**
  * How many of a row's transfers may expire before it is rejected. What has been saved depends on it, and on the size of
@@ -17,6 +18,25 @@ const ATTEMPTS_MAX = 8;
 
 export const SAVED_FOR_OTHERS =
   "what was saved is for other orders; give the same ones, or save each new payment in its own place";
+
+/**
+ * An earlier release may have saved an order whose memo has no room for a salt. A save cannot be read without a write, so it
+ * is offered this, which nobody has signed. Any other error is thrown again.
+ */
+export function blankAfter(refusal: unknown, payer: string): Transfer {
+  if (!(refusal instanceof NoRoomForSaltError)) throw refusal;
+  return {
+    payer,
+    payee: payer,
+    amount: "1",
+    fee: "0",
+    expires_at_ms: 0,
+    reference: newReference(),
+    signature: "00".repeat(64),
+  };
+}
+
+export const isBlank = (saved?: Transfer): boolean => saved?.expires_at_ms === 0 && saved.payee === saved.payer;
 
 export interface PayAllOptions {
   /**
@@ -66,6 +86,7 @@ export class Payroll {
   constructor(
     readonly nodes: Nodes,
     verifier: Verifier | undefined,
+    readonly payer: string,
     readonly sign: (orders: Order[]) => Promise<Transfer[]>,
     readonly options: PayAllOptions,
   ) {
@@ -113,12 +134,23 @@ export class Payroll {
     this.#noteProgress();
   }
 
+  /** Rows that were corrected after a blank took their place go under a second name. */
+  async #signAndSave(rows: Row[], part: string): Promise<Transfer[]> {
+    let refusal: unknown;
+    const signed = await this.sign(rows.map(({ order }) => order)).catch((error: unknown) => [
+      blankAfter((refusal = error), this.payer),
+    ]);
+    const saved = await this.options.save(signed, part);
+    if (saved?.length !== 1 || !isBlank(saved[0])) return saved;
+    if (refusal) throw refusal;
+    return this.options.save(signed, `${part}-corrected`);
+  }
+
   /** Signs rows, and returns what is saved for them, which may be another run's. */
   async #prepare(rows: Row[], attempt: number): Promise<Member[]> {
     this.#deadline.signal.throwIfAborted();
-    const signed = await this.sign(rows.map(({ order }) => order));
-    const [chainId, { payer }] = [this.nodes.chainId!, signed[0]!];
-    const saved = await this.options.save(signed, `${Math.floor(rows[0]!.index / BATCH_TRANSFERS)}-${attempt}`);
+    const saved = await this.#signAndSave(rows, `${Math.floor(rows[0]!.index / BATCH_TRANSFERS)}-${attempt}`);
+    const [chainId, payer] = [this.nodes.chainId!, this.payer];
     ensure(Array.isArray(saved), "save must return the transfers that are stored");
     ensure(
       saved.length === rows.length && rows.every(({ order }, i) => pays(saved[i]!, payer, order)),
@@ -147,13 +179,14 @@ export class Payroll {
     if (expired.size > 0 && !cause) {
       const left = rows.filter(({ index }) => expired.has(index));
       const next = await this.#prepare(left, attempt + 1).catch((error: unknown) => {
-        cause = new UnavailableError([{ url: "signing it anew", error }]);
+        if (!(error instanceof NoRoomForSaltError)) cause = new UnavailableError([{ url: "signing it anew", error }]);
       });
       if (next) return this.#settle(left, next, attempt + 1);
     }
-    // They are not rejected, since another run may pay them.
-    for (const [index, { id, transfer }] of expired) {
-      this.#batcher.finish({ status: "unknown", final: false, id, transfer, cause: cause! }, index);
+    // Another run may pay them, unless a blank has taken the next attempt's place.
+    for (const [index, outcome] of expired) {
+      const { id, transfer } = outcome;
+      this.#batcher.finish(cause ? { status: "unknown", final: false, id, transfer, cause } : outcome, index);
     }
   }
 }

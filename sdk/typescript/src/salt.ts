@@ -3,18 +3,18 @@
 import { randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { base32nopad } from "@scure/base";
 import { toHex } from "./bytes.js";
-import { ensure } from "./errors.js";
 
 const LETTERS = 12;
 /** The mark, and then letters from A to Z and 2 to 7, in hex. */
 const SALT = /207e(?:4[1-9a-f]|5[0-9a]|3[2-7]){12}$/;
 const SALTED_MEMO_BYTES_MAX = 146;
 
+export class NoRoomForSaltError extends Error {}
+
 export function ensureRoomForSalt(memo: string): void {
-  ensure(
-    memo.length <= 2 * SALTED_MEMO_BYTES_MAX,
-    `the memo has ${memo.length / 2} bytes, and beside a reference at most ${SALTED_MEMO_BYTES_MAX} fit; ` +
-      "shorten it, or settle the transfer that was saved for it",
+  if (memo.length <= 2 * SALTED_MEMO_BYTES_MAX) return;
+  throw new NoRoomForSaltError(
+    `the memo has ${memo.length / 2} bytes, and beside a reference at most ${SALTED_MEMO_BYTES_MAX} fit; shorten it`,
   );
 }
 

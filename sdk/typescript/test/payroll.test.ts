@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Client, formatRequest, parseRequest, signerFromSeed, steps, transferId, type Transfer } from "../src/index.js";
+import { cosign, memoOf } from "../src/transfer.js";
 import { receipts } from "./vectors.js";
 
 const { chain_id: chainId, network } = receipts;
@@ -111,4 +112,33 @@ test("a payroll pays each row as it was read, though its reader reuses its steps
   assert.equal((await client.payAll(signer, orders(), { save })).finalized, 3);
   const signed = (JSON.parse(stored.get("0-0")!) as Transfer[]).flatMap(({ bundle }) => bundle!.steps);
   assert.deepEqual(signed, wanted);
+});
+
+test("a memo with no room for its salt is paid only if its transfer was saved", async () => {
+  const { client, paid, save } = startBank();
+  const long = { ...shift, memo: "x".repeat(147) };
+  const unsalted = async (lifeMs: number) =>
+    cosign(chainId, signer, {
+      ...(await client.sign(signer, shift)),
+      memo: memoOf(long),
+      expires_at_ms: Date.now() + lifeMs,
+    });
+  const pay = (order: typeof shift, name: string) => client.pay(signer, order, { save: (t) => save(t, name) });
+  const payAll = (order: typeof shift, name: string) =>
+    client.payAll(signer, [order], { save: (batch, part) => save(batch, name + part) });
+  save(await unsalted(50_000), "old");
+  save([await unsalted(80_000)], "old0-0");
+  save([await unsalted(-60_000)], "stale0-0");
+  for (let run = 0; run < 2; run++) {
+    assert.equal((await pay(long, "old")).status, "finalized");
+    assert.deepEqual(await payAll(long, "old"), { finalized: 1, rejected: 0, unknown: 0 });
+    assert.deepEqual(await payAll(long, "stale"), { finalized: 0, rejected: 1, unknown: 0 });
+    await assert.rejects(client.pay(signer, long), /shorten it/);
+    await assert.rejects(pay(long, "new"), /shorten it/);
+    await assert.rejects(payAll(long, "new"), /shorten it/);
+    assert.equal(paid.size, 2);
+  }
+  await assert.rejects(pay(shift, "new"), /in a new place/);
+  for (let run = 0; run < 2; run++) assert.equal((await payAll(shift, "new")).finalized, 1);
+  assert.equal(paid.size, 3);
 });
