@@ -89,3 +89,8 @@ A run that was repeated as `wgaes` paid the whole file again. The rows that are 
 | Refuse a shared row for ever | Every month would need `--again`, so it would go into the script and guard nobody |
 | Refuse a shared row for 20 days | Chosen at first. Monthly wages need no flag, but [a later repeat is not caught](bugs/payroll-a-late-mistyped-name.md) |
 | Refuse it for 20 days, and for ever if its memo is the same too | Chosen. Monthly wages need no flag if their memos name the month |
+
+## Titles
+
+A title was passed over in silence, even `in cents`. Now every row above the first payment that is not the header is refused until `--ignore` names it. The flag that is printed has the title's text where that is short, so a changed title is refused again.
+Excel's `sep=` line is no row. The heading over the addresses may still say anything.

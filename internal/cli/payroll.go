@@ -31,8 +31,8 @@ func payrollCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "payroll FILE --name NAME --key FILE", Short: "Pay each row of a spreadsheet once", Args: cobra.ExactArgs(1),
 		Long: "Pay each row of a CSV once, and print a CSV of the outcomes. The file has an address and an amount in each row.\n" +
-			"Columns that are headed memo or reference are used too, and everyone can read them. Any other is refused,\n" +
-			"unless --ignore names it.\n\n" +
+			"Columns that are headed memo or reference are used too, and everyone can read them. Any other column,\n" +
+			"and any title, is refused unless --ignore names it.\n\n" +
 			"Nothing is sent unless every row is right, and the payer can cover them all. After a kill or a failure, run it\n" +
 			"again under the same name: it pays only what has not been paid. The file may be sorted or added to in between.\n" +
 			"Rows that you have paid under another name are refused, unless you give --again. After 20 days a new memo\n" +
@@ -46,7 +46,7 @@ func payrollCommand() *cobra.Command {
 	passwordFlag(cmd)
 	paymentsFlag(cmd, &f.payments)
 	oldNodesFlag(cmd, &f.oldNodes)
-	flags.StringSliceVar(&f.ignore, "ignore", nil, "the `headings` of columns that say nothing of what is due, or their numbers, as in name,#4")
+	flags.StringSliceVar(&f.ignore, "ignore", nil, "the `headings` and titles that say nothing of what is due, or their places, as in 'name,#4,line 1'")
 	flags.StringVar(&f.amounts.Unit, "unit", "", "what the amounts count, unless the file says: the network's unit, such as LAR, or minor for its smallest")
 	flags.StringVar(&f.amounts.DecimalMark, "decimal-mark", "", "a point or a comma, if the file has amounts such as 1,250")
 	flags.DurationVar(&f.timeout, "timeout", time.Minute, "how long to go on while no row becomes final")

@@ -23,6 +23,8 @@ var (
 	accountPattern      = regexp.MustCompile(`(?i)larch1[0-9a-z]*|[0-9a-z]{40,}`)
 	ownerHeadingPattern = regexp.MustCompile(`(?i)wallet|account|payee|owner|larch`)
 	addressPattern      = regexp.MustCompile(`(?i)^\s*larch1[0-9a-z]+\s*$`)
+	// separatorLinePattern finds the line that tells Excel the separator, which is no row of the sheet.
+	separatorLinePattern = regexp.MustCompile(`(?i)^sep=[` + separators + `]+$`)
 )
 
 // Table is where a CSV keeps its rows.
@@ -30,6 +32,8 @@ type Table struct {
 	// Header is nil if there is none. First is the first row with an account, and is on FirstLine.
 	Header, First Row
 	FirstLine     uint64
+	// Titles are the rows at the top that are neither the header nor among [Table.Rows].
+	Titles []PlacedRow
 	// Decimals is how many the table's currency has. It is for the caller to set.
 	Decimals int
 
@@ -56,13 +60,16 @@ func FindTable(start []byte, isSurelyHeader func(Row) bool) (*Table, error) {
 	}
 	line := uint64(1 + bytes.Count(start[:at[0]], []byte{'\n'}))
 	t := &Table{separator: separatorBeside(start[:at[0]], start[at[1]:]), fromLine: line}
-	var lone []loneCell
+	var lone []PlacedRow
 	for rows := t.reader(start); t.First == nil; {
 		row, err := rows.Read()
 		if err != nil {
 			return nil, err
 		}
 		begins, _ := rows.FieldPos(0)
+		if slices.ContainsFunc(row, isFilled) && !separatorLinePattern.MatchString(strings.Join(row, string(t.separator))) {
+			t.Titles = append(t.Titles, PlacedRow{row, uint64(begins)})
+		}
 		switch {
 		case rows.InputOffset() > int64(at[0]):
 			t.First, t.FirstLine, t.fromLine = row, uint64(begins), min(t.fromLine, uint64(begins))
@@ -71,7 +78,7 @@ func FindTable(start []byte, isSurelyHeader func(Row) bool) (*Table, error) {
 		case len(Row(row).Where(isFilled)) >= 2:
 			t.Header, t.fromLine, lone = row, line, nil
 		case slices.ContainsFunc(row, isFilled) && len(row) > 1 && row[0] != "sep=":
-			lone = append(lone, loneCell{row, uint64(begins)})
+			lone = append(lone, PlacedRow{row, uint64(begins)})
 		}
 	}
 	model := t.Header
@@ -83,6 +90,7 @@ func FindTable(start []byte, isSurelyHeader func(Row) bool) (*Table, error) {
 		t.gaps = model.Where(func(cell string) bool { return !isFilled(cell) })
 	}
 	t.placeLoneCells(lone)
+	t.Titles = slices.DeleteFunc(t.Titles, func(r PlacedRow) bool { return r.Line >= t.fromLine || slices.Equal(r.Row, t.Header) })
 	t.accounts = t.First.Where(isLikeAccount)
 	if len(t.filled) > 2 { // The first row may lack its own account, and have another.
 		for _, row := range t.Rows(start, 0, new(Faults)) {
@@ -94,23 +102,24 @@ func FindTable(start []byte, isSurelyHeader func(Row) bool) (*Table, error) {
 	return t, nil
 }
 
-// A loneCell is a row above the first account that has just one cell filled.
-type loneCell struct {
-	row  Row
-	line uint64
+// PlacedRow is a row, and the line on which it begins.
+type PlacedRow struct {
+	Row
+	Line uint64
 }
 
-// placeLoneCells takes none for a title that stands over a number. It is that column's heading, or a row that lacks its account.
+// placeLoneCells is given the rows above the first account that have just one cell filled.
+// It takes none for a title that stands over a number. That is the column's heading, or a row that lacks its account.
 // It could be a title all the same, so it is never a heading that chooses among columns.
-func (t *Table) placeLoneCells(lone []loneCell) {
+func (t *Table) placeLoneCells(lone []PlacedRow) {
 	for _, cell := range lone {
-		column := slices.IndexFunc(cell.row, isFilled)
+		column := slices.IndexFunc(cell.Row, isFilled)
 		switch below := t.First.Cell(column); {
 		case isLikeAccount(below) || !strings.ContainsFunc(below, unicode.IsDigit):
-		case t.Header == nil && len(t.filled) <= 2 && !strings.ContainsFunc(cell.row[column], unicode.IsDigit):
-			t.Header = cell.row
+		case t.Header == nil && len(t.filled) <= 2 && !strings.ContainsFunc(cell.Row[column], unicode.IsDigit):
+			t.Header = cell.Row
 		default:
-			t.fromLine = min(t.fromLine, cell.line)
+			t.fromLine = min(t.fromLine, cell.Line)
 		}
 	}
 }

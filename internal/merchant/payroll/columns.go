@@ -11,20 +11,32 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/sheet"
 )
 
-// A column that the payroll does not read could change what a row means, as "EUR" or "cents" or "paid in cash" does. No list
-// of words can tell, so the user names each one that is harmless.
+// A column or a title that the payroll does not read could change what a row means, as "EUR" or "in cents" or "paid in cash" does.
+// No list of words can tell, so the user names each one that is harmless.
 
-const unknownColumnsShownMax = 20
+const unknownShownMax = 20
 
 // isIgnored reports whether the user has named a column, by its heading or by its number from 1.
 func isIgnored(ignore []string, header sheet.Row, column int) bool {
+	return isNamed(ignore, header.Cell(column), columnNumber(column))
+}
+
+func isNamed(ignore []string, text, place string) bool {
 	return slices.ContainsFunc(ignore, func(name string) bool {
 		name = strings.TrimSpace(name)
-		return name != "" && (strings.EqualFold(name, header.Cell(column)) || name == columnNumber(column))
+		return name != "" && (strings.EqualFold(name, text) || strings.EqualFold(name, place))
 	})
 }
 
 func columnNumber(column int) string { return "#" + strconv.Itoa(column+1) }
+
+// nameFor returns the text, if that is easy to type.
+func nameFor(text, place string) string {
+	if text == "" || len(text) > 40 || strings.ContainsFunc(text, func(r rune) bool { return !strconv.IsPrint(r) }) {
+		return place
+	}
+	return text
+}
 
 // unknownColumns has a sample cell of each column that is neither read nor ignored.
 type unknownColumns map[int]string
@@ -37,26 +49,35 @@ func (u unknownColumns) look(l *layout, cells sheet.Row) {
 	}
 }
 
-// refusal shows the columns, and the flag that would pass over them.
-func (u unknownColumns) refusal(l *layout) error {
+// refusal shows the titles and the columns, and the flag that would pass over them.
+func (u unknownColumns) refusal(l *layout, titles []sheet.PlacedRow) error {
 	for column := range l.header {
 		if _, seen := u[column]; !seen && l.header.Cell(column) != "" && !l.knows(column) {
 			u[column] = "" // A heading alone can say "all in cents".
 		}
 	}
-	if len(u) == 0 {
-		return nil
-	}
 	var shown, flag strings.Builder
 	names := slices.Clone(l.ignore)
-	for i, column := range slices.Sorted(maps.Keys(u)) {
-		name := l.header.Cell(column)
-		if name == "" || len(name) > 40 || strings.ContainsFunc(name, func(r rune) bool { return !strconv.IsPrint(r) }) {
-			name = columnNumber(column)
+	for _, title := range titles {
+		text, place := strings.Join(strings.Fields(strings.Join(title.Row, " ")), " "), fmt.Sprint("line ", title.Line)
+		name := text
+		if slices.ContainsFunc(l.header, func(heading string) bool { return strings.EqualFold(strings.TrimSpace(heading), text) }) {
+			name = "" // It would name that column too.
 		}
-		if names = append(names, name); i < unknownColumnsShownMax {
+		if isNamed(l.ignore, name, place) {
+			continue
+		}
+		if names = append(names, nameFor(name, place)); len(names)-len(l.ignore) <= unknownShownMax {
+			fmt.Fprintf(&shown, "\n  %s, a title, which says %.1000q", place, text)
+		}
+	}
+	for i, column := range slices.Sorted(maps.Keys(u)) {
+		if names = append(names, nameFor(l.header.Cell(column), columnNumber(column))); i < unknownShownMax {
 			fmt.Fprintf(&shown, "\n  column %d, %.40q, which holds %.40q", column+1, l.header.Cell(column), u[column])
 		}
+	}
+	if shown.Len() == 0 {
+		return nil
 	}
 	_ = csv.NewWriter(&flag).WriteAll([][]string{names}) // A builder cannot fail.
 	return fmt.Errorf("a payroll reads only address, amount, currency, memo and reference, and the file also has:%s\n"+

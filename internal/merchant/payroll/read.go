@@ -40,7 +40,7 @@ func (l *layout) knows(column int) bool {
 }
 
 // Read returns a CSV's rows, or an error that names each line that is wrong. It refuses any column that it does not use,
-// unless ignore has its heading, or its number as in #3.
+// unless ignore has its heading, or its number as in #3, and any title, unless ignore has its text, or its place as in "line 1".
 func Read(csv io.Reader, amounts Amounts, ignore ...string) (rows []Row, _ error) {
 	text, err := io.ReadAll(io.LimitReader(textfile.NewReader(csv), fileBytesMax+1))
 	if err != nil || len(text) > fileBytesMax {
@@ -82,7 +82,7 @@ func Read(csv io.Reader, amounts Amounts, ignore ...string) (rows []Row, _ error
 			break
 		}
 	}
-	if err := errors.Join(found.Err(), unknown.refusal(&l)); err != nil {
+	if err := errors.Join(found.Err(), unknown.refusal(&l, table.Titles)); err != nil {
 		return nil, err
 	}
 	return rows, nil

@@ -206,3 +206,30 @@ func TestIgnoreNamesColumnsOneByOne(t *testing.T) {
 		}
 	}
 }
+
+func TestEveryTitleIsRefusedUntilItIsNamed(t *testing.T) {
+	amounts, long := Amounts{Currency: lar, Unit: "LAR"}, strings.Repeat("Wages ", 9)
+	for top, flag := range map[string]string{
+		"in cents\nAddress;Amount\n":                 "in cents",
+		"sep=;\nWages;in cents\n;\nAddress;Amount\n": "Wages in cents",
+		"Wages\n;in cents\nAddress;Amount;Name\n":    "Wages,in cents,Name",
+		"Wallet;Betrag\nin cents\n":                  "in cents",
+		"in cents;\n":                                "in cents",
+		"2027;in cents\nAddress;Amount\n":            "2027 in cents",
+		"Amount\nin cents\nAddress;Amount\n":         "line 1,in cents",
+		"\n" + long + "in cents\nAddress;Amount\n":   "line 2",
+	} {
+		got := readIgnoring(top+"@A;12", amounts)
+		if !strings.Contains(got, `in cents"`) || !strings.HasSuffix(got, "give --ignore '"+flag+"'") {
+			t.Errorf("%q: %s", top, got)
+		} else if got := readText(top+"@A;12", amounts); got != spell("@A=1200") {
+			t.Errorf("%q with that flag: %s", top, got)
+		}
+	}
+	if got := readIgnoring("Wages in cents\nAddress;Amount\n@A;12", amounts, "Wages"); !strings.Contains(got, "line 1, a title") {
+		t.Errorf("a title that has changed: %s", got)
+	}
+	if got := readIgnoring("sep=;\nAddress;Amount\n@A;12", amounts); got != spell("@A=1200") {
+		t.Errorf("no title: %s", got)
+	}
+}
