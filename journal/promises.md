@@ -227,3 +227,31 @@ No finalized block changed, and nothing slashable was signed. Whether the waitin
 **In `shop`, one answer of `unfunded` broke P22 and P33.** n1 called a new payer's funding final in block 99, and 1 ms later the payer sent a transfer to n3, which refused it.
 A node judges funds at its own head, and a block becomes that only once it is notarized (P90). n3 signed its finalize for that block in the millisecond of its answer, 7 ms after n0 and n1, which are a quorum by themselves.
 So its head was very likely still block 98, though no call read it at that moment. The error said that it was no verdict, and the same bytes got their final status from n0 half a second later.
+
+## Since the second release
+
+P112 to P116 are new, with the scenario `guards`. Every scenario also reads with `min_height`. Trials before run 29 found two faults of the node, and one of the check:
+
+| Found | Cause | Mended |
+|---|---|---|
+| A feed's page gave the age of the next block | The age was read after the page | `f2ff7a80` |
+| After a cut, a fresh head beside a finalized block that was 4.5 s out of date, and not `stale` | Only the head's age counted | `e02c14f4` |
+| `customers` broke P88 | It did not know the export's new first line | That line is now checked |
+
+In one trial the example shop answered no order for 25 s, as the machine's load went from 30 to 140. That was not traced, and run 29 did not show it.
+
+## Run 29
+
+[This run](../docs/runs/promises/29-cc30a6d4.txt) was of `cc30a6d4`, with seed 292254037, on six full cores. **101 promises held, five broke, and ten were not checked.** `tills` did not finish.
+
+| Broke | Where | Cause |
+|---|---|---|
+| P11, P14, P39, P112 | `amnesia`, 11 breaches in 1.3 s | **The node. Open.** One with an empty disk and a clock that was 3 s slow served a head that finality had left 2.5 s before, and gave its age as 0.7 s. It was still catching up, and by its clock each old block was new |
+| P14, P112 | `crashes` and `fresh`, 13 answers | The node: the finalized block trailed a fresh head, as above. The run began before that fix |
+| `tills`, and so P87, P103, P104 and P108 were not checked | Its blackout | The lab's time server panicked on a cipher that goroutines shared (`b878b8f3`). With no server, the validators rightly waited |
+| P39, P41 | `chaos`, 13 answers | The check. A node had caught up with a later quorum and took transfers. The rule wanted a head as proof of that, and a head now lives 1.5 s |
+| P41 | `operators` and `records`, 58 answers | The check. A node that takes a change to its keys misses several slots, as its manual says. It now refuses `finalized` meanwhile, which P41 notes as a cost |
+| P112 | `clocks` and `amnesia`, 3 answers | The check. A clock was noted as right before the order had reached it |
+
+Three rules changed, and need a second reader. Where a node names no head, its last report shows whether it had caught up. A change of keys counts as a fault for the rule about calm. An age is judged only 500 ms after a clock is set right.
+Those five records were judged again. Only the first row's breaches remain in them, so P41 holds, and four promises stay broken.
