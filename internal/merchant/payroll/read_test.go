@@ -2,12 +2,14 @@ package payroll
 
 import (
 	"encoding/csv"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
 	"golang.org/x/text/encoding/unicode"
 
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 )
@@ -205,6 +207,14 @@ func TestIgnoreNamesColumnsOneByOne(t *testing.T) {
 			t.Errorf("--ignore %s: %s", ignore, got)
 		}
 	}
+}
+
+func TestKnownIssueAUnitInTheHeadingOverTheAddressesIsIgnored(t *testing.T) {
+	var symptom error
+	if got := readIgnoring("Address (amounts in cents);Amount\n@A;12", Amounts{Currency: lar, Unit: "LAR"}); got == spell("@A=1200") {
+		symptom = errors.New("12 cents were read as 12 LAR")
+	}
+	knownissue.Shows(t, symptom)
 }
 
 func TestEveryTitleIsRefusedUntilItIsNamed(t *testing.T) {
