@@ -255,3 +255,9 @@ In one trial the example shop answered no order for 25 s, as the machine's load 
 
 Three rules changed, and need a second reader. Where a node names no head, its last report shows whether it had caught up. A change of keys counts as a fault for the rule about calm. An age is judged only 500 ms after a clock is set right.
 Those five records were judged again. Only the first row's breaches remain in them, so P41 holds, and four promises stay broken.
+
+[`tills` and `fresh` were played again](../docs/runs/promises/29b-92eceaa4.txt) after those two fixes, on `92eceaa4` with the same seed. Both finished, 78 promises held, none broke, and 38 are out of their reach. `crashes` was not played again.
+
+**A stricter checker, written outside the project, also ran on `92eceaa4`,** with faults of all kinds piled up by seed 849909042: ten nodes on default settings, 50,547 transfers and 280 faults in six minutes.
+It was first taught version 4, salts and refunds as bundles. Of the 154 promises on its own list, 91 held, one broke and 62 were not checked. Eight of its 99 rules saw nothing, most for want of a long stall or cut.
+The one is P7, by a stated limit: 37 transfers that were not final were unknown to the node that took them, once its disk had been replaced.
