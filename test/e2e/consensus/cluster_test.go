@@ -63,7 +63,7 @@ type node struct {
 	keys     []*bls.SecretKey
 	running  map[home.Part]*exec.Cmd
 
-	gaveBalance bool // Since its engine last started.
+	gaveBalanceAt uint64 // A height, since its engine last started.
 }
 
 // newCluster lays out a home for each count of validators, all deposited in genesis. The first node mines.
@@ -168,7 +168,9 @@ func (c *cluster) launch(part home.Part, n *node, spec process.Spec) {
 	child, err := process.Start(context.Background(), spec)
 	c.must(err)
 	n.running[part] = child
-	n.gaveBalance = n.gaveBalance && part != home.EnginePart
+	if part == home.EnginePart {
+		n.gaveBalanceAt = 0
+	}
 }
 
 func (c *cluster) kill(part home.Part, nodes ...*node) {

@@ -165,12 +165,18 @@ func (c *cluster) requirePaidOnce(sent []wire.Hash, nodes ...*node) {
 	}
 }
 
-// finalAccount waits out `syncing` only until an engine has given a balance. One that started in a stall gives final statuses sooner.
+// finalAccount waits out `syncing`, which a node says of now whenever it may be out of touch. An engine that has once
+// given a balance must meanwhile still give it by its height.
 func (c *cluster) finalAccount(n *node, address ledger.Address) (account rest.Account, err error) {
 	c.await("it gives a finalized balance", func(n *node) bool {
-		account, err = n.Account(c.Context(), address, rest.ViewFinalized)
-		n.gaveBalance = n.gaveBalance || err == nil
-		return n.gaveBalance || !hasCode(err, rest.CodeSyncing)
+		if account, err = n.Account(c.Context(), address, rest.ViewFinalized); err == nil {
+			n.gaveBalanceAt = account.Block.Height
+		} else if n.gaveBalanceAt > 0 {
+			if _, past := n.AccountAt(c.Context(), address, n.gaveBalanceAt); past != nil {
+				c.Fatalf("%s gave a balance at height %d, and now says: %v", n.home, n.gaveBalanceAt, past)
+			}
+		}
+		return !hasCode(err, rest.CodeSyncing)
 	}, n)
 	return account, err
 }

@@ -139,7 +139,7 @@ func (v *visit) leadsFromPageToPageByKeyboard() {
 	v.await("the head has moved on", func() bool { return v.text("#head b") != head })
 	v.awaitText("#blocks a:focus", "^"+aimedAt+"$")
 
-	v.press("#tree a.terminal")
+	v.press("#tree a.terminal.finalized") // A rival may have been mined too.
 	v.awaitText(".heading", "^Block \\d+FinalizedTerminal")
 	v.press(`nav a[href="#/blocks"]`)
 	v.awaitText("main tbody tr", "(Staked.*){3}")
