@@ -20,3 +20,17 @@ CI took 38 minutes, 27 of them in steps on real clocks, and refused seven of eig
 | Run the steps in virtual time beneath the queue | It would save about ten minutes, but idle priority does not protect a core's sibling or the caches, and steadiness was the complaint |
 | Cache deterministic steps | CI starts from a fresh clone |
 | Five cores for a large rehearsal | 1.7 minutes, against the same risk |
+
+## What the first whole run found
+
+It ran on 20 cores beside other work, just after the changes to reads, keys and clocks were merged, and was stopped once `e2e` had reported.
+
+| Step | Failure | Cause |
+|---|---|---|
+| `unit`, `race` | `TestWhatThePromisesAllowIsNotHeldAgainstARun` | It still stood at the edge of the 16 s bound on a stale head. It and its twin now stand on either side of the 2 s bound |
+| `race` | Two tests of the time server | The test server shared a cipher between goroutines. That also crashed it once in the check of the promises |
+| `race` | `TestAfterARelaunchOnlyWhatTheExportLacksIsPaid` | A race in its mock node |
+| `slow-links` | `labelled` | [No node named a head](bugs/reads-slow-links-had-no-head.md) |
+| `e2e` | The catch-up benchmark hung | Its peers had no time server. Its test also asked for the case with fillers |
+| `e2e` | Two tests read `finalized` just after a consensus process restarted | That may now be refused. They wait, and require the balance by height meanwhile |
+| `e2e` | The dashboard | Two terminal blocks were mined, and the test pressed the one that lost |
