@@ -619,3 +619,12 @@ The ones that are still open are in the README's [known issues](../../docs/known
 - [The model of forks declined a payment that a block rightly made](checks-a-model-that-did-not-put-off.md)
 - [A follower on a narrow line sometimes fell behind again](a-narrow-follower-rejoins-too-soon.md)
 - [Long headers at an admin port took an idle node past 600 MB](guards-long-headers-at-an-admin-port.md)
+
+## The changes that began version 4
+- [`validator adopt` went ahead where it could not see](adopting-blind.md)
+- [Clocks that went fast one by one finalized the future](clocks-that-go-fast-one-by-one.md)
+- [A memo that ended like a salt lost its end](memos-an-end-like-a-salt-was-dropped.md)
+- [Three repeats of a request went wrong](pay-a-request-could-not-be-repeated.md)
+- [A long memo stopped a payroll halfway](payroll-a-long-memo-stops-it-halfway.md)
+- [On very slow links no node named a head](reads-slow-links-had-no-head.md)
+- [The shop called an order from before a relaunch unpaid](shop-an-order-from-before-a-relaunch.md)
