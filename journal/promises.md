@@ -261,3 +261,40 @@ Those five records were judged again. Only the first row's breaches remain in th
 **A stricter checker, written outside the project, also ran on `92eceaa4`,** with faults of all kinds piled up by seed 849909042: ten nodes on default settings, 50,547 transfers and 280 faults in six minutes.
 It was first taught version 4, salts and refunds as bundles. Of the 154 promises on its own list, 91 held, one broke and 62 were not checked. Eight of its 99 rules saw nothing, most for want of a long stall or cut.
 The one is P7, by a stated limit: 37 transfers that were not final were unknown to the node that took them, once its disk had been replaced.
+
+## Run 30
+
+[This run](../docs/runs/promises/30-c295cdd6.txt) was of `c295cdd6`, with seed 1030946155, by a model that wrote none of the code. **108 promises held, P106 broke, and seven were not checked.** No scenario was played again.
+
+**It had time for only 46 of the 52 scenarios,** and all of those finished. `crashes-bare`, `chaos-bare`, `clocks-bare`, `chaos-image`, `flood` and `stranded` were not played.
+The second stage's scenarios were started as lanes fell free, 15 at once on 22 shared cores. The runner's own second stage was stopped as it began, and the table joins the verdicts.
+
+**P106 broke twice in `tills`, by the check's fault.** The scenario drew the shop's own account as the customer. `request wait` rightly counts no payment to oneself, and said that the request had expired.
+The rule counts one, and neither P106 nor the merchants' guide states the exception. None of them was changed, so this may recur.
+
+**The stricter checker ran beside it,** on the same commit, with seed 983036910: 71,429 transfers and 381 faults in eight minutes. Of its 154 promises, 89 held, four broke and 61 were not checked.
+
+| Broke | What was seen | Cause |
+|---|---|---|
+| P7 | 53 transfers that were not final went with a replaced disk | The stated limit |
+| P27 | 7 of 5,605 waits, of which three were read. Two waits of 8 s took 10.3 and 11 s, and ended in `syncing` | **The node. Open.** When a wait by id is over, it waits up to 3 s more for a head. P27 allows no such overrun |
+| | The third ended after 2.4 s, at an engine that had run for 3 s | Probably the check, as a node that has finalized nothing for 3 s may let go. Not proved |
+| P60 | 26 of 376 answers in a stall were `syncing`, and seven of them were looked at | Very likely the check. Every such refusal in the record went to one of seven payers who were often `unfunded`. A node that may be out of touch says `syncing` in place of that, as documented |
+| P15 | A node that had restarted in a stall, on its own disk, took one transfer 0.4 s before it named a head | Not settled. The cut had healed, and its consensus process had reported the head. The record does not show whether it had seen a new block become final, as the documents require |
+
+**The same model was second reader of these changes.** It only read them.
+
+| Change | Verdict |
+|---|---|
+| `5c0d7df1`, a head's longer life | It changes nothing at the usual pace, and invents no block. But the limits understate it, in the three ways below |
+| `c295cdd6`, the newest balance | Sound under P41 as it now stands, but looser: it allows `syncing` without showing that the node is out of touch, and does not compare the balance that it reads by height. The last balance must still be exact |
+| `c295cdd6`, the terminal block | Sound, and as strict |
+| `3b164ba3`, caught up by its report | Sound. A report gives only a height, but it excuses no answer that names a head |
+| `3b164ba3`, a change of keys | **Wider than its reason.** One node refuses for some 4 s, but the rule excuses every node for 30 s, even if the command failed |
+| `3b164ba3`, 500 ms after a clock is set right | Sound |
+| `TestAKeyWithNoRecordStaysOutWithoutWaivers…`, changed in `d042bdcb` | Sound, and as strict. Every assertion stays, and a new test covers a clock that is not confirmed |
+
+- **4.5 s is no bound on staleness.** It runs from a head's arrival, and the slack for a late one is tripled too. With a usual lag of 3 s, a head that a cut delays by 1.5 s more is served until it is 9 s old.
+  If the spell has ended, that is about 7 s stale. The bound is 12 s of age.
+- **A stretch can outlast the slow spell.** A gap is noted only when the head moves to its own child. A node on a slow line whose head moves several blocks at a time keeps the old gaps, and its own lag then sustains the stretch.
+- **A machine that is put back with its memory** to such a spell serves its old head for 4.5 s. docs/limits.md and docs/security.md still say 1.5 s, and P14 and P112 do not mention the stretch.
