@@ -298,3 +298,5 @@ The rule counts one, and neither P106 nor the merchants' guide states the except
   If the spell has ended, that is about 7 s stale. The bound is 12 s of age.
 - **A stretch can outlast the slow spell.** A gap is noted only when the head moves to its own child. A node on a slow line whose head moves several blocks at a time keeps the old gaps, and its own lag then sustains the stretch.
 - **A machine that is put back with its memory** to such a spell serves its old head for 4.5 s. docs/limits.md and docs/security.md still say 1.5 s, and P14 and P112 do not mention the stretch.
+
+Afterwards a wait by id was made to count towards the wait for a head (`TestAWaitByIDIsNotFollowedByAWaitForTheHead`), a leap was made to count its gaps, and the limits were corrected. No check of the promises has played those two changes.

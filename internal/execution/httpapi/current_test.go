@@ -112,6 +112,19 @@ func TestAReadWaitsForALateBlock(t *testing.T) {
 	}
 }
 
+func TestAWaitByIDIsNotFollowedByAWaitForTheHead(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		n := stakedNode(t, nil)
+		_, id := n.sign(nil)
+		n.nowMs.Add(1600)
+		began := time.Now()
+		n.get(byID(id)+"?wait=3s").wantProblem(503, rest.CodeSyncing)
+		if took := time.Since(began); took > 3500*time.Millisecond {
+			t.Errorf("a wait of 3 s took %v of virtual time", took)
+		}
+	})
+}
+
 func TestANodeThatDoesNotReachAHeightSaysSo(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {
 		n := stakedNode(t, nil)
@@ -239,6 +252,28 @@ func TestAHeadLivesLongerOnlyWhileTheWholeChainIsSlow(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The chain has become quick again, and a node that lags follows it several blocks at a time.
+func TestALongerLifeEndsWithTheSlowSpellThoughTheHeadMovesInLeaps(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		n := stakedNode(t, nil)
+		const lagMs = 4500
+		for range 60 {
+			madeMs := n.Chain.Head().TimeMs + 2000
+			n.choose(engineapi.ForkChoice{Head: n.buildAt(madeMs, madeMs+lagMs).Header.Hash()})
+		}
+		tip := n.Chain.Head()
+		for range 3 {
+			block, err := n.Chain.Build(builder.Request{Kind: ledger.KindStaked, Parent: tip.Hash(), TimeMs: tip.TimeMs + 500, FeeAccount: maker, Version: n.version})
+			n.check(err)
+			n.check(n.Chain.Import(block))
+			tip = block.Header
+		}
+		n.nowMs.Store(tip.TimeMs + lagMs)
+		n.choose(engineapi.ForkChoice{Head: tip.Hash()})
+		n.get("/v1/blocks/head").wantProblem(503, rest.CodeSyncing)
+	})
 }
 
 // Such a node refuses every read about now, so a load balancer must not be told to send it any.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"net/http"
+	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
@@ -295,12 +296,13 @@ func (s *Server) getTransfer(c *call) error {
 	if err := c.Turn(c.r.Context(), func() error { s.read(q); return nil }); err != nil {
 		return err
 	}
+	headBy := time.Now().Add(rest.HeadWait) // The caller's own wait counts towards that for a head.
 	// An unknown transfer may be on its way from another node. A syncing node sends the client on at once.
 	if !q.status.Final && (q.err == nil || hasCode(q.err, rest.CodeUnknownTransfer)) {
 		err = s.await(c, poll, []*inquiry{q}, nil)
 	}
 	if err == nil {
-		err = s.confirm(c, q)
+		err = s.confirm(c, q, headBy)
 	}
 	if err == nil && q.err == nil && q.status.Status == rest.Pending {
 		err = s.Pool.Keep(c.Subnet(), id) // It may have come only from a peer.
@@ -316,12 +318,12 @@ func (s *Server) getTransfer(c *call) error {
 
 // confirm looks again once the head is the present one, if the answer rests on that. "No block has it" and "this
 // block has it" both do. A transfer that only waits here is pending under the lease, as it was when it was taken.
-func (s *Server) confirm(c *call, q *inquiry) error {
+func (s *Server) confirm(c *call, q *inquiry, headBy time.Time) error {
 	restsOnHead := q.held && !q.status.Final || hasCode(q.err, rest.CodeUnknownTransfer)
 	if !restsOnHead || q.status.Status == rest.Included || q.err != nil && (c.dated || s.recency().Doubt.IsZero()) {
 		return nil
 	}
-	now := s.awaitHead(c, rest.HeadWait)
+	now := s.awaitHead(c, time.Until(headBy))
 	if err := s.readAll(c, []*inquiry{q}); err != nil || q.status.Final || !now.OutOfTouch {
 		return err
 	}

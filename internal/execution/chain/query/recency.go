@@ -70,12 +70,17 @@ func (a *arrivals) note(old, next *Ledger, now clock.Reading) {
 	}
 }
 
+// noteGap gives each block of a leap the mean gap.
 func (a *arrivals) noteGap(old, next *archive.Record) {
-	if old == nil || old.Header.Kind != ledger.KindStaked || next.Header.Parent != old.Hash {
+	if old == nil || old.Header.Kind != ledger.KindStaked || next.Header.Height <= old.Header.Height {
 		return
 	}
-	copy(a.gaps[:], a.gaps[1:])
-	a.gaps[gapsKept-1] = time.Duration(next.Header.TimeMs-old.Header.TimeMs) * time.Millisecond
+	blocks := next.Header.Height - old.Header.Height
+	gap := time.Duration(int64(next.Header.TimeMs)-int64(old.Header.TimeMs)) * time.Millisecond / time.Duration(blocks)
+	for range min(blocks, gapsKept) {
+		copy(a.gaps[:], a.gaps[1:])
+		a.gaps[gapsKept-1] = gap
+	}
 }
 
 // paced stretches a span while payloads both come late and are nearly all dated far apart. The whole network is then slow,
