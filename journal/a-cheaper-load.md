@@ -31,6 +31,17 @@ Nodes get the same calls at the same times, and every answer is still recorded a
 The node did not change, so the shorter waits are the lab's own delay, and no gain of the product's. Later comparisons with `70e3f0b2` must play both nodes under one lab, with `--release`.
 The three changes were not timed apart. By the profiles, signing fell by about 23 µs a transfer, and the collector with the stacks by about 19.
 
+## No gain where transfers go one to a call
+
+`tight-small` has no batches. Each commit ran under its own lab, three times in turn, on the same kind of machine. Every promise held.
+
+| | The lab's cores | p99, s | Seconds of `syncing` with no fault |
+|---|---|---|---|
+| `70e3f0b2` | 1.38, 1.40, 1.37 | 6.27, 5.83, 5.49 | 0, 0, 0 |
+| `85663ef6` | 1.37, 1.36, 1.36 | 8.69, 5.80, 4.92 | 0.2, 1.6, 5.1 |
+
+So `tight-handoff`'s lab is no cheaper yet. At 1.4 ms a transfer its cost must lie elsewhere, and we have not profiled it. The `syncing` is probably the head's short life.
+
 ## Not done
 
 That is about 76 µs a transfer, where we hoped for 10. Over half of what is left is net/http's single calls, at two goroutines and their wake-ups for each.
