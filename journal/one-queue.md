@@ -34,3 +34,5 @@ It ran on 20 cores beside other work, just after the changes to reads, keys and 
 | `e2e` | The catch-up benchmark hung | Its peers had no time server. Its test also asked for the case with fillers |
 | `e2e` | Two tests read `finalized` just after a consensus process restarted | That may now be refused. They wait, and require the balance by height meanwhile |
 | `e2e` | The dashboard | Two terminal blocks were mined, and the test pressed the one that lost |
+
+The second run, of `85663ef6` alone on 32 cores, found that `e2e` still gave `payroll` a title without `--ignore`. That test now requires the refusal, and then names the title.

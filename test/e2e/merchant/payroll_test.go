@@ -40,7 +40,8 @@ func (w *world) killedPayroll(t *testing.T) {
 	_, _ = killed.Process.Kill(), killed.Wait()
 
 	save(fmt.Sprintf("\ufeffWages;\r\nAmount (DEV);Address\r\n0,07;%s\r\n%s", cook, strings.Repeat("0,01;"+clerk.String()+"\r\n", rows)))
-	if paid := bytes.Count(w.run(t, 0, pay...), []byte(",finalized,")); paid != rows+1 {
+	w.run(t, 1, pay...) // It has a title now.
+	if paid := bytes.Count(w.run(t, 0, append(pay, "--ignore", "Wages")...), []byte(",finalized,")); paid != rows+1 {
 		t.Errorf("%d rows are called finalized", paid)
 	}
 	w.requireBalance(t, clerk, rows)
