@@ -177,7 +177,7 @@ func (o Order) unsigned(payer Signer) ledger.Transfer {
 	transfer := ledger.Transfer{Payer: payer.Address(), Payee: o.Payee, Amount: o.Amount, Reference: o.Reference, Memo: o.Memo}
 	if len(o.Steps) > 0 {
 		transfer.Bundle = &ledger.Bundle{Steps: slices.Clone(o.Steps)}
-		_ = transfer.AddSignature(transfer.Payer, ledger.Signature{}) // It leaves a blank for each signer, and the payer is one.
+		_ = transfer.AddSignature(transfer.Payer, ledger.Absent) // It leaves a blank for each signer, and the payer is one.
 	}
 	return transfer
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"flag"
+	"maps"
 	"os"
 	"reflect"
 	"slices"
@@ -54,11 +55,13 @@ func examples() map[string]Transfer {
 		sale, _ := sold.SaleAt(step)
 		return signed(sale.Refund(30, Reference{9}))
 	}
-	return map[string]Transfer{
+	all := map[string]Transfer{
 		"split": split, "hold": opening, "capture": capture, "release": signed(hold.Release()), "return": signed(hold.Return()),
 		"refund of a transfer": refund(plain, 0), "refund of a step": refund(split, 1), "refund of a capture": refund(capture, 0),
 		"count": signed(Step{Kind: StepCount, From: person(1), To: person(1)}),
 	}
+	maps.Copy(all, grantExamples())
+	return all
 }
 
 // bundleVector is for libraries in other languages.
@@ -71,7 +74,8 @@ type bundleVector struct {
 	Terms    wire.Bytes   `json:"terms"`
 	Encoding wire.Bytes   `json:"encoding"`
 	Holds    []Hold       `json:"holds,omitempty"`
-	// Rows has, step by step, a hold's row; a refund's counter at zero and its mark; or a feed's counter at zero.
+	// Rows has, step by step, a hold's row; a refund's counter at zero and its mark; a feed's counter at zero; or a grant's row.
+	// Before those come the row of any grant that the step is under, and unless that is full, its period's counter.
 	Rows []wire.Hash `json:"rows,omitempty"`
 }
 
@@ -79,15 +83,24 @@ func vectorOf(t Transfer) bundleVector {
 	v := bundleVector{
 		ChainID: exampleChain, Transfer: t, ID: t.ID(exampleChain), Weight: t.Weight(), Terms: t.Terms(), Encoding: wire.MustMarshal(&t),
 	}
-	for _, signer := range t.Signers() {
+	for i, signer := range t.Signers() {
 		for n := range byte(12) {
-			if person(n) == signer {
+			if person(n) == signer && t.Bundle.Signatures[i] != Absent {
 				v.Seeds = append(v.Seeds, exampleKey(n).Seed())
 			}
 		}
 	}
 	for i, s := range t.Steps() {
+		if owner, _ := s.Signer(); s.Under != nil {
+			row, _ := s.Under.Row(owner)
+			if v.Rows = append(v.Rows, wire.Hash(row)); !s.Under.Full() {
+				v.Rows = append(v.Rows, wire.Hash(row.PeriodCounter(s.Period)))
+			}
+		}
 		switch total, mark := s.RefundRows(); {
+		case s.Kind.NamesGrant():
+			row, _ := s.Grant.Row(s.From)
+			v.Rows = append(v.Rows, wire.Hash(row))
 		case s.Kind == StepHold || s.Kind.EndsHold():
 			v.Holds, v.Rows = append(v.Holds, t.HoldAt(i)), append(v.Rows, wire.Hash(t.HoldAt(i).Row()))
 		case s.Kind == StepRefund:
@@ -211,7 +224,7 @@ func TestMalformedBundles(t *testing.T) {
 		"too long":                 {signed(slices.Repeat(all["refund of a step"].Bundle.Steps, 10)...), ErrMalformed},
 		"a payee besides":          {paying, ErrMalformed},
 		"another seal":             {resealed, ErrMalformed},
-		"a later kind":             {altered("split", func(s *Step) { s.Kind = StepCount + 1 }), ErrMalformed},
+		"a later kind":             {altered("split", func(s *Step) { s.Kind = StepRevoke + 1 }), ErrMalformed},
 		"an unsigned field":        {altered("split", func(s *Step) { s.DeadlineMs = 1 }), ErrMalformed},
 		"nothing":                  {altered("split", func(s *Step) { s.Amount = 0 }), ErrBadAmount},
 		"a deposit":                {altered("split", func(s *Step) { s.To = StakingAccount }), ErrBadAddress},

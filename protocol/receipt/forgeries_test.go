@@ -25,7 +25,7 @@ func (h *history) trueReceipts() []*rest.Receipt {
 	return []*rest.Receipt{
 		h.receipt(1, 0, 0), h.receipt(5, 2, 0),
 		h.expiry(h.transfer(expiresAtMs, 99), 5, 0), h.expiry(h.transfer(0), 1, 0),
-		h.receipt(4, 1, lastEra),
+		h.receipt(grantHeight, 1, 0), h.receipt(4, 1, lastEra),
 	}
 }
 
@@ -52,6 +52,10 @@ func (h *history) falseReceipts() map[string]*rest.Receipt {
 	withGap.Gap.Before.AtMs++
 	ownGap.Gap, ownGap.Path = ledger.Gap{Before: ledger.ExpiryKey{AtMs: expiresAtMs + 1}}, merkle.Prove(h.gaps(5).Leaves(), 0)
 
+	oneOfThree, dearer := h.receipt(grantHeight, 1, 0), h.receipt(grantHeight, 1, 0)
+	oneOfThree.Transfer, dearer.Transfer = h.approved(oneOfThree.Transfer, 1), h.approved(dearer.Transfer, 0, 2)
+	dearer.Transfer.Bundle.Steps[0].Under.Limit++
+
 	under := func(finality beacon.FinalityProof) *rest.Receipt { return h.receiptUnder(h.blocks[5], 0, finality) }
 	return map[string]*rest.Receipt{
 		"a shadow block":                     h.receiptUnder(h.block(workBlocks, 1), 0, h.finality(0)),
@@ -65,6 +69,8 @@ func (h *history) falseReceipts() map[string]*rest.Receipt {
 		"a block with its boundary hidden":   under(h.sign(beacon.Finalize, past, all...)),
 		"a block posing as the boundary":     under(falseBoundary),
 		"a transfer that was not signed":     unsigned,
+		"one approver of two":                oneOfThree,
+		"a grant with other terms":           dearer,
 		"a decline called a payment":         New(h.chainID, declined, rest.Applied, h.proofOf(h.blocks[1], 2, h.finality(0))),
 		"a payment with a gap":               New(h.chainID, paid, rest.Applied, withGap),
 		"expired: the end of a gap":          h.expiry(paid, 5, 0),
@@ -231,6 +237,18 @@ func TestAReceiptsTextCanBeReadInOnlyOneWay(t *testing.T) {
 	for _, edit := range append(ambiguities(), [2]string{string(text), "null"}, [2]string{string(text), string(text) + "{}"}) {
 		if _, err := Parse([]byte(strings.Replace(string(text), edit[0], edit[1], 1))); !isInvalid(err) {
 			t.Errorf("with %.40s: %v", edit[1], err)
+		}
+	}
+}
+
+func TestAGrantInAReceiptCanBeReadInOnlyOneWay(t *testing.T) {
+	text := string(must[[]byte](t)(json.MarshalIndent(newHistory(t).receipt(grantHeight, 1, 0), "", " ")))
+	for _, edit := range [][2]string{{`"limit": "60"`, `"limit": 60`}, {`"period": 2`, `"period": 2.0`}, {`"threshold": 2`, `"threshold": 2e0`}} {
+		must[*rest.Receipt](t)(Parse([]byte(strings.Replace(text, edit[0], edit[1], 1))))
+	}
+	for _, edit := range [][2]string{{`"limit"`, `"limit": "9", "limit"`}, {`"threshold"`, `"Threshold"`}, {`"kinds": [`, `"kinds": ["pay",`}} {
+		if _, err := Parse([]byte(strings.Replace(text, edit[0], edit[1], 1))); !isInvalid(err) {
+			t.Errorf("with %s: %v", edit[1], err)
 		}
 	}
 }

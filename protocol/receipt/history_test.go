@@ -27,6 +27,8 @@ const (
 	eraSlots   = 100
 	workBlocks = 3
 	blockMs    = 1000
+	// grantHeight is the block whose second transfer is under a grant.
+	grantHeight = 2*workBlocks - 1
 	// expiresAtMs is when every included transfer expires: the very time of the last block but one.
 	expiresAtMs = (2*workBlocks - 2) * blockMs
 )
@@ -121,6 +123,23 @@ func (h *history) transfer(expiresAtMs uint64, reference ...byte) *ledger.Transf
 	return t
 }
 
+// approved turns a transfer into a step under a grant of two of three keys, and has some of those sign.
+func (h *history) approved(t ledger.Transfer, approvers ...int) ledger.Transfer {
+	grant := &ledger.Grant{Threshold: 2, Kinds: ledger.KindsOf(ledger.StepPay), Limit: 60, PeriodMs: 2 * blockMs, Periods: 9}
+	var keys []ed25519.PrivateKey
+	for i := range byte(3) {
+		keys = append(keys, ed25519.NewKeyFromSeed(slices.Repeat([]byte{1 + i}, ed25519.SeedSize)))
+		grant.Keys = ledger.SortKeys(append(grant.Keys, ledger.AddressOf(keys[i])))
+	}
+	step := ledger.Step{Kind: ledger.StepPay, From: ledger.Address{8}, To: ledger.Address{9}, Amount: 50, Under: grant, Period: 2}
+	t.Payee, t.Amount, t.Bundle = ledger.Address{}, 0, &ledger.Bundle{Steps: []ledger.Step{step}}
+	t.Sign(h.chainID, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
+	for _, i := range approvers {
+		must[wire.Hash](h.t)(t.Cosign(h.chainID, keys[i]))
+	}
+	return t
+}
+
 func (h *history) keyOf(t *ledger.Transfer) ledger.ExpiryKey {
 	return ledger.ExpiryKeyOf(t.ExpiresAtMs, t.ID(h.chainID))
 }
@@ -152,6 +171,9 @@ func (h *history) block(height int, fork byte) *ledger.Block {
 	}
 	for i := range byte(3) {
 		b.Body.Transfers = append(b.Body.Transfers, *h.transfer(max(expiresAtMs, b.Header.TimeMs), byte(height), i, fork))
+	}
+	if height == grantHeight {
+		b.Body.Transfers[1] = h.approved(b.Body.Transfers[1], 0, 2)
 	}
 	b.Body.Outcomes = []ledger.Outcome{ledger.Applied, ledger.Applied, ledger.Declined}
 	b.CommitBody(b.Body.IDs(h.chainID))

@@ -16,7 +16,7 @@ var ErrRounded = errors.New("a program has rewritten the receipt's numbers, and 
 var (
 	// numberField finds a number, with its key. A node writes those of the first keys as strings, and the others bare.
 	// A string must be plain digits, since programs differ over what "5000e-2" is.
-	numberField = regexp.MustCompile(`"(?:(amount|fee|held|memo|reference)|\w+_ms|height|era|sale_step)"\s*:\s*("\d+"|\d[\d.eE+-]*)`)
+	numberField = regexp.MustCompile(`"(?:(amount|fee|held|limit|memo|reference)|\w+_ms|height|era|sale_step|threshold|periods?)"\s*:\s*("\d+"|\d[\d.eE+-]*)`)
 	// shortNumber bounds the cost of working out a value.
 	shortNumber = regexp.MustCompile(`^(0|[1-9]\d{0,99})(\.\d{1,99})?([eE][+-]?0*\d{1,2})?$`)
 )

@@ -12,8 +12,8 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/textfile"
 )
 
-// depthMax is how deeply objects and lists nest in a receipt: down to a bundle's step.
-const depthMax = 5
+// depthMax is how deeply objects and lists nest in a receipt: down to the keys of a step's grant.
+const depthMax = 7
 
 // ErrUnreadable means that a text is not JSON at all. That is no verdict, since an editor or a mailer may have done it to a true receipt.
 var ErrUnreadable = errors.New("the receipt is not JSON, so it was not checked; get it again, " +

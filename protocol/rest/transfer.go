@@ -30,7 +30,7 @@ const (
 	ReasonBundleDeclined = "bundle_declined"
 )
 
-// TransferTextMax is above the JSON of any transfer, with room for indentation. The largest bundle takes under 10 kB.
+// TransferTextMax is above the JSON of any transfer, with room for indentation. The largest bundle takes under 12 kB.
 const TransferTextMax = 16 << 10
 
 // ReasonDeclined is the reason for a transfer that a finalized block declined.

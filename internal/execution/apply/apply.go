@@ -15,7 +15,7 @@ var (
 	ErrNotLive     = fmt.Errorf("%w: expired, or expiring more than an hour after the block", ErrInvalid)
 	ErrFeeTooLow   = fmt.Errorf("%w: the fee is below the minimum", ErrInvalid)
 	ErrUnfunded    = fmt.Errorf("%w: the payer cannot cover the fee", ErrInvalid)
-	ErrTooNew      = fmt.Errorf("%w: bundles begin with version 3", ErrInvalid)
+	ErrTooNew      = fmt.Errorf("%w: bundles begin with version 3, and grants with version 4", ErrInvalid)
 	ErrNoRoom      = fmt.Errorf("%w: the block's transfers would weigh too much", ErrInvalid)
 	ErrFeesTooHigh = fmt.Errorf("%w: the fees of a block must sum to less than 2^64", ErrInvalid)
 )

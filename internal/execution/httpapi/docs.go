@@ -36,7 +36,7 @@ var codeMeanings = []codeMeaning{
 	{rest.CodePastExpiry, "The expiry is behind this node's clock, but finalized time has not passed it. Send it again for the verdict."},
 	{rest.CodeHistoryUnavailable, "This node does not hold the blocks that would settle the question. Ask one that keeps more."},
 	{rest.CodeNoFinalityYet, "Nothing is final before the handoff is, or on a node that runs the old rules."},
-	{rest.CodeNoBundlesYet, "Bundles begin with version 3 of the rules, which this node's chain has not reached."},
+	{rest.CodeNoBundlesYet, "Bundles begin with version 3 of the rules, and grants with version 4. This node's chain has not come so far."},
 	{rest.CodeNoReceipt, "No finalized block holds the transfer."},
 	{rest.CodeBusy, "A limit was reached. Wait for Retry-After, or use another node."},
 	{rest.CodeSyncing, "The node cannot vouch for the head. Wait for Retry-After, or use another node."},

@@ -203,7 +203,7 @@ func (s *Server) poolRefusal(id wire.Hash, err error) error {
 				"can fall, and this transfer could then be paid, so sign another only once this one has expired", s.Pool.MinFee())
 	case errors.Is(err, mempool.ErrTooNew):
 		return rest.NewProblem(rest.CodeNoBundlesYet,
-			"bundles begin with version 3 of the rules, which this node's chain has not reached; %s once it has", noVerdict)
+			"bundles begin with version 3 of the rules, and grants with version 4, and this node's chain has not come so far; %s once it has", noVerdict)
 	case errors.Is(err, mempool.ErrUnfunded):
 		return rest.NewProblem(rest.CodeUnfunded,
 			"the payer cannot cover this fee, those of its waiting transfers, and the amount if it is an exit; %s once it is funded", noVerdict)

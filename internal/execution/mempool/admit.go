@@ -34,7 +34,7 @@ var (
 	// ErrExpiring is only for a transfer from a peer, who is not to blame: it may have had enough life there.
 	ErrExpiring = errors.New("the transfer is too near its expiry to be passed on")
 	// ErrTooNew is not held against a peer, who may be a block ahead.
-	ErrTooNew = errors.New("the rules of this chain do not carry bundles yet")
+	ErrTooNew = errors.New("the rules of this chain do not carry such a bundle yet")
 	ErrFull   = errors.New("the pool is full")
 )
 

@@ -98,3 +98,21 @@ func TestAnAccountThatAnothersBundleEmptiesVouchesForNothing(t *testing.T) {
 		t.Errorf("its next transfer gets %v, and it is doubted: %t", err, b.waiting.doubts(waiting.Payer))
 	}
 }
+
+func TestAStrangerWhoNamesAnAccountInADeclinedBundleCastsNoDoubtOnIt(t *testing.T) {
+	victim, stranger := ledger.AddressOf(keyOf(2)), ledger.AddressOf(keyOf(1))
+	grant := &ledger.Grant{Keys: []ledger.Address{stranger}, Threshold: 1}
+	charge := ledger.Step{Kind: ledger.StepPay, From: victim, To: stranger, Amount: 10, Under: grant}
+	for _, outcome := range []ledger.Outcome{ledger.Declined, ledger.Applied} {
+		b := newBench(t, 100, vfs.NewMem())
+		b.balances[victim] = 10
+		b.mustSubmit(b.signed(2, func(t *ledger.Transfer) { t.Fee = 2 }))
+		named := b.bundle(1, 1, 1, 1)
+		named.Bundle.Steps[0] = charge
+		block := b.block(named)
+		block[0].Block.Body.Outcomes = []ledger.Outcome{outcome}
+		if b.HeadMoved(nil, block); b.waiting.doubts(victim) != (outcome == ledger.Applied) {
+			t.Errorf("after a charge that was %s, it is doubted: %t", outcome, b.waiting.doubts(victim))
+		}
+	}
+}

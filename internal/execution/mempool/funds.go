@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
@@ -68,9 +69,18 @@ func (f *funds) noteShort(address ledger.Address) {
 	f.short[f.key(address)] = struct{}{}
 }
 
-// spend counts the amount even if the transfer was declined, which errs on the safe side.
-func (f *funds) spend(t *ledger.Transfer) {
-	for account, amount := range t.Debits() {
+// debitsIn yields the most that a block's transfer took from each account. It counts what a declined one would have taken
+// from its signers, which errs on the safe side, but nothing of an account that a stranger only named.
+func debitsIn(block *ledger.Block, i int) iter.Seq2[ledger.Address, ledger.Amount] {
+	t, outcome := &block.Body.Transfers[i], ledger.Applied
+	if t.Bundle != nil {
+		outcome = block.Body.Outcomes[i]
+	}
+	return t.DebitsIf(outcome)
+}
+
+func (f *funds) spend(block *ledger.Block, i int) {
+	for account, amount := range debitsIn(block, i) {
 		if floor := f.floor(account); floor > 0 {
 			f.floors.put(f.key(account), uint64(floor-min(floor, amount)))
 		}
@@ -122,7 +132,7 @@ func (r *reading) spent(addresses []ledger.Address) map[ledger.Address]ledger.Am
 	}
 	for _, contents := range r.added {
 		for i := range contents.Block.Body.Transfers {
-			for account, amount := range contents.Block.Body.Transfers[i].Debits() {
+			for account, amount := range debitsIn(contents.Block, i) {
 				if before, read := spent[account]; read {
 					spent[account] = addCapped(before, amount)
 				}

@@ -112,7 +112,7 @@ func (p *Pool) include(block *ledger.Block, ids []wire.Hash) {
 	for i, id := range ids {
 		p.letOthersIn(i)
 		p.included.put(p.waiting.key(id), p.fingerprint(&block.Body.Transfers[i].Signature))
-		p.funds.spend(&block.Body.Transfers[i])
+		p.funds.spend(block, i)
 		offered := false
 		if at, e := p.waiting.find(id); e != nil {
 			offered = e.offers > 0
@@ -135,7 +135,7 @@ func (p *Pool) include(block *ledger.Block, ids []wire.Hash) {
 	listed := map[ledger.Address]bool{}
 	for i := len(ids) - 1; i >= 0; i-- {
 		p.letOthersIn(i)
-		for payer := range block.Body.Transfers[i].Debits() {
+		for payer := range debitsIn(block, i) {
 			if p.waiting.holdsFor(payer) && !listed[payer] {
 				payers, listed[payer] = append(payers, payer), true
 			}

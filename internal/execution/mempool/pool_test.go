@@ -149,6 +149,7 @@ func (b *bench) fill(payer byte, count int) (taken []ledger.Transfer) {
 // block is what a builder makes that has no time for more.
 func (b *bench) block(transfers ...ledger.Transfer) []blocktree.Contents {
 	block := &ledger.Block{Header: ledger.Header{TimeMs: b.nowMs}, Body: ledger.Body{Transfers: transfers}}
+	block.Body.Outcomes = make([]ledger.Outcome, len(transfers))
 	block.Header.MarkFull()
 	return []blocktree.Contents{{Block: block, IDs: block.Body.IDs(b.config.ChainID)}}
 }

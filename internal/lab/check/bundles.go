@@ -69,7 +69,14 @@ func (t trial) take(in *record.Included, i int, timeMs int64) bool {
 	s := in.Steps[i]
 	holdOf := func(id string, amount uint64) string { return fmt.Sprintln(id, s.From, s.To, amount, s.DeadlineMs) }
 	end := func() bool { return t.move(holdOf(s.Hold, s.Held), s.From, s.Held) }
+	if s.Under != nil && !t.spendUnder(&s, timeMs) {
+		return false
+	}
 	switch s.Kind {
+	case "grant":
+		return s.Grant != nil && t.raise(fmt.Sprintln("opened", s.From, s.Grant), 1, 1) && t.move(in.Payer, deposits, 1)
+	case "revoke":
+		return s.Grant != nil && t.isOpen(s.From, s.Grant) && t.raise(fmt.Sprintln("revoked", s.From, s.Grant), 1, 1) && t.move(in.Payer, deposits, 1)
 	case "pay":
 		return t.move(s.From, s.To, s.Amount)
 	case "hold":
@@ -92,6 +99,26 @@ func (t trial) take(in *record.Included, i int, timeMs int64) bool {
 		return t.raise(s.From, 1, 1) && t.move(in.Payer, deposits, 1)
 	}
 	return false
+}
+
+func (t trial) isOpen(owner string, g *record.Grant) bool {
+	was := func(what string) bool { return t.get(notMoney+fmt.Sprintln(what, owner, g)) > 0 }
+	return (was("opened") || receipts.Founds(g, owner)) && !was("revoked")
+}
+
+// spendUnder reports whether a step's grant allows it, and counts it against the grant's limit.
+func (t trial) spendUnder(s *record.Step, timeMs int64) bool {
+	g, other := s.Under, s.To
+	if s.Hold != "" {
+		other = s.From
+	}
+	if !t.isOpen(s.Owner(), g) || len(g.Kinds) == 0 {
+		return t.isOpen(s.Owner(), g)
+	}
+	beginsMs := g.StartMs + int64(s.Period)*g.PeriodMs
+	inTerms := slices.Contains(g.Kinds, s.Kind) && (g.Party == "" || g.Party == other) && s.Period < g.Periods
+	return inTerms && timeMs >= beginsMs && timeMs < beginsMs+g.PeriodMs &&
+		t.raise(fmt.Sprintln("used", s.Owner(), g, s.Period), max(s.Amount, s.Held), g.Limit)
 }
 
 // countSteps adds a finalized bundle to the figures.

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"fmt"
 	"hash/maphash"
 
 	"github.com/larchmont-pay/larchmont/internal/lab/record"
@@ -34,7 +35,7 @@ func termsDigest(payer, payee string, amount, fee uint64, steps []record.Step) u
 	}
 	digest := maphash.Comparable(digestSeeds[0], terms{payer, payee, amount, fee})
 	for _, step := range steps {
-		digest = maphash.Comparable(digestSeeds[0], [2]uint64{digest, maphash.Comparable(digestSeeds[0], step)})
+		digest = maphash.Comparable(digestSeeds[0], [2]uint64{digest, maphash.String(digestSeeds[0], fmt.Sprint(step))})
 	}
 	return digest
 }

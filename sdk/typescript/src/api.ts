@@ -11,6 +11,7 @@ export type Eras = Schemas["Eras"];
 export type FinalityAnswer = Schemas["Finality"];
 export type Feed = Schemas["Feed"];
 export type FeedEntry = Schemas["FeedEntry"];
+export type Grant = Schemas["Grant"];
 export type Hold = Schemas["Hold"];
 export type Problem = Schemas["Problem"];
 export type Receipt = Schemas["Receipt"];

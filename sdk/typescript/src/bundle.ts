@@ -5,10 +5,10 @@ import { decodeAddress, encodeAddress } from "./address.js";
 import type { FeedEntry, Hold, Step, Transfer } from "./api.js";
 import { fromDecimal, fromHex, fromNumber, hash, toHex, uint32, uint64 } from "./bytes.js";
 import { ensure } from "./errors.js";
+import { checkGrant, checkUnder, decodeGrant, encodeGrant, endsHold, founds, KINDS, namesGrant } from "./grant.js";
 import { counterKey } from "./receipt/balance.js";
 import { Struct } from "./receipt/ssz.js";
 
-const KINDS: Step["kind"][] = ["pay", "hold", "capture", "release", "return", "refund", "count"];
 const STEPS_MAX = 16;
 const STEP_FIXED_BYTES = 76;
 const BUNDLE_TERMS = Uint8Array.of(1);
@@ -16,14 +16,16 @@ const SALE_BYTES_PER_WEIGHT = 256;
 const [SIGNERS_MAX, BYTES_MAX] = [8, 4096];
 export const BUNDLE_FIXED_BYTES = 180;
 export const NO_REFERENCE = "00".repeat(16);
+/** It stands in the place of a signer who has not signed, and is good for no key. */
+export const ABSENT = "00".repeat(63) + "ff";
 
 export type Unsigned = Omit<Transfer, "signature">;
 
-const endsHold = ({ kind }: Step) => kind === "capture" || kind === "release" || kind === "return";
-
 function encodeStep(step: Step): Uint8Array {
   ensure(KINDS.includes(step.kind), "a step is of no known kind");
-  const rest = [];
+  const rest = step.under ? [uint32(step.period ?? 0), encodeGrant(step.under)] : [];
+  ensure(namesGrant(step) === !!step.grant, "a grant or a revoke spells out its grant, and no other step has one");
+  if (step.grant) rest.push(encodeGrant(step.grant));
   if (step.kind === "hold" || endsHold(step)) rest.push(uint64(fromNumber("a deadline", step.deadline_ms!)));
   if (endsHold(step)) rest.push(fromHex("a hold", step.hold!, 32), uint64(fromDecimal("what is held", step.held!)));
   if (step.kind === "refund") {
@@ -32,7 +34,7 @@ function encodeStep(step: Step): Uint8Array {
   }
   const restBytes = concatBytes(...rest);
   return concatBytes(
-    Uint8Array.of(KINDS.indexOf(step.kind) + 1, 0),
+    Uint8Array.of(KINDS.indexOf(step.kind) + 1, step.under ? 1 : 0),
     decodeAddress(step.from),
     decodeAddress(step.to),
     uint64(fromDecimal("an amount", step.amount)),
@@ -50,9 +52,15 @@ export function splitSteps(bytes: Uint8Array): Struct[] {
 /** Gives each step as a node writes it. */
 export function decodeSteps(bytes: Uint8Array): Step[] {
   return splitSteps(bytes).map((fixed) => {
-    const rest = new Struct(fixed.bytes.subarray(STEP_FIXED_BYTES), 0);
+    let rest = new Struct(fixed.bytes.subarray(STEP_FIXED_BYTES), 0);
     const [from, to] = [encodeAddress(fixed.slice(2, 32)), encodeAddress(fixed.slice(34, 32))];
     const step: Step = { kind: KINDS[fixed.bytes[0]! - 1]!, from, to, amount: String(fixed.uint64(66)) };
+    if (fixed.bytes[1]) {
+      const [under, own] = decodeGrant(rest.bytes.subarray(4));
+      Object.assign(step, { under }, rest.uint32(0) && { period: rest.uint32(0) });
+      rest = new Struct(own, 0);
+    }
+    if (namesGrant(step)) [step.grant] = decodeGrant(rest.bytes);
     if (step.kind === "hold" || endsHold(step)) step.deadline_ms = Number(rest.uint64(0));
     if (endsHold(step)) [step.hold, step.held] = [rest.hash(8), String(rest.uint64(40))];
     if (step.kind === "refund") {
@@ -66,8 +74,12 @@ export function decodeSteps(bytes: Uint8Array): Step[] {
 
 /** Whether two lists of steps or holds say the same, whatever the order of their keys. */
 export function alike(a: readonly object[] = [], b: readonly object[] = []): boolean {
-  const text = (list: readonly object[]) => JSON.stringify(list.map((item) => Object.entries(item).sort()));
-  return text(a) === text(b);
+  const byName = ([a]: [string, unknown], [b]: [string, unknown]) => (a < b ? -1 : 1);
+  const sorted = (_: string, value: unknown) =>
+    value && typeof value === "object" && !Array.isArray(value)
+      ? ["object", ...Object.entries(value).sort(byName)]
+      : value;
+  return JSON.stringify(a, sorted) === JSON.stringify(b, sorted);
 }
 
 /** Returns what a bundle's id covers, but for the chain. It throws if the bundle says anything more. */
@@ -85,6 +97,10 @@ export function bundleTerms({
   ensure(amount === "0" && !decodeAddress(payee).some(Boolean), "a bundle has steps in place of a payee and an amount");
   ensure(steps.length > 0 && steps.length <= STEPS_MAX, `a bundle has 1 to ${STEPS_MAX} steps`);
   const encoded = concatBytes(...steps.map(encodeStep));
+  for (const step of steps) {
+    if (step.grant) checkGrant(step.grant);
+    if (step.under) checkUnder(step, step.under);
+  }
   ensure(alike(steps, decodeSteps(encoded)), "a step has a field that is unknown or oddly spelt");
   const memoBytes = fromHex("the memo", memo ?? "");
   return concatBytes(
@@ -98,10 +114,26 @@ export function bundleTerms({
   );
 }
 
-/** Lists who must sign a transfer, in the order of its signatures. */
+/** Returns the keys that may sign a step, and how many of them must. */
+function quorumOf(step: Step): { keys: string[]; threshold: number } {
+  if (step.kind === "return") return { keys: [], threshold: 0 };
+  return step.under ?? { keys: [endsHold(step) ? step.to : step.from], threshold: 1 };
+}
+
+/** Lists who may sign a transfer, in the order of its signatures. All must, but for the keys of a grant beyond its threshold. */
 export function signersOf({ payer, bundle }: Pick<Transfer, "payer" | "bundle">): string[] {
-  const signed = (bundle?.steps ?? []).filter(({ kind }) => kind !== "return");
-  return [...new Set([payer, ...signed.map((step) => (endsHold(step) ? step.to : step.from))])];
+  return [...new Set([payer, ...(bundle?.steps ?? []).flatMap((step) => quorumOf(step).keys)])];
+}
+
+/** Lists those whose signatures would bring a bundle nearer to having enough. It is empty once the bundle can be sent. */
+export function awaitedOf({ payer, bundle }: Pick<Transfer, "payer" | "bundle">): string[] {
+  if (!bundle) return [];
+  const signers = signersOf({ payer, bundle });
+  const isAbsent = (key: string) => (bundle.signatures[signers.indexOf(key)] ?? ABSENT) === ABSENT;
+  const awaited = [{ keys: [payer], threshold: 1 }, ...bundle.steps.map(quorumOf)].flatMap(({ keys, threshold }) =>
+    keys.filter((key) => !isAbsent(key)).length < threshold ? keys.filter(isAbsent) : [],
+  );
+  return [...new Set(awaited)];
 }
 
 export function sealOf(signatures: string[]): string {
@@ -110,17 +142,25 @@ export function sealOf(signatures: string[]): string {
 
 /** How many plain transfers a transfer counts as, in a block's room and in the least fee. */
 export function weightOf(transfer: Pick<Transfer, "payer" | "bundle">): number {
-  const weigh = (sum: number, { sale = "" }: Step) => sum + 1 + Math.ceil(sale.length / 2 / SALE_BYTES_PER_WEIGHT);
+  const weigh = (sum: number, { sale = "", grant, under }: Step) =>
+    sum + 1 + Math.ceil(sale.length / 2 / SALE_BYTES_PER_WEIGHT) + Number(!!grant) + Number(!!under);
   return transfer.bundle?.steps.reduce(weigh, signersOf(transfer).length) ?? 1;
 }
 
 /** Throws for the slips that no node would take, so that they are found before anything is signed. */
 export function checkBundle(transfer: Unsigned): void {
   const [{ steps }, signers] = [transfer.bundle!, signersOf(transfer).length];
-  for (const { kind, to, amount, deadline_ms } of steps) {
+  for (const step of steps) {
+    const { kind, from, to, amount, deadline_ms, grant } = step;
     ensure(decodeAddress(to).some(Boolean), "a step has no payee; give the address to be paid");
-    ensure(kind === "count" || amount !== "0", "a step's amount must be at least 1");
+    ensure(kind === "count" || grant || amount !== "0", "a step's amount must be at least 1");
     ensure(deadline_ms !== 0, "a hold has a deadline");
+    if (!grant) continue;
+    ensure(
+      amount === "0" && to === (grant.party ?? from),
+      `a ${kind} is for 0, and to the grant's party, or else to its owner`,
+    );
+    ensure(kind === "revoke" || !founds(grant, from), "the grant that founds an account is open from the start");
   }
   const stepBytes = concatBytes(...steps.map(encodeStep)).length;
   const bytes = BUNDLE_FIXED_BYTES + (transfer.memo ?? "").length / 2 + stepBytes + 64 * signers;
@@ -137,14 +177,16 @@ export function refundRows({ sale, sale_step = 0, reference = NO_REFERENCE }: St
   };
 }
 
-/** Returns who must have signed a transfer, each with the signature that it carries for them. */
+/** Returns who is said to have signed a transfer, each with the signature. It throws if they would be too few. */
 export function signaturesOf({ payer, signature, bundle }: Transfer): [string, Uint8Array][] {
   if (!bundle) return [[payer, fromHex("the signature", signature, 64)]];
   const signers = signersOf({ payer, bundle });
   const signatures = bundle.signatures.map((text) => fromHex("a signature", text, 64));
   ensure(signatures.length === signers.length, `the bundle needs ${signers.length} signatures`);
   ensure(signature === sealOf(bundle.signatures), "a bundle's signature is a hash of its signatures");
-  return signers.map((signer, i) => [signer, signatures[i]!]);
+  const awaited = awaitedOf({ payer, bundle });
+  ensure(awaited.length === 0, `the bundle has too few signatures: ${awaited.join(" or ")} did not sign this transfer`);
+  return signers.flatMap((signer, i) => (bundle.signatures[i] === ABSENT ? [] : [[signer, signatures[i]!]]));
 }
 
 /** Lists the holds that a transfer opens, if it applies. */

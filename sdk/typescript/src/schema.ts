@@ -991,6 +991,23 @@ export interface components {
         } & {
             [key: string]: unknown;
         };
+        Grant: {
+            keys: string[];
+            kinds?: ("pay" | "hold" | "capture" | "release" | "refund")[];
+            limit?: string;
+            /** @description An Ed25519 public key in bech32m. */
+            party?: string;
+            /** Format: int64 */
+            period_ms?: number;
+            /** Format: int32 */
+            periods?: number;
+            /** @description 16 bytes chosen by the payer, which tell equal payments apart. */
+            reference?: string;
+            /** Format: int64 */
+            start_ms?: number;
+            /** Format: int32 */
+            threshold: number;
+        };
         Handoff: {
             chain_id: string;
             /** @description Null until the consensus process has reported. */
@@ -1300,10 +1317,13 @@ export interface components {
             deadline_ms?: number;
             /** @description An Ed25519 public key in bech32m. */
             from: string;
+            grant?: components["schemas"]["Grant"];
             held?: string;
             hold?: string;
             /** @enum {string} */
-            kind: "pay" | "hold" | "capture" | "release" | "return" | "refund" | "count";
+            kind: "pay" | "hold" | "capture" | "release" | "return" | "refund" | "count" | "grant" | "revoke";
+            /** Format: int32 */
+            period?: number;
             /** @description 16 bytes chosen by the payer, which tell equal payments apart. */
             reference?: string;
             sale?: string;
@@ -1311,6 +1331,7 @@ export interface components {
             sale_step?: number;
             /** @description An Ed25519 public key in bech32m. */
             to: string;
+            under?: components["schemas"]["Grant"];
         };
         Storage: {
             /** @description It keeps all history, and fetches what it lacks. */

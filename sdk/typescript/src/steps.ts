@@ -1,10 +1,11 @@
 // Makes the steps of a bundle. docs/bundles.md says what each does.
 import { concatBytes } from "@noble/hashes/utils.js";
 import { decodeAddress } from "./address.js";
-import type { Hold, Step } from "./api.js";
+import type { Grant, Hold, Step } from "./api.js";
 import { bundleTerms, NO_REFERENCE, type Unsigned } from "./bundle.js";
 import { fromDecimal, fromHex, fromNumber, toHex, uint64 } from "./bytes.js";
 import { ensure } from "./errors.js";
+import { periodAt } from "./grant.js";
 import { referenceOf } from "./transfer.js";
 
 type Money = bigint | string;
@@ -83,4 +84,14 @@ export const steps = {
   }),
   /** Has the ledger count the entries in an account's feed. */
   count: (account: string): Step => ({ kind: "count", from: account, to: account, amount: "0" }),
+  /** Opens a grant. It is declined if the grant is open, or ever was. */
+  grant: (owner: string, grant: Grant): Step => ({ kind: "grant", from: owner, to: grant.party ?? owner, amount: "0", grant }),
+  /** Ends a grant for good. */
+  revoke: (owner: string, grant: Grant): Step => ({ ...steps.grant(owner, grant), kind: "revoke" }),
+  /** Has a grant's keys sign a step in place of its account. It applies only in the grant's period in which `at` lies. */
+  under(grant: Grant, step: Step, at: Date | number = Date.now()): Step {
+    const period = periodAt(grant, at);
+    ensure(period !== undefined, `the grant has no period at ${new Date(at).toISOString()}`);
+    return { ...step, under: grant, ...(period > 0 && { period }) };
+  },
 };

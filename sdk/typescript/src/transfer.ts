@@ -1,7 +1,17 @@
 import { hexToBytes, isBytes, randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { decodeAddress, encodeAddress } from "./address.js";
 import type { Step, Transfer } from "./api.js";
-import { alike, bundleTerms, checkBundle, NO_REFERENCE, sealOf, signaturesOf, signersOf, weightOf } from "./bundle.js";
+import {
+  ABSENT,
+  alike,
+  bundleTerms,
+  checkBundle,
+  NO_REFERENCE,
+  sealOf,
+  signaturesOf,
+  signersOf,
+  weightOf,
+} from "./bundle.js";
 import { fromDecimal, fromHex, fromNumber, hash, toHex, uint64, UINT64_MAX } from "./bytes.js";
 import { keyFromSeed, verify } from "./ed25519.js";
 import { ensure } from "./errors.js";
@@ -17,7 +27,7 @@ const EXIT_MEMO = /^65786974.{96}$/;
 const FIELDS = ["payer", "payee", "amount", "fee", "expires_at_ms", "reference", "memo", "bundle", "signature"];
 /** How many times the network's least fee is paid without being asked for. */
 const FEE_MULTIPLE_MAX = 100n;
-const [NO_PAYEE, NO_SIGNATURE] = [encodeAddress(new Uint8Array(32)), "00".repeat(64)];
+const NO_PAYEE = encodeAddress(new Uint8Array(32));
 const UUID = /^[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$/i;
 
 /** Holds a payer's key, perhaps in a hardware module or a wallet. */
@@ -221,7 +231,7 @@ export function movesOf(
 }
 
 export function unsignedBundle(payer: string, steps: readonly Step[]) {
-  return { payer, payee: NO_PAYEE, amount: "0", bundle: { steps: steps.map((step) => ({ ...step })), signatures: [] } };
+  return { payer, payee: NO_PAYEE, amount: "0", bundle: { steps: structuredClone(steps) as Step[], signatures: [] } };
 }
 
 /**
@@ -249,9 +259,7 @@ export async function cosign(
     noteChecked(id, signature);
     return { ...transfer, signature };
   }
-  const signatures = signers.map((who, i) =>
-    who === signer.address ? signature : (bundle.signatures[i] ?? NO_SIGNATURE),
-  );
+  const signatures = signers.map((who, i) => (who === signer.address ? signature : (bundle.signatures[i] ?? ABSENT)));
   return { ...transfer, signature: sealOf(signatures), bundle: { steps: bundle.steps, signatures } };
 }
 

@@ -71,7 +71,10 @@ test("the steps and signatures that are made here are those of Go, whoever signs
     transfer.bundle!.steps.flatMap(({ to }) => salesOf(transfer, to)),
   );
   for (const [name, { chain_id, transfer, signer_seeds, holds, weight }] of Object.entries(bundles)) {
-    const remake = ({ kind, from, to, amount, deadline_ms, reference, sale, sale_step = 0 }: Step) => {
+    const remake = ({ under, period = 0, ...own }: Step): Step => {
+      const { kind, from, to, amount, deadline_ms, reference, sale, sale_step = 0 } = own;
+      if (under) return steps.under(under, remake(own), (under.start_ms ?? 0) + period * (under.period_ms ?? 0));
+      if (kind === "grant" || kind === "revoke") return steps[kind](from, own.grant!);
       if (kind === "pay" || kind === "hold") return steps[kind](from, to, BigInt(amount), deadline_ms!);
       if (kind === "count") return steps.count(from);
       if (kind !== "refund") return steps[kind](holds![0]!, amount);

@@ -17,7 +17,7 @@ export function accountKey(address: Uint8Array): Uint8Array {
 }
 
 /** A counter's key is the first 16 bytes of its name, and then a tag. Both keys are in hex. */
-export const counterKey = (name: string, kind: "feed" | "days" | "sale") =>
+export const counterKey = (name: string, kind: "feed" | "days" | "sale" | "used") =>
   name.slice(0, 32) + toHex(utf8ToBytes(`larchmont/${kind}/1`));
 
 export const balanceUnder = (root: string, address: Uint8Array, siblings: Uint8Array, leaf: Uint8Array): bigint =>

@@ -8,7 +8,8 @@ import { checkShape } from "./shape.js";
  * A number, with its key. A node writes those of the first keys as strings, and the others bare.
  * A string must be plain digits, since programs differ over what "5000e-2" is.
  */
-const NUMBER_FIELD = /"(?:(amount|fee|held|memo|reference)|\w+_ms|height|era|sale_step)"\s*:\s*("\d+"|\d[\d.eE+-]*)/g;
+const NUMBER_FIELD =
+  /"(?:(amount|fee|held|limit|memo|reference)|\w+_ms|height|era|sale_step|threshold|periods?)"\s*:\s*("\d+"|\d[\d.eE+-]*)/g;
 /** It bounds the cost of working out a value. */
 const SHORT_NUMBER = /^(0|[1-9]\d{0,99})(?:\.(\d{1,99}))?(?:[eE]([+-]?0*\d{1,2}))?$/;
 
