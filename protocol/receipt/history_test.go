@@ -28,7 +28,7 @@ const (
 	workBlocks = 3
 	blockMs    = 1000
 	// grantHeight is the block whose second transfer is under a grant.
-	grantHeight = 2*workBlocks - 1
+	grantHeight = 1
 	// expiresAtMs is when every included transfer expires: the very time of the last block but one.
 	expiresAtMs = (2*workBlocks - 2) * blockMs
 )

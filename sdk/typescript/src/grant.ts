@@ -8,7 +8,17 @@ import { counterKey } from "./receipt/balance.js";
 import { Struct } from "./receipt/ssz.js";
 
 /** In the order of their numbers, from 1. */
-export const KINDS: Step["kind"][] = ["pay", "hold", "capture", "release", "return", "refund", "count", "grant", "revoke"];
+export const KINDS: Step["kind"][] = [
+  "pay",
+  "hold",
+  "capture",
+  "release",
+  "return",
+  "refund",
+  "count",
+  "grant",
+  "revoke",
+];
 const SPENDING_KINDS = ["pay", "hold", "capture", "release", "refund"];
 const [FIXED_BYTES, KEYS_MAX] = [80, 7];
 

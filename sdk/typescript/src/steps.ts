@@ -85,7 +85,13 @@ export const steps = {
   /** Has the ledger count the entries in an account's feed. */
   count: (account: string): Step => ({ kind: "count", from: account, to: account, amount: "0" }),
   /** Opens a grant. It is declined if the grant is open, or ever was. */
-  grant: (owner: string, grant: Grant): Step => ({ kind: "grant", from: owner, to: grant.party ?? owner, amount: "0", grant }),
+  grant: (owner: string, grant: Grant): Step => ({
+    kind: "grant",
+    from: owner,
+    to: grant.party ?? owner,
+    amount: "0",
+    grant,
+  }),
   /** Ends a grant for good. */
   revoke: (owner: string, grant: Grant): Step => ({ ...steps.grant(owner, grant), kind: "revoke" }),
   /** Has a grant's keys sign a step in place of its account. It applies only in the grant's period in which `at` lies. */
