@@ -29,7 +29,7 @@ Split finalize votes also look like lost votes, so nodes logged 327 times that t
 | A proposer drops every block that is late | It covers round 447 too | A network that is slow everywhere makes none. Not built |
 | **It gives way only if it has heard of a rival, and is late by its own measure** | No backup can make it late | It misses a rival that is still on its way, as in round 447 |
 
-We took the last ([overtaken.go](../internal/consensus/core/overtaken.go)). Its cost is that a header with no block behind it can take the round from a proposer that is late, as if that had died.
+We took the last ([`Overtaken`](../internal/consensus/pacemaker/propose.go)). Its cost is that a header with no block behind it can take the round from a proposer that is late, as if that had died.
 
 The check was first in `Assemble`, and counted from the block's turn. The p99 of `simulate waits --attack linger` then fell from 83 s to 4.5, but the simulator's attackers
 use `Assemble` too. Only honest nodes now ask, and they count from when they began to build, since an attacker can make them give way before that.

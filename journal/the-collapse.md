@@ -19,7 +19,7 @@ Most of a round's cost is fixed, so a busy network should make fewer and larger 
 | The kernel's count of time spent waiting for a core | Direct | Linux only, and blind to a slow disk. Not built |
 | **The node's own time to execute a block** | Nobody else controls it, once it is scaled to a block of ordinary size | Blind to slow or lossy links |
 
-We took the last, and call what it adds *slack* ([slack.go](../internal/consensus/core/slack.go)). The builder's time grows by half of it.
+We took the last, and call what it adds *slack* ([slack.go](../internal/consensus/pacemaker/slack.go)). The builder's time grows by half of it.
 The first formula was four executions with nothing subtracted, which would have given a healthy engine a turn of slack. Six executions less two turns gives none below 125 ms. Neither factor was tuned by runs.
 
 Block size now has one rule: a block shrinks only after an announced one of a better rank has failed to arrive, and that is forgotten after two rounds.

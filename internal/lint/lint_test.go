@@ -46,7 +46,8 @@ var rules = []struct {
 	{
 		"a pure core has no clock, socket, disk, randomness or goroutine",
 		[]string{
-			"internal/consensus/core", "internal/consensus/registry", "internal/consensus/aggregation/directory",
+			"internal/consensus/core", "internal/consensus/pacemaker", "internal/consensus/startup",
+			"internal/consensus/registry", "internal/consensus/aggregation/directory",
 			"internal/execution/headers", "internal/execution/txgossip/plumtree", "internal/handoff",
 			"internal/execution/chain/blocktree", "internal/execution/catchup/planner", "internal/readiness",
 		},

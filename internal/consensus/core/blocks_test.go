@@ -3,11 +3,13 @@ package core
 import (
 	"errors"
 	"math"
+	"reflect"
 	"runtime"
 	"strings"
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
+	"github.com/larchmont-pay/larchmont/internal/consensus/startup"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -234,9 +236,9 @@ func TestAFloodOfForksAndOrphansIsBoundedAndSparesWhatWasVotedFor(t *testing.T) 
 		b.vote(signed(here(voted.Header.Position, beacon.Slot(i)), 5))
 	}
 	c := b.core
-	if len(c.tree.nodes) > tipsMax+8 || len(c.inbox.held) > heldMax || len(c.inbox.fetching) > 2*heldMax || len(c.slasher.ballots) > 2*beacon.NearRounds+1 || len(c.lease.here) > silenceSlots+2 {
+	if len(c.tree.nodes) > tipsMax+8 || len(c.inbox.held) > heldMax || len(c.inbox.fetching) > 2*heldMax || len(c.slasher.ballots) > 2*beacon.NearRounds+1 || reflect.ValueOf(*c.gate).FieldByName("here").Len() > startup.SilenceSlots+2 {
 		t.Errorf("%d blocks, %d held, %d fetches, %d rounds of votes, %d slots of here votes",
-			len(c.tree.nodes), len(c.inbox.held), len(c.inbox.fetching), len(c.slasher.ballots), len(c.lease.here))
+			len(c.tree.nodes), len(c.inbox.held), len(c.inbox.fetching), len(c.slasher.ballots), reflect.ValueOf(*c.gate).FieldByName("here").Len())
 	}
 	if c.tree.nodes[voted.Header.Hash()] == nil {
 		t.Error("a block that the node notarized was dropped")

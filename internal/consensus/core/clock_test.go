@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/larchmont-pay/larchmont/internal/consensus/startup"
 	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
@@ -219,7 +220,7 @@ func TestAJumpAheadOfTheAgreedTimeSilencesTheNodeUntilItIsResolved(t *testing.T)
 		},
 		"the operator vouches for the new time, however long it has lasted": func(b *bench) {
 			b.wantSilence(over(100*ahead, 100*ahead+20, b.at), "validator resume")
-			b.wantHereAfterStart(AgreedClock{TimeMs: b.nowMs, ThisBoot: true}, true)
+			b.wantHereAfterStart(startup.AgreedClock{TimeMs: b.nowMs, ThisBoot: true}, true)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -8,6 +8,10 @@
 // Changes of the validator set follow GRANDPA. The shape of Step follows etcd's raft library.
 // docs/glossary.md defines the words.
 //
+// Two packages advise it. Package pacemaker says when to propose and to vote, and how large a block to make; it may be wrong
+// without harm. Package startup says when a node that may have been away can sign and serve again; it can only forbid.
+// Neither can change the core's state or ask for a signature.
+//
 // Provided that the driver finishes each [Save] before its actions, the core promises that:
 //   - it never asks for two blocks in a turn or for conflicting votes, and after a start on an old
 //     or empty disk only in the one case that rule 12 ("Starting") admits;
@@ -28,18 +32,14 @@
 //	head.go          4 Head, 14 Handoff: fork choice, and what the engine is asked
 //	seats.go         4 Head, 11 Here: ranks that make two blocks, and offers of the block that a node favours
 //	standing.go      14 Handoff: a certified transition block that the installed network file forbids
-//	turns.go         2 Blocks, 5 Proposing: when a block may be made, and whose turn is used
-//	propose.go       5 Proposing
-//	pace.go          5 Proposing: how soon after its parent a block is made
-//	slack.go         5 Proposing: longer waits on a node that is busy
-//	vote.go          6 Notarizing, 7 Finalizing, 8 The disk comes first, 11 Here, 12 Starting
-//	twin.go          12 Starting: listening for the node's own keys, and records that came with imported ones
-//	waiver.go        11 Here, 12 Starting: giving up a stalled round, so that keys with no record can join it
-//	lease.go         13 Head or syncing
-//	clock.go         16 Clocks: what a wrong clock may and may not do
-//	life.go          17 Suspension: sending signs of life, and keeping others' for our blocks
+//	propose.go       5 Proposing: making a block, and never two in a turn
+//	turns.go         5 Proposing: what the pacemaker is told and asked
+//	vote.go          6 Notarizing, 7 Finalizing, 8 The disk comes first, 11 Here
+//	waiver.go        11 Here: giving up a stalled round, so that keys with no record can join it
+//	record.go        12 Starting: records that outlived the chain data, or came with imported keys
+//	start.go         12 Starting, 13 Head or syncing, 16 Clocks: what package startup is told and asked
+//	life.go          17 Signs of life: sending them, and keeping others' for our blocks
 //	version.go       18 Versions: stopping at rules that the program does not know
 //	slasher.go       evidence of conflicting signatures (rule 8)
-//	sizelimit.go     how many transfers our own blocks take
 //	assert.go        what must hold after every step
 package core

@@ -3,6 +3,7 @@ package core
 import (
 	"testing"
 
+	"github.com/larchmont-pay/larchmont/internal/consensus/startup"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -40,7 +41,7 @@ func TestAValidatorThatLeavesAMachineWithAFastClockNeverProposesTwiceInATurn(t *
 	for slot := beacon.Slot(1); slot < slots+later; slot++ {
 		chain = append(chain, b.opener(chain[slot-1], slot))
 	}
-	for fastBy := range beacon.Slot(silenceSlots) {
+	for fastBy := range beacon.Slot(startup.SilenceSlots) {
 		proposed := 0
 		for moved := beacon.Slot(20); moved < slots; moved += 2 {
 			before := b.proposalsBeside(chain, moved-12, moved, fastBy)
@@ -59,7 +60,7 @@ func TestAValidatorThatLeavesAMachineWithAFastClockNeverProposesTwiceInATurn(t *
 
 // While nothing is notarized only here votes tell the time. They come late if the clock is fast, and also if links are slow.
 func TestInAStallANodeThatHearsOnlyLateVotesStillMakesBlocksButDatesThemBack(t *testing.T) {
-	for lateBy := range beacon.Slot(silenceSlots - 1) {
+	for lateBy := range beacon.Slot(startup.SilenceSlots - 1) {
 		b := newBench(t)
 		b.nowMs = b.config.Clock.StartMs(20 + lateBy)
 		b.restart()

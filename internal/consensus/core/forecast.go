@@ -3,6 +3,7 @@ package core
 import (
 	"cmp"
 
+	"github.com/larchmont-pay/larchmont/internal/consensus/pacemaker"
 	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
@@ -18,7 +19,7 @@ type Opening struct {
 func (s Status) Forecast(rules registry.Rules, now beacon.Turn, rounds int) []Opening {
 	openings, position, turn := make([]Opening, rounds), s.Head.Position, s.Head.Turn()
 	for i := range openings {
-		position, turn = position.NextRound(), max(turn+cmp.Or(s.PaceTurns, openerGapTurns), now)
+		position, turn = position.NextRound(), max(turn+cmp.Or(s.PaceTurns, pacemaker.OpenerGapTurns), now)
 		duty := beacon.Duty{Slot: turn.Slot(), Position: position, Rank: beacon.FirstRank}
 		openings[i] = Opening{Proposer: s.HeadState.Proposer(rules, duty), Turn: turn}
 	}

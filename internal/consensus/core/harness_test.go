@@ -3,6 +3,7 @@ package core
 import (
 	"testing"
 
+	"github.com/larchmont-pay/larchmont/internal/consensus/pacemaker"
 	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
 	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
@@ -115,6 +116,17 @@ func (b *bench) step(event Event) Output {
 	return out
 }
 
+// withSlack has the node's links stall for as long as gives it so many turns of slack.
+func (b *bench) withSlack(turns beacon.Turn) {
+	b.core.pacemaker.NoteStalledLinks(uint64(turns) * slotMs / beacon.TurnsPerSlot / 2)
+}
+
+// windowsBegan returns the turn in which the windows of the round that the head reaches began.
+func (b *bench) windowsBegan() beacon.Turn {
+	position, _ := b.core.reach(b.core.head)
+	return b.core.pacemaker.WindowsFrom(&b.core.head.timing, position)
+}
+
 // at moves the clock to the start of a slot.
 func (b *bench) at(slot beacon.Slot) Output {
 	b.nowMs = b.config.Clock.StartMs(slot)
@@ -130,13 +142,13 @@ func (b *bench) atTurn(turn beacon.Turn) Output {
 // receive gossips a block. If need be it first moves the clock to when the block can be voted for,
 // whatever its rank.
 func (b *bench) receive(block *beacon.Block) Output {
-	b.nowMs = max(b.nowMs, b.config.Clock.TurnStartMs(block.Header.Turn()+windowTurns-1))
+	b.nowMs = max(b.nowMs, b.config.Clock.TurnStartMs(block.Header.Turn()+pacemaker.WindowTurns-1))
 	return b.offer(block, Gossiped)
 }
 
 // fetched is receive for a block that gossip would leave out, since it has lost to a sibling already.
 func (b *bench) fetched(block *beacon.Block) Output {
-	b.nowMs = max(b.nowMs, b.config.Clock.TurnStartMs(block.Header.Turn()+windowTurns-1))
+	b.nowMs = max(b.nowMs, b.config.Clock.TurnStartMs(block.Header.Turn()+pacemaker.WindowTurns-1))
 	return b.offer(block, Fetched)
 }
 
@@ -236,7 +248,7 @@ func (b *bench) opener(parent *beacon.Block, slot beacon.Slot, options ...blockO
 // aged adds the rounds after which any change in an opener is old enough by its reveals. They take 30 slots.
 func (b *bench) aged(parent *beacon.Block, verdict ledger.Verdict) *beacon.Block {
 	for range 5 * b.config.Rules.EpochSlots {
-		turn := parent.Header.Turn() + openerGapTurns
+		turn := parent.Header.Turn() + pacemaker.OpenerGapTurns
 		parent = b.opener(parent, turn.Slot(), func(block *beacon.Block) {
 			block.Header.TurnInSlot = uint8(turn % beacon.TurnsPerSlot)
 			extending(parent.Header.Payload)(block)

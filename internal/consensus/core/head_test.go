@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/larchmont-pay/larchmont/internal/consensus/startup"
 	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
@@ -161,7 +162,7 @@ func TestANodeThatHasFallenBehindServesAgainOnlyWithAllThatCameMeanwhile(t *test
 				b.judge(x, ledger.Valid)
 				b.wantSyncing()
 			} else {
-				b.wantLeaseUntil(4 + leaseSlots)
+				b.wantLeaseUntil(4 + startup.LeaseSlots)
 			}
 			// What comes from now on has its grace, or a busy node would never serve again.
 			b.nowMs++
@@ -169,7 +170,7 @@ func TestANodeThatHasFallenBehindServesAgainOnlyWithAllThatCameMeanwhile(t *test
 			b.receive(z)
 			b.judge(y, ledger.Valid)
 			b.wantHead(y)
-			b.wantLeaseUntil(5 + leaseSlots)
+			b.wantLeaseUntil(5 + startup.LeaseSlots)
 		})
 	}
 }
@@ -257,7 +258,7 @@ func TestHereVotesDoNotLeaseTheHeadOfANodeThatHasMissedTheRoundsBeforeAStall(t *
 				b.offer(block, Fetched)
 			}
 			b.wantHead(newest)
-			b.wantLeaseUntil(now + leaseSlots)
+			b.wantLeaseUntil(now + startup.LeaseSlots)
 			b.wantNoHead()
 		})
 	}
@@ -273,7 +274,7 @@ func TestWhenAStallEndsOnAnotherForkTheHeadGetsNoGrace(t *testing.T) {
 			if b.at(now); heard {
 				b.hearOthers(now)
 				b.receive(b.openerBy(b.genesis, now, false))
-				b.wantLeaseUntil(now + leaseSlots)
+				b.wantLeaseUntil(now + startup.LeaseSlots)
 				b.wantNoHead()
 			}
 			theirs := b.genesis
@@ -303,7 +304,7 @@ func TestOnlyANotarizationSinceANodeWasOutOfTouchVouchesForItsHead(t *testing.T)
 			b.vote(certificate(notarize(b.genesis)))
 			b.at(20)
 			notarized(20)
-			b.wantLeaseUntil(20 + leaseSlots)
+			b.wantLeaseUntil(20 + startup.LeaseSlots)
 
 			now := 20 + c.slots
 			b.nowMs = b.config.Clock.StartMs(now)
@@ -314,7 +315,7 @@ func TestOnlyANotarizationSinceANodeWasOutOfTouchVouchesForItsHead(t *testing.T)
 			b.hearOthers(now)
 			b.wantNoHead()
 			notarized(now - 1)
-			if b.wantLeaseUntil(now + leaseSlots); b.choice.Stalled {
+			if b.wantLeaseUntil(now + startup.LeaseSlots); b.choice.Stalled {
 				t.Error("a new notarization does not vouch for the head")
 			}
 		})
@@ -339,18 +340,18 @@ func TestAnEngineThatHasStartedIsLeasedAHeadOnlyOnANotarizationSince(t *testing.
 				if b.at(now); third {
 					b.hearOthers(now)
 				}
-				if b.wantLeaseUntil(now + leaseSlots); b.choice.Stalled {
+				if b.wantLeaseUntil(now + startup.LeaseSlots); b.choice.Stalled {
 					t.Fatal("an engine that has been there all along has no head")
 				}
 
 				if b.step(EngineStarted{}); third {
-					b.wantLeaseUntil(now + leaseSlots) // It takes transfers.
+					b.wantLeaseUntil(now + startup.LeaseSlots) // It takes transfers.
 				} else {
 					b.wantSyncing()
 				}
 				b.wantNoHead()
 				notarized(now)
-				if b.wantLeaseUntil(now + leaseSlots); b.choice.Stalled {
+				if b.wantLeaseUntil(now + startup.LeaseSlots); b.choice.Stalled {
 					t.Error("a new notarization does not vouch for the head")
 				}
 			})
@@ -364,7 +365,7 @@ func TestWhatAPauseHeldUpGetsNoGraceEvenInTheFirstSlots(t *testing.T) {
 	x := b.opener(b.genesis, 1)
 	b.fetched(x)
 	b.vote(certificate(notarize(x)))
-	b.wantLeaseUntil(1 + leaseSlots)
+	b.wantLeaseUntil(1 + startup.LeaseSlots)
 	b.nowMs = b.config.Clock.StartMs(6)
 	b.step(Paused{})
 	b.vote(certificate(notarize(b.opener(x, 6, carrying(certificate(notarize(x)))))))
@@ -413,8 +414,8 @@ func TestFinalizationsOfBlocksThatNeverComeDoNotKeepAStaleHeadLeased(t *testing.
 		withheld = append(withheld, x)
 		b.at(slot)
 		b.vote(certificate(finalize(x)))
-		if slot <= overdueSlots {
-			b.wantLeaseUntil(1 + overdueSlots)
+		if slot <= startup.OverdueSlots {
+			b.wantLeaseUntil(1 + startup.OverdueSlots)
 		} else {
 			b.wantSyncing()
 		}

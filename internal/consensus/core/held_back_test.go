@@ -3,6 +3,7 @@ package core
 import (
 	"testing"
 
+	"github.com/larchmont-pay/larchmont/internal/consensus/pacemaker"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
@@ -23,7 +24,7 @@ func TestWhatHoldsAProposerBackDoesSoThoughItsRoundCanBeOpened(t *testing.T) {
 			return over(started+2, released, func(slot beacon.Slot) Output {
 				x = b.opener(x, slot)
 				out := b.at(slot)
-				out.Then = append(append(out.Then, b.offer(x, Fetched).Then...), b.atTurn(slot.FirstTurn()+windowTurns).Then...)
+				out.Then = append(append(out.Then, b.offer(x, Fetched).Then...), b.atTurn(slot.FirstTurn()+pacemaker.WindowTurns).Then...)
 				return out
 			})
 		}},

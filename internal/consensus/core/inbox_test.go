@@ -3,6 +3,7 @@ package core
 import (
 	"testing"
 
+	"github.com/larchmont-pay/larchmont/internal/consensus/pacemaker"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -59,7 +60,7 @@ func TestAFullInboxKeepsTheOpenerThatWaitsForTheHeadsNotarization(t *testing.T) 
 
 func TestBackupsAreNotPassedOnLongBeforeTheirRanksAreDue(t *testing.T) {
 	b, x := opened(t)
-	for rank := beacon.FirstRank; rank <= beacon.Ranks-openerGapTurns; rank++ {
+	for rank := beacon.FirstRank; rank <= beacon.Ranks-pacemaker.OpenerGapTurns; rank++ {
 		block := b.early(x, rank)
 		if relayed := b.offer(block, Gossiped).Relay; relayed != (rank <= orphanRanksMax) {
 			t.Fatalf("as its parent comes, rank %d is relayed: %t", rank, relayed)
@@ -191,7 +192,7 @@ func TestOnlyTheFirstRankOfAPositionThatTheHeadCanOpenIsRelayedBeyondTheAllowanc
 	} {
 		b, x := opened(t)
 		relayed := func(parent wire.Hash, turn beacon.Turn) bool {
-			signed := b.orphan(duty.Position, duty.Rank, x.Header.Turn()+openerGapTurns+beacon.Turn(duty.Rank-beacon.FirstRank)+turn).SignedHeader()
+			signed := b.orphan(duty.Position, duty.Rank, x.Header.Turn()+pacemaker.OpenerGapTurns+beacon.Turn(duty.Rank-beacon.FirstRank)+turn).SignedHeader()
 			signed.Header.Parent = parent
 			return b.step(VerifiedCompactBlock{signed: signed}).Relay
 		}

@@ -61,7 +61,8 @@ func (c *Core) maybeShowLife() {
 		return
 	}
 	beat, era := (c.slot+h.phase)/c.config.Rules.RetrySlots(), root.header.Position.Era
-	if beat == h.beat && (!h.owed || era == h.era) || !c.maySign() {
+	due := beat != h.beat || h.owed && era != h.era
+	if !due || !c.maySign() {
 		return
 	}
 	signs := c.config.Rules.SignsDue(root.state, c.config.Keys, c.config.KnownVersion)

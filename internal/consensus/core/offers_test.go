@@ -3,6 +3,7 @@ package core
 import (
 	"testing"
 
+	"github.com/larchmont-pay/larchmont/internal/consensus/pacemaker"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 )
 
@@ -10,7 +11,7 @@ import (
 func TestABusyNodeAddsItsSlackBeforeItRepeatsOffers(t *testing.T) {
 	firstOffer := func(slack beacon.Turn) beacon.Turn {
 		b := rankedBench(t)
-		b.core.slack.stalled = slack
+		b.withSlack(slack)
 		b.at(1)
 		b.offer(b.opener(b.genesis, 1), Gossiped)
 		for range 4 * beacon.TurnsPerSlot {
@@ -21,7 +22,7 @@ func TestABusyNodeAddsItsSlackBeforeItRepeatsOffers(t *testing.T) {
 		t.Fatalf("with %d turns of slack it offers nothing", slack)
 		return 0
 	}
-	if idle, busy := firstOffer(0), firstOffer(slackTurnsMax); busy != idle+slackTurnsMax {
+	if idle, busy := firstOffer(0), firstOffer(pacemaker.SlackTurnsMax); busy != idle+pacemaker.SlackTurnsMax {
 		t.Errorf("an idle node first offers in turn %d, and a busy one in turn %d", idle, busy)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/larchmont-pay/larchmont/internal/consensus/pacemaker"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 )
 
@@ -32,8 +33,8 @@ func TestOnlyAProposerThatIsItselfLateLeavesTheRoundToABackup(t *testing.T) {
 	} {
 		b := rankedBench(t)
 		head := b.genesis
-		for slot := beacon.Slot(1); slot <= 2+onlineSlots; slot++ {
-			if c.silent && slot > 1 && slot <= 1+onlineSlots {
+		for slot := beacon.Slot(1); slot <= 2+pacemaker.OnlineSlots; slot++ {
+			if c.silent && slot > 1 && slot <= 1+pacemaker.OnlineSlots {
 				continue
 			}
 			head = b.opener(head, slot)
@@ -43,14 +44,14 @@ func TestOnlyAProposerThatIsItselfLateLeavesTheRoundToABackup(t *testing.T) {
 			b.vote(certificate(finalize(head)))
 		}
 		first := b.early(head, beacon.FirstRank).Header.Proposer
-		b.core.voters = nil
-		b.core.voters.note(signed(notarize(head), slices.DeleteFunc([]int{0, 1, 2, 3, 4, 5}, func(i int) bool {
+		b.core.pacemaker.ForgetVotes()
+		b.core.pacemaker.NoteVote(signed(notarize(head), slices.DeleteFunc([]int{0, 1, 2, 3, 4, 5}, func(i int) bool {
 			return c.unheard && first[0] == byte(i)
 		})...), b.core.verifier.Newest())
-		b.core.slack.stalled = c.slack
+		b.withSlack(c.slack)
 		b.hostAll()
 		turn, proposal := b.firstProposal(beacon.FirstRank)
-		b.core.head.readyIn += c.executes
+		b.core.head.timing.ReadyIn += c.executes
 		b.atTurn(turn + c.builds)
 		if c.backup != 0 {
 			b.announce(b.block(head, b.core.slot, ranked(c.backup), func(block *beacon.Block) {

@@ -3,6 +3,7 @@ package core
 import (
 	"testing"
 
+	"github.com/larchmont-pay/larchmont/internal/consensus/pacemaker"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
@@ -22,7 +23,7 @@ func (r rounds) fill(block *beacon.Block) {
 func (r rounds) play(t *testing.T) (b *bench, head *beacon.Block) {
 	b = rankedBench(t)
 	head = b.genesis
-	for round := range pacedRounds + 1 {
+	for round := range pacemaker.PacedRounds + 1 {
 		if round == 0 {
 			head = b.opener(head, 1, transition, r.fill)
 		} else {
@@ -63,7 +64,7 @@ func TestTheGapIsTheTimeThatRoundsTakeUnlessTheNodeIsBusy(t *testing.T) {
 		"slow links":              {rounds{[]uint64{1500}, 10, 5}, 3},
 		"a third are slow":        {rounds{[]uint64{200, 200, 1500}, 10, 5}, 1},
 		"a third are quick":       {rounds{[]uint64{700, 700, 1}, 10, 5}, 3},
-		"large blocks":            {rounds{[]uint64{20}, transfersPerTurn, 5}, 3},
+		"large blocks":            {rounds{[]uint64{20}, pacemaker.TransfersPerTurn, 5}, 3},
 		"an engine that is busy":  {rounds{[]uint64{20}, 10, 50}, 2},
 		"an engine that is slow":  {rounds{[]uint64{20}, 10, 70}, 3},
 	} {
@@ -79,9 +80,9 @@ func TestOnAnIdleNetworkOnlyABlockWithTransfersComesEarly(t *testing.T) {
 	b, head := rounds{tripsMs: []uint64{20}}.play(t)
 	b.hostAll()
 	empty, loaded := new(ledger.Block), &ledger.Block{Header: ledger.Header{TransferCount: 1}}
-	for gap := beacon.Turn(1); gap <= openerGapTurns; gap++ {
+	for gap := beacon.Turn(1); gap <= pacemaker.OpenerGapTurns; gap++ {
 		p := b.nextProposal()
-		if p.Turn != head.Header.Turn()+gap || p.Rank != beacon.FirstRank || !p.Worth(loaded) || p.Worth(empty) != (gap == openerGapTurns) {
+		if p.Turn != head.Header.Turn()+gap || p.Rank != beacon.FirstRank || !p.Worth(loaded) || p.Worth(empty) != (gap == pacemaker.OpenerGapTurns) {
 			t.Fatalf("%d turns after an empty block it asks for %+v", gap, p)
 		}
 		b.step(NothingToCarry{Parent: p.Parent, Turn: p.Turn})
@@ -89,14 +90,14 @@ func TestOnAnIdleNetworkOnlyABlockWithTransfersComesEarly(t *testing.T) {
 }
 
 func TestWindowsAreShortOnlyWhileQuickBlocksAreSureAndNoBackupHasRaced(t *testing.T) {
-	const long = openerGapTurns + windowTurns
+	const long = pacemaker.OpenerGapTurns + pacemaker.WindowTurns
 	for name, c := range map[string]struct {
 		rounds
 
 		raced bool
 		want  beacon.Turn
 	}{
-		"quick and loaded": {rounds{[]uint64{20}, 10, 5}, false, 1 + briskWindowTurns},
+		"quick and loaded": {rounds{[]uint64{20}, 10, 5}, false, 1 + pacemaker.BriskWindowTurns},
 		"after a race":     {rounds{[]uint64{20}, 10, 5}, true, long},
 		"idle":             {rounds{[]uint64{20}, 0, 5}, false, long},
 		"slower":           {rounds{[]uint64{400}, 10, 5}, false, long},
@@ -107,7 +108,7 @@ func TestWindowsAreShortOnlyWhileQuickBlocksAreSureAndNoBackupHasRaced(t *testin
 			rival.Header.Rank++
 			b.step(VerifiedCompactBlock{signed: rival})
 		}
-		if got := b.core.windowAt(b.core.head, head.Header.Position.NextRound(), 0).until - head.Header.Turn(); got != c.want {
+		if got := b.core.pacemaker.WindowAt(&b.core.head.timing, head.Header.Position.NextRound(), 0).Until - head.Header.Turn(); got != c.want {
 			t.Errorf("%s: the first backup is due %d turns after the parent, want %d", name, got, c.want)
 		}
 	}

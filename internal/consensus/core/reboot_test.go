@@ -1,12 +1,16 @@
 package core
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/larchmont-pay/larchmont/internal/consensus/startup"
+)
 
 // hearTimeServers has them say that the bench's clock is right.
 func (b *bench) hearTimeServers() Output { return b.step(TimeTold{ReachedMs: b.nowMs}) }
 
 // wantHereAfterStart starts the node at the bench's time, and checks whether it casts here votes that would confirm that.
-func (b *bench) wantHereAfterStart(agreed AgreedClock, want bool) {
+func (b *bench) wantHereAfterStart(agreed startup.AgreedClock, want bool) {
 	b.Helper()
 	b.config.Agreed = agreed
 	b.restart()
@@ -20,18 +24,18 @@ func TestAStartBelievesOnlyATimeThatItHasLivedThroughOrBeenToldOf(t *testing.T) 
 	const hourMs, dayMs = hourSlots * slotMs, 24 * hourSlots * slotMs
 	for name, c := range map[string]struct {
 		gapMs  uint64
-		agreed AgreedClock
+		agreed startup.AgreedClock
 		want   bool
 	}{
-		"a restart after an hour":         {hourMs, AgreedClock{ThisBoot: true}, true},
-		"a restart after a month":         {30 * dayMs, AgreedClock{ThisBoot: true}, true},
-		"a restart after a jump ahead":    {hourMs, AgreedClock{ThisBoot: true, DriftMs: 60_000}, false},
-		"a restart after a jump back":     {hourMs, AgreedClock{ThisBoot: true, DriftMs: -60_000}, true},
-		"a restart after a correction":    {hourMs, AgreedClock{ThisBoot: true, DriftMs: 20_000}, false},
-		"a reboot after ten seconds":      {10_000, AgreedClock{}, false},
-		"a launch with no time server":    {hourMs, AgreedClock{Launch: true}, true},
-		"a reboot after fifteen days":     {15 * dayMs, AgreedClock{}, false},
-		"the same, on an operator's word": {15 * dayMs, AgreedClock{TimeMs: genesisMs + 15*dayMs}, true},
+		"a restart after an hour":         {hourMs, startup.AgreedClock{ThisBoot: true}, true},
+		"a restart after a month":         {30 * dayMs, startup.AgreedClock{ThisBoot: true}, true},
+		"a restart after a jump ahead":    {hourMs, startup.AgreedClock{ThisBoot: true, DriftMs: 60_000}, false},
+		"a restart after a jump back":     {hourMs, startup.AgreedClock{ThisBoot: true, DriftMs: -60_000}, true},
+		"a restart after a correction":    {hourMs, startup.AgreedClock{ThisBoot: true, DriftMs: 20_000}, false},
+		"a reboot after ten seconds":      {10_000, startup.AgreedClock{}, false},
+		"a launch with no time server":    {hourMs, startup.AgreedClock{Launch: true}, true},
+		"a reboot after fifteen days":     {15 * dayMs, startup.AgreedClock{}, false},
+		"the same, on an operator's word": {15 * dayMs, startup.AgreedClock{TimeMs: genesisMs + 15*dayMs}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			b := newBench(t)
@@ -58,7 +62,7 @@ func TestWakingFromSuspensionIsNoJumpAheadOfTheAgreedTime(t *testing.T) {
 }
 
 // rebootedAnHourOn last saw a certificate for slot 10.
-func rebootedAnHourOn(t *testing.T, agreed AgreedClock) *bench {
+func rebootedAnHourOn(t *testing.T, agreed startup.AgreedClock) *bench {
 	b := newBench(t)
 	b.at(10)
 	x := b.opener(b.genesis, 10)
@@ -79,8 +83,8 @@ func TestWhatVouchesForAClockAfterAReboot(t *testing.T) {
 		signs  bool
 	}{
 		"nothing":                         {func(*bench) {}, false},
-		"servers within the tolerance":    {func(b *bench) { tell(b, ClockToleranceMs) }, true},
-		"servers just beyond it":          {func(b *bench) { tell(b, ClockToleranceMs+1) }, false},
+		"servers within the tolerance":    {func(b *bench) { tell(b, startup.ClockToleranceMs) }, true},
+		"servers just beyond it":          {func(b *bench) { tell(b, startup.ClockToleranceMs+1) }, false},
 		"servers, and then a jump":        {func(b *bench) { tell(b, 0); b.jumpTo(b.core.slot + 5) }, false},
 		"a jump while servers are asked":  {func(b *bench) { b.jumpTo(b.core.slot + 5); tell(b, 5*slotMs) }, false},
 		"servers that pass its boot time": {func(b *bench) { b.at(b.core.slot + 100); tell(b, 10*slotMs) }, false},
@@ -92,7 +96,7 @@ func TestWhatVouchesForAClockAfterAReboot(t *testing.T) {
 		"a step back to a certified time": {func(b *bench) { b.jumpTo(10) }, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			b := rebootedAnHourOn(t, AgreedClock{})
+			b := rebootedAnHourOn(t, startup.AgreedClock{})
 			if len(actions[Sign](over(hourSlots, hourSlots+20, b.at))) > 0 || !b.core.Status().ClockUnvouched {
 				t.Fatal("it took its own word for the time")
 			}
@@ -107,6 +111,6 @@ func TestWhatVouchesForAClockAfterAReboot(t *testing.T) {
 }
 
 func TestANewHomeTakesNoOperatorsWordOnceTheChainHasBegun(t *testing.T) {
-	b := rebootedAnHourOn(t, AgreedClock{Launch: true})
+	b := rebootedAnHourOn(t, startup.AgreedClock{Launch: true})
 	b.wantSilence(over(hourSlots, hourSlots+20, b.at), "validator resume")
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/larchmont-pay/larchmont/internal/consensus/pacemaker"
 	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
@@ -177,7 +178,7 @@ func TestReplayedVotesDoNotLeadASlowClockToFinalizeAgainstItsNotarize(t *testing
 			b.restart()
 			b.step(Surveyed{})
 			for _, block := range chain[1:] {
-				out := b.atTurn((block.Header.Slot + offset).FirstTurn() + windowTurns)
+				out := b.atTurn((block.Header.Slot + offset).FirstTurn() + pacemaker.WindowTurns)
 				out.Then = slices.Concat(out.Then, b.offer(block, Fetched).Then, b.vote(certificate(notarize(block))).Then)
 				if didSign(out, finalize(x)) {
 					t.Errorf("it signed %s after %s, which is slashable", finalize(x), notarize(rival))

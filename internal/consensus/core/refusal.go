@@ -38,7 +38,8 @@ func (c *Core) restsOn(n *node) bool {
 		return top != nil && top.descends(n)
 	}
 	cs := &c.certificates
-	return n == c.tree.root || cs.highest != nil && under(cs.highest) || slices.ContainsFunc(cs.finalizations, under)
+	underHighest := cs.highest != nil && under(cs.highest)
+	return n == c.tree.root || underHighest || slices.ContainsFunc(cs.finalizations, under)
 }
 
 // whyRefusesFinal explains a halt at n, the first invalid block of a chain that the network has finalized. Only a

@@ -16,7 +16,8 @@ import (
 func (v *Verifier) ForRun(blocks []*beacon.Block, given *VerifiedVote) *Verifier {
 	changed := *v
 	v.checker.ExpectProposals(blocks)
-	if given != nil && len(blocks) > 0 && given.vote.Statement.Block == blocks[len(blocks)-1].Header.Hash() && given.vouches() {
+	namesTheLast := given != nil && len(blocks) > 0 && given.vote.Statement.Block == blocks[len(blocks)-1].Header.Hash()
+	if namesTheLast && given.vouches() {
 		changed.vouched, changed.vouchingEra = chainTo(given.vote.Statement.Block, blocks), given.committee.Era
 		return &changed
 	}

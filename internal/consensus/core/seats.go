@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/larchmont-pay/larchmont/internal/consensus/pacemaker"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 )
 
@@ -21,7 +22,7 @@ import (
 
 const (
 	// lapTurns is how long a doubled rank sits out, which lets every other have its window first.
-	lapTurns = beacon.Ranks * windowTurns
+	lapTurns = beacon.Ranks * pacemaker.WindowTurns
 	// spellTurns is how long it then counts, and sits out again, by turns. That is time for a round, or for sixteen windows.
 	spellTurns = 8 * beacon.TurnsPerSlot
 	// offerEveryTurns is the most that passes between the end of a cut and the first offer across it.
@@ -95,13 +96,11 @@ func (c *Core) takeSeat(outline *beacon.Block) *seat {
 		if slices.ContainsFunc(c.inbox.seen[header.Slot], func(seen seenHeader) bool { return seen.relayed && seen.Header == *header }) {
 			s.told = 1
 		}
-		if !header.Position.Less(c.certificates.position) && c.looksAbsent(header.Proposer) {
-			c.misjudgedUntil = c.waryUntil()
-		}
+		c.pacemaker.NoteProposer(header)
 	case !s.doubled() && !s.has(header):
 		s.outlines, s.doubledIn = append(s.outlines, outline), c.turn
-		if c.head.seat == s && c.reached.position == header.Position {
-			c.resumeWindows()
+		if c.head.seat == s {
+			c.pacemaker.ResumeWindows(header.Position)
 		}
 	}
 	return s
@@ -122,14 +121,17 @@ func (c *Core) vacateOldSeats(n *node) {
 // Nobody proposes while such a block is the head, and its rank can replace it for ever. So after their lap all doubled ranks
 // sit out every other spell, in which the ranks that could not propose before have their windows again.
 func (c *Core) sitsOut(s *seat) bool {
-	return s.doubled() && (c.turn < s.doubledIn+lapTurns || c.turn/spellTurns%2 == 1) && !s.task().Position.Less(c.certificates.position)
+	if !s.doubled() || s.task().Position.Less(c.certificates.position) {
+		return false
+	}
+	return c.turn < s.doubledIn+lapTurns || c.turn/spellTurns%2 == 1
 }
 
 // wouldDouble reports whether one of this node's ranks has made its block already. If a whole lap has brought the
 // round no valid block, it may make another.
 func (c *Core) wouldDouble(header *beacon.Header) bool {
 	if c.seatOf(header) != nil {
-		return c.turn < c.windowsFrom(c.head, header.Position)+lapTurns
+		return c.turn < c.pacemaker.WindowsFrom(&c.head.timing, header.Position)+lapTurns
 	}
 	return slices.ContainsFunc(c.inbox.held, func(h heldBlock) bool {
 		return h.block.Header.Parent == header.Parent && isSameTask(&h.block.Header, header)
@@ -138,12 +140,13 @@ func (c *Core) wouldDouble(header *beacon.Header) bool {
 
 // maybeOffer sends at once what gossip has not carried, and everything again and again while the round is overdue.
 func (c *Core) maybeOffer() {
-	overdue, now := c.turn >= c.reachedOn().afterGap(c.reached.turn)+overdueTurns+c.slackTurns(), c.turn-c.turn%offerEveryTurns
+	overdue, now := c.pacemaker.IsOverdue(), c.turn-c.turn%offerEveryTurns
 	for _, s := range c.seats[c.certificates.position] {
 		if overdue {
 			c.wakeAt(now + offerEveryTurns)
 		}
-		if s.told == len(s.outlines) && (s.toldIn == now || !overdue) || s != c.head.seat && !c.isPassedOver(s) {
+		told := s.told == len(s.outlines) && (s.toldIn == now || !overdue)
+		if told || s != c.head.seat && !c.isPassedOver(s) {
 			continue
 		}
 		s.told, s.toldIn = len(s.outlines), now
@@ -161,8 +164,10 @@ func (c *Core) maybeOffer() {
 // A rank whose window has yet to come is left out, or a third of the stake could have each node send 42 offers in every round.
 func (c *Core) isPassedOver(s *seat) bool {
 	task := s.task()
-	return s.doubled() && int(task.Rank) <= c.headStanding() &&
-		(c.head.header.Position == task.Position || c.turn >= c.rankDueTurn(c.head, task))
+	if !s.doubled() || int(task.Rank) > c.headStanding() {
+		return false
+	}
+	return c.head.header.Position == task.Position || c.turn >= c.pacemaker.RankDueTurn(&c.head.timing, task)
 }
 
 // VerifiedOffer is the event of an outline that its proposer has signed, with the certificate that opens its round.
@@ -195,8 +200,9 @@ func (e VerifiedOffer) applyTo(c *Core) error {
 		return nil
 	}
 	s := c.takeSeat(e.outline)
-	mayWin := s.standing(header.Rank) <= c.headStanding() || header.Payload.IsZero() && !c.head.extends.IsZero() && c.handoffIsStalled()
-	if mayWin && !c.sitsOut(s) && c.begun(header.Slot) {
+	endsASplit := header.Payload.IsZero() && !c.head.extends.IsZero() && c.handoffIsStalled()
+	mayWin := s.standing(header.Rank) <= c.headStanding() || endsASplit
+	if mayWin && !c.sitsOut(s) && c.gate.Begun(header.Slot) {
 		c.out.Relay = c.fetch(header.Hash())
 	}
 	return nil

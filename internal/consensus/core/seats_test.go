@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/larchmont-pay/larchmont/internal/consensus/pacemaker"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -192,7 +193,7 @@ func TestARankProposesOnceInARoundUntilALapHasBroughtNoValidBlock(t *testing.T) 
 	b.vote(certificate(notarize(x)))
 	b.vote(signed(here(beacon.Position{Round: 2}, 5), 0)) // The others look absent, so that the windows come round soon.
 	b.hostAll()
-	made, began := map[beacon.Rank]int{}, b.core.reached.turn
+	made, began := map[beacon.Rank]int{}, b.windowsBegan()
 	for b.core.turn < began+2*lapTurns {
 		for _, p := range actions[Propose](b.atTurn(b.core.turn + 1)) {
 			payload := &ledger.Block{Header: ledger.Header{Parent: p.ParentPayload, Kind: ledger.KindStaked, TimeMs: p.TimeMs, Version: p.Version}}
@@ -220,19 +221,21 @@ func TestARankThatHasNotVotedHasNoWindowOnlyWhileAllIsWell(t *testing.T) {
 		"it is the node's own":  {func(b *bench, _ beacon.Rank) { b.hostAll() }, 1},
 		"it has proposed":       {func(b *bench, absent beacon.Rank) { b.offered(b.opener(b.genesis, 1, ranked(absent))) }, 1},
 		"under two thirds are heard": {func(b *bench, _ beacon.Rank) {
-			b.core.voters = nil
+			b.core.pacemaker.ForgetVotes()
 			b.vote(signed(here(b.core.certificates.position, 1), 1, 2, 3))
 		}, 1},
 		"rounds end unfinalized": {func(b *bench, _ beacon.Rank) {
-			b.vote(certificate(beacon.Statement{Kind: beacon.Notarize, Position: beacon.Position{Round: patienceAfterRounds}, Block: wire.Hash{1}}))
+			b.vote(certificate(beacon.Statement{Kind: beacon.Notarize, Position: beacon.Position{Round: pacemaker.PatienceAfterRounds}, Block: wire.Hash{1}}))
 		}, 1},
 	} {
 		b, absent := rankedBench(t), beacon.FirstRank
-		window := func() window { return b.core.windowOf(b.core.head, beacon.Position{Round: 1}, absent, 10) }
-		for window().until == 10+windowTurns {
+		window := func() pacemaker.Window {
+			return b.core.pacemaker.WindowOf(&b.core.head.timing, beacon.Position{Round: 1}, absent, 10)
+		}
+		for window().Until == 10+pacemaker.WindowTurns {
 			absent++
 		}
-		if c.then(b, absent); window().until != 10+c.turns {
+		if c.then(b, absent); window().Until != 10+c.turns {
 			t.Errorf("if %s, its window is %+v", name, window())
 		}
 	}

@@ -3,6 +3,7 @@ package core
 import (
 	"testing"
 
+	"github.com/larchmont-pay/larchmont/internal/consensus/pacemaker"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
@@ -59,7 +60,7 @@ func TestOpenersShrinkWithEachThatDoesNotArriveAndAreFullAgainAfterTwoRounds(t *
 
 func TestRivalsThatLoseAndRoundsThatAreNotFinalizedLeaveOpenersFull(t *testing.T) {
 	b, head := handedOff(t)
-	for range stallSlots {
+	for range pacemaker.StallSlots {
 		next := b.opener(head, head.Header.Slot+2)
 		b.announce(b.early(head, 2))
 		head = next
@@ -70,20 +71,20 @@ func TestRivalsThatLoseAndRoundsThatAreNotFinalizedLeaveOpenersFull(t *testing.T
 
 func TestAfterAStallOpenersGoWholeUntilOneIsFinal(t *testing.T) {
 	b, head := handedOff(t)
-	b.at(head.Header.Slot + 2*stallSlots)
-	b.wantRoom(beacon.FirstRank, wholeTransfersMax)
+	b.at(head.Header.Slot + 2*pacemaker.StallSlots)
+	b.wantRoom(beacon.FirstRank, pacemaker.WholeTransfersMax)
 	head = b.opener(head, b.core.slot)
 	b.notarizeByAll(head)
-	b.wantRoom(beacon.FirstRank, wholeTransfersMax)
+	b.wantRoom(beacon.FirstRank, pacemaker.WholeTransfersMax)
 	b.vote(certificate(finalize(head)))
 	b.wantRoom(beacon.FirstRank, ledger.TransfersMax)
 }
 
 func TestRoomDoublesAfterLargeBlocksUntilOneIsLate(t *testing.T) {
 	b, head := handedOff(t)
-	b.core.head.transfers = ledger.TransfersMax
+	b.core.head.timing.Transfers = ledger.TransfersMax
 	b.wantRoom(beacon.FirstRank, 2*ledger.TransfersMax)
-	b.core.head.transfers = ledger.TransfersMaxEver
+	b.core.head.timing.Transfers = ledger.TransfersMaxEver
 	b.wantRoom(beacon.FirstRank, ledger.TransfersMaxEver)
 	b.announce(b.early(head, beacon.FirstRank))
 	b.wantRoom(beacon.FirstRank+1, 8192)

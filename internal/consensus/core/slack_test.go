@@ -3,6 +3,7 @@ package core
 import (
 	"testing"
 
+	"github.com/larchmont-pay/larchmont/internal/consensus/pacemaker"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
@@ -24,7 +25,7 @@ func afterExecutions(t *testing.T, transfers uint32, tookMs ...uint64) (*bench, 
 // firstProposal lets turns pass until the core asks for a block of a rank, and returns the turn in which it did.
 func (b *bench) firstProposal(rank beacon.Rank) (beacon.Turn, Propose) {
 	b.Helper()
-	for turn, last := b.core.turn, b.core.turn+2*expectTurns; turn <= last; turn++ {
+	for turn, last := b.core.turn, b.core.turn+2*pacemaker.ExpectTurns; turn <= last; turn++ {
 		for _, proposal := range actions[Propose](b.atTurn(turn)) {
 			if proposal.Rank == rank {
 				return turn, proposal
@@ -52,7 +53,7 @@ func TestABusyNodeLeavesProposersLongerWindowsAndFillsForLonger(t *testing.T) {
 		b, head := afterExecutions(t, c.transfers, c.tookMs...)
 		b.hostAll()
 		turn, backup := b.firstProposal(2)
-		if window := turn - head.Header.Turn() - openerGapTurns; window != c.window || backup.FillForMs != c.fillMs {
+		if window := turn - head.Header.Turn() - pacemaker.OpenerGapTurns; window != c.window || backup.FillForMs != c.fillMs {
 			t.Errorf("%s: the first rank had %d turns and the builder %d ms, want %d and %d", name, window, backup.FillForMs, c.window, c.fillMs)
 		}
 	}
@@ -63,7 +64,7 @@ func TestABlockThatIsAnnouncedAndWithheldHoldsUpOnlyABusyBackupForLong(t *testin
 		b, head := afterExecutions(t, 1000, tookMs, tookMs)
 		b.announce(b.early(head, beacon.FirstRank))
 		b.hostAll()
-		if turn, _ := b.firstProposal(2); turn-head.Header.Turn()-openerGapTurns != want {
+		if turn, _ := b.firstProposal(2); turn-head.Header.Turn()-pacemaker.OpenerGapTurns != want {
 			t.Errorf("after executions of %d ms the backup proposed in turn %d, want %d turns after the first rank's", tookMs, turn, want)
 		}
 	}
@@ -77,7 +78,7 @@ func TestABusyNodeWaitsLongerForANotarizationBeforeItOffersItsHead(t *testing.T)
 		b.offer(opener, Gossiped)
 		b.judge(opener, ledger.Valid)
 		waited := beacon.Turn(1)
-		for waited < expectTurns && len(actions[Offer](b.atTurn(opener.Header.Turn()+waited))) == 0 {
+		for waited < pacemaker.ExpectTurns && len(actions[Offer](b.atTurn(opener.Header.Turn()+waited))) == 0 {
 			waited++
 		}
 		if waited != want {
@@ -96,7 +97,7 @@ func TestLinksThatStallLengthenWindowsOnlyWhileTheyDo(t *testing.T) {
 			b.step(Stalled{Ms: ms})
 		}
 		b.hostAll()
-		if turn, _ := b.firstProposal(2); turn-head.Header.Turn()-openerGapTurns != c.window {
+		if turn, _ := b.firstProposal(2); turn-head.Header.Turn()-pacemaker.OpenerGapTurns != c.window {
 			t.Errorf("after stalls of %v ms the backup proposed in turn %d, want a window of %d", c.stallsMs, turn, c.window)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/larchmont-pay/larchmont/internal/consensus/startup"
 	"github.com/larchmont-pay/larchmont/internal/knownissue"
 )
 
@@ -15,7 +16,7 @@ func TestKnownIssueTheLeaseEndsAsAStallBeginsThoughTheNodeIsInTouch(t *testing.T
 	head := b.opener(b.genesis, 20, carrying(certificate(notarize(b.genesis))))
 	b.fetched(head)
 	b.vote(certificate(notarize(head)))
-	stall := b.core.stallSlot()
+	stall := startup.StallSlot(b.core.certificates.notarizedSlot)
 	b.at(stall - 1)
 	b.hearOthers(stall - 1)
 	untilMs := b.choice.LeaseUntilMs

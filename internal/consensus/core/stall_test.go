@@ -37,7 +37,7 @@ func TestEveryRankGetsAWindowHoweverManyBeforeItAreSilent(t *testing.T) {
 		b.at(1)
 		x := b.block(b.genesis, 1, carrying(&beacon.Vote{Statement: notarize(b.genesis), Signers: everyone}))
 		b.offer(x, Gossiped)
-		b.core.head.transfers = ledger.TransfersMax
+		b.core.head.timing.Transfers = ledger.TransfersMax
 		b.vote(&beacon.Vote{Statement: notarize(x), Signers: everyone})
 		if len(b.proposalsUntil(beacon.Slot(48).FirstTurn())) == 0 {
 			t.Errorf("with ranks %v silent, nobody proposes in three epochs", silentRanks)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/larchmont-pay/larchmont/internal/consensus/pacemaker"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
@@ -103,10 +104,10 @@ func (c *Core) reconsiderCertified() {
 // If the stake is split between two files, one side holds the other's transition blocks invalid, and the best rank's
 // block may have no quorum. A block with no payload is valid under every file. So once a round has stalled for
 // [plansSplitTurns], such a block is fetched whatever its rank, and the round's transition blocks give way to it.
-const plansSplitTurns = 2 * overdueTurns
+const plansSplitTurns = 2 * pacemaker.OverdueTurns
 
 func (c *Core) handoffIsStalled() bool {
-	return c.tree.root.header.Payload.IsZero() && c.reached.position == c.certificates.position && c.turn >= c.reached.turn+plansSplitTurns
+	return c.tree.root.header.Payload.IsZero() && c.pacemaker.HasLasted(plansSplitTurns)
 }
 
 // givesWayToEmpty reports whether a transition block does so now.
@@ -115,6 +116,7 @@ func (c *Core) givesWayToEmpty(n *node) bool {
 		return false
 	}
 	return slices.ContainsFunc(c.tree.tips, func(rival *node) bool {
-		return rival.header.Position == n.header.Position && rival.header.Payload.IsZero() && !rival.seat.doubled() && c.turn >= c.dueTurn(rival)
+		empty := rival.header.Position == n.header.Position && rival.header.Payload.IsZero()
+		return empty && !rival.seat.doubled() && c.turn >= c.dueTurn(rival)
 	})
 }

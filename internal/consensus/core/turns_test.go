@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/larchmont-pay/larchmont/internal/consensus/pacemaker"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -12,7 +13,7 @@ import (
 
 // early makes an opener of some rank that comes without its notarization.
 func (b *bench) early(parent *beacon.Block, rank beacon.Rank) *beacon.Block {
-	turn := parent.Header.Turn() + openerGapTurns + beacon.Turn(rank-beacon.FirstRank)
+	turn := parent.Header.Turn() + pacemaker.OpenerGapTurns + beacon.Turn(rank-beacon.FirstRank)
 	return b.block(parent, turn.Slot(), func(block *beacon.Block) {
 		block.Header.Rank, block.Header.TurnInSlot = rank, uint8(turn%beacon.TurnsPerSlot)
 		if payload := block.Payload(); payload != nil {
@@ -77,11 +78,11 @@ func TestABackupIsVotedForOnlyWhenThoseBeforeItHaveHadTheirTime(t *testing.T) {
 	first, backup := b.early(x, 1), b.early(x, 2)
 	b.atTurn(backup.Header.Turn())
 	out := b.offer(backup, Gossiped)
-	if b.wantSigned(out); out.WakeMs > b.config.Clock.TurnStartMs(first.Header.Turn()+windowTurns) {
+	if b.wantSigned(out); out.WakeMs > b.config.Clock.TurnStartMs(first.Header.Turn()+pacemaker.WindowTurns) {
 		t.Error("it sleeps through the end of the window")
 	}
 	b.wantSigned(b.offer(first, Gossiped), notarize(first))
-	b.wantSigned(b.atTurn(first.Header.Turn() + windowTurns))
+	b.wantSigned(b.atTurn(first.Header.Turn() + pacemaker.WindowTurns))
 	if b.offer(b.early(x, 3), Gossiped).Relay {
 		t.Error("a backup that has lost already was passed on")
 	}
@@ -111,16 +112,16 @@ func TestABackupWaitsLongerAfterALargeBlockButOnlyWhileRoundsAreFinalized(t *tes
 		transfers   uint32
 		unfinalized beacon.Round
 		want        beacon.Turn
-	}{{2047, 0, 4}, {4096, 0, 6}, {ledger.TransfersMax, 0, 8}, {ledger.TransfersMax, patienceAfterRounds, 4}} {
+	}{{2047, 0, 4}, {4096, 0, 6}, {ledger.TransfersMax, 0, 8}, {ledger.TransfersMax, pacemaker.PatienceAfterRounds, 4}} {
 		b, x := opened(t)
 		b.vote(signed(notarize(x), 0, 1, 2, 3, 4, 5))
 		head := b.core.head
-		head.transfers = c.transfers
+		head.timing.Transfers = c.transfers
 		b.core.certificates.position.Round += c.unfinalized
-		if w := b.core.windowAt(head, x.Header.Position.NextRound(), 0); w.from != x.Header.Turn()+1 || w.until != x.Header.Turn()+openerGapTurns+c.want {
+		if w := b.core.pacemaker.WindowAt(&head.timing, x.Header.Position.NextRound(), 0); w.From != x.Header.Turn()+1 || w.Until != x.Header.Turn()+pacemaker.OpenerGapTurns+c.want {
 			t.Errorf("%+v: the window is %+v", c, w)
 		}
-		if got := b.core.fillForMs(); got != 200+50*uint32(c.want) {
+		if got := b.core.pacemaker.FillForMs(); got != 200+50*uint32(c.want) {
 			t.Errorf("%+v: the builder has %d ms", c, got)
 		}
 	}
@@ -150,7 +151,7 @@ func TestABlockBeforeItsTurnDoesNotKeepTheFirstRankFromProposing(t *testing.T) {
 	b.hostAll()
 	b.offer(b.early(x, 2), Gossiped)
 	b.wantHead(x)
-	if proposals := actions[Propose](b.atTurn(x.Header.Turn() + openerGapTurns)); len(proposals) != 1 || proposals[0].Rank != 1 {
+	if proposals := actions[Propose](b.atTurn(x.Header.Turn() + pacemaker.OpenerGapTurns)); len(proposals) != 1 || proposals[0].Rank != 1 {
 		t.Errorf("got %v", proposals)
 	}
 }
@@ -206,7 +207,7 @@ func TestABlockThatCanNeverBeAdmittedDoesNotKeepAnEraFromOpening(t *testing.T) {
 		t.Fatal("the block is not held, so this shows nothing")
 	}
 	b.hostAll()
-	if len(b.proposalsUntil(b.core.turn+2*windowTurns)) == 0 {
+	if len(b.proposalsUntil(b.core.turn+2*pacemaker.WindowTurns)) == 0 {
 		t.Error("every backup gives way to it")
 	}
 }
@@ -271,7 +272,7 @@ func TestABackupThatIsNotDueHereDoesNotKeepTheFirstRankFromProposing(t *testing.
 	}
 
 	// If no better block comes, the backup's is taken in its turn.
-	due := backup.Header.Turn() + (orphanRanksMax-1)*windowTurns
+	due := backup.Header.Turn() + (orphanRanksMax-1)*pacemaker.WindowTurns
 	b.atTurn(due - 1)
 	b.judge(backup, ledger.Valid)
 	b.wantHead(x)

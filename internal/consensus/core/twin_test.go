@@ -3,6 +3,7 @@ package core
 import (
 	"testing"
 
+	"github.com/larchmont-pay/larchmont/internal/consensus/startup"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 )
 
@@ -144,8 +145,8 @@ func TestListeningEndsWithTheLateVotesAndANodeThatHasVotedNeverYields(t *testing
 	b.atTurn(since + 1)
 	b.wantSigned(b.offer(y, Fetched))
 	b.wantSigned(b.vote(signed(notarize(x), 1, 2, 3))) // A thin sample, too soon to be an honest one.
-	b.wantSigned(b.atTurn(since + listenTurnsMin - 1))
-	b.wantSigned(b.atTurn(since+listenTurnsMin), notarize(y))
+	b.wantSigned(b.atTurn(since + startup.ListenTurnsMin - 1))
+	b.wantSigned(b.atTurn(since+startup.ListenTurnsMin), notarize(y))
 
 	b.at(14)
 	if foundTwin(b.vote(signed(notarize(b.opener(y, 14)), 0, 1, 2))) {
@@ -159,14 +160,14 @@ func TestListeningEndsWithoutASampleInTimeAndAtOnceIfVotingStalls(t *testing.T) 
 		b.vote(certificate(notarize(x)))
 		since, y := b.core.turn, b.opener(x, 13)
 		b.receive(y)
-		b.wantSigned(b.atTurn(since + listenTurnsMax - 1))
+		b.wantSigned(b.atTurn(since + startup.ListenTurnsMax - 1))
 		if b.core.mayPropose(b.config.Keys[0], b.core.slot) {
 			t.Error("it may propose while it listens")
 		}
 		if stalls {
 			b.wantSigned(b.vote(certificate(here(y.Header.Position, b.core.slot))), notarize(y))
 		} else {
-			b.wantSigned(b.atTurn(since+listenTurnsMax), notarize(y))
+			b.wantSigned(b.atTurn(since+startup.ListenTurnsMax), notarize(y))
 		}
 	}
 }
@@ -206,7 +207,7 @@ func TestAClearanceLetsAKeyWithNoRecordIntoItsOwnRoundOnly(t *testing.T) {
 		b := newBenchOfVersion3(t)
 		x := b.opener(b.genesis, 1)
 		b.config.Unrecorded, b.config.OnProbation = b.config.Keys, b.config.Keys
-		b.config.Cleared = Clearance{Position: beacon.Position{Round: round}, Keys: b.config.Keys}
+		b.config.Cleared = startup.Clearance{Position: beacon.Position{Round: round}, Keys: b.config.Keys}
 		want := b.config.Cleared.Position == x.Header.Position
 		if didSign(b.startInStall(x), notarize(x)) || (len(b.core.Cleared().Keys) > 0) != want {
 			t.Errorf("cleared for round %d, it should not vote on probation, and be cleared again: %t", round, want)

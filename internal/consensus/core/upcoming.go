@@ -1,6 +1,9 @@
 package core
 
-import "github.com/larchmont-pay/larchmont/protocol/beacon"
+import (
+	"github.com/larchmont-pay/larchmont/internal/consensus/pacemaker"
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+)
 
 // Upcoming returns the block that is likely to be the next head, if it is here and waits only for the
 // head's notarization. The engine can execute it meanwhile. Otherwise a round would take a trip of votes
@@ -14,9 +17,9 @@ func (c *Core) Upcoming() (best *beacon.Block) {
 	}
 	for _, held := range c.inbox.held {
 		header := &held.block.Header
-		follows := header.Parent == head.hash && header.Position == head.header.Position.NextRound() &&
-			header.Turn() <= c.turn && checkTiming(head, header) == nil && c.checkPayload(head, held.block) == nil
-		if follows && (best == nil || header.Rank < best.Header.Rank) {
+		follows := header.Parent == head.hash && header.Position == head.header.Position.NextRound() && header.Turn() <= c.turn
+		valid := follows && checkTiming(head, header) == nil && c.checkPayload(head, held.block) == nil
+		if valid && (best == nil || header.Rank < best.Header.Rank) {
 			best = held.block
 		}
 	}
@@ -30,6 +33,5 @@ func (s Status) Outruns(header *beacon.Header) bool {
 	if s.Highest != nil && s.Highest.Statement.Block == header.Hash() {
 		return false
 	}
-	return header.Position.Less(head.Position) ||
-		head.Position == header.Position && head.Parent == header.Parent && head.Rank < header.Rank
+	return header.Position.Less(head.Position) || pacemaker.Outranks(head, header)
 }

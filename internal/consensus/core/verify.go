@@ -247,5 +247,8 @@ func (v *Verifier) checkEvidence(all []beacon.Evidence, era beacon.Era) error {
 // admissible reports whether a block whose parent is in an era may carry evidence. The registry
 // keeps two sets, so older votes must bring their own.
 func admissible(evidence *beacon.Evidence, era beacon.Era) bool {
-	return len(evidence.Votes) == 0 || len(evidence.Sets) > 0 || evidence.Era() == era || evidence.Era()+1 == era
+	if len(evidence.Votes) == 0 || len(evidence.Sets) > 0 {
+		return true
+	}
+	return evidence.Era() == era || evidence.Era()+1 == era
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/larchmont-pay/larchmont/internal/consensus/pacemaker"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -56,10 +57,10 @@ func TestPatienceGoesInCyclesWhosePeaksGrowToEightSlots(t *testing.T) {
 		waits = append(waits, 0, 4, 8, peak)
 	}
 	for round, wait := range waits {
-		b.atTurn(max(b.core.turn, x.Header.Turn()+openerGapTurns))
+		b.atTurn(max(b.core.turn, x.Header.Turn()+pacemaker.OpenerGapTurns))
 		b.vote(certificate(notarize(x)))
 		x = b.early(x, beacon.FirstRank)
-		due := max(b.core.head.firstTurn(), x.Header.Turn()) + wait
+		due := max(b.core.head.timing.FirstTurn(), x.Header.Turn()) + wait
 		out := b.offer(x, Fetched)
 		for b.core.turn < due {
 			b.wantSigned(out)

@@ -3,6 +3,7 @@ package core
 import (
 	"testing"
 
+	"github.com/larchmont-pay/larchmont/internal/consensus/pacemaker"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
@@ -23,8 +24,8 @@ func notarizedBackup(t *testing.T) (b *bench, head, rival *beacon.Block) {
 
 func TestANotarizedRivalThatWasKeptBackDoesNotBeginTheWindowsAgain(t *testing.T) {
 	b, head, rival := notarizedBackup(t)
-	b.atTurn(b.core.turn + 2*windowTurns)
-	due := b.core.windowAt(b.core.head, head.Header.Position.NextRound(), b.core.turn).rank
+	b.atTurn(b.core.turn + 2*pacemaker.WindowTurns)
+	due := b.core.pacemaker.WindowAt(&b.core.head.timing, head.Header.Position.NextRound(), b.core.turn).Rank
 	b.offer(rival, Fetched)
 	b.vote(certificate(notarize(rival)))
 	b.wantHead(rival)
@@ -42,22 +43,22 @@ func TestOnlyTheFirstChildOfAParentThatIsNotTheHeadDefersItsWindows(t *testing.T
 	for i := range beacon.Turn(3) {
 		b.atTurn(first + i)
 		b.offer(b.opener(other, 2, ranked(beacon.Ranks-beacon.Rank(i))), Fetched)
-		if b.wantHead(head); b.core.tree.nodes[other.Header.Hash()].firstTurn() != first {
-			t.Fatalf("after child %d its windows begin in turn %d, want %d", i+1, b.core.tree.nodes[other.Header.Hash()].firstTurn(), first)
+		if b.wantHead(head); b.core.tree.nodes[other.Header.Hash()].timing.FirstTurn() != first {
+			t.Fatalf("after child %d its windows begin in turn %d, want %d", i+1, b.core.tree.nodes[other.Header.Hash()].timing.FirstTurn(), first)
 		}
 	}
 }
 
 // The engine never answers for the first rank's block.
 func TestABackupWaitsASlotForTheEngineOnlyEarlyInItsRound(t *testing.T) {
-	for lateBy, patient := range map[beacon.Turn]bool{windowTurns: true, expectTurns: false} {
+	for lateBy, patient := range map[beacon.Turn]bool{pacemaker.WindowTurns: true, pacemaker.ExpectTurns: false} {
 		b := newBench(t)
 		b.core.config.Keys = nil
 		x := b.opener(b.genesis, 1, transition)
 		b.receive(x)
 		b.judge(x, ledger.Valid)
 		b.vote(certificate(notarize(x)))
-		b.atTurn(b.core.reached.turn + lateBy)
+		b.atTurn(b.windowsBegan() + lateBy)
 		b.offer(b.early(x, beacon.FirstRank), Fetched)
 		b.hostAll()
 		if got := b.proposalsUntil(b.core.turn + beacon.TurnsPerSlot - 1); (len(got) == 0) != patient {

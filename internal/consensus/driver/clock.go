@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
+	"github.com/larchmont-pay/larchmont/internal/consensus/startup"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 )
 
@@ -24,7 +25,7 @@ func (d *Driver) readClock() (nowMs uint64) {
 		}
 		d.stepAt(now.WallMs(), event)
 	}
-	pausedAfter := time.Duration(core.PauseSlots*d.config.Core.Clock.SlotMs) * time.Millisecond
+	pausedAfter := time.Duration(startup.PauseSlots*d.config.Core.Clock.SlotMs) * time.Millisecond
 	if !d.steppedAt.IsZero() && now.Mono.Sub(d.steppedAt) > pausedAfter {
 		d.stepAt(now.WallMs(), core.Paused{})
 	}
@@ -33,10 +34,10 @@ func (d *Driver) readClock() (nowMs uint64) {
 }
 
 // agreedClock is what a new core is told of the clock's past.
-func (d *Driver) agreedClock() core.AgreedClock {
+func (d *Driver) agreedClock() startup.AgreedClock {
 	driftMs, sameBoot := d.boot.SteppedSince(d.config.Agreed.Boot)
 	launch := d.config.Agreed.TimeMs == 0 && !d.config.HasTimeServers
-	return core.AgreedClock{TimeMs: d.config.Agreed.TimeMs, ThisBoot: sameBoot, DriftMs: driftMs, Launch: launch}
+	return startup.AgreedClock{TimeMs: d.config.Agreed.TimeMs, ThisBoot: sameBoot, DriftMs: driftMs, Launch: launch}
 }
 
 // TimeTold takes the time servers' word that a time has come.

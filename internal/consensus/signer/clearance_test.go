@@ -4,9 +4,9 @@ import (
 	"reflect"
 	"testing"
 
-	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/internal/consensus/custody"
 	"github.com/larchmont-pay/larchmont/internal/consensus/signing"
+	"github.com/larchmont-pay/larchmont/internal/consensus/startup"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
@@ -15,8 +15,8 @@ import (
 func TestASignerKeepsTheLatestClearanceUntilATwinIsFound(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {
 		b, keys := newBench(t, 1), []bls.PublicKey{key}
-		in := func(round beacon.Round) core.Clearance {
-			return core.Clearance{Position: beacon.Position{Round: round}, Keys: keys}
+		in := func(round beacon.Round) startup.Clearance {
+			return startup.Clearance{Position: beacon.Position{Round: round}, Keys: keys}
 		}
 		f := b.fronts[0]
 		b.must(signing.BeginProbation(b.config.Home, keys))
@@ -26,7 +26,7 @@ func TestASignerKeepsTheLatestClearanceUntilATwinIsFound(t *testing.T) {
 		b.must(s.KeepClearance(in(4)))
 		_, err := s.Sign(t.Context(), custody.Reveal{}, key) // The signer has then taken all that came before.
 		b.must(err)
-		for _, want := range []core.Clearance{in(5), {}} {
+		for _, want := range []startup.Clearance{in(5), {}} {
 			if stop(); want.Keys == nil {
 				b.must(signing.LeaveToTwin(b.config.Home, keys))
 			}

@@ -6,7 +6,7 @@ import (
 	"os"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/catchup"
-	"github.com/larchmont-pay/larchmont/internal/consensus/core"
+	"github.com/larchmont-pay/larchmont/internal/consensus/startup"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -44,7 +44,7 @@ type keptEra struct {
 func newFollower(config *Config, startMs uint64) *follower {
 	f := &follower{
 		checker: beacon.NewRememberingChecker(config.BeaconID), path: config.Home.SignerEraFile(), set: config.FirstSet,
-		freshSlot: core.FreshSlot(config.Slots, startMs),
+		freshSlot: startup.FreshSlot(config.Slots, startMs),
 	}
 	known := config.Trusted
 	var kept keptEra
@@ -131,7 +131,7 @@ func (f *follower) admit(asked *vote) (certificate *beacon.Vote, _ error) {
 	case f.set.AnchorSlot >= f.freshSlot: // No earlier run can have signed in this era.
 	case f.resumed == nil:
 		return nil, fmt.Errorf("%s comes with no certificate of slot %d or later, when the signer had started; if that lasts, check its clock", statement, f.freshSlot)
-	case position.Less(*f.resumed) || statement.Kind == beacon.Finalize && position.Round < f.resumed.Round+core.ForgottenRounds:
+	case position.Less(*f.resumed) || statement.Kind == beacon.Finalize && position.Round < f.resumed.Round+startup.ForgottenRounds:
 		return nil, fmt.Errorf("%s may conflict with a vote from before the signer's start", statement)
 	}
 	return certificate, nil

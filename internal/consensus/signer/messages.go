@@ -7,6 +7,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/consensus/aggregation/directory"
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/internal/consensus/custody"
+	"github.com/larchmont-pay/larchmont/internal/consensus/startup"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
@@ -30,8 +31,8 @@ type toSigner struct {
 	Twin    *twinned `json:",omitempty"`
 	Era     *era     `json:",omitempty"`
 	// Unanswered are keys whose probation is over.
-	Unanswered []bls.PublicKey `json:",omitempty"`
-	Cleared    *core.Clearance `json:",omitempty"`
+	Unanswered []bls.PublicKey    `json:",omitempty"`
+	Cleared    *startup.Clearance `json:",omitempty"`
 }
 
 // A Greeting opens each link. All but Unrecorded, OnProbation and Cleared stay the same for as long as Run does.
@@ -44,7 +45,7 @@ type Greeting struct {
 	// These are for the fields of [core.Config] with the same names.
 	Unrecorded    []bls.PublicKey
 	OnProbation   []bls.PublicKey
-	Cleared       core.Clearance
+	Cleared       startup.Clearance
 	Imported      core.Imported
 	ImportedByKey map[bls.PublicKey]core.Imported
 }

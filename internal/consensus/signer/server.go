@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/catchup"
-	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/internal/consensus/custody"
 	"github.com/larchmont-pay/larchmont/internal/consensus/signing"
+	"github.com/larchmont-pay/larchmont/internal/consensus/startup"
 	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
@@ -293,7 +293,7 @@ func (s *server) take(ctx context.Context, i int, l *nodeLink, message toSigner)
 }
 
 // keepClearance takes the word of any node, as a vote takes it for which keys have a record. A node that lags must not undo another's.
-func (s *server) keepClearance(cleared core.Clearance) {
+func (s *server) keepClearance(cleared startup.Clearance) {
 	kept := &s.greeting.Cleared
 	stale := cleared.Position.Less(kept.Position) || cleared.Position == kept.Position && len(cleared.Keys) <= len(kept.Keys)
 	if stale || len(cleared.Keys) > len(s.greeting.Keys) || len(signing.OnProbation(s.Home, cleared.Keys)) == 0 {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/internal/consensus/custody"
+	"github.com/larchmont-pay/larchmont/internal/consensus/startup"
 	"github.com/larchmont-pay/larchmont/internal/consensus/twin"
 	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
@@ -103,14 +104,14 @@ func (s *Session) EndProbation(keys []bls.PublicKey) {
 }
 
 // Clearance returns the last that the signer had kept, or that this node has given it since.
-func (s *Session) Clearance() core.Clearance {
+func (s *Session) Clearance() startup.Clearance {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.Cleared
 }
 
 // KeepClearance has the signer keep one beside its record, for its own next run and for every node's.
-func (s *Session) KeepClearance(cleared core.Clearance) error {
+func (s *Session) KeepClearance(cleared startup.Clearance) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.Cleared = cleared

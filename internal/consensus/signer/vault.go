@@ -11,6 +11,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/internal/consensus/custody"
 	"github.com/larchmont-pay/larchmont/internal/consensus/signing"
+	"github.com/larchmont-pay/larchmont/internal/consensus/startup"
 	"github.com/larchmont-pay/larchmont/internal/consensus/twin"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
@@ -90,7 +91,7 @@ func (v *vault) sign(ctx context.Context, nowMs uint64, r *request) (signature b
 
 func (v *vault) recordVote(nowMs uint64, asked *vote, keys []bls.PublicKey) (err error) {
 	// After a restart, a vote for a slot that was yet to come would pass for a twin's.
-	if slot := asked.Statement.Slot; slot > v.slots.SlotAt(nowMs+core.ClockToleranceMs) {
+	if slot := asked.Statement.Slot; slot > v.slots.SlotAt(nowMs+startup.ClockToleranceMs) {
 		return refusal{fmt.Errorf("slot %d is ahead of the signer's clock, which is at slot %d; check both clocks", slot, v.slots.SlotAt(nowMs))}
 	}
 	if v.follower.mayWaive(asked.Statement) {
@@ -141,8 +142,8 @@ func (v *vault) recordWaiver(asked *vote, keys []bls.PublicKey) error {
 // becomes of the record.
 func (v *vault) recordBlock(nowMs uint64, header *beacon.Header) error {
 	turn := header.Turn()
-	fresh := v.run.SinceMs+core.ClockToleranceMs < v.slots.GenesisMs || turn > v.slots.TurnAt(v.run.SinceMs+core.ClockToleranceMs)
-	if !fresh || turn > v.slots.TurnAt(nowMs+core.ClockToleranceMs) || turn.Slot() != header.Slot {
+	fresh := v.run.SinceMs+startup.ClockToleranceMs < v.slots.GenesisMs || turn > v.slots.TurnAt(v.run.SinceMs+startup.ClockToleranceMs)
+	if !fresh || turn > v.slots.TurnAt(nowMs+startup.ClockToleranceMs) || turn.Slot() != header.Slot {
 		return refusal{fmt.Errorf("slot %d is not between the signer's start and its clock, which is at slot %d; check both clocks",
 			header.Slot, v.slots.SlotAt(nowMs))}
 	}

@@ -11,7 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/larchmont-pay/larchmont/internal/consensus/core"
+	"github.com/larchmont-pay/larchmont/internal/consensus/startup"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/keystore"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
@@ -82,7 +82,7 @@ func EndProbation(dir home.Home, keys []bls.PublicKey) {
 
 // keptClearance is the content of the file at [clearancePath].
 type keptClearance struct {
-	core.Clearance
+	startup.Clearance
 
 	// Sum ties it to the beacon chain and to the record's very file, which alone shows what the keys have signed since.
 	Sum wire.Hash `json:"sum"`
@@ -90,13 +90,13 @@ type keptClearance struct {
 
 func clearancePath(dir home.Home) string { return filepath.Join(dir.SigningDir(), "cleared") }
 
-func (k *Keeper) sum(cleared core.Clearance) wire.Hash {
+func (k *Keeper) sum(cleared startup.Clearance) wire.Hash {
 	encoded, _ := json.Marshal([]any{k.marker.record, cleared}) // If this fails, so does the writing of the file.
 	return wire.Sum("larchmont/clearance/v1", k.beaconID[:], encoded)
 }
 
 // KeepClearance replaces the one that [Keeper.Cleared] returns.
-func (k *Keeper) KeepClearance(cleared core.Clearance) error {
+func (k *Keeper) KeepClearance(cleared startup.Clearance) error {
 	encoded, err := json.Marshal(keptClearance{Clearance: cleared, Sum: k.sum(cleared)})
 	if err != nil {
 		return err
@@ -105,11 +105,11 @@ func (k *Keeper) KeepClearance(cleared core.Clearance) error {
 }
 
 // Cleared returns the last clearance. It names no key if it is damaged, or the record has been lost or copied.
-func (k *Keeper) Cleared() core.Clearance {
+func (k *Keeper) Cleared() startup.Clearance {
 	var kept keptClearance
 	encoded, err := os.ReadFile(clearancePath(k.dir))
 	if err != nil || json.Unmarshal(encoded, &kept) != nil || kept.Sum != k.sum(kept.Clearance) {
-		return core.Clearance{}
+		return startup.Clearance{}
 	}
 	return kept.Clearance
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
+	"github.com/larchmont-pay/larchmont/internal/consensus/startup"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
@@ -27,7 +28,7 @@ func TestAClearanceEndsWithTheRecordOrWithATwin(t *testing.T) {
 			t.Cleanup(func() { _ = k.Close() })
 			return k
 		}
-		if err := errors.Join(start().KeepClearance(core.Clearance{Keys: keys}), happen(dir)); err != nil {
+		if err := errors.Join(start().KeepClearance(startup.Clearance{Keys: keys}), happen(dir)); err != nil {
 			t.Fatal(err)
 		}
 		if holds := len(start().Cleared().Keys) > 0; holds != (name == "control") {

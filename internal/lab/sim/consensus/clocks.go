@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
+	"github.com/larchmont-pay/larchmont/internal/consensus/startup"
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -30,7 +31,7 @@ type machineClock struct {
 	// putBackMs is when that last happened.
 	putBackMs uint64
 	// agreed is what the home holds of the last time that a quorum agreed with the clock, and agreedSetMs how that was set.
-	agreed      core.AgreedClock
+	agreed      startup.AgreedClock
 	agreedSetMs int64
 }
 
@@ -44,12 +45,12 @@ func (n *node) keepAgreedClock() {
 	}
 	if atMs := n.core.Status().AgreedMs; atMs != 0 {
 		n.agreedSetMs = n.setMs()
-		n.agreed, n.agreedKept = core.AgreedClock{TimeMs: atMs, ThisBoot: true}, true
+		n.agreed, n.agreedKept = startup.AgreedClock{TimeMs: atMs, ThisBoot: true}, true
 	}
 }
 
 // agreedClock is what a new core is told.
-func (n *node) agreedClock() core.AgreedClock {
+func (n *node) agreedClock() startup.AgreedClock {
 	agreed := n.agreed
 	agreed.DriftMs = n.setMs() - n.agreedSetMs
 	return agreed

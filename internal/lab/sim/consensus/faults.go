@@ -5,6 +5,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
+	"github.com/larchmont-pay/larchmont/internal/consensus/startup"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -122,7 +123,7 @@ func (w *world) loseDisk() {
 func (w *world) replaceDisk(n *node) {
 	if (w.counts["old disks"]+w.counts["empty disks"])%2 == 0 && !w.manyAreMisled {
 		w.counts["records lost"]++
-		n.disksLost, n.agreed = n.disksLost+1, core.AgreedClock{}
+		n.disksLost, n.agreed = n.disksLost+1, startup.AgreedClock{}
 		defer func() { n.record = n.disk.safety }()
 	}
 	if log := n.disk.log; w.chance(0.6) {

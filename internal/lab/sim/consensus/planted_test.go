@@ -23,7 +23,7 @@ type plantedBug struct {
 }
 
 func plantedBugs() []plantedBug {
-	const core = "internal/consensus/core/"
+	const core, startup = "internal/consensus/core/", "internal/consensus/startup/"
 	return []plantedBug{
 		{
 			"a quorum one vote short", "protocol/beacon/set.go",
@@ -37,18 +37,18 @@ func plantedBugs() []plantedBug {
 		{"sending before the sync", core + "vote.go", "= safety, true", "= safety, false", []string{"durable"}},
 		{"calling a block final before the sync", core + "certificates.go", "save.Sync = true", "", []string{"durable"}},
 		{
-			"no restart rule", core + "vote.go",
-			"case kind == beacon.Here || c.verifier.Newest().AnchorSlot >= max(v.proposeFrom, c.trust.newsSlot):", "case true:", []string{"no_double_vote"},
+			"no restart rule", startup + "gate.go",
+			"case g.eraIsFresh():", "case true:", []string{"no_double_vote"},
 		},
 		{
-			"resuming on a stale certificate", core + "vote.go",
-			"|| statement.Slot < v.freshSlot ", "", []string{"no_double_vote"},
+			"resuming on a stale certificate", startup + "gate.go",
+			"|| statement.Slot < g.freshSlot ", "", []string{"no_double_vote"},
 		},
 		{"no here votes", core + "vote.go", "c.mayVote(beacon.Here, cs.position) {", "false {", []string{"live", "labelled"}},
-		{"never sending a notarize again", core + "vote.go", "c.sign(Sign{Statement: opening, Again: true, Except: c.sittingOut(beacon.Notarize), Certificate: cs.highest})", "", []string{"live"}},
+		{"never sending a notarize again", core + "vote.go", "c.sign(Sign{Statement: opening, Again: true, Except: c.gate.SittingOut(beacon.Notarize), Certificate: cs.highest})", "", []string{"live"}},
 		{
 			"notarizing only the first opener", core + "vote.go",
-			"!c.head.validated || slices.Contains(v.notarized, opener) ||", "!c.head.validated || len(v.notarized) > 0 ||", []string{"live"},
+			"!ready || slices.Contains(v.notarized, opener) ||", "!ready || len(v.notarized) > 0 ||", []string{"live"},
 		},
 		{"finalizing past the boundary", core + "certificates.go", "c.finalize(boundary, proof)", "c.finalize(n, proof)\nboundary = n", []string{"final"}},
 		{"reading an engine's error as valid", core + "head.go", "case e.Verdict == ledger.Valid:", "case e.Verdict == ledger.Valid, e.Verdict == ledger.NoVerdict:", []string{"validated"}},
@@ -57,25 +57,25 @@ func plantedBugs() []plantedBug {
 			"c.checkTransition(n, e.Terminal); err != nil {", "c.checkTransition(n, e.Terminal); err != nil && false {", []string{"validated"},
 		},
 		{"holding a pending block invalid", core + "head.go", "n.judge(pending)", "n.judge(rejected)", []string{"live"}},
-		{"serving the head through any silence", core + "lease.go", "silenceSlots = beacon.FreshSlots", "silenceSlots = 800", []string{"labelled"}},
+		{"serving the head through any silence", startup + "lease.go", "SilenceSlots = beacon.FreshSlots", "SilenceSlots = 800", []string{"labelled"}},
 		{
-			"not starting afresh after a jump", core + "clock.go",
-			"SleptMs\n\tc.doubtClock()\n", "SleptMs\n\tt.confirmed = t.confirmed && t.driftMs <= ClockToleranceMs\n", []string{"no_double_vote", "labelled", "live"},
+			"not starting afresh after a jump", startup + "clock.go",
+			"sleptMs\n\tg.doubtClock()\n", "sleptMs\n\tt.confirmed = t.confirmed && t.driftMs <= ClockToleranceMs\n", []string{"no_double_vote", "labelled", "live"},
 		},
 		{
-			"proposing on a clock that nobody has confirmed", core + "propose.go",
-			"c.maySign() && c.trust.confirmed &&", "c.maySign() &&", []string{"clocks", "no_double_vote"},
+			"proposing on a clock that nobody has confirmed", startup + "gate.go",
+			"g.mayBind() && fresh &&", "g.MaySign() && !g.Listening() && fresh &&", []string{"clocks", "no_double_vote"},
 		},
 		{
-			"going on behind a certified block", core + "clock.go",
-			"return c.trust.certifiedMs > c.nowMs+ClockToleranceMs", "return false", []string{"clocks"},
+			"going on behind a certified block", startup + "clock.go",
+			"return g.trust.certifiedMs > g.nowMs+ClockToleranceMs", "return false", []string{"clocks"},
 		},
-		{"following a shared jump ahead at once", core + "clock.go", "t.driftMs > ClockToleranceMs || ", "", []string{"clocks"}},
-		{"taking a restart for a reboot", core + "clock.go", "t.driftMs = past.DriftMs", "", []string{"clocks", "live"}},
-		{"taking any answer of the time servers", core + "clock.go", "max(t.knownMs, e.ReachedMs)", "c.nowMs", []string{"clocks"}},
-		{"believing a gap of years", core + "clock.go", "!t.vouched && !launching", "false && launching", []string{"clocks"}},
-		{"believing a gap of years in a storm", core + "clock.go", "!t.vouched && !launching", "false && launching", []string{"clocks"}},
-		{"following a shared jump in a storm", core + "clock.go", "t.driftMs > ClockToleranceMs || ", "", []string{"clocks"}},
+		{"following a shared jump ahead at once", startup + "clock.go", "t.driftMs > ClockToleranceMs || ", "", []string{"clocks"}},
+		{"taking a restart for a reboot", startup + "clock.go", "t.driftMs = past.DriftMs", "", []string{"clocks", "live"}},
+		{"taking any answer of the time servers", startup + "clock.go", "max(t.knownMs, reachedMs)", "g.nowMs", []string{"clocks"}},
+		{"believing a gap of years", startup + "clock.go", "!t.vouched && !launching", "false && launching", []string{"clocks"}},
+		{"believing a gap of years in a storm", startup + "clock.go", "!t.vouched && !launching", "false && launching", []string{"clocks"}},
+		{"following a shared jump in a storm", startup + "clock.go", "t.driftMs > ClockToleranceMs || ", "", []string{"clocks"}},
 		{
 			"barring every slot before the last one proposed", core + "proposed.go",
 			"r.First <= turn && turn <= r.Last", "turn <= r.Last", []string{"live"},
@@ -86,7 +86,7 @@ func plantedBugs() []plantedBug {
 		},
 		{
 			"keeping a head from the future", core + "head.go",
-			"n.validated && c.begun(n.header.Slot)", "n.validated", []string{"clocks", "live"},
+			"n.validated && timely(n)", "n.validated && c.isDue(n)", []string{"clocks", "live"},
 		},
 		{
 			"admitting an opener without its notarization", core + "blocks.go",
@@ -100,7 +100,7 @@ func plantedBugs() []plantedBug {
 		},
 		{
 			"two blocks in one turn", core + "propose.go",
-			"v.proposed.has(proposal.Turn) ||", "v.proposed.has(proposal.Turn) && proposal.Turn != c.head.readyIn ||",
+			"v.proposed.has(proposal.Turn) ||", "v.proposed.has(proposal.Turn) && proposal.Turn != c.head.timing.ReadyIn ||",
 			[]string{"no_double_vote"},
 		},
 		{"keeping windows from a fast clock", core + "turns.go", "if turn < c.turn {", "if false {", []string{"live"}},
@@ -112,7 +112,7 @@ func plantedBugs() []plantedBug {
 				"return !n.voted || n == c.head || n == c.wanted || n == c.certificates.closed })...)\n}",
 			[]string{"kept"},
 		},
-		{"syncing no waiver", core + "waiver.go", "c.saveRecord() //", "c.sign(Sign{Statement: statement, Except: c.config.Unrecorded})\nreturn\n//", []string{"durable"}},
+		{"syncing no waiver", core + "waiver.go", "c.saveRecord() //", "c.sign(Sign{Statement: statement, Except: c.gate.Unrecorded()})\nreturn\n//", []string{"durable"}},
 		{"slashing a lone offender", "internal/consensus/registry/slashing.go", "&& !s.showsFork(evidence) {", "&& false {", []string{"no_double_vote"}},
 		{"keeping a refund", "internal/consensus/registry/apply.go", "t.owe(request.Payer, request.Amount)", "", []string{"conserved"}},
 		{"offering nothing", core + "core.go", "c.maybeOffer()", "", []string{"live"}},

@@ -8,7 +8,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/larchmont-pay/larchmont/internal/consensus/core"
+	"github.com/larchmont-pay/larchmont/internal/consensus/startup"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
@@ -268,7 +268,7 @@ func wantWaitForOperators(t *testing.T, w *world) {
 	}
 	for _, n := range w.nodes[:len(w.nodes)/3+1] {
 		n.crash()
-		n.agreed, n.agreedSetMs = core.AgreedClock{TimeMs: n.nowMs(), ThisBoot: true}, n.setMs()
+		n.agreed, n.agreedSetMs = startup.AgreedClock{TimeMs: n.nowMs(), ThisBoot: true}, n.setMs()
 		n.start()
 	}
 	wantFinality(t, w)

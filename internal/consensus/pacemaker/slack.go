@@ -1,4 +1,4 @@
-package core
+package pacemaker
 
 import "github.com/larchmont-pay/larchmont/protocol/beacon"
 
@@ -25,8 +25,8 @@ const (
 	workTurns = 2
 	// stallsPerWindow allows for one on the way of a block's transfers, and one on the block's own.
 	stallsPerWindow = 2
-	// slackTurnsMax keeps a proposer that has died from stalling a busy network.
-	slackTurnsMax = 12
+	// SlackTurnsMax keeps a proposer that has died from stalling a busy network.
+	SlackTurnsMax = 12
 )
 
 // slack is the turns that each of the last few payloads called for.
@@ -38,29 +38,26 @@ type slack struct {
 	lastTookMs uint64
 }
 
-// Stalled says how long lost packets have lately held up most of the node's links. It holds until the next.
-type Stalled struct{ Ms uint64 }
-
-func (e Stalled) applyTo(c *Core) error {
-	slotMs := c.config.Clock.SlotMs
-	c.slack.stalled = min(beacon.Turn(stallsPerWindow*min(e.Ms, slotMs)*beacon.TurnsPerSlot/slotMs), slackTurnsMax)
-	return nil
+// NoteStalledLinks is told how long lost packets have lately held up most of the node's links. It holds until the next.
+func (p *Pacemaker) NoteStalledLinks(ms uint64) {
+	slotMs := p.clock.SlotMs
+	p.slack.stalled = min(beacon.Turn(stallsPerWindow*min(ms, slotMs)*beacon.TurnsPerSlot/slotMs), SlackTurnsMax)
 }
 
-// noteExecution is told how long the engine took to find a payload valid.
-func (c *Core) noteExecution(tookMs uint64, transfers uint32) {
-	ordinaryMs := tookMs * transfersPerTurn / uint64(max(transfers, transfersPerTurn))
-	turns := beacon.Turn(executionsPerWindow * ordinaryMs * beacon.TurnsPerSlot / c.config.Clock.SlotMs)
-	c.slack.turns[c.slack.payloads%slackPayloads] = min(turns-min(turns, workTurns), slackTurnsMax)
-	c.slack.payloads, c.slack.lastTookMs = c.slack.payloads+1, tookMs
+// NoteExecution is told how long the engine took to find a payload valid.
+func (p *Pacemaker) NoteExecution(tookMs uint64, transfers uint32) {
+	ordinaryMs := tookMs * TransfersPerTurn / uint64(max(transfers, TransfersPerTurn))
+	turns := beacon.Turn(executionsPerWindow * ordinaryMs * beacon.TurnsPerSlot / p.clock.SlotMs)
+	p.slack.turns[p.slack.payloads%slackPayloads] = min(turns-min(turns, workTurns), SlackTurnsMax)
+	p.slack.payloads, p.slack.lastTookMs = p.slack.payloads+1, tookMs
 }
 
 // slackTurns is zero on a node that has time to spare. It goes by the second slowest payload, so that one hiccup of
 // the disk adds nothing, and one quick payload among slow ones takes nothing away.
-func (c *Core) slackTurns() beacon.Turn {
+func (p *Pacemaker) slackTurns() beacon.Turn {
 	var slowest, second beacon.Turn
-	for _, turns := range c.slack.turns {
+	for _, turns := range p.slack.turns {
 		slowest, second = max(slowest, turns), max(second, min(slowest, turns))
 	}
-	return max(second, c.slack.stalled)
+	return max(second, p.slack.stalled)
 }

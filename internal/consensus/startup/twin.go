@@ -1,4 +1,4 @@
-package core
+package startup
 
 import (
 	"slices"
@@ -30,10 +30,10 @@ import (
 // Version 4 slashes neither copy, so it has no probation, and can afford to doubt the first fresh vote. That may be the node's
 // own, from a run on a fast clock whose record is lost. The node starts anew and listens. A twin goes on voting, and so proves itself.
 const (
-	// listenTurnsMin is when an honest sample has come. A hostile peer can send a thin one sooner.
-	listenTurnsMin = 6
-	// listenTurnsMax ends the wait if no sample comes, so that aggregators cannot keep a validator out.
-	listenTurnsMax = 8 * beacon.TurnsPerSlot
+	// ListenTurnsMin is when an honest sample has come. A hostile peer can send a thin one sooner.
+	ListenTurnsMin = 6
+	// ListenTurnsMax ends the wait if no sample comes, so that aggregators cannot keep a validator out.
+	ListenTurnsMax = 8 * beacon.TurnsPerSlot
 	// lastVotesSlots is how far past a vote that was heard a run that has ended is taken to have voted.
 	lastVotesSlots = 2
 )
@@ -56,20 +56,21 @@ type listener struct {
 	suspectUntil beacon.Turn
 }
 
-// listen looks at a vote before anything else does, so that a twin is reported ahead of any vote of ours.
-func (c *Core) listen(vote *beacon.Vote, committee *beacon.Committee) {
-	l, statement := &c.voter.listener, vote.Statement
-	unused := c.config.Keys
+// Listen looks at a vote before anything else does, so that a twin is reported ahead of any vote of ours.
+// It returns the keys that the vote shows to have a twin.
+func (g *Gate) Listen(vote *beacon.Vote, committee *beacon.Committee) (found []bls.PublicKey) {
+	l, statement := &g.listener, vote.Statement
+	unused := g.chain.Keys()
 	if l.voted {
-		unused = c.onProbation()
+		unused = g.onProbation()
 	}
-	if l.voted && len(unused) == 0 || statement.Slot < c.voter.freshSlot || !c.begun(statement.Slot) {
-		return
+	if l.voted && len(unused) == 0 || !g.isFreshAndBegun(statement.Slot) {
+		return nil
 	}
 	// Here votes show no twin. We cast them ourselves, and under a fast clock may have done so for any slot.
 	if statement.Kind == beacon.Here {
 		l.waiting = l.waiting && !committee.IsQuorum(vote.Signers)
-		return
+		return nil
 	}
 	var twinned []bls.PublicKey
 	for _, key := range unused {
@@ -78,70 +79,71 @@ func (c *Core) listen(vote *beacon.Vote, committee *beacon.Committee) {
 		}
 	}
 	if len(twinned) > 0 && statement.Slot > l.votedSlot {
-		if c.sparesAccidents() && !l.suspected {
-			c.suspectTwin(statement.Slot)
-			return
+		if g.chain.SparesAccidents() && !l.suspected {
+			g.suspectTwin(statement.Slot)
+			return nil
 		}
 		l.suspectUntil = 0 // A remote signer may find that the votes were its own, for another node.
-		c.emit(FoundTwin{Keys: twinned, Vote: *vote})
+		found = twinned
 	}
 	switch {
 	case l.voted:
-	case !c.trust.confirmed && committee.IsQuorum(vote.Signers):
-		l.waiting, l.since, l.sampled = true, c.turn, false
-	case statement.Kind == beacon.Notarize && statement.Position.Less(c.certificates.position):
+	case !g.trust.confirmed && committee.IsQuorum(vote.Signers):
+		l.waiting, l.since, l.sampled = true, g.turn, false
+	case statement.Kind == beacon.Notarize && statement.Position.Less(g.chain.Position()):
 		l.sampled = true // The round is over, so these are its late votes.
 	}
+	return found
 }
 
 // suspectTwin begins rule 12 ("Starting") anew, since the keys have signed in a slot what their record lacks.
-func (c *Core) suspectTwin(slot beacon.Slot) {
-	v := &c.voter
-	v.freshSlot = max(v.freshSlot, FreshSlot(c.config.Clock, c.nowMs), slot+lastVotesSlots+1)
-	v.proposeFrom, v.resumed = max(v.proposeFrom, v.freshSlot), nil
-	v.waivers.restart(c.slot)
-	v.listener.suspected, v.listener.suspectUntil = true, c.turn+listenTurnsMax
+func (g *Gate) suspectTwin(slot beacon.Slot) {
+	g.freshSlot = max(g.freshSlot, FreshSlot(g.clock, g.nowMs), slot+lastVotesSlots+1)
+	g.proposeFrom, g.resumed = max(g.proposeFrom, g.freshSlot), nil
+	g.waivers.restart(g.slot)
+	g.listener.suspected, g.listener.suspectUntil = true, g.turn+ListenTurnsMax
 }
 
-// listening reports whether the node must wait to hear if its keys are voting elsewhere.
-func (c *Core) listening() bool { return c.turn < c.voter.listener.until() }
+// Listening reports whether the node must wait to hear if its keys are voting elsewhere.
+func (g *Gate) Listening() bool { return g.turn < g.listener.until() }
+
+// ListenUntil is when that ends.
+func (g *Gate) ListenUntil() beacon.Turn { return g.listener.until() }
 
 func (l *listener) until() beacon.Turn {
 	switch {
 	case !l.waiting:
 		return l.suspectUntil
 	case l.sampled:
-		return max(l.suspectUntil, l.since+listenTurnsMin)
+		return max(l.suspectUntil, l.since+ListenTurnsMin)
 	}
-	return max(l.suspectUntil, l.since+listenTurnsMax)
+	return max(l.suspectUntil, l.since+ListenTurnsMax)
 }
 
-// cast asks for a notarize or a finalize, once the record of it is on disk.
-func (c *Core) cast(statement beacon.Statement) {
-	l := &c.voter.listener
-	l.voted, l.waiting, l.castSlot = true, false, max(l.castSlot, statement.Slot)
-	c.saveSafety()
-	c.sign(Sign{Statement: statement, Except: c.sittingOut(statement.Kind), Certificate: c.certificates.highest})
+// NoteCast is told of each notarize and finalize that the node casts.
+func (g *Gate) NoteCast(slot beacon.Slot) {
+	l := &g.listener
+	l.voted, l.waiting, l.castSlot = true, false, max(l.castSlot, slot)
 }
 
-// ProbationEnded says that no other node has answered this one's claim to some keys.
-type ProbationEnded struct{ Keys []bls.PublicKey }
+// NoteRecorded is told of the slots in the signing record.
+func (g *Gate) NoteRecorded(slot beacon.Slot) { g.listener.votedSlot = max(g.listener.votedSlot, slot) }
 
-func (e ProbationEnded) applyTo(c *Core) error {
-	c.config.OnProbation = slices.DeleteFunc(slices.Clone(c.config.OnProbation), func(key bls.PublicKey) bool {
-		return slices.Contains(e.Keys, key)
+// EndProbation is told that no other node has answered this one's claim to some keys.
+func (g *Gate) EndProbation(keys []bls.PublicKey) {
+	g.past.OnProbation = slices.DeleteFunc(slices.Clone(g.past.OnProbation), func(key bls.PublicKey) bool {
+		return slices.Contains(keys, key)
 	})
-	return nil
 }
 
 // onProbation returns those keys of the set that are.
-func (c *Core) onProbation() []bls.PublicKey {
+func (g *Gate) onProbation() []bls.PublicKey {
 	// At a launch there is no vote to hear a twin by, and no waiver to wait for.
-	if c.sparesAccidents() && c.certificates.position != (beacon.Position{}) {
+	if g.chain.SparesAccidents() && g.chain.Position() != (beacon.Position{}) {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Clone(c.config.OnProbation), func(key bls.PublicKey) bool {
-		_, member := c.verifier.Newest().Index(key)
+	return slices.DeleteFunc(slices.Clone(g.past.OnProbation), func(key bls.PublicKey) bool {
+		_, member := g.chain.Committee().Index(key)
 		return !member
 	})
 }

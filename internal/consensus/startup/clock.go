@@ -1,8 +1,6 @@
-package core
+package startup
 
 import (
-	"slices"
-
 	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 )
@@ -65,44 +63,33 @@ type clockTrust struct {
 	lateMs      uint64
 }
 
-func (e ClockJumped) applyTo(c *Core) error {
-	t := &c.trust
-	t.jumpedMs, t.agreedMs, t.leadMs, t.knownMs = e.ByMs, 0, 0, min(t.knownMs, c.nowMs)
-	t.driftMs += e.ByMs - e.SleptMs
-	c.doubtClock()
-
-	// What was waiting is now of unknown age, and so gets no grace.
-	c.inbox, c.voters, c.present = newInbox(), nil, nil
-	c.lease.expireGrace()
-	for _, n := range c.tree.nodes {
-		n.arrivedMs = 0
-	}
-	return nil
+// NoteJump is told that the time of day has been stepped, and how much of the step the machine slept through.
+func (g *Gate) NoteJump(byMs, sleptMs int64) {
+	t := &g.trust
+	t.jumpedMs, t.agreedMs, t.leadMs, t.knownMs = byMs, 0, 0, min(t.knownMs, g.nowMs)
+	t.driftMs += byMs - sleptMs
+	g.doubtClock()
 }
 
 // recallClock takes up what an earlier run knew, so that a restart hides no jump.
-func (c *Core) recallClock() {
-	t, past := &c.trust, c.config.Agreed
+func (g *Gate) recallClock() {
+	t, past := &g.trust, g.past.Agreed
 	if t.vouched, t.knownMs = past.ThisBoot, past.TimeMs; past.ThisBoot {
 		t.driftMs = past.DriftMs
 	}
 }
 
-// TimeTold is the word of most of the time servers that a time has come. That stays true however late the word is,
-// and whatever the clock has done since they were asked.
-type TimeTold struct{ ReachedMs uint64 }
-
-func (e TimeTold) applyTo(c *Core) error {
-	t := &c.trust
-	t.knownMs, t.leadMs = max(t.knownMs, e.ReachedMs), c.nowMs-min(e.ReachedMs, c.nowMs)
-	return nil
+// NoteTimeTold takes the word of most of the time servers that a time has come.
+func (g *Gate) NoteTimeTold(reachedMs uint64) {
+	t := &g.trust
+	t.knownMs, t.leadMs = max(t.knownMs, reachedMs), g.nowMs-min(reachedMs, g.nowMs)
 }
 
-// weighClock notes when the clock shows a time that is known to have come. It must be the time that it shows now:
+// WeighClock notes when the clock shows a time that is known to have come. It must be the time that it shows now:
 // the network also passes, some day, the time that a fast clock showed at the start.
-func (c *Core) weighClock() {
-	t := &c.trust
-	if c.nowMs > max(c.config.Clock.GenesisMs, t.certifiedMs, t.knownMs)+ClockToleranceMs {
+func (g *Gate) WeighClock() {
+	t := &g.trust
+	if g.nowMs > max(g.clock.GenesisMs, t.certifiedMs, t.knownMs)+ClockToleranceMs {
 		return
 	}
 	if !t.vouched || t.driftMs > 0 {
@@ -111,11 +98,12 @@ func (c *Core) weighClock() {
 	t.vouched, t.leadMs = true, 0
 }
 
-// mayBeFast reports whether the clock shows a time that the node has neither lived through nor been told of.
-func (c *Core) mayBeFast() bool {
-	t := &c.trust
-	launching := c.config.Agreed.Launch && t.certifiedMs <= c.config.Clock.GenesisMs
-	return !t.confirmed && (t.driftMs > ClockToleranceMs || !t.vouched && !launching)
+// MayBeFast reports whether the clock shows a time that the node has neither lived through nor been told of.
+func (g *Gate) MayBeFast() bool {
+	t := &g.trust
+	launching := g.past.Agreed.Launch && t.certifiedMs <= g.clock.GenesisMs
+	unvouched := !t.vouched && !launching
+	return !t.confirmed && (t.driftMs > ClockToleranceMs || unvouched)
 }
 
 // FreshSlot returns the first slot that is fresh after a start (rule 12, "Starting"). Counting in time lets a node that starts
@@ -126,79 +114,82 @@ func FreshSlot(clock beacon.Clock, startMs uint64) beacon.Slot {
 
 // doubtClock begins rule 12, "Starting", afresh. A jump may be a machine that was put back with its
 // memory, and fresh slots that were counted from a slow clock were not fresh.
-func (c *Core) doubtClock() {
-	v, clock := &c.voter, c.config.Clock
-	v.freshSlot = FreshSlot(clock, c.nowMs)
-	if c.trust.certifiedMs != 0 {
-		v.freshSlot = max(v.freshSlot, clock.SlotAt(c.trust.certifiedMs)+1)
+func (g *Gate) doubtClock() {
+	clock := g.clock
+	g.freshSlot = FreshSlot(clock, g.nowMs)
+	if g.trust.certifiedMs != 0 {
+		g.freshSlot = max(g.freshSlot, clock.SlotAt(g.trust.certifiedMs)+1)
 	}
 	// Only the clock says that the chain has yet to begin, and a key with no record may have signed at its true launch.
-	if len(c.config.Unrecorded) > 0 {
-		v.freshSlot = max(v.freshSlot, 1)
+	if len(g.past.Unrecorded) > 0 {
+		g.freshSlot = max(g.freshSlot, 1)
 	}
-	v.proposeFrom, v.caughtUp, v.resumed = v.freshSlot, false, nil
-	v.listener = listener{votedSlot: max(v.listener.votedSlot, v.listener.castSlot)}
-	v.waivers.restart(c.slot)
-	c.lease.quietSlot, c.lease.here = 0, nil
-	c.trust.heardSlot, c.trust.newsSlot, c.trust.timelyUntil, c.trust.lateMs = 0, 0, 0, 0
+	g.proposeFrom, g.caughtUp, g.resumed = g.freshSlot, false, nil
+	g.listener = listener{votedSlot: max(g.listener.votedSlot, g.listener.castSlot)}
+	g.waivers.restart(g.slot)
+	g.quietSlot, g.here = 0, nil
+	g.trust.heardSlot, g.trust.newsSlot, g.trust.timelyUntil, g.trust.lateMs = 0, 0, 0, 0
 	// Before genesis there is nobody to hear from, and nothing to have forgotten.
-	c.trust.confirmed = v.freshSlot == 0
+	g.trust.confirmed = g.freshSlot == 0
 }
 
-// noteCertified takes a certified block as proof that its slot has begun. A set that has retired
-// proves nothing, since its keys may have been sold.
-func (c *Core) noteCertified(statement beacon.Statement) {
-	if statement.Position.Era < c.tree.root.header.Position.Era {
-		return
-	}
-	c.trust.certifiedMs = max(c.trust.certifiedMs, c.config.Clock.StartMs(statement.Slot))
-	if c.clockBehind() {
-		c.doubtClock()
+// NoteCertified takes a certified block as proof that its slot has begun.
+func (g *Gate) NoteCertified(slot beacon.Slot) {
+	g.trust.certifiedMs = max(g.trust.certifiedMs, g.clock.StartMs(slot))
+	if g.ClockBehind() {
+		g.doubtClock()
 	}
 }
 
-func (c *Core) clockBehind() bool { return c.trust.certifiedMs > c.nowMs+ClockToleranceMs }
+// ClockBehind reports whether a quorum has certified a block from the future of the clock.
+func (g *Gate) ClockBehind() bool { return g.trust.certifiedMs > g.nowMs+ClockToleranceMs }
 
-// begun reports whether a slot may have begun by an honest clock.
-func (c *Core) begun(slot beacon.Slot) bool {
-	latestMs := c.nowMs + ClockToleranceMs
-	return latestMs >= c.config.Clock.GenesisMs && slot <= c.config.Clock.SlotAt(latestMs)
+// Begun reports whether a slot may have begun by an honest clock.
+func (g *Gate) Begun(slot beacon.Slot) bool {
+	latestMs := g.nowMs + ClockToleranceMs
+	return latestMs >= g.clock.GenesisMs && slot <= g.clock.SlotAt(latestMs)
 }
+
+func (g *Gate) isFreshAndBegun(slot beacon.Slot) bool { return g.IsFresh(slot) && g.Begun(slot) }
 
 // confirmClock is told that more than a third of the stake has just been heard signing for a slot.
 // Certificates in blocks, in ranges or on the disk do not come here, because history holds one for any slow clock.
-func (c *Core) confirmClock(slot beacon.Slot) (agrees bool) {
-	t := &c.trust
-	if slot < c.voter.freshSlot || !c.begun(slot) || slot+silenceSlots <= c.slot || c.clockBehind() || c.shownFast(slot) {
+func (g *Gate) confirmClock(slot beacon.Slot) (agrees bool) {
+	t := &g.trust
+	current := g.isFreshAndBegun(slot) && g.slot < slot+SilenceSlots
+	if !current || g.ClockBehind() || g.shownFast(slot) {
 		return false
 	}
 	if !t.confirmed {
-		// After a blackout all nodes get here at about the same time, however far apart they started.
-		c.voter.proposeFrom, c.head.readyIn, c.reached = slot+1, c.turn, entry{}
+		g.proposeFrom = slot + 1
 	}
-	t.confirmed, t.jumpedMs, t.knownMs = true, 0, c.nowMs
-	c.weighClock()
+	t.confirmed, t.jumpedMs, t.knownMs = true, 0, g.nowMs
+	g.WeighClock()
 	return true
 }
 
 // shownFast reports whether the time servers and the votes for a slot both put the clock ahead. Late votes must otherwise
 // count, for the sake of slow links. But then a third could let clocks in that are seconds fast, one by one, until those made a quorum.
-func (c *Core) shownFast(heard beacon.Slot) bool {
-	return c.mayBeFast() && c.trust.leadMs > ClockToleranceMs && c.nowMs > c.config.Clock.StartMs(heard+1)+ClockToleranceMs
+func (g *Gate) shownFast(heard beacon.Slot) bool {
+	return g.MayBeFast() && g.trust.leadMs > ClockToleranceMs && g.nowMs > g.clock.StartMs(heard+1)+ClockToleranceMs
 }
 
-// agreeClock is [Core.confirmClock] for a whole quorum, whose time is the network's. A smaller group may
-// share a wrong time, and must be able to leave it without delay.
-func (c *Core) agreeClock(statement beacon.Statement) {
-	t, first := &c.trust, !c.trust.confirmed
-	if !c.confirmClock(statement.Slot) {
-		return
+// AgreeClock is [Gate.confirmClock] for a whole quorum, whose time is the network's. A smaller group may
+// share a wrong time, and must be able to leave it without delay. It reports whether the clock was unconfirmed until now.
+func (g *Gate) AgreeClock(statement beacon.Statement) (first bool) {
+	t, first := &g.trust, !g.trust.confirmed
+	if !g.confirmClock(statement.Slot) {
+		return false
 	}
-	t.agreedMs, t.driftMs = c.nowMs, 0
+	t.agreedMs, t.driftMs = g.nowMs, 0
 	if first && statement.Kind != beacon.Here {
-		t.newsSlot = c.config.Clock.SlotAt(c.nowMs+ClockToleranceMs) + 1
+		t.newsSlot = g.clock.SlotAt(g.nowMs+ClockToleranceMs) + 1
 	}
+	return first
 }
+
+// AgreedMs is when a quorum last agreed with the clock, or zero if none has since the node started or the clock jumped.
+func (g *Gate) AgreedMs() uint64 { return g.trust.agreedMs }
 
 // mayRestOnOldWord reports whether the certificate that confirmed the clock may have been an old one.
 //
@@ -207,61 +198,55 @@ func (c *Core) agreeClock(statement beacon.Statement) {
 // block until it has heard of a slot that began later, which no old certificate can show.
 func (t *clockTrust) mayRestOnOldWord() bool { return t.heardSlot < t.newsSlot }
 
-// inDoubt reports whether the clock is yet to be confirmed by word that cannot be old.
-func (t *clockTrust) inDoubt() bool { return !t.confirmed || t.mayRestOnOldWord() }
+// InDoubt reports whether the clock is yet to be confirmed by word that cannot be old.
+func (g *Gate) InDoubt() bool { return !g.trust.confirmed || g.trust.mayRestOnOldWord() }
 
-// noteLag is told that more than a third of the stake has just been heard making a statement, and notes
+// NoteLag is told that more than a third of the stake was heard signing for a slot, and notes
 // how long after its slot ended that is by our clock.
-//
-// Where links are slow every certificate is late, and yet the block that it names came on time. So for
-// another's block, what counts is when that entered the chain.
-func (c *Core) noteLag(statement beacon.Statement) {
-	t, clock, slot := &c.trust, c.config.Clock, statement.Slot
-	if !c.begun(slot) {
+func (g *Gate) NoteLag(slot beacon.Slot, heardMs uint64) {
+	t, clock := &g.trust, g.clock
+	if !g.Begun(slot) {
 		return
 	}
-	heardMs := c.nowMs
-	if n := c.tree.nodes[statement.Block]; n != nil && n.parent != nil && n.arrivedMs != 0 && !slices.Contains(c.config.Keys, n.header.Proposer) {
-		heardMs = n.arrivedMs
-	}
 	if dueMs := clock.StartMs(slot+1) + ClockToleranceMs; heardMs <= dueMs {
-		t.timelyUntil, t.lateMs = c.slot+silenceSlots, 0
+		t.timelyUntil, t.lateMs = g.slot+SilenceSlots, 0
 	} else if slot > t.heardSlot {
 		t.lateMs = heardMs - dueMs
 	}
 	t.heardSlot = max(t.heardSlot, slot)
 }
 
-// leadTurns is how far this node dates its blocks back. It is zero unless all word from the network comes late.
+// LeadTurns is how far this node dates its blocks back. It is zero unless all word from the network comes late.
 //
 // That means a fast clock or slow links, and the node cannot tell which. A start bars only the slots that a right
 // clock could have reached, so a block that is signed further ahead might be signed again, if the disk were then
 // lost or the key moved. To make no block would stop a slow network for good. An earlier date suits both cases.
-func (c *Core) leadTurns() beacon.Turn {
-	if c.slot < c.trust.timelyUntil {
+func (g *Gate) LeadTurns() beacon.Turn {
+	if g.slot < g.trust.timelyUntil {
 		return 0
 	}
-	slotMs := c.config.Clock.SlotMs
-	return min(beacon.Turn((c.trust.lateMs*beacon.TurnsPerSlot+slotMs-1)/slotMs), c.turn)
+	slotMs := g.clock.SlotMs
+	return min(beacon.Turn((g.trust.lateMs*beacon.TurnsPerSlot+slotMs-1)/slotMs), g.turn)
 }
 
 // clockSilences reports whether the clock forbids even here votes.
-func (c *Core) clockSilences() bool {
-	return c.clockBehind() || c.mayBeFast()
+func (g *Gate) clockSilences() bool {
+	return g.ClockBehind() || g.MayBeFast()
 }
 
 // clockFault says what is known to be wrong with the clock, and what to do. It is usually empty.
-func (c *Core) clockFault() readiness.Reason {
-	switch t := &c.trust; {
-	case c.clockBehind():
+func (g *Gate) clockFault() readiness.Reason {
+	waitsToVote := g.chain.Signers().Count() > 0 && g.caughtUp && g.slot >= g.freshSlot+SilenceSlots
+	switch t := &g.trust; {
+	case g.ClockBehind():
 		return readiness.ClockBehind()
-	case c.mayBeFast() && t.leadMs > 0:
+	case g.MayBeFast() && t.leadMs > 0:
 		return readiness.Clock.Becausef("the clock is %.0f s ahead of the network's time, by its time servers: %s once the clock is right; "+
 			"if it is right and they are wrong, "+resumeRemedy, float64(t.leadMs)/1000, readiness.ClockRemedy)
-	case c.mayBeFast() && t.vouched:
+	case g.MayBeFast() && t.vouched:
 		return readiness.Clock.Becausef("the clock has jumped %.0f s ahead of the network's time: %s once the clock is right; "+
 			"if the new time is right and no time server answers, "+resumeRemedy, float64(t.driftMs)/1000, readiness.ClockRemedy)
-	case c.mayBeFast() && c.voter.signers.Count() > 0 && c.voter.caughtUp && c.slot >= c.voter.freshSlot+silenceSlots:
+	case g.MayBeFast() && waitsToVote:
 		return readiness.Clock.Because("neither the time servers nor a third of the stake have confirmed the clock since the machine booted: " +
 			"check consensus.time_servers; or, if the clock is right, " + resumeRemedy)
 	case t.jumpedMs != 0 && !t.confirmed:

@@ -1,0 +1,137 @@
+package pacemaker
+
+import (
+	"slices"
+
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
+)
+
+const (
+	// OnlineSlots is how many slots' votes show who is online.
+	OnlineSlots = 3
+	// misjudgedSlots is how long no rank is passed over, once one that looked absent has made a block.
+	misjudgedSlots = 32
+)
+
+// attendance is who has voted lately, this node included.
+type attendance struct {
+	// present have cast any vote, and voters a notarize or a here. One that only finalizes may have an engine that is down,
+	// or one that is just slow enough for each round to end before it can notarize.
+	present, voters recentVoters
+	misjudgedUntil  beacon.Slot // See [misjudgedSlots].
+	// notarizedIn is the turn of the node's last notarize, and backIn that of the last one to end a silence.
+	notarizedIn, backIn beacon.Turn
+}
+
+// NoteVote is told of each vote whose slot has begun.
+func (p *Pacemaker) NoteVote(vote *beacon.Vote, committee *beacon.Committee) {
+	p.attendance.present.note(vote, committee)
+	if vote.Statement.Kind != beacon.Finalize {
+		p.attendance.voters.note(vote, committee)
+	}
+}
+
+// ForgetVotes is for a jump of the clock, after which their age is unknown.
+func (p *Pacemaker) ForgetVotes() { p.attendance.present, p.attendance.voters = nil, nil }
+
+// NoteProposer is told of each rank's first block for a round.
+func (p *Pacemaker) NoteProposer(header *beacon.Header) {
+	if !header.Position.Less(p.chain.Position()) && p.looksAbsent(header.Proposer) {
+		p.attendance.misjudgedUntil = p.waryUntil()
+	}
+}
+
+// NoteOwnNotarize is told when the node casts one.
+func (p *Pacemaker) NoteOwnNotarize() {
+	if p.isSilent() {
+		p.attendance.backIn = p.turn
+	}
+	p.attendance.notarizedIn = p.turn
+}
+
+// JustNotarized reports whether it has done so in this turn.
+func (p *Pacemaker) JustNotarized() bool { return p.attendance.notarizedIn == p.turn }
+
+// isSilent reports whether the node has not notarized for as long as the others look back.
+func (p *Pacemaker) isSilent() bool {
+	return p.turn >= p.attendance.notarizedIn+OnlineSlots*beacon.TurnsPerSlot
+}
+
+// wasAway reports whether the others are right to take the node for absent: it is silent, or has only just begun again.
+func (p *Pacemaker) wasAway() bool { return p.isSilent() || p.turn < p.attendance.backIn+OverdueTurns }
+
+// IsNotMissed reports whether rounds are being finalized while the node notarizes nothing.
+func (p *Pacemaker) IsNotMissed() bool { return p.isSilent() && p.roundsAreFinalized() }
+
+// looksAbsent reports whether a validator has not even finalized lately.
+func (p *Pacemaker) looksAbsent(key bls.PublicKey) bool {
+	return !p.attendance.voters.has(key) && !p.attendance.present.has(key)
+}
+
+// mayPassOver reports whether a validator gets no window at all.
+func (p *Pacemaker) mayPassOver(key bls.PublicKey) bool {
+	return p.looksAbsent(key) && !slices.Contains(p.chain.Keys(), key) && p.knowsTheAbsent()
+}
+
+// knowsTheAbsent reports whether a rank that has not voted lately can be passed over. Rounds must be finalizing, and no such
+// rank may have proposed lately. So whoever drops honest votes loses the gain as soon as it does harm.
+func (p *Pacemaker) knowsTheAbsent() bool {
+	committee := p.chain.Committee()
+	return p.roundsAreEnding() && p.turn.Slot() >= p.attendance.misjudgedUntil && committee.IsQuorum(p.attendance.voters.in(committee))
+}
+
+// roundsAreEnding reports whether blocks have lately been notarized, and few of them are yet to be finalized.
+func (p *Pacemaker) roundsAreEnding() bool {
+	return p.roundsAreFinalized() && !p.chain.Stalled()
+}
+
+// waryUntil returns how long to keep to longer windows, after one has proved too short. In its first rounds a node has
+// heard only the quickest voters, so a mistake then says little.
+func (p *Pacemaker) waryUntil() beacon.Slot {
+	if p.pace.gapsMs.rounds < PacedRounds {
+		return p.turn.Slot() + OnlineSlots
+	}
+	return p.turn.Slot() + misjudgedSlots
+}
+
+// recentVoters is who has cast some kinds of vote for the newest few slots that anyone has. It goes
+// by the votes' slots and not by the clock, so that nobody comes to look absent while voting has stalled.
+type recentVoters []slotVoters
+
+type slotVoters struct {
+	slot      beacon.Slot
+	committee *beacon.Committee
+	signers   beacon.Bitmap
+}
+
+func (r *recentVoters) note(vote *beacon.Vote, committee *beacon.Committee) {
+	slot, newest := vote.Statement.Slot, vote.Statement.Slot
+	i := slices.IndexFunc(*r, func(v slotVoters) bool { return v.slot == slot && v.committee.Era == committee.Era })
+	if i < 0 {
+		i, *r = len(*r), append(*r, slotVoters{slot: slot, committee: committee})
+	}
+	(*r)[i].signers = (*r)[i].signers.Union(vote.Signers)
+	for _, v := range *r {
+		newest = max(newest, v.slot)
+	}
+	*r = slices.DeleteFunc(*r, func(v slotVoters) bool { return v.slot+OnlineSlots <= newest })
+}
+
+// has reports whether a validator looks online. Until any votes have been seen, all do.
+func (r recentVoters) has(key bls.PublicKey) bool {
+	return len(r) == 0 || slices.ContainsFunc(r, func(v slotVoters) bool {
+		place, member := v.committee.Index(key)
+		return member && v.signers.Has(place)
+	})
+}
+
+// in returns those of a set who look online.
+func (r recentVoters) in(committee *beacon.Committee) (heard beacon.Bitmap) {
+	for _, v := range r {
+		if v.committee.Era == committee.Era {
+			heard = heard.Union(v.signers)
+		}
+	}
+	return heard
+}
