@@ -18,6 +18,7 @@ func benchImportCommand() *cobra.Command {
 	var (
 		options     bench.ImportOptions
 		stateMB     uint64
+		sliceOfMB   uint64
 		profilePath string
 		asJSON      bool
 	)
@@ -27,6 +28,7 @@ func benchImportCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			options.StateBytes, options.Logger = stateMB*1e6, slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+			options.SliceOfBytes = sliceOfMB * 1e6
 			if options.Seed == 0 {
 				options.Seed = uint64(rand.Uint32())
 			}
@@ -45,9 +47,10 @@ func benchImportCommand() *cobra.Command {
 				return json.NewEncoder(cmd.OutOrStdout()).Encode(result)
 			}
 			_, err = fmt.Fprintf(cmd.OutOrStdout(),
-				"%.0f transfers/s on %d cores, %.1f µs of CPU each\n%d transfers touched %d of %d accounts (%.2f GB); all answers are right\n"+
+				"%.0f transfers/s on %d cores, %.1f µs of CPU each, and %.1f µs in the block's turn\n"+
+					"%d transfers touched %d of %d accounts (%.2f GB); all answers are right\n"+
 					"%.0f bytes written and %.0f kept for each; restart %.2f s, resident %d MB, seed %d\n",
-				result.TransfersPerS, result.Cores, result.CPUUsPerTransfer, result.Transfers, result.AccountsTouched,
+				result.TransfersPerS, result.Cores, result.CPUUsPerTransfer, result.ImportUsPerTransfer, result.Transfers, result.AccountsTouched,
 				result.Accounts, float64(result.StateBytes)/1e9, result.WrittenPerTransfer, result.KeptPerTransfer,
 				result.RestartS, result.ResidentBytes/1e6, result.Seed)
 			return err
@@ -55,6 +58,9 @@ func benchImportCommand() *cobra.Command {
 	}
 	flags := cmd.Flags()
 	flags.Uint64Var(&stateMB, "state-mb", 2000, "size of the state")
+	flags.Uint64Var(&sliceOfMB, "slice-of-mb", 0, "make the state a slice of one this large, with buckets as deeply split")
+	flags.BoolVar(&options.Admit, "admit", false, "read each block's payers first, as a mempool does")
+	flags.BoolVar(&options.Cold, "cold", false, "drop the large files from the system's cache before each block")
 	flags.IntVar(&options.Blocks, "blocks", 250, "blocks to import")
 	flags.IntVar(&options.BlockTransfers, "block-transfers", 2000, "transfers in each block")
 	flags.Uint64Var(&options.AgedAccounts, "aged-accounts", 0, "first change this many random accounts and change them back, as long use would")

@@ -38,8 +38,10 @@ func ageReplayGuard(ctx context.Context, c *chain.Chain, payer ledger.Address, r
 
 // age leaves a store at genesis as long use would: it changes that many accounts, picked at random,
 // and changes them back. The root stays the same, so the same blocks follow it.
-func age(ctx context.Context, dir string, filler network.Filler, accounts uint64, random *rand.Rand) error {
-	if accounts == 0 || filler.Count < 2 {
+func (w *workload) age(ctx context.Context, dir string, accounts uint64, random *rand.Rand) error {
+	filler := w.opening.Genesis.Filler
+	count := w.within.fillers(filler)
+	if accounts == 0 || count < 2 {
 		return nil
 	}
 	db, err := disk.Open(chain.StoreConfig(dir))
@@ -48,15 +50,15 @@ func age(ctx context.Context, dir string, filler network.Filler, accounts uint64
 	}
 	store, err := state.Open(db)
 	for done := uint64(0); done < accounts && err == nil; done += ageStepAccounts {
-		err = errors.Join(stir(db, store, filler, random), ctx.Err())
+		err = errors.Join(stir(db, store, filler, count, random), ctx.Err())
 	}
 	return errors.Join(err, db.Close())
 }
 
-func stir(db *disk.DB, store *state.Store, filler network.Filler, random *rand.Rand) error {
+func stir(db *disk.DB, store *state.Store, filler network.Filler, count uint64, random *rand.Rand) error {
 	// One from each of an even number of equal runs, so that none comes twice and the total holds.
-	changes := make([]state.Change, min(ageStepAccounts, filler.Count&^1))
-	run := filler.Count / uint64(len(changes))
+	changes := make([]state.Change, min(ageStepAccounts, count&^1))
+	run := count / uint64(len(changes))
 	for i := range changes {
 		changes[i].Address = filler.Address(uint64(i)*run + random.Uint64N(run))
 		if changes[i].After = filler.Balance + 1; i%2 == 1 {

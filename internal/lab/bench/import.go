@@ -11,17 +11,26 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/pprof"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/execution/state"
+	"github.com/larchmont-pay/larchmont/internal/lab/pagecache"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
 // blocksAheadMax is how far checking signatures may run ahead of executing, as in a range sync.
 const blocksAheadMax = 4
+
+const (
+	// admittedAtOnce is about what a mempool gets from its peers in one beat, at 10,000 transfers a second.
+	admittedAtOnce = 500
+	// coldBytesMin takes the files that memory could not hold. Those of a slice are as large as the whole state's.
+	coldBytesMin = 16 << 20
+)
 
 // ImportOptions describe a run of [Import].
 type ImportOptions struct {
@@ -32,6 +41,12 @@ type ImportOptions struct {
 	Blocks         int
 	BlockTransfers int
 	Seed           uint64
+	// SliceOfBytes, if it is more than StateBytes, makes the state a [slice] of one that large.
+	SliceOfBytes uint64
+	// Admit has a block's payers read before it comes, as a following node's mempool does.
+	Admit bool
+	// Cold drops the large files from the system's cache before each block, and before its payers are read.
+	Cold bool
 	// AgedAccounts is how many changes the store has seen before the first block.
 	AgedAccounts uint64
 	// AgedRate is the transfers a second that the chain has carried for the hour before the first block.
@@ -47,6 +62,8 @@ type ImportOptions struct {
 type ImportResult struct {
 	TransfersPerS    float64 `json:"transfers_per_s"`
 	CPUUsPerTransfer float64 `json:"cpu_us_per_transfer"`
+	// ImportUsPerTransfer is the wall time of executing and committing, which no other block can share.
+	ImportUsPerTransfer float64 `json:"import_us_per_transfer"`
 	// WrittenPerTransfer is the bytes written to files, and KeptPerTransfer is how much the history has grown.
 	WrittenPerTransfer float64 `json:"written_per_transfer"`
 	KeptPerTransfer    float64 `json:"kept_per_transfer"`
@@ -87,7 +104,7 @@ func Import(ctx context.Context, options ImportOptions) (result ImportResult, er
 	}
 	result = ImportResult{Transfers: options.Blocks * options.BlockTransfers, Cores: options.Cores, Seed: options.Seed}
 	err = w.withClone(func(dir string) error {
-		if err := age(ctx, dir, w.file.Genesis.Filler, options.AgedAccounts, rand.New(rand.NewPCG(options.Seed, 1))); err != nil {
+		if err := w.age(ctx, dir, options.AgedAccounts, rand.New(rand.NewPCG(options.Seed, 1))); err != nil {
 			return fmt.Errorf("age the state: %w", err)
 		}
 		options.Logger.Info("importing", "transfers", result.Transfers, "cores", options.Cores)
@@ -113,7 +130,16 @@ func (w *workload) measure(ctx context.Context, dir string, options ImportOption
 		}
 		history := e.chain.Footprint().HistoryBytes
 		start, startCPU, written := time.Now(), processCPU(), writtenBytes()
-		err := w.feed(ctx, e, func() { result.ResidentBytes = max(result.ResidentBytes, residentBytes()) })
+		err := w.feed(ctx, e, func(checked *chain.Checked) error {
+			if err := beforeBlock(e, dir, options, checked.Block); err != nil {
+				return err
+			}
+			began := time.Now()
+			err := e.chain.ImportChecked(checked)
+			result.ImportUsPerTransfer += float64(time.Since(began).Microseconds()) / float64(result.Transfers)
+			result.ResidentBytes = max(result.ResidentBytes, residentBytes())
+			return err
+		})
 		result.TransfersPerS = float64(result.Transfers) / time.Since(start).Seconds()
 		result.CPUUsPerTransfer = float64((processCPU() - startCPU).Microseconds()) / float64(result.Transfers)
 		result.WrittenPerTransfer = float64(writtenBytes()-written) / float64(result.Transfers)
@@ -131,7 +157,27 @@ func (w *workload) measure(ctx context.Context, dir string, options ImportOption
 	})
 }
 
-func (w *workload) feed(ctx context.Context, e *engine, afterBlock func()) error {
+func beforeBlock(e *engine, dir string, options ImportOptions, block *ledger.Block) error {
+	if options.Cold {
+		if err := pagecache.Evict(dir, coldBytesMin); err != nil {
+			return fmt.Errorf("cold files cannot be played on this machine: %w", err)
+		}
+	}
+	if !options.Admit {
+		return nil
+	}
+	for transfers := range slices.Chunk(block.Body.Transfers, admittedAtOnce) {
+		var payers, parties []ledger.Address
+		for i := range transfers {
+			payers, parties = append(payers, transfers[i].Payer), transfers[i].AppendParties(parties)
+		}
+		e.chain.TipBalances(payers)
+		e.chain.Prefetch(parties)
+	}
+	return nil
+}
+
+func (w *workload) feed(ctx context.Context, e *engine, take func(*chain.Checked) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	queue := make(chan chan *chain.Checked, blocksAheadMax)
 	group.Go(func() error {
@@ -162,10 +208,9 @@ func (w *workload) feed(ctx context.Context, e *engine, afterBlock func()) error
 			if checked == nil {
 				return nil // Its check reports why.
 			}
-			if err := e.chain.ImportChecked(checked); err != nil {
+			if err := take(checked); err != nil {
 				return err
 			}
-			afterBlock()
 		}
 		return e.db.Sync()
 	})
@@ -174,7 +219,7 @@ func (w *workload) feed(ctx context.Context, e *engine, afterBlock func()) error
 
 // verify checks what a reopened store holds.
 func (w *workload) verify(ctx context.Context, e *engine, result *ImportResult) error {
-	want := newReplay(&w.file.Genesis)
+	want := newReplay(&w.opening.Genesis)
 	var last *ledger.Block
 	for height := 1; height <= w.blocks; height++ {
 		var err error

@@ -30,6 +30,28 @@ func TestImportRunsSpreadTrafficWithDeclinesAndNewAccounts(t *testing.T) {
 	}
 }
 
+func TestASliceHasTheBucketsOfTheWholeState(t *testing.T) {
+	options := smallImport(t)
+	options.StateBytes, options.SliceOfBytes, options.Admit, options.AgedAccounts = 16e6, 4e9, true, 1
+	result, err := Import(t.Context(), options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	w, err := prepare(t.Context(), options)
+	if err == nil {
+		err = w.withEngine(t.Context(), w.genesisDir(), func(e *engine) error {
+			siblings, _, err := e.chain.State().Committed().Prove(w.opening.Genesis.Accounts[0].Address)
+			if depth := len(siblings) / 40; depth <= 20 || result.StateBytes > 2*options.StateBytes {
+				t.Errorf("a payer's leaf is at depth %d, in a store of %d bytes", depth, result.StateBytes)
+			}
+			return err
+		})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
 func TestImportGivesNoFigureForAForgedSignature(t *testing.T) {
 	options := smallImport(t)
 	w, err := prepare(t.Context(), options)

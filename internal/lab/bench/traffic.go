@@ -32,22 +32,30 @@ type traffic struct {
 	file    *network.File
 	chainID wire.Hash
 	payers  []ed25519.PrivateKey
+	// All who pay or are paid are in the slice, which has that many filler accounts.
+	within  slice
+	fillers uint64
 }
 
-func newTraffic(stateBytes, payersMax uint64) *traffic {
+func newTraffic(stateBytes, payersMax uint64, within slice) *traffic {
 	accounts := max(stateBytes/accountBytes, 2)
-	t := &traffic{payers: make([]ed25519.PrivateKey, min(accounts/2, payersMax))}
+	if within != wholeState { // Payers are added to its share of the filler, and each takes a search.
+		payersMax = min(payersMax, accounts*uint64(within)/uint64(wholeState)/128)
+	}
+	t := &traffic{payers: make([]ed25519.PrivateKey, min(accounts/2, payersMax)), within: within}
 	listed := make([]network.Account, len(t.payers))
 	inParallel(len(t.payers), func(i int) {
 		seed := wire.Sum("larchmont/bench/payer", binary.LittleEndian.AppendUint64(nil, uint64(i)))
-		t.payers[i] = ed25519.NewKeyFromSeed(seed[:])
+		for t.payers[i] = ed25519.NewKeyFromSeed(seed[:]); !within.holds(ledger.AddressOf(t.payers[i])); {
+			t.payers[i] = ed25519.NewKeyFromSeed(t.payers[i][ed25519.SeedSize:])
+		}
 		listed[i] = network.Account{Address: ledger.AddressOf(t.payers[i]), Balance: payerBalance}
 	})
 	t.file = &network.File{Genesis: network.Genesis{
 		TimeMs: genesisTimeMs, Difficulty: 1, BlockTimeMs: blockTimeMs, MinFee: 1, Accounts: listed,
 		Filler: network.Filler{Count: accounts - uint64(len(listed)), Balance: fillerBalance},
 	}}
-	t.chainID = t.file.ChainID()
+	t.chainID, t.fillers = t.file.ChainID(), within.fillers(t.file.Genesis.Filler)
 	return t
 }
 
@@ -75,14 +83,15 @@ func (t *traffic) payee(random *rand.Rand) (address ledger.Address) {
 	filler := t.file.Genesis.Filler
 	switch kind := random.IntN(100); {
 	case kind < 70:
-		merchants := min(filler.Count, merchantsMax)
+		merchants := min(t.fillers, merchantsMax)
 		rank := uint64(math.Pow(float64(merchants), random.Float64())) - 1
 		// Multiplying by a prime keeps the busiest merchants from being neighbours on disk.
-		return filler.Address(rank * 7919 % merchants * (filler.Count / merchants))
+		return filler.Address(rank * 7919 % merchants * (t.fillers / merchants))
 	case kind < 95:
-		return filler.Address(random.Uint64N(filler.Count))
+		return filler.Address(random.Uint64N(t.fillers))
 	}
 	fill(random, address[:])
+	address[0] = byte(slice(address[0]) % t.within)
 	return address
 }
 

@@ -26,12 +26,16 @@ type workload struct {
 	blocks int
 	// agedRate, unless zero, makes the store begin after an hour at that rate. Heights here count from there.
 	agedRate int
-	file     *network.File
+	// opening has the balances of a whole state. file is the same, or names the state that is a slice of them.
+	opening, file *network.File
+	within        slice
 }
 
 func (w *workload) genesisDir() string { return filepath.Join(w.dir, "genesis") }
 
 func (w *workload) networkPath() string { return filepath.Join(w.dir, "network.json") }
+
+func (w *workload) openingPath() string { return filepath.Join(w.dir, "opening.json") }
 
 func (w *workload) blockPath(height int) string {
 	return filepath.Join(w.dir, fmt.Sprintf("block-%d.ssz", height))
@@ -43,39 +47,69 @@ func prepare(ctx context.Context, options ImportOptions) (*workload, error) {
 	if options.AgedRate > 0 {
 		name += fmt.Sprint("-aged", options.AgedRate)
 	}
-	w := &workload{dir: filepath.Join(options.Dir, name), blocks: options.Blocks, agedRate: options.AgedRate}
-	encoded, err := os.ReadFile(w.networkPath())
-	if errors.Is(err, fs.ErrNotExist) {
+	within := sliceOf(options.StateBytes, options.SliceOfBytes)
+	if within != wholeState {
+		name += fmt.Sprint("-of", options.SliceOfBytes)
+	}
+	w := &workload{dir: filepath.Join(options.Dir, name), blocks: options.Blocks, agedRate: options.AgedRate, within: within}
+	var err error
+	if w.file, err = readNetwork(w.networkPath()); errors.Is(err, fs.ErrNotExist) {
 		return w, w.make(ctx, options)
+	} else if err == nil {
+		w.opening, err = readNetwork(w.openingPath())
 	}
 	if err != nil {
-		return nil, err
-	}
-	if w.file, err = network.Parse(encoded); err != nil {
 		return nil, err
 	}
 	return w, w.buildGenesis(ctx)
 }
 
-// buildGenesis does nothing if the store is there. Deleting it times another layout on the same blocks.
+func readNetwork(path string) (*network.File, error) {
+	encoded, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	return network.Parse(encoded)
+}
+
+func writeNetwork(path string, file *network.File) error {
+	encoded, err := file.Encode()
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, encoded, 0o600)
+}
+
+// buildGenesis does nothing if the store is there. Unless it is a slice, deleting it times another layout on the same blocks.
 func (w *workload) buildGenesis(ctx context.Context) error {
 	config := chain.Config{Network: w.file, Verified: chain.Unchecked}
 	return withEngine(ctx, w.genesisDir(), config, func(e *engine) error {
-		return ageReplayGuard(ctx, e.chain, w.file.Genesis.Accounts[0].Address, w.agedRate)
+		if err := w.installSlice(ctx, e.chain); err != nil {
+			return err
+		}
+		return ageReplayGuard(ctx, e.chain, w.opening.Genesis.Accounts[0].Address, w.agedRate)
 	})
 }
 
 // make writes the network file last, so that its presence says the rest is whole.
 func (w *workload) make(ctx context.Context, options ImportOptions) error {
-	if err := os.RemoveAll(w.dir); err != nil {
+	if err := errors.Join(os.RemoveAll(w.dir), os.MkdirAll(w.dir, 0o700)); err != nil {
 		return err
 	}
-	traffic := newTraffic(options.StateBytes, importPayersMax)
-	if w.file = traffic.file; w.agedRate > 0 {
+	traffic := newTraffic(max(options.StateBytes, options.SliceOfBytes), importPayersMax, w.within)
+	if w.opening, w.file = traffic.file, traffic.file; w.agedRate > 0 {
 		w.file.Genesis.BlockTimeMs = agedBlockTimeMs
-		traffic.chainID = w.file.ChainID()
 	}
-	options.Logger.Info("building the state", "accounts", w.file.Genesis.Filler.Count+uint64(len(traffic.payers)))
+	options.Logger.Info("building the state", "accounts", traffic.fillers+uint64(len(traffic.payers)))
+	if w.within != wholeState {
+		named, err := w.within.write(w.statePath(), &w.opening.Genesis)
+		if err != nil {
+			return err
+		}
+		w.file = &network.File{Genesis: w.opening.Genesis}
+		w.file.Genesis.State, w.file.Genesis.Accounts, w.file.Genesis.Filler = named, nil, network.Filler{}
+	}
+	traffic.chainID = w.file.ChainID()
 	if err := w.buildGenesis(ctx); err != nil {
 		return err
 	}
@@ -96,14 +130,10 @@ func (w *workload) make(ctx context.Context, options ImportOptions) error {
 			return nil
 		})
 	})
-	if err != nil {
+	if err := errors.Join(err, writeNetwork(w.openingPath(), w.opening)); err != nil {
 		return err
 	}
-	encoded, err := w.file.Encode()
-	if err != nil {
-		return err
-	}
-	return os.WriteFile(w.networkPath(), encoded, 0o600)
+	return writeNetwork(w.networkPath(), w.file)
 }
 
 // mine adds a block to a chain.

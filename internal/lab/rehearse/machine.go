@@ -1,13 +1,13 @@
 package rehearse
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"io/fs"
 	"os"
-	"path/filepath"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/lab/pagecache"
 	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 )
@@ -67,24 +67,9 @@ func (r *run) shareCores() error {
 // keepCold plays a state that is far larger than memory, by dropping a node's files from the system's cache again and again.
 func (r *run) keepCold(ctx context.Context, n *node) {
 	least := int64(r.plan.Network.ColdFiles.Bytes)
-	for least > 0 && r.Stage == nil && await.Sleep(ctx, evictInterval) {
-		// Files come and go under a running store, so only a refusal to evict is an error.
-		_ = filepath.Walk(n.home.DataDir(home.EnginePart), func(path string, info fs.FileInfo, err error) error {
-			if err == nil && info.Mode().IsRegular() && info.Size() >= least {
-				r.evict(path)
-			}
-			return nil
-		})
-	}
-}
-
-func (r *run) evict(path string) {
-	file, err := os.Open(path)
-	if err != nil {
-		return
-	}
-	defer func() { _ = file.Close() }()
-	if err := evict(file); err != nil {
-		r.problem("cold_files cannot be played on this machine: %v", err)
+	for least > 0 && r.Stage == nil && await.Sleep(ctx, cmp.Or(r.plan.Network.ColdEvery.Duration, evictInterval)) {
+		if err := pagecache.Evict(n.home.DataDir(home.EnginePart), least); err != nil {
+			r.problem("cold_files cannot be played on this machine: %v", err)
+		}
 	}
 }

@@ -51,6 +51,3 @@ func confine(thread int, cores []int) error {
 	}
 	return unix.SchedSetaffinity(thread, &set)
 }
-
-// evict drops a file from the system's cache.
-func evict(file *os.File) error { return unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED) }

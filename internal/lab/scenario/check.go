@@ -88,6 +88,7 @@ func (n *Network) check(r *rules) {
 	r.require(n.Accounts == 0 || n.Merchants <= n.Accounts, "merchants are among the accounts, so cannot be more")
 	r.require(n.Payers <= payersMax, "payers must be from 1 to %d, since the network file lists each", payersMax)
 	r.require(n.Payers == 0 || n.Accounts == 0 || n.Payers+n.Merchants <= n.Accounts, "payers and merchants are among the accounts, so cannot be more")
+	r.require(n.ColdEvery.Duration == 0 || n.ColdEvery.Duration > 0 && n.ColdFiles.Bytes > 0, "cold_every must be positive, and needs cold_files")
 	r.require(n.CoresPerNode >= 0 && n.CoresPerNode <= 1024, "cores_per_node must be from 1 to 1024")
 	r.require(n.GossipDelay == nil || n.LinkDelay == nil, "give gossip_delay or link_delay, not both")
 	r.require(n.WorkBlockTime.Duration >= 10*time.Millisecond, "work_block_time must be at least 10ms")

@@ -42,6 +42,7 @@ type Network struct {
 	OwnFiles        bool       `toml:"own_files"`
 	CoresPerNode    int        `toml:"cores_per_node"`
 	ColdFiles       Size       `toml:"cold_files"`
+	ColdEvery       Duration   `toml:"cold_every"`
 	Merchants       uint64     `toml:"merchants"`
 	GossipDelay     []Duration `toml:"gossip_delay"`
 	LinkDelay       []Duration `toml:"link_delay"`
