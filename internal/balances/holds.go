@@ -58,5 +58,5 @@ func (l *LapsingHolds) add(block *ledger.Block, accounts *state.Draft) error {
 			}
 		}
 	}
-	return nil
+	return accounts.Prove()
 }

@@ -252,7 +252,6 @@ func (n *node) headMoved(move chain.HeadChange) {
 		n.pool.HeadJumped(move.Snapshot)
 	}
 	n.pool.HeadMoved(move.Dropped, move.Added)
-	n.chain.State().Squeeze(n.pool.Len() > n.Settings.Engine.PoolTransfers/3 || n.api != nil && n.api.Crowded())
 }
 
 func (n *node) assemble(context.Context) (err error) {

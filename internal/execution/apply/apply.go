@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -65,6 +66,7 @@ func (e *Executor) Prefetch(transfers []ledger.Transfer) error {
 
 // Transfer includes t. After an error that wraps [ErrInvalid] nothing has changed,
 // and the block can go on without it. After any other, the executor must be dropped.
+// Like an outcome, that error rests on balances which only [Executor.Seal] proves.
 func (e *Executor) Transfer(t *ledger.Transfer) (ledger.Outcome, error) {
 	if err := t.Check(); err != nil {
 		return 0, fmt.Errorf("%w: %w", ErrInvalid, err)
@@ -134,12 +136,16 @@ func (e *Executor) Covers(t *ledger.Transfer) (covered bool, err error) {
 func (e *Executor) Withdraw(w ledger.Withdrawal) error {
 	err := e.draft.Move(ledger.StakingAccount, w.Payee, w.Amount)
 	if errors.Is(err, state.ErrOverdrawn) {
-		return fmt.Errorf("%w: %w", ErrInvalid, err)
+		return e.proved(fmt.Errorf("%w: %w", ErrInvalid, err))
 	} else if err != nil {
 		return err
 	}
 	return e.count(w.Payee)
 }
+
+// proved is for a failure that ends a block before its seal. It returns that only if all that the block has read is
+// right, and otherwise the damage, which is no verdict.
+func (e *Executor) proved(failure error) error { return cmp.Or(e.draft.Prove(), failure) }
 
 // Seal ends the block, and returns the state after it.
 func (e *Executor) Seal() (*state.View, error) {
@@ -157,7 +163,7 @@ func Block(parent *state.View, block *ledger.Block, genesisFee ledger.Amount) (*
 		return nil, err
 	}
 	if err := e.body(block); err != nil {
-		return nil, err
+		return nil, e.proved(err)
 	}
 	return e.sealAs(&block.Header)
 }
@@ -184,7 +190,7 @@ func Run(
 			return nil, nil, err
 		}
 		if before[i], err = e.watching(named[i], func() error { return e.body(block) }); err != nil {
-			return nil, nil, fmt.Errorf("block %s: %w", block.Header.Ref(), err)
+			return nil, nil, e.proved(fmt.Errorf("block %s: %w", block.Header.Ref(), err))
 		}
 	}
 	view, err := e.sealAs(&blocks[len(blocks)-1].Header)
@@ -281,22 +287,30 @@ func Revert(after *state.View, block *ledger.Block) (*state.View, error) {
 	if err := e.Prefetch(body.Transfers); err != nil {
 		return nil, err
 	}
+	if err := e.revertBody(block); err != nil {
+		return nil, e.proved(err)
+	}
+	return e.Seal()
+}
+
+func (e *Executor) revertBody(block *ledger.Block) error {
+	header, body := &block.Header, &block.Body
 	for _, w := range slices.Backward(body.Withdrawals) {
 		if err := errors.Join(e.uncount(w.Payee), e.draft.Move(w.Payee, ledger.StakingAccount, w.Amount)); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	if slices.ContainsFunc(body.Transfers, func(t ledger.Transfer) bool { return t.Fee > 0 }) {
 		if err := e.uncount(header.FeeAccount); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	for i := range slices.Backward(body.Transfers) {
 		if err := e.revert(&body.Transfers[i], body.Outcomes[i]); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return e.Seal()
+	return nil
 }
 
 // revert undoes [Executor.Transfer].

@@ -12,7 +12,8 @@
 //     withdrawal, and the burn account never;
 //   - a block is its own undo record, since its outcomes say exactly what moved;
 //   - an error wraps [ErrInvalid] only if every node would refuse the same thing.
-//     Any other error is this node's own trouble, and no verdict.
+//     Any other error is this node's own trouble, and no verdict. So a block is
+//     refused only after the balances that it has read are proved.
 //
 // Signatures and the replay guard are the caller's to check.
 package apply

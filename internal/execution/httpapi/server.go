@@ -34,9 +34,6 @@ func (s *Server) Serve(ctx context.Context, listeners ...net.Listener) error {
 // If one of them is slow after the handoff, the mempool takes less from clients for a while.
 func (s *Server) Prefer(blocks http.Handler) http.Handler { return s.gate.Prefer(blocks) }
 
-// Crowded reports whether clients hold over half of the memory that they may.
-func (s *Server) Crowded() bool { return s.gate.Usage().Bytes > s.Limits.MemoryMB<<19 }
-
 // sparedBacklog is what two slow rounds leave at the peak. The next block clears it, so turning clients away would
 // only add seconds to their waits, and their calls to the load.
 const sparedBacklog = ledger.TransfersMax / 2

@@ -175,7 +175,6 @@ func (p *Pool) admit(items []*item) {
 			e.err = errLongIncluded
 		}
 	}
-	accounts := make([]ledger.Address, 0, 2*len(items))
 	p.mu.Lock()
 	p.readPayers(items, func(e *item) bool { return !p.has(e.id) })
 	nowMs, uptimeMs := p.config.Clock.NowMs(), p.uptimeMs()
@@ -183,19 +182,14 @@ func (p *Pool) admit(items []*item) {
 		if p.has(e.id) {
 			e.err = ErrKnown
 		} else if e.err == nil {
-			if e.err = p.place(e, nowMs, uptimeMs); e.err == nil {
-				accounts = e.transfer.AppendParties(accounts)
-			}
+			e.err = p.place(e, nowMs, uptimeMs)
 		}
 		if e.own != nil && errors.Is(e.err, ErrKnown) {
 			e.err = p.adopt(e)
 		}
 	}
 	p.bytes.Store(int64(p.usedBytes()))
-	soon := p.waiting.weight <= p.scaled(backlogFree) // Deeper in a backlog they would have left the cache by their turn.
-	if p.mu.Unlock(); soon && len(accounts) > 0 {
-		p.ledger.Prefetch(accounts)
-	}
+	p.mu.Unlock()
 }
 
 // place lets go of the lock only for the few reads that [Pool.readPayers] could not foresee.

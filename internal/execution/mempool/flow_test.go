@@ -27,7 +27,7 @@ type slowLedger struct {
 	final atomic.Bool
 }
 
-func (l *slowLedger) TipBalances(payers []ledger.Address) []ledger.Amount {
+func (l *slowLedger) TipBalances(payers []ledger.Address, _ bool) []ledger.Amount {
 	l.calls.Add(1)
 	time.Sleep(l.read * time.Duration((len(payers)+31)/32))
 	return slices.Repeat([]ledger.Amount{1 << 40}, len(payers))
@@ -39,9 +39,7 @@ func (l *slowLedger) Inclusions(count int, _ func(int) (wire.Hash, uint64)) []qu
 	}
 	return make([]query.Inclusion, count)
 }
-
-func (l *slowLedger) Prefetch([]ledger.Address) {}
-func (l *slowLedger) FinalTimeMs() uint64       { return startMs }
+func (l *slowLedger) FinalTimeMs() uint64 { return startMs }
 
 // signedByMany gives each transfer a payer of its own, but for one in eight, which are of four busy ones.
 func signedByMany(count int) []ledger.Transfer {
@@ -174,9 +172,9 @@ type busyLedger struct {
 	during func()
 }
 
-func (l busyLedger) TipBalances(payers []ledger.Address) []ledger.Amount {
+func (l busyLedger) TipBalances(payers []ledger.Address, proved bool) []ledger.Amount {
 	defer l.during()
-	return l.Ledger.TipBalances(payers)
+	return l.Ledger.TipBalances(payers, proved)
 }
 
 func TestReadsThatAlwaysOutlastABlockStillEndAndVouchOnlyForWhatIsLeft(t *testing.T) {
@@ -209,7 +207,7 @@ func (l *liveLedger) balance(address ledger.Address) ledger.Amount {
 	return opening - min(opening, l.spent[address])
 }
 
-func (l *liveLedger) TipBalances(payers []ledger.Address) (balances []ledger.Amount) {
+func (l *liveLedger) TipBalances(payers []ledger.Address, _ bool) (balances []ledger.Amount) {
 	defer runtime.Gosched()
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -102,7 +102,9 @@ func (f *funds) moved(undone bool, added []blocktree.Contents) {
 // readBalances lets go of the lock while it reads, and learns the balances. A block that comes meanwhile may have emptied an
 // account, whose old balance would then vouch for fees that will never be paid. To read again might never end on a slow
 // disk, so what such blocks spent is taken off. The balances are then only floors, and not exact.
-func (p *Pool) readBalances(addresses []ledger.Address) (balances []ledger.Amount, exact bool) {
+//
+// Nothing is refused or evicted on a balance that is not proved, so such a one may raise a floor but never lowers it.
+func (p *Pool) readBalances(addresses []ledger.Address, proved bool) (balances []ledger.Amount, exact bool) {
 	if len(addresses) == 0 {
 		return nil, true
 	}
@@ -110,14 +112,15 @@ func (p *Pool) readBalances(addresses []ledger.Address) (balances []ledger.Amoun
 	for r.undone {
 		*r, p.funds.readings = reading{}, append(p.funds.readings, r)
 		p.mu.Unlock()
-		balances = p.ledger.TipBalances(addresses)
+		balances = p.ledger.TipBalances(addresses, proved)
 		p.mu.Lock()
 		p.funds.readings = slices.DeleteFunc(p.funds.readings, func(other *reading) bool { return other == r })
 	}
 	spent := r.spent(addresses)
 	for i, address := range addresses {
-		balances[i] -= min(balances[i], spent[address])
-		p.funds.learn(address, balances[i])
+		if balances[i] -= min(balances[i], spent[address]); proved || balances[i] > p.funds.floor(address) {
+			p.funds.learn(address, balances[i])
+		}
 	}
 	return balances, len(r.added) == 0
 }
@@ -142,31 +145,34 @@ func (r *reading) spent(addresses []ledger.Address) map[ledger.Address]ledger.Am
 	return spent
 }
 
-// readBalance is exact.
+// readBalance is exact, and proved.
 func (p *Pool) readBalance(address ledger.Address) ledger.Amount {
 	for {
-		if balances, exact := p.readBalances([]ledger.Address{address}); exact {
+		if balances, exact := p.readBalances([]ledger.Address{address}, true); exact {
 			return balances[0]
 		}
 	}
 }
 
-// readPayers reads together the balances of the payers whose floors do not back their transfers. If a block comes
-// meanwhile, it reads once more those who still seem short.
+// readPayers reads together the balances of the payers whose floors do not back their transfers. Those who then still
+// seem short are read again and proved, and once more if a block comes meanwhile.
 func (p *Pool) readPayers(items []*item, wanted func(*item) bool) {
-	for exact, tries := false, 0; !exact && tries < 2; tries++ {
-		addresses, lacking, listed := make([]ledger.Address, 0, len(items)), make([]*item, 0, len(items)), make(map[uint64]struct{}, len(items))
-		for _, e := range items {
-			if e.err == nil && e.readAt != p.funds.moves+1 && !p.backs(p.funds.floor(e.transfer.Payer), &e.transfer) && wanted(e) {
-				lacking, listed[p.funds.key(e.transfer.Payer)] = append(lacking, e), struct{}{}
-				if len(listed) > len(addresses) {
-					addresses = append(addresses, e.transfer.Payer)
-				}
+	lacking := slices.Clone(items)
+	for try := range 3 {
+		lacking = slices.DeleteFunc(lacking, func(e *item) bool {
+			return e.err != nil || e.readAt == p.funds.moves+1 || p.backs(p.funds.floor(e.transfer.Payer), &e.transfer) || !wanted(e)
+		})
+		addresses, listed, proved := make([]ledger.Address, 0, len(lacking)), make(map[uint64]struct{}, len(lacking)), try > 0
+		for _, e := range lacking {
+			if listed[p.funds.key(e.transfer.Payer)] = struct{}{}; len(listed) > len(addresses) {
+				addresses = append(addresses, e.transfer.Payer)
 			}
 		}
-		_, exact = p.readBalances(addresses)
-		for i := 0; i < len(lacking) && (exact || tries > 0); i++ {
-			lacking[i].readAt = p.funds.moves + 1
+		if _, exact := p.readBalances(addresses, proved); proved && exact || try == 2 {
+			for _, e := range lacking {
+				e.readAt = p.funds.moves + 1
+			}
+			return
 		}
 	}
 }

@@ -145,8 +145,8 @@ type overtaken struct {
 	afterRead func()
 }
 
-func (o *overtaken) TipBalances(payers []ledger.Address) []ledger.Amount {
-	balance := o.Ledger.TipBalances(payers)
+func (o *overtaken) TipBalances(payers []ledger.Address, proved bool) []ledger.Amount {
+	balance := o.Ledger.TipBalances(payers, proved)
 	if happen := o.afterRead; happen != nil {
 		o.afterRead = nil
 		happen()

@@ -78,9 +78,7 @@ func (b *bench) TipBalance(address ledger.Address) ledger.Amount {
 	return 1_000_000
 }
 
-func (b *bench) Prefetch([]ledger.Address) {}
-
-func (b *bench) TipBalances(payers []ledger.Address) (balances []ledger.Amount) {
+func (b *bench) TipBalances(payers []ledger.Address, _ bool) (balances []ledger.Amount) {
 	for _, address := range payers {
 		balances = append(balances, b.TipBalance(address))
 	}

@@ -126,7 +126,7 @@ func (p *Pool) offer(t *ledger.Transfer) {
 // audit reads payers' balances, for which it lets go of the lock, and reports whether any is doubted from now on.
 // A doubted payer loses no transfer until another wants its place, since after a reorganisation the money is often on its way back.
 func (p *Pool) audit(addresses []ledger.Address) (found bool) {
-	balances, _ := p.readBalances(addresses)
+	balances, _ := p.readBalances(addresses, false)
 	for i, address := range addresses {
 		if doubted := !p.waiting.held(address).backedBy(balances[i]); doubted || p.waiting.doubts(address) {
 			p.waiting.requeue(address, doubted)

@@ -2,6 +2,7 @@ package rowstore
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"sort"
 )
@@ -28,9 +29,22 @@ func shardOf(key []byte) int { return int(key[0] >> (8 - ShardBits)) }
 
 // position is where a key lies on a line. Keys that begin alike share one.
 func position(key []byte) uint64 {
+	if len(key) >= 8 {
+		return binary.BigEndian.Uint64(key)
+	}
 	var start [8]byte
 	copy(start[:], key)
 	return binary.BigEndian.Uint64(start[:])
+}
+
+// compare orders the keys with which two rows begin. Their positions nearly always decide.
+func (l Layout) compare(a, b []byte) int {
+	if l.KeyBytes >= 8 {
+		if order := cmp.Compare(binary.BigEndian.Uint64(a), binary.BigEndian.Uint64(b)); order != 0 {
+			return order
+		}
+	}
+	return bytes.Compare(a[:l.KeyBytes], b[:l.KeyBytes])
 }
 
 func (l Layout) count(rows []byte) int { return len(rows) / l.RowBytes }
@@ -42,7 +56,7 @@ func (l Layout) lastKey(rows []byte) []byte { return rows[len(rows)-l.RowBytes:]
 // ordered reports whether rows are whole, with strictly rising keys.
 func (l Layout) ordered(rows []byte) bool {
 	for at := l.RowBytes; at+l.RowBytes <= len(rows); at += l.RowBytes {
-		if bytes.Compare(rows[at-l.RowBytes:][:l.KeyBytes], rows[at:][:l.KeyBytes]) >= 0 {
+		if l.compare(rows[at-l.RowBytes:], rows[at:]) >= 0 {
 			return false
 		}
 	}
@@ -51,7 +65,7 @@ func (l Layout) ordered(rows []byte) bool {
 
 // through counts the bytes of the rows up to key, and including it. It is quickest when they are few.
 func (l Layout) through(rows, key []byte) int {
-	above := func(i int) bool { return bytes.Compare(l.key(rows, i), key) > 0 }
+	above := func(i int) bool { return l.compare(rows[i*l.RowBytes:], key) > 0 }
 	low, high, count := 0, 0, l.count(rows)
 	for high < count && !above(high) {
 		low, high = high+1, 2*high+1
@@ -72,20 +86,37 @@ func SearchNear(count, guess int, reached func(i int) bool) int {
 	return low + sort.Search(high-low, func(i int) bool { return reached(low + i) })
 }
 
-// guessAmong returns which of count evenly spread positions, from start to end, is nearest to one.
-func guessAmong(count int, start, end, at uint64) int {
+// GuessAmong returns which of count evenly spread positions, from start to end, is nearest to one.
+func GuessAmong(count int, start, end, at uint64) int {
 	return int(float64(min(max(at, start), end)-start) / (float64(end-start) + 1) * float64(count-1))
 }
 
-// between returns the rows whose keys are from first to last, given the first and last positions that they could have.
-func (l Layout) between(rows, first, last []byte, start, end uint64) []byte {
+// from returns the rows whose keys are no less than one.
+func (l Layout) from(rows, key []byte) []byte {
 	if len(rows) == 0 {
 		return nil
 	}
 	count := l.count(rows)
-	reached := func(i int) bool { return bytes.Compare(l.key(rows, i), first) >= 0 }
-	rows = rows[l.RowBytes*SearchNear(count, guessAmong(count, start, end, position(first)), reached):]
+	guess := GuessAmong(count, position(rows[:l.KeyBytes]), position(l.lastKey(rows)), position(key))
+	return rows[l.RowBytes*SearchNear(count, guess, func(i int) bool { return l.compare(rows[i*l.RowBytes:], key) >= 0 }):]
+}
+
+// between returns the rows whose keys are from first to last.
+func (l Layout) between(rows, first, last []byte) []byte {
+	rows = l.from(rows, first)
 	return rows[:l.through(rows, last)]
+}
+
+// copyValue gives a row the value that it has among some rows, if it is there.
+func (l Layout) copyValue(row, rows []byte) {
+	if rows = l.from(rows, row[:l.KeyBytes]); len(rows) > 0 && l.compare(rows, row) == 0 {
+		copy(row[l.KeyBytes:l.RowBytes], rows[l.KeyBytes:])
+	}
+}
+
+// spans reports whether a key is from the first of some rows to the last.
+func (l Layout) spans(rows, key []byte) bool {
+	return len(rows) > 0 && l.compare(rows, key) <= 0 && l.compare(l.lastKey(rows), key) >= 0
 }
 
 // Overlay appends to out the rows of newer, and those of older that they do not hide. Removals stay.

@@ -119,14 +119,25 @@ func (t *table) checked(page int, stored []byte) ([]byte, error) {
 
 // read returns the rows of the pages from one to just before another. It uses buffer's memory.
 func (t *table) read(buffer []byte, from, to int) ([]byte, error) {
-	size := int(t.offset(to) - t.offset(from))
-	stored := slices.Grow(buffer[:0], size)[:size]
-	if err := t.readAt(stored, t.offset(from)); err != nil {
+	stored, err := t.readPages(buffer, from, to)
+	if err != nil {
 		return nil, err
 	}
-	rows := stored[:0]
-	for page := from; page < to; page++ {
-		size := min(len(stored), pageRows*t.RowBytes+checksumBytes)
+	return t.unpack(stored[:0], stored, from)
+}
+
+func (t *table) readPages(buffer []byte, from, to int) ([]byte, error) {
+	size := int(t.offset(to) - t.offset(from))
+	stored := slices.Grow(buffer[:0], size)[:size]
+	return stored, t.readAt(stored, t.offset(from))
+}
+
+func (t *table) pageBytes() int { return pageRows*t.RowBytes + checksumBytes }
+
+// unpack checks some pages, the first of which has that number, and appends their rows.
+func (t *table) unpack(rows, stored []byte, page int) ([]byte, error) {
+	for ; len(stored) > 0; page++ {
+		size := min(len(stored), t.pageBytes())
 		content, err := t.checked(page, stored[:size])
 		if err != nil {
 			return nil, err
@@ -136,6 +147,24 @@ func (t *table) read(buffer []byte, from, to int) ([]byte, error) {
 	return rows, nil
 }
 
+// readNarrowed is [table.read] for only the pages that seem to have the positions from start to end, and a row on either
+// side. Most of a guess is its margins, which then need no checking. It returns the pages that it has taken.
+func (t *table) readNarrowed(buffer []byte, from, to int, start, end uint64) (rows []byte, _, _ int, err error) {
+	all, err := t.readPages(buffer, from, to)
+	if err != nil {
+		return nil, 0, 0, err
+	}
+	stored, size := all, t.pageBytes()
+	for len(stored) > size && position(stored[size:][:t.KeyBytes]) < start {
+		stored, from = stored[size:], from+1
+	}
+	for to-from > 1 && position(stored[(to-from-1)*size-checksumBytes-t.RowBytes:][:t.KeyBytes]) > end {
+		stored, to = stored[:(to-from-1)*size], to-1
+	}
+	rows, err = t.unpack(all[:0], stored, from)
+	return rows, from, to, err
+}
+
 // locate returns the pages from low to just before high, in which the rows from first to last certainly are, and those
 // in which they are likely to be. high is zero if the table has none.
 func (t *table) locate(first, last []byte) (low, from, to, high int) {
@@ -143,7 +172,7 @@ func (t *table) locate(first, last []byte) (low, from, to, high int) {
 	if end < t.fences[0] || start > t.fences[spans] {
 		return 0, 0, 0, 0
 	}
-	below := SearchNear(spans, guessAmong(spans, t.fences[0], t.fences[spans], start), func(i int) bool { return t.fences[i] >= start })
+	below := SearchNear(spans, GuessAmong(spans, t.fences[0], t.fences[spans], start), func(i int) bool { return t.fences[i] >= start })
 	lowSpan := max(below-1, 0)
 	highSpan := lowSpan
 	for highSpan+1 < spans && t.fences[highSpan+1] <= end {
@@ -169,7 +198,7 @@ func (t *table) around(buffer, first, last []byte) ([]byte, error) {
 		return buffer[:0], nil
 	}
 	if to-from <= guessPagesMax {
-		rows, err := t.read(buffer, from, to)
+		rows, from, to, err := t.readNarrowed(buffer, from, to, position(first), position(last))
 		if err != nil || (from == low || bytes.Compare(t.key(rows, 0), first) <= 0) && (to == high || bytes.Compare(t.lastKey(rows), last) >= 0) {
 			return rows, err
 		}

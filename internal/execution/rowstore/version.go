@@ -96,19 +96,40 @@ func (v *Version) Range(out []byte, kind int, first, last []byte, b *Buffer) (_ 
 			if b.read, err = t.around(b.read, first, last); err != nil {
 				return nil, err
 			}
-			if len(b.read) > 0 {
-				b.overlay(layout, layout.between(b.read, first, last, position(b.read[:layout.KeyBytes]), position(layout.lastKey(b.read))))
-			}
+			b.overlay(layout, layout.between(b.read, first, last))
 		}
-		start := uint64(shard) << (64 - ShardBits)
 		for _, runs := range [...][][]byte{s.frozen, s.recent} {
 			for _, run := range runs {
-				b.overlay(layout, layout.between(run, first, last, start, start|(1<<(64-ShardBits)-1)))
+				b.overlay(layout, layout.between(run, first, last))
 			}
 		}
 		out = layout.appendLive(out, b.found)
 	}
 	return out, nil
+}
+
+// Get fills in the values of some rows, all in one shard, that have their keys and zeros. Neighbours share a read.
+func (v *Version) Get(rows []byte, kind int, b *Buffer) (err error) {
+	layout, s := v.kinds[kind], &v.stacks[placeOf(kind, shardOf(rows))]
+	for _, t := range s.tables {
+		b.read = b.read[:0]
+		for row := range slices.Chunk(rows, layout.RowBytes) {
+			if key := row[:layout.KeyBytes]; !layout.spans(b.read, key) {
+				if b.read, err = t.around(b.read, key, key); err != nil {
+					return err
+				}
+			}
+			layout.copyValue(row, b.read)
+		}
+	}
+	for _, runs := range [...][][]byte{s.frozen, s.recent} {
+		for _, run := range runs {
+			for row := range slices.Chunk(rows, layout.RowBytes) {
+				layout.copyValue(row, run)
+			}
+		}
+	}
+	return nil
 }
 
 // A Span is the keys from First to Last.

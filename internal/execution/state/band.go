@@ -1,6 +1,7 @@
 package state
 
 import (
+	"math/bits"
 	"slices"
 	"sort"
 )
@@ -17,9 +18,17 @@ const (
 // bandOf numbers the band of a subtree that is below a bucket.
 func bandOf(depth uint16) int { return int(depth-bucketDepth-1) / bandBits }
 
+// hasParts reports whether a band of parts hangs from the branches at a depth.
+func hasParts(depth uint16) bool { return depth >= bucketDepth && (depth-bucketDepth)%bandBits == 0 }
+
+// isStored reports whether the disk holds the summary of a subtree below a bucket.
+func isStored(at Subtree, accounts uint64) bool {
+	return accounts > 0 && (isLeaf(at, accounts) || hasParts(at.Depth))
+}
+
 // storedPart is what the disk holds for a subtree below a bucket: its summary, or zero.
 func storedPart(at Subtree, summary Summary) Summary {
-	if isLeaf(at, summary.Accounts) || (at.Depth-bucketDepth)%bandBits == 0 {
+	if isStored(at, summary.Accounts) {
 		return summary
 	}
 	return Summary{}
@@ -43,57 +52,50 @@ func (b *band) halves(at Subtree) [2]Summary {
 
 // fill works out a node, and all below it, from the rows of the parts that are stored there. It
 // reports whether they are what a subtree can have.
-func (b *band) fill(node int, depth uint16, parts []byte) (sound bool) {
+func (b *band) fill(h *hasher, node int, depth uint16, parts []byte) (sound bool) {
 	if len(parts) == 0 {
 		b.nodes[node] = Summary{}
 		return true
 	}
-	if at, summary := partAt(parts); at.Depth == depth || node >= bandWidth {
-		b.nodes[node] = summary
-		return at.Depth == depth && len(parts) == partRowBytes && storedPart(at, summary) == summary
+	if own := uint16(parts[partKeyBytes-1]); own == depth || node >= bandWidth {
+		b.nodes[node] = summaryAt(parts[partKeyBytes:])
+		return own == depth && len(parts) == partRowBytes && isStored(Subtree{Depth: depth}, b.nodes[node].Accounts)
 	}
-	cut := partRowBytes * sort.Search(len(parts)/partRowBytes, func(i int) bool { return sideOf(parts[i*partRowBytes+2:], depth) == 1 })
-	sound = b.fill(2*node, depth+1, parts[:cut]) && b.fill(2*node+1, depth+1, parts[cut:])
-	b.nodes[node] = join(b.nodes[2*node], b.nodes[2*node+1])
+	cut := 0
+	for cut < len(parts) && sideOf(parts[cut+2:], depth) == 0 {
+		cut += partRowBytes
+	}
+	sound = b.fill(h, 2*node, depth+1, parts[:cut]) && b.fill(h, 2*node+1, depth+1, parts[cut:])
+	h.join(depth, &b.nodes[node], &b.nodes[2*node], &b.nodes[2*node+1])
 	return sound && b.nodes[node].Accounts > leafAccountsMax
 }
 
-// foldBuckets works out a first band from the summaries of its buckets, end to end, and returns that of its root.
-func (b *band) foldBuckets(summaries []byte) Summary {
-	for i := range pageWidth {
-		b.nodes[pageWidth+i] = summaryAt(summaries[i*summaryBytes:])
+// buckets are the last level of a first band.
+func (b *band) buckets() *page { return (*page)(b.nodes[pageWidth:]) }
+
+// foldBuckets works out the rest of a first band.
+func (b *band) foldBuckets(h *hasher) {
+	for node := pageWidth - 1; node > 0; node-- {
+		h.join(residentDepth+uint16(bits.Len(uint(node))-1), &b.nodes[node], &b.nodes[2*node], &b.nodes[2*node+1])
 	}
-	for width := pageWidth / 2; width > 0; width /= 2 {
-		joinLevel(b.nodes[width:2*width], b.nodes[2*width:])
-	}
-	return b.nodes[1]
 }
 
-// readBuckets fills b from the cache, or from the disk and the steps, and checks it against the summary of its root, a tip.
-func (c *cursor) readBuckets(b *band, root Subtree, summary Summary) {
-	key, tip := bandKey(&root.Prefix, root.Depth), tipOf(root.Prefix[:])
-	b.root, c.entry = root, c.bandCache.get(c.entry[:0], key)
-	if len(c.entry) > 0 && b.foldBuckets(c.entry) == summary {
-		return
-	}
-	var buckets page
-	c.parts = c.read(c.parts[:0], kindBucket, c.bucketsOf(root))
+// readBuckets fills b from the disk and the steps. It is hashed, and checked against the summary of its root, a tip,
+// when the cursor settles.
+func (c *cursor) readBuckets(b *band, root Subtree, summary *Summary) {
+	buckets, tip := b.buckets(), tipOf(root.Prefix[:])
+	b.root, *buckets, c.parts = root, page{}, c.read(c.parts[:0], kindBucket, c.bucketsOf(root))
 	for row := range slices.Chunk(c.parts, bucketRowBytes) {
 		buckets.set(row)
 	}
 	for _, s := range c.steps {
-		i := searchSpread(len(s.buckets), &root.Prefix, func(i int) bool { return tipOf(s.buckets[i].at.Prefix[:]) >= tip })
+		i := searchSpread(len(s.buckets), &root.Prefix, func(i int) *Key { return &s.buckets[i].at.Prefix })
 		for ; i < len(s.buckets) && tipOf(s.buckets[i].at.Prefix[:]) == tip; i++ {
 			buckets[placeOf(&s.buckets[i].at, residentDepth)] = s.buckets[i].result(s.undo)
 		}
 	}
-	c.entry = c.entry[:0]
-	for _, bucket := range &buckets {
-		c.entry = bucket.appendTo(c.entry)
-	}
-	if c.bandCache.put(key, c.entry); b.foldBuckets(c.entry) != summary {
-		c.corrupt("the buckets of subtree %s do not make its summary, %v", root, summary)
-	}
+	b.foldBuckets(&c.hasher)
+	c.expect("buckets", root, &b.nodes[1], summary)
 }
 
 // partsUnder returns the bounds of the parts in the band that hangs from a subtree.
@@ -101,45 +103,20 @@ func partsUnder(root Subtree) (first, last Subtree) {
 	return Subtree{Prefix: root.Prefix, Depth: root.Depth + 1}, Subtree{Prefix: root.last(), Depth: root.Depth + bandBits}
 }
 
-// readParts is readBuckets for a later band. Only a bucket's first is cached, since the rest are those of a stuffed one.
-func (c *cursor) readParts(b *band, root Subtree, summary Summary) {
-	key, cache := bandKey(&root.Prefix, root.Depth), c.bandCache
-	if root.Depth > bucketDepth {
-		cache = nil
-	}
-	whole := func() bool { return b.fill(1, root.Depth, c.parts) && b.nodes[1] == summary }
-	if b.root, c.parts = root, cache.get(c.parts[:0], key); whole() {
-		return
-	}
+// readParts is readBuckets for a later band. Its counts are checked at once.
+func (c *cursor) readParts(b *band, root Subtree, summary *Summary) {
 	first, last := partsUnder(root)
-	c.parts = c.read(c.parts[:0], kindPart, c.partsOf(root))
+	b.root, c.parts = root, c.read(c.parts[:0], kindPart, c.partsOf(root))
 	for _, s := range c.steps {
-		from, _ := slices.BinarySearchFunc(s.parts, &first, func(change summaryChange, at *Subtree) int { return compareParts(&change.at, at) })
+		from := sort.Search(len(s.parts), func(i int) bool { return compareParts(&s.parts[i].at, &first) >= 0 })
 		for i := from; i < len(s.parts) && compareParts(&s.parts[i].at, &last) <= 0; i++ {
 			c.parts = patchPart(c.parts, &s.parts[i].at, s.parts[i].result(s.undo))
 		}
 	}
-	if cache.put(key, c.parts); !whole() {
-		c.corrupt("the parts of subtree %s do not make its summary, %v", root, summary)
+	if !b.fill(&c.hasher, 1, root.Depth, c.parts) || b.nodes[1].Accounts != summary.Accounts {
+		c.corrupt("the parts of subtree %s do not make its %d accounts", root, summary.Accounts)
 	}
-}
-
-// recache changes a stored summary in the cache too, where that can be done in place. A block touches so many bands
-// that those which were read for the next one would otherwise be out of date.
-func (c *cache) recache(at *Subtree, summary Summary) {
-	if at.Depth == bucketDepth {
-		c.use(bandKey(&at.Prefix, residentDepth), func(buckets []byte) {
-			summary.put((*[summaryBytes]byte)(buckets[int(placeOf(at, residentDepth))*summaryBytes:]))
-		})
-		return
-	}
-	c.use(bandKey(&at.Prefix, bucketDepth), func(parts []byte) {
-		for ; len(parts) >= partRowBytes; parts = parts[partRowBytes:] {
-			if other, _ := partAt(parts); other == *at {
-				summary.put((*[summaryBytes]byte)(parts[partKeyBytes:]))
-			}
-		}
-	})
+	c.expect("parts", root, &b.nodes[1], summary)
 }
 
 // patchPart puts a part into sorted rows, or takes it out if its summary is zero.

@@ -3,7 +3,6 @@ package state
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -24,64 +23,112 @@ func onDisk(t *testing.T, fs vfs.FS) (*Store, model, []ledger.Address) {
 	view, m := extend(t, store.Committed(), model{bank: bankBalance}, accounts)
 	commit(t, view, false)
 	must(t, store.slots[store.slot].Flush())
-	store.caches = newCaches(1)
+	forget(store)
 	return store, m, slices.Collect(maps.Keys(m))
 }
 
-func TestAnAccountIsReadOnceFromAdmissionThroughItsBlocks(t *testing.T) {
+// forget empties the caches.
+func forget(store *Store) {
+	store.buckets, store.balances = new(bucketCache), &balanceCache{setsPerShard: balanceSetsPerShard}
+}
+
+func TestABlockExecutesOnWhatTheMempoolHasReadAndSealsWithOneReadOfEachLeaf(t *testing.T) {
 	fs := &countingFS{FS: vfs.NewMem()}
 	store, m, _ := onDisk(t, fs)
-	// Each has a leaf of its own, and one of those is in a split bucket.
-	view, addresses := store.Committed(), append(slices.Collect(maps.Keys(span(scattered, 0, 300, 7))), crowded(0), bank)
-	_, err := view.Balances(addresses[:100])
-	must(t, err)
-	store.ReadAhead(addresses)
-	store.ahead.reader.Wait()
-	if fs.bytes.Swap(0) == 0 {
+	view, addresses := store.Committed(), append(slices.Collect(maps.Keys(span(scattered, 0, 300, 7))), bank)
+	_, err := view.UnprovedBalances(addresses)
+	if must(t, err); fs.reads.Swap(0) == 0 {
 		t.Fatal("the files were never read")
 	}
-	for balance := range ledger.Amount(3) {
-		changed := model{}
+	for block := range 4 {
+		draft := view.Draft()
 		for _, address := range addresses {
-			changed[address] = 8 + balance
+			must(t, draft.Move(bank, address, 1))
+			m[bank]--
+			m[address]++
 		}
-		delete(changed, bank)
-		if view, m = extend(t, view, m, changed); view.Root() != m.root() {
-			t.Fatalf("root %s, want %s", view.Root(), m.root())
+		if reads := fs.reads.Swap(0); reads > 0 {
+			t.Errorf("executing block %d took %d reads", block, reads)
 		}
-		// The mempool reads the committed state, which is now behind.
-		old, err := store.Committed().Balances(addresses)
-		if must(t, err); slices.Min(old) != 7 {
-			t.Fatalf("the committed balances begin at %s", slices.Min(old))
+		if view, err = draft.Seal(); err != nil || view.Root() != m.root() {
+			t.Fatalf("block %d has the wrong root (%v)", block, err)
 		}
-	}
-	if read := fs.bytes.Load(); read > 0 {
-		t.Errorf("the blocks read %d bytes", read)
+		// The first must also read the buckets, which doubles them. After a flush a few shards have a second file.
+		if reads := fs.reads.Swap(0); block > 0 && reads > int64(len(addresses))*11/10 {
+			t.Errorf("sealing block %d took %d reads", block, reads)
+		}
+		if block%2 == 1 {
+			commit(t, view, false)
+			must(t, store.slots[store.slot].Flush())
+			fs.reads.Store(0)
+		}
 	}
 }
 
-func TestNothingInTheCacheIsBelieved(t *testing.T) {
+func TestWrongBucketsInTheCacheAreOnlyAMiss(t *testing.T) {
 	store, m, addresses := onDisk(t, vfs.NewMem())
-	for flipped := 0; flipped < 700; flipped += 7 {
-		balances, err := store.Committed().Balances(addresses)
-		must(t, err)
-		for i, address := range addresses {
-			if balances[i] != m[address] {
-				t.Fatalf("with byte %d flipped, the balance is %s, want %s", flipped, balances[i], m[address])
-			}
+	view := store.Committed()
+	for flipped := range pageWidth * 3 {
+		changed := model{}
+		for _, address := range addresses {
+			changed[address] = ledger.Amount(8 + flipped)
 		}
-		for _, c := range []*cache{store.caches.leafCache, store.caches.bandCache} {
-			for i := range c.shards {
-				for _, at := range c.shards[i].at {
-					value := c.shards[i].value(at)
-					value[flipped%len(value)] ^= 1
+		delete(changed, bank)
+		if view, m = extend(t, view, m, changed); view.Root() != m.root() {
+			t.Fatalf("after flip %d, the root is wrong", flipped)
+		}
+		for i := range store.buckets {
+			for n := range store.buckets[i].pages.used {
+				if bucket := &store.buckets[i].pages.at(n)[flipped%pageWidth]; flipped%3 == 0 {
+					bucket.Accounts ^= 1
+				} else {
+					bucket.Hash[flipped%keyBytes] ^= 1
 				}
 			}
 		}
 	}
 }
 
-func TestADamagedLeafIsReportedToTheMempoolAndNotCached(t *testing.T) {
+func TestAWrongBalanceOrCountInTheCacheIsNeverProved(t *testing.T) {
+	for name, spoil := range map[string]func(*account){"balance": func(a *account) { a.Before++ }, "count": func(a *account) { a.counted++ }} {
+		store, _, _ := onDisk(t, vfs.NewMem())
+		wrong := account{Change: Change{key: Key(crowded(1)), Before: 7}}
+		spoil(&wrong)
+		store.balances.put(&wrong)
+		draft := store.Committed().Draft()
+		must(t, draft.Move(bank, crowded(1), 1))
+		if _, err := draft.Seal(); !errors.Is(err, disk.ErrCorrupt) {
+			t.Errorf("with a wrong %s, sealing gives %v", name, err)
+		}
+		if proved, err := store.Committed().Balances([]ledger.Address{crowded(1)}); err != nil || proved[0] != 7 {
+			t.Errorf("with a wrong %s, the proved balance is %v (%v)", name, proved, err)
+		}
+	}
+}
+
+func TestACachedCountFollowsCommitsAndTheirUndoing(t *testing.T) {
+	store, _, _ := onDisk(t, vfs.NewMem())
+	views, counter := []*View{store.Committed()}, ledger.Row(scattered(1)).FeedCounter()
+	for count := range ledger.Amount(3) {
+		draft := views[count].Draft()
+		must(t, draft.SetHeld(counter, count+1, bank))
+		view, err := draft.Seal()
+		must(t, err)
+		views = append(views, view)
+	}
+	for _, committed := range []int{0, 1, 3, 2, 0, 3} {
+		commit(t, views[committed], false)
+		for want, view := range views {
+			draft := view.Draft()
+			_, count, err := draft.FeedCount(scattered(1))
+			if must(t, errors.Join(err, draft.Prove())); count != ledger.Count(want) {
+				t.Fatalf("with state %d committed, state %d counts %d", committed, want, count)
+			}
+		}
+	}
+}
+
+func TestADamagedLeafIsReportedToTheMempoolEachTimeThatItIsProved(t *testing.T) {
 	store, _, _ := onDisk(t, vfs.NewMem())
 	changes := make([][]byte, kinds)
 	changes[kindAccount] = rows{}.append(Key(crowded(1)), 1)
@@ -91,43 +138,6 @@ func TestADamagedLeafIsReportedToTheMempoolAndNotCached(t *testing.T) {
 			t.Fatalf("got %v", err)
 		}
 	}
-}
-
-func TestTheCacheKeepsToItsBudgetAndShrinksWhenIdle(t *testing.T) {
-	race.Bubble(t, func(t *testing.T) {
-		c, shard := newCache(8*cacheChunkBytes<<cacheShardBits, leavesCachedFor), uint64(1)<<(64-cacheShardBits)
-		value := func(key uint64) []byte { return bytes.Repeat(fmt.Append(nil, key, " "), 200) }
-		for key := range uint64(5000) {
-			if c.put(key%shard, value(key)); !c.renew(0) {
-				t.Fatalf("an entry that is renewed was lost at %d", key)
-			}
-		}
-		s := &c.shards[0]
-		if len(s.chunks) != 8 || len(s.at) > 8*cacheChunkBytes/1000+1 || c.get(nil, 1) != nil {
-			t.Fatalf("%d chunks hold %d entries", len(s.chunks), len(s.at))
-		}
-		for key := range s.at {
-			if !bytes.Equal(c.get(nil, key), value(key)) {
-				t.Fatalf("entry %d has changed", key)
-			}
-		}
-		for _, squeezed := range []bool{true, false} {
-			c.squeezed.Store(squeezed)
-			for key := range uint64(500) {
-				c.put(key, value(key))
-			}
-			if want := map[bool]int{true: 2, false: 8}[squeezed]; len(s.chunks) != want {
-				t.Fatalf("it has %d chunks, not %d", len(s.chunks), want)
-			}
-		}
-		for key := range uint64(500) {
-			time.Sleep(time.Second)
-			c.put(key, value(key))
-		}
-		if len(s.chunks) > 2 {
-			t.Errorf("%d chunks are left", len(s.chunks))
-		}
-	})
 }
 
 // slowFS takes a millisecond over each read of a file of rows.

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -27,8 +26,7 @@ type source struct {
 	disk  *rowstore.Version
 	steps []step
 	top   *tree
-	caches
-	chill *chill
+	chill *chill // Nil unless blocks are made on it.
 }
 
 // cursor reads a source, on one goroutine. It checks each leaf and band against the hash above it,
@@ -40,24 +38,32 @@ type cursor struct {
 	err error
 	// bands holds the last that was read at each level.
 	bands []*band
-	// hinted says that the kernel knows of the accounts being fetched, and timed that it does not know of this one.
-	hinted, timed bool
+	// timed says that the kernel has had no hint of the next read, whose time therefore shows whether the files are cold.
+	timed    bool
+	hasher   hasher
+	expected []expectation
 
 	// The rest is memory that is used again.
 	buffer     rowstore.Buffer
-	hash       leafHash
 	key, parts []byte
-	entry      []byte // Of the cache.
 	all, spare rows
-	path       [][2]Summary
+	summary    Summary
+	sealing    sealerMemory
 }
 
-var cursors = sync.Pool{New: func() any { return &cursor{hash: newLeafHash()} }}
+// An expectation is a check that waits for its hashes.
+type expectation struct {
+	what          string
+	at            Subtree
+	found, stored *Summary
+}
+
+var cursors = sync.Pool{New: func() any { return new(cursor) }}
 
 // read runs use on a cursor, and returns the first failure that it met.
 func (s source) read(use func(*cursor)) error {
 	c, _ := cursors.Get().(*cursor)
-	c.source, c.err, c.hinted, c.timed = s, nil, false, false
+	c.source, c.err, c.timed = s, nil, false
 	for _, b := range c.bands {
 		b.root = Subtree{}
 	}
@@ -68,10 +74,12 @@ func (s source) read(use func(*cursor)) error {
 	return err
 }
 
-func sharesFor(count int) int { return max(1, min(sharesMax, count/shareItemsMin)) }
-
 // inShares divides items 0 to count-1 into runs, and gives each run a goroutine and a cursor.
-func (s source) inShares(count, shares int, use func(c *cursor, share, from, to int)) error {
+func (s source) inShares(count int, use func(c *cursor, share, from, to int)) error {
+	shares := max(1, min(sharesMax, count/shareItemsMin))
+	if s.chill.cold() {
+		shares = max(1, min(coldSharesMax, count/coldShareItemsMin))
+	}
 	run := func(share int) error {
 		return s.read(func(c *cursor) { use(c, share, count*share/shares, count*(share+1)/shares) })
 	}
@@ -88,14 +96,27 @@ func (c *cursor) corrupt(format string, args ...any) {
 	}
 }
 
+func (c *cursor) expect(what string, at Subtree, found, stored *Summary) {
+	c.expected = append(c.expected, expectation{what, at, found, stored})
+}
+
+// settle does the hashes and the checks that have been put off.
+func (c *cursor) settle() {
+	c.hasher.run()
+	for i := range c.expected {
+		if e := &c.expected[i]; *e.found != *e.stored {
+			c.corrupt("the %s of subtree %s hash to %v, and its summary is %v", e.what, e.at, *e.found, *e.stored)
+		}
+	}
+	c.expected = c.expected[:0]
+}
+
 // read appends to out some rows as they are on disk.
 func (c *cursor) read(out []byte, kind int, span rowstore.Span) []byte {
 	if c.err != nil {
 		return nil
 	}
-	if c.timed {
-		defer c.chill.note(time.Now())
-	}
+	defer c.chill.end(c.chill.begin(c.timed))
 	out, err := c.disk.Range(out, kind, span.First, span.Last, &c.buffer)
 	c.err = c.db.Explain(err)
 	return out
@@ -159,12 +180,14 @@ func (c *cursor) halves(at Subtree, summary Summary) [2]Summary {
 		c.bands = append(c.bands, new(band))
 	}
 	b := c.bands[level]
-	switch {
+	switch c.summary = summary; {
 	case b.root == at:
 	case at.Depth == residentDepth:
-		c.readBuckets(b, at, summary)
-	case level > 0 && (at.Depth-bucketDepth)%bandBits == 0:
-		c.readParts(b, at, summary)
+		c.readBuckets(b, at, &c.summary)
+		c.settle()
+	case hasParts(at.Depth):
+		c.readParts(b, at, &c.summary)
+		c.settle()
 	}
 	if c.err != nil {
 		return [2]Summary{}
@@ -172,29 +195,18 @@ func (c *cursor) halves(at Subtree, summary Summary) [2]Summary {
 	return b.halves(at)
 }
 
-// place is where in the tree a key belongs.
-type place struct {
-	tip Summary
-	// path holds the halves of each branch from the tip down to the leaf.
-	path    [][2]Summary
-	at      Subtree // The leaf.
-	summary Summary
-}
-
-// find returns a place whose path lasts until the next call.
-func (c *cursor) find(key Key) place {
-	found := place{at: subtreeOf(key, residentDepth), path: c.path[:0]}
-	found.tip = c.top.lookup(found.at)
-	for found.summary = found.tip; !isLeaf(found.at, found.summary.Accounts); {
-		halves, side := c.halves(found.at, found.summary), sideOf(key[:], found.at.Depth)
-		found.at, found.summary, found.path = found.at.child(side), halves[side], append(found.path, halves)
+// find returns the leaf in which a key belongs.
+func (c *cursor) find(key Key) (at Subtree, summary Summary) {
+	at = subtreeOf(key, residentDepth)
+	for summary = c.top.lookup(at); !isLeaf(at, summary.Accounts); {
+		side := sideOf(key[:], at.Depth)
+		at, summary = at.child(side), c.halves(at, summary)[side]
 	}
-	c.path = found.path
-	return found
+	return at, summary
 }
 
 func (c *cursor) balance(key Key) ledger.Amount {
-	found := c.find(key)
-	c.all = c.rows(c.all, found.at, found.summary)
+	at, summary := c.find(key)
+	c.all = c.rows(c.all, at, summary)
 	return c.all.balanceOf(key)
 }

@@ -3,7 +3,6 @@ package state
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/rowstore"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -46,6 +45,7 @@ type delta struct {
 	accounts       []Change
 	buckets, parts []summaryChange
 	tips           []tipChange // These are not stored.
+	hasRecords     bool        // Among the accounts.
 }
 
 // step is a delta and the direction in which to cross it.
@@ -90,7 +90,7 @@ func rowsOf(steps []step) [][]byte {
 
 // between returns the sorted changes whose keys are from first to last.
 func between(changes []Change, first, last *Key) []Change {
-	changes = changes[searchSpread(len(changes), first, func(i int) bool { return compareKeys(&changes[i].key, first) >= 0 }):]
+	changes = changes[searchSpread(len(changes), first, func(i int) *Key { return &changes[i].key }):]
 	end := 0
 	for end < len(changes) && compareKeys(&changes[end].key, last) <= 0 {
 		end++
@@ -98,19 +98,29 @@ func between(changes []Change, first, last *Key) []Change {
 	return changes[:end]
 }
 
-// searchSpread is [sort.Search] for a list that is spread over all keys, in which the place of one is wanted.
-func searchSpread(count int, key *Key, reached func(i int) bool) int {
-	return rowstore.SearchNear(count, int(key.lead()>>32*uint64(count)>>32), reached)
+// searchSpread returns the first of some sorted keys that is no less than one. It expects them to be evenly spread.
+func searchSpread(count int, key *Key, at func(i int) *Key) int {
+	if count == 0 {
+		return 0
+	}
+	guess := rowstore.GuessAmong(count, at(0).lead(), at(count-1).lead(), key.lead())
+	return rowstore.SearchNear(count, guess, func(i int) bool { return compareKeys(at(i), key) >= 0 })
 }
 
-// balanceAfter returns what some steps, crossed in turn, leave in an account, if any of them changes it.
-func balanceAfter(steps []step, key *Key) (balance ledger.Amount, changed bool) {
-	for _, step := range slices.Backward(steps) {
-		if changes := between(step.accounts, key, key); len(changes) > 0 {
-			return changes[0].result(step.undo), true
-		}
+// balance returns what crossing the step leaves in a row, if it changes that.
+func (s step) balance(key *Key) (balance ledger.Amount, changed bool) {
+	if changes := between(s.accounts, key, key); len(changes) > 0 {
+		return changes[0].result(s.undo), true
 	}
 	return 0, false
+}
+
+// balanceAfter is [step.balance] for some steps in turn.
+func balanceAfter(steps []step, key *Key) (balance ledger.Amount, changed bool) {
+	for i := len(steps) - 1; i >= 0 && !changed; i-- {
+		balance, changed = steps[i].balance(key)
+	}
+	return balance, changed
 }
 
 // sum adds up balances, and remembers an overflow.

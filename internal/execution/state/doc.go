@@ -19,13 +19,19 @@
 // A commit moves the disk along that chain and turns the differences that it
 // crossed around, so all views keep their meaning.
 //
-// A bounded cache holds the leaves and bands that were read last. [View.Balances] and
-// [Store.ReadAhead] fill it while a transfer waits, so that its block need not read the disk.
+// # Executing and sealing
+//
+// A [Draft] executes on unproved balances: rows read under the files' checksums alone, or found in a
+// cache where the mempool's reads left them. That needs only the changes that lead to its parent, and
+// no hash. [Draft.Seal] then reads each leaf once, proves every balance that the draft has read, and
+// hashes the new root, with many hashes side by side. A second cache spares it the reads of buckets.
+// journal/proving-while-sealing.md has the figures.
 //
 // # Promises
 //
 //   - A view never changes, and forks execute side by side.
-//   - A balance is given only once its leaf has been hashed up to the root.
+//   - A view is made only from balances whose leaves have been hashed up to the root.
+//   - A balance is given only after the same, except by a draft and by [View.UnprovedBalances].
 //   - The cost of a block follows the accounts that it touches, not all of them.
 //   - A commit is atomic, together with the caller's own writes.
 //   - No view can be made, or committed, whose balances sum to another total.

@@ -37,9 +37,14 @@ func keyOf(address ledger.Address) Key {
 	return key
 }
 
+// lead is the start of the key, as a number.
+func (k *Key) lead() uint64 { return binary.BigEndian.Uint64(k[:]) }
+
+func (k *Key) counter() Key { return Key(ledger.Row(*k).FeedCounter()) }
+
 // compareKeys tries the first eight bytes as a number, which nearly always decides.
 func compareKeys(a, b *Key) int {
-	if order := cmp.Compare(binary.BigEndian.Uint64(a[:]), binary.BigEndian.Uint64(b[:])); order != 0 {
+	if order := cmp.Compare(a.lead(), b.lead()); order != 0 {
 		return order
 	}
 	return bytes.Compare(a[:], b[:])

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -25,6 +26,11 @@ func (s modelled) readEveryWay(n int) error {
 	together, err := s.view.Balances(addresses)
 	if err != nil {
 		return err
+	}
+	if unproved, err := s.view.UnprovedBalances(addresses); err != nil {
+		return err
+	} else if !slices.Equal(unproved, together) {
+		return fmt.Errorf("read %v, and %v unproved", together, unproved)
 	}
 	pinned, err := s.view.Pin()
 	if err != nil {

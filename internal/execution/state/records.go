@@ -1,7 +1,6 @@
 package state
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 
@@ -11,19 +10,6 @@ import (
 // This file has a draft's records: the rows that belong to no address, such as holds and counters. Commits and snapshots
 // need not tell them from accounts. Whatever sums rows goes by [ledger.Row.Worth].
 
-// feedCount reads an account's counter from the tail of its [leaf], which begins with the rows that share its name.
-func (r rows) feedCount(account *Key) ledger.Amount {
-	counter := Key(ledger.Row(*account).FeedCounter())
-	for at := range r.count() {
-		if order := compareKeys((*Key)(r.key(at)), &counter); order == 0 {
-			return r.balance(at)
-		} else if order > 0 {
-			break
-		}
-	}
-	return 0
-}
-
 // noteCounters makes records of the counters that were read with some accounts, unless the draft holds them already.
 func (d *Draft) noteCounters(accounts []account) {
 	for i := range accounts {
@@ -31,50 +17,21 @@ func (d *Draft) noteCounters(accounts []account) {
 		if read.counted == 0 {
 			continue
 		}
-		row := ledger.Row(read.key).FeedCounter()
-		if d.records == nil {
-			d.records = map[ledger.Row]*account{}
+		d.reserve(1)
+		key := read.key.counter()
+		slot := d.slot((*ledger.Address)(&key), true)
+		if *slot == nil {
+			counter := []account{{Change: Change{Address: ledger.Address(key), key: key, record: true, Before: read.counted, After: read.counted}}}
+			*slot, d.fetched, d.count = &counter[0], append(d.fetched, counter), d.count+1
 		}
-		if d.records[row] == nil {
-			counter := []account{{Change: Change{key: Key(row), record: true, Before: read.counted, After: read.counted}, leaf: read.leaf}}
-			d.records[row], d.fetched = &counter[0], append(d.fetched, counter)
-		}
-		d.feeds = append(d.feeds, d.records[row])
+		d.feeds = append(d.feeds, *slot)
 	}
 }
 
 // PrefetchRecords is [Draft.Prefetch] for records.
-func (d *Draft) PrefetchRecords(wanted []ledger.Row) error {
-	wanted = slices.DeleteFunc(slices.Clone(wanted), func(row ledger.Row) bool { return d.records[row] != nil })
-	if len(wanted) == 0 {
-		return nil
-	}
-	slices.SortFunc(wanted, func(a, b ledger.Row) int { return bytes.Compare(a[:], b[:]) })
-	wanted = slices.Compact(wanted)
-	fetched := make([]account, len(wanted))
-	for i, row := range wanted {
-		fetched[i].key, fetched[i].record = Key(row), true
-	}
-	if err := d.read(fetched); err != nil {
-		return err
-	}
-	if d.records == nil {
-		d.records = make(map[ledger.Row]*account, len(wanted))
-	}
-	for i, row := range wanted {
-		d.records[row] = &fetched[i]
-	}
-	return nil
-}
+func (d *Draft) PrefetchRecords(rows []ledger.Row) error { return prefetch(d, rows, true) }
 
-func (d *Draft) record(row ledger.Row) (*account, error) {
-	if d.records[row] == nil {
-		if err := d.PrefetchRecords([]ledger.Row{row}); err != nil {
-			return nil, err
-		}
-	}
-	return d.records[row], nil
-}
+func (d *Draft) record(row ledger.Row) (*account, error) { return d.find(ledger.Address(row), true) }
 
 // Held is [Draft.Balance] for a record.
 func (d *Draft) Held(row ledger.Row) (ledger.Amount, error) {
@@ -105,7 +62,7 @@ func (d *Draft) settle(address ledger.Address, give, take ledger.Amount) error {
 	}
 	both, fits := account.After.Add(give)
 	if !fits {
-		return fmt.Errorf("%w: %s would hold more than any supply", ErrNotConserved, address)
+		return d.overflow(address)
 	}
 	left, covered := both.Sub(take)
 	if !covered {
@@ -122,7 +79,7 @@ func (d *Draft) FeedCount(address ledger.Address) (counter ledger.Row, _ ledger.
 		return counter, 0, err
 	}
 	counter = ledger.Row(account.key).FeedCounter()
-	if record := d.records[counter]; record != nil {
+	if record := *d.slot((*ledger.Address)(&counter), true); record != nil {
 		return counter, ledger.Count(record.After), nil
 	}
 	return counter, 0, nil
@@ -137,11 +94,9 @@ func (d *Draft) FeedCounts(yield func(ledger.Row, ledger.Count) bool) {
 	}
 }
 
-// accountsAmong leaves out the records.
-func accountsAmong(changes []Change) []Change {
-	isRecord := func(c Change) bool { return c.record }
-	if !slices.ContainsFunc(changes, isRecord) {
-		return changes
+func (d *delta) withoutRecords() []Change {
+	if !d.hasRecords {
+		return d.accounts
 	}
-	return slices.DeleteFunc(slices.Clone(changes), isRecord)
+	return slices.DeleteFunc(slices.Clone(d.accounts), func(c Change) bool { return c.record })
 }

@@ -43,11 +43,8 @@ type Store struct {
 	recentTrees *lru.Cache[wire.Hash, *tree]
 	slots       map[slot]*rowstore.Store
 	scale       int
-	caches      caches
-	slabs       chan *slab // For an [arena].
+	buckets     *bucketCache
 	chill       chill
-	ahead       readAhead
-	lastSealed  atomic.Pointer[sealed] // See [Store.newest].
 
 	// committing is held to change which state the disk holds. It is taken before mu, and after spareMu.
 	committing sync.Mutex
@@ -56,7 +53,8 @@ type Store struct {
 	slot       slot
 	generation uint64 // Counts finished imports.
 	committed  *View
-	tree       *tree // Of committed.
+	tree       *tree         // Of committed.
+	balances   *balanceCache // Of committed too.
 	// leaving is the rows of committed, while the disk is being moved on from them. Otherwise it is nil.
 	leaving *rowstore.Version
 
@@ -93,10 +91,8 @@ func OpenWithin(db *disk.DB, budget Budget) (*Store, error) {
 		return nil, db.Corrupt(fmt.Errorf("the record of the committed state reads %x", record))
 	}
 	s := &Store{db: db, keyOf: keyOf, recentTrees: recentTrees, slots: map[slot]*rowstore.Store{}}
-	s.scale = max(budget.Scale, 1)
-	s.caches, s.slabs = newCaches(s.scale), make(chan *slab, spareSlabsMax*s.scale)
+	s.scale, s.buckets = max(budget.Scale, 1), new(bucketCache)
 	logBytes := cmp.Or(budget.LogBytes, DefaultLogBytes*s.scale)
-	db.OnClose(s.ahead.close) // Before the files that it reads.
 	for _, in := range []slot{slotA, slotB} {
 		if s.slots[in], err = rowstore.Open(db, rowstore.Config{Prefix: byte(in), Kinds: layouts(), LogBytes: logBytes}); err != nil {
 			return nil, err
@@ -129,7 +125,7 @@ func (s *Store) adopt(in slot, top *tree) {
 	s.slot, s.tree = in, top
 	s.committed = &View{store: s, generation: s.generation, summary: top.root(), link: new(link)}
 	s.recentTrees.Purge()
-	s.lastSealed.Store(nil)
+	s.balances = &balanceCache{setsPerShard: balanceSetsPerShard * s.scale}
 }
 
 // loadTree hashes the rows of all the buckets.
@@ -145,15 +141,18 @@ func (s *Store) loadTree(in slot) (*tree, error) {
 		})
 	}
 	err := group.Wait()
-	return (*tree)(nil).with(0, slices.Concat(shards[:]...), false), s.db.Explain(err)
+	return (*tree)(nil).with(slices.Concat(shards[:]...), false), s.db.Explain(err)
 }
 
 // sumBuckets returns the tips that have any of those buckets.
 func sumBuckets(rows rowstore.Stream) (tips []tipChange, err error) {
-	var buckets page // Of the last tip.
+	var last band
+	var h hasher
 	sum := func() {
 		if len(tips) > 0 {
-			tips[len(tips)-1].after, buckets = fold(buckets[:]), page{}
+			last.foldBuckets(&h)
+			h.run()
+			tips[len(tips)-1].after, *last.buckets() = last.nodes[1], page{}
 		}
 	}
 	err = rows.Each(func(piece []byte) error {
@@ -162,7 +161,7 @@ func sumBuckets(rows rowstore.Stream) (tips []tipChange, err error) {
 				sum()
 				tips = append(tips, tipChange{tip: tip})
 			}
-			buckets.set(row)
+			last.buckets().set(row)
 		}
 		return nil
 	})
@@ -228,7 +227,9 @@ func (s *Store) commit(batch *pebble.Batch, view *View, top *tree) error {
 	}
 	view.link.becomeCommitted()
 	s.committed, s.tree = view, top
-	s.forgetOvertaken()
+	for _, step := range steps {
+		s.balances.follow(step)
+	}
 	return nil
 }
 

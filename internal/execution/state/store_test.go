@@ -54,19 +54,21 @@ func (f *forks) Commit(t *rapid.T) {
 	f.committed = m
 }
 
-// Redo seals a draft that has lost some of its leaves, as one does that reads too many.
+// Redo seals a draft that meets its accounts one by one, and reads more than it changes.
 func (f *forks) Redo(t *rapid.T) {
 	view, m := f.pick(t)
 	family := families[rapid.IntRange(0, len(families)-1).Draw(t, "family")]
 	from := rapid.IntRange(0, 100).Draw(t, "from")
 	next, changes := m.with(span(family, from, from+70, ledger.Amount(rapid.IntRange(0, 1).Draw(t, "balance"))))
 	draft := view.Draft()
-	for _, change := range changes {
-		draft.leavesKept = rapid.SampledFrom([]int{0, 0, draftLeavesMax}).Draw(t, "kept")
+	for i, change := range changes {
 		account, err := draft.account(change.Address)
 		must(t, err)
 		account.After = change.After
+		_, err = draft.Balance(family(from + 2*i))
+		must(t, err)
 	}
+	must(t, draft.Prove())
 	view, err := draft.Seal()
 	if must(t, err); view.Root() != next.root() {
 		t.Fatalf("root %s, want %s", view.Root(), next.root())
@@ -96,12 +98,13 @@ func (f *forks) Admit(t *rapid.T) {
 		f.store.chill.until.Store(new(time.Now().Add(coldFor)))
 		defer f.store.chill.until.Store(nil)
 	}
-	f.store.ReadAhead(addresses[len(addresses)/2:])
+	unproved, err := view.UnprovedBalances(addresses)
+	must(t, err)
 	balances, err := view.Balances(addresses)
 	must(t, err)
 	for i, address := range addresses {
-		if balances[i] != m[address] {
-			t.Fatalf("balance %s, want %s", balances[i], m[address])
+		if balances[i] != m[address] || unproved[i] != m[address] {
+			t.Fatalf("balance %s, and %s unproved, want %s", balances[i], unproved[i], m[address])
 		}
 	}
 }
@@ -152,12 +155,12 @@ func TestViewsMatchAModelThroughForksAndCommitsInAnyOrder(t *testing.T) {
 // countingFS counts the bytes that are read from files of rows.
 type countingFS struct {
 	vfs.FS
-	bytes atomic.Int64
+	bytes, reads atomic.Int64
 }
 
 type countedFile struct {
 	vfs.File
-	bytes *atomic.Int64
+	counts *countingFS
 }
 
 func (c *countingFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
@@ -165,11 +168,12 @@ func (c *countingFS) Open(name string, options ...vfs.OpenOption) (vfs.File, err
 	if err != nil || !strings.HasSuffix(name, disk.RowsSuffix) {
 		return file, err
 	}
-	return countedFile{file, &c.bytes}, nil
+	return countedFile{file, c}, nil
 }
 
 func (f countedFile) ReadAt(into []byte, offset int64) (int, error) {
-	f.bytes.Add(int64(len(into)))
+	f.counts.bytes.Add(int64(len(into)))
+	f.counts.reads.Add(1)
 	return f.File.ReadAt(into, offset)
 }
 
@@ -242,12 +246,19 @@ func TestWrongRowsAreFoundByEveryReader(t *testing.T) {
 		changes[kind] = content
 		return changes
 	}
+	type place struct {
+		at      Subtree
+		summary Summary
+	}
 	for name, wrong := range map[string]func(at place) [][]byte{
 		"changed account": func(place) [][]byte { return row(kindAccount, rows{}.append(Key(victim), 1)) },
 		"missing account": func(place) [][]byte { return row(kindAccount, rows{}.append(Key(victim), 0)) },
 		"added account":   func(at place) [][]byte { return row(kindAccount, rows{}.append(at.at.Prefix, 1)) },
 		"changed part":    func(at place) [][]byte { return row(kindPart, appendPartRow(nil, &at.at, Summary{Accounts: 1})) },
-		"missing part":    func(at place) [][]byte { return row(kindPart, appendPartRow(nil, &at.at, Summary{})) },
+		"rehashed part": func(at place) [][]byte {
+			return row(kindPart, appendPartRow(nil, &at.at, Summary{Accounts: at.summary.Accounts}))
+		},
+		"missing part": func(at place) [][]byte { return row(kindPart, appendPartRow(nil, &at.at, Summary{})) },
 		"added part": func(at place) [][]byte {
 			return row(kindPart, appendPartRow(nil, new(at.at.child(1)), at.summary))
 		},
@@ -262,12 +273,23 @@ func TestWrongRowsAreFoundByEveryReader(t *testing.T) {
 		from, err := view.source(store.tree)
 		must(t, err)
 		must(t, from.read(func(c *cursor) {
-			must(t, store.slots[store.slot].Commit(store.db.NewBatch(), wrong(c.find(Key(victim)))))
+			at, summary := c.find(Key(victim))
+			must(t, store.slots[store.slot].Commit(store.db.NewBatch(), wrong(place{at, summary})))
 		}))
+		forget(store)
 
 		_, auditErr := view.Audit(context.Background())
 		_, balanceErr := view.Balance(victim)
-		found := []error{auditErr, balanceErr, view.Draft().Move(bank, victim, 1)}
+		_, balancesErr := view.Balances([]ledger.Address{victim})
+		found := []error{auditErr, balanceErr, balancesErr}
+		// A draft is stopped whether it changes the account, or only looks at it and changes another or none.
+		for _, payee := range []ledger.Address{victim, scattered(1), bank} {
+			draft := view.Draft()
+			_, err := draft.Balance(victim)
+			must(t, errors.Join(err, draft.Move(bank, payee, 1)))
+			_, err = draft.Seal()
+			found = append(found, err, draft.Prove())
+		}
 		if name == "missing bucket" {
 			_, err := Open(store.db)
 			found = append(found, err)

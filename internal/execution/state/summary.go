@@ -1,12 +1,10 @@
 package state
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"sort"
 
-	"github.com/larchmont-pay/larchmont/internal/execution/state/shapair"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -48,31 +46,6 @@ func join(left, right Summary) Summary {
 	var input [branchBytes]byte
 	putBranch(&input, &left, &right)
 	return Summary{Hash: sha256.Sum256(input[:]), Accounts: accounts}
-}
-
-// joinLevel sets each parent to the [join] of its two children, in about half the time. The parents may be the
-// first half of the children.
-func joinLevel(parents, children []Summary) {
-	var inputs [2]shapair.Message
-	var sums [2][sha256.Size]byte
-	inputs[0].Pad(branchBytes)
-	inputs[1].Pad(branchBytes)
-	for ; len(parents) >= 2; parents, children = parents[2:], children[4:] {
-		accounts := [2]uint64{children[0].Accounts + children[1].Accounts, children[2].Accounts + children[3].Accounts}
-		if accounts != [2]uint64{} {
-			putBranch((*[branchBytes]byte)(inputs[0][:]), &children[0], &children[1])
-			putBranch((*[branchBytes]byte)(inputs[1][:]), &children[2], &children[3])
-			shapair.Sum(&sums, &inputs)
-		}
-		for i, count := range accounts {
-			if parents[i] = (Summary{}); count != 0 {
-				parents[i] = Summary{Hash: sums[i], Accounts: count}
-			}
-		}
-	}
-	if len(parents) == 1 {
-		parents[0] = join(children[0], children[1])
-	}
 }
 
 // putBranch writes what a branch's hash is of. A block makes tens of thousands, and copies of a fixed size need no call.
@@ -151,7 +124,7 @@ func (s *sum) addSum(other sum) {
 
 // find returns where key is, or would go.
 func (r rows) find(key Key) (index int, found bool) {
-	return sort.Find(r.count(), func(i int) int { return bytes.Compare(key[:], r.key(i)) })
+	return sort.Find(r.count(), func(i int) int { return compareKeys(&key, (*Key)(r.key(i))) })
 }
 
 // halves divides the rows of a subtree between its children.
@@ -171,16 +144,19 @@ func (r rows) balanceOf(key Key) ledger.Amount {
 // them if undo is set.
 func (r rows) patch(out rows, changes []Change, undo bool) rows {
 	for i := range changes {
-		change := &changes[i]
-		index, found := r.find(change.key)
-		out = append(out, r[:index*rowBytes]...)
-		if found {
-			index++
-		}
-		r = r[index*rowBytes:]
-		if balance := change.result(undo); balance != 0 {
-			out = out.append(change.key, balance)
-		}
+		out, r = r.patchOne(out, &changes[i].key, changes[i].result(undo))
 	}
 	return append(out, r...)
+}
+
+// patchOne appends to out the rows before a key, and then its own unless that is empty. It also returns those after it.
+func (r rows) patchOne(out rows, key *Key, balance ledger.Amount) (_, rest rows) {
+	index, found := r.find(*key)
+	if out = append(out, r[:index*rowBytes]...); balance != 0 {
+		out = out.append(*key, balance)
+	}
+	if found {
+		index++
+	}
+	return out, r[index*rowBytes:]
 }

@@ -2,6 +2,7 @@ package state
 
 import (
 	"encoding/binary"
+	"iter"
 	"sync"
 )
 
@@ -29,17 +30,17 @@ type keptPage struct {
 	quarters [pageWidth / quarterWidth]Summary
 }
 
-// refold brings up to date the quarters that some changes fall in. The page hangs from that depth.
-func (p *keptPage) refold(depth uint16, changes []tipChange) {
+// refold brings up to date the quarters that some changes fall in, and then the page's root. It hangs from that depth.
+func (p *keptPage) refold(g *grower, depth uint16, changes []tipChange, root *Summary) {
 	last := -1
 	for i := range changes {
 		if quarter := int(changes[i].place(depth)) / quarterWidth; quarter != last {
-			p.quarters[quarter], last = fold(p.page[quarter*quarterWidth:][:quarterWidth]), quarter
+			g.joinFour(depth+2, &p.quarters[quarter], (*[4]Summary)(p.page[quarter*quarterWidth:]))
+			last = quarter
 		}
 	}
+	g.joinFour(depth, root, &p.quarters)
 }
-
-func (p *keptPage) root() Summary { return fold(p.quarters[:]) }
 
 // tree is the part of the Merkle tree that stays in memory, from the root to the
 // tips. It is immutable, and states share what they have in common. Nil is empty.
@@ -53,16 +54,11 @@ type tree struct {
 
 func (t *tree) root() Summary { return t.lookup(Subtree{}) }
 
-// splitsBuckets guesses, from the first sixteenth of the state, whether many of its buckets have split.
-func (t *tree) splitsBuckets() bool {
-	return t != nil && t.page[0].Accounts>>(bucketDepth-pageBits) > leafAccountsMax*7/8
-}
-
 // lookup returns the summary of a tip, or of a subtree above the tips.
 func (t *tree) lookup(at Subtree) Summary {
 	for depth := uint16(0); t != nil; depth += pageBits {
 		if at.Depth <= depth+pageBits {
-			return t.page.lookup(at, depth)
+			return t.keptPage.lookup(at, depth)
 		}
 		place := placeOf(&at, depth)
 		if tips := t.tips[place]; tips != nil {
@@ -74,8 +70,12 @@ func (t *tree) lookup(at Subtree) Summary {
 }
 
 // lookup finds a subtree in the page that hangs from that depth.
-func (p *page) lookup(at Subtree, depth uint16) Summary {
-	return fold(p[placeOf(&at, depth):][:1<<(depth+pageBits-at.Depth)])
+func (p *keptPage) lookup(at Subtree, depth uint16) Summary {
+	place, width := placeOf(&at, depth), 1<<(depth+pageBits-at.Depth)
+	if width >= quarterWidth {
+		return fold(p.quarters[place/quarterWidth:][:width/quarterWidth])
+	}
+	return fold(p.page[place:][:width])
 }
 
 // tipChange is a summaryChange in less memory.
@@ -91,57 +91,102 @@ func (c *tipChange) place(depth uint16) byte {
 	return byte(c.tip>>(residentDepth-pageBits-depth)) & (pageWidth - 1)
 }
 
-// with returns the tree after changes to tips, in order, or before them if
-// undo is set. t hangs from that depth, and the tips are all below it.
-func (t *tree) with(depth uint16, changes []tipChange, undo bool) *tree {
+// with returns the tree after changes to tips, in order, or before them if undo is set. t is a whole one.
+func (t *tree) with(changes []tipChange, undo bool) *tree {
 	if len(changes) == 0 {
 		return t
 	}
-	next := new(tree)
-	if t != nil {
-		*next = *t
-	}
-	var forks *sync.WaitGroup
-	for rest := changes; len(rest) > 0; {
-		place, end := rest[0].place(depth), 1
-		for end < len(rest) && rest[end].place(depth) == place {
-			end++
-		}
-		part := rest[:end]
-		if rest = rest[end:]; len(part) < forkTipsMin || depth > 0 {
-			next.update(depth, place, part, undo)
+	next := cloneOf(t)
+	var forks sync.WaitGroup
+	own := newGrower(undo)
+	for place, part := range byPlace(changes, 0) {
+		if len(part) < forkTipsMin {
+			own.update(next, 0, place, part)
 			continue
 		}
-		if forks == nil {
-			forks = new(sync.WaitGroup)
-		}
-		forks.Go(func() { next.update(depth, place, part, undo) })
+		forks.Go(func() {
+			g := newGrower(undo)
+			g.update(next, 0, place, part)
+			g.finish()
+		})
 	}
-	if forks != nil {
-		forks.Wait()
-	}
-	next.refold(depth, changes)
+	forks.Wait()
+	next.refold(own, 0, changes, own.between.take())
+	own.finish()
 	return next
 }
 
-// update replaces what is at one place of a tree that nobody else holds yet.
-func (t *tree) update(depth uint16, place byte, changes []tipChange, undo bool) {
-	if depth += pageBits; depth < residentDepth-pageBits {
-		child := t.children[place].with(depth, changes, undo)
-		t.children[place], t.page[place] = child, child.keptPage.root()
-		return
+func cloneOf[T any](original *T) *T {
+	clone := new(T)
+	if original != nil {
+		*clone = *original
 	}
-	updated := new(keptPage)
-	if old := t.tips[place]; old != nil {
-		*updated = *old
-	}
-	for i := range changes {
-		if updated.page[changes[i].place(depth)] = changes[i].after; undo {
-			updated.page[changes[i].place(depth)] = changes[i].before
+	return clone
+}
+
+// byPlace divides changes among the places of the page that hangs from a depth.
+func byPlace(changes []tipChange, depth uint16) iter.Seq2[byte, []tipChange] {
+	return func(yield func(byte, []tipChange) bool) {
+		for len(changes) > 0 {
+			place, end := changes[0].place(depth), 1
+			for end < len(changes) && changes[end].place(depth) == place {
+				end++
+			}
+			if !yield(place, changes[:end]) {
+				return
+			}
+			changes = changes[end:]
 		}
 	}
-	updated.refold(depth, changes)
-	t.tips[place], t.page[place] = updated, updated.root()
+}
+
+// A grower makes some of a new tree, on one goroutine. The hashes are there once it has finished.
+type grower struct {
+	hasher
+	between arena[Summary] // The branches that no page keeps.
+	undo    bool
+}
+
+var growers = sync.Pool{New: func() any { return new(grower) }}
+
+func newGrower(undo bool) *grower {
+	g, _ := growers.Get().(*grower)
+	g.undo = undo
+	return g
+}
+
+func (g *grower) finish() {
+	g.run()
+	g.between.reset()
+	growers.Put(g)
+}
+
+func (g *grower) joinFour(depth uint16, into *Summary, four *[4]Summary) {
+	left, right := g.between.take(), g.between.take()
+	g.join(depth+1, left, &four[0], &four[1])
+	g.join(depth+1, right, &four[2], &four[3])
+	g.join(depth, into, left, right)
+}
+
+// update replaces what is at one place of a tree that nobody else holds yet, and that hangs from that depth.
+func (g *grower) update(t *tree, depth uint16, place byte, changes []tipChange) {
+	var updated *keptPage
+	if depth += pageBits; depth < residentDepth-pageBits {
+		child := cloneOf(t.children[place])
+		for place, part := range byPlace(changes, depth) {
+			g.update(child, depth, place, part)
+		}
+		t.children[place], updated = child, &child.keptPage
+	} else {
+		updated = cloneOf(t.tips[place])
+		for i := range changes {
+			if updated.page[changes[i].place(depth)] = changes[i].after; g.undo {
+				updated.page[changes[i].place(depth)] = changes[i].before
+			}
+		}
+		t.tips[place] = updated
+	}
+	updated.refold(g, depth, changes, &t.page[place])
 }
 
 // placeOf returns the four bits of a prefix from that depth on.
@@ -154,12 +199,5 @@ func fold(level []Summary) Summary {
 	if len(level) == 1 {
 		return level[0]
 	}
-	if len(level) > pageWidth {
-		return join(fold(level[:len(level)/2]), fold(level[len(level)/2:]))
-	}
-	var above [pageWidth / 2]Summary
-	for ; len(level) > 1; level = above[:len(level)/2] {
-		joinLevel(above[:len(level)/2], level)
-	}
-	return level[0]
+	return join(fold(level[:len(level)/2]), fold(level[len(level)/2:]))
 }

@@ -49,6 +49,27 @@ func (v *View) Balance(address ledger.Address) (ledger.Amount, error) {
 	return balance, err
 }
 
+// Balances is [View.Balance] for many accounts, with many reads in flight.
+func (v *View) Balances(addresses []ledger.Address) ([]ledger.Amount, error) {
+	accounts := make([]account, len(addresses))
+	for i := range addresses {
+		accounts[i].key = v.store.keyOf(addresses[i])
+	}
+	_, _, err := v.seal(inKeyOrder(len(accounts), accounts), reading)
+	return balancesOf(accounts, err)
+}
+
+func balancesOf(accounts []account, failure error) ([]ledger.Amount, error) {
+	if failure != nil {
+		return nil, failure
+	}
+	balances := make([]ledger.Amount, len(accounts))
+	for i := range accounts {
+		balances[i] = accounts[i].Before
+	}
+	return balances, nil
+}
+
 // Prove returns the summaries beside the way from the root down to where an account belongs, and the rows
 // there. The way ends at a leaf, or at the first subtree that is empty.
 func (v *View) Prove(address ledger.Address) (siblings, leaf []byte, err error) {
@@ -88,7 +109,7 @@ func (v *View) With(changes []Change) (*View, error) {
 		return nil, err
 	}
 	for _, change := range changes {
-		draft.accounts[change.Address].After = change.After
+		(*draft.slot(&change.Address, false)).After = change.After
 	}
 	return draft.Seal()
 }
@@ -123,7 +144,7 @@ func (v *View) tree() (*tree, error) {
 		return recent, nil
 	}
 	for _, step := range steps {
-		top = top.with(0, step.tips, step.undo)
+		top = top.with(step.tips, step.undo)
 	}
 	if top.root() != v.summary {
 		return nil, s.db.Corrupt(fmt.Errorf("the state with root %s now hashes to %s", v.Root(), top.root().Hash))

@@ -24,9 +24,7 @@ type richLedger struct{}
 
 const balance = 1 << 40
 
-func (richLedger) Prefetch([]ledger.Address) {}
-
-func (richLedger) TipBalances(payers []ledger.Address) []ledger.Amount {
+func (richLedger) TipBalances(payers []ledger.Address, _ bool) []ledger.Amount {
 	return slices.Repeat([]ledger.Amount{balance}, len(payers))
 }
 

@@ -35,9 +35,7 @@ type miner struct {
 	paid  map[ledger.Address]bool
 }
 
-func (m *miner) Prefetch([]ledger.Address) {}
-
-func (m *miner) TipBalances(payers []ledger.Address) (balances []ledger.Amount) {
+func (m *miner) TipBalances(payers []ledger.Address, _ bool) (balances []ledger.Amount) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for i, address := range payers {

@@ -167,12 +167,11 @@ func beforeBlock(e *engine, dir string, options ImportOptions, block *ledger.Blo
 		return nil
 	}
 	for transfers := range slices.Chunk(block.Body.Transfers, admittedAtOnce) {
-		var payers, parties []ledger.Address
+		payers := make([]ledger.Address, len(transfers))
 		for i := range transfers {
-			payers, parties = append(payers, transfers[i].Payer), transfers[i].AppendParties(parties)
+			payers[i] = transfers[i].Payer
 		}
-		e.chain.TipBalances(payers)
-		e.chain.Prefetch(parties)
+		e.chain.TipBalances(payers, false)
 	}
 	return nil
 }

@@ -11,18 +11,16 @@ import (
 
 // This file has the mempool's reads. They go by the newest chain here, even while syncing, and are never for clients.
 
-// Prefetch names accounts that a block will soon need. It never waits.
-func (r *Reader) Prefetch(addresses []ledger.Address) {
-	if r.config.State.ReadAheadPays() {
-		r.config.State.ReadAhead(addresses)
+// TipBalances returns the payers' newest balances. Their block then finds them in memory, and proves them.
+// Unless they are proved here too, nothing may be refused on them.
+func (r *Reader) TipBalances(payers []ledger.Address, proved bool) []ledger.Amount {
+	read := (*state.View).UnprovedBalances
+	if proved {
+		read = (*state.View).Balances
 	}
-}
-
-// TipBalances returns the payers' newest balances. Their block then need not read them again.
-func (r *Reader) TipBalances(payers []ledger.Address) []ledger.Amount {
 	for {
 		m := r.now.Load()
-		balances, err := m.TipAccounts.Balances(payers)
+		balances, err := read(m.TipAccounts, payers)
 		if err == nil {
 			return balances
 		} else if !errors.Is(err, state.ErrReplaced) {

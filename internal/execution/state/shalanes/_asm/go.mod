@@ -1,4 +1,4 @@
-module github.com/larchmont-pay/larchmont/internal/execution/state/shapair/_asm
+module github.com/larchmont-pay/larchmont/internal/execution/state/shalanes/_asm
 
 go 1.26.8
 
