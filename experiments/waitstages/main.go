@@ -1,6 +1,6 @@
 // Command waitstages says where the wait of a rehearsal went, from its record alone.
 //
-//	go run -C experiments/waitstages . [-blocks] [-slowest 40] [-from 140s -until 170s] /ABSOLUTE/OUT...
+//	go run -C experiments/waitstages . [-blocks] [-phases] [-slowest 40] [-from 140s -until 170s] /ABSOLUTE/OUT...
 //
 // A run on many hosts is given as its directories, with commas between them.
 // journal/where-the-wait-goes.md explains the stages.
@@ -22,9 +22,10 @@ import (
 
 // A turn holds the times, from its start, at which things happened to its block.
 type turn struct {
-	proposer                                  int
-	round                                     uint64
-	published, notarizes, finalizes, receipts []int64
+	proposer             int
+	round                uint64
+	published, receipts  []int64
+	notarizes, finalizes times
 	// ages are how long before the turn each of its transfers was sent.
 	ages []int64
 }
@@ -40,6 +41,7 @@ func main() {
 	from := flag.Duration("from", 0, "see -until")
 	until := flag.Duration("until", 0, "list what was signed between -from and this long after the terminal block")
 	sample := flag.Int("slowest", 0, "list so many of the slowest transfers, with their calls")
+	byPhase := flag.Bool("phases", false, "print each phase's tail too, and what sample.py saw the machines do")
 	flag.Parse()
 	for _, dir := range flag.Args() {
 		r, err := record.Load(strings.Split(dir, ",")...)
@@ -52,6 +54,13 @@ func main() {
 		timeline(r, *from, *until)
 		if *sample > 0 {
 			slowest(r, *sample)
+		}
+		if *byPhase {
+			machines, err := readMachines(strings.Split(dir, ","))
+			if err != nil {
+				log.Fatal(err)
+			}
+			phases(r, machines)
 		}
 		report(filepath.Base(dir), r, *perBlock)
 	}
@@ -66,8 +75,8 @@ func report(name string, r *record.Record, perBlock bool) {
 		if len(t.published) == 0 || lastMs == 0 && len(t.ages) == 0 {
 			continue
 		}
-		published, voted := check.Quantile(t.published, 0), check.Quantile(t.notarizes, 2.0/3)
-		certified := check.Quantile(t.finalizes, 2.0/3)
+		published, voted := check.Quantile(t.published, 0), check.Quantile(slices.Collect(maps.Values(t.notarizes)), 2.0/3)
+		certified := check.Quantile(slices.Collect(maps.Values(t.finalizes)), 2.0/3)
 		row := []int64{
 			check.Quantile(t.ages, 0.01), startMs - lastMs, published, voted - published, certified - voted,
 			check.Quantile(t.receipts, 0.5) - certified, check.Quantile(t.ages, 0.99),
@@ -100,7 +109,7 @@ func gather(r *record.Record) map[int64]*turn {
 	turns, terminalMs := map[int64]*turn{}, r.TerminalMs()
 	at := func(startMs int64) *turn {
 		if turns[startMs] == nil {
-			turns[startMs] = new(turn)
+			turns[startMs] = &turn{notarizes: times{}, finalizes: times{}}
 		}
 		return turns[startMs]
 	}
@@ -127,9 +136,9 @@ func gather(r *record.Record) map[int64]*turn {
 		for _, s := range r.Nodes[i].Signatures {
 			switch startMs := startOf[s.Block]; s.Kind {
 			case "notarize":
-				at(startMs).notarizes = append(at(startMs).notarizes, s.TimeMs-startMs)
+				at(startMs).notarizes[i] = s.TimeMs - startMs
 			case "finalize":
-				at(startMs).finalizes = append(at(startMs).finalizes, s.TimeMs-startMs)
+				at(startMs).finalizes[i] = s.TimeMs - startMs
 			}
 		}
 	}
