@@ -227,9 +227,11 @@ func (n *node) openChain(ctx context.Context) error {
 	}
 	n.chain, err = chain.Open(ctx, chain.Config{
 		DB: db, Network: n.network, Clock: n.Clock, Logger: n.Logger, Retention: n.Settings.History.Duration,
-		Verified:     func(ids []wire.Hash, transfers []ledger.Transfer) []bool { return n.pool.VerifiedAll(ids, transfers) },
-		MayFund:      func(account ledger.Address) bool { return n.pool.MayFund(account) },
-		BeforeDrop:   func(blocks []blocktree.Contents) error { return n.pool.SaveOrphans(blocks) },
+		Verified: func(ids []wire.Hash, transfers []ledger.Transfer) []bool { return n.pool.VerifiedAll(ids, transfers) },
+		MayFund:  func(account ledger.Address) bool { return n.pool.MayFund(account) },
+		BeforeDrop: func(dropped []blocktree.Contents, added ...blocktree.Contents) error {
+			return n.pool.SaveOrphans(dropped, added...)
+		},
 		OnHeadChange: n.headMoved,
 		Scale:        n.Scale,
 		OrphansMax:   n.Settings.Engine.PoolTransfers,
@@ -275,6 +277,7 @@ func (n *node) assemble(context.Context) (err error) {
 		}
 		return 0
 	}
+	pool.SyncLedger = n.chain.Sync
 	n.pool, err = mempool.Open(pool, n.chain)
 	if err != nil {
 		return err

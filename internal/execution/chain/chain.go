@@ -79,8 +79,8 @@ type Config struct {
 	// MayFund is that of every [builder.Request].
 	MayFund func(ledger.Address) bool
 	// BeforeDrop is given blocks while the chain still has them, so that their transfers are on disk elsewhere
-	// before the commit that drops them. An error stops the engine.
-	BeforeDrop func([]blocktree.Contents) error
+	// before the commit that drops them. It is also given those that the same commit adds. An error stops the engine.
+	BeforeDrop func(dropped []blocktree.Contents, added ...blocktree.Contents) error
 	// OnHeadChange hears of each commit, in order, and holds up the next. It may read the Chain but not
 	// change it. Open calls none of these functions, so they may refer to a pool that is made afterwards.
 	OnHeadChange func(HeadChange)
@@ -237,7 +237,7 @@ func (c Config) withDefaults() Config {
 		c.Verified = func(ids []wire.Hash, _ []ledger.Transfer) []bool { return make([]bool, len(ids)) }
 	}
 	if c.BeforeDrop == nil {
-		c.BeforeDrop = func([]blocktree.Contents) error { return nil }
+		c.BeforeDrop = func([]blocktree.Contents, ...blocktree.Contents) error { return nil }
 	}
 	if c.OnHeadChange == nil {
 		c.OnHeadChange = func(HeadChange) {}
@@ -309,6 +309,9 @@ func (c *Chain) syncMinedHead() {
 		c.syncedHead = head
 	}
 }
+
+// Sync returns once all that readers have been shown is on disk. It takes no turn.
+func (c *Chain) Sync() { c.archive.Sync() }
 
 // Close interrupts a long reorg and waits for the current change. Queries work until the store is closed.
 func (c *Chain) Close() {

@@ -19,7 +19,7 @@ func comesBackFromUnder(t *testing.T, blocks, each int, lifeMs uint64, poolSize 
 	saved := 0
 	node := net.Node(settings, func(c *chain.Config) {
 		c.Verified, c.OrphansMax = chain.Unchecked, poolSize
-		c.BeforeDrop = func(blocks []blocktree.Contents) error {
+		c.BeforeDrop = func(blocks []blocktree.Contents, _ ...blocktree.Contents) error {
 			for _, contents := range blocks {
 				saved += len(contents.IDs)
 			}

@@ -140,8 +140,11 @@ func (c *Chain) canonicalAbove(height uint64) []blocktree.Contents {
 
 // commit is the only way in which the tip moves: indexes, accounts and Meta change together.
 func (c *Chain) commit(dropped []blocktree.Contents, added branch.Nodes, tip *branch.Node, asHead bool) {
-	c.must(c.config.BeforeDrop(dropped))
 	t, change := &c.tree, HeadChange{Dropped: dropped}
+	for _, n := range added {
+		change.Added = append(change.Added, n.Contents())
+	}
+	c.must(c.config.BeforeDrop(dropped, change.Added...))
 	if t.Tip = tip.Record; asHead {
 		t.Head = tip.Record
 	}
@@ -153,7 +156,7 @@ func (c *Chain) commit(dropped []blocktree.Contents, added branch.Nodes, tip *br
 	var indexed []archive.Indexed
 	for _, n := range added {
 		n.AddCanonical(batch)
-		indexed, change.Added = append(indexed, n.Indexed), append(change.Added, n.Contents())
+		indexed = append(indexed, n.Indexed)
 		if n.Header.Height == 1 {
 			t.Meta.FromMs = n.Header.TimeMs
 		}

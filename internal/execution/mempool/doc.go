@@ -22,7 +22,7 @@
 //     meanwhile (offer.go). If no more can be kept a client is refused, and none that was taken is let go (kept.go).
 //   - What peers relay is only in memory, since their own nodes keep it, until a client asks for its status here.
 //     It leaves when the head chain includes it.
-//   - Every transfer of an undone block stays on disk until it is final or has expired, and returns when there is room (shelf.go).
+//   - Every transfer of an undone block stays on disk until it is mined again or has expired, and returns when there is room (shelf.go).
 //   - An expiry is remembered, so that a client can be told so once that time is final.
 //   - Transfers whose payers may have no money on this chain wait behind everything else, and count as no backlog.
 //     They are the first to give way, but stay until their places are wanted.

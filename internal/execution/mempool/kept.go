@@ -74,6 +74,9 @@ type kept struct {
 
 	wheel   [wheelUpkeeps]list
 	upkeeps int
+	// finalMs is the finalized time, and finalAt the upkeep that first saw it.
+	finalMs uint64
+	finalAt int
 	turns   []uint64 // The payers who have something due, next first.
 	lists   uint32
 	// placeless lists those that wait for a place in the queues, oldest first. Some may have left.
@@ -261,6 +264,14 @@ func (k *kept) wake() (woken []slot) {
 		woken = append(woken, spoke.first)
 	}
 	return woken
+}
+
+// finalityIsRecent reports whether a charge may have slept since before the finalized time last moved.
+func (k *kept) finalityIsRecent(finalMs uint64) bool {
+	if finalMs != k.finalMs {
+		k.finalMs, k.finalAt = finalMs, k.upkeeps
+	}
+	return finalMs > 0 && k.upkeeps-k.finalAt <= wheelUpkeeps
 }
 
 func (k *kept) makeDue(i slot) {

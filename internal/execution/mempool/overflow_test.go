@@ -192,7 +192,7 @@ func TestOtherNodesOrphansAllReturnAndTakeNoneOfTheClientsRoom(t *testing.T) {
 		b.nowMs, b.final = b.nowMs+200_000, true
 		b.mine()
 		b.wantKept(0)
-		if b.tick(); !b.shelf.isEmpty {
+		if b.tick(); b.shelved() > 0 {
 			t.Error("orphans that are final or have expired are still on disk")
 		}
 	}

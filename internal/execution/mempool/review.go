@@ -53,10 +53,11 @@ func (p *Pool) reviewAll(slots []slot) (lacking []charge, leavers []leaver) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	excess, moves := p.kept.mined()-p.minedMax(), p.funds.moves
+	mayBeFinal := p.kept.finalityIsRecent(finalMs)
 	asked, copies := make([]slot, 0, len(slots)), make([]expiryRow, 0, len(slots))
 	for _, i := range slots {
 		c := p.kept.charges.at(i)
-		if _, e := p.waiting.find(c.id); e == nil && (!c.mined || finalMs > 0 || excess > 0) {
+		if _, e := p.waiting.find(c.id); e == nil && (!c.mined || mayBeFinal || excess > 0) {
 			asked, copies = append(asked, i), append(copies, expiryRow{c.id, c.expiresAtMs})
 		}
 	}
@@ -72,6 +73,9 @@ func (p *Pool) reviewAll(slots []slot) (lacking []charge, leavers []leaver) {
 			if place, asked, found = found[0], asked[1:], found[1:]; place.Height > 0 && !place.Final && moves != p.funds.moves {
 				p.kept.sleep(i, 1) // Its block may have just been undone. A wrong "no" is put right at the next review.
 				continue
+			}
+			if place.Height > 0 && !place.Final && !c.wasMined { // It was sent again after its block, and may be on the shelf too.
+				p.log.set(p.log.shelfKey(place.Height, uint64(place.Index), c.id), nil)
 			}
 			p.kept.setMined(c, place.Height > 0)
 		} else if e != nil {
