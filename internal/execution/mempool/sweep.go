@@ -27,10 +27,11 @@ func (p *Pool) sweepOrphans() (err error) {
 	if s.noOrphans = s.noOrphans && added == 0; s.noOrphans {
 		return nil
 	}
-	fromFirst, seen := s.orphans == nil, 0
+	fromFirst := s.orphans == nil
 	if fromFirst {
 		s.orphans = p.log.key(shelfTable, orphanMark)
 	}
+	var seen int
 	s.orphans, seen, err = p.sweepFrom(s.orphans, noHeight, lapRows+added, false)
 	s.noOrphans = fromFirst && seen == 0
 	return err

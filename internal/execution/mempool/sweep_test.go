@@ -80,7 +80,7 @@ func TestAnOrphanIsNotTakenForMinedAgainInTheBlockThatIsBeingUndone(t *testing.T
 func TestAnOrphanIsDeletedOnlyOnceItsNewBlockIsOnDisk(t *testing.T) {
 	b := newBench(t, 10, vfs.NewMem())
 	transfers, shelvedAtSync := b.many(1, 5), 0
-	b.Pool.config.SyncLedger = func() { shelvedAtSync = b.shelved() }
+	b.config.SyncLedger = func() { shelvedAtSync = b.shelved() }
 	b.undo(b.mine(transfers...))
 	b.mine(transfers...)
 	if b.tick(); shelvedAtSync != len(transfers) || b.shelved() != 0 {
