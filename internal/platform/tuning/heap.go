@@ -12,22 +12,33 @@ type Budget struct {
 	GarbageBytes uint64
 	// CeilingBytes, of all that Go has mapped, is where it collects sooner and gives freed pages back at once.
 	CeilingBytes uint64
+	// RoomBytes may be allocated between collections above the ceiling.
+	RoomBytes uint64
 }
 
 // EngineBudget allows some seconds' garbage at 1,000 transfers a second. See docs/memory.md.
-func EngineBudget() Budget { return Budget{GarbageBytes: 40 << 20, CeilingBytes: 335 << 20} }
+func EngineBudget() Budget {
+	return Budget{GarbageBytes: 40 << 20, CeilingBytes: 335 << 20, RoomBytes: 20 << 20}
+}
 
-// ConsensusBudget is smaller, as what is live there is.
-func ConsensusBudget() Budget { return Budget{GarbageBytes: 10 << 20, CeilingBytes: 80 << 20} }
+// ConsensusBudget is smaller, as what is live there is. Only an aggregator passes the ceiling, with its hundreds of
+// connections. Every vote waits for it, so it keeps its whole allowance.
+func ConsensusBudget() Budget {
+	return Budget{GarbageBytes: 10 << 20, CeilingBytes: 80 << 20, RoomBytes: 20 << 20}
+}
 
 // WebhooksBudget keeps a process that serves 40,000 accounts well within 200 MB.
-func WebhooksBudget() Budget { return Budget{GarbageBytes: 20 << 20, CeilingBytes: 100 << 20} }
+func WebhooksBudget() Budget {
+	return Budget{GarbageBytes: 20 << 20, CeilingBytes: 100 << 20, RoomBytes: 10 << 20}
+}
 
 const (
 	// scannedPerGarbageMax keeps the collector's share of the work bounded, however large the heap gets.
 	scannedPerGarbageMax = 4
 	// garbagePerStackByte does the same for thousands of long polls, whose stacks are slow to scan. The ceiling still holds.
 	garbagePerStackByte = 4
+	// runtimeMarginPercent of its limit is what Go's collector keeps clear of.
+	runtimeMarginPercent = 3
 	// percentMax bounds the mistake when the heap grows suddenly, between two looks.
 	percentMax = 300
 	// Under load the allowance grows to what is allocated in garbageLooks, as far as busyGarbageMax times itself on the smallest machine.
@@ -48,7 +59,7 @@ func percentFor(garbageBytes, liveBytes, scannedBytes uint64) uint64 {
 // limitFor rises above the ceiling with what is needed. Once that came near a fixed limit, the
 // collector would take half of the processor, and votes would come late.
 func (b Budget) limitFor(neededBytes, scannedBytes uint64) uint64 {
-	return max(b.CeilingBytes, neededBytes+max(b.GarbageBytes/2, scannedBytes/scannedPerGarbageMax))
+	return max(b.CeilingBytes, neededBytes+neededBytes*runtimeMarginPercent/100+max(b.RoomBytes, scannedBytes/scannedPerGarbageMax))
 }
 
 // garbageFor is the allowance of a process that has allocated so much since the last look. A collection costs much
@@ -58,7 +69,8 @@ func (b Budget) garbageFor(allocatedBytes uint64, scale int) uint64 {
 }
 
 func (b Budget) times(scale int) Budget {
-	return Budget{GarbageBytes: b.GarbageBytes * uint64(scale), CeilingBytes: b.CeilingBytes * uint64(scale)}
+	by := uint64(scale)
+	return Budget{GarbageBytes: b.GarbageBytes * by, CeilingBytes: b.CeilingBytes * by, RoomBytes: b.RoomBytes * by}
 }
 
 func allocatedBytes() uint64 {

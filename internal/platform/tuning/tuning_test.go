@@ -13,8 +13,8 @@ func TestGarbageIsAFixedAllowanceUnlessThereIsMuchToScan(t *testing.T) {
 }
 
 func TestTheMemoryLimitAlwaysLeavesRoomForGarbage(t *testing.T) {
-	budget := Budget{GarbageBytes: 40, CeilingBytes: 300}
-	for _, c := range []struct{ needed, scanned, want uint64 }{{0, 0, 300}, {280, 50, 300}, {340, 50, 360}, {4000, 4000, 5000}} {
+	budget := Budget{GarbageBytes: 40, CeilingBytes: 300, RoomBytes: 20}
+	for _, c := range []struct{ needed, scanned, want uint64 }{{0, 0, 300}, {270, 50, 300}, {280, 50, 308}, {340, 50, 370}, {4000, 4000, 5120}} {
 		if got := budget.limitFor(c.needed, c.scanned); got != c.want {
 			t.Errorf("with %d needed and %d to scan, the limit is %d, want %d", c.needed, c.scanned, got, c.want)
 		}
