@@ -60,6 +60,7 @@ func benchImportCommand() *cobra.Command {
 	flags.Uint64Var(&stateMB, "state-mb", 2000, "size of the state")
 	flags.Uint64Var(&sliceOfMB, "slice-of-mb", 0, "make the state a slice of one this large, with buckets as deeply split")
 	flags.BoolVar(&options.Admit, "admit", false, "read each block's payers first, as a mempool does")
+	flags.BoolVar(&options.Build, "build", false, "make each block from its transfers first, as a proposer does")
 	flags.BoolVar(&options.Cold, "cold", false, "drop the large files from the system's cache before each block")
 	flags.IntVar(&options.Blocks, "blocks", 250, "blocks to import")
 	flags.IntVar(&options.BlockTransfers, "block-transfers", 2000, "transfers in each block")

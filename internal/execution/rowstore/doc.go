@@ -18,7 +18,7 @@
 // and cuts the log. Only after that are the old files removed. A start removes files that are not listed.
 //
 // Keys are expected to be spread evenly, so a row's place in a file is guessed from its key. Keys
-// that are not cost a binary search, never a wrong answer.
+// that are not cost a binary search, never a wrong answer. A small table has a filter too, and is seldom read.
 //
 // # Promises
 //
@@ -26,5 +26,5 @@
 //   - A [Version] never changes, and neither waits for a writer nor delays one.
 //   - Every byte read is under a checksum that also covers where it belongs.
 //   - A file never changes once it is listed, so clones of a store can share it.
-//   - Memory is bounded by the log's limit, and by 32 KB a file.
+//   - Memory is bounded by the log's limit, and by 96 KB a file.
 package rowstore

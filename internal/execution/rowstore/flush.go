@@ -97,13 +97,16 @@ func (s *Store) merge(at place, from *stack) (tables, retired []*table, err erro
 	layout, kept := s.config.Kinds[at.kind()], len(from.tables)
 	var rows uint64
 	for _, run := range from.frozen {
-		rows += uint64(layout.count(run))
+		rows += uint64(layout.count(run.rows))
 	}
 	for kept > 0 && rows*cmp.Or(layout.Ratio, tableRatioMin)*uint64(Shards+at.shard()) > from.tables[kept-1].rows*Shards {
 		kept--
 		rows += from.tables[kept].rows
 	}
-	written, err := s.writeTable(at, from.stream(layout, kept, from.frozen))
+	if kept == 0 || rows > filterRowsMax {
+		rows = 0 // The lowest table usually has the key.
+	}
+	written, err := s.writeTable(at, from.stream(layout, kept, from.frozen), rows)
 	if tables = slices.Clip(from.tables[:kept]); written != nil {
 		tables = append(tables, written)
 	}

@@ -13,8 +13,8 @@ const (
 	Shards    = 1 << ShardBits
 )
 
-// guessStepRows is the first step away from a guess that has missed.
-const guessStepRows = 4
+// A guess is corrected guessLooks times, and guessStepRows is then the first step away from it.
+const guessLooks, guessStepRows = 2, 2
 
 // Layout describes a kind of row: a key, and then a value. A value of all zeros removes its key.
 // Wherever this package takes or gives rows, they are end to end, with strictly rising keys.
@@ -86,9 +86,17 @@ func SearchNear(count, guess int, reached func(i int) bool) int {
 	return low + sort.Search(high-low, func(i int) bool { return reached(low + i) })
 }
 
-// GuessAmong returns which of count evenly spread positions, from start to end, is nearest to one.
-func GuessAmong(count int, start, end, at uint64) int {
-	return int(float64(min(max(at, start), end)-start) / (float64(end-start) + 1) * float64(count-1))
+// GuessAmong returns which of count rising positions is near to one, if they are spread evenly. Among n random ones the
+// first guess is out by about the root of n, and each look at a guess takes the root of that error again.
+func GuessAmong(count int, wanted uint64, at func(i int) uint64) int {
+	start, end := at(0), at(count-1)
+	wanted = min(max(wanted, start), end)
+	density := float64(count-1) / (float64(end-start) + 1)
+	guess := int(float64(wanted-start) * density)
+	for range guessLooks {
+		guess = min(max(guess+int((float64(wanted)-float64(at(guess)))*density), 0), count-1)
+	}
+	return guess
 }
 
 // from returns the rows whose keys are no less than one.
@@ -97,7 +105,7 @@ func (l Layout) from(rows, key []byte) []byte {
 		return nil
 	}
 	count := l.count(rows)
-	guess := GuessAmong(count, position(rows[:l.KeyBytes]), position(l.lastKey(rows)), position(key))
+	guess := GuessAmong(count, position(key), func(i int) uint64 { return position(l.key(rows, i)) })
 	return rows[l.RowBytes*SearchNear(count, guess, func(i int) bool { return l.compare(rows[i*l.RowBytes:], key) >= 0 }):]
 }
 

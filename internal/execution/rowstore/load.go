@@ -34,7 +34,7 @@ func (s *Store) Load(kind, shard int, rows Stream) error {
 		return s.Commit(batch, changes)
 	}
 	at := placeOf(kind, shard)
-	written, err := s.writeTable(at, rows.after(head))
+	written, err := s.writeTable(at, rows.after(head), 0)
 	if err != nil {
 		return s.db.Explain(err)
 	}

@@ -173,6 +173,11 @@ func TestEveryVersionMatchesAModelThroughFlushesAndRestarts(t *testing.T) {
 				if found, err := versions[i].Range(nil, 0, first[:], last[:], new(Buffer)); err != nil || !bytes.Equal(found, want) {
 					t.Fatalf("read %x, %v, want %x", found, err, want)
 				}
+				neighbour := first
+				neighbour[rapid.IntRange(8, 11).Draw(t, "differing")] ^= 1
+				if err := checkGet(versions[i], contents[i], first, neighbour); err != nil {
+					t.Fatal(err)
+				}
 			},
 		})
 	})

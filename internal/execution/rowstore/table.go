@@ -27,8 +27,9 @@ const (
 	spanPagesMin = 4
 	spansMax     = 4096
 
-	// guessDeviations is the margin around a guess, which random keys overstep once in 80 reads.
-	guessDeviations = 2.5
+	// The margin around a guess is so many standard deviations. Random keys overstep the first once in 30 reads, and
+	// the second almost never.
+	firstMargin, secondMargin = 2, 5
 	// guessPagesMax stops a guess among crowded keys from reading them all.
 	guessPagesMax = 64
 	// streamPages is how many a merge reads at once.
@@ -57,6 +58,7 @@ type table struct {
 	file vfs.File
 	// fences holds the position of the first row of each span, and then that of the very last row.
 	fences []uint64
+	filter filter
 }
 
 func openTable(fs vfs.FS, path string, layout Layout, listed listing) (*table, error) {
@@ -167,25 +169,26 @@ func (t *table) readNarrowed(buffer []byte, from, to int, start, end uint64) (ro
 
 // locate returns the pages from low to just before high, in which the rows from first to last certainly are, and those
 // in which they are likely to be. high is zero if the table has none.
-func (t *table) locate(first, last []byte) (low, from, to, high int) {
+func (t *table) locate(first, last []byte, margin float64) (low, from, to, high int) {
 	start, end, spans := position(first), position(last), len(t.fences)-1
-	if end < t.fences[0] || start > t.fences[spans] {
+	if end < t.fences[0] || start > t.fences[spans] || t.filter.lacks(start, end) {
 		return 0, 0, 0, 0
 	}
-	below := SearchNear(spans, GuessAmong(spans, t.fences[0], t.fences[spans], start), func(i int) bool { return t.fences[i] >= start })
+	guess := GuessAmong(len(t.fences), start, func(i int) uint64 { return t.fences[i] })
+	below := SearchNear(spans, min(guess, spans-1), func(i int) bool { return t.fences[i] >= start })
 	lowSpan := max(below-1, 0)
 	highSpan := lowSpan
 	for highSpan+1 < spans && t.fences[highSpan+1] <= end {
 		highSpan++
 	}
 	low, high = lowSpan*int(t.spanPages), min((highSpan+1)*int(t.spanPages), t.pages())
-	from = min(max(low, t.guess(lowSpan, start, -1)), high-1)
-	return low, from, max(min(high, t.guess(highSpan, end, +1)+1), from+1), high
+	from = min(max(low, t.guess(lowSpan, start, -margin)), high-1)
+	return low, from, max(min(high, t.guess(highSpan, end, margin)+1), from+1), high
 }
 
 // hint has the kernel begin the read that [table.around] will make.
 func (t *table) hint(first, last []byte) {
-	if _, from, to, high := t.locate(first, last); high > 0 && to-from <= guessPagesMax {
+	if _, from, to, high := t.locate(first, last, firstMargin); high > 0 && to-from <= guessPagesMax {
 		_ = t.file.Prefetch(t.offset(from), t.offset(to)-t.offset(from)) // The read itself will meet any failure.
 		runtime.KeepAlive(t)
 	}
@@ -193,13 +196,15 @@ func (t *table) hint(first, last []byte) {
 
 // around returns some rows, among which are all those from first to last. It uses buffer's memory.
 func (t *table) around(buffer, first, last []byte) ([]byte, error) {
-	low, from, to, high := t.locate(first, last)
-	if high == 0 {
-		return buffer[:0], nil
-	}
-	if to-from <= guessPagesMax {
+	var low, from, to, high int
+	for _, margin := range [...]float64{firstMargin, secondMargin} {
+		if low, from, to, high = t.locate(first, last, margin); high == 0 {
+			return buffer[:0], nil
+		} else if to-from > guessPagesMax {
+			break
+		}
 		rows, from, to, err := t.readNarrowed(buffer, from, to, position(first), position(last))
-		if err != nil || (from == low || bytes.Compare(t.key(rows, 0), first) <= 0) && (to == high || bytes.Compare(t.lastKey(rows), last) >= 0) {
+		if err != nil || (from == low || t.compare(rows, first) <= 0) && (to == high || t.compare(t.lastKey(rows), last) >= 0) {
 			return rows, err
 		}
 	}
@@ -213,9 +218,9 @@ func (t *table) around(buffer, first, last []byte) ([]byte, error) {
 	return t.read(buffer, from, to+1)
 }
 
-// guess returns the page of a span that is at a position, or a margin to one side of it.
-func (t *table) guess(span int, at uint64, side float64) int {
-	start, end := t.fences[span], t.fences[span+1]
+// guess returns the page of a span that is at a position, or so many standard deviations to one side of it.
+func (t *table) guess(span int, at uint64, deviations float64) int {
+	start, end, side := t.fences[span], t.fences[span+1], math.Copysign(1, deviations)
 	share := (side + 1) / 2
 	if start < end {
 		share = float64(min(max(at, start), end)-start) / float64(end-start)
@@ -223,8 +228,8 @@ func (t *table) guess(span int, at uint64, side float64) int {
 	before := uint64(span) * t.spanPages * pageRows
 	rows := float64(min(t.spanPages*pageRows, t.rows-before))
 	// How many random keys fall below a point is binomial.
-	margin := 1 + guessDeviations*math.Sqrt(rows*share*(1-share))
-	return int(float64(before)+rows*share+side*margin) / pageRows
+	margin := side + deviations*math.Sqrt(rows*share*(1-share))
+	return int(float64(before)+rows*share+margin) / pageRows
 }
 
 // bisect returns the last page before high that begins at or below key, or low if no later one does.

@@ -1,6 +1,9 @@
 package rowstore
 
-import "slices"
+import (
+	"iter"
+	"slices"
+)
 
 // memoryRatio is how much larger each run in memory is kept than the one above it.
 const memoryRatio = 4
@@ -16,14 +19,20 @@ func (p place) shard() int { return int(p) % Shards }
 // stack is a shard's runs, oldest first. Versions share its slices, so none is ever written to.
 type stack struct {
 	tables         []*table
-	frozen, recent [][]byte
+	frozen, recent []run
+}
+
+// A run is some rows in memory.
+type run struct {
+	rows   []byte
+	filter filter
 }
 
 // stream merges the tables from the nth on with some runs.
-func (s *stack) stream(layout Layout, nth int, runs [][]byte) Stream {
+func (s *stack) stream(layout Layout, nth int, runs []run) Stream {
 	all := StreamOf()
 	for _, run := range slices.Backward(runs) {
-		all = layout.merged(StreamOf(run), all)
+		all = layout.merged(StreamOf(run.rows), all)
 	}
 	for _, t := range slices.Backward(s.tables[nth:]) {
 		all = layout.merged(t.stream(), all)
@@ -32,6 +41,19 @@ func (s *stack) stream(layout Layout, nth int, runs [][]byte) Stream {
 		return layout.live(all)
 	}
 	return all
+}
+
+// inMemory yields the runs that may have a position from start to end, oldest first.
+func (s *stack) inMemory(start, end uint64) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for _, runs := range [...][]run{s.frozen, s.recent} {
+			for i := range runs {
+				if !runs[i].filter.lacks(start, end) && !yield(runs[i].rows) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // Version is the rows of a store at some moment. It needs no closing, but keeps its memory and the
@@ -60,13 +82,14 @@ func (v *Version) with(changes [][]byte) *Version {
 	return next
 }
 
-func push(layout Layout, runs [][]byte, rows []byte) [][]byte {
+func push(layout Layout, runs []run, rows []byte) []run {
 	rows = slices.Clone(rows)
-	for ; len(runs) > 0 && len(rows)*memoryRatio > len(runs[len(runs)-1]); runs = runs[:len(runs)-1] {
-		top := runs[len(runs)-1]
+	for ; len(runs) > 0 && len(rows)*memoryRatio > len(runs[len(runs)-1].rows); runs = runs[:len(runs)-1] {
+		top := runs[len(runs)-1].rows
 		rows = layout.Overlay(make([]byte, 0, len(top)+len(rows)), top, rows)
 	}
-	return append(slices.Clip(runs), rows)
+	at := func(i int) uint64 { return position(layout.key(rows, i)) }
+	return append(slices.Clip(runs), run{rows, newFilter(layout.count(rows), at)})
 }
 
 // Scan returns all the rows of one shard.
@@ -98,17 +121,15 @@ func (v *Version) Range(out []byte, kind int, first, last []byte, b *Buffer) (_ 
 			}
 			b.overlay(layout, layout.between(b.read, first, last))
 		}
-		for _, runs := range [...][][]byte{s.frozen, s.recent} {
-			for _, run := range runs {
-				b.overlay(layout, layout.between(run, first, last))
-			}
+		for rows := range s.inMemory(position(first), position(last)) {
+			b.overlay(layout, layout.between(rows, first, last))
 		}
 		out = layout.appendLive(out, b.found)
 	}
 	return out, nil
 }
 
-// Get fills in the values of some rows, all in one shard, that have their keys and zeros. Neighbours share a read.
+// Get fills in the values of some rows that have their keys and zeros. The keys share their first eight bytes, and so a read.
 func (v *Version) Get(rows []byte, kind int, b *Buffer) (err error) {
 	layout, s := v.kinds[kind], &v.stacks[placeOf(kind, shardOf(rows))]
 	for _, t := range s.tables {
@@ -122,11 +143,10 @@ func (v *Version) Get(rows []byte, kind int, b *Buffer) (err error) {
 			layout.copyValue(row, b.read)
 		}
 	}
-	for _, runs := range [...][][]byte{s.frozen, s.recent} {
-		for _, run := range runs {
-			for row := range slices.Chunk(rows, layout.RowBytes) {
-				layout.copyValue(row, run)
-			}
+	at := position(layout.key(rows, 0))
+	for others := range s.inMemory(at, at) {
+		for row := range slices.Chunk(rows, layout.RowBytes) {
+			layout.copyValue(row, others)
 		}
 	}
 	return nil

@@ -31,6 +31,8 @@ type writer struct {
 	partial  []byte // The rows of a page that is not yet full.
 	previous []byte // The last key so far.
 	fences   []byte
+	// positions is nil unless the table is to have a filter.
+	positions []uint64
 }
 
 func (w *writer) add(rows []byte) error {
@@ -38,6 +40,9 @@ func (w *writer) add(rows []byte) error {
 		return fmt.Errorf("the rows after key %x of shard %d are out of order", w.previous, w.shard)
 	}
 	w.previous = append(w.previous[:0], w.lastKey(rows)...)
+	for i := 0; w.positions != nil && i < w.count(rows); i++ {
+		w.positions = append(w.positions, position(w.key(rows, i)))
+	}
 	for size := pageRows * w.RowBytes; len(rows) > 0; {
 		taken := min(size-len(w.partial), len(rows))
 		if w.partial, rows = append(w.partial, rows[:taken]...), rows[taken:]; len(w.partial) == size {
@@ -87,12 +92,16 @@ func (s *Store) path(number uint64) string {
 
 // writeTable makes a synced file of rows, or returns nil if there are none. Its name
 // is not durable until the directory is synced. After a failure the next start removes it.
-func (s *Store) writeTable(at place, rows Stream) (*table, error) {
+// Unless filterRows is zero, it gets a filter, and has no more rows than that.
+func (s *Store) writeTable(at place, rows Stream, filterRows uint64) (*table, error) {
 	piece, err := rows()
 	if len(piece) == 0 || err != nil {
 		return nil, err
 	}
 	w := &writer{Layout: s.config.Kinds[at.kind()], shard: at.shard()}
+	if filterRows > 0 {
+		w.positions = make([]uint64, 0, filterRows)
+	}
 	w.listing = listing{number: s.numbered.Add(1), spanPages: spanPagesMin}
 	file, err := s.db.FS().Create(s.path(w.number), vfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -112,7 +121,11 @@ func (s *Store) writeTable(at place, rows Stream) (*table, error) {
 	if err := errors.Join(err, file.Close()); err != nil {
 		return nil, err
 	}
-	return s.openTable(at, w.listing)
+	t, err := s.openTable(at, w.listing)
+	if err == nil && w.positions != nil {
+		t.filter = newFilter(len(w.positions), func(i int) uint64 { return w.positions[i] })
+	}
+	return t, err
 }
 
 func (s *Store) openTable(at place, listed listing) (*table, error) {

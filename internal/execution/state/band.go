@@ -4,6 +4,8 @@ import (
 	"math/bits"
 	"slices"
 	"sort"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/rowstore"
 )
 
 // Below the tips the tree is read in bands. The first is a tip's 16 buckets. The rest are bandBits
@@ -108,7 +110,11 @@ func (c *cursor) readParts(b *band, root Subtree, summary *Summary) {
 	first, last := partsUnder(root)
 	b.root, c.parts = root, c.read(c.parts[:0], kindPart, c.partsOf(root))
 	for _, s := range c.steps {
-		from := sort.Search(len(s.parts), func(i int) bool { return compareParts(&s.parts[i].at, &first) >= 0 })
+		if len(s.parts) == 0 {
+			continue
+		}
+		guess := rowstore.GuessAmong(len(s.parts), first.Prefix.lead(), func(i int) uint64 { return s.parts[i].at.Prefix.lead() })
+		from := rowstore.SearchNear(len(s.parts), guess, func(i int) bool { return compareParts(&s.parts[i].at, &first) >= 0 })
 		for i := from; i < len(s.parts) && compareParts(&s.parts[i].at, &last) <= 0; i++ {
 			c.parts = patchPart(c.parts, &s.parts[i].at, s.parts[i].result(s.undo))
 		}

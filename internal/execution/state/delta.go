@@ -103,7 +103,7 @@ func searchSpread(count int, key *Key, at func(i int) *Key) int {
 	if count == 0 {
 		return 0
 	}
-	guess := rowstore.GuessAmong(count, at(0).lead(), at(count-1).lead(), key.lead())
+	guess := rowstore.GuessAmong(count, key.lead(), func(i int) uint64 { return at(i).lead() })
 	return rowstore.SearchNear(count, guess, func(i int) bool { return compareKeys(at(i), key) >= 0 })
 }
 

@@ -17,9 +17,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/builder"
 	"github.com/larchmont-pay/larchmont/internal/execution/state"
 	"github.com/larchmont-pay/larchmont/internal/lab/pagecache"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 // blocksAheadMax is how far checking signatures may run ahead of executing, as in a range sync.
@@ -45,6 +47,8 @@ type ImportOptions struct {
 	SliceOfBytes uint64
 	// Admit has a block's payers read before it comes, as a following node's mempool does.
 	Admit bool
+	// Build has the engine make each block from its transfers, as a proposer does, before it imports it.
+	Build bool
 	// Cold drops the large files from the system's cache before each block, and before its payers are read.
 	Cold bool
 	// AgedAccounts is how many changes the store has seen before the first block.
@@ -62,7 +66,7 @@ type ImportOptions struct {
 type ImportResult struct {
 	TransfersPerS    float64 `json:"transfers_per_s"`
 	CPUUsPerTransfer float64 `json:"cpu_us_per_transfer"`
-	// ImportUsPerTransfer is the wall time of executing and committing, which no other block can share.
+	// ImportUsPerTransfer is the wall time of building or executing, and of committing, which no other block can share.
 	ImportUsPerTransfer float64 `json:"import_us_per_transfer"`
 	// WrittenPerTransfer is the bytes written to files, and KeptPerTransfer is how much the history has grown.
 	WrittenPerTransfer float64 `json:"written_per_transfer"`
@@ -135,7 +139,7 @@ func (w *workload) measure(ctx context.Context, dir string, options ImportOption
 				return err
 			}
 			began := time.Now()
-			err := e.chain.ImportChecked(checked)
+			err := take(e.chain, checked, options.Build)
 			result.ImportUsPerTransfer += float64(time.Since(began).Microseconds()) / float64(result.Transfers)
 			result.ResidentBytes = max(result.ResidentBytes, residentBytes())
 			return err
@@ -157,6 +161,25 @@ func (w *workload) measure(ctx context.Context, dir string, options ImportOption
 	})
 }
 
+func take(c *chain.Chain, checked *chain.Checked, build bool) error {
+	if header := checked.Block.Header; build {
+		built, err := c.Build(builder.Request{
+			Parent: header.Parent, TimeMs: header.TimeMs, FeeAccount: header.FeeAccount,
+			Waiting: func(yield func(wire.Hash, *ledger.Transfer) bool) {
+				for i := 0; i < len(checked.IDs) && yield(checked.IDs[i], &checked.Block.Body.Transfers[i]); {
+					i++
+				}
+			},
+		})
+		if err != nil {
+			return err
+		} else if built.Header.StateRoot != header.StateRoot {
+			return fmt.Errorf("block %s was built with another state root", header.Ref())
+		}
+	}
+	return c.ImportChecked(checked)
+}
+
 func beforeBlock(e *engine, dir string, options ImportOptions, block *ledger.Block) error {
 	if options.Cold {
 		if err := pagecache.Evict(dir, coldBytesMin); err != nil {
@@ -176,7 +199,7 @@ func beforeBlock(e *engine, dir string, options ImportOptions, block *ledger.Blo
 	return nil
 }
 
-func (w *workload) feed(ctx context.Context, e *engine, take func(*chain.Checked) error) error {
+func (w *workload) feed(ctx context.Context, e *engine, use func(*chain.Checked) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	queue := make(chan chan *chain.Checked, blocksAheadMax)
 	group.Go(func() error {
@@ -207,7 +230,7 @@ func (w *workload) feed(ctx context.Context, e *engine, take func(*chain.Checked
 			if checked == nil {
 				return nil // Its check reports why.
 			}
-			if err := take(checked); err != nil {
+			if err := use(checked); err != nil {
 				return err
 			}
 		}

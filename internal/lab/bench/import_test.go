@@ -20,7 +20,7 @@ func smallImport(t *testing.T) ImportOptions {
 
 func TestImportRunsSpreadTrafficWithDeclinesAndNewAccounts(t *testing.T) {
 	options := smallImport(t)
-	options.AgedAccounts = 1
+	options.AgedAccounts, options.Build = 1, true
 	result, err := Import(t.Context(), options)
 	if err != nil {
 		t.Fatal(err)
