@@ -16,6 +16,17 @@ import (
 
 const unknownShownMax = 20
 
+// labelWords only say what a column holds.
+var labelWords = []string{
+	"memo", "reference", "currency", "address", "addresses", "account", "wallet", "payee", "recipient", "owner", "employee", "pay", "to", "larchmont",
+	"adres", "adress", "adresse", "dirección", "endereço", "indirizzo", "konto", "адрес", "アドレス", "地址",
+}
+
+// saysMore reports whether a heading has any word, figure or symbol besides those, as "Address (amounts in cents)" does.
+func saysMore(heading string) bool {
+	return slices.ContainsFunc(headingWord.FindAllString(strings.ToLower(heading), -1), func(word string) bool { return !slices.Contains(labelWords, word) })
+}
+
 // isIgnored reports whether the user has named a column, by its heading or by its number from 1.
 func isIgnored(ignore []string, header sheet.Row, column int) bool {
 	return isNamed(ignore, header.Cell(column), columnNumber(column))
@@ -70,6 +81,10 @@ func (u unknownColumns) refusal(l *layout, titles []sheet.PlacedRow) error {
 		if names = append(names, nameFor(name, place)); len(names)-len(l.ignore) <= unknownShownMax {
 			fmt.Fprintf(&shown, "\n  %s, a title, which says %.1000q", place, text)
 		}
+	}
+	if heading := l.header.Cell(l.payee); saysMore(heading) && !isIgnored(l.ignore, l.header, l.payee) {
+		names = append(names, nameFor(heading, columnNumber(l.payee)))
+		fmt.Fprintf(&shown, "\n  a heading over the addresses, which says %.1000q", heading)
 	}
 	for i, column := range slices.Sorted(maps.Keys(u)) {
 		if names = append(names, nameFor(l.header.Cell(column), columnNumber(column))); i < unknownShownMax {

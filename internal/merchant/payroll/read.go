@@ -41,6 +41,7 @@ func (l *layout) knows(column int) bool {
 
 // Read returns a CSV's rows, or an error that names each line that is wrong. It refuses any column that it does not use,
 // unless ignore has its heading, or its number as in #3, and any title, unless ignore has its text, or its place as in "line 1".
+// A heading over the addresses that says more than that must be named too, and its column is then read.
 func Read(csv io.Reader, amounts Amounts, ignore ...string) (rows []Row, _ error) {
 	text, err := io.ReadAll(io.LimitReader(textfile.NewReader(csv), fileBytesMax+1))
 	if err != nil || len(text) > fileBytesMax {
@@ -96,7 +97,7 @@ func findLayout(table *sheet.Table, amounts Amounts, ignore []string) (l layout,
 	var found bool
 	if l.payee, found = table.AccountColumn(sheet.Is("address")); !found {
 		return l, errors.New("several cells could be the payee; add a header that calls one column address")
-	} else if isIgnored(ignore, l.header, l.payee) {
+	} else if isIgnored(ignore, l.header, l.payee) && !saysMore(l.header.Cell(l.payee)) {
 		return l, errors.New("--ignore names the column that has the payees; add a header that calls the right one address")
 	}
 	if l.amount, found = sheet.Single(table.Besides(l.payee), table.Header.Where(mentionsAmount)); !found || isIgnored(ignore, l.header, l.amount) {
@@ -104,7 +105,7 @@ func findLayout(table *sheet.Table, amounts Amounts, ignore []string) (l layout,
 			"or add a header that calls just one column amount")
 	}
 	for name, column := range map[string]*int{"memo": &l.memo, "reference": &l.reference, "currency": &l.currency} {
-		columns := heeded(table.Header.Where(sheet.Is(name)))
+		columns := slices.DeleteFunc(heeded(table.Header.Where(sheet.Is(name))), func(column int) bool { return saysMore(l.header.Cell(column)) })
 		if *column, _ = sheet.Single(columns); len(columns) > 1 {
 			return l, fmt.Errorf("the header above it calls two columns %s", name)
 		}

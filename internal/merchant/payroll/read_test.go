@@ -2,14 +2,12 @@ package payroll
 
 import (
 	"encoding/csv"
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
 	"golang.org/x/text/encoding/unicode"
 
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 )
@@ -209,12 +207,29 @@ func TestIgnoreNamesColumnsOneByOne(t *testing.T) {
 	}
 }
 
-func TestKnownIssueAUnitInTheHeadingOverTheAddressesIsIgnored(t *testing.T) {
-	var symptom error
-	if got := readIgnoring("Address (amounts in cents);Amount\n@A;12", Amounts{Currency: lar, Unit: "LAR"}); got == spell("@A=1200") {
-		symptom = errors.New("12 cents were read as 12 LAR")
+func TestAHeadingThatSaysMoreThanWhatItsColumnHoldsIsRefusedUntilItIsNamed(t *testing.T) {
+	amounts := Amounts{Currency: lar, Unit: "LAR"}
+	for header, flag := range map[string]string{
+		"Address (amounts in cents);Amount": "Address (amounts in cents)",
+		"Address (¢);Amount":                "Address (¢)",
+		"Wallet 1/100;Betrag":               "Wallet 1/100",
+		"EUR;Amount":                        "EUR",
+		"Address of each who is paid with all sums in cents;Amount": "#1",
+		"Address;Amount;Memo (¢)":                                   "Memo (¢)",
+		"Address;Amount;Currency €":                                 "Currency €",
+		"Address;Amount;Reference 000":                              "Reference 000",
+	} {
+		if got := readIgnoring(header+"\n@A;12", amounts); !strings.HasSuffix(got, "give --ignore '"+flag+"'") {
+			t.Errorf("%q: %s", header, got)
+		} else if got := readText(header+"\n@A;12", amounts); got != spell("@A=1200") {
+			t.Errorf("%q with that flag: %s", header, got)
+		}
 	}
-	knownissue.Shows(t, symptom)
+	for _, heading := range []string{"Address", "wallet_address", "Payee (Larchmont account)", "Adresse", ""} {
+		if got := readIgnoring(heading+";Amount\n@A;12", amounts); got != spell("@A=1200") {
+			t.Errorf("%q: %s", heading, got)
+		}
+	}
 }
 
 func TestEveryTitleIsRefusedUntilItIsNamed(t *testing.T) {
