@@ -4,12 +4,12 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -65,7 +65,7 @@ func TestDepositsExitsRefundsAndSharedBundlesTakeNoSalt(t *testing.T) {
 			"refund":  {Steps: []ledger.Step{sale.Refund(1, ledger.Reference{1})}},
 			"shared":  {Steps: []ledger.Step{{Kind: ledger.StepPay, From: other, To: me, Amount: 1}}, Start: time.Now()},
 		} {
-			order.Reference = ledger.Reference{1}
+			order.Reference, order.UniqueReference = ledger.Reference{1}, name == "deposit" || name == "shared"
 			a, errA := SignOffline(ctx, &v.Network, payer, order)
 			b, errB := SignOffline(ctx, &v.Network, payer, order)
 			if errA != nil || errB != nil || !bytes.Equal(a.Memo, order.Memo) || a.ID(wire.Hash{}) == b.ID(wire.Hash{}) {
@@ -107,24 +107,35 @@ func TestAMemoThatEndsLikeASaltIsShownWholeWithNoReferenceToo(t *testing.T) {
 	})
 }
 
-// Only the expiry tells them apart, and at a fixed time it has a thousand values.
-func TestKnownIssueEqualBundlesOfSeveralSignersCanMerge(t *testing.T) {
-	var symptom error
+// Only the expiry would tell them apart, and at a fixed time it has a thousand values.
+func TestOrdersThatTakeNoSaltAreKeptApartByTheirNamesOrRefused(t *testing.T) {
 	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
-		step := ledger.Step{Kind: ledger.StepPay, From: KeyFromSeed([32]byte{77}).Address(), To: shop, Amount: 1}
-		order, ids := Order{Steps: []ledger.Step{step}, Reference: ledger.Reference{1}, Start: time.Now()}, map[wire.Hash]bool{}
-		for range scatterMs + 1 {
-			bundle, err := SignOffline(ctx, &v.Network, payer, order)
-			if err != nil {
-				t.Fatal(err)
+		other := KeyFromSeed([32]byte{77}).Address()
+		shared := Order{Steps: []ledger.Step{{Kind: ledger.StepPay, From: other, To: shop, Amount: 1}}, Start: time.Now()}
+		deposit := Order{Payee: ledger.StakingAccount, Amount: ledger.DepositMin, Memo: make([]byte, ledger.DepositMemoBytes)}
+		for _, order := range []Order{shared, {Steps: shared.Steps}, deposit} {
+			order.Reference = ledger.Reference{1}
+			if _, err := SignOffline(ctx, &v.Network, payer, order); !errors.Is(err, errReferenceMayRepeat) {
+				t.Errorf("%+v: %v", order, err)
 			}
-			ids[bundle.ID(wire.Hash{})] = true
 		}
-		if len(ids) <= scatterMs {
-			symptom = errors.New("two orders became one bundle")
+		count := Order{Steps: []ledger.Step{{Kind: ledger.StepCount, From: other, To: other}}, Reference: ledger.Reference{1}}
+		if _, err := SignOffline(ctx, &v.Network, payer, count); err != nil {
+			t.Errorf("what the ledger does once: %v", err)
+		}
+		ids, instalment := map[wire.Hash]bool{}, shared
+		instalment.Reference, instalment.UniqueReference = ledger.Reference{1}, true
+		for i := range scatterMs + 1 {
+			instalment.Memo = fmt.Append(nil, "instalment ", i)
+			for _, order := range []Order{shared, instalment} {
+				bundle, err := SignOffline(ctx, &v.Network, payer, order)
+				if err != nil || ids[bundle.ID(wire.Hash{})] {
+					t.Fatalf("%+v is not a new bundle: %v", bundle, err)
+				}
+				ids[bundle.ID(wire.Hash{})] = true
+			}
 		}
 	})
-	knownissue.Shows(t, symptom)
 }
 
 func TestAMemoWithNoRoomForItsSaltIsPaidOnlyIfItsTransferWasSaved(t *testing.T) {

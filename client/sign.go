@@ -66,6 +66,9 @@ type Order struct {
 	FeeMax ledger.Amount
 	// Reference defaults to random bytes.
 	Reference ledger.Reference
+	// UniqueReference says that no other order has both this Reference and this Memo, so that they name the payment.
+	// A deposit, or a bundle that several parties sign, needs it to bring a Reference.
+	UniqueReference bool
 	// Lifetime defaults to [DefaultLifetime].
 	Lifetime time.Duration
 	// Start is optional, and goes without Lifetime. The transfer can apply only in the hour after it.
@@ -85,7 +88,8 @@ type Order struct {
 // the outcome or no node answers. Each call makes another payment, even of an equal order.
 //
 // An order that brings its reference gets a salt in its memo ([ledger.Unsalted]), so no other process can sign the same transfer.
-// Deposits, exits, refunds and bundles that several parties sign get none, so give each of those its own reference, or none.
+// Exits and refunds get none, since the ledger does them once. Nor do deposits and bundles that several parties sign, so those
+// are refused with a reference unless the order has [Order.UniqueReference].
 func (c *Client) Sign(ctx context.Context, signer Signer, order Order) (ledger.Transfer, error) {
 	if err := c.renew(ctx); err != nil {
 		return ledger.Transfer{}, err
@@ -142,6 +146,8 @@ func (o Order) sign(
 		if len(ledger.Unsalted(o.Memo)) < len(o.Memo) && len(o.Memo) <= ledger.SaltedMemoBytesMax && takesSalt(&transfer) {
 			transfer.Memo = ledger.Salted(o.Memo) // Readers would take its own end for a salt, and drop that.
 		}
+	case !takesSalt(&transfer) && !isDoneOnce(&transfer) && !o.UniqueReference:
+		return ledger.Transfer{}, errReferenceMayRepeat
 	case !takesSalt(&transfer):
 		nowMs = nextStampMs()
 		offsetMs = nowMs % scatterMs
@@ -165,6 +171,15 @@ func takesSalt(t *ledger.Transfer) bool {
 	isRefund := slices.ContainsFunc(t.Steps(), func(s ledger.Step) bool { return s.Kind == ledger.StepRefund })
 	return t.Payee != ledger.StakingAccount && !isExit && !isRefund && len(t.Signers()) == 1
 }
+
+// isDoneOnce reports whether the ledger would decline an equal transfer, so that nothing is lost if the two are one.
+func isDoneOnce(t *ledger.Transfer) bool {
+	_, isExit := t.Exit()
+	return isExit || slices.ContainsFunc(t.Steps(), func(s ledger.Step) bool { return s.Kind != ledger.StepPay && s.Kind != ledger.StepHold })
+}
+
+var errReferenceMayRepeat = errors.New("a deposit or a bundle of several signers has no salt, so an equal order could become the same payment; " +
+	"leave the reference out, or set UniqueReference if no other order has both this reference and this memo")
 
 var errNoRoomForSalt = fmt.Errorf("beside a reference at most %d fit; shorten it", ledger.SaltedMemoBytesMax)
 

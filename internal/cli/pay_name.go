@@ -64,6 +64,7 @@ func (p *payment) transfer(cmd *cobra.Command, chainID wire.Hash, sign orderSign
 	if in.Order, err = p.bundled(cmd); err != nil {
 		return transfer, err
 	}
+	in.UniqueReference = true // A reference is a name here, and one name is one payment.
 	find := func() (_ ledger.Transfer, err error) {
 		if in.payer, _, err = addressOfKey(p.keyFile); err != nil {
 			return transfer, err

@@ -66,6 +66,11 @@ export interface OrderTerms {
   feeMax?: bigint | string;
   /** A UUID or 16 bytes in hex, by which the payee can tell what is being paid for. Defaults to random bytes. */
   reference?: string;
+  /**
+   * Says that no other order has both this reference and this memo, so that they name the payment. A deposit, or a bundle
+   * that several parties sign, needs it to bring a reference.
+   */
+  uniqueReference?: boolean;
   /** Up to 160 bytes, or 146 beside a reference, which everyone can read. Text is sent as UTF-8. */
   memo?: string | Uint8Array;
   /** Defaults to five minutes, and may be up to an hour. */
@@ -180,6 +185,11 @@ export async function signOrder(
 ): Promise<Transfer> {
   const [ordered, moves] = [memoOf(order), movesOf(signer.address, order)];
   const mayBeEqual = order.reference !== undefined && order.reference !== null;
+  ensure(
+    !mayBeEqual || takesSalt(moves, ordered) || isDoneOnce(moves, ordered) || order.uniqueReference,
+    "a deposit or a bundle of several signers has no salt, so an equal order could become the same payment; " +
+      "leave the reference out, or set uniqueReference if no other order has both this reference and this memo",
+  );
   const memo = (mayBeEqual || looksSalted(ordered)) && takesSalt(moves, ordered) ? salted(ordered) : ordered;
   const unsigned = {
     ...moves,
@@ -198,9 +208,15 @@ export async function signOrder(
  * have to consent to.
  */
 function takesSalt(moves: ReturnType<typeof movesOf>, memo: string): boolean {
-  const { payer, payee, bundle } = moves;
+  const { payee, bundle } = moves;
   if (bundle) return signersOf(moves).length === 1 && !bundle.steps.some(({ kind }) => kind === "refund");
-  return toHex(decodeAddress(payee)) !== STAKING_ACCOUNT && !(payee === payer && EXIT_MEMO.test(memo));
+  return toHex(decodeAddress(payee)) !== STAKING_ACCOUNT && !isDoneOnce(moves, memo);
+}
+
+/** Whether the ledger would decline an equal transfer, so that nothing is lost if the two are one. */
+function isDoneOnce({ payer, payee, bundle }: ReturnType<typeof movesOf>, memo: string): boolean {
+  if (bundle) return bundle.steps.some(({ kind }) => kind !== "pay" && kind !== "hold");
+  return payee === payer && EXIT_MEMO.test(memo);
 }
 
 /** Returns the fields that say who pays whom. */

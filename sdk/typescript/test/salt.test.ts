@@ -26,16 +26,36 @@ test("a memo leaves room for its salt, and matches with or without one", async (
 test("deposits, exits, refunds and shared bundles take no salt", async () => {
   const [sale] = salesOf(await signOffline(network, other, { payee: me.address, amount: 9n }), me.address);
   for (const terms of [
-    { payee: encodeAddress(Buffer.from(STAKING_ACCOUNT, "hex")), amount: 1_000_000n, memo: new Uint8Array(144) },
+    {
+      payee: encodeAddress(Buffer.from(STAKING_ACCOUNT, "hex")),
+      amount: 1_000_000n,
+      memo: new Uint8Array(144),
+      uniqueReference: true,
+    },
     { payee: me.address, amount: 1n, memo: utf8ToBytes("exit".padEnd(52)) },
     { steps: [steps.refund(sale!, 1n, order.reference)] },
-    { steps: [steps.pay(other.address, me.address, 1n)], startMs: Date.now() },
+    { steps: [steps.pay(other.address, me.address, 1n)], startMs: Date.now(), uniqueReference: true },
   ]) {
     const sign = () => signOffline(network, me, { ...terms, reference: order.reference });
     const [first, second] = await Promise.all([sign(), sign()]);
     assert.equal(first.memo, terms.memo && toHex(terms.memo));
     assert.notEqual(transferId(chainId, first), transferId(chainId, second));
   }
+});
+
+test("an order that takes no salt brings a reference only if that names it alone", async () => {
+  const sign = (terms: Parameters<typeof signOffline>[2]) => signOffline(network, me, terms);
+  const [shared, { reference }] = [{ steps: [steps.pay(other.address, me.address, 1n)], startMs: Date.now() }, order];
+  const deposit = {
+    payee: encodeAddress(Buffer.from(STAKING_ACCOUNT, "hex")),
+    amount: 1_000_000n,
+    memo: new Uint8Array(144),
+  };
+  for (const terms of [shared, deposit]) {
+    await assert.rejects(sign({ ...terms, reference }), /set uniqueReference/);
+    assert.notEqual((await sign(terms)).reference, (await sign(terms)).reference);
+  }
+  await sign({ steps: [steps.count(other.address)], reference });
 });
 
 test("a memo that ends like a salt is shown whole with no reference too", async () => {
