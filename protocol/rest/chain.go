@@ -27,7 +27,7 @@ type BlockRef struct {
 // Age says how old an answer about now is. An answer about a block that the caller named has none.
 type Age struct {
 	AgeMs uint64 `json:"age_ms,omitempty" doc:"How old the block is that this was read at, by whichever of the node's clocks says more. Absent if you named the block."`
-	Stale bool   `json:"stale,omitempty" doc:"Finality has stalled, or you accepted an age and the node is out of touch. What it says is final, but may not be the newest."`
+	Stale bool   `json:"stale,omitempty" doc:"The block may not be the newest: the chain is slow or has stalled, or you accepted an age and the node is out of touch. What is final stays so."`
 }
 
 // Account answers GET /v1/accounts/{address}.

@@ -33,10 +33,16 @@ const (
 func always(claimed claim) func(*call) claim { return func(*call) claim { return claimed } }
 
 func (s *Server) recency() query.Recency {
-	if contact := s.Contact(); contact != nil {
-		return s.Chain.Recency(contact.Report.ConfirmedMs)
+	contact := s.Contact()
+	if contact == nil {
+		return s.Chain.Recency(0, 0)
 	}
-	return s.Chain.Recency(0)
+	report := &contact.Report
+	slowBy := time.Duration(max(0, -report.ClockOffsetMs)) * time.Millisecond
+	if why := report.Syncing; why.Cause == readiness.Peers || !why.IsZero() && report.ConfirmedMs == 0 {
+		slowBy = time.Hour // The lease has overtaken the first report with the peers' times, so assume the worst.
+	}
+	return s.Chain.Recency(report.ConfirmedMs, slowBy)
 }
 
 // awaitHead holds a call while the next head is only late, and returns how the node then stands.
@@ -76,10 +82,10 @@ func (s *Server) awaitPresent(c *call, claimOf func(*call) claim) error {
 func (s *Server) ageOf(view query.View, timeMs uint64) rest.Age {
 	now, dated := s.recency(), -s.Clock.Until(timeMs)
 	if view == query.ViewHead {
-		return rest.Age{AgeMs: uint64(max(now.HeadAge, dated).Milliseconds())}
+		return rest.Age{AgeMs: uint64(max(now.HeadAge, dated).Milliseconds()), Stale: !now.Sure()}
 	}
 	age := max(now.FinalAge, dated)
-	return rest.Age{AgeMs: uint64(age.Milliseconds()), Stale: !now.Doubt.IsZero() || age > now.StaleAfter}
+	return rest.Age{AgeMs: uint64(age.Milliseconds()), Stale: !now.Sure() || age > now.StaleAfter}
 }
 
 // claimAt is the claim of a read at a height. Above the finalized block even "no such block" is about the present.

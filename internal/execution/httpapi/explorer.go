@@ -66,7 +66,7 @@ func (s *Server) getHeaders(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return refusal(err)
 	}
-	if !s.recency().Doubt.IsZero() {
+	if !s.recency().Sure() {
 		tags = slices.DeleteFunc(tags, func(tag query.BlockTag) bool { return tag.View == query.ViewHead })
 	}
 	answer := rest.Headers{Blocks: make([]rest.BlockSummary, len(tags))}

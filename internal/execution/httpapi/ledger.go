@@ -90,6 +90,8 @@ func (s *Server) getBlock(w http.ResponseWriter, r *http.Request) error {
 	}
 	if r.PathValue("block") == string(label.View) {
 		answer.Age = s.ageOf(label.View, label.Header.TimeMs)
+	} else if label.View == query.ViewHead {
+		answer.Stale = !s.recency().Sure()
 	}
 	for i, withdrawal := range body.Withdrawals {
 		answer.Withdrawals[i] = rest.Withdrawal{Payer: ledger.StakingAccount, Payee: withdrawal.Payee, Amount: withdrawal.Amount}
@@ -142,9 +144,9 @@ func (s *Server) block(name string) (*ledger.Block, query.BlockTag, error) {
 	return nil, query.BlockTag{}, rest.NewProblem(rest.CodeMalformed, "%.24q names no block; give head, finalized, a height, or a hash in lower-case hex", name)
 }
 
-// getTree calls no block head while a read of the head would be refused.
+// getTree calls no block head while a read of the head would be refused, or marked stale.
 func (s *Server) getTree(c *call) error {
-	sure := s.awaitHead(c, statusWait).Doubt.IsZero()
+	sure := s.awaitHead(c, statusWait).Sure()
 	return c.answer(c.Turn, func(w http.ResponseWriter) error { return s.writeTree(w, sure) })
 }
 

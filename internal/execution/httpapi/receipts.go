@@ -160,9 +160,9 @@ func (s *Server) answerReceipt(c *call, id wire.Hash, transfer *ledger.Transfer)
 
 func (s *Server) whyNoReceipt(id wire.Hash, expiresAtMs uint64) error {
 	status, _, err := s.statusOf(id, expiresAtMs, false)
-	switch now := s.recency(); {
-	case hasCode(err, rest.CodeUnknownTransfer) && now.OutOfTouch:
-		return syncing(now.Doubt)
+	switch why := s.recency().WhyNoDenial(); {
+	case hasCode(err, rest.CodeUnknownTransfer) && !why.IsZero():
+		return syncing(why)
 	case err != nil:
 		return err
 	case status.Reason != rest.ReasonExpired:

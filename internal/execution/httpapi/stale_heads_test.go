@@ -3,42 +3,115 @@ package httpapi
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
+	"github.com/larchmont-pay/larchmont/internal/execution/engine"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
+	"github.com/larchmont-pay/larchmont/internal/readiness"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
+// wantOnlyStaleAnswers requires that all which rests on the head is marked, or not said. The head's chain holds that transfer.
+func (n *node) wantOnlyStaleAnswers(included wire.Hash) {
+	n.t.Helper()
+	for _, path := range []string{
+		"/v1/blocks/head", fmt.Sprint("/v1/blocks/", n.Chain.Head().Height), accountPath(shop) + "?at=head",
+		"/v1/blocks/finalized", accountPath(shop), feedPath(shop), "/v1/status",
+	} {
+		if got := decode[rest.Age](n.get(path), 200); !got.Stale {
+			n.t.Errorf("%s has %+v", path, got)
+		}
+	}
+	for _, block := range decode[rest.Tree](n.get("/v1/tree"), 200).Blocks {
+		if block.View == rest.ViewHead {
+			n.t.Errorf("the tree has %+v", block)
+		}
+	}
+	n.get(byID(included)).wantStatus(200, "pending")
+	n.get(byID(wire.Hash{1})).wantProblem(503, rest.CodeSyncing)
+	n.get(byID(wire.Hash{1})+"/receipt").wantProblem(503, rest.CodeSyncing)
+	unfunded, _ := n.sign(nil)
+	unfunded.Sign(n.Chain.ChainID(), strangerKey)
+	n.post(unfunded, "").wantProblem(503, rest.CodeSyncing)
+}
+
+func (n *node) includeOne() wire.Hash {
+	transfer, id := n.sign(nil)
+	n.post(transfer, "")
+	n.propose()
+	return id
+}
+
+// follow makes a head that is dated so long after the last, and comes so long after its date by the node's clock.
+func (n *node) follow(gapMs, lagMs int64) {
+	madeMs := int64(n.Chain.Head().TimeMs) + gapMs
+	n.choose(engineapi.ForkChoice{Head: n.buildAt(uint64(madeMs), uint64(madeMs+lagMs)).Header.Hash()})
+}
+
+func (n *node) hearPeersAhead(byMs int64) {
+	n.contact.Store(&engine.Contact{At: time.Now(), Report: engineapi.Report{ClockOffsetMs: -byMs}})
+}
+
 // A node that has just started has yet to learn how late blocks usually seem on its clock.
-func TestKnownIssueANodeThatStartsOnASlowClockServesAStaleHead(t *testing.T) {
-	const slowByMs, trueAgeMs = 3000, 3700
+func TestANodeThatStartsOnASlowClockMarksAnOldHeadStale(t *testing.T) {
+	for slowByMs, trueAgeMs := range map[int64]int64{3000: 3700, 1900: 3000, 3_600_000: 3_600_500} {
+		t.Run(fmt.Sprint(slowByMs), func(t *testing.T) {
+			p2ptest.Bubble(t, func(t *testing.T) {
+				n := stakedNode(t, nil)
+				id := n.includeOne()
+				n.hearPeersAhead(slowByMs)
+				n.follow(blockMs, trueAgeMs-slowByMs)
+				n.wantOnlyStaleAnswers(id)
+			})
+		})
+	}
+}
+
+// A lease can come up to a second before the report that has the peers' times.
+func TestAHeadIsMarkedStaleUntilTheClockHasBeenComparedWithPeers(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {
 		n := stakedNode(t, nil)
-		madeMs := n.nowMs.Load() + blockMs
-		n.choose(engineapi.ForkChoice{Head: n.buildAt(madeMs, madeMs+trueAgeMs-slowByMs).Header.Hash()})
-		var symptom error
-		if got := n.get("/v1/blocks/head"); got.status == 200 {
-			symptom = fmt.Errorf("a head that was %d ms old was served: %s", trueAgeMs, got.body)
+		id := n.includeOne()
+		n.contact.Store(&engine.Contact{At: time.Now(), Report: engineapi.Report{Syncing: readiness.Peers.Because("asking peers for their heads")}})
+		n.wantOnlyStaleAnswers(id)
+		n.hearPeersAhead(0)
+		n.get(byID(id)).wantStatus(200, "included head")
+	})
+}
+
+func TestASlowClockMarksNoHeadThatComesPromptly(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		const slowByMs, tripMs = 1500, 400
+		n := stakedNode(t, nil)
+		n.hearPeersAhead(slowByMs)
+		n.follow(blockMs, tripMs-slowByMs)
+		for range 40 {
+			n.follow(500, tripMs-slowByMs)
+			n.nowMs.Add(499)
+			if got := decode[rest.Age](n.get("/v1/blocks/head"), 200); got.Stale {
+				t.Fatalf("got %+v", got)
+			}
 		}
-		knownissue.Shows(t, symptom)
 	})
 }
 
 // The node cannot know that the others have gone on at the usual pace, and finalized a child within 2 s.
-func TestKnownIssueACutAsASlowSpellEndsLeavesAStaleHead(t *testing.T) {
-	p2ptest.Bubble(t, func(t *testing.T) {
-		n := stakedNode(t, nil)
-		for range 60 {
-			madeMs := n.Chain.Head().TimeMs + 2500
-			n.choose(engineapi.ForkChoice{Head: n.buildAt(madeMs, madeMs+4500).Header.Hash()})
-		}
-		head := n.Chain.Head()
-		n.nowMs.Store(head.TimeMs + 8500)
-		n.choose(engineapi.ForkChoice{Head: head.Hash()})
-		var symptom error
-		if got := n.get("/v1/blocks/head"); got.status == 200 {
-			symptom = fmt.Errorf("a head that was 8.5 s old was served: %s", got.body)
-		}
-		knownissue.Shows(t, symptom)
-	})
+func TestAHeadThatStandsOnlyForASlowSpellIsMarkedStale(t *testing.T) {
+	for _, ageMs := range []uint64{4500, 8500} {
+		t.Run(fmt.Sprint(ageMs), func(t *testing.T) {
+			p2ptest.Bubble(t, func(t *testing.T) {
+				n := stakedNode(t, nil)
+				id := n.includeOne()
+				for range 60 {
+					n.follow(2500, 4500)
+				}
+				head := n.Chain.Head()
+				n.nowMs.Store(head.TimeMs + ageMs)
+				n.choose(engineapi.ForkChoice{Head: head.Hash()})
+				n.wantOnlyStaleAnswers(id)
+			})
+		})
+	}
 }

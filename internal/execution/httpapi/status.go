@@ -68,6 +68,7 @@ func (s *Server) writeStatus(w http.ResponseWriter, recency query.Recency) error
 	}
 	if !status.Syncing {
 		status.Head, status.TotalWork, status.Terminal = headerRef(query.ViewHead, &now.Head), &now.Head.TotalWork, terminalOf(&now)
+		status.Stale = !recency.Sure()
 	}
 	if now.NamesFinal && now.Finalized != nil {
 		// Work ends at the terminal block, so its total is as final as that is.

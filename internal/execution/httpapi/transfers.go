@@ -240,7 +240,7 @@ func (s *Server) statusOf(id wire.Hash, expiresAtMs uint64, wantsFields bool) (_
 	case !fate.Held() && !known:
 		return status, false, rest.NewProblem(rest.CodeUnknownTransfer, "this node does not know the transfer, "+
 			"which is no verdict; send it again for its status, or ask an archive if it is old")
-	case fate.Block == nil || !status.Final && !s.recency().Doubt.IsZero():
+	case fate.Block == nil || !status.Final && !s.recency().Sure():
 		status.Status, status.Block, status.PastExpiry = rest.Pending, nil, !fate.Held() && expiresAtMs < s.Clock.NowMs()
 	case !status.Final:
 		status.Status, status.WouldDecline = rest.Included, fate.Outcome == ledger.Declined
@@ -320,14 +320,16 @@ func (s *Server) getTransfer(c *call) error {
 // block has it" both do. A transfer that only waits here is pending under the lease, as it was when it was taken.
 func (s *Server) confirm(c *call, q *inquiry, headBy time.Time) error {
 	restsOnHead := q.held && !q.status.Final || hasCode(q.err, rest.CodeUnknownTransfer)
-	if !restsOnHead || q.status.Status == rest.Included || q.err != nil && (c.dated || s.recency().Doubt.IsZero()) {
+	if !restsOnHead || q.status.Status == rest.Included || q.err != nil && (c.dated || s.recency().Sure()) {
 		return nil
 	}
 	now := s.awaitHead(c, time.Until(headBy))
-	if err := s.readAll(c, []*inquiry{q}); err != nil || q.status.Final || !now.OutOfTouch {
+	if err := s.readAll(c, []*inquiry{q}); err != nil || q.status.Final {
 		return err
+	} else if why := now.WhyNoDenial(); now.OutOfTouch || q.err != nil && !why.IsZero() {
+		return syncing(why)
 	}
-	return syncing(now.Doubt)
+	return nil
 }
 
 // fieldsOf returns a transfer that is waiting or in a block, or nil.

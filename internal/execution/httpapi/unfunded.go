@@ -29,9 +29,9 @@ func (s *Server) reconsider(c *call, inquiries []*inquiry, report func([]*inquir
 		}
 		refused = s.offerAll(c, refused)
 	}
-	if now := s.recency(); now.OutOfTouch {
+	if why := s.recency().WhyNoDenial(); !why.IsZero() {
 		for _, q := range those(refused, (*inquiry).unfunded) {
-			q.err = syncing(now.Doubt)
+			q.err = syncing(why)
 		}
 	}
 	return refused

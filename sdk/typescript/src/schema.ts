@@ -618,7 +618,7 @@ export interface components {
             age_ms?: number;
             balance: string;
             block: components["schemas"]["BlockRef"];
-            /** @description Finality has stalled, or you accepted an age and the node is out of touch. What it says is final, but may not be the newest. */
+            /** @description The block may not be the newest: the chain is slow or has stalled, or you accepted an age and the node is out of touch. What is final stays so. */
             stale?: boolean;
         } & {
             [key: string]: unknown;
@@ -692,7 +692,7 @@ export interface components {
             leaf: string;
             /** @description From that block's state root down: each sibling's hash and count. */
             siblings: string;
-            /** @description Finality has stalled, or you accepted an age and the node is out of touch. What it says is final, but may not be the newest. */
+            /** @description The block may not be the newest: the chain is slow or has stalled, or you accepted an age and the node is out of touch. What is final stays so. */
             stale?: boolean;
         } & {
             [key: string]: unknown;
@@ -740,7 +740,7 @@ export interface components {
             /** @enum {string} */
             kind: "work" | "staked";
             parent_hash: string;
-            /** @description Finality has stalled, or you accepted an age and the node is out of touch. What it says is final, but may not be the newest. */
+            /** @description The block may not be the newest: the chain is slow or has stalled, or you accepted an age and the node is out of touch. What is final stays so. */
             stale?: boolean;
             state_root: string;
             /** Format: int64 */
@@ -952,7 +952,7 @@ export interface components {
             history_missing?: components["schemas"]["HistoryGap"];
             /** @description Pass as cursor, to any node, to go on from here. */
             next_cursor: string;
-            /** @description Finality has stalled, or you accepted an age and the node is out of touch. What it says is final, but may not be the newest. */
+            /** @description The block may not be the newest: the chain is slow or has stalled, or you accepted an age and the node is out of touch. What is final stays so. */
             stale?: boolean;
             transfers: components["schemas"]["FeedEntry"][];
         } & {
@@ -1071,7 +1071,7 @@ export interface components {
             hold: components["schemas"]["Hold"];
             /** @description False if the hold has ended, has not opened yet, or never had these terms. */
             open: boolean;
-            /** @description Finality has stalled, or you accepted an age and the node is out of touch. What it says is final, but may not be the newest. */
+            /** @description The block may not be the newest: the chain is slow or has stalled, or you accepted an age and the node is out of touch. What is final stays so. */
             stale?: boolean;
         } & {
             [key: string]: unknown;
@@ -1274,7 +1274,7 @@ export interface components {
             rules: "upgraded" | "legacy";
             /** Format: int64 */
             slot_ms: number | null;
-            /** @description Finality has stalled, or you accepted an age and the node is out of touch. What it says is final, but may not be the newest. */
+            /** @description The block may not be the newest: the chain is slow or has stalled, or you accepted an age and the node is out of touch. What is final stays so. */
             stale?: boolean;
             /** @description Enough to be included soon. It is only this node's word, so cap it. */
             suggested_fee: string;

@@ -13,7 +13,8 @@ import (
 // A cut looks just like a late block. The lease must outlast the latest honest block, since its end makes a node unready.
 // A head's life can be far shorter, since its end only makes a read wait for the next.
 //
-// These spans are for slots of up to [usualSlot], and grow with a longer one. Those of a head also grow with a slow pace.
+// These spans are for slots of up to [usualSlot], and grow with a longer one. A slow pace keeps a head in service for longer,
+// but then as one that may be stale: the slow spell may have ended just as the node was cut off.
 const (
 	usualSlot = 2 * time.Second
 	// On links of ordinary length payloads are at most usualGap apart, and come within usualTrip of their dates.
@@ -40,6 +41,8 @@ type arrivals struct {
 	// headLag is how long after its date the head came, and usualLag the least of those lately. That is the
 	// trip and the clock's error. It falls at once, and rises too slowly for a backlog to move it.
 	headLag, usualLag time.Duration
+	// learned is the most that usualLag can have risen from zero since the start.
+	learned time.Duration
 	// lateFrom is when the first came of the payloads that have all been too old to serve, or zero if the head was not.
 	lateFrom time.Time
 	// nextFinalMs is the date of the block that should be final next, or zero if there is none yet.
@@ -56,7 +59,7 @@ func (a *arrivals) note(old, next *Ledger, now clock.Reading) {
 		a.noteGap(old.Head, next.Head)
 		rise := min(now.Mono.Sub(a.head), time.Second) / 8
 		a.head, a.headLag = now.Mono, sinceDate(now, next.Head.Header.TimeMs)
-		a.usualLag = max(-clock.Tolerance, min(a.headLag, a.usualLag+rise))
+		a.usualLag, a.learned = max(-clock.Tolerance, min(a.headLag, a.usualLag+rise)), a.learned+rise
 		if next.Head.Header.Kind != ledger.KindStaked || a.headLag < a.paced(next, headAgeMax) {
 			a.lateFrom = time.Time{}
 		} else if a.lateFrom.IsZero() {
@@ -110,6 +113,8 @@ func (l *Ledger) scaled(span time.Duration) time.Duration {
 type Recency struct {
 	// Doubt says why the head may not be called the present one, and is zero if it may.
 	Doubt readiness.Reason
+	// Unsure says why a head that is served may yet be stale. An answer that rests on it is marked so, or else not given.
+	Unsure readiness.Reason
 	// Overdue is how long ago the head's life ended. A mined head's never does.
 	Overdue time.Duration
 	// Leased says that the lease holds, so that the next head may be on its way.
@@ -125,22 +130,35 @@ type Recency struct {
 	StaleAfter time.Duration
 }
 
+// WhyNoDenial says why the node may not say that a transfer or its funds are in no block, and is zero if it may.
+func (r Recency) WhyNoDenial() readiness.Reason {
+	if r.OutOfTouch {
+		return r.Doubt
+	}
+	return r.Unsure
+}
+
+// Sure reports whether the head may be called the present one, with no mark.
+func (r Recency) Sure() bool { return r.Doubt.IsZero() && r.Unsure.IsZero() }
+
 // Recency reads only memory. confirmedMs is the start of the newest slot in which over a third of the stake has been
-// heard at the node's position, or zero.
-func (r *Reader) Recency(confirmedMs uint64) Recency {
+// heard at the node's position, or zero. slowBy is how far the clock is behind most peers', as timed by round trips.
+func (r *Reader) Recency(confirmedMs uint64, slowBy time.Duration) Recency {
 	m := r.peek()
 	state, doubt := m.readiness()
 	now := Recency{Doubt: doubt, Leased: state >= readiness.InTouch, HeadAge: m.ageOf(m.Head, m.arrivals.head)}
 	mined := m.Head.Header.Kind != ledger.KindStaked
-	if a := &m.arrivals; !mined {
-		lived := m.at.Mono.Sub(a.head) + max(0, a.headLag-a.usualLag-a.paced(&m.Ledger, lagSlack))
-		now.Overdue = max(0, lived-a.paced(&m.Ledger, headLife), sinceDate(m.at, m.Head.Header.TimeMs)-a.paced(&m.Ledger, headAgeMax))
+	if !mined {
+		now.Overdue = m.overdue(func(span time.Duration) time.Duration { return m.arrivals.paced(&m.Ledger, span) }, 0)
 	}
 	if a := &m.arrivals; !a.lateFrom.IsZero() && a.head.Sub(a.lateFrom) >= m.scaled(lateRunMax) && doubt.IsZero() {
 		now.AlwaysLate, now.Doubt = true, readiness.Clock.Becausef("every block reaches it too late to be called the head, the last "+
 			"%v after its date: check that this machine's clock is not fast (NTP), and then its line and its load", a.headLag)
 	} else if now.Overdue > 0 && doubt.IsZero() {
 		now.Doubt = readiness.Peers.Becausef("its newest block is %v old, so it may be cut off, or the chain may have stalled", now.HeadAge)
+	}
+	if !mined && now.Doubt.IsZero() && m.overdue(m.scaled, slowBy) > 0 {
+		now.Unsure = readiness.Behind.Because("a later block may be final, since blocks are slow or its clock may be")
 	}
 	now.OutOfTouch = !now.Doubt.IsZero() && (!mined || !now.Leased) && !m.hearsStall(state, doubt, confirmedMs)
 	if m.Final != nil {
@@ -149,15 +167,23 @@ func (r *Reader) Recency(confirmedMs uint64) Recency {
 	return now
 }
 
+// overdue is how long ago the head's life ended, given its spans and how slow the clock is. On a slow clock a late block seems
+// prompt. The usual lag makes up for that once a prompt one has come, which a node that has just started may not have seen.
+func (m *Moment) overdue(span func(time.Duration) time.Duration, slowBy time.Duration) time.Duration {
+	a := &m.arrivals
+	lived := m.at.Mono.Sub(a.head) + max(0, a.headLag-min(a.usualLag, a.learned-slowBy)-span(lagSlack))
+	return max(0, lived-span(headLife), sinceDate(m.at, m.Head.Header.TimeMs)+slowBy-span(headAgeMax))
+}
+
 // staleAfter is the age that the finalized block has once its child has been due here for a head's life. A recent head
 // does not show that finality is recent too: after a cut or a pause, blocks can come well before their finalizations.
 func (m *Moment) staleAfter() time.Duration {
 	a := &m.arrivals
-	left := a.paced(&m.Ledger, headLife)
+	left := m.scaled(headLife)
 	if a.nextFinalMs != 0 {
 		left -= sinceDate(m.at, a.nextFinalMs) - a.usualLag
 	}
-	return min(a.paced(&m.Ledger, finalAgeMax), m.ageOf(m.Final, a.final)+left)
+	return min(m.scaled(finalAgeMax), m.ageOf(m.Final, a.final)+left)
 }
 
 // hearsStall reports whether the validators have lately been heard where the node is, and after its head was made.
