@@ -169,7 +169,7 @@ func (c *Core) begun(slot beacon.Slot) bool {
 // Certificates in blocks, in ranges or on the disk do not come here, because history holds one for any slow clock.
 func (c *Core) confirmClock(slot beacon.Slot) (agrees bool) {
 	t := &c.trust
-	if slot < c.voter.freshSlot || !c.begun(slot) || slot+silenceSlots <= c.slot || c.clockBehind() || c.shownFast(slot) {
+	if slot < c.voter.freshSlot || !c.begun(slot) || slot+silenceSlots <= c.slot || c.clockBehind() || c.tooLateToVouch(slot) {
 		return false
 	}
 	if !t.confirmed {
@@ -181,10 +181,12 @@ func (c *Core) confirmClock(slot beacon.Slot) (agrees bool) {
 	return true
 }
 
-// shownFast reports whether the time servers and the votes for a slot both put the clock ahead. Late votes must otherwise
-// count, for the sake of slow links. But then a third could let clocks in that are seconds fast, one by one, until those made a quorum.
-func (c *Core) shownFast(heard beacon.Slot) bool {
-	return c.mayBeFast() && c.trust.leadMs > ClockToleranceMs && c.nowMs > c.config.Clock.StartMs(heard+1)+ClockToleranceMs
+// tooLateToVouch reports whether votes for a slot leave it open that the clock is fast. They show only that their slot has come.
+// If late ones counted, a third could let in clocks that are seconds fast, one by one, until those made a quorum. A node with
+// no keys signs no time, so it takes them for a slow line's, unless its time servers too put its clock ahead.
+func (c *Core) tooLateToVouch(heard beacon.Slot) bool {
+	late := c.nowMs > c.config.Clock.StartMs(heard+1)+ClockToleranceMs
+	return late && c.mayBeFast() && (len(c.config.Keys) > 0 || c.trust.leadMs > ClockToleranceMs)
 }
 
 // agreeClock is [Core.confirmClock] for a whole quorum, whose time is the network's. A smaller group may
