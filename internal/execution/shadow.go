@@ -46,10 +46,13 @@ func (n *node) shadowed() (_ bool, handedOff []p2p.PeerID) {
 // isolatedAfter is as long as a node may take to notice any other cut.
 const isolatedAfter = 16 * time.Second
 
-// noteIsolation is called every second, with the last time at which the engine was not alone, and returns that time.
+// noteIsolation is called every second, with the last time at which the engine had a way to a builder of blocks, and returns that time.
 // Blocks then still come through the consensus process, whose peers also show that this is no network of one node.
 func (n *node) noteIsolation(accompaniedAt time.Time) time.Time {
-	if contact := n.engine.Contact(); len(n.peers.All()) > 0 || contact == nil || contact.Report.Peers == 0 || n.makesEveryBlock(&contact.Report) {
+	// Unless payloads keep coming, there may be no builder to reach. Any peer will then do.
+	now := n.chain.Status()
+	hasPath := n.peers.Route.Update(n.engine.BuiltWithin(isolatedAfter) || now.Phase != handoff.PhaseStaked || !now.Syncing.IsZero())
+	if contact := n.engine.Contact(); hasPath && len(n.peers.All()) > 0 || contact == nil || contact.Report.Peers == 0 || n.makesEveryBlock(&contact.Report) {
 		accompaniedAt = time.Now()
 	}
 	n.isolated.Store(time.Since(accompaniedAt) >= isolatedAfter)
@@ -62,13 +65,16 @@ func (n *node) makesEveryBlock(report *engineapi.Report) bool {
 	return n.Settings.Signer.Listen == "" && report.ActiveKeys > 0 && report.ActiveKeys == report.Validators && report.NotFinalizing == ""
 }
 
-// whyStranded returns why a transfer has no way to the real chain: the engine has no peers, or is on the old rules
+// whyStranded returns why a transfer has no way to the real chain: the engine has no peers that lead there, or is on the old rules
 // among others that are. No peer's word is enough for that.
 func (n *node) whyStranded() readiness.Reason {
 	if n.isolated.Load() {
 		remedy := "check the firewall for the engine's port, and engine.p2p in the settings"
 		if n.copyOfHome() != nil {
 			remedy = "its peers take another running node for it, which has the same peer id"
+		}
+		if len(n.peers.All()) > 0 {
+			return readiness.Peers.Because("none of its engine's peers has a path to an engine that builds blocks, so it can pass no transfer on: " + remedy)
 		}
 		return readiness.Peers.Because("its engine has no peers, though its consensus process has, so it can pass no transfer on: " + remedy)
 	}

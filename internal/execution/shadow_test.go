@@ -1,12 +1,11 @@
 package execution
 
 import (
-	"errors"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
@@ -108,24 +107,49 @@ func TestANodeThatMakesEveryBlockNeedsNoEnginePeer(t *testing.T) {
 	}
 }
 
-// Both hear of three validators through their consensus processes, and neither can reach the engine of any.
-func TestKnownIssueEnginesThatHaveOnlyEachOtherTakeTransfersThatExpire(t *testing.T) {
+// All get their blocks through their consensus processes. The first two have only each other, until the third comes.
+func TestEnginesThatHaveOnlyEachOtherTakeNoTransfers(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {
-		file := earlierNetwork()
-		first, config := openWired(t, testConfig(t, file)), testConfig(t, file)
-		defer first.goRun(first.run)()
-		config.Settings.Engine.P2P.Boot = []string{first.host.Address()}
-		second := openWired(t, config)
-		defer second.goRun(second.run)()
-		for _, node := range []wired{first, second} {
-			_, _ = node.engine.ExchangeConfiguration(t.Context(), engineapi.Configuration{}, engineapi.Report{Peers: 4, Validators: 3}) // It notes the report of any process.
+		file := oldNetwork()
+		beside := func(peer *steered) *steered {
+			config := ordinaryConfig(t, file)
+			config.Settings.Engine.P2P.Boot = []string{peer.host.Address()}
+			return steer(t, config)
 		}
-		time.Sleep(10 * isolatedAfter)
-		var symptom error
-		if first.whyStranded().IsZero() && second.whyStranded().IsZero() {
-			symptom = errors.New("neither knows that a transfer has no way to a proposer")
+		first := steer(t, ordinaryConfig(t, file))
+		engines := []*steered{first, beside(first)}
+		last, _ := grow(2, 1000, engines...)
+		// pass lets time go by under a lease, unless the chain has stalled, and requires how the first two then stand.
+		pass := func(span time.Duration, stalled bool, builder *steered, stranded bool) {
+			t.Helper()
+			for range span / time.Second {
+				for _, e := range engines {
+					_, _ = e.engine.ExchangeConfiguration(t.Context(), engineapi.Configuration{}, engineapi.Report{Peers: 4, Validators: 3}) // It notes the report of any process.
+					if !stalled {
+						e.finalize(last)
+					}
+				}
+				if builder != nil {
+					_, err := builder.engine.GetPayload(t.Context(), engineapi.PayloadRequest{Parent: last.Header.Hash(), TimeMs: last.Header.TimeMs + 1000, Version: ledger.NewestVersion})
+					builder.must(err)
+				}
+				time.Sleep(time.Second)
+			}
+			for i, e := range engines[:2] {
+				if why := e.whyStranded(); strings.Contains(why.Text, "a path to an engine that builds") != stranded || why.IsZero() == stranded {
+					t.Fatalf("after %v engine %d says %q, and syncs for %q", span, i, why.Text, e.chain.Status().Syncing.Text)
+				}
+			}
 		}
-		knownissue.Shows(t, symptom)
+		pass(2*isolatedAfter+2*time.Second, false, nil, true)
+		pass(10*isolatedAfter, true, nil, false)
+		pass(2*isolatedAfter+2*time.Second, false, nil, true)
+		third := beside(engines[1])
+		third.wantAt(last, false)
+		engines = append(engines, third)
+		pass(10*isolatedAfter, false, third, false)
+		pass(50*time.Second, false, nil, true)
+		pass(4*time.Second, false, third, false)
 	})
 }
 

@@ -50,6 +50,7 @@ type Engine struct {
 	name       string // Drawn at the start.
 	inFlight   singleflight.Group
 	contact    atomic.Pointer[Contact]
+	builtAt    atomic.Pointer[time.Time]
 	executions executions
 }
 
@@ -276,6 +277,7 @@ func (e *Engine) ForkChoiceUpdated(ctx context.Context, choice engineapi.ForkCho
 
 // GetPayload builds on the parent with what the pool holds now.
 func (e *Engine) GetPayload(ctx context.Context, request engineapi.PayloadRequest) (*ledger.Block, error) {
+	e.builtAt.Store(new(time.Now()))
 	if e.Hurry != nil {
 		defer time.AfterFunc(hurryAfter, e.Hurry).Stop()
 	}
@@ -299,6 +301,12 @@ func (e *Engine) GetPayload(ctx context.Context, request engineapi.PayloadReques
 
 func (e *Engine) room(request engineapi.PayloadRequest) int {
 	return min(cmp.Or(int(request.TransfersMax), math.MaxInt), max(e.Scale, 1)*ledger.TransfersMax)
+}
+
+// BuiltWithin reports whether the engine has lately been asked for a payload.
+func (e *Engine) BuiltWithin(span time.Duration) bool {
+	at := e.builtAt.Load()
+	return at != nil && time.Since(*at) < span
 }
 
 func buildKey(request engineapi.PayloadRequest) string { return fmt.Sprintf("build %v", request) }

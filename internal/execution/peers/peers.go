@@ -65,6 +65,8 @@ type Census struct {
 
 // Set is an engine's neighbours. It is safe for concurrent use.
 type Set struct {
+	Route *Route
+
 	host     *p2p.Host
 	chain    *chain.Chain
 	log      *slog.Logger
@@ -87,7 +89,7 @@ type Set struct {
 func New(config Config) (*Set, error) {
 	s := &Set{
 		host: config.Host, chain: config.Chain, log: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
-		exchange: config.Short, changed: make(chan struct{}, 1), peers: map[p2p.PeerID]Peer{},
+		Route: newRoute(config.Host), exchange: config.Short, changed: make(chan struct{}, 1), peers: map[p2p.PeerID]Peer{},
 	}
 	s.statuses = s.host.Stream(p2p.StreamConfig{
 		Name: "status/1", MessageBytesMax: statusBytesMax, QueueBytesMax: statusBytesMax,
