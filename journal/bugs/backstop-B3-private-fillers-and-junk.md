@@ -20,7 +20,7 @@ So 96 s can be made likely and never certain. These figures are for the attacker
 
 The hours are from `TestTheWorstKnownAttackSeldomHoldsFinalityPastThreeEpochs`, with `-hours`. The last column is from `experiments/long-runs`, with the 8.7 s a round that a run of 16 took.
 
-**Test.** `TestAFullInboxKeepsTheGossipedOpenerOfTheNextRoundWhateverItsParent` for the fix. `TestKnownIssueAThirdOfTheStakeCanHoldFinalityPastThreeEpochs` for what is left: 139 s.
+**Test.** `TestAFullInboxKeepsTheGossipedOpenerOfTheNextRoundWhateverItsParent` for the fix. `TestAThirdOfTheStakeCanHoldFinalityPastThreeEpochs` for what is left: 139 s.
 
 **Cost.** In a flood, eight more of the inbox's 24 places are closed to fetched blocks.
 

@@ -226,7 +226,7 @@ func (s *siege) spoilRounds(to ...*node) {
 }
 
 // In each of twelve rounds in a row the victim is given a valid opener, and the rest invalid ones. If their backups
-// gave way to those, each round would take 12 s. The chances in docs/known-issues.md are for rounds of 7.3 s.
+// gave way to those, each round would take 12 s. The chances in docs/limits.md are for rounds of 7.3 s.
 func TestInvalidOpenersMakeARunOfHostileRoundsNoLonger(t *testing.T) {
 	const rounds, roundMs = 12, 7300
 	s := newSiege(t, 2235, 3333)

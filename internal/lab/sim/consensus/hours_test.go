@@ -4,10 +4,8 @@ package consensus
 
 import (
 	"flag"
-	"fmt"
 	"testing"
 
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
@@ -47,17 +45,15 @@ func TestASiegeOfOneNodeSeldomHoldsFinalityPastThreeEpochs(t *testing.T) {
 }
 
 // Only a proposer can make a block, and each must be waited for, so no rule of this kind can make a run of first ranks short.
-// This is the longest run that grinding buys. The chances in docs/known-issues.md count on rounds of under 6 s.
-func TestKnownIssueAThirdOfTheStakeCanHoldFinalityPastThreeEpochs(t *testing.T) {
+// This is the longest run that grinding buys. The chances in docs/limits.md count on rounds of under 6 s.
+func TestAThirdOfTheStakeCanHoldFinalityPastThreeEpochs(t *testing.T) {
 	waits, err := MeasureWaits(Steady{
 		Seed: 1, Slots: 16, Hosts: 10, Attackers: 3, Attack: "outlast", LinkMinMs: 300, LinkMaxMs: 800, VoteHops: 2,
 	})
 	if err != nil || waits.MaxMs > stolenRounds*6000 {
 		t.Fatalf("got %+v, %v", waits, err)
 	}
-	var symptom error
-	if waits.MaxMs > LivenessMs {
-		symptom = fmt.Errorf("a transfer waited for %d s, with every honest node online", waits.MaxMs/1000)
+	if waits.MaxMs <= LivenessMs {
+		t.Errorf("no transfer waited for over %d s, so the limit in docs/limits.md is out of date", waits.MaxMs/1000)
 	}
-	knownissue.Shows(t, symptom)
 }

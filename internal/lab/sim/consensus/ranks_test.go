@@ -172,7 +172,7 @@ func TestARunOfTwelveFirstRanksEndsWithinThreeEpochs(t *testing.T) {
 	}
 }
 
-// Three times the rounds give an attacker three times the runs. The chances in docs/known-issues.md count on its rounds being shorter.
+// Three times the rounds give an attacker three times the runs. The chances in docs/limits.md count on its rounds being shorter.
 func TestAtTheQuickestPaceAHostileRoundTakesUnderSixSeconds(t *testing.T) {
 	for name, habits := range map[string][]habit{"whispering": besieging(), "doubling": doubling()} {
 		for _, rounds := range []beacon.Round{12, 16} {
