@@ -148,6 +148,7 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [reads-about-now](reads-about-now.md): a head lives for 1.5 s, and a read waits for the next.
 - [refunds-of-old-sales](refunds-of-old-sales.md): the ledger's step for every sale.
 - [relaunching-pays-once](relaunching-pays-once.md): a new chain names the old one, and the tools heed it.
+- [an-empty-list](an-empty-list.md): stale marks, late votes, equal bundles, a heading, and engines that have only each other.
 - [salted-memos](salted-memos.md): equal orders are kept apart without asking any node.
 
 ## What do operators need?

@@ -270,7 +270,7 @@ The one is P7, by a stated limit: 37 transfers that were not final were unknown 
 The second stage's scenarios were started as lanes fell free, 15 at once on 22 shared cores. The runner's own second stage was stopped as it began, and the table joins the verdicts.
 
 **P106 broke twice in `tills`, by the check's fault.** The scenario drew the shop's own account as the customer. `request wait` rightly counts no payment to oneself, and said that the request had expired.
-The rule counts one, and neither P106 nor the merchants' guide states the exception. None of them was changed, so this may recur.
+The rule counts one, and neither P106 nor the merchants' guide states the exception. All three now have it, and the rule also fails a wait that counts such a payment.
 
 **The stricter checker ran beside it,** on the same commit, with seed 983036910: 71,429 transfers and 381 faults in eight minutes. Of its 154 promises, 89 held, four broke and 61 were not checked.
 

@@ -7,7 +7,7 @@ Found by a model that tested the time servers.
 **Cause.** Votes of a third confirm a clock for 8 slots, for the sake of slow links. So the right clocks let each fast one in, whatever its servers had said, until the fast ones were a quorum.
 
 **Fix.** Late votes do not confirm a clock that the servers put ahead. Timely ones still do, so false servers alone silence nobody.
-To refuse all late votes would shut out a rebooted node on a slow line that has no server. With no server the fault therefore stays, and docs/security.md lists it.
+To refuse all late votes would shut out a rebooted node on a slow line that has no server. With no server the fault therefore stayed, [until we accepted that for validators](../an-empty-list.md).
 
 **Tests.** `TestClocksThatGoFastOneByOneFinalizeNothingAheadOfTime`, and three cases of `TestWhatVouchesForAClockAfterAReboot`.
 

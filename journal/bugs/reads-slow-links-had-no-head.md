@@ -14,6 +14,6 @@ So each had lived out its 1.5 s, or passed 4 s of age, before the next came. Blo
 | Stretch them by the gaps between payloads' dates | Those are the chain's, and no node's own. But an existing test has sparse blocks that come promptly, and there a late head is stale |
 | **By the lesser of that and the usual lag, up to threefold** | Chosen. It takes the second least of eight gaps, so absent proposers stretch nothing |
 
-**Cost.** If a slow spell ends at the very moment of a cut, a head can be stale by about 7 s and not 2. We first wrote 4.5 s, and a second reader corrected that. It also found that a head which moved in leaps kept the old gaps, which is mended. The judges' bound stays at 2 s.
+**Cost.** If a slow spell ends at the very moment of a cut, a head can be stale by about 7 s and not 2. We first wrote 4.5 s, and a second reader corrected that. It also found that a head which moved in leaps kept the old gaps, which is mended. The judges' bound stays at 2 s. Such a head is [now marked `stale`](../an-empty-list.md).
 
 **Test.** `TestAHeadLivesLongerOnlyWhileTheWholeChainIsSlow`, and the scenario, unchanged.

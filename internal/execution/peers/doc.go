@@ -12,6 +12,7 @@
 //     threshold is out of date, not dishonest.
 //   - No miner is shown a block that still needs anything from a peer.
 //   - A peer whose handoff settings differ is logged and counted, and kept.
+//   - Engines that have only each other find that out ([Route]).
 //   - Work-block gossip ends when the handoff is settled.
 //   - Legacy and upgraded nodes have different fork ids, so that neither crowds out
 //     the other and each stays connected.
