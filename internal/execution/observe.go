@@ -72,9 +72,9 @@ func (n *node) describe(report *rest.Handoff) {
 // narrate logs each change between syncing and serving, and now and then where the node stands.
 func (n *node) narrate(ctx context.Context) {
 	serving, rule, progressAt := false, n.chain.Rule(), time.Now().Add(progressIntervalMin)
-	accompaniedAt := time.Now()
+	contacts := isolation{accompaniedAt: time.Now()}
 	for range await.Ticks(ctx, narrateInterval) {
-		accompaniedAt = n.noteIsolation(accompaniedAt)
+		n.noteIsolation(&contacts)
 		now := n.chain.Status()
 		if was := serving; was != (now.Syncing.IsZero()) {
 			if serving = !was; serving {

@@ -46,17 +46,22 @@ func (n *node) shadowed() (_ bool, handedOff []p2p.PeerID) {
 // isolatedAfter is as long as a node may take to notice any other cut.
 const isolatedAfter = 16 * time.Second
 
-// noteIsolation is called every second, with the last time at which the engine had a way to a builder of blocks, and returns that time.
-// Blocks then still come through the consensus process, whose peers also show that this is no network of one node.
-func (n *node) noteIsolation(accompaniedAt time.Time) time.Time {
-	// Unless payloads keep coming, there may be no builder to reach. Any peer will then do.
-	now := n.chain.Status()
-	hasPath := n.peers.Route.Update(n.engine.BuiltWithin(isolatedAfter) || now.Phase != handoff.PhaseStaked || !now.Syncing.IsZero())
-	if contact := n.engine.Contact(); hasPath && len(n.peers.All()) > 0 || contact == nil || contact.Report.Peers == 0 || n.makesEveryBlock(&contact.Report) {
-		accompaniedAt = time.Now()
+// isolation is when the engine last had a way to a builder of blocks, and when it last served a payload as its head.
+type isolation struct{ accompaniedAt, servedAt time.Time }
+
+// noteIsolation is called every second. Blocks still come through the consensus process of an engine that is alone,
+// and that process's peers also show that this is no network of one node.
+func (n *node) noteIsolation(last *isolation) {
+	if now := n.chain.Status(); now.Phase == handoff.PhaseStaked && now.Syncing.IsZero() {
+		last.servedAt = time.Now()
 	}
-	n.isolated.Store(time.Since(accompaniedAt) >= isolatedAfter)
-	return accompaniedAt
+	// Unless payloads keep coming there may be no builder to reach, and any peer will do. A lease that lapses briefly is no stall.
+	mayBeStalled := time.Since(last.servedAt) > isolatedAfter/4
+	hasPath := n.peers.Route.Update(mayBeStalled || n.engine.BuiltWithin(isolatedAfter)) && len(n.peers.All()) > 0
+	if contact := n.engine.Contact(); hasPath || contact == nil || contact.Report.Peers == 0 || n.makesEveryBlock(&contact.Report) {
+		last.accompaniedAt = time.Now()
+	}
+	n.isolated.Store(time.Since(last.accompaniedAt) >= isolatedAfter)
 }
 
 // makesEveryBlock reports whether the node runs all the validators, so that it needs no peer to take a transfer to one.
