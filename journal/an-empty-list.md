@@ -23,7 +23,7 @@ A lease can overtake the report that has the offset, so heads are also marked fo
 
 Late votes confirmed a clock unless the time servers contradicted it. But a vote shows only that its own slot has come, so they now confirm no validator's clock.
 The known test had only jumps, and a first design heeded only a jump, which the monotonic clock shows. That would have left reboots, which have the same fault.
-**Cost:** a validator that reboots on a line where all votes are over 2 s late, and whose servers do not answer, waits for its operator. A node with no keys signs no time, and goes on as before.
+**Cost:** a validator that reboots on a line where all votes are over 2 s late, and whose servers do not answer, waits for its operator. A node with no keys signs no time, and goes on as before. Three of the core's tests had relied on late votes, and now hear time servers first.
 
 ## Equal bundles
 

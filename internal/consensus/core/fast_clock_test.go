@@ -3,6 +3,7 @@ package core
 import (
 	"testing"
 
+	"github.com/larchmont-pay/larchmont/internal/consensus/startup"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -13,6 +14,7 @@ import (
 func (b *bench) proposalsBeside(chain []*beacon.Block, from, until, fastBy beacon.Slot) map[beacon.Turn]Propose {
 	b.nowMs, b.safety = b.config.Clock.StartMs(from+fastBy), Safety{}
 	b.restart()
+	b.hearTimeServers() // They share its error, or it would propose nothing.
 	for _, block := range chain[1:from] {
 		b.offer(block, Fetched)
 	}
@@ -40,7 +42,7 @@ func TestAValidatorThatLeavesAMachineWithAFastClockNeverProposesTwiceInATurn(t *
 	for slot := beacon.Slot(1); slot < slots+later; slot++ {
 		chain = append(chain, b.opener(chain[slot-1], slot))
 	}
-	for fastBy := range beacon.Slot(silenceSlots) {
+	for fastBy := range beacon.Slot(startup.SilenceSlots) {
 		proposed := 0
 		for moved := beacon.Slot(20); moved < slots; moved += 2 {
 			before := b.proposalsBeside(chain, moved-12, moved, fastBy)
@@ -59,12 +61,13 @@ func TestAValidatorThatLeavesAMachineWithAFastClockNeverProposesTwiceInATurn(t *
 
 // While nothing is notarized only here votes tell the time. They come late if the clock is fast, and also if links are slow.
 func TestInAStallANodeThatHearsOnlyLateVotesStillMakesBlocksButDatesThemBack(t *testing.T) {
-	for lateBy := range beacon.Slot(silenceSlots - 1) {
+	for lateBy := range beacon.Slot(startup.SilenceSlots - 1) {
 		b := newBench(t)
 		b.nowMs = b.config.Clock.StartMs(20 + lateBy)
 		b.restart()
 		b.hostAll()
 		b.step(Surveyed{})
+		b.hearTimeServers()
 		b.vote(certificate(notarize(b.genesis)))
 		var proposed []Propose // No build ends, so one rank after another has its turn.
 		for slot := beacon.Slot(20); slot < 40; slot++ {
@@ -82,6 +85,29 @@ func TestInAStallANodeThatHearsOnlyLateVotesStillMakesBlocksButDatesThemBack(t *
 		}
 		if out := b.offer(must(b.core.Assemble(proposed[len(proposed)-1], bls.Signature{}, nil, wire.Hash{})), Proposed); len(actions[Publish](out)) != 1 {
 			t.Errorf("%d slots late, it keeps its block back: %v", lateBy, out.Refused)
+		}
+	}
+}
+
+func TestWithNoTimeServerOnlyANodeWithNoKeysTakesLateVotesForASlowLine(t *testing.T) {
+	for lateBy := range beacon.Slot(startup.SilenceSlots - 1) {
+		for _, hasKeys := range []bool{true, false} {
+			b := newBench(t)
+			if b.nowMs = b.config.Clock.StartMs(20 + lateBy); !hasKeys {
+				b.config.Keys = nil
+			}
+			b.restart()
+			b.step(Surveyed{})
+			b.vote(certificate(notarize(b.genesis)))
+			out := over(20, 40, func(slot beacon.Slot) Output {
+				return Output{Then: append(b.at(slot+lateBy).Then, b.vote(signed(here(b.core.certificates.position, slot), 1, 2, 3)).Then...)}
+			})
+			// A vote is on time until 2 s after the end of its slot.
+			if waits := hasKeys && lateBy > 2; b.core.Status().ClockUnvouched != waits {
+				t.Errorf("%d slots late, with keys: %t, it says %q", lateBy, hasKeys, b.choice.Syncing)
+			} else if waits {
+				b.wantSilence(out, "validator resume")
+			}
 		}
 	}
 }
