@@ -19,7 +19,7 @@ const unknownShownMax = 20
 // labelWords only say what a column holds.
 var labelWords = []string{
 	"memo", "reference", "currency", "address", "addresses", "account", "wallet", "payee", "recipient", "owner", "employee", "pay", "to", "larchmont",
-	"adres", "adress", "adresse", "dirección", "endereço", "indirizzo", "konto", "адрес", "アドレス", "地址",
+	"adresse", "dirección", "endereço", "indirizzo", "konto", "адрес", "アドレス", "地址",
 }
 
 // saysMore reports whether a heading has any word, figure or symbol besides those, as "Address (amounts in cents)" does.
