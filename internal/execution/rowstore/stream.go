@@ -41,10 +41,18 @@ func (l Layout) merged(older, newer Stream) Stream {
 			bound = other
 		}
 		underCut, overCut := l.through(under, bound), l.through(over, bound)
-		out = l.Overlay(out[:0], under[:underCut], over[:overCut])
+		out = l.Overlay(roomFor(out, underCut+overCut), under[:underCut], over[:overCut])
 		under, over = under[underCut:], over[overCut:]
 		return out, nil
 	}
+}
+
+// roomFor empties a buffer. If that is too small it is replaced, with some to spare, in one step.
+func roomFor(buffer []byte, bytes int) []byte {
+	if cap(buffer) < bytes {
+		return make([]byte, 0, bytes*3/2)
+	}
+	return buffer[:0]
 }
 
 // live leaves out removals, for a stream under which there is nothing that they could hide.
@@ -56,7 +64,7 @@ func (l Layout) live(all Stream) Stream {
 			if len(piece) == 0 || err != nil {
 				return nil, err
 			}
-			if out = l.appendLive(out[:0], piece); len(out) > 0 {
+			if out = l.appendLive(roomFor(out, len(piece)), piece); len(out) > 0 {
 				return out, nil
 			}
 		}

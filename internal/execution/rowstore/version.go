@@ -6,7 +6,10 @@ import (
 )
 
 // memoryRatio is how much larger each run in memory is kept than the one above it.
-const memoryRatio = 4
+const memoryRatio = 2
+
+// runPieceRows keeps small the buffers of a merge, which are as large as its pieces.
+const runPieceRows = 128
 
 // place numbers the shards of all kinds.
 type place int
@@ -32,7 +35,7 @@ type run struct {
 func (s *stack) stream(layout Layout, nth int, runs []run) Stream {
 	all := StreamOf()
 	for _, run := range slices.Backward(runs) {
-		all = layout.merged(StreamOf(run.rows), all)
+		all = layout.merged(StreamOf(slices.Collect(slices.Chunk(run.rows, runPieceRows*layout.RowBytes))...), all)
 	}
 	for _, t := range slices.Backward(s.tables[nth:]) {
 		all = layout.merged(t.stream(), all)
@@ -83,10 +86,13 @@ func (v *Version) with(changes [][]byte) *Version {
 }
 
 func push(layout Layout, runs []run, rows []byte) []run {
-	rows = slices.Clone(rows)
+	before := len(runs)
 	for ; len(runs) > 0 && len(rows)*memoryRatio > len(runs[len(runs)-1].rows); runs = runs[:len(runs)-1] {
 		top := runs[len(runs)-1].rows
 		rows = layout.Overlay(make([]byte, 0, len(top)+len(rows)), top, rows)
+	}
+	if len(runs) == before {
+		rows = slices.Clone(rows)
 	}
 	at := func(i int) uint64 { return position(layout.key(rows, i)) }
 	return append(slices.Clip(runs), run{rows, newFilter(layout.count(rows), at)})

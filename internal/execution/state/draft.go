@@ -25,8 +25,10 @@ type Draft struct {
 	// table finds them by name. It is probed in a line, and is at most half full.
 	table []*account
 	count int
-	seed  maphash.Seed // Payers choose addresses.
-	feeds []*account   // The records that count the accounts' feeds.
+	// hasRecords spares most blocks a search for each account's counter.
+	hasRecords bool
+	seed       maphash.Seed // Payers choose addresses.
+	feeds      []*account   // The records that count the accounts' feeds.
 }
 
 // account is also a record, whose row then stands in for the address.
@@ -86,12 +88,17 @@ func prefetch[Name ledger.Address | ledger.Row](d *Draft, names []Name, record b
 	if len(fresh) == 0 {
 		return nil
 	}
-	d.fetched, d.count = append(d.fetched, fresh), d.count+len(fresh)
+	d.hold(fresh)
 	if err := d.parent.readUnproved(fresh); err != nil {
 		return err
 	}
 	d.noteCounters(fresh)
 	return nil
+}
+
+// hold takes accounts or records that are in the table already.
+func (d *Draft) hold(fresh []account) {
+	d.fetched, d.count, d.hasRecords = append(d.fetched, fresh), d.count+len(fresh), d.hasRecords || fresh[0].record
 }
 
 func (d *Draft) find(name ledger.Address, record bool) (*account, error) {

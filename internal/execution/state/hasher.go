@@ -10,7 +10,8 @@ const (
 	// joinsAtOnce fills the lanes a few times, and stays in the processor's first cache.
 	joinsAtOnce = 64
 	// paddedBranchBytes is two blocks of SHA-256.
-	paddedBranchBytes = 128
+	paddedBranchBytes  = 128
+	paddedLeafBytesMax = leafAccountsMax*rowBytes + paddedBranchBytes
 )
 
 // hasher puts hashes off until it has many, since sixteen side by side take little longer than five in turn. A summary
@@ -29,6 +30,9 @@ type pendingJoin struct{ parent, left, right *Summary }
 func (h *hasher) leaf(into *Summary, all rows) {
 	if *into = (Summary{Accounts: uint64(all.count())}); len(all) == 0 {
 		return
+	}
+	if cap(h.messages)-len(h.messages) < paddedLeafBytesMax { // Those that wait stay where they are.
+		h.messages = make([]byte, 0, max(2*cap(h.messages), 4*paddedLeafBytesMax))
 	}
 	start := len(h.messages)
 	h.messages = shalanes.Pad(append(append(h.messages, leafDomain...), all...), len(leafDomain)+len(all))

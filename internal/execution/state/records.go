@@ -22,7 +22,8 @@ func (d *Draft) noteCounters(accounts []account) {
 		slot := d.slot((*ledger.Address)(&key), true)
 		if *slot == nil {
 			counter := []account{{Change: Change{Address: ledger.Address(key), key: key, record: true, Before: read.counted, After: read.counted}}}
-			*slot, d.fetched, d.count = &counter[0], append(d.fetched, counter), d.count+1
+			*slot = &counter[0]
+			d.hold(counter)
 		}
 		d.feeds = append(d.feeds, *slot)
 	}
@@ -78,7 +79,9 @@ func (d *Draft) FeedCount(address ledger.Address) (counter ledger.Row, _ ledger.
 	if err != nil {
 		return counter, 0, err
 	}
-	counter = ledger.Row(account.key).FeedCounter()
+	if counter = ledger.Row(account.key).FeedCounter(); !d.hasRecords {
+		return counter, 0, nil
+	}
 	if record := *d.slot((*ledger.Address)(&counter), true); record != nil {
 		return counter, ledger.Count(record.After), nil
 	}

@@ -123,7 +123,7 @@ func (b *Builder) Build(on branch.Branch, draft ledger.Header, request Request) 
 		block.Body.Withdrawals = request.Withdrawals
 	}
 	f := filler{
-		Builder: b, request: request, block: block, included: on.ReplayGuard(),
+		Builder: b, request: request, block: block, included: on.ReplayGuard(), expected: int(on.Last.Header.TransferCount) * 9 / 8,
 		executor: apply.New(on.Last.Accounts, apply.TermsOf(block, b.genesis.MinFee)),
 	}
 	if err := f.fill(); err != nil {

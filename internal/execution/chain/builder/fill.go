@@ -31,6 +31,8 @@ type filler struct {
 	ids          []wire.Hash // Of the block's transfers.
 	taken        map[wire.Hash]struct{}
 	weight, room int
+	// expected is a guess at how many transfers the block will have.
+	expected int
 
 	// The candidates of the next step. An id is zero if it has yet to be worked out.
 	step       []ledger.Transfer
@@ -51,8 +53,11 @@ func (f *filler) fill() error {
 		r.FillUntil = soonest
 	}
 	for id, t := range r.all {
-		f.step, f.stepIDs, f.stepWeight = append(f.step, *t), append(f.stepIDs, id), f.stepWeight+t.Weight()
 		size := min(max(stepMin, min(f.weight/2, max(stepMax, f.room/4), f.room-f.weight)), f.room)
+		if len(f.step) == 0 && f.weight > 0 && cap(f.step) < size {
+			f.step, f.stepIDs = make([]ledger.Transfer, 0, 2*size), make([]wire.Hash, 0, 2*size)
+		}
+		f.step, f.stepIDs, f.stepWeight = append(f.step, *t), append(f.stepIDs, id), f.stepWeight+t.Weight()
 		if f.stepWeight >= size && !f.takeStep() {
 			break
 		}
@@ -79,7 +84,7 @@ func (f *filler) fill() error {
 // takeStep reports whether there is room and time for another.
 func (f *filler) takeStep() bool {
 	defer func() { f.step, f.stepIDs, f.stepWeight = f.step[:0], f.stepIDs[:0], 0 }()
-	header, body, until := &f.block.Header, &f.block.Body, f.request.FillUntil
+	header, until := &f.block.Header, f.request.FillUntil
 	if len(f.step) > 0 && !until.IsZero() && time.Now().After(until) {
 		if f.takePutOff(); f.weight >= stepMin {
 			header.MarkFull()
@@ -88,7 +93,7 @@ func (f *filler) takeStep() bool {
 	}
 	f.screen()
 	f.must(f.executor.Prefetch(f.step))
-	body.Transfers = slices.Grow(body.Transfers, min(len(f.step), f.room-f.weight))
+	f.reserve()
 	full := false
 	for i, id := range f.stepIDs {
 		full = !f.try(id, &f.step[i]) || full
@@ -97,6 +102,19 @@ func (f *filler) takeStep() bool {
 		header.MarkFull()
 	}
 	return !full
+}
+
+// reserve makes room for the step. Once there is a whole one, it makes room for all that are expected, or a large
+// block's transfers would each be copied three times more.
+func (f *filler) reserve() {
+	body, more := &f.block.Body, min(len(f.step), f.room-f.weight)
+	if len(f.ids) == 0 && f.stepWeight >= stepMin {
+		more = max(more, min(f.expected, f.room))
+		f.taken = make(map[wire.Hash]struct{}, more)
+	}
+	if more > 0 {
+		body.Transfers, body.Outcomes, f.ids = slices.Grow(body.Transfers, more), slices.Grow(body.Outcomes, more), slices.Grow(f.ids, more)
+	}
 }
 
 // try takes a transfer or puts it off, unless there is no room for it. What has been put off may turn out to need no
