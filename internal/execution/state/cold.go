@@ -52,4 +52,19 @@ func (c *chill) end(began time.Time) {
 	}
 }
 
+// hint starts the reads below a key's bucket, which has about so many accounts. It guesses the leaf's depth from that.
+func (c *cursor) hint(key *Key, accounts uint64) {
+	if accounts == 0 || isProbe(key) {
+		return
+	} else if accounts > leafAccountsMax {
+		c.disk.Hint(kindPart, c.partsOf(subtreeOf(*key, bucketDepth)))
+	}
+	depth := uint16(bucketDepth)
+	for ; accounts > leafAccountsMax*5/4; accounts /= 2 {
+		depth++
+	}
+	leaf := subtreeOf(*key, depth)
+	c.disk.Hint(kindAccount, c.accountsOf(leaf.Prefix, leaf.last()))
+}
+
 func isProbe(key *Key) bool { return key[keyBytes-1]%probeEvery == 0 }

@@ -152,22 +152,10 @@ func (s *sealer) openTips(accounts []*account) {
 	s.settle()
 }
 
-// hintLeaves starts the reads below the buckets. It guesses the depth of a leaf from the size of its bucket.
 func (s *sealer) hintLeaves() {
 	for i := range s.tips {
 		for _, a := range s.tips[i].accounts {
-			bucket, depth := subtreeOf(a.key, bucketDepth), uint16(bucketDepth)
-			accounts := s.tips[i].band.buckets()[placeOf(&bucket, residentDepth)].Accounts
-			if accounts == 0 || isProbe(&a.key) {
-				continue
-			} else if accounts > leafAccountsMax {
-				s.disk.Hint(kindPart, s.partsOf(bucket))
-			}
-			for ; accounts > leafAccountsMax*5/4; accounts /= 2 {
-				depth++
-			}
-			leaf := subtreeOf(a.key, depth)
-			s.disk.Hint(kindAccount, s.accountsOf(leaf.Prefix, leaf.last()))
+			s.hint(&a.key, s.tips[i].band.buckets()[a.key[bucketKeyBytes-1]>>pageBits].Accounts)
 		}
 	}
 }

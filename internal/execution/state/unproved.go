@@ -45,7 +45,7 @@ func (c *cursor) readUnproved(v *View, accounts []account) {
 	missing := make([]*account, 0, readAtOnce)
 	s.mu.RLock()
 	committed := s.committed
-	c.disk = s.committedRows()
+	c.disk, c.top = s.committedRows(), s.tree
 	c.steps, c.err = v.steps()
 	for i := range accounts {
 		if a := &accounts[i]; a.record || !s.balances.get(a) {
@@ -72,8 +72,8 @@ func (c *cursor) readUnproved(v *View, accounts []account) {
 func (c *cursor) readCommitted(accounts []*account) {
 	cold := c.chill.cold()
 	for _, a := range accounts {
-		if cold && !isProbe(&a.key) {
-			c.disk.Hint(kindAccount, c.accountsOf(a.key, a.key))
+		if cold { // The hint is of all that the seal will read too, which takes that wait out of the block's way.
+			c.hint(&a.key, (c.top.lookup(subtreeOf(a.key, residentDepth)).Accounts+pageWidth-1)/pageWidth)
 		}
 	}
 	for _, a := range accounts {
