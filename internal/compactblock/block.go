@@ -2,6 +2,7 @@ package compactblock
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -39,72 +40,118 @@ func Check(compact *ledger.Block, shortIDs []ledger.ShortID) error {
 	return nil
 }
 
-// partialBlock is a block's transfers, as far as they have been found. It has no lock, clock or I/O.
+// partialBlock says where a block's transfers are: with the engine, here, or yet to be found. It has no lock, clock or I/O.
 type partialBlock struct {
 	chainID, block wire.Hash
-	shortIDs       []ledger.ShortID
-	transfers      []ledger.Transfer
-	have           []bool
-	missing        int
 	// header says which kinds it may hold. What it takes is passed on at once, also to programs that know no others.
-	header ledger.Header
+	header   ledger.Header
+	shortIDs []ledger.ShortID
+	index    *index // Nil until a peer has answered.
 
-	// wanted leads from a short id to the last place that lacks it, and twin from each place to an earlier
-	// one with the same short id, or to itself. A block that repeats a transfer must reach the engine to be refused.
-	wanted map[ledger.ShortID]uint16
-	twin   []uint16
+	inEngine []bool
+	// transfers has those that peers have sent, and those that were read from the engine for peers. The rest are nil.
+	transfers []*ledger.Transfer
+	missing   int
 }
 
 func newPartialBlock(chainID wire.Hash, header *ledger.Header, shortIDs []ledger.ShortID) *partialBlock {
-	d := &partialBlock{
+	return &partialBlock{
 		chainID: chainID, block: header.Hash(), header: *header, shortIDs: shortIDs, missing: len(shortIDs),
-		transfers: make([]ledger.Transfer, len(shortIDs)), have: make([]bool, len(shortIDs)),
-		wanted: make(map[ledger.ShortID]uint16, len(shortIDs)), twin: make([]uint16, len(shortIDs)),
+		inEngine: make([]bool, len(shortIDs)), transfers: make([]*ledger.Transfer, len(shortIDs)),
 	}
-	for i, shortID := range shortIDs {
-		place := uint16(i)
-		if earlier, repeated := d.wanted[shortID]; repeated {
-			d.twin[i] = earlier
-		} else {
-			d.twin[i] = place
-		}
-		d.wanted[shortID] = place
+}
+
+// completeBlock is for a block that is whole, or whose transfers the engine has.
+func completeBlock(block *ledger.Block) *partialBlock {
+	count := len(block.Body.Transfers)
+	if block.IsBlinded() {
+		count = int(block.Header.TransferCount)
 	}
+	d := &partialBlock{block: block.Header.Hash(), inEngine: make([]bool, count), transfers: make([]*ledger.Transfer, count)}
+	d.complete(block)
 	return d
 }
 
-func wholeBlock(block *ledger.Block) *partialBlock {
-	return &partialBlock{block: block.Header.Hash(), transfers: block.Body.Transfers}
+func (d *partialBlock) has(place uint16) bool { return d.inEngine[place] || d.transfers[place] != nil }
+
+// complete takes the block itself, whole or blinded.
+func (d *partialBlock) complete(block *ledger.Block) {
+	if d.shortIDs, d.index = nil, nil; len(block.Body.Transfers) == len(d.transfers) {
+		for i := range d.transfers {
+			d.transfers[i] = &block.Body.Transfers[i]
+		}
+	}
+	d.engineLacks(nil)
 }
 
-func (d *partialBlock) has(place uint16) bool { return d.missing == 0 || d.have[place] }
+// engineLacks takes the engine's word that it has all but some places. That replaces its earlier word, since it may have restarted.
+func (d *partialBlock) engineLacks(places []uint16) {
+	for i := range d.inEngine {
+		d.inEngine[i] = true
+	}
+	d.missing = 0
+	for _, place := range places {
+		if int(place) < len(d.inEngine) && d.inEngine[place] {
+			if d.inEngine[place] = false; d.transfers[place] == nil {
+				d.missing++
+			}
+		}
+	}
+}
 
-// take puts in their places those of the transfers that are wanted, and returns how many that filled.
+// engineFailed leaves only what is here.
+func (d *partialBlock) engineFailed() {
+	clear(d.inEngine)
+	d.missing = 0
+	for _, t := range d.transfers {
+		if t == nil {
+			d.missing++
+		}
+	}
+}
+
+// take puts in their places those of a peer's transfers that are wanted, and returns how many that filled.
 func (d *partialBlock) take(transfers []ledger.Transfer) (filled int) {
-	for i, shortID := range ledger.ShortIDsOf(d.chainID, d.block, transfers) {
+	if d.index == nil {
+		d.index = newIndex(d.shortIDs)
+	}
+	put := func(place uint16, t *ledger.Transfer) {
+		if t != nil && !d.has(place) {
+			d.transfers[place], filled = new(*t), filled+1 // A copy, so that the rest of the answer can be freed.
+		}
+	}
+	key := d.header.ShortIDKey()
+	for i := range transfers {
 		t := &transfers[i]
-		if !d.header.Admits(t) {
-			continue
+		if place, wanted := d.index.find(key.Of(new(t.ID(d.chainID)), &t.Signature)); wanted && d.header.Admits(t) {
+			put(place, t)
 		}
-		place, wanted := d.wanted[shortID]
-		for ; wanted && !d.have[place]; place = d.twin[place] {
-			d.transfers[place], d.have[place] = *t, true
-			filled++
-		}
-		delete(d.wanted, shortID)
 	}
-	if d.missing -= filled; d.missing == 0 {
-		d.shortIDs, d.have, d.wanted, d.twin = nil, nil, nil, nil
+	for _, r := range d.index.repeats {
+		put(r.place, d.transfers[r.first])
 	}
+	d.missing -= filled
 	return filled
 }
 
-func (d *partialBlock) missingIDs() []ledger.ShortID {
-	shortIDs := make([]ledger.ShortID, 0, d.missing)
-	for i, shortID := range d.shortIDs {
-		if !d.have[i] {
-			shortIDs = append(shortIDs, shortID)
+// brought lists the transfers that are here, and that the engine lacks.
+func (d *partialBlock) brought() (transfers []ledger.Transfer, places []uint16) {
+	for place, t := range d.transfers {
+		if t != nil && !d.inEngine[place] {
+			transfers, places = append(transfers, *t), append(places, uint16(place))
 		}
 	}
-	return shortIDs
+	return transfers, places
+}
+
+// all returns the transfers if every one is here, and otherwise nil.
+func (d *partialBlock) all() (transfers []ledger.Transfer) {
+	if d.missing > 0 || slices.Contains(d.transfers, nil) {
+		return nil
+	}
+	transfers = make([]ledger.Transfer, len(d.transfers))
+	for i, t := range d.transfers {
+		transfers[i] = *t
+	}
+	return transfers
 }

@@ -5,15 +5,16 @@
 // from that in prefilling no transfers, in asking several peers for what is missing, and in letting a
 // block be passed on before it is reconstructed.
 //
-// A compact block has a [ledger.ShortID] in place of each transfer. Its receiver looks for them in its
-// own pool, and looks again while the rest arrive, since a block often overtakes its newest
-// transfers. Meanwhile it asks peers for what is left, a batch from each, beginning with the sender.
+// A compact block has a [ledger.ShortID] in place of each transfer. Reconstruction has two halves. The [Filler], in the
+// engine, copies the transfers from the mempool, and looks again while the rest arrive, since a block often overtakes its newest
+// transfers. The [Exchange], in the process that heard of the block, meanwhile asks peers for what is left, a batch from each,
+// beginning with the sender. It holds only the transfers that peers have sent it or asked it for.
 // A peer answers with what it has, and sends the rest as it gets it. So a block that is passed on
 // incomplete costs one round trip more in all, and not one at each hop.
 //
 // It promises that:
 //   - Only a transfer with the right short id is taken, and only a body with the right hash is returned or kept.
-//   - A pool that is absent delays nothing. One that is slow delays the block by [Config.Timeout] at most, and a peer
+//   - An engine that is absent delays nothing. One that is slow delays the block by [Config.Timeout] at most, and a peer
 //     that is silent or lies delays one batch by as much. If little is missing, several others are asked after a third of that.
 //   - A block that cannot be reconstructed costs a bounded number of looks and questions, and is then
 //     forgotten. At most blocksMax are held at once.

@@ -10,6 +10,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/larchmont-pay/larchmont/internal/engineapi"
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -53,8 +55,8 @@ type answer struct {
 type Config struct {
 	Host    *p2p.Host // Not yet running.
 	ChainID wire.Hash
-	// Find returns those of the transfers that this node holds, in any order.
-	Find func(ctx context.Context, search *ledger.Search) ([]ledger.Transfer, error)
+	// Engine finds the transfers that this node holds, and keeps them. In the engine itself it is a [Filler].
+	Engine engineapi.Bodies
 	// Timeout is how long one peer is waited for before another is asked. Zero is the default.
 	Timeout time.Duration
 	Clock   clock.Clock
@@ -67,7 +69,11 @@ type Exchange struct {
 	questions, answers *p2p.Stream
 	metrics            *metrics
 
-	mu     sync.Mutex // Guards held, and all that they point to.
+	// reading is the context of all reads from the engine.
+	reading     context.Context
+	stopReading context.CancelFunc
+
+	mu     sync.Mutex // Guards cached, and all that they point to.
 	cached []*entry
 }
 
@@ -81,11 +87,22 @@ type entry struct {
 	origin string     // The sender's subnet.
 	askers map[p2p.PeerID]*asker
 	expiry *time.Timer
-	// over is closed when the entry is reconstructed, or dropped incomplete.
-	over chan struct{}
+	// over is closed when the entry is reconstructed, or dropped incomplete. gathered says that peers have sent the last that it lacked.
+	over, gathered chan struct{}
+	// readers counts the calls of [Exchange.readOwed] that are due. One goroutine makes them all.
+	readers int
 
 	plan    plan
 	movedAt time.Time // When it began, or last gained a transfer.
+}
+
+func (e *entry) isOver() bool {
+	select {
+	case <-e.over:
+		return true
+	default:
+		return false
+	}
 }
 
 // An asker is one peer's account for one block.
@@ -98,6 +115,7 @@ type asker struct {
 func New(config Config) *Exchange {
 	config.Timeout = cmp.Or(config.Timeout, timeoutDefault)
 	x := &Exchange{config: config, metrics: newMetrics(config.Metrics)}
+	x.reading, x.stopReading = context.WithCancel(context.Background())
 	x.questions = config.Host.Stream(p2p.StreamConfig{
 		Name: RequestStream, MessageBytesMax: 64 + 2*batchMax, PerSecond: 20, Burst: 64, Handle: x.receiveQuestion,
 	})
@@ -108,11 +126,14 @@ func New(config Config) *Exchange {
 	return x
 }
 
-// Offer serves a block's transfers for a while. Call it before gossiping the block's short ids.
+// Close ends the reads from the engine.
+func (x *Exchange) Close() { x.stopReading() }
+
+// Offer serves the transfers of a block, whole or blinded, for a while. Call it before gossiping the block's short ids.
 func (x *Exchange) Offer(block *ledger.Block) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	close(x.cache(wholeBlock(block), block.Header.TimeMs, servedFor).over)
+	close(x.cache(completeBlock(block), block.Header.TimeMs, servedFor).over)
 }
 
 // Invite lets hosts that are not peers ask for a block that this node has sent them.
@@ -131,7 +152,10 @@ func (x *Exchange) cache(d *partialBlock, timeMs uint64, timeouts time.Duration)
 	if len(x.cached) == blocksMax {
 		x.drop(x.leastNeeded())
 	}
-	e := &entry{partialBlock: d, timeMs: timeMs, movedAt: time.Now(), askers: map[p2p.PeerID]*asker{}, over: make(chan struct{})}
+	e := &entry{
+		partialBlock: d, timeMs: timeMs, movedAt: time.Now(), askers: map[p2p.PeerID]*asker{},
+		over: make(chan struct{}), gathered: make(chan struct{}, 1),
+	}
 	e.expiry = time.AfterFunc(timeouts*x.config.Timeout, func() {
 		x.mu.Lock()
 		defer x.mu.Unlock()
@@ -174,40 +198,96 @@ func (x *Exchange) leastNeeded() *entry {
 func (x *Exchange) drop(e *entry) {
 	if i := slices.Index(x.cached, e); i >= 0 {
 		x.cached = slices.Delete(x.cached, i, i+1)
-		if e.expiry.Stop(); e.missing > 0 {
+		if e.expiry.Stop(); !e.isOver() {
 			close(e.over)
 		}
 	}
 }
 
-// gain adds transfers to an entry, and passes them to those who wait for them. It requires mu.
-func (x *Exchange) gain(e *entry, transfers []ledger.Transfer, source prometheus.Counter) {
-	if e.missing == 0 || !slices.Contains(x.cached, e) {
+// gained follows a change to an entry, and passes the new transfers to those who wait for them. It requires mu.
+func (x *Exchange) gained(e *entry, count int, source prometheus.Counter) {
+	if count <= 0 {
 		return
 	}
-	filled := e.take(transfers)
-	if filled == 0 {
-		return
-	}
-	source.Add(float64(filled))
+	source.Add(float64(count))
 	e.movedAt = time.Now()
+	x.serveAll(e)
+}
+
+// serveAll requires mu.
+func (x *Exchange) serveAll(e *entry) {
 	for peer, a := range e.askers {
 		x.serve(e, peer, a)
 	}
-	if e.missing == 0 {
-		e.expiry.Reset(servedFor * x.config.Timeout)
-		close(e.over)
+	x.serveFromEngine(e)
+}
+
+// serveFromEngine does not wait, so a slow engine holds up only the answers that need it. It requires mu.
+func (x *Exchange) serveFromEngine(e *entry) {
+	if len(e.owedFromEngine()) == 0 {
+		return
+	}
+	if e.readers++; e.readers > 1 {
+		return
+	}
+	go func() {
+		x.mu.Lock()
+		defer x.mu.Unlock()
+		for ; e.readers > 0; e.readers-- {
+			e.readers = 1
+			x.readOwed(e)
+		}
+	}()
+}
+
+func (e *entry) owedFromEngine() (places []uint16) {
+	for _, a := range e.askers {
+		for _, place := range a.owed {
+			if e.inEngine[place] && e.transfers[place] == nil {
+				places = append(places, place)
+			}
+		}
+	}
+	slices.Sort(places)
+	return slices.Compact(places)
+}
+
+// readOwed requires mu, and releases it for the call. After a failure the askers turn to other peers.
+func (x *Exchange) readOwed(e *entry) {
+	places := e.owedFromEngine()
+	if len(places) == 0 {
+		return
+	}
+	x.mu.Unlock()
+	ctx, cancel := context.WithTimeout(x.reading, x.config.Timeout)
+	read, err := x.config.Engine.ReadPayload(ctx, &engineapi.Excerpt{Payload: e.block, Places: places})
+	cancel()
+	x.mu.Lock()
+	if err != nil || len(read.Block.Body.Transfers) != len(places) {
+		return
+	}
+	key := e.header.ShortIDKey()
+	for i, place := range places {
+		// The engine may be filling the same block under other short ids too.
+		t := &read.Block.Body.Transfers[i]
+		if e.inEngine[place] && (e.shortIDs == nil || e.header.Admits(t) && e.shortIDs[place] == key.Of(new(t.ID(e.chainID)), &t.Signature)) {
+			e.transfers[place] = t
+		}
+	}
+	for peer, a := range e.askers {
+		x.serve(e, peer, a)
 	}
 }
 
-// serve sends an asker what there is of what it is owed. It requires mu.
+// serve sends an asker what is here of what it is owed. It requires mu.
 func (x *Exchange) serve(e *entry, peer p2p.PeerID, a *asker) {
 	var found []ledger.Transfer
 	a.owed = slices.DeleteFunc(a.owed, func(place uint16) bool {
-		if e.has(place) {
-			found = append(found, e.transfers[place])
+		t := e.transfers[place]
+		if t != nil {
+			found = append(found, *t)
 		}
-		return e.has(place)
+		return t != nil
 	})
 	// Bundles can make a batch too large for one message.
 	for a.sent += len(found); len(found) > 0; {
@@ -239,12 +319,13 @@ func (x *Exchange) receiveQuestion(from p2p.PeerID, message []byte) error {
 		e.askers[from] = a
 	}
 	if a != nil && a.sent+len(q.Places) <= 2*len(e.transfers) {
-		sentBefore := a.sent
 		// A place beyond the end is no fault of the asker's: the proposer may have told it other short ids.
 		a.owed = slices.DeleteFunc(q.Places, func(place uint16) bool { return int(place) >= len(e.transfers) })
-		if x.serve(e, from, a); e.missing == 0 && a.sent > sentBefore {
+		if e.isOver() && len(a.owed) > 0 {
 			e.expiry.Reset(servedFor * x.config.Timeout)
 		}
+		x.serve(e, from, a)
+		x.serveFromEngine(e)
 	}
 	return nil
 }
@@ -269,9 +350,11 @@ func (x *Exchange) receiveAnswer(from p2p.PeerID, message []byte) error {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	for _, e := range x.cached {
-		if asked := e.plan.asked[from]; e.block == a.Block && asked != nil {
+		if asked := e.plan.asked[from]; e.block == a.Block && asked != nil && e.missing > 0 {
 			asked.answered = true
-			x.gain(e, a.Transfers, x.metrics.fromPeers)
+			if x.gained(e, e.take(a.Transfers), x.metrics.fromPeers); e.missing == 0 {
+				await.Nudge(e.gathered)
+			}
 		}
 	}
 	return nil

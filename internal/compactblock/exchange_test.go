@@ -12,6 +12,7 @@ import (
 
 	dto "github.com/prometheus/client_model/go"
 
+	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -35,9 +36,11 @@ func blockOf(count int) *ledger.Block {
 type node struct {
 	*Exchange
 
-	host  *p2p.Host
-	pool  atomic.Pointer[[]ledger.Transfer] // If it is nil, the engine hangs.
-	looks atomic.Int64
+	host   *p2p.Host
+	pool   atomic.Pointer[[]ledger.Transfer] // If it is nil, the engine hangs.
+	looks  atomic.Int64
+	filler Filler
+	delay  time.Duration // Of each look.
 }
 
 // connected returns nodes that are all each other's peers. prepare may replace a node's streams.
@@ -45,7 +48,8 @@ func connected(t *testing.T, count int, timeout time.Duration, prepare ...func(i
 	var hosts []*p2p.Host
 	for i := range count {
 		n := &node{host: p2ptest.New(t, p2ptest.Config(hosts...))}
-		n.Exchange = New(Config{Host: n.host, ChainID: chainID, Timeout: timeout, Find: n.find})
+		n.Exchange = New(Config{Host: n.host, ChainID: chainID, Timeout: timeout, Engine: n})
+		n.filler = Filler{ChainID: chainID, Search: func(search Search) { search.Among(chainID, *n.pool.Load()) }}
 		for _, change := range prepare {
 			change(i, n)
 		}
@@ -58,13 +62,17 @@ func connected(t *testing.T, count int, timeout time.Duration, prepare ...func(i
 	return nodes
 }
 
-func (n *node) find(ctx context.Context, _ *ledger.Search) ([]ledger.Transfer, error) {
+func (n *node) FillPayload(ctx context.Context, fill *engineapi.Fill) (*engineapi.Filled, error) {
 	n.looks.Add(1)
-	if pool := n.pool.Load(); pool != nil {
-		return *pool, nil
+	if time.Sleep(n.delay); n.pool.Load() != nil {
+		return n.filler.FillPayload(ctx, fill)
 	}
 	<-ctx.Done()
 	return nil, ctx.Err()
+}
+
+func (n *node) ReadPayload(ctx context.Context, excerpt *engineapi.Excerpt) (*ledger.CompactBlock, error) {
+	return n.filler.ReadPayload(ctx, excerpt)
 }
 
 func (n *node) holds(transfers []ledger.Transfer) { n.pool.Store(&transfers) }
@@ -272,7 +280,7 @@ func FuzzQuestionsAndAnswers(f *testing.F) {
 		e.expiry, e.over, x.cached = time.NewTimer(0), make(chan struct{}), []*entry{e}
 		_, _ = x.receiveQuestion(x.config.Host.ID(), message), x.receiveAnswer("peer", message)
 		for i := range e.transfers {
-			if e.has(uint16(i)) && !reflect.DeepEqual(e.transfers[i], block.Body.Transfers[i]) {
+			if e.has(uint16(i)) && !reflect.DeepEqual(*e.transfers[i], block.Body.Transfers[i]) {
 				t.Fatalf("took a false transfer for place %d", i)
 			}
 		}

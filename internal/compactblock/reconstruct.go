@@ -1,6 +1,7 @@
 package compactblock
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -9,6 +10,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -27,7 +31,6 @@ const (
 	tickMin      = 25 * time.Millisecond
 	tickAgeShare = 8
 	restsPerLook = 6
-	looksFor     = 4
 )
 
 // ErrIncomplete means that neither the pool nor the peers had a block's transfers in time.
@@ -40,6 +43,8 @@ type Job struct {
 	Sender   p2p.PeerID
 	// Backup is how many proposers rank before this block's.
 	Backup int
+	// MayBlind lets the engine keep the transfers, so that the block comes out blinded.
+	MayBlind bool
 	// Needless reports whether the block has come another way meanwhile, or can no longer win.
 	Needless func() bool
 }
@@ -64,7 +69,7 @@ func (x *Exchange) Advancing(block wire.Hash) bool {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	return slices.ContainsFunc(x.cached, func(e *entry) bool {
-		return e.block == block && e.missing > 0 && time.Since(e.movedAt) < x.config.Timeout+listenFor
+		return e.block == block && !e.isOver() && time.Since(e.movedAt) < x.config.Timeout+listenFor
 	})
 }
 
@@ -75,9 +80,12 @@ type reconstruction struct {
 	job   Job
 	entry *entry
 	began time.Time
-	// looked says that the pool has answered, and filling that the last look found a good part of what was missing.
-	// The exchange's lock guards both.
-	looked, filling bool
+	// The exchange's lock guards the rest. looked says that the engine has answered, filling that its last look found a
+	// good part of what was missing, and engineDown that its last answer was an error.
+	looked, filling, engineDown bool
+	// One of these is set when the entry is over, unless it was dropped.
+	block *ledger.Block
+	err   error
 }
 
 func (f *reconstruction) finish(ctx context.Context) (*ledger.Block, error) {
@@ -85,59 +93,78 @@ func (f *reconstruction) finish(ctx context.Context) (*ledger.Block, error) {
 	defer looker.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	blind := make(chan struct{})
-	looker.Go(func() { f.lookInPool(ctx, blind) })
-
-	for f.pause(ctx, 0) && !f.job.Needless() {
-		select {
-		case <-blind:
-			f.askPeers(true)
-		default:
-			f.askPeers(time.Since(f.began) >= listenFor && !f.isFilling())
-		}
+	looker.Go(func() { f.lookInEngine(ctx) })
+	for f.pause(ctx, 0, nil) && !f.job.Needless() && !f.joinOwn() {
+		f.askPeers()
 	}
 
-	block, err := f.result()
-	if err != nil {
-		f.mu.Lock()
-		defer f.mu.Unlock()
-		f.drop(f.entry) // Or peers would be answered from it.
-		f.metrics.incomplete.Inc()
-		return nil, err
-	}
-	f.metrics.seconds.Observe(time.Since(f.began).Seconds())
-	return block, nil
-}
-
-// isFilling waits for the pool's first answer as long as for a peer's. Engines are slow when processors are full, and
-// every node would otherwise fetch every block whole just then.
-func (f *reconstruction) isFilling() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if !f.looked {
-		return time.Since(f.began) < min(f.config.Timeout, timeoutDefault)
+	if f.block == nil {
+		f.drop(f.entry) // Or peers would be answered from it.
+		f.metrics.incomplete.Inc()
+		return nil, cmp.Or(f.err, ErrIncomplete)
 	}
-	return f.filling && time.Since(f.began) < fillingLasts
+	f.metrics.seconds.Observe(time.Since(f.began).Seconds())
+	return f.block, nil
 }
 
-func (f *reconstruction) result() (*ledger.Block, error) {
+// end takes the block, or nil if the transfers that have its short ids are not its own. It requires mu.
+func (f *reconstruction) end(block *ledger.Block) {
+	e := f.entry
+	if e.isOver() {
+		return
+	}
+	if close(e.over); block == nil {
+		f.err = ledger.ErrWrongBody
+		return
+	}
+	f.block = block
+	e.complete(block)
+	e.expiry.Reset(servedFor * f.config.Timeout)
+	f.serveAll(e)
+}
+
+// joinOwn ends the job if peers have sent every transfer, as they must while the engine is down or hangs.
+func (f *reconstruction) joinOwn() (ended bool) {
 	f.mu.Lock()
-	missing := f.entry.missing
+	transfers := f.entry.all()
 	f.mu.Unlock()
-	if missing > 0 {
-		return nil, ErrIncomplete
+	if transfers == nil {
+		return false
 	}
-	block := *f.job.Block
-	block.Body.Transfers = f.entry.transfers // They no longer change.
-	return &block, block.CheckBody()
+	block := new(*f.job.Block)
+	if block.Body.Transfers = transfers; block.CheckBody() != nil {
+		block = nil
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.end(block)
+	return true
 }
 
-// pause waits for the next tick, and reports whether there is still work to do.
-func (f *reconstruction) pause(ctx context.Context, atLeast time.Duration) bool {
+// awaitsPool reports whether the pool is likely to bring what is missing sooner than peers could. It waits for the engine's first
+// answer as long as for a peer's. Engines are slow when processors are full, and every node would otherwise fetch every
+// block whole just then. It requires mu.
+func (f *reconstruction) awaitsPool() bool {
+	age := time.Since(f.began)
+	switch {
+	case f.engineDown || f.entry.missing <= fewMax:
+		return false
+	case !f.looked:
+		return age < max(min(f.config.Timeout, timeoutDefault), listenFor)
+	}
+	return age < listenFor || f.filling && age < fillingLasts
+}
+
+// pause waits for the next tick or a signal, and reports whether there is still work to do.
+func (f *reconstruction) pause(ctx context.Context, atLeast time.Duration, signal <-chan struct{}) bool {
 	timer := time.NewTimer(max(atLeast, tickMin, time.Since(f.began)/tickAgeShare))
 	defer timer.Stop()
 	select {
 	case <-timer.C:
+		return true
+	case <-signal:
 		return true
 	case <-f.entry.over:
 	case <-ctx.Done():
@@ -145,41 +172,55 @@ func (f *reconstruction) pause(ctx context.Context, atLeast time.Duration) bool 
 	return false
 }
 
-// lookInPool closes blind when it stops, whether the pool has failed or can be expected to gain no more.
-func (f *reconstruction) lookInPool(ctx context.Context, blind chan<- struct{}) {
-	defer close(blind)
-	for time.Since(f.began) < looksFor*f.config.Timeout {
+// lookInEngine has the engine fill the block, with what peers have sent, until it has or has failed.
+func (f *reconstruction) lookInEngine(ctx context.Context) {
+	fill := engineapi.Fill{Compact: ledger.CompactBlock{Block: *f.job.Block, ShortIDs: f.job.ShortIDs}, MayBlind: f.job.MayBlind}
+	for source := f.metrics.fromPool; ; source = f.metrics.fromPoolLater {
 		f.mu.Lock()
-		search := ledger.Search{Header: f.job.Block.Header, ShortIDs: f.entry.missingIDs()}
+		fill.Brought, fill.Places = f.entry.brought()
 		f.mu.Unlock()
 		lookedAt := time.Now()
-		found, err := f.config.Find(ctx, &search)
-		if err != nil {
-			return
-		}
-		source := f.metrics.fromPool
-		if lookedAt.Sub(f.began) >= tickMin {
-			source = f.metrics.fromPoolLater
-		}
-		f.mu.Lock()
-		missed := f.entry.missing
-		f.gain(f.entry, found, source)
-		missing := f.entry.missing
-		f.looked, f.filling = true, missing <= missed/2
-		f.mu.Unlock()
+		filled, err := f.config.Engine.FillPayload(ctx, &fill)
+		missing, again := f.heard(filled, err, source)
 		// The more are missing, the longer the last of them will take.
 		expected := min(time.Duration(float64(tickMin)*math.Sqrt(float64(missing))), listenFor-tickMin)
-		if !f.pause(ctx, max(expected, restsPerLook*time.Since(lookedAt))) {
+		rest := max(expected, restsPerLook*time.Since(lookedAt))
+		if !again || missing > 0 && !f.pause(ctx, rest, f.entry.gathered) {
 			return
 		}
 	}
 }
 
-func (f *reconstruction) askPeers(evenForMany bool) {
+// heard takes the engine's answer, and returns how many transfers are still to be found, and whether to call again.
+func (f *reconstruction) heard(filled *engineapi.Filled, err error, source prometheus.Counter) (missing int, again bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	e, missed := f.entry, f.entry.missing
+	switch {
+	case e.isOver():
+	case err != nil:
+		f.engineDown = true
+		e.engineFailed()
+	case len(filled.Missing) > 0:
+		e.engineLacks(filled.Missing)
+		f.gained(e, missed-e.missing, source)
+		f.looked, f.filling = true, e.missing <= missed/2
+		return e.missing, true
+	case len(filled.Payloads) > 0:
+		source.Add(float64(missed))
+		e.movedAt = time.Now()
+		f.end(&filled.Payloads[0])
+	default:
+		f.end(nil)
+	}
+	return e.missing, false
+}
+
+func (f *reconstruction) askPeers() {
 	peers := f.sources()
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if e := f.entry; e.missing > 0 && (evenForMany || e.missing <= fewMax) {
+	if e := f.entry; e.missing > 0 && !f.awaitsPool() {
 		ask := func(peer p2p.PeerID, places []uint16) {
 			f.questions.Send(peer, wire.MustMarshal(&question{Block: e.block, Places: places}))
 		}

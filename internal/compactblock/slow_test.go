@@ -1,22 +1,17 @@
 package compactblock
 
 import (
-	"context"
 	"testing"
-	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
-	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
 func TestASlowEngineDoesNotHaveTheBlockFetchedFromPeers(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {
 		block := blockOf(1000)
 		nodes := connected(t, 2, unhurried, func(_ int, n *node) {
-			n.config.Find = func(context.Context, *ledger.Search) ([]ledger.Transfer, error) {
-				time.Sleep(fillingLasts + tickMin)
-				return block.Body.Transfers[10:], nil
-			}
+			n.delay = fillingLasts + tickMin
+			n.holds(block.Body.Transfers[10:])
 		})
 		nodes[0].Offer(block)
 		mustFill(t, nodes[1].begin(block, nodes[0]), block)

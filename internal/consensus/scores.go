@@ -2,14 +2,17 @@ package consensus
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/driver"
 	"github.com/larchmont-pay/larchmont/internal/consensus/scorecard"
+	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 // scoresInterval is well within the time for which the store keeps a block.
@@ -56,13 +59,30 @@ func (n *node) countBlocks() {
 		if height > finalized {
 			break
 		}
-		if link := n.store.Link(hash); link != nil {
-			n.scores.CountBlock(&link.Header, func() *ledger.Block {
-				if block := n.store.Block(hash); block != nil {
-					return block.Payload()
-				}
-				return nil
-			})
+		link := n.store.Link(hash)
+		if link == nil {
+			continue
 		}
+		var payload *ledger.Block
+		if n.scores.Score(link.Header.Proposer) != nil {
+			var known bool
+			if payload, known = n.wholePayload(hash); !known {
+				return
+			}
+		}
+		n.scores.CountBlock(&link.Header, func() *ledger.Block { return payload })
 	}
+}
+
+// wholePayload is not known while the engine is down. It is nil if neither store has it.
+func (n *node) wholePayload(hash wire.Hash) (_ *ledger.Block, known bool) {
+	block := n.store.Block(hash)
+	if block == nil {
+		return nil, true
+	}
+	block, err := n.engineClient.Whole(context.Background(), block) // The last count follows the node's end.
+	if err != nil {
+		return nil, errors.Is(err, engineapi.ErrUnknownBlock)
+	}
+	return block.Payload(), true
 }

@@ -90,10 +90,14 @@ func (c *Client) GetPayload(ctx context.Context, request PayloadRequest) (*ledge
 	return &payload, nil
 }
 
-// FindTransfers implements [Engine].
-func (c *Client) FindTransfers(ctx context.Context, search *ledger.Search) ([]ledger.Transfer, error) {
-	list, err := call[transferList](ctx, c, pathFindTransfers, search)
-	return list.Transfers, err
+// FillPayload implements [Engine].
+func (c *Client) FillPayload(ctx context.Context, fill *Fill) (*Filled, error) {
+	return pointer(call[Filled](ctx, c, pathFillPayload, fill))
+}
+
+// ReadPayload implements [Engine].
+func (c *Client) ReadPayload(ctx context.Context, excerpt *Excerpt) (*ledger.CompactBlock, error) {
+	return pointer(call[ledger.CompactBlock](ctx, c, pathReadPayload, excerpt))
 }
 
 // HandoffSettings implements [Engine].

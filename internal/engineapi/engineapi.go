@@ -21,7 +21,8 @@ import (
 // Engine is implemented by the execution engine, and by the [Client] that reaches one.
 type Engine interface {
 	// NewPayloads executes up to [PayloadsMax] payloads, parents first, and judges each. It never
-	// moves the head. A transition block is Valid only once its ancestors are synced to disk.
+	// moves the head. A transition block is Valid only once its ancestors are synced to disk, and
+	// a payload that the engine might have blinded only once its body is.
 	NewPayloads(ctx context.Context, payloads []*ledger.Block) ([]PayloadStatus, error)
 	// FinalPayloads is NewPayloads for a chain of payloads that the caller has seen finalized. The
 	// engine may take the quorum's word for some checks, and may make them the head at once.
@@ -31,9 +32,7 @@ type Engine interface {
 	// GetPayload builds a payload from the pool. It is [ErrRefused] on a parent that is unknown,
 	// or is a work block but not a terminal one.
 	GetPayload(ctx context.Context, request PayloadRequest) (*ledger.Block, error)
-	// FindTransfers returns those of a block's transfers that the engine has at hand, in any order.
-	// It does not wait for any, and need not know the block's parent.
-	FindTransfers(ctx context.Context, search *ledger.Search) ([]ledger.Transfer, error)
+	Bodies
 	// HandoffSettings returns the network file's handoff section that the engine runs. The engine alone
 	// decides whether the node takes a file, and this is how the consensus layer learns of it. The
 	// section, which can be large, is left out if its digest is the one that the caller knows.
@@ -72,6 +71,8 @@ type PayloadStatus struct {
 	// a payload could extend, as under a bad terminal block.
 	LatestValid wire.Hash `json:"latest_valid,omitzero"`
 	Reason      string    `json:"reason,omitempty"`
+	// LacksBody goes with Syncing: the engine has the parent of a blinded payload, but has lost its body. It must be sent whole.
+	LacksBody bool `json:"lacks_body,omitempty"`
 }
 
 // ForkChoice is the consensus layer's view of the ledger.
@@ -135,6 +136,8 @@ type PayloadRequest struct {
 	// FillForMs, unless zero, is how long the engine may go on adding transfers, once it has a few hundred.
 	// An engine that could not begin in time still takes a moment for that.
 	FillForMs uint32 `json:"fill_for_ms,omitempty"`
+	// MayBlind is as in [Fill].
+	MayBlind bool `json:"may_blind,omitempty"`
 }
 
 // Settings are the handoff settings in force.

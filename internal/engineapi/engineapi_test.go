@@ -33,11 +33,12 @@ func (m *mirror) ForkChoiceUpdated(_ context.Context, choice ForkChoice) (ForkCh
 	return ForkChoiceStatus{PayloadStatus: PayloadStatus{Verdict: ledger.Syncing}, Eras: 3}, m.err
 }
 
-func (m *mirror) FindTransfers(_ context.Context, search *ledger.Search) (found []ledger.Transfer, _ error) {
-	for _, tag := range search.ShortIDs {
-		found = append(found, ledger.Transfer{Memo: tag[:]})
+func (m *mirror) FillPayload(_ context.Context, fill *Fill) (*Filled, error) {
+	var payload ledger.Block
+	for _, tag := range fill.Compact.ShortIDs {
+		payload.Body.Transfers = append(payload.Body.Transfers, ledger.Transfer{Memo: tag[:]})
 	}
-	return found, m.err
+	return &Filled{Payloads: []ledger.Block{payload}}, m.err
 }
 
 func (m *mirror) TerminalBlocks(context.Context) ([]ledger.Header, error) {
@@ -80,14 +81,18 @@ func TestCallsArriveWhole(t *testing.T) {
 
 func TestAFullBlockCrossesBothWaysUnchanged(t *testing.T) {
 	client := serve(t, NewHandler(&mirror{}))
-	search := &ledger.Search{ShortIDs: make([]ledger.ShortID, ledger.TransfersMax)}
-	for i := range search.ShortIDs {
-		search.ShortIDs[i] = ledger.ShortID{byte(i), byte(i >> 8)}
+	fill := &Fill{Compact: ledger.CompactBlock{ShortIDs: make([]ledger.ShortID, ledger.TransfersMax)}}
+	for i := range fill.Compact.ShortIDs {
+		fill.Compact.ShortIDs[i] = ledger.ShortID{byte(i), byte(i >> 8)}
 	}
-	want, _ := new(mirror).FindTransfers(t.Context(), search)
-	found, err := client.FindTransfers(t.Context(), search)
-	if err != nil || !reflect.DeepEqual(found, want) {
-		t.Fatalf("found %d transfers, %v", len(found), err)
+	want, _ := new(mirror).FillPayload(t.Context(), fill)
+	filled, err := client.FillPayload(t.Context(), fill)
+	if err != nil {
+		t.Fatal(err)
+	}
+	found := filled.Payloads[0].Body.Transfers
+	if !reflect.DeepEqual(found, want.Payloads[0].Body.Transfers) {
+		t.Fatalf("found %d transfers", len(found))
 	}
 	payload := &ledger.Block{Body: ledger.Body{Transfers: found}}
 	status, err := newPayload(t.Context(), client, payload)
@@ -121,7 +126,7 @@ func FuzzDecodeMessage(f *testing.F) {
 	f.Add(wire.MustMarshal(&payloadList{Payloads: []*ledger.Block{{}}}))
 	f.Add([]byte(`{"finality":"00","lease_until_ms":1}`))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		for _, message := range []any{&payloadList{}, &headerList{}, &ForkChoice{}, &PayloadRequest{}, &eraRecord{}} {
+		for _, message := range []any{&payloadList{}, &headerList{}, &ForkChoice{}, &PayloadRequest{}, &eraRecord{}, &Fill{}, &Excerpt{}} {
 			if decode(data, message) != nil {
 				continue
 			}

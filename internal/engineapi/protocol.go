@@ -19,7 +19,8 @@ const (
 	pathFinalPayloads         = "/engine/v1/final-payloads"
 	pathForkChoiceUpdated     = "/engine/v1/fork-choice-updated"
 	pathGetPayload            = "/engine/v1/get-payload"
-	pathFindTransfers         = "/engine/v1/find-transfers"
+	pathFillPayload           = "/engine/v1/fill-payload"
+	pathReadPayload           = "/engine/v1/read-payload"
 	pathHandoffSettings       = "/engine/v1/handoff-settings"
 	pathExchangeConfiguration = "/engine/v1/exchange-configuration"
 	pathWorkBlock             = "/engine/v1/work-block"
@@ -42,9 +43,6 @@ type (
 	payloadList struct {
 		Payloads []*ledger.Block `ssz-max:"64"`
 	}
-	transferList struct {
-		Transfers []ledger.Transfer `ssz-max:"65536"`
-	}
 	headerList struct {
 		Headers []ledger.Header `ssz-max:"65536"`
 	}
@@ -64,7 +62,7 @@ type (
 
 func isBinary(message any) bool {
 	switch message.(type) {
-	case *payloadList, *headerList, *transferList, *ledger.Search, *ledger.Block, *ledger.Header:
+	case *payloadList, *headerList, *Fill, *Filled, *Excerpt, *ledger.CompactBlock, *ledger.Block, *ledger.Header:
 		return true
 	}
 	return false

@@ -28,10 +28,8 @@ func NewHandler(engine Engine) http.Handler {
 	route(mux, pathGetPayload, func(ctx context.Context, in *PayloadRequest) (*ledger.Block, error) {
 		return engine.GetPayload(ctx, *in)
 	})
-	route(mux, pathFindTransfers, func(ctx context.Context, in *ledger.Search) (*transferList, error) {
-		transfers, err := engine.FindTransfers(ctx, in)
-		return &transferList{Transfers: transfers}, err
-	})
+	route(mux, pathFillPayload, engine.FillPayload)
+	route(mux, pathReadPayload, engine.ReadPayload)
 	route(mux, pathHandoffSettings, func(ctx context.Context, in *blockQuery) (*Settings, error) {
 		return pointer(engine.HandoffSettings(ctx, in.Hash))
 	})
@@ -57,7 +55,7 @@ func NewHandler(engine Engine) http.Handler {
 	return mux
 }
 
-// Timed counts how long a handler's calls take. Finding, executing and building a block are what the next one waits for.
+// Timed counts how long a handler's calls take. Filling, executing and building a block are what the next one waits for.
 func Timed(handler http.Handler, metrics prometheus.Registerer) http.Handler {
 	seconds := promauto.With(metrics).NewCounterVec(prometheus.CounterOpts{
 		Name: "larchmont_engine_call_seconds_total", Help: "Time spent answering the consensus process, by call.",

@@ -300,7 +300,8 @@ func (n *node) assemble(context.Context) (err error) {
 	})
 	n.engine.StallMs = n.txGossip.StallMs
 	n.engine.PeerAddress = n.host.Address()
-	exchange := compactblock.New(compactblock.Config{Host: n.host, ChainID: n.chain.ChainID(), Find: n.engine.FindTransfers, Clock: n.Clock, Metrics: n.metrics})
+	exchange := compactblock.New(compactblock.Config{Host: n.host, ChainID: n.chain.ChainID(), Engine: n.engine.Filler(), Clock: n.Clock, Metrics: n.metrics})
+	n.onClose(exchange.Close)
 	if n.peers, err = peers.New(peers.Config{Host: n.host, Chain: n.chain, Short: exchange, Logger: n.Logger}); err != nil {
 		return err
 	}
@@ -323,9 +324,9 @@ func (n *node) assemble(context.Context) (err error) {
 // freshPool is the pool as one who fills a block sees it: with what the gossip has yet to hand over.
 type freshPool struct{ *node }
 
-func (p freshPool) Matching(matches func(*wire.Hash, *ledger.Signature) bool) iter.Seq2[wire.Hash, *ledger.Transfer] {
+func (p freshPool) Search(search compactblock.Search) {
 	p.txGossip.Flush()
-	return p.pool.Matching(matches)
+	p.pool.Search(search)
 }
 
 func (n *node) run(ctx context.Context) error {

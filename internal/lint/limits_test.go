@@ -18,7 +18,7 @@ func TestEveryListOfABlocksTransfersHasTheLedgersLimit(t *testing.T) {
 		"protocol/ledger/block.go":           tag,
 		"protocol/ledger/shortid.go":         tag,
 		"protocol/beacon/compactblock.go":    tag,
-		"internal/engineapi/protocol.go":     tag,
+		"internal/engineapi/bodies.go":       tag,
 		"internal/execution/peers/blocks.go": tag,
 		"sdk/typescript/src/run.ts":          limit,
 	} {

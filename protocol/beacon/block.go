@@ -170,6 +170,13 @@ func (b *Block) Payload() *ledger.Block {
 	return &b.Payloads[0]
 }
 
+// WithPayload returns a copy of the block with its payload in another form: whole, blinded or compact.
+func (b *Block) WithPayload(payload *ledger.Block) *Block {
+	changed := *b
+	changed.Payloads = []ledger.Block{*payload}
+	return &changed
+}
+
 // SignedHeader returns the part of the block that convicts a proposer who signs two.
 func (b *Block) SignedHeader() SignedHeader {
 	return SignedHeader{Header: b.Header, Signature: b.Signature}
@@ -181,11 +188,16 @@ var ErrWrongBody = errors.New("the beacon block's contents are not those that it
 
 // CheckBody must pass before anything is cached under the block's hash.
 func (b *Block) CheckBody() error {
+	if payload := b.Payload(); payload != nil && payload.CheckBody() != nil {
+		return ErrWrongBody
+	}
+	return b.CheckBlinded()
+}
+
+// CheckBlinded is [Block.CheckBody] for all but the payload's body.
+func (b *Block) CheckBlinded() error {
 	var payloadHash wire.Hash
 	if payload := b.Payload(); payload != nil {
-		if payload.CheckBody() != nil {
-			return ErrWrongBody
-		}
 		payloadHash = payload.Header.Hash()
 	}
 	if payloadHash != b.Header.Payload || b.Body.Hash() != b.Header.BodyHash {

@@ -1,5 +1,5 @@
-// Package consensustest has what tests of the consensus process need: an engine that keeps only
-// headers, and a maker of beacon chains.
+// Package consensustest has what tests of the consensus process need: an engine that executes
+// nothing, and a maker of beacon chains.
 package consensustest
 
 import (
@@ -7,6 +7,7 @@ import (
 	"errors"
 	"sync"
 
+	"github.com/larchmont-pay/larchmont/internal/compactblock"
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
@@ -41,6 +42,8 @@ type EngineState struct {
 	Work     []ledger.Header
 	Pool     []ledger.Transfer // Every payload that it builds has them all.
 	Payloads map[wire.Hash]ledger.Header
+	Bodies   map[wire.Hash]*ledger.Block // Of the payloads that it has blinded.
+	filler   *compactblock.Filler
 
 	Down      bool // Every call fails.
 	Credulous bool // Any work block may be extended.
@@ -68,7 +71,9 @@ type Engine struct {
 
 // NewEngine returns an engine that has validated these work blocks.
 func NewEngine(settings engineapi.Configuration, work ...ledger.Header) *Engine {
-	return &Engine{state: EngineState{Settings: settings, Work: work, Payloads: map[wire.Hash]ledger.Header{}}}
+	e := &Engine{state: EngineState{Settings: settings, Work: work, Payloads: map[wire.Hash]ledger.Header{}, Bodies: map[wire.Hash]*ledger.Block{}}}
+	e.state.filler = &compactblock.Filler{Search: func(search compactblock.Search) { search.Among(e.state.Settings.ChainID, e.state.Pool) }}
+	return e
 }
 
 // Change alters the engine between two calls.
@@ -81,7 +86,7 @@ func (e *Engine) Change(change func(*EngineState)) {
 // State returns a copy, without the payloads.
 func (e *Engine) State() (state EngineState) {
 	e.Change(func(s *EngineState) { state = *s })
-	state.Payloads = nil
+	state.Payloads, state.Bodies = nil, nil
 	return state
 }
 
@@ -89,6 +94,7 @@ func (e *Engine) State() (state EngineState) {
 func (e *Engine) Wipe() {
 	e.Change(func(s *EngineState) {
 		clear(s.Payloads)
+		clear(s.Bodies)
 		s.Head, s.Finalized, s.Eras = ledger.Ref{}, ledger.Ref{}, 0
 	})
 }
@@ -132,7 +138,12 @@ func (e *Engine) NewPayloads(_ context.Context, payloads []*ledger.Block) ([]eng
 	return call(e, func(s *EngineState) (statuses []engineapi.PayloadStatus, _ error) {
 		s.Calls, s.Offered = s.Calls+1, s.Offered+len(payloads)
 		for _, payload := range payloads {
-			statuses = append(statuses, s.judge(&payload.Header))
+			if payload.IsBlinded() && s.Bodies[payload.Header.Hash()] == nil {
+				_, hasParent := s.header(payload.Header.Parent)
+				statuses = append(statuses, engineapi.PayloadStatus{Verdict: ledger.Syncing, LacksBody: hasParent})
+			} else {
+				statuses = append(statuses, s.judge(&payload.Header))
+			}
 		}
 		return statuses, nil
 	})
@@ -186,17 +197,45 @@ func (e *Engine) GetPayload(_ context.Context, request engineapi.PayloadRequest)
 		}
 		payload := Payload(&parent, request.TimeMs, request.Withdrawals)
 		payload.Header.FeeAccount, payload.Header.Version = request.FeeAccount, request.Version
-		payload.Body.Transfers = s.Pool
-		if payload.Header.BodyHash = payload.Body.Hash(); s.BuildsBad {
+		payload.Body.Transfers, payload.Body.Outcomes = s.Pool, make([]ledger.Outcome, len(s.Pool))
+		if payload.CommitBody(payload.Body.IDs(s.Settings.ChainID)); s.BuildsBad {
 			payload.Header.Nonce = BadNonce
+		}
+		if request.MayBlind {
+			payload = s.blind(payload)
 		}
 		return payload, nil
 	})
 }
 
-// FindTransfers implements [engineapi.Engine], with more than was asked for.
-func (e *Engine) FindTransfers(context.Context, *ledger.Search) ([]ledger.Transfer, error) {
-	return call(e, func(s *EngineState) ([]ledger.Transfer, error) { return s.Pool, nil })
+// FillPayload implements [engineapi.Engine].
+func (e *Engine) FillPayload(ctx context.Context, fill *engineapi.Fill) (*engineapi.Filled, error) {
+	return call(e, func(s *EngineState) (*engineapi.Filled, error) {
+		s.filler.ChainID = s.Settings.ChainID
+		filled, err := s.filler.FillPayload(ctx, fill)
+		if err == nil && fill.MayBlind && len(filled.Payloads) > 0 {
+			filled.Payloads = []ledger.Block{*s.blind(&filled.Payloads[0])}
+		}
+		return filled, err
+	})
+}
+
+func (s *EngineState) blind(payload *ledger.Block) *ledger.Block {
+	if len(payload.Body.Transfers) <= compactblock.WholeMax {
+		return payload
+	}
+	s.Bodies[payload.Header.Hash()] = payload
+	return payload.Blinded()
+}
+
+// ReadPayload implements [engineapi.Engine].
+func (e *Engine) ReadPayload(ctx context.Context, excerpt *engineapi.Excerpt) (*ledger.CompactBlock, error) {
+	return call(e, func(s *EngineState) (*ledger.CompactBlock, error) {
+		if payload := s.Bodies[excerpt.Payload]; payload != nil {
+			return excerpt.Of(payload, func() []wire.Hash { return payload.Body.IDs(s.Settings.ChainID) })
+		}
+		return s.filler.ReadPayload(ctx, excerpt)
+	})
 }
 
 // HandoffSettings implements [engineapi.Engine], and never leaves the section out.

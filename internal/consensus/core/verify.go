@@ -40,7 +40,7 @@ type VerifiedEvidence struct {
 	committee *beacon.Committee
 }
 
-// VerifiedBlock is a whole block from its slot's proposer, all of whose signatures are good.
+// VerifiedBlock is a block from its slot's proposer, all of whose signatures are good.
 type VerifiedBlock struct{ block *beacon.Block }
 
 // Block returns the block, which must not be changed.
@@ -132,11 +132,26 @@ func (v *Verifier) Evidence(evidence *beacon.Evidence) (verified VerifiedEvidenc
 
 // Block checks all that can be checked of a block without its parent, the cheapest first.
 func (v *Verifier) Block(block *beacon.Block) (VerifiedBlock, error) {
+	return v.block(block, block.CheckBody)
+}
+
+// Filled is [Verifier.Block] for a block whose payload this node has built or reconstructed, and so may be blinded.
+func (v *Verifier) Filled(block *beacon.Block) (VerifiedBlock, error) {
+	if block.Payload().IsBlinded() {
+		return v.block(block, block.CheckBlinded)
+	}
+	return v.Block(block)
+}
+
+func (v *Verifier) block(block *beacon.Block, checkBody func() error) (VerifiedBlock, error) {
 	current, err := v.checkProposer(&beacon.CompactBlock{Block: *block})
 	if err != nil {
 		return VerifiedBlock{}, err
 	}
-	if err := v.checkContents(block, current); err != nil {
+	if err = checkBody(); err == nil {
+		err = v.checkContents(block, current)
+	}
+	if err != nil {
 		return VerifiedBlock{}, fmt.Errorf("block %s: %w", block.Header.Ref(), err)
 	}
 	return VerifiedBlock{block: block}, nil
@@ -199,9 +214,6 @@ func (v *Verifier) checkProposer(compact *beacon.CompactBlock) (*beacon.Committe
 }
 
 func (v *Verifier) checkContents(block *beacon.Block, current *beacon.Committee) error {
-	if err := block.CheckBody(); err != nil {
-		return err
-	}
 	vouched := len(v.vouched) > 0 && current.Era <= v.vouchingEra && v.vouched[block.Header.Hash()]
 	if !vouched {
 		if err := v.checker.Reveal(block); err != nil {

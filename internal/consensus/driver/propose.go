@@ -38,7 +38,7 @@ func (d *Driver) propose(ctx context.Context, proposal core.Propose) {
 	}
 	var verified core.VerifiedBlock
 	if err == nil {
-		verified, err = d.View().Verifier.Block(block)
+		verified, err = d.View().Verifier.Filled(block)
 	}
 	if err != nil {
 		d.log.Warn("missed our turn", "slot", proposal.Slot, "why", err)
@@ -100,7 +100,7 @@ func (d *Driver) buildPayload(ctx context.Context, proposal core.Propose) (*ledg
 	request := engineapi.PayloadRequest{
 		Parent: proposal.ParentPayload, TimeMs: proposal.TimeMs, Version: proposal.Version,
 		FeeAccount: d.feeAccount(proposal), Withdrawals: proposal.Withdrawals,
-		TransfersMax: proposal.TransfersMax, FillForMs: proposal.FillForMs,
+		TransfersMax: proposal.TransfersMax, FillForMs: proposal.FillForMs, MayBlind: true,
 	}
 	if request.Parent.IsZero() {
 		candidates, err := d.world.Engine.TerminalBlocks(ctx)

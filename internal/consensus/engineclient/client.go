@@ -32,6 +32,8 @@ type Config struct {
 	Logger *slog.Logger
 	// OnResults receives verdicts, parents first. It may block, and may call any method but Configure.
 	OnResults func(ctx context.Context, results []planner.Result)
+	// Refetch is given each stored block whose blinded payload the engine has lost. It must not block.
+	Refetch func(block wire.Hash)
 	// Report describes the consensus layer, for the engine to show operators.
 	Report func() engineapi.Report
 	// OnStall, unless nil, receives each change of [engineapi.Configuration.StallMs].
@@ -129,6 +131,11 @@ func (c *Client) act(running context.Context, action planner.Action) planner.Eve
 	case planner.Deliver:
 		c.config.OnResults(running, a.Results)
 		return planner.Delivered{}
+	case planner.Refetch:
+		for _, block := range a.Blocks {
+			c.config.Refetch(block)
+		}
+		return nil
 	case planner.Choose:
 		status, err := engine.ForkChoiceUpdated(ctx, a.ForkChoice)
 		return planner.Chosen{Status: status, Err: err}
@@ -243,7 +250,7 @@ func (c *Client) Build(ctx context.Context, request engineapi.PayloadRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	if h := &payload.Header; h.Parent != request.Parent || h.TimeMs != request.TimeMs || payload.CheckBody() != nil {
+	if h := &payload.Header; h.Parent != request.Parent || h.TimeMs != request.TimeMs || !payload.IsBlinded() && payload.CheckBody() != nil {
 		return nil, fmt.Errorf("the engine built payload %s, which is not the one asked for", h.Ref())
 	}
 	return payload, nil

@@ -14,6 +14,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/compactblock"
 	"github.com/larchmont-pay/larchmont/internal/consensus/custody"
+	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
@@ -38,6 +39,11 @@ const (
 	// An aggregator spends this much of its uplink on one block's copies, and this much in a second. A larger
 	// block goes to fewer hosts, whose gossip reaches the rest.
 	pushedBytesMax, pushedBytesPerSecond = 640 << 10, 1 << 20
+	// blindedBackupsMax is the last backup whose transfers are left with the engine, which has room for few. A third of the
+	// stake has many backups in each round, and theirs must not push out a block that is about to be executed.
+	blindedBackupsMax = 2
+	// compactWithin frees a proposer from an engine that hangs. Its round is long over by then.
+	compactWithin = 20 * time.Second
 )
 
 // Receiver is what becomes of the blocks that peers gossip. An error that wraps
@@ -47,7 +53,7 @@ type Receiver interface {
 	Gossiped(ctx context.Context, from p2p.PeerID, block *beacon.Block) (relay bool, err error)
 	// GossipedCompact takes a compact block, and reports whether to relay it and reconstruct it.
 	GossipedCompact(ctx context.Context, from p2p.PeerID, compact *beacon.CompactBlock) (relay bool, err error)
-	// Reconstructed takes a block that has got its transfers.
+	// Reconstructed takes a block whose payload has been checked against its header, and may be blinded.
 	Reconstructed(ctx context.Context, block *beacon.Block) error
 	// Needless reports whether a block has come, by any way, or has lost already.
 	Needless(header *beacon.Header) bool
@@ -109,7 +115,10 @@ func (g *Gossip) Run(ctx context.Context) error {
 }
 
 // Wait returns once no block is being published or reconstructed.
-func (g *Gossip) Wait() { g.tasks.Wait() }
+func (g *Gossip) Wait() {
+	g.tasks.Wait()
+	g.exchange.Close()
+}
 
 // Publish sends every peer a block of one of this node's validators. It does not block.
 func (g *Gossip) Publish(ctx context.Context, block *beacon.Block) {
@@ -117,22 +126,37 @@ func (g *Gossip) Publish(ctx context.Context, block *beacon.Block) {
 }
 
 func (g *Gossip) publish(ctx context.Context, block *beacon.Block) {
-	compact := beacon.CompactBlock{Block: *block}
-	if payload := block.Payload(); payload != nil {
-		compact.Block.Payloads = make([]ledger.Block, 1)
-		compact.Block.Payloads[0], compact.ShortIDs = compactblock.Compact(g.config.Compact.ChainID, payload)
-	}
-	if !compact.Whole() {
-		var err error
-		if compact.Seal, err = g.config.Signer.Sign(ctx, &compact, block.Header.Proposer); err != nil {
-			g.config.Logger.Warn("could not seal our block", "block", block.Header.Ref(), "why", err)
-			return
-		}
+	compact, err := g.compact(ctx, block)
+	if err == nil && !compact.Whole() {
+		compact.Seal, err = g.config.Signer.Sign(ctx, compact, block.Header.Proposer)
 		g.exchange.Offer(block.Payload())
 	}
-	if err := g.topic.Publish(ctx, wire.MustMarshal(&compact)); err != nil && ctx.Err() == nil {
+	if err != nil {
+		g.config.Logger.Warn("could not seal our block", "block", block.Header.Ref(), "why", err)
+		return
+	}
+	if err := g.topic.Publish(ctx, wire.MustMarshal(compact)); err != nil && ctx.Err() == nil {
 		g.config.Logger.Warn("could not publish our block", "block", block.Header.Ref(), "why", err)
 	}
+}
+
+// compact returns a block as it is to be gossiped, but for its seal.
+func (g *Gossip) compact(ctx context.Context, block *beacon.Block) (*beacon.CompactBlock, error) {
+	payload := block.Payload()
+	if payload == nil {
+		return &beacon.CompactBlock{Block: *block}, nil
+	}
+	if !payload.IsBlinded() {
+		compact, shortIDs := compactblock.Compact(g.config.Compact.ChainID, payload)
+		return &beacon.CompactBlock{Block: *block.WithPayload(&compact), ShortIDs: shortIDs}, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, compactWithin)
+	defer cancel()
+	read, err := g.config.Compact.Engine.ReadPayload(ctx, &engineapi.Excerpt{Payload: block.Header.Payload, Compact: true})
+	if err != nil {
+		return nil, err
+	}
+	return &beacon.CompactBlock{Block: *block.WithPayload(&read.Block), ShortIDs: read.ShortIDs}, nil
 }
 
 // Fetch has a block fetched whole, unless reconstructing it should be quicker. The core asks again in each
@@ -220,9 +244,9 @@ func (g *Gossip) reconstruct(ctx context.Context, from p2p.PeerID, compact *beac
 	block, receiver := compact.Block, g.config.Receiver
 	hash := block.Header.Hash()
 	needless := func() bool { return receiver.Needless(&block.Header) }
+	backup := max(int(block.Header.Rank)-int(beacon.FirstRank), 0)
 	finish := g.exchange.Begin(compactblock.Job{
-		Block: block.Payload(), ShortIDs: compact.ShortIDs, Sender: from,
-		Backup: max(int(block.Header.Rank)-int(beacon.FirstRank), 0), Needless: needless,
+		Block: block.Payload(), ShortIDs: compact.ShortIDs, Sender: from, Backup: backup, MayBlind: backup <= blindedBackupsMax, Needless: needless,
 	})
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -230,8 +254,7 @@ func (g *Gossip) reconstruct(ctx context.Context, from p2p.PeerID, compact *beac
 	g.tasks.Go(func() {
 		payload, err := finish(ctx)
 		if err == nil {
-			block.Payloads = []ledger.Block{*payload}
-			err = receiver.Reconstructed(ctx, &block)
+			err = receiver.Reconstructed(ctx, block.WithPayload(payload))
 		}
 		g.mu.Lock()
 		delete(g.reconstructing, hash)

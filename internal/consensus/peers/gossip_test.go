@@ -31,7 +31,7 @@ func TestAFillThatKeepsAdvancingPutsOffAFetchOnlyOnce(t *testing.T) {
 	g, err := JoinGossip(GossipConfig{
 		Compact: compactblock.Config{
 			Host: p2ptest.New(t, p2ptest.Config()), Timeout: time.Hour,
-			Find: func(context.Context, *ledger.Search) ([]ledger.Transfer, error) { return nil, nil },
+			Engine: &compactblock.Filler{Search: func(compactblock.Search) {}},
 		},
 		Slots: beacon.Clock{SlotMs: 2000}, Receiver: receiver, Logger: slog.New(slog.DiscardHandler),
 	})

@@ -57,7 +57,7 @@ type rangeRequest struct {
 	Count      uint32
 }
 
-// blocksAnswer holds blocks as they are stored, so that serving them takes no decoding.
+// blocksAnswer holds each block encoded, so that one which is stored whole is served with no decoding.
 type blocksAnswer struct {
 	Blocks        [][]byte      `ssz-max:"64,24002560"`
 	Finalizations []beacon.Vote `ssz-max:"1"`

@@ -13,7 +13,7 @@ func (e *Exchange) setPace() {
 	for i := 0; i < growthBlocks && link != nil; i++ {
 		parent := e.config.Store.Link(link.Header.Parent)
 		if parent != nil {
-			bytes, sinceMs = bytes+int(link.Bytes), min(slots.TurnStartMs(parent.Header.Turn()), nowMs)
+			bytes, sinceMs = bytes+link.WholeBytes(), min(slots.TurnStartMs(parent.Header.Turn()), nowMs)
 		}
 		link = parent
 	}

@@ -31,6 +31,8 @@ type Chain interface {
 type Config struct {
 	Host  *p2p.Host // Not yet running.
 	Store *store.Store
+	// Whole gives a stored block the payload that the engine keeps for it.
+	Whole func(context.Context, *beacon.Block) (*beacon.Block, error)
 	Chain Chain
 	Clock clock.Clock
 	Slots beacon.Clock
@@ -132,16 +134,37 @@ func (e *Exchange) answerStatus(_ context.Context, from p2p.PeerID, theirs *Stat
 	return e.ownStatus(), nil
 }
 
-func (e *Exchange) answerHash(_ context.Context, _ p2p.PeerID, request *hashRequest) (*blocksAnswer, error) {
+// encoded returns a stored block as peers take it, which is whole, or else nil.
+func (e *Exchange) encoded(ctx context.Context, hash wire.Hash) []byte {
+	if link := e.config.Store.Link(hash); link == nil {
+		return nil
+	} else if !link.Blinded {
+		return e.config.Store.Encoded(hash)
+	}
+	if block := e.whole(ctx, hash); block != nil {
+		return wire.MustMarshal(block)
+	}
+	return nil
+}
+
+func (e *Exchange) whole(ctx context.Context, hash wire.Hash) *beacon.Block {
+	block := e.config.Store.Block(hash)
+	if block != nil && block.Payload().IsBlinded() {
+		block, _ = e.config.Whole(ctx, block) // The asker turns to another peer.
+	}
+	return block
+}
+
+func (e *Exchange) answerHash(ctx context.Context, _ p2p.PeerID, request *hashRequest) (*blocksAnswer, error) {
 	answer, bytes := new(blocksAnswer), 0
 	oldest := e.oldestServed()
 	for hash := request.Block; len(answer.Blocks) < ancestorsMax; {
 		link := e.config.Store.Link(hash)
 		if link == nil || link.Header.Height < oldest ||
-			hash != request.Block && (link.Header.Height <= request.AboveHeight || bytes+int(link.Bytes) > ancestorBytesMax) {
+			hash != request.Block && (link.Header.Height <= request.AboveHeight || bytes+link.WholeBytes() > ancestorBytesMax) {
 			break
 		}
-		encoded := e.config.Store.Encoded(hash)
+		encoded := e.encoded(ctx, hash)
 		if encoded == nil {
 			break
 		}
@@ -163,9 +186,12 @@ func (e *Exchange) answerRange(ctx context.Context, _ p2p.PeerID, request *range
 	var last wire.Hash
 	for i, hash := range e.span(ctx, request.FromHeight, min(int(request.Count), RangeMax)) {
 		// The chain can move while we read, and the answer has to be one chain.
-		link, encoded := e.config.Store.Link(hash), e.config.Store.Encoded(hash)
-		if link == nil || encoded == nil || bytes >= AnswerBytesEnough ||
-			link.Header.Height != request.FromHeight+uint64(i) || i > 0 && link.Header.Parent != last {
+		link := e.config.Store.Link(hash)
+		if link == nil || bytes >= AnswerBytesEnough || link.Header.Height != request.FromHeight+uint64(i) || i > 0 && link.Header.Parent != last {
+			break
+		}
+		encoded := e.encoded(ctx, hash)
+		if encoded == nil {
 			break
 		}
 		answer.Blocks, bytes, last = append(answer.Blocks, encoded), bytes+len(encoded), hash
@@ -224,11 +250,14 @@ func (e *Exchange) answerClosings(ctx context.Context, from p2p.PeerID, request 
 // checkpointRequest keeps a node from sending a checkpoint that is of no use.
 type checkpointRequest struct{ AboveHeight uint64 }
 
-func (e *Exchange) answerCheckpoint(_ context.Context, _ p2p.PeerID, request *checkpointRequest) (*Offer, error) {
+func (e *Exchange) answerCheckpoint(ctx context.Context, _ p2p.PeerID, request *checkpointRequest) (*Offer, error) {
 	finalized := e.config.Chain.Status().Finalized
-	block := e.config.Store.Block(finalized.Header.Hash())
-	if block == nil || finalized.Header.Height <= request.AboveHeight {
+	if finalized.Header.Height <= request.AboveHeight {
 		return nil, errors.New("no block that high is final here")
+	}
+	block := e.whole(ctx, finalized.Header.Hash())
+	if block == nil {
+		return nil, errors.New("the finalized block cannot be read just now")
 	}
 	return &Offer{Proof: *finalized.Proof, Block: *block, Summary: finalized.State.Summary(), Tables: finalized.State.Tables()}, nil
 }

@@ -17,6 +17,17 @@ type Link struct {
 	Header   beacon.Header
 	Bytes    uint32          // Of the encoded block.
 	Payloads []ledger.Header `ssz-max:"1"`
+	// Blinded says that the payload's transfers are with the engine. It is stored in the table of heights.
+	Blinded bool `ssz-type:"-"`
+}
+
+// WholeBytes is about the size of the block as peers send it.
+func (l *Link) WholeBytes() int {
+	if !l.Blinded {
+		return int(l.Bytes)
+	}
+	const plainTransferBytes = 185
+	return int(l.Bytes) + plainTransferBytes*int(min(l.Payload().Weight(), ledger.TransfersMaxEver))
 }
 
 // Payload returns the payload's header, or nil before the handoff.
@@ -76,15 +87,20 @@ func (w *partWriter) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-func putBlock(batch *pebble.Batch, block *beacon.Block) error {
+func (s *Store) putBlock(batch *pebble.Batch, block *beacon.Block) (err error) {
 	hash, size := block.Header.Hash(), wire.MustSize(block)
 	link := Link{Header: block.Header, Bytes: uint32(size)}
 	if payload := block.Payload(); payload != nil {
 		link.Payloads = []ledger.Header{payload.Header}
 	}
+	var mark []byte
+	if block.Payload().IsBlinded() {
+		mark, err = []byte{1}, s.db.Extend(batch)
+	}
 	return errors.Join(
+		err,
 		wire.Write(&partWriter{batch: batch, height: block.Header.Height, hash: hash, bytesLeft: size}, block),
-		batch.Set(heightsTable.key(block.Header.Height, hash[:]...), nil, nil),
+		batch.Set(heightsTable.key(block.Header.Height, hash[:]...), mark, nil),
 		batch.Set(linksTable.named(hash[:]), wire.MustMarshal(&link), nil),
 	)
 }
@@ -104,6 +120,20 @@ func (s *Store) deleteBlock(batch *pebble.Batch, hash wire.Hash) (err error) {
 	)
 }
 
+// Unblind stores a payload, whose body has been checked, in place of its blinded form. It is for an engine that has lost it.
+func (s *Store) Unblind(hash wire.Hash, payload *ledger.Block) {
+	block := s.Block(hash)
+	if block == nil || block.Header.Payload != payload.Header.Hash() {
+		return
+	}
+	s.caching.Lock() // Or a reader might join the parts of both forms.
+	defer s.caching.Unlock()
+	whole := block.WithPayload(payload) // It is the longer, so it overwrites every part.
+	s.writeBlocks([]*beacon.Block{whole}, func(batch *pebble.Batch) error { return s.putBlock(batch, whole) })
+	s.links.Remove(hash)
+	s.recent.Remove(hash)
+}
+
 // forget drops deleted blocks from the caches.
 func (s *Store) forget(hashes ...wire.Hash) {
 	s.caching.Lock()
@@ -121,16 +151,27 @@ func (s *Store) Link(hash wire.Hash) *Link {
 	}
 	s.caching.RLock()
 	defer s.caching.RUnlock()
+	return s.readLink(hash)
+}
+
+// readLink requires s.caching.
+func (s *Store) readLink(hash wire.Hash) *Link {
+	if link, ok := s.links.Peek(hash); ok {
+		return link
+	}
 	link := decode[Link](s, s.read(linksTable.named(hash[:])))
 	if link != nil {
+		link.Blinded = len(s.read(heightsTable.key(link.Header.Height, hash[:]...))) > 0
 		s.links.Add(hash, link)
 	}
 	return link
 }
 
-// Encoded returns the bytes of a block, or nil if it is not held.
+// Encoded returns the bytes of a block, or nil if it is not held. Its payload may be blinded.
 func (s *Store) Encoded(hash wire.Hash) []byte {
-	link := s.Link(hash)
+	s.caching.RLock()
+	defer s.caching.RUnlock()
+	link := s.readLink(hash)
 	if link == nil {
 		return nil
 	}
@@ -145,7 +186,7 @@ func (s *Store) Encoded(hash wire.Hash) []byte {
 	return encoded
 }
 
-// Block returns a block, which must not be changed, or nil if it is not held.
+// Block returns a block, which must not be changed, or nil if it is not held. Its payload may be blinded.
 func (s *Store) Block(hash wire.Hash) *beacon.Block {
 	if block, ok := s.recent.Peek(hash); ok {
 		return block

@@ -1,6 +1,6 @@
-// Package store keeps the beacon chain on disk: whole blocks with their payloads, the proofs of
+// Package store keeps the beacon chain on disk: blocks with their payloads, the proofs of
 // finality and of each era's end, the registry at a finalized block, what the validators have signed, and
-// evidence that waits for a block.
+// evidence that waits for a block. A large payload that the engine filled or built is stored blinded: see [Link].
 //
 // It promises that:
 //   - writes reach the disk in the order made, and [Store.Sync] returns only once all earlier ones

@@ -37,7 +37,7 @@ func (s *Store) Save(save core.Save) {
 	s.writeBlocks(save.Blocks, func(batch *pebble.Batch) (err error) {
 		for _, block := range save.Blocks {
 			if hash := block.Header.Hash(); !abandoned[hash] {
-				err = errors.Join(err, putBlock(batch, block))
+				err = errors.Join(err, s.putBlock(batch, block))
 				s.recent.Add(hash, block)
 			}
 		}
@@ -100,7 +100,7 @@ func (s *Store) Restart(checkpoint core.Checkpoint, block *beacon.Block) {
 		for _, t := range []table{blocksTable, heightsTable, finalityTable, linksTable} {
 			err = errors.Join(err, batch.DeleteRange([]byte{byte(t)}, []byte{byte(t) + 1}, nil))
 		}
-		return errors.Join(err, putBlock(batch, block), s.putCheckpoint(batch, checkpoint))
+		return errors.Join(err, s.putBlock(batch, block), s.putCheckpoint(batch, checkpoint))
 	})
 	s.caching.Lock()
 	s.links.Purge()

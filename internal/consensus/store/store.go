@@ -18,16 +18,20 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// Format names the layout of the store. Earlier ones held blocks of other rules, so none is migrated. A change
-// of layout alone should come with a [disk.Migration].
-const Format = "consensus/9"
+const (
+	// Format names the layout of the store. Earlier ones held blocks of other rules, so none is migrated. A change
+	// of layout alone should come with a [disk.Migration].
+	Format = "consensus/9"
+	// blindedFormat is that of a store that has held a blinded payload, which release 70e3f0b2 would call invalid.
+	blindedFormat = "consensus/10"
+)
 
 // A table is the first byte of a key, and a small letter. Numbers in keys are big-endian, so that they sort.
 type table byte
 
 const (
 	blocksTable   table = 'b' // height, hash, part: a part of a beacon.Block
-	heightsTable  table = 'c' // height, hash: nothing; lists blocks without reading them
+	heightsTable  table = 'c' // height, hash: a byte if its payload is blinded; lists blocks without reading them
 	erasTable     table = 'e' // era: beacon.EraProof
 	finalityTable table = 'f' // height made final: beacon.FinalityProof
 	linksTable    table = 'l' // hash: Link
@@ -63,7 +67,7 @@ type Store struct {
 	db     *disk.DB
 	links  *lru.Cache[wire.Hash, *Link]
 	recent *lru.Cache[wire.Hash, *beacon.Block]
-	// caching keeps a reader from caching a link that was deleted while it read.
+	// caching keeps a reader from caching a link that was deleted or replaced while it read.
 	caching sync.RWMutex
 	// finalized is the height of the newest finalized block.
 	finalized atomic.Uint64
@@ -80,9 +84,9 @@ type Store struct {
 	oldest                  uint64    // Nothing below this height is left to prune.
 }
 
-// WithFormat adds the store's format, and its migrations once there are any.
+// WithFormat adds the store's formats, and its migrations once there are any.
 func WithFormat(config disk.Config) disk.Config {
-	config.Format = Format
+	config.Format, config.Extended = Format, blindedFormat
 	return config
 }
 

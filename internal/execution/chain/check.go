@@ -118,6 +118,11 @@ func (c *Chain) checkSignatures(contents blocktree.Contents, processors int) err
 			unknown = append(unknown, i)
 		}
 	}
+	return checkSignaturesAt(contents, unknown, processors)
+}
+
+func checkSignaturesAt(contents blocktree.Contents, unknown []int, processors int) error {
+	transfers := contents.Block.Body.Transfers
 	return parallel.InShares(processors, len(unknown), func(from, to int) error {
 		var batch ledger.SignatureBatch
 		for _, i := range unknown[from:to] {

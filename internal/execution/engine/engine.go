@@ -1,6 +1,6 @@
 // Package engine answers the consensus layer's calls from a chain and a pool.
 //
-// It only translates. A [blocktree.Refusal] is INVALID, missing ancestors or history are SYNCING, and
+// It translates, and keeps the bodies of blinded payloads until they are stored. A [blocktree.Refusal] is INVALID, missing ancestors or history are SYNCING, and
 // anything else is an error, which says nothing about the block. A caller that gives up and calls
 // again joins the work that is still going on, so no payload is executed or built twice at once.
 package engine
@@ -20,6 +20,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"github.com/larchmont-pay/larchmont/internal/compactblock"
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
@@ -47,6 +48,8 @@ type Engine struct {
 	chain      *chain.Chain
 	candidates Candidates
 	pool       Pool
+	filler     compactblock.Filler
+	kept       kept
 	name       string // Drawn at the start.
 	inFlight   singleflight.Group
 	contact    atomic.Pointer[Contact]
@@ -83,7 +86,9 @@ func (c *Contact) Within(age time.Duration) bool {
 
 // New returns the engine of a chain.
 func New(c *chain.Chain, candidates Candidates, pool Pool) *Engine {
-	return &Engine{chain: c, candidates: candidates, pool: pool, name: rand.Text()}
+	e := &Engine{chain: c, candidates: candidates, pool: pool, name: rand.Text()}
+	e.filler.ChainID, e.filler.Search = c.ChainID(), e.search
+	return e
 }
 
 // Contact returns nil until the consensus layer has exchanged configurations.
@@ -171,7 +176,22 @@ func (e *Engine) NewPayloads(ctx context.Context, payloads []*ledger.Block) ([]e
 	if len(statuses) < len(payloads) {
 		return nil, ctx.Err()
 	}
+	e.secure(payloads, statuses)
 	return statuses, nil
+}
+
+// secure syncs the valid payloads that are large enough to be blinded. Votes for them follow, and the caller may have no copy.
+func (e *Engine) secure(payloads []*ledger.Block, statuses []engineapi.PayloadStatus) {
+	var stored []wire.Hash
+	for i, payload := range payloads {
+		if statuses[i].Verdict == ledger.Valid && payload.Header.TransferCount > compactblock.WholeMax {
+			stored = append(stored, payload.Header.Hash())
+		}
+	}
+	if len(stored) > 0 {
+		e.kept.drop(func(b *body) bool { return slices.Contains(stored, b.hash) })
+		e.chain.Sync()
+	}
 }
 
 // FinalPayloads is not joined: a repeat waits its turn, and then finds the payloads stored.
@@ -182,7 +202,18 @@ func (e *Engine) FinalPayloads(ctx context.Context, payloads []*ledger.Block) ([
 	if slices.ContainsFunc(payloads, func(payload *ledger.Block) bool { return payload.Header.Kind != ledger.KindStaked }) {
 		return e.NewPayloads(ctx, payloads)
 	}
-	taken, err := e.chain.ImportFinal(ctx, payloads)
+	wholes := make([]*ledger.Block, 0, len(payloads))
+	for _, payload := range payloads {
+		if payload.IsBlinded() {
+			b := e.whole(payload.Header.Hash())
+			if b == nil {
+				break
+			}
+			payload = b.block
+		}
+		wholes = append(wholes, payload)
+	}
+	taken, err := e.chain.ImportFinal(ctx, wholes)
 	if errors.Is(err, chain.ErrNotAChain) {
 		return nil, fmt.Errorf("%w: %w", engineapi.ErrRefused, err)
 	}
@@ -191,7 +222,9 @@ func (e *Engine) FinalPayloads(ctx context.Context, payloads []*ledger.Block) ([
 	if err != nil {
 		return nil, err
 	}
-	return append(slices.Repeat([]engineapi.PayloadStatus{{Verdict: ledger.Valid}}, taken), rest...), nil
+	valid := slices.Repeat([]engineapi.PayloadStatus{{Verdict: ledger.Valid}}, taken)
+	e.secure(payloads[:taken], valid)
+	return append(valid, rest...), nil
 }
 
 func checkCount(payloads []*ledger.Block) error {
@@ -233,6 +266,16 @@ func (e *Engine) check(payload *ledger.Block) checkResult {
 	if payload.Header.Kind != ledger.KindStaked {
 		return checkResult{err: errNotStaked}
 	}
+	if payload.IsBlinded() {
+		switch b := e.whole(payload.Header.Hash()); {
+		case b != nil:
+			return checkResult{checked: e.chain.CheckFilled(b.contents(), b.unchecked)}
+		case e.chain.Has(payload.Header.Parent):
+			return checkResult{err: errLacksBody}
+		default:
+			return checkResult{err: blocktree.ErrUnknownParent}
+		}
+	}
 	// Not joined: until the body is checked, two payloads with one hash may differ.
 	checked, err := e.chain.Check(payload)
 	return checkResult{checked, err}
@@ -249,7 +292,7 @@ func judge(err error) (engineapi.PayloadStatus, error) {
 		// This judges the bytes that were sent. Nothing is remembered against the hash.
 		return engineapi.PayloadStatus{Verdict: ledger.Invalid, Reason: err.Error()}, nil
 	case errors.Is(err, blocktree.ErrUnknownParent) || errors.Is(err, blocktree.ErrNoHistory) || errors.Is(err, readiness.ErrSyncing):
-		return engineapi.PayloadStatus{Verdict: ledger.Syncing, Reason: err.Error()}, nil
+		return engineapi.PayloadStatus{Verdict: ledger.Syncing, Reason: err.Error(), LacksBody: errors.Is(err, errLacksBody)}, nil
 	}
 	return engineapi.PayloadStatus{}, err
 }
@@ -271,6 +314,7 @@ func (e *Engine) ForkChoiceUpdated(ctx context.Context, choice engineapi.ForkCho
 	status := engineapi.ForkChoiceStatus{PayloadStatus: verdict, Head: now.Head.Ref(), Eras: now.Eras, Run: run}
 	if now.Finalized != nil {
 		status.Finalized = now.Finalized.Ref()
+		e.kept.drop(func(b *body) bool { return b.block.Header.Height <= status.Finalized.Height })
 	}
 	return status, nil
 }
@@ -294,6 +338,9 @@ func (e *Engine) GetPayload(ctx context.Context, request engineapi.PayloadReques
 		})
 		if err != nil && !errors.Is(err, chain.ErrClosed) {
 			return nil, fmt.Errorf("%w: %w", engineapi.ErrRefused, err)
+		}
+		if err == nil && request.MayBlind {
+			payload = e.blind(e.checkedBody(payload))
 		}
 		return payload, err
 	})

@@ -2,7 +2,6 @@ package mempool
 
 import (
 	"errors"
-	"maps"
 	"math"
 	"slices"
 	"testing"
@@ -263,8 +262,8 @@ func TestABatchIsAnsweredAsItsTransfersWouldBeOneByOne(t *testing.T) {
 			t.Errorf("transfer %d is verified: %t, and outbid: %t", i, verified[i], outbid[i])
 		}
 	}
-	found := maps.Collect(b.Matching(func(id *wire.Hash, _ *ledger.Signature) bool { return *id == ids[700] }))
-	if len(found) != 1 || found[ids[700]] == nil {
+	found, _ := b.search(new(uint64), ids[700:701])
+	if len(found) != 1 || b.id(found[0]) != ids[700] {
 		t.Errorf("%d match", len(found))
 	}
 }
@@ -281,8 +280,9 @@ func TestALargeMachineListsAndFindsWhatASmallOneDoes(t *testing.T) {
 		for _, transfer := range b.Candidates(b.nowMs) {
 			all = append(all, b.id(*transfer))
 		}
-		for _, transfer := range b.Matching(func(id *wire.Hash, _ *ledger.Signature) bool { return id[0]%2 == 0 }) {
-			even = append(even, b.id(*transfer))
+		found, _ := b.search(new(uint64), slices.DeleteFunc(slices.Clone(all), func(id wire.Hash) bool { return id[0]%2 == 1 }))
+		for _, transfer := range found {
+			even = append(even, b.id(transfer))
 		}
 		return all, even
 	}

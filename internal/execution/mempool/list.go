@@ -34,7 +34,7 @@ func (p *Pool) candidatesMax() int { return 2 * p.version().TransfersMax() }
 // and a busy node that lacks even one of them needs a round trip to fill the block, in which its backup is made.
 func (p *Pool) Candidates(timeMs uint64) iter.Seq2[wire.Hash, *ledger.Transfer] {
 	return func(yield func(wire.Hash, *ledger.Transfer) bool) {
-		for it := range p.copies(p.spreadFirst(timeMs), nil) {
+		for it := range p.copies(p.spreadFirst(timeMs)) {
 			if it.transfer.LiveAt(timeMs) && !yield(it.id, &it.transfer) {
 				return
 			}
@@ -67,26 +67,13 @@ func (p *Pool) spreadFirst(timeMs uint64) []slot {
 	return append(spread, fresh[:min(len(fresh), candidatesMax-len(spread))]...)
 }
 
-// All yields every waiting transfer.
-func (p *Pool) All() iter.Seq2[wire.Hash, *ledger.Transfer] { return p.Matching(nil) }
-
-// Matching yields the waiting transfers that match, and copies no others. If many wait, it begins with those that the next blocks
-// would take. It calls matches from many goroutines, with the pool locked. It yields without the lock, and each
-// pointer is good until the next.
-func (p *Pool) Matching(matches func(*wire.Hash, *ledger.Signature) bool) iter.Seq2[wire.Hash, *ledger.Transfer] {
+// All yields every waiting transfer, without the lock. Each pointer is good until the next.
+func (p *Pool) All() iter.Seq2[wire.Hash, *ledger.Transfer] {
 	return func(yield func(wire.Hash, *ledger.Transfer) bool) {
-		yieldAll := func(slots []slot) bool {
-			for it := range p.copies(slots, matches) {
-				if !yield(it.id, &it.transfer) {
-					return false
-				}
+		for it := range p.copies(p.inMemoryOrder()) {
+			if !yield(it.id, &it.transfer) {
+				return
 			}
-			return true
-		}
-		if most := p.candidatesMax(); p.Len() <= max(backlogFree, most) {
-			yieldAll(p.besides(nil))
-		} else if first := p.firstInTurn(most); yieldAll(first) && len(first) == most {
-			yieldAll(p.besides(first))
 		}
 	}
 }
@@ -104,29 +91,25 @@ func (p *Pool) firstInTurn(countMax int) []slot {
 	return slots
 }
 
-// besides lists the other slots in the order of memory, which is several times quicker than in turn.
-func (p *Pool) besides(listed []slot) []slot {
-	slices.Sort(listed)
+// inMemoryOrder lists every slot, which is several times quicker than in turn.
+func (p *Pool) inMemoryOrder() []slot {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	others := make([]slot, 0, p.waiting.len())
+	slots := make([]slot, 0, p.waiting.len())
 	for i := range p.waiting.entries.all() {
-		for len(listed) > 0 && listed[0] < i {
-			listed = listed[1:]
-		}
-		if len(listed) == 0 || listed[0] != i {
-			others = append(others, i)
-		}
+		slots = append(slots, i)
 	}
-	return others
+	return slots
 }
+
+// copiedAtOnce is more on a larger machine, which has more to copy, more who want the lock, and more cores to copy with.
+func (p *Pool) copiedAtOnce() int { return min(p.scaled(p.scaled(copiedAtOnce)), copiedAtOnceMax) }
 
 // copies yields what the slots hold by now. A transfer that has left since they were listed is
 // passed over, and one that has taken its slot stands in for it.
-func (p *Pool) copies(slots []slot, matches func(*wire.Hash, *ledger.Signature) bool) iter.Seq[*item] {
+func (p *Pool) copies(slots []slot) iter.Seq[*item] {
 	return func(yield func(*item) bool) {
-		// A larger machine has more to copy, more who want the lock, and more cores to copy with.
-		atOnce := min(p.scaled(p.scaled(copiedAtOnce)), copiedAtOnceMax)
+		atOnce := p.copiedAtOnce()
 		batch := make([]item, min(len(slots), atOnce))
 		for some := range slices.Chunk(slots, atOnce) {
 			p.mu.Lock()
@@ -134,11 +117,7 @@ func (p *Pool) copies(slots []slot, matches func(*wire.Hash, *ledger.Signature) 
 				if !p.waiting.entries.holds(some[n]) {
 					return false
 				}
-				e := p.waiting.entries.at(some[n])
-				if matches != nil && !matches(&e.id, &e.signature) {
-					return false
-				}
-				batch[n] = p.waiting.item(e)
+				batch[n] = p.waiting.item(p.waiting.entries.at(some[n]))
 				return true
 			})
 			p.mu.Unlock()

@@ -112,6 +112,7 @@ type queues struct {
 	lanes   slab[lane]
 	bundles map[wire.Hash]bundled
 	payees  *payeeCounts
+	newest  newest
 	// weight is that of all the entries, and memoCount how many have a memo.
 	weight, memoCount int
 
@@ -309,6 +310,7 @@ func (q *queues) add(it *item) bool {
 	q.noteArrival(i)
 	q.countPayees(&e, 1)
 	q.byID[idKey] = i
+	q.newest.add(i)
 	l.entries.pushBack(i, q.entryLinks)
 	if l.count += s.weight; q.isDoubted[owner] {
 		q.doubtedCount += int(s.weight)

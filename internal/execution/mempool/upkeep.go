@@ -85,7 +85,7 @@ func (p *Pool) dropSkipped() {
 	if !skipped {
 		return
 	}
-	for it := range p.copies(p.besides(nil), nil) {
+	for it := range p.copies(p.inMemoryOrder()) {
 		if p.inclusion(it.id, it.transfer.ExpiresAtMs).Height > 0 {
 			p.mu.Lock()
 			if i, e := p.waiting.find(it.id); e != nil {

@@ -32,7 +32,7 @@ func TestTheMinimumFallsWithTheFirstBlockOfNewRulesAndThoseWaitingGainNoPlace(t 
 	// Nothing showed that the first payer's balance backs its fee, so it stays with those who pay the least.
 	var got []ledger.Amount
 	var waiting []ledger.Transfer
-	for it := range b.copies(b.firstInTurn(3), nil) {
+	for it := range b.copies(b.firstInTurn(3)) {
 		transfer := it.transfer
 		got, waiting = append(got, transfer.Fee), append(waiting, transfer)
 	}

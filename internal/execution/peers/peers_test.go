@@ -20,7 +20,7 @@ func newSet(t testing.TB, node *chaintest.Node, pool ...ledger.Transfer) *Set {
 	host := p2ptest.New(t, p2ptest.Config())
 	set, err := New(Config{Host: host, Chain: node.Chain, Short: compactblock.New(compactblock.Config{
 		Host: host, ChainID: node.ChainID(), Timeout: 500 * time.Millisecond,
-		Find: func(context.Context, *ledger.Search) ([]ledger.Transfer, error) { return pool, nil },
+		Engine: &compactblock.Filler{ChainID: node.ChainID(), Search: func(search compactblock.Search) { search.Among(node.ChainID(), pool) }},
 	})})
 	if err != nil {
 		t.Fatal(err)

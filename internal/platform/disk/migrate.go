@@ -64,7 +64,7 @@ func (db *DB) migrationPath(found string) (path []Migration, cursor []byte, err 
 }
 
 func (c Config) migrationsFrom(format string) (path []Migration, reachable bool) {
-	for format != c.Format {
+	for format != c.Format && (c.Extended == "" || format != c.Extended) {
 		i := slices.IndexFunc(c.Migrations, func(m Migration) bool { return m.From == format })
 		if i < 0 || len(path) == len(c.Migrations) {
 			return nil, false

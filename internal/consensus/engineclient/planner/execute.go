@@ -24,6 +24,8 @@ const (
 	// finalBacklogMin is how many finalized payloads an engine must lack before it is told that they
 	// are final. One that keeps up checks everything for itself, whatever a quorum has signed.
 	finalBacklogMin = 4
+	// refetchedMax lost bodies are asked for at once. An engine that has lost many fetches them sooner from its own peers.
+	refetchedMax = 4
 
 	// A block that the engine cannot judge yet is offered again soon at first, because its terminal
 	// block is usually one hop behind it and the handoff waits.
@@ -40,7 +42,9 @@ type Result struct {
 	Verdict  ledger.Verdict
 	Reason   string         // Goes with Invalid.
 	Terminal *ledger.Header // Goes with Valid, for a transition block: the work block that it extends.
-	TookMs   uint64         // Goes with Valid, for a payload that was offered alone: how long the engine took.
+	// LacksBody goes with Syncing: the engine has lost the blinded payload's transfers, and peers are being asked for them.
+	LacksBody bool
+	TookMs    uint64 // Goes with Valid, for a payload that was offered alone: how long the engine took.
 }
 
 type (
@@ -69,6 +73,10 @@ type (
 		Statuses []engineapi.PayloadStatus
 		Err      error
 	}
+
+	// Refetch is to get from peers the whole of stored blocks whose blinded payloads the engine has lost. It has no end,
+	// but [Execute] follows each that has been stored.
+	Refetch struct{ Blocks []wire.Hash }
 
 	// Deliver is to hand results, parents first, to the core. It ends with [Delivered], once the core's answer
 	// to them has been given to the planner. So a fork choice sent while idle is never a step back.
@@ -102,6 +110,7 @@ type job struct {
 	void     bool // The settings have changed since it began.
 	// askedTwice says that the terminal block has been asked for again.
 	askedTwice bool
+	lacksBody  bool // The engine has lost that of the path's first block.
 }
 
 type stage uint8
@@ -225,7 +234,7 @@ func (p *Planner) offer(path []step) {
 		path, offer.Final = path[:final], true
 	}
 	for i, size := 0, 0; i < min(len(path), engineapi.PayloadsMax) && size < batchBytesMax; i++ {
-		offer.Stored, size, p.lastOffered = append(offer.Stored, path[i].hash), size+int(path[i].Bytes), path[i].hash
+		offer.Stored, size, p.lastOffered = append(offer.Stored, path[i].hash), size+path[i].WholeBytes(), path[i].hash
 	}
 	p.do(offer)
 }
@@ -305,6 +314,8 @@ func (e Judged) applyTo(p *Planner) {
 		// The engine has only now judged the terminal block. In a pause its fork would not be wanted, and the engine would go back.
 		j.askedTwice = true
 		p.do(AskWorkBlock{Hash: j.path[0].Payload().Parent})
+	case len(e.Statuses) > 0 && e.Statuses[0].LacksBody:
+		p.refetch()
 	case len(e.Statuses) == 0 || p.isTransition(j.path[0].Link) && (valid == 0 || j.terminal == nil):
 		p.postpone()
 	case valid == 0: // The engine is not where we thought.
@@ -315,6 +326,19 @@ func (e Judged) applyTo(p *Planner) {
 		results[0].Terminal, results[0].TookMs = j.terminal, tookMs
 		p.deliver(results)
 	}
+}
+
+// refetch asks for the next few blinded blocks of the job's path. What lost the first has probably lost those too.
+func (p *Planner) refetch() {
+	var lost Refetch
+	for _, s := range p.job.path {
+		if s.Blinded && len(lost.Blocks) < refetchedMax {
+			lost.Blocks = append(lost.Blocks, s.hash)
+		}
+	}
+	p.job.lacksBody = true
+	p.do(lost)
+	p.postpone()
 }
 
 // confirm goes on with a job once the engine's settings have been compared.
@@ -385,7 +409,7 @@ func (p *Planner) postpone() {
 	}
 	for _, s := range p.job.path {
 		if t := p.targets[s.hash]; t != nil {
-			results = append(results, Result{Block: s.hash, Height: t.height, Verdict: ledger.Syncing})
+			results = append(results, Result{Block: s.hash, Height: t.height, Verdict: ledger.Syncing, LacksBody: p.job.lacksBody && s == p.job.path[0]})
 			if t.pauseMs, t.retryAtMs = pauseMs, p.nowMs+pauseMs; pauseMs > stuckPauseMaxMs {
 				delete(p.targets, s.hash)
 			}

@@ -2,23 +2,26 @@ package engine
 
 import (
 	"iter"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/compactblock"
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-func (s *scene) Matching(matches func(*wire.Hash, *ledger.Signature) bool) iter.Seq2[wire.Hash, *ledger.Transfer] {
-	return func(yield func(wire.Hash, *ledger.Transfer) bool) {
-		for id, transfer := range s.All() {
-			if matches(&id, &transfer.Signature) && !yield(id, transfer) {
-				return
-			}
-		}
+func (s *scene) Search(search compactblock.Search) { search.Among(s.node.ChainID(), s.pool) }
+
+func (s *scene) fill(block *ledger.Block) *engineapi.Filled {
+	s.Helper()
+	filled, err := s.engine.FillPayload(s.Context(), &engineapi.Fill{Compact: block.Compact(block.Body.IDs(s.node.ChainID())), MayBlind: true})
+	if err != nil {
+		s.Fatal(err)
 	}
+	return filled
 }
 
 func (s *scene) All() iter.Seq2[wire.Hash, *ledger.Transfer] {
@@ -44,9 +47,15 @@ func TestTransfersAreFoundInThePoolAndInRivalBlocks(t *testing.T) {
 	resigned.Signature[0]++
 	s.pool = []ledger.Transfer{resigned, pay(6), pooled}
 
-	found, err := s.engine.FindTransfers(t.Context(), &ledger.Search{Header: block.Header, ShortIDs: block.ShortIDs(s.node.ChainID())})
-	if err != nil || len(found) != 3 || found[0].Amount != 1 || found[1].Amount != 2 || found[2].Amount != 3 {
-		t.Errorf("found %+v, %v", found, err)
+	if missing := s.fill(block).Missing; !slices.Equal(missing, []uint16{3, 4}) {
+		t.Errorf("places %v are missing", missing)
+	}
+	read, err := s.engine.ReadPayload(t.Context(), &engineapi.Excerpt{Payload: block.Header.Hash(), Places: []uint16{0, 1, 2}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if found := read.Block.Body.Transfers; len(found) != 3 || found[0].Amount != 1 || found[1].Amount != 2 || found[2].Amount != 3 {
+		t.Errorf("found %+v", found)
 	}
 }
 
@@ -59,9 +68,8 @@ func TestTransfersAreFoundInTheRivalOfAParentThatHasNotCome(t *testing.T) {
 	s.node.MustFollow(ours, nil)
 	block := s.peer.Propose(s.peer.Propose(terminal), taken)
 
-	found, err := s.engine.FindTransfers(t.Context(), &ledger.Search{Header: block.Header, ShortIDs: block.ShortIDs(s.node.ChainID())})
-	if err != nil || len(found) != 1 {
-		t.Errorf("found %+v, %v", found, err)
+	if filled := s.fill(block); len(filled.Payloads) != 1 {
+		t.Errorf("places %v are missing", filled.Missing)
 	}
 }
 
