@@ -9,25 +9,26 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// A payload is built or executed just when its parent is being committed, or its grandparent synced. So that work
-// takes no turn. It reads what a query would, a frozen archive, together with the states that the last turn left in memory.
+// A payload is built or executed just when its parent is being committed, or its grandparent synced, and the first one
+// just when a rival terminal block comes. A miner's template must not hold up the block that ends its use. So all that
+// work takes no turn. It reads what a query would, a frozen archive, together with the states that the last turn left in memory.
 // It writes nothing, and leaves only a state for the block's import to find, so a crash has no new step to fall between.
 // journal/the-pipeline.md has what this gains.
 
-// beside runs work on a payload's branch, outside the turn. It returns false, and does nothing, if that takes a turn:
-// around the handoff, after a change of settings, or for a fork that is not in memory.
-func (c *Chain) beside(payload wire.Hash, work func(*blocktree.Tree, branch.Branch)) bool {
+// beside runs work on a block's branch, outside the turn. It returns false, and does nothing, if that takes a turn:
+// after a change of settings, or for a fork that is not in memory.
+func (c *Chain) beside(block wire.Hash, work func(*blocktree.Tree, branch.Branch)) bool {
 	if !c.replacing.TryRLock() {
 		return false
 	}
 	defer c.replacing.RUnlock()
-	if c.closed.Load() || c.refused.Contains(payload) {
+	if c.closed.Load() || c.refused.Contains(block) {
 		return false
 	}
 	nodes, now := *c.nodes.Load(), c.Now() // In this order, the archive has every node's block.
 	defer now.Close()
-	on, live := branch.NewForks(&now.Tree, &now.Archive.Archive, c.config.DB, c.Genesis()).With(nodes).Live(payload)
-	if !live || !now.HeadAllowed || on.Last.Header.Kind != ledger.KindStaked || now.CheckFork(on.Last.Record, on.Fork) != nil {
+	on, live := branch.NewForks(&now.Tree, &now.Archive.Archive, c.config.DB, c.Genesis()).With(nodes).Live(block)
+	if !live || !now.HeadAllowed || now.LacksAccounts || now.CheckFork(on.Last.Record, on.Fork) != nil {
 		return false
 	}
 	work(&now.Tree, on)
@@ -37,17 +38,21 @@ func (c *Chain) beside(payload wire.Hash, work func(*blocktree.Tree, branch.Bran
 // shareNodes lets [Chain.beside] use the states that are in memory now.
 func (c *Chain) shareNodes() { c.nodes.Store(new(c.forks.Clone())) }
 
-// alone is [Chain.inTurn] for a change that replaces the accounts, after which no earlier state can be read.
+// alone is [Chain.inTurn] for a change that replaces the accounts, after which no earlier state can be read,
+// or the settings, by which a transition block is judged.
 func (c *Chain) alone(change func() error) error {
 	c.replacing.Lock()
 	defer c.replacing.Unlock()
 	return c.inTurn(change)
 }
 
-// executeBeside passes no verdict. A payload that fails is executed again in its turn.
+// executeBeside passes no verdict. A block that fails is executed again in its turn.
 func (c *Chain) executeBeside(checked *Checked) {
 	header := &checked.Block.Header
-	if header.Kind != ledger.KindStaked || checked.fault != nil || c.refused.Contains(checked.Hash) ||
+	if header.Kind != ledger.KindStaked && !c.isTimelyRival(header) {
+		return
+	}
+	if checked.fault != nil || c.refused.Contains(checked.Hash) ||
 		header.TimeMs > c.DueMs()+payloadAheadMaxMs || c.builder.Knows(*header) || c.archive.Record(checked.Hash) != nil {
 		return
 	}
@@ -60,6 +65,17 @@ func (c *Chain) executeBeside(checked *Checked) {
 			c.builder.Remember(*header, accounts)
 		}
 	})
+}
+
+// isTimelyRival reports whether a block is terminal, and the head is another that bears no payload yet. It waits for
+// the turn, since the first terminal block may be in it, and should not have to share the processor.
+func (c *Chain) isTimelyRival(header *ledger.Header) bool {
+	if !c.Rule().Terminal(header) {
+		return false
+	}
+	c.turn.Lock()
+	defer c.turn.Unlock()
+	return c.tree.PastWork() && c.tree.Head.Header.Kind == ledger.KindWork
 }
 
 func (c *Chain) buildBeside(request builder.Request) (block *ledger.Block, built bool, err error) {

@@ -30,7 +30,7 @@
 //
 // # Concurrency
 //
-// All methods are safe for concurrent use. Changes take turns. Signatures are checked before the turn, and a
-// payload is built or executed beside it, while its parent is committed.
+// All methods are safe for concurrent use. Changes take turns. Signatures are checked before the turn, and blocks
+// are built beside it. So are payloads and rival terminal blocks executed.
 // Blocks that are passed in or returned are shared, and nobody may change them.
 package chain

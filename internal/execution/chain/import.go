@@ -29,8 +29,8 @@ const (
 // Import takes a block of either era, from anyone. Doing so again is harmless.
 //
 // A work block becomes the head if its chain is the best. Otherwise it is stored unexecuted until it is,
-// unless it is small or terminal and on a shallow fork. A terminal block on a deep one waits until a
-// payload extends it. A staked block is executed, on a deep rival after a wait, and never becomes the head by itself.
+// unless it is small or terminal and on a shallow fork. A terminal block on a deep one, or a large one that comes
+// after the first payload, waits until a payload extends it. A staked block is executed, on a deep rival after a wait, and never becomes the head by itself.
 // Package blocktree lists the reasons for not taking one.
 func (c *Chain) Import(block *ledger.Block) error {
 	checked, err := c.Check(block)
@@ -111,7 +111,7 @@ func (c *Chain) admit(checked *Checked) (*archive.Record, error) {
 // worthExecuting is false for a work block that would not win and cannot be judged cheaply. Under load
 // each rival holds much the same transfers as the winner, so executing them all would multiply the load.
 //
-// A rival terminal block may yet be built on, whatever its size. But judging one on a deep fork means undoing
+// A rival terminal block may yet be built on, whatever its size, though seldom once the head is a payload. But judging one on a deep fork means undoing
 // the chain and doing it again, while payloads wait, and false timestamps make its siblings nearly free.
 func (c *Chain) worthExecuting(header *ledger.Header) bool {
 	if header.Kind == ledger.KindStaked || c.tree.Prefers(header) {
@@ -119,7 +119,8 @@ func (c *Chain) worthExecuting(header *ledger.Header) bool {
 	}
 	blocks, shallow := c.forks.Unexecuted(header.Parent)
 	small := blocks == 0 && header.TransferCount <= smallTransfersMax
-	return shallow && (small || c.tree.Rule.Terminal(header))
+	timely := c.tree.Rule.Terminal(header) && c.tree.Head.Header.Kind == ledger.KindWork
+	return shallow && (small || timely)
 }
 
 // executeShallow executes a stored block and its stored ancestors, if they are shallow. The tip can then

@@ -28,7 +28,7 @@ func (c *Chain) SetSettings(section *network.Handoff) error {
 	if err != nil {
 		return err
 	}
-	return c.inTurn(func() error {
+	return c.alone(func() error {
 		old, next := c.tree.Plan, c.tree
 		if err := handoff.CheckChange(old.Section, section); err != nil || old.Digest == plan.Digest {
 			return err

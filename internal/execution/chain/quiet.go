@@ -48,6 +48,7 @@ func (c *Chain) endQuiet() {
 		return
 	}
 	c.publish()
+	c.shareNodes()
 	for _, change := range move.changes {
 		c.config.OnHeadChange(change)
 	}

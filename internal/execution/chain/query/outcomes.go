@@ -38,7 +38,7 @@ type indexedBlock struct {
 }
 
 // Outcomes returns those of the finalized blocks above a height, and of a few before them that last has. It reports
-// whether all above that height are there, which they are not if they are too many or one cannot be read.
+// whether all above that height are there, which they are not if they are too many, or one is mined or cannot be read.
 func (r *Reader) Outcomes(above uint64, last Outcomes) (next Outcomes, whole bool) {
 	m := r.Now()
 	defer m.Close()
@@ -68,7 +68,11 @@ func (r *Reader) Outcomes(above uint64, last Outcomes) (next Outcomes, whole boo
 }
 
 func (m *Moment) index(height uint64) *indexedBlock {
-	block, tag, err := m.tagged(m.RecordAt(height))
+	record := m.RecordAt(height)
+	if record == nil || record.Header.Kind == ledger.KindWork {
+		return nil // All of those become final at once, with the first payload, whose receipts would wait for them.
+	}
+	block, tag, err := m.tagged(record)
 	if err != nil || tag.View != ViewFinalized {
 		return nil
 	}
