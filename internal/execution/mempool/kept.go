@@ -257,6 +257,15 @@ func (k *kept) sleep(i slot, upkeeps int) {
 	k.wheel[spoke].pushBack(i, k.links)
 }
 
+// hasten has every charge that sleeps reviewed within so many upkeeps.
+func (k *kept) hasten(upkeeps int) {
+	for left := upkeeps + 1; left < wheelUpkeeps; left++ {
+		for spoke := &k.wheel[(k.upkeeps+left)%wheelUpkeeps]; spoke.first != 0; {
+			k.sleep(spoke.first, 1+left%upkeeps)
+		}
+	}
+}
+
 // wake turns the wheel. The caller must remove each of those that it returns, make it due, or have it sleep.
 func (k *kept) wake() (woken []slot) {
 	k.upkeeps++

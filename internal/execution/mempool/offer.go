@@ -80,6 +80,9 @@ func roomFrom(block *ledger.Block) bucket {
 func (p *Pool) Offers(shadowed bool) (own, relayed []wire.Hash) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if shadowed && !p.shadowed {
+		p.kept.hasten(firstOfferUpkeeps)
+	}
 	p.shadowed = shadowed
 	// All but one of the last blocks had room from here, so no one proposer decides.
 	roomFrom := slices.Sorted(slices.Values(p.roomFrom[:]))[soonBlocks-2]

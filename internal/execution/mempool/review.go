@@ -55,9 +55,13 @@ func (p *Pool) reviewAll(slots []slot) (lacking []charge, leavers []leaver) {
 	excess, moves := p.kept.mined()-p.minedMax(), p.funds.moves
 	mayBeFinal := p.kept.finalityIsRecent(finalMs)
 	asked, copies := make([]slot, 0, len(slots)), make([]expiryRow, 0, len(slots))
+	unplaced := excess // So many need their places in the chain, to be shelved.
 	for _, i := range slots {
 		c := p.kept.charges.at(i)
-		if _, e := p.waiting.find(c.id); e == nil && (!c.mined || mayBeFinal || excess > 0) {
+		if _, e := p.waiting.find(c.id); e == nil && (!c.mined || mayBeFinal || unplaced > 0) {
+			if c.offers > 0 || !p.shadowed {
+				unplaced--
+			}
 			asked, copies = append(asked, i), append(copies, expiryRow{c.id, c.expiresAtMs})
 		}
 	}
@@ -92,8 +96,10 @@ func (p *Pool) reviewAll(slots []slot) (lacking []charge, leavers []leaver) {
 		case !c.mined && c.expiresAtMs < passedMs || place.Height > 0 && excess > 0 && (c.offers > 0 || !p.shadowed):
 			p.kept.sleep(i, firstOfferUpkeeps)
 			leavers, excess = append(leavers, leaver{i, c.row, place}), excess-1
-		case c.mined && !p.shadowed:
+		case c.mined && !p.shadowed && mayBeFinal:
 			p.kept.sleep(i, firstOfferUpkeeps)
+		case c.mined && !p.shadowed:
+			p.kept.sleep(i, wheelUpkeeps-1) // There may be an hour's worth, and a reorg wakes those that it concerns.
 		default:
 			live := c.expiresAtMs >= nowMs // If not, the clock may be wrong.
 			if p.kept.sleep(i, firstOfferUpkeeps); live {

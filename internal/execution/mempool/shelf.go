@@ -6,7 +6,6 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
-	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
@@ -20,13 +19,12 @@ import (
 //     no charges, so that no fork can use up the room of this node's clients. They lie after all others. One that is
 //     mined again is deleted, since it is shelved anew if that block is undone too.
 //
-// Three sweeps delete what is final or has finally expired, and give a charge or a place back to what needs one. Each
+// The sweeps in sweep.go delete what is final or has finally expired, and give a charge or a place back to what needs one. Each
 // does work in proportion to what has changed, so a shelf that only waits for finality costs next to nothing.
 const (
 	// lapRows and recheckRows are the most that a sweep looks at in an upkeep.
 	lapRows, recheckRows = 4096, backlogFree
-	// lapMs of the chain's time pass in a lap that looks only for expiries. So a row is looked at eight times in its life.
-	lapMs = ledger.LifetimeMaxMs / 8
+	trimEveryMs          = 10_000
 	// expiredBytesMax is some nine million transfers. Nobody has paid for those, so beyond it they keep their charges.
 	expiredBytesMax = 2 << 30
 	noHeight        = everyRow
@@ -37,16 +35,12 @@ const (
 
 // shelf is where the sweeps have got to. Only the upkeep uses the fields that do not say otherwise.
 type shelf struct {
-	// These are the next keys, or nil between two passes. The lap goes round all but the orphans. The recheck begins
-	// at the height from which blocks were undone.
-	lap, recheck, orphans []byte
-	added, addedOrphans   atomic.Int64 // Since the last sweep.
-	noOrphans             bool
-	// lapped is how many rows this lap has seen, rows is about how many there are, and rowsAtStart was that when the lap began.
-	lapped, rows, rowsAtStart int
-	// restsAfter is how many more laps must end before the lap may slow down.
-	restsAfter int
-	times      *shelfTimes // As of the last sweep.
+	// These are the sweeps' next keys, or nil between two rounds. Only the last looks at orphans.
+	lap, trim, recheck, orphans   []byte
+	added, addedOrphans           atomic.Int64 // Since the last sweep.
+	isEmpty, noOrphans, lapIsOwed bool         // The first leaves the orphans out.
+	trimmedMs                     uint64
+	times                         *shelfTimes // As of the last sweep.
 	// droppedBy is the count of the head's moves from which the chain no longer shows the blocks that were last given to
 	// [Pool.SaveOrphans]. Until then their transfers seem mined, and must not be deleted for that. Pool.mu guards it.
 	droppedBy uint64

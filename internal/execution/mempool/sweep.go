@@ -18,7 +18,9 @@ func (p *Pool) sweep() error {
 	undoneFrom, shadowed, times := p.undoneFrom, p.shadowed, p.shelfTimes(finalMs)
 	p.undoneFrom = noHeight
 	p.mu.Unlock()
-	return errors.Join(p.sweepOrphans(), p.recheck(undoneFrom), p.lap(times, shadowed))
+	added := int(p.shelf.added.Swap(0))
+	p.shelf.isEmpty = p.shelf.isEmpty && added == 0
+	return errors.Join(p.sweepOrphans(), p.recheck(undoneFrom), p.lap(times, shadowed, lapRows+added), p.trim(times.minedEndedMs, lapRows+added))
 }
 
 func (p *Pool) sweepOrphans() (err error) {
@@ -32,7 +34,7 @@ func (p *Pool) sweepOrphans() (err error) {
 		s.orphans = p.log.key(shelfTable, orphanMark)
 	}
 	var seen int
-	s.orphans, seen, err = p.sweepFrom(s.orphans, noHeight, lapRows+added, false)
+	s.orphans, seen, err = p.sweepFrom(s.orphans, pass{belowHeight: noHeight, rows: lapRows + added})
 	s.noOrphans = fromFirst && seen == 0
 	return err
 }
@@ -42,36 +44,33 @@ func (p *Pool) recheck(undoneFrom uint64) (err error) {
 	if from := p.log.key(shelfTable, max(undoneFrom, 1)); undoneFrom != noHeight && (s.recheck == nil || slices.Compare(from, s.recheck) < 0) {
 		s.recheck = from
 	}
-	s.recheck, _, err = p.sweepFrom(s.recheck, orphanMark, recheckRows, false)
+	s.recheck, _, err = p.sweepFrom(s.recheck, pass{belowHeight: orphanMark, rows: recheckRows})
 	return err
 }
 
-// lap goes as slowly as transfers expire, unless something has happened that may concern any row.
-func (p *Pool) lap(now shelfTimes, shadowed bool) (err error) {
+// lap goes round only after something has happened that may concern any row.
+func (p *Pool) lap(now shelfTimes, shadowed bool, rows int) (err error) {
 	s, last := &p.shelf, p.shelf.times
-	added := int(s.added.Swap(0))
-	s.rows, s.times = s.rows+added, &now
-	if last != nil && s.rows == 0 && s.lap == nil {
-		return nil
+	if s.times = &now; last == nil || shadowed || now.outdates(*last) {
+		s.lapIsOwed = true
 	}
-	if last == nil || shadowed || now.outdates(*last) {
-		s.restsAfter = 1 + min(s.lapped, 1) // A lap that has begun does not count.
-	}
-	rows := lapRows + added
-	if s.restsAfter == 0 {
-		elapsedMs := min(now.minedEndedMs-min(last.minedEndedMs, now.minedEndedMs), lapMs)
-		rows = min(rows, int((uint64(s.rows)*elapsedMs+lapMs-1)/lapMs))
-	}
-	if rows == 0 {
-		return nil
-	} else if s.lap == nil {
-		s.lap, s.rowsAtStart = p.log.key(shelfTable, 0), s.rows
+	if s.lap == nil && s.lapIsOwed && !s.isEmpty {
+		s.lap, s.lapIsOwed, s.isEmpty = p.log.key(shelfTable, 0), false, true
 	}
 	var seen int
-	s.lap, seen, err = p.sweepFrom(s.lap, orphanMark, rows, shadowed)
-	if s.lapped += seen; s.lap == nil {
-		s.rows, s.lapped, s.restsAfter = s.lapped+s.rows-s.rowsAtStart, 0, max(s.restsAfter-1, 0)
+	s.lap, seen, err = p.sweepFrom(s.lap, pass{belowHeight: orphanMark, rows: rows, shadowed: shadowed})
+	s.isEmpty = s.isEmpty && seen == 0
+	return err
+}
+
+// trim deletes mined transfers as they expire. It stops at the first that lives, and those behind it lie in later
+// blocks, so none stays for much over an hour after its own.
+func (p *Pool) trim(endedMs uint64, rows int) (err error) {
+	s := &p.shelf
+	if s.trim == nil && !s.isEmpty && (endedMs >= s.trimmedMs+trimEveryMs || endedMs < s.trimmedMs) {
+		s.trim, s.trimmedMs = p.log.key(shelfTable, 1), endedMs
 	}
+	s.trim, _, err = p.sweepFrom(s.trim, pass{belowHeight: orphanMark, rows: rows, expiredByMs: max(endedMs, 1)})
 	return err
 }
 
@@ -80,36 +79,68 @@ func (t shelfTimes) outdates(last shelfTimes) bool {
 	return t.endedMs != last.endedMs || t.passedMs < last.passedMs
 }
 
+// A pass is how far a sweep goes in one upkeep.
+type pass struct {
+	belowHeight uint64
+	rows        int
+	// expiredByMs, unless zero, ends the sweep at the first transfer that has not expired by then.
+	expiredByMs uint64
+	shadowed    bool
+}
+
 // sweepFrom returns the key at which to go on, or nil at the end. It stops at a transfer that needs a charge, if there is no room for one.
-func (p *Pool) sweepFrom(from []byte, belowHeight uint64, rows int, shadowed bool) (next []byte, seen int, _ error) {
-	for next = from; next != nil && seen < rows; {
+func (p *Pool) sweepFrom(from []byte, how pass) (next []byte, seen int, err error) {
+	for next = from; next != nil && seen < how.rows; {
 		var keys [][]byte
 		var saved []keptRow
-		cursor, err := p.log.db.NewIter(&pebble.IterOptions{LowerBound: next, UpperBound: p.log.key(shelfTable, belowHeight)})
-		if err != nil {
-			return nil, 0, p.log.db.Explain(err)
+		if keys, saved, next, err = p.log.readShelf(next, how, min(lockedAtOnce, how.rows-seen)); err != nil {
+			return nil, 0, err
 		}
-		for next, _ = nil, cursor.First(); cursor.Valid() && next == nil; cursor.Next() {
-			if len(keys) == min(lockedAtOnce, rows-seen) {
-				next = slices.Clone(cursor.Key())
-				continue
-			}
-			keys, saved = append(keys, slices.Clone(cursor.Key())), append(saved, keptRow{})
-			if err := wire.Unmarshal(cursor.Value(), &saved[len(saved)-1]); err != nil {
-				return nil, 0, errors.Join(p.log.db.Corrupt(err), cursor.Close())
-			}
-		}
-		if err := cursor.Close(); err != nil {
-			return nil, 0, p.log.db.Explain(err)
-		}
-		if seen += len(keys); len(keys) > 0 {
-			orphans, stop := p.sortOut(keys, saved, shadowed)
+		seen += len(keys)
+		if keys, saved = p.withoutWaitingOrphans(keys, saved); len(keys) > 0 {
+			orphans, stop := p.sortOut(keys, saved, how.shadowed)
 			if p.readmit(orphans); stop != nil {
 				return stop, seen, nil
 			}
 		}
 	}
 	return next, seen, nil
+}
+
+func (l *log) readShelf(from []byte, how pass, rowsMax int) (keys [][]byte, saved []keptRow, next []byte, _ error) {
+	cursor, err := l.db.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: l.key(shelfTable, how.belowHeight)})
+	if err != nil {
+		return nil, nil, nil, l.db.Explain(err)
+	}
+	for cursor.First(); cursor.Valid(); cursor.Next() {
+		if len(keys) == rowsMax {
+			next = slices.Clone(cursor.Key())
+			break
+		}
+		saved = append(saved, keptRow{})
+		row := &saved[len(keys)]
+		if err := wire.Unmarshal(cursor.Value(), row); err != nil {
+			return nil, nil, nil, errors.Join(l.db.Corrupt(err), cursor.Close())
+		} else if how.expiredByMs != 0 && row.Transfer.ExpiresAtMs >= how.expiredByMs {
+			break
+		}
+		keys = append(keys, slices.Clone(cursor.Key()))
+	}
+	return keys, saved[:len(keys)], next, l.db.Explain(cursor.Close())
+}
+
+// withoutWaitingOrphans leaves out those that have places, since no block has them and they need nothing.
+func (p *Pool) withoutWaitingOrphans(keys [][]byte, saved []keptRow) ([][]byte, []keptRow) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	left := 0
+	for i, key := range keys {
+		if _, e := p.waiting.find(saved[i].ID); e == nil || rowOf(key) < orphanMark {
+			keys[left], saved[left] = key, saved[i]
+			left++
+		}
+	}
+	return keys[:left], saved[:left]
 }
 
 // lookUp asks the chain about some rows. If it has an orphan again, the block is on disk before the row is deleted for that.

@@ -34,6 +34,15 @@ func TestOrphansThatAreMinedAgainCostNothingMore(t *testing.T) {
 	}
 }
 
+// A node that upgrades late has a pool full of them while it catches up.
+func TestOrphansThatWaitForABlockAreNotLookedUp(t *testing.T) {
+	b := newBench(t, 200_000, vfs.NewMem())
+	b.undo(b.mine(b.many(1, 5000)...))
+	if lookUps := b.lookUpsIn(5); lookUps > 0 || b.shelved() != 5000 {
+		t.Errorf("five seconds cost %d look-ups in the chain, and %d are on the shelf", lookUps, b.shelved())
+	}
+}
+
 func TestAReorgShelvesOnlyWhatTheNewBlocksLack(t *testing.T) {
 	b := newBench(t, 100, vfs.NewMem())
 	transfers := b.many(1, 10)
@@ -42,11 +51,26 @@ func TestAReorgShelvesOnlyWhatTheNewBlocksLack(t *testing.T) {
 	}
 }
 
-func TestMinedTransfersOnTheShelfAreLookedUpOnlyAsOftenAsTheyMayExpire(t *testing.T) {
+func TestMinedTransfersAreNotLookedUpWhileTheyOnlyWaitForFinality(t *testing.T) {
 	b, _ := shelvedBench(t)
 	b.lookUpsIn(20)
-	if lookUps, most := b.lookUpsIn(10), 10*(1+2*minedMin*1000/lapMs); lookUps > most {
-		t.Errorf("ten seconds cost %d look-ups in the chain, and should cost at most %d", lookUps, most)
+	if lookUps := b.lookUpsIn(2 * wheelUpkeeps); lookUps > 0 {
+		t.Errorf("a minute cost %d look-ups in the chain", lookUps)
+	}
+}
+
+func TestMinedTransfersAreOfferedWithinSecondsOfTheirChainTurningOutAShadow(t *testing.T) {
+	b := newBench(t, 5000, vfs.NewMem())
+	b.mineNew(10)
+	b.lookUpsIn(2 * firstOfferUpkeeps)
+	offered := 0
+	for range firstOfferUpkeeps + 1 {
+		own, _ := b.Offers(true)
+		offered += len(own)
+		b.tick()
+	}
+	if offered < 10 {
+		t.Errorf("%d were offered", offered)
 	}
 }
 
@@ -88,7 +112,7 @@ func TestAnOrphanIsDeletedOnlyOnceItsNewBlockIsOnDisk(t *testing.T) {
 	}
 }
 
-// The lap is slow, so only the recheck finds such a row in time.
+// No lap is owed, so only the recheck finds such a row in time.
 func TestAShelvedTransferThatMovedToAHigherBlockReturnsWhenThatIsUndone(t *testing.T) {
 	b, blocks := shelvedBench(t)
 	b.lookUpsIn(20)

@@ -80,6 +80,7 @@ func (p *Pool) dropSkipped() {
 		for _, c := range p.kept.charges.all() {
 			p.kept.setMined(c, false)
 		}
+		p.kept.hasten(firstOfferUpkeeps)
 	}
 	p.mu.Unlock()
 	if !skipped {
