@@ -1,8 +1,10 @@
 package execution
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"iter"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
@@ -51,16 +53,17 @@ func (m mining) request(parent wire.Hash) builder.Request {
 	return builder.Request{Kind: ledger.KindWork, Parent: parent, TimeMs: m.Clock.NowMs(), FeeAccount: m.Settings.FeeAccount}
 }
 
-func (m mining) Template(_ context.Context, parent wire.Hash, keep func(wire.Hash) bool) (*ledger.Block, error) {
+func (m mining) Template(ctx context.Context, parent wire.Hash, keep func(wire.Hash) bool) (*ledger.Block, error) {
 	request := m.request(parent)
 	// A block on a stale head will lose, and the pool is full of what the real chain has mined. An empty one
 	// costs this node and its peers nothing, and still wins if the heavier chain never comes.
 	if !m.syncer.Fetching() {
-		request.Candidates = m.candidates(request.TimeMs, keep)
+		request.Waiting = m.candidates(ctx, request.TimeMs, keep)
 	}
 	blockTime := time.Duration(m.network.Genesis.BlockTimeMs) * time.Millisecond
 	request.FillUntil = time.Now().Add(blockTime / fillsPerBlockTime)
-	return m.chain.Build(request)
+	block, err := m.chain.BuildFor(ctx, request)
+	return block, cmp.Or(err, ctx.Err())
 }
 
 func (m mining) Stopgap(parent wire.Hash, earlier *ledger.Block) (*ledger.Block, error) {
@@ -90,12 +93,13 @@ func (m mining) Publish(ctx context.Context, block *ledger.Block) error {
 	return m.peers.Publish(ctx, block)
 }
 
-func (n *node) candidates(timeMs uint64, keep func(wire.Hash) bool) []ledger.Transfer {
-	transfers := make([]ledger.Transfer, 0, min(n.pool.Len(), ledger.TransfersMax))
-	for id, transfer := range n.pool.Candidates(timeMs) {
-		if keep == nil || keep(id) {
-			transfers = append(transfers, *transfer)
+// candidates ends early if ctx does.
+func (n *node) candidates(ctx context.Context, timeMs uint64, keep func(wire.Hash) bool) iter.Seq2[wire.Hash, *ledger.Transfer] {
+	return func(yield func(wire.Hash, *ledger.Transfer) bool) {
+		for id, transfer := range n.pool.Candidates(timeMs) {
+			if ctx.Err() != nil || (keep == nil || keep(id)) && !yield(id, transfer) {
+				return
+			}
 		}
 	}
-	return transfers
 }

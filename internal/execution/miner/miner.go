@@ -54,7 +54,7 @@ type Tip struct {
 type Chain interface {
 	Tip() Tip
 	// Template builds an unsealed block on parent, from the waiting transfers that keep accepts.
-	// A nil keep accepts all.
+	// A nil keep accepts all. It gives up soon after ctx has ended.
 	Template(ctx context.Context, parent wire.Hash, keep func(id wire.Hash) bool) (*ledger.Block, error)
 	// Stopgap builds one at once, on a parent that need not have been executed. It has the transfers of an
 	// earlier template, which may be nil, if those need not be executed again. Otherwise it is empty.
@@ -67,11 +67,12 @@ type Chain interface {
 
 // Run mines until ctx ends. With a rate of zero it returns at once.
 func Run(ctx context.Context, chain Chain, hashesPerSecond float64, log *slog.Logger) {
-	m := &miner{chain: chain, log: log, budget: budget{perSecond: hashesPerSecond}}
+	m := &miner{chain: chain, log: log, budget: budget{perSecond: hashesPerSecond}, abandon: func() {}}
 	defer m.tasks.Wait()
 	for hashesPerSecond > 0 && ctx.Err() == nil {
 		tip := chain.Tip()
 		if !tip.Minable {
+			m.abandon()
 			await.Signal(ctx, tip.Changed, templateLifeMin)
 			m.budget.reset(time.Now())
 			continue
@@ -99,6 +100,7 @@ type miner struct {
 	// template is the last that was built, on any parent, and building is not nil while the next is.
 	template  *ledger.Block
 	building  chan built
+	abandon   context.CancelFunc // Ends that build.
 	rebuildAt time.Time
 
 	// height is that of the block being looked for, and spentBefore what the budget had spent on lower ones.
@@ -116,6 +118,10 @@ type built struct {
 func (m *miner) prepare(ctx context.Context, tip Tip) {
 	now, parent := time.Now(), tip.Header.Hash()
 	if tip.Header != m.parent {
+		// A template on the last parent can follow only an empty child of that. Otherwise it just holds up the next.
+		if tip.Header.TransferCount > 0 {
+			m.abandon()
+		}
 		m.parent, m.block, m.staleAt = tip.Header, nil, now
 	}
 	select {
@@ -128,8 +134,12 @@ func (m *miner) prepare(ctx context.Context, tip Tip) {
 	}
 	if m.building == nil && !tip.Unexecuted && !now.Before(m.rebuildAt) {
 		building := make(chan built, 1)
-		m.building = building
-		m.tasks.Go(func() { building <- m.build(ctx, parent) })
+		ctx, cancel := context.WithCancel(ctx)
+		m.building, m.abandon = building, cancel
+		m.tasks.Go(func() {
+			defer cancel()
+			building <- m.build(ctx, parent)
+		})
 	}
 }
 
@@ -155,10 +165,10 @@ func (m *miner) choose(parent wire.Hash, now time.Time) {
 func (m *miner) build(ctx context.Context, parent wire.Hash) built {
 	began := time.Now()
 	template, err := m.chain.Template(ctx, parent, nil)
-	if err != nil {
-		if ctx.Err() == nil {
-			m.log.Warn("could not mine", "parent", parent.Short(), "error", err)
-		}
+	if ctx.Err() != nil {
+		return built{}
+	} else if err != nil {
+		m.log.Warn("could not mine", "parent", parent.Short(), "error", err)
 		return built{life: templateLifeMax}
 	}
 	return built{template, min(max(templateLifeFactor*time.Since(began), templateLifeMin), templateLifeMax)}

@@ -109,6 +109,33 @@ func TestBlockTimesAreExponentialAtTheCappedRateHoweverSlowTheEngineIs(t *testin
 	}
 }
 
+// stuckChain's templates take until they are abandoned.
+type stuckChain struct {
+	fakeChain
+	asked atomic.Int32
+}
+
+func (c *stuckChain) Template(ctx context.Context, _ wire.Hash, _ func(wire.Hash) bool) (*ledger.Block, error) {
+	c.asked.Add(1)
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func TestATemplateThatCanNoLongerBeUsedDoesNotHoldUpTheNext(t *testing.T) {
+	race.Bubble(t, func(t *testing.T) {
+		c := &stuckChain{fakeChain: fakeChain{t: t}}
+		go Run(t.Context(), c, 1e-9, slog.New(slog.DiscardHandler))
+		for i, step := range []struct{ transfers, asked int32 }{{0, 1}, {0, 1}, {5, 2}} {
+			c.mu.Lock()
+			c.head = ledger.Header{TimeMs: uint64(i), Difficulty: difficulty, TransferCount: uint32(step.transfers)}
+			c.mu.Unlock()
+			if time.Sleep(4 * batchInterval); c.asked.Load() != step.asked {
+				t.Errorf("after a block of %d it has asked for %d templates", step.transfers, c.asked.Load())
+			}
+		}
+	})
+}
+
 func TestMiningStopsWhenTheChainSaysSoAndResumes(t *testing.T) {
 	race.Bubble(t, func(t *testing.T) {
 		c := &fakeChain{t: t, head: ledger.Header{Difficulty: difficulty}}
