@@ -14,6 +14,7 @@ import (
 func (b *bench) proposalsBeside(chain []*beacon.Block, from, until, fastBy beacon.Slot) map[beacon.Turn]Propose {
 	b.nowMs, b.safety = b.config.Clock.StartMs(from+fastBy), Safety{}
 	b.restart()
+	b.hearTimeServers() // They share its error, or it would propose nothing.
 	for _, block := range chain[1:from] {
 		b.offer(block, Fetched)
 	}
@@ -66,6 +67,7 @@ func TestInAStallANodeThatHearsOnlyLateVotesStillMakesBlocksButDatesThemBack(t *
 		b.restart()
 		b.hostAll()
 		b.step(Surveyed{})
+		b.hearTimeServers()
 		b.vote(certificate(notarize(b.genesis)))
 		var proposed []Propose // No build ends, so one rank after another has its turn.
 		for slot := beacon.Slot(20); slot < 40; slot++ {
@@ -83,6 +85,29 @@ func TestInAStallANodeThatHearsOnlyLateVotesStillMakesBlocksButDatesThemBack(t *
 		}
 		if out := b.offer(must(b.core.Assemble(proposed[len(proposed)-1], bls.Signature{}, nil, wire.Hash{})), Proposed); len(actions[Publish](out)) != 1 {
 			t.Errorf("%d slots late, it keeps its block back: %v", lateBy, out.Refused)
+		}
+	}
+}
+
+func TestWithNoTimeServerOnlyANodeWithNoKeysTakesLateVotesForASlowLine(t *testing.T) {
+	for lateBy := range beacon.Slot(startup.SilenceSlots - 1) {
+		for _, hasKeys := range []bool{true, false} {
+			b := newBench(t)
+			if b.nowMs = b.config.Clock.StartMs(20 + lateBy); !hasKeys {
+				b.config.Keys = nil
+			}
+			b.restart()
+			b.step(Surveyed{})
+			b.vote(certificate(notarize(b.genesis)))
+			out := over(20, 40, func(slot beacon.Slot) Output {
+				return Output{Then: append(b.at(slot+lateBy).Then, b.vote(signed(here(b.core.certificates.position, slot), 1, 2, 3)).Then...)}
+			})
+			// A vote is on time until 2 s after the end of its slot.
+			if waits := hasKeys && lateBy > 2; b.core.Status().ClockUnvouched != waits {
+				t.Errorf("%d slots late, with keys: %t, it says %q", lateBy, hasKeys, b.choice.Syncing)
+			} else if waits {
+				b.wantSilence(out, "validator resume")
+			}
 		}
 	}
 }
