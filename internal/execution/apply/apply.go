@@ -276,19 +276,22 @@ func checkShape(block *ledger.Block) error {
 	return nil
 }
 
-// Revert takes the state after a valid block, and returns that of its parent. The
+// Revert takes the state after some valid blocks, highest first, and returns that of the last one's parent. The
 // caller compares the root with the parent's header.
-func Revert(after *state.View, block *ledger.Block) (*state.View, error) {
-	header, body := &block.Header, &block.Body
-	if after.Root() != header.StateRoot || len(body.Outcomes) != len(body.Transfers) {
-		return nil, fmt.Errorf("block %s did not lead to the state %s", header.Ref(), after.Root().Short())
-	}
-	e := New(after, Terms{FeeAccount: header.FeeAccount, TimeMs: header.TimeMs})
-	if err := e.Prefetch(body.Transfers); err != nil {
-		return nil, err
-	}
-	if err := e.revertBody(block); err != nil {
-		return nil, e.proved(err)
+func Revert(after *state.View, blocks ...*ledger.Block) (*state.View, error) {
+	e := New(after, Terms{})
+	for i, block := range blocks {
+		header, body := &block.Header, &block.Body
+		if i == 0 && after.Root() != header.StateRoot || len(body.Outcomes) != len(body.Transfers) {
+			return nil, fmt.Errorf("block %s did not lead to the state %s", header.Ref(), after.Root().Short())
+		}
+		e.terms = Terms{FeeAccount: header.FeeAccount, TimeMs: header.TimeMs}
+		if err := e.Prefetch(body.Transfers); err != nil {
+			return nil, err
+		}
+		if err := e.revertBody(block); err != nil {
+			return nil, e.proved(err)
+		}
 	}
 	return e.Seal()
 }

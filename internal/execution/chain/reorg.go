@@ -16,8 +16,8 @@ import (
 
 // reorgTo makes a stored block the tip, and the head too if asked.
 //
-// A short reorg is one commit, so readers see the old head and then the new. A long one goes block
-// by block, and can fail at a block that was stored unexecuted; the head is then unchanged. Readers see
+// A short reorg is one commit, so readers see the old head and then the new. A long one goes back
+// in runs and forward block by block, and can fail at a block that was stored unexecuted; the head is then unchanged. Readers see
 // each step, unless it is part of a [quietMove].
 func (c *Chain) reorgTo(to *archive.Record, asHead bool) error {
 	if to.Hash == c.tree.Tip.Hash && (!asHead || to.Hash == c.tree.Head.Hash) {
@@ -38,7 +38,7 @@ func (c *Chain) reorgTo(to *archive.Record, asHead bool) error {
 		c.log.Info("rolling back", "blocks", depth, "from", c.tree.Tip.Ref(), "to", fork.Ref())
 	}
 	for c.tree.Tip.Hash != fork.Hash {
-		if err := c.stepBack(); err != nil {
+		if err := c.stepBack(fork.Header.Height); err != nil {
 			return err
 		}
 	}
@@ -76,21 +76,32 @@ func (c *Chain) reorgPath(to *archive.Record) (fork *archive.Record, path []wire
 	return fork, path, c.tree.CheckFork(to, fork)
 }
 
-func (c *Chain) stepBack() error {
+// stepBack undoes a run of blocks, all above a height. They share one pass over the state, one commit and one sync of the pool.
+func (c *Chain) stepBack(above uint64) error {
 	if c.closed.Load() {
 		return ErrClosed
 	}
-	dropped := c.contents(c.tree.Tip)
-	parent := c.forks.Get(c.tree.Tip.Header.Parent)
+	var dropped []blocktree.Contents
+	var blocks []*ledger.Block
+	record := c.tree.Tip
+	weight := record.Header.Weight() // With the block that is next.
+	for fits := true; fits && record.Header.Height > above; fits = len(dropped) < runBlocksMax && weight <= runTransfersMax {
+		contents := c.contents(record)
+		dropped, blocks = append(dropped, contents), append(blocks, contents.Block)
+		if record = c.archive.Record(record.Header.Parent); record == nil {
+			c.broken("the parent of block %s is missing", contents.Block.Header.Ref())
+		}
+		weight += record.Header.Weight()
+	}
+	parent := c.forks.Get(record.Hash)
 	if parent == nil {
-		record := c.archive.Record(c.tree.Tip.Header.Parent)
-		view, err := apply.Revert(c.forks.Tip().Last.Accounts, dropped.Block)
-		if err != nil || record == nil || view.Root() != record.Header.StateRoot {
-			c.broken("undoing block %s does not give its parent's state (%v)", c.tree.Tip.Ref(), err)
+		view, err := apply.Revert(c.forks.Tip().Last.Accounts, blocks...)
+		if err != nil || view.Root() != record.Header.StateRoot {
+			c.broken("undoing the blocks from %s does not give the state of %s (%v)", c.tree.Tip.Ref(), record.Ref(), err)
 		}
 		parent = c.forks.Canonical(record, view)
 	}
-	c.commit([]blocktree.Contents{dropped}, nil, parent, false)
+	c.commit(dropped, nil, parent, false)
 	return nil
 }
 

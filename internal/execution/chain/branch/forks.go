@@ -145,7 +145,7 @@ func (f *Forks) Canonical(record *archive.Record, accounts *state.View) *Node {
 	}
 	n := &Node{Record: record, Accounts: accounts, ancestors: ancestors}
 	// A long undo must not read a long queue for each block.
-	if tip := f.Get(f.tree.Tip.Hash); tip != nil && tip.Header.Kind == ledger.KindWork && tip.Header.Parent == record.Hash {
+	if tip := f.Get(f.tree.Tip.Hash); tip != nil && tip.Header.Kind == ledger.KindWork && tip.Header.Height > record.Header.Height {
 		n.queue = tip.queue.upTo(record.Header.Height)
 	} else {
 		n.queue = newStakeQueue(QueueAfter(f.archive, &record.Header))
