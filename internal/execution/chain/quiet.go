@@ -6,9 +6,9 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
-// The old head's state costs memory for each commit made since it, up to some 140 MB within these limits.
+// The old head's state costs memory for each block undone or added since it, up to some 140 MB within these limits.
 const (
-	quietCommitsMax   = 80
+	quietBlocksMax    = 80
 	quietTransfersMax = 16 * ledger.TransfersMax
 )
 
@@ -21,8 +21,8 @@ const (
 type quietMove struct {
 	unpublished bool
 	// changes wait too, since whoever hears of one may read the chain, and must find it there.
-	changes   []HeadChange
-	transfers int
+	changes           []HeadChange
+	blocks, transfers int
 }
 
 // announce passes a commit to [Config].OnHeadChange, once readers can see it.
@@ -34,9 +34,9 @@ func (c *Chain) announce(change HeadChange) {
 	}
 	move.changes = append(move.changes, change)
 	for _, contents := range slices.Concat(change.Dropped, change.Added) {
-		move.transfers += len(contents.IDs)
+		move.blocks, move.transfers = move.blocks+1, move.transfers+len(contents.IDs)
 	}
-	if len(move.changes) >= quietCommitsMax || move.transfers >= quietTransfersMax {
+	if move.blocks >= quietBlocksMax || move.transfers >= quietTransfersMax {
 		c.endQuiet()
 	}
 }

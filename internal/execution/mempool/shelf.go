@@ -36,21 +36,23 @@ const (
 // shelf is where the sweeps have got to. Only the upkeep uses the fields that do not say otherwise.
 type shelf struct {
 	// These are the sweeps' next keys, or nil between two rounds. Only the last looks at orphans.
-	lap, trim, recheck, orphans   []byte
-	added, addedOrphans           atomic.Int64 // Since the last sweep.
-	isEmpty, noOrphans, lapIsOwed bool         // The first leaves the orphans out.
-	trimmedMs                     uint64
-	times                         *shelfTimes // As of the last sweep.
+	lap, trim, recheck, orphans []byte
+	added, addedOrphans         atomic.Int64 // Since the last sweep.
+	isEmpty, noOrphans          bool         // The first leaves the orphans out.
+	// lapBelow is the height at which this lap ends, and owedBelow that of the next, or zero if none is needed.
+	lapBelow, owedBelow uint64
+	trimmedMs           uint64
+	times               *shelfTimes // As of the last sweep.
 	// droppedBy is the count of the head's moves from which the chain no longer shows the blocks that were last given to
 	// [Pool.SaveOrphans]. Until then their transfers seem mined, and must not be deleted for that. Pool.mu guards it.
 	droppedBy uint64
 }
 
-// shelfTimes are those of [Pool.passedMs] and [Pool.endedMs].
-type shelfTimes struct{ passedMs, endedMs, minedEndedMs uint64 }
+// shelfTimes are the finalized time, and those of [Pool.passedMs] and [Pool.endedMs].
+type shelfTimes struct{ finalMs, passedMs, endedMs, minedEndedMs uint64 }
 
 func (p *Pool) shelfTimes(finalMs uint64) (t shelfTimes) {
-	t.passedMs = p.passedMs()
+	t.finalMs, t.passedMs = finalMs, p.passedMs()
 	t.endedMs, t.minedEndedMs = p.endedMs(finalMs)
 	return t
 }

@@ -48,17 +48,19 @@ func (p *Pool) recheck(undoneFrom uint64) (err error) {
 	return err
 }
 
-// lap goes round only after something has happened that may concern any row.
+// lap goes round only after something has happened that may concern any row. A time that has aged concerns only the expired.
 func (p *Pool) lap(now shelfTimes, shadowed bool, rows int) (err error) {
 	s, last := &p.shelf, p.shelf.times
-	if s.times = &now; last == nil || shadowed || now.outdates(*last) {
-		s.lapIsOwed = true
+	if s.times = &now; last == nil || shadowed || now.finalMs != last.finalMs || now.passedMs < last.passedMs {
+		s.owedBelow = orphanMark
+	} else if now.endedMs != last.endedMs {
+		s.owedBelow = max(s.owedBelow, 1)
 	}
-	if s.lap == nil && s.lapIsOwed && !s.isEmpty {
-		s.lap, s.lapIsOwed, s.isEmpty = p.log.key(shelfTable, 0), false, true
+	if s.lap == nil && s.owedBelow > 0 && !s.isEmpty {
+		s.lap, s.lapBelow, s.owedBelow, s.isEmpty = p.log.key(shelfTable, 0), s.owedBelow, 0, s.owedBelow == orphanMark
 	}
 	var seen int
-	s.lap, seen, err = p.sweepFrom(s.lap, pass{belowHeight: orphanMark, rows: rows, shadowed: shadowed})
+	s.lap, seen, err = p.sweepFrom(s.lap, pass{belowHeight: s.lapBelow, rows: rows, shadowed: shadowed})
 	s.isEmpty = s.isEmpty && seen == 0
 	return err
 }
@@ -72,11 +74,6 @@ func (p *Pool) trim(endedMs uint64, rows int) (err error) {
 	}
 	s.trim, _, err = p.sweepFrom(s.trim, pass{belowHeight: orphanMark, rows: rows, expiredByMs: max(endedMs, 1)})
 	return err
-}
-
-// outdates reports whether more has become final or aged since last, or a time that had passed is yet to come.
-func (t shelfTimes) outdates(last shelfTimes) bool {
-	return t.endedMs != last.endedMs || t.passedMs < last.passedMs
 }
 
 // A pass is how far a sweep goes in one upkeep.
@@ -178,7 +175,7 @@ func (p *Pool) sortOut(keys [][]byte, saved []keptRow, shadowed bool) (orphans [
 				p.moveRow(key, orphanMark|rowOf(key), &saved[i])
 				continue
 			}
-		case isOrphanKey(key) && expiresAtMs < t.passedMs:
+		case !mined && expiresAtMs < t.passedMs:
 			if !isExpiredKey(key) {
 				p.expire(id, expiresAtMs)
 				p.moveRow(key, 0, &saved[i])
