@@ -35,7 +35,7 @@ var ErrNotRefundable = errors.New("that refund cannot be made")
 // A sale from before version 3 is slower, since every block after it is searched for a plain refund by an earlier release.
 // If no node proves the sale, or the signer cannot cover the refund, nothing is sent and the error is [ErrUnknown].
 func (c *Client) Refund(ctx context.Context, signer Signer, id wire.Hash) (rest.TransferStatus, error) {
-	return c.refund(ctx, signer, id, 0, refundReference(id))
+	return c.refund(ctx, refunder{Signer: signer, payee: signer.Address()}, id, 0, refundReference(id))
 }
 
 // RefundPart is [Client.Refund] for some of a sale. The ledger pays each reference once for a sale. The error is
@@ -45,24 +45,48 @@ func (c *Client) RefundPart(
 	ctx context.Context, signer Signer, id wire.Hash, amount ledger.Amount, reference ledger.Reference,
 ) (rest.TransferStatus, error) {
 	if amount == 0 || reference == (ledger.Reference{}) {
-		return rest.TransferStatus{}, errors.New("a partial refund needs an amount of at least 1, and a reference that is not zero")
+		return rest.TransferStatus{}, errPartialRefund
 	}
-	return c.refund(ctx, signer, id, amount, reference)
+	return c.refund(ctx, refunder{Signer: signer, payee: signer.Address()}, id, amount, reference)
+}
+
+var errPartialRefund = errors.New("a partial refund needs an amount of at least 1, and a reference that is not zero")
+
+// RefundUnder is [Client.RefundPart] for a till: the signer pays the fee, and refunds a sale of the owner's under a grant that needs
+// only its key. With no amount and no reference it is [Client.Refund]. The error is [ErrOutsideGrant] if the grant is not open, or
+// has too little left in this period. Another till may then still be making the same refund.
+func (c *Client) RefundUnder(
+	ctx context.Context, signer Signer, owner ledger.Address, grant *ledger.Grant, id wire.Hash, amount ledger.Amount, reference ledger.Reference,
+) (rest.TransferStatus, error) {
+	switch {
+	case (amount == 0) != (reference == ledger.Reference{}):
+		return rest.TransferStatus{}, errPartialRefund
+	case grant.Check() != nil || grant.Threshold > 1 || !slices.Contains(grant.Keys, signer.Address()):
+		return rest.TransferStatus{}, fmt.Errorf("%s cannot sign alone under that grant", signer.Address())
+	}
+	return c.refund(ctx, refunder{signer, owner, grant}, id, amount, cmp.Or(reference, refundReference(id)))
+}
+
+// refunder signs a refund and pays its fee. It is the sale's payee, unless it has a grant.
+type refunder struct {
+	Signer
+	payee ledger.Address
+	grant *ledger.Grant
 }
 
 // refund takes an amount of zero for all that is left.
 func (c *Client) refund(
-	ctx context.Context, signer Signer, id wire.Hash, amount ledger.Amount, reference ledger.Reference,
+	ctx context.Context, signer refunder, id wire.Hash, amount ledger.Amount, reference ledger.Reference,
 ) (status rest.TransferStatus, err error) {
 	if c.network == nil {
 		return status, errors.New("a refund needs the network file, which bounds its fee")
 	}
-	paid, err := c.findSales(ctx, id, signer.Address())
+	paid, err := c.findSales(ctx, id, signer.payee)
 	switch {
 	case err != nil:
 		return status, fmt.Errorf("find the payment: %w", err)
 	case amount != 0 && len(paid) > 1:
-		return status, fmt.Errorf("%d of its steps pay %s; refund it whole, or by a step of your own bundle", len(paid), signer.Address())
+		return status, fmt.Errorf("%d of its steps pay %s; refund it whole, or by a step of your own bundle", len(paid), signer.payee)
 	case paid[0].old:
 		status, err = c.plainRefundOf(ctx, paid[0], refundReference(id))
 	}
@@ -110,7 +134,7 @@ func (c *Client) provedRefund(ctx context.Context, id wire.Hash) (rest.TransferS
 
 // refundEach fails with [ErrNotRefundable] only if each sale does.
 func (c *Client) refundEach(
-	ctx context.Context, signer Signer, sales []refundable, amount ledger.Amount, reference ledger.Reference,
+	ctx context.Context, signer refunder, sales []refundable, amount ledger.Amount, reference ledger.Reference,
 ) (last rest.TransferStatus, refusal error) {
 	for _, paid := range sales {
 		switch status, err := c.refundByStep(ctx, signer, paid, paid.sale.Refund(amount, reference)); {
@@ -130,7 +154,7 @@ func (c *Client) refundEach(
 //
 // What has been refunded only grows, so an old block can cost a fee but gives no wrong verdict. A fast clock may
 // therefore be put back to the nodes'.
-func (c *Client) refundByStep(ctx context.Context, signer Signer, paid refundable, asked ledger.Step) (status rest.TransferStatus, _ error) {
+func (c *Client) refundByStep(ctx context.Context, signer refunder, paid refundable, asked ledger.Step) (status rest.TransferStatus, _ error) {
 	var urgent bool
 	var ahead time.Duration
 	var rejections, declinedAt uint64
@@ -142,7 +166,7 @@ func (c *Client) refundByStep(ctx context.Context, signer Signer, paid refundabl
 			c.log.Warn("a refund waits; trying on", "why", why)
 		}
 		var state refundState
-		if state, why = c.readRefundState(ctx, &asked, ahead); why != nil || state.at.Height < declinedAt {
+		if state, why = c.readRefundState(ctx, signer, &asked, ahead); why != nil || state.at.Height < declinedAt {
 			continue
 		} else if state.used {
 			if status, why = c.earlierRefund(ctx, paid, &asked, ahead); why == nil || errors.Is(why, ErrNotRefundable) {
@@ -155,13 +179,18 @@ func (c *Client) refundByStep(ctx context.Context, signer Signer, paid refundabl
 			return status, fmt.Errorf("%w: %s is left of the sale's %s", ErrNotRefundable, left, paid.sale.Amount)
 		}
 		order := Order{Steps: []ledger.Step{step}, Reference: step.Reference, Urgent: urgent}
+		if signer.grant != nil {
+			if order.Steps, why = state.underGrant(step); why != nil {
+				return status, why
+			}
+		}
 		var least, suggested ledger.Amount
 		if least, suggested, why = c.provedFees(ctx, order); why != nil {
 			continue
 		}
 		// Callers who come at the same time sign the same bundle, and so pay one fee between them.
 		expiresAtMs := (max(state.at.TimeMs, uint64(time.Now().Add(-ahead).UnixMilli()))/refundWindowMs+2)*refundWindowMs + rejections
-		bundle, err := c.signRefund(ctx, signer, order, least, suggested, expiresAtMs, state.balance)
+		bundle, err := c.signRefund(ctx, signer, order, least, suggested, expiresAtMs, state)
 		if err != nil {
 			return status, err
 		}
@@ -185,15 +214,17 @@ func (c *Client) refundByStep(ctx context.Context, signer Signer, paid refundabl
 
 // signRefund refuses a bundle that the balance does not cover.
 func (c *Client) signRefund(
-	ctx context.Context, signer Signer, order Order, least, suggested ledger.Amount, expiresAtMs uint64, balance ledger.Amount,
+	ctx context.Context, signer Signer, order Order, least, suggested ledger.Amount, expiresAtMs uint64, state refundState,
 ) (bundle ledger.Transfer, err error) {
 	bundle = order.unsigned(signer)
 	bundle.ExpiresAtMs = expiresAtMs
 	if bundle.Fee, err = order.fee(least, suggested, bundle.Weight()); err != nil {
 		return bundle, err
 	}
-	if _, cost := bundle.Moved(bundle.Payer, ledger.Applied); balance < cost {
-		return bundle, errUncovered(rest.NewProblem(rest.CodeUnfunded, uncovered, balance, cost))
+	for account, balance := range state.balances {
+		if _, cost := bundle.Moved(account, ledger.Applied); balance < cost {
+			return bundle, fmt.Errorf("%s: %w", account, errUncovered(rest.NewProblem(rest.CodeUnfunded, uncovered, balance, cost)))
+		}
 	}
 	return Cosign(ctx, c.ChainID(), signer, bundle)
 }
@@ -206,27 +237,43 @@ func errUncovered(why error) error {
 
 // refundState is what decides whether the ledger would take a refund step.
 type refundState struct {
-	balance, refunded ledger.Amount
-	used              bool          // Its reference has been paid.
-	at                rest.BlockRef // The oldest that was read.
+	balances map[ledger.Address]ledger.Amount // Of the sale's payee, and of whoever pays the fee.
+	grant    rest.GrantStatus                 // If the refund is under one.
+	refunded ledger.Amount
+	used     bool          // Its reference has been paid.
+	at       rest.BlockRef // The oldest that was read.
 }
 
-// readRefundState reads the reference last, since another caller's refund may be what has moved the other two.
-func (c *Client) readRefundState(ctx context.Context, step *ledger.Step, ahead time.Duration) (refundState, error) {
+// underGrant puts a refund in the period of the block that was read, if the grant allows it there.
+func (s *refundState) underGrant(step ledger.Step) ([]ledger.Step, error) {
+	if s.grant.State != rest.GrantOpen {
+		return nil, fmt.Errorf("%w: it is %s", ErrOutsideGrant, s.grant.State)
+	} else if p := s.grant.Period; p != nil && p.Left < step.Amount {
+		return nil, fmt.Errorf("%w: %s of its limit is left until %s", ErrOutsideGrant, p.Left, time.UnixMilli(int64(p.EndsAtMs)).UTC().Format(time.RFC3339))
+	}
+	return Under(&s.grant.Grant, time.UnixMilli(int64(s.grant.Block.TimeMs)), step)
+}
+
+// readRefundState reads the reference last, since another caller's refund may be what has moved the rest.
+func (c *Client) readRefundState(ctx context.Context, signer refunder, step *ledger.Step, ahead time.Duration) (refundState, error) {
 	total, mark := step.RefundRows()
-	return fresh(ctx, c, time.Now().Add(-ahead), func(ctx context.Context, node Node) (none refundState, _ uint64, err error) {
-		var reads [3]rowRead
-		for i, row := range []ledger.Row{step.From.Row(), total, mark} {
-			if reads[i], err = c.readRowAt(ctx, node, row); err != nil {
-				return none, 0, err
-			} else if i > 0 && reads[i].at.Height < reads[i-1].at.Height {
-				return none, 0, errors.New("its finalized block went back")
+	return fresh(ctx, c, time.Now().Add(-ahead), func(ctx context.Context, node Node) (s refundState, _ uint64, err error) {
+		read, marked := c.rowsAt(ctx, node, 0), ledger.Amount(0)
+		s.balances = map[ledger.Address]ledger.Amount{}
+		s.balances[signer.payee], s.at, err = read(signer.payee.Row())
+		if err == nil && signer.grant != nil {
+			if s.balances[signer.Address()], _, err = read(signer.Address().Row()); err == nil {
+				s.grant, err = rest.ReadGrantStatus(signer.payee, signer.grant, read)
 			}
 		}
-		return refundState{
-			balance: reads[0].leaf.Held(step.From.Row()), refunded: reads[1].leaf.Held(total),
-			used: reads[2].leaf.Held(mark) > 0, at: reads[0].at,
-		}, reads[0].at.TimeMs, nil
+		if err == nil {
+			s.refunded, _, err = read(total)
+		}
+		if err == nil {
+			marked, _, err = read(mark)
+		}
+		s.used = marked > 0
+		return s, s.at.TimeMs, err
 	})
 }
 

@@ -27,7 +27,7 @@ const (
 var ErrRequestExpired = errors.New("the request has expired")
 
 var (
-	requestParameters = []string{"amount", "chain", "expires", "issued", "label", "memo", "reference"}
+	requestParameters = []string{"amount", "chain", "expires", "grant", "issued", "label", "memo", "reference"}
 	// A scanner may frame what it read with control characters, and begin with the kind of code, such as ]Q1.
 	scanned = regexp.MustCompile(`(?is)^[\pC\pZ]*(?:\][a-z]\d)?larchmont:([^?]*)\?(.*?)[\pC\pZ]*$`)
 	// With these a label could rewrite what a wallet shows around it: controls, ends of lines, and changes of direction.
@@ -56,7 +56,7 @@ func (o *Order) SetReference(text string) (err error) {
 
 // Request returns the URI by which a payee asks for an order to be paid on one chain. Times are in Unix milliseconds:
 //
-//	larchmont:ADDRESS?amount=N|any&chain=CHAIN_ID[&expires=TIME][&issued=TIME][&label=TEXT][&memo=TEXT][&reference=HEX]
+//	larchmont:ADDRESS?amount=N|any&chain=CHAIN_ID[&expires=TIME][&grant=HEX][&issued=TIME][&label=TEXT][&memo=TEXT][&reference=HEX]
 //
 // It has no fee, which is the payer's to choose. [Client.NewRequest] fills in a reference and the times.
 func (o Order) Request(chainID wire.Hash) string {
@@ -68,6 +68,9 @@ func (o Order) Request(chainID wire.Hash) string {
 	}
 	set("amount", anyAmount, o.AnyAmount)
 	set("expires", fmt.Sprint(o.Expires.UnixMilli()), !o.Expires.IsZero())
+	if o.Grant != nil {
+		query.Set("grant", fmt.Sprintf("%x", o.Grant.Terms()))
+	}
 	set("issued", fmt.Sprint(o.Issued.UnixMilli()), !o.Issued.IsZero())
 	set("label", o.Label, o.Label != "")
 	set("memo", string(o.Memo), len(o.Memo) > 0)
@@ -76,7 +79,8 @@ func (o Order) Request(chainID wire.Hash) string {
 }
 
 // ParseRequest reads what [Order.Request] writes, also as a scanner delivers it. It refuses a request for another chain, and
-// one with an unknown or repeated parameter, which two readers might understand differently.
+// one with an unknown or repeated parameter, which two readers might understand differently. It also refuses one that asks for
+// any grant but to pay its payee up to a limit.
 func ParseRequest(uri string, chainID wire.Hash) (order Order, err error) {
 	parts := scanned.FindStringSubmatch(uri)
 	if parts == nil {
@@ -95,6 +99,10 @@ func ParseRequest(uri string, chainID wire.Hash) (order Order, err error) {
 	}
 	if text, given := query["reference"]; given {
 		err = errors.Join(err, order.SetReference(strings.ToLower(text)))
+	}
+	if text, given := query["grant"]; given {
+		order.Grant = new(ledger.Grant)
+		err = errors.Join(err, order.Grant.ParseTerms(text))
 	}
 	err = cmp.Or(err, readTime(query, "issued", &order.Issued), readTime(query, "expires", &order.Expires), order.checkRequest())
 	if err != nil {
@@ -140,5 +148,5 @@ func (o Order) checkRequest() error {
 	case len(o.Label) > labelBytesMax || unfitForLabel.MatchString(o.Label):
 		return fmt.Errorf("its label must be one line of text, of up to %d bytes", labelBytesMax)
 	}
-	return nil
+	return o.checkAskedGrant()
 }

@@ -75,6 +75,8 @@ type Order struct {
 
 	// AnyAmount leaves Amount for the payer to set.
 	AnyAmount bool
+	// Grant is a subscription that the request asks for, beside its first bill. See [Order.Subscribe].
+	Grant *ledger.Grant
 	// Label is the payee's name, for a wallet to show. Nothing vouches for it, and it is no part of the transfer.
 	Label string
 	// Issued is when the request was made. No transfer that is signed for it lives beyond Expires.
@@ -129,6 +131,9 @@ func (o Order) sign(
 	}
 	if o.AnyAmount && o.Amount == 0 && len(o.Steps) == 0 {
 		return ledger.Transfer{}, errors.New("the request leaves the amount to the payer, so give one")
+	}
+	if o.Grant != nil {
+		return ledger.Transfer{}, errors.New("the request asks for a subscription too; once the payer has agreed to its terms, sign what Order.Subscribe returns")
 	}
 	transfer := o.unsigned(signer)
 	var err error
@@ -193,6 +198,8 @@ func (o Order) perWeight(payer Signer) Order {
 // it: the signature consents to all of them, and to the fee if the signer is the payer.
 func Cosign(ctx context.Context, chainID wire.Hash, signer Signer, transfer ledger.Transfer) (ledger.Transfer, error) {
 	if err := transfer.Check(); err != nil {
+		return ledger.Transfer{}, err
+	} else if err := checkGrantSteps(transfer.Steps()); err != nil {
 		return ledger.Transfer{}, err
 	} else if !slices.Contains(transfer.Signers(), signer.Address()) {
 		return ledger.Transfer{}, fmt.Errorf("%w: %s", ledger.ErrNotSigner, signer.Address())

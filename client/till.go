@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -158,6 +159,11 @@ func (s sale) received(e *rest.FeedEntry) (sum ledger.Amount) {
 		return 0
 	}
 	steps := e.Steps
+	if g := s.order.Grant; g != nil && !slices.ContainsFunc(steps, func(step ledger.Step) bool {
+		return step.Kind == ledger.StepGrant && step.Grant != nil && slices.Equal(step.Grant.Terms(), g.Terms())
+	}) {
+		return 0 // Its payer has not subscribed.
+	}
 	if len(steps) == 0 {
 		steps = []ledger.Step{{Kind: ledger.StepPay, From: *e.Payer, To: e.Payee, Amount: e.Amount}}
 	}

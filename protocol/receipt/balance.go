@@ -37,6 +37,17 @@ func (v *Verifier) VerifyRow(ctx context.Context, node Source, row ledger.Row, p
 	return OpenRow(row, proof)
 }
 
+// VerifyExpiry checks only the proof in a receipt, which must show that the transfer with that key will never be included.
+// It is for a bundle that never had enough signatures.
+func (v *Verifier) VerifyExpiry(ctx context.Context, node Source, key ledger.ExpiryKey, encoded []byte) error {
+	proof, err := decode[Proof](encoded)
+	if err != nil || !proof.ShowsExpired(key) {
+		return invalid(errors.New("its block does not show that the transfer expired"))
+	}
+	_, err = v.VerifyBlock(ctx, node, wire.MustMarshal(&proof.BlockProof))
+	return err
+}
+
 // OpenRow is [Verifier.VerifyRow] for a proof from a node that is trusted. It does not check that the block is final.
 func OpenRow(row ledger.Row, proof *rest.BalanceProof) (Leaf, rest.BlockRef, error) {
 	final, err := decode[BlockProof](proof.Block)

@@ -279,6 +279,7 @@ func (c *Chain) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	restocking.Go(func() { c.restock(ctx) })
+	restocking.Go(func() { c.FollowTerms(ctx) })
 	err := c.inTurn(c.upkeep)
 	for err == nil && await.Sleep(ctx, upkeepInterval) {
 		err = c.inTurn(c.upkeep)

@@ -39,7 +39,8 @@ func (s *Server) receiptRoutes() []route {
 	}, {
 		id: "askReceipt", method: http.MethodPost, path: "/v1/receipts", serve: s.askReceipt,
 		summary:  "Prove the outcome of a transfer that is given",
-		details:  "It is the call above with the transfer as its body, since a bundle may be too long for a URL. It submits nothing.",
+		details:  "It is the call above with the transfer as its body, since a bundle may be too long for a URL. It submits nothing. " +
+			"A bundle that lacks signatures makes no valid receipt, but its proof still shows that it has expired.",
 		body:     ledger.Transfer{},
 		answers:  ok("The receipt.", rest.Receipt{}),
 		problems: problems,
@@ -145,7 +146,7 @@ func (s *Server) answerReceipt(c *call, id wire.Hash, transfer *ledger.Transfer)
 	return c.answer(c.Turn, func(w http.ResponseWriter) error {
 		if transfer == nil {
 			expiresAtMs = 0
-		} else if !transfer.Verify(id) {
+		} else if transfer.Bundle == nil && !transfer.Verify(id) { // A bundle may have expired for want of signatures.
 			return notThatTransfer()
 		}
 		found, err := s.Chain.Prove(id, transfer)

@@ -29,7 +29,7 @@ func (s *Server) rowRoutes() []route {
 		problems: []rest.Code{rest.CodeMalformed, rest.CodeNoFinalityYet, rest.CodeSyncing},
 	}, {
 		id: "getRowProof", method: http.MethodGet, path: "/v1/rows/{row}/proof", handle: s.getRowProof, claim: always(ofFinalized),
-		summary:    "Prove a hold, or a sale's refunds",
+		summary:    "Prove a hold, a grant, or a sale's refunds",
 		details:    "It is a balance's proof, for any row of the state. docs/bundles.md says which row holds what.",
 		parameters: orFresh(parameter{name: "row", in: "path", details: "The row's key.", pattern: hashPattern}),
 		answers:    ok("The proof; docs/api.md says how to check it.", rest.BalanceProof{}),

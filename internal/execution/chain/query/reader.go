@@ -50,6 +50,7 @@ type Reader struct {
 	now          atomic.Pointer[published]
 	jumps        jumps
 	pauses       pauses
+	terms        termsReader
 	outcomeTrees *lru.Cache[wire.Hash, outcomeTree]
 	gapTrees     *lru.Cache[wire.Hash, func() gapTree]
 }
