@@ -173,25 +173,3 @@ func (o Order) checkAskedGrant() error {
 		return checkNewGrant(g)
 	}
 }
-
-// Awaited lists those whose signatures would bring a bundle nearer to having enough. It is empty once the bundle can be sent.
-func Awaited(t *ledger.Transfer) (awaited []ledger.Address) {
-	if t.Bundle == nil {
-		return nil
-	}
-	signers := t.Signers()
-	signed := func(key ledger.Address) bool { // Earlier releases left zeros for a signature that was still to come.
-		at := slices.Index(signers, key)
-		return at < len(t.Bundle.Signatures) && t.Bundle.Signatures[at] != ledger.Absent && t.Bundle.Signatures[at] != ledger.Signature{}
-	}
-	needed := map[ledger.Address]bool{t.Payer: true}
-	for _, step := range t.Steps() {
-		alone := ledger.Transfer{Payer: t.Payer, Bundle: &ledger.Bundle{Steps: []ledger.Step{step}}}
-		if !alone.HasQuorum(signed) {
-			for _, key := range alone.Signers() {
-				needed[key] = true
-			}
-		}
-	}
-	return slices.DeleteFunc(slices.Clone(signers), func(key ledger.Address) bool { return signed(key) || !needed[key] })
-}

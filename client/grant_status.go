@@ -136,9 +136,12 @@ func (c *Client) Outcome(ctx context.Context, proposal ledger.Transfer) (rest.Tr
 	if err := errors.Join(c.knowChain(ctx), c.renew(ctx)); err != nil {
 		return rest.TransferStatus{}, err
 	}
+	if err := CheckSigned(c.ChainID(), &proposal); err != nil { // Under another id it would only be proved to expire.
+		return rest.TransferStatus{}, err
+	}
 	id := proposal.ID(c.ChainID())
 	status, err := c.Lookup(ctx, id)
-	if status.Final {
+	if status.Transfer = nil; status.Final {
 		return status, nil
 	}
 	expired, whyNot := first(ctx, c, func(ctx context.Context, node Node) (rest.TransferStatus, error) {

@@ -1,6 +1,7 @@
-// What hotel.js, marketplace.js and till.js share. Each is run as: node FILE CUSTOMER_KEY BUSINESS_KEY FOLDER
+// What the short examples share. Each is run as: node FILE CUSTOMER_KEY BUSINESS_KEY FOLDER
 // They play both parties. In real life each key stays on its owner's machine.
 import { Client, signerFromSeed } from "@larchmont/sdk";
+import { randomBytes } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { checkpointAt, load, storeOnce } from "./store.js";
@@ -19,6 +20,11 @@ export const [customer, business] = [customerKey, businessKey].map((path) =>
 
 /** Returns what was first stored under that name, so that a run after a crash pays nothing twice. */
 export const once = (name, value) => storeOnce(join(folder, `${name}.json`), value);
+
+export const payOnce = (name, signer, order) => client.pay(signer, order, { save: (transfer) => once(name, transfer) });
+
+/** Makes up a further party's key, and keeps it in the folder. */
+export const keyOf = (name) => signerFromSeed(once(`${name}.key`, randomBytes(32).toString("hex")));
 
 export function finalized(outcome) {
   if (outcome.status === "finalized") return outcome;

@@ -127,6 +127,8 @@ func rootCommand() *cobra.Command {
 		unsettledIfStopped(payrollCommand()),
 		requestCommand(),
 		holdCommand(),
+		grantCommand(),
+		approveCommand(),
 		unsettledIfStopped(countCommand()),
 		unsettledIfStopped(refundCommand()),
 		balanceCommand(),

@@ -28,7 +28,7 @@ func countCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if p.order.Payee, _, err = addressOfKey(p.keyFile); err != nil {
+		if p.order.Payee, err = p.owner(); err != nil {
 			return err
 		}
 		if counted, err := p.showIfCounted(cmd, nodes); counted || err != nil {

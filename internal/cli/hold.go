@@ -31,6 +31,7 @@ func holdCommand() *cobra.Command {
 	cmd.AddCommand(
 		openHoldCommand(),
 		showHoldCommand(),
+		listHoldsCommand(),
 		endHoldCommand(ledger.StepCapture, "Take some or all of a hold as its taker, and give back the rest"),
 		endHoldCommand(ledger.StepRelease, "Give a whole hold back, as its taker"),
 		endHoldCommand(ledger.StepReturn, "Give a hold back to its owner after its deadline, as anyone"),
@@ -86,7 +87,7 @@ func endHoldCommand(kind ledger.StepKind, short string) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		signer, _, err := addressOfKey(p.keyFile)
+		signer, err := p.owner()
 		if err != nil {
 			return err
 		} else if kind != ledger.StepReturn && signer != hold.Taker {

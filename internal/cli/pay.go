@@ -43,6 +43,12 @@ type payment struct {
 	step        ledger.Step
 	splits      []string
 	sponsorFile string
+	under       grantFlag
+	// replaces says that step opens a grant in the place of the one that it is under.
+	replaces bool
+	// due is the date of a bill under a grant, and subscribes the consent to a request's grant.
+	due        time.Time
+	subscribes bool
 
 	// isForStake says that it is a deposit or an exit.
 	isForStake bool
@@ -84,6 +90,11 @@ func payCommand() *cobra.Command {
 		p.order.Lifetime, p.when = 0, text
 		return err
 	})
+	flags.Func("due", "with --under, pay only in the grant's period that has this `time` or local date, so that a late bill uses no later limit", func(text string) (err error) {
+		p.due, err = parseStart(text, time.Local)
+		return err
+	})
+	flags.BoolVar(&p.subscribes, "subscribe", false, "agree to the subscription that a request asks for")
 	cmd.MarkFlagsMutuallyExclusive("start", "lifetime")
 	cmd.MarkFlagsOneRequired("key", "save")
 	for _, flag := range []string{"to", "memo"} {
@@ -111,6 +122,7 @@ func (p *payment) sendingFlags(cmd *cobra.Command) connector {
 	flags.Var(textFlag{&p.order.FeeMax, "amount"}, "fee-limit",
 		"the most that the fee may be (default: 100 times the network's least)")
 	flags.StringVar(&p.sponsorFile, "sponsor", "", "the key file of another account, which pays the fee")
+	p.under.add(cmd)
 	flags.StringVar(&p.memo, "memo", "", "up to 160 bytes of text, or 146 beside a reference, which everyone can read")
 	flags.DurationVar(&p.order.Lifetime, "lifetime", client.DefaultLifetime, "how long until the transfer expires")
 	flags.StringVar(&p.saveFile, "save", "", "keep the signed transfer in this file; if it exists, send that one")
@@ -155,7 +167,7 @@ func (p *payment) send(cmd *cobra.Command, connect connector) error {
 
 func (p *payment) readFlags(cmd *cobra.Command) error {
 	described := cmd.Flags().Changed("to")
-	if (p.keyFile != "") != (described || p.request != "") || p.keyFile == "" && (len(p.splits) > 0 || p.sponsorFile != "") {
+	if (p.keyFile != "") != (described || p.request != "") || p.keyFile == "" && (len(p.splits) > 0 || p.sponsorFile != "" || p.under.path != "") {
 		return errors.New("a new payment needs --key, and either --to and --amount or --request; " +
 			"--save alone sends a saved one")
 	}
@@ -163,6 +175,9 @@ func (p *payment) readFlags(cmd *cobra.Command) error {
 		return fmt.Errorf("--until is %q; give finalized or included", p.until)
 	} else if trusts, _ := cmd.Flags().GetBool("trust-node"); p.until == string(rest.Included) && !trusts {
 		return errors.New("--until included needs --trust-node, since nothing proves that a block holds a transfer until it is final; name only nodes that you run")
+	}
+	if !p.due.IsZero() && p.under.path == "" {
+		return errors.New("--due goes with --under")
 	}
 	if p.request == "" && described != (p.amount != "") {
 		return errors.New("--to and --amount go together")
@@ -211,14 +226,17 @@ func (p *payment) run(cmd *cobra.Command, nodes *client.Client) error {
 			return err
 		}
 	}
+	if errors.Is(err, client.ErrUnknown) && len(client.Awaited(&transfer)) > 0 {
+		return p.showAwaited(cmd, status.ID, &transfer)
+	}
 	if unnoted := p.payments.note(status); unnoted != nil { // It only warns, since the exit code must tell of the payment.
 		logger(cmd).Warn("the outcome could not be noted, so a repeat will ask the nodes for it", "why", unnoted)
-	} else if p.resumed && p.saveFile == "" && !p.hasInstalments && status.Reason == rest.ReasonExpired { // This run has not had its own try.
+	} else if p.resumed && p.saveFile == "" && len(client.Awaited(&transfer)) == 0 && !p.hasInstalments && status.Reason == rest.ReasonExpired { // This run has not had its own try.
 		p.resumed = false
 		return p.run(cmd, nodes)
 	}
-	if p.step.Kind == ledger.StepCount && status.Status == rest.Rejected { // Another run's may have come first.
-		if counted, err := p.showIfCounted(cmd, nodes); counted || err != nil {
+	if status.Status == rest.Rejected {
+		if done, err := p.showIfDone(cmd, nodes); done || err != nil {
 			return err
 		}
 	}
@@ -232,6 +250,16 @@ func (p *payment) run(cmd *cobra.Command, nodes *client.Client) error {
 		err = fmt.Errorf("%w\nThat was one of several instalments under this name, so give its replacement a name of its own", err)
 	}
 	return err
+}
+
+// showIfDone reports whether another run's transfer has done what the ledger does only once, and then says so.
+func (p *payment) showIfDone(cmd *cobra.Command, nodes *client.Client) (bool, error) {
+	if p.step.Kind == ledger.StepCount {
+		return p.showIfCounted(cmd, nodes)
+	} else if p.step.Kind.NamesGrant() && !p.replaces {
+		return p.showIfGrantIsDone(cmd, nodes)
+	}
+	return false, nil
 }
 
 func (p *payment) signOffline(cmd *cobra.Command) error {
@@ -346,10 +374,12 @@ func (p *payment) readRequest(cmd *cobra.Command, chainID wire.Hash) error {
 		return errors.New("the request leaves the amount to you, so give --amount")
 	case !asked.AnyAmount && p.amount != "":
 		return fmt.Errorf("the request is for %s, so leave out --amount", asked.Amount)
+	case asked.Grant != nil && !p.subscribes:
+		return fmt.Errorf("nothing was sent, since the request is for %s now and a subscription: %s. To agree, add --subscribe", asked.Amount, describeGrant(asked.Grant))
 	case asked.Label != "":
 		logger(cmd).Info("the request names its payee", "label", asked.Label, "payee", asked.Payee.String())
 	}
-	p.order.Payee, p.order.Memo, p.order.Expires = asked.Payee, asked.Memo, asked.Expires
+	p.order.Payee, p.order.Memo, p.order.Expires, p.order.Grant = asked.Payee, asked.Memo, asked.Expires, asked.Grant
 	p.order.Reference = cmp.Or(asked.Reference, p.order.Reference)
 	p.order.Amount = cmp.Or(asked.Amount, p.order.Amount)
 	if p.order.Reference == (ledger.Reference{}) {
@@ -377,7 +407,9 @@ func awaitOutcome(
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	send := nodes.Settle
-	if enough == enoughAlways || nodes.BeforeHandoff(ctx) {
+	if len(client.Awaited(&transfer)) > 0 { // Its approvers may have sent a copy.
+		send = nodes.Outcome
+	} else if enough == enoughAlways || nodes.BeforeHandoff(ctx) {
 		send = nodes.Include
 	}
 	return send(ctx, transfer)
@@ -404,6 +436,8 @@ func showOutcome(cmd *cobra.Command, transfer ledger.Transfer, status outcome, e
 		err = errors.New("the transfer will never apply, so it is safe to sign another")
 		if status.Reason == rest.ReasonDepositDeclined {
 			err = fmt.Errorf("%s; %w", whyDepositsAreDeclined, err)
+		} else if status.Reason == rest.ReasonBundleDeclined && transfer.UsesGrants() {
+			err = fmt.Errorf("money was lacking, or a grant did not allow it: `grant show` says whether one is open, and what is left of its limit; %w", err)
 		} else if status.Reason == rest.ReasonBundleDeclined {
 			err = fmt.Errorf("a payer lacked the money, or a hold had ended or was on the wrong side of its deadline; %w", err)
 		} else if status.Reason == rest.ReasonExpired && time.Now().UnixMilli() < int64(transfer.ExpiresAtMs) {

@@ -16,7 +16,7 @@ import (
 )
 
 // This file finds the transfer that stands for a payment. Every payment has a name: a reference, a request, a hold's end,
-// an account's count, or else a file. A name has one transfer at a time, and gets another only once that one is rejected.
+// an account's count, a grant's opening or end, or else a file. A name has one transfer at a time, and gets another only once that one is rejected.
 
 var errNoName = errors.New("nothing was sent, since this payment has no name by which a repeat could be told from a new one; " +
 	"give --reference UUID, --request URI or --save FILE, and the same again if you repeat it")
@@ -29,7 +29,7 @@ var isAtTerminal = func(cmd *cobra.Command) bool {
 
 // isOnceByLedger reports whether the ledger would decline a second transfer for the same thing.
 func (p *payment) isOnceByLedger() bool {
-	return p.step.Kind.EndsHold() || p.step.Kind == ledger.StepCount
+	return p.step.Kind.EndsHold() || p.step.Kind.NamesGrant() || p.step.Kind == ledger.StepCount
 }
 
 // isFiled reports whether the payment's name is one by which the payments folder keeps it.
@@ -65,7 +65,7 @@ func (p *payment) transfer(cmd *cobra.Command, chainID wire.Hash, sign orderSign
 		return transfer, err
 	}
 	find := func() (_ ledger.Transfer, err error) {
-		if in.payer, _, err = addressOfKey(p.keyFile); err != nil {
+		if in.payer, err = p.owner(); err != nil {
 			return transfer, err
 		} else if !p.isFiled() {
 			return p.signNew(cmd, in, sign)

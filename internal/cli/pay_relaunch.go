@@ -45,7 +45,7 @@ func (p *payment) parseRequest(ctx context.Context, chainID wire.Hash) (client.O
 
 // paidByPredecessor returns the transfer by which an earlier chain paid a name, or nil if none did.
 func (p *payment) paidByPredecessor(ctx context.Context, in intent) (*savedTransfer, error) {
-	if p.step.Kind == ledger.StepCount || p.isForStake { // The ledger shows a count, and an export ends every stake.
+	if p.step.Kind == ledger.StepCount || p.step.Kind.NamesGrant() || p.isForStake { // The ledger shows a count or a grant, and an export ends every stake.
 		return nil, nil
 	}
 	predecessors, err := p.predecessors(ctx)

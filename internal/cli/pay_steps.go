@@ -22,17 +22,23 @@ func (p *payment) splitFlag(cmd *cobra.Command) {
 // bundled returns the order as it is to be signed: a bundle, unless a plain transfer will do.
 func (p *payment) bundled(cmd *cobra.Command) (client.Order, error) {
 	order, first := p.order, p.step
-	if first.Kind == 0 && len(p.splits) == 0 && p.sponsorFile == "" {
+	if first.Kind == 0 && len(p.splits) == 0 && p.sponsorFile == "" && p.under.path == "" && order.Grant == nil {
 		return order, nil
 	}
-	own, _, err := addressOfKey(p.keyFile)
-	if err != nil {
+	own, err := p.owner()
+	switch {
+	case err != nil:
 		return order, err
-	}
-	if !first.Kind.EndsHold() {
+	case first.Kind.NamesGrant() && first.From != own:
+		return order, fmt.Errorf("the grant is of %s, so give that account's key, or one of its full grants as --under", first.From)
+	case !first.Kind.EndsHold() && !first.Kind.NamesGrant():
 		first.Kind, first.From, first.To, first.Amount = max(first.Kind, ledger.StepPay), own, order.Payee, order.Amount
 	}
-	order.Payee, order.Amount, order.Steps = ledger.Address{}, 0, []ledger.Step{first}
+	if order.Grant == nil {
+		order.Payee, order.Amount, order.Steps = ledger.Address{}, 0, []ledger.Step{first}
+	} else if order, err = order.Subscribe(own); err != nil {
+		return order, err
+	}
 	for _, split := range p.splits {
 		step := ledger.Step{Kind: ledger.StepPay, From: own}
 		address, amount, found := strings.Cut(split, "=")
@@ -47,6 +53,7 @@ func (p *payment) bundled(cmd *cobra.Command) (client.Order, error) {
 		}
 		order.Steps = append(order.Steps, step)
 	}
+	order.Steps = p.putUnder(order.Steps)
 	return order, nil
 }
 
@@ -79,16 +86,18 @@ func (p *payment) signAll(cmd *cobra.Command, in intent, sign orderSigner) (tran
 		return transfer, errors.New("--deadline has passed, so the hold would be declined")
 	}
 	key, err := readKey(cmd, p.keyFile)
-	if err != nil {
-		return transfer, err
-	} else if p.sponsorFile == "" {
-		return sign(key, in.Order)
+	payer := key
+	if err == nil && p.sponsorFile != "" {
+		payer, err = readKey(cmd, p.sponsorFile)
 	}
-	sponsor, err := readKey(cmd, p.sponsorFile)
 	if err != nil {
 		return transfer, err
 	}
-	if transfer, err = sign(sponsor, in.Order); err != nil || len(transfer.Signers()) == 1 {
+	order, err := p.dated(cmd, in.Order, payer.Address(), key.Address())
+	if err != nil {
+		return transfer, err
+	}
+	if transfer, err = sign(payer, order); err != nil || key.Address() == payer.Address() || len(transfer.Signers()) == 1 {
 		return transfer, err
 	}
 	return client.Cosign(cmd.Context(), in.chainID, key, transfer)

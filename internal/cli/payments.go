@@ -148,11 +148,12 @@ func (in intent) describes(t *ledger.Transfer) bool {
 	return in.Describes(&saved)
 }
 
-// undated leaves out the deadlines of new holds. One that is given as a span differs in each run of the same command.
+// undated leaves out the deadlines of new holds. One that is given as a span differs in each run of the same command,
+// as may the period of a grant.
 func undated(steps []ledger.Step) []ledger.Step {
 	steps = slices.Clone(steps)
 	for i := range steps {
-		if steps[i].Kind == ledger.StepHold {
+		if steps[i].Period = 0; steps[i].Kind == ledger.StepHold {
 			steps[i].DeadlineMs = 0
 		}
 	}
@@ -178,7 +179,7 @@ func readSeries(folder string, chainID wire.Hash) (all []savedTransfer, _ error)
 			continue // A draft, or an earlier release's lock.
 		} else if s.Transfer, err = readTransfer(s.path); err != nil {
 			return nil, unread(err)
-		} else if s.id = s.ID(chainID); !s.Verify(s.id) {
+		} else if s.id = s.ID(chainID); !isSignedFor(chainID, &s.Transfer) {
 			return nil, damaged(s.path, ledger.ErrBadSignature)
 		}
 		all = append(all, s)

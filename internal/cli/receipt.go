@@ -283,7 +283,7 @@ func describeMoves(amount ledger.Amount, payer, payee ledger.Address, steps []le
 	}
 	parts := make([]string, len(steps))
 	for i, step := range steps {
-		parts[i] = fmt.Sprint(step.Kind, " ", describeMoves(step.Amount, step.From, step.To, nil))
+		parts[i] = describeStep(step)
 	}
 	return fmt.Sprintf("a bundle by %s (%s)", payer, strings.Join(parts, "; "))
 }

@@ -20,7 +20,8 @@ func refundCommand() *cobra.Command {
 		Long: "Return to its payer all that is left of a payment, or with --amount a part of it. It is safe to repeat, from\n" +
 			"any machine, and saves nothing: the ledger pays each reference once, and never more than the payment.\n" +
 			"For a payment from before version 3 of the rules, it first reads the chain since for an earlier refund.\n\n" +
-			"Exit codes are those of pay. With 20, less is left than was asked, or the reference has paid another amount.",
+			"Exit codes are those of pay. With 20, less is left than was asked, the reference has paid another amount,\n" +
+			"or the grant of --under does not allow it now.",
 		Args: cobra.ExactArgs(1),
 	}
 	connect := provingFlags(cmd)
@@ -28,6 +29,8 @@ func refundCommand() *cobra.Command {
 	timeout := cmd.Flags().Duration("timeout", time.Hour, "how long to read the chain and wait for the outcome")
 	part := cmd.Flags().String("amount", "", `how much to return, as in "3.00 LAR" (default: all that is left)`)
 	var order client.Order
+	var under grantFlag
+	under.add(cmd)
 	cmd.Flags().Func("reference", "a UUID, or 16 bytes in `hex`, that names this partial refund", order.SetReference)
 	cmd.MarkFlagsRequiredTogether("amount", "reference")
 	require(cmd, "key")
@@ -43,6 +46,10 @@ func refundCommand() *cobra.Command {
 				return err
 			}
 		}
+		till, err := under.read()
+		if err != nil {
+			return err
+		}
 		key, err := readKey(cmd, *keyFile)
 		if err != nil {
 			return err
@@ -54,13 +61,15 @@ func refundCommand() *cobra.Command {
 		ctx, cancel := context.WithTimeout(cmd.Context(), *timeout)
 		defer cancel()
 		var status rest.TransferStatus
-		if *part == "" {
+		if till != nil {
+			status, err = nodes.RefundUnder(ctx, key, till.Owner, till.Grant, id, order.Amount, order.Reference)
+		} else if *part == "" {
 			status, err = nodes.Refund(ctx, key, id)
 		} else {
 			status, err = nodes.RefundPart(ctx, key, id, order.Amount, order.Reference)
 		}
 		switch status.Receipt = nil; {
-		case errors.Is(err, client.ErrNotRefundable):
+		case errors.Is(err, client.ErrNotRefundable) || errors.Is(err, client.ErrOutsideGrant):
 			return exitError{exitRejected, err}
 		case errors.Is(err, client.ErrUnknown) || canProveNothing(err):
 			shown := show(cmd, map[string]any{"status": "unknown", "final": false}, "unknown")

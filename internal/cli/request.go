@@ -13,6 +13,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/client"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
 func requestCommand() *cobra.Command {
@@ -35,12 +36,16 @@ func requestNewCommand() *cobra.Command {
 	flags.Func("reference", "a UUID, or 16 bytes in `hex` (default: random)", order.SetReference)
 	flags.DurationVar(&order.Lifetime, "lifetime", 0, "how long until the request expires (default: it never does)")
 	picture := flags.String("qr", "", "write the QR code to this .png `file`")
+	subscribe := subscriptionFlags(cmd)
 	require(cmd, "to", "amount")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if order.Memo, order.AnyAmount = []byte(*memo), *amount == "any"; !order.AnyAmount {
 			if order.Amount, err = parseAmount(cmd, "amount", *amount); err != nil {
 				return err
 			}
+		}
+		if order, err = subscribe(order); err != nil {
+			return err
 		}
 		nodes, err := connect()
 		if err != nil {
@@ -56,6 +61,20 @@ func requestNewCommand() *cobra.Command {
 		return show(cmd, map[string]any{"request": request, "reference": made.Reference}, "%s", request)
 	}
 	return cmd
+}
+
+// subscriptionFlags returns what adds a subscription to an order, if one was asked for.
+func subscriptionFlags(cmd *cobra.Command) func(client.Order) (client.Order, error) {
+	a := client.Allowance{Keys: make([]ledger.Address, 1)}
+	cmd.Flags().Var(textFlag{&a.Keys[0], "address"}, "biller", "also ask for a subscription: this key may take the amount again in each of --periods, from the next one on")
+	periodFlags(cmd, &a)
+	cmd.MarkFlagsRequiredTogether("biller", "every", "periods")
+	return func(order client.Order) (client.Order, error) {
+		if !cmd.Flags().Changed("biller") {
+			return order, nil
+		}
+		return order.Subscription(a)
+	}
 }
 
 func drawRequest(cmd *cobra.Command, request, picture string) error {

@@ -42,6 +42,8 @@ func statementCommand() *cobra.Command {
 	flags.StringVar(&f.from, "from", "1970-01-01T00:00:00Z", "the period's start: a date, a time, or a span from now such as -24h")
 	flags.StringVar(&f.until, "until", "", "the period's end, which it does not include (default: the finalized block)")
 	flags.StringVar(&f.format, "format", ledgerFormat, "ledger, for CSV as the chain has it; or for an accounting program books, which is CSV too, or ofx")
+	// This shows which till or biller made each line. It is off because an importer may count the columns (journal/grants.md).
+	withGrants := flags.Bool("grants", false, "in the ledger's format, add a column with the id of the grant that each line used")
 	flags.Func("zone", "the time `zone` of all dates, such as Europe/Berlin or Local (default: Local, but UTC for the ledger's format)", func(name string) (err error) {
 		f.Zone, err = time.LoadLocation(name)
 		return err
@@ -68,7 +70,7 @@ func statementCommand() *cobra.Command {
 		} else if err != nil {
 			return err
 		}
-		if s.LeftOut != nil {
+		if s.WithGrants = *withGrants; s.LeftOut != nil {
 			fmt.Fprintln(cmd.ErrOrStderr(), "larchmont: these nodes were left out:\n"+s.LeftOut.Error())
 		}
 		if s.Unproved != nil {

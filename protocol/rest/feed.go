@@ -100,4 +100,5 @@ type WebhookEvent struct {
 	Timestamp time.Time      `json:"timestamp" doc:"The time of the entry's block."`
 	Account   ledger.Address `json:"account" doc:"The account that is followed."`
 	Data      FeedEntry      `json:"data"`
+	Grants    []GrantUse     `json:"grants,omitempty" nullable:"false" doc:"What an applied bundle did with grants. One that was declined proves nothing of them: anyone can name any account under a grant that does not exist."`
 }

@@ -72,3 +72,28 @@ type Holds struct {
 	Holds []ledger.Hold `json:"holds" nullable:"false"`
 	TermsPage
 }
+
+// GrantUse is what one step did with one grant.
+type GrantUse struct {
+	Step  int            `json:"step" doc:"Its place among the steps, from 0."`
+	Use   string         `json:"use" enum:"under,grant,revoke"`
+	ID    wire.Hash      `json:"id"`
+	Owner ledger.Address `json:"owner"`
+}
+
+// GrantUses lists the grants that an entry's steps were under, opened or revoked. An entry that was declined has none.
+func (e *FeedEntry) GrantUses() (uses []GrantUse) {
+	for i := 0; i < len(e.Steps) && e.Outcome == ledger.Applied; i++ {
+		step := &e.Steps[i]
+		owner, _ := step.Signer()
+		add := func(use string, g *ledger.Grant) {
+			if g != nil {
+				row, _ := g.Row(owner)
+				uses = append(uses, GrantUse{i, use, wire.Hash(row), owner})
+			}
+		}
+		add("under", step.Under)
+		add(step.Kind.String(), step.Grant)
+	}
+	return uses
+}

@@ -15,7 +15,7 @@ import (
 //
 //	tableTerms                      -> the [TermsRead]
 //	tableTerms, kind, account, row  -> the terms
-const tableTerms = 'O'
+const tableTerms = 't' // It lies outside the tables that a snapshot wipes.
 
 // termsKind picks one of an account's two lists.
 type termsKind byte

@@ -38,8 +38,8 @@ func (s *Server) receiptRoutes() []route {
 		problems: problems,
 	}, {
 		id: "askReceipt", method: http.MethodPost, path: "/v1/receipts", serve: s.askReceipt,
-		summary:  "Prove the outcome of a transfer that is given",
-		details:  "It is the call above with the transfer as its body, since a bundle may be too long for a URL. It submits nothing. " +
+		summary: "Prove the outcome of a transfer that is given",
+		details: "It is the call above with the transfer as its body, since a bundle may be too long for a URL. It submits nothing. " +
 			"A bundle that lacks signatures makes no valid receipt, but its proof still shows that it has expired.",
 		body:     ledger.Transfer{},
 		answers:  ok("The receipt.", rest.Receipt{}),

@@ -72,6 +72,7 @@ func (s *Server) routes() []route {
 	routes = append(routes, s.receiptRoutes()...)
 	routes = append(routes, s.ledgerRoutes()...)
 	routes = append(routes, s.rowRoutes()...)
+	routes = append(routes, s.grantRoutes()...)
 	routes = append(routes, s.feedRoutes()...)
 	routes = append(routes, s.validatorRoutes()...)
 	routes = append(routes, s.explorerRoutes()...)

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/sheet"
@@ -25,6 +26,9 @@ func (s *Statement) WriteCSV(out io.Writer, l Locale) error {
 			l.time(a.Block.TimeMs).Format(timeLayout), fmt.Sprint(a.Block.Height), kind, a.Balance.String()
 		records = append(records, record)
 	}
+	if s.WithGrants {
+		records[0] = slices.Insert(records[0], grantColumn, "grant")
+	}
 	balance("opening", s.Opening)
 	for _, row := range s.Rows {
 		for _, r := range row.lines(s.Opening.Address) {
@@ -32,15 +36,29 @@ func (s *Statement) WriteCSV(out io.Writer, l Locale) error {
 			if r.Kind == kindBundleFee {
 				payee = ""
 			}
-			records = append(records, []string{
+			records = append(records, s.withGrant(r, []string{
 				l.time(r.Block.TimeMs).Format(timeLayout), fmt.Sprint(r.Block.Height), r.Kind, optional(r.ID), optional(r.Payer),
 				payee, r.Amount.String(), r.Fee.String(), r.Outcome.String(), hex.EncodeToString(r.Reference),
 				hex.EncodeToString(r.Memo), plainText(r.Memo), r.Credit.String(), r.Debit.String(), r.Balance.String(),
-			})
+			}))
 		}
 	}
 	balance("closing", s.Closing)
 	return csv.NewWriter(out).WriteAll(records)
+}
+
+// grantColumn is where the optional column goes: after the id.
+const grantColumn = 4
+
+// withGrant adds the id of the grant that a line's step opened or revoked, or else was under.
+func (s *Statement) withGrant(line Row, record []string) []string {
+	var id string
+	if uses := line.GrantUses(); !s.WithGrants {
+		return record
+	} else if len(uses) > 0 && line.Kind != kindBundleFee {
+		id = uses[len(uses)-1].ID.String()
+	}
+	return slices.Insert(record, grantColumn, id)
 }
 
 const kindBundleFee = "bundle_fee"
@@ -67,7 +85,10 @@ func (r Row) lines(account ledger.Address) (lines []Row) {
 		line.Steps, line.Fee = []ledger.Step{step}, 0
 		line.Credit, line.Debit = line.Moved(account)
 		line.Kind, line.Payer, line.Payee, line.Amount = step.Kind.String(), &step.From, step.To, step.Amount
-		if step.From == account || step.To == account || line.Debit > 0 {
+		// A declined step under a grant may be a stranger's, and so is not shown as the account's own doing.
+		owner, _ := step.Signer()
+		isOnlyNamed := step.Under != nil && r.Outcome != ledger.Applied && owner == account && *r.Payer != account
+		if (step.From == account || step.To == account) && !isOnlyNamed || line.Debit > 0 {
 			add(line)
 		}
 	}

@@ -67,6 +67,8 @@ type Statement struct {
 	Unproved error `json:"-"`
 	// LeftOut says why each node that does not stand behind the statement does not.
 	LeftOut error `json:"-"`
+	// WithGrants adds the column "grant" to [Statement.WriteCSV]. It is off because an importer may count the columns.
+	WithGrants bool `json:"-"`
 }
 
 // Row is an entry of the feed, and what it did to the account.

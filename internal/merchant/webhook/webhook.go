@@ -346,7 +346,7 @@ func (f *follower) save(cursor string, asked *moment) error {
 
 func eventOf(entry client.Entry) rest.WebhookEvent {
 	at := time.UnixMilli(int64(entry.Block.TimeMs)).UTC()
-	event := rest.WebhookEvent{Timestamp: at, Account: entry.Account, Data: entry.FeedEntry}
+	event := rest.WebhookEvent{Timestamp: at, Account: entry.Account, Data: entry.FeedEntry, Grants: entry.GrantUses()}
 	event.Data.Memo = ledger.Unsalted(entry.Memo)
 	switch {
 	case entry.Kind == rest.EntryFees:

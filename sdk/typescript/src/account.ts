@@ -48,9 +48,9 @@ export async function proveAccount(
 export async function proveRow(node: Node, verifier: Verifier | undefined, key: string, signal: AbortSignal) {
   const proof = await node.current<BalanceProof>(`/v1/rows/${key}/proof`, signal);
   const block = fromHex("a proof", proof.block);
-  const { stateRoot, height, timeMs } = verifier
+  const { stateRoot, height, hash, timeMs } = verifier
     ? await verifier.verifyBlock(node, block, signal)
     : ledgerHeader(block.subarray(0, LEDGER_HEADER_BYTES));
   const [siblings, leaf] = [fromHex("a path", proof.siblings), fromHex("a leaf", proof.leaf)];
-  return { number: heldUnder(stateRoot, key, siblings, leaf), height: Number(height), timeMs: Number(timeMs) };
+  return { number: heldUnder(stateRoot, key, siblings, leaf), height: Number(height), hash, timeMs: Number(timeMs) };
 }

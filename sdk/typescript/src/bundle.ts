@@ -5,7 +5,7 @@ import { decodeAddress, encodeAddress } from "./address.js";
 import type { FeedEntry, Hold, Step, Transfer } from "./api.js";
 import { fromDecimal, fromHex, fromNumber, hash, toHex, uint32, uint64 } from "./bytes.js";
 import { ensure } from "./errors.js";
-import { checkGrant, checkUnder, decodeGrant, encodeGrant, endsHold, founds, KINDS, namesGrant } from "./grant.js";
+import { checkGrant, checkNewGrant, sameGrant, checkUnder, decodeGrant, encodeGrant, endsHold, founds, KINDS, namesGrant } from "./grant.js";
 import { counterKey } from "./receipt/balance.js";
 import { Struct } from "./receipt/ssz.js";
 
@@ -15,6 +15,7 @@ const BUNDLE_TERMS = Uint8Array.of(1);
 const SALE_BYTES_PER_WEIGHT = 256;
 const [SIGNERS_MAX, BYTES_MAX] = [8, 4096];
 export const BUNDLE_FIXED_BYTES = 180;
+export const MEMO_BYTES_MAX = 160;
 export const NO_REFERENCE = "00".repeat(16);
 /** It stands in the place of a signer who has not signed, and is good for no key. */
 export const ABSENT = "00".repeat(63) + "ff";
@@ -161,11 +162,22 @@ export function checkBundle(transfer: Unsigned): void {
       `a ${kind} is for 0, and to the grant's party, or else to its owner`,
     );
     ensure(kind === "revoke" || !founds(grant, from), "the grant that founds an account is open from the start");
+    // If no full grant is ever revoked under itself, a keyless account always has one left.
+    if (kind === "grant") checkNewGrant(grant);
+    else ensure(!step.under || !sameGrant(step.under, grant), "a grant that revokes itself may leave the account's money with nobody; revoke it under the one that replaces it");
   }
-  const stepBytes = concatBytes(...steps.map(encodeStep)).length;
-  const bytes = BUNDLE_FIXED_BYTES + (transfer.memo ?? "").length / 2 + stepBytes + 64 * signers;
+  const bytes = bytesOf(steps, signers) + (transfer.memo ?? "").length / 2;
   ensure(signers <= SIGNERS_MAX, `the bundle needs ${signers} signers, and at most ${SIGNERS_MAX} fit`);
   ensure(bytes <= BYTES_MAX, `the bundle has ${bytes} bytes, and at most ${BYTES_MAX} fit`);
+}
+
+const bytesOf = (steps: Step[], signers: number) =>
+  BUNDLE_FIXED_BYTES + concatBytes(...steps.map(encodeStep)).length + 64 * signers;
+
+/** Whether some steps fit in one bundle of that payer's, beside the longest memo. */
+export function fitsBundle(payer: string, steps: Step[]): boolean {
+  const signers = signersOf({ payer, bundle: { steps, signatures: [] } }).length;
+  return steps.length <= STEPS_MAX && signers <= SIGNERS_MAX && bytesOf(steps, signers) + MEMO_BYTES_MAX <= BYTES_MAX;
 }
 
 /** Names the counter of what has been refunded of a refund's sale, and the row that marks its reference as used. */

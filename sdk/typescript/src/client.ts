@@ -1,6 +1,6 @@
 import { askAccount, proveAccount } from "./account.js";
 import { decodeAddress } from "./address.js";
-import type { Account, FeedEntry, Receipt, Status, Transfer } from "./api.js";
+import type { Account, FeedEntry, Grant, GrantStatus, Hold, Receipt, Status, Transfer } from "./api.js";
 import { settleAll, type SettleAllOptions } from "./batch.js";
 import { weightOf } from "./bundle.js";
 import { fromDecimal, fromHex } from "./bytes.js";
@@ -17,6 +17,7 @@ import { FeeQuoter } from "./fee.js";
 import { follow } from "./entries.js";
 import type { FollowOptions } from "./feed.js";
 import { fresh, stopwatch, type Chain } from "./fresh.js";
+import { grantStatus, openGrants, openHolds, outcomeOf, type OpenList } from "./grant-status.js";
 import type { Node } from "./node.js";
 import { HEDGE_DELAY_MS, Nodes } from "./nodes.js";
 import { blankAfter, isBlank, Payroll, SAVED_FOR_OTHERS, type PayAllOptions, type Totals } from "./payroll.js";
@@ -189,6 +190,35 @@ export class Client {
   async cosign(signer: Signer, bundle: Transfer, signal?: AbortSignal): Promise<Transfer> {
     if (!this.#nodes.chainId) await this.status(signal);
     return cosign(this.#nodes.chainId!, signer, bundle);
+  }
+
+  /**
+   * Says what has become of a bundle that others may have completed and sent, and sends nothing. Unlike {@link lookup} it proves
+   * the expiry of one that never had enough signatures, though no receipt comes with that. While it is `unknown` its other signers
+   * may yet sign, so propose no other for the same payment.
+   */
+  async outcome(proposal: Transfer, signal?: AbortSignal): Promise<Outcome> {
+    await this.#ready(signal);
+    if (!this.#nodes.chainId) await this.status(signal);
+    return outcomeOf(this.#chain, proposal, signal);
+  }
+
+  /** Says whether an owner's grant is open, and what is left of its limit. It is fresh and proved, as a balance is. */
+  async grant(owner: string, grant: Grant, signal?: AbortSignal): Promise<GrantStatus> {
+    await this.#ready(signal);
+    return grantStatus(this.#chain, owner, grant, signal);
+  }
+
+  /** Lists the open grants under which others may act for an account. It asks every node. */
+  async grants(owner: string, signal?: AbortSignal): Promise<OpenList<GrantStatus>> {
+    await this.#ready(signal);
+    return openGrants(this.#chain, owner, signal);
+  }
+
+  /** Lists the open holds that an account owns or may take. It asks every node. */
+  async holds(account: string, signal?: AbortSignal): Promise<OpenList<Hold>> {
+    await this.#ready(signal);
+    return openHolds(this.#chain, account, signal);
   }
 
   /** Throws if this client can prove nothing, though the handoff is over. One node's word for that must stop no payment. */

@@ -20,3 +20,12 @@ export function verify(signature: Uint8Array, message: Uint8Array, publicKey: Ui
     ed25519.verify(signature, message, publicKey, { zip215: true })
   );
 }
+
+/** Whether the holder of a secret, and nobody else, can sign for a key. For a point of small order anyone can. */
+export function canSign(publicKey: Uint8Array): boolean {
+  try {
+    return !ed25519.Point.fromBytes(publicKey, true).isSmallOrder();
+  } catch {
+    return false;
+  }
+}

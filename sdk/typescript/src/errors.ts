@@ -174,3 +174,8 @@ export function ensure(condition: unknown, otherwise: string): asserts condition
 export class NotRefundableError extends Error {
   override readonly name = "NotRefundableError";
 }
+
+/** A grant does not allow something now: it is not open, has no period, or has too little left. */
+export class OutsideGrantError extends Error {
+  override readonly name = "OutsideGrantError";
+}

@@ -3,6 +3,7 @@ import { concatBytes } from "@noble/hashes/utils.js";
 import { decodeAddress, encodeAddress } from "./address.js";
 import type { Grant, Step } from "./api.js";
 import { fromDecimal, fromHex, fromNumber, hash, toHex, uint32, uint64 } from "./bytes.js";
+import { canSign } from "./ed25519.js";
 import { ensure } from "./errors.js";
 import { counterKey } from "./receipt/balance.js";
 import { Struct } from "./receipt/ssz.js";
@@ -86,6 +87,17 @@ export function checkGrant(grant: Grant): void {
   );
 }
 
+/** Is {@link checkGrant} with what the rules leave to tools, and returns the grant. */
+export function checkNewGrant(grant: Grant): Grant {
+  checkGrant(grant);
+  encodeGrant(grant);
+  for (const key of grant.keys)
+    ensure(canSign(decodeAddress(key)), `${key} cannot be a grant's key, since anyone can sign for it, or nobody`);
+  return grant;
+}
+
+export const sameGrant = (a: Grant, b: Grant): boolean => toHex(encodeGrant(a)) === toHex(encodeGrant(b));
+
 /** Throws if a step is outside the grant that it is under. */
 export function checkUnder(step: Step, grant: Grant): void {
   checkGrant(grant);
@@ -113,8 +125,8 @@ export function accountOf(grant: Grant): string {
 
 export const founds = (grant: Grant, owner: string): boolean => isFull(grant) && accountOf(grant) === owner;
 
-/** Names the row of the state that says whether an owner's grant is open. That is also the grant's id. */
-export function grantRow(owner: string, grant: Grant): string {
+/** Returns the id of an owner's grant, which is the row of the state that says whether it is open. */
+export function grantId(owner: string, grant: Grant): string {
   return hash("larchmont/state/grant/v1", [decodeAddress(owner), encodeGrant(grant)]);
 }
 

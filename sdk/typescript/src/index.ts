@@ -9,14 +9,18 @@
  * @module
  */
 export { decodeAddress, encodeAddress } from "./address.js";
-export type { Account, BlockRef, FeedEntry, Hold, Problem, Receipt, Status, Step, Transfer } from "./api.js";
+export type { Account, BlockRef, FeedEntry, Grant, GrantStatus, Hold, Problem, Receipt, Status, Step, Transfer } from "./api.js";
 export type { SettleAllOptions } from "./batch.js";
-export { holdsOpenedBy } from "./bundle.js";
+export { awaitedOf, holdsOpenedBy } from "./bundle.js";
 export { Client, signOffline, type ClientOptions, type PayOptions } from "./client.js";
 export { formatAmount, parseAmount } from "./currency.js";
+export { fullGrant, inBundles, limitedGrant, mergeSignatures, MONTH_MS, type Allowance } from "./delegate.js";
+export { replaceGrant, subscribe, subscription } from "./delegate.js";
 export { HistoryMissingError, InvalidReceiptError, NodeError, UnavailableError } from "./errors.js";
-export { NotFreshError, NotRefundableError, NotWholeError } from "./errors.js";
+export { NotFreshError, NotRefundableError, NotWholeError, OutsideGrantError } from "./errors.js";
 export type { FollowOptions } from "./feed.js";
+export { accountOf, grantId, isFull, periodAt } from "./grant.js";
+export type { OpenList } from "./grant-status.js";
 export type { PayAllOptions, Totals } from "./payroll.js";
 export type { NetworkFile } from "./receipt/network.js";
 export { NewerRulesError, NoValidatorsError, OtherEraError, StaleCheckpointError } from "./errors.js";
@@ -24,7 +28,7 @@ export { parseReceipt } from "./receipt/parse.js";
 export type { CheckpointStore, VerifierOptions } from "./receipt/trust.js";
 export { Verifier, type Proved, type ProveOptions, type Source } from "./receipt/verifier.js";
 export type { RefundOptions, RefundOutcome } from "./refund.js";
-export { formatRequest, parseRequest, qrCode, type PaymentRequest } from "./request.js";
+export { checkRequestedGrant, formatRequest, parseRequest, qrCode, type PaymentRequest } from "./request.js";
 export { unsalted } from "./salt.js";
 export type { Found, SearchOptions } from "./search.js";
 export type { Outcome, SettleOptions } from "./settle.js";

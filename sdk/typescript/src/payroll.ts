@@ -70,7 +70,7 @@ function copyOf(order: Order & Partial<BundleOrder>): Order {
   return {
     ...order,
     memo: memo instanceof Uint8Array ? new Uint8Array(memo) : memo,
-    ...(steps && { steps: steps.map((step) => ({ ...step })) }),
+    ...(steps && { steps: structuredClone(steps) }),
     ...(cosigners && { cosigners: [...cosigners] }),
   };
 }

@@ -1,12 +1,12 @@
 // The ledger pays a refund's reference once, and never lets refunds pass their sale. So a refund needs nothing saved,
 // and may be signed as often as need be. client/refund.go signs the same bundles.
-import { proveRow } from "./account.js";
 import { decodeAddress } from "./address.js";
-import type { FeedEntry, Problem, Step, TransferStatus } from "./api.js";
+import type { FeedEntry, Grant, GrantStatus, Problem, Step, TransferStatus } from "./api.js";
 import { refundRows, weightOf } from "./bundle.js";
 import { fromHex, hash, toHex } from "./bytes.js";
-import { ensure, NodeError, NotFreshError, NotRefundableError, NotWholeError, UnavailableError } from "./errors.js";
+import { ensure, NodeError, NotFreshError, NotRefundableError, NotWholeError, OutsideGrantError, UnavailableError } from "./errors.js";
 import { fresh, type Chain } from "./fresh.js";
+import { readGrant, rowsAt } from "./grant-status.js";
 import type { Node } from "./node.js";
 import { fastByMs } from "./price.js";
 import { accountKey } from "./receipt/balance.js";
@@ -36,6 +36,11 @@ export interface RefundOptions {
   amount?: bigint | string;
   /** A UUID or 16 bytes in hex, which names this partial refund. The ledger pays each once for a sale. */
   reference?: string;
+  /**
+   * For a till: the signer pays the fee, and refunds a sale of the owner's under a grant that needs only its key. An
+   * `OutsideGrantError` means that the grant is not open, or has too little left. Another till may then be making the same refund.
+   */
+  under?: { owner: string; grant: Grant };
   /** How long to wait for the outcome. Defaults to an hour. */
   timeoutMs?: number;
   signal?: AbortSignal;
@@ -51,6 +56,7 @@ interface Asked {
   amount: bigint | undefined;
   reference: string;
   fees: AskFees;
+  grant: Grant | undefined;
 }
 
 export async function refund(
@@ -66,22 +72,24 @@ export async function refund(
     amount === undefined ? reference === whole : amount > 0n && reference !== whole && /[^0]/.test(reference),
     "a partial refund needs an amount of at least 1, and a reference that is not zero",
   );
+  const { owner = signer.address, grant } = options.under ?? {};
+  ensure(!options.under || (grant?.threshold === 1 && grant.keys.includes(signer.address)), `${signer.address} cannot sign alone under that grant`);
   const deadline = new Deadline(options.timeoutMs ?? TIMEOUT_MS_DEFAULT, options.signal);
   try {
-    const paid = await findPayment(chain, id, signer.address, deadline.signal).catch((error: unknown) =>
+    const paid = await findPayment(chain, id, owner, deadline.signal).catch((error: unknown) =>
       error instanceof UnavailableError ? error : new UnavailableError([{ url: "finding the payment", error }]),
     );
     // An earlier call may have refunded it.
     if (paid instanceof UnavailableError) return { status: "unknown", final: false, cause: paid };
     const { sales, height, old } = paid;
     const [sale] = sales;
-    ensure(sale, `it is not a finalized payment to ${signer.address}`);
+    ensure(sale, `it is not a finalized payment to ${owner}`);
     // The ledger would pay a partial refund's reference once for each step.
     ensure(
       sales.length === 1 || !amount,
-      `${sales.length} of its steps pay ${signer.address}; refund it whole, or by a step of your own bundle`,
+      `${sales.length} of its steps pay ${owner}; refund it whole, or by a step of your own bundle`,
     );
-    const each = sales.map((sale) => ({ sale, height, amount, reference, fees }));
+    const each = sales.map((sale) => ({ sale, height, amount, reference, fees, grant }));
     const plain = old && (await plainRefundOf(chain, sale, height, whole, deadline.signal).catch(unproved));
     if (plain && plain.final && amount)
       throw new NotRefundableError(`transfer ${plain.id} has returned the whole sale`);
@@ -157,7 +165,7 @@ async function refundByStep(given: Chain, signer: Signer, asked: Asked, signal: 
     if (aheadMs > 0 || cause.errors.some((why) => why instanceof NotFreshError && why.clockIsFast)) {
       aheadMs = await fastByMs(given, signal);
     }
-    const state = await readState(chain, steps.refund(sale, sale.amount, reference), signal).catch(later);
+    const state = await readState(chain, signer.address, asked, signal).catch(later);
     if (!state || state.height < declinedAt) continue;
     if (state.used) {
       const earlier = await findEarlier(chain, asked, signal).catch(later);
@@ -167,13 +175,15 @@ async function refundByStep(given: Chain, signer: Signer, asked: Asked, signal: 
     const left = BigInt(sale.amount) - state.refunded;
     const amount = asked.amount ?? left;
     if (left === 0n || amount > left) throw new NotRefundableError(`${left} is left of the sale's ${sale.amount}`);
-    const order = { steps: [steps.refund(sale, amount, reference)], urgent };
+    const order = { steps: [underIfAny(state.grant, steps.refund(sale, amount, reference))], urgent };
     const quote = await asked.fees(order, signal).catch(later);
     if (!quote) continue;
     const unsigned = unsignedBundle(signer.address, order.steps);
     const fee = feeOf(order, quote, weightOf(unsigned));
-    if (state.balance < amount + fee + DEPOSITS) {
-      const detail = `the account holds ${state.balance}, and needs ${amount + fee + DEPOSITS} with the fee`;
+    const costOf = (account: string) => (account === sale.payee ? amount : 0n) + (account === signer.address ? fee + DEPOSITS : 0n);
+    for (const [account, balance] of state.balances) {
+      if (balance >= costOf(account)) continue;
+      const detail = `${account}: the account holds ${balance}, and needs ${costOf(account)} with the fee`;
       const error = new NodeError({ code: "unfunded", detail } as Problem);
       return { status: "unknown", final: false, cause: new UnavailableError([{ url: state.url, error }]) };
     }
@@ -198,16 +208,29 @@ async function refundByStep(given: Chain, signer: Signer, asked: Asked, signal: 
   return { status: "unknown", final: false, cause };
 }
 
-/** Reads the reference last, since another caller's refund may be what has moved the other two. */
-function readState(chain: Chain, step: Step, signal: AbortSignal) {
-  const { total, mark } = refundRows(step);
+/** Puts a refund in the period of the block that was read, if its grant allows it there. */
+function underIfAny(status: GrantStatus | undefined, step: Step): Step {
+  if (!status) return step;
+  const { state, period, grant, block } = status;
+  if (state !== "open") throw new OutsideGrantError(`the grant is ${state}`);
+  if (period && BigInt(period.left) < BigInt(step.amount))
+    throw new OutsideGrantError(`${period.left} of the grant's limit is left until ${new Date(period.ends_at_ms).toISOString()}`);
+  return steps.under(grant, step, block.time_ms);
+}
+
+/** Reads the reference last, since another caller's refund may be what has moved the rest. */
+function readState(chain: Chain, payer: string, { sale, reference, grant }: Asked, signal: AbortSignal) {
+  const { total, mark } = refundRows(steps.refund(sale, sale.amount, reference));
   const read = async (node: Node, signal: AbortSignal) => {
-    const prove = (key: string) => proveRow(node, chain.verifier, key, signal);
-    const account = await prove(toHex(accountKey(decodeAddress(step.from))));
-    const [counter, marked] = [await prove(total), await prove(mark)];
-    ensure(account.height <= counter.height && counter.height <= marked.height, "its finalized block went back");
-    const state = { ...account, balance: account.number, refunded: counter.number, used: marked.number > 0n };
-    return [{ ...state, url: node.url }, account.timeMs] as [typeof state & { url: string }, number];
+    const prove = rowsAt(chain, node, signal);
+    const proveAccount = (address: string) => prove(toHex(accountKey(decodeAddress(address))));
+    const { number, height, timeMs } = await proveAccount(sale.payee);
+    const balances = new Map([[sale.payee, number]]);
+    if (grant) balances.set(payer, (await proveAccount(payer)).number);
+    const status = grant && (await readGrant(prove, sale.payee, grant));
+    const [refunded, used] = [(await prove(total)).number, (await prove(mark)).number > 0n];
+    const state = { height, timeMs, balances, grant: status, refunded, used, url: node.url };
+    return [state, timeMs] as [typeof state, number];
   };
   return fresh(chain, read, signal);
 }

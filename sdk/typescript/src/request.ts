@@ -1,13 +1,16 @@
 // A payee asks to be paid by a URI, whose times are in Unix milliseconds:
-// larchmont:ADDRESS?amount=N|any&chain=CHAIN_ID[&expires=TIME][&issued=TIME][&label=TEXT][&memo=TEXT][&reference=HEX]
+// larchmont:ADDRESS?amount=N|any&chain=CHAIN_ID[&expires=TIME][&grant=HEX][&issued=TIME][&label=TEXT][&memo=TEXT][&reference=HEX]
 import { utf8ToBytes } from "@noble/hashes/utils.js";
 import { encodeQR } from "qr";
 import { decodeAddress, encodeAddress } from "./address.js";
-import { fromDecimal } from "./bytes.js";
+import type { Grant } from "./api.js";
+import { MEMO_BYTES_MAX } from "./bundle.js";
+import { fromDecimal, fromHex, toHex } from "./bytes.js";
 import { ensure } from "./errors.js";
-import { amountOf, MEMO_BYTES_MAX, memoOf, orderReference } from "./transfer.js";
+import { checkNewGrant, decodeGrant, encodeGrant, isFull } from "./grant.js";
+import { amountOf, memoOf, orderReference } from "./transfer.js";
 
-const PARAMETERS = ["amount", "chain", "expires", "issued", "label", "memo", "reference"];
+const PARAMETERS = ["amount", "chain", "expires", "grant", "issued", "label", "memo", "reference"];
 const LABEL_BYTES_MAX = 160;
 /** A scanner may frame what it read with control characters, and begin with the kind of code, such as ]Q1. */
 const SCANNED = /^[\p{C}\p{Z}]*(?:\][a-z]\d)?larchmont:([^?]*)\?(.*[^\p{C}\p{Z}])/isu;
@@ -24,6 +27,8 @@ export interface PaymentRequest {
   memo?: string | Uint8Array;
   /** The payee's name, for a wallet to show. Nothing vouches for it, and it is no part of the transfer. */
   label?: string;
+  /** A subscription that it asks for, beside its first bill. `subscription` makes one, and `subscribe` accepts it. */
+  grant?: Grant;
   /** When the request was made. */
   issuedMs?: number;
   /** No transfer that is signed for the request lives beyond this. */
@@ -35,7 +40,8 @@ export function formatRequest(chainId: string, request: PaymentRequest): string 
   const query = new URLSearchParams({ amount: amountOf(request), chain: chainId });
   const hex = memoOf({ memo: memo ?? "" });
   const [text, bytes] = memo && typeof memo !== "string" ? ["", `&memo=${hex.replace(/../g, "%$&")}`] : [memo, ""];
-  const optional = { expires, issued, label, memo: text, reference: reference && orderReference(reference) };
+  const grant = request.grant && toHex(encodeGrant(request.grant));
+  const optional = { expires, grant, issued, label, memo: text, reference: reference && orderReference(reference) };
   for (const [name, value] of Object.entries(optional)) if ((value ?? "") !== "") query.set(name, String(value));
   const uri = `larchmont:${payee}?${query}${bytes}`;
   parseRequest(chainId, uri); // The payee hears of a mistake, and not the customer.
@@ -53,7 +59,7 @@ export function parseRequest(chainId: string, uri: string): PaymentRequest {
     "a payment request is larchmont:ADDRESS?amount=N&chain=CHAIN_ID; " +
       "if a scanner typed this one, check that it has this machine's keyboard layout",
   );
-  const { amount = "", chain, expires, issued, label = "", reference } = readParameters(text!);
+  const { amount = "", chain, expires, grant, issued, label = "", reference } = readParameters(text!);
   const memo = readMemo(text!);
   ensure(chain?.toLowerCase() === chainId, `the request is for chain ${chain}, and not ${chainId}`);
   ensure(!/^0+$/.test(amount), "the request's amount is 0; ask for more, or for any");
@@ -62,7 +68,7 @@ export function parseRequest(chainId: string, uri: string): PaymentRequest {
     utf8ToBytes(label).length <= LABEL_BYTES_MAX && !UNFIT_FOR_LABEL.test(label),
     `the request's label must be one line of text, of up to ${LABEL_BYTES_MAX} bytes`,
   );
-  return {
+  return checkRequestedGrant({
     payee: encodeAddress(decodeAddress(/^[A-Z0-9]+$/.test(payee) ? payee.toLowerCase() : payee)),
     amount: amount.toLowerCase() === "any" ? "any" : fromDecimal("the request's amount", amount.replace(/^0+/, "")),
     ...(memo.length > 0 && { memo: asTextIfAny(memo) }),
@@ -70,7 +76,28 @@ export function parseRequest(chainId: string, uri: string): PaymentRequest {
     ...(reference !== undefined && { reference: orderReference(reference.toLowerCase()) }),
     ...(issued !== undefined && { issuedMs: readTime("issued", issued) }),
     ...(expires !== undefined && { expiresMs: readTime("expires", expires) }),
-  };
+    ...(grant !== undefined && { grant: readGrant(grant) }),
+  });
+}
+
+function readGrant(text: string): Grant {
+  const terms = fromHex("the request's grant", text.toLowerCase());
+  const [grant] = decodeGrant(terms);
+  ensure(toHex(encodeGrant(grant)) === toHex(terms), "the request's grant is not a grant's terms");
+  return grant;
+}
+
+/**
+ * Throws if a request asks for a full grant, which is the whole account, or for any other but to pay its payee up to a limit.
+ * {@link parseRequest} calls it. A wallet that gets a request in another way must call it too.
+ */
+export function checkRequestedGrant<Request extends Pick<PaymentRequest, "payee" | "grant">>(request: Request): Request {
+  const { payee, grant } = request;
+  if (!grant) return request;
+  ensure(!isFull(grant), "the request asks for a full grant, which would hand over the whole account");
+  ensure(String(grant.kinds) === "pay" && grant.party === payee, "the request asks for a grant that may do more than pay its payee");
+  checkNewGrant(grant);
+  return request;
 }
 
 function readParameters(text: string): Record<string, string> {

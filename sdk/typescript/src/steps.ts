@@ -4,7 +4,7 @@ import { decodeAddress } from "./address.js";
 import type { Grant, Hold, Step } from "./api.js";
 import { bundleTerms, NO_REFERENCE, type Unsigned } from "./bundle.js";
 import { fromDecimal, fromHex, fromNumber, toHex, uint64 } from "./bytes.js";
-import { ensure } from "./errors.js";
+import { ensure, OutsideGrantError } from "./errors.js";
 import { periodAt } from "./grant.js";
 import { referenceOf } from "./transfer.js";
 
@@ -97,7 +97,7 @@ export const steps = {
   /** Has a grant's keys sign a step in place of its account. It applies only in the grant's period in which `at` lies. */
   under(grant: Grant, step: Step, at: Date | number = Date.now()): Step {
     const period = periodAt(grant, at);
-    ensure(period !== undefined, `the grant has no period at ${new Date(at).toISOString()}`);
+    if (period === undefined) throw new OutsideGrantError(`the grant has no period at ${new Date(at).toISOString()}`);
     return { ...step, under: grant, ...(period > 0 && { period }) };
   },
 };

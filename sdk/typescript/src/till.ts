@@ -4,6 +4,7 @@ import type { Feed, FeedEntry, Receipt } from "./api.js";
 import type { ProvedClock } from "./clock.js";
 import { HistoryMissingError, LegacyNodeError, NoValidatorsError, UnavailableError, type Failure } from "./errors.js";
 import { freshEnd, type Chain } from "./fresh.js";
+import { sameGrant } from "./grant.js";
 import { ANSWER_TIMEOUT_MS, type Node } from "./node.js";
 import { backOffMs } from "./overload.js";
 import type { PaymentRequest } from "./request.js";
@@ -234,6 +235,8 @@ class Sale {
   #received(entry: FeedEntry): bigint {
     if (!entry.id || entry.outcome !== "applied" || entry.reference !== this.request.reference) return 0n;
     if (this.#tooOld(entry)) return 0n;
+    const { grant } = this.request;
+    if (grant && !entry.steps?.some((step) => step.kind === "grant" && sameGrant(step.grant!, grant))) return 0n;
     const plain = { kind: "pay", from: entry.payer, to: entry.payee, amount: entry.amount };
     return (entry.steps?.length ? entry.steps : [plain])
       .filter(

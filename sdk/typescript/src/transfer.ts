@@ -5,7 +5,7 @@ import {
   ABSENT,
   alike,
   bundleTerms,
-  checkBundle,
+  checkBundle, MEMO_BYTES_MAX,
   NO_REFERENCE,
   sealOf,
   signaturesOf,
@@ -18,7 +18,6 @@ import { ensure } from "./errors.js";
 import { expiryOf } from "./expiry.js";
 import { looksSalted, salted, unsalted } from "./salt.js";
 
-export const MEMO_BYTES_MAX = 160;
 const REFERENCE_BYTES = 16;
 export const STAKING_ACCOUNT = toHex(utf8ToBytes("larchmont/account/staking/v1/003"));
 const [DEPOSIT_MIN, DEPOSIT_MEMO_BYTES] = [1_000_000n, 144];
@@ -135,6 +134,18 @@ export function checkTransfer(chainId: string, transfer: Transfer): string {
   return id;
 }
 
+/** Returns the signatures that a transfer has so far, by signer. It throws if there are none, or one is not good on that chain. */
+export function checkSigned(chainId: string, transfer: Transfer): Map<string, string> {
+  const [id, all] = [transferId(chainId, transfer), transfer.bundle?.signatures ?? [transfer.signature]];
+  const given = new Map(signersOf(transfer).map((signer, i) => [signer, all[i] ?? ABSENT]));
+  for (const [signer, signature] of given) {
+    if (signature === ABSENT || !/[^0]/.test(signature)) given.delete(signer); // Earlier releases left zeros.
+    else checkSignature(chainId, id, signer, fromHex("a signature", signature, 64));
+  }
+  ensure(given.size > 0, "nobody has signed the transfer");
+  return given;
+}
+
 function checkSignature(chainId: string, id: string, signer: string, signature: Uint8Array): void {
   ensure(
     verify(signature, hexToBytes(id), decodeAddress(signer)),
@@ -218,6 +229,10 @@ export function movesOf(
   payer: string,
   order: Order | BundleOrder,
 ): Pick<Transfer, "payer" | "payee" | "amount" | "bundle"> {
+  ensure(
+    !("grant" in order && order.grant),
+    "the request asks for a subscription too; once the payer has agreed to its terms, pay what subscribe(request, payer) returns",
+  );
   if ("steps" in order) {
     ensure(!("payee" in order || "amount" in order), "a bundle has steps in place of a payee and an amount");
     return unsignedBundle(payer, order.steps);

@@ -85,7 +85,7 @@ func (r *Reader) withTerms(list func(*archive.Archive)) (_ *Moment, page rest.Te
 		return m, page, readiness.Behind.Because("it is still reading its history for grants and holds").Err()
 	}
 	list(r.config.Archive)
-	if r.terms.read.From > 1 {
+	if r.terms.read.From > m.Meta.Terminal.Height+1 {
 		page.HistoryMissing = &rest.HistoryGap{BelowHeight: r.terms.read.From}
 	}
 	return m, page, nil

@@ -3,6 +3,7 @@ import { every, find, get } from "./api.js";
 import { change, stepsOf } from "./bundle.js";
 import { h, show, showUnlessAimedAt } from "./dom.js";
 import { ago, count, money, number } from "./format.js";
+import { openCards } from "./grant.js";
 import { badge, blockLink, card, empty, heading, href, link, pager, reserved, table } from "./parts.js";
 
 const pollMs = 2500;
@@ -16,8 +17,9 @@ function history(feed, address, cursor, { currency, time_ms: nowMs }) {
     const own = stepsOf(entry).filter(({ from, to }) => from === address || to === address);
     if (!entry.payer || own.length !== 1)
       return entry.payer && (own.length ? count(own.length, "step") : "Paid its fee");
-    const [{ kind, from, to }] = own;
-    const way = `${kind === "pay" ? "" : `${kind}, `}${from === address ? "to " : "from "}`;
+    const [{ kind, from, to, grant, under }] = own;
+    if (grant && from === to) return h("span.quiet", kind);
+    const way = `${kind === "pay" ? "" : `${kind}, `}${under ? "under a grant, " : ""}${from === address ? "to " : "from "}`;
     return [h("span.quiet", way), link("account", from === address ? to : from)];
   };
   const signed = (entry) => {
@@ -48,6 +50,7 @@ function history(feed, address, cursor, { currency, time_ms: nowMs }) {
 export function account(given = "", cursor) {
   const address = given.toLowerCase(); // As the node writes it. A QR code has it in upper case.
   const [balances, list] = [h("div.pair", { id: "balances" }), h("div", { id: "history" })];
+  const open = h("div", { id: "open" });
   const path = `/v1/accounts/${encodeURIComponent(address)}`;
   const from = cursor ? `&cursor=${encodeURIComponent(cursor)}` : "";
   const refresh = every(pollMs, async ({ handoff }) => {
@@ -71,9 +74,11 @@ export function account(given = "", cursor) {
     );
     const feed = final && (await get(`${path}/transfers?order=newest&limit=${pageEntries}${from}`));
     showUnlessAimedAt(list, card("History", history(feed, address, cursor, handoff)));
+    const [grants, holds] = await Promise.all(["grants", "holds"].map((what) => final && find(`${path}/${what}`, "syncing")));
+    if (grants && holds) showUnlessAimedAt(open, openCards(grants, holds, address, handoff.currency));
   });
   const title = reserved.get(address) ?? "Account";
   // Until the node has accepted it, the address is whatever the link's author chose to write.
   const shown = /^larch1[0-9a-z]{58}$/.test(address) && address;
-  return { title, content: [heading(title, [], shown), balances, list], refresh };
+  return { title, content: [heading(title, [], shown), balances, open, list], refresh };
 }

@@ -1,10 +1,11 @@
 // What a transfer moves. A bundle has steps in place of a payee and an amount, and a plain transfer is shown as one step.
 import { h } from "./dom.js";
 import { count, date, money } from "./format.js";
+import { grantTerms } from "./grant.js";
 import { fullLink, link } from "./parts.js";
 
 /** What each kind of step leaves in the state, at the cost of the bundle's payer. */
-const deposits = { refund: 2n, count: 1n };
+const deposits = { refund: 2n, count: 1n, grant: 1n, revoke: 1n };
 
 /** Takes a feed's entry, or a block's transfer. */
 export const stepsOf = ({ payer, payee, amount, steps }) => steps ?? [{ kind: "pay", from: payer, to: payee, amount }];
@@ -39,15 +40,29 @@ export const payeeCell = (one) =>
 export function amountCell(one, currency) {
   const [{ kind, amount }, ...more] = stepsOf(one);
   if (more.length > 0) return money(moved(one), currency);
+  if (kind === "grant" || kind === "revoke") return h("span.quiet", kind);
   return [kind !== "pay" && h("span.quiet", `${kind} `), money(amount, currency)];
 }
 
 /** Returns a bundle's steps as pairs for `facts`. */
 export const stepFacts = (steps, currency) =>
-  steps.map(({ kind, from, to, amount, held, deadline_ms }, i) => [
-    `Step ${i + 1}: ${kind}`,
-    h("p", h("b", money(amount, currency)), held && ` of a hold of ${money(held, currency)}`),
-    h("p", h("span.quiet", held ? "Held by " : "From "), fullLink("account", from)),
-    h("p", h("span.quiet", deadline_ms ? "For " : "To "), fullLink("account", to)),
-    deadline_ms ? h("p.quiet", `Until ${date(deadline_ms)}`) : "",
+  steps.flatMap((step, i) => [
+    [`Step ${i + 1}: ${step.kind}`, step.grant ? grantFacts(step, currency) : moneyFacts(step, currency)],
+    step.under && [
+      "Under a grant",
+      grantTerms(step.under, currency),
+      h("p.quiet", "Its keys signed, and not the account. Only a bundle that applied shows that the grant was real."),
+    ],
   ]);
+
+const grantFacts = ({ from, grant }, currency) => [
+  h("p", h("span.quiet", "For "), fullLink("account", from)),
+  grantTerms(grant, currency),
+];
+
+const moneyFacts = ({ from, to, amount, held, deadline_ms }, currency) => [
+  h("p", h("b", money(amount, currency)), held && ` of a hold of ${money(held, currency)}`),
+  h("p", h("span.quiet", held ? "Held by " : "From "), fullLink("account", from)),
+  h("p", h("span.quiet", deadline_ms ? "For " : "To "), fullLink("account", to)),
+  deadline_ms ? h("p.quiet", `Until ${date(deadline_ms)}`) : "",
+];

@@ -96,6 +96,15 @@ export function openReceipt(chainId: string, receipt: Receipt): BlockProof & { i
   return { block, ancestry, index, bytes: proof.bytes };
 }
 
+/** Checks only that a receipt's block shows its transfer to have expired, signed or not, and returns that block's proof. */
+export function openExpiry(receipt: Receipt): Uint8Array {
+  const proof = new Struct(fromHex("its proof", receipt.proof), 4 + GAP_BYTES + 8);
+  const [path, blockProof] = proof.variable(4 + GAP_BYTES, 8 + GAP_BYTES);
+  const [index, gap, { block }] = [BigInt(proof.uint32(0)), proof.slice(4, GAP_BYTES), openBlockProof(blockProof)];
+  ensure(shows({ ...receipt, outcome: "expired" }, block, index, gap, list(path, HASH_BYTES, 32)), "its block does not show that the transfer expired");
+  return blockProof;
+}
+
 function shows(receipt: Receipt, block: LedgerHeader, index: bigint, gap: Uint8Array, path: Uint8Array[]): boolean {
   if (receipt.outcome === "expired") {
     const bounds = new Struct(gap, GAP_BYTES);

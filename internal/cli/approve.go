@@ -1,0 +1,192 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/larchmont-pay/larchmont/client"
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// earlierProposalPatience is how long the nodes have to say what became of another proposal for the same payment.
+const earlierProposalPatience = 15 * time.Second
+
+type approval struct {
+	keyFile  string
+	id       wire.Hash
+	payments payments
+	nodes    *client.Client
+}
+
+func approveCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "approve FILE [COPY…] [--key FILE --id ID]",
+		Short: "Read a bundle that another has proposed, and add your signature",
+		Long: "Show all that a proposed bundle does, with its id. Given --key and that --id, add your signature to FILE. The signatures of\n" +
+			"any copies are added too, so approvers need not wait for each other. Then anyone sends it with `pay --save FILE`.\n\n" +
+			"It refuses a second proposal with the same payee and reference as one that you have signed, until that one is rejected.\n" +
+			"So if more than half of the keys must sign, one name is one payment, whoever proposes it. Only that check needs a node.",
+		Args: cobra.MinimumNArgs(1),
+	}
+	var a approval
+	connect := provingFlags(cmd)
+	cmd.Flags().StringVar(&a.keyFile, "key", "", "your key file")
+	cmd.Flags().Var(textFlag{&a.id, "hash"}, "id", "the id that was shown, so that you sign just what you read")
+	passwordFlag(cmd)
+	paymentsFlag(cmd, &a.payments)
+	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+		if a.nodes, err = connect(); err != nil {
+			return err
+		} else if a.nodes.ChainID().IsZero() { // A trusted node says which chain this is.
+			if _, err := a.nodes.Status(cmd.Context()); err != nil {
+				return exitError{exitNotKnown, err}
+			}
+		}
+		return a.run(cmd, args)
+	}
+	return cmd
+}
+
+func (a *approval) run(cmd *cobra.Command, paths []string) error {
+	proposal, err := readProposal(a.nodes.ChainID(), paths)
+	if err != nil {
+		return err
+	}
+	id, signs := proposal.ID(a.nodes.ChainID()), a.keyFile != "" && !a.id.IsZero()
+	if !a.id.IsZero() && a.id != id {
+		return fmt.Errorf("nothing was signed, since %s holds another bundle than --id names; read it again", paths[0])
+	} else if signs {
+		if proposal, err = a.sign(cmd, proposal); err != nil {
+			return err
+		}
+	}
+	if text, _ := json.Marshal(proposal); signs || len(paths) > 1 {
+		if err := home.WriteFile(paths[0], append(text, '\n'), 0o600); err != nil {
+			return err
+		}
+	}
+	awaited := client.Awaited(&proposal)
+	next := fmt.Sprintf("It has enough signatures. Send it with %s", a.payments.sendCommand(paths[0]))
+	if len(awaited) > 0 {
+		next = fmt.Sprintf("It waits for more signatures, from among %s. To give one, add --key FILE --id %s", awaited, id)
+	}
+	answer := map[string]any{"id": id, "transfer": proposal, "awaited": append([]ledger.Address{}, awaited...), "signed": signs}
+	if err = show(cmd, answer, "%s\n%s", describeProposal(id, &proposal), next); err == nil && a.keyFile != "" && !signs {
+		err = errors.New("nothing was signed; if you agree to all of that, repeat the command with its --id")
+	}
+	return err
+}
+
+// readProposal returns a bundle with all the signatures that its copies have.
+func readProposal(chainID wire.Hash, paths []string) (all ledger.Transfer, _ error) {
+	for i, path := range paths {
+		t, err := readTransfer(path)
+		switch {
+		case err != nil:
+			return all, err
+		case t.Bundle == nil:
+			return all, fmt.Errorf("%s holds a plain transfer, which only its payer signs", path)
+		case !isSignedFor(chainID, &t):
+			return all, fmt.Errorf("%s has been changed since it was signed, or is for another chain", path)
+		case i == 0:
+			all = t
+		case t.ID(chainID) != all.ID(chainID):
+			return all, fmt.Errorf("%s is no copy of %s", path, paths[0])
+		}
+		for at, signer := range t.Signers() {
+			if signature := t.Bundle.Signatures[at]; signature != ledger.Absent && signature != (ledger.Signature{}) {
+				_ = all.AddSignature(signer, signature) // The same id has the same signers.
+			}
+		}
+	}
+	return all, nil
+}
+
+func describeProposal(id wire.Hash, t *ledger.Transfer) string {
+	lines := []string{
+		fmt.Sprintf("bundle     %s", id),
+		fmt.Sprintf("reference  %x", t.Reference[:]),
+		fmt.Sprintf("memo       %q", ledger.Unsalted(t.Memo)),
+		fmt.Sprintf("fee        %s, from %s", t.Fee, t.Payer),
+		fmt.Sprintf("applies    in the hour before %s", formatTime(t.ExpiresAtMs)),
+	}
+	for i, step := range t.Steps() {
+		lines = append(lines, fmt.Sprintf("step %-5d %s", i+1, describeStep(step)))
+	}
+	return strings.Join(lines, "\n")
+}
+
+// describeStep has all that a signer consents to.
+func describeStep(s ledger.Step) string {
+	text := fmt.Sprint(s.Kind, " ", describeMoves(s.Amount, s.From, s.To, nil))
+	switch {
+	case s.Grant != nil:
+		text = fmt.Sprintf("%s %s", map[bool]string{true: "open", false: "revoke"}[s.Kind == ledger.StepGrant], newGrantFile(s.From, s.Grant))
+	case s.Kind == ledger.StepHold:
+		text += ", until " + formatTime(s.DeadlineMs)
+	case s.Kind == ledger.StepCapture:
+		text += fmt.Sprintf(", and give back the rest of %s", s.Held)
+	}
+	if owner, _ := s.Signer(); s.Under != nil {
+		text += ", under grant " + newGrantFile(owner, s.Under).ID.Short()
+	}
+	return text
+}
+
+// sign files the proposal under its name, as pay files a payment, before its signature is given to anyone.
+func (a *approval) sign(cmd *cobra.Command, proposal ledger.Transfer) (signed ledger.Transfer, err error) {
+	key, err := readKey(cmd, a.keyFile)
+	if err != nil {
+		return signed, err
+	} else if a.payments, err = a.payments.orDefault(); err != nil {
+		return signed, err
+	} else if signed, err = client.Cosign(cmd.Context(), a.nodes.ChainID(), key, proposal); err != nil {
+		return signed, err
+	}
+	in := intent{Order: client.Order{Steps: proposal.Steps(), Reference: proposal.Reference}, chainID: a.nodes.ChainID()}
+	in.payer, _ = in.Steps[0].Signer()
+	for series := filepath.Join(string(a.payments), in.series()); ; {
+		all, err := readSeries(series, in.chainID)
+		if err != nil || slices.ContainsFunc(all, func(s savedTransfer) bool { return s.id == a.id }) {
+			return signed, err
+		}
+		for _, other := range a.payments.standing(all, "") {
+			if err := a.requireRejected(cmd.Context(), other); err != nil {
+				return signed, err
+			}
+		}
+		path := nextInSeries(series, all)
+		if err := saveTransfer(path, signed); !errors.Is(err, fs.ErrExist) || !exists(path) {
+			return signed, err
+		}
+	}
+}
+
+func (a *approval) requireRejected(ctx context.Context, other savedTransfer) error {
+	ctx, cancel := context.WithTimeout(ctx, earlierProposalPatience)
+	defer cancel()
+	status := rest.TransferStatus{Status: rest.Finalized}
+	if !a.payments.wasShown(other.id, shownPaid) {
+		status, _ = a.nodes.Outcome(ctx, other.Transfer)
+		if err := a.payments.note(status); err != nil || status.Status == rest.Rejected {
+			return err
+		}
+	}
+	if status.Status == rest.Finalized {
+		return fmt.Errorf("nothing was signed, since this payee and reference were paid already, by transfer %s", other.id)
+	}
+	return exitError{exitNotKnown, fmt.Errorf("nothing was signed, since you have signed %s for the same payee and reference, and no node proves that it "+
+		"was rejected. It can be paid until %s; see it through, or repeat this command after that", other.path, formatTime(other.ExpiresAtMs))}
+}

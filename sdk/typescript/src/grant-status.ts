@@ -1,0 +1,133 @@
+// Reads grants and holds from the state, and what became of a bundle that others may have completed.
+import { concatBytes } from "@noble/hashes/utils.js";
+import { proveRow } from "./account.js";
+import { decodeAddress } from "./address.js";
+import type { Grant, GrantStatus, Grants, Hold, Holds, Receipt, Transfer } from "./api.js";
+import { fromDecimal, fromHex, fromNumber, hash, toHex, uint64 } from "./bytes.js";
+import { ensure, UnavailableError } from "./errors.js";
+import { fresh, freshEnd, type Chain } from "./fresh.js";
+import { checkGrant, decodeGrant, encodeGrant, founds, grantId, isFull, periodAt, periodRow } from "./grant.js";
+import type { Node } from "./node.js";
+import { openExpiry } from "./receipt/proof.js";
+import { lookup } from "./search.js";
+import type { Outcome } from "./settle.js";
+import { Deadline } from "./time.js";
+import { bare, checkSigned, transferId } from "./transfer.js";
+
+/** How long the nodes have to list an account's grants or holds, and to prove them. */
+const LIST_PATIENCE_MS = 30_000;
+
+export type RowReader = (key: string) => ReturnType<typeof proveRow>;
+
+/** Reads rows at one node, each at a block no older than the last one's, or than a height. */
+export function rowsAt({ verifier }: Chain, node: Node, signal: AbortSignal, height = 0): RowReader {
+  return async (key) => {
+    const row = await proveRow(node, verifier, key, signal);
+    ensure(row.height >= height, "its finalized block went back");
+    height = row.height;
+    return row;
+  };
+}
+
+export async function readGrant(read: RowReader, owner: string, given: Grant): Promise<GrantStatus> {
+  checkGrant(given);
+  const terms = encodeGrant(given);
+  const [grant] = decodeGrant(terms); // It leaves out whatever else a node has written there.
+  const [id, open] = [grantId(owner, grant), founds(grant, owner) ? 0n : 1n];
+  const { number: held, height, hash, timeMs } = await read(id);
+  const known = { id, owner, grant, terms: toHex(terms), block: { view: "finalized" as const, height, hash, time_ms: timeMs } };
+  const [number, startMs] = [periodAt(grant, timeMs), grant.start_ms ?? 0];
+  if (held !== open) return { ...known, state: held < open ? "unopened" : "revoked" };
+  if (number === undefined || isFull(grant))
+    return { ...known, state: number === undefined && timeMs >= startMs ? "ended" : "open" };
+  const left = BigInt(grant.limit!) - (await read(periodRow(id, number))).number;
+  const ends_at_ms = startMs + (number + 1) * grant.period_ms!;
+  return { ...known, state: "open", period: { number, left: String(left), ends_at_ms } };
+}
+
+export function grantStatus(chain: Chain, owner: string, grant: Grant, signal?: AbortSignal): Promise<GrantStatus> {
+  checkGrant(grant);
+  const read = async (node: Node, signal: AbortSignal): Promise<[GrantStatus, number]> => {
+    const status = await readGrant(rowsAt(chain, node, signal), owner, grant);
+    return [status, status.block.time_ms];
+  };
+  return fresh(chain, read, signal);
+}
+
+/**
+ * Each item is proved to be open, as of a fresh block. But the ledger keeps only hashes, so nothing proves that none is missing:
+ * the list is whole if an honest node has read every block.
+ */
+export interface OpenList<Item> {
+  open: Item[];
+  /** It is there if no node says that it has read every block, and has what each did say. */
+  doubt?: UnavailableError;
+}
+
+export function openGrants(chain: Chain, owner: string, signal?: AbortSignal): Promise<OpenList<GrantStatus>> {
+  return listOpen<Grants, GrantStatus>(chain, owner, "grants", signal, async ({ grants }, read, found) => {
+    for (const { grant } of grants) {
+      const status = await readGrant(read, owner, grant);
+      if (status.state === "open") found.set(status.id, status);
+    }
+  });
+}
+
+export function openHolds(chain: Chain, account: string, signal?: AbortSignal): Promise<OpenList<Hold>> {
+  return listOpen<Holds, Hold>(chain, account, "holds", signal, async ({ holds }, read, found) => {
+    for (const { id, owner, taker, amount, deadline_ms } of holds) {
+      const numbers = concatBytes(uint64(fromDecimal("a hold", amount)), uint64(fromNumber("a deadline", deadline_ms)));
+      const row = hash("larchmont/state/hold/v1", [fromHex("a hold", id, 32), decodeAddress(owner), decodeAddress(taker), numbers]);
+      if ([owner, taker].includes(account) && (await read(row)).number > 0n)
+        found.set(row, { id, owner, taker, amount, deadline_ms });
+    }
+  });
+}
+
+/** Has every node list its pages, and `prove` keep what is true of each, by its row. */
+async function listOpen<Page extends Grants | Holds, Item>(
+  chain: Chain,
+  account: string,
+  what: "grants" | "holds",
+  signal: AbortSignal | undefined,
+  prove: (page: Page, read: RowReader, found: Map<string, Item>) => Promise<void>,
+): Promise<OpenList<Item>> {
+  decodeAddress(account);
+  const { height } = await freshEnd(chain, signal);
+  const [found, deadline] = [new Map<string, Item>(), new Deadline(LIST_PATIENCE_MS, signal)];
+  const listAt = async (node: Node) => {
+    for (let cursor = "00".repeat(32); ; ) {
+      const path = `/v1/accounts/${account}/${what}?cursor=${encodeURIComponent(cursor)}&min_height=${height}`;
+      const page = await node.call<Page>(path, { signal: deadline.signal });
+      await prove(page, rowsAt(chain, node, deadline.signal, height), found);
+      if (!page.next_cursor) return ensure(!page.history_missing, "it has not read every block");
+      cursor = page.next_cursor;
+    }
+  };
+  const failures = await Promise.all(
+    chain.nodes.all.map((node) => listAt(node).then(undefined, (error: unknown) => ({ url: node.url, error }))),
+  );
+  deadline.end();
+  signal?.throwIfAborted();
+  const open = [...found.keys()].sort().map((row) => found.get(row)!);
+  return { open, ...(failures.every(Boolean) && { doubt: new UnavailableError(failures.map((failure) => failure!)) }) };
+}
+
+export async function outcomeOf({ nodes, verifier }: Chain, proposal: Transfer, signal?: AbortSignal): Promise<Outcome> {
+  checkSigned(nodes.chainId!, proposal); // Under another id it would only be proved to expire.
+  const id = transferId(nodes.chainId!, proposal);
+  const found = await lookup(nodes, verifier, id, signal).catch(() => undefined);
+  if (found?.final) return found;
+  const proveExpiry = async (node: Node, signal: AbortSignal) => {
+    const said = await node.call<Receipt>("/v1/receipts", { signal, body: JSON.stringify(bare(proposal)) });
+    ensure(said.outcome === "expired", "it has not expired");
+    await verifier?.verifyBlock(node, openExpiry({ ...said, id, transfer: proposal }), signal);
+  };
+  try {
+    await nodes.any(proveExpiry, signal);
+    return { status: "rejected", final: true, id, reason: "expired", transfer: proposal };
+  } catch (cause) {
+    if (!(cause instanceof UnavailableError)) throw cause;
+    return { status: "unknown", final: false, id, cause, transfer: proposal };
+  }
+}
