@@ -117,7 +117,7 @@ func Under(grant *ledger.Grant, at time.Time, steps ...ledger.Step) ([]ledger.St
 var ErrOutsideGrant = errors.New("the grant does not allow it")
 
 // InBundles cuts steps that need not apply together into the fewest runs that each fit a bundle of that payer's, with any memo.
-// Each step spells out its grants, so as few as five may fill one.
+// Each step spells out its grants, so a few may fill one.
 func InBundles(payer ledger.Address, steps []ledger.Step) (runs [][]ledger.Step) {
 	fits := func(count int) bool {
 		t := ledger.Transfer{Payer: payer, Memo: make([]byte, ledger.MemoBytesMax), Bundle: &ledger.Bundle{Steps: steps[:count]}}

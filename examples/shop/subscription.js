@@ -1,14 +1,13 @@
 // A customer subscribes from a request, the business bills each period with a key of its own, and the customer cancels.
-import { parseRequest, steps, subscribe, subscription } from "@larchmont/sdk";
-import { setTimeout as sleep } from "node:timers/promises";
+import { MONTH_MS, parseRequest, steps, subscribe, subscription } from "@larchmont/sdk";
 import { business, client, customer, finalized, keyOf, once, payOnce } from "./connect.js";
 
 // The biller's key can pay only the business, and no more than the price in a period. It needs money just for fees.
 const biller = keyOf("biller");
 finalized(await payOnce("biller's fees", business, { payee: biller.address, amount: 50n }));
 
-// A real business gives MONTH_MS. The request pays the first bill, and its grant covers the next eleven.
-const terms = { keys: [biller.address], start: await client.now(), periodMs: 6000, periods: 11 };
+// The request pays the first bill, and its grant covers the next eleven. It is dated four weeks back, so that we need not wait.
+const terms = { keys: [biller.address], start: Date.now() - 28 * 86_400_000, periodMs: MONTH_MS, periods: 11 };
 const sale = subscription({ payee: business.address, amount: 999n, label: "Tea of the month" }, terms);
 const request = once("request", await client.newRequest(sale));
 
@@ -21,18 +20,20 @@ finalized(await payOnce("consent", customer, subscribe(asked, customer.address))
 const { receipt } = await client.awaitPayment(request);
 const { from: subscriber, grant } = receipt.transfer.bundle.steps.find(({ kind }) => kind === "grant");
 
-// A bill is signed for its own period, and is declined in any other. So none can be paid twice, or from the next one's limit.
-async function bill(period) {
-  const dueMs = grant.start_ms + period * grant.period_ms + 2000; // Blocks may be dated a little behind our clock.
-  await sleep(Math.max(dueMs - (await client.now()), 0));
-  const charge = steps.under(grant, steps.pay(subscriber, business.address, 999n), dueMs);
-  return payOnce(`bill ${period}`, biller, { steps: [charge] });
+// A bill is signed for the period of its date, and is declined in any other. So a late one never uses the next month's limit.
+const bill = (name, amount) =>
+  payOnce(name, biller, {
+    steps: [steps.under(grant, steps.pay(subscriber, business.address, amount), once("due", Date.now()))],
+  });
+
+function rejected({ status }) {
+  if (status !== "rejected") throw new Error(`a bill that the grant does not allow was ${status}`);
 }
 
-console.log("the second bill was", (await bill(0)).status);
+finalized(await bill("second bill", 900n));
+rejected(await bill("over the month's limit", 100n));
 
 // Cancelling needs nobody's consent, and nothing saved: client.grants(customer.address) lists the terms too.
 finalized(await payOnce("cancel", customer, { steps: [steps.revoke(customer.address, grant)] }));
-const late = await bill(1);
-if (late.status !== "rejected") throw new Error(`a bill after the cancellation was ${late.status}`);
-console.log("the customer cancelled, and the third was rejected");
+rejected(await bill("after the cancellation", 99n));
+console.log("the second bill was paid, and the customer has cancelled");

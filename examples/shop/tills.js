@@ -4,7 +4,13 @@ import { inBundles, limitedGrant, OutsideGrantError, steps } from "@larchmont/sd
 import { business, client, customer, finalized, keyOf, once, payOnce } from "./connect.js";
 
 const owner = business.address;
-const daily = { kinds: ["refund"], limit: 500n, start: once("opened", Date.now() - 60_000), periodMs: 86_400_000, periods: 365 };
+const daily = {
+  kinds: ["refund"],
+  limit: 500n,
+  start: once("opened", Date.now() - 60_000),
+  periodMs: 86_400_000,
+  periods: 365,
+};
 const tills = Array.from({ length: 12 }, (_, i) => keyOf(`till ${i}`)).map((key) => ({
   key,
   grant: limitedGrant({ ...daily, keys: [key.address] }),
@@ -12,7 +18,8 @@ const tills = Array.from({ length: 12 }, (_, i) => keyOf(`till ${i}`)).map((key)
 
 // Each till pays its own fees, so it gets a little money with its grant. That is too many steps for one bundle.
 const setUp = tills.flatMap(({ key, grant }) => [steps.grant(owner, grant), steps.pay(owner, key.address, 30n)]);
-for (const [i, some] of inBundles(owner, setUp).entries()) finalized(await payOnce(`tills ${i}`, business, { steps: some }));
+for (const [i, some] of inBundles(owner, setUp).entries())
+  finalized(await payOnce(`tills ${i}`, business, { steps: some }));
 
 const { id } = finalized(await payOnce("large sale", customer, { payee: owner, amount: 1000n }));
 const refund = ({ key, grant }, amount, slip) =>

@@ -19,7 +19,8 @@ const invoice = await propose("invoice 7", [steps.under(board, steps.pay(treasur
 console.log(`the invoice waits for one of ${awaitedOf(invoice).length} other officers`);
 
 // Ben and Cai each read its steps, sign and send it. It has one id whoever signs, so it is paid once.
-const approveAndSend = async (officer, proposal) => finalized(await client.settle(await client.cosign(officer, proposal)));
+const approveAndSend = async (officer, proposal) =>
+  finalized(await client.settle(await client.cosign(officer, proposal)));
 await Promise.all([approveAndSend(ben, invoice), approveAndSend(cai, invoice)]);
 finalized(await client.outcome(invoice)); // Ana learns of it from her own copy.
 

@@ -73,7 +73,7 @@ func (p *payment) dated(cmd *cobra.Command, order client.Order, signers ...ledge
 		if order.Steps, err = client.Under(f.Grant, at, order.Steps...); err != nil {
 			return order, err
 		}
-		if due, _ := f.Grant.PeriodAt(uint64(cmp.Or(p.due, at).UnixMilli())); due != order.Steps[0].Period {
+		if due, within := f.Grant.PeriodAt(uint64(cmp.Or(p.due, at).UnixMilli())); !within || due != order.Steps[0].Period {
 			return order, fmt.Errorf("%w: --due is in another of its periods, and a bill is paid only in its own", client.ErrOutsideGrant)
 		}
 	}

@@ -3,6 +3,7 @@ package statement
 import (
 	"cmp"
 	"context"
+	"encoding/csv"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -413,6 +414,30 @@ func TestAProvedPeriodThatEndsBeforeTheFirstBlockClosesAtTheTimeOfGenesis(t *tes
 		s, err := Fetch(t.Context(), dated{source{nodes: serve(node{}), anchorAt: 7}}, shop, seconds(1, end), time.Minute)
 		if err != nil || !s.Proved || s.Opening.Block.TimeMs != 1 || s.Closing.Block.TimeMs != wantMs {
 			t.Errorf("until second %d: %+v, %v", end, s, err)
+		}
+	}
+}
+
+func TestTheCSVNamesEachLinesGrantAndShowsNoStrangersStepAsTheAccounts(t *testing.T) {
+	till := &ledger.Grant{Keys: []ledger.Address{other}, Threshold: 1}
+	id, _ := till.Row(shop)
+	steps := []ledger.Step{till.Open(shop), {Kind: ledger.StepPay, From: shop, To: other, Amount: 5, Under: till}}
+	for outcome, want := range map[ledger.Outcome]string{ledger.Applied: "grant till 0; pay till 5", ledger.Declined: "grant  0"} {
+		row := rowOf(shop, rest.FeedEntry{Kind: rest.EntryTransfer, Payer: &other, Fee: 7, Steps: steps, Outcome: outcome})
+		var text strings.Builder
+		if err := (&Statement{Opening: rest.Account{Address: shop}, Rows: []Row{row}, WithGrants: true}).WriteCSV(&text, Locale{Zone: time.UTC}); err != nil {
+			t.Fatal(err)
+		}
+		records, err := csv.NewReader(strings.NewReader(strings.ReplaceAll(text.String(), wire.Hash(id).String(), "till"))).ReadAll()
+		if err != nil || records[0][4] != "grant" {
+			t.Fatalf("%v: %s", err, &text)
+		}
+		var got []string
+		for _, cells := range records[2 : len(records)-1] {
+			got = append(got, cells[2]+" "+cells[4]+" "+cells[len(cells)-2])
+		}
+		if strings.Join(got, "; ") != want {
+			t.Errorf("%s: %q", outcome, got)
 		}
 	}
 }

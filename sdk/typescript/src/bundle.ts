@@ -5,7 +5,18 @@ import { decodeAddress, encodeAddress } from "./address.js";
 import type { FeedEntry, Hold, Step, Transfer } from "./api.js";
 import { fromDecimal, fromHex, fromNumber, hash, toHex, uint32, uint64 } from "./bytes.js";
 import { ensure } from "./errors.js";
-import { checkGrant, checkNewGrant, sameGrant, checkUnder, decodeGrant, encodeGrant, endsHold, founds, KINDS, namesGrant } from "./grant.js";
+import {
+  checkGrant,
+  checkNewGrant,
+  sameGrant,
+  checkUnder,
+  decodeGrant,
+  encodeGrant,
+  endsHold,
+  founds,
+  KINDS,
+  namesGrant,
+} from "./grant.js";
 import { counterKey } from "./receipt/balance.js";
 import { Struct } from "./receipt/ssz.js";
 
@@ -164,7 +175,11 @@ export function checkBundle(transfer: Unsigned): void {
     ensure(kind === "revoke" || !founds(grant, from), "the grant that founds an account is open from the start");
     // If no full grant is ever revoked under itself, a keyless account always has one left.
     if (kind === "grant") checkNewGrant(grant);
-    else ensure(!step.under || !sameGrant(step.under, grant), "a grant that revokes itself may leave the account's money with nobody; revoke it under the one that replaces it");
+    else
+      ensure(
+        !step.under || !sameGrant(step.under, grant),
+        "a grant that revokes itself may leave the account's money with nobody; revoke it under the one that replaces it",
+      );
   }
   const bytes = bytesOf(steps, signers) + (transfer.memo ?? "").length / 2;
   ensure(signers <= SIGNERS_MAX, `the bundle needs ${signers} signers, and at most ${SIGNERS_MAX} fit`);

@@ -50,7 +50,10 @@ export function fullGrant(threshold: number, keys: readonly string[]): Grant {
 /** Returns an allowance's terms. Keep them, since the ledger has only their hash. */
 export function limitedGrant(allowance: Allowance): Grant {
   const { keys, threshold = keys.length, kinds, party, start, periodMs, periods, reference } = allowance;
-  ensure(kinds?.length && Number(start) > MONTH_LEAD_MS, "an allowance needs the kinds of step that it allows, and a start");
+  ensure(
+    kinds?.length && Number(start) > MONTH_LEAD_MS,
+    "an allowance needs the kinds of step that it allows, and a start",
+  );
   return checkNewGrant({
     ...fullGrant(threshold, keys),
     ...(reference && { reference: orderReference(reference) }),
@@ -102,7 +105,7 @@ export function replaceGrant(owner: string, old: Grant, next: Grant): Step[] {
 
 /**
  * Cuts steps that need not apply together into the fewest runs that each fit a bundle of that payer's, with any memo.
- * Each step spells out its grants, so as few as five may fill one.
+ * Each step spells out its grants, so a few may fill one.
  */
 export function inBundles(payer: string, all: readonly Step[]): Step[][] {
   const runs: Step[][] = [];

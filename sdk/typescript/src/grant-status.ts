@@ -35,7 +35,13 @@ export async function readGrant(read: RowReader, owner: string, given: Grant): P
   const [grant] = decodeGrant(terms); // It leaves out whatever else a node has written there.
   const [id, open] = [grantId(owner, grant), founds(grant, owner) ? 0n : 1n];
   const { number: held, height, hash, timeMs } = await read(id);
-  const known = { id, owner, grant, terms: toHex(terms), block: { view: "finalized" as const, height, hash, time_ms: timeMs } };
+  const known = {
+    id,
+    owner,
+    grant,
+    terms: toHex(terms),
+    block: { view: "finalized" as const, height, hash, time_ms: timeMs },
+  };
   const [number, startMs] = [periodAt(grant, timeMs), grant.start_ms ?? 0];
   if (held !== open) return { ...known, state: held < open ? "unopened" : "revoked" };
   if (number === undefined || isFull(grant))
@@ -77,7 +83,12 @@ export function openHolds(chain: Chain, account: string, signal?: AbortSignal): 
   return listOpen<Holds, Hold>(chain, account, "holds", signal, async ({ holds }, read, found) => {
     for (const { id, owner, taker, amount, deadline_ms } of holds) {
       const numbers = concatBytes(uint64(fromDecimal("a hold", amount)), uint64(fromNumber("a deadline", deadline_ms)));
-      const row = hash("larchmont/state/hold/v1", [fromHex("a hold", id, 32), decodeAddress(owner), decodeAddress(taker), numbers]);
+      const row = hash("larchmont/state/hold/v1", [
+        fromHex("a hold", id, 32),
+        decodeAddress(owner),
+        decodeAddress(taker),
+        numbers,
+      ]);
       if ([owner, taker].includes(account) && (await read(row)).number > 0n)
         found.set(row, { id, owner, taker, amount, deadline_ms });
     }
@@ -96,7 +107,7 @@ async function listOpen<Page extends Grants | Holds, Item>(
   const { height } = await freshEnd(chain, signal);
   const [found, deadline] = [new Map<string, Item>(), new Deadline(LIST_PATIENCE_MS, signal)];
   const listAt = async (node: Node) => {
-    for (let cursor = "00".repeat(32); ; ) {
+    for (let cursor = "00".repeat(32); ;) {
       const path = `/v1/accounts/${account}/${what}?cursor=${encodeURIComponent(cursor)}&min_height=${height}`;
       const page = await node.call<Page>(path, { signal: deadline.signal });
       await prove(page, rowsAt(chain, node, deadline.signal, height), found);
@@ -113,7 +124,11 @@ async function listOpen<Page extends Grants | Holds, Item>(
   return { open, ...(failures.every(Boolean) && { doubt: new UnavailableError(failures.map((failure) => failure!)) }) };
 }
 
-export async function outcomeOf({ nodes, verifier }: Chain, proposal: Transfer, signal?: AbortSignal): Promise<Outcome> {
+export async function outcomeOf(
+  { nodes, verifier }: Chain,
+  proposal: Transfer,
+  signal?: AbortSignal,
+): Promise<Outcome> {
   checkSigned(nodes.chainId!, proposal); // Under another id it would only be proved to expire.
   const id = transferId(nodes.chainId!, proposal);
   const found = await lookup(nodes, verifier, id, signal).catch(() => undefined);

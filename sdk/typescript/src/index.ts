@@ -9,7 +9,19 @@
  * @module
  */
 export { decodeAddress, encodeAddress } from "./address.js";
-export type { Account, BlockRef, FeedEntry, Grant, GrantStatus, Hold, Problem, Receipt, Status, Step, Transfer } from "./api.js";
+export type {
+  Account,
+  BlockRef,
+  FeedEntry,
+  Grant,
+  GrantStatus,
+  Hold,
+  Problem,
+  Receipt,
+  Status,
+  Step,
+  Transfer,
+} from "./api.js";
 export type { SettleAllOptions } from "./batch.js";
 export { awaitedOf, holdsOpenedBy } from "./bundle.js";
 export { Client, signOffline, type ClientOptions, type PayOptions } from "./client.js";

@@ -4,7 +4,15 @@ import { decodeAddress } from "./address.js";
 import type { FeedEntry, Grant, GrantStatus, Problem, Step, TransferStatus } from "./api.js";
 import { refundRows, weightOf } from "./bundle.js";
 import { fromHex, hash, toHex } from "./bytes.js";
-import { ensure, NodeError, NotFreshError, NotRefundableError, NotWholeError, OutsideGrantError, UnavailableError } from "./errors.js";
+import {
+  ensure,
+  NodeError,
+  NotFreshError,
+  NotRefundableError,
+  NotWholeError,
+  OutsideGrantError,
+  UnavailableError,
+} from "./errors.js";
 import { fresh, type Chain } from "./fresh.js";
 import { readGrant, rowsAt } from "./grant-status.js";
 import type { Node } from "./node.js";
@@ -73,7 +81,10 @@ export async function refund(
     "a partial refund needs an amount of at least 1, and a reference that is not zero",
   );
   const { owner = signer.address, grant } = options.under ?? {};
-  ensure(!options.under || (grant?.threshold === 1 && grant.keys.includes(signer.address)), `${signer.address} cannot sign alone under that grant`);
+  ensure(
+    !options.under || (grant?.threshold === 1 && grant.keys.includes(signer.address)),
+    `${signer.address} cannot sign alone under that grant`,
+  );
   const deadline = new Deadline(options.timeoutMs ?? TIMEOUT_MS_DEFAULT, options.signal);
   try {
     const paid = await findPayment(chain, id, owner, deadline.signal).catch((error: unknown) =>
@@ -180,7 +191,8 @@ async function refundByStep(given: Chain, signer: Signer, asked: Asked, signal: 
     if (!quote) continue;
     const unsigned = unsignedBundle(signer.address, order.steps);
     const fee = feeOf(order, quote, weightOf(unsigned));
-    const costOf = (account: string) => (account === sale.payee ? amount : 0n) + (account === signer.address ? fee + DEPOSITS : 0n);
+    const costOf = (account: string) =>
+      (account === sale.payee ? amount : 0n) + (account === signer.address ? fee + DEPOSITS : 0n);
     for (const [account, balance] of state.balances) {
       if (balance >= costOf(account)) continue;
       const detail = `${account}: the account holds ${balance}, and needs ${costOf(account)} with the fee`;
@@ -214,7 +226,9 @@ function underIfAny(status: GrantStatus | undefined, step: Step): Step {
   const { state, period, grant, block } = status;
   if (state !== "open") throw new OutsideGrantError(`the grant is ${state}`);
   if (period && BigInt(period.left) < BigInt(step.amount))
-    throw new OutsideGrantError(`${period.left} of the grant's limit is left until ${new Date(period.ends_at_ms).toISOString()}`);
+    throw new OutsideGrantError(
+      `${period.left} of the grant's limit is left until ${new Date(period.ends_at_ms).toISOString()}`,
+    );
   return steps.under(grant, step, block.time_ms);
 }
 

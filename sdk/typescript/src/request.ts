@@ -91,11 +91,16 @@ function readGrant(text: string): Grant {
  * Throws if a request asks for a full grant, which is the whole account, or for any other but to pay its payee up to a limit.
  * {@link parseRequest} calls it. A wallet that gets a request in another way must call it too.
  */
-export function checkRequestedGrant<Request extends Pick<PaymentRequest, "payee" | "grant">>(request: Request): Request {
+export function checkRequestedGrant<Request extends Pick<PaymentRequest, "payee" | "grant">>(
+  request: Request,
+): Request {
   const { payee, grant } = request;
   if (!grant) return request;
   ensure(!isFull(grant), "the request asks for a full grant, which would hand over the whole account");
-  ensure(String(grant.kinds) === "pay" && grant.party === payee, "the request asks for a grant that may do more than pay its payee");
+  ensure(
+    String(grant.kinds) === "pay" && grant.party === payee,
+    "the request asks for a grant that may do more than pay its payee",
+  );
   checkNewGrant(grant);
   return request;
 }

@@ -129,6 +129,66 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/v1/accounts/{address}/grants": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /**
+         * List an account's open grants
+         * @description They are those under which others may act for it. The grant that founds an account is seen once it has been used. The ledger keeps only a hash of the terms, so a node lists those that it has seen in a block. Nothing proves that the list is whole.
+         */
+        get: operations["getGrants"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/v1/accounts/{address}/grants/{terms}": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /**
+         * See whether a grant is open, and what is left of its limit
+         * @description It is as of the finalized block. For a proof, ask /v1/rows/{row}/proof for its id.
+         */
+        get: operations["getGrant"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/v1/accounts/{address}/holds": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /**
+         * List an account's open holds
+         * @description They are those that it owns or may take, even after their deadlines. The ledger keeps only a hash of the terms, so a node lists those that it has seen in a block. Nothing proves that the list is whole.
+         */
+        get: operations["getHolds"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/v1/accounts/{address}/proof": {
         parameters: {
             query?: never;
@@ -400,7 +460,7 @@ export interface paths {
         put?: never;
         /**
          * Prove the outcome of a transfer that is given
-         * @description It is the call above with the transfer as its body, since a bundle may be too long for a URL. It submits nothing.
+         * @description It is the call above with the transfer as its body, since a bundle may be too long for a URL. It submits nothing. A bundle that lacks signatures makes no valid receipt, but its proof still shows that it has expired.
          */
         post: operations["askReceipt"];
         delete?: never;
@@ -417,7 +477,7 @@ export interface paths {
             cookie?: never;
         };
         /**
-         * Prove a hold, or a sale's refunds
+         * Prove a hold, a grant, or a sale's refunds
          * @description It is a balance's proof, for any row of the state. docs/bundles.md says which row holds what.
          */
         get: operations["getRowProof"];
@@ -1008,6 +1068,80 @@ export interface components {
             /** Format: int32 */
             threshold: number;
         };
+        GrantPeriod: {
+            /**
+             * Format: int64
+             * @description When the next would begin.
+             */
+            ends_at_ms: number;
+            /** @description How much of the limit is unused. */
+            left: string;
+            /**
+             * Format: int32
+             * @description From 0.
+             */
+            number: number;
+        } & {
+            [key: string]: unknown;
+        };
+        GrantStatus: {
+            /**
+             * Format: int64
+             * @description How old the block is that this was read at, by whichever of the node's clocks says more. Absent if you named the block.
+             */
+            age_ms?: number;
+            block: components["schemas"]["BlockRef"];
+            grant: components["schemas"]["Grant"];
+            /** @description Its row in the state, which /v1/rows/{row}/proof proves. */
+            id: string;
+            /** @description An Ed25519 public key in bech32m. */
+            owner: string;
+            /** @description That of the block, for an open grant that has a limit and has begun. */
+            period?: components["schemas"]["GrantPeriod"];
+            /** @description Finality has stalled, or you accepted an age and the node is out of touch. What it says is final, but may not be the newest. */
+            stale?: boolean;
+            /**
+             * @description Ended means that its last period has passed. That and revoked are for good.
+             * @enum {string}
+             */
+            state: "unopened" | "open" | "ended" | "revoked";
+            /** @description The grant's encoding. */
+            terms: string;
+        } & {
+            [key: string]: unknown;
+        };
+        GrantUse: {
+            id: string;
+            /** @description An Ed25519 public key in bech32m. */
+            owner: string;
+            /**
+             * Format: int64
+             * @description Its place among the steps, from 0.
+             */
+            step: number;
+            /** @enum {string} */
+            use: "under" | "grant" | "revoke";
+        } & {
+            [key: string]: unknown;
+        };
+        Grants: {
+            /**
+             * Format: int64
+             * @description How old the block is that this was read at, by whichever of the node's clocks says more. Absent if you named the block.
+             */
+            age_ms?: number;
+            /** @description The finalized block that the page was read at. */
+            block: components["schemas"]["BlockRef"];
+            grants: components["schemas"]["GrantStatus"][];
+            /** @description Present if this node has not read every block. The list may lack what was opened below that height, and not used since. */
+            history_missing?: components["schemas"]["HistoryGap"];
+            /** @description If it is there, pass it as cursor for more. A page may be short, or empty, before the last. */
+            next_cursor?: string;
+            /** @description Finality has stalled, or you accepted an age and the node is out of touch. What it says is final, but may not be the newest. */
+            stale?: boolean;
+        } & {
+            [key: string]: unknown;
+        };
         Handoff: {
             chain_id: string;
             /** @description Null until the consensus process has reported. */
@@ -1088,6 +1222,24 @@ export interface components {
             hold: components["schemas"]["Hold"];
             /** @description False if the hold has ended, has not opened yet, or never had these terms. */
             open: boolean;
+            /** @description Finality has stalled, or you accepted an age and the node is out of touch. What it says is final, but may not be the newest. */
+            stale?: boolean;
+        } & {
+            [key: string]: unknown;
+        };
+        Holds: {
+            /**
+             * Format: int64
+             * @description How old the block is that this was read at, by whichever of the node's clocks says more. Absent if you named the block.
+             */
+            age_ms?: number;
+            /** @description The finalized block that the page was read at. */
+            block: components["schemas"]["BlockRef"];
+            /** @description Present if this node has not read every block. The list may lack what was opened below that height, and not used since. */
+            history_missing?: components["schemas"]["HistoryGap"];
+            holds: components["schemas"]["Hold"][];
+            /** @description If it is there, pass it as cursor for more. A page may be short, or empty, before the last. */
+            next_cursor?: string;
             /** @description Finality has stalled, or you accepted an age and the node is out of touch. What it says is final, but may not be the newest. */
             stale?: boolean;
         } & {
@@ -1567,6 +1719,8 @@ export interface components {
             /** @description An Ed25519 public key in bech32m. The account that is followed. */
             account: string;
             data: components["schemas"]["FeedEntry"];
+            /** @description What an applied bundle did with grants. One that was declined proves nothing of them: anyone can name any account under a grant that does not exist. */
+            grants?: components["schemas"]["GrantUse"][];
             /**
              * Format: date-time
              * @description The time of the entry's block.
@@ -2037,6 +2191,303 @@ export interface operations {
                 };
             };
             /** @description no_finality_yet, history_unavailable */
+            409: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description bad_address */
+            422: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description busy */
+            429: {
+                headers: {
+                    /** @description Seconds. */
+                    "Retry-After"?: number;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description syncing, busy */
+            503: {
+                headers: {
+                    /** @description Seconds. */
+                    "Retry-After"?: number;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    getGrants: {
+        parameters: {
+            query?: {
+                /** @description The last page's next_cursor. */
+                cursor?: string;
+                /**
+                 * @description Answer only once a block that is dated over 2 s after this call is final, so that the answer has all that was final when you asked. That takes about 3 s. After 10 s the answer is syncing.
+                 * @example true
+                 */
+                fresh?: string;
+                /**
+                 * @description As fresh, but a finalized block of up to this age will do, so there is usually no wait.
+                 * @example 30s
+                 */
+                max_age?: string;
+                /**
+                 * @description Answer from this height or a later one. Give that of your last payment, and any node's answer has it. A node that does not get there within 3 s says syncing.
+                 * @example 1
+                 */
+                min_height?: string;
+            };
+            header?: never;
+            path: {
+                /** @description The account. */
+                address: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description A page. */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Grants"];
+                };
+            };
+            /** @description malformed */
+            400: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description not_found */
+            404: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description no_finality_yet */
+            409: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description bad_address */
+            422: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description busy */
+            429: {
+                headers: {
+                    /** @description Seconds. */
+                    "Retry-After"?: number;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description syncing, busy */
+            503: {
+                headers: {
+                    /** @description Seconds. */
+                    "Retry-After"?: number;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    getGrant: {
+        parameters: {
+            query?: {
+                /**
+                 * @description Answer only once a block that is dated over 2 s after this call is final, so that the answer has all that was final when you asked. That takes about 3 s. After 10 s the answer is syncing.
+                 * @example true
+                 */
+                fresh?: string;
+                /**
+                 * @description As fresh, but a finalized block of up to this age will do, so there is usually no wait.
+                 * @example 30s
+                 */
+                max_age?: string;
+                /**
+                 * @description Answer from this height or a later one. Give that of your last payment, and any node's answer has it. A node that does not get there within 3 s says syncing.
+                 * @example 1
+                 */
+                min_height?: string;
+            };
+            header?: never;
+            path: {
+                /** @description The account. */
+                address: string;
+                /** @description The grant's encoding, which docs/bundles.md describes. */
+                terms: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description The grant's status. */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["GrantStatus"];
+                };
+            };
+            /** @description malformed */
+            400: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description not_found */
+            404: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description no_finality_yet */
+            409: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description bad_address */
+            422: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description busy */
+            429: {
+                headers: {
+                    /** @description Seconds. */
+                    "Retry-After"?: number;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description syncing, busy */
+            503: {
+                headers: {
+                    /** @description Seconds. */
+                    "Retry-After"?: number;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    getHolds: {
+        parameters: {
+            query?: {
+                /** @description The last page's next_cursor. */
+                cursor?: string;
+                /**
+                 * @description Answer only once a block that is dated over 2 s after this call is final, so that the answer has all that was final when you asked. That takes about 3 s. After 10 s the answer is syncing.
+                 * @example true
+                 */
+                fresh?: string;
+                /**
+                 * @description As fresh, but a finalized block of up to this age will do, so there is usually no wait.
+                 * @example 30s
+                 */
+                max_age?: string;
+                /**
+                 * @description Answer from this height or a later one. Give that of your last payment, and any node's answer has it. A node that does not get there within 3 s says syncing.
+                 * @example 1
+                 */
+                min_height?: string;
+            };
+            header?: never;
+            path: {
+                /** @description The account. */
+                address: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description A page. */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Holds"];
+                };
+            };
+            /** @description malformed */
+            400: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description not_found */
+            404: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description no_finality_yet */
             409: {
                 headers: {
                     [name: string]: unknown;

@@ -5,7 +5,8 @@ import {
   ABSENT,
   alike,
   bundleTerms,
-  checkBundle, MEMO_BYTES_MAX,
+  checkBundle,
+  MEMO_BYTES_MAX,
   NO_REFERENCE,
   sealOf,
   signaturesOf,
@@ -139,7 +140,8 @@ export function checkSigned(chainId: string, transfer: Transfer): Map<string, st
   const [id, all] = [transferId(chainId, transfer), transfer.bundle?.signatures ?? [transfer.signature]];
   const given = new Map(signersOf(transfer).map((signer, i) => [signer, all[i] ?? ABSENT]));
   for (const [signer, signature] of given) {
-    if (signature === ABSENT || !/[^0]/.test(signature)) given.delete(signer); // Earlier releases left zeros.
+    if (signature === ABSENT || !/[^0]/.test(signature))
+      given.delete(signer); // Earlier releases left zeros.
     else checkSignature(chainId, id, signer, fromHex("a signature", signature, 64));
   }
   ensure(given.size > 0, "nobody has signed the transfer");

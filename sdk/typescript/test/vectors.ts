@@ -51,6 +51,7 @@ export const bundles = readJSON<
       transfer: Transfer;
       encoding: string;
       holds?: Hold[];
+      rows?: string[];
       signer_seeds: string[];
       weight: number;
       terms: string;

@@ -74,7 +74,9 @@ export function account(given = "", cursor) {
     );
     const feed = final && (await get(`${path}/transfers?order=newest&limit=${pageEntries}${from}`));
     showUnlessAimedAt(list, card("History", history(feed, address, cursor, handoff)));
-    const [grants, holds] = await Promise.all(["grants", "holds"].map((what) => final && find(`${path}/${what}`, "syncing")));
+    const [grants, holds] = await Promise.all(
+      ["grants", "holds"].map((what) => final && find(`${path}/${what}`, "syncing")),
+    );
     if (grants && holds) showUnlessAimedAt(open, openCards(grants, holds, address, handoff.currency));
   });
   const title = reserved.get(address) ?? "Account";

@@ -39,12 +39,19 @@ export function openCards({ grants, next_cursor, history_missing }, held, addres
     ["Left now", ({ period }) => (period ? money(period.left, currency) : "–"), "number extra"],
   ];
   const holdColumns = [
-    ["With", ({ owner, taker }) => [h("span.quiet", owner === address ? "for " : "from "), link("account", owner === address ? taker : owner)]],
+    [
+      "With",
+      ({ owner, taker }) => [
+        h("span.quiet", owner === address ? "for " : "from "),
+        link("account", owner === address ? taker : owner),
+      ],
+    ],
     ["Until", ({ deadline_ms }) => date(deadline_ms), "extra"],
     ["Amount", ({ amount }) => money(amount, currency), "number"],
   ];
   return [
     grants.length > 0 && card("Open grants", table(grantColumns, grants), remarks(next_cursor, history_missing)),
-    held.holds.length > 0 && card("Open holds", table(holdColumns, held.holds), remarks(held.next_cursor, held.history_missing)),
+    held.holds.length > 0 &&
+      card("Open holds", table(holdColumns, held.holds), remarks(held.next_cursor, held.history_missing)),
   ];
 }

@@ -101,7 +101,10 @@ export function openExpiry(receipt: Receipt): Uint8Array {
   const proof = new Struct(fromHex("its proof", receipt.proof), 4 + GAP_BYTES + 8);
   const [path, blockProof] = proof.variable(4 + GAP_BYTES, 8 + GAP_BYTES);
   const [index, gap, { block }] = [BigInt(proof.uint32(0)), proof.slice(4, GAP_BYTES), openBlockProof(blockProof)];
-  ensure(shows({ ...receipt, outcome: "expired" }, block, index, gap, list(path, HASH_BYTES, 32)), "its block does not show that the transfer expired");
+  ensure(
+    shows({ ...receipt, outcome: "expired" }, block, index, gap, list(path, HASH_BYTES, 32)),
+    "its block does not show that the transfer expired",
+  );
   return blockProof;
 }
 
