@@ -71,6 +71,7 @@ func TestAGrantsStatusFollowsItsLifeAndTheFeedsExplainIt(t *testing.T) {
 	n.settle(rest.Declined, under(g, 1, payStep(1)))
 	n.wantGrant(payer, g, "open, with 40 left in period 0")
 	n.nowMs.Add(60_000)
+	n.finalize(n.propose())
 	n.settle(rest.Declined, under(g, 0, payStep(1)))
 	n.settle(rest.Applied, under(g, 1, payStep(100)))
 	n.wantGrant(payer, g, "open, with 0 left in period 1")

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"cmp"
 	"encoding/json"
+	"fmt"
 	"maps"
 	"net/http"
 	"net/url"
@@ -79,6 +80,8 @@ func (g *generator) request(t *rapid.T, n *node, op *huma.Operation) reply {
 			continue
 		}
 		switch value := g.text(t, cmp.Or(p.Schema.Items, p.Schema).Pattern); {
+		case p.Name == "terms" && rapid.Bool().Draw(t, "sound"): // Random bytes are never a grant.
+			path = strings.Replace(path, "{terms}", fmt.Sprintf("%x", (&ledger.Grant{Keys: []ledger.Address{shop}, Threshold: 1}).Terms()), 1)
 		case p.In == "path":
 			path = strings.Replace(path, "{"+p.Name+"}", url.PathEscape(value), 1)
 		case p.In == "header":

@@ -231,7 +231,11 @@ func (p *payment) sign(chainID wire.Hash, genesisMs uint64) {
 	if p.Flaw == record.BadSignature {
 		t.Signature[t.Reference[0]%ed25519.SignatureSize] ^= 1
 	}
-	p.body, _ = json.Marshal(t) // No field of a transfer can fail to encode.
+	marshal := json.Marshal
+	if t.Bundle != nil {
+		marshal = stdjson.Marshal // The other writes the zeros that a step or a grant leaves out.
+	}
+	p.body, _ = marshal(t) // No field of a transfer can fail to encode.
 	if p.Flaw == record.Truncated {
 		p.body = p.body[:1+int(t.Reference[0])%(len(p.body)-1)]
 	}

@@ -15,7 +15,10 @@ const [ana, ben, cai, shop] = people as [sdk.Signer, sdk.Signer, sdk.Signer, sdk
 const board = sdk.fullGrant(2, [ana.address, ben.address, cai.address]);
 const treasury = sdk.accountOf(board);
 const monthly = (start: number) =>
-  sdk.subscription({ payee: shop.address, amount: 999n }, { keys: [ben.address], start, periodMs: sdk.MONTH_MS, periods: 11 });
+  sdk.subscription(
+    { payee: shop.address, amount: 999n },
+    { keys: [ben.address], start, periodMs: sdk.MONTH_MS, periods: 11 },
+  );
 
 test("a grant's account and rows are those of Go", () => {
   const [bill, approved] = [bundles.bill!, bundles["two of three"]!].map(({ transfer }) => transfer.bundle!.steps[0]!);
@@ -25,15 +28,22 @@ test("a grant's account and rows are those of Go", () => {
 });
 
 test("any two of three make one payment, in turn or on copies, and no fewer", async () => {
-  const proposal = await sdk.signOffline(network, ana, { steps: [steps.under(board, steps.pay(treasury, shop.address, 7n))] });
+  const proposal = await sdk.signOffline(network, ana, {
+    steps: [steps.under(board, steps.pay(treasury, shop.address, 7n))],
+  });
   assert.deepEqual(sdk.awaitedOf(proposal).sort(), [ben.address, cai.address].sort());
   assert.throws(() => checkTransfer(chain_id, proposal), /too few signatures/);
   const copies = await Promise.all([ben, cai].map((officer) => sdk.cosign(chain_id, officer, proposal)));
   const all = sdk.mergeSignatures(chain_id, proposal, ...copies);
-  for (const whole of [...copies, all]) assert.equal(checkTransfer(chain_id, whole), sdk.transferId(chain_id, proposal));
+  for (const whole of [...copies, all])
+    assert.equal(checkTransfer(chain_id, whole), sdk.transferId(chain_id, proposal));
   assert.ok(!all.bundle!.signatures.includes(ABSENT));
 
-  const signedWith = (signatures: string[]): Transfer => ({ ...all, signature: sealOf(signatures), bundle: { ...all.bundle!, signatures } });
+  const signedWith = (signatures: string[]): Transfer => ({
+    ...all,
+    signature: sealOf(signatures),
+    bundle: { ...all.bundle!, signatures },
+  });
   const [own, second, third] = all.bundle!.signatures as [string, string, string];
   assert.throws(() => checkTransfer(chain_id, signedWith([ABSENT, second, third])), /too few signatures/);
   assert.throws(() => checkTransfer(chain_id, signedWith([own, second, second])), /did not sign/);
@@ -61,7 +71,8 @@ test("a receipt's grant can say nothing that was not signed", () => {
 test("a subscription covers each later month once, and not the first", () => {
   for (let start = Date.UTC(2027, 0, 1, 15); start < Date.UTC(2028, 3); start += 86_400_000) {
     const [{ grant }, day] = [monthly(start), new Date(start)];
-    const due = (month: number) => Date.UTC(day.getUTCFullYear(), day.getUTCMonth() + month, Math.min(day.getUTCDate(), 28), 15);
+    const due = (month: number) =>
+      Date.UTC(day.getUTCFullYear(), day.getUTCMonth() + month, Math.min(day.getUTCDate(), 28), 15);
     const periods = [start, ...Array.from({ length: 12 }, (_, i) => due(i + 1))].map((at) => sdk.periodAt(grant, at));
     assert.deepEqual(periods, [undefined, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, undefined], day.toISOString());
   }
@@ -91,8 +102,13 @@ test("a request for a subscription is signed only with consent, and may ask for 
 });
 
 test("no grant revokes itself, and long lists of steps are cut into bundles that fit", async () => {
-  await assert.rejects(sdk.signOffline(network, ana, { steps: [steps.under(board, steps.revoke(treasury, board))] }), /revokes itself/);
-  const all = Array.from({ length: 50 }, (_, i) => steps.under(board, steps.grant(treasury, monthly(Date.now() + i).grant)));
+  await assert.rejects(
+    sdk.signOffline(network, ana, { steps: [steps.under(board, steps.revoke(treasury, board))] }),
+    /revokes itself/,
+  );
+  const all = Array.from({ length: 50 }, (_, i) =>
+    steps.under(board, steps.grant(treasury, monthly(Date.now() + i).grant)),
+  );
   const runs = sdk.inBundles(ana.address, all);
   assert.deepEqual([runs.length, runs.flat()], [6, all]);
   for (const run of runs) await sdk.signOffline(network, ana, { steps: run, memo: "m".repeat(160) });
@@ -101,7 +117,11 @@ test("no grant revokes itself, and long lists of steps are cut into bundles that
 test("a grant's status follows from its rows and the block's time", async () => {
   const { grant } = monthly(Date.UTC(2027, 0, 10));
   const status = async (owner: string, terms: Grant, timeMs: number, ...numbers: bigint[]) => {
-    const { state, period } = await readGrant(async () => ({ number: numbers.shift()!, height: 1, hash: "", timeMs }), owner, terms);
+    const { state, period } = await readGrant(
+      async () => ({ number: numbers.shift()!, height: 1, hash: "", timeMs }),
+      owner,
+      terms,
+    );
     return period ? `${period.left} left in ${period.number}` : state;
   };
   const [before, within, after] = [Date.UTC(2027, 0, 10), Date.UTC(2027, 2, 10), Date.UTC(2028, 0, 10)];
