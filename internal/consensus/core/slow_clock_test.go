@@ -41,6 +41,7 @@ func TestTheRoundsBeforeAStallDoNotLetASlowClockFinalizeAgainstAForgottenVote(t 
 				slot += 20
 			}
 			b.at(slot)
+			b.hearTimeServers() // They vouch for a slow clock too.
 			for _, block := range append(chain[1:], rival) {
 				b.offer(block, Fetched)
 			}

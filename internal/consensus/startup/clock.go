@@ -157,7 +157,7 @@ func (g *Gate) isFreshAndBegun(slot beacon.Slot) bool { return g.IsFresh(slot) &
 func (g *Gate) confirmClock(slot beacon.Slot) (agrees bool) {
 	t := &g.trust
 	current := g.isFreshAndBegun(slot) && g.slot < slot+SilenceSlots
-	if !current || g.ClockBehind() || g.shownFast(slot) {
+	if !current || g.ClockBehind() || g.tooLateToVouch(slot) {
 		return false
 	}
 	if !t.confirmed {
@@ -168,10 +168,12 @@ func (g *Gate) confirmClock(slot beacon.Slot) (agrees bool) {
 	return true
 }
 
-// shownFast reports whether the time servers and the votes for a slot both put the clock ahead. Late votes must otherwise
-// count, for the sake of slow links. But then a third could let clocks in that are seconds fast, one by one, until those made a quorum.
-func (g *Gate) shownFast(heard beacon.Slot) bool {
-	return g.MayBeFast() && g.trust.leadMs > ClockToleranceMs && g.nowMs > g.clock.StartMs(heard+1)+ClockToleranceMs
+// tooLateToVouch reports whether votes for a slot leave it open that the clock is fast. They show only that their slot has come.
+// If late ones counted, a third could let in clocks that are seconds fast, one by one, until those made a quorum. A node with
+// no keys signs no time, so it takes them for a slow line's, unless its time servers too put its clock ahead.
+func (g *Gate) tooLateToVouch(heard beacon.Slot) bool {
+	late := g.nowMs > g.clock.StartMs(heard+1)+ClockToleranceMs
+	return late && g.MayBeFast() && (len(g.chain.Keys()) > 0 || g.trust.leadMs > ClockToleranceMs)
 }
 
 // AgreeClock is [Gate.confirmClock] for a whole quorum, whose time is the network's. A smaller group may
