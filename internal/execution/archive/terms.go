@@ -47,7 +47,7 @@ func (a *Archive) PutTerms(read TermsRead, blocks []*ledger.Block) {
 		}
 	}
 	a.must(batch.Set([]byte{tableTerms}, wire.MustMarshal(&read), nil))
-	a.must(batch.Commit(pebble.NoSync))
+	a.must(a.db.Commit(batch, pebble.NoSync))
 	a.must(batch.Close())
 }
 
