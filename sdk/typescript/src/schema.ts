@@ -1098,7 +1098,7 @@ export interface components {
             owner: string;
             /** @description That of the block, for an open grant that has a limit and has begun. */
             period?: components["schemas"]["GrantPeriod"];
-            /** @description Finality has stalled, or you accepted an age and the node is out of touch. What it says is final, but may not be the newest. */
+            /** @description The block may not be the newest: the chain is slow or has stalled, or you accepted an age and the node is out of touch. What is final stays so. */
             stale?: boolean;
             /**
              * @description Ended means that its last period has passed. That and revoked are for good.
@@ -1137,7 +1137,7 @@ export interface components {
             history_missing?: components["schemas"]["HistoryGap"];
             /** @description If it is there, pass it as cursor for more. A page may be short, or empty, before the last. */
             next_cursor?: string;
-            /** @description Finality has stalled, or you accepted an age and the node is out of touch. What it says is final, but may not be the newest. */
+            /** @description The block may not be the newest: the chain is slow or has stalled, or you accepted an age and the node is out of touch. What is final stays so. */
             stale?: boolean;
         } & {
             [key: string]: unknown;
@@ -1240,7 +1240,7 @@ export interface components {
             holds: components["schemas"]["Hold"][];
             /** @description If it is there, pass it as cursor for more. A page may be short, or empty, before the last. */
             next_cursor?: string;
-            /** @description Finality has stalled, or you accepted an age and the node is out of touch. What it says is final, but may not be the newest. */
+            /** @description The block may not be the newest: the chain is slow or has stalled, or you accepted an age and the node is out of touch. What is final stays so. */
             stale?: boolean;
         } & {
             [key: string]: unknown;
