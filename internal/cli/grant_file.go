@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -70,7 +69,7 @@ func describeGrant(g *ledger.Grant) string {
 		with = g.Party.String()
 	}
 	return fmt.Sprintf("%s may %s, with %s, up to %s in each of %d periods of %s from %s",
-		who, strings.Trim(fmt.Sprint(g.Kinds.List()), "[]"), with, g.Limit, g.Periods, every, formatTime(g.StartMs))
+		who, g.Kinds, with, g.Limit, g.Periods, every, formatTime(g.StartMs))
 }
 
 // keysFlags returns a reader of a grant's keys and threshold.
@@ -179,7 +178,7 @@ func limitedGrant(cmd *cobra.Command, a client.Allowance, kinds []string, limit 
 	a.Kinds = make([]ledger.StepKind, len(kinds))
 	for i, name := range kinds {
 		if err := a.Kinds[i].UnmarshalText([]byte(name)); err != nil {
-			return nil, fmt.Errorf("--allow takes %s, and not %.24q", ledger.SpendingKinds.List(), name)
+			return nil, fmt.Errorf("--allow takes %s, and not %.24q", ledger.SpendingKinds, name)
 		}
 	}
 	if a.Limit, err = parseAmount(cmd, "limit", limit); err != nil {

@@ -30,7 +30,7 @@ const (
 	ofHead
 )
 
-func always(claimed claim) func(*call) claim { return func(*call) claim { return claimed } }
+func alwaysFinalized(*call) claim { return ofFinalized }
 
 func (s *Server) recency() query.Recency {
 	contact := s.Contact()

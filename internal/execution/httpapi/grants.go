@@ -15,12 +15,12 @@ func (s *Server) grantRoutes() []route {
 	problems := []rest.Code{rest.CodeMalformed, rest.CodeBadAddress, rest.CodeNoFinalityYet, rest.CodeSyncing}
 	const seen = " The ledger keeps only a hash of the terms, so a node lists those that it has seen in a block. Nothing proves that the list is whole."
 	return []route{{
-		id: "getGrants", method: http.MethodGet, path: "/v1/accounts/{address}/grants", handle: s.getGrants, claim: always(ofFinalized),
+		id: "getGrants", method: http.MethodGet, path: "/v1/accounts/{address}/grants", handle: s.getGrants, claim: alwaysFinalized,
 		summary:    "List an account's open grants",
 		details:    "They are those under which others may act for it. The grant that founds an account is seen once it has been used." + seen,
 		parameters: orFresh(addressParameter, cursor), answers: ok("A page.", rest.Grants{}), problems: problems,
 	}, {
-		id: "getGrant", method: http.MethodGet, path: "/v1/accounts/{address}/grants/{terms}", handle: s.getGrant, claim: always(ofFinalized),
+		id: "getGrant", method: http.MethodGet, path: "/v1/accounts/{address}/grants/{terms}", handle: s.getGrant, claim: alwaysFinalized,
 		summary: "See whether a grant is open, and what is left of its limit",
 		details: "It is as of the finalized block. For a proof, ask /v1/rows/{row}/proof for its id.",
 		parameters: orFresh(addressParameter, parameter{
@@ -28,7 +28,7 @@ func (s *Server) grantRoutes() []route {
 		}),
 		answers: ok("The grant's status.", rest.GrantStatus{}), problems: problems,
 	}, {
-		id: "getHolds", method: http.MethodGet, path: "/v1/accounts/{address}/holds", handle: s.getHolds, claim: always(ofFinalized),
+		id: "getHolds", method: http.MethodGet, path: "/v1/accounts/{address}/holds", handle: s.getHolds, claim: alwaysFinalized,
 		summary:    "List an account's open holds",
 		details:    "They are those that it owns or may take, even after their deadlines." + seen,
 		parameters: orFresh(addressParameter, cursor), answers: ok("A page.", rest.Holds{}), problems: problems,

@@ -132,7 +132,7 @@ func (s *Server) ledgerRoutes() []route {
 			rest.CodeMalformed, rest.CodeBadAddress, rest.CodeUnknownBlock, rest.CodeNoFinalityYet, rest.CodeHistoryUnavailable, rest.CodeSyncing,
 		},
 	}, {
-		id: "getBalanceProof", method: http.MethodGet, path: "/v1/accounts/{address}/proof", handle: s.getBalanceProof, claim: always(ofFinalized),
+		id: "getBalanceProof", method: http.MethodGet, path: "/v1/accounts/{address}/proof", handle: s.getBalanceProof, claim: alwaysFinalized,
 		summary: "Prove a balance",
 		details: "It is of the finalized block, and also shows the count of the feed, if it has one. " +
 			"In a stall a node may have no proof until finality returns, and says syncing.",

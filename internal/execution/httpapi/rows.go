@@ -15,7 +15,7 @@ import (
 // rowRoutes read the parts of the state that are not accounts.
 func (s *Server) rowRoutes() []route {
 	return []route{{
-		id: "getHold", method: http.MethodGet, path: "/v1/holds/{id}", handle: s.getHold, claim: always(ofFinalized),
+		id: "getHold", method: http.MethodGet, path: "/v1/holds/{id}", handle: s.getHold, claim: alwaysFinalized,
 		summary: "See whether a hold is open",
 		details: "It is as of the finalized block. The ledger keeps only a hash of a hold's terms, so give them all. " +
 			"The entry that opened it, in the feeds of its owner and its taker, has them.",
@@ -28,7 +28,7 @@ func (s *Server) rowRoutes() []route {
 		answers:  ok("The hold's status.", rest.HoldStatus{}),
 		problems: []rest.Code{rest.CodeMalformed, rest.CodeNoFinalityYet, rest.CodeSyncing},
 	}, {
-		id: "getRowProof", method: http.MethodGet, path: "/v1/rows/{row}/proof", handle: s.getRowProof, claim: always(ofFinalized),
+		id: "getRowProof", method: http.MethodGet, path: "/v1/rows/{row}/proof", handle: s.getRowProof, claim: alwaysFinalized,
 		summary:    "Prove a hold, a grant, or a sale's refunds",
 		details:    "It is a balance's proof, for any row of the state. docs/bundles.md says which row holds what.",
 		parameters: orFresh(parameter{name: "row", in: "path", details: "The row's key.", pattern: hashPattern}),

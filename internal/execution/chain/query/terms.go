@@ -74,18 +74,22 @@ func (m *Moment) readTerms() bool {
 	return t.read.Next > m.Final.Header.Height
 }
 
-// withTerms runs list while the table of terms is as of the moment that it returns. The caller closes that.
-func (r *Reader) withTerms(list func(*archive.Archive)) (_ *Moment, page rest.TermsPage, _ error) {
+// withTerms runs scan while the table of terms is as of the moment that it returns, and describes a page at that moment.
+// Unless it fails, the caller closes the moment.
+func (r *Reader) withTerms(account ledger.Address, scan func(*archive.Archive)) (m *Moment, page rest.TermsPage, err error) {
 	r.terms.mu.Lock()
 	defer r.terms.mu.Unlock()
-	m := r.Now()
-	if err := m.checkFinal(); err != nil {
-		return m, page, err
-	} else if !m.readTerms() {
-		return m, page, readiness.Behind.Because("it is still reading its history for grants and holds").Err()
+	m = r.Now()
+	if err = m.checkFinal(); err == nil && !m.readTerms() {
+		err = readiness.Behind.Because("it is still reading its history for grants and holds").Err()
+	} else if err == nil {
+		_, page.Block, err = m.readRow(account.Row())
 	}
-	list(r.config.Archive)
-	if r.terms.read.From > m.Meta.Terminal.Height+1 {
+	if err != nil {
+		m.Close()
+		return nil, page, err
+	}
+	if scan(r.config.Archive); r.terms.read.From > m.Meta.Terminal.Height+1 {
 		page.HistoryMissing = &rest.HistoryGap{BelowHeight: r.terms.read.From}
 	}
 	return m, page, nil
@@ -111,12 +115,12 @@ func (r *Reader) Grant(owner ledger.Address, grant *ledger.Grant) (rest.GrantSta
 // Grants lists an owner's open grants whose terms this node has seen, from a row on.
 func (r *Reader) Grants(owner ledger.Address, from ledger.Row) (rest.Grants, error) {
 	var seen []*ledger.Grant
-	m, page, err := r.withTerms(func(a *archive.Archive) { seen = a.Grants(owner, from, listedMax+1) })
+	m, page, err := r.withTerms(owner, func(a *archive.Archive) { seen = a.Grants(owner, from, listedMax+1) })
+	if err != nil {
+		return rest.Grants{}, err
+	}
 	defer m.Close()
 	list := rest.Grants{Grants: []rest.GrantStatus{}, TermsPage: page}
-	if err == nil {
-		_, list.Block, err = m.readRow(owner.Row())
-	}
 	for i := 0; i < len(seen) && err == nil; i++ {
 		var status rest.GrantStatus
 		if status, err = rest.ReadGrantStatus(owner, seen[i], m.readRow); i == listedMax {
@@ -131,12 +135,12 @@ func (r *Reader) Grants(owner ledger.Address, from ledger.Row) (rest.Grants, err
 // Holds is [Reader.Grants] for the open holds that an account owns or may take.
 func (r *Reader) Holds(account ledger.Address, from ledger.Row) (rest.Holds, error) {
 	var seen []ledger.Hold
-	m, page, err := r.withTerms(func(a *archive.Archive) { seen = a.Holds(account, from, listedMax+1) })
+	m, page, err := r.withTerms(account, func(a *archive.Archive) { seen = a.Holds(account, from, listedMax+1) })
+	if err != nil {
+		return rest.Holds{}, err
+	}
 	defer m.Close()
 	list := rest.Holds{Holds: []ledger.Hold{}, TermsPage: page}
-	if err == nil {
-		_, list.Block, err = m.readRow(account.Row())
-	}
 	for i := 0; i < len(seen) && err == nil; i++ {
 		var held ledger.Amount
 		if held, _, err = m.readRow(seen[i].Row()); i == listedMax {
