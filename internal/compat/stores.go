@@ -2,21 +2,27 @@ package compat
 
 import (
 	"errors"
+	"math"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// firstEngineFormat is that of the first release. Its rows are those of the second's, which [OpenUnmigrated] relies on.
-const firstEngineFormat = "engine/10"
-
-// EngineMigrations bring an engine's store to the present format.
+// EngineMigrations bring an engine's store to the present format. None changes a block or an account, which
+// [OpenUnmigrated] relies on.
 func EngineMigrations() []disk.Migration {
 	return []disk.Migration{{
 		// No row changes. The waiting transfers leave this store's folder, so a release that looks for them there must refuse it.
-		From: firstEngineFormat, To: "engine/11",
+		From: "engine/10", To: "engine/11",
 		Step: func(pebble.Reader, *pebble.Batch, []byte) ([]byte, error) { return nil, nil },
+	}, {
+		// Every block so far stays in the [RowIndex].
+		From: "engine/11", To: "engine/12",
+		Step: func(_ pebble.Reader, batch *pebble.Batch, _ []byte) ([]byte, error) {
+			return nil, batch.Set([]byte{tableExtent}, wire.MustMarshal(&Extent{Last: math.MaxUint64, UntilMs: math.MaxUint64}), nil)
+		},
 	}}
 }
 
@@ -24,9 +30,11 @@ func EngineMigrations() []disk.Migration {
 func OpenUnmigrated(store disk.Config) (*disk.DB, error) {
 	store.Migrations = nil
 	if errors.Is(disk.CheckFormat(store), disk.ErrFormat) {
-		first := store
-		if first.Format = firstEngineFormat; disk.CheckFormat(first) == nil {
-			store = first
+		for _, migration := range EngineMigrations() {
+			earlier := store
+			if earlier.Format = migration.From; disk.CheckFormat(earlier) == nil {
+				return disk.Open(earlier)
+			}
 		}
 	}
 	return disk.Open(store)

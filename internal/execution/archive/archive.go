@@ -11,6 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"github.com/larchmont-pay/larchmont/internal/compat"
+	"github.com/larchmont-pay/larchmont/internal/execution/archive/runs"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/merkle"
@@ -36,12 +38,12 @@ type Archive struct {
 	damaged     *lru.Cache[wire.Hash, *Record]
 	filters     atomic.Pointer[idFilters]
 	recent      atomic.Pointer[recentBlocks]
-	denseBelow  atomic.Uint64          // No block from this height on is in the dense index of accounts.
-	writtenFrom uint64                 // The first segment of the index of ids that was empty at the start, and so needs no check.
-	checked     *sync.Map              // See CheckIDs. For each segment that has been read: its check, and then true.
-	catalogued  atomic.Pointer[[]byte] // See mark.
-	volumeBits  uint8                  // See SizeVolumes.
-	measured    atomic.Pointer[measure]
+	index       *runs.Index // The writer's. It is nil unless [Open] made the archive.
+	frozenRuns  runs.View
+	rows        atomic.Pointer[compat.RowIndex]
+	writtenFrom uint64    // The first segment that had no block at the start, and so needs no check.
+	checked     *sync.Map // See CheckIDs. For each segment that has been read: its check, and then true.
+	measured    *atomic.Pointer[measure]
 	// heights is nil unless the archive is frozen. Each status asks it for its block several times.
 	heights *[cachedHeightsMax]atomic.Pointer[ledger.Ref]
 }
@@ -87,17 +89,16 @@ type Meta struct {
 	Proof     []byte `ssz-max:"65536"`
 }
 
-// New reads and writes the keys 'A' to 'Z' of db.
+// New reads the blocks in the keys 'A' to 'Z' of db. It changes nothing, and its store may be of an earlier format.
 func New(db *disk.DB) *Archive {
 	// Only a size below one is refused.
 	records, _ := lru.New[wire.Hash, *Record](cachedRecordsMax)
 	blocks, _ := lru.New[wire.Hash, *ledger.Block](cachedBlocksMax)
 	damaged, _ := lru.New[wire.Hash, *Record](damagedMax)
 	a := &Archive{db: db, in: db.DB, checked: new(sync.Map), records: records, blocks: blocks, damaged: damaged}
+	a.measured = new(atomic.Pointer[measure])
 	a.recent.Store(new(recentBlocks))
-	a.loadCatalogue()
 	a.openFilters()
-	a.findDenseEnd()
 	return a
 }
 
@@ -112,12 +113,11 @@ type Frozen struct {
 func (a *Archive) Freeze() *Frozen {
 	f := &Frozen{Archive: Archive{
 		db: a.db, in: a.db.NewSnapshot(), records: a.records, blocks: a.blocks, damaged: a.damaged, checked: a.checked,
-		volumeBits: a.volumeBits, heights: new([cachedHeightsMax]atomic.Pointer[ledger.Ref]),
+		measured: a.measured, frozenRuns: a.view().Retain(), heights: new([cachedHeightsMax]atomic.Pointer[ledger.Ref]),
 	}}
 	f.filters.Store(a.filters.Load())
-	f.denseBelow.Store(a.denseBelow.Load())
+	f.rows.Store(a.rows.Load())
 	f.recent.Store(a.recent.Load())
-	f.catalogued.Store(a.catalogued.Load())
 	f.users.Store(1)
 	return f
 }
@@ -144,6 +144,7 @@ func (f *Frozen) Close() error {
 	if f == nil {
 		return nil
 	}
+	f.frozenRuns.Release()
 	return f.in.Close()
 }
 

@@ -1,17 +1,18 @@
 package archive
 
 import (
-	"bytes"
-	"cmp"
 	"encoding/binary"
-	"slices"
+	"math"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/larchmont-pay/larchmont/internal/execution/archive/runs"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/merkle"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
+
+var everyHeight = runs.Stretch{Last: math.MaxUint64}
 
 // Batch is a set of changes that reach the disk together or not at all.
 type Batch struct {
@@ -19,6 +20,7 @@ type Batch struct {
 	writes  *pebble.Batch
 	// afterCommit keeps the caches from running ahead of the disk.
 	afterCommit []func()
+	changesRuns bool
 }
 
 // NewBatch starts a batch, which must end with Commit or CommitWith.
@@ -37,6 +39,10 @@ func (b *Batch) Commit() {
 
 // CommitWith lets the state add its own writes, and commit.
 func (b *Batch) CommitWith(commit func(*pebble.Batch) error) {
+	if b.changesRuns {
+		b.archive.must(b.archive.index.Save(b.writes))
+		defer b.archive.index.Saved()
+	}
 	b.archive.must(commit(b.writes))
 	b.archive.must(b.writes.Close())
 	for _, update := range b.afterCommit {
@@ -99,12 +105,12 @@ type Indexed struct {
 	Before map[ledger.Address]ledger.Amount
 }
 
-// Index makes the contents of canonical blocks findable. Their rows are sorted together, since the
-// write buffer takes a key the faster the nearer it is to the last.
+// Index makes the contents of canonical blocks findable. Each lies just above all that are, or just below.
 func (b *Batch) Index(blocks ...Indexed) {
-	b.indexAccounts(blocks)
-	b.indexIDs(blocks)
+	b.changesRuns = true
+	b.archive.index.Tend()
 	for _, indexed := range blocks {
+		b.indexNames(indexed)
 		b.indexExpiries(indexed)
 		b.PutRequests(RequestsIn(indexed.Block))
 	}
@@ -118,65 +124,20 @@ func (b *Batch) PutRequests(requests []Request) {
 	}
 }
 
-// A mention is an address or an id, and where in some blocks it is. It is small, to be sorted quickly.
-type mention struct {
-	lead         uint64 // The first bytes of name, which nearly always decide the order.
-	name         *[32]byte
-	block, index uint32
-}
-
-func mentionOf(name *[32]byte, block, index int) mention {
-	return mention{binary.BigEndian.Uint64(name[:]), name, uint32(block), uint32(index)}
-}
-
-func compareMentions(a, b mention) int {
-	if a.lead != b.lead {
-		return cmp.Compare(a.lead, b.lead)
-	}
-	return cmp.Or(bytes.Compare(a.name[:], b.name[:]), cmp.Compare(a.block, b.block))
-}
-
-func (b *Batch) indexIDs(blocks []Indexed) {
-	var mentions []mention
-	for block, indexed := range blocks {
-		if segment := indexed.Block.Header.TimeMs >> idSegmentBits; segment >= b.archive.writtenFrom {
-			b.archive.checked.Store(segment, true)
-		}
-		mentions = slices.Grow(mentions, len(indexed.IDs))
-		for i := range indexed.IDs {
-			mentions = append(mentions, mentionOf((*[32]byte)(&indexed.IDs[i]), block, i))
-		}
-	}
-	slices.SortFunc(mentions, compareMentions)
-	key, value, catalogued := make([]byte, 0, 48), make([]byte, 0, 16), numberAt(b.archive.mark())
-	for _, m := range mentions {
-		block, id := blocks[m.block].Block, (*wire.Hash)(m.name)
-		segment := block.Header.TimeMs >> idSegmentBits
-		place := Place{Height: block.Header.Height, Index: m.index, Outcome: block.Body.Outcomes[m.index]}
-		b.set(appendIDKey(key, segment, id), place.appendTo(value[:0]))
-		if segment <= catalogued {
-			b.set(b.archive.hintKey(segment, id), nil)
-		}
-	}
-}
-
 // RemoveCanonical undoes AddCanonical and Index for the last canonical block, which stays stored. Its subtrees of
 // ancestors stay too: none is read before the next Link at that height has replaced it.
 func (b *Batch) RemoveCanonical(block *ledger.Block, ids []wire.Hash) {
 	b.delete(numberKey(tableChain, block.Header.Height))
-	b.removeAccounts(block)
-	for _, id := range ids {
-		b.delete(idKey(block.Header.TimeMs>>idSegmentBits, id))
-	}
 	b.removeExpiries(Indexed{Block: block, IDs: ids})
+	b.keepNames(everyHeight.Below(block.Header.Height))
 	b.forgetRecent(func(height uint64) bool { return height == block.Header.Height })
 	for _, request := range RequestsIn(block) {
 		b.delete(requestKey(request.At))
 	}
 }
 
-// Prune drops the blocks of every fork from height from to just below keep, and the index segments
-// that hold nothing newer. Deposits that are still queued stay, and the tree of ancestors is packed.
+// Prune drops the blocks of every fork from height from to just below keep, and what the indexes
+// hold of them. Deposits that are still queued stay, and the tree of ancestors is packed.
 func (b *Batch) Prune(from uint64, keep *ledger.Header) {
 	for _, ref := range b.archive.Stored(from, keep.Height) {
 		b.deleteRecord(ref)
@@ -185,21 +146,22 @@ func (b *Batch) Prune(from uint64, keep *ledger.Header) {
 		b.archive.must(packGroup(b.archive.db, b.writes, group))
 	}
 	b.deleteBelow(tableBodies, keep.Height)
+	b.deleteBelow(tableBefore, keep.Height)
 	b.deleteBelow(tableChain, keep.Height)
 	b.deleteBelow(tableTallies, keep.Height)
 	b.forgetRecent(func(height uint64) bool { return height < keep.Height })
 	b.deleteBelow(tableRequests, keep.StakeCursor.Height)
 	b.deleteBelow(tableExpiries, keep.TimeMs)
-	b.deleteBelow(tableIDs, keep.TimeMs>>idSegmentBits)
-	b.deleteBelow(tableCatalogue, keep.TimeMs>>idSegmentBits>>b.archive.volumeBits)
-	for _, x := range []accountIndex{sparseAccounts, denseAccounts} {
-		b.deleteBelow(x.table, keep.Height>>x.segmentBits)
+	for _, key := range b.archive.rows.Load().KeysFrom(keep) {
+		b.archive.must(b.writes.DeleteRange(key[:1], key, nil))
 	}
+	b.keepNames(everyHeight.From(keep.Height))
 }
 
 // Restart drops all blocks and indexes, for a chain that will be continued from these ancestors.
 func (b *Batch) Restart(ancestors merkle.Accumulator) {
-	b.archive.must(b.writes.DeleteRange([]byte{tableAccounts}, []byte{tableRequests + 1}, nil))
+	b.keepNames(everyHeight.Below(0))
+	b.archive.must(b.writes.DeleteRange([]byte{tableBodies}, []byte{tableRequests + 1}, nil))
 	b.afterCommit = append(b.afterCommit, b.archive.records.Purge, b.archive.blocks.Purge, b.archive.damaged.Purge)
 	b.archive.filters.Store(newFilters(0, nil))
 	b.forgetRecent(func(uint64) bool { return true })

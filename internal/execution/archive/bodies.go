@@ -28,6 +28,14 @@ func (a *Archive) Block(record *Record) *ledger.Block {
 	if block, ok := a.blocks.Get(record.Hash); ok {
 		return block
 	}
+	block := a.uncachedBlock(record)
+	if block != nil {
+		a.cache(record.Hash, block)
+	}
+	return block
+}
+
+func (a *Archive) uncachedBlock(record *Record) *ledger.Block {
 	if a.IsDamaged(record.Hash) {
 		return nil
 	}
@@ -41,13 +49,12 @@ func (a *Archive) Block(record *Record) *ledger.Block {
 		}
 		return nil
 	}
-	a.cache(record.Hash, block)
 	return block
 }
 
 func (a *Archive) readBlock(record *Record) (*ledger.Block, error) {
 	block := &ledger.Block{Header: record.Header}
-	encoded, err := a.readBody(record.Ref())
+	encoded, err := a.readParts(bodyKey(record.Ref()))
 	if err == nil {
 		err = errors.Join(wire.Unmarshal(encoded, &block.Body), block.CheckBody())
 	}
@@ -67,10 +74,9 @@ func (a *Archive) Reread(hash wire.Hash) bool {
 	return err == nil
 }
 
-// readBody joins a body's parts. It fails only if a part's value cannot be read.
-func (a *Archive) readBody(ref ledger.Ref) (encoded []byte, err error) {
-	first, end := bodySpan(ref)
-	rows, err := a.db.NewIter(&pebble.IterOptions{LowerBound: first, UpperBound: end})
+// readParts joins what [Batch.putParts] has stored. It fails only if a part's value cannot be read.
+func (a *Archive) readParts(key []byte) (encoded []byte, err error) {
+	rows, err := a.db.NewIter(&pebble.IterOptions{LowerBound: key, UpperBound: slices.Concat(key, []byte{0xFF})})
 	a.must(err)
 	for more := rows.First(); more && err == nil; {
 		var part []byte
@@ -90,12 +96,16 @@ func (a *Archive) IsDamaged(hash wire.Hash) bool { return a.damaged.Contains(has
 // Damaged lists the blocks whose bodies are to be fetched again.
 func (a *Archive) Damaged() []*Record { return a.damaged.Values() }
 
-func (b *Batch) putBody(ref ledger.Ref, body *ledger.Body) {
+func (b *Batch) putParts(key, whole []byte) {
 	var number uint16
-	for part := range slices.Chunk(wire.MustMarshal(body), partBytes) {
-		b.set(binary.BigEndian.AppendUint16(bodyKey(ref), number), part)
+	for part := range slices.Chunk(whole, partBytes) {
+		b.set(binary.BigEndian.AppendUint16(key, number), part)
 		number++
 	}
+}
+
+func (b *Batch) putBody(ref ledger.Ref, body *ledger.Body) {
+	b.putParts(bodyKey(ref), wire.MustMarshal(body))
 	b.afterCommit = append(b.afterCommit, func() { b.archive.damaged.Remove(ref.Hash) })
 }
 

@@ -9,11 +9,15 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/larchmont-pay/larchmont/internal/compat"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// CheckIDs stops the node unless the index of ids has a row for every transfer that the canonical headers
+// segmentBits makes a segment of 2^22 ms, 70 minutes: just over a transfer's longest life.
+const segmentBits = 22
+
+// CheckIDs stops the node unless the index of expiries has a row for every transfer that the canonical headers
 // count from time fromMs to toMs, and no other. For a transfer that expired some minutes ago, the verdict "expired"
 // rests on a row being absent there, which a checksum cannot vouch for.
 //
@@ -49,7 +53,7 @@ func (a *Archive) toCheck(fromMs, toMs uint64) iter.Seq[uint64] {
 		if a.filters.Load().covers(toMs) {
 			return
 		}
-		for segment := fromMs >> idSegmentBits; segment <= toMs>>idSegmentBits && yield(segment); {
+		for segment := fromMs >> segmentBits; segment <= toMs>>segmentBits && yield(segment); {
 			segment++
 		}
 	}
@@ -80,17 +84,18 @@ func (m moment) checkSegment(segment uint64) error {
 	if err != nil {
 		return err
 	}
-	m.archive.walk(m.snapshot, numberKey(tableIDs, segment), numberKey(tableIDs, segment+1), func(row *pebble.Iterator) bool {
+	// The rows of a segment's blocks lie among those of their neighbours.
+	from, to := numberKey(tableExpiries, segment<<segmentBits), numberKey(tableExpiries, (segment+1)<<segmentBits+ledger.LifetimeMaxMs)
+	old, err := compat.LoadRowIndex(m.archive.db, m.snapshot)
+	m.archive.must(err)
+	m.archive.walk(m.snapshot, from, to, func(row *pebble.Iterator) bool {
 		value, failure := row.ValueAndErr()
 		m.archive.must(failure)
-		switch height := heightOfPlace(value); {
-		case height < meta.From: // A segment outlives the first of its blocks to be pruned.
-		case height < first || height-first >= uint64(len(lacking)):
-			err = fmt.Errorf("it puts transfer %s at height %d, which is of another time", idAt(row.Key()), height)
-		default:
-			lacking[height-first]--
+		// A halved row outlives its block, which may have been pruned and then fetched again.
+		if at := expiryAt(row.Key(), value); at.height-first < uint64(len(lacking)) && at.halved == old.Has(at.height) {
+			lacking[at.height-first]--
 		}
-		return err == nil
+		return true
 	})
 	for i := 0; i < len(lacking) && err == nil; i++ {
 		if lacking[i] != 0 {
@@ -111,7 +116,7 @@ func (m moment) transferCounts(meta *Meta, segment uint64) (first uint64, counts
 		if failure != nil {
 			err = failure
 		}
-		return header.TimeMs >> idSegmentBits, header.TransferCount
+		return header.TimeMs >> segmentBits, header.TransferCount
 	}
 	first = meta.From + uint64(sort.Search(int(tip.Header.Height+1-meta.From), func(i int) bool {
 		at, _ := segmentAt(meta.From + uint64(i))

@@ -7,53 +7,82 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// An expiry is a row of the index of expiries. The height is part of its key, so that a branch can
-// pass over the rows of blocks that it does not share, and so that no two blocks share a row.
+// The key of a row of the index of expiries is the expiry and the id, and its value is two varints: the height, and
+// [Place.inBlock]. For a block of the [compat.RowIndex] the row is halved: half of the id, then the height, and no value.
+const (
+	expiryPrefixBytes = 1 + 8 + 16
+	expiryKeyBytes    = 1 + 8 + hashBytes
+)
+
+// An expiry is what rows of both kinds say.
 type expiry struct {
 	ledger.ExpiryKey
 	height uint64
+	halved bool
 }
 
-const expiryKeyBytes = 1 + 8 + 16 + 8
-
-func (e expiry) appendKey(b []byte) []byte {
-	b = binary.BigEndian.AppendUint64(append(b, tableExpiries), e.AtMs)
-	return binary.BigEndian.AppendUint64(append(b, e.IDPrefix[:]...), e.height)
+func appendExpiryPrefix(b []byte, key ledger.ExpiryKey) []byte {
+	return append(binary.BigEndian.AppendUint64(append(b, tableExpiries), key.AtMs), key.IDPrefix[:]...)
 }
 
-func expiryAt(key []byte) expiry {
-	return expiry{
-		ExpiryKey: ledger.ExpiryKey{AtMs: numberAt(key), IDPrefix: [16]byte(key[9:])},
-		height:    binary.BigEndian.Uint64(key[expiryKeyBytes-8:]),
+func appendExpiryKey(b []byte, atMs uint64, id *wire.Hash) []byte {
+	return append(binary.BigEndian.AppendUint64(append(b, tableExpiries), atMs), id[:]...)
+}
+
+func expiryKeyAt(key []byte) ledger.ExpiryKey {
+	return ledger.ExpiryKey{AtMs: numberAt(key), IDPrefix: [16]byte(key[9:])}
+}
+
+func expiryAt(key, value []byte) expiry {
+	if len(key) < expiryKeyBytes {
+		return expiry{expiryKeyAt(key), binary.BigEndian.Uint64(key[expiryPrefixBytes:]), true}
 	}
+	height, _ := binary.Uvarint(value)
+	return expiry{expiryKeyAt(key), height, false}
 }
 
-// expiriesOf returns a block's rows, in order.
-func expiriesOf(indexed Indexed) []expiry {
-	rows := make([]expiry, len(indexed.IDs))
-	for i, id := range indexed.IDs {
-		rows[i] = expiry{ledger.ExpiryKeyOf(indexed.Block.Body.Transfers[i].ExpiresAtMs, id), indexed.Block.Header.Height}
+func decodePlace(row []byte) Place {
+	height, size := binary.Uvarint(row)
+	inBlock, _ := binary.Uvarint(row[size:])
+	return placeAt(height, inBlock)
+}
+
+// An expiring is one of a block's transfers. It is small, to be sorted quickly.
+type expiring struct {
+	atMs  uint64
+	lead  uint32 // The first bytes of the id, which nearly always decide the order.
+	index uint32
+}
+
+// expiriesOf returns a block's transfers in the order of their rows, since the write buffer takes a key the faster
+// the nearer it is to the last.
+func expiriesOf(indexed Indexed) []expiring {
+	rows, ids := make([]expiring, len(indexed.IDs)), indexed.IDs
+	for i := range rows {
+		rows[i] = expiring{indexed.Block.Body.Transfers[i].ExpiresAtMs, binary.BigEndian.Uint32(ids[i][:]), uint32(i)}
 	}
-	slices.SortFunc(rows, func(a, b expiry) int {
-		if a.AtMs != b.AtMs {
-			return cmp.Compare(a.AtMs, b.AtMs)
+	slices.SortFunc(rows, func(a, b expiring) int {
+		switch {
+		case a.atMs != b.atMs:
+			return cmp.Compare(a.atMs, b.atMs)
+		case a.lead != b.lead:
+			return cmp.Compare(a.lead, b.lead)
 		}
-		return a.Compare(b.ExpiryKey)
+		return bytes.Compare(ids[a.index][:], ids[b.index][:])
 	})
 	return rows
 }
 
 // bySpan cuts sorted rows into those of each span.
-func bySpan(rows []expiry) iter.Seq2[uint64, []expiry] {
-	return func(yield func(uint64, []expiry) bool) {
+func bySpan(rows []expiring) iter.Seq2[uint64, []expiring] {
+	return func(yield func(uint64, []expiring) bool) {
 		for start, end := 0, 0; start < len(rows); start = end {
-			span := rows[start].AtMs >> spanBits
-			for end < len(rows) && rows[end].AtMs>>spanBits == span {
+			span := rows[start].atMs >> spanBits
+			for end < len(rows) && rows[end].atMs>>spanBits == span {
 				end++
 			}
 			if !yield(span, rows[start:end]) {
@@ -64,10 +93,15 @@ func bySpan(rows []expiry) iter.Seq2[uint64, []expiry] {
 }
 
 func (b *Batch) indexExpiries(indexed Indexed) {
-	header, rows, key := &indexed.Block.Header, expiriesOf(indexed), make([]byte, 0, expiryKeyBytes)
-	b.archive.filter(rows, header.TimeMs)
+	header, rows := &indexed.Block.Header, expiriesOf(indexed)
+	if segment := header.TimeMs >> segmentBits; segment >= b.archive.writtenFrom {
+		b.archive.checked.Store(segment, true)
+	}
+	b.archive.filter(rows, indexed.IDs, header.TimeMs)
+	key, height := make([]byte, 0, expiryKeyBytes), binary.AppendUvarint(make([]byte, 0, 2*binary.MaxVarintLen64), header.Height)
 	for _, row := range rows {
-		b.set(row.appendKey(key), nil)
+		place := Place{Index: row.index, Outcome: indexed.Block.Body.Outcomes[row.index]}
+		b.set(appendExpiryKey(key, row.atMs, &indexed.IDs[row.index]), binary.AppendUvarint(height, place.inBlock()))
 	}
 	if len(rows) > 0 {
 		b.set(numberKey(tableTallies, header.Height), encodeTally(header.Hash(), rows))
@@ -75,23 +109,18 @@ func (b *Batch) indexExpiries(indexed Indexed) {
 }
 
 func (b *Batch) removeExpiries(indexed Indexed) {
-	key := make([]byte, 0, expiryKeyBytes)
+	height, key := indexed.Block.Header.Height, make([]byte, 0, expiryKeyBytes)
+	halved := b.archive.rows.Load().Has(height)
 	for span, rows := range bySpan(expiriesOf(indexed)) {
 		b.archive.filterOf(b.archive.filters.Load(), span) // It must be read before the span changes.
 		for _, row := range rows {
-			b.delete(row.appendKey(key))
+			if key = appendExpiryKey(key[:0], row.atMs, &indexed.IDs[row.index]); halved {
+				key = binary.BigEndian.AppendUint64(key[:expiryPrefixBytes], height)
+			}
+			b.delete(key)
 		}
 	}
-	b.delete(numberKey(tableTallies, indexed.Block.Header.Height))
-}
-
-// hasPrefix reports whether any row's key begins so.
-func (a *Archive) hasPrefix(prefix []byte) (found bool) {
-	a.walk(a.in, prefix, slices.Concat(prefix, bytes.Repeat([]byte{0xFF}, hashBytes)), func(*pebble.Iterator) bool {
-		found = true
-		return false
-	})
-	return found
+	b.delete(numberKey(tableTallies, height))
 }
 
 // Expiring returns in order, and without repeats, up to countMax keys that lie above after and
@@ -100,8 +129,8 @@ func (a *Archive) Expiring(after ledger.ExpiryKey, untilMs, last uint64, countMa
 	if after.AtMs >= untilMs {
 		return nil
 	}
-	a.scan(expiry{ExpiryKey: after}.appendKey(nil), numberKey(tableExpiries, untilMs), func(key, _ []byte) bool {
-		if row := expiryAt(key); row.height <= last && row.ExpiryKey != after {
+	a.scan(appendExpiryPrefix(nil, after), numberKey(tableExpiries, untilMs), func(key, value []byte) bool {
+		if row := expiryAt(key, value); row.height <= last && row.ExpiryKey != after {
 			keys, after = append(keys, row.ExpiryKey), row.ExpiryKey
 		}
 		return len(keys) < countMax

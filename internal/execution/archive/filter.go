@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 // An id is a hash of its transfer's expiry, among other things. So a transfer can only repeat one of the same
@@ -125,7 +126,7 @@ func (a *Archive) readFilter(fs *idFilters, f *idFilter, span uint64) {
 	f.grow(f.stored)
 	from, to := numberKey(tableExpiries, span<<spanBits), numberKey(tableExpiries, (span+1)<<spanBits)
 	a.walk(a.in, from, to, func(row *pebble.Iterator) bool {
-		key := expiryAt(row.Key())
+		key := expiryKeyAt(row.Key())
 		f.add(fs.hash(&key.IDPrefix), nil)
 		return true
 	})
@@ -141,7 +142,7 @@ func (a *Archive) mayHold(fs *idFilters, key *ledger.ExpiryKey) bool {
 }
 
 // filter adds sorted rows to the filters, before they are committed, and drops the spans that have passed at a time.
-func (a *Archive) filter(rows []expiry, tipMs uint64) {
+func (a *Archive) filter(rows []expiring, ids []wire.Hash, tipMs uint64) {
 	old := a.filters.Load()
 	fs := &idFilters{first: max(old.first, firstSpanAt(tipMs)), bySpan: maps.Clone(old.bySpan), seed: old.seed}
 	if fs.first > old.first {
@@ -160,8 +161,8 @@ func (a *Archive) filter(rows []expiry, tipMs uint64) {
 		if neighbour != nil && neighbour.stored > 0 {
 			neighbour = &idFilter{count: neighbour.stored} // A reader may be filling it.
 		}
-		for i := range own {
-			f.add(fs.hash(&own[i].IDPrefix), neighbour)
+		for _, row := range own {
+			f.add(fs.hash((*[16]byte)(ids[row.index][:])), neighbour)
 		}
 	}
 	a.filters.Store(fs)

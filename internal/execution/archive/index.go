@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/larchmont-pay/larchmont/internal/execution/archive/runs"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -16,62 +17,72 @@ type Place struct {
 	Outcome ledger.Outcome
 }
 
-// Thousands are written for each block, so they skip the reflection of package wire.
-func (p Place) appendTo(b []byte) []byte {
-	b = binary.LittleEndian.AppendUint64(b, p.Height)
-	return append(binary.LittleEndian.AppendUint32(b, p.Index), byte(p.Outcome))
+// inBlock is all but the height, as a number that is small for an applied transfer.
+func (p Place) inBlock() uint64 { return uint64(p.Outcome)<<32 | uint64(p.Index) }
+
+func placeAt(height, inBlock uint64) Place {
+	return Place{Height: height, Index: uint32(inBlock), Outcome: ledger.Outcome(inBlock>>32)}
 }
 
-func heightOfPlace(encoded []byte) uint64 { return binary.LittleEndian.Uint64(encoded) }
-
 // FindExpiring looks for a transfer, whose expiry is known, in the canonical blocks from time fromMs on. Not finding
-// it is proof that they lack it.
+// it is proof that they lack it. It compares whole ids, and never depends on the runs.
 func (a *Archive) FindExpiring(id wire.Hash, expiresAtMs, fromMs, tipMs uint64) (Place, bool) {
 	filters, key := a.filters.Load(), ledger.ExpiryKeyOf(expiresAtMs, id)
 	if !filters.covers(expiresAtMs) {
 		a.CheckIDs(fromMs, min(expiresAtMs, tipMs))
-		return a.Find(id, fromMs, min(expiresAtMs, tipMs))
-	}
-	if !a.mayHold(filters, &key) {
+	} else if !a.mayHold(filters, &key) {
 		return Place{}, false
 	}
 	if place, found := a.recent.Load().find(id); found {
 		return place, true
 	}
-	if !a.hasPrefix(expiry{ExpiryKey: key}.appendKey(nil)[:expiryKeyBytes-8]) {
-		return Place{}, false
-	}
-	place, found := a.Find(id, fromMs, expiresAtMs)
-	// The index of expiries holds half of an id, which another transfer may share. If none does, a row has been lost.
-	for segment := fromMs >> idSegmentBits; !found && !a.hasPrefix(append(numberKey(tableIDs, segment), key.IDPrefix[:]...)); segment++ {
-		if segment >= expiresAtMs>>idSegmentBits {
-			a.corrupt(fmt.Errorf("the index of expiries has transfer %s, and the index of ids does not", id))
-		}
-	}
-	return place, found
-}
-
-// Find looks for a transfer in the canonical blocks from time fromMs to toMs. It may look a little wider.
-// Not finding one is no proof that it is absent.
-func (a *Archive) Find(id wire.Hash, fromMs, toMs uint64) (place Place, found bool) {
-	if place, found = a.recent.Load().find(id); found {
+	if place, found := a.findInRows(id, key, fromMs); found {
 		return place, true
 	}
-	holds := func(segment uint64) bool { return a.load(idKey(segment, id), &place) }
-	first, end := fromMs>>idSegmentBits, toMs>>idSegmentBits+1
-	direct := first
-	if end > first+recentSegments { // A replay check is never so wide, and so never depends on the catalogue.
-		direct = min(end, max(first, numberAt(a.mark())))
+	row := a.read(appendExpiryKey(make([]byte, 0, expiryKeyBytes), expiresAtMs, &id))
+	if row == nil {
+		return Place{}, false
 	}
-	for segment := end; segment > direct && !found; segment-- {
-		found = holds(segment - 1)
+	return decodePlace(row), true
+}
+
+// findInRows is [Archive.FindExpiring] for the blocks of the [compat.RowIndex].
+func (a *Archive) findInRows(id wire.Hash, key ledger.ExpiryKey, fromMs uint64) (Place, bool) {
+	old := a.rows.Load()
+	if !old.Exists() || fromMs > old.UntilMs {
+		return Place{}, false
 	}
-	for volume := direct>>a.volumeBits + 1; direct > first && volume > first>>a.volumeBits && !found; volume-- {
-		found = slices.ContainsFunc(a.hinted(volume-1, &id), func(segment uint64) bool {
-			return first <= segment && segment < direct && holds(segment)
-		})
+	place, found, err := old.Find(a.in, id, fromMs, key.AtMs)
+	if a.must(err); found {
+		return Place(place), true
 	}
-	return place, found
+	// The index of expiries holds half of such an id, which another transfer may share. If none does, a row has been lost.
+	prefix := appendExpiryPrefix(nil, key)
+	a.scan(prefix, slices.Concat(prefix, []byte{1}), func(row, value []byte) bool {
+		if at := expiryAt(row, value); at.halved && old.Has(at.height) {
+			shared, err := old.HasPrefix(a.in, key.IDPrefix[:], a.RecordAt(at.height).Header.TimeMs)
+			if a.must(err); !shared {
+				a.corrupt(fmt.Errorf("the index of expiries has transfer %s, and the index of ids does not", id))
+			}
+		}
+		return true
+	})
+	return Place{}, false
+}
+
+// Find looks for a transfer in the canonical blocks from time fromMs on. It may look a little wider. The only error
+// is [runs.ErrRebuilding].
+func (a *Archive) Find(id wire.Hash, fromMs uint64) (Place, bool, error) {
+	entry, found, unsure := a.view().Find(runs.IDs, (*[32]byte)(&id), fromMs)
+	if found {
+		return placeAt(entry.Height, entry.Value), true, nil
+	}
+	old := a.rows.Load()
+	place, found, err := old.Find(a.in, id, fromMs, old.UntilMs)
+	if a.must(err); found {
+		return Place(place), true, nil
+	}
+	return Place{}, false, unsure
 }
 
 // Request is a stake request and its place in the queue.

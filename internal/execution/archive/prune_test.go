@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/larchmont-pay/larchmont/internal/execution/archive/runs"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -38,7 +39,7 @@ func TestTheFilesOfAStoreThatPrunesStopGrowing(t *testing.T) {
 		}
 		return sum
 	}
-	a, ancestors, from := New(db), merkle.Accumulator{}, uint64(0)
+	a, ancestors, from := Open(db, runs.Sizes{}), merkle.Accumulator{}, uint64(0)
 	var unpruned int64
 	rowsAfterTwo := map[byte]int{}
 	for height := range uint64(window * windows) {
@@ -65,7 +66,7 @@ func TestTheFilesOfAStoreThatPrunesStopGrowing(t *testing.T) {
 				unpruned = diskBytes()
 			}
 			for _, table := range []byte{
-				tableAccounts, tableBodies, tableChain, tableExpiries, tableHeaders, tableIDs, tableSubtrees, tableTallies,
+				tableBefore, tableBodies, tableChain, tableExpiries, tableHeaders, tableSubtrees, tableTallies,
 			} {
 				if rows := countRows(a, table); height < 2*window {
 					rowsAfterTwo[table] = rows

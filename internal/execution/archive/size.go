@@ -18,20 +18,17 @@ type measure struct{ from, tip, bytes uint64 }
 
 // Bytes estimates the disk that the blocks from oldest up to height tip take, with their indexes.
 //
-// It measures only the ranges of keys that are live. The files of pruned blocks linger until a compaction
+// It is for the writer, unless the archive is frozen. It measures only the ranges of keys that are live. The files of pruned blocks linger until a compaction
 // comes by, and if those counted, a budget would go on pruning long after it had been met.
 func (a *Archive) Bytes(oldest *ledger.Header, tip uint64) uint64 {
 	last := a.measured.Load()
 	if last != nil && last.from == oldest.Height && last.tip/remeasureBlocks == tip/remeasureBlocks {
 		return last.bytes
 	}
-	total := (tip + 1 - min(tip, oldest.Height)) * recordBytes
-	segment := oldest.TimeMs >> idSegmentBits
-	for _, from := range [][]byte{
-		sparseAccounts.from(oldest.Height), denseAccounts.from(oldest.Height), numberKey(tableBodies, oldest.Height),
-		numberKey(tableCatalogue, segment>>a.volumeBits), numberKey(tableExpiries, oldest.TimeMs),
-		numberKey(tableIDs, segment),
-	} {
+	total := (tip+1-min(tip, oldest.Height))*recordBytes + a.view().Bytes(oldest.Height)
+	for _, from := range append(a.rows.Load().KeysFrom(oldest),
+		numberKey(tableBodies, oldest.Height), numberKey(tableBefore, oldest.Height), numberKey(tableExpiries, oldest.TimeMs),
+	) {
 		bytes, err := a.db.EstimateDiskUsage(from, slices.Concat(from[:1], []byte{0xFF}))
 		a.must(err)
 		total += bytes

@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"math"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -20,7 +18,7 @@ import (
 const tallyHashBytes = 8
 
 // encodeTally takes one block's rows, in order.
-func encodeTally(block wire.Hash, rows []expiry) []byte {
+func encodeTally(block wire.Hash, rows []expiring) []byte {
 	tally, last := block[:tallyHashBytes:tallyHashBytes], uint64(0)
 	for span, own := range bySpan(rows) {
 		tally, last = binary.AppendUvarint(binary.AppendUvarint(tally, span-last), uint64(len(own))), span
@@ -50,7 +48,7 @@ func (a *Archive) openFilters() {
 		a.filters.Store(newFilters(0, nil))
 		return
 	}
-	a.writtenFrom = tip.Header.TimeMs>>idSegmentBits + 1
+	a.writtenFrom = tip.Header.TimeMs>>segmentBits + 1
 	first, counts, tallied := firstSpanAt(tip.Header.TimeMs), map[uint64]int{}, true
 	lacking, oldestMs := map[uint64]int{}, tip.Header.TimeMs
 	for record := tip; record.Header.TimeMs+ledger.LifetimeMaxMs >= first<<spanBits; {
@@ -75,8 +73,8 @@ func (a *Archive) openFilters() {
 // recount counts the rows of each span from a time on. lacking is how many the block at each height must have there.
 func (a *Archive) recount(fromMs uint64, lacking map[uint64]int) map[uint64]int {
 	counts := map[uint64]int{}
-	a.walk(a.in, numberKey(tableExpiries, fromMs), numberKey(tableExpiries, math.MaxUint64), func(row *pebble.Iterator) bool {
-		key := expiryAt(row.Key())
+	a.scan(numberKey(tableExpiries, fromMs), numberKey(tableExpiries, math.MaxUint64), func(row, value []byte) bool {
+		key := expiryAt(row, value)
 		if counts[key.AtMs>>spanBits]++; lacking[key.height] > 0 {
 			lacking[key.height]--
 		}

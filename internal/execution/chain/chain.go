@@ -13,6 +13,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/compat"
 	"github.com/larchmont-pay/larchmont/internal/execution/archive"
+	"github.com/larchmont-pay/larchmont/internal/execution/archive/runs"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/branch"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/builder"
@@ -30,7 +31,7 @@ import (
 
 // Format is the [disk.Config] format of the store that a Chain expects. A change to it should come with a
 // migration in [StoreConfig], or every archive must fetch its history again.
-const Format = "engine/11"
+const Format = "engine/12"
 
 const (
 	refusedMax     = 4096
@@ -65,6 +66,8 @@ type Config struct {
 	SnapshotEveryBlocks uint64
 	// StateLogBytes is how much may change before the accounts are flushed. Zero means 12 MiB, times Scale.
 	StateLogBytes int
+	// RunSizes are for tests.
+	RunSizes runs.Sizes
 	// Scale is how many times the smallest machine this one is. The state's caches follow it.
 	Scale int
 	// PeeringRenewed promises a call of [Chain.SetPeering] every second or so. A longer silence then
@@ -197,7 +200,6 @@ func Open(ctx context.Context, config Config) (*Chain, error) {
 		c.Snapshots.OfferGenesisFile(c.genesisBlock(c.Genesis().State.Root).Header, config.GenesisFile)
 	}
 	c.offerGenesis()
-	c.archive.SizeVolumes(config.Retention != 0)
 	// After a crash of the process, what was read above may still be only in the kernel's cache.
 	c.archive.Sync()
 	return c, nil
@@ -207,7 +209,7 @@ func assemble(config Config, store *state.Store) *Chain {
 	c := &Chain{
 		Snapshots: snapshot.NewShelf(config.SnapshotEveryBlocks, config.Clock),
 		config:    config, chainID: config.Network.ChainID(), log: config.Logger,
-		archive: archive.New(config.DB), state: store,
+		archive: archive.Open(config.DB, config.RunSizes), state: store,
 	}
 	genesis := &config.Network.Genesis
 	c.publisher = query.NewPublisher(query.Config{
@@ -295,7 +297,7 @@ func (c *Chain) upkeep() error {
 	c.Snapshots.SpareDisk(&c.tree, c.config.DB, c.state)
 	c.guard(false)
 	c.prune()
-	if c.archive.Catalogue(c.tree.Tip.Header.TimeMs) {
+	if c.archive.Tend() {
 		c.publish()
 	}
 	return c.checkGenesisOnce()

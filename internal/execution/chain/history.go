@@ -235,7 +235,7 @@ func (c *Chain) Footprint() Footprint {
 	defer now.Close()
 	oldest, tip := &now.Archive.RecordAt(now.Meta.From).Header, &now.Tip.Header
 	return Footprint{
-		StateBytes: c.state.Bytes(), HistoryBytes: c.archive.Bytes(oldest, tip.Height),
+		StateBytes: c.state.Bytes(), HistoryBytes: now.Archive.Bytes(oldest, tip.Height),
 		HistorySpan: time.Duration(tip.TimeMs-min(tip.TimeMs, now.Meta.FromMs)) * time.Millisecond,
 		Retention:   c.config.Retention, RetentionBytes: c.config.RetentionBytes, RecentPerS: rateOf(now.Tip, now.Recent),
 		NothingFinal: now.Final == nil,
@@ -269,6 +269,9 @@ func (c *Chain) Repair(block *ledger.Block) error {
 			batch.PutBlock(record, block)
 			batch.Commit()
 			c.log.Info("replaced a damaged block", "block", record.Ref())
+			if c.archive.Mend(record.Header.Height) {
+				c.publish()
+			}
 		}
 		return nil
 	})

@@ -116,7 +116,7 @@ func undoDuring(t *testing.T, ask func(node *chaintest.Node, paid *ledger.Block,
 		node.MustFollow(next, next)
 	})
 	id := payment.ID(node.ChainID())
-	_, stillThere := before.FindTransfer(id, 0, paid.Header.TimeMs)
+	_, stillThere, _ := before.Archive.Find(id, 0)
 	if !stillThere || before.HashAt(paid.Header.Height) != paid.Header.Hash() || node.Includes(id, 0) {
 		t.Error("the reorg must undo the payment, but not for a query that began before it")
 	}

@@ -3,6 +3,7 @@ package disk
 import (
 	"context"
 	"errors"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -20,17 +21,17 @@ const (
 // Tables are shared by hard links, so it is quick, but it keeps their space until remove is called or
 // the store is next opened. Only one checkpoint may exist at a time.
 //
-// Pebble copies its own files, and among their rows is the list of the files of rows. Those are added
+// Pebble copies its own files, and among their rows are the lists of the files of rows and runs. Those are added
 // afterwards, and none may be removed in between, so every file that the copy lists is there. So are
 // some that it does not list, which its first start clears away as it would after a crash.
 func (db *DB) Checkpoint() (dir string, remove func() error, err error) {
-	return db.checkpointAs("checkpoint")
+	return db.checkpointAs("checkpoint", RowsSuffix, RunSuffix)
 }
 
 // Fork opens a checkpoint as a store of its own, with small buffers, for changes that need not outlast the process.
-// The caller ends it with discard. Only one fork may exist at a time.
+// It lacks the files of runs. The caller ends it with discard. Only one fork may exist at a time.
 func (db *DB) Fork() (fork *DB, discard func() error, err error) {
-	dir, remove, err := db.checkpointAs("fork")
+	dir, remove, err := db.checkpointAs("fork", RowsSuffix)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -42,14 +43,14 @@ func (db *DB) Fork() (fork *DB, discard func() error, err error) {
 	return fork, func() error { return errors.Join(fork.Close(), remove()) }, nil
 }
 
-func (db *DB) checkpointAs(name string) (dir string, remove func() error, err error) {
+func (db *DB) checkpointAs(name string, suffixes ...string) (dir string, remove func() error, err error) {
 	fs := db.config.FS
 	dir = fs.PathJoin(db.config.Dir, StagingDir, name)
 	remove = func() error { return db.Explain(fs.RemoveAll(dir)) }
 	// Pebble copies only a manifest that it has begun since the store opened, and with no log to replay it waits for a flush.
-	if err = db.checkpoint(dir); err == nil && hasEmptyManifest(fs, dir) {
+	if err = db.checkpoint(dir, suffixes); err == nil && hasEmptyManifest(fs, dir) {
 		if err = errors.Join(fs.RemoveAll(dir), db.Flush()); err == nil {
-			err = db.checkpoint(dir)
+			err = db.checkpoint(dir, suffixes)
 		}
 	}
 	if err != nil {
@@ -69,7 +70,7 @@ func hasEmptyManifest(fs vfs.FS, dir string) bool {
 	})
 }
 
-func (db *DB) checkpoint(dir string) error {
+func (db *DB) checkpoint(dir string, suffixes []string) error {
 	fs := db.config.FS
 	db.removing.Lock()
 	defer db.removing.Unlock()
@@ -78,7 +79,7 @@ func (db *DB) checkpoint(dir string) error {
 	}
 	names, err := fs.List(db.config.Dir)
 	for _, name := range names {
-		if err == nil && strings.HasSuffix(name, RowsSuffix) {
+		if err == nil && slices.Contains(suffixes, filepath.Ext(name)) {
 			err = vfs.LinkOrCopy(fs, db.Path(name), fs.PathJoin(dir, name))
 		}
 	}

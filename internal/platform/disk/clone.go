@@ -3,7 +3,8 @@ package disk
 import (
 	"errors"
 	"fmt"
-	"strings"
+	"path/filepath"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -11,9 +12,12 @@ import (
 // RowsSuffix ends the name of a file of rows, which package rowstore keeps beside Pebble's tables.
 const RowsSuffix = ".rows"
 
+// RunSuffix ends the name of a sorted run of the archive's index, which can be made again from the blocks.
+const RunSuffix = ".run"
+
 // Immutable reports whether a store's file of that name never changes once written.
 func Immutable(name string) bool {
-	return strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, blobSuffix) || strings.HasSuffix(name, RowsSuffix)
+	return slices.Contains([]string{".sst", blobSuffix, RowsSuffix, RunSuffix}, filepath.Ext(name))
 }
 
 // Clone copies the closed store in from to the new or empty directory to. Tables

@@ -21,7 +21,6 @@ type Store interface {
 	RecordAt(height uint64) *archive.Record
 	HashAt(height uint64) wire.Hash
 	IsCanonical(record *archive.Record) bool
-	Find(id wire.Hash, fromMs, toMs uint64) (archive.Place, bool)
 	FindExpiring(id wire.Hash, expiresAtMs, fromMs, tipMs uint64) (archive.Place, bool)
 }
 
@@ -92,14 +91,10 @@ func (t *Tree) Backfilling() bool { return t.Meta.From > t.Meta.BackfillTo }
 func (t *Tree) HoldsSince(timeMs uint64) bool { return t.Meta.From <= 1 || t.Meta.FromMs <= timeMs }
 
 // FindTransfer looks for a transfer among the canonical blocks up to time untilMs, and may find it in a later one.
-// The expiry is the transfer's own, or zero if that is unknown. Only with it is an absence proved.
+// The expiry is the transfer's own.
 func (t *Tree) FindTransfer(id wire.Hash, expiresAtMs, untilMs uint64) (place archive.Place, found bool) {
-	if expiresAtMs == 0 {
-		place, found = t.Find(id, t.Meta.FromMs, untilMs)
-	} else {
-		place, found = t.FindExpiring(id, expiresAtMs, max(t.Meta.FromMs, LiveFromMs(expiresAtMs)), untilMs)
-	}
-	// A segment outlives the first of its blocks to be pruned.
+	place, found = t.FindExpiring(id, expiresAtMs, max(t.Meta.FromMs, LiveFromMs(expiresAtMs)), untilMs)
+	// A row outlives its block until its expiry is pruned too.
 	return place, found && place.Height >= t.Meta.From
 }
 

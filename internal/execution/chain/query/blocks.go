@@ -170,8 +170,8 @@ func (m *Moment) DepositsUpTo(height uint64) ([]ledger.StakeRequest, error) {
 func (r *Reader) RecentTransfer(id wire.Hash) *ledger.Transfer {
 	m := r.Now()
 	defer m.Close()
-	place, found := m.Find(id, blocktree.LiveFromMs(m.Tip.Header.TimeMs), m.Tip.Header.TimeMs)
-	if !found || place.Height < m.Meta.From {
+	place, found, _ := m.Archive.Find(id, blocktree.LiveFromMs(m.Tip.Header.TimeMs)) // The peer asks another.
+	if !found {
 		return nil
 	}
 	record := m.RecordAt(place.Height)

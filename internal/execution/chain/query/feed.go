@@ -147,8 +147,10 @@ func (s *feedScan) run(low, high uint64, add func(height uint64) error) error {
 		if s.Newest {
 			first, last = high-min(high-low, width-1), high
 		}
-		heights, whole := s.touched(first, last)
-		if !whole {
+		heights, whole, err := s.touched(first, last)
+		if err != nil {
+			return err
+		} else if !whole {
 			width, s.cost = windowMin, min(s.cost, pageCostMax-1) // The page must still get somewhere.
 			continue
 		}
@@ -189,26 +191,29 @@ func (s *feedScan) pass(height uint64) {
 
 // touched lists the blocks of a window that may have entries, in the query's order. It gives up on
 // a wide window that has too many.
-func (s *feedScan) touched(first, last uint64) (heights []uint64, whole bool) {
+func (s *feedScan) touched(first, last uint64) (heights []uint64, whole bool, err error) {
 	for height := first; s.accounts == nil && height <= last; height++ {
 		heights = append(heights, height)
 	}
 	tooMany := func() bool { return len(heights) > windowTouchesMax && last-first >= windowMin }
 	for address := range s.accounts {
-		reads := 1 + s.at.Archive.Touches(address, first, last, func(touch archive.Touch) bool {
+		reads, err := s.at.Archive.Touches(address, first, last, func(touch archive.Touch) bool {
 			heights = append(heights, touch.Height)
 			return !tooMany()
 		})
-		s.cost += reads * readCost
+		if err != nil {
+			return nil, false, rebuilding(err)
+		}
+		s.cost += (1 + reads) * readCost
 	}
 	if s.cost += len(heights); tooMany() {
-		return nil, false
+		return nil, false, nil
 	}
 	slices.Sort(heights)
 	if heights = slices.Compact(heights); s.Newest {
 		slices.Reverse(heights)
 	}
-	return heights, true
+	return heights, true, nil
 }
 
 // addBlock adds a block's entries, and sets More if one of them did not fit.

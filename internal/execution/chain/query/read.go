@@ -146,11 +146,11 @@ func (m *Moment) balanceAt(height uint64, address ledger.Address) (balance ledge
 	accounts, changed := m.TipAccounts, false
 	if m.FinalAccounts != nil && height == m.Final.Header.Height {
 		accounts = m.FinalAccounts
-	} else {
-		m.Archive.Touches(address, height+1, m.Tip.Header.Height, func(touch archive.Touch) bool {
-			balance, changed = touch.Before, touch.Changed
-			return !changed
-		})
+	} else if _, err := m.Archive.Touches(address, height+1, m.Tip.Header.Height, func(touch archive.Touch) bool {
+		balance, changed = touch.Before, touch.Changed
+		return !changed
+	}); err != nil {
+		return 0, rebuilding(err)
 	}
 	if changed {
 		return balance, nil
@@ -161,6 +161,14 @@ func (m *Moment) balanceAt(height uint64, address ledger.Address) (balance ledge
 		m.reader.config.DB.Fatal(err)
 	}
 	return balance, nil
+}
+
+// rebuilding passes on the archive's reason for not knowing, if it has one.
+func rebuilding(err error) error {
+	if err == nil {
+		return nil
+	}
+	return readiness.Behind.Because(err.Error()).Err()
 }
 
 // TipBalance is the newest balance here, even while syncing. It is for the pool, never for clients.
@@ -219,7 +227,9 @@ func (m *Moment) transferStatus(id wire.Hash, expiresAtMs uint64) (TransferStatu
 	if err := m.require(readiness.HistoryOnly); err != nil {
 		return TransferStatus{}, err
 	}
-	if place, found := m.FindTransfer(id, expiresAtMs, m.Tip.Header.TimeMs); found {
+	if place, found, err := m.locate(id, expiresAtMs); err != nil {
+		return TransferStatus{}, err
+	} else if found {
 		block, err := m.servable(m.RecordAt(place.Height))
 		if err != nil {
 			return TransferStatus{held: &block, Index: place.Index}, m.require(readiness.InTouch)
@@ -234,6 +244,16 @@ func (m *Moment) transferStatus(id wire.Hash, expiresAtMs uint64) (TransferStatu
 			blocktree.ErrNoHistory, m.Meta.From)
 	}
 	return TransferStatus{Expired: true}, nil
+}
+
+// locate takes zero for an expiry that is not known.
+func (m *Moment) locate(id wire.Hash, expiresAtMs uint64) (place archive.Place, found bool, err error) {
+	if expiresAtMs == 0 {
+		place, found, err = m.Archive.Find(id, m.Meta.FromMs)
+	} else {
+		place, found = m.FindTransfer(id, expiresAtMs, m.Tip.Header.TimeMs)
+	}
+	return place, found, rebuilding(err)
 }
 
 // TransferAt returns the transfer whose status is [TransferStatus.Held]. It is [readiness.ErrSyncing] if its block is

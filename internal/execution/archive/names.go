@@ -1,0 +1,158 @@
+package archive
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+
+	"github.com/larchmont-pay/larchmont/internal/compat"
+	"github.com/larchmont-pay/larchmont/internal/execution/archive/runs"
+	"github.com/larchmont-pay/larchmont/internal/platform/disk"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// This file says what the sorted runs hold: each transfer's id with its place, and each account that a block names, with
+// its balance before if that changed. A balance can end where it began, so the changed accounts would be too few for a feed.
+//
+// Those balances are all that a body lacks. So each block also has them in the store, in the order in which it first names
+// the accounts: a byte that says whether the balance changed, and then a varint if it did.
+
+// Open is [New] for the chain, which also searches by id and by account, and writes.
+func Open(db *disk.DB, sizes runs.Sizes) *Archive {
+	a := New(db)
+	var held runs.Stretch
+	var untilMs uint64
+	if meta, found := a.Meta(); found {
+		if tip := a.Record(meta.Tip); tip != nil { // The chain reports a missing tip.
+			held, untilMs = runs.Stretch{First: meta.From, Last: tip.Header.Height}, tip.Header.TimeMs
+		}
+	}
+	held = held.From(1) // Genesis has no names.
+	old, err := compat.LoadRowIndex(db, db)
+	a.must(err)
+	if a.rows.Store(&old); old.Exists() {
+		batch := a.NewBatch()
+		batch.narrowRows(compat.Extent{First: held.First, Last: held.Last, UntilMs: untilMs})
+		batch.Commit()
+	}
+	stretches := []runs.Stretch{held}
+	if old := a.rows.Load(); old.Exists() {
+		stretches = []runs.Stretch{held.Below(old.First), held.From(old.Last + 1)}
+	}
+	a.index, err = runs.Open(runs.Config{DB: db, ListKey: []byte{tableRuns}, Read: a.readNames, Sizes: sizes}, untilMs, stretches...)
+	a.must(err)
+	return a
+}
+
+// view is for the writer, unless the archive is frozen.
+func (a *Archive) view() runs.View {
+	if a.index != nil {
+		return a.index.View
+	}
+	return a.frozenRuns
+}
+
+// Tend moves the runs' work in the background along. It is for the writer, and reports whether frozen copies are now outdated.
+func (a *Archive) Tend() bool { return a.changeRuns(a.index.Tend) }
+
+// Mend indexes at once a block whose body has just been replaced, if the runs were waiting for it. It reports as Tend does.
+func (a *Archive) Mend(height uint64) bool {
+	return a.changeRuns(func() bool { return a.index.Fill(height) })
+}
+
+func (a *Archive) changeRuns(change func() bool) bool {
+	changed := change()
+	if changed {
+		batch := a.NewBatch()
+		batch.changesRuns = true
+		batch.Commit()
+	}
+	return changed
+}
+
+// narrowRows takes effect at once, as changes to the runs do: no copy is frozen between a change and its commit.
+func (b *Batch) narrowRows(to compat.Extent) {
+	next, err := b.archive.rows.Load().Narrowed(b.writes, to)
+	b.archive.must(err)
+	b.archive.rows.Store(&next)
+}
+
+// keepNames forgets the names of the blocks outside a stretch.
+func (b *Batch) keepNames(kept runs.Stretch) {
+	b.changesRuns = true
+	if b.archive.index.DropBelow(kept.First); kept.Last < math.MaxUint64 {
+		b.archive.index.DropFrom(kept.Last + 1)
+	}
+	b.narrowRows(compat.Extent{First: kept.First, Last: kept.Last, UntilMs: math.MaxUint64})
+}
+
+// namesOf describes a block to the runs. before is asked once about each account, in order.
+func namesOf(block *ledger.Block, ids []wire.Hash, before func(*ledger.Address) (ledger.Amount, bool)) runs.Block {
+	accounts := block.Accounts()
+	list := func(names *runs.Adder) {
+		for i := range ids {
+			if e := names.Add(runs.IDs, (*[32]byte)(&ids[i])); e != nil {
+				e.Value, e.HasValue = Place{Index: uint32(i), Outcome: block.Body.Outcomes[i]}.inBlock(), true
+			}
+		}
+		for i := range accounts {
+			if e := names.Add(runs.Accounts, (*[32]byte)(&accounts[i])); e != nil {
+				balance, changed := before(&accounts[i])
+				e.Value, e.HasValue = uint64(balance), changed
+			}
+		}
+	}
+	return runs.Block{Height: block.Header.Height, TimeMs: block.Header.TimeMs, NamesMax: len(ids) + len(accounts), List: list}
+}
+
+func (b *Batch) indexNames(indexed Indexed) {
+	balances := make([]byte, 0, 6*len(indexed.Before))
+	b.archive.index.Add(namesOf(indexed.Block, indexed.IDs, func(address *ledger.Address) (ledger.Amount, bool) {
+		balance, changed := indexed.Before[*address]
+		if changed {
+			balances = binary.AppendUvarint(append(balances, 1), uint64(balance))
+		} else {
+			balances = append(balances, 0)
+		}
+		return balance, changed
+	}))
+	b.putParts(blockKey(tableBefore, indexed.Block.Header.Ref()), balances)
+}
+
+// readNames is [runs.Config].Read.
+func (a *Archive) readNames(height uint64) (_ runs.Block, readable bool, _ error) {
+	record := a.RecordAt(height)
+	if record == nil {
+		return runs.Block{}, false, a.db.Corrupt(fmt.Errorf("the header at height %d is missing", height))
+	}
+	block := a.uncachedBlock(record)
+	if block == nil {
+		return runs.Block{}, false, nil
+	}
+	balances, err := a.readParts(blockKey(tableBefore, record.Ref()))
+	if err != nil {
+		return runs.Block{}, false, err
+	}
+	lacking := fmt.Errorf("the balances before block %s are missing", record.Ref())
+	meta, _ := a.Meta()
+	names := namesOf(block, block.Body.IDs(meta.ChainID), func(*ledger.Address) (ledger.Amount, bool) {
+		if len(balances) == 0 {
+			a.corrupt(lacking)
+		}
+		changed := balances[0] == 1
+		if balances = balances[1:]; !changed {
+			return 0, false
+		}
+		balance, size := binary.Uvarint(balances)
+		if size <= 0 {
+			a.corrupt(lacking)
+		}
+		balances = balances[size:]
+		return ledger.Amount(balance), true
+	})
+	if names.NamesMax > 0 && len(balances) == 0 { // As when the block has just been pruned.
+		return runs.Block{}, false, a.db.Corrupt(lacking)
+	}
+	return names, true, nil
+}

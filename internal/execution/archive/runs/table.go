@@ -1,0 +1,118 @@
+package runs
+
+import (
+	"crypto/aes"
+	"math/bits"
+	"slices"
+	"sync/atomic"
+)
+
+const tableEntriesMin = 1 << 10
+
+// A table is a run in memory: a hash table with chains, for one writer and any number of readers. It takes whole blocks
+// in the order of their heights, up or down. A reader ignores the heights outside its own stretch, and so those that came later.
+type table struct {
+	entries []Entry
+	// heads and next hold places in entries, plus one. A chain has the newest first. Its number is the start of its keys.
+	heads     []atomic.Uint32
+	next      []uint32
+	shift     int
+	downwards bool
+	count     int // The writer's.
+}
+
+func newTable(room int, downwards bool) *table {
+	chainBits := bits.Len(uint(room - 1))
+	return &table{
+		entries: make([]Entry, room), next: make([]uint32, room), heads: make([]atomic.Uint32, 1<<chainBits),
+		shift: 64 - chainBits, downwards: downwards,
+	}
+}
+
+func (t *table) insert(e *Entry) *Entry {
+	head, at := &t.heads[e.high>>t.shift], t.count
+	t.entries[at], t.next[at], t.count = *e, head.Load(), at+1
+	head.Store(uint32(t.count))
+	return &t.entries[at]
+}
+
+// copyOf returns a table with that much room, and the entries of a stretch.
+func (t *table) copyOf(within Stretch, room int) *table {
+	copied := newTable(room, t.downwards)
+	for i := range t.entries[:t.count] {
+		if within.Has(t.entries[i].Height) {
+			copied.insert(&t.entries[i])
+		}
+	}
+	return copied
+}
+
+// search visits, lowest first, the entries that have the key of from, at its height and up to last.
+func (t *table) search(from *Entry, last uint64, visit func(Entry) bool) (more bool) {
+	found := make([]uint32, 0, 64)
+	for at := t.heads[from.high>>t.shift].Load(); at != 0; at = t.next[at-1] {
+		e := &t.entries[at-1]
+		if e.Height < from.Height && !t.downwards {
+			break
+		} else if from.Height <= e.Height && e.Height <= last && e.sameKey(from) {
+			found = append(found, at-1)
+		}
+	}
+	if !t.downwards {
+		slices.Reverse(found)
+	}
+	return !slices.ContainsFunc(found, func(at uint32) bool { return !visit(t.entries[at]) })
+}
+
+// sorted visits the entries of a stretch in order. The chains are in order already, so only each handful is sorted.
+func (t *table) sorted(within Stretch, visit func(*Entry)) {
+	var chain []*Entry
+	for i := range t.heads {
+		chain = chain[:0]
+		for at := t.heads[i].Load(); at != 0; at = t.next[at-1] {
+			if e := &t.entries[at-1]; within.Has(e.Height) {
+				chain = append(chain, e)
+			}
+		}
+		if len(chain) > 1 {
+			slices.SortFunc(chain, func(a, b *Entry) int {
+				if a.before(b) {
+					return -1
+				}
+				return 1
+			})
+		}
+		for _, e := range chain {
+			visit(e)
+		}
+	}
+}
+
+// A Block is what the index is told of one.
+type Block struct {
+	Height, TimeMs uint64
+	// NamesMax is at least the number of names that List adds.
+	NamesMax int
+	// List is called once.
+	List func(*Adder)
+}
+
+// An Adder takes the names of one block.
+type Adder struct {
+	table   *table
+	hasher  *hasher
+	height  uint64
+	start   uint32 // The entries before this place are of other blocks.
+	scratch [aes.BlockSize]byte
+}
+
+// Add returns the name's new entry, whose value the caller may set. It returns nil if the block has listed the name already.
+func (a *Adder) Add(space Space, name *[32]byte) *Entry {
+	e, t := a.hasher.entry(space, name, a.height, &a.scratch), a.table
+	for at := t.heads[e.high>>t.shift].Load(); at > a.start; at = t.next[at-1] {
+		if t.entries[at-1].sameKey(&e) {
+			return nil
+		}
+	}
+	return t.insert(&e)
+}
