@@ -225,14 +225,11 @@ func TestAStartReadsOnlyTheSpansThatAreAskedAbout(t *testing.T) {
 }
 
 func TestALostRowStopsTheNodeAndIsNotTakenForAnAbsence(t *testing.T) {
-	for _, lost := range []string{"E", "I", "EI", "EF", "EFI"} {
+	for _, lost := range []string{"E", "EF"} {
 		g := newGuarded(t, 1)
 		g.steady(3, 5, false)
 		paid, height := g.signed[7], uint64(2)
-		keys := map[rune][]byte{
-			tableExpiries: expiry{ledger.ExpiryKeyOf(paid.expiresAtMs, paid.id), height}.appendKey(nil),
-			tableIDs:      idKey(0, paid.id), tableTallies: numberKey(tableTallies, height),
-		}
+		keys := map[rune][]byte{tableExpiries: appendExpiryKey(nil, paid.expiresAtMs, &paid.id), tableTallies: numberKey(tableTallies, height)}
 		for _, table := range lost {
 			mustDo(t, g.db.Delete(keys[table], pebble.Sync))
 		}
@@ -257,4 +254,9 @@ func TestATransferIsNotTakenForOneThatSharesHalfOfItsID(t *testing.T) {
 	if _, found := g.guard(twin, g.chain); found {
 		t.Error("it was found")
 	}
+	other := twin
+	other.id[31]++
+	g.change(0, g.child(g.chain, tipMs(g.chain)+1, []signed{twin, other}))
+	g.signed = append(g.signed, twin, other)
+	g.compare(Open(g.db, runs.Sizes{}), g.chain, 1)
 }

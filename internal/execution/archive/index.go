@@ -21,7 +21,7 @@ type Place struct {
 func (p Place) inBlock() uint64 { return uint64(p.Outcome)<<32 | uint64(p.Index) }
 
 func placeAt(height, inBlock uint64) Place {
-	return Place{Height: height, Index: uint32(inBlock), Outcome: ledger.Outcome(inBlock>>32)}
+	return Place{Height: height, Index: uint32(inBlock), Outcome: ledger.Outcome(inBlock >> 32)}
 }
 
 // FindExpiring looks for a transfer, whose expiry is known, in the canonical blocks from time fromMs on. Not finding

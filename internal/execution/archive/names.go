@@ -56,6 +56,9 @@ func (a *Archive) view() runs.View {
 // Tend moves the runs' work in the background along. It is for the writer, and reports whether frozen copies are now outdated.
 func (a *Archive) Tend() bool { return a.changeRuns(a.index.Tend) }
 
+// Settle is Tend, until all of that work is done.
+func (a *Archive) Settle() { a.changeRuns(func() bool { a.index.Settle(); return true }) }
+
 // Mend indexes at once a block whose body has just been replaced, if the runs were waiting for it. It reports as Tend does.
 func (a *Archive) Mend(height uint64) bool {
 	return a.changeRuns(func() bool { return a.index.Fill(height) })

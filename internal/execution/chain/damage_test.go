@@ -19,6 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/larchmont-pay/larchmont/internal/execution/archive/runs"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/builder"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
@@ -33,7 +34,7 @@ import (
 )
 
 var (
-	flips    = flag.Int("flips", 18, "how many bits to flip, one at a time")
+	flips    = flag.Int("flips", 21, "how many bits to flip, one at a time")
 	failures = flag.Int("failures", 8, "how many operations of the disk to fail, one at a time")
 	backups  = flag.Int("backups", 4, "how many backups to take of a running engine")
 )
@@ -44,6 +45,9 @@ const (
 	pastTransfers = 12
 	pastLogBytes  = 8 << 10
 )
+
+// withSmallRuns puts all but the last blocks of a short chain in files.
+func withSmallRuns(c *chain.Config) { c.RunSizes = runs.Sizes{TableEntriesMax: 128, TableBlocksMax: 4} }
 
 // past is a finalized chain, and a node whose store has its blocks in every kind of file.
 type past struct {
@@ -57,7 +61,7 @@ func newPast(t *testing.T, payloads int) *past {
 	t.Helper()
 	p := &past{fs: vfs.NewCrashableMem(), settings: chaintest.ThresholdAt(1)}
 	var err error
-	p.Node, err = chaintest.NewNetwork(t).Open(p.fs, p.settings, func(c *chain.Config) { c.StateLogBytes = pastLogBytes })
+	p.Node, err = chaintest.NewNetwork(t).Open(p.fs, p.settings, func(c *chain.Config) { c.StateLogBytes = pastLogBytes }, withSmallRuns)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -89,7 +93,7 @@ func (p *past) grow(t *testing.T) {
 	p.Take(block)
 	p.MustFollow(block, block)
 	if p.blocks = append(p.blocks, block); len(p.blocks)%12 == 0 {
-		if err := p.DB.Flush(); err != nil {
+		if err := errors.Join(p.SettleIndex(), p.DB.Flush()); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -110,11 +114,13 @@ func (p *past) start(fs vfs.FS, fatal func(error), use func(*survivor) error) er
 	}
 	// A life that was ended from another goroutine runs on for a while, and must not move the next one's clock.
 	net := p.Network.WithOwnClock()
-	c, err := chain.Open(context.Background(), chain.Config{
+	settings := chain.Config{
 		DB: db, Network: &network.File{Genesis: p.Network.Genesis, Handoff: p.settings}, StateLogBytes: pastLogBytes,
 		Clock:    clock.Steady(func() time.Time { return time.UnixMilli(int64(net.NowMs.Load())) }),
 		Verified: chain.Unchecked,
-	})
+	}
+	withSmallRuns(&settings)
+	c, err := chain.Open(context.Background(), settings)
 	if err == nil {
 		err = use(&survivor{Node: &chaintest.Node{Chain: c, Network: net, DB: db}, past: p})
 		c.Close()
@@ -127,7 +133,7 @@ func (p *past) judge(fs vfs.FS, fatal func(error)) error {
 	return p.start(fs, fatal, func(s *survivor) error {
 		// The first compaction must get past any damaged blocks that nobody has noticed yet.
 		compact := func() error { return s.DB.Explain(s.DB.Compact(context.Background(), []byte{0}, []byte{0xFF}, false)) }
-		for _, step := range []func() error{s.catchUp, compact, s.checkBlocks, s.checkTransfers, s.checkAccounts} {
+		for _, step := range []func() error{s.catchUp, compact, s.checkBlocks, s.checkTransfers, s.checkIndexes} {
 			if err := step(); err != nil {
 				return err
 			}
@@ -180,6 +186,35 @@ func (s *survivor) checkTransfers() error {
 	return err
 }
 
+// checkIndexes lets the node say that it is syncing, but only until it has rebuilt what the question found damaged.
+func (s *survivor) checkIndexes() error {
+	for _, check := range []func() error{s.checkIDs, s.checkAccounts} {
+		err := check()
+		if err != nil && strings.Contains(err.Error(), runs.ErrRebuilding.Error()) {
+			err = errors.Join(s.SettleIndex(), check())
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkIDs asks about every transfer by its id alone. It reports a wrong answer in preference to none.
+func (s *survivor) checkIDs() (unanswered error) {
+	for _, block := range s.past.blocks {
+		for _, id := range block.Body.IDs(s.ChainID()) {
+			fate, err := s.TransferStatus(id, 0)
+			if errors.Is(err, readiness.ErrSyncing) {
+				unanswered = err
+			} else if err != nil || fate.Block == nil || fate.Block.Header != block.Header {
+				return fmt.Errorf("by its id alone, it says %+v (%v) of a transfer in block %s", fate, err, block.Header.Ref()) //nolint:errorlint
+			}
+		}
+	}
+	return unanswered
+}
+
 // checkAccounts works out one payee's history from the blocks, and has all the rest hashed.
 func (s *survivor) checkAccounts() error {
 	payee, paid := s.past.blocks[2].Body.Transfers[0].Payee, 0
@@ -205,10 +240,10 @@ func TestWithAnyBitFlippedAnEngineIsRightOrStopsWithTheRemedy(t *testing.T) {
 	// Just past a power of two, all that a start reads of the accumulator of ancestors is in the newest log.
 	p := newPast(t, 64)
 	p.Close()
-	if kinds := disktest.Files(t, p.fs, "engine"); len(kinds) != 6 {
-		t.Fatalf("the store should have tables, blobs, rows, logs, a manifest and options, and has %v", kinds)
+	if kinds := disktest.Files(t, p.fs, "engine"); len(kinds) != 7 {
+		t.Fatalf("the store should have tables, blobs, rows, runs, logs, a manifest and options, and has %v", kinds)
 	}
-	disktest.FlipEach(t, p.fs, "engine", *flips, p.judge, ".blob")
+	disktest.FlipEach(t, p.fs, "engine", *flips, p.judge, ".blob", disk.RunSuffix)
 }
 
 func TestATransferThatHasLostItsRowIsNeverTakenForAbsent(t *testing.T) {
@@ -218,7 +253,7 @@ func TestATransferThatHasLostItsRowIsNeverTakenForAbsent(t *testing.T) {
 	for _, block := range []*ledger.Block{chaintest.Last(p.blocks), p.blocks[3]} {
 		fs, id := disktest.Copy(p.fs), block.Body.IDs(p.Network.ChainID)[0]
 		err := p.start(fs, nil, func(s *survivor) error {
-			rows, err := s.DB.NewIter(&pebble.IterOptions{LowerBound: []byte("I"), UpperBound: []byte("J")})
+			rows, err := s.DB.NewIter(&pebble.IterOptions{LowerBound: []byte("E"), UpperBound: []byte("F")})
 			for more := rows.First(); more; more = rows.Next() {
 				if bytes.HasSuffix(rows.Key(), id[:]) {
 					err = errors.Join(err, s.DB.Delete(rows.Key(), pebble.Sync))
@@ -235,13 +270,32 @@ func TestATransferThatHasLostItsRowIsNeverTakenForAbsent(t *testing.T) {
 	}
 }
 
+func TestLostRunsAreRebuiltAndMeanwhileNothingIsCalledAbsent(t *testing.T) {
+	p := newPast(t, 64)
+	p.Close()
+	for _, path := range disktest.Files(t, p.fs, "engine")[disk.RunSuffix] {
+		check(t, p.fs.Remove(path))
+	}
+	check(t, p.start(p.fs, nil, func(s *survivor) error {
+		check(t, s.catchUp())
+		_, unknown := s.TransferStatus(wire.Hash{1}, 0)
+		_, feed := s.Feed(query.FeedQuery{Accounts: []ledger.Address{{1}}, CountMax: 1})
+		_, _, balance := s.BalanceAt(1, ledger.Address{1})
+		for _, err := range []error{unknown, feed, balance, s.checkIDs()} {
+			wantError(t, err, readiness.ErrSyncing)
+		}
+		// The replay guard, and whoever knows a transfer's expiry, need no run.
+		return errors.Join(s.checkTransfers(), s.SettleIndex(), s.checkIDs(), s.checkAccounts())
+	}))
+}
+
 func calledBy(function string) bool { return bytes.Contains(debug.Stack(), []byte(function)) }
 
 func TestOneFailedOperationOfTheDiskLosesNothingFinal(t *testing.T) {
 	p := newPast(t, 24)
 	p.Close()
 	saved, height := disktest.Copy(p.fs), chaintest.Last(p.blocks).Header.Height
-	p.Node = p.Restart(p.settings)
+	p.Node = p.Restart(p.settings, withSmallRuns)
 	for range 6 {
 		p.grow(t)
 	}
@@ -269,7 +323,7 @@ func TestOneFailedOperationOfTheDiskLosesNothingFinal(t *testing.T) {
 					return err
 				}
 				final.Store(s.Status().Finalized.Height)
-				return errors.Join(s.checkBlocks(), s.checkTransfers(), s.checkAccounts())
+				return errors.Join(s.checkBlocks(), s.checkTransfers(), s.checkIndexes())
 			})
 		})
 		if err != nil && !strings.Contains(err.Error(), syscall.EIO.Error()) {
@@ -338,7 +392,7 @@ func TestABlockIsFinalizedWhileAnOldBalanceWaitsForTheDisk(t *testing.T) {
 		return nil
 	}))
 	var err error
-	if p.Node, err = p.Network.Open(slow, p.settings); err != nil {
+	if p.Node, err = p.Network.Open(slow, p.settings, withSmallRuns); err != nil {
 		t.Fatal(err)
 	}
 	p.MustFollow(chaintest.Last(p.blocks), chaintest.Last(p.blocks))

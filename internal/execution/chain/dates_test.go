@@ -40,7 +40,7 @@ func TestTheExpiriesInABlockCannotMakeANodeReadItsOldHistory(t *testing.T) {
 	next := maker.Mine(head)
 	reads := func(expiry func(hour int) uint64) int64 {
 		node = node.Restart(nil)
-		check(t, node.DB.Flush())
+		check(t, node.DB.Compact(t.Context(), []byte{0}, []byte{0xFF, 0xFF}, false)) // Or the count depends on how many tables overlap.
 		var transfers []ledger.Transfer
 		for hour := range hours {
 			transfers = append(transfers, net.Sign(0, ledger.Transfer{Payee: net.Address(1), Amount: 3, Fee: 1, ExpiresAtMs: expiry(hour)}))

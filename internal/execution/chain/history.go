@@ -256,6 +256,15 @@ func rateOf(tip *archive.Record, recent []*archive.Record) float64 {
 	return 0
 }
 
+// SettleIndex waits for the work that the indexes do in the background, and holds up the chain meanwhile. It is for benchmarks and tests.
+func (c *Chain) SettleIndex() error {
+	return c.inTurn(func() error {
+		c.archive.Settle()
+		c.publish()
+		return nil
+	})
+}
+
 // Repair stores again a block that [query.Reader.Damaged] lists, and ignores any other. The block may come from
 // anyone, since its header is held.
 func (c *Chain) Repair(block *ledger.Block) error {

@@ -1,6 +1,8 @@
 package chain_test
 
 import (
+	"bytes"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -12,6 +14,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 // stall is a disk that, once armed, holds the next operation of one kind until it is released.
@@ -62,7 +65,7 @@ func stalling(t *testing.T) (*chaintest.Node, *stall, *ledger.Block) {
 	disk.FS = errorfs.Wrap(vfs.NewMem(), disk)
 	net := chaintest.NewNetwork(t)
 	net.NowMs.Store(chaintest.GenesisMs) // So that its transfers are still live.
-	node, err := net.Open(disk, chaintest.ThresholdAt(1))
+	node, err := net.Open(disk, chaintest.ThresholdAt(1), withSmallRuns)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -94,10 +97,13 @@ func undoDuring(t *testing.T, ask func(node *chaintest.Node, paid *ledger.Block,
 	node, disk, final := stalling(t)
 	// Enough payments that the one asked about has pages of the indexes that the reorg does not need.
 	var payments []ledger.Transfer
-	for i := range 250 {
-		payments = append(payments, node.Network.Pay(0, ledger.Address{byte(i), 1}, 7))
+	for i := range 750 {
+		payments = append(payments, node.Network.Pay(0, ledger.Address{byte(i), 1, byte(i >> 8)}, 7))
 	}
-	payment, paid := &payments[125], node.Propose(final, payments...)
+	paid := node.Propose(final, payments...)
+	ids := paid.Body.IDs(node.ChainID())
+	inOrder := slices.SortedFunc(slices.Values(ids), func(a, b wire.Hash) int { return bytes.Compare(a[:], b[:]) })
+	payment := &paid.Body.Transfers[slices.Index(ids, inOrder[len(ids)/2])]
 	// The ids of the last eight blocks are in memory too.
 	head := paid
 	for i := range 8 {
@@ -105,7 +111,7 @@ func undoDuring(t *testing.T, ask func(node *chaintest.Node, paid *ledger.Block,
 	}
 	node.MustFollow(head, nil)
 	rival := node.Propose(final)
-	check(t, node.DB.Flush())
+	check(t, errors.Join(node.SettleIndex(), node.DB.Flush()))
 	node.MustFollow(head, nil) // This renews the lease.
 	before := node.Now()
 	defer before.Close()

@@ -188,7 +188,7 @@ func (r *Reader) TipBalance(address ledger.Address) ledger.Amount {
 func (r *Reader) Inclusion(id wire.Hash, expiresAtMs uint64) (included, final bool) {
 	m := r.Now()
 	defer m.Close()
-	place, found := m.FindTransfer(id, expiresAtMs, m.Tip.Header.TimeMs)
+	place, found, _ := m.locate(id, expiresAtMs) // Only with the expiry is an absence proved.
 	return found, found && m.Final != nil && place.Height <= m.Final.Header.Height
 }
 
