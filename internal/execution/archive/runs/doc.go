@@ -22,8 +22,8 @@
 //
 //   - A search that cannot see all of its heights fails with [ErrRebuilding]. It never reports an absence.
 //   - Every byte read is under a checksum that also covers where it belongs.
-//   - Keys are 96 bits of a hash under a secret of the store's, so nobody can make names collide or crowd a page.
-//     Among a million million entries, one search in 2^56 would meet a false match by chance.
+//   - Keys are 95 bits of a hash under a secret of the store's, so nobody can make names collide or crowd a page.
+//     Among a million million entries, one search in 2^55 would meet a false match by chance.
 //   - A [View] never changes, and neither waits for the writer nor delays it.
 //   - A file never changes once it has its name, so clones of a store can share it.
 //

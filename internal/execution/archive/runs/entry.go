@@ -19,12 +19,14 @@ const (
 
 // An Entry says that the block at a height has a name.
 type Entry struct {
-	high     uint64 // With low, the name's key.
+	high     uint64 // With low, the name's key, whose last bit is its space.
 	Height   uint64
 	Value    uint64
 	low      uint32
 	HasValue bool
 }
+
+func (e *Entry) isID() bool { return Space(e.low&1) == IDs }
 
 func (e *Entry) sameKey(other *Entry) bool { return e.high == other.high && e.low == other.low }
 
@@ -59,5 +61,6 @@ func (h *hasher) entry(space Space, name *[32]byte, height uint64, scratch *[aes
 	h[space].Encrypt(scratch[:], scratch[:])
 	subtle.XORBytes(scratch[:], scratch[:], name[aes.BlockSize:])
 	h[space].Encrypt(scratch[:], scratch[:])
-	return Entry{high: binary.LittleEndian.Uint64(scratch[:]), low: binary.LittleEndian.Uint32(scratch[8:]), Height: height}
+	low := binary.LittleEndian.Uint32(scratch[8:])<<1 | uint32(space)
+	return Entry{high: binary.LittleEndian.Uint64(scratch[:]), low: low, Height: height}
 }

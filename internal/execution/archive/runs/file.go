@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"sort"
 	"sync"
 	"sync/atomic"
@@ -13,13 +14,14 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 )
 
-// A file is a run on disk: a B-tree that never changes. Its leaves, of level 0, lie in order, with the pages of higher
+// A file is a run on disk: its filter, and then a B-tree. The leaves, of level 0, lie in order, with the pages of higher
 // levels among them. Each page has an entry in the level above, which is its own first with its number for a value.
 // The top level comes last, and is kept in memory.
 type file struct {
 	layout
 	handle vfs.File
 	top    []Entry
+	filter []byte // Nil if it is too large to keep in memory.
 	users  atomic.Int32
 	// damage is the first failure to read it.
 	damage atomic.Pointer[error]
@@ -29,20 +31,26 @@ type file struct {
 type layout struct {
 	ID             uint64 // Random, so that no other file can pass for it.
 	Written        Stretch
-	Entries        uint64
+	Entries, IDs   uint64
+	Lines          uint64
 	TopFrom, Pages uint64
 }
 
 func (l *layout) name() string { return fmt.Sprintf("%016x%s", l.ID, disk.RunSuffix) }
 
+func (l *layout) pagesAt() uint64 { return (l.Lines*lineBytes + pageBytes - 1) / pageBytes * pageBytes }
+
 // openFile makes the caller the file's first user.
-func openFile(db *disk.DB, l layout) (*file, error) {
-	handle, err := db.FS().Open(db.Path(l.name()), vfs.RandomReadsOption)
+func (x *Index) openFile(l layout) (*file, error) {
+	handle, err := x.DB.FS().Open(x.DB.Path(l.name()), vfs.RandomReadsOption)
 	if err != nil {
 		return nil, err
 	}
 	f, pages := &file{layout: l, handle: handle}, make([]byte, (l.Pages-l.TopFrom)*pageBytes)
-	if err := f.read(pages, l.TopFrom); err != nil {
+	if l.Lines <= x.FilterBytesMax/lineBytes {
+		f.filter = make([]byte, l.Lines*lineBytes)
+	}
+	if err := errors.Join(f.read(pages, l.TopFrom), f.readUnits(f.filter, 0, lineBytes, 0)); err != nil {
 		return nil, errors.Join(err, handle.Close())
 	}
 	for ; len(pages) > 0; pages = pages[pageBytes:] {
@@ -61,13 +69,18 @@ func (f *file) release() {
 }
 
 // read fills a buffer with pages, from that one on, and checks them.
-func (f *file) read(pages []byte, number uint64) (err error) {
-	if len(pages) > 0 {
-		_, err = f.handle.ReadAt(pages, int64(number)*pageBytes)
+func (f *file) read(pages []byte, number uint64) error {
+	return f.readUnits(pages, f.pagesAt(), pageBytes, number)
+}
+
+// readUnits is read for pages or for lines, which begin at start.
+func (f *file) readUnits(units []byte, start, size, number uint64) (err error) {
+	if len(units) > 0 {
+		_, err = f.handle.ReadAt(units, int64(start+number*size))
 	}
-	for ; len(pages) > 0 && err == nil; pages, number = pages[pageBytes:], number+1 {
-		if checksum(pages, f.ID, number) != binary.LittleEndian.Uint32(pages[pageEnd:]) {
-			err = fmt.Errorf("page %d fails its checksum", number)
+	for ; len(units) > 0 && err == nil; units, number = units[size:], number+1 {
+		if checksum(units[:size], f.ID, number) != binary.LittleEndian.Uint32(units[size-crc32.Size:]) {
+			err = fmt.Errorf("the %d bytes at %d fail their checksum", size, start+number*size)
 		}
 	}
 	if err != nil {
@@ -78,6 +91,16 @@ func (f *file) read(pages []byte, number uint64) (err error) {
 
 var pagePool = sync.Pool{New: func() any { return new([pageBytes]byte) }}
 
+// mayHold is false only for an id that the file lacks.
+func (f *file) mayHold(id *Entry, buffer *[pageBytes]byte) (bool, error) {
+	number := lineOf(id, f.Lines)
+	if f.filter != nil {
+		return (*line)(f.filter[number*lineBytes:]).mayHold(id), nil
+	}
+	err := f.readUnits(buffer[:lineBytes], 0, lineBytes, number)
+	return (*line)(buffer[:]).mayHold(id), err
+}
+
 // search is [table.search]. It also counts the pages that it reads.
 func (f *file) search(from *Entry, last uint64, visit func(Entry) bool, reads *int) (more bool, err error) {
 	if len(f.top) == 0 {
@@ -85,6 +108,11 @@ func (f *file) search(from *Entry, last uint64, visit func(Entry) bool, reads *i
 	}
 	buffer := pagePool.Get().(*[pageBytes]byte)
 	defer pagePool.Put(buffer)
+	if from.isID() {
+		if may, err := f.mayHold(from, buffer); err != nil || !may {
+			return true, err
+		}
+	}
 	above := sort.Search(len(f.top), func(i int) bool { return from.before(&f.top[i]) })
 	for number, inLeaves := f.top[max(above, 1)-1].Value, false; number < f.TopFrom; {
 		*reads++

@@ -30,8 +30,9 @@ type Sizes struct {
 	// A table holds so many entries, or one block's if those are more, and so many blocks. A start reads those blocks again.
 	TableEntriesMax int
 	TableBlocksMax  uint64
-	// TopEntriesMax bounds the part of a file that is kept in memory.
-	TopEntriesMax int
+	// These bound the parts of a file that are kept in memory.
+	TopEntriesMax  int
+	FilterBytesMax uint64
 }
 
 // Index is for one writer. Each change must be followed by [Index.Save] and [Index.Saved].
@@ -61,8 +62,8 @@ type listed struct {
 
 // Open returns the index of some stretches, lowest first, none of whose blocks is later than untilMs. It is closed with the store.
 func Open(config Config, untilMs uint64, stretches ...Stretch) (*Index, error) {
-	config.TableEntriesMax, config.TableBlocksMax = cmp.Or(config.TableEntriesMax, 1<<18), cmp.Or(config.TableBlocksMax, 2048)
-	config.TopEntriesMax = cmp.Or(config.TopEntriesMax, 4096)
+	config.TableEntriesMax, config.TableBlocksMax = cmp.Or(config.TableEntriesMax, 1<<17), cmp.Or(config.TableBlocksMax, 1024)
+	config.TopEntriesMax, config.FilterBytesMax = cmp.Or(config.TopEntriesMax, 1<<13), cmp.Or(config.FilterBytesMax, 1<<20)
 	var saved list
 	row, err := config.DB.Read(config.ListKey)
 	if err != nil {
@@ -80,7 +81,7 @@ func Open(config Config, untilMs uint64, stretches ...Stretch) (*Index, error) {
 		}
 	}
 	for _, l := range saved.Files {
-		f, err := openFile(config.DB, l.Layout)
+		f, err := x.openFile(l.Layout)
 		if err != nil {
 			x.warn(l.Stretch, &l.Layout, err)
 		}

@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// fanIn files of one tier are merged into one of the next. Those of the last, which have 50 days of 100 transfers
+	// fanIn files of one tier are merged into one of the next. Those of the last, which have 25 days of 100 transfers
 	// a second, are left alone.
 	fanIn, tiers = 8, 5
 	// tablesMax bounds the memory, in full tables. Beyond it the writer waits for the disk.
@@ -139,9 +139,11 @@ func (x *Index) startFlush() {
 		} else if x.jobIn(flushing) != nil {
 			return
 		}
+		entries := r.table.entries[:r.table.count]
 		x.start(flushing, r.Stretch, func(context.Context) ([]run, error) {
-			f, err := x.writeFile(r.Stretch, func(w *writer) error {
-				r.table.sorted(r.Stretch, w.add)
+			order, ids := sorted(entries, r.Stretch, r.table.downwards)
+			f, err := x.writeFile(r.Stretch, ids, func(w *writer) error {
+				w.addAll(entries, order)
 				return nil
 			})
 			return []run{{Stretch: r.Stretch, untilMs: r.untilMs, file: f}}, err
@@ -196,12 +198,13 @@ func (x *Index) merge(tier lane, inputs View) {
 		return
 	}
 	merged := run{Stretch: Stretch{inputs.runs[0].First, inputs.runs[len(inputs.runs)-1].Last}}
+	var ids uint64
 	for _, r := range inputs.Retain().runs {
-		merged.untilMs = max(merged.untilMs, r.untilMs)
+		merged.untilMs, ids = max(merged.untilMs, r.untilMs), ids+r.file.IDs
 	}
 	x.start(tier, merged.Stretch, func(ctx context.Context) (_ []run, err error) {
 		defer inputs.Release()
-		merged.file, err = x.writeFile(merged.Stretch, func(w *writer) error { return w.merge(ctx, inputs.runs) })
+		merged.file, err = x.writeFile(merged.Stretch, ids, func(w *writer) error { return w.merge(ctx, inputs.runs) })
 		return []run{merged}, err
 	})
 }

@@ -20,9 +20,9 @@ const (
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// checksum begins from the file's id and the page's number, so a page that is whole but out of place fails too.
-func checksum(page []byte, fileID, number uint64) uint32 {
-	return crc32.Update(uint32(fileID)+uint32(number), castagnoli, page[:pageEnd])
+// checksum is that of a page or a line. It begins from the file's id and their number, so one that is whole but out of place fails too.
+func checksum(unit []byte, fileID, number uint64) uint32 {
+	return crc32.Update(uint32(fileID)+uint32(number), castagnoli, unit[:len(unit)-crc32.Size])
 }
 
 // A pageWriter fills one page after another.

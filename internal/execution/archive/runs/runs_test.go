@@ -253,7 +253,7 @@ func TestTheIndexAgreesWithAListOfBlocksThroughForksPruningCrashesAndDamage(t *t
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			r, damages := newRig(t, seed, Sizes{TableEntriesMax: 100 << (seed % 3), TableBlocksMax: 12, TopEntriesMax: 2}), seed%2 == 1
+			r, damages := newRig(t, seed, Sizes{TableEntriesMax: 100 << (seed % 3), TableBlocksMax: 12, TopEntriesMax: 2, FilterBytesMax: 4 * lineBytes}), seed%2 == 1
 			old, oldChain := r.Retain(), r.now.Load()
 			for range 2000 {
 				switch roll, length := r.random.IntN(200), len(r.now.Load().blocks); {

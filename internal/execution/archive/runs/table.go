@@ -7,13 +7,17 @@ import (
 	"sync/atomic"
 )
 
-const tableEntriesMin = 1 << 10
+const (
+	tableEntriesMin = 1 << 10
+	// chainEntries is a full table's mean. With shorter chains, most additions would miss the processor's cache.
+	chainEntries = 4
+)
 
 // A table is a run in memory: a hash table with chains, for one writer and any number of readers. It takes whole blocks
 // in the order of their heights, up or down. A reader ignores the heights outside its own stretch, and so those that came later.
 type table struct {
 	entries []Entry
-	// heads and next hold places in entries, plus one. A chain has the newest first. Its number is the start of its keys.
+	// heads and next hold places in entries, plus one. A chain has the newest first.
 	heads     []atomic.Uint32
 	next      []uint32
 	shift     int
@@ -22,7 +26,7 @@ type table struct {
 }
 
 func newTable(room int, downwards bool) *table {
-	chainBits := bits.Len(uint(room - 1))
+	chainBits := bits.Len(uint((room - 1) / chainEntries))
 	return &table{
 		entries: make([]Entry, room), next: make([]uint32, room), heads: make([]atomic.Uint32, 1<<chainBits),
 		shift: 64 - chainBits, downwards: downwards,
@@ -64,28 +68,41 @@ func (t *table) search(from *Entry, last uint64, visit func(Entry) bool) (more b
 	return !slices.ContainsFunc(found, func(at uint32) bool { return !visit(t.entries[at]) })
 }
 
-// sorted visits the entries of a stretch in order. The chains are in order already, so only each handful is sorted.
-func (t *table) sorted(within Stretch, visit func(*Entry)) {
-	var chain []*Entry
-	for i := range t.heads {
-		chain = chain[:0]
-		for at := t.heads[i].Load(); at != 0; at = t.next[at-1] {
-			if e := &t.entries[at-1]; within.Has(e.Height) {
-				chain = append(chain, e)
+// sorted returns the places of a table's entries of some stretch, in order and in the low 32 bits, and how many are ids.
+// Keys are even, so it deals them out by their first bits, in the order of their heights. Little is then left to sort.
+func sorted(entries []Entry, within Stretch, downwards bool) (order []uint64, ids uint64) {
+	pileBits := bits.Len(uint(len(entries)))
+	starts, shift := make([]uint32, 1<<pileBits+1), 64-pileBits
+	for i := range entries {
+		if e := &entries[i]; within.Has(e.Height) {
+			if starts[e.high>>shift+1]++; e.isID() {
+				ids++
 			}
 		}
-		if len(chain) > 1 {
-			slices.SortFunc(chain, func(a, b *Entry) int {
-				if a.before(b) {
-					return -1
-				}
-				return 1
-			})
+	}
+	for i := 1; i < len(starts); i++ {
+		starts[i] += starts[i-1]
+	}
+	// With the first bits of its key beside each place, the sort seldom has to look at an entry.
+	dealt := make([]uint64, starts[len(starts)-1])
+	for i := range entries {
+		if downwards {
+			i = len(entries) - 1 - i
 		}
-		for _, e := range chain {
-			visit(e)
+		if e := &entries[i]; within.Has(e.Height) {
+			start := &starts[e.high>>shift]
+			dealt[*start], *start = e.high>>32<<32|uint64(i), *start+1
 		}
 	}
+	before := func(a, b uint64) bool {
+		return a>>32 < b>>32 || a>>32 == b>>32 && entries[uint32(a)].before(&entries[uint32(b)])
+	}
+	for i := range dealt {
+		for j := i; j > 0 && before(dealt[j], dealt[j-1]); j-- {
+			dealt[j], dealt[j-1] = dealt[j-1], dealt[j]
+		}
+	}
+	return dealt, ids
 }
 
 // A Block is what the index is told of one.

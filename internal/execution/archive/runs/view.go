@@ -136,7 +136,7 @@ func (v View) Bytes(from uint64) (total uint64) {
 	for _, r := range v.runs[v.placeOf(from):] {
 		if f := r.file; f != nil {
 			share := float64(r.Last+1-max(from, r.First)) / float64(f.Written.Last+1-f.Written.First)
-			total += uint64(share * float64(f.Pages*pageBytes))
+			total += uint64(share * float64(f.pagesAt()+f.Pages*pageBytes))
 		}
 	}
 	return total

@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
+	"io"
 	"slices"
 	"time"
 
@@ -20,21 +21,52 @@ const (
 	// A merge rests after each stint, of about a millisecond, so that on one core it delays no block.
 	stintEntries, stintRest = 1 << 15, 2 * time.Millisecond
 	// writeBackBytes spreads a large file's writes, which the log's syncs would otherwise queue behind.
-	writeBackBytes = 1 << 20
+	writeBackBytes = 8 << 20
 )
+
+// A steadyWriter appends from some place on, and has the disk keep up.
+type steadyWriter struct {
+	file vfs.File
+	at   int64
+}
+
+func (s *steadyWriter) Write(bytes []byte) (int, error) {
+	count, err := s.file.WriteAt(bytes, s.at)
+	if s.at += int64(count); err == nil && s.at%writeBackBytes < int64(count) {
+		err = s.file.SyncData()
+	}
+	return count, err
+}
 
 // A writer makes a file from entries that come in order.
 type writer struct {
 	layout
 	out    *bufio.Writer // It keeps the first error.
+	filter filterWriter
 	levels []*pageWriter
 	top    []Entry
 	topMax int
 }
 
 func (w *writer) add(e *Entry) {
-	w.Entries++
+	if w.Entries++; e.isID() {
+		w.IDs++
+		w.filter.add(e, &w.layout)
+	}
 	w.addAt(0, e)
+}
+
+// addAll gathers a few entries at a time, so that their misses of the processor's cache overlap.
+func (w *writer) addAll(entries []Entry, order []uint64) {
+	var gathered [64]Entry
+	for few := range slices.Chunk(order, len(gathered)) {
+		for i, at := range few {
+			gathered[i] = entries[uint32(at)]
+		}
+		for i := range few {
+			w.add(&gathered[i])
+		}
+	}
 }
 
 // addAt gives the tree another level when its top has grown too large to keep in memory.
@@ -78,22 +110,23 @@ func (w *writer) finish() error {
 			w.write(page, len(w.levels))
 		}
 	}
-	return w.out.Flush()
+	w.filter.moveTo(w.Lines, &w.layout)
+	return errors.Join(w.filter.out.Flush(), w.out.Flush())
 }
 
 // writeFile returns once the file and its name are on disk. Until it is whole it lies in the folder that each start empties.
-func (x *Index) writeFile(of Stretch, fill func(*writer) error) (*file, error) {
+func (x *Index) writeFile(of Stretch, idsMax uint64, fill func(*writer) error) (*file, error) {
 	var id [8]byte
 	rand.Read(id[:])
-	w := &writer{layout: layout{ID: binary.LittleEndian.Uint64(id[:]), Written: of}, levels: []*pageWriter{{}}, topMax: x.TopEntriesMax}
+	w := &writer{layout: layout{ID: binary.LittleEndian.Uint64(id[:]), Written: of, Lines: idsMax/idsPerLine + 1}, levels: []*pageWriter{{}}, topMax: x.TopEntriesMax}
 	fs := x.DB.FS()
 	staged := fs.PathJoin(x.DB.Path(disk.StagingDir), w.name())
 	handle, err := fs.Create(staged, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}
-	handle = vfs.NewSyncingFile(handle, vfs.SyncingFileOptions{BytesPerSync: writeBackBytes})
-	w.out = bufio.NewWriterSize(handle, scanPages*pageBytes)
+	w.filter.out = bufio.NewWriterSize(io.NewOffsetWriter(handle, 0), scanPages*pageBytes)
+	w.out = bufio.NewWriterSize(&steadyWriter{file: handle, at: int64(w.pagesAt())}, scanPages*pageBytes)
 	if err = fill(w); err == nil {
 		err = errors.Join(w.finish(), handle.Sync())
 	}
@@ -104,7 +137,7 @@ func (x *Index) writeFile(of Stretch, fill func(*writer) error) (*file, error) {
 	if err := errors.Join(fs.Rename(staged, x.DB.Path(w.name())), x.DB.SyncDir()); err != nil {
 		return nil, err
 	}
-	return openFile(x.DB, w.layout)
+	return x.openFile(w.layout)
 }
 
 // merge adds the entries of some files. It fails with [ErrRebuilding] if one is damaged.

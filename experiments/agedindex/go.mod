@@ -1,0 +1,3 @@
+module agedindex
+
+go 1.26
