@@ -1,7 +1,7 @@
 // Package compat reads what earlier releases stored in formats that this one no longer writes.
 //
-// What a release stored opens whole in every later one, so a reader is never deleted. Nothing here writes an old format:
-// there is no way back to the first release. Both layers may import this package, so it knows neither.
+// What a release stored opens whole in every later one, so a reader is never deleted. Only [RowIndex] writes an old format,
+// for a node that must go back to the second release. Both layers may import this package, so it knows neither.
 //
 //	journal.go   the first release's waiting transfers
 //	stores.go    the engine's stores "engine/10" and "engine/11"

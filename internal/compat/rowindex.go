@@ -21,10 +21,9 @@ const (
 	tableVolume    = 'S' // -> how many bits of a segment's number are within a volume
 	tableSparse    = 'A' // segment of heights, address, height in segment -> balance before, or nothing if unchanged
 	tableDense     = 'G' // the same for large blocks, in shorter segments
-	tableExtent    = 'M' // -> Extent. The migration adds it.
+	tableExtent    = 'M' // -> Extent, once the index is closed
 
-	idSegmentBits, sparseSegmentBits, denseSegmentBits = 22, 12, 5
-	defaultVolumeBits, hintBytes                       = 10, 8
+	idSegmentBits, defaultVolumeBits, hintBytes = 22, 10, 8
 	// uncatalogued is how many segments are asked one by one, rather than through the catalogue.
 	uncatalogued = 3
 )
@@ -32,26 +31,36 @@ const (
 // An Extent is the canonical blocks from height First to Last, none of which is later than UntilMs.
 type Extent struct{ First, Last, UntilMs uint64 }
 
-// RowIndex is the indexes of ids and accounts that "engine/10" and "engine/11" kept as rows of the store. Years of them
-// are too many to convert at a start, so they answer for their blocks until those are pruned or undone. That only shortens
-// the extent, and rows outside it are ignored. The zero value is that of a store which has none.
+// RowIndex is the indexes of ids and accounts that "engine/10" and "engine/11" keep as rows of the store. Years of them
+// are too many to convert at a start. So the migration only closes the index to new blocks, and it answers for its own until
+// those are pruned or undone. That shortens the extent, and rows outside it are ignored.
 type RowIndex struct {
 	Extent
-	db           *disk.DB // Nil if there are none.
+	// IsOpen says that the store is still of [RowsEngineFormat], and so that every canonical block must be here.
+	IsOpen       bool
+	db           *disk.DB
 	volumeBits   uint8
 	catalogueEnd uint64 // The first segment that the catalogue may lack.
 	denseBelow   uint64 // No block from this height on is in tableDense.
 }
 
-// LoadRowIndex finds a store's rows. Just after the migration their extent is endless, and must be narrowed to the chain's.
-func LoadRowIndex(db *disk.DB, in pebble.Reader) (x RowIndex, err error) {
-	extent, err := db.ReadIn(in, []byte{tableExtent})
-	if extent == nil {
-		return x, err
-	} else if err := wire.Unmarshal(extent, &x.Extent); err != nil {
-		return x, db.Corrupt(err)
+var noExtent = Extent{First: 1}
+
+// LoadRowIndex finds the rows in a snapshot of a store, whose canonical chain has that extent.
+func LoadRowIndex(db *disk.DB, in pebble.Reader, chain Extent) (RowIndex, error) {
+	closed, err := db.IsExtended(in)
+	x := RowIndex{Extent: chain, IsOpen: !closed, db: db, volumeBits: defaultVolumeBits}
+	if err == nil && closed {
+		var extent []byte
+		if extent, err = db.ReadIn(in, []byte{tableExtent}); extent == nil {
+			x.Extent = noExtent
+		} else if failure := wire.Unmarshal(extent, &x.Extent); failure != nil {
+			err = db.Corrupt(failure)
+		}
 	}
-	x.db, x.volumeBits = db, defaultVolumeBits
+	if err != nil || !x.Exists() {
+		return x, err
+	}
 	bits, bitsErr := db.ReadIn(in, []byte{tableVolume})
 	if len(bits) == 1 {
 		x.volumeBits = bits[0]
@@ -62,33 +71,103 @@ func LoadRowIndex(db *disk.DB, in pebble.Reader) (x RowIndex, err error) {
 	}
 	err = walk(in, []byte{tableDense}, []byte{tableDense + 1}, func(rows *pebble.Iterator) {
 		if rows.Last() {
-			x.denseBelow = (numberAt(rows.Key()) + 1) << denseSegmentBits
+			x.denseBelow = (numberAt(rows.Key()) + 1) << dense.bits
 		}
 	})
 	return x, errors.Join(bitsErr, markErr, err)
 }
 
-// Exists is false once no block is left.
-func (x *RowIndex) Exists() bool { return x.db != nil }
+// Exists is false while the index has no block.
+func (x *RowIndex) Exists() bool { return x.First <= x.Last }
 
 // Has reports whether the rows answer for the block at a height.
-func (x *RowIndex) Has(height uint64) bool {
-	return x.Exists() && x.First <= height && height <= x.Last
+func (x *RowIndex) Has(height uint64) bool { return x.First <= height && height <= x.Last }
+
+// Closed adds the migration to a batch. Earlier releases refuse the store from then on.
+func (x RowIndex) Closed(batch *pebble.Batch) (RowIndex, error) {
+	if x.IsOpen = false; x.Exists() {
+		x.db.Logger().Info("migrated the store; earlier releases will no longer open it", "dir", x.db.Path(""))
+	}
+	return x, errors.Join(x.db.Extend(batch), x.saveExtent(batch))
 }
 
-// Narrowed adds to a batch the loss of the blocks outside an extent.
-func (x *RowIndex) Narrowed(batch *pebble.Batch, to Extent) (next RowIndex, err error) {
-	next = *x
-	next.Extent = Extent{max(x.First, to.First), min(x.Last, to.Last), min(x.UntilMs, to.UntilMs)}
-	if !x.Exists() || next.Extent == x.Extent {
-		return *x, nil
-	} else if next.First <= next.Last {
-		return next, batch.Set([]byte{tableExtent}, wire.MustMarshal(&next.Extent), nil)
+func (x *RowIndex) saveExtent(batch *pebble.Batch) error {
+	if x.IsOpen || !x.Exists() {
+		return nil
+	}
+	return batch.Set([]byte{tableExtent}, wire.MustMarshal(&x.Extent), nil)
+}
+
+// Narrowed adds to a batch the loss of the blocks outside some heights.
+func (x RowIndex) Narrowed(batch *pebble.Batch, first, last uint64) (_ RowIndex, err error) {
+	if !x.Exists() || first <= x.First && x.Last <= last {
+		return x, nil
+	} else if x.First, x.Last = max(x.First, first), min(x.Last, last); x.Exists() {
+		return x, x.saveExtent(batch)
 	}
 	for _, table := range []byte{tableIDs, tableCatalogue, tableMark, tableVolume, tableSparse, tableDense, tableExtent} {
 		err = errors.Join(err, batch.DeleteRange([]byte{table}, []byte{table + 1}, nil))
 	}
-	return RowIndex{}, err
+	return RowIndex{Extent: noExtent, IsOpen: x.IsOpen, db: x.db, volumeBits: defaultVolumeBits}, err
+}
+
+// With adds to a batch the rows of a block of the retired rules, none of which is dense. The index must be open.
+func (x RowIndex) With(
+	batch *pebble.Batch, block *ledger.Block, ids []wire.Hash, before func(*ledger.Address) (ledger.Amount, bool),
+) (_ RowIndex, err error) {
+	header, segment := &block.Header, block.Header.TimeMs>>idSegmentBits
+	for i := range ids {
+		place := Place{header.Height, uint32(i), block.Body.Outcomes[i]}
+		if err = errors.Join(err, batch.Set(idKey(segment, &ids[i]), wire.MustMarshal(&place), nil)); segment <= x.catalogueEnd {
+			hint := binary.BigEndian.AppendUint16(hintPrefix(segment>>x.volumeBits, &ids[i]), uint16(segment&(1<<x.volumeBits-1)))
+			err = errors.Join(err, batch.Set(hint, nil, nil))
+		}
+	}
+	for _, address := range block.Accounts() {
+		var value []byte
+		if balance, changed := before(&address); changed {
+			value = binary.LittleEndian.AppendUint64(nil, uint64(balance))
+		}
+		err = errors.Join(err, batch.Set(sparse.appendKey(nil, &address, header.Height), value, nil))
+	}
+	if !x.Exists() {
+		x.First, x.Last = header.Height, header.Height
+	}
+	x.Extent = Extent{min(x.First, header.Height), max(x.Last, header.Height), max(x.UntilMs, header.TimeMs)}
+	return x, err
+}
+
+// Remove adds to a batch the deletion of a block's rows, which an open index cannot leave behind.
+func (x *RowIndex) Remove(batch *pebble.Batch, block *ledger.Block, ids []wire.Hash) (err error) {
+	for i := range ids {
+		err = errors.Join(err, batch.Delete(idKey(block.Header.TimeMs>>idSegmentBits, &ids[i]), nil))
+	}
+	for _, address := range block.Accounts() {
+		if err = errors.Join(err, batch.Delete(sparse.appendKey(nil, &address, block.Header.Height), nil)); block.Header.Height < x.denseBelow {
+			err = errors.Join(err, batch.Delete(dense.appendKey(nil, &address, block.Header.Height), nil))
+		}
+	}
+	return err
+}
+
+func idKey(segment uint64, id *wire.Hash) []byte {
+	return append(numberKey(tableIDs, segment), id[:]...)
+}
+
+func hintPrefix(volume uint64, id *wire.Hash) []byte {
+	return append(numberKey(tableCatalogue, volume), id[:hintBytes]...)
+}
+
+// An accountTable has a row for each account of each block, in segments of so many bits of heights.
+type accountTable struct{ table, bits uint8 }
+
+var sparse, dense = accountTable{tableSparse, 12}, accountTable{tableDense, 5}
+
+func (t accountTable) from(height uint64) []byte { return numberKey(t.table, height>>t.bits) }
+
+func (t accountTable) appendKey(key []byte, address *ledger.Address, height uint64) []byte {
+	key = append(binary.BigEndian.AppendUint64(append(key, t.table), height>>t.bits), address[:]...)
+	return binary.BigEndian.AppendUint16(key, uint16(height&(1<<t.bits-1)))
 }
 
 // KeysFrom returns, for each table, the first key that can be of a block or of a later one.
@@ -99,7 +178,7 @@ func (x *RowIndex) KeysFrom(header *ledger.Header) [][]byte {
 	segment := header.TimeMs >> idSegmentBits
 	return [][]byte{
 		numberKey(tableIDs, segment), numberKey(tableCatalogue, segment>>x.volumeBits),
-		numberKey(tableSparse, header.Height>>sparseSegmentBits), numberKey(tableDense, header.Height>>denseSegmentBits),
+		sparse.from(header.Height), dense.from(header.Height),
 	}
 }
 
@@ -116,7 +195,7 @@ func (x *RowIndex) Find(in pebble.Reader, id wire.Hash, fromMs, toMs uint64) (pl
 		return place, false, nil
 	}
 	holds := func(segment uint64) bool {
-		row, failure := x.db.ReadIn(in, append(numberKey(tableIDs, segment), id[:]...))
+		row, failure := x.db.ReadIn(in, idKey(segment, &id))
 		if row != nil {
 			failure = wire.Unmarshal(row, &place)
 		}
@@ -132,7 +211,7 @@ func (x *RowIndex) Find(in pebble.Reader, id wire.Hash, fromMs, toMs uint64) (pl
 		found = holds(segment - 1)
 	}
 	for volume := direct>>x.volumeBits + 1; direct > first && volume > first>>x.volumeBits && !found; volume-- {
-		prefix := append(numberKey(tableCatalogue, volume-1), id[:hintBytes]...)
+		prefix := hintPrefix(volume-1, &id)
 		failure := walk(in, prefix, slices.Concat(prefix, []byte{0xFF}), func(hints *pebble.Iterator) {
 			for more := hints.First(); more && !found; more = hints.Next() {
 				segment := (volume-1)<<x.volumeBits | uint64(binary.BigEndian.Uint16(hints.Key()[len(prefix):]))
@@ -163,43 +242,43 @@ type Touch struct {
 // Touches visits the blocks from height first to last that name an account, until visit returns false. It returns how
 // many short segments it has asked, each of which cost a read.
 func (x *RowIndex) Touches(in pebble.Reader, address *ledger.Address, first, last uint64, visit func(Touch) bool) (reads int, err error) {
-	if first, last = max(first, x.First), min(last, x.Last); !x.Exists() || first > last {
+	if first, last = max(first, x.First), min(last, x.Last); first > last {
 		return 0, nil
 	}
-	sparse := touches{table: tableSparse, bits: sparseSegmentBits, address: address, next: first, last: last}
-	dense := touches{table: tableDense, bits: denseSegmentBits, address: address, next: first, last: last}
-	if sparse.open(in); first < x.denseBelow {
-		dense.open(in)
+	small := touches{accountTable: sparse, address: address, next: first, last: last}
+	large := touches{accountTable: dense, address: address, next: first, last: last}
+	if small.open(in); first < x.denseBelow {
+		large.open(in)
 	}
-	for sparse.found || dense.found {
-		lower := &sparse
-		if !sparse.found || dense.found && dense.Height < sparse.Height {
-			lower = &dense
+	for small.found || large.found {
+		lower := &small
+		if !small.found || large.found && large.Height < small.Height {
+			lower = &large
 		}
 		if !visit(lower.Touch) {
 			break
 		}
 		lower.advance()
 	}
-	return dense.passed, errors.Join(sparse.close(), dense.close())
+	return large.passed, errors.Join(small.close(), large.close())
 }
 
 // touches reads one table's blocks for an account, in order.
 type touches struct {
 	Touch
-	found       bool
-	table, bits uint8
-	address     *ledger.Address
-	next, last  uint64
-	rows        *pebble.Iterator
-	key         []byte
-	passed      int // Segments.
-	err         error
+	found bool
+	accountTable
+	address    *ledger.Address
+	next, last uint64
+	rows       *pebble.Iterator
+	key        []byte
+	passed     int // Segments.
+	err        error
 }
 
 func (t *touches) open(in pebble.Reader) {
 	t.rows, t.err = in.NewIter(&pebble.IterOptions{
-		LowerBound: numberKey(t.table, t.next>>t.bits), UpperBound: numberKey(t.table, t.last>>t.bits+1),
+		LowerBound: t.from(t.next), UpperBound: numberKey(t.table, t.last>>t.bits+1),
 	})
 	if t.err == nil {
 		t.advance()
@@ -208,8 +287,7 @@ func (t *touches) open(in pebble.Reader) {
 
 func (t *touches) advance() {
 	for t.found = false; t.next <= t.last; t.passed++ {
-		t.key = append(binary.BigEndian.AppendUint64(append(t.key[:0], t.table), t.next>>t.bits), t.address[:]...)
-		if t.key = binary.BigEndian.AppendUint16(t.key, uint16(t.next&(1<<t.bits-1))); !t.rows.SeekGE(t.key) {
+		if t.key = t.appendKey(t.key[:0], t.address, t.next); !t.rows.SeekGE(t.key) {
 			return
 		}
 		key := t.rows.Key()

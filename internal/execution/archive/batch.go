@@ -105,6 +105,11 @@ type Indexed struct {
 	Before map[ledger.Address]ledger.Amount
 }
 
+func (x *Indexed) before(address *ledger.Address) (ledger.Amount, bool) {
+	balance, changed := x.Before[*address]
+	return balance, changed
+}
+
 // Index makes the contents of canonical blocks findable. Each lies just above all that are, or just below.
 func (b *Batch) Index(blocks ...Indexed) {
 	b.changesRuns = true
@@ -129,6 +134,9 @@ func (b *Batch) PutRequests(requests []Request) {
 func (b *Batch) RemoveCanonical(block *ledger.Block, ids []wire.Hash) {
 	b.delete(numberKey(tableChain, block.Header.Height))
 	b.removeExpiries(Indexed{Block: block, IDs: ids})
+	if old := b.archive.rows.Load(); old.IsOpen {
+		b.archive.must(old.Remove(b.writes, block, ids))
+	}
 	b.keepNames(everyHeight.Below(block.Header.Height))
 	b.forgetRecent(func(height uint64) bool { return height == block.Header.Height })
 	for _, request := range RequestsIn(block) {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"sort"
 	"sync"
 
@@ -86,7 +87,7 @@ func (m moment) checkSegment(segment uint64) error {
 	}
 	// The rows of a segment's blocks lie among those of their neighbours.
 	from, to := numberKey(tableExpiries, segment<<segmentBits), numberKey(tableExpiries, (segment+1)<<segmentBits+ledger.LifetimeMaxMs)
-	old, err := compat.LoadRowIndex(m.archive.db, m.snapshot)
+	old, err := compat.LoadRowIndex(m.archive.db, m.snapshot, compat.Extent{First: meta.From, Last: math.MaxUint64})
 	m.archive.must(err)
 	m.archive.walk(m.snapshot, from, to, func(row *pebble.Iterator) bool {
 		value, failure := row.ValueAndErr()

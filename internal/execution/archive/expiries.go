@@ -33,6 +33,10 @@ func appendExpiryKey(b []byte, atMs uint64, id *wire.Hash) []byte {
 	return append(binary.BigEndian.AppendUint64(append(b, tableExpiries), atMs), id[:]...)
 }
 
+func halve(key []byte, height uint64) []byte {
+	return binary.BigEndian.AppendUint64(key[:expiryPrefixBytes], height)
+}
+
 func expiryKeyAt(key []byte) ledger.ExpiryKey {
 	return ledger.ExpiryKey{AtMs: numberAt(key), IDPrefix: [16]byte(key[9:])}
 }
@@ -99,9 +103,14 @@ func (b *Batch) indexExpiries(indexed Indexed) {
 	}
 	b.archive.filter(rows, indexed.IDs, header.TimeMs)
 	key, height := make([]byte, 0, expiryKeyBytes), binary.AppendUvarint(make([]byte, 0, 2*binary.MaxVarintLen64), header.Height)
+	halved := b.archive.rows.Load().Has(header.Height)
 	for _, row := range rows {
+		if key = appendExpiryKey(key[:0], row.atMs, &indexed.IDs[row.index]); halved {
+			b.set(halve(key, header.Height), nil)
+			continue
+		}
 		place := Place{Index: row.index, Outcome: indexed.Block.Body.Outcomes[row.index]}
-		b.set(appendExpiryKey(key, row.atMs, &indexed.IDs[row.index]), binary.AppendUvarint(height, place.inBlock()))
+		b.set(key, binary.AppendUvarint(height, place.inBlock()))
 	}
 	if len(rows) > 0 {
 		b.set(numberKey(tableTallies, header.Height), encodeTally(header.Hash(), rows))
@@ -115,7 +124,7 @@ func (b *Batch) removeExpiries(indexed Indexed) {
 		b.archive.filterOf(b.archive.filters.Load(), span) // It must be read before the span changes.
 		for _, row := range rows {
 			if key = appendExpiryKey(key[:0], row.atMs, &indexed.IDs[row.index]); halved {
-				key = binary.BigEndian.AppendUint64(key[:expiryPrefixBytes], height)
+				key = halve(key, height)
 			}
 			b.delete(key)
 		}

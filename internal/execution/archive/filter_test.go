@@ -10,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/larchmont-pay/larchmont/internal/execution/archive/runs"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk/disktest"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -46,7 +45,7 @@ func newGuarded(t *testing.T, seed uint64) *guarded {
 func (g *guarded) open(fs *vfs.MemFS) {
 	db, err := disk.Open(disk.Config{Dir: "store", FS: fs, MemtableBytes: 256 << 10})
 	mustDo(g.t, err)
-	g.Archive, g.fs, g.chain = Open(db, runs.Sizes{}), fs, nil
+	g.Archive, g.fs, g.chain = Open(db, Options{}), fs, nil
 	meta, _ := g.Meta()
 	for block, found := g.known[meta.Tip]; found; block, found = g.known[block.Block.Header.Parent] {
 		g.chain = append(g.chain, block)
@@ -212,7 +211,7 @@ func TestFewNewIDsPassTheFiltersWhichGoWhenTheirSpansHavePassed(t *testing.T) {
 func TestAStartReadsOnlyTheSpansThatAreAskedAbout(t *testing.T) {
 	g := newGuarded(t, 1)
 	g.steady(40, 10, false)
-	restarted, read := Open(g.db, runs.Sizes{}), 0
+	restarted, read := Open(g.db, Options{}), 0
 	if _, found := restarted.guard(g.signed[0], g.chain); !found {
 		t.Error("the first transfer is not found")
 	}
@@ -236,7 +235,7 @@ func TestALostRowStopsTheNodeAndIsNotTakenForAnAbsence(t *testing.T) {
 		err := disktest.Run(func(fatal func(error)) error {
 			db, err := disk.Open(disk.Config{Dir: "store", FS: disktest.Copy(g.fs), Fatal: fatal})
 			if err == nil {
-				Open(db, runs.Sizes{}).guard(paid, g.chain)
+				Open(db, Options{}).guard(paid, g.chain)
 			}
 			return err
 		})
@@ -258,5 +257,5 @@ func TestATransferIsNotTakenForOneThatSharesHalfOfItsID(t *testing.T) {
 	other.id[31]++
 	g.change(0, g.child(g.chain, tipMs(g.chain)+1, []signed{twin, other}))
 	g.signed = append(g.signed, twin, other)
-	g.compare(Open(g.db, runs.Sizes{}), g.chain, 1)
+	g.compare(Open(g.db, Options{}), g.chain, 1)
 }

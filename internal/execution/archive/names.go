@@ -18,29 +18,31 @@ import (
 // Those balances are all that a body lacks. So each block also has them in the store, in the order in which it first names
 // the accounts: a byte that says whether the balance changed, and then a varint if it did.
 
+// Options are those of [Open].
+type Options struct {
+	// KeepsFormat leaves a store of [compat.RowsEngineFormat] in it for as long as only blocks of the retired rules come.
+	// Otherwise the first block to be indexed migrates it, in the same commit.
+	KeepsFormat bool
+	runs.Sizes
+}
+
 // Open is [New] for the chain, which also searches by id and by account, and writes.
-func Open(db *disk.DB, sizes runs.Sizes) *Archive {
-	a := New(db)
-	var held runs.Stretch
-	var untilMs uint64
+func Open(db *disk.DB, options Options) *Archive {
+	a, chain := New(db), compat.Extent{First: 1} // Genesis has no names.
 	if meta, found := a.Meta(); found {
 		if tip := a.Record(meta.Tip); tip != nil { // The chain reports a missing tip.
-			held, untilMs = runs.Stretch{First: meta.From, Last: tip.Header.Height}, tip.Header.TimeMs
+			chain = compat.Extent{First: max(meta.From, 1), Last: tip.Header.Height, UntilMs: tip.Header.TimeMs}
 		}
 	}
-	held = held.From(1) // Genesis has no names.
-	old, err := compat.LoadRowIndex(db, db)
-	a.must(err)
-	if a.rows.Store(&old); old.Exists() {
-		batch := a.NewBatch()
-		batch.narrowRows(compat.Extent{First: held.First, Last: held.Last, UntilMs: untilMs})
-		batch.Commit()
-	}
+	old, err := compat.LoadRowIndex(db, db, chain)
+	a.setRows(old, err)
+	held := runs.Stretch{First: chain.First, Last: chain.Last}
 	stretches := []runs.Stretch{held}
-	if old := a.rows.Load(); old.Exists() {
+	if old.Exists() {
 		stretches = []runs.Stretch{held.Below(old.First), held.From(old.Last + 1)}
 	}
-	a.index, err = runs.Open(runs.Config{DB: db, ListKey: []byte{tableRuns}, Read: a.readNames, Sizes: sizes}, untilMs, stretches...)
+	a.keepsFormat = options.KeepsFormat
+	a.index, err = runs.Open(runs.Config{DB: db, ListKey: []byte{tableRuns}, Read: a.readNames, Sizes: options.Sizes}, chain.UntilMs, stretches...)
 	a.must(err)
 	return a
 }
@@ -74,11 +76,10 @@ func (a *Archive) changeRuns(change func() bool) bool {
 	return changed
 }
 
-// narrowRows takes effect at once, as changes to the runs do: no copy is frozen between a change and its commit.
-func (b *Batch) narrowRows(to compat.Extent) {
-	next, err := b.archive.rows.Load().Narrowed(b.writes, to)
-	b.archive.must(err)
-	b.archive.rows.Store(&next)
+// setRows takes effect at once, as changes to the runs do: no copy is frozen between a change and its commit.
+func (a *Archive) setRows(next compat.RowIndex, err error) {
+	a.must(err)
+	a.rows.Store(&next)
 }
 
 // keepNames forgets the names of the blocks outside a stretch.
@@ -87,7 +88,7 @@ func (b *Batch) keepNames(kept runs.Stretch) {
 	if b.archive.index.DropBelow(kept.First); kept.Last < math.MaxUint64 {
 		b.archive.index.DropFrom(kept.Last + 1)
 	}
-	b.narrowRows(compat.Extent{First: kept.First, Last: kept.Last, UntilMs: math.MaxUint64})
+	b.archive.setRows(b.archive.rows.Load().Narrowed(b.writes, kept.First, kept.Last))
 }
 
 // namesOf describes a block to the runs. before is asked once about each account, in order.
@@ -110,9 +111,16 @@ func namesOf(block *ledger.Block, ids []wire.Hash, before func(*ledger.Address) 
 }
 
 func (b *Batch) indexNames(indexed Indexed) {
+	a := b.archive
+	if old := a.rows.Load(); old.IsOpen && a.keepsFormat && indexed.Block.Header.Version.Retired() {
+		a.setRows(old.With(b.writes, indexed.Block, indexed.IDs, indexed.before))
+		return
+	} else if old.IsOpen {
+		a.setRows(old.Closed(b.writes))
+	}
 	balances := make([]byte, 0, 6*len(indexed.Before))
-	b.archive.index.Add(namesOf(indexed.Block, indexed.IDs, func(address *ledger.Address) (ledger.Amount, bool) {
-		balance, changed := indexed.Before[*address]
+	a.index.Add(namesOf(indexed.Block, indexed.IDs, func(address *ledger.Address) (ledger.Amount, bool) {
+		balance, changed := indexed.before(address)
 		if changed {
 			balances = binary.AppendUvarint(append(balances, 1), uint64(balance))
 		} else {

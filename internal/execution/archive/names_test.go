@@ -28,22 +28,24 @@ const (
 	storyFromMs, storyCatalogued = 28 << segmentBits, 36
 )
 
-var storySizes = runs.Sizes{TableEntriesMax: 64, TableBlocksMax: 8}
+var storySizes = Options{Sizes: runs.Sizes{TableEntriesMax: 64, TableBlocksMax: 8}}
 
 // A story is an archive that an earlier release may have begun, beside a list of its blocks.
 type story struct {
 	*Archive
-	t      *testing.T
-	fs     *vfs.MemFS
-	random *rand.Rand
-	known  map[wire.Hash]Indexed // Every block that it has had.
-	signed []ledger.Transfer     // Likewise.
-	chain  []Indexed             // Those that it holds.
+	t       *testing.T
+	fs      *vfs.MemFS
+	random  *rand.Rand
+	version ledger.Version
+	known   map[wire.Hash]Indexed // Every block that it has had.
+	signed  []ledger.Transfer     // Likewise.
+	chain   []Indexed             // Those that it holds.
 }
 
 func storeOn(fs vfs.FS) disk.Config {
 	return disk.Config{
-		Dir: "store", FS: fs, Format: "engine/12", Migrations: compat.EngineMigrations(), Replaceable: BodiesTable, MemtableBytes: 256 << 10,
+		Dir: "store", FS: fs, Format: "engine/11", Extended: "engine/12", Migrations: compat.EngineMigrations(),
+		Replaceable: BodiesTable, MemtableBytes: 256 << 10,
 	}
 }
 
@@ -51,7 +53,7 @@ func storeOn(fs vfs.FS) disk.Config {
 func newStory(t *testing.T, seed uint64, format string, blocks int) *story {
 	s := &story{t: t, fs: vfs.NewCrashableMem(), random: rand.New(rand.NewPCG(seed, 0)), known: map[wire.Hash]Indexed{}}
 	config := storeOn(s.fs)
-	config.Format = format
+	config.Format, config.Extended = format, ""
 	db, err := disk.Open(config)
 	mustDo(t, err)
 	s.Archive = New(db)
@@ -65,6 +67,7 @@ func newStory(t *testing.T, seed uint64, format string, blocks int) *story {
 		s.commit(batch, block)
 	}
 	mustDo(t, errors.Join(db.Sync(), db.Close()))
+	s.version = ledger.NewestVersion
 	return s
 }
 
@@ -72,7 +75,7 @@ func newStory(t *testing.T, seed uint64, format string, blocks int) *story {
 func (s *story) open(fs vfs.FS) {
 	db, err := disk.Open(storeOn(fs))
 	mustDo(s.t, err)
-	s.Archive, s.chain = Open(db, storySizes), nil
+	s.Archive, s.chain = Open(db, Options{KeepsFormat: true, Sizes: storySizes.Sizes}), nil
 	meta, _ := s.Meta()
 	for block, found := s.known[meta.Tip]; found && block.Block.Header.Height >= meta.From; block, found = s.known[block.Block.Header.Parent] {
 		s.chain = append(s.chain, block)
@@ -82,7 +85,7 @@ func (s *story) open(fs vfs.FS) {
 
 // child has new transfers, and some that were undone.
 func (s *story) child() Indexed {
-	block := &ledger.Block{Header: ledger.Header{Height: storyFrom, TimeMs: storyFromMs, Nonce: s.random.Uint64(), Version: ledger.Version1}}
+	block := &ledger.Block{Header: ledger.Header{Height: storyFrom, TimeMs: storyFromMs, Nonce: s.random.Uint64(), Version: s.version}}
 	header, body, included := &block.Header, &block.Body, s.places()
 	if len(s.chain) > 0 {
 		parent := &s.chain[len(s.chain)-1].Block.Header
@@ -212,8 +215,12 @@ func TestAMigratedStoreAgreesWithAListOfBlocksThroughForksPruningAndCrashes(t *t
 			s := newStory(t, seed, []string{"engine/10", "engine/11"}[seed%2], 130)
 			s.open(s.fs)
 			defer func() { mustDo(t, s.db.Close()) }()
-			s.fork(int(seed) * 4) // Into the old rows.
 			for step := range 500 {
+				if s.version = ledger.NewestVersion; step < int(seed%3)*70 { // The index stays open for a while.
+					s.version = ledger.Version1
+				} else if step == 150 {
+					s.fork(int(seed) * 4) // In some stories, back into the old rows.
+				}
 				switch roll := s.random.IntN(40); {
 				case roll < 1:
 					s.fs = s.fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * s.random.IntN(3), RNG: s.random})
@@ -232,7 +239,7 @@ func TestAMigratedStoreAgreesWithAListOfBlocksThroughForksPruningAndCrashes(t *t
 				}
 				s.compare(4)
 			}
-			for s.chain[0].Block.Header.Height < storyFrom+130 {
+			for s.chain[0].Block.Header.Height < storyFrom+300 {
 				s.fork(0)
 				s.prune(1)
 			}
@@ -328,5 +335,42 @@ func TestABlockThatHasLostItsOldBalancesStopsTheNodeAndIsNotIndexedWithoutThem(t
 	})
 	if !errors.Is(err, disk.ErrCorrupt) {
 		t.Errorf("it opens with %v", err)
+	}
+}
+
+// The rows are compared with those of a store that the earlier release has given the same blocks.
+func TestAStoreKeepsItsFormatAndItsRowsWhileOnlyBlocksOfTheRetiredRulesCome(t *testing.T) {
+	s, rows := newStory(t, 1, "engine/11", 20), func(a *Archive) (all []string) {
+		for _, table := range []byte("AEFIMPR") {
+			a.scan([]byte{table}, []byte{table + 1}, func(key, value []byte) bool {
+				all = append(all, fmt.Sprintf("%x %x", key, value))
+				return true
+			})
+		}
+		return all
+	}
+	s.open(s.fs)
+	defer func() { mustDo(t, s.db.Close()) }()
+	s.version = ledger.Version2
+	for s.fork(19); len(s.chain) < 60; {
+		s.fork(s.random.IntN(4) / 3)
+	}
+	earlier := newStory(t, 1, "engine/11", 1)
+	earlier.open(earlier.fs)
+	defer func() { mustDo(t, earlier.db.Close()) }()
+	batch := earlier.NewBatch()
+	for _, block := range s.chain[1:] {
+		batch.indexAsRows(block, false, storyCatalogued)
+	}
+	batch.Commit()
+	s.Sync()
+	release := disk.Config{Dir: "store", FS: s.fs, Format: "engine/11"}
+	if err := disk.CheckFormat(release); err != nil || !slices.Equal(rows(s.Archive), rows(earlier.Archive)) {
+		t.Errorf("the earlier release says %v, or would have other rows", err)
+	}
+	s.version = ledger.NewestVersion
+	s.fork(0)
+	if s.Sync(); !errors.Is(disk.CheckFormat(release), disk.ErrFormat) {
+		t.Error("the earlier release would still open it, and lack a block's ids")
 	}
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/larchmont-pay/larchmont/internal/execution/archive/runs"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -39,7 +38,7 @@ func TestTheFilesOfAStoreThatPrunesStopGrowing(t *testing.T) {
 		}
 		return sum
 	}
-	a, ancestors, from := Open(db, runs.Sizes{}), merkle.Accumulator{}, uint64(0)
+	a, ancestors, from := Open(db, Options{}), merkle.Accumulator{}, uint64(0)
 	var unpruned int64
 	rowsAfterTwo := map[byte]int{}
 	for height := range uint64(window * windows) {

@@ -157,7 +157,7 @@ type Chain struct {
 // measure what a node runs. The caller adds the file system and the logger.
 func StoreConfig(dir string) disk.Config {
 	return disk.Config{
-		Dir: dir, Format: Format, MemtableBytes: 16 << 20, Replaceable: archive.BodiesTable,
+		Dir: dir, Format: compat.RowsEngineFormat, Extended: Format, MemtableBytes: 16 << 20, Replaceable: archive.BodiesTable,
 		Migrations: compat.EngineMigrations(),
 	}
 }
@@ -206,10 +206,12 @@ func Open(ctx context.Context, config Config) (*Chain, error) {
 }
 
 func assemble(config Config, store *state.Store) *Chain {
+	// A node that cannot vote under the rules of its beacon genesis may have been upgraded too soon.
+	mayGoBack := config.Network.Beacon() != nil && config.Network.Beacon().Version().Retired()
 	c := &Chain{
 		Snapshots: snapshot.NewShelf(config.SnapshotEveryBlocks, config.Clock),
 		config:    config, chainID: config.Network.ChainID(), log: config.Logger,
-		archive: archive.Open(config.DB, config.RunSizes), state: store,
+		archive: archive.Open(config.DB, archive.Options{KeepsFormat: mayGoBack, Sizes: config.RunSizes}), state: store,
 	}
 	genesis := &config.Network.Genesis
 	c.publisher = query.NewPublisher(query.Config{

@@ -12,7 +12,7 @@ import (
 )
 
 func TestAStoreThatIsOpenedForAnExportKeepsItsFormat(t *testing.T) {
-	for format, want := range map[string]error{"engine/9": disk.ErrFormat, "engine/10": nil, chain.Format: nil} {
+	for format, want := range map[string]error{"engine/9": disk.ErrFormat, "engine/10": nil, "engine/11": nil, chain.Format: nil} {
 		written := disk.Config{Dir: "engine", FS: vfs.NewMem(), Format: format}
 		db, err := disk.Open(written)
 		if err != nil || db.Close() != nil {

@@ -34,6 +34,9 @@ type Config struct {
 	FS vfs.FS
 	// Format names the layout of the keys and its version, such as "engine/1".
 	Format string
+	// Extended, unless empty, names the same layout with something added that earlier releases would misread. A store has that
+	// format only from [DB.Extend] on, so they can open it until then.
+	Extended string
 	// Migrations bring stores of earlier formats to Format when they are opened. Any other is refused.
 	Migrations []Migration
 	// Adopted is for a kind of store that an earlier release opened with Pebble's defaults. Such a store opens as it

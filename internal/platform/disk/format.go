@@ -34,6 +34,11 @@ func (db *DB) checkFormat() error {
 	return db.migrate(string(found))
 }
 
+// Extend adds to a batch the mark of [Config.Extended].
+func (db *DB) Extend(batch *pebble.Batch) error {
+	return batch.Set([]byte(formatKey), []byte(db.config.Extended), nil)
+}
+
 // otherFormat refuses a store whose format cannot be migrated to ours, with the remedy that fits.
 func (db *DB) otherFormat(found string) error {
 	evidence := fmt.Sprintf("holds %q", found)

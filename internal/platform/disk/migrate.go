@@ -2,6 +2,7 @@ package disk
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -64,7 +65,7 @@ func (db *DB) migrationPath(found string) (path []Migration, cursor []byte, err 
 }
 
 func (c Config) migrationsFrom(format string) (path []Migration, reachable bool) {
-	for format != c.Format {
+	for format != c.Format && (c.Extended == "" || format != c.Extended) {
 		i := slices.IndexFunc(c.Migrations, func(m Migration) bool { return m.From == format })
 		if i < 0 || len(path) == len(c.Migrations) {
 			return nil, false
@@ -108,4 +109,10 @@ func (db *DB) step(migration Migration, cursor []byte) (next []byte, err error) 
 		return nil, err
 	}
 	return next, db.Commit(batch, pebble.NoSync)
+}
+
+// IsExtended reports whether the store, as a snapshot has it, is in the last format that its [Config] names.
+func (db *DB) IsExtended(snapshot pebble.Reader) (bool, error) {
+	found, err := db.ReadIn(snapshot, []byte(formatKey))
+	return string(found) == cmp.Or(db.config.Extended, db.config.Format), err
 }
