@@ -18,20 +18,21 @@ var (
 // ownFiles are the packages that write files by themselves, each with what keeps damage from passing unnoticed.
 // Others use [disk.Open], or home.WriteFile for a small file that is replaced whole.
 var ownFiles = map[string]string{
-	"client":                         "what it saves is signed, and verified when it is used",
-	"internal/backup":                "it copies a store's files, which the store checks",
-	"internal/balances":              "a checksum on each scratch file",
-	"internal/cli":                   "it writes output, such as a backup",
-	"internal/consensus/aggregation": "a checksum",
-	"internal/consensus/signing":     "the record has a checksum, marks are empty, and the log is only for audit",
-	"internal/execution/chain/query": "a checksum",
-	"internal/execution/mempool":     "a checksum on each record",
-	"internal/execution/rowstore":    "checksums, and the guarded store lists the files",
-	"internal/merchant/payroll":      "a verdict must name a saved transfer by its hash, and one that cannot be read is proved again",
-	"internal/platform/home":         "it is home.WriteFile",
-	"internal/platform/keystore":     "the checksum of EIP-2335",
-	"internal/platform/process":      "it writes only logs",
-	"internal/platform/program":      "it writes only a setting of the kernel, and stores nothing",
+	"client":                          "what it saves is signed, and verified when it is used",
+	"internal/backup":                 "it copies a store's files, which the store checks",
+	"internal/balances":               "a checksum on each scratch file",
+	"internal/cli":                    "it writes output, such as a backup",
+	"internal/consensus/aggregation":  "a checksum",
+	"internal/consensus/signing":      "the record has a checksum, marks are empty, and the log is only for audit",
+	"internal/execution/archive/runs": "a checksum on each page, and the guarded store lists the files",
+	"internal/execution/chain/query":  "a checksum",
+	"internal/execution/mempool":      "a checksum on each record",
+	"internal/execution/rowstore":     "checksums, and the guarded store lists the files",
+	"internal/merchant/payroll":       "a verdict must name a saved transfer by its hash, and one that cannot be read is proved again",
+	"internal/platform/home":          "it is home.WriteFile",
+	"internal/platform/keystore":      "the checksum of EIP-2335",
+	"internal/platform/process":       "it writes only logs",
+	"internal/platform/program":       "it writes only a setting of the kernel, and stores nothing",
 }
 
 func TestNoStoreBypassesTheDiskGuards(t *testing.T) {

@@ -5,13 +5,12 @@
 // is committed together with the change of state, so after any crash the indexes, the accounts and
 // [Meta] describe the same block.
 //
-// Ids and addresses are random, and random keys are what make a log-structured store rewrite
-// itself. Both indexes are therefore cut into segments by age. Only the newest segment takes
-// writes, and pruning drops a segment with one range deletion.
-// A catalogue of the old segments, made in the background, serves look-ups that know no time. The replay
-// guard knows the expiry, and nearly always needs only that expiry's filter: see [Archive.FindExpiring].
+// There are two indexes of transfers. The one by expiry is rows of the store, which come nearly in order. It is exact,
+// and is all that the replay guard uses: see [Archive.FindExpiring]. Ids and addresses are random, and random keys
+// make a log-structured store rewrite itself, so the one by id and by account is [runs], in files of its own. The blocks
+// that earlier releases stored keep theirs in a [compat.RowIndex].
 //
 // No method returns a disk error. A node that cannot read or write its history cannot give a right
-// answer, so it stops through [disk.DB.Fatal]. It stops too if an index of transfers does not agree with the
-// headers. Only a damaged body is survived, since a peer can supply it again.
+// answer, so it stops through [disk.DB.Fatal]. It stops too if the index of expiries does not agree with the
+// headers. A damaged body is survived, since a peer can supply it again, and so is a damaged run, which is rebuilt.
 package archive
