@@ -13,7 +13,7 @@ import (
 )
 
 func init() {
-	designs["archive"] = func(db *disk.DB) design { return &whole{Archive: archive.Open(db, runs.Sizes{}), db: db} }
+	designs["archive"] = func(db *disk.DB) design { return &whole{Archive: archive.Open(db, archive.Options{}), db: db} }
 	designs["runs"] = func(db *disk.DB) design { return bare{sure(runs.Open(runs.Config{DB: db, ListKey: []byte("R")}, 0))} }
 }
 
