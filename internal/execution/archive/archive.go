@@ -40,6 +40,7 @@ type Archive struct {
 	recent      atomic.Pointer[recentBlocks]
 	index       *runs.Index // The writer's. It is nil unless [Open] made the archive.
 	keepsFormat bool
+	runsAhead   bool
 	frozenRuns  runs.View
 	rows        atomic.Pointer[compat.RowIndex]
 	writtenFrom uint64    // The first segment that had no block at the start, and so needs no check.

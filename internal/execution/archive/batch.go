@@ -41,7 +41,7 @@ func (b *Batch) Commit() {
 func (b *Batch) CommitWith(commit func(*pebble.Batch) error) {
 	if b.changesRuns {
 		b.archive.must(b.archive.index.Save(b.writes))
-		defer b.archive.index.Saved()
+		b.afterCommit = append(b.afterCommit, b.archive.index.Saved, func() { b.archive.runsAhead = false })
 	}
 	b.archive.must(commit(b.writes))
 	b.archive.must(b.writes.Close())
@@ -112,7 +112,7 @@ func (x *Indexed) before(address *ledger.Address) (ledger.Amount, bool) {
 
 // Index makes the contents of canonical blocks findable. Each lies just above all that are, or just below.
 func (b *Batch) Index(blocks ...Indexed) {
-	b.changesRuns = true
+	b.changingRuns()
 	b.archive.index.Tend()
 	for _, indexed := range blocks {
 		b.indexNames(indexed)

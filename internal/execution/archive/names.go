@@ -66,11 +66,21 @@ func (a *Archive) Mend(height uint64) bool {
 	return a.changeRuns(func() bool { return a.index.Fill(height) })
 }
 
+// Close spares the next start some work. The archive can still be read. It does nothing after a batch that has failed.
+func (a *Archive) Close() {
+	if !a.runsAhead {
+		a.changeRuns(a.index.Flush)
+	}
+}
+
+// changingRuns is called before a batch changes the runs, which are then ahead of the store until its commit.
+func (b *Batch) changingRuns() { b.changesRuns, b.archive.runsAhead = true, true }
+
 func (a *Archive) changeRuns(change func() bool) bool {
 	changed := change()
 	if changed {
 		batch := a.NewBatch()
-		batch.changesRuns = true
+		batch.changingRuns()
 		batch.Commit()
 	}
 	return changed
@@ -84,7 +94,7 @@ func (a *Archive) setRows(next compat.RowIndex, err error) {
 
 // keepNames forgets the names of the blocks outside a stretch.
 func (b *Batch) keepNames(kept runs.Stretch) {
-	b.changesRuns = true
+	b.changingRuns()
 	if b.archive.index.DropBelow(kept.First); kept.Last < math.MaxUint64 {
 		b.archive.index.DropFrom(kept.Last + 1)
 	}

@@ -325,6 +325,7 @@ func (c *Chain) Close() {
 	c.turn.Lock()
 	defer c.turn.Unlock()
 	c.Snapshots.Clear()
+	c.archive.Close()
 }
 
 // inTurn runs a change, alone, on a head that the current settings allow.

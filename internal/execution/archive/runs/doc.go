@@ -15,7 +15,7 @@
 // A run answers only for its own stretch. So undoing a block, or pruning one, merely shortens a stretch, and nothing
 // waits for finality. The entries that this leaves behind go at the next merge.
 //
-// A stretch with no run is a hole: the tables that a restart has lost, or a file that is missing or fails a checksum.
+// A stretch with no run is a hole: the tables that a crash has lost, or a file that is missing or fails a checksum.
 // A start fills small holes at once, and the rest are filled in the background.
 //
 // # Promises

@@ -140,15 +140,30 @@ func (x *Index) startFlush() {
 			return
 		}
 		entries := r.table.entries[:r.table.count]
-		x.start(flushing, r.Stretch, func(context.Context) ([]run, error) {
-			order, ids := sorted(entries, r.Stretch, r.table.downwards)
-			f, err := x.writeFile(r.Stretch, ids, func(w *writer) error {
-				w.addAll(entries, order)
-				return nil
-			})
-			return []run{{Stretch: r.Stretch, untilMs: r.untilMs, file: f}}, err
-		})
+		x.start(flushing, r.Stretch, func(context.Context) ([]run, error) { return x.flush(r, entries) })
 	}
+}
+
+func (x *Index) flush(r run, entries []Entry) ([]run, error) {
+	order, ids := sorted(entries, r.Stretch, r.table.downwards)
+	f, err := x.writeFile(r.Stretch, ids, func(w *writer) error {
+		w.addAll(entries, order)
+		return nil
+	})
+	return []run{{Stretch: r.Stretch, untilMs: r.untilMs, file: f}}, err
+}
+
+// Flush writes out every table before a stop, so that the next start need read no blocks. If the disk fails, it will.
+func (x *Index) Flush() (changed bool) {
+	x.abandonJobs(func(*job) bool { return true })
+	for _, r := range x.runs {
+		if r.table != nil {
+			if made, err := x.flush(r, r.table.entries[:r.table.count]); err == nil {
+				changed = x.install(r.First, made, nil)
+			}
+		}
+	}
+	return changed
 }
 
 func (x *Index) hasRoom() bool {

@@ -267,6 +267,9 @@ func TestTheIndexAgreesWithAListOfBlocksThroughForksPruningCrashesAndDamage(t *t
 					old, oldChain = r.Retain(), r.now.Load()
 				case roll < 5:
 					r.wantWhole()
+				case roll < 7:
+					r.Flush()
+					r.commit(r.now.Load())
 				case roll < 10:
 					old.Release()
 					old, oldChain = r.Retain(), r.now.Load()
