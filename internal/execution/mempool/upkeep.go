@@ -80,12 +80,13 @@ func (p *Pool) dropSkipped() {
 		for _, c := range p.kept.charges.all() {
 			p.kept.setMined(c, false)
 		}
+		p.kept.hasten(firstOfferUpkeeps)
 	}
 	p.mu.Unlock()
 	if !skipped {
 		return
 	}
-	for it := range p.copies(p.besides(nil), nil) {
+	for it := range p.copies(p.inMemoryOrder()) {
 		if p.inclusion(it.id, it.transfer.ExpiresAtMs).Height > 0 {
 			p.mu.Lock()
 			if i, e := p.waiting.find(it.id); e != nil {
