@@ -92,12 +92,12 @@ func (b *backlog) wantAsMade(t *testing.T, node *chaintest.Node) {
 }
 
 func historyRows(t *testing.T, node *chaintest.Node) map[string]string {
-	// Table Y only says how far a background task has come.
+	// Table R only lists files that are made from the rest.
 	rows := map[string]string{}
 	iter, err := node.DB.NewIter(&pebble.IterOptions{LowerBound: []byte("A"), UpperBound: []byte("Z\xff")})
 	check(t, err)
 	for iter.First(); iter.Valid(); iter.Next() {
-		if iter.Key()[0] != 'Y' {
+		if iter.Key()[0] != 'R' {
 			rows[hex.EncodeToString(iter.Key())] = hex.EncodeToString(iter.Value())
 		}
 	}
