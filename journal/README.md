@@ -32,6 +32,7 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [short-of-cpu](short-of-cpu.md): what a starved network does, and what it still cannot.
 - [late-proposers](late-proposers.md): a proposer that has been overtaken drops its block.
 - [overload-at-the-api](overload-at-the-api.md): saying `busy` in time, and letting callers go.
+- [one-throttle](one-throttle.md): taking only what blocks carry, among any number of nodes.
 - [overload-that-ends](overload-that-ends.md): why a flood cut throughput to a third, one budget for clients and the backlog, and what the whole scenario carries.
 - [http-admission](http-admission.md): eleven limiters become a budget of memory and fair turns.
 - [mining-at-the-peak](mining-at-the-peak.md): why the mined chain collapsed at 1,000 transfers a second, and what each remedy is worth.

@@ -12,7 +12,7 @@ The figures below are from the lab's progress lines, over 25 to 30 s of overload
 |---|---|---|---|
 | A ceiling of twice the last four blocks | 3,500 | 680 | Grows with the blocks, to 42,000 |
 | A ceiling of three seconds' worth, with other work on those cores | 2,800 | 1,260 | Swings between 700 and 13,000 |
-| **An even rate** ([intake.go](../internal/execution/mempool/intake.go)) | 2,800 | 1,515 | 4,400 to 14,000 |
+| **An even rate** (since replaced by [one throttle](one-throttle.md)) | 2,800 | 1,515 | 4,400 to 14,000 |
 
 Any ceiling fails in the same way. A block makes room at every node at once, and each fills all of it before it hears of the others' transfers. Blocks of 9,466 and of 15 then took turns.
 So each node takes its own share of what blocks carry, corrected by how far the backlog is from five seconds' worth. The constants were not tuned.

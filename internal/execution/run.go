@@ -270,6 +270,7 @@ func (n *node) assemble(context.Context) (err error) {
 		}
 		return 0
 	}
+	pool.Slow = func() bool { return n.engine.Slow() }
 	pool.Unfinalized = func() uint64 {
 		if now := n.chain.Status(); now.Finalized != nil {
 			return now.Head.Height - min(now.Finalized.Height, now.Head.Height)
@@ -296,7 +297,8 @@ func (n *node) assemble(context.Context) (err error) {
 		Behind:    n.behind,
 		FarBehind: func() bool { return n.engine.FarBehind() || n.syncer.FarBehind() },
 		Hubs:      n.engine.Hubs,
-		Slow:      n.engine.Slow,
+		Slow:      n.engine.Slow, Backlogged: n.pool.Throttled,
+		AtBlock: func() bool { return n.api.AtBlock() },
 	})
 	n.engine.StallMs = n.txGossip.StallMs
 	n.engine.PeerAddress = n.host.Address()
@@ -315,11 +317,14 @@ func (n *node) assemble(context.Context) (err error) {
 	n.api = httpapi.New(httpapi.Config{
 		Dashboard: dashboard.Handler(), BorrowAncestry: n.history.BorrowAncestry, Revision: n.revisions.Installed,
 		Chain: n.chain.Reader, Pool: n.pool, Contact: n.engine.Contact, Describe: n.describe, WhyStranded: n.whyStranded,
-		Copy: n.copyOfHome, Limits: n.Settings.API, Scale: n.Scale, Clock: n.Clock, Logger: n.Logger, Metrics: n.metrics,
+		Copy: n.copyOfHome, Overloaded: n.overloaded, Limits: n.Settings.API, Scale: n.Scale, Clock: n.Clock, Logger: n.Logger, Metrics: n.metrics,
 	})
 	n.registerMetrics()
 	return nil
 }
+
+// overloaded reports whether this node is short of processor time, or the network is.
+func (n *node) overloaded() bool { return n.engine.Slow() || n.pool.Throttled() }
 
 // freshPool is the pool as one who fills a block sees it: with what the gossip has yet to hand over.
 type freshPool struct{ *node }

@@ -39,6 +39,8 @@ type Config struct {
 	WhyStranded func() readiness.Reason
 	// Copy returns nil unless another running node has this one's peer id. It may be nil.
 	Copy func() *rest.Copy
+	// Overloaded reports whether this node, or the network, is short of processor time. It may be nil.
+	Overloaded func() bool
 	// Contact returns what the consensus process last said, or nil.
 	Contact func() *engine.Contact
 	// Describe fills in what the chain does not know: peers, fetching, disk and mining.
@@ -100,7 +102,7 @@ func New(config Config) *Server {
 	s.gate = admission.New(admission.Config{
 		MemoryBytes: config.Limits.MemoryMB << 20, Backlog: config.Pool.Bytes,
 		RequestsPerSecond: config.Limits.RequestsPerSecond, Scale: config.Scale,
-		TrustedProxies: proxies, Logger: config.Logger, OnStrain: s.strain, Unreadable: lastAnswer(unreadable()),
+		TrustedProxies: proxies, Logger: config.Logger, Unreadable: lastAnswer(unreadable()),
 		NoRoom: s.refuseWith(admission.ErrNoRoom), TooSlow: s.refuseWith(admission.ErrTooSlow),
 	})
 	gauge := func(name, help string, value func() int) {

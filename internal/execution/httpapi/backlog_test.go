@@ -87,17 +87,3 @@ func TestDuringABacklogAnAnswerWithNoNewsIsHeldBack(t *testing.T) {
 		n.post(dearer, "").wantStatus(http.StatusAccepted, "pending")
 	})
 }
-
-func TestAStrainedNodeHoldsARefusalBackBeforeItsMempoolShowsABacklog(t *testing.T) {
-	p2ptest.Bubble(t, func(t *testing.T) {
-		n := stakedNode(t, func(o *options) { o.poolMax = 1 })
-		waiting, _ := n.sign(nil)
-		refused, _ := n.sign(nil)
-		n.post(waiting, "")
-		n.Prefer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { time.Sleep(time.Second) })).ServeHTTP(nil, nil)
-		began := time.Now()
-		if n.post(refused, "").wantProblem(http.StatusTooManyRequests, rest.CodeBusy); time.Since(began) < pauseFor {
-			t.Errorf("it took %s", time.Since(began))
-		}
-	})
-}

@@ -39,6 +39,8 @@ type call struct {
 	dated bool
 	// released says why its wait was ended early, if some outcome was still to come.
 	released error
+	// retryAfter is how long its client should stay away if it is refused, where that is over a second.
+	retryAfter time.Duration
 }
 
 // turn is [admission.Call.Turn] or [admission.Call.UrgentTurn].
@@ -132,9 +134,9 @@ func appendEvent(text []byte, name, id string, data any) []byte {
 	return fmt.Appendf(text, "data: %s\n\n", encoded)
 }
 
-func writeProblem(w http.ResponseWriter, problem *rest.Problem) {
+func writeProblem(w http.ResponseWriter, problem *rest.Problem, retryAfter time.Duration) {
 	if problem.Code == rest.CodeBusy || problem.Code == rest.CodeSyncing {
-		w.Header().Set("Retry-After", "1")
+		w.Header().Set("Retry-After", strconv.Itoa(max(int(retryAfter/time.Second), 1)))
 		w.Header().Set("Access-Control-Expose-Headers", "Retry-After")
 	}
 	body, _ := json.Marshal(problem) // Strings and numbers cannot fail.
@@ -150,7 +152,7 @@ func unreadable() *rest.Problem {
 // lastAnswer is the whole of what a connection is told when no handler will see its request.
 func lastAnswer(problem *rest.Problem) []byte {
 	reply := &draft{header: http.Header{"Access-Control-Allow-Origin": {"*"}, "Cache-Control": {"no-store"}}}
-	writeProblem(reply, problem)
+	writeProblem(reply, problem, 0)
 	var whole bytes.Buffer
 	_ = (&http.Response{
 		ProtoMajor: 1, ProtoMinor: 1, StatusCode: reply.status, Header: reply.header, Close: true,

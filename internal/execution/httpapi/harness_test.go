@@ -81,6 +81,7 @@ type node struct {
 }
 
 type options struct {
+	slow      bool
 	legacy    bool
 	limits    home.API
 	retention time.Duration
@@ -125,7 +126,7 @@ func startNode(t *testing.T, change func(*options)) *node {
 		OnHeadChange: func(move chain.HeadChange) { waiting.HeadMoved(move.Dropped, move.Added) },
 	})
 	n.check(err)
-	waiting, err = mempool.Open(mempool.Config{ChainID: ledgerChain.ChainID(), MinFee: 1, TransfersMax: o.poolMax, Clock: now, FS: fs, Dir: "pool"}, ledgerChain)
+	waiting, err = mempool.Open(mempool.Config{ChainID: ledgerChain.ChainID(), MinFee: 1, Slow: func() bool { return o.slow }, TransfersMax: o.poolMax, Clock: now, FS: fs, Dir: "pool"}, ledgerChain)
 	n.check(err)
 	n.Chain = ledgerChain
 	n.Server = New(Config{

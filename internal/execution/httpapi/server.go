@@ -16,7 +16,6 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/execution/httpapi/admission"
 	"github.com/larchmont-pay/larchmont/internal/execution/mempool"
-	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
 
@@ -31,18 +30,12 @@ func (s *Server) Serve(ctx context.Context, listeners ...net.Listener) error {
 }
 
 // Prefer wraps the handler of the consensus layer's calls, which then go before those of clients.
-// If one of them is slow after the handoff, the mempool takes less from clients for a while.
 func (s *Server) Prefer(blocks http.Handler) http.Handler { return s.gate.Prefer(blocks) }
 
-// sparedBacklog is what two slow rounds leave at the peak. The next block clears it, so turning clients away would
-// only add seconds to their waits, and their calls to the load.
-const sparedBacklog = ledger.TransfersMax / 2
+// AtBlock reports whether a call of the consensus layer's is under way.
+func (s *Server) AtBlock() bool { return s.gate.AtBlock() }
 
-func (s *Server) strain() {
-	if s.Chain.Status().Finalized != nil && s.Pool.Backlog() > sparedBacklog {
-		s.Pool.Strain()
-	}
-}
+func (s *Server) overloaded() bool { return s.Overloaded != nil && s.Overloaded() }
 
 func (s *Server) router() http.Handler {
 	mux := http.NewServeMux()
@@ -97,7 +90,7 @@ func (s *Server) endpoint(at *route) http.Handler {
 			_ = c.sendEvents(appendEvent(nil, rest.EventProblem, "", problem))
 		}
 		if !c.streaming {
-			writeProblem(w, problem)
+			writeProblem(w, problem, c.retryAfter)
 		}
 	})
 }

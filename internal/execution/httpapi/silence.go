@@ -31,9 +31,9 @@ func (c *cadence) advance(now time.Time) {
 }
 
 // allowed returns how long a gap between finalizations may be, before it is a silence.
-func (c *cadence) allowed(slot time.Duration, strained bool) time.Duration {
+func (c *cadence) allowed(slot time.Duration, overloaded bool) time.Duration {
 	usual := min(slices.Max(c.gaps[:])*3/2, silenceMax)
-	if strained {
+	if overloaded {
 		usual = silenceMax
 	}
 	return max(silenceMin, slot*3/2, usual)
@@ -46,7 +46,7 @@ func (s *Server) releaseIfSilent(c *cadence) time.Duration {
 		slot = time.Duration(settings.Beacon.SlotMs) * time.Millisecond
 	}
 	silence := s.Clock.Since(c.last)
-	if left := c.allowed(slot, s.gate.Strained()) - silence; left > 0 {
+	if left := c.allowed(slot, s.overloaded()) - silence; left > 0 {
 		return left
 	}
 	s.watches.release(time.Now().Add(-max(silentHoldMin, silence/4)))

@@ -49,11 +49,13 @@ func (s *Server) sendTransfer(c *call) error {
 		return err
 	}
 	s.reconsider(c, []*inquiry{q}, nil)
+	if retryAfter := s.Pool.RetryAfter(); retryAfter > 0 && q.unsent != nil {
+		c.retryAfter = retryAfter
+		return rest.NewProblem(rest.CodeBusy, "the network is offered more than it can carry; %s after Retry-After", noVerdict)
+	}
 	// A client who is told no news comes straight back, and a flood of those takes the processor from the
 	// blocks that would end it. So that answer takes a second, even if the client cannot wait or did not ask to.
-	// A strained node may turn transfers away in the second before its mempool shows a backlog.
-	if (q.unsent != nil && (backlogged || s.gate.Strained()) || repeated && q.open()) &&
-		(poll.wait < pauseFor || !c.MayWait(poll.stay)) && s.hasFinality() {
+	if (q.unsent != nil && backlogged || repeated && q.open()) && (poll.wait < pauseFor || !c.MayWait(poll.stay)) && s.hasFinality() {
 		poll.wait, poll.stay = pauseFor, max(poll.stay, admission.Pause)
 	}
 	if q.open() {

@@ -217,7 +217,7 @@ func (p *Pool) place(e *item, nowMs, uptimeMs uint64) error {
 	if e.bucket = p.waiting.bucketFor(t, balance); fleeting {
 		e.bucket = p.waiting.lowest
 	}
-	if (fleeting || e.yields) && p.fullOfTrusted() || e.own != nil && (p.paced(t.Payer, e.bucket) || !p.mayKeep(e)) {
+	if (fleeting || e.yields) && p.fullOfTrusted() || e.own != nil && (p.refuses(t, e.bucket) || !p.mayKeep(e)) {
 		return ErrFull
 	}
 	if err := p.insert(e); err != nil {
@@ -226,8 +226,8 @@ func (p *Pool) place(e *item, nowMs, uptimeMs uint64) error {
 	if p.waiting.doubts(t.Payer) && p.waiting.held(t.Payer).backedBy(balance) {
 		p.waiting.requeue(t.Payer, false)
 	}
-	if p.intake.arrived.count += t.Weight(); e.own != nil {
-		p.intake.own.count += t.Weight()
+	if p.throttle.Arrived(t.Weight(), e.bucket > p.waiting.lowest); e.own != nil {
+		p.throttle.Took(t.Weight())
 		if p.charge(e.own, e.encoded, firstOfferUpkeeps); worthRelaying(t.ExpiresAtMs, nowMs) {
 			p.offer(t)
 		}

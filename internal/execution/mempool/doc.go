@@ -14,7 +14,7 @@
 //     who holds most: for twice that fee, or for a payer who holds less.
 //   - Bids that blocks pass over set no price, and keep nobody out: they may be in no proposer's pool (price.go).
 //     Nor does any transfer that has waited through several blocks with room for it, nor a crowd that is renewed meanwhile.
-//   - While blocks are being made, clients may lengthen a long backlog only slowly (pace.go).
+//   - In an overload clients' transfers are taken only at the pace of blocks (package throttle, and backlog.go).
 //   - A client's transfer is kept until it is final, or finalized time has passed its expiry. Before the handoff the head's
 //     time and the clock must both have, and for an hour of uptime unless a block has it.
 //     It is in a log on disk (log.go), and if it needs nothing for now, only there (shelf.go).

@@ -70,7 +70,7 @@ func (p *Pool) OutbidAll(subnet uint64, transfers []*ledger.Transfer) []bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for i, t := range transfers {
-		if in := bucketOf(t.Bid()); p.outbid(t, in) || p.paced(t.Payer, in) || !p.kept.hasRoom(t.Payer, subnet, p.outbids(in)) {
+		if in := bucketOf(t.Bid()); p.outbid(t, in) || p.refuses(t, in) || !p.kept.hasRoom(t.Payer, subnet, p.outbids(in)) {
 			id := t.ID(p.config.ChainID)
 			outbid[i] = !p.has(id) && !p.keeps(id)
 		}
@@ -129,9 +129,10 @@ func (p *Pool) suggestLocked() {
 	q, room := p.waiting, min(max(p.lastBlocksTransfers(), soonTransfersMin), p.scaled(backlogFree))
 	var fee ledger.Amount
 	nowMs := p.config.Clock.NowMs()
+	fits := p.backlog() <= room
 	roomy := len(q.stranded) > 0 && slices.Max(p.roomFrom[:]) == 0 // None is stranded in a stall, or while finality lags.
 	for _, e := range q.inTurn() {
-		if q.isDoubted[e.lane] {
+		if q.isDoubted[e.lane] || fits {
 			break
 		} else if !worthRelaying(e.expiresAtMs, nowMs) {
 			continue // It may be in no other mempool, and then only this node's own blocks could take it.

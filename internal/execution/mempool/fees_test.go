@@ -163,58 +163,6 @@ func TestAFullPoolRefusesBeforeItChecksASignatureOrReadsABalance(t *testing.T) {
 	}
 }
 
-func TestWhileBlocksComeALongBacklogGrowsSlowlyButShutsOutNobodyElse(t *testing.T) {
-	b := newBench(t, 200_000, vfs.NewMem())
-	wantTaken := func(when string, want int) {
-		if taken := len(b.fill(1, want+10)); taken != want {
-			t.Errorf("%s, %d were taken, want %d", when, taken, want)
-		}
-	}
-	b.HeadMoved(nil, b.block())
-	wantTaken("at first", backlogFree)
-	b.tick()
-	wantTaken("a second later", growthPerUpkeep)
-	b.HeadMoved(nil, b.block(b.candidates()[:500]...))
-	wantTaken("after a block", 500)
-
-	b.mustSubmit(b.bidding(2, 1), b.bidding(1, b.SuggestedFee()))
-	if err := b.admit(&item{id: wire.Hash{7}, transfer: b.unsigned(1)}); err != nil {
-		t.Errorf("from a peer: %v", err)
-	}
-	unbacked := b.bidding(1, 50)
-	unbacked.Amount = 1 << 40
-	if err := b.submit(unbacked); !errors.Is(err, ErrFull) {
-		t.Errorf("a fee that is not backed: %v", err)
-	}
-	b.nowMs += 2 * uint64(stallAfter.Milliseconds())
-	if taken := len(b.fill(1, 3*growthPerUpkeep)); taken != 3*growthPerUpkeep {
-		t.Errorf("in an outage, %d were taken", taken)
-	}
-}
-
-func TestAStrainedNodeKeepsOnlyAFewBlocksWorthAndSuggestsAFeeThatGetsIn(t *testing.T) {
-	b := newBench(t, 200_000, vfs.NewMem())
-	for height := range uint64(soonBlocks) {
-		block := b.block(b.fill(1, 750)...)
-		block[0].Block.Header.Height = height
-		b.HeadMoved(nil, block)
-	}
-	b.Strain()
-	b.tick()
-	if taken := len(b.fill(1, 7000)); taken != 1500*soonBlocks {
-		t.Errorf("%d were taken", taken)
-	}
-	if b.tick(); !b.Backlogged() || len(b.fill(1, 1)) > 0 {
-		t.Errorf("a second later the backlog may grow, or the suggested fee is only %d", b.SuggestedFee())
-	}
-	b.mustSubmit(b.bidding(1, b.SuggestedFee()), b.unsigned(2))
-	b.nowMs += uint64(strainLasts.Milliseconds())
-	b.HeadMoved(nil, b.block())
-	if b.tick(); len(b.fill(1, 7000)) != 7000 {
-		t.Error("the strain has not ended")
-	}
-}
-
 func TestAnHonestBacklogIsOnlySampledAndADrainedOneGivesWay(t *testing.T) {
 	b := newBench(t, 250, vfs.NewMem())
 	for payer := range byte(250) {
@@ -232,17 +180,6 @@ func TestAnHonestBacklogIsOnlySampledAndADrainedOneGivesWay(t *testing.T) {
 	}
 	if taken := b.fill(255, 250); len(taken) != 200 || b.backlog() != 250 {
 		t.Errorf("a newcomer got %d of the 200 places, and %d can pay", len(taken), b.backlog())
-	}
-}
-
-func TestALargerMachineLetsTheBacklogBeLongerAndGrowFaster(t *testing.T) {
-	b := newBench(t, 200_000, vfs.NewMem())
-	b.config.Scale = 2
-	b.open(b.config, b.config.FS)
-	b.mine()
-	first := len(b.fill(1, 3*backlogFree))
-	if b.tick(); first != 2*backlogFree || len(b.fill(1, 3*growthPerUpkeep)) != 2*growthPerUpkeep {
-		t.Errorf("%d were taken at first, and now %d wait", first, b.Len())
 	}
 }
 

@@ -3,7 +3,6 @@ package mempool
 import (
 	"iter"
 	"math"
-	"runtime"
 	"slices"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
@@ -99,8 +98,8 @@ func payeesOf(block *ledger.Block) iter.Seq[ledger.Address] {
 func (p *Pool) include(block *ledger.Block, ids []wire.Hash) {
 	p.followVersion(block.Header.Version)
 	endsStall := p.waiting.credible == buckets-1
-	p.movedAt = p.config.Clock.Mono()
-	p.intake.carried.count += block.Body.Weight()
+	// Mined blocks come by chance, so a full one shows no overload.
+	p.throttle.Block(p.uptime(), block.Body.Weight(), block.Header.Kind == ledger.KindStaked && isFull(block))
 	p.skipped, p.headHeight = p.skipped || block.Header.Height > p.headHeight+1, block.Header.Height
 	p.headTimeMs, p.blockSizes[block.Header.Height%soonBlocks] = block.Header.TimeMs, block.Body.Weight()
 	p.blockPrices[block.Header.Height%soonBlocks] = p.priceOf(block, ids)
@@ -152,11 +151,11 @@ func (p *Pool) include(block *ledger.Block, ids []wire.Hash) {
 }
 
 // letOthersIn lets go of the lock now and then, since a full block takes some 80 ms and a builder may be waiting.
+// It does not yield the processor, or on one core the block would queue behind all other work each time.
 // A balance that is read meanwhile may have the rest of the block taken off it again, so it counts as read before a move.
 func (p *Pool) letOthersIn(step int) {
 	if step%lockedAtOnce == lockedAtOnce-1 {
 		p.mu.Unlock()
-		runtime.Gosched()
 		p.mu.Lock()
 		p.funds.moved(false, nil)
 	}

@@ -111,7 +111,7 @@ func TestADrainedPayersLeastFeesAreNoBacklog(t *testing.T) {
 		b.HeadMoved(nil, b.block(first))
 		b.Strain()
 		b.tick()
-		if refused := len(b.fill(2, 1)) == 0; refused == drained || b.Backlogged() == drained {
+		if refused := len(b.fill(2, lightPayerMax)) < lightPayerMax; refused == drained || b.Backlogged() == drained {
 			t.Errorf("drained %t: another payer is refused: %t, and %d is suggested", drained, refused, b.SuggestedFee())
 		}
 	}

@@ -68,11 +68,14 @@ func (b *budget) pay(p prospect, payersFirst bool) bool {
 
 // roomFrom returns the lowest bucket from which a block would surely have taken another transfer.
 func roomFrom(block *ledger.Block) bucket {
-	transfers := block.Body.Transfers
-	if len(transfers) == 0 || !isLarge(block) && !block.Header.IsFull() {
+	if !isFull(block) {
 		return 0
 	}
-	return leastBucket(transfers) + 1
+	return leastBucket(block.Body.Transfers) + 1
+}
+
+func isFull(block *ledger.Block) bool {
+	return len(block.Body.Transfers) > 0 && (isLarge(block) || block.Header.IsFull())
 }
 
 // Offers returns the transfers that may have been lost on the way: those of this node's clients, and those that peers
@@ -86,7 +89,7 @@ func (p *Pool) Offers(shadowed bool) (own, relayed []wire.Hash) {
 	p.shadowed = shadowed
 	// All but one of the last blocks had room from here, so no one proposer decides.
 	roomFrom := slices.Sorted(slices.Values(p.roomFrom[:]))[soonBlocks-2]
-	nowMs, uptimeMs, stalled := p.config.Clock.NowMs(), p.uptimeMs(), p.blocksStopped()
+	nowMs, uptimeMs, stalled := p.config.Clock.NowMs(), p.uptimeMs(), p.throttle.Silence(p.uptime()) > stallAfter
 	prospectOf := func(in bucket, expiresAtMs uint64) prospect {
 		switch {
 		case !worthRelaying(expiresAtMs, nowMs):

@@ -25,6 +25,9 @@ const startMs = 1_800_000_000_000
 // These are the pool's figures before version 3.
 const candidatesMax, pricedTransfersSure = 2 * ledger.TransfersMax, ledger.TransfersMax / 2
 
+// strainedBacklogMin is a backlog that a slow node cannot be expected to clear at once.
+const strainedBacklogMin = 2 * crowdMin
+
 // bench is a pool with a ledger in which everyone has 1,000,000 unless a test says otherwise.
 type bench struct {
 	*Pool
@@ -36,6 +39,7 @@ type bench struct {
 	final    bool                 // Whether the whole chain is.
 	serial   uint64
 	reads    atomic.Int64
+	slow     bool
 }
 
 func newBench(t testing.TB, transfersMax int, fs vfs.FS) *bench {
@@ -57,12 +61,15 @@ func (b *bench) kill() {
 
 func (b *bench) open(config Config, fs vfs.FS) {
 	b.kill()
-	config.FS = fs
+	config.FS, config.Slow = fs, func() bool { return b.slow }
 	var err error
 	if b.Pool, err = Open(config, b); err != nil {
 		b.t.Fatal(err)
 	}
 }
+
+// Strain makes the node slow.
+func (b *bench) Strain() { b.slow = true }
 
 // restart goes as far as the first upkeep, with which Run begins.
 func (b *bench) restart(fs vfs.FS) {

@@ -3,6 +3,7 @@ package mempool
 import (
 	"slices"
 
+	"github.com/larchmont-pay/larchmont/internal/execution/mempool/throttle"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -25,6 +26,8 @@ const (
 	pricedTransfersMin = 512
 	// leftOutBlocks is how many blocks a transfer must have missed to have been left out. The first may have been on its way.
 	leftOutBlocks = 2
+	// crowdMin is the fewest waiting transfers at which the throttle turns anyone away.
+	crowdMin = throttle.BacklogMin
 )
 
 // isLarge reports whether a block is at least half of the largest. It then has a price however new its transfers are.
@@ -93,13 +96,13 @@ func (q *queues) passedOverVictim(newcomer bucket) slot {
 // missed is how many blocks have come while the transfer has waited here.
 func (q *queues) missed(e *entry) uint16 { return q.blocks - e.cameAfter }
 
-// noteClog judges a block, once its transfers have left. A crowd is half of the fewest at which anyone is turned away.
+// noteClog judges a block, once its transfers have left. A crowd is [crowdMin], or half of a smaller pool.
 //
 // A block with a price ends a clog, but takes only one off the count. If the count began again, one such block in four
 // would keep the least fee out of the other three.
 func (p *Pool) noteClog(price bucket) {
 	switch q := p.waiting; {
-	case q.places() <= p.lastBlocksTransfers() || 2*q.places() < min(p.config.TransfersMax, strainedBacklogMin):
+	case q.places() <= p.lastBlocksTransfers() || 2*q.places() < min(p.config.TransfersMax, 2*crowdMin):
 		q.cloggedBlocks = 0
 	case price == 0:
 		q.cloggedBlocks = min(q.cloggedBlocks+1, soonBlocks)

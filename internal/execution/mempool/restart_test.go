@@ -55,7 +55,7 @@ func TestARestartWithAFastClockLosesNoTransfer(t *testing.T) {
 func TestTheSuggestedFeeIsTakenJustAfterARestartInABacklog(t *testing.T) {
 	fs := vfs.NewMem()
 	b := newBench(t, 2*backlogFree, fs)
-	b.fill(1, backlogFree+growthPerUpkeep+100)
+	b.fill(1, backlogFree+2100)
 	b.tick()
 	b.restart(fs)
 	b.HeadMoved(nil, b.block())

@@ -2,7 +2,6 @@ package mempool
 
 import (
 	"errors"
-	"math"
 	"slices"
 	"testing"
 
@@ -180,10 +179,9 @@ func TestBidsThatAreRenewedCannotKeepTheLeastFeeOutOfEmptyBlocks(t *testing.T) {
 		"every four blocks": {size, soonBlocks, func(s *split) { s.bidForFree(1, size, 2) }},
 		"for every block":   {size, 1, func(s *split) { s.bidForFree(4, size/4, 2) }},
 		"by peers of a slow node": {200_000, soonBlocks, func(s *split) {
-			s.gateway.ceiling = math.MaxInt32 // What peers relay is not paced.
 			s.bidForFree(1, 2*strainedBacklogMin, 2)
 			s.gateway.Strain()
-			s.gateway.setCeiling()
+			s.gateway.updateThrottle()
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -41,7 +41,7 @@ func (p *Pool) upkeep() error {
 	p.auditCrowd()
 	p.findStranded()
 	p.suggest()
-	p.setCeiling()
+	p.updateThrottle()
 	return p.log.flush()
 }
 
@@ -98,7 +98,7 @@ func (p *Pool) dropSkipped() {
 }
 
 // uptimeMs is the clock on which offers are scheduled, so that no step of the time of day can put one off.
-func (p *Pool) uptimeMs() uint64 { return uint64(p.config.Clock.Since(p.opened).Milliseconds()) }
+func (p *Pool) uptimeMs() uint64 { return uint64(p.uptime().Milliseconds()) }
 
 func (s *schedule) scheduleOffer(uptimeMs uint64) {
 	s.offerAt = tenthsOf(uptimeMs + relayedOfferDelayMs<<s.offers)

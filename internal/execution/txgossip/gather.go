@@ -42,7 +42,8 @@ func (r *Gossip) gather(ctx context.Context) {
 		hub, proposalMs := r.locate([]string{own}), r.config.NextProposalMs()
 		r.setHub(hub)
 		ahead := r.config.Clock.Until(proposalMs)
-		if proposalMs == 0 || ahead <= -askEvery || ahead >= dialAhead {
+		// Under a backlog the block will be full without asking, and each stranger costs a handshake.
+		if proposalMs == 0 || r.backlogged() || ahead <= -askEvery || ahead >= dialAhead {
 			r.config.Host.ProtectOnly(protected, hub)
 			continue
 		}

@@ -24,8 +24,10 @@ const (
 	streamName = "transfers/3"
 	beatEvery  = plumtree.BeatMs * time.Millisecond
 	// heldBeats outlasts the time between full beats.
-	heldBeats  = 3
-	sendersMax = 1024
+	heldBeats = 3
+	// givesWayMax is the longest that beats wait for blocks.
+	givesWayMax = time.Second
+	sendersMax  = 1024
 	// messagesPerSecond from one peer carry 80,000 transfers.
 	messagesPerSecond = 80
 	queueBytesMax     = 4 << 20
@@ -61,6 +63,10 @@ type Config struct {
 	FarBehind func() bool
 	// Slow reports whether the node is short of processor time, and so should send fewer messages. It may be nil.
 	Slow func() bool
+	// Backlogged reports whether the network is offered more than it can carry. It may be nil.
+	Backlogged func() bool
+	// AtBlock reports whether the node is at work on a block. It may be nil.
+	AtBlock func() bool
 	// NextProposalMs returns when the node next proposes a block, or zero if not soon.
 	NextProposalMs func() uint64
 	// Hubs returns the address of the host to which the node sends its clients' transfers, if there is one, and
@@ -133,15 +139,19 @@ func (r *Gossip) Run(ctx context.Context) error {
 	defer tasks.Wait()
 	tasks.Go(func() { r.gather(ctx) })
 	tasks.Go(func() { r.offerAgain(ctx) })
-	alarm, alarmMs := time.NewTimer(0), uint64(0)
+	alarm, alarmMs, beatAt := time.NewTimer(0), uint64(0), time.Now()
 	defer alarm.Stop()
 	for {
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-alarm.C:
+			if r.givesWay(beatAt) {
+				alarm.Reset(r.beatLasts())
+				continue
+			}
 			r.beat()
-			alarmMs = 0
+			alarmMs, beatAt = 0, time.Now()
 		case <-r.wake:
 		case <-r.config.Pool.Outbox():
 			r.publish()
@@ -155,6 +165,12 @@ func (r *Gossip) Run(ctx context.Context) error {
 			alarmMs = atMs
 		}
 	}
+}
+
+// givesWay reports whether a beat should wait for a block, which the whole network may be waiting for. Go has no
+// priorities, so on a slow node that would otherwise take turns with the relay. A block that needs the arrivals flushes them.
+func (r *Gossip) givesWay(lastBeat time.Time) bool {
+	return r.config.AtBlock != nil && r.slow() && r.config.AtBlock() && time.Since(lastBeat) < givesWayMax
 }
 
 // StallMs is how long lost packets have lately held up most of the node's links, or zero.
@@ -235,7 +251,7 @@ func (r *Gossip) beat() {
 	r.mu.Unlock()
 	if forwards {
 		// What comes between beats would only wait for the next, so it need not wake the process.
-		if busy && !behind {
+		if (busy || slow) && !behind {
 			r.config.Host.HoldReads(heldBeats * r.beatLasts())
 		}
 		r.Flush()
@@ -267,7 +283,9 @@ func (r *Gossip) publish() {
 	}
 }
 
-func (r *Gossip) slow() bool { return r.config.Slow != nil && r.config.Slow() }
+func (r *Gossip) slow() bool { return r.config.Slow != nil && r.config.Slow() || r.backlogged() }
+
+func (r *Gossip) backlogged() bool { return r.config.Backlogged != nil && r.config.Backlogged() }
 
 func (r *Gossip) beatLasts() time.Duration {
 	return time.Duration(plumtree.BeatMsIf(r.slow())) * time.Millisecond

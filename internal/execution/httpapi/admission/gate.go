@@ -54,9 +54,7 @@ type Config struct {
 	TooSlow func() []byte
 	// Unreadable, unless nil, is likewise the answer to a request that net/http refuses by itself.
 	Unreadable []byte
-	// OnStrain is optional. It is called each time that the node has been far too slow at a block.
-	OnStrain func()
-	Logger   *slog.Logger
+	Logger     *slog.Logger
 }
 
 func (c Config) budget() int {
@@ -76,8 +74,8 @@ type Gate struct {
 	chores   *turns
 	refusals *refusals
 
-	pressed, strained episode
-	sharedReads       *rate.Limiter
+	pressed     episode
+	sharedReads *rate.Limiter
 }
 
 // client is what one address is using. Each share is guarded by the lock of what it is a share of.
@@ -170,10 +168,14 @@ func (g *Gate) Prefer(blocks http.Handler) http.Handler {
 		blocks.ServeHTTP(w, r)
 		took := time.Since(began) / time.Duration(min(g.config.Scale, blockScaleMax))
 		g.pressed.noteIf(took > pressedAfter)
-		if g.strained.noteIf(took > strainedAfter); took > strainedAfter && g.config.OnStrain != nil {
-			g.config.OnStrain()
-		}
 	})
+}
+
+// AtBlock reports whether a call that [Gate.Prefer] wraps is under way.
+func (g *Gate) AtBlock() bool {
+	g.turns.mu.Lock()
+	defer g.turns.mu.Unlock()
+	return g.turns.blocks > 0
 }
 
 // Usage is what clients hold.

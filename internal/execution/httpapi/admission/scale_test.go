@@ -34,14 +34,14 @@ func TestALargeMachineGoesOnTakingCallsBesideALateBlock(t *testing.T) {
 	})
 }
 
-func TestAMachineIsStrainedByWhatIsSlowForTheBlocksThatItMakes(t *testing.T) {
-	for scale, allowed := range map[int]time.Duration{1: strainedAfter, 4: 4 * strainedAfter, 8: 4 * strainedAfter} {
+func TestAMachineIsPressedByWhatIsSlowForTheBlocksThatItMakes(t *testing.T) {
+	for scale, allowed := range map[int]time.Duration{1: pressedAfter, 4: 4 * pressedAfter, 8: 4 * pressedAfter} {
 		race.Bubble(t, func(t *testing.T) {
 			g := newGate(t, Config{Scale: scale})
 			for _, took := range []time.Duration{allowed, allowed + time.Millisecond} {
 				g.Prefer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { time.Sleep(took) })).ServeHTTP(nil, nil)
-				if g.Strained() != (took > allowed) {
-					t.Errorf("at scale %d, strained after a call of %v: %t", scale, took, g.Strained())
+				if g.pressed.lasts() != (took > allowed) {
+					t.Errorf("at scale %d, pressed after a call of %v: %t", scale, took, g.pressed.lasts())
 				}
 			}
 		})

@@ -6,6 +6,7 @@ import "slices"
 // comes at most every restBeats. One in between serves only what is pressing: pulls, their answers, and what a
 // coming proposer has asked for. A node with little to do does not wait at all for the transfers that are on the
 // shortest ways to a block, which are its clients' and the low-hop ones. It rushes them, by a full beat at once.
+// A slow node never does, or the less an overloaded network carried, the more each transfer would cost it.
 const (
 	// BeatMs is the time between beats.
 	BeatMs    = 50
@@ -57,8 +58,8 @@ func (r *ration) allows(nowMs, everyMs, burst uint64) bool {
 }
 
 func (p *pace) rush(nowMs uint64) {
-	if p.rushMs == 0 {
-		p.rushMs = max(1, nowMs, p.beatMs+rushGapMs-min(BeatMsIf(p.slow), p.beatMs))
+	if p.rushMs == 0 && !p.slow {
+		p.rushMs = max(1, nowMs, p.beatMs+rushGapMs-min(BeatMs, p.beatMs))
 	}
 }
 

@@ -10,9 +10,8 @@ import (
 
 const (
 	// A node is pressed once a call of the consensus layer's has taken as long as a full block does with a core to
-	// itself. At twice that it is strained. Either lasts for some blocks.
-	pressedAfter, strainedAfter = 250 * time.Millisecond, 500 * time.Millisecond
-	strainLasts                 = 10 * time.Second
+	// itself. That lasts for some blocks.
+	pressedAfter, pressedLasts = 250 * time.Millisecond, 10 * time.Second
 	// A larger machine makes blocks up to so many times as large, and is allowed as many times as long.
 	blockScaleMax = 4
 
@@ -33,11 +32,8 @@ func (e *episode) noteIf(happened bool) {
 
 func (e *episode) lasts() bool {
 	at := e.at.Load()
-	return at != nil && time.Since(*at) < strainLasts
+	return at != nil && time.Since(*at) < pressedLasts
 }
-
-// Strained reports whether the node has lately been far too slow at a block.
-func (g *Gate) Strained() bool { return g.strained.lasts() }
 
 func newReads(perSecond int) *rate.Limiter {
 	return rate.NewLimiter(rate.Limit(perSecond), burstSeconds*perSecond)

@@ -36,7 +36,7 @@ func TestWhileBlocksAreSlowAFloodOfReadsStandsAsideAndOtherReadsDoNot(t *testing
 		if count := promptReads(hog, false, flood); count > 0 {
 			t.Errorf("the flood had %d more prompt reads", count)
 		}
-		if time.Sleep(strainLasts); promptReads(hog, false, flood) != flood {
+		if time.Sleep(pressedLasts); promptReads(hog, false, flood) != flood {
 			t.Error("reads are still delayed")
 		}
 	})
