@@ -43,7 +43,7 @@ func TestASlowNodeRefusesAtOnceButNotWhileTheNextBlockMayTakeItAll(t *testing.T)
 			refused, _ := n.sign(nil) // Its payer has the whole backlog.
 			began := time.Now()
 			answer := n.post(refused, "?wait=8s")
-			if answer.status != http.StatusTooManyRequests || answer.header.Get("Retry-After") != retryAfter || time.Since(began) > 0 {
+			if answer.status != http.StatusTooManyRequests || answer.header.Get("Retry-After") != retryAfter || time.Since(began) > time.Millisecond {
 				t.Errorf("%d after %s, with a Retry-After of %q", answer.status, time.Since(began), answer.header.Get("Retry-After"))
 			}
 			pass(4)
