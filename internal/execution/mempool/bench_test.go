@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -94,4 +95,48 @@ func BenchmarkKeeping(b *testing.B) {
 			p.open(p.config, vfs.Default)
 		}
 	})
+}
+
+// BenchmarkARelayedTransfersStay is all that the pool does for a transfer of a new payer, but for hashing it and checking
+// its signature. Between batches the processor's caches are emptied, as they are by a node's other work.
+func BenchmarkARelayedTransfersStay(b *testing.B) {
+	const batch, perBlock = 100, 10
+	p, other := newBench(b, 200_000, vfs.NewMem()), make([]byte, 64<<20)
+	var spent time.Duration
+	timed := func(work func()) {
+		for i := 0; i < len(other); i += 64 {
+			other[i]++
+		}
+		began := time.Now()
+		work()
+		spent += time.Since(began)
+	}
+	play := func(timed func(func())) {
+		var transfers []ledger.Transfer
+		for range perBlock {
+			items := make([]item, batch)
+			for i := range items {
+				t := p.unsigned(1)
+				copy(t.Payer[1:], t.Reference[:8])
+				items[i].id, items[i].transfer, transfers = p.id(t), t, append(transfers, t)
+			}
+			timed(func() {
+				p.mu.Lock()
+				funded, _ := p.checkFunds(p.claim(items))
+				clear(p.checking)
+				p.mu.Unlock()
+				p.Pool.admit(funded)
+			})
+		}
+		block := p.block(transfers...)
+		timed(func() { p.VerifiedAll(block[0].IDs, transfers) })
+		timed(func() { p.HeadMoved(nil, block) })
+	}
+	for range 150 { // It fills what the pool remembers.
+		play(func(work func()) { work() })
+	}
+	for b.Loop() {
+		play(timed)
+	}
+	b.ReportMetric(float64(spent)/float64(b.N*batch*perBlock), "ns/transfer")
 }

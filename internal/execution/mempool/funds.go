@@ -162,6 +162,9 @@ func (p *Pool) readPayers(items []*item, wanted func(*item) bool) {
 		lacking = slices.DeleteFunc(lacking, func(e *item) bool {
 			return e.err != nil || e.readAt == p.funds.moves+1 || p.backs(p.funds.floor(e.transfer.Payer), &e.transfer) || !wanted(e)
 		})
+		if len(lacking) == 0 {
+			return
+		}
 		addresses, listed, proved := make([]ledger.Address, 0, len(lacking)), make(map[uint64]struct{}, len(lacking)), try > 0
 		for _, e := range lacking {
 			if listed[p.funds.key(e.transfer.Payer)] = struct{}{}; len(listed) > len(addresses) {

@@ -110,6 +110,7 @@ func (p *Pool) include(block *ledger.Block, ids []wire.Hash) {
 	}
 	for i, id := range ids {
 		p.letOthersIn(i)
+		p.warm(i, len(ids), func(i int) (*wire.Hash, *ledger.Transfer) { return &ids[i], &block.Body.Transfers[i] })
 		p.included.put(p.waiting.key(id), p.fingerprint(&block.Body.Transfers[i].Signature))
 		p.funds.spend(block, i)
 		offered := false

@@ -45,8 +45,8 @@ func TestTheFirstReleasesFilesOpenWholeThroughAPowerCutAtAnyWrite(t *testing.T) 
 		b.open(config, after)
 		b.tick() // The chain has lost that block, so its transfers come off the shelf.
 		b.wantFound(slices.Concat(transfers, mined))
-		if _, err := after.Stat("old"); err == nil || len(b.expired.young) != 5 || len(b.kept.byID) != 33 {
-			t.Fatalf("it has %d transfers and %d expiries, and of the old folder: %v", len(b.kept.byID), len(b.expired.young), err)
+		if _, err := after.Stat("old"); err == nil || b.expired.young.count != 5 || len(b.kept.byID) != 33 {
+			t.Fatalf("it has %d transfers and %d expiries, and of the old folder: %v", len(b.kept.byID), b.expired.young.count, err)
 		}
 	}
 	b.wantMined(transfers)

@@ -4,6 +4,7 @@ import (
 	"container/heap"
 	"hash/maphash"
 	"iter"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -119,7 +120,7 @@ type queues struct {
 	// The keys are hashes under a secret seed, at a third of the memory. Each look-up compares the
 	// whole id or address, and the rare newcomer whose key is taken is turned away.
 	seed          maphash.Seed
-	byID, byPayer map[uint64]slot
+	byID, byPayer table[slot]
 	lines         [buckets]list // Of lanes. In each, the one that was served longest ago is first.
 	lowest        bucket        // That of the minimum fee.
 	credible      bucket        // The highest that recent blocks bear out. See price.go.
@@ -148,7 +149,7 @@ type queues struct {
 
 func newQueues(minFee ledger.Amount) *queues {
 	q := &queues{
-		seed: maphash.MakeSeed(), byID: map[uint64]slot{}, byPayer: map[uint64]slot{}, isDoubted: map[slot]bool{}, bundles: map[wire.Hash]bundled{},
+		seed: maphash.MakeSeed(), isDoubted: map[slot]bool{}, bundles: map[wire.Hash]bundled{},
 		lowest: bucketOf(minFee), credible: buckets - 1, payees: new(payeeCounts),
 	}
 	q.weakest.lanes = &q.lanes
@@ -156,7 +157,7 @@ func newQueues(minFee ledger.Amount) *queues {
 }
 
 func (q *queues) key(name [32]byte) uint64 { return maphash.Comparable(q.seed, name) }
-func (q *queues) len() int                 { return len(q.byID) }
+func (q *queues) len() int                 { return q.byID.count }
 func (q *queues) entryLinks(i slot) *links { return &q.entries.at(i).links }
 func (q *queues) laneLinks(i slot) *links  { return &q.lanes.at(i).links }
 
@@ -183,7 +184,7 @@ func (q *queues) lineOf(i slot) *list {
 // lanesOf yields an account's lanes. It nearly always has one at most.
 func (q *queues) lanesOf(address ledger.Address) iter.Seq2[slot, *lane] {
 	return func(yield func(slot, *lane) bool) {
-		for i := q.byPayer[q.key(address)]; i != 0 && q.lanes.at(i).address == address; i = q.lanes.at(i).sibling {
+		for i := q.byPayer.at(q.key(address)); i != 0 && q.lanes.at(i).address == address; i = q.lanes.at(i).sibling {
 			if !yield(i, q.lanes.at(i)) {
 				return
 			}
@@ -224,7 +225,7 @@ func (q *queues) doubtAfresh(address ledger.Address) {
 }
 
 func (q *queues) trustedPayers(countMax int) (addresses []ledger.Address) {
-	for _, i := range q.byPayer {
+	for i := range q.byPayer.valuesFrom(rand.Uint64()) {
 		if len(addresses) == countMax {
 			break
 		} else if !q.isDoubted[i] {
@@ -234,13 +235,15 @@ func (q *queues) trustedPayers(countMax int) (addresses []ledger.Address) {
 	return addresses
 }
 
-func (q *queues) holdsFor(address ledger.Address) bool { return q.byPayer[q.key(address)] != 0 }
+func (q *queues) holdsFor(address ledger.Address) bool { return q.byPayer.at(q.key(address)) != 0 }
 
-func (q *queues) doubts(address ledger.Address) bool { return q.isDoubted[q.byPayer[q.key(address)]] }
+func (q *queues) doubts(address ledger.Address) bool {
+	return q.isDoubted[q.byPayer.at(q.key(address))]
+}
 
 // find returns nil for a transfer that is not waiting.
 func (q *queues) find(id wire.Hash) (slot, *entry) {
-	if i := q.byID[q.key(id)]; i != 0 && q.entries.at(i).id == id {
+	if i := q.byID.at(q.key(id)); i != 0 && q.entries.at(i).id == id {
 		return i, q.entries.at(i)
 	}
 	return 0, nil
@@ -273,14 +276,14 @@ func (q *queues) item(e *entry) item {
 func (q *queues) add(it *item) bool {
 	t := &it.transfer
 	idKey, payerKey := q.key(it.id), q.key(t.Payer)
-	first := q.byPayer[payerKey]
-	if q.byID[idKey] != 0 || first != 0 && q.lanes.at(first).address != t.Payer {
+	first := q.byPayer.at(payerKey)
+	if q.byID.at(idKey) != 0 || first != 0 && q.lanes.at(first).address != t.Payer {
 		return false
 	}
 	owner := q.laneIn(t.Payer, it.bucket)
 	if owner == 0 {
 		owner = q.lanes.put(lane{address: t.Payer, bucket: it.bucket, sibling: first})
-		if q.byPayer[payerKey] = owner; q.isDoubted[first] {
+		if q.byPayer.put(payerKey, owner); q.isDoubted[first] {
 			q.isDoubted[owner] = true
 		}
 		q.lineOf(owner).pushBack(owner, q.laneLinks)
@@ -309,7 +312,7 @@ func (q *queues) add(it *item) bool {
 	i, l := q.entries.put(e), q.lanes.at(owner)
 	q.noteArrival(i)
 	q.countPayees(&e, 1)
-	q.byID[idKey] = i
+	q.byID.put(idKey, i)
 	q.newest.add(i)
 	l.entries.pushBack(i, q.entryLinks)
 	if l.count += s.weight; q.isDoubted[owner] {
@@ -326,7 +329,7 @@ func (q *queues) remove(i slot) {
 	e := *q.entries.at(i)
 	l, s := q.lanes.at(e.lane), q.sizeOf(&e)
 	q.countPayees(&e, -1)
-	if delete(q.byID, q.key(e.id)); e.amount == 0 {
+	if q.byID.delete(q.key(e.id)); e.amount == 0 {
 		delete(q.bundles, e.id)
 	}
 	l.entries.remove(i, q.entryLinks)
@@ -353,16 +356,16 @@ func (q *queues) remove(i slot) {
 func (q *queues) removeLane(i slot) {
 	l := q.lanes.at(i)
 	switch key := q.key(l.address); {
-	case q.byPayer[key] != i:
+	case q.byPayer.at(key) != i:
 		for _, other := range q.lanesOf(l.address) {
 			if other.sibling == i {
 				other.sibling = l.sibling
 			}
 		}
 	case l.sibling != 0:
-		q.byPayer[key] = l.sibling
+		q.byPayer.put(key, l.sibling)
 	default:
-		delete(q.byPayer, key)
+		q.byPayer.delete(key)
 	}
 	q.lineOf(i).remove(i, q.laneLinks)
 	delete(q.isDoubted, i)

@@ -1,33 +1,57 @@
 package mempool
 
-// recent maps the ids last put into it to a number. It keeps two generations and drops the older
+import (
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// recent maps the keys last put into it to values. It keeps two generations and drops the older
 // whole: unlike an LRU it holds no pointers, so the garbage collector never scans it.
-type recent[K comparable] struct {
+type recent[V any] struct {
 	generationMax int
-	young, old    map[K]uint64
+	young, old    table[V]
 }
 
-func newRecent[K comparable](generationMax int) *recent[K] {
-	return &recent[K]{generationMax: generationMax, young: map[K]uint64{}, old: map[K]uint64{}}
-}
+func newRecent[V any](generationMax int) *recent[V] { return &recent[V]{generationMax: generationMax} }
 
-func (r *recent[K]) put(id K, value uint64) {
-	if len(r.young) >= r.generationMax {
-		clear(r.old)
+func (r *recent[V]) put(key uint64, value V) {
+	if r.young.count >= r.generationMax {
+		r.old.clear()
 		r.young, r.old = r.old, r.young
 	}
-	r.young[id] = value
+	r.young.put(key, value)
 }
 
-func (r *recent[K]) get(id K) (uint64, bool) {
-	if value, ok := r.young[id]; ok {
+func (r *recent[V]) get(key uint64) (V, bool) {
+	if value, ok := r.young.get(key); ok {
 		return value, true
 	}
-	value, ok := r.old[id]
-	return value, ok
+	return r.old.get(key)
 }
 
-func (r *recent[K]) delete(id K) {
-	delete(r.young, id)
-	delete(r.old, id)
+func (r *recent[V]) delete(key uint64) {
+	r.young.delete(key)
+	r.old.delete(key)
+}
+
+// warmedAtOnce transfers' cells stay in the processor's nearest caches until they are used.
+const warmedAtOnce = 128
+
+// warm is called at each step of a loop over so many transfers. Now and then it fetches the cells that the next ones need.
+func (p *Pool) warm(step, count int, transfer func(i int) (*wire.Hash, *ledger.Transfer)) {
+	if step%warmedAtOnce != 0 {
+		return
+	}
+	var keys [warmedAtOnce]struct{ id, payer uint64 }
+	some := keys[:min(count-step, warmedAtOnce)]
+	for i := range some {
+		id, t := transfer(step + i)
+		some[i].id, some[i].payer = p.waiting.key(*id), p.waiting.key(t.Payer)
+	}
+	q, included, floors, sum := p.waiting, p.included, p.funds.floors, uint64(0)
+	for _, key := range some {
+		sum += q.byID.warm(key.id) + included.young.warm(key.id) + included.old.warm(key.id) +
+			q.byPayer.warm(key.payer) + floors.young.warm(key.payer) + floors.old.warm(key.payer)
+	}
+	p.warmed = sum
 }

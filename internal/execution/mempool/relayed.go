@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 // AddRemote takes transfers from a peer, and says of each why it was not taken; nil marks those that are new, and
@@ -65,6 +66,7 @@ func (p *Pool) judge(items []item) {
 func (p *Pool) claim(items []item) []*item {
 	fresh := make([]*item, 0, len(items))
 	for i := range items {
+		p.warm(i, len(items), func(i int) (*wire.Hash, *ledger.Transfer) { return &items[i].id, &items[i].transfer })
 		e := &items[i]
 		if e.err != nil {
 			continue

@@ -86,7 +86,7 @@ func (p *Pool) reviewAll(slots []slot) (lacking []charge, leavers []leaver) {
 			p.kept.setMined(c, false)
 		}
 		if !c.mined && c.expiresAtMs < max(passedMs, endedMs) {
-			if _, noted := p.expired.get(c.id); !noted { // A charge may be reviewed again before it is shelved.
+			if _, noted := p.expiredAt(c.id); !noted { // A charge may be reviewed again before it is shelved.
 				p.expire(c.id, c.expiresAtMs)
 			}
 		}

@@ -150,7 +150,7 @@ func (p *Pool) auditDoubted() {
 }
 
 // auditCrowd looks for payers who have spent their fees unnoticed, once there are enough transfers to crowd out others.
-// Its sample is different each time, since a map is walked from a random place.
+// Its sample is different each time, since the table is walked from a random place.
 func (p *Pool) auditCrowd() {
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -1,0 +1,99 @@
+package mempool
+
+import "iter"
+
+// A table maps keys that are already secret hashes, by linear probing. A node wakes with cold caches, and a look-up in
+// one of Go's maps then misses two or three times, each after the last. Here it misses once, and [Pool.warm] has the
+// misses of a whole batch overlap. The zero table is empty.
+type table[V any] struct {
+	cells []cell[V] // A power of two, at most three quarters of them in use.
+	count int
+}
+
+// A cell's key has its lowest bit set, so zero marks a free one. Keys that differ only there count as equal.
+type cell[V any] struct {
+	key   uint64
+	value V
+}
+
+const tableCellsMin = 256
+
+func (t *table[V]) home(key uint64) int { return int(key>>1) & (len(t.cells) - 1) }
+
+// place returns the cell that has the key, or else the free one where it belongs.
+func (t *table[V]) place(key uint64) int {
+	at := t.home(key)
+	for t.cells[at].key != 0 && t.cells[at].key != key|1 {
+		at = (at + 1) & (len(t.cells) - 1)
+	}
+	return at
+}
+
+func (t *table[V]) get(key uint64) (value V, found bool) {
+	if t.count == 0 {
+		return value, false
+	}
+	c := &t.cells[t.place(key)]
+	return c.value, c.key != 0
+}
+
+// at returns zero for a key that the table lacks.
+func (t *table[V]) at(key uint64) V {
+	value, _ := t.get(key)
+	return value
+}
+
+// warm reads the first cell of a look-up. No branch depends on what it finds, so the processor goes on to the next meanwhile.
+func (t *table[V]) warm(key uint64) uint64 {
+	if t.count == 0 {
+		return 0
+	}
+	return t.cells[t.home(key)].key
+}
+
+func (t *table[V]) put(key uint64, value V) {
+	if 4*t.count >= 3*len(t.cells) {
+		old := t.cells
+		t.cells = make([]cell[V], max(2*len(old), tableCellsMin))
+		for _, c := range old {
+			if c.key != 0 {
+				t.cells[t.place(c.key)] = c
+			}
+		}
+	}
+	c := &t.cells[t.place(key)]
+	if c.key == 0 {
+		t.count++
+	}
+	*c = cell[V]{key | 1, value}
+}
+
+// delete moves later cells back into the hole, so that no look-up stops short at it (Knuth's algorithm R).
+func (t *table[V]) delete(key uint64) {
+	if _, found := t.get(key); !found {
+		return
+	}
+	hole, mask := t.place(key), len(t.cells)-1
+	for at := (hole + 1) & mask; t.cells[at].key != 0; at = (at + 1) & mask {
+		if (at-t.home(t.cells[at].key))&mask >= (at-hole)&mask {
+			t.cells[hole], hole = t.cells[at], at
+		}
+	}
+	t.cells[hole], t.count = cell[V]{}, t.count-1
+}
+
+func (t *table[V]) clear() {
+	clear(t.cells)
+	t.count = 0
+}
+
+// valuesFrom yields every value, beginning where that key would be.
+func (t *table[V]) valuesFrom(key uint64) iter.Seq[V] {
+	return func(yield func(V) bool) {
+		for i := range t.cells {
+			if c := &t.cells[(t.home(key)+i)&(len(t.cells)-1)]; c.key != 0 && !yield(c.value) {
+				return
+			}
+		}
+	}
+}
