@@ -253,7 +253,9 @@ func (n *node) headMoved(move chain.HeadChange) {
 	if move.Snapshot != nil {
 		n.pool.HeadJumped(move.Snapshot)
 	}
-	n.pool.HeadMoved(move.Dropped, move.Added)
+	if n.pool.HeadMoved(move.Dropped, move.Added); n.engine != nil && n.overloaded() {
+		tuning.Postpone()
+	}
 }
 
 func (n *node) assemble(context.Context) (err error) {

@@ -17,5 +17,7 @@
 //   - A node that is behind takes up no offer, and makes none. One that is far behind takes no transfers at all.
 //   - A node on a shadow chain offers its clients' transfers to the real one until they expire, whatever its own
 //     blocks hold, and passes on the offers of its neighbours.
+//   - Blocks come first on a node that is short of processor time, or in an overloaded network. Beats are then
+//     longer, and wait up to a second for the work on a block.
 //   - Memory is bounded: when the pool is slow, senders are made to wait.
 package txgossip

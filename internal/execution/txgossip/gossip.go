@@ -24,7 +24,7 @@ const (
 	streamName = "transfers/3"
 	beatEvery  = plumtree.BeatMs * time.Millisecond
 	// heldBeats outlasts the time between full beats.
-	heldBeats = 3
+	heldBeats = 4
 	// givesWayMax is the longest that beats wait for blocks.
 	givesWayMax = time.Second
 	sendersMax  = 1024
@@ -245,19 +245,19 @@ func (r *Gossip) sender(id p2p.PeerID) *sender {
 }
 
 func (r *Gossip) beat() {
-	behind, farBehind, slow := r.behind(), r.farBehind(), r.slow()
+	behind, farBehind, lasts := r.behind(), r.farBehind(), r.beatLasts()
 	r.mu.Lock()
 	forwards, busy := r.router.Forwards(r.nowMs()), r.router.Busy()
 	r.mu.Unlock()
 	if forwards {
 		// What comes between beats would only wait for the next, so it need not wake the process.
-		if (busy || slow) && !behind {
-			r.config.Host.HoldReads(heldBeats * r.beatLasts())
+		if (busy || lasts > beatEvery) && !behind {
+			r.config.Host.HoldReads(heldBeats * lasts)
 		}
 		r.Flush()
 	}
 	r.mu.Lock()
-	r.router.SetSlow(slow)
+	r.router.SetBeatMs(uint64(lasts.Milliseconds()))
 	r.router.SetBehind(behind)
 	r.router.SetFarBehind(farBehind)
 	out, _ := r.router.Beat(r.nowMs())
@@ -288,7 +288,13 @@ func (r *Gossip) slow() bool { return r.config.Slow != nil && r.config.Slow() ||
 func (r *Gossip) backlogged() bool { return r.config.Backlogged != nil && r.config.Backlogged() }
 
 func (r *Gossip) beatLasts() time.Duration {
-	return time.Duration(plumtree.BeatMsIf(r.slow())) * time.Millisecond
+	switch {
+	case r.backlogged():
+		return plumtree.BackloggedBeatMs * time.Millisecond
+	case r.slow():
+		return plumtree.SlowBeatMs * time.Millisecond
+	}
+	return beatEvery
 }
 
 func (r *Gossip) behind() bool { return r.config.Behind != nil && r.config.Behind() || r.farBehind() }

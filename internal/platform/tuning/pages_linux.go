@@ -40,6 +40,9 @@ func gatherPages(ctx context.Context) {
 	}
 	chosen := chosenPages{}
 	for range await.Ticks(ctx, gatherEvery) {
+		if postponed.Swap(false) {
+			continue
+		}
 		mappings, _ := os.ReadFile("/proc/self/maps") // Without them there is nothing to do.
 		for _, run := range runsOf(hugePagesIn(string(mappings)), chosen.choose) {
 			// This changes no byte, so it is harmless if the mapping has changed meanwhile. Linux before 6.1 refuses it.

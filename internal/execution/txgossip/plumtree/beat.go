@@ -11,8 +11,11 @@ const (
 	// BeatMs is the time between beats.
 	BeatMs    = 50
 	restBeats = 2
-	// slowBeatMs takes its place while the node is short of processor time. See journal/the-tail-on-full-cores.md.
-	slowBeatMs = 3 * BeatMs
+	// busyRestMs is the rest of a busy node. It saves a quarter of the messages, and adds about 0.1 s to a wait.
+	busyRestMs = 3 * BeatMs
+	// SlowBeatMs takes its place while the node is short of processor time. See journal/the-tail-on-full-cores.md.
+	// BackloggedBeatMs does while the network is overloaded, when transfers wait for seconds anyway.
+	SlowBeatMs, BackloggedBeatMs = 3 * BeatMs, 6 * BeatMs
 	// Up to a transfer in each rushEveryMs is rushed, with rushBurst more at a time. If more come, none is.
 	rushEveryMs, rushBurst = 60, 8
 	// A busy node rushes only its own, and fewer. A rush puts off the next beat, so these add a twentieth to its beats at most.
@@ -28,7 +31,7 @@ type pace struct {
 	rushMs             uint64 // When a rush is due, or zero.
 	rushes, busyRushes ration
 
-	slow    bool
+	extraMs uint64 // What a slow node adds to [BeatMs].
 	busy    bool
 	seen    int // Transfers since sinceMs.
 	sinceMs uint64
@@ -58,9 +61,16 @@ func (r *ration) allows(nowMs, everyMs, burst uint64) bool {
 }
 
 func (p *pace) rush(nowMs uint64) {
-	if p.rushMs == 0 && !p.slow {
+	if p.rushMs == 0 && p.extraMs == 0 {
 		p.rushMs = max(1, nowMs, p.beatMs+rushGapMs-min(BeatMs, p.beatMs))
 	}
+}
+
+func (p *pace) restMs() uint64 {
+	if p.busy && p.extraMs == 0 {
+		return busyRestMs
+	}
+	return restBeats * (BeatMs + p.extraMs)
 }
 
 func (p *pace) isFull(nowMs uint64) bool { return nowMs >= p.fullBeatMs || p.rushMs != 0 }
@@ -68,16 +78,8 @@ func (p *pace) isFull(nowMs uint64) bool { return nowMs >= p.fullBeatMs || p.rus
 // Busy reports whether so many transfers come that beats follow each other without a pause.
 func (r *Router) Busy() bool { return r.pace.busy }
 
-// SetSlow says whether the node is short of processor time.
-func (r *Router) SetSlow(slow bool) { r.pace.slow = slow }
-
-// BeatMsIf is the time between the beats of a node that is short of processor time, or is not.
-func BeatMsIf(slow bool) uint64 {
-	if slow {
-		return slowBeatMs
-	}
-	return BeatMs
-}
+// SetBeatMs lengthens the time between beats, or puts it back to [BeatMs].
+func (r *Router) SetBeatMs(ms uint64) { r.pace.extraMs = ms - BeatMs }
 
 // Forwards reports whether a beat at this time would pass arrivals on, so that they should be judged first.
 func (r *Router) Forwards(nowMs uint64) bool { return r.pace.isFull(nowMs) || r.gathersLowHop(nowMs) }
@@ -120,8 +122,8 @@ func (r *Router) Beat(nowMs uint64) (out []Envelope, due bool) {
 		}
 	}
 	r.dismissTransients(nowMs)
-	if r.pace.beatMs, r.pace.rushMs = nowMs+BeatMsIf(r.pace.slow), 0; full {
-		r.pace.fullBeatMs = nowMs + restBeats*BeatMsIf(r.pace.slow)
+	if r.pace.beatMs, r.pace.rushMs = nowMs+BeatMs+r.pace.extraMs, 0; full {
+		r.pace.fullBeatMs = nowMs + r.pace.restMs()
 	}
 	if spanMs := int(nowMs - r.pace.sinceMs); spanMs >= 1000 {
 		r.pace.busy, r.pace.seen, r.pace.sinceMs = r.pace.seen*1000 >= busyPerSecond*spanMs, 0, nowMs

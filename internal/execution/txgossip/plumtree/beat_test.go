@@ -39,7 +39,7 @@ func TestAnIdleNodeSendsAtOnceAndABusyOneNoMoreOften(t *testing.T) {
 		perSecond                uint64
 		messages, proposerGets   int
 		waitMs, proposerWaitedMs uint64
-	}{{7, 7, 7, 0, 0}, {100, 10, 20, 100, 50}, {5000, 10, 20, 100, 50}} {
+	}{{7, 7, 7, 0, 0}, {100, 10, 20, 100, 50}, {5000, 7, 20, 150, 50}} {
 		b := newBench("peer", "proposer", "later proposer")
 		messages, waitedMs := b.serve(4, c.perSecond, func() {
 			b.AskedForOwn(b.nowMs, "proposer", "its subnet", b.nowMs+1000)
@@ -81,7 +81,7 @@ func TestWhatIsShedCanStillBePulledAndIsPushedAgainOnceTheLoadFalls(t *testing.T
 	b.serve(5, 1000, func() {})
 	p := b.transfer()
 	b.Publish(b.nowMs, p.Encoded)
-	b.pass(shedLateMs + restBeats*BeatMs)
+	b.pass(shedLateMs + busyRestMs)
 	pushed := func(id Peer) bool {
 		return slices.ContainsFunc(b.to(id).Pushes, func(sent Push) bool { return sent.Key == p.Key })
 	}

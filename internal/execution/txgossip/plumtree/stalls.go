@@ -89,5 +89,5 @@ func (r *Router) StallMs(nowMs uint64) uint64 {
 
 // patienceMs is added to each wait before a pull. A slow node takes its peers to be slow too, and allows for their longer beats.
 func (r *Router) patienceMs(nowMs uint64) uint64 {
-	return min(max(r.StallMs(nowMs), restBeats*(BeatMsIf(r.pace.slow)-BeatMs)), patienceMsMax)
+	return min(max(r.StallMs(nowMs), restBeats*r.pace.extraMs), patienceMsMax)
 }
