@@ -13,8 +13,14 @@ import (
 // under names that no address has. So do numbers that are not money, whose names begin with notMoney.
 const notMoney, deposits = "#", "deposits"
 
-// stepKinds are those that a load with bundles must see applied.
-var stepKinds = []string{"pay", "hold", "capture", "release", "return", "refund", "count"}
+// These are what a load with bundles, and one with grants, must see in finalized blocks.
+var (
+	bundleSteps = []string{"pay applied", "hold applied", "capture applied", "release applied", "return applied", "refund applied", "count applied"}
+	grantSteps  = []string{
+		"grant applied", "revoke applied", "revoke under a grant applied", "hold under a grant applied", "pay under a grant applied", "pay under a grant declined",
+		"refund under a grant applied", "refund under a grant declined", "capture under a grant applied", "capture under a grant declined",
+	}
+)
 
 // sentBundle has what the replay needs of a bundle, and a block's listing leaves out.
 type sentBundle struct {
@@ -124,14 +130,21 @@ func (t trial) spendUnder(s *record.Step, timeMs int64) bool {
 // countSteps adds a finalized bundle to the figures.
 func (r *run) countSteps(in *record.Included) {
 	for _, s := range in.Steps {
-		r.counted.Steps[s.Kind+" "+in.Outcome]++
+		kind := s.Kind
+		if s.Under != nil {
+			kind += " under a grant"
+		}
+		r.counted.Steps[kind+" "+in.Outcome]++
 	}
 }
 
-// unappliedSteps lists the kinds of step that no finalized bundle applied, in a run that asked for bundles.
-func (r *run) unappliedSteps() []string {
-	if !slices.ContainsFunc(r.Loads, func(l record.Traffic) bool { return l.BundleShare > 0 }) {
-		return nil
+// unseenSteps lists what no finalized bundle showed, of all that the run's loads asked for.
+func (r *run) unseenSteps() (unseen []string) {
+	if slices.ContainsFunc(r.Loads, func(l record.Traffic) bool { return l.BundleShare > 0 }) {
+		unseen = append(unseen, bundleSteps...)
 	}
-	return slices.DeleteFunc(slices.Clone(stepKinds), func(kind string) bool { return r.counted.Steps[kind+" applied"] > 0 })
+	if slices.ContainsFunc(r.Loads, func(l record.Traffic) bool { return l.GrantShare > 0 }) {
+		unseen = append(unseen, grantSteps...)
+	}
+	return slices.DeleteFunc(unseen, func(step string) bool { return r.counted.Steps[step] > 0 })
 }

@@ -30,8 +30,8 @@ func (r *run) problems(f Figures) (problems []string) {
 			add("load %d fell short: %d of %.0f arrivals, %d late, %d dropped", i, load.Arrivals, expected, load.Late, load.Dropped)
 		}
 	}
-	if kinds := r.unappliedSteps(); len(kinds) > 0 {
-		add("the load was to have bundles, and no step of the kinds %v applied", kinds)
+	if unseen := r.unseenSteps(); len(unseen) > 0 {
+		add("the load was to have bundles, and no step was any of %q", unseen)
 	}
 	for i, fault := range r.Faults {
 		if len(fault.Evidence) == 0 {

@@ -18,14 +18,14 @@ const (
 	holdLifeMax = 6 * time.Second
 )
 
-// awaitBundles returns true as soon as any node is under rules that have bundles. The others may not be yet.
-func (m *Merchants) awaitBundles(ctx context.Context) bool {
+// awaitRules returns true as soon as any node is under rules that have something. The others may not be yet.
+func (m *Merchants) awaitRules(ctx context.Context, has func(ledger.Version) bool) bool {
 	for await.Sleep(ctx, versionPollGap) {
 		var status struct {
 			Version uint32 `json:"protocol_version"`
 		}
 		err := m.Client.Get(ctx, m.upgraded[rand.IntN(len(m.upgraded))], "/v1/status", &status)
-		if err == nil && status.Version > 0 && ledger.Version(status.Version-1).HasBundles() {
+		if err == nil && status.Version > 0 && has(ledger.Version(status.Version-1)) {
 			return true
 		}
 	}
@@ -40,14 +40,18 @@ type trade struct {
 	keys                   []ed25519.PrivateKey
 }
 
+func (s *source) newTrade(p *payment) *trade {
+	keys := []ed25519.PrivateKey{p.key, s.Accounts.Payers[s.drawPayer()], s.Accounts.Payers[s.drawPayer()]}
+	return &trade{s, p, ledger.AddressOf(keys[0]), ledger.AddressOf(keys[1]), ledger.AddressOf(keys[2]), keys}
+}
+
+func pay(from, to ledger.Address, amount ledger.Amount) ledger.Step {
+	return ledger.Step{Kind: ledger.StepPay, From: from, To: to, Amount: amount}
+}
+
 // bundle turns a payment into the first bundle of a trade. Once that has applied, rivals follow, of which not all can.
 func (s *source) bundle(p *payment, at time.Time) {
-	keys := []ed25519.PrivateKey{p.key, s.Accounts.Payers[s.drawPayer()], s.Accounts.Payers[s.drawPayer()]}
-	t := &trade{s, p, ledger.AddressOf(keys[0]), ledger.AddressOf(keys[1]), ledger.AddressOf(keys[2]), keys}
-	amount, merchant := p.draft.Amount+4, p.draft.Payee
-	pay := func(from, to ledger.Address, amount ledger.Amount) ledger.Step {
-		return ledger.Step{Kind: ledger.StepPay, From: from, To: to, Amount: amount}
-	}
+	t, amount, merchant := s.newTrade(p), p.draft.Amount+4, p.draft.Payee
 	steps := []ledger.Step{pay(t.buyer, t.seller, amount)}
 	switch p.ViaLegacy = false; s.random.IntN(5) {
 	case 0: // A split, of up to as many steps as fit.
@@ -85,19 +89,24 @@ func (t *trade) carry(p *payment, steps ...ledger.Step) {
 	draft.Fee, p.key, p.cosigners = t.fee*ledger.Amount(draft.Weight()), t.keys[2], t.keys[:2]
 }
 
-// rivals returns a bundle for each step, each for a node of its own drawing.
+// rivals returns a bundle for each step.
 func (t *trade) rivals(steps ...ledger.Step) (all []*payment) {
-	now := time.Now()
 	for _, step := range steps {
-		p := &payment{
-			Transfer: &record.Transfer{Kind: record.Conflict, Load: t.block, ArrivalMs: now.UnixMilli(), Impatient: t.first.Impatient},
-			draft:    ledger.Transfer{Reference: t.first.draft.Reference, ExpiresAtMs: uint64(now.Add(t.load.Lifetime.Duration).UnixMilli())},
-			entry:    t.upgraded[rand.IntN(len(t.upgraded))], repeat: t.first.repeat, reads: t.first.reads,
-		}
-		t.carry(p, step)
-		all = append(all, p)
+		all = append(all, t.rival(step))
 	}
 	return all
+}
+
+// rival returns a bundle for a node of its own drawing.
+func (t *trade) rival(steps ...ledger.Step) *payment {
+	now := time.Now()
+	p := &payment{
+		Transfer: &record.Transfer{Kind: record.Conflict, Load: t.block, ArrivalMs: now.UnixMilli(), Impatient: t.first.Impatient},
+		draft:    ledger.Transfer{Reference: t.first.draft.Reference, ExpiresAtMs: uint64(now.Add(t.load.Lifetime.Duration).UnixMilli())},
+		entry:    t.upgraded[rand.IntN(len(t.upgraded))], repeat: t.first.repeat, reads: t.first.reads,
+	}
+	t.carry(p, steps...)
+	return p
 }
 
 // payOn sends what follows a payment that has applied.

@@ -10,6 +10,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/lab/plan"
 	"github.com/larchmont-pay/larchmont/internal/lab/record"
 	"github.com/larchmont-pay/larchmont/internal/platform/await"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
@@ -107,7 +108,10 @@ func (m *Merchants) Send(ctx, arrivals context.Context, block int) {
 		due = nil
 	}
 	if source.load.BundleShare > 0 {
-		m.calls.Go(func() { source.hasBundles.Store(m.awaitBundles(arrivals)) })
+		m.calls.Go(func() { source.hasBundles.Store(m.awaitRules(arrivals, ledger.Version.HasBundles)) })
+	}
+	if source.load.GrantShare > 0 {
+		m.calls.Go(func() { source.hasGrants.Store(m.awaitRules(arrivals, ledger.Version.HasGrants)) })
 	}
 	for at := time.Now(); ; {
 		// In a flood this loop can fall behind. What was due before the end is then still sent, and timed.
@@ -166,7 +170,7 @@ func (m *Merchants) Finish(r *record.Record) {
 	m.calls.Wait()
 	r.Spooled, r.Transfers, r.Reads = m.spooled, m.transfers, m.reads
 	for i, traffic := range m.traffic {
-		traffic.Rate, traffic.BundleShare = m.Plan.Loads[i].Rate, m.Plan.Loads[i].BundleShare
+		traffic.Rate, traffic.BundleShare, traffic.GrantShare = m.Plan.Loads[i].Rate, m.Plan.Loads[i].BundleShare, m.Plan.Loads[i].GrantShare
 		r.Loads[i] = traffic
 	}
 }

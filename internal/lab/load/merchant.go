@@ -66,7 +66,7 @@ func (m *Merchants) begin(ctx context.Context, p *payment) {
 		afterExpiry := time.Until(time.UnixMilli(p.ExpiresAtMs)) + rand.N(laterWithin)
 		for _, delay := range []time.Duration{0, rand.N(laterWithin), afterExpiry} {
 			m.later(ctx, p, delay, func() {
-				m.note(ctx, p, record.Resubmit, m.Client.Submit(ctx, m.another(rand.IntN, p.entry), p.body, 0))
+				m.note(ctx, p, record.Resubmit, m.Client.Submit(ctx, m.another(rand.IntN, p.entry), p.repeatedBody(m.ChainID), 0))
 			})
 		}
 	}

@@ -49,8 +49,8 @@ type source struct {
 	payers, payees zipf
 	nextFresh      int
 	fee            ledger.Amount
-	// hasBundles is set once the rules have them, in a load that has a share of them.
-	hasBundles atomic.Bool
+	// Each of these is set once the rules have them, in a load that has a share of them.
+	hasBundles, hasGrants atomic.Bool
 	// batcher is nil in a load whose transfers go one to a call.
 	batcher  *batcher
 	sleepMin time.Duration
@@ -99,6 +99,8 @@ type payment struct {
 	// cosigners include whoever else must sign a bundle. sequel, unless nil, returns what is sent once it has applied.
 	cosigners []ed25519.PrivateKey
 	sequel    func(context.Context) []*payment
+	// otherQuorum, unless nil, signs the repeats in place of cosigners.
+	otherQuorum []ed25519.PrivateKey
 	// entry is the upgraded node that is tried first.
 	entry  int
 	repeat bool
@@ -136,6 +138,8 @@ func (s *source) arrive(at time.Time) []*payment {
 		}
 		s.nextFresh += s.Plan.ClientHosts
 		return pair
+	case s.hasGrants.Load() && s.random.Float64() < s.load.GrantShare:
+		s.grant(p, at)
 	case s.hasBundles.Load() && s.random.Float64() < s.load.BundleShare:
 		s.bundle(p, at)
 	}
@@ -247,4 +251,18 @@ func (p *payment) sign(chainID wire.Hash, genesisMs uint64) {
 	}
 	p.Memo = hex.EncodeToString(t.Memo)
 	p.Reference, p.Signature = hex.EncodeToString(t.Reference[:]), hex.EncodeToString(t.Signature[:])
+}
+
+// repeatedBody is the same transfer, though other keys of a grant may have signed it.
+func (p *payment) repeatedBody(chainID wire.Hash) []byte {
+	if p.otherQuorum == nil {
+		return p.body
+	}
+	t := p.draft
+	t.Bundle = &ledger.Bundle{Steps: t.Bundle.Steps}
+	for _, key := range slices.Concat(p.otherQuorum, []ed25519.PrivateKey{p.key}) {
+		_, _ = t.Cosign(chainID, key) // It refuses a key that is not needed.
+	}
+	body, _ := stdjson.Marshal(t)
+	return body
 }

@@ -108,7 +108,8 @@ func (p *Plan) NetworkFile(a *Accounts, start time.Time) *network.File {
 	if rules := p.Network.Rules; rules > 0 {
 		beacon.FirstVersion = rules
 	}
-	if slots := p.Network.EraSlots; slots > 0 {
+	beacon.NoticeSlots = cmp.Or(p.Network.NoticeSlots, beacon.NoticeSlots)
+	if slots := cmp.Or(p.Network.EraSlots, p.Network.NoticeSlots); slots > 0 {
 		beacon.EpochSlots, beacon.EraSlots = slots/2, slots
 	}
 	for _, node := range p.Select(func(n *Node) bool { return n.Stake > 0 }) {

@@ -6,8 +6,10 @@ type Traffic struct {
 	Rate float64 `json:"rate"`
 	// BundleShare is the share of them that were to be bundles.
 	BundleShare float64 `json:"bundle_share,omitempty"`
-	FromMs      int64   `json:"from_ms"`
-	UntilMs     int64   `json:"until_ms"`
+	// GrantShare is the same for bundles with grants.
+	GrantShare float64 `json:"grant_share,omitempty"`
+	FromMs     int64   `json:"from_ms"`
+	UntilMs    int64   `json:"until_ms"`
 	// Arrivals counts scheduled arrivals, and should be near Rate times the span. A
 	// conflicting pair is one arrival and two transfers.
 	Arrivals int64 `json:"arrivals"`

@@ -106,6 +106,7 @@ func (s *Scenario) checkLoad(r *rules, l *Load) {
 	r.share("conflict_share", l.ConflictShare)
 	r.share("invalid_share", l.InvalidShare)
 	r.share("bundle_share", l.BundleShare)
+	r.share("grant_share", l.GrantShare)
 	r.share("via_legacy_share", l.ViaLegacyShare)
 	r.require(l.ConflictShare+l.InvalidShare <= 1, "conflict_share and invalid_share together pass 1")
 	r.require(l.ViaLegacyShare == 0 || s.Network.LegacyNodes() > 0, "via_legacy_share needs a legacy node")

@@ -53,6 +53,7 @@ type Network struct {
 	History         Duration   `toml:"history"`
 	DepositBlock    uint64     `toml:"deposit_block"`
 	Rules           uint32     `toml:"rules"`
+	NoticeSlots     uint64     `toml:"notice_slots"`
 	// EraSlots, unless zero, makes eras that short, and epochs half as long. Only a test can set it.
 	EraSlots uint64 `toml:"-"`
 }
@@ -76,6 +77,7 @@ type Load struct {
 	ViaLegacyShare float64  `toml:"via_legacy_share"`
 	PaysSuggested  bool     `toml:"pays_suggested"`
 	BundleShare    float64  `toml:"bundle_share"`
+	GrantShare     float64  `toml:"grant_share"`
 	// Each of these four is 0 if it was left out.
 	Batch            int      `toml:"batch"`
 	NodesPerMerchant int      `toml:"nodes_per_merchant"`
