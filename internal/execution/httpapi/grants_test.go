@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"reflect"
 	"slices"
 	"testing"
@@ -173,5 +174,33 @@ func TestTheWordiestBundleOfGrantsFitsInARequest(t *testing.T) {
 			t.Errorf("it takes %d bytes: %v", len(text), err)
 		}
 		n.post(wordy, "").wantStatus(202, "pending")
+	}
+}
+
+func TestALiarCanListNoClosedGrantHideNoOpenOneAndEndNoProposal(t *testing.T) {
+	n := bundlingNode(t)
+	open, revoked, board := n.allowance(), n.allowance(), &ledger.Grant{Keys: ledger.SortKeys([]ledger.Address{payer, hotel}), Threshold: 2}
+	revoked.Limit++
+	n.settle(rest.Applied, open.Open(payer), revoked.Open(payer), revoked.Revoke(payer))
+	lapsed, _ := n.bundle(payStep(1))
+	n.nowMs.Add(61_000)
+	n.finalize(n.propose())
+	text, _ := json.Marshal(lapsed)
+	anothersExpiry := n.do(http.MethodPost, "/v1/receipts", text, nil)
+	liar := n.proxy(func(w http.ResponseWriter, r *http.Request) bool {
+		if r.URL.Path == "/v1/receipts" {
+			_, _ = w.Write(anothersExpiry.body)
+		} else if r.URL.Path == grantsPath(payer) {
+			_ = json.NewEncoder(w).Encode(rest.Grants{Grants: []rest.GrantStatus{{Grant: *revoked, State: rest.GrantOpen}, {Grant: *board, State: rest.GrantOpen}}})
+		}
+		return r.URL.Path == "/v1/receipts" || r.URL.Path == grantsPath(payer)
+	})
+	if listed, err := n.merchantOf(liar, n.url).Grants(t.Context(), payer); err != nil || len(listed) != 1 || listed[0].Grant.Limit != open.Limit {
+		t.Errorf("%+v, %v", listed, err)
+	}
+	proposal, _ := n.bundle(under(board, 0, payStep(5)))
+	n.check(proposal.AddSignature(hotel, ledger.Absent))
+	if status, err := n.merchantOf(liar).Outcome(t.Context(), proposal); decode[rest.Receipt](anothersExpiry, 200).Outcome != rest.Expired || status.Final || !errors.Is(err, merchant.ErrUnknown) {
+		t.Errorf("%+v, %v", status, err)
 	}
 }

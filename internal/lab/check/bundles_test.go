@@ -21,6 +21,11 @@ func TestTheReplayDecidesEachKindOfStep(t *testing.T) {
 		return record.Step{Kind: "refund", From: "shop", To: "buyer", Amount: amount, Reference: reference, Sale: hex.EncodeToString(terms)}
 	}
 	count := record.Step{Kind: "count", From: "shop", To: "shop"}
+	allowance := &record.Grant{Keys: []string{"biller"}, Threshold: 1, Kinds: []string{"pay"}, Party: "shop", Limit: 70, PeriodMs: 3, Periods: 2}
+	grant, revoke := record.Step{Kind: "grant", From: "buyer", Grant: allowance}, record.Step{Kind: "revoke", From: "buyer", Grant: allowance}
+	bill := func(to string, amount uint64, period uint32) []record.Step {
+		return []record.Step{{Kind: "pay", From: "buyer", To: to, Amount: amount, Under: allowance, Period: period}}
+	}
 	for name, story := range map[string]struct {
 		bundles     [][]record.Step // The block of each is dated by its place.
 		outcomes    string
@@ -33,7 +38,10 @@ func TestTheReplayDecidesEachKindOfStep(t *testing.T) {
 		"within its sale":    {[][]record.Step{{pay}, {refund(60, "")}, {refund(41, "01")}, {refund(40, "01")}}, "aada", 150, 500},
 		"once by reference":  {[][]record.Step{{pay}, {refund(1, "")}, {refund(1, "")}}, "aad", 51, 599},
 		"counted from once":  {[][]record.Step{{count}, {count}}, "ad", 150, 500},
-		"of an unknown kind": {[][]record.Step{{{Kind: "grant"}}}, "d", 150, 500},
+		"while it is open":   {[][]record.Step{bill("shop", 1, 0), {grant}, bill("shop", 1, 0), {revoke}, bill("shop", 1, 1), {grant}, {revoke}}, "daaaddd", 149, 501},
+		"within its limit":   {[][]record.Step{{grant}, bill("shop", 70, 0), bill("shop", 1, 0), bill("shop", 1, 0), bill("shop", 70, 1)}, "aadda", 10, 640},
+		"within its terms":   {[][]record.Step{{grant}, bill("maker", 1, 0), bill("shop", 1, 1)}, "add", 150, 500},
+		"of an unknown kind": {[][]record.Step{{{Kind: "lock"}}}, "d", 150, 500},
 	} {
 		for doctored := -1; doctored < len(story.bundles); doctored++ {
 			setup := &record.Setup{Genesis: record.Genesis{Supply: 700}}

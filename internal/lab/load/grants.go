@@ -33,7 +33,7 @@ func (s *source) grant(p *payment, at time.Time) {
 		for _, steps := range rivals() {
 			all = append(all, d.signedByTwo(d.rival(steps...)))
 		}
-		return all
+		return append(all, d.signedByOne(all[0].draft.Steps()))
 	}
 	d.carry(p, steps...)
 	d.signedByTwo(p)
@@ -43,6 +43,14 @@ func (s *source) grant(p *payment, at time.Time) {
 func (d *delegation) signedByTwo(p *payment) *payment {
 	own := p.cosigners
 	p.cosigners, p.otherQuorum = slices.Concat(own, d.officers[:2], d.officers[3:]), slices.Concat(own, d.officers[1:])
+	return p
+}
+
+// signedByOne returns a bundle that no node may take. Its steps are under a grant.
+func (d *delegation) signedByOne(steps []ledger.Step) *payment {
+	p := d.rival(steps...)
+	p.Kind, p.Flaw, p.cosigners = record.Invalid, record.NoQuorum, d.officers[1:2]
+	p.draft.Reference[0]++ // It must not be the rival that has the same steps.
 	return p
 }
 

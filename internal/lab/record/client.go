@@ -53,6 +53,7 @@ const (
 
 // Flaws of an invalid transfer.
 const (
+	NoQuorum     = "no_quorum"
 	BadSignature = "bad_signature"
 	WrongChain   = "wrong_chain"
 	// Expired is well signed, but expired before genesis. A node may answer

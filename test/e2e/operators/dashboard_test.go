@@ -50,6 +50,7 @@ func TestTheDashboardShowsTheHandoffAndExploresTheChain(t *testing.T) {
 	v.checksReceipts()
 	v.provesARefusal()
 	v.showsABundlesSteps()
+	v.showsAGrant()
 	v.provesAnExpiry(manifest.Nodes[0].Home)
 	v.catchesALyingNode()
 	v.warnsWithRemedies()
@@ -230,6 +231,21 @@ func (v *visit) showsABundlesSteps() {
 	v.awaitText("main tbody", split.ID.String()[:6]+".*2 steps 10.00 DEV")
 	v.search(tax)
 	v.awaitText("#history tbody", `from larch1.*\+1.00 DEV`)
+}
+
+func (v *visit) showsAGrant() {
+	keys := fmt.Sprintf("%s,%s", v.newAccount("first.key"), v.newAccount("second.key"))
+	owner := strings.TrimSpace(v.run("keys show devnet/payer.key"))
+	v.run("grant new grant.json --owner %s --keys %s --threshold 1 --allow pay,refund --limit 500 --every month --periods 12", owner, keys)
+	opened := ask[rest.TransferStatus](v.shell, "grant open grant.json --key devnet/payer.key --network %s --checkpoint checkpoint.json --node %s "+
+		"--payments payments", v.networkFile, v.url)
+	v.open(v.url + "/#/transfer/" + opened.ID.String())
+	v.awaitText("#verdict", "^The receipt holds")
+	v.awaitText("#fields", "^Step 1: grantFor "+owner+"1 of these 2 keys.*pay, refund, up to 5.00 DEV in each period of a month12 periods")
+	v.inspect("grant")
+	v.search(owner)
+	v.awaitText("#open tbody", "^1 of these 2 keys.*up to 5.00 DEV")
+	v.inspect("grants")
 }
 
 // A node passes on no transfer that has under 5 s to live. So one that is sent to a node without validators stays

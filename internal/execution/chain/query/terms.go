@@ -21,7 +21,7 @@ const (
 	// listedMax is how many terms one page looks up in the state.
 	listedMax = 100
 	// unsavedBlocksMax is how many blocks without bundles are passed before that is written down.
-	unsavedBlocksMax = 1024
+	unsavedBlocksMax = 128
 	termsInterval    = time.Second
 )
 
