@@ -18,6 +18,9 @@ const Month = ledger.MonthMs * time.Millisecond
 // lastBillingDay is the last that every month has.
 const lastBillingDay = 28
 
+// askedPeriodMinMs keeps a request from passing off a drain as a small limit, by renewing that every millisecond.
+const askedPeriodMinMs = 24 * 60 * 60 * 1000
+
 // FullGrant returns a grant that may do all that an account's own key may, if so many of those keys sign.
 // Its [ledger.Grant.Account] is an address that has no key of its own, and that the keys and the threshold are enough to find again.
 func FullGrant(threshold int, keys ...ledger.Address) (*ledger.Grant, error) {
@@ -169,6 +172,8 @@ func (o Order) checkAskedGrant() error {
 		return errors.New("it asks for a full grant, which would hand over the whole account")
 	case g.Kinds != ledger.KindsOf(ledger.StepPay) || g.Party != o.Payee:
 		return errors.New("it asks for a grant that may do more than pay its payee")
+	case g.PeriodMs < askedPeriodMinMs:
+		return errors.New("it asks for a grant whose limit is renewed in under a day, which is hardly a limit")
 	default:
 		return checkNewGrant(g)
 	}

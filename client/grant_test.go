@@ -78,6 +78,7 @@ func TestARequestMayAskForNoWiderGrant(t *testing.T) {
 		"more than pay":       func(g *ledger.Grant) { g.Kinds |= ledger.KindsOf(ledger.StepHold) },
 		"pay its payee":       func(g *ledger.Grant) { g.Party = ledger.Address{} },
 		"than pay its":        func(g *ledger.Grant) { g.Party = people[2] },
+		"under a day":         func(g *ledger.Grant) { g.PeriodMs = 1 },
 		"anyone can sign for": func(g *ledger.Grant) { g.Keys[0] = ledger.Address{1} },
 	} {
 		order := monthlyRequest(t, time.Now())

@@ -155,9 +155,9 @@ func (c *Client) refundEach(
 // What has been refunded only grows, so an old block can cost a fee but gives no wrong verdict. A fast clock may
 // therefore be put back to the nodes'.
 func (c *Client) refundByStep(ctx context.Context, signer refunder, paid refundable, asked ledger.Step) (status rest.TransferStatus, _ error) {
-	var urgent bool
+	var urgent, wasUsed bool
 	var ahead time.Duration
-	var rejections, declinedAt uint64
+	var rejections, heightMin uint64
 	for why := error(nil); sleep(ctx, retryPause); {
 		if errors.Is(why, ErrNotFresh) || ahead > 0 {
 			ahead = c.fastBy(ctx)
@@ -166,7 +166,13 @@ func (c *Client) refundByStep(ctx context.Context, signer refunder, paid refunda
 			c.log.Warn("a refund waits; trying on", "why", why)
 		}
 		var state refundState
-		if state, why = c.readRefundState(ctx, signer, &asked, ahead); why != nil || state.at.Height < declinedAt {
+		if state, why = c.readRefundState(ctx, signer, &asked, ahead); why != nil || state.at.Height < heightMin {
+			continue
+		} else if left := paid.sale.Amount - state.refunded; state.used && asked.Amount == 0 && left > 0 {
+			if wasUsed { // The first read's sum may have been from just before a whole refund.
+				return status, fmt.Errorf("%w: some key has used the whole refund's reference for a part; return the other %s with one of your own", ErrNotRefundable, left)
+			}
+			wasUsed, heightMin = true, state.usedAt
 			continue
 		} else if state.used {
 			if status, why = c.earlierRefund(ctx, paid, &asked, ahead); why == nil || errors.Is(why, ErrNotRefundable) {
@@ -201,7 +207,7 @@ func (c *Client) refundByStep(ctx context.Context, signer refunder, paid refunda
 		switch stop(); {
 		case sent.Status == rest.Rejected:
 			if rejections++; sent.Block != nil {
-				declinedAt = sent.Block.Height
+				heightMin = sent.Block.Height
 			}
 		case err == nil || !waited || ctx.Err() != nil:
 			return sent, err
@@ -241,6 +247,7 @@ type refundState struct {
 	grant    rest.GrantStatus                 // If the refund is under one.
 	refunded ledger.Amount
 	used     bool          // Its reference has been paid.
+	usedAt   uint64        // The height at which that was read.
 	at       rest.BlockRef // The oldest that was read.
 }
 
@@ -269,10 +276,11 @@ func (c *Client) readRefundState(ctx context.Context, signer refunder, step *led
 		if err == nil {
 			s.refunded, _, err = read(total)
 		}
+		var last rest.BlockRef
 		if err == nil {
-			marked, _, err = read(mark)
+			marked, last, err = read(mark)
 		}
-		s.used = marked > 0
+		s.used, s.usedAt = marked > 0, last.Height
 		return s, s.at.TimeMs, err
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/big"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -65,11 +66,12 @@ func describeGrant(g *ledger.Grant) string {
 	if g.PeriodMs == ledger.MonthMs {
 		every = "a month"
 	}
+	total := new(big.Int).Mul(new(big.Int).SetUint64(uint64(g.Limit)), big.NewInt(int64(g.Periods)))
 	if g.Party != (ledger.Address{}) {
 		with = g.Party.String()
 	}
-	return fmt.Sprintf("%s may %s, with %s, up to %s in each of %d periods of %s from %s",
-		who, g.Kinds, with, g.Limit, g.Periods, every, formatTime(g.StartMs))
+	return fmt.Sprintf("%s may %s, with %s, up to %s in each of %d periods of %s from %s, which is %s in all",
+		who, g.Kinds, with, g.Limit, g.Periods, every, formatTime(g.StartMs), total)
 }
 
 // keysFlags returns a reader of a grant's keys and threshold.

@@ -162,11 +162,11 @@ async function refundEach(chain: Chain, signer: Signer, each: Asked[], signal: A
  * so an old block can cost a fee but gives no wrong verdict. A fast clock may therefore be put back to the nodes'.
  */
 async function refundByStep(given: Chain, signer: Signer, asked: Asked, signal: AbortSignal): Promise<RefundOutcome> {
-  let aheadMs = 0;
+  let [aheadMs, wasUsed] = [0, false];
   const chain = { ...given, maxAgeMs: 0, now: () => given.now() - aheadMs };
   const { nodes, verifier } = chain;
   const { sale, reference } = asked;
-  let [urgent, rejections, declinedAt, cause] = [false, 0, 0, new UnavailableError([])];
+  let [urgent, rejections, heightMin, cause] = [false, 0, 0, new UnavailableError([])];
   const later = (error: unknown) => {
     if (error instanceof UnavailableError) cause = error;
     else if (!signal.aborted && !(error instanceof NotWholeError)) throw error;
@@ -177,13 +177,22 @@ async function refundByStep(given: Chain, signer: Signer, asked: Asked, signal: 
       aheadMs = await fastByMs(given, signal);
     }
     const state = await readState(chain, signer.address, asked, signal).catch(later);
-    if (!state || state.height < declinedAt) continue;
+    if (!state || state.height < heightMin) continue;
+    const left = BigInt(sale.amount) - state.refunded;
+    if (state.used && asked.amount === undefined && left > 0n) {
+      // The first read's sum may have been from just before a whole refund.
+      if (wasUsed)
+        throw new NotRefundableError(
+          `some key has used the whole refund's reference for a part; return the other ${left} with one of your own`,
+        );
+      [wasUsed, heightMin] = [true, state.usedAt];
+      continue;
+    }
     if (state.used) {
       const earlier = await findEarlier(chain, asked, signal).catch(later);
       if (earlier) return earlier;
       continue;
     }
-    const left = BigInt(sale.amount) - state.refunded;
     const amount = asked.amount ?? left;
     if (left === 0n || amount > left) throw new NotRefundableError(`${left} is left of the sale's ${sale.amount}`);
     const order = { steps: [underIfAny(state.grant, steps.refund(sale, amount, reference))], urgent };
@@ -213,7 +222,7 @@ async function refundByStep(given: Chain, signer: Signer, asked: Asked, signal: 
     waiting.end();
     if (outcome.status === "rejected") {
       rejections++;
-      if (outcome.receipt?.outcome === "declined") declinedAt = outcome.receipt.block.height;
+      if (outcome.receipt?.outcome === "declined") heightMin = outcome.receipt.block.height;
     } else if (outcome.status === "unknown" && waited) [urgent, cause] = [true, outcome.cause];
     else return outcome;
   }
@@ -242,8 +251,17 @@ function readState(chain: Chain, payer: string, { sale, reference, grant }: Aske
     const balances = new Map([[sale.payee, number]]);
     if (grant) balances.set(payer, (await proveAccount(payer)).number);
     const status = grant && (await readGrant(prove, sale.payee, grant));
-    const [refunded, used] = [(await prove(total)).number, (await prove(mark)).number > 0n];
-    const state = { height, timeMs, balances, grant: status, refunded, used, url: node.url };
+    const [{ number: refunded }, marked] = [await prove(total), await prove(mark)];
+    const state = {
+      height,
+      timeMs,
+      balances,
+      grant: status,
+      refunded,
+      used: marked.number > 0n,
+      usedAt: marked.height,
+      url: node.url,
+    };
     return [state, timeMs] as [typeof state, number];
   };
   return fresh(chain, read, signal);

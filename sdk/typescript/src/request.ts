@@ -12,6 +12,8 @@ import { amountOf, memoOf, orderReference } from "./transfer.js";
 
 const PARAMETERS = ["amount", "chain", "expires", "grant", "issued", "label", "memo", "reference"];
 const LABEL_BYTES_MAX = 160;
+/** It keeps a request from passing off a drain as a small limit, by renewing that every millisecond. */
+const GRANT_PERIOD_MIN_MS = 86_400_000;
 /** A scanner may frame what it read with control characters, and begin with the kind of code, such as ]Q1. */
 const SCANNED = /^[\p{C}\p{Z}]*(?:\][a-z]\d)?larchmont:([^?]*)\?(.*[^\p{C}\p{Z}])/isu;
 /** With these a label could rewrite what a wallet shows around it: controls, ends of lines, and changes of direction. */
@@ -100,6 +102,10 @@ export function checkRequestedGrant<Request extends Pick<PaymentRequest, "payee"
   ensure(
     String(grant.kinds) === "pay" && grant.party === payee,
     "the request asks for a grant that may do more than pay its payee",
+  );
+  ensure(
+    grant.period_ms! >= GRANT_PERIOD_MIN_MS,
+    "the request asks for a grant whose limit is renewed in under a day, which is hardly a limit",
   );
   checkNewGrant(grant);
   return request;

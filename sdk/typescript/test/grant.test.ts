@@ -90,6 +90,7 @@ test("a request for a subscription is signed only with consent, and may ask for 
     [sdk.fullGrant(1, [ben.address]), /whole account/],
     [{ ...sale.grant, kinds: [] }, /whole account/],
     [{ ...sale.grant, kinds: ["pay", "hold"] }, /more than pay its payee/],
+    [{ ...sale.grant, period_ms: 1 }, /under a day/],
     [{ ...sale.grant, party: undefined }, /more than pay its payee/],
     [{ ...sale.grant, keys: [sdk.encodeAddress(new Uint8Array(32))] }, /anyone can sign/],
   ];

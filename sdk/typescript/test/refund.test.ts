@@ -98,6 +98,11 @@ async function startChain(t: TestContext) {
       taken.push({ ...plain, id: transferId(chainId, plain), outcome });
       return taken.at(-1)!.id;
     },
+    /** Finalizes a refund of 1 under the reference of the whole, as a till might. */
+    async addToken() {
+      const step = steps.refund(salesOf(sold, seller.address)[0]!, 1n, reference);
+      post(await signOffline(network, seller, { steps: [step], reference }));
+    },
     /** Moves the clock on until the refund has an outcome. */
     async refund(options: RefundOptions = {}) {
       const work = client.refund(seller, id, { timeoutMs: 5 * MINUTE_MS, ...options });
@@ -237,4 +242,10 @@ test("a refund fails only if its payment is proved to be no sale", async () => {
 test("a refund step has its outcome on a fast clock", async () => {
   const { refund } = await refundedInABundle(undefined, 11 * MINUTE_MS);
   assert.equal((await refund(300n)).status, "finalized");
+});
+
+test("a whole refund is not called done because a till has used its reference for a part", async (t) => {
+  const chain = await startChain(t);
+  await chain.addToken();
+  await assert.rejects(chain.refund(), { name: "NotRefundableError", message: /the other 999/ });
 });

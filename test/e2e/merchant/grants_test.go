@@ -12,6 +12,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/devnet"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 func TestGrantsFromTheCommandLine(t *testing.T) {
@@ -169,8 +170,14 @@ func (w *world) limitedTill(t *testing.T) {
 	}
 	refund(20, "1", "1")
 	owner.does(t, 0, "grant", "open", till)
-	refund(0, "500", "1")
-	refund(0, "500", "1")
+	refund(0, "499", "1")
+	refund(0, "499", "1")
+
+	// The till returns 1 under the name that a whole refund has. The owner must not then be told that all went back.
+	id := must(wire.ParseHash(sale))(t)
+	whole := wire.Sum("larchmont/refund/v1", id[:])
+	cashier.does(t, 0, "refund", sale, "--under", till, "--amount=1", "--reference", whole.String()[:32])
+	owner.does(t, 20, "refund", sale)
 	refund(20, "1", "2")
 	cashier.does(t, 1, "pay", "--under", till, "--to", cashier.address.String(), "--amount=1", named("3"))
 	w.requireBalance(t, owner.address, 5000+1000-500-4) // Opening the grant cost 4.

@@ -50,7 +50,7 @@ function history(feed, address, cursor, { currency, time_ms: nowMs }) {
 export function account(given = "", cursor) {
   const address = given.toLowerCase(); // As the node writes it. A QR code has it in upper case.
   const [balances, list] = [h("div.pair", { id: "balances" }), h("div", { id: "history" })];
-  const open = h("div", { id: "open" });
+  const open = h("div.stack", { id: "open" });
   const path = `/v1/accounts/${encodeURIComponent(address)}`;
   const from = cursor ? `&cursor=${encodeURIComponent(cursor)}` : "";
   const refresh = every(pollMs, async ({ handoff }) => {

@@ -22,6 +22,7 @@ function powers({ kinds, party, limit, start_ms = 0, period_ms, periods }, curre
 
 /** Returns a grant's terms, for a step's facts. */
 export const grantTerms = (grant, currency) => [
+  grant.keys.length === 1 && h("p.quiet", "This key"),
   keysOf(grant, fullLink),
   h("p.quiet", "may do"),
   powers(grant, currency, fullLink),

@@ -1,0 +1,54 @@
+# Grants
+
+**The problem.** A model that tried the product as a payments engineer found that a business had one key, which it could never share, limit or replace.
+So there were no subscriptions, no tills that only refund, no treasury with two approvers, and no way back from a stolen key.
+
+**The choice** is one mechanism for all of them: some keys may take steps in an account's name, fully or up to a limit in each period. [The rules](../docs/bundles.md#grants)
+reuse the two effects that holds and refunds had, so the executor gained a dozen lines, and a plain transfer gained no rule and no read.
+
+| Option | Why not |
+|---|---|
+| A lock that voids an account's own key | It puts a rule on every plain transfer, the mempool and exits, and lets a thief shut the owner out. A keyless address costs a business one move instead |
+| An id that covers the keys that sign | If an approver is away and another signs, there are two payments |
+| A refund that proves its sale by Merkle paths | About 1.5 kB, and execution would read headers. It would not stop a cashier who refunds an accomplice's real purchase |
+| Sweeping old rows | "Revoked" must be for good. A million monthly bills add 480 MB a year |
+| Passkeys' own curve | One P-256 signature took 129 µs in the prototype, beside 11 µs for Ed25519 in a batch |
+
+## What the prototype had wrong
+
+Each was found by reading it as an attacker would, and has a test.
+
+1. **A capture counted only what it took.** A key with a limit of 100 could capture 1 of each of a hundred large holds, and so give them all back. It now uses the whole hold.
+2. **A `grant` step weighed 1 and could have 380 bytes.** A block's size is bounded by 332 bytes for each unit of weight, and ten such steps passed that. Each spelt-out grant now adds 1.
+3. **Receipts were read only five levels deep,** so a true one with a grant was called false once an editor had indented it.
+4. **A stranger could have the mempool doubt any account,** by naming it in a bundle that is declined. The same was already possible by ending a hold that never was. `DebitsIf` mends both.
+5. **A till could make a whole refund look done,** by returning 1 under the reference that a whole refund has. `refund` now also requires that nothing is left.
+6. **A request could ask for a limit that is renewed every millisecond,** which is the whole account under another name. Requests need periods of a day or more.
+7. **Consent and a first bill under the grant need the biller's signature,** so a wallet could not pay a link alone. The payer now pays the first bill outright, and the grant begins with the next period.
+
+## One name, one payment, on several machines
+
+Two officers who each propose an invoice make two ids. A row in the state for each name would stop that, at 40 bytes a payment for ever. Instead `approve` files what it signs, as `pay` does,
+and refuses a second proposal for the name. Any two majorities share a key, so that is enough whenever over half of the keys must sign.
+
+A proposal that nobody approves has no valid receipt, and would hold its name for ever. So a node gives the proof of expiry for a bundle that lacks signatures, and the libraries check only that proof.
+
+## Listing what is open
+
+The state has only hashes, and most nodes prune blocks after a week, so a monthly grant would not be in any feed that they hold.
+
+| Option | Why not |
+|---|---|
+| Scan the account's feed | It reads every block of a busy shop, and loses what is pruned |
+| Index in the block's own batch | It is on the path of every block, and a reorg would have to undo it |
+| **A table that a follower of finalized blocks writes** | Chosen. It reads only blocks whose header shows bundles, and the state filters each answer, so a gap can hide a grant but never invent one |
+
+`statement --grants` is off by default, because a new column would break an importer that counts them.
+
+## What it costs plain transfers
+
+COST
+
+## Wrong guesses
+
+A field that is left out when zero seemed safe beside older nodes. The lab's JSON encoder does not know `omitzero`, and wrote `"period":0` in every step, which those nodes refuse. Only the rolling upgrade's test showed it.
