@@ -47,7 +47,7 @@ The state has only hashes, and most nodes prune blocks after a week, so a monthl
 
 ## What it costs plain transfers
 
-COST
+It allocates nothing for them (`TestAPlainTransferAllocatesNothingForGrants`).
 
 ## Wrong guesses
 

@@ -83,10 +83,11 @@ func validatorPayCommand() *cobra.Command {
 	require(cmd, "key")
 	cobra.CheckErr(cmd.Flags().MarkHidden("memo"))
 	cobra.CheckErr(cmd.Flags().MarkHidden("sponsor"))
+	cobra.CheckErr(cmd.Flags().MarkHidden("under"))
 	cmd.Flags().Func("reference", "a UUID, or 16 bytes in `hex`, to pay a request once more, as for a key that has been paid out", p.order.SetReference)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if p.request = args[0]; p.sponsorFile != "" || p.memo != "" {
-			return errors.New("a deposit or an exit can have no --sponsor or --memo")
+		if p.request = args[0]; p.sponsorFile != "" || p.under.path != "" || p.memo != "" {
+			return errors.New("a deposit or an exit can have no --sponsor, --under or --memo")
 		}
 		return p.send(cmd, func() (*client.Client, error) {
 			nodes, err := connect()

@@ -164,6 +164,7 @@ func (w *world) limitedTill(t *testing.T) {
 	w.run(t, 1, append([]string{"grant", "new", till, "--full"}, terms...)...)
 	w.run(t, 0, append([]string{"grant", "new", spare, "--full"}, terms...)...)
 	owner.does(t, 1, "grant", "open", spare)
+	cashier.does(t, 1, "pay", "--under", spare, "--to", owner.address.String(), "--amount=1", "--memo", ledger.ExitPrefix+strings.Repeat("k", 48), named("4"))
 	sale := w.pay(t, w.key(1), owner.address, 1000)[0].ID.String()
 	refund := func(exit int, amount, name string) {
 		cashier.does(t, exit, "refund", sale, "--under", till, "--amount", amount, named(name))
