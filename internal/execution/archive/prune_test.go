@@ -38,7 +38,7 @@ func TestTheFilesOfAStoreThatPrunesStopGrowing(t *testing.T) {
 		}
 		return sum
 	}
-	a, ancestors, from := New(db), merkle.Accumulator{}, uint64(0)
+	a, ancestors, from := Open(db, Options{}), merkle.Accumulator{}, uint64(0)
 	var unpruned int64
 	rowsAfterTwo := map[byte]int{}
 	for height := range uint64(window * windows) {
@@ -65,7 +65,7 @@ func TestTheFilesOfAStoreThatPrunesStopGrowing(t *testing.T) {
 				unpruned = diskBytes()
 			}
 			for _, table := range []byte{
-				tableAccounts, tableBodies, tableChain, tableExpiries, tableHeaders, tableIDs, tableSubtrees, tableTallies,
+				tableBefore, tableBodies, tableChain, tableExpiries, tableHeaders, tableSubtrees, tableTallies,
 			} {
 				if rows := countRows(a, table); height < 2*window {
 					rowsAfterTwo[table] = rows

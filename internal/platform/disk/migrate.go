@@ -2,6 +2,7 @@ package disk
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -108,4 +109,10 @@ func (db *DB) step(migration Migration, cursor []byte) (next []byte, err error) 
 		return nil, err
 	}
 	return next, db.Commit(batch, pebble.NoSync)
+}
+
+// IsExtended reports whether the store, as a snapshot has it, is in the last format that its [Config] names.
+func (db *DB) IsExtended(snapshot pebble.Reader) (bool, error) {
+	found, err := db.ReadIn(snapshot, []byte(formatKey))
+	return string(found) == cmp.Or(db.config.Extended, db.config.Format), err
 }
