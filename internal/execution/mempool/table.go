@@ -1,12 +1,15 @@
 package mempool
 
-import "iter"
+import (
+	"iter"
+	"math/bits"
+)
 
 // A table maps keys that are already secret hashes, by linear probing. A node wakes with cold caches, and a look-up in
 // one of Go's maps then misses two or three times, each after the last. Here it misses once, and [Pool.warm] has the
 // misses of a whole batch overlap. The zero table is empty.
 type table[V any] struct {
-	cells []cell[V] // A power of two, at most three quarters of them in use.
+	cells []cell[V] // At most three quarters are in use. It grows by half, and so takes less memory than a map.
 	count int
 }
 
@@ -18,13 +21,26 @@ type cell[V any] struct {
 
 const tableCellsMin = 256
 
-func (t *table[V]) home(key uint64) int { return int(key>>1) & (len(t.cells) - 1) }
+func (t *table[V]) home(key uint64) int {
+	at, _ := bits.Mul64(key|1, uint64(len(t.cells)))
+	return int(at)
+}
+
+// wrap takes a place that is less than one turn out of range.
+func (t *table[V]) wrap(at int) int {
+	if at < 0 {
+		return at + len(t.cells)
+	} else if at >= len(t.cells) {
+		return at - len(t.cells)
+	}
+	return at
+}
 
 // place returns the cell that has the key, or else the free one where it belongs.
 func (t *table[V]) place(key uint64) int {
 	at := t.home(key)
 	for t.cells[at].key != 0 && t.cells[at].key != key|1 {
-		at = (at + 1) & (len(t.cells) - 1)
+		at = t.wrap(at + 1)
 	}
 	return at
 }
@@ -54,7 +70,7 @@ func (t *table[V]) warm(key uint64) uint64 {
 func (t *table[V]) put(key uint64, value V) {
 	if 4*t.count >= 3*len(t.cells) {
 		old := t.cells
-		t.cells = make([]cell[V], max(2*len(old), tableCellsMin))
+		t.cells = make([]cell[V], max(len(old)*3/2, tableCellsMin))
 		for _, c := range old {
 			if c.key != 0 {
 				t.cells[t.place(c.key)] = c
@@ -73,9 +89,9 @@ func (t *table[V]) delete(key uint64) {
 	if _, found := t.get(key); !found {
 		return
 	}
-	hole, mask := t.place(key), len(t.cells)-1
-	for at := (hole + 1) & mask; t.cells[at].key != 0; at = (at + 1) & mask {
-		if (at-t.home(t.cells[at].key))&mask >= (at-hole)&mask {
+	hole := t.place(key)
+	for at := t.wrap(hole + 1); t.cells[at].key != 0; at = t.wrap(at + 1) {
+		if t.wrap(at-t.home(t.cells[at].key)) >= t.wrap(at-hole) {
 			t.cells[hole], hole = t.cells[at], at
 		}
 	}
@@ -91,7 +107,7 @@ func (t *table[V]) clear() {
 func (t *table[V]) valuesFrom(key uint64) iter.Seq[V] {
 	return func(yield func(V) bool) {
 		for i := range t.cells {
-			if c := &t.cells[(t.home(key)+i)&(len(t.cells)-1)]; c.key != 0 && !yield(c.value) {
+			if c := &t.cells[t.wrap(t.home(key)+i)]; c.key != 0 && !yield(c.value) {
 				return
 			}
 		}

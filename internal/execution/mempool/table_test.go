@@ -14,7 +14,7 @@ func TestATableIsAMap(t *testing.T) {
 		var flat table[int]
 		model := map[uint64]int{}
 		for step, draw := range rapid.SliceOfN(rapid.Uint64Range(0, 1023), 500, 1000).Draw(t, "keys") {
-			key := 2 * (draw/16<<32 + draw%8 - 4)
+			key := (draw%8-4)<<56 + draw/16*2
 			if draw&8 == 0 || step%2 == 0 {
 				flat.put(key, step)
 				model[key] = step

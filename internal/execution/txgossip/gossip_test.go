@@ -39,10 +39,11 @@ type node struct {
 	host *p2p.Host
 	pool *mempool.Pool
 
-	proposalMs atomic.Uint64
-	outboxed   atomic.Int64
-	hub        atomic.Value // An address.
-	isBehind   atomic.Bool
+	proposalMs      atomic.Uint64
+	outboxed        atomic.Int64
+	hub             atomic.Value // An address.
+	isBehind        atomic.Bool
+	isSlow, atBlock atomic.Bool
 }
 
 // countingPool notes how many transfers the gossip has taken to send.
@@ -78,6 +79,7 @@ func newNodeOn(t *testing.T, fs vfs.FS, config p2p.Config, legacy bool) *node {
 			hub, _ := n.hub.Load().(string)
 			return hub, []string{hub}
 		},
+		Slow: n.isSlow.Load, AtBlock: n.atBlock.Load,
 		Behind: n.isBehind.Load, Shadowed: func() (bool, []p2p.PeerID) { return legacy, nil }, Mined: func(wire.Hash) *ledger.Transfer { return nil },
 	})
 	p2ptest.Start(t, p.Run)
@@ -339,5 +341,31 @@ func TestAPayerWhoGivesEachNodeOtherTransfersSilencesNeither(t *testing.T) {
 		}
 		wantCrossing() // By its end each node has refused the other's set.
 		wantCrossing()
+	})
+}
+
+func TestOnlyASlowNodesBeatsWaitForABlockAndNotForEver(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		sender := startNode(t, p2ptest.Config())
+		receiver := startNode(t, p2ptest.Config(sender.host))
+		p2ptest.Await(t, "they have joined", func() bool { return len(sender.host.Peers()) == 1 })
+		amount := 0
+		trip := func() time.Duration {
+			amount++
+			transfer, id := signed(amount)
+			began := time.Now()
+			sender.submit(t, transfer)
+			p2ptest.Await(t, "it arrives", func() bool { return receiver.pool.Has(id) })
+			return time.Since(began)
+		}
+		trip()
+		for _, c := range []struct{ slow, atBlock bool }{{false, true}, {true, false}, {true, true}} {
+			sender.isSlow.Store(c.slow)
+			sender.atBlock.Store(c.atBlock)
+			trip()
+			if took := trip(); (took > givesWayMax*3/4) != (c.slow && c.atBlock) || took > 2*givesWayMax {
+				t.Errorf("%+v: it took %s", c, took)
+			}
+		}
 	})
 }
