@@ -8,3 +8,76 @@ messages, and who are the last to finish each phase? Only that size has two leve
 `switch-day-400` goes first, on 16 of the machines. If it keeps every promise, `switch-day` follows unchanged on 128 machines of 8 cores, with round trips of 310 to 340 ms.
 A run is void if a machine loses over a fifth of its time to its host while it lasts, if a host starts late, or if the lab's load falls short. A machine that
 loses so much under a trial load is replaced first.
+
+## Method
+
+Each machine ran `experiments/waitstages/sample.py` beside its host, and `waitstages -phases` read the records and the samples. Votes are timed by each node's signing log, and
+statuses by a poll every 0.8 s. One node on every fourth machine was profiled. A "machine" in the tables of phases is a node, since each stands for one operator's.
+All machines were AMD EPYC with AVX-512 IFMA, and their tunnelled links used their own processors.
+
+**The limit.** A link takes 162 ms one way. A transfer must cross six: to a node, to the proposer, with its block, with each of two votes, and back to its client.
+At the p99 it also waits a whole round for the next block, which is two more. So this hardware needs **1.3 s**, if every node could talk to every other and compute in no time.
+Today's routes have twelve crossings, since a transfer, a block and each vote pass aggregators, and blocks are 750 ms apart. That makes **2.7 s** for this design.
+Computing is not the limit: 1,000 transfers a second need 2% of a core, at 21 µs each.
+
+## The steps at 400 nodes
+
+Both runs were void, since machines lost up to 56% and 40% of their time to their hosts. The same 16 machines played both.
+
+| `switch-day-400` | p50; p99, s | First receipt, s | Idle before the switch | Broken |
+|---|---|---|---|---|
+| `34cd2939` | 29.7; 81.0 | 16.0 | 6% | `live`, `labelled`, `one_terminal`: two starved machines never caught up. One of their records is missing |
+| `10793ac8`, with [the shelf's sweep mended](the-logs-shelf.md) | 5.2; 15.7 | 3.5 | 27% | `labelled` three times, by a head that was 2 to 4 s old; `live` once, by a legacy node's `busy` |
+
+We went on to the full size although the 400 had not kept every promise, because the question was where its time goes, and chose the best 128 of 156 machines for it.
+
+They showed two things that one machine had not.
+
+- **An aggregator spent half of its time in the garbage collector.** Its hundreds of connections put it above the consensus process's ceiling, where the limit was 5 MB above what it needed.
+  Go keeps 3% of a limit clear, which left 1 or 2 MB. With 20 MB beyond that margin, a heap of twice the ceiling collects 12 times for 200 MB of garbage, where it took 49 to 69.
+  The price is up to 20 MB on aggregators, and 3% on an engine at its ceiling.
+- **Rival blocks cost 13 s when a fifth of the stake died.** Four rounds in a row had two blocks each, and validators voted for both, so none could be finalized.
+  With 80% online it is enough that 13% vote twice. That one stall was the second run's whole p99.
+
+## The first table: `8413ec8a`
+
+That commit has the mended sweep and the collector's room, and no other change of speed. The run was **void**: 16 machines lost over a fifth of their time, the worst 38%, and the median 10%.
+It broke `labelled` twice, by heads that were 2.3 and 2.5 s old, and `live` 17 times, by legacy nodes that took up to 45 s to return. The other promises held.
+
+| | Took | Limit | Ratio |
+|---|---|---|---|
+| The typical transfer | 4.09 s | 1.1 s | 3.6 |
+| **The slowest 1%** | **8.76 s** | 1.3 s | 6.7 |
+| From the terminal block to the first receipt | 4.04 s | 0.8 s, five crossings | 5 |
+
+| Phase, ms | Half | 90% | The last |
+|---|---|---|---|
+| *From the terminal block* | | | |
+| Names it | 1,229 | 2,013 | 26,257 |
+| Has executed the first payload, which was signed at 1,327, and votes | 2,572 | 3,010 | 3,713 |
+| Has its notarization, and votes to finalize it | 3,463 | 3,536 | 5,354 |
+| Says that the handoff has settled | 4,889 | 5,334 | 26,257 |
+| *From the turn of the median block, 30 to 90 s later. Its median transfer was sent 1,112 before* | | | |
+| Has executed it, which was signed at 170, and votes | 1,088 | 1,278 | 1,999 |
+| Votes to finalize it | 1,852 | 1,917 | 2,687 |
+| Clients have their receipts: half, and 99% | 2,677 | | 3,174 |
+
+| Seconds from the terminal block | Wait: p50; p99, s | Computing: engine; consensus | Kernel and links | Disk | Lost to the host | Idle, waiting for messages | Time with a task queued for a processor |
+|---|---|---|---|---|---|---|---|
+| −30 to 0, mining | | 32; 8% | 23% | 0.6% | 12% | 30% | 48% |
+| 0 to 10, the switch, and 256 engines return | 5.4; **8.9** | 37; 9% | 27% | 0.6% | 11% | 21% | 59% |
+| 10 to 30 | 4.0; 6.2 | 32; 10% | 24% | 0.8% | 11% | 29% | 52% |
+| 30 to 90, a fifth of the stake is down | 3.8; 5.2 | 24; 9% | 21% | 0.8% | 12% | 41% | 39% |
+| 90 to 120, it returns | 5.2; **9.6** | 28; **20%** | 23% | 0.7% | 8% | 25% | 57% |
+| 120 to 150 | 3.7; 5.3 | 27; 11% | 23% | 0.8% | 12% | 36% | 45% |
+
+The shares are of all machines' processor time. They add up to a little over 100, since a process is charged for some of the time that its host took. A machine sent 110 to 150 Mbit/s.
+
+**Why the last were last.** A tenth of the machines cast 36 to 54% of the last tenth of the votes. They were slower machines: they lost 15 to 27% of their time to their hosts, and were 7 to 13% idle.
+A quorum does not wait for them, so they matter only when they propose or aggregate. The slowest returners, at up to 86 s, were on the same machines.
+
+**What that says to do.**
+
+1. *The tail is work that every node does at once.* When 300 validators returned, each consensus process went from 39 to 105 thousandths of a core for 10 s. Checking their host records took 43% of that, and rebuilding the roster 17%.
+2. *Then it is coordination.* In both slow spans, late proposers made rival blocks that spoiled rounds, as on 400 nodes.
+3. *The typical wait is mostly waiting.* A vote takes 760 ms where its three crossings take 490. In four nodes' logs a block also waited 270 to 400 ms at the median for transfers that the node lacked, and only 30 ms to be executed.
