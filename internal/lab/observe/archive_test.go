@@ -1,7 +1,11 @@
 package observe
 
 import (
+	"bufio"
+	"context"
+	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"path"
@@ -13,8 +17,7 @@ import (
 )
 
 func TestAHeadThatIsFinalAlreadyIsReadAsFinal(t *testing.T) {
-	client := NewClient([]string{"http://node"})
-	client.http.Transport = answering(func(w http.ResponseWriter, r *http.Request) {
+	client := clientOf(t, func(w http.ResponseWriter, r *http.Request) {
 		view, height := "finalized", 1
 		switch path.Base(r.URL.Path) {
 		case "head":
@@ -37,10 +40,27 @@ func TestAHeadThatIsFinalAlreadyIsReadAsFinal(t *testing.T) {
 // answering is a node with no socket, so that it can be asked on a fake clock.
 type answering http.HandlerFunc
 
-func (a answering) RoundTrip(r *http.Request) (*http.Response, error) {
-	answer := httptest.NewRecorder()
-	a(answer, r)
-	return answer.Result(), nil
+func clientOf(t *testing.T, node answering) *Client {
+	client := NewClientOver(node, []string{"http://node"})
+	t.Cleanup(client.Close)
+	return client
+}
+
+func (answering) Listen(context.Context, string, string) (net.Listener, error) {
+	return nil, errors.ErrUnsupported
+}
+
+func (a answering) DialContext(context.Context, string, string) (net.Conn, error) {
+	near, far := net.Pipe()
+	go func() {
+		defer far.Close()
+		if request, err := http.ReadRequest(bufio.NewReader(far)); err == nil {
+			answer := httptest.NewRecorder()
+			a(answer, request)
+			_ = answer.Result().Write(far)
+		}
+	}()
+	return near, nil
 }
 
 func TestANamedBlockIsAskedForAsLongAsItsNodeDefersAndTheRunLasts(t *testing.T) {
@@ -52,8 +72,8 @@ func TestANamedBlockIsAskedForAsLongAsItsNodeDefersAndTheRunLasts(t *testing.T) 
 		{"syncing", time.Minute, 1}, {"busy", time.Minute, 1}, {"syncing", time.Hour, 0}, {"unknown_block", time.Minute, 0},
 	} {
 		race.Bubble(t, func(t *testing.T) {
-			began, client := time.Now(), NewClient([]string{"http://node"})
-			client.http.Transport = answering(func(w http.ResponseWriter, _ *http.Request) {
+			began := time.Now()
+			client := clientOf(t, func(w http.ResponseWriter, _ *http.Request) {
 				if time.Since(began) < c.refuseFor {
 					http.Error(w, `{"code": "`+c.code+`"}`, http.StatusServiceUnavailable)
 					return

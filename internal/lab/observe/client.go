@@ -1,12 +1,10 @@
 package observe
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"strconv"
 	"time"
@@ -42,8 +40,9 @@ var errDeferred = errors.New("it may answer later")
 
 // Client calls the nodes of one network by their index.
 type Client struct {
-	urls []string
-	http *http.Client
+	urls  []string
+	hosts []*host
+	http  *http.Client // For streams.
 	// briefCalls has, for each node, a place for each merchant's call that asks for no wait.
 	briefCalls []chan struct{}
 }
@@ -53,26 +52,32 @@ func NewClient(urls []string) *Client { return NewClientOver(nil, urls) }
 
 // NewClientOver is [NewClient] on other sockets than the system's, if they are not nil.
 func NewClientOver(network sockets.Network, urls []string) *Client {
-	briefCalls := make([]chan struct{}, len(urls))
-	for node := range briefCalls {
+	briefCalls, hosts, idleMax := make([]chan struct{}, len(urls)), make([]*host, len(urls)), max(4, idleConnectionsMax/len(urls))
+	for node, url := range urls {
+		hosts[node] = newHost(sockets.OrSystem(network), url, idleMax)
 		briefCalls[node] = make(chan struct{}, max(briefCallsEachMin, briefCallsMax/len(urls)))
 	}
-	return &Client{urls: urls, briefCalls: briefCalls, http: &http.Client{Transport: &http.Transport{
+	return &Client{urls: urls, hosts: hosts, briefCalls: briefCalls, http: &http.Client{Transport: &http.Transport{
 		DialContext:         sockets.OrSystem(network).DialContext,
 		MaxIdleConns:        idleConnectionsMax,
-		MaxIdleConnsPerHost: max(4, idleConnectionsMax/len(urls)),
-		IdleConnTimeout:     20 * time.Second,
+		MaxIdleConnsPerHost: idleMax,
+		IdleConnTimeout:     idleFor,
 		DisableCompression:  true,
 	}}}
 }
 
 // Close drops idle connections.
-func (c *Client) Close() { c.http.CloseIdleConnections() }
+func (c *Client) Close() {
+	c.http.CloseIdleConnections()
+	for _, h := range c.hosts {
+		h.closeIdle(0)
+	}
+}
 
 // call makes one request, a POST if there is a body, and decodes a success into answer.
 func (c *Client) call(ctx context.Context, node int, path string, body []byte, limit time.Duration, answer any) record.Reply {
 	reply := record.Reply{Node: node, AskedMs: time.Now().UnixMilli()}
-	status, header, text := c.exchange(ctx, c.urls[node]+path, body, limit)
+	status, header, text := c.hosts[node].exchange(ctx, path, body, limit)
 	reply.AtMs, reply.HTTP, reply.RetryAfterS = time.Now().UnixMilli(), status, retryAfterS(header)
 	if status == 0 {
 		return reply
@@ -104,32 +109,6 @@ func (c *Client) merchantCall(ctx context.Context, node int, path string, body [
 		wait += headWait
 	}
 	return c.call(ctx, node, path, body, wait+patience, answer)
-}
-
-// exchange returns status 0 unless a whole answer came.
-func (c *Client) exchange(ctx context.Context, url string, body []byte, limit time.Duration) (status int, _ http.Header, text []byte) {
-	ctx, cancel := context.WithTimeout(ctx, limit)
-	defer cancel()
-	method := http.MethodGet
-	if body != nil {
-		method = http.MethodPost
-	}
-	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
-	if err != nil {
-		return 0, nil, nil
-	}
-	if body != nil {
-		request.Header.Set("Content-Type", "application/json")
-	}
-	response, err := c.http.Do(request)
-	if err != nil {
-		return 0, nil, nil
-	}
-	defer func() { _ = response.Body.Close() }()
-	if text, err = io.ReadAll(io.LimitReader(response.Body, answerBytesMax)); err != nil {
-		return 0, nil, nil
-	}
-	return response.StatusCode, response.Header, text
 }
 
 func retryAfterS(header http.Header) int {
@@ -265,6 +244,6 @@ func (c *Client) Get(ctx context.Context, node int, path string, answer any) err
 
 // Text returns the body at a path that does not serve JSON.
 func (c *Client) Text(ctx context.Context, node int, path string) ([]byte, error) {
-	status, _, text := c.exchange(ctx, c.urls[node]+path, nil, patience)
+	status, _, text := c.hosts[node].exchange(ctx, path, nil, patience)
 	return text, failure(record.Reply{Node: node, HTTP: status}, path)
 }
