@@ -32,6 +32,7 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [short-of-cpu](short-of-cpu.md): what a starved network does, and what it still cannot.
 - [late-proposers](late-proposers.md): a proposer that has been overtaken drops its block.
 - [overload-at-the-api](overload-at-the-api.md): saying `busy` in time, and letting callers go.
+- [one-throttle](one-throttle.md): taking only what blocks carry, among any number of nodes.
 - [overload-that-ends](overload-that-ends.md): why a flood cut throughput to a third, one budget for clients and the backlog, and what the whole scenario carries.
 - [http-admission](http-admission.md): eleven limiters become a budget of memory and fair turns.
 - [mining-at-the-peak](mining-at-the-peak.md): why the mined chain collapsed at 1,000 transfers a second, and what each remedy is worth.
@@ -133,6 +134,7 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [proof-of-expiry](proof-of-expiry.md): headers commit to the gaps between expired transfers.
 - [lasting-receipts](lasting-receipts.md): whose word a verifier takes, and what a year of eras costs it.
 - [bundles](bundles.md): one type for both kinds of transfer, and counters that are money.
+- [grants](grants.md): other keys act for an account, and seven things that the prototype had wrong.
 - [refunds](refunds.md): a refund that reads the ledger first, and a bundle that callers share.
 - [a-tills-calls](a-tills-calls.md): waiting for one reference, requests that expire, and a clock that only moves forward.
 - [payrolls](payrolls.md): equal rows, and signing 100,000 as they are sent.

@@ -11,11 +11,14 @@ import (
 // firstEngineFormat is that of the first release. Its rows are those of the second's, which [OpenUnmigrated] relies on.
 const firstEngineFormat = "engine/10"
 
-// EngineMigrations bring an engine's store to the present format.
+// RowsEngineFormat is that of the second release, whose indexes are a [RowIndex].
+const RowsEngineFormat = "engine/11"
+
+// EngineMigrations bring an engine's store to [RowsEngineFormat]. [RowIndex.Closed] takes it on from there.
 func EngineMigrations() []disk.Migration {
 	return []disk.Migration{{
 		// No row changes. The waiting transfers leave this store's folder, so a release that looks for them there must refuse it.
-		From: firstEngineFormat, To: "engine/11",
+		From: firstEngineFormat, To: RowsEngineFormat,
 		Step: func(pebble.Reader, *pebble.Batch, []byte) ([]byte, error) { return nil, nil },
 	}}
 }

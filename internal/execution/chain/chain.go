@@ -13,6 +13,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/compat"
 	"github.com/larchmont-pay/larchmont/internal/execution/archive"
+	"github.com/larchmont-pay/larchmont/internal/execution/archive/runs"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/branch"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/builder"
@@ -30,7 +31,7 @@ import (
 
 // Format is the [disk.Config] format of the store that a Chain expects. A change to it should come with a
 // migration in [StoreConfig], or every archive must fetch its history again.
-const Format = "engine/11"
+const Format = "engine/12"
 
 const (
 	refusedMax     = 4096
@@ -65,6 +66,8 @@ type Config struct {
 	SnapshotEveryBlocks uint64
 	// StateLogBytes is how much may change before the accounts are flushed. Zero means 12 MiB, times Scale.
 	StateLogBytes int
+	// RunSizes are for tests.
+	RunSizes runs.Sizes
 	// Scale is how many times the smallest machine this one is. The state's caches follow it.
 	Scale int
 	// PeeringRenewed promises a call of [Chain.SetPeering] every second or so. A longer silence then
@@ -154,7 +157,7 @@ type Chain struct {
 // measure what a node runs. The caller adds the file system and the logger.
 func StoreConfig(dir string) disk.Config {
 	return disk.Config{
-		Dir: dir, Format: Format, MemtableBytes: 16 << 20, Replaceable: archive.BodiesTable,
+		Dir: dir, Format: compat.RowsEngineFormat, Extended: Format, MemtableBytes: 16 << 20, Replaceable: archive.BodiesTable,
 		Migrations: compat.EngineMigrations(),
 	}
 }
@@ -197,17 +200,18 @@ func Open(ctx context.Context, config Config) (*Chain, error) {
 		c.Snapshots.OfferGenesisFile(c.genesisBlock(c.Genesis().State.Root).Header, config.GenesisFile)
 	}
 	c.offerGenesis()
-	c.archive.SizeVolumes(config.Retention != 0)
 	// After a crash of the process, what was read above may still be only in the kernel's cache.
 	c.archive.Sync()
 	return c, nil
 }
 
 func assemble(config Config, store *state.Store) *Chain {
+	// A node that cannot vote under the rules of its beacon genesis may have been upgraded too soon.
+	mayGoBack := config.Network.Beacon() != nil && config.Network.Beacon().Version().Retired()
 	c := &Chain{
 		Snapshots: snapshot.NewShelf(config.SnapshotEveryBlocks, config.Clock),
 		config:    config, chainID: config.Network.ChainID(), log: config.Logger,
-		archive: archive.New(config.DB), state: store,
+		archive: archive.Open(config.DB, archive.Options{KeepsFormat: mayGoBack, Sizes: config.RunSizes}), state: store,
 	}
 	genesis := &config.Network.Genesis
 	c.publisher = query.NewPublisher(query.Config{
@@ -296,7 +300,7 @@ func (c *Chain) upkeep() error {
 	c.Snapshots.SpareDisk(&c.tree, c.config.DB, c.state)
 	c.guard(false)
 	c.prune()
-	if c.archive.Catalogue(c.tree.Tip.Header.TimeMs) {
+	if c.archive.Tend() {
 		c.publish()
 	}
 	return c.checkGenesisOnce()
@@ -322,6 +326,7 @@ func (c *Chain) Close() {
 	c.turn.Lock()
 	defer c.turn.Unlock()
 	c.Snapshots.Clear()
+	c.archive.Close()
 }
 
 // inTurn runs a change, alone, on a head that the current settings allow.
