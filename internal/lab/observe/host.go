@@ -50,7 +50,7 @@ func (h *host) exchange(ctx context.Context, path string, body []byte, limit tim
 			break
 		}
 		intact := context.AfterFunc(ctx, func() { _ = c.Close() })
-		began, response, text, err := c.call(h.address, path, body, deadline)
+		began, response, text, err := c.call(h.address, path, body, deadline) //nolint:bodyclose // It has been read, and the connection owns it.
 		if intact() && err == nil && !response.Close {
 			h.keep(c)
 		} else {
@@ -88,7 +88,7 @@ func (c *connection) call(address, path string, body []byte, deadline time.Time)
 		return false, nil, nil, err
 	}
 	for response == nil || response.StatusCode < http.StatusOK {
-		if response, err = http.ReadResponse(c.answers, nil); err != nil { //nolint:bodyclose // The connection owns it.
+		if response, err = http.ReadResponse(c.answers, nil); err != nil {
 			return true, nil, nil, err
 		}
 	}
