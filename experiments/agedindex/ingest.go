@@ -1,3 +1,5 @@
+//go:build !rows
+
 package main
 
 import (
@@ -69,7 +71,7 @@ func (r *ingestedRun) end() []byte {
 }
 
 func (x *ingested) rest() {
-	if len(x.filling) >= 1<<18-3**perBlock {
+	if len(x.filling) >= 1<<17-3**perBlock {
 		x.flush()
 	}
 }

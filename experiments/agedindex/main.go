@@ -134,7 +134,7 @@ func newBlock(height uint64, merchants []ledger.Address, random *rand.ChaCha8) a
 		}
 		before[t.Payer], before[t.Payee] = ledger.Amount(rand.Uint64N(1e7)), ledger.Amount(rand.Uint64N(1e10))
 	}
-	return archive.Indexed{Block: block, IDs: ids, Before: before}
+	return archive.Indexed{Block: block, IDs: ids, Before: asBefore(before)}
 }
 
 func kept() (bytes float64) {

@@ -5,6 +5,7 @@ package main
 import (
 	"github.com/larchmont-pay/larchmont/internal/execution/archive"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
@@ -15,6 +16,8 @@ func init() {
 }
 
 func newIndexBatch(a *archive.Archive, transfers int) *archive.Batch { return a.NewBatchFor(transfers) }
+
+func asBefore(before map[ledger.Address]ledger.Amount) map[ledger.Address]ledger.Amount { return before }
 
 func settle(a *archive.Archive, tipMs uint64) {
 	for a.Catalogue(tipMs) {

@@ -3,10 +3,13 @@
 package main
 
 import (
+	"iter"
+
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/archive"
 	"github.com/larchmont-pay/larchmont/internal/execution/archive/runs"
+	"github.com/larchmont-pay/larchmont/internal/execution/state"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -18,6 +21,19 @@ func init() {
 }
 
 func newIndexBatch(a *archive.Archive, transfers int) *archive.Batch { return a.NewBatchFor(transfers) }
+
+// asBefore lists the balances from a slice, as the state does.
+func asBefore(before map[ledger.Address]ledger.Amount) iter.Seq2[ledger.Address, ledger.Amount] {
+	changes := make([]state.Change, 0, len(before))
+	for address, balance := range before {
+		changes = append(changes, state.Change{Address: address, Before: balance})
+	}
+	return func(yield func(ledger.Address, ledger.Amount) bool) {
+		for i := range changes {
+			yield(changes[i].Address, changes[i].Before)
+		}
+	}
+}
 
 func settle(a *archive.Archive, _ uint64) { a.Settle() }
 
@@ -37,9 +53,11 @@ func (b bare) add(indexed archive.Indexed) {
 			e.Value, e.HasValue = uint64(i), true
 		}
 		for i := range accounts {
-			if e := names.Add(runs.Accounts, (*[32]byte)(&accounts[i])); e != nil {
-				e.Value, e.HasValue = uint64(indexed.Before[accounts[i]]), true
-			}
+			names.Add(runs.Accounts, (*[32]byte)(&accounts[i]))
+		}
+		for address, balance := range indexed.Before {
+			e := names.Added(runs.Accounts, (*[32]byte)(&address))
+			e.Value, e.HasValue = uint64(balance), true
 		}
 	}})
 }

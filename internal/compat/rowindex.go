@@ -113,7 +113,7 @@ func (x RowIndex) Narrowed(batch *pebble.Batch, first, last uint64) (_ RowIndex,
 
 // With adds to a batch the rows of a block of the retired rules, none of which is dense. The index must be open.
 func (x RowIndex) With(
-	batch *pebble.Batch, block *ledger.Block, ids []wire.Hash, before func(*ledger.Address) (ledger.Amount, bool),
+	batch *pebble.Batch, block *ledger.Block, ids []wire.Hash, before map[ledger.Address]ledger.Amount,
 ) (_ RowIndex, err error) {
 	header, segment := &block.Header, block.Header.TimeMs>>idSegmentBits
 	for i := range ids {
@@ -125,7 +125,7 @@ func (x RowIndex) With(
 	}
 	for _, address := range block.Accounts() {
 		var value []byte
-		if balance, changed := before(&address); changed {
+		if balance, changed := before[address]; changed {
 			value = binary.LittleEndian.AppendUint64(nil, uint64(balance))
 		}
 		err = errors.Join(err, batch.Set(sparse.appendKey(nil, &address, header.Height), value, nil))

@@ -8,6 +8,7 @@ package wire
 import (
 	"fmt"
 	"io"
+	"slices"
 
 	dynssz "github.com/pk910/dynamic-ssz"
 )
@@ -30,6 +31,15 @@ func Marshal(v any) ([]byte, error) {
 // MustMarshal encodes a value that was decoded, or built within its limits, so that failure is a bug.
 func MustMarshal(v any) []byte {
 	data, err := Marshal(v)
+	if err != nil {
+		panic(err)
+	}
+	return data
+}
+
+// MustAppend is [MustMarshal] into memory that the caller uses again.
+func MustAppend(to []byte, v any) []byte {
+	data, err := codec.MarshalSSZTo(v, slices.Grow(to, MustSize(v)))
 	if err != nil {
 		panic(err)
 	}

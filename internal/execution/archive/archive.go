@@ -34,11 +34,12 @@ type Archive struct {
 	db          *disk.DB
 	in          pebble.Reader // The store itself, or a snapshot of it.
 	records     *lru.Cache[wire.Hash, *Record]
-	blocks      *lru.Cache[wire.Hash, *ledger.Block]
+	blocks      *lru.Cache[wire.Hash, weighed]
 	damaged     *lru.Cache[wire.Hash, *Record]
 	filters     atomic.Pointer[idFilters]
 	recent      atomic.Pointer[recentBlocks]
-	index       *runs.Index // The writer's. It is nil unless [Open] made the archive.
+	index       *runs.Index                  // The writer's. It is nil unless [Open] made the archive.
+	spare       atomic.Pointer[pebble.Batch] // Committed, and emptied.
 	keepsFormat bool
 	runsAhead   bool
 	frozenRuns  runs.View
@@ -95,7 +96,7 @@ type Meta struct {
 func New(db *disk.DB) *Archive {
 	// Only a size below one is refused.
 	records, _ := lru.New[wire.Hash, *Record](cachedRecordsMax)
-	blocks, _ := lru.New[wire.Hash, *ledger.Block](cachedBlocksMax)
+	blocks, _ := lru.New[wire.Hash, weighed](cachedBlocksMax)
 	damaged, _ := lru.New[wire.Hash, *Record](damagedMax)
 	a := &Archive{db: db, in: db.DB, checked: new(sync.Map), records: records, blocks: blocks, damaged: damaged}
 	a.measured = new(atomic.Pointer[measure])
@@ -177,16 +178,22 @@ func (a *Archive) Record(hash wire.Hash) *Record {
 	return record
 }
 
+// A weighed block spares the cache a pass over every body that it holds.
+type weighed struct {
+	*ledger.Block
+	weight int
+}
+
 func (a *Archive) cache(hash wire.Hash, block *ledger.Block) {
-	a.blocks.Add(hash, block)
+	a.blocks.Add(hash, weighed{block, block.Body.Weight()})
 	for a.blocks.Len() > 2 && transfersIn(a.blocks.Values()) > cachedTransfersMax {
 		a.blocks.RemoveOldest()
 	}
 }
 
-func transfersIn(blocks []*ledger.Block) (count int) {
+func transfersIn(blocks []weighed) (count int) {
 	for _, block := range blocks {
-		count += block.Body.Weight()
+		count += block.weight
 	}
 	return count
 }

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"encoding/binary"
+	"iter"
 	"math"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -23,13 +24,22 @@ type Batch struct {
 	changesRuns bool
 }
 
+// spareBytesMax lets the memory of a batch be used again, unless it is more than the plain body of a full block of version 2 needs.
+const spareBytesMax = 4 << 20
+
 // NewBatch starts a batch, which must end with Commit or CommitWith.
 func (a *Archive) NewBatch() *Batch { return a.NewBatchFor(0) }
 
 // NewBatchFor is [Archive.NewBatch] with room for so many transfers' bodies, or for their rows, so that it need not grow.
 func (a *Archive) NewBatchFor(transfers int) *Batch {
-	const bytesPerTransfer = 288
-	return &Batch{archive: a, writes: a.db.NewBatchWithSize(1<<10 + transfers*bytesPerTransfer)}
+	const bytesPerTransfer = 192
+	size := 1<<10 + transfers*bytesPerTransfer
+	if size <= spareBytesMax {
+		if spare := a.spare.Swap(nil); spare != nil {
+			return &Batch{archive: a, writes: spare}
+		}
+	}
+	return &Batch{archive: a, writes: a.db.NewBatchWithSize(size, pebble.WithMaxRetainedSizeBytes(spareBytesMax))}
 }
 
 // Commit applies the batch without waiting for the disk; see [Archive.Sync].
@@ -44,7 +54,8 @@ func (b *Batch) CommitWith(commit func(*pebble.Batch) error) {
 		b.afterCommit = append(b.afterCommit, b.archive.index.Saved, func() { b.archive.runsAhead = false })
 	}
 	b.archive.must(commit(b.writes))
-	b.archive.must(b.writes.Close())
+	b.writes.Reset()
+	b.archive.spare.Store(b.writes)
 	for _, update := range b.afterCommit {
 		update()
 	}
@@ -102,12 +113,7 @@ func (b *Batch) putSubtree(at merkle.Subtree, root wire.Hash) { b.set(subtreeKey
 type Indexed struct {
 	Block  *ledger.Block
 	IDs    []wire.Hash
-	Before map[ledger.Address]ledger.Amount
-}
-
-func (x *Indexed) before(address *ledger.Address) (ledger.Amount, bool) {
-	balance, changed := x.Before[*address]
-	return balance, changed
+	Before iter.Seq2[ledger.Address, ledger.Amount] // Nil if the block was not executed here.
 }
 
 // Index makes the contents of canonical blocks findable. Each lies just above all that are, or just below.

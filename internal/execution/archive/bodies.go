@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -26,7 +27,7 @@ const (
 // its body is damaged, and then [Archive.Damaged] lists it until [Batch.PutBlock] has stored it again.
 func (a *Archive) Block(record *Record) *ledger.Block {
 	if block, ok := a.blocks.Get(record.Hash); ok {
-		return block
+		return block.Block
 	}
 	block := a.uncachedBlock(record)
 	if block != nil {
@@ -104,8 +105,14 @@ func (b *Batch) putParts(key, whole []byte) {
 	}
 }
 
+// encodings holds the memory in which bodies are encoded.
+var encodings = sync.Pool{New: func() any { return new([]byte) }}
+
 func (b *Batch) putBody(ref ledger.Ref, body *ledger.Body) {
-	b.putParts(bodyKey(ref), wire.MustMarshal(body))
+	encoded := encodings.Get().(*[]byte)
+	defer encodings.Put(encoded)
+	*encoded = wire.MustAppend((*encoded)[:0], body)
+	b.putParts(bodyKey(ref), *encoded)
 	b.afterCommit = append(b.afterCommit, func() { b.archive.damaged.Remove(ref.Hash) })
 }
 

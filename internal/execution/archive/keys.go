@@ -28,6 +28,9 @@ const (
 	tableMeta     = 'Z' // -> Meta
 )
 
+// AscendingTables is the store's [disk.Config].Ascending.
+func AscendingTables() []byte { return []byte{tableExpiries, tableBefore} }
+
 func numberKey(table byte, n uint64) []byte {
 	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 48), table), n)
 }

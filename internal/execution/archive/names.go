@@ -3,6 +3,7 @@ package archive
 import (
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"math"
 
 	"github.com/larchmont-pay/larchmont/internal/compat"
@@ -101,44 +102,71 @@ func (b *Batch) keepNames(kept runs.Stretch) {
 	b.archive.setRows(b.archive.rows.Load().Narrowed(b.writes, kept.First, kept.Last))
 }
 
-// namesOf describes a block to the runs. before is asked once about each account, in order.
-func namesOf(block *ledger.Block, ids []wire.Hash, before func(*ledger.Address) (ledger.Amount, bool)) runs.Block {
+// namesOf describes a block to the runs. setBalances is given the entries of its accounts, in order.
+func namesOf(block *ledger.Block, ids []wire.Hash, setBalances func(*runs.Adder, []runs.Entry)) runs.Block {
 	accounts := block.Accounts()
 	list := func(names *runs.Adder) {
 		for i := range ids {
-			if e := names.Add(runs.IDs, (*[32]byte)(&ids[i])); e != nil {
-				e.Value, e.HasValue = Place{Index: uint32(i), Outcome: block.Body.Outcomes[i]}.inBlock(), true
-			}
+			e := names.Add(runs.IDs, (*[32]byte)(&ids[i]))
+			e.Value, e.HasValue = Place{Index: uint32(i), Outcome: block.Body.Outcomes[i]}.inBlock(), true
 		}
+		first := len(names.Entries())
 		for i := range accounts {
-			if e := names.Add(runs.Accounts, (*[32]byte)(&accounts[i])); e != nil {
-				balance, changed := before(&accounts[i])
-				e.Value, e.HasValue = uint64(balance), changed
-			}
+			names.Add(runs.Accounts, (*[32]byte)(&accounts[i]))
 		}
+		setBalances(names, names.Entries()[first:])
 	}
 	return runs.Block{Height: block.Header.Height, TimeMs: block.Header.TimeMs, NamesMax: len(ids) + len(accounts), List: list}
 }
 
 func (b *Batch) indexNames(indexed Indexed) {
 	a := b.archive
+	if indexed.Before == nil {
+		indexed.Before = func(func(ledger.Address, ledger.Amount) bool) {}
+	}
 	if old := a.rows.Load(); old.IsOpen && a.keepsFormat && indexed.Block.Header.Version.Retired() {
-		a.setRows(old.With(b.writes, indexed.Block, indexed.IDs, indexed.before))
+		a.setRows(old.With(b.writes, indexed.Block, indexed.IDs, maps.Collect(indexed.Before)))
 		return
 	} else if old.IsOpen {
 		a.setRows(old.Closed(b.writes))
 	}
-	balances := make([]byte, 0, 6*len(indexed.Before))
-	a.index.Add(namesOf(indexed.Block, indexed.IDs, func(address *ledger.Address) (ledger.Amount, bool) {
-		balance, changed := indexed.before(address)
-		if changed {
-			balances = binary.AppendUvarint(append(balances, 1), uint64(balance))
-		} else {
-			balances = append(balances, 0)
+	a.index.Add(namesOf(indexed.Block, indexed.IDs, func(names *runs.Adder, accounts []runs.Entry) {
+		for address, balance := range indexed.Before {
+			if e := names.Added(runs.Accounts, (*[32]byte)(&address)); e != nil {
+				e.Value, e.HasValue = uint64(balance), true
+			}
 		}
-		return balance, changed
+		b.putParts(blockKey(tableBefore, indexed.Block.Header.Ref()), encodeBalances(accounts))
 	}))
-	b.putParts(blockKey(tableBefore, indexed.Block.Header.Ref()), balances)
+}
+
+func encodeBalances(accounts []runs.Entry) []byte {
+	encoded := make([]byte, 0, 6*len(accounts))
+	for i := range accounts {
+		if accounts[i].HasValue {
+			encoded = binary.AppendUvarint(append(encoded, 1), accounts[i].Value)
+		} else {
+			encoded = append(encoded, 0)
+		}
+	}
+	return encoded
+}
+
+// decodeBalances reports whether there is exactly one for each account.
+func decodeBalances(encoded []byte, accounts []runs.Entry) (whole bool) {
+	for i := range accounts {
+		if len(encoded) == 0 {
+			return false
+		}
+		e, size := &accounts[i], 0
+		if e.HasValue = encoded[0] == 1; e.HasValue {
+			if e.Value, size = binary.Uvarint(encoded[1:]); size <= 0 {
+				return false
+			}
+		}
+		encoded = encoded[1+size:]
+	}
+	return len(encoded) == 0
 }
 
 // readNames is [runs.Config].Read.
@@ -157,20 +185,10 @@ func (a *Archive) readNames(height uint64) (_ runs.Block, readable bool, _ error
 	}
 	lacking := fmt.Errorf("the balances before block %s are missing", record.Ref())
 	meta, _ := a.Meta()
-	names := namesOf(block, block.Body.IDs(meta.ChainID), func(*ledger.Address) (ledger.Amount, bool) {
-		if len(balances) == 0 {
+	names := namesOf(block, block.Body.IDs(meta.ChainID), func(_ *runs.Adder, accounts []runs.Entry) {
+		if !decodeBalances(balances, accounts) {
 			a.corrupt(lacking)
 		}
-		changed := balances[0] == 1
-		if balances = balances[1:]; !changed {
-			return 0, false
-		}
-		balance, size := binary.Uvarint(balances)
-		if size <= 0 {
-			a.corrupt(lacking)
-		}
-		balances = balances[size:]
-		return ledger.Amount(balance), true
 	})
 	if names.NamesMax > 0 && len(balances) == 0 { // As when the block has just been pruned.
 		return runs.Block{}, false, a.db.Corrupt(lacking)

@@ -3,6 +3,7 @@ package archive
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -103,10 +104,11 @@ func (s *story) child() Indexed {
 			body.Transfers, body.Outcomes = append(body.Transfers, paid), append(body.Outcomes, ledger.Outcome(s.random.IntN(2)))
 		}
 	}
-	indexed := Indexed{Block: block, IDs: body.IDs(wire.Hash{}), Before: map[ledger.Address]ledger.Amount{}}
+	before := map[ledger.Address]ledger.Amount{}
+	indexed := Indexed{Block: block, IDs: body.IDs(wire.Hash{}), Before: maps.All(before)}
 	for _, address := range block.Accounts() {
 		if roll := s.random.IntN(4); roll < 3 {
-			indexed.Before[address] = []ledger.Amount{0, ledger.Amount(s.random.Uint32()), math.MaxUint64}[roll]
+			before[address] = []ledger.Amount{0, ledger.Amount(s.random.Uint32()), math.MaxUint64}[roll]
 		}
 	}
 	block.CommitBody(indexed.IDs)
@@ -194,7 +196,7 @@ func (s *story) compareAccount(frozen *Frozen) {
 	blocks, countMax := s.chain[from:][:1+s.random.IntN(len(s.chain)-from)], 1+s.random.IntN(100)
 	var got, want []Touch
 	for _, block := range blocks {
-		if before, changed := block.Before[address]; slices.Contains(block.Block.Accounts(), address) && len(want) < countMax {
+		if before, changed := maps.Collect(block.Before)[address]; slices.Contains(block.Block.Accounts(), address) && len(want) < countMax {
 			want = append(want, Touch{Height: block.Block.Header.Height, Changed: changed, Before: before})
 		}
 	}

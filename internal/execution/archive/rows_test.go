@@ -2,6 +2,7 @@ package archive
 
 import (
 	"encoding/binary"
+	"maps"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -29,7 +30,7 @@ func (b *Batch) indexAsRows(indexed Indexed, dense bool, catalogued uint64) {
 	}
 	for _, address := range indexed.Block.Accounts() {
 		var value []byte
-		if balance, changed := indexed.Before[address]; changed {
+		if balance, changed := maps.Collect(indexed.Before)[address]; changed {
 			value = binary.LittleEndian.AppendUint64(nil, uint64(balance))
 		}
 		b.set(binary.BigEndian.AppendUint16(append(numberKey(table, header.Height>>bits), address[:]...), uint16(header.Height%(1<<bits))), value)

@@ -158,7 +158,7 @@ type Chain struct {
 func StoreConfig(dir string) disk.Config {
 	return disk.Config{
 		Dir: dir, Format: compat.RowsEngineFormat, Extended: Format, MemtableBytes: 16 << 20, Replaceable: archive.BodiesTable,
-		Migrations: compat.EngineMigrations(),
+		Ascending: archive.AscendingTables(), Migrations: compat.EngineMigrations(),
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"runtime"
 
 	"golang.org/x/sync/errgroup"
@@ -108,7 +109,7 @@ func (c *Chain) importRun(blocks []*ledger.Block) error {
 		c.must(err)
 		on.Last.Accounts = view
 		for i, n := range on.Side {
-			n.Before = before[i]
+			n.Before = maps.All(before[i])
 			c.store(n.Record, n.Block)
 		}
 		c.tree.Meta.Decided = on.Last.Header.Height

@@ -57,6 +57,8 @@ type Config struct {
 	// Replaceable, unless zero, is a table whose values the caller can fetch again. Damage to one of
 	// them is an error for its reader, and does not stop the process.
 	Replaceable byte
+	// Ascending lists other large tables whose keys come nearly in order, in a store that has a Replaceable one.
+	Ascending []byte
 	// Fatal is called, on any goroutine, when the store can no longer be
 	// trusted. Nil logs the error, or prints it if there is no Logger, and ends the process. If it returns, the
 	// goroutine that met the error panics.
@@ -176,7 +178,8 @@ func (db *DB) pebbleOptions() *pebble.Options {
 		options.Levels[level].IndexBlockSize = 16 << 10
 	}
 	if db.config.Replaceable != 0 {
-		keepApart(options, db.config.Replaceable)
+		keepApart(options)
+		options.Experimental.SpanPolicyFunc = db.config.cutFiles
 	}
 	options.EnsureDefaults()
 	return options

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -14,29 +15,36 @@ const blobSuffix = ".blob"
 
 func holdsReplaceable(path string) bool { return strings.HasSuffix(path, blobSuffix) }
 
-// keepApart puts the values of one table in blob files, which Pebble writes once and never compacts.
+// keepApart puts the values of [Config].Replaceable in blob files, which Pebble writes once and never compacts.
 //
 // Damage to one of Pebble's ordinary tables cannot be mended by writing the rows again, since the next
 // compaction still has to read the damaged ones. A compaction never reads a blob, so a damaged value
 // troubles only its readers, and only until its key is written again. A blob file is removed once all
 // of its values have been deleted, which suits a table that is pruned in the order in which it was written.
-func keepApart(options *pebble.Options, table byte) {
+func keepApart(options *pebble.Options) {
 	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 		return pebble.ValueSeparationPolicy{
 			Enabled: true, MinimumSize: 1, MaxBlobReferenceDepth: math.MaxInt32, TargetGarbageRatio: 1,
 		}
 	}
-	first, end := []byte{table}, []byte{table + 1}
-	inPlace := pebble.SpanPolicy{ValueStoragePolicy: pebble.ValueStorageLowReadLatency}
-	options.Experimental.SpanPolicyFunc = func(from []byte) (_ pebble.SpanPolicy, until []byte, _ error) {
-		switch {
-		case bytes.Compare(from, first) < 0:
-			return inPlace, first, nil
-		case bytes.Compare(from, end) < 0:
-			return pebble.SpanPolicy{}, end, nil
-		}
-		return inPlace, nil, nil
+}
+
+// cutFiles ends Pebble's files at the edges of some tables, and leaves every value in place but those of [Config].Replaceable.
+//
+// A file that reached from the end of one table into the next would span all the keys that the first is yet to get.
+// Compactions would then rewrite those at each level, where now they only move whole files down.
+func (c Config) cutFiles(from []byte) (policy pebble.SpanPolicy, until []byte, _ error) {
+	if len(from) == 0 || from[0] != c.Replaceable {
+		policy.ValueStoragePolicy = pebble.ValueStorageLowReadLatency
 	}
+	for _, table := range slices.Concat(c.Ascending, []byte{c.Replaceable}) {
+		for _, edge := range [][]byte{{table}, {table + 1}} {
+			if bytes.Compare(from, edge) < 0 && (until == nil || bytes.Compare(edge, until) < 0) {
+				until = edge
+			}
+		}
+	}
+	return policy, until, nil
 }
 
 // ReplaceableValue returns the value at which an iterator stands in the [Config].Replaceable table, or why

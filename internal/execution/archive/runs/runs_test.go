@@ -48,9 +48,8 @@ func (b *block) at(height uint64) Block {
 			e.Value, e.HasValue = i, true
 		}
 		for i, value := range slices.Concat(b.accounts[:], b.accounts[:]) {
-			if value == nil {
-				continue
-			} else if e := names.Add(Accounts, nameOf(uint64(i%accounts))); e != nil {
+			if value != nil {
+				e := names.Add(Accounts, nameOf(uint64(i%accounts)))
 				e.Value, e.HasValue = *value, *value != 0
 			}
 		}

@@ -123,13 +123,30 @@ type Adder struct {
 	scratch [aes.BlockSize]byte
 }
 
-// Add returns the name's new entry, whose value the caller may set. It returns nil if the block has listed the name already.
+// Add returns the block's one entry for a name. The caller may set its value until List returns.
 func (a *Adder) Add(space Space, name *[32]byte) *Entry {
-	e, t := a.hasher.entry(space, name, a.height, &a.scratch), a.table
+	e := a.hasher.entry(space, name, a.height, &a.scratch)
+	if added := a.find(&e); added != nil {
+		return added
+	}
+	return a.table.insert(&e)
+}
+
+// Added returns the entry that Add has made for a name, or nil.
+func (a *Adder) Added(space Space, name *[32]byte) *Entry {
+	e := a.hasher.entry(space, name, a.height, &a.scratch)
+	return a.find(&e)
+}
+
+func (a *Adder) find(e *Entry) *Entry {
+	t := a.table
 	for at := t.heads[e.high>>t.shift].Load(); at > a.start; at = t.next[at-1] {
-		if t.entries[at-1].sameKey(&e) {
-			return nil
+		if t.entries[at-1].sameKey(e) {
+			return &t.entries[at-1]
 		}
 	}
-	return t.insert(&e)
+	return nil
 }
+
+// Entries returns the block's so far, in the order in which they were added.
+func (a *Adder) Entries() []Entry { return a.table.entries[a.start:a.table.count] }

@@ -48,9 +48,11 @@ func (b Branch) Execute(record *archive.Record, contents blocktree.Contents, acc
 		}
 	}
 	n := b.Child(record, contents)
-	n.Accounts, n.Before = accounts, make(map[ledger.Address]ledger.Amount, len(accounts.Changes()))
-	for _, change := range accounts.Changes() {
-		n.Before[change.Address] = change.Before
+	changes := accounts.Changes()
+	n.Accounts, n.Before = accounts, func(yield func(ledger.Address, ledger.Amount) bool) {
+		for i := 0; i < len(changes) && yield(changes[i].Address, changes[i].Before); {
+			i++
+		}
 	}
 	return n, nil
 }
