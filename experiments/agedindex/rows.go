@@ -17,7 +17,9 @@ func init() {
 
 func newIndexBatch(a *archive.Archive, transfers int) *archive.Batch { return a.NewBatchFor(transfers) }
 
-func asBefore(before map[ledger.Address]ledger.Amount) map[ledger.Address]ledger.Amount { return before }
+func asBefore(before map[ledger.Address]ledger.Amount) map[ledger.Address]ledger.Amount {
+	return before
+}
 
 func settle(a *archive.Archive, tipMs uint64) {
 	for a.Catalogue(tipMs) {
