@@ -154,7 +154,6 @@ func (s standing) Collect(out chan<- prometheus.Metric) {
 	gauge("work_per_second", "The rate at which recent mined blocks added work.", now.Work.PerSecond)
 	gauge("pool_transfers", "Transfers waiting for a block.", float64(now.PoolTransfers))
 	gauge("pool_full_ratio", "How full the mempool is, counting memos, bundles and memory. At 1 clients hear busy.", s.pool.Fullness())
-	gauge("pool_retry_after_seconds", "Above 0 while the network is offered more than it can carry, and clients hear busy.", s.pool.RetryAfter().Seconds())
 	gauge("pool_transfers_max", "The most transfers that may wait.", float64(s.Settings.Engine.PoolTransfers))
 	gauge("unreachable_parts", "How many of the node's two processes peers cannot dial.", float64(len(now.Unreachable)))
 	gauge("peer_id_copied", "1 while another running node has this one's peer id.", flag(now.Copy != nil))

@@ -112,6 +112,8 @@ func New(config Config) *Server {
 	gauge("larchmont_api_connections", "Clients' connections.", func() int { return s.gate.Usage().Connections })
 	gauge("larchmont_api_memory_bytes", "What clients are charged against api.memory_mb.",
 		func() int { return s.gate.Usage().Bytes })
+	gauge("larchmont_api_retry_after_seconds", "Above 0 while the network is offered more than it can carry, and clients hear busy.",
+		func() int { return int(s.Pool.RetryAfter().Seconds()) })
 	gauge("larchmont_ready", "1 while /readyz answers 200.", func() int {
 		if !s.whyNotReady().IsZero() {
 			return 0
