@@ -265,3 +265,17 @@ func TestTheFeesOfABlockSumToAnAmount(t *testing.T) {
 		}
 	}
 }
+
+func TestExecutingAPlainTransferAllocatesNothing(t *testing.T) {
+	executor, transfer := apply.New(genesisView(t), terms), pay(alice, bob, 1, 1)
+	must(t, executor.Prefetch([]ledger.Transfer{transfer}))
+	allocations := testing.AllocsPerRun(40, func() {
+		covered, _ := executor.Covers(&transfer)
+		if outcome, err := executor.Transfer(&transfer); !covered || outcome != ledger.Applied || err != nil {
+			t.Fatalf("got %s, %v", outcome, err)
+		}
+	})
+	if allocations > 0 {
+		t.Errorf("each takes %v allocations", allocations)
+	}
+}

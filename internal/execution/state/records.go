@@ -12,20 +12,25 @@ import (
 
 // noteCounters makes records of the counters that were read with some accounts, unless the draft holds them already.
 func (d *Draft) noteCounters(accounts []account) {
+	counted := 0
 	for i := range accounts {
-		read := &accounts[i]
-		if read.counted == 0 {
-			continue
+		counted += int(min(accounts[i].counted, 1))
+	}
+	d.reserve(counted)
+	counters := make([]account, 0, counted)
+	for i := range accounts {
+		if read := &accounts[i]; read.counted > 0 {
+			key := read.key.counter()
+			slot := d.slot((*ledger.Address)(&key), true)
+			if *slot == nil {
+				counters = append(counters, account{Change: Change{Address: ledger.Address(key), key: key, record: true, Before: read.counted, After: read.counted}})
+				*slot = &counters[len(counters)-1]
+			}
+			d.feeds = append(d.feeds, *slot)
 		}
-		d.reserve(1)
-		key := read.key.counter()
-		slot := d.slot((*ledger.Address)(&key), true)
-		if *slot == nil {
-			counter := []account{{Change: Change{Address: ledger.Address(key), key: key, record: true, Before: read.counted, After: read.counted}}}
-			*slot = &counter[0]
-			d.hold(counter)
-		}
-		d.feeds = append(d.feeds, *slot)
+	}
+	if len(counters) > 0 {
+		d.hold(counters)
 	}
 }
 
