@@ -23,7 +23,8 @@ const (
 // chill says whether a store's files are being read from the disk: whether slow reads have lately outweighed quick ones.
 type chill struct {
 	score atomic.Int32
-	until atomic.Pointer[time.Time]
+	// since is when the score last left zero, and until when the files will stop being cold.
+	since, until atomic.Pointer[time.Time]
 }
 
 func (c *chill) cold() bool {
@@ -46,7 +47,17 @@ func (c *chill) end(began time.Time) {
 		if c.score.Load() > 0 {
 			c.score.Add(-1)
 		}
-	case c.score.Add(slowScore) >= coldScore:
+	default:
+		c.noteSlow(began)
+	}
+}
+
+// noteSlow is not convinced by reads that were all under way together, since one pause of the process slows them all.
+func (c *chill) noteSlow(began time.Time) {
+	score := c.score.Add(slowScore)
+	if score <= slowScore {
+		c.since.Store(new(time.Now()))
+	} else if since := c.since.Load(); score >= coldScore && since != nil && !began.Before(*since) {
 		c.until.Store(new(began.Add(coldFor)))
 		c.score.Store(0)
 	}

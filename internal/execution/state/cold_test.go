@@ -27,3 +27,17 @@ func TestFilesAreColdOnlyWhileManyReadsAreSlow(t *testing.T) {
 		})
 	}
 }
+
+func TestAPauseDuringEveryShareOfAReadDoesNotMakeFilesCold(t *testing.T) {
+	race.Bubble(t, func(t *testing.T) {
+		var files chill
+		began := files.begin(true)
+		time.Sleep(time.Second)
+		for range sharesMax {
+			files.end(began)
+		}
+		if files.cold() {
+			t.Error("they are cold")
+		}
+	})
+}
