@@ -16,7 +16,7 @@ reuse the two effects that holds and refunds had, so the executor gained a dozen
 
 ## What the prototype had wrong
 
-Each was found by reading it as an attacker would, and has a test.
+Each was found by reading it as an attacker would, and has a test. The fourth was known.
 
 1. **A capture counted only what it took.** A key with a limit of 100 could capture 1 of each of a hundred large holds, and so give them all back. It now uses the whole hold.
 2. **A `grant` step weighed 1 and could have 380 bytes.** A block's size is bounded by 332 bytes for each unit of weight, and ten such steps passed that. Each spelt-out grant now adds 1.
@@ -47,7 +47,20 @@ The state has only hashes, and most nodes prune blocks after a week, so a monthl
 
 ## What it costs plain transfers
 
-It allocates nothing for them (`TestAPlainTransferAllocatesNothingForGrants`).
+Nothing that could be measured. `bench import --state-mb 200 --blocks 120 --seed 5` was run in turn on the commits before and after the rules, on a shared AMD EPYC with AVX-512 IFMA.
+The machine's own swings were far larger than any difference. A plain transfer also allocates nothing for grants (`TestAPlainTransferAllocatesNothingForGrants`).
+
+| Processor time for each transfer, in µs | 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| Before | 53.5 | 51.9 | 52.2 | 38.2 |
+| After | 52.4 | 49.9 | 40.4 | 43.2 |
+
+Steps under a grant were not timed.
+
+## How it is checked
+
+`scenarios/virtual/grants.toml` goes from version 3 to 4 while a node is down, and then cuts and wipes nodes. The checker replays every step by its own reading of the rules.
+With the prototype's first mistake put back, that run fails.
 
 ## Wrong guesses
 
