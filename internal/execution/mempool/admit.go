@@ -226,7 +226,7 @@ func (p *Pool) place(e *item, nowMs, uptimeMs uint64) error {
 	if p.waiting.doubts(t.Payer) && p.waiting.held(t.Payer).backedBy(balance) {
 		p.waiting.requeue(t.Payer, false)
 	}
-	if p.throttle.Arrived(t.Weight(), e.bucket > p.waiting.lowest); e.own != nil {
+	if p.throttle.Arrived(t.Weight(), e.bucket > p.leastPrice()); e.own != nil {
 		p.throttle.Took(t.Weight())
 		if p.charge(e.own, e.encoded, firstOfferUpkeeps); worthRelaying(t.ExpiresAtMs, nowMs) {
 			p.offer(t)

@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"slices"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/mempool/throttle"
@@ -60,6 +61,10 @@ func (p *Pool) RetryAfter() time.Duration { return time.Duration(p.retryAfter.Lo
 
 // Throttled reports whether the network is overloaded. It takes no lock.
 func (p *Pool) Throttled() bool { return p.RetryAfter() > 0 }
+
+// leastPrice is the cheapest that the last few blocks took. Those who follow the suggested fee pay more, even if their
+// suggestion is some seconds old, and a flood at a fixed fee soon does not.
+func (p *Pool) leastPrice() bucket { return max(slices.Min(p.blockPrices[:]), p.waiting.lowest) }
 
 func (p *Pool) outbids(in bucket) bool {
 	return in > p.waiting.lowest && in >= bucketOf(p.SuggestedFee())

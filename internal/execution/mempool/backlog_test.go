@@ -168,3 +168,20 @@ func TestATransferLooksFreshForAFewSecondsOfEachMinute(t *testing.T) {
 		}
 	}
 }
+
+// A peer is not throttled, so its flood shrinks every other node's share. That must not shut out those who outbid it.
+func TestAPeersFloodAtAHigherFeeDoesNotThrottleTheSuggestedOne(t *testing.T) {
+	o := newOverloaded(t)
+	for at := range 25 {
+		for _, bid := range o.payments(3*overloadedCarries, 5) {
+			_ = o.admit(&item{id: o.id(bid), transfer: bid})
+		}
+		o.second(nil)
+		if at >= 15 {
+			o.mustSubmit(o.payments(100, o.SuggestedFee())...)
+		}
+	}
+	if len(o.calls(o.payments(100, 5))) == 0 {
+		t.Error("at the flood's own fee nothing is refused")
+	}
+}

@@ -50,7 +50,7 @@ type Config struct {
 type Throttle struct {
 	config Config
 	blocks blocks
-	// own is what this node has taken from clients. arrived includes what peers relay, and bids is the part of that above the minimum fee.
+	// own is what this node has taken from clients. arrived includes what peers relay, and bids is the part of that which outbids recent blocks.
 	own, arrived, bids flow
 	updatedAt          time.Duration
 	excess             float64
@@ -73,8 +73,8 @@ func (t *Throttle) Block(now time.Duration, weight int, full bool) {
 }
 
 // Arrived is told of each transfer that enters the mempool.
-func (t *Throttle) Arrived(weight int, aboveMinFee bool) {
-	if t.arrived.count += weight; aboveMinFee {
+func (t *Throttle) Arrived(weight int, outbids bool) {
+	if t.arrived.count += weight; outbids {
 		t.bids.count += weight
 	}
 }
