@@ -71,6 +71,8 @@ type Server struct {
 	activity  activity.Log
 	stopping  <-chan struct{} // Set by Serve.
 
+	promptRefusals *rate.Limiter
+
 	version  string
 	failures rate.Sometimes
 	scrape   http.Handler
@@ -97,6 +99,7 @@ func New(config Config) *Server {
 			Buckets: []float64{0.1, 0.25, 0.5, 0.75, 1, 1.5, 2, 3, 4, 5, 6, 8, 10, 15, 20, 30, 60, 120},
 		}),
 	}
+	s.promptRefusals = rate.NewLimiter(promptRefusalsPerSecond, 2*promptRefusalsPerSecond)
 	s.outcomes.Store(new(query.Outcomes))
 	s.offers = admission.NewJoint(transfersPerTurn, s.offer)
 	s.gate = admission.New(admission.Config{

@@ -5,12 +5,14 @@ import (
 	"errors"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
 
 func TestASlowNodeRefusesAtOnceButNotWhileTheNextBlockMayTakeItAll(t *testing.T) {
@@ -47,6 +49,21 @@ func TestASlowNodeRefusesAtOnceButNotWhileTheNextBlockMayTakeItAll(t *testing.T)
 				t.Errorf("%d after %s, with a Retry-After of %q", answer.status, time.Since(began), answer.header.Get("Retry-After"))
 			}
 			pass(4)
+		}
+		const crowd = 10 * promptRefusalsPerSecond
+		var calls sync.WaitGroup
+		var prompt atomic.Int32
+		for range crowd {
+			refused, _ := n.sign(nil)
+			calls.Go(func() {
+				began := time.Now()
+				if n.post(refused, "").wantProblem(http.StatusTooManyRequests, rest.CodeBusy); time.Since(began) < pauseFor {
+					prompt.Add(1)
+				}
+			})
+		}
+		if calls.Wait(); prompt.Load() != 2*promptRefusalsPerSecond {
+			t.Errorf("of a crowd of %d, %d were refused at once", crowd, prompt.Load())
 		}
 		n.post(taken, "").wantStatus(http.StatusAccepted, "pending")
 		dearer, _ := n.sign(func(t *ledger.Transfer) { t.Fee = 2 })

@@ -16,6 +16,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/execution/httpapi/admission"
 	"github.com/larchmont-pay/larchmont/internal/execution/mempool"
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
 
@@ -83,6 +84,9 @@ func (s *Server) endpoint(at *route) http.Handler {
 			// A client that is told busy keeps to its node, and this one may not catch up for as long as a stall lasts.
 			problem = s.problemOf(at.id, syncing(s.Chain.Status().Syncing))
 		}
+		if problem.Code == rest.CodeSyncing && r.Method == http.MethodPost && !c.streaming {
+			s.pauseIfCrowded(c)
+		}
 		s.answers.WithLabelValues(at.id, string(problem.Code)).Inc()
 		// An EventSource that is answered with an error status closes for good, and it resumes just when a node is starting.
 		resuming := r.Method == http.MethodGet && c.wantsStream() && r.Header.Get("Last-Event-ID") != ""
@@ -93,6 +97,13 @@ func (s *Server) endpoint(at *route) http.Handler {
 			writeProblem(w, problem, c.retryAfter)
 		}
 	})
+}
+
+// pauseIfCrowded is for a node that has fallen behind in an overload. The crowd that it would send away at once would keep it there.
+func (s *Server) pauseIfCrowded(c *call) {
+	if s.Pool.Throttled() && !s.promptRefusals.Allow() && c.MayWait(admission.Pause) {
+		await.Sleep(c.r.Context(), pauseFor)
+	}
 }
 
 func (s *Server) dispatch(at *route, c *call) (err error) {

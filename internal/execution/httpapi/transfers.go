@@ -49,13 +49,15 @@ func (s *Server) sendTransfer(c *call) error {
 		return err
 	}
 	s.reconsider(c, []*inquiry{q}, nil)
-	if retryAfter := s.Pool.RetryAfter(); retryAfter > 0 && q.unsent != nil {
-		c.retryAfter = retryAfter
-		return rest.NewProblem(rest.CodeBusy, "the network is offered more than it can carry; %s after Retry-After", noVerdict)
+	if q.unsent != nil {
+		if c.retryAfter = s.Pool.RetryAfter(); c.retryAfter > 0 && s.promptRefusals.Allow() {
+			return rest.NewProblem(rest.CodeBusy, "the network is offered more than it can carry; %s after Retry-After", noVerdict)
+		}
 	}
 	// A client who is told no news comes straight back, and a flood of those takes the processor from the
 	// blocks that would end it. So that answer takes a second, even if the client cannot wait or did not ask to.
-	if (q.unsent != nil && backlogged || repeated && q.open()) && (poll.wait < pauseFor || !c.MayWait(poll.stay)) && s.hasFinality() {
+	if noNews := q.unsent != nil && backlogged || c.retryAfter > 0 || repeated && q.open(); noNews &&
+		(poll.wait < pauseFor || !c.MayWait(poll.stay)) && s.hasFinality() {
 		poll.wait, poll.stay = pauseFor, max(poll.stay, admission.Pause)
 	}
 	if q.open() {

@@ -24,6 +24,9 @@ const (
 	singlePulseInterval = 1700 * time.Millisecond
 	// pauseFor is the least that an answer with no news takes during a backlog.
 	pauseFor = time.Second
+	// In an overload so many refusals a second are given at once, which is all of them unless clients ignore Retry-After or
+	// crowd one node. A refusal costs as much as a transfer, since most of both is HTTP, and only delay makes them fewer.
+	promptRefusalsPerSecond = 20
 	// transfersPerTurn keeps each turn of a batch to a few milliseconds.
 	transfersPerTurn = 128
 )
