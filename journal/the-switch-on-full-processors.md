@@ -77,4 +77,4 @@ Side by side, three times, they took 0.60, 0.48 and 0.38 of a core, against 0.78
 
 ## The result
 
-RESULT
+Not yet measured on a quiet machine.
