@@ -67,15 +67,10 @@ func (c *Chain) executeBeside(checked *Checked) {
 	})
 }
 
-// isTimelyRival reports whether a block is terminal, and the head is another that bears no payload yet. It waits for
-// the turn, since the first terminal block may be in it, and should not have to share the processor.
+// isTimelyRival reports whether a block is terminal, and the head is another that bears no payload yet.
 func (c *Chain) isTimelyRival(header *ledger.Header) bool {
-	if !c.Rule().Terminal(header) {
-		return false
-	}
-	c.turn.Lock()
-	defer c.turn.Unlock()
-	return c.tree.PastWork() && c.tree.Head.Header.Kind == ledger.KindWork
+	rule, head := c.Rule(), c.Head()
+	return rule.Terminal(header) && rule.Terminal(&head)
 }
 
 func (c *Chain) buildBeside(request builder.Request) (block *ledger.Block, built bool, err error) {

@@ -130,6 +130,9 @@ type Chain struct {
 	// nodes is a copy of those in forks, and replacing is held, for reading, by whoever uses it; see [Chain.beside].
 	nodes     atomic.Pointer[branch.Nodes]
 	replacing sync.RWMutex
+	// terminalImport has terminal blocks executed one at a time, though that may be beside the turn. So the first has
+	// the processor to itself, and a miner's many rivals cannot take it all.
+	terminalImport sync.Mutex
 
 	// turn is held through each change, and guards the rest. Readers see these fields through [Chain.publish].
 	turn        sync.Mutex

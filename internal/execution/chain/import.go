@@ -42,6 +42,10 @@ func (c *Chain) Import(block *ledger.Block) error {
 
 // ImportChecked is the rest of [Chain.Import] after [Chain.Check].
 func (c *Chain) ImportChecked(checked *Checked) error {
+	if c.Rule().Terminal(&checked.Block.Header) {
+		c.terminalImport.Lock()
+		defer c.terminalImport.Unlock()
+	}
 	c.executeBeside(checked)
 	return c.inTurn(func() error { return c.importChecked(checked) })
 }
