@@ -111,7 +111,7 @@ func runSenders(hosts int, rootAddress string) {
 	for i := range hosts {
 		host, key := newHost(), secret(i)
 		votes := host.Stream(p2p.StreamConfig{Name: "votes/1", MessageBytesMax: 4096, Handle: ignore})
-		news := host.Stream(p2p.StreamConfig{Name: "host-news/1", MessageBytesMax: 4096, Handle: ignore})
+		news := host.Stream(p2p.StreamConfig{Name: "host-news/2", MessageBytesMax: 4096, Handle: ignore})
 		root := must(host.Learn(rootAddress)) // The host is never run, so it looks for no other peers.
 		claim := directory.Claim{Peer: []byte(host.ID()), Keys: []bls.PublicKey{key.PublicKey()}}
 		signed := claim.Root(beacon.ID{})

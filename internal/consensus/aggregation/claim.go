@@ -56,7 +56,9 @@ func (r *records) claimKeys(ctx context.Context, signal wire.Hash) {
 			r.yieldTo(r.directory.RecordOf(key))
 			return
 		}
-		if held.Outbids == r.run.ID || !sameNode(held, &claim) || held.Run.ID != r.run.ID {
+		card := r.directory.RecordOf(key).Card // A signer's run outlasts its node's, which may be upgraded meanwhile.
+		outdated := !sameNode(held, &claim) || !card.SameText(&r.config.Card)
+		if held.Outbids == r.run.ID || outdated || held.Run.ID != r.run.ID {
 			current = false
 			if held.Run.ID != r.run.ID {
 				claim.Outbids, rival = held.Run.ID, held
@@ -84,7 +86,7 @@ func (r *records) claimKeys(ctx context.Context, signal wire.Hash) {
 		r.log.Debug("our host record was not signed", "why", err)
 		return
 	}
-	record := directory.Sign(r.config.Checker.BeaconID, claim, signature, host.Sign)
+	record := directory.Sign(r.config.Checker.BeaconID, claim, signature, host.Sign).Sealed(r.config.Checker.BeaconID, r.config.Card, host.Sign)
 	r.directory.Put(record)
 	if answers := claim.Outbids != 0 && r.own.Sequence != 0; answers {
 		r.pushUntil = time.Now().Add(probationSpan)

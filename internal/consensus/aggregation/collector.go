@@ -43,6 +43,8 @@ type Config struct {
 	Policy  route.Policy   // Zero means [route.DefaultPolicy].
 	// Run is a remote signer's, which all its nodes share, so that they are not twins. If it is zero, one is drawn.
 	Run directory.Run
+	// Card has the text that this node adds to its record.
+	Card directory.Card
 	// ClaimOnceVoting holds back a record under a new peer id while the node only listens; see claim.go.
 	ClaimOnceVoting bool
 	// OnProbation are keys that wait until the node's claim to them has stood unanswered. OnUnanswered is then told, once of each.
@@ -190,6 +192,9 @@ func (c *Collector) Names(key bls.PublicKey) bool {
 	defer c.records.mu.Unlock()
 	return c.records.sharesIdentity(key)
 }
+
+// Roll returns what the hosts have said for the roll call. It has no committee until the collector runs.
+func (c *Collector) Roll() directory.Roll { return cmp.Or(c.records.listing.Load(), new(listing)).roll }
 
 // Status returns figures that are at most a slot old.
 func (c *Collector) Status() Status {

@@ -34,6 +34,8 @@ type testNetwork struct {
 	peers     int
 	proposers []bls.PublicKey
 	boot      []*p2p.Host
+	// adjust may change the next nodes' settings.
+	adjust func(*p2p.Config, *Config)
 }
 
 type testNode struct {
@@ -69,17 +71,22 @@ func (n *testNetwork) era(era beacon.Era, secrets []*bls.SecretKey) *beacon.Comm
 func (n *testNetwork) start(keys []*bls.SecretKey, disk vfs.FS) *testNode {
 	config := p2ptest.Config(n.boot[max(len(n.boot)-2, 0):]...)
 	config.PeersTarget = n.peers
-	host, node := p2ptest.New(n, config), new(testNode)
-	var err error
-	node.Collector, err = New(Config{
-		Host: host, Checker: beacon.NewChecker(testChain), Slots: n.slots, Signer: custody.NewKeyring(testChain, keys...), FS: disk, Policy: n.policy,
+	node := new(testNode)
+	settings := Config{
+		Checker: beacon.NewChecker(testChain), Slots: n.slots, Signer: custody.NewKeyring(testChain, keys...), FS: disk, Policy: n.policy,
 		OnAggregate: func(v beacon.CheckedVote) {
 			node.locked(func() { node.aggregates = append(node.aggregates, v.Vote()) })
 		},
-		Proposers: func() []bls.PublicKey { return n.proposers }, EngineAddress: host.Address,
+		Proposers: func() []bls.PublicKey { return n.proposers },
 		OnEvidence: func(e beacon.Evidence) { node.locked(func() { node.evidence = append(node.evidence, e) }) },
-	})
-	if err != nil {
+	}
+	if n.adjust != nil {
+		n.adjust(&config, &settings)
+	}
+	host := p2ptest.New(n, config)
+	settings.Host, settings.EngineAddress = host, host.Address
+	var err error
+	if node.Collector, err = New(settings); err != nil {
 		n.Fatal(err)
 	}
 	node.SetSignal(testSignal)
@@ -243,7 +250,8 @@ func TestSendersOfForgeriesAndGarbageAreBanned(t *testing.T) {
 		}{
 			{"votes/1", []byte("garbage")},
 			{"votes/1", wire.MustMarshal(&route.Message{Purpose: route.Result, Votes: []beacon.Vote{forged}})},
-			{"host-news/1", encodeSome([]directory.Record{unsigned}, newsBytesMax)},
+			{"host-news/1", encodeEarlier([]directory.Record{unsigned}, newsBytesMax)},
+			{"host-news/2", encodeSome([]directory.Record{unsigned}, newsBytesMax)},
 		} {
 			attacker := p2ptest.New(t, p2ptest.Config())
 			stream := attacker.Stream(p2p.StreamConfig{
@@ -321,7 +329,7 @@ func TestSilentNeighboursDoNotKeepTheRecordsFromALateJoiner(t *testing.T) {
 		boot := slices.Clone(n.boot)
 		for range 7 {
 			silent := p2ptest.New(t, p2ptest.Config(boot...))
-			silent.Serve(p2p.ServiceConfig{Name: "hosts/1", RequestBytesMax: 1024,
+			silent.Serve(p2p.ServiceConfig{Name: "hosts/2", RequestBytesMax: 1024,
 				Handle: func(ctx context.Context, _ p2p.PeerID, _ []byte) ([]byte, error) {
 					<-ctx.Done()
 					return nil, ctx.Err()

@@ -17,7 +17,7 @@ import (
 // that strikes every host, no peer has the records either.
 const (
 	FileName   = "host-records"
-	fileDomain = "larchmont/host-records-file/v1"
+	fileDomain = "larchmont/host-records-file/v2"
 )
 
 func store(disk vfs.FS, dir string, records []directory.Record) error {
@@ -48,10 +48,13 @@ func load(disk vfs.FS, dir string) ([]directory.Record, error) {
 		return nil, err
 	}
 	const sumBytes = len(wire.Hash{})
-	if len(content) < sumBytes || wire.Sum(fileDomain, content[sumBytes:]) != wire.Hash(content[:sumBytes]) {
-		return nil, errors.New("the file is damaged")
+	if len(content) >= sumBytes {
+		switch sum, encoded := wire.Hash(content[:sumBytes]), content[sumBytes:]; sum {
+		case wire.Sum(fileDomain, encoded):
+			return decodeBatch(encoded)
+		case wire.Sum(earlierFileDomain, encoded):
+			return decodeEarlierBatch(encoded)
+		}
 	}
-	var saved batch
-	err = wire.Unmarshal(content[sumBytes:], &saved)
-	return saved.Records, err
+	return nil, errors.New("the file is damaged")
 }

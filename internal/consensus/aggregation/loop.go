@@ -76,10 +76,10 @@ func (l *loop) catchUp() {
 		l.listing = nil
 	}
 	l.router.SetTime(now.WallMs())
-	if standing.signer != l.signer || listing != l.listing {
-		l.signer, l.listing = standing.signer, listing
-		l.router.SetRoster(route.NewRoster(l.signer.committee, standing.salts, listing.hosts))
+	if standing.signer != l.signer || l.listing == nil || listing.hosting != l.listing.hosting {
+		l.router.SetRoster(route.NewRoster(standing.committee, standing.salts, listing.hosts))
 	}
+	l.signer, l.listing = standing.signer, listing
 	l.router.SetRound(standing.round)
 }
 

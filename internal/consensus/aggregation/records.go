@@ -15,13 +15,12 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/fetch"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
-	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 const (
-	// batchBytesMax holds the records of 3,000 hosts, or the largest single one.
+	// batchBytesMax holds the records of 1,200 hosts or more, or the largest single one.
 	batchBytesMax = 1 << 20
 	// newsBytesMax is less, because news comes unasked. What does not fit is fetched.
 	newsBytesMax = 128 << 10
@@ -42,10 +41,17 @@ type batch struct {
 
 // listing is an immutable copy of the directory, so that votes never wait while records are checked.
 type listing struct {
-	hosts     []route.Host
-	addresses map[route.Peer]string
+	*hosting
 	signal    wire.Hash
 	signalled ledger.Amount
+	roll      directory.Roll
+}
+
+// hosting is the part of a listing that the roster is made from. It is replaced only when a host has moved.
+type hosting struct {
+	hosts     []route.Host
+	addresses map[route.Peer]string
+	moves     int
 }
 
 // records spreads host records: news is pushed, and gaps are found by comparing summaries.
@@ -53,6 +59,7 @@ type records struct {
 	*Collector
 	push    *p2p.Stream
 	compare *p2p.Service
+	earlier earlierProtocols
 	signal  atomic.Pointer[wire.Hash]
 	listing atomic.Pointer[listing]
 
@@ -77,18 +84,34 @@ func newRecords(c *Collector) *records {
 	r := &records{mu: make(chanLock, 1), Collector: c, run: cmp.Or(c.config.Run, directory.Run{ID: rand.Uint64() | 1})}
 	r.probation = newProbation(c.config.OnProbation)
 	r.signal.Store(new(wire.Hash))
-	r.push = c.config.Host.Stream(p2p.StreamConfig{
-		Name: "host-news/1", MessageBytesMax: newsBytesMax, PerSecond: 4, Burst: 16,
+	r.push, r.compare = r.register("2", decodeBatch, r.answer)
+	r.earlier.push, r.earlier.compare = r.register("1", decodeEarlierBatch, r.answerEarlier)
+	return r
+}
+
+// A decoder reads a batch in the form of one version of the protocols.
+type decoder func([]byte) ([]directory.Record, error)
+
+func decodeBatch(encoded []byte) ([]directory.Record, error) {
+	var received batch
+	err := wire.Unmarshal(encoded, &received)
+	return received.Records, err
+}
+
+func (r *records) register(
+	version string, decode decoder, answer func(context.Context, p2p.PeerID, []byte) ([]byte, error),
+) (*p2p.Stream, *p2p.Service) {
+	push := r.config.Host.Stream(p2p.StreamConfig{
+		Name: "host-news/" + version, MessageBytesMax: newsBytesMax, PerSecond: 4, Burst: 16,
 		Handle: func(_ p2p.PeerID, encoded []byte) error {
-			_, err := r.take(encoded, true)
+			_, err := r.take(decode, encoded, true)
 			return err
 		},
 	})
-	r.compare = c.config.Host.Serve(p2p.ServiceConfig{
-		Name: "hosts/1", RequestBytesMax: 1024, ResponseBytesMax: batchBytesMax,
-		PerSecond: 1, Burst: 8, ConcurrentMax: 8, Handle: r.answer,
+	return push, r.config.Host.Serve(p2p.ServiceConfig{
+		Name: "hosts/" + version, RequestBytesMax: 1024, ResponseBytesMax: batchBytesMax,
+		PerSecond: 1, Burst: 8, ConcurrentMax: 8, Handle: answer,
 	})
-	return r
 }
 
 func (r *records) open(ctx context.Context) {
@@ -133,35 +156,66 @@ func (r *records) refresh(ctx context.Context) {
 		r.changes++
 	}
 	signal := *r.signal.Load()
+	if !r.directory.CheckClaimsOn(r.signer.keys) {
+		r.log.Warn("a forged host record is sealed with the key of a node that runs our validators; if that key is stolen, give the node a new one")
+		r.changes++
+	}
 	r.timeProbation() // First, since a new claim would hide a rival's.
 	r.claimKeys(ctx, signal)
 	r.pushAgain()
-	if neighbours := r.config.Host.Peers(); len(r.news) > 0 && len(neighbours) > 0 {
-		encoded := encodeSome(r.news, newsBytesMax)
-		r.news = nil
-		for _, i := range rand.Perm(len(neighbours))[:min(newsFanout, len(neighbours))] {
-			r.push.Send(neighbours[i], encoded)
-		}
-	}
-	if last := r.listing.Load(); last != nil && r.listed == r.changes && last.signal == signal {
+	r.pushNews()
+	r.list(signal)
+}
+
+func (r *records) pushNews() {
+	if len(r.news) == 0 {
 		return
 	}
-	next := &listing{addresses: make(map[route.Peer]string), signal: signal, signalled: r.directory.Signalled(signal)}
-	for _, claim := range r.directory.Hosts() {
-		next.hosts = append(next.hosts, route.Host{Peer: route.Peer(claim.Peer), Keys: claim.Keys})
-		next.addresses[route.Peer(claim.Peer)] = string(claim.Address)
+	// A neighbour lists its protocols a round trip after it connects.
+	neighbours := slices.DeleteFunc(slices.Clone(r.config.Host.Peers()), func(id p2p.PeerID) bool { return !r.earlier.push.ListedBy(id) })
+	if len(neighbours) == 0 {
+		return
+	}
+	var current, earlier []p2p.PeerID
+	for _, i := range rand.Perm(len(neighbours))[:min(newsFanout, len(neighbours))] {
+		if id := neighbours[i]; r.runsEarlier(id) {
+			earlier = append(earlier, id)
+		} else {
+			current = append(current, id)
+		}
+	}
+	r.pushEarlier(earlier)
+	encoded := encodeSome(r.news, newsBytesMax)
+	r.news = nil
+	for _, id := range current {
+		r.push.Send(id, encoded)
+	}
+}
+
+func (r *records) list(signal wire.Hash) {
+	last := cmp.Or(r.listing.Load(), new(listing))
+	if last.hosting != nil && r.listed == r.changes && last.signal == signal {
+		return
+	}
+	next := &listing{hosting: last.hosting, signal: signal, signalled: r.directory.Signalled(signal), roll: r.directory.Roll()}
+	if moves := r.directory.Moves(); last.hosting == nil || last.moves != moves {
+		next.hosting = &hosting{addresses: make(map[route.Peer]string), moves: moves}
+		for _, claim := range r.directory.Hosts() {
+			next.hosts = append(next.hosts, route.Host{Peer: route.Peer(claim.Peer), Keys: claim.Keys})
+			next.addresses[route.Peer(claim.Peer)] = string(claim.Address)
+		}
 	}
 	r.listing.Store(next)
 	r.listed = r.changes
 }
 
 // take adds a peer's records, and reports whether any was news to us.
-func (r *records) take(encoded []byte, pushed bool) (learnt bool, err error) {
-	var received batch
-	if err := wire.Unmarshal(encoded, &received); err != nil {
+func (r *records) take(decode decoder, encoded []byte, pushed bool) (learnt bool, err error) {
+	received, err := decode(encoded)
+	if err != nil {
 		return false, fmt.Errorf("%w: %w", p2p.ErrMisbehaved, err)
 	}
-	for _, record := range received.Records {
+	for _, record := range received {
 		added, err := r.add(record, pushed || record.Claim.Sequence > r.config.Clock.NowMs()-newsMs)
 		if err != nil {
 			return learnt, fmt.Errorf("%w: %w", p2p.ErrMisbehaved, err)
@@ -180,7 +234,7 @@ func (r *records) add(record directory.Record, passOn bool) (added bool, err err
 	if added, err = r.directory.Add(record, r.config.Clock.NowMs()); added {
 		r.changes++
 		if passOn && len(r.news) < beacon.MembersMax {
-			r.news = append(r.news, record)
+			r.news = append(r.news, r.directory.AsHeld(record)) // Not as it came, which may say that it is checked.
 		}
 	}
 	return added, err
@@ -224,9 +278,11 @@ func (r *records) fetch(ctx context.Context) {
 // fetchFrom asks one of the neighbours, and another after each slot of silence. A node cannot route its votes
 // without the records, so it must not wait out one that stalls.
 func (r *records) fetchFrom(ctx context.Context, neighbours []p2p.PeerID, slot time.Duration) (answered p2p.PeerID, learnt bool) {
-	r.mu.Lock()
-	summary := r.directory.Summarize(rand.Uint64())
-	r.mu.Unlock()
+	// The answer is read in the form that was asked for, even if the neighbour lists its protocols meanwhile.
+	earlier := make(map[p2p.PeerID]bool)
+	for _, id := range neighbours {
+		earlier[id] = r.runsEarlier(id)
+	}
 	want := fetch.Want{Sources: func() (sources []fetch.Source) {
 		for _, id := range neighbours {
 			sources = append(sources, fetch.Source{Remote: p2p.Remote{ID: id}})
@@ -236,45 +292,85 @@ func (r *records) fetchFrom(ctx context.Context, neighbours []p2p.PeerID, slot t
 	// A fetcher that kept its scores would always go to the same neighbour, who could withhold records.
 	encoded, neighbour, err := fetch.Get(ctx, fetch.New(fetch.Config{Patience: slot, Timeout: fetchSlotsMax * slot}), want,
 		func(ctx context.Context, peer p2p.PeerID, arrived *p2p.Arrival) ([]byte, error) {
+			if earlier[peer] {
+				return r.askEarlier(ctx, peer, arrived)
+			}
+			r.mu.Lock()
+			summary := r.directory.Summarize(rand.Uint64())
+			r.mu.Unlock()
 			return r.compare.RequestCounting(ctx, peer, wire.MustMarshal(&summary), arrived)
 		})
 	if err != nil {
 		r.log.Debug("could not compare host records", "error", err)
 		return "", false
 	}
-	if learnt, err = r.take(encoded, false); err != nil {
+	decode := decodeBatch
+	if earlier[neighbour.ID] {
+		decode = decodeEarlierBatch
+	}
+	if learnt, err = r.take(decode, encoded, false); err != nil {
 		r.config.Host.Ban(neighbour.ID, err)
 	}
 	return neighbour.ID, learnt
 }
 
-func (r *records) answer(_ context.Context, _ p2p.PeerID, request []byte) ([]byte, error) {
+func (r *records) answer(ctx context.Context, _ p2p.PeerID, request []byte) ([]byte, error) {
 	var summary directory.Summary
 	if err := wire.Unmarshal(request, &summary); err != nil {
 		return nil, fmt.Errorf("%w: %w", p2p.ErrMisbehaved, err)
 	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.directory == nil {
-		return nil, p2p.ErrBusy
-	}
-	return encodeSome(r.directory.Differing(summary), batchBytesMax), nil
+	differing, err := r.differing(ctx, summary)
+	return encodeSome(differing, batchBytesMax), err
 }
 
-// encodeSome shuffles the records and encodes as many as fit one message, so that asking again gets the rest.
-func encodeSome(records []directory.Record, bytesMax int) []byte {
-	rand.Shuffle(len(records), func(i, j int) { records[i], records[j] = records[j], records[i] })
-	room := bytesMax - 4 // The list's offset.
-	for i, record := range records {
-		claim := &record.Claim
-		const fixedBytes = 184 // Sequence, signal, runs, signature and six offsets.
-		room -= fixedBytes + len(claim.Peer) + len(claim.Address) + len(claim.Keys)*bls.PublicKeySize + len(record.NodeSignature)
-		if room < 0 {
-			records = records[:i]
-			break
+// differing checks the records that the summary's maker doubts. It lets go of the lock between them, since there may be a thousand.
+func (r *records) differing(ctx context.Context, summary directory.Summary) (records []directory.Record, _ error) {
+	r.mu.Lock()
+	if r.directory == nil {
+		r.mu.Unlock()
+		return nil, p2p.ErrBusy
+	}
+	differing := r.directory.Differing(summary)
+	r.mu.Unlock()
+	for _, record := range differing {
+		good := true
+		if summary.Doubts(&record) {
+			r.mu.Lock()
+			record, good = r.checked(record)
+			r.mu.Unlock()
+		}
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		} else if good {
+			records = append(records, record)
 		}
 	}
-	return wire.MustMarshal(&batch{Records: records})
+	return records, nil
+}
+
+// checked is [directory.Directory.Checked]. The caller holds mu.
+func (r *records) checked(record directory.Record) (_ directory.Record, good bool) {
+	if record, good = r.directory.Checked(record); !good {
+		r.changes++
+	}
+	return record, good
+}
+
+func encodeSome(records []directory.Record, bytesMax int) []byte {
+	return wire.MustMarshal(&batch{Records: someOf(records, bytesMax)})
+}
+
+// someOf shuffles the records and returns as many as fit one message, so that asking again gets the rest.
+func someOf(records []directory.Record, bytesMax int) []directory.Record {
+	rand.Shuffle(len(records), func(i, j int) { records[i], records[j] = records[j], records[i] })
+	const offsetBytes = 4
+	room := bytesMax - offsetBytes
+	for i := range records {
+		if room -= offsetBytes + wire.MustSize(&records[i]); room < 0 {
+			return records[:i]
+		}
+	}
+	return records
 }
 
 func (r *records) save() {

@@ -15,7 +15,7 @@ const garbageBytes = 700
 func garbage(ctx context.Context, s *stranger) {
 	for layer, names := range map[home.Part][]string{
 		home.EnginePart:    {"transfers/3", "status/1", "compact-request/1", "compact-response/1"},
-		home.ConsensusPart: {"votes/1", "host-news/1", "compact-request/1", "compact-response/1"},
+		home.ConsensusPart: {"votes/1", "host-news/1", "host-news/2", "compact-request/1", "compact-response/1"},
 	} {
 		s.join(ctx, layer, func(g *guise) {
 			for _, name := range names {

@@ -32,12 +32,22 @@ type Directory struct {
 	byKey     map[bls.PublicKey]*entry
 	// taken outlasts the record, or two could push each other out without pause.
 	taken map[bls.PublicKey]taking
+	moves int
 }
 
 type entry struct {
-	record Record
-	root   wire.Hash
-	keys   int // How many lead to it.
+	record   Record
+	root, id wire.Hash
+	keys     int // How many lead to it.
+	// renewed is the id of the record that it renewed, which slower peers still offer.
+	renewed wire.Hash
+	// doubted says that its node has sealed a forgery, so that its renewals are checked at once.
+	doubted bool
+}
+
+func (d *Directory) newEntry(record Record) *entry {
+	root := record.Claim.Root(d.checker.BeaconID)
+	return &entry{record: record, root: root, id: record.id(root)}
 }
 
 // taking is when a peer's record last took a key.
@@ -82,23 +92,21 @@ func (d *Directory) Add(record Record, nowMs uint64) (added bool, err error) {
 			return false, errors.New("a host record's keys are not in rising order")
 		}
 	}
-	e, now := &entry{record: record, root: record.Claim.Root(d.checker.BeaconID)}, taking{atMs: nowMs}
-	due := func(key bls.PublicKey) bool {
-		last, found := d.taken[key]
-		if !found || nowMs-last.atMs >= holdMs {
-			return true
-		}
-		// A twin must hear the answer to its claim before it has signed much, so one answer skips the wait.
-		held := d.Lookup(key)
-		now.prompt = !last.prompt && held != nil && record.Claim.Outbids != 0 && record.Claim.Outbids == held.Run.ID
-		return now.prompt
-	}
-	won := d.won(e)
-	// A key that we do not know may belong to an era that we have not reached.
-	if !e.enough(len(won)) || !slices.ContainsFunc(won, due) || !d.allMembers(keys) {
+	if len(keys) == 0 {
 		return false, nil
 	}
-	if err := record.verify(d.checker, d.committee, e.root); err != nil {
+	e := d.newEntry(record)
+	if held := d.holding(e); held != nil {
+		return held.takeCard(e)
+	}
+	d.checkRivalsOf(e, nowMs)
+	won := d.won(e)
+	now, due := d.nextTaking(&record.Claim, won, nowMs)
+	// A key that we do not know may belong to an era that we have not reached.
+	if !e.enough(len(won)) || !due || !d.allMembers(keys) {
+		return false, nil
+	}
+	if admitted, err := d.admit(e); !admitted {
 		return false, err
 	}
 	for _, key := range won {
@@ -108,15 +116,53 @@ func (d *Directory) Add(record Record, nowMs uint64) (added bool, err error) {
 	return true, nil
 }
 
-// Put takes a record that needs no check, such as our own.
-func (d *Directory) Put(record Record) {
-	d.put(&entry{record: record, root: record.Claim.Root(d.checker.BeaconID)})
+// nextTaking reports whether a claim that wins these keys may be let in now.
+func (d *Directory) nextTaking(claim *Claim, won []bls.PublicKey, nowMs uint64) (_ taking, due bool) {
+	for _, key := range won {
+		last, found := d.taken[key]
+		if !found || nowMs-last.atMs >= holdMs {
+			return taking{atMs: nowMs}, true
+		}
+		// A twin must hear the answer to its claim before it has signed much, so one answer skips the wait.
+		held := d.Lookup(key)
+		if answers := held != nil && claim.Outbids != 0 && claim.Outbids == held.Run.ID; answers && !last.prompt {
+			return taking{atMs: nowMs, prompt: true}, true
+		}
+	}
+	return taking{}, false
 }
+
+// holding returns the entry that has the same record, if one does.
+func (d *Directory) holding(e *entry) *entry {
+	for _, key := range e.record.Claim.Keys {
+		if held := d.byKey[key]; held != nil && held.id == e.id {
+			return held
+		}
+	}
+	return nil
+}
+
+// takeCard completes a record that came through a node of an earlier release, which drops cards.
+func (e *entry) takeCard(from *entry) (taken bool, err error) {
+	if e.record.isSealed() || !from.record.isSealed() {
+		return false, nil
+	}
+	if err = from.record.verifyCard(e.id); err == nil {
+		e.record.Card = from.record.Card
+	}
+	return err == nil, err
+}
+
+// Put takes a record that needs no check, such as our own.
+func (d *Directory) Put(record Record) { d.put(d.newEntry(record)) }
 
 func (d *Directory) put(e *entry) {
 	won := d.won(e)
 	if !e.enough(len(won)) {
 		return
+	}
+	if d.renewedBy(e) == nil {
+		d.moves++
 	}
 	var losers []*entry
 	for _, key := range won {
@@ -143,6 +189,7 @@ func (d *Directory) won(e *entry) []bls.PublicKey {
 // reassign begins again with some entries, given oldest first. The keys of one that is dropped go to the next that names them.
 func (d *Directory) reassign(entries []*entry) {
 	clear(d.byKey)
+	d.moves++
 	for _, e := range slices.Backward(entries) {
 		d.put(e)
 	}
@@ -184,6 +231,9 @@ func (d *Directory) Hosts() []Claim {
 	return slices.SortedFunc(maps.Values(byPeer), func(a, b Claim) int { return bytes.Compare(a.Peer, b.Peer) })
 }
 
+// Moves rises whenever [Directory.Hosts] may have other peers, keys or addresses than before.
+func (d *Directory) Moves() int { return d.moves }
+
 // Signalled returns the stake whose hosts last announced this digest of the handoff settings.
 func (d *Directory) Signalled(signal wire.Hash) (stake ledger.Amount) {
 	for _, member := range d.committee.Members {
@@ -194,21 +244,60 @@ func (d *Directory) Signalled(signal wire.Hash) (stake ledger.Amount) {
 	return stake
 }
 
+// An Answer is what a member's host last said for the roll call. It is zero if none is known.
+type Answer struct {
+	Signal           wire.Hash
+	Release, Contact []byte
+}
+
+// Roll is the answer of each member of a set, by its place.
+type Roll struct {
+	Committee *beacon.Committee
+	Answers   []Answer
+}
+
+// Roll returns one that later changes to the directory leave alone.
+func (d *Directory) Roll() Roll {
+	roll := Roll{Committee: d.committee, Answers: make([]Answer, d.committee.Size())}
+	for i, member := range d.committee.Members {
+		if e := d.byKey[member.Key]; e != nil {
+			roll.Answers[i] = Answer{Signal: e.record.Claim.Signal, Release: e.record.Card.Release, Contact: e.record.Card.Contact}
+		}
+	}
+	return roll
+}
+
 // Summary fingerprints a directory in half a kilobyte. The salt is drawn afresh
 // each time, so records cannot be made up to cancel out and hide a difference.
 type Summary struct {
 	Era     beacon.Era
 	Salt    uint64
 	Buckets [64]uint64
+	// Doubted has a bit for each bucket from which only checked records are wanted.
+	Doubted uint64
+	// Cards says that a record with its card counts as differing from the same without.
+	Cards bool
 }
 
 // Summarize returns the summary under a salt.
-func (d *Directory) Summarize(salt uint64) Summary {
-	summary := Summary{Era: d.committee.Era, Salt: salt}
+func (d *Directory) Summarize(salt uint64) Summary { return d.summarize(salt, true) }
+
+// SummarizeWithoutCards is for a peer of an earlier release, which has none.
+func (d *Directory) SummarizeWithoutCards(salt uint64) Summary { return d.summarize(salt, false) }
+
+func (d *Directory) summarize(salt uint64, cards bool) Summary {
+	summary := Summary{Era: d.committee.Era, Salt: salt, Cards: cards}
 	saltBytes := binary.LittleEndian.AppendUint64(nil, salt)
 	for e := range d.distinct() {
-		salted := wire.Sum("larchmont/host-summary/v1", saltBytes, e.root[:])
-		summary.Buckets[e.bucket()] ^= binary.LittleEndian.Uint64(salted[:])
+		name := &e.root
+		if cards && e.record.isSealed() {
+			name = &e.id
+		}
+		if e.doubted {
+			summary.Doubted |= 1 << e.record.bucket()
+		}
+		salted := wire.Sum("larchmont/host-summary/v1", saltBytes, name[:])
+		summary.Buckets[e.record.bucket()] ^= binary.LittleEndian.Uint64(salted[:])
 	}
 	return summary
 }
@@ -216,12 +305,12 @@ func (d *Directory) Summarize(salt uint64) Summary {
 // Differing returns our records in the buckets where a peer's summary is not ours.
 // A peer in another era gets none, since it might be unable to check them and ask for ever.
 func (d *Directory) Differing(theirs Summary) (records []Record) {
-	ours := d.Summarize(theirs.Salt)
-	if ours == theirs || ours.Era != theirs.Era {
+	ours := d.summarize(theirs.Salt, theirs.Cards)
+	if ours.Buckets == theirs.Buckets || ours.Era != theirs.Era {
 		return nil
 	}
 	for _, e := range d.entries() {
-		if ours.Buckets[e.bucket()] != theirs.Buckets[e.bucket()] {
+		if ours.Buckets[e.record.bucket()] != theirs.Buckets[e.record.bucket()] {
 			records = append(records, e.record)
 		}
 	}
@@ -229,9 +318,12 @@ func (d *Directory) Differing(theirs Summary) (records []Record) {
 }
 
 // bucket goes by a key, so that a host's new record disturbs one bucket and not two.
-func (e *entry) bucket() int {
-	return int(e.record.Claim.Keys[0][bls.PublicKeySize-1]) % len(Summary{}.Buckets)
+func (r *Record) bucket() int {
+	return int(r.Claim.Keys[0][bls.PublicKeySize-1]) % len(Summary{}.Buckets)
 }
+
+// Doubts reports whether the summary's maker wants a record only once it is checked.
+func (s *Summary) Doubts(record *Record) bool { return s.Doubted>>record.bucket()&1 == 1 }
 
 func (d *Directory) distinct() map[*entry]bool {
 	distinct := make(map[*entry]bool, len(d.byKey))

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -50,6 +51,65 @@ type Record struct {
 	Claim         Claim
 	Signature     bls.Signature
 	NodeSignature []byte `ssz-max:"128"`
+
+	// Card is empty if the host, or a node that passed the record on, runs an earlier release. A remote signer is not shown it.
+	Card Card `json:"-"`
+	// Basis is empty if the holder of the record has checked Signature. If not, it is an earlier record that the holder has
+	// checked; see renewal.go.
+	Basis []Basis `ssz-max:"1" json:"-"`
+}
+
+// CardBytesMax is the most that a card's release, or its contact, can hold.
+const CardBytesMax = 64
+
+// Card is what a node adds to its record for the roll call. Its text is a stranger's, and may be any bytes.
+type Card struct {
+	Release []byte `ssz-max:"64"`
+	Contact []byte `ssz-max:"64"`
+	// Seal is the node's signature of the whole record, with both its other signatures, and of the text.
+	Seal []byte `ssz-max:"128"`
+}
+
+// SameText reports whether two cards say the same.
+func (c *Card) SameText(other *Card) bool {
+	return bytes.Equal(c.Release, other.Release) && bytes.Equal(c.Contact, other.Contact)
+}
+
+// Sealed returns the record with a card, which has the text of the given one.
+func (r Record) Sealed(beaconID beacon.ID, text Card, signAsNode func([]byte) []byte) Record {
+	sealed := text.root(r.id(r.Claim.Root(beaconID)))
+	r.Card = Card{Release: text.Release, Contact: text.Contact, Seal: signAsNode(sealed[:])}
+	return r
+}
+
+func (r *Record) isSealed() bool { return len(r.Card.Seal) > 0 }
+
+// id tells apart two records of one claim, whose root is given, if their signatures differ.
+func (r *Record) id(root wire.Hash) wire.Hash {
+	return wire.Sum("larchmont/host-record-id/v1", root[:], r.Signature[:], r.NodeSignature)
+}
+
+func (c *Card) root(recordID wire.Hash) wire.Hash {
+	return wire.Sum("larchmont/host-card/v1", recordID[:], []byte{byte(len(c.Release))}, c.Release, c.Contact)
+}
+
+// verifyCard passes a record that has none.
+func (r *Record) verifyCard(id wire.Hash) error {
+	if !r.isSealed() && r.Card.SameText(&Card{}) {
+		return nil
+	}
+	return r.verifyNode(r.Card.root(id), r.Card.Seal)
+}
+
+func (r *Record) verifyNode(root wire.Hash, signature []byte) error {
+	node, err := peer.ID(r.Claim.Peer).ExtractPublicKey()
+	if err != nil {
+		return fmt.Errorf("a host record's peer id: %w", err)
+	}
+	if valid, err := node.Verify(root[:], signature); err != nil || !valid {
+		return errors.New("a host record is not signed by its node")
+	}
+	return nil
 }
 
 // Sign makes a record. The signature is that of the claim's keys, together.
@@ -69,12 +129,8 @@ func (r *Record) Verify(checker beacon.Checker, committee *beacon.Committee) err
 // verify needs every key to be a member: only those have proved possession, and
 // an unproved key in the sum could cancel the others.
 func (r *Record) verify(checker beacon.Checker, committee *beacon.Committee, root wire.Hash) error {
-	node, err := peer.ID(r.Claim.Peer).ExtractPublicKey()
-	if err != nil {
-		return fmt.Errorf("a host record's peer id: %w", err)
-	}
-	if valid, err := node.Verify(root[:], r.NodeSignature); err != nil || !valid {
-		return errors.New("a host record is not signed by its node")
+	if err := r.verifyNode(root, r.NodeSignature); err != nil {
+		return err
 	}
 	if !checker.Scheme.SignedByAll(committee, committee.Pick(r.Claim.Keys), root, r.Signature) {
 		return errors.New("a host record is not signed by its validators")
