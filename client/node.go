@@ -87,6 +87,11 @@ func (n Node) Handoff(ctx context.Context) (rest.Handoff, error) {
 	return get[rest.Handoff](ctx, n, "/v1/handoff")
 }
 
+// RollCall asks which network files and releases the validators have.
+func (n Node) RollCall(ctx context.Context) (rest.RollCall, error) {
+	return get[rest.RollCall](ctx, n, "/v1/roll-call")
+}
+
 // Tree asks for the node's recent blocks, which it shows even while syncing, if it is in touch. No payment may rest on them.
 func (n Node) Tree(ctx context.Context) (rest.Tree, error) { return get[rest.Tree](ctx, n, "/v1/tree") }
 

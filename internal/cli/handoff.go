@@ -21,7 +21,7 @@ import (
 
 func handoffCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "handoff", Short: "Schedule the handoff, and see it coming"}
-	cmd.AddCommand(planCommand(), overrideCommand(), readinessCommand())
+	cmd.AddCommand(planCommand(), overrideCommand(), readinessCommand(), rollCallCommand())
 	return cmd
 }
 

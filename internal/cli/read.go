@@ -85,7 +85,7 @@ func statusCommand() *cobra.Command {
 			Warning     string            `json:"warning,omitempty"`
 			Copy        *rest.Copy        `json:"copy,omitempty"`
 		}{status, detail.Sync, detail.Consensus, detail.NetworkFile, detail.Storage, detail.Warning, detail.Copy}
-		text := withHome(cmd, describeStatus(status, detail))
+		text := withHome(cmd, describeStatus(status, detail)) + describeStall(cmd.Context(), node, &detail)
 		if isStandby(cmd, detail.Consensus) {
 			text += "\nstandby    the signer is not serving this node"
 		}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/internal/readiness"
+	"github.com/larchmont-pay/larchmont/internal/rollcall"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
@@ -245,4 +246,6 @@ type Report struct {
 	Dispute *rest.Dispute `json:"dispute,omitempty"`
 	// Census comes only with a report every ten seconds or so. The engine keeps the last for clients, until one says Syncing.
 	Census *rest.Validators `json:"census,omitempty"`
+	// Roll comes about as often, but also while syncing. The engine keeps the last.
+	Roll *rollcall.Roll `json:"roll,omitempty"`
 }

@@ -313,7 +313,7 @@ func (n *node) assemble(context.Context) (err error) {
 	})
 	n.history = history.New(history.Config{Host: n.host, Chain: n.chain, Peers: n.peers.All, Logger: n.Logger})
 	n.api = httpapi.New(httpapi.Config{
-		Dashboard: dashboard.Handler(), BorrowAncestry: n.history.BorrowAncestry, Revision: n.revisions.Installed,
+		Dashboard: dashboard.Handler(), BorrowAncestry: n.history.BorrowAncestry, Revision: n.revisions.Installed, Files: n.revisions.Files,
 		Chain: n.chain.Reader, Pool: n.pool, Contact: n.engine.Contact, Describe: n.describe, WhyStranded: n.whyStranded,
 		Copy: n.copyOfHome, Limits: n.Settings.API, Scale: n.Scale, Clock: n.Clock, Logger: n.Logger, Metrics: n.metrics,
 	})

@@ -153,14 +153,14 @@ func (r *Readiness) checkConsensus(node rest.Handoff, c rest.Consensus, beacon *
 		"wait; if the slot does not rise, look at the checks of peers and the clock")
 	r.check("keys", c.ActiveKeys == c.Keys, fmt.Sprintf("%d of %d validator keys are in the set", c.ActiveKeys, c.Keys),
 		"see `larchmont validator status`: deposit for the rest, wait for their activation or reinstatement, or remove those that have left")
-	r.check("finality", c.FinalizedSlot > 0 && c.Slot <= c.FinalizedSlot+finalityLagSlotsMax, fmt.Sprintf("slot %d is final", c.FinalizedSlot), "2/3 of stake must be online and connected; see the runbook")
-	r.check("stake online", node.Phase == rest.PhaseStaked || r.StakeOnline >= safeOnlineShare,
-		fmt.Sprintf("%s of stake is online; %.0f%% is wanted before the day", OnlineShare(r.StakeOnline, 1), 100*safeOnlineShare),
-		"find the missing validators, or put the day off; see the runbook")
-	r.check("stake agrees", r.StakeSignalled >= safeOnlineShare,
+	r.check("finality", c.FinalizedSlot > 0 && c.Slot <= c.FinalizedSlot+FinalityLagSlotsMax, fmt.Sprintf("slot %d is final", c.FinalizedSlot), "2/3 of stake must be online and connected; see the runbook")
+	r.check("stake online", node.Phase == rest.PhaseStaked || r.StakeOnline >= SafeOnlineShare,
+		fmt.Sprintf("%s of stake is online; %.0f%% is wanted before the day", OnlineShare(r.StakeOnline, 1), 100*SafeOnlineShare),
+		"find the missing validators with `larchmont handoff roll-call`, or put the day off; see the runbook")
+	r.check("stake agrees", r.StakeSignalled >= SafeOnlineShare,
 		fmt.Sprintf("%.1f%% of stake has these handoff settings; %.0f%% is wanted",
-			100*r.StakeSignalled, 100*safeOnlineShare),
-		"compare network files with other operators; if yours is the new one, wait for them to install it")
+			100*r.StakeSignalled, 100*SafeOnlineShare),
+		"`larchmont handoff roll-call` shows who has which network file")
 }
 
 func withReason(detail, reason string) string {

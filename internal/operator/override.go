@@ -66,7 +66,7 @@ func (o Override) Resolve(ctx context.Context, node rest.Handoff, history Histor
 }
 
 func validatorsAway(c *rest.Consensus) bool {
-	return c != nil && c.Up && c.Slot > c.FinalizedSlot+finalityLagSlotsMax
+	return c != nil && c.Up && c.Slot > c.FinalizedSlot+FinalityLagSlotsMax
 }
 
 // pinnedBlock reads a block's kind and height. Once the miners have quit, a node shows blocks only in its tree.

@@ -13,10 +13,10 @@ import (
 )
 
 const (
-	// safeOnlineShare leaves room for an eighth of the stake to fail on the day, and still finalize.
-	safeOnlineShare = 0.8
-	// finalityLagSlotsMax is several times the usual two slots.
-	finalityLagSlotsMax = 16
+	// SafeOnlineShare leaves room for an eighth of the stake to fail on the day, and still finalize.
+	SafeOnlineShare = 0.8
+	// FinalityLagSlotsMax is several times the usual two slots.
+	FinalityLagSlotsMax = 16
 	sampleBlocksMin     = 8
 	// z90 is the normal quantile that leaves 5% on each side.
 	z90 = 1.645
@@ -116,10 +116,10 @@ func CheckBeacon(node rest.Handoff) error {
 		return errors.New("this node's consensus process is not running, so it cannot see the beacon chain; start it with `larchmont node`")
 	case c.TotalStake == 0:
 		return errors.New("there is no beacon chain yet; run `larchmont network beacon-genesis` first")
-	case c.FinalizedSlot == 0 || c.Slot > c.FinalizedSlot+finalityLagSlotsMax:
+	case c.FinalizedSlot == 0 || c.Slot > c.FinalizedSlot+FinalityLagSlotsMax:
 		return fmt.Errorf("the beacon chain is not finalizing (slot %d, finalized %d), so ending mining would leave nothing final; see `larchmont handoff status`", c.Slot, c.FinalizedSlot)
-	case share(c.OnlineStake, c.TotalStake) < safeOnlineShare:
-		return fmt.Errorf("only %s of stake is online, and %.0f%% is the least safe margin over 2/3; find the missing validators first", OnlineShare(share(c.OnlineStake, c.TotalStake), 0), 100*safeOnlineShare)
+	case share(c.OnlineStake, c.TotalStake) < SafeOnlineShare:
+		return fmt.Errorf("only %s of stake is online, and %.0f%% is the least safe margin over 2/3; find the missing validators first", OnlineShare(share(c.OnlineStake, c.TotalStake), 0), 100*SafeOnlineShare)
 	case node.Sync.Syncing && node.Sync.Cause != string(readiness.Mining): // That is what an override is for.
 		return fmt.Errorf("this node is syncing (%s), so it cannot tell where the chain stands; wait, or use another", node.Sync.Reason)
 	}

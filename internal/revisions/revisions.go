@@ -28,8 +28,10 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/internal/rollcall"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 const (
@@ -52,6 +54,7 @@ func InstallCommand(name string, dir home.Home) string {
 type entry struct {
 	network.Notice
 
+	digest       wire.Hash
 	signers      network.Signers
 	replaces     network.Replaced
 	deserted     bool
@@ -266,7 +269,7 @@ func (s *Store) remember(revision *network.Revision) {
 	s.kept[revision.Name()] = entry{
 		Notice: *revision.Notice(), current: s.verify(revision.Notice()) == nil,
 		signers: revision.Signers(), replaces: revision.Handoff().Replaced(), deserted: isDeserted(revision),
-		plan: revision.Handoff().Plan(), earlierPlans: revision.EarlierPlans(),
+		digest: revision.Handoff().Digest(), plan: revision.Handoff().Plan(), earlierPlans: revision.EarlierPlans(),
 	}
 }
 
@@ -355,17 +358,36 @@ func (s *Store) MissedPlan() network.Plan {
 	return network.Plan{}
 }
 
+// newest returns the revisions with the highest number. Several are twins. The caller holds mu.
+func (s *Store) newest() []entry {
+	entries := s.standing()
+	highest := entries[len(entries)-1].Sequence
+	return slices.DeleteFunc(entries, func(e entry) bool { return e.Sequence != highest })
+}
+
+// Files names each set of handoff settings by the newest revision that has it. The newest of all is wanted, unless it has a twin.
+func (s *Store) Files() rollcall.Files {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	files, wanted := rollcall.Files{Names: map[wire.Hash]string{}}, s.kept[s.installed.Name()]
+	for _, e := range s.standing() {
+		files.Names[e.digest] = e.Name()
+	}
+	if newest := s.newest(); len(newest) == 1 {
+		wanted = newest[0]
+	}
+	files.Wanted, files.Names[wanted.digest] = wanted.digest, wanted.Name()
+	return files
+}
+
 // Report says whether the operator has anything to do. Its advice calls the home by the given name.
 func (s *Store) Report(dir home.Home) rest.NetworkFile {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	report := rest.NetworkFile{Installed: s.installed.Name(), Sequence: s.installed.Notice().Sequence}
-	entries := s.standing()
-	highest, newest := entries[len(entries)-1].Sequence, []string(nil)
-	for _, e := range entries {
-		if e.Sequence == highest {
-			newest = append(newest, e.Name())
-		}
+	highest, newest := uint64(0), []string(nil)
+	for _, e := range s.newest() {
+		highest, newest = e.Sequence, append(newest, e.Name())
 	}
 	switch {
 	case s.unread != nil && s.unread.Sequence > highest:

@@ -389,6 +389,9 @@ func (e *Engine) ExchangeConfiguration(ctx context.Context, theirs engineapi.Con
 	if last := e.contact.Load(); last != nil && report.Census == nil && report.Syncing.IsZero() && at.Sub(last.censusAt) < censusAgeMax {
 		contact.Report.Census, contact.censusAt = last.Report.Census, last.censusAt
 	}
+	if last := e.contact.Load(); last != nil && report.Roll == nil && report.TotalStake > 0 {
+		contact.Report.Roll = last.Report.Roll
+	}
 	e.contact.Store(contact)
 	return ours, nil
 }

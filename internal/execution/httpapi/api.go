@@ -23,6 +23,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/process"
 	"github.com/larchmont-pay/larchmont/internal/readiness"
+	"github.com/larchmont-pay/larchmont/internal/rollcall"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/receipt"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
@@ -45,6 +46,8 @@ type Config struct {
 	Describe func(*rest.Handoff)
 	// Revision returns the network file that the node runs.
 	Revision func() *network.Revision
+	// Files names the signed files that the node keeps.
+	Files func() rollcall.Files
 	// BorrowAncestry, if set, gets from peers the proofs that Chain.ProveAncestry lacks the history for.
 	BorrowAncestry func(ctx context.Context, height uint64) (wire.Hash, *receipt.Ancestry, error)
 	// Dashboard is given the requests for / and for all under /dashboard/. Without one, / shows /docs.

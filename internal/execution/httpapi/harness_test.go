@@ -31,6 +31,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/internal/platform/sockets"
 	"github.com/larchmont-pay/larchmont/internal/readiness"
+	"github.com/larchmont-pay/larchmont/internal/rollcall"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -130,7 +131,9 @@ func startNode(t *testing.T, change func(*options)) *node {
 	n.Chain = ledgerChain
 	n.Server = New(Config{
 		Chain: ledgerChain.Reader, Pool: waiting, Contact: n.contact.Load, Describe: func(*rest.Handoff) {},
-		Revision:  n.file.Revision,
+		Revision: n.file.Revision, Files: func() rollcall.Files {
+			return rollcall.Files{Names: map[wire.Hash]string{{1}: "4-day"}, Wanted: wire.Hash{1}}
+		},
 		Dashboard: o.dashboard, Limits: o.limits, Clock: now, Logger: slog.New(failOnError{t}), Metrics: prometheus.NewRegistry(),
 	})
 

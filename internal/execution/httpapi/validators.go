@@ -23,13 +23,37 @@ func (s *Server) validatorRoutes() []route {
 		parameters: []parameter{{name: "key", in: "path", details: "Its BLS public key.", pattern: "^[0-9a-f]{96}$"}},
 		answers:    ok("The validator.", rest.Validator{}),
 		problems:   []rest.Code{rest.CodeUnknownValidator, rest.CodeNoFinalityYet, rest.CodeSyncing},
+	}, {
+		id: "getRollCall", method: http.MethodGet, path: "/v1/roll-call", handle: s.getRollCall,
+		summary:  "Add up the stake by network file, release and owner",
+		details:  "It is what the validators' nodes have said of themselves. It is given before the beacon chain starts, and in a stall.",
+		answers:  ok("The roll call.", rest.RollCall{}),
+		problems: []rest.Code{rest.CodeNoFinalityYet, rest.CodeSyncing},
 	}}
+}
+
+func (s *Server) checkHasValidators() error {
+	if settings := s.Chain.Settings(); settings == nil || settings.Beacon == nil {
+		return rest.NewProblem(rest.CodeNoFinalityYet, "this node's network file has no beacon chain, and so no validators")
+	}
+	return nil
+}
+
+func (s *Server) getRollCall(w http.ResponseWriter, _ *http.Request) error {
+	if err := s.checkHasValidators(); err != nil {
+		return err
+	}
+	contact := s.Contact()
+	if contact == nil || !contact.Within(contactAgeMax) || contact.Report.Roll == nil {
+		return syncing(readiness.OtherLayer.Because("its consensus process has not called the roll"))
+	}
+	return writeJSON(w, http.StatusOK, contact.Report.Roll.Tally(s.Files()))
 }
 
 // validators returns the consensus process's latest list, for as long as that process keeps up.
 func (s *Server) validators() (*rest.Validators, error) {
-	if settings := s.Chain.Settings(); settings == nil || settings.Beacon == nil {
-		return nil, rest.NewProblem(rest.CodeNoFinalityYet, "this node's network file has no beacon chain, and so no validators")
+	if err := s.checkHasValidators(); err != nil {
+		return nil, err
 	}
 	switch contact, now := s.Contact(), s.Chain.Status(); {
 	case !now.NamesFinal:

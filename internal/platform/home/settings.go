@@ -121,8 +121,16 @@ type Consensus struct {
 	Checkpoint string `toml:"checkpoint" comment:"File with a trusted era proof, relative to the home, for an empty disk; empty starts from genesis."`
 	// TimeServers is left out unless set, so that earlier releases can read the file.
 	TimeServers []string `toml:"time_servers,omitempty" comment:"NTS time servers, besides the network file's. After a reboot, most of them must confirm the clock."`
-	P2P         P2P      `toml:"p2p"`
+	Contact     string   `toml:"contact,omitempty" comment:"How to reach the validators' operator, in up to 64 bytes. Every node's roll call shows it to anyone."`
+	// HideRelease keeps attackers from looking up which validators are unpatched. It is off because a coordinator then cannot
+	// see who has upgraded. Turn it on while you run a release with a known hole (journal/roll-call.md).
+	HideRelease bool `toml:"hide_release,omitempty" comment:"Leave this node's release out of the roll call."`
+
+	P2P P2P `toml:"p2p"`
 }
+
+// contactBytesMax is what a host record has room for.
+const contactBytesMax = 64
 
 // P2P is one process's place among its peers. Addresses are multiaddrs.
 type P2P struct {
@@ -234,6 +242,7 @@ func (s Settings) Check() error {
 		"history is %s; want 0s to keep everything, or from 70m (minutes) up, such as 180d", s.History)
 	_, err = network.ParseTimeServers(s.Consensus.TimeServers)
 	require(err == nil, "consensus.time_servers: %w", err)
+	require(len(s.Consensus.Contact) <= contactBytesMax, "consensus.contact has %d bytes; want %d or fewer", len(s.Consensus.Contact), contactBytesMax)
 	listen("api.listen", s.API.Listen, false)
 	listen("engine.admin_listen", s.Engine.AdminListen, true)
 	listen("consensus.admin_listen", s.Consensus.AdminListen, true)

@@ -10,7 +10,7 @@ import (
 
 // A renewal is a record with the same peer, address and keys as the one before it. A host signs one at each start, and
 // when its settings change. Only a twin needs it, but nobody knows where a twin may be, so every node passes it on.
-// Checking its validators' signature would cost each a pairing, which is thirty times the price of checking its node's.
+// Checking its validators' signature would cost each a pairing, which is over ten times the price of checking its node's.
 //
 // So a renewal is kept on its node's seal, unchecked, and goes on together with its basis: the last record of that host
 // that the sender has checked. A sender answers only for the seal and the basis, so a host that seals a forgery gets

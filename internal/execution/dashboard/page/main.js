@@ -8,6 +8,7 @@ import { block, blocks } from "./blocks.js";
 import { h, show } from "./dom.js";
 import { overview } from "./overview.js";
 import { card, empty, failure, heading, href } from "./parts.js";
+import { rollCall } from "./rollcall.js";
 import { search } from "./search.js";
 import { transfer } from "./transfer.js";
 import { validator, validators } from "./validators.js";
@@ -16,7 +17,7 @@ import { warnings } from "./warnings.js";
 const pollMs = 1000;
 const nodesMax = 32;
 const views = new Map(
-  Object.entries({ "": overview, block, blocks, transfer, account, validator, validators, search }),
+  Object.entries({ "": overview, block, blocks, transfer, account, validator, validators, search, "roll-call": rollCall }),
 );
 const sections = { block: "blocks", validator: "validators" };
 

@@ -80,7 +80,7 @@ function aboutValidators(consensus) {
         "bad",
         "Too little stake is online to finalize",
         "Finality needs two thirds, and returns by itself with the stake. Ship nothing that is not final, " +
-          "and find the missing validators' operators.",
+          "and find the missing validators' operators in the roll call.",
       ),
     versions.change_at_ms &&
       !consensus.too_old &&

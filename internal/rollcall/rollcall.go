@@ -1,0 +1,113 @@
+// Package rollcall adds up the validators' stake by network file, release and owner. It is pure. The consensus
+// process, which hears the validators, calls [Take]. The engine, which keeps the files, calls [Roll.Tally].
+package rollcall
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"unicode"
+
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// Answer is what is known of one validator. Its text is as a stranger sent it.
+type Answer struct {
+	Owner            ledger.Address
+	Stake            ledger.Amount
+	Settings         wire.Hash
+	Release, Contact []byte
+	Voting           bool
+}
+
+// Roll is the answers of a set, in groups that have no file yet. It is immutable.
+type Roll struct {
+	TakenAtMs  uint64           `json:"taken_at_ms"`
+	Era        uint64           `json:"era"`
+	VotesHeard bool             `json:"votes_heard"`
+	Groups     []rest.RollGroup `json:"groups"`
+}
+
+// Take groups the answers of an era's set.
+func Take(nowMs, era uint64, answers []Answer) *Roll {
+	roll := &Roll{TakenAtMs: nowMs, Era: era, VotesHeard: slices.ContainsFunc(answers, func(a Answer) bool { return a.Voting })}
+	places := make(map[rest.RollGroup]int)
+	for _, a := range answers {
+		group := rest.RollGroup{
+			Owner: a.Owner, Settings: a.Settings, Release: Printable(string(a.Release)), Contact: Printable(string(a.Contact)),
+			Absent: roll.VotesHeard && !a.Voting,
+		}
+		place, found := places[group]
+		if !found {
+			place = len(roll.Groups)
+			places[group], roll.Groups = place, append(roll.Groups, group)
+		}
+		roll.Groups[place].Validators++
+		roll.Groups[place].Stake += a.Stake
+	}
+	return roll
+}
+
+// Printable replaces whatever could break a line, steer a terminal or turn text round.
+func Printable(text string) string {
+	return strings.Map(func(r rune) rune {
+		if !unicode.IsPrint(r) || r == unicode.ReplacementChar {
+			return '?'
+		}
+		return r
+	}, text)
+}
+
+// Files names network files by the digest of their handoff settings.
+type Files struct {
+	Names  map[wire.Hash]string
+	Wanted wire.Hash
+}
+
+// Tally counts the roll against the files that a node keeps.
+func (r *Roll) Tally(files Files) *rest.RollCall {
+	call := &rest.RollCall{
+		TakenAtMs: r.TakenAtMs, Era: r.Era, VotesHeard: r.VotesHeard, WantedFile: files.Names[files.Wanted], Laggards: []rest.RollGroup{},
+	}
+	byFile, byRelease, byOwner := shares{}, shares{}, shares{}
+	for _, group := range r.Groups {
+		if !group.Settings.IsZero() {
+			group.File = cmp.Or(files.Names[group.Settings], group.Settings.String())
+		}
+		var ready ledger.Amount
+		if group.Settings == files.Wanted && !group.Absent {
+			ready = group.Stake
+		} else {
+			call.Laggards = append(call.Laggards, group)
+		}
+		call.Validators += group.Validators
+		call.TotalStake += group.Stake
+		call.ReadyStake += ready
+		byFile.add(group.File, &group, ready)
+		byRelease.add(group.Release, &group, ready)
+		byOwner.add(group.Owner.String(), &group, ready)
+	}
+	call.ByFile, call.ByRelease, call.ByOwner = byFile.sorted(), byRelease.sorted(), byOwner.sorted()
+	slices.SortStableFunc(call.Laggards, func(a, b rest.RollGroup) int { return cmp.Compare(b.Stake, a.Stake) })
+	return call
+}
+
+type shares map[string]rest.RollShare
+
+func (s shares) add(name string, group *rest.RollGroup, ready ledger.Amount) {
+	sum := s[name]
+	s[name] = rest.RollShare{Name: name, Validators: sum.Validators + group.Validators, Stake: sum.Stake + group.Stake, ReadyStake: sum.ReadyStake + ready}
+}
+
+func (s shares) sorted() []rest.RollShare {
+	list := make([]rest.RollShare, 0, len(s))
+	for _, share := range s {
+		list = append(list, share)
+	}
+	slices.SortFunc(list, func(a, b rest.RollShare) int {
+		return cmp.Or(cmp.Compare(b.Stake, a.Stake), cmp.Compare(a.Name, b.Name))
+	})
+	return list
+}
