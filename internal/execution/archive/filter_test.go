@@ -45,7 +45,7 @@ func newGuarded(t *testing.T, seed uint64) *guarded {
 func (g *guarded) open(fs *vfs.MemFS) {
 	db, err := disk.Open(disk.Config{Dir: "store", FS: fs, MemtableBytes: 256 << 10})
 	mustDo(g.t, err)
-	g.Archive, g.fs, g.chain = New(db), fs, nil
+	g.Archive, g.fs, g.chain = Open(db, Options{}), fs, nil
 	meta, _ := g.Meta()
 	for block, found := g.known[meta.Tip]; found; block, found = g.known[block.Block.Header.Parent] {
 		g.chain = append(g.chain, block)
@@ -211,7 +211,7 @@ func TestFewNewIDsPassTheFiltersWhichGoWhenTheirSpansHavePassed(t *testing.T) {
 func TestAStartReadsOnlyTheSpansThatAreAskedAbout(t *testing.T) {
 	g := newGuarded(t, 1)
 	g.steady(40, 10, false)
-	restarted, read := New(g.db), 0
+	restarted, read := Open(g.db, Options{}), 0
 	if _, found := restarted.guard(g.signed[0], g.chain); !found {
 		t.Error("the first transfer is not found")
 	}
@@ -224,21 +224,18 @@ func TestAStartReadsOnlyTheSpansThatAreAskedAbout(t *testing.T) {
 }
 
 func TestALostRowStopsTheNodeAndIsNotTakenForAnAbsence(t *testing.T) {
-	for _, lost := range []string{"E", "I", "EI", "EF", "EFI"} {
+	for _, lost := range []string{"E", "EF"} {
 		g := newGuarded(t, 1)
 		g.steady(3, 5, false)
 		paid, height := g.signed[7], uint64(2)
-		keys := map[rune][]byte{
-			tableExpiries: expiry{ledger.ExpiryKeyOf(paid.expiresAtMs, paid.id), height}.appendKey(nil),
-			tableIDs:      idKey(0, paid.id), tableTallies: numberKey(tableTallies, height),
-		}
+		keys := map[rune][]byte{tableExpiries: appendExpiryKey(nil, paid.expiresAtMs, &paid.id), tableTallies: numberKey(tableTallies, height)}
 		for _, table := range lost {
 			mustDo(t, g.db.Delete(keys[table], pebble.Sync))
 		}
 		err := disktest.Run(func(fatal func(error)) error {
 			db, err := disk.Open(disk.Config{Dir: "store", FS: disktest.Copy(g.fs), Fatal: fatal})
 			if err == nil {
-				New(db).guard(paid, g.chain)
+				Open(db, Options{}).guard(paid, g.chain)
 			}
 			return err
 		})
@@ -256,4 +253,9 @@ func TestATransferIsNotTakenForOneThatSharesHalfOfItsID(t *testing.T) {
 	if _, found := g.guard(twin, g.chain); found {
 		t.Error("it was found")
 	}
+	other := twin
+	other.id[31]++
+	g.change(0, g.child(g.chain, tipMs(g.chain)+1, []signed{twin, other}))
+	g.signed = append(g.signed, twin, other)
+	g.compare(Open(g.db, Options{}), g.chain, 1)
 }
