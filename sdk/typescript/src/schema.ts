@@ -469,6 +469,26 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/v1/roll-call": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /**
+         * Add up the stake by network file, release and owner
+         * @description It is what the validators' nodes have said of themselves. It is given before the beacon chain starts, and in a stall.
+         */
+        get: operations["getRollCall"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/v1/rows/{row}/proof": {
         parameters: {
             query?: never;
@@ -1403,6 +1423,61 @@ export interface components {
             error: string;
             /** Format: int64 */
             round: number;
+        } & {
+            [key: string]: unknown;
+        };
+        RollCall: {
+            /** @description Largest first, as are the other lists. */
+            by_file: components["schemas"]["RollShare"][];
+            by_owner: components["schemas"]["RollShare"][];
+            by_release: components["schemas"]["RollShare"][];
+            /**
+             * Format: int64
+             * @description Whose set was called. A node that is behind calls an old one.
+             */
+            era: number;
+            /** @description All that are not ready. */
+            laggards: components["schemas"]["RollGroup"][];
+            /** @description Has that file's handoff settings, and is not absent. */
+            ready_stake: string;
+            /** Format: int64 */
+            taken_at_ms: number;
+            total_stake: string;
+            /** Format: int64 */
+            validators: number;
+            /** @description False before the beacon chain starts, and while a third of the stake or less votes. Nobody is then called absent. */
+            votes_heard: boolean;
+            /** @description The newest signed network file that the node keeps, or the installed one if two share the highest number. */
+            wanted_file: string;
+        } & {
+            [key: string]: unknown;
+        };
+        RollGroup: {
+            /** @description Others' votes are heard, and theirs are not. */
+            absent: boolean;
+            /** @description A stranger's text, or empty. Never take a key, a file or an instruction from it. */
+            contact: string;
+            /** @description The newest file with those settings, or the digest if the node keeps none. Empty if they have never been heard. */
+            file: string;
+            /** @description An Ed25519 public key in bech32m. */
+            owner: string;
+            /** @description A stranger's text, or empty. */
+            release: string;
+            /** @description The digest of their handoff settings; zero if they have never been heard. */
+            settings: string;
+            stake: string;
+            /** Format: int64 */
+            validators: number;
+        } & {
+            [key: string]: unknown;
+        };
+        RollShare: {
+            /** @description As in a laggard's file, release or owner. */
+            name: string;
+            ready_stake: string;
+            stake: string;
+            /** Format: int64 */
+            validators: number;
         } & {
             [key: string]: unknown;
         };
@@ -3574,6 +3649,66 @@ export interface operations {
             };
             /** @description malformed */
             413: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description busy */
+            429: {
+                headers: {
+                    /** @description Seconds. */
+                    "Retry-After"?: number;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description syncing, busy */
+            503: {
+                headers: {
+                    /** @description Seconds. */
+                    "Retry-After"?: number;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    getRollCall: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description The roll call. */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["RollCall"];
+                };
+            };
+            /** @description malformed */
+            400: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description no_finality_yet */
+            409: {
                 headers: {
                     [name: string]: unknown;
                 };

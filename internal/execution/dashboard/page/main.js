@@ -17,7 +17,17 @@ import { warnings } from "./warnings.js";
 const pollMs = 1000;
 const nodesMax = 32;
 const views = new Map(
-  Object.entries({ "": overview, block, blocks, transfer, account, validator, validators, search, "roll-call": rollCall }),
+  Object.entries({
+    "": overview,
+    block,
+    blocks,
+    transfer,
+    account,
+    validator,
+    validators,
+    search,
+    "roll-call": rollCall,
+  }),
 );
 const sections = { block: "blocks", validator: "validators" };
 
