@@ -77,7 +77,7 @@ func (n *testNetwork) start(keys []*bls.SecretKey, disk vfs.FS) *testNode {
 		OnAggregate: func(v beacon.CheckedVote) {
 			node.locked(func() { node.aggregates = append(node.aggregates, v.Vote()) })
 		},
-		Proposers: func() []bls.PublicKey { return n.proposers },
+		Proposers:  func() []bls.PublicKey { return n.proposers },
 		OnEvidence: func(e beacon.Evidence) { node.locked(func() { node.evidence = append(node.evidence, e) }) },
 	}
 	if n.adjust != nil {

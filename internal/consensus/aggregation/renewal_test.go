@@ -86,7 +86,9 @@ func (n *testNetwork) startEarlier() *earlierNode {
 	}})
 	e.compare = e.host.Serve(p2p.ServiceConfig{
 		Name: "hosts/1", RequestBytesMax: 1024, ResponseBytesMax: batchBytesMax,
-		Handle: func(context.Context, p2p.PeerID, []byte) ([]byte, error) { return encodeEarlier(nil, batchBytesMax), nil },
+		Handle: func(context.Context, p2p.PeerID, []byte) ([]byte, error) {
+			return encodeEarlier(nil, batchBytesMax), nil
+		},
 	})
 	p2ptest.Start(n, e.host.Run)
 	return e
