@@ -74,6 +74,7 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [waits](waits.md): holding thousands of HTTP calls until finality.
 
 ## How do nodes find each other, and collect votes?
+- [renewed-host-records](renewed-host-records.md): why a start costs other nodes no pairing.
 - [gossip-cost-study](gossip-cost-study.md): gossip is priced by the message, so it carries only blocks.
 - [peer-management](peer-management.md): finding peers, and finding them again.
 - [libp2p-defaults-and-redialling](libp2p-defaults-and-redialling.md): two defaults that kept healed peers apart.
@@ -154,6 +155,8 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [salted-memos](salted-memos.md): equal orders are kept apart without asking any node.
 
 ## What do operators need?
+- [following-plans](following-plans.md): which files a node installs by itself, and what a thief of the signers' keys would try.
+- [roll-call](roll-call.md): showing whose stake is missing.
 - [operators-road](operators-road.md): a stranger follows the runbook, what tripped them, and why two nodes restart slowly.
 - [why-is-it-slow](why-is-it-slow.md): naming late validators from sums of votes, and finding out that nobody can dial a node.
 - [releases](releases.md): a static program, and units that keep the keys from the engine.

@@ -45,6 +45,7 @@ groups:
           remedy: "Compare yours with the publisher's, and run `larchmont network install` with the current one."
       - alert: LarchmontNewerNetworkFile
         expr: larchmont_network_file_newer == 1
+        for: 1m # A node takes most plans by itself within seconds.
         labels: { severity: page }
         annotations:
           summary: "A newer network file is signed, and this node has not installed it."

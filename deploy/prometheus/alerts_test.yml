@@ -83,11 +83,12 @@ tests:
 
   - interval: 5s
     input_series:
-      - { series: 'larchmont_network_file_newer{instance="behind",file="7-3fa1"}', values: "1x2" }
+      - { series: 'larchmont_network_file_newer{instance="behind",file="7-3fa1"}', values: "1x12" }
+      - { series: 'larchmont_network_file_newer{instance="following",file="7-3fa1"}', values: "_x11 1" }
       - { series: 'larchmont_network_file_twins{instance="behind"}', values: "0x2" }
       - { series: 'larchmont_network_file_twins{instance="torn"}', values: "2x2" }
     alert_rule_test:
-      - eval_time: 5s
+      - eval_time: 1m
         alertname: LarchmontNewerNetworkFile
         exp_alerts:
           - exp_labels: { severity: page, instance: behind, file: 7-3fa1 }

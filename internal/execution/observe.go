@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/hex"
+	"fmt"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -47,6 +48,9 @@ func (n *node) describe(report *rest.Handoff) {
 	report.Storage = new(history.Forecast(n.chain.Footprint()))
 	report.Refusal, report.Warning = n.refusal.Load(), n.planWarning("DIR")
 	report.NetworkFile = n.revisions.Report("DIR") // The report is public, and the home's path is not.
+	if why := n.notFollowed.Load(); why != nil && *why != nil && report.NetworkFile.Newer != "" {
+		report.NetworkFile.Advice += fmt.Sprintf(" (the node has not done so by itself, because %v)", *why)
+	}
 	report.Currency = (*rest.Currency)(n.revisions.Installed().Currency())
 	if n.host.Unreachable() {
 		report.Unreachable = append(report.Unreachable, string(home.EnginePart))

@@ -55,13 +55,15 @@ const writeBufferScaleMax = 4
 // node is the parts of one engine.
 type node struct {
 	Config
-	network  *network.File                // The one that the engine started with.
-	started  *network.Revision            // Of network.
-	stamp    home.NetworkStamp            // Of network.
-	refusal  atomic.Pointer[rest.Refusal] // Of the last network file that was refused.
-	isolated atomic.Bool                  // See [node.noteIsolation].
-	metrics  *prometheus.Registry
-	closers  []func() error // Run last first.
+	network *network.File                // The one that the engine started with.
+	started *network.Revision            // Of network.
+	stamp   home.NetworkStamp            // Of network.
+	refusal atomic.Pointer[rest.Refusal] // Of the last network file that was refused.
+	// notFollowed is why the node has not installed the newest file by itself. Either pointer or error may be nil.
+	notFollowed atomic.Pointer[error]
+	isolated    atomic.Bool // See [node.noteIsolation].
+	metrics     *prometheus.Registry
+	closers     []func() error // Run last first.
 
 	public, operator, local, admin net.Listener // admin may be nil.
 
@@ -354,7 +356,7 @@ func (n *node) run(ctx context.Context) error {
 		parts.Go(func() error { return run(ctx) })
 	}
 	for _, run := range []func(context.Context){
-		n.mine, n.watchNetwork, n.watchRevisions, n.fileGossip.Run, n.narrate, n.tendHistory,
+		n.mine, n.watchNetwork, n.watchRevisions, n.followPlans, n.fileGossip.Run, n.narrate, n.tendHistory,
 	} {
 		parts.Go(func() error { run(ctx); return nil })
 	}

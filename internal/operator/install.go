@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math"
 	"os"
 	"syscall"
@@ -25,8 +26,6 @@ const (
 	nodePatience = 20 * time.Second
 	// proofPatience is added for each deposit behind a new beacon genesis. Checking one takes about 1.5 ms.
 	proofPatience = 10 * time.Millisecond
-	// installer is no part of a node, but only one may run in a home, as with those.
-	installer home.Part = "install"
 )
 
 // Install makes file the network file of a home, and reports whether a running node has taken it.
@@ -47,7 +46,8 @@ func install(ctx context.Context, dir home.Home, file *network.File, mayUndo boo
 		return false, err
 	}
 	// What is checked, or put back, must still be the home's file when it is replaced.
-	release, err := dir.Lock(installer)
+	// It waits a moment, in which the engine may be installing a plan by itself.
+	release, err := dir.LockToRun(ctx, home.Installer, slog.New(slog.DiscardHandler))
 	if err != nil {
 		return false, err
 	}

@@ -46,10 +46,10 @@ func WithBeaconGenesis(ctx context.Context, dir home.Home, plan BeaconPlan) (fil
 	switch {
 	case err != nil:
 		return nil, 0, err
-	case file.Handoff == nil:
-		return nil, 0, errors.New("this node is on the old rules; install the upgraded network file first")
 	case plan.StartIn < 0:
 		return nil, 0, errors.New("the beacon chain cannot start in the past")
+	case file.Handoff == nil: // The file is then the upgrade too.
+		file.Handoff = new(network.Handoff)
 	case file.Beacon() != nil:
 		if err := retireGenesis(dir, file); err != nil {
 			return nil, 0, err

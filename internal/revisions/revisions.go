@@ -1,7 +1,8 @@
 // Package revisions keeps the signed network files that a node has met, and remembers which one is installed.
 //
 // The installed file names the keys that the node holds. Every other file is checked against those, and never
-// against keys that it merely names itself. Keeping a file changes no setting: only the operator installs one.
+// against keys that it merely names itself. Keeping a file changes no setting. The operator installs one, or the engine
+// does if it only moves the day (follow.go).
 //
 //	networks/installed.json    the file that the engine last took
 //	networks/deserted.json     since when the installed file has said that the validators have left
@@ -55,6 +56,7 @@ type entry struct {
 	network.Notice
 
 	digest       wire.Hash
+	butThreshold wire.Hash
 	signers      network.Signers
 	replaces     network.Replaced
 	deserted     bool
@@ -269,7 +271,8 @@ func (s *Store) remember(revision *network.Revision) {
 	s.kept[revision.Name()] = entry{
 		Notice: *revision.Notice(), current: s.verify(revision.Notice()) == nil,
 		signers: revision.Signers(), replaces: revision.Handoff().Replaced(), deserted: isDeserted(revision),
-		digest: revision.Handoff().Digest(), plan: revision.Handoff().Plan(), earlierPlans: revision.EarlierPlans(),
+		digest: revision.Handoff().Digest(), butThreshold: revision.HashButThreshold(),
+		plan: revision.Handoff().Plan(), earlierPlans: revision.EarlierPlans(),
 	}
 }
 

@@ -4,6 +4,7 @@ package rollcall
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"strings"
 	"unicode"
@@ -110,4 +111,36 @@ func (s shares) sorted() []rest.RollShare {
 		return cmp.Or(cmp.Compare(b.Stake, a.Stake), cmp.Compare(a.Name, b.Name))
 	})
 	return list
+}
+
+// QuorumHas reports whether two thirds of the stake have these handoff settings. The roll may be nil.
+func (r *Roll) QuorumHas(settings wire.Hash) bool {
+	stake, total := r.stakeWith(func(theirs wire.Hash) bool { return theirs == settings })
+	return total > 0 && stake >= total-total/3
+}
+
+// Thresholds are where some handoff settings end mining, by their digests.
+type Thresholds map[wire.Hash]ledger.Work
+
+// ThirdStopsAt returns the least of the thresholds by which over a third of the stake has ended mining, or zero. The roll may be nil.
+func (r *Roll) ThirdStopsAt(thresholds Thresholds) ledger.Work {
+	for _, work := range slices.Sorted(maps.Values(thresholds)) {
+		stake, total := r.stakeWith(func(theirs wire.Hash) bool { return thresholds[theirs] != 0 && thresholds[theirs] <= work })
+		if stake > total/3 {
+			return work
+		}
+	}
+	return 0
+}
+
+func (r *Roll) stakeWith(settings func(wire.Hash) bool) (stake, total ledger.Amount) {
+	if r == nil {
+		return 0, 0
+	}
+	for i := range r.Groups {
+		if total += r.Groups[i].Stake; settings(r.Groups[i].Settings) {
+			stake += r.Groups[i].Stake
+		}
+	}
+	return stake, total
 }

@@ -94,6 +94,17 @@ func (r *Revision) TimeServers() []string { return r.file.TimeServers }
 // EarlierPlans are the plans that it lists for earlier revisions.
 func (r *Revision) EarlierPlans() []Plan { return r.file.EarlierPlans }
 
+// HashButThreshold is the same for two revisions that differ only in their thresholds, and in what says which revision each is.
+func (r *Revision) HashButThreshold() wire.Hash {
+	file := r.file
+	file.Sequence, file.Ancestors, file.Signatures, file.EarlierPlans = 0, nil, nil, nil
+	if file.Handoff != nil {
+		file.Handoff = new(*file.Handoff)
+		file.Handoff.Threshold = 0
+	}
+	return wire.Sum("larchmont/network-but-threshold", encodeRevision(r.chainID, file))
+}
+
 // File returns the whole network file, given its chain's genesis.
 func (r *Revision) File(genesis Genesis) (*File, error) {
 	file := r.file

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
+	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -92,6 +93,13 @@ func (c *Chain) SetPeering(inTouch bool, doubt readiness.Reason) {
 	}
 	if was := c.publisher.Signals(); was.InTouch != inTouch || was.Doubt != doubt {
 		c.publisher.Signal(func(s *query.Signals) { s.InTouch, s.Doubt = inTouch, doubt })
+	}
+}
+
+// SetRivalRule tells the chain what [query.Signals].RivalRule describes.
+func (c *Chain) SetRivalRule(rule handoff.Rule) {
+	if c.publisher.Signals().RivalRule != rule {
+		c.publisher.Signal(func(s *query.Signals) { s.RivalRule = rule })
 	}
 }
 

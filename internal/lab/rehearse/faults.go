@@ -109,6 +109,8 @@ func (r *run) playFault(ctx, overtime context.Context, index int) {
 	}
 	if f.Action == scenario.Postpone {
 		strikes.Go(func() { f.postpone(lasting) })
+	} else if f.Action == scenario.Sleep {
+		strikes.Go(func() { f.postponeAsleep(lasting) })
 	}
 	if f.Action.Pays() && r.HostIndex == 0 {
 		strikes.Go(func() { f.pay(lasting) })
@@ -241,7 +243,7 @@ func (f *fault) strike(ctx context.Context, n *node) {
 		<-ctx.Done()
 	case scenario.SlowEngine:
 		f.slow(ctx, n)
-	case scenario.Partition, scenario.Loss, scenario.Strangers, scenario.Dust, scenario.Churn, scenario.Postpone:
+	case scenario.Partition, scenario.Loss, scenario.Strangers, scenario.Dust, scenario.Churn, scenario.Postpone, scenario.Sleep:
 	case scenario.Flood:
 		f.keepOrdered(ctx, n)
 		f.rename(n)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/signing"
 	"github.com/larchmont-pay/larchmont/internal/execution"
+	"github.com/larchmont-pay/larchmont/internal/lab/scenario"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/keystore"
@@ -72,7 +73,8 @@ func (r *run) writeSettings(ctx context.Context, n *node, pattern home.Home) err
 		return release.initHome(ctx, n.home, pattern.NetworkFile(), r.settings(n))
 	}
 	settings := r.settings(n)
-	settings.Consensus.TimeServers = []string{n.timeServer} // No release knows that setting yet.
+	settings.Consensus.TimeServers = []string{n.timeServer} // No release knows these settings yet.
+	settings.ManualPlans, settings.PlanNotice.Duration = r.isTargetOf(scenario.Postpone, n.Index), r.plan.Network.PlanNotice.Duration
 	return n.home.WriteSettings(settings)
 }
 
@@ -154,6 +156,8 @@ func (r *run) publishNetwork() error {
 		text := r.fileText
 		if n.Legacy {
 			text = r.legacyText
+		} else if r.file.Handoff.Threshold != 0 && r.isTargetOf(scenario.Sleep, n.Index) {
+			continue
 		}
 		if err := home.WriteFile(n.home.NetworkFile(), text, 0o644); err != nil {
 			return err

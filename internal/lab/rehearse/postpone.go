@@ -9,6 +9,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/lab/scenario"
 	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/internal/revisions"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 )
@@ -18,7 +19,7 @@ import (
 func (r *run) arm(totalWork ledger.Work) error {
 	after := r.plan.Network.HandoffAfter.Duration
 	threshold := r.plan.Mining.Threshold(totalWork, after)
-	i := slices.IndexFunc(r.plan.Faults, func(f scenario.Fault) bool { return f.Action == scenario.Postpone })
+	i := slices.IndexFunc(r.plan.Faults, func(f scenario.Fault) bool { return f.Action.Postpones() })
 	if i < 0 {
 		r.file.Handoff.Threshold = threshold
 		return r.publishNetwork()
@@ -70,4 +71,30 @@ func (f *fault) postpone(ctx context.Context) {
 		}
 		<-ctx.Done()
 	}
+}
+
+// postponeAsleep gives the postponement to all upgraded nodes but the targets, and waits for those to take it from their peers.
+func (f *fault) postponeAsleep(ctx context.Context) {
+	for _, n := range f.nodes {
+		if n.Legacy || slices.Contains(f.targets, n.Index) {
+			continue
+		}
+		if err := home.WriteFile(n.home.NetworkFile(), f.fileText, 0o644); err != nil {
+			f.problem("node %d could not be given the postponement: %v", n.Index, err)
+		}
+	}
+	<-ctx.Done()
+	for _, node := range f.targets {
+		if installed, err := revisions.ReadInstalled(f.homeOf(node)); err != nil || installed.Notice().Sequence != f.file.Sequence {
+			f.problem("node %d has not followed the postponement by itself", node)
+		} else {
+			f.bit(node, "postponements that a node followed by itself", 1)
+		}
+	}
+}
+
+// isTargetOf reports whether a fault with that action is aimed at a node from the outset.
+func (r *run) isTargetOf(action scenario.Action, node int) bool {
+	i := slices.IndexFunc(r.plan.Faults, func(f scenario.Fault) bool { return f.Action == action })
+	return i >= 0 && slices.Contains(r.plan.Targets[i], node)
 }

@@ -170,7 +170,7 @@ func newRun(options Options) (*run, error) {
 	if !r.manyHosts() && (r.HostIndex != 0 || !r.StartAt.IsZero()) {
 		return nil, errors.New("--host-index and --start-at need --hosts")
 	}
-	postpones := slices.ContainsFunc(r.Scenario.Faults, func(f scenario.Fault) bool { return f.Action == scenario.Postpone })
+	postpones := slices.ContainsFunc(r.Scenario.Faults, func(f scenario.Fault) bool { return f.Action.Postpones() })
 	if r.manyHosts() && (postpones || r.Scenario.Network.DepositBlock > 0) {
 		return nil, errors.New("deposit_block, and the fault postpone, can be played only on one host")
 	}

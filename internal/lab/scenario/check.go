@@ -143,8 +143,8 @@ func (s *Scenario) checkFault(r *rules, f *Fault) {
 	setting("share", Loss, f.Share != 0, f.Share > 0 && f.Share <= 1, "above 0 and at most 1")
 	setting("burst", Loss, f.Burst.Duration != 0, f.Burst.Duration >= 0, "a duration above 0")
 	shifted := ClockSkew
-	if f.Action == Postpone {
-		shifted = Postpone
+	if f.Action.Postpones() {
+		shifted = f.Action
 		s.checkPostponement(r, f)
 	}
 	setting("by", shifted, f.By.Duration != 0, f.By.Duration != 0, "a duration other than 0")
@@ -176,8 +176,14 @@ func (s *Scenario) checkFault(r *rules, f *Fault) {
 func (s *Scenario) checkPostponement(r *rules, f *Fault) {
 	earlier := s.Network.HandoffAfter.Duration - f.By.Duration
 	r.require(f.By.Duration > 0 && earlier > 0, "by must be above 0 and below handoff_after")
-	r.require(f.At.Anchor == Start && f.At.Offset <= earlier/4, "at must be from start to start+%v", earlier/4)
-	first := slices.IndexFunc(s.Faults, func(other Fault) bool { return other.Action == Postpone })
+	latest := earlier / 4
+	if f.Action == Sleep {
+		notice := s.Network.PlanNotice.Duration
+		r.require(notice > 0 && notice < earlier && !f.Target.Live(), "it needs a plan_notice that the first plan gives, and a target that does not go by duties")
+		latest = earlier * 3 / 4
+	}
+	r.require(f.At.Anchor == Start && f.At.Offset <= latest, "at must be from start to start+%v", latest)
+	first := slices.IndexFunc(s.Faults, func(other Fault) bool { return other.Action.Postpones() })
 	r.require(f == &s.Faults[first], "there can be only one")
 }
 
@@ -188,7 +194,7 @@ func partsOf(a Action) (parts []Part, known bool) {
 		return []Part{Both, Engine, Consensus}, true
 	case SlowEngine, StopMining, RivalTerminals, Upgrade, WithholdTerminal:
 		return []Part{Both, Engine}, true
-	case Restart, Strangers, Dust, Churn, Postpone:
+	case Restart, Strangers, Dust, Churn, Postpone, Sleep:
 		return []Part{Both}, true
 	case Equivocate, InvalidPayload:
 		return []Part{Both, Consensus}, true

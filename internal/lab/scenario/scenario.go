@@ -49,6 +49,7 @@ type Network struct {
 	Bandwidth       Bandwidth  `toml:"bandwidth"`
 	WorkBlockTime   Duration   `toml:"work_block_time"`
 	HandoffAfter    Duration   `toml:"handoff_after"`
+	PlanNotice      Duration   `toml:"plan_notice"`
 	Slot            Duration   `toml:"slot"`
 	History         Duration   `toml:"history"`
 	DepositBlock    uint64     `toml:"deposit_block"`
@@ -89,6 +90,9 @@ type Load struct {
 // Action names what a fault does.
 type Action string
 
+// Postpones reports whether the action first sets the threshold too early, and then puts it off.
+func (a Action) Postpones() bool { return a == Postpone || a == Sleep }
+
 // The actions.
 const (
 	Kill             Action = "kill"
@@ -114,6 +118,7 @@ const (
 	Dust             Action = "dust"
 	Churn            Action = "churn"
 	Postpone         Action = "postpone"
+	Sleep            Action = "sleep"
 )
 
 // Part names one of a node's processes, or both.

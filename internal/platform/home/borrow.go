@@ -25,7 +25,7 @@ const (
 // LockToRun is [Home.Lock] for a part that is starting. It waits while a command has borrowed the store, until ctx ends.
 func (h Home) LockToRun(ctx context.Context, part Part, log *slog.Logger) (release func(), err error) {
 	for tries, said := 0, false; ; {
-		if release, err = h.Lock(part); !errors.Is(err, errInUse) {
+		if release, err = h.Lock(part); !errors.Is(err, ErrInUse) {
 			return release, err
 		}
 		if h.isBorrowed(part) {
@@ -61,8 +61,9 @@ func (h Home) isBorrowed(part Part) bool {
 	return shared
 }
 
-var errInUse = errors.New("in use")
+// ErrInUse means that another process holds a lock.
+var ErrInUse = errors.New("in use")
 
 func (h Home) inUse(part Part) error {
-	return fmt.Errorf("home %s is %w by another %s process; stop that one, or use another --home", h, errInUse, part)
+	return fmt.Errorf("home %s is %w by another %s process; stop that one, or use another --home", h, ErrInUse, part)
 }

@@ -31,6 +31,9 @@ func ReadNetwork(path string) (*network.File, error) {
 	return file, nil
 }
 
+// Installer is no part of a node, but is locked as one by whoever replaces the home's network file.
+const Installer Part = "install"
+
 // WriteNetwork replaces a network file at once, so that a running node never reads half of one.
 func WriteNetwork(path string, file *network.File) error {
 	data, err := file.Encode()

@@ -27,6 +27,9 @@ const serveMbitSMin = 4
 // ServeMbitSMaxDefault lets three peers fill a line of 100 Mbit/s. It is not written to node.toml, so that the first release can read that.
 const ServeMbitSMaxDefault = 40
 
+// PlanNoticeDefault gives the true signers a day to answer a thief's plan. It is not written to node.toml, so that earlier releases can read that.
+const PlanNoticeDefault = 24 * time.Hour
+
 // historyMin is the least that an engine keeps. Less is a slip, such as "6m" for six months.
 const historyMin = 70 * time.Minute
 
@@ -42,6 +45,10 @@ type Settings struct {
 	// LogJSON spares a log collector from parsing text. It is off because people read text more easily: turn it on if a
 	// program reads the log. Nothing was measured, and it has no journal entry.
 	LogJSON bool `toml:"log_json" comment:"Log JSON lines, not text."`
+	// ManualPlans lets an operator read each plan before the node takes it. It is off because a plan that a third of the stake
+	// lacks stops payments at the threshold. Turn it on only if someone is always on call (journal/following-plans.md).
+	ManualPlans bool     `toml:"manual_plans,omitempty" comment:"Install no signed plan without the operator."`
+	PlanNotice  Duration `toml:"plan_notice,omitzero" comment:"How far ahead a signed plan must end mining for the node to install it by itself. The default is 24h; less is for practice."`
 
 	API       API       `toml:"api"`
 	Engine    Engine    `toml:"engine"`
@@ -242,6 +249,7 @@ func (s Settings) Check() error {
 		"history is %s; want 0s to keep everything, or from 70m (minutes) up, such as 180d", s.History)
 	_, err = network.ParseTimeServers(s.Consensus.TimeServers)
 	require(err == nil, "consensus.time_servers: %w", err)
+	require(s.PlanNotice.Duration >= 0, "plan_notice is %s; want a span such as 24h", s.PlanNotice)
 	require(len(s.Consensus.Contact) <= contactBytesMax, "consensus.contact has %d bytes; want %d or fewer", len(s.Consensus.Contact), contactBytesMax)
 	listen("api.listen", s.API.Listen, false)
 	listen("engine.admin_listen", s.Engine.AdminListen, true)

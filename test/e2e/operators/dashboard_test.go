@@ -167,6 +167,10 @@ func (v *visit) leadsFromPageToPageByKeyboard() {
 	v.search(strings.ToUpper(hash))
 	v.awaitText(".heading .hash", hash)
 
+	v.press(`nav a[href="#/roll-call"]`)
+	v.awaitText("main", "^Roll call100.0% ready.*By file.*64100.0%100.0%By release.*By owner.*LaggardsNone")
+	v.inspect("roll-call")
+
 	v.press(`nav a[href="#/validators"]`)
 	v.awaitText("main tbody tr", "(Voting.*){64}")
 	v.inspect("validators")

@@ -34,6 +34,8 @@ type Signals struct {
 	// SaidHandedOff is whether most of the peers that the node chose say that their heads are payloads, or a signed file
 	// that it has not installed says that mining is over.
 	SaidHandedOff bool
+	// RivalRule is where over a third of the stake ends mining under other files than this node's, if it does.
+	RivalRule handoff.Rule
 
 	// From the consensus layer, which can take back each of them. The engine API's ForkChoice describes them.
 	Lease, ClockBehind clock.Lease
@@ -278,6 +280,9 @@ func (m *Moment) whyUnvouched() readiness.Reason {
 	case m.Section == nil && m.signals.SaidHandedOff:
 		return readiness.Plan.Because("it is on the old rules, and a signed file or most of its chosen peers say that the network has switched to " +
 			"stake, or may have by now: get the current network file, and run `larchmont network install` with it")
+	case !m.PastWork() && m.signals.RivalRule.Shadow(&m.Head.Header):
+		return readiness.Plan.Because("over a third of the stake has a network file that ends mining below this head, and could " +
+			"still hand off there: see `larchmont handoff roll-call`")
 	case !m.PastWork() && !m.signals.Doubt.IsZero():
 		return m.signals.Doubt
 	case m.signals.Stalled && (m.PastWork() || m.nearHandoff()):
