@@ -159,7 +159,7 @@ func signingAdvice(revision *network.Revision, held network.Signers, path string
 		advice += ". That is enough unless it changes the signers: then the old must sign too, and --previous counts them"
 	}
 	return true, advice + ". Once one node has it, all hear of it. " +
-		"Every operator must run `larchmont network install` on it, unless it only puts the day off or sets it over a day ahead."
+		"Every operator must run `larchmont network install` on it. Nodes do that by themselves if it only puts the day off, or sets it over a day ahead."
 }
 
 // reviseCommand is a command that replaces a file with its next revision, and needs no node.

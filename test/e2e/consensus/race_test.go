@@ -38,6 +38,8 @@ func TestHalfTheStakeVotesForAHandoffThatTheOtherHalfHasCalledOffAndNothingHalts
 	t.Parallel()
 	c := newCluster(t, quickRules(), 2, 2)
 	voted, calledOff := c.nodes[0], c.nodes[1]
+	voted.settings.ManualPlans = true // Or it would follow the other before it had voted.
+	c.must(voted.home.WriteSettings(voted.settings))
 	c.startAll()
 	c.awaitFinality(c.nodes...)
 	day, off := c.planAndCallOff()

@@ -18,9 +18,8 @@ import (
 func newFollowingNetwork(t *testing.T, beaconFlags string, flagsOf map[int]string) *network {
 	w := newNetwork(t)
 	for i := range 5 {
-		n := w.newNode(0.2)
-		flags := fmt.Sprintf("--plan-notice 15s --consensus.contact operator-%d@example.org %s", i, flagsOf[i])
-		n.supervisor = w.daemon(n.log(), append([]string{"node", "--home", n.home}, strings.Fields(flags)...)...)
+		w.nodeFlags = fmt.Sprintf("--plan-notice 15s --consensus.contact operator-%d@example.org %s", i, flagsOf[i])
+		w.start(w.newNode(0.2))
 	}
 	w.awaitServing(w.nodes...)
 	w.draftBeacon("--slot 1s "+beaconFlags, 2, 2, 2, 2, 2)
@@ -59,7 +58,7 @@ func TestUnderLoadAnOperatorsWholeHandoffIsOneInstall(t *testing.T) {
 		w.awaitInstalled(w.schedule(change), others...)
 	}
 	w.stop(others[0].supervisor, syscall.SIGTERM) // It must start on the file that it wrote itself.
-	others[0].supervisor = w.daemon(others[0].log(), "node", "--home", others[0].home, "--plan-notice", "15s")
+	w.start(others[0])
 	w.awaitReady(w.nodes...)
 	w.awaitInstalled(w.schedule("plan --at 45s"), others...)
 	w.awaitSettled(w.nodes...)
@@ -73,10 +72,14 @@ func TestNoNodeFollowsAFileThatCouldUndoAPayment(t *testing.T) {
 	w.awaitReady(w.nodes...)
 	honest := w.nodes[1:]
 	w.awaitNotFollowed(w.schedule(fmt.Sprint("override --force --threshold ", 2*hashesPerSecond+w.depositWork())), "too little notice", honest...)
+	w.awaitInstalled(w.schedule("override --threshold 0 --force"), honest...) // That undoes nothing.
+	harmless := w.nameOf(home.Home(w.nodes[0].home).NetworkFile())
+	w.awaitReady(w.nodes...)
 	w.awaitNotFollowed(w.schedule("override --now --force"), "pins a block", honest...)
 	w.awaitNotFollowed(w.schedule("override --threshold 0 --force"), "pins a block", honest...)
-	w.awaitInstalled("beacon.json", honest...)
-	w.awaitServing(honest...)
+	w.awaitEach("serves the mined chain", func(h rest.Handoff) bool {
+		return h.NetworkFile.Installed == harmless && h.Phase == rest.PhaseWork && !h.Sync.Syncing
+	}, honest...)
 }
 
 // depositWork is the total work of the block up to which beacon.json counts deposits.

@@ -135,6 +135,8 @@ type network struct {
 	owner, shopper ledger.Address
 	nodes          []*node
 	bootFlags      string
+	// nodeFlags go to `node init` for the next homes.
+	nodeFlags string
 }
 
 type node struct {
@@ -150,7 +152,11 @@ func (n *node) log() string { return filepath.Join(n.home, "node.log") }
 
 // newNetwork starts a chain on the old rules, with a node for each share of the hash rate.
 func newNetwork(t *testing.T, hashShares ...float64) *network {
-	w := &network{shell: newShell(t)}
+	return newNetworkWith(t, "", hashShares...)
+}
+
+func newNetworkWith(t *testing.T, nodeFlags string, hashShares ...float64) *network {
+	w := &network{shell: newShell(t), nodeFlags: nodeFlags}
 	w.owner, w.shopper = w.newAccount("owner.key"), w.newAccount("shopper.key")
 	w.run("network init --account %s=%d --account %s=%d --block-time 1s --difficulty %d", w.owner, openingBalance, w.shopper, openingBalance, hashesPerSecond)
 	for _, share := range hashShares {
@@ -167,7 +173,7 @@ func (w *network) newNode(hashShare float64) *node {
 		flags += fmt.Sprintf(" --%s %s", listener, harness.FreePort())
 	}
 	flags += " --consensus.time-servers " + harness.TimeServer(w.T, func() time.Duration { return 0 })
-	boot := w.run("node init --home %s --network network.json --fee-account %s %s %s", name, n.feeAccount, flags, w.bootFlags)
+	boot := w.run("node init --home %s --network network.json --fee-account %s %s %s %s", name, n.feeAccount, flags, w.bootFlags, w.nodeFlags)
 	if w.nodes = append(w.nodes, n); len(w.nodes) == 1 {
 		w.bootFlags = boot
 	}

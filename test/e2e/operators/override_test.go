@@ -89,7 +89,7 @@ func (w *network) requireChangesRefused(n *node) {
 }
 
 func TestANodeWithTheWrongThresholdIsNamedBeforeTheDayByItselfAndByItsPeers(t *testing.T) {
-	w := newNetwork(t, 0.25, 0.25, 0.25, 0.25)
+	w := newNetworkWith(t, "--manual-plans", 0.25, 0.25, 0.25, 0.25)
 	right, wrong := w.nodes[:3], w.nodes[3]
 	w.upgradeAll()
 	w.startBeacon("--slot 1s", 1, 1, 1, 1)

@@ -94,7 +94,13 @@ func TestUnderLoadForgedAndReplayedFilesAreRefusedAndEveryOperatorHearsOfARealOn
 
 // Either side may win. Whichever does, no node may halt, and all must settle on one terminal block.
 func TestUnderLoadAFileThatCallsTheDayOffRacesWithTheHandoff(t *testing.T) {
-	w := newNetwork(t, 0.25, 0.25, 0.25, 0.25)
+	t.Parallel()
+	t.Run("operators install it one by one", func(t *testing.T) { raceWithTheHandoff(t, "--manual-plans") })
+	t.Run("nodes also follow it", func(t *testing.T) { raceWithTheHandoff(t, "") })
+}
+
+func raceWithTheHandoff(t *testing.T, nodeFlags string) {
+	w := newNetworkWith(t, nodeFlags, 0.25, 0.25, 0.25, 0.25)
 	first := w.nodes[0]
 	w.upgradeAll()
 	w.startBeacon("--slot 1s", 1, 1, 1, 1)
