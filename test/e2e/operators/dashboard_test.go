@@ -171,6 +171,13 @@ func (v *visit) leadsFromPageToPageByKeyboard() {
 	v.press(`nav a[href="#/roll-call"]`)
 	v.awaitText("main", "^Roll call100.0% ready.*By file.*64100.0%100.0%By release.*By owner.*LaggardsNone")
 	v.inspect("roll-call")
+	v.open(altered(v.browser, v.url, "/v1/roll-call", func(call *rest.RollCall) {
+		long := strings.Repeat("W", 64)
+		call.Laggards = []rest.RollGroup{{Stake: call.TotalStake, File: long, Release: long, Contact: hostileMemo + long, Absent: true}}
+	}) + "/#/roll-call")
+	v.awaitText("main section:last-child tbody", "Absent100.0%W{128}<img/src")
+	v.inspect("laggards")
+	v.open(v.url)
 
 	v.press(`nav a[href="#/validators"]`)
 	v.awaitText("main tbody tr", "(Voting.*){64}")

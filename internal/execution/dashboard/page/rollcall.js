@@ -23,7 +23,7 @@ export function rollCall(page) {
         `By ${title.toLowerCase()}`,
         table(
           [
-            [title, (one) => name(one.name)],
+            [title, (one) => name(one.name), "long"],
             ["Validators", (one) => number(one.validators), "number extra"],
             ["Stake", (one) => share(one.stake), "number"],
             ["Ready", (one) => share(one.ready_stake), "number"],
@@ -49,11 +49,11 @@ export function rollCall(page) {
               h("p.quiet", "Each wrote its own release and contact, so trust neither."),
               table(
                 [
-                  ["Owner", (one) => [link("account", one.owner), " ", one.absent && badge("wait", "Absent")]],
+                  ["Owner", (one) => [link("account", one.owner), " ", one.absent && badge("wait", "Absent")], "long"],
                   ["Stake", (one) => share(one.stake), "number"],
-                  ["File", (one) => file(one.file)],
-                  ["Release", (one) => said(one.release), "extra"],
-                  ["Contact", (one) => said(one.contact)],
+                  ["File", (one) => file(one.file), "long extra"],
+                  ["Release", (one) => said(one.release), "long extra"],
+                  ["Contact", (one) => said(one.contact), "long"],
                 ],
                 laggards,
               ),
