@@ -49,13 +49,13 @@ func (s *Store) ToFollow(node Standing) (name string, _ error) {
 	}
 	from, to := installed.plan.Threshold, next.plan.Threshold
 	putsOff := to == 0 || from != 0 && to >= from
-	inTime := node.SinceTerminal <= lateByMax || node.Roll.QuorumHas(next.digest)
+	putsOffInTime := putsOff && (node.SinceTerminal <= lateByMax || node.Roll.QuorumHas(next.digest))
 	switch {
 	case from != to && from != 0 && !slices.Contains(next.earlierPlans, installed.plan):
 		return "", errors.New("it was not made from the installed plan")
 	case !node.HearsQuorum:
 		return "", errors.New("the node does not hear two thirds of the stake")
-	case node.AtTerminal && !(putsOff && inTime):
+	case node.AtTerminal && !putsOffInTime:
 		return "", errors.New("mining has ended here")
 	case !node.AtTerminal && !node.ServesMinedHead: // To a node that lags, a threshold that has passed looks far ahead.
 		return "", errors.New("the node is not caught up on the mined chain")

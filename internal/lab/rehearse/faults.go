@@ -107,10 +107,8 @@ func (r *run) playFault(ctx, overtime context.Context, index int) {
 	if f.Action == scenario.Strangers {
 		strikes.Go(func() { f.unleashStrangers(lasting) })
 	}
-	if f.Action == scenario.Postpone {
+	if f.Action.Postpones() {
 		strikes.Go(func() { f.postpone(lasting) })
-	} else if f.Action == scenario.Sleep {
-		strikes.Go(func() { f.postponeAsleep(lasting) })
 	}
 	if f.Action.Pays() && r.HostIndex == 0 {
 		strikes.Go(func() { f.pay(lasting) })

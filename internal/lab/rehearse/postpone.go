@@ -55,40 +55,33 @@ func (r *run) awaitArmed(ctx context.Context) error {
 	return nil
 }
 
-// postpone gives the postponement to all upgraded nodes but the targets, and to those once ctx has ended.
+// postpone gives the postponement to all upgraded nodes but the targets. Once ctx has ended it gives it to those too,
+// unless their operators are asleep. They must then have taken it from their peers.
 func (f *fault) postpone(ctx context.Context) {
-	for _, missers := range []bool{false, true} {
-		for _, n := range f.nodes {
-			if n.Legacy || slices.Contains(f.targets, n.Index) != missers {
-				continue
-			}
-			if err := home.WriteFile(n.home.NetworkFile(), f.fileText, 0o644); err != nil {
-				f.problem("node %d could not be given the postponement: %v", n.Index, err)
-			}
-			if missers {
-				f.bit(n.Index, "postponements that came late", 1)
-			}
-		}
-		<-ctx.Done()
-	}
-}
-
-// postponeAsleep gives the postponement to all upgraded nodes but the targets, and waits for those to take it from their peers.
-func (f *fault) postponeAsleep(ctx context.Context) {
-	for _, n := range f.nodes {
-		if n.Legacy || slices.Contains(f.targets, n.Index) {
-			continue
-		}
+	give := func(n *node) {
 		if err := home.WriteFile(n.home.NetworkFile(), f.fileText, 0o644); err != nil {
 			f.problem("node %d could not be given the postponement: %v", n.Index, err)
 		}
 	}
+	var targets []*node
+	for _, n := range f.nodes {
+		switch {
+		case n.Legacy:
+		case slices.Contains(f.targets, n.Index):
+			targets = append(targets, n)
+		default:
+			give(n)
+		}
+	}
 	<-ctx.Done()
-	for _, node := range f.targets {
-		if installed, err := revisions.ReadInstalled(f.homeOf(node)); err != nil || installed.Notice().Sequence != f.file.Sequence {
-			f.problem("node %d has not followed the postponement by itself", node)
+	for _, n := range targets {
+		if f.Action == scenario.Postpone {
+			give(n)
+			f.bit(n.Index, "postponements that came late", 1)
+		} else if installed, err := revisions.ReadInstalled(n.home); err != nil || installed.Notice().Sequence != f.file.Sequence {
+			f.problem("node %d has not followed the postponement by itself", n.Index)
 		} else {
-			f.bit(node, "postponements that a node followed by itself", 1)
+			f.bit(n.Index, "postponements that a node followed by itself", 1)
 		}
 	}
 }
