@@ -75,7 +75,9 @@ func TestNoNodeFollowsAFileThatCouldUndoAPayment(t *testing.T) {
 	w.awaitInstalled(w.schedule("override --threshold 0 --force"), honest...) // That undoes nothing.
 	harmless := w.nameOf(home.Home(w.nodes[0].home).NetworkFile())
 	w.awaitReady(w.nodes...)
-	w.awaitNotFollowed(w.schedule("override --now --force"), "pins a block", honest...)
+	head, err := w.nodes[0].Block(t.Context(), "head")
+	w.must(err)
+	w.awaitNotFollowed(w.schedule("override --force --terminal "+head.Hash.String()), "pins a block", honest...)
 	w.awaitNotFollowed(w.schedule("override --threshold 0 --force"), "pins a block", honest...)
 	w.awaitEach("serves the mined chain", func(h rest.Handoff) bool {
 		return h.NetworkFile.Installed == harmless && h.Phase == rest.PhaseWork && !h.Sync.Syncing
