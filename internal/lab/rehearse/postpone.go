@@ -9,6 +9,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/lab/scenario"
 	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/internal/revisions"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 )
@@ -18,7 +19,7 @@ import (
 func (r *run) arm(totalWork ledger.Work) error {
 	after := r.plan.Network.HandoffAfter.Duration
 	threshold := r.plan.Mining.Threshold(totalWork, after)
-	i := slices.IndexFunc(r.plan.Faults, func(f scenario.Fault) bool { return f.Action == scenario.Postpone })
+	i := slices.IndexFunc(r.plan.Faults, func(f scenario.Fault) bool { return f.Action.Postpones() })
 	if i < 0 {
 		r.file.Handoff.Threshold = threshold
 		return r.publishNetwork()
@@ -54,20 +55,39 @@ func (r *run) awaitArmed(ctx context.Context) error {
 	return nil
 }
 
-// postpone gives the postponement to all upgraded nodes but the targets, and to those once ctx has ended.
+// postpone gives the postponement to all upgraded nodes but the targets. Once ctx has ended it gives it to those too,
+// unless their operators are asleep. They must then have taken it from their peers.
 func (f *fault) postpone(ctx context.Context) {
-	for _, missers := range []bool{false, true} {
-		for _, n := range f.nodes {
-			if n.Legacy || slices.Contains(f.targets, n.Index) != missers {
-				continue
-			}
-			if err := home.WriteFile(n.home.NetworkFile(), f.fileText, 0o644); err != nil {
-				f.problem("node %d could not be given the postponement: %v", n.Index, err)
-			}
-			if missers {
-				f.bit(n.Index, "postponements that came late", 1)
-			}
+	give := func(n *node) {
+		if err := home.WriteFile(n.home.NetworkFile(), f.fileText, 0o644); err != nil {
+			f.problem("node %d could not be given the postponement: %v", n.Index, err)
 		}
-		<-ctx.Done()
 	}
+	var targets []*node
+	for _, n := range f.nodes {
+		switch {
+		case n.Legacy:
+		case slices.Contains(f.targets, n.Index):
+			targets = append(targets, n)
+		default:
+			give(n)
+		}
+	}
+	<-ctx.Done()
+	for _, n := range targets {
+		if f.Action == scenario.Postpone {
+			give(n)
+			f.bit(n.Index, "postponements that came late", 1)
+		} else if installed, err := revisions.ReadInstalled(n.home); err != nil || installed.Notice().Sequence != f.file.Sequence {
+			f.problem("node %d has not followed the postponement by itself", n.Index)
+		} else {
+			f.bit(n.Index, "postponements that a node followed by itself", 1)
+		}
+	}
+}
+
+// isTargetOf reports whether a fault with that action is aimed at a node from the outset.
+func (r *run) isTargetOf(action scenario.Action, node int) bool {
+	i := slices.IndexFunc(r.plan.Faults, func(f scenario.Fault) bool { return f.Action == action })
+	return i >= 0 && slices.Contains(r.plan.Targets[i], node)
 }
