@@ -213,7 +213,7 @@ for (const [what, story, verdict] of [
 ]) test(`a node that has started ${verdict ? "may" : "may not"} serve ${what}`, () => assert.equal(story.judge(/^after a start, a node answers/), verdict));
 
 test("a request is paid by another account's transfer, and never by the payee's own", () => {
-  const { test: judge } = RULES.find(({ rule }) => /^request wait ends in a verdict/.test(rule));
+  const { test: judge } = RULES.find(({ rule }) => rule.startsWith("request wait ends in a verdict"));
   const verdicts = (payer) => [0, 20].map((exit) => judge({ reference: "r", payee: "shop", amount: 5, expires: 10, runs: [{ exit, id: "t" }] },
     { entries: [{ id: "t", reference: "r", outcome: "applied", payer, payee: "shop", amount: 5, timeMs: 1 }] }));
   assert.deepEqual([verdicts("customer"), verdicts("shop")], [[true, false], [false, true]]);
