@@ -54,6 +54,9 @@ func simulateWaitsCommand() *cobra.Command {
 	// Quick engines let blocks come every 250 ms, which takes a third off the wait on links of 160 ms. It is off because the
 	// promises must hold on busy nodes. Turn it on to study quick links (journal/pacing.md).
 	flags.BoolVar(&s.Quick, "quick", false, "have engines execute a block in 4 to 24 ms, and not in 20 to 120")
+	flags.Uint64Var(&s.Rate, "rate", 0, "transfers a second, which then need room in blocks; without it every block holds all that have come")
+	flags.Uint64Var(&s.TransferUs, "transfer-us", 0, "with --rate: the microseconds in which an engine executes a transfer")
+	flags.Uint64Var(&s.JitterMs, "jitter-ms", 0, "the mean of a random wait before each build; each execution waits half as long")
 	flags.IntVar(&s.VoteHops, "vote-hops", 1, "how many links a vote crosses; a block crosses one")
 	flags.Uint64Var(&s.ClocksApartMs, "clocks-apart-ms", 0, "how far the clocks differ")
 	// A trace shows each step that led to a result. It is off because it is very long. Turn it on to study one seed. The

@@ -20,6 +20,11 @@ type engine struct {
 	failing bool
 	// buildLagMs delays each block that it builds.
 	buildLagMs uint64
+	// transferUs is what each transfer adds to a payload's execution. That work is done for one payload at a time, until busyMs.
+	transferUs, busyMs uint64
+	// jitterMs is the mean of a random wait for the processor before each build. A payload waits half as long, to be
+	// reconstructed, which is no part of its execution.
+	jitterMs uint64
 
 	work     []*ledger.Header
 	verdicts map[wire.Hash]ledger.Verdict // Valid or Invalid.
@@ -31,7 +36,11 @@ func newEngine(n *node) engine {
 
 func (e *engine) request(a core.Execute) {
 	tookMs := e.n.w.workMs(20, 120) + e.lagMs
-	e.n.after(tookMs, func() {
+	if w := e.n.w; e.transferUs > 0 {
+		e.busyMs = max(e.busyMs, w.nowMs) + uint64(w.ledger.headers[a.Payload].TransferCount)*e.transferUs/1000
+		tookMs += e.busyMs - w.nowMs
+	}
+	e.n.after(tookMs+e.jitter()/2, func() {
 		answer := core.Executed{Block: a.Block.Hash, TookMs: tookMs}
 		if !e.failing {
 			answer.Verdict = e.execute(a.Payload)
@@ -43,6 +52,13 @@ func (e *engine) request(a core.Execute) {
 			e.n.w.counts["transitions that only the core refused"]++
 		}
 	})
+}
+
+func (e *engine) jitter() (ms uint64) {
+	if e.jitterMs > 0 {
+		ms = uint64(e.n.w.rand.ExpFloat64() * float64(e.jitterMs))
+	}
+	return ms
 }
 
 // execute judges a payload, after those of its ancestors that the engine has missed.
@@ -107,6 +123,9 @@ func (e *engine) build(p core.Propose) *ledger.Block {
 		if parent, found = p.Terminal(candidates); !found {
 			return nil
 		}
+	}
+	if e.n.attacking() {
+		p.TransfersMax = 0
 	}
 	return e.n.w.ledger.build(parent, p)
 }

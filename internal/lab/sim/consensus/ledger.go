@@ -24,6 +24,7 @@ type ledgerModel struct {
 	requests  []timedRequest
 	// loaded gives payloads a count of transfers, and lulls leaves that out for one slot in four.
 	loaded, lulls bool
+	traffic       *traffic
 }
 
 func newLedgerModel(requests []timedRequest) ledgerModel {
@@ -78,6 +79,7 @@ func (l *ledgerModel) build(parent wire.Hash, p core.Propose) *ledger.Block {
 	if payload.CommitBody(nil); l.loaded && (!l.lulls || p.Slot%4 != 0) {
 		payload.Header.TransferCount++ // The pace goes by this, and only the engine checks it.
 	}
+	l.traffic.fill(&payload.Header, p.TransfersMax)
 	l.headers[payload.Header.Hash()] = &payload.Header
 	return payload
 }

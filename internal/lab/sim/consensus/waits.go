@@ -26,6 +26,11 @@ type Steady struct {
 	VoteHops             int
 	// Quick has the engines take a fifth of the time, so that the links alone set the pace.
 	Quick bool
+	// Rate, unless zero, is how many transfers come in a second. Payloads then hold only those that they have room for, and
+	// each takes TransferUs to execute. Attackers leave theirs empty.
+	Rate, TransferUs uint64
+	// JitterMs is how long an engine waits for the processor before it builds, on average.
+	JitterMs uint64
 	// ClocksApartMs is the width of the span in which the clocks lie.
 	ClocksApartMs uint64
 	// WhisperMs is how long whisperers keep a block from the rest, if not for [whisperUsualMs].
@@ -83,11 +88,15 @@ func MeasureWaits(s Steady) (Waits, error) {
 	terminal := w.ledger.mine(w.ledger.lastBelow(), w.nowMs)
 	for _, n := range w.nodes[:s.Hosts-s.Down] {
 		n.skewMs = int64(w.between(0, s.ClocksApartMs)) - int64(s.ClocksApartMs/2)
+		n.engine.transferUs, n.engine.jitterMs = s.TransferUs, s.JitterMs
 		n.engine.learn(terminal)
 		n.start()
 	}
 	fromMs := uint64(genesisMs + warmUpSlots*slotMs)
 	untilMs := fromMs + s.Slots*slotMs
+	if w.runUntil(genesisMs, nil); s.Rate > 0 {
+		w.startTraffic(s.Rate)
+	}
 	w.runUntil(fromMs, nil)
 	w.attacking = true
 	if s.Attackers > 0 && attack == lingerer {
