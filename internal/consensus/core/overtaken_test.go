@@ -6,6 +6,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/pacemaker"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
 func TestOnlyAProposerThatIsItselfLateLeavesTheRoundToABackup(t *testing.T) {
@@ -61,5 +62,80 @@ func TestOnlyAProposerThatIsItselfLateLeavesTheRoundToABackup(t *testing.T) {
 		if got := b.core.Overtaken(proposal); got != c.overtaken {
 			t.Errorf("%s: overtaken is %t", name, got)
 		}
+	}
+}
+
+// A starved node has the most slack of all, so by its own count no backup is ever due.
+func TestAProposerThatExecutedTheParentAfterTheQuorumLeavesTheRoundToABackup(t *testing.T) {
+	for name, c := range map[string]struct {
+		executes, builds beacon.Turn // From the parent's notarization.
+		alone, overtaken bool
+	}{
+		"late":                      {executes: 6, builds: 3, overtaken: true},
+		"just late":                 {executes: 2, builds: 2, overtaken: true},
+		"late, and alone":           {executes: 6, builds: 3, alone: true},
+		"late, but within a window": {executes: 2, builds: 1},
+		"as slow as the quorum":     {executes: 1, builds: 10},
+		"late in a stall":           {executes: 6, builds: 26},
+	} {
+		b, head := handedOff(t)
+		b.withSlack(pacemaker.SlackTurnsMax)
+		head = b.opener(head, b.core.slot+1)
+		b.receive(head)
+		b.vote(signed(notarize(head), 0, 1, 2, 3, 4, 5))
+		b.atTurn(b.core.turn + c.executes)
+		b.hostAll()
+		proposal := actions[Propose](b.judge(head, ledger.Valid))[0]
+		if b.atTurn(b.core.turn + c.builds); !c.alone {
+			b.announce(b.early(head, 2))
+		}
+		if got := b.core.Overtaken(proposal); got != c.overtaken {
+			t.Errorf("%s: overtaken is %t", name, got)
+		}
+	}
+}
+
+func TestANodeThatComesToASecondRankWhileItBuildsSendsOnlyTheFirst(t *testing.T) {
+	b, _ := handedOff(t)
+	b.hostAll()
+	_, first := b.firstProposal(beacon.FirstRank)
+	_, third := b.firstProposal(3) // By now the first build has been given up.
+	if b.core.Overtaken(first) || b.core.Overtaken(third) {
+		t.Error("a block is dropped that no other of the node's would beat")
+	}
+
+	b, _ = handedOff(t)
+	b.hostAll()
+	_, second := b.firstProposal(2)
+	if !b.core.Overtaken(second) {
+		t.Error("the second rank's block is sent")
+	}
+	if b.step(NothingToCarry{Parent: second.Parent, Turn: first.Turn}); b.core.Overtaken(second) {
+		t.Error("it is dropped though the first will not be made")
+	}
+}
+
+func TestAVoteForABackupWaitsOneWindowForABetterBlockThatHasBeenAnnounced(t *testing.T) {
+	for _, verdict := range []ledger.Verdict{ledger.Valid, ledger.Invalid, ledger.NoVerdict} {
+		b, head := handedOff(t)
+		b.core.config.Keys = nil
+		better, backup := b.early(head, beacon.FirstRank), b.early(head, 2)
+		b.announce(better)
+		b.receive(backup)
+		b.atTurn(b.core.dueTurn(b.core.tree.nodes[backup.Header.Hash()]))
+		b.wantSigned(b.judge(backup, ledger.Valid))
+		b.wantHead(backup)
+		b.wantSigned(b.atTurn(b.core.turn + pacemaker.WindowTurns - 1))
+		if verdict == ledger.NoVerdict { // Its transfers never come.
+			b.wantSigned(b.atTurn(b.core.turn+1), notarize(backup))
+			continue
+		}
+		b.wantSigned(b.offer(better, Fetched))
+		if verdict == ledger.Invalid {
+			b.wantSigned(b.judge(better, verdict), notarize(backup))
+			continue
+		}
+		b.wantSigned(b.judge(better, verdict), notarize(better))
+		b.wantSigned(b.vote(certificate(notarize(better))), finalize(better))
 	}
 }

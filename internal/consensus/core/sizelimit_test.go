@@ -39,7 +39,7 @@ func (b *bench) wantRoom(rank beacon.Rank, want uint32) {
 	}
 }
 
-func TestOpenersShrinkWithEachThatDoesNotArriveAndAreFullAgainAfterTwoRounds(t *testing.T) {
+func TestOpenersShrinkWithEachThatDoesNotArriveAndAreFullAgainInTheNextRound(t *testing.T) {
 	b, head := handedOff(t)
 	b.wantRoom(7, ledger.TransfersMax) // Ranks that are silent say nothing of size.
 	for i, want := range []uint32{8192, 4096, 1024, 64, 64, 64} {
@@ -51,8 +51,8 @@ func TestOpenersShrinkWithEachThatDoesNotArriveAndAreFullAgainAfterTwoRounds(t *
 
 	head = b.early(head, 7)
 	b.notarizeByAll(head)
-	for _, want := range []uint32{4096, 4096, ledger.TransfersMax} {
-		b.wantRoom(beacon.FirstRank, want)
+	for range 3 {
+		b.wantRoom(beacon.FirstRank, ledger.TransfersMax)
 		head = b.early(head, beacon.FirstRank)
 		b.notarizeByAll(head)
 	}
@@ -88,4 +88,43 @@ func TestRoomDoublesAfterLargeBlocksUntilOneIsLate(t *testing.T) {
 	b.wantRoom(beacon.FirstRank, ledger.TransfersMaxEver)
 	b.announce(b.early(head, beacon.FirstRank))
 	b.wantRoom(beacon.FirstRank+1, 8192)
+}
+
+func TestTheFirstPayloadHasRoomForAFewSecondsOfThePeak(t *testing.T) {
+	b, _ := opened(t)
+	b.wantRoom(beacon.FirstRank, 4096)
+}
+
+func TestRoomIsWhatTheBestOfTheLastThreeRoundsHandledInTwoSeconds(t *testing.T) {
+	b, head := handedOff(t)
+	for _, c := range []struct {
+		transfers uint32
+		full      bool
+		tookTurns beacon.Turn
+		room      uint32
+	}{
+		{6000, false, 16, ledger.TransfersMax},
+		{6000, false, 24, ledger.TransfersMax},
+		{6000, false, 32, 3000},
+		{0, false, 20, 3000}, // It was not its size that made this one slow.
+		{1000, true, 30, 2000},
+		{1000, true, 30, 1500},
+		{1000, true, 30, 512},
+		{512, true, 0, 2048},
+		{2048, true, 4, 4096},
+		{2000, false, 2, ledger.TransfersMax},
+	} {
+		head = b.opener(head, b.core.slot+1, func(block *beacon.Block) {
+			if block.Payload().Header.TransferCount = c.transfers; c.full {
+				block.Payload().Header.MarkFull()
+			}
+		})
+		b.atTurn(head.Header.Turn())
+		b.offer(head, Gossiped)
+		b.judge(head, ledger.Valid)
+		b.atTurn(head.Header.Turn() + c.tookTurns)
+		b.vote(signed(notarize(head), 0, 1, 2, 3, 4, 5))
+		b.vote(certificate(finalize(head)))
+		b.wantRoom(beacon.FirstRank, c.room)
+	}
 }

@@ -102,3 +102,20 @@ func TestLinksThatStallLengthenWindowsOnlyWhileTheyDo(t *testing.T) {
 		}
 	}
 }
+
+func TestTheFirstVoteAfterALongRoundTakesNobodysWindow(t *testing.T) {
+	b, head := handedOff(t)
+	windows := func() (turns beacon.Turn) {
+		for rank := beacon.FirstRank; rank <= 16; rank++ {
+			turns += b.core.pacemaker.WindowOf(&b.core.head.timing, head.Header.Position.NextRound(), rank, 100).Until - 100
+		}
+		return turns
+	}
+	for slot, all := range []bool{true, false} { // Those who have not voted a slot later are absent after all.
+		b.at(head.Header.Slot + hereAfterSlots + beacon.Slot(slot))
+		b.vote(signed(here(b.core.certificates.position, b.core.slot), 1))
+		if got := windows(); (got == 16*pacemaker.WindowTurns) != all {
+			t.Errorf("after %d slots of here votes, 16 ranks have %d turns", slot+1, got)
+		}
+	}
+}

@@ -20,6 +20,8 @@ type attendance struct {
 	// or one that is just slow enough for each round to end before it can notarize.
 	present, voters recentVoters
 	misjudgedUntil  beacon.Slot // See [misjudgedSlots].
+	// quorumSlot is the newest slot by which a quorum has been heard, and cutSlot the last in which that was long ago.
+	quorumSlot, cutSlot beacon.Slot
 	// notarizedIn is the turn of the node's last notarize, and backIn that of the last one to end a silence.
 	notarizedIn, backIn beacon.Turn
 }
@@ -27,6 +29,9 @@ type attendance struct {
 // NoteVote is told of each vote whose slot has begun.
 func (p *Pacemaker) NoteVote(vote *beacon.Vote, committee *beacon.Committee) {
 	p.attendance.present.note(vote, committee)
+	if a := &p.attendance; vote.Statement.Slot > a.quorumSlot && committee.IsQuorum(a.present.in(committee)) {
+		a.quorumSlot = vote.Statement.Slot
+	}
 	if vote.Statement.Kind != beacon.Finalize {
 		p.attendance.voters.note(vote, committee)
 	}
@@ -97,6 +102,9 @@ func (p *Pacemaker) waryUntil() beacon.Slot {
 
 // recentVoters is who has cast some kinds of vote for the newest few slots that anyone has. It goes
 // by the votes' slots and not by the clock, so that nobody comes to look absent while voting has stalled.
+//
+// The newest slot is seldom complete, so the one before it stays however old it is. Otherwise the first votes after a
+// long round would make everyone else look absent, and backups would not wait for them.
 type recentVoters []slotVoters
 
 type slotVoters struct {
@@ -106,16 +114,19 @@ type slotVoters struct {
 }
 
 func (r *recentVoters) note(vote *beacon.Vote, committee *beacon.Committee) {
-	slot, newest := vote.Statement.Slot, vote.Statement.Slot
+	slot := vote.Statement.Slot
 	i := slices.IndexFunc(*r, func(v slotVoters) bool { return v.slot == slot && v.committee.Era == committee.Era })
 	if i < 0 {
 		i, *r = len(*r), append(*r, slotVoters{slot: slot, committee: committee})
 	}
 	(*r)[i].signers = (*r)[i].signers.Union(vote.Signers)
+	var newest, second beacon.Slot
 	for _, v := range *r {
-		newest = max(newest, v.slot)
+		if v.slot != newest {
+			newest, second = max(newest, v.slot), max(second, min(newest, v.slot))
+		}
 	}
-	*r = slices.DeleteFunc(*r, func(v slotVoters) bool { return v.slot+OnlineSlots <= newest })
+	*r = slices.DeleteFunc(*r, func(v slotVoters) bool { return v.slot+OnlineSlots <= newest && v.slot < second })
 }
 
 // has reports whether a validator looks online. Until any votes have been seen, all do.

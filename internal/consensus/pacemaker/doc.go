@@ -13,5 +13,5 @@
 //	slack.go       longer waits on a node that is busy
 //	propose.go     when one of the node's own blocks is made, kept waiting or dropped
 //	sizelimit.go   how many transfers it takes
-//	patience.go    how long a vote waits while rounds end unfinalized
+//	patience.go    how long a vote waits for a better block
 package pacemaker

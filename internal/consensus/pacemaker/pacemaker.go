@@ -37,10 +37,16 @@ type Pacemaker struct {
 	// reached is the highest position that a child of the head could have, and when the first rank's window for it began.
 	reached entry
 	pause   pause
+	// raisedIn is when the node came to its round.
+	raisedIn beacon.Turn
+	// heldIn is when it first held back a vote there, or zero.
+	heldIn beacon.Turn
 
 	attendance attendance
 	pace       pace
 	slack      slack
+	sizes      sizes
+	building   building
 }
 
 type entry struct {
@@ -54,11 +60,21 @@ func New(chain Chain, clock beacon.Clock, rules registry.Rules) *Pacemaker {
 }
 
 // SetTurn follows the clock.
-func (p *Pacemaker) SetTurn(turn beacon.Turn) { p.turn = turn }
+func (p *Pacemaker) SetTurn(turn beacon.Turn) {
+	p.turn = turn
+	if a := &p.attendance; a.quorumSlot == 0 || turn.Slot() >= a.quorumSlot+StallSlots {
+		a.cutSlot = turn.Slot()
+	}
+}
+
+// NextRound is told when the node's position rises.
+func (p *Pacemaker) NextRound() { p.raisedIn, p.heldIn = p.turn, 0 }
 
 // Rewind is for a clock that has gone back. So do the waits that began under it (rule 16, "Clocks").
 func (p *Pacemaker) Rewind(turn beacon.Turn) {
 	p.entered.turn, p.reached.turn = min(p.entered.turn, turn), min(p.reached.turn, turn)
+	p.raisedIn, p.heldIn = min(p.raisedIn, turn), min(p.heldIn, turn)
+	p.attendance.cutSlot, p.attendance.quorumSlot = min(p.attendance.cutSlot, turn.Slot()), min(p.attendance.quorumSlot, turn.Slot())
 	p.pause.from, p.attendance.backIn = min(p.pause.from, turn), min(p.attendance.backIn, turn)
 	p.attendance.misjudgedUntil = min(p.attendance.misjudgedUntil, turn.Slot()+misjudgedSlots)
 	p.pace.racedUntil = min(p.pace.racedUntil, turn.Slot()+misjudgedSlots)
@@ -66,15 +82,13 @@ func (p *Pacemaker) Rewind(turn beacon.Turn) {
 
 // Block is what the pacemaker knows of one block. The core keeps it with the block.
 type Block struct {
-	// Transfers is how many its payload has.
-	Transfers uint32
+	Load
 	// ReadyIn is the turn since which a child could have been made on it here.
 	ReadyIn beacon.Turn
 
 	parent     *Block // Nil in the finalized block.
 	position   beacon.Position
 	turn       beacon.Turn
-	rank       beacon.Rank
 	hasPayload bool
 	state      *registry.State
 
@@ -88,15 +102,22 @@ type Block struct {
 	idleUntil beacon.Turn
 }
 
+// Load is what a block's payload says of its size.
+type Load struct {
+	Transfers uint32
+	// Full says that its maker had more.
+	Full bool
+}
+
 // Root describes the finalized block that a node starts from.
 func Root(header *beacon.Header, state *registry.State) Block {
-	return Block{position: header.Position, turn: header.Turn(), rank: header.Rank, hasPayload: !header.Payload.IsZero(), state: state}
+	return Block{turn: header.Turn(), hasPayload: !header.Payload.IsZero(), position: header.Position, state: state}
 }
 
 // Admit describes a block that enters the tree now.
-func (p *Pacemaker) Admit(parent *Block, header *beacon.Header, state *registry.State, transfers uint32) Block {
+func (p *Pacemaker) Admit(parent *Block, header *beacon.Header, state *registry.State, load Load) Block {
 	b := Root(header, state)
-	b.parent, b.Transfers, b.admittedIn, b.ReadyIn = parent, transfers, p.turn, p.turn
+	b.parent, b.Load, b.admittedIn, b.ReadyIn = parent, load, p.turn, p.turn
 	p.deferWindows(parent, header.Position)
 	return b
 }

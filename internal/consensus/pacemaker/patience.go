@@ -1,6 +1,10 @@
 package pacemaker
 
-import "github.com/larchmont-pay/larchmont/protocol/beacon"
+import (
+	"cmp"
+
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+)
 
 // These belong to rule 6, "Notarizing", and [patience] explains them.
 const (
@@ -30,6 +34,15 @@ func (p *Pacemaker) VoteTurn(header *beacon.Header, unfinalized int64) beacon.Tu
 		due += wait - p.pause.lost
 	}
 	return due
+}
+
+// HoldUntil returns the turn until which a vote that is due should wait for a better block that is on its way.
+//
+// Whoever notarizes two blocks may finalize neither, and with a fifth of the stake down, 13% doing so cost the round its
+// finality. The wait is one window in a round, so that is all that a proposer gains by announcing a block that never comes.
+func (p *Pacemaker) HoldUntil() beacon.Turn {
+	p.heldIn = cmp.Or(p.heldIn, p.turn)
+	return p.heldIn + WindowTurns + p.slackTurns()
 }
 
 // patience is the extra wait before a notarize while rounds end unfinalized. It lets a slow block arrive, and

@@ -5,6 +5,8 @@ import "github.com/larchmont-pay/larchmont/protocol/beacon"
 const (
 	// lingerTurns is how far into its window or slot a proposer waits for a block that it knows to be coming.
 	lingerTurns = 2
+	// stalledRoundTurns is how long a round may last before even a late block is better than none.
+	stalledRoundTurns = 4 * beacon.TurnsPerSlot
 	// ExpectTurns is how long the engine's verdict on a block is expected. So long do a round's candidates give way to it.
 	ExpectTurns = 3 * beacon.TurnsPerSlot
 )
@@ -31,8 +33,28 @@ func (p *Pacemaker) NextBlock(position beacon.Position, lead beacon.Turn) (block
 	return Due{Rank: w.Rank, Turn: turn, OnlyWithTransfers: head.Transfers == 0 && turn < head.turn+OpenerGapTurns}, true, w.Until
 }
 
-// NoteIdle is told that the node had no transfers for a child in a turn. It tries again in the next.
-func (b *Block) NoteIdle(turn beacon.Turn) { b.idleUntil = max(b.idleUntil, turn+1) }
+// building is the best of the node's own blocks for a round that has lately been asked for.
+type building struct {
+	task    beacon.Header
+	askedIn beacon.Turn
+}
+
+// beats reports whether it is better than another that was asked for in a turn. A build that takes over a slot is given up.
+func (b *building) beats(task *beacon.Header, askedIn beacon.Turn) bool {
+	return Outranks(&b.task, task) && b.askedIn <= askedIn && askedIn < b.askedIn+beacon.TurnsPerSlot
+}
+
+// NoteAsked is told of each block that the node begins to build.
+func (p *Pacemaker) NoteAsked(task *beacon.Header) {
+	if !p.building.beats(task, p.turn) {
+		p.building = building{task: *task, askedIn: p.turn}
+	}
+}
+
+// NoteIdle is told that the node had no transfers for a block's child in a turn. It tries again in the next.
+func (p *Pacemaker) NoteIdle(parent *Block, turn beacon.Turn) {
+	parent.idleUntil, p.building = max(parent.idleUntil, turn+1), building{}
+}
 
 // Rivals are the blocks on their way that would beat one of the node's own.
 type Rivals struct {
@@ -67,10 +89,10 @@ func (p *Pacemaker) GiveWayUntil(position beacon.Position, dated beacon.Turn, ri
 // just when the network is short of time. journal/late-proposers.md has the run that showed it.
 //
 // A hostile backup can show its header at any time, so that proves nothing by itself: the node must also have missed its
-// window by its own count. This holds only while rounds are ending without the node, so it cannot keep a stall going.
+// window, by its own count or by the quorum's. This holds only while rounds are ending without the node, so it cannot keep a stall going.
 func (p *Pacemaker) Overtaken(parent *Block, own *beacon.Header, askedIn beacon.Turn) bool {
-	if !p.roundsAreEnding() {
-		return false
+	if p.building.beats(own, askedIn) && !p.chain.Doubled(&p.building.task) {
+		return true // The node hosts two ranks, and came to the second while it built for the first.
 	}
 	// The others leave one turn at most to a node that has been away, and do not wait for it to execute the parent.
 	away := p.wasAway() && !p.attendance.voters.has(own.Proposer)
@@ -80,8 +102,19 @@ func (p *Pacemaker) Overtaken(parent *Block, own *beacon.Header, askedIn beacon.
 		if !Outranks(own, other) || p.chain.Doubled(other) {
 			return false
 		}
-		return passedOver || slow && p.turn >= p.RankDueTurn(parent, other)
+		missed := passedOver || slow && p.turn >= p.RankDueTurn(parent, other)
+		return missed && p.roundsAreEnding() || p.lagsTheQuorum(parent, own.Position)
 	})
+}
+
+// lagsTheQuorum reports whether the node executed a parent well after a quorum had, and a whole window has passed since they did.
+// Its slack is then its own, and says nothing of how long the others will wait. No backup can bring that about.
+func (p *Pacemaker) lagsTheQuorum(parent *Block, position beacon.Position) bool {
+	if position != p.chain.Position() || !p.roundsAreFinalized() {
+		return false
+	}
+	lasted := p.turn - p.raisedIn
+	return parent.ReadyIn > p.raisedIn+1 && WindowTurns <= lasted && lasted < stalledRoundTurns
 }
 
 // Outranks reports whether two blocks open one position on one parent, and the first has the better rank.

@@ -1,50 +1,128 @@
 package pacemaker
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
 // A block's budget is a count of transfers and a time, and both are decided in this file. The engine only obeys.
 // Neither is a rule: nobody checks them.
-
+//
+// A round that has been slow leaves a backlog. If the next block took it all, that round would be slower still. So a block
+// has room for what the network has lately handled in [workMs]. Say that one of 6,000 transfers is notarized 5 s after its
+// date, and that a trip of votes takes 0.5 s. Any round needs about two trips, so the transfers took 4 s, and there is time for 3,000.
+//
+// Only that excess counts, since most of what a round costs does not depend on its transfers. On slow links, or with
+// proposers missing, smaller blocks would only carry less. journal/room-in-seconds.md has the measures that failed.
 const (
+	// workMs is how much its transfers may add to a round.
+	workMs = 2000
+	// sizedRounds is how many recent rounds the room goes by. It takes the best, as TCP's BBR does: a proposer can make
+	// its own round as slow as it likes, and nobody can make one quicker than the network is.
+	sizedRounds = 3
+	// growthMax is how far a full block vouches for a larger one.
+	growthMax = 4
+	// roomMin is the least that slow rounds leave.
+	roomMin = 512
+	// firstRoom holds until a round has been timed. At the handoff that is for the first payload or two, when engines are busiest.
+	firstRoom = 4096
+
 	// WholeTransfersMax is few enough to be gossiped whole. While mempools differ, any larger block needs a round trip more.
 	WholeTransfersMax = 64
-	// StallSlots is how long finality must stand still before the chain counts as stalled.
+	// StallSlots is how long no quorum must be heard before the network counts as cut.
 	StallSlots = 8
-	// shrunkRounds is how many later rounds a late block still counts in.
-	shrunkRounds = 2
-	// earlierLateMax leaves room for twice the peak, so validators who make their own blocks late on
-	// purpose cannot hold later rounds below it.
-	earlierLateMax = 2
 )
 
-// roomAfterLate is the room in an opener after so many late blocks.
-var roomAfterLate = [...]uint32{ledger.TransfersMax, 8192, 4096, 1024, WholeTransfersMax}
+// roomAfterLate is the room in an opener after so many late blocks of its own round.
+var roomAfterLate = [...]uint32{ledger.TransfersMaxEver, 8192, 4096, 1024, WholeTransfersMax}
+
+// sizes is what the last few rounds have shown.
+type sizes struct {
+	// fits are how many transfers there was time for.
+	fits lastFew[uint32]
+	// ownFit is the same for the node's own engine and its last payload. No proposer can lower it by being late, so it counts at once.
+	ownFit uint32
+	// trips are those of finalize votes, which take as long whatever a block holds.
+	trips lastFew[beacon.Turn]
+}
+
+// lastFew holds the last few values of a measure.
+type lastFew[T cmp.Ordered] struct {
+	values [sizedRounds]T
+	count  int
+}
+
+func (l *lastFew[T]) add(value T) {
+	l.values[l.count%sizedRounds] = value
+	l.count++
+}
+
+// highest is zero until there is a value.
+func (l *lastFew[T]) highest() T { return slices.Max(l.values[:]) }
+
+func (l *lastFew[T]) median() T { return slices.Sorted(slices.Values(l.values[:]))[sizedRounds/2] }
+
+// NoteFinalization is told of each that is the highest yet.
+func (p *Pacemaker) NoteFinalization(position beacon.Position) {
+	if position.NextRound() == p.chain.Position() {
+		p.sizes.trips.add(p.turn - p.raisedIn)
+	}
+}
+
+// NoteNotarized is told of the block whose notarization ends the node's round.
+func (p *Pacemaker) NoteNotarized(b *Block) {
+	if afterACut := b.Full && b.Transfers <= WholeTransfersMax; afterACut || !b.hasPayload {
+		return
+	}
+	// A block that was made early waits for its parent's round to end.
+	began := max(b.turn, p.raisedIn)
+	anyway := 2*p.sizes.trips.median() + p.slack.stalled + patience(p.chain.UnfinalizedRounds())
+	if fit, shown := b.fit(p.clock.TurnStartMs(p.turn) - p.clock.TurnStartMs(min(began+anyway, p.turn))); shown {
+		p.sizes.fits.add(fit)
+	}
+}
+
+// fit is how many transfers there is time for, if these took so long.
+func (l Load) fit(tookMs uint64) (transfers uint32, shown bool) {
+	const quickMs = workMs / growthMax
+	switch {
+	case !l.Full && tookMs <= quickMs:
+		return ledger.TransfersMaxEver, true // There is no backlog, and a burst may have all the room.
+	case !l.Full && l.Transfers < roomMin:
+		return 0, false // Something else made it slow.
+	}
+	return scaled(l.Transfers, max(tookMs, quickMs)), true
+}
+
+// scaled is how many transfers take [workMs], if some took so long. A small block's time is mostly fixed, so it counts as one of [roomMin].
+func scaled(transfers uint32, tookMs uint64) uint32 {
+	return uint32(min(max(uint64(max(transfers, roomMin))*workMs/tookMs, roomMin), ledger.TransfersMaxEver))
+}
 
 // SizeLimit is how many transfers the node's block for a duty should hold.
 //
-// Most of what a round costs does not depend on its transfers, so a network that is short of time does best with few
-// and large blocks. An opener is therefore full, unless size is what delays blocks: a proposer announced its block, and
-// that had still not arrived when a backup's turn came. Each such block makes the next smaller, until one gets through.
-//
-// The first openers after a stall are small too. After a cut or a power loss mempools differ, so a full one would
+// No round is timed until it ends, so within one, each block that was announced and did not arrive makes the next smaller.
+// The first blocks after a cut or a power loss are small too. Mempools then differ, so a full one would
 // take seconds to spread, and all the transfers of the stall wait for it.
-func (p *Pacemaker) SizeLimit(duty beacon.Duty, finalized *Block, unsureSlot beacon.Slot) uint32 {
-	if p.endsAStall(finalized, unsureSlot) {
+func (p *Pacemaker) SizeLimit(duty beacon.Duty, finalized *Block) uint32 {
+	if p.endsACut(finalized) {
 		return WholeTransfersMax
 	}
-	earlier := 0
-	for b, rounds := p.chain.Head(), 0; b != nil && rounds < shrunkRounds; b, rounds = b.parent, rounds+1 {
-		earlier += p.lateOpeners(b.position, b.rank)
-	}
-	late := p.lateOpeners(duty.Position, duty.Rank) + min(earlier, earlierLateMax)
-	if late == 0 {
-		// Beyond the usual room, blocks at most double. The engine keeps to the limits of the version and of its machine.
-		return min(max(roomAfterLate[0], 2*p.chain.Head().largestLately()), ledger.TransfersMaxEver)
-	}
-	return roomAfterLate[min(late, len(roomAfterLate)-1)]
+	late := min(p.lateOpeners(duty.Position, duty.Rank), len(roomAfterLate)-1)
+	// Beyond the usual room, blocks at most double. The engine keeps to the limits of the version and of its machine.
+	doubled := max(ledger.TransfersMax, 2*p.chain.Head().largestLately())
+	fit := min(cmp.Or(p.sizes.fits.highest(), firstRoom), cmp.Or(p.sizes.ownFit, ledger.TransfersMaxEver))
+	return min(fit, doubled, roomAfterLate[late])
+}
+
+// endsACut reports whether finality has stood still, and no quorum has been heard for as long. A round that is only long
+// is no cut, since its validators go on casting here votes. Small blocks would then add to a busy network's backlog.
+func (p *Pacemaker) endsACut(finalized *Block) bool {
+	since := finalized.turn.Slot()
+	return finalized.hasPayload && p.turn.Slot() >= since+StallSlots && p.attendance.cutSlot > since
 }
 
 // largestLately is the most transfers in b and the two blocks before it. A proposer who follows itself has had no link to
@@ -69,13 +147,6 @@ func (p *Pacemaker) lateOpeners(position beacon.Position, before beacon.Rank) (c
 		return false
 	})
 	return count
-}
-
-// endsAStall reports whether finality has stood still, and the node has lacked a quorum's word meanwhile. Rounds that
-// go on without finalizing are no stall: on a busy network they are common, and small blocks would add to its backlog.
-func (p *Pacemaker) endsAStall(finalized *Block, unsureSlot beacon.Slot) bool {
-	since := finalized.turn.Slot()
-	return finalized.hasPayload && p.turn.Slot() >= since+StallSlots && unsureSlot > since
 }
 
 // FillForMs is how long the engine may go on adding transfers to a payload. A healthy one needs less. A slow one

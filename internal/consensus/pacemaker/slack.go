@@ -50,6 +50,7 @@ func (p *Pacemaker) NoteExecution(tookMs uint64, transfers uint32) {
 	turns := beacon.Turn(executionsPerWindow * ordinaryMs * beacon.TurnsPerSlot / p.clock.SlotMs)
 	p.slack.turns[p.slack.payloads%slackPayloads] = min(turns-min(turns, workTurns), SlackTurnsMax)
 	p.slack.payloads, p.slack.lastTookMs = p.slack.payloads+1, tookMs
+	p.sizes.ownFit = scaled(transfers, max(tookMs, 1))
 }
 
 // slackTurns is zero on a node that has time to spare. It goes by the second slowest payload, so that one hiccup of

@@ -59,9 +59,6 @@ func (l *Lease) NoteFinalization(position beacon.Position) {
 	l.finalized.add(position, l.AwaitedSinceMs())
 }
 
-// UnsureSlot is the last slot in which the node was out of touch, or had heard of no quorum for too long.
-func (l *Lease) UnsureSlot() beacon.Slot { return l.unsureSlot }
-
 type raise struct {
 	position beacon.Position
 	sinceMs  uint64
