@@ -139,3 +139,23 @@ func TestAVoteForABackupWaitsOneWindowForABetterBlockThatHasBeenAnnounced(t *tes
 		b.wantSigned(b.vote(certificate(notarize(better))), finalize(better))
 	}
 }
+
+func TestNoChildIsMadeEarlyOnABlockThatIsAboutToLose(t *testing.T) {
+	for _, announced := range []bool{false, true} {
+		b, head := handedOff(t)
+		b.core.config.Keys = nil
+		backup := b.early(head, 2)
+		if announced {
+			b.announce(b.early(head, beacon.FirstRank))
+		}
+		b.receive(backup)
+		b.atTurn(b.core.dueTurn(b.core.tree.nodes[backup.Header.Hash()]))
+		b.hostAll()
+		if early := len(actions[Propose](b.judge(backup, ledger.Valid))) > 0; early == announced {
+			t.Errorf("with a better block announced (%t), the child is early: %t", announced, early)
+		}
+		if onTime := len(actions[Propose](b.vote(certificate(notarize(backup))))) > 0; onTime != announced {
+			t.Errorf("with a better block announced (%t), the child follows the notarization: %t", announced, onTime)
+		}
+	}
+}

@@ -58,7 +58,7 @@ func (p *Pacemaker) NoteIdle(parent *Block, turn beacon.Turn) {
 
 // Rivals are the blocks on their way that would beat one of the node's own.
 type Rivals struct {
-	// Held says that one waits for the same notarization that ours would.
+	// Held says that ours would be early, and that one waits for the same notarization, or would beat its parent.
 	Held bool
 	// Announced says that one has yet to enter the tree.
 	Announced bool
