@@ -23,6 +23,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/process"
 	"github.com/larchmont-pay/larchmont/internal/readiness"
+	"github.com/larchmont-pay/larchmont/internal/rollcall"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/receipt"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
@@ -47,6 +48,8 @@ type Config struct {
 	Describe func(*rest.Handoff)
 	// Revision returns the network file that the node runs.
 	Revision func() *network.Revision
+	// Files names the signed files that the node keeps.
+	Files func() rollcall.Files
 	// BorrowAncestry, if set, gets from peers the proofs that Chain.ProveAncestry lacks the history for.
 	BorrowAncestry func(ctx context.Context, height uint64) (wire.Hash, *receipt.Ancestry, error)
 	// Dashboard is given the requests for / and for all under /dashboard/. Without one, / shows /docs.
@@ -70,6 +73,8 @@ type Server struct {
 	outcomes  atomic.Pointer[query.Outcomes]
 	activity  activity.Log
 	stopping  <-chan struct{} // Set by Serve.
+
+	promptRefusals *rate.Limiter
 
 	version  string
 	failures rate.Sometimes
@@ -97,6 +102,7 @@ func New(config Config) *Server {
 			Buckets: []float64{0.1, 0.25, 0.5, 0.75, 1, 1.5, 2, 3, 4, 5, 6, 8, 10, 15, 20, 30, 60, 120},
 		}),
 	}
+	s.promptRefusals = rate.NewLimiter(promptRefusalsPerSecond, 2*promptRefusalsPerSecond)
 	s.outcomes.Store(new(query.Outcomes))
 	s.offers = admission.NewJoint(transfersPerTurn, s.offer)
 	s.gate = admission.New(admission.Config{
