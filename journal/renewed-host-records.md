@@ -4,6 +4,7 @@
 
 Each start of a validator's node signs a host record with a new run id, which is how twins are found. Every other node checked it with a pairing, listed all hosts again
 and rebuilt its roster, which drops the aggregators' rankings. When 170 nodes returned among 3,200, the vote stages doubled, and the median consensus process used 0.4 s more.
+A later run with 300 returners confirmed the cause: every consensus process went from 39 to 105 thousandths of a core, 43% of it in those checks and 17% in the lists and rosters.
 A plan that nodes [follow by themselves](following-plans.md) would have been worse: every host signs new settings within seconds, which is 1,200 pairings on each node, perhaps in the last minutes.
 
 ## Options
@@ -29,6 +30,16 @@ A plan that nodes [follow by themselves](following-plans.md) would have been wor
 
 Most of what is left is one Ed25519 check. By arithmetic, 170 starts cost 13 ms where they cost 240. `TestAReturnerCostsOtherNodesNoPairingAndNoRoster` counts no pairing and no new roster.
 The roster's share was not timed apart, and the vote stages were not measured again on thousands of nodes.
+
+With the pairings gone, comparing directories cost more than the records did. A summary had 64 buckets, so while many hosts start nearly every bucket differs, and a node that is learning compares every second.
+A node whose directory has changed since its last summary now adds four bytes for each record, and is sent only what it lacks. An idle node sends half a kilobyte, as before.
+
+| `BenchmarkAComparisonInAWave`: 1,200 hosts, 30 unheard at each end | Bytes | Both ends' time, three runs |
+|---|---|---|
+| Buckets alone | 401,099 | 17.2, 20.4 and 19.7 ms |
+| With each record's fingerprint | 43,205 | 3.7, 3.3 and 4.0 ms |
+
+Over half of what is left is the 30 seals. Checking those in a batch is untried.
 
 ## What it costs
 

@@ -329,7 +329,7 @@ func TestSilentNeighboursDoNotKeepTheRecordsFromALateJoiner(t *testing.T) {
 		boot := slices.Clone(n.boot)
 		for range 7 {
 			silent := p2ptest.New(t, p2ptest.Config(boot...))
-			silent.Serve(p2p.ServiceConfig{Name: "hosts/2", RequestBytesMax: 1024,
+			silent.Serve(p2p.ServiceConfig{Name: "hosts/2", RequestBytesMax: summaryBytesMax,
 				Handle: func(ctx context.Context, _ p2p.PeerID, _ []byte) ([]byte, error) {
 					<-ctx.Done()
 					return nil, ctx.Err()

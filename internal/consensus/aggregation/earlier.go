@@ -64,7 +64,7 @@ func (r *records) pushEarlier(to []p2p.PeerID) {
 
 func (r *records) askEarlier(ctx context.Context, id p2p.PeerID, arrived *p2p.Arrival) ([]byte, error) {
 	r.mu.Lock()
-	summary := r.directory.SummarizeWithoutCards(rand.Uint64())
+	summary := r.directory.Summarize(rand.Uint64(), directory.WithoutCards)
 	r.mu.Unlock()
 	return r.earlier.compare.RequestCounting(ctx, id, wire.MustMarshal(&earlierSummary{summary.Era, summary.Salt, summary.Buckets}), arrived)
 }

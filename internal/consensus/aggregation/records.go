@@ -21,7 +21,8 @@ import (
 
 const (
 	// batchBytesMax holds the records of 1,200 hosts or more, or the largest single one.
-	batchBytesMax = 1 << 20
+	batchBytesMax   = 1 << 20
+	summaryBytesMax = 1024 + 4*beacon.MembersMax
 	// newsBytesMax is less, because news comes unasked. What does not fit is fetched.
 	newsBytesMax = 128 << 10
 	// newsFanout reaches all but about one node in 400. Those fetch what they missed.
@@ -63,10 +64,11 @@ type records struct {
 	signal  atomic.Pointer[wire.Hash]
 	listing atomic.Pointer[listing]
 
-	mu        chanLock             // Guards the fields below.
-	directory *directory.Directory // Nil until the set is known.
-	news      []directory.Record   // Not yet passed on.
-	changes   int                  // Counts changes to the directory.
+	mu         chanLock             // Guards the fields below.
+	directory  *directory.Directory // Nil until the set is known.
+	news       []directory.Record   // Not yet passed on.
+	changes    int                  // Counts changes to the directory.
+	summarized int                  // The value of changes at the last summary, or -1.
 
 	// Only maintain uses these.
 	signer          *signer
@@ -81,7 +83,7 @@ type records struct {
 }
 
 func newRecords(c *Collector) *records {
-	r := &records{mu: make(chanLock, 1), Collector: c, run: cmp.Or(c.config.Run, directory.Run{ID: rand.Uint64() | 1})}
+	r := &records{mu: make(chanLock, 1), Collector: c, summarized: -1, run: cmp.Or(c.config.Run, directory.Run{ID: rand.Uint64() | 1})}
 	r.probation = newProbation(c.config.OnProbation)
 	r.signal.Store(new(wire.Hash))
 	r.push, r.compare = r.register("2", decodeBatch, r.answer)
@@ -109,7 +111,7 @@ func (r *records) register(
 		},
 	})
 	return push, r.config.Host.Serve(p2p.ServiceConfig{
-		Name: "hosts/" + version, RequestBytesMax: 1024, ResponseBytesMax: batchBytesMax,
+		Name: "hosts/" + version, RequestBytesMax: summaryBytesMax, ResponseBytesMax: batchBytesMax,
 		PerSecond: 1, Burst: 8, ConcurrentMax: 8, Handle: answer,
 	})
 }
@@ -295,10 +297,7 @@ func (r *records) fetchFrom(ctx context.Context, neighbours []p2p.PeerID, slot t
 			if earlier[peer] {
 				return r.askEarlier(ctx, peer, arrived)
 			}
-			r.mu.Lock()
-			summary := r.directory.Summarize(rand.Uint64())
-			r.mu.Unlock()
-			return r.compare.RequestCounting(ctx, peer, wire.MustMarshal(&summary), arrived)
+			return r.compare.RequestCounting(ctx, peer, r.summarize(), arrived)
 		})
 	if err != nil {
 		r.log.Debug("could not compare host records", "error", err)
@@ -312,6 +311,18 @@ func (r *records) fetchFrom(ctx context.Context, neighbours []p2p.PeerID, slot t
 		r.config.Host.Ban(neighbour.ID, err)
 	}
 	return neighbour.ID, learnt
+}
+
+// summarize lists each record at the start, and whenever the directory has changed, since more has then probably changed elsewhere.
+func (r *records) summarize() []byte {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	detail := directory.Buckets
+	if r.changes != r.summarized {
+		detail = directory.EachRecord
+	}
+	r.summarized = r.changes
+	return wire.MustMarshal(new(r.directory.Summarize(rand.Uint64(), detail)))
 }
 
 func (r *records) answer(ctx context.Context, _ p2p.PeerID, request []byte) ([]byte, error) {

@@ -267,7 +267,7 @@ func (d *Directory) Roll() Roll {
 	return roll
 }
 
-// Summary fingerprints a directory in half a kilobyte. The salt is drawn afresh
+// Summary fingerprints a directory. The salt is drawn afresh
 // each time, so records cannot be made up to cancel out and hide a difference.
 type Summary struct {
 	Era     beacon.Era
@@ -277,42 +277,65 @@ type Summary struct {
 	Doubted uint64
 	// Cards says that a record with its card counts as differing from the same without.
 	Cards bool
+	// Held has a fingerprint of each record, in rising order, or of none.
+	Held []uint32 `ssz-max:"8192"`
 }
 
+// Detail is how much a summary tells.
+type Detail int
+
+const (
+	// Buckets is enough to show that two directories are equal, as they usually are.
+	Buckets Detail = iota
+	// EachRecord adds four bytes for each record. While many hosts are starting nearly every bucket differs, and the
+	// answer to a summary without these would be most of the directory.
+	EachRecord
+	// WithoutCards is [Buckets] for a peer of an earlier release, which has none.
+	WithoutCards
+)
+
 // Summarize returns the summary under a salt.
-func (d *Directory) Summarize(salt uint64) Summary { return d.summarize(salt, true) }
-
-// SummarizeWithoutCards is for a peer of an earlier release, which has none.
-func (d *Directory) SummarizeWithoutCards(salt uint64) Summary { return d.summarize(salt, false) }
-
-func (d *Directory) summarize(salt uint64, cards bool) Summary {
-	summary := Summary{Era: d.committee.Era, Salt: salt, Cards: cards}
-	saltBytes := binary.LittleEndian.AppendUint64(nil, salt)
+func (d *Directory) Summarize(salt uint64, detail Detail) Summary {
+	summary := Summary{Era: d.committee.Era, Salt: salt, Cards: detail != WithoutCards}
 	for e := range d.distinct() {
-		name := &e.root
-		if cards && e.record.isSealed() {
-			name = &e.id
+		inBucket, alone := summary.fingerprints(e)
+		if summary.Buckets[e.record.bucket()] ^= inBucket; detail == EachRecord {
+			summary.Held = append(summary.Held, alone)
 		}
 		if e.doubted {
 			summary.Doubted |= 1 << e.record.bucket()
 		}
-		salted := wire.Sum("larchmont/host-summary/v1", saltBytes, name[:])
-		summary.Buckets[e.record.bucket()] ^= binary.LittleEndian.Uint64(salted[:])
 	}
+	slices.Sort(summary.Held)
 	return summary
 }
 
-// Differing returns our records in the buckets where a peer's summary is not ours.
+func (s *Summary) fingerprints(e *entry) (inBucket uint64, alone uint32) {
+	name := &e.root
+	if s.Cards && e.record.isSealed() {
+		name = &e.id
+	}
+	salted := wire.Sum("larchmont/host-summary/v1", binary.LittleEndian.AppendUint64(nil, s.Salt), name[:])
+	return binary.LittleEndian.Uint64(salted[:]), binary.LittleEndian.Uint32(salted[8:])
+}
+
+// Differing returns our records in the buckets where a peer's summary is not ours, but for those that it says it holds.
 // A peer in another era gets none, since it might be unable to check them and ask for ever.
 func (d *Directory) Differing(theirs Summary) (records []Record) {
-	ours := d.summarize(theirs.Salt, theirs.Cards)
-	if ours.Buckets == theirs.Buckets || ours.Era != theirs.Era {
+	if theirs.Era != d.committee.Era {
 		return nil
 	}
-	for _, e := range d.entries() {
-		if ours.Buckets[e.record.bucket()] != theirs.Buckets[e.record.bucket()] {
-			records = append(records, e.record)
+	differences, unlisted := theirs.Buckets, []*entry(nil)
+	for e := range d.distinct() {
+		inBucket, alone := theirs.fingerprints(e)
+		differences[e.record.bucket()] ^= inBucket
+		if _, held := slices.BinarySearch(theirs.Held, alone); !held {
+			unlisted = append(unlisted, e)
 		}
+	}
+	unlisted = slices.DeleteFunc(unlisted, func(e *entry) bool { return differences[e.record.bucket()] == 0 })
+	for _, e := range slices.SortedFunc(slices.Values(unlisted), (*entry).compare) {
+		records = append(records, e.record)
 	}
 	return records
 }

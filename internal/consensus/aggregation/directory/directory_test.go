@@ -100,13 +100,13 @@ func TestComparingSummariesMakesDirectoriesEqual(t *testing.T) {
 	a := New(checker, committee, []Record{record(1, 1, 1, 2), record(3, 2, 3), shared})
 	b := New(checker, committee, []Record{record(2, 1, 2), record(3, 1, 3), record(4, 1, 4), shared})
 	for _, pair := range [][2]*Directory{{a, b}, {b, a}} {
-		for _, r := range pair[1].Differing(pair[0].Summarize(7)) {
+		for _, r := range pair[1].Differing(pair[0].Summarize(7, Buckets)) {
 			if _, err := pair[0].Add(r, holdMs); err != nil || reflect.DeepEqual(r, shared) {
 				t.Fatalf("was sent %+v: %v", r, err)
 			}
 		}
 	}
-	if !reflect.DeepEqual(a.Hosts(), b.Hosts()) || a.Differing(b.Summarize(8)) != nil || a.Lookup(secret(3).PublicKey()).Sequence != 2 {
+	if !reflect.DeepEqual(a.Hosts(), b.Hosts()) || a.Differing(b.Summarize(8, Buckets)) != nil || a.Lookup(secret(3).PublicKey()).Sequence != 2 {
 		t.Errorf("they differ:\n%+v\n%+v", a.Hosts(), b.Hosts())
 	}
 }
@@ -194,11 +194,11 @@ func TestDirectoriesThatSawOverlappingRecordsInAnyOrderComeToAgree(t *testing.T)
 			return New(checker, committee, append([]Record{bystander}, records[:5]...))
 		}
 		a, b := some(), some()
-		for nowMs := uint64(0); a.Summarize(1) != b.Summarize(1); a, b = b, a {
+		for nowMs := uint64(0); a.Summarize(1, Buckets).Buckets != b.Summarize(1, Buckets).Buckets; a, b = b, a {
 			if nowMs += holdMs; nowMs > 20*holdMs {
 				t.Fatalf("trial %d: they never have the same records", trial)
 			}
-			for _, r := range b.Differing(a.Summarize(1)) {
+			for _, r := range b.Differing(a.Summarize(1, Buckets)) {
 				if _, err := a.Add(r, nowMs); err != nil {
 					t.Fatal(err)
 				}

@@ -149,7 +149,7 @@ func TestAForgeryIsNeverTakenForCheckedAndCostsOnePairing(t *testing.T) {
 		for i := range uint64(10) {
 			wantAdded(t, d, forged(1, 30+i, first), (2+i)*holdMs, false)
 		}
-		if summary := d.Summarize(1); pairings.count != 2 || !summary.Doubts(&first) {
+		if summary := d.Summarize(1, EachRecord); pairings.count != 2 || !summary.Doubts(&first) {
 			t.Errorf("checked %s: %d pairings, and doubts %b", name, pairings.count, summary.Doubted)
 		}
 		if _, err := d.Add(forgery, 20*holdMs); err == nil {
@@ -163,18 +163,35 @@ func TestACardThatAnEarlierReleaseDroppedIsMadeUp(t *testing.T) {
 	without, pairings := counted(t)
 	wantAdded(t, with, sealed(1, 1, 1), 0, true)
 	wantAdded(t, without, record(1, 1, 1), 0, true)
-	if len(with.Differing(without.SummarizeWithoutCards(1))) != 0 {
+	if len(with.Differing(without.Summarize(1, WithoutCards))) != 0 {
 		t.Error("an earlier release would be sent it for ever")
 	}
 	if _, err := without.Add(seal(2, record(1, 1, 1)), 0); err == nil {
 		t.Error("a stranger's card is no lie")
 	}
-	for _, r := range with.Differing(without.Summarize(1)) {
+	for _, r := range with.Differing(without.Summarize(1, EachRecord)) {
 		wantAdded(t, without, r, 0, true)
 	}
 	index, _ := without.committee.Index(secret(1).PublicKey())
-	if answer := without.Roll().Answers[index]; string(answer.Contact) != "b" || pairings.count != 1 || with.Summarize(2) != without.Summarize(2) {
+	if answer := without.Roll().Answers[index]; string(answer.Contact) != "b" || pairings.count != 1 || with.Summarize(2, Buckets).Buckets != without.Summarize(2, Buckets).Buckets {
 		t.Errorf("it has %+v, for %d pairings", answer, pairings.count)
+	}
+}
+
+func TestASummaryOfEachRecordDrawsOnlyThoseThatDiffer(t *testing.T) {
+	var validators []byte
+	var saved []Record
+	for i := range byte(200) {
+		validators, saved = append(validators, i), append(saved, sealed(i, 1, i))
+	}
+	committee := committeeOf(t, validators...)
+	asker, answerer := New(checker, committee, saved), New(checker, committee, saved)
+	for i := range byte(30) {
+		answerer.Put(sealed(i, 2, i))
+	}
+	brief, exact := answerer.Differing(asker.Summarize(1, Buckets)), answerer.Differing(asker.Summarize(1, EachRecord))
+	if len(brief) <= 30 || len(exact) != 30 || exact[0].Claim.Sequence != 2 {
+		t.Errorf("buckets draw %d records, and a list %d", len(brief), len(exact))
 	}
 }
 
@@ -187,7 +204,7 @@ func TestNoForgeryGetsAnHonestNodeBlamedOrOutlastsAComparison(t *testing.T) {
 			nodes[i], _ = counted(t)
 		}
 		fetch := func(to, from *Directory) {
-			summary := to.Summarize(random.Uint64())
+			summary := to.Summarize(random.Uint64(), Detail(random.IntN(2)))
 			for _, r := range from.Differing(summary) {
 				good := true
 				if summary.Doubts(&r) {
