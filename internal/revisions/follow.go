@@ -3,6 +3,7 @@ package revisions
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -98,15 +99,18 @@ func (s *Store) checkOnlyPlansFollow(installed entry, newest []entry) error {
 func (s *Store) RivalRule(roll *rollcall.Roll, withEarlier bool) handoff.Rule {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if isDeserted(s.installed) {
+	if isDeserted(s.installed) || s.installed.Handoff().BeaconHash().IsZero() {
 		return handoff.Rule{}
 	}
 	installed, rivals := s.kept[s.installed.Name()], rollcall.Thresholds{}
 	for _, e := range s.standing() {
-		counts := withEarlier || e.Sequence >= installed.Sequence
+		counts := withEarlier && roll != nil || e.Sequence >= installed.Sequence
 		if counts && e.digest != installed.digest && e.plan == (network.Plan{Threshold: e.plan.Threshold}) && e.plan.Threshold != 0 {
 			rivals[e.digest] = e.plan.Threshold
 		}
+	}
+	if roll == nil && len(rivals) > 0 { // The node has just started, and any later file may be such a one.
+		return handoff.Rule{Threshold: slices.Min(slices.Collect(maps.Values(rivals)))}
 	}
 	return handoff.Rule{Threshold: roll.ThirdStopsAt(rivals)}
 }

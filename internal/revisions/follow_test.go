@@ -158,7 +158,8 @@ func TestAPlanIsARivalOnceOverAThirdOfTheStakeHasStoppedMiningByIt(t *testing.T)
 		roll        *rollcall.Roll
 		want        ledger.Work
 	}{
-		"no roll":                  {none, true, nil, 0},
+		"no roll, and later files": {none, true, nil, 2000},
+		"no roll, and none later":  {off, true, nil, 0},
 		"exactly a third":          {none, true, rollOf(first, none, none), 0},
 		"more, with later files":   {none, false, rollOf(first, first, none, none, none), 2000},
 		"more, between two plans":  {none, false, rollOf(first, second, none, none, none), 2001},
