@@ -62,6 +62,12 @@ func (o *Overruling) Check(terminal *ledger.Header) error {
 	return nil
 }
 
+// RulesOut reports whether a head is short of the certified handoff, or is a mined block at which no kept file ends mining.
+// The shadow child of a lighter rival is such a block: it is the first on its chain to reach the total.
+func (o *Overruling) RulesOut(head *ledger.Header) bool {
+	return o != nil && (head.TotalWork < o.TotalWork || head.Kind == ledger.KindWork && !anyEndsAt(o.Plans, head))
+}
+
 // CheckTransition is [Rule.CheckTransition] under the rule in force, together with [Overruling.Check].
 func (o *Overruling) CheckTransition(installed Rule, parent *ledger.Header, timeMs uint64) error {
 	if err := o.InForce(installed).CheckTransition(parent, timeMs); err != nil {

@@ -628,3 +628,4 @@ The ones that are still open are in the README's [known issues](../../docs/known
 - [A long memo stopped a payroll halfway](payroll-a-long-memo-stops-it-halfway.md)
 - [On very slow links no node named a head](reads-slow-links-had-no-head.md)
 - [The shop called an order from before a relaunch unpaid](shop-an-order-from-before-a-relaunch.md)
+- [A node that had missed a plan served a shadow block](handoff-an-overruling-served-a-shadow-block.md)

@@ -2,6 +2,7 @@ package chain_test
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
@@ -10,6 +11,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 func notarized(t *testing.T, node *chaintest.Node, payload *ledger.Block) {
@@ -77,6 +79,22 @@ func TestANodeDoesNotServeItsOwnTerminalBlockOnceALaterOneOverrulesIt(t *testing
 	}
 	if serves(handoff.Certified{Parent: transition.Header.Parent, TotalWork: transition.Header.TotalWork}) {
 		t.Errorf("it serves block %d, though the validators have handed off on block 9", node.Head().Height)
+	}
+}
+
+// The certified terminal block has more work than its rival, so the rival's shadow child is the first to reach that total.
+func TestANodeDoesNotServeAShadowBlockThatReachesTheWorkOfAnOverruling(t *testing.T) {
+	net := chaintest.NewNetwork(t)
+	node, blocks := net.Node(chaintest.ThresholdAt(3)), mined(net.Node(nil), 10)
+	node.Take(blocks[:4]...)
+	check(t, node.SetKeptPlans([]network.Plan{chaintest.ThresholdAt(9).Plan()}))
+	choice := engineapi.ForkChoice{Certified: handoff.Certified{Parent: wire.Hash{1}, TotalWork: blocks[9].Header.TotalWork + 1}}
+	check(t, node.Choose(t.Context(), choice))
+	node.Take(blocks[4:]...)
+	choice.LeaseUntilMs = net.NowMs.Load() + chaintest.SlotMs
+	check(t, node.Choose(t.Context(), choice))
+	if why := node.Status().Syncing; !strings.Contains(why.Text, "validators have handed off") {
+		t.Errorf("at block %d it says %q, though no file lets mining go past block 9", node.Head().Height, why.Text)
 	}
 }
 

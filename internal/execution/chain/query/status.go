@@ -317,7 +317,7 @@ func (m *Moment) whyNotWhole() readiness.Reason {
 	case m.LacksDepositBlock():
 		return readiness.Behind.Becausef("%s; it has not reached the deposit block, %s, and if it never does, compare "+
 			"the network file with the publisher's", cmp.Or(doubt.Text, "catching up"), m.Deposit)
-	case m.Overruling != nil && m.Head.Header.TotalWork < m.Overruling.TotalWork:
+	case m.Overruling.RulesOut(&m.Head.Header):
 		return readiness.Behind.Because("fetching the chain on which the validators have handed off")
 	case m.validatorsPassedTerminal():
 		return readiness.Plan.Becausef("this node's network file ends mining at block %d, but the validators "+
