@@ -3,6 +3,7 @@ package archive
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -258,4 +259,35 @@ func TestATransferIsNotTakenForOneThatSharesHalfOfItsID(t *testing.T) {
 	g.change(0, g.child(g.chain, tipMs(g.chain)+1, []signed{twin, other}))
 	g.signed = append(g.signed, twin, other)
 	g.compare(Open(g.db, Options{}), g.chain, 1)
+}
+
+func TestNeitherTheGuardNorACommitAllocatesForEachTransfer(t *testing.T) {
+	const transfers = 2000
+	g := newGuarded(t, 1)
+	mustDo(t, g.db.Close())
+	db, err := disk.Open(disk.Config{Dir: "store", FS: g.fs, MemtableBytes: 32 << 20}) // Or Pebble's flushes would be counted.
+	mustDo(t, err)
+	g.Archive = Open(db, Options{})
+	g.steady(3, transfers, false)
+	blocks := make([]Indexed, 11)
+	for i := range blocks {
+		fresh := make([]signed, transfers)
+		for j := range fresh {
+			fresh[j] = g.sign(tipMs(g.chain) + ledger.LifetimeMaxMs)
+		}
+		blocks[i] = g.child(slices.Concat(g.chain, blocks[:i]), tipMs(g.chain)+1, fresh)
+		blocks[i].Before = maps.All(map[ledger.Address]ledger.Amount{{}: 1})
+	}
+	guard := testing.AllocsPerRun(1, func() {
+		for _, fresh := range g.signed[len(g.signed)-transfers:] {
+			g.guard(fresh, g.chain)
+		}
+	})
+	commit := testing.AllocsPerRun(len(blocks)-1, func() {
+		g.change(0, blocks[0])
+		blocks = blocks[1:]
+	})
+	if guard > transfers/4 || commit > transfers/4 {
+		t.Errorf("for %d transfers the guard allocates %.0f times, and a commit %.0f", transfers, guard, commit)
+	}
 }

@@ -376,3 +376,25 @@ func TestAStoreKeepsItsFormatAndItsRowsWhileOnlyBlocksOfTheRetiredRulesCome(t *t
 		t.Error("the earlier release would still open it, and lack a block's ids")
 	}
 }
+
+// A backup of a running node is a checkpoint. Without its runs, a restored archive would rebuild them for hours.
+func TestACheckpointHasTheRunsThatItLists(t *testing.T) {
+	s := newStory(t, 1, "engine/11", 30)
+	s.open(s.fs)
+	for range 300 {
+		s.fork(0)
+	}
+	dir, _, err := s.db.Checkpoint()
+	mustDo(t, errors.Join(err, s.db.Close()))
+	copied := vfs.NewMem()
+	_, err = vfs.Clone(s.fs, copied, dir, "store")
+	mustDo(t, err)
+	db, err := disk.Open(storeOn(copied))
+	mustDo(t, err)
+	defer db.Close()
+	for _, block := range s.chain[:len(s.chain)-40] { // So that nothing can be rebuilt.
+		mustDo(t, db.Delete(append(bodyKey(block.Block.Header.Ref()), 0, 0), pebble.NoSync))
+	}
+	s.Archive = Open(db, storySizes)
+	s.compare(200)
+}

@@ -86,7 +86,11 @@ func (x *Index) collect(j *job) bool {
 	if errors.Is(j.err, ErrRebuilding) { // The damaged file has been marked.
 		return true
 	}
-	return x.install(j.First, j.made, j.err)
+	changed := x.install(j.First, j.made, j.err)
+	if changed && j.lane == rebuilding && !slices.ContainsFunc(x.runs, run.isHole) {
+		x.DB.Logger().Info("rebuilt the index from the blocks")
+	}
+	return changed
 }
 
 // install lists runs, less any heights that have been pruned since they were begun.
