@@ -36,6 +36,7 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [overload-that-ends](overload-that-ends.md): why a flood cut throughput to a third, one budget for clients and the backlog, and what the whole scenario carries.
 - [http-admission](http-admission.md): eleven limiters become a budget of memory and fair turns.
 - [mining-at-the-peak](mining-at-the-peak.md): why the mined chain collapsed at 1,000 transfers a second, and what each remedy is worth.
+- [the-switch-on-full-processors](the-switch-on-full-processors.md): upkeep that grew until the handoff, the first payload, and why mining does not count.
 - [stopgaps](stopgaps.md): what a miner hashes while its engine works.
 
 ## What does a node cost, and how much can it carry?
@@ -74,6 +75,7 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [waits](waits.md): holding thousands of HTTP calls until finality.
 
 ## How do nodes find each other, and collect votes?
+- [renewed-host-records](renewed-host-records.md): why a start costs other nodes no pairing.
 - [gossip-cost-study](gossip-cost-study.md): gossip is priced by the message, so it carries only blocks.
 - [peer-management](peer-management.md): finding peers, and finding them again.
 - [libp2p-defaults-and-redialling](libp2p-defaults-and-redialling.md): two defaults that kept healed peers apart.
@@ -155,6 +157,8 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [salted-memos](salted-memos.md): equal orders are kept apart without asking any node.
 
 ## What do operators need?
+- [following-plans](following-plans.md): which files a node installs by itself, and what a thief of the signers' keys would try.
+- [roll-call](roll-call.md): showing whose stake is missing.
 - [operators-road](operators-road.md): a stranger follows the runbook, what tripped them, and why two nodes restart slowly.
 - [why-is-it-slow](why-is-it-slow.md): naming late validators from sums of votes, and finding out that nobody can dial a node.
 - [releases](releases.md): a static program, and units that keep the keys from the engine.

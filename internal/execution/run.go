@@ -55,13 +55,15 @@ const writeBufferScaleMax = 4
 // node is the parts of one engine.
 type node struct {
 	Config
-	network  *network.File                // The one that the engine started with.
-	started  *network.Revision            // Of network.
-	stamp    home.NetworkStamp            // Of network.
-	refusal  atomic.Pointer[rest.Refusal] // Of the last network file that was refused.
-	isolated atomic.Bool                  // See [node.noteIsolation].
-	metrics  *prometheus.Registry
-	closers  []func() error // Run last first.
+	network *network.File                // The one that the engine started with.
+	started *network.Revision            // Of network.
+	stamp   home.NetworkStamp            // Of network.
+	refusal atomic.Pointer[rest.Refusal] // Of the last network file that was refused.
+	// notFollowed is why the node has not installed the newest file by itself. Either pointer or error may be nil.
+	notFollowed atomic.Pointer[error]
+	isolated    atomic.Bool // See [node.noteIsolation].
+	metrics     *prometheus.Registry
+	closers     []func() error // Run last first.
 
 	public, operator, local, admin net.Listener // admin may be nil.
 
@@ -253,7 +255,9 @@ func (n *node) headMoved(move chain.HeadChange) {
 	if move.Snapshot != nil {
 		n.pool.HeadJumped(move.Snapshot)
 	}
-	n.pool.HeadMoved(move.Dropped, move.Added)
+	if n.pool.HeadMoved(move.Dropped, move.Added); n.engine != nil && n.overloaded() {
+		tuning.Postpone()
+	}
 }
 
 func (n *node) assemble(context.Context) (err error) {
@@ -315,7 +319,7 @@ func (n *node) assemble(context.Context) (err error) {
 	})
 	n.history = history.New(history.Config{Host: n.host, Chain: n.chain, Peers: n.peers.All, Logger: n.Logger})
 	n.api = httpapi.New(httpapi.Config{
-		Dashboard: dashboard.Handler(), BorrowAncestry: n.history.BorrowAncestry, Revision: n.revisions.Installed,
+		Dashboard: dashboard.Handler(), BorrowAncestry: n.history.BorrowAncestry, Revision: n.revisions.Installed, Files: n.revisions.Files,
 		Chain: n.chain.Reader, Pool: n.pool, Contact: n.engine.Contact, Describe: n.describe, WhyStranded: n.whyStranded,
 		Copy: n.copyOfHome, Overloaded: n.overloaded, Limits: n.Settings.API, Scale: n.Scale, Clock: n.Clock, Logger: n.Logger, Metrics: n.metrics,
 	})
@@ -354,7 +358,7 @@ func (n *node) run(ctx context.Context) error {
 		parts.Go(func() error { return run(ctx) })
 	}
 	for _, run := range []func(context.Context){
-		n.mine, n.watchNetwork, n.watchRevisions, n.fileGossip.Run, n.narrate, n.tendHistory,
+		n.mine, n.watchNetwork, n.watchRevisions, n.followPlans, n.fileGossip.Run, n.narrate, n.tendHistory,
 	} {
 		parts.Go(func() error { run(ctx); return nil })
 	}

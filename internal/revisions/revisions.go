@@ -1,7 +1,8 @@
 // Package revisions keeps the signed network files that a node has met, and remembers which one is installed.
 //
 // The installed file names the keys that the node holds. Every other file is checked against those, and never
-// against keys that it merely names itself. Keeping a file changes no setting: only the operator installs one.
+// against keys that it merely names itself. Keeping a file changes no setting. The operator installs one, or the engine
+// does if it only moves the day (follow.go).
 //
 //	networks/installed.json    the file that the engine last took
 //	networks/deserted.json     since when the installed file has said that the validators have left
@@ -28,8 +29,10 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/internal/rollcall"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 const (
@@ -52,6 +55,8 @@ func InstallCommand(name string, dir home.Home) string {
 type entry struct {
 	network.Notice
 
+	digest       wire.Hash
+	butThreshold wire.Hash
 	signers      network.Signers
 	replaces     network.Replaced
 	deserted     bool
@@ -266,6 +271,7 @@ func (s *Store) remember(revision *network.Revision) {
 	s.kept[revision.Name()] = entry{
 		Notice: *revision.Notice(), current: s.verify(revision.Notice()) == nil,
 		signers: revision.Signers(), replaces: revision.Handoff().Replaced(), deserted: isDeserted(revision),
+		digest: revision.Handoff().Digest(), butThreshold: revision.HashButThreshold(),
 		plan: revision.Handoff().Plan(), earlierPlans: revision.EarlierPlans(),
 	}
 }
@@ -355,17 +361,36 @@ func (s *Store) MissedPlan() network.Plan {
 	return network.Plan{}
 }
 
+// newest returns the revisions with the highest number. Several are twins. The caller holds mu.
+func (s *Store) newest() []entry {
+	entries := s.standing()
+	highest := entries[len(entries)-1].Sequence
+	return slices.DeleteFunc(entries, func(e entry) bool { return e.Sequence != highest })
+}
+
+// Files names each set of handoff settings by the newest revision that has it. The newest of all is wanted, unless it has a twin.
+func (s *Store) Files() rollcall.Files {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	files, wanted := rollcall.Files{Names: map[wire.Hash]string{}}, s.kept[s.installed.Name()]
+	for _, e := range s.standing() {
+		files.Names[e.digest] = e.Name()
+	}
+	if newest := s.newest(); len(newest) == 1 {
+		wanted = newest[0]
+	}
+	files.Wanted, files.Names[wanted.digest] = wanted.digest, wanted.Name()
+	return files
+}
+
 // Report says whether the operator has anything to do. Its advice calls the home by the given name.
 func (s *Store) Report(dir home.Home) rest.NetworkFile {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	report := rest.NetworkFile{Installed: s.installed.Name(), Sequence: s.installed.Notice().Sequence}
-	entries := s.standing()
-	highest, newest := entries[len(entries)-1].Sequence, []string(nil)
-	for _, e := range entries {
-		if e.Sequence == highest {
-			newest = append(newest, e.Name())
-		}
+	highest, newest := uint64(0), []string(nil)
+	for _, e := range s.newest() {
+		highest, newest = e.Sequence, append(newest, e.Name())
 	}
 	switch {
 	case s.unread != nil && s.unread.Sequence > highest:

@@ -23,6 +23,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/process"
 	"github.com/larchmont-pay/larchmont/internal/readiness"
+	"github.com/larchmont-pay/larchmont/internal/rollcall"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/receipt"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
@@ -47,6 +48,8 @@ type Config struct {
 	Describe func(*rest.Handoff)
 	// Revision returns the network file that the node runs.
 	Revision func() *network.Revision
+	// Files names the signed files that the node keeps.
+	Files func() rollcall.Files
 	// BorrowAncestry, if set, gets from peers the proofs that Chain.ProveAncestry lacks the history for.
 	BorrowAncestry func(ctx context.Context, height uint64) (wire.Hash, *receipt.Ancestry, error)
 	// Dashboard is given the requests for / and for all under /dashboard/. Without one, / shows /docs.
@@ -112,6 +115,8 @@ func New(config Config) *Server {
 	gauge("larchmont_api_connections", "Clients' connections.", func() int { return s.gate.Usage().Connections })
 	gauge("larchmont_api_memory_bytes", "What clients are charged against api.memory_mb.",
 		func() int { return s.gate.Usage().Bytes })
+	gauge("larchmont_api_retry_after_seconds", "Above 0 while the network is offered more than it can carry, and clients hear busy.",
+		func() int { return int(s.Pool.RetryAfter().Seconds()) })
 	gauge("larchmont_ready", "1 while /readyz answers 200.", func() int {
 		if !s.whyNotReady().IsZero() {
 			return 0

@@ -27,6 +27,9 @@ const serveMbitSMin = 4
 // ServeMbitSMaxDefault lets three peers fill a line of 100 Mbit/s. It is not written to node.toml, so that the first release can read that.
 const ServeMbitSMaxDefault = 40
 
+// PlanNoticeDefault gives the true signers a day to answer a thief's plan. It is not written to node.toml, so that earlier releases can read that.
+const PlanNoticeDefault = 24 * time.Hour
+
 // historyMin is the least that an engine keeps. Less is a slip, such as "6m" for six months.
 const historyMin = 70 * time.Minute
 
@@ -42,6 +45,10 @@ type Settings struct {
 	// LogJSON spares a log collector from parsing text. It is off because people read text more easily: turn it on if a
 	// program reads the log. Nothing was measured, and it has no journal entry.
 	LogJSON bool `toml:"log_json" comment:"Log JSON lines, not text."`
+	// ManualPlans lets an operator read each plan before the node takes it. It is off because a plan that a third of the stake
+	// lacks stops payments at the threshold. Turn it on only if someone is always on call (journal/following-plans.md).
+	ManualPlans bool     `toml:"manual_plans,omitempty" comment:"Install no signed plan without the operator."`
+	PlanNotice  Duration `toml:"plan_notice,omitzero" comment:"How far ahead a signed plan must end mining for the node to install it by itself. The default is 24h; less is for practice."`
 
 	API       API       `toml:"api"`
 	Engine    Engine    `toml:"engine"`
@@ -121,8 +128,16 @@ type Consensus struct {
 	Checkpoint string `toml:"checkpoint" comment:"File with a trusted era proof, relative to the home, for an empty disk; empty starts from genesis."`
 	// TimeServers is left out unless set, so that earlier releases can read the file.
 	TimeServers []string `toml:"time_servers,omitempty" comment:"NTS time servers, besides the network file's. After a reboot, most of them must confirm the clock."`
-	P2P         P2P      `toml:"p2p"`
+	Contact     string   `toml:"contact,omitempty" comment:"How to reach the validators' operator, in up to 64 bytes. Every node's roll call shows it to anyone."`
+	// HideRelease keeps attackers from looking up which validators are unpatched. It is off because a coordinator then cannot
+	// see who has upgraded. Turn it on while you run a release with a known hole (journal/roll-call.md).
+	HideRelease bool `toml:"hide_release,omitempty" comment:"Leave this node's release out of the roll call."`
+
+	P2P P2P `toml:"p2p"`
 }
+
+// contactBytesMax is what a host record has room for.
+const contactBytesMax = 64
 
 // P2P is one process's place among its peers. Addresses are multiaddrs.
 type P2P struct {
@@ -234,6 +249,8 @@ func (s Settings) Check() error {
 		"history is %s; want 0s to keep everything, or from 70m (minutes) up, such as 180d", s.History)
 	_, err = network.ParseTimeServers(s.Consensus.TimeServers)
 	require(err == nil, "consensus.time_servers: %w", err)
+	require(s.PlanNotice.Duration >= 0, "plan_notice is %s; want a span such as 24h", s.PlanNotice)
+	require(len(s.Consensus.Contact) <= contactBytesMax, "consensus.contact has %d bytes; want %d or fewer", len(s.Consensus.Contact), contactBytesMax)
 	listen("api.listen", s.API.Listen, false)
 	listen("engine.admin_listen", s.Engine.AdminListen, true)
 	listen("consensus.admin_listen", s.Consensus.AdminListen, true)
