@@ -306,7 +306,13 @@ func TestAPowerCutAtAnyWriteLosesNoFileThatTheListNames(t *testing.T) {
 		}
 		mu.Unlock()
 	}
-	for r.open(memory); !slices.ContainsFunc(r.runs, func(in run) bool { return in.file != nil && in.Last-in.First > 20 }); {
+	r.open(memory)
+	for sinceMerge := 0; sinceMerge < 15; {
+		if slices.ContainsFunc(r.runs, func(in run) bool { return in.file != nil && in.Last-in.First > 20 }) {
+			sinceMerge++ // The next files make the removal of its inputs durable, though the chain syncs no more.
+		} else {
+			must(t, r.DB.Sync())
+		}
 		r.fork(min(r.random.IntN(6)/4, len(r.now.Load().blocks)), r.newBlock(20))
 		r.settle()
 	}
