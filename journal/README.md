@@ -51,6 +51,7 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [vector-signatures](vector-signatures.md): Ed25519 on eight lanes, its roofline, and why verdicts agree.
 - [bytes-written](bytes-written.md): what a node writes in a day, and the reads that cutting it would cost.
 - [writing-less](writing-less.md): the bytes that a transfer costs on disk.
+- [indexes-as-sorted-runs](indexes-as-sorted-runs.md): indexes that cost the same at any age, and are rebuilt when damaged.
 
 ## How does a node that is behind come back?
 - [catching-up](catching-up.md): fetching backwards from a hash, and how long it takes.
