@@ -55,8 +55,8 @@ func (v *crookedValidator) PublishBlock(honest *beacon.Block) {
 	block := honest
 	if v.namesWithheld(honest.Payload()) {
 		v.orders.credit(scenario.WithholdTerminal, "proposals on the withheld block", 1)
-	} else if honest.Payload() != nil && v.orders.has(scenario.InvalidPayload) {
-		block = v.withPayload(block, v.invalid(honest.Payload()))
+	} else if payload := honest.Payload(); payload != nil && !payload.IsBlinded() && v.orders.has(scenario.InvalidPayload) {
+		block = v.withPayload(block, v.invalid(payload))
 	}
 	v.next.PublishBlock(block)
 	if !v.orders.has(scenario.Equivocate) {

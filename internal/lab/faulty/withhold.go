@@ -152,7 +152,9 @@ func (a accomplice) TerminalBlocks(ctx context.Context) ([]ledger.Header, error)
 
 // GetPayload builds on the hidden block itself. The roots are wrong, but nobody can tell without the parent.
 func (a accomplice) GetPayload(ctx context.Context, request engineapi.PayloadRequest) (*ledger.Block, error) {
-	request.MayBlind = false // The node's validators may tamper with its transfers.
+	if a.validator.orders.has(scenario.InvalidPayload) {
+		request.MayBlind = false // The node's validators will tamper with its transfers.
+	}
 	hidden, found := a.validator.withheld()
 	if !found || request.Parent != hidden.Hash() {
 		return a.Engine.GetPayload(ctx, request)
