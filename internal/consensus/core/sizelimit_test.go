@@ -90,9 +90,18 @@ func TestRoomDoublesAfterLargeBlocksUntilOneIsLate(t *testing.T) {
 	b.wantRoom(beacon.FirstRank+1, 8192)
 }
 
-func TestTheFirstPayloadHasRoomForAFewSecondsOfThePeak(t *testing.T) {
-	b, _ := opened(t)
+func TestTheFirstPayloadsHaveRoomForAFewSecondsOfThePeakHoweverSlowTheFirstWas(t *testing.T) {
+	b, x := opened(t)
 	b.wantRoom(beacon.FirstRank, 4096)
+	for i, want := range []uint32{4096, 700} {
+		options := []blockOption{transition, func(block *beacon.Block) { block.Payload().Header.TransferCount = 1400 }}
+		x = b.opener(x, b.core.slot+1, options[i:]...)
+		b.receive(x)
+		b.at(b.core.slot + 2)
+		b.step(Executed{Block: x.Header.Hash(), Verdict: ledger.Valid, Terminal: terminalBlock(), TookMs: 4000})
+		b.vote(signed(notarize(x), 0, 1, 2, 3, 4, 5))
+		b.wantRoom(beacon.FirstRank, want)
+	}
 }
 
 func TestRoomIsWhatTheBestOfTheLastThreeRoundsHandledInTwoSeconds(t *testing.T) {

@@ -81,7 +81,7 @@ func (p *Pacemaker) NoteNotarized(b *Block) {
 	began := max(b.turn, p.raisedIn)
 	anyway := 2*p.sizes.trips.median() + p.slack.stalled + patience(p.chain.UnfinalizedRounds())
 	if fit, shown := b.fit(p.clock.TurnStartMs(p.turn) - p.clock.TurnStartMs(min(began+anyway, p.turn))); shown {
-		p.sizes.fits.add(fit)
+		p.sizes.fits.add(max(fit, b.leastFit()))
 	}
 }
 
@@ -97,9 +97,17 @@ func (l Load) fit(tookMs uint64) (transfers uint32, shown bool) {
 	return scaled(l.Transfers, max(tookMs, quickMs)), true
 }
 
+// leastFit excuses the first payload, whose time may have gone to the terminal block under it.
+func (b *Block) leastFit() uint32 {
+	if b.parent != nil && !b.parent.hasPayload {
+		return firstRoom
+	}
+	return roomMin
+}
+
 // scaled is how many transfers take [workMs], if some took so long. A small block's time is mostly fixed, so it counts as one of [roomMin].
 func scaled(transfers uint32, tookMs uint64) uint32 {
-	return uint32(min(max(uint64(max(transfers, roomMin))*workMs/tookMs, roomMin), ledger.TransfersMaxEver))
+	return uint32(min(uint64(max(transfers, roomMin))*workMs/tookMs, ledger.TransfersMaxEver))
 }
 
 // SizeLimit is how many transfers the node's block for a duty should hold.

@@ -45,12 +45,12 @@ func (p *Pacemaker) NoteStalledLinks(ms uint64) {
 }
 
 // NoteExecution is told how long the engine took to find a payload valid.
-func (p *Pacemaker) NoteExecution(tookMs uint64, transfers uint32) {
-	ordinaryMs := tookMs * TransfersPerTurn / uint64(max(transfers, TransfersPerTurn))
+func (p *Pacemaker) NoteExecution(b *Block, tookMs uint64) {
+	ordinaryMs := tookMs * TransfersPerTurn / uint64(max(b.Transfers, TransfersPerTurn))
 	turns := beacon.Turn(executionsPerWindow * ordinaryMs * beacon.TurnsPerSlot / p.clock.SlotMs)
 	p.slack.turns[p.slack.payloads%slackPayloads] = min(turns-min(turns, workTurns), SlackTurnsMax)
 	p.slack.payloads, p.slack.lastTookMs = p.slack.payloads+1, tookMs
-	p.sizes.ownFit = scaled(transfers, max(tookMs, 1))
+	p.sizes.ownFit = max(scaled(b.Transfers, max(tookMs, 1)), b.leastFit())
 }
 
 // slackTurns is zero on a node that has time to spare. It goes by the second slowest payload, so that one hiccup of
