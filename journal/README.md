@@ -31,6 +31,8 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [the-collapse](the-collapse.md): why a slow round made more work, and what each remedy is worth.
 - [short-of-cpu](short-of-cpu.md): what a starved network does, and what it still cannot.
 - [late-proposers](late-proposers.md): a proposer that has been overtaken drops its block.
+- [rival-blocks](rival-blocks.md): a vote waits for a better block that is announced, and other ways to keep to one block a round.
+- [room-in-seconds](room-in-seconds.md): blocks sized by time, why the median round fails, and a long round that is no cut.
 - [overload-at-the-api](overload-at-the-api.md): saying `busy` in time, and letting callers go.
 - [one-throttle](one-throttle.md): taking only what blocks carry, among any number of nodes.
 - [overload-that-ends](overload-that-ends.md): why a flood cut throughput to a third, one budget for clients and the backlog, and what the whole scenario carries.
@@ -218,3 +220,4 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [names-and-contracts](names-and-contracts.md): the field's words, with the old ones that earlier entries use; and what the core may ask of its driver.
 - [three-readers](three-readers.md): what a merchant, an operator and an engineer made of the documents.
 - [counting-the-code](counting-the-code.md): constants, timers, protocols and routes, before and after the redesigns.
+- [splitting-the-core](splitting-the-core.md): safety, the pacemaker and start-up as three packages, with equal traces.

@@ -160,6 +160,9 @@ func wantCaught(t *testing.T, version ledger.Version, bugs []plantedBug) {
 				// A storm may put the clocks right when a block from the future is notarized and not yet final, which breaks `live` first.
 				flags = append(flags, "-promise=clocks")
 			}
+			if planted.name == "admitting an opener on a rival's notarization" {
+				flags = append(flags, "-promise=final") // Peers may refuse the offer of such a block first.
+			}
 			planted.wantCaughtByAStorm(t, flags...)
 		})
 	}
