@@ -34,4 +34,23 @@ Each has a unit test, and none has a measured gain.
 
 ## Under attack
 
-ATTACKS
+The mean p99 in seconds, with 5 attackers of 16, over four seeds of 300 slots, or ten for `outlast` and `silence` in the first two columns. "After" has these rules and [the new room](room-in-seconds.md).
+
+| Attack | Before | After | At 1,000 a second: before | After |
+|---|---|---|---|---|
+| `withhold` | 9.7 | 9.4 | 11.0 | 10.8 |
+| `spoil` | 4.4 | 4.2 | 5.2 | 4.4 |
+| `equivocate` | 7.8 | 7.7 | 7.6 | 8.1 |
+| `forge` | 6.5 | 6.2 | 9.4 | 7.6 |
+| `ambush` | 12.4 | 11.2 | 13.1 | 12.5 |
+| `crowd` | 6.6 | 6.7 | 7.2 | 6.8 |
+| `scatter` | 6.4 | 5.6 | 5.9 | 5.9 |
+| `linger` | 81.6 | 80.5 | Not compared |  |
+| `outlast` | 79.8 | 86.9 | Not compared |  |
+| `whisper` | 14.3 | 13.7 | 14.1 | 14.2 |
+| `usurp` | 8.1 | 7.5 | 7.6 | 7.4 |
+| `silence` | 7.8 | 8.0 | 7.8 | 8.1 |
+| `drop` | 64.6 | 7.3 | 7.8 | 7.6 |
+
+One seed of `drop` had 237 s before, and the other three had 7.2 on average. We did not find out why, so it may come back with another seed.
+`outlast` has the same median as before, 88 s, but two seeds that had 49 and 57 s now have that too.
