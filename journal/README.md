@@ -62,6 +62,7 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [catching-up-first](catching-up-first.md): a node that is far behind takes no live traffic, and why a slow answer is no sign of a narrow line.
 - [one-fetcher](one-fetcher.md): one queue, one budget and one score for both layers.
 - [returners](returners.md): where their seconds go, smaller legs, serving from spare uplink, and one journey after a cut across the threshold.
+- [a-lagging-node](a-lagging-node.md): paying for each transfer once, and why that gained nothing where we looked.
 - [return-of-the-quorum](return-of-the-quorum.md): from a blackout or a cut back to finality.
 
 ## How does a transfer reach a block without being lost?
@@ -70,6 +71,7 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [transfer-relay](transfer-relay.md): to every pool in two copies, and straight to proposers.
 - [nine-ways](nine-ways.md): switching off, in turn, each way in which a transfer reaches a block.
 - [short-blocks](short-blocks.md): whole blocks, or short ones filled from the pool.
+- [bodies-stay-in-the-engine](bodies-stay-in-the-engine.md): blinded payloads, and a block that nobody can execute.
 - [pool-fairness](pool-fairness.md): fair between payers, without a cap on any.
 - [fees](fees.md): a higher fee goes first, if a balance backs it; and whose suggestion a library takes.
 - [waits](waits.md): holding thousands of HTTP calls until finality.

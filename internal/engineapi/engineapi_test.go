@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -98,6 +99,23 @@ func TestAFullBlockCrossesBothWaysUnchanged(t *testing.T) {
 	status, err := newPayload(t.Context(), client, payload)
 	if err != nil || status.LatestValid != wire.Sum("larchmont/body/v1", wire.MustMarshal(&payload.Body)) {
 		t.Errorf("new payload: %+v, %v", status, err)
+	}
+}
+
+func (m *mirror) ReadPayload(context.Context, *Excerpt) (*ledger.CompactBlock, error) {
+	return new(ledger.CompactBlock), m.err
+}
+
+func TestReadsForPeersAreNotPreferred(t *testing.T) {
+	var preferred atomic.Int64
+	client := serve(t, Preferring(NewHandler(&mirror{}), func(next http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { preferred.Add(1); next.ServeHTTP(w, r) })
+	}))
+	if _, err := client.ReadPayload(t.Context(), &Excerpt{}); err != nil || preferred.Load() != 0 {
+		t.Errorf("a read: %v, and %d calls were preferred", err, preferred.Load())
+	}
+	if _, err := newPayload(t.Context(), client, &ledger.Block{}); err != nil || preferred.Load() != 1 {
+		t.Errorf("an execution: %v, and %d calls were preferred", err, preferred.Load())
 	}
 }
 

@@ -68,6 +68,18 @@ func Timed(handler http.Handler, metrics prometheus.Registerer) http.Handler {
 	})
 }
 
+// Preferring wraps a handler for all calls but [Bodies.ReadPayload]. Peers cause those at will, and must not go before clients.
+func Preferring(handler http.Handler, prefer func(http.Handler) http.Handler) http.Handler {
+	preferred := prefer(handler)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == pathReadPayload {
+			handler.ServeHTTP(w, r)
+		} else {
+			preferred.ServeHTTP(w, r)
+		}
+	})
+}
+
 func route[In, Out any](mux *http.ServeMux, path string, call func(context.Context, *In) (*Out, error)) {
 	mux.HandleFunc("POST "+path, func(w http.ResponseWriter, r *http.Request) {
 		var in In

@@ -364,7 +364,8 @@ func (n *node) run(ctx context.Context) error {
 	}
 	parts.Go(func() error { return n.api.Serve(ctx, n.public, n.operator) })
 	parts.Go(func() error {
-		return localhttp.Serve(ctx, n.local, backup.Handler(n.db, backup.MempoolHandler(n.pool.Store(), n.api.Prefer(engineapi.Timed(engineapi.NewHandler(served), n.metrics)))))
+		calls := engineapi.Preferring(engineapi.Timed(engineapi.NewHandler(served), n.metrics), n.api.Prefer)
+		return localhttp.Serve(ctx, n.local, backup.Handler(n.db, backup.MempoolHandler(n.pool.Store(), calls)))
 	})
 	if n.admin != nil {
 		parts.Go(func() error {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/catchup/planner"
 	"github.com/larchmont-pay/larchmont/internal/consensus/peers"
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/fetch"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
@@ -54,6 +55,9 @@ func (s *Syncer) fetchByHash(ctx context.Context, lacking lack) {
 		return // The core asks again in each slot, and a large block can take longer.
 	}
 	defer s.fetching.Delete(block)
+	for wait := s.progress.headStart(); wait > 0 && !lacking.bodyOnly && await.Sleep(ctx, wait); {
+		wait = s.progress.headStart()
+	}
 	aboveHeight, take := s.ancestorsAbove(), s.importRun
 	switch link := s.config.Store.Link(block); {
 	case lacking.bodyOnly && link != nil && link.Blinded:

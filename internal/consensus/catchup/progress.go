@@ -5,6 +5,8 @@ import (
 	"log/slog"
 	"sync"
 	"time"
+
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
 )
 
 const (
@@ -20,6 +22,7 @@ type progress struct {
 	what         string     // Empty while nothing is pursued.
 	from, at, to uint64
 	began, told  time.Time
+	aheadUntil   time.Time // See [progress.headStart].
 }
 
 func (p *progress) begin(what string, from, to uint64) {
@@ -38,6 +41,25 @@ func (p *progress) advance(log *slog.Logger, at uint64) {
 		p.told = time.Now()
 		log.Info("catching up", "progress", p.describe())
 	}
+}
+
+// gain notes that ranges have raised the top block. Each height earns half a turn, and a slot can be saved up.
+func (p *progress) gain(heights uint64, slot time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	earned := time.Duration(heights) * slot / beacon.TurnsPerSlot / 2
+	p.aheadUntil = time.Now().Add(min(max(time.Until(p.aheadUntil), 0)+earned, slot))
+}
+
+// headStart is how long a fetch by hash should wait, since it would bring from above what ranges are bringing from below.
+// Only verified blocks earn it, so a peer can hold such a fetch up only by serving the chain twice as fast as that can grow.
+func (p *progress) headStart() time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.at >= p.to {
+		return 0
+	}
+	return time.Until(p.aheadUntil)
 }
 
 func (p *progress) end() {

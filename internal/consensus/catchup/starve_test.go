@@ -3,7 +3,6 @@
 package catchup_test
 
 import (
-	"fmt"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/internal/consensus/peers"
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
@@ -123,14 +121,10 @@ func TestOnlyRangesThatAreNotYetFinalPassTheServersCap(t *testing.T) {
 }
 
 // The notarization in the server's status has blocks fetched by hash beside the ranges, from the same allowance.
-func TestKnownIssueBlocksThatAreNotarizedAndNotFinalAreFetchedTwice(t *testing.T) {
-	var symptom error
-	if took := timeToFetch(t, false, nil); took > 5*time.Second {
-		t.Fatalf("it took %v", took)
-	} else if took > 3*time.Second {
-		symptom = fmt.Errorf("it took %v", took)
+func TestBlocksThatAreNotarizedAndNotFinalAreFetchedOnce(t *testing.T) {
+	if took := timeToFetch(t, false, nil); took > 3*time.Second {
+		t.Errorf("it took %v", took)
 	}
-	knownissue.Shows(t, symptom)
 }
 
 // The chain has gained one block a slot, and so does the cap allow. Six are asked for.

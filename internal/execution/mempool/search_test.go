@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larchmont-pay/larchmont/internal/compactblock"
+	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -59,5 +60,33 @@ func TestASearchPassesLittleOfABacklog(t *testing.T) {
 	b.waiting.newest.count += newestMax + 1
 	if found, _ := b.search(since, late); len(found) != 10 {
 		t.Errorf("after more newcomers than it remembers, it found %d", len(found))
+	}
+}
+
+// BenchmarkFill times all that the engine does to fill a block, with the compact block's way across the engine API.
+func BenchmarkFill(timer *testing.B) {
+	const count = 8192
+	for _, version := range []ledger.Version{ledger.Version3, ledger.NewestVersion} {
+		timer.Run(version.String(), func(timer *testing.B) {
+			b := newBench(timer, 4*count, vfs.NewMem())
+			b.fill(1, 2*count)
+			block := &ledger.Block{Header: ledger.Header{Version: version}, Body: ledger.Body{Outcomes: make([]ledger.Outcome, count)}}
+			var ids []wire.Hash
+			for id, transfer := range b.Candidates(b.nowMs) {
+				if len(ids) < count {
+					ids, block.Body.Transfers = append(ids, id), append(block.Body.Transfers, *transfer)
+				}
+			}
+			block.CommitBody(ids)
+			filler, sent := compactblock.Filler{Search: b.Search}, engineapi.Fill{Compact: block.Compact(ids)}
+			for timer.Loop() {
+				var fill engineapi.Fill
+				err := wire.Unmarshal(wire.MustMarshal(&sent), &fill)
+				if whole, _, _ := filler.Fill(timer.Context(), &fill); err != nil || whole == nil {
+					timer.Fatal("the block was not filled", err)
+				}
+			}
+			timer.ReportMetric(float64(timer.Elapsed())/float64(timer.N*count), "ns/transfer")
+		})
 	}
 }
