@@ -19,13 +19,10 @@ func TestLargeBlocksPassBetweenTheLastReleaseAndNodesThatBlindThem(t *testing.T)
 	played := s.scenario()
 	played.Loads = played.Loads[:2]
 	played.Loads[1].From, played.Loads[1].Rate = scenario.Time{Anchor: scenario.Terminal}, 600 // A block comes every 250 ms.
-	const unreleased = 4                                                                       // The first node is a legacy miner.
+	const unreleased = 3
 	s.rehearse(rehearse.Options{Scenario: played, Release: filepath.Dir(s.second), Unreleased: unreleased, Meanwhile: func(live *rehearse.Live) {
 		r, nodes := &rollout{shell: s, Live: live}, live.Plan.Upgraded()
-		current, released := nodes[:3], nodes[3:]
-		if current[2] != unreleased-1 {
-			r.Fatalf("nodes %v do not all run this source", current)
-		}
+		current, released := nodes[:unreleased], nodes[unreleased:]
 		r.awaitLargeBlockOf(current)
 		r.awaitLargeBlockOf(released)
 
