@@ -49,3 +49,5 @@ A later look in the mempool now passes only newcomers, where it passed everythin
 
 A node whose engine is down serves no blinded block. Serving one costs a decoding and an encoding in each process, which was not timed.
 The sync follows execution, and could overlap it.
+
+A large block now has one copy on a node, not two. So if *every* engine's store is put back in time, the consensus stores can no longer replay what lay between.
