@@ -31,6 +31,8 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [the-collapse](the-collapse.md): why a slow round made more work, and what each remedy is worth.
 - [short-of-cpu](short-of-cpu.md): what a starved network does, and what it still cannot.
 - [late-proposers](late-proposers.md): a proposer that has been overtaken drops its block.
+- [rival-blocks](rival-blocks.md): a vote waits for a better block that is announced, and other ways to keep to one block a round.
+- [room-in-seconds](room-in-seconds.md): blocks sized by time, why the median round fails, and a long round that is no cut.
 - [overload-at-the-api](overload-at-the-api.md): saying `busy` in time, and letting callers go.
 - [one-throttle](one-throttle.md): taking only what blocks carry, among any number of nodes.
 - [overload-that-ends](overload-that-ends.md): why a flood cut throughput to a third, one budget for clients and the backlog, and what the whole scenario carries.
@@ -63,6 +65,7 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [catching-up-first](catching-up-first.md): a node that is far behind takes no live traffic, and why a slow answer is no sign of a narrow line.
 - [one-fetcher](one-fetcher.md): one queue, one budget and one score for both layers.
 - [returners](returners.md): where their seconds go, smaller legs, serving from spare uplink, and one journey after a cut across the threshold.
+- [a-lagging-node](a-lagging-node.md): paying for each transfer once, and why that gained nothing where we looked.
 - [return-of-the-quorum](return-of-the-quorum.md): from a blackout or a cut back to finality.
 
 ## How does a transfer reach a block without being lost?
@@ -71,6 +74,7 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [transfer-relay](transfer-relay.md): to every pool in two copies, and straight to proposers.
 - [nine-ways](nine-ways.md): switching off, in turn, each way in which a transfer reaches a block.
 - [short-blocks](short-blocks.md): whole blocks, or short ones filled from the pool.
+- [bodies-stay-in-the-engine](bodies-stay-in-the-engine.md): blinded payloads, and a block that nobody can execute.
 - [pool-fairness](pool-fairness.md): fair between payers, without a cap on any.
 - [fees](fees.md): a higher fee goes first, if a balance backs it; and whose suggestion a library takes.
 - [waits](waits.md): holding thousands of HTTP calls until finality.
@@ -219,3 +223,4 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [names-and-contracts](names-and-contracts.md): the field's words, with the old ones that earlier entries use; and what the core may ask of its driver.
 - [three-readers](three-readers.md): what a merchant, an operator and an engineer made of the documents.
 - [counting-the-code](counting-the-code.md): constants, timers, protocols and routes, before and after the redesigns.
+- [splitting-the-core](splitting-the-core.md): safety, the pacemaker and start-up as three packages, with equal traces.
