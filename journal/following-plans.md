@@ -27,7 +27,15 @@ No rule for following ends the last attack, since any deadline has an edge. Foll
 So the split is allowed, and made harmless: a late handoff needs over a third of the stake to be honestly on that plan, their host records say so, and a node serves no head past such a plan.
 It costs the head's availability only where payments have stopped on a third of the stake anyway. It is lifted for a file that an operator installs by hand while stake is missing, as in going back to mining.
 
-A node remembers only until it restarts that it installed its file by itself. After a restart it heeds an earlier plan only while it hears two thirds of the stake.
+A model that tested these rules found four more attempts, which `revisions/thief_test.go` plays:
+
+| Attempt | Answer |
+|---|---|
+| Put the day off by one block, 16 s late, again and again, while a private miner never rests | The 16 s bound the sum, until an operator installs a file |
+| Wait for a node to restart, and forget that it left a plan by itself | `networks/followed.json` |
+| Crowd the plan's file out of the 16 that peers list, or the 256 that a node keeps | With that many files, settings that a node cannot name count as a plan that has passed |
+| Strand over a third of the stake at a terminal block, mine a private fork, and then have dishonest stake make up two thirds for the postponement | Open. Without that rule, every node that was down during a postponement would need its operator |
+
 The mined blocks of the few seconds in which a postponement races with the handoff can still be dropped, as under any racing file.
 
 ## How it is played

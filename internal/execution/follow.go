@@ -26,21 +26,16 @@ const (
 // followPlans installs the signed files that need no operator, until the handoff is settled. Package revisions says which.
 func (n *node) followPlans(ctx context.Context) {
 	defer n.notFollowed.Store(nil)
-	followed, failed := "", ""
+	failed := ""
 	for n.chain.Status().Finalized == nil {
 		changed, standing := n.revisions.Changed(), n.standing()
-		// An operator who installs a file by hand while the stake is missing means mining to go on regardless.
-		byItself := followed == n.revisions.Installed().Name()
-		n.chain.SetRivalRule(n.revisions.RivalRule(standing.Roll, byItself || standing.HearsQuorum))
+		n.chain.SetRivalRule(n.revisions.RivalRule(standing.Roll, standing.HearsQuorum))
 		switch name, whyNot := n.revisions.ToFollow(standing); {
 		case n.Settings.ManualPlans:
 		case name == "":
 			n.notFollowed.Store(&whyNot)
 		case name != failed:
-			switch err := n.follow(name); {
-			case err == nil:
-				followed = name
-			case !errors.Is(err, home.ErrInUse) && !errors.Is(err, chain.ErrClosed):
+			if err := n.follow(name, standing); err != nil && !errors.Is(err, home.ErrInUse) && !errors.Is(err, chain.ErrClosed) {
 				failed = name
 				n.notFollowed.Store(new(errors.New("the attempt failed, as the log says")))
 				n.Logger.Error("could not install a signed plan; install it by hand", "file", name, "why", err)
@@ -72,7 +67,7 @@ func (n *node) standing() revisions.Standing {
 }
 
 // follow writes the home's file before it installs it, as an operator would, since the engine will not start on an older one than it has run.
-func (n *node) follow(name string) error {
+func (n *node) follow(name string, standing revisions.Standing) error {
 	installed := n.revisions.Installed()
 	next, err := revisions.Read(n.Home, name)
 	if err == nil {
@@ -85,7 +80,10 @@ func (n *node) follow(name string) error {
 		return err
 	}
 	n.Logger.Info("following a signed plan", "file", name, "rule", handoff.RuleOf(next.Handoff()).String())
-	if err = n.install(next); err != nil && !errors.Is(err, chain.ErrClosed) {
+	if err = n.revisions.NoteFollowing(name, standing); err == nil {
+		err = n.install(next)
+	}
+	if err != nil && !errors.Is(err, chain.ErrClosed) {
 		return errors.Join(err, n.swapNetwork(next, installed))
 	}
 	return err

@@ -17,7 +17,7 @@ import (
 
 // lateByMax is how long after its terminal block a node still takes a file that puts the day off. Such a file reaches some
 // nodes just before that block and others just after, and they must not end on different plans. Any later, and
-// a fork that was mined while the honest miners rested could replace theirs.
+// a fork that was mined while the honest miners rested could replace theirs. So it bounds the sum over a run of such files too.
 const lateByMax = 16 * time.Second
 
 // Standing is what a node knows of its own chain and of the validators.
@@ -50,7 +50,7 @@ func (s *Store) ToFollow(node Standing) (name string, _ error) {
 	}
 	from, to := installed.plan.Threshold, next.plan.Threshold
 	putsOff := to == 0 || from != 0 && to >= from
-	putsOffInTime := putsOff && (node.SinceTerminal <= lateByMax || node.Roll.QuorumHas(next.digest))
+	putsOffInTime := putsOff && (s.restedWith(node) <= lateByMax || node.Roll.QuorumHas(next.digest))
 	switch {
 	case from != to && from != 0 && !slices.Contains(next.earlierPlans, installed.plan):
 		return "", errors.New("it was not made from the installed plan")
@@ -92,24 +92,34 @@ func (s *Store) checkOnlyPlansFollow(installed entry, newest []entry) error {
 }
 
 // RivalRule returns the least threshold by which the validators of over a third of the stake will have stopped mining, or
-// no rule. It counts the plans of files after the installed one, and those of earlier files too if asked.
+// no rule. It counts the plans of files after the installed one, and those of earlier files too if the node left them
+// by itself or hears two thirds of the stake. An operator who installs a file while stake is missing means mining to go on regardless.
 //
 // A thief can time a file so that only some nodes follow it. If over a third has, a few more votes could hand off under it at
 // any later time, and undo all that the rest have seen mined since.
-func (s *Store) RivalRule(roll *rollcall.Roll, withEarlier bool) handoff.Rule {
+func (s *Store) RivalRule(roll *rollcall.Roll, hearsQuorum bool) handoff.Rule {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if isDeserted(s.installed) || s.installed.Handoff().BeaconHash().IsZero() {
 		return handoff.Rule{}
 	}
 	installed, rivals := s.kept[s.installed.Name()], rollcall.Thresholds{}
+	if len(s.kept) >= AnnouncedMax { // A thief may have crowded a file out, and it may end mining anywhere.
+		for _, settings := range roll.Settings() {
+			rivals[settings] = 1
+		}
+		for _, e := range s.kept {
+			delete(rivals, e.digest)
+		}
+	}
+	withEarlier := s.byItself() || hearsQuorum && roll != nil
 	for _, e := range s.standing() {
-		counts := withEarlier && roll != nil || e.Sequence >= installed.Sequence
+		counts := withEarlier || e.Sequence >= installed.Sequence
 		if counts && e.digest != installed.digest && e.plan == (network.Plan{Threshold: e.plan.Threshold}) && e.plan.Threshold != 0 {
 			rivals[e.digest] = e.plan.Threshold
 		}
 	}
-	if roll == nil && len(rivals) > 0 { // The node has just started, and any later file may be such a one.
+	if roll == nil && len(rivals) > 0 { // The node has just started, and any of these files may be such a one.
 		return handoff.Rule{Threshold: slices.Min(slices.Collect(maps.Values(rivals)))}
 	}
 	return handoff.Rule{Threshold: roll.ThirdStopsAt(rivals)}

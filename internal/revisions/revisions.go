@@ -6,6 +6,7 @@
 //
 //	networks/installed.json    the file that the engine last took
 //	networks/deserted.json     since when the installed file has said that the validators have left
+//	networks/followed.json     which file the engine last installed by itself
 //	networks/7-3fa1….json      each signed file, under its name
 //	networks/….json.disowned   a file from signers who had been replaced, which nothing reads
 //
@@ -39,6 +40,8 @@ const (
 	// keptMax stops whoever has stolen enough keys from filling the disk. An installed file is kept regardless.
 	keptMax       = 256
 	installedName = "installed"
+	// AnnouncedMax is how many of its newest files a node lists for its peers.
+	AnnouncedMax = 16
 )
 
 var namePattern = regexp.MustCompile(`^[0-9]{1,20}-[0-9a-f]{24}$`)
@@ -75,13 +78,14 @@ type Store struct {
 	installed *network.Revision
 	kept      map[string]entry // By name.
 	// unread is the newest revision that is known to be signed, but that no peer has supplied in a readable form.
-	unread  *network.Notice
-	changed chan struct{}
+	unread   *network.Notice
+	followed followed
+	changed  chan struct{}
 }
 
 // Open reads a home's revisions. It passes over a kept file that is damaged, since peers will offer it again.
 func Open(dir home.Home) (*Store, error) {
-	s := &Store{dir: dir, kept: map[string]entry{}, changed: make(chan struct{})}
+	s := &Store{dir: dir, kept: map[string]entry{}, followed: readFollowed(dir), changed: make(chan struct{})}
 	var err error
 	if s.installed, err = ReadInstalled(dir); errors.Is(err, fs.ErrNotExist) {
 		return s, nil

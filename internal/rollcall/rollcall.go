@@ -119,6 +119,19 @@ func (r *Roll) QuorumHas(settings wire.Hash) bool {
 	return total > 0 && stake >= total-total/3
 }
 
+// Settings lists the digests of the handoff settings that have been heard, some more than once. The roll may be nil.
+func (r *Roll) Settings() (digests []wire.Hash) {
+	if r == nil {
+		return nil
+	}
+	for i := range r.Groups {
+		if settings := r.Groups[i].Settings; !settings.IsZero() {
+			digests = append(digests, settings)
+		}
+	}
+	return digests
+}
+
 // Thresholds are where some handoff settings end mining, by their digests.
 type Thresholds map[wire.Hash]ledger.Work
 

@@ -24,7 +24,7 @@ import (
 )
 
 const (
-	noticesMax           = 16
+	noticesMax           = revisions.AnnouncedMax
 	announcementBytesMax = 64 << 10
 	partBytesMax         = 256 << 10
 	// signaturesBytesMax is what the most signatures add to a revision's JSON.
