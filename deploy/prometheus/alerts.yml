@@ -44,8 +44,8 @@ groups:
           summary: "Peers say that the network has switched to stake under another network file."
           remedy: "Compare yours with the publisher's, and run `larchmont network install` with the current one."
       - alert: LarchmontNewerNetworkFile
-        expr: larchmont_network_file_newer == 1
-        for: 1m # A node takes most plans by itself within seconds.
+        # A node takes most plans by itself within seconds. With `for`, each new file's name would begin the wait anew.
+        expr: larchmont_network_file_newer == 1 and ignoring (file) larchmont_network_file_newer offset 1m == 1
         labels: { severity: page }
         annotations:
           summary: "A newer network file is signed, and this node has not installed it."

@@ -81,6 +81,21 @@ tests:
               summary: "Nothing has been mined for two minutes, so the threshold is not coming."
               remedy: "If other nodes see the same, the miners have quit. See the runbook."
 
+  # A thief signs another file every half minute.
+  - interval: 5s
+    input_series:
+      - { series: 'larchmont_network_file_newer{instance="behind",file="5-aaaa"}', values: "1x5 stale" }
+      - { series: 'larchmont_network_file_newer{instance="behind",file="6-bbbb"}', values: "_x6 1x5 stale" }
+      - { series: 'larchmont_network_file_newer{instance="behind",file="7-3fa1"}', values: "_x12 1" }
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: LarchmontNewerNetworkFile
+        exp_alerts:
+          - exp_labels: { severity: page, instance: behind, file: 7-3fa1 }
+            exp_annotations:
+              summary: "A newer network file is signed, and this node has not installed it."
+              remedy: "Check its name with its publisher, and run `larchmont network install 7-3fa1 --home DIR`."
+
   - interval: 5s
     input_series:
       - { series: 'larchmont_network_file_newer{instance="behind",file="7-3fa1"}', values: "1x12" }
