@@ -24,6 +24,9 @@ Slow links first failed under it too, at 76 s, because the trip was a median of 
 The best of three is slow to notice a shortage: with engines that suddenly carried half the load, a round took 8.9 s. So the proposer's own last execution bounds the room as well, which made that 2.4 s.
 Neither measure is enough alone. Where only four nodes of nine are starved, most proposers notice nothing themselves.
 
+In that story, which is `TestRoundsStayShortWhileTheQuorumHasHalfTheProcessorTimeThatItNeeds`, the longest round falls from 33 s to 2.5 with all nodes starved, and to 3.8 with four of nine.
+The price is that less is carried meanwhile: 419 a second against 433, and 427 against 551.
+
 This replaces the memory of late blocks in earlier rounds. The steps within one round stay, since no round is timed until it ends.
 
 ## A long round is no cut
