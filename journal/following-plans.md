@@ -16,7 +16,7 @@ Following the genesis too, after a wait, was left out: it decides who rules, and
 |---|---|
 | End mining in the past, or pin a block | A day's notice, in work above the node's own head. Pins are manual |
 | Show a past threshold to a node that lags | It follows only while it serves a head and hears two thirds of the stake |
-| Call the day off long after mining has ended, so that a private fork outweighs the terminal block | Only within 16 s of that block, or once two thirds of the stake have the file |
+| Call the day off long after mining has ended, so that a private fork outweighs the terminal block | Only within 16 s of that block |
 | Sign the highest number, which no file could replace | At most 256 above the installed one |
 | Keep moving nodes, so that a change of signers never descends from what they run | Nothing is followed past a file that needs the operator |
 | Time a file at the edge of the notice, so that 40% follow. Wait hours, and then add 27% of dishonest stake to hand off at that threshold | See below |
@@ -34,7 +34,7 @@ A model that tested these rules found four more attempts, which `revisions/thief
 | Put the day off by one block, 16 s late, again and again, while a private miner never rests | The 16 s bound the sum, until an operator installs a file |
 | Wait for a node to restart, and forget that it left a plan by itself | `networks/followed.json` |
 | Crowd the plan's file out of the 16 that peers list, or the 256 that a node keeps | With that many files, settings that a node cannot name count as a plan that has passed |
-| Strand over a third of the stake at a terminal block, mine a private fork, and then have dishonest stake make up two thirds for the postponement | Open. Without that rule, every node that was down during a postponement would need its operator |
+| Strand over a third of the stake at a terminal block, mine a private fork, and then have dishonest stake make up two thirds for the postponement | A node used to follow once two thirds had the file, and no longer does. The price: one that was down through a postponement and its old threshold needs its operator, or waits for the handoff |
 
 The mined blocks of the few seconds in which a postponement races with the handoff can still be dropped, as under any racing file.
 

@@ -50,7 +50,7 @@ func (s *Store) ToFollow(node Standing) (name string, _ error) {
 	}
 	from, to := installed.plan.Threshold, next.plan.Threshold
 	putsOff := to == 0 || from != 0 && to >= from
-	putsOffInTime := putsOff && (s.restedWith(node) <= lateByMax || node.Roll.QuorumHas(next.digest))
+	putsOffInTime := putsOff && s.restedWith(node) <= lateByMax // Whatever the roll says, since dishonest stake can say anything.
 	switch {
 	case from != to && from != 0 && !slices.Contains(next.earlierPlans, installed.plan):
 		return "", errors.New("it was not made from the installed plan")

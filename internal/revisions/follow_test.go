@@ -133,7 +133,7 @@ func TestNoFileIsFollowedWhileItHasATwinOrANewerOneIsUnread(t *testing.T) {
 	}
 }
 
-func TestPastItsTerminalBlockANodeFollowsOnlyAPostponementThatIsPromptOrHasAQuorum(t *testing.T) {
+func TestPastItsTerminalBlockANodeFollowsOnlyAPostponementThatIsPrompt(t *testing.T) {
 	const ended = "mining has ended"
 	installed, node := planned(headWork), caughtUp()
 	off := after(installed, 0)
@@ -143,7 +143,7 @@ func TestPastItsTerminalBlockANodeFollowsOnlyAPostponementThatIsPromptOrHasAQuor
 	node.SinceTerminal, node.Roll = time.Hour, rollOf(off, installed)
 	wantFollowed(t, node, ended, installed, off)
 	node.Roll = rollOf(off, off, installed)
-	wantFollowed(t, node, "", installed, off)
+	wantFollowed(t, node, ended, installed, off)
 }
 
 func TestAPlanIsARivalOnceOverAThirdOfTheStakeHasStoppedMiningByIt(t *testing.T) {

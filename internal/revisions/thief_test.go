@@ -1,12 +1,10 @@
 package revisions
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 )
@@ -123,7 +121,7 @@ func TestAThiefCannotHideAPlanThatAThirdOfTheStakeHas(t *testing.T) {
 }
 
 // Of seven equal stakes, three took the call-off in time, two are stranded like this node, and two are dishonest.
-func TestKnownIssueAPostponementThatDishonestStakeClaimsLetsAPrivateForkUndoAPayment(t *testing.T) {
+func TestAPostponementThatDishonestStakeClaimsLetsNoPrivateForkUndoAPayment(t *testing.T) {
 	net := chaintest.NewNetwork(t)
 	node, thief := net.Node(chaintest.ThresholdAt(3)), net.Node(nil)
 	paid := node.Mine(node.GenesisBlock(), net.Pay(0, net.Address(1), 1))
@@ -145,9 +143,5 @@ func TestKnownIssueAPostponementThatDishonestStakeClaimsLetsAPrivateForkUndoAPay
 	offer(off, off, off, day, day, day, day)
 	node.WantHead(terminal)
 	offer(off, off, off, day, day, off, off)
-	var symptom error
-	if node.HashAt(1) != paid.Header.Hash() {
-		symptom = errors.New("the payment is undone")
-	}
-	knownissue.Shows(t, symptom)
+	node.WantHead(terminal)
 }

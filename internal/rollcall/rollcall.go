@@ -113,12 +113,6 @@ func (s shares) sorted() []rest.RollShare {
 	return list
 }
 
-// QuorumHas reports whether two thirds of the stake have these handoff settings. The roll may be nil.
-func (r *Roll) QuorumHas(settings wire.Hash) bool {
-	stake, total := r.stakeWith(func(theirs wire.Hash) bool { return theirs == settings })
-	return total > 0 && stake >= total-total/3
-}
-
 // Settings lists the digests of the handoff settings that have been heard, some more than once. The roll may be nil.
 func (r *Roll) Settings() (digests []wire.Hash) {
 	if r == nil {
