@@ -1,33 +1,22 @@
 package cli
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
-	"path/filepath"
-	"slices"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/larchmont-pay/larchmont/client"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
-	"github.com/larchmont-pay/larchmont/protocol/rest"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// earlierProposalPatience is how long the nodes have to say what became of another proposal for the same payment.
-const earlierProposalPatience = 15 * time.Second
-
 type approval struct {
-	keyFile  string
-	id       wire.Hash
-	payments payments
-	nodes    *client.Client
+	payment // It gives the key, the nodes and the payments folder.
+	id      wire.Hash
 }
 
 func approveCommand() *cobra.Command {
@@ -40,12 +29,13 @@ func approveCommand() *cobra.Command {
 			"So if more than half of the keys must sign, one name is one payment, whoever proposes it. Only that check needs a node.",
 		Args: cobra.MinimumNArgs(1),
 	}
-	var a approval
+	a := approval{payment: payment{timeout: earlierProposalPatience}}
 	connect := provingFlags(cmd)
 	cmd.Flags().StringVar(&a.keyFile, "key", "", "your key file")
 	cmd.Flags().Var(textFlag{&a.id, "hash"}, "id", "the id that was shown, so that you sign just what you read")
 	passwordFlag(cmd)
 	paymentsFlag(cmd, &a.payments)
+	oldNodesFlag(cmd, &a.oldNodes)
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		if a.nodes, err = connect(); err != nil {
 			return err
@@ -54,6 +44,7 @@ func approveCommand() *cobra.Command {
 				return exitError{exitNotKnown, err}
 			}
 		}
+		a.network = a.nodes.Network()
 		return a.run(cmd, args)
 	}
 	return cmd
@@ -138,6 +129,8 @@ func describeStep(s ledger.Step) string {
 		text += ", until " + formatTime(s.DeadlineMs)
 	case s.Kind == ledger.StepCapture:
 		text += fmt.Sprintf(", and give back the rest of %s", s.Held)
+	case s.Kind.EndsHold():
+		text = fmt.Sprintf("%s %s back to %s, so that %s gets none of that hold", s.Kind, s.Amount, s.From, s.To)
 	}
 	if owner, _ := s.Signer(); s.Under != nil {
 		text += ", under grant " + newGrantFile(owner, s.Under).ID.Short()
@@ -145,7 +138,7 @@ func describeStep(s ledger.Step) string {
 	return text
 }
 
-// sign files the proposal under its name, as pay files a payment, before its signature is given to anyone.
+// sign files the proposal under its names, as pay files a payment, before its signature is given to anyone.
 func (a *approval) sign(cmd *cobra.Command, proposal ledger.Transfer) (signed ledger.Transfer, err error) {
 	key, err := readKey(cmd, a.keyFile)
 	if err != nil {
@@ -155,38 +148,9 @@ func (a *approval) sign(cmd *cobra.Command, proposal ledger.Transfer) (signed le
 	} else if signed, err = client.Cosign(cmd.Context(), a.nodes.ChainID(), key, proposal); err != nil {
 		return signed, err
 	}
-	in := intent{Order: client.Order{Steps: proposal.Steps(), Reference: proposal.Reference}, chainID: a.nodes.ChainID()}
-	in.payer, _ = in.Steps[0].Signer()
-	for series := filepath.Join(string(a.payments), in.series()); ; {
-		all, err := readSeries(series, in.chainID)
-		if err != nil || slices.ContainsFunc(all, func(s savedTransfer) bool { return s.id == a.id }) {
-			return signed, err
-		}
-		for _, other := range a.payments.standing(all, "") {
-			if err := a.requireRejected(cmd.Context(), other); err != nil {
-				return signed, err
-			}
-		}
-		path := nextInSeries(series, all)
-		if err := saveTransfer(path, signed); !errors.Is(err, fs.ErrExist) || !exists(path) {
-			return signed, err
-		}
+	names := namesOf(a.nodes.ChainID(), &signed)
+	if err := a.requireUnused(cmd.Context(), names, &signed); err != nil {
+		return signed, err
 	}
-}
-
-func (a *approval) requireRejected(ctx context.Context, other savedTransfer) error {
-	ctx, cancel := context.WithTimeout(ctx, earlierProposalPatience)
-	defer cancel()
-	status := rest.TransferStatus{Status: rest.Finalized}
-	if !a.payments.wasShown(other.id, shownPaid) {
-		status, _ = a.nodes.Outcome(ctx, other.Transfer)
-		if err := a.payments.note(status); err != nil || status.Status == rest.Rejected {
-			return err
-		}
-	}
-	if status.Status == rest.Finalized {
-		return fmt.Errorf("nothing was signed, since this payee and reference were paid already, by transfer %s", other.id)
-	}
-	return exitError{exitNotKnown, fmt.Errorf("nothing was signed, since you have signed %s for the same payee and reference, and no node proves that it "+
-		"was rejected. It can be paid until %s; see it through, or repeat this command after that", other.path, formatTime(other.ExpiresAtMs))}
+	return signed, a.fileUnder(cmd.Context(), names, &signed)
 }

@@ -71,7 +71,11 @@ func (p *payment) transfer(cmd *cobra.Command, chainID wire.Hash, sign orderSign
 		} else if !p.isFiled() {
 			return p.signNew(cmd, in, sign)
 		}
-		return p.fromPayments(cmd, in, sign) // A new file must not pay a reference again.
+		found, err := p.fromPayments(cmd, in, sign) // A new file must not pay a reference again.
+		if err != nil {
+			return found, err
+		}
+		return found, p.fileUnder(cmd.Context(), in.furtherNames(&found), &found)
 	}
 	if p.saveFile == "" {
 		return find()
@@ -114,6 +118,9 @@ func (p *payment) fromPayments(cmd *cobra.Command, in intent, sign orderSigner) 
 			if err == nil && !p.resumed && slices.ContainsFunc(all, func(s savedTransfer) bool { return s.id == transfer.ID(in.chainID) }) {
 				transfer, err = p.signAll(cmd, in, sign)
 			}
+		}
+		if err == nil && !p.resumed {
+			err = p.requireUnused(cmd.Context(), in.furtherNames(&transfer), &transfer)
 		}
 		if err != nil {
 			return none, err

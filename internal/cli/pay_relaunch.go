@@ -48,11 +48,19 @@ func (p *payment) paidByPredecessor(ctx context.Context, in intent) (*savedTrans
 	if p.step.Kind == ledger.StepCount || p.step.Kind.NamesGrant() || p.isForStake { // The ledger shows a count or a grant, and an export ends every stake.
 		return nil, nil
 	}
+	paid, err := p.allPaidByPredecessors(ctx, in)
+	if err != nil {
+		return nil, err
+	}
+	return p.choose(in, paid)
+}
+
+// allPaidByPredecessors returns all that earlier chains paid under a name, whatever their terms.
+func (p *payment) allPaidByPredecessors(ctx context.Context, in intent) (paid []savedTransfer, _ error) {
 	predecessors, err := p.predecessors(ctx)
 	if err != nil {
 		return nil, err
 	}
-	var paid []savedTransfer
 	for _, old := range predecessors {
 		in.chainID = old.ChainID
 		all, err := readSeries(filepath.Join(string(p.payments), in.series()), old.ChainID)
@@ -67,7 +75,7 @@ func (p *payment) paidByPredecessor(ctx context.Context, in intent) (*savedTrans
 			}
 		}
 	}
-	return p.choose(in, paid)
+	return paid, nil
 }
 
 // settleOnPredecessor says whether a transfer is in the balances that were exported. It asks a node only if no verdict is noted.
@@ -95,11 +103,11 @@ func (p *payment) settleOnPredecessor(ctx context.Context, old network.Predecess
 
 // showIfPredecessors reports whether a transfer was signed for an earlier chain, and if so prints what became of it.
 func (p *payment) showIfPredecessors(cmd *cobra.Command, chainID wire.Hash, transfer ledger.Transfer) (bool, error) {
-	if transfer.Verify(transfer.ID(chainID)) {
+	if isSignedFor(chainID, &transfer) { // A proposer's copy may lack its approvals.
 		return false, nil
 	}
 	predecessors, err := p.predecessors(cmd.Context())
-	i := slices.IndexFunc(predecessors, func(old network.Predecessor) bool { return transfer.Verify(transfer.ID(old.ChainID)) })
+	i := slices.IndexFunc(predecessors, func(old network.Predecessor) bool { return isSignedFor(old.ChainID, &transfer) })
 	if i < 0 {
 		return false, err
 	}
