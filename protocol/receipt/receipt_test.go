@@ -111,9 +111,10 @@ func TestNoForgedReceiptPasses(t *testing.T) {
 			t.Errorf("the block of %s: %v", name, err)
 		}
 	}
-	other := h.receipt(1, 1, 0)
-	if _, err := v.Prove(t.Context(), h, &h.blocks[1].Body.Transfers[0], other); !isInvalid(err) {
-		t.Errorf("another transfer's receipt: %v", err)
+	for _, other := range []*rest.Receipt{h.receipt(1, 1, 0), h.receipt(1, 2, 0), h.receipt(2, 0, 0)} { // A bundle's, and two plain ones'.
+		if _, err := v.Prove(t.Context(), h, &h.blocks[1].Body.Transfers[0], other); !isInvalid(err) {
+			t.Errorf("another transfer's receipt: %v", err)
+		}
 	}
 }
 
