@@ -40,7 +40,7 @@ The three changes were not timed apart. By the profiles, signing fell by about 2
 | `70e3f0b2` | 1.38, 1.40, 1.37 | 6.27, 5.83, 5.49 | 0, 0, 0 |
 | `85663ef6` | 1.37, 1.36, 1.36 | 8.69, 5.80, 4.92 | 0.2, 1.6, 5.1 |
 
-So `tight-handoff`'s lab is no cheaper yet. At 1.4 ms a transfer its cost must lie elsewhere, and we have not profiled it. The `syncing` is probably the head's short life.
+So `tight-handoff`'s lab is no cheaper yet. At 1.4 ms a transfer its cost must lie elsewhere, which [a later profile](the-switch-on-full-processors.md#the-lab) found. The `syncing` is probably the head's short life.
 
 ## Not done
 

@@ -77,4 +77,29 @@ Side by side, three times, they took 0.60, 0.48 and 0.38 of a core, against 0.78
 
 ## The result
 
-Not yet measured on a quiet machine.
+**`tight-handoff` has not passed.** These are all the runs, of it and of copies with fewer nodes and a shorter time of mining.
+
+| Nodes; their cores | Code | Machine | p99 |
+|---|---|---|---|
+| 64; 8 | The first remedy alone | Very busy | Collapsed while mining. Nothing was final for 59 s, and the checks failed |
+| 36; 8 | The same | Busy | 4.35 s |
+| 36; 8 | Also building beside the turn | Very busy | The first finality came at 11 s |
+| 44; 8 | All of the above but the lab, and a cheaper state | Very busy | 5.2 s for the first five seconds' transfers. It then fell behind, and later ones took 25 s |
+| 32; 9, with 200,000 accounts | The same | Busy | 4.17 s |
+| 64; 8, two networks side by side | `b139332d`, with the throttle and the new pacing | Otherwise idle, **without IFMA** | Both collapsed while mining, and were ended after 270 s with nothing final |
+
+The last machine never played `70e3f0b2`, so that row shows no gain and no loss.
+
+**What stands in the way is a node's whole cost, and that nothing sheds it before the handoff.** On the busy machine 44 nodes took 121 thousandths of a core for the engine and 32 for the consensus process, where 64 have 125 for both.
+No part of the engine is large any more:
+
+| While blocks are mined | Thousandths |
+|---|---|
+| Importing blocks, with the state | 27 |
+| Relaying and admitting transfers, with their sockets | 30 |
+| Clients' calls, three for each transfer, with the mempool's syncs | 22 |
+| Gathering huge pages, once | 7 |
+| Filling compact blocks; templates; the mempool's upkeep | 3.5; 2; 2 |
+
+Once the nodes are short, calls go unanswered for 2 s, and merchants send them again: 10,000 a second in the first run. Templates come late, so nearly all blocks are empty, and the backlog only grows.
+While blocks are mined the throttle lets it, up to the size of the pool. We would look there next, and at the 30 to 45 thousandths that empty beacon blocks cost.
