@@ -17,6 +17,8 @@ The head's life is worked out twice. The stretched one decides whether it is ser
 | | Ask the time servers | A node may have none |
 | | **Use the offset from the peers' clocks** | The survey already times it by round trips, before any lease. Lying peers can then have heads marked, but not refused |
 
+The outside check then met such a head, 2.4 s stale, and the promise allows none, marked or not. So a head that is old by the peers' clocks is now refused. Most of a node's chosen peers could cut it off anyway.
+
 A lease can overtake the report that has the offset, so heads are also marked for the second until that comes. **Left:** headers and proofs of finality have no mark, as in a stall, and peers that share the slow clock do not show it.
 
 ## Clocks that went fast one by one

@@ -40,7 +40,7 @@ func (s *Server) recency() query.Recency {
 	report := &contact.Report
 	slowBy := time.Duration(max(0, -report.ClockOffsetMs)) * time.Millisecond
 	if why := report.Syncing; why.Cause == readiness.Peers || !why.IsZero() && report.ConfirmedMs == 0 {
-		slowBy = time.Hour // The lease has overtaken the first report with the peers' times, so assume the worst.
+		slowBy = query.NotCompared // The lease has overtaken the first report with the peers' times.
 	}
 	return s.Chain.Recency(report.ConfirmedMs, slowBy)
 }

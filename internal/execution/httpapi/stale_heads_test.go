@@ -55,7 +55,7 @@ func (n *node) hearPeersAhead(byMs int64) {
 }
 
 // A node that has just started has yet to learn how late blocks usually seem on its clock.
-func TestANodeThatStartsOnASlowClockMarksAnOldHeadStale(t *testing.T) {
+func TestANodeThatStartsOnASlowClockRefusesAnOldHead(t *testing.T) {
 	for slowByMs, trueAgeMs := range map[int64]int64{3000: 3700, 1900: 3000, 3_600_000: 3_600_500} {
 		t.Run(fmt.Sprint(slowByMs), func(t *testing.T) {
 			p2ptest.Bubble(t, func(t *testing.T) {
@@ -63,7 +63,9 @@ func TestANodeThatStartsOnASlowClockMarksAnOldHeadStale(t *testing.T) {
 				id := n.includeOne()
 				n.hearPeersAhead(slowByMs)
 				n.follow(blockMs, trueAgeMs-slowByMs)
-				n.wantOnlyStaleAnswers(id)
+				for _, path := range []string{"/v1/blocks/head", accountPath(shop) + "?at=head", "/v1/blocks/finalized", byID(id), byID(wire.Hash{1})} {
+					n.get(path).wantProblem(503, rest.CodeSyncing)
+				}
 			})
 		})
 	}

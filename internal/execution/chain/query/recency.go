@@ -141,15 +141,22 @@ func (r Recency) WhyNoDenial() readiness.Reason {
 // Sure reports whether the head may be called the present one, with no mark.
 func (r Recency) Sure() bool { return r.Doubt.IsZero() && r.Unsure.IsZero() }
 
+// NotCompared stands for the error of a clock that has yet to be compared with its peers'. Every head may then be stale.
+const NotCompared = 1000*time.Hour + 1 // No count of milliseconds equals it.
+
 // Recency reads only memory. confirmedMs is the start of the newest slot in which over a third of the stake has been
-// heard at the node's position, or zero. slowBy is how far the clock is behind most peers', as timed by round trips.
+// heard at the node's position, or zero. slowBy is how far the clock is behind most peers', as timed by round trips, or [NotCompared].
 func (r *Reader) Recency(confirmedMs uint64, slowBy time.Duration) Recency {
 	m := r.peek()
 	state, doubt := m.readiness()
 	now := Recency{Doubt: doubt, Leased: state >= readiness.InTouch, HeadAge: m.ageOf(m.Head, m.arrivals.head)}
 	mined := m.Head.Header.Kind != ledger.KindStaked
 	if !mined {
-		now.Overdue = m.overdue(func(span time.Duration) time.Duration { return m.arrivals.paced(&m.Ledger, span) }, 0)
+		knownSlowBy := slowBy
+		if slowBy == NotCompared {
+			knownSlowBy = 0
+		}
+		now.Overdue = m.overdue(func(span time.Duration) time.Duration { return m.arrivals.paced(&m.Ledger, span) }, knownSlowBy)
 	}
 	if a := &m.arrivals; !a.lateFrom.IsZero() && a.head.Sub(a.lateFrom) >= m.scaled(lateRunMax) && doubt.IsZero() {
 		now.AlwaysLate, now.Doubt = true, readiness.Clock.Becausef("every block reaches it too late to be called the head, the last "+
