@@ -90,7 +90,7 @@ Side by side, three times, they took 0.60, 0.48 and 0.38 of a core, against 0.78
 
 The last machine never played `70e3f0b2`, so that row shows no gain and no loss.
 
-**What stands in the way is a node's whole cost, and that nothing sheds it before the handoff.** On the busy machine 44 nodes took 121 thousandths of a core for the engine and 32 for the consensus process, where 64 have 125 for both.
+**What stands in the way is a node's whole cost.** On the busy machine 44 nodes took 121 thousandths of a core for the engine and 32 for the consensus process, where 64 have 125 for both.
 No part of the engine is large any more:
 
 | While blocks are mined | Thousandths |
@@ -102,4 +102,4 @@ No part of the engine is large any more:
 | Filling compact blocks; templates; the mempool's upkeep | 3.5; 2; 2 |
 
 Once the nodes are short, calls go unanswered for 2 s, and merchants send them again: 10,000 a second in the first run. Templates come late, so nearly all blocks are empty, and the backlog only grows.
-While blocks are mined the throttle lets it, up to the size of the pool. We would look there next, and at the 30 to 45 thousandths that empty beacon blocks cost.
+That run had no throttle. The last two had, but while blocks are mined it acts only at its longest backlog, and we have no profile of them. We would look there next, and at the 30 to 45 thousandths that empty beacon blocks cost.
