@@ -300,3 +300,26 @@ The rule counts one, and neither P106 nor the merchants' guide states the except
 - **A machine that is put back with its memory** to such a spell serves its old head for 4.5 s. docs/limits.md and docs/security.md still say 1.5 s, and P14 and P112 do not mention the stretch.
 
 Afterwards a wait by id was made to count towards the wait for a head (`TestAWaitByIDIsNotFollowedByAWaitForTheHead`), a leap was made to count its gaps, and the limits were corrected. No check of the promises has played those two changes.
+
+## Run 31
+
+[This run](../docs/runs/promises/31-c6d18b04.txt) was of `c6d18b04`, with seed 175934917, by a model that wrote none of the code. **106 promises held, four broke, and 19 were not checked.** No rule or scenario was changed.
+All 52 scenarios finished, with 842,614 answers, 184,494 transfers and 8,016 faults and repairs. Each of the 202 rules caught its lie.
+
+It took 16 minutes, since the second stage's scenarios were started as lanes fell free, 17 at once. The runner's own second stage was stopped as it began, and the table joins the verdicts.
+The machine, an AMD EPYC with 32 cores, also ran CI and other tests, with a load of up to 347.
+
+| Broke | What was seen | Cause |
+|---|---|---|
+| P11, P14, P39 | In `chaos`, one head of 5,259. A node whose clock was 4 s slow served a head that finality had left 2.36 s before. It said `stale: true`, and gave an age of 1.3 s for a block that was 5.3 s old | **The node.** It knew that the head was overdue by its peers' clocks, and only marked it. The promise allows no stale head, marked or not. Since `b63dee8a` such a head is refused |
+| P41 | In `operators`, 21 refusals of 2,174 reads, at two moments 25 s apart, with no fault in force | Very likely the machine. Rounds 149 and 227 took 2.5 and 1.8 s from block to first finalize, where others took 0.1 to 0.8, so heads ran out. Both times 1 to 2% of the cores were idle. Beside the first, the separate network of `bundles` finalized nothing for 4.4 s |
+| P41 | In `halves`, 4 refusals within 0.8 s. In a stall, a node named no finalized block for 21.0 s after it was given more keys. The rule allows 20 | The node's stated wait, and a slow start. A change of keys restarts [the survey](../docs/consensus-process.md#catching-up), which takes 17 s beside one peer that is starting too. The node also took 3.0 s to notice the keys, at a load of 225 |
+
+Neither breach of P41 was a wrong answer. **The second may recur:** the rule leaves 3 s beyond the survey. P41 gave some 4 s as the cost of a change of keys, and now gives this case too.
+
+[Nine scenarios were played again](../docs/runs/promises/31b-8e2e9417.txt) on `8e2e9417`, after that fix, with the same seed and a load of 7 to 108. All finished: 83 promises held, none broke, and 37 of the 120 then listed were not checked.
+They include `operators`, and `halves`, where the keys were noticed in 0.8 s and the refusals lasted 18 s. That fits the causes above, and does not cancel the breaches.
+**`chaos`, `clocks` and `amnesia` were not among them,** so the check has not shown that the fix ends that breach. `TestANodeThatStartsOnASlowClockRefusesAnOldHead` is its test.
+
+**The check sees little of what is newest.** P121 to P129 were added from the documents during this run. They have no rule, and nor have the four about grants: that is 13 of the 19.
+No scenario sends a grant. Of the 19,956 payloads in 51 scenarios, only 44 had over 128 transfers and so could be blinded. None of those was in `crashes`, `chaos`, `amnesia`, `records` or `restarts`, which lose the most disks and processes.
