@@ -11,7 +11,30 @@ and each node's floor of 16 a second added up to 51,200 among 3,200 nodes. The s
 44 real nodes with 1,500 validators and 2 million accounts, on AMD EPYC cores with AVX-512 IFMA, shared. For 45 s the nodes have too few cores, and for 15 of those a fifth of the stake is dead.
 A node took 0.145 core before these changes, so the network needed 6.4. Each entry is one run: the transfers that became final in a second, of 1,000, and the longest round in seconds.
 
-RESULTS
+| Cores | Before | After, while the host withheld a tenth of the time | After, on a quiet host | Target |
+|---|---|---|---|---|
+| 4 | 94, 34.5 | 683, 10.9 | **935, 4.3** | 950 |
+| 3 | 97, 14.0; 130, 30.0 | 479, 8.2 | **651, 11.5** | 650, 6 |
+| 2 | 41, 18.0 | | **161, 9.0** | 250 |
+| A quarter of the nodes share one with twelve busy loops | 255, 31.4 | 728, 15.0 | | 6 s |
+
+**Most targets are missed.** Every promise held in the six later runs. They also have that day's other changes, to blocks' room, the state and the indexes.
+The earlier runs were not in turn with them, and the host withheld as much from those on 4 and 3 cores and the quarter, so compare them with the middle column.
+On the quiet host new payments had a p99 under 6 s again 1 s after the shortage on 4 cores, 11 s after it on 3, and over 20 s after it on 2.
+
+Twelve nodes on two cores were offered 3,200 a second for 25 s, which is at least twice their most. Three networks of each program ran side by side, on a host that withheld up to a tenth.
+
+| | Carried a second meanwhile | In the next 25 s | p99 of payments sent 32 s after it, s |
+|---|---|---|---|
+| `twice-the-most`, before | 794, 626, 646 | 875, 891, 806 | 36.0, 37.5, 39.6 |
+| After | 737, 792, 632 | 1,652, 1,160, 1,243 | 21.3, 27.4, 26.4 |
+| `twice-at-the-suggested-fee`, before | 904, 1,005, 528 | 1,107, 1,554, 1,624 | 16.2, 12.8, 24.1 |
+| After | 1,323, 1,363, 909 | 1,504, 1,577, 1,776 | 6.4, 4.4, 6.8 |
+
+Only the run of 4.4 s passed. On a quiet host the earlier program passed `twice-the-most` once, and the later has not run on one.
+
+**A wrong guess.** We expected that taking fresh transfers first would end the wait after an overload, as it does in the mempool's test. On real nodes those sent just after it still waited about 25 s.
+Merchants made over 13,000 calls a second, so a new payment may wait for its call to be answered until it no longer looks fresh. We did not examine that.
 
 ## What was tried
 
@@ -63,4 +86,5 @@ That form doubled, and took more memory than the pool counts, so tables now grow
 ## What stands in the way
 
 On four cores a node has 91 thousandths of one. In a profile of the shortage, about 35 went on work that no throttle touches: votes, sockets, handshakes with nodes that return, and the runtime.
-Clients' calls took 14, nearly all in net/http and the kernel. So three cores leave little for transfers, and two leave nothing.
+Clients' calls took 14, nearly all in net/http and the kernel. So three cores leave little for transfers, and two leave almost nothing.
+The longest rounds were not traced. In a deep overload the limit appears to be the calls of those who were refused: 13,000 a second, at about 100 µs each, are most of two cores.
