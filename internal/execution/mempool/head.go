@@ -120,6 +120,7 @@ func (p *Pool) include(block *ledger.Block, ids []wire.Hash) {
 		}
 		if at, c := p.kept.find(id); c != nil {
 			offered = c.listedIn != 0 && !c.mined
+			p.kept.finalAt = p.kept.upkeeps // Its block may have become final before the pool was shown it.
 			if p.kept.setMined(c, true); c.sleepsIn == isDue && !p.shadowed {
 				p.kept.sleep(at, firstOfferUpkeeps)
 			}

@@ -74,7 +74,7 @@ type kept struct {
 
 	wheel   [wheelUpkeeps]list
 	upkeeps int
-	// finalMs is the finalized time, and finalAt the upkeep that first saw it.
+	// finalMs is the finalized time, and finalAt the upkeep that first saw it, or the last block with a charge if that is later.
 	finalMs uint64
 	finalAt int
 	turns   []uint64 // The payers who have something due, next first.
