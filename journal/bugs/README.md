@@ -629,3 +629,4 @@ The ones that are still open are in the README's [known issues](../../docs/known
 - [On very slow links no node named a head](reads-slow-links-had-no-head.md)
 - [The shop called an order from before a relaunch unpaid](shop-an-order-from-before-a-relaunch.md)
 - [A node that had missed a plan served a shadow block](handoff-an-overruling-served-a-shadow-block.md)
+- [A minority served its own first payload as the head](reads-a-minoritys-first-payload.md)

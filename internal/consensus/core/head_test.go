@@ -465,3 +465,20 @@ func TestTheEngineStoresAnOpenerOnlyOnceItIsNotarized(t *testing.T) {
 	b.wantHead(child)
 	wantStored(opener)
 }
+
+// A minority that is cut off at the terminal block comes to a rank of its own long after the others have finalized theirs.
+func TestABackupsFirstPayloadIsNotTheLedgersHeadUntilItIsNotarized(t *testing.T) {
+	for rank, atOnce := range map[beacon.Rank]bool{beacon.FirstRank: true, beacon.FirstRank + 1: false} {
+		b, parent := opened(t)
+		b.notarizeByAll(parent)
+		first := b.opener(parent, b.core.slot+1, ranked(rank), transition)
+		b.receive(first)
+		b.judge(first, ledger.Valid)
+		if b.wantHead(first); (b.choice.LedgerHead == first.Header.Hash()) != atOnce {
+			t.Errorf("rank %d: the engine is to serve %s", rank, b.choice.LedgerHead.Short())
+		}
+		if b.vote(certificate(notarize(first))); b.choice.LedgerHead != first.Header.Hash() {
+			t.Errorf("rank %d: once it is notarized, the engine is to serve %s", rank, b.choice.LedgerHead.Short())
+		}
+	}
+}
