@@ -41,7 +41,7 @@ They showed two things that one machine had not.
 
 ## The first table: `8413ec8a`
 
-That commit has the mended sweep and the collector's room, and no other change of speed. The run was **void**: 16 machines lost over a fifth of their time, the worst 38%, and the median 10%.
+That commit has the mended sweep and the collector's room, and no other change of speed. The run was **void**: in the 120 s after the terminal block 15 machines lost over a fifth of their time, the worst 47%, and the median 8%.
 It broke `labelled` twice, by heads that were 2.3 and 2.5 s old, and `live` 17 times, by legacy nodes that took up to 45 s to return. The other promises held.
 
 | | Took | Limit | Ratio |
@@ -81,3 +81,54 @@ A quorum does not wait for them, so they matter only when they propose or aggreg
 1. *The tail is work that every node does at once.* When 300 validators returned, each consensus process went from 39 to 105 thousandths of a core for 10 s. Checking their host records took 43% of that, and rebuilding the roster 17%.
 2. *Then it is coordination.* In both slow spans, late proposers made rival blocks that spoiled rounds, as on 400 nodes.
 3. *The typical wait is mostly waiting.* A vote takes 760 ms where its three crossings take 490. In four nodes' logs a block also waited 270 to 400 ms at the median for transfers that the node lacked, and only 30 ms to be executed.
+
+## The second table: `8e2e9417`
+
+That commit has [renewed host records](renewed-host-records.md), [the rules against rival blocks](rival-blocks.md), [one throttle](one-throttle.md), [the work on the switch](the-switch-on-full-processors.md),
+and the cheaper [state](proving-while-sealing.md), [indexes](indexes-as-sorted-runs.md) and [bodies](bodies-stay-in-the-engine.md). The machines were new ones, chosen in the same way, so this is no controlled pair.
+The run was **void** too: 21 machines lost over a fifth of their time, the worst 39%, and the median 9%. [Its report](../docs/runs/switch-day-8e2e9417.json) has one breach, of `labelled`:
+an engine on a machine that lost 36% took 118 s to return, and so said `syncing` for over three epochs. Every other promise held.
+
+| | Took | Before | Limit | Ratio |
+|---|---|---|---|---|
+| The typical transfer | 3.92 s | 4.09 | 1.1 s | 3.5 |
+| **The slowest 1%** | **6.98 s** | 8.76 | 1.3 s | 5.4 |
+| From the terminal block to the first receipt | 3.31 s | 4.04 | 0.8 s | 4 |
+| The median node after the handoff, in cores | 0.120 | 0.143 | | |
+
+| Phase, ms | Half | 90% | The last |
+|---|---|---|---|
+| *From the terminal block* | | | |
+| Names it | 1,108 | 1,545 | 28,973 |
+| Has executed the first payload, which was signed at 1,065, and votes | 2,128 | 2,410 | 2,974 |
+| Has its notarization, and votes to finalize it | 2,879 | 2,925 | 3,809 |
+| Says that the handoff has settled | 3,891 | 4,264 | 28,973 |
+| *From the turn of the median block, 30 to 90 s later. Its median transfer was sent 1,128 before* | | | |
+| Has executed it, which was signed at 163, and votes | 1,123 | 1,285 | 1,961 |
+| Votes to finalize it | 1,835 | 1,882 | 2,388 |
+| Clients have their receipts: half, and 99% | 2,658 | | 3,162 |
+
+| Seconds from the terminal block | Wait: p50; p99, s | Computing: engine; consensus | Kernel and links | Disk | Lost to the host | Idle, waiting for messages | Time with a task queued for a processor |
+|---|---|---|---|---|---|---|---|
+| −30 to 0, mining | | 24; 8% | 24% | 0.6% | 13% | 38% | 40% |
+| 0 to 10, the switch, and 256 engines return | 4.2; **7.7** | 32; 9% | 27% | 0.7% | 10% | 28% | 51% |
+| 10 to 30 | 3.9; 6.0 | 27; 10% | 25% | 0.9% | 14% | 32% | 46% |
+| 30 to 90, a fifth of the stake is down | 3.9; **6.6** | 20; 9% | 21% | 0.8% | 12% | 46% | 33% |
+| 90 to 120, it returns | 3.9; **7.5** | 23; 12% | 24% | 0.8% | 9% | 39% | 42% |
+| 120 to 150 | 3.6; 5.4 | 21; 10% | 23% | 0.8% | 12% | 42% | 38% |
+
+The return now takes another node's consensus process from 37 to 45 thousandths of a core, where it took 105. An engine that does not mine costs 85 in the last 30 s of mining, and 81 later.
+Of the mining 67% counted. The span with a fifth of the stake down got worse, from 5.2 s: it had two slow moments, and one run cannot say whether that is chance.
+
+**Why the last were last.** Again they were the slower machines. A tenth of them cast 37 to 49% of the last votes, and lost 23 to 31% of their time to their hosts.
+
+## What stands in the way
+
+Twice the limit is 2.6 s, and this design's own floor is 2.7. So no saving of processor time can reach it: the routes have to lose crossings.
+
+- **Machines mostly wait.** An ordinary round did not get quicker when nodes got a sixth cheaper: receipts came 2,677 ms after the turn, and then 2,658.
+  Of those a block takes 960 ms from its signing to the median vote, on two crossings of 162, and each vote 710 to 760, on three.
+- **One late proposer costs 2 to 3 s of the p99.** In the two slow moments that we read, at +61 and +97 s, no block was signed for about 1.5 to 2.5 s, and then a first rank and a backup signed within 620 ms of each other.
+  Enough validators voted for both that the round could not be finalized, and its transfers waited for the next.
+- **A returner on a starved machine is slow,** at 2 to 4 mined blocks a second. Nothing here made the import of a mined chain cheaper than the blocks' own cost.
+- **These machines cannot give a valid run.** Machines that lost under 7% to a trial load lost up to 47% in the run. Fewer nodes to a machine would help, but the scenario fixes 25.
