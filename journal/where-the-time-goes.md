@@ -128,7 +128,7 @@ Twice the limit is 2.6 s, and this design's own floor is 2.7. So no saving of pr
 
 - **Machines mostly wait.** An ordinary round did not get quicker when nodes got a sixth cheaper: receipts came 2,677 ms after the turn, and then 2,658.
   Of those a block takes 960 ms from its signing to the median vote, on two crossings of 162, and each vote 710 to 760, on three.
-- **One late proposer costs 2 to 3 s of the p99.** In the two slow moments that we read, at +61 and +97 s, no block was signed for about 1.5 to 2.5 s, and then a first rank and a backup signed within 620 ms of each other.
+- **One late proposer costs 2 to 3 s of the p99.** In the two slow moments that we read, at +61 and +97 s, no block was signed for about 2 s, and soon afterwards two ranks of one round signed within 620 ms of each other.
   Enough validators voted for both that the round could not be finalized, and its transfers waited for the next.
 - **A returner on a starved machine is slow,** at 2 to 4 mined blocks a second. Nothing here made the import of a mined chain cheaper than the blocks' own cost.
 - **These machines cannot give a valid run.** Machines that lost under 7% to a trial load lost up to 47% in the run. Fewer nodes to a machine would help, but the scenario fixes 25.
