@@ -10,3 +10,5 @@ Following none would be simpler, but would put the change of terminal block afte
 
 The same run of CI failed `TestBatchesThatRaceWithBlocksAreEachPaidOnceAndLeaveNothing`, as did 13 of about 400 runs under load. The mempool stopped asking about a mined transfer 32 upkeeps after finality last moved,
 even if it was shown the block later than that. The row then stayed in its log until the next final block. A block that holds a kept transfer now starts the count again, and the unchanged test passed every repeat.
+
+Its end-to-end test of going back to the last release failed too, in its set-up. It waits for a block of over 128 transfers, and its load made blocks of 94. The load is now twice as heavy, and nothing else in it changed.

@@ -22,7 +22,7 @@ func TestANodeWhoseStoresWereMigratedGoesBackToTheLastRelease(t *testing.T) {
 	s := newShell(t)
 	played := s.scenario()
 	played.Loads = played.Loads[1:2]
-	played.Network.Slot.Duration, played.Loads[0].Rate = 3*time.Second, 250 // So most blocks are stored blinded.
+	played.Network.Slot.Duration, played.Loads[0].Rate = 3*time.Second, 500 // A block comes every 375 ms, so nearly all are stored blinded.
 	s.must(rehearse.Run(s.Context(), rehearse.Options{
 		Scenario: played, Release: filepath.Dir(s.second),
 		OutDir: s.outDir(), Progress: s.Output(), Programs: filepath.Dir(s.current),
