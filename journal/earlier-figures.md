@@ -347,3 +347,18 @@ go run -C experiments/aggregatorload .
 [cost]: node-cost.md#the-second-round
 [import]: flat-files.md
 [catchup]: catching-up.md
+
+## `tight-peak` before the throttle
+
+`tight-peak` gives 64 nodes 8 cores (`--node-cores 8`) at 1,000 transfers a second, while a fifth of the stake dies and returns. It passed thirteen runs of eighteen, on five commits.
+
+| | p99, s (target: 8) | The slowest returner serves again, s (target: 20) | Seconds that the cores lost to their host |
+|---|---|---|---|
+| `96c4b0ca` | 5.55, 6.88, 4.70 | 13.4, **21.3**, 12.9 | 20, 46, 0.4 |
+| `5d9f7786` | 4.75, **10.0, 282** | 16.8, **23.7, 172** | 10, 21, 813 |
+| `96c4b0ca` again | 5.72, 5.07, 4.92 | 18.9, 14.9, 14.4 | Under 1 |
+| `e2fcbe77`, in turn with that | 5.50, 5.09, 5.53 | 16.5, 15.1, 14.7 | Under 1 |
+| `f87229b5`, beside other runs | 5.35, **32.3**, 5.72, 5.05 | Not kept | Up to 27% of the time in the second |
+| `0b27f973` | **9.84**, 6.70 | **23.7**, and under 20 | Not kept |
+
+The run of 282 s was void, since the lab fell behind too. It broke the promise of liveness, and 18% of its transfers were rejected.

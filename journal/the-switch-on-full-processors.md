@@ -103,3 +103,13 @@ No part of the engine is large any more:
 
 Once the nodes are short, calls go unanswered for 2 s, and merchants send them again: 10,000 a second in the first run. Templates come late, so nearly all blocks are empty, and the backlog only grows.
 That run had no throttle. The last two had, but while blocks are mined it acts only at its longest backlog, and we have no profile of them. We would look there next, and at the 30 to 45 thousandths that empty beacon blocks cost.
+
+## Against the last release, on a quiet machine
+
+`c3058f3c` and `70e3f0b2` took turns, three runs each, on an AMD EPYC without IFMA, with `tight-peak` on other cores beside them. [Performance](../docs/performance.md#when-nodes-fail-or-run-short) has the figures.
+**No gain on `tight-handoff` is shown.** Two of our runs finished and none of the release's, but those two mined for less time: at least 136 s, against 152 to 217 in the rest, where 100 are planned. The first receipt came no sooner.
+
+The four runs that were stopped printed VOID, and most promises as broken. Their chains were never read, which probably explains that, but their logs were not kept, so they say nothing of safety either way.
+
+What stands in the way is that the median node used 0.123 to 0.126 core, which is all that it has, and the profile is flat: importing blocks took 13 to 19% of an engine, and the relay 12 to 16%.
+With IFMA and a third of a core, on [3,200 nodes](where-the-time-goes.md), a node that does not mine needs about 0.12 while blocks are mined. So this scenario needs a cheaper node, or a throttle that acts before the handoff.
