@@ -323,3 +323,9 @@ They include `operators`, and `halves`, where the keys were noticed in 0.8 s and
 
 **The check sees little of what is newest.** P121 to P129 were added from the documents during this run. They have no rule, and nor have the four about grants: that is 13 of the 19.
 No scenario sends a grant. Of the 19,956 payloads in 51 scenarios, only 44 had over 128 transfers and so could be blinded. None of those was in `crashes`, `chaos`, `amnesia`, `records` or `restarts`, which lose the most disks and processes.
+
+Seven scenarios were then played on `639eb754`, with the same seed, beside a run of CI: the three of `chaos`, and the two each of `clocks` and `amnesia`. The author of the last fixes started that run, and changed no rule.
+**62 promises held, P41 broke, and 66 were not checked.** The stalest head was 1.6 s behind, so the breach of P11, P14 and P39 did not return.
+
+**That fix caused the new breach.** Five of seven nodes booted 40 s fast, and were put right 25 s later. A node with a right clock still took itself for 40 s slow until it had surveyed them again, and refused reads for 42 s, where the rule allows 30.
+It gave no wrong answer. Likely remedies are to believe the time servers before the peers, or to survey again as soon as a head is refused for that reason. Neither was tried, so it is a known issue.
