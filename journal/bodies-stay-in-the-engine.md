@@ -50,4 +50,8 @@ A later look in the mempool now passes only newcomers, where it passed everythin
 A node whose engine is down serves no blinded block. Serving one costs a decoding and an encoding in each process, which was not timed.
 The sync follows execution, and could overlap it.
 
-A large block now has one copy on a node, not two. So if *every* engine's store is put back in time, the consensus stores can no longer replay what lay between.
+A large block now has one copy on a node, not two. A model that tested the stores put *every* engine's back in time, and the network halted for good, since no consensus store could replay what lay between.
+
+So the proposer, and one in 16 of the other nodes, now read the body back and store it whole, after the block has gone on its way. That costs a node a sixteenth of what blinding saved, and its share of the proposals.
+Not blinding those blocks would have been one line, but it puts the copy between one block and the next. The proposer's copy alone would halt a large network for want of any one proposer.
+What is left is a block whose few keepers all lose power within a moment of its making, while every engine's store is lost too.

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 )
 
@@ -38,10 +37,17 @@ func TestSmallPayloadsAreReplayedWhenEveryEngineHasLostThem(t *testing.T) {
 	})
 }
 
-func TestKnownIssueLargePayloadsAreGoneWhenEveryEngineHasLostThem(t *testing.T) {
-	p2ptest.Bubble(t, func(t *testing.T) {
-		c := newCluster(t, 3)
-		c.fillPools()
-		knownissue.Shows(t, c.loseEveryEngine())
-	})
+// The larger network has more peers than are asked at once for a block.
+func TestLargePayloadsAreReplayedWhenEveryEngineHasLostThem(t *testing.T) {
+	for _, nodes := range []int{3, 12} {
+		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
+			p2ptest.Bubble(t, func(t *testing.T) {
+				c := newCluster(t, nodes)
+				c.fillPools()
+				if err := c.loseEveryEngine(); err != nil {
+					t.Error(err)
+				}
+			})
+		})
+	}
 }

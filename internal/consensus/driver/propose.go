@@ -44,13 +44,16 @@ func (d *Driver) propose(ctx context.Context, proposal core.Propose) {
 		d.log.Warn("missed our turn", "slot", proposal.Slot, "why", err)
 		return
 	}
-	d.submit(ctx, func() {
+	err = d.do(ctx, func() {
 		if d.step(core.BlockReceived{Block: verified, Source: core.Proposed}).Refused != nil {
 			return
 		}
 		d.config.Metrics.proposed.Inc()
 		d.log.Debug("proposed", "block", block.Header.Ref(), "room", proposal.TransfersMax, "after", d.sinceTurn(proposal.Turn))
 	})
+	if err == nil {
+		d.keepSpare(ctx, block)
+	}
 }
 
 // assemble returns a block that lacks only its signature. The reveal is signed while the payload is built.

@@ -120,7 +120,7 @@ func (s *Store) deleteBlock(batch *pebble.Batch, hash wire.Hash) (err error) {
 	)
 }
 
-// Unblind stores a payload, whose body has been checked, in place of its blinded form. It is for an engine that has lost it.
+// Unblind stores a payload, whose body has been checked, in place of its blinded form. It is for an engine that has lost it, or may.
 func (s *Store) Unblind(hash wire.Hash, payload *ledger.Block) {
 	block := s.Block(hash)
 	if block == nil || block.Header.Payload != payload.Header.Hash() {

@@ -1,0 +1,28 @@
+package driver
+
+import (
+	"context"
+	"math/rand/v2"
+
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+)
+
+// A blinded payload's transfers are only in the engines' stores, and one fault, such as a bad release or a restore, can strike
+// all of those at once. So some consensus stores keep a spare copy, from which the others' engines refetch it: the proposer's,
+// so that the smallest network has one, and one in spareOneIn of the rest, so that a large one has some near every node.
+const spareOneIn = 16
+
+func drawnForSpare() bool { return rand.IntN(spareOneIn) == 0 }
+
+// keepSpare stores the whole of a block that has been stored blinded. Neither the block nor a vote waits for it.
+func (d *Driver) keepSpare(ctx context.Context, block *beacon.Block) {
+	if !block.Payload().IsBlinded() {
+		return
+	}
+	whole, err := d.world.Engine.Whole(ctx, block)
+	if err != nil {
+		d.log.Debug("could not keep a spare copy of a payload", "why", err)
+		return
+	}
+	d.submit(ctx, func() { d.config.Store.Unblind(block.Header.Hash(), whole.Payload()) })
+}
