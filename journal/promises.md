@@ -328,4 +328,5 @@ Seven scenarios were then played on `639eb754`, with the same seed, beside a run
 **62 promises held, P41 broke, and 66 were not checked.** The stalest head was 1.6 s behind, so the breach of P11, P14 and P39 did not return.
 
 **That fix caused the new breach.** Five of seven nodes booted 40 s fast, and were put right 25 s later. A node with a right clock still took itself for 40 s slow until it had surveyed them again, and refused reads for 42 s, where the rule allows 30.
-It gave no wrong answer. Likely remedies are to believe the time servers before the peers, or to survey again as soon as a head is refused for that reason. Neither was tried, so it is a known issue.
+It gave no wrong answer. Likely remedies are to believe the time servers before the peers, or to survey again as soon as a head is refused for that reason. The second is built: a node whose clock seems slow asks those peers again in every slot.
+The time servers are asked only hourly, and a suspended machine's last answer would be as slow as its clock, so they do not overrule the peers.

@@ -63,6 +63,28 @@ func TestOnlyMostOfTheChosenPeersCanCallTheClockWrong(t *testing.T) {
 	}
 }
 
+func TestANodeLearnsWithinASlotThatItsPeersFastClocksWerePutRight(t *testing.T) {
+	p := plannerOf(peers.Status{}, "chosen 1", "chosen 2", "chosen 3", "chosen 4", "chosen 5", "chosen 6", "chosen 7")
+	play := func(slots uint64, offsetMs int64) (asked int) {
+		for end := p.NowMs + slots*testSlotMs; p.NowMs <= end; p.NowMs += 10 {
+			for _, peer := range p.Step(View{Status: new(core.Status)}).Ask {
+				p.Answered(peer, new(peers.Status), offsetMs)
+				asked++
+			}
+		}
+		return asked
+	}
+	if asked := play(10, -40_000); p.ClockOffsetMs() != -40_000 || asked > 7*11+3 {
+		t.Fatalf("it seems %d ms ahead, after %d questions", p.ClockOffsetMs(), asked)
+	}
+	if play(1, 0); p.ClockOffsetMs() != 0 {
+		t.Errorf("it still seems %d ms ahead", p.ClockOffsetMs())
+	}
+	if asked := play(2*pollEverySlots, 0); asked > 2 {
+		t.Errorf("it asked %d more questions", asked)
+	}
+}
+
 func TestAFailureRestsTheCallersOfASubnetAndNotItsChosenPeer(t *testing.T) {
 	p := plannerOf(peers.Status{}, "chosen 1", "caller 1")
 	p.penalize(p.Claim("caller 1"))
