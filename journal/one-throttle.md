@@ -66,6 +66,10 @@ These were settled in [a model](../internal/execution/mempool/throttle/model_tes
 | Remember who was refused, to tell new payments from old | Retries go to other nodes. The expiry tells nearly as much, and needs no memory |
 | Limit the suggested fee whenever bids above the minimum exceed what blocks carry | One peer's flood at a fixed fee then shut out those who outbid it. Only bids above the blocks' price count |
 
+**It took an outage's backlog for an overload.** The audit failed once with 31 needless refusals, and its record was not kept. In two more runs, with the throttle's state logged each second, the backlog after the 42 s outage
+stood at 0.83 to 0.97 of the limit while blocks carried five to ten times what arrived. A slower machine would cross it, and a late upgrader did, with its shadow chain's 150,000.
+So a backlog that blocks will clear within a minute now starts no limit. The same logs had a node that was slow for one payload as blocks stopped, which would refuse from the 8th second of an outage to the 30th. That now takes two slow payloads.
+
 ## The relay's beat
 
 `simulate transfers --block-every-ms 1000`, one seed. The p99 is until a transfer's block is whole, in ms.

@@ -274,7 +274,7 @@ func (n *node) assemble(context.Context) (err error) {
 		}
 		return 0
 	}
-	pool.Slow = func() bool { return n.engine.Slow() }
+	pool.Slow = func() bool { return n.engine.Starved() }
 	pool.Unfinalized = func() uint64 {
 		if now := n.chain.Status(); now.Finalized != nil {
 			return now.Head.Height - min(now.Finalized.Height, now.Head.Height)

@@ -15,13 +15,19 @@ const (
 )
 
 // executions is a moving average of the time to execute a payload, in which the last counts for half.
-type executions struct{ average atomic.Int64 }
+type executions struct{ average, averageBefore atomic.Int64 }
 
 // note may lose one of two payloads that end at once, which does no harm.
 func (x *executions) note(took time.Duration, transfers uint32) {
 	counted := min(took*ordinaryTransfers/time.Duration(max(transfers, ordinaryTransfers)), countedMax)
-	x.average.Store((x.average.Load() + int64(counted)) / 2)
+	x.averageBefore.Store(x.average.Swap((x.average.Load() + int64(counted)) / 2))
 }
 
 // Slow reports whether the node is short of processor time, going by its last payloads.
 func (e *Engine) Slow() bool { return time.Duration(e.executions.average.Load()) > slowAfter }
+
+// Starved reports whether the node was [Engine.Slow] before its last payload too. Clients are refused only on that evidence,
+// since one pause just before an outage would otherwise count for the whole of it.
+func (e *Engine) Starved() bool {
+	return e.Slow() && time.Duration(e.executions.averageBefore.Load()) > slowAfter
+}

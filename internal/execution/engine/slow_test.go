@@ -25,6 +25,18 @@ func TestANodeIsSlowWhileItsPayloadsAreSlowForTheirSize(t *testing.T) {
 	}
 }
 
+func TestOnePauseDoesNotShowThatANodeIsStarved(t *testing.T) {
+	var e Engine
+	for i, c := range []struct {
+		took    time.Duration
+		starved bool
+	}{{time.Minute, false}, {slowAfter / 10, false}, {time.Second, false}, {time.Second, true}, {0, true}, {0, false}} {
+		if e.executions.note(c.took, 1000); e.Starved() != c.starved {
+			t.Errorf("after payload %d it is starved: %t", i, e.Starved())
+		}
+	}
+}
+
 func TestABuildThatIsLateAsksForHelpBeforeItEnds(t *testing.T) {
 	s := newScene(t)
 	terminal, hurried := s.terminal(), make(chan struct{})

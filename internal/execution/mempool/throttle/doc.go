@@ -14,7 +14,7 @@
 //     2012), and only with a sign that the network can do no more: most blocks are full, or this node is slow. Rounds that are
 //     slow for another reason, such as lost packets, would be no quicker with fewer transfers. With no such sign, as while
 //     blocks are mined, the backlog may be as long as [Config.BacklogMax].
-//   - An outage's transfers are taken.
+//   - An outage's transfers are taken. So are those that come while blocks clear its backlog, if that takes under a minute.
 //   - It limits a rate, and not a count. Under a ceiling each block makes room at every node at once, and all of them fill it
 //     before they hear of one another's transfers. A lottery fails too, since clients who ask again multiply their chances.
 //   - It binds among any number of nodes. Even the least share is a part of the network's figure, which falls as the backlog grows.

@@ -13,6 +13,8 @@ const (
 	BacklogMin = 2048
 	// excessMax is how many limits' worth the blocks in a row may leave beyond the limit, added up.
 	excessMax = 1
+	// clearsWithin is how long a backlog may take to become short by itself, as after an outage. Blocks regain their size in resumesWithin.
+	clearsWithin, resumesWithin = time.Minute, 5 * time.Second
 	// lingers is how long the throttle outlasts its last refusal.
 	lingers = 5 * time.Second
 	// OutageAfter is how long without a block means an outage. In an overload it takes overloadedOutageAfter, since rounds
@@ -51,10 +53,10 @@ type Throttle struct {
 	config Config
 	blocks blocks
 	// own is what this node has taken from clients. arrived includes what peers relay, and bids is the part of that which outbids recent blocks.
-	own, arrived, bids flow
-	updatedAt          time.Duration
-	excess             float64
-	slow               bool
+	own, arrived, bids   flow
+	updatedAt, resumedAt time.Duration
+	excess               float64
+	slow                 bool
 
 	ration ration
 	// limited is for the ranks below [Outbids], and bidsLimited for that one.
@@ -67,7 +69,7 @@ func New(config Config) *Throttle { return &Throttle{config: config} }
 // Block is told of each block that the head gains. A full one left transfers out for lack of room or time.
 func (t *Throttle) Block(now time.Duration, weight int, full bool) {
 	if t.Outage(now) {
-		t.blocks, t.excess = blocks{}, 0 // What an outage carried says nothing of what the network can.
+		t.blocks, t.excess, t.resumedAt = blocks{}, 0, now // What an outage carried says nothing of what the network can.
 	}
 	t.blocks.add(block{now, weight, full})
 }
@@ -104,7 +106,7 @@ func (t *Throttle) Update(now time.Duration, backlog int, slow bool) {
 	}
 	l := t.measure(now, backlog)
 	wasLimited := t.limited.on
-	t.limited.review(now, t.stands(now, l) || l.left > float64(t.config.BacklogMax) && t.arrived.perSecond > t.ordinary())
+	t.limited.review(now, t.stands(now, l) || t.flooded(now, l))
 	t.bidsLimited.review(now, t.limited.on && l.left > l.longest && t.bids.perSecond > l.carried)
 	allowed, arrived := t.allowed(l), max(t.arrived.perSecond, 1)
 	share := min(t.own.perSecond/arrived, 1) + shareMin*min(allowed/arrived, 1)
@@ -132,12 +134,29 @@ func (t *Throttle) measure(now time.Duration, backlog int) load {
 
 // stands reports whether the backlog has been too long for too long. It waits for a block, which may take it all.
 func (t *Throttle) stands(now time.Duration, l load) bool {
-	if blockCame := t.blocks.takeNews(); !l.saturated || l.left <= l.longest {
+	if blockCame := t.blocks.takeNews(); !l.saturated || l.left <= l.longest || t.clears(now, l) {
 		t.excess = 0
 	} else if blockCame || t.Silence(now) > OutageAfter {
 		t.excess += l.left/l.longest - 1
 	}
 	return t.excess >= excessMax
+}
+
+// flooded reports whether the backlog is too long however little shows an overload, and more than an ordinary load adds to it.
+// Just after an outage that may be only the nodes passing on what they kept.
+func (t *Throttle) flooded(now time.Duration, l load) bool {
+	if now-t.resumedAt < resumesWithin {
+		return false
+	}
+	return l.left > float64(t.config.BacklogMax) && t.arrived.perSecond > t.ordinary() && !t.clears(now, l)
+}
+
+// clears reports whether blocks carry so much more than arrives that the backlog will soon be short, with nothing refused.
+func (t *Throttle) clears(now time.Duration, l load) bool {
+	if t.limited.on || t.Silence(now) > OutageAfter {
+		return false
+	}
+	return (l.carried-t.arrived.perSecond)*clearsWithin.Seconds() >= l.left-l.longest
 }
 
 // allowed is what the whole network should take in a second.

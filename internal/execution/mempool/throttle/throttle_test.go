@@ -86,6 +86,31 @@ func TestWhatTheNetworkCanSoonCarryIsNotRefused(t *testing.T) {
 	}
 }
 
+// Blocks are full then, and hold far less than five seconds' worth of the backlog.
+func TestAnOutagesBacklogIsNoOverloadWhileBlocksClearIt(t *testing.T) {
+	atEachSize(t, func(t *testing.T, nodes int) {
+		n := healthyNetwork(nodes, 1000)
+		n.capacity, n.blockMax = 6000, 4000 // They carry 2,400 a second.
+		if refused := n.stop(40) + n.play(40, 1000, 0).refused; refused > 0 || len(n.waiting) > 4000 {
+			t.Errorf("%d were refused, and %d still wait", refused, len(n.waiting))
+		}
+	})
+}
+
+// Nodes that return pass on what they had kept, so for a moment much more arrives than clients send.
+func TestALongOutagesBacklogIsNoFloodWhileItSpreads(t *testing.T) {
+	node, backlog := New(Config{BacklogMax: 40_960}), 50_000
+	for second, carried := range []int{0, 500, 2000, 6000, 8000, 8000, 8000, 8000} {
+		now := time.Duration(second+1) * time.Second
+		node.Block(now, carried, carried > 0)
+		node.Arrived(3000, false)
+		backlog += 3000 - carried
+		if node.Update(now, backlog, false); node.Limits() {
+			t.Fatalf("it limits clients %s after the outage", now)
+		}
+	}
+}
+
 // Such a node may be behind because it is busy, while the others make blocks.
 func TestASlowNodeDoesNotTakeALongRoundForAnOutage(t *testing.T) {
 	for _, slow := range []bool{false, true} {
