@@ -43,6 +43,14 @@ func (s *survey) over() bool {
 	}
 }
 
+// news is done, or nil once that has been closed.
+func (s *survey) news() <-chan struct{} {
+	if s.over() {
+		return nil
+	}
+	return s.done
+}
+
 func (s *survey) legacy() bool { return s.over() && s.err == nil && s.status.Rules == rest.RulesLegacy }
 func (s *survey) upgraded() bool {
 	return s.over() && s.err == nil && s.status.Rules != rest.RulesLegacy
@@ -198,7 +206,11 @@ func (c *Client) surveyAll(ctx context.Context, grace time.Duration) ([]*survey,
 	for {
 		upgraded := slices.ContainsFunc(surveys, (*survey).upgraded)
 		legacy := slices.ContainsFunc(surveys, (*survey).legacy) && !c.mayHaveHandedOff()
-		next := slices.IndexFunc(surveys, func(s *survey) bool {
+		awaited := surveys
+		if upgraded && grace <= surveyGrace {
+			awaited = surveys[min(c.suspects, c.Preferred()):]
+		}
+		next := slices.IndexFunc(awaited, func(s *survey) bool {
 			late := upgraded && time.Since(s.began) >= grace || legacy && time.Since(s.began) >= hedgeDelay
 			return !s.over() && !late
 		})
@@ -206,7 +218,8 @@ func (c *Client) surveyAll(ctx context.Context, grace time.Duration) ([]*survey,
 			return surveys, nil
 		}
 		select {
-		case <-surveys[next].done:
+		case <-awaited[next].done:
+		case <-surveys[c.Preferred()].news():
 		case <-time.After(surveyGrace / 5):
 		case <-ctx.Done():
 			return nil, ctx.Err()
@@ -222,6 +235,13 @@ func (c *Client) order() []int {
 		order[i] = (c.preferred + i) % len(order)
 	}
 	return order
+}
+
+// Preferred returns the index of the node that succeeded last, and so is asked first.
+func (c *Client) Preferred() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.preferred
 }
 
 func (c *Client) prefer(i int) {

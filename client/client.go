@@ -25,6 +25,8 @@ const (
 	idleConnectionsMax = 1024
 	// connectTimeout is for a dial, and again for its TLS handshake.
 	connectTimeout = 15 * time.Second
+	// idleTimeout is a little under a node's, so that no call is sent down a connection that the node is closing.
+	idleTimeout = 10*time.Minute - 10*time.Second
 )
 
 // ErrNoTrust means that a client was given neither a way to check its nodes nor leave to believe them.
@@ -35,6 +37,9 @@ var ErrNoTrust = errors.New("give the network file, so that the nodes' answers c
 type Config struct {
 	// URLs are the nodes, best first. Name several: one honest node among them is enough.
 	URLs []string
+	// Preferred is optional. It is what [Client.Preferred] gave in an earlier run, which spares this one the wait for a
+	// node that failed then. The nodes before it are asked last, and get no grace for their status.
+	Preferred int
 	// Network is the network file, from a source that you trust. It pins the chain, and names the
 	// validators from whom every proof descends.
 	Network *network.File
@@ -67,6 +72,7 @@ type Client struct {
 	now      func() time.Time
 	clock    provedClock
 	log      *slog.Logger
+	suspects int           // So many of the first nodes failed an earlier run.
 	written  atomic.Uint64 // See [ownWrites].
 	// feeProofsDue is when each node may next be asked to prove a lower fee. Whoever is asking has taken it out.
 	feeProofsDue chan []time.Time
@@ -85,6 +91,9 @@ func New(config Config) (_ *Client, err error) {
 	}
 	c := &Client{network: config.Network, trusting: config.TrustNodes, surveys: make([]*survey, len(config.URLs))}
 	c.maxAge, c.log = max(config.MaxAge, 0), cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	if config.Preferred > 0 && config.Preferred < len(config.URLs) {
+		c.preferred, c.suspects = config.Preferred, config.Preferred
+	}
 	c.feeProofsDue = make(chan []time.Time, 1)
 	c.feeProofsDue <- make([]time.Time, len(config.URLs))
 	c.clock.rested = make([]time.Time, len(config.URLs))
@@ -114,13 +123,14 @@ func New(config Config) (_ *Client, err error) {
 //
 // It speaks only HTTP/1, where such a call closes its connection. HTTP/2 would send the next call down the same one,
 // though a NAT may have forgotten it. A dial and a TLS handshake outlive their call, and so have limits of their own.
+// An idle connection is kept for as long as a node allows, and TCP probes it every 15 s, so that a NAT keeps it too.
 func NewTransport() *http.Transport {
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
 	return &http.Transport{
 		Proxy: http.ProxyFromEnvironment, Protocols: &protocols,
 		DialContext: (&net.Dialer{Timeout: connectTimeout}).DialContext, TLSHandshakeTimeout: connectTimeout,
-		MaxIdleConnsPerHost: idleConnectionsMax, IdleConnTimeout: 90 * time.Second,
+		MaxIdleConnsPerHost: idleConnectionsMax, IdleConnTimeout: idleTimeout,
 	}
 }
 

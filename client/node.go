@@ -218,6 +218,8 @@ func (n Node) open(ctx context.Context, method, path string, body []byte, accept
 	}
 	if request.Header.Set("Accept", accept); body != nil {
 		request.Header.Set("Content-Type", "application/json")
+		// Every call is safe to repeat. This has package http do so if a kept connection turns out closed, and is not sent.
+		request.Header["Idempotency-Key"] = nil
 	}
 	response, err := cmp.Or(n.HTTP, defaultHTTP).Do(request)
 	if err != nil {

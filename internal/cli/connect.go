@@ -30,7 +30,7 @@ func provingFlags(cmd *cobra.Command) connector {
 	// have an invoice paid several times. Turn it on only for nodes that you run (journal/paying-on-proof.md).
 	trust := flags.Bool("trust-node", false, "take the nodes' word in place of proof; only for nodes that you run")
 	return func() (_ *client.Client, err error) {
-		config := client.Config{URLs: *urls, TrustNodes: *trust, Logger: logger(cmd)}
+		config := client.Config{URLs: *urls, TrustNodes: *trust, Logger: logger(cmd), Preferred: preferenceOf(cmd).recall()}
 		config.MaxAge, _ = flags.GetDuration("max-age") // Zero for a command that has no such flag.
 		if *networkFile == "" && !*trust {
 			return nil, errors.New("give --network FILE, so that the nodes' answers can be proved; " +

@@ -156,6 +156,7 @@ func (p *payment) send(cmd *cobra.Command, connect connector) error {
 	if err != nil {
 		return err
 	}
+	defer func() { preferenceOf(cmd).note(nodes.Preferred()) }()
 	p.nodes, p.network = nodes, nodes.Network()
 	p.dateSpan(cmd.Context())
 	err = p.run(cmd, nodes)

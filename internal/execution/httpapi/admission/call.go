@@ -3,6 +3,7 @@ package admission
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"time"
 )
@@ -13,6 +14,9 @@ const (
 	// crowdedLineMax is how many of a client's calls may wait for a turn when it has no room to spare.
 	crowdedLineMax = 256
 )
+
+// keepAlive tells a client how long it may stay idle. Node's fetch gives a connection up after 4 s unless it is told.
+var keepAlive = []string{fmt.Sprint("timeout=", idleTimeout.Seconds())}
 
 // Refusal is why a call was not served, in words for its client.
 type Refusal string
@@ -49,6 +53,7 @@ func (g *Gate) Begin(w http.ResponseWriter, r *http.Request) *Call {
 	conn := r.Context().Value(connectionKey{}).(*connection)
 	conn.asked.Store(true) // It may have come with the last request.
 	conn.handled.Store(true)
+	w.Header()["Keep-Alive"] = keepAlive
 	c := conn.peer
 	if origin := g.origin(conn.address, r.Header); origin != conn.address {
 		c = g.clientAt(origin)

@@ -21,8 +21,10 @@ const (
 	// headerBytesMax leaves room for a feed of a hundred accounts.
 	headerBytesMax  = 8 << 10
 	readTimeout     = 10 * time.Second
-	idleTimeout     = 90 * time.Second
 	shutdownTimeout = 2 * time.Second
+	// idleTimeout outlasts the usual gap between a merchant's payments, which then need no handshake. It costs other
+	// clients nothing, since an idle connection is the first to lose its room.
+	idleTimeout = 10 * time.Minute
 
 	// clientsMax is how many clients are remembered, so that connecting again brings no new allowance.
 	clientsMax   = 16384
