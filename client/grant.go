@@ -18,9 +18,6 @@ const Month = ledger.MonthMs * time.Millisecond
 // lastBillingDay is the last that every month has.
 const lastBillingDay = 28
 
-// askedPeriodMinMs keeps a request from passing off a drain as a small limit, by renewing that every millisecond.
-const askedPeriodMinMs = 24 * 60 * 60 * 1000
-
 // FullGrant returns a grant that may do all that an account's own key may, if so many of those keys sign.
 // Its [ledger.Grant.Account] is an address that has no key of its own, and that the keys and the threshold are enough to find again.
 func FullGrant(threshold int, keys ...ledger.Address) (*ledger.Grant, error) {
@@ -148,33 +145,4 @@ func (o Order) Subscription(a Allowance) (_ Order, err error) {
 	}
 	o.Grant, err = a.Grant()
 	return o, err
-}
-
-// Subscribe returns the order by which a payer accepts a request that has a [Order.Grant]: one bundle opens that and pays the
-// first bill. Show the payer the grant's terms first. No such request can be signed without this call.
-func (o Order) Subscribe(payer ledger.Address) (Order, error) {
-	if o.Grant == nil {
-		return o, errors.New("the request asks for no subscription")
-	} else if err := o.checkAskedGrant(); err != nil {
-		return o, err
-	}
-	o.Steps = []ledger.Step{{Kind: ledger.StepPay, From: payer, To: o.Payee, Amount: o.Amount}, o.Grant.Open(payer)}
-	o.Payee, o.Amount, o.Grant = ledger.Address{}, 0, nil
-	return o, nil
-}
-
-// checkAskedGrant refuses all that a request may not ask for.
-func (o Order) checkAskedGrant() error {
-	switch g := o.Grant; {
-	case g == nil:
-		return nil
-	case g.Full():
-		return errors.New("it asks for a full grant, which would hand over the whole account")
-	case g.Kinds != ledger.KindsOf(ledger.StepPay) || g.Party != o.Payee:
-		return errors.New("it asks for a grant that may do more than pay its payee")
-	case g.PeriodMs < askedPeriodMinMs:
-		return errors.New("it asks for a grant whose limit is renewed in under a day, which is hardly a limit")
-	default:
-		return checkNewGrant(g)
-	}
 }

@@ -57,7 +57,7 @@ func TestARequestForASubscriptionIsSignedOnlyWithConsent(t *testing.T) {
 	if _, err := SignOffline(t.Context(), file, keys[2], read); err == nil {
 		t.Error("a wallet that knows nothing of subscriptions signed one")
 	}
-	agreed, err := read.Subscribe(people[2])
+	agreed, err := read.Accept(people[2])
 	consent, unsigned := SignOffline(t.Context(), file, keys[2], agreed)
 	if err = errors.Join(err, unsigned); err != nil || len(Awaited(&consent)) > 0 {
 		t.Fatal(err)
@@ -84,7 +84,7 @@ func TestARequestMayAskForNoWiderGrant(t *testing.T) {
 		order := monthlyRequest(t, time.Now())
 		widen(order.Grant)
 		_, unread := ParseRequest(order.Request([32]byte{}), [32]byte{})
-		_, unsigned := order.Subscribe(people[2])
+		_, unsigned := order.Accept(people[2])
 		for _, err := range []error{unread, unsigned} {
 			if err == nil || !strings.Contains(err.Error(), want) {
 				t.Errorf("got %v, want %q", err, want)

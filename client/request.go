@@ -27,9 +27,12 @@ const (
 var ErrRequestExpired = errors.New("the request has expired")
 
 var (
-	requestParameters = []string{"amount", "chain", "expires", "grant", "issued", "label", "memo", "reference"}
-	// A scanner may frame what it read with control characters, and begin with the kind of code, such as ]Q1.
-	scanned = regexp.MustCompile(`(?is)^[\pC\pZ]*(?:\][a-z]\d)?larchmont:([^?]*)\?(.*?)[\pC\pZ]*$`)
+	requestParameters = []string{"amount", "chain", "expires", "grant", "hold", "issued", "label", "memo", "reference", "split"}
+	// A scanner may frame what it read with control characters, and begin with the kind of code, such as ]Q1. Then may come a wallet's URL.
+	scanned = regexp.MustCompile(`(?is)^[\pC\pZ]*(?:\][a-z]\d)?(?:https?://[^#]*#)?larchmont:([^?]*)\?(.*?)[\pC\pZ]*$`)
+	// Passkeys need HTTPS, or else localhost.
+	walletURL = regexp.MustCompile(`^(https://[^\s/?#@]+|http://localhost(:\d+)?)(/[^\s?#]*)?$`)
+	linkStart = regexp.MustCompile(`(?i)^https?://[^#]*#`)
 	// With these a label could rewrite what a wallet shows around it: controls, ends of lines, and changes of direction.
 	unfitForLabel = regexp.MustCompile(`[\p{Cc}\x{2028}-\x{202e}\x{2066}-\x{2069}\x{fffd}]`)
 	uuid          = regexp.MustCompile(`^(?i)[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$`)
@@ -56,7 +59,8 @@ func (o *Order) SetReference(text string) (err error) {
 
 // Request returns the URI by which a payee asks for an order to be paid on one chain. Times are in Unix milliseconds:
 //
-//	larchmont:ADDRESS?amount=N|any&chain=CHAIN_ID[&expires=TIME][&grant=HEX][&issued=TIME][&label=TEXT][&memo=TEXT][&reference=HEX]
+//	larchmont:ADDRESS?amount=N|any&chain=CHAIN_ID[&expires=TIME][&grant=HEX][&hold=TIME][&issued=TIME][&label=TEXT][&memo=TEXT]
+//	[&reference=HEX][&split=ADDRESS:N,…]
 //
 // It has no fee, which is the payer's to choose. [Client.NewRequest] fills in a reference and the times.
 func (o Order) Request(chainID wire.Hash) string {
@@ -71,6 +75,8 @@ func (o Order) Request(chainID wire.Hash) string {
 	if o.Grant != nil {
 		query.Set("grant", fmt.Sprintf("%x", o.Grant.Terms()))
 	}
+	set("hold", fmt.Sprint(o.HoldUntil.UnixMilli()), !o.HoldUntil.IsZero())
+	set("split", formatSplits(o.Splits), len(o.Splits) > 0)
 	set("issued", fmt.Sprint(o.Issued.UnixMilli()), !o.Issued.IsZero())
 	set("label", o.Label, o.Label != "")
 	set("memo", string(o.Memo), len(o.Memo) > 0)
@@ -78,7 +84,16 @@ func (o Order) Request(chainID wire.Hash) string {
 	return requestScheme + o.Payee.String() + "?" + query.Encode()
 }
 
-// ParseRequest reads what [Order.Request] writes, also as a scanner delivers it. It refuses a request for another chain, and
+// RequestLink returns the link that opens a request in the wallet at that URL, as a phone's camera can. Whatever reads a
+// request reads its link too. The request comes after the #, so the wallet's server never sees it.
+func RequestLink(wallet, request string) (string, error) {
+	if !walletURL.MatchString(wallet) {
+		return "", fmt.Errorf("a wallet's URL begins https://, or http://localhost, and has no ? or #; %.80q is not one", wallet)
+	}
+	return wallet + "#" + linkStart.ReplaceAllString(request, ""), nil
+}
+
+// ParseRequest reads a request or its link, also as a scanner delivers it. It refuses a request for another chain, and
 // one with an unknown or repeated parameter, which two readers might understand differently. It also refuses one that asks for
 // any grant but to pay its payee up to a limit.
 func ParseRequest(uri string, chainID wire.Hash) (order Order, err error) {
@@ -104,8 +119,11 @@ func ParseRequest(uri string, chainID wire.Hash) (order Order, err error) {
 		order.Grant = new(ledger.Grant)
 		err = errors.Join(err, order.Grant.ParseTerms(text))
 	}
-	err = cmp.Or(err, readTime(query, "issued", &order.Issued), readTime(query, "expires", &order.Expires), order.checkRequest())
-	if err != nil {
+	if text, given := query["split"]; given && err == nil {
+		order.Splits, err = parseSplits(text)
+	}
+	err = cmp.Or(err, readTime(query, "issued", &order.Issued), readTime(query, "expires", &order.Expires), readTime(query, "hold", &order.HoldUntil))
+	if err = cmp.Or(err, order.checkRequest()); err != nil {
 		return Order{}, fmt.Errorf("the payment request: %w", err)
 	}
 	return order, nil
@@ -148,5 +166,5 @@ func (o Order) checkRequest() error {
 	case len(o.Label) > labelBytesMax || unfitForLabel.MatchString(o.Label):
 		return fmt.Errorf("its label must be one line of text, of up to %d bytes", labelBytesMax)
 	}
-	return o.checkAskedGrant()
+	return o.checkTerms()
 }

@@ -78,8 +78,12 @@ type Order struct {
 
 	// AnyAmount leaves Amount for the payer to set.
 	AnyAmount bool
-	// Grant is a subscription that the request asks for, beside its first bill. See [Order.Subscribe].
+	// Grant is a subscription that the request asks for, beside its first bill. The payer must [Order.Accept] it, as the next two.
 	Grant *ledger.Grant
+	// HoldUntil asks for Amount to be held for the payee until then, and not paid.
+	HoldUntil time.Time
+	// Splits are to be paid in the same bundle, on top of Amount.
+	Splits []Split
 	// Label is the payee's name, for a wallet to show. Nothing vouches for it, and it is no part of the transfer.
 	Label string
 	// Issued is when the request was made. No transfer that is signed for it lives beyond Expires.
@@ -136,8 +140,8 @@ func (o Order) sign(
 	if o.AnyAmount && o.Amount == 0 && len(o.Steps) == 0 {
 		return ledger.Transfer{}, errors.New("the request leaves the amount to the payer, so give one")
 	}
-	if o.Grant != nil {
-		return ledger.Transfer{}, errors.New("the request asks for a subscription too; once the payer has agreed to its terms, sign what Order.Subscribe returns")
+	if o.NeedsConsent() {
+		return ledger.Transfer{}, errors.New("the request asks the payer to hold, split or subscribe; once the payer has agreed, sign what Order.Accept returns")
 	}
 	transfer := o.unsigned(signer)
 	var err error
@@ -242,20 +246,48 @@ func (o Order) Describes(t *ledger.Transfer) bool {
 		slices.EqualFunc(t.Steps(), o.Steps, func(a, b ledger.Step) bool { return reflect.DeepEqual(a, b) })
 }
 
+// CheckFee holds the fee of a bundle that another has proposed to the limit that [Order.FeeMax] describes. Call it before
+// the bundle's payer is to [Cosign]. With a network file it asks no node.
+func (c *Client) CheckFee(ctx context.Context, proposal *ledger.Transfer, feeMax ledger.Amount) error {
+	var least ledger.Amount
+	switch {
+	case c.verifier != nil:
+		least = c.verifier.MinFee()
+	case c.network != nil:
+		least = c.network.Genesis.MinFee
+	default:
+		status, err := c.Status(ctx)
+		if err != nil {
+			return err
+		}
+		least = status.MinFee
+	}
+	return checkFeeLimit(proposal.Fee, feeLimit(feeMax, least, proposal.Weight()))
+}
+
 // fee refuses a fee below the least as well as an outsized one. No node would take such a transfer,
 // and its payer could not safely sign another until it had expired.
 func (o Order) fee(least, suggested ledger.Amount, weight int) (ledger.Amount, error) {
-	weighed := func(each ledger.Amount) ledger.Amount {
-		return min(each, math.MaxUint64/ledger.Amount(weight)) * ledger.Amount(weight)
-	}
-	least, suggested = weighed(least), weighed(suggested)
-	most := cmp.Or(o.FeeMax, max(least, feeMultipleMax*max(least, weighed(1))))
-	switch fee := cmp.Or(o.Fee, max(least, min(suggested, most))); {
-	case fee < least:
+	most := feeLimit(o.FeeMax, least, weight)
+	least, suggested = weighed(least, weight), weighed(suggested, weight)
+	fee := cmp.Or(o.Fee, max(least, min(suggested, most)))
+	if fee < least {
 		return 0, fmt.Errorf("a fee of %s is below the network's least, %s; raise it, or leave it out", fee, least)
-	case fee > most:
-		return 0, fmt.Errorf("a fee of %s is over the limit of %s; if you mean it, raise the fee limit", fee, most)
-	default:
-		return fee, nil
 	}
+	return fee, checkFeeLimit(fee, most)
+}
+
+func weighed(each ledger.Amount, weight int) ledger.Amount {
+	return min(each, math.MaxUint64/ledger.Amount(weight)) * ledger.Amount(weight)
+}
+
+func feeLimit(given, leastEach ledger.Amount, weight int) ledger.Amount {
+	return cmp.Or(given, weighed(max(leastEach, 1), weight*feeMultipleMax))
+}
+
+func checkFeeLimit(fee, most ledger.Amount) error {
+	if fee > most {
+		return fmt.Errorf("a fee of %s is over the limit of %s; if you mean it, raise the fee limit", fee, most)
+	}
+	return nil
 }

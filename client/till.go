@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -71,7 +70,7 @@ func (c *Client) knowChain(ctx context.Context) (err error) {
 
 // Payment is a finalized transfer that pays a request.
 type Payment struct {
-	// Amount is what it paid to the payee, which is at least what was asked.
+	// Amount is what it paid to the payee, or held for it, which is at least what was asked.
 	Amount  ledger.Amount `json:"amount"`
 	Receipt rest.Receipt  `json:"receipt"`
 	// Others are the later payments of the same request that [Client.AwaitPayment] saw. Refund them.
@@ -81,7 +80,8 @@ type Payment struct {
 }
 
 // AwaitPayment returns the first payment of a request, whether it is made during the call or was made before. That is one applied
-// transfer with the request's reference, which pays the payee the amount or more. It polls every node for that reference
+// transfer with the request's reference, which pays the payee the amount or more, and does all else that is asked.
+// It polls every node for that reference
 // and proves what they list, so one honest node is enough. A transfer from over a minute before [Order.Issued] does not count.
 //
 // The error is [ErrRequestExpired] once the chain is proved to hold no payment up to the request's expiry, and [ErrUnknown]
@@ -154,25 +154,14 @@ func (s sale) query(limit int) Query {
 }
 
 // received returns what an entry paid towards the request.
-func (s sale) received(e *rest.FeedEntry) (sum ledger.Amount) {
+func (s sale) received(e *rest.FeedEntry) ledger.Amount {
 	if e.Outcome != ledger.Applied || !s.query(1).matches(e) {
 		return 0
 	}
-	steps := e.Steps
-	if g := s.order.Grant; g != nil && !slices.ContainsFunc(steps, func(step ledger.Step) bool {
-		return step.Kind == ledger.StepGrant && step.Grant != nil && slices.Equal(step.Grant.Terms(), g.Terms())
-	}) {
-		return 0 // Its payer has not subscribed.
+	if len(e.Steps) > 0 {
+		return s.order.paidBy(e.Steps)
 	}
-	if len(steps) == 0 {
-		steps = []ledger.Step{{Kind: ledger.StepPay, From: *e.Payer, To: e.Payee, Amount: e.Amount}}
-	}
-	for _, step := range steps {
-		if (step.Kind == ledger.StepPay || step.Kind == ledger.StepCapture) && step.To == s.order.Payee && step.From != step.To {
-			sum += step.Amount
-		}
-	}
-	return sum
+	return s.order.paidBy([]ledger.Step{{Kind: ledger.StepPay, From: *e.Payer, To: e.Payee, Amount: e.Amount}})
 }
 
 // poll reads one node's list for the reference, forwards from now and backwards too, until it has proved a payment.

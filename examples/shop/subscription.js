@@ -1,5 +1,5 @@
 // A customer subscribes from a request, the business bills each period with a key of its own, and the customer cancels.
-import { MONTH_MS, parseRequest, steps, subscribe, subscription } from "@larchmont/sdk";
+import { accept, MONTH_MS, parseRequest, steps, subscription } from "@larchmont/sdk";
 import { business, client, customer, finalized, keyOf, once, payOnce } from "./connect.js";
 
 // The biller's key can pay only the business, and no more than the price in a period. It needs money just for fees.
@@ -14,7 +14,7 @@ const request = once("request", await client.newRequest(sale));
 // The wallet shows the terms, and asks. parseRequest has refused any grant that could do more than pay this payee.
 const asked = parseRequest(client.verifier.chainId, request);
 console.log(`${asked.amount} now, and up to ${asked.grant.limit} in each of ${asked.grant.periods} periods`);
-finalized(await payOnce("consent", customer, subscribe(asked, customer.address)));
+finalized(await payOnce("consent", customer, accept(asked, customer.address)));
 
 // The business learns who subscribed, and keeps the terms: the ledger has only their hash.
 const { receipt } = await client.awaitPayment(request);

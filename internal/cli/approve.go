@@ -33,6 +33,7 @@ func approveCommand() *cobra.Command {
 	connect := provingFlags(cmd)
 	cmd.Flags().StringVar(&a.keyFile, "key", "", "your key file")
 	cmd.Flags().Var(textFlag{&a.id, "hash"}, "id", "the id that was shown, so that you sign just what you read")
+	cmd.Flags().Var(textFlag{&a.order.FeeMax, "amount"}, "fee-limit", "the most that you will pay as the bundle's fee (default: 100 times the network's least)")
 	passwordFlag(cmd)
 	paymentsFlag(cmd, &a.payments)
 	oldNodesFlag(cmd, &a.oldNodes)
@@ -138,6 +139,16 @@ func describeStep(s ledger.Step) string {
 	return text
 }
 
+// checkFee limits what a proposer can have an approver pay. Anyone else's fee is that payer's to agree to.
+func (a *approval) checkFee(cmd *cobra.Command, approver ledger.Address, proposal *ledger.Transfer) error {
+	if proposal.Payer != approver {
+		return nil
+	} else if cmd.Flags().Changed("fee-limit") && a.order.FeeMax == 0 { // Zero stands for the default.
+		return errors.New("--fee-limit is 0")
+	}
+	return a.nodes.CheckFee(cmd.Context(), proposal, a.order.FeeMax)
+}
+
 // sign files the proposal under its names, as pay files a payment, before its signature is given to anyone.
 func (a *approval) sign(cmd *cobra.Command, proposal ledger.Transfer) (signed ledger.Transfer, err error) {
 	key, err := readKey(cmd, a.keyFile)
@@ -145,6 +156,8 @@ func (a *approval) sign(cmd *cobra.Command, proposal ledger.Transfer) (signed le
 		return signed, err
 	} else if a.payments, err = a.payments.orDefault(); err != nil {
 		return signed, err
+	} else if err := a.checkFee(cmd, key.Address(), &proposal); err != nil {
+		return signed, fmt.Errorf("nothing was signed, since the bundle has you pay its fee: %w", err)
 	} else if signed, err = client.Cosign(cmd.Context(), a.nodes.ChainID(), key, proposal); err != nil {
 		return signed, err
 	}

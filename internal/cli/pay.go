@@ -79,7 +79,7 @@ func payCommand() *cobra.Command {
 	p.payeeFlags(cmd)
 	p.splitFlag(cmd)
 	flags := cmd.Flags()
-	flags.StringVar(&p.request, "request", "", "a larchmont: URI, in place of --to and --memo, and of --amount and --reference unless it leaves those to you")
+	flags.StringVar(&p.request, "request", "", "a request or its link, in place of --to and --memo, and of --amount and --reference unless it leaves those to you")
 	// This keeps the key off the network. It is off because nothing is paid until the file is sent. Turn it on where the key
 	// is on a machine with no connection. Nothing was measured, and it has no journal entry.
 	flags.BoolVar(&p.signOnly, "sign-only", false, "sign and save with no node at hand; send the file later with --save")
@@ -380,6 +380,13 @@ func (p *payment) readRequest(cmd *cobra.Command, chainID wire.Hash) error {
 		logger(cmd).Info("the request names its payee", "label", asked.Label, "payee", asked.Payee.String())
 	}
 	p.order.Payee, p.order.Memo, p.order.Expires, p.order.Grant = asked.Payee, asked.Memo, asked.Expires, asked.Grant
+	p.order.HoldUntil, p.order.Splits = asked.HoldUntil, asked.Splits
+	if !asked.HoldUntil.IsZero() {
+		logger(cmd).Info("the request is for a hold", "until", asked.HoldUntil.Format(time.RFC3339))
+	}
+	for _, split := range asked.Splits {
+		logger(cmd).Info("the request also pays", "payee", split.Payee.String(), "amount", split.Amount)
+	}
 	p.order.Reference = cmp.Or(asked.Reference, p.order.Reference)
 	p.order.Amount = cmp.Or(asked.Amount, p.order.Amount)
 	if p.order.Reference == (ledger.Reference{}) {

@@ -22,7 +22,7 @@ func (p *payment) splitFlag(cmd *cobra.Command) {
 // bundled returns the order as it is to be signed: a bundle, unless a plain transfer will do.
 func (p *payment) bundled(cmd *cobra.Command) (client.Order, error) {
 	order, first := p.order, p.step
-	if first.Kind == 0 && len(p.splits) == 0 && p.sponsorFile == "" && p.under.path == "" && order.Grant == nil {
+	if first.Kind == 0 && len(p.splits) == 0 && p.sponsorFile == "" && p.under.path == "" && !order.NeedsConsent() {
 		return order, nil
 	}
 	own, err := p.owner()
@@ -37,27 +37,35 @@ func (p *payment) bundled(cmd *cobra.Command) (client.Order, error) {
 	case !first.Kind.EndsHold() && !first.Kind.NamesGrant():
 		first.Kind, first.From, first.To, first.Amount = max(first.Kind, ledger.StepPay), own, order.Payee, order.Amount
 	}
-	if order.Grant == nil {
+	if !order.NeedsConsent() {
 		order.Payee, order.Amount, order.Steps = ledger.Address{}, 0, []ledger.Step{first}
-	} else if order, err = order.Subscribe(own); err != nil {
+	} else if order, err = order.Accept(own); err != nil {
 		return order, err
 	}
-	for _, split := range p.splits {
-		step := ledger.Step{Kind: ledger.StepPay, From: own}
-		address, amount, found := strings.Cut(split, "=")
-		if !found {
-			return order, fmt.Errorf("--split is %.80q; give ADDRESS=AMOUNT", split)
-		}
-		if step.To, err = ledger.ParseAddress(address); err != nil {
-			return order, fmt.Errorf("--split: %w", err)
-		}
-		if step.Amount, err = parseAmount(cmd, "split", amount); err != nil {
-			return order, err
-		}
-		order.Steps = append(order.Steps, step)
+	splits, err := parseSplits(cmd, p.splits)
+	for _, split := range splits {
+		order.Steps = append(order.Steps, ledger.Step{Kind: ledger.StepPay, From: own, To: split.Payee, Amount: split.Amount})
 	}
 	order.Steps = p.putUnder(order.Steps)
-	return order, nil
+	return order, err
+}
+
+func parseSplits(cmd *cobra.Command, flags []string) (splits []client.Split, err error) {
+	for _, text := range flags {
+		var split client.Split
+		address, amount, found := strings.Cut(text, "=")
+		if !found {
+			return nil, fmt.Errorf("--split is %.80q; give ADDRESS=AMOUNT", text)
+		}
+		if split.Payee, err = ledger.ParseAddress(address); err != nil {
+			return nil, fmt.Errorf("--split: %w", err)
+		}
+		if split.Amount, err = parseAmount(cmd, "split", amount); err != nil {
+			return nil, err
+		}
+		splits = append(splits, split)
+	}
+	return splits, nil
 }
 
 // needsAnotherPayer reports whether a saved bundle is refused as unfunded, while this run names another to pay the fee.
@@ -87,6 +95,8 @@ type orderSigner func(client.Key, client.Order) (ledger.Transfer, error)
 func (p *payment) signAll(cmd *cobra.Command, in intent, sign orderSigner) (transfer ledger.Transfer, _ error) {
 	if p.step.Kind == ledger.StepHold && int64(p.step.DeadlineMs) <= p.now(cmd.Context()).UnixMilli() {
 		return transfer, errors.New("--deadline has passed, so the hold would be declined")
+	} else if until := p.order.HoldUntil; !until.IsZero() && !until.After(p.now(cmd.Context())) {
+		return transfer, errors.New("the request's hold has passed its deadline; ask the payee for another")
 	}
 	key, err := readKey(cmd, p.keyFile)
 	payer := key

@@ -8,6 +8,7 @@ import (
 	"io"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -25,7 +26,8 @@ func requestCommand() *cobra.Command {
 func requestNewCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "new --to ADDRESS --amount N", Short: "Print a payment request, and draw its QR code", Args: cobra.NoArgs,
-		Long: "Print a payment request, which `pay --request` and `request wait` take. In a terminal its QR code is drawn too.",
+		Long: "Print a payment request, which `pay --request` and `request wait` take. In a terminal its QR code is drawn too.\n" +
+			"With --wallet it is a link, which they take as well, and which a phone's camera opens.",
 	}
 	var order client.Order
 	connect, flags := provingFlags(cmd), cmd.Flags()
@@ -36,6 +38,14 @@ func requestNewCommand() *cobra.Command {
 	flags.Func("reference", "a UUID, or 16 bytes in `hex` (default: random)", order.SetReference)
 	flags.DurationVar(&order.Lifetime, "lifetime", 0, "how long until the request expires (default: it never does)")
 	picture := flags.String("qr", "", "write the QR code to this .png `file`")
+	wallet := flags.String("wallet", "", "make it a link that opens the wallet at this `URL`")
+	splits := flags.StringArray("split", nil, "also ask for `ADDRESS=AMOUNT` to be paid, on top of the amount; may be repeated")
+	flags.Func("hold", "ask for the amount to be held, and not paid, until this `time`, local date, or span from now", func(text string) (err error) {
+		if order.HoldUntil, err = parseDeadline(text, time.Local); err == nil && order.HoldUntil.Before(time.Now()) {
+			err = errors.New("that has passed")
+		}
+		return err
+	})
 	subscribe := subscriptionFlags(cmd)
 	require(cmd, "to", "amount")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
@@ -44,7 +54,9 @@ func requestNewCommand() *cobra.Command {
 				return err
 			}
 		}
-		if order, err = subscribe(order); err != nil {
+		if order.Splits, err = parseSplits(cmd, *splits); err != nil {
+			return err
+		} else if order, err = subscribe(order); err != nil {
 			return err
 		}
 		nodes, err := connect()
@@ -52,6 +64,9 @@ func requestNewCommand() *cobra.Command {
 			return err
 		}
 		request, err := nodes.NewRequest(cmd.Context(), order)
+		if err == nil && *wallet != "" {
+			request, err = client.RequestLink(*wallet, request)
+		}
 		if err != nil {
 			return err
 		} else if err := drawRequest(cmd, request, *picture); err != nil {

@@ -630,3 +630,4 @@ The ones that are still open are in the README's [known issues](../../docs/known
 - [The shop called an order from before a relaunch unpaid](shop-an-order-from-before-a-relaunch.md)
 - [A node that had missed a plan served a shadow block](handoff-an-overruling-served-a-shadow-block.md)
 - [A minority served its own first payload as the head](reads-a-minoritys-first-payload.md)
+- [A till took a stranger's subscription, and an approver paid any fee](grants-a-strangers-subscription-and-a-proposers-fee.md)

@@ -20,7 +20,7 @@ import {
 import { counterKey } from "./receipt/balance.js";
 import { Struct } from "./receipt/ssz.js";
 
-const STEPS_MAX = 16;
+export const STEPS_MAX = 16;
 const STEP_FIXED_BYTES = 76;
 const BUNDLE_TERMS = Uint8Array.of(1);
 const SALE_BYTES_PER_WEIGHT = 256;

@@ -41,6 +41,7 @@ import {
 } from "./till.js";
 import { Deadline, giveWay } from "./time.js";
 import { checkTransfer, cosign, movesOf, memoOf, newReference, pays, signOrder, transferId } from "./transfer.js";
+import { ensureFeeWithin, feeLimit } from "./transfer.js";
 import type { BundleOrder, Fees, Order, OrderTerms, Signer } from "./transfer.js";
 
 /** Paying and following need `network`, or else `trustNodes`. */
@@ -185,10 +186,16 @@ export class Client {
 
   /**
    * Adds a signature to a bundle that another has made with {@link sign}. Read its steps first: the signature consents
-   * to all of them. The id stays the same, and anyone may {@link settle} it once all have signed.
+   * to all of them. The id stays the same, and anyone may {@link settle} it once all have signed. If the signer is to
+   * pay the fee, that is held to `feeMax`, as an order's is.
    */
-  async cosign(signer: Signer, bundle: Transfer, signal?: AbortSignal): Promise<Transfer> {
+  async cosign(signer: Signer, bundle: Transfer, signal?: AbortSignal, feeMax?: bigint | string): Promise<Transfer> {
     if (!this.#nodes.chainId) await this.status(signal);
+    if (bundle.payer === signer.address) {
+      const least =
+        this.verifier?.minFee ?? BigInt(this.#network?.genesis.min_fee ?? (await this.status(signal)).min_fee);
+      ensureFeeWithin(BigInt(bundle.fee), feeLimit({ feeMax }, least, weightOf(bundle)));
+    }
     return cosign(this.#nodes.chainId!, signer, bundle);
   }
 

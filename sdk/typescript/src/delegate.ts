@@ -5,9 +5,9 @@ import { ABSENT, fitsBundle, sealOf, signersOf } from "./bundle.js";
 import { toHex } from "./bytes.js";
 import { ensure } from "./errors.js";
 import { checkNewGrant, KINDS } from "./grant.js";
-import { checkRequestedGrant, type PaymentRequest } from "./request.js";
+import type { PaymentRequest } from "./request.js";
 import { amountOf, steps } from "./steps.js";
-import { checkSigned, orderReference, transferId, type BundleOrder } from "./transfer.js";
+import { checkSigned, orderReference, transferId } from "./transfer.js";
 
 /** The `periodMs` that follows the calendar. */
 export const MONTH_MS = 2_629_746_000;
@@ -82,17 +82,6 @@ export function subscription<Sale extends PaymentRequest>(
   const { limit = sale.amount, reference = sale.reference, periodMs } = terms;
   const start = periodMs === MONTH_MS ? billingDay(terms.start, 1) : Number(terms.start) + periodMs;
   return { ...sale, grant: limitedGrant({ ...terms, kinds: ["pay"], party: sale.payee, limit, reference, start }) };
-}
-
-/**
- * Returns the order by which a payer accepts a request that has a `grant`: one bundle opens that and pays the first bill.
- * Show the payer the grant's terms first. No such request can be signed without this call.
- */
-export function subscribe(request: PaymentRequest, payer: string): BundleOrder {
-  const { payee, amount, grant, reference, memo, expiresMs } = request;
-  ensure(grant, "the request asks for no subscription");
-  checkRequestedGrant(request);
-  return { steps: [steps.pay(payer, payee, amount), steps.grant(payer, grant)], reference, memo, expiresMs };
 }
 
 /**

@@ -1,5 +1,6 @@
 // A payee asks to be paid by a URI, whose times are in Unix milliseconds:
-// larchmont:ADDRESS?amount=N|any&chain=CHAIN_ID[&expires=TIME][&grant=HEX][&issued=TIME][&label=TEXT][&memo=TEXT][&reference=HEX]
+// larchmont:ADDRESS?amount=N|any&chain=CHAIN_ID[&expires=TIME][&grant=HEX][&hold=TIME][&issued=TIME][&label=TEXT][&memo=TEXT]
+// [&reference=HEX][&split=ADDRESS:N,…]
 import { utf8ToBytes } from "@noble/hashes/utils.js";
 import { encodeQR } from "qr";
 import { decodeAddress, encodeAddress } from "./address.js";
@@ -7,15 +8,16 @@ import type { Grant } from "./api.js";
 import { MEMO_BYTES_MAX } from "./bundle.js";
 import { fromDecimal, fromHex, toHex } from "./bytes.js";
 import { ensure } from "./errors.js";
-import { checkNewGrant, decodeGrant, encodeGrant, isFull } from "./grant.js";
+import { decodeGrant, encodeGrant } from "./grant.js";
+import { checkRequestedTerms } from "./request-terms.js";
 import { amountOf, memoOf, orderReference } from "./transfer.js";
 
-const PARAMETERS = ["amount", "chain", "expires", "grant", "issued", "label", "memo", "reference"];
+const PARAMETERS = ["amount", "chain", "expires", "grant", "hold", "issued", "label", "memo", "reference", "split"];
 const LABEL_BYTES_MAX = 160;
-/** It keeps a request from passing off a drain as a small limit, by renewing that every millisecond. */
-const GRANT_PERIOD_MIN_MS = 86_400_000;
-/** A scanner may frame what it read with control characters, and begin with the kind of code, such as ]Q1. */
-const SCANNED = /^[\p{C}\p{Z}]*(?:\][a-z]\d)?larchmont:([^?]*)\?(.*[^\p{C}\p{Z}])/isu;
+/** A scanner may frame what it read with control characters, and begin with the kind of code, such as ]Q1. Then may come a wallet's URL. */
+const SCANNED = /^[\p{C}\p{Z}]*(?:\][a-z]\d)?(?:https?:\/\/[^#]*#)?larchmont:([^?]*)\?(.*[^\p{C}\p{Z}])/isu;
+/** Passkeys need HTTPS, or else localhost. */
+const WALLET = /^(https:\/\/[^\s/?#@]+|http:\/\/localhost(:\d+)?)(\/[^\s?#]*)?$/;
 /** With these a label could rewrite what a wallet shows around it: controls, ends of lines, and changes of direction. */
 const UNFIT_FOR_LABEL = /[\p{Cc}\u2028-\u202e\u2066-\u2069\ufffd]/u;
 
@@ -29,8 +31,12 @@ export interface PaymentRequest {
   memo?: string | Uint8Array;
   /** The payee's name, for a wallet to show. Nothing vouches for it, and it is no part of the transfer. */
   label?: string;
-  /** A subscription that it asks for, beside its first bill. `subscription` makes one, and `subscribe` accepts it. */
+  /** A subscription that it asks for, beside its first bill. `subscription` makes one, and `accept` agrees to it. */
   grant?: Grant;
+  /** Asks for the amount to be held for the payee until this time, and not paid. */
+  holdUntilMs?: number;
+  /** Others who are to be paid in the same bundle, on top of the amount. */
+  splits?: readonly { payee: string; amount: bigint | string }[];
   /** When the request was made. */
   issuedMs?: number;
   /** No transfer that is signed for the request lives beyond this. */
@@ -38,12 +44,14 @@ export interface PaymentRequest {
 }
 
 export function formatRequest(chainId: string, request: PaymentRequest): string {
-  const { payee, expiresMs: expires, issuedMs: issued, label, memo, reference } = request;
+  const { payee, expiresMs: expires, holdUntilMs: hold, issuedMs: issued, label, memo } = request;
   const query = new URLSearchParams({ amount: amountOf(request), chain: chainId });
   const hex = memoOf({ memo: memo ?? "" });
   const [text, bytes] = memo && typeof memo !== "string" ? ["", `&memo=${hex.replace(/../g, "%$&")}`] : [memo, ""];
   const grant = request.grant && toHex(encodeGrant(request.grant));
-  const optional = { expires, grant, issued, label, memo: text, reference: reference && orderReference(reference) };
+  const reference = request.reference && orderReference(request.reference);
+  const split = request.splits?.map((each) => `${each.payee}:${amountOf(each)}`).join();
+  const optional = { expires, grant, hold, issued, label, memo: text, reference, split };
   for (const [name, value] of Object.entries(optional)) if ((value ?? "") !== "") query.set(name, String(value));
   const uri = `larchmont:${payee}?${query}${bytes}`;
   parseRequest(chainId, uri); // The payee hears of a mistake, and not the customer.
@@ -51,7 +59,19 @@ export function formatRequest(chainId: string, request: PaymentRequest): string 
 }
 
 /**
- * Reads a request, also as a scanner delivers it. It throws for another chain, and for an unknown or repeated parameter,
+ * Returns the link that opens a request in the wallet at that URL, as a phone's camera can. Whatever reads a request reads
+ * its link too. The request comes after the #, so the wallet's server never sees it.
+ */
+export function requestLink(wallet: string, request: string): string {
+  ensure(
+    WALLET.test(wallet),
+    `a wallet's URL begins https://, or http://localhost, and has no ? or #; "${wallet}" is not one`,
+  );
+  return `${wallet}#${request.replace(/^https?:\/\/[^#]*#/i, "")}`;
+}
+
+/**
+ * Reads a request or its link, also as a scanner delivers it. It throws for another chain, and for an unknown or repeated parameter,
  * which two readers might read differently.
  */
 export function parseRequest(chainId: string, uri: string): PaymentRequest {
@@ -61,7 +81,7 @@ export function parseRequest(chainId: string, uri: string): PaymentRequest {
     "a payment request is larchmont:ADDRESS?amount=N&chain=CHAIN_ID; " +
       "if a scanner typed this one, check that it has this machine's keyboard layout",
   );
-  const { amount = "", chain, expires, grant, issued, label = "", reference } = readParameters(text!);
+  const { amount = "", chain, expires, grant, hold, issued, label = "", reference, split } = readParameters(text!);
   const memo = readMemo(text!);
   ensure(chain?.toLowerCase() === chainId, `the request is for chain ${chain}, and not ${chainId}`);
   ensure(!/^0+$/.test(amount), "the request's amount is 0; ask for more, or for any");
@@ -70,7 +90,7 @@ export function parseRequest(chainId: string, uri: string): PaymentRequest {
     utf8ToBytes(label).length <= LABEL_BYTES_MAX && !UNFIT_FOR_LABEL.test(label),
     `the request's label must be one line of text, of up to ${LABEL_BYTES_MAX} bytes`,
   );
-  return checkRequestedGrant({
+  return checkRequestedTerms({
     payee: encodeAddress(decodeAddress(/^[A-Z0-9]+$/.test(payee) ? payee.toLowerCase() : payee)),
     amount: amount.toLowerCase() === "any" ? "any" : fromDecimal("the request's amount", amount.replace(/^0+/, "")),
     ...(memo.length > 0 && { memo: asTextIfAny(memo) }),
@@ -79,7 +99,14 @@ export function parseRequest(chainId: string, uri: string): PaymentRequest {
     ...(issued !== undefined && { issuedMs: readTime("issued", issued) }),
     ...(expires !== undefined && { expiresMs: readTime("expires", expires) }),
     ...(grant !== undefined && { grant: readGrant(grant) }),
+    ...(hold !== undefined && { holdUntilMs: readTime("hold", hold) }),
+    ...(split !== undefined && { splits: split.toLowerCase().split(",").map(readSplit) }),
   });
+}
+
+function readSplit(pair: string): { payee: string; amount: bigint } {
+  const [, payee = "", amount = ""] = /^([^:]*):0*(.*)$/s.exec(pair) ?? [];
+  return { payee: encodeAddress(decodeAddress(payee)), amount: fromDecimal("a split's amount", amount) };
 }
 
 function readGrant(text: string): Grant {
@@ -87,28 +114,6 @@ function readGrant(text: string): Grant {
   const [grant] = decodeGrant(terms);
   ensure(toHex(encodeGrant(grant)) === toHex(terms), "the request's grant is not a grant's terms");
   return grant;
-}
-
-/**
- * Throws if a request asks for a full grant, which is the whole account, or for any other but to pay its payee up to a limit.
- * {@link parseRequest} calls it. A wallet that gets a request in another way must call it too.
- */
-export function checkRequestedGrant<Request extends Pick<PaymentRequest, "payee" | "grant">>(
-  request: Request,
-): Request {
-  const { payee, grant } = request;
-  if (!grant) return request;
-  ensure(!isFull(grant), "the request asks for a full grant, which would hand over the whole account");
-  ensure(
-    String(grant.kinds) === "pay" && grant.party === payee,
-    "the request asks for a grant that may do more than pay its payee",
-  );
-  ensure(
-    grant.period_ms! >= GRANT_PERIOD_MIN_MS,
-    "the request asks for a grant whose limit is renewed in under a day, which is hardly a limit",
-  );
-  checkNewGrant(grant);
-  return request;
 }
 
 function readParameters(text: string): Record<string, string> {

@@ -4,10 +4,10 @@ import type { Feed, FeedEntry, Receipt } from "./api.js";
 import type { ProvedClock } from "./clock.js";
 import { HistoryMissingError, LegacyNodeError, NoValidatorsError, UnavailableError, type Failure } from "./errors.js";
 import { freshEnd, type Chain } from "./fresh.js";
-import { sameGrant } from "./grant.js";
 import { ANSWER_TIMEOUT_MS, type Node } from "./node.js";
 import { backOffMs } from "./overload.js";
 import type { PaymentRequest } from "./request.js";
+import { paidTowards } from "./request-terms.js";
 import { search } from "./search.js";
 import { Deadline, pause, RETRY_PAUSE_MS } from "./time.js";
 
@@ -35,7 +35,7 @@ export interface AwaitOptions {
 
 /** A finalized transfer that pays a request. */
 export interface Payment {
-  /** What it paid to the payee, which is at least what was asked. */
+  /** What it paid to the payee, or held for it, which is at least what was asked. */
   amount: bigint;
   receipt: Receipt;
 }
@@ -233,16 +233,8 @@ class Sale {
 
   /** Returns what an entry paid towards the request. */
   #received(entry: FeedEntry): bigint {
-    if (!entry.id || entry.outcome !== "applied" || entry.reference !== this.request.reference) return 0n;
-    if (this.#tooOld(entry)) return 0n;
-    const { grant } = this.request;
-    if (grant && !entry.steps?.some((step) => step.kind === "grant" && sameGrant(step.grant!, grant))) return 0n;
-    const plain = { kind: "pay", from: entry.payer, to: entry.payee, amount: entry.amount };
-    return (entry.steps?.length ? entry.steps : [plain])
-      .filter(
-        ({ kind, from, to }) => (kind === "pay" || kind === "capture") && to === this.request.payee && from !== to,
-      )
-      .reduce((sum, { amount }) => sum + BigInt(amount), 0n);
+    const counts = entry.id && entry.outcome === "applied" && !this.#tooOld(entry);
+    return counts ? paidTowards(this.request, entry) : 0n;
   }
 
   async #prove(node: Node, entry: FeedEntry, signal: AbortSignal): Promise<Payment> {

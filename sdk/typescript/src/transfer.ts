@@ -17,6 +17,7 @@ import { fromDecimal, fromHex, fromNumber, hash, toHex, uint64, UINT64_MAX } fro
 import { keyFromSeed, verify } from "./ed25519.js";
 import { ensure } from "./errors.js";
 import { expiryOf } from "./expiry.js";
+import type { PaymentRequest } from "./request.js";
 import { looksSalted, salted, unsalted } from "./salt.js";
 
 const REFERENCE_BYTES = 16;
@@ -189,14 +190,23 @@ export interface Fees {
 /** No node would take a fee below the least, and its payer could not safely sign again until it had expired. */
 export function feeOf(order: OrderTerms, each: Fees, weight = 1): bigint {
   const [least, suggested] = [each.least * BigInt(weight), each.suggested * BigInt(weight)];
-  const given = (what: string, value?: bigint | string) =>
-    value === undefined ? undefined : fromDecimal(what, String(value));
-  const most = given("feeMax", order.feeMax) ?? FEE_MULTIPLE_MAX * (least || BigInt(weight));
+  const most = feeLimit(order, each.least, weight);
   const capped = suggested < most ? suggested : most;
-  const fee = given("the fee", order.fee) ?? (capped > least ? capped : least);
+  const fee = givenAmount("the fee", order.fee) ?? (capped > least ? capped : least);
   ensure(fee >= least, `a fee of ${fee} is below the network's least, ${least}; raise it, or leave it out`);
-  ensure(fee <= most, `a fee of ${fee} is over the limit of ${most}; if you mean it, raise feeMax`);
+  ensureFeeWithin(fee, most);
   return fee;
+}
+
+const givenAmount = (what: string, value?: bigint | string) =>
+  value === undefined ? undefined : fromDecimal(what, String(value));
+
+export function feeLimit({ feeMax }: OrderTerms, leastEach: bigint, weight: number): bigint {
+  return givenAmount("feeMax", feeMax) ?? FEE_MULTIPLE_MAX * (leastEach || 1n) * BigInt(weight);
+}
+
+export function ensureFeeWithin(fee: bigint, most: bigint): void {
+  ensure(fee <= most, `a fee of ${fee} is over the limit of ${most}; if you mean it, raise feeMax`);
 }
 
 export async function signOrder(
@@ -242,14 +252,20 @@ function isDoneOnce({ payer, payee, bundle }: ReturnType<typeof movesOf>, memo: 
   return payee === payer && EXIT_MEMO.test(memo);
 }
 
+/** Whether an order is a request for a hold, a split or a subscription. */
+export function needsConsent(order: object): boolean {
+  const { grant, holdUntilMs, splits } = order as PaymentRequest;
+  return Boolean(grant || splits?.length) || holdUntilMs !== undefined;
+}
+
 /** Returns the fields that say who pays whom. */
 export function movesOf(
   payer: string,
   order: Order | BundleOrder,
 ): Pick<Transfer, "payer" | "payee" | "amount" | "bundle"> {
   ensure(
-    !("grant" in order && order.grant),
-    "the request asks for a subscription too; once the payer has agreed to its terms, pay what subscribe(request, payer) returns",
+    !needsConsent(order),
+    "the request asks the payer to hold, split or subscribe; once the payer has agreed, pay what accept(request, payer) returns",
   );
   if ("steps" in order) {
     ensure(!("payee" in order || "amount" in order), "a bundle has steps in place of a payee and an amount");

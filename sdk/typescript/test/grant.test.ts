@@ -84,7 +84,7 @@ test("a request for a subscription is signed only with consent, and may ask for 
   const asked = sdk.parseRequest(chain_id, request.toUpperCase());
   assert.deepEqual(asked.grant, sale.grant);
   for (const order of [request, asked]) await assert.rejects(sdk.signOffline(network, ana, order), /subscribe/);
-  checkTransfer(chain_id, await sdk.signOffline(network, ana, sdk.subscribe(asked, ana.address)));
+  checkTransfer(chain_id, await sdk.signOffline(network, ana, sdk.accept(asked, ana.address)));
 
   const wider: [Grant, RegExp][] = [
     [sdk.fullGrant(1, [ben.address]), /whole account/],
@@ -97,7 +97,7 @@ test("a request for a subscription is signed only with consent, and may ask for 
   for (const [grant, refusal] of wider) {
     assert.throws(() => sdk.formatRequest(chain_id, { ...sale, grant }), refusal); // It reads what it wrote.
     assert.throws(() => sdk.checkRequestedGrant({ ...sale, grant }), refusal);
-    assert.throws(() => sdk.subscribe({ ...sale, grant }, ana.address), refusal);
+    assert.throws(() => sdk.accept({ ...sale, grant }, ana.address), refusal);
   }
   assert.throws(() => sdk.parseRequest(chain_id, request.replace(/grant=\w+/, "$&00")), /not a grant's terms/);
 });

@@ -26,6 +26,8 @@ func TestGrantsFromTheCommandLine(t *testing.T) {
 		"officers on three machines pay an invoice once": (*world).treasury,
 		"a biller is held to its grant":                  (*world).subscription,
 		"a till refunds up to its limit":                 (*world).limitedTill,
+		"a link asks for a hold or a split":              (*world).requestedSteps,
+		"a proposer cannot spend an approver on fees":    (*world).proposedFee,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

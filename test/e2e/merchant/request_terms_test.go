@@ -1,0 +1,49 @@
+//go:build e2e
+
+package merchant
+
+import (
+	"encoding/json"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/client"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+)
+
+func (w *world) requestedSteps(t *testing.T) {
+	guest, hotel, tax := w.person(t, "guest"), w.person(t, "hotel"), ledger.Address{0x5d}
+	ask := func(flags ...string) string {
+		flags = append(flags, "--to", hotel.address.String(), "--amount=500", "--wallet=https://pay.example/")
+		return strings.TrimSpace(string(w.run(t, 0, append([]string{"request", "new"}, flags...)...)))
+	}
+	split, hold := ask("--split", tax.String()+"=40"), ask("--hold=72h")
+	if !strings.HasPrefix(split, "https://pay.example/#larchmont:") {
+		t.Fatalf("the link is %s", split)
+	}
+	for _, link := range []string{split, hold, split, hold} {
+		guest.does(t, 0, "pay", "--request", link)
+	}
+	w.run(t, 0, "request", "wait", split)
+	hotel.does(t, 0, "hold", "capture", field(t, w.run(t, 0, "request", "wait", hold), "id"), "--amount=300")
+	w.requireBalance(t, tax, 40)
+	w.requireBalance(t, guest.address, 5000-540-3-300-2)
+}
+
+func (w *world) proposedFee(t *testing.T) {
+	proposer, approver, file := w.person(t, "proposer"), w.person(t, "approver"), w.path("dear.json")
+	thief := w.key(1)
+	proposal := ledger.Transfer{
+		Payer: approver.address, Fee: 301, ExpiresAtMs: uint64(time.Now().Add(50 * time.Minute).UnixMilli()), Reference: ledger.Reference{1},
+		Bundle: &ledger.Bundle{Steps: []ledger.Step{{Kind: ledger.StepPay, From: thief.Address(), To: proposer.address, Amount: 1}}},
+	}
+	must(0, proposal.AddSignature(proposal.Payer, ledger.Absent))(t)
+	proposal = must(client.Cosign(t.Context(), w.nodes.ChainID(), thief, proposal))(t)
+	must(0, os.WriteFile(file, must(json.Marshal(proposal))(t), 0o600))(t)
+	approver.approves(t, 1, file) // Its weight is 3, so the limit is 300.
+	id := proposal.ID(w.nodes.ChainID()).String()
+	approver.does(t, 1, "approve", file, "--id", id, "--fee-limit=300")
+	approver.does(t, 0, "approve", file, "--id", id, "--fee-limit=301")
+}
