@@ -58,6 +58,7 @@ nfpms:
     scripts: { preinstall: deploy/debian/preinst, postinstall: deploy/debian/postinst, preremove: deploy/debian/prerm }
     contents:
       - { src: deploy/systemd/larchmont.target, dst: /usr/lib/systemd/system/larchmont.target }
+      - { src: deploy/systemd/larchmont-bbr.service, dst: /usr/lib/systemd/system/larchmont-bbr.service }
       - { src: deploy/systemd/larchmont-clock.service, dst: /usr/lib/systemd/system/larchmont-clock.service }
       - { src: deploy/systemd/larchmont-peer-keys.service, dst: /usr/lib/systemd/system/larchmont-peer-keys.service }
       - { src: deploy/systemd/larchmont-pin-keys.service, dst: /usr/lib/systemd/system/larchmont-pin-keys.service }

@@ -64,7 +64,7 @@ func rehearseCommand() *cobra.Command {
 	flags.BoolVar(&options.RealDelay, "real-delay", false, "add no delay: the network between the hosts has its own")
 	// This shows what loss costs, which the ordinary links hide. It is off because it needs root. Turn it on for any
 	// scenario with loss or narrow lines (journal/real-tcp.md).
-	flags.StringVar(&options.TCP, "tcp", "", "carry packets of 1,500 bytes over the kernel's TCP, with this congestion control: cubic or bbr; needs root")
+	flags.StringVar(&options.TCP, "tcp", "", "carry packets of 1,500 bytes over the kernel's TCP, with this default congestion control: cubic, bbr, or cubic-only, which refuses nodes BBR; needs root")
 	cobra.CheckErr(cmd.MarkFlagRequired("out"))
 	return cmd
 }

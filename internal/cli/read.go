@@ -168,6 +168,9 @@ func describeStatus(status rest.Status, detail rest.Handoff) string {
 		line("work", "%s of %s", detail.Work.TotalWork, status.Threshold)
 	}
 	line("peers", "%d, of which %d on the old rules", detail.Peers.Total, detail.Peers.OldRules)
+	if links := describeLinks(&detail.Peers); links != "" {
+		line("links", "%s", links)
+	}
 	if detail.Isolated != "" {
 		line("WARNING", "new transfers are refused: %s", detail.Isolated)
 	}

@@ -108,6 +108,8 @@ type PeerCensus struct {
 	// Anyone can call a node and claim anything, so whether it is the odd one out is judged by these.
 	ChosenAgreeing  int `json:"chosen_agreeing" doc:"Of the agreeing peers, those that this node chose."`
 	ChosenDiffering int `json:"chosen_differing" doc:"Of the differing peers, those that this node chose."`
+
+	CongestionControl string `json:"congestion_control,omitempty" doc:"TCP's, on the engine's newest connection. The node asks for bbr, which copes best with loss."`
 }
 
 // DifferingPeer is an upgraded peer that will not hand off where this node will.

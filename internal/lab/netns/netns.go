@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 )
 
@@ -21,20 +22,25 @@ const (
 // A Namespace is the path at which any process can open it.
 type Namespace string
 
-// New makes a namespace whose connections begin with the given congestion control. It lasts until release is called.
+// New makes a namespace whose connections begin with the given congestion control. With "-only" after its name, a
+// program cannot ask for another. The namespace lasts until release is called.
 func New(address netip.Addr, congestion string) (_ Namespace, release func(), _ error) {
 	file, err := create()
 	if err != nil {
 		return "", nil, fmt.Errorf("make a network namespace, which takes Linux and root: %w", err)
 	}
 	n, release := Namespace(fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), file.Fd())), func() { _ = file.Close() }
+	choice := []string{congestion}
+	if name, locked := strings.CutSuffix(congestion, "-only"); locked {
+		choice = []string{"lock", name}
+	}
 	steps := [][]string{
 		{"link", "set", "lo", "up"},
 		{"tuntap", "add", "dev", device, "mode", "tun"},
 		// The queue is long, so that packets are lost only where the scenario says.
 		{"link", "set", device, "up", "mtu", fmt.Sprint(MTU), "txqueuelen", "20000"},
 		{"address", "add", address.String(), "dev", device},
-		{"route", "add", "default", "dev", device, "congctl", congestion},
+		slices.Concat([]string{"route", "add", "default", "dev", device, "congctl"}, choice),
 	}
 	for _, step := range steps {
 		command := n.Command(append([]string{"ip"}, step...))

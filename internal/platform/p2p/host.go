@@ -103,6 +103,7 @@ type Host struct {
 	audience      audience
 	reviver       reviver
 	holder        holder
+	congestion    atomic.Value // A string.
 	relayed       atomic.Int32 // How many topics the host is in.
 	// orderSeed decides which strangers this host prefers.
 	orderSeed maphash.Seed

@@ -16,18 +16,29 @@ import (
 type security struct {
 	*noise.Transport
 
-	holder *holder
+	host *Host
 }
 
 func (h *Host) newSecurity(id protocol.ID, key crypto.PrivKey, muxers []upgrader.StreamMuxer) (*security, error) {
 	transport, err := noise.New(id, key, muxers)
-	return &security{Transport: transport, holder: &h.holder}, err
+	return &security{Transport: transport, host: h}, err
 }
 
 func (s *security) SecureInbound(ctx context.Context, conn net.Conn, id PeerID) (sec.SecureConn, error) {
-	return s.Transport.SecureInbound(ctx, newSocket(conn, s.holder), id)
+	return s.Transport.SecureInbound(ctx, s.adopt(conn), id)
 }
 
 func (s *security) SecureOutbound(ctx context.Context, conn net.Conn, id PeerID) (sec.SecureConn, error) {
-	return s.Transport.SecureOutbound(ctx, newSocket(conn, s.holder), id)
+	return s.Transport.SecureOutbound(ctx, s.adopt(conn), id)
+}
+
+func (s *security) adopt(conn net.Conn) net.Conn {
+	s.host.congestion.Store(askForBBR(conn))
+	return newSocket(conn, &s.host.holder)
+}
+
+// Congestion names TCP's congestion control on the host's newest connection. It is empty until there is one, and outside Linux.
+func (h *Host) Congestion() string {
+	name, _ := h.congestion.Load().(string)
+	return name
 }

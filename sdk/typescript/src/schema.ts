@@ -1351,6 +1351,8 @@ export interface components {
              * @description Of the differing peers, those that this node chose.
              */
             chosen_differing: number;
+            /** @description TCP's, on the engine's newest connection. The node asks for bbr, which copes best with loss. */
+            congestion_control?: string;
             /** @description Upgraded peers with other settings than this node's. */
             differing: components["schemas"]["DifferingPeer"][];
             /** Format: int64 */
