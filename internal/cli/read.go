@@ -167,10 +167,7 @@ func describeStatus(status rest.Status, detail rest.Handoff) string {
 	} else if status.Threshold != nil {
 		line("work", "%s of %s", detail.Work.TotalWork, status.Threshold)
 	}
-	line("peers", "%d, of which %d on the old rules", detail.Peers.Total, detail.Peers.OldRules)
-	if links := describeLinks(&detail.Peers); links != "" {
-		line("links", "%s", links)
-	}
+	describePeers(line, &detail.Peers)
 	if detail.Isolated != "" {
 		line("WARNING", "new transfers are refused: %s", detail.Isolated)
 	}
