@@ -172,15 +172,13 @@ func (o Order) sign(
 // takesSalt leaves out the memos that the chain reads, refunds, which the ledger pays once for a reference, and what other
 // parties have to consent to.
 func takesSalt(t *ledger.Transfer) bool {
-	_, isExit := t.Exit()
 	isRefund := slices.ContainsFunc(t.Steps(), func(s ledger.Step) bool { return s.Kind == ledger.StepRefund })
-	return t.Payee != ledger.StakingAccount && !isExit && !isRefund && len(t.Signers()) == 1
+	return t.Payee != ledger.StakingAccount && !t.IsExitOrStay() && !isRefund && len(t.Signers()) == 1
 }
 
 // isDoneOnce reports whether the ledger would decline an equal transfer, so that nothing is lost if the two are one.
 func isDoneOnce(t *ledger.Transfer) bool {
-	_, isExit := t.Exit()
-	return isExit || slices.ContainsFunc(t.Steps(), func(s ledger.Step) bool { return s.Kind != ledger.StepPay && s.Kind != ledger.StepHold })
+	return t.IsExitOrStay() || slices.ContainsFunc(t.Steps(), func(s ledger.Step) bool { return s.Kind != ledger.StepPay && s.Kind != ledger.StepHold })
 }
 
 var errReferenceMayRepeat = errors.New("a deposit or a bundle of several signers has no salt, so an equal order could become the same payment; " +

@@ -14,7 +14,7 @@ func simulateYearsCommand() *cobra.Command {
 	var years consensus.Years
 	cmd := &cobra.Command{
 		Use:   "years " + strings.Join(consensus.Stories(), "|"),
-		Short: "Play weeks of a cut or a change of the rules, with short days; exit 1 on a broken promise",
+		Short: "Play a cut, a change of the rules or years of lost stake, with short days; exit 1 on a broken promise",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			years.Story = args[0]

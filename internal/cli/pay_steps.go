@@ -26,12 +26,11 @@ func (p *payment) bundled(cmd *cobra.Command) (client.Order, error) {
 		return order, nil
 	}
 	own, err := p.owner()
-	_, isExit := (&ledger.Transfer{Payer: own, Payee: order.Payee, Memo: order.Memo}).Exit()
 	switch {
 	case err != nil:
 		return order, err
-	case isExit:
-		return order, errors.New("an exit is a plain transfer by the account's own key; as a bundle it would be paid, and retire nobody")
+	case (&ledger.Transfer{Payer: own, Payee: order.Payee, Memo: order.Memo}).IsExitOrStay():
+		return order, errors.New("an exit is a plain transfer by the account's own key; as a bundle it would be paid, and retire nobody. So is a stay")
 	case first.Kind.NamesGrant() && first.From != own:
 		return order, fmt.Errorf("the grant is of %s, so give that account's key, or one of its full grants as --under", first.From)
 	case !first.Kind.EndsHold() && !first.Kind.NamesGrant():

@@ -228,6 +228,9 @@ func describeVersions(c *rest.Consensus) string {
 		text += fmt.Sprintf("; %.1f%% of the stake is ready for the next",
 			100*float64(v.ReadyStake)/float64(c.TotalStake))
 	}
+	if v.ReadyStake < v.NeededStake {
+		text += fmt.Sprintf(", which needs %.1f%%", 100*float64(v.NeededStake)/float64(c.TotalStake))
+	}
 	if v.ChangeAtMs != nil {
 		text += ", which takes effect as soon as " + formatTime(*v.ChangeAtMs)
 	}

@@ -15,7 +15,6 @@ import (
 
 	"github.com/larchmont-pay/larchmont/client"
 	"github.com/larchmont-pay/larchmont/internal/consensus/admin"
-	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
 	"github.com/larchmont-pay/larchmont/internal/consensus/signing"
 	"github.com/larchmont-pay/larchmont/internal/operator"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
@@ -24,6 +23,7 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 const (
@@ -36,7 +36,7 @@ func validatorCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "validator", Short: "Create, stake, watch and retire a node's validators"}
 	cmd.AddCommand(validatorCreateCommand(), depositCommand(), validatorStatusCommand(), validatorListCommand(),
 		validatorExportCommand(), validatorImportCommand(), validatorAdoptCommand(), validatorResumeCommand(), exitCommand(),
-		validatorPayCommand(), validatorFeesCommand())
+		stayCommand(), validatorPayCommand(), validatorFeesCommand())
 	return cmd
 }
 
@@ -78,10 +78,18 @@ func asOf(v admin.Validator) string {
 }
 
 func validatorStatusCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "status --home DIR", Short: "Show where validators stand on the finalized beacon chain", Args: cobra.NoArgs}
-	dir := homeFlag(cmd)
+	cmd := &cobra.Command{Use: "status (--home DIR | --node URL)", Short: "Show where validators stand on the finalized beacon chain", Args: cobra.NoArgs}
+	urls, dir := urlsFlag(cmd), homeOrNodeFlag(cmd)
 	chosen := cmd.Flags().StringSlice("validator", nil, "a validator's key, of any node (default: all in the home)")
+	cmd.Flags().String("network", "", "with --node: the network file, so that a node of another chain is refused")
+	var owner ledger.Address
+	cmd.Flags().Var(textFlag{&owner, "address"}, "owner", "with --node, in place of --validator: show all of this owner's")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if *dir == "" {
+			return showValidatorsAt(cmd, client.Config{URLs: *urls, TrustNodes: true}, *chosen, owner)
+		} else if cmd.Flags().Changed("owner") && len(*chosen) == 0 {
+			return errors.New("--owner goes with --node URL; with --home, name the keys with --validator")
+		}
 		validators, err := lookUpValidators(cmd.Context(), *dir, *chosen)
 		if err != nil {
 			return err
@@ -109,7 +117,7 @@ func validatorStatusCommand() *cobra.Command {
 			if v.WithdrawalSlot != 0 {
 				line += fmt.Sprintf(", paid out at slot %d", v.WithdrawalSlot)
 			}
-			lines = append(lines, line+asOf(v))
+			lines = append(lines, line+describeSilence(v.RetiresFromMs, v.RetiredForSilence)+asOf(v))
 		}
 		return show(cmd, map[string]any{"validators": validators}, "%s", strings.Join(lines, "\n"))
 	}
@@ -120,7 +128,7 @@ func validatorStatusCommand() *cobra.Command {
 func parseValidators(dir home.Home, texts []string) (keys []bls.PublicKey, err error) {
 	keys = make([]bls.PublicKey, len(texts))
 	for i, text := range texts {
-		if start := strings.TrimSuffix(text, "…"); len(start) == shortKeyDigits {
+		if start := strings.TrimSuffix(text, "…"); len(start) == shortKeyDigits && dir != "" {
 			keys[i], err = completeKey(dir, start)
 		} else {
 			err = keys[i].UnmarshalText([]byte(text))
@@ -180,22 +188,30 @@ func explainNoKeys(dir home.Home) error {
 	return fmt.Errorf("%s has no validator keys; run `larchmont validator create`", dir)
 }
 
-// staking is what a deposit and an exit share: both are transfers that the owner signs.
+// staking is what a deposit, an exit and a stay share: all are transfers that the owner signs.
 type staking struct {
-	dir          home.Home
-	file         *network.File
+	dir          home.Home     // Empty for an owner who runs no node.
+	file         *network.File // Nil if that owner trusts another's.
+	chainID      wire.Hash
+	nodes        *client.Client
 	owner        client.Key // Not at hand for a request.
 	ownerAddress ledger.Address
 	validators   []admin.Validator
 	settled      bool // The handoff is.
-	deposits     bool // It is no exit.
+	deposits     bool // It is no exit or stay.
 	again        bool
 	saved        savedDeposits
 }
 
 func stakingCommand(use, short string, deposits bool, orders func(staking) ([]client.Order, error)) *cobra.Command {
 	cmd := &cobra.Command{Use: use, Short: short, Args: cobra.NoArgs}
-	dir := homeFlag(cmd)
+	var dir *home.Home
+	var connect connector
+	if deposits {
+		dir = homeFlag(cmd)
+	} else {
+		connect, dir = provingFlags(cmd), homeOrNodeFlag(cmd)
+	}
 	keyFile := cmd.Flags().String("key", "", "the key file of the owner, who pays the stake and gets it back")
 	chosen := cmd.Flags().StringSlice("validator", nil, "a validator's key")
 	passwordFlag(cmd)
@@ -205,26 +221,21 @@ func stakingCommand(use, short string, deposits bool, orders func(staking) ([]cl
 	cmd.MarkFlagsMutuallyExclusive("key", "owner")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		s := staking{dir: *dir, deposits: deposits, ownerAddress: owner}
-		if s.file, err = home.ReadNetwork(dir.NetworkFile()); err != nil {
+		if s.dir == "" && !deposits {
+			s.nodes, err = connect()
+		} else {
+			err = s.readHome(*keyFile != "")
+		}
+		if err != nil {
 			return err
 		}
-		switch {
-		case dir.IsSigners() && !deposits:
-			return operator.ErrSignersHome
-		case *keyFile == "":
+		if *keyFile == "" {
 			return s.request(cmd, *chosen, orders)
-		case dir.IsSigners():
-			return errors.New("a signer's home has no node to send a deposit to; give --owner in place of --key, " +
-				"and pay the requests with `larchmont validator pay`")
 		}
 		if s.owner, err = readKey(cmd, *keyFile); err != nil {
 			return err
 		}
 		s.ownerAddress = s.owner.Address()
-		node, err := operator.PublicAPI(*dir)
-		if err != nil {
-			return err
-		}
 		if deposits {
 			if err := dir.CheckUser(); err != nil {
 				return err
@@ -235,7 +246,7 @@ func stakingCommand(use, short string, deposits bool, orders func(staking) ([]cl
 			}
 			defer release()
 			s.again, _ = cmd.Flags().GetBool("again")
-			if s.saved, err = readDeposits(*dir, s.file.ChainID()); err != nil {
+			if s.saved, err = readDeposits(*dir, s.chainID); err != nil {
 				return err
 			}
 		}
@@ -246,13 +257,37 @@ func stakingCommand(use, short string, deposits bool, orders func(staking) ([]cl
 		if err != nil {
 			return err
 		}
-		return s.send(cmd, node, toSend)
+		return s.send(cmd, toSend)
 	}
 	return cmd
 }
 
+// readHome finds the home's network, and its node if anything is to be sent.
+func (s *staking) readHome(sends bool) (err error) {
+	if s.file, err = home.ReadNetwork(s.dir.NetworkFile()); err != nil {
+		return err
+	}
+	switch s.chainID = s.file.ChainID(); {
+	case s.dir.IsSigners() && !s.deposits:
+		return operator.ErrSignersHome
+	case !sends:
+		return nil
+	case s.dir.IsSigners():
+		return errors.New("a signer's home has no node to send a deposit to; give --owner in place of --key, " +
+			"and pay the requests with `larchmont validator pay`")
+	}
+	node, err := operator.PublicAPI(s.dir)
+	if err == nil {
+		s.nodes, err = client.New(client.Config{URLs: []string{node.URL}, HTTP: node.HTTP, Network: s.file, TrustNodes: true})
+	}
+	return err
+}
+
 // lookUp asks the home's node where the validators and the handoff stand.
 func (s *staking) lookUp(ctx context.Context, chosen []string) error {
+	if s.dir == "" {
+		return s.lookUpAt(ctx, chosen)
+	}
 	if s.deposits && len(chosen) > 0 { // Only the key itself can sign its deposit.
 		if err := checkHeld(s.dir, chosen); err != nil {
 			return err
@@ -270,11 +305,8 @@ func (s *staking) lookUp(ctx context.Context, chosen []string) error {
 	return err
 }
 
-func (s staking) send(cmd *cobra.Command, node client.Node, orders []client.Order) error {
-	nodes, err := client.New(client.Config{URLs: []string{node.URL}, HTTP: node.HTTP, Network: s.file, TrustNodes: true})
-	if err != nil {
-		return err
-	}
+func (s staking) send(cmd *cobra.Command, orders []client.Order) error {
+	nodes := s.nodes
 	if err := s.checkFunds(cmd.Context(), nodes, orders); err != nil {
 		return err
 	}
@@ -284,7 +316,10 @@ func (s staking) send(cmd *cobra.Command, node client.Node, orders []client.Orde
 	}
 	// All are sent before any is awaited, so that they share a block. Each call waits for the node's disk, so they share calls.
 	for batch := range slices.Chunk(transfers, rest.BatchTransfersMax) {
-		_ = node.SubmitBatch(cmd.Context(), batch, 0, false, func(rest.BatchEvent) {}) // Settling sends each again, and says what is wrong.
+		// Settling sends each again, and says what is wrong.
+		_ = nodes.AnyNode(cmd.Context(), func(node client.Node) error {
+			return node.SubmitBatch(cmd.Context(), batch, 0, false, func(rest.BatchEvent) {})
+		})
 	}
 	for _, transfer := range transfers {
 		status, err := awaitOutcome(cmd.Context(), nodes, transfer, stakeRequestTimeout, enoughBeforeHandoff)
@@ -301,9 +336,12 @@ func (s staking) checkFunds(ctx context.Context, nodes *client.Client, orders []
 	if err != nil {
 		return err
 	}
-	left := account.Balance
+	left, fee := account.Balance, ledger.Amount(1)
+	if s.file != nil {
+		fee = s.file.Genesis.MinFee
+	}
 	for _, order := range orders {
-		cost, fits := order.Amount.Add(s.file.Genesis.MinFee)
+		cost, fits := order.Amount.Add(fee)
 		if !fits || cost > left {
 			return fmt.Errorf("%s holds %s, which is too little for %d times %s and a fee; nothing was sent", account.Address, account.Balance, len(orders), order.Amount)
 		}
@@ -350,11 +388,10 @@ func depositCommand() *cobra.Command {
 			if unopened != nil && !holdsAll(secrets, s.validators) {
 				return nil, unopened
 			}
-			chainID := s.file.ChainID()
 			for _, secret := range secrets {
 				key := secret.PublicKey()
 				if slices.ContainsFunc(s.validators, func(v admin.Validator) bool { return v.Key == key && v.Stage == operator.StageUnregistered }) {
-					memo := bls.DepositMemo(secret, chainID, s.ownerAddress)
+					memo := bls.DepositMemo(secret, s.chainID, s.ownerAddress)
 					orders = append(orders, client.Order{Payee: ledger.StakingAccount, Amount: cmp.Or(amount, least), Memo: memo})
 				}
 			}
@@ -378,30 +415,4 @@ func holdsAll(secrets []*bls.SecretKey, validators []admin.Validator) bool {
 		held[secret.PublicKey()] = true
 	}
 	return !slices.ContainsFunc(validators, func(v admin.Validator) bool { return !held[v.Key] })
-}
-
-func exitCommand() *cobra.Command {
-	cmd := stakingCommand("exit --home DIR (--key FILE | --owner ADDRESS) --validator KEY",
-		"Retire a validator; keep it running until its status says that it has left", false,
-		func(s staking) (orders []client.Order, _ error) {
-			for _, v := range s.validators {
-				if v.Stage == operator.StageUnregistered {
-					return nil, fmt.Errorf("validator %s is not registered, so it cannot exit", v.Key)
-				}
-				if v.Owner != s.ownerAddress {
-					return nil, fmt.Errorf("only %s, which paid its deposit, can retire validator %s", v.Owner, v.Key)
-				}
-				if !s.settled {
-					return nil, fmt.Errorf("validator %s can exit only once the handoff is settled; nothing was sent", v.Key)
-				}
-				if v.Stage == operator.StageDeposited {
-					return nil, fmt.Errorf("validator %s is not registered yet, so try again soon; nothing was sent", v.Key)
-				}
-				exit := registry.Exit(v.Owner, v.Key)
-				orders = append(orders, client.Order{Payee: exit.Payee, Amount: exit.Amount, Memo: exit.Memo})
-			}
-			return orders, nil
-		})
-	require(cmd, "validator")
-	return cmd
 }

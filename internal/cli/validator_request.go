@@ -41,7 +41,7 @@ func (s staking) request(cmd *cobra.Command, chosen []string, orders func(stakin
 	// They have no reference and no time, so one that is printed again is the same, and `pay` pays it only once.
 	requests := make([]string, len(asked))
 	for i, order := range asked {
-		requests[i] = order.Request(s.file.ChainID())
+		requests[i] = order.Request(s.chainID)
 	}
 	fmt.Fprintln(cmd.ErrOrStderr(), "Nothing was sent. The owner pays each of these with `larchmont validator pay REQUEST --key FILE`.")
 	return show(cmd, map[string]any{"requests": requests}, "%s", strings.Join(requests, "\n"))
@@ -74,9 +74,9 @@ func (s staking) payFeesToOwner(deposits []client.Order) error {
 func validatorPayCommand() *cobra.Command {
 	p := payment{isForStake: true}
 	cmd := &cobra.Command{
-		Use: "pay REQUEST --key FILE", Short: "Pay a provider's request for a deposit or an exit, if the stake stays yours", Args: cobra.ExactArgs(1),
-		Long: "Pay a request that a provider has made with `validator deposit --owner` or `validator exit --owner`.\n\n" +
-			"This is `pay --request`, with the same exit codes, but it refuses all except your own deposit or exit. So no\n" +
+		Use: "pay REQUEST --key FILE", Short: "Pay a provider's request for a deposit, an exit or a stay, if the stake stays yours", Args: cobra.ExactArgs(1),
+		Long: "Pay a request that a provider has made by giving --owner to `validator deposit`, `exit` or `stay`.\n\n" +
+			"This is `pay --request`, with the same exit codes, but it refuses all except those, for your own stake. So no\n" +
 			"request can send the money to the provider. It needs no home, and pays a request only once.",
 	}
 	connect := p.sendingFlags(cmd)
@@ -112,14 +112,17 @@ func validatorPayCommand() *cobra.Command {
 	return cmd
 }
 
-// explainStakeRequest fails unless paying a request would stake the owner's money in its own name, or ask for an exit.
+// explainStakeRequest fails unless paying a request would stake the owner's money in its own name, or ask for an exit or a stay.
 func explainStakeRequest(uri string, chainID wire.Hash, owner ledger.Address) (string, error) {
 	order, err := client.ParseRequest(uri, chainID)
 	if err != nil {
 		return "", err
 	}
-	if key, isExit := registry.ParseExit(&ledger.Transfer{Payer: owner, Payee: order.Payee, Memo: order.Memo}); isExit {
+	asked := &ledger.Transfer{Payer: owner, Payee: order.Payee, Memo: order.Memo}
+	if key, isExit := registry.ParseExit(asked); isExit {
 		return fmt.Sprintf("This retires validator %s, if it is yours.", key), nil
+	} else if key, isStay := asked.Stay(); isStay {
+		return fmt.Sprintf("This keeps validator %x in the set for 90 days, if it is yours, even if it is silent.", key), nil
 	}
 	if order.Payee != ledger.StakingAccount {
 		return "", fmt.Errorf("this is no deposit, and no exit for %s: it would give %s to %s", owner, order.Amount, order.Payee)

@@ -43,9 +43,16 @@ func (n *node) validators(view *driver.View, syncing readiness.Reason) *rest.Val
 		return member && online.Has(index)
 	})
 	for i := range records {
-		list[i].Lag = lags.Of(records[i].Key)
+		list[i].Lag, list[i].RetiresFromMs = lags.Of(records[i].Key), n.retiresFromMs(view.Finalized.State, &records[i])
 	}
 	return &rest.Validators{Validators: list, FinalizedSlot: uint64(view.Finalized.Header.Slot)}
+}
+
+func (n *node) retiresFromMs(state *registry.State, v *registry.Validator) *uint64 {
+	if slot, applies := n.rules.RetiresFrom(state, v); applies {
+		return new(n.slots.StartMs(slot))
+	}
+	return nil
 }
 
 // take forgets whoever is no longer among the records.
@@ -55,6 +62,7 @@ func (c *census) take(records []registry.Validator, nowMs uint64, online func(bl
 		list[i] = rest.Validator{
 			Key: record.Key[:], Owner: record.Owner, Stake: record.Stake,
 			Stage: record.Stage.String(), SinceSlot: uint64(record.SinceSlot), Slashed: record.Slashed, Forfeit: record.Forfeit(),
+			RetiredForSilence: record.RetiredForSilence(),
 		}
 		seenMs, seen := c.lastSeenMs[record.Key]
 		if online(record.Key) {

@@ -74,6 +74,9 @@ func faultOf(v registry.Validator, missed bool) (fault, detail, remedy string) {
 		}
 		return rest.KeySlashed, "signed twice, and " + cost,
 			"find and stop the second copy before it costs you other keys, and then delete this one's file"
+	case v.RetiredForSilence():
+		return rest.KeyExiting, "was silent for 90 days, and is " + v.Stage.String(),
+			"its stake returns to its owner in full; delete its file once it has left, and stake a new key"
 	case missed:
 		return rest.KeyOffline, "is in the set, and its votes are not being counted", missedRemedy
 	case v.Stage >= registry.Exiting:

@@ -51,6 +51,9 @@ func (n *node) versions(final *registry.State) rest.Versions {
 	versions := rest.Versions{
 		InForce: final.Newest().Version.Number(), Known: n.knownVersion().Number(), ReadyStake: change.ReadyStake,
 	}
+	if change.ReadyStake > 0 {
+		versions.NeededStake = n.rules.NeededStake(final)
+	}
 	if change.DueSlot != 0 {
 		versions.ChangeAtMs = new(n.slots.StartMs(change.DueSlot))
 	}
@@ -141,7 +144,7 @@ func (n *node) snapshot() *admin.Snapshot {
 		Stale: !n.driver.View().WasCurrent && n.Clock.NowMs() >= n.slots.GenesisMs,
 		Slot:  n.slots.SlotAt(n.Clock.NowMs()), Rules: n.rules,
 		Chain: n.driver.Status(), Votes: n.collector.Status(), Keys: n.driver.Keys(), Charge: n.submitEvidence,
-		Score: n.score, SignedTwice: n.driver.SignedTwice,
+		Score: n.score, SignedTwice: n.driver.SignedTwice, RetiresFromMs: n.retiresFromMs,
 	}
 }
 

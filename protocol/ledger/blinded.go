@@ -1,7 +1,7 @@
 package ledger
 
-// Blinded returns what the consensus layer reads of a payload: all but its transfers, of which only the exits stay, each
-// with its outcome. The word is Ethereum's, for a beacon block whose payload is left with the engine.
+// Blinded returns what the consensus layer reads of a payload: all but its transfers, of which only the exits and stays are kept,
+// each with its outcome. The word is Ethereum's, for a beacon block whose payload is left with the engine.
 //
 // The header cannot vouch for a blinded body. So it is believed only from the node's own engine, which has checked the whole.
 // A block that miscounts its transfers is returned as it is, since it could not be told from its blinded form.
@@ -14,7 +14,7 @@ func (b *Block) Blinded() *Block {
 	body := &blinded.Body
 	body.Transfers, body.Outcomes = nil, nil
 	for i := range whole.Transfers {
-		if _, isExit := whole.Transfers[i].Exit(); isExit {
+		if whole.Transfers[i].IsExitOrStay() {
 			body.Transfers, body.Outcomes = append(body.Transfers, whole.Transfers[i]), append(body.Outcomes, whole.Outcomes[i])
 		}
 	}

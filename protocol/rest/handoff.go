@@ -182,10 +182,11 @@ type KeyFault struct {
 
 // Versions says how the next change of the rules stands. The numbers are zero until the beacon chain runs.
 type Versions struct {
-	InForce    uint32        `json:"in_force" doc:"The version of the rules of the newest era."`
-	Known      uint32        `json:"known" doc:"The newest version that this node's program knows."`
-	ReadyStake ledger.Amount `json:"ready_stake" doc:"Stake that is ready for the version after in_force. 90% gives notice."`
-	ChangeAtMs *uint64       `json:"change_at_ms" doc:"The soonest that that version takes effect; null unless notice is given."`
+	InForce     uint32        `json:"in_force" doc:"The version of the rules of the newest era."`
+	Known       uint32        `json:"known" doc:"The newest version that this node's program knows."`
+	ReadyStake  ledger.Amount `json:"ready_stake" doc:"Stake that is ready for the version after in_force."`
+	NeededStake ledger.Amount `json:"needed_stake,omitempty" doc:"How much gives notice. It is left out while none is ready."`
+	ChangeAtMs  *uint64       `json:"change_at_ms" doc:"The soonest that that version takes effect; null unless notice is given."`
 }
 
 // Warning is empty unless the rules have changed, or are about to, to a version that the program does not know.

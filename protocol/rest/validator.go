@@ -22,4 +22,7 @@ type Validator struct {
 	Forfeit    ledger.Amount  `json:"forfeit" doc:"The part of a slashed stake that its payout will burn. It rises if more stake is convicted before then."`
 	LastSeenMs *uint64        `json:"last_seen_ms" doc:"When this node last found that it had voted lately, if ever since the node started."`
 	Lag        string         `json:"lag,omitempty" enum:"late,absent" doc:"Set if its votes lag, as consensus.latency in /v1/handoff explains."`
+
+	RetiresFromMs     *uint64 `json:"retires_from_ms,omitempty" doc:"The soonest that it could be retired for silence. Each sign of life, and each stay by its owner, puts this off."`
+	RetiredForSilence bool    `json:"retired_for_silence,omitempty"`
 }

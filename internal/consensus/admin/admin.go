@@ -40,6 +40,8 @@ type Snapshot struct {
 	Score func(bls.PublicKey) *scorecard.Score
 	// SignedTwice reports whether the node has seen a key sign two things that conflict.
 	SignedTwice func(bls.PublicKey) bool
+	// RetiresFromMs is nil for a validator that silence could not retire.
+	RetiresFromMs func(*registry.State, *registry.Validator) *uint64
 	// Charge offers two conflicting votes of any era, and reports whether they are kept for a block.
 	Charge func(ctx context.Context, votes []beacon.Vote) (kept bool, err error)
 }
@@ -65,6 +67,9 @@ type Validator struct {
 	Syncing bool `json:"syncing,omitempty"`
 	// SignedTwice says that this node has seen it sign two things that conflict, since it started. That need not cost anything.
 	SignedTwice bool `json:"signed_twice,omitempty"`
+	// These are as in the public API.
+	RetiresFromMs     *uint64 `json:"retires_from_ms,omitempty"`
+	RetiredForSilence bool    `json:"retired_for_silence,omitempty"`
 	// Score is given only for a hosted key.
 	Score *scorecard.Score `json:"score,omitempty"`
 }
@@ -143,6 +148,7 @@ func serveValidator(w http.ResponseWriter, r *http.Request, now *Snapshot) {
 		Slashed: record.Slashed, Online: member && now.Votes.Online.Has(index), Hosted: slices.Contains(now.Keys, key),
 		Forfeit: record.Forfeit(), FinalizedSlot: finalized.Header.Slot, Score: now.Score(key),
 		OnlineUnknown: member && now.Votes.OnlineStake == 0, SignedTwice: now.SignedTwice(key),
+		RetiresFromMs: now.RetiresFromMs(finalized.State, &record), RetiredForSilence: record.RetiredForSilence(),
 	}
 	if record.Stage == registry.Left {
 		answer.WithdrawalSlot = record.HeldFrom() + beacon.Slot(now.Rules.WithdrawalDelaySlots)

@@ -51,7 +51,7 @@ func (r Rules) Apply(state *State, parent beacon.Ref, block *beacon.Block) (*Sta
 		for _, request := range payload.Body.Requests {
 			t.take(request)
 		}
-		t.takeExits(&payload.Body)
+		t.takeExitsAndStays(&payload.Body)
 	}
 	if t.slot >= t.tables.oldestLeftSlot+beacon.Slot(r.WithdrawalDelaySlots) {
 		t.release()
@@ -111,14 +111,13 @@ func (t *transition) finish() *State {
 	return &state
 }
 
-// takeExits retires the validators whose owners ask for it in a payload. An exit moves no money, so
+// takeExitsAndStays does what validators' owners ask for in a payload. Neither request moves money, so
 // there is nothing to queue or refund, and one that is not its owner's costs a look-up.
-func (t *transition) takeExits(body *ledger.Body) {
+func (t *transition) takeExitsAndStays(body *ledger.Body) {
 	transfers, outcomes := body.Transfers, body.Outcomes // The engine has yet to check that they are as many.
 	var places map[bls.PublicKey]int
 	for n := range transfers {
-		key, isExit := ParseExit(&transfers[n])
-		if !isExit || n < len(outcomes) && outcomes[n] == ledger.Declined {
+		if !transfers[n].IsExitOrStay() || n < len(outcomes) && outcomes[n] == ledger.Declined {
 			continue
 		}
 		if places == nil {
@@ -127,10 +126,19 @@ func (t *transition) takeExits(body *ledger.Body) {
 				places[v.Key] = i
 			}
 		}
-		if i, registered := places[key]; registered {
-			if v := t.validators[i]; v.Owner == transfers[n].Payer && v.Stage < Exiting {
-				t.edit()[i].retire(t.slot)
-			}
+		key, isExit := transfers[n].Exit()
+		if !isExit {
+			key, _ = transfers[n].Stay()
+		}
+		i, registered := places[key]
+		if !registered || t.validators[i].Owner != transfers[n].Payer {
+			continue
+		}
+		switch v := t.validators[i]; {
+		case isExit && v.Stage < Exiting:
+			t.edit()[i].retire(t.slot)
+		case !isExit && t.mayKeep(&v):
+			t.keep(&t.edit()[i])
 		}
 	}
 }
@@ -167,6 +175,9 @@ func (t *transition) openEra() {
 	validators := t.edit()
 	t.tables.previous, t.tables.current, t.tables.next = t.tables.current, t.tables.next, nil
 	set := t.tables.current
+	if set.Version.RetiresSilentValidators() && !t.tables.previous.Version.RetiresSilentValidators() {
+		t.startSilenceClocks(validators)
+	}
 	opened := max(t.slot, set.AnchorSlot+1) // So no two eras open in one slot, and the roll shows every set.
 	var convicted ledger.Amount
 	for i := range validators {

@@ -10,7 +10,7 @@ import (
 )
 
 // Each era takes attendance. Its blocks carry signs of life, which only set bits in the small part of
-// the state. Its boundary copies those bits into the validators' records, from which version.go then decides.
+// the state. Its boundary copies those bits into the validators' records, from which version.go and silence.go decide.
 
 // Attendance is who has shown life in one era. Its bitmaps are never changed in place.
 type Attendance struct {
@@ -72,8 +72,12 @@ func (t *transition) closeAttendance(validators []Validator) {
 	for i := range validators {
 		v := &validators[i]
 		if place, listed := t.Newest().Index(v.Key); listed && t.attendance.Set.Heard.Has(place) {
-			v.HeardAt, v.Saved = t.tables.countedSlots, 0
-			v.Ready = t.attendance.Set.Ready.Has(place)
+			v.HeardAt, v.Ready = t.tables.countedSlots, t.attendance.Set.Ready.Has(place)
+			if tooLate := t.Newest().Version.RetiresSilentValidators() && v.RetiredForSilence(); !tooLate {
+				v.Saved = 0
+			}
+		} else if !t.isHeard(t.tables, v) {
+			v.Ready = false // It would not vote under the new rules either.
 		}
 	}
 	t.attendance = Attendance{}
@@ -93,13 +97,14 @@ func (s *State) LastHeard() []beacon.Slot {
 	return heardAt
 }
 
-// SignsDue returns the sign, unsigned, by which a host's keys should say whether their program knows the next version.
+// SignsDue returns the sign, unsigned, by which a host's keys should say that they are there, and whether their
+// program knows the next version.
 func (r Rules) SignsDue(s *State, keys []bls.PublicKey, known ledger.Version) []beacon.SignOfLife {
 	set := s.Newest()
 	ready, hosted := r.NoticeSlots > 0 && known > set.Version, set.Pick(keys)
 	if !slices.ContainsFunc(s.tables.roll.list(), func(v Validator) bool {
 		place, listed := set.Index(v.Key)
-		return listed && hosted.Has(place) && !s.attendance.Set.Heard.Has(place) && v.Ready != ready
+		return listed && hosted.Has(place) && !s.attendance.Set.Heard.Has(place) && (v.Ready != ready || r.owesSign(s.tables, &v))
 	}) {
 		return nil
 	}

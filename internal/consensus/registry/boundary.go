@@ -83,7 +83,11 @@ func (t *transition) atBoundary() bool {
 // judged yet.
 func (t *transition) fixNextSet() (err error) {
 	before, current := t.edit(), t.tables.current
+	began := t.tables.countedSlots
 	t.closeAttendance(before)
+	if current.Version.RetiresSilentValidators() {
+		t.retireSilent(before, began)
+	}
 	set := beacon.Set{Era: current.Era + 1, AnchorSlot: t.slot, Seed: t.seed.Mix, Version: t.nextVersion(before)}
 	validators := slices.Clone(before)
 	if set.Members = t.seat(set, validators); len(set.Members) == 0 {
@@ -126,8 +130,8 @@ func (t *transition) seat(set beacon.Set, validators []Validator) (members []bea
 		case exiting && t.oldEnough(v.SinceSlot) && exits.admit(v.weight()),
 			v.Stage == Ejected && exits.admit(v.weight()):
 			v.become(Leaving, t.slot)
-		case v.seated():
-			v.MarkedSlot, v.Saved = 0, 0 // If version 3 began with no change of the set, they may be left over.
+		case v.seated() && !t.tables.current.Version.RetiresSilentValidators():
+			v.KeptAt, v.Saved = 0, 0 // If version 3 began with no change of the set, they may be left over.
 		}
 		if v.seated() {
 			members = append(members, beacon.Member{Key: v.Key, Stake: v.weight()})

@@ -10,7 +10,9 @@
 //     payer, or to the burn account;
 //   - a set changes only at a boundary, by slashings and requests that are three epochs old, and is
 //     never empty;
-//   - the rules change only with an era, after nine tenths of the set have been ready for a whole notice period;
+//   - the rules change only with an era, after nine tenths of the stake that is heard, and four fifths of all, have been
+//     ready for a whole notice period;
+//   - silence costs no stake, and no seat for 90 days. After that it takes a hundredth of the set a month at most;
 //   - offenders with up to a tenth of the stake lose nothing, those with a third lose everything,
 //     and none is paid sooner than if it had asked to exit;
 //   - one offence burns at most one stake, however often its key is staked;

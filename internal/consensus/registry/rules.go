@@ -33,6 +33,8 @@ type Rules struct {
 	network.Rules
 
 	ChainID wire.Hash
+	// DaySlots is zero but in the simulator, whose stories say how long their days are.
+	DaySlots uint64
 	// ParseDeposit returns the key that a memo proves, as [bls.ParseDepositMemo] does.
 	ParseDeposit func(memo []byte, chainID, payer [32]byte) (bls.PublicKey, error)
 }

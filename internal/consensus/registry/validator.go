@@ -41,7 +41,7 @@ type Validator struct {
 	SinceSlot beacon.Slot    // When it reached its stage.
 	Stage     Stage
 	Slashed   bool
-	// Suspended, MarkedSlot and Saved were set by the retired rules, and are kept because records are hashed.
+	// Suspended was set by the retired rules, and is kept because records are hashed.
 	Suspended bool
 	// Ready says that by its last sign of life it knows the next version of the rules.
 	Ready bool
@@ -57,11 +57,14 @@ type Validator struct {
 	// unless the retired rules burned all its stake at once, which is then zero.
 	Burned ledger.Amount
 
-	MarkedSlot beacon.Slot
+	// KeptAt is the count of slots, like HeardAt, until which its owner has excused its silence.
+	KeptAt beacon.Slot
 	// HeardAt is the count of slots, as [transition.closeAttendance] keeps it, at the end of the last era in
 	// which it showed life, or else when it joined.
 	HeardAt beacon.Slot
-	Saved   ledger.Amount
+	// Saved is how much of the allowance for retiring silent validators has gone to it. The retired rules had their own
+	// uses for this and KeptAt, and version 3 clears both.
+	Saved ledger.Amount
 }
 
 // weight is its stake as sets count it. One that was burned at once still counts until it has left the set.
@@ -113,6 +116,11 @@ func (v *Validator) retire(slot beacon.Slot) {
 // oneself, and takes effect in the payload that includes it. In a work block it does nothing.
 func Exit(owner ledger.Address, key bls.PublicKey) ledger.Transfer {
 	return ledger.Transfer{Payer: owner, Payee: owner, Amount: 1, Memo: slices.Concat([]byte(ledger.ExitPrefix), key[:])}
+}
+
+// Stay is like [Exit], but gives a silent validator another 90 days. Before version 4 it does nothing.
+func Stay(owner ledger.Address, key bls.PublicKey) ledger.Transfer {
+	return ledger.Transfer{Payer: owner, Payee: owner, Amount: 1, Memo: slices.Concat([]byte(ledger.StayPrefix), key[:])}
 }
 
 // ParseExit returns the validator that a transfer asks to retire, if it is an exit.

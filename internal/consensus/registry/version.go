@@ -5,20 +5,35 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
-// The rules move to their next version once nine tenths of the set have been ready for it at every boundary
+// The rules move to their next version once enough of the set has been ready for it at every boundary
 // of a notice period (rule 18, "Versions"). Nothing here knows what any version means, so a program that is
 // too old for the next one still works out the same set, and the same moment, as all the others.
 
-// unreadyDivisor leaves a tenth of the set free not to be ready. Two thirds must go on voting, so a
-// change survives another 23% who said that they were ready and were not.
-const unreadyDivisor = 10
+// neededStake is nine tenths of the stake that is heard, and at least four fifths of all. Two thirds must go on voting, so a
+// change survives from 23% down to 13% who said that they were ready and were not.
+func (r Rules) neededStake(t *tables, validators []Validator) ledger.Amount {
+	const unreadyDivisor, unreadyOrUnheardDivisor = 10, 5
+	total := t.newest().Total()
+	heard := total
+	for i := range validators {
+		if v := &validators[i]; v.seated() && !r.isHeard(t, v) {
+			heard -= v.weight()
+		}
+	}
+	return max(heard-heard/unreadyDivisor, total-total/unreadyOrUnheardDivisor)
+}
+
+// NeededStake is how much [RuleChange.ReadyStake] would give notice, as things stand.
+func (r Rules) NeededStake(s *State) ledger.Amount {
+	return r.neededStake(s.tables, s.tables.roll.list())
+}
 
 // nextVersion returns the version of the next era's rules. The handoff comes first: until the chain has
 // a payload, no notice is given.
 func (t *transition) nextVersion(validators []Validator) ledger.Version {
 	set, tables := t.tables.current, t.tables
-	switch total := set.Total(); {
-	case t.NoticeSlots == 0 || !t.handedOff || readyStake(validators) < total-total/unreadyDivisor:
+	switch {
+	case t.NoticeSlots == 0 || !t.handedOff || readyStake(validators) < t.neededStake(tables, validators):
 		tables.changeAt = 0
 	case tables.changeAt == 0:
 		tables.changeAt = tables.countedSlots + beacon.Slot(t.NoticeSlots)

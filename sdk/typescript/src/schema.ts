@@ -1745,6 +1745,12 @@ export interface components {
             last_seen_ms: number | null;
             /** @description An Ed25519 public key in bech32m. */
             owner: string;
+            retired_for_silence?: boolean;
+            /**
+             * Format: int64
+             * @description The soonest that it could be retired for silence. Each sign of life, and each stay by its owner, puts this off.
+             */
+            retires_from_ms?: number;
             /**
              * Format: int64
              * @description When it reached its stage.
@@ -1785,7 +1791,9 @@ export interface components {
              * @description The newest version that this node's program knows.
              */
             known: number;
-            /** @description Stake that is ready for the version after in_force. 90% gives notice. */
+            /** @description How much gives notice. It is left out while none is ready. */
+            needed_stake?: string;
+            /** @description Stake that is ready for the version after in_force. */
             ready_stake: string;
         } & {
             [key: string]: unknown;

@@ -22,8 +22,8 @@ import { looksSalted, salted, unsalted } from "./salt.js";
 const REFERENCE_BYTES = 16;
 export const STAKING_ACCOUNT = toHex(utf8ToBytes("larchmont/account/staking/v1/003"));
 const [DEPOSIT_MIN, DEPOSIT_MEMO_BYTES] = [1_000_000n, 144];
-/** "exit", and a validator's key. */
-const EXIT_MEMO = /^65786974.{96}$/;
+/** "exit" or "stay", and a validator's key. */
+const EXIT_OR_STAY_MEMO = /^(65786974|73746179).{96}$/;
 const FIELDS = ["payer", "payee", "amount", "fee", "expires_at_ms", "reference", "memo", "bundle", "signature"];
 /** How many times the network's least fee is paid without being asked for. */
 const FEE_MULTIPLE_MAX = 100n;
@@ -239,7 +239,7 @@ function takesSalt(moves: ReturnType<typeof movesOf>, memo: string): boolean {
 /** Whether the ledger would decline an equal transfer, so that nothing is lost if the two are one. */
 function isDoneOnce({ payer, payee, bundle }: ReturnType<typeof movesOf>, memo: string): boolean {
   if (bundle) return bundle.steps.some(({ kind }) => kind !== "pay" && kind !== "hold");
-  return payee === payer && EXIT_MEMO.test(memo);
+  return payee === payer && EXIT_OR_STAY_MEMO.test(memo);
 }
 
 /** Returns the fields that say who pays whom. */

@@ -10,8 +10,11 @@ import (
 )
 
 func TestEachStoryKeepsEveryPromiseAndItsControlBreaksOne(t *testing.T) {
-	broken := map[string]string{"censor": "upgraded", "storm": "upgraded", "upgrade": "live", "split": "final"}
+	broken := map[string]string{"censor": "upgraded", "storm": "upgraded", "upgrade": "live", "split": "final", "exodus": "upgraded"}
 	for _, story := range consensus.Stories() {
+		if story == "decade" {
+			continue // It takes minutes. "exodus" plays half a year, and the registry's tests play all ten without votes.
+		}
 		t.Run(story, func(t *testing.T) {
 			t.Parallel()
 			years := consensus.Years{Seed: 1, Story: story, Attack: "ambush"}

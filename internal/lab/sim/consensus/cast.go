@@ -51,6 +51,8 @@ type cast struct {
 	version ledger.Version
 	// These are as in [network.Rules].
 	noticeSlots, eraSlots uint64
+	// daySlots replaces the constant, if it is set.
+	daySlots uint64
 	// withdrawalDelaySlots is three epochs unless it is set.
 	withdrawalDelaySlots uint64
 }

@@ -120,7 +120,7 @@ func newWorld(r *rand.Rand, c cast) (*world, error) {
 		nowMs:    genesisMs - 4*slotMs,
 		cast:     c,
 		checker:  beacon.Checker{BeaconID: beacon.ID(chainID), Scheme: kernel.Scheme{}},
-		rules:    registry.Rules{Rules: rules, ChainID: chainID, ParseDeposit: parseDepositMemo},
+		rules:    registry.Rules{Rules: rules, ChainID: chainID, DaySlots: cmp.Or(c.daySlots, daySlots), ParseDeposit: parseDepositMemo},
 		genesis:  core.Genesis(state),
 		ledger:   newLedgerModel(c.requests()),
 		weather:  calm(),

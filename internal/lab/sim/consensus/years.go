@@ -15,14 +15,15 @@ const (
 	// daySlots stands for a day. Its eras are the shortest that a network may have, an eighth of that,
 	// so every step that waits for a boundary is slower than on the real network.
 	daySlots = 16 * epochSlots
-	dayMs    = daySlots * slotMs
+	// shortDaySlots is one such era, which stands for a day in the stories that last months.
+	shortDaySlots = daySlots / 8
 	// percentStake is the stake of each of the hundred validators of a story.
 	percentStake = 1_000_000
 	// formerVersion is the one from which stories change to the newest.
 	formerVersion = ledger.NewestVersion - 1
 )
 
-// Years describes a run of days or weeks after the handoff, audited like any other.
+// Years describes a run of days or years after the handoff, audited like any other.
 type Years struct {
 	Seed uint64
 	// Story is one of [Stories], and Attack is how its attackers behave, as for [Steady.Attack].
@@ -46,23 +47,28 @@ type story struct {
 	percents  []int
 	attackers int
 	// version is the genesis's, and the last that the hosts' programs know at first.
-	version ledger.Version
-	play    func(*saga)
+	version  ledger.Version
+	daySlots uint64
+	play     func(*saga)
 }
 
 func stories(control bool) map[string]story {
-	partition := story{[]int{3, 34, 33, 15, 15}, 1, ledger.NewestVersion, (*saga).partition}
-	split := story{[]int{24, 23, 23, 15, 15}, 1, ledger.NewestVersion, (*saga).split}
+	partition := story{[]int{3, 34, 33, 15, 15}, 1, ledger.NewestVersion, daySlots, (*saga).partition}
+	split := story{[]int{24, 23, 23, 15, 15}, 1, ledger.NewestVersion, daySlots, (*saga).split}
+	decade := story{[]int{10, 30, 30, 30}, 1, ledger.NewestVersion, shortDaySlots, (*saga).decade}
 	if control {
+		decade.version = ledger.Version3
 		split.percents = []int{36, 31, 31, 1, 1}
 		partition = split
 	}
 	return map[string]story{
 		"partition": partition,
 		"split":     split,
-		"censor":    {[]int{15, 15, 20, 20, 19, 11}, 2, formerVersion, (*saga).censor},
-		"storm":     {[]int{15, 17, 17, 17, 17, 17}, 1, formerVersion, (*saga).storm},
-		"upgrade":   {[]int{10, 8, 22, 20, 20, 20}, 1, formerVersion, (*saga).upgrade},
+		"censor":    {[]int{15, 15, 20, 20, 19, 11}, 2, formerVersion, daySlots, (*saga).censor},
+		"storm":     {[]int{15, 17, 17, 17, 17, 17}, 1, formerVersion, daySlots, (*saga).storm},
+		"upgrade":   {[]int{10, 8, 22, 20, 20, 20}, 1, formerVersion, daySlots, (*saga).upgrade},
+		"exodus":    {[]int{10, 30, 30, 30}, 1, ledger.NewestVersion, shortDaySlots, (*saga).exodus},
+		"decade":    decade,
 	}
 }
 
@@ -80,8 +86,9 @@ type saga struct {
 	*world
 	Years
 
-	witness *node
-	outcome Outcome
+	daySlots uint64
+	witness  *node
+	outcome  Outcome
 	// finalMs is when the witness last finalized a block, and finalSlot is that block's.
 	finalMs   uint64
 	finalSlot beacon.Slot
@@ -94,7 +101,8 @@ func PlayYears(y Years) (Outcome, error) {
 	if !known || attack == honest || attack == lingerer || attack == whisperer {
 		return Outcome{}, fmt.Errorf("no story is called %q, or no attack that lasts %q", y.Story, y.Attack)
 	}
-	c := cast{hosts: make([]conduct, len(story.percents)), version: story.version, noticeSlots: daySlots, eraSlots: daySlots / 8}
+	c := cast{hosts: make([]conduct, len(story.percents)), version: story.version, noticeSlots: daySlots, eraSlots: shortDaySlots}
+	c.daySlots = story.daySlots
 	for host, percent := range story.percents {
 		for range percent {
 			c.add(host, percentStake)
@@ -110,7 +118,7 @@ func PlayYears(y Years) (Outcome, error) {
 	if err != nil {
 		return Outcome{}, err
 	}
-	s := &saga{world: w, Years: y, witness: w.nodes[story.attackers], finalMs: genesisMs}
+	s := &saga{world: w, Years: y, daySlots: story.daySlots, witness: w.nodes[story.attackers], finalMs: genesisMs}
 	terminal := w.ledger.mine(w.ledger.lastBelow(), w.nowMs)
 	for i, n := range w.nodes {
 		n.engine.learn(terminal)
@@ -127,12 +135,12 @@ func PlayYears(y Years) (Outcome, error) {
 }
 
 // pass lets days go by, and calls check after each slot. It returns early if a promise is broken.
-func (s *saga) pass(days uint64, check func()) { s.passSlots(days*daySlots, check) }
+func (s *saga) pass(days uint64, check func()) { s.passSlots(days*s.daySlots, check) }
 
 func (s *saga) passSlots(slots uint64, check func()) {
 	for untilMs := s.nowMs + slots*slotMs; s.nowMs < untilMs && s.audit.broken == nil; {
 		s.runUntil(s.nowMs+slotMs, nil)
-		s.outcome.Days = float64(s.nowMs-genesisMs) / dayMs
+		s.outcome.Days = float64(s.nowMs-genesisMs) / float64(s.daySlots*slotMs)
 		if final := s.final(); final.Header.Slot > s.finalSlot {
 			s.finalMs, s.finalSlot = s.nowMs, final.Header.Slot
 		}
@@ -199,9 +207,11 @@ func (s *saga) split() {
 }
 
 // upgradeAll restarts the hosts on the newest program, one by one.
-func (s *saga) upgradeAll() {
+func (s *saga) upgradeAll() { s.upgradeAllTo(ledger.NewestVersion) }
+
+func (s *saga) upgradeAllTo(version ledger.Version) {
 	for _, n := range s.nodes {
-		n.upgrade(ledger.NewestVersion)
+		n.upgrade(version)
 		s.passSlots(epochSlots, s.wantLive)
 	}
 }
