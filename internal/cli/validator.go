@@ -332,7 +332,9 @@ func (s staking) send(cmd *cobra.Command, orders []client.Order) error {
 
 // checkFunds is needed because a mined block declines a transfer without a word: no outcome is final yet.
 func (s staking) checkFunds(ctx context.Context, nodes *client.Client, orders []client.Order) error {
-	account, err := awaitAccount(ctx, nodes, s.owner.Address())
+	account, err := onceServing(ctx, stakeRequestTimeout, func(ctx context.Context) (rest.Account, error) {
+		return nodes.Account(ctx, s.owner.Address(), rest.ViewHead)
+	})
 	if err != nil {
 		return err
 	}
@@ -350,18 +352,18 @@ func (s staking) checkFunds(ctx context.Context, nodes *client.Client, orders []
 	return nil
 }
 
-// awaitAccount waits while the node is syncing, as it is for a few seconds after `validator create`.
-func awaitAccount(ctx context.Context, nodes *client.Client, address ledger.Address) (rest.Account, error) {
-	ctx, cancel := context.WithTimeout(ctx, stakeRequestTimeout)
+// onceServing repeats a question while the node is syncing, as it is for a few seconds after `validator create`.
+func onceServing[Answer any](ctx context.Context, patience time.Duration, ask func(context.Context) (Answer, error)) (Answer, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	for {
-		account, err := nodes.Account(ctx, address, rest.ViewHead)
+		answer, err := ask(ctx)
 		if problem, ok := errors.AsType[*rest.Problem](err); !ok || problem.Code != rest.CodeSyncing {
-			return account, err
+			return answer, err
 		}
 		select {
 		case <-ctx.Done():
-			return account, err
+			return answer, err
 		case <-time.After(syncingPollInterval):
 		}
 	}

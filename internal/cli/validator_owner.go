@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -96,13 +97,16 @@ func (s *staking) lookUpAt(ctx context.Context, chosen []string) error {
 	return err
 }
 
-func listValidators(ctx context.Context, nodes *client.Client) (listed []rest.Validator, _ error) {
-	err := nodes.AnyNode(ctx, func(node client.Node) error {
-		answer, err := node.Validators(ctx)
-		listed = answer.Validators
-		return err
+func listValidators(ctx context.Context, nodes *client.Client) ([]rest.Validator, error) {
+	const patience = 20 * time.Second
+	answer, err := onceServing(ctx, patience, func(ctx context.Context) (answer rest.Validators, err error) {
+		err = nodes.AnyNode(ctx, func(node client.Node) (err error) {
+			answer, err = node.Validators(ctx)
+			return err
+		})
+		return answer, err
 	})
-	return listed, err
+	return answer.Validators, err
 }
 
 // pickValidators returns a row for each key.
@@ -142,7 +146,7 @@ func showValidatorsAt(cmd *cobra.Command, config client.Config, chosen []string,
 	if len(keys) > 0 {
 		validators = pickValidators(validators, keys)
 	} else if validators = slices.DeleteFunc(validators, func(v rest.Validator) bool { return v.Owner != owner }); len(validators) == 0 {
-		return exitError{exitNo, fmt.Errorf("%s owns no validator: no deposit of its is final, or all have been paid out", owner)}
+		return fmt.Errorf("%s owns no validator: no deposit of its is final, or all have been paid out", owner)
 	}
 	lines := make([]string, len(validators))
 	for i, v := range validators {
