@@ -27,9 +27,10 @@ func TestTenYearsThatLoseATwentiethEachKeepAQuorumAndChangeTheRulesTwice(t *test
 			c.silence(order[0])
 			lost += stakes[order[0]]
 		}
-		if day == 3*365 || day == 8*365 {
+		switch day {
+		case 3 * 365, 8 * 365:
 			c.known++
-		} else if day == 3*365+9 || day == 8*365+9 {
+		case 3*365 + 9, 8*365 + 9:
 			c.wantVersion(t, c.known)
 		}
 		c.until(float64(day + 1))
