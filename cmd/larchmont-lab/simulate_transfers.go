@@ -47,6 +47,9 @@ func simulateTransfersCommand() *cobra.Command {
 	flags.IntVar(&config.Hubs, "hubs", 0, "nodes that carry transfers to the proposers; a network with over 256 validator hosts has 48")
 	flags.IntVar(&config.FaultyPercent, "faulty", 0, "percent of nodes that fail when measuring starts")
 	flags.StringVar((*string)(&config.Fault), "fault", string(config.Fault), "how: dead, withholding or mislabelling")
+	flags.IntVar(&config.StarvedPercent, "starved", 0, "percent of nodes that wait for the processor before each beat")
+	flags.DurationVar(&config.StarvedWait, "starved-wait", config.StarvedWait, "how long they wait, on average")
+	flags.IntSliceVar(&config.Lacking, "lacking", nil, "also time each block until a quorum lacks at most so many of its transfers")
 	return cmd
 }
 
@@ -67,6 +70,9 @@ func simulateTransfers(out io.Writer, config transfers.Config, designs []string)
 		fmt.Fprintf(table, "%s\t%d/%d/%d\t%d/%d\t%d/%d\t%.2f/%.1f\t%.1f/%.1f\t%.0f\t%.2f\t%d\n", design, r.Pool.P50, r.Pool.P99, r.Pool.P999,
 			r.Block.P50, r.Block.P99, r.Whole.P50, r.Whole.P99,
 			r.Copies, r.CopiesMax, r.UploadMbit, r.UploadMbitMax, r.MessagesPerS, r.PulledPercent, r.Missed)
+		for i, filled := range r.Filled {
+			fmt.Fprintf(table, "  lacking %d\t\t\t%d/%d after it\t\t\t\t\t\n", run.Lacking[i], filled.P50, filled.P99)
+		}
 	}
 	return nil
 }

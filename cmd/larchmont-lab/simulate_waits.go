@@ -57,7 +57,11 @@ func simulateWaitsCommand() *cobra.Command {
 	flags.Uint64Var(&s.Rate, "rate", 0, "transfers a second, which then need room in blocks; without it every block holds all that have come")
 	flags.Uint64Var(&s.TransferUs, "transfer-us", 0, "with --rate: the microseconds in which an engine executes a transfer")
 	flags.Uint64Var(&s.JitterMs, "jitter-ms", 0, "the mean of a random wait before each build; each execution waits half as long")
-	flags.IntVar(&s.VoteHops, "vote-hops", 1, "how many links a vote crosses; a block crosses one")
+	flags.IntVar(&s.VoteHops, "vote-hops", 1, "how many links a vote crosses")
+	flags.IntVar(&s.BlockHops, "block-hops", 1, "how many links a block crosses")
+	flags.Uint64Var(&s.FillMs, "fill-ms", 0, "how long a node has a block's header before it has the transfers, on average")
+	flags.IntVar(&s.Starved, "starved", 0, "how many of the hosts that are up wait for the processor at each step")
+	flags.Uint64Var(&s.StarvedMs, "starved-ms", 600, "their mean wait before a build; an execution waits half as long, and a message a quarter")
 	flags.Uint64Var(&s.ClocksApartMs, "clocks-apart-ms", 0, "how far the clocks differ")
 	// A trace shows each step that led to a result. It is off because it is very long. Turn it on to study one seed. The
 	// gain was not measured (journal/simulator.md).

@@ -21,9 +21,15 @@ type Steady struct {
 	// Hosts have equal stakes. Of them Down never start, and Attackers behave as Attack names.
 	Hosts, Down, Attackers int
 	Attack                 string
-	// A block crosses one link, and a vote VoteHops of them.
+	// A vote crosses VoteHops links, and a block BlockHops, or else one.
 	LinkMinMs, LinkMaxMs uint64
-	VoteHops             int
+	VoteHops, BlockHops  int
+	// FillMs, unless zero, has blocks travel compact. A node then has a header this long before the block, give or take half.
+	FillMs uint64
+	// Starved hosts wait StarvedMs on average for the processor before they build, half as long before they execute,
+	// and a quarter as long to send or take a message.
+	Starved   int
+	StarvedMs uint64
 	// Quick has the engines take a fifth of the time, so that the links alone set the pace.
 	Quick bool
 	// Rate, unless zero, is how many transfers come in a second. Payloads then hold only those that they have room for, and
@@ -84,11 +90,15 @@ func MeasureWaits(s Steady) (Waits, error) {
 	}
 	w.weather, w.voteHops, w.trace = weather{delayMinMs: s.LinkMinMs, delayMaxMs: s.LinkMaxMs}, s.VoteHops, s.Trace
 	w.quick, w.ledger.loaded = s.Quick, s.Quick
+	w.blockHops, w.fillMs = s.BlockHops, s.FillMs
 	w.timings = &timings{honestMs: map[wire.Hash]uint64{}, finalMs: map[*node][]uint64{}}
 	terminal := w.ledger.mine(w.ledger.lastBelow(), w.nowMs)
-	for _, n := range w.nodes[:s.Hosts-s.Down] {
+	for i, n := range w.nodes[:s.Hosts-s.Down] {
 		n.skewMs = int64(w.between(0, s.ClocksApartMs)) - int64(s.ClocksApartMs/2)
 		n.engine.transferUs, n.engine.jitterMs = s.TransferUs, s.JitterMs
+		if i >= s.Hosts-s.Down-s.Starved {
+			n.engine.jitterMs, n.starvedMs = s.StarvedMs, s.StarvedMs
+		}
 		n.engine.learn(terminal)
 		n.start()
 	}

@@ -72,6 +72,9 @@ type world struct {
 	quick    bool     // Engines have time to spare.
 	voteHops int      // The links between a voter and whoever counts its vote.
 	timings  *timings // Nil but in a steady run.
+	// blockHops and fillMs are those of a [Steady] run.
+	blockHops int
+	fillMs    uint64
 	// oneWay lets side 0 hear the others, though they do not hear it.
 	oneWay    bool
 	attacking bool
@@ -200,7 +203,7 @@ func (w *world) send(from, to *node, hops int, deliver func()) {
 	}
 	heldMs, shown := from.withhold()
 	for copies := 0; shown && (copies == 0 || copies == 1 && w.chance(w.weather.duplication)); copies++ {
-		delayMs := heldMs
+		delayMs := heldMs + from.queuedMs() + to.queuedMs()
 		for range hops {
 			delayMs += w.between(w.weather.delayMinMs, w.weather.delayMaxMs)
 		}

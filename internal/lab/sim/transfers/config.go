@@ -3,6 +3,7 @@ package transfers
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/txgossip/plumtree"
@@ -44,6 +45,11 @@ type Config struct {
 
 	Fault         Fault
 	FaultyPercent int
+	// StarvedPercent of the nodes wait for the processor before each beat, for StarvedWait on average.
+	StarvedPercent int
+	StarvedWait    time.Duration
+	// Lacking are the numbers of a block's transfers for which [Result.Filled] is wanted.
+	Lacking []int
 }
 
 // DefaultConfig is the network as built, with links that give gossip of about 300 to 800 ms.
@@ -51,6 +57,7 @@ func DefaultConfig(nodes int) Config {
 	c := Config{
 		Seed: 1, Nodes: nodes, Origins: min(nodes, 400), PerSecond: 1000, Warm: 10 * time.Second, Measure: 6 * time.Second,
 		Policy: plumtree.DefaultPolicy(), Sources: plumtree.SourcesMax, Fault: Dead, BlockEveryMs: slotMs,
+		StarvedWait: 200 * time.Millisecond,
 	}
 	switch {
 	case nodes < 100:
@@ -94,6 +101,8 @@ func (c Config) check() error {
 		return errors.New("blocks must be a millisecond or more apart")
 	case c.FaultyPercent < 0 || c.FaultyPercent > 90:
 		return errors.New("between 0 and 90% of nodes may be faulty")
+	case c.StarvedPercent < 0 || c.StarvedPercent > 100 || c.StarvedWait < 0 || slices.ContainsFunc(c.Lacking, func(n int) bool { return n < 0 }):
+		return errors.New("between 0 and 100% of nodes may be starved, and no wait or count can be negative")
 	case c.Fault != Dead && c.Fault != Withholding && c.Fault != Mislabelling:
 		return fmt.Errorf("unknown fault %q; choose dead, withholding or mislabelling", c.Fault)
 	}

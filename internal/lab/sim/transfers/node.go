@@ -25,15 +25,18 @@ type node struct {
 	random *rand.Rand
 	peers  []*node
 	faulty bool
+	// starved nodes wait for the processor before each beat.
+	starved bool
 
 	clients []int // The transfers that it is yet to be given.
 	inbox   kernel.Schedule[uint64, event]
 	outbox  []event
-	beatMs  uint64 // When it beats,
+	dueMs   uint64 // When it should beat,
+	beatMs  uint64 // and when it does,
 	busy    bool   // if there is a reason.
 
 	pooled                             []bool
-	arrivedMs                          []uint64 // Only for proposers.
+	arrivedMs                          []uint64 // Only for proposers and the sample of voters.
 	delays                             histogram
 	bytes, sentBytes, messages, pulled int
 }
@@ -69,10 +72,18 @@ func (n *node) run(untilMs uint64) {
 			n.beat(nowMs)
 			n.busy = false
 		}
-		if atMs, due := n.router.NextBeatMs(nowMs); due && (!n.busy || atMs+1 < n.beatMs) {
-			n.busy, n.beatMs = true, atMs+n.random.Uint64N(2) // Timers are late, so nodes drift.
+		if atMs, due := n.router.NextBeatMs(nowMs); due && (!n.busy || atMs+1 < n.dueMs) {
+			n.busy, n.dueMs = true, atMs+n.random.Uint64N(2) // Timers are late, so nodes drift.
+			n.beatMs = n.dueMs + n.queuedMs()
 		}
 	}
+}
+
+func (n *node) queuedMs() uint64 {
+	if !n.starved {
+		return 0
+	}
+	return uint64(n.random.ExpFloat64() * float64(n.StarvedWait.Milliseconds()))
 }
 
 func (n *node) receive(e event) {

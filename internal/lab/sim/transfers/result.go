@@ -21,6 +21,8 @@ type Result struct {
 	Block Delays
 	// Whole is the time until two thirds of the pools hold all of the transfer's block, and so could vote for its compact form.
 	Whole Delays
+	// Filled is the time from a proposal until two thirds of all nodes lack no more of its transfers than each of [Config.Lacking].
+	Filled []Delays
 	// Copies is the bytes that a node received, framing included, over those of the transfers.
 	Copies float64
 	// CopiesMax is the same for the node that received most, which has usually been a proposer.
@@ -43,6 +45,9 @@ func (w *world) result() Result {
 		}
 	}
 	r.Whole = w.untilWhole()
+	for _, lacking := range w.Lacking {
+		r.Filled = append(r.Filled, w.untilFilled(lacking))
+	}
 	sound := 0.0
 	for _, n := range w.nodes {
 		if n.faulty {
@@ -66,20 +71,9 @@ func (w *world) result() Result {
 
 // untilWhole takes the proposers for a sample of the pools.
 func (w *world) untilWhole() Delays {
-	blocks := map[uint64][]int{}
-	for number := range w.transfers {
-		atMs := w.proposedMs(number)
-		blocks[atMs] = append(blocks[atMs], number)
-	}
 	var waits histogram
-	for proposedMs, numbers := range blocks {
-		wholeMs := slices.Repeat([]uint64{proposedMs}, len(w.proposers))
-		for i, n := range w.proposers {
-			for _, number := range numbers {
-				wholeMs[i] = max(wholeMs[i], cmp.Or(n.arrivedMs[number], w.endMs))
-			}
-		}
-		slices.Sort(wholeMs)
+	for proposedMs, numbers := range w.blocks() {
+		wholeMs := w.filledMs(w.proposers, proposedMs, numbers, 0)
 		for _, number := range numbers {
 			if sentMs := w.transfers[number].sentMs; w.measures(sentMs) {
 				waits.add(wholeMs[len(wholeMs)*2/3] - sentMs)
@@ -87,6 +81,41 @@ func (w *world) untilWhole() Delays {
 		}
 	}
 	return waits.delays()
+}
+
+func (w *world) untilFilled(lacking int) Delays {
+	var waits histogram
+	for proposedMs, numbers := range w.blocks() {
+		if filledMs := w.filledMs(w.voters, proposedMs, numbers, lacking); len(filledMs) > 0 && w.measures(proposedMs) {
+			quorum := min(len(filledMs)*200/(3*(100-w.FaultyPercent)), len(filledMs)-1)
+			waits.add(filledMs[quorum] - proposedMs)
+		}
+	}
+	return waits.delays()
+}
+
+// blocks lists the transfers of each, by when it was proposed.
+func (w *world) blocks() map[uint64][]int {
+	blocks := map[uint64][]int{}
+	for number := range w.transfers {
+		atMs := w.proposedMs(number)
+		blocks[atMs] = append(blocks[atMs], number)
+	}
+	return blocks
+}
+
+// filledMs returns, in order, when each of some nodes lacked no more than so many of a block's transfers.
+func (w *world) filledMs(nodes []*node, proposedMs uint64, numbers []int, lacking int) (timesMs []uint64) {
+	for _, n := range nodes {
+		arrivedMs := slices.Repeat([]uint64{proposedMs}, lacking+1)
+		for _, number := range numbers {
+			arrivedMs = append(arrivedMs, cmp.Or(n.arrivedMs[number], w.endMs))
+		}
+		slices.Sort(arrivedMs)
+		timesMs = append(timesMs, arrivedMs[len(arrivedMs)-1-lacking])
+	}
+	slices.Sort(timesMs)
+	return timesMs
 }
 
 // proposedMs returns when a transfer entered a block, or a slot after the run's end if it never did.

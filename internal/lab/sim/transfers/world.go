@@ -15,6 +15,8 @@ import (
 const (
 	slotMs = 2000
 	dials  = 8
+	// votersMax is the size of the sample by which blocks are timed.
+	votersMax = 200
 	// drainMs lets the last transfers arrive. Others keep coming, as they would.
 	drainMs       = 4000
 	transferBytes = 172
@@ -35,6 +37,7 @@ type world struct {
 	transfers []transfer
 	hubs      []*node
 	proposers []*node // By block.
+	voters    []*node // A sample of the sound nodes that never propose.
 }
 
 // Run plays a network, and measures its sound nodes.
@@ -50,6 +53,7 @@ func Run(config Config) (Result, error) {
 	w.connect(random)
 	w.planTransfers(random)
 	w.planProposals(random)
+	w.sampleVoters()
 	// Nothing sent in one step can arrive in it, so the nodes can take each step side by side.
 	stepMs := uint64(config.LinkMin.Milliseconds())
 	for nowMs := uint64(0); nowMs < w.endMs; nowMs += stepMs {
@@ -60,9 +64,11 @@ func Run(config Config) (Result, error) {
 
 func (w *world) connect(random *rand.Rand) {
 	for i := range w.Nodes {
+		firstMs := random.Uint64N(plumtree.BeatMs)
 		w.nodes = append(w.nodes, &node{
 			world: w, index: i, id: plumtree.Peer(strconv.Itoa(i)), router: plumtree.New(w.Policy, plumtree.Origin(i)),
-			random: rand.New(rand.NewPCG(w.Seed, uint64(i)+1)), beatMs: random.Uint64N(plumtree.BeatMs), busy: true,
+			random: rand.New(rand.NewPCG(w.Seed, uint64(i)+1)), dueMs: firstMs, beatMs: firstMs, busy: true,
+			starved: i*w.StarvedPercent%100 >= 100-w.StarvedPercent,
 		})
 	}
 	for _, i := range random.Perm(w.Nodes)[:w.Nodes*w.FaultyPercent/100] {
@@ -117,6 +123,14 @@ func (w *world) planProposals(random *rand.Rand) {
 				request := event{atMs: atMs + w.delayMs(n, source), from: n, to: source, proposalMs: youngMs}
 				source.inbox.Add(request.atMs, request)
 			}
+		}
+	}
+}
+
+func (w *world) sampleVoters() {
+	for _, n := range w.nodes {
+		if !n.faulty && n.arrivedMs == nil && len(w.voters) < votersMax {
+			n.arrivedMs, w.voters = make([]uint64, len(w.transfers)), append(w.voters, n)
 		}
 	}
 }
