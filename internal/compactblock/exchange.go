@@ -59,6 +59,8 @@ type Config struct {
 	Engine engineapi.Bodies
 	// Timeout is how long one peer is waited for before another is asked. Zero is the default.
 	Timeout time.Duration
+	// MayPush takes bytes from the budget for what is sent unasked. If it is nil, the exchange has no part in parity.
+	MayPush func(bytes int) bool
 	Clock   clock.Clock
 	Metrics prometheus.Registerer
 }
@@ -67,14 +69,16 @@ type Config struct {
 type Exchange struct {
 	config             Config
 	questions, answers *p2p.Stream
+	parities           *p2p.Stream
 	metrics            *metrics
 
 	// reading is the context of all reads from the engine.
 	reading     context.Context
 	stopReading context.CancelFunc
 
-	mu     sync.Mutex // Guards cached, and all that they point to.
+	mu     sync.Mutex // Guards what follows, and all that it points to.
 	cached []*entry
+	early  []*heardParity // The oldest first.
 }
 
 // An entry is a block that is being reconstructed, or was lately.
@@ -87,8 +91,12 @@ type entry struct {
 	origin string     // The sender's subnet.
 	askers map[p2p.PeerID]*asker
 	expiry *time.Timer
-	// over is closed when the entry is reconstructed, or dropped incomplete. gathered says that peers have sent the last that it lacked.
+	// over is closed when the entry is reconstructed, or dropped incomplete. gathered says that peers have sent all that it
+	// needs, as transfers or as parity.
 	over, gathered chan struct{}
+	// parity is nil until one comes. owedParity are those to whom the block has been pushed without it.
+	parity     *heardParity
+	owedParity []p2p.PeerID
 	// readers counts the calls of [Exchange.readOwed] that are due. One goroutine makes them all.
 	readers int
 
@@ -123,6 +131,12 @@ func New(config Config) *Exchange {
 		Name: ResponseStream, MessageBytesMax: 64 + batchMax*transferBytesMax, PerSecond: 50, Burst: 100,
 		Answers: true, Handle: x.receiveAnswer,
 	})
+	if config.MayPush != nil {
+		x.parities = config.Host.Stream(p2p.StreamConfig{
+			Name: ParityStream, MessageBytesMax: parityBytesMax, QueueBytesMax: 2 * parityBytesMax,
+			PerSecond: 12, Burst: 24, Handle: x.receiveParity,
+		})
+	}
 	return x
 }
 
@@ -136,7 +150,7 @@ func (x *Exchange) Offer(block *ledger.Block) {
 	close(x.cache(completeBlock(block), block.Header.TimeMs, servedFor).over)
 }
 
-// Invite lets hosts that are not peers ask for a block that this node has sent them.
+// Invite lets hosts that are not peers ask for a block that this node has sent them, and has its parity follow it.
 func (x *Exchange) Invite(block wire.Hash, hosts []p2p.PeerID) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
@@ -144,6 +158,8 @@ func (x *Exchange) Invite(block wire.Hash, hosts []p2p.PeerID) {
 		for _, id := range hosts {
 			e.askers[id] = cmp.Or(e.askers[id], new(asker))
 		}
+		e.owedParity = hosts
+		x.passOnParity(e)
 	}
 }
 

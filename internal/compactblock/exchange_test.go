@@ -48,7 +48,7 @@ func connected(t *testing.T, count int, timeout time.Duration, prepare ...func(i
 	var hosts []*p2p.Host
 	for i := range count {
 		n := &node{host: p2ptest.New(t, p2ptest.Config(hosts...))}
-		n.Exchange = New(Config{Host: n.host, ChainID: chainID, Timeout: timeout, Engine: n})
+		n.Exchange = New(Config{Host: n.host, ChainID: chainID, Timeout: timeout, Engine: n, MayPush: func(int) bool { return true }})
 		n.filler = Filler{ChainID: chainID, Search: func(search Search) { search.Among(chainID, *n.pool.Load()) }}
 		for _, change := range prepare {
 			change(i, n)

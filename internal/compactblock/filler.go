@@ -47,7 +47,7 @@ type Filler struct {
 type Whole struct {
 	Block *ledger.Block
 	IDs   []wire.Hash
-	// Unchecked are the places of the transfers that peers brought. The others' signatures are good.
+	// Unchecked are the places of the transfers that peers brought, whole or as parity. The others' signatures are good.
 	Unchecked []int
 }
 
@@ -93,10 +93,21 @@ func (f *Filler) Fill(ctx context.Context, fill *engineapi.Fill) (_ *Whole, miss
 	}
 	for i, place := range fill.Places {
 		if place, _ = d.find(d.shortIDs[place]); d.claim(place) {
-			d.transfers[place], d.ids[place], d.unchecked = fill.Brought[i], fill.Brought[i].ID(f.ChainID), append(d.unchecked, int(place))
+			d.putUnchecked(place, &fill.Brought[i], fill.Brought[i].ID(f.ChainID))
 		}
 	}
-	if missing = d.lacking(); len(missing) > 0 {
+	if missing = d.lacking(); len(missing) > 0 && fill.Parity != nil {
+		for i, t := range repair(fill.Parity, d.transfers, missing) {
+			id := t.ID(f.ChainID)
+			if genuine := key.Of(&id, &t.Signature) == d.shortIDs[missing[i]] && block.Header.Admits(&t); genuine {
+				if place, _ := d.find(d.shortIDs[missing[i]]); d.claim(place) {
+					d.putUnchecked(place, &t, id)
+				}
+			}
+		}
+		missing = d.lacking()
+	}
+	if len(missing) > 0 {
 		return nil, missing, nil
 	}
 	f.forget(d)
@@ -180,6 +191,10 @@ func (d *draft) claim(place uint16) bool {
 	}
 	d.missing.Add(-1)
 	return true
+}
+
+func (d *draft) putUnchecked(place uint16, t *ledger.Transfer, id wire.Hash) {
+	d.transfers[place], d.ids[place], d.unchecked = *t, id, append(d.unchecked, int(place))
 }
 
 // lacking fills the repeats of what has been found, and lists the places that are left.

@@ -25,6 +25,8 @@ const (
 	fewMax    = 32
 	// A block that aggregators carry is further ahead of its transfers. So the pool gets this long, while each look halves what is missing.
 	fillingLasts = 2 * listenFor
+	// halvesIn is about how long gossip takes to halve what is missing.
+	halvesIn = 125 * time.Millisecond
 
 	// Looks and questions come ever further apart, from tickMin up. A look also rests for several
 	// times as long as it took, since a full pool is costly to search.
@@ -61,6 +63,7 @@ func (x *Exchange) Begin(job Job) (finish func(context.Context) (*ledger.Block, 
 	e := x.cache(d, job.Block.Header.TimeMs, reconstructsFor)
 	e.sender, e.origin, e.backup = job.Sender, origin, job.Backup
 	e.plan = plan{timeout: x.config.Timeout, cursor: rand.IntN(len(job.ShortIDs)), asked: map[p2p.PeerID]*batch{}}
+	x.takeEarlyParity(e)
 	f := &reconstruction{Exchange: x, job: job, entry: e, began: e.movedAt, engineDown: job.PeersOnly}
 	return f.finish
 }
@@ -185,18 +188,30 @@ func (f *reconstruction) lookInEngine(ctx context.Context) {
 	fill := engineapi.Fill{Compact: ledger.CompactBlock{Block: *f.job.Block, ShortIDs: f.job.ShortIDs}, MayBlind: f.job.MayBlind}
 	for source := f.metrics.fromPool; ; source = f.metrics.fromPoolLater {
 		f.mu.Lock()
-		fill.Brought, fill.Places = f.entry.brought()
+		if fill.Brought, fill.Places = f.entry.brought(); f.entry.parity != nil {
+			fill.Parity = &f.entry.parity.Parity
+		}
 		f.mu.Unlock()
 		lookedAt := time.Now()
 		filled, err := f.config.Engine.FillPayload(ctx, &fill)
 		missing, again := f.heard(filled, err, source)
-		// The more are missing, the longer the last of them will take.
-		expected := min(time.Duration(float64(tickMin)*math.Sqrt(float64(missing))), listenFor-tickMin)
-		rest := max(expected, restsPerLook*time.Since(lookedAt))
+		rest := max(f.expectedIn(missing), restsPerLook*time.Since(lookedAt))
 		if !again || missing > 0 && !f.pause(ctx, rest, f.entry.gathered) {
 			return
 		}
 	}
+}
+
+// expectedIn is how soon another look may fill the block. The more are missing, the longer the last of them will take.
+func (f *reconstruction) expectedIn(missing int) time.Duration {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	expected := time.Duration(float64(tickMin) * math.Sqrt(float64(missing)))
+	if heard := f.entry.parity; heard != nil {
+		halvings := math.Log2(float64(missing+1) / float64(repairable(&heard.Parity)+1))
+		expected = min(expected, max(time.Duration(halvings*float64(halvesIn)), 2*tickMin))
+	}
+	return min(expected, listenFor-tickMin)
 }
 
 // heard takes the engine's answer, and returns how many transfers are still to be found, and whether to call again.

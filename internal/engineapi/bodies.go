@@ -25,6 +25,15 @@ type Fill struct {
 	Places  []uint16          `ssz-max:"65536"`
 	// MayBlind lets the engine keep the body, and answer with the payload blinded.
 	MayBlind bool
+	// Parity, unless nil, may make up for some of the transfers. Nobody has checked it, and the engine may ignore it.
+	Parity *Parity `ssz-type:"-"`
+}
+
+// Parity is an erasure code over a block's transfers, which package compactblock defines.
+type Parity struct {
+	// Long has the place of each transfer that needs more than one shard, once for each further one.
+	Long   []uint16 `ssz-max:"4096"`
+	Shards []byte   `ssz-max:"65536"`
 }
 
 // Filled has the places that are missing, or else the payload, whose body the engine has checked against its header.

@@ -92,6 +92,12 @@ func (c *Client) GetPayload(ctx context.Context, request PayloadRequest) (*ledge
 
 // FillPayload implements [Engine].
 func (c *Client) FillPayload(ctx context.Context, fill *Fill) (*Filled, error) {
+	if fill.Parity != nil {
+		filled, err := call[Filled](ctx, c, pathRepairPayload, &fillWithParity{Fill: *fill, Parity: *fill.Parity})
+		if refusal := new(*remoteError); !errors.As(err, refusal) { // An engine need not have this call.
+			return &filled, err
+		}
+	}
 	return pointer(call[Filled](ctx, c, pathFillPayload, fill))
 }
 

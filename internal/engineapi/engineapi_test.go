@@ -80,6 +80,30 @@ func TestCallsArriveWhole(t *testing.T) {
 	}
 }
 
+type parityReader struct {
+	Engine
+
+	got *Parity
+}
+
+func (r *parityReader) FillPayload(_ context.Context, fill *Fill) (*Filled, error) {
+	r.got = fill.Parity
+	return &Filled{Missing: fill.Places}, nil
+}
+
+func TestParityReachesAnEngineThatTakesItAndAnyOtherStillFills(t *testing.T) {
+	engine, parity := new(parityReader), &Parity{Long: []uint16{3}, Shards: []byte{1, 2}}
+	handler := NewHandler(engine)
+	older := http.NewServeMux()
+	older.Handle("POST "+pathFillPayload, handler)
+	for want, handler := range map[*Parity]http.Handler{parity: handler, nil: older} {
+		filled, err := serve(t, handler).FillPayload(t.Context(), &Fill{Places: []uint16{7}, Parity: parity})
+		if err != nil || !reflect.DeepEqual(filled.Missing, []uint16{7}) || !reflect.DeepEqual(engine.got, want) {
+			t.Errorf("the engine got parity %v, want %v, and answered %v, %v", engine.got, want, filled, err)
+		}
+	}
+}
+
 func TestAFullBlockCrossesBothWaysUnchanged(t *testing.T) {
 	client := serve(t, NewHandler(&mirror{}))
 	fill := &Fill{Compact: ledger.CompactBlock{ShortIDs: make([]ledger.ShortID, ledger.TransfersMax)}}

@@ -20,6 +20,7 @@ const (
 	pathForkChoiceUpdated     = "/engine/v1/fork-choice-updated"
 	pathGetPayload            = "/engine/v1/get-payload"
 	pathFillPayload           = "/engine/v1/fill-payload"
+	pathRepairPayload         = "/engine/v1/repair-payload"
 	pathReadPayload           = "/engine/v1/read-payload"
 	pathHandoffSettings       = "/engine/v1/handoff-settings"
 	pathExchangeConfiguration = "/engine/v1/exchange-configuration"
@@ -46,6 +47,10 @@ type (
 	headerList struct {
 		Headers []ledger.Header `ssz-max:"65536"`
 	}
+	fillWithParity struct {
+		Fill   Fill
+		Parity Parity
+	}
 	blockQuery struct {
 		Hash wire.Hash `json:"hash"`
 	}
@@ -62,7 +67,7 @@ type (
 
 func isBinary(message any) bool {
 	switch message.(type) {
-	case *payloadList, *headerList, *Fill, *Filled, *Excerpt, *ledger.CompactBlock, *ledger.Block, *ledger.Header:
+	case *payloadList, *headerList, *Fill, *fillWithParity, *Filled, *Excerpt, *ledger.CompactBlock, *ledger.Block, *ledger.Header:
 		return true
 	}
 	return false

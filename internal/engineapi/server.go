@@ -29,6 +29,10 @@ func NewHandler(engine Engine) http.Handler {
 		return engine.GetPayload(ctx, *in)
 	})
 	route(mux, pathFillPayload, engine.FillPayload)
+	route(mux, pathRepairPayload, func(ctx context.Context, in *fillWithParity) (*Filled, error) {
+		in.Fill.Parity = &in.Parity
+		return engine.FillPayload(ctx, &in.Fill)
+	})
 	route(mux, pathReadPayload, engine.ReadPayload)
 	route(mux, pathHandoffSettings, func(ctx context.Context, in *blockQuery) (*Settings, error) {
 		return pointer(engine.HandoffSettings(ctx, in.Hash))

@@ -21,6 +21,8 @@ const (
 type Hubs struct {
 	Own string   // Where to send its clients' transfers, or empty.
 	All []string // Where to gather transfers before a proposal.
+	// Aggregators are the consensus processes beside those engines. They have dialled this node if it is about to propose.
+	Aggregators []p2p.PeerID
 }
 
 type hubWord struct {
@@ -66,7 +68,7 @@ func (l *loop) tendHubs() (hubs Hubs) {
 		}
 	}
 	for _, word := range l.book.heard {
-		hubs.All = append(hubs.All, word.address)
+		hubs.All, hubs.Aggregators = append(hubs.All, word.address), append(hubs.Aggregators, p2p.PeerID(word.from))
 	}
 	slices.Sort(hubs.All)
 	hubs.Own = l.book.heard[l.router.OwnHub()].address

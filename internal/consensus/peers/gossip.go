@@ -36,7 +36,7 @@ const (
 	judgingMax = 4
 	// judgingPerPeerMax keeps a few peers from filling the line of blocks that wait for those places.
 	judgingPerPeerMax = 8
-	// An aggregator spends this much of its uplink on one block's copies, and this much in a second. A larger
+	// An aggregator spends this much of its uplink on the copies of one block and its parity, and this much in a second. A larger
 	// block goes to fewer hosts, whose gossip reaches the rest.
 	pushedBytesMax, pushedBytesPerSecond = 640 << 10, 1 << 20
 	// blindedBackupsMax is the last backup whose transfers are left with the engine, which has room for few. A third of the
@@ -74,6 +74,8 @@ type GossipConfig struct {
 	Logger   *slog.Logger
 	// Targets returns the hosts, beside the mesh, to which new blocks are pushed. It may be nil.
 	Targets func() []p2p.PeerID
+	// Aggregators returns the hosts that will push this node's own blocks on. It may be nil.
+	Aggregators func() []p2p.PeerID
 }
 
 // Gossip spreads blocks. One with more than a few transfers goes compact, and is passed on before it is reconstructed.
@@ -82,7 +84,6 @@ type Gossip struct {
 	topic    *p2p.Topic
 	exchange *compactblock.Exchange
 	judging  chan struct{}
-	pushes   *rate.Limiter
 	tasks    sync.WaitGroup
 
 	mu             sync.Mutex
@@ -91,8 +92,10 @@ type Gossip struct {
 
 // JoinGossip subscribes the host to blocks. Call [Gossip.Wait] once the host has closed.
 func JoinGossip(config GossipConfig) (_ *Gossip, err error) {
+	pushes := rate.NewLimiter(pushedBytesPerSecond, pushedBytesMax)
+	config.Compact.MayPush = func(bytes int) bool { return pushes.AllowN(time.Now(), bytes) }
 	g := &Gossip{
-		config: config, exchange: compactblock.New(config.Compact), pushes: rate.NewLimiter(pushedBytesPerSecond, pushedBytesMax),
+		config: config, exchange: compactblock.New(config.Compact),
 		judging: make(chan struct{}, judgingMax), reconstructing: map[wire.Hash]wire.Hash{},
 	}
 	g.topic, err = config.Compact.Host.Join(p2p.TopicConfig{
@@ -140,6 +143,26 @@ func (g *Gossip) publish(ctx context.Context, block *beacon.Block) {
 	if err := g.topic.Publish(ctx, wire.MustMarshal(compact)); err != nil && ctx.Err() == nil {
 		g.config.Logger.Warn("could not publish our block", "block", block.Header.Ref(), "why", err)
 	}
+	if compactblock.HasParity(len(compact.ShortIDs)) {
+		g.sendParity(ctx, block.Payload())
+	}
+}
+
+// sendParity does nothing in a network without group aggregators, where blocks travel no faster than transfers.
+func (g *Gossip) sendParity(ctx context.Context, payload *ledger.Block) {
+	if g.config.Aggregators == nil || len(g.config.Aggregators()) == 0 {
+		return
+	}
+	if payload.IsBlinded() {
+		ctx, cancel := context.WithTimeout(ctx, compactWithin)
+		defer cancel()
+		read, err := g.config.Compact.Engine.ReadPayload(ctx, &engineapi.Excerpt{Payload: payload.Header.Hash()})
+		if err != nil {
+			return // Hosts will wait for the transfers.
+		}
+		payload = &read.Block
+	}
+	g.exchange.SendParity(payload, g.config.Aggregators())
 }
 
 // compact returns a block as it is to be gossiped, but for its seal.
@@ -220,7 +243,7 @@ func (g *Gossip) push(encoded []byte) []p2p.PeerID {
 	}
 	targets := slices.Clone(g.config.Targets())
 	rand.Shuffle(len(targets), func(i, j int) { targets[i], targets[j] = targets[j], targets[i] })
-	targets = slices.DeleteFunc(targets, func(p2p.PeerID) bool { return !g.pushes.AllowN(time.Now(), len(encoded)) })
+	targets = slices.DeleteFunc(targets, func(p2p.PeerID) bool { return !g.config.Compact.MayPush(len(encoded)) })
 	if len(targets) > 0 {
 		g.topic.Push(targets, encoded)
 	}

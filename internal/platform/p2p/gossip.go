@@ -237,9 +237,9 @@ func (t *Topic) Rejoin() (err error) {
 	return err
 }
 
-// heeds reports whether gossip is taken from a host: a peer, or a transient host of our own choosing. An
+// Heeds reports whether gossip is taken from a host: a peer, or a transient host of our own choosing. An
 // author sends to all its connections, so in a small network each validator has a block in one hop.
-func (h *Host) heeds(id PeerID) bool {
+func (h *Host) Heeds(id PeerID) bool {
 	h.mu.Lock()
 	chosen := h.protected[id] > 0
 	h.mu.Unlock()
@@ -277,7 +277,7 @@ func (h *Host) prefilter(from PeerID, rpc *pubsub.RPC) error {
 	if len(rpc.Publish) == 0 {
 		return nil
 	}
-	heeded, passed := h.heeds(from), map[*Topic]int{}
+	heeded, passed := h.Heeds(from), map[*Topic]int{}
 	rpc.Publish = slices.DeleteFunc(rpc.Publish, func(message *pubsubpb.Message) bool {
 		t := h.topic(message.GetTopic())
 		if t == nil {

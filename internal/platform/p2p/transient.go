@@ -90,7 +90,7 @@ type gossipStream struct {
 	charged int
 }
 
-func (s *gossipStream) isUninvited() bool { return !s.host.owner.heeds(s.Conn().RemotePeer()) }
+func (s *gossipStream) isUninvited() bool { return !s.host.owner.Heeds(s.Conn().RemotePeer()) }
 
 // Write is given one whole packet at a time.
 func (s *gossipStream) Write(packet []byte) (int, error) {
