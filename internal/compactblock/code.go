@@ -2,7 +2,6 @@ package compactblock
 
 import (
 	"encoding/binary"
-	"errors"
 	"slices"
 
 	"github.com/klauspost/reedsolomon"
@@ -16,7 +15,7 @@ import (
 // Each transfer is encoded behind its length, and padded to whole shards. The shards are dealt out to stripes in turn, and each
 // stripe gets a few more, by a Reed-Solomon code. Those make up for as many of the stripe's own, whichever are missing.
 const (
-	// shardBytes holds a transfer with a short memo. The code needs a multiple of 64.
+	// shardBytes holds a transfer with a short memo. Vector instructions are quickest on a multiple of 64.
 	shardBytes, lengthBytes = 192, 2
 	// A code over bytes has 256 shards at most. One over pairs of bytes would need 64 MB of tables.
 	stripeDataMax, stripeParityMax = 224, 32
@@ -26,11 +25,9 @@ const (
 	stripesMax = 12
 )
 
-var errBadParity = errors.New("the parity does not fit the block")
-
 // A layout says where a block's transfers lie among the shards.
 type layout struct {
-	firstShard         []int // By place, and then the number of shards.
+	firstShard         []int // By place, and one more.
 	stripes, perStripe int   // perStripe counts shards of parity.
 }
 
@@ -51,43 +48,62 @@ func newLayout(transfers int, long []uint16) (l layout, fits bool) {
 	return l, true
 }
 
-func (l layout) shards() int { return l.firstShard[len(l.firstShard)-1] }
+func (l layout) parityBytes() int { return l.stripes * l.perStripe * shardBytes }
 
-// room returns a transfer's part of all the shards.
-func (l layout) room(data []byte, place int) []byte {
-	from, to := l.firstShard[place]*shardBytes, l.firstShard[place+1]*shardBytes
-	return data[from:to:to]
+func (l layout) parityShard(parity []byte, stripe, row int) []byte {
+	return parity[(stripe*l.perStripe+row)*shardBytes:][:shardBytes]
 }
 
-func (l layout) put(data []byte, place int, t *ledger.Transfer) error {
-	room := l.room(data, place)
-	if lengthBytes+t.SizeSSZ() > len(room) {
-		return errBadParity
-	}
-	_, err := t.MarshalSSZTo(binary.LittleEndian.AppendUint16(room[:0], uint16(t.SizeSSZ())))
-	return err
+// weight is what a shard counts for in one row of its stripe's parity. The weights are a Cauchy matrix, so any square part has an inverse.
+func (l layout) weight(shard, row int) byte {
+	return reedsolomon.Inv(byte(stripeDataMax+row) ^ byte(shard/l.stripes))
 }
 
-func (l layout) get(data []byte, place int, t *ledger.Transfer) error {
-	room := l.room(data, place)
-	end := lengthBytes + int(binary.LittleEndian.Uint16(room))
-	if end > len(room) {
-		return errBadParity
-	}
-	return t.UnmarshalSSZ(slices.Clone(room[lengthBytes:end]))
-}
-
-// stripe returns a stripe's code and its shards. Those that are lost are empty, and have their room.
-func (l layout) stripe(number int, data, parity []byte, lost []bool) (reedsolomon.Encoder, [][]byte, error) {
-	shards := make([][]byte, 0, stripeDataMax+stripeParityMax)
-	for i := number; i < l.shards(); i += l.stripes {
-		if shards = append(shards, data[i*shardBytes:][:shardBytes:shardBytes]); lost != nil && lost[i] {
-			shards[len(shards)-1] = shards[len(shards)-1][:0]
+// add adds transfers to a parity, but for some places. In this field, to add one again is to take it out.
+func (l layout) add(parity []byte, transfers []ledger.Transfer, leftOut []uint16) (fit bool) {
+	var field reedsolomon.LowLevel
+	var encoded []byte
+	for place := range transfers {
+		if slices.Contains(leftOut, uint16(place)) {
+			continue
+		}
+		t, first, err := &transfers[place], l.firstShard[place], error(nil)
+		encoded, err = t.MarshalSSZTo(binary.LittleEndian.AppendUint16(encoded[:0], uint16(t.SizeSSZ())))
+		if err != nil || shardsOf(t) != l.firstShard[place+1]-first {
+			return false
+		}
+		encoded = append(encoded, make([]byte, shardsOf(t)*shardBytes-len(encoded))...)
+		for shard := first; shard < l.firstShard[place+1]; shard++ {
+			for row := range l.perStripe {
+				field.GalMulSliceXor(l.weight(shard, row), encoded[(shard-first)*shardBytes:][:shardBytes], l.parityShard(parity, shard%l.stripes, row))
+			}
 		}
 	}
-	code, err := reedsolomon.New(len(shards), l.perStripe, reedsolomon.WithLeopardGF(true), reedsolomon.WithInversionCache(false))
-	own := parity[number*l.perStripe*shardBytes:][:l.perStripe*shardBytes]
-	return code, slices.AppendSeq(shards, slices.Chunk(own, shardBytes)), err
+	return true
+}
+
+func shardsOf(t *ledger.Transfer) int {
+	return (lengthBytes + t.SizeSSZ() + shardBytes - 1) / shardBytes
+}
+
+// solve finds a stripe's lost shards, from its parity less all the others. Given the whole stripe the library would do the
+// same, but by inverting a matrix of a hundred times the size.
+func (l layout) solve(rest []byte, lost []int, found map[int][]byte) (solved bool) {
+	weights, shards := make([][]byte, len(lost)), make([][]byte, len(lost))
+	for row := range lost {
+		for _, shard := range lost {
+			weights[row] = append(weights[row], l.weight(shard, row))
+		}
+		shards = append(shards, l.parityShard(rest, lost[0]%l.stripes, row))
+	}
+	code, err := reedsolomon.New(len(lost), len(lost), reedsolomon.WithCustomMatrix(weights), reedsolomon.WithInversionCache(false))
+	if err != nil || code.ReconstructData(shards) != nil {
+		return false
+	}
+	for i, shard := range lost {
+		found[shard] = shards[i]
+	}
+	return true
 }
 
 // HasParity reports whether a compact block of so many transfers may have any.
@@ -99,25 +115,13 @@ func HasParity(transfers int) bool {
 func parityOf(transfers []ledger.Transfer) *engineapi.Parity {
 	parity := new(engineapi.Parity)
 	for place := range transfers {
-		for range (lengthBytes + transfers[place].SizeSSZ() - 1) / shardBytes {
+		for range shardsOf(&transfers[place]) - 1 {
 			parity.Long = append(parity.Long, uint16(place))
 		}
 	}
 	l, fits := newLayout(len(transfers), parity.Long)
-	if !fits {
+	if parity.Shards = make([]byte, l.parityBytes()); !fits || !l.add(parity.Shards, transfers, nil) {
 		return nil
-	}
-	data := make([]byte, l.shards()*shardBytes)
-	for place := range transfers {
-		if l.put(data, place, &transfers[place]) != nil {
-			return nil
-		}
-	}
-	parity.Shards = make([]byte, l.stripes*l.perStripe*shardBytes)
-	for number := range l.stripes {
-		if code, shards, err := l.stripe(number, data, parity.Shards, nil); err != nil || code.Encode(shards) != nil {
-			return nil
-		}
 	}
 	return parity
 }
@@ -126,37 +130,33 @@ func parityOf(transfers []ledger.Transfer) *engineapi.Parity {
 // so the caller must check each of them.
 func repair(parity *engineapi.Parity, transfers []ledger.Transfer, missing []uint16) []ledger.Transfer {
 	l, fits := newLayout(len(transfers), parity.Long)
-	if !fits || len(parity.Shards) != l.stripes*l.perStripe*shardBytes {
+	if !fits || len(parity.Shards) != l.parityBytes() {
 		return nil
 	}
-	lost, lostOf := make([]bool, l.shards()), make([]int, l.stripes)
+	lost := make([][]int, l.stripes)
 	for _, place := range missing {
-		for i := l.firstShard[place]; i < l.firstShard[place+1]; i++ {
-			lost[i] = true
-			lostOf[i%l.stripes]++
+		for shard := l.firstShard[place]; shard < l.firstShard[place+1]; shard++ {
+			stripe := shard % l.stripes
+			if lost[stripe] = append(lost[stripe], shard); len(lost[stripe]) > l.perStripe {
+				return nil
+			}
 		}
 	}
-	if slices.Max(lostOf) > l.perStripe {
+	rest, found := slices.Clone(parity.Shards), map[int][]byte{}
+	if !l.add(rest, transfers, missing) || slices.ContainsFunc(lost, func(shards []int) bool { return len(shards) > 0 && !l.solve(rest, shards, found) }) {
 		return nil
 	}
-	data := make([]byte, l.shards()*shardBytes)
-	for place := range transfers {
-		if !lost[l.firstShard[place]] && l.put(data, place, &transfers[place]) != nil {
-			return nil
-		}
-	}
-	for number := range l.stripes {
-		if code, shards, err := l.stripe(number, data, parity.Shards, lost); err != nil || code.ReconstructData(shards) != nil {
-			return nil
-		}
-	}
-	found := make([]ledger.Transfer, len(missing))
+	repaired := make([]ledger.Transfer, len(missing))
 	for i, place := range missing {
-		if l.get(data, int(place), &found[i]) != nil {
+		var encoded []byte
+		for shard := l.firstShard[place]; shard < l.firstShard[place+1]; shard++ {
+			encoded = append(encoded, found[shard]...)
+		}
+		if end := lengthBytes + int(binary.LittleEndian.Uint16(encoded)); end > len(encoded) || repaired[i].UnmarshalSSZ(encoded[lengthBytes:end]) != nil {
 			return nil
 		}
 	}
-	return found
+	return repaired
 }
 
 // repairable is about how many missing transfers a parity makes up for. They do not fall evenly on its stripes.
