@@ -2,8 +2,8 @@
 // Both layers use it: one for beacon blocks, and one for work blocks.
 //
 // The idea is Bitcoin's compact block relay (BIP 152), with its short ids salted by the block. It departs
-// from that in prefilling no transfers, in asking several peers for what is missing, and in letting a
-// block be passed on before it is reconstructed.
+// from that in prefilling no transfers, in asking several peers for what is missing, in letting a
+// block be passed on before it is reconstructed, and in sending parity behind it (parity.go).
 //
 // A compact block has a [ledger.ShortID] in place of each transfer. Reconstruction has two halves. The [Filler], in the
 // engine, copies the transfers from the mempool, and looks again while the rest arrive, since a block often overtakes its newest
