@@ -35,7 +35,7 @@ func newEngine(n *node) engine {
 }
 
 func (e *engine) request(a core.Execute) {
-	tookMs := e.n.w.workMs(20, 120) + e.lagMs
+	tookMs := e.n.w.workMs(20, 120) + e.lagMs + e.n.queuedMs()
 	if w := e.n.w; e.transferUs > 0 {
 		e.busyMs = max(e.busyMs, w.nowMs) + uint64(w.ledger.headers[a.Payload].TransferCount)*e.transferUs/1000
 		tookMs += e.busyMs - w.nowMs

@@ -27,7 +27,7 @@ type Steady struct {
 	// FillMs, unless zero, has blocks travel compact. A node then has a header this long before the block, give or take half.
 	FillMs uint64
 	// Starved hosts wait StarvedMs on average for the processor before they build, half as long before they execute,
-	// and a quarter as long to send or take a message.
+	// and a quarter as long while they do, and to send or take a message.
 	Starved   int
 	StarvedMs uint64
 	// Quick has the engines take a fifth of the time, so that the links alone set the pace.

@@ -1,6 +1,7 @@
 package transfers
 
 import (
+	"reflect"
 	"testing"
 	"time"
 )
@@ -27,7 +28,7 @@ func TestRoutesCostFarLessThanAFloodAndAreAsQuick(t *testing.T) {
 	if built.Missed > 0 || built.Copies > flood.Copies/2 || built.Pool.P99 > flood.Pool.P99+50 || built.Block.P99 > flood.Block.P99-100 {
 		t.Fatalf("as built: %+v\nflood: %+v", built, flood)
 	}
-	if again := play(t, "as-built", func(*Config) {}); again != built {
+	if again := play(t, "as-built", func(*Config) {}); !reflect.DeepEqual(again, built) {
 		t.Fatalf("one seed gave %+v and then %+v", built, again)
 	}
 }
@@ -39,6 +40,16 @@ func TestEverySoundPoolGetsEveryTransferWithThreeNodesInTenFaulty(t *testing.T) 
 		if result.Missed > 0 || result.PulledPercent == 0 || result.Pool.P999 > 2500 {
 			t.Errorf("%s: %+v", fault, result)
 		}
+	}
+}
+
+func TestStarvedNodesDelayABlocksLastTransfersAndAFewOfThoseTakeMuchOfTheWait(t *testing.T) {
+	t.Parallel()
+	filled := func(starvedPercent int) []Delays {
+		return play(t, "as-built", func(c *Config) { c.StarvedPercent, c.Lacking, c.BlockEveryMs = starvedPercent, []int{0, 8}, 750 }).Filled
+	}
+	if calm, starved := filled(0), filled(50); starved[0].P50 <= calm[0].P50 || starved[1].P50+100 > starved[0].P50 {
+		t.Errorf("until none are missing, and eight: %+v, and with starved nodes %+v", calm, starved)
 	}
 }
 
