@@ -9,7 +9,7 @@ require (
 	github.com/boombuler/barcode v1.1.1 // indirect
 	github.com/consensys/gnark-crypto v0.22.0 // indirect
 	github.com/dchest/siphash v1.2.3 // indirect
-	github.com/go-json-experiment/json v0.0.0-20260213210345-44df1a37e875 // indirect
+	github.com/go-json-experiment/json v1.27.2 // indirect
 	github.com/hashicorp/golang-lru/v2 v2.0.7 // indirect
 	github.com/klauspost/cpuid/v2 v2.4.2 // indirect
 	github.com/oasisprotocol/curve25519-voi v0.0.0-20230904125328-1f23a7beb09a // indirect
