@@ -67,7 +67,8 @@ func (l layout) add(parity []byte, transfers []ledger.Transfer, leftOut []uint16
 		if slices.Contains(leftOut, uint16(place)) {
 			continue
 		}
-		t, first, err := &transfers[place], l.firstShard[place], error(nil)
+		var err error
+		t, first := &transfers[place], l.firstShard[place]
 		encoded, err = t.MarshalSSZTo(binary.LittleEndian.AppendUint16(encoded[:0], uint16(t.SizeSSZ())))
 		if err != nil || shardsOf(t) != l.firstShard[place+1]-first {
 			return false
