@@ -221,6 +221,9 @@ func (n Node) open(ctx context.Context, method, path string, body []byte, accept
 		// Every call is safe to repeat. This has package http do so if a kept connection turns out closed, and is not sent.
 		request.Header["Idempotency-Key"] = nil
 	}
+	if token, given := request.URL.User.Password(); given && request.URL.User.Username() == "bearer" {
+		request.Header.Set("Authorization", "Bearer "+token)
+	}
 	response, err := cmp.Or(n.HTTP, defaultHTTP).Do(request)
 	if err != nil {
 		return nil, fmt.Errorf("no answer from the node: %w", err)

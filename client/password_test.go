@@ -25,3 +25,15 @@ func TestNoErrorHasThePasswordInANodesURL(t *testing.T) {
 		}
 	}
 }
+
+func TestEachNodeIsSentOnlyItsOwnPasswordOrToken(t *testing.T) {
+	given := make(chan string, 1)
+	front := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { given <- r.Header.Get("Authorization") }))
+	t.Cleanup(front.Close)
+	for user, want := range map[string]string{"": "", "a:b@": "Basic YTpi", "bearer:se%2Fsame=@": "Bearer se/same="} {
+		_, _ = Node{URL: "http://" + user + front.Listener.Addr().String()}.Status(t.Context())
+		if got := <-given; got != want {
+			t.Errorf("%q sent %q, want %q", user, got, want)
+		}
+	}
+}

@@ -96,6 +96,11 @@ func (s *Server) getBlock(w http.ResponseWriter, r *http.Request) error {
 	for i, withdrawal := range body.Withdrawals {
 		answer.Withdrawals[i] = rest.Withdrawal{Payer: ledger.StakingAccount, Payee: withdrawal.Payee, Amount: withdrawal.Amount}
 	}
+	// A height would not do, since a devnet or a relaunch can put another chain at the same URL.
+	if label.View == query.ViewFinalized && r.PathValue("block") == label.Hash.String() {
+		w.Header().Set("Cache-Control", "max-age=86400, immutable")
+		w.Header().Set("Vary", "Accept")
+	}
 	w.Header().Set("Content-Type", "application/json")
 	write(w, http.StatusOK, s.encodeBlock(&answer, body))
 	return nil

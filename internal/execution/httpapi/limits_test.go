@@ -3,6 +3,7 @@ package httpapi
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -130,9 +131,28 @@ func TestBrowsersMayCallFromAnyPage(t *testing.T) {
 	if preflight.status != http.StatusNoContent || preflight.header.Get("Access-Control-Allow-Methods") != http.MethodPost {
 		t.Errorf("%+v", preflight)
 	}
+	if allowed := preflight.header.Get("Access-Control-Allow-Headers"); !strings.Contains(allowed, "Authorization") {
+		t.Errorf("a page cannot pass a proxy that asks who is calling: it may send only %s", allowed)
+	}
 	for _, r := range []reply{preflight, n.get("/v1/status"), n.get("/v1/blocks/99")} {
 		if r.header.Get("Access-Control-Allow-Origin") != "*" {
 			t.Errorf("%s: %v", r.call, r.header)
+		}
+	}
+}
+
+func TestOnlyAFinalizedBlockThatIsNamedByItsHashMayBeCached(t *testing.T) {
+	n := stakedNode(t, nil)
+	final := n.propose()
+	n.finalize(final)
+	head := n.propose()
+	for name, cached := range map[string]bool{
+		final.Header.Hash().String(): true, head.Header.Hash().String(): false,
+		fmt.Sprint(final.Header.Height): false, "finalized": false, "head": false,
+	} {
+		r := n.get("/v1/blocks/" + name)
+		if said := r.header.Get("Cache-Control"); r.status != http.StatusOK || (said != "no-store") != cached {
+			t.Errorf("%s: %d, %q", r.call, r.status, said)
 		}
 	}
 }

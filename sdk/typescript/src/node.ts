@@ -162,7 +162,7 @@ export class Node {
 
   async #open(path: string, accept: string, signal: AbortSignal, body?: string): Promise<Response> {
     const [, scheme, user, rest] = /^(\w+:\/\/)(?:([^/]*)@)?(.*?)\/?$/s.exec(this.#given)!;
-    const headers = { Accept: accept, ...(user && { Authorization: basicAuthorization(user) }) };
+    const headers = { Accept: accept, ...(user && { Authorization: authorization(user) }) };
     const response = await this.#fetch.call(globalThis, `${scheme}${rest}${path}`, {
       signal,
       // A node never redirects, and a hostile one must not aim our calls at the merchant's own network.
@@ -187,12 +187,12 @@ export function orAged<Answer>(maxAgeMs: number, read: (parameter?: string) => P
 const withParameter = (path: string, parameter: string) => `${path}${path.includes("?") ? "&" : "?"}${parameter}`;
 
 /** `fetch` refuses a URL that has a user and password, so they go in a header, as Go sends them. */
-function basicAuthorization(user: string): string {
+function authorization(user: string): string {
   const { username, password } = new URL(`http://${user}@node`);
   const unescaped = `${username}:${password}`.replace(/%([0-9a-f]{2})/gi, (_, hex) =>
     String.fromCharCode(parseInt(hex, 16)),
   );
-  return `Basic ${btoa(unescaped)}`;
+  return unescaped.startsWith("bearer:") ? `Bearer ${unescaped.slice("bearer:".length)}` : `Basic ${btoa(unescaped)}`;
 }
 
 export function parse(bytes: Uint8Array): unknown {

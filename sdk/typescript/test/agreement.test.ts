@@ -69,6 +69,8 @@ test("the password in a node's URL is sent, and is in no error", async () => {
     await assert.rejects(status, ({ message }) => message.includes("127.0.0.1:1") && !message.includes("sesame"));
   }
   assert.equal(given, `Basic ${btoa("shop:sesame/")}`);
+  await assert.rejects(new sdk.Client({ nodes: ["http://bearer:se%2Fsame@127.0.0.1:1"], network, fetch }).status());
+  assert.equal(given, "Bearer se/same");
 });
 
 test("a client says that it cannot save its checkpoint", async (t) => {
