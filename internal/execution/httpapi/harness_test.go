@@ -154,6 +154,7 @@ func startNode(t *testing.T, change func(*options)) *node {
 		n.check(waiting.Close())
 		n.check(db.Close())
 	})
+	n.eventually("the chain's first turn", func() bool { return !strings.Contains(ledgerChain.Status().Syncing.Text, "checking its chain") })
 	return n
 }
 
