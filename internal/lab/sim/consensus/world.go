@@ -72,6 +72,9 @@ type world struct {
 	quick    bool     // Engines have time to spare.
 	voteHops int      // The links between a voter and whoever counts its vote.
 	timings  *timings // Nil but in a steady run.
+	// blockHops and fillMs are those of a [Steady] run.
+	blockHops int
+	fillMs    uint64
 	// oneWay lets side 0 hear the others, though they do not hear it.
 	oneWay    bool
 	attacking bool
@@ -120,7 +123,7 @@ func newWorld(r *rand.Rand, c cast) (*world, error) {
 		nowMs:    genesisMs - 4*slotMs,
 		cast:     c,
 		checker:  beacon.Checker{BeaconID: beacon.ID(chainID), Scheme: kernel.Scheme{}},
-		rules:    registry.Rules{Rules: rules, ChainID: chainID, ParseDeposit: parseDepositMemo},
+		rules:    registry.Rules{Rules: rules, ChainID: chainID, DaySlots: cmp.Or(c.daySlots, daySlots), ParseDeposit: parseDepositMemo},
 		genesis:  core.Genesis(state),
 		ledger:   newLedgerModel(c.requests()),
 		weather:  calm(),
@@ -200,7 +203,7 @@ func (w *world) send(from, to *node, hops int, deliver func()) {
 	}
 	heldMs, shown := from.withhold()
 	for copies := 0; shown && (copies == 0 || copies == 1 && w.chance(w.weather.duplication)); copies++ {
-		delayMs := heldMs
+		delayMs := heldMs + from.queuedMs() + to.queuedMs()
 		for range hops {
 			delayMs += w.between(w.weather.delayMinMs, w.weather.delayMaxMs)
 		}
