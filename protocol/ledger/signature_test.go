@@ -27,7 +27,7 @@ func sumPaths() map[string]func([]ifma.Term) bool {
 func holdOnEveryPath(t *testing.T, claims []claim) bool {
 	t.Helper()
 	want := allHold(claims)
-	terms, inRange := weigh(claims)
+	terms, inRange := new(weigher).weigh(claims)
 	for name, isSmall := range sumPaths() {
 		if got := inRange && isSmall(terms); got != want {
 			t.Fatalf("%s says %v of %v", name, got, claims)
@@ -154,12 +154,12 @@ func FuzzABatchAgreesWithSingleChecks(f *testing.F) {
 }
 
 func BenchmarkSignatureBatch(b *testing.B) {
-	for _, size := range [][2]int{{1, 1}, {2, 1}, {2, 2}, {3, 3}, {4, 4}, {8, 8}, {16, 16}, {50, 50}, {200, 200}, {4000, 4000}, {4000, 1}} {
+	for _, size := range [][2]int{{1, 1}, {2, 1}, {2, 2}, {3, 3}, {4, 4}, {8, 8}, {16, 16}, {50, 50}, {200, 200}, {1000, 1000}, {4000, 4000}, {4000, 1}} {
 		claims := signedClaims(size[0], size[1])
 		for name, isSmall := range sumPaths() {
 			b.Run(fmt.Sprintf("%d of %d payers/%s", size[0], size[1], name), func(b *testing.B) {
 				for b.Loop() {
-					if terms, _ := weigh(claims); !isSmall(terms) {
+					if terms, _ := new(weigher).weigh(claims); !isSmall(terms) {
 						b.Fatal("good signatures failed")
 					}
 				}

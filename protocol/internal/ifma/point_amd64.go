@@ -68,10 +68,21 @@ func (q *addends) prepare(p *points) {
 
 // add adds q to p.
 func (s *scratch) add(p *points, q *addends) {
+	mul(&s.d, &p.z, &q.twiceZ)
+	s.finishAdding(p, q)
+}
+
+// addAffine is add for points whose z is one. It does not read q.twiceZ.
+func (s *scratch) addAffine(p *points, q *addends) {
+	add(&s.d, &p.z, &p.z)
+	s.finishAdding(p, q)
+}
+
+// finishAdding needs s.d.
+func (s *scratch) finishAdding(p *points, q *addends) {
 	sub(&s.a, &p.y, &p.x)
 	add(&s.b, &p.y, &p.x)
 	mul(&s.c, &p.t, &q.product)
-	mul(&s.d, &p.z, &q.twiceZ)
 	mul(&s.a, &s.a, &q.difference)
 	mul(&s.b, &s.b, &q.sum)
 	sub(&s.f, &s.d, &s.c)

@@ -20,7 +20,7 @@ const (
 // sum for each place: that of each point times its factor's digit there. One addition serves eight places, so a term
 // takes eight, or four if its factor is half as long. The sums are weighted by their places once, at the end.
 //
-// Its size does not depend on the number of terms, and fits the first cache.
+// For that its size does not depend on the number of terms, and fits the first cache. See buckets_amd64.go for many terms.
 type summer struct {
 	scratch
 	places    [digitCount / lanes]points // Lane j of places[i] is the sum for place 8i+j.
@@ -28,6 +28,10 @@ type summer struct {
 	table     addends                    // Lane m is m+1 times the point of one term.
 	addend    addends
 	point     points
+
+	running points
+	decoded []decodedTerm
+	buckets *buckets
 }
 
 // summers come from the heap, which puts an object of this size at the start of a cache line. Only speed needs that.
@@ -48,6 +52,9 @@ func SumIsSmall(terms []Term) bool {
 
 // sum returns its result in the first lane.
 func (s *summer) sum(terms []Term) (sum *points, decoded bool) {
+	if bits := bucketBits(len(terms)); bits > 0 {
+		return s.sumInBuckets(terms, bits)
+	}
 	for i := range s.places {
 		s.places[i] = neutral
 	}
@@ -59,16 +66,21 @@ func (s *summer) sum(terms []Term) (sum *points, decoded bool) {
 			s.addTerm(lane, &group[lane].Factor)
 		}
 	}
-	return s.weighPlaces(), true
+	return s.weighPlaces(len(s.places), digitBits), true
 }
 
-// setMultiples reports whether the points of up to eight terms decode. Spare lanes repeat the last.
-func (s *summer) setMultiples(group []Term) bool {
+// decodeGroup sets s.point, and reports whether the points of up to eight terms decode. Spare lanes repeat the last.
+func (s *summer) decodeGroup(group []Term) bool {
 	var encoded [lanes]*[32]byte
 	for lane := range encoded {
 		encoded[lane] = &group[min(lane, len(group)-1)].Point
 	}
-	if !s.decode(&s.point, &encoded) {
+	return s.decode(&s.point, &encoded)
+}
+
+// setMultiples reports as [summer.decodeGroup] does.
+func (s *summer) setMultiples(group []Term) bool {
+	if !s.decodeGroup(group) {
 		return false
 	}
 	for m := range s.multiples {
@@ -110,21 +122,21 @@ func signedDigits(factor *scalar.Scalar) (digits [digitCount / lanes]uint32) {
 	return digits
 }
 
-// weighPlaces sums 16^n times the sum for place n, into the first lane. It uses up s.places.
-func (s *summer) weighPlaces() *points {
-	sum := &s.places[len(s.places)-1]
-	for i := len(s.places) - 2; i >= 0; i-- {
-		s.double(sum, lanes*digitBits)
+// weighPlaces sums 2^(n*bits) times the sum for place n, into the first lane. It uses up so many groups of s.places.
+func (s *summer) weighPlaces(groups, bits int) *points {
+	sum := &s.places[groups-1]
+	for i := groups - 2; i >= 0; i-- {
+		s.double(sum, lanes*bits)
 		s.addend.prepare(&s.places[i])
 		s.add(sum, &s.addend)
 	}
-	// Lane j still lacks its weight of 16^j. Each step folds the upper half of the lanes that count onto the lower.
+	// Lane j still lacks its weight of 2^(j*bits). Each step folds the upper half of the lanes that count onto the lower.
 	for half := lanes / 2; half > 0; half /= 2 {
 		s.addend.prepare(sum)
 		for lane := range half {
 			sum.copyLane(lane, sum, half+lane)
 		}
-		s.double(sum, half*digitBits)
+		s.double(sum, half*bits)
 		s.add(sum, &s.addend)
 	}
 	return sum

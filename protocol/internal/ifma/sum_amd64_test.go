@@ -77,9 +77,16 @@ func checkSum(t *testing.T, terms []Term, torsion int) {
 			decodes = false
 		}
 	}
+	reused := summers.Get().(*summer) // What an earlier sum has left in it must not count.
+	defer summers.Put(reused)
 	got, decoded := new(summer).sum(terms)
 	if decoded != decodes || decodes && got.encode(0) != encode(want) {
 		t.Fatalf("the sum of %v is wrong; decoded %v, want %v", terms, decoded, decodes)
+	}
+	for _, bits := range []int{narrowBits, wideBits} {
+		if got, decoded := reused.sumInBuckets(terms, bits); decoded != decodes || decodes && got.encode(0) != encode(want) {
+			t.Fatalf("the sum of %v in digits of %d bits is wrong; decoded %v, want %v", terms, bits, decoded, decodes)
+		}
 	}
 	if SumIsSmall(terms) != (decodes && want.IsSmallOrder()) {
 		t.Fatalf("the verdict on %v is wrong", terms)
@@ -127,6 +134,41 @@ func TestEveryDigitInEveryPlaceAgreesWithTheLibrary(t *testing.T) {
 				checkSum(t, terms, place)
 			}
 		}
+	}
+}
+
+func TestEveryWideAndNarrowDigitInEveryPlaceAddsUpToItsFactor(t *testing.T) {
+	for _, bits := range []int{narrowBits, wideBits} {
+		half := int64(1) << (bits - 1)
+		for place := 0; place*bits < 255; place++ {
+			for digit := range 2 * half {
+				for _, others := range []int64{0, half, 2*half - 1} { // These stop a carry, pass it on, and make one.
+					want := new(big.Int)
+					for i := 255 / bits; i >= 0; i-- {
+						want.Lsh(want, uint(bits)).Add(want, big.NewInt(map[bool]int64{true: digit, false: others}[i == place]))
+					}
+					checkDigits(t, want.Mod(want, new(big.Int).Lsh(big.NewInt(1), 255)), bits)
+				}
+			}
+		}
+	}
+}
+
+func checkDigits(t *testing.T, want *big.Int, bits int) {
+	t.Helper()
+	var factor scalar.Scalar
+	var term decodedTerm
+	encoded, got, half := littleEndian(want), new(big.Int), int16(1)<<(bits-1)
+	_, _ = factor.SetBits(encoded[:])
+	term.setDigits(&factor, bits)
+	for place := groupsMax*lanes - 1; place >= 0; place-- {
+		digit := term.digits[place/lanes][place%lanes]
+		if got.Lsh(got, uint(bits)).Add(got, big.NewInt(int64(digit))); digit <= -half || digit > half {
+			t.Fatalf("%x has the digit %d, of %d bits", want, digit, bits)
+		}
+	}
+	if got.Cmp(want) != 0 {
+		t.Fatalf("the digits of %x, of %d bits, make %x", want, bits, got)
 	}
 }
 
