@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/receipt"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -35,7 +36,7 @@ var ErrNotRefundable = errors.New("that refund cannot be made")
 // A sale from before version 3 is slower, since every block after it is searched for a plain refund by an earlier release.
 // If no node proves the sale, or the signer cannot cover the refund, nothing is sent and the error is [ErrUnknown].
 func (c *Client) Refund(ctx context.Context, signer Signer, id wire.Hash) (rest.TransferStatus, error) {
-	return c.refund(ctx, refunder{Signer: signer, payee: signer.Address()}, id, 0, refundReference(id))
+	return c.RefundWith(ctx, signer, RefundOrder{Sale: id})
 }
 
 // RefundPart is [Client.Refund] for some of a sale. The ledger pays each reference once for a sale. The error is
@@ -47,41 +48,61 @@ func (c *Client) RefundPart(
 	if amount == 0 || reference == (ledger.Reference{}) {
 		return rest.TransferStatus{}, errPartialRefund
 	}
-	return c.refund(ctx, refunder{Signer: signer, payee: signer.Address()}, id, amount, reference)
+	return c.RefundWith(ctx, signer, RefundOrder{Sale: id, Amount: amount, Reference: reference})
 }
 
 var errPartialRefund = errors.New("a partial refund needs an amount of at least 1, and a reference that is not zero")
 
-// RefundUnder is [Client.RefundPart] for a till: the signer pays the fee, and refunds a sale of the owner's under a grant that needs
-// only its key. With no amount and no reference it is [Client.Refund]. The error is [ErrOutsideGrant] if the grant is not open, or
-// has too little left in this period. Another till may then still be making the same refund.
-func (c *Client) RefundUnder(
-	ctx context.Context, signer Signer, owner ledger.Address, grant *ledger.Grant, id wire.Hash, amount ledger.Amount, reference ledger.Reference,
-) (rest.TransferStatus, error) {
-	switch {
-	case (amount == 0) != (reference == ledger.Reference{}):
-		return rest.TransferStatus{}, errPartialRefund
-	case grant.Check() != nil || grant.Threshold > 1 || !slices.Contains(grant.Keys, signer.Address()):
-		return rest.TransferStatus{}, fmt.Errorf("%s cannot sign alone under that grant", signer.Address())
-	}
-	return c.refund(ctx, refunder{signer, owner, grant}, id, amount, cmp.Or(reference, refundReference(id)))
+// RefundOrder is a refund with all its choices.
+type RefundOrder struct {
+	// Sale is the payment's id. Receipt stands in for it, and serves after the nodes have forgotten the payment.
+	Sale    wire.Hash
+	Receipt *rest.Receipt
+	// Amount and Reference are those of [Client.RefundPart]. With neither, all that is left is returned.
+	Amount    ledger.Amount
+	Reference ledger.Reference
+	// Sponsor is optional. It pays the fee and the deposits, so a seller who holds only the sale can return it.
+	Sponsor Signer
+	// Grant is for a till, which refunds a sale of Owner's under a grant that needs only the till's key. The error is
+	// [ErrOutsideGrant] if the grant is not open, or has too little left. Another till may then still be making the same refund.
+	Grant *ledger.Grant
+	Owner ledger.Address
 }
 
-// refunder signs a refund and pays its fee. It is the sale's payee, unless it has a grant.
+// RefundWith is [Client.Refund] and [Client.RefundPart], with more choices.
+func (c *Client) RefundWith(ctx context.Context, signer Signer, order RefundOrder) (rest.TransferStatus, error) {
+	by := refunder{Signer: signer, payer: signer, payee: signer.Address(), grant: order.Grant}
+	if order.Sponsor != nil {
+		by.payer = order.Sponsor
+	}
+	if order.Receipt != nil {
+		order.Sale = order.Receipt.ID
+	}
+	switch grant := order.Grant; {
+	case c.network == nil:
+		return rest.TransferStatus{}, errors.New("a refund needs the network file, which bounds its fee")
+	case (order.Amount == 0) != (order.Reference == ledger.Reference{}):
+		return rest.TransferStatus{}, errPartialRefund
+	case grant == nil:
+	case grant.Check() != nil || grant.Threshold > 1 || !slices.Contains(grant.Keys, signer.Address()):
+		return rest.TransferStatus{}, fmt.Errorf("%s cannot sign alone under that grant", signer.Address())
+	default:
+		by.payee = order.Owner
+	}
+	return c.refund(ctx, by, order)
+}
+
+// refunder signs a refund. It is the sale's payee, unless it has a grant.
 type refunder struct {
 	Signer
+	payer Signer // Of the fee.
 	payee ledger.Address
 	grant *ledger.Grant
 }
 
-// refund takes an amount of zero for all that is left.
-func (c *Client) refund(
-	ctx context.Context, signer refunder, id wire.Hash, amount ledger.Amount, reference ledger.Reference,
-) (status rest.TransferStatus, err error) {
-	if c.network == nil {
-		return status, errors.New("a refund needs the network file, which bounds its fee")
-	}
-	paid, err := c.findSales(ctx, id, signer.payee)
+func (c *Client) refund(ctx context.Context, signer refunder, order RefundOrder) (status rest.TransferStatus, err error) {
+	id, amount, reference := order.Sale, order.Amount, cmp.Or(order.Reference, refundReference(order.Sale))
+	paid, err := c.findSales(ctx, order, signer.payee)
 	switch {
 	case err != nil:
 		return status, fmt.Errorf("find the payment: %w", err)
@@ -152,21 +173,27 @@ func (c *Client) refundEach(
 // refundByStep may sign as often as it likes, since the ledger pays a reference once and never lets refunds pass their
 // sale. But a bundle that is declined costs its fee, so it first reads whether this one would be.
 //
-// What has been refunded only grows, so an old block can cost a fee but gives no wrong verdict. A fast clock may
-// therefore be put back to the nodes'.
+// What has been refunded only grows, so an old block can cost a fee but gives no wrong verdict. So the first try
+// waits for no fresh block, and a fast clock may be put back to the nodes'.
 func (c *Client) refundByStep(ctx context.Context, signer refunder, paid refundable, asked ledger.Step) (status rest.TransferStatus, _ error) {
 	var urgent, wasUsed bool
 	var ahead time.Duration
 	var rejections, heightMin uint64
-	for why := error(nil); sleep(ctx, retryPause); {
+	for why, tries := error(nil), 0; tries == 0 || sleep(ctx, retryPause); tries++ {
 		if errors.Is(why, ErrNotFresh) || ahead > 0 {
 			ahead = c.fastBy(ctx)
 		}
 		if why != nil {
 			c.log.Warn("a refund waits; trying on", "why", why)
 		}
-		var state refundState
-		if state, why = c.readRefundState(ctx, signer, &asked, ahead); why != nil || state.at.Height < heightMin {
+		state, isRead := refundState{}, false
+		if tries == 0 {
+			state, isRead = c.readRecentRefundState(ctx, signer, paid, asked)
+		}
+		if !isRead {
+			state, why = c.readRefundState(ctx, signer, &asked, ahead)
+		}
+		if why != nil || state.at.Height < heightMin {
 			continue
 		} else if left := paid.sale.Amount - state.refunded; state.used && asked.Amount == 0 && left > 0 {
 			if wasUsed { // The first read's sum may have been from just before a whole refund.
@@ -177,6 +204,8 @@ func (c *Client) refundByStep(ctx context.Context, signer refunder, paid refunda
 		} else if state.used {
 			if status, why = c.earlierRefund(ctx, paid, &asked, ahead); why == nil || errors.Is(why, ErrNotRefundable) {
 				return status, why
+			} else if errors.Is(why, ErrHistoryMissing) {
+				return status, fmt.Errorf("%w: its reference has been paid, but only an archive can say when and how much: %w", ErrUnknown, why)
 			}
 			continue
 		}
@@ -184,11 +213,9 @@ func (c *Client) refundByStep(ctx context.Context, signer refunder, paid refunda
 		if step.Amount = cmp.Or(step.Amount, left); left == 0 || step.Amount > left {
 			return status, fmt.Errorf("%w: %s is left of the sale's %s", ErrNotRefundable, left, paid.sale.Amount)
 		}
-		order := Order{Steps: []ledger.Step{step}, Reference: step.Reference, Urgent: urgent}
-		if signer.grant != nil {
-			if order.Steps, why = state.underGrant(step); why != nil {
-				return status, why
-			}
+		order := Order{Reference: step.Reference, Urgent: urgent}
+		if order.Steps, why = state.steps(signer, step); why != nil {
+			return status, why
 		}
 		var least, suggested ledger.Amount
 		if least, suggested, why = c.provedFees(ctx, order); why != nil {
@@ -197,7 +224,9 @@ func (c *Client) refundByStep(ctx context.Context, signer refunder, paid refunda
 		// Callers who come at the same time sign the same bundle, and so pay one fee between them.
 		expiresAtMs := (max(state.at.TimeMs, uint64(time.Now().Add(-ahead).UnixMilli()))/refundWindowMs+2)*refundWindowMs + rejections
 		bundle, err := c.signRefund(ctx, signer, order, least, suggested, expiresAtMs, state)
-		if err != nil {
+		if isRead && hasCode(err, rest.CodeUnfunded) {
+			continue // Money may have come since.
+		} else if err != nil {
 			return status, err
 		}
 		// A liar can hold the fee down, so one that has waited is signed again at the highest suggestion that blocks bear out.
@@ -220,9 +249,9 @@ func (c *Client) refundByStep(ctx context.Context, signer refunder, paid refunda
 
 // signRefund refuses a bundle that the balance does not cover.
 func (c *Client) signRefund(
-	ctx context.Context, signer Signer, order Order, least, suggested ledger.Amount, expiresAtMs uint64, state refundState,
+	ctx context.Context, signer refunder, order Order, least, suggested ledger.Amount, expiresAtMs uint64, state refundState,
 ) (bundle ledger.Transfer, err error) {
-	bundle = order.unsigned(signer)
+	bundle = order.unsigned(signer.payer)
 	bundle.ExpiresAtMs = expiresAtMs
 	if bundle.Fee, err = order.fee(least, suggested, bundle.Weight()); err != nil {
 		return bundle, err
@@ -232,7 +261,10 @@ func (c *Client) signRefund(
 			return bundle, fmt.Errorf("%s: %w", account, errUncovered(rest.NewProblem(rest.CodeUnfunded, uncovered, balance, cost)))
 		}
 	}
-	return Cosign(ctx, c.ChainID(), signer, bundle)
+	if bundle, err = Cosign(ctx, c.ChainID(), signer, bundle); err != nil || signer.payer.Address() == signer.Address() {
+		return bundle, err
+	}
+	return Cosign(ctx, c.ChainID(), signer.payer, bundle)
 }
 
 const uncovered = "the account holds %s, and needs %s with the fee"
@@ -241,60 +273,21 @@ func errUncovered(why error) error {
 	return fmt.Errorf("%w: fund the account, and ask for the refund again: %w", ErrUnknown, why)
 }
 
-// refundState is what decides whether the ledger would take a refund step.
-type refundState struct {
-	balances map[ledger.Address]ledger.Amount // Of the sale's payee, and of whoever pays the fee.
-	grant    rest.GrantStatus                 // If the refund is under one.
-	refunded ledger.Amount
-	used     bool          // Its reference has been paid.
-	usedAt   uint64        // The height at which that was read.
-	at       rest.BlockRef // The oldest that was read.
-}
-
-// underGrant puts a refund in the period of the block that was read, if the grant allows it there.
-func (s *refundState) underGrant(step ledger.Step) ([]ledger.Step, error) {
-	if s.grant.State != rest.GrantOpen {
-		return nil, fmt.Errorf("%w: it is %s", ErrOutsideGrant, s.grant.State)
-	} else if p := s.grant.Period; p != nil && p.Left < step.Amount {
-		return nil, fmt.Errorf("%w: %s of its limit is left until %s", ErrOutsideGrant, p.Left, time.UnixMilli(int64(p.EndsAtMs)).UTC().Format(time.RFC3339))
-	}
-	return Under(&s.grant.Grant, time.UnixMilli(int64(s.grant.Block.TimeMs)), step)
-}
-
-// readRefundState reads the reference last, since another caller's refund may be what has moved the rest.
-func (c *Client) readRefundState(ctx context.Context, signer refunder, step *ledger.Step, ahead time.Duration) (refundState, error) {
-	total, mark := step.RefundRows()
-	return fresh(ctx, c, time.Now().Add(-ahead), func(ctx context.Context, node Node) (s refundState, _ uint64, err error) {
-		read, marked := c.rowsAt(ctx, node, 0), ledger.Amount(0)
-		s.balances = map[ledger.Address]ledger.Amount{}
-		s.balances[signer.payee], s.at, err = read(signer.payee.Row())
-		if err == nil && signer.grant != nil {
-			if s.balances[signer.Address()], _, err = read(signer.Address().Row()); err == nil {
-				s.grant, err = rest.ReadGrantStatus(signer.payee, signer.grant, read)
-			}
-		}
-		if err == nil {
-			s.refunded, _, err = read(total)
-		}
-		var last rest.BlockRef
-		if err == nil {
-			marked, last, err = read(mark)
-		}
-		s.used, s.usedAt = marked > 0, last.Height
-		return s, s.at.TimeMs, err
-	})
-}
-
 // earlierRefund finds the bundle that has used a refund's reference. One of ours carries that reference itself, which an
 // index finds at once. Another program's may carry any, so failing that all of the account's entries are read.
+// Nodes that have forgotten the sale may still have the refund, and are then asked for the newest first.
 func (c *Client) earlierRefund(ctx context.Context, paid refundable, asked *ledger.Step, ahead time.Duration) (none rest.TransferStatus, err error) {
 	_, mark := asked.RefundRows()
 	sameMark := func(step ledger.Step) bool {
 		_, its := step.RefundRows()
 		return step.Kind == ledger.StepRefund && its == mark
 	}
-	for _, query := range []Query{{Reference: &asked.Reference}, {Limit: searchLimitMax}} {
-		query.Account, query.Cursor, query.Patience = asked.From, Cursor{Height: paid.height}.String(), earlierRefundPatience
+	for _, query := range []Query{{Reference: &asked.Reference}, {Limit: searchLimitMax}, {Reference: &asked.Reference, Newest: true}} {
+		if query.Account, query.Patience = asked.From, earlierRefundPatience; !query.Newest {
+			query.Cursor = Cursor{Height: paid.height}.String()
+		} else if !errors.Is(err, ErrHistoryMissing) {
+			break
+		}
 		for more := true; more; {
 			var entries []rest.FeedEntry
 			entries, err = c.search(ctx, query, time.Now().Add(-ahead))
@@ -326,23 +319,46 @@ type refundable struct {
 }
 
 // findSales fails with [ErrUnknown] unless the transfer is proved, since an earlier call may have refunded it.
-func (c *Client) findSales(ctx context.Context, id wire.Hash, payee ledger.Address) (found []refundable, _ error) {
+func (c *Client) findSales(ctx context.Context, order RefundOrder, payee ledger.Address) (found []refundable, _ error) {
 	if err := c.ready(); err != nil {
 		return nil, err
 	}
-	block, err := firstWithBlock(ctx, c, func(ctx context.Context, node Node) (*ledger.Block, error) {
-		return c.blockHolding(ctx, node, id)
-	})
+	block, err := c.proveSale(ctx, order)
 	if err != nil {
-		return nil, fmt.Errorf("%w: no node proves a transfer with that id: %w", ErrUnknown, err)
+		return nil, err
 	}
-	for _, sale := range c.salesIn(block, id, payee) {
+	for _, sale := range c.salesIn(block, order.Sale, payee) {
 		found = append(found, refundable{sale, block.Header.Height, !block.Header.Version.HasBundles()})
 	}
 	if len(found) == 0 {
 		return nil, fmt.Errorf("it is not a finalized payment to %s", payee)
 	}
 	return found, nil
+}
+
+// proveSale returns the sale's block. From a receipt, that has no other transfer. A client that trusts its nodes can check
+// no receipt, and takes only the id from it.
+func (c *Client) proveSale(ctx context.Context, order RefundOrder) (*ledger.Block, error) {
+	if order.Receipt == nil || c.verifier == nil {
+		block, err := firstWithBlock(ctx, c, func(ctx context.Context, node Node) (*ledger.Block, error) {
+			return c.blockHolding(ctx, node, order.Sale)
+		})
+		if err != nil {
+			return nil, fmt.Errorf("%w: no node proves a transfer with that id; an old one takes an archive, or its receipt and a client that does not trust its nodes: %w", ErrUnknown, err)
+		}
+		return block, nil
+	}
+	proved, err := c.Verify(ctx, order.Receipt)
+	if err != nil {
+		return nil, fmt.Errorf("%w: the receipt does not prove the sale: %w", ErrUnknown, err)
+	}
+	var proof receipt.Proof
+	err = wire.Unmarshal(proved.Proof, &proof)
+	block := &ledger.Block{Header: proof.BlockProof.Block}
+	if proved.Outcome == rest.Applied {
+		block.Body.Transfers, block.Body.Outcomes = []ledger.Transfer{proved.Transfer}, []ledger.Outcome{ledger.Applied}
+	}
+	return block, err
 }
 
 // blockHolding takes from a node only where to look.

@@ -18,7 +18,8 @@ import (
 const ledgerFormat = "ledger"
 
 var statementFormats = map[string]func(*statement.Statement, io.Writer, statement.Locale) error{
-	ledgerFormat: (*statement.Statement).WriteCSV, "books": (*statement.Statement).WriteBooks, "ofx": (*statement.Statement).WriteOFX,
+	ledgerFormat: (*statement.Statement).WriteCSV, "books": (*statement.Statement).WriteBooks,
+	"ofx": (*statement.Statement).WriteOFX, "camt.053": (*statement.Statement).WriteCamt,
 }
 
 type statementFlags struct {
@@ -41,7 +42,7 @@ func statementCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.StringVar(&f.from, "from", "1970-01-01T00:00:00Z", "the period's start: a date, a time, or a span from now such as -24h")
 	flags.StringVar(&f.until, "until", "", "the period's end, which it does not include (default: the finalized block)")
-	flags.StringVar(&f.format, "format", ledgerFormat, "ledger, for CSV as the chain has it; or for an accounting program books, which is CSV too, or ofx")
+	flags.StringVar(&f.format, "format", ledgerFormat, "ledger, for CSV as the chain has it; or for an accounting program books, which is CSV too, ofx or camt.053")
 	// This shows which till or biller made each line. It is off because an importer may count the columns (journal/grants.md).
 	withGrants := flags.Bool("grants", false, "in the ledger's format, add a column with the id of the grant that each line used")
 	flags.Func("zone", "the time `zone` of all dates, such as Europe/Berlin or Local (default: Local, but UTC for the ledger's format)", func(name string) (err error) {
@@ -87,7 +88,7 @@ func statementCommand() *cobra.Command {
 
 func (f *statementFlags) read(cmd *cobra.Command) (period statement.Period, err error) {
 	if statementFormats[f.format] == nil || f.format != ledgerFormat && wantsJSON(cmd) {
-		return period, fmt.Errorf("--format is %q; give ledger, or without --json books or ofx", f.format)
+		return period, fmt.Errorf("--format is %q; give ledger, or without --json books, ofx or camt.053", f.format)
 	}
 	if f.Zone == nil {
 		if f.Zone = time.Local; f.format == ledgerFormat {

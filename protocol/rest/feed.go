@@ -28,6 +28,7 @@ const (
 type Feed struct {
 	Address        *ledger.Address `json:"address,omitempty" doc:"In one account's feed only."`
 	Transfers      []FeedEntry     `json:"transfers" nullable:"false"`
+	Movements      []Movement      `json:"movements,omitzero" nullable:"false" doc:"With movements=true: what these entries did to the account's balance."`
 	NextCursor     string          `json:"next_cursor" doc:"Pass as cursor, to any node, to go on from here."`
 	HasMore        bool            `json:"has_more" doc:"False once the page reaches the finalized block, or with order=newest the oldest."`
 	Block          BlockRef        `json:"block" doc:"The finalized block that the page was read at."`
@@ -100,5 +101,6 @@ type WebhookEvent struct {
 	Timestamp time.Time      `json:"timestamp" doc:"The time of the entry's block."`
 	Account   ledger.Address `json:"account" doc:"The account that is followed."`
 	Data      FeedEntry      `json:"data"`
+	Movements []Movement     `json:"movements,omitzero" nullable:"false" doc:"What the entry did to the account's balance. An event that the last release queued has none."`
 	Grants    []GrantUse     `json:"grants,omitempty" nullable:"false" doc:"What an applied bundle did with grants. One that was declined proves nothing of them: anyone can name any account under a grant that does not exist."`
 }

@@ -36,6 +36,10 @@ func (s *Server) feedRoutes() []route {
 		name: "account", in: "query", pattern: addressPattern, repeats: true,
 		details: "Give it up to 100 times, or leave it out for all accounts.",
 	}
+	movements := parameter{
+		name: "movements", in: "query", pattern: "^(true|false)$", example: "true",
+		details: "Add to a page a signed row for each change of the balance.",
+	}
 	const how = " A page may be short, or empty, while has_more is true. With Accept: text/event-stream " +
 		"the answer is a stream that does not end: each entry is an event whose id is its cursor. " +
 		"Events that have a name are not entries."
@@ -45,7 +49,7 @@ func (s *Server) feedRoutes() []route {
 		id: "getFeed", method: http.MethodGet, path: "/v1/accounts/{address}/transfers", serve: s.getFeed, claim: feedClaim,
 		summary:    "Follow an account",
 		details:    "Its finalized transfers in order, with the withdrawals and fees that it received." + how,
-		parameters: append([]parameter{addressParameter}, orFresh(paging...)...), answers: answers, problems: problems,
+		parameters: append([]parameter{addressParameter, movements}, orFresh(paging...)...), answers: answers, problems: problems,
 	}, {
 		id: "getJointFeed", method: http.MethodGet, path: "/v1/feed", serve: s.getFeed, claim: feedClaim,
 		summary:    "Follow many accounts, or all",
@@ -124,12 +128,18 @@ func (s *Server) getFeed(c *call) error {
 		if err != nil {
 			return err
 		}
+		withMovements, err := truthIn(c.r, "movements")
+		if err != nil {
+			return err
+		}
 		feed, err := s.page(&q)
 		if err != nil {
 			return err
 		}
 		if c.r.PathValue("address") != "" {
-			feed.Address = &q.Accounts[0]
+			if feed.Address = &q.Accounts[0]; withMovements {
+				feed.Movements = rest.Movements(s.Chain.ChainID(), *feed.Address, feed.Transfers, q.Newest)
+			}
 		}
 		return writeJSON(w, http.StatusOK, feed)
 	})
@@ -175,6 +185,8 @@ func (s *Server) streamFeed(c *call) error {
 	err := c.Turn(c.r.Context(), func() (err error) {
 		if q, err = s.parseFeedQuery(c); err == nil && q.Newest {
 			return rest.NewProblem(rest.CodeMalformed, "a stream runs oldest first; leave out order")
+		} else if err == nil && c.r.Form.Has("movements") {
+			return rest.NewProblem(rest.CodeMalformed, "only a page has movements; leave that out")
 		}
 		return err
 	})

@@ -4,6 +4,7 @@ import (
 	"encoding/csv"
 	"fmt"
 	"io"
+	"iter"
 	"strings"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/sheet"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
 
 // Locale is how an accountant reads money and days.
@@ -28,89 +30,74 @@ func (l Locale) money(amount ledger.Amount) (number, unit string) {
 	return number, unit
 }
 
-// A posting is one change of the balance, as a bank's statement would list it.
-type posting struct {
-	at time.Time
-	// entry is its name in every statement, by which an importer knows one that it has.
-	entry, kind                       string
-	amount, balance, unit             string // The amount is negative for a debit.
-	counterparty, memo, reference, id string
+func (l Locale) signed(change rest.Change) string {
+	number, _ := l.money(change.Size)
+	return change.Sign() + number
 }
 
-// postings gives each fee a line of its own, and leaves out what moved none of the account's money.
-func (s *Statement) postings(l Locale) (all []posting) {
-	account := s.Opening.Address
-	for _, row := range s.Rows {
-		lines := row.lines(account)
-		if len(row.Steps) == 0 && row.Payer != nil && *row.Payer == account {
-			fee := row
-			fee.Kind, fee.Credit, fee.Debit, fee.Balance = kindBundleFee, 0, row.Fee, row.Balance+row.Debit-row.Credit-row.Fee
-			row.Debit -= row.Fee
-			lines = []Row{fee, row}
-		}
-		for i, line := range lines {
-			for part, line := range line.apartFromDeposits(account) {
-				if line.Credit != line.Debit { // Deposits take their step's number, and so shift no other line's name.
-					all = append(all, line.posting(account, fmt.Sprint(i, strings.Repeat("d", part)), l))
+// Movements yields each change of the balance, with the balance after it.
+func (s *Statement) Movements() iter.Seq2[rest.Movement, ledger.Amount] {
+	return func(yield func(rest.Movement, ledger.Amount) bool) {
+		for i := range s.Rows {
+			row := &s.Rows[i]
+			balance := row.balanceBefore()
+			for _, m := range rest.Movements(s.chainID, s.Opening.Address, []rest.FeedEntry{row.FeedEntry}, false) {
+				m.Memo = row.Memo // It has lost its salt already, and what is left may end like one.
+				if balance = m.Amount.From(balance); !yield(m, balance) {
+					return
 				}
 			}
 		}
 	}
-	return all
 }
 
-// apartFromDeposits moves a step's deposits, which go to no counterparty, to a fee's line. That comes after it, since
-// what the step brings in may pay for them.
-func (r Row) apartFromDeposits(account ledger.Address) []Row {
-	if len(r.Steps) != 1 || r.Kind == kindBundleFee {
-		return []Row{r}
+func (r *Row) balanceBefore() ledger.Amount { return r.Balance + r.Debit - r.Credit }
+
+// orderOf returns the reference of the order that a movement belongs to, which for a refund is its sale's.
+func orderOf(m *rest.Movement) []byte {
+	if m.Sale != nil {
+		return m.Sale.Reference
 	}
-	sponsored := ledger.Transfer{Payer: ledger.Address{^account[0]}, Bundle: &ledger.Bundle{Steps: r.Steps}}
-	_, spent := sponsored.Moved(account, r.Outcome)
-	if spent == r.Debit {
-		return []Row{r}
-	}
-	fee := r
-	fee.Kind, fee.Credit, fee.Debit = kindBundleFee, 0, r.Debit-spent
-	r.Debit, r.Balance = spent, r.Balance+fee.Debit
-	return []Row{r, fee}
+	return m.Reference
 }
 
-const kindFee = "fee"
+// describe is for a format that has no field for a refund's sale. The sale comes first, so that no memo can stand in for it.
+func describe(sale *rest.RefundedSale, memo string) string {
+	if sale == nil {
+		return memo
+	}
+	return strings.TrimSpace(fmt.Sprintf("refund of %s %s", sale.ID, memo))
+}
 
-func (r Row) posting(account ledger.Address, line string, l Locale) posting {
-	p := posting{at: l.time(r.Block.TimeMs), entry: fmt.Sprintf("L%s-%s", r.Cursor, line), kind: r.Kind, memo: sheet.Text(r.Memo), id: optional(r.ID)}
-	p.balance, p.unit = l.money(r.Balance)
-	p.amount, _ = l.money(max(r.Credit, r.Debit) - min(r.Credit, r.Debit))
-	if r.Debit > r.Credit {
-		p.amount = "-" + p.amount
+// dashed writes a reference as a UUID, since without dashes a spreadsheet may take it for a number.
+func dashed(reference []byte) string {
+	if id, err := uuid.FromBytes(reference); err == nil {
+		return id.String()
 	}
-	if reference, err := uuid.FromBytes(r.Reference); err == nil { // Without dashes a spreadsheet may take it for a number.
-		p.reference = reference.String()
-	}
-	switch {
-	case r.Kind == kindBundleFee:
-		p.kind = kindFee
-	case r.Payee == account:
-		p.counterparty = optional(r.Payer)
-	default:
-		p.counterparty = r.Payee.String()
-	}
-	return p
+	return ""
 }
 
 // WriteBooks writes a CSV for an accounting program. Its amounts add up to the change of the balance.
 func (s *Statement) WriteBooks(out io.Writer, l Locale) error {
-	records := [][]string{{"date", "time", "kind", "amount", "balance", "currency", "counterparty", "memo", "reference", "id", "entry"}}
-	for _, p := range s.postings(l) {
-		records = append(records, []string{
-			p.at.Format(time.DateOnly), p.at.Format(timeLayout),
-			p.kind, p.amount, p.balance, p.unit, p.counterparty, p.memo, p.reference, p.id, p.entry,
-		})
-	}
 	// Without a byte order mark, Excel reads memos in the machine's old code page.
 	if _, err := io.WriteString(out, "\ufeff"); err != nil {
 		return err
 	}
-	return csv.NewWriter(out).WriteAll(records)
+	records := csv.NewWriter(out) // It keeps its first error.
+	_ = records.Write([]string{
+		"date", "time", "kind", "amount", "balance", "currency", "counterparty", "memo", "reference", "id", "entry", "sale", "sale_reference",
+	})
+	for m, after := range s.Movements() {
+		at, sale, order := m.Time.In(l.Zone), "", ""
+		if m.Sale != nil {
+			sale, order = m.Sale.ID.String(), dashed(m.Sale.Reference)
+		}
+		balance, unit := l.money(after)
+		_ = records.Write([]string{
+			at.Format(time.DateOnly), at.Format(timeLayout), m.Kind, l.signed(m.Amount), balance, unit,
+			optional(m.Counterparty), sheet.Text(m.Memo), dashed(m.Reference), optional(m.ID), m.Key, sale, order,
+		})
+	}
+	records.Flush()
+	return records.Error()
 }

@@ -51,8 +51,9 @@ func TestAMemoStaysTextInOFX(t *testing.T) {
 	if err := s.WriteOFX(&text, newYork); err != nil || xml.Unmarshal([]byte(text.String()), &read) != nil {
 		t.Fatalf("%v\n%s", err, &text)
 	}
-	want := "0.75[{CREDIT 19691231190001.000[-5] 1.00 L1-1-0 other '=A1} {FEE 19691231190002.000[-5] -0.02 L2-1-0  </MEMO>& } " +
-		"{DEBIT 19691231190002.000[-5] -0.30 L2-1-1 other </MEMO>& }]"
+	want := "0.75[{CREDIT 19691231190001.000[-5] 1.00 L1-1-0 ORDER other '=A1} {FEE 19691231190002.000[-5] -0.02 L2-1-0 ORDER  </MEMO>& } " +
+		"{DEBIT 19691231190002.000[-5] -0.30 L2-1-1 ORDER other </MEMO>& }]"
+	want = strings.ReplaceAll(want, "ORDER", strings.Repeat("0", 32))
 	if got := strings.ReplaceAll(fmt.Sprint(read.Statement.Balance, read.Statement.Postings), other.String()[:ofxNameMax], "other"); got != want {
 		t.Error(got)
 	}
@@ -82,8 +83,9 @@ func TestTheBooksShowAStepsDepositsAsAFeeOfWhoeverPaidThem(t *testing.T) {
 		row := rowOf(c.account, rest.FeedEntry{Kind: rest.EntryTransfer, Payer: &c.payer, Fee: 7, Steps: []ledger.Step{c.step}})
 		row.Balance = 1000 + row.Credit - row.Debit
 		var got []string
-		for _, p := range (&Statement{Opening: rest.Account{Address: c.account}, Rows: []Row{row}}).postings(newYork) {
-			got = append(got, p.kind+" "+p.amount+" "+p.balance)
+		for m, after := range (&Statement{Opening: rest.Account{Address: c.account}, Rows: []Row{row}}).Movements() {
+			balance, _ := newYork.money(after)
+			got = append(got, m.Kind+" "+newYork.signed(m.Amount)+" "+balance)
 		}
 		if strings.Join(got, "; ") != c.want {
 			t.Errorf("got %q, want %s", got, c.want)
@@ -95,8 +97,8 @@ func TestADepositsLineShiftsNoOtherEntrysName(t *testing.T) {
 	refund := ledger.Step{Kind: ledger.StepRefund, From: shop, To: other, Amount: 300}
 	row := rowOf(shop, rest.FeedEntry{Cursor: "5-1", Kind: rest.EntryTransfer, Payer: &shop, Fee: 7, Steps: []ledger.Step{refund, refund}})
 	var got []string
-	for _, p := range (&Statement{Opening: rest.Account{Address: shop}, Rows: []Row{row}}).postings(newYork) {
-		got = append(got, p.entry+" "+p.kind)
+	for m := range (&Statement{Opening: rest.Account{Address: shop}, Rows: []Row{row}}).Movements() {
+		got = append(got, m.Key+" "+m.Kind)
 	}
 	if want := "L5-1-0 fee; L5-1-1 refund; L5-1-1d fee; L5-1-2 refund; L5-1-2d fee"; strings.Join(got, "; ") != want {
 		t.Errorf("got %q, want %s", got, want)

@@ -1,17 +1,22 @@
 package statement
 
 import (
+	"cmp"
+	"encoding/hex"
 	"encoding/xml"
 	"errors"
 	"fmt"
 	"io"
 	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/sheet"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
 
 const (
 	ofxHeader = xml.Header + `<?OFX OFXHEADER="200" VERSION="220" SECURITY="NONE" OLDFILEUID="NONE" NEWFILEUID="NONE"?>`
-	// OFX has room for only so many characters of an account's number, and of the other party's name.
-	ofxAccountMax, ofxNameMax = 22, 32
+	// OFX has room for only so many characters of an account's number, of the other party's name, and of a memo.
+	ofxAccountMax, ofxNameMax, ofxMemoMax = 22, 32, 255
 )
 
 type ofxStatus struct {
@@ -46,6 +51,7 @@ type ofxPosting struct {
 	At     string `xml:"DTPOSTED"`
 	Amount string `xml:"TRNAMT"`
 	Entry  string `xml:"FITID"`
+	Order  string `xml:"REFNUM,omitempty"`
 	Name   string `xml:"NAME,omitempty"`
 	Memo   string `xml:"MEMO,omitempty"`
 }
@@ -60,20 +66,28 @@ func (s *Statement) WriteOFX(out io.Writer, l Locale) error {
 	if statement.Balance, statement.Currency = l.money(s.Closing.Balance); len(statement.Currency) != 3 {
 		return errors.New("OFX needs a network file that names a currency of three letters; give --format books instead")
 	}
-	for _, p := range s.postings(l) {
+	for m := range s.Movements() {
 		kind := "CREDIT"
-		if p.kind == kindFee {
+		if m.Kind == rest.MovementFee {
 			kind = "FEE"
-		} else if p.amount[0] == '-' {
+		} else if m.Amount.Debit {
 			kind = "DEBIT"
 		}
-		statement.Postings = append(statement.Postings, ofxPosting{kind, ofxTime(p.at), p.amount, p.entry, fmt.Sprintf("%.*s", ofxNameMax, p.counterparty), p.memo})
+		statement.Postings = append(statement.Postings, ofxPosting{
+			Type: kind, At: ofxTime(m.Time.In(l.Zone)), Amount: l.signed(m.Amount), Entry: m.Key, Order: hex.EncodeToString(orderOf(&m)),
+			Name: fmt.Sprintf("%.*s", ofxNameMax, optional(m.Counterparty)), Memo: fmt.Sprintf("%.*s", ofxMemoMax, describe(m.Sale, sheet.Text(m.Memo))),
+		})
 	}
-	text, err := xml.MarshalIndent(ofxFile{SignOnStatus: success, Made: until, Language: "ENG", Status: success, Statement: statement}, "", " ")
-	if err == nil {
-		_, err = fmt.Fprintf(out, "%s\n%s\n", ofxHeader, text)
-	}
-	return err
+	return writeXML(out, ofxHeader+"\n", ofxFile{SignOnStatus: success, Made: until, Language: "ENG", Status: success, Statement: statement})
+}
+
+func writeXML(out io.Writer, header string, document any) error {
+	_, unbegun := io.WriteString(out, header)
+	encoder := xml.NewEncoder(out)
+	encoder.Indent("", " ")
+	unwritten := encoder.Encode(document)
+	_, unended := io.WriteString(out, "\n")
+	return cmp.Or(unbegun, unwritten, unended)
 }
 
 // ofxTime gives the zone's offset in hours. Importers disagree on how to read a fraction of one, but not on the local day.

@@ -69,6 +69,8 @@ type Statement struct {
 	LeftOut error `json:"-"`
 	// WithGrants adds the column "grant" to [Statement.WriteCSV]. It is off because an importer may count the columns.
 	WithGrants bool `json:"-"`
+
+	chainID wire.Hash
 }
 
 // Row is an entry of the feed, and what it did to the account.
@@ -190,7 +192,7 @@ func (b *books) choose(ctx context.Context, drafts []draft) (*Statement, error) 
 				best.url, d.url, err)
 		}
 	}
-	best.Rows, best.LeftOut = b.rowsOf(best), leftOut
+	best.Rows, best.LeftOut, best.chainID = b.rowsOf(best), leftOut, b.source.ChainID()
 	return &best.Statement, nil
 }
 

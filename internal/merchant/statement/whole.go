@@ -15,7 +15,7 @@ func (b *books) readWhole(ctx context.Context, anchor rest.Account, patience tim
 	defer cancel()
 	s := &Statement{
 		Opening: rest.Account{Address: b.address, Balance: anchor.Balance, Block: b.opening},
-		Closing: rest.Account{Address: b.address, Block: b.closing}, Rows: []Row{}, Proved: true,
+		Closing: rest.Account{Address: b.address, Block: b.closing}, Rows: []Row{}, Proved: true, chainID: b.source.ChainID(),
 	}
 	for _, end := range []*rest.BlockRef{&s.Opening.Block, &s.Closing.Block} {
 		if end.Height == 0 {

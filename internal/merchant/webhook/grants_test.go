@@ -20,7 +20,7 @@ func TestAnEventNamesTheGrantsOfABundleOnlyIfItApplied(t *testing.T) {
 		ledger.Applied: {use(0, "under", old), use(0, "grant", next), use(1, "under", next), use(1, "revoke", old)}, ledger.Declined: nil,
 	} {
 		entry := rest.FeedEntry{Kind: rest.EntryTransfer, Steps: client.Replace(owner, old, next), Outcome: outcome}
-		if got := eventOf(client.Entry{Account: owner, FeedEntry: entry}).Grants; !slices.Equal(got, want) {
+		if got := eventOf([32]byte{}, client.Entry{Account: owner, FeedEntry: entry}).Grants; !slices.Equal(got, want) {
 			t.Errorf("%s: %+v", outcome, got)
 		}
 	}

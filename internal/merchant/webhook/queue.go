@@ -2,6 +2,7 @@ package webhook
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/rand"
 	"encoding/binary"
 	"encoding/json"
@@ -122,14 +123,16 @@ func keyOf(account ledger.Address, number uint64) []byte {
 	return binary.BigEndian.AppendUint64(account[:], number)
 }
 
+// push follows [queue.bind].
 func (q *queue) push(entries []client.Entry) error {
 	if len(entries) == 0 {
 		return nil
 	}
+	chainID := *cmp.Or(q.label.ChainID, new(wire.Hash))
 	batch := q.db.NewBatch()
 	defer batch.Close()
 	for _, entry := range entries {
-		body, err := json.Marshal(eventOf(entry))
+		body, err := json.Marshal(eventOf(chainID, entry))
 		if err != nil {
 			return err
 		}

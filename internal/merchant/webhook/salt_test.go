@@ -10,7 +10,7 @@ import (
 
 func TestAnEventHasItsMemoAsItWasOrdered(t *testing.T) {
 	entry := client.Entry{FeedEntry: rest.FeedEntry{Memo: ledger.Salted([]byte("tea"))}}
-	if memo := eventOf(entry).Data.Memo; string(memo) != "tea" {
+	if memo := eventOf([32]byte{}, entry).Data.Memo; string(memo) != "tea" {
 		t.Errorf("the memo is %q", memo)
 	}
 }

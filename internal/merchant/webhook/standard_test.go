@@ -106,6 +106,29 @@ func TestRetryAfterIsHeededForUpToAnHour(t *testing.T) {
 	}
 }
 
+func TestTooManyRequestsSlowsTheWholeURLUntilItTakesAnEvent(t *testing.T) {
+	inBubble(t, func(t *testing.T, q *queue) {
+		d, err := newDispatcher([]Subscription{{shop, "http://mall", secret}, {rival, "http://mall", secret}}, q, slog.New(slog.DiscardHandler))
+		mustDo(t, err)
+		d.transport.Proxy, d.transport.DialContext = nil, func(context.Context, string, string) (net.Conn, error) { return nil, net.ErrClosed }
+		rivalWaits := func(want time.Duration) {
+			t.Helper()
+			for range 2 { // Calls that were made at once count as one.
+				d.restAfter(d.accounts[shop], answerError{status: http.StatusTooManyRequests})
+			}
+			if rest, err := d.serve(t.Context(), d.accounts[rival]); rest != want || err != nil {
+				t.Fatalf("it waits %s, and not %s: %v", rest, want, err)
+			}
+			time.Sleep(want)
+		}
+		for want := retryPauseMin; want < time.Minute; want *= 2 {
+			rivalWaits(min(want, slowDownMax))
+		}
+		d.accounts[shop].endpoint.tookEvent()
+		rivalWaits(retryPauseMin)
+	})
+}
+
 func TestAURLThatIsGoneIsTriedOnlyOnceAnHourAndLosesNothing(t *testing.T) {
 	inBubble(t, func(t *testing.T, q *queue) {
 		subscriptions := []Subscription{{shop, "http://mall/gone", secret}, {rival, "http://mall/failing", secret}}

@@ -344,9 +344,10 @@ func (f *follower) save(cursor string, asked *moment) error {
 	return home.WriteFile(f.CursorFile, data, 0o600)
 }
 
-func eventOf(entry client.Entry) rest.WebhookEvent {
+func eventOf(chainID wire.Hash, entry client.Entry) rest.WebhookEvent {
 	at := time.UnixMilli(int64(entry.Block.TimeMs)).UTC()
 	event := rest.WebhookEvent{Timestamp: at, Account: entry.Account, Data: entry.FeedEntry, Grants: entry.GrantUses()}
+	event.Movements = rest.Movements(chainID, entry.Account, []rest.FeedEntry{entry.FeedEntry}, false)
 	event.Data.Memo = ledger.Unsalted(entry.Memo)
 	switch {
 	case entry.Kind == rest.EntryFees:

@@ -18,6 +18,8 @@ const (
 	retryPauseMin = 250 * time.Millisecond
 	// retryPauseMax leaves room for an attempt that hangs, within the five minutes that are promised.
 	retryPauseMax = 5*time.Minute - deliveryTimeout
+	// slowDownMax is short, since a server that many accounts share may mean its 429 for only one.
+	slowDownMax = 16 * time.Second
 	// complaintInterval is the least time between two warnings about one endpoint.
 	complaintInterval = 10 * time.Second
 )
@@ -41,7 +43,8 @@ type endpoint struct {
 	complaints rate.Sometimes
 
 	mu          sync.Mutex
-	pausedUntil time.Time // As its server has asked.
+	pausedUntil time.Time     // As its server has asked.
+	backOff     time.Duration // Its last pause after 429; zero once it has taken an event.
 }
 
 // pause holds back the whole URL for at least that span, and returns how long it is then held back.
@@ -52,6 +55,27 @@ func (e *endpoint) pause(span time.Duration) time.Duration {
 		e.pausedUntil = time.Now().Add(span)
 	}
 	return time.Until(e.pausedUntil)
+}
+
+// slowDown pauses the whole URL after 429, for twice as long as the last time. Refusals of calls that were made at
+// once count as one.
+func (e *endpoint) slowDown() {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if time.Until(e.pausedUntil) <= 0 {
+		e.backOff = min(doubled(e.backOff), slowDownMax)
+		e.pausedUntil = time.Now().Add(e.backOff)
+	}
+}
+
+func (e *endpoint) tookEvent() {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.backOff = 0
+}
+
+func doubled(pause time.Duration) time.Duration {
+	return min(max(2*pause, retryPauseMin), retryPauseMax)
 }
 
 // serve delivers an account's events one at a time, which keeps them in order. It returns when there are no more, or with
@@ -70,6 +94,7 @@ func (d *dispatcher) serve(ctx context.Context, a *account) (rest time.Duration,
 		if why := d.post(ctx, a, event); why == nil {
 			d.log.Info("delivered", "account", a.address, "id", event.id)
 			a.next, a.pause = event.number+1, 0
+			a.endpoint.tookEvent()
 			if err := d.events.remove(a.address, event.number); err != nil {
 				return 0, err
 			}
@@ -82,7 +107,9 @@ func (d *dispatcher) serve(ctx context.Context, a *account) (rest time.Duration,
 
 func (d *dispatcher) restAfter(a *account, refusal error) time.Duration {
 	answer, _ := errors.AsType[answerError](refusal)
-	a.endpoint.pause(answer.retryAfter)
+	if a.endpoint.pause(answer.retryAfter); answer.status == http.StatusTooManyRequests {
+		a.endpoint.slowDown()
+	}
 	// A server that many accounts share may mean only this one, and a proxy may have said it by mistake.
 	if answer.status == http.StatusGone {
 		d.log.Error("the server answered 410 Gone, so this account is tried again only in an hour, or at a restart; its events are kept",
@@ -90,6 +117,6 @@ func (d *dispatcher) restAfter(a *account, refusal error) time.Duration {
 		return retryAfterMax
 	}
 	a.endpoint.complaints.Do(func() { d.log.Warn("could not deliver, and will try again", "account", a.address, "why", refusal) })
-	a.pause = min(max(2*a.pause, retryPauseMin), retryPauseMax)
+	a.pause = doubled(a.pause)
 	return a.pause/2 + rand.N(a.pause/2)
 }

@@ -16,6 +16,7 @@ export type Grants = Schemas["Grants"];
 export type GrantStatus = Schemas["GrantStatus"];
 export type Hold = Schemas["Hold"];
 export type Holds = Schemas["Holds"];
+export type Movement = Schemas["Movement"];
 export type Problem = Schemas["Problem"];
 export type Receipt = Schemas["Receipt"];
 export type Status = Schemas["Status"];

@@ -311,13 +311,17 @@ export class Client {
    * or the signer cannot cover it, nothing is sent and the outcome is `unknown`. It throws a `NotRefundableError` if less
    * is left, or the reference has paid another amount. A payment from before version 3 is slower, since every block after it
    * is searched for a plain refund by an earlier release.
+   *
+   * Name the payment by its id, or by its receipt, which serves after the nodes have forgotten it, unless they are trusted.
    */
-  async refund(signer: Signer, id: string, options: RefundOptions = {}): Promise<RefundOutcome> {
+  async refund(signer: Signer, sale: string | Receipt, options: RefundOptions = {}): Promise<RefundOutcome> {
     ensure(this.#network, "a refund needs the network file, which bounds its fee");
     await this.#ready(options.signal);
     const fees = async (order: OrderTerms, signal: AbortSignal) =>
       provedFees(this.#chain, await this.#fees.quote(await this.status(signal), order, signal), signal);
-    return refund(this.#chain, signer, { id, fees }, options);
+    if (typeof sale === "string") return refund(this.#chain, signer, { id: sale, fees }, options);
+    const receipt = this.verifier && (() => this.verify(sale, options.signal));
+    return refund(this.#chain, signer, { id: sale.id, receipt, fees }, options);
   }
 
   /**

@@ -16,6 +16,7 @@ export type {
   Grant,
   GrantStatus,
   Hold,
+  Movement,
   Problem,
   Receipt,
   Status,
@@ -33,6 +34,7 @@ export { NotFreshError, NotRefundableError, NotWholeError, OutsideGrantError } f
 export type { FollowOptions } from "./feed.js";
 export { accountOf, grantId, isFull, periodAt } from "./grant.js";
 export type { OpenList } from "./grant-status.js";
+export { movementsOf } from "./movements.js";
 export type { PayAllOptions, Totals } from "./payroll.js";
 export type { NetworkFile } from "./receipt/network.js";
 export { NewerRulesError, NoValidatorsError, OtherEraError, StaleCheckpointError } from "./errors.js";

@@ -1,11 +1,12 @@
 // The ledger pays a refund's reference once, and never lets refunds pass their sale. So a refund needs nothing saved,
 // and may be signed as often as need be. client/refund.go signs the same bundles.
 import { decodeAddress } from "./address.js";
-import type { FeedEntry, Grant, GrantStatus, Problem, Step, TransferStatus } from "./api.js";
+import type { Feed, FeedEntry, Grant, GrantStatus, Problem, Receipt, Step, TransferStatus } from "./api.js";
 import { refundRows, weightOf } from "./bundle.js";
 import { fromHex, hash, toHex } from "./bytes.js";
 import {
   ensure,
+  HistoryMissingError,
   NodeError,
   NotFreshError,
   NotRefundableError,
@@ -15,9 +16,12 @@ import {
 } from "./errors.js";
 import { fresh, type Chain } from "./fresh.js";
 import { readGrant, rowsAt } from "./grant-status.js";
+import { movementsOf } from "./movements.js";
 import type { Node } from "./node.js";
+import { HEDGE_DELAY_MS } from "./nodes.js";
 import { fastByMs } from "./price.js";
 import { accountKey } from "./receipt/balance.js";
+import { openReceipt } from "./receipt/proof.js";
 import { accountSet, anyWithBlock, entriesOf, fetchRun, transferAt } from "./run.js";
 import { lookup, search } from "./search.js";
 import { settle, type Outcome } from "./settle.js";
@@ -35,6 +39,8 @@ const SEARCH_LIMIT_MAX = 1000;
 const WINDOW_MS = 10 * 60_000;
 /** How long a refund waits before its fee is suspected. */
 const RAISE_AFTER_MS = 60_000;
+/** The age of the oldest block by which a refund is first tried. */
+const RECENT_AGE_MS_MAX = 60_000;
 const INSIST = { insistent: true, timeoutMs: Infinity };
 
 type AskFees = (order: OrderTerms, signal: AbortSignal) => Promise<Fees>;
@@ -44,8 +50,10 @@ export interface RefundOptions {
   amount?: bigint | string;
   /** A UUID or 16 bytes in hex, which names this partial refund. The ledger pays each once for a sale. */
   reference?: string;
+  /** Pays the fee and the deposits, so a seller who holds only the sale can return it. */
+  sponsor?: Signer;
   /**
-   * For a till: the signer pays the fee, and refunds a sale of the owner's under a grant that needs only its key. An
+   * For a till: the signer refunds a sale of the owner's under a grant that needs only its key. An
    * `OutsideGrantError` means that the grant is not open, or has too little left. Another till may then be making the same refund.
    */
   under?: { owner: string; grant: Grant };
@@ -65,12 +73,14 @@ interface Asked {
   reference: string;
   fees: AskFees;
   grant: Grant | undefined;
+  /** Of the fee. */
+  payer: Signer;
 }
 
 export async function refund(
   chain: Chain,
   signer: Signer,
-  { id, fees }: { id: string; fees: AskFees },
+  { id, receipt, fees }: { id: string; receipt?: () => Promise<Receipt>; fees: AskFees },
   options: RefundOptions,
 ): Promise<RefundOutcome> {
   const whole = hash("larchmont/refund/v1", [fromHex("a transfer's id", id, 32)]).slice(0, 32);
@@ -87,8 +97,9 @@ export async function refund(
   );
   const deadline = new Deadline(options.timeoutMs ?? TIMEOUT_MS_DEFAULT, options.signal);
   try {
-    const paid = await findPayment(chain, id, owner, deadline.signal).catch((error: unknown) =>
-      error instanceof UnavailableError ? error : new UnavailableError([{ url: "finding the payment", error }]),
+    const paid = await (receipt ? readPayment(receipt, owner) : findPayment(chain, id, owner, deadline.signal)).catch(
+      (error: unknown) =>
+        error instanceof UnavailableError ? error : new UnavailableError([{ url: "finding the payment", error }]),
     );
     // An earlier call may have refunded it.
     if (paid instanceof UnavailableError) return { status: "unknown", final: false, cause: paid };
@@ -100,7 +111,15 @@ export async function refund(
       sales.length === 1 || !amount,
       `${sales.length} of its steps pay ${owner}; refund it whole, or by a step of your own bundle`,
     );
-    const each = sales.map((sale) => ({ sale, height, amount, reference, fees, grant }));
+    const each = sales.map((sale) => ({
+      sale,
+      height,
+      amount,
+      reference,
+      fees,
+      grant,
+      payer: options.sponsor ?? signer,
+    }));
     const plain = old && (await plainRefundOf(chain, sale, height, whole, deadline.signal).catch(unproved));
     if (plain && plain.final && amount)
       throw new NotRefundableError(`transfer ${plain.id} has returned the whole sale`);
@@ -159,24 +178,26 @@ async function refundEach(chain: Chain, signer: Signer, each: Asked[], signal: A
 
 /**
  * A bundle that is declined costs its fee, so this first reads whether it would be. What has been refunded only grows,
- * so an old block can cost a fee but gives no wrong verdict. A fast clock may therefore be put back to the nodes'.
+ * so an old block can cost a fee but gives no wrong verdict. So the first try waits for no fresh block, and a fast clock
+ * may be put back to the nodes'.
  */
 async function refundByStep(given: Chain, signer: Signer, asked: Asked, signal: AbortSignal): Promise<RefundOutcome> {
   let [aheadMs, wasUsed] = [0, false];
   const chain = { ...given, maxAgeMs: 0, now: () => given.now() - aheadMs };
   const { nodes, verifier } = chain;
-  const { sale, reference } = asked;
+  const { sale, reference, payer } = asked;
   let [urgent, rejections, heightMin, cause] = [false, 0, 0, new UnavailableError([])];
   const later = (error: unknown) => {
     if (error instanceof UnavailableError) cause = error;
     else if (!signal.aborted && !(error instanceof NotWholeError)) throw error;
     return undefined;
   };
-  for (; !signal.aborted; await pause(RETRY_PAUSE_MS, signal)) {
+  for (let tries = 0; !signal.aborted; tries++, await pause(RETRY_PAUSE_MS, signal)) {
     if (aheadMs > 0 || cause.errors.some((why) => why instanceof NotFreshError && why.clockIsFast)) {
       aheadMs = await fastByMs(given, signal);
     }
-    const state = await readState(chain, signer.address, asked, signal).catch(later);
+    const recent = tries === 0 && (await readRecentState(chain, asked, signal).catch(() => undefined));
+    const state = recent || (await readState(chain, asked, signal).catch(later));
     if (!state || state.height < heightMin) continue;
     const left = BigInt(sale.amount) - state.refunded;
     if (state.used && asked.amount === undefined && left > 0n) {
@@ -198,12 +219,14 @@ async function refundByStep(given: Chain, signer: Signer, asked: Asked, signal: 
     const order = { steps: [underIfAny(state.grant, steps.refund(sale, amount, reference))], urgent };
     const quote = await asked.fees(order, signal).catch(later);
     if (!quote) continue;
-    const unsigned = unsignedBundle(signer.address, order.steps);
+    const unsigned = unsignedBundle(payer.address, order.steps);
     const fee = feeOf(order, quote, weightOf(unsigned));
     const costOf = (account: string) =>
-      (account === sale.payee ? amount : 0n) + (account === signer.address ? fee + DEPOSITS : 0n);
-    for (const [account, balance] of state.balances) {
-      if (balance >= costOf(account)) continue;
+      (account === sale.payee ? amount : 0n) + (account === payer.address ? fee + DEPOSITS : 0n);
+    const short = [...state.balances].find(([account, balance]) => balance < costOf(account));
+    if (short && recent) continue; // Money may have come since.
+    if (short) {
+      const [account, balance] = short;
       const detail = `${account}: the account holds ${balance}, and needs ${costOf(account)} with the fee`;
       const error = new NodeError({ code: "unfunded", detail } as Problem);
       return { status: "unknown", final: false, cause: new UnavailableError([{ url: state.url, error }]) };
@@ -211,7 +234,8 @@ async function refundByStep(given: Chain, signer: Signer, asked: Asked, signal: 
     // Callers who come at the same time sign the same bundle, and so pay one fee between them.
     const expires_at_ms =
       (Math.floor(Math.max(state.timeMs, Date.now() - aheadMs) / WINDOW_MS) + 2) * WINDOW_MS + rejections;
-    const bundle = await cosign(nodes.chainId!, signer, { ...unsigned, fee: String(fee), expires_at_ms, reference });
+    let bundle = await cosign(nodes.chainId!, signer, { ...unsigned, fee: String(fee), expires_at_ms, reference });
+    if (payer.address !== signer.address) bundle = await cosign(nodes.chainId!, payer, bundle);
     // A liar can hold the fee down, so one that has waited is signed again at the highest suggestion that blocks bear out.
     const waiting = new Deadline(RAISE_AFTER_MS, signal);
     const outcome = await settle(nodes, verifier, bundle, { ...INSIST, signal: waiting.signal }).catch((error) => {
@@ -241,43 +265,85 @@ function underIfAny(status: GrantStatus | undefined, step: Step): Step {
   return steps.under(grant, step, block.time_ms);
 }
 
-/** Reads the reference last, since another caller's refund may be what has moved the rest. */
-function readState(chain: Chain, payer: string, { sale, reference, grant }: Asked, signal: AbortSignal) {
-  const { total, mark } = refundRows(steps.refund(sale, sale.amount, reference));
-  const read = async (node: Node, signal: AbortSignal) => {
-    const prove = rowsAt(chain, node, signal);
-    const proveAccount = (address: string) => prove(toHex(accountKey(decodeAddress(address))));
-    const { number, height, timeMs } = await proveAccount(sale.payee);
-    const balances = new Map([[sale.payee, number]]);
-    if (grant) balances.set(payer, (await proveAccount(payer)).number);
-    const status = grant && (await readGrant(prove, sale.payee, grant));
-    const [{ number: refunded }, marked] = [await prove(total), await prove(mark)];
-    const state = {
-      height,
-      timeMs,
-      balances,
-      grant: status,
-      refunded,
-      used: marked.number > 0n,
-      usedAt: marked.height,
-      url: node.url,
-    };
-    return [state, timeMs] as [typeof state, number];
+type State = Awaited<ReturnType<typeof stateAt>>;
+
+function readState(chain: Chain, asked: Asked, signal: AbortSignal): Promise<State> {
+  const read = async (node: Node, signal: AbortSignal): Promise<[State, number]> => {
+    const state = await stateAt(chain, node, asked, signal);
+    return [state, state.timeMs];
   };
   return fresh(chain, read, signal);
+}
+
+/** Reads the reference last, since another caller's refund may be what has moved the rest. */
+async function stateAt(chain: Chain, node: Node, { sale, reference, grant, payer }: Asked, signal: AbortSignal) {
+  const { total, mark } = refundRows(steps.refund(sale, sale.amount, reference));
+  const prove = rowsAt(chain, node, signal);
+  const proveAccount = (address: string) => prove(toHex(accountKey(decodeAddress(address))));
+  const { number, height, timeMs } = await proveAccount(sale.payee);
+  const balances = new Map([[sale.payee, number]]);
+  if (payer.address !== sale.payee) balances.set(payer.address, (await proveAccount(payer.address)).number);
+  const status = grant && (await readGrant(prove, sale.payee, grant));
+  const [{ number: refunded }, marked] = [await prove(total), await prove(mark)];
+  return {
+    height,
+    timeMs,
+    balances,
+    grant: status,
+    refunded,
+    used: marked.number > 0n,
+    usedAt: marked.height,
+    url: node.url,
+  };
+}
+
+/**
+ * Takes the newest block that a node proves, which saves a fresh one's 2 s. It returns nothing, or throws, unless the refund
+ * looks sure to apply, so every refusal still rests on a fresh block.
+ *
+ * That block may lack the sale itself, so the node lists the entries since. They are only its word, by which a liar can
+ * cost the refund one fee. They never count towards what has been refunded, or it could cut a whole refund short.
+ */
+async function readRecentState(chain: Chain, asked: Asked, signal: AbortSignal): Promise<State | undefined> {
+  const { sale, reference, grant } = asked;
+  const read = async (node: Node, signal: AbortSignal) => {
+    const state = await stateAt(chain, node, asked, signal);
+    const path = `/v1/accounts/${sale.payee}/transfers?limit=${SEARCH_LIMIT_MAX}&cursor=${state.height + 1}-0`;
+    const page = await node.call<Feed>(path, { signal });
+    const isBehind = page.block.height < Math.max(asked.height, node.written.height);
+    ensure(!isBehind && chain.now() - state.timeMs <= RECENT_AGE_MS_MAX, "its block is old");
+    return { state, page };
+  };
+  const calls = new Deadline(2 * HEDGE_DELAY_MS, signal); // The others get a turn if the first node is frozen.
+  const { state, page } = await chain.nodes.any(read, calls.signal).finally(() => calls.linger());
+  const since = page.transfers.filter(({ block }) => block.height > state.height);
+  const left = BigInt(sale.amount) - state.refunded;
+  const changesMore = (step: Step) => step.sale === sale.terms || (grant && (step.under || step.grant));
+  if (page.has_more || since.some((entry) => entry.steps?.some(changesMore))) return undefined;
+  if (state.used || left === 0n || (asked.amount ?? left) > left) return undefined;
+  underIfAny(state.grant, steps.refund(sale, asked.amount ?? left, reference));
+  for (const { amount } of movementsOf(chain.nodes.chainId!, sale.payee, since, "oldest")) {
+    state.balances.set(sale.payee, state.balances.get(sale.payee)! + BigInt(amount));
+  }
+  return state;
 }
 
 /**
  * Finds the bundle that has used a refund's reference, or nothing if no node proves that yet. One of ours carries that
  * reference itself, which an index finds at once. Another program's may carry any, so failing that all entries are read.
+ * Nodes that have forgotten the sale may still have the refund, and are then asked for the newest first.
  */
-async function findEarlier(chain: Chain, asked: Asked, signal: AbortSignal): Promise<Outcome | undefined> {
+async function findEarlier(chain: Chain, asked: Asked, signal: AbortSignal): Promise<RefundOutcome | undefined> {
   const { sale, reference } = asked;
   const { mark } = refundRows(steps.refund(sale, sale.amount, reference));
-  for (const query of [{ reference }, { limit: SEARCH_LIMIT_MAX }]) {
-    for (let [cursor, more] = [`${asked.height}-0`, true]; more;) {
+  let missing: HistoryMissingError | undefined;
+  for (const query of [{ reference }, { limit: SEARCH_LIMIT_MAX }, { reference, order: "newest" as const }]) {
+    if (query.order && !missing) break;
+    for (let [cursor, more] = [query.order ? "" : `${asked.height}-0`, true]; more;) {
+      missing = undefined;
       const entries = await search(chain, sale.payee, { ...EARLIER, ...query, cursor, signal }).catch((error) => {
         if (!(error instanceof NotWholeError)) throw error;
+        if (error instanceof HistoryMissingError) missing = error;
         return error.found;
       });
       for (const entry of entries) {
@@ -293,7 +359,15 @@ async function findEarlier(chain: Chain, asked: Asked, signal: AbortSignal): Pro
       more = entries.length >= EARLIER.limit; // A long list may have been cut short by its patience.
     }
   }
-  return undefined;
+  const url = "its reference has been paid, but only an archive can say when and how much";
+  return missing && { status: "unknown", final: false, cause: new UnavailableError([{ url, error: missing }]) };
+}
+
+/** Is {@link findPayment} for a sale whose receipt was kept. */
+async function readPayment(verify: () => Promise<Receipt>, payee: string) {
+  const receipt = await verify();
+  const sales = receipt.outcome === "applied" ? salesOf(receipt.transfer, payee) : [];
+  return { sales, height: receipt.block.height, old: !openReceipt(receipt.chain_id, receipt).block.hasBundles };
 }
 
 /** Proves a transfer, and lists what it paid to the payee. It takes from a node only where to look. */

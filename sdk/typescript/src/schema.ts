@@ -1030,6 +1030,8 @@ export interface components {
             has_more: boolean;
             /** @description Present if the cursor lies before this node's history. */
             history_missing?: components["schemas"]["HistoryGap"];
+            /** @description With movements=true: what these entries did to the account's balance. */
+            movements?: components["schemas"]["Movement"][];
             /** @description Pass as cursor, to any node, to go on from here. */
             next_cursor: string;
             /** @description The block may not be the newest: the chain is slow or has stalled, or you accepted an age and the node is out of touch. What is final stays so. */
@@ -1308,6 +1310,36 @@ export interface components {
         } & {
             [key: string]: unknown;
         };
+        Movement: {
+            /** @description In the smallest unit. It is negative for a debit. */
+            amount: string;
+            /** @description An Ed25519 public key in bech32m. Absent for a fee, and for fees. */
+            counterparty?: string;
+            /** @description That of its entry. */
+            cursor: string;
+            /** @description That of its transfer. */
+            id?: string;
+            /** @description No other movement of this account on this chain has it. It is the same everywhere, so an import can drop repeats. */
+            key: string;
+            /**
+             * @description A fee is paid, and fees are earned. From pay on, it is the kind of a bundle's step.
+             * @enum {string}
+             */
+            kind: "transfer" | "fee" | "fees" | "withdrawal" | "pay" | "hold" | "capture" | "release" | "return" | "refund";
+            /** @description That of its transfer, without any salt. */
+            memo?: string;
+            /** @description That of its transfer. */
+            reference?: string;
+            /** @description What a refund returns. The ledger does not check that this sale took place, so join it to your own rows. */
+            sale?: components["schemas"]["RefundedSale"];
+            /**
+             * Format: date-time
+             * @description That of its block.
+             */
+            time: string;
+        } & {
+            [key: string]: unknown;
+        };
         NetworkFile: {
             /** @description What the operator should do about either. */
             advice?: string;
@@ -1404,6 +1436,12 @@ export interface components {
             /** @description SSZ; docs/receipts.md has the layout. */
             proof: string;
             transfer: components["schemas"]["Transfer"];
+        } & {
+            [key: string]: unknown;
+        };
+        RefundedSale: {
+            id: string;
+            reference: string;
         } & {
             [key: string]: unknown;
         };
@@ -1798,6 +1836,8 @@ export interface components {
             data: components["schemas"]["FeedEntry"];
             /** @description What an applied bundle did with grants. One that was declined proves nothing of them: anyone can name any account under a grant that does not exist. */
             grants?: components["schemas"]["GrantUse"][];
+            /** @description What the entry did to the account's balance. An event that the last release queued has none. */
+            movements?: components["schemas"]["Movement"][];
             /**
              * Format: date-time
              * @description The time of the entry's block.
@@ -2706,6 +2746,11 @@ export interface operations {
     getFeed: {
         parameters: {
             query?: {
+                /**
+                 * @description Add to a page a signed row for each change of the balance.
+                 * @example true
+                 */
+                movements?: string;
                 /** @description Go on from here. now skips all that is final already. */
                 cursor?: string;
                 /** @description Entries in a page, 100 by default. */

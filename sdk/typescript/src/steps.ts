@@ -72,7 +72,7 @@ export const steps = {
   release: (hold: Hold): Step => end("release", hold),
   /** Anyone gives it all back, after the deadline. */
   return: (hold: Hold): Step => end("return", hold),
-  /** For a refund that is sponsored, or is one step of several. Otherwise use `client.refund`. */
+  /** For a refund that is one step of several. Otherwise use `client.refund`. */
   refund: (sale: Sale, amount: Money, reference: string): Step => ({
     kind: "refund",
     from: sale.payee,

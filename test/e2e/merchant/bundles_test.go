@@ -65,6 +65,27 @@ func (w *world) partialRefund(t *testing.T) {
 	giveBack(0, "", "")
 	giveBack(20, "03", "1")
 	w.requireBalance(t, till.Address(), 2700-700-2*5)
+	w.refundByReceipt(t)
+}
+
+// A seller who has only the sale returns it by its receipt, and a sponsor pays.
+func (w *world) refundByReceipt(t *testing.T) {
+	w.run(t, 0, "keys", "new", w.path("seller.key"))
+	seller := client.KeyFromSeed(must(home.ReadSecret(w.path("seller.key")))(t)).Address()
+	sold := w.pay(t, w.key(1), seller, 1000)[0]
+	kept := must(json.Marshal(sold.Receipt))(t)
+	refund := func(code int, receipt []byte) []byte {
+		if err := os.WriteFile(w.path("sale.json"), receipt, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		return w.run(t, code, "refund", w.path("sale.json"), "--key", w.path("seller.key"), "--sponsor", w.path("payer.key"))
+	}
+	refund(3, bytes.Replace(kept, []byte(`"amount":"1000"`), []byte(`"amount":"999"`), 1))
+	refund(0, kept)
+	rows := must(csv.NewReader(bytes.NewReader(w.run(t, 0, "statement", seller.String(), "--format", "books", "--from=-10m"))).ReadAll())(t)
+	if len(rows) != 3 || fmt.Sprint(rows[2][2:5], rows[2][11:]) != fmt.Sprint([]string{"refund", "-10.00", "0.00"}, []string{sold.ID.String(), rows[1][8]}) {
+		t.Errorf("the seller's books are %q", rows)
+	}
 }
 
 func (w *world) killedBundles(t *testing.T) {

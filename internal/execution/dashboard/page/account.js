@@ -1,32 +1,53 @@
 // An account's balance and its finalized history.
 import { every, find, get } from "./api.js";
-import { change, stepsOf } from "./bundle.js";
 import { h, show, showUnlessAimedAt } from "./dom.js";
-import { ago, count, money, number } from "./format.js";
+import { ago, memoText, money, number } from "./format.js";
 import { openCards } from "./grant.js";
 import { badge, blockLink, card, empty, heading, href, link, pager, reserved, table } from "./parts.js";
 
 const pollMs = 2500;
 const pageEntries = 25;
 
+/** Has a row for each movement of money, and one for an entry that moved none of this account's. */
+function rowsOf({ transfers, movements }) {
+  return transfers.flatMap((entry) => {
+    const own = movements.filter(({ cursor }) => cursor === entry.cursor).reverse();
+    const told = own.some(({ kind }) => kind !== "fee") ? own : [{ id: entry.id }, ...own];
+    return told.map((movement) => ({ ...movement, entry }));
+  });
+}
+
+function what({ id, kind, entry }) {
+  if (kind === "fee") return h("span.quiet", "Fee");
+  return id ? link("transfer", id) : { fees: "Block's fees", withdrawal: "Withdrawal" }[entry.kind];
+}
+
+function details({ kind, amount, counterparty, reference, memo, sale, entry }, address) {
+  if (!kind) return h("span.quiet", [...new Set(entry.steps?.map((step) => step.kind))].join(", "));
+  if (!counterparty) return "";
+  const named = ["hold", "capture", "release", "return", "refund"].includes(kind) ? `${kind}, ` : "";
+  const under = entry.steps?.some((step) => step.under && step.from === address) ? "under a grant, " : "";
+  const [order, text] = [sale?.reference ?? reference, memo && !reserved.has(counterparty) && memoText(memo)];
+  return [
+    h(
+      "div",
+      h("span.quiet", `${named}${under}${amount.startsWith("-") ? "to " : "from "}`),
+      link("account", counterparty),
+    ),
+    sale && h("div", h("span.quiet", "for the sale "), link("transfer", sale.id)),
+    text && h("div.note", h("bdi", text)),
+    order && h("div.note.hash.quiet", { title: "The order's reference" }, order),
+  ];
+}
+
+function signed({ kind, amount, entry }, currency) {
+  if (!kind) return entry.outcome === "declined" && badge("bad", "Declined");
+  const debit = amount.startsWith("-");
+  return h(debit ? "span" : "span.good", `${debit ? "−" : "+"}${money(amount.replace("-", ""), currency)}`);
+}
+
 function history(feed, address, cursor, { currency, time_ms: nowMs }) {
   if (!feed) return empty("An account's history lists what is final, and nothing is before the handoff.");
-  const what = (entry) =>
-    entry.id ? link("transfer", entry.id) : { fees: "Block's fees", withdrawal: "Withdrawal" }[entry.kind];
-  const other = (entry) => {
-    const own = stepsOf(entry).filter(({ from, to }) => from === address || to === address);
-    if (!entry.payer || own.length !== 1)
-      return entry.payer && (own.length ? count(own.length, "step") : "Paid its fee");
-    const [{ kind, from, to, grant, under }] = own;
-    if (grant && from === to) return h("span.quiet", kind);
-    const way = `${kind === "pay" ? "" : `${kind}, `}${under ? "under a grant, " : ""}${from === address ? "to " : "from "}`;
-    return [h("span.quiet", way), link("account", from === address ? to : from)];
-  };
-  const signed = (entry) => {
-    const by = change(entry, address);
-    const text = `${by < 0n ? "−" : "+"}${money(by < 0n ? -by : by, currency)}`;
-    return [entry.outcome === "declined" && badge("bad", "Declined"), " ", h(by > 0n ? "span.good" : "span", text)];
-  };
   const base = href("account", address);
   const gap = feed.history_missing;
   return [
@@ -35,12 +56,12 @@ function history(feed, address, cursor, { currency, time_ms: nowMs }) {
       : table(
           [
             ["What", what],
-            ["With", other, "extra"],
-            ["Block", (entry) => blockLink(entry.block), "extra"],
-            ["Change", signed, "number"],
-            ["Age", (entry) => ago(entry.block.time_ms, nowMs), "number quiet"],
+            ["With", (row) => details(row, address)],
+            ["Block", ({ entry }) => blockLink(entry.block), "extra"],
+            ["Change", (row) => signed(row, currency), "number"],
+            ["Age", ({ entry }) => ago(entry.block.time_ms, nowMs), "number quiet extra"],
           ],
-          feed.transfers,
+          rowsOf(feed),
         ),
     gap && empty(`This node's history begins at block ${number(gap.below_height)}. An archive has the rest.`),
     pager(cursor && ["← Newest", base], feed.has_more && ["Older →", `${base}/${feed.next_cursor}`]),
@@ -72,7 +93,7 @@ export function account(given = "", cursor) {
         head?.block.hash !== final?.block.hash && ", which may be undone",
       ),
     );
-    const feed = final && (await get(`${path}/transfers?order=newest&limit=${pageEntries}${from}`));
+    const feed = final && (await get(`${path}/transfers?order=newest&movements=true&limit=${pageEntries}${from}`));
     showUnlessAimedAt(list, card("History", history(feed, address, cursor, handoff)));
     const [grants, holds] = await Promise.all(
       ["grants", "holds"].map((what) => final && find(`${path}/${what}`, "syncing")),

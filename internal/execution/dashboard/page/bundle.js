@@ -4,34 +4,15 @@ import { count, date, money } from "./format.js";
 import { grantTerms } from "./grant.js";
 import { fullLink, link } from "./parts.js";
 
-/** What each kind of step leaves in the state, at the cost of the bundle's payer. */
-const deposits = { refund: 2n, count: 1n, grant: 1n, revoke: 1n };
-
 /** Takes a feed's entry, or a block's transfer. */
 export const stepsOf = ({ payer, payee, amount, steps }) => steps ?? [{ kind: "pay", from: payer, to: payee, amount }];
 
-/** Returns what a step takes from its `from`, net of what it gives back, and what it gives to its `to`. */
-function flows({ kind, amount, held }) {
-  const n = BigInt(amount);
-  if (held) return kind === "capture" ? [n - BigInt(held), n] : [-n, 0n];
-  return [n, kind === "hold" ? 0n : n];
-}
-
-/** Returns what an entry did to an account's balance, its fee included. */
-export function change(entry, address) {
-  const paysFee = entry.payer === address;
-  let by = paysFee ? -BigInt(entry.fee) : 0n;
-  for (const step of entry.outcome === "applied" ? stepsOf(entry) : []) {
-    const [taken, given] = flows(step);
-    if (step.from === address) by -= taken;
-    if (step.to === address) by += given;
-    if (paysFee) by -= deposits[step.kind] ?? 0n;
-  }
-  return by;
-}
-
 /** Returns what changes hands. Money that is only held, or given back from a hold, does not. */
-export const moved = (one) => stepsOf(one).reduce((sum, step) => sum + flows(step)[1], 0n);
+export const moved = (one) =>
+  stepsOf(one).reduce(
+    (sum, { kind, amount }) => (["hold", "release", "return"].includes(kind) ? sum : sum + BigInt(amount)),
+    0n,
+  );
 
 /** These two fill a list's cells. */
 export const payeeCell = (one) =>

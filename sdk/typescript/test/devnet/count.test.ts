@@ -1,8 +1,8 @@
 // A counted account's feed and lists, held to the node's own, with a liar in front of it.
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
-import type { Feed, FeedEntry, Status } from "../../src/api.js";
-import { Client, signerFromSeed, steps, type Order } from "../../src/index.js";
+import type { Feed, FeedEntry, Movement, Status } from "../../src/api.js";
+import { Client, movementsOf, signerFromSeed, steps, type Order } from "../../src/index.js";
 import { ask, startDevnet, until } from "./devnet.js";
 import { seeded } from "./liar.js";
 
@@ -66,6 +66,12 @@ test("a feed is whole across the moment that counting begins, and then reads no 
   await pay(2);
   const [got, all] = [await heard, await feed()];
   assert.deepEqual([got, follower.seen.bodies], [all, bodies]);
+  const movements = movementsOf(devnet.chain_id, shop.address, got, "oldest");
+  for (const order of ["oldest", "newest"]) {
+    const page = await ask<Feed>(node, `/v1/accounts/${shop.address}/transfers?movements=true&order=${order}`);
+    const keyed = (list: Movement[]) => new Map(list.map((movement) => [movement.key, { ...movement, cursor: "" }]));
+    assert.deepEqual([keyed(page.movements!), movements.length > 5], [keyed(movements), true]);
+  }
   for (const [i, { cursor }] of all.slice(0, -1).entries()) {
     const { client, seen } = connect();
     assert.deepEqual(await follow(client, cursor, all.length - i - 1, signal), all.slice(i + 1));
@@ -124,4 +130,19 @@ test("a client warns once while a node gives notice of rules that it does not kn
     await new Client({ ...options, onNotice: (warning) => warnings.push(warning) }).status();
     assert.equal(warnings.filter((warning) => /version 5 .* 1970-01-01/.test(warning)).length, wanted);
   }
+});
+
+test("a seller who has only the sale returns it by its receipt, and a sponsor pays", limit, async () => {
+  const seller = newSigner();
+  const sold = await client.pay(payer, { payee: seller.address, amount: 70n }, { save: (transfer) => transfer });
+  assert.ok(sold.status === "finalized" && sold.receipt);
+  const forged = { ...sold.receipt, transfer: { ...sold.receipt.transfer, amount: "69" } };
+  assert.equal((await client.refund(seller, forged, { sponsor: payer })).status, "unknown");
+  assert.equal((await client.refund(seller, sold.receipt, { sponsor: payer })).status, "finalized");
+  const page = await ask<Feed>(node, `/v1/accounts/${seller.address}/transfers?movements=true`);
+  const rows = page.movements!.map(({ kind, amount, sale }) => [kind, amount, sale?.id]);
+  assert.deepEqual(rows, [
+    ["transfer", "70", undefined],
+    ["refund", "-70", sold.id],
+  ]);
 });
