@@ -6,6 +6,9 @@ import { ensure } from "./errors.js";
 /** Node's own hex is several times as quick, and a receipt has kilobytes of it. A browser has none. */
 const native = globalThis.process?.getBuiltinModule?.("node:buffer").Buffer;
 
+/** Its SHA-256 is ten times as quick on a block, and slower on a few bytes. */
+const nativeCrypto = globalThis.process?.getBuiltinModule?.("node:crypto");
+
 export function toHex(bytes: Uint8Array): string {
   return native ? native.from(abytes(bytes)).toString("hex") : bytesToHex(bytes);
 }
@@ -44,4 +47,9 @@ export function hash(domain: string, parts: Iterable<Uint8Array>): string {
   const sum = sha256.create().update(utf8ToBytes(domain));
   for (const part of parts) sum.update(part);
   return toHex(sum.digest());
+}
+
+/** Is {@link hash} for one long part. */
+export function hashLong(domain: string, part: Uint8Array): string {
+  return nativeCrypto?.createHash("sha256").update(domain).update(part).digest("hex") ?? hash(domain, [part]);
 }

@@ -3,7 +3,7 @@ import { concatBytes, hexToBytes } from "@noble/hashes/utils.js";
 import { decodeAddress, encodeAddress } from "./address.js";
 import type { FeedEntry, Step } from "./api.js";
 import { BUNDLE_FIXED_BYTES, decodeSteps, holdsOpenedBy, splitSteps, weightOf, type Unsigned } from "./bundle.js";
-import { hash, toHex } from "./bytes.js";
+import { hash, hashLong, toHex } from "./bytes.js";
 import { CutShortError, ensure, hasCode } from "./errors.js";
 import type { Node } from "./node.js";
 import type { Nodes } from "./nodes.js";
@@ -37,7 +37,7 @@ export async function fetchRun(
   return blocks;
 }
 
-export const holdsBody = ({ header, body }: Block) => header.bodyHash === hash("larchmont/body/v1", [body]);
+export const holdsBody = ({ header, body }: Block) => header.bodyHash === hashLong("larchmont/body/v1", body);
 
 /** Is {@link fetchRun} for one block's header. The first release cannot leave the body out. */
 export async function fetchHeader(
@@ -137,24 +137,30 @@ export function entriesOf(chainId: string, { header, body }: Block, from: number
   const entries: FeedEntry[] = [];
   const add = (index: number, entry: Unplaced) => index >= from && entries.push(placed(header, index, entry));
 
-  const { transfers, outcomes, withdrawals } = listsOf(body);
+  const { encoded, count, outcomes, withdrawals } = listsOf(body);
+  const [earnsFees, prefixes] = [wanted.has(toHex(header.feeAccount)), prefixesOf(wanted)];
   let fees = 0n;
-  transfers.forEach((transfer, index) => {
-    fees += transfer.uint64(72);
+  for (let index = 0; index < count; index++) {
+    // Nearly all transfers are other people's, and are passed over where they lie.
+    const at = encoded.uint32(index * OFFSET_BYTES);
+    if (earnsFees) fees += encoded.uint64(at + 72);
+    const mayBeParty = prefixes.has(encoded.uint32(at)) || prefixes.has(encoded.uint32(at + 32));
+    if (!mayBeParty && encoded.uint32(at + 168) !== BUNDLE_FIXED_BYTES) continue;
+    const transfer = transferIn(encoded, index);
     const [memo, steps] =
       transfer.uint32(168) === BUNDLE_FIXED_BYTES
         ? new Struct(transfer.bytes, BUNDLE_FIXED_BYTES).variable(168, 172, 176)
         : transfer.variable(168);
     const entry = transferEntry(chainId, { transfer, memo, steps }, outcomes[index]!, wanted);
     if (entry) add(index, entry);
-  });
-  if (fees > 0n && wanted.has(toHex(header.feeAccount))) {
-    add(transfers.length, { kind: "fees", payee: encodeAddress(header.feeAccount), amount: String(fees) });
+  }
+  if (fees > 0n) {
+    add(count, { kind: "fees", payee: encodeAddress(header.feeAccount), amount: String(fees) });
   }
   list(withdrawals, WITHDRAWAL_BYTES, WITHDRAWALS_MAX).forEach((bytes, index) => {
     const withdrawal = new Struct(bytes, WITHDRAWAL_BYTES);
     if (!wanted.has(withdrawal.hash(0)) && !wanted.has(STAKING_ACCOUNT)) return;
-    add(transfers.length + 1 + index, {
+    add(count + 1 + index, {
       kind: "withdrawal",
       payer: encodeAddress(hexToBytes(STAKING_ACCOUNT)),
       payee: encodeAddress(withdrawal.slice(0, 32)),
@@ -164,16 +170,34 @@ export function entriesOf(chainId: string, { header, body }: Block, from: number
   return entries;
 }
 
-/** The body's hash has been checked, so its first offset can be believed. */
+const knownPrefixes = new WeakMap<Set<string>, Set<number>>();
+
+/** Returns the first four bytes of each account. A set that has been asked about must not change. */
+function prefixesOf(wanted: Set<string>): Set<number> {
+  const prefixOf = (account: string) => new Struct(hexToBytes(account), OFFSET_BYTES).uint32(0);
+  if (!knownPrefixes.has(wanted)) knownPrefixes.set(wanted, new Set([...wanted].map(prefixOf)));
+  return knownPrefixes.get(wanted)!;
+}
+
+/** The body's hash has been checked, so its offsets can be believed. Its transfers begin with one for each. */
 function listsOf(body: Uint8Array) {
   const fixedBytes = new Struct(body, OFFSET_BYTES).uint32(0);
-  const [encoded, outcomes, , withdrawals] = new Struct(body, fixedBytes).variable(0, 4, 8, 12);
-  return { transfers: items(encoded).map((bytes) => new Struct(bytes, TRANSFER_FIXED_BYTES)), outcomes, withdrawals };
+  const [transfers, outcomes, , withdrawals] = new Struct(body, fixedBytes).variable(0, 4, 8, 12);
+  const encoded = new Struct(transfers, 0);
+  return { encoded, count: transfers.length && encoded.uint32(0) / OFFSET_BYTES, outcomes, withdrawals };
+}
+
+function transferIn(encoded: Struct, index: number): Struct {
+  const next = (index + 1) * OFFSET_BYTES;
+  const end = next < encoded.uint32(0) ? encoded.uint32(next) : undefined;
+  return new Struct(encoded.bytes.subarray(encoded.uint32(index * OFFSET_BYTES), end), TRANSFER_FIXED_BYTES);
 }
 
 /** Returns the fee and the weight of each of a block's transfers. */
 export function feesIn({ body }: Block): { fee: bigint; weight: number }[] {
-  return listsOf(body).transfers.map((transfer) => {
+  const { encoded, count } = listsOf(body);
+  return Array.from({ length: count }, (_, index) => {
+    const transfer = transferIn(encoded, index);
     const fee = transfer.uint64(72);
     if (transfer.uint32(168) !== BUNDLE_FIXED_BYTES) return { fee, weight: 1 };
     const [memo, steps] = new Struct(transfer.bytes, BUNDLE_FIXED_BYTES).variable(168, 172, 176);
@@ -183,7 +207,7 @@ export function feesIn({ body }: Block): { fee: bigint; weight: number }[] {
 
 /** Returns all that the id of an entry's transfer covers. */
 export function transferAt({ body }: Block, { cursor, steps }: FeedEntry): Unsigned {
-  const { bytes } = listsOf(body).transfers[Number(cursor.split("-")[1]) - 1]!;
+  const { bytes } = transferIn(listsOf(body).encoded, Number(cursor.split("-")[1]) - 1);
   const transfer = new Struct(bytes, steps ? BUNDLE_FIXED_BYTES : TRANSFER_FIXED_BYTES);
   return unsignedOf(transfer, (steps ? transfer.variable(168, 172, 176) : transfer.variable(168))[0], steps);
 }

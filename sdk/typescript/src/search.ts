@@ -5,11 +5,11 @@ import { fromHex } from "./bytes.js";
 import { CutShortError, ensure, hasCode, HistoryMissingError, NotWholeError, UnavailableError } from "./errors.js";
 import { Feed, spanOf } from "./entries.js";
 import { emptySpan, type Span } from "./extract.js";
-import { freshEnd, lastBefore, type Chain } from "./fresh.js";
+import { FRESH_WAIT_MS, freshEnd, lastBefore, type Chain } from "./fresh.js";
 import type { Node } from "./node.js";
 import type { Nodes } from "./nodes.js";
 import type { Verifier } from "./receipt/verifier.js";
-import { compareCursors } from "./run.js";
+import { anyWithBlock, compareCursors, fetchHeader } from "./run.js";
 import { judge, REFUSAL_PATIENCE_MS, type Outcome } from "./settle.js";
 import { Deadline } from "./time.js";
 import { checkTransfer, referenceOf } from "./transfer.js";
@@ -99,14 +99,48 @@ export async function lookup(
   });
 }
 
-/** The account's count, or else whole blocks, show that none was left out. Trusted nodes are just asked. */
+/**
+ * The account's count, or else whole blocks, show that none was left out. Trusted nodes are just asked.
+ *
+ * No later block can change a full list of the oldest. So that is read from what is final already, while a fresh block
+ * is awaited, and waits for that only if it is short.
+ */
 export async function search(chain: Chain, account: string, options: SearchOptions): Promise<FeedEntry[]> {
-  const { cursor = "", since, patienceMs = PATIENCE_MS_DEFAULT, signal } = options;
   const list = new List(account, options);
-  const { height } = await freshEnd(chain, signal);
+  const calls = new Deadline(Infinity, options.signal);
+  const end = freshEnd(chain, calls.signal);
+  try {
+    if (chain.verifier && !list.newest && options.cursor !== "now") {
+      const known = await Promise.any([end, recentEnd(chain, calls.signal)]).catch(() => end);
+      await searchUpTo(chain, list, known.height).catch((error: unknown) => end.then(() => Promise.reject(error)));
+      if (list.full) return list.found;
+      if (parseInt(list.from) <= known.height) list.from = `${known.height + 1}-0`;
+    }
+    await searchUpTo(chain, list, (await end).height);
+    return list.found;
+  } finally {
+    calls.linger();
+  }
+}
+
+/** Returns a node's newest finalized block, if that is dated about now. Only a fresh read can judge any other. */
+function recentEnd({ nodes, verifier, now }: Chain, signal: AbortSignal): Promise<{ height: number }> {
+  const read = async (node: Node, signal: AbortSignal) => {
+    const { height, timeMs } = await fetchHeader(node, verifier, "finalized", signal);
+    ensure(Math.abs(now() - Number(timeMs)) < FRESH_WAIT_MS, "its block is not recent");
+    return { height: Number(height) };
+  };
+  return anyWithBlock(nodes, read, signal);
+}
+
+/** Goes on with a list, up to a finalized block. */
+async function searchUpTo(chain: Chain, list: List, height: number): Promise<void> {
+  const { since, patienceMs = PATIENCE_MS_DEFAULT, signal } = list.options;
+  const cursor = list.from || (list.options.cursor ?? "");
   // If that block is not found, more is read, and left out by its date.
-  const before = since && (await lastBefore(chain, since.getTime(), height, signal).catch(() => undefined));
-  const heights = { older: before?.height ?? 0, last: height };
+  const before =
+    since && !list.from && (await lastBefore(chain, since.getTime(), height, signal).catch(() => undefined));
+  const heights = { older: before ? before.height : 0, last: height };
   if (cursor === "now" || (list.newest && !cursor)) list.from = `${height + 1}-0`;
   else list.from = list.newest || parseInt(cursor) > heights.older ? cursor : `${heights.older + 1}-0`;
   const patiently = <Result>(work: (signal: AbortSignal) => Promise<Result>) => {
@@ -117,7 +151,6 @@ export async function search(chain: Chain, account: string, options: SearchOptio
     await (chain.verifier
       ? patiently((signal) => readList(chain, list, heights, signal))
       : askList(chain, list, heights, signal));
-    return list.found;
   } catch (error) {
     if (chain.verifier) await patiently((signal) => askList(chain, list, heights, signal)).catch(() => {});
     const causes: unknown[] = error instanceof UnavailableError ? error.errors : [error];

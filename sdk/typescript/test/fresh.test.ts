@@ -257,6 +257,17 @@ test("a list is whole and in order, though every node hides transfers or pages w
   }
 });
 
+test("a full list of the oldest waits for no fresh block, and a short one does", async (t) => {
+  const { connect, during } = world(t);
+  const [client, beganMs] = [connect([honest], {}), Date.now()];
+  assert.deepEqual(amounts(await during(client.search(shop))), range(1, 20));
+  assert.ok(Date.now() < beganMs + 1000);
+  const askedMs = Date.now();
+  const all = await during(client.search(shop, { limit: 1000 }));
+  assert.deepEqual(amounts(all), range(1, all.length));
+  assert.ok(all.at(-1)!.block.time_ms > askedMs + 2000);
+});
+
 test("a list says where history ends, and is whole beside an archive or since a later time", async (t) => {
   const { connect, during } = world(t);
   const pruned = listing({ history_missing: { below_height: 80 } }, [], keeping(80));
