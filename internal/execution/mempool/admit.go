@@ -97,10 +97,13 @@ func (p *Pool) CheckAll(transfers []*ledger.Transfer) ([]*Checked, []error) {
 // expired. One that is already waiting or included is no error, and is kept too: its client may have lost its first node.
 // It never waits for the disk, so call [Pool.Sync] before answering.
 func (p *Pool) SubmitAll(subnet uint64, all []*Checked) []error {
-	nowMs, items, errs := p.config.Clock.NowMs(), make([]item, len(all)), make([]error, len(all))
+	memory := spareItems.Take(len(all))
+	defer spareItems.Return(memory)
+	nowMs, items, errs := p.config.Clock.NowMs(), *memory, make([]error, len(all))
 	fresh := make([]*item, 0, len(all))
 	p.mu.Lock()
 	for i, c := range all {
+		p.warm(i, len(all), func(i int) (*wire.Hash, *ledger.Transfer) { return &all[i].id, &all[i].transfer })
 		if !p.keeps(c.id) {
 			items[i].id, items[i].transfer, fresh = c.id, c.transfer, append(fresh, &items[i])
 		}
@@ -144,7 +147,7 @@ func (p *Pool) adopt(e *item) error {
 }
 
 func (p *Pool) mayKeep(e *item) bool {
-	return p.kept.byID[p.kept.key(e.id)] == 0 && p.kept.hasRoom(e.transfer.Payer, e.own.Subnet, p.outbids(e.bucket))
+	return p.kept.byID.at(p.kept.key(e.id)) == 0 && p.kept.hasRoom(e.transfer.Payer, e.own.Subnet, p.outbids(e.bucket))
 }
 
 // screen applies the rules that cost nothing. There is no slack for an expiry that is too far: until a block
@@ -178,8 +181,8 @@ func (p *Pool) admit(items []*item) {
 	p.mu.Lock()
 	p.readPayers(items, func(e *item) bool { return !p.has(e.id) })
 	nowMs, uptimeMs := p.config.Clock.NowMs(), p.uptimeMs()
-	for _, e := range items {
-		if p.has(e.id) {
+	for i, e := range items {
+		if p.warmItems(i, items); p.has(e.id) {
 			e.err = ErrKnown
 		} else if e.err == nil {
 			e.err = p.place(e, nowMs, uptimeMs)

@@ -123,7 +123,7 @@ func BenchmarkARelayedTransfersStay(b *testing.B) {
 			timed(func() {
 				p.mu.Lock()
 				funded, _ := p.checkFunds(p.claim(items))
-				clear(p.checking)
+				p.checking.clear()
 				p.mu.Unlock()
 				p.Pool.admit(funded)
 			})

@@ -140,7 +140,7 @@ func BenchmarkFlow(b *testing.B) {
 					p.tick()
 					chain.final.Store(false)
 				}
-				for chain.final.Store(true); len(p.kept.byID) > 0; {
+				for chain.final.Store(true); p.kept.byID.count > 0; {
 					p.tick()
 				}
 				if used += processorTime() - before; p.Len() > 0 {

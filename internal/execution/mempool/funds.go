@@ -159,25 +159,37 @@ func (p *Pool) readBalance(address ledger.Address) ledger.Amount {
 func (p *Pool) readPayers(items []*item, wanted func(*item) bool) {
 	lacking := slices.Clone(items)
 	for try := range 3 {
-		lacking = slices.DeleteFunc(lacking, func(e *item) bool {
-			return e.err != nil || e.readAt == p.funds.moves+1 || p.backs(p.funds.floor(e.transfer.Payer), &e.transfer) || !wanted(e)
-		})
-		if len(lacking) == 0 {
-			return
-		}
-		addresses, listed, proved := make([]ledger.Address, 0, len(lacking)), make(map[uint64]struct{}, len(lacking)), try > 0
-		for _, e := range lacking {
-			if listed[p.funds.key(e.transfer.Payer)] = struct{}{}; len(listed) > len(addresses) {
-				addresses = append(addresses, e.transfer.Payer)
+		still := lacking[:0]
+		for i, e := range lacking {
+			p.warmItems(i, lacking)
+			if judged := e.err != nil || e.readAt == p.funds.moves+1; !judged && !p.backs(p.funds.floor(e.transfer.Payer), &e.transfer) && wanted(e) {
+				still = append(still, e)
 			}
 		}
-		if _, exact := p.readBalances(addresses, proved); proved && exact || try == 2 {
+		if lacking = still; len(lacking) == 0 {
+			return
+		}
+		proved := try > 0
+		if _, exact := p.readBalances(p.payersOf(lacking), proved); proved && exact || try == 2 {
 			for _, e := range lacking {
 				e.readAt = p.funds.moves + 1
 			}
 			return
 		}
 	}
+}
+
+// payersOf lists each once.
+func (p *Pool) payersOf(items []*item) []ledger.Address {
+	cells := spareMarks.Take(2 * len(items))
+	defer spareMarks.Return(cells)
+	addresses, listed := make([]ledger.Address, 0, len(items)), table[bool]{cells: *cells}
+	for _, e := range items {
+		if listed.put(p.funds.key(e.transfer.Payer), true); listed.count > len(addresses) {
+			addresses = append(addresses, e.transfer.Payer)
+		}
+	}
+	return addresses
 }
 
 // balanceFor returns the payer's balance, which it reads unless that has just been done for this transfer.

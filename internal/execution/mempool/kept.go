@@ -60,7 +60,7 @@ type kept struct {
 	key      func([32]byte) uint64
 	size     int // That of the pool.
 	charges  slab[charge]
-	byID     map[uint64]slot
+	byID     table[slot]
 	accounts map[uint64]account
 	// waiting counts those that are not mined, and subnets does so by where they came from.
 	waiting int
@@ -84,7 +84,7 @@ type kept struct {
 }
 
 func newKept(key func([32]byte) uint64, size int) *kept {
-	return &kept{key: key, size: size, byID: map[uint64]slot{}, accounts: map[uint64]account{}, subnets: map[uint64]int{}, firstSpare: map[slot]slot{}}
+	return &kept{key: key, size: size, accounts: map[uint64]account{}, subnets: map[uint64]int{}, firstSpare: map[slot]slot{}}
 }
 
 func (k *kept) links(i slot) *links    { return &k.charges.at(i).links }
@@ -107,7 +107,7 @@ func (k *kept) chargeOf(i slot) slot {
 
 // find returns nil for a transfer that is not kept.
 func (k *kept) find(id wire.Hash) (slot, *charge) {
-	if i := k.byID[k.key(id)]; i != 0 && k.charges.at(i).id == id {
+	if i := k.byID.at(k.key(id)); i != 0 && k.charges.at(i).id == id {
 		return i, k.charges.at(i)
 	}
 	return 0, nil
@@ -122,15 +122,15 @@ func (k *kept) store(key uint64, a account) {
 }
 
 // bytes is the memory in use, with maps that have just grown. A test holds the figures to the heap.
-func (k *kept) bytes() int { return 140*len(k.byID) + 48*k.spareCount + 95*len(k.accounts) }
+func (k *kept) bytes() int { return 140*k.byID.count + 48*k.spareCount + 95*len(k.accounts) }
 
-func (k *kept) mined() int { return len(k.byID) - k.waiting }
+func (k *kept) mined() int { return k.byID.count - k.waiting }
 
 // hasRoom shares out four times the places of the pool. None is ever taken back, and bids that no block takes cost
 // nothing, so each part has a share that shrinks as it fills. A mined transfer has paid, and is soon final or on the shelf.
 func (k *kept) hasRoom(payer [32]byte, subnet uint64, outbids bool) bool {
 	a := k.accounts[k.key(payer)]
-	return len(k.byID) < max(6*k.size, 4*minedMin) && (k.hasOrdinaryRoom(a, subnet) || outbids && k.hasReservedRoom(a))
+	return k.byID.count < max(6*k.size, 4*minedMin) && (k.hasOrdinaryRoom(a, subnet) || outbids && k.hasReservedRoom(a))
 }
 
 // hasOrdinaryRoom gives two quarters to anyone, and a third to subnets that hold little. Some 170 would have to fill that.
@@ -156,7 +156,7 @@ func (k *kept) add(row uint64, saved *keptRow, lowest bucket, sleepUpkeeps int) 
 	})
 	c := k.charges.at(i)
 	c.reserved = c.bucket > lowest && !k.hasOrdinaryRoom(k.accounts[c.payer], c.subnet)
-	k.byID[k.key(c.id)] = i
+	k.byID.put(k.key(c.id), i)
 	k.addCredits(i, t)
 	k.count(c, 1)
 	k.sleep(i, sleepUpkeeps)
@@ -210,7 +210,7 @@ func (k *kept) remove(i slot) {
 	k.setMined(c, true)
 	k.unlist(i)
 	k.removeCredits(i)
-	delete(k.byID, k.key(c.id))
+	k.byID.delete(k.key(c.id))
 	k.charges.free(i)
 }
 

@@ -92,7 +92,7 @@ func TestAfterAnyHistoryEveryTransferThatWasTakenIsMinedAndThenForgotten(t *test
 			b.tick()
 			b.Offers(false)
 		}
-		if k := b.kept; len(k.byID)+len(k.accounts)+len(k.subnets)+len(k.turns) > 0 || k.waiting != 0 || k.reserved != 0 || k.bidders != 0 || b.shelved() != 0 {
+		if k := b.kept; k.byID.count+len(k.accounts)+len(k.subnets)+len(k.turns) > 0 || k.waiting != 0 || k.reserved != 0 || k.bidders != 0 || b.shelved() != 0 {
 			r.Fatalf("it still has %+v", k)
 		}
 	})
@@ -144,7 +144,7 @@ func TestAChargeIsWithinItsBytes(t *testing.T) {
 			binary.BigEndian.PutUint32(saved.Transfer.Payee[:], (2*i+1)%accounts)
 			k.add(uint64(i), &saved, 1, 1)
 		}
-		if each := (heapBytes() - before) / float64(len(k.byID)); each > bytesEachMax || each > float64(k.bytes())/count {
+		if each := (heapBytes() - before) / float64(k.byID.count); each > bytesEachMax || each > float64(k.bytes())/count {
 			t.Errorf("among %d accounts each takes %.0f bytes, and counts as %d", accounts, each, k.bytes()/count)
 		}
 	}
@@ -186,7 +186,7 @@ func TestKnownIssueAFullLogTakesABusyNodePastItsMemory(t *testing.T) {
 	}
 	var symptom error
 	if used := heapBytes() - before; used > spareBytes {
-		symptom = fmt.Errorf("%d transfers in the log take %.0f MB, where %.0f are spare", len(b.kept.byID), used/1e6, spareBytes/1e6)
+		symptom = fmt.Errorf("%d transfers in the log take %.0f MB, where %.0f are spare", b.kept.byID.count, used/1e6, spareBytes/1e6)
 	}
 	knownissue.Shows(t, symptom)
 }

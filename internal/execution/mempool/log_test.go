@@ -237,8 +237,8 @@ func TestARestoredLogIsMergedWholeThroughAPowerCutAtAnyWrite(t *testing.T) {
 		b.tick()
 		b.wantFound(slices.Concat(own, restored, []ledger.Transfer{shelved}))
 		names, _ := after.List("")
-		if _, known := b.Expiry(b.id(late)); !known || len(b.kept.byID) != 11 || !slices.Equal(names, []string{"pool"}) {
-			t.Fatalf("it has %d transfers, the expiry: %t, and the folders %v", len(b.kept.byID), known, names)
+		if _, known := b.Expiry(b.id(late)); !known || b.kept.byID.count != 11 || !slices.Equal(names, []string{"pool"}) {
+			t.Fatalf("it has %d transfers, the expiry: %t, and the folders %v", b.kept.byID.count, known, names)
 		}
 	}
 }

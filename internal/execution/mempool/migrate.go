@@ -28,7 +28,7 @@ func (p *Pool) migrate() error {
 }
 
 func (p *Pool) inherit(saved *keptRow) {
-	if p.kept.byID[p.kept.key(saved.ID)] == 0 {
+	if p.kept.byID.at(p.kept.key(saved.ID)) == 0 {
 		p.charge(saved, wire.MustMarshal(saved), 1).restored = true
 	}
 }

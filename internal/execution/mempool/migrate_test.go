@@ -45,8 +45,8 @@ func TestTheFirstReleasesFilesOpenWholeThroughAPowerCutAtAnyWrite(t *testing.T) 
 		b.open(config, after)
 		b.tick() // The chain has lost that block, so its transfers come off the shelf.
 		b.wantFound(slices.Concat(transfers, mined))
-		if _, err := after.Stat("old"); err == nil || b.expired.young.count != 5 || len(b.kept.byID) != 33 {
-			t.Fatalf("it has %d transfers and %d expiries, and of the old folder: %v", len(b.kept.byID), b.expired.young.count, err)
+		if _, err := after.Stat("old"); err == nil || b.expired.young.count != 5 || b.kept.byID.count != 33 {
+			t.Fatalf("it has %d transfers and %d expiries, and of the old folder: %v", b.kept.byID.count, b.expired.young.count, err)
 		}
 	}
 	b.wantMined(transfers)
@@ -107,7 +107,7 @@ func TestDamageToTheFirstReleasesFilesCostsOnlyTheRecordsInOneBlock(t *testing.T
 			damaged := slices.Clone(whole)
 			damaged[at] ^= 1
 			b.upgrade(name, damaged)
-			if lost := records - len(b.kept.byID); lost < 1 || lost > records*blockBytes/len(whole)+2 {
+			if lost := records - b.kept.byID.count; lost < 1 || lost > records*blockBytes/len(whole)+2 {
 				t.Errorf("with a bit flipped in byte %d of %s, %d records of %d are lost", at, name, lost, records)
 			}
 		}

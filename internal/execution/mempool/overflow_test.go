@@ -73,8 +73,8 @@ func (b *bench) wantKept(count int) {
 		b.tick()
 		b.Offers(false)
 	}
-	if b.open(b.config, b.config.FS); len(b.kept.byID) != count {
-		b.t.Errorf("the log has %d transfers, want %d", len(b.kept.byID), count)
+	if b.open(b.config, b.config.FS); b.kept.byID.count != count {
+		b.t.Errorf("the log has %d transfers, want %d", b.kept.byID.count, count)
 	}
 }
 

@@ -273,8 +273,8 @@ func TestConcurrentCopiesAreTakenOnce(t *testing.T) {
 	}
 	peers.Wait()
 	fresh := slices.DeleteFunc(slices.Concat(results...), func(err error) bool { return err != nil })
-	if len(fresh) != len(batch) || len(b.checking) != 0 {
-		t.Errorf("%d of %d reported new; %d claims left", len(fresh), len(batch), len(b.checking))
+	if len(fresh) != len(batch) || b.checking.count != 0 {
+		t.Errorf("%d of %d reported new; %d claims left", len(fresh), len(batch), b.checking.count)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/larchmont-pay/larchmont/internal/platform/spare"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -14,17 +15,26 @@ import (
 func (p *Pool) AddRemote(transfers []ledger.Transfer) []error {
 	errs := make([]error, 0, len(transfers))
 	for some := range slices.Chunk(transfers, lockedAtOnce) {
-		items := p.screenRelayed(some)
-		p.judge(items)
-		for i := range items {
-			errs = append(errs, items[i].err)
+		items := spareItems.Take(len(some))
+		p.screenRelayed(*items, some)
+		p.judge(*items)
+		for i := range *items {
+			errs = append(errs, (*items)[i].err)
 		}
+		spareItems.Return(items)
 	}
 	return errs
 }
 
-func (p *Pool) screenRelayed(transfers []ledger.Transfer) []item {
-	nowMs, items := p.config.Clock.NowMs(), make([]item, len(transfers))
+// A batch's lists and tables are used again. Its items are copied into the queues, which never point to one.
+var (
+	spareItems    spare.Lists[item]
+	spareHoldings spare.Lists[cell[holding]]
+	spareMarks    spare.Lists[cell[bool]]
+)
+
+func (p *Pool) screenRelayed(items []item, transfers []ledger.Transfer) {
+	nowMs := p.config.Clock.NowMs()
 	for i := range items {
 		e, t := &items[i], &transfers[i]
 		e.id, e.transfer = t.ID(p.config.ChainID), *t
@@ -36,7 +46,6 @@ func (p *Pool) screenRelayed(transfers []ledger.Transfer) []item {
 			e.err = ErrExpiring
 		}
 	}
-	return items
 }
 
 func (p *Pool) judge(items []item) {
@@ -55,7 +64,7 @@ func (p *Pool) judge(items []item) {
 		key := p.waiting.key(e.id)
 		// This serves [Pool.Needless]. An included transfer may have emptied its payer's account, and so be refused as
 		// unfunded. No signature need have been checked, since the id covers the expiry.
-		if delete(p.checking, key); errors.Is(e.err, errLongIncluded) || errors.Is(e.err, ErrUnfunded) {
+		if p.checking.delete(key); errors.Is(e.err, errLongIncluded) || errors.Is(e.err, ErrUnfunded) {
 			p.refused.put(key, e.transfer.ExpiresAtMs)
 		}
 	}
@@ -72,12 +81,13 @@ func (p *Pool) claim(items []item) []*item {
 			continue
 		}
 		key, fingerprint := p.waiting.key(e.id), p.fingerprint(&e.transfer.Signature)
-		if other, busy := p.checking[key]; p.has(e.id) || busy && other == fingerprint {
+		if other, busy := p.checking.get(key); p.has(e.id) || busy && other == fingerprint {
 			e.err = ErrKnown
 		} else if p.outbid(&e.transfer, bucketOf(e.transfer.Bid())) {
 			e.err = ErrOutbid
 		} else {
-			p.checking[key], fresh = fingerprint, append(fresh, e)
+			p.checking.put(key, fingerprint)
+			fresh = append(fresh, e)
 		}
 	}
 	return fresh
@@ -89,10 +99,13 @@ func (p *Pool) claim(items []item) []*item {
 func (p *Pool) checkFunds(fresh []*item) (funded, refused []*item) {
 	p.readPayers(fresh, func(e *item) bool { return !p.funds.wasShort(e.transfer.Payer) })
 	funded = make([]*item, 0, len(fresh))
-	earlier := make(map[uint64]holding, len(fresh)) // What each payer has among the funded.
-	for _, e := range fresh {
+	cells := spareHoldings.Take(2 * len(fresh))
+	defer spareHoldings.Return(cells)
+	earlier := table[holding]{cells: *cells} // What each payer has among the funded.
+	for i, e := range fresh {
+		p.warmItems(i, fresh)
 		t, payer := &e.transfer, p.funds.key(e.transfer.Payer)
-		before := earlier[payer]
+		before := earlier.at(payer)
 		judge := func(balance ledger.Amount) (in bucket, covered bool) {
 			balance -= min(balance, before.fees)
 			return p.waiting.bucketFor(t, balance-min(balance, before.amounts)), p.covers(balance, t)
@@ -117,7 +130,8 @@ func (p *Pool) checkFunds(fresh []*item) (funded, refused []*item) {
 			if before.fees += t.Fee; in > p.waiting.lowest {
 				before.amounts += sizeOf(t).amount
 			}
-			earlier[payer], funded = before, append(funded, e)
+			earlier.put(payer, before)
+			funded = append(funded, e)
 		}
 	}
 	return funded, refused

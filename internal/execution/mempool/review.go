@@ -32,7 +32,7 @@ func (p *Pool) takePlaceless() (lacking []charge) {
 		room = 0
 	}
 	isStale := func(i slot) bool { return !k.charges.holds(i) || !k.charges.at(i).placeless }
-	if len(k.placeless) > 2*len(k.byID) {
+	if len(k.placeless) > 2*k.byID.count {
 		k.placeless = slices.DeleteFunc(k.placeless, isStale)
 	}
 	for ; len(k.placeless) > 0 && len(lacking) < room; k.placeless = k.placeless[1:] {

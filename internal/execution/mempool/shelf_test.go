@@ -52,7 +52,7 @@ func TestBeforeTheHandoffMinedTransfersKeepNobodyOutAndGoOnceTheyExpire(t *testi
 		b.mineNew(perSecond * stepSeconds)
 		b.nowMs += 1000 * stepSeconds
 	}
-	if charges, all := len(b.kept.byID), len(b.kept.byID)+b.shelved(); charges > 2*minedMin || all < 3600*perSecond || all > 4200*perSecond {
+	if charges, all := b.kept.byID.count, b.kept.byID.count+b.shelved(); charges > 2*minedMin || all < 3600*perSecond || all > 4200*perSecond {
 		t.Errorf("it keeps %d, and %d of them in memory", all, charges)
 	}
 	b.nowMs += ledger.LifetimeMaxMs
@@ -127,7 +127,7 @@ func TestSendingShelvedTransfersAgainDoesNotGrowTheLog(t *testing.T) {
 	for range 2 * wheelUpkeeps {
 		b.tick()
 	}
-	if all := len(b.kept.byID) + b.shelved(); all != len(b.chain) {
+	if all := b.kept.byID.count + b.shelved(); all != len(b.chain) {
 		t.Errorf("it has %d rows for %d transfers", all, len(b.chain))
 	}
 }

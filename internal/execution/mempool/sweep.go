@@ -195,7 +195,7 @@ func (p *Pool) sortOut(keys [][]byte, saved []keptRow, shadowed bool) (orphans [
 			continue
 		case mined && p.kept.mined() >= 2*p.minedMax() || !mined && p.kept.waiting >= max(5*p.config.TransfersMax, minedMin):
 			return orphans, key
-		case p.kept.byID[p.kept.key(id)] != 0:
+		case p.kept.byID.at(p.kept.key(id)) != 0:
 			continue
 		default:
 			c := p.charge(&saved[i], wire.MustMarshal(&saved[i]), 2) // Its new row is synced by then.

@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"encoding/binary"
 	"iter"
 	"math/bits"
 )
@@ -15,9 +16,11 @@ type table[V any] struct {
 
 // A cell's key has its lowest bit set, so zero marks a free one. Keys that differ only there count as equal.
 type cell[V any] struct {
-	key   uint64
-	value V
+	keyBytes [8]byte // A number would pad a slot's cell from 12 bytes to 16.
+	value    V
 }
+
+func (c *cell[V]) key() uint64 { return binary.LittleEndian.Uint64(c.keyBytes[:]) }
 
 const tableCellsMin = 256
 
@@ -39,7 +42,7 @@ func (t *table[V]) wrap(at int) int {
 // place returns the cell that has the key, or else the free one where it belongs.
 func (t *table[V]) place(key uint64) int {
 	at := t.home(key)
-	for t.cells[at].key != 0 && t.cells[at].key != key|1 {
+	for t.cells[at].key() != 0 && t.cells[at].key() != key|1 {
 		at = t.wrap(at + 1)
 	}
 	return at
@@ -50,7 +53,7 @@ func (t *table[V]) get(key uint64) (value V, found bool) {
 		return value, false
 	}
 	c := &t.cells[t.place(key)]
-	return c.value, c.key != 0
+	return c.value, c.key() != 0
 }
 
 // at returns zero for a key that the table lacks.
@@ -64,7 +67,7 @@ func (t *table[V]) warm(key uint64) uint64 {
 	if t.count == 0 {
 		return 0
 	}
-	return t.cells[t.home(key)].key
+	return t.cells[t.home(key)].key()
 }
 
 func (t *table[V]) put(key uint64, value V) {
@@ -72,16 +75,17 @@ func (t *table[V]) put(key uint64, value V) {
 		old := t.cells
 		t.cells = make([]cell[V], max(len(old)*3/2, tableCellsMin))
 		for _, c := range old {
-			if c.key != 0 {
-				t.cells[t.place(c.key)] = c
+			if c.key() != 0 {
+				t.cells[t.place(c.key())] = c
 			}
 		}
 	}
 	c := &t.cells[t.place(key)]
-	if c.key == 0 {
+	if c.key() == 0 {
 		t.count++
 	}
-	*c = cell[V]{key | 1, value}
+	binary.LittleEndian.PutUint64(c.keyBytes[:], key|1)
+	c.value = value
 }
 
 // delete moves later cells back into the hole, so that no look-up stops short at it (Knuth's algorithm R).
@@ -90,8 +94,8 @@ func (t *table[V]) delete(key uint64) {
 		return
 	}
 	hole := t.place(key)
-	for at := t.wrap(hole + 1); t.cells[at].key != 0; at = t.wrap(at + 1) {
-		if t.wrap(at-t.home(t.cells[at].key)) >= t.wrap(at-hole) {
+	for at := t.wrap(hole + 1); t.cells[at].key() != 0; at = t.wrap(at + 1) {
+		if t.wrap(at-t.home(t.cells[at].key())) >= t.wrap(at-hole) {
 			t.cells[hole], hole = t.cells[at], at
 		}
 	}
@@ -107,7 +111,7 @@ func (t *table[V]) clear() {
 func (t *table[V]) valuesFrom(key uint64) iter.Seq[V] {
 	return func(yield func(V) bool) {
 		for i := range t.cells {
-			if c := &t.cells[t.wrap(t.home(key)+i)]; c.key != 0 && !yield(c.value) {
+			if c := &t.cells[t.wrap(t.home(key)+i)]; c.key() != 0 && !yield(c.value) {
 				return
 			}
 		}

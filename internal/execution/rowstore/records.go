@@ -50,12 +50,23 @@ func decodeListings(value []byte) (listings []listing, err error) {
 	return listings, nil
 }
 
-func encodeChanges(changes [][]byte) []byte {
-	size := 0
+func changesBytes(changes [][]byte) (size int) {
 	for _, rows := range changes {
 		size += lengthBytes + len(rows)
 	}
-	value := make([]byte, 0, size)
+	return size
+}
+
+// log adds the next commit to a batch. It encodes in place, which spares a copy of a whole block's rows.
+func (s *Store) log(batch *pebble.Batch, changes [][]byte) error {
+	key := s.logKey(s.sequence)
+	record := batch.SetDeferred(len(key), changesBytes(changes))
+	copy(record.Key, key)
+	appendChanges(record.Value[:0], changes)
+	return record.Finish()
+}
+
+func appendChanges(value []byte, changes [][]byte) []byte {
 	for _, rows := range changes {
 		value = append(binary.LittleEndian.AppendUint32(value, uint32(len(rows))), rows...)
 	}

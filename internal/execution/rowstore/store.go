@@ -147,16 +147,16 @@ func (s *Store) Commit(batch *pebble.Batch, changes [][]byte) error {
 	if s.awaitRoom(); s.failure != nil {
 		return s.failure
 	}
-	value := encodeChanges(changes)
-	if len(value) == lengthBytes*len(changes) {
+	size := changesBytes(changes)
+	if size == lengthBytes*len(changes) {
 		return s.db.Commit(batch, pebble.NoSync)
 	}
-	if err := batch.Set(s.logKey(s.sequence), value, nil); err != nil {
+	if err := s.log(batch, changes); err != nil {
 		return err
 	}
 	// Everything else waits for a commit, so its two halves run side by side.
 	next := make(chan *Version, 1)
-	if merge := func() { next <- s.Version().with(changes) }; len(value) >= forkBytesMin {
+	if merge := func() { next <- s.Version().with(changes) }; size >= forkBytesMin {
 		go merge()
 	} else {
 		merge()
@@ -166,7 +166,7 @@ func (s *Store) Commit(batch *pebble.Batch, changes [][]byte) error {
 	if err != nil {
 		return s.db.Explain(err)
 	}
-	if s.advance(version, len(value)); !s.flushing && s.logBytes >= s.config.LogBytes {
+	if s.advance(version, size); !s.flushing && s.logBytes >= s.config.LogBytes {
 		s.startFlush()
 	}
 	return nil

@@ -379,7 +379,7 @@ func TestRowsOutOfOrderAndAGapInTheLogAreRefused(t *testing.T) {
 }
 
 func FuzzRecords(f *testing.F) {
-	f.Add(encodeChanges([][]byte{span(spread, 0, 3, 1).rows()}))
+	f.Add(appendChanges(nil, [][]byte{span(spread, 0, 3, 1).rows()}))
 	f.Add(bytes.Repeat([]byte{1, 0, 0, 0, 0, 0, 0, 0}, 3))
 	fs := vfs.NewMem()
 	file, err := fs.Create("zeros", vfs.WriteCategoryUnspecified)
@@ -387,7 +387,7 @@ func FuzzRecords(f *testing.F) {
 	_, err = file.Write(make([]byte, 1<<10))
 	must(f, errors.Join(err, file.Close()))
 	f.Fuzz(func(t *testing.T, value []byte) {
-		if changes, err := decodeChanges([]Layout{layout}, value); err == nil && !bytes.Equal(encodeChanges(changes), value) {
+		if changes, err := decodeChanges([]Layout{layout}, value); err == nil && !bytes.Equal(appendChanges(nil, changes), value) {
 			t.Fatalf("%x decodes to %x", value, changes)
 		}
 		listings, _ := decodeListings(value)

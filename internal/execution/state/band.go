@@ -75,10 +75,39 @@ func (b *band) fill(h *hasher, node int, depth uint16, parts []byte) (sound bool
 // buckets are the last level of a first band.
 func (b *band) buckets() *page { return (*page)(b.nodes[pageWidth:]) }
 
-// foldBuckets works out the rest of a first band.
-func (b *band) foldBuckets(h *hasher) {
+// quarters are two levels above those.
+func (b *band) quarters() *[pageQuarters]Summary {
+	return (*[pageQuarters]Summary)(b.nodes[pageQuarters:])
+}
+
+// A quarterSet has a bit for each quarter of a tip.
+type quarterSet uint8
+
+const (
+	pageQuarters            = pageWidth / quarterWidth
+	quarterDepth            = residentDepth + pageBits/2
+	allQuarters  quarterSet = 1<<pageQuarters - 1
+)
+
+func quarterOf(key *Key) quarterSet { return 1 << (key[bucketKeyBytes-1] >> pageBits / quarterWidth) }
+
+func (q quarterSet) has(quarter int) bool { return q>>quarter&1 == 1 }
+
+func (q quarterSet) copy(to, from *page) {
+	for quarter := range pageQuarters {
+		if first := quarter * quarterWidth; q.has(quarter) {
+			*(*[quarterWidth]Summary)(to[first:]) = [quarterWidth]Summary(from[first:])
+		}
+	}
+}
+
+// foldBuckets works out some quarters of a first band from their buckets, and all that is above the quarters.
+func (b *band) foldBuckets(h *hasher, some quarterSet) {
 	for node := pageWidth - 1; node > 0; node-- {
-		h.join(residentDepth+uint16(bits.Len(uint(node))-1), &b.nodes[node], &b.nodes[2*node], &b.nodes[2*node+1])
+		depth := residentDepth + uint16(bits.Len(uint(node))-1)
+		if depth < quarterDepth || some.has(node>>(depth-quarterDepth)-pageQuarters) {
+			h.join(depth, &b.nodes[node], &b.nodes[2*node], &b.nodes[2*node+1])
+		}
 	}
 }
 
@@ -96,7 +125,7 @@ func (c *cursor) readBuckets(b *band, root Subtree, summary *Summary) {
 			buckets[placeOf(&s.buckets[i].at, residentDepth)] = s.buckets[i].result(s.undo)
 		}
 	}
-	b.foldBuckets(&c.hasher)
+	b.foldBuckets(&c.hasher, allQuarters)
 	c.expect("buckets", root, &b.nodes[1], summary)
 }
 

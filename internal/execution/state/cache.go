@@ -10,36 +10,44 @@ import (
 // Nothing in them is believed: see [sealer].
 const cacheShards = 256
 
-// bucketCache keeps the buckets of each tip as the last seal left them, in 42 MB at most. Those of another fork do not
-// hash to the tip, and are merely a miss.
+// bucketCache keeps the buckets of each tip as the last seal left them, in 52 MB at most. Those of another fork do not
+// hash to the tip, and are merely a miss. With the summaries of their quarters, a bucket is proved in six hashes and not fifteen.
+// A shard has neighbouring tips, since a sealer takes them in order.
 type bucketCache [cacheShards]struct {
 	mu     sync.Mutex
-	places [1 << residentDepth / cacheShards]uint16 // From 1.
-	pages  arena[page]
+	places [shardTips]uint16 // From 1.
+	pages  arena[keptPage]
 }
 
-// get reports whether it has filled in a page.
-func (c *bucketCache) get(tip uint16, into *page) bool {
-	shard := &c[tip%cacheShards]
+const shardTips = 1 << residentDepth / cacheShards
+
+// get reports whether it has filled in a band's quarters, and the buckets of some of them.
+func (c *bucketCache) get(tip uint16, into *band, some quarterSet) bool {
+	shard := &c[tip/shardTips]
 	shard.mu.Lock()
 	defer shard.mu.Unlock()
-	place := shard.places[tip/cacheShards]
+	place := shard.places[tip%shardTips]
 	if place > 0 {
-		*into = *shard.pages.at(int(place - 1))
+		kept := shard.pages.at(int(place - 1))
+		*into.quarters() = kept.quarters
+		some.copy(into.buckets(), &kept.page)
 	}
 	return place > 0
 }
 
-func (c *bucketCache) put(tip uint16, buckets *page) {
-	shard := &c[tip%cacheShards]
+// put is the reverse of get.
+func (c *bucketCache) put(tip uint16, from *band, some quarterSet) {
+	shard := &c[tip/shardTips]
 	shard.mu.Lock()
 	defer shard.mu.Unlock()
-	place := &shard.places[tip/cacheShards]
+	place := &shard.places[tip%shardTips]
 	if *place == 0 {
 		shard.pages.take()
 		*place = uint16(shard.pages.used)
 	}
-	*shard.pages.at(int(*place - 1)) = *buckets
+	kept := shard.pages.at(int(*place - 1))
+	kept.quarters = *from.quarters()
+	some.copy(&kept.page, from.buckets())
 }
 
 const (

@@ -65,10 +65,40 @@ func TestABlockExecutesOnWhatTheMempoolHasReadAndSealsWithOneReadOfEachLeaf(t *t
 	}
 }
 
+func TestAfterAStartNoBlockReadsTheBucketsOfAFullTipWhicheverQuartersItChanges(t *testing.T) {
+	neighbour := func(i int) ledger.Address {
+		address := scattered(i)
+		copy(address[:], []byte{0x55, 0x55, byte(i) << pageBits})
+		return address
+	}
+	fs := &countingFS{FS: vfs.NewMem()}
+	store := newStore(t, fs, bankOnly())
+	defer func() { must(t, store.db.Close()) }()
+	view, m := extend(t, store.Committed(), model{bank: bankBalance}, span(neighbour, 0, 2*pageWidth, 1000))
+	commit(t, view, false)
+	must(t, store.slots[store.slot].Flush())
+	forget(store)
+	_, err := store.loadTree(store.slot)
+	must(t, err)
+	for block := range 3 * pageWidth {
+		payer, payee, draft := neighbour(block*5%pageWidth), neighbour(pageWidth+block*7%(pageWidth-1)), view.Draft()
+		must(t, draft.Move(payer, payee, 1))
+		m[payer]--
+		m[payee]++
+		fs.reads.Store(0)
+		if view, err = draft.Seal(); err != nil || view.Root() != m.root() {
+			t.Fatalf("block %d has the wrong root (%v)", block, err)
+		}
+		if leaves, reads := 1+min(1, payer[2]^payee[2]), fs.reads.Load(); reads > int64(leaves) {
+			t.Errorf("sealing block %d took %d reads for %d leaves", block, reads, leaves)
+		}
+	}
+}
+
 func TestWrongBucketsInTheCacheAreOnlyAMiss(t *testing.T) {
 	store, m, addresses := onDisk(t, vfs.NewMem())
 	view := store.Committed()
-	for flipped := range pageWidth * 3 {
+	for flipped := range (pageWidth + pageQuarters) * 3 {
 		changed := model{}
 		for _, address := range addresses {
 			changed[address] = ledger.Amount(8 + flipped)
@@ -79,7 +109,12 @@ func TestWrongBucketsInTheCacheAreOnlyAMiss(t *testing.T) {
 		}
 		for i := range store.buckets {
 			for n := range store.buckets[i].pages.used {
-				if bucket := &store.buckets[i].pages.at(n)[flipped%pageWidth]; flipped%3 == 0 {
+				kept := store.buckets[i].pages.at(n)
+				bucket := &kept.page[flipped%pageWidth]
+				if flipped >= pageWidth*3 {
+					bucket = &kept.quarters[flipped%pageQuarters]
+				}
+				if flipped%3 == 0 {
 					bucket.Accounts ^= 1
 				} else {
 					bucket.Hash[flipped%keyBytes] ^= 1

@@ -54,6 +54,7 @@ type openTip struct {
 	at            Subtree
 	accounts      []*account
 	band          *band
+	known         quarterSet // Those whose buckets the band has.
 	before, after *Summary
 }
 
@@ -119,7 +120,7 @@ func (s *sealer) sealTips(accounts []*account) {
 	}
 }
 
-// openTips gives each tip of the accounts its buckets, proved.
+// openTips gives each tip of the accounts the buckets of their quarters, proved.
 func (s *sealer) openTips(accounts []*account) {
 	s.opened.reset()
 	s.summaries.reset()
@@ -131,16 +132,19 @@ func (s *sealer) openTips(accounts []*account) {
 		}
 		tip := openTip{at: subtreeOf(accounts[0].key, residentDepth), accounts: accounts[:count], band: s.opened.take()}
 		tip.before = s.keep(s.top.lookup(tip.at))
-		if tip.before.Accounts == 0 || !s.cache.get(accounts[0].tip(), tip.band.buckets()) {
-			*tip.band.buckets() = page{}
+		for _, a := range tip.accounts {
+			tip.known |= quarterOf(&a.key)
 		}
-		tip.band.foldBuckets(&s.hasher)
+		if tip.before.Accounts == 0 || !s.cache.get(accounts[0].tip(), tip.band, tip.known) {
+			*tip.band.buckets(), tip.known = page{}, allQuarters
+		}
+		tip.band.foldBuckets(&s.hasher, tip.known)
 		s.tips, accounts = append(s.tips, tip), accounts[count:]
 	}
 	s.hasher.run()
 	for i := range s.tips {
 		if tip := &s.tips[i]; tip.band.nodes[1] != *tip.before {
-			if s.stale = append(s.stale, tip); s.hinted {
+			if s.stale, tip.known = append(s.stale, tip), allQuarters; s.hinted {
 				s.disk.Hint(kindBucket, s.bucketsOf(tip.at))
 			}
 		}
@@ -254,7 +258,7 @@ func (s *sealer) hashRows(at Subtree, all rows, old bool) *Summary {
 }
 
 func (s *sealer) note(at Subtree, before, after *Summary) {
-	if at.Depth == bucketDepth || at.Depth > bucketDepth && (isStored(at, before.Accounts) || isStored(at, after.Accounts)) {
+	if at.Depth == quarterDepth || at.Depth == bucketDepth || at.Depth > bucketDepth && (isStored(at, before.Accounts) || isStored(at, after.Accounts)) {
 		s.notes = append(s.notes, note{at, before, after})
 	}
 }
@@ -264,10 +268,11 @@ func (s *sealer) record() {
 	for _, n := range s.notes {
 		if n.at.Depth > bucketDepth {
 			s.delta.parts = append(s.delta.parts, summaryChange{n.at, storedPart(n.at, *n.before), storedPart(n.at, *n.after)})
-		} else {
+			continue
+		} else if n.at.Depth == bucketDepth {
 			s.delta.buckets = append(s.delta.buckets, summaryChange{n.at, *n.before, *n.after})
-			*n.before = *n.after // That is in its tip's band.
 		}
+		*n.before = *n.after // That is in its tip's band.
 	}
 	for i := range s.tips {
 		tip := &s.tips[i]
@@ -275,7 +280,7 @@ func (s *sealer) record() {
 			s.delta.tips = append(s.delta.tips, tipChange{tip.accounts[0].tip(), *tip.before, *tip.after})
 		}
 		if tip.after.Accounts > 0 {
-			s.cache.put(tip.accounts[0].tip(), tip.band.buckets())
+			s.cache.put(tip.accounts[0].tip(), tip.band, tip.known)
 		}
 	}
 }

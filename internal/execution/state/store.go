@@ -136,7 +136,7 @@ func (s *Store) loadTree(in slot) (*tree, error) {
 	group.SetLimit(sharesMax)
 	for shard := range shards {
 		group.Go(func() (err error) {
-			shards[shard], err = sumBuckets(version.Scan(kindBucket, shard))
+			shards[shard], err = sumBuckets(version.Scan(kindBucket, shard), s.buckets)
 			return err
 		})
 	}
@@ -144,14 +144,17 @@ func (s *Store) loadTree(in slot) (*tree, error) {
 	return (*tree)(nil).with(slices.Concat(shards[:]...), false), s.db.Explain(err)
 }
 
-// sumBuckets returns the tips that have any of those buckets.
-func sumBuckets(rows rowstore.Stream) (tips []tipChange, err error) {
+// sumBuckets returns the tips that have any of those buckets. It fills the cache meanwhile, or each tip's first block
+// would read them again. A sparse tip is left out, so that a small state takes little memory.
+func sumBuckets(rows rowstore.Stream, cache *bucketCache) (tips []tipChange, err error) {
 	var last band
 	var h hasher
 	sum := func() {
 		if len(tips) > 0 {
-			last.foldBuckets(&h)
-			h.run()
+			last.foldBuckets(&h, allQuarters)
+			if h.run(); last.nodes[1].Accounts >= pageWidth {
+				cache.put(tips[len(tips)-1].tip, &last, allQuarters)
+			}
 			tips[len(tips)-1].after, *last.buckets() = last.nodes[1], page{}
 		}
 	}

@@ -3,6 +3,7 @@ package state
 import (
 	"slices"
 
+	"github.com/larchmont-pay/larchmont/internal/platform/spare"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
@@ -14,12 +15,15 @@ const readAtOnce = 128
 
 // UnprovedBalances is for the mempool, which may admit a transfer on them, but refuse none. A draft then finds them in memory.
 func (v *View) UnprovedBalances(addresses []ledger.Address) ([]ledger.Amount, error) {
-	accounts := make([]account, len(addresses))
+	accounts := askedAccounts.Take(len(addresses))
+	defer askedAccounts.Return(accounts)
 	for i := range addresses {
-		accounts[i].Address = addresses[i]
+		(*accounts)[i].Address = addresses[i]
 	}
-	return balancesOf(accounts, v.readUnproved(accounts))
+	return balancesOf(*accounts, v.readUnproved(*accounts))
 }
+
+var askedAccounts spare.Lists[account]
 
 // readUnproved fills in accounts that have only their names.
 func (v *View) readUnproved(accounts []account) error {

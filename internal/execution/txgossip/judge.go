@@ -9,8 +9,8 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/mempool"
 	"github.com/larchmont-pay/larchmont/internal/execution/txgossip/plumtree"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
+	"github.com/larchmont-pay/larchmont/internal/platform/spare"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
-	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 const (
@@ -57,10 +57,12 @@ func (r *Gossip) judge(arrivalsMin int) {
 	go func() {
 		defer r.nudge()
 		defer close(judged)
-		decoded, transfers, verdicts := r.offerToPool(arrivals)
+		transfers := spareTransfers.Take(len(arrivals))
+		defer spareTransfers.Return(transfers)
+		decoded, verdicts := r.offerToPool(arrivals, *transfers)
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		r.noteVerdicts(decoded, transfers, verdicts)
+		r.noteVerdicts(decoded, *transfers, verdicts)
 		r.judging = slices.DeleteFunc(r.judging, func(other chan struct{}) bool { return other == judged })
 		r.judge(batchMin)
 	}()
@@ -78,12 +80,13 @@ func (r *Gossip) stopJudging() {
 	}
 }
 
-func (r *Gossip) offerToPool(arrivals []*plumtree.Transfer) (decoded []*plumtree.Transfer, transfers []ledger.Transfer, verdicts []error) {
+var spareTransfers spare.Lists[ledger.Transfer]
+
+// offerToPool decodes the arrivals into transfers, which the pool copies.
+func (r *Gossip) offerToPool(arrivals []*plumtree.Transfer, transfers []ledger.Transfer) (decoded []*plumtree.Transfer, verdicts []error) {
 	decoded = arrivals[:0]
-	transfers = make([]ledger.Transfer, len(arrivals))
 	for _, a := range arrivals {
-		if err := wire.Unmarshal(a.Encoded, &transfers[len(decoded)]); err != nil {
-			transfers[len(decoded)] = ledger.Transfer{}
+		if err := transfers[len(decoded)].UnmarshalSSZ(a.Encoded); err != nil {
 			r.blame(a, err)
 		} else {
 			decoded = append(decoded, a)
@@ -95,7 +98,7 @@ func (r *Gossip) offerToPool(arrivals []*plumtree.Transfer) (decoded []*plumtree
 			r.blame(decoded[i], err)
 		}
 	}
-	return decoded, transfers, verdicts
+	return decoded, verdicts
 }
 
 // noteVerdicts requires mu.

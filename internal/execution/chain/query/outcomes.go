@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/larchmont-pay/larchmont/internal/execution/archive"
 	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/merkle"
@@ -33,7 +34,7 @@ type finalBlock struct {
 type indexedBlock struct {
 	tag    BlockTag
 	body   *ledger.Body
-	places map[wire.Hash]uint32
+	places *archive.IDSet
 	tree   func() *merkle.Tree
 }
 
@@ -57,12 +58,12 @@ func (r *Reader) Outcomes(above uint64, last Outcomes) (next Outcomes, whole boo
 		if block.indexedBlock == nil {
 			break
 		}
-		if len(block.places) > 0 {
+		if len(block.body.Transfers) > 0 {
 			if proof, err := m.proveBlock(height); err == nil {
 				block.issuer = receipt.NewIssuer(m.Meta.ChainID, proof)
 			}
 		}
-		next.blocks, transfers = append(next.blocks, block), transfers+len(block.places)
+		next.blocks, transfers = append(next.blocks, block), transfers+len(block.body.Transfers)
 	}
 	return next, height <= above
 }
@@ -77,11 +78,7 @@ func (m *Moment) index(height uint64) *indexedBlock {
 		return nil
 	}
 	ids := block.Body.IDs(m.Meta.ChainID)
-	places := make(map[wire.Hash]uint32, len(ids))
-	for i, id := range ids {
-		places[id] = uint32(i)
-	}
-	return &indexedBlock{tag: tag, body: &block.Body, places: places, tree: sync.OnceValue(func() *merkle.Tree {
+	return &indexedBlock{tag: tag, body: &block.Body, places: archive.NewIDSet(ids), tree: sync.OnceValue(func() *merkle.Tree {
 		return merkle.NewTree(ledger.OutcomeLeaves(ids, block.Body.Outcomes))
 	})}
 }
@@ -97,8 +94,8 @@ type Outcome struct {
 // Find looks a transfer up. That it is not here is no verdict.
 func (o Outcomes) Find(id wire.Hash) (_ Outcome, found bool) {
 	for _, block := range o.blocks {
-		if i, found := block.places[id]; found {
-			status := TransferStatus{Block: &block.tag, Index: i, Outcome: block.body.Outcomes[i]}
+		if i := block.places.Index(id); i >= 0 {
+			status := TransferStatus{Block: &block.tag, Index: uint32(i), Outcome: block.body.Outcomes[i]}
 			return Outcome{TransferStatus: status, Transfer: &block.body.Transfers[i], id: id, block: block}, true
 		}
 	}
