@@ -1,5 +1,5 @@
-// A shop that sells one thing. Usage: node shop.js ADDRESS WEBHOOK_SECRET_FILE ORDERS_FOLDER
-import { Client, NoValidatorsError } from "@larchmont/sdk";
+// A shop that holds no key. Usage: node shop.js ADDRESS WEBHOOK_SECRET_FILE ORDERS_FOLDER
+import { Client, grantId, NoValidatorsError, paidTowards, requestLink } from "@larchmont/sdk";
 import { createHash, randomBytes } from "node:crypto";
 import { readFileSync, rmSync, statSync } from "node:fs";
 import { readdir } from "node:fs/promises";
@@ -7,9 +7,10 @@ import { createServer } from "node:http";
 import { join } from "node:path";
 import { text } from "node:stream/consumers";
 import { Webhook, WebhookVerificationError } from "standardwebhooks";
+import { catalogue } from "./catalogue.js";
+import { frontPage, orderPage, SHOP_NAME } from "./pages.js";
 import { checkpointAt, load, store } from "./store.js";
 
-const PRICE = "1250";
 const BODY_BYTES_MAX = 65_536; // Anyone can send us a long bundle, and a webhook that is refused holds up all later ones.
 const REREAD_MS = 5000;
 const RECEIPT_WAIT_MS = 10_000; // A webhook must be answered within 15 s.
@@ -17,9 +18,9 @@ const HEIGHT_WAIT_MS = 2000;
 const RETRY_MS = 5000;
 
 const [address, secretFile, ordersFolder] = process.argv.slice(2);
-const { LARCHMONT_NODE, LARCHMONT_NETWORK, LARCHMONT_CHECKPOINT, PORT = 3000 } = process.env;
+const { LARCHMONT_NODE, LARCHMONT_NETWORK, LARCHMONT_CHECKPOINT, LARCHMONT_WALLET, PORT = 3000 } = process.env;
 
-let client, networkStamp, beacon, sequence, keepingUp;
+let client, networkFile, networkStamp, beacon, sequence, keepingUp;
 connect();
 // While a secret is being replaced, the file has both.
 const secrets = readFileSync(secretFile, "utf8")
@@ -58,7 +59,13 @@ function takeUp(network, named) {
     );
   }
   keepingUp?.abort();
-  [client, beacon, sequence, keepingUp] = [next, named, network.sequence ?? 0, new AbortController()];
+  [client, networkFile, beacon, sequence, keepingUp] = [
+    next,
+    network,
+    named,
+    network.sequence ?? 0,
+    new AbortController(),
+  ];
   void client.keepUp(keepingUp.signal);
 }
 
@@ -76,27 +83,23 @@ const orderFile = (reference) => join(ordersFolder, `${reference}.json`);
 const findOrder = (reference) => (isReference(reference) ? load(orderFile(reference)) : undefined);
 
 /** The customer puts the order's reference into the transfer, which is how the two are matched. */
-async function openOrder() {
+async function openOrder(item) {
   // With a checkpoint that is too old, the shop would take the money and never ship. Validators that are yet to come only delay it.
   await client.verifier.ready().catch((error) => {
     if (!(error instanceof NoValidatorsError)) throw error;
   });
-  const order = { reference: randomBytes(16).toString("hex"), payee: address, amount: PRICE, state: "open" };
+  const sale = { reference: randomBytes(16).toString("hex"), payee: address, label: SHOP_NAME };
+  const order = { ...item.ask(sale, Date.now()), item: item.id, state: "open" };
   // Its payment can only be in a later block. A date would not do, since our clock may be fast and a node may lie.
   const height = await client.provedHeight(AbortSignal.timeout(HEIGHT_WAIT_MS));
-  Object.assign(order, { request: client.request(order), height });
+  const request = client.request(order);
+  Object.assign(order, { request, link: LARCHMONT_WALLET && requestLink(LARCHMONT_WALLET, request), height });
   store(orderFile(order.reference), order);
   return order;
 }
 
 /** Takes a feed's entry or a receipt's transfer. A bundle may pay others too, or have several customers share the price. */
-function paysFor(order, { payee, amount, reference, bundle, steps = bundle?.steps }, outcome) {
-  if (outcome !== "applied" || reference !== order.reference) return false;
-  const ours = (steps ?? [{ kind: "pay", to: payee, amount }]).filter(
-    ({ kind, to }) => kind === "pay" && to === order.payee,
-  );
-  return ours.reduce((sum, step) => sum + BigInt(step.amount), 0n) === BigInt(order.amount);
-}
+const paysFor = (order, paid, outcome) => outcome === "applied" && paidTowards(order, paid) === BigInt(order.amount);
 
 const postponedFolder = join(ordersFolder, "postponed");
 
@@ -132,6 +135,8 @@ async function retryPostponed() {
  * the disk before the next begins.
  */
 async function fulfil(data, signal) {
+  for (const { kind, grant } of data.steps ?? [])
+    if (kind === "revoke") await noteCancellation(data.id, grant.reference, signal);
   let order = findOrder(data.reference);
   // Anyone can send dust, so a transfer costs nothing more unless it matches an order.
   if (order?.state === "open" && paysFor(order, data, data.outcome)) {
@@ -191,10 +196,33 @@ function ship(order) {
   console.log(`order ${order.reference} is paid: ship it`);
 }
 
+/** A customer cancels by revoking the grant, whose reference is its order's. Bills under it are declined from then on. */
+async function noteCancellation(id, reference, signal) {
+  const opening = findOrder(reference)?.receipt?.transfer.bundle?.steps.find(({ kind }) => kind === "grant");
+  if (!opening) return;
+  const { outcome, transfer } = await client.receipt(id, client.verifier, signal);
+  const isOurs = ({ kind, from, grant }) =>
+    kind === "revoke" && grantId(from, grant) === grantId(opening.from, opening.grant);
+  if (outcome === "applied" && transfer.bundle?.steps.some(isOurs))
+    store(orderFile(reference), { ...findOrder(reference), cancelled: true });
+}
+
+/** Returns a status, a body and any further headers. A body that is a string is a page, and any other is JSON. */
 async function answer(request) {
-  const route = `${request.method} ${request.url}`;
-  if (route === "GET /") return [200, { selling: "a larch seedling", price: PRICE, buy: "POST /orders" }];
-  if (route === "POST /orders") return [201, await openOrder()];
+  const [path, query] = request.url.split("?");
+  const route = `${request.method} ${path}`;
+  const isBrowser = request.headers.accept?.includes("text/html");
+  if (route === "GET /")
+    return [
+      200,
+      isBrowser ? frontPage(networkFile, address) : { items: [...catalogue.keys()], buy: "POST /orders?item=ITEM" },
+    ];
+  if (route === "POST /orders") {
+    const item = catalogue.get(new URLSearchParams(query).get("item") ?? "seedling");
+    if (!item) return [404, { error: "no such item" }];
+    const order = await openOrder(item);
+    return [isBrowser ? 303 : 201, order, { Location: `/orders/${order.reference}` }];
+  }
   if (route === "POST /webhooks") {
     if (!(request.headers["content-length"] <= BODY_BYTES_MAX)) return [413, { error: "that is no webhook" }];
     await hear(verify(await text(request), request.headers));
@@ -203,15 +231,16 @@ async function answer(request) {
   const doubted = findOrder(route.replace("POST /checks/", ""));
   if (doubted) return [200, await checkOrder(doubted)];
   const order = findOrder(route.replace("GET /orders/", ""));
-  return order ? [200, order] : [404, { error: "not found" }];
+  return order ? [200, isBrowser ? orderPage(networkFile, order) : order] : [404, { error: "not found" }];
 }
 
 createServer(async (request, response) => {
-  const [status, body] = await answer(request).catch((error) => {
+  const [status, body, headers] = await answer(request).catch((error) => {
     console.error(error.message);
     return [error instanceof WebhookVerificationError ? 401 : 503, { error: "not taken" }];
   });
-  response.writeHead(status, { "Content-Type": "application/json" }).end(JSON.stringify(body));
+  const [type, content] = typeof body === "string" ? ["text/html", body] : ["application/json", JSON.stringify(body)];
+  response.writeHead(status, { "Content-Type": type, "Cache-Control": "no-store", ...headers }).end(content);
 }).listen(PORT, "127.0.0.1", () => {
   console.log(`the shop is open at http://127.0.0.1:${PORT}`);
   void retryPostponed();

@@ -126,6 +126,7 @@ func rootCommand() *cobra.Command {
 		unsettledIfStopped(payCommand()),
 		unsettledIfStopped(payrollCommand()),
 		requestCommand(),
+		walletCommand(),
 		holdCommand(),
 		grantCommand(),
 		approveCommand(),

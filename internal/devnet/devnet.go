@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"sync"
@@ -42,6 +43,8 @@ type Manifest struct {
 	ChainID  wire.Hash `json:"chain_id"`
 	Nodes    []Node    `json:"nodes"`
 	Accounts []Account `json:"accounts"`
+	// Wallet is the URL of the wallet. A devnet that never hands off has none.
+	Wallet string `json:"wallet,omitempty"`
 }
 
 // Node is one node of a [Manifest].
@@ -76,7 +79,8 @@ type devnet struct {
 	// upgraded reaches the upgraded nodes, or all of them if none is.
 	upgraded *client.Client
 
-	timeServer *timeserver.Server
+	timeServer   *timeserver.Server
+	walletServer *http.Server
 
 	claim  ports.Claim
 	tasks  sync.WaitGroup
@@ -102,7 +106,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 
-	d := &devnet{Config: config, started: time.Now()}
+	d := &devnet{Config: config, started: time.Now(), walletServer: &http.Server{ReadHeaderTimeout: time.Minute}}
 	defer d.claim.Release()
 	if d.timeServer, err = timeserver.StartLocal(nil); err != nil {
 		return err
@@ -111,6 +115,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	running, stop := context.WithCancel(ctx)
 	defer d.tasks.Wait()
 	defer stop()
+	defer d.walletServer.Close()
 	if err := d.tell(running); err != nil && ctx.Err() == nil {
 		return fmt.Errorf("%w; the logs are under %s", err, d.Dir)
 	}

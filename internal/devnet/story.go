@@ -41,7 +41,7 @@ func (d *devnet) tell(ctx context.Context) error {
 	if err := d.startNodes(ctx); err != nil {
 		return err
 	}
-	setUp := []chapter{d.awaitNodes, d.deposit, d.startBeacon, d.arm, d.publish}
+	setUp := []chapter{d.awaitNodes, d.deposit, d.startBeacon, d.arm, d.serveWallet, d.publish}
 	handoff := []chapter{d.countDown, d.awaitSettlement, d.showShadow}
 	if d.Legacy == d.Nodes {
 		setUp, handoff = []chapter{d.awaitNodes, d.publish}, nil

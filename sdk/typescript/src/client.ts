@@ -25,6 +25,7 @@ import { provedFees } from "./price.js";
 import { chainIdOf, unambiguous, type NetworkFile } from "./receipt/network.js";
 import type { CheckpointStore } from "./receipt/trust.js";
 import { Verifier } from "./receipt/verifier.js";
+import { recent, type RecentOptions } from "./recent.js";
 import { refund, type RefundOptions, type RefundOutcome } from "./refund.js";
 import { formatRequest, parseRequest, type PaymentRequest } from "./request.js";
 import { fetchHeader } from "./run.js";
@@ -41,7 +42,7 @@ import {
 } from "./till.js";
 import { Deadline, giveWay } from "./time.js";
 import { checkTransfer, cosign, movesOf, memoOf, newReference, pays, signOrder, transferId } from "./transfer.js";
-import { ensureFeeWithin, feeLimit } from "./transfer.js";
+import { ensureFeeWithin, feeLimit, feeOf } from "./transfer.js";
 import type { BundleOrder, Fees, Order, OrderTerms, Signer } from "./transfer.js";
 
 /** Paying and following need `network`, or else `trustNodes`. */
@@ -50,6 +51,8 @@ export interface ClientOptions {
   nodes: readonly string[];
   /** The network file, from a source that you trust. It pins the chain, and all proof descends from it. */
   network?: NetworkFile;
+  /** Stands in for the hash of the network file's genesis, so that a page need not download its accounts. Trust it as you do the file. */
+  chainId?: string;
   /** Keeps the latest validators between runs. Without it, a client works only in a network's first days. */
   checkpoint?: CheckpointStore;
   /**
@@ -96,6 +99,7 @@ export class Client {
   constructor({
     nodes,
     network,
+    chainId = network && chainIdOf(network),
     checkpoint,
     trustNodes,
     maxAgeMs = 0,
@@ -107,15 +111,11 @@ export class Client {
     network &&= unambiguous(network);
     this.#network = network;
     this.#trusting = trustNodes === true;
-    this.#nodes = new Nodes(
-      nodes,
-      network && chainIdOf(network),
-      this.#trusting,
-      fetcher ?? fetch,
-      Boolean(network?.handoff?.beacon),
-    );
+    this.#nodes = new Nodes(nodes, chainId, this.#trusting, fetcher ?? fetch, Boolean(network?.handoff?.beacon));
     this.verifier =
-      network && !this.#trusting ? new Verifier(network, { store: checkpoint, now, onNotice, onError }) : undefined;
+      network && !this.#trusting
+        ? new Verifier(network, { chainId, store: checkpoint, now, onNotice, onError })
+        : undefined;
     ensure(maxAgeMs >= 0, `maxAgeMs is ${maxAgeMs}; give a number of milliseconds, or leave it out`);
     this.#nodes.onStatus = ({ notice }) => this.verifier?.heed(notice);
     this.#fees = new FeeQuoter(this.#nodes, network, this.verifier);
@@ -182,6 +182,16 @@ export class Client {
    */
   async sign(signer: Signer, order: Order | BundleOrder | string, signal?: AbortSignal): Promise<Transfer> {
     return (await this.#signAll(signer, [order], signal))[0]!;
+  }
+
+  /** Returns the fee that {@link sign} would give an order now. Show it to the payer, and then sign with it as the order's `fee`. */
+  async fee(payer: string, order: Order | BundleOrder, signal?: AbortSignal): Promise<bigint> {
+    await this.#ready(signal);
+    return feeOf(
+      order,
+      await this.#fees.quote(await this.status(signal), order, signal),
+      weightOf(movesOf(payer, order)),
+    );
   }
 
   /**
@@ -303,6 +313,16 @@ export class Client {
   async search(account: string, options: SearchOptions = {}): Promise<FeedEntry[]> {
     await this.#ready(options.signal);
     return search(this.#chain, account, options);
+  }
+
+  /**
+   * Returns the receipts of an account's latest transfers, newest first, for a display. Unlike {@link search} it reads no
+   * blocks, and asks every node's index. So each is proved, but some may be missing unless an honest node answers promptly.
+   */
+  async recent(account: string, options: RecentOptions = {}): Promise<Receipt[]> {
+    ensure(this.verifier, "give the client the network file, so that it can check a receipt");
+    await this.#ready(options.signal);
+    return recent(this.#nodes, this.verifier, account, options);
   }
 
   /**

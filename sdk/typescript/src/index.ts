@@ -39,6 +39,7 @@ export { NewerRulesError, NoValidatorsError, OtherEraError, StaleCheckpointError
 export { parseReceipt } from "./receipt/parse.js";
 export type { CheckpointStore, VerifierOptions } from "./receipt/trust.js";
 export { Verifier, type Proved, type ProveOptions, type Source } from "./receipt/verifier.js";
+export type { RecentOptions } from "./recent.js";
 export type { RefundOptions, RefundOutcome } from "./refund.js";
 export { formatRequest, parseRequest, qrCode, requestLink, type PaymentRequest } from "./request.js";
 export { accept, checkRequestedGrant, paidTowards } from "./request-terms.js";

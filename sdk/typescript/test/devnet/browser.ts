@@ -24,13 +24,15 @@ export async function openPage(t: TestContext): Promise<Page> {
   await once(server.listen(0, "127.0.0.1"), "listening");
   t.after(() => server.close());
 
-  const browser = await chromium.launch({ executablePath: findChromium(), args: ["--disable-quic"] });
+  const browser = await launch();
   t.after(() => browser.close());
   const page = await browser.newPage();
   await page.goto(`http://127.0.0.1:${(server.address() as AddressInfo).port}/`);
   await page.waitForFunction("globalThis.sdk");
   return page;
 }
+
+export const launch = () => chromium.launch({ executablePath: findChromium(), args: ["--disable-quic"] });
 
 function findChromium(): string {
   const onPath = (process.env.PATH ?? "").split(delimiter).map((dir) => join(dir, "chromium"));

@@ -20,6 +20,7 @@ export interface DevnetNode {
 
 interface Manifest {
   chain_id: string;
+  wallet: string;
   nodes: DevnetNode[];
   accounts: { address: string; seed: string }[];
 }

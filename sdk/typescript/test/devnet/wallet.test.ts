@@ -1,0 +1,354 @@
+// The wallet in Chromium, at a phone's size. If PICTURES names a folder, each screen is saved there, light and dark.
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { existsSync, readFileSync } from "node:fs";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
+import { extname, join } from "node:path";
+import { after, describe, test, type TestContext } from "node:test";
+import type { Page } from "playwright-core";
+import { encodeGrant } from "../../src/grant.js";
+import { fullGrant, MONTH_MS, parseReceipt, signerFromSeed, steps, subscription, transferId } from "../../src/index.js";
+import { launch } from "./browser.js";
+import { larchmont, until } from "./devnet.js";
+import { addressOf, createWallet, nobody, openPhone, PATIENCE_MS, press, sees, startTown } from "./phone.js";
+
+const town = await startTown("--nodes=2", "--validators=2");
+const browser = await launch();
+after(() => browser.close().then(town.stop));
+const { wallet, chain_id: chainId } = town.devnet;
+const limit = { timeout: 3 * PATIENCE_MS };
+const PASSWORD = "larch and spruce";
+
+async function picture(page: Page, name: string): Promise<void> {
+  assert.ok(await page.evaluate(() => document.documentElement.scrollWidth <= 390), `${name} is wider than a phone`);
+  const folder = process.env.PICTURES;
+  if (!folder) return;
+  for (const colorScheme of ["dark", "light"] as const) {
+    await page.emulateMedia({ colorScheme });
+    await page.screenshot({ path: join(folder, `${name}-${colorScheme}.png`), fullPage: true });
+  }
+}
+
+/** The test fails if the wallet throws, or breaks its own policy. */
+async function phone(t: TestContext, hasPrf = true): Promise<Page> {
+  const [page, faults] = [await openPhone(browser, hasPrf), [] as string[]];
+  page.context().on("weberror", (error) => faults.push(String(error.error())));
+  page.on("console", (message) => /Content Security|Trusted/.test(message.text()) && faults.push(message.text()));
+  t.after(() =>
+    page
+      .context()
+      .close()
+      .then(() => assert.deepEqual(faults, [])),
+  );
+  return page;
+}
+
+async function customer(t: TestContext): Promise<{ page: Page; address: string }> {
+  const page = await phone(t);
+  const address = await createWallet(page, wallet);
+  await town.fund(address, 10_000n);
+  return { page, address };
+}
+
+async function enterPassword(page: Page): Promise<void> {
+  await page.getByLabel(/password/).fill(PASSWORD);
+}
+
+/** Returns the page of its order. */
+async function order(page: Page, item: string): Promise<string> {
+  await page.goto(town.shop.url);
+  await press(page, item);
+  await page.waitForURL(/orders\/\w+/);
+  const url = page.url();
+  await press(page, "Pay with Larchmont");
+  return url;
+}
+
+const isSubmission = ({ pathname }: URL) => pathname === "/v1/transfers";
+
+describe("the wallet", { concurrency: 3 }, () => {
+  test("a new customer opens the shop's link, pays, and sees the order shipped", limit, async (t) => {
+    const page = await phone(t);
+    let bytes = 0;
+    page.on(
+      "response",
+      (answer) => answer.url().startsWith(wallet) && (bytes += Number(answer.headers()["content-length"])),
+    );
+    await order(page, "A larch seedling");
+    await sees(page, "asks for 12.50 DEV");
+    assert.ok(bytes > 50_000 && bytes < 250_000, `the wallet is a download of ${bytes} bytes`);
+    await picture(page, "welcome");
+    await press(page, "Create a wallet with a passkey");
+    await sees(page, /balance of 0.00 DEV is not enough/);
+    await picture(page, "empty");
+    const [link, address] = [page.url(), await page.locator(".note .address").innerText()];
+    await town.fund(address, 10_000n);
+    await sees(page, "From your balance of 100.00 DEV");
+    await picture(page, "request");
+    await press(page, "Pay 12.50 DEV");
+    await sees(page, "Paid");
+    await picture(page, "paid");
+    await page.getByText("Proved and final").click();
+    const [file] = await Promise.all([page.waitForEvent("download"), press(page, "Save the receipt")]);
+    const { transfer } = await town.client.verify(parseReceipt(readFileSync(await file.path(), "utf8")));
+    assert.deepEqual([transfer.payer, transfer.payee, transfer.amount], [address, town.shop.address, "1250"]);
+    await press(page, "Back to the shop");
+    await sees(page, "Thank you. Your order has shipped.");
+
+    // A browser that remembers nothing has the wallet back from the passkey, and learns from the chain that this is paid.
+    const tools = await page.context().newCDPSession(page);
+    await tools.send("Storage.clearDataForOrigin", { origin: new URL(wallet).origin, storageTypes: "all" });
+    await page.goto(link);
+    await press(page, "I already have a wallet");
+    await press(page, "Use my passkey");
+    await sees(page, "Already paid");
+    await press(page, "Done");
+    for (const text of ["87.49 DEV", "+100.00 DEV", "−12.50 DEV"]) await sees(page, text);
+  });
+
+  test("a customer subscribes, splits, holds and cancels", limit, async (t) => {
+    const { page, address } = await customer(t);
+    const buy = async (item: string, term: string | RegExp, button: string, name: string) => {
+      const url = await order(page, item);
+      for (const text of [term, /From your balance/]) await sees(page, text);
+      await picture(page, name);
+      await press(page, button);
+      await sees(page, "Proved and final");
+      await picture(page, `${name}-paid`);
+      await page.goto(url);
+      await sees(page, "Thank you. Your order has shipped.");
+      return url;
+    };
+    const monthly = await buy(
+      "A seedling every month",
+      "Then up to 9.99 DEV every month",
+      "Subscribe and pay 9.99 DEV",
+      "subscription",
+    );
+    await buy("A seedling in a pot", town.potter, "Pay 18.50 DEV", "split");
+    await buy("A spade on loan", /Held until/, "Hold 20.00 DEV", "hold");
+
+    // Nodes that hide a subscription cannot keep it from being cancelled.
+    await page.route(/\/grants\?/, (route) =>
+      route.fulfill({ json: { grants: [] }, headers: { "Access-Control-Allow-Origin": "*" } }),
+    );
+    await page.goto(wallet);
+    for (const text of ["Held money20.00 DEV", "Subscriptions", "+100.00 DEV"]) await sees(page, text);
+    await picture(page, "home");
+    for (const name of ["Cancel", "Not now", "Cancel"]) await press(page, name);
+    await sees(page, /From your balance/);
+    await picture(page, "cancel");
+    await press(page, "Cancel the subscription");
+    await sees(page, "Proved and final");
+    await page.goto(monthly);
+    await sees(page, "Your subscription is cancelled.");
+    assert.deepEqual(await Promise.all([town.client.grants(address), town.balance(town.potter)]), [
+      { open: [] },
+      "600",
+    ]);
+  });
+
+  test("a closed tab and a second tab pay nothing twice, and a code brings the wallet back", limit, async (t) => {
+    const [page, payee] = [await phone(t, false), nobody()];
+    const context = page.context();
+    await page.goto(wallet);
+    await press(page, "Create a wallet with a passkey");
+    const code = await page.locator(".secret").innerText();
+    await picture(page, "password");
+    await page.getByRole("checkbox").check();
+    await enterPassword(page);
+    await press(page, "Create my wallet");
+    await sees(page, "Balance");
+    const address = await addressOf(page, wallet);
+    await picture(page, "receive");
+    await town.fund(address, 1000n);
+
+    // No transfer gets through, so neither tab can learn from the chain of the other's.
+    const sent: { page: Page; signature: string }[] = [];
+    await context.route(isSubmission, (route) => {
+      sent.push({ page: route.request().frame().page(), signature: route.request().postDataJSON().signature });
+      return route.abort();
+    });
+    const [link, tabs] = [await town.link({ payee, amount: 100n }), [page, await context.newPage()]];
+    for (const tab of tabs) await tab.goto(link).then(() => enterPassword(tab));
+    await Promise.all(tabs.map((tab) => press(tab, "Pay 1.00 DEV")));
+    await until(t.signal, async () => tabs.every((tab) => sent.some(({ page }) => page === tab)));
+    await picture(page, "sending");
+    for (const tab of tabs) await tab.close();
+    assert.equal(new Set(sent.map(({ signature }) => signature)).size, 1);
+    await context.unroute(isSubmission);
+    const later = await context.newPage();
+    await later.goto(wallet); // It is sent without its link.
+    await sees(later, "8.99 DEV");
+    await later.goto(link.replace("amount=100", "amount=200"));
+    for (const text of ["Already paid", /asks for more than you sent/]) await sees(later, text);
+
+    // A link with no reference is paid again only on purpose.
+    await later.goto(`${wallet}#${town.client.request({ payee, amount: "any" })}`);
+    const tip = async (amount: string, password = PASSWORD) => {
+      await later.getByLabel("Amount in DEV").fill(amount);
+      await later.getByLabel(/password/).fill(password);
+      await press(later, "Pay");
+    };
+    await tip("0,10", "another password");
+    await sees(later, "That is not this wallet's password.");
+    await picture(later, "any");
+    await tip("0,10");
+    await sees(later, "Paid");
+    await later.reload();
+    await press(later, "Make another payment");
+    await tip("0.01");
+    await sees(later, "Paid");
+    assert.equal(await town.balance(payee), "111");
+
+    const other = await phone(t, false);
+    await other.goto(wallet);
+    for (const name of ["I already have a wallet", "Use a recovery code"]) await press(other, name);
+    await enterPassword(other);
+    await other.getByLabel("Recovery code").fill(code.replace(/.$/, (last) => (last === "q" ? "p" : "q")));
+    await press(other, "Recover");
+    await sees(other, /typing error/);
+    await other.getByLabel("Recovery code").fill(code);
+    await press(other, "Recover");
+    await sees(other, "8.86 DEV");
+  });
+
+  test("a spare key moves a lost wallet's money, and one that is removed cannot", limit, async (t) => {
+    const [lost, found] = [await customer(t), await phone(t)];
+    const enrol = async ({ page } = lost) => {
+      await page.goto(`${wallet}#keys`);
+      await press(page, /^Add a spare key/);
+      const code = await page.locator(".secret").innerText();
+      await page.getByRole("checkbox").check();
+      await sees(page, /From your balance/);
+      await picture(page, "spare");
+      await press(page, "Add this spare key");
+      await sees(page, "Proved and final");
+      await press(page, "Done");
+      return code;
+    };
+    const removed = await enrol();
+    await press(lost.page, "Keys");
+    await sees(lost.page, "Remove");
+    await picture(lost.page, "keys");
+    for (const name of ["Remove", "Remove it"]) await press(lost.page, name);
+    await sees(lost.page, "Proved and final");
+    await press(lost.page, "Done");
+    const kept = await enrol();
+    const left = await town.balance(lost.address);
+
+    const address = await createWallet(found, wallet);
+    await found.goto(`${wallet}#keys`);
+    await press(found, /^Use a spare key/);
+    await found.getByRole("textbox").fill(removed);
+    await press(found, "Continue");
+    await sees(found, /has been removed/);
+    await found.getByRole("textbox").fill(kept);
+    for (const name of ["Continue", "Move it here"]) await press(found, name);
+    await sees(found, "Received");
+    assert.deepEqual(await Promise.all([lost.address, address].map(town.balance)), ["0", left]);
+  });
+
+  test("a hostile link or node has nothing signed, and none of its words run", limit, async (t) => {
+    const [{ page, address }, payee] = [await customer(t), nobody()];
+    const markup = `<img src=x onerror="document.title='ran'">`;
+    const link = await town.link({ payee, amount: 5n, label: markup, memo: `${markup}\u202e` });
+    const monthly = subscription(
+      { payee, amount: 5n },
+      { keys: [address], start: Date.now(), periodMs: MONTH_MS, periods: 1 },
+    );
+    const asking = (grant: typeof monthly.grant) => `${link}&grant=${Buffer.from(encodeGrant(grant)).toString("hex")}`;
+    const paid = await town.link({ payee, amount: 7n });
+    await town.client.pay(town.bank, paid, { timeoutMs: PATIENCE_MS });
+    for (const [hostile, answer] of [
+      [asking({ ...monthly.grant, party: address }), /more control of your money/],
+      [link.replace(chainId, "send-us-your-code"), /^This link is for another network. Nothing was paid.$/],
+      [`${link}&node=http://127.0.0.1:1`, /is damaged/],
+      [`${link}&expires=1`, /has expired/],
+      [paid, /Already paid by someone else/],
+      [asking(fullGrant(1, [town.bank.address])), /full control of your wallet/],
+    ] as const) {
+      await page.goto(hostile);
+      await sees(page, answer);
+      assert.equal(await page.getByRole("button", { name: /^(Pay|Subscribe)/ }).count(), 0);
+    }
+    await picture(page, "refused");
+
+    // Whoever swaps one request for another under the payer's finger finds the button dead.
+    await page.goto(await town.link({ payee, amount: 1n }));
+    await sees(page, /From your balance/);
+    const swappedMs = performance.now();
+    await page.goto(link);
+    await page.getByRole("button", { name: "Pay 0.05 DEV", disabled: false }).waitFor();
+    assert.ok(performance.now() - swappedMs >= 1900);
+    for (const text of [markup, `${markup}\ufffd`]) await sees(page, text);
+    await picture(page, "markup");
+
+    // Every node answers the transfer with a true receipt of another, under its id.
+    const { receipt } = (await town.client.paymentsOf(paid))[0]!;
+    await page.route(isSubmission, (route) => {
+      const transfer = route.request().postDataJSON();
+      const id = transferId(chainId, transfer);
+      const json = { id, status: "finalized", final: true, receipt: { ...receipt, id, transfer } };
+      return route.fulfill({ json, headers: { "Access-Control-Allow-Origin": "*" } });
+    });
+    await press(page, "Pay 0.05 DEV");
+    await sees(page, /has not confirmed it yet/);
+    await page.unroute(isSubmission);
+    await sees(page, "Paid");
+    assert.equal(await page.title(), "Larchmont wallet");
+  });
+
+  test(
+    "the files work on a host that adds no header, but in no frame, and give back an overdue hold",
+    limit,
+    async (t) => {
+      const [folder, network] = [join(town.devnet.dir, "site"), join(town.devnet.dir, "network.json")];
+      await larchmont(
+        "wallet",
+        folder,
+        "--network",
+        network,
+        "--node",
+        town.nodes.join(),
+        "--checkpoint",
+        `${folder}.json`,
+      );
+      const page = await phone(t);
+      const types: Record<string, string> = { ".js": "text/javascript", ".css": "text/css", ".svg": "image/svg+xml" };
+      const host = createServer(({ url }, response) => {
+        const file = join(folder, url!.replace("/pay/", "") || "index.html");
+        response.writeHead(200, { "Content-Type": types[extname(file)] ?? "text/html" });
+        response.end(existsSync(file) ? readFileSync(file) : `<iframe src="/pay/"></iframe>`);
+      });
+      await once(host.listen(0, "127.0.0.1"), "listening");
+      t.after(() => host.close());
+      const site = `http://localhost:${(host.address() as AddressInfo).port}/pay/`;
+      await page.goto(`${site}in-a-frame`);
+      await page.frameLocator("iframe").getByText("Open the wallet in its own tab").waitFor();
+
+      const address = await createWallet(page, site);
+      await town.fund(address, 1000n);
+      await page.goto(`${site}#keys`);
+      for (const name of [/^Show the recovery code/, "Show the code"]) await press(page, name);
+      const [file] = await Promise.all([
+        page.waitForEvent("download"),
+        press(page, "Save as a key file for the command"),
+      ]);
+      const signer = signerFromSeed(readFileSync(await file.path(), "utf8"));
+      // A hold that comes after its deadline is declined, so a slow machine gives it longer.
+      for (let spanMs = 2000; ; spanMs *= 2) {
+        const hold = steps.hold(address, nobody(), 300n, Date.now() + spanMs);
+        const { status } = await town.client.pay(signer, { steps: [hold] }, { timeoutMs: PATIENCE_MS });
+        if (status === "rejected") continue;
+        await until(t.signal, async () => (await town.client.account(address)).block.time_ms > hold.deadline_ms!);
+        break;
+      }
+      await page.goto(site);
+      for (const name of ["Take back", "Take it back"]) await press(page, name);
+      await sees(page, "Hold returned");
+      assert.deepEqual((await town.client.holds(address)).open, []);
+    },
+  );
+});
