@@ -17,10 +17,10 @@ const page = (body) => `<!doctype html><html lang="en"><meta charset="utf-8">
 </style>
 <h1>${SHOP_NAME}</h1>${body}`;
 
-/** The same URL gives a script the order as JSON. */
-const WATCH = `<script type="module">
-  const isShipped = () => fetch(location.href).then((answer) => answer.json()).then((order) => order.shipped, () => false);
-  while (!(await isShipped())) await new Promise((resolve) => setTimeout(resolve, 500));
+/** Reloads the page once the order has that field. The same URL gives a script the order as JSON. */
+const watch = (field) => `<script type="module">
+  const read = () => fetch(location.href).then((answer) => answer.json()).catch(() => ({}));
+  while (!(await read()).${field}) await new Promise((resolve) => setTimeout(resolve, 500));
   location.reload();
 </script>`;
 
@@ -44,12 +44,13 @@ export function frontPage(network, payee) {
 }
 
 export function orderPage(network, order) {
-  const title = `<h2>${escape(catalogue.get(order.item)?.name ?? "Your order")}, ${escape(priceOf(network, order))}</h2>`;
+  const title = `<h2>Your order, ${escape(priceOf(network, order))}</h2>`;
   if (order.cancelled) return page(`${title}<p>Your subscription is cancelled.</p>`);
-  if (order.shipped) return page(`${title}<p>Thank you. Your order has shipped.</p><a href="/">Buy more</a>`);
+  const thanks = `<p>Thank you. Your order has shipped.</p><a href="/">Buy more</a>`;
+  if (order.shipped) return page(title + thanks + (order.grant ? watch("cancelled") : ""));
   const code = `<img alt="The request's QR code" src="${qrCode(order.link ?? order.request)}">`;
   const ways = order.link
     ? `<p><a class="pay" href="${escape(order.link)}">Pay with Larchmont</a></p><p>Or point a phone's camera at this:</p>`
     : "<p>Scan this with your wallet:</p>";
-  return page(title + ways + code + WATCH);
+  return page(title + ways + code + watch("shipped"));
 }

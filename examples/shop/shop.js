@@ -88,11 +88,11 @@ async function openOrder(item) {
   await client.verifier.ready().catch((error) => {
     if (!(error instanceof NoValidatorsError)) throw error;
   });
-  const sale = { reference: randomBytes(16).toString("hex"), payee: address, label: SHOP_NAME };
-  const order = { ...item.ask(sale, Date.now()), item: item.id, state: "open" };
+  const sale = { reference: randomBytes(16).toString("hex"), payee: address };
+  const order = { ...item.ask(sale, Date.now()), state: "open" };
   // Its payment can only be in a later block. A date would not do, since our clock may be fast and a node may lie.
   const height = await client.provedHeight(AbortSignal.timeout(HEIGHT_WAIT_MS));
-  const request = client.request(order);
+  const request = client.request({ ...order, label: SHOP_NAME });
   Object.assign(order, { request, link: LARCHMONT_WALLET && requestLink(LARCHMONT_WALLET, request), height });
   store(orderFile(order.reference), order);
   return order;
