@@ -1,7 +1,7 @@
 // The balance, held money, subscriptions and history. Each part loads by itself, so a slow list holds up no other.
 import { isFull, steps, type GrantStatus, type Hold } from "../../src/index.js";
 import { explain, h, icon, present, sleep, type Child } from "../dom.js";
-import { leadOf, movementsOf, totalOf } from "../movements.js";
+import { leadOf, effectsOf, totalOf } from "../effects.js";
 import type { Saved } from "../payments.js";
 import { day, endOf, moment, money, period, recentDay, short } from "../words.js";
 import { propose } from "./confirm.js";
@@ -186,9 +186,9 @@ function activity(visit: Visit): Section {
 
 function activityRow({ account, network }: Visit, saved: Saved, labels: Map<string, string>): HTMLElement {
   const { id, transfer, receipt, timeMs } = saved;
-  const movements = movementsOf(transfer, account.address);
-  const { verb, icon, other } = leadOf(movements) ?? { verb: "Fee paid", icon: "up", other: undefined };
-  const [total, applied] = [totalOf(movements), receipt?.outcome === "applied"];
+  const effects = effectsOf(transfer, account.address);
+  const { verb, icon, other } = leadOf(effects) ?? { verb: "Fee paid", icon: "up", other: undefined };
+  const [total, applied] = [totalOf(effects), receipt?.outcome === "applied"];
   const sum = total !== 0n && `${total < 0n ? "−" : "+"}${money(network, total < 0n ? -total : total)}`;
   const state = applied ? verb : receipt ? "Not paid" : "Sending";
   const named = other !== undefined && icon !== "key";

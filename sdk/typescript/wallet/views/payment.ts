@@ -1,7 +1,7 @@
 // One transfer, from its sending to its receipt. It is called paid, or not paid, only on proof.
 import { unsalted, type Outcome } from "../../src/index.js";
 import { download, explain, h, icon, type Child } from "../dom.js";
-import { leadOf, movementsOf, totalOf, type Movement } from "../movements.js";
+import { leadOf, effectsOf, totalOf, type Effect } from "../effects.js";
 import type { Saved } from "../payments.js";
 import { memoOfHex, moment, money, period } from "../words.js";
 import {
@@ -88,8 +88,8 @@ function verdict({ account, network }: Visit, { transfer, receipt }: Saved, earl
         : "The network declined it: the money was lacking, or its terms had ended. At most the fee was paid.";
     return h("div", "hero", badge("cross", "large bad"), h("h1", "", "Not paid"), h("p", "", why));
   }
-  const movements = movementsOf(transfer, account.address);
-  const [first, total] = [leadOf(movements), totalOf(movements)];
+  const effects = effectsOf(transfer, account.address);
+  const [first, total] = [leadOf(effects), totalOf(effects)];
   const title = !first
     ? "Already paid by someone else"
     : earlier && total < 0n
@@ -107,8 +107,8 @@ function verdict({ account, network }: Visit, { transfer, receipt }: Saved, earl
 }
 
 function details({ account, network }: Visit, { transfer, timeMs }: Saved, labels: Map<string, string>): HTMLElement {
-  const own = movementsOf(transfer, account.address);
-  const describe = ({ step, verb, icon, other }: Movement): Child => {
+  const own = effectsOf(transfer, account.address);
+  const describe = ({ step, verb, icon, other }: Effect): Child => {
     const { grant, deadline_ms, kind, amount } = step;
     const terms = grant?.limit ? `Up to ${money(network, grant.limit)} every ${period(grant)}` : verb;
     const detail =
@@ -124,10 +124,10 @@ function details({ account, network }: Visit, { transfer, timeMs }: Saved, label
   };
   const directionOf = (to: string) => (to === account.address ? "Payer" : "Payee");
   // Someone else's payment of a request is shown as its payer would see it.
-  const movements = own.length > 0 ? own : movementsOf(transfer, transfer.bundle?.steps[0]!.from ?? transfer.payer);
+  const effects = own.length > 0 ? own : effectsOf(transfer, transfer.bundle?.steps[0]!.from ?? transfer.payer);
   const memo = memoOfHex(unsalted(transfer.memo));
   return card(
-    ...movements.map(describe),
+    ...effects.map(describe),
     memo !== "" && line("Public note", quoted(memo)),
     transfer.payer === account.address && line("Network fee", money(network, transfer.fee)),
     line("Date", moment(timeMs)),

@@ -1,8 +1,8 @@
-// What a transfer does to one account. It is read from the transfer alone, so a receipt shows what was signed and proved.
-import { isFull, steps, type Step, type Transfer } from "../src/index.js";
+// What a transfer does to one account, in words. Unlike a statement's rows, it covers grants, and transfers that have yet to apply.
+import { changeBy, isFull, steps, type Step, type Transfer } from "../src/index.js";
 import type { Icon } from "./dom.js";
 
-export interface Movement {
+export interface Effect {
   step: Step;
   /** What it does, to stand before the other party's name. */
   verb: string;
@@ -12,23 +12,14 @@ export interface Movement {
   change: bigint;
 }
 
-export function movementsOf(transfer: Transfer, own: string): Movement[] {
+export function effectsOf(transfer: Transfer, own: string): Effect[] {
   const all = transfer.bundle?.steps ?? [steps.pay(transfer.payer, transfer.payee, transfer.amount)];
   return all
     .filter(({ from, to }) => from === own || to === own)
     .map((step) => {
       const other = [step.from, step.to].find((party) => party !== own);
-      return { step, other, change: changeOf(step, own), ...describe(step, step.from === own) };
+      return { step, other, change: changeBy(step, own), ...describe(step, step.from === own) };
     });
-}
-
-function changeOf({ kind, from, to, amount, held }: Step, own: string): bigint {
-  const [ofSender, ofTaker] = [from === own ? 1n : 0n, to === own ? 1n : 0n];
-  const moved = BigInt(amount);
-  if (kind === "hold") return -moved * ofSender;
-  if (kind === "release" || kind === "return") return BigInt(held!) * ofSender;
-  if (kind === "capture") return (BigInt(held!) - moved) * ofSender + moved * ofTaker;
-  return moved * (ofTaker - ofSender);
 }
 
 function describe({ kind, grant, under }: Step, isOurs: boolean): { verb: string; icon: Icon } {
@@ -57,10 +48,10 @@ function describe({ kind, grant, under }: Step, isOurs: boolean): { verb: string
   }
 }
 
-export const totalOf = (movements: Movement[]): bigint => movements.reduce((sum, { change }) => sum + change, 0n);
+export const totalOf = (effects: Effect[]): bigint => effects.reduce((sum, { change }) => sum + change, 0n);
 
 /** The one that names them all. It goes the way that their total does, so no biller can pass a bill off as money received. */
-export function leadOf(movements: Movement[]): Movement | undefined {
-  const total = totalOf(movements);
-  return movements.find(({ change, icon }) => icon === "key" || change * total > 0n) ?? movements[0];
+export function leadOf(effects: Effect[]): Effect | undefined {
+  const total = totalOf(effects);
+  return effects.find(({ change, icon }) => icon === "key" || change * total > 0n) ?? effects[0];
 }
