@@ -144,6 +144,7 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [lasting-receipts](lasting-receipts.md): whose word a verifier takes, and what a year of eras costs it.
 - [bundles](bundles.md): one type for both kinds of transfer, and counters that are money.
 - [grants](grants.md): other keys act for an account, and seven things that the prototype had wrong.
+- [wallet](wallet.md): a static page whose key is a passkey's, and what a link or a node could have made it do.
 - [refunds](refunds.md): a refund that reads the ledger first, and a bundle that callers share.
 - [a-tills-calls](a-tills-calls.md): waiting for one reference, requests that expire, and a clock that only moves forward.
 - [payrolls](payrolls.md): equal rows, and signing 100,000 as they are sent.

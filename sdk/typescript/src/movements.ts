@@ -52,7 +52,8 @@ function changesOf(chainId: string, account: string, entry: FeedEntry): Change[]
   return changes;
 }
 
-function changeBy({ kind, from, to, amount, held }: Step, account: string): bigint {
+/** Returns what a step adds to an account's balance if it applies. */
+export function changeBy({ kind, from, to, amount, held }: Step, account: string): bigint {
   const received = ["pay", "capture", "refund"].includes(kind) ? BigInt(amount) : 0n;
   const spent = held ? received - BigInt(held) : BigInt(amount);
   return (to === account ? received : 0n) - (from === account ? spent : 0n);
