@@ -15,7 +15,7 @@ USER larchmont
 VOLUME /var/lib/larchmont
 # Loopback inside a container reaches nobody. Publish 8420 only to those who should have the API.
 ENV LARCHMONT_HOME=/var/lib/larchmont LARCHMONT_API_LISTEN=0.0.0.0:8420
-EXPOSE 8420 8430 8431
+EXPOSE 8420 8430 8430/udp 8431 8431/udp
 HEALTHCHECK --start-period=5m CMD ["larchmont", "status"]
 ENTRYPOINT ["larchmont"]
 CMD ["node"]

@@ -42,6 +42,7 @@ func main() {
 	until := flag.Duration("until", 0, "list what was signed between -from and this long after the terminal block")
 	sample := flag.Int("slowest", 0, "list so many of the slowest transfers, with their calls")
 	byPhase := flag.Bool("phases", false, "print each phase's tail too, and what sample.py saw the machines do")
+	sentUntil := flag.Duration("sent-until", 0, "print the waits of what was sent between -from and this long after the terminal block")
 	flag.Parse()
 	for _, dir := range flag.Args() {
 		r, err := record.Load(strings.Split(dir, ",")...)
@@ -52,6 +53,9 @@ func main() {
 			log.Fatal(err)
 		}
 		timeline(r, *from, *until)
+		if *sentUntil > *from {
+			waitsSent(r, *from, *sentUntil)
+		}
 		if *sample > 0 {
 			slowest(r, *sample)
 		}

@@ -65,7 +65,8 @@ func (n *node) describe(report *rest.Handoff) {
 	report.Peers.Total = census.Agreeing + census.Legacy + len(census.Differing)
 	report.Peers.Agreeing, report.Peers.OldRules = census.Agreeing, census.Legacy
 	report.Peers.ChosenAgreeing, report.Peers.ChosenDiffering = census.ChosenAgreeing, census.ChosenDiffering
-	report.Peers.CongestionControl = n.host.Congestion()
+	links := n.host.Datagrams()
+	report.Peers.CongestionControl, report.Peers.DatagramLinks, report.Peers.ProtectedLinks = n.host.Congestion(), links.Reached, links.Protected
 	for _, peer := range census.Differing {
 		report.Peers.Differing = append(report.Peers.Differing, rest.DifferingPeer{ID: peer.ID.String(), Digest: peer.Digest})
 	}

@@ -110,6 +110,8 @@ type PeerCensus struct {
 	ChosenDiffering int `json:"chosen_differing" doc:"Of the differing peers, those that this node chose."`
 
 	CongestionControl string `json:"congestion_control,omitempty" doc:"TCP's, on the engine's newest connection. The node asks for bbr, which copes best with loss."`
+	DatagramLinks     int    `json:"datagram_links,omitempty" doc:"The engine's connections whose far end it reaches by UDP too."`
+	ProtectedLinks    int    `json:"protected_links,omitempty" doc:"Those of them that use datagrams now, because packets are being lost."`
 }
 
 // DifferingPeer is an upgraded peer that will not hand off where this node will.

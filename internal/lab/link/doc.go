@@ -13,7 +13,10 @@
 // full one stops the sender. A node's line is kept on its own host, so a connection to
 // another host then goes through the proxies of both ends.
 //
-// So streams flatter a lossy link. Where nodes are [Host]s, their IP packets are carried instead, with the same delays,
+// A datagram meets the same delay, line and rules, and is gone if it is lost, cut off or would wait 100 ms for a line.
+// Proxies relay them too. One to or from another host passes only the line of the node that dialled.
+//
+// Streams flatter a lossy link. Where nodes are [Host]s, their IP packets are carried instead, with the same delays,
 // lines and rules, and the kernel's own TCP meets the loss. That needs root.
 //
 // A Network lives in one process. A Fleet spreads one over as many as its size needs. A Memory

@@ -120,7 +120,7 @@ func TestCalibratedLinksSpanTheGossipRangeAtAnySize(t *testing.T) {
 func FuzzReadRequest(f *testing.F) {
 	f.Add([]byte{5, 1, 0, 5, 1, 0, 1, 127, 0, 0, 1, 0, 80})
 	f.Fuzz(func(t *testing.T, request []byte) {
-		address, err := readRequest(struct {
+		_, address, err := readRequest(struct {
 			io.Reader
 			io.Writer
 		}{bytes.NewReader(request), io.Discard})

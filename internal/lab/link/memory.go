@@ -28,6 +28,7 @@ type Memory struct {
 
 	calls, picked atomic.Uint32 // The ports given to callers, and to listeners that asked for any.
 	listeners     sync.Map      // Of *listener, by key.
+	packetConns   sync.Map      // By port.
 }
 
 // NewMemory delays and limits the connections to the layout's nodes. It has no use for the proxies.
@@ -91,6 +92,14 @@ func (p *Plug) Thaw() {
 	}
 }
 
+// frozen returns nil, or a channel that closes at the thaw.
+func (p *Plug) frozen() <-chan struct{} {
+	if thawed := p.thawed.Load(); thawed != nil {
+		return *thawed
+	}
+	return nil
+}
+
 // adopt reports false if the process is unplugged.
 func (p *Plug) adopt(socket io.Closer) bool {
 	p.mu.Lock()
@@ -138,17 +147,23 @@ func (p *Plug) Listen(_ context.Context, kind, address string) (net.Listener, er
 	return l, nil
 }
 
+// route has a zero path if no rule applies on the way to an address.
+func (p *Plug) route(address string) (out path, delay time.Duration) {
+	if node, known := p.memory.nodeAt(address); known && p.owner.Layer != 0 {
+		out = path{p.owner.Node, node, p.owner.Layer}
+		delay = p.memory.delay(out)
+	}
+	return out, max(delay, p.owner.Delay)
+}
+
 // DialContext takes a round trip, and waits while the path is cut.
 func (p *Plug) DialContext(ctx context.Context, kind, address string) (net.Conn, error) {
 	to, key, err := resolve(kind, address)
 	if err != nil {
 		return nil, err
 	}
-	m, out, delay := p.memory, path{}, p.owner.Delay
-	if node, known := m.nodeAt(address); known && p.owner.Layer != 0 {
-		out = path{p.owner.Node, node, p.owner.Layer}
-		delay = max(delay, m.delay(out))
-	}
+	m := p.memory
+	out, delay := p.route(address)
 	if !m.shakeHands(ctx, out, delay) {
 		return nil, ctx.Err()
 	}

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"container/heap"
 	"encoding/binary"
 	"math/rand/v2"
@@ -24,6 +25,7 @@ type packets struct {
 	nodes  map[netip.Addr]int
 	ports  map[netip.AddrPort]port
 	flying byDue
+	sent   uint64
 	tally
 }
 
@@ -36,16 +38,23 @@ type packet struct {
 	data []byte
 	// passed is true once it has its place on the receiver's line, or needs none.
 	passed bool
+	order  uint64
+	// A datagram has no headers in its data, and has an address for its [mailbox]'s reader.
+	headerBytes int
+	address     netip.AddrPort
 }
 
 // launch takes a packet that has left a node. One that is no part of a connection between peers goes nowhere.
 func (w *packets) launch(now time.Time, data []byte) {
-	p, known := w.pathOf(data)
-	if !known {
-		return
+	if p, known := w.pathOf(data); known {
+		w.send(now, p, w.delay(p), packet{data: data})
 	}
-	if w.limited() {
-		if now, known = w.queue(&w.lines[p.from].up, now, data); !known {
+}
+
+func (w *packets) send(now time.Time, p path, delay time.Duration, sent packet) {
+	w.sent++
+	if fits := false; p.layer != 0 && w.keepsLineOf(p.from) {
+		if now, fits = w.queue(&w.lines[p.from].up, now, &sent); !fits {
 			return
 		}
 	}
@@ -53,15 +62,16 @@ func (w *packets) launch(now time.Time, data []byte) {
 		w.lost++
 		return
 	}
-	heap.Push(&w.flying, packet{due: now.Add(w.delay(p)), to: p.to, data: data, passed: !w.limited()})
+	sent.due, sent.order, sent.to, sent.passed = now.Add(delay), w.sent, p.to, p.layer == 0 || !w.keepsLineOf(p.to)
+	heap.Push(&w.flying, sent)
 }
 
 // land delivers the packets that are due.
-func (w *packets) land(now time.Time, deliver func(node int, data []byte)) {
+func (w *packets) land(now time.Time, deliver func(packet)) {
 	for len(w.flying) > 0 && !w.flying[0].due.After(now) {
 		p := heap.Pop(&w.flying).(packet)
 		if !p.passed {
-			if p.due, p.passed = w.queue(&w.lines[p.to].down, p.due, p.data); p.passed {
+			if p.due, p.passed = w.queue(&w.lines[p.to].down, p.due, &p); p.passed {
 				heap.Push(&w.flying, p)
 			}
 			continue
@@ -69,17 +79,17 @@ func (w *packets) land(now time.Time, deliver func(node int, data []byte)) {
 		if w.carried++; now.Sub(p.due) > lateAfter {
 			w.late++
 		}
-		deliver(p.to, p.data)
+		deliver(p)
 	}
 }
 
 // queue returns when a packet will have passed a line, unless the line's buffer is full.
-func (w *packets) queue(l *line, now time.Time, data []byte) (passed time.Time, fits bool) {
+func (w *packets) queue(l *line, now time.Time, p *packet) (passed time.Time, fits bool) {
 	if l.freeAtNs.Load() > now.Add(queueMax).UnixNano() {
 		w.overflowed++
 		return now, false
 	}
-	return l.bookOnWire(now, len(data), w.bitsPerSecond), true
+	return l.bookOnWire(now, p.headerBytes+len(p.data), w.bitsPerSecond), true
 }
 
 // pathOf reads the addresses and ports of TCP or UDP over IPv4, without options.
@@ -123,13 +133,15 @@ func (w *packets) draw(r *Rule, p path, now time.Time) float64 {
 	return rand.New(rand.NewPCG(w.seed+uint64(target)*goldenRatio, stretch*goldenRatio)).Float64()
 }
 
-// byDue is a heap. Packets that are due at one instant keep no order, so a sender gives each its own.
+// byDue is a heap.
 type byDue []packet
 
-func (h byDue) Len() int           { return len(h) }
-func (h byDue) Less(i, j int) bool { return h[i].due.Before(h[j].due) }
-func (h byDue) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
-func (h *byDue) Push(p any)        { *h = append(*h, p.(packet)) }
+func (h byDue) Len() int { return len(h) }
+func (h byDue) Less(i, j int) bool {
+	return cmp.Or(h[i].due.Compare(h[j].due), cmp.Compare(h[i].order, h[j].order)) < 0
+}
+func (h byDue) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
+func (h *byDue) Push(p any)   { *h = append(*h, p.(packet)) }
 
 func (h *byDue) Pop() any {
 	last := len(*h) - 1

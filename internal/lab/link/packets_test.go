@@ -38,7 +38,7 @@ func segment(from int, fromPort uint16, to int, toPort uint16) []byte {
 }
 
 func (w *packets) landed(now time.Time) (count int) {
-	w.land(now, func(int, []byte) { count++ })
+	w.land(now, func(packet) { count++ })
 	return count
 }
 

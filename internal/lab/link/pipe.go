@@ -77,8 +77,8 @@ func (w *waiter) wait(mu *sync.Mutex, until time.Time, also <-chan struct{}) {
 // obstacle returns nil if bytes can pass now, and otherwise a channel that closes when they may.
 func (p *pipe) obstacle() <-chan struct{} {
 	for _, plug := range []*Plug{p.writer, p.reader} {
-		if thawed := plug.thawed.Load(); thawed != nil {
-			return *thawed
+		if thawed := plug.frozen(); thawed != nil {
+			return thawed
 		}
 	}
 	return p.cut(p.path)

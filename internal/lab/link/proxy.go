@@ -33,6 +33,7 @@ const (
 
 	socksVersion   = 5
 	socksConnect   = 1
+	socksAssociate = 3
 	socksSucceeded = 0
 	socksRefused   = 5
 	socksIPv4      = 1
@@ -77,8 +78,12 @@ func (n *Network) connect(ctx context.Context, near net.Conn, node int, layer La
 	defer hangUp()
 	context.AfterFunc(ctx, func() { _ = near.Close() })
 
-	address, err := readRequest(near)
+	command, address, err := readRequest(near)
 	if err != nil {
+		return
+	}
+	if command == socksAssociate {
+		n.relay(near, address, node, layer)
 		return
 	}
 	out, far, err := n.dial(ctx, node, layer, address)
@@ -237,9 +242,8 @@ func sleepUntil(t time.Time, done <-chan struct{}) bool {
 	}
 }
 
-// readRequest plays the server's part in RFC 1928 up to a CONNECT, and returns its host:port.
-func readRequest(conn io.ReadWriter) (string, error) {
-	var err error
+// readRequest plays the server's part in RFC 1928 up to a CONNECT or a UDP ASSOCIATE, and returns its host:port.
+func readRequest(conn io.ReadWriter) (command byte, address string, err error) {
 	take := func(size int) []byte {
 		field := make([]byte, size)
 		if err == nil {
@@ -264,12 +268,12 @@ func readRequest(conn io.ReadWriter) (string, error) {
 	}
 	port := binary.BigEndian.Uint16(take(2))
 	if err != nil {
-		return "", err
+		return 0, "", err
 	}
-	if greeting[0] != socksVersion || request[1] != socksConnect || host == "" {
-		return "", errors.New("not a SOCKS5 CONNECT")
+	if greeting[0] != socksVersion || request[1] != socksConnect && request[1] != socksAssociate || host == "" {
+		return 0, "", errors.New("not a request of SOCKS5's that this proxy serves")
 	}
-	return net.JoinHostPort(host, strconv.Itoa(int(port))), nil
+	return request[1], net.JoinHostPort(host, strconv.Itoa(int(port))), nil
 }
 
 func reply(conn io.Writer, code byte) error {

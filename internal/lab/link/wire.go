@@ -89,8 +89,8 @@ func (w *wire) carry(ctx context.Context, share *packets, senders []int) {
 				share.launch(time.Now(), bytes.Clone(buffer[:size]))
 			}
 		}
-		share.land(time.Now(), func(node int, data []byte) {
-			_, _ = syscall.Write(w.devices[node], data) // A packet that the kernel refuses is lost.
+		share.land(time.Now(), func(p packet) {
+			_, _ = syscall.Write(w.devices[p.to], p.data) // A packet that the kernel refuses is lost.
 		})
 	}
 }

@@ -17,6 +17,7 @@ func tactics() map[string]func(context.Context, *stranger) {
 	return map[string]func(context.Context, *stranger){
 		// On both layers.
 		"squat": squat, "fill_streams": fillStreams, "drain": drain, "disagree": disagree, "garbage": garbage,
+		"false_datagrams": falseDatagrams,
 		// On the engine.
 		"free_work": freeWork, "false_payloads": falsePayloads, "drip_headers": dripHeaders,
 		"false_snapshot": falseSnapshot,

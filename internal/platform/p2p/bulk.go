@@ -62,6 +62,9 @@ func (h *Host) writeAnswer(ctx context.Context, stream network.Stream, asker Rem
 		} else if err := h.bulk.Wait(ctx, to, len(slice)); err != nil {
 			return err
 		}
+		if len(answer) >= restBytesMin {
+			keepOnTCP(stream.Conn())
+		}
 		began := time.Now()
 		_, err := stream.Write(slice)
 		if lag += time.Since(began); err != nil {

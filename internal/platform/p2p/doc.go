@@ -1,5 +1,5 @@
-// Package p2p is the peer-to-peer network under both layers: libp2p on TCP,
-// with the policies that libp2p leaves to its user. Each process has a Host of
+// Package p2p is the peer-to-peer network under both layers: libp2p on TCP, with datagrams
+// beside it where packets are lost (package datagram), and with the policies that libp2p leaves to its user. Each process has a Host of
 // its own, and the two layers form separate networks.
 //
 // A host has two kinds of connection. Peers are the neighbours that it chose or

@@ -22,6 +22,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/larchmont-pay/larchmont/internal/platform/await"
+	"github.com/larchmont-pay/larchmont/internal/platform/datagram"
 	"github.com/larchmont-pay/larchmont/internal/platform/fairshare"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/sockets"
@@ -108,6 +109,9 @@ type Host struct {
 	// orderSeed decides which strangers this host prefers.
 	orderSeed maphash.Seed
 
+	datagrams *datagram.Endpoint
+	serving   sync.WaitGroup // The endpoint's socket is open until this is done.
+
 	libp2p   host.Host
 	gossip   *pubsub.PubSub
 	kademlia *dht.IpfsDHT
@@ -152,7 +156,7 @@ func New(config Config) (*Host, error) {
 		protected:     map[PeerID]int{},
 		usedAt:        map[PeerID]time.Time{},
 	}
-	h.metrics = newMetrics(config.Metrics, h)
+	h.metrics, h.datagrams = newMetrics(config.Metrics, h), h.newEndpoint()
 	for _, address := range config.BootNodes {
 		boot, err := parseContact(address)
 		if err != nil {
@@ -166,7 +170,7 @@ func New(config Config) (*Host, error) {
 	h.recallPeers()
 
 	h.life, h.end = context.WithCancel(context.Background())
-	for _, open := range []func() error{h.openTransport, h.openGossip, h.openKademlia} {
+	for _, open := range []func() error{h.openTransport, h.openDatagrams, h.openGossip, h.openKademlia} {
 		if err := open(); err != nil {
 			h.Close()
 			return nil, err
@@ -205,6 +209,7 @@ func (h *Host) Run(ctx context.Context) error {
 func (h *Host) Close() {
 	h.closeOnce.Do(func() {
 		h.end()
+		h.serving.Wait()
 		var err error
 		if h.kademlia != nil {
 			err = h.kademlia.Close()

@@ -14,6 +14,8 @@ import (
 
 	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-yamux/v5"
+
+	"github.com/larchmont-pay/larchmont/internal/platform/datagram"
 )
 
 // Yamux keeps each frame that has not been read in a buffer of its own, so a window of one-byte frames takes forty
@@ -184,12 +186,17 @@ type meteredSession struct {
 
 	session *yamux.Session
 	conn    *meteredConn
+	carrier *datagram.Conn // Nil with an older host.
 }
 
 func (s *meteredSession) As(target any) bool {
 	if a, wanted := target.(**account); wanted {
 		*a = s.conn.account
 		return true
+	}
+	if c, wanted := target.(**datagram.Conn); wanted {
+		*c = s.carrier
+		return s.carrier != nil
 	}
 	return s.MuxedConn.As(target)
 }

@@ -81,6 +81,10 @@ func newMuxer(h *Host) *muxer {
 }
 
 func (m *muxer) NewConn(conn net.Conn, inbound bool, scope network.PeerScope) (network.MuxedConn, error) {
+	return m.newConn(conn, inbound, scope, false)
+}
+
+func (m *muxer) newConn(conn net.Conn, inbound bool, scope network.PeerScope, withDatagrams bool) (network.MuxedConn, error) {
 	location, err := manet.FromNetAddr(conn.RemoteAddr())
 	if err != nil {
 		return nil, err
@@ -107,6 +111,10 @@ func (m *muxer) NewConn(conn net.Conn, inbound bool, scope network.PeerScope) (n
 		Conn: charged, account: charged.account, discarded: &m.host.discarded,
 		meters: map[uint32]*meter{}, nextID: firstID,
 	}}
+	if withDatagrams {
+		metered.carrier = m.host.carry(conn, location, inbound, charged.account)
+		charged.Conn = metered.carrier
+	}
 	if metered.MuxedConn, err = m.yamux.NewConn(metered.conn, inbound, windowScope{PeerScope: scope, conn: charged}); err != nil {
 		_ = charged.Close()
 		return nil, err

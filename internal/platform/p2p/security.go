@@ -25,16 +25,30 @@ func (h *Host) newSecurity(id protocol.ID, key crypto.PrivKey, muxers []upgrader
 }
 
 func (s *security) SecureInbound(ctx context.Context, conn net.Conn, id PeerID) (sec.SecureConn, error) {
-	return s.Transport.SecureInbound(ctx, s.adopt(conn), id)
+	return s.secure(ctx, conn, id, s.Transport.SecureInbound)
 }
 
 func (s *security) SecureOutbound(ctx context.Context, conn net.Conn, id PeerID) (sec.SecureConn, error) {
-	return s.Transport.SecureOutbound(ctx, s.adopt(conn), id)
+	return s.secure(ctx, conn, id, s.Transport.SecureOutbound)
 }
 
-func (s *security) adopt(conn net.Conn) net.Conn {
+// A securedConn remembers the socket beneath it.
+type securedConn struct {
+	sec.SecureConn
+
+	socket net.Conn
+}
+
+func (s *security) secure(
+	ctx context.Context, conn net.Conn, id PeerID, shakeHands func(context.Context, net.Conn, PeerID) (sec.SecureConn, error),
+) (sec.SecureConn, error) {
 	s.host.congestion.Store(askForBBR(conn))
-	return newSocket(conn, &s.host.holder)
+	socket := newSocket(conn, &s.host.holder)
+	secured, err := shakeHands(ctx, socket, id)
+	if err != nil {
+		return nil, err
+	}
+	return &securedConn{SecureConn: secured, socket: socket}, nil
 }
 
 // Congestion names TCP's congestion control on the host's newest connection. It is empty until there is one, and outside Linux.

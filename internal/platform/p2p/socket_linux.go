@@ -6,6 +6,8 @@ import (
 	"os"
 	"syscall"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 // A socket makes its own system calls. Package net tells the runtime of each, in case it blocks, and that wakes the
@@ -94,4 +96,16 @@ func (s *socket) Write(p []byte) (written int, err error) {
 		err = os.NewSyscallError("write", errno)
 	}
 	return written, err
+}
+
+func (s *socket) Unsent() int { return s.queued(unix.SIOCOUTQNSD) }
+func (s *socket) Unread() int { return s.queued(unix.SIOCINQ) }
+
+// queued is zero for a socket that is closed.
+func (s *socket) queued(request uintptr) int {
+	var bytes int32
+	_ = s.raw.Control(func(fd uintptr) {
+		_, _, _ = syscall.RawSyscall(syscall.SYS_IOCTL, fd, request, uintptr(unsafe.Pointer(&bytes)))
+	})
+	return int(bytes)
 }

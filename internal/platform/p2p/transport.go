@@ -75,6 +75,7 @@ func (h *Host) openTransport() error {
 		libp2p.AddrsFactory(func(bound []ma.Multiaddr) []ma.Multiaddr { return oneLocation(advertise, bound) }),
 		carrier,
 		libp2p.Security(fmt.Sprintf("/larchmont/%x/%s/noise", h.config.ChainID, h.config.Layer), h.newSecurity),
+		libp2p.Muxer(datagramMuxerID, datagramMuxer{muxer}),
 		libp2p.Muxer(yamux.ID, muxer),
 		libp2p.ResourceManager(resources),
 		libp2p.ConnectionManager(connmgr.NullConnMgr{}),

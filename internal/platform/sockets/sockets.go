@@ -5,12 +5,26 @@ package sockets
 import (
 	"context"
 	"net"
+	"net/netip"
 )
 
 // Network is the sockets of one process. The kind is "tcp" or "unix", as in package net.
 type Network interface {
 	Listen(ctx context.Context, kind, address string) (net.Listener, error)
 	DialContext(ctx context.Context, kind, address string) (net.Conn, error)
+}
+
+// A PacketNetwork is a [Network] that carries datagrams too.
+type PacketNetwork interface {
+	ListenUDP(ctx context.Context, address netip.AddrPort) (PacketConn, error)
+}
+
+// PacketConn is what a process needs of a [net.UDPConn].
+type PacketConn interface {
+	ReadFromUDPAddrPort(into []byte) (size int, from netip.AddrPort, _ error)
+	WriteToUDPAddrPort(datagram []byte, to netip.AddrPort) (int, error)
+	LocalAddr() net.Addr
+	Close() error
 }
 
 // OrSystem returns a network, or the system's in place of nil.
@@ -24,4 +38,16 @@ func OrSystem(network Network) Network {
 type system struct {
 	net.ListenConfig
 	net.Dialer
+}
+
+// receiveBufferBytes holds a second of datagrams for a process that is busy. The kernel may grant less.
+const receiveBufferBytes = 2 << 20
+
+func (*system) ListenUDP(_ context.Context, address netip.AddrPort) (PacketConn, error) {
+	socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(address))
+	if err != nil {
+		return nil, err
+	}
+	_ = socket.SetReadBuffer(receiveBufferBytes)
+	return socket, nil
 }

@@ -1,0 +1,273 @@
+package datagram
+
+import (
+	"encoding/binary"
+	"os"
+	"slices"
+	"sort"
+	"time"
+
+	pool "github.com/libp2p/go-buffer-pool"
+	"golang.org/x/time/rate"
+
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
+)
+
+const (
+	// A record is three varints and some bytes of the stream: their length, how many were skipped before them, and how many
+	// more the sender acknowledges. The largest fits one of Noise's messages.
+	recordHeaderBytesMax = 3 * binary.MaxVarintLen64
+	recordBytesMax       = 65_000
+	// Write waits while no carrier has taken backlogBytesMax.
+	backlogBytesMax = 32 << 10
+	// windowBytes is how far datagrams may run ahead of the acknowledgement.
+	windowBytes = 512 << 10
+	// What TCP has taken is kept until it is acknowledged, unless the endpoint's links keep keptBytesMax between them.
+	keptBytesMax = 8 << 20
+	// chunkBytesMin is what the least write counts for, with its place in the list.
+	chunkBytesMin = 128
+
+	// A link whose datagrams have been behind its writes for behindMax, and which TCP outruns, rests on TCP alone.
+	behindMax = 2 * time.Second
+	restLasts = 3 * time.Second
+)
+
+// sender is a [Conn]'s outgoing half. Its offsets count from the stream's first byte.
+type sender struct {
+	chunks    []chunk // What may yet have to be sent, up to written.
+	keptBytes int
+	written   uint64
+	acked     uint64
+	deadline  time.Time
+	writable  chan struct{}
+
+	// TCP has taken all before tcpAt, and is to take all before tcpDue. It skips only what is acknowledged,
+	// so its reader never has to wait for a datagram.
+	tcpAt, tcpDue uint64
+	tcpAcked      uint64 // What the last record acknowledged.
+	tcpBusy       bool
+	tcpWanted     chan struct{}
+
+	codedAt     uint64 // Datagrams have taken all before it.
+	encoder     encoder
+	flights     []flight
+	share       *rate.Limiter
+	behindSince time.Duration // Zero unless datagrams are behind.
+	restsUntil  time.Duration
+}
+
+// A chunk is one write.
+type chunk struct {
+	piece
+
+	endsRecord bool
+}
+
+// A flight is datagrams that await their acknowledgement.
+type flight struct {
+	end    uint64
+	sentAt time.Duration
+}
+
+// SetWriteDeadline applies to writes that begin after it.
+func (c *Conn) SetWriteDeadline(t time.Time) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.deadline = t
+	return nil
+}
+
+func (c *Conn) Write(p []byte) (written int, _ error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for part := range slices.Chunk(p, recordBytesMax) {
+		if err := c.awaitRoom(); err != nil {
+			return written, err
+		}
+		buffer := pool.Get(len(part))
+		written += copy(buffer, part)
+		c.chunks = append(c.chunks, chunk{piece: piece{offset: c.written, bytes: buffer, pooled: buffer}})
+		c.written += uint64(len(part))
+		c.keep(max(cap(buffer), chunkBytesMin))
+		c.advance(c.endpoint.now())
+	}
+	return written, nil
+}
+
+func (c *Conn) awaitRoom() error {
+	var late <-chan time.Time
+	for c.failure == nil && c.written-max(c.tcpFrom(), c.codedAt) >= backlogBytesMax {
+		if !c.deadline.IsZero() {
+			if !time.Now().Before(c.deadline) {
+				return os.ErrDeadlineExceeded
+			}
+			late = time.After(time.Until(c.deadline))
+		}
+		c.wait(c.writable, late)
+	}
+	return c.failure
+}
+
+// Rest keeps the link on TCP for a while. It is for bulk, which needs congestion control and can wait.
+func (c *Conn) Rest() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.restsUntil = c.endpoint.now() + restLasts
+}
+
+func (c *Conn) tcpFrom() uint64 { return max(c.tcpAt, c.acked) }
+
+func (c *Conn) keep(bytes int) {
+	c.keptBytes += bytes
+	c.endpoint.keptBytes.Add(int64(bytes))
+}
+
+// acknowledge reports false if the far end claims more than was written.
+func (c *Conn) acknowledge(offset uint64) (possible bool) {
+	if offset > c.acked && offset <= c.written {
+		c.acked = offset
+		for len(c.flights) > 0 && c.flights[0].end <= offset {
+			c.flights = c.flights[1:]
+		}
+		c.trim()
+		await.Nudge(c.writable)
+	}
+	return offset <= c.written
+}
+
+func (c *Conn) trim() {
+	for len(c.chunks) > 0 {
+		first := &c.chunks[0]
+		crowded := c.keptBytes > 2*windowBytes || c.endpoint.keptBytes.Load() > keptBytesMax
+		if needless := first.end() <= c.acked || crowded && first.end() <= c.tcpAt; !needless {
+			return
+		}
+		c.keep(-max(cap(first.pooled), chunkBytesMin))
+		pool.Put(first.pooled)
+		*first, c.chunks = chunk{}, c.chunks[1:]
+	}
+}
+
+// chunksFrom returns those that end after an offset.
+func (c *Conn) chunksFrom(offset uint64) []chunk {
+	return c.chunks[sort.Search(len(c.chunks), func(i int) bool { return c.chunks[i].end() > offset }):]
+}
+
+// dispatch gives each byte to a carrier, or to both.
+func (c *Conn) dispatch(now time.Duration) {
+	protected := c.isProtected(now)
+	coded := protected && c.code(now)
+	switch {
+	case coded || !protected:
+		c.behindSince = 0
+	case c.behindSince == 0:
+		c.behindSince = now
+	case now-c.behindSince > behindMax && c.acked > c.codedAt:
+		c.endpoint.count.outruns.Inc()
+		c.restsUntil = now + restLasts
+	}
+	if needsTCP := !coded || c.path.doubtedAt != 0; needsTCP && c.tcpDue < c.written {
+		c.tcpDue = c.written
+		await.Nudge(c.tcpWanted)
+	}
+}
+
+// code sends as datagrams what they have not yet taken, and reports whether the budget allowed it all.
+func (c *Conn) code(now time.Duration) (whole bool) {
+	from := max(c.codedAt, c.acked)
+	if len(c.chunks) > 0 {
+		from = max(from, c.chunks[0].offset)
+	}
+	at := from
+	for bytes := make([]byte, 0, pieceBytesMax); len(c.chunks) > 0 && at < c.written; {
+		size := min(pieceBytesMax, c.written-at)
+		if at+size > c.acked+windowBytes || !c.affords(int(size)) {
+			break
+		}
+		bytes, _ = c.gather(bytes[:0], at, at+size)
+		c.emit(now, &packet{kind: shardKind, shard: c.encoder.add(at, bytes)}, c.path.to)
+		if at += size; len(c.encoder.data) == groupShardsMax {
+			c.finishGroup(now)
+		}
+	}
+	if at > from {
+		c.codedAt, c.flights = at, append(c.flights, flight{end: at, sentAt: now})
+		await.Nudge(c.writable)
+	}
+	return at == c.written
+}
+
+// affords leaves half of the endpoint's queue to the links that have sent little, such as those that carry only votes.
+func (c *Conn) affords(bytes int) bool {
+	room := 1.0
+	if c.share.Tokens() < windowBytes/2 {
+		room = 0.5
+	}
+	return c.endpoint.hasRoom(room) && c.share.AllowN(time.Now(), bytes)
+}
+
+// gather appends the stream's bytes between two offsets, and returns the last chunk that it took from.
+func (c *Conn) gather(b []byte, from, until uint64) (_ []byte, last *chunk) {
+	for rest := c.chunksFrom(from); from < until; rest = rest[1:] {
+		last = &rest[0]
+		end := min(until, last.end())
+		b, from = append(b, last.bytes[from-last.offset:end-last.offset]...), end
+	}
+	return b, last
+}
+
+func (c *Conn) finishGroup(now time.Duration) {
+	for _, parity := range c.encoder.finish() {
+		c.emit(now, &packet{kind: shardKind, shard: parity}, c.path.to)
+	}
+}
+
+// checkTimeout goes back to the acknowledgement if datagrams have failed. Both carriers then send everything again.
+func (c *Conn) checkTimeout(now time.Duration) {
+	if len(c.flights) > 0 && now-c.flights[0].sentAt > c.path.timeout() {
+		c.endpoint.count.timeouts.Inc()
+		c.codedAt, c.flights = c.acked, nil
+		c.path.doubt(now)
+	}
+}
+
+// writeRecords is the only writer of TCP, so that a full socket does not hold up datagrams. It closes the socket.
+func (c *Conn) writeRecords(ticket []byte) {
+	_, err := c.Conn.Write(ticket)
+	c.mu.Lock()
+	for err == nil {
+		if c.tcpBusy = c.tcpFrom() < c.tcpDue; c.tcpBusy {
+			record := c.nextRecord()
+			c.mu.Unlock()
+			_, err = c.Conn.Write(record)
+			pool.Put(record)
+			c.mu.Lock()
+			c.maybeProbe()
+			c.trim()
+		} else if c.closed {
+			break
+		} else {
+			c.wait(c.tcpWanted, nil)
+		}
+	}
+	c.fail(err)
+	c.acknowledge(c.written) // Nothing will be sent again.
+	for !c.closed {          // The reader may have more to read.
+		c.tcpBusy = false
+		c.wait(c.tcpWanted, nil)
+	}
+	c.mu.Unlock()
+	_ = c.Conn.Close()
+}
+
+func (c *Conn) nextRecord() []byte {
+	from := c.tcpFrom()
+	until := min(c.tcpDue, from+recordBytesMax)
+	record := binary.AppendUvarint(pool.Get(recordHeaderBytesMax + int(until-from))[:0], until-from)
+	record = binary.AppendUvarint(binary.AppendUvarint(record, from-c.tcpAt), c.have-c.tcpAcked)
+	record, last := c.gather(record, from, until)
+	last.endsRecord = last.end() == until
+	c.tcpAt, c.tcpAcked = until, c.have
+	await.Nudge(c.writable)
+	return record
+}

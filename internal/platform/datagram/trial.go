@@ -1,0 +1,5 @@
+package datagram
+
+import "os"
+
+var alwaysOn = os.Getenv("TRIAL_ALWAYS_ON") != ""
