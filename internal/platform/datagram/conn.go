@@ -134,6 +134,9 @@ func (c *Conn) emit(now time.Duration, p *packet, to netip.AddrPort) {
 		return
 	}
 	p.flags, p.acked = c.flags(now), c.have
+	if len(c.early) > 0 {
+		p.gap = uint32(c.early[0].offset - c.have)
+	}
 	c.emittedAt, c.acksOwed = now, max(c.acksOwed-1, 0)
 	c.endpoint.post(outgoing{packet: *p, seal: c.out, to: to, dialled: c.isDialled()})
 }
@@ -149,6 +152,7 @@ func (c *Conn) takeDatagram(datagram []byte, from netip.AddrPort) (taken bool) {
 	}
 	now := c.endpoint.now()
 	if ahead > 0 {
+		c.gapEnd = p.acked + uint64(p.gap)
 		c.heed(now, &p)
 	}
 	if ahead > 1 && !first {

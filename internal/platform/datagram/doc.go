@@ -14,7 +14,7 @@
 // Packets cost processor time, so a link uses TCP alone until it is seen to lose. A host sends a few probes a second, each of
 // which says how much has left by TCP. If a probe arrives and those bytes do not, TCP has lost a packet, and the link is
 // *protected*: what is unacknowledged, and all that follows, goes as datagrams. Gaps in their numbers keep it so. When
-// two links that a host dialled begin to lose together, the cause is probably its own line, and it protects them all.
+// two links begin to lose together, the cause is probably the host's own line, and it protects them all.
 //
 // TCP stays behind. It takes whatever is not acknowledged in time or exceeds the budget, and everything if the path is
 // blocked or has a standing queue. Datagrams have no congestion control, and so give way to the carrier that has.

@@ -48,7 +48,7 @@ type Endpoint struct {
 	count     counters
 	relay     atomic.Pointer[netip.AddrPort] // The proxy's, while it has granted one.
 	alarm     alarm
-	probedAt  atomic.Int64 // A time.Duration, as [Endpoint.now] gives them.
+	probes    *rate.Limiter
 	keptBytes atomic.Int64 // What its links hold in case it must be sent again.
 
 	linksMu sync.RWMutex // No link's lock is taken under it.
@@ -75,7 +75,7 @@ func (o *outgoing) bytes() int {
 // New returns an endpoint whose links use TCP alone until [Endpoint.Serve] is called.
 func New(config Config) *Endpoint {
 	e := &Endpoint{config: config, startedAt: time.Now().Add(-time.Hour), links: map[uint64]*Conn{}, queued: make(chan struct{}, 1)}
-	e.count = newCounters(config.Metrics, e)
+	e.count, e.probes = newCounters(config.Metrics, e), rate.NewLimiter(probesPerSecond, probesPerSecond)
 	return e
 }
 
@@ -131,9 +131,13 @@ func (e *Endpoint) take(datagram []byte, from netip.AddrPort) (taken bool) {
 	return c != nil && c.takeDatagram(datagram, from)
 }
 
+func (e *Endpoint) queueDelay() time.Duration {
+	return time.Duration(e.queuedBytes.Load()) * time.Second / time.Duration(e.config.BytesPerSecond)
+}
+
 // hasRoom reports whether the queue is under a share of its usual limit.
 func (e *Endpoint) hasRoom(share float64) bool {
-	return float64(e.queuedBytes.Load()) < share*queueLasts.Seconds()*float64(e.config.BytesPerSecond)
+	return e.queueDelay().Seconds() < share*queueLasts.Seconds()
 }
 
 func (e *Endpoint) post(o outgoing) {

@@ -165,7 +165,7 @@ func TestALinkThatLosesNothingIsSentOnlyProbes(t *testing.T) {
 		if slowest := slices.Max(w.talk(near, far, 3000, 20*time.Second)); slowest > delay+5*time.Millisecond {
 			w.Errorf("a message took %v", slowest)
 		}
-		if census, sent := a.Census(), a.counted("sent")+b.counted("sent"); census != (datagram.Census{Links: 1, Reached: 1}) || sent > 45 {
+		if census, sent := a.Census(), a.counted("sent")+b.counted("sent"); census != (datagram.Census{Links: 1, Reached: 1}) || sent > 85 {
 			w.Errorf("%d datagrams were sent, and the census is %+v", sent, census)
 		}
 	})
@@ -366,7 +366,7 @@ func TestDatagramsGiveWayToAStandingQueueAndToBulk(t *testing.T) {
 	})
 }
 
-func TestOnlyLinksThatAHostDialledMakeItProtectTheOthers(t *testing.T) {
+func TestCallersAloneCannotMakeAHostProtectItsOtherLinks(t *testing.T) {
 	for _, dialled := range []bool{true, false} {
 		t.Run(fmt.Sprint(dialled), func(t *testing.T) {
 			play(t, func(w *world) {

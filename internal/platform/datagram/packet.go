@@ -15,8 +15,8 @@ const (
 	tagBytes         = 16
 	keyBytes         = 32
 
-	// headerBytes is a packet's kind, flags, clock and acknowledgement.
-	headerBytes = 1 + 1 + 4 + 8
+	// headerBytes is a packet's kind, flags, clock, acknowledgement and gap.
+	headerBytes = 1 + 1 + 4 + 8 + 4
 	// placeBytes is a shard's group, index and count.
 	placeBytes    = 2 + 1 + 1
 	shardBytesMax = datagramBytesMax - clearBytes - tagBytes - headerBytes - placeBytes
@@ -38,8 +38,9 @@ const (
 type packet struct {
 	kind, flags uint8
 	clockMs     uint32
-	// acked is how many of the stream's bytes the sender of the packet has, without a gap.
+	// acked is how many of the stream's bytes the sender of the packet has, without a gap. If it has later ones, gap is how many lie between.
 	acked uint64
+	gap   uint32
 
 	departed        uint64 // In a probe: the bytes before this offset have left by TCP, or are acknowledged.
 	challenge, echo uint64 // In a test of the path. Zero is none.
@@ -48,7 +49,8 @@ type packet struct {
 
 func (p *packet) appendTo(b []byte) []byte {
 	order := binary.LittleEndian
-	b = order.AppendUint64(order.AppendUint32(append(b, p.kind, p.flags), p.clockMs), p.acked)
+	b = order.AppendUint32(append(b, p.kind, p.flags), p.clockMs)
+	b = order.AppendUint32(order.AppendUint64(b, p.acked), p.gap)
 	switch p.kind {
 	case probeKind:
 		return order.AppendUint64(b, p.departed)
@@ -64,7 +66,7 @@ func parsePacket(b []byte) (p packet, valid bool) {
 		return p, false
 	}
 	order, body := binary.LittleEndian, b[headerBytes:]
-	p = packet{kind: b[0], flags: b[1], clockMs: order.Uint32(b[2:]), acked: order.Uint64(b[6:])}
+	p = packet{kind: b[0], flags: b[1], clockMs: order.Uint32(b[2:]), acked: order.Uint64(b[6:]), gap: order.Uint32(b[14:])}
 	switch {
 	case p.kind == probeKind && len(body) == 8:
 		p.departed = order.Uint64(body)

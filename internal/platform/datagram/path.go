@@ -12,7 +12,7 @@ const (
 	challengeEvery        = 2 * time.Second
 	challengeDoublingsMax = 5
 	echoEvery             = 100 * time.Millisecond
-	// timeoutSlack is what an acknowledgement may take beyond a round trip: the queue, a group's parity, and its own wait.
+	// timeoutSlack is what an acknowledgement may take beyond a round trip: the far end's queue, a group's parity, and its own wait.
 	timeoutSlack = queueLasts + tickEvery + ackEvery
 	// roundTripMax bounds what a far end can make us keep by answering late.
 	roundTripMax = 3 * time.Second

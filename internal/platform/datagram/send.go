@@ -38,6 +38,7 @@ type sender struct {
 	keptBytes int
 	written   uint64
 	acked     uint64
+	gapEnd    uint64 // The far end lacks all from acked to this, and has what follows.
 	deadline  time.Time
 	writable  chan struct{}
 
@@ -174,13 +175,25 @@ func (c *Conn) dispatch(now time.Duration) {
 
 // code sends as datagrams what they have not yet taken, and reports whether the budget allowed it all.
 func (c *Conn) code(now time.Duration) (whole bool) {
-	from := max(c.codedAt, c.acked)
-	if len(c.chunks) > 0 {
-		from = max(from, c.chunks[0].offset)
+	from := max(c.codedAt, c.acked, c.keptFrom())
+	if end := c.codeRange(now, from, c.written); end > from {
+		c.codedAt, c.flights = end, append(c.flights, flight{end: end, sentAt: now + c.endpoint.queueDelay()})
+		await.Nudge(c.writable)
 	}
-	at := from
-	for bytes := make([]byte, 0, pieceBytesMax); len(c.chunks) > 0 && at < c.written; {
-		size := min(pieceBytesMax, c.written-at)
+	return max(c.codedAt, c.acked) == c.written
+}
+
+func (c *Conn) keptFrom() uint64 {
+	if len(c.chunks) == 0 {
+		return c.written
+	}
+	return c.chunks[0].offset
+}
+
+// codeRange returns how far it got.
+func (c *Conn) codeRange(now time.Duration, at, until uint64) uint64 {
+	for bytes := make([]byte, 0, pieceBytesMax); at < until; {
+		size := min(pieceBytesMax, until-at)
 		if at+size > c.acked+windowBytes || !c.affords(int(size)) {
 			break
 		}
@@ -190,11 +203,7 @@ func (c *Conn) code(now time.Duration) (whole bool) {
 			c.finishGroup(now)
 		}
 	}
-	if at > from {
-		c.codedAt, c.flights = at, append(c.flights, flight{end: at, sentAt: now})
-		await.Nudge(c.writable)
-	}
-	return at == c.written
+	return at
 }
 
 // affords leaves half of the endpoint's queue to the links that have sent little, such as those that carry only votes.
@@ -222,12 +231,19 @@ func (c *Conn) finishGroup(now time.Duration) {
 	}
 }
 
-// checkTimeout goes back to the acknowledgement if datagrams have failed. Both carriers then send everything again.
+// checkTimeout repeats only the first gap as datagrams. To repeat all that follows would fill the queue, and cause the
+// next timeout. TCP does get it all, in case the path is gone.
 func (c *Conn) checkTimeout(now time.Duration) {
-	if len(c.flights) > 0 && now-c.flights[0].sentAt > c.path.timeout() {
-		c.endpoint.count.timeouts.Inc()
-		c.codedAt, c.flights = c.acked, nil
-		c.path.doubt(now)
+	if len(c.flights) == 0 || now-c.flights[0].sentAt <= c.path.timeout() {
+		return
+	}
+	c.endpoint.count.timeouts.Inc()
+	trace("timeout")
+	if c.path.doubt(now); c.isProtected(now) {
+		c.codeRange(now, max(c.acked, c.keptFrom()), min(max(c.gapEnd, c.flights[0].end), c.codedAt))
+	}
+	for i := range c.flights {
+		c.flights[i].sentAt = now + c.endpoint.queueDelay()
 	}
 }
 
@@ -242,7 +258,7 @@ func (c *Conn) writeRecords(ticket []byte) {
 			_, err = c.Conn.Write(record)
 			pool.Put(record)
 			c.mu.Lock()
-			c.maybeProbe()
+			c.maybeProbe(len(record))
 			c.trim()
 		} else if c.closed {
 			break

@@ -7,9 +7,13 @@ import (
 )
 
 const (
-	// A host sends a probe with a record, at most every probeEvery, and on one link every linkProbeEvery.
-	probeEvery     = 125 * time.Millisecond
-	linkProbeEvery = 500 * time.Millisecond
+	// A probe follows a record. A link is due one after probeSegments, which bounds what probes add to its cost, or after
+	// quietProbeEvery. Its probes are probeEvery apart at least, and further as the host uses up its probesPerSecond.
+	probeSegments, segmentBytes = 6, 1400
+	probeEvery, quietProbeEvery = 250 * time.Millisecond, 2 * time.Second
+	probesPerSecond             = 20
+	// A record of idleBytesMax is no more than a ping.
+	idleBytesMax = 24
 	// keepAliveEvery is less than a NAT's patience. Yamux's pings see to it that there are records.
 	keepAliveEvery = 20 * time.Second
 
@@ -39,6 +43,7 @@ type watch struct {
 	losesUntil atomic.Int64 // A time.Duration. The alarm reads it without the lock.
 	askedUntil time.Duration
 	emittedAt  time.Duration
+	unprobed   int // The segments that TCP has taken since the last probe.
 
 	expected  uint64 // What a probe says should have come, or zero.
 	looks     int
@@ -109,27 +114,25 @@ func (c *Conn) announce(now time.Duration) {
 
 func (c *Conn) noteLoss(now, lasts time.Duration) {
 	until := time.Duration(c.losesUntil.Swap(max(c.losesUntil.Load(), int64(now+lasts))))
-	if c.isDialled() {
-		c.endpoint.noteLoss(now, c.in.name, now >= until)
-	}
+	c.endpoint.noteLoss(now, c, now >= until)
 	if now >= until {
 		c.announce(now)
 	}
 }
 
 // maybeProbe follows a record, when both ends are awake anyway.
-func (c *Conn) maybeProbe() {
-	now, e := c.endpoint.now(), c.endpoint
-	if !c.path.valid || now-c.emittedAt < linkProbeEvery {
-		return
+func (c *Conn) maybeProbe(recordBytes int) {
+	if recordBytes > idleBytesMax {
+		c.unprobed += 1 + recordBytes/segmentBytes
 	}
-	if keepsAlive := c.isDialled() && now-c.emittedAt >= keepAliveEvery; !keepsAlive {
-		if now-time.Duration(e.probedAt.Load()) < probeEvery {
-			return
-		}
-		e.probedAt.Store(int64(now))
+	now, probes := c.endpoint.now(), c.endpoint.probes
+	silence := now - c.emittedAt
+	isDue := c.unprobed >= probeSegments || c.unprobed > 0 && silence >= quietProbeEvery
+	keepsAlive := c.isDialled() && silence >= keepAliveEvery
+	if c.path.valid && (keepsAlive || isDue && silence.Seconds()*probes.Tokens() >= probeEvery.Seconds()*probesPerSecond && probes.Allow()) {
+		c.unprobed = 0
+		c.emit(now, &packet{kind: probeKind, departed: c.departed()}, c.path.to)
 	}
-	c.emit(now, &packet{kind: probeKind, departed: c.departed()}, c.path.to)
 }
 
 // departed is the end of the last record that has wholly left the kernel. What waits for TCP's window or pace is not lost.
@@ -171,6 +174,7 @@ func (c *Conn) look() {
 	case last != 0 && last == c.starvedAt:
 		c.expected = 0
 		c.endpoint.count.stalls.Inc()
+		trace("stall")
 		c.noteLoss(c.endpoint.now(), stallLasts)
 	case c.looks > looksMax:
 		c.expected = 0
@@ -188,23 +192,34 @@ func (c *Conn) look() {
 }
 
 // An alarm protects all of a host's links, so that each need not first lose a packet of its own.
-// Only links that the host dialled can raise it, since anyone can call and feign a loss.
+// It takes a link that the host dialled to raise it, since anyone can call and feign a loss.
 type alarm struct {
 	until atomic.Int64 // A time.Duration.
 
-	mu        sync.Mutex
-	onsetOf   uint64 // The name of the last link that began to lose.
-	onsetAt   time.Duration
-	countedAt time.Duration
+	mu sync.Mutex
+	// The last link that began to lose, and the last of those that were dialled.
+	onset, dialledOnset onset
+	countedAt           time.Duration
 }
 
-func (e *Endpoint) noteLoss(now time.Duration, name uint64, isOnset bool) {
+type onset struct {
+	name uint64
+	at   time.Duration
+}
+
+func (e *Endpoint) noteLoss(now time.Duration, c *Conn, isOnset bool) {
 	a := &e.alarm
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	rings := isOnset && name != a.onsetOf && now-a.onsetAt < alarmWithin
+	other := a.dialledOnset
+	if c.isDialled() {
+		other = a.onset
+	}
+	rings := isOnset && other.name != c.in.name && now-other.at < alarmWithin
 	if isOnset {
-		a.onsetOf, a.onsetAt = name, now
+		if a.onset = (onset{c.in.name, now}); c.isDialled() {
+			a.dialledOnset = a.onset
+		}
 	}
 	if !rings && now-a.countedAt >= remindEvery {
 		a.countedAt, rings = now, e.mostLose(now)
@@ -212,6 +227,7 @@ func (e *Endpoint) noteLoss(now time.Duration, name uint64, isOnset bool) {
 	if rings && time.Duration(a.until.Swap(int64(now+stallLasts))) <= now {
 		e.count.alarms.Inc()
 		go e.announceAll()
+		trace("alarm")
 	}
 }
 
