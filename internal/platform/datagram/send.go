@@ -238,7 +238,6 @@ func (c *Conn) checkTimeout(now time.Duration) {
 		return
 	}
 	c.endpoint.count.timeouts.Inc()
-	trace("timeout")
 	if c.path.doubt(now); c.isProtected(now) {
 		c.codeRange(now, max(c.acked, c.keptFrom()), min(max(c.gapEnd, c.flights[0].end), c.codedAt))
 	}

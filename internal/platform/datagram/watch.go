@@ -57,7 +57,7 @@ type watch struct {
 }
 
 func (c *Conn) isLosing(now time.Duration) bool {
-	return now < time.Duration(max(c.losesUntil.Load(), c.endpoint.alarm.until.Load())) || alwaysOn
+	return now < time.Duration(max(c.losesUntil.Load(), c.endpoint.alarm.until.Load()))
 }
 
 func (c *Conn) isProtected(now time.Duration) bool {
@@ -174,7 +174,6 @@ func (c *Conn) look() {
 	case last != 0 && last == c.starvedAt:
 		c.expected = 0
 		c.endpoint.count.stalls.Inc()
-		trace("stall")
 		c.noteLoss(c.endpoint.now(), stallLasts)
 	case c.looks > looksMax:
 		c.expected = 0
@@ -227,7 +226,6 @@ func (e *Endpoint) noteLoss(now time.Duration, c *Conn, isOnset bool) {
 	if rings && time.Duration(a.until.Swap(int64(now+stallLasts))) <= now {
 		e.count.alarms.Inc()
 		go e.announceAll()
-		trace("alarm")
 	}
 }
 

@@ -1353,10 +1353,20 @@ export interface components {
             chosen_differing: number;
             /** @description TCP's, on the engine's newest connection. The node asks for bbr, which copes best with loss. */
             congestion_control?: string;
+            /**
+             * Format: int64
+             * @description The engine's connections whose far end it reaches by UDP too.
+             */
+            datagram_links?: number;
             /** @description Upgraded peers with other settings than this node's. */
             differing: components["schemas"]["DifferingPeer"][];
             /** Format: int64 */
             old_rules: number;
+            /**
+             * Format: int64
+             * @description Those of them that use datagrams now, because packets are being lost.
+             */
+            protected_links?: number;
             /** Format: int64 */
             total: number;
         } & {
