@@ -78,7 +78,7 @@ func (e *Endpoint) useRelay(control net.Conn, local netip.AddrPort) {
 	request[0], request[1] = socksVersion, socksAssociate
 	_, _ = control.Write(request)
 	granted, relay := readAddressed(control)
-	if granted != [3]byte{socksVersion} || !relay.IsValid() {
+	if granted != [3]byte{socksVersion} || relay.Port() == 0 {
 		return
 	}
 	if relay.Addr().IsUnspecified() {

@@ -23,8 +23,9 @@ const (
 	// windowBytes is how far datagrams may run ahead of the acknowledgement.
 	windowBytes = 512 << 10
 	// What TCP has taken is kept until it is acknowledged, unless the endpoint's links keep keptBytesMax between them.
+	// At twice that, they send no datagrams.
 	keptBytesMax = 8 << 20
-	// chunkBytesMin is what the least write counts for, with its place in the list.
+	// chunkBytesMin lets small writes share a buffer, so that a backlog of them takes little more than its size.
 	chunkBytesMin = 128
 
 	// A link whose datagrams have been behind its writes for behindMax, and which TCP outruns, rests on TCP alone.
@@ -57,7 +58,7 @@ type sender struct {
 	restsUntil  time.Duration
 }
 
-// A chunk is one write.
+// A chunk is a write, or several small ones.
 type chunk struct {
 	piece
 
@@ -85,14 +86,24 @@ func (c *Conn) Write(p []byte) (written int, _ error) {
 		if err := c.awaitRoom(); err != nil {
 			return written, err
 		}
-		buffer := pool.Get(len(part))
-		written += copy(buffer, part)
-		c.chunks = append(c.chunks, chunk{piece: piece{offset: c.written, bytes: buffer, pooled: buffer}})
-		c.written += uint64(len(part))
-		c.keep(max(cap(buffer), chunkBytesMin))
+		last := c.chunkFor(len(part))
+		last.bytes, c.written, written = append(last.bytes, part...), c.written+uint64(len(part)), written+len(part)
 		c.advance(c.endpoint.now())
 	}
 	return written, nil
+}
+
+// chunkFor returns the last chunk, which is new unless TCP has yet to take the old one and that has room.
+func (c *Conn) chunkFor(bytes int) *chunk {
+	if n := len(c.chunks); n > 0 {
+		if last := &c.chunks[n-1]; last.end() > c.tcpAt && len(last.bytes)+bytes <= cap(last.bytes) {
+			return last
+		}
+	}
+	buffer := pool.Get(max(bytes, chunkBytesMin))
+	c.keep(cap(buffer))
+	c.chunks = append(c.chunks, chunk{piece: piece{offset: c.written, bytes: buffer[:0], pooled: buffer}})
+	return &c.chunks[len(c.chunks)-1]
 }
 
 func (c *Conn) awaitRoom() error {
@@ -143,7 +154,7 @@ func (c *Conn) trim() {
 		if needless := first.end() <= c.acked || crowded && first.end() <= c.tcpAt; !needless {
 			return
 		}
-		c.keep(-max(cap(first.pooled), chunkBytesMin))
+		c.keep(-cap(first.pooled))
 		pool.Put(first.pooled)
 		*first, c.chunks = chunk{}, c.chunks[1:]
 	}
@@ -212,7 +223,7 @@ func (c *Conn) affords(bytes int) bool {
 	if c.share.Tokens() < windowBytes/2 {
 		room = 0.5
 	}
-	return c.endpoint.hasRoom(room) && c.share.AllowN(time.Now(), bytes)
+	return c.endpoint.hasRoom(room) && c.endpoint.keptBytes.Load() < 2*keptBytesMax && c.share.AllowN(time.Now(), bytes)
 }
 
 // gather appends the stream's bytes between two offsets, and returns the last chunk that it took from.

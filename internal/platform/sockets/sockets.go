@@ -44,7 +44,11 @@ type system struct {
 const receiveBufferBytes = 2 << 20
 
 func (*system) ListenUDP(_ context.Context, address netip.AddrPort) (PacketConn, error) {
-	socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(address))
+	kind := "udp6"
+	if address.Addr().Is4() {
+		kind = "udp4"
+	}
+	socket, err := net.ListenUDP(kind, net.UDPAddrFromAddrPort(address))
 	if err != nil {
 		return nil, err
 	}
