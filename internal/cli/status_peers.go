@@ -7,7 +7,7 @@ func describePeers(line func(label, format string, args ...any), peers *rest.Pee
 	switch peers.CongestionControl {
 	case "":
 	case "bbr":
-		line("tcp", "bbr")
+		line("tcp", "bbr on connections that lose packets")
 	default:
 		line("tcp", "%s; bbr copes better with loss, but the kernel refuses it (docs/network.md#lost-packets)", peers.CongestionControl)
 	}

@@ -109,7 +109,7 @@ type PeerCensus struct {
 	ChosenAgreeing  int `json:"chosen_agreeing" doc:"Of the agreeing peers, those that this node chose."`
 	ChosenDiffering int `json:"chosen_differing" doc:"Of the differing peers, those that this node chose."`
 
-	CongestionControl string `json:"congestion_control,omitempty" doc:"TCP's, on the engine's newest connection. The node asks for bbr, which copes best with loss."`
+	CongestionControl string `json:"congestion_control,omitempty" doc:"TCP's, on a connection of the engine's that loses packets. The node asks for bbr, which copes best with loss."`
 	DatagramLinks     int    `json:"datagram_links,omitempty" doc:"The engine's connections whose far end it reaches by UDP too."`
 	ProtectedLinks    int    `json:"protected_links,omitempty" doc:"Those of them that use datagrams now, because packets are being lost."`
 }

@@ -1,26 +1,68 @@
 package p2p
 
 import (
-	"net"
-	"syscall"
+	"cmp"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// askForBBR returns the congestion control that a connection has afterwards, or nothing if it is not the kernel's TCP.
-// CUBIC, the usual default, takes each loss for congestion, and over a long link that loses 1% it carries some 20 KB a second.
-// It must be asked of an open connection, since opening one applies the choice of its route.
-func askForBBR(conn net.Conn) (inUse string) {
-	system, is := conn.(syscall.Conn)
-	if !is {
-		return ""
+// CUBIC, the usual default, takes each loss for congestion: over a long link that loses 1% it carries some 20 KB a second.
+// BBR does not, but it spreads a burst over time and halts every ten seconds, which on a clean link adds a second to the
+// p99 wait. So a connection has BBR only while it loses packets (journal/datagrams.md).
+const (
+	congestionLookEvery = 500 * time.Millisecond
+	bbrLasts            = 15 * time.Second
+)
+
+// congestion chooses one connection's congestion control. Only the connection's writer uses it.
+type congestion struct {
+	usual       string // What the system gave it.
+	hasBBR      bool
+	retransmits uint32
+	lookedAt    time.Time
+	lostAt      time.Time
+}
+
+// askFor returns what the connection has afterwards. The kernel may lack an algorithm, or forbid it.
+func askFor(fd int, name string) (inUse string) {
+	if name != "" {
+		_ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, name)
 	}
-	if raw, err := system.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) { // It fails only on a socket that is closed.
-			// The kernel may lack BBR or forbid it, and then the answer says so.
-			_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
-			inUse, _ = unix.GetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION)
-		})
-	}
+	inUse, _ = unix.GetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION)
 	return inUse
+}
+
+// review is called before each write.
+func (c *congestion) review(fd int, now time.Time) {
+	if now.Sub(c.lookedAt) < congestionLookEvery {
+		return
+	}
+	c.lookedAt = now
+	if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+		c.follow(fd, now, info.Total_retrans)
+	}
+}
+
+func (c *congestion) follow(fd int, now time.Time, retransmits uint32) {
+	if retransmits != c.retransmits {
+		c.retransmits, c.lostAt = retransmits, now
+	}
+	if loses := now.Sub(c.lostAt) < bbrLasts; loses != c.hasBBR {
+		if c.hasBBR, c.usual = loses, cmp.Or(c.usual, askFor(fd, "")); loses {
+			askFor(fd, "bbr")
+		} else {
+			askFor(fd, c.usual)
+		}
+	}
+}
+
+// CongestionInLoss tries what a new connection would get if it lost packets.
+func (s *socket) CongestionInLoss() (name string) {
+	_ = s.raw.Control(func(fd uintptr) { // It fails only on a socket that is closed.
+		usual := askFor(int(fd), "")
+		name = askFor(int(fd), "bbr")
+		askFor(int(fd), usual)
+	})
+	return name
 }

@@ -42,8 +42,10 @@ type securedConn struct {
 func (s *security) secure(
 	ctx context.Context, conn net.Conn, id PeerID, shakeHands func(context.Context, net.Conn, PeerID) (sec.SecureConn, error),
 ) (sec.SecureConn, error) {
-	s.host.congestion.Store(askForBBR(conn))
 	socket := newSocket(conn, &s.host.holder)
+	if kernel, is := socket.(interface{ CongestionInLoss() string }); is && s.host.Congestion() != "bbr" {
+		s.host.congestion.Store(kernel.CongestionInLoss())
+	}
 	secured, err := shakeHands(ctx, socket, id)
 	if err != nil {
 		return nil, err
@@ -51,7 +53,7 @@ func (s *security) secure(
 	return &securedConn{SecureConn: secured, socket: socket}, nil
 }
 
-// Congestion names TCP's congestion control on the host's newest connection. It is empty until there is one, and outside Linux.
+// Congestion names the congestion control that TCP has while it loses packets. It is empty until there is a connection, and outside Linux.
 func (h *Host) Congestion() string {
 	name, _ := h.congestion.Load().(string)
 	return name

@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -15,8 +16,9 @@ import (
 type socket struct {
 	net.Conn
 
-	raw    syscall.RawConn
-	holder *holder
+	raw        syscall.RawConn
+	holder     *holder
+	congestion congestion
 
 	// The rest is for the connection's one reader.
 	hold      *hold
@@ -85,6 +87,7 @@ func (s *socket) joinHold(fd uintptr) bool {
 func (s *socket) Write(p []byte) (written int, err error) {
 	var errno syscall.Errno
 	err = s.raw.Write(func(fd uintptr) (done bool) {
+		s.congestion.review(int(fd), time.Now())
 		for errno = 0; errno == 0 && written < len(p); {
 			var n int
 			n, errno = transfer(syscall.SYS_WRITE, fd, p[written:])

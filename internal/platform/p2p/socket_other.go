@@ -5,5 +5,3 @@ package p2p
 import "net"
 
 func newSocket(conn net.Conn, _ *holder) net.Conn { return conn }
-
-func askForBBR(net.Conn) (inUse string) { return "" }
