@@ -1351,7 +1351,7 @@ export interface components {
              * @description Of the differing peers, those that this node chose.
              */
             chosen_differing: number;
-            /** @description TCP's, on the engine's newest connection. The node asks for bbr, which copes best with loss. */
+            /** @description TCP's, on a connection of the engine's that loses packets. The node asks for bbr, which copes best with loss. */
             congestion_control?: string;
             /**
              * Format: int64
