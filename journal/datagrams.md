@@ -1,0 +1,3 @@
+# Datagrams beside TCP
+
+Being measured.
