@@ -12,9 +12,9 @@ import (
 
 const (
 	// One of dropEvery datagrams is held back, and each of the rest is followed by so many false ones.
-	dropEvery      = 4
+	dropEvery = 4
 	falseEach = 12
-	nameBytes      = 8
+	nameBytes = 8
 )
 
 // falseDatagrams feigns a link that loses, so that a node spends its budget for datagrams on the answers that
