@@ -53,7 +53,8 @@ func (w *packets) launch(now time.Time, data []byte) {
 
 func (w *packets) send(now time.Time, p path, delay time.Duration, sent packet) {
 	w.sent++
-	if fits := false; p.layer != 0 && w.keepsLineOf(p.from) {
+	if p.layer != 0 && w.keepsLineOf(p.from) {
+		var fits bool
 		if now, fits = w.queue(&w.lines[p.from].up, now, &sent); !fits {
 			return
 		}
