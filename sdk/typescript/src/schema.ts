@@ -1383,12 +1383,22 @@ export interface components {
              * @description Of the differing peers, those that this node chose.
              */
             chosen_differing: number;
-            /** @description TCP's, on the engine's newest connection. The node asks for bbr, which copes best with loss. */
+            /** @description TCP's, on a connection of the engine's that loses packets. The node asks for bbr, which copes best with loss. */
             congestion_control?: string;
+            /**
+             * Format: int64
+             * @description The engine's connections whose far end it reaches by UDP too.
+             */
+            datagram_links?: number;
             /** @description Upgraded peers with other settings than this node's. */
             differing: components["schemas"]["DifferingPeer"][];
             /** Format: int64 */
             old_rules: number;
+            /**
+             * Format: int64
+             * @description Those of them that use datagrams now, because packets are being lost.
+             */
+            protected_links?: number;
             /** Format: int64 */
             total: number;
         } & {
