@@ -103,7 +103,6 @@ func (p *Pool) SubmitAll(subnet uint64, all []*Checked) []error {
 	fresh := make([]*item, 0, len(all))
 	p.mu.Lock()
 	for i, c := range all {
-		p.warm(i, len(all), func(i int) (*wire.Hash, *ledger.Transfer) { return &all[i].id, &all[i].transfer })
 		if !p.keeps(c.id) {
 			items[i].id, items[i].transfer, fresh = c.id, c.transfer, append(fresh, &items[i])
 		}
@@ -181,8 +180,8 @@ func (p *Pool) admit(items []*item) {
 	p.mu.Lock()
 	p.readPayers(items, func(e *item) bool { return !p.has(e.id) })
 	nowMs, uptimeMs := p.config.Clock.NowMs(), p.uptimeMs()
-	for i, e := range items {
-		if p.warmItems(i, items); p.has(e.id) {
+	for _, e := range items {
+		if p.has(e.id) {
 			e.err = ErrKnown
 		} else if e.err == nil {
 			e.err = p.place(e, nowMs, uptimeMs)

@@ -159,14 +159,10 @@ func (p *Pool) readBalance(address ledger.Address) ledger.Amount {
 func (p *Pool) readPayers(items []*item, wanted func(*item) bool) {
 	lacking := slices.Clone(items)
 	for try := range 3 {
-		still := lacking[:0]
-		for i, e := range lacking {
-			p.warmItems(i, lacking)
-			if judged := e.err != nil || e.readAt == p.funds.moves+1; !judged && !p.backs(p.funds.floor(e.transfer.Payer), &e.transfer) && wanted(e) {
-				still = append(still, e)
-			}
-		}
-		if lacking = still; len(lacking) == 0 {
+		lacking = slices.DeleteFunc(lacking, func(e *item) bool {
+			return e.err != nil || e.readAt == p.funds.moves+1 || p.backs(p.funds.floor(e.transfer.Payer), &e.transfer) || !wanted(e)
+		})
+		if len(lacking) == 0 {
 			return
 		}
 		proved := try > 0

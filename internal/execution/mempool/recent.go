@@ -53,19 +53,5 @@ func (p *Pool) warm(step, count int, transfer func(i int) (*wire.Hash, *ledger.T
 		sum += q.byID.warm(key.id) + included.young.warm(key.id) + included.old.warm(key.id) + p.kept.byID.warm(key.id) +
 			q.byPayer.warm(key.payer) + floors.young.warm(key.payer) + floors.old.warm(key.payer)
 	}
-	for _, key := range some { // The cells are near by now, and name what is wanted next.
-		if i := q.byID.at(key.id); i != 0 {
-			e := q.entries.at(i)
-			sum += e.expiresAtMs + uint64(e.payee[0]) + uint64(e.signature[len(e.signature)-1])
-		}
-		if i := q.byPayer.at(key.payer); i != 0 {
-			l := q.lanes.at(i)
-			sum += uint64(l.address[0]) + uint64(l.bucket)
-		}
-	}
 	p.warmed = sum
-}
-
-func (p *Pool) warmItems(step int, items []*item) {
-	p.warm(step, len(items), func(i int) (*wire.Hash, *ledger.Transfer) { return &items[i].id, &items[i].transfer })
 }

@@ -102,8 +102,7 @@ func (p *Pool) checkFunds(fresh []*item) (funded, refused []*item) {
 	cells := spareHoldings.Take(2 * len(fresh))
 	defer spareHoldings.Return(cells)
 	earlier := table[holding]{cells: *cells} // What each payer has among the funded.
-	for i, e := range fresh {
-		p.warmItems(i, fresh)
+	for _, e := range fresh {
 		t, payer := &e.transfer, p.funds.key(e.transfer.Payer)
 		before := earlier.at(payer)
 		judge := func(balance ledger.Amount) (in bucket, covered bool) {
