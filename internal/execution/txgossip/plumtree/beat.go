@@ -127,7 +127,7 @@ func (r *Router) Beat(nowMs uint64) (out []Envelope, due bool) {
 	}
 	if spanMs := int(nowMs - r.pace.sinceMs); spanMs >= 1000 {
 		r.pace.busy, r.pace.seen, r.pace.sinceMs = r.pace.seen*1000 >= busyPerSecond*spanMs, 0, nowMs
-		r.upload.review(r.policy, spanMs)
+		r.upload.review(r.policy, spanMs, len(r.peers))
 	}
 	_, due = r.NextBeatMs(nowMs)
 	return out, due

@@ -13,8 +13,6 @@ const (
 	refusedMs      = 2000
 	// offersMax leaves room for every upstream peer beside the transient hosts of a coming proposer.
 	offersMax = 24
-	// warmedAtOnce transfers stay in the processor's first cache until they are used.
-	warmedAtOnce = 64
 )
 
 // Peer names a host.
@@ -62,7 +60,6 @@ type Router struct {
 	// keptWeight and waiting are the weights of byAge and of arrivals.
 	keptWeight, waiting int
 	store               store
-	warmed              uint32 // It only keeps the compiler from leaving out [Router.warm].
 
 	wanted     map[Key]*want
 	pulls      [pullRounds + 1][]*want // By how often they have been pulled, and then by age.
@@ -119,7 +116,6 @@ func (r *Router) Receive(nowMs uint64, from Peer, m *Message) (duplicates int) {
 		l = nil
 	}
 	for i := range m.Pushes {
-		r.warm(i, len(m.Pushes), func(i int) Key { return m.Pushes[i].Key })
 		if !r.takePush(nowMs, from, l, &m.Pushes[i]) {
 			duplicates++
 		}
@@ -129,8 +125,7 @@ func (r *Router) Receive(nowMs uint64, from Peer, m *Message) (duplicates int) {
 	}
 	r.hear(nowMs, l)
 	l.asksQuiet = m.Quiet
-	for i, key := range m.Announced {
-		r.warm(i, len(m.Announced), func(i int) Key { return m.Announced[i] })
+	for _, key := range m.Announced {
 		if t := r.kept[key]; t == nil {
 			r.want(nowMs, l, key)
 		} else if t.offers != nil {
@@ -144,23 +139,6 @@ func (r *Router) Receive(nowMs uint64, from Peer, m *Message) (duplicates int) {
 		l.follow(route)
 	}
 	return duplicates
-}
-
-// warm is called at each step of a loop over so many keys. A transfer was last mentioned a beat ago, so its place in the
-// map, its own memory and its offers each miss the processor's caches. Fetched level by level, a batch's misses overlap.
-func (r *Router) warm(step, count int, key func(i int) Key) {
-	if step%warmedAtOnce != 0 {
-		return
-	}
-	var found [warmedAtOnce]*Transfer
-	for i := range min(count-step, warmedAtOnce) {
-		found[i] = r.kept[key(step+i)]
-	}
-	for _, t := range found {
-		if t != nil && len(t.offers) > 0 {
-			r.warmed += t.offers[0].atMs + t.offers[len(t.offers)-1].atMs
-		}
-	}
 }
 
 func (r *Router) takePush(nowMs uint64, from Peer, l *link, p *Push) (isNew bool) {
@@ -263,7 +241,7 @@ func (r *Router) Publish(nowMs uint64, encoded []byte) {
 		}
 	}
 	for _, l := range r.transients {
-		if !r.upload.sheds(l, t.origin) {
+		if !r.upload.shedsOwn(l, t.origin) {
 			l.pushOwn(nowMs, t.push(true))
 		}
 	}

@@ -8,10 +8,10 @@ const (
 	// shedLateMs is about as long as a transfer takes to reach every node.
 	shedLateMs = 1200
 	// Routes are shed by lot, up to all of lots. The share rises at once and falls slowly, since peers take seconds to follow.
-	lots, shedRiseMax, shedFallMax = 1024, 512, 16
+	lots, shedRiseMax, shedFallMax = 1024, 512, 48
 	// neverShedMin peers are pushed each of a node's own transfers.
 	neverShedMin = 3
-	// A node with very many clients sends their transfers as those of so many origins, as in SplitStream. Each has a
+	// A node whose clients' transfers take half of its budget sends them as those of so many origins, as in SplitStream. Each has a
 	// tree of its own, so a node can serve all its peers in one and none in the next, and the trees stay shallow.
 	stripes = 16
 )
@@ -44,13 +44,14 @@ func (u *upload) affords(policy Policy, t *Transfer) bool {
 	return false
 }
 
-// review moves the share that is shed towards the one at which the node would send a little under its budget.
-func (u *upload) review(policy Policy, spanMs int) {
+// review moves the share that is shed towards the one at which the node would send just under its budget. Each route that is
+// shed lengthens some transfers' way, and blocks then wait for those, so it aims no lower.
+func (u *upload) review(policy Policy, spanMs, peers int) {
 	budget := max(policy.UploadBytesMin*spanMs/1000, u.copyBytes*policy.UploadTenths/10)
-	aim, asked := budget*9/10, u.sentBytes+u.deniedBytes
+	aim, asked := budget*19/20, u.sentBytes+u.deniedBytes
 	if asked > aim {
 		u.shedLots += min((lots-u.shedLots)*(asked-aim)/asked, shedRiseMax)
-		u.striped = u.striped || u.ownBytes*stripes > u.copyBytes
+		u.striped = u.striped || 2*u.ownBytes*peers > budget
 	} else if asked < aim*9/10 {
 		u.shedLots = max(u.shedLots-shedFallMax*aim/max(asked, aim/64, 1), 0)
 	}
@@ -70,7 +71,10 @@ func (r *Router) ownOrigin(key Key) Origin {
 	return r.origin + Origin(key%stripes)<<24
 }
 
+// shedsOwn is false until the node stripes its transfers, since the first hop is on every way that they take.
+func (u *upload) shedsOwn(l *link, origin Origin) bool { return u.striped && u.sheds(l, origin) }
+
 // shedsOwn spares a few peers, which differ from stripe to stripe.
 func (r *Router) shedsOwn(place int, origin Origin) bool {
-	return (place+int(origin>>24))%len(r.peers) >= neverShedMin && r.upload.sheds(r.peers[place], origin)
+	return (place+int(origin>>24))%len(r.peers) >= neverShedMin && r.upload.shedsOwn(r.peers[place], origin)
 }

@@ -60,6 +60,19 @@ func TestANetworkThatFallsApartIsSeenToMissTransfers(t *testing.T) {
 	}
 }
 
+func TestTheUploadBudgetHardlyDelaysBlocksInASmallNetworkAtTenThousandASecond(t *testing.T) {
+	t.Parallel()
+	whole := func(standsFor int) Delays {
+		return play(t, "as-built", func(c *Config) {
+			*c = DefaultConfig(24)
+			c.PerSecond, c.StandsFor, c.BlockEveryMs, c.Warm, c.Measure = 400, standsFor, 1000, 12*time.Second, 10*time.Second
+		}).Whole
+	}
+	if free, bound := whole(0), whole(10_000); bound.P50 > free.P50+150 || bound.P99 > free.P99+250 {
+		t.Errorf("until a transfer's block is whole: %+v, and within the budget %+v", free, bound)
+	}
+}
+
 func TestNoNodeUploadsOver60MbitAtTenThousandASecondHoweverFewTheOrigins(t *testing.T) {
 	t.Parallel()
 	for _, origins := range []int{1, 5, 50} {
