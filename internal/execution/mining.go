@@ -96,7 +96,7 @@ func (m mining) Publish(ctx context.Context, block *ledger.Block) error {
 // candidates ends early if ctx does.
 func (n *node) candidates(ctx context.Context, timeMs uint64, keep func(wire.Hash) bool) iter.Seq2[wire.Hash, *ledger.Transfer] {
 	return func(yield func(wire.Hash, *ledger.Transfer) bool) {
-		for id, transfer := range n.pool.Candidates(timeMs) {
+		for id, transfer := range n.pool.MinersCandidates(timeMs) {
 			if ctx.Err() != nil || (keep == nil || keep(id)) && !yield(id, transfer) {
 				return
 			}

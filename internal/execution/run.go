@@ -255,9 +255,7 @@ func (n *node) headMoved(move chain.HeadChange) {
 	if move.Snapshot != nil {
 		n.pool.HeadJumped(move.Snapshot)
 	}
-	if n.pool.HeadMoved(move.Dropped, move.Added); n.engine != nil && n.overloaded() {
-		tuning.Postpone()
-	}
+	n.pool.HeadMoved(move.Dropped, move.Added)
 }
 
 func (n *node) assemble(context.Context) (err error) {
@@ -281,7 +279,7 @@ func (n *node) assemble(context.Context) (err error) {
 		}
 		return 0
 	}
-	pool.SyncLedger = n.chain.Sync
+	pool.SyncLedger, pool.UnderPressure = n.chain.Sync, tuning.UnderPressure
 	n.pool, err = mempool.Open(pool, n.chain)
 	if err != nil {
 		return err
@@ -301,14 +299,15 @@ func (n *node) assemble(context.Context) (err error) {
 		Behind:    n.behind,
 		FarBehind: func() bool { return n.engine.FarBehind() || n.syncer.FarBehind() },
 		Hubs:      n.engine.Hubs,
-		Slow:      n.engine.Slow, Backlogged: n.pool.Throttled,
+		Slow:      func() bool { return n.engine.Slow() || tuning.UnderPressure() }, Backlogged: n.pool.Throttled,
 		AtBlock: func() bool { return n.api.AtBlock() },
 	})
 	n.engine.StallMs = n.txGossip.StallMs
 	n.engine.PeerAddress = n.host.Address()
 	exchange := compactblock.New(compactblock.Config{Host: n.host, ChainID: n.chain.ChainID(), Engine: n.engine.Filler(), Clock: n.Clock, Metrics: n.metrics})
 	n.onClose(exchange.Close)
-	if n.peers, err = peers.New(peers.Config{Host: n.host, Chain: n.chain, Short: exchange, Logger: n.Logger}); err != nil {
+	n.peers, err = peers.New(peers.Config{Host: n.host, Chain: n.chain, Short: exchange, Logger: n.Logger, UnderPressure: tuning.UnderPressure})
+	if err != nil {
 		return err
 	}
 	n.fileGossip = filegossip.New(n.host, n.revisions, n.Logger)

@@ -100,7 +100,7 @@ func (s *Store) checkOnlyPlansFollow(installed entry, newest []entry) error {
 func (s *Store) RivalRule(roll *rollcall.Roll, hearsQuorum bool) handoff.Rule {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if isDeserted(s.installed) || s.installed.Handoff().BeaconHash().IsZero() {
+	if isDeserted(s.installed) || s.installed.Handoff() == nil || s.installed.Handoff().Beacon == nil {
 		return handoff.Rule{}
 	}
 	installed, rivals := s.kept[s.installed.Name()], rollcall.Thresholds{}

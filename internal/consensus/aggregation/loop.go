@@ -84,6 +84,7 @@ func (l *loop) catchUp() {
 }
 
 func (l *loop) tick() {
+	l.router.SetFrugal(l.config.UnderPressure != nil && l.config.UnderPressure())
 	l.router.Tick()
 
 	if l.config.Proposers != nil && l.router.ServesGroup() {

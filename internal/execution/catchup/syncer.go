@@ -131,9 +131,9 @@ func (s *Syncer) Run(ctx context.Context) error {
 	var resting <-chan time.Time
 	var word handoffWord
 	for {
-		var changed <-chan struct{}
+		var changed, peersChanged <-chan struct{}
 		if resting == nil {
-			changed = s.chain.Changed()
+			changed, peersChanged = s.chain.Changed(), s.peers.Changed()
 		}
 		all, wanted := s.peers.All(), s.chain.Wanted()
 		switch duty := duties.next(&wanted); {
@@ -160,7 +160,8 @@ func (s *Syncer) Run(ctx context.Context) error {
 			duties.stop()
 		case done := <-follower.done:
 			follower.follow(ctx, done)
-		case <-s.peers.Changed():
+		case <-peersChanged:
+			resting = time.After(lookGap)
 		case <-s.woken:
 		case <-ticker.C:
 			s.config.Host.PaceAnswers(growth(s.chain), s.chain.Status().Phase == handoff.PhaseHandoff)

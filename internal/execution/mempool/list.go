@@ -33,8 +33,18 @@ func (p *Pool) candidatesMax() int { return 2 * p.version().TransfersMax() }
 // if a block cannot take both. Otherwise a backlog's blocks would begin with the newest transfers of light payers,
 // and a busy node that lacks even one of them needs a round trip to fill the block, in which its backup is made.
 func (p *Pool) Candidates(timeMs uint64) iter.Seq2[wire.Hash, *ledger.Transfer] {
+	return p.candidates(timeMs, false)
+}
+
+// MinersCandidates is [Pool.Candidates] for a work block, which is passed on only once it is whole. Under pressure the relay
+// is slow, and one transfer that a peer lacks would hold the block up at each hop. So those that have not spread are left out.
+func (p *Pool) MinersCandidates(timeMs uint64) iter.Seq2[wire.Hash, *ledger.Transfer] {
+	return p.candidates(timeMs, p.underPressure())
+}
+
+func (p *Pool) candidates(timeMs uint64, onlySpread bool) iter.Seq2[wire.Hash, *ledger.Transfer] {
 	return func(yield func(wire.Hash, *ledger.Transfer) bool) {
-		for it := range p.copies(p.spreadFirst(timeMs)) {
+		for it := range p.copies(p.spreadFirst(timeMs, onlySpread)) {
 			if it.transfer.LiveAt(timeMs) && !yield(it.id, &it.transfer) {
 				return
 			}
@@ -42,7 +52,7 @@ func (p *Pool) Candidates(timeMs uint64) iter.Seq2[wire.Hash, *ledger.Transfer] 
 	}
 }
 
-func (p *Pool) spreadFirst(timeMs uint64) []slot {
+func (p *Pool) spreadFirst(timeMs uint64, onlySpread bool) []slot {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	uptimeMs, candidatesMax := p.uptimeMs(), p.candidatesMax()
@@ -57,7 +67,7 @@ func (p *Pool) spreadFirst(timeMs uint64) []slot {
 			spread = append(spread, i)
 		case trusted && hasty < hastyMax && p.waiting.lanes.at(e.lane).bucket > p.waiting.lowest:
 			spread, hasty = append(spread, i), hasty+1
-		case len(fresh) == candidatesMax:
+		case len(fresh) == candidatesMax, onlySpread && !e.hasSpread(uptimeMs):
 		case trusted || !p.funds.lacks(p.waiting.lanes.at(e.lane).address, e.fee):
 			fresh = append(fresh, i)
 		case penniless < pennilessMax:

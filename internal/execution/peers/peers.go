@@ -22,6 +22,8 @@ const (
 	// announceAfter gives gossip a head start, so that peers seldom fetch a
 	// block that is already on its way.
 	announceAfter = 250 * time.Millisecond
+	// Under pressure gossip needs a longer one, and a status to every peer costs as much as a block's gossip.
+	announcePressedAfter = 2 * time.Second
 	// After the handoff a status only guides those who are catching up.
 	announceSettledEvery = 4 * time.Second
 	// repeatEvery makes up for a status lost with its stream.
@@ -37,6 +39,8 @@ type Config struct {
 	// Short fills the blocks that come without their transfers. It is on the same host.
 	Short  *compactblock.Exchange
 	Logger *slog.Logger
+	// UnderPressure reports whether the node is short of processor time. It may be nil.
+	UnderPressure func() bool
 }
 
 // Peer is a neighbour that has said where it stands.
@@ -76,6 +80,8 @@ type Set struct {
 	changed  chan struct{}
 	arrivals arrivals
 
+	underPressure func() bool
+
 	mu    sync.Mutex // Guards the fields below.
 	peers map[p2p.PeerID]Peer
 	own   Status // As last announced.
@@ -90,6 +96,7 @@ func New(config Config) (*Set, error) {
 	s := &Set{
 		host: config.Host, chain: config.Chain, log: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		Route: newRoute(config.Host), exchange: config.Short, changed: make(chan struct{}, 1), peers: map[p2p.PeerID]Peer{},
+		underPressure: config.UnderPressure,
 	}
 	s.statuses = s.host.Stream(p2p.StreamConfig{
 		Name: "status/1", MessageBytesMax: statusBytesMax, QueueBytesMax: statusBytesMax,
@@ -121,6 +128,8 @@ func (s *Set) Run(ctx context.Context) error {
 		if !status.Finalized.Hash.IsZero() {
 			s.blocks.Leave()
 			pause = announceSettledEvery
+		} else if s.underPressure != nil && s.underPressure() {
+			pause = announcePressedAfter
 		}
 		await.Signal(ctx, changed, repeatEvery)
 		if !await.Sleep(ctx, pause) {

@@ -40,7 +40,7 @@ func gatherPages(ctx context.Context) {
 	}
 	chosen := chosenPages{}
 	for range await.Ticks(ctx, gatherEvery) {
-		if postponed.Swap(false) {
+		if UnderPressure() { // A gathering takes a minute or more to pay for itself.
 			continue
 		}
 		mappings, _ := os.ReadFile("/proc/self/maps") // Without them there is nothing to do.

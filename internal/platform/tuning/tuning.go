@@ -25,6 +25,7 @@ func Run(ctx context.Context, budget Budget) {
 	pages.Go(func() { gatherPages(ctx) })
 	cores := newCoreChooser(runtime.GOMAXPROCS(0))
 	lookedAt, used, allocated := time.Now(), cpuTime(), allocatedBytes()
+	var gauge pressure
 	for looks := time.Tick(lookEvery); ; {
 		select {
 		case <-ctx.Done():
@@ -39,6 +40,7 @@ func Run(ctx context.Context, budget Budget) {
 		budget.times(Scale()).pace(budget.garbageFor(allocated-before, min(Scale(), garbageScaleMax)))
 		now, total := time.Now(), cpuTime()
 		useCores(cores.choose(float64(total-used) / float64(now.Sub(lookedAt))))
+		underPressure.Store(gauge.look(readSchedule(os.DirFS("/")), now.Sub(lookedAt)))
 		lookedAt, used = now, total
 	}
 }

@@ -33,6 +33,7 @@ type casting struct {
 	pending  []*ownVote         // Oldest first.
 	rankings map[uint64]ranking // By term, for the present roster.
 
+	frugal     bool
 	width      int
 	widenedMs  uint64 // When the width last rose.
 	retriedMs  uint64 // When votes were last found unanswered.
@@ -131,6 +132,12 @@ func (r *Router) everyoneAggregates() bool {
 	return r.roster.expectedHosts() <= r.Policy.EveryoneHostsMax
 }
 
+// SetFrugal is for a node that is short of processor time. Where hosts are few it then sends its shares only to the final
+// aggregators, who answer everyone. That takes a hop more, and a third of the messages.
+func (r *Router) SetFrugal(frugal bool) { r.frugal = frugal }
+
+func (r *Router) frugalAmongFew() bool { return r.frugal && r.width < widthMax && r.everyoneAggregates() }
+
 func (r *Router) twoLevels() bool {
 	return r.roster.expectedHosts() > r.Policy.OneLevelHostsMax
 }
@@ -207,7 +214,7 @@ func (r *Router) reachable(peers []Peer) []Peer {
 // destination returns where our shares go at present.
 func (r *Router) destination() ([]Peer, Purpose) {
 	switch {
-	case r.everyoneAggregates():
+	case r.everyoneAggregates() && !r.frugalAmongFew():
 		return r.everyone(), ForFinal
 	case r.twoLevels():
 		return r.aggregators(ForGroup), ForGroup

@@ -19,6 +19,8 @@ const (
 	// only the first were passed on, a hostile final aggregator could be first with a thin one, and make most hosts
 	// look absent.
 	sampleGainDivisor = 8
+	// frugalFanout is only for the nodes that no final aggregator has reached.
+	frugalFanout = 2
 	// onlineSlots is how lately a validator must have been counted to be shown to operators as online.
 	onlineSlots = 20
 )
@@ -159,16 +161,26 @@ func (r *Router) acceptResult(from Peer, checked beacon.CheckedVote) {
 	// on thousands, its neighbours would ban it for flooding. That goes for those that it makes itself too, since
 	// a certificate can be replayed as a partial.
 	if r.fresh(vote.Statement.Slot) || r.mayAnnounce() {
-		if from == r.Self && r.everyoneAggregates() && vote.Statement.Kind != beacon.Here {
-			r.gossipOwn(single(Result, vote))
-		} else if r.cameDown(from, vote.Statement) {
-			r.gossipThinly(single(Result, vote))
-		} else {
-			r.gossip(from, r.Policy.Fanout, single(Result, vote))
-		}
+		r.passOn(from, vote)
 	}
 	if !r.everyoneAggregates() {
 		r.answerSenders(from, vote)
+	}
+}
+
+func (r *Router) passOn(from Peer, vote beacon.Vote) {
+	amongFew := r.everyoneAggregates() && vote.Statement.Kind != beacon.Here
+	switch message := single(Result, vote); {
+	case amongFew && from == r.Self && r.frugal && slices.Contains(r.aggregators(ForFinal), r.Self):
+		r.send(slices.DeleteFunc(r.everyone(), func(peer Peer) bool { return peer == r.Self }), message)
+	case amongFew && r.frugalAmongFew():
+		r.gossip(from, frugalFanout, message)
+	case amongFew && from == r.Self:
+		r.gossipOwn(message)
+	case r.cameDown(from, vote.Statement):
+		r.gossipThinly(message)
+	default:
+		r.gossip(from, r.Policy.Fanout, message)
 	}
 }
 
