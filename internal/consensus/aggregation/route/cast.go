@@ -136,8 +136,6 @@ func (r *Router) everyoneAggregates() bool {
 // aggregators, who answer everyone. That takes a hop more, and a third of the messages.
 func (r *Router) SetFrugal(frugal bool) { r.frugal = frugal }
 
-func (r *Router) frugalAmongFew() bool { return r.frugal && r.width < widthMax && r.everyoneAggregates() }
-
 func (r *Router) twoLevels() bool {
 	return r.roster.expectedHosts() > r.Policy.OneLevelHostsMax
 }
@@ -214,7 +212,7 @@ func (r *Router) reachable(peers []Peer) []Peer {
 // destination returns where our shares go at present.
 func (r *Router) destination() ([]Peer, Purpose) {
 	switch {
-	case r.everyoneAggregates() && !r.frugalAmongFew():
+	case r.everyoneAggregates() && (!r.frugal || r.width == widthMax):
 		return r.everyone(), ForFinal
 	case r.twoLevels():
 		return r.aggregators(ForGroup), ForGroup

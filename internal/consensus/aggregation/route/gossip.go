@@ -19,7 +19,7 @@ const (
 	// only the first were passed on, a hostile final aggregator could be first with a thin one, and make most hosts
 	// look absent.
 	sampleGainDivisor = 8
-	// frugalFanout is only for the nodes that no final aggregator has reached.
+	// frugalFanout is for the nodes that no final aggregator has reached. One to whom that is news tells all its neighbours.
 	frugalFanout = 2
 	// onlineSlots is how lately a validator must have been counted to be shown to operators as online.
 	onlineSlots = 20
@@ -170,10 +170,11 @@ func (r *Router) acceptResult(from Peer, checked beacon.CheckedVote) {
 
 func (r *Router) passOn(from Peer, vote beacon.Vote) {
 	amongFew := r.everyoneAggregates() && vote.Statement.Kind != beacon.Here
+	fromFinal := amongFew && r.frugal && slices.Contains(r.aggregators(ForFinal), from)
 	switch message := single(Result, vote); {
-	case amongFew && from == r.Self && r.frugal && slices.Contains(r.aggregators(ForFinal), r.Self):
+	case fromFinal && from == r.Self:
 		r.send(slices.DeleteFunc(r.everyone(), func(peer Peer) bool { return peer == r.Self }), message)
-	case amongFew && r.frugalAmongFew():
+	case fromFinal:
 		r.gossip(from, frugalFanout, message)
 	case amongFew && from == r.Self:
 		r.gossipOwn(message)
