@@ -10,6 +10,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/internal/platform/await"
+	"github.com/larchmont-pay/larchmont/internal/platform/tuning"
 	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/network"
@@ -23,6 +24,14 @@ const (
 	settingsPollInterval = 200 * time.Millisecond
 	settingsCallTimeout  = 10 * time.Second
 )
+
+// settingsPollEvery is longer under pressure, since the polls take a fiftieth of an eighth of a core.
+func settingsPollEvery() time.Duration {
+	if tuning.UnderPressure() {
+		return 5 * settingsPollInterval
+	}
+	return settingsPollInterval
+}
 
 // engineSettings returns the settings that the engine runs. They are the known ones if it does not answer.
 func (p *process) engineSettings(ctx context.Context, known engineapi.Settings) (engineapi.Settings, error) {
@@ -79,7 +88,7 @@ var errReplaced = errors.New("the beacon genesis has been replaced")
 // followEngine takes the engine's new thresholds, pins and overrulings until ctx ends.
 func (n *node) followEngine(ctx context.Context) error {
 	known := engineapi.Settings{Digest: n.file.Handoff.Digest(), Handoff: n.file.Handoff, Overruling: n.firstOverruling}
-	for await.Sleep(ctx, settingsPollInterval) {
+	for await.Sleep(ctx, settingsPollEvery()) {
 		next, err := n.engineSettings(ctx, known)
 		if err != nil {
 			return err

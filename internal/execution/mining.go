@@ -54,6 +54,8 @@ func (m mining) request(parent wire.Hash) builder.Request {
 }
 
 func (m mining) Template(ctx context.Context, parent wire.Hash, keep func(wire.Hash) bool) (*ledger.Block, error) {
+	m.templates.Add(1)
+	defer m.templates.Add(-1)
 	request := m.request(parent)
 	// A block on a stale head will lose, and the pool is full of what the real chain has mined. An empty one
 	// costs this node and its peers nothing, and still wins if the heavier chain never comes.

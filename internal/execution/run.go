@@ -61,7 +61,8 @@ type node struct {
 	refusal atomic.Pointer[rest.Refusal] // Of the last network file that was refused.
 	// notFollowed is why the node has not installed the newest file by itself. Either pointer or error may be nil.
 	notFollowed atomic.Pointer[error]
-	isolated    atomic.Bool // See [node.noteIsolation].
+	isolated    atomic.Bool  // See [node.noteIsolation].
+	templates   atomic.Int32 // Those that are being built.
 	metrics     *prometheus.Registry
 	closers     []func() error // Run last first.
 
@@ -299,8 +300,8 @@ func (n *node) assemble(context.Context) (err error) {
 		Behind:    n.behind,
 		FarBehind: func() bool { return n.engine.FarBehind() || n.syncer.FarBehind() },
 		Hubs:      n.engine.Hubs,
-		Slow:      func() bool { return n.engine.Slow() || tuning.UnderPressure() }, Backlogged: n.pool.Throttled,
-		AtBlock: func() bool { return n.api.AtBlock() },
+		Slow:      func() bool { return n.engine.Slow() || tuning.UnderPressure() }, Backlogged: n.relayCanWait,
+		AtBlock: func() bool { return n.api.AtBlock() || n.templates.Load() > 0 || len(n.peers.Waiting()) > 0 },
 	})
 	n.engine.StallMs = n.txGossip.StallMs
 	n.engine.PeerAddress = n.host.Address()
@@ -312,7 +313,7 @@ func (n *node) assemble(context.Context) (err error) {
 	}
 	n.fileGossip = filegossip.New(n.host, n.revisions, n.Logger)
 	n.syncer = catchup.New(catchup.Config{
-		Host: n.host, Chain: n.chain, Peers: n.peers, Logger: n.Logger, PastMissedPlan: n.mayBePastMissedPlan,
+		Host: n.host, Chain: n.chain, Peers: n.peers, Logger: n.Logger, PastMissedPlan: n.mayBePastMissedPlan, UnderPressure: tuning.UnderPressure,
 		TrustedBlock: n.Settings.Engine.TrustedBlock, SnapshotBeyondBlocks: n.Settings.Engine.SnapshotBeyond,
 		SpareBytesPerSecond: cmp.Or(n.Settings.Engine.ServeMbitSMax, home.ServeMbitSMaxDefault) * 1e6 / 8,
 	})
@@ -328,6 +329,11 @@ func (n *node) assemble(context.Context) (err error) {
 
 // overloaded reports whether this node is short of processor time, or the network is.
 func (n *node) overloaded() bool { return n.engine.Slow() || n.pool.Throttled() }
+
+// relayCanWait reports whether transfers wait for seconds anyway, and the node has no time to spare. While blocks are mined they do.
+func (n *node) relayCanWait() bool {
+	return n.pool.Throttled() || tuning.UnderPressure() && n.chain.Status().Phase == handoff.PhaseWork
+}
 
 // freshPool is the pool as one who fills a block sees it: with what the gossip has yet to hand over.
 type freshPool struct{ *node }

@@ -22,8 +22,7 @@ import (
 )
 
 const (
-	lookEvery = 500 * time.Millisecond
-	// lookGap lets a burst of imports share one look at what is missing.
+	lookEvery     = 500 * time.Millisecond
 	lookGap       = 20 * time.Millisecond
 	retryAfter    = 500 * time.Millisecond
 	stuckLogEvery = 15 * time.Second
@@ -44,7 +43,9 @@ type Config struct {
 	SpareBytesPerSecond int
 	// PastMissedPlan reports whether a signed file that is not installed has ended mining.
 	PastMissedPlan func() bool
-	Logger         *slog.Logger
+	// UnderPressure reports whether the node is short of processor time. It may be nil.
+	UnderPressure func() bool
+	Logger        *slog.Logger
 }
 
 // Syncer keeps one chain supplied.
@@ -161,16 +162,24 @@ func (s *Syncer) Run(ctx context.Context) error {
 		case done := <-follower.done:
 			follower.follow(ctx, done)
 		case <-peersChanged:
-			resting = time.After(lookGap)
+			resting = s.rest()
 		case <-s.woken:
 		case <-ticker.C:
 			s.config.Host.PaceAnswers(growth(s.chain), s.chain.Status().Phase == handoff.PhaseHandoff)
 		case <-changed:
-			resting = time.After(lookGap)
+			resting = s.rest()
 		case <-resting:
 			resting = nil
 		}
 	}
+}
+
+// rest lets a burst of changes share one look at what is missing.
+func (s *Syncer) rest() <-chan time.Time {
+	if s.config.UnderPressure != nil && s.config.UnderPressure() {
+		return time.After(lookEvery)
+	}
+	return time.After(lookGap)
 }
 
 func isRefusal(err error) bool {

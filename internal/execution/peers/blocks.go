@@ -79,7 +79,18 @@ func (s *Set) screenBlock(ctx context.Context, from p2p.PeerID, message []byte) 
 func (s *Set) execute(ctx context.Context, a *arrival, block *ledger.Block) error {
 	defer s.arrivals.remove(a)
 	s.awaitEngine(ctx, block.Header.Parent)
+	s.giveWay(ctx, block)
 	return s.chain.Import(block)
+}
+
+// giveWay lets the best of the siblings that are waiting go first. The chain then only stores the others, where it would
+// have executed each and undone it for the next. Nobody can make the best wait, and it needs nothing more from any peer.
+func (s *Set) giveWay(ctx context.Context, block *ledger.Block) {
+	for _, other := range s.Waiting() {
+		if other.Header.Parent == block.Header.Parent && s.chain.Rule().Outweighs(&other.Header, &block.Header) {
+			s.awaitEngine(ctx, other.Header.Hash())
+		}
+	}
 }
 
 // Hold puts a block that this node has mined among those that are [Set.Waiting], until execute has imported it.
