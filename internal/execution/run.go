@@ -303,7 +303,7 @@ func (n *node) assemble(context.Context) (err error) {
 		Slow:      func() bool { return n.engine.Slow() || tuning.UnderPressure() }, Backlogged: n.relayCanWait,
 		AtBlock: func() bool { return n.api.AtBlock() || n.templates.Load() > 0 || len(n.peers.Waiting()) > 0 },
 	})
-	n.engine.StallMs = n.txGossip.StallMs
+	n.engine.StallMs = n.stallMs
 	n.engine.PeerAddress = n.host.Address()
 	exchange := compactblock.New(compactblock.Config{Host: n.host, ChainID: n.chain.ChainID(), Engine: n.engine.Filler(), Clock: n.Clock, Metrics: n.metrics})
 	n.onClose(exchange.Close)
@@ -333,6 +333,16 @@ func (n *node) overloaded() bool { return n.engine.Slow() || n.pool.Throttled() 
 // relayCanWait reports whether transfers wait for seconds anyway, and the node has no time to spare. While blocks are mined they do.
 func (n *node) relayCanWait() bool {
 	return n.pool.Throttled() || tuning.UnderPressure() && n.chain.Status().Phase == handoff.PhaseWork
+}
+
+// stallMs gives the consensus layer slack for the first payloads, under pressure. Later it goes by their executions, but
+// until then backups would race with proposers who are still at the terminal block.
+func (n *node) stallMs() uint64 {
+	const pressedStallMs = 750
+	if tuning.UnderPressure() && n.chain.Status().Phase != handoff.PhaseStaked {
+		return max(n.txGossip.StallMs(), pressedStallMs)
+	}
+	return n.txGossip.StallMs()
 }
 
 // freshPool is the pool as one who fills a block sees it: with what the gossip has yet to hand over.
