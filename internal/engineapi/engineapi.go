@@ -159,7 +159,7 @@ type Configuration struct {
 	// KnownVersion is the newest version of the rules that the process knows.
 	KnownVersion ledger.Version `json:"known_rule_changes"`
 	// StallMs comes only from the engine, and is no setting: it is how long lost packets have lately held up most of its links.
-	// Before the handoff a lack of processor time counts too.
+	// A lack of processor time counts too.
 	StallMs uint64 `json:"stall_ms,omitempty"`
 	// PeerAddress, likewise, is where other engines reach this one.
 	PeerAddress string `json:"peer_address,omitempty"`

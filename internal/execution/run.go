@@ -335,11 +335,11 @@ func (n *node) relayCanWait() bool {
 	return n.pool.Throttled() || tuning.UnderPressure() && n.chain.Status().Phase == handoff.PhaseWork
 }
 
-// stallMs gives the consensus layer slack for the first payloads, under pressure. Later it goes by their executions, but
-// until then backups would race with proposers who are still at the terminal block.
+// stallMs counts pressure as a stall, since that too holds up every message. Without the slack that this gives the consensus
+// layer, backups would race with proposers who are still at the terminal block, and every round would pass for overdue.
 func (n *node) stallMs() uint64 {
-	const pressedStallMs = 750
-	if tuning.UnderPressure() && n.chain.Status().Phase != handoff.PhaseStaked {
+	const pressedStallMs = 500
+	if tuning.UnderPressure() {
 		return max(n.txGossip.StallMs(), pressedStallMs)
 	}
 	return n.txGossip.StallMs()

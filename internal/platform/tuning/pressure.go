@@ -12,9 +12,9 @@ import (
 const (
 	// Pressure begins once the process has waited for so large a share of the time, and so many times as long as it ran.
 	// Bursts on a machine with time to spare stay below that.
-	waitedShareMin, waitedPerRunMin = 0.25, 3
+	waitedShareMin, waitedPerRunMin = 0.25, 5
 	pressedLooksMin                 = 2
-	// It ends after so many looks at which the process waited for less than it ran. What a node saves under pressure
+	// It ends after so many looks at which the process waited for at most twice as long as it ran. What a node saves under pressure
 	// lowers the pressure, so with one bar for both it would go to and fro.
 	easyLooksMin = 10
 )
@@ -50,7 +50,7 @@ func (p *pressure) look(now schedule, elapsed time.Duration) bool {
 	ran, waited := now.ran-p.last.ran, now.waited-p.last.waited
 	changes, looksMin := waited.Seconds() > waitedShareMin*elapsed.Seconds() && waited > waitedPerRunMin*ran, pressedLooksMin
 	if p.last = now; p.on {
-		changes, looksMin = waited <= ran, easyLooksMin
+		changes, looksMin = waited <= 2*ran, easyLooksMin
 	}
 	if p.against++; !changes {
 		p.against = 0

@@ -34,9 +34,9 @@ func TestPressureComesWithLongWaitsAndOutlastsItsOwnRelief(t *testing.T) {
 		{"one burst", 100, 900, 1, false},
 		{"the time after it", 100, 50, 1, false},
 		{"starving", 100, 900, pressedLooksMin, true},
-		{"relief", 80, 150, 60, true},
+		{"relief", 80, 250, 60, true},
 		{"a lull", 80, 10, easyLooksMin - 1, true},
-		{"its end", 80, 150, 1, true},
+		{"its end", 80, 250, 1, true},
 		{"time to spare", 80, 10, easyLooksMin, false},
 	} {
 		on := false

@@ -280,8 +280,14 @@ func (r *Router) maybeWiden() {
 	r.sendPending()
 }
 
-// timeoutMs is how long a vote may go unanswered before more is tried.
-func (r *Router) timeoutMs() uint64 { return r.Clock.SlotMs * 3 / 2 }
+// timeoutMs is how long a vote may go unanswered before more is tried. A frugal node takes the other voters to be as slow
+// as it is, and more messages would only slow them further.
+func (r *Router) timeoutMs() uint64 {
+	if r.frugal {
+		return r.Clock.SlotMs * 3
+	}
+	return r.Clock.SlotMs * 3 / 2
+}
 
 // since measures either way, so that a clock set back does not stop the timers.
 func (r *Router) since(timeMs uint64) uint64 { return max(r.nowMs, timeMs) - min(r.nowMs, timeMs) }

@@ -107,7 +107,7 @@ func TestFrugalHostsGoRoundAggregatorsThatAreSilent(t *testing.T) {
 		}
 		f.vote()
 		for range silent / 4 * 3 {
-			f.pass(f.timeoutMs() / 2)
+			f.pass(f.routers[0].timeoutMs() / 2)
 		}
 		for _, r := range f.routers {
 			if !f.dead[r.Self] && !f.certified[r.Self] {
