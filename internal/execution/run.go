@@ -313,7 +313,8 @@ func (n *node) assemble(context.Context) (err error) {
 	}
 	n.fileGossip = filegossip.New(n.host, n.revisions, n.Logger)
 	n.syncer = catchup.New(catchup.Config{
-		Host: n.host, Chain: n.chain, Peers: n.peers, Logger: n.Logger, PastMissedPlan: n.mayBePastMissedPlan, UnderPressure: tuning.UnderPressure,
+		Host: n.host, Chain: n.chain, Peers: n.peers, Logger: n.Logger, PastMissedPlan: n.mayBePastMissedPlan,
+		UnderPressure: tuning.UnderPressure, Hurry: tuning.Hurry,
 		TrustedBlock: n.Settings.Engine.TrustedBlock, SnapshotBeyondBlocks: n.Settings.Engine.SnapshotBeyond,
 		SpareBytesPerSecond: cmp.Or(n.Settings.Engine.ServeMbitSMax, home.ServeMbitSMaxDefault) * 1e6 / 8,
 	})

@@ -45,7 +45,10 @@ type Config struct {
 	PastMissedPlan func() bool
 	// UnderPressure reports whether the node is short of processor time. It may be nil.
 	UnderPressure func() bool
-	Logger        *slog.Logger
+	// Hurry, unless nil, is called again and again during a long fetch. A returner on a full machine uses as little as an
+	// idle node, and would otherwise be left with one core for signatures and state together.
+	Hurry  func()
+	Logger *slog.Logger
 }
 
 // Syncer keeps one chain supplied.
@@ -165,6 +168,9 @@ func (s *Syncer) Run(ctx context.Context) error {
 			resting = s.rest()
 		case <-s.woken:
 		case <-ticker.C:
+			if s.config.Hurry != nil && s.Fetching() {
+				s.config.Hurry()
+			}
 			s.config.Host.PaceAnswers(growth(s.chain), s.chain.Status().Phase == handoff.PhaseHandoff)
 		case <-changed:
 			resting = s.rest()
