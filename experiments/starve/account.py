@@ -6,7 +6,7 @@ account.py OUT PART FROM TO [PATTERN [LEAST]]    the calls of engine or consensu
 """
 import collections, datetime, os, pickle, re, subprocess, sys
 
-HZ, NODE_CORES = 99, 8
+HZ = 99
 # A sample goes to the first kind that any function on its stack matches.
 KINDS = [(name, re.compile(pattern)) for name, pattern in [
     ("garbage", r"gcBgMarkWorker|gcAssistAlloc|bgsweep|bgscavenge|gcMarkTermination|gcStart"),
@@ -50,7 +50,7 @@ def read(out):
         elif line != "\n":
             pid, cpu, time = line.split()[:3]
             samples.append((int(pid), int(cpu[1:-1]), float(time[:-1]), []))
-    cores = sorted({cpu for _, cpu, _, _ in samples})[:NODE_CORES]
+    cores = {int(core) for core in re.search(r"share the cores \[(.*?)\]", open(f"{out}/log").read())[1].split()}
     samples = [(parts.get(pid, "others"), time, tuple(stack)) for pid, cpu, time, stack in samples if cpu in cores]
     pickle.dump(samples, open(f"{out}/samples", "wb"))
     return samples

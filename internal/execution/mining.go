@@ -11,6 +11,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/builder"
 	"github.com/larchmont-pay/larchmont/internal/execution/miner"
 	"github.com/larchmont-pay/larchmont/internal/handoff"
+	"github.com/larchmont-pay/larchmont/internal/platform/tuning"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -63,6 +64,9 @@ func (m mining) Template(ctx context.Context, parent wire.Hash, keep func(wire.H
 		request.Waiting = m.candidates(ctx, request.TimeMs, keep)
 	}
 	blockTime := time.Duration(m.network.Genesis.BlockTimeMs) * time.Millisecond
+	if tuning.UnderPressure() { // Its time then goes mostly on waiting, and a block that is cut short costs peers as long a search.
+		blockTime *= 2
+	}
 	request.FillUntil = time.Now().Add(blockTime / fillsPerBlockTime)
 	block, err := m.chain.BuildFor(ctx, request)
 	return block, cmp.Or(err, ctx.Err())

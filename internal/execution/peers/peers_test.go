@@ -3,12 +3,16 @@ package peers
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/compactblock"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
@@ -241,5 +245,32 @@ func TestABlockThatOvertakesItsParentWaitsWhileOnlyTheParentIsFetched(t *testing
 			t.Error("the block was not passed on")
 		}
 		node.WantHead(mined[1])
+	})
+}
+
+func TestOfSiblingsThatWaitTogetherOnlyTheBestIsExecuted(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		network := chaintest.NewNetwork(t)
+		var moves atomic.Int32
+		node := network.Node(nil, func(config *chain.Config) { config.OnHeadChange = func(chain.HeadChange) { moves.Add(1) } })
+		worse, _ := largeBlock(network, network.Node(nil))
+		best := worse
+		for node.Rule().Weight(&best.Header) == node.Rule().Weight(&worse.Header) {
+			best, _ = largeBlock(network, network.Node(nil))
+		}
+		if node.Rule().Outweighs(&worse.Header, &best.Header) {
+			worse, best = best, worse
+		}
+		set := newSet(t, node)
+		first, second := set.Hold(worse), set.Hold(best)
+		done := make(chan error)
+		go func() { done <- first(t.Context()) }()
+		synctest.Wait()
+		if err := errors.Join(second(t.Context()), <-done); err != nil {
+			t.Fatal(err)
+		}
+		if node.WantHead(best); moves.Load() != 1 || !node.Has(worse.Header.Hash()) {
+			t.Errorf("the head moved %d times, and the other block is stored: %t", moves.Load(), node.Has(worse.Header.Hash()))
+		}
 	})
 }
