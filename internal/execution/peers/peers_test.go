@@ -253,13 +253,11 @@ func TestOfSiblingsThatWaitTogetherOnlyTheBestIsExecuted(t *testing.T) {
 		network := chaintest.NewNetwork(t)
 		var moves atomic.Int32
 		node := network.Node(nil, func(config *chain.Config) { config.OnHeadChange = func(chain.HeadChange) { moves.Add(1) } })
-		worse, _ := largeBlock(network, network.Node(nil))
-		best := worse
-		for node.Rule().Weight(&best.Header) == node.Rule().Weight(&worse.Header) {
-			best, _ = largeBlock(network, network.Node(nil))
-		}
-		if node.Rule().Outweighs(&worse.Header, &best.Header) {
-			worse, best = best, worse
+		maker := network.Node(nil)
+		best, _ := largeBlock(network, maker)
+		worse := maker.Make(ledger.KindWork, maker.GenesisBlock(), 8*chaintest.BlockTimeMs, best.Body.Transfers...)
+		if !node.Rule().Outweighs(&best.Header, &worse.Header) {
+			t.Fatal("the later sibling is no lighter")
 		}
 		set := newSet(t, node)
 		first, second := set.Hold(worse), set.Hold(best)
