@@ -17,6 +17,17 @@ const (
 	feeProofRest = 20
 )
 
+// Fees returns the network's least fee, and the fee that [Client.Sign] would give a plain transfer.
+func (c *Client) Fees(ctx context.Context) (least, suggested ledger.Amount, err error) {
+	if err = c.renew(ctx); err != nil {
+		return 0, 0, err
+	}
+	if least, suggested, err = c.fees(ctx, Order{}); err == nil {
+		suggested, err = Order{}.fee(least, suggested, 1)
+	}
+	return least, suggested, err
+}
+
 // fees returns the network's least fee, and the suggestion that the order goes by.
 func (c *Client) fees(ctx context.Context, order Order) (least, suggested ledger.Amount, _ error) {
 	found, err := c.candidates(ctx)

@@ -258,6 +258,15 @@ func printable(remark string) string {
 	}, fmt.Sprintf("%.*s", remarkRunesMax, remark))
 }
 
+// AnyNodeSays reports whether some node's refusal in an error has that code. It is only that node's word.
+func AnyNodeSays(err error, code rest.Code) bool {
+	if problem, ok := errors.AsType[*rest.Problem](err); !ok || problem.Code == code {
+		return ok
+	}
+	var joined interface{ Unwrap() []error }
+	return errors.As(err, &joined) && slices.ContainsFunc(joined.Unwrap(), func(err error) bool { return AnyNodeSays(err, code) })
+}
+
 func hasCode(err error, codes ...rest.Code) bool {
 	problem, ok := errors.AsType[*rest.Problem](err)
 	return ok && slices.Contains(codes, problem.Code)

@@ -56,8 +56,10 @@ func unsettledIfStopped(cmd *cobra.Command) *cobra.Command {
 	run := cmd.RunE
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		err := run(cmd, args)
-		if cmd.Context().Err() != nil || hidesAnEarlierRun(cmd, err) {
+		if cmd.Context().Err() != nil {
 			return unsettled(err)
+		} else if hidesAnEarlierRun(cmd, err) {
+			return advising(err, "Mend or restore that file, and run the same command again")
 		}
 		return err
 	}
@@ -136,6 +138,7 @@ func rootCommand() *cobra.Command {
 		receiptCommand(),
 		statementCommand(),
 		webhooksCommand(),
+		proxyCommand(),
 		openAPICommand(),
 	)
 	addGroup(root, "Prepare the handoff:",

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -76,15 +75,7 @@ func (p *payment) needsAnotherPayer(ctx context.Context, saved ledger.Transfer) 
 		return false
 	}
 	status, err := awaitOutcome(ctx, p.nodes, saved, p.timeout, enoughNever)
-	return status.Status != rest.Included && anyNodeSays(err, rest.CodeUnfunded)
-}
-
-func anyNodeSays(err error, code rest.Code) bool {
-	if problem, ok := errors.AsType[*rest.Problem](err); !ok || problem.Code == code {
-		return ok
-	}
-	var joined interface{ Unwrap() []error }
-	return errors.As(err, &joined) && slices.ContainsFunc(joined.Unwrap(), func(err error) bool { return anyNodeSays(err, code) })
+	return status.Status != rest.Included && client.AnyNodeSays(err, rest.CodeUnfunded)
 }
 
 // orderSigner signs an order as its fee's payer.

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/larchmont-pay/larchmont/client"
+	"github.com/larchmont-pay/larchmont/protocol/receipt"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -73,6 +74,8 @@ func refundCommand() *cobra.Command {
 		switch status.Receipt = nil; {
 		case errors.Is(err, client.ErrNotRefundable) || errors.Is(err, client.ErrOutsideGrant):
 			return exitError{exitRejected, err}
+		case asked.Receipt != nil && errors.Is(err, receipt.ErrInvalid):
+			return advising(err, "Give a sound copy of the receipt, or the payment's id")
 		case errors.Is(err, client.ErrUnknown) || canProveNothing(err):
 			shown := show(cmd, map[string]any{"status": "unknown", "final": false}, "unknown")
 			return errors.Join(shown, exitError{exitNotKnown, fmt.Errorf("%w\nIt is safe to run this again", err)})

@@ -66,7 +66,7 @@ func statementCommand() *cobra.Command {
 			return err
 		}
 		s, err := statement.Fetch(cmd.Context(), nodes, address, period, *timeout)
-		if errors.Is(err, statement.ErrNoEnd) || errors.Is(err, client.ErrHistoryMissing) || anyNodeSays(err, rest.CodeHistoryUnavailable) {
+		if errors.Is(err, statement.ErrNoEnd) || errors.Is(err, client.ErrHistoryMissing) || client.AnyNodeSays(err, rest.CodeHistoryUnavailable) {
 			return exitError{exitNotKnown, err}
 		} else if err != nil {
 			return err

@@ -75,13 +75,13 @@ func endOnPanic(handler http.Handler) http.Handler {
 // ServeAdmin is [Serve] for a port that has no log-in, and which any local user or web page can
 // reach. The address is the one that the operator gave it.
 func ServeAdmin(ctx context.Context, listener net.Listener, address string, handler http.Handler) error {
-	server := &http.Server{Handler: refuseWebPages(address, handler), ReadTimeout: headerTimeout, MaxHeaderBytes: adminHeaderBytesMax}
+	server := &http.Server{Handler: RefuseWebPages(address, handler), ReadTimeout: headerTimeout, MaxHeaderBytes: adminHeaderBytesMax}
 	return serve(ctx, netutil.LimitListener(listener, adminConnectionsMax), server)
 }
 
-// refuseWebPages defends against DNS rebinding, in which a page that the operator visits points its
+// RefuseWebPages defends against DNS rebinding, in which a page that the operator visits points its
 // own name at this machine and so reads the port. Such a request carries the page's name as its Host.
-func refuseWebPages(address string, handler http.Handler) http.Handler {
+func RefuseWebPages(address string, handler http.Handler) http.Handler {
 	ownName := (&url.URL{Host: address}).Hostname()
 	handler = http.NewCrossOriginProtection().Handler(handler)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

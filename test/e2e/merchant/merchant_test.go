@@ -58,6 +58,7 @@ func TestAMerchantThroughTheHandoff(t *testing.T) {
 		{"refunds are listed, and never pass their sale", (*world).partialRefund},
 		{"splits and holds that are killed and run again are made once", (*world).killedBundles},
 		{"a till hears of its own payment, or that there was none", (*world).till},
+		{"Python and Java pay through the proxy, which passes on no lie", (*world).proxy},
 		{"equal orders are each paid", (*world).equalOrders},
 		{"a payroll that is killed, edited and run again pays each row once", (*world).killedPayroll},
 		{"a feed outlasts its node", (*world).feed},

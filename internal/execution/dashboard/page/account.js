@@ -35,7 +35,7 @@ function details({ kind, amount, counterparty, reference, memo, sale, entry }, a
       link("account", counterparty),
     ),
     sale && h("div", h("span.quiet", "for the sale "), link("transfer", sale.id)),
-    text && h("div.note", h("bdi", text)),
+    text && h("div.note.memo", h("bdi", text)),
     order && h("div.note.hash.quiet", { title: "The order's reference" }, order),
   ];
 }
