@@ -58,7 +58,10 @@ func ask[Answer any](t *testing.T, url string, body any, want int) (answer Answe
 	t.Helper()
 	method := map[bool]string{true: http.MethodGet, false: http.MethodPost}[body == nil]
 	await(t, url, func() bool {
-		response := must(http.DefaultClient.Do(must(http.NewRequestWithContext(patient(t), method, url, bytes.NewReader(must(json.Marshal(body))(t))))(t)))(t)
+		response, err := http.DefaultClient.Do(must(http.NewRequestWithContext(patient(t), method, url, bytes.NewReader(must(json.Marshal(body))(t))))(t))
+		if err != nil {
+			t.Fatal(err)
+		}
 		defer response.Body.Close()
 		text := must(io.ReadAll(response.Body))(t)
 		if response.StatusCode != want && response.StatusCode == http.StatusServiceUnavailable {
@@ -132,7 +135,10 @@ func (w *world) proxiedFeed(t *testing.T, proxy string) {
 
 	request := must(http.NewRequestWithContext(patient(t), http.MethodGet, proxy+path, nil))(t)
 	request.Header = http.Header{"Accept": {"text/event-stream"}, "Last-Event-Id": {one.NextCursor}}
-	stream := must(http.DefaultClient.Do(request))(t)
+	stream, err := http.DefaultClient.Do(request)
+	if err != nil {
+		t.Fatal(err)
+	}
 	defer stream.Body.Close()
 	event := fmt.Sprintf("id: %s\ndata: %s\n\n", want.Transfers[2].Cursor, must(json.Marshal(want.Transfers[2]))(t))
 	if got := string(must(io.ReadAll(io.LimitReader(stream.Body, int64(len(event)))))(t)); got != event {
