@@ -144,6 +144,7 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [lasting-receipts](lasting-receipts.md): whose word a verifier takes, and what a year of eras costs it.
 - [bundles](bundles.md): one type for both kinds of transfer, and counters that are money.
 - [grants](grants.md): other keys act for an account, and seven things that the prototype had wrong.
+- [wallet](wallet.md): a static page whose key is a passkey's, and what a link or a node could have made it do.
 - [refunds](refunds.md): a refund that reads the ledger first, and a bundle that callers share.
 - [a-tills-calls](a-tills-calls.md): waiting for one reference, requests that expire, and a clock that only moves forward.
 - [payrolls](payrolls.md): equal rows, and signing 100,000 as they are sent.
@@ -204,6 +205,7 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [a-cheaper-load](a-cheaper-load.md): where the lab's own processor time went, and what is left.
 - [one-queue](one-queue.md): CI's whole networks, longest first, on a quiet machine.
 - [real-tcp](real-tcp.md): a namespace for each node, and the collapse that our links hid.
+- [datagrams](datagrams.md): a second carrier for links that lose packets, and why BBR is not always on.
 - [simulator-under-the-newest-rules](simulator-under-the-newest-rules.md): stories that tested nothing, and four planted bugs that went uncaught.
 - [tests-under-the-newest-rules](tests-under-the-newest-rules.md): every test that was ported, pinned or deleted.
 

@@ -34,13 +34,14 @@ export { NotFreshError, NotRefundableError, NotWholeError, OutsideGrantError } f
 export type { FollowOptions } from "./feed.js";
 export { accountOf, grantId, isFull, periodAt } from "./grant.js";
 export type { OpenList } from "./grant-status.js";
-export { movementsOf } from "./movements.js";
+export { changeBy, movementsOf } from "./movements.js";
 export type { PayAllOptions, Totals } from "./payroll.js";
 export type { NetworkFile } from "./receipt/network.js";
 export { NewerRulesError, NoValidatorsError, OtherEraError, StaleCheckpointError } from "./errors.js";
 export { parseReceipt } from "./receipt/parse.js";
 export type { CheckpointStore, VerifierOptions } from "./receipt/trust.js";
 export { Verifier, type Proved, type ProveOptions, type Source } from "./receipt/verifier.js";
+export type { RecentOptions } from "./recent.js";
 export type { RefundOptions, RefundOutcome } from "./refund.js";
 export { formatRequest, parseRequest, qrCode, requestLink, type PaymentRequest } from "./request.js";
 export { accept, checkRequestedGrant, paidTowards } from "./request-terms.js";
