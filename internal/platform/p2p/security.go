@@ -25,19 +25,35 @@ func (h *Host) newSecurity(id protocol.ID, key crypto.PrivKey, muxers []upgrader
 }
 
 func (s *security) SecureInbound(ctx context.Context, conn net.Conn, id PeerID) (sec.SecureConn, error) {
-	return s.Transport.SecureInbound(ctx, s.adopt(conn), id)
+	return s.secure(ctx, conn, id, s.Transport.SecureInbound)
 }
 
 func (s *security) SecureOutbound(ctx context.Context, conn net.Conn, id PeerID) (sec.SecureConn, error) {
-	return s.Transport.SecureOutbound(ctx, s.adopt(conn), id)
+	return s.secure(ctx, conn, id, s.Transport.SecureOutbound)
 }
 
-func (s *security) adopt(conn net.Conn) net.Conn {
-	s.host.congestion.Store(askForBBR(conn))
-	return newSocket(conn, &s.host.holder)
+// A securedConn remembers the socket beneath it.
+type securedConn struct {
+	sec.SecureConn
+
+	socket net.Conn
 }
 
-// Congestion names TCP's congestion control on the host's newest connection. It is empty until there is one, and outside Linux.
+func (s *security) secure(
+	ctx context.Context, conn net.Conn, id PeerID, shakeHands func(context.Context, net.Conn, PeerID) (sec.SecureConn, error),
+) (sec.SecureConn, error) {
+	socket := newSocket(conn, &s.host.holder)
+	if kernel, is := socket.(interface{ CongestionInLoss() string }); is && s.host.Congestion() != "bbr" {
+		s.host.congestion.Store(kernel.CongestionInLoss())
+	}
+	secured, err := shakeHands(ctx, socket, id)
+	if err != nil {
+		return nil, err
+	}
+	return &securedConn{SecureConn: secured, socket: socket}, nil
+}
+
+// Congestion names the congestion control that TCP has while it loses packets. It is empty until there is a connection, and outside Linux.
 func (h *Host) Congestion() string {
 	name, _ := h.congestion.Load().(string)
 	return name
