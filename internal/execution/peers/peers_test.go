@@ -254,17 +254,21 @@ func TestOfSiblingsThatWaitTogetherOnlyTheBestIsExecuted(t *testing.T) {
 		var moves atomic.Int32
 		node := network.Node(nil, func(config *chain.Config) { config.OnHeadChange = func(chain.HeadChange) { moves.Add(1) } })
 		maker := network.Node(nil)
-		best, _ := largeBlock(network, maker)
-		worse := maker.Make(ledger.KindWork, maker.GenesisBlock(), 8*chaintest.BlockTimeMs, best.Body.Transfers...)
-		if !node.Rule().Outweighs(&best.Header, &worse.Header) {
-			t.Fatal("the later sibling is no lighter")
+		first, _ := largeBlock(network, maker)
+		node.Take(first)
+		moves.Store(0)
+		transfers := make([]ledger.Transfer, compactblock.WholeMax+1)
+		for i := range transfers {
+			transfers[i] = network.Pay(0, network.Address(1), 1)
 		}
+		// A later block is easier, and so lighter.
+		best, worse := maker.Mine(first, transfers...), maker.Make(ledger.KindWork, first, 8*chaintest.BlockTimeMs, transfers...)
 		set := newSet(t, node)
-		first, second := set.Hold(worse), set.Hold(best)
+		executeWorse, executeBest := set.Hold(worse), set.Hold(best)
 		done := make(chan error)
-		go func() { done <- first(t.Context()) }()
+		go func() { done <- executeWorse(t.Context()) }()
 		synctest.Wait()
-		if err := errors.Join(second(t.Context()), <-done); err != nil {
+		if err := errors.Join(executeBest(t.Context()), <-done); err != nil {
 			t.Fatal(err)
 		}
 		if node.WantHead(best); moves.Load() != 1 || !node.Has(worse.Header.Hash()) {
