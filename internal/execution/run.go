@@ -307,7 +307,10 @@ func (n *node) assemble(context.Context) (err error) {
 	n.engine.PeerAddress = n.host.Address()
 	exchange := compactblock.New(compactblock.Config{Host: n.host, ChainID: n.chain.ChainID(), Engine: n.engine.Filler(), Clock: n.Clock, Metrics: n.metrics})
 	n.onClose(exchange.Close)
-	n.peers, err = peers.New(peers.Config{Host: n.host, Chain: n.chain, Short: exchange, Logger: n.Logger, UnderPressure: tuning.UnderPressure})
+	n.peers, err = peers.New(peers.Config{
+		Host: n.host, Chain: n.chain, Short: exchange, Logger: n.Logger,
+		UnderPressure: tuning.UnderPressure, Mines: n.Settings.Engine.HashesPerSecond > 0,
+	})
 	if err != nil {
 		return err
 	}

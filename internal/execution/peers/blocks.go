@@ -8,6 +8,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/compactblock"
 	"github.com/larchmont-pay/larchmont/internal/execution/headers"
 	"github.com/larchmont-pay/larchmont/internal/handoff"
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -21,6 +22,8 @@ const (
 	// orphanWaitMax is enough to fetch a parent on a slow line, and less than a pool remembers a signature.
 	orphanWaitMax   = 10 * time.Second
 	orphanLookEvery = 20 * time.Millisecond
+	// siblingWaitMax is about how long a block takes to reach every miner.
+	siblingWaitMax = 1200 * time.Millisecond
 	// earlyMaxMs is how long before it is due a block is worth filling, checking and holding.
 	earlyMaxMs = 4000
 )
@@ -78,9 +81,24 @@ func (s *Set) screenBlock(ctx context.Context, from p2p.PeerID, message []byte) 
 // execute imports an arrival's block once its parent has been.
 func (s *Set) execute(ctx context.Context, a *arrival, block *ledger.Block) error {
 	defer s.arrivals.remove(a)
+	if wait := s.waitForSiblings(&block.Header); wait > 0 {
+		await.Sleep(ctx, wait)
+	}
 	s.awaitEngine(ctx, block.Header.Parent)
 	s.giveWay(ctx, block)
 	return s.chain.Import(block)
+}
+
+// waitForSiblings is how long a block is left unexecuted, in case a better sibling is on its way. About half of all heights
+// have one, and each costs an execution and a reorg. Nothing waits for the head of a node that does not mine, until the handoff is near.
+func (s *Set) waitForSiblings(header *ledger.Header) time.Duration {
+	const nearBlocks = 3
+	threshold := s.chain.Rule().Threshold
+	near := threshold != 0 && header.TotalWork+nearBlocks*header.Difficulty >= threshold
+	if s.mines || !s.underPressure() || near || header.TransferCount <= compactblock.WholeMax {
+		return 0
+	}
+	return min(time.Duration(s.chain.Genesis().BlockTimeMs)*time.Millisecond, siblingWaitMax)
 }
 
 // giveWay lets the best of the siblings that are waiting go first. The chain then only stores the others, where it would

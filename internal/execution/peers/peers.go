@@ -41,6 +41,7 @@ type Config struct {
 	Logger *slog.Logger
 	// UnderPressure reports whether the node is short of processor time. It may be nil.
 	UnderPressure func() bool
+	Mines         bool
 }
 
 // Peer is a neighbour that has said where it stands.
@@ -81,6 +82,7 @@ type Set struct {
 	arrivals arrivals
 
 	underPressure func() bool
+	mines         bool
 
 	mu    sync.Mutex // Guards the fields below.
 	peers map[p2p.PeerID]Peer
@@ -96,7 +98,10 @@ func New(config Config) (*Set, error) {
 	s := &Set{
 		host: config.Host, chain: config.Chain, log: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		Route: newRoute(config.Host), exchange: config.Short, changed: make(chan struct{}, 1), peers: map[p2p.PeerID]Peer{},
-		underPressure: config.UnderPressure,
+		underPressure: config.UnderPressure, mines: config.Mines,
+	}
+	if s.underPressure == nil {
+		s.underPressure = func() bool { return false }
 	}
 	s.statuses = s.host.Stream(p2p.StreamConfig{
 		Name: "status/1", MessageBytesMax: statusBytesMax, QueueBytesMax: statusBytesMax,
@@ -128,7 +133,7 @@ func (s *Set) Run(ctx context.Context) error {
 		if !status.Finalized.Hash.IsZero() {
 			s.blocks.Leave()
 			pause = announceSettledEvery
-		} else if s.underPressure != nil && s.underPressure() {
+		} else if s.underPressure() {
 			pause = announcePressedAfter
 		}
 		await.Signal(ctx, changed, repeatEvery)

@@ -276,3 +276,25 @@ func TestOfSiblingsThatWaitTogetherOnlyTheBestIsExecuted(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyANodeUnderPressureThatDoesNotMineWaitsForSiblingsAndNotNearTheHandoff(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		network := chaintest.NewNetwork(t)
+		block, _ := largeBlock(network, network.Node(nil))
+		for _, c := range []struct {
+			pressed, mines bool
+			terminalAt     uint64
+			waits          bool
+		}{{true, false, 50, true}, {false, false, 50, false}, {true, true, 50, false}, {true, false, 3, false}} {
+			node := network.Node(chaintest.ThresholdAt(c.terminalAt))
+			set, began := newSet(t, node), time.Now()
+			set.underPressure, set.mines = func() bool { return c.pressed }, c.mines
+			if err := set.Hold(block)(t.Context()); err != nil {
+				t.Fatal(err)
+			}
+			if node.WantHead(block); time.Since(began) > 0 != c.waits || time.Since(began) > siblingWaitMax {
+				t.Errorf("%+v: it waited %v", c, time.Since(began))
+			}
+		}
+	})
+}

@@ -25,7 +25,7 @@ func TestPressureComesWithLongWaitsAndOutlastsItsOwnRelief(t *testing.T) {
 	var counts schedule
 	for _, step := range []struct {
 		what            string
-		ranMs, waitedMs time.Duration
+		ranMs, waitedMs int
 		looks           int
 		want            bool
 	}{
@@ -41,7 +41,7 @@ func TestPressureComesWithLongWaitsAndOutlastsItsOwnRelief(t *testing.T) {
 	} {
 		on := false
 		for range step.looks {
-			counts = schedule{counts.ran + step.ranMs*time.Millisecond, counts.waited + step.waitedMs*time.Millisecond}
+			counts = schedule{counts.ran + time.Duration(step.ranMs)*time.Millisecond, counts.waited + time.Duration(step.waitedMs)*time.Millisecond}
 			on = gauge.look(counts, time.Second)
 		}
 		if on != step.want {
