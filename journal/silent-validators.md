@@ -29,6 +29,7 @@ The record gains no field. `KeptAt` and `Saved` take the places that suspension'
 | Ten years in the registry, with the real spans: 38,497 eras, 100 validators of 1 to 6 stakes, 5% of the first set lost a year | Half was lost, and 47% returned. At worst 9.1% of the set was silent. The rules changed in years 4 and 9, each within nine days |
 | `simulate years decade`: the real core and its audit, with an era for a day, 5 of 100 validators lost a year, and an attacker with 10 (one seed, 8 minutes) | Every promise held for 3,654 days. The longest stall was 10 slots. The rules changed twice, and nobody who was there lost a seat |
 | `simulate years exodus`: the same, with 14% lost at once and an attacker that censors signs | The rules changed between days 30 and 52. The first two retired a month apart. With 22% lost they did not change |
+| Four real nodes with an era of 2.4 s for a day, and two keys of 0.33% switched off (one run) | One retired in era 108. The other, whose owner sent a stay, kept its seat and voted on its return. The Go and TypeScript verifiers followed from the network file |
 | An attacker of 33, 30, 25 and 20% that silences one large validator, or many of 1% | No sooner than 4, 13, 28 and 43 months, which is the bound of [consensus.md](../docs/consensus.md#silent-validators) |
 
 ## What it does not do

@@ -14,6 +14,8 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/operator"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/revisions"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 )
 
@@ -126,7 +128,7 @@ func beaconGenesisCommand() *cobra.Command {
 	dir := homeFlag(cmd)
 	plan := operator.BeaconPlan{Rules: network.DefaultRules()}
 	flags := cmd.Flags()
-	out := flags.String("out", "", "the file to write. Read it before you install it: only a deserted beacon genesis can be replaced")
+	out := flags.String("out", "", "the file to write. Read it before you install it: once a day is planned, only a deserted beacon genesis can be replaced")
 	flags.Uint64Var(&plan.Depth, "depth", 1000, "count deposits up to the block this far below the head")
 	flags.DurationVar(&plan.StartIn, "start-in", 24*time.Hour, "when slot 0 begins; leave time for every operator to take the file")
 	slot := flags.Duration("slot", time.Duration(plan.Rules.SlotMs)*time.Millisecond, "the length of a slot")
@@ -143,6 +145,13 @@ func beaconGenesisCommand() *cobra.Command {
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		plan.Rules.SlotMs = uint64(max(slot.Milliseconds(), 0))
 		plan.Overrule = namesSequence(cmd)
+		before, err := home.ReadNetwork(dir.NetworkFile())
+		if err != nil {
+			return err
+		}
+		if old := before.Beacon(); old != nil && !before.Handoff.Deserted {
+			keepRules(cmd, &plan.Rules, old.Rules)
+		}
 		file, late, err := operator.WithBeaconGenesis(cmd.Context(), *dir, plan)
 		if err != nil {
 			return err
@@ -153,7 +162,7 @@ func beaconGenesisCommand() *cobra.Command {
 		beacon := file.Beacon()
 		what := fmt.Sprintf("a beacon chain of %d validators from block %s, starting %s", len(beacon.Validators), beacon.DepositBlock, formatTime(beacon.TimeMs))
 		if old := file.Handoff.Replaces; old != nil {
-			what += fmt.Sprintf("\nIt %s. %d payers are refunded after the handoff.", describeReplaced(old), len(beacon.Refunds))
+			what += fmt.Sprintf("\nIt %s.%s %d payers are refunded after the handoff.", describeReplaced(old), describeLeftOut(before, file), len(beacon.Refunds))
 		} else if len(beacon.Refunds) > 0 {
 			what += fmt.Sprintf("\n%d payers have deposits that were faulty, or lost their seats to larger ones, and are refunded after the handoff.", len(beacon.Refunds))
 		}
@@ -163,6 +172,41 @@ func beaconGenesisCommand() *cobra.Command {
 		return writeNetwork(cmd, *out, file, file.Signers, what)
 	}
 	return cmd
+}
+
+// keepRules gives a genesis that is drawn again the old one's constants, but for those that flags name.
+func keepRules(cmd *cobra.Command, rules *network.Rules, old network.Rules) {
+	for flag, field := range map[string]struct {
+		to   *uint64
+		from uint64
+	}{
+		"slot": {&rules.SlotMs, old.SlotMs}, "epoch-slots": {&rules.EpochSlots, old.EpochSlots},
+		"min-stake": {(*uint64)(&rules.MinStake), uint64(old.MinStake)}, "era-slots": {&rules.EraSlots, old.EraSlots},
+		"withdrawal-delay-slots": {&rules.WithdrawalDelaySlots, old.WithdrawalDelaySlots}, "notice-slots": {&rules.NoticeSlots, old.NoticeSlots},
+	} {
+		if !cmd.Flags().Changed(flag) {
+			*field.to = field.from
+		}
+	}
+}
+
+// describeLeftOut is empty unless a file draws the beacon genesis of the one before again.
+func describeLeftOut(before, file *network.File) string {
+	if !file.Handoff.Redraws(before.Handoff) {
+		return ""
+	}
+	seated := map[bls.PublicKey]bool{}
+	for _, v := range file.Beacon().Validators {
+		seated[v.Key] = true
+	}
+	var count int
+	var stake, total ledger.Amount
+	for _, v := range before.Beacon().Validators {
+		if total += v.Stake; !seated[v.Key] {
+			count, stake = count+1, stake+v.Stake
+		}
+	}
+	return fmt.Sprintf("\nIt leaves out %d validators, with %.1f%% of the stake. Nodes refuse it if they have heard those in the last day.", count, 100*float64(stake)/float64(total))
 }
 
 func installCommand() *cobra.Command {

@@ -293,6 +293,9 @@ func describeEnd(file *network.File) string {
 }
 
 func describeReplaced(old *network.Replaced) string {
+	if old.Redrawn > 0 {
+		return fmt.Sprintf("DRAWS beacon genesis %s AGAIN, for good: those who stay keep their keys and deposits", old.Beacon.Short())
+	}
 	return fmt.Sprintf("REPLACES beacon genesis %s for good, and returns its deposits of %s", old.Beacon.Short(), old.Deposited)
 }
 

@@ -11,8 +11,12 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	program "github.com/larchmont-pay/larchmont/internal/platform/process"
 	"github.com/larchmont-pay/larchmont/internal/rollcall"
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/network"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 // rollIntervalMin is how soon a roll follows the last if hosts have come, or have taken this node's settings.
@@ -24,6 +28,10 @@ type lastRoll struct {
 	at        time.Time
 	hosts     int
 	signalled ledger.Amount
+
+	genesis  wire.Hash
+	founders []network.Validator
+	votedMs  []uint64 // When each of those was last found voting.
 }
 
 // cardOf is what a node says of itself for the roll call.
@@ -62,5 +70,28 @@ func (n *node) roll(view *driver.View, votes *aggregation.Status) *rollcall.Roll
 			Voting: votesNow && votes.Online.Has(place),
 		}
 	}
-	return rollcall.Take(n.Clock.NowMs(), uint64(heard.Committee.Era), answers)
+	roll := rollcall.Take(n.Clock.NowMs(), uint64(heard.Committee.Era), answers)
+	roll.Heard = rest.Heard{Genesis: last.genesis, Validators: wire.Bytes(last.heardLately(roll, heard, answers))}
+	return roll
+}
+
+// heardLately picks the founders that have voted or signed a host record in the last day. While no votes are counted at all, an
+// older record counts too, since its host may have run ever since.
+func (l *lastRoll) heardLately(roll *rollcall.Roll, hosts directory.Roll, answers []rollcall.Answer) beacon.Bitmap {
+	const dayMs = 24 * 3_600_000
+	lately := beacon.NewBitmap(len(l.founders))
+	for i, v := range l.founders {
+		place, member := hosts.Committee.Index(v.Key)
+		if !member {
+			continue
+		}
+		if answers[place].Voting {
+			l.votedMs[i] = roll.TakenAtMs
+		}
+		heardMs := max(l.votedMs[i], hosts.Answers[place].DatedMs)
+		if heardMs > 0 && (!roll.VotesHeard || heardMs > roll.TakenAtMs-dayMs) {
+			lately.Add(i)
+		}
+	}
+	return lately
 }

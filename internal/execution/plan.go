@@ -66,6 +66,11 @@ func (n *node) install(revision *network.Revision) error {
 	if err := n.revisions.CheckInstall(revision); err != nil {
 		return err
 	}
+	if contact := n.engine.Contact(); contact != nil {
+		if err := contact.Report.Roll.CheckRedraw(n.chain.Settings(), revision.Handoff()); err != nil {
+			return err
+		}
+	}
 	if err := n.chain.SetSettings(revision.Handoff()); err != nil {
 		return err
 	}

@@ -36,11 +36,21 @@ func (r DepositRule) Admit(
 // Derive returns the first validators and the refunds that follow from all deposits up to the
 // deposit block, which begin with those listed in the file's genesis. Those of a genesis that the file replaces are refunded.
 //
+// If the file draws a genesis again, its own validators say which of the old deposits stay; see [DeriveKeeping].
+//
 // If the seats are too few, the listed deposits have theirs, and then the largest, so that coming first gains nothing.
 func Derive(
 	file *network.File, rules network.Rules, deposits []ledger.StakeRequest,
 ) (validators []network.Validator, refunds []ledger.Withdrawal) {
 	return derive(file, DepositRule{MinStake: rules.MinStake, Parse: bls.ParseDepositMemo}, deposits)
+}
+
+// DeriveKeeping is [Derive] for a draft, which has no beacon genesis yet. If it draws one again, these are the old validators who stay.
+func DeriveKeeping(
+	draft *network.File, rules network.Rules, deposits []ledger.StakeRequest, kept []network.Validator,
+) (validators []network.Validator, refunds []ledger.Withdrawal) {
+	section := &network.Handoff{Beacon: &network.Beacon{Validators: kept}, Replaces: draft.Handoff.Replaces}
+	return Derive(&network.File{Genesis: draft.Genesis, Handoff: section}, rules, deposits)
 }
 
 func derive(
@@ -65,13 +75,19 @@ func seat(file *network.File, rule DepositRule, deposits []ledger.StakeRequest) 
 	keys, used := map[int]bls.PublicKey{}, map[bls.PublicKey]bool{}
 	var listed int
 	var mined []int
-	deserted := file.Handoff.Replaced().Deposited
+	deserted, redrawn, kept := file.Handoff.Replaced().Deposited, file.Handoff.Replaced().Redrawn, map[bls.PublicKey]bool{}
+	if redrawn > 0 {
+		for _, v := range file.Beacon().Validators {
+			kept[v.Key] = true
+		}
+	}
 	for n, deposit := range deposits {
 		// The listed deposits are hashed into the chain id, so their proofs sign the zero id instead.
 		if n == len(file.Genesis.Deposits) {
 			rule.ChainID = file.ChainID()
 		}
-		if deserted > 0 {
+		mayBeLeftOut := redrawn > 0
+		if redrawn -= min(redrawn, deposit.Amount); deserted > 0 {
 			deserted -= min(deserted, deposit.Amount)
 			continue
 		}
@@ -79,7 +95,11 @@ func seat(file *network.File, rule DepositRule, deposits []ledger.StakeRequest) 
 		if !admitted {
 			continue
 		}
-		if keys[n], used[key] = key, true; n < len(file.Genesis.Deposits) {
+		// A later deposit for the key is refunded too, or the genesis would not show which of the two it had kept.
+		if used[key] = true; mayBeLeftOut && !kept[key] {
+			continue
+		}
+		if keys[n] = key; n < len(file.Genesis.Deposits) {
 			listed++
 		} else {
 			mined = append(mined, n)

@@ -74,3 +74,35 @@ func TestWhenSeatsAreShortTheListedAndTheLargestDepositsHaveThem(t *testing.T) {
 		t.Errorf("the refunds are %v, want %v", refunds, want)
 	}
 }
+
+func TestAGenesisThatIsDrawnAgainChoosesOnlyAmongTheOldDepositsAndRefundsTheRest(t *testing.T) {
+	const deserter, stays, gone, newcomer = 1, 2, 3, 4
+	file := &network.File{}
+	var deposits []ledger.StakeRequest
+	var all []network.Validator
+	for _, n := range []byte{deserter, stays, gone, newcomer, gone} {
+		secret := bls.KeyFromSeed([32]byte{n})
+		deposits = append(deposits, ledger.StakeRequest{Payer: owner(int(n)), Amount: stake, Memo: bls.DepositMemo(secret, file.ChainID(), owner(int(n)))})
+		all = append(all, network.Validator{Key: secret.PublicKey(), Owner: owner(int(n)), Stake: stake})
+	}
+	genesis := &network.Beacon{Rules: network.Rules{MinStake: stake}}
+	file.Handoff = &network.Handoff{Beacon: genesis, Replaces: &network.Replaced{Deposited: stake, Redrawn: 3 * stake}}
+	genesis.Validators, genesis.Refunds = DeriveKeeping(file, genesis.Rules, deposits, all[:2])
+	refunds := []ledger.Withdrawal{{Payee: owner(deserter), Amount: stake}, {Payee: owner(gone), Amount: 2 * stake}}
+	if !slices.Equal(genesis.Validators, []network.Validator{all[1], all[3]}) || !slices.Equal(genesis.Refunds, refunds) {
+		t.Fatalf("got %v and refunds %v", genesis.Validators, genesis.Refunds)
+	}
+	if err := CheckGenesis(file, deposits, t.Context().Err); err != nil {
+		t.Error(err)
+	}
+	for name, wrong := range map[string]network.Beacon{
+		"a newcomer is left out": {Validators: all[1:2], Refunds: append(slices.Clone(refunds), ledger.Withdrawal{Payee: owner(newcomer), Amount: stake})},
+		"a refund is left out":   {Validators: genesis.Validators, Refunds: refunds[:1]},
+		"one is seated and paid": {Validators: all[1:4], Refunds: refunds},
+	} {
+		wrong.Rules, file.Handoff.Beacon = genesis.Rules, &wrong
+		if err := CheckGenesis(file, deposits, t.Context().Err); !errors.Is(err, ErrWrongGenesis) {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}

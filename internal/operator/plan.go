@@ -101,6 +101,8 @@ func sinceLastBlock(node rest.Handoff) time.Duration {
 	return (time.Duration(max(node.TimeMs, node.Work.LastBlockMs)-node.Work.LastBlockMs) * time.Millisecond).Round(time.Second)
 }
 
+const redrawHint = ". If depositors have gone for good, and no day was ever planned, `larchmont network beacon-genesis` draws it again without them"
+
 // CheckBeacon reports whether, as this node sees it, mining may be given an end.
 func CheckBeacon(node rest.Handoff) error {
 	c := node.Consensus
@@ -117,9 +119,9 @@ func CheckBeacon(node rest.Handoff) error {
 	case c.TotalStake == 0:
 		return errors.New("there is no beacon chain yet; run `larchmont network beacon-genesis` first")
 	case c.FinalizedSlot == 0 || c.Slot > c.FinalizedSlot+FinalityLagSlotsMax:
-		return fmt.Errorf("the beacon chain is not finalizing (slot %d, finalized %d), so ending mining would leave nothing final; see `larchmont handoff status`", c.Slot, c.FinalizedSlot)
+		return fmt.Errorf("the beacon chain is not finalizing (slot %d, finalized %d), so ending mining would leave nothing final; see `larchmont handoff status`"+redrawHint, c.Slot, c.FinalizedSlot)
 	case share(c.OnlineStake, c.TotalStake) < SafeOnlineShare:
-		return fmt.Errorf("only %s of stake is online, and %.0f%% is the least safe margin over 2/3; find the missing validators first", OnlineShare(share(c.OnlineStake, c.TotalStake), 0), 100*SafeOnlineShare)
+		return fmt.Errorf("only %s of stake is online, and %.0f%% is the least safe margin over 2/3; find the missing validators first"+redrawHint, OnlineShare(share(c.OnlineStake, c.TotalStake), 0), 100*SafeOnlineShare)
 	case node.Sync.Syncing && node.Sync.Cause != string(readiness.Mining): // That is what an override is for.
 		return fmt.Errorf("this node is syncing (%s), so it cannot tell where the chain stands; wait, or use another", node.Sync.Reason)
 	}

@@ -80,3 +80,41 @@ func TestAGenesisIsReplacedOnlyIfItHadNoPlanOrHasBeenDesertedForAWithdrawalDelay
 		})
 	}
 }
+
+func TestAGenesisIsDrawnAgainOnlyByANodeThatKnowsOfNoPlanAndHasMissedNoDrawing(t *testing.T) {
+	drawn := func(old *network.Handoff, height uint64) network.Handoff {
+		genesis := &network.Beacon{DepositBlock: ledger.Ref{Height: height}, Validators: []network.Validator{{Stake: 7}}}
+		if old == nil {
+			return network.Handoff{Beacon: genesis}
+		}
+		genesis.TimeMs = old.Beacon.TimeMs + 1
+		return network.Handoff{Beacon: genesis, Replaces: new(old.AsRedrawn())}
+	}
+	first := drawn(nil, 5)
+	second, day := drawn(&first, 5), network.Handoff{Beacon: first.Beacon, Threshold: 5}
+	planned, greedy := second, drawn(&first, 6)
+	planned.Threshold = 9
+	greedy.Replaces.Redrawn++
+	for name, c := range map[string]struct {
+		kept  []*network.Revision // The first is installed.
+		next  network.Handoff
+		taken bool
+	}{
+		"no plan":                           {[]*network.Revision{signed(2, first)}, second, true},
+		"a later file, with its own plan":   {[]*network.Revision{signed(2, first), signed(7, planned)}, planned, true},
+		"a third drawing":                   {[]*network.Revision{signed(3, second)}, drawn(&second, 6), true},
+		"the second was missed":             {[]*network.Revision{signed(2, first)}, drawn(&second, 6), false},
+		"an earlier deposit block":          {[]*network.Revision{signed(2, first)}, drawn(&first, 4), false},
+		"a choice among later deposits":     {[]*network.Revision{signed(2, first)}, greedy, false},
+		"a plan is installed":               {[]*network.Revision{signed(2, day)}, second, false},
+		"a plan was called off":             {[]*network.Revision{signed(3, first, 5)}, second, false},
+		"a plan is only heard":              {[]*network.Revision{signed(2, first), signed(3, day)}, second, false},
+		"a plan is heard, and numbered low": {[]*network.Revision{signed(2, first), signed(1, day)}, second, false},
+		"back to the first":                 {[]*network.Revision{signed(3, second)}, first, false},
+	} {
+		s := open(t, home.Home(t.TempDir()), c.kept[0], c.kept[1:]...)
+		if err := s.CheckInstall(signed(8, c.next)); (err == nil) != c.taken {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}

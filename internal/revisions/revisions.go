@@ -191,7 +191,12 @@ func (s *Store) CheckInstall(revision *network.Revision) error {
 	if err != nil || next.Replaced() == old.Replaced() || old.BeaconHash().IsZero() {
 		return err
 	}
-	return s.CheckReplaceable()
+	if !next.Redraws(old) {
+		return s.CheckReplaceable()
+	} else if len(s.Plans()) > 0 {
+		return network.ErrPlanned
+	}
+	return nil
 }
 
 // SetInstalled records that the engine runs a revision, which has passed [Store.CheckInstall].

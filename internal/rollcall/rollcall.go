@@ -29,6 +29,7 @@ type Roll struct {
 	Era        uint64           `json:"era"`
 	VotesHeard bool             `json:"votes_heard"`
 	Groups     []rest.RollGroup `json:"groups"`
+	Heard      rest.Heard       `json:"heard,omitzero"`
 }
 
 // Take groups the answers of an era's set.
@@ -71,6 +72,7 @@ type Files struct {
 func (r *Roll) Tally(files Files) *rest.RollCall {
 	call := &rest.RollCall{
 		TakenAtMs: r.TakenAtMs, Era: r.Era, VotesHeard: r.VotesHeard, WantedFile: files.Names[files.Wanted], Laggards: []rest.RollGroup{},
+		Heard: r.Heard,
 	}
 	byFile, byRelease, byOwner := shares{}, shares{}, shares{}
 	for _, group := range r.Groups {

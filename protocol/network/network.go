@@ -61,7 +61,7 @@ type Handoff struct {
 	// Deserted is the signers' word that the validators have left without a handoff, and that none is planned.
 	// Fresh work then vouches for a mined head without them, as it did before the beacon genesis.
 	Deserted bool `json:"deserted,omitempty"`
-	// Replaces is nil unless Beacon has taken the place of a deserted genesis.
+	// Replaces is nil unless Beacon has taken the place of another.
 	Replaces *Replaced `json:"replaces,omitempty"`
 }
 

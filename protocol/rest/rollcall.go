@@ -21,6 +21,14 @@ type RollCall struct {
 	ByRelease []RollShare `json:"by_release" nullable:"false"`
 	ByOwner   []RollShare `json:"by_owner" nullable:"false"`
 	Laggards  []RollGroup `json:"laggards" nullable:"false" doc:"All that are not ready."`
+
+	Heard Heard `json:"heard,omitzero"`
+}
+
+// Heard says whom a beacon genesis would keep if it were drawn again.
+type Heard struct {
+	Genesis    wire.Hash  `json:"genesis" doc:"The hash of the node's beacon genesis."`
+	Validators wire.Bytes `json:"validators" doc:"A bit for each of its validators, lowest first, which is set if that has been heard in the last day."`
 }
 
 // RollShare is the stake that has one file, release or owner.

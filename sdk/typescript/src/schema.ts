@@ -1214,6 +1214,14 @@ export interface components {
         } & {
             [key: string]: unknown;
         };
+        Heard: {
+            /** @description The hash of the node's beacon genesis. */
+            genesis: string;
+            /** @description A bit for each of its validators, lowest first, which is set if that has been heard in the last day. */
+            validators: string;
+        } & {
+            [key: string]: unknown;
+        };
         HistoryGap: {
             /** Format: int64 */
             below_height: number;
@@ -1438,6 +1446,7 @@ export interface components {
              * @description Whose set was called. A node that is behind calls an old one.
              */
             era: number;
+            heard?: components["schemas"]["Heard"];
             /** @description All that are not ready. */
             laggards: components["schemas"]["RollGroup"][];
             /** @description Has that file's handoff settings, and is not absent. */

@@ -248,6 +248,8 @@ func (d *Directory) Signalled(signal wire.Hash) (stake ledger.Amount) {
 type Answer struct {
 	Signal           wire.Hash
 	Release, Contact []byte
+	// DatedMs is by the host's own clock. A host signs when it starts or its settings change, and not as time goes by.
+	DatedMs uint64
 }
 
 // Roll is the answer of each member of a set, by its place.
@@ -261,7 +263,9 @@ func (d *Directory) Roll() Roll {
 	roll := Roll{Committee: d.committee, Answers: make([]Answer, d.committee.Size())}
 	for i, member := range d.committee.Members {
 		if e := d.byKey[member.Key]; e != nil {
-			roll.Answers[i] = Answer{Signal: e.record.Claim.Signal, Release: e.record.Card.Release, Contact: e.record.Card.Contact}
+			roll.Answers[i] = Answer{
+				Signal: e.record.Claim.Signal, Release: e.record.Card.Release, Contact: e.record.Card.Contact, DatedMs: e.record.Claim.Sequence,
+			}
 		}
 	}
 	return roll
