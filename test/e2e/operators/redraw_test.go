@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/admin"
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
@@ -51,8 +52,11 @@ func TestTheBeaconGenesisIsDrawnAgainWithoutAbsentDepositorsAndTheRestStakeNothi
 	})
 	w.refused("has heard in the last day", "network install friends.json --home %s", faithful[1].home)
 
-	w.awaitReady(faithful...)
-	day := w.schedule("plan --at 5s --sequence 9")
+	w.await("a day is planned, in a file that overrules theirs", func() bool {
+		_, _, code := w.try("handoff plan --at 5s --sequence 9 --home %s", first.home)
+		return code == 0
+	})
+	day := home.Home(first.home).NetworkFile()
 	w.refused("a day has been planned", draft, first.home, "third.json")
 	w.install(day, faithful[1:]...)
 	w.awaitSettled(faithful...)
