@@ -17,7 +17,7 @@ import (
 
 // Two fifths of the depositors switch their nodes off before the beacon genesis, so it cannot finalize, and no day can be planned.
 func TestTheBeaconGenesisIsDrawnAgainWithoutAbsentDepositorsAndTheRestStakeNothingMore(t *testing.T) {
-	const draft = "network beacon-genesis --home %s --out %s --depth 6 --start-in 5s"
+	const draft = "network beacon-genesis --home %s --out %s --depth 6 --start-in 0s" // So every node joins the new chain late.
 	w := newNetwork(t, 0.5, 0.5, 0, 0)
 	faithful, first, absent := w.nodes[:3], w.nodes[0], w.nodes[3]
 	w.upgradeAll()
@@ -61,8 +61,8 @@ func TestTheBeaconGenesisIsDrawnAgainWithoutAbsentDepositorsAndTheRestStakeNothi
 	w.install(day, faithful[1:]...)
 	w.awaitSettled(faithful...)
 
-	w.start(absent) // It has never had a beacon genesis.
-	w.install(day, absent)
+	w.install(day, absent) // It has never had a beacon genesis.
+	w.start(absent)
 	w.awaitSettled(w.nodes...)
 	var paid []rest.Withdrawal
 	for _, block := range load.finish(w.nodes...) {
