@@ -1,7 +1,7 @@
 // The wallet in Chromium, at a phone's size. If PICTURES names a folder, each screen is saved there, light and dark.
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import { existsSync, readFileSync } from "node:fs";
+import { existsSync, readFileSync, writeFileSync } from "node:fs";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { extname, join } from "node:path";
@@ -300,55 +300,68 @@ describe("the wallet", { concurrency: 3 }, () => {
     assert.equal(await page.title(), "Larchmont wallet");
   });
 
-  test(
-    "the files work on a host that adds no header, but in no frame, and give back an overdue hold",
-    limit,
-    async (t) => {
-      const [folder, network] = [join(town.devnet.dir, "site"), join(town.devnet.dir, "network.json")];
-      await larchmont(
-        "wallet",
-        folder,
-        "--network",
-        network,
-        "--node",
-        town.nodes.join(),
-        "--checkpoint",
-        `${folder}.json`,
-      );
-      const page = await phone(t);
-      const types: Record<string, string> = { ".js": "text/javascript", ".css": "text/css", ".svg": "image/svg+xml" };
-      const host = createServer(({ url }, response) => {
-        const file = join(folder, url!.replace("/pay/", "") || "index.html");
-        response.writeHead(200, { "Content-Type": types[extname(file)] ?? "text/html" });
-        response.end(existsSync(file) ? readFileSync(file) : `<iframe src="/pay/"></iframe>`);
-      });
-      await once(host.listen(0, "127.0.0.1"), "listening");
-      t.after(() => host.close());
-      const site = `http://localhost:${(host.address() as AddressInfo).port}/pay/`;
-      await page.goto(`${site}in-a-frame`);
-      await page.frameLocator("iframe").getByText("Open the wallet in its own tab").waitFor();
+  test("the files work on a host that adds no header, in no frame, and from its checkpoint", limit, async (t) => {
+    const [page, folder] = [await phone(t), join(town.devnet.dir, "site")];
+    const types: Record<string, string> = { ".js": "text/javascript", ".css": "text/css", ".svg": "image/svg+xml" };
+    const host = createServer(({ url }, response) => {
+      const file = join(folder, url!.replace("/pay/", "") || "index.html");
+      response.writeHead(200, { "Content-Type": types[extname(file)] ?? "text/html" });
+      response.end(existsSync(file) ? readFileSync(file) : `<iframe src="/pay/"></iframe>`);
+    });
+    await once(host.listen(0, "127.0.0.1"), "listening");
+    t.after(() => host.close());
+    const { port } = host.address() as AddressInfo;
+    const [site, uselessNode] = [`http://localhost:${port}/pay/`, `http://127.0.0.1:${port}`];
+    const trust = ["--network", join(town.devnet.dir, "network.json"), "--checkpoint", `${folder}.json`];
+    await larchmont("receipt", "checkpoint", "--node", town.nodes[0]!, ...trust);
+    await larchmont("wallet", folder, "--node", [uselessNode, ...town.nodes].join(), ...trust);
+    await page.goto(`${site}in-a-frame`);
+    await page.frameLocator("iframe").getByText("Open the wallet in its own tab").waitFor();
 
-      const address = await createWallet(page, site);
-      await town.fund(address, 1000n);
-      await page.goto(`${site}#keys`);
-      for (const name of [/^Show the recovery code/, "Show the code"]) await press(page, name);
-      const [file] = await Promise.all([
-        page.waitForEvent("download"),
-        press(page, "Save as a key file for the command"),
-      ]);
-      const signer = signerFromSeed(readFileSync(await file.path(), "utf8"));
-      // A hold that comes after its deadline is declined, so a slow machine gives it longer.
-      for (let spanMs = 2000; ; spanMs *= 2) {
-        const hold = steps.hold(address, nobody(), 300n, Date.now() + spanMs);
-        const { status } = await town.client.pay(signer, { steps: [hold] }, { timeoutMs: PATIENCE_MS });
-        if (status === "rejected") continue;
-        await until(t.signal, async () => (await town.client.account(address)).block.time_ms > hold.deadline_ms!);
-        break;
-      }
-      await page.goto(site);
-      for (const name of ["Take back", "Take it back"]) await press(page, name);
-      await sees(page, "Hold returned");
-      assert.deepEqual((await town.client.holds(address)).open, []);
-    },
-  );
+    const [address, payee] = [await createWallet(page, site), nobody()];
+    await town.fund(address, 1000n);
+    await page.goto(`${site}#send`);
+    await page.getByRole("textbox").fill(payee);
+    await press(page, "Continue");
+    await page.getByLabel("Amount in DEV").fill("2.5");
+    await press(page, "Pay");
+    await sees(page, "Paid");
+    await page.reload();
+    for (const text of ["Already paid", "2.50 DEV", payee]) await sees(page, text);
+
+    // Long after the browser's last visit, only the site's checkpoint will do.
+    const [awayMs, published] = [40 * 86_400_000, join(folder, "checkpoint.json")];
+    const request = town.client.request({ payee, amount: 1n });
+    await page.clock.setSystemTime(Date.now() + awayMs);
+    await page.goto(`${site}?later#${request}`);
+    await sees(page, /site is out of date/);
+    const checkpoint = JSON.parse(readFileSync(published, "utf8"));
+    checkpoint.slot += Math.floor(awayMs / town.devnet.network.handoff!.beacon!.slot_ms);
+    writeFileSync(published, JSON.stringify(checkpoint));
+    await page.reload();
+    await sees(page, "Total0.02 DEV");
+  });
+
+  test("an overdue hold is taken back, and the wallet's key file signs for it elsewhere", limit, async (t) => {
+    const { page, address } = await customer(t);
+    await page.goto(`${wallet}#keys`);
+    for (const name of [/^Show the recovery code/, "Show the code"]) await press(page, name);
+    const [file] = await Promise.all([
+      page.waitForEvent("download"),
+      press(page, "Save as a key file for the command"),
+    ]);
+    const signer = signerFromSeed(readFileSync(await file.path(), "utf8"));
+    // A hold that comes after its deadline is declined, so a slow machine gives it longer.
+    for (let spanMs = 2000; ; spanMs *= 2) {
+      const hold = steps.hold(address, nobody(), 300n, Date.now() + spanMs);
+      const { status } = await town.client.pay(signer, { steps: [hold] }, { timeoutMs: PATIENCE_MS });
+      if (status === "rejected") continue;
+      await until(t.signal, async () => (await town.client.account(address)).block.time_ms > hold.deadline_ms!);
+      break;
+    }
+    await page.goto(wallet);
+    for (const name of ["Take back", "Take it back"]) await press(page, name);
+    await sees(page, "Hold returned");
+    assert.deepEqual((await town.client.holds(address)).open, []);
+  });
 });
