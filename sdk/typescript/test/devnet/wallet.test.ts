@@ -333,7 +333,7 @@ describe("the wallet", { concurrency: 3 }, () => {
     const [awayMs, published] = [40 * 86_400_000, join(folder, "checkpoint.json")];
     const request = town.client.request({ payee, amount: 1n });
     await page.clock.setSystemTime(Date.now() + awayMs);
-    await page.goto(`${site}?later#${request}`);
+    await page.goto(`${site}#${request}`);
     await sees(page, /site is out of date/);
     const checkpoint = JSON.parse(readFileSync(published, "utf8"));
     checkpoint.slot += Math.floor(awayMs / town.devnet.network.handoff!.beacon!.slot_ms);
