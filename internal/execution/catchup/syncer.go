@@ -22,8 +22,7 @@ import (
 )
 
 const (
-	lookEvery = 500 * time.Millisecond
-	// lookGap lets a burst of imports share one look at what is missing.
+	lookEvery     = 500 * time.Millisecond
 	lookGap       = 20 * time.Millisecond
 	retryAfter    = 500 * time.Millisecond
 	stuckLogEvery = 15 * time.Second
@@ -44,7 +43,12 @@ type Config struct {
 	SpareBytesPerSecond int
 	// PastMissedPlan reports whether a signed file that is not installed has ended mining.
 	PastMissedPlan func() bool
-	Logger         *slog.Logger
+	// UnderPressure reports whether the node is short of processor time. It may be nil.
+	UnderPressure func() bool
+	// Hurry, unless nil, is called again and again during a long fetch. A returner on a full machine uses as little as an
+	// idle node, and would otherwise be left with one core for signatures and state together.
+	Hurry  func()
+	Logger *slog.Logger
 }
 
 // Syncer keeps one chain supplied.
@@ -131,9 +135,9 @@ func (s *Syncer) Run(ctx context.Context) error {
 	var resting <-chan time.Time
 	var word handoffWord
 	for {
-		var changed <-chan struct{}
+		var changed, peersChanged <-chan struct{}
 		if resting == nil {
-			changed = s.chain.Changed()
+			changed, peersChanged = s.chain.Changed(), s.peers.Changed()
 		}
 		all, wanted := s.peers.All(), s.chain.Wanted()
 		switch duty := duties.next(&wanted); {
@@ -160,16 +164,28 @@ func (s *Syncer) Run(ctx context.Context) error {
 			duties.stop()
 		case done := <-follower.done:
 			follower.follow(ctx, done)
-		case <-s.peers.Changed():
+		case <-peersChanged:
+			resting = s.rest()
 		case <-s.woken:
 		case <-ticker.C:
+			if s.config.Hurry != nil && s.Fetching() {
+				s.config.Hurry()
+			}
 			s.config.Host.PaceAnswers(growth(s.chain), s.chain.Status().Phase == handoff.PhaseHandoff)
 		case <-changed:
-			resting = time.After(lookGap)
+			resting = s.rest()
 		case <-resting:
 			resting = nil
 		}
 	}
+}
+
+// rest lets a burst of changes share one look at what is missing.
+func (s *Syncer) rest() <-chan time.Time {
+	if s.config.UnderPressure != nil && s.config.UnderPressure() {
+		return time.After(lookEvery)
+	}
+	return time.After(lookGap)
 }
 
 func isRefusal(err error) bool {
