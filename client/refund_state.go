@@ -71,7 +71,7 @@ func (c *Client) refundStateAt(ctx context.Context, node Node, signer refunder, 
 }
 
 // readRecentRefundState takes the newest block that a node proves, which saves a fresh one's 2 s. It reports false unless
-// the refund looks sure to apply, so every refusal still rests on a fresh block.
+// the refund looks sure to apply or its reference is used, which is for good. So every other refusal rests on a fresh block.
 //
 // That block may lack the sale itself, so the node lists the entries since. They are only its word, by which a liar can
 // cost the refund one fee. They never count towards what has been refunded, or it could cut a whole refund short.
@@ -92,8 +92,10 @@ func (c *Client) readRecentRefundState(ctx context.Context, signer refunder, pai
 		}
 		return &s, nil
 	})
-	if err != nil || read == nil || read.used {
+	if err != nil || read == nil {
 		return refundState{}, false
+	} else if read.used {
+		return *read, true
 	}
 	left := paid.sale.Amount - read.refunded
 	asked.Amount = cmp.Or(asked.Amount, left)

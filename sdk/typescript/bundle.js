@@ -9,7 +9,7 @@ const cryptography = ["@noble/curves", "@noble/hashes", "@scure/base"];
 const bundles = [
   {
     target: "internal/execution/dashboard/page/verifier.js",
-    contents: `export { parseReceipt, unsalted, Verifier } from "./src/index.ts";`,
+    contents: `export { holdsOpenedBy, parseReceipt, unsalted, Verifier } from "./src/index.ts";`,
     libraries: cryptography,
   },
   {

@@ -90,7 +90,9 @@ func (s *Statement) WriteCamt(out io.Writer, l Locale) error {
 		return errors.New("camt.053 needs a network file that names a currency of three letters; give --format books instead")
 	}
 	c := camtWriter{Locale: l}
-	opening, closing := c.balance("OPBD", s.Opening), c.balance("CLBD", s.Closing)
+	// An importer takes the opening balance's date for the statement's, and the opening block is of the day before.
+	openedMs := min(max(s.Opening.Block.TimeMs, uint64(max(s.from.UnixMilli(), 0))), s.Closing.Block.TimeMs)
+	opening, closing := c.balance("OPBD", s.Opening.Balance, openedMs), c.balance("CLBD", s.Closing.Balance, s.Closing.Block.TimeMs)
 	name := wire.Sum("larchmont/statement/v1", s.Opening.Address[:], s.Opening.Block.Hash[:], s.Closing.Block.Hash[:])
 	statement := camtStatement{
 		ID: hex.EncodeToString(name[:16]), From: opening.At, Until: closing.At,
@@ -120,8 +122,8 @@ func (c *camtWriter) amount(size ledger.Amount) camtAmount {
 	return camtAmount{Currency: unit, Number: number}
 }
 
-func (c *camtWriter) balance(kind string, a rest.Account) camtBalance {
-	return camtBalance{Type: kind, Amount: c.amount(a.Balance), Side: "CRDT", At: c.time(a.Block.TimeMs).Format(timeLayout)}
+func (c *camtWriter) balance(kind string, amount ledger.Amount, atMs uint64) camtBalance {
+	return camtBalance{Type: kind, Amount: c.amount(amount), Side: "CRDT", At: c.time(atMs).Format(timeLayout)}
 }
 
 func (c *camtWriter) entry(m *rest.Movement) camtEntry {

@@ -6,6 +6,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
@@ -35,6 +36,14 @@ func TestACamtStatementIsTheOneThatPassedTheSchema(t *testing.T) {
 	var text strings.Builder
 	want, _ := os.ReadFile("testdata/camt.053.xml")
 	if err := s.WriteCamt(&text, newYork); err != nil || text.String() != string(want) || xml.Unmarshal(want, new(camtDocument)) != nil {
+		t.Errorf("%v\n%s", err, &text)
+	}
+}
+
+func TestACamtStatementOpensWhenItsPeriodDoes(t *testing.T) {
+	s, err := fetch(t, Period{From: time.UnixMilli(1500), Until: time.Unix(3, 0)}, 0, node{})
+	var text strings.Builder
+	if err != nil || s.WriteCamt(&text, newYork) != nil || strings.Count(text.String(), "19:00:01.500-05:00") != 2 {
 		t.Errorf("%v\n%s", err, &text)
 	}
 }

@@ -71,6 +71,7 @@ type Statement struct {
 	WithGrants bool `json:"-"`
 
 	chainID wire.Hash
+	from    time.Time // The period's start, which is after the opening block.
 }
 
 // Row is an entry of the feed, and what it did to the account.
@@ -100,6 +101,7 @@ func Fetch(
 	if source.Verifier() != nil && unproved == nil {
 		s, err := b.readWhole(ctx, anchor, patience)
 		if err == nil {
+			s.from = period.From
 			return s, nil
 		}
 		unproved = err
@@ -120,7 +122,7 @@ func Fetch(
 	if err != nil {
 		return nil, errors.Join(err, unproved)
 	}
-	s.Unproved = unproved
+	s.Unproved, s.from = unproved, period.From
 	return s, nil
 }
 

@@ -299,7 +299,7 @@ async function stateAt(chain: Chain, node: Node, { sale, reference, grant, payer
 
 /**
  * Takes the newest block that a node proves, which saves a fresh one's 2 s. It returns nothing, or throws, unless the refund
- * looks sure to apply, so every refusal still rests on a fresh block.
+ * looks sure to apply or its reference is used, which is for good. So every other refusal rests on a fresh block.
  *
  * That block may lack the sale itself, so the node lists the entries since. They are only its word, by which a liar can
  * cost the refund one fee. They never count towards what has been refunded, or it could cut a whole refund short.
@@ -320,7 +320,8 @@ async function readRecentState(chain: Chain, asked: Asked, signal: AbortSignal):
   const left = BigInt(sale.amount) - state.refunded;
   const changesMore = (step: Step) => step.sale === sale.terms || (grant && (step.under || step.grant));
   if (page.has_more || since.some((entry) => entry.steps?.some(changesMore))) return undefined;
-  if (state.used || left === 0n || (asked.amount ?? left) > left) return undefined;
+  if (state.used) return state;
+  if (left === 0n || (asked.amount ?? left) > left) return undefined;
   underIfAny(state.grant, steps.refund(sale, asked.amount ?? left, reference));
   for (const { amount } of movementsOf(chain.nodes.chainId!, sale.payee, since, "oldest")) {
     state.balances.set(sale.payee, state.balances.get(sale.payee)! + BigInt(amount));

@@ -51,6 +51,7 @@ func TestTheDashboardShowsTheHandoffAndExploresTheChain(t *testing.T) {
 	v.provesARefusal()
 	v.showsABundlesSteps()
 	v.showsAGrant()
+	v.showsWhetherAHoldHasEnded()
 	v.provesAnExpiry(manifest.Nodes[0].Home)
 	v.catchesALyingNode()
 	v.warnsWithRemedies()
@@ -242,6 +243,16 @@ func (v *visit) showsABundlesSteps() {
 	v.awaitText("main tbody", split.ID.String()[:6]+".*2 steps 10.00 DEV")
 	v.search(tax)
 	v.awaitText("#history tbody", `from larch1.*\+1.00 DEV`)
+}
+
+func (v *visit) showsWhetherAHoldHasEnded() {
+	taker := v.newAccount("taker.key")
+	flags := fmt.Sprintf("--network %s --checkpoint checkpoint.json --node %s --payments payments", v.networkFile, v.url)
+	opened := ask[rest.TransferStatus](v.shell, "hold open --key devnet/payer.key --to %s --amount 500 --deadline 72h --save hold.json %s", taker, flags)
+	v.open(v.url + "/#/transfer/" + opened.ID.String())
+	v.awaitText("#fields", "The hold nowOpen")
+	v.run("hold capture %s --key taker.key --sponsor devnet/payer.key --amount 400 %s", opened.ID, flags)
+	v.awaitText("#fields", "The hold nowEnded")
 }
 
 func (v *visit) showsAGrant() {

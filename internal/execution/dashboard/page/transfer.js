@@ -55,7 +55,21 @@ function memo(transfer) {
   return [text ? h("p.memo", h("bdi", text)) : h("p.hash", memo), h("p.quiet", remark)];
 }
 
-function fields(transfer, currency) {
+/** Returns, as pairs for `facts`, whether each hold that an applied bundle opened is open still. */
+async function holdFacts({ status, transfer }) {
+  if (status !== "finalized" || !transfer?.bundle?.steps.some(({ kind }) => kind === "hold")) return [];
+  const { holdsOpenedBy } = await import("./verifier.js");
+  const read = ({ id, ...terms }) => find(`/v1/holds/${id}?${new URLSearchParams(terms)}`, "syncing");
+  const holds = await Promise.all(holdsOpenedBy(transfer).map(read));
+  return holds.map((now, i) => now && [holds.length > 1 ? `Hold ${i + 1} now` : "The hold now", holdState(now)]);
+}
+
+function holdState({ open, hold, block }) {
+  if (!open) return "Ended: captured, released or returned";
+  return block.time_ms > hold.deadline_ms ? "Overdue: anyone may return it" : "Open";
+}
+
+function fields(transfer, currency, holds) {
   if (!transfer) return empty("No block holds this transfer, and the node no longer has its fields.");
   const party = (address) => [
     fullLink("account", address),
@@ -70,6 +84,7 @@ function fields(transfer, currency) {
       ];
   return facts(
     ...moves,
+    ...holds,
     ["Fee", money(transfer.fee, currency)],
     ["Reference", h("span.hash", transfer.reference)],
     unsalted(transfer.memo) && ["Memo", memo(transfer)],
@@ -80,6 +95,7 @@ function fields(transfer, currency) {
 export function transfer(id = "") {
   const body = h("div.stack", heading("Transfer"));
   let status, summary, node;
+  let holds = [];
   const receipt = receiptCard(id, () => draw());
 
   function draw() {
@@ -94,7 +110,7 @@ export function transfer(id = "") {
         h("h2", "Its way to finality"),
         steps([...way(status, summary, node), receipt.step]),
       ),
-      h("section.card", { id: "fields" }, fields(fieldsShown, node.handoff.currency)),
+      h("section.card", { id: "fields" }, fields(fieldsShown, node.handoff.currency, holds)),
     );
   }
 
@@ -123,6 +139,7 @@ export function transfer(id = "") {
           ),
         );
       }
+      holds = await holdFacts(status);
       draw();
       if (status.final) await receipt.load(status);
     },
