@@ -33,10 +33,11 @@ type Link struct {
 	Kernel Kernel
 }
 
-// Kernel tells how many bytes wait in a TCP socket. Those are late, but not for loss.
+// Kernel tells what waits at either end of a TCP socket. Such bytes are late, but not for loss.
 type Kernel interface {
 	Unsent() int
-	Unread() int
+	// IsDry reports whether the socket is empty, and its reader has handled all that it read.
+	IsDry() bool
 }
 
 // A Conn is a connection with two carriers. One goroutine at a time may read it, and one write. A read has no deadline.
@@ -157,7 +158,7 @@ func (c *Conn) takeDatagram(datagram []byte, from netip.AddrPort) (taken bool) {
 	}
 	if ahead > 1 && !first {
 		c.endpoint.count.lost.Add(float64(min(ahead-1, arrivalsPerSecond)))
-		c.noteLoss(now, lossLasts)
+		c.noteLoss(now, true)
 	}
 	c.followPath(now, &p, from, ahead > 0)
 	switch p.kind {

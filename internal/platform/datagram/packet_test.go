@@ -181,7 +181,7 @@ func TestWhatWaitsBehindAGapIsBoundedAndCharged(t *testing.T) {
 type kernel struct{ unread int }
 
 func (kernel) Unsent() int   { return 0 }
-func (k kernel) Unread() int { return k.unread }
+func (k kernel) IsDry() bool { return k.unread == 0 }
 
 func TestBytesThatWaitInTheSocketAreNotTakenForLost(t *testing.T) {
 	for unread, loses := range []bool{true, false} {
@@ -195,4 +195,26 @@ func TestBytesThatWaitInTheSocketAreNotTakenForLost(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAfterAStallThatNoGapConfirmsAShortOneCountsForNothing(t *testing.T) {
+	race.Bubble(t, func(t *testing.T) {
+		p := newPeer()
+		defer p.close()
+		lateBy := func(late time.Duration) (loses bool) {
+			time.Sleep(2 * lossLasts)
+			p.send((&packet{kind: probeKind, departed: p.conn.have + 1}).appendTo(nil))
+			time.Sleep(late)
+			_, _ = p.tcp.Write([]byte{1, 0, 0, 1})
+			_, _ = p.conn.Read(make([]byte, 1))
+			return p.conn.isLosing(p.conn.endpoint.now())
+		}
+		const short = 200 * time.Millisecond
+		got := []bool{lateBy(short), lateBy(short), lateBy(time.Second)}
+		p.seal.newest++ // A gap.
+		p.send((&packet{kind: probeKind}).appendTo(nil))
+		if got = append(got, lateBy(short)); !slices.Equal(got, []bool{true, false, true, true}) {
+			t.Errorf("the stalls counted so: %v", got)
+		}
+	})
 }

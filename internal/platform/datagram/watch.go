@@ -1,7 +1,6 @@
 package datagram
 
 import (
-	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -25,7 +24,7 @@ const (
 	remindEvery = time.Second
 	// busyLook is how soon to look again at a socket that has bytes unread. A host may hold those for a beat.
 	busyLook = 200 * time.Millisecond
-	looksMax = 6
+	looksMax = 16
 
 	// A link has a standing queue once so many datagrams running, over so long, have all been late by queueDelay.
 	queueDelayMs   = 60
@@ -33,9 +32,6 @@ const (
 	queuedLasts    = 2 * time.Second
 	// The least delay is raised by a millisecond every driftEvery, since clocks drift and routes change.
 	driftEvery = 2 * time.Second
-
-	// alarmWithin is how close together two links must begin to lose.
-	alarmWithin = 2 * time.Second
 )
 
 // watch is what a [Conn] knows of its link's health.
@@ -45,10 +41,11 @@ type watch struct {
 	emittedAt  time.Duration
 	unprobed   int // The segments that TCP has taken since the last probe.
 
-	expected  uint64 // What a probe says should have come, or zero.
-	looks     int
-	starvedAt uint64 // One more than what had come at the last look, if the socket was empty then.
-	looker    *time.Timer
+	expected uint64 // What a probe says should have come, or zero.
+	looks    int
+	drySince time.Duration // Zero unless the socket was dry at the last look.
+	dryAt    uint64        // What had come by then.
+	looker   *time.Timer
 
 	leastDelayMs uint32 // With the difference of the two clocks in it.
 	driftedAt    time.Duration
@@ -112,7 +109,12 @@ func (c *Conn) announce(now time.Duration) {
 	}
 }
 
-func (c *Conn) noteLoss(now, lasts time.Duration) {
+// noteLoss is told of a gap in the datagrams, or else of a stall.
+func (c *Conn) noteLoss(now time.Duration, isGap bool) {
+	lasts := stallLasts
+	if c.endpoint.alarm.noteSign(now, isGap); isGap {
+		lasts = lossLasts
+	}
 	until := time.Duration(c.losesUntil.Swap(max(c.losesUntil.Load(), int64(now+lasts))))
 	c.endpoint.noteLoss(now, c, now >= until)
 	if now >= until {
@@ -151,7 +153,7 @@ func (c *Conn) departed() (offset uint64) {
 
 func (c *Conn) expect(offset uint64) {
 	if offset > c.have && c.expected == 0 {
-		c.expected, c.looks, c.starvedAt = offset, 0, 0
+		c.expected, c.looks, c.drySince = offset, 0, 0
 		c.look()
 	}
 }
@@ -163,18 +165,20 @@ func (c *Conn) stopExpecting() {
 	}
 }
 
-// look finds TCP stalled if twice running its socket is empty, and nothing has come between. A host that is merely
+// look finds TCP stalled if its socket stays dry, and nothing comes meanwhile. A host that is merely
 // slow to read must not take that for loss, since datagrams would slow it further.
 func (c *Conn) look() {
-	next, last := busyLook, c.starvedAt
-	if c.starvedAt = 0; len(c.ready) == 0 && (c.link.Kernel == nil || c.link.Kernel.Unread() == 0) {
-		next, c.starvedAt = tickEvery, c.have+1
+	now, next := c.endpoint.now(), tickEvery
+	if isDry := len(c.ready) == 0 && (c.link.Kernel == nil || c.link.Kernel.IsDry()); !isDry {
+		next, c.drySince = busyLook, 0
+	} else if c.drySince == 0 || c.dryAt != c.have {
+		c.drySince, c.dryAt = now, c.have
 	}
 	switch c.looks++; {
-	case last != 0 && last == c.starvedAt:
+	case c.drySince != 0 && now-c.drySince >= c.endpoint.alarm.patience(now):
 		c.expected = 0
 		c.endpoint.count.stalls.Inc()
-		c.noteLoss(c.endpoint.now(), stallLasts)
+		c.noteLoss(now, false)
 	case c.looks > looksMax:
 		c.expected = 0
 	case c.looker != nil:
@@ -187,64 +191,5 @@ func (c *Conn) look() {
 				c.look()
 			}
 		})
-	}
-}
-
-// An alarm protects all of a host's links, so that each need not first lose a packet of its own.
-// It takes a link that the host dialled to raise it, since anyone can call and feign a loss.
-type alarm struct {
-	until atomic.Int64 // A time.Duration.
-
-	mu sync.Mutex
-	// The last link that began to lose, and the last of those that were dialled.
-	onset, dialledOnset onset
-	countedAt           time.Duration
-}
-
-type onset struct {
-	name uint64
-	at   time.Duration
-}
-
-func (e *Endpoint) noteLoss(now time.Duration, c *Conn, isOnset bool) {
-	a := &e.alarm
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	other := a.dialledOnset
-	if c.isDialled() {
-		other = a.onset
-	}
-	rings := isOnset && other.name != c.in.name && now-other.at < alarmWithin
-	if isOnset {
-		if a.onset = (onset{c.in.name, now}); c.isDialled() {
-			a.dialledOnset = a.onset
-		}
-	}
-	if !rings && now-a.countedAt >= remindEvery {
-		a.countedAt, rings = now, e.mostLose(now)
-	}
-	if rings && time.Duration(a.until.Swap(int64(now+stallLasts))) <= now {
-		e.count.alarms.Inc()
-		go e.announceAll()
-	}
-}
-
-func (e *Endpoint) mostLose(now time.Duration) bool {
-	dialled, losing := 0, 0
-	for _, c := range e.all() {
-		if c.isDialled() {
-			if dialled++; now < time.Duration(c.losesUntil.Load()) {
-				losing++
-			}
-		}
-	}
-	return losing > 1 && 2*losing > dialled
-}
-
-func (e *Endpoint) announceAll() {
-	for _, c := range e.all() {
-		c.mu.Lock()
-		c.announce(e.now())
-		c.mu.Unlock()
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync/atomic"
 	"syscall"
 	"time"
 	"unsafe"
@@ -19,6 +20,7 @@ type socket struct {
 	raw        syscall.RawConn
 	holder     *holder
 	congestion congestion
+	waits      atomic.Bool // The last read found nothing.
 
 	// The rest is for the connection's one reader.
 	hold      *hold
@@ -50,7 +52,9 @@ func transfer(call, fd uintptr, p []byte) (int, syscall.Errno) {
 func (s *socket) Read(p []byte) (n int, err error) {
 	var errno syscall.Errno
 	try := func(fd uintptr) (done bool) {
+		s.waits.Store(false)
 		n, errno = transfer(syscall.SYS_READ, fd, p)
+		s.waits.Store(errno == syscall.EAGAIN)
 		return errno != syscall.EAGAIN || s.joinHold(fd)
 	}
 	for err = s.raw.Read(try); err == nil && errno == syscall.EAGAIN; err = s.raw.Read(try) {
@@ -102,7 +106,7 @@ func (s *socket) Write(p []byte) (written int, err error) {
 }
 
 func (s *socket) Unsent() int { return s.queued(unix.SIOCOUTQNSD) }
-func (s *socket) Unread() int { return s.queued(unix.SIOCINQ) }
+func (s *socket) IsDry() bool { return s.queued(unix.SIOCINQ) == 0 && s.waits.Load() }
 
 // queued is zero for a socket that is closed.
 func (s *socket) queued(request uintptr) int {
