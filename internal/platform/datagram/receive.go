@@ -129,7 +129,7 @@ func (c *Conn) readRecords() {
 		c.advance(c.endpoint.now())
 		c.mu.Unlock()
 	}
-	for r := (recordReader{from: c.Conn}); err == nil; {
+	for r := (&recordReader{from: c.Conn}); err == nil; {
 		var p piece
 		if p, err = r.next(); err == nil {
 			err = c.takeRecord(p, r.acked)

@@ -10,7 +10,7 @@ const (
 	// quietProbeEvery. Its probes are probeEvery apart at least, and further as the host uses up its probesPerSecond.
 	probeSegments, segmentBytes = 6, 1400
 	probeEvery, quietProbeEvery = 250 * time.Millisecond, 2 * time.Second
-	probesPerSecond             = 20
+	probesPerSecond             = 12
 	// A record of idleBytesMax is no more than a ping.
 	idleBytesMax = 24
 	// keepAliveEvery is less than a NAT's patience. Yamux's pings see to it that there are records.

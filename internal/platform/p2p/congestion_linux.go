@@ -11,7 +11,7 @@ import (
 // BBR does not, but it spreads a burst over time and halts every ten seconds, which on a clean link adds a second to the
 // p99 wait. So a connection has BBR only while it loses packets (journal/datagrams.md).
 const (
-	congestionLookEvery = 500 * time.Millisecond
+	congestionLookEvery = time.Second
 	bbrLasts            = 15 * time.Second
 )
 
