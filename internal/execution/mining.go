@@ -11,6 +11,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/builder"
 	"github.com/larchmont-pay/larchmont/internal/execution/miner"
 	"github.com/larchmont-pay/larchmont/internal/handoff"
+	"github.com/larchmont-pay/larchmont/internal/platform/tuning"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -54,6 +55,8 @@ func (m mining) request(parent wire.Hash) builder.Request {
 }
 
 func (m mining) Template(ctx context.Context, parent wire.Hash, keep func(wire.Hash) bool) (*ledger.Block, error) {
+	m.templates.Add(1)
+	defer m.templates.Add(-1)
 	request := m.request(parent)
 	// A block on a stale head will lose, and the pool is full of what the real chain has mined. An empty one
 	// costs this node and its peers nothing, and still wins if the heavier chain never comes.
@@ -61,6 +64,9 @@ func (m mining) Template(ctx context.Context, parent wire.Hash, keep func(wire.H
 		request.Waiting = m.candidates(ctx, request.TimeMs, keep)
 	}
 	blockTime := time.Duration(m.network.Genesis.BlockTimeMs) * time.Millisecond
+	if tuning.UnderPressure() { // Its time then goes mostly on waiting, and a block that is cut short costs peers as long a search.
+		blockTime *= 2
+	}
 	request.FillUntil = time.Now().Add(blockTime / fillsPerBlockTime)
 	block, err := m.chain.BuildFor(ctx, request)
 	return block, cmp.Or(err, ctx.Err())
@@ -96,7 +102,7 @@ func (m mining) Publish(ctx context.Context, block *ledger.Block) error {
 // candidates ends early if ctx does.
 func (n *node) candidates(ctx context.Context, timeMs uint64, keep func(wire.Hash) bool) iter.Seq2[wire.Hash, *ledger.Transfer] {
 	return func(yield func(wire.Hash, *ledger.Transfer) bool) {
-		for id, transfer := range n.pool.Candidates(timeMs) {
+		for id, transfer := range n.pool.MinersCandidates(timeMs) {
 			if ctx.Err() != nil || (keep == nil || keep(id)) && !yield(id, transfer) {
 				return
 			}

@@ -61,7 +61,8 @@ type node struct {
 	refusal atomic.Pointer[rest.Refusal] // Of the last network file that was refused.
 	// notFollowed is why the node has not installed the newest file by itself. Either pointer or error may be nil.
 	notFollowed atomic.Pointer[error]
-	isolated    atomic.Bool // See [node.noteIsolation].
+	isolated    atomic.Bool  // See [node.noteIsolation].
+	templates   atomic.Int32 // Those that are being built.
 	metrics     *prometheus.Registry
 	closers     []func() error // Run last first.
 
@@ -255,9 +256,7 @@ func (n *node) headMoved(move chain.HeadChange) {
 	if move.Snapshot != nil {
 		n.pool.HeadJumped(move.Snapshot)
 	}
-	if n.pool.HeadMoved(move.Dropped, move.Added); n.engine != nil && n.overloaded() {
-		tuning.Postpone()
-	}
+	n.pool.HeadMoved(move.Dropped, move.Added)
 }
 
 func (n *node) assemble(context.Context) (err error) {
@@ -281,7 +280,7 @@ func (n *node) assemble(context.Context) (err error) {
 		}
 		return 0
 	}
-	pool.SyncLedger = n.chain.Sync
+	pool.SyncLedger, pool.UnderPressure = n.chain.Sync, tuning.UnderPressure
 	n.pool, err = mempool.Open(pool, n.chain)
 	if err != nil {
 		return err
@@ -301,19 +300,24 @@ func (n *node) assemble(context.Context) (err error) {
 		Behind:    n.behind,
 		FarBehind: func() bool { return n.engine.FarBehind() || n.syncer.FarBehind() },
 		Hubs:      n.engine.Hubs,
-		Slow:      n.engine.Slow, Backlogged: n.pool.Throttled,
-		AtBlock: func() bool { return n.api.AtBlock() },
+		Slow:      func() bool { return n.engine.Slow() || tuning.UnderPressure() }, Backlogged: n.relayCanWait,
+		AtBlock: func() bool { return n.api.AtBlock() || n.templates.Load() > 0 || len(n.peers.Waiting()) > 0 },
 	})
-	n.engine.StallMs = n.txGossip.StallMs
+	n.engine.StallMs = n.stallMs
 	n.engine.PeerAddress = n.host.Address()
 	exchange := compactblock.New(compactblock.Config{Host: n.host, ChainID: n.chain.ChainID(), Engine: n.engine.Filler(), Clock: n.Clock, Metrics: n.metrics})
 	n.onClose(exchange.Close)
-	if n.peers, err = peers.New(peers.Config{Host: n.host, Chain: n.chain, Short: exchange, Logger: n.Logger}); err != nil {
+	n.peers, err = peers.New(peers.Config{
+		Host: n.host, Chain: n.chain, Short: exchange, Logger: n.Logger,
+		UnderPressure: tuning.UnderPressure, Mines: n.Settings.Engine.HashesPerSecond > 0,
+	})
+	if err != nil {
 		return err
 	}
 	n.fileGossip = filegossip.New(n.host, n.revisions, n.Logger)
 	n.syncer = catchup.New(catchup.Config{
 		Host: n.host, Chain: n.chain, Peers: n.peers, Logger: n.Logger, PastMissedPlan: n.mayBePastMissedPlan,
+		UnderPressure: tuning.UnderPressure, Hurry: tuning.Hurry,
 		TrustedBlock: n.Settings.Engine.TrustedBlock, SnapshotBeyondBlocks: n.Settings.Engine.SnapshotBeyond,
 		SpareBytesPerSecond: cmp.Or(n.Settings.Engine.ServeMbitSMax, home.ServeMbitSMaxDefault) * 1e6 / 8,
 	})
@@ -329,6 +333,21 @@ func (n *node) assemble(context.Context) (err error) {
 
 // overloaded reports whether this node is short of processor time, or the network is.
 func (n *node) overloaded() bool { return n.engine.Slow() || n.pool.Throttled() }
+
+// relayCanWait reports whether transfers wait for seconds anyway, and the node has no time to spare. While blocks are mined they do.
+func (n *node) relayCanWait() bool {
+	return n.pool.Throttled() || tuning.UnderPressure() && n.chain.Status().Phase == handoff.PhaseWork
+}
+
+// stallMs counts pressure as a stall, since that too holds up every message. Without the slack that this gives the consensus
+// layer, backups would race with proposers who are still at the terminal block, and every round would pass for overdue.
+func (n *node) stallMs() uint64 {
+	const pressedStallMs = 500
+	if tuning.UnderPressure() {
+		return max(n.txGossip.StallMs(), pressedStallMs)
+	}
+	return n.txGossip.StallMs()
+}
 
 // freshPool is the pool as one who fills a block sees it: with what the gossip has yet to hand over.
 type freshPool struct{ *node }
