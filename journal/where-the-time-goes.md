@@ -132,3 +132,11 @@ Twice the limit is 2.6 s, and this design's own floor is 2.7. So no saving of pr
   Enough validators voted for both that the round could not be finalized, and its transfers waited for the next.
 - **A returner on a starved machine is slow,** at 2 to 4 mined blocks a second. Nothing here made the import of a mined chain cheaper than the blocks' own cost.
 - **These machines cannot give a valid run.** Machines that lost under 7% to a trial load lost up to 47% in the run. Fewer nodes to a machine would help, but the scenario fixes 25.
+
+## The step at 400 nodes, again
+
+**The question, written before the runs.** Parity behind compact blocks starts only above 256 hosts, and datagrams have met only our own delayer, so one machine cannot answer these.
+Do [parity and the new pacing](README.md), the trailing root and the cheaper node shorten the p99 of `switch-day-400`, and do the 400 now keep every promise? What do datagrams cost in packets of 1,500 bytes, with and without loss?
+
+Two networks play side by side, on 16 machines of 8 cores each: `ccc78b5d`, and the new code. Round trips are 420 to 460 ms. The machines use CUBIC, as Linux usually does; earlier runs had their image's BBR.
+A run is void on the same terms as above. The budget that is left, 226 core-hours, does not buy a run on 3,200 nodes.
