@@ -42,6 +42,7 @@ type extraction struct {
 	spanQuery
 	node   Node
 	final  ledger.Header
+	root   wire.Hash // Of the state after final.
 	proved span
 	due    uint64     // How many entries the counts call for.
 	day    ledger.Day // If the count was not known, they are those from this day on.
@@ -95,12 +96,17 @@ func (x *extraction) fetch(ctx context.Context, query string) (*rest.Extract, er
 
 // open checks the counts on the first page.
 func (x *extraction) open(ctx context.Context, page *rest.Extract) (err error) {
-	if x.final, err = x.finalHeader(ctx, x.node, page.Proof); err != nil {
+	if x.trusting {
+		x.final, x.root, err = receipt.OpenState(page.Proof)
+	} else if err = x.verifier.Ready(); err == nil {
+		x.final, x.root, err = x.verifier.VerifyState(ctx, x.node, page.Proof)
+	}
+	if err != nil {
 		return err
 	} else if x.final.Height < x.reach {
 		return errNoNews
 	}
-	leaf, err := receipt.LeafUnder(x.final.StateRoot, x.account.Row(), page.Account)
+	leaf, err := receipt.LeafUnder(x.root, x.account.Row(), page.Account)
 	if err != nil {
 		return err
 	}
@@ -129,7 +135,7 @@ func (x *extraction) openDay(given []rest.Opening, count ledger.Count) (uint64, 
 		return count.Entries(), nil
 	}
 	counter := x.account.Row().DayCounter(opening.Day)
-	leaf, err := receipt.LeafUnder(x.final.StateRoot, counter, opening.Counter)
+	leaf, err := receipt.LeafUnder(x.root, counter, opening.Counter)
 	before := ledger.Count(leaf.Held(counter))
 	if err == nil && (before == 0 || opening.Day < x.day || before.Day() >= x.day && before.Entries() > 0) {
 		err = errors.New("it gives the count of another day")

@@ -127,7 +127,7 @@ func (c *Client) Account(ctx context.Context, address ledger.Address, at rest.Vi
 			account, err = getAged[rest.Account](ctx, c, node, fmt.Sprint("/v1/accounts/", address), fmt.Sprint("at=", at))
 		} else if proof, err = getAged[rest.BalanceProof](ctx, c, node, fmt.Sprintf("/v1/accounts/%s/proof", address), ""); err == nil {
 			account, err = c.verifier.VerifyBalance(ctx, node, address, &proof)
-			account.Age = proof.Age
+			account.Age, err = proof.Age, cmp.Or(err, c.checkWritten(account.Block))
 		}
 		return account, account.Block.TimeMs, err
 	})

@@ -33,6 +33,11 @@ func (c *Client) Grant(ctx context.Context, owner ledger.Address, grant *ledger.
 func (c *Client) rowsAt(ctx context.Context, node Node, height uint64) rowReader {
 	return func(row ledger.Row) (ledger.Amount, rest.BlockRef, error) {
 		read, err := c.readRowAt(ctx, node, row)
+		// Proofs may trail the finalized block, by which a list was read.
+		trails := func() bool { return err == nil && read.at.Height < height && height-read.at.Height <= ledger.RootLag }
+		for began := time.Now(); trails() && time.Since(began) < rest.HeadWait && sleep(ctx, freshPoll); {
+			read, err = c.readRowAt(ctx, node, row)
+		}
 		if err == nil && read.at.Height < height {
 			err = fmt.Errorf("%w: its finalized block went back", ErrNotFresh)
 		}

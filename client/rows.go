@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -46,7 +47,7 @@ func (c *Client) readRow(ctx context.Context, row ledger.Row) (rowRead, error) {
 	})
 }
 
-// readRowAt may give an old block.
+// readRowAt may give an old block, but none from before this client's last payment.
 func (c *Client) readRowAt(ctx context.Context, node Node, row ledger.Row) (read rowRead, _ error) {
 	proof, err := getAged[rest.BalanceProof](ctx, c, node, fmt.Sprintf("/v1/rows/%s/proof", wire.Hash(row)), "")
 	if err == nil && c.trusting {
@@ -54,5 +55,13 @@ func (c *Client) readRowAt(ctx context.Context, node Node, row ledger.Row) (read
 	} else if err == nil {
 		read.leaf, read.at, err = c.verifier.VerifyRow(ctx, node, row, &proof)
 	}
-	return read, err
+	return read, cmp.Or(err, c.checkWritten(read.at))
+}
+
+// checkWritten refuses an answer that a node should have held back. Its status does not show that, since a proof may trail it.
+func (c *Client) checkWritten(at rest.BlockRef) error {
+	if at.Height < c.written.Load() {
+		return errBehind
+	}
+	return nil
 }

@@ -131,6 +131,12 @@ func (c *Client) PendingStakeRequests(ctx context.Context) ([]ledger.StakeReques
 	return call[[]ledger.StakeRequest](ctx, c, pathPendingStakeRequests, &nothing{})
 }
 
+// SealPayload implements [Engine].
+func (c *Client) SealPayload(ctx context.Context, hash wire.Hash) error {
+	_, err := call[nothing](ctx, c, pathSealPayload, &blockQuery{Hash: hash})
+	return err
+}
+
 // AddEra implements [Engine].
 func (c *Client) AddEra(ctx context.Context, era uint64, proof []byte) error {
 	_, err := call[nothing](ctx, c, pathAddEra, &eraRecord{Era: era, Proof: proof})

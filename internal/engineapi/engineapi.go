@@ -28,6 +28,9 @@ type Engine interface {
 	// FinalPayloads is NewPayloads for a chain of payloads that the caller has seen finalized. The
 	// engine may take the quorum's word for some checks, and may make them the head at once.
 	FinalPayloads(ctx context.Context, payloads []*ledger.Block) ([]PayloadStatus, error)
+	// SealPayload returns once a payload that was Valid and [PayloadStatus.Unsealed] has been sealed. It is
+	// [ErrUnknownBlock] if the engine has dropped that payload's state.
+	SealPayload(ctx context.Context, hash wire.Hash) error
 	// ForkChoiceUpdated moves the head and finality, and renews the lease.
 	ForkChoiceUpdated(ctx context.Context, choice ForkChoice) (ForkChoiceStatus, error)
 	// GetPayload builds a payload from the pool. It is [ErrRefused] on a parent that is unknown,
@@ -74,6 +77,8 @@ type PayloadStatus struct {
 	Reason      string    `json:"reason,omitempty"`
 	// LacksBody goes with Syncing: the engine has the parent of a blinded payload, but has lost its body. It must be sent whole.
 	LacksBody bool `json:"lacks_body,omitempty"`
+	// Unsealed goes with Valid, if the root trails: the balances that the payload read are yet to be proved. Those of its ancestors have been.
+	Unsealed bool `json:"unsealed,omitempty"`
 }
 
 // ForkChoice is the consensus layer's view of the ledger.

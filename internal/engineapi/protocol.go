@@ -17,6 +17,7 @@ import (
 const (
 	pathNewPayloads           = "/engine/v1/new-payloads"
 	pathFinalPayloads         = "/engine/v1/final-payloads"
+	pathSealPayload           = "/engine/v1/seal-payload"
 	pathForkChoiceUpdated     = "/engine/v1/fork-choice-updated"
 	pathGetPayload            = "/engine/v1/get-payload"
 	pathFillPayload           = "/engine/v1/fill-payload"

@@ -36,6 +36,9 @@ func NewHandler(engine Engine) http.Handler {
 	route(mux, pathExchangeConfiguration, func(ctx context.Context, in *configurationExchange) (*Configuration, error) {
 		return pointer(engine.ExchangeConfiguration(ctx, in.Configuration, in.Report))
 	})
+	route(mux, pathSealPayload, func(ctx context.Context, in *blockQuery) (*nothing, error) {
+		return &nothing{}, engine.SealPayload(ctx, in.Hash)
+	})
 	route(mux, pathWorkBlock, func(ctx context.Context, in *blockQuery) (*ledger.Header, error) {
 		return pointer(engine.WorkBlock(ctx, in.Hash))
 	})

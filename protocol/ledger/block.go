@@ -59,7 +59,7 @@ type Header struct {
 	BodyHash      wire.Hash // Covers the signatures, which ids do not.
 	TransferCount uint32    // The number of leaves under OutcomesRoot.
 	OutcomesRoot  wire.Hash // Over each transfer's [OutcomeLeaf].
-	StateRoot     wire.Hash // The balances after this block.
+	StateRoot     wire.Hash // The balances after the block at [Header.StateHeight].
 	AncestorsRoot wire.Hash // Over the [AncestorLeaf] of heights 0 to Height-1.
 
 	Difficulty  Work        // Zero in a staked block.
@@ -81,6 +81,26 @@ func (h *Header) Weight() uint32 {
 		return h.TransferCount
 	}
 	return uint32(min(uint64(h.TransferCount)+min(h.Nonce, math.MaxUint32), math.MaxUint32))
+}
+
+// RootLag is how many blocks a StateRoot trails, under [Version.RootTrails]. So a block can be built while its parent is being
+// sealed, and be sent before it is sealed itself. The TypeScript SDK repeats it in receipt/header.ts.
+const RootLag = 2
+
+// StateHeight is that of the block, on this one's chain, whose balances StateRoot covers.
+func (h *Header) StateHeight() uint64 {
+	if !h.Version.RootTrails() {
+		return h.Height
+	}
+	return h.Height - min(h.Height, RootLag)
+}
+
+// RootHeight is that of the block whose StateRoot covers this one's balances.
+func (h *Header) RootHeight() uint64 {
+	if !h.Version.RootTrails() {
+		return h.Height
+	}
+	return h.Height + RootLag
 }
 
 // HeaderDomain prefixes an encoded header when it is hashed.

@@ -31,10 +31,54 @@ func (v *Verifier) VerifyBalance(
 
 // VerifyRow is [Verifier.VerifyBalance] for any row of the state, and returns the whole leaf where it belongs.
 func (v *Verifier) VerifyRow(ctx context.Context, node Source, row ledger.Row, proof *rest.BalanceProof) (Leaf, rest.BlockRef, error) {
-	if _, err := v.VerifyBlock(ctx, node, proof.Block); err != nil {
+	if _, _, err := v.VerifyState(ctx, node, proof.Block); err != nil {
 		return nil, rest.BlockRef{}, err
 	}
 	return OpenRow(row, proof)
+}
+
+// VerifyState is [Verifier.VerifyBlock] for a proof of rows. It also returns the root of the state after the block.
+func (v *Verifier) VerifyState(ctx context.Context, node Source, encoded []byte) (block ledger.Header, root wire.Hash, _ error) {
+	proof, err := decode[BlockProof](encoded)
+	if err == nil {
+		err = proof.check()
+	}
+	if err == nil {
+		root, err = proof.stateRoot()
+	}
+	if err != nil {
+		return block, root, invalid(err)
+	}
+	// It is the header with the root that must be confirmed. An ancestor's would leave that to retired keys.
+	if block = proof.Block; block.Version.RootTrails() {
+		proof.Block, proof.Ancestry.Path = proof.Ancestry.Final, nil
+	}
+	if err := v.confirm(ctx, node, proof); err != nil {
+		return ledger.Header{}, wire.Hash{}, err
+	}
+	return block, root, nil
+}
+
+// OpenState is [Verifier.VerifyState] for a proof from a node that is trusted. It does not check that the block is final.
+func OpenState(encoded []byte) (block ledger.Header, root wire.Hash, _ error) {
+	proof, err := decode[BlockProof](encoded)
+	if err == nil {
+		root, err = proof.stateRoot()
+	}
+	if err != nil {
+		return block, root, invalid(err)
+	}
+	return proof.Block, root, nil
+}
+
+// stateRoot returns the root of the state after the proof's block. If roots trail, the finalized header must be the one that has it.
+func (p *BlockProof) stateRoot() (wire.Hash, error) {
+	if !p.Block.Version.RootTrails() {
+		return p.Block.StateRoot, nil
+	} else if p.Ancestry.Final.Height != p.Block.RootHeight() {
+		return wire.Hash{}, errors.New("its finalized header does not have the root of its block's state")
+	}
+	return p.Ancestry.Final.StateRoot, nil
 }
 
 // VerifyExpiry checks only the proof in a receipt, which must show that the transfer with that key will never be included.
@@ -50,14 +94,14 @@ func (v *Verifier) VerifyExpiry(ctx context.Context, node Source, key ledger.Exp
 
 // OpenRow is [Verifier.VerifyRow] for a proof from a node that is trusted. It does not check that the block is final.
 func OpenRow(row ledger.Row, proof *rest.BalanceProof) (Leaf, rest.BlockRef, error) {
-	final, err := decode[BlockProof](proof.Block)
-	if err == nil {
-		err = checkLeaf(final.Block.StateRoot, row, proof.Siblings, proof.Leaf)
-	}
+	block, root, err := OpenState(proof.Block)
 	if err != nil {
+		return nil, rest.BlockRef{}, err
+	}
+	if err := checkLeaf(root, row, proof.Siblings, proof.Leaf); err != nil {
 		return nil, rest.BlockRef{}, invalid(err)
 	}
-	return Leaf(proof.Leaf), finalizedRef(&final.Block), nil
+	return Leaf(proof.Leaf), finalizedRef(&block), nil
 }
 
 // BalanceUnder returns the balance that a leaf gives an account, if it is that account's leaf under a state root.

@@ -49,7 +49,7 @@ type HoldStatus struct {
 // BalanceProof answers GET /v1/accounts/{address}/proof and GET /v1/rows/{row}/proof.
 type BalanceProof struct {
 	Block    wire.Bytes `json:"block" doc:"The proof that a block is final, as in a receipt."`
-	Siblings wire.Bytes `json:"siblings" doc:"From that block's state root down: each sibling's hash and count."`
+	Siblings wire.Bytes `json:"siblings" doc:"From the root of the state after that block down: each sibling's hash and count."`
 	Leaf     wire.Bytes `json:"leaf" doc:"The keys and balances where the account or row belongs. There may be none."`
 	Age
 }
@@ -70,6 +70,7 @@ type Block struct {
 	Kind        string          `json:"kind" enum:"work,staked"`
 	TotalWork   ledger.Work     `json:"total_work"`
 	StateRoot   wire.Hash       `json:"state_root"`
+	StateHeight uint64          `json:"state_height" doc:"That of the block whose balances state_root covers: its own, or from version 4 two less."`
 	FeeAccount  ledger.Address  `json:"fee_account"`
 	Transfers   []BlockTransfer `json:"transfers" nullable:"false"`
 	Withdrawals []Withdrawal    `json:"withdrawals" nullable:"false" doc:"Every move out of the staking account."`

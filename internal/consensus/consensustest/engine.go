@@ -285,6 +285,9 @@ func (e *Engine) PendingStakeRequests(context.Context) ([]ledger.StakeRequest, e
 	return nil, nil
 }
 
+// SealPayload is never needed, since this engine leaves nothing unsealed.
+func (e *Engine) SealPayload(context.Context, wire.Hash) error { return nil }
+
 // AddEra implements [engineapi.Engine].
 func (e *Engine) AddEra(_ context.Context, era uint64, _ []byte) error {
 	_, err := call(e, func(s *EngineState) (uint64, error) {

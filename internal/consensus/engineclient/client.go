@@ -32,6 +32,8 @@ type Config struct {
 	Logger *slog.Logger
 	// OnResults receives verdicts, parents first. It may block, and may call any method but Configure.
 	OnResults func(ctx context.Context, results []planner.Result)
+	// OnSealed receives each block whose payload was Valid and Unsealed, once the engine has sealed it.
+	OnSealed func(ctx context.Context, block wire.Hash)
 	// Refetch is given each stored block whose blinded payload the engine has lost. It must not block.
 	Refetch func(block wire.Hash)
 	// Report describes the consensus layer, for the engine to show operators.
@@ -131,6 +133,11 @@ func (c *Client) act(running context.Context, action planner.Action) planner.Eve
 	case planner.Deliver:
 		c.config.OnResults(running, a.Results)
 		return planner.Delivered{}
+	case planner.Seal:
+		if engine.SealPayload(ctx, a.Payload) == nil {
+			c.config.OnSealed(running, a.Block)
+		}
+		return nil
 	case planner.Refetch:
 		for _, block := range a.Blocks {
 			c.config.Refetch(block)

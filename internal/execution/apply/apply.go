@@ -147,16 +147,25 @@ func (e *Executor) Withdraw(w ledger.Withdrawal) error {
 // right, and otherwise the damage, which is no verdict.
 func (e *Executor) proved(failure error) error { return cmp.Or(e.draft.Prove(), failure) }
 
-// Seal ends the block, and returns the state after it.
-func (e *Executor) Seal() (*state.View, error) {
+// End ends the block, and returns the state after it. That is yet to be sealed: see [state.View.Seal].
+func (e *Executor) End() (*state.View, error) {
 	if err := e.endBlock(); err != nil {
 		return nil, err
 	}
-	return e.draft.Seal()
+	return e.draft.End()
 }
 
-// Block executes a block on its parent's state, and checks the outcomes and the
-// state root that it claims.
+// Seal is [Executor.End] and then [state.View.Seal].
+func (e *Executor) Seal() (*state.View, error) {
+	view, err := e.End()
+	if err != nil {
+		return nil, err
+	}
+	return view, view.Seal()
+}
+
+// Block executes a block on its parent's state, and checks the outcomes and the state root that it claims. If that root
+// trails, it is the caller's to check, and the state is yet to be sealed.
 func Block(parent *state.View, block *ledger.Block, genesisFee ledger.Amount) (*state.View, error) {
 	e := New(parent, TermsOf(block, genesisFee))
 	if err := e.Prefetch(block.Body.Transfers); err != nil {
@@ -165,7 +174,7 @@ func Block(parent *state.View, block *ledger.Block, genesisFee ledger.Amount) (*
 	if err := e.body(block); err != nil {
 		return nil, e.proved(err)
 	}
-	return e.sealAs(&block.Header)
+	return e.endAs(&block.Header)
 }
 
 // Run is [Block] for a chain of blocks, of which only the last has its state root
@@ -193,7 +202,7 @@ func Run(
 			return nil, nil, e.proved(fmt.Errorf("block %s: %w", block.Header.Ref(), err))
 		}
 	}
-	view, err := e.sealAs(&blocks[len(blocks)-1].Header)
+	view, err := e.endAs(&blocks[len(blocks)-1].Header)
 	return view, before, err
 }
 
@@ -254,7 +263,10 @@ func (e *Executor) body(block *ledger.Block) error {
 	return e.endBlock()
 }
 
-func (e *Executor) sealAs(header *ledger.Header) (*state.View, error) {
+func (e *Executor) endAs(header *ledger.Header) (*state.View, error) {
+	if header.Version.RootTrails() {
+		return e.End()
+	}
 	view, err := e.Seal()
 	if err != nil {
 		return nil, err
@@ -277,12 +289,13 @@ func checkShape(block *ledger.Block) error {
 }
 
 // Revert takes the state after some valid blocks, highest first, and returns that of the last one's parent. The
-// caller compares the root with the parent's header.
+// caller compares the root with a header's.
 func Revert(after *state.View, blocks ...*ledger.Block) (*state.View, error) {
 	e := New(after, Terms{})
 	for i, block := range blocks {
 		header, body := &block.Header, &block.Body
-		if i == 0 && after.Root() != header.StateRoot || len(body.Outcomes) != len(body.Transfers) {
+		misplaced := i == 0 && !header.Version.RootTrails() && after.Root() != header.StateRoot
+		if misplaced || len(body.Outcomes) != len(body.Transfers) {
 			return nil, fmt.Errorf("block %s did not lead to the state %s", header.Ref(), after.Root().Short())
 		}
 		e.terms = Terms{FeeAccount: header.FeeAccount, TimeMs: header.TimeMs}

@@ -44,17 +44,23 @@ var (
 	errDripped    = errors.New("the snapshot comes too slowly, and other peers offer a newer one")
 )
 
+// A rootedBlock is one with the root of its own balances, which may come from a later header.
+type rootedBlock struct {
+	ledger.Header
+	root wire.Hash
+}
+
 // A speedCheck reports whether the snapshot that is being fetched should be left for that of some rivals.
 type speedCheck func(ctx context.Context, isRival func(*peers.Peer) bool) (tooSlow bool)
 
 // takeSnapshot installs a snapshot of the trusted block, or of an ancestor. It gives up once tooSlow says so, which is
 // asked only while there are rivals: peers that offer a newer one instead.
 func (s *Syncer) takeSnapshot(ctx context.Context, trusted *ledger.Header, lasting bool, tooSlow speedCheck) error {
-	header, err := s.chooseSnapshot(ctx, trusted, lasting)
+	chosen, err := s.chooseSnapshot(ctx, trusted, lasting)
 	if err != nil {
 		return err
 	}
-	ref := header.Ref()
+	ref := chosen.Ref()
 	offers := func(p *peers.Peer) bool { return slices.Contains(p.Snapshots, ref) }
 	offerers := slices.DeleteFunc(s.peers.All(), func(p peers.Peer) bool { return !offers(&p) })
 	isRival := func(p *peers.Peer) bool {
@@ -63,7 +69,7 @@ func (s *Syncer) takeSnapshot(ctx context.Context, trusted *ledger.Header, lasti
 	dripped := func(ctx context.Context) bool {
 		return slices.ContainsFunc(s.peers.All(), func(p peers.Peer) bool { return isRival(&p) }) && tooSlow(ctx, isRival)
 	}
-	err = unlessDripped(ctx, dripped, func(ctx context.Context) error { return s.fetchSnapshot(ctx, hint{likely: offers}, header) })
+	err = unlessDripped(ctx, dripped, func(ctx context.Context) error { return s.fetchSnapshot(ctx, hint{likely: offers}, chosen) })
 	if errors.Is(err, errDripped) {
 		s.offerers.brokeOffer(offerers, chosenCreditDoublings+1) // Any one other peer then outweighs them.
 		if !slices.ContainsFunc(s.peers.All(), func(p peers.Peer) bool { return offers(&p) }) {
@@ -126,8 +132,8 @@ func (s *Syncer) probe(ctx context.Context, isRival func(*peers.Peer) bool, trie
 // A rehearsal excuses missing history only on a node whose log has it.
 const InstallingSnapshot = "installing a snapshot in place of the older blocks"
 
-func (s *Syncer) fetchSnapshot(ctx context.Context, h hint, header *ledger.Header) error {
-	ref := header.Ref()
+func (s *Syncer) fetchSnapshot(ctx context.Context, h hint, chosen *rootedBlock) error {
+	ref := chosen.Ref()
 	pivot, err := ask(ctx, s, s.services.pivots, h, &pivotRequest{Block: ref.Hash}, func(pivot *snapshot.Pivot) error {
 		// A refusal means that it is genuine, and that this node's settings rule its chain out.
 		if err := s.chain.CheckPivot(pivot, ref.Hash); !isRefusal(err) {
@@ -150,7 +156,7 @@ func (s *Syncer) fetchSnapshot(ctx context.Context, h hint, header *ledger.Heade
 	if err != nil {
 		return fmt.Errorf("the pivot of snapshot %s: %w", ref, err)
 	}
-	accounts, err := s.chain.State().Import(header.StateRoot)
+	accounts, err := s.chain.State().Import(chosen.root)
 	if err != nil {
 		return err
 	}
@@ -171,7 +177,7 @@ func (s *Syncer) fetchSnapshot(ctx context.Context, h hint, header *ledger.Heade
 //
 // With lasting, only those count that a peer is sure to keep. Where its places are all taken, those are old. If this node is past
 // all of them, there is none to take, and the replay that follows is shorter than the one that they would need.
-func (s *Syncer) chooseSnapshot(ctx context.Context, trusted *ledger.Header, lasting bool) (*ledger.Header, error) {
+func (s *Syncer) chooseSnapshot(ctx context.Context, trusted *ledger.Header, lasting bool) (*rootedBlock, error) {
 	begun, depthMax := s.begunSnapshot(), uint64(headersMax)
 	if begun != nil || lasting {
 		depthMax = keptDepthMax
@@ -202,8 +208,8 @@ func (s *Syncer) chooseSnapshot(ctx context.Context, trusted *ledger.Header, las
 			}
 		}
 	}
-	isBegun := func(h ledger.Header) bool { return begun != nil && h.StateRoot == begun.Root() }
-	headers, err := s.offeredAncestors(ctx, trusted, depth, offers, func(h ledger.Header) bool {
+	isBegun := func(h rootedBlock) bool { return begun != nil && h.root == begun.Root() }
+	headers, err := s.offeredAncestors(ctx, trusted, depth, offers, func(h rootedBlock) bool {
 		return isBegun(h) || begun == nil && !isOutweighed(h.Ref(), offers)
 	})
 	if err != nil {
@@ -220,12 +226,12 @@ func (s *Syncer) chooseSnapshot(ctx context.Context, trusted *ledger.Header, las
 
 // newestWellBacked picks among the offers that were found on the chain. Any older one that outweighs them all was looked for
 // in vain, which can take longer than the pick is kept. So those who made it lose their credit.
-func (s *Syncer) newestWellBacked(found []ledger.Header, offers map[ledger.Ref]float64) (*ledger.Header, error) {
+func (s *Syncer) newestWellBacked(found []rootedBlock, offers map[ledger.Ref]float64) (*rootedBlock, error) {
 	best := 0.0
 	for _, header := range found {
 		best = max(best, offers[header.Ref()])
 	}
-	i := slices.IndexFunc(found, func(h ledger.Header) bool { return 2*offers[h.Ref()] > best })
+	i := slices.IndexFunc(found, func(h rootedBlock) bool { return 2*offers[h.Ref()] > best })
 	if i < 0 {
 		return nil, errNoSnapshot
 	}
@@ -245,11 +251,13 @@ func isOutweighed(block ledger.Ref, offers map[ledger.Ref]float64) bool {
 	return false
 }
 
-// offeredAncestors returns those of the depth blocks up to trusted that are on offer, newest first. It stops at one that will do.
+// offeredAncestors returns those of the depth blocks up to trusted that are on offer, and whose roots are
+// within those blocks, newest first. It stops at one that will do.
 func (s *Syncer) offeredAncestors(
-	ctx context.Context, trusted *ledger.Header, depth uint64, offers map[ledger.Ref]float64, willDo func(ledger.Header) bool,
-) ([]ledger.Header, error) {
-	var offered []ledger.Header
+	ctx context.Context, trusted *ledger.Header, depth uint64, offers map[ledger.Ref]float64, willDo func(rootedBlock) bool,
+) ([]rootedBlock, error) {
+	var offered []rootedBlock
+	roots := map[uint64]wire.Hash{} // By the height that they cover, until the walk has passed it.
 	for next, height := trusted.Hash(), trusted.Height; depth > 0; {
 		// A request ends at the next offer, since a deeper one may be of a block that nobody keeps.
 		count := min(depth, headersMax)
@@ -265,11 +273,13 @@ func (s *Syncer) offeredAncestors(
 			return nil, err
 		}
 		for _, header := range headers {
-			if offers[ledger.Ref{Height: header.Height, Hash: next}] > 0 {
-				if offered = append(offered, header); willDo(header) {
+			roots[header.StateHeight()] = header.StateRoot
+			if root, known := roots[header.Height]; known && offers[ledger.Ref{Height: header.Height, Hash: next}] > 0 {
+				if offered = append(offered, rootedBlock{header, root}); willDo(offered[len(offered)-1]) {
 					return offered, nil
 				}
 			}
+			delete(roots, header.Height)
 			next, height = header.Parent, header.Height-1
 		}
 		depth -= uint64(len(headers))

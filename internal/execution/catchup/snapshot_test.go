@@ -115,7 +115,7 @@ func TestASnapshotThatWasBegunIsChosenAgainLongAfter(t *testing.T) {
 			t.Fatal(err)
 		}
 		chosen, err := fresh.syncer.chooseSnapshot(t.Context(), &chaintest.Last(blocks).Header, false)
-		if err != nil || *chosen != begun {
+		if err != nil || chosen.Header != begun {
 			t.Fatalf("chose %v, %v; want block %s", chosen, err, begun.Ref())
 		}
 	})

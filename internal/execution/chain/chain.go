@@ -261,11 +261,13 @@ func (c *Chain) load(meta archive.Meta) error {
 	}
 	view := c.state.Committed()
 	c.tree.LacksAccounts = c.Genesis().NamesState() && tip.Header.Height == 0 && view.Root().IsZero()
-	if view.Root() != tip.Header.StateRoot && !c.tree.LacksAccounts {
-		return fmt.Errorf("the accounts have root %s, and block %s needs %s", view.Root(), tip.Ref(), tip.Header.StateRoot)
-	}
 	c.tree.Meta, c.tree.Tip, c.tree.Head, c.tree.Final = meta, tip, head, final
 	c.forks.Nodes, c.terminals, c.recent = branch.Nodes{c.forks.Canonical(tip, view)}, nil, nil
+	// If a body is lacking, the state is checked once that has come. No child is built or judged before.
+	if err := c.forks.Check(c.forks.Tip().Last); err != nil && !errors.Is(err, blocktree.ErrNoHistory) && !c.tree.LacksAccounts {
+		return err
+	}
+	c.recallFinal()
 	c.builder.Trim(nil, 0)
 	c.shareNodes()
 	for height := tip.Header.Height - min(tip.Header.Height, recentMax/2); height <= tip.Header.Height; height++ {
@@ -303,6 +305,9 @@ func (c *Chain) upkeep() error {
 	c.Snapshots.SpareDisk(&c.tree, c.config.DB, c.state)
 	c.guard(false)
 	c.prune()
+	if c.recallFinal() {
+		c.publish()
+	}
 	if c.archive.Tend() {
 		c.publish()
 	}
@@ -361,7 +366,7 @@ func (c *Chain) publish() {
 		Recent: c.recent, Terminals: c.terminals, HeadAllowed: c.headAllowed,
 	}
 	if final := c.forks.Get(c.tree.Meta.Finalized); final != nil {
-		next.FinalAccounts = final.Accounts
+		next.FinalAccounts, next.FinalTrail = final.Accounts, final.Trail()
 	}
 	c.publisher.Publish(next)
 }
@@ -376,6 +381,7 @@ func (c *Chain) commitMeta(batch *archive.Batch) {
 // trim enforces the bounds on what is kept in memory.
 func (c *Chain) trim() {
 	c.forks.Trim()
+	c.recallFinal()
 	c.builder.Trim(c.forks.Nodes, c.tree.Tip.Header.Height)
 }
 

@@ -222,6 +222,7 @@ func (c *Chain) markFinal(record *archive.Record, proof []byte) {
 	}
 	batch.Commit()
 	c.archive.Sync()
+	c.recallFinal()
 	c.publish()
 	c.must(c.Snapshots.Follow(t, nil))
 	c.trim()

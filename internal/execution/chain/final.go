@@ -4,12 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"runtime"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/larchmont-pay/larchmont/internal/execution/apply"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/branch"
 	"github.com/larchmont-pay/larchmont/internal/execution/headers"
@@ -102,14 +100,10 @@ func (c *Chain) importRun(blocks []*ledger.Block) error {
 		if err != nil {
 			return err
 		}
-		view, before, err := apply.Run(c.forks.Tip().Last.Accounts, blocks, c.Genesis().MinFee)
-		if errors.Is(err, apply.ErrInvalid) {
+		if err := c.forks.Tip().ExecuteRun(on.Side); err != nil {
 			return err
 		}
-		c.must(err)
-		on.Last.Accounts = view
-		for i, n := range on.Side {
-			n.Before = maps.All(before[i])
+		for _, n := range on.Side {
 			c.store(n.Record, n.Block)
 		}
 		c.tree.Meta.Decided = on.Last.Header.Height

@@ -50,7 +50,8 @@ func (c *Chain) CheckPivot(pivot *snapshot.Pivot, trusted wire.Hash) error {
 func (c *Chain) State() *state.Store { return c.state }
 
 // Install replaces the whole chain, atomically, with a snapshot whose accounts are all fetched.
-// The caller vouches that the block is final or, if it is a work block, trusted. The node then
+// The caller vouches that the block is final or, if it is a work block, trusted. If roots trail, it also has the accounts'
+// from the header at the block's RootHeight. The node then
 // wants [Chain.Backfill], and judges no block until that is done.
 func (c *Chain) Install(pivot *snapshot.Pivot, accounts *state.Import) error {
 	header := &pivot.Block.Header
@@ -61,7 +62,7 @@ func (c *Chain) Install(pivot *snapshot.Pivot, accounts *state.Import) error {
 	settled := accounts.Arrange()
 	return c.alone(func() error {
 		switch {
-		case accounts.Root() != header.StateRoot:
+		case !header.Version.RootTrails() && accounts.Root() != header.StateRoot:
 			return fmt.Errorf("the accounts have root %s, and block %s needs %s", accounts.Root().Short(), header.Ref(), header.StateRoot.Short())
 		case len(accounts.Wanted()) > 0 || !pivot.QueueRest.IsZero():
 			return errors.New("the snapshot's accounts and deposits are not all fetched")

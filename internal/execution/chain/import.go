@@ -47,6 +47,9 @@ func (c *Chain) ImportChecked(checked *Checked) error {
 		defer c.terminalImport.Unlock()
 	}
 	c.executeBeside(checked)
+	if header := &checked.Block.Header; header.Version.RootTrails() {
+		_ = c.Seal(header.Parent) // So that the turn need not wait for it.
+	}
 	return c.inTurn(func() error { return c.importChecked(checked) })
 }
 

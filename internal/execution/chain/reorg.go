@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -96,10 +97,15 @@ func (c *Chain) stepBack(above uint64) error {
 	parent := c.forks.Get(record.Hash)
 	if parent == nil {
 		view, err := apply.Revert(c.forks.Tip().Last.Accounts, blocks...)
-		if err != nil || view.Root() != record.Header.StateRoot {
+		if err == nil {
+			// To check a root that trails takes undoing more blocks, so that is left to the last step, which covers them all.
+			if parent = c.forks.Canonical(record, view); !record.Header.Version.RootTrails() || record.Header.Height == above {
+				err = c.forks.Check(parent)
+			}
+		}
+		if err != nil && !errors.Is(err, blocktree.ErrNoHistory) {
 			c.broken("undoing the blocks from %s does not give the state of %s (%v)", c.tree.Tip.Ref(), record.Ref(), err)
 		}
-		parent = c.forks.Canonical(record, view)
 	}
 	c.commit(dropped, nil, parent, false)
 	return nil
@@ -151,6 +157,7 @@ func (c *Chain) canonicalAbove(height uint64) []blocktree.Contents {
 
 // commit is the only way in which the tip moves: indexes, accounts and Meta change together.
 func (c *Chain) commit(dropped []blocktree.Contents, added branch.Nodes, tip *branch.Node, asHead bool) {
+	c.must(tip.Accounts.Seal())
 	t, change := &c.tree, HeadChange{Dropped: dropped}
 	for _, n := range added {
 		change.Added = append(change.Added, n.Contents())

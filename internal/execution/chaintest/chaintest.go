@@ -13,6 +13,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/branch"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/builder"
 	"github.com/larchmont-pay/larchmont/internal/execution/work"
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
@@ -289,9 +290,18 @@ func (node *Node) WantHead(want *ledger.Block) {
 	accounts := node.State().Committed()
 	audit, err := accounts.Audit(context.Background())
 	node.must(err)
-	if accounts.Root() != want.Header.StateRoot || audit.Supply != node.Network.Genesis.Supply() {
-		t.Fatalf("the accounts have root %s and sum to %d, want %s and the supply", accounts.Root(), audit.Supply, want.Header.StateRoot)
+	if audit.Supply != node.Network.Genesis.Supply() {
+		t.Fatalf("the accounts sum to %d, want the supply", audit.Supply)
 	}
+	node.must(node.CheckState())
+}
+
+// CheckState fails unless the accounts on disk are those after the tip. If its root trails, that needs its last bodies.
+func (node *Node) CheckState() error {
+	now := node.Now()
+	defer now.Close()
+	_, err := branch.CheckState(&now.Archive.Archive, now.Tip, node.State().Committed())
+	return err
 }
 
 func (node *Node) must(err error) {

@@ -177,7 +177,29 @@ func (e *Engine) NewPayloads(ctx context.Context, payloads []*ledger.Block) ([]e
 		return nil, ctx.Err()
 	}
 	e.secure(payloads, statuses)
+	for i, payload := range payloads {
+		statuses[i].Unsealed = statuses[i].Verdict == ledger.Valid && e.leavesUnsealed(&payload.Header)
+	}
 	return statuses, nil
+}
+
+// sealedAtOnceMax transfers are sealed in about the time that another call would take.
+const sealedAtOnceMax = 32
+
+// leavesUnsealed seals a valid payload if that is quick, and reports whether that is still to do.
+func (e *Engine) leavesUnsealed(header *ledger.Header) bool {
+	if header.Weight() <= sealedAtOnceMax {
+		return e.chain.Seal(header.Hash()) != nil
+	}
+	return !e.chain.IsSealed(header.Hash())
+}
+
+// SealPayload is not joined, since a seal is made only once.
+func (e *Engine) SealPayload(_ context.Context, hash wire.Hash) error {
+	if err := e.chain.Seal(hash); err != nil {
+		return fmt.Errorf("%w: %w", engineapi.ErrUnknownBlock, err)
+	}
+	return nil
 }
 
 // secure syncs the valid payloads that are large enough to be blinded. Votes for them follow, and the caller may have no copy.

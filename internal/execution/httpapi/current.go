@@ -61,12 +61,12 @@ func (s *Server) awaitHead(c *call, wait time.Duration) query.Recency {
 
 // awaitPresent holds a read until its claim can be true, or refuses it. The chain never goes back, so the
 // read that follows is at least as new.
-func (s *Server) awaitPresent(c *call, claimOf func(*call) claim) error {
+func (s *Server) awaitPresent(c *call, claimOf func(*call) claim, proof bool) error {
 	claimed := ofPast
 	if claimOf != nil {
 		claimed = claimOf(c)
 	}
-	if err := s.awaitMinHeight(c, claimed); err != nil {
+	if err := s.awaitMinHeight(c, claimed, proof); err != nil {
 		return err
 	}
 	if claimed == ofPast || claimed == ofFinalized && (c.dated || !s.hasFinality()) {
@@ -170,7 +170,7 @@ func (s *Server) awaitChain(c *call, wait time.Duration, passes func() bool) boo
 }
 
 // awaitMinHeight holds a call until the block that it will be answered from is as high as it asks.
-func (s *Server) awaitMinHeight(c *call, claimed claim) error {
+func (s *Server) awaitMinHeight(c *call, claimed claim, proof bool) error {
 	least, err := numberIn(c.r, "min_height", 0)
 	if err != nil || least == 0 {
 		return err
@@ -182,7 +182,9 @@ func (s *Server) awaitMinHeight(c *call, claimed claim) error {
 		}
 		return now.Finalized.Height >= least
 	}
-	if least > s.Chain.Head().Height+aheadBlocksMax || !s.awaitChain(c, rest.HeadWait, reached) {
+	// The proved block may trail, so a proof has as long again for that.
+	proved := func() bool { return !proof || !s.hasFinality() || s.Chain.ProvedHeight() >= least }
+	if least > s.Chain.Head().Height+aheadBlocksMax || !s.awaitChain(c, rest.HeadWait, reached) || !s.awaitChain(c, rest.HeadWait, proved) {
 		return syncing(readiness.Behind.Becausef("it has yet to reach height %d", least))
 	}
 	return nil

@@ -32,7 +32,7 @@ func orFresh(parameters ...parameter) []parameter {
 
 // awaitFresh holds a call that asks for a fresh answer until there can be one. The finalized block never goes back, so
 // whatever the call reads afterwards is fresh.
-func (s *Server) awaitFresh(c *call) (err error) {
+func (s *Server) awaitFresh(c *call, proof bool) (err error) {
 	var maxAge time.Duration
 	switch fresh, age := queryValue(c.r, "fresh"), queryValue(c.r, "max_age"); {
 	case fresh != "" && fresh != "true" && fresh != "false":
@@ -47,6 +47,10 @@ func (s *Server) awaitFresh(c *call) (err error) {
 		return nil
 	}
 	c.dated = true
+	check := s.Chain.CheckFresh
+	if proof {
+		check = s.Chain.CheckFreshProof
+	}
 	var slow error
 	first, arrived := s.Clock.Read(), time.Now()
 	for asked := first; ; {
@@ -56,7 +60,7 @@ func (s *Server) awaitFresh(c *call) (err error) {
 		if slow = s.Chain.CheckClock(); wasSlow || s.Clock.Read().JumpSince(asked) > 0 {
 			asked = s.Clock.Read()
 		}
-		err := cmp.Or(s.Chain.CheckFresh(asked.WallMs(), maxAge), slow)
+		err := cmp.Or(check(asked.WallMs(), maxAge), slow)
 		if c.waited = max(time.Since(arrived), -s.Clock.Until(first.WallMs())); !errors.Is(err, readiness.ErrSyncing) {
 			return refusal(err)
 		} else if !c.MayWait(admission.Poll) {

@@ -48,6 +48,7 @@ func (s *Server) getBalanceProof(w http.ResponseWriter, r *http.Request) error {
 
 func (s *Server) proveRow(w http.ResponseWriter, row ledger.Row) error {
 	age := s.ageOf(query.ViewFinalized, s.Clock.NowMs()) // The proof that follows is of this block, or a newer one.
+	age.AgeMs = max(age.AgeMs, s.ageOf(query.ViewFinalized, s.Chain.ProvedTimeMs()).AgeMs)
 	proof, err := s.Chain.ProveRow(row)
 	if err != nil {
 		return refusal(err)
@@ -85,8 +86,8 @@ func (s *Server) getBlock(w http.ResponseWriter, r *http.Request) error {
 	header, body := &block.Header, &block.Body
 	answer := rest.Block{
 		View: rest.View(label.View), Height: header.Height, Hash: label.Hash, ParentHash: header.Parent, TimeMs: header.TimeMs,
-		Kind: header.Kind.String(), TotalWork: header.TotalWork, StateRoot: header.StateRoot, FeeAccount: header.FeeAccount,
-		Transfers: []rest.BlockTransfer{}, Withdrawals: make([]rest.Withdrawal, len(body.Withdrawals)),
+		Kind: header.Kind.String(), TotalWork: header.TotalWork, StateRoot: header.StateRoot, StateHeight: header.StateHeight(),
+		FeeAccount: header.FeeAccount, Transfers: []rest.BlockTransfer{}, Withdrawals: make([]rest.Withdrawal, len(body.Withdrawals)),
 	}
 	if r.PathValue("block") == string(label.View) {
 		answer.Age = s.ageOf(label.View, label.Header.TimeMs)

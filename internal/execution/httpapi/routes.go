@@ -18,6 +18,8 @@ type route struct {
 
 	// claim, if set, says what the answer will claim of the present. It may wait for a block.
 	claim func(*call) claim
+	// provesRow marks an answer that is as of the proved block, which may trail the finalized one.
+	provesRow bool
 	// healthCheck marks a call that is never told busy.
 	healthCheck bool
 	// anyQuery marks a page whose query is for its own scripts.
@@ -132,7 +134,7 @@ func (s *Server) ledgerRoutes() []route {
 			rest.CodeMalformed, rest.CodeBadAddress, rest.CodeUnknownBlock, rest.CodeNoFinalityYet, rest.CodeHistoryUnavailable, rest.CodeSyncing,
 		},
 	}, {
-		id: "getBalanceProof", method: http.MethodGet, path: "/v1/accounts/{address}/proof", handle: s.getBalanceProof, claim: alwaysFinalized,
+		id: "getBalanceProof", method: http.MethodGet, path: "/v1/accounts/{address}/proof", handle: s.getBalanceProof, claim: alwaysFinalized, provesRow: true,
 		summary: "Prove a balance",
 		details: "It is of the finalized block, and also shows the count of the feed, if it has one. " +
 			"In a stall a node may have no proof until finality returns, and says syncing.",

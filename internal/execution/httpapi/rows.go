@@ -7,7 +7,6 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
-	"github.com/larchmont-pay/larchmont/protocol/receipt"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -28,7 +27,7 @@ func (s *Server) rowRoutes() []route {
 		answers:  ok("The hold's status.", rest.HoldStatus{}),
 		problems: []rest.Code{rest.CodeMalformed, rest.CodeNoFinalityYet, rest.CodeSyncing},
 	}, {
-		id: "getRowProof", method: http.MethodGet, path: "/v1/rows/{row}/proof", handle: s.getRowProof, claim: alwaysFinalized,
+		id: "getRowProof", method: http.MethodGet, path: "/v1/rows/{row}/proof", handle: s.getRowProof, claim: alwaysFinalized, provesRow: true,
 		summary:    "Prove a hold, a grant, or a sale's refunds",
 		details:    "It is a balance's proof, for any row of the state. docs/bundles.md says which row holds what.",
 		parameters: orFresh(parameter{name: "row", in: "path", details: "The row's key.", pattern: hashPattern}),
@@ -50,15 +49,11 @@ func (s *Server) getHold(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return rest.NewProblem(rest.CodeMalformed, "give the hold's id, owner, taker, amount and deadline_ms: %.200s", err.Error())
 	}
-	proof, err := s.Chain.ProveRow(hold.Row())
+	held, at, err := s.Chain.ReadRow(hold.Row())
 	if err != nil {
 		return refusal(err)
 	}
-	leaf, at, err := receipt.OpenRow(hold.Row(), proof)
-	if err != nil {
-		return err
-	}
-	return writeJSON(w, http.StatusOK, &rest.HoldStatus{Hold: hold, Open: leaf.Held(hold.Row()) > 0, Block: at, Age: s.ageOf(query.ViewFinalized, at.TimeMs)})
+	return writeJSON(w, http.StatusOK, &rest.HoldStatus{Hold: hold, Open: held > 0, Block: at, Age: s.ageOf(query.ViewFinalized, at.TimeMs)})
 }
 
 func parseHold(r *http.Request) (hold ledger.Hold, err error) {

@@ -145,10 +145,10 @@ func (s *Server) dispatch(at *route, c *call) (err error) {
 		return err
 	}
 	if !at.anyQuery {
-		if err := s.awaitFresh(c); err != nil {
+		if err := s.awaitFresh(c, at.provesRow); err != nil {
 			return err
 		}
-		if err := s.awaitPresent(c, at.claim); err != nil {
+		if err := s.awaitPresent(c, at.claim, at.provesRow); err != nil {
 			return err
 		}
 	}

@@ -40,7 +40,8 @@ func (c *summaryChange) result(undo bool) Summary {
 	return c.after
 }
 
-// delta is the difference between two states, as rows on disk and in their order. It is immutable.
+// delta is the difference between two states, as rows on disk and in their order. The accounts never change. The rest is
+// set once, by the seal.
 type delta struct {
 	accounts       []Change
 	buckets, parts []summaryChange

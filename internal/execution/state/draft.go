@@ -7,6 +7,7 @@ import (
 	"hash/maphash"
 	"math/bits"
 	"slices"
+	"sync"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
@@ -16,8 +17,8 @@ var ErrOverdrawn = errors.New("account is overdrawn")
 
 // Draft is a state being made from a view. Dropping it leaves no trace. It is for one goroutine.
 //
-// What it reads is not proved until [Draft.Seal] or [Draft.Prove] has succeeded. Before that, nothing that follows from
-// it may leave the node: not an amount, and not a refusal.
+// What it reads is not proved until [View.Seal] or [Draft.Prove] has succeeded. Before that, nothing that follows from
+// it may reach a client, and no refusal may leave the node.
 type Draft struct {
 	parent *View
 	// fetched holds the accounts and records that have been read. They never move.
@@ -176,40 +177,62 @@ func inKeyOrder(count int, lists ...[]account) []*account {
 
 // Prove checks all that the draft has read against its parent's root.
 func (d *Draft) Prove() error {
-	_, _, err := d.parent.seal(inKeyOrder(d.count, d.fetched...), proving)
+	_, _, err := d.parent.visit(inKeyOrder(d.count, d.fetched...), proving)
 	return err
 }
 
-// Seal is [Draft.Prove], and also hashes the draft as it stands.
+// Seal is [Draft.End] and then [View.Seal].
 func (d *Draft) Seal() (*View, error) {
-	accounts := inKeyOrder(d.count, d.fetched...)
-	difference, top, err := d.parent.seal(accounts, changing)
+	view, err := d.End()
+	if err == nil {
+		err = view.Seal()
+	}
 	if err != nil {
 		return nil, err
 	}
-	difference.accounts = make([]Change, 0, len(accounts))
+	return view, nil
+}
+
+// End returns the draft as it stands, not yet sealed. Another draft can start from that at once. This one must not be used again.
+func (d *Draft) End() (*View, error) {
+	parent, accounts := d.parent, inKeyOrder(d.count, d.fetched...)
+	difference := &delta{accounts: make([]Change, 0, len(accounts))}
 	for _, a := range accounts {
 		if a.Before != a.After {
 			difference.accounts, difference.hasRecords = append(difference.accounts, a.Change), difference.hasRecords || a.record
 		}
 	}
 	if err := checkConserved(difference.accounts); err != nil {
-		return nil, err
+		return nil, cmp.Or(d.Prove(), err)
 	}
-	view := *d.parent
-	if view.changes = difference.withoutRecords(); len(difference.accounts) == 0 {
-		return &view, nil
+	view := &View{store: parent.store, generation: parent.generation, changes: difference.withoutRecords(), link: parent.link}
+	if len(difference.accounts) > 0 {
+		view.link = &link{from: parent.link, step: step{delta: difference}}
 	}
-	top = top.with(difference.tips, false)
-	view.summary, view.link = top.root(), &link{from: d.parent.link, step: step{delta: difference}}
-	view.store.recentTrees.Add(view.Root(), top)
-	return &view, nil
+	view.sealing = sync.OnceValue(func() error { return view.sealAfter(parent, accounts, difference) })
+	return view, nil
 }
 
-// seal also returns v's tree, unless there are no accounts.
-func (v *View) seal(accounts []*account, task task) (*delta, *tree, error) {
+// sealAfter proves the accounts that v was made from, and fills in the hashes of its difference from its parent.
+func (v *View) sealAfter(parent *View, accounts []*account, difference *delta) error {
+	hashes, top, err := parent.visit(accounts, changing)
+	if err != nil {
+		return err
+	}
+	if v.summary = parent.summary; len(difference.accounts) > 0 {
+		difference.buckets, difference.parts, difference.tips = hashes.buckets, hashes.parts, hashes.tips
+		top = top.with(hashes.tips, false)
+		v.summary = top.root()
+		v.store.recentTrees.Add(v.summary.Hash, top)
+	}
+	v.sealed.Store(true)
+	return nil
+}
+
+// visit takes sealers to some of v's accounts. It also returns v's tree, unless there are none.
+func (v *View) visit(accounts []*account, task task) (*delta, *tree, error) {
 	if len(accounts) == 0 {
-		return new(delta), nil, nil
+		return new(delta), nil, v.Seal()
 	}
 	top, err := v.tree()
 	if err != nil {

@@ -2,6 +2,7 @@ package state
 
 import (
 	"fmt"
+	"sync/atomic"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -16,16 +17,37 @@ import (
 type View struct {
 	store      *Store
 	generation uint64
-	summary    Summary
 	changes    []Change
 	link       *link
+	// sealing is nil in a view that was read from the disk. In any other it sets summary and sealed, and the hashes
+	// in the link's delta, so none of those may be read before it has returned.
+	sealing func() error
+	summary Summary
+	sealed  atomic.Bool
 }
 
-// Root is the StateRoot of a header.
-func (v *View) Root() wire.Hash { return v.summary.Hash }
+// Seal proves all that v and the views before it were made from, and hashes its root. Only the first call does the work.
+// Every method calls it, but for [View.Draft], [View.UnprovedBalances] and [View.Changes].
+func (v *View) Seal() error {
+	if v.sealing == nil {
+		return nil
+	}
+	return v.sealing()
+}
+
+// IsSealed reports whether [View.Seal] has succeeded.
+func (v *View) IsSealed() bool { return v.sealing == nil || v.sealed.Load() }
+
+// Root is the StateRoot of a header. It means nothing if [View.Seal] fails.
+func (v *View) Root() wire.Hash { return v.top().Hash }
 
 // Accounts counts the accounts that hold money.
-func (v *View) Accounts() uint64 { return v.summary.Accounts }
+func (v *View) Accounts() uint64 { return v.top().Accounts }
+
+func (v *View) top() Summary {
+	_ = v.Seal() // After a failure the summary stays zero.
+	return v.summary
+}
 
 // Changes lists, in no useful order, how the accounts of v differ from those of the view that it was made from.
 // The caller must not modify it.
@@ -33,7 +55,15 @@ func (v *View) Changes() []Change { return v.changes }
 
 // Balance is zero for an unused address.
 func (v *View) Balance(address ledger.Address) (ledger.Amount, error) {
-	s, key := v.store, v.store.keyOf(address)
+	return v.Held(ledger.Row(v.store.keyOf(address)))
+}
+
+// Held is [View.Balance] for a row of any kind.
+func (v *View) Held(row ledger.Row) (ledger.Amount, error) {
+	if err := v.Seal(); err != nil {
+		return 0, err
+	}
+	s, key := v.store, Key(row)
 	s.mu.RLock()
 	steps, err := v.steps()
 	committed := source{db: s.db, disk: s.committedRows(), top: s.tree}
@@ -55,7 +85,7 @@ func (v *View) Balances(addresses []ledger.Address) ([]ledger.Amount, error) {
 	for i := range addresses {
 		accounts[i].key = v.store.keyOf(addresses[i])
 	}
-	_, _, err := v.seal(inKeyOrder(len(accounts), accounts), reading)
+	_, _, err := v.visit(inKeyOrder(len(accounts), accounts), reading)
 	return balancesOf(accounts, err)
 }
 
@@ -132,6 +162,9 @@ func (v *View) source(top *tree) (source, error) {
 }
 
 func (v *View) tree() (*tree, error) {
+	if err := v.Seal(); err != nil {
+		return nil, err
+	}
 	s := v.store
 	s.mu.RLock()
 	top := s.tree

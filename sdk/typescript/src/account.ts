@@ -4,11 +4,16 @@ import { fromHex } from "./bytes.js";
 import { ensure } from "./errors.js";
 import type { Node } from "./node.js";
 import { balanceUnder, heldUnder } from "./receipt/balance.js";
-import { LEDGER_HEADER_BYTES, ledgerHeader } from "./receipt/header.js";
+import { openState } from "./receipt/proof.js";
 import type { Verifier } from "./receipt/verifier.js";
 
 /** It is the node's word, even beside a proof. */
 const ageOf = ({ age_ms, stale }: Account | BalanceProof) => ({ ...(age_ms && { age_ms }), ...(stale && { stale }) });
+
+/** A node should have waited. But one of an earlier release does not, and a proof may trail the block in a node's status. */
+function checkWritten(node: Node, height: number): void {
+  ensure(!(height < node.written.height), "it is behind this client's last payment");
+}
 
 /** Returns a node's word for a balance, under the label that was asked for. */
 export async function askAccount(
@@ -19,8 +24,7 @@ export async function askAccount(
   maxAgeMs = 0,
 ): Promise<Account> {
   const answer = await node.current<Account>(`/v1/accounts/${address}?at=${at}`, signal, maxAgeMs);
-  // A node of an earlier release does not wait.
-  ensure(!(answer.block?.height < node.written.height), "it is behind this client's last payment");
+  checkWritten(node, answer.block?.height);
   return { address, balance: answer.balance, block: { ...answer.block, view: at }, ...ageOf(answer) };
 }
 
@@ -33,7 +37,8 @@ export async function proveAccount(
   maxAgeMs = 0,
 ): Promise<Account> {
   const proof = await node.current<BalanceProof>(`/v1/accounts/${address}/proof`, signal, maxAgeMs);
-  const { stateRoot, height, hash, timeMs } = await verifier.verifyBlock(node, fromHex("a proof", proof.block), signal);
+  const { stateRoot, height, hash, timeMs } = await verifier.verifyState(node, fromHex("a proof", proof.block), signal);
+  checkWritten(node, Number(height));
   const [siblings, leaf] = [fromHex("a path", proof.siblings), fromHex("a leaf", proof.leaf)];
   const balance = String(balanceUnder(stateRoot, decodeAddress(address), siblings, leaf));
   return {
@@ -49,8 +54,9 @@ export async function proveRow(node: Node, verifier: Verifier | undefined, key: 
   const proof = await node.current<BalanceProof>(`/v1/rows/${key}/proof`, signal);
   const block = fromHex("a proof", proof.block);
   const { stateRoot, height, hash, timeMs } = verifier
-    ? await verifier.verifyBlock(node, block, signal)
-    : ledgerHeader(block.subarray(0, LEDGER_HEADER_BYTES));
+    ? await verifier.verifyState(node, block, signal)
+    : openState(block);
+  checkWritten(node, Number(height));
   const [siblings, leaf] = [fromHex("a path", proof.siblings), fromHex("a leaf", proof.leaf)];
   return { number: heldUnder(stateRoot, key, siblings, leaf), height: Number(height), hash, timeMs: Number(timeMs) };
 }

@@ -9,7 +9,7 @@ import type { Node } from "./node.js";
 import { accountKey, counterKey, heldUnder } from "./receipt/balance.js";
 import { LEDGER_HEADER_BYTES, ledgerHeader, type LedgerHeader } from "./receipt/header.js";
 import { includes, leafOf } from "./receipt/merkle.js";
-import { ancestorLeaf } from "./receipt/proof.js";
+import { ancestorLeaf, openState } from "./receipt/proof.js";
 import { HASH_BYTES, list, Struct } from "./receipt/ssz.js";
 import { accountSet, compareCursors, entriesOf, entryOfTerms, holdsBody, items, placed } from "./run.js";
 import { giveWay } from "./time.js";
@@ -87,8 +87,8 @@ export class Extraction {
     let page = await this.#fetch(`from=${from}&whole_day=${!count}&wait=${Math.ceil(waitMs)}ms`);
     if (!page) return undefined;
     this.#final = this.chain.verifier
-      ? await this.chain.verifier.verifyBlock(this.node, page.proof, this.signal)
-      : ledgerHeader(page.proof.subarray(0, LEDGER_HEADER_BYTES));
+      ? await this.chain.verifier.verifyState(this.node, page.proof, this.signal)
+      : openState(page.proof);
     if (this.#final.height < reach) return undefined;
     const now = countUnder(this.#final, counterKey(toHex(this.#key), "feed"), page.account);
     const counted = (this.counted = emptySpan(Number(this.#final.height), now.entries));

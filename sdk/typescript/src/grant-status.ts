@@ -8,21 +8,29 @@ import { ensure, UnavailableError } from "./errors.js";
 import { fresh, freshEnd, type Chain } from "./fresh.js";
 import { checkGrant, decodeGrant, encodeGrant, founds, grantId, isFull, periodAt, periodRow } from "./grant.js";
 import type { Node } from "./node.js";
+import { ROOT_LAG } from "./receipt/header.js";
 import { openExpiry } from "./receipt/proof.js";
 import { lookup } from "./search.js";
 import type { Outcome } from "./settle.js";
-import { Deadline } from "./time.js";
+import { Deadline, pause } from "./time.js";
 import { bare, checkSigned, transferId } from "./transfer.js";
 
 /** How long the nodes have to list an account's grants or holds, and to prove them. */
 const LIST_PATIENCE_MS = 30_000;
+const [TRAIL_WAIT_MS, TRAIL_POLL_MS] = [3000, 100];
 
 export type RowReader = (key: string) => ReturnType<typeof proveRow>;
 
 /** Reads rows at one node, each at a block no older than the last one's, or than a height. */
 export function rowsAt({ verifier }: Chain, node: Node, signal: AbortSignal, height = 0): RowReader {
   return async (key) => {
-    const row = await proveRow(node, verifier, key, signal);
+    let row = await proveRow(node, verifier, key, signal);
+    // Proofs may trail the finalized block, by which a list was read.
+    const trails = () => row.height < height && height - row.height <= ROOT_LAG;
+    for (let waitedMs = 0; trails() && waitedMs < TRAIL_WAIT_MS; waitedMs += TRAIL_POLL_MS) {
+      await pause(TRAIL_POLL_MS, signal);
+      row = await proveRow(node, verifier, key, signal);
+    }
     ensure(row.height >= height, "its finalized block went back");
     height = row.height;
     return row;

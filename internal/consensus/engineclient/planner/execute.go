@@ -44,7 +44,9 @@ type Result struct {
 	Terminal *ledger.Header // Goes with Valid, for a transition block: the work block that it extends.
 	// LacksBody goes with Syncing: the engine has lost the blinded payload's transfers, and peers are being asked for them.
 	LacksBody bool
-	TookMs    uint64 // Goes with Valid, for a payload that was offered alone: how long the engine took.
+	// Unsealed goes with Valid: the engine has yet to prove what the payload read. A [Seal] follows the result.
+	Unsealed bool
+	TookMs   uint64 // Goes with Valid, for a payload that was offered alone: how long the engine took.
 }
 
 type (
@@ -77,6 +79,10 @@ type (
 	// Refetch is to get from peers the whole of stored blocks whose blinded payloads the engine has lost. It has no end,
 	// but [Execute] follows each that has been stored.
 	Refetch struct{ Blocks []wire.Hash }
+
+	// Seal is to have the engine seal a valid block's payload, and then to tell the core. It has no end, and is not repeated:
+	// without it the node only misses one vote to finalize.
+	Seal struct{ Block, Payload wire.Hash }
 
 	// Deliver is to hand results, parents first, to the core. It ends with [Delivered], once the core's answer
 	// to them has been given to the planner. So a fork choice sent while idle is never a step back.
@@ -300,7 +306,10 @@ func (e Judged) applyTo(p *Planner) {
 		// Only Valid is kept, until it is asked for. Any other verdict is left to be found again in the usual way.
 		if p.job = nil; valid == 1 {
 			hash := j.upcoming.Header.Hash()
-			p.verdicts.Add(hash, Result{Block: hash, Height: j.upcoming.Header.Height, Verdict: ledger.Valid, TookMs: tookMs})
+			p.verdicts.Add(hash, Result{Block: hash, Height: j.upcoming.Header.Height, Verdict: ledger.Valid, TookMs: tookMs, Unsealed: e.Statuses[0].Unsealed})
+			if e.Statuses[0].Unsealed { // So that it is done by the time that the verdict is asked for.
+				p.do(Seal{Block: hash, Payload: j.upcoming.Header.Payload})
+			}
 		}
 	case e.Err != nil:
 		p.job = nil
@@ -308,7 +317,7 @@ func (e Judged) applyTo(p *Planner) {
 	case valid < len(e.Statuses) && e.Statuses[valid].Verdict == ledger.Invalid:
 		// An engine with other handoff settings may call a good block invalid, so this counts only if they match.
 		invalid := resultsFor(j.path[valid:], ledger.Invalid, e.Statuses[valid].Reason)
-		j.stage, j.results = confirming, append(resultsFor(j.path[:valid], ledger.Valid, ""), invalid...)
+		j.stage, j.results = confirming, append(validResults(j.path, e.Statuses[:valid]), invalid...)
 		p.doubt(0)
 	case valid > 0 && p.isTransition(j.path[0].Link) && j.terminal == nil && !j.askedTwice:
 		// The engine has only now judged the terminal block. In a pause its fork would not be wanted, and the engine would go back.
@@ -322,7 +331,7 @@ func (e Judged) applyTo(p *Planner) {
 		j.stage, p.insist = locating, true
 		p.loseTrack()
 	default:
-		results := resultsFor(j.path[:valid], ledger.Valid, "")
+		results := validResults(j.path, e.Statuses[:valid])
 		results[0].Terminal, results[0].TookMs = j.terminal, tookMs
 		p.deliver(results)
 	}
@@ -378,6 +387,15 @@ func resultsFor(path []step, verdict ledger.Verdict, reason string) []Result {
 	return results
 }
 
+// validResults is for the start of a path.
+func validResults(path []step, statuses []engineapi.PayloadStatus) []Result {
+	results := resultsFor(path[:len(statuses)], ledger.Valid, "")
+	for i := range results {
+		results[i].Unsealed = statuses[i].Unsealed
+	}
+	return results
+}
+
 func (p *Planner) deliver(results []Result) {
 	for _, result := range results {
 		if p.verdicts.Add(result.Block, result); result.Verdict == ledger.Valid {
@@ -391,6 +409,9 @@ func (p *Planner) deliver(results []Result) {
 func (Delivered) applyTo(p *Planner) {
 	for _, result := range p.job.results {
 		delete(p.targets, result.Block)
+		if link := p.store.Link(result.Block); result.Unsealed && link != nil {
+			p.do(Seal{Block: result.Block, Payload: link.Header.Payload})
+		}
 	}
 	if len(p.job.results) > 0 {
 		for _, t := range p.targets {

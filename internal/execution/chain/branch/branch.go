@@ -31,6 +31,9 @@ func (b Branch) StateAfter(child blocktree.Contents) (*state.View, error) {
 	if err := b.CheckChild(child, b.ReplayGuard()); err != nil {
 		return nil, err
 	}
+	if err := b.checkTrailingRoot(&child.Block.Header); err != nil {
+		return nil, err
+	}
 	accounts, err := apply.Block(b.Last.Accounts, child.Block, b.forks.genesis.MinFee)
 	if errors.Is(err, apply.ErrInvalid) {
 		return nil, b.forks.tree.Refuse(blocktree.ErrInvalid, &child.Block.Header, err)
@@ -41,15 +44,22 @@ func (b Branch) StateAfter(child blocktree.Contents) (*state.View, error) {
 }
 
 // Execute returns a child's node. accounts is the state that it leaves, or nil to have [Branch.StateAfter] find that.
+// The child may be yet to seal, but its parent no longer is.
 func (b Branch) Execute(record *archive.Record, contents blocktree.Contents, accounts *state.View) (_ *Node, err error) {
 	if accounts == nil {
 		if accounts, err = b.StateAfter(contents); err != nil {
 			return nil, err
 		}
 	}
+	// The parent may have left memory, and come back, since the child was built.
+	if err := b.forks.Recall(b.Last); err != nil {
+		return nil, err
+	}
+	b.Seal()
 	n := b.Child(record, contents)
+	n.Follow(b.Last, accounts)
 	changes := accounts.Changes()
-	n.Accounts, n.Before = accounts, func(yield func(ledger.Address, ledger.Amount) bool) {
+	n.Before = func(yield func(ledger.Address, ledger.Amount) bool) {
 		for i := 0; i < len(changes) && yield(changes[i].Address, changes[i].Before); {
 			i++
 		}

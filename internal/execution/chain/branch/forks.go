@@ -9,6 +9,7 @@ package branch
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/archive"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
@@ -39,6 +40,7 @@ type Node struct {
 	*archive.Record
 	// Accounts is nil inside a run of finalized blocks. Such a node is made canonical at once, and not kept.
 	Accounts *state.View
+	trail    atomic.Pointer[Trail]
 	// Indexed is what making the block canonical writes. It is zero for a state that was read from the disk
 	// or reached by undoing a child. Such a node can be built on while it is canonical, but cannot be made so again.
 	archive.Indexed

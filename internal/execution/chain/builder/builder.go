@@ -134,10 +134,11 @@ func (b *Builder) Build(on branch.Branch, draft ledger.Header, request Request) 
 		block.Body.Queue.Root = on.QueueRootAfter(block)
 		block.CommitBody(f.ids)
 	})
-	accounts, err := f.executor.Seal()
-	body.Wait()
-	b.must(err)
-	block.Header.StateRoot = accounts.Root()
+	accounts, root, err := on.End(f.executor, draft.Version)
+	if body.Wait(); err != nil {
+		return nil, err
+	}
+	block.Header.StateRoot = root
 	b.Remember(block.Header, accounts)
 	return block, nil
 }

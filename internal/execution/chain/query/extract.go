@@ -17,7 +17,7 @@ import (
 // transfersPerInclusion is how many transfers take as many bytes as one does with its path, in a large block.
 const transfersPerInclusion = 4
 
-// MayHaveEntries reports whether a finalized block from a height on names an account, or has been pruned.
+// MayHaveEntries reports whether a block from a height up to [Reader.ProvedHeight] names an account, or has been pruned.
 func (r *Reader) MayHaveEntries(account ledger.Address, from uint64) (bool, error) {
 	m := r.Now()
 	defer m.Close()
@@ -25,12 +25,12 @@ func (r *Reader) MayHaveEntries(account ledger.Address, from uint64) (bool, erro
 		return true, err
 	}
 	scan := feedScan{at: m, accounts: map[ledger.Address]bool{account: true}}
-	err := scan.run(from, m.Final.Header.Height, func(uint64) error { scan.page.More = true; return nil })
+	err := scan.run(from, m.provedHeight(), func(uint64) error { scan.page.More = true; return nil })
 	return scan.page.More, err
 }
 
 // ProveCount begins an extract of an account's entries from a height on, or with wholeDay from the start of that
-// block's day. It returns the finalized height too. [Reader.Extend] adds the entries.
+// block's day. It returns the proved height too. [Reader.Extend] adds the entries.
 func (r *Reader) ProveCount(account ledger.Address, from uint64, wholeDay bool) (_ *rest.Extract, until uint64, _ error) {
 	m := r.Now()
 	defer m.Close()
@@ -39,7 +39,7 @@ func (r *Reader) ProveCount(account ledger.Address, from uint64, wholeDay bool) 
 		return nil, 0, err
 	}
 	x := &rest.Extract{Proof: proof.Block, Account: rest.RowPath{Siblings: proof.Siblings, Leaf: proof.Leaf}}
-	count, until := receipt.Leaf(proof.Leaf).Count(account), m.Final.Header.Height
+	count, until := receipt.Leaf(proof.Leaf).Count(account), m.provedHeight()
 	if count == 0 || from > until {
 		return x, until, nil
 	}
@@ -52,7 +52,7 @@ func (r *Reader) ProveCount(account ledger.Address, from uint64, wholeDay bool) 
 // openDay moves an extract's beginning back to that of its day, and proves what the count was then.
 func (m *Moment) openDay(x *rest.Extract, account ledger.Address, count ledger.Count) (err error) {
 	var opening rest.Opening
-	if opening.Block, err = m.excerpt(m.RecordAt(x.Next), m.Final.Header.Height); err != nil {
+	if opening.Block, err = m.excerpt(m.RecordAt(x.Next), m.provedHeight()); err != nil {
 		return err
 	}
 	day := ledger.DayOf(opening.Block.Header.TimeMs)
@@ -70,7 +70,7 @@ func (m *Moment) openDay(x *rest.Extract, account ledger.Address, count ledger.C
 		record := m.RecordAt(1 + uint64(i))
 		return record != nil && ledger.DayOf(record.Header.TimeMs) >= day
 	}))
-	opening.First, err = m.excerpt(m.RecordAt(x.Next), m.Final.Header.Height)
+	opening.First, err = m.excerpt(m.RecordAt(x.Next), m.provedHeight())
 	x.Opening = []rest.Opening{opening}
 	return err
 }

@@ -1,8 +1,10 @@
 package query
 
 import (
+	"cmp"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/execution/archive"
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
@@ -21,10 +23,20 @@ func (r *Reader) CheckClock() error {
 // block's age alone, so it holds even while the node wrongly believes that it is in touch.
 func (r *Reader) CheckFresh(askedMs uint64, maxAge time.Duration) error {
 	m := r.peek()
-	if err := m.checkFinal(); err != nil {
-		return err
+	return m.checkFresh(m.Final, askedMs, maxAge)
+}
+
+// CheckFreshProof is [Reader.CheckFresh] for the block at [Reader.ProvedHeight].
+func (r *Reader) CheckFreshProof(askedMs uint64, maxAge time.Duration) error {
+	m := r.peek()
+	return m.checkFresh(m.proved, askedMs, maxAge)
+}
+
+func (m *Moment) checkFresh(block *archive.Record, askedMs uint64, maxAge time.Duration) error {
+	if err := m.checkFinal(); err != nil || block == nil {
+		return cmp.Or(err, errStateGone)
 	}
-	age, dateMs := m.ageOf(m.Final, m.arrivals.final), int64(m.Final.Header.TimeMs)
+	age, dateMs := m.ageOf(block, m.arrivals.final), int64(block.Header.TimeMs)
 	if maxAge > 0 {
 		dateMs = int64(m.at.WallMs()) - age.Milliseconds()
 	}

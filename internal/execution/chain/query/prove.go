@@ -1,8 +1,6 @@
 package query
 
 import (
-	"cmp"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -11,7 +9,6 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/execution/archive"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
-	"github.com/larchmont-pay/larchmont/internal/execution/state"
 	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -86,32 +83,6 @@ func (m *Moment) proveBlock(height uint64) (*receipt.BlockProof, error) {
 		return nil, fmt.Errorf("%w: block %d has been pruned", blocktree.ErrNoHistory, height)
 	}
 	return &receipt.BlockProof{Block: record.Header, Ancestry: *ancestry}, nil
-}
-
-// ProveRow ties a row of the state to the finalized block, and that to its finalization. It needs that block's
-// state, and is [readiness.ErrSyncing] if that has left memory, as after a restart or in a long stall.
-func (r *Reader) ProveRow(row ledger.Row) (*rest.BalanceProof, error) {
-	m := r.Now()
-	defer m.Close()
-	return m.proveRow(row)
-}
-
-func (m *Moment) proveRow(row ledger.Row) (*rest.BalanceProof, error) {
-	block, err := m.proveBlock(Newest)
-	if err != nil {
-		return nil, err
-	}
-	accounts := cmp.Or(m.FinalAccounts, m.TipAccounts)
-	if accounts.Root() != block.Block.StateRoot {
-		return nil, readiness.Behind.Because("it can prove no balance until a newer block is final").Err()
-	}
-	siblings, leaf, err := accounts.ProveRow(row)
-	if errors.Is(err, state.ErrReplaced) {
-		return nil, readiness.Behind.Because("it has just installed a snapshot").Err()
-	} else if err != nil {
-		m.reader.config.DB.Fatal(err)
-	}
-	return &rest.BalanceProof{Block: wire.MustMarshal(block), Siblings: siblings, Leaf: leaf}, err
 }
 
 // Prove makes the receipt of a transfer. It is [blocktree.ErrNotFound] unless a finalized block has the

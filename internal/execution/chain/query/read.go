@@ -2,13 +2,11 @@ package query
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/archive"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
-	"github.com/larchmont-pay/larchmont/internal/execution/state"
 	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -155,10 +153,8 @@ func (m *Moment) balanceAt(height uint64, address ledger.Address) (balance ledge
 	if changed {
 		return balance, nil
 	}
-	if balance, err = accounts.Balance(address); errors.Is(err, state.ErrReplaced) {
-		return 0, readiness.Behind.Because("it has just installed a snapshot").Err()
-	} else if err != nil {
-		m.reader.config.DB.Fatal(err)
+	if balance, err = accounts.Balance(address); err != nil {
+		return 0, m.unread(err)
 	}
 	return balance, nil
 }

@@ -60,6 +60,8 @@ type Ledger struct {
 	blocktree.Tree
 	// FinalAccounts is nil unless the finalized block's state is still in memory.
 	TipAccounts, FinalAccounts *state.View
+	// FinalTrail likewise has the states after its parent and its grandparent, if its root trails.
+	FinalTrail [ledger.RootLag]*state.View
 	// Recent is the last validated blocks of every fork, and Terminals those that are terminal.
 	Recent, Terminals []*archive.Record
 	// HeadAllowed says that the head has been checked against the plan.
@@ -82,6 +84,7 @@ type published struct {
 	// These follow from the tree. Every call of a client needs them, and should not ask the disk.
 	floor    uint64
 	terminal *ledger.Header
+	proved   *archive.Record // See [Ledger.provedBlock].
 	arrivals arrivals
 	changed  chan struct{} // Closed when the next moment is published.
 }
@@ -156,10 +159,11 @@ func NewPublisher(config Config) *Publisher {
 func (p *Publisher) Publish(next Ledger) {
 	frozen, floor, terminal := p.Reader.config.Archive.Freeze(), next.Floor(), next.Terminal()
 	next.Store = frozen
+	proved := next.provedBlock()
 	p.Reader.raiseWatermark(next.finalHeight(), byNothing)
 	old := p.replace(func(m *published) {
 		m.arrivals.note(&m.Ledger, &next, p.Reader.config.Clock.Read())
-		m.Ledger, m.Archive, m.floor, m.terminal = next, frozen, floor, terminal
+		m.Ledger, m.Archive, m.floor, m.terminal, m.proved = next, frozen, floor, terminal, proved
 	})
 	if old.Archive != nil {
 		old.Archive.Release()

@@ -9,7 +9,6 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
-	"github.com/larchmont-pay/larchmont/protocol/receipt"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -93,16 +92,6 @@ func (r *Reader) withTerms(account ledger.Address, scan func(*archive.Archive)) 
 		page.HistoryMissing = &rest.HistoryGap{BelowHeight: r.terms.read.From}
 	}
 	return m, page, nil
-}
-
-// readRow gives a row's value, and the finalized block that it is of.
-func (m *Moment) readRow(row ledger.Row) (ledger.Amount, rest.BlockRef, error) {
-	proof, err := m.proveRow(row)
-	if err != nil {
-		return 0, rest.BlockRef{}, err
-	}
-	leaf, at, err := receipt.OpenRow(row, proof)
-	return leaf.Held(row), at, err
 }
 
 // Grant says how an owner's grant stands.

@@ -9,6 +9,8 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/execution/apply"
 	"github.com/larchmont-pay/larchmont/internal/execution/archive"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/branch"
 	"github.com/larchmont-pay/larchmont/internal/execution/state"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 )
@@ -66,8 +68,10 @@ func Rebuild(
 		}
 		hash = record.Header.Parent
 	}
-	if root := accounts.Committed().Root(); root != at.Header.StateRoot {
-		return nil, fmt.Errorf("undoing blocks gives root %s, and block %s needs %s", root.Short(), at.Ref(), at.Header.StateRoot.Short())
+	// A root that trails cannot be checked without the last bodies. This may be the only copy of the accounts, and
+	// they are still those that the store committed with the tip, under a root of its own.
+	if _, err := branch.CheckState(history, at, accounts.Committed()); err != nil && !errors.Is(err, blocktree.ErrNoHistory) {
+		return nil, fmt.Errorf("after undoing blocks: %w", err)
 	}
 	pinned, err := accounts.Committed().Pin()
 	if err != nil {
@@ -82,7 +86,7 @@ func undo(fork *disk.DB, accounts *state.Store, history *archive.Archive, record
 		return errors.New("its body is missing or damaged")
 	}
 	before, err := apply.Revert(accounts.Committed(), block)
-	if err != nil || before.Root() == record.Header.StateRoot {
+	if err != nil || before.Root() == accounts.Committed().Root() {
 		return err
 	}
 	batch := fork.NewBatch()

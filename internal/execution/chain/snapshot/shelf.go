@@ -92,13 +92,14 @@ func Lasting(offers []ledger.Ref) []ledger.Ref { return offers[max(len(offers)-l
 // IsDueAt reports whether nodes keep a snapshot at a height.
 func (s *Shelf) IsDueAt(height uint64) bool { return height%s.everyBlocks == 0 }
 
-// Due returns the newest finalized block at which nodes keep a snapshot, or nil if there is none.
+// Due returns the newest block at which nodes keep a snapshot and whose root is final, or nil if there is none.
 // The tree has a finalized block.
 func (s *Shelf) Due(t *blocktree.Tree) *archive.Record {
-	if t.Final.Header.Height < s.everyBlocks {
+	newest := t.Final.Header.StateHeight()
+	if newest < s.everyBlocks {
 		return nil
 	}
-	return t.RecordAt(t.Final.Header.Height - t.Final.Header.Height%s.everyBlocks)
+	return t.RecordAt(newest - newest%s.everyBlocks)
 }
 
 // OffersFrom reports whether a snapshot at that height, or a later one, is on offer.
@@ -166,7 +167,7 @@ func (s *Shelf) Follow(t *blocktree.Tree, added branch.Nodes) error {
 			return false
 		}
 		buried := r.Header.Kind == ledger.KindWork && r.Header.Height+buriedBlocks <= t.Tip.Header.Height
-		if r.offered = r.offered || buried || t.Final != nil && r.Header.Height <= t.Final.Header.Height; r.offered {
+		if r.offered = r.offered || buried || t.Final != nil && r.Header.RootHeight() <= t.Final.Header.Height; r.offered {
 			offered++
 		}
 		// While nothing is being finalized, a new snapshot replaces the one that is waiting to become final.

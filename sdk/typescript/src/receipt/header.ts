@@ -3,6 +3,9 @@ import { Struct } from "./ssz.js";
 
 export const LEDGER_HEADER_BYTES = 345;
 
+/** How many blocks a state root trails, from version 4. Go's protocol/ledger/block.go has the same number. */
+export const ROOT_LAG = 2;
+
 export type LedgerHeader = ReturnType<typeof ledgerHeader>;
 
 /** Reads a ledger header. Hashes are in hex. */
@@ -23,5 +26,6 @@ export function ledgerHeader(bytes: Uint8Array) {
     gapCount: BigInt(header.uint32(265)),
     gapsRoot: header.hash(269),
     hasBundles: header.uint32(301) >= 2,
+    rootTrails: header.uint32(301) >= 3,
   };
 }

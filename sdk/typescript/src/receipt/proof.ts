@@ -4,7 +4,7 @@ import { fromHex, fromNumber, toHex } from "../bytes.js";
 import { ensure } from "../errors.js";
 import { checkTransfer } from "../transfer.js";
 import { Finality } from "./finality.js";
-import { LEDGER_HEADER_BYTES, ledgerHeader, type LedgerHeader } from "./header.js";
+import { LEDGER_HEADER_BYTES, ledgerHeader, ROOT_LAG, type LedgerHeader } from "./header.js";
 import { includes, leafOf } from "./merkle.js";
 import { checkShape } from "./shape.js";
 import { HASH_BYTES, list, Struct } from "./ssz.js";
@@ -65,6 +65,25 @@ export function openBlockProof(bytes: Uint8Array): BlockProof {
   const [ancestry] = proof.variable(LEDGER_HEADER_BYTES);
   const block = ledgerHeader(proof.slice(0, LEDGER_HEADER_BYTES));
   return { block, ancestry: new Ancestry(ancestry).check(block.height, ancestorLeaf(block)) };
+}
+
+/** A block, whose `stateRoot` has been replaced by the root of its own balances if its header's trails. */
+export type ProvedState = LedgerHeader;
+
+/** Reads the state from a proof of rows. If roots trail, the finalized header must be the one that has the block's. */
+export function stateOf({ block, ancestry: { final } }: BlockProof): ProvedState {
+  if (!block.rootTrails) return block;
+  ensure(
+    final.height === block.height + BigInt(ROOT_LAG),
+    "its finalized header does not have the root of its block's state",
+  );
+  return { ...block, stateRoot: final.stateRoot };
+}
+
+/** Is {@link stateOf} for a proof from a node that is trusted. It does not check that the block is final. */
+export function openState(proof: Uint8Array): ProvedState {
+  const block = ledgerHeader(proof.subarray(0, LEDGER_HEADER_BYTES));
+  return block.rootTrails ? stateOf(openBlockProof(proof)) : block;
 }
 
 /** A payroll's receipts come block by block, and those of one block end alike. */

@@ -8,7 +8,7 @@ import { unsalted } from "../salt.js";
 import { bare, transferId } from "../transfer.js";
 import type { LedgerHeader } from "./header.js";
 import { chainIdOf, unambiguous, type NetworkFile } from "./network.js";
-import { ancestorLeaf, Ancestry, openBlockProof, openReceipt, replaceEnd, type BlockProof } from "./proof.js";
+import { ancestorLeaf, Ancestry, openBlockProof, openReceipt, replaceEnd, stateOf, type BlockProof, type ProvedState } from "./proof.js";
 import { NEWEST_VERSION } from "../rules.js";
 import { Trust, WARN_EVERY_MS, type VerifierOptions } from "./trust.js";
 
@@ -150,6 +150,15 @@ export class Verifier {
     const opened = orInvalid(() => openBlockProof(proof));
     await this.#confirm(node, opened, signal);
     return opened.block;
+  }
+
+  /** Is {@link verifyBlock} for a proof of rows. The result has the root of the state after its block. */
+  async verifyState(node: Source | undefined, proof: Uint8Array, signal?: AbortSignal): Promise<ProvedState> {
+    const opened = orInvalid(() => openBlockProof(proof));
+    const [{ block, ancestry }, state] = [opened, orInvalid(() => stateOf(opened))];
+    // It is the header with the root that must be confirmed. An ancestor's would leave that to retired keys.
+    await this.#confirm(node, { block: block.rootTrails ? ancestry.final : block, ancestry }, signal);
+    return state;
   }
 
   /** Follows the validators as far as one node can prove, and saves the checkpoint. */

@@ -1,0 +1,69 @@
+package chain
+
+import (
+	"fmt"
+
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/branch"
+	"github.com/larchmont-pay/larchmont/internal/execution/state"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+// A block whose root trails is valid before it is sealed. Whoever first needs its seal makes it: [Chain.Seal], the import of
+// a child, or the commit that makes it canonical. So no client reads it, and nothing is final, on unproved balances.
+// A crash loses the seal together with the state, and the block is executed again. journal/a-root-that-trails.md has the figures.
+
+// IsSealed reports whether the balances that a valid block read have been proved.
+func (c *Chain) IsSealed(hash wire.Hash) bool {
+	if n := c.nodes.Load().Get(hash); n != nil {
+		return n.Accounts.IsSealed()
+	}
+	now := c.Now()
+	defer now.Close()
+	record := now.Record(hash)
+	return record != nil && record.Validated && (!record.Header.Version.RootTrails() || now.IsCanonical(record))
+}
+
+// Seal returns nil once [Chain.IsSealed] is true. It takes no turn, and is [blocktree.ErrNotFound] for a block whose
+// state has left memory unsealed.
+func (c *Chain) Seal(hash wire.Hash) error {
+	c.beside(hash, func(_ *blocktree.Tree, on branch.Branch) { on.Seal() })
+	if !c.IsSealed(hash) {
+		return fmt.Errorf("the state after block %s: %w", hash.Short(), blocktree.ErrNotFound)
+	}
+	return nil
+}
+
+// recallFinal gets the states that proofs need, if the root trails and they are not in memory, as after a start. That is
+// possible if the finalized block is close to the tip, or has the same balances. It reports whether it found any.
+func (c *Chain) recallFinal() (found bool) {
+	final := c.tree.Final
+	if final == nil || !final.Header.Version.RootTrails() || c.tree.Meta.Decided > final.Header.Height || c.tree.Backfilling() {
+		return false
+	}
+	n := c.forks.Get(final.Hash)
+	if n == nil {
+		accounts := c.stateNearTip(final.Header.Height)
+		if accounts == nil {
+			return false
+		}
+		n, found = c.forks.Canonical(final, accounts), true
+		c.forks.Add(n)
+	}
+	return n.Trail()[0] == nil && c.forks.Recall(n) == nil || found
+}
+
+// stateNearTip returns the state after a canonical block whose root trails, if it is the tip's or in the tip's trail.
+func (c *Chain) stateNearTip(height uint64) *state.View {
+	tip := c.forks.Tip().Last
+	depth := tip.Header.Height - height
+	if depth <= uint64(len(tip.Trail())) {
+		_ = c.forks.Recall(tip) // If it fails, the trail stays empty.
+		return tip.Trail()[depth-1]
+	}
+	if c.archive.RecordAt(height+ledger.RootLag).Header.StateRoot == tip.Accounts.Root() {
+		return tip.Accounts
+	}
+	return nil
+}
