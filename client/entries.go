@@ -85,26 +85,28 @@ func (f *feed) followOne(ctx context.Context, account ledger.Address, known Curs
 		keepUp()
 		f.warnOfStall(f.at.Height, why)
 	}
-	var s span
+	s, first := span{}, f.at.Height
 	for ask := mayHaveCounts(f.candidates(ctx)); err == nil; ask = true {
 		q, quiet := spanQuery{account: account, from: f.at.Height, reach: f.at.Height - 1}, time.Duration(0)
 		if s.count > 0 {
-			q.count, q.reach, quiet = s.count, q.from, quietSpan
+			q.from, q.reach, q.count, quiet = s.last+1, s.last+1, s.count, quietSpan // If roots trail, that may be before the cursor.
 		}
 		if f.at.before(known) {
 			q.reach, quiet = known.Height-1+uint64(min(known.Index, 1)), 0
+			q.await = s.count > 0 && s.last < q.reach
 		}
 		if ask {
 			if s, err = finder.find(ctx, q, quiet); err != nil {
 				break
 			}
 		}
+		unsure := s.last == 0 || s.last+1 < first // The count may have begun in a block that is neither proved nor read.
 		if asked := time.Now(); s.count > 0 {
 			err = f.readSpan(ctx, s, math.MaxUint64)
 		} else {
 			err = f.readBlocks(ctx, func(header *ledger.Header, entries []Entry) bool {
 				return slices.ContainsFunc(entries, beginsCount) ||
-					s.last == 0 && header.Version.HasBundles() && time.Since(asked) >= countAgainAfter
+					unsure && header.Version.HasBundles() && time.Since(asked) >= countAgainAfter
 			})
 		}
 	}
@@ -164,9 +166,29 @@ func (c *Client) spanOf(ctx context.Context, account ledger.Address, first, last
 	if mayHaveCounts(c.candidates(ctx)) || mayHaveCounts(c.allCandidates(ctx)) {
 		s, _ = c.spanFinder().find(ctx, spanQuery{account: account, from: first, reach: last}, 0) // Whatever reads on will see ctx's end.
 	}
+	if s.count > 0 && s.last < last && s.last+ledger.RootLag >= last {
+		s = c.withRest(ctx, account, s, last)
+	}
 	if s.last < last {
 		return span{first: last + 1, last: last}
 	}
+	return s
+}
+
+// withRest extends a span that is a few blocks short, because roots trail. In a stall only those blocks themselves can.
+func (c *Client) withRest(ctx context.Context, account ledger.Address, s span, last uint64) span {
+	more, _ := c.spanFinder().find(ctx, spanQuery{account: account, from: s.last + 1, reach: last, count: s.count, await: true}, 0)
+	if more.last < last {
+		more = span{first: last + 1, last: last}
+	}
+	keep := func(entry rest.FeedEntry) bool {
+		s.entries = append(s.entries, Entry{account, entry})
+		return true
+	}
+	if c.readEntries(ctx, account, more, s.last+1, last, keep) != nil {
+		return span{}
+	}
+	s.last = last
 	return s
 }
 

@@ -33,7 +33,10 @@ type spanQuery struct {
 	account ledger.Address
 	from    uint64
 	reach   uint64 // The lowest finalized block that will do. It is no lower than the one before from.
-	count   uint64 // That before block from, or zero if it is not known.
+	// count is that before block from, or zero if it is not known. Then a span will do that is short of reach only because roots trail.
+	count uint64
+	// await has the node hold the call until it can prove reach. Only a node whose roots trail knows how.
+	await bool
 }
 
 // extraction is one node's [rest.Extract], being checked.
@@ -55,12 +58,16 @@ type extraction struct {
 // readSpan gets a span from one node, and calls gained after each page that adds to it. Even with an error it returns what was proved.
 func (c *Client) readSpan(ctx context.Context, node Node, q spanQuery, wait time.Duration, gained func()) (span, error) {
 	x := extraction{Client: c, spanQuery: q, node: node, first: q.from}
-	page, err := x.fetch(ctx, fmt.Sprintf("from=%d&whole_day=%t&wait=%dms", q.from, q.count == 0, wait.Milliseconds()))
+	query := fmt.Sprintf("from=%d&whole_day=%t&wait=%dms", q.from, q.count == 0, wait.Milliseconds())
+	if q.await {
+		query = fmt.Sprintf("from=%d&min_height=%d", q.from, q.reach)
+	}
+	page, err := x.fetch(ctx, query)
 	if err == nil {
 		err = x.open(ctx, page)
 	}
 	counted := x.proved
-	if err != nil || x.due > min(spanEntriesMax, spanEntriesMin+denseEntries*(counted.first-q.from)) || counted.count == 0 {
+	if err != nil || x.due > min(spanEntriesMax, spanEntriesMin+denseEntries*(max(counted.first, q.from)-q.from)) || counted.count == 0 {
 		return counted, err
 	}
 	x.proved.first = x.first
@@ -103,7 +110,7 @@ func (x *extraction) open(ctx context.Context, page *rest.Extract) (err error) {
 	}
 	if err != nil {
 		return err
-	} else if x.final.Height < x.reach {
+	} else if x.final.Height < x.reach && (x.count > 0 || x.final.RootHeight() < x.reach) {
 		return errNoNews
 	}
 	leaf, err := receipt.LeafUnder(x.root, x.account.Row(), page.Account)

@@ -32,11 +32,12 @@ func (c *Client) Grant(ctx context.Context, owner ledger.Address, grant *ledger.
 // rowsAt reads rows at one node, each at a block no older than the last one's, or than a height.
 func (c *Client) rowsAt(ctx context.Context, node Node, height uint64) rowReader {
 	return func(row ledger.Row) (ledger.Amount, rest.BlockRef, error) {
-		read, err := c.readRowAt(ctx, node, row)
-		// Proofs may trail the finalized block, by which a list was read.
-		trails := func() bool { return err == nil && read.at.Height < height && height-read.at.Height <= ledger.RootLag }
-		for began := time.Now(); trails() && time.Since(began) < rest.HeadWait && sleep(ctx, freshPoll); {
-			read, err = c.readRowAt(ctx, node, row)
+		read, err := c.readRowAt(ctx, node, row, "")
+		if err == nil && read.at.Height < height && height-read.at.Height <= ledger.RootLag {
+			// Proofs may trail the finalized block, by which a list was read. This height is past the client's last payment.
+			waiting := node
+			waiting.own = nil
+			read, err = c.readRowAt(ctx, waiting, row, fmt.Sprint("min_height=", height))
 		}
 		if err == nil && read.at.Height < height {
 			err = fmt.Errorf("%w: its finalized block went back", ErrNotFresh)

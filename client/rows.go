@@ -42,14 +42,14 @@ type rowRead struct {
 
 func (c *Client) readRow(ctx context.Context, row ledger.Row) (rowRead, error) {
 	return fresh(ctx, c, time.Now(), func(ctx context.Context, node Node) (rowRead, uint64, error) {
-		read, err := c.readRowAt(ctx, node, row)
+		read, err := c.readRowAt(ctx, node, row, "")
 		return read, read.at.TimeMs, err
 	})
 }
 
 // readRowAt may give an old block, but none from before this client's last payment.
-func (c *Client) readRowAt(ctx context.Context, node Node, row ledger.Row) (read rowRead, _ error) {
-	proof, err := getAged[rest.BalanceProof](ctx, c, node, fmt.Sprintf("/v1/rows/%s/proof", wire.Hash(row)), "")
+func (c *Client) readRowAt(ctx context.Context, node Node, row ledger.Row, query string) (read rowRead, _ error) {
+	proof, err := getAged[rest.BalanceProof](ctx, c, node, fmt.Sprintf("/v1/rows/%s/proof", wire.Hash(row)), query)
 	if err == nil && c.trusting {
 		read.leaf, read.at, err = receipt.OpenRow(row, &proof)
 	} else if err == nil {

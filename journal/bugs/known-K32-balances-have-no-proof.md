@@ -14,5 +14,5 @@ One proved balance does not prove a statement: a hidden row still shifts the ope
 
 **Tried against it.** Every flipped bit, every shortened path, another's leaf, an old leaf under a new header, and a count that wraps around to an empty subtree. An old but true proof is accepted if no node gives a newer one in time, and names its block and time: a stall looks the same.
 A second reader found no forgery by reading both verifiers, and passed off [an old balance in a stall](review-merchant-an-old-balance-in-a-stall.md). `TestBalancesAreProvedWhileBlocksComeAndGo` asks for proofs while blocks are made and finalized, and found nothing.
-A reviewer of the later fixes found that three full blocks are enough to push the finalized state out of memory: `TestKnownIssueANodeProvesNoBalanceWhileThreeFullBlocksAreNotFinal`.
+A reviewer of the later fixes found that three full blocks are enough to push the finalized state out of memory: `TestKnownIssueANodeProvesNoBalanceWhileFiveFullBlocksAreNotFinal`.
 No fix was built. To keep that state would hold every change since in memory, which has no bound in a stall.

@@ -138,7 +138,7 @@ func TestABlockThatLiesIsInvalid(t *testing.T) {
 		"mined payout":    func(b *ledger.Block) { b.Header.Kind = ledger.KindWork },
 	} {
 		block := &ledger.Block{
-			Header: ledger.Header{Kind: ledger.KindStaked, Version: ledger.NewestVersion, TimeMs: terms.TimeMs, FeeAccount: maker, StateRoot: honest.Root()},
+			Header: ledger.Header{Kind: ledger.KindStaked, Version: ledger.Version3, TimeMs: terms.TimeMs, FeeAccount: maker, StateRoot: honest.Root()},
 			Body: ledger.Body{
 				Transfers: []ledger.Transfer{pay(alice, bob, 10, 1)}, Outcomes: []ledger.Outcome{ledger.Applied},
 				Withdrawals: []ledger.Withdrawal{{Payee: bob, Amount: 50}},
@@ -149,6 +149,11 @@ func TestABlockThatLiesIsInvalid(t *testing.T) {
 		lie(block)
 		if _, err := apply.Block(parent, block, 1); !errors.Is(err, apply.ErrInvalid) {
 			t.Errorf("%s: got %v", name, err)
+		}
+		// A root that trails is the caller's to check, and says nothing of where this block's fees went.
+		block.Header.Version = ledger.Version4
+		if _, err := apply.Block(parent, block, 1); errors.Is(err, apply.ErrInvalid) == (name == "root" || name == "fee account") {
+			t.Errorf("%s, under version 4: got %v", name, err)
 		}
 	}
 }

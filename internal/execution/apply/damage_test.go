@@ -48,7 +48,7 @@ func TestAWrongBalanceOnTheDiskIsNeverAVerdictOnABlock(t *testing.T) {
 		Deposits: []ledger.StakeRequest{{Amount: 40}},
 	}
 	block := &ledger.Block{
-		Header: ledger.Header{Kind: ledger.KindStaked, Version: ledger.NewestVersion, TimeMs: terms.TimeMs, FeeAccount: maker, StateRoot: viewOf(t, after).Root()},
+		Header: ledger.Header{Kind: ledger.KindStaked, Version: ledger.Version3, TimeMs: terms.TimeMs, FeeAccount: maker, StateRoot: viewOf(t, after).Root()},
 		Body: ledger.Body{
 			Transfers:   []ledger.Transfer{pay(alice, bob, 60, 1), pay(alice, bob, 60, 1)},
 			Outcomes:    []ledger.Outcome{ledger.Applied, ledger.Declined},
@@ -57,6 +57,8 @@ func TestAWrongBalanceOnTheDiskIsNeverAVerdictOnABlock(t *testing.T) {
 	}
 	_, err := apply.Block(viewOf(t, before), block, 1)
 	must(t, err)
+	trailing := *block
+	trailing.Header.Version = ledger.Version4
 
 	for _, address := range []ledger.Address{alice, bob, maker, ledger.StakingAccount} {
 		// These make a transfer unfunded or declined, apply one that was declined, overflow, or change only the root.
@@ -67,6 +69,10 @@ func TestAWrongBalanceOnTheDiskIsNeverAVerdictOnABlock(t *testing.T) {
 				parent := damaged(t, before, address, balance)
 				_, found["Block"] = apply.Block(parent, block, 1)
 				_, _, found["Run"] = apply.Run(parent, []*ledger.Block{block}, 1)
+				view, err := apply.Block(parent, &trailing, 1)
+				if found["Block, and then the seal"] = err; err == nil {
+					found["Block, and then the seal"] = view.Seal()
+				}
 				if address == ledger.StakingAccount && balance < 10 {
 					found["Withdraw"] = apply.New(parent, terms).Withdraw(block.Body.Withdrawals[0])
 				}

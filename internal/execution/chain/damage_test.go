@@ -230,7 +230,7 @@ func (s *survivor) checkAccounts() error {
 		return fmt.Errorf("its feed has %d entries (%v), for %d", len(page.Entries), err, paid) //nolint:errorlint
 	}
 	audit, err := s.Audit(context.Background())
-	if err == nil && audit.Root != chaintest.Last(s.past.blocks).Header.StateRoot {
+	if err == nil && audit.Root != s.past.State().Committed().Root() {
 		return fmt.Errorf("its accounts hash to %s", audit.Root)
 	}
 	return err

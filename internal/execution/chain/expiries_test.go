@@ -154,15 +154,16 @@ func TestABacklogOfExpiriesDrainsAndASnapshotBringsWhatItNeeds(t *testing.T) {
 	_, err := server.Prove(late.ID(net.ChainID), &late)
 	wantError(t, err, blocktree.ErrNotFound)
 
+	if drained := extend(chaintest.SlotMs); drained.Expiries.Cursor != (ledger.ExpiryKey{AtMs: drained.TimeMs}) {
+		t.Fatalf("the next commits to %+v", drained.Expiries)
+	}
+	extend(chaintest.SlotMs) // It has the snapshot's root.
+	wantExpiries(t, net, blocks)
 	if pivot := install(t, node, server); pivot != *behind {
 		t.Fatalf("the snapshot is at height %d", pivot.Height)
 	}
 	backfill(t, node, server)
-	if drained := extend(chaintest.SlotMs); drained.Expiries.Cursor != (ledger.ExpiryKey{AtMs: drained.TimeMs}) {
-		t.Fatalf("the next commits to %+v", drained.Expiries)
-	}
-	wantExpiries(t, net, blocks)
-	node.Take(chaintest.Last(blocks))
+	node.Take(blocks[behind.Height+1:]...)
 	node.MustFollow(chaintest.Last(blocks), chaintest.Last(blocks))
 	wantOutcome(t, node, late, rest.Expired)
 }

@@ -123,7 +123,7 @@ func TestRunsOfFinalizedBlocksLeaveTheSameHistoryAsSingleBlocks(t *testing.T) {
 			t.Errorf("in calls of %d it made %d commits, want %d, and checked %d signatures", size, commits, wantCommits, signatures.Load())
 		}
 		for _, header := range node.Snapshots.Offered() {
-			if snapshot, err := node.Snapshots.Accounts(header.Hash()); err != nil || snapshot.Root() != header.StateRoot {
+			if snapshot, err := node.Snapshots.Accounts(header.Hash()); err != nil || snapshot.Root() != node.RootAfter(&header) {
 				t.Errorf("the snapshot offered at %s is not of that block (%v)", header.Ref(), err)
 			}
 		}
@@ -255,7 +255,7 @@ func TestACrashAtAnyWriteOfARunChangesNoOutcome(t *testing.T) {
 		node, err := b.net.Open(crash.disk, settings)
 		check(t, err)
 		tip := node.Status().Tip
-		if heights[tip.Height] = true; node.State().Committed().Root() != tip.StateRoot {
+		if heights[tip.Height] = true; node.CheckState() != nil {
 			t.Fatalf("a crash left block %s with other accounts", tip.Ref())
 		}
 		takeFinal(t, node, b.blocks[1:])

@@ -32,7 +32,7 @@ func TestAForgedSignatureIsFoundAtEachEdgeOfEachShareOfALargeBlock(t *testing.T)
 func TestABackfilledBlockWithAnotherBodyIsRefused(t *testing.T) {
 	net, settings := chaintest.NewNetwork(t), chaintest.ThresholdAt(2)
 	server, node := net.Node(settings, snapshotsEvery(4)), net.Node(settings)
-	finalize(server, mined(server, 2), 3)
+	finalize(server, mined(server, 2), 2+ledger.RootLag)
 	install(t, node, server)
 	genuine := server.Block(node.Wanted().Backfill.Hash)
 	forged := chaintest.Altered(genuine, func(b *ledger.Block) {

@@ -151,6 +151,9 @@ func afterEntry(balance ledger.Amount, address ledger.Address, entry *query.Entr
 // install gives node the newest snapshot of server, without its backfill.
 func install(t *testing.T, node, server *chaintest.Node, changes ...func(*snapshot.Pivot)) ledger.Header {
 	t.Helper()
+	if len(server.Snapshots.Offered()) == 0 {
+		t.Fatal("no snapshot is on offer")
+	}
 	pivot := server.Snapshots.Offered()[0]
 	anchor, err := server.Pivot(pivot.Hash())
 	check(t, err)
@@ -159,7 +162,7 @@ func install(t *testing.T, node, server *chaintest.Node, changes ...func(*snapsh
 	}
 	snapshot, err := server.Snapshots.Accounts(pivot.Hash())
 	check(t, err)
-	accounts, err := node.State().Import(pivot.StateRoot)
+	accounts, err := node.State().Import(server.RootAfter(&pivot))
 	check(t, err)
 	for wanted := accounts.Wanted(); len(wanted) > 0; wanted = accounts.Wanted() {
 		chunk, err := snapshot.Chunk(wanted[0])
@@ -285,7 +288,7 @@ func TestAReaderThatAsksForBlocksKeepsTheHistorySinceItsSnapshotButCannotReviveA
 func TestReadersCannotHoldSnapshotsWithoutBound(t *testing.T) {
 	net := chaintest.NewNetwork(t)
 	server := net.Node(chaintest.ThresholdAt(1), snapshotsEvery(2))
-	blocks := finalize(server, mined(server, 1), 1)
+	blocks := finalize(server, mined(server, 1), 1+ledger.RootLag)
 	first := server.Snapshots.Offered()[0].Hash()
 	readAll := func() {
 		for _, header := range server.Snapshots.Offered() {

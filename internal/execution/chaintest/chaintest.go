@@ -296,6 +296,12 @@ func (node *Node) WantHead(want *ledger.Block) {
 	node.must(node.CheckState())
 }
 
+// RootAfter returns the root of the balances after a canonical block, from the header that has it.
+func (node *Node) RootAfter(block *ledger.Header) wire.Hash {
+	header, _ := node.Header(node.HashAt(block.RootHeight()))
+	return header.StateRoot
+}
+
 // CheckState fails unless the accounts on disk are those after the tip. If its root trails, that needs its last bodies.
 func (node *Node) CheckState() error {
 	now := node.Now()

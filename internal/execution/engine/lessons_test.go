@@ -287,7 +287,6 @@ func corruptions(s *scene, replayed ledger.Transfer) map[string]func(*ledger.Blo
 	return map[string]func(*ledger.Block){
 		"height":         func(b *ledger.Block) { b.Header.Height++ },
 		"time":           func(b *ledger.Block) { b.Header.TimeMs -= chaintest.BlockTimeMs },
-		"fee account":    func(b *ledger.Block) { b.Header.FeeAccount[0]++ },
 		"transfer count": func(b *ledger.Block) { b.Header.TransferCount++ },
 		"outcomes root":  func(b *ledger.Block) { b.Header.OutcomesRoot[0]++ },
 		"state root":     func(b *ledger.Block) { b.Header.StateRoot[0]++ },

@@ -72,7 +72,7 @@ func fromSnapshot(t *testing.T, archive *chaintest.Node, blocks []*ledger.Block)
 	must(t, err)
 	snapshot, err := archive.Snapshots.Accounts(at.Hash())
 	must(t, err)
-	accounts, err := node.State().Import(at.StateRoot)
+	accounts, err := node.State().Import(archive.RootAfter(&at))
 	must(t, err)
 	for wanted := accounts.Wanted(); len(wanted) > 0; wanted = accounts.Wanted() {
 		chunk, err := snapshot.Chunk(wanted[0])

@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -67,12 +68,50 @@ func (n *node) accountAmong(address ledger.Address, at rest.View, urls ...string
 	return n.merchantOf(urls...).Account(n.t.Context(), address, at)
 }
 
+// goingOn passes all calls on to the node. Its chain goes on while one waits for a height to be proved.
+func (n *node) goingOn() string {
+	return n.proxy(func(_ http.ResponseWriter, r *http.Request) bool {
+		n.goOnFor(r)
+		return false
+	})
+}
+
+func (n *node) goOnFor(r *http.Request) {
+	least, _ := strconv.ParseUint(r.URL.Query().Get("min_height"), 10, 64)
+	if least > n.Chain.ProvedHeight() && (isExtract(r) || strings.HasSuffix(r.URL.Path, "/proof")) {
+		n.idle()
+	}
+}
+
+// provable returns an account as it is at the finalized block, once the chain has gone on until that can be proved.
+func (n *node) provable(address ledger.Address) rest.Account {
+	account := decode[rest.Account](n.get(accountPath(address)), 200)
+	n.idle()
+	account.AgeMs = n.nowMs.Load() - account.Block.TimeMs
+	return account
+}
+
+// underBothRoots runs a test under the last rules whose root is a block's own, and under those whose root trails.
+func underBothRoots(t *testing.T, test func(*testing.T, *node)) {
+	for _, version := range []ledger.Version{ledger.Version3, ledger.NewestVersion} {
+		t.Run(version.String(), func(t *testing.T) {
+			p2ptest.Bubble(t, func(t *testing.T) {
+				n := workNode(t, nil)
+				n.version = version
+				n.handOff()
+				test(t, n)
+			})
+		})
+	}
+}
+
 func proofPath(address ledger.Address) string { return accountPath(address) + "/proof" }
 
 func TestAProvedBalanceIsTheFinalizedOneWhileTheHeadMovesOn(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {
 		n := workNode(t, nil)
 		n.get(proofPath(shop)).wantProblem(409, rest.CodeNoFinalityYet)
+		n.version = ledger.Version3
 		n.handOff()
 		n.payShop(3)
 		for range 3 {
@@ -90,8 +129,8 @@ func TestAProvedBalanceIsTheFinalizedOneWhileTheHeadMovesOn(t *testing.T) {
 }
 
 func TestInALongStallANodeSaysThatItCannotProveABalance(t *testing.T) {
-	p2ptest.Bubble(t, func(t *testing.T) {
-		n := stakedNode(t, nil)
+	underBothRoots(t, func(t *testing.T, n *node) {
+		n.idle()
 		for range 60 {
 			n.propose()
 		}
@@ -101,8 +140,11 @@ func TestInALongStallANodeSaysThatItCannotProveABalance(t *testing.T) {
 		paid, _ := n.sign(nil)
 		n.post(paid, "")
 		last := n.propose()
+		for n.Chain.Head().Height < last.Header.Height+60 && n.version.RootTrails() { // Its state stays in memory for a while.
+			n.propose()
+		}
 		n.get(proofPath(shop)).wantProblem(503, rest.CodeSyncing)
-		n.finalize(last)
+		n.finalize(n.Chain.Block(n.head()))
 		if got, err := n.accountAmong(shop, rest.ViewFinalized, n.url); err != nil || got.Balance != paid.Amount {
 			t.Errorf("once finality is back: %+v, %v", got, err)
 		}
@@ -110,15 +152,14 @@ func TestInALongStallANodeSaysThatItCannotProveABalance(t *testing.T) {
 }
 
 func TestNoLiarCanFalsifyAFinalizedBalance(t *testing.T) {
-	p2ptest.Bubble(t, func(t *testing.T) {
-		n := stakedNode(t, nil)
+	underBothRoots(t, func(t *testing.T, n *node) {
 		proofOf := func(address ledger.Address) rest.BalanceProof {
 			return decode[rest.BalanceProof](n.get(proofPath(address)), 200)
 		}
 		n.payShop(1)
-		old, then := proofOf(shop), decode[rest.Account](n.get(accountPath(shop)), 200)
+		then, old := n.provable(shop), proofOf(shop)
 		n.payShop(2)
-		want, relabelled, richer := decode[rest.Account](n.get(accountPath(shop)), 200), old, proofOf(shop)
+		want, relabelled, richer := n.provable(shop), old, proofOf(shop)
 		relabelled.Block = richer.Block
 		richer.Leaf[len(richer.Leaf)-8]++
 
@@ -142,15 +183,14 @@ func TestNoLiarCanFalsifyAFinalizedBalance(t *testing.T) {
 }
 
 func TestInAStallALiarCannotPassOffAnOldBalance(t *testing.T) {
-	p2ptest.Bubble(t, func(t *testing.T) {
-		n := stakedNode(t, nil)
+	underBothRoots(t, func(t *testing.T, n *node) {
 		n.payShop(1)
 		old := decode[rest.BalanceProof](n.get(proofPath(shop)), 200)
 		for range 60 {
 			n.propose()
 		}
 		n.payShop(2)
-		recent, want := decode[rest.BalanceProof](n.get(proofPath(shop)), 200), decode[rest.Account](n.get(accountPath(shop)), 200)
+		want, recent := n.provable(shop), decode[rest.BalanceProof](n.get(proofPath(shop)), 200)
 		paid, _ := n.sign(nil)
 		n.post(paid, "")
 		for range 60 {
@@ -211,15 +251,14 @@ func (n *node) troubled(trouble func(http.ResponseWriter) (answered bool)) strin
 }
 
 func TestALiarCannotPassOffAnOldBalanceBesideANodeThatIsBusyOrLate(t *testing.T) {
-	p2ptest.Bubble(t, func(t *testing.T) {
-		n := stakedNode(t, nil)
+	underBothRoots(t, func(t *testing.T, n *node) {
 		n.payShop(1)
 		old := decode[rest.BalanceProof](n.get(proofPath(shop)), 200)
 		for range 60 {
 			n.propose()
 		}
 		n.payShop(2)
-		want := decode[rest.Account](n.get(accountPath(shop)), 200)
+		want := n.provable(shop)
 		file := *n.file
 		file.CheckpointLifetimeMs = want.Block.TimeMs * 2 // The beacon chain of the harness begins in 1970.
 		after := func(span time.Duration, urls ...string) (rest.Account, error) {
@@ -249,13 +288,13 @@ func TestALiarCannotPassOffAnOldBalanceBesideANodeThatIsBusyOrLate(t *testing.T)
 	})
 }
 
-func TestKnownIssueANodeProvesNoBalanceWhileThreeFullBlocksAreNotFinal(t *testing.T) {
+func TestKnownIssueANodeProvesNoBalanceWhileFiveFullBlocksAreNotFinal(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {
 		n := stakedNode(t, nil)
 		n.payShop(1)
 		var symptom error
 		var last *ledger.Block
-		for count := range 3 {
+		for count := range 5 {
 			request := builder.Request{Kind: ledger.KindStaked, Version: ledger.NewestVersion, Parent: n.head(), TimeMs: n.nowMs.Add(blockMs), FeeAccount: maker}
 			for range ledger.TransfersMax {
 				transfer, _ := n.sign(func(t *ledger.Transfer) { t.Amount = 1 })
@@ -266,7 +305,7 @@ func TestKnownIssueANodeProvesNoBalanceWhileThreeFullBlocksAreNotFinal(t *testin
 			n.check(err)
 			n.check(n.Chain.Import(last))
 			n.choose(engineapi.ForkChoice{Head: last.Header.Hash()})
-			if _, symptom = n.accountAmong(shop, rest.ViewFinalized, n.url); symptom != nil && count < 2 {
+			if _, symptom = n.accountAmong(shop, rest.ViewFinalized, n.url); symptom != nil && count < 4 {
 				t.Fatalf("with %d full blocks: %v", count+1, symptom)
 			}
 		}

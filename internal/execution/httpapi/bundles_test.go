@@ -147,6 +147,7 @@ func TestAHotelsFeedExplainsItsBalanceAndItsCountProvesItWhole(t *testing.T) {
 	wantOpen := func(want bool) {
 		t.Helper()
 		said := decode[rest.HoldStatus](n.get(fmt.Sprintf("/v1/holds/%s?owner=%s&taker=%s&amount=500&deadline_ms=%d", hold.ID, payer, hotel, hold.DeadlineMs)), 200)
+		n.idle()
 		if proved, err := library.Hold(ctx, hold); err != nil || proved != said || said.Open != want {
 			t.Fatalf("the node says %+v, and proves %+v, %v", said, proved, err)
 		}
@@ -161,6 +162,7 @@ func TestAHotelsFeedExplainsItsBalanceAndItsCountProvesItWhole(t *testing.T) {
 	n.settle(rest.Applied, sale.Refund(20, ledger.Reference{1}), sale.Refund(30, ledger.Reference{2}))
 	n.settle(rest.Declined, sale.Refund(20, ledger.Reference{1}))
 	n.payShop(2)
+	n.idle()
 	if refunded, _, err := library.Refunded(ctx, sale); refunded != 50 || err != nil {
 		t.Errorf("%s has been refunded: %v", refunded, err)
 	}

@@ -80,8 +80,9 @@ func TestACutOffNodeServesWhatIsFinalToOneWhoNamesAHeightOrAcceptsAnAge(t *testi
 		}
 		stale := rest.Age{AgeMs: dayMs, Stale: true}
 		for path, want := range map[string]rest.Age{
-			accountPath(shop) + "?max_age=25h": stale, proofPath(shop) + "?max_age=25h": stale, "/v1/blocks/finalized?max_age=25h": stale,
-			feedPath(shop) + "?cursor=1-0": stale, accountPath(shop) + "?at=4": {}, "/v1/blocks/4": {},
+			accountPath(shop) + "?max_age=25h": stale, "/v1/blocks/finalized?max_age=25h": stale,
+			proofPath(shop) + "?max_age=25h": {AgeMs: dayMs + blockMs, Stale: true}, // It is of the terminal block.
+			feedPath(shop) + "?cursor=1-0":   stale, accountPath(shop) + "?at=4": {}, "/v1/blocks/4": {},
 		} {
 			if got := decode[rest.Age](n.get(path), 200); got != want {
 				t.Errorf("%s has %+v", path, got)
@@ -147,6 +148,10 @@ func TestInAStallANodeThatIsInTouchAnswersAndSaysStale(t *testing.T) {
 			n.hear(n.nowMs.Load())
 			want := rest.Age{AgeMs: n.nowMs.Load() - n.Chain.Head().TimeMs, Stale: true}
 			for _, path := range []string{accountPath(shop), proofPath(shop), feedPath(shop), "/v1/blocks/finalized", "/v1/status"} {
+				want := want
+				if path == proofPath(shop) {
+					want.AgeMs += blockMs // It is of the terminal block.
+				}
 				if got := decode[rest.Age](n.get(path), 200); got != want {
 					t.Errorf("%s has %+v", path, got)
 				}

@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/execution/httpapi/admission"
+	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -19,15 +21,17 @@ const (
 func (s *Server) extractRoute() route {
 	return route{
 		id: "getExtract", method: http.MethodGet, path: "/v1/accounts/{address}/extract", serve: s.getExtract, claim: extractClaim,
-		summary: "Read a counted account's entries, with proof",
-		details: "The account's count at the finalized block, and each of its entries up to that block. A reader who checks them " +
+		provesRow: true,
+		summary:   "Read a counted account's entries, with proof",
+		details: "The account's count at the proved block, and each of its entries up to that block. A reader who checks them " +
 			"knows that none was invented or left out, and reads nobody else's. An account that is not counted has no entries here.",
 		parameters: []parameter{
 			addressParameter,
 			{name: "from", in: "query", pattern: numberPattern, example: "1", details: "The first height, 1 by default."},
 			{name: "whole_day", in: "query", pattern: "^(true|false)$", example: "true",
 				details: "Begin with that block's day, and prove the count before it. Give it unless you know the count before that block."},
-			{name: "until", in: "query", pattern: numberPattern, details: "For a later page: the height of the first page's finalized block."},
+			{name: "until", in: "query", pattern: numberPattern, details: "For a later page: the height of the first page's block."},
+			minHeightParameter,
 			{name: "wait", in: "query", pattern: waitParameter.pattern, example: "30s",
 				details: "Hold the call until a finalized block from that height on names the account. If none has by then, the answer is empty."},
 		},
@@ -88,28 +92,41 @@ func (s *Server) getExtract(c *call) error {
 	return err
 }
 
-// awaitEntry reports whether a finalized block may have an entry for the query before its wait is over.
+// awaitEntry reports whether a finalized block may have an entry for the query before its wait is over. That can be
+// proved only a little later, if roots trail. In a stall it cannot be, and the reader is told so and turns to blocks.
 func (s *Server) awaitEntry(c *call, q *extractQuery) (named bool, _ error) {
+	first, err := s.awaitFinalEntry(c, q)
+	if err != nil || first == 0 {
+		return false, err
+	}
+	if !s.awaitChain(c, rest.HeadWait, func() bool { return s.Chain.ProvedHeight() >= first }) && c.MayWait(admission.Poll) {
+		return false, syncing(readiness.Behind.Becausef("it cannot prove the entries of block %d until later ones are final", first))
+	}
+	return true, nil
+}
+
+// awaitFinalEntry returns the height of the first entry's block, or zero if none becomes final in time.
+func (s *Server) awaitFinalEntry(c *call, q *extractQuery) (first uint64, _ error) {
 	woken, leave := s.followers.add(q.account, q.from)
 	defer leave()
 	err := c.Turn(c.r.Context(), func() (err error) {
-		named, err = s.Chain.MayHaveEntries(q.account, q.from)
+		first, err = s.Chain.FirstEntry(q.account, q.from)
 		return refusal(err)
 	})
-	if named || err != nil || !c.MayWait(q.poll.stay) {
-		return named, err
+	if first > 0 || err != nil || !c.MayWait(q.poll.stay) {
+		return first, err
 	}
 	select {
-	case <-woken:
-		return true, nil
+	case height := <-woken:
+		return height, nil
 	case <-s.stopping:
 	case <-c.r.Context().Done():
 	case <-time.After(q.poll.wait):
 		// The silence of a node that has lost the chain would look like an absence of payments.
 		final, _ := s.watches.latest()
 		if reason := s.Chain.Status().Syncing; !reason.IsZero() && final <= q.poll.readAfter {
-			return false, syncing(reason)
+			return 0, syncing(reason)
 		}
 	}
-	return false, nil
+	return 0, nil
 }

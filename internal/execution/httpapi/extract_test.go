@@ -68,6 +68,7 @@ func (n *node) payHotel(times int, withdrawals ...ledger.Withdrawal) {
 		n.post(transfer, "").wantStatus(202, "pending")
 	}
 	n.payShop(8, withdrawals...)
+	n.idle()
 }
 
 func (n *node) skipDays(days uint64) {
@@ -187,7 +188,7 @@ func TestACountedListAndStatementAreWholeAndReadNoBlockOnceItIsCounted(t *testin
 		oldest, newest := slices.DeleteFunc(n.hotelsFeed(""), noTransfer), slices.DeleteFunc(n.hotelsFeed("&order=newest"), noTransfer)
 		for i := range oldest {
 			var w tap
-			c, since, count := n.behind(w.attach, honest), time.UnixMilli(int64(oldest[i].Block.TimeMs)), len(oldest)-i
+			c, since, count := n.behind(w.attach, func(r *http.Request) any { n.goOnFor(r); return honest(r) }), time.UnixMilli(int64(oldest[i].Block.TimeMs)), len(oldest)-i
 			if got, err := c.Search(t.Context(), merchant.Query{Account: hotel, Newest: true, Limit: count}); err != nil || !reflect.DeepEqual(got, newest[:count]) {
 				t.Errorf("the newest %d are %+v: %v", count, got, err)
 			}
@@ -246,6 +247,7 @@ func TestNoLiarHidesOrInventsAnEntryOfACountedFeed(t *testing.T) {
 				n.post(transfer, "").wantStatus(202, "pending")
 			}
 			n.payShop(0)
+			n.idle()
 		}
 		for name, lie := range liesOf(n) {
 			for _, nodes := range [][]front{{honest}, {honest, honest}} {
@@ -339,6 +341,7 @@ func TestASmallShopsFeedThroughFourNodesTakesUnder20MBADay(t *testing.T) {
 	overHours(t, func(t *testing.T) {
 		n := bundlingNode(t)
 		n.countHotel()
+		n.idle()
 		var w tap
 		heard, stop := followHotel(t, n.behind(w.attach, honest, honest, honest, honest), fmt.Sprint(n.Chain.Head().Height+1, "-0"))
 		const sales, share = 100, 10 // It plays a tenth of the day.

@@ -15,20 +15,20 @@ const followedBlocksMax = 64
 // quiet one costs no work.
 type followers struct {
 	mu      sync.Mutex
-	waiting map[ledger.Address]map[chan struct{}]uint64 // Each has the first height that it wants.
+	waiting map[ledger.Address]map[chan uint64]uint64 // Each has the first height that it wants.
 }
 
-// add returns a channel that is closed once a block from that height on names the account. Read the chain only afterwards.
-func (f *followers) add(account ledger.Address, from uint64) (_ <-chan struct{}, leave func()) {
+// add returns a channel that gets the height of the first block from that one on to name the account. Read the chain only afterwards.
+func (f *followers) add(account ledger.Address, from uint64) (_ <-chan uint64, leave func()) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.waiting == nil {
-		f.waiting = map[ledger.Address]map[chan struct{}]uint64{}
+		f.waiting = map[ledger.Address]map[chan uint64]uint64{}
 	}
 	if f.waiting[account] == nil {
-		f.waiting[account] = map[chan struct{}]uint64{}
+		f.waiting[account] = map[chan uint64]uint64{}
 	}
-	woken := make(chan struct{})
+	woken := make(chan uint64, 1)
 	f.waiting[account][woken] = from
 	return woken, func() {
 		f.mu.Lock()
@@ -58,7 +58,7 @@ func (f *followers) wake(height uint64, named []ledger.Address) {
 		calls := f.waiting[named[i]]
 		for woken, from := range calls {
 			if from <= height {
-				close(woken)
+				woken <- height
 				delete(calls, woken)
 			}
 		}

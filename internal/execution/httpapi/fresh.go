@@ -23,11 +23,13 @@ func orFresh(parameters ...parameter) []parameter {
 	}, parameter{
 		name: "max_age", in: "query", pattern: "^[0-9]{1,6}(ms|s|m|h)$", example: "30s",
 		details: "As fresh, but a finalized block of up to this age will do, so there is usually no wait.",
-	}, parameter{
-		name: "min_height", in: "query", pattern: numberPattern, example: "1",
-		details: "Answer from this height or a later one. Give that of your last payment, and any node's answer has it. " +
-			"A node that does not get there within 3 s says syncing.",
-	})
+	}, minHeightParameter)
+}
+
+var minHeightParameter = parameter{
+	name: "min_height", in: "query", pattern: numberPattern, example: "1",
+	details: "Answer from this height or a later one. Give that of your last payment, and any node's answer has it. " +
+		"A node that does not get there within 3 s says syncing. A proof may take 3 s more.",
 }
 
 // awaitFresh holds a call that asks for a fresh answer until there can be one. The finalized block never goes back, so

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"testing"
 	"testing/synctest"
@@ -30,7 +31,12 @@ func TestANodeThatWronglyBelievesItIsAtTheHeadGivesNoFreshAnswer(t *testing.T) {
 			p2ptest.Bubble(t, func(t *testing.T) {
 				n := stakedNode(t, nil)
 				decode[map[string]any](n.get(path), 200)
-				decode[map[string]any](n.get(path+"?max_age=1s"), 200)
+				age := time.Second
+				if path == proofPath(shop) {
+					n.idle()
+					age += ledger.RootLag * blockMs * time.Millisecond
+				}
+				decode[map[string]any](n.get(fmt.Sprint(path, "?max_age=", age)), 200)
 				n.get(path+"?fresh=true").wantProblem(503, rest.CodeSyncing)
 			})
 		})
@@ -210,7 +216,7 @@ func TestNeitherALiarsOldProofNorItsClockKeepsBackAFreshBalance(t *testing.T) {
 			liar := func(r *http.Request) any {
 				return map[string]any{"/v1/status": status, proofPath(shop): old}[r.URL.Path]
 			}
-			moved := after(2*time.Second, func() { n.payShop(0); n.payShop(0) })
+			moved := after(2*time.Second, func() { n.payShop(0); n.payShop(0); n.idle() })
 			got, err := n.behind(func(c *merchant.Config) { c.MaxAge = 0 }, liar, honest).Account(t.Context(), shop, rest.ViewFinalized)
 			if moved(); err != nil || got.Balance != 10 {
 				t.Errorf("beside a liar whose time is %d: %+v, %v", timeMs, got, err)

@@ -32,7 +32,8 @@ func grantsPath(owner ledger.Address) string { return fmt.Sprintf("/v1/accounts/
 // wantGrant holds the node's word, its list and what the library proves to each other.
 func (n *node) wantGrant(owner ledger.Address, g *ledger.Grant, want string) {
 	n.t.Helper()
-	said, library := decode[rest.GrantStatus](n.get(fmt.Sprintf("%s/%x", grantsPath(owner), g.Terms())), 200), n.merchantOf(n.url)
+	said, library := decode[rest.GrantStatus](n.get(fmt.Sprintf("%s/%x", grantsPath(owner), g.Terms())), 200), n.merchantOf(n.goingOn())
+	n.idle()
 	got := said.State
 	if said.Period != nil {
 		got = fmt.Sprintf("open, with %s left in period %d", said.Period.Left, said.Period.Number)
@@ -121,7 +122,7 @@ func TestLongListsOfGrantsAndHoldsComeInPagesAndLeaveOutWhatEnded(t *testing.T) 
 	if page := decode[rest.Grants](n.get(grantsPath(payer)), 200); len(page.Grants) != 100 || page.NextCursor == nil || page.HistoryMissing != nil {
 		t.Errorf("the first page has %d, and then %+v", len(page.Grants), page.TermsPage)
 	}
-	library := n.merchantOf(n.url)
+	library := n.merchantOf(n.goingOn())
 	grants, err := library.Grants(t.Context(), payer)
 	n.check(err)
 	for _, account := range []ledger.Address{payer, hotel} {
@@ -195,7 +196,7 @@ func TestALiarCanListNoClosedGrantHideNoOpenOneAndEndNoProposal(t *testing.T) {
 		}
 		return r.URL.Path == "/v1/receipts" || r.URL.Path == grantsPath(payer)
 	})
-	if listed, err := n.merchantOf(liar, n.url).Grants(t.Context(), payer); err != nil || len(listed) != 1 || listed[0].Grant.Limit != open.Limit {
+	if listed, err := n.merchantOf(liar, n.goingOn()).Grants(t.Context(), payer); err != nil || len(listed) != 1 || listed[0].Grant.Limit != open.Limit {
 		t.Errorf("%+v, %v", listed, err)
 	}
 	proposal, _ := n.bundle(under(board, 0, payStep(5)))

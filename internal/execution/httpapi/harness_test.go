@@ -243,6 +243,13 @@ func (n *node) finalize(block *ledger.Block) {
 	n.choose(engineapi.ForkChoice{Head: n.head(), Finality: &ledger.Finality{Header: block.Header, Proof: proof}})
 }
 
+// idle finalizes the empty blocks after which all that is final now can be proved.
+func (n *node) idle() {
+	for head := n.Chain.Head(); n.Chain.Head().Height < head.RootHeight(); {
+		n.finalize(n.propose())
+	}
+}
+
 func (n *node) choose(choice engineapi.ForkChoice) {
 	n.t.Helper()
 	choice.LeaseUntilMs = n.nowMs.Load() + 2*blockMs

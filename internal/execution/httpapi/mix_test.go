@@ -19,7 +19,7 @@ func TestNoMixOfTrueExtractsChangesWhatIsRead(t *testing.T) {
 		for range 2 {
 			n.skipDays(1)
 			n.payHotel(1)
-			for from := range n.Chain.Head().Height {
+			for from := range n.Chain.ProvedHeight() {
 				x, until, err := n.Chain.ProveCount(hotel, from+1, true)
 				n.check(err)
 				n.check(n.Chain.Extend(x, hotel, until))
@@ -47,7 +47,7 @@ func TestNoMixOfTrueExtractsChangesWhatIsRead(t *testing.T) {
 				}
 			}
 		}
-		all, last := n.hotelsFeed(""), n.Chain.Head().Height
+		all, last := n.hotelsFeed(""), n.Chain.ProvedHeight()
 		for try := range uint64(300) {
 			w, first, got := tap{lies: []func(*rest.Extract){lie}}, 1+try%last, []rest.FeedEntry{}
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)

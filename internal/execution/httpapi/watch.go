@@ -114,7 +114,7 @@ func (w watch) wake(concerned func(*inquiry) bool) {
 
 // followFinality wakes long polls and streams, and releases long polls in a silence, until ctx ends.
 func (s *Server) followFinality(ctx context.Context) {
-	var height, proved uint64
+	var height uint64
 	var heard cadence
 	silent := time.NewTimer(silenceMin)
 	silent.Stop() // Until a block is final, every node is as silent.
@@ -123,13 +123,10 @@ func (s *Server) followFinality(ctx context.Context) {
 		changed := s.Chain.Changed()
 		if now := s.Chain.Status(); now.Finalized != nil && now.ServesFinal && now.Finalized.Height > height {
 			s.wakeFor(height, now.Finalized)
+			s.wakeFollowers(height, now.Finalized.Height)
 			height = now.Finalized.Height
 			heard.advance(s.Clock.Mono())
 			silent.Reset(silenceMin)
-		}
-		if now := s.Chain.ProvedHeight(); now > proved && height >= now {
-			s.wakeFollowers(proved, now)
-			proved = now
 		}
 		select {
 		case <-changed:

@@ -7,6 +7,7 @@ import { Follower, type FollowOptions } from "./feed.js";
 import type { Chain } from "./fresh.js";
 import { HEDGE_DELAY_MS } from "./nodes.js";
 import { locate } from "./now.js";
+import { ROOT_LAG } from "./receipt/header.js";
 import { accountSet, compareCursors, entriesOf, type Block } from "./run.js";
 import { mayHaveCounts, SpanFinder } from "./span.js";
 
@@ -48,8 +49,19 @@ export async function* follow(
 export async function spanOf(chain: Chain, account: string, from: number, reach: number, signal: AbortSignal) {
   const query = { account: spelt(account), from, reach, count: 0 };
   const offered = (await mayHaveCounts(chain, signal)) || (await mayHaveCounts(chain, signal, HEDGE_DELAY_MS));
-  const span = offered && (await new SpanFinder(chain, { signal }).find(query));
+  let span = offered && (await new SpanFinder(chain, { signal }).find(query));
+  if (span && span.count && span.last < reach && span.last + ROOT_LAG >= reach)
+    span = await withRest(chain, query.account, span, reach, signal);
   return span && span.last >= reach ? span : emptySpan(reach);
+}
+
+/** Extends a span that is a few blocks short, because roots trail. In a stall only those blocks themselves can. */
+async function withRest(chain: Chain, account: string, span: Span, reach: number, signal: AbortSignal): Promise<Span> {
+  const [from, entries] = [span.last + 1, [...span.entries]];
+  const more = await new SpanFinder(chain, { signal }).find({ account, from, reach, count: span.count, awaited: true });
+  const feed = Object.assign(new Feed(chain, [account], { signal }), { cursor: `${from}-0` });
+  for await (const some of feed.readSpan(more.last >= reach ? more : emptySpan(reach), reach)) entries.push(...some);
+  return { ...span, last: feed.height - 1, entries };
 }
 
 /** Gives out entries in order, a few at a time, whether they come from blocks or from spans. It ends if its signal aborts. */
@@ -71,11 +83,13 @@ export class Feed {
   }
 
   async *followOne(account: string): AsyncGenerator<FeedEntry[], void> {
-    const [finder, { signal }] = [new SpanFinder(this.chain, this.options), this.options];
+    const [finder, { signal }, first] = [new SpanFinder(this.chain, this.options), this.options, this.height];
     for (let [span, ask] = [emptySpan(), await mayHaveCounts(this.chain, signal)]; !signal?.aborted; ask = true) {
-      const [{ count }, from] = [span, this.height];
+      const { count } = span;
+      const from = count ? span.last + 1 : this.height; // If roots trail, that may be before the cursor.
       if (ask) span = await finder.find({ account, from, reach: count ? from : from - 1, count }, count && QUIET_MS);
-      const againMs = span.last > 0 ? Infinity : performance.now() + COUNT_AGAIN_MS;
+      // The count may have begun in a block that is neither proved nor read.
+      const againMs = span.last > 0 && span.last + 1 >= first ? Infinity : performance.now() + COUNT_AGAIN_MS;
       const mayBeCounted = ({ header }: Block, entries: FeedEntry[]) =>
         entries.some((entry) => beginsCount(account, entry)) || (header.hasBundles && performance.now() >= againMs);
       yield* span.count ? this.readSpan(span) : this.readBlocks(mayBeCounted);

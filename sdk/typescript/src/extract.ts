@@ -7,7 +7,7 @@ import { ensure } from "./errors.js";
 import type { Chain } from "./fresh.js";
 import type { Node } from "./node.js";
 import { accountKey, counterKey, heldUnder } from "./receipt/balance.js";
-import { LEDGER_HEADER_BYTES, ledgerHeader, type LedgerHeader } from "./receipt/header.js";
+import { LEDGER_HEADER_BYTES, ledgerHeader, ROOT_LAG, type LedgerHeader } from "./receipt/header.js";
 import { includes, leafOf } from "./receipt/merkle.js";
 import { ancestorLeaf, openState } from "./receipt/proof.js";
 import { HASH_BYTES, list, Struct } from "./receipt/ssz.js";
@@ -36,8 +36,10 @@ export interface SpanQuery {
   from: number;
   /** The lowest finalized block that will do. It is no lower than the one before `from`. */
   reach: number;
-  /** That before block `from`, or zero if it is not known. */
+  /** That before block `from`, or zero if it is not known. Then a span will do that is short only because roots trail. */
   count: number;
+  /** Has the node hold the call until it can prove `reach`. Only a node whose roots trail knows how. */
+  awaited?: boolean;
 }
 
 export const emptySpan = (last = 0, count = 0): Span => ({ first: last + 1, last, count, entries: [] });
@@ -83,13 +85,14 @@ export class Extraction {
 
   /** Returns nothing if the node has no block that is new enough. It calls `gained` after each page that adds an entry. */
   async read(waitMs: number, gained: () => void): Promise<Span | undefined> {
-    const { from, reach, count } = this.query;
-    let page = await this.#fetch(`from=${from}&whole_day=${!count}&wait=${Math.ceil(waitMs)}ms`);
+    const { from, reach, count, awaited } = this.query;
+    const terms = awaited ? `min_height=${reach}` : `whole_day=${!count}&wait=${Math.ceil(waitMs)}ms`;
+    let page = await this.#fetch(`from=${from}&${terms}`);
     if (!page) return undefined;
     this.#final = this.chain.verifier
       ? await this.chain.verifier.verifyState(this.node, page.proof, this.signal)
       : openState(page.proof);
-    if (this.#final.height < reach) return undefined;
+    if (this.#final.height < reach - (this.#final.rootTrails && !count ? ROOT_LAG : 0)) return undefined;
     const now = countUnder(this.#final, counterKey(toHex(this.#key), "feed"), page.account);
     const counted = (this.counted = emptySpan(Number(this.#final.height), now.entries));
     if (!counted.count || from > counted.last) return counted;

@@ -12,12 +12,11 @@ import { ROOT_LAG } from "./receipt/header.js";
 import { openExpiry } from "./receipt/proof.js";
 import { lookup } from "./search.js";
 import type { Outcome } from "./settle.js";
-import { Deadline, pause } from "./time.js";
+import { Deadline } from "./time.js";
 import { bare, checkSigned, transferId } from "./transfer.js";
 
 /** How long the nodes have to list an account's grants or holds, and to prove them. */
 const LIST_PATIENCE_MS = 30_000;
-const [TRAIL_WAIT_MS, TRAIL_POLL_MS] = [3000, 100];
 
 export type RowReader = (key: string) => ReturnType<typeof proveRow>;
 
@@ -26,11 +25,7 @@ export function rowsAt({ verifier }: Chain, node: Node, signal: AbortSignal, hei
   return async (key) => {
     let row = await proveRow(node, verifier, key, signal);
     // Proofs may trail the finalized block, by which a list was read.
-    const trails = () => row.height < height && height - row.height <= ROOT_LAG;
-    for (let waitedMs = 0; trails() && waitedMs < TRAIL_WAIT_MS; waitedMs += TRAIL_POLL_MS) {
-      await pause(TRAIL_POLL_MS, signal);
-      row = await proveRow(node, verifier, key, signal);
-    }
+    if (row.height < height && height - row.height <= ROOT_LAG) row = await proveRow(node, verifier, key, signal, height);
     ensure(row.height >= height, "its finalized block went back");
     height = row.height;
     return row;

@@ -39,23 +39,24 @@ func (n *Node) Follow(parent *Node, accounts *state.View) {
 // CheckState fails if some accounts are not those after a block. If its root trails, that takes undoing blocks, which
 // gives its trail. The error is then [blocktree.ErrNoHistory] if a body is missing or damaged.
 func CheckState(history *archive.Archive, record *archive.Record, accounts *state.View) (trail Trail, err error) {
-	at := record
-	for i := 0; i < len(trail) && at.Header.Version.RootTrails(); i++ {
-		block, parent := history.Block(at), history.Record(at.Header.Parent)
-		if block == nil || parent == nil {
-			return trail, fmt.Errorf("%w: the body of block %s is missing or damaged, or its parent is", blocktree.ErrNoHistory, at.Ref())
+	root := record.Header.StateRoot
+	for i, at := 0, record; i < len(trail); i, at = i+1, history.Record(at.Header.Parent) {
+		if at == nil {
+			return trail, fmt.Errorf("%w: it lacks the parent of block %s", blocktree.ErrNoHistory, record.Ref())
+		} else if !at.Header.Version.RootTrails() {
+			root = at.Header.StateRoot
+			break
 		}
-		if accounts, err = apply.Revert(accounts, block); err != nil {
+		block := history.Block(at)
+		if block == nil {
+			return trail, fmt.Errorf("%w: the body of block %s is missing or damaged", blocktree.ErrNoHistory, at.Ref())
+		} else if accounts, err = apply.Revert(accounts, block); err != nil {
 			return trail, fmt.Errorf("undo block %s: %w", at.Ref(), err)
 		}
-		trail[i], at = accounts, parent
-	}
-	root := at.Header.StateRoot
-	if at.Header.Version.RootTrails() {
-		root = record.Header.StateRoot
+		trail[i] = accounts
 	}
 	if accounts.Root() != root {
-		return trail, fmt.Errorf("the accounts have root %s, and block %s needs %s", accounts.Root(), at.Ref(), root)
+		return trail, fmt.Errorf("the accounts give root %s, and block %s needs %s", accounts.Root(), record.Ref(), root)
 	}
 	return trail, nil
 }
@@ -113,7 +114,7 @@ func (b Branch) checkTrailingRoot(child *ledger.Header) error {
 		return err
 	}
 	return b.forks.tree.Refuse(blocktree.ErrInvalid, child,
-		fmt.Errorf("%w: the state root after block %d is %s, and the block says %s", apply.ErrInvalid, child.StateHeight(), root, child.StateRoot))
+		fmt.Errorf("%w: the state root is %s after block %d, and the block says %s", apply.ErrInvalid, root, child.StateHeight(), child.StateRoot))
 }
 
 // Seal returns once the branch's states are all sealed.

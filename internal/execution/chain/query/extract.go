@@ -17,16 +17,19 @@ import (
 // transfersPerInclusion is how many transfers take as many bytes as one does with its path, in a large block.
 const transfersPerInclusion = 4
 
-// MayHaveEntries reports whether a block from a height up to [Reader.ProvedHeight] names an account, or has been pruned.
-func (r *Reader) MayHaveEntries(account ledger.Address, from uint64) (bool, error) {
+// FirstEntry returns the first finalized height, from one on, whose block names an account or has been pruned. It is zero if there is none.
+func (r *Reader) FirstEntry(account ledger.Address, from uint64) (first uint64, _ error) {
 	m := r.Now()
 	defer m.Close()
 	if err := m.checkFinal(); err != nil || from < m.Meta.From {
-		return true, err
+		return from, err
 	}
 	scan := feedScan{at: m, accounts: map[ledger.Address]bool{account: true}}
-	err := scan.run(from, m.provedHeight(), func(uint64) error { scan.page.More = true; return nil })
-	return scan.page.More, err
+	err := scan.run(from, m.Final.Header.Height, func(height uint64) error { first, scan.page.More = height, true; return nil })
+	if first == 0 && scan.page.More { // The scan has cost too much to go on.
+		first = from
+	}
+	return first, err
 }
 
 // ProveCount begins an extract of an account's entries from a height on, or with wholeDay from the start of that

@@ -171,7 +171,7 @@ func (s *Shelf) Follow(t *blocktree.Tree, added branch.Nodes) error {
 			offered++
 		}
 		// While nothing is being finalized, a new snapshot replaces the one that is waiting to become final.
-		return r.offered || due < 0
+		return r.offered || due < 0 || t.Final != nil && r.Header.Height <= t.Final.Header.Height
 	})
 	s.keep(func(r *retained) bool {
 		if offered--; offered < offeredMax {
