@@ -120,7 +120,7 @@ func TestOneReaderWhoAsksForEverySnapshotDoesNotDisplaceAnothers(t *testing.T) {
 func TestAReaderKeepsALastingSnapshotWhateverItsOtherReadersDo(t *testing.T) {
 	const hogs = 4
 	server := chaintest.NewNetwork(t).Node(chaintest.ThresholdAt(1), snapshotsEvery(2))
-	blocks := finalize(server, mined(server, 1), 1)
+	blocks := finalize(server, mined(server, 1), 1+ledger.RootLag)
 	for hog := range hogs {
 		server.Snapshots.Lease(server.Snapshots.Offered()[0].Hash(), strconv.Itoa(hog))
 		blocks = finalize(server, blocks, 2)

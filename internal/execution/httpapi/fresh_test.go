@@ -216,7 +216,12 @@ func TestNeitherALiarsOldProofNorItsClockKeepsBackAFreshBalance(t *testing.T) {
 			liar := func(r *http.Request) any {
 				return map[string]any{"/v1/status": status, proofPath(shop): old}[r.URL.Path]
 			}
-			moved := after(2*time.Second, func() { n.payShop(0); n.payShop(0); n.idle() })
+			moved := after(2*time.Second, func() {
+				for range 2 + ledger.RootLag {
+					n.payShop(0)
+					time.Sleep(blockMs * time.Millisecond)
+				}
+			})
 			got, err := n.behind(func(c *merchant.Config) { c.MaxAge = 0 }, liar, honest).Account(t.Context(), shop, rest.ViewFinalized)
 			if moved(); err != nil || got.Balance != 10 {
 				t.Errorf("beside a liar whose time is %d: %+v, %v", timeMs, got, err)

@@ -50,9 +50,17 @@ export async function proveAccount(
 }
 
 /** Returns what the row with that key holds. Its block may be old, unless the node is told to wait for a height. */
-export async function proveRow(node: Node, verifier: Verifier | undefined, key: string, signal: AbortSignal, least = 0) {
+export async function proveRow(
+  node: Node,
+  verifier: Verifier | undefined,
+  key: string,
+  signal: AbortSignal,
+  least = 0,
+) {
   const path = `/v1/rows/${key}/proof`;
-  const proof = await (least ? node.call<BalanceProof>(`${path}?min_height=${least}`, { signal }) : node.current<BalanceProof>(path, signal));
+  const proof = await (least
+    ? node.call<BalanceProof>(`${path}?min_height=${least}`, { signal })
+    : node.current<BalanceProof>(path, signal));
   const block = fromHex("a proof", proof.block);
   const { stateRoot, height, hash, timeMs } = verifier
     ? await verifier.verifyState(node, block, signal)

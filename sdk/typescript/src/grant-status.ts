@@ -25,7 +25,8 @@ export function rowsAt({ verifier }: Chain, node: Node, signal: AbortSignal, hei
   return async (key) => {
     let row = await proveRow(node, verifier, key, signal);
     // Proofs may trail the finalized block, by which a list was read.
-    if (row.height < height && height - row.height <= ROOT_LAG) row = await proveRow(node, verifier, key, signal, height);
+    if (row.height < height && height - row.height <= ROOT_LAG)
+      row = await proveRow(node, verifier, key, signal, height);
     ensure(row.height >= height, "its finalized block went back");
     height = row.height;
     return row;

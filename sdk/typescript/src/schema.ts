@@ -118,7 +118,7 @@ export interface paths {
         };
         /**
          * Read a counted account's entries, with proof
-         * @description The account's count at the finalized block, and each of its entries up to that block. A reader who checks them knows that none was invented or left out, and reads nobody else's. An account that is not counted has no entries here.
+         * @description The account's count at the proved block, and each of its entries up to that block. A reader who checks them knows that none was invented or left out, and reads nobody else's. An account that is not counted has no entries here.
          */
         get: operations["getExtract"];
         put?: never;
@@ -770,7 +770,7 @@ export interface components {
             block: string;
             /** @description The keys and balances where the account or row belongs. There may be none. */
             leaf: string;
-            /** @description From that block's state root down: each sibling's hash and count. */
+            /** @description From the root of the state after that block down: each sibling's hash and count. */
             siblings: string;
             /** @description The block may not be the newest: the chain is slow or has stalled, or you accepted an age and the node is out of touch. What is final stays so. */
             stale?: boolean;
@@ -822,6 +822,11 @@ export interface components {
             parent_hash: string;
             /** @description The block may not be the newest: the chain is slow or has stalled, or you accepted an age and the node is out of touch. What is final stays so. */
             stale?: boolean;
+            /**
+             * Format: int64
+             * @description That of the block whose balances state_root covers: its own, or from version 4 two less.
+             */
+            state_height: number;
             state_root: string;
             /** Format: int64 */
             time_ms: number;
@@ -2127,7 +2132,7 @@ export interface operations {
                  */
                 max_age?: string;
                 /**
-                 * @description Answer from this height or a later one. Give that of your last payment, and any node's answer has it. A node that does not get there within 3 s says syncing.
+                 * @description Answer from this height or a later one. Give that of your last payment, and any node's answer has it. A node that does not get there within 3 s says syncing. A proof may take 3 s more.
                  * @example 1
                  */
                 min_height?: string;
@@ -2223,8 +2228,13 @@ export interface operations {
                  * @example true
                  */
                 whole_day?: string;
-                /** @description For a later page: the height of the first page's finalized block. */
+                /** @description For a later page: the height of the first page's block. */
                 until?: string;
+                /**
+                 * @description Answer from this height or a later one. Give that of your last payment, and any node's answer has it. A node that does not get there within 3 s says syncing. A proof may take 3 s more.
+                 * @example 1
+                 */
+                min_height?: string;
                 /**
                  * @description Hold the call until a finalized block from that height on names the account. If none has by then, the answer is empty.
                  * @example 30s
@@ -2325,7 +2335,7 @@ export interface operations {
                  */
                 max_age?: string;
                 /**
-                 * @description Answer from this height or a later one. Give that of your last payment, and any node's answer has it. A node that does not get there within 3 s says syncing.
+                 * @description Answer from this height or a later one. Give that of your last payment, and any node's answer has it. A node that does not get there within 3 s says syncing. A proof may take 3 s more.
                  * @example 1
                  */
                 min_height?: string;
@@ -2422,7 +2432,7 @@ export interface operations {
                  */
                 max_age?: string;
                 /**
-                 * @description Answer from this height or a later one. Give that of your last payment, and any node's answer has it. A node that does not get there within 3 s says syncing.
+                 * @description Answer from this height or a later one. Give that of your last payment, and any node's answer has it. A node that does not get there within 3 s says syncing. A proof may take 3 s more.
                  * @example 1
                  */
                 min_height?: string;
@@ -2523,7 +2533,7 @@ export interface operations {
                  */
                 max_age?: string;
                 /**
-                 * @description Answer from this height or a later one. Give that of your last payment, and any node's answer has it. A node that does not get there within 3 s says syncing.
+                 * @description Answer from this height or a later one. Give that of your last payment, and any node's answer has it. A node that does not get there within 3 s says syncing. A proof may take 3 s more.
                  * @example 1
                  */
                 min_height?: string;
@@ -2620,7 +2630,7 @@ export interface operations {
                  */
                 max_age?: string;
                 /**
-                 * @description Answer from this height or a later one. Give that of your last payment, and any node's answer has it. A node that does not get there within 3 s says syncing.
+                 * @description Answer from this height or a later one. Give that of your last payment, and any node's answer has it. A node that does not get there within 3 s says syncing. A proof may take 3 s more.
                  * @example 1
                  */
                 min_height?: string;
@@ -2725,7 +2735,7 @@ export interface operations {
                  */
                 max_age?: string;
                 /**
-                 * @description Answer from this height or a later one. Give that of your last payment, and any node's answer has it. A node that does not get there within 3 s says syncing.
+                 * @description Answer from this height or a later one. Give that of your last payment, and any node's answer has it. A node that does not get there within 3 s says syncing. A proof may take 3 s more.
                  * @example 1
                  */
                 min_height?: string;
@@ -2877,7 +2887,7 @@ export interface operations {
                  */
                 max_age?: string;
                 /**
-                 * @description Answer from this height or a later one. Give that of your last payment, and any node's answer has it. A node that does not get there within 3 s says syncing.
+                 * @description Answer from this height or a later one. Give that of your last payment, and any node's answer has it. A node that does not get there within 3 s says syncing. A proof may take 3 s more.
                  * @example 1
                  */
                 min_height?: string;
@@ -3110,7 +3120,7 @@ export interface operations {
                  */
                 max_age?: string;
                 /**
-                 * @description Answer from this height or a later one. Give that of your last payment, and any node's answer has it. A node that does not get there within 3 s says syncing.
+                 * @description Answer from this height or a later one. Give that of your last payment, and any node's answer has it. A node that does not get there within 3 s says syncing. A proof may take 3 s more.
                  * @example 1
                  */
                 min_height?: string;
@@ -3390,7 +3400,7 @@ export interface operations {
                  */
                 max_age?: string;
                 /**
-                 * @description Answer from this height or a later one. Give that of your last payment, and any node's answer has it. A node that does not get there within 3 s says syncing.
+                 * @description Answer from this height or a later one. Give that of your last payment, and any node's answer has it. A node that does not get there within 3 s says syncing. A proof may take 3 s more.
                  * @example 1
                  */
                 min_height?: string;
@@ -3487,7 +3497,7 @@ export interface operations {
                  */
                 max_age?: string;
                 /**
-                 * @description Answer from this height or a later one. Give that of your last payment, and any node's answer has it. A node that does not get there within 3 s says syncing.
+                 * @description Answer from this height or a later one. Give that of your last payment, and any node's answer has it. A node that does not get there within 3 s says syncing. A proof may take 3 s more.
                  * @example 1
                  */
                 min_height?: string;
@@ -3756,7 +3766,7 @@ export interface operations {
                  */
                 max_age?: string;
                 /**
-                 * @description Answer from this height or a later one. Give that of your last payment, and any node's answer has it. A node that does not get there within 3 s says syncing.
+                 * @description Answer from this height or a later one. Give that of your last payment, and any node's answer has it. A node that does not get there within 3 s says syncing. A proof may take 3 s more.
                  * @example 1
                  */
                 min_height?: string;
@@ -4061,7 +4071,7 @@ export interface operations {
                  */
                 max_age?: string;
                 /**
-                 * @description Answer from this height or a later one. Give that of your last payment, and any node's answer has it. A node that does not get there within 3 s says syncing.
+                 * @description Answer from this height or a later one. Give that of your last payment, and any node's answer has it. A node that does not get there within 3 s says syncing. A proof may take 3 s more.
                  * @example 1
                  */
                 min_height?: string;

@@ -69,7 +69,8 @@ function world(t: TestContext, { periodMs = 1000, skewMs = 0, minedUpTo = 0, dat
       });
     };
     const client = new sdk.Client({ nodes: fronts.map((_, i) => `http://n${i}`), network, fetch, ...options });
-    if (client.verifier) client.verifier.verifyBlock = async (_, proof) => ledgerHeader(proof);
+    if (client.verifier)
+      client.verifier.verifyBlock = client.verifier.verifyState = async (_, proof) => ledgerHeader(proof);
     return client;
   };
   const during = async <T>(work: Promise<T>): Promise<T> => {
@@ -313,7 +314,11 @@ for (const [name, skewMs, proved, leadMs] of [
   test(name, async (t) => {
     const { connect, during } = world(t, { skewMs });
     const client = connect([honest], {});
-    if (!proved) client.verifier!.verifyBlock = sdk.Verifier.prototype.verifyBlock;
+    if (!proved)
+      Object.assign(client.verifier!, {
+        verifyBlock: sdk.Verifier.prototype.verifyBlock,
+        verifyState: sdk.Verifier.prototype.verifyState,
+      });
     const { expires_at_ms } = await during(client.sign(customer, { payee: shop, amount: 1n }));
     const signedMs = expires_at_ms - 5 * MINUTE - leadMs;
     assert.ok(signedMs >= BEGAN_MS - 1000 && signedMs <= Date.now(), `it was signed at ${signedMs - BEGAN_MS}`);

@@ -50,6 +50,7 @@ export const SHAPES = {
     kind: oneOf("work", "staked"),
     total_work: decimal,
     state_root: hash,
+    state_height: count,
     fee_account: address,
     transfers: [{ id: hash, payer: address, payee: address, amount: decimal, fee: decimal, outcome }],
     withdrawals: [{ payer: address, payee: address, amount: decimal }],

@@ -48,6 +48,12 @@ func (e *engine) request(a core.Execute) {
 		if l := &e.n.w.ledger; a.Transition && answer.Verdict == ledger.Valid {
 			answer.Terminal = l.headers[l.headers[a.Payload].Parent]
 		}
+		// Half the blocks are sealed up to a quarter of a second later, and the word of a few is lost.
+		if header := e.n.w.ledger.headers[a.Payload]; answer.Verdict == ledger.Valid && header.Version.RootTrails() && a.Block.Hash[0] < 128 {
+			if answer.Unsealed = true; a.Block.Hash[0] > 0 {
+				e.n.after(uint64(a.Block.Hash[1]), func() { e.n.step(core.Sealed{Block: a.Block.Hash}) })
+			}
+		}
 		if e.n.step(answer).Refused != nil {
 			e.n.w.counts["transitions that only the core refused"]++
 		}

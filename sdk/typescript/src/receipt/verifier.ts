@@ -8,7 +8,16 @@ import { unsalted } from "../salt.js";
 import { bare, transferId } from "../transfer.js";
 import type { LedgerHeader } from "./header.js";
 import { chainIdOf, unambiguous, type NetworkFile } from "./network.js";
-import { ancestorLeaf, Ancestry, openBlockProof, openReceipt, replaceEnd, stateOf, type BlockProof, type ProvedState } from "./proof.js";
+import {
+  ancestorLeaf,
+  Ancestry,
+  openBlockProof,
+  openReceipt,
+  replaceEnd,
+  stateOf,
+  type BlockProof,
+  type ProvedState,
+} from "./proof.js";
 import { NEWEST_VERSION } from "../rules.js";
 import { Trust, WARN_EVERY_MS, type VerifierOptions } from "./trust.js";
 
