@@ -62,8 +62,8 @@ func (c *till) answer(r *http.Request) any {
 		return &rest.Run{Blocks: []ledger.Block{block}}
 	case strings.HasPrefix(path, "/v1/rows/"):
 		leaf := c.rows()
-		head.StateRoot = wire.Sum("larchmont/state/leaf/v1", leaf)
-		return rest.BalanceProof{Block: wire.MustMarshal(&receipt.BlockProof{Block: head}), Leaf: leaf}
+		final := ledger.Header{Height: head.RootHeight(), StateRoot: wire.Sum("larchmont/state/leaf/v1", leaf)}
+		return rest.BalanceProof{Block: wire.MustMarshal(&receipt.BlockProof{Block: head, Ancestry: receipt.Ancestry{Final: final}}), Leaf: leaf}
 	case strings.HasPrefix(path, "/v1/accounts/"):
 		reference, err := ParseReference(r.URL.Query().Get("reference"))
 		other := func(e rest.FeedEntry) bool { return err == nil && ledger.Reference(e.Reference) != reference }

@@ -57,8 +57,8 @@ func (n *onceNode) answer(r *http.Request) any {
 			row = n.shop.Row()
 		}
 		leaf := binary.LittleEndian.AppendUint64(row[:], 1<<48|1)
-		head.Header.StateRoot = wire.Sum("larchmont/state/leaf/v1", leaf)
-		return rest.BalanceProof{Block: wire.MustMarshal(&receipt.BlockProof{Block: head.Header}), Leaf: leaf}
+		final := ledger.Header{Height: head.Header.RootHeight(), StateRoot: wire.Sum("larchmont/state/leaf/v1", leaf)}
+		return rest.BalanceProof{Block: wire.MustMarshal(&receipt.BlockProof{Block: head.Header, Ancestry: receipt.Ancestry{Final: final}}), Leaf: leaf}
 	case json.NewDecoder(r.Body).Decode(&bundle) != nil:
 		return rest.NewProblem(rest.CodeHistoryUnavailable, "")
 	case bundle.Payer == n.shop && !n.funded:

@@ -122,7 +122,7 @@ func TestAClockBehindACertifiedBlockStopsTheNodeUntilOthersAgreeWithIt(t *testin
 }
 
 func TestAClockWithinTheToleranceOfACertifiedBlockStopsNothing(t *testing.T) {
-	b := newBenchOfVersion3(t) // Under later rules the finalize would also wait for the block.
+	b := newBench(t)
 	b.at(4)
 	w := b.opener(b.genesis, 4)
 	b.fetched(w)

@@ -39,19 +39,6 @@ func TestUnderVersion4AFinalizeWaitsForTheSealAndANotarizeDoesNot(t *testing.T) 
 	b.wantSigned(b.vote(certificate(notarize(x))), finalize(x))
 }
 
-func TestUnderVersion4AFinalizeWaitsForABlockThatTheEngineHasNotJudged(t *testing.T) {
-	for _, verdict := range []ledger.Verdict{ledger.Invalid, ledger.Syncing, ledger.Valid} {
-		b, x := withPayload(t)
-		b.wantSigned(b.vote(certificate(notarize(x))))
-		b.wantSigned(b.seal(x)) // The word of a seal is no verdict.
-		if verdict == ledger.Valid {
-			b.wantSigned(b.judge(x, verdict), finalize(x))
-		} else {
-			b.wantSigned(b.judge(x, verdict))
-		}
-	}
-}
-
 func TestUnderVersion4AValidChildShowsTheSealAndTheFinalizeGoesFirst(t *testing.T) {
 	b, x := withPayload(t)
 	b.judgeUnsealed(x)
@@ -68,7 +55,18 @@ func TestUnderVersion4AFinalizeThatIsOwedLapsesWithItsRound(t *testing.T) {
 	b.vote(certificate(notarize(x)))
 	y := b.opener(x, 2, carrying(certificate(notarize(x))))
 	b.receive(y)
-	b.wantSigned(b.vote(certificate(notarize(y))))
+	b.wantSigned(b.vote(certificate(notarize(y))), finalize(y)) // It has not vouched for this one.
 	b.wantSigned(b.seal(x))
-	b.wantSigned(b.judge(y, ledger.Valid), finalize(y))
+}
+
+func TestUnderVersion4AFinalizeThatIsOwedLapsesWithANotarizeOnARival(t *testing.T) {
+	b, x := withPayload(t)
+	b.judgeUnsealed(x)
+	b.vote(certificate(notarize(x)))
+	rival := b.opener(b.genesis, 2)
+	b.fetched(rival)
+	b.vote(certificate(notarize(rival)))
+	y := b.opener(rival, 3, carrying(certificate(notarize(rival))))
+	b.wantSigned(b.fetched(y), notarize(y))
+	b.wantSigned(b.seal(x))
 }

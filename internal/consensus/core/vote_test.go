@@ -41,7 +41,7 @@ func TestAValidatorThatNotarizedARivalDoesNotFinalize(t *testing.T) {
 }
 
 func TestNotarizeWaitsForTheEngineButFinalizeDoesNot(t *testing.T) {
-	b := newBenchOfVersion3(t)
+	b := newBench(t)
 	b.vote(certificate(notarize(b.genesis)))
 	x := b.opener(b.genesis, 1, transition)
 	b.wantSigned(b.receive(x))
@@ -115,9 +115,7 @@ func TestAfterARestartNotarizeAwaitsAFreshCertificateAndFinalizeTwoRoundsMore(t 
 	b.at(14)
 	b.wantSigned(b.vote(certificate(notarize(x1))))
 	b.wantSigned(b.vote(certificate(notarize(x2))))
-	b.wantSigned(b.fetched(x2)) // A finalize waits for its block, so this shows that none is owed.
-	b.wantSigned(b.vote(certificate(notarize(x3))))
-	b.wantSigned(b.fetched(x3), finalize(x3))
+	b.wantSigned(b.vote(certificate(notarize(x3))), finalize(x3))
 }
 
 func TestARestartedNodeDoesNotNotarizeBelowTheRoundThatFreedIt(t *testing.T) {

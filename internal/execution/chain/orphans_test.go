@@ -26,7 +26,7 @@ func comesBackFromUnder(t *testing.T, blocks, each int, lifeMs uint64, poolSize 
 			return nil
 		}
 	})
-	common := finalize(server, mined(server, 5), 21)[:6]
+	common := finalize(server, mined(server, 5), 20+ledger.RootLag)[:6]
 	node.Take(common[1:]...)
 	buried := net.Pay(0, net.Address(1), 1)
 	tip := node.Propose(chaintest.Last(common), buried)
@@ -96,7 +96,7 @@ func TestASnapshotIsAnnouncedThoughItOrphansNothing(t *testing.T) {
 	node := net.Node(settings, func(c *chain.Config) {
 		c.OnHeadChange = func(change chain.HeadChange) { announced = change.Snapshot }
 	})
-	finalize(server, mined(server, 5), 21)
+	finalize(server, mined(server, 5), 20+ledger.RootLag)
 	if pivot := install(t, node, server); announced == nil || announced.Hash() != pivot.Hash() {
 		t.Errorf("it announced %v", announced)
 	}

@@ -54,6 +54,7 @@ func TestRunsWithoutFinalityKeepNoOldStatesInMemory(t *testing.T) {
 		takeFinal(t, node, run)
 	}
 	runtime.GC()
+	old = old[:len(old)-1] // That is the state two blocks back, which the tip's root covers.
 	if kept := slices.DeleteFunc(old, func(view weak.Pointer[state.View]) bool { return view.Value() == nil }); len(kept) > 0 {
 		t.Errorf("it keeps the states before %d of its %d runs", len(kept), len(old))
 	}
@@ -65,7 +66,7 @@ func TestReadersOfOldSnapshotsCannotFillTheDisk(t *testing.T) {
 	fs := vfs.NewMem()
 	server, err := chaintest.NewNetwork(t).Open(fs, chaintest.ThresholdAt(1), snapshotsEvery(2))
 	check(t, err)
-	blocks := finalize(server, mined(server, 1), 1)
+	blocks := finalize(server, mined(server, 1), 1+ledger.RootLag)
 	lent := server.Snapshots.Offered()[0].Hash()
 	server.Snapshots.Lease(lent, "reader")
 	finalize(server, blocks, 20)

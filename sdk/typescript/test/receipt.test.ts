@@ -1,12 +1,14 @@
 // The forgeries come from the Go implementation's tests, so that both verifiers face the same ones.
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { proveAccount } from "../src/account.js";
+import type { Node } from "../src/node.js";
 import { InvalidReceiptError, NoValidatorsError, OtherEraError, parseReceipt, Verifier } from "../src/index.js";
 import type { FeedEntry, Receipt, Source, VerifierOptions } from "../src/index.js";
 import type { Finality } from "../src/receipt/finality.js";
 import { beaconIdOf, chainIdOf } from "../src/receipt/network.js";
 import { Trust } from "../src/receipt/trust.js";
-import { genesis, namedState, receipts } from "./vectors.js";
+import { balances, genesis, namedState, receipts } from "./vectors.js";
 
 const { chain_id: chainId, network, valid, invalid } = receipts;
 const oldest = valid[0]!;
@@ -157,6 +159,18 @@ test("the word of retired keys is never taken", async () => {
     const node = nodeWith({ [`/v1/finality?height=${forged.block.height}`]: answer });
     await assert.rejects(verifier.verify(node, forged), OtherEraError, name);
   }
+});
+
+test("a balance is proved only at the block that its root covers", async () => {
+  const prove = (proof: unknown) => {
+    const node = { ...nodeWith(balances.node), current: async () => proof, written: { height: 0 } };
+    return proveAccount(node as unknown as Node, caughtUp(), balances.address, new AbortController().signal);
+  };
+  for (const [name, proof] of Object.entries(balances.valid)) {
+    const { balance, block } = await prove(proof);
+    assert.equal(balance, String(100 + block.height), name);
+  }
+  for (const [name, proof] of Object.entries(balances.invalid)) await assert.rejects(prove(proof), name);
 });
 
 test("a lying node cannot change the validators", async () => {

@@ -1,7 +1,7 @@
 // The vectors that the Go implementation is held to, read from where it keeps them.
 import { readFileSync } from "node:fs";
 import { fileURLToPath } from "node:url";
-import type { Hold } from "../src/api.js";
+import type { BalanceProof, Hold } from "../src/api.js";
 import type { NetworkFile, Receipt, Transfer } from "../src/index.js";
 
 /** Returns a path in the repository. Tests run from sdk/typescript/build/test. */
@@ -41,6 +41,14 @@ export const receipts = readJSON<{
   respellings: [string, string][];
   roundings: [string, string][];
 }>(inRepository("protocol/receipt/testdata/receipts.json"));
+
+/** They are of the same network as the receipts. A true proof gives 100 more than its block's height. */
+export const balances = readJSON<{
+  address: string;
+  node: Record<string, unknown>;
+  valid: Record<string, BalanceProof>;
+  invalid: Record<string, BalanceProof>;
+}>(inRepository("protocol/receipt/testdata/balances.json"));
 
 export const bundles = readJSON<
   Record<
