@@ -23,6 +23,7 @@
 //   - Work moves the head only up to a terminal block. No work child of one is built or stored, and
 //     from there on only [Chain.Choose] moves it.
 //   - A chain includes an id once. Each fork is checked against its own ancestors alone.
+//   - A block is canonical, and its child is valid, only once it is sealed: see seal.go.
 //   - A transition block is valid, and a block is final, only after the disk has been synced.
 //   - Only blocks that the caller knows to be final skip a check, and the tip is always a block
 //     whose root was computed here: see [Chain.ImportFinal].

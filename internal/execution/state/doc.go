@@ -23,14 +23,15 @@
 //
 // A [Draft] executes on unproved balances: rows read under the files' checksums alone, or found in a
 // cache where the mempool's reads left them. That needs only the changes that lead to its parent, and
-// no hash. [Draft.Seal] then reads each leaf once, proves every balance that the draft has read, and
+// no hash. [View.Seal] then reads each leaf once, proves every balance that the draft has read, and
 // hashes the new root, with many hashes side by side. A second cache spares it the reads of buckets.
+// The next draft need not wait for that.
 // journal/proving-while-sealing.md has the figures.
 //
 // # Promises
 //
 //   - A view never changes, and forks execute side by side.
-//   - A view is made only from balances whose leaves have been hashed up to the root.
+//   - A view has a root, and is committed, only once all that it was made from has been hashed up to its parent's.
 //   - A balance is given only after the same, except by a draft and by [View.UnprovedBalances].
 //   - The cost of a block follows the accounts that it touches, not all of them.
 //   - A commit is atomic, together with the caller's own writes.

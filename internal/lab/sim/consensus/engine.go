@@ -49,7 +49,7 @@ func (e *engine) request(a core.Execute) {
 			answer.Terminal = l.headers[l.headers[a.Payload].Parent]
 		}
 		// Half the blocks are sealed up to a quarter of a second later, and the word of a few is lost.
-		if header := e.n.w.ledger.headers[a.Payload]; answer.Verdict == ledger.Valid && header.Version.RootTrails() && a.Block.Hash[0] < 128 {
+		if late := e.n.w.sealsLate && a.Block.Hash[0] < 128; late && answer.Verdict == ledger.Valid && e.n.w.ledger.headers[a.Payload].Version.RootTrails() {
 			if answer.Unsealed = true; a.Block.Hash[0] > 0 {
 				e.n.after(uint64(a.Block.Hash[1]), func() { e.n.step(core.Sealed{Block: a.Block.Hash}) })
 			}

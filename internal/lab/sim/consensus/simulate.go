@@ -80,7 +80,7 @@ func Run(options Options) (result Result) {
 	if err != nil {
 		panic(err)
 	}
-	w.trace, w.ledger.lulls = options.Trace, true
+	w.trace, w.ledger.lulls, w.sealsLate = options.Trace, true, true
 	terminalMs := w.schedule(healMs, options.AttackersStay)
 	w.runUntil(healMs, nil)
 	w.heal(options.AttackersStay)

@@ -56,6 +56,8 @@ func (w *world) workMs(low, high uint64) uint64 {
 }
 
 type world struct {
+	sealsLate bool // Engines call some payloads valid before they have sealed them.
+
 	rand  *rand.Rand
 	nowMs uint64
 	tasks kernel.Schedule[uint64, func()]
