@@ -81,7 +81,7 @@ function about(block, summary, { handoff }) {
       ["Fees", total(({ fee }) => BigInt(fee), block.transfers)],
       ["Fees to", fullLink("account", block.fee_account)],
       block.height > 0 && ["Parent", fullLink("block", block.parent_hash)],
-      ["State root", h("span.hash", block.state_root)],
+      [`State root after block ${block.state_height ?? block.height}`, h("span.hash", block.state_root)],
       block.kind === "work" && ["Total work", number(block.total_work)],
     ),
   );

@@ -1,0 +1,1 @@
+# A root that trails
