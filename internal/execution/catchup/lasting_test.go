@@ -164,7 +164,7 @@ func TestASnapshotThatWasBegunIsFoundUnderADayOfBlocks(t *testing.T) {
 		if _, err := node.State().Import(begun.StateRoot); err != nil {
 			t.Fatal(err)
 		}
-		if chosen, err := node.syncer.chooseSnapshot(t.Context(), c.newest(), false); err != nil || *chosen != begun {
+		if chosen, err := node.syncer.chooseSnapshot(t.Context(), c.newest(), false); err != nil || chosen.Header != begun {
 			t.Fatalf("chose %v, %v; want block %s", chosen, err, begun.Ref())
 		}
 	})
@@ -183,7 +183,7 @@ func TestLiarsWhoOfferADeepSnapshotCostOnlyOneWalkToIt(t *testing.T) {
 		for attempt := range 3 {
 			c.served.Store(0)
 			chosen, err := node.syncer.chooseSnapshot(t.Context(), c.newest(), true)
-			if err != nil || *chosen != *c.newest() {
+			if err != nil || chosen.Header != *c.newest() {
 				t.Fatalf("chose %v, %v; want the newest", chosen, err)
 			}
 			if walked := c.served.Load(); attempt > 0 && walked > headersMax {

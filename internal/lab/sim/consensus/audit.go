@@ -24,6 +24,8 @@ func (v *Violation) Error() string { return v.Promise + ": " + v.Detail }
 // audit sees everything that any node does, and outlives every disk. It does its own arithmetic,
 // so that a mistake in the core's is not repeated here.
 type audit struct {
+	sealed map[wire.Hash]bool // The payloads that some honest engine has.
+
 	w      *world
 	broken *Violation
 
@@ -221,6 +223,7 @@ func (a *audit) served(n *node, choice core.ForkChoice) {
 
 // finality checks an advance of any node's finalized block, as a light client would and against all others'.
 func (a *audit) finality(n *node, finality *core.Finality) {
+	a.sealedBefore(n, finality.Checkpoint.Header.Payload)
 	for i := range finality.Eras {
 		proof := &finality.Eras[i]
 		era := proof.Closing.Era()

@@ -48,16 +48,30 @@ func (e *engine) request(a core.Execute) {
 		if l := &e.n.w.ledger; a.Transition && answer.Verdict == ledger.Valid {
 			answer.Terminal = l.headers[l.headers[a.Payload].Parent]
 		}
-		// Half the blocks are sealed up to a quarter of a second later, and the word of a few is lost.
-		if late := e.n.w.sealsLate && a.Block.Hash[0] < 128; late && answer.Verdict == ledger.Valid && e.n.w.ledger.headers[a.Payload].Version.RootTrails() {
-			if answer.Unsealed = true; a.Block.Hash[0] > 0 {
-				e.n.after(uint64(a.Block.Hash[1]), func() { e.n.step(core.Sealed{Block: a.Block.Hash}) })
-			}
+		if answer.Verdict == ledger.Valid {
+			answer.Unsealed = e.seal(a)
 		}
 		if e.n.step(answer).Refused != nil {
 			e.n.w.counts["transitions that only the core refused"]++
 		}
 	})
+}
+
+// seal reports whether a valid payload's seal is left until later. Half of them then come up to a quarter of a
+// second after the verdict, and the word of a few is lost.
+func (e *engine) seal(a core.Execute) (later bool) {
+	w, header := e.n.w, e.n.w.ledger.headers[a.Payload]
+	if !w.sealsLate || !header.Version.RootTrails() || a.Block.Hash[0] >= 128 {
+		w.audit.noteSeal(e.n, a.Payload)
+		return false
+	}
+	w.audit.noteSeal(e.n, header.Parent)
+	e.n.after(uint64(a.Block.Hash[1]), func() {
+		if w.audit.noteSeal(e.n, a.Payload); a.Block.Hash[0] > 0 {
+			e.n.step(core.Sealed{Block: a.Block.Hash})
+		}
+	})
+	return true
 }
 
 func (e *engine) jitter() (ms uint64) {
