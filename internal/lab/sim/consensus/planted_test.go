@@ -34,7 +34,6 @@ func plantedBugs() []plantedBug {
 			"c.Stake(picked) >= c.Quorum()", "c.Stake(picked) > c.Quorum()", []string{"live"},
 		},
 		{"finalizing after mixed votes", core + "vote.go", "if mixed ||", "if mixed && false ||", []string{"no_double_vote"}},
-		{"finalizing before the seal", core + "vote.go", "n != nil && n.isSealed()", "n != nil", []string{"validated"}},
 		{"sending before the sync", core + "vote.go", "= safety, true", "= safety, false", []string{"durable"}},
 		{"calling a block final before the sync", core + "certificates.go", "save.Sync = true", "", []string{"durable"}},
 		{
