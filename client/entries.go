@@ -86,14 +86,16 @@ func (f *feed) followOne(ctx context.Context, account ledger.Address, known Curs
 		f.warnOfStall(f.at.Height, why)
 	}
 	s, first := span{}, f.at.Height
+	justBegun := false // The count began in the last block that was read, whose root trails.
 	for ask := mayHaveCounts(f.candidates(ctx)); err == nil; ask = true {
 		q, quiet := spanQuery{account: account, from: f.at.Height, reach: f.at.Height - 1}, time.Duration(0)
 		if s.count > 0 {
 			q.from, q.reach, q.count, quiet = s.last+1, s.last+1, s.count, quietSpan // If roots trail, that may be before the cursor.
 		}
+		q.await, justBegun = justBegun, false
 		if f.at.before(known) {
 			q.reach, quiet = known.Height-1+uint64(min(known.Index, 1)), 0
-			q.await = s.count > 0 && s.last < q.reach
+			q.await = q.await || s.count > 0 && s.last < q.reach
 		}
 		if ask {
 			if s, err = finder.find(ctx, q, quiet); err != nil {
@@ -105,8 +107,11 @@ func (f *feed) followOne(ctx context.Context, account ledger.Address, known Curs
 			err = f.readSpan(ctx, s, math.MaxUint64)
 		} else {
 			err = f.readBlocks(ctx, func(header *ledger.Header, entries []Entry) bool {
-				return slices.ContainsFunc(entries, beginsCount) ||
-					unsure && header.Version.HasBundles() && time.Since(asked) >= countAgainAfter
+				begun := slices.ContainsFunc(entries, beginsCount)
+				if justBegun = begun && header.Version.RootTrails(); justBegun {
+					first = f.at.Height
+				}
+				return begun || unsure && header.Version.HasBundles() && time.Since(asked) >= countAgainAfter
 			})
 		}
 	}

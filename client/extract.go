@@ -60,7 +60,7 @@ func (c *Client) readSpan(ctx context.Context, node Node, q spanQuery, wait time
 	x := extraction{Client: c, spanQuery: q, node: node, first: q.from}
 	query := fmt.Sprintf("from=%d&whole_day=%t&wait=%dms", q.from, q.count == 0, wait.Milliseconds())
 	if q.await {
-		query = fmt.Sprintf("from=%d&min_height=%d", q.from, q.reach)
+		query = fmt.Sprintf("from=%d&whole_day=%t&min_height=%d", q.from, q.count == 0, q.reach)
 	}
 	page, err := x.fetch(ctx, query)
 	if err == nil {
@@ -110,7 +110,7 @@ func (x *extraction) open(ctx context.Context, page *rest.Extract) (err error) {
 	}
 	if err != nil {
 		return err
-	} else if x.final.Height < x.reach && (x.count > 0 || x.final.RootHeight() < x.reach) {
+	} else if x.final.Height < x.reach && (x.count > 0 || x.await || x.final.RootHeight() < x.reach) {
 		return errNoNews
 	}
 	leaf, err := receipt.LeafUnder(x.root, x.account.Row(), page.Account)

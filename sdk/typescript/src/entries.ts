@@ -83,15 +83,22 @@ export class Feed {
   }
 
   async *followOne(account: string): AsyncGenerator<FeedEntry[], void> {
-    const [finder, { signal }, first] = [new SpanFinder(this.chain, this.options), this.options, this.height];
+    const [finder, { signal }] = [new SpanFinder(this.chain, this.options), this.options];
+    // The proof is awaited if the count began in the last block that was read, whose root trails.
+    let [first, awaited] = [this.height, false];
     for (let [span, ask] = [emptySpan(), await mayHaveCounts(this.chain, signal)]; !signal?.aborted; ask = true) {
       const { count } = span;
       const from = count ? span.last + 1 : this.height; // If roots trail, that may be before the cursor.
-      if (ask) span = await finder.find({ account, from, reach: count ? from : from - 1, count }, count && QUIET_MS);
+      if (ask)
+        span = await finder.find({ account, from, reach: count ? from : from - 1, count, awaited }, count && QUIET_MS);
+      awaited = false;
       // The count may have begun in a block that is neither proved nor read.
       const againMs = span.last > 0 && span.last + 1 >= first ? Infinity : performance.now() + COUNT_AGAIN_MS;
-      const mayBeCounted = ({ header }: Block, entries: FeedEntry[]) =>
-        entries.some((entry) => beginsCount(account, entry)) || (header.hasBundles && performance.now() >= againMs);
+      const mayBeCounted = ({ header }: Block, entries: FeedEntry[]) => {
+        const begun = entries.some((entry) => beginsCount(account, entry));
+        if (begun && header.rootTrails) [first, awaited] = [this.height, true];
+        return begun || (header.hasBundles && performance.now() >= againMs);
+      };
       yield* span.count ? this.readSpan(span) : this.readBlocks(mayBeCounted);
     }
   }

@@ -86,13 +86,13 @@ export class Extraction {
   /** Returns nothing if the node has no block that is new enough. It calls `gained` after each page that adds an entry. */
   async read(waitMs: number, gained: () => void): Promise<Span | undefined> {
     const { from, reach, count, awaited } = this.query;
-    const terms = awaited ? `min_height=${reach}` : `whole_day=${!count}&wait=${Math.ceil(waitMs)}ms`;
+    const terms = `whole_day=${!count}&${awaited ? `min_height=${reach}` : `wait=${Math.ceil(waitMs)}ms`}`;
     let page = await this.#fetch(`from=${from}&${terms}`);
     if (!page) return undefined;
     this.#final = this.chain.verifier
       ? await this.chain.verifier.verifyState(this.node, page.proof, this.signal)
       : openState(page.proof);
-    if (this.#final.height < reach - (this.#final.rootTrails && !count ? ROOT_LAG : 0)) return undefined;
+    if (this.#final.height < reach - (this.#final.rootTrails && !count && !awaited ? ROOT_LAG : 0)) return undefined;
     const now = countUnder(this.#final, counterKey(toHex(this.#key), "feed"), page.account);
     const counted = (this.counted = emptySpan(Number(this.#final.height), now.entries));
     if (!counted.count || from > counted.last) return counted;
