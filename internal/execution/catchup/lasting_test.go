@@ -129,7 +129,7 @@ const dayOfBlocks = 115_200
 func newLongChain() *longChain {
 	c := &longChain{heights: map[wire.Hash]int{}}
 	var parent wire.Hash
-	for height := range dayOfBlocks + 32 + 1 {
+	for height := range dayOfBlocks + 32 + 1 + ledger.RootLag {
 		c.headers = append(c.headers, ledger.Header{
 			Parent: parent, Height: uint64(height), Kind: ledger.KindStaked, Version: ledger.NewestVersion, StateRoot: wire.Sum("test", parent[:]),
 		})
@@ -139,7 +139,9 @@ func newLongChain() *longChain {
 	return c
 }
 
-func (c *longChain) newest() *ledger.Header { return &c.headers[len(c.headers)-1] }
+// newest is the last block whose root is in the chain, which ends at final.
+func (c *longChain) newest() *ledger.Header { return &c.headers[c.final().StateHeight()] }
+func (c *longChain) final() *ledger.Header  { return &c.headers[len(c.headers)-1] }
 
 // offer adds a peer that has those headers, and names those snapshots.
 func (c *longChain) offer(node *engine, snapshots ...ledger.Ref) {
@@ -164,7 +166,7 @@ func TestASnapshotThatWasBegunIsFoundUnderADayOfBlocks(t *testing.T) {
 		if _, err := node.State().Import(begun.StateRoot); err != nil {
 			t.Fatal(err)
 		}
-		if chosen, err := node.syncer.chooseSnapshot(t.Context(), c.newest(), false); err != nil || chosen.Header != begun {
+		if chosen, err := node.syncer.chooseSnapshot(t.Context(), c.final(), false); err != nil || chosen.Header != begun {
 			t.Fatalf("chose %v, %v; want block %s", chosen, err, begun.Ref())
 		}
 	})
@@ -182,7 +184,7 @@ func TestLiarsWhoOfferADeepSnapshotCostOnlyOneWalkToIt(t *testing.T) {
 		}
 		for attempt := range 3 {
 			c.served.Store(0)
-			chosen, err := node.syncer.chooseSnapshot(t.Context(), c.newest(), true)
+			chosen, err := node.syncer.chooseSnapshot(t.Context(), c.final(), true)
 			if err != nil || chosen.Header != *c.newest() {
 				t.Fatalf("chose %v, %v; want the newest", chosen, err)
 			}
