@@ -163,7 +163,7 @@ func TestASnapshotThatWasBegunIsFoundUnderADayOfBlocks(t *testing.T) {
 		c := newLongChain()
 		node, begun := prepare(t, chaintest.NewNetwork(t).Node(nil, snapshotsEvery(32)), Config{}).startServing(), c.headers[32]
 		c.offer(node, c.newest().Ref(), begun.Ref())
-		if _, err := node.State().Import(begun.StateRoot); err != nil {
+		if _, err := node.State().Import(c.headers[begun.RootHeight()].StateRoot); err != nil {
 			t.Fatal(err)
 		}
 		if chosen, err := node.syncer.chooseSnapshot(t.Context(), c.final(), false); err != nil || chosen.Header != begun {
