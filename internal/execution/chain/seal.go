@@ -35,6 +35,14 @@ func (c *Chain) Seal(hash wire.Hash) error {
 	return nil
 }
 
+// CheckState fails unless the tip's accounts give the root in its header. If that trails, it needs the last bodies.
+func (c *Chain) CheckState() error {
+	now := c.Now()
+	defer now.Close()
+	_, err := branch.CheckState(&now.Archive.Archive, now.Tip, now.TipAccounts)
+	return err
+}
+
 // recallFinal gets the states that proofs need, if the root trails and they are not in memory, as after a start. That is
 // possible if the finalized block is close to the tip, or has the same balances. It reports whether it found any.
 func (c *Chain) recallFinal() (found bool) {

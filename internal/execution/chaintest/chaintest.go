@@ -13,7 +13,6 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
-	"github.com/larchmont-pay/larchmont/internal/execution/chain/branch"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/builder"
 	"github.com/larchmont-pay/larchmont/internal/execution/work"
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
@@ -300,14 +299,6 @@ func (node *Node) WantHead(want *ledger.Block) {
 func (node *Node) RootAfter(block *ledger.Header) wire.Hash {
 	header, _ := node.Header(node.HashAt(block.RootHeight()))
 	return header.StateRoot
-}
-
-// CheckState fails unless the accounts on disk are those after the tip. If its root trails, that needs its last bodies.
-func (node *Node) CheckState() error {
-	now := node.Now()
-	defer now.Close()
-	_, err := branch.CheckState(&now.Archive.Archive, now.Tip, node.State().Committed())
-	return err
 }
 
 func (node *Node) must(err error) {

@@ -269,10 +269,10 @@ func (e *engine) audit(ctx context.Context, want *replay, supply ledger.Amount) 
 	group.Go(func() error {
 		audit, err := e.chain.Audit(ctx)
 		accounts = audit.Accounts
-		if expected := (state.Audit{Root: e.chain.Status().Tip.StateRoot, Accounts: audit.Accounts, Supply: supply}); err == nil && audit != expected {
+		if expected := (state.Audit{Root: e.chain.State().Committed().Root(), Accounts: audit.Accounts, Supply: supply}); err == nil && audit != expected {
 			err = fmt.Errorf("a full recomputation gives %+v, not %+v", audit, expected)
 		}
-		return err
+		return errors.Join(err, e.chain.CheckState())
 	})
 	for address, balance := range want.touched {
 		group.Go(func() error {
