@@ -165,19 +165,27 @@ func (p *Pool) readPayers(items []*item, wanted func(*item) bool) {
 		if len(lacking) == 0 {
 			return
 		}
-		addresses, listed, proved := make([]ledger.Address, 0, len(lacking)), make(map[uint64]struct{}, len(lacking)), try > 0
-		for _, e := range lacking {
-			if listed[p.funds.key(e.transfer.Payer)] = struct{}{}; len(listed) > len(addresses) {
-				addresses = append(addresses, e.transfer.Payer)
-			}
-		}
-		if _, exact := p.readBalances(addresses, proved); proved && exact || try == 2 {
+		proved := try > 0
+		if _, exact := p.readBalances(p.payersOf(lacking), proved); proved && exact || try == 2 {
 			for _, e := range lacking {
 				e.readAt = p.funds.moves + 1
 			}
 			return
 		}
 	}
+}
+
+// payersOf lists each once.
+func (p *Pool) payersOf(items []*item) []ledger.Address {
+	cells := spareMarks.Take(2 * len(items))
+	defer spareMarks.Return(cells)
+	addresses, listed := make([]ledger.Address, 0, len(items)), table[bool]{cells: *cells}
+	for _, e := range items {
+		if listed.put(p.funds.key(e.transfer.Payer), true); listed.count > len(addresses) {
+			addresses = append(addresses, e.transfer.Payer)
+		}
+	}
+	return addresses
 }
 
 // balanceFor returns the payer's balance, which it reads unless that has just been done for this transfer.
