@@ -79,6 +79,7 @@ func (c *Client) readRecentRefundState(ctx context.Context, signer refunder, pai
 	ctx, cancel := context.WithTimeout(ctx, recentReadPatience)
 	defer cancel()
 	read, err := first(ctx, c, func(ctx context.Context, node Node) (*refundState, error) {
+		node.own = nil // Its proofs may be two blocks behind our last payment, and the entries make that up.
 		s, err := c.refundStateAt(ctx, node, signer, &asked)
 		if err != nil {
 			return nil, err

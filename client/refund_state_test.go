@@ -20,6 +20,10 @@ func (c *till) trailing() fake {
 	proof, until := c.answer(httptest.NewRequest(http.MethodGet, "/v1/rows/", nil)), time.Now().Add(time.Second)
 	return fake{answer: func(r *http.Request) any {
 		if strings.HasPrefix(r.URL.Path, "/v1/rows/") && time.Now().Before(until) {
+			if r.URL.Query().Has("min_height") {
+				time.Sleep(time.Until(until))
+				return c.answer(r)
+			}
 			return proof
 		}
 		return c.answer(r)
@@ -30,11 +34,13 @@ func TestARefundWaitsForAFreshBlockOnlyIfItsSaleHasHadAnotherMeanwhile(t *testin
 	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
 		chain, began := newTill(v), time.Now()
 		c, id := v.connect(t, trustingOnTime, chain.trailing()), chain.sale.ID(chain.chainID)
+		chain.addPlain(chain.seller, payer.Address(), 1, ledger.Applied)
+		c.written.Store(2) // That was its own payment.
 		if _, err := c.RefundPart(ctx, chain.seller, id, 300, ledger.Reference{1}); err != nil || time.Since(began) > 0 {
 			t.Errorf("a part took %s: %v", time.Since(began), err)
 		}
-		if _, err := c.Refund(ctx, chain.seller, id); err != nil || chain.refunded != 1000 || len(chain.feed) != 2 {
-			t.Errorf("%d went back, and %d bundles paid a fee: %v", chain.refunded, len(chain.feed), err)
+		if _, err := c.Refund(ctx, chain.seller, id); err != nil || chain.refunded != 1000 || len(chain.feed) != 3 {
+			t.Errorf("%d went back, and %d bundles paid a fee: %v", chain.refunded, len(chain.feed)-1, err)
 		}
 	})
 }

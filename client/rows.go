@@ -55,6 +55,9 @@ func (c *Client) readRowAt(ctx context.Context, node Node, row ledger.Row, query
 	} else if err == nil {
 		read.leaf, read.at, err = c.verifier.VerifyRow(ctx, node, row, &proof)
 	}
+	if node.own == nil {
+		return read, err // The caller makes up for what the block lacks.
+	}
 	return read, cmp.Or(err, c.checkWritten(read.at))
 }
 

@@ -94,6 +94,11 @@ export class Node {
     );
   }
 
+  /** Returns a copy that answers at once, even from a block before the client's last payment. */
+  withoutOwnWrites(): Node {
+    return new Node(this.#given, this.#fetch, { height: 0 }, this.patienceMs, this.refusals);
+  }
+
   /** Returns a recent survey, which may still be under way. `check` throws for a status that is of no use. */
   survey(check: (status: Status) => Status): Survey {
     if (!this.#survey || performance.now() > (this.#survey.endedMs ?? Infinity) + SURVEY_LIFE_MS) {

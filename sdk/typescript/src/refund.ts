@@ -307,7 +307,8 @@ async function stateAt(chain: Chain, node: Node, { sale, reference, grant, payer
 async function readRecentState(chain: Chain, asked: Asked, signal: AbortSignal): Promise<State | undefined> {
   const { sale, reference, grant } = asked;
   const read = async (node: Node, signal: AbortSignal) => {
-    const state = await stateAt(chain, node, asked, signal);
+    // Its proofs may be two blocks behind our last payment, and the entries make that up.
+    const state = await stateAt(chain, node.withoutOwnWrites(), asked, signal);
     const path = `/v1/accounts/${sale.payee}/transfers?limit=${SEARCH_LIMIT_MAX}&cursor=${state.height + 1}-0`;
     const page = await node.call<Feed>(path, { signal });
     const isBehind = page.block.height < Math.max(asked.height, node.written.height);
