@@ -235,9 +235,10 @@ func (n *node) openChain(ctx context.Context) error {
 		BeforeDrop: func(dropped []blocktree.Contents, added ...blocktree.Contents) error {
 			return n.pool.SaveOrphans(dropped, added...)
 		},
-		OnHeadChange: n.headMoved,
-		Scale:        n.Scale,
-		OrphansMax:   n.Settings.Engine.PoolTransfers,
+		OnHeadChange:  n.headMoved,
+		Scale:         n.Scale,
+		UnderPressure: tuning.UnderPressure,
+		OrphansMax:    n.Settings.Engine.PoolTransfers,
 
 		StateLogBytes:  int(tuning.Stagger(state.DefaultLogBytes * int64(n.Scale))),
 		PeeringRenewed: true, Watermark: watermark, RetentionBytes: uint64(n.Settings.HistoryGB) * 1e9,

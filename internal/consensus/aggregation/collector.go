@@ -66,8 +66,8 @@ type Config struct {
 	Proposers func() []bls.PublicKey
 	// EngineAddress is where peers reach this node's engine, or empty. It may be nil.
 	EngineAddress func() string
-	// UnderPressure reports whether the node is short of processor time. It may be nil.
-	UnderPressure func() bool
+	// Pressure is for [route.Router.SetPressure]. It may be nil.
+	Pressure func() (pressed, urgent bool)
 }
 
 // Status is what a collector knows of the validators.

@@ -84,7 +84,9 @@ func (l *loop) catchUp() {
 }
 
 func (l *loop) tick() {
-	l.router.SetFrugal(l.config.UnderPressure != nil && l.config.UnderPressure())
+	if l.config.Pressure != nil {
+		l.router.SetPressure(l.config.Pressure())
+	}
 	l.router.Tick()
 
 	if l.config.Proposers != nil && l.router.ServesGroup() {

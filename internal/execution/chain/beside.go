@@ -49,7 +49,7 @@ func (c *Chain) alone(change func() error) error {
 // executeBeside passes no verdict. A block that fails is executed again in its turn.
 func (c *Chain) executeBeside(checked *Checked) {
 	header := &checked.Block.Header
-	if header.Kind != ledger.KindStaked && !c.isTimelyRival(header) {
+	if checked.putOff || header.Kind != ledger.KindStaked && !c.isTimelyRival(header) {
 		return
 	}
 	if checked.fault != nil || c.refused.Contains(checked.Hash) ||
@@ -71,6 +71,13 @@ func (c *Chain) executeBeside(checked *Checked) {
 func (c *Chain) isTimelyRival(header *ledger.Header) bool {
 	rule, head := c.Rule(), c.Head()
 	return rule.Terminal(header) && rule.Terminal(&head)
+}
+
+// isLateRival reports whether a large terminal block has come after another was executed, to a node under pressure. Few
+// proposers will have had it first, and to execute it would hold up the first payload.
+func (c *Chain) isLateRival(header *ledger.Header) bool {
+	pressed := c.config.UnderPressure != nil && c.config.UnderPressure()
+	return pressed && header.TransferCount > smallTransfersMax && c.isTimelyRival(header) && !c.builder.Knows(*header)
 }
 
 func (c *Chain) buildBeside(request builder.Request) (block *ledger.Block, built bool, err error) {

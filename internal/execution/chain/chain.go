@@ -70,6 +70,8 @@ type Config struct {
 	RunSizes runs.Sizes
 	// Scale is how many times the smallest machine this one is. The state's caches follow it.
 	Scale int
+	// UnderPressure reports whether the node is short of processor time. It may be nil.
+	UnderPressure func() bool
 	// PeeringRenewed promises a call of [Chain.SetPeering] every second or so. A longer silence then
 	// shows that the process was paused.
 	PeeringRenewed bool

@@ -25,6 +25,8 @@ type Checked struct {
 	fault error
 	// builtOn marks a terminal block that a payload extends, which is executed whatever that costs.
 	builtOn bool
+	// putOff marks one that waits for that; see [Chain.isLateRival].
+	putOff bool
 }
 
 // Check does the part of an import that needs no parent: hashes, the seal and the signatures.

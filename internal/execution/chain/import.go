@@ -43,6 +43,7 @@ func (c *Chain) Import(block *ledger.Block) error {
 // ImportChecked is the rest of [Chain.Import] after [Chain.Check].
 func (c *Chain) ImportChecked(checked *Checked) error {
 	if c.Rule().Terminal(&checked.Block.Header) {
+		checked.putOff = c.isLateRival(&checked.Block.Header)
 		c.terminalImport.Lock()
 		defer c.terminalImport.Unlock()
 	}
@@ -105,7 +106,7 @@ func (c *Chain) admit(checked *Checked) (*archive.Record, error) {
 	if err := c.checkDue(checked); err != nil {
 		return nil, err
 	}
-	if !checked.builtOn && !c.worthExecuting(header) {
+	if !checked.builtOn && (checked.putOff && !c.tree.Prefers(header) || !c.worthExecuting(header)) {
 		c.store(record, checked.Block)
 		return record, nil
 	}

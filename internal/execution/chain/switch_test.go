@@ -77,6 +77,24 @@ func TestALargeRivalTerminalBlockAfterTheFirstPayloadIsExecutedOnlyOnceAPayloadE
 	node.WantHead(transition)
 }
 
+func TestUnderPressureALateRivalTerminalBlockIsExecutedOnlyOnceAPayloadExtendsIt(t *testing.T) {
+	net := chaintest.NewNetwork(t)
+	pressed := func(config *chain.Config) { config.UnderPressure = func() bool { return true } }
+	node, maker := net.Node(chaintest.ThresholdAt(1), vouch, pressed), net.Node(chaintest.ThresholdAt(1), vouch, pressed)
+	genesis := node.GenesisBlock()
+	first, late := maker.Mine(genesis, crowdOf(net, genesis, 100)...), maker.Mine(genesis, crowdOf(net, genesis, 200)...)
+	if node.Take(first, late); len(node.Terminals()) != 1 || node.Stored(late.Header.Hash()) == nil || len(maker.Terminals()) != 2 {
+		t.Fatalf("it has executed %d terminal blocks, and their miner %d", len(node.Terminals()), len(maker.Terminals()))
+	}
+	node.WantHead(first)
+	_, err := node.WorkBlock(late.Header.Hash())
+	check(t, err)
+	transition := maker.Propose(late)
+	node.Take(transition)
+	node.MustFollow(transition, transition)
+	node.WantHead(transition)
+}
+
 func TestTheFirstFinalityIndexesNoMinedBlock(t *testing.T) {
 	net := chaintest.NewNetwork(t)
 	node, early, late := net.Node(chaintest.ThresholdAt(1)), net.Pay(0, net.Address(1), 1), net.Pay(0, net.Address(1), 2)

@@ -33,7 +33,8 @@ type casting struct {
 	pending  []*ownVote         // Oldest first.
 	rankings map[uint64]ranking // By term, for the present roster.
 
-	frugal     bool
+	pressed, frugal bool // See [Router.SetPressure].
+
 	width      int
 	widenedMs  uint64 // When the width last rose.
 	retriedMs  uint64 // When votes were last found unanswered.
@@ -132,9 +133,9 @@ func (r *Router) everyoneAggregates() bool {
 	return r.roster.expectedHosts() <= r.Policy.EveryoneHostsMax
 }
 
-// SetFrugal is for a node that is short of processor time. Where hosts are few it then sends its shares only to the final
-// aggregators, who answer everyone. That takes a hop more, and a third of the messages.
-func (r *Router) SetFrugal(frugal bool) { r.frugal = frugal }
+// SetPressure says whether the node is short of processor time. If so it is frugal, unless its votes are urgent: where hosts
+// are few it sends its shares only to the final aggregators, who answer everyone. That takes a hop more, and a third of the messages.
+func (r *Router) SetPressure(pressed, urgent bool) { r.pressed, r.frugal = pressed, pressed && !urgent }
 
 func (r *Router) twoLevels() bool {
 	return r.roster.expectedHosts() > r.Policy.OneLevelHostsMax
@@ -280,10 +281,10 @@ func (r *Router) maybeWiden() {
 	r.sendPending()
 }
 
-// timeoutMs is how long a vote may go unanswered before more is tried. A frugal node takes the other voters to be as slow
+// timeoutMs is how long a vote may go unanswered before more is tried. A node under pressure takes the other voters to be as slow
 // as it is, and more messages would only slow them further.
 func (r *Router) timeoutMs() uint64 {
-	if r.frugal {
+	if r.pressed {
 		return r.Clock.SlotMs * 3
 	}
 	return r.Clock.SlotMs * 3 / 2

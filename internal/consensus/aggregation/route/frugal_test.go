@@ -29,7 +29,7 @@ func newFew(t *testing.T, frugal func(node int) bool) *few {
 		for _, step := range []int{1, 5, 11, 19, 26, 31} {
 			neighbours = append(neighbours, peer((i+step)%fewNodes), peer((i+fewNodes-step)%fewNodes))
 		}
-		r.SetFrugal(frugal(i))
+		r.SetPressure(true, !frugal(i))
 		r.SetPeers(neighbours, f.allHosts())
 		f.routers = append(f.routers, r)
 	}
