@@ -30,6 +30,8 @@ signed again. So two browsers can both pay a request while neither payment is fi
 | 64 | 132 kB | 0.63, 0.65, 1.40 s | 1.9, 2.9, 3.5 s |
 | 1,500 | 207 kB | 0.63, 0.89, 1.25 s | 1.5, 3.0, 3.7 s |
 
+Both were before the state's root began to trail. After that, with 64 validators on cores that other work kept full (a load of 110 on 32), it was 0.84, 1.17 and 3.3 s, and two of the 15 took over 1.5 s.
+
 The target was 1.5 s and 250 kB, so no more was done for speed, and nothing was profiled. The guess had been that the page would fit even without compression. It does not: the script is 270 kB, and 100 kB compressed.
 It holds all of `Client`, with payrolls and refunds, since a bundler cannot drop a class's methods. The cost of that is also that every change to the SDK changes the committed bundle.
 
