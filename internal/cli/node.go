@@ -84,7 +84,7 @@ func consensusCommand() *cobra.Command {
 func nodeCommand() *cobra.Command {
 	node := homeCommand("node", "Run both parts as processes, and restart one that dies", superviseParts)
 	node.AddCommand(nodeInitCommand(), nodeAddressCommand(), nodeBackupCommand(), nodeRestoreCommand(), nodeExportCommand())
-	node.AddCommand(nodeAwaitClockCommand(clock.SystemErrorBound), nodeTrustCommand())
+	node.AddCommand(nodeAwaitClockCommand(clock.SystemErrorBound), nodeTrustCommand(), nodeRejoinCommand())
 	return node
 }
 

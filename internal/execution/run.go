@@ -241,6 +241,7 @@ func (n *node) openChain(ctx context.Context) error {
 		StateLogBytes:  int(tuning.Stagger(state.DefaultLogBytes * int64(n.Scale))),
 		PeeringRenewed: true, Watermark: watermark, RetentionBytes: uint64(n.Settings.HistoryGB) * 1e9,
 		GenesisFile: n.openGenesisFile(), Guarded: true, GiveUpHistoryBelow: n.Settings.Engine.GiveUpHistoryBelow,
+		Excused: n.Home.ReadRejoin().Names,
 	})
 	if errors.Is(err, handoff.ErrWrongGenesis) {
 		return fmt.Errorf("%w%s", err, n.wayBack())

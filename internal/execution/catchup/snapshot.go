@@ -186,7 +186,7 @@ func (s *Syncer) chooseSnapshot(ctx context.Context, trusted *ledger.Header, las
 		block ledger.Ref
 	}
 	offers, counted, depth := map[ledger.Ref]float64{}, map[offerer]bool{}, uint64(0)
-	floor := s.chain.Status().Floor
+	floor := max(s.chain.Status().Floor, s.chain.RejoinsAbove())
 	for _, p := range s.peers.All() {
 		if lasting && !resuming {
 			p.Snapshots = snapshot.Lasting(p.Snapshots)

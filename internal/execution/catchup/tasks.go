@@ -142,6 +142,12 @@ func (d *syncTasks) reachFinalized(ctx context.Context, final *ledger.Header) er
 		return errors.New(at.Halted)
 	}
 	guarded := d.chain.CheckReplaceable()
+	if d.chain.RejoinsAbove() > 0 {
+		if guarded != nil {
+			return fmt.Errorf("only a snapshot can take it past an invalid block, but %w", guarded)
+		}
+		return d.haltIfRefused(plan, final, d.trySnapshot(ctx, final))
+	}
 	jump, mayJump := d.mode.wantsSnapshot(d.gapTo(final)), guarded == nil && d.snapshotBeyondBlocks() < alwaysReplayBlocks
 	if jump && mayJump {
 		if err := d.trySnapshot(ctx, final); !errors.Is(err, errNoPatience) {
@@ -253,6 +259,9 @@ func (s *Syncer) wouldLoseALongHistory(final *ledger.Header) bool {
 
 // haltIfRefused is given the plan under which the attempt began, since a walk keeps that rule to its end.
 func (d *syncTasks) haltIfRefused(plan *blocktree.Plan, final *ledger.Header, err error) error {
+	if d.chain.Excuses(err) {
+		return err
+	}
 	if errors.Is(err, blocktree.ErrInvalid) || errors.Is(err, blocktree.ErrWrongSide) || errors.Is(err, headers.ErrInvalid) {
 		d.chain.HaltUnder(plan, fmt.Sprintf("%s: %s, or one before it (%v)", readiness.RefusesFinal, final.Ref(), err))
 	}

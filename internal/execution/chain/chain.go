@@ -62,6 +62,8 @@ type Config struct {
 	Guarded bool
 	// GiveUpHistoryBelow lifts that guard while the tip is below this height. So it lapses as the chain moves on.
 	GiveUpHistoryBelow uint64
+	// Excused, if set, reports whether the operator has let the node pass an invalid block; see [Chain.Excuses].
+	Excused func(ledger.Ref) bool
 	// SnapshotEveryBlocks spaces the snapshots that peers can fetch. Zero means the default.
 	SnapshotEveryBlocks uint64
 	// StateLogBytes is how much may change before the accounts are flushed. Zero means 12 MiB, times Scale.
@@ -120,6 +122,8 @@ type Chain struct {
 	closed    atomic.Bool
 	stopping  func() error // It gives nil until the context of [Open] has ended, and then ErrClosed.
 	guarded   atomic.Bool  // As the store has it.
+
+	excusedHeight atomic.Uint64 // Zero until the excused block has been refused.
 	// needed is the parent of the certified payload. It is kept apart from wanted, which a proposer can fill with made-up hashes.
 	needed atomic.Pointer[wire.Hash]
 	// named are the last blocks that transition blocks were said to extend; see [Chain.checkDetour].

@@ -148,6 +148,9 @@ func (c *Chain) lookUp(hash wire.Hash) (*archive.Record, error) {
 // that this node refuses, the node and the network disagree on the rules, and it stops serving.
 func (c *Chain) adoptFinality(finality *ledger.Finality) error {
 	err := c.finalize(finality)
+	if c.Excuses(err) {
+		err = fmt.Errorf("%w: a snapshot must take it past block %d", blocktree.ErrNoHistory, c.excusedHeight.Load())
+	}
 	switch {
 	case blocktree.IsRefusal(err):
 		c.tree.Target = nil

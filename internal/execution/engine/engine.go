@@ -167,7 +167,7 @@ func (e *Engine) NewPayloads(ctx context.Context, payloads []*ledger.Block) ([]e
 				return struct{}{}, e.chain.ImportChecked(next.checked)
 			})
 		}
-		status, err := judge(err)
+		status, err := e.judge(err)
 		if err != nil {
 			return nil, err
 		}
@@ -281,11 +281,13 @@ func (e *Engine) check(payload *ledger.Block) checkResult {
 	return checkResult{checked, err}
 }
 
-func judge(err error) (engineapi.PayloadStatus, error) {
+func (e *Engine) judge(err error) (engineapi.PayloadStatus, error) {
 	var refusal *blocktree.Refusal
 	switch {
 	case err == nil:
 		return engineapi.PayloadStatus{Verdict: ledger.Valid}, nil
+	case e.chain.Excuses(err):
+		return engineapi.PayloadStatus{Verdict: ledger.Syncing, Reason: err.Error()}, nil
 	case errors.As(err, &refusal):
 		return engineapi.PayloadStatus{Verdict: ledger.Invalid, LatestValid: refusal.LatestValid, Reason: err.Error()}, nil
 	case errors.Is(err, errNotStaked) || errors.Is(err, ledger.ErrWrongBody):
@@ -306,7 +308,7 @@ func (e *Engine) ForkChoiceUpdated(ctx context.Context, choice engineapi.ForkCho
 	if choice.Run != run {
 		choice.LeaseUntilMs = 0 // The caller may not know that this engine has been away, and has to catch up.
 	}
-	verdict, err := judge(e.chain.Choose(ctx, choice))
+	verdict, err := e.judge(e.chain.Choose(ctx, choice))
 	if err != nil {
 		return engineapi.ForkChoiceStatus{}, err
 	}

@@ -16,6 +16,7 @@
 //	exported        the last block that was exported, if any
 //	agreed-clock.json  how the clock was set when a quorum last agreed with it
 //	trust.json      when the validators were last known to be in office, if the chain has halted
+//	rejoin.json     the invalid block that the operator has let the node pass, if any
 //	restored-stakes.json  whose the stakes were when a restored backup was made, for an export
 //	mempool/        the transfers that clients gave this node, until each is final or has expired
 //	engine/         chain data, which may be deleted
