@@ -33,6 +33,7 @@ type casting struct {
 	pending  []*ownVote         // Oldest first.
 	rankings map[uint64]ranking // By term, for the present roster.
 
+	frugal     bool
 	width      int
 	widenedMs  uint64 // When the width last rose.
 	retriedMs  uint64 // When votes were last found unanswered.
@@ -131,6 +132,10 @@ func (r *Router) everyoneAggregates() bool {
 	return r.roster.expectedHosts() <= r.Policy.EveryoneHostsMax
 }
 
+// SetFrugal is for a node that is short of processor time. Where hosts are few it then sends its shares only to the final
+// aggregators, who answer everyone. That takes a hop more, and a third of the messages.
+func (r *Router) SetFrugal(frugal bool) { r.frugal = frugal }
+
 func (r *Router) twoLevels() bool {
 	return r.roster.expectedHosts() > r.Policy.OneLevelHostsMax
 }
@@ -207,7 +212,7 @@ func (r *Router) reachable(peers []Peer) []Peer {
 // destination returns where our shares go at present.
 func (r *Router) destination() ([]Peer, Purpose) {
 	switch {
-	case r.everyoneAggregates():
+	case r.everyoneAggregates() && (!r.frugal || r.width == widthMax):
 		return r.everyone(), ForFinal
 	case r.twoLevels():
 		return r.aggregators(ForGroup), ForGroup
@@ -275,8 +280,14 @@ func (r *Router) maybeWiden() {
 	r.sendPending()
 }
 
-// timeoutMs is how long a vote may go unanswered before more is tried.
-func (r *Router) timeoutMs() uint64 { return r.Clock.SlotMs * 3 / 2 }
+// timeoutMs is how long a vote may go unanswered before more is tried. A frugal node takes the other voters to be as slow
+// as it is, and more messages would only slow them further.
+func (r *Router) timeoutMs() uint64 {
+	if r.frugal {
+		return r.Clock.SlotMs * 3
+	}
+	return r.Clock.SlotMs * 3 / 2
+}
 
 // since measures either way, so that a clock set back does not stop the timers.
 func (r *Router) since(timeMs uint64) uint64 { return max(r.nowMs, timeMs) - min(r.nowMs, timeMs) }
