@@ -289,9 +289,16 @@ func (node *Node) WantHead(want *ledger.Block) {
 	accounts := node.State().Committed()
 	audit, err := accounts.Audit(context.Background())
 	node.must(err)
-	if accounts.Root() != want.Header.StateRoot || audit.Supply != node.Network.Genesis.Supply() {
-		t.Fatalf("the accounts have root %s and sum to %d, want %s and the supply", accounts.Root(), audit.Supply, want.Header.StateRoot)
+	if audit.Supply != node.Network.Genesis.Supply() {
+		t.Fatalf("the accounts sum to %d, want the supply", audit.Supply)
 	}
+	node.must(node.CheckState())
+}
+
+// RootAfter returns the root of the balances after a canonical block, from the header that has it.
+func (node *Node) RootAfter(block *ledger.Header) wire.Hash {
+	header, _ := node.Header(node.HashAt(block.RootHeight()))
+	return header.StateRoot
 }
 
 func (node *Node) must(err error) {

@@ -8,6 +8,7 @@ import { ensure, UnavailableError } from "./errors.js";
 import { fresh, freshEnd, type Chain } from "./fresh.js";
 import { checkGrant, decodeGrant, encodeGrant, founds, grantId, isFull, periodAt, periodRow } from "./grant.js";
 import type { Node } from "./node.js";
+import { ROOT_LAG } from "./receipt/header.js";
 import { openExpiry } from "./receipt/proof.js";
 import { lookup } from "./search.js";
 import type { Outcome } from "./settle.js";
@@ -22,7 +23,10 @@ export type RowReader = (key: string) => ReturnType<typeof proveRow>;
 /** Reads rows at one node, each at a block no older than the last one's, or than a height. */
 export function rowsAt({ verifier }: Chain, node: Node, signal: AbortSignal, height = 0): RowReader {
   return async (key) => {
-    const row = await proveRow(node, verifier, key, signal);
+    let row = await proveRow(node, verifier, key, signal);
+    // Proofs may trail the finalized block, by which a list was read.
+    if (row.height < height && height - row.height <= ROOT_LAG)
+      row = await proveRow(node, verifier, key, signal, height);
     ensure(row.height >= height, "its finalized block went back");
     height = row.height;
     return row;
