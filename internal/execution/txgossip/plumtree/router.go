@@ -241,7 +241,7 @@ func (r *Router) Publish(nowMs uint64, encoded []byte) {
 		}
 	}
 	for _, l := range r.transients {
-		if !r.upload.sheds(l, t.origin) {
+		if !r.upload.shedsOwn(l, t.origin) {
 			l.pushOwn(nowMs, t.push(true))
 		}
 	}
