@@ -127,6 +127,7 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [losing-a-third](losing-a-third.md): a restart that was designed and not built.
 - [expired-trust](expired-trust.md): refusing a set that may have been paid out, without stranding a halted network.
 - [drawing-a-genesis-again](drawing-a-genesis-again.md): absent depositors cost the others no second stake.
+- [passing-an-invalid-block](passing-an-invalid-block.md): `node rejoin`, and what a root that trails costs when releases disagree.
 - [silent-validators](silent-validators.md): abandoned stake leaves slowly, and what that does to the bound of a third.
 - [slash-only-forks](slash-only-forks.md): an accident never burns a stake.
 - [waivers](waivers.md): a key with no record rejoins a stalled round.

@@ -56,4 +56,5 @@ func (c *Consensus) SeriousDispute() string {
 
 // DisputeRemedy is what to do when the stake disagrees with a node, or with itself, on a block after the handoff.
 const DisputeRemedy = "releases most likely disagree on a block: compare `larchmont version` with other operators, " +
-	"and go back to the release that all ran before; see \"Releases disagree\" in the runbook"
+	"and go back to the release that all ran before; if the faulty one has finalized the block, `larchmont node rejoin` passes it; " +
+	"see \"Releases disagree\" in the runbook"
