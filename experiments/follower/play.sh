@@ -8,7 +8,7 @@ shift 5
 mkdir -p "$out" && out=$(realpath "$out") || exit 2
 "$bin/larchmont-lab" rehearse "$scenario" --out "$out/lab" --data "$out/data" "$@" >"$out/lab.log" 2>&1 &
 lab=$!
-trap 'kill $lab 2>/dev/null; wait; rm -rf "$out/data"' EXIT
+trap 'kill $lab 2>/dev/null; wait 2>/dev/null; rm -rf "$out/data"' EXIT
 
 # answered waits for the lab's line of that second, or the next, and prints how many transfers had an answer by then.
 answered() {
@@ -43,6 +43,10 @@ counters | paste "$out/before.txt" - | awk -v count=$((after - before)) -v secon
 		for (n = 0; n < nodes; n++) { times = times sprintf(" %.0f", time[n]); written = written sprintf(" %.0f", bytes[n]) }
 		printf "answered %.0f/s\nµs by node:%s\nbytes written:%s\n", count / seconds, times, written
 	}'
-if [ -n "${STOP:-}" ]; then sleep 2; exit; fi
+if [ -n "${STOP:-}" ]; then
+	sleep 2
+	kill -KILL $lab # Or it would judge a run that was cut short. Its nodes end with it.
+	exit
+fi
 wait $lab
 grep -E 'broken|BROKEN|^wait p50|^staked|^a node|void|: (pass|FAIL|fail)' "$out/lab.log" | cut -c1-170
