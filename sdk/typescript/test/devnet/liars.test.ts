@@ -294,7 +294,8 @@ test("a finalized balance is the true one, and with an honest node the newest", 
   const old = await read("/proof");
   await payers.sdk({ payee, amount: 7n });
   await until(t.signal, async () => (await read()).balance === "7");
-  const [fresh, truth] = [(await read("/proof")) as unknown as { leaf: string }, await read()];
+  const truth = await read();
+  const fresh = (await read(`/proof?min_height=${truth.block.height}`)) as unknown as { leaf: string };
   const among = (urls: string[], proof: object, maxAgeMs = 0) =>
     new Client({
       maxAgeMs,
