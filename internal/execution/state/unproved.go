@@ -27,9 +27,9 @@ var askedAccounts spare.Lists[account]
 
 // readUnproved fills in accounts that have only their names.
 func (v *View) readUnproved(accounts []account) error {
-	from := source{db: v.store.db, chill: &v.store.chill}
+	from, dealt := source{db: v.store.db, chill: &v.store.chill}, byFirstByte(accounts)
 	return from.inShares(len(accounts), func(c *cursor, _, first, end int) {
-		for some := range slices.Chunk(accounts[first:end], readAtOnce) {
+		for some := range slices.Chunk(dealt[first:end], readAtOnce) {
 			if c.err == nil {
 				c.readUnproved(v, some)
 			}
@@ -37,10 +37,28 @@ func (v *View) readUnproved(accounts []account) error {
 	})
 }
 
-func (c *cursor) readUnproved(v *View, accounts []account) {
-	s := v.store
+// byFirstByte brings together the accounts of each file, since a name and its key begin alike. What the process and the
+// kernel know of that file then stays in the processor's caches from one read to the next.
+func byFirstByte(accounts []account) []*account {
+	var next [1<<8 + 1]int32
 	for i := range accounts {
-		if a := &accounts[i]; a.record {
+		next[int(accounts[i].Address[0])+1]++
+	}
+	for first := range len(next) - 1 {
+		next[first+1] += next[first]
+	}
+	dealt := make([]*account, len(accounts))
+	for i := range accounts {
+		place := &next[accounts[i].Address[0]]
+		dealt[*place], *place = &accounts[i], *place+1
+	}
+	return dealt
+}
+
+func (c *cursor) readUnproved(v *View, accounts []*account) {
+	s := v.store
+	for _, a := range accounts {
+		if a.record {
 			a.key = Key(a.Address)
 		} else {
 			a.key = s.keyOf(a.Address)
@@ -51,8 +69,8 @@ func (c *cursor) readUnproved(v *View, accounts []account) {
 	committed := s.committed
 	c.disk, c.top = s.committedRows(), s.tree
 	c.steps, c.err = v.steps()
-	for i := range accounts {
-		if a := &accounts[i]; a.record || !s.balances.get(a) {
+	for _, a := range accounts {
+		if a.record || !s.balances.get(a) {
 			missing = append(missing, a)
 		}
 	}
@@ -67,8 +85,8 @@ func (c *cursor) readUnproved(v *View, accounts []account) {
 		}
 	}
 	s.mu.RUnlock()
-	for i := range accounts {
-		accounts[i].cross(c.steps)
+	for _, a := range accounts {
+		a.cross(c.steps)
 	}
 }
 
