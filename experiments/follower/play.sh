@@ -49,4 +49,4 @@ if [ -n "${STOP:-}" ]; then
 	exit
 fi
 wait $lab
-grep -E 'broken|BROKEN|^wait p50|^staked|^a node|void|: (pass|FAIL|fail)' "$out/lab.log" | cut -c1-170
+grep -E 'BROKEN|MISSED|^VOID|^wait p50|^recovery|^staked|^a node|: (pass|fail)' "$out/lab.log" | cut -c1-170
