@@ -49,6 +49,7 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [the-pipeline](the-pipeline.md): reading an account once, and building beside the commit.
 - [a-root-that-trails](a-root-that-trails.md): the seal leaves the way from one block to the next, and what that costs proofs.
 - [proving-while-sealing](proving-while-sealing.md): bare balances, a slice of 60 GB, and a smaller gain than we expected at 2 GB.
+- [a-whole-follower](a-whole-follower.md): both processes by their parts, signatures in buckets, and a budget that cost 0.7 s.
 - [a-guard-by-expiry](a-guard-by-expiry.md): stopping replays at a cost that does not grow through the hour.
 - [import-speed](import-speed.md): the cost of missing Pebble's cache.
 - [signature-libraries](signature-libraries.md): which Ed25519 and BLS, and why ZIP-215.

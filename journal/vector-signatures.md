@@ -14,7 +14,7 @@ batches of 50 to 150, which is what a beat of gossip brings. A prototype with AV
 
 The last is never far from the best at the sizes that nodes meet, and is one method with no parameter. Its table of one point fits the lanes of a register,
 so a look-up is one permutation for each limb, with no gather or scatter. Its memory is 30 KB for any batch.
-Buckets would save about 1.5 µs a signature in batches of thousands. That did not seem worth a second method in code that can split the chain.
+Buckets would save about 1.5 µs a signature in batches of thousands. That did not seem worth a second method in code that can split the chain. [They came later](a-whole-follower.md#signatures-in-buckets).
 
 **Measured** with `BenchmarkSignatureBatch`, in µs a signature: the best and worst of five runs in turn, on one core of a busy Sapphire Rapids.
 
