@@ -156,15 +156,18 @@ func (c *Conn) takeDatagram(datagram []byte, from netip.AddrPort) (taken bool) {
 		c.gapEnd = p.acked + uint64(p.gap)
 		c.heed(now, &p)
 	}
+	// A full queue drops packets too, and more packets are no remedy for that. What follows such a loss comes late.
+	isLate := c.queuedCount > 0
 	if ahead > 1 && !first {
-		c.endpoint.count.lost.Add(float64(min(ahead-1, arrivalsPerSecond)))
-		c.noteLoss(now, true)
+		if c.endpoint.count.lost.Add(float64(min(ahead-1, arrivalsPerSecond))); !isLate {
+			c.noteLoss(now, true)
+		}
 	}
 	c.followPath(now, &p, from, ahead > 0)
-	switch p.kind {
-	case probeKind:
+	switch {
+	case p.kind == probeKind && !isLate:
 		c.expect(p.departed)
-	case shardKind:
+	case p.kind == shardKind:
 		c.takeShard(&p.shard)
 	}
 	c.advance(now)

@@ -116,7 +116,7 @@ func FuzzAPeerThatHasTheKey(f *testing.F) {
 			_, _ = p.conn.Write([]byte("something to acknowledge"))
 			for len(packets) > 0 {
 				size := min(int(packets[0]), len(packets)-1)
-				p.send(packets[1:][:size])
+				p.send(bytes.Clone(packets[1:][:size]))
 				packets = packets[1+size:]
 				time.Sleep(50 * time.Millisecond)
 			}
@@ -135,6 +135,7 @@ type peer struct {
 	tcp     net.Conn
 	seal    *seal
 	charged int
+	late    time.Duration
 }
 
 func newPeer() *peer {
@@ -150,7 +151,9 @@ func newPeer() *peer {
 }
 
 func (p *peer) send(plain []byte) {
-	p.seal.newest++
+	if p.seal.newest++; len(plain) >= headerBytes {
+		binary.LittleEndian.PutUint32(plain[2:], uint32((p.conn.endpoint.now() - p.late).Milliseconds()))
+	}
 	clear := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, p.seal.name), p.seal.newest)
 	nonce := slices.Concat(clear[nameBytes:], make([]byte, 4))
 	p.conn.endpoint.take(p.seal.aead.Seal(clear, nonce, plain, nil), netip.MustParseAddrPort("10.0.0.1:1"))
@@ -217,4 +220,19 @@ func TestAfterAStallThatNoGapConfirmsAShortOneCountsForNothing(t *testing.T) {
 			t.Errorf("the stalls counted so: %v", got)
 		}
 	})
+}
+
+func TestALossAtAFullQueueDoesNotProtectALink(t *testing.T) {
+	for late, loses := range map[time.Duration]bool{0: true, 100 * time.Millisecond: false} {
+		race.Bubble(t, func(t *testing.T) {
+			p := newPeer()
+			defer p.close()
+			p.send((&packet{kind: probeKind}).appendTo(nil))
+			p.late, p.seal.newest = late, p.seal.newest+1
+			p.send((&packet{kind: probeKind, departed: 100}).appendTo(nil))
+			if time.Sleep(time.Second); p.conn.isLosing(p.conn.endpoint.now()) != loses {
+				t.Errorf("after a gap, and a probe that is %v late, losing is not %t", late, loses)
+			}
+		})
+	}
 }
