@@ -50,7 +50,7 @@ func (p *Pool) warm(step, count int, transfer func(i int) (*wire.Hash, *ledger.T
 	}
 	q, included, floors, sum := p.waiting, p.included, p.funds.floors, uint64(0)
 	for _, key := range some {
-		sum += q.byID.warm(key.id) + included.young.warm(key.id) + included.old.warm(key.id) +
+		sum += q.byID.warm(key.id) + included.young.warm(key.id) + included.old.warm(key.id) + p.kept.byID.warm(key.id) +
 			q.byPayer.warm(key.payer) + floors.young.warm(key.payer) + floors.old.warm(key.payer)
 	}
 	p.warmed = sum
