@@ -18,7 +18,7 @@ play() {
   clean) without_loss loss-5.toml '' && tcp=(--tcp cubic) ;;
   quiet) without_loss loss-5.toml 's/^rate = .*/rate = 104/' && tcp=(--tcp cubic) ;;
   clean-20) without_loss lossy/narrow.toml '' && tcp=(--tcp cubic) ;;
-  clean-8) without_loss lossy/narrow.toml 's/20Mbit/8Mbit/' && tcp=(--tcp cubic) ;;
+  clean-12) without_loss lossy/narrow.toml 's/20Mbit/12Mbit/' && tcp=(--tcp cubic) ;;
   esac >"$out/$day.toml"
   rm -rf "${out:?}/$day"
   timeout "${LASTS:-300}" "$bin/larchmont-lab" rehearse "$out/$day.toml" --out "$out/$day" "${tcp[@]}" >"$out/$day.log" 2>&1
