@@ -62,6 +62,7 @@ func TestDepositsExitsRefundsAndSharedBundlesTakeNoSalt(t *testing.T) {
 		for name, order := range map[string]Order{
 			"deposit": {Payee: ledger.StakingAccount, Amount: ledger.DepositMin, Memo: make([]byte, ledger.DepositMemoBytes)},
 			"exit":    {Payee: me, Amount: 1, Memo: append([]byte(ledger.ExitPrefix), make([]byte, 48)...)},
+			"stay":    {Payee: me, Amount: 1, Memo: append([]byte(ledger.StayPrefix), make([]byte, 48)...)},
 			"refund":  {Steps: []ledger.Step{sale.Refund(1, ledger.Reference{1})}},
 			"shared":  {Steps: []ledger.Step{{Kind: ledger.StepPay, From: other, To: me, Amount: 1}}, Start: time.Now()},
 		} {

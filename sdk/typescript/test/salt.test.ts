@@ -33,6 +33,7 @@ test("deposits, exits, refunds and shared bundles take no salt", async () => {
       uniqueReference: true,
     },
     { payee: me.address, amount: 1n, memo: utf8ToBytes("exit".padEnd(52)) },
+    { payee: me.address, amount: 1n, memo: utf8ToBytes("stay".padEnd(52)) },
     { steps: [steps.refund(sale!, 1n, order.reference)] },
     { steps: [steps.pay(other.address, me.address, 1n)], startMs: Date.now(), uniqueReference: true },
   ]) {
