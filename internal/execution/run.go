@@ -235,13 +235,15 @@ func (n *node) openChain(ctx context.Context) error {
 		BeforeDrop: func(dropped []blocktree.Contents, added ...blocktree.Contents) error {
 			return n.pool.SaveOrphans(dropped, added...)
 		},
-		OnHeadChange: n.headMoved,
-		Scale:        n.Scale,
-		OrphansMax:   n.Settings.Engine.PoolTransfers,
+		OnHeadChange:  n.headMoved,
+		Scale:         n.Scale,
+		UnderPressure: tuning.UnderPressure,
+		OrphansMax:    n.Settings.Engine.PoolTransfers,
 
 		StateLogBytes:  int(tuning.Stagger(state.DefaultLogBytes * int64(n.Scale))),
 		PeeringRenewed: true, Watermark: watermark, RetentionBytes: uint64(n.Settings.HistoryGB) * 1e9,
 		GenesisFile: n.openGenesisFile(), Guarded: true, GiveUpHistoryBelow: n.Settings.Engine.GiveUpHistoryBelow,
+		Excused: n.Home.ReadRejoin().Names,
 	})
 	if errors.Is(err, handoff.ErrWrongGenesis) {
 		return fmt.Errorf("%w%s", err, n.wayBack())

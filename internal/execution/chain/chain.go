@@ -62,6 +62,8 @@ type Config struct {
 	Guarded bool
 	// GiveUpHistoryBelow lifts that guard while the tip is below this height. So it lapses as the chain moves on.
 	GiveUpHistoryBelow uint64
+	// Excused, if set, reports whether the operator has let the node pass an invalid block; see [Chain.Excuses].
+	Excused func(ledger.Ref) bool
 	// SnapshotEveryBlocks spaces the snapshots that peers can fetch. Zero means the default.
 	SnapshotEveryBlocks uint64
 	// StateLogBytes is how much may change before the accounts are flushed. Zero means 12 MiB, times Scale.
@@ -70,6 +72,8 @@ type Config struct {
 	RunSizes runs.Sizes
 	// Scale is how many times the smallest machine this one is. The state's caches follow it.
 	Scale int
+	// UnderPressure reports whether the node is short of processor time. It may be nil.
+	UnderPressure func() bool
 	// PeeringRenewed promises a call of [Chain.SetPeering] every second or so. A longer silence then
 	// shows that the process was paused.
 	PeeringRenewed bool
@@ -120,6 +124,8 @@ type Chain struct {
 	closed    atomic.Bool
 	stopping  func() error // It gives nil until the context of [Open] has ended, and then ErrClosed.
 	guarded   atomic.Bool  // As the store has it.
+
+	excusedHeight atomic.Uint64 // Zero until the excused block has been refused.
 	// needed is the parent of the certified payload. It is kept apart from wanted, which a proposer can fill with made-up hashes.
 	needed atomic.Pointer[wire.Hash]
 	// named are the last blocks that transition blocks were said to extend; see [Chain.checkDetour].
@@ -261,11 +267,13 @@ func (c *Chain) load(meta archive.Meta) error {
 	}
 	view := c.state.Committed()
 	c.tree.LacksAccounts = c.Genesis().NamesState() && tip.Header.Height == 0 && view.Root().IsZero()
-	if view.Root() != tip.Header.StateRoot && !c.tree.LacksAccounts {
-		return fmt.Errorf("the accounts have root %s, and block %s needs %s", view.Root(), tip.Ref(), tip.Header.StateRoot)
-	}
 	c.tree.Meta, c.tree.Tip, c.tree.Head, c.tree.Final = meta, tip, head, final
 	c.forks.Nodes, c.terminals, c.recent = branch.Nodes{c.forks.Canonical(tip, view)}, nil, nil
+	// If a body is lacking, the state is checked once that has come. No child is built or judged before.
+	if err := c.forks.Check(c.forks.Tip().Last); err != nil && !errors.Is(err, blocktree.ErrNoHistory) && !c.tree.LacksAccounts {
+		return err
+	}
+	c.recallFinal()
 	c.builder.Trim(nil, 0)
 	c.shareNodes()
 	for height := tip.Header.Height - min(tip.Header.Height, recentMax/2); height <= tip.Header.Height; height++ {
@@ -303,6 +311,9 @@ func (c *Chain) upkeep() error {
 	c.Snapshots.SpareDisk(&c.tree, c.config.DB, c.state)
 	c.guard(false)
 	c.prune()
+	if c.recallFinal() {
+		c.publish()
+	}
 	if c.archive.Tend() {
 		c.publish()
 	}
@@ -361,7 +372,7 @@ func (c *Chain) publish() {
 		Recent: c.recent, Terminals: c.terminals, HeadAllowed: c.headAllowed,
 	}
 	if final := c.forks.Get(c.tree.Meta.Finalized); final != nil {
-		next.FinalAccounts = final.Accounts
+		next.FinalAccounts, next.FinalTrail = final.Accounts, final.Trail()
 	}
 	c.publisher.Publish(next)
 }
@@ -376,6 +387,7 @@ func (c *Chain) commitMeta(batch *archive.Batch) {
 // trim enforces the bounds on what is kept in memory.
 func (c *Chain) trim() {
 	c.forks.Trim()
+	c.recallFinal()
 	c.builder.Trim(c.forks.Nodes, c.tree.Tip.Header.Height)
 }
 

@@ -148,6 +148,9 @@ func (c *Chain) lookUp(hash wire.Hash) (*archive.Record, error) {
 // that this node refuses, the node and the network disagree on the rules, and it stops serving.
 func (c *Chain) adoptFinality(finality *ledger.Finality) error {
 	err := c.finalize(finality)
+	if c.Excuses(err) {
+		err = fmt.Errorf("%w: a snapshot must take it past block %d", blocktree.ErrNoHistory, c.excusedHeight.Load())
+	}
 	switch {
 	case blocktree.IsRefusal(err):
 		c.tree.Target = nil
@@ -222,6 +225,7 @@ func (c *Chain) markFinal(record *archive.Record, proof []byte) {
 	}
 	batch.Commit()
 	c.archive.Sync()
+	c.recallFinal()
 	c.publish()
 	c.must(c.Snapshots.Follow(t, nil))
 	c.trim()

@@ -43,10 +43,14 @@ func (c *Chain) Import(block *ledger.Block) error {
 // ImportChecked is the rest of [Chain.Import] after [Chain.Check].
 func (c *Chain) ImportChecked(checked *Checked) error {
 	if c.Rule().Terminal(&checked.Block.Header) {
+		checked.putOff = c.isLateRival(&checked.Block.Header)
 		c.terminalImport.Lock()
 		defer c.terminalImport.Unlock()
 	}
 	c.executeBeside(checked)
+	if header := &checked.Block.Header; header.Version.RootTrails() {
+		_ = c.Seal(header.Parent) // So that the turn need not wait for it.
+	}
 	return c.inTurn(func() error { return c.importChecked(checked) })
 }
 
@@ -102,7 +106,7 @@ func (c *Chain) admit(checked *Checked) (*archive.Record, error) {
 	if err := c.checkDue(checked); err != nil {
 		return nil, err
 	}
-	if !checked.builtOn && !c.worthExecuting(header) {
+	if !checked.builtOn && (checked.putOff && !c.tree.Prefers(header) || !c.worthExecuting(header)) {
 		c.store(record, checked.Block)
 		return record, nil
 	}

@@ -167,7 +167,7 @@ func (e *Engine) NewPayloads(ctx context.Context, payloads []*ledger.Block) ([]e
 				return struct{}{}, e.chain.ImportChecked(next.checked)
 			})
 		}
-		status, err := judge(err)
+		status, err := e.judge(err)
 		if err != nil {
 			return nil, err
 		}
@@ -177,7 +177,29 @@ func (e *Engine) NewPayloads(ctx context.Context, payloads []*ledger.Block) ([]e
 		return nil, ctx.Err()
 	}
 	e.secure(payloads, statuses)
+	for i, payload := range payloads {
+		statuses[i].Unsealed = statuses[i].Verdict == ledger.Valid && e.leavesUnsealed(&payload.Header)
+	}
 	return statuses, nil
+}
+
+// sealedAtOnceMax transfers are sealed in about the time that another call would take.
+const sealedAtOnceMax = 32
+
+// leavesUnsealed seals a valid payload if that is quick, and reports whether that is still to do.
+func (e *Engine) leavesUnsealed(header *ledger.Header) bool {
+	if header.Weight() <= sealedAtOnceMax {
+		return e.chain.Seal(header.Hash()) != nil
+	}
+	return !e.chain.IsSealed(header.Hash())
+}
+
+// SealPayload is not joined, since a seal is made only once.
+func (e *Engine) SealPayload(_ context.Context, hash wire.Hash) error {
+	if err := e.chain.Seal(hash); err != nil {
+		return fmt.Errorf("%w: %w", engineapi.ErrUnknownBlock, err)
+	}
+	return nil
 }
 
 // secure syncs the valid payloads that are large enough to be blinded. Votes for them follow, and the caller may have no copy.
@@ -281,11 +303,13 @@ func (e *Engine) check(payload *ledger.Block) checkResult {
 	return checkResult{checked, err}
 }
 
-func judge(err error) (engineapi.PayloadStatus, error) {
+func (e *Engine) judge(err error) (engineapi.PayloadStatus, error) {
 	var refusal *blocktree.Refusal
 	switch {
 	case err == nil:
 		return engineapi.PayloadStatus{Verdict: ledger.Valid}, nil
+	case e.chain.Excuses(err):
+		return engineapi.PayloadStatus{Verdict: ledger.Syncing, Reason: err.Error()}, nil
 	case errors.As(err, &refusal):
 		return engineapi.PayloadStatus{Verdict: ledger.Invalid, LatestValid: refusal.LatestValid, Reason: err.Error()}, nil
 	case errors.Is(err, errNotStaked) || errors.Is(err, ledger.ErrWrongBody):
@@ -306,7 +330,7 @@ func (e *Engine) ForkChoiceUpdated(ctx context.Context, choice engineapi.ForkCho
 	if choice.Run != run {
 		choice.LeaseUntilMs = 0 // The caller may not know that this engine has been away, and has to catch up.
 	}
-	verdict, err := judge(e.chain.Choose(ctx, choice))
+	verdict, err := e.judge(e.chain.Choose(ctx, choice))
 	if err != nil {
 		return engineapi.ForkChoiceStatus{}, err
 	}
