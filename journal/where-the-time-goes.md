@@ -140,3 +140,31 @@ Do [parity and the new pacing](README.md), the trailing root and the cheaper nod
 
 Two networks play side by side, on 16 machines of 8 cores each: `ccc78b5d`, and the new code. Round trips are 420 to 460 ms. The machines use CUBIC, as Linux usually does; earlier runs had their image's BBR.
 A run is void on the same terms as above. The budget that is left, 226 core-hours, does not buy a run on 3,200 nodes.
+
+| One run each | `ccc78b5d` | [`212ddb0f`](../docs/runs/switch-day-400-212ddb0f.json) | [`63cdc62b`, in packets of 1,500 bytes](../docs/runs/switch-day-400-63cdc62b-small-packets.json) |
+|---|---|---|---|
+| The wait: p50; p99, s | 3.89; 7.30 | 3.72; **5.83** | 4.77; 10.17 |
+| From the terminal block to the first receipt, s | 2.92 | 3.37 | 4.58 |
+| The slowest returner, s | 23 | 26 | 46 |
+| The median node after the handoff, in cores | 0.124 | 0.116 | 0.144 |
+| From a block's turn to the median vote, with a fifth of the stake down, ms | 1,040 | 816 | 1,130 |
+| p99 from 0 to 10 s; 30 to 90; 90 to 120 | 5.1; 6.0; 8.2 | 6.0; 5.9; 5.9 | 12.0; 6.4; 7.9 |
+| Promises | All | **All** | `live` broke: a legacy returner refused transfers until at least terminal+44 s |
+| Lost to the hosts: all machines; the worst | 3 to 7%; two lost 21% for a minute | 3 to 6%; not kept | 5 to 8%; 17% |
+
+**The second is the first pass of this scenario in this round.** We failed to keep each machine's losses in the first two, so we cannot prove that run valid. Its two slowest machines lost under 10% in every span.
+The older code had the worse machines, and most of its tail was in the span of the return, so one pair does not show how much of the gain is the code's. Blocks did reach the median vote 100 to 280 ms sooner in every span.
+The first ten seconds were worse, where the first payload's votes took 1.3 s and its round had a rival.
+
+**Small packets are much dearer, and every earlier run on many machines had packets of 60,000 bytes.** Those also make TCP's first window 40 times as large. The third run was on other machines.
+It had 2% of loss by accident for the 6 s around the terminal block, and on purpose from terminal+126 s. So its first span is a switch under loss, and is no fair comparison.
+
+| In the third run, at the median machine | No loss, 66 to 88 s | 2% of loss, from 131 s |
+|---|---|---|
+| UDP packets that a node sends a second | 20 | 1,170 |
+| TCP segments, with those between its own processes | 1,690 | 1,830 |
+| The machine's one tunnel thread, in cores: median; most | 0.57; 0.70 | 0.73; **0.98** |
+| The wait's p99 in the span around it, s | 6.4 | 11.4 |
+
+So datagrams cost next to nothing without loss, and about two thirds more packets with it. The two spans differ too, since a fifth of the stake was down in the first.
+Under loss the busiest tunnel was full, so this does not show the wait on real lines. It does show that **the 4.5 s of 24 nodes under loss has not been reached on 400.**
