@@ -50,13 +50,16 @@ func TestUnderPressureClientsShareSyncsAndNoneIsAnsweredBeforeItsOwn(t *testing.
 			time.Sleep(time.Second / clients)
 			b.mustSubmit(transfer)
 			calls.Go(func() {
-				asked := time.Now()
-				if err := b.Sync(b.id(transfer)); err != nil || b.log.synced.Load() <= uint64(i) || time.Since(asked) > groupCommitEvery {
+				asked, waitMax := time.Now(), groupCommitEvery
+				if i < promptSyncsBurst {
+					waitMax = 0
+				}
+				if err := b.Sync(b.id(transfer)); err != nil || b.log.synced.Load() <= uint64(i) || time.Since(asked) > waitMax {
 					t.Errorf("client %d was answered after %v, with %d rows on disk: %v", i, time.Since(asked), b.log.synced.Load(), err)
 				}
 			})
 		}
-		if calls.Wait(); syncs.Load() > 2*int64(time.Second/groupCommitEvery) {
+		if calls.Wait(); syncs.Load() > 2*int64(time.Second/groupCommitEvery)+promptSyncsBurst {
 			t.Errorf("a second's clients took %d syncs", syncs.Load())
 		}
 	})

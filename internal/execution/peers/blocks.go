@@ -98,7 +98,7 @@ func (s *Set) waitForSiblings(header *ledger.Header) time.Duration {
 	if s.mines || !s.underPressure() || near || header.TransferCount <= compactblock.WholeMax {
 		return 0
 	}
-	return min(time.Duration(s.chain.Genesis().BlockTimeMs)*time.Millisecond, siblingWaitMax)
+	return min(s.blockTime(), siblingWaitMax)
 }
 
 // giveWay lets the best of the siblings that are waiting go first. The chain then only stores the others, where it would

@@ -134,7 +134,7 @@ func (s *Set) Run(ctx context.Context) error {
 			s.blocks.Leave()
 			pause = announceSettledEvery
 		} else if s.underPressure() {
-			pause = announcePressedAfter
+			pause = min(announcePressedAfter, 2*s.blockTime()) // Or the node would seem many blocks behind.
 		}
 		await.Signal(ctx, changed, repeatEvery)
 		if !await.Sleep(ctx, pause) {
@@ -217,6 +217,10 @@ func (s *Set) Census() Census {
 		}
 	}
 	return census
+}
+
+func (s *Set) blockTime() time.Duration {
+	return time.Duration(s.chain.Genesis().BlockTimeMs) * time.Millisecond
 }
 
 func (s *Set) signal() { await.Nudge(s.changed) }
