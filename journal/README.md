@@ -38,6 +38,7 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [overload-that-ends](overload-that-ends.md): why a flood cut throughput to a third, one budget for clients and the backlog, and what the whole scenario carries.
 - [http-admission](http-admission.md): eleven limiters become a budget of memory and fair turns.
 - [mining-at-the-peak](mining-at-the-peak.md): why the mined chain collapsed at 1,000 transfers a second, and what each remedy is worth.
+- [pressure](pressure.md): how a node knows that it is starved, and what it then does without.
 - [the-switch-on-full-processors](the-switch-on-full-processors.md): upkeep that grew until the handoff, the first payload, and why mining does not count.
 - [stopgaps](stopgaps.md): what a miner hashes while its engine works.
 

@@ -10,6 +10,7 @@
 //     mined past one is. A large one travels as package compactblock describes, and only with its true short ids.
 //   - A peer is banned only for what it must have checked before relaying. One that mines on past the
 //     threshold is out of date, not dishonest.
+//   - Of siblings that wait together the best is executed first, so that the others are only stored.
 //   - No miner is shown a block that still needs anything from a peer.
 //   - A peer whose handoff settings differ is logged and counted, and kept.
 //   - Engines that have only each other find that out ([Route]).
