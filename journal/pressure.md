@@ -53,7 +53,7 @@ A returner also keeps its second core for as long as it fetches, and not only fo
 | With slack | No IFMA; 64 on 11, and on 13 | 8.5 and 7.2 s. A node took 137 on 11 |
 | With the wait for siblings, and cheaper signatures and seals from other work | No IFMA; 64 on 8 | 10.7 s. A node took 111 while mining and 114 after |
 
-[Performance](../docs/performance.md#when-nodes-fail-or-run-short) has the last three runs. **So the collapse was not shown to end without the cheaper signatures and seals.**
+[Performance](../docs/performance.md#when-nodes-fail-or-run-short) has the last three runs, after which only the lone client's sync and a cap on the pause between statuses were added. **So the collapse was not shown to end without the cheaper signatures and seals.**
 
 ## What failed, and wrong guesses
 
@@ -97,5 +97,8 @@ The cores were under 2% idle for the 20 s after it, and 2 to 22% otherwise.
 - A link takes 316 to 791 ms, so the aggregators' hop costs each of the two votes 0.45 s, and blocks then queue for their parents. Direct votes would save about 1.5 s, and cost some 15 that a node does not have.
 - All nodes execute a block at once, eight to a core. So 4,000 transfers take over a second however idle the cores otherwise are, and the switch has three such blocks in a row: the terminal block's parent, itself and the first payload.
 - The margin is a tenth. A host that withholds a fifth still brings the collapse, in which each block's search of a mempool of 100,000 took up to 23.
+
+**One of the last three runs broke `live` eight times,** and its report was not kept. Every transfer was finalized, so we suspect the check that a legacy node takes each transfer.
+A later run on the busy machine did not repeat that, but its nodes answered 960 calls with `busy`, nearly all after the second that a call may wait for its turn. A longer wait would mostly turn those into clients' timeouts, so we left it.
 
 Next we would try a cheap mode for the 34 nodes without validators, with no relay and no signatures under a notarization. That might save them 35 each, which would pay for direct votes.
