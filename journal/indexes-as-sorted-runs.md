@@ -69,6 +69,10 @@ It deleted the catalogue and its volumes, the two kinds of segment for accounts,
 The goal of 800 bytes written by a node is not met. `bench import --state-mb 200 --blocks 300 --block-transfers 5000`, which is an engine alone, wrote 3,014 bytes a transfer before and 2,156 after, in one run each.
 By Pebble's counts the body is about 350 of those, since it goes through the log, and the indexes 270. The state's log is about 230, and the remaining 1,300 are its files of rows.
 
+Those keep one ratio of 24 to 48 between a shard's tables, which suits 60 GB. By arithmetic a changed row is rewritten 26 times at 200 MB, 38 at 2 GB and 65 at 60 GB.
+With three tables whose ratios follow from the state's size it would be 5, 12 and 40 times, in 19%, 8% and 3% more space. A prototype of that wrote 1,037 bytes a transfer in the same benchmark, against 2,194, in one run each.
+It is not in use. A seal at 2 GB would look in about one more file for each leaf, and we have not timed that, warm or cold. It would not reach 800 either: the body, the indexes and the state's log take more between them.
+
 The index of expiries is now the larger part: 50 bytes in the log, and as much in a flush and in one compaction. If payers spread their expiries over the whole hour its keys are random again,
 and the indexes' 257 bytes became 472 by minute 10, at 6.6 µs.
 
