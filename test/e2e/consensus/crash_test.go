@@ -46,7 +46,9 @@ func killAtEachStep(t *testing.T, part home.Part) {
 	sent = append(sent, c.pay(victim))
 	c.kill(home.ConsensusPart, otherHalf)
 	c.signal(home.ConsensusPart, syscall.SIGSTOP, half...)
-	c.arm()
+	detail, err := victim.Handoff(t.Context()) // It names no head once its lease has run out.
+	c.must(err)
+	c.armAbove(detail.Work.TotalWork)
 	crash(victim) // After the terminal block, before any transition block.
 
 	c.signal(home.ConsensusPart, syscall.SIGCONT, half...)
@@ -89,11 +91,17 @@ func (c *cluster) startAll() {
 
 // arm sets a threshold a few blocks ahead, and waits for every engine to hold a terminal block.
 func (c *cluster) arm() {
+	var head rest.Block
 	c.await("the miner has a head", func(n *node) bool {
-		head, err := n.Block(c.Context(), "head")
-		c.file.Handoff.Threshold = head.TotalWork + 8*c.file.Genesis.Difficulty
+		var err error
+		head, err = n.Block(c.Context(), "head")
 		return err == nil
 	}, c.nodes[0])
+	c.armAbove(head.TotalWork)
+}
+
+func (c *cluster) armAbove(work ledger.Work) {
+	c.file.Handoff.Threshold = work + 8*c.file.Genesis.Difficulty
 	c.publish()
 	c.await("there is a terminal block", func(n *node) bool {
 		status, err := n.Status(c.Context())
