@@ -366,6 +366,26 @@ func TestDatagramsGiveWayToAStandingQueueAndToBulk(t *testing.T) {
 	})
 }
 
+func TestDatagramsStayOffALineThatHasOverflowed(t *testing.T) {
+	play(t, func(w *world) {
+		a, b := w.newHost(), w.newHost()
+		near, far := w.connect(a, b)
+		w.protect(a, b, near, far)
+		overflowing := dropEvery(3)
+		a.do(func(d []byte, send func([]byte)) {
+			time.AfterFunc(100*time.Millisecond, func() { overflowing(d, send) })
+		})
+		w.talk(near, far, 3000, time.Second)
+		a.do(dropEvery(5))
+		if w.talk(near, far, 3000, 20*time.Second); a.Census().Protected+b.Census().Protected > 0 {
+			w.Errorf("20 s later the ends have %+v and %+v", a.Census(), b.Census())
+		}
+		if w.talk(near, far, 3000, 20*time.Second); a.Census().Protected == 0 {
+			w.Error("the link is never protected again")
+		}
+	})
+}
+
 func TestCallersAloneCannotMakeAHostProtectItsOtherLinks(t *testing.T) {
 	for _, dialled := range []bool{true, false} {
 		t.Run(fmt.Sprint(dialled), func(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"encoding/binary"
+	"math/bits"
 )
 
 // A datagram is the receiver's name for the link, a number that is also the nonce, and a sealed packet.
@@ -99,6 +100,9 @@ func newSeal(t *ticket) *seal {
 	aead, _ := cipher.NewGCM(block)          // and so has the block.
 	return &seal{name: binary.LittleEndian.Uint64(t[:]), aead: aead}
 }
+
+// lostLately is how many of the last 64 datagrams have not come.
+func (s *seal) lostLately() int { return int(min(s.newest, 64)) - bits.OnesCount64(s.opened) }
 
 // close appends a datagram to b.
 func (s *seal) close(b []byte, p *packet) []byte {

@@ -124,7 +124,7 @@ func (c *Conn) awaitRoom() error {
 func (c *Conn) Rest() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.restsUntil = c.endpoint.now() + restLasts
+	c.restsUntil = max(c.restsUntil, c.endpoint.now()+restLasts)
 }
 
 func (c *Conn) tcpFrom() uint64 { return max(c.tcpAt, c.acked) }

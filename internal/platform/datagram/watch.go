@@ -30,6 +30,10 @@ const (
 	queueDelayMs   = 60
 	queuedCountMin = 8
 	queuedLasts    = 2 * time.Second
+	// Its line overflows if a datagram is that late, and overflowLostMin of the last 64 were lost.
+	overflowLostMin = 10
+	// Either keeps both its ends on TCP for fullLasts. To try again soon would fill the line again before TCP has recovered.
+	fullLasts = 30 * time.Second
 	// The least delay is raised by a millisecond every driftEvery, since clocks drift and routes change.
 	driftEvery = 2 * time.Second
 )
@@ -51,6 +55,7 @@ type watch struct {
 	driftedAt    time.Duration
 	queuedSince  time.Duration
 	queuedCount  int
+	fullUntil    time.Duration // The far end is told until then.
 }
 
 func (c *Conn) isLosing(now time.Duration) bool {
@@ -65,7 +70,7 @@ func (c *Conn) flags(now time.Duration) (flags uint8) {
 	if c.isLosing(now) {
 		flags |= losingFlag
 	}
-	if c.queuedCount >= queuedCountMin && now-c.queuedSince >= queuedLasts {
+	if now < c.fullUntil {
 		flags |= queuedFlag
 	}
 	return flags
@@ -76,12 +81,6 @@ func (c *Conn) heed(now time.Duration, p *packet) {
 	if c.askedUntil = 0; p.flags&losingFlag != 0 {
 		c.askedUntil = now + askLasts
 	}
-	if p.flags&queuedFlag != 0 {
-		if c.isProtected(now) {
-			c.endpoint.count.queues.Inc()
-		}
-		c.restsUntil = now + restLasts
-	}
 	drift := (now - c.driftedAt) / driftEvery
 	delayMs := uint32(now.Milliseconds()) - p.clockMs
 	if c.leastDelayMs += uint32(drift); c.driftedAt == 0 || int32(delayMs-c.leastDelayMs) < 0 {
@@ -90,6 +89,16 @@ func (c *Conn) heed(now time.Duration, p *packet) {
 	c.driftedAt += drift * driftEvery
 	if c.queuedCount++; delayMs-c.leastDelayMs < queueDelayMs {
 		c.queuedSince, c.queuedCount = now, 0
+	}
+	stands := c.queuedCount >= queuedCountMin && now-c.queuedSince >= queuedLasts
+	if overflows := c.queuedCount > 0 && c.in.lostLately() >= overflowLostMin; stands || overflows {
+		c.fullUntil, c.acksOwed = now+askLasts, acksEach
+	}
+	if now < c.fullUntil || p.flags&queuedFlag != 0 {
+		if c.isProtected(now) {
+			c.endpoint.count.queues.Inc()
+		}
+		c.restsUntil = now + fullLasts
 	}
 }
 

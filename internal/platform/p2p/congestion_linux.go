@@ -13,15 +13,23 @@ import (
 const (
 	congestionLookEvery = time.Second
 	bbrLasts            = 15 * time.Second
+	// A full line loses packets too, and BBR would keep it full. So one burst of loss is not enough: it takes lossyLooksMin.
+	// And loss beside a queue of queueMicros, or of over one in overflowShare of many packets, bars BBR for barLasts.
+	lossyLooksMin                  = 3
+	queueMicros                    = 60_000
+	overflowShare, overflowLostMin = 8, 10
+	barLasts                       = time.Minute
 )
 
 // congestion chooses one connection's congestion control. Only the connection's writer uses it.
 type congestion struct {
-	usual       string // What the system gave it.
-	hasBBR      bool
-	retransmits uint32
-	lookedAt    time.Time
-	lostAt      time.Time
+	usual                 string // What the system gave it.
+	hasBBR                bool
+	retransmits, segments uint32
+	lossyLooks            int
+	barredAt              time.Time
+	lookedAt              time.Time
+	lostAt                time.Time
 }
 
 // askFor returns what the connection has afterwards. The kernel may lack an algorithm, or forbid it.
@@ -40,15 +48,21 @@ func (c *congestion) review(fd int, now time.Time) {
 	}
 	c.lookedAt = now
 	if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-		c.follow(fd, now, info.Total_retrans)
+		c.follow(fd, now, info)
 	}
 }
 
-func (c *congestion) follow(fd int, now time.Time, retransmits uint32) {
-	if retransmits != c.retransmits {
-		c.retransmits, c.lostAt = retransmits, now
+func (c *congestion) follow(fd int, now time.Time, info *unix.TCPInfo) {
+	lost, sent := info.Total_retrans-c.retransmits, info.Data_segs_out-c.segments
+	if c.retransmits, c.segments = info.Total_retrans, info.Data_segs_out; lost > 0 {
+		c.lostAt, c.lossyLooks = now, c.lossyLooks+1
+		if overflows := lost >= overflowLostMin && lost*overflowShare > sent; overflows || info.Rtt > info.Min_rtt+queueMicros {
+			c.barredAt = now
+		}
+	} else if now.Sub(c.lostAt) >= bbrLasts {
+		c.lossyLooks = 0
 	}
-	if loses := now.Sub(c.lostAt) < bbrLasts; loses != c.hasBBR {
+	if loses := c.lossyLooks >= lossyLooksMin && now.Sub(c.barredAt) >= barLasts; loses != c.hasBBR {
 		if c.hasBBR, c.usual = loses, cmp.Or(c.usual, askFor(fd, "")); loses {
 			askFor(fd, "bbr")
 		} else {
