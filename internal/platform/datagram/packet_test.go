@@ -230,6 +230,8 @@ func TestALossAtAFullQueueDoesNotProtectALink(t *testing.T) {
 			p.send((&packet{kind: probeKind}).appendTo(nil))
 			p.late, p.seal.newest = late, p.seal.newest+1
 			p.send((&packet{kind: probeKind, departed: 100}).appendTo(nil))
+			p.late, p.seal.newest = 0, p.seal.newest+1 // The queue has drained.
+			p.send((&packet{kind: probeKind, departed: 100}).appendTo(nil))
 			if time.Sleep(time.Second); p.conn.isLosing(p.conn.endpoint.now()) != loses {
 				t.Errorf("after a gap, and a probe that is %v late, losing is not %t", late, loses)
 			}

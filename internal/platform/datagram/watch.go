@@ -34,6 +34,8 @@ const (
 	overflowLostMin = 10
 	// Either keeps both its ends on TCP for fullLasts. To try again soon would fill the line again before TCP has recovered.
 	fullLasts = 30 * time.Second
+	// No link begins to be protected within calmAfter of a late datagram on any.
+	calmAfter = 3 * time.Second
 	// The least delay is raised by a millisecond every driftEvery, since clocks drift and routes change.
 	driftEvery = 2 * time.Second
 )
@@ -89,6 +91,8 @@ func (c *Conn) heed(now time.Duration, p *packet) {
 	c.driftedAt += drift * driftEvery
 	if c.queuedCount++; delayMs-c.leastDelayMs < queueDelayMs {
 		c.queuedSince, c.queuedCount = now, 0
+	} else {
+		c.endpoint.lateAt.Store(int64(now))
 	}
 	stands := c.queuedCount >= queuedCountMin && now-c.queuedSince >= queuedLasts
 	if overflows := c.queuedCount > 0 && c.in.lostLately() >= overflowLostMin; stands || overflows {
@@ -120,6 +124,9 @@ func (c *Conn) announce(now time.Duration) {
 
 // noteLoss is told of a gap in the datagrams, or else of a stall.
 func (c *Conn) noteLoss(now time.Duration, isGap bool) {
+	if !c.isProtected(now) && now-time.Duration(c.endpoint.lateAt.Load()) < calmAfter {
+		return // The line has just had a queue, which may have dropped the packet.
+	}
 	lasts := stallLasts
 	if c.endpoint.alarm.noteSign(now, isGap); isGap {
 		lasts = lossLasts
