@@ -17,7 +17,7 @@
 // two links begin to lose together, the cause is probably the host's own line, and it protects them all.
 //
 // TCP stays behind. It takes whatever is not acknowledged in time or exceeds the budget, and everything if the path is
-// blocked or has a standing queue. Datagrams have no congestion control, and so give way to the carrier that has.
+// blocked or its line is full. A loss beside a queue protects no link. Datagrams have no congestion control, and so give way to the carrier that has.
 //
 // # What it promises
 //
