@@ -128,6 +128,8 @@ export class Market {
     return random.pick([
       () => hold && rec.call(node, "hold", `/v1/holds/${hold.id}`, { hold, query: { owner: hold.owner, taker: hold.taker, amount: hold.amount, deadline_ms: hold.deadline_ms } }),
       () => rec.call(node, "proof", `/v1/accounts/${address}/proof`, { address }),
+      () => rec.call(node, "proof", `/v1/accounts/${address}/proof`, { address, query: { min_height: this.clients.finalHeight } }),
+      () => rec.call(node, "movements", `/v1/accounts/${address}/transfers`, { address, query: { movements: true, limit: 50, cursor: `${Math.max(1, this.clients.finalHeight - random.between(0, 20))}-0` } }),
       () => signed && rec.call(node, "receipt", "/v1/receipts", { id: signed.id, payload: signed.transfer, givesTransfer: true }),
     ])();
   }

@@ -1,6 +1,6 @@
 // The steps of a bundle, and the rows that they leave in the state, from docs/bundles.md and docs/state.md. Nothing here passes judgement.
 // In the books, an account is its address, and any other row is its key in hex. A name with a space is a note, and holds no money.
-import { amountOfSale, bytes, endsHold, holdEndedBy, holdsOf, keyOf, NO_REFERENCE, sha256, uint64 } from "../protocol.js";
+import { actorOf, amountOfSale, bytes, encodeGrant, endsHold, foundedBy, holdEndedBy, holdsOf, keyOf, NO_REFERENCE, sha256, uint32, uint64 } from "../protocol.js";
 
 const [NAME_BYTES, ROW_BYTES, LEAF_DEPTH, LEAF_ROWS] = [16, 40, 20, 64];
 export const isMoney = (row) => !row.includes(" ");
@@ -10,6 +10,11 @@ export const accountKey = (address) => Buffer.concat([keyOf(address).subarray(0,
 const counterRow = (name, kind) => name.toString("hex", 0, NAME_BYTES) + Buffer.from(`larchmont/${kind}/1`).toString("hex");
 const feedRow = (address) => counterRow(accountKey(address), "feed");
 const dayRow = (address, day) => counterRow(sha256("larchmont/state/day/v1", accountKey(address).subarray(0, NAME_BYTES), uint64(day)), "days");
+export const grantRow = (owner, grant) => sha256("larchmont/state/grant/v1", keyOf(owner), encodeGrant(grant)).toString("hex");
+export const usedNote = (owner, grant, period) => `used ${sha256("larchmont/state/period/v1", bytes(grantRow(owner, grant)), uint32(period)).toString("hex")}`;
+export const periodAt = (grant, timeMs) => Math.floor((timeMs - (grant.start_ms ?? 0)) / grant.period_ms);
+export const usedBy = (step) => BigInt(endsHold(step) ? step.held : step.amount);
+export const stateOf = (owner, grant, held) => ["unopened", "open", "revoked"][Number(held(grantRow(owner, grant))) + (foundedBy(grant) === owner)];
 
 // takeSteps takes all the steps, or none, and says which.
 export function takeSteps(transfer, timeMs, heldBefore, credit) {
@@ -17,8 +22,16 @@ export function takeSteps(transfer, timeMs, heldBefore, credit) {
   const held = (row) => heldBefore(row) + (changes.get(row) ?? 0n);
   const add = (row, amount) => changes.set(row, (changes.get(row) ?? 0n) + amount);
   const move = (from, to, amount) => held(from) >= amount && add(from, -amount) && add(to, amount);
+  const isAllowed = (step) => {
+    const { under, period = 0 } = step;
+    if (stateOf(actorOf(step), under, held) !== "open") return false;
+    const note = usedNote(actorOf(step), under, period);
+    return !under.kinds || (periodAt(under, timeMs) === period && add(note, usedBy(step)) && held(note) <= BigInt(under.limit));
+  };
   const take = (step, i) => {
     const [{ kind, from, to }, amount, isLate] = [step, BigInt(step.amount), timeMs > step.deadline_ms];
+    if (step.under && !isAllowed(step)) return false;
+    if (step.grant) return stateOf(from, step.grant, held) === (kind === "grant" ? "unopened" : "open") && move(transfer.payer, grantRow(from, step.grant), 1n);
     if (kind === "pay") return move(from, to, amount);
     if (kind === "hold") return !isLate && move(from, holdRow(holdsOf(transfer)[i]), amount);
     if (kind === "count") return !held(`counted ${from}`) && add(`counted ${from}`, 1n) && move(transfer.payer, feedRow(from), 1n);
@@ -50,6 +63,7 @@ export function rowsAt(block, f) {
   const notes = (kind) => [...f.books.keys()].filter((row) => row.startsWith(`${kind} `)).map((row) => row.slice(kind.length + 1));
   const rows = new Map([...f.books.keys()].filter(isMoney).map((row) => [row, f.balanceAt(row, block)]));
   for (const sale of notes("refunded")) rows.set(counterRow(bytes(sale), "sale"), f.balanceAt(`refunded ${sale}`, block));
+  for (const period of notes("used")) rows.set(counterRow(bytes(period), "used"), f.balanceAt(`used ${period}`, block));
   for (const address of notes("counted")) {
     countedBy(address, block, f).forEach(({ height }, before) => {
       const day = BigInt(f.chain.find((block) => block.height === height).time_ms) / 86_400_000n + 1n;

@@ -2,6 +2,7 @@
 import { Clients } from "../drive/clients.js";
 import { Merchants } from "../drive/merchants.js";
 import { Net } from "../drive/net.js";
+import { readThroughProxy } from "../drive/proxy.js";
 import { sleep } from "../drive/recorder.js";
 
 export function episodes(ctx) {
@@ -39,10 +40,11 @@ export default async function (ctx) {
   const { random } = net;
   const clients = (ctx.clients = new Clients(ctx, net));
   await net.create({ handoffInMs: 15_000 });
-  clients.start({ payments: 4, reads: 12, bundles: 6 });
+  clients.start({ payments: 4, reads: 12, bundles: 6, bursts: true });
   const merchants = new Merchants(ctx, net, clients);
   merchants.start();
   await clients.settled();
+  clients.go(readThroughProxy(ctx));
   await clients.recover("P68");
   await sleep(8000);
   await Promise.all(net.upgraded.map((node) => net.copy(node, "early")));

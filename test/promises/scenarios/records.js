@@ -13,7 +13,7 @@ export default async function (ctx) {
   const password = ["--password-file", net.path("password")];
   fs.writeFileSync(net.path("password"), "a long enough password\n", { mode: 0o600 });
   await net.create({ handoffInMs: 8000 });
-  clients.start({ payments: 3, reads: 6 });
+  clients.start({ payments: 3, reads: 6, bursts: true });
   await clients.settled();
   await clients.recover("P68");
   await net.copy(victim, "old");

@@ -8,7 +8,7 @@ export default async function (ctx) {
   const { random, nodes: n } = net;
   const clients = (ctx.clients = new Clients(ctx, net));
   await net.create({ handoffInMs: 8000 });
-  clients.start({ payments: 4, reads: 6 });
+  clients.start({ payments: 4, reads: 6, bursts: true });
   await clients.settled();
   await clients.recover("P68");
   await Promise.all(n.slice(2).map(async (node) => {
