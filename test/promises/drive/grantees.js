@@ -76,7 +76,7 @@ export class Grantees {
     const change = (kind, grant, under) => ({ kind, from: owner, to: owner, amount: "0", grant, under });
     await clients.settle(clients.sign("retried", { payee: owner, amount: "1000" }));
     await Promise.all([...[first, first, second, second].map(pay), sleep(1500).then(() => this.#send(sponsor, change("grant", second, first), change("revoke", first, second)))]);
-    await this.#send(sponsor, change("grant", first, second));
+    await this.#sendBad("malformed", sponsor, change("grant", first, second));
   }
 
   read() {
