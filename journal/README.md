@@ -38,6 +38,7 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [overload-that-ends](overload-that-ends.md): why a flood cut throughput to a third, one budget for clients and the backlog, and what the whole scenario carries.
 - [http-admission](http-admission.md): eleven limiters become a budget of memory and fair turns.
 - [mining-at-the-peak](mining-at-the-peak.md): why the mined chain collapsed at 1,000 transfers a second, and what each remedy is worth.
+- [pressure](pressure.md): how a node knows that it is starved, and what it then does without.
 - [the-switch-on-full-processors](the-switch-on-full-processors.md): upkeep that grew until the handoff, the first payload, and why mining does not count.
 - [stopgaps](stopgaps.md): what a miner hashes while its engine works.
 
@@ -150,6 +151,8 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [grants](grants.md): other keys act for an account, and seven things that the prototype had wrong.
 - [wallet](wallet.md): a static page whose key is a passkey's, and what a link or a node could have made it do.
 - [refunds](refunds.md): a refund that reads the ledger first, and a bundle that callers share.
+- [movements](movements.md): one row for the books, refunds that wait for no fresh block, and a search that missed its second.
+- [the-proxy](the-proxy.md): proof for any language, and connections that last.
 - [a-tills-calls](a-tills-calls.md): waiting for one reference, requests that expire, and a clock that only moves forward.
 - [payrolls](payrolls.md): equal rows, and signing 100,000 as they are sent.
 - [batches-in-the-libraries](batches-in-the-libraries.md): when a batch goes to a second node, and receipts for a backlog.
