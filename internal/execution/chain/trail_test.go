@@ -324,7 +324,9 @@ func TestAPowerCutAtAnyWriteLeavesATrailingChainThatGoesOn(t *testing.T) {
 		if height > c.terminal+1 {
 			check(t, node.Seal(c.blocks[height].Header.Hash()))
 			node.MustFollow(c.blocks[height], c.blocks[height-1])
+			cuts.mu.Lock() // A flush may be writing.
 			finalAt[len(cuts.all)] = uint64(height - 1)
+			cuts.mu.Unlock()
 		}
 	}
 	node.Close()
