@@ -36,6 +36,8 @@ func simulateVotesCommand() *cobra.Command {
 	flags.BoolVar(&config.Policy.Downlinks, "downlinks", config.Policy.Downlinks, "have group aggregators carry blocks and certificates")
 	flags.IntVar(&config.BlockBytes, "block-bytes", 0, "pass blocks of this size from node to node (default: they take 300 to 800 ms)")
 	flags.IntVar(&config.UplinkMbit, "uplink-mbit", 0, "what each node can send in a second (default no limit)")
+	flags.IntVar(&config.StarvedPercent, "starved", 0, "percent of nodes that wait for the processor whenever they wake")
+	flags.DurationVar(&config.StarvedWait, "starved-wait", config.StarvedWait, "how long they wait, on average")
 	flags.Uint64Var(&config.Seed, "seed", config.Seed, "draws the keys, links and faults")
 	flags.IntVar(&config.Nodes, "nodes", config.Nodes, "nodes in all")
 	flags.IntVar(&config.Hosts, "hosts", 0, "nodes that hold validators (default 47% of nodes)")

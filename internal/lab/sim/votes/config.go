@@ -54,6 +54,9 @@ type Config struct {
 	BlockBytes int
 	// UplinkMbit, unless zero, limits what each node sends in a second.
 	UplinkMbit int
+	// StarvedPercent of the nodes wait for the processor whenever they wake, for StarvedWait on average.
+	StarvedPercent int
+	StarvedWait    time.Duration
 }
 
 // DefaultConfig returns a network with the proportions of the real one: 1,500
@@ -62,7 +65,7 @@ func DefaultConfig(nodes int) Config {
 	return Config{
 		Seed: 1, Nodes: nodes, Hosts: min(max(nodes*1500/3200, 1), 1500), Validators: 1500, Online: 1380,
 		Rest: Dead, Design: AsBuilt, Policy: route.DefaultPolicy(), Slots: 30,
-		LinkMin: 100 * time.Millisecond, LinkMax: 400 * time.Millisecond,
+		LinkMin: 100 * time.Millisecond, LinkMax: 400 * time.Millisecond, StarvedWait: 100 * time.Millisecond,
 	}
 }
 
@@ -78,6 +81,8 @@ func (c Config) check() error {
 		return fmt.Errorf("the designs are %s, %s, %s and %s, not %q", AsBuilt, OneLevel, TwoLevels, Gossiped, c.Design)
 	case c.BlockBytes < 0 || c.UplinkMbit < 0:
 		return errors.New("a block's size and an uplink's rate cannot be negative")
+	case c.StarvedPercent < 0 || c.StarvedPercent > 100 || c.StarvedWait < 0:
+		return errors.New("between 0 and 100% of nodes may be starved, and their wait cannot be negative")
 	case c.Slots < 1 || c.LinkMin < 0 || c.LinkMax < c.LinkMin:
 		return errors.New("a run needs a slot, and a range of link delays from low to high")
 	}

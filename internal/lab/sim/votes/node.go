@@ -18,6 +18,7 @@ type node struct {
 	members beacon.Bitmap // Nil unless it is a host.
 	conduct Conduct       // Empty if honest.
 	forges  bool
+	starved bool
 	router  *route.Router
 
 	neighbours []route.Peer
@@ -46,6 +47,9 @@ func (n *node) honest() bool { return n.conduct == "" }
 func (n *node) spend(work duration) { n.clock, n.cost.busy = n.clock+work, n.cost.busy+work }
 
 func (n *node) do(work func()) {
+	if n.starved && n.clock < n.world.now {
+		n.clock = n.world.now + duration(n.world.random.ExpFloat64()*float64(n.world.StarvedWait))
+	}
 	n.clock = max(n.clock, n.world.now)
 	n.router.SetTime(uint64(n.clock.Milliseconds()))
 	work()

@@ -115,7 +115,7 @@ func (w *world) populate() (err error) {
 	roster := route.NewRoster(w.committee, make([]wire.Hash, w.Validators), hosts)
 	for i := range w.Nodes {
 		n := &node{world: w, index: i, peer: peerOf(i), links: make(map[route.Peer]duration), banned: make(map[route.Peer]bool)}
-		if i < w.Hosts {
+		if n.starved = i*w.StarvedPercent%100 >= 100-w.StarvedPercent; i < w.Hosts {
 			n.members = w.committee.Pick(hosts[i].Keys)
 		}
 		n.router = route.New(route.Config{
