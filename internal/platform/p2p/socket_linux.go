@@ -5,7 +5,10 @@ import (
 	"net"
 	"os"
 	"syscall"
+	"time"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 // A socket makes its own system calls. Package net tells the runtime of each, in case it blocks, and that wakes the
@@ -13,8 +16,9 @@ import (
 type socket struct {
 	net.Conn
 
-	raw    syscall.RawConn
-	holder *holder
+	raw        syscall.RawConn
+	holder     *holder
+	congestion congestion
 
 	// The rest is for the connection's one reader.
 	hold      *hold
@@ -83,6 +87,7 @@ func (s *socket) joinHold(fd uintptr) bool {
 func (s *socket) Write(p []byte) (written int, err error) {
 	var errno syscall.Errno
 	err = s.raw.Write(func(fd uintptr) (done bool) {
+		s.congestion.review(int(fd), time.Now())
 		for errno = 0; errno == 0 && written < len(p); {
 			var n int
 			n, errno = transfer(syscall.SYS_WRITE, fd, p[written:])
@@ -94,4 +99,16 @@ func (s *socket) Write(p []byte) (written int, err error) {
 		err = os.NewSyscallError("write", errno)
 	}
 	return written, err
+}
+
+func (s *socket) Unsent() int { return s.queued(unix.SIOCOUTQNSD) }
+func (s *socket) Unread() int { return s.queued(unix.SIOCINQ) }
+
+// queued is zero for a socket that is closed.
+func (s *socket) queued(request uintptr) int {
+	var bytes int32
+	_ = s.raw.Control(func(fd uintptr) {
+		_, _, _ = syscall.RawSyscall(syscall.SYS_IOCTL, fd, request, uintptr(unsafe.Pointer(&bytes)))
+	})
+	return int(bytes)
 }

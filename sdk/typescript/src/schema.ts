@@ -1216,6 +1216,14 @@ export interface components {
         } & {
             [key: string]: unknown;
         };
+        Heard: {
+            /** @description The hash of the node's beacon genesis. */
+            genesis: string;
+            /** @description A bit for each of its validators, lowest first, which is set if that has been heard in the last day. */
+            validators: string;
+        } & {
+            [key: string]: unknown;
+        };
         HistoryGap: {
             /** Format: int64 */
             below_height: number;
@@ -1383,12 +1391,22 @@ export interface components {
              * @description Of the differing peers, those that this node chose.
              */
             chosen_differing: number;
-            /** @description TCP's, on the engine's newest connection. The node asks for bbr, which copes best with loss. */
+            /** @description TCP's, on a connection of the engine's that loses packets. The node asks for bbr, which copes best with loss. */
             congestion_control?: string;
+            /**
+             * Format: int64
+             * @description The engine's connections whose far end it reaches by UDP too.
+             */
+            datagram_links?: number;
             /** @description Upgraded peers with other settings than this node's. */
             differing: components["schemas"]["DifferingPeer"][];
             /** Format: int64 */
             old_rules: number;
+            /**
+             * Format: int64
+             * @description Those of them that use datagrams now, because packets are being lost.
+             */
+            protected_links?: number;
             /** Format: int64 */
             total: number;
         } & {
@@ -1476,6 +1494,7 @@ export interface components {
              * @description Whose set was called. A node that is behind calls an old one.
              */
             era: number;
+            heard?: components["schemas"]["Heard"];
             /** @description All that are not ready. */
             laggards: components["schemas"]["RollGroup"][];
             /** @description Has that file's handoff settings, and is not absent. */
