@@ -19,7 +19,7 @@ import (
 
 var (
 	errNothingToCarry = errors.New("an empty block can wait")
-	errOvertaken      = errors.New("this node was late, and a backup has already made the round's block")
+	errOvertaken      = errors.New("this node was late, and the round has gone to a backup")
 )
 
 // propose makes the block for one of our turns. It runs beside the driver's goroutine, which
@@ -78,7 +78,7 @@ func (d *Driver) assemble(ctx context.Context, proposal core.Propose) (*beacon.B
 	d.deposits.check(payload)
 	var block *beacon.Block
 	refusal, err := query(ctx, d, func() (err error) {
-		if d.core.Overtaken(proposal) {
+		if d.core.Overtaken(proposal) || d.core.MissesDeadline(proposal, payload) {
 			return errOvertaken
 		}
 		block, err = d.core.Assemble(proposal, reveal, payload, d.config.Signal)

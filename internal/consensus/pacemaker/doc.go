@@ -12,6 +12,7 @@
 //	pace.go        how soon after its parent a block is made
 //	slack.go       longer waits on a node that is busy
 //	propose.go     when one of the node's own blocks is made, kept waiting or dropped
+//	deadline.go    when it is too late for one, by the quorum's time
 //	sizelimit.go   how many transfers it takes
 //	patience.go    how long a vote waits for a better block
 package pacemaker

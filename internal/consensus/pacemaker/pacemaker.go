@@ -41,6 +41,8 @@ type Pacemaker struct {
 	raisedIn beacon.Turn
 	// heldIn is when it first held back a vote there, or zero.
 	heldIn beacon.Turn
+	// roundTurns are how long the last few payloads took, from their dates to their notarizations.
+	roundTurns lastFew[beacon.Turn]
 
 	attendance attendance
 	pace       pace

@@ -74,6 +74,7 @@ func (p *Pacemaker) NoteFinalization(position beacon.Position) {
 
 // NoteNotarized is told of the block whose notarization ends the node's round.
 func (p *Pacemaker) NoteNotarized(b *Block) {
+	p.noteRound(b)
 	if afterACut := b.Full && b.Transfers <= WholeTransfersMax; afterACut || !b.hasPayload {
 		return
 	}

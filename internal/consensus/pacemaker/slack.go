@@ -6,7 +6,7 @@ import "github.com/larchmont-pay/larchmont/protocol/beacon"
 //
 // When processors are full every block is late. If backups kept to their usual times, each round would have
 // rivals, each rival would cost as much as the block that wins, and the next round would be later still. So a node whose
-// own engine is slow takes its peers' to be slow too, and adds *slack* to each of its waits for them.
+// own engine is slow takes its peers' to be slow too, unless their votes show otherwise, and adds *slack* to each of its waits for them.
 //
 // The measure is the node's own time to execute a payload that it holds whole. A proposer cannot lengthen that by
 // sending its block late or in parts, as it could any measure of arrivals. Nor can it by a large block, since the time
@@ -56,6 +56,9 @@ func (p *Pacemaker) NoteExecution(b *Block, tookMs uint64) {
 // slackTurns is zero on a node that has time to spare. It goes by the second slowest payload, so that one hiccup of
 // the disk adds nothing, and one quick payload among slow ones takes nothing away.
 func (p *Pacemaker) slackTurns() beacon.Turn {
+	if p.isFarFromAPromptQuorum() {
+		return p.slack.stalled // If this node is slow, it is alone in that.
+	}
 	var slowest, second beacon.Turn
 	for _, turns := range p.slack.turns {
 		slowest, second = max(slowest, turns), max(second, min(slowest, turns))

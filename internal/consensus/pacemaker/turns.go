@@ -182,7 +182,7 @@ func (p *Pacemaker) WindowOf(parent *Block, position beacon.Position, rank beaco
 		// The parent may have come at the very end of the turn in which it was ready.
 		return Window{Rank: rank, From: from, Until: max(from, parent.ReadyIn+1) + BriskWindowTurns}
 	case expected:
-		return Window{Rank: rank, From: from, Until: latest + WindowTurns + p.largeBlockTurns(parent) + p.slackTurns()}
+		return Window{Rank: rank, From: from, Until: p.wholeWindowEnd(parent, latest)}
 	case rank < beacon.Ranks && p.mayPassOver(task.Proposer):
 		return Window{Rank: rank, From: from, Until: from}
 	case parent.Transfers > 0: // No proposer waits for something to carry.
@@ -190,6 +190,10 @@ func (p *Pacemaker) WindowOf(parent *Block, position beacon.Position, rank beaco
 	default:
 		return Window{Rank: rank, From: from, Until: latest + 1}
 	}
+}
+
+func (p *Pacemaker) wholeWindowEnd(parent *Block, from beacon.Turn) beacon.Turn {
+	return from + WindowTurns + p.largeBlockTurns(parent) + p.slackTurns()
 }
 
 // afterGap puts a turn off until even the slowest pace would have a child of b made.
