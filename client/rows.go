@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -41,18 +42,26 @@ type rowRead struct {
 
 func (c *Client) readRow(ctx context.Context, row ledger.Row) (rowRead, error) {
 	return fresh(ctx, c, time.Now(), func(ctx context.Context, node Node) (rowRead, uint64, error) {
-		read, err := c.readRowAt(ctx, node, row)
+		read, err := c.readRowAt(ctx, node, row, "")
 		return read, read.at.TimeMs, err
 	})
 }
 
-// readRowAt may give an old block.
-func (c *Client) readRowAt(ctx context.Context, node Node, row ledger.Row) (read rowRead, _ error) {
-	proof, err := getAged[rest.BalanceProof](ctx, c, node, fmt.Sprintf("/v1/rows/%s/proof", wire.Hash(row)), "")
+// readRowAt may give an old block, but none from before this client's last payment.
+func (c *Client) readRowAt(ctx context.Context, node Node, row ledger.Row, query string) (read rowRead, _ error) {
+	proof, err := getAged[rest.BalanceProof](ctx, c, node, fmt.Sprintf("/v1/rows/%s/proof", wire.Hash(row)), query)
 	if err == nil && c.trusting {
 		read.leaf, read.at, err = receipt.OpenRow(row, &proof)
 	} else if err == nil {
 		read.leaf, read.at, err = c.verifier.VerifyRow(ctx, node, row, &proof)
 	}
-	return read, err
+	return read, cmp.Or(err, c.checkWritten(read.at))
+}
+
+// checkWritten refuses an answer that a node should have held back. Its status does not show that, since a proof may trail it.
+func (c *Client) checkWritten(at rest.BlockRef) error {
+	if at.Height < c.written.Load() {
+		return errBehind
+	}
+	return nil
 }

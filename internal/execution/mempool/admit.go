@@ -97,7 +97,9 @@ func (p *Pool) CheckAll(transfers []*ledger.Transfer) ([]*Checked, []error) {
 // expired. One that is already waiting or included is no error, and is kept too: its client may have lost its first node.
 // It never waits for the disk, so call [Pool.Sync] before answering.
 func (p *Pool) SubmitAll(subnet uint64, all []*Checked) []error {
-	nowMs, items, errs := p.config.Clock.NowMs(), make([]item, len(all)), make([]error, len(all))
+	memory := spareItems.Take(len(all))
+	defer spareItems.Return(memory)
+	nowMs, items, errs := p.config.Clock.NowMs(), *memory, make([]error, len(all))
 	fresh := make([]*item, 0, len(all))
 	p.mu.Lock()
 	for i, c := range all {
@@ -144,7 +146,7 @@ func (p *Pool) adopt(e *item) error {
 }
 
 func (p *Pool) mayKeep(e *item) bool {
-	return p.kept.byID[p.kept.key(e.id)] == 0 && p.kept.hasRoom(e.transfer.Payer, e.own.Subnet, p.outbids(e.bucket))
+	return p.kept.byID.at(p.kept.key(e.id)) == 0 && p.kept.hasRoom(e.transfer.Payer, e.own.Subnet, p.outbids(e.bucket))
 }
 
 // screen applies the rules that cost nothing. There is no slack for an expiry that is too far: until a block

@@ -3,12 +3,16 @@ package peers
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/compactblock"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
@@ -241,5 +245,56 @@ func TestABlockThatOvertakesItsParentWaitsWhileOnlyTheParentIsFetched(t *testing
 			t.Error("the block was not passed on")
 		}
 		node.WantHead(mined[1])
+	})
+}
+
+func TestOfSiblingsThatWaitTogetherOnlyTheBestIsExecuted(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		network := chaintest.NewNetwork(t)
+		var moves atomic.Int32
+		node := network.Node(nil, func(config *chain.Config) { config.OnHeadChange = func(chain.HeadChange) { moves.Add(1) } })
+		maker := network.Node(nil)
+		first, _ := largeBlock(network, maker)
+		node.Take(first)
+		moves.Store(0)
+		transfers := make([]ledger.Transfer, compactblock.WholeMax+1)
+		for i := range transfers {
+			transfers[i] = network.Pay(0, network.Address(1), 1)
+		}
+		// A later block is easier, and so lighter.
+		best, worse := maker.Mine(first, transfers...), maker.Make(ledger.KindWork, first, 8*chaintest.BlockTimeMs, transfers...)
+		set := newSet(t, node)
+		executeWorse, executeBest := set.Hold(worse), set.Hold(best)
+		done := make(chan error)
+		go func() { done <- executeWorse(t.Context()) }()
+		synctest.Wait()
+		if err := errors.Join(executeBest(t.Context()), <-done); err != nil {
+			t.Fatal(err)
+		}
+		if node.WantHead(best); moves.Load() != 1 || !node.Has(worse.Header.Hash()) {
+			t.Errorf("the head moved %d times, and the other block is stored: %t", moves.Load(), node.Has(worse.Header.Hash()))
+		}
+	})
+}
+
+func TestOnlyANodeUnderPressureThatDoesNotMineWaitsForSiblingsAndNotNearTheHandoff(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		network := chaintest.NewNetwork(t)
+		block, _ := largeBlock(network, network.Node(nil))
+		for _, c := range []struct {
+			pressed, mines bool
+			terminalAt     uint64
+			waits          bool
+		}{{true, false, 50, true}, {false, false, 50, false}, {true, true, 50, false}, {true, false, 3, false}} {
+			node := network.Node(chaintest.ThresholdAt(c.terminalAt))
+			set, began := newSet(t, node), time.Now()
+			set.underPressure, set.mines = func() bool { return c.pressed }, c.mines
+			if err := set.Hold(block)(t.Context()); err != nil {
+				t.Fatal(err)
+			}
+			if node.WantHead(block); time.Since(began) > 0 != c.waits || time.Since(began) > siblingWaitMax {
+				t.Errorf("%+v: it waited %v", c, time.Since(began))
+			}
+		}
 	})
 }
