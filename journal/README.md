@@ -32,6 +32,8 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [short-of-cpu](short-of-cpu.md): what a starved network does, and what it still cannot.
 - [late-proposers](late-proposers.md): a proposer that has been overtaken drops its block.
 - [rival-blocks](rival-blocks.md): a vote waits for a better block that is announced, and other ways to keep to one block a round.
+- [a-late-proposers-deadline](a-late-proposers-deadline.md): a slow proposer drops its block by the quorum's time; and when a group's sum should leave.
+- [parity](parity.md): an erasure code behind each compact block, so that votes do not wait for its last transfers.
 - [room-in-seconds](room-in-seconds.md): blocks sized by time, why the median round fails, and a long round that is no cut.
 - [overload-at-the-api](overload-at-the-api.md): saying `busy` in time, and letting callers go.
 - [one-throttle](one-throttle.md): taking only what blocks carry, among any number of nodes.

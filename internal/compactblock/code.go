@@ -19,7 +19,7 @@ const (
 	shardBytes, lengthBytes = 192, 2
 	// A code over bytes has 256 shards at most. One over pairs of bytes would need 64 MB of tables.
 	stripeDataMax, stripeParityMax = 224, 32
-	// parityShardsMax is 14 KB. Half as many again would gain 60 ms, and not fit an aggregator's budget (journal/parity.md).
+	// parityShardsMax is 14 KB. Half as many again would gain about 50 ms, and not fit an aggregator's budget (journal/parity.md).
 	parityShardsMax = 72
 	// stripesMax is where each has too little parity to help. Blocks that large come of a backlog, which has had time to spread.
 	stripesMax = 12
