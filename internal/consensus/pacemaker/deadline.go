@@ -43,7 +43,9 @@ func (p *Pacemaker) isFarFromAPromptQuorum() bool {
 // backup is about to begin. Only the first rank that looks online has a deadline, so a round loses one window at most.
 // A large block has none, since the backup's would take as long to build.
 func (p *Pacemaker) MissesDeadline(parent *Block, own *beacon.Header, transfers uint32) bool {
-	if own.Position != p.chain.Position() || transfers >= TransfersPerTurn || !p.isFarFromAPromptQuorum() {
+	// An era is opened by a finalization, and nobody's window begins before that.
+	followsNotarization := own.Position == p.chain.Position() && own.Position == parent.position.NextRound()
+	if !followsNotarization || transfers >= TransfersPerTurn || !p.isFarFromAPromptQuorum() {
 		return false
 	}
 	due := p.RankDueTurn(parent, own)

@@ -68,6 +68,14 @@ func TestEverNewerBlocksOfAClosedEraDoNotKeepTheNextFromOpening(t *testing.T) {
 	})
 }
 
+// An era's first round begins with a finalization, a whole trip of votes after any other would.
+func TestNoPromptProposerMissesItsDeadlineAsErasChange(t *testing.T) {
+	s := newSiegeOfShortEras(t, 2, 2000)
+	if s.run(700); s.position.Era < 12 || s.counts["blocks that missed their deadline"] > 0 {
+		t.Errorf("%d did in %d eras", s.counts["blocks that missed their deadline"], s.position.Era)
+	}
+}
+
 // In the round in which the schedule changes, one rank has two proposers. The victim favours the hostile one's block,
 // which is the later. Only the rest know that it is doubled, and they favour the honest one's.
 func TestADoublingIsOfferedThoughTheHeadHasTheSameRank(t *testing.T) {
