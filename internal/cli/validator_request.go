@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"strings"
@@ -38,9 +39,13 @@ func (s staking) request(cmd *cobra.Command, chosen []string, orders func(stakin
 	if err != nil {
 		return err
 	}
-	// They have no reference and no time, so one that is printed again is the same, and `pay` pays it only once.
+	// A deposit or an exit has no reference and no time, so one that is printed again is the same, and `pay` pays it only once.
+	// A stay wears off, so each has a reference of its own.
 	requests := make([]string, len(asked))
 	for i, order := range asked {
+		if _, isStay := (&ledger.Transfer{Payer: s.ownerAddress, Payee: order.Payee, Memo: order.Memo}).Stay(); isStay {
+			_, _ = rand.Read(order.Reference[:]) // It never fails.
+		}
 		requests[i] = order.Request(s.chainID)
 	}
 	fmt.Fprintln(cmd.ErrOrStderr(), "Nothing was sent. The owner pays each of these with `larchmont validator pay REQUEST --key FILE`.")
@@ -122,7 +127,8 @@ func explainStakeRequest(uri string, chainID wire.Hash, owner ledger.Address) (s
 	if key, isExit := registry.ParseExit(asked); isExit {
 		return fmt.Sprintf("This retires validator %s, if it is yours.", key), nil
 	} else if key, isStay := asked.Stay(); isStay {
-		return fmt.Sprintf("This keeps validator %x in the set for 90 days, if it is yours, even if it is silent.", key), nil
+		return fmt.Sprintf("This keeps validator %x in the set for 90 days, if it is yours, even if it is silent. "+
+			"A request that was paid before adds no days, so get a new one each time.", key), nil
 	}
 	if order.Payee != ledger.StakingAccount {
 		return "", fmt.Errorf("this is no deposit, and no exit for %s: it would give %s to %s", owner, order.Amount, order.Payee)

@@ -1,7 +1,10 @@
 package cli
 
 import (
+	"encoding/json"
 	"errors"
+	"net/http"
+	"net/http/httptest"
 	"regexp"
 	"strings"
 	"testing"
@@ -12,6 +15,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/keystore"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
 
 // newSignersHome makes the home h, with one key.
@@ -80,5 +84,32 @@ func TestADepositIsRefusedIfTheHomeLacksAnyKeyThatItNames(t *testing.T) {
 	held, _, _ := strings.Cut(succeed(t, "validator create --home h"), "\n")
 	for _, payer := range []string{"--key owner.key", "--owner " + owner} {
 		refuse(t, "validator deposit --home h --validator "+held+","+absent+" "+payer, "does not hold validator "+absent)
+	}
+}
+
+// A stay lasts 90 days, so a provider that cannot be heard for longer must ask for another.
+func TestEachRequestForAStayIsPaidOnceAndALaterOneIsPaidToo(t *testing.T) {
+	till, _ := enterTill(t)
+	key := bls.GenerateKey().PublicKey()
+	customer, _ := ledger.ParseAddress(succeed(t, "keys new customer.key"))
+	public := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var answer any = rest.Status{ChainID: till.chainID, Rules: rest.RulesUpgraded, Phase: rest.PhaseStaked}
+		if r.URL.Path == "/v1/validators" {
+			answer = rest.Validators{Validators: []rest.Validator{{Key: key[:], Owner: customer, Stage: "active", RetiresFromMs: new(uint64(1))}}}
+		}
+		_ = json.NewEncoder(w).Encode(answer)
+	}))
+	defer public.Close()
+	for verb, want := range map[string]int{"exit": 1, "stay": 2} {
+		before := till.expect(applies)
+		for range 2 {
+			text := succeed(t, "validator "+verb+" --network network.json --node "+public.URL+" --owner "+customer.String()+" --validator "+key.String())
+			for range 2 {
+				succeed(t, "validator pay --key customer.key "+regexp.MustCompile(`larchmont:\S+`).FindString(text))
+			}
+		}
+		if paid := till.expect(applies) - before; paid != want {
+			t.Errorf("two requests to %s made %d payments, want %d", verb, paid, want)
+		}
 	}
 }
