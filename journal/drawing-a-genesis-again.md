@@ -9,8 +9,9 @@ The new file `replaces` the old as a desertion does, so the stores, the handshak
 | Question | Chosen | Not chosen, and why |
 |---|---|---|
 | How the file says who is left out | It does not. Its validators show that, and `redrawn` bounds the choice to the deposits that the old genesis counted | A bitmap of deposits says the same twice. With no bound, signers could pass over newcomers, whom no node can have heard |
-| Who has been heard | Whoever voted or signed a host record in the last day. While no votes are counted, any record | The record's date alone. A host signs one only when it starts or its settings change |
+| Who has been heard | Whoever voted or signed a host record in the last day. In a stall that day ends when votes were last counted, and if none ever were, any record counts | Any record in any stall: votes stop on the old chain as others leave it, so late nodes heard the absent again, and refused the honest file. The record's date alone. A host signs one only when it starts or its settings change |
 | When a node refuses | When over a twentieth of the stake that it has heard is left out | At a single validator. Installs take days, so among hundreds of absent ones some will return meanwhile. Late nodes would then refuse a file that early ones had taken, and anyone with one stake could bring that about |
+| What a second drawing is judged by | The rolls of the last day, under either genesis. It waits for the roll of the one that it replaces | The newest roll alone. A model that tested this found that it begins empty, so two files in a row could leave out anyone |
 | The deposit block, in a stall | The old one | The head's, which a node that hears a third or less does not serve |
 
 `TestTheBeaconGenesisIsDrawnAgainWithoutAbsentDepositorsAndTheRestStakeNothingMore` plays it on real processes, under load, through to the refund.

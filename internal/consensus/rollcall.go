@@ -29,9 +29,10 @@ type lastRoll struct {
 	hosts     int
 	signalled ledger.Amount
 
-	genesis  wire.Hash
-	founders []network.Validator
-	votedMs  []uint64 // When each of those was last found voting.
+	genesis   wire.Hash
+	founders  []network.Validator
+	votedMs   []uint64 // When each of those was last found voting.
+	countedMs uint64   // When anyone was.
 }
 
 // cardOf is what a node says of itself for the roll call.
@@ -75,10 +76,13 @@ func (n *node) roll(view *driver.View, votes *aggregation.Status) *rollcall.Roll
 	return roll
 }
 
-// heardLately picks the founders that have voted or signed a host record in the last day. While no votes are counted at all, an
-// older record counts too, since its host may have run ever since.
+// heardLately picks the founders that have voted or signed a host record in the last day. That day ends when votes were last
+// counted, since nothing shows who has gone in a stall. If none ever were, any record counts.
 func (l *lastRoll) heardLately(roll *rollcall.Roll, hosts directory.Roll, answers []rollcall.Answer) beacon.Bitmap {
 	const dayMs = 24 * 3_600_000
+	if roll.VotesHeard {
+		l.countedMs = roll.TakenAtMs
+	}
 	lately := beacon.NewBitmap(len(l.founders))
 	for i, v := range l.founders {
 		place, member := hosts.Committee.Index(v.Key)
@@ -89,7 +93,7 @@ func (l *lastRoll) heardLately(roll *rollcall.Roll, hosts directory.Roll, answer
 			l.votedMs[i] = roll.TakenAtMs
 		}
 		heardMs := max(l.votedMs[i], hosts.Answers[place].DatedMs)
-		if heardMs > 0 && (!roll.VotesHeard || heardMs > roll.TakenAtMs-dayMs) {
+		if heardMs > max(l.countedMs, dayMs)-dayMs {
 			lately.Add(i)
 		}
 	}

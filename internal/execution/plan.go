@@ -67,7 +67,7 @@ func (n *node) install(revision *network.Revision) error {
 		return err
 	}
 	if contact := n.engine.Contact(); contact != nil {
-		if err := contact.Report.Roll.CheckRedraw(n.chain.Settings(), revision.Handoff()); err != nil {
+		if err := n.witness.CheckRedraw(contact.Report.Roll, n.chain.Settings(), revision.Handoff()); err != nil {
 			return err
 		}
 	}

@@ -43,6 +43,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/sockets"
 	"github.com/larchmont-pay/larchmont/internal/platform/tuning"
 	"github.com/larchmont-pay/larchmont/internal/revisions"
+	"github.com/larchmont-pay/larchmont/internal/rollcall"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
@@ -61,7 +62,8 @@ type node struct {
 	refusal atomic.Pointer[rest.Refusal] // Of the last network file that was refused.
 	// notFollowed is why the node has not installed the newest file by itself. Either pointer or error may be nil.
 	notFollowed atomic.Pointer[error]
-	isolated    atomic.Bool  // See [node.noteIsolation].
+	isolated    atomic.Bool // See [node.noteIsolation].
+	witness     rollcall.Witness
 	templates   atomic.Int32 // Those that are being built.
 	metrics     *prometheus.Registry
 	closers     []func() error // Run last first.

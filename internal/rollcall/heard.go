@@ -1,7 +1,10 @@
 package rollcall
 
 import (
+	"errors"
 	"fmt"
+	"maps"
+	"sync"
 
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
@@ -28,23 +31,37 @@ func Heard(heard rest.Heard, genesis *network.Beacon) map[bls.PublicKey]bool {
 	return keys
 }
 
+// A Witness judges the files that draw a node's beacon genesis again. Each drawing starts a new roll, so it remembers the rolls
+// of the last day: signers could otherwise leave out with a second file those whom the first had to keep.
+type Witness struct {
+	mu      sync.Mutex
+	heardMs map[network.Validator]uint64 // When a roll last had each as heard.
+}
+
 // CheckRedraw refuses a section that draws the beacon genesis again without validators who are there, since its signers
-// could otherwise keep only their friends. A node that has no roll, which is then nil, cannot tell.
-func (r *Roll) CheckRedraw(old, next *network.Handoff) error {
-	if r == nil || !next.Redraws(old) {
+// could otherwise keep only their friends. A node that has had no roll, which is then nil, cannot tell.
+func (w *Witness) CheckRedraw(roll *Roll, old, next *network.Handoff) error {
+	if !next.Redraws(old) {
 		return nil
 	}
-	heard, seated := Heard(r.Heard, old.Beacon), map[bls.PublicKey]bool{}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	switch {
+	case roll != nil && roll.Heard.Genesis == old.BeaconHash():
+		w.note(roll, old.Beacon)
+	case w.heardMs != nil, roll != nil && !roll.Heard.Genesis.IsZero():
+		// That process can empty its store only for the genesis that comes next, so it must not miss one.
+		return errors.New("the consensus process has not yet called the roll of the beacon genesis that this file draws again; " +
+			"see that it runs, and install the file in a minute")
+	}
+	seated := map[network.Validator]bool{}
 	for _, v := range next.Beacon.Validators {
-		seated[v.Key] = true
+		seated[v] = true
 	}
 	var all, leftOut ledger.Amount
 	var example bls.PublicKey
-	for _, v := range old.Beacon.Validators {
-		if !heard[v.Key] {
-			continue
-		}
-		if all += v.Stake; !seated[v.Key] {
+	for v := range w.heardMs {
+		if all += v.Stake; !seated[v] {
 			leftOut, example = leftOut+v.Stake, v.Key
 		}
 	}
@@ -53,4 +70,19 @@ func (r *Roll) CheckRedraw(old, next *network.Handoff) error {
 			"tell the file's signers, and see `larchmont handoff roll-call`", 100*float64(leftOut)/float64(all), example)
 	}
 	return nil
+}
+
+// note adds those whom a roll has heard, and forgets those whom none has for a day.
+func (w *Witness) note(roll *Roll, genesis *network.Beacon) {
+	const dayMs = 24 * 3_600_000
+	if w.heardMs == nil {
+		w.heardMs = map[network.Validator]uint64{}
+	}
+	maps.DeleteFunc(w.heardMs, func(_ network.Validator, ms uint64) bool { return ms+dayMs <= roll.TakenAtMs })
+	heard := Heard(roll.Heard, genesis)
+	for _, v := range genesis.Validators {
+		if heard[v.Key] {
+			w.heardMs[v] = roll.TakenAtMs
+		}
+	}
 }

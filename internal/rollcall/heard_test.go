@@ -19,10 +19,10 @@ func TestARedrawnGenesisMayLeaveOutTheUnheardAndATwentiethOfTheRest(t *testing.T
 	roll := &Roll{Heard: rest.Heard{Genesis: first.Beacon.Hash(), Validators: wire.Bytes(beacon.NewBitmap(4, 0, 1, 2))}}
 	for kept, taken := range map[int]bool{3: true, 2: true, 1: false} {
 		next := &network.Handoff{Beacon: &network.Beacon{Validators: first.Beacon.Validators[:kept]}, Replaces: new(first.AsRedrawn())}
-		if err := roll.CheckRedraw(first, next); (err == nil) != taken {
+		if err := new(Witness).CheckRedraw(roll, first, next); (err == nil) != taken {
 			t.Errorf("with the first %d kept: %v", kept, err)
 		}
-		if err := roll.CheckRedraw(next, next); err != nil {
+		if err := new(Witness).CheckRedraw(roll, next, next); err != nil {
 			t.Errorf("a later file with the same genesis: %v", err)
 		}
 	}

@@ -1,0 +1,80 @@
+package rollcall
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/network"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+const hourMs = 3_600_000
+
+func hundredFounders() *network.Handoff {
+	first := &network.Handoff{Beacon: new(network.Beacon)}
+	for i := range byte(100) {
+		first.Beacon.Validators = append(first.Beacon.Validators, network.Validator{Key: bls.PublicKey{i}, Stake: 10})
+	}
+	return first
+}
+
+// drawn keeps the first few.
+func drawn(old *network.Handoff, kept int) *network.Handoff {
+	genesis := &network.Beacon{TimeMs: old.Beacon.TimeMs + 1, Validators: slices.Clone(old.Beacon.Validators[:kept])}
+	return &network.Handoff{Beacon: genesis, Replaces: new(old.AsRedrawn())}
+}
+
+// rollOf has heard the first few.
+func rollOf(section *network.Handoff, heard int, hour uint64) *Roll {
+	bits := beacon.NewBitmap(len(section.Beacon.Validators))
+	for i := range heard {
+		bits.Add(i)
+	}
+	return &Roll{TakenAtMs: hour * hourMs, Heard: rest.Heard{Genesis: section.Beacon.Hash(), Validators: wire.Bytes(bits)}}
+}
+
+func TestTwoDrawingsInADayLeaveOutNoMoreThanOneCould(t *testing.T) {
+	first := hundredFounders()
+	if new(Witness).CheckRedraw(rollOf(first, 100, 1), first, drawn(first, 10)) == nil {
+		t.Fatal("one drawing kept only the signers' friends")
+	}
+	second := drawn(first, 96)
+	for name, c := range map[string]struct {
+		roll  *Roll
+		kept  int
+		taken bool
+	}{
+		"only the friends have been heard on the new chain": {rollOf(second, 10, 2), 10, false},
+		"each leaves out under a twentieth":                 {rollOf(second, 96, 2), 92, false},
+		"both together do":                                  {rollOf(second, 10, 2), 95, true},
+		"the rest have not come in a day":                   {rollOf(second, 10, 25), 10, true},
+		"the consensus process is still on the first":       {rollOf(first, 100, 2), 96, false},
+		"the consensus process is between the two":          {nil, 96, false},
+	} {
+		var w Witness
+		if err := w.CheckRedraw(rollOf(first, 100, 1), first, second); err != nil {
+			t.Fatal(err)
+		}
+		if err := w.CheckRedraw(c.roll, second, drawn(second, c.kept)); (err == nil) != c.taken {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+// A lower least stake admits an earlier deposit for a key, which was too small, and so refunds the one that was seated.
+func TestAKeyThatIsSeatedWithAnotherDepositCountsAsLeftOut(t *testing.T) {
+	first := hundredFounders()
+	for stake, taken := range map[uint64]bool{10: true, 1: false} {
+		next := drawn(first, 100)
+		for i := range 50 {
+			next.Beacon.Validators[i].Stake = ledger.Amount(stake)
+		}
+		if err := new(Witness).CheckRedraw(rollOf(first, 100, 1), first, next); (err == nil) != taken {
+			t.Errorf("with stakes of %d: %v", stake, err)
+		}
+	}
+}
