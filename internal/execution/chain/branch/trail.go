@@ -48,6 +48,9 @@ func CheckState(history *archive.Archive, record *archive.Record, accounts *stat
 			break
 		}
 		block := history.Block(at)
+		if block == nil && history.Reread(at.Hash) { // The chain cannot move meanwhile, so a passing error must not wait for a peer.
+			block = history.Block(at)
+		}
 		if block == nil {
 			return trail, fmt.Errorf("%w: the body of block %s is missing or damaged", blocktree.ErrNoHistory, at.Ref())
 		} else if accounts, err = apply.Revert(accounts, block); err != nil {
