@@ -116,7 +116,7 @@ func FuzzAPeerThatHasTheKey(f *testing.F) {
 			_, _ = p.conn.Write([]byte("something to acknowledge"))
 			for len(packets) > 0 {
 				size := min(int(packets[0]), len(packets)-1)
-				p.send(bytes.Clone(packets[1:][:size]))
+				p.sendAsItIs(packets[1:][:size])
 				packets = packets[1+size:]
 				time.Sleep(50 * time.Millisecond)
 			}
@@ -150,10 +150,14 @@ func newPeer() *peer {
 	return p
 }
 
+// send dates a packet, and sends it.
 func (p *peer) send(plain []byte) {
-	if p.seal.newest++; len(plain) >= headerBytes {
-		binary.LittleEndian.PutUint32(plain[2:], uint32((p.conn.endpoint.now() - p.late).Milliseconds()))
-	}
+	binary.LittleEndian.PutUint32(plain[2:], uint32((p.conn.endpoint.now() - p.late).Milliseconds()))
+	p.sendAsItIs(plain)
+}
+
+func (p *peer) sendAsItIs(plain []byte) {
+	p.seal.newest++
 	clear := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, p.seal.name), p.seal.newest)
 	nonce := slices.Concat(clear[nameBytes:], make([]byte, 4))
 	p.conn.endpoint.take(p.seal.aead.Seal(clear, nonce, plain, nil), netip.MustParseAddrPort("10.0.0.1:1"))
