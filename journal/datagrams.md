@@ -30,7 +30,7 @@ At 104 transfers a second on 16 nodes the cost was 1.05 with 20 probes a second,
 
 ## What each change gained
 
-The p99 in seconds, of transfers sent during the loss. CUBIC is locked, so BBR plays no part.
+The p99 in seconds, of transfers sent during the loss. CUBIC is locked unless the row says otherwise.
 
 | Step | 5% | 1% | 5%, 20 Mbit/s | 5%, the lab's proxies |
 |---|---|---|---|---|
@@ -38,9 +38,10 @@ The p99 in seconds, of transfers sent during the loss. CUBIC is locked, so BBR p
 | A timeout repeats only the first gap, and allows for our own queue | | 4.01 | 4.15 | 4.37 |
 | Links are probed in turn, and a caller's loss counts beside a dialled link's | 3.95 | 3.85 | | 4.04 |
 | With BBR allowed; the second run on a busy machine | 3.81 | 4.13 | | |
+| **As it stands,** with the guards below, on a quieter machine. The middle two allow BBR, and the third has 30 s of loss | **3.60** | **3.58** | **3.68** | **3.72** |
 
 BBR alone gave 10.4 s over the whole run. Once the loss is noticed the p99 of each second is 3.5 to 3.8 s. What stands in the way is the first two seconds, at 3.9 to 4.8 s: a loss cannot be seen before a one-way delay, nor repaired before a second.
-The steps below came later, and this table was not played again after them.
+The last row also has other changes to the node, so it is not the guards' gain. Its first second is at 4.0 s.
 
 ## Wrong guesses
 
