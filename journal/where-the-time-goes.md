@@ -168,3 +168,9 @@ It had 2% of loss by accident for the 6 s around the terminal block, and on purp
 
 So datagrams cost next to nothing without loss, and about two thirds more packets with it. The two spans differ too, since a fifth of the stake was down in the first.
 Under loss the busiest tunnel was full, so this does not show the wait on real lines. It does show that **the 4.5 s of 24 nodes under loss has not been reached on 400.**
+
+## Half size
+
+**The question, written before the run.** The 400 have kept every promise, and what is left of the budget buys 1,600 nodes. With 1,470 validating nodes they have the full size's routes for votes.
+Where does the time go there now, and does [the late proposer's deadline](README.md), which has run only in the simulator, cost real proposers their turns?
+`switch-day-1600` plays on 64 machines of 8 cores, on CUBIC, with round trips of 310 to 340 ms and the large packets of the earlier tables. It is void on the same terms.
