@@ -19,30 +19,30 @@ The mean p99 in seconds, over 4 to 12 seeds of 400 or 500 slots. Seeds differ by
 | That, and a proposer drops its block once its backup is due, heard of or not | 4.70 | 6.84 | |
 | That, and a node has no more slack than the quorum's rounds give reason for | 4.53 | 6.91 | `withhold` 9.4 to 11.8, `scatter` 5.6 to 7.2, `equivocate` 7.7 to 9.9 |
 | That, and a window of 3 turns after a parent that came early | 4.56 | 6.92 | |
-| **Only while the quorum is prompt: no slack, and a deadline one turn before the backup's** | **4.38** | Not run | Below |
+| **Only while the quorum is prompt: no slack, and a deadline one turn before the backup's** | **4.38** | 6.72, against 6.70 on the same seeds | Below |
 
 Before starved nodes had slack in the simulator, the base was 4.64. Giving way sooner alone then gave 4.62, the deadline alone 4.28, that a turn earlier 4.08, and windows of 6 turns 4.84.
 A window of 3 with the voters' wait gave 3.84, but 7.5 where all were starved.
 
 The voters' wait is what helped `withhold`, whose blocks come late on purpose. The deadline helped `scatter`, which keeps the parent from an honest proposer. So the wait went, and the deadline holds only
-while each of the last three payloads was voted for within a second of its date. That is also meant to leave a network that is slow everywhere as it was.
+while each of the last three payloads was voted for within a second of its date. That also leaves a network that is slow everywhere as it was.
 
 The price is that a slow validator loses a turn, and its fees, where it used to spoil the round and often win it. On short links there is no deadline, since a proposer hears of its backup in time.
 
 ## Under attack
 
-The mean p99 with 5 attackers of 16, over 4 seeds of 300 slots, or 24 where there is a star.
+The mean p99 with 5 attackers of 16, over 4 seeds of 300 slots, or 16 to 24 where there is a star.
 
 | Attack | Before | After | Attack | Before | After |
 |---|---|---|---|---|---|
-| `withhold`* | 10.0 | 10.0 | `scatter` | 5.6 | 6.0 |
+| `withhold`* | 10.0 | 10.0 | `scatter`* | 6.0 | 6.2 |
 | `spoil` | 4.2 | 4.2 | `linger`; `outlast` | 80.5; 87.2 | 80.5; 87.2 |
 | `equivocate` | 7.7 | 7.7 | `whisper` | 13.7 | 13.7 |
-| `forge` | 6.2 | 6.2 | `usurp` | 7.5 | 8.1 |
+| `forge` | 6.2 | 6.2 | `usurp`* | 8.0 | 8.0 |
 | `ambush` | 11.2 | 11.2 | `silence` | 8.2 | 8.0 |
 | `crowd` | 6.7 | 6.7 | `drop` | 7.3 | 7.3 |
 
-The first four seeds of `withhold` alone gave 9.4 and 10.4, so four say little. They were not run at 1,000 a second.
+The first four seeds of `withhold` alone gave 9.4 and 10.4, and those of `usurp` 7.5 and 8.1, so four say little. They were not run at 1,000 a second.
 
 **A bug that a test found.** The first version also dropped the first block of some eras. That round begins with a finalization, so nobody's window had begun when its deadline passed.
 
