@@ -31,19 +31,24 @@ func (c *Client) PaymentsOf(ctx context.Context, request string) ([]Payment, err
 	return sale{Client: c, order: order}.payments(ctx)
 }
 
-// payments adds all that the nodes list and prove to those that are known.
+// payments adds all that the nodes list and prove to those that are known. Until some payment is known, a node that has
+// listed one has time to prove it, however soon another has listed none.
 func (s sale) payments(ctx context.Context, found ...Payment) ([]Payment, error) {
-	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
-	defer cancel()
+	proving, stopProving := context.WithTimeout(ctx, answerTimeout)
+	defer stopProving()
+	listing, stopListing := context.WithCancel(proving)
+	defer stopListing()
 	lists, errs := make([][]Payment, len(s.nodes)), make([]error, len(s.nodes))
 	var asking sync.WaitGroup
 	for i := range s.nodes {
 		asking.Go(func() {
 			var err error
-			if lists[i], err = s.listAt(ctx, i, found); err != nil {
+			if lists[i], err = s.listAt(listing, proving, i, found); err != nil {
 				errs[i] = s.blame(i, err)
+			} else if len(found)+len(lists[i]) > 0 {
+				time.AfterFunc(paymentsGrace, stopProving)
 			} else {
-				time.AfterFunc(paymentsGrace, cancel)
+				time.AfterFunc(paymentsGrace, stopListing)
 			}
 		})
 	}
@@ -63,7 +68,7 @@ func (s sale) payments(ctx context.Context, found ...Payment) ([]Payment, error)
 }
 
 // listAt goes back through one node's list to the request's date. It returns the oldest first, and with an error what it had proved.
-func (s sale) listAt(ctx context.Context, i int, known []Payment) (found []Payment, _ error) {
+func (s sale) listAt(ctx, proving context.Context, i int, known []Payment) (found []Payment, _ error) {
 	if err := s.usable(ctx, i); err != nil {
 		return nil, err
 	}
@@ -82,7 +87,7 @@ func (s sale) listAt(ctx context.Context, i int, known []Payment) (found []Payme
 				found = slices.Insert(found, 0, known[k])
 				continue
 			}
-			paid, err := s.prove(ctx, s.nodes[i], &entry)
+			paid, err := s.prove(proving, s.nodes[i], &entry)
 			if err != nil {
 				return found, err
 			}

@@ -57,3 +57,24 @@ func TestARequestIsCalledPaidOnlyOnProof(t *testing.T) {
 		}
 	})
 }
+
+func TestANodeThatListsNothingDoesNotCutShortTheProofThatARequestIsPaid(t *testing.T) {
+	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+		request := Order{Payee: shop, Amount: 500, Reference: invoice}.Request(v.Network.ChainID())
+		honest := receipted(0, paidAt(time.Now(), 500))
+		slowToProve := fake{answer: func(r *http.Request) any {
+			if strings.HasSuffix(r.URL.Path, "/receipt") {
+				sleep(r.Context(), 2*paymentsGrace)
+			}
+			if r.Context().Err() != nil {
+				return rest.NewProblem(rest.CodeSyncing, "")
+			}
+			return honest.answer(r)
+		}}
+		for name, other := range map[string]fake{"another like it": slowToProve, "one that hides it": listed()} {
+			if all, err := v.connect(t, trusting, slowToProve, other).PaymentsOf(ctx, request); err != nil || len(all) != 1 {
+				t.Errorf("beside %s: %+v, %v", name, all, err)
+			}
+		}
+	})
+}

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -374,9 +375,9 @@ func (p *payment) readRequest(cmd *cobra.Command, chainID wire.Hash) error {
 	case asked.AnyAmount && p.amount == "":
 		return errors.New("the request leaves the amount to you, so give --amount")
 	case !asked.AnyAmount && p.amount != "":
-		return fmt.Errorf("the request is for %s, so leave out --amount", asked.Amount)
+		return fmt.Errorf("the request is for %s, so leave out --amount", describeCost(asked))
 	case asked.Grant != nil && !p.subscribes:
-		return fmt.Errorf("nothing was sent, since the request is for %s now and a subscription: %s. To agree, add --subscribe", asked.Amount, describeGrant(asked.Grant))
+		return fmt.Errorf("nothing was sent, since the request is for %s now and a subscription: %s. To agree, add --subscribe", describeCost(asked), describeGrant(asked.Grant))
 	case asked.Label != "":
 		logger(cmd).Info("the request names its payee", "label", asked.Label, "payee", asked.Payee.String())
 	}
@@ -395,6 +396,18 @@ func (p *payment) readRequest(cmd *cobra.Command, chainID wire.Hash) error {
 		p.unreferenced = &asked
 	}
 	return nil
+}
+
+// describeCost says all that a request takes at once.
+func describeCost(asked client.Order) string {
+	parts := []string{asked.Amount.String()}
+	if asked.AnyAmount {
+		parts[0] = "the amount that you give"
+	}
+	for _, split := range asked.Splits {
+		parts = append(parts, fmt.Sprintf("%s to %s", split.Amount, split.Payee))
+	}
+	return strings.Join(parts, " plus ")
 }
 
 // inclusion says when a block that is not final is enough for a command to succeed.

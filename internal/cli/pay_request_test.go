@@ -75,3 +75,21 @@ func TestAHoldThatAnExportCarriedOverIsEndedByItsOldReceipt(t *testing.T) {
 	writeFile(t, "hold.json", string(text))
 	succeed(t, captureLine)
 }
+
+func TestWhatAPayerIsAskedToAgreeToIncludesTheSplits(t *testing.T) {
+	node, _ := enterTill(t)
+	split := client.Split{Payee: ledger.Address{2}, Amount: 987654}
+	for _, splits := range [][]client.Split{nil, {split}} {
+		bill, err := client.Order{Payee: ledger.Address{1}, Amount: 5, Reference: ledger.Reference{1}, Splits: splits}.
+			Subscription(client.Allowance{Keys: []ledger.Address{client.KeyFromSeed([32]byte{1}).Address()}, Start: time.Now(), Period: client.Month, Periods: 2})
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, flags := range []string{"", " --amount 5"} {
+			said, exit := run(t, "pay --key owner.key --request "+bill.Request(node.chainID)+flags)
+			if exit != 1 || !strings.Contains(said, "is for 5") || strings.Contains(said, "987654 to "+split.Payee.String()) != (splits != nil) {
+				t.Errorf("with splits %v, exit code %d: %s", splits, exit, said)
+			}
+		}
+	}
+}

@@ -12,7 +12,7 @@ import type { Verifier } from "./receipt/verifier.js";
 import { anyWithBlock, compareCursors, fetchHeader } from "./run.js";
 import { judge, REFUSAL_PATIENCE_MS, type Outcome } from "./settle.js";
 import { Deadline } from "./time.js";
-import { checkTransfer, referenceOf } from "./transfer.js";
+import { bare, checkTransfer, referenceOf } from "./transfer.js";
 
 const [LIMIT_DEFAULT, LIMIT_MAX] = [20, 1000];
 /** How many blocks a search for the newest reads first. */
@@ -59,7 +59,7 @@ export async function lookup(
       return { id, status: "rejected", final: true }; // It is asked to prove this.
     });
     ended ||= claim.final && !claim.transfer;
-    const transfer = claim.transfer ?? (claim.final ? fields : undefined);
+    const transfer = claim.transfer ? bare(claim.transfer) : claim.final && fields;
     ensure(transfer, "it does not hold the transfer");
     ensure(checkTransfer(nodes.chainId!, transfer) === id, "the fields that it gave are not those of that transfer");
     const outcome = await judge(node, verifier, { id, transfer }, claim, signal);

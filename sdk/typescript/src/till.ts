@@ -164,31 +164,39 @@ class Sale {
   /** Adds all that the nodes list and prove to the payments that are known. It throws if there is none, and no node could tell. */
   async payments(known: Payment[]): Promise<Payment[]> {
     const [calls, { all }] = [new Deadline(ANSWER_TIMEOUT_MS, this.signal), this.chain.nodes];
+    // Until some payment is known, a node that has listed one has time to prove it, however soon another has listed none.
+    const proofs = new Deadline(ANSWER_TIMEOUT_MS, this.signal);
     const lists = all.map((): Payment[] => []);
     const failures: Failure[] = [];
-    let heard = false;
+    let [heard, paid] = [false, false];
     const hear = async (node: Node, i: number) => {
-      await this.#listAt(node, known, lists[i]!, calls.signal);
+      await this.#listAt(node, known, lists[i]!, calls.signal, proofs.signal);
       if (!heard) calls.reset(LIST_GRACE_MS);
       heard = true;
+      if (paid || known.length + lists[i]!.length === 0) return;
+      proofs.reset(LIST_GRACE_MS);
+      paid = true;
     };
     await Promise.all(all.map((node, i) => hear(node, i).catch((error) => failures.push({ url: node.url, error }))));
     calls.end();
-    const found = [...new Map([...lists.flat(), ...known].map((paid) => [paid.receipt.id, paid])).values()];
+    proofs.end();
+    const found = [...new Map([...lists.flat(), ...known].map((each) => [each.receipt.id, each])).values()];
     if (found.length === 0 && !heard) throw new UnavailableError(failures);
     const place = ({ receipt }: Payment) => this.#places.get(receipt.id) ?? 0;
     return found.sort((a, b) => a.receipt.block.height - b.receipt.block.height || place(a) - place(b));
   }
 
   /** Goes back through one node's list to the request's date, and fills `found` oldest first. */
-  async #listAt(node: Node, known: Payment[], found: Payment[], signal: AbortSignal): Promise<void> {
+  async #listAt(node: Node, known: Payment[], found: Payment[], signal: AbortSignal, proving: AbortSignal) {
     await this.chain.nodes.usable(node, signal);
     for (let cursor = "now"; ; signal.throwIfAborted()) {
       const page = await this.#page(node, "newest", cursor, signal);
       for (const entry of page.transfers) {
         if (this.#tooOld(entry)) return;
         if (this.#received(entry) < this.#price) continue;
-        found.unshift(known.find(({ receipt }) => receipt.id === entry.id) ?? (await this.#prove(node, entry, signal)));
+        found.unshift(
+          known.find(({ receipt }) => receipt.id === entry.id) ?? (await this.#prove(node, entry, proving)),
+        );
       }
       if (!page.has_more) return;
       cursor = page.next_cursor;

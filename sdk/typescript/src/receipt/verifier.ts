@@ -130,6 +130,8 @@ export class Verifier {
       (["view", "height", "hash", "time_ms"] as const).every((field) => entry.block?.[field] === block[field]) &&
       [transfer.memo ?? "", unsalted(transfer.memo)].includes(entry.memo ?? "") && // A webhook's has no salt.
       alike(entry.steps, transfer.bundle?.steps) &&
+      !entry.steps === !transfer.bundle &&
+      !("bundle" in entry) && // A reader of both entries and transfers would take its steps for the proved ones.
       alike(entry.holds, outcome === "applied" ? holdsOpenedBy(transfer) : []) &&
       outcome !== "expired" &&
       entry.outcome === outcome;
