@@ -83,6 +83,32 @@ Pippenger's method takes 6 additions of eight lanes for a signature where Straus
 
 With IFMA, fetching the buckets costs about what they save. Every sum in the tests is compared with the library's as a point, by both methods and at both widths.
 
+## Afterwards
+
+[The figures at `b60ab9d8`](../docs/performance.md#capacity) are from another machine of the same family, and include the trailing root and that day's other changes.
+The large nodes met their targets, and took 53 to 55 µs where they had taken 66 to 69. The nodes of one core took 53 to 60 before their restart, where they had taken 85 to 89. Neither pair ran in turn.
+
+**`national-day` shows no such gain.** Its nodes took 63 to 83 µs in the second minute of one run, and 78 on average in the profiled one:
+
+| µs a transfer | First minute, before | Second minute, after |
+|---|---|---|
+| Signatures | 13.8 | 11.8 |
+| Sealing; bare reads | 12.7; 3.9 | 14.9; 4.8 |
+| Mempool; router; sockets | 6.0; 3.7; 2.7 | 6.7; 3.9; 3.7 |
+| Collector | 3.2 | 5.1 |
+| The consensus process, without BLS | 2.2 | 6.3 |
+| All else | 15.3 | 20.7 |
+
+Only signatures fell. We do not know how much of the rest is the state's age, the machine, or the other changes. The consensus process tripled, which we did not examine.
+
+## What stands in the way
+
+- **There is no margin for a fault.** At 0.72 core a node, 24 nodes and the lab fill most of 32 virtual cores, and the run in which the host withheld time collapsed.
+  So did the nodes of one core, after a kill. In a backlog on the busy machine, the collector took 15 µs and HTTP 14 for each transfer offered, while 40% of them were carried.
+- **The collector.** A node of one core has 225 MB live under a ceiling of 335, so it marks for 50 ms after every 45 MB. A transfer still allocates about 6.5 KB, and no one place has a tenth of it. The aim of none is missed.
+- **Reads.** Two `pread`s from the kernel's cache take 7 µs of the state's 19 on the busy machine, and the hashes 1.7. The rest is spread over searches that miss the processor's caches.
+- **The median wait of `national-day` is 4.3 s,** against 3.1 for twelve nodes in virtual time. We did not divide that difference into stages.
+
 ## Wrong guesses
 
 - **That fetching more ahead would hide the mempool's and the router's cache misses.** The fetching took what the look-ups saved: 6.5 and 6.3 µs without, 6.9 and 6.7 with. It was taken back.
