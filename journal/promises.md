@@ -330,3 +330,37 @@ Seven scenarios were then played on `639eb754`, with the same seed, beside a run
 **That fix caused the new breach.** Five of seven nodes booted 40 s fast, and were put right 25 s later. A node with a right clock still took itself for 40 s slow until it had surveyed them again, and refused reads for 42 s, where the rule allows 30.
 It gave no wrong answer. Likely remedies are to believe the time servers before the peers, or to survey again as soon as a head is refused for that reason. The second is built: a node whose clock seems slow asks those peers again in every slot.
 The time servers are asked only hourly, and a suspended machine's last answer would be as slow as its clock, so they do not overrule the peers.
+
+## Run 32
+
+[This run](../docs/runs/promises/32-b667dcfd.txt) was of `b667dcfd`, with seed 955282688, by a model that wrote none of the code. **116 promises held, P35 broke, and 19 were not checked.** No transfer was lost, and no status, balance or head was wrong.
+All 54 scenarios finished, with 1,153,475 answers, 333,381 transfers and 8,067 faults and repairs. Each of the 219 rules caught its lie.
+It took 18 minutes on 11 cores of a shared AMD EPYC, which were 37% idle on average. A copy of the runner played 16 scenarios at once, the longest first, and then `flood` and `stranded`.
+
+**A first try was void.** With seed 811330177, beside a run of CI, its 153 processes got 0.6 of a core in all, and a node took 54 s to start. It was stopped after five minutes, with nothing judged.
+
+**The check now sees grants and large blocks.** Clients open, use and revoke grants, each bundle sent by two quorums, and the judge replays them. Eleven scenarios that lose disks and processes send bursts, and 697 of their 3,274 blocks had over 128 transfers.
+`bodies` puts back every engine's store at once, with and without a power cut. P130 to P136 are new, and the trailing root, the proxy and movements have rules. Datagrams, the wallet, retirement and a redrawn genesis have none.
+A trial of the new clients found that a step which would open a founding grant is malformed, where docs/bundles.md said declined. The page was corrected.
+
+[Eleven scenarios were then played](../docs/runs/promises/32b-fb059476.txt) on `fb059476`, which adds the proposer's deadline, with seed 249769133: **86 held, P7, P22 and P35 broke, and 47 were not checked.**
+
+| Run | Broke | What was seen | Cause |
+|---|---|---|---|
+| 32 | P35 | In `bundles`, the legacy node suggested 3 for a minimum of 2 | The check. Nobody mines for that node, so the new bursts piled up, and its fee rose at about 2,080. The scenario now notes that backlog, and held in 32b. The rule is unchanged |
+| 32 | P35 | In `stranded`, the legacy node did so twice, 4.2 and 4.4 s after the real chain's backlog had gone | The check, which ends every backlog when the real chain's ends. That node's miner found no block for 7.5 s, and then mined 3,167 transfers. Not changed |
+| 32b | P35 | In `chaos`, a node whose consensus process had been down for 30 s suggested 2 and then 3 for a minimum of 1, for 9 s, while it said `syncing` | **The node. Open.** The network had carried some 4,600 transfers' worth that it had not seen in a block, so it probably took them for a backlog. The libraries pay the lowest suggestion, but an urgent payment takes the highest |
+| 32b | P7, P22 | In `attackers`, 68 of 671 closing calls ended after 2 s with `pending` | The check, which asks only once. No honest node had taken those 54 transfers before. An attacker's invalid payload left 4.2 s without finality, so the nodes let their callers go, as P27 says. All were final 1.2 s later. Not changed |
+
+Starvation explains none of these: the cores were at least a third idle at the breaches in `stranded` and `attackers`, and the other two follow from counts.
+The second and fourth can recur. The remedies are to end a legacy node's backlog by its own blocks, and to send again when a closing call is let go.
+
+**The same model read the round's changed tests.** They are as strict as before, but for these.
+
+| Change | Verdict |
+|---|---|
+| `FuzzAPeerThatHasTheKey`, in `904badfe` | Looser: it could no longer send a hostile timestamp. Restored |
+| `chaintest.WantHead` | Looser under version 4. No header covers the last two blocks, so their balances are held only to the supply. It could compare them with the maker's root |
+| The corruption "fee account", in the engine's lessons | Rightly deleted, since that is now another valid block. `apply` keeps it for version 3 |
+| The test of syncs under pressure, in `6cf5ed52` | It allows three more syncs, and requires that the first three clients do not wait. That is the new rule, exactly |
+| `XDG_CACHE_HOME=/dev/null` in this check | As strict, but the check never sees `pay`'s note of a failed node |
