@@ -18,7 +18,7 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [feeding-the-engine](feeding-the-engine.md): driving an engine that may be anywhere.
 
 ## Where does a payment's wait go?
-- [where-the-time-goes](where-the-time-goes.md): each phase on 3,200 nodes, beside its limit, and who is last.
+- [where-the-time-goes](where-the-time-goes.md): each phase on 400 to 3,200 nodes, beside its limit, and who is last.
 - [baseline](baseline.md): the commit that later versions are timed against.
 - [where-the-wait-goes](where-the-wait-goes.md): a slot and four trips across the network.
 - [the-wait-at-400-nodes](the-wait-at-400-nodes.md): where the time goes at scale, a stand-in for 3,200 nodes, and a link that did not help.

@@ -136,7 +136,7 @@ Twice the limit is 2.6 s, and this design's own floor is 2.7. So no saving of pr
 ## The step at 400 nodes, again
 
 **The question, written before the runs.** Parity behind compact blocks starts only above 256 hosts, and datagrams have met only our own delayer, so one machine cannot answer these.
-Do [parity and the new pacing](README.md), the trailing root and the cheaper node shorten the p99 of `switch-day-400`, and do the 400 now keep every promise? What do datagrams cost in packets of 1,500 bytes, with and without loss?
+Do [parity](parity.md), the trailing root and the cheaper node shorten the p99 of `switch-day-400`, and do the 400 now keep every promise? What do datagrams cost in packets of 1,500 bytes, with and without loss?
 
 Two networks play side by side, on 16 machines of 8 cores each: `ccc78b5d`, and the new code. Round trips are 420 to 460 ms. The machines use CUBIC, as Linux usually does; earlier runs had their image's BBR.
 A run is void on the same terms as above. The budget that is left, 226 core-hours, does not buy a run on 3,200 nodes.
@@ -172,5 +172,46 @@ Under loss the busiest tunnel was full, so this does not show the wait on real l
 ## Half size
 
 **The question, written before the run.** The 400 have kept every promise, and what is left of the budget buys 1,600 nodes. With 1,470 validating nodes they have the full size's routes for votes.
-Where does the time go there now, and does [the late proposer's deadline](README.md), which has run only in the simulator, cost real proposers their turns?
+Where does the time go there now, and does [the late proposer's deadline](a-late-proposers-deadline.md), which has run only in the simulator, cost real proposers their turns?
 `switch-day-1600` plays on 64 machines of 8 cores, on CUBIC, with round trips of 310 to 340 ms and the large packets of the earlier tables. It is void on the same terms.
+
+[The run](../docs/runs/switch-day-1600-5e49ea35.json), of `5e49ea35`, **passed, with every promise held.** By our own rule it is void: one machine of 64 lost 43% of its time to its host. The next lost 15%, and the median 2.5%.
+The column before is the last run on 3,200. That had twice the nodes, worse machines, BBR and two more minutes of mining at 104 a second, so the two are no controlled pair.
+
+| | Took | Before | Limit | Ratio |
+|---|---|---|---|---|
+| The typical transfer | 3.17 s | 3.92 | 1.1 s | 2.9 |
+| **The slowest 1%** | **4.88 s** | 6.98 | 1.3 s | 3.8 |
+| From the terminal block to the first receipt | 2.71 s | 3.31 | 0.8 s | 3.4 |
+| The slowest returner | 36 s | 118 | | |
+| The median node after the handoff, in cores | 0.112 | 0.120 | | |
+
+| Phase, ms | Half | 90% | The last |
+|---|---|---|---|
+| *From the terminal block* | | | |
+| Names it | 694 | 1,125 | 1,776 |
+| Has executed the first payload, which was signed at 686, and votes | 1,602 | 1,819 | 2,595 |
+| Has its notarization, and votes to finalize it | 2,290 | 2,322 | 3,100 |
+| Says that the handoff has settled | 3,274 | 3,636 | 8,797 |
+| *From the turn of the median block, 30 to 90 s later. Its median transfer was sent 1,085 before* | | | |
+| Has executed it, which was signed at 16, and votes | 561 | 640 | 1,161 |
+| Votes to finalize it | 1,198 | 1,216 | 1,388 |
+| Clients have their receipts: half, and 99% | 1,948 | | 2,067 |
+
+| Seconds from the terminal block | Wait: p50; p99, s | Computing: engine; consensus | Kernel and links | Disk | Lost to the host | Idle, waiting for messages | Time with a task queued for a processor |
+|---|---|---|---|---|---|---|---|
+| −30 to 0, mining | | 22; 9% | 24% | 0.6% | 5% | 48% | 31% |
+| 0 to 10, the switch, and 128 engines return | 3.4; 4.7 | 30; 11% | 29% | 0.6% | 4% | 31% | 49% |
+| 10 to 30 | 3.1; 4.6 | 24; 11% | 25% | 0.8% | 4% | 42% | 39% |
+| 30 to 90, a fifth of the stake is down | 3.1; 4.3 | 16; 9% | 20% | 0.7% | 4% | 58% | 24% |
+| 90 to 120, it returns | 3.5; **5.4** | 22; 15% | 27% | 0.8% | 4% | 38% | 44% |
+| 120 to 150 | 3.1; 4.7 | 19; 11% | 23% | 0.8% | 5% | 50% | 32% |
+
+**The switch's p99 is now within 0.1 s of the next twenty seconds'.** A block reaches the median vote 545 ms after its signing, where it took 960, and is signed 16 ms after its turn, where it took 163.
+Four rounds of 195 had a second block. A search of the logs found no proposer that missed its turn, so the deadline did no harm that we saw. We did not show that it ever acted.
+
+**Why the last were last.** A tenth of the machines cast 29 to 38% of the last votes, and lost 14 to 17% of their time to their hosts. The slowest transfers were sent as the dead fifth returned,
+and many had first met a node that was down or syncing, at 350 to 700 ms each.
+
+**What stands in the way now.** Machines still mostly wait. Of the median 3.0 s, 1.1 pass before the block's turn, 0.56 until the vote, 0.64 until its certificate, and 0.75 from the second vote to the client.
+This design's floor for the p99 is still 2.7 s, so twice the limit needs fewer crossings. The returner misses its 30 s, and [small packets](#the-step-at-400-nodes-again) added half a second to the median on 400 nodes.
