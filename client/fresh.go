@@ -39,7 +39,7 @@ func fresh[Answer any](
 		return answer, err
 	}
 	var early atomic.Bool
-	ourMs, began := c.now().UnixMilli()-passedMs(asked), time.Now()
+	ourMs, began, written := c.now().UnixMilli()-passedMs(asked), time.Now(), c.written.Load()
 	answer, err := firstWithBlock(ctx, c, func(ctx context.Context, node Node) (none Answer, _ error) {
 		for askedMs := ourMs; ; sleep(ctx, freshPoll) {
 			polled, sinceMs, last := c.now(), passedMs(began), time.Since(began) >= rest.FreshWait
@@ -52,7 +52,7 @@ func fresh[Answer any](
 			askedMs = max(askedMs, int64(max(status.TimeMs, newest.TimeMs))-sinceMs)
 			afterMs := max(rest.FreshAfterMs(ourMs, c.maxAge), rest.FreshAfterMs(askedMs, c.maxAge)) // A liar's may overflow.
 			undated := status.TimeMs == 0 && status.Syncing && c.maxAge == 0
-			behind := status.Finalized != nil && status.Finalized.Height < c.written.Load()
+			behind := status.Finalized != nil && status.Finalized.Height < written
 			if !last && status.Finalized != nil && (undated || behind || int64(status.Finalized.TimeMs) <= afterMs) {
 				continue
 			} else if behind {
@@ -107,11 +107,12 @@ func (c *Client) FinalHeight(ctx context.Context) (uint64, error) {
 // Account reads a balance. At [rest.ViewFinalized] it is fresh, and it is proved unless the nodes are trusted.
 // Before the handoff that is [ErrNoFinality], and there is only [rest.ViewHead], which is one node's word.
 func (c *Client) Account(ctx context.Context, address ledger.Address, at rest.View) (rest.Account, error) {
+	written := c.written.Load()
 	if at == rest.ViewHead {
 		return first(ctx, c, func(ctx context.Context, node Node) (rest.Account, error) {
 			account, err := node.Account(ctx, address, at)
-			account.Address, account.Block.View = address, at          // Whatever the node calls it.
-			if err == nil && account.Block.Height < c.written.Load() { // A node of an earlier release does not wait.
+			account.Address, account.Block.View = address, at // Whatever the node calls it.
+			if err == nil && account.Block.Height < written { // A node of an earlier release does not wait.
 				return rest.Account{}, errBehind
 			}
 			return account, err
@@ -127,7 +128,7 @@ func (c *Client) Account(ctx context.Context, address ledger.Address, at rest.Vi
 			account, err = getAged[rest.Account](ctx, c, node, fmt.Sprint("/v1/accounts/", address), fmt.Sprint("at=", at))
 		} else if proof, err = getAged[rest.BalanceProof](ctx, c, node, fmt.Sprintf("/v1/accounts/%s/proof", address), ""); err == nil {
 			account, err = c.verifier.VerifyBalance(ctx, node, address, &proof)
-			account.Age, err = proof.Age, cmp.Or(err, c.checkWritten(account.Block))
+			account.Age, err = proof.Age, cmp.Or(err, checkWritten(account.Block, written))
 		}
 		return account, account.Block.TimeMs, err
 	})

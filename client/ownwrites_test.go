@@ -46,6 +46,23 @@ func TestAClientSeesItsOwnPaymentAtANodeThatIsBehind(t *testing.T) {
 	})
 }
 
+// A busy till's payments would otherwise stay ahead of every answer.
+func TestAPaymentThatEndsDuringAReadDoesNotSpoilIt(t *testing.T) {
+	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+		var c *Client
+		pay := func() { c.noteWrite(rest.TransferStatus{Block: &rest.BlockRef{Height: c.written.Load() + 1}}) }
+		busy := fake{answer: func(*http.Request) any {
+			defer pay()
+			return rest.Account{Balance: 2, Block: rest.BlockRef{Height: c.written.Load()}}
+		}}
+		c = v.connect(t, nil, busy)
+		pay()
+		if got, err := c.Account(ctx, shop, rest.ViewHead); err != nil || got.Balance != 2 {
+			t.Errorf("%+v, %v", got, err)
+		}
+	})
+}
+
 func TestACutOffNodeAnswersOnlyAClientThatAcceptsAnAge(t *testing.T) {
 	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
 		final := rest.BlockRef{Height: 100, TimeMs: uint64(time.Now().UnixMilli())}

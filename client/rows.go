@@ -49,6 +49,7 @@ func (c *Client) readRow(ctx context.Context, row ledger.Row) (rowRead, error) {
 
 // readRowAt may give an old block, but none from before this client's last payment.
 func (c *Client) readRowAt(ctx context.Context, node Node, row ledger.Row, query string) (read rowRead, _ error) {
+	written := c.written.Load()
 	proof, err := getAged[rest.BalanceProof](ctx, c, node, fmt.Sprintf("/v1/rows/%s/proof", wire.Hash(row)), query)
 	if err == nil && c.trusting {
 		read.leaf, read.at, err = receipt.OpenRow(row, &proof)
@@ -58,12 +59,13 @@ func (c *Client) readRowAt(ctx context.Context, node Node, row ledger.Row, query
 	if node.own == nil {
 		return read, err // The caller makes up for what the block lacks.
 	}
-	return read, cmp.Or(err, c.checkWritten(read.at))
+	return read, cmp.Or(err, checkWritten(read.at, written))
 }
 
 // checkWritten refuses an answer that a node should have held back. Its status does not show that, since a proof may trail it.
-func (c *Client) checkWritten(at rest.BlockRef) error {
-	if at.Height < c.written.Load() {
+// written is from before the read was sent, or a busy till's payments would stay ahead of every answer.
+func checkWritten(at rest.BlockRef, written uint64) error {
+	if at.Height < written {
 		return errBehind
 	}
 	return nil

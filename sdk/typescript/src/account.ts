@@ -10,9 +10,13 @@ import type { Verifier } from "./receipt/verifier.js";
 /** It is the node's word, even beside a proof. */
 const ageOf = ({ age_ms, stale }: Account | BalanceProof) => ({ ...(age_ms && { age_ms }), ...(stale && { stale }) });
 
-/** A node should have waited. But one of an earlier release does not, and a proof may trail the block in a node's status. */
-function checkWritten(node: Node, height: number): void {
-  ensure(!(height < node.written.height), "it is behind this client's last payment");
+/**
+ * Returns the check of a read that is about to be sent. A node should wait for the payments until then, but one of an
+ * earlier release does not. Later ones do not count, or a busy till's would stay ahead of every answer.
+ */
+function writesSoFar(node: Node): (height: number) => void {
+  const written = node.written.height;
+  return (height) => ensure(!(height < written), "it is behind this client's last payment");
 }
 
 /** Returns a node's word for a balance, under the label that was asked for. */
@@ -23,8 +27,9 @@ export async function askAccount(
   signal: AbortSignal,
   maxAgeMs = 0,
 ): Promise<Account> {
+  const checkWritten = writesSoFar(node);
   const answer = await node.current<Account>(`/v1/accounts/${address}?at=${at}`, signal, maxAgeMs);
-  checkWritten(node, answer.block?.height);
+  checkWritten(answer.block?.height);
   return { address, balance: answer.balance, block: { ...answer.block, view: at }, ...ageOf(answer) };
 }
 
@@ -36,9 +41,10 @@ export async function proveAccount(
   signal: AbortSignal,
   maxAgeMs = 0,
 ): Promise<Account> {
+  const checkWritten = writesSoFar(node);
   const proof = await node.current<BalanceProof>(`/v1/accounts/${address}/proof`, signal, maxAgeMs);
   const { stateRoot, height, hash, timeMs } = await verifier.verifyState(node, fromHex("a proof", proof.block), signal);
-  checkWritten(node, Number(height));
+  checkWritten(Number(height));
   const [siblings, leaf] = [fromHex("a path", proof.siblings), fromHex("a leaf", proof.leaf)];
   const balance = String(balanceUnder(stateRoot, decodeAddress(address), siblings, leaf));
   return {
@@ -57,6 +63,7 @@ export async function proveRow(
   signal: AbortSignal,
   least = 0,
 ) {
+  const checkWritten = writesSoFar(node);
   const path = `/v1/rows/${key}/proof`;
   const proof = await (least
     ? node.call<BalanceProof>(`${path}?min_height=${least}`, { signal })
@@ -65,7 +72,7 @@ export async function proveRow(
   const { stateRoot, height, hash, timeMs } = verifier
     ? await verifier.verifyState(node, block, signal)
     : openState(block);
-  checkWritten(node, Number(height));
+  checkWritten(Number(height));
   const [siblings, leaf] = [fromHex("a path", proof.siblings), fromHex("a leaf", proof.leaf)];
   return { number: heldUnder(stateRoot, key, siblings, leaf), height: Number(height), hash, timeMs: Number(timeMs) };
 }

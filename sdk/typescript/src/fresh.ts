@@ -46,6 +46,7 @@ export function fresh<Answer>(
 ): Promise<Answer> {
   const [ourMs, waitedMs] = [now() - passedMs(), stopwatch()];
   const attempt = async (node: Node, signal: AbortSignal) => {
+    const written = node.written.height;
     for (let askedMs = ourMs; ; await pause(POLL_MS, signal)) {
       signal.throwIfAborted();
       const [sinceMs, polledMs] = [waitedMs(), now()];
@@ -55,7 +56,7 @@ export function fresh<Answer>(
       askedMs = Math.max(askedMs, Math.max(time_ms ?? 0, (head ?? finalized)?.time_ms ?? 0) - sinceMs);
       const afterMs = askedMs + (maxAgeMs > 0 ? -maxAgeMs : CLOCKS_DIFFER_MS);
       const undated = !time_ms && syncing && maxAgeMs === 0;
-      const behind = finalized && finalized.height < node.written.height;
+      const behind = finalized && finalized.height < written;
       if (!last && finalized && (undated || behind || finalized.time_ms <= afterMs)) continue;
       try {
         ensure(!behind, "it is behind this client's last payment");

@@ -36,6 +36,20 @@ for (const [name, older, late] of [
   });
 }
 
+test("a payment that ends during a read does not spoil it", async () => {
+  let paying: Promise<unknown> | undefined;
+  const fetch = async (text: unknown) => {
+    const { pathname } = new URL(String(text));
+    if (pathname === "/v1/status") return Response.json({ chain_id, rules: "upgraded" });
+    if (pathname === "/v1/transfers") return Response.json({ id, status: "finalized", final: true, block });
+    await (paying ??= client.settle(transfer));
+    return Response.json({ balance: "1", block: { height: block.height - 1 } });
+  };
+  const client: Client = new Client({ nodes: ["http://a"], network, trustNodes: true, fetch });
+  assert.equal((await client.account(transfer.payee, "head")).balance, "1");
+  await assert.rejects(client.account(transfer.payee, "head"), /behind this client's last payment/);
+});
+
 test("a node that is cut off answers only a client that accepts an age", async (t) => {
   const finalized = { height: 100, time_ms: Date.now() };
   const cutOff = ({ searchParams }: URL) =>
