@@ -63,8 +63,12 @@ func (r *run) watchStatus(ctx, fetching context.Context, n *node) {
 	var syncs syncWatch
 	var treeAt time.Time
 	defer func() { syncs.see(n, observe.Status{AtMs: time.Now().UnixMilli()}) }()
+	var end lastLook
+	goesOn := func(pause time.Duration) bool {
+		return await.Sleep(ctx, pause) || end.isDue(time.Now(), n.status()) && await.Sleep(fetching, pause)
+	}
 	// Nodes are asked out of step, so that together they notice an event sooner.
-	for pause := rand.N(r.interval(statusInterval)); await.Sleep(ctx, pause); pause = r.interval(statusInterval) {
+	for pause := rand.N(r.interval(statusInterval)); goesOn(pause); pause = r.interval(statusInterval) {
 		s := r.client.Status(fetching, n.Index)
 		if fetching.Err() != nil {
 			return
@@ -93,6 +97,20 @@ func (r *run) watchStatus(ctx, fetching context.Context, n *node) {
 			r.archive.Want(fetching, n.Index, s.Finalized.Hash)
 		}
 	}
+}
+
+// nextHeadWithin is two blocks on the slowest links that any scenario has.
+const nextHeadWithin = 5 * time.Second
+
+// lastLook keeps the end of a run from falling between two heads. The checker judges a node by its last status, and on
+// slow links one that has caught up still says syncing from the end of a head's life until the next comes.
+type lastLook struct{ until time.Time }
+
+func (l *lastLook) isDue(now time.Time, last observe.Status) bool {
+	if l.until.IsZero() {
+		l.until = now.Add(nextHeadWithin)
+	}
+	return last.Syncing && !last.Down && !last.Legacy && now.Before(l.until)
 }
 
 // watchOthers asks nodes of any host until finality has begun, since all of this
