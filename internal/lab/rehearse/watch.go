@@ -63,9 +63,9 @@ func (r *run) watchStatus(ctx, fetching context.Context, n *node) {
 	var syncs syncWatch
 	var treeAt time.Time
 	defer func() { syncs.see(n, observe.Status{AtMs: time.Now().UnixMilli()}) }()
-	var end lastLook
+	var servedAt time.Time
 	goesOn := func(pause time.Duration) bool {
-		return await.Sleep(ctx, pause) || end.isDue(time.Now(), n.status()) && await.Sleep(fetching, pause)
+		return await.Sleep(ctx, pause) || !r.manyHosts() && isBetweenHeads(n.status(), time.Since(servedAt)) && await.Sleep(fetching, pause)
 	}
 	// Nodes are asked out of step, so that together they notice an event sooner.
 	for pause := rand.N(r.interval(statusInterval)); goesOn(pause); pause = r.interval(statusInterval) {
@@ -76,7 +76,9 @@ func (r *run) watchStatus(ctx, fetching context.Context, n *node) {
 		n.mu.Lock()
 		n.latest = s
 		n.mu.Unlock()
-		syncs.see(n, s)
+		if syncs.see(n, s); !s.Syncing && !s.Down {
+			servedAt = time.Now()
+		}
 		if s.Legacy && s.Syncing && time.Since(treeAt) >= treeBlockTimes*r.plan.Network.WorkBlockTime.Duration {
 			r.archive.ReadTree(fetching, n.Index)
 			treeAt = time.Now()
@@ -102,15 +104,10 @@ func (r *run) watchStatus(ctx, fetching context.Context, n *node) {
 // nextHeadWithin is two blocks on the slowest links that any scenario has.
 const nextHeadWithin = 5 * time.Second
 
-// lastLook keeps the end of a run from falling between two heads. The checker judges a node by its last status, and on
-// slow links one that has caught up still says syncing from the end of a head's life until the next comes.
-type lastLook struct{ until time.Time }
-
-func (l *lastLook) isDue(now time.Time, last observe.Status) bool {
-	if l.until.IsZero() {
-		l.until = now.Add(nextHeadWithin)
-	}
-	return last.Syncing && !last.Down && !last.Legacy && now.Before(l.until)
+// isBetweenHeads keeps the end of a run from falling there. The checker judges a node by its last status, and on slow
+// links one that has caught up still says syncing from the end of a head's life until the next comes.
+func isBetweenHeads(last observe.Status, sinceServed time.Duration) bool {
+	return last.Syncing && !last.Down && !last.Legacy && sinceServed < nextHeadWithin
 }
 
 // watchOthers asks nodes of any host until finality has begun, since all of this

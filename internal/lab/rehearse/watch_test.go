@@ -8,9 +8,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/lab/record"
 )
 
-func TestOnlyAnUpgradedNodeThatIsSyncingIsWatchedPastTheEndAndNotForLong(t *testing.T) {
-	var end lastLook
-	ended := time.Unix(1, 0)
+func TestOnlyAnUpgradedNodeThatHasJustServedAHeadIsWatchedPastTheEnd(t *testing.T) {
 	for _, c := range []struct {
 		after time.Duration
 		last  record.View
@@ -23,7 +21,7 @@ func TestOnlyAnUpgradedNodeThatIsSyncingIsWatchedPastTheEndAndNotForLong(t *test
 		{nextHeadWithin - 1, record.View{Syncing: true}, true},
 		{nextHeadWithin, record.View{Syncing: true}, false},
 	} {
-		if got := end.isDue(ended.Add(c.after), observe.Status{View: c.last}); got != c.due {
+		if got := isBetweenHeads(observe.Status{View: c.last}, c.after); got != c.due {
 			t.Errorf("%+v: got %t", c, got)
 		}
 	}
