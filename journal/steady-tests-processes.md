@@ -50,3 +50,17 @@ We kept the rule, since it is all that shows that the load was offered.
 
 `tight` could get the same amount of processor on every machine, by timing Go's own Ed25519 and dealing out more cores where that is slow.
 The quickest of 500 short runs was steady, at 40.9 to 41.9 µs under load. CI kept four cores, so `tight` needed about three quarters of this machine's speed, [until that failed](bugs/ci-tight-measured-its-host.md).
+
+## What two runs of CI found after the trailing root
+
+| Step | Cause | Mended in |
+|---|---|---|
+| `disks` | One failed read of the tip's body made a restarted engine refuse the next block, since the trailing root needs that body | The node, which reads it again |
+| `sdk`, in the wallet's test | A payment that ended during a read made the answer seem behind. With proofs two blocks late a busy till could have failed every read | Both libraries, which judge a read by the payments from before it |
+| `found/slow-links` | On links of 1 to 2.5 s nodes say `syncing` for about a second between heads. The last poll of one that had every block fell there, and the checker said that it had not caught up | The lab |
+| `race_long`, `e2e` | A new test read a list without its lock, and another lacked a build tag | Those tests |
+
+The lab now goes on polling a node that served a head in the last 5 s, until it serves the next or those 5 s end. A second reader agreed that the test was at fault, and found the first form too lenient: any syncing node gained 5 s.
+What is left is that the chains are read up to 5 s later. The nodes' flapping is itself a weakness: a node's own block comes with no delay, which seems to end its allowance for slow links. We did not trace that.
+
+An older puzzle is solved too. `TestAProbeWithOptionsFailsOnANodeThatIsNotReady` failed 9 times in 1,500, because its node had yet to take its first turn. The harness now waits for that, and it passed 1,500 times.
