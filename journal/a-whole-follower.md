@@ -85,7 +85,7 @@ With IFMA, fetching the buckets costs about what they save. Every sum in the tes
 
 ## Afterwards
 
-[The figures at `b60ab9d8`](../docs/performance.md#capacity) are from another machine of the same family, and include the trailing root and that day's other changes.
+[The figures at `b60ab9d8`](../docs/performance.md#capacity), and [its runs of `national-day`](#six-runs-of-national-day), are from another machine of the same family, and include the trailing root and that day's other changes.
 The large nodes met their targets, and took 53 to 55 µs where they had taken 66 to 69. The nodes of one core took 53 to 60 before their restart, where they had taken 85 to 89. Neither pair ran in turn.
 
 **`national-day` shows no such gain.** Its nodes took 63 to 83 µs in the second minute of one run, and 78 on average in the profiled one:
@@ -100,6 +100,35 @@ The large nodes met their targets, and took 53 to 55 µs where they had taken 66
 | All else | 15.3 | 20.7 |
 
 Only signatures fell. We do not know how much of the rest is the state's age, the machine, or the other changes. The consensus process tripled, which we did not examine.
+
+## Six runs of national-day
+
+Each had 32 virtual cores without IFMA to itself. The last three shared one machine in turn, with no profiler, and left about 40% of it idle at full load.
+
+| Commit | p50; p99, s | The returner, s | Largest node, MB | The host withheld, core-seconds | Promises |
+|---|---|---|---|---|---|
+| `b60ab9d8` | p99 5.77 | 32.3 | 607 | | Held |
+| The same | Fell to 5,500 a second | | | 400 | Stopped unchecked |
+| The same, under `perf` | p99 6.35 | 34.5 | 600 | | **`labelled` broke five times** |
+| `5e0e7dd1` | 3.88; 5.21 | 19.5 | 587 | 10 | Held |
+| The same | 4.00; 5.49 | 47.6 | 590 | 3 | Held |
+| The same | 3.84; 5.01 | 23.4 | 587 | 20 | Held |
+
+The median node took 0.67 to 0.68 core in the last three. The two commits ran on different machines, so the better figures are no measured gain.
+The returner that took 47.6 s executed only four blocks between 10 and 20 s after its start, while its mempool grew from 91,000 transfers to 123,000. We did not find out why.
+
+### The breach of labelled
+
+Only its count was kept, and the last three runs were played to see it again. **It did not recur, so we do not know whether a client got a wrong answer.** The records and the code leave these candidates:
+
+| Candidate | Evidence |
+|---|---|
+| The returner served a stale head | The checker allows 2 s after a later block is final. In each of the three runs the five stalest heads were all the returner's, from 112 to 134 s after the terminal block, long after its return. The worst were 1.70, 1.40 and 1.42 s. Those are from polls of its status alone, so they are lower bounds |
+| The same, but marked `stale` | When blocks are slow a node [serves a head for longer, with that mark](../docs/limits.md). The lab does not record the mark, and so would count such an answer as a breach. Even a kept record could not tell this row from the one above |
+| A node's last status fell between two heads | The lab then blamed it for not catching up, until `da9ab53f`. That is no wrong answer, but it would have had to strike five nodes at once |
+| A node said `syncing` for 96 s | Unlikely. It counts once for each node, and the one returner was back in 34.5 s |
+
+We suspect the first two. The next step is to record the mark, and to play a returner that is short of processor time.
 
 ## What stands in the way
 

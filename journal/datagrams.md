@@ -5,7 +5,7 @@
 [On the kernel's own TCP](real-tcp.md), `loss-5` had a p99 of 57 s on CUBIC and 11.4 s on BBR. A lost packet holds up its whole connection for a round trip, and CUBIC then slows to about 7 KB a second.
 The targets, for transfers sent during the loss, were 4.5 s at 5%, 4 s at 1% and 6 s on 20 Mbit/s. With no loss a node was to cost at most 1.05 times as much, and send 1.15 times the bytes.
 
-All runs are of 9 nodes at 1,000 transfers a second on links of 317 to 792 ms, on a shared AMD EPYC with AVX-512 IFMA. Each figure is one run. `experiments/datagrams` plays them.
+All runs are of 9 nodes at 1,000 transfers a second on links of 317 to 792 ms, on a shared AMD EPYC with AVX-512 IFMA. Each figure is one run, but for [the last table](#three-runs-each). `experiments/datagrams` plays them.
 
 ## Where the datagrams go
 
@@ -55,6 +55,27 @@ The last row also has other changes to the node, so it is not the guards' gain. 
 
 With a load of 130 to 230, up to half of the lab's packets were over 20 ms late. Nodes take that for a queue and go back to TCP. Locked to CUBIC, the p99 was then 12, 34 and 47 s at 5%, 6.6 and 17 s at 1%, and 110 and 132 s on 20 Mbit/s; on the proxies it was 5.0, 7.4 and 8.0 s.
 One such run with BBR allowed gave 99 s, and one on clean lines of 20 Mbit/s gave 117 s. Those had no control beside them, and came before the guards for full lines.
+
+## Three runs each
+
+These are at `5e0e7dd1`, on 32 virtual cores without IFMA. Each round ran `play.sh` for `five`, `one` and `five-proxies` on four cores each, `ordinary-day` on nine, and [`tight-handoff`](pressure.md#three-more-runs) on eleven.
+Every promise held in the twelve runs below. Waits are in seconds.
+
+| | First round | Second | Third |
+|---|---|---|---|
+| The host withheld, of the lossy runs' cores; of `ordinary-day`'s | 6.5%; 9.9% | 0.04%; 0.06% | 0.2%; 0.3% |
+| 5% on CUBIC: p50 and p99 during the loss; the whole run's p99 | 4.39, **5.58**; 5.64 | 2.93, 3.67; 3.88 | 2.94, 3.76; 3.92 |
+| 1% on CUBIC | 3.87, **5.13; 5.41** | 2.91, 3.58; **4.86** | 2.92, 3.60; 3.74 |
+| 5% on the proxies | 3.77, **5.47**; 5.45 | 2.91, 3.67; 3.71 | 2.92, 3.63; 3.64 |
+| Packets that the lab held up by over 20 ms, at 5%; at 1% | 4,489; 4,221 | 0; 0 | 5; 2 |
+| Cores a node, in the lossy runs | 0.19 | 0.15 to 0.16 | 0.16 |
+| `ordinary-day`: p50, p99 | 2.76, 3.38 | 2.73, 3.33 | 2.72, 3.32 |
+
+**The first round missed every target for loss.** Its run at 1% is void, since 1,706 arrivals were over a second late. We did not play it again.
+At 5% on CUBIC its p99 stayed between 4.8 and 6.2 s in every second of the loss, so it was no single stall. The host is the likely cause, but we did not find the mechanism.
+
+`loss-1` also has a ceiling of 4 s for the whole run, which the second round missed on a quiet host. Most of those slow transfers were sent outside the loss, and we did not examine them.
+`ordinary-day` had 3.34, 3.35 and 3.35 s at `4bbff5e0`, before datagrams, on another machine. Lines of 20 Mbit/s and the cost with no loss were not played again.
 
 ## Left
 

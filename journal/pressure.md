@@ -53,7 +53,8 @@ A returner also keeps its second core for as long as it fetches, and not only fo
 | With slack | No IFMA; 64 on 11, and on 13 | 8.5 and 7.2 s. A node took 137 on 11 |
 | With the wait for siblings, and cheaper signatures and seals from other work | No IFMA; 64 on 8 | 10.7 s. A node took 111 while mining and 114 after |
 
-[Performance](../docs/performance.md#when-nodes-fail-or-run-short) has the last three runs, after which only the lone client's sync and a cap on the pause between statuses were added. **So the collapse was not shown to end without the cheaper signatures and seals.**
+Three runs at `d3be4d46` had p99s of 12.15, 7.96 and 8.41 s, and first receipts after 6.58, 4.84 and 5.29 s. [Three more](#three-more-runs) followed.
+All had the cheaper signatures and seals, **so the collapse was not shown to end without those.**
 
 ## What failed, and wrong guesses
 
@@ -98,7 +99,32 @@ The cores were under 2% idle for the 20 s after it, and 2 to 22% otherwise.
 - All nodes execute a block at once, eight to a core. So 4,000 transfers take over a second however idle the cores otherwise are, and the switch has three such blocks in a row: the terminal block's parent, itself and the first payload.
 - The margin is a tenth. A host that withholds a fifth still brings the collapse, in which each block's search of a mempool of 100,000 took up to 23.
 
-**One of the last three runs broke `live` eight times,** and its report was not kept. Every transfer was finalized, so we suspect the check that a legacy node takes each transfer.
+**The first run at `d3be4d46` broke `live` eight times,** and its report was not kept. Every transfer was finalized, so we suspect the check that a legacy node takes each transfer.
 A later run on the busy machine did not repeat that, but its nodes answered 960 calls with `busy`, nearly all after the second that a call may wait for its turn. A longer wait would mostly turn those into clients' timeouts, so we left it.
 
 Next we would try a cheap mode for the 34 nodes without validators, with no relay and no signatures under a notarization. That might save them 35 each, which would pay for direct votes.
+
+## Three more runs
+
+These are at `5e0e7dd1`, without IFMA, on 11 cores of 32. [Four lighter rehearsals](datagrams.md#three-runs-each) had the others.
+
+| | First | Second | Third |
+|---|---|---|---|
+| The host withheld, of the nodes' cores; of the lab's | 2.5%; 9.7% | 0.03%; 0.1% | 0.1%; 0.4% |
+| p50; p99, s | 5.32; 8.72 | 5.33; 9.79 | 5.43; 10.84 |
+| p99 in the steady state, s | 6.80 | 6.88 | 7.10 |
+| The first receipt, s | 5.10 | 3.92 | 6.90 |
+| `busy` answers, from all nodes | 19,516 | 114 | 1,352 |
+| First offers to a legacy node: taken; unanswered; `busy` | 8,317; 711; 5 | 8,606; 0; 0 | 9,454; 0; 0 |
+| The slowest of those, s | 2.5 | 1.0 | 1.6 |
+| Promises | **`live` broke five times** | Held | Held |
+
+**The breach was a refusal, and no wrong answer.** All five read like this one, four of them for node 1 and one for node 6, between 65.5 and 61.5 s before the terminal block:
+
+```text
+legacy node 1 refused transfer de90f171 as busy at terminal-64.3s, though it had an upgraded peer
+```
+
+Each was a 429 with `Retry-After: 1`, which came 1.3 to 2.0 s after the call. The merchants went to other nodes, and all five transfers were finalized.
+That fits [the second that a call may wait for its turn](../internal/execution/httpapi/admission/call.go), as we had suspected. The record keeps only the code, so the exact refusal is inferred.
+The check does not count the 711 offers that got no answer in time, so a longer wait would pass it and help nobody.
