@@ -364,3 +364,13 @@ The second and fourth can recur. The remedies are to end a legacy node's backlog
 | The corruption "fee account", in the engine's lessons | Rightly deleted, since that is now another valid block. `apply` keeps it for version 3 |
 | The test of syncs under pressure, in `6cf5ed52` | It allows three more syncs, and requires that the first three clients do not wait. That is the new rule, exactly |
 | `XDG_CACHE_HOME=/dev/null` in this check | As strict, but the check never sees `pay`'s note of a failed node |
+
+## Run 33
+
+[This run](../docs/runs/promises/33-8d174b88.txt) was of `8d174b88`, with seed 42779252, on twelve cores beside some steps of CI. The author of the last fixes started it, and changed no rule.
+**115 promises held, P35 and P41 broke, and 19 were not checked.** Only the first evidence of each was read, and neither cause was traced.
+
+| Broke | What was seen |
+|---|---|
+| P35 | 148 statuses in `crashes-bare`, `chaos-bare` and `chaos-image` suggested more than the minimum fee. Those that we read were a syncing legacy node's, one step above it. The larger bursts may have left it a true backlog, as in run 32 |
+| P41 | In `operators`, 7 reads of 2,810 got no finalized block. Those that we read came from two nodes at one moment, 90 s after the last fault. Run 31 had the like, on a full machine |
