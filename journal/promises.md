@@ -374,3 +374,6 @@ The second and fourth can recur. The remedies are to end a legacy node's backlog
 |---|---|
 | P35 | 148 statuses in `crashes-bare`, `chaos-bare` and `chaos-image` suggested more than the minimum fee. Those that we read were a syncing legacy node's, one step above it. The larger bursts may have left it a true backlog, as in run 32 |
 | P41 | In `operators`, 7 reads of 2,810 got no finalized block. Those that we read came from two nodes at one moment, 90 s after the last fault. Run 31 had the like, on a full machine |
+
+**`bodies` did not finish.** At its end a node said `syncing` when asked for the chain from its first block. We deleted the record before we noticed, so the cause is unknown.
+That scenario puts back every engine's store at once, so a lost block is not ruled out. Three replays with the same seed, on an idle machine, finished and broke nothing. That does not cancel it.
