@@ -215,3 +215,9 @@ and many had first met a node that was down or syncing, at 350 to 700 ms each.
 
 **What stands in the way now.** Machines still mostly wait. Of the median 3.0 s, 1.1 pass before the block's turn, 0.56 until the vote, 0.64 until its certificate, and 0.75 from the second vote to the client.
 This design's floor for the p99 is still 2.7 s, so twice the limit needs fewer crossings. The returner misses its 30 s, and [small packets](#the-step-at-400-nodes-again) added half a second to the median on 400 nodes.
+
+## Full size again
+
+**The question, written before the run.** The 400 and the 1,600 have kept every promise, and the full size has not run since `8e2e9417`. Does `switch-day` pass on 3,200 nodes, and what holds up its slowest returners?
+It plays unchanged on the best 128 of some 150 machines of 8 cores, on CUBIC, with round trips of 310 to 340 ms and packets of 60,000 bytes. It is void on the same terms, which are judged from 30 s before the terminal block to 120 s after.
+This run is early enough to act on. If the node changes, it is repeated once on the final code, and `real-faults` follows that on 16 small machines.
