@@ -235,5 +235,6 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [taking-the-chain-apart](taking-the-chain-apart.md): queries from an immutable moment, the wanted chain, and why the node grew.
 - [names-and-contracts](names-and-contracts.md): the field's words, with the old ones that earlier entries use; and what the core may ask of its driver.
 - [three-readers](three-readers.md): what a merchant, an operator and an engineer made of the documents.
+- [fewer-pages-on-internals](fewer-pages-on-internals.md): 37,600 words on how it works, cut to under 15,000, and where the rest went.
 - [counting-the-code](counting-the-code.md): constants, timers, protocols and routes, before and after the redesigns.
 - [splitting-the-core](splitting-the-core.md): safety, the pacemaker and start-up as three packages, with equal traces.

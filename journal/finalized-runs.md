@@ -5,7 +5,7 @@
 signatures that a quorum had checked.
 
 **Choice.** Payloads under a verified finalization go to `Chain.ImportFinal`, which applies up to 64 of them to one draft of the
-state, checks the last root, and commits once. [docs/network.md](../docs/catching-up.md#finalized-blocks-in-runs) says what is
+state, checks the last root, and commits once. [The architecture](../docs/architecture.md#catching-up) says what is
 and is not checked. We had feared a second way to change the state. Three things keep it to one:
 
 - A run calls the same `Executor`, the same checks against history, and the same `commit` as a single block.

@@ -90,6 +90,23 @@ The glossary grew to 3,200 words, and a merchant met the mempool's private terms
 | seam | A place where a process is handed something, such as its clock, that the lab can replace with a faulty one |
 | bubble | A group of goroutines that share a virtual clock, from Go's `testing/synctest`. [Whole nodes run in one](../docs/rehearsals.md#in-virtual-time) |
 | planted bug | A mutation of the real core, which the simulator must catch |
+| overruling | A notarized transition block stands although the installed network file forbids it, because another signed file allows it |
+| pace | The one to three turns that a proposer leaves after the last block |
+| blinded | A payload without its transfers, but for the exits and stays. The consensus layer stores it so when the engine has the body |
+| patience | An extra wait before notarizing, used while rounds end without a finalization |
+| validated | The node's own engine has accepted the block's payload, and those of all its ancestors |
+| hub | An aggregator's engine, which carries transfers to proposers |
+| throttle | What has a node take only its share of what blocks carry, while the network is offered more |
+| tip | The block that the engine's disk has reached. It differs from the head only during a long reorg |
+| floor | The height up to which a node's chain can no longer change: that of a final block, the deposit block, or a snapshot |
+| pivot | The block at which a snapshot holds all accounts, with what is needed to go on from it |
+| transient host | A connected host that is not a peer and gets no gossip, such as a validator that sends votes to an aggregator |
+| protected link | A connection that loses packets, and so uses datagrams in place of TCP |
+| origin | The node that took a transfer from a client |
+| upstream peer | One of the few peers from which a node hears other nodes' transfers |
+| beat | The step, usually of 100 ms, in which transfers are verified and sent as a batch |
+| survey | Asking chosen peers for their heads, which a consensus process does before it gives a lease |
+| pursuit, leg | A pursuit is one attempt to fetch and check the chain that a peer claims. A leg is a run of its blocks that is fetched and imported as one |
 
 ## Words with more than one meaning
 
@@ -104,7 +121,7 @@ The glossary grew to 3,200 words, and a merchant met the mempool's private terms
 | filler | A block that opens no round | In a genesis, ownerless accounts that give a test a state of real size |
 | anchor | The boundary before an era | In a scenario, the event from which a time is counted |
 | bucket | A range of fees | In `state`, the accounts whose keys share their first 20 bits. In `fairshare`, a token bucket |
-| lane | A payer's queue in the mempool | In `p2p`, the queue of messages for one host. [Group aggregators](../docs/votes.md) have lanes too |
+| lane | A payer's queue in the mempool | In `p2p`, the queue of messages for one host. [Group aggregators](../internal/consensus/aggregation/route/doc.go) have lanes too |
 | view | A block tag | In `state`, the balances after one block. Elsewhere, a copy of what a planner or the driver knows |
 | plan | Where mining ends | In the lab, a scenario made definite. Neither has to do with a *planner* |
 | twin | A second node with one's key | A second network file with the same number |

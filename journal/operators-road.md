@@ -28,7 +28,7 @@ One node of a devnet was restarted three times, and timed until `status` passed.
 | 3 | 3.1 to 4.8 |
 | 4 | 3.7 to 4.6 |
 
-A node ends its [survey](../docs/consensus-process.md#catching-up) early if three peers are level with it, or one vouches for its head. Of two nodes, the one that stayed up
+A node ends its [survey](../docs/architecture.md#catching-up) early if three peers are level with it, or one vouches for its head. Of two nodes, the one that stayed up
 has lost its last peer, so it cannot vouch, and both wait 8 slots. From inside, they look the same as two nodes of a large network that were cut off together. If those
 took each other's word, they could serve an old head on the strength of the votes on their own disks, and the wait is what makes those votes too old.
 

@@ -313,7 +313,7 @@ The machine, an AMD EPYC with 32 cores, also ran CI and other tests, with a load
 |---|---|---|
 | P11, P14, P39 | In `chaos`, one head of 5,259. A node whose clock was 4 s slow served a head that finality had left 2.36 s before. It said `stale: true`, and gave an age of 1.3 s for a block that was 5.3 s old | **The node.** It knew that the head was overdue by its peers' clocks, and only marked it. The promise allows no stale head, marked or not. Since `b63dee8a` such a head is refused |
 | P41 | In `operators`, 21 refusals of 2,174 reads, at two moments 25 s apart, with no fault in force | Very likely the machine. Rounds 149 and 227 took 2.5 and 1.8 s from block to first finalize, where others took 0.1 to 0.8, so heads ran out. Both times 1 to 2% of the cores were idle. Beside the first, the separate network of `bundles` finalized nothing for 4.4 s |
-| P41 | In `halves`, 4 refusals within 0.8 s. In a stall, a node named no finalized block for 21.0 s after it was given more keys. The rule allows 20 | The node's stated wait, and a slow start. A change of keys restarts [the survey](../docs/consensus-process.md#catching-up), which takes 17 s beside one peer that is starting too. The node also took 3.0 s to notice the keys, at a load of 225 |
+| P41 | In `halves`, 4 refusals within 0.8 s. In a stall, a node named no finalized block for 21.0 s after it was given more keys. The rule allows 20 | The node's stated wait, and a slow start. A change of keys restarts [the survey](../docs/architecture.md#catching-up), which takes 17 s beside one peer that is starting too. The node also took 3.0 s to notice the keys, at a load of 225 |
 
 Neither breach of P41 was a wrong answer. **The second may recur:** the rule leaves 3 s beyond the survey. P41 gave some 4 s as the cost of a change of keys, and now gives this case too.
 

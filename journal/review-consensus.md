@@ -105,7 +105,7 @@ Each fault below has a unit test that failed before its fix. None was played on 
 A wrong guess: that a dripping answer could hold catch-up for minutes. It can in a unit test, but the transport ends every request at 30 s.
 
 **Left.** A caller that claims blocks can hold catch-up by ranges for those 30 s, where it was 10. Outlines that never fill cost each node searches of its pool,
-a seventh of a core each for 3 s, and with a full pool those may slow clients as a late block does. Other limits are in [network.md](../docs/network.md#known-limits).
+a seventh of a core each for 3 s, and with a full pool those may slow clients as a late block does. Other limits are in [package compactblock](../internal/compactblock/doc.go).
 An unfilled block does not make a node say syncing until it is certified, or any proposer could make all say so.
 Nothing was found in the beacon id, batched signatures, vouched runs or the idle mode.
 

@@ -71,7 +71,7 @@ Two older tests of snapshots now name their readers, since asking alone no longe
 4. The count of terminal blocks starts again with the process, and a proposer can add one, with its fork, for each block that it sends.
 
 ## A second review: the store of rows, and runs
-After accounts moved to [files of rows](../docs/state.md) and finalized blocks came to be applied in runs, both were read
+After accounts moved to [files of rows](../internal/execution/rowstore/doc.go) and finalized blocks came to be applied in runs, both were read
 again by someone who had written neither, with the pool's slabs and the beacon store's parts. It found no way to lose a commit, to
 get a wrong balance or receipt, or to have something called final that is not. Each test below was seen to fail on the code as it was.
 

@@ -3,7 +3,7 @@
 **The problem.** At 1,000 transfers a second a block is about 380 KB, and gossip brings each node eight copies of
 transfers that its pool already holds. [On real machines](real-machines.md) with about 20 Mbit/s a node the p99 wait
 was 34 s. In the lab, once it could limit bandwidth, finality stopped ten seconds into the peak and did not
-return when the load ended. [docs/network.md](../docs/network.md#compact-blocks) describes what we built.
+return when the load ended. [Package compactblock](../internal/compactblock/doc.go) describes what we built.
 
 ## The first attempt, and why it misled us
 
@@ -49,7 +49,7 @@ When pools differ, a block needs a round trip more and can take longer than a sl
 keeps every block full. `narrow-backlog` has a burst of 5,000/s, and then a partition at the peak. In our first run of it finality never
 came back. The relay of that day filled the lines; and each node also sent 100 MB of whole blocks, because every slot
 added another request for one that was already arriving. Catch-up no longer does that, and a proposer
-[makes smaller blocks while others are lost](../docs/consensus-process.md#how-full-a-block-is). One run each:
+[makes smaller blocks while others are lost](../docs/architecture.md#how-full-a-block-is). One run each:
 
 | At 20 Mbit/s | Always full blocks | **Smaller after losses** |
 |---|---|---|

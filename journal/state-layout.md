@@ -1,7 +1,7 @@
 # Buckets that split, views that turn around, and no undo log
 
 The [study](state-commitment-study.md) chose flat rows under a tree of buckets, and left questions open.
-[docs/state.md](../docs/state.md) describes the answers. These are the reasons.
+[Package state](../internal/execution/state/doc.go) describes the answers. These are the reasons.
 
 ## Bucket stuffing
 

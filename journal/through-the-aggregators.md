@@ -3,7 +3,7 @@
 **The problem.** At 3,200 nodes on links of 155 ms, a transfer took three or four hops to its proposer, its block four more, and its finalization one more than it need
 at any node without validators. The p99 was about 3.5 s at 104 transfers a second, and should be 3.0. At 1,000 it should be 3.5.
 
-**The choice.** The 48 group aggregators now [carry all three](../docs/votes.md#downlinks), and gossip stays behind them. In virtual time that won on both widths of line and at both loads.
+**The choice.** The 48 group aggregators now [carry all three](../internal/consensus/aggregation/route/doc.go), and gossip stays behind them. In virtual time that won on both widths of line and at both loads.
 The one pair of runs on real processes was a draw.
 
 ## On whole nodes

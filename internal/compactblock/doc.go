@@ -20,4 +20,22 @@
 //     forgotten. At most blocksMax are held at once.
 //   - A peer is sent no more than twice a block's transfers, however often it asks. A host that is
 //     no peer can only have had a block from its author, so it is sent only those that were offered.
+//
+// Both layers speak the same three streams:
+//
+//	compact-request/1   a ledger block's hash, and up to 512 places in it
+//	compact-response/1  that hash, and up to 512 transfers
+//	compact-parity/1    that hash, and an erasure code over the block's transfers (code.go)
+//
+// A beacon block's short ids are sealed by a second signature of its proposer, so it is passed on at once, and false ones earn a ban. Nothing
+// vouches for a work block's, so it is passed on only once reconstructed. A wrong transfer is no ground for a ban, since the ids may be what is false.
+//
+// # Limits
+//
+//   - Whoever is first with a block and then answers no question delays it by 500 ms, at a node whose mempool lacks some of it, and by more if it
+//     lacks over a thousand. A payer can arrange that, by paying for transfers that it gives only to the proposer.
+//   - If mempools differed for good, every block would come late. Finality would go on, but a backlog at 20 Mbit/s would not clear.
+//   - A proposer can give its transfers, or its true short ids, to only some nodes. The rest fetch the block once it is certified or built on.
+//   - A peer can find a transfer with a wanted short id of a full block in about 2^34 hashes. The block is then fetched whole.
+//   - Peers in ten subnets that copy a work block under false short ids can crowd it out. It is then fetched whole, and not relayed.
 package compactblock

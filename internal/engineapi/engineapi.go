@@ -1,8 +1,3 @@
-// Package engineapi is the only thing that the two layers share: the calls that the consensus layer
-// makes on its execution engine. docs/engine-api.md describes it for the writer of another engine.
-//
-// Every call is idempotent, so a caller that is unsure calls again. Four answers must never be
-// confused: [ledger.Valid], [ledger.Invalid], [ledger.Syncing], and an error. An error says nothing about any block.
 package engineapi
 
 import (

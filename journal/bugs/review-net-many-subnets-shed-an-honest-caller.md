@@ -4,7 +4,7 @@
 
 **Cause.** Callers share 24 MiB, and the subnet that holds most gives way. With *n* subnets that can be any that holds over 24/*n* MiB.
 
-**Fix.** None is needed: it is the bound at work, and [network.md](../../docs/network.md#known-limits) states it. The caller is not banned, and is heard again as soon as it connects.
+**Fix.** None is needed: it is the bound at work, and [package p2p](../../internal/platform/p2p/doc.go) states it. The caller is not banned, and is heard again as soon as it connects.
 What was on its way is lost as on any broken connection. Hosts that the node dialled have a budget of their own, which callers cannot touch.
 
 **Test.** `TestAnHonestCallerThatIsShedAmongManySubnetsIsHeardAgainAtOnce`.

@@ -136,7 +136,7 @@ func (l Leaf) Count(account ledger.Address) ledger.Count {
 	return ledger.Count(l.Held(account.Row().FeedCounter()))
 }
 
-// checkLeaf hashes a leaf up to a state root, along a row's key. docs/state.md has the rules.
+// checkLeaf hashes a leaf up to a state root, along a row's key. docs/ledger.md has the rules.
 func checkLeaf(root wire.Hash, key ledger.Row, siblings, leaf []byte) error {
 	if len(siblings)%pairBytes != 0 || len(siblings) > 8*hashBytes*pairBytes || len(leaf)%pairBytes != 0 {
 		return errors.New("its path or its leaf has a false length")

@@ -1,6 +1,10 @@
 // Package admin is the consensus process's own HTTP listener, for its operator. It serves metrics,
 // profiles, and what only this layer knows of validators. It takes nothing but evidence, which
 // proves itself. It has no authentication, so it belongs on loopback.
+//
+// /v1/validators/{key} answers as of the node's own finalized block. With ?current it is 503 until the node has caught up once, and with
+// ?hosted it says only whether the process still holds the key. Evidence stays on disk until a finalized block has acted on it. Commands
+// ask on the socket run-consensus/admin.sock instead, since anyone can hold the port while the node is stopped.
 package admin
 
 import (

@@ -42,4 +42,21 @@
 //	version.go       18 Versions: stopping at rules that the program does not know
 //	slasher.go       evidence of conflicting signatures (rule 8)
 //	assert.go        what must hold after every step
+//
+// # Doubled ranks (rule 4)
+//
+// A rank is doubled once the node has two of its outlines for one round. An outline is a block's signed header, with the certificate by which it
+// opens its round. While that round lasts, the rank's blocks count only after a lap of 256 turns, in every other span of 8 slots, and behind all
+// others. The latest turn then wins, and next the lowest hash.
+//
+// # Limits (rule 15)
+//
+//   - Two blocks are relayed for a turn and proposer, and two for a position, rank and proposer. A first rank's first block on our own head
+//     is relayed besides. None is relayed whose round is over or more than two ahead, or that a validated sibling beats.
+//   - Only the chain that would win is executed, and the best block that waits for its notarization.
+//   - 24 blocks may wait for a parent, a turn or a notarization. Those that would follow the head are not pushed out (inbox.go).
+//   - 64 forks are kept, beside those that are needed: a block that the node has voted for or had on its disk at the start, until its head is at
+//     a later position; one whose notarization it holds; one that has awaited its verdict for under 3 slots; and the last that each peer has
+//     sent of the chain that it claims.
+//   - The last 64 notarizations are kept, and always the one that gave the node its position. Votes are kept for two rounds either side of that.
 package core

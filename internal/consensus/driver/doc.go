@@ -8,4 +8,7 @@
 //     the message, and the engine is called from elsewhere;
 //   - its queue is bounded, and those who fill it wait, which slows the senders in turn;
 //   - events that arrive together share one sync.
+//
+// The signature log, signatures.log, has a line of JSON for each notarize, finalize and block. A block's has its slot, and its turn_in_slot
+// unless that is 0. The log is for audit, and is not synced. The signing record is, after the store and before the signature leaves.
 package driver

@@ -21,4 +21,13 @@
 //
 // It checks no signature but a deposit's: blocks reach it verified. It decodes the states of versions 1 and 2,
 // and applies no block of theirs.
+//
+// # When a seed is taken
+//
+// A boundary takes the seed as it stood after round 4,096, 8,192 or a multiple of 16,384 of an era. If the withdrawal delay is under 819,200 slots,
+// the 4,096 are a 200th of it, and an epoch's 16 at least. Nor are they more than the slots of a full era. Places lie four times as far apart once an
+// era has had two rounds for each of those slots.
+//
+// An old genesis may have suspension_slots. An eighth of that is the most that an era lasts, and it has no other effect. With era_slots, an era
+// stands for a day of silence.
 package registry

@@ -12,4 +12,6 @@
 //
 // Blocks are keyed by height, so they are written in nearly sorted order, read back as ranges, and
 // pruned as ranges.
+//
+// It keeps the last 2,048 finalized blocks and every era proof, whatever the history setting: the ledger's history is the engine's.
 package store

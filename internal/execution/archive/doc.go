@@ -13,4 +13,12 @@
 // No method returns a disk error. A node that cannot read or write its history cannot give a right
 // answer, so it stops through [disk.DB.Fatal]. It stops too if the index of expiries does not agree with the
 // headers. A damaged body is survived, since a peer can supply it again, and so is a damaged run, which is rebuilt.
+//
+// # Layout
+//
+// keys.go lists the tables, and terms.go adds the one for grants and holds. The tables of era proofs and of pruned ancestors' leaves are never
+// pruned, and the second grows by 1.3 GB a year. An empty block takes about 660 bytes, so an idle chain grows by 76 MB a day.
+//
+// Before the absence of a transfer is believed, the rows of its 4 s of expiries are counted against the blocks' headers, once for each start.
+// Losing forks are pruned with the canonical blocks of their heights.
 package archive

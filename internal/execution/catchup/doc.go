@@ -33,4 +33,32 @@
 //   - No answer of blocks or accounts is cut off while it comes at 32 KB a second, unless it only probes whether
 //     another peer is quicker. One that is slower is asked for again with fewer others beside it.
 //   - Serving snapshots takes half of one core at most, and the host paces what is sent by what its uplink has to spare.
+//
+// # Requests
+//
+//	headers/1  up to 1,024 headers, backwards from a hash
+//	blocks/1   up to 64 blocks or about 8,192 transfers, likewise
+//	pivot/1    a snapshot's block, the deposits that wait, and the hashes of the hour before it
+//	chunk/1    up to 32,768 accounts, with their proof
+//
+// # Snapshots
+//
+// Every node keeps one at each 320th block, and heeds offers of no other. A node that needs one picks one that many subnets offer, and proves by
+// headers that it is an ancestor of the block that it trusts. mode.go says when it gives up a replay for a snapshot, or one snapshot for another.
+//
+// A server keeps a snapshot, and the hour before it, until nobody has read it for ten minutes, and for a day at most. It gives up all but the
+// newest when its disk is nearly full. None survives a restart, and in a stall no new one would come, though the validator that would end the
+// stall may need it. So an engine then rebuilds the newest, by undoing later blocks in a clone of its store.
+//
+// # Limits
+//
+//   - After a cut across the threshold in which neither side had a quorum, one side must fetch and execute the other's whole fork before it
+//     votes. That is 66 MB for each hour of ordinary load. So after three hours of that, or twenty minutes of the peak, finality can take over 96 s.
+//   - Readers can hold four older snapshots at a server, one for each subnet. So peers in four subnets can make a long fetch start again at one of
+//     theirs, and then need up to a day of blocks.
+//   - A fetch of 60 GB needs two of its first peers throughout, to end within the day.
+//   - A peer that alone serves a snapshot which a node has begun can slow it to half of what the node's other peers can send, or to 4 Mbit/s if
+//     that is less.
+//   - A peer that sends junk holds a fetch for as long as it looks quicker than an honest one. That ends with its ban, after 12 MB at most.
+//   - Peers in eight subnets can make a newcomer wait 30 s for a place at a server, and slow it to their share of the uplink, but not shut it out.
 package catchup

@@ -29,6 +29,26 @@
 //     whose root was computed here: see [Chain.ImportFinal].
 //   - Nothing leaves the canonical chain at or below the finalized block or the deposit block.
 //
+// # Rivals
+//
+// A losing fork is taken from a peer only if its tip is within 16 blocks' work of the head and has a sixteenth of its difficulty, so room on our disk
+// costs a miner real work. At most 32 rival terminal blocks are fetched unasked, and only shallow ones are executed before a proposer builds on them.
+// Judging a deep one means undoing the chain, and any proposer can ask for that. So unless a quorum has notarized its payload, it waits: see detour.go.
+//
+// # A new network file
+//
+// plan.go decides whether the node takes one.
+//   - A deposit block whose height and hash disagree, or whose validators did not deposit, is refused. A node that lacks the block checks when it
+//     comes, and ends if the file is wrong. One that a running node has passed and never seen is refused as a likely slip, and taken at a start.
+//   - A beacon genesis may replace a deserted one if no plan was signed for that, or after its withdrawal delay. The old plans then no longer count.
+//   - One that is drawn again is taken if no plan was signed for the old one, and it keeps the validators whom the node has heard. It may leave out
+//     only deposits that the old one counted.
+//   - Neither is taken once the node knows of a notarized payload. Nor is a return to the old rules.
+//
+// A certified transition block overrules the installed file if any signed file that the node keeps allows it, or any of their earlier_plans
+// (overruling.go). If a rival was notarized in its round, both stand and fork choice decides. If its era closed on an earlier block, or the next round
+// builds on a rival with no payload, the installed file governs again.
+//
 // # Concurrency
 //
 // All methods are safe for concurrent use. Changes take turns. Signatures are checked before the turn, and blocks

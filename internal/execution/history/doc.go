@@ -10,4 +10,6 @@
 //   - A host that sends a false block is banned, and one that is slow keeps only its share of the time.
 //   - One answer is in memory at a time, and storing takes a fifth of the chain's time at most.
 //   - Rebuilding goes on from where it was after a crash, and never makes the node say syncing.
+//
+// Its requests are old-blocks/1, for up to 256 blocks backwards from a hash, and ancestor-path/1, for the proof of an old block under a later one.
 package history

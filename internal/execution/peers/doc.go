@@ -17,4 +17,7 @@
 //   - Work-block gossip ends when the handoff is settled.
 //   - Legacy and upgraded nodes have different fork ids, so that neither crowds out
 //     the other and each stays connected.
+//
+// Its protocols are status/1, the gossip topic work-blocks/3, and hops/1, which says how many peers away the nearest engine is that has lately
+// built a block. Their messages are SSZ.
 package peers

@@ -40,4 +40,19 @@
 //     leaves the committed state alone until it is complete.
 //
 // The package owns the tables whose first byte is from 0xF0 to 0xF2.
+//
+// # Sizes
+//
+// At 2 GB, which is about 50 million accounts, the buckets' rows take 45 MB of disk. Memory holds up to 52 MB of buckets, the row store's log of 12 to
+// 36 MB, and 260 bytes for each account that a recent block has changed. An attacker who spends 2^46 hashes and 266,000 fees on crowding one place makes a
+// block's accounts five times dearer to update (journal/hashed-keys.md).
+//
+// # Snapshots and state files
+//
+// A chunk is a largest subtree of at most 32,768 accounts, with the summaries beside its path to the root. Each sibling in one is a subtree to ask for
+// next, from any peer. Until an import is complete the disk holds both states. A snapshot that is being served keeps the files that it was taken from,
+// which after some hours at the peak are a whole copy of the state.
+//
+// A state file gives the same chunks. It holds every row in key order; each chunk's prefix (32 bytes), depth (2), hash (32) and count (8); the number of
+// chunks (8); and the line "larchmont/state-file/v1". Integers are little-endian.
 package state

@@ -13,7 +13,7 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/network"
 )
 
-// byKey returns the model with each account under its key. It follows docs/state.md.
+// byKey returns the model with each account under its key. It follows docs/ledger.md.
 func (m model) byKey() model {
 	keyed := model{}
 	for address, balance := range m {

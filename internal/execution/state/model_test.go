@@ -30,7 +30,7 @@ func (m model) supply() (sum ledger.Amount) {
 	return sum
 }
 
-// hash follows docs/state.md, and shares no code with the package.
+// hash follows docs/ledger.md, and shares no code with the package.
 func (m model) hash(sorted []ledger.Address, depth int) wire.Hash {
 	if len(sorted) == 0 {
 		return wire.Hash{}

@@ -20,4 +20,19 @@
 //   - Blocks come first on a node that is short of processor time, or in an overloaded network. Beats are then
 //     longer, and wait up to a second for the work on a block.
 //   - Memory is bounded: when the pool is slow, senders are made to wait.
+//
+// # Streams
+//
+//	transfers/3        up to 1,024 transfers, with announcements, pulls and routes; plumtree/message.go has the format
+//	transfer-offers/1  up to 1,024 ids of transfers that the sender holds
+//	transfer-wants/1   those of them that the receiver lacks
+//	gather/2           the time of a coming proposal, which asks for transfers; with the top bit set, only for clients'
+//	bundles/1          nothing; nodes of the second release push bundles only to a host that lists it
+//
+// # Limits
+//
+//   - Origins and hops are not signed. Peers that lie about them cannot stop a transfer, but can make it come by pull, and can bring back the
+//     copies of a flood (journal/transfer-relay.md). The first 3 s or so of a new origin's transfers are flooded too.
+//   - An origin's number shows which transfers entered at the same node, until that node restarts.
+//   - What a node alone holds after a cut leaves it at one transfer a block, if each pays the next one's fee.
 package txgossip

@@ -124,7 +124,7 @@ func (s *Scenario) checkLoad(r *rules, l *Load) {
 
 func (s *Scenario) checkFault(r *rules, f *Fault) {
 	parts, known := partsOf(f.Action)
-	r.require(known, "unknown action; docs/rehearsals.md lists the actions")
+	r.require(known, "unknown action; `go doc ./internal/lab/scenario` lists the actions")
 	r.require(!known || slices.Contains(parts, f.Part), "part must be one of %v, not %q", parts, f.Part)
 	r.require(f.At.Anchor != Unset, "at is missing")
 	r.require(f.For.Duration >= 0, "for cannot be negative")

@@ -229,7 +229,7 @@ func explain(err error) error {
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		first := unknown.Errors[0]
 		line, _ := first.Position()
-		return fmt.Errorf("line %d: unknown key %q; docs/rehearsals.md lists the keys", line, strings.Join(first.Key(), "."))
+		return fmt.Errorf("line %d: unknown key %q; `go doc ./internal/lab/scenario` lists the keys", line, strings.Join(first.Key(), "."))
 	}
 	if located, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, _ := located.Position()

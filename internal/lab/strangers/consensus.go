@@ -11,7 +11,7 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// The consensus layer's requests and answers, as docs/consensus-process.md describes them.
+// The consensus layer's requests and answers, as internal/consensus/peers defines them.
 type (
 	rangeRequest struct {
 		FromHeight uint64

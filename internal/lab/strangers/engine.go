@@ -14,7 +14,7 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// The engine's requests and answers, as docs/network.md describes them.
+// The engine's requests and answers, as internal/execution/catchup defines them.
 type (
 	span struct {
 		Newest wire.Hash

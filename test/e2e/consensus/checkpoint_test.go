@@ -24,7 +24,7 @@ import (
 	"github.com/larchmont-pay/larchmont/test/e2e/harness"
 )
 
-// It follows "Catching up" in docs/consensus-process.md, where the runbook sends an operator.
+// It follows "A checkpoint" in docs/runbook.md, and "Checkpoints" in internal/consensus/catchup/doc.go.
 func TestAnEmptyNodeStartsFromATrustedCheckpointAndNeverFromAnotherChains(t *testing.T) {
 	t.Parallel()
 	rules := quickRules()

@@ -1,4 +1,4 @@
-// The steps of a bundle, and the rows that they leave in the state, from docs/bundles.md and docs/state.md. Nothing here passes judgement.
+// The steps of a bundle, and the rows that they leave in the state, from docs/bundles.md and docs/ledger.md. Nothing here passes judgement.
 // In the books, an account is its address, and any other row is its key in hex. A name with a space is a note, and holds no money.
 import { actorOf, amountOfSale, bytes, encodeGrant, endsHold, foundedBy, holdEndedBy, holdsOf, keyOf, NO_REFERENCE, sha256, uint32, uint64 } from "../protocol.js";
 

@@ -28,5 +28,38 @@
 //   - memory is bounded by the number of hosts and peers;
 //   - the same events give the same output.
 //
-// docs/votes.md gives the reasons and the measurements.
+// # Who aggregates
+//
+// Hosts are ranked by a stake-weighted draw from their validators' keys and the term, which is 512 slots. Nobody can search for keys
+// that win it, because each key is salted with the seed of the first set that it joined, which was fixed after its deposit.
+//
+// A group has three aggregators. Each sends its sum to the four final aggregators, and along its lane: to the aggregator that has the
+// same place in each other group. A lane makes the certificate a hop sooner, and the final aggregators are for when none has enough.
+//
+// A certificate leaves as soon as it has two thirds, so it cannot show who else is online. Once a slot a final aggregator therefore
+// gossips a later and fuller sum, the participation sample.
+//
+// # Downlinks
+//
+// Among thousands of nodes gossip takes four hops, so group aggregators carry three things in two. Gossip goes on behind them.
+//   - Blocks. Each dials the coming proposers, and pushes their blocks and parity to a third of its group. The largest go by gossip.
+//   - Certificates. A node without validators asks one aggregator for them, its informant.
+//   - Transfers. An aggregator's engine is a hub. Each engine sends its clients' transfers to one, and a proposer gathers from all.
+//
+// # Bad input
+//
+// Checking a signature costs far more than adding it, so an aggregator checks only a sum that it is about to use, and bisects one that
+// fails. Sums that overlap cannot be added, so a group aggregator adds only its own group's validators. Otherwise one share that was sent
+// to every group would stop all certificates. An honest host signs only its whole share, so a valid sum holds all of that or none.
+//
+// # Limits
+//
+//   - The exchange costs each host a signature check for every other, or some 2 s of processor time a statement among 1,500.
+//     A long stall leads there too, at one statement in 16 s.
+//   - Whoever captures every chosen and spare aggregator delays finality by 12 to 15 s, and by a few more each time that senders
+//     narrow their routes again. So do validators that keep giving different records to different groups.
+//   - A host is not counted until its record has reached its group's aggregators.
+//   - Aggregators are not paid, and a silent one is not punished.
+//
+// journal/vote-routing.md and journal/through-the-aggregators.md have the measurements.
 package route

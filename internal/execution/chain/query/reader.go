@@ -1,16 +1,3 @@
-// Package query answers every question about the chain: balances, transfers, blocks, feeds, receipts,
-// and whether the node is syncing.
-//
-// # Promises
-//
-//   - A query holds no lock that a block needs, and waits for no execution or sync of the disk. After each
-//     change the writer publishes a [Moment], which is immutable and includes a Pebble snapshot. A query
-//     reads one moment from start to end, however long it takes and whatever is committed meanwhile.
-//   - Every answer names its block. None is called head unless [Status].Syncing is zero, and a
-//     transfer is called expired only by a node that holds every block that could have included it.
-//   - That rests on a lease, which outlasts a cut by up to 16 s. Whoever tells a client about now asks [Reader.Recency] too.
-//
-// Blocks and headers that are returned are shared, and nobody may change them.
 package query
 
 import (

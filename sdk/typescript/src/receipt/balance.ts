@@ -1,4 +1,4 @@
-// docs/state.md has the rules of the state's tree.
+// docs/ledger.md has the rules of the state's tree.
 import { concatBytes, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { hash, toHex, uint64 } from "../bytes.js";
 import { ensure } from "../errors.js";
