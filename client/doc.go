@@ -18,4 +18,14 @@
 //
 // All give right answers even if every node lies, and prompt ones if one node is honest.
 // What is said of the head, and the calls of a [Node], have no proof.
+//
+// # What it takes of a line
+//
+// A counted account's feed takes about 6 kB for each payment, and 1 MB a day, from each node. Its list or statement takes
+// 1.4 kB for each entry, from the start of the period's first day in UTC. Whole blocks, at 180 bytes for each transfer on the
+// chain, are read for the time before counting began, for a feed of several accounts, for a block that gives the account
+// fees or a withdrawal, and for a period with over 200,000 entries. The largest block needs 200 kbit/s.
+//
+// A payroll takes 400 bytes up and 4 kB down for each transfer, at each node. If a line cannot bring a batch's
+// receipts down in 13 s, name one node, or settle fewer at a time.
 package client

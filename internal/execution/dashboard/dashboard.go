@@ -7,6 +7,10 @@
 //
 // With ?nodes=URL,URL it shows several nodes on this machine at once, and merges their trees of
 // blocks. That is how a devnet shows the shadow chain, which no upgraded node holds.
+//
+// This tests the page in Chromium, and saves a picture of each view at both widths:
+//
+//	go test -tags e2e ./test/e2e/operators -run Dashboard -screenshots /tmp/pictures
 package dashboard
 
 import (

@@ -1,11 +1,3 @@
-// Package payroll pays the rows of a spreadsheet, each once, however often it is killed and run again.
-//
-// Two rules give that, whatever happens to the file between runs:
-//   - every transfer is in the payroll's record before it is sent;
-//   - a row is signed only if each transfer there is proved rejected, or stands for another row.
-//
-// A third guards against a mistyped name: no row is signed that another payroll may have paid, unless that is asked for.
-// After a relaunch, all three take in the records of the chains before.
 package payroll
 
 import (

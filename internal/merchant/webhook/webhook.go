@@ -1,16 +1,3 @@
-// Package webhook delivers the finalized entries of many accounts to merchants' servers, as Standard Webhooks.
-//
-//	nodes --proved entries--> follower --> queue on disk --> a worker for each account --> endpoints
-//
-// The follower never waits for an endpoint: it syncs each block's events to the queue, and only then
-// moves the cursor. An event leaves the queue once its server has taken it. So a crash repeats some
-// deliveries, under the same webhook-id, and never skips one.
-//
-// Each account's events are delivered in order. One that fails is retried for as long as it takes, and
-// holds up only its own account. A backlog costs disk, and no memory.
-//
-// The cursor file names its chain and its queue, and the queue its chain and its accounts. Nothing is
-// delivered until these have been checked, since an event does not say which chain it is from.
 package webhook
 
 import (
