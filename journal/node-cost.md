@@ -140,7 +140,7 @@ displaces an idle one or a hoarder's. A request may have 128 lines, since 12 kB 
 
 **The pool holds no pointers.** In a backlog the collector took 27% of an engine. Transfers now lie in slabs that it need not scan, at 280 bytes where they took 418.
 
-**The budget** is [docs/memory.md](../docs/memory.md). Clients alone cannot break it; someone who also pays for the dearest transfers can, by arithmetic.
+**The budget** is [below](#the-budget). Clients alone cannot break it; someone who also pays for the dearest transfers can, by arithmetic.
 
 **What failed.** To make that sum fit we tried 150,000 waiting transfers and 768 connections (`a99777f`). Overload then took 169 s to drain, not about 95,
 and broke `live`. With the pool restored it took about 120 s, and with 1,024 connections too it was as before. We did not find why 768 is so much
@@ -198,3 +198,54 @@ Never filling a gap left about a third less of an engine in huge pages, and near
 
 So the floor is about 0.04 core. BLS was left alone: a block's signatures already share one check, and remembering hashes to the curve would save under 1.
 No single cost is left that a local change would remove. What remains to try is fewer wake-ups, which lengthen the wait, and one process in place of two.
+
+## The budget
+
+A node may take 600 MB, both processes together. This is the sum as it stood when version 4 was made.
+
+| Measured, on 2 GB of state | MB, the largest node |
+|---|---|
+| `scenarios/scale/overload.toml` on four nodes, with [15,500 hostile clients](../experiments/crowd/main.go) at one, and a million accounts | 530 |
+| `overload.toml` itself; `surge-4.toml`, on four million accounts | 457; 456 to 510 |
+| `surge.toml`, on four million accounts | 580 |
+
+Each row is a limit in the code, at the default settings. The sizes are arithmetic, except where marked. *Plain* is
+a full mempool and full blocks of transfers without memos, from 40,000 payers, beside the most that clients can hold.
+In *dearest* every transfer also has a payer of its own, those in blocks have the longest memo, and the disk is behind with every flush.
+
+| | Bounded by | Plain, MB | Dearest, MB |
+|---|---|---|---|
+| **Engine, Go's heap** | | | |
+| Waiting transfers, the index of the mempool's log, and its store's buffers | `engine.pool_transfers`: 200,000, at up to 345 bytes; one with a memo takes 510, and counts twice. A client's takes 140 to 330 more in the index, for which up to half of the places are given up (measured). Here all are this node's clients' | 87 | 96 |
+| Ids lately included or expired, payers' funds, the outbox | Two generations of each; one block | 18 | 18 |
+| Decoded blocks, at 3.1 to 5.8 MB | Two cached, three with their states, two of candidates, two in a call | 28 | 52 |
+| Outcome trees and recent ids; the replay filters | Eight blocks; 3 bytes for each included transfer until five minutes after its expiry, here at 1,000 a second | 22 | 28 |
+| The runs' tables and filters | Two tables of 131,072 entries, or four if the disk is behind; under 1.3 MB a file | 15 | 25 |
+| The state's tree, indexes, unflushed rows and recent differences | Constants of package `state` | 45 | 69 |
+| The state's caches | 52 MB of buckets, and 6 of balances | 58 | 58 |
+| Transfers that gossip keeps for its peers | 32,768 | 11 | 16 |
+| Clients' connections, long polls and unread answers | `api.memory_mb`, less the first row, down to a third. A long poll takes 23 to 28 kB (measured). Calls that are being told `busy` may take about 4 MB more | 36 | 36 |
+| Long answers being made | Four turns, each with a block and its JSON | 33 | 44 |
+| Garbage and the runtime's own | `tuning.EngineBudget` | 47 | 36 |
+| **Engine, the rest** | | | |
+| Pebble | `engine.cache_mb`, and two or three write buffers of 16 MB | 48 | 64 |
+| The program (measured) | | 40 | 40 |
+| **Consensus** | Clients cannot reach it. Measured with full blocks, and scaled for memos; 40 is the program again | 90 | 135 |
+| **Sum of the two resident sizes** | | **578** | **717** |
+
+So the plain case is within 600 MB, and the dearest is not. Hostile clients have taken a node to 679 MB. Of both, 40 are the program counted twice. When the mempool is empty, clients may take
+105 MB, and the sum is no higher. They always keep a third of that, so an operator who raises `engine.pool_transfers` needs that much more memory. The dearest column has not been run, since the lab's transfers have
+no memos. The rows of blocks are for 16,384 transfers: one of 65,536 takes four times as much.
+At 10,000 a second, transfers that all live for an hour make the filters 80 to 110 MB.
+
+**The mempool's log can hold more than the mempool:** 800,000 transfers that no block has, 100,000 that are mined, and at most 1.2 million in all.
+The first takes an outage or a flood of bids that no block takes, and is another 60 to 210 MB. Further mined transfers are only on disk, at 230 bytes each.
+
+**What peers have sent and a process has not yet handled** is next to nothing unless they are hostile. It is then at most 25 MB in each process for all
+callers, and as much for all the hosts that it dialled, whatever frames it came in. Those 100 MB come on top of either column.
+An idle node whose processes were each sent one-byte frames on 96 connections took 174 MB. One of three nodes of `overload.toml` took 571 MB under that attack, and the others 530 at most.
+
+**Catching up** holds eight answers of blocks at once, or fifteen for the hour before a snapshot. An answer ends with the block that brings it to 8,192 transfers.
+
+Not counted: the kernel's buffers for sockets and files; connections themselves; and what is queued for peers, or is gossip that waits to be judged.
+Those are bounded for each peer, but their sum over hostile peers is not within this budget.

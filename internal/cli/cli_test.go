@@ -203,14 +203,14 @@ func TestAnOverrideThatNamesNothingDoesNotCallTheHandoffOff(t *testing.T) {
 
 func TestEveryCommandAndFlagInTheRunbookExists(t *testing.T) {
 	var text []byte
-	for _, name := range []string{"runbook", "validators", "handoff-day", "troubleshooting"} {
+	for _, name := range []string{"runbook", "validators", "handoff-day", "troubleshooting", "launching"} {
 		page, err := os.ReadFile("../../docs/" + name + ".md")
 		if err != nil {
 			t.Fatal(err)
 		}
 		text = append(text, page...)
 	}
-	lines := regexp.MustCompile("(?m)(?:^|`)larchmont ([^`#\n]+)").FindAllStringSubmatch(strings.ReplaceAll(string(text), "\\\n", ""), -1)
+	lines := regexp.MustCompile("(?m)(?:^ *|`)larchmont ([^`#\n]+)").FindAllStringSubmatch(strings.ReplaceAll(string(text), "\\\n", ""), -1)
 	if len(lines) < 20 {
 		t.Fatalf("found only %d commands", len(lines))
 	}
