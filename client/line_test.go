@@ -288,6 +288,7 @@ func TestAStreamThatIsCutInsideAnEventHasTimedOutAndIsNoLie(t *testing.T) {
 	}
 }
 
+// The streams of receipts share the line, and are cut and begun again. No outcome is wrong. To name one node, or settle fewer at a time, avoids it.
 func TestKnownIssueOnASlowDownlinkAPayrollIsSentToEachNodeManyTimes(t *testing.T) {
 	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
 		const count, nodes = 500, 4

@@ -15,7 +15,7 @@ A block that comes during a read no longer repeats it, which on a slow disk migh
 
 While a block's transfers leave, the lock is let go after each 1,024, so a builder or an importer waits for a millisecond or two and not for the whole block.
 
-The pace, the memory of ids and the default size are multiplied by the machine's scale, which [memory.md](../docs/memory.md#larger-machines) defines.
+The pace, the memory of ids and the default size are multiplied by the machine's scale, which [the runbook](../docs/runbook.md#memory) defines.
 
 ## Measured
 

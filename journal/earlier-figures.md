@@ -58,7 +58,7 @@ Other runs, each on a machine of eight cores that did nothing else, or on 16 suc
 | [`8daf8ec` with a plain slot of 1 s](the-wait-at-400-nodes.md#against-a-plain-slot-of-1-s): `ordinary-day`; `peak-30-down` | | | 5.72, 5.12, 5.20 s; 15.3, 8.7, 10.0 s | Turns are better |
 | [Half of the clocks 1 s ahead; 1 s behind](../scenarios/scale/clocks-apart.toml) | 8 s | | 4.83; 4.29 s | Met |
 | Links three times slower | No worse | | 12.5 s against 16.0 | Met |
-| [A third of the stake attacks](turns-attacked.md), simulated | No worse | | Less in each attack that both designs have met. But [a long run of its blocks](steering-the-draw.md) lasts [139 s for 16 rounds](../docs/known-issues.md#in-consensus), against 38 s for the usual longest. And [the worst new attack](../docs/limits.md#consensus) gives 33 to 61 s, where the worst that we know on `8daf8ec` gives 23 to 49 | **Missed** |
+| [A third of the stake attacks](turns-attacked.md), simulated | No worse | | Less in each attack that both designs have met. But [a long run of its blocks](steering-the-draw.md) lasts [139 s for 16 rounds](../docs/limits.md#the-96-s-under-attack), against 38 s for the usual longest. And [the worst new attack](../docs/limits.md#consensus) gives 33 to 61 s, where the worst that we know on `8daf8ec` gives 23 to 49 | **Missed** |
 
 ## Beside other chains
 
@@ -181,7 +181,7 @@ the Xeon, which met the musts by less than a tenth before, probably misses them 
 signatures 14, the new root 8, flushes and compactions 5, and the commit 3; one block must commit before the next reads, so only three cores of four are busy.
 
 **Memory has no margin against every attacker.** Clients at all their limits come to 485 MB by arithmetic. Someone who also pays for a mempool
-and blocks full of the dearest transfers could reach 595, which has not been run. [memory.md](../docs/memory.md) has the budget.
+and blocks full of the dearest transfers could reach 595, which has not been run. [node-cost.md](node-cost.md#the-budget) has the budget.
 
 **A network that is short of processor time.** `tight-peak` gives 64 nodes 8 cores at 1,000 transfers a second, while a fifth of the stake dies and returns. Its p99 must be 8 s.
 These runs took turns with the first release, on a quiet machine of 32 AMD EPYC cores without IFMA, the four scenarios side by side. Every promise held.

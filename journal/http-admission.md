@@ -54,7 +54,7 @@ the largest node took 588 MB. It now reads only the parts of the body that it ne
 Others will too, so the body is read and dropped. We also expected far less code. There are two rules where there were eleven limits,
 but package admission has about as many lines as the files that it replaced.
 
-**What it gives up.** The worst case of memory rose by about 80 MB ([memory.md](../docs/memory.md)). A connection that is evicted is
+**What it gives up.** The worst case of memory rose by about 80 MB ([the budget](node-cost.md#the-budget)). A connection that is evicted is
 closed without a word, which is safe, since sending a transfer again always is. Clients behind one address share one allowance.
 
 ## Later: turns are a queue and four workers

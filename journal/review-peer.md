@@ -80,7 +80,7 @@ Left open, and listed in [security.md](../docs/limits.md#the-network):
 - Abandoned answers. A caller that hung up after 20 ms had 60 answers of 1 MiB made in 1.5 s, where the pace would deliver one. Holding
   its place for as long as the answer would have taken mends that, but honest nodes abandon ranges too, and would then be told `busy`.
   (Since mended by an allowance: a subnet may leave 16 MB unread, which is sixteen such ranges.)
-- By reading only: sixteen peers can each have every transfer pushed. A limit for each subnet would starve a network that lies in one. [There is now one](../docs/resource-limits.md#what-a-peer-can-make-an-engine-spend).
+- By reading only: sixteen peers can each have every transfer pushed. A limit for each subnet would starve a network that lies in one. There is now one.
   Answers of under 1 KB are not paced, and strangers can take every listener's place.
 
 Nothing was found, by reading, that stops finality or the handoff other than by filling an uplink, gives a wrong answer, crashes

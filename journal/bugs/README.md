@@ -2,7 +2,7 @@
 
 One entry for each bug: how it showed, its cause, the fix, the test, what the fix cost, and what was tried against it.
 A name begins with the review that found the bug, and its number there. Those that begin with `review` were found by attacking the fixes.
-The ones that are still open are in the README's [known issues](../../docs/known-issues.md).
+The ones that are still open are in the README's [known issues](../../README.md#known-issues).
 
 ## Consensus
 - [Private fillers and junk hold finality past 96 s (partly open)](backstop-B3-private-fillers-and-junk.md)

@@ -13,4 +13,4 @@ To size legs by their headers was not built: the hour that a pivot names may rea
 
 **Cost.** More requests where blocks have over about 550 transfers.
 
-**Still open.** [The parts of a node](../../docs/memory.md#the-budget) are bounded one by one, and their sum is over 600 MB. `TestKnownIssueAFullLogTakesABusyNodePastItsMemory` measures one of them, the mempool with a full log, and takes the rest from that page.
+**Still open.** [The parts of a node](../node-cost.md#the-budget) are bounded one by one, and their sum is over 600 MB. `TestKnownIssueAFullLogTakesABusyNodePastItsMemory` measures one of them, the mempool with a full log, and takes the rest from that page.

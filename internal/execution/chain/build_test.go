@@ -186,6 +186,8 @@ func TestPaymentsThatCannotPayTheirFeesHoldNoRoomWhileTheyWait(t *testing.T) {
 	}
 }
 
+// A full block spares only 4,096 payments whose funding still waits, and the next is declined at the cost of its fee. By reading, offers
+// also fail to put funding first if it is only on disk, or once a node's bundles have over 25,000 further payees.
 func TestKnownIssueInAVastBacklogAPaymentIsDeclinedBeforeItsFundingComes(t *testing.T) {
 	const payouts, price = 4097, 1000
 	network := chaintest.NewNetwork(t)

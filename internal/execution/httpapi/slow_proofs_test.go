@@ -22,6 +22,7 @@ func showsOnlyIfRootsTrail(t *testing.T, n *node, symptom error) {
 	}
 }
 
+// A proof waits for two more blocks, and a fresh read gives up after 10 s. `balance` and `statement` work with `--max-age 1m`.
 // Each block is final as soon as it is made, and a head may stand for longer than they are apart.
 func TestKnownIssueAChainWithFourSecondsBetweenBlocksProvesNoFreshBalance(t *testing.T) {
 	const apart = 4 * time.Second

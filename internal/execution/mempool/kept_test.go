@@ -133,7 +133,7 @@ func TestFreeBidsDoNotShutTheirSubnetOutOfTheReserveForHigherFees(t *testing.T) 
 	}
 }
 
-// docs/memory.md goes by these figures.
+// The budget in journal/node-cost.md goes by these figures.
 func TestAChargeIsWithinItsBytes(t *testing.T) {
 	const count = 100_000
 	for accounts, bytesEachMax := range map[uint32]float64{1000: 140, 2 * count: 270} {
@@ -171,7 +171,7 @@ func TestTheLogsIndexTakesItsMemoryFromThePlaces(t *testing.T) {
 	}
 }
 
-// This plays a tenth of the default size. The other parts of a node take 450 MB in the plain case of docs/memory.md.
+// This plays a tenth of the default size. The other parts of a node take 450 MB in the plain case of journal/node-cost.md.
 func TestKnownIssueAFullLogTakesABusyNodePastItsMemory(t *testing.T) {
 	const places, spareBytes = 20_000, (600e6 - 450e6) / 10
 	b := newBench(t, places, vfs.NewMem())

@@ -16,7 +16,7 @@ type Budget struct {
 	RoomBytes uint64
 }
 
-// EngineBudget allows some seconds' garbage at 1,000 transfers a second. See docs/memory.md.
+// EngineBudget allows some seconds' garbage at 1,000 transfers a second. journal/node-cost.md has the whole budget.
 func EngineBudget() Budget {
 	return Budget{GarbageBytes: 40 << 20, CeilingBytes: 335 << 20, RoomBytes: 20 << 20}
 }

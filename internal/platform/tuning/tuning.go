@@ -15,7 +15,7 @@ const lookEvery = time.Second
 // only one of the cores that it was given. If tuning is turned off, it returns at once.
 func Run(ctx context.Context, budget Budget) {
 	// This switch leaves the runtime as Go ships it, which makes a profile easier to read. It is not the default, since the
-	// node then takes more processor time and memory than docs/memory.md allows. Use it when profiling, or if you suspect
+	// node then takes more processor time and memory than its budget allows. Use it when profiling, or if you suspect
 	// the tuning. Its gain was not measured; journal/node-cost.md has what a node costs.
 	if os.Getenv("LARCHMONT_TUNING") == "off" {
 		return
