@@ -58,3 +58,14 @@ The row for executing includes the proposer's import of its own block. At this l
 
 The import of a block still takes a turn to store it, and so waits for its parent's commit, which waits for the parent's seal.
 Building takes 9 µs where executing takes about 1. The rest has not been profiled since this change.
+
+## Kept, and frozen
+
+Version 4 keeps the trailing root. On 24 nodes it moved the p99 only from 3.38 to 3.25 s, but it halves the work between one block and the next, which is what limits a node at 10,000 a second.
+Its worst cost, that releases which differ only in balances finalize before they part, is in the limits.
+
+Nothing had pinned the rules, so a change could have passed every test by changing both the maker of a block and its judge. Two tests named `TestVersion4IsFrozen` now do.
+One imports a stored chain from mining through version 3, with every kind of step. The other holds the registry's root after a change of rules, a stay, an exit, a retirement and a fork.
+Waivers and the wait for a seal leave no mark in either, and rest on their own tests.
+
+`chaintest.WantHead` had become looser with this change, since no header covers the last two blocks. It now also compares the accounts with a replay on a disk of its own, except where a genesis only names its state.

@@ -51,21 +51,22 @@ type Network struct {
 	ChainID wire.Hash
 	NowMs   atomic.Uint64
 
-	t      T
-	keys   []ed25519.PrivateKey
-	serial uint64
+	t       T
+	keys    []ed25519.PrivateKey
+	serial  uint64
+	replays *replays
 }
 
 // WithOwnClock returns the same network, with a clock that goes its own way from the present time.
 func (n *Network) WithOwnClock() *Network {
-	own := &Network{Genesis: n.Genesis, ChainID: n.ChainID, t: n.t, keys: n.keys, serial: n.serial}
+	own := &Network{Genesis: n.Genesis, ChainID: n.ChainID, t: n.t, keys: n.keys, serial: n.serial, replays: n.replays}
 	own.NowMs.Store(n.NowMs.Load())
 	return own
 }
 
 // NewNetwork gives each of the payers its funds.
 func NewNetwork(t T) *Network {
-	n := &Network{t: t, Genesis: network.Genesis{TimeMs: GenesisMs, Difficulty: Difficulty, BlockTimeMs: BlockTimeMs, MinFee: 1}}
+	n := &Network{t: t, replays: new(replays), Genesis: network.Genesis{TimeMs: GenesisMs, Difficulty: Difficulty, BlockTimeMs: BlockTimeMs, MinFee: 1}}
 	for i := range Payers {
 		seed := wire.Sum("chaintest", []byte{byte(i)})
 		n.keys = append(n.keys, ed25519.NewKeyFromSeed(seed[:]))
@@ -235,6 +236,7 @@ func (node *Node) Take(blocks ...*ledger.Block) {
 	node.Network.NowMs.Add(SlotMs)
 	for _, block := range blocks {
 		node.must(node.Insist(func() error { return node.Import(block) }))
+		node.Network.replays.blocks.Store(block.Header.Hash(), block)
 	}
 }
 
@@ -293,6 +295,10 @@ func (node *Node) WantHead(want *ledger.Block) {
 		t.Fatalf("the accounts sum to %d, want the supply", audit.Supply)
 	}
 	node.must(node.CheckState())
+	// A genesis that only names its state leaves nothing to replay from.
+	if want.Header.Version.RootTrails() && len(node.Network.Genesis.Accounts) > 0 && audit.Root != node.replayedRoot(want) {
+		t.Fatalf("the accounts are not those that a replay of block %s gives", want.Header.Ref())
+	}
 }
 
 // RootAfter returns the root of the balances after a canonical block, from the header that has it.
