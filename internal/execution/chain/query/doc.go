@@ -33,7 +33,4 @@
 // A node has caught up when it is in touch, and has the height that its file "finalized" records. A home whose file has a height never mines again.
 // A new home may be an old node that has lost everything, so it has caught up only once it can serve a head: not on the old rules, and from the last
 // hour on, with a quorum behind it. A node has rejoined once finality has reached a head that a quorum vouched for since its start.
-//
-// A plan that over a third of the stake has announced stops a node whose chain has passed it. If the node's own file is the newer and was installed by
-// hand, that holds only while it hears two thirds of the stake.
 package query
