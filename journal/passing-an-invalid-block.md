@@ -18,3 +18,9 @@ The node must be restarted, because the consensus process keeps its verdicts in 
 At 70e3f0b2, nodes that went back from the faulty release ended a stall in 8 s, since the disputed block was never final.
 With [a root that trails](a-root-that-trails.md), releases that differ only in the balances agree on the block itself, finalize it, and split two blocks later. The faulty nodes have by then stored wrong balances, which the sound release cannot undo.
 Its check at the start finds that, and asks for the store to be deleted. On five small nodes the longest wait was 9 to 13 s in three runs. With 60 GB, the stall would last as long as a snapshot or the restoring of a backup takes. That was not measured.
+
+## A named block that never becomes final
+
+At first any refusal of the named block made the node want a snapshot. In a stall that block may be only a proposal, and a node that later fell two valid blocks behind gave up its history, or as an archive waited for a restart.
+Now only a refusal on the way to a final block does: when that block is itself named final, or when a replay meets it. The cost is one replay that fails before the snapshot begins.
+`TestNamingAnInvalidBlockThatIsNeverFinalCostsANodeThatFallsBehindNoSnapshot` shows it.

@@ -259,7 +259,7 @@ func (s *Syncer) wouldLoseALongHistory(final *ledger.Header) bool {
 
 // haltIfRefused is given the plan under which the attempt began, since a walk keeps that rule to its end.
 func (d *syncTasks) haltIfRefused(plan *blocktree.Plan, final *ledger.Header, err error) error {
-	if d.chain.Excuses(err) {
+	if d.chain.ExcusesFinal(err) {
 		return err
 	}
 	if errors.Is(err, blocktree.ErrInvalid) || errors.Is(err, blocktree.ErrWrongSide) || errors.Is(err, headers.ErrInvalid) {

@@ -148,7 +148,7 @@ func (c *Chain) lookUp(hash wire.Hash) (*archive.Record, error) {
 // that this node refuses, the node and the network disagree on the rules, and it stops serving.
 func (c *Chain) adoptFinality(finality *ledger.Finality) error {
 	err := c.finalize(finality)
-	if c.Excuses(err) {
+	if c.ExcusesFinal(err) {
 		err = fmt.Errorf("%w: a snapshot must take it past block %d", blocktree.ErrNoHistory, c.excusedHeight.Load())
 	}
 	switch {

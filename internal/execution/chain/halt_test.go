@@ -8,7 +8,6 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -53,36 +52,28 @@ func TestAFinalBlockThatIsInvalidHaltsTheNodeUnlessItsOperatorHasNamedIt(t *test
 }
 
 // In a stall `status` names a refused payload in the same words as a final one. Catching up goes by RejoinsAbove alone.
-func TestKnownIssueNamingAnInvalidBlockThatIsNeverFinalHasANodeThatFallsBehindTakeASnapshot(t *testing.T) {
-	wantsSnapshot := func(isNamed bool) bool {
-		net := chaintest.NewNetwork(t)
-		others, node := net.Node(chaintest.ThresholdAt(1)), net.Node(chaintest.ThresholdAt(1), func(c *chain.Config) {
-			c.Excused = func(ledger.Ref) bool { return isNamed }
-		})
-		terminal := others.Mine(others.GenesisBlock())
-		transition := others.Propose(terminal)
-		check(t, errors.Join(node.Import(terminal), node.Import(transition)))
-		others.MustFollow(transition, transition)
-		node.MustFollow(transition, transition)
-		valid := others.Propose(transition)
-		invalid := *valid
-		invalid.Header.StateRoot[0] ^= 1
-		if err := node.Import(&invalid); !errors.Is(err, blocktree.ErrInvalid) || node.Excuses(err) != isNamed {
-			t.Fatalf("named: %t; the import gives %v", isNamed, err)
-		}
-		others.MustFollow(valid, valid)
-		next := others.Propose(valid)
-		if _ = node.Follow(next, next); node.Wanted().Finalized == nil {
-			t.Fatal("the node is not catching up")
-		}
-		return node.RejoinsAbove() > 0
+func TestNamingAnInvalidBlockThatIsNeverFinalCostsANodeThatFallsBehindNoSnapshot(t *testing.T) {
+	net := chaintest.NewNetwork(t)
+	others, node := net.Node(chaintest.ThresholdAt(1)), net.Node(chaintest.ThresholdAt(1), func(c *chain.Config) {
+		c.Excused = func(ledger.Ref) bool { return true }
+	})
+	terminal := others.Mine(others.GenesisBlock())
+	transition := others.Propose(terminal)
+	check(t, errors.Join(node.Import(terminal), node.Import(transition)))
+	others.MustFollow(transition, transition)
+	node.MustFollow(transition, transition)
+	valid := others.Propose(transition)
+	invalid := *valid
+	invalid.Header.StateRoot[0] ^= 1
+	if err := node.Import(&invalid); !errors.Is(err, blocktree.ErrInvalid) || !node.Excuses(err) {
+		t.Fatalf("the import gives %v", err)
 	}
-	if wantsSnapshot(false) {
-		t.Fatal("it wants a snapshot though no block is named")
+	others.MustFollow(valid, valid)
+	next := others.Propose(valid)
+	if _ = node.Follow(next, next); node.Wanted().Finalized == nil {
+		t.Fatal("the node is not catching up")
 	}
-	var symptom error
-	if wantsSnapshot(true) {
-		symptom = errors.New("it will give up its history, though it is only two valid blocks behind")
+	if node.RejoinsAbove() > 0 {
+		t.Error("it will give up its history, though it is only two valid blocks behind")
 	}
-	knownissue.Shows(t, symptom)
 }

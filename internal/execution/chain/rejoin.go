@@ -16,9 +16,16 @@ const rejoinMargin = 8
 // Excuses reports whether an error is the refusal of the block that the operator has named, or of one on top of it.
 func (c *Chain) Excuses(err error) bool {
 	refusal, refused := errors.AsType[*blocktree.Refusal](err)
-	if !refused || !errors.Is(refusal.Kind, blocktree.ErrInvalid) || c.config.Excused == nil || !c.config.Excused(refusal.Block) {
+	return refused && errors.Is(refusal.Kind, blocktree.ErrInvalid) && c.config.Excused != nil && c.config.Excused(refusal.Block)
+}
+
+// ExcusesFinal is [Chain.Excuses] for an error that was met on the way to a final block. Only that shows the named block to be
+// in the node's way, and has it want a snapshot: one that was refused as a proposal may never become final.
+func (c *Chain) ExcusesFinal(err error) bool {
+	if !c.Excuses(err) {
 		return false
 	}
+	refusal, _ := errors.AsType[*blocktree.Refusal](err)
 	if c.excusedHeight.Swap(refusal.Block.Height) == 0 {
 		c.log.Warn("passing an invalid block by a snapshot, as `node rejoin` allows", "block", refusal.Block, "why", refusal.Cause)
 	}
