@@ -1,12 +1,10 @@
 package consensus
 
 import (
-	"errors"
 	"slices"
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/aggregation/directory"
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/internal/rollcall"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
@@ -34,7 +32,8 @@ func TestAFounderIsHeardForADayAfterItsLastVoteOrHostRecord(t *testing.T) {
 		{10, []int{votes, stops}, []int{votes, stops, neverVotes}},
 		{33, []int{votes}, []int{votes, stops}},
 		{34, []int{votes}, []int{votes}},
-		{99, nil, []int{votes}}, // Too few are left for any vote to be counted.
+		{57, nil, []int{votes}}, // Too few are left for any vote to be counted.
+		{58, nil, nil},
 	} {
 		answers := make([]rollcall.Answer, 4)
 		for _, i := range step.voting {
@@ -47,9 +46,16 @@ func TestAFounderIsHeardForADayAfterItsLastVoteOrHostRecord(t *testing.T) {
 	}
 }
 
-// fiveFounders have all signed a host record at startMs. It returns who is heard in an hour from then, if those are voting.
-func fiveFounders(t *testing.T) (hosts directory.Roll, heardIn func(hour uint64, voting ...int) []int) {
-	const hourMs, startMs = 3_600_000, 1_000_000_000
+// fiveFounders each have a host, and have all signed a host record in hour 0. Each host calls its own roll.
+type fiveFounders struct {
+	hosts directory.Roll
+	rolls [5]lastRoll
+	hour  uint64
+}
+
+const foundersStartMs = 1_000_000_000
+
+func newFiveFounders(t *testing.T) *fiveFounders {
 	genesis := &network.Beacon{}
 	for i := range byte(5) {
 		genesis.Validators = append(genesis.Validators, network.Validator{Key: bls.PublicKey{i}, Stake: 1})
@@ -58,46 +64,72 @@ func fiveFounders(t *testing.T) (hosts directory.Roll, heardIn func(hour uint64,
 	if err != nil {
 		t.Fatal(err)
 	}
-	hosts = directory.Roll{Committee: committee, Answers: slices.Repeat([]directory.Answer{{DatedMs: startMs}}, 5)}
-	last := &lastRoll{founders: genesis.Validators, votedMs: make([]uint64, 5)}
-	return hosts, func(hour uint64, voting ...int) []int {
-		answers := make([]rollcall.Answer, 5)
-		for _, i := range voting {
-			answers[i].Voting = true
-		}
-		return slices.Collect(last.heardLately(rollcall.Take(startMs+hour*hourMs, 0, answers), hosts, answers).All())
+	f := &fiveFounders{hosts: directory.Roll{Committee: committee, Answers: slices.Repeat([]directory.Answer{{DatedMs: foundersStartMs}}, 5)}}
+	for i := range f.rolls {
+		f.rolls[i].founders, f.rolls[i].votedMs = genesis.Validators, make([]uint64, 5)
 	}
+	return f
+}
+
+func (f *fiveFounders) nowMs() uint64 { return foundersStartMs + f.hour*3_600_000 }
+
+// play lets hours pass in which some hosts run, and the votes of some are counted. It returns whom the first has heard by then.
+func (f *fiveFounders) play(hours int, running []int, counted ...int) (heard []int) {
+	answers := make([]rollcall.Answer, 5)
+	for _, i := range counted {
+		answers[i].Voting = true
+	}
+	for range hours {
+		f.hour++
+		for _, i := range slices.Backward(running) {
+			last, roll := &f.rolls[i], rollcall.Take(f.nowMs(), 0, answers)
+			lately := last.heardLately(roll, f.hosts, answers)
+			if own := &f.hosts.Answers[i]; own.DatedMs < last.renewsBeforeMs(roll, lately, []bls.PublicKey{last.founders[i].Key}) {
+				own.DatedMs = f.nowMs()
+			}
+			heard = slices.Collect(lately.All())
+		}
+	}
+	return heard
 }
 
 // Votes stop under the old genesis as the others install the new one. A node that is late must still take that file.
 func TestFoundersWhoHadGoneAreNotHeardAgainWhenTheVotesStop(t *testing.T) {
-	hosts, heardIn := fiveFounders(t)
-	stayed := []int{0, 1, 2}
-	if heard := heardIn(99); len(heard) != 5 {
+	f, stayed := newFiveFounders(t), []int{0, 1, 2}
+	running := []int{0, 1, 2, 4} // The last never votes.
+	f.hour = 98
+	if heard := f.play(1, running); len(heard) != 5 {
 		t.Fatalf("before any vote is counted, only %v are heard", heard)
 	}
-	if heard := heardIn(100, stayed...); !slices.Equal(heard, stayed) {
+	if heard := f.play(1, running, stayed...); !slices.Equal(heard, stayed) {
 		t.Fatalf("while votes are counted, %v are heard", heard)
 	}
-	if heard := heardIn(150); !slices.Equal(heard, stayed) {
+	if heard := f.play(50, running); !slices.Equal(heard, stayed) {
 		t.Errorf("once they have stopped, %v are heard", heard)
 	}
-	hosts.Answers[3].DatedMs += 151 * 3_600_000
-	if heard := heardIn(200); !slices.Equal(heard, []int{0, 1, 2, 3}) {
+	f.hosts.Answers[3].DatedMs = f.nowMs()
+	if heard := f.play(50, []int{0, 1, 2, 3, 4}); !slices.Equal(heard, []int{0, 1, 2, 3}) {
 		t.Errorf("after one has started again, %v are heard", heard)
 	}
 }
 
-func TestKnownIssueFoundersWhoLeaveAtOnceAreHeardForAsLongAsTheStallLasts(t *testing.T) {
-	_, control := fiveFounders(t)
-	if control(1, 0, 1, 2, 3, 4); !slices.Equal(control(1000, 0, 1), []int{0, 1}) {
-		t.Fatal("those who left are heard even while the votes of the rest are counted")
+func TestFoundersWhoseLeavingCausesAStallAreHeardForOnlyADay(t *testing.T) {
+	f, all, stayed := newFiveFounders(t), []int{0, 1, 2, 3, 4}, []int{0, 1}
+	if f.play(100, all, all...); f.hosts.Answers[0].DatedMs != foundersStartMs {
+		t.Error("a host signed its record again while votes were counted")
 	}
-	_, heardIn := fiveFounders(t)
-	heardIn(1, 0, 1, 2, 3, 4)
-	var symptom error
-	if heard := heardIn(1000); len(heard) == 5 {
-		symptom = errors.New("41 days after four of five have left, a genesis that is drawn again would keep them all")
+	if heard := f.play(23, stayed); !slices.Equal(heard, all) {
+		t.Errorf("within a day only %v are heard", heard)
 	}
-	knownissue.Shows(t, symptom)
+	for range 1000 {
+		if heard := f.play(1, stayed); !slices.Equal(heard, stayed) {
+			t.Fatalf("in hour %d, %v are heard", f.hour, heard)
+		}
+	}
+}
+
+func TestFoundersWhoAreTooFewForAnyVoteToBeCountedStayHeard(t *testing.T) {
+	if heard := newFiveFounders(t).play(1000, []int{0}); !slices.Equal(heard, []int{0}) {
+		t.Errorf("%v are heard", heard)
+	}
 }

@@ -1,7 +1,9 @@
 package consensus
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,8 +21,14 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// rollIntervalMin is how soon a roll follows the last if hosts have come, or have taken this node's settings.
-const rollIntervalMin = 2 * time.Second
+const (
+	// rollIntervalMin is how soon a roll follows the last if hosts have come, or have taken this node's settings.
+	rollIntervalMin = 2 * time.Second
+	// A founder is heard for heardForMs after its last sign of life.
+	heardForMs = 24 * 3_600_000
+	// firstVotesMs is how long a node that has just started waits for votes, before it takes their absence for a stall.
+	firstVotesMs = 5 * 60_000
+)
 
 // lastRoll is when the engine was last sent the roll, and what had been heard by then.
 type lastRoll struct {
@@ -29,10 +37,12 @@ type lastRoll struct {
 	hosts     int
 	signalled ledger.Amount
 
-	genesis   wire.Hash
-	founders  []network.Validator
-	votedMs   []uint64 // When each of those was last found voting.
-	countedMs uint64   // When anyone was.
+	genesis  wire.Hash
+	founders []network.Validator
+	votedMs  []uint64 // When each of those was last found voting.
+	// judgesFromMs is when the node had listened for long enough to miss anyone.
+	judgesFromMs uint64
+	unheard      bool // None of its own keys was heard when votes were last counted.
 }
 
 // cardOf is what a node says of itself for the roll call.
@@ -72,16 +82,21 @@ func (n *node) roll(view *driver.View, votes *aggregation.Status) *rollcall.Roll
 		}
 	}
 	roll := rollcall.Take(n.Clock.NowMs(), uint64(heard.Committee.Era), answers)
-	roll.Heard = rest.Heard{Genesis: last.genesis, Validators: wire.Bytes(last.heardLately(roll, heard, answers))}
+	lately := last.heardLately(roll, heard, answers)
+	roll.Heard = rest.Heard{Genesis: last.genesis, Validators: wire.Bytes(lately)}
+	n.collector.RenewRecordBefore(last.renewsBeforeMs(roll, lately, n.signer.Keys()))
 	return roll
 }
 
-// heardLately picks the founders that have voted or signed a host record in the last day. That day ends when votes were last
-// counted, since nothing shows who has gone in a stall. If none ever were, any record counts.
+// heardLately picks the founders that have voted or signed a host record in the last day. On a node that has just started,
+// and has yet to count a vote, any record counts.
 func (l *lastRoll) heardLately(roll *rollcall.Roll, hosts directory.Roll, answers []rollcall.Answer) beacon.Bitmap {
-	const dayMs = 24 * 3_600_000
-	if roll.VotesHeard {
-		l.countedMs = roll.TakenAtMs
+	if l.judgesFromMs = cmp.Or(l.judgesFromMs, roll.TakenAtMs+firstVotesMs); roll.VotesHeard {
+		l.judgesFromMs = roll.TakenAtMs
+	}
+	var sinceMs uint64
+	if roll.TakenAtMs >= l.judgesFromMs {
+		sinceMs = max(roll.TakenAtMs, heardForMs) - heardForMs
 	}
 	lately := beacon.NewBitmap(len(l.founders))
 	for i, v := range l.founders {
@@ -92,10 +107,27 @@ func (l *lastRoll) heardLately(roll *rollcall.Roll, hosts directory.Roll, answer
 		if answers[place].Voting {
 			l.votedMs[i] = roll.TakenAtMs
 		}
-		heardMs := max(l.votedMs[i], hosts.Answers[place].DatedMs)
-		if heardMs > max(l.countedMs, dayMs)-dayMs {
+		if max(l.votedMs[i], hosts.Answers[place].DatedMs) > sinceMs {
 			lately.Add(i)
 		}
 	}
 	return lately
+}
+
+// renewsBeforeMs returns the date before which the node's own host record is to be signed again, or else zero.
+//
+// The votes of a third of the stake or less reach no other node, so in a stall only records show who is still there. A host
+// that had fallen silent while votes were counted renews none. The old chain stalls as the others install a new genesis
+// without it, and nodes that are late would otherwise hear it again, and refuse that file.
+func (l *lastRoll) renewsBeforeMs(roll *rollcall.Roll, lately beacon.Bitmap, keys []bls.PublicKey) uint64 {
+	if roll.VotesHeard {
+		l.unheard = true
+		for i := range lately.All() {
+			l.unheard = l.unheard && !slices.Contains(keys, l.founders[i].Key)
+		}
+	}
+	if roll.VotesHeard || l.unheard || roll.TakenAtMs < l.judgesFromMs {
+		return 0
+	}
+	return roll.TakenAtMs - min(roll.TakenAtMs, heardForMs/4)
 }

@@ -65,11 +65,25 @@ func (w *Witness) CheckRedraw(roll *Roll, old, next *network.Handoff) error {
 			leftOut, example = leftOut+v.Stake, v.Key
 		}
 	}
+	if roll != nil && !roll.VotesHeard {
+		all += w.keptUnheard(old.Beacon, seated)
+	}
 	if leftOut > all/returnersDivisor {
 		return fmt.Errorf("the new beacon genesis leaves out %.1f%% of the stake that this node has heard in the last day, such as %s; "+
 			"tell the file's signers, and see `larchmont handoff roll-call`", 100*float64(leftOut)/float64(all), example)
 	}
 	return nil
+}
+
+// keptUnheard is the stake that a file keeps, though it has not been heard. In a stall that counts towards the whole, since
+// installing that very file takes a validator off the old chain. A late node would otherwise hear few but the returners.
+func (w *Witness) keptUnheard(genesis *network.Beacon, seated map[network.Validator]bool) (stake ledger.Amount) {
+	for _, v := range genesis.Validators {
+		if _, heard := w.heardMs[v]; seated[v] && !heard {
+			stake += v.Stake
+		}
+	}
+	return stake
 }
 
 // note adds those whom a roll has heard, and forgets those whom none has for a day.

@@ -65,6 +65,24 @@ func TestTwoDrawingsInADayLeaveOutNoMoreThanOneCould(t *testing.T) {
 	}
 }
 
+// The first 70 are kept. All but ten of them installed the file days ago, and then some of the rest came back.
+func TestALateNodeTakesAFileThatTheOthersLeftTheOldChainFor(t *testing.T) {
+	first := hundredFounders()
+	for _, c := range []struct {
+		returners         int
+		votesHeard, taken bool
+	}{{3, false, true}, {4, false, false}, {3, true, false}} {
+		roll := rollOf(first, 10, 100)
+		for i := range c.returners {
+			beacon.Bitmap(roll.Heard.Validators).Add(70 + i)
+		}
+		roll.VotesHeard = c.votesHeard
+		if err := new(Witness).CheckRedraw(roll, first, drawn(first, 70)); (err == nil) != c.taken {
+			t.Errorf("%+v: %v", c, err)
+		}
+	}
+}
+
 // A lower least stake admits an earlier deposit for a key, which was too small, and so refunds the one that was seated.
 func TestAKeyThatIsSeatedWithAnotherDepositCountsAsLeftOut(t *testing.T) {
 	first := hundredFounders()

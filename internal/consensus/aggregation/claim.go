@@ -57,7 +57,7 @@ func (r *records) claimKeys(ctx context.Context, signal wire.Hash) {
 			return
 		}
 		card := r.directory.RecordOf(key).Card // A signer's run outlasts its node's, which may be upgraded meanwhile.
-		outdated := !sameNode(held, &claim) || !card.SameText(&r.config.Card)
+		outdated := !sameNode(held, &claim) || !card.SameText(&r.config.Card) || held.Sequence < min(nowMs, r.renewBeforeMs.Load())
 		if held.Outbids == r.run.ID || outdated || held.Run.ID != r.run.ID {
 			current = false
 			if held.Run.ID != r.run.ID {

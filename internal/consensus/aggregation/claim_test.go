@@ -115,6 +115,28 @@ func TestATwinThatNeverStopsIsAnsweredOnlySoOften(t *testing.T) {
 	}
 }
 
+func TestAHostSignsItsRecordAgainOnceWhenAskedAndOthersTakeItsDate(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		n := newTestNetwork(t, 1)
+		host, other := n.claimant(1, n.secrets...), n.claimant(0)
+		dated := func() uint64 {
+			host.records.refresh(t.Context())
+			hear(other, host.records.directory.Records())
+			return other.Roll().Answers[0].DatedMs
+		}
+		first := dated()
+		time.Sleep(time.Hour)
+		if host.RenewRecordBefore(first); dated() != first {
+			t.Fatal("it signed again though its record was recent enough")
+		}
+		host.RenewRecordBefore(first + 1)
+		renewed := dated()
+		if time.Sleep(time.Hour); renewed < first+3_600_000 || dated() != renewed || len(host.twin) > 0 {
+			t.Errorf("its record was dated %d, then %d and then %d", first, renewed, dated())
+		}
+	})
+}
+
 // claimOver is a claim of c's that replaces the last one of its rival, and names nobody.
 func (n *testNetwork) claimOver(c, rival *Collector) []directory.Record {
 	claim := c.records.own

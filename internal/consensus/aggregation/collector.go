@@ -171,6 +171,9 @@ func (c *Collector) SetPosition(
 // SetSignal gives the digest of the node's handoff settings, to announce and to compare others' with.
 func (c *Collector) SetSignal(digest wire.Hash) { c.records.signal.Store(&digest) }
 
+// RenewRecordBefore has the node sign its host record again if that is dated before a time, which shows that it is still there.
+func (c *Collector) RenewRecordBefore(ms uint64) { c.records.renewBeforeMs.Store(ms) }
+
 // Cast signs a statement for all our validators in the present set but some, and sees to
 // its delivery. The caller has already made it durable. Casting it again sends it again.
 func (c *Collector) Cast(statement beacon.Statement, except ...bls.PublicKey) {

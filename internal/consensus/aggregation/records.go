@@ -63,6 +63,8 @@ type records struct {
 	earlier earlierProtocols
 	signal  atomic.Pointer[wire.Hash]
 	listing atomic.Pointer[listing]
+	// renewBeforeMs is from [Collector.RenewRecordBefore].
+	renewBeforeMs atomic.Uint64
 
 	mu         chanLock             // Guards the fields below.
 	directory  *directory.Directory // Nil until the set is known.

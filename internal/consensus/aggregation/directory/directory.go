@@ -248,7 +248,7 @@ func (d *Directory) Signalled(signal wire.Hash) (stake ledger.Amount) {
 type Answer struct {
 	Signal           wire.Hash
 	Release, Contact []byte
-	// DatedMs is by the host's own clock. A host signs when it starts or its settings change, and not as time goes by.
+	// DatedMs is by the host's own clock. A host signs when it starts or its settings change, and as time goes by only in a stall.
 	DatedMs uint64
 }
 

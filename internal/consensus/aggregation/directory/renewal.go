@@ -8,8 +8,8 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// A renewal is a record with the same peer, address and keys as the one before it. A host signs one at each start, and
-// when its settings change. Only a twin needs it, but nobody knows where a twin may be, so every node passes it on.
+// A renewal is a record with the same peer, address and keys as the one before it. A host signs one at each start, when its
+// settings change, and every few hours in a stall. Only a twin needs it, but nobody knows where a twin may be, so every node passes it on.
 // Checking its validators' signature would cost each a pairing, which is over ten times the price of checking its node's.
 //
 // So a renewal is kept on its node's seal, unchecked, and goes on together with its basis: the last record of that host
