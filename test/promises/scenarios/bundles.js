@@ -45,7 +45,6 @@ export default async function (ctx) {
   merchants.start();
   await clients.settled();
   clients.go(readThroughProxy(ctx));
-  ctx.rec.note("backlog", { nodes: [net.nodes.at(-1).name] }); // Nobody mines for the legacy node, so the bursts pile up there.
   await clients.recover("P68");
   await sleep(8000);
   await Promise.all(net.upgraded.map((node) => net.copy(node, "early")));
