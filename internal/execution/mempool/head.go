@@ -126,7 +126,7 @@ func (p *Pool) include(block *ledger.Block, ids []wire.Hash) {
 			}
 		}
 		if offered {
-			p.earnedOffers = min(p.earnedOffers+offersPerInclusion, earnedOffersMax)
+			p.earnOffers()
 		}
 	}
 	p.noteClog(p.blockPrices[block.Header.Height%soonBlocks])

@@ -21,7 +21,6 @@ const (
 	crowdedCost = 16
 
 	offersPerInclusion = 4
-	earnedOffersMax    = offersPerInclusion * ownOffersMax
 )
 
 // A crowd of transfers that have waited long is one of three things, and no node can see what the others hold.
@@ -33,6 +32,10 @@ const (
 // Offering the first two quickly would only fill the links, while the third expires unless it is. So a few of any crowd are
 // offered every second, and each of those that a block then takes earns more. While blocks have room, each payer's first
 // is cheap too, so that no crowd hides another's lost transfer.
+//
+// After a blackout the third can be too large for any budget, since what peers had relayed was only in memory. If transfers
+// from before the start would expire at the pace of offers, the node hurries: it sends them whole, as when they first came,
+// as fast as they must go. That too must be earned, so it never outruns the blocks by much.
 
 // A prospect is what may come of offering a transfer.
 type prospect uint8
@@ -80,7 +83,34 @@ func isFull(block *ledger.Block) bool {
 
 // Offers returns the transfers that may have been lost on the way: those of this node's clients, and those that peers
 // relayed. Call it once a second. shadowed says that the head chain may not be the real one, so that a block here proves nothing.
+// While the node hurries, its clients' transfers go to [Pool.TakeOutbox] instead.
 func (p *Pool) Offers(shadowed bool) (own, relayed []wire.Hash) {
+	own, relayed, hurries := p.listOffers(shadowed)
+	if !hurries {
+		return own, relayed
+	}
+	for _, id := range own {
+		if transfer, held := p.Get(id); held {
+			p.mu.Lock()
+			p.offer(&transfer)
+			p.mu.Unlock()
+		}
+	}
+	return nil, relayed
+}
+
+// paceFor is how many of its own the node must pass on each second, for all to have gone in half of the time that one has left.
+func (p *Pool) paceFor(c *charge, nowMs uint64) int {
+	leftMs := c.expiresAtMs - nowMs - relayLifeMinMs
+	return int(min(uint64(2*1000*p.kept.waiting)/max(leftMs, 1), uint64(p.kept.waiting), outboxMax))
+}
+
+// earnOffers notes that a block has taken a transfer which had been offered.
+func (p *Pool) earnOffers() {
+	p.earnedOffers = min(p.earnedOffers+offersPerInclusion, offersPerInclusion*max(ownOffersMax, p.neededPace))
+}
+
+func (p *Pool) listOffers(shadowed bool) (own, relayed []wire.Hash, hurries bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if shadowed && !p.shadowed {
@@ -101,16 +131,26 @@ func (p *Pool) Offers(shadowed bool) (own, relayed []wire.Hash) {
 		}
 		return hasRoom
 	}
-	left := &budget{ownOffersMax, &p.earnedOffers}
-	if shadowed {
+	left, pace := &budget{ownOffersMax, &p.earnedOffers}, min(p.neededPace, p.earnedOffers)
+	if p.neededPace, hurries = 0, !shadowed && pace > ownOffersMax; hurries {
+		left.units = pace
+	} else if shadowed {
 		left.units *= 2
 	}
+	earned := p.earnedOffers
 	own = p.kept.takeDue(left, func(c *charge) prospect {
 		if c.mined && !shadowed {
 			return useless
 		}
-		return prospectOf(c.bucket, c.expiresAtMs)
+		hope := prospectOf(c.bucket, c.expiresAtMs)
+		if hope == hasRoom && c.row < p.firstRow {
+			p.neededPace = max(p.neededPace, p.paceFor(c, nowMs))
+		}
+		return hope
 	})
+	if hurries {
+		p.earnedOffers = earned - len(own) // A payer's first is not free.
+	}
 	entries := &p.waiting.entries
 	left.units = relayedOffersMax
 	for looks := min(entries.end(), ledger.TransfersMax); looks > 0 && (shadowed || len(own)+len(relayed) < ownOffersMax); looks-- {
@@ -128,7 +168,7 @@ func (p *Pool) Offers(shadowed bool) (own, relayed []wire.Hash) {
 		}
 		p.offered = i
 	}
-	return own, relayed
+	return own, relayed, hurries
 }
 
 // Wanted returns a transfer that a peer has asked for. One that a block here has taken is offered again in a second: the

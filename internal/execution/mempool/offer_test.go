@@ -3,13 +3,11 @@ package mempool
 import (
 	"cmp"
 	"encoding/binary"
-	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -22,6 +20,9 @@ type holder struct {
 	// rivals is how many of the network's other transfers, at the least fee, fill a block. With none it has room.
 	rivals      int
 	busiestList int
+	// relays says that peers also get what it sends whole, which sentWhole counts.
+	relays    bool
+	sentWhole int
 }
 
 func newHolder(t *testing.T) *holder {
@@ -79,6 +80,11 @@ func (h *holder) play(seconds int) {
 		}
 		ids := slices.Concat(h.Offers(false))
 		h.busiestList = max(h.busiestList, len(ids))
+		if h.relays {
+			for _, transfer := range h.TakeOutbox() {
+				ids, h.sentWhole = append(ids, h.id(transfer)), h.sentWhole+1
+			}
+		}
 		for _, id := range ids {
 			if transfer, waiting := h.Get(id); waiting && !h.refused[id] {
 				arrived = append(arrived, transfer)
@@ -304,17 +310,47 @@ func TestOnAShadowChainOnePayoutDoesNotStarveTheOtherPayers(t *testing.T) {
 	}
 }
 
-// After a blackout a transfer is only at the node that took it, since what peers relay is only in memory.
-func TestKnownIssueAVastBacklogThatOnlyOneNodeHoldsExpiresWhileBlocksHaveRoom(t *testing.T) {
-	const lifeSeconds = 30
+// afterBlackout restarts a node with a backlog that has so long to live. A transfer is then only at the node that took
+// it, since what peers relay is only in memory.
+func afterBlackout(t *testing.T, count, payers int, lifeSeconds uint64) (*holder, []ledger.Transfer) {
 	h := newHolder(t)
-	backlog := h.hold("a client's", 1, 35_000, 1)
+	var backlog []ledger.Transfer
+	for payer := range payers {
+		backlog = append(backlog, h.hold("a client's", byte(payer+1), count/payers, 1)...)
+	}
 	h.tick()
 	h.nowMs = backlog[0].ExpiresAtMs - 1000*lifeSeconds
 	h.restart(h.config.FS)
-	var symptom error
-	if h.play(lifeSeconds); h.Len() > 0 {
-		symptom = fmt.Errorf("%d of %d are in no block at their expiry, and at most %d were offered in a second", h.Len(), len(backlog), h.busiestList)
+	h.relays = true
+	return h, backlog
+}
+
+func TestAVastBacklogThatOnlyOneNodeHoldsIsPaidBeforeItExpires(t *testing.T) {
+	const lifeSeconds = 30
+	for _, c := range []struct{ count, payers int }{{35_000, 1}, {60_000, 100}} {
+		h, _ := afterBlackout(t, c.count, c.payers, lifeSeconds)
+		if h.play(lifeSeconds); h.Len() > 0 || h.busiestList > 1024 || h.sentWhole > c.count {
+			t.Errorf("%+v: %d are in no block at their expiry; %d were offered at once, and %d sent whole", c, h.Len(), h.busiestList, h.sentWhole)
+		}
 	}
-	knownissue.Shows(t, symptom)
+}
+
+func TestARestartedNodeSendsItsBacklogWholeOnlyIfThatIsNeededAndHelps(t *testing.T) {
+	for name, c := range map[string]struct {
+		lifeSeconds  uint64
+		rivals       int
+		taken, limit int
+	}{
+		"offers are quick enough":    {lifeSeconds: 500, taken: 35_000},
+		"blocks are full":            {lifeSeconds: 30, rivals: 64, taken: 35_000, limit: 128}, // It has seen none at first.
+		"no block takes them":        {lifeSeconds: 30},
+		"blocks take only the first": {lifeSeconds: 30, taken: 1000, limit: 1000 * offersPerInclusion},
+	} {
+		h, backlog := afterBlackout(t, 35_000, 1, c.lifeSeconds)
+		h.rivals = c.rivals
+		h.refuse(backlog[c.taken:])
+		if h.play(30); h.sentWhole > c.limit {
+			t.Errorf("%s: %d were sent whole", name, h.sentWhole)
+		}
+	}
 }

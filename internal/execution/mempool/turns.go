@@ -8,7 +8,7 @@ import (
 )
 
 // In one turn a payer looks at turnSteps of the transfers that may fund it, and goes on from there in its next.
-// A row of payments is followed back for depthMax. The other two bound the work of one list of offers.
+// A row of payments is followed back for depthMax. The other two bound the work of one list of offers, unless its budget is larger.
 const turnSteps, depthMax, turnsMax, listSteps = 64, 1024, 2 * ownOffersMax, 1 << 17
 
 // heldUpMax is for how many lists a payer waits behind what may fund it, while blocks have room. Real takings are in
@@ -33,7 +33,7 @@ type listing struct {
 func (k *kept) takeDue(left *budget, prospectOf func(*charge) prospect) (ids []wire.Hash) {
 	k.lists++
 	l := listing{kept: k, prospectOf: prospectOf, budget: left, steps: listSteps}
-	for turn, payers := 0, len(k.turns); turn < turnsMax && l.units > 0 && l.steps > 0 && len(k.turns) > 0; turn++ {
+	for turn, turns, payers := 0, max(turnsMax, left.units), len(k.turns); turn < turns && l.units > 0 && l.steps > 0 && len(k.turns) > 0; turn++ {
 		key, row := k.turns[0], uint64(0)
 		l.turnSteps, l.firstRound, l.onlyMined = turnSteps, turn < payers, k.accounts[key].heldUp == heldUpMax
 		i, heldUp := k.accounts[key].due.first, false
