@@ -149,6 +149,7 @@ type Chain struct {
 	terminals   []*archive.Record
 	recent      []*archive.Record
 	detours     detours
+	past        past
 	quiet       *quietMove // Nil unless readers are being left on the old head.
 	headAllowed bool       // The head has been checked against the current settings.
 	syncedHead  wire.Hash
@@ -373,6 +374,8 @@ func (c *Chain) publish() {
 	}
 	if final := c.forks.Get(c.tree.Meta.Finalized); final != nil {
 		next.FinalAccounts, next.FinalTrail = final.Accounts, final.Trail()
+	} else if c.past.final == c.tree.Meta.Finalized {
+		next.FinalPast = c.past.states
 	}
 	c.publisher.Publish(next)
 }
@@ -386,7 +389,9 @@ func (c *Chain) commitMeta(batch *archive.Batch) {
 
 // trim enforces the bounds on what is kept in memory.
 func (c *Chain) trim() {
+	final := c.forks.Get(c.tree.Meta.Finalized)
 	c.forks.Trim()
+	c.keepPast(final)
 	c.recallFinal()
 	c.builder.Trim(c.forks.Nodes, c.tree.Tip.Header.Height)
 }

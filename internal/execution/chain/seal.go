@@ -51,7 +51,9 @@ func (c *Chain) recallFinal() (found bool) {
 		return false
 	}
 	n := c.forks.Get(final.Hash)
-	if n == nil {
+	if n == nil && c.past.final == final.Hash && c.past.states[ledger.RootLag] != nil {
+		return false
+	} else if n == nil {
 		accounts := c.stateNearTip(final.Header.Height)
 		if accounts == nil {
 			return false
@@ -60,6 +62,30 @@ func (c *Chain) recallFinal() (found bool) {
 		c.forks.Add(n)
 	}
 	return n.Trail()[0] == nil && c.forks.Recall(n) == nil || found
+}
+
+// past is what proofs need of a finalized block that has left memory.
+type past struct {
+	final  wire.Hash
+	states [1 + ledger.RootLag]*state.Past
+}
+
+// keepPast follows each trimming, and is given the finalized block's node from before that, if there was one. A node that is
+// catching up proves nothing, and keeps no past, which would hold on to every file that it replaces.
+func (c *Chain) keepPast(final *branch.Node) {
+	t := &c.tree
+	switch {
+	case t.Final == nil || t.Target != nil || t.Meta.Decided > t.Final.Header.Height || c.forks.Get(t.Final.Hash) != nil:
+		c.past = past{}
+	case final != nil:
+		c.past = past{final: final.Hash}
+		c.past.states[0] = final.Accounts.Past()
+		for i, view := range final.Trail() {
+			c.past.states[1+i] = view.Past()
+		}
+	case c.past.final != t.Final.Hash:
+		c.past = past{}
+	}
 }
 
 // stateNearTip returns the state after a canonical block whose root trails, if it is the tip's or in the tip's trail.

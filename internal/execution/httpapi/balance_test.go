@@ -17,7 +17,6 @@ import (
 	merchant "github.com/larchmont-pay/larchmont/client"
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/builder"
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/internal/platform/sockets"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -128,21 +127,27 @@ func TestAProvedBalanceIsTheFinalizedOneWhileTheHeadMovesOn(t *testing.T) {
 	})
 }
 
-func TestInALongStallANodeSaysThatItCannotProveABalance(t *testing.T) {
+func TestInALongStallANodeProvesWhatWasFinalAndNoStateThatHadLeftMemoryByThen(t *testing.T) {
 	underBothRoots(t, func(t *testing.T, n *node) {
 		n.idle()
 		for range 60 {
 			n.propose()
 		}
-		if _, err := n.accountAmong(payer, rest.ViewFinalized, n.url); err != nil {
+		want, err := n.accountAmong(payer, rest.ViewFinalized, n.url)
+		if err != nil {
 			t.Errorf("while no money has moved: %v", err)
 		}
+		before := n.propose()
 		paid, _ := n.sign(nil)
 		n.post(paid, "")
-		last := n.propose()
-		for n.Chain.Head().Height < last.Header.Height+60 && n.version.RootTrails() { // Its state stays in memory for a while.
+		for range 60 {
 			n.propose()
 		}
+		held, _, err := n.Chain.ReadRow(payer.Row())
+		if proof := decode[rest.BalanceProof](n.get(proofPath(payer)), 200); err != nil || held != want.Balance || !proof.Stale {
+			t.Errorf("once some has, it reads %d (%v), want %d; its proof is stale: %t", held, err, want.Balance, proof.Stale)
+		}
+		n.finalize(before)
 		n.get(proofPath(shop)).wantProblem(503, rest.CodeSyncing)
 		n.finalize(n.Chain.Block(n.head()))
 		if got, err := n.accountAmong(shop, rest.ViewFinalized, n.url); err != nil || got.Balance != paid.Amount {
@@ -196,11 +201,22 @@ func TestInAStallALiarCannotPassOffAnOldBalance(t *testing.T) {
 		for range 60 {
 			n.propose()
 		}
-		n.get(proofPath(shop)).wantProblem(503, rest.CodeSyncing)
-		if got, err := n.accountAmong(shop, rest.ViewFinalized, n.liar(recent), n.url); err != nil || got != want {
+		if got, err := n.accountAmong(shop, rest.ViewFinalized, n.liar(old), n.url); err != nil || got.Balance != want.Balance {
+			t.Errorf("beside an honest node that proves %+v, a liar's old proof gave %+v, %v", want, got, err)
+		}
+		restarted := n.proxy(func(w http.ResponseWriter, r *http.Request) bool { // It has lost the finalized state.
+			if !strings.HasSuffix(r.URL.Path, "/proof") {
+				return false
+			}
+			w.Header().Set("Content-Type", "application/problem+json")
+			w.WriteHeader(http.StatusServiceUnavailable)
+			_ = json.NewEncoder(w).Encode(rest.Problem{Code: rest.CodeSyncing})
+			return true
+		})
+		if got, err := n.accountAmong(shop, rest.ViewFinalized, n.liar(recent), restarted); err != nil || got != want {
 			t.Errorf("the proof of the finalized block gave %+v, %v", got, err)
 		}
-		if got, err := n.accountAmong(shop, rest.ViewFinalized, n.liar(old), n.url); err == nil {
+		if got, err := n.accountAmong(shop, rest.ViewFinalized, n.liar(old), restarted); err == nil {
 			t.Errorf("beside an honest node that has %+v, a liar's old proof gave %+v", want, got)
 		}
 	})
@@ -288,31 +304,33 @@ func TestALiarCannotPassOffAnOldBalanceBesideANodeThatIsBusyOrLate(t *testing.T)
 	})
 }
 
-func TestKnownIssueANodeProvesNoBalanceWhileFiveFullBlocksAreNotFinal(t *testing.T) {
-	p2ptest.Bubble(t, func(t *testing.T) {
-		n := stakedNode(t, nil)
+func TestANodeProvesBalancesWhileManyFullBlocksAreNotFinal(t *testing.T) {
+	underBothRoots(t, func(t *testing.T, n *node) {
 		n.payShop(1)
-		var symptom error
+		n.idle()
+		want, err := n.accountAmong(shop, rest.ViewFinalized, n.url)
+		n.check(err)
 		var last *ledger.Block
-		for count := range 5 {
-			request := builder.Request{Kind: ledger.KindStaked, Version: ledger.NewestVersion, Parent: n.head(), TimeMs: n.nowMs.Add(blockMs), FeeAccount: maker}
+		for count := range 7 {
+			request := builder.Request{Kind: ledger.KindStaked, Version: n.version, Parent: n.head(), TimeMs: n.nowMs.Add(blockMs), FeeAccount: maker}
 			for range ledger.TransfersMax {
 				transfer, _ := n.sign(func(t *ledger.Transfer) { t.Amount = 1 })
 				request.Candidates = append(request.Candidates, transfer)
 			}
-			var err error
 			last, err = n.Chain.Build(request)
 			n.check(err)
 			n.check(n.Chain.Import(last))
 			n.choose(engineapi.ForkChoice{Head: last.Header.Hash()})
-			if _, symptom = n.accountAmong(shop, rest.ViewFinalized, n.url); symptom != nil && count < 4 {
-				t.Fatalf("with %d full blocks: %v", count+1, symptom)
+			if got, err := n.accountAmong(shop, rest.ViewFinalized, n.url); err != nil || got.Balance != want.Balance {
+				t.Fatalf("with %d full blocks it proves %+v, want %d: %v", count+1, got, want.Balance, err)
+			}
+			if held, _, err := n.Chain.ReadRow(shop.Row()); err != nil || held != want.Balance {
+				t.Fatalf("with %d full blocks it reads %d, want %d: %v", count+1, held, want.Balance, err)
 			}
 		}
 		n.finalize(last)
-		if _, err := n.accountAmong(shop, rest.ViewFinalized, n.url); err != nil {
-			t.Fatalf("once they are final: %v", err)
+		if got, err := n.accountAmong(shop, rest.ViewFinalized, n.url); err != nil || got.Balance <= want.Balance {
+			t.Errorf("once they are final it proves %+v: %v", got, err)
 		}
-		knownissue.Shows(t, symptom)
 	})
 }

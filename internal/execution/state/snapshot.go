@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"errors"
 	"sync"
 	"sync/atomic"
@@ -42,6 +43,61 @@ func (v *View) Pin() (*Snapshot, error) {
 	return pinned, nil
 }
 
+// Past is a state whose rows may yet be asked for. Like a [Snapshot], it costs no more memory as the chain moves on, and
+// keeps the space of its files. But it is made at no cost, since only the first read finds its tree, and it needs no closing.
+type Past struct {
+	store      *Store
+	generation uint64
+	source     func() (source, error)
+}
+
+// Past returns v in that form, or nil if v is.
+func (v *View) Past() *Past {
+	if v == nil {
+		return nil
+	}
+	s, failure, summary := v.store, v.Seal(), v.top()
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	steps, err := v.steps()
+	from := source{db: s.db, disk: s.committedRows(), steps: steps, top: s.tree}
+	return &Past{store: s, generation: v.generation, source: sync.OnceValues(func() (source, error) {
+		if err = cmp.Or(failure, err); err == nil {
+			from.top, err = s.treeAfter(from.top, steps, summary)
+		}
+		return from, err
+	})}
+}
+
+func (p *Past) read(use func(*cursor)) error {
+	if p.store.hasReplaced(p.generation) {
+		return ErrReplaced
+	}
+	from, err := p.source()
+	if err != nil {
+		return err
+	}
+	return from.read(use)
+}
+
+// Held is [View.Held].
+func (p *Past) Held(row ledger.Row) (held ledger.Amount, err error) {
+	err = p.read(func(c *cursor) { held = c.balance(Key(row)) })
+	return held, err
+}
+
+// ProveRow is [View.ProveRow].
+func (p *Past) ProveRow(row ledger.Row) (siblings, leaf []byte, err error) {
+	err = p.read(func(c *cursor) { siblings, leaf = c.prove(row) })
+	return siblings, leaf, err
+}
+
+func (s *Store) hasReplaced(generation uint64) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return generation != s.generation
+}
+
 // Close lets reads under way finish, and fails later ones. A second call does nothing.
 func (p *Snapshot) Close() error {
 	p.source.Store(nil)
@@ -58,14 +114,11 @@ func (p *Snapshot) Drain() {
 func (p *Snapshot) read(use func(*cursor)) error {
 	p.reading.RLock()
 	defer p.reading.RUnlock()
-	p.store.mu.RLock()
-	generation := p.store.generation
-	p.store.mu.RUnlock()
 	from := p.source.Load()
 	switch {
 	case from == nil:
 		return ErrClosed
-	case p.generation != generation:
+	case p.store.hasReplaced(p.generation):
 		return ErrReplaced
 	}
 	return from.read(use)

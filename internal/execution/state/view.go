@@ -116,15 +116,17 @@ func (v *View) ProveRow(key ledger.Row) (siblings, leaf []byte, err error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	err = from.read(func(c *cursor) {
-		at, summary := Subtree{}, v.summary
-		for summary.Accounts > 0 && !isLeaf(at, summary.Accounts) {
-			halves, side := c.halves(at, summary), sideOf(key[:], at.Depth)
-			at, summary, siblings = at.child(side), halves[side], halves[1-side].appendTo(siblings)
-		}
-		leaf = c.rows(nil, at, summary)
-	})
+	err = from.read(func(c *cursor) { siblings, leaf = c.prove(key) })
 	return siblings, leaf, err
+}
+
+func (c *cursor) prove(key ledger.Row) (siblings, leaf []byte) {
+	at, summary := Subtree{}, c.top.root()
+	for summary.Accounts > 0 && !isLeaf(at, summary.Accounts) {
+		halves, side := c.halves(at, summary), sideOf(key[:], at.Depth)
+		at, summary, siblings = at.child(side), halves[side], halves[1-side].appendTo(siblings)
+	}
+	return siblings, c.rows(nil, at, summary)
 }
 
 // With returns the state in which each of those accounts holds its After, the last
@@ -170,18 +172,26 @@ func (v *View) tree() (*tree, error) {
 	top := s.tree
 	steps, err := v.steps()
 	s.mu.RUnlock()
-	if err != nil || len(steps) == 0 {
-		return top, err
+	if err != nil {
+		return nil, err
 	}
-	if recent, found := s.recentTrees.Get(v.Root()); found {
+	return s.treeAfter(top, steps, v.summary)
+}
+
+// treeAfter returns the tree that some steps lead to, which must have that summary.
+func (s *Store) treeAfter(top *tree, steps []step, summary Summary) (*tree, error) {
+	if len(steps) == 0 {
+		return top, nil
+	}
+	if recent, found := s.recentTrees.Get(summary.Hash); found {
 		return recent, nil
 	}
 	for _, step := range steps {
 		top = top.with(step.tips, step.undo)
 	}
-	if top.root() != v.summary {
-		return nil, s.db.Corrupt(fmt.Errorf("the state with root %s now hashes to %s", v.Root(), top.root().Hash))
+	if top.root() != summary {
+		return nil, s.db.Corrupt(fmt.Errorf("the state with root %s now hashes to %s", summary.Hash, top.root().Hash))
 	}
-	s.recentTrees.Add(v.Root(), top)
+	s.recentTrees.Add(summary.Hash, top)
 	return top, nil
 }

@@ -49,6 +49,8 @@ type Ledger struct {
 	TipAccounts, FinalAccounts *state.View
 	// FinalTrail likewise has the states after its parent and its grandparent, if its root trails.
 	FinalTrail [ledger.RootLag]*state.View
+	// FinalPast stands in for those three, newest first, once they have left memory.
+	FinalPast [1 + ledger.RootLag]*state.Past
 	// Recent is the last validated blocks of every fork, and Terminals those that are terminal.
 	Recent, Terminals []*archive.Record
 	// HeadAllowed says that the head has been checked against the plan.

@@ -12,8 +12,8 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// This file reads and proves rows of the state. Both need a finalized state that is still in memory, and are
-// [readiness.ErrSyncing] if it has left, as in a long stall.
+// This file reads and proves rows of the state. Both are [readiness.ErrSyncing] if the node has not had the finalized
+// state in memory since it became final, as after a restart in a stall.
 
 var errStateGone = readiness.Behind.Because("it can prove no balance until a newer block is final").Err()
 
@@ -45,15 +45,27 @@ func (r *Reader) ProvedTimeMs() uint64 {
 	return 0
 }
 
+// rowReader is a state, in memory or not.
+type rowReader interface {
+	Held(ledger.Row) (ledger.Amount, error)
+	ProveRow(ledger.Row) (siblings, leaf []byte, err error)
+}
+
 // finalAccounts returns the state after the finalized block or the proved one, or nil.
-func (m *Moment) finalAccounts(record *archive.Record) *state.View {
-	switch depth := m.Final.Header.Height - record.Header.Height; {
-	case depth > 0:
-		return m.FinalTrail[depth-1]
-	case m.FinalAccounts == nil && !record.Header.Version.RootTrails() && m.TipAccounts.Root() == record.Header.StateRoot:
-		return m.TipAccounts
+func (m *Moment) finalAccounts(record *archive.Record) rowReader {
+	depth, view := m.Final.Header.Height-record.Header.Height, m.FinalAccounts
+	if depth > 0 {
+		view = m.FinalTrail[depth-1]
+	} else if view == nil && !record.Header.Version.RootTrails() && m.TipAccounts.Root() == record.Header.StateRoot {
+		view = m.TipAccounts
 	}
-	return m.FinalAccounts
+	switch {
+	case view != nil:
+		return view
+	case m.FinalPast[depth] != nil:
+		return m.FinalPast[depth]
+	}
+	return nil
 }
 
 // ProveRow ties a row of the state to the block at [Reader.ProvedHeight], and that to the newest finalization.
