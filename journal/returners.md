@@ -67,7 +67,9 @@ The kernel's own round trips would need no pings, but behind a proxy they show n
 ## Crashes just after such a cut
 
 Six real nodes at 800 transfers a second, with six waves of kills after the healing, kept every promise, and finality came 11 s after the last kill. One node still went to the fork, back and there again.
-A larger run in virtual time kept every promise too, but finality came only 28 s after its last kill. Meanwhile its nodes wrongly blamed their network files. A restarted engine forgets the stall, and waits its 30 s again: `TestKnownIssueAnEngineThatRestartsAfterALongCutWaitsAgainForTheWinningFork`.
+A larger run in virtual time kept every promise too, but finality came only 28 s after its last kill. Meanwhile its nodes wrongly blamed their network files. A restarted engine forgot the stall, and waited its 30 s again.
+Each fork choice now says since when nothing has been notarized, which the consensus process knows from its store: `TestAnEngineThatRestartsAfterALongCutDoesNotWaitAgainForTheWinningFork`.
+That is a time of day, so a fast clock can cost a node one detour that it would have been spared. The larger run was not repeated.
 
 ## Where a returner's seconds go
 

@@ -101,6 +101,11 @@ type ForkChoice struct {
 	// Stalled says that no notarization is recent enough to vouch for Head. The lease then shows that the node is
 	// in touch with the validators, but neither where the head is nor that they share its plan.
 	Stalled bool `json:"stalled,omitempty"`
+	// StalledSinceMs, if set, is since when nothing has been notarized, as an engine that has restarted could not tell.
+	StalledSinceMs uint64 `json:"stalled_since_ms,omitempty"`
+	// InTouchUntilMs, if set, says that a stall begins at LeaseUntilMs. The lease then goes on as a Stalled one until this time.
+	// It is void whenever the lease is, and an engine may ignore it.
+	InTouchUntilMs uint64 `json:"in_touch_until_ms,omitempty"`
 	// Returning says that the consensus layer has yet to see finality reach a head that a quorum vouched for since
 	// it started. Until then a node that is still off may have called a later block final than Finality's.
 	Returning bool `json:"returning,omitempty"`

@@ -65,7 +65,7 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [A node whose clock was seconds fast refused every read, and passed `/readyz`](reads-a-fast-clock-passed-readyz.md)
 - [A finalized block that trailed a recent head was not called stale](reads-finality-trails-a-recent-head.md)
 - [The rule for engines with no peers stopped a sole validator, and misses a pair (partly open)](reads-engines-with-too-few-peers.md)
-- [As a stall begins, a node that is in touch refuses transfers for some milliseconds (open)](lease-a-gap-as-a-stall-begins.md)
+- [As a stall begins, a node that is in touch refuses transfers for some milliseconds](lease-a-gap-as-a-stall-begins.md)
 - [The checkers could not see some stale heads](heads-E9-checker-blind-in-a-stall.md)
 - [In a stall a node served the losing fork](heads-K10-both-sides-of-a-cut.md)
 - [Engines that were cut off together vouched for each other without end](heads-K11-engines-vouch-for-each-other.md)

@@ -171,6 +171,8 @@ type ForkChoice struct {
 	// Stalled says that no notarization is recent enough to vouch for Head. A lease then shows only that the node
 	// is in touch.
 	Stalled bool
+	// These are from [startup.Grant].
+	StalledSinceMs, InTouchUntilMs uint64
 
 	// LeaseUntilMs is when Head must stop being served as the head (rule 13, "Head or syncing"); zero if it already
 	// has.

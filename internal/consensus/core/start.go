@@ -99,6 +99,7 @@ func (c *Core) announce() {
 	}
 	grant := c.lease.Renew(c.headForLease(choice.Halt))
 	choice.LeaseUntilMs, choice.Syncing, choice.Stalled = grant.UntilMs, grant.Syncing, grant.Stalled
+	choice.StalledSinceMs, choice.InTouchUntilMs = grant.StalledSinceMs, grant.InTouchUntilMs
 	if choice != c.announced {
 		c.announced = choice
 		c.emit(choice)

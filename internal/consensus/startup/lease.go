@@ -177,12 +177,21 @@ type Grant struct {
 	// Stalled says that no notarization is recent enough to vouch for the head. The lease then shows only that the
 	// node is in touch: the engine takes transfers under it, and names no head.
 	Stalled bool
+	// StalledSinceMs is when the newest notarization became too old. It is zero if that is still to come.
+	StalledSinceMs uint64
+	// InTouchUntilMs is zero unless a stall would begin at UntilMs. The lease then goes on as a stalled one until this time,
+	// so that the node does not seem cut off while the first lease of the stall is on its way.
+	InTouchUntilMs uint64
 }
 
 // Renew applies the rule. The first time that nothing is overdue, it also lets the gate know that the node has caught up.
 func (l *Lease) Renew(head Head) (grant Grant) {
 	g, silent := l.gate, l.silent()
 	grant.Stalled = l.stalled(silent, head.NotarizedSlot)
+	stallMs := g.clock.StartMs(StallSlot(head.NotarizedSlot))
+	if grant.Stalled && stallMs <= g.nowMs {
+		grant.StalledSinceMs = stallMs
+	}
 	overdueMs := l.overdueMs(head)
 	if l.surveyed && g.nowMs < overdueMs {
 		g.caughtUp = true
@@ -199,11 +208,10 @@ func (l *Lease) Renew(head Head) (grant Grant) {
 	case silent:
 		grant.Syncing = readiness.Peers.Because("no recent word from more than a third of the stake")
 	default:
-		untilSlot := min(g.slot+LeaseSlots, g.quietSlot)
-		if !grant.Stalled {
-			untilSlot = min(untilSlot, StallSlot(head.NotarizedSlot))
+		grant.UntilMs = min(g.clock.StartMs(min(g.slot+LeaseSlots, g.quietSlot)), overdueMs)
+		if !grant.Stalled && stallMs < grant.UntilMs {
+			grant.UntilMs, grant.InTouchUntilMs = stallMs, grant.UntilMs
 		}
-		grant.UntilMs = min(g.clock.StartMs(untilSlot), overdueMs)
 	}
 	l.granted = grant.UntilMs != 0
 	return grant

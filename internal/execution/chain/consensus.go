@@ -35,7 +35,7 @@ func (c *Chain) Choose(ctx context.Context, choice engineapi.ForkChoice) error {
 			return err // The caller gave up while this waited, and may have sent a newer choice.
 		}
 		c.tree.Wanted = choice.Wanted
-		c.detours.noteStall(choice.Stalled, c.config.Clock.Mono())
+		c.detours.noteStall(&choice, c.config.Clock.Read())
 		adopted, err := c.choose(choice)
 		if !adopted {
 			choice.LeaseUntilMs = 0
@@ -45,6 +45,9 @@ func (c *Chain) Choose(ctx context.Context, choice engineapi.ForkChoice) error {
 		}
 		c.publisher.Signal(func(s *query.Signals) {
 			s.Lease, s.Halt, s.Returning, s.Restarted = c.leaseUntil(choice.LeaseUntilMs), choice.Halt, choice.Returning, choice.Restarted
+			if s.IntoStall = (clock.Lease{}); choice.LeaseUntilMs != 0 && choice.InTouchUntilMs != 0 && s.Lease != (clock.Lease{}) {
+				s.IntoStall = c.leaseUntil(choice.InTouchUntilMs)
+			}
 			s.EmptySlot, s.Stalled, s.ClockBehind = choice.EmptySlot, choice.Stalled, clock.Lease{}
 			s.Heard = c.config.Clock.Read().Lease(time.Duration(c.longestLeaseMs()) * time.Millisecond)
 			if choice.ClockBehind {

@@ -6,8 +6,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/execution/archive"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/branch"
+	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -58,10 +60,14 @@ type detours struct {
 	stalledSince time.Time
 }
 
-func (ds *detours) noteStall(stalled bool, now time.Time) {
-	if ds.stalledSince = cmp.Or(ds.stalledSince, now); !stalled {
+func (ds *detours) noteStall(choice *engineapi.ForkChoice, now clock.Reading) {
+	if !choice.Stalled {
 		ds.stalledSince = time.Time{}
+		return
 	}
+	lastedMs := now.WallMs() - min(cmp.Or(choice.StalledSinceMs, now.WallMs()), now.WallMs())
+	lasted := time.Duration(min(lastedMs, uint64(detourWait.Milliseconds()))) * time.Millisecond
+	ds.stalledSince = earlier(cmp.Or(ds.stalledSince, now.Mono), now.Mono.Add(-lasted))
 }
 
 type detour struct {

@@ -210,7 +210,7 @@ func TestInAStallALiarCannotPassOffAnOldBalance(t *testing.T) {
 			}
 			w.Header().Set("Content-Type", "application/problem+json")
 			w.WriteHeader(http.StatusServiceUnavailable)
-			_ = json.NewEncoder(w).Encode(rest.Problem{Code: rest.CodeSyncing})
+			_ = json.NewEncoder(w).Encode(rest.NewProblem(rest.CodeSyncing, "it can prove no balance"))
 			return true
 		})
 		if got, err := n.accountAmong(shop, rest.ViewFinalized, n.liar(recent), restarted); err != nil || got != want {

@@ -26,6 +26,8 @@ type (
 		LeaseUntilMs    uint64
 		EmptySlot       uint64 // See [engineapi.ForkChoice].
 		Stalled         bool   // Likewise.
+		StalledSinceMs  uint64 // Likewise.
+		InTouchUntilMs  uint64 // Likewise.
 		Returning       bool   // Likewise.
 		Restarted       bool   // Likewise.
 		ClockBehind     bool   // Likewise.
@@ -187,6 +189,7 @@ func (p *Planner) compose() *sending {
 		Head: p.sent.Head, Wanted: p.wanted, Run: p.run, Returning: choice.Returning, Restarted: choice.Restarted,
 		EmptySlot: choice.EmptySlot, Stalled: choice.Stalled, ClockBehind: choice.ClockBehind, Halt: choice.Halt,
 	}}
+	next.StalledSinceMs = choice.StalledSinceMs
 	if p.engine.finalized == 0 && !choice.Certified.IsZero() {
 		if link := p.store.Link(choice.Certified); link != nil && link.Payload() != nil {
 			next.Certified = handoff.Certified{
@@ -213,6 +216,9 @@ func (p *Planner) compose() *sending {
 		next.LeaseUntilMs = min(p.sent.LeaseUntilMs, next.LeaseUntilMs)
 	default:
 		next.Head, next.head = link.Header.Payload, choice.Head
+	}
+	if next.LeaseUntilMs == choice.LeaseUntilMs { // One that has been cut short does not end at a stall.
+		next.InTouchUntilMs = choice.InTouchUntilMs
 	}
 	if busy {
 		choice.FinalizedHeight = min(choice.FinalizedHeight, p.engine.executed)

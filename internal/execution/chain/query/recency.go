@@ -197,7 +197,7 @@ func (m *Moment) staleAfter() time.Duration {
 func (m *Moment) hearsStall(state readiness.State, doubt readiness.Reason, confirmedMs uint64) bool {
 	leased := state >= readiness.InTouch
 	if confirmedMs == 0 { // The consensus process has yet to report.
-		return leased && m.signals.Stalled
+		return leased && m.stalled()
 	}
 	// As a stall begins, one lease runs out a moment before the next is given. One that was taken back is zero.
 	ranOut := state == readiness.FinalOnly && doubt.Cause == readiness.OtherLayer && m.signals.Lease != clock.Lease{}

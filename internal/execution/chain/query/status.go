@@ -39,6 +39,7 @@ type Signals struct {
 
 	// From the consensus layer, which can take back each of them. The engine API's ForkChoice describes them.
 	Lease, ClockBehind clock.Lease
+	IntoStall          clock.Lease // It runs until InTouchUntilMs.
 	EmptySlot          uint64
 	Stalled, Returning bool
 	Restarted          bool
@@ -285,12 +286,19 @@ func (m *Moment) whyUnvouched() readiness.Reason {
 			"still hand off there: see `larchmont handoff roll-call`")
 	case !m.PastWork() && !m.signals.Doubt.IsZero():
 		return m.signals.Doubt
-	case m.signals.Stalled && (m.PastWork() || m.nearHandoff()):
+	case m.stalled() && (m.PastWork() || m.nearHandoff()):
 		return readiness.Peers.Because("this node hears of no new block that two thirds of the stake have voted for, so no " +
 			"block is known to be the head")
 	}
 	return readiness.Reason{}
 }
+
+// entersStall reports whether the lease has run out only because a stall has begun, of which word is yet to come.
+func (m *Moment) entersStall() bool {
+	return m.signals.Lease.Left(m.at) == 0 && m.signals.IntoStall.Left(m.at) > 0
+}
+
+func (m *Moment) stalled() bool { return m.signals.Stalled || m.entersStall() }
 
 // whyNotWhole returns what the node can tell is wrong from its own chain, its plan and its faults.
 func (m *Moment) whyNotWhole() readiness.Reason {
@@ -330,7 +338,7 @@ func (m *Moment) whyNotWhole() readiness.Reason {
 // whyCutOff returns what leaves it in doubt that the node hears the network. While blocks are mined its peers
 // must show that. From the beacon genesis on the consensus layer must too, by a lease, unless the validators have left.
 func (m *Moment) whyCutOff() readiness.Reason {
-	jumped, leased := m.jumped, m.signals.Lease.Left(m.at) > 0
+	jumped, leased := m.jumped, m.signals.Lease.Left(m.at) > 0 || m.entersStall()
 	switch {
 	case m.headIsEarly():
 		return cmp.Or(jumped, readiness.Clock.Because("the head is dated ahead of this machine's clock, which is slow "+
@@ -340,7 +348,7 @@ func (m *Moment) whyCutOff() readiness.Reason {
 		return jumped
 	case m.paused:
 		return readiness.Peers.Because("the process was paused, and is finding out what its peers have mined since")
-	case (!leased || m.signals.Stalled) && m.mayHaveMissedHandoff():
+	case (!leased || m.stalled()) && m.mayHaveMissedHandoff():
 		return readiness.Plan.Because("the network may have switched to stake, and the consensus layer does not " +
 			"vouch for this mined head: check that it runs and finalizes, and if this node has missed a plan, get the " +
 			"current network file and run `larchmont network install` with it")
