@@ -76,7 +76,7 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [A node that installed a postponement late served its old terminal block](heads-N2-late-postponement.md)
 - [A node that was catching up stopped saying so one block early](heads-a-node-that-catches-up-names-a-block-on-the-way.md)
 - [A blackout across the beacon genesis stopped payments, if the keys had been moved (partly open)](review-heads-a-blackout-across-the-launch.md)
-- [One peer could hide that the miners had quit, so that an override was refused (partly open)](review-heads-a-dripper-hides-that-miners-quit.md)
+- [One peer could hide that the miners had quit, so that an override was refused](review-heads-a-dripper-hides-that-miners-quit.md)
 - [A lost home that upgraded as it ran gave older finalized answers](review-heads-a-lost-home-upgrades-in-a-stall.md)
 - [A lost home that had served a shadow chain gave older finalized answers](review-heads-a-shadow-chain-vouches-for-a-lost-home.md)
 - [After a short pause behind a cut, a node serves its old head (open)](review-heads-a-short-pause-behind-a-cut.md)

@@ -37,6 +37,9 @@ const (
 	callersWithin = time.Minute
 	// rivalShare of the hash rate on the node's own chain makes an unproved chain worth waiting for.
 	rivalShare = 0.5
+	// A minority's claim is awaited for proofGrace, and beyond that for as long as proofShare of the hash rate would have taken
+	// to make the work that has been shown. An honest proof comes far faster than it was mined, or the node could never catch up.
+	proofGrace, proofShare = 10 * time.Minute, 0.1
 	// dialWithin is how long a node gives its own dials before it makes do with callers, or with
 	// the word of whoever answered first.
 	dialWithin = 3 * time.Second
@@ -192,6 +195,30 @@ type standing struct {
 	heardSince, levelSince time.Time
 	// rivalUntilMs is the latest of any survey. It outlasts a proof that a slow line draws out or breaks off.
 	rivalUntilMs float64
+	proofs       proofWait
+}
+
+// proofWait is how long claims of more work have been pending at one head, and the most blocks' work that a proof has shown.
+type proofWait struct {
+	head        ledger.Work
+	notedAt     time.Time
+	waited      time.Duration
+	shownBlocks float64
+}
+
+// note takes a survey, and reports whether a claim is pending that is still worth waiting for.
+func (w *proofWait) note(v *survey, pending bool) bool {
+	if w.head != v.head.TotalWork {
+		*w = proofWait{head: v.head.TotalWork}
+	}
+	if pending {
+		w.waited += min(v.now.Sub(cmp.Or(w.notedAt, v.now)), examineWithin) // Any more, and the process was paused.
+	}
+	w.notedAt = v.now
+	for _, shown := range v.shown {
+		w.shownBlocks = max(w.shownBlocks, shown.Hashes/float64(max(v.head.Difficulty, 1)))
+	}
+	return pending && float64((w.waited-proofGrace).Milliseconds()) < w.shownBlocks*float64(v.spanMs(1))/proofShare
 }
 
 // doubt returns why the head may not be served, or nothing.
@@ -244,6 +271,7 @@ func (s *standing) unvouched(v *survey, heard []peers.Peer) string {
 	pending := func(p *peers.Peer) bool {
 		return v.ahead(p) && !v.unproved[p.ID] && (p.Chosen || v.now.Sub(s.heardSince) < callersWithin)
 	}
+	awaitsProof := s.proofs.note(v, count(heard, pending) > 0)
 	switch {
 	case fresh && s.serving:
 		return ""
@@ -253,7 +281,7 @@ func (s *standing) unvouched(v *survey, heard []peers.Peer) string {
 		// Even a peer that serves may have sat out that gap on the same old head.
 		return "mining has only just resumed on its chain, and it is waiting for more peers"
 	case fresh:
-	case count(heard, v.level) >= levelChosenMin && (s.served || count(heard, pending) == 0) && v.now.Sub(s.heardSince) >= dialWithin:
+	case count(heard, v.level) >= levelChosenMin && (s.served || !awaitsProof) && v.now.Sub(s.heardSince) >= dialWithin:
 		// A node that has served saw the blocks stop, so it does not wait for a minority's proof, which may be dripped.
 		return minersQuit
 	default:

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/execution/catchup/planner"
 	"github.com/larchmont-pay/larchmont/internal/execution/peers"
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
@@ -424,14 +424,34 @@ func TestLiarsHoldANodeOnlyUntilMostOfItsPeersMineOn(t *testing.T) {
 	}
 }
 
-func TestKnownIssueOnePeersClaimHidesThatTheMinersHaveQuitFromANodeThatHasJustStarted(t *testing.T) {
-	v := freshSurvey().aged(time.Hour).add(7, true, 0).add(1, true, 9999)
-	s := standing{heardSince: v.now.Add(-time.Hour)}
-	var symptom error
-	if doubt := s.doubt(v); doubt != minersQuit && !s.inTouch {
-		symptom = fmt.Errorf("after an hour it takes no transfers, and says %q", doubt)
+// An honest peer may be days ahead on a slow line, and an override made meanwhile would undo those days.
+func TestANodeThatHasJustStartedWaitsForOnePeersProofOnlyWhileThatShowsWork(t *testing.T) {
+	const never = 24 * 3600
+	for name, c := range map[string]struct {
+		blocksAtOnce, blocksPerSecond float64
+		reconnects                    bool
+		quitAfterS                    int
+	}{
+		"it is dripped":                {quitAfterS: 600},
+		"under one name after another": {reconnects: true, quitAfterS: 666},
+		"it begins with some old work": {blocksAtOnce: 30, quitAfterS: 1200},
+		"it comes at a trickle":        {blocksPerSecond: 0.1, quitAfterS: never},
+	} {
+		var s standing
+		v, second := freshSurvey().aged(time.Hour).add(7, true, 0).add(1, true, 999_999), 0
+		for ; second < never; second++ {
+			v.shown = []planner.Shown{{Hashes: (c.blocksAtOnce + c.blocksPerSecond*float64(second)) * blockWork}}
+			between := c.reconnects && second%10 == 9
+			v.unproved = map[p2p.PeerID]bool{v.peers[7].ID: between}
+			if s.doubt(v) == minersQuit && s.inTouch && !between {
+				break
+			}
+			v.now = v.now.Add(time.Second)
+		}
+		if second != c.quitAfterS {
+			t.Errorf("%s: it says that the miners have quit after %d s, want %d", name, second, c.quitAfterS)
+		}
 	}
-	knownissue.Shows(t, symptom)
 }
 
 // The miners have quit, and one chosen peer claims more work and drips its proof. An override needs that cause.
