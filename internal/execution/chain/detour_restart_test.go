@@ -1,10 +1,12 @@
 package chain_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/internal/readiness"
 )
 
@@ -33,4 +35,28 @@ func TestAnEngineThatRestartsAfterALongCutDoesNotWaitAgainForTheWinningFork(t *t
 			check(t, err)
 		})
 	}
+}
+
+// An engine starts by bringing its tip back to its head, before any fork choice can say that the rival is wanted.
+func TestKnownIssueAnEngineThatRestartsJustAfterJudgingTheWinningForkExecutesItAgain(t *testing.T) {
+	undone := func(restarts bool) (blocks int) {
+		node, own, transitions := deepRivals(t, longDepth, 1)
+		choice := engineapi.ForkChoice{Head: own.Header.Hash(), Wanted: transitions[0].Header.Hash(), Stalled: true, StalledSinceMs: 1}
+		check(t, node.Choose(t.Context(), choice))
+		_, err := propose(node, transitions[0])
+		if check(t, err); restarts {
+			blocks, node = len(node.Dropped), node.Restart(chaintest.ThresholdAt(longDepth))
+		}
+		check(t, node.Choose(t.Context(), choice))
+		node.MustFollow(transitions[0], nil)
+		return blocks + len(node.Dropped)
+	}
+	if blocks := undone(false); blocks != longDepth {
+		t.Fatalf("with no restart, %d blocks were undone on a chain of %d", blocks, longDepth)
+	}
+	var symptom error
+	if blocks := undone(true); blocks > longDepth {
+		symptom = fmt.Errorf("%d blocks were undone on a chain of %d", blocks, longDepth)
+	}
+	knownissue.Shows(t, symptom)
 }
