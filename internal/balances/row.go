@@ -84,9 +84,5 @@ func (l *layout) parseBalance(text string) (ledger.Amount, error) {
 	case !hasDecimals:
 		text = zeroFractionPattern.ReplaceAllString(text, "$1")
 	}
-	balance, err := l.currency.Parse(text)
-	if err != nil && hasDecimals {
-		err = fmt.Errorf("%w; give the smallest units, or write it like %q", err, l.currency.Format(1250))
-	}
-	return balance, err
+	return l.currency.Parse(text)
 }

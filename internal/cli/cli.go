@@ -78,7 +78,7 @@ func Run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 	if err == nil {
 		return 0
 	}
-	fmt.Fprintln(stderr, "larchmont:", harmless(cutLines(err.Error())))
+	fmt.Fprintln(stderr, "larchmont:", harmless(cutLines(rewordFlagGroups(err.Error()))))
 	if exit, ok := errors.AsType[exitError](err); ok {
 		return exit.code
 	}

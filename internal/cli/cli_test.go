@@ -220,6 +220,9 @@ func TestEveryCommandAndFlagInTheRunbookExists(t *testing.T) {
 			t.Errorf("%s: no such command (%v)", line[1], err)
 			continue
 		}
+		if cmd.HasSubCommands() && len(rest) > 0 && !strings.HasPrefix(rest[0], "--") { // `node` and `signer` are groups that run.
+			t.Errorf("%s: no command %s", line[1], rest[0])
+		}
 		for _, word := range rest {
 			if name, isFlag := strings.CutPrefix(word, "--"); isFlag && cmd.Flag(name) == nil {
 				t.Errorf("%s: no flag %s", line[1], word)

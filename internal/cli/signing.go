@@ -155,6 +155,9 @@ func signingAdvice(revision *network.Revision, held network.Signers, path string
 	if own.Needed == 0 || count(own) < own.Needed || count(held) < held.Needed {
 		return false, advice + ". Pass it to the signers, who each run `" + sign + "`."
 	}
+	if revision.Notice().Sequence == 1 {
+		return true, advice + ". Give it to each operator, who makes a home from it with `larchmont node init`."
+	}
 	if held.Needed == 0 {
 		advice += ". That is enough unless it changes the signers: then the old must sign too, and --previous counts them"
 	}

@@ -176,8 +176,8 @@ func lookUpValidators(ctx context.Context, dir home.Home, chosen []string) (vali
 
 // explainNoKeys must not have a key made in the home of a signer's node, where it would never sign.
 func explainNoKeys(dir home.Home) error {
-	const withSigner = "make and stake them in the signer's home; here, run `larchmont validator status`, " +
-		"and name each with --validator; they are the file names in the signer's keys/validators"
+	const withSigner = "name each with --validator and its whole key, which is its file's name in the signer's keys/validators. " +
+		"That works here for `larchmont validator status` and `exit`. Make and stake keys in the signer's home"
 	if settings, _ := dir.ReadSettings(); settings.Signer.Listen != "" {
 		return errors.New("this node's keys are with its signer, so " + withSigner)
 	}

@@ -44,7 +44,8 @@ func (c *Currency) Format(amount ledger.Amount) string {
 // Parse reads what [Currency.Format] writes, or a bare whole amount. Only text that names the unit
 // is scaled, so "12" cannot be taken for "12 LAR". It never rounds. The currency may be nil.
 func (c *Currency) Parse(text string) (amount ledger.Amount, _ error) {
-	if parts := moneyPattern.FindStringSubmatch(text); parts != nil {
+	parts := moneyPattern.FindStringSubmatch(text)
+	if parts != nil {
 		whole, fraction, unit := parts[1], parts[2], parts[3]
 		if c == nil {
 			return 0, errors.New("no unit is named, by a network file or by `network init --unit`, so give a whole amount")
@@ -56,5 +57,8 @@ func (c *Currency) Parse(text string) (amount ledger.Amount, _ error) {
 		text = strings.TrimLeft(digits[:len(digits)-1], "0") + digits[len(digits)-1:]
 	}
 	err := amount.UnmarshalText([]byte(text))
+	if err != nil && parts == nil && c != nil && c.Decimals > 0 {
+		err = fmt.Errorf("%w; give the smallest units, or write it like %q", err, c.Format(1250))
+	}
 	return amount, err
 }
