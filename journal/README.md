@@ -177,6 +177,7 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [following-plans](following-plans.md): which files a node installs by itself, and what a thief of the signers' keys would try.
 - [roll-call](roll-call.md): showing whose stake is missing.
 - [operators-road](operators-road.md): a stranger follows the runbook, what tripped them, and why two nodes restart slowly.
+- [a-newcomer](a-newcomer.md): the shortened manual, typed as written by a model that had not seen the project.
 - [why-is-it-slow](why-is-it-slow.md): naming late validators from sums of votes, and finding out that nobody can dial a node.
 - [releases](releases.md): a static program, and units that keep the keys from the engine.
 - [portable-blst](portable-blst.md): a BLS library that starts on any processor.
