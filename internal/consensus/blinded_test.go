@@ -93,6 +93,7 @@ func is(victim *atomic.Pointer[wire.Hash], payload wire.Hash) bool {
 }
 
 // unreadable dooms the first payload to be built once it is armed. All can fill that one, and none can read it whole.
+// Its proposer's spare copy is no better, as if that node had an earlier release, or had lost its store.
 type unreadable struct {
 	engineapi.Engine
 
@@ -109,10 +110,14 @@ func (u unreadable) GetPayload(ctx context.Context, request engineapi.PayloadReq
 }
 
 func (u unreadable) ReadPayload(ctx context.Context, excerpt *engineapi.Excerpt) (*ledger.CompactBlock, error) {
-	if is(u.victim, excerpt.Payload) && !excerpt.Compact && len(excerpt.Places) == 0 {
-		return nil, engineapi.ErrUnknownBlock
+	read, err := u.Engine.ReadPayload(ctx, excerpt)
+	switch {
+	case err != nil || !is(u.victim, excerpt.Payload) || excerpt.Compact || len(excerpt.Places) > 0:
+		return read, err
+	case u.armed.Swap(false): // The proposer asks first.
+		return &ledger.CompactBlock{Block: *read.Block.Blinded()}, nil
 	}
-	return u.Engine.ReadPayload(ctx, excerpt)
+	return nil, engineapi.ErrUnknownBlock
 }
 
 // NewPayloads answers for the victim without forgetting it, or peers could not have filled it.

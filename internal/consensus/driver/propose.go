@@ -33,6 +33,10 @@ func (d *Driver) propose(ctx context.Context, proposal core.Propose) {
 		d.submit(ctx, func() { d.step(core.NothingToCarry{Parent: proposal.Parent, Turn: proposal.Turn}) })
 		return
 	}
+	var whole *beacon.Block
+	if err == nil {
+		whole, err = d.world.Engine.Whole(ctx, block)
+	}
 	if err == nil {
 		block.Signature, err = d.config.Signer.Sign(ctx, &block.Header, proposal.Proposer)
 	}
@@ -44,16 +48,16 @@ func (d *Driver) propose(ctx context.Context, proposal core.Propose) {
 		d.log.Warn("missed our turn", "slot", proposal.Slot, "why", err)
 		return
 	}
-	err = d.do(ctx, func() {
+	d.submit(ctx, func() {
 		if d.step(core.BlockReceived{Block: verified, Source: core.Proposed}).Refused != nil {
 			return
+		}
+		if block.Payload().IsBlinded() { // The sync that comes before the block goes out covers this too. See [spareOneIn].
+			d.config.Store.Unblind(block.Header.Hash(), whole.Payload())
 		}
 		d.config.Metrics.proposed.Inc()
 		d.log.Debug("proposed", "block", block.Header.Ref(), "room", proposal.TransfersMax, "after", d.sinceTurn(proposal.Turn))
 	})
-	if err == nil {
-		d.keepSpare(ctx, block)
-	}
 }
 
 // assemble returns a block that lacks only its signature. The reveal is signed while the payload is built.

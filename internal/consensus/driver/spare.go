@@ -8,8 +8,9 @@ import (
 )
 
 // A blinded payload's transfers are only in the engines' stores, and one fault, such as a bad release or a restore, can strike
-// all of those at once. So some consensus stores keep a spare copy, from which the others' engines refetch it: the proposer's,
-// so that the smallest network has one, and one in spareOneIn of the rest, so that a large one has some near every node.
+// all of those at once. So some consensus stores keep a spare copy, from which the others' engines refetch it. The proposer
+// syncs its own before the block goes out, so no block is ever final without one. One in spareOneIn of the rest make theirs
+// afterwards, so that a large network has some near every node.
 const spareOneIn = 16
 
 func drawnForSpare() bool { return rand.IntN(spareOneIn) == 0 }
