@@ -60,7 +60,7 @@ func (s *Server) writeStatus(w http.ResponseWriter, recency query.Recency) error
 		TimeMs:  s.Clock.NowMs(),
 		ChainID: s.Chain.ChainID(), Rules: rulesOf(settings), Phase: string(now.Phase), Syncing: !now.Syncing.IsZero() || !recency.Doubt.IsZero(),
 		Threshold: thresholdOf(settings), MinFee: s.Pool.MinFee(),
-		Version: s.version, ProtocolVersion: now.Head.Version.Number(), SuggestedFee: s.Pool.SuggestedFee(),
+		Version: s.version, ProtocolVersion: now.Head.Version.Number(), SuggestedFee: s.suggestedFee(recency),
 		Notice: s.notice(),
 	}
 	if settings != nil && settings.Beacon != nil {
@@ -78,6 +78,16 @@ func (s *Server) writeStatus(w http.ResponseWriter, recency query.Recency) error
 		}
 	}
 	return writeJSON(w, http.StatusOK, &status)
+}
+
+// suggestedFee is the minimum at a node that is not getting the network's blocks. Transfers that those have carried
+// still wait in its mempool, and look like a backlog. One late block is no such case, or in an overload the suggestion would flap.
+func (s *Server) suggestedFee(recency query.Recency) ledger.Amount {
+	elsewhere := recency.Doubt.Cause == readiness.Plan
+	if !recency.Leased || elsewhere || recency.OutOfTouch && recency.Overdue >= rest.HeadWait {
+		return s.Pool.MinFee()
+	}
+	return s.Pool.SuggestedFee()
 }
 
 func (s *Server) notice() *rest.Notice {

@@ -150,6 +150,10 @@ func (p *Pool) include(block *ledger.Block, ids []wire.Hash) {
 		}
 	}
 	p.recheckPayees(block)
+	// A node that has just caught up must not suggest, until the next upkeep, what its blocks have shown to be no backlog.
+	if p.suggested.Load() != 0 && p.backlog() <= soonTransfersMin && !p.throttle.Limits() {
+		p.suggestLocked()
+	}
 }
 
 // letOthersIn lets go of the lock now and then, since a full block takes some 80 ms and a builder may be waiting.
