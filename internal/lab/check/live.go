@@ -206,8 +206,8 @@ func (r *run) checkFresh(p *Promise, s sighting) {
 	allowedMs := r.allowedStaleMs(s)
 	finalCount, _ := slices.BinarySearch(r.finalSeenMs, s.lastMs-allowedMs)
 	if shared := r.sharedHeight(s.BlockRef); shared+1 < uint64(finalCount) {
-		p.require(false, "node %d served block %d (%.8s) as head at %s, though block %d had been final since %s",
-			s.node, s.Height, s.Hash, r.at(s.lastMs), shared+1, r.at(r.finalSeenMs[shared+1]))
+		p.require(false, "node %d served block %d (%.8s) as head at %s, though block %d had been final since %s; it was %d ms old, and marked stale: %t",
+			s.node, s.Height, s.Hash, r.at(s.lastMs), shared+1, r.at(r.finalSeenMs[shared+1]), s.lastMs-s.TimeMs, s.stale)
 	} else {
 		p.Checked++
 	}

@@ -118,6 +118,8 @@ type sighting struct {
 	polled bool
 	// repeats counts the later answers that it stands for too.
 	repeats int
+	// stale is true if the answer was marked so. That excuses no head, but tells which rule of the node let it out.
+	stale bool
 }
 
 func (r *run) sightingIn(a *record.Reply, isHead bool) sighting {
@@ -130,15 +132,17 @@ func (r *run) sightings() iter.Seq[sighting] {
 		emit := func(s sighting) { more = more && (s.Hash == "" || yield(s)) }
 		for _, node := range r.Nodes {
 			for _, s := range node.Statuses {
-				emit(sighting{s.Head, node.Index, s.FromMs, s.LastAskedMs, s.Legacy, true, true, 0})
-				emit(sighting{s.Finalized, node.Index, s.FromMs, s.LastAskedMs, s.Legacy, false, true, 0})
+				emit(sighting{s.Head, node.Index, s.FromMs, s.LastAskedMs, s.Legacy, true, true, 0, s.Stale})
+				emit(sighting{s.Finalized, node.Index, s.FromMs, s.LastAskedMs, s.Legacy, false, true, 0, s.Stale})
 			}
 		}
 		for _, s := range r.answered {
 			emit(s)
 		}
 		for _, read := range r.Reads {
-			emit(r.sightingIn(&read.Reply, read.At == "head"))
+			s := r.sightingIn(&read.Reply, read.At == "head")
+			s.stale = read.Stale
+			emit(s)
 		}
 	}
 }

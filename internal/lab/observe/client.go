@@ -201,10 +201,11 @@ func (c *Client) Balance(ctx context.Context, node int, address, at string) reco
 	var body struct {
 		Balance uint64          `json:"balance,string"`
 		Block   record.BlockRef `json:"block"`
+		Stale   bool            `json:"stale"`
 	}
 	reply := c.merchantCall(ctx, node, "/v1/accounts/"+address+"?at="+at, nil, 0, &body)
 	reply.Block = body.Block
-	return record.BalanceRead{Reply: reply, Address: address, At: at, Balance: body.Balance}
+	return record.BalanceRead{Reply: reply, Address: address, At: at, Balance: body.Balance, Stale: body.Stale}
 }
 
 // Submit posts a transfer's JSON, and lets the node hold the call for up to wait.

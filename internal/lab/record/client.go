@@ -147,4 +147,6 @@ type BalanceRead struct {
 	// At is the view asked for: "head" or "finalized".
 	At      string `json:"at"`
 	Balance uint64 `json:"balance,omitempty"`
+	// Stale is the node's mark that the block may not be the newest.
+	Stale bool `json:"stale,omitempty"`
 }

@@ -73,6 +73,8 @@ type View struct {
 	Head      BlockRef `json:"head,omitzero"`
 	Finalized BlockRef `json:"finalized,omitzero"`
 	Terminal  Terminal `json:"terminal,omitzero"`
+	// Stale is the node's mark that Head or Finalized may not be the newest.
+	Stale bool `json:"stale,omitempty"`
 }
 
 // LacksOnlyTheHandoff reports whether a node on the old rules ended in touch, and kept its head back for no other reason
