@@ -482,3 +482,33 @@ func TestABackupsFirstPayloadIsNotTheLedgersHeadUntilItIsNotarized(t *testing.T)
 		}
 	}
 }
+
+func TestTheEngineIsToldSinceWhenItsHeadIsKnownToTrailFinality(t *testing.T) {
+	b := newBench(t)
+	want := func(when string, sinceMs uint64) {
+		t.Helper()
+		if got := b.core.Status().SupersededMs; got != sinceMs {
+			t.Errorf("%s it is %d, and not %d", when, got, sinceMs)
+		}
+	}
+	first := b.opener(b.genesis, 1, transition)
+	b.fetched(first)
+	b.judge(first, ledger.Valid)
+	b.vote(certificate(finalize(first)))
+	want("with the finalized block executed", 0)
+
+	second := b.opener(first, 2)
+	b.at(2)
+	b.vote(certificate(finalize(second)))
+	secondMs := b.nowMs
+	want("with its child final, and yet to come", secondMs)
+	b.receive(second)
+	want("with that stored", secondMs)
+
+	third := b.opener(second, 3)
+	b.receive(third)
+	b.vote(certificate(finalize(third)))
+	want("with two to execute", secondMs)
+	b.judge(third, ledger.Valid)
+	want("with both executed", 0)
+}

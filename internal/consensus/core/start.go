@@ -108,6 +108,12 @@ func (c *Core) announce() {
 func (c *Core) headForLease(halt string) startup.Head {
 	head := startup.Head{Finalized: c.tree.root.header.Position, NotarizedSlot: c.certificates.notarizedSlot}
 	head.Reach, _ = c.reach(c.head)
+	if named := c.ledgerHead(); named.validated {
+		head.Executed = named.header.Position
+		if reach, _ := c.reach(named); reach.Era > head.Executed.Era {
+			head.Executed = reach // A finalization past a boundary makes only the boundary final.
+		}
+	}
 	awaited := c.head
 	if awaited.validated {
 		awaited = c.wanted.first(func(n *node) bool { return c.better(n, c.head) })

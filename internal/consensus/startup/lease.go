@@ -28,6 +28,8 @@ type Lease struct {
 	// finalized are positions of finalizations whose blocks may be yet to come. A finalization
 	// raises no position, but it ends the silence, so it must also count as news of a block.
 	finalized raises
+	// superseding are positions of finalizations that the engine's head has yet to reach.
+	superseding raises
 	// backSlot is when the node came back from its last pause, or its engine from a start. What was said of an earlier slot
 	// neither shows that the node is in touch, nor vouches for its head.
 	backSlot beacon.Slot
@@ -57,6 +59,16 @@ func (l *Lease) NoteRaise(position beacon.Position) { l.raises.add(position, l.A
 // NoteFinalization is told of each that is the highest yet.
 func (l *Lease) NoteFinalization(position beacon.Position) {
 	l.finalized.add(position, l.AwaitedSinceMs())
+	l.superseding.add(position, l.AwaitedSinceMs())
+}
+
+// SupersededMs is when the node learned that a block after the engine's head is final, or zero if it knows of none.
+// The lease outlasts that by [OverdueSlots], so that a busy node stays ready, but a read of the head must not.
+func (l *Lease) SupersededMs() uint64 {
+	if len(l.superseding) == 0 {
+		return 0
+	}
+	return max(l.superseding[0].sinceMs, 1)
 }
 
 type raise struct {
@@ -76,7 +88,7 @@ func (rs *raises) add(position beacon.Position, sinceMs uint64) {
 
 // ExpireGrace makes all that the head has yet to take in overdue at once.
 func (l *Lease) ExpireGrace() {
-	for _, awaited := range []raises{l.raises, l.finalized} {
+	for _, awaited := range []raises{l.raises, l.finalized, l.superseding} {
 		for i := range awaited {
 			awaited[i].sinceMs = 0
 		}
@@ -160,6 +172,8 @@ func (l *Lease) stalled(silent bool, notarizedSlot beacon.Slot) bool {
 type Head struct {
 	// Reach is the highest position that a child of the head could have, and Finalized is the finalized block's.
 	Reach, Finalized beacon.Position
+	// Executed is the position of the block that the engine is to call its head, or zero if it has yet to execute that.
+	Executed beacon.Position
 	// NotarizedSlot is that of the newest block known to be notarized.
 	NotarizedSlot beacon.Slot
 	// Executing says that the head, or a better block, has awaited the engine since ExecutingSinceMs.
@@ -184,6 +198,7 @@ func (l *Lease) Renew(head Head) (grant Grant) {
 	g, silent := l.gate, l.silent()
 	grant.Stalled = l.stalled(silent, head.NotarizedSlot)
 	overdueMs := l.overdueMs(head)
+	l.superseding = slices.DeleteFunc(l.superseding, func(r raise) bool { return !head.Executed.Less(r.position) })
 	if l.surveyed && g.nowMs < overdueMs {
 		g.caughtUp = true
 	}

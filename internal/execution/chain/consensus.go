@@ -46,6 +46,8 @@ func (c *Chain) Choose(ctx context.Context, choice engineapi.ForkChoice) error {
 		c.publisher.Signal(func(s *query.Signals) {
 			s.Lease, s.Halt, s.Returning, s.Restarted = c.leaseUntil(choice.LeaseUntilMs), choice.Halt, choice.Returning, choice.Restarted
 			s.EmptySlot, s.Stalled, s.ClockBehind = choice.EmptySlot, choice.Stalled, clock.Lease{}
+			s.ConfirmedMs = choice.ConfirmedMs
+			s.Supersede(choice.SupersededMs, c.config.Clock.Read(), c.tree.SlotMs)
 			s.Heard = c.config.Clock.Read().Lease(time.Duration(c.longestLeaseMs()) * time.Millisecond)
 			if choice.ClockBehind {
 				s.ClockBehind = c.config.Clock.Read().Lease(clockBehindFor)

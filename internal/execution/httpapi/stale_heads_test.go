@@ -117,3 +117,83 @@ func TestAHeadThatStandsOnlyForASlowSpellIsMarkedStale(t *testing.T) {
 		})
 	}
 }
+
+// lagBehindFinality has a node execute each block so long after its date. Its consensus layer hears that the child
+// is final 1,100 ms after that date.
+func (n *node) lagBehindFinality(blocks int, lagMs uint64) {
+	for range blocks {
+		madeMs := n.Chain.Head().TimeMs + 500
+		choice := engineapi.ForkChoice{Head: n.buildAt(madeMs, madeMs+lagMs).Header.Hash(), ConfirmedMs: madeMs + lagMs - 500}
+		if lagMs > 1100 {
+			choice.SupersededMs = madeMs + 1100
+		}
+		n.choose(choice)
+		n.hear(choice.ConfirmedMs)
+	}
+}
+
+// Such a node soon takes its lag for the usual one, and by that alone would serve each head until it is 4 s old.
+func TestAnEngineThatAlwaysLagsServesNoHeadThatItsNodeKnowsToBeStale(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		n := stakedNode(t, nil)
+		id := n.includeOne()
+		n.lagBehindFinality(60, 2000)
+		decode[rest.Block](n.get("/v1/blocks/head"), 200)
+		n.nowMs.Add(101)
+		n.get("/v1/blocks/head").wantProblem(503, rest.CodeSyncing)
+
+		n.lagBehindFinality(30, 3000)
+		decode[rest.Ready](n.get("/readyz"), 200)
+		for _, path := range []string{"/v1/blocks/head", accountPath(shop) + "?at=head", byID(wire.Hash{1}), byID(wire.Hash{1}) + "/receipt"} {
+			n.get(path).wantProblem(503, rest.CodeSyncing)
+		}
+		n.get(byID(id)).wantStatus(200, "pending")
+		if got := decode[rest.Status](n.get("/v1/status"), 200); !got.Syncing || !got.Stale {
+			t.Errorf("got %+v", got)
+		}
+
+		n.lagBehindFinality(4, 3000)
+		if n.get("/readyz").wantProblem(503, rest.CodeSyncing); n.Handoff().Sync.Cause != string(readiness.Behind) {
+			t.Errorf("after 16 s of that it says %+v", n.Handoff().Sync)
+		}
+		n.propose()
+		n.get(byID(id)).wantStatus(200, "included head")
+		decode[rest.Ready](n.get("/readyz"), 200)
+	})
+}
+
+// Every block takes 4.3 s to be notarized. A node that has just started, or passed the handoff, has yet to learn that.
+func TestOnVerySlowLinksEveryHeadFromTheEighthLastsUntilTheNext(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		n := stakedNode(t, nil)
+		for i := range int64(20) {
+			n.follow(2250, 4100+i%3*200)
+			if n.nowMs.Add(2250); i >= 7 && !n.recency().Doubt.IsZero() {
+				t.Fatalf("head %d has ended: %+v", i+1, n.recency())
+			}
+		}
+	})
+}
+
+func TestTheBacklogOfASlowChainTeachesNoLag(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		n := stakedNode(t, nil)
+		for lagMs := int64(40_000); lagMs >= 4000; lagMs -= 2000 {
+			n.follow(2000, lagMs)
+			n.get("/v1/blocks/head").wantProblem(503, rest.CodeSyncing)
+		}
+	})
+}
+
+// A report comes once a second, and so could miss the end of a read's wait.
+func TestTheValidatorsWordInAStallCountsAsSoonAsAForkChoiceBringsIt(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		n := stakedNode(t, nil)
+		n.nowMs.Add(4300)
+		n.hear(n.Chain.Head().TimeMs)
+		n.choose(engineapi.ForkChoice{Head: n.head(), ConfirmedMs: n.nowMs.Load() - 300})
+		if got := decode[rest.Age](n.get(accountPath(shop)), 200); !got.Stale {
+			t.Errorf("got %+v", got)
+		}
+	})
+}

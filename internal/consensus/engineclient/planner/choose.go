@@ -25,6 +25,8 @@ type (
 		FinalizedHeight uint64
 		LeaseUntilMs    uint64
 		EmptySlot       uint64 // See [engineapi.ForkChoice].
+		ConfirmedMs     uint64 // Likewise.
+		SupersededMs    uint64 // Likewise.
 		Stalled         bool   // Likewise.
 		Returning       bool   // Likewise.
 		Restarted       bool   // Likewise.
@@ -186,6 +188,7 @@ func (p *Planner) compose() *sending {
 	next := &sending{ForkChoice: engineapi.ForkChoice{
 		Head: p.sent.Head, Wanted: p.wanted, Run: p.run, Returning: choice.Returning, Restarted: choice.Restarted,
 		EmptySlot: choice.EmptySlot, Stalled: choice.Stalled, ClockBehind: choice.ClockBehind, Halt: choice.Halt,
+		ConfirmedMs: choice.ConfirmedMs, SupersededMs: choice.SupersededMs,
 	}}
 	if p.engine.finalized == 0 && !choice.Certified.IsZero() {
 		if link := p.store.Link(choice.Certified); link != nil && link.Payload() != nil {

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -25,6 +26,8 @@ const (
 	headLife = 1500 * time.Millisecond
 	// headAgeMax keeps out any head that is dated so long ago. It allows for the trip, and for a clock that is 2 s fast.
 	headAgeMax = 4 * time.Second
+	// supersededLife is how long a head outlasts the news that a later block is final. The news may have taken as long again.
+	supersededLife = time.Second
 	// lagSlack is how much later than usual a head may come with its whole life. What a cut has queued comes later.
 	lagSlack = 500 * time.Millisecond
 	// finalAgeMax is the age of a finalized block that shows a stall, even while heads come.
@@ -39,7 +42,7 @@ const (
 type arrivals struct {
 	head, final time.Time
 	// headLag is how long after its date the head came, and usualLag the least of those lately. That is the
-	// trip and the clock's error. It falls at once, and rises too slowly for a backlog to move it.
+	// trip and the clock's error. It falls at once, and rises too slowly for a backlog to move it, but see [arrivals.steadyLag].
 	headLag, usualLag time.Duration
 	// learned is the most that usualLag can have risen from zero since the start.
 	learned time.Duration
@@ -47,8 +50,8 @@ type arrivals struct {
 	lateFrom time.Time
 	// nextFinalMs is the date of the block that should be final next, or zero if there is none yet.
 	nextFinalMs uint64
-	// gaps are those between the dates of the latest payloads, the newest last.
-	gaps [gapsKept]time.Duration
+	// gaps are those between the dates of the latest payloads, and lags each latest headLag. The newest are last.
+	gaps, lags [gapsKept]time.Duration
 }
 
 func (a *arrivals) note(old, next *Ledger, now clock.Reading) {
@@ -59,6 +62,8 @@ func (a *arrivals) note(old, next *Ledger, now clock.Reading) {
 		a.noteGap(old.Head, next.Head)
 		rise := min(now.Mono.Sub(a.head), time.Second) / 8
 		a.head, a.headLag = now.Mono, sinceDate(now, next.Head.Header.TimeMs)
+		push(&a.lags, a.headLag)
+		rise = max(rise, a.steadyLag()-a.usualLag)
 		a.usualLag, a.learned = max(-clock.Tolerance, min(a.headLag, a.usualLag+rise)), a.learned+rise
 		if next.Head.Header.Kind != ledger.KindStaked || a.headLag < a.paced(next, headAgeMax) {
 			a.lateFrom = time.Time{}
@@ -81,18 +86,66 @@ func (a *arrivals) noteGap(old, next *archive.Record) {
 	blocks := next.Header.Height - old.Header.Height
 	gap := time.Duration(int64(next.Header.TimeMs)-int64(old.Header.TimeMs)) * time.Millisecond / time.Duration(blocks)
 	for range min(blocks, gapsKept) {
-		copy(a.gaps[:], a.gaps[1:])
-		a.gaps[gapsKept-1] = gap
+		push(&a.gaps, gap)
 	}
+}
+
+func push(latest *[gapsKept]time.Duration, newest time.Duration) {
+	copy(latest[:], latest[1:])
+	latest[gapsKept-1] = newest
+}
+
+// pace is the gap that all the latest payloads but one have reached.
+func (a *arrivals) pace() time.Duration {
+	gaps := a.gaps
+	slices.Sort(gaps[:])
+	return gaps[1]
+}
+
+// steadyLag is the least of the latest lags if the chain is slow and its heads have kept its pace, and otherwise no more than
+// usualLag. A backlog never does that, since it comes faster than it was made. Rising an eighth of a second a block,
+// usualLag would take most of a minute to reach the lag of very slow links.
+func (a *arrivals) steadyLag() time.Duration {
+	least, pace := slices.Min(a.lags[:]), a.pace()
+	if pace <= usualGap || slices.Max(a.lags[:])-least >= pace {
+		return a.usualLag
+	}
+	return least
+}
+
+// superseded is the consensus layer's word that a block after the head is final. It is zero while there is none.
+type superseded struct {
+	// headUntil is when the head's life ends for that, by the monotonic clock.
+	headUntil time.Time
+	// lateFrom is when the first came of the choices whose heads have all been past that, or zero if the last was not.
+	lateFrom time.Time
+}
+
+// Supersede takes a fork choice's SupersededMs.
+func (s *Signals) Supersede(sinceMs uint64, now clock.Reading, slotMs uint64) {
+	lateFrom := cmp.Or(s.superseded.lateFrom, now.Mono)
+	if s.superseded = (superseded{}); sinceMs == 0 {
+		return
+	}
+	left := scaledTo(slotMs, supersededLife) - max(0, sinceDate(now, sinceMs))
+	if s.superseded.headUntil = now.Mono.Add(left); left < 0 {
+		s.superseded.lateFrom = lateFrom
+	}
+}
+
+// since is how long ago a time was, and zero for one that is to come or is zero.
+func (m *Moment) since(mono time.Time) time.Duration {
+	if mono.IsZero() {
+		return 0
+	}
+	return max(0, m.at.Mono.Sub(mono))
 }
 
 // paced stretches a span while payloads both come late and are nearly all dated far apart. The whole network is then slow,
 // so a child takes as much longer to become final, and a head to become stale. The dates are the chain's, so a node's own
 // line or clock stretches nothing. Nor do absent proposers, since the payloads between theirs keep the usual pace.
 func (a *arrivals) paced(l *Ledger, span time.Duration) time.Duration {
-	gaps := a.gaps
-	slices.Sort(gaps[:])
-	stretch := min(float64(gaps[1])/float64(usualGap), float64(a.usualLag)/float64(usualTrip), stretchMax)
+	stretch := min(float64(a.pace())/float64(usualGap), float64(a.usualLag)/float64(usualTrip), stretchMax)
 	return max(l.scaled(span), time.Duration(float64(span)*stretch))
 }
 
@@ -105,8 +158,10 @@ func (m *Moment) ageOf(block *archive.Record, arrived time.Time) time.Duration {
 	return max(sinceDate(m.at, block.Header.TimeMs), m.at.Mono.Sub(arrived).Truncate(time.Millisecond))
 }
 
-func (l *Ledger) scaled(span time.Duration) time.Duration {
-	return span * time.Duration(max(l.SlotMs, uint64(usualSlot.Milliseconds()))) / time.Duration(usualSlot.Milliseconds())
+func (l *Ledger) scaled(span time.Duration) time.Duration { return scaledTo(l.SlotMs, span) }
+
+func scaledTo(slotMs uint64, span time.Duration) time.Duration {
+	return span * time.Duration(max(slotMs, uint64(usualSlot.Milliseconds()))) / time.Duration(usualSlot.Milliseconds())
 }
 
 // Recency is whether the chain here may stand for the network's just now.
@@ -150,24 +205,30 @@ func (r *Reader) Recency(confirmedMs uint64, slowBy time.Duration) Recency {
 	m := r.peek()
 	state, doubt := m.readiness()
 	now := Recency{Doubt: doubt, Leased: state >= readiness.InTouch, HeadAge: m.ageOf(m.Head, m.arrivals.head)}
-	mined := m.Head.Header.Kind != ledger.KindStaked
+	mined, known := m.Head.Header.Kind != ledger.KindStaked, m.signals.superseded
 	if !mined {
 		knownSlowBy := slowBy
 		if slowBy == NotCompared {
 			knownSlowBy = 0
 		}
 		now.Overdue = m.overdue(func(span time.Duration) time.Duration { return m.arrivals.paced(&m.Ledger, span) }, knownSlowBy)
+		now.Overdue = max(now.Overdue, m.since(known.headUntil))
 	}
 	if a := &m.arrivals; !a.lateFrom.IsZero() && a.head.Sub(a.lateFrom) >= m.scaled(lateRunMax) && doubt.IsZero() {
 		now.AlwaysLate, now.Doubt = true, readiness.Clock.Becausef("every block reaches it too late to be called the head, the last "+
 			"%v after its date: check that this machine's clock is not fast (NTP), and then its line and its load", a.headLag)
+	} else if !mined && m.since(known.headUntil) > 0 {
+		// However lately the validators have been heard, this is no stall, so nothing may be denied either.
+		now.Unsure = readiness.Behind.Because("a later block is final, and this node has yet to fetch or execute it; " +
+			"if that lasts, check this machine's load and its line")
+		now.Doubt, now.AlwaysLate = cmp.Or(doubt, now.Unsure), doubt.IsZero() && m.since(known.lateFrom) >= m.scaled(lateRunMax)
 	} else if now.Overdue > 0 && doubt.IsZero() {
 		now.Doubt = readiness.Peers.Becausef("its newest block is %v old, so it may be cut off, or the chain may have stalled", now.HeadAge)
 	}
 	if !mined && now.Doubt.IsZero() && m.overdue(m.scaled, slowBy) > 0 {
 		now.Unsure = readiness.Behind.Because("a later block may be final, since blocks are slow or its clock may be")
 	}
-	now.OutOfTouch = !now.Doubt.IsZero() && (!mined || !now.Leased) && !m.hearsStall(state, doubt, confirmedMs)
+	now.OutOfTouch = !now.Doubt.IsZero() && (!mined || !now.Leased) && !m.hearsStall(state, doubt, max(confirmedMs, m.signals.ConfirmedMs))
 	if m.Final != nil {
 		now.FinalAge, now.StaleAfter = m.ageOf(m.Final, m.arrivals.final), m.staleAfter()
 	}
