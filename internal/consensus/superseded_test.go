@@ -38,6 +38,6 @@ func TestAnEngineThatLagsIsToldThatALaterBlockIsFinal(t *testing.T) {
 		c.await("it is told so under a lease", func(s engineState) bool { return s.Choice.SupersededMs != 0 && s.Choice.LeaseUntilMs != 0 }, n)
 		slow.Store(false)
 		c.awaitSettling(c.nodes...)
-		c.await("that is taken back", func(s engineState) bool { return s.Choice.SupersededMs == 0 && s.Choice.ConfirmedMs != 0 }, n)
+		c.await("that is taken back", func(s engineState) bool { return s.Choice.SupersededMs == 0 }, n)
 	})
 }

@@ -96,8 +96,6 @@ type ForkChoice struct {
 	// SupersededMs is when the consensus layer learned that a block after Head is final, or zero if it knows of none.
 	// An engine that lags could not tell by itself: to it, blocks that are always late look like a slow line.
 	SupersededMs uint64 `json:"superseded_ms,omitempty"`
-	// ConfirmedMs is that of the [Report], which may come a second later.
-	ConfirmedMs uint64 `json:"confirmed_ms,omitempty"`
 	// Run is that of the last [ForkChoiceStatus]. So a lease that was made before an engine started is void.
 	Run string `json:"run,omitempty"`
 	// EmptySlot is the slot of a beacon block that has no payload, and shows that validators had not handed off by

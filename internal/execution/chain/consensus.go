@@ -30,6 +30,7 @@ const (
 // is ruled out, and [blocktree.ErrUnknownParent] or [blocktree.ErrNoHistory] if blocks must be fetched first.
 // A head below the finalized block, from a consensus layer that is catching up, is no error and moves nothing.
 func (c *Chain) Choose(ctx context.Context, choice engineapi.ForkChoice) error {
+	c.publisher.ChoiceCame(choice.SupersededMs)
 	return c.inTurn(func() error {
 		if err := ctx.Err(); err != nil {
 			return err // The caller gave up while this waited, and may have sent a newer choice.
@@ -43,11 +44,10 @@ func (c *Chain) Choose(ctx context.Context, choice engineapi.ForkChoice) error {
 		if choice.Halt != "" {
 			c.rememberHalt()
 		}
+		c.publisher.ChoiceTaken(choice.SupersededMs)
 		c.publisher.Signal(func(s *query.Signals) {
 			s.Lease, s.Halt, s.Returning, s.Restarted = c.leaseUntil(choice.LeaseUntilMs), choice.Halt, choice.Returning, choice.Restarted
 			s.EmptySlot, s.Stalled, s.ClockBehind = choice.EmptySlot, choice.Stalled, clock.Lease{}
-			s.ConfirmedMs = choice.ConfirmedMs
-			s.Supersede(choice.SupersededMs, c.config.Clock.Read(), c.tree.SlotMs)
 			s.Heard = c.config.Clock.Read().Lease(time.Duration(c.longestLeaseMs()) * time.Millisecond)
 			if choice.ClockBehind {
 				s.ClockBehind = c.config.Clock.Read().Lease(clockBehindFor)

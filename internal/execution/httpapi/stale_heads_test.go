@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -123,12 +124,12 @@ func TestAHeadThatStandsOnlyForASlowSpellIsMarkedStale(t *testing.T) {
 func (n *node) lagBehindFinality(blocks int, lagMs uint64) {
 	for range blocks {
 		madeMs := n.Chain.Head().TimeMs + 500
-		choice := engineapi.ForkChoice{Head: n.buildAt(madeMs, madeMs+lagMs).Header.Hash(), ConfirmedMs: madeMs + lagMs - 500}
+		choice := engineapi.ForkChoice{Head: n.buildAt(madeMs, madeMs+lagMs).Header.Hash()}
 		if lagMs > 1100 {
 			choice.SupersededMs = madeMs + 1100
 		}
 		n.choose(choice)
-		n.hear(choice.ConfirmedMs)
+		n.hear(madeMs + lagMs - 500)
 	}
 }
 
@@ -137,12 +138,12 @@ func TestAnEngineThatAlwaysLagsServesNoHeadThatItsNodeKnowsToBeStale(t *testing.
 	p2ptest.Bubble(t, func(t *testing.T) {
 		n := stakedNode(t, nil)
 		id := n.includeOne()
-		n.lagBehindFinality(60, 2000)
+		n.lagBehindFinality(60, 1500)
 		decode[rest.Block](n.get("/v1/blocks/head"), 200)
 		n.nowMs.Add(101)
 		n.get("/v1/blocks/head").wantProblem(503, rest.CodeSyncing)
 
-		n.lagBehindFinality(30, 3000)
+		n.lagBehindFinality(30, 2000)
 		decode[rest.Ready](n.get("/readyz"), 200)
 		for _, path := range []string{"/v1/blocks/head", accountPath(shop) + "?at=head", byID(wire.Hash{1}), byID(wire.Hash{1}) + "/receipt"} {
 			n.get(path).wantProblem(503, rest.CodeSyncing)
@@ -152,7 +153,7 @@ func TestAnEngineThatAlwaysLagsServesNoHeadThatItsNodeKnowsToBeStale(t *testing.
 			t.Errorf("got %+v", got)
 		}
 
-		n.lagBehindFinality(4, 3000)
+		n.lagBehindFinality(4, 2000)
 		if n.get("/readyz").wantProblem(503, rest.CodeSyncing); n.Handoff().Sync.Cause != string(readiness.Behind) {
 			t.Errorf("after 16 s of that it says %+v", n.Handoff().Sync)
 		}
@@ -185,15 +186,20 @@ func TestTheBacklogOfASlowChainTeachesNoLag(t *testing.T) {
 	})
 }
 
-// A report comes once a second, and so could miss the end of a read's wait.
-func TestTheValidatorsWordInAStallCountsAsSoonAsAForkChoiceBringsIt(t *testing.T) {
+// The consensus layer sends one choice at a time, so behind this one it can tell the engine nothing.
+func TestAHeadEndsSoonerWhileAForkChoiceIsKeptWaiting(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {
 		n := stakedNode(t, nil)
-		n.nowMs.Add(4300)
-		n.hear(n.Chain.Head().TimeMs)
-		n.choose(engineapi.ForkChoice{Head: n.head(), ConfirmedMs: n.nowMs.Load() - 300})
-		if got := decode[rest.Age](n.get(accountPath(shop)), 200); !got.Stale {
-			t.Errorf("got %+v", got)
+		gaveUp, cancel := context.WithCancel(t.Context())
+		cancel()
+		if n.Chain.Choose(gaveUp, engineapi.ForkChoice{Head: n.head()}) == nil {
+			t.Fatal("the choice was taken")
 		}
+		n.nowMs.Add(1000)
+		decode[rest.Block](n.get("/v1/blocks/head"), 200)
+		n.nowMs.Add(1)
+		n.get("/v1/blocks/head").wantProblem(503, rest.CodeSyncing)
+		n.choose(engineapi.ForkChoice{Head: n.head()})
+		decode[rest.Block](n.get("/v1/blocks/head"), 200)
 	})
 }

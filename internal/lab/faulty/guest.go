@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/lab/scenario"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/sockets"
@@ -36,6 +37,8 @@ type GuestConfig struct {
 	Orders      []Order
 	OnEvidence  func(Evidence)
 	Log         io.Writer
+	// WrapEngine, unless nil, stands between a consensus process and its engine.
+	WrapEngine func(engineapi.Engine) engineapi.Engine
 }
 
 // A Guest is a faulty process that runs as goroutines of this one.
@@ -67,7 +70,7 @@ func StartGuest(config GuestConfig) *Guest {
 	g := &Guest{config: config, stop: stop, ended: make(chan error, 1)}
 	g.fuse.Store(-1)
 	g.process = process{
-		home: config.Home, part: config.Part, sockets: config.Sockets, logs: guestLog{g},
+		home: config.Home, part: config.Part, sockets: config.Sockets, logs: guestLog{g}, wrapEngine: config.WrapEngine,
 		orders: newOrders(config.Orders, func(e Evidence) {
 			if !g.dead.Load() {
 				config.OnEvidence(e)

@@ -34,14 +34,15 @@ import (
 
 // process is one part of a faulty node.
 type process struct {
-	scale   int // Zero on a stage, whose nodes share one machine.
-	home    home.Home
-	part    home.Part
-	orders  *orders
-	disk    *badDisk
-	logs    io.Writer
-	sockets sockets.Network
-	countAs func(p2p.PeerID) netip.Addr
+	scale      int // Zero on a stage, whose nodes share one machine.
+	home       home.Home
+	part       home.Part
+	orders     *orders
+	disk       *badDisk
+	logs       io.Writer
+	sockets    sockets.Network
+	countAs    func(p2p.PeerID) netip.Addr
+	wrapEngine func(engineapi.Engine) engineapi.Engine
 	// returned is set once run has.
 	returned atomic.Bool
 }
@@ -126,6 +127,9 @@ func (p *process) run(ctx context.Context) error {
 		Uptime: p.uptime, Scale: p.scale, TimeSource: p.askTime,
 		VersionsBehind: uint32(len(p.orders.all(OldProgram))),
 		WrapEngine: func(engine engineapi.Engine) engineapi.Engine {
+			if p.wrapEngine != nil {
+				engine = p.wrapEngine(engine)
+			}
 			validator.engine = engine
 			return accomplice{engine, validator}
 		},

@@ -25,7 +25,6 @@ type (
 		FinalizedHeight uint64
 		LeaseUntilMs    uint64
 		EmptySlot       uint64 // See [engineapi.ForkChoice].
-		ConfirmedMs     uint64 // Likewise.
 		SupersededMs    uint64 // Likewise.
 		Stalled         bool   // Likewise.
 		Returning       bool   // Likewise.
@@ -188,7 +187,7 @@ func (p *Planner) compose() *sending {
 	next := &sending{ForkChoice: engineapi.ForkChoice{
 		Head: p.sent.Head, Wanted: p.wanted, Run: p.run, Returning: choice.Returning, Restarted: choice.Restarted,
 		EmptySlot: choice.EmptySlot, Stalled: choice.Stalled, ClockBehind: choice.ClockBehind, Halt: choice.Halt,
-		ConfirmedMs: choice.ConfirmedMs, SupersededMs: choice.SupersededMs,
+		SupersededMs: choice.SupersededMs,
 	}}
 	if p.engine.finalized == 0 && !choice.Certified.IsZero() {
 		if link := p.store.Link(choice.Certified); link != nil && link.Payload() != nil {

@@ -35,6 +35,7 @@ type Config struct {
 type Reader struct {
 	config       Config
 	now          atomic.Pointer[published]
+	superseded   atomic.Pointer[superseded]
 	jumps        jumps
 	pauses       pauses
 	terms        termsReader

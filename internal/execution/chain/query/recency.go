@@ -26,8 +26,10 @@ const (
 	headLife = 1500 * time.Millisecond
 	// headAgeMax keeps out any head that is dated so long ago. It allows for the trip, and for a clock that is 2 s fast.
 	headAgeMax = 4 * time.Second
-	// supersededLife is how long a head outlasts the news that a later block is final. The news may have taken as long again.
-	supersededLife = time.Second
+	// supersededLife is how long a head outlasts the news that a later block is final. That leaves the news a [headLife] to come.
+	supersededLife = 500 * time.Millisecond
+	// unheardLife is how long a head outlasts the coming of a fork choice that is kept waiting.
+	unheardLife = time.Second
 	// lagSlack is how much later than usual a head may come with its whole life. What a cut has queued comes later.
 	lagSlack = 500 * time.Millisecond
 	// finalAgeMax is the age of a finalized block that shows a stall, even while heads come.
@@ -121,16 +123,42 @@ type superseded struct {
 	lateFrom time.Time
 }
 
-// Supersede takes a fork choice's SupersededMs.
-func (s *Signals) Supersede(sinceMs uint64, now clock.Reading, slotMs uint64) {
-	lateFrom := cmp.Or(s.superseded.lateFrom, now.Mono)
-	if s.superseded = (superseded{}); sinceMs == 0 {
+// ChoiceCame is told of a fork choice that has yet to have its turn, and can only shorten the head's life. A busy engine
+// makes a choice wait, and hears no other meanwhile, so it must suppose that a later block will soon be final.
+func (p *Publisher) ChoiceCame(supersededMs uint64) {
+	r := p.Reader
+	next := superseded{headUntil: r.lifeAfter(supersededMs)}
+	if last := r.superseded.Load(); last != nil {
+		if next.lateFrom = last.lateFrom; last.headUntil.Before(next.headUntil) {
+			return
+		}
+	}
+	r.superseded.Store(&next)
+}
+
+// ChoiceTaken is told of the same choice, once its head is the engine's. It wakes nobody, so a [Publisher.Signal] must follow.
+func (p *Publisher) ChoiceTaken(supersededMs uint64) {
+	r := p.Reader
+	if supersededMs == 0 {
+		r.superseded.Store(nil)
 		return
 	}
-	left := scaledTo(slotMs, supersededLife) - max(0, sinceDate(now, sinceMs))
-	if s.superseded.headUntil = now.Mono.Add(left); left < 0 {
-		s.superseded.lateFrom = lateFrom
+	now, next := r.config.Clock.Mono(), superseded{headUntil: r.lifeAfter(supersededMs)}
+	if next.headUntil.Before(now) {
+		next.lateFrom = cmp.Or(r.lastSuperseded().lateFrom, now)
 	}
+	r.superseded.Store(&next)
+}
+
+func (r *Reader) lastSuperseded() superseded { return *cmp.Or(r.superseded.Load(), &superseded{}) }
+
+// lifeAfter is when the life ends of a head that was superseded at a time of day. For zero, that is not known.
+func (r *Reader) lifeAfter(supersededMs uint64) time.Time {
+	now, m := r.config.Clock.Read(), r.now.Load()
+	if supersededMs == 0 {
+		return now.Mono.Add(m.scaled(unheardLife))
+	}
+	return now.Mono.Add(m.scaled(supersededLife) - max(0, sinceDate(now, supersededMs)))
 }
 
 // since is how long ago a time was, and zero for one that is to come or is zero.
@@ -158,10 +186,8 @@ func (m *Moment) ageOf(block *archive.Record, arrived time.Time) time.Duration {
 	return max(sinceDate(m.at, block.Header.TimeMs), m.at.Mono.Sub(arrived).Truncate(time.Millisecond))
 }
 
-func (l *Ledger) scaled(span time.Duration) time.Duration { return scaledTo(l.SlotMs, span) }
-
-func scaledTo(slotMs uint64, span time.Duration) time.Duration {
-	return span * time.Duration(max(slotMs, uint64(usualSlot.Milliseconds()))) / time.Duration(usualSlot.Milliseconds())
+func (l *Ledger) scaled(span time.Duration) time.Duration {
+	return span * time.Duration(max(l.SlotMs, uint64(usualSlot.Milliseconds()))) / time.Duration(usualSlot.Milliseconds())
 }
 
 // Recency is whether the chain here may stand for the network's just now.
@@ -205,7 +231,7 @@ func (r *Reader) Recency(confirmedMs uint64, slowBy time.Duration) Recency {
 	m := r.peek()
 	state, doubt := m.readiness()
 	now := Recency{Doubt: doubt, Leased: state >= readiness.InTouch, HeadAge: m.ageOf(m.Head, m.arrivals.head)}
-	mined, known := m.Head.Header.Kind != ledger.KindStaked, m.signals.superseded
+	mined, known := m.Head.Header.Kind != ledger.KindStaked, r.lastSuperseded()
 	if !mined {
 		knownSlowBy := slowBy
 		if slowBy == NotCompared {
@@ -219,7 +245,7 @@ func (r *Reader) Recency(confirmedMs uint64, slowBy time.Duration) Recency {
 			"%v after its date: check that this machine's clock is not fast (NTP), and then its line and its load", a.headLag)
 	} else if !mined && m.since(known.headUntil) > 0 {
 		// However lately the validators have been heard, this is no stall, so nothing may be denied either.
-		now.Unsure = readiness.Behind.Because("a later block is final, and this node has yet to fetch or execute it; " +
+		now.Unsure = readiness.Behind.Because("a later block may be final, and this node has yet to fetch or execute it; " +
 			"if that lasts, check this machine's load and its line")
 		now.Doubt, now.AlwaysLate = cmp.Or(doubt, now.Unsure), doubt.IsZero() && m.since(known.lateFrom) >= m.scaled(lateRunMax)
 	} else if now.Overdue > 0 && doubt.IsZero() {
@@ -228,7 +254,7 @@ func (r *Reader) Recency(confirmedMs uint64, slowBy time.Duration) Recency {
 	if !mined && now.Doubt.IsZero() && m.overdue(m.scaled, slowBy) > 0 {
 		now.Unsure = readiness.Behind.Because("a later block may be final, since blocks are slow or its clock may be")
 	}
-	now.OutOfTouch = !now.Doubt.IsZero() && (!mined || !now.Leased) && !m.hearsStall(state, doubt, max(confirmedMs, m.signals.ConfirmedMs))
+	now.OutOfTouch = !now.Doubt.IsZero() && (!mined || !now.Leased) && !m.hearsStall(state, doubt, confirmedMs)
 	if m.Final != nil {
 		now.FinalAge, now.StaleAfter = m.ageOf(m.Final, m.arrivals.final), m.staleAfter()
 	}

@@ -40,11 +40,9 @@ type Signals struct {
 	// From the consensus layer, which can take back each of them. The engine API's ForkChoice describes them.
 	Lease, ClockBehind clock.Lease
 	EmptySlot          uint64
-	ConfirmedMs        uint64
 	Stalled, Returning bool
 	Restarted          bool
 	Halt               string
-	superseded         superseded
 
 	// Heard runs from the last fork choice for as long as a lease could. It is zero before the first.
 	Heard clock.Lease

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/lab/check"
 	"github.com/larchmont-pay/larchmont/internal/lab/race"
 	"github.com/larchmont-pay/larchmont/internal/lab/record"
@@ -37,6 +38,8 @@ type Options struct {
 	// Meanwhile, unless nil, runs in the bubble from the scenario's `start`. The scenario goes on until
 	// it has returned. It is for a test that needs more than a scenario can say.
 	Meanwhile func(*rehearse.Live)
+	// WrapEngine, unless nil, stands between a node's two processes. It can give their calls the time that they would take.
+	WrapEngine func(engine engineapi.Engine, node int) engineapi.Engine
 	// Author is [rehearse.Options.Author].
 	Author func(draft *network.File, at home.Home) ([]byte, error)
 }
@@ -64,7 +67,7 @@ func Play(t *testing.T, options Options) (*record.Record, *check.Report, error) 
 		time.Sleep(time.Until(time.Date(firstYear, time.January, 1, 0, 0, 0, 0, time.UTC)))
 		err = rehearse.Run(t.Context(), rehearse.Options{
 			Scenario: &played, OutDir: options.OutDir, DataDir: options.DataDir, Progress: options.Progress,
-			Stage: &stage{scenario: &played}, Meanwhile: options.Meanwhile, Author: options.Author,
+			Stage: &stage{scenario: &played, wrapEngine: options.WrapEngine}, Meanwhile: options.Meanwhile, Author: options.Author,
 		})
 		time.Sleep(leftoversEnd)
 	})

@@ -7,6 +7,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/lab/faulty"
 	"github.com/larchmont-pay/larchmont/internal/lab/link"
 	"github.com/larchmont-pay/larchmont/internal/lab/rehearse"
@@ -32,6 +33,8 @@ type stage struct {
 	scenario *scenario.Scenario
 	memory   *link.Memory
 	lab      *link.Plug
+	// wrapEngine is [Options.WrapEngine].
+	wrapEngine func(engineapi.Engine, int) engineapi.Engine
 }
 
 // Address puts each node in a network group of its own, and the strangers in the few subnets that they are allowed.
@@ -63,11 +66,15 @@ func (s *stage) Start(program rehearse.Program) rehearse.Instance {
 		owner.Layer = link.Consensus
 	}
 	plug := s.memory.Plug(owner)
-	return guest{plug: plug, Guest: faulty.StartGuest(faulty.GuestConfig{
+	config := faulty.GuestConfig{
 		Home: program.Home, Part: program.Part, Sockets: plug, Unplug: plug.Unplug,
 		CrashWithin: s.scenario.Network.Slot.Duration / crashesPerSlot,
 		Orders:      program.Orders, OnEvidence: program.OnEvidence, Log: program.Log,
-	})}
+	}
+	if s.wrapEngine != nil {
+		config.WrapEngine = func(engine engineapi.Engine) engineapi.Engine { return s.wrapEngine(engine, program.Node) }
+	}
+	return guest{plug: plug, Guest: faulty.StartGuest(config)}
 }
 
 // guest is one part of a node.
