@@ -63,12 +63,8 @@ func (r *run) watchStatus(ctx, fetching context.Context, n *node) {
 	var syncs syncWatch
 	var treeAt time.Time
 	defer func() { syncs.see(n, observe.Status{AtMs: time.Now().UnixMilli()}) }()
-	var servedAt time.Time
-	goesOn := func(pause time.Duration) bool {
-		return await.Sleep(ctx, pause) || !r.manyHosts() && isBetweenHeads(n.status(), time.Since(servedAt)) && await.Sleep(fetching, pause)
-	}
 	// Nodes are asked out of step, so that together they notice an event sooner.
-	for pause := rand.N(r.interval(statusInterval)); goesOn(pause); pause = r.interval(statusInterval) {
+	for pause := rand.N(r.interval(statusInterval)); await.Sleep(ctx, pause); pause = r.interval(statusInterval) {
 		s := r.client.Status(fetching, n.Index)
 		if fetching.Err() != nil {
 			return
@@ -76,9 +72,7 @@ func (r *run) watchStatus(ctx, fetching context.Context, n *node) {
 		n.mu.Lock()
 		n.latest = s
 		n.mu.Unlock()
-		if syncs.see(n, s); !s.Syncing && !s.Down {
-			servedAt = time.Now()
-		}
+		syncs.see(n, s)
 		if s.Legacy && s.Syncing && time.Since(treeAt) >= treeBlockTimes*r.plan.Network.WorkBlockTime.Duration {
 			r.archive.ReadTree(fetching, n.Index)
 			treeAt = time.Now()
@@ -99,15 +93,6 @@ func (r *run) watchStatus(ctx, fetching context.Context, n *node) {
 			r.archive.Want(fetching, n.Index, s.Finalized.Hash)
 		}
 	}
-}
-
-// nextHeadWithin is two blocks on the slowest links that any scenario has.
-const nextHeadWithin = 5 * time.Second
-
-// isBetweenHeads keeps the end of a run from falling there. The checker judges a node by its last status, and on slow
-// links one that has caught up still says syncing from the end of a head's life until the next comes.
-func isBetweenHeads(last observe.Status, sinceServed time.Duration) bool {
-	return last.Syncing && !last.Down && !last.Legacy && sinceServed < nextHeadWithin
 }
 
 // watchOthers asks nodes of any host until finality has begun, since all of this
