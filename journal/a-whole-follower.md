@@ -129,6 +129,7 @@ Only its count was kept, and the last three runs were played to see it again. **
 | A node said `syncing` for 96 s | Unlikely. It counts once for each node, and the one returner was back in 34.5 s |
 
 We suspect the first two. The next step is to record the mark, and to play a returner that is short of processor time.
+That was done, and showed [a stale head with no mark](bugs/a-lagging-node-served-a-stale-head.md).
 
 ## What stands in the way
 

@@ -54,4 +54,4 @@ A large block now has one copy on a node, not two. A model that tested the store
 
 So the proposer, and one in 16 of the other nodes, now read the body back and store it whole, after the block has gone on its way. That costs a node a sixteenth of what blinding saved, and its share of the proposals.
 Not blinding those blocks would have been one line, but it puts the copy between one block and the next. The proposer's copy alone would halt a large network for want of any one proposer.
-What is left is a block whose few keepers all lose power within a moment of its making, while every engine's store is lost too.
+We thought that this left only a block whose few keepers all lose power within a moment of its making. It [left more](bugs/a-final-block-had-no-spare-copy.md), and the proposer now syncs its copy first.

@@ -42,6 +42,29 @@ An earlier run, on a machine with far too little processor time, refused none ei
 - **A status never goes back to unknown.** A remembered transfer is `pending` with `past_expiry`. Waiting for a peer's acknowledgement before `pending` was not built.
 - **An engine with no peers** for 16 s, whose consensus process has some, refuses new transfers and fails `/readyz`. Two engines that have only each other are not caught.
 
+## Flapping on very slow links
+
+On links of 1 to 2.5 s, nodes said `syncing` between heads for some 35 s after the handoff or a start. We suspected that a node's own block zeroed the usual lag. It does not: a block is the engine's head only once it is notarized, whoever made it.
+A trace showed heads 4.3 s late and 2.25 s apart, and a usual lag that rose from the mined blocks' 0.2 s by an eighth of a second a block.
+
+Now, if the chain's dates are slow and the last eight heads came with lags that differ by less than one gap, their least is the usual lag. A backlog never passes that test.
+In 20 runs of `found/slow-links` in virtual time, no node said `syncing` in the last 7 s, and none but the returner in the last 18. So the lab's allowance of 5 s for a last status is gone, with its test.
+For its first eight heads a node on such links still refuses.
+
+## Refusals with no fault
+
+Run 33 of the promises had 7 refusals of `finalized` in `operators`. Three more runs, one with the same seed on a single core, had none, and no gap of a second between blocks in calm. So their cause was not seen.
+The code allows one: validators say `here` only 6 to 10 s after the last notarized block, and until then any pause looks like a cut. Run 31 had such pauses, on a starved machine.
+
+| Remedy | Why not |
+|---|---|
+| Bring the validators' word with the fork choice, and not with the next report | Built, and taken back. Reads were still refused at the start of all 16 stalls, since we had misread when `here` begins |
+| Say `here` after one slot | It changes a voting rule, and adds a round of votes just when proposers are missing and the load is highest |
+| Ask peers where they are | Peers on a starved machine are as silent as the chain, and those on the lesser side of a cut would agree |
+| Answer `stale` meanwhile | A node that is cut off would then answer too, which it is promised not to |
+
+So it is a limit, with a test.
+
 ## What cannot be mended
 
 A mined fork behind a cut looks like miners quitting. In a model, a rule that required half the usual hash rate still served heads six blocks behind in half of all cuts,

@@ -631,3 +631,6 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [A node that had missed a plan served a shadow block](handoff-an-overruling-served-a-shadow-block.md)
 - [A minority served its own first payload as the head](reads-a-minoritys-first-payload.md)
 - [A till took a stranger's subscription, and an approver paid any fee](grants-a-strangers-subscription-and-a-proposers-fee.md)
+- [A final block could have no spare copy](a-final-block-had-no-spare-copy.md)
+- [A node that lagged served a stale head](a-lagging-node-served-a-stale-head.md)
+- [A node that missed blocks raised the suggested fee](a-node-that-missed-blocks-raised-the-fee.md)
