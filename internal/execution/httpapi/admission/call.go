@@ -11,6 +11,8 @@ import (
 const (
 	// patience is short enough that a client is told busy before it gives up and calls again.
 	patience = time.Second
+	// overdueMax is how much longer a call waits that is next in line. Only a node whose workers are stuck needs it all.
+	overdueMax = 4 * patience
 	// crowdedLineMax is how many of a client's calls may wait for a turn when it has no room to spare.
 	crowdedLineMax = 256
 )
@@ -82,16 +84,27 @@ func (c *Call) turn(ctx context.Context, j *job) error {
 	if c.yielded {
 		limit /= 2
 	}
-	ctx, cancel := context.WithTimeout(ctx, limit)
+	patient, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	if c.standAside(ctx) {
+	if c.standAside(patient) {
 		return ErrTooFast
 	}
 	if c.rank == ordinary && c.gate.turns.queued(&c.client.time) >= crowdedLineMax && !c.MayWait(Pause) {
 		c.header.Set("Connection", "close")
 		return ErrNoRoom
 	}
-	return c.gate.turns.do(ctx, &c.client.time, c.rank, j)
+	turns := c.gate.turns
+	turns.add(&c.client.time, c.rank, j)
+	done, err := j.await(patient)
+	if !done && ctx.Err() == nil && turns.promote(j) {
+		ctx, cancel := context.WithTimeout(ctx, overdueMax)
+		defer cancel()
+		done, err = j.await(ctx)
+	}
+	if done {
+		return err
+	}
+	return turns.withdraw(j)
 }
 
 // Subnet names the client's subnet, the same in every run.

@@ -16,5 +16,6 @@
 // own client. A turn never waits for the network.
 //
 // A refusal costs the node nearly as much as a cheap answer, since most of both is HTTP. So a call
-// is refused only after it has stood aside for a second, which bounds the refusals of each connection.
+// is refused only after it has stood aside for a second, which bounds the refusals of each connection. For the same
+// reason the transfers that have waited so long are taken, and not refused, if they are few enough to share one turn (joint.go).
 package admission

@@ -45,20 +45,35 @@ func (w *Joint[Item]) run(jobs []*job) {
 	w.work(all)
 }
 
+// promote makes a job urgent that has waited too long, if one turn could do all that are waiting with it. The node is
+// then slow rather than crowded, and that turn costs less than their refusals would. It reports whether it did.
+func (t *turns) promote(j *job) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if j.joint == nil || j.entry == nil || t.jointItems > j.joint.room() {
+		return false
+	}
+	t.remove(j)
+	j.overdue = true
+	t.line(j, urgent)
+	return true
+}
+
 // gather takes out of line the jobs that can share the first's turn: its client's, and those of clients whose own
-// turns are near. It returns them with the first, and how many items they have. Beside a late block a turn is one call's.
+// turns are near. It returns them with the first, and how many items they have. Beside a late block a turn is
+// one call's, unless that is overdue.
 func (t *turns) gather(first *job) (jobs []*job, count int) {
 	if jobs, count = []*job{first}, max(first.count, 1); first.joint == nil {
 		return jobs, count
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.late(t.workers - 1) {
+	if t.late(t.workers-1) && !first.overdue {
 		return jobs, count
 	}
 	left := gatherSearchMax
 	take := func(s *timeShare) {
-		for r := favored; r < ranks; r++ {
+		for r := range ranks {
 			for entry := s.lines[r].Front(); entry != nil && left > 0 && count < first.joint.room(); left-- {
 				j, _ := entry.Value.(*job)
 				if entry = entry.Next(); j.joint == first.joint && count+j.count <= j.joint.room() {

@@ -42,6 +42,8 @@ type turns struct {
 	mu      sync.Mutex
 	workers int
 	waiting map[*timeShare]struct{}
+	// jointItems counts the items of the waiting jobs that can share a turn.
+	jointItems int
 	// level is the time used by the subnet that was served last. One that returns from a rest begins
 	// there, so that nobody saves up time.
 	level time.Duration
@@ -82,6 +84,9 @@ type job struct {
 	joint jointWork
 	items any
 	count int // Of items.
+	// overdue is set once [turns.promote] has spared it a refusal.
+	overdue bool
+
 	done  chan error
 	share *timeShare
 	line  *list.List
@@ -97,17 +102,39 @@ func newTurns(workersMax int) *turns {
 
 // do returns the error of work, or [ErrNoTurn] if ctx ended before that began.
 func (t *turns) do(ctx context.Context, s *timeShare, r rank, j *job) error {
-	j.done, j.share, j.line = make(chan error, 1), s, &s.lines[r]
+	t.add(s, r, j)
+	if done, err := j.await(ctx); done {
+		return err
+	}
+	return t.withdraw(j)
+}
+
+func (t *turns) add(s *timeShare, r rank, j *job) {
+	j.done, j.share = make(chan error, 1), s
 	t.mu.Lock()
+	defer t.mu.Unlock()
 	s.used, s.subnet.used = max(s.used, s.subnet.level), max(s.subnet.used, t.level)
-	j.entry, t.waiting[s] = j.line.PushBack(j), struct{}{}
+	t.line(j, r)
+}
+
+// line requires mu.
+func (t *turns) line(j *job, r rank) {
+	j.line, t.waiting[j.share] = &j.share.lines[r], struct{}{}
+	j.entry, t.jointItems = j.line.PushBack(j), t.jointItems+j.count
 	t.hire()
-	t.mu.Unlock()
+}
+
+func (j *job) await(ctx context.Context) (done bool, _ error) {
 	select {
 	case err := <-j.done:
-		return err
+		return true, err
 	case <-ctx.Done():
+		return false, nil
 	}
+}
+
+// withdraw returns [ErrNoTurn], unless the job has begun. It then waits for it.
+func (t *turns) withdraw(j *job) error {
 	t.mu.Lock()
 	if j.entry != nil {
 		t.remove(j)
@@ -227,6 +254,7 @@ func (t *turns) wake() {
 
 func (t *turns) remove(j *job) {
 	j.line.Remove(j.entry)
+	t.jointItems -= j.count
 	if j.entry = nil; j.share.len() == 0 {
 		delete(t.waiting, j.share)
 	}
