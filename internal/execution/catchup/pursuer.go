@@ -31,8 +31,9 @@ type pursuer struct {
 type task struct {
 	ctx    context.Context //nolint:containedctx // It outlasts the fetch, to govern the import.
 	cancel context.CancelFunc
-	blocks []*chain.Checked // Oldest first.
-	final  []*ledger.Block  // Finalized payloads, which follow those.
+	// It has one of these lists, oldest first. The second is for blocks under a finalized one.
+	blocks []*chain.Checked
+	final  []*ledger.Block
 }
 
 func newPursuer(s *Syncer) *pursuer {
@@ -61,7 +62,11 @@ func (p *pursuer) step(ctx context.Context, event planner.Event) (ended []planne
 		case planner.FetchBlocks:
 			p.start(ctx, a.Task, func(t *task) ([]ledger.Header, error) { return nil, p.fetchLeg(t, &a) })
 		case planner.Import:
-			p.start(ctx, a.Task, func(t *task) ([]ledger.Header, error) { return nil, p.importLeg(t) })
+			legs := []*task{p.tasks[a.Task]}
+			for _, next := range a.With {
+				legs = append(legs, p.tasks[next])
+			}
+			p.start(ctx, a.Task, func(t *task) ([]ledger.Header, error) { return nil, p.importLegs(t.ctx, legs) })
 		case planner.Drop:
 			p.tasks[a.Task].cancel()
 			delete(p.tasks, a.Task)
@@ -144,9 +149,6 @@ func (p *pursuer) fetchFor(ctx context.Context, a planner.FetchHeaders) ([]ledge
 
 func (p *pursuer) fetchLeg(t *task, a *planner.FetchBlocks) error {
 	check := p.chain.CheckAhead
-	if a.Final {
-		check = p.chain.CheckFinal
-	}
 	if a.Near {
 		check = p.chain.Check // Nothing else is waiting for the processors.
 		if p.peers.AwaitGossip(t.ctx, a.Newest); p.chain.Has(a.Newest) {
@@ -166,7 +168,7 @@ func (p *pursuer) fetchLeg(t *task, a *planner.FetchBlocks) error {
 		return err
 	}
 	for _, block := range slices.Backward(blocks) {
-		if a.Final && block.Header.Kind == ledger.KindStaked {
+		if a.Final {
 			t.final = append(t.final, block)
 			continue
 		}
@@ -179,13 +181,17 @@ func (p *pursuer) fetchLeg(t *task, a *planner.FetchBlocks) error {
 	return nil
 }
 
-func (p *pursuer) importLeg(t *task) error {
-	for _, checked := range t.blocks {
-		if err := p.chain.ImportChecked(checked); err != nil {
-			return err
+func (p *pursuer) importLegs(ctx context.Context, legs []*task) error {
+	var final []*ledger.Block
+	for _, t := range legs {
+		for _, checked := range t.blocks {
+			if err := p.chain.ImportChecked(checked); err != nil {
+				return err
+			}
 		}
+		final = append(final, t.final...)
 	}
-	_, err := p.chain.ImportFinal(t.ctx, t.final)
+	_, err := p.chain.ImportFinal(ctx, final)
 	return err
 }
 

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/larchmont-pay/larchmont/internal/execution/archive"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/branch"
 	"github.com/larchmont-pay/larchmont/internal/execution/headers"
@@ -31,7 +33,7 @@ var ErrNotAChain = errors.New("the blocks do not follow one another")
 //
 // A quorum has executed these blocks, so two checks are left out: the transfers' signatures, and
 // the state roots within a run of blocks. Every other rule is applied, and a run is stored only once
-// its last root has been computed and found right. It then becomes the head, and is never undone.
+// its last root has been computed and found right. It then becomes the head, and if it is of payloads it is never undone.
 // A run that fails in any way is imported block by block, so this never passes a verdict of its own.
 func (c *Chain) ImportFinal(ctx context.Context, blocks []*ledger.Block) (taken int, err error) {
 	for i := 1; i < len(blocks); i++ {
@@ -53,7 +55,7 @@ func (c *Chain) ImportFinal(ctx context.Context, blocks []*ledger.Block) (taken 
 			if err := ctx.Err(); err != nil {
 				return taken, err
 			}
-			if err := c.Import(block); err != nil {
+			if err := c.importAlone(block); err != nil {
 				return taken, err
 			}
 			taken++
@@ -62,12 +64,35 @@ func (c *Chain) ImportFinal(ctx context.Context, blocks []*ledger.Block) (taken 
 	return taken, ctx.Err()
 }
 
+// importAlone takes a finalized block that is in no run. A payload then has all its checks.
+func (c *Chain) importAlone(block *ledger.Block) error {
+	if block.Header.Kind == ledger.KindStaked {
+		return c.Import(block)
+	}
+	checked, err := c.CheckFinal(block)
+	if err != nil {
+		return err
+	}
+	return c.ImportChecked(checked)
+}
+
 // nextRun returns the first blocks that can share a pass over the state, or else the first alone.
-// Work blocks and the transition block have checks and promises of their own.
+// The terminal block and the transition block have checks and promises of their own.
 func (c *Chain) nextRun(blocks []*ledger.Block) (run []*ledger.Block, worthwhile bool) {
 	first := &blocks[0].Header
-	if parent, held := c.Header(first.Parent); !held || parent.Kind != ledger.KindStaked || c.HashAt(first.Height) == first.Hash() {
+	if parent, held := c.Header(first.Parent); !held || parent.Kind != first.Kind || c.HashAt(first.Height) == first.Hash() {
 		return blocks[:1], false
+	}
+	if first.Kind == ledger.KindWork {
+		rule, dueMs := c.Rule(), c.DueMs()
+		special := slices.IndexFunc(blocks, func(b *ledger.Block) bool {
+			return b.Header.Kind != ledger.KindWork || b.Header.TimeMs > dueMs || rule.Terminal(&b.Header)
+		})
+		if special == 0 || !c.isHead(first.Parent) {
+			return blocks[:1], false
+		} else if special > 0 {
+			blocks = blocks[:special]
+		}
 	}
 	weight := func(block *ledger.Block) int { return block.Body.Weight() + len(block.Body.Withdrawals) }
 	count, total := 1, weight(blocks[0])
@@ -77,6 +102,11 @@ func (c *Chain) nextRun(blocks []*ledger.Block) (run []*ledger.Block, worthwhile
 		}
 	}
 	return blocks[:count], count > 1 || weight(blocks[0]) >= loneTransfersMin
+}
+
+func (c *Chain) isHead(block wire.Hash) bool {
+	head := c.Head()
+	return head.Hash() == block
 }
 
 // importRun stores all of a run or none.
@@ -106,7 +136,11 @@ func (c *Chain) importRun(blocks []*ledger.Block) error {
 		for _, n := range on.Side {
 			c.store(n.Record, n.Block)
 		}
-		c.tree.Meta.Decided = on.Last.Header.Height
+		if on.Last.Header.Kind == ledger.KindStaked {
+			c.tree.Meta.Decided = on.Last.Header.Height
+		} else {
+			c.forks.With(branch.Nodes{c.forks.Tip().Last}) // Each earlier state would hold the changes of every run since.
+		}
 		c.commit(nil, on.Side, on.Last, true)
 		return c.adoptTargetIn(on.Side)
 	})
@@ -121,6 +155,9 @@ func (c *Chain) branchOf(run []*Checked) (branch.Branch, error) {
 	parent, err := c.checkHeader(run[0])
 	if err != nil {
 		return branch.Branch{}, err
+	}
+	if run[0].Block.Header.Kind == ledger.KindWork && !c.minesOn(parent, run) {
+		return branch.Branch{}, errors.New("the head or the plan has changed meanwhile")
 	}
 	if err := c.reorgTo(parent, false); err != nil {
 		return branch.Branch{}, err
@@ -148,6 +185,12 @@ func (c *Chain) branchOf(run []*Checked) (branch.Branch, error) {
 		on.Side = append(on.Side, on.Last)
 	}
 	return on, nil
+}
+
+// minesOn reports whether mined blocks would each become the head in turn, and leave it short of a terminal block.
+func (c *Chain) minesOn(parent *archive.Record, run []*Checked) bool {
+	return parent.Hash == c.tree.Head.Hash && !c.tree.PastWork() &&
+		!slices.ContainsFunc(run, func(checked *Checked) bool { return c.tree.Rule.Terminal(&checked.Block.Header) })
 }
 
 // adoptTargetIn records the finality that was being fetched, if its block has just come.

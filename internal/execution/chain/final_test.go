@@ -19,6 +19,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
@@ -350,4 +351,58 @@ func TestAMinedBlockUnderAFinalizedOneIsCheckedInAllButItsSignatures(t *testing.
 	wantError(t, take(chaintest.Altered(first, func(block *ledger.Block) { block.Header.StateRoot[0]++ })), blocktree.ErrInvalid)
 	check(t, take(first))
 	node.WantHead(first)
+}
+
+// newMinedBacklog is a chain of mined blocks that pay, deposit and let transfers expire, with one payload on top.
+func newMinedBacklog(t *testing.T, terminal uint64) (b *backlog, settings *network.Handoff) {
+	b, settings = &backlog{net: chaintest.NewNetwork(t)}, chaintest.ThresholdAt(terminal)
+	b.maker = b.net.Node(settings)
+	b.blocks = []*ledger.Block{b.maker.GenesisBlock()}
+	for i := range int(terminal) {
+		brief := b.net.Pay(2, ledger.Address{byte(i)}, 1)
+		brief.ExpiresAtMs = b.tip().Header.TimeMs + 3*chaintest.BlockTimeMs
+		block := b.maker.Mine(b.tip(), b.net.Pay(0, b.net.Address(1), 1), b.net.Pay(1, ledger.StakingAccount, ledger.DepositMin), b.net.Sign(2, brief))
+		if b.maker.Take(block); len(block.Body.Transfers) != 3 {
+			t.Fatalf("block %d has %d transfers", block.Header.Height, len(block.Body.Transfers))
+		}
+		b.blocks = append(b.blocks, block)
+	}
+	b.blocks = append(b.blocks, b.maker.Propose(b.tip()))
+	b.maker.Take(b.tip())
+	b.maker.MustFollow(b.tip(), b.tip())
+	return b, settings
+}
+
+func TestMinedBlocksUnderAFinalizedOneShareCommitsAndLeaveTheSameHistory(t *testing.T) {
+	const terminal = 41
+	b, settings := newMinedBacklog(t, terminal)
+	var commits int
+	node := b.net.Node(settings, func(c *chain.Config) { c.OnHeadChange = func(chain.HeadChange) { commits++ } })
+	for part := range slices.Chunk(b.blocks[1:], 15) {
+		takeFinal(t, node, part)
+	}
+	if at := node.Status(); commits != 4 || at.Terminal == nil || at.Terminal.Height != terminal {
+		t.Errorf("it made %d commits, want three runs and the terminal block, and names %v", commits, at.Terminal)
+	}
+	b.wantAsMade(t, node)
+
+	t.Run("a wrong last root", func(t *testing.T) {
+		node, wrong := b.net.Node(settings), chaintest.Altered(b.blocks[5], func(block *ledger.Block) { block.Header.StateRoot[0]++ })
+		_, err := node.ImportFinal(t.Context(), append(slices.Clone(b.blocks[1:5]), wrong))
+		wantError(t, err, blocktree.ErrInvalid)
+		node.WantHead(b.blocks[4])
+	})
+	t.Run("a restart, and a fork from within a run", func(t *testing.T) {
+		node, rival := b.net.Node(settings), b.net.Node(settings)
+		takeFinal(t, node, b.blocks[1:11])
+		node = node.Restart(settings)
+		rival.Take(b.blocks[1:6]...)
+		fork := rival.Extend(ledger.KindWork, b.blocks[5], 9)
+		node.Take(fork...)
+		node.WantHead(chaintest.Last(fork))
+		takeFinal(t, node, b.blocks[11:])
+		node.MustFollow(b.tip(), b.tip())
+		node.WantHead(b.tip())
+		check(t, node.CheckState())
+	})
 }

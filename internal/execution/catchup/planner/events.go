@@ -147,7 +147,11 @@ type FetchBlocks struct {
 }
 
 // Import gives the chain a leg that has arrived. Only one runs at a time.
-type Import struct{ Task }
+type Import struct {
+	Task
+	// With are the legs that follow it, if they are all final and so can share its passes over the state. They end with it.
+	With []Task
+}
 
 // Drop ends a task, and frees whatever it has brought. Its Done is ignored.
 type Drop struct{ Task }

@@ -59,6 +59,8 @@ type leg struct {
 	task   Task
 	from   uint64 // The height of the oldest.
 	top    ledger.Ref
+	weight uint64
+	final  bool // See [FetchBlocks].
 	state  legState
 	wanted bool // By some pursuit, in this step.
 }
@@ -145,13 +147,35 @@ func (p *Planner) takeLeg(done Done) {
 		l.state = arrived
 		return
 	}
-	p.legs = slices.Delete(p.legs, i, i+1)
-	p.do(Drop{l.task})
-	for _, q := range p.pursuits {
-		if done.Err != nil && q.needs(l) {
-			p.end(q, done.Err)
+	p.legs = slices.DeleteFunc(p.legs, func(other *leg) bool {
+		if other != l && (l.state != importing || other.state != importing) {
+			return false
 		}
+		p.do(Drop{other.task})
+		for _, q := range p.pursuits {
+			if done.Err != nil && !q.over && q.needs(other) {
+				p.end(q, done.Err)
+			}
+		}
+		return true
+	})
+}
+
+// beginImport imports a pursuit's first leg. Under a finalized block, those that have arrived behind it join it, up to the
+// weight of a run. So the less processor time a node has, the longer and cheaper its runs are.
+func (p *Planner) beginImport(q *pursuit, first *leg) {
+	action, weight := Import{Task: first.task}, first.weight
+	first.state = importing
+	for last := first; last.final; {
+		i := slices.IndexFunc(p.legs, func(l *leg) bool { return l.from == last.top.Height+1 && l.final && l.state == arrived && q.needs(l) })
+		if i < 0 || weight+p.legs[i].weight > ledger.TransfersMax {
+			break
+		}
+		last = p.legs[i]
+		last.state, last.wanted = importing, true
+		action.With, weight = append(action.With, last.task), weight+last.weight
 	}
+	p.do(action)
 }
 
 // askForBlocks makes the legs be those that the pursuits want now, and imports the best that is ready.
@@ -168,8 +192,8 @@ func (p *Planner) askForBlocks() {
 				l = p.newLeg(q, i)
 			}
 			if l.wanted = true; i == 0 && l.state == arrived && !busy {
-				l.state, busy = importing, true
-				p.do(Import{l.task})
+				busy = true
+				p.beginImport(q, l)
 			}
 			for ; i < len(q.lacking) && q.lacking[i].Height <= l.top.Height; i++ {
 				weight += q.lacking[i].Weight()
@@ -232,13 +256,16 @@ func (p *Planner) newLeg(q *pursuit, first int) *leg {
 		transfers += uint64(q.lacking[last].Weight())
 	}
 	top := &q.lacking[last]
-	l := &leg{task: p.newTask(), from: q.lacking[first].Height, top: ledger.Ref{Height: top.Height, Hash: top.hash}}
-	p.legs = append(p.legs, l)
 	near := q.chain.Blocks() <= ShortGapMax
+	l := &leg{
+		task: p.newTask(), from: q.lacking[first].Height, top: ledger.Ref{Height: top.Height, Hash: top.hash},
+		weight: transfers, final: q.Final != nil && !near,
+	}
+	p.legs = append(p.legs, l)
 	request := FetchBlocks{
 		Task: l.task, Segment: headers.Segment{Newest: top.hash, Count: uint32(last - first + 1)},
 		Top: top.Header, Base: q.lacking[first].Parent, Transfers: transfers,
-		Near: near, Final: q.Final != nil && !near, Leading: q == p.leader(),
+		Near: near, Final: l.final, Leading: q == p.leader(),
 	}
 	if top.Header == *q.chain.Tip() {
 		request.Peer = q.Claimant // Few peers may have a new block yet.

@@ -101,10 +101,14 @@ func TestTheBestChainIsReachedInAnyOrderOfAnswers(t *testing.T) {
 			}
 			done := Done{Task: tasks[random.IntN(len(tasks))]}
 			_, isHeaders := out[done.Task].(FetchHeaders)
-			_, isImport := out[done.Task].(Import)
+			imported, isImport := out[done.Task].(Import)
 			delete(out, done.Task)
 			short := random.IntN(2) == 0
-			for hash := live[done.Task].Newest; len(done.Headers) < int(live[done.Task].Count); {
+			wanted := live[done.Task]
+			for _, next := range imported.With {
+				wanted = headers.Segment{Newest: live[next].Newest, Count: wanted.Count + live[next].Count}
+			}
+			for hash := wanted.Newest; len(done.Headers) < int(wanted.Count); {
 				header, found := w.mined[hash]
 				if !found || isHeaders && short && len(done.Headers) > 0 && view.has(hash) {
 					break

@@ -119,7 +119,7 @@ func (w *world) step(event Event) {
 			}
 			w.transfersAsked += r.owed
 		case Import:
-			defer w.take(a.Task)
+			defer w.take(a.Task, a.With)
 		case Drop:
 			delete(w.requests, a.Task)
 		case Ended:
@@ -129,8 +129,12 @@ func (w *world) step(event Event) {
 }
 
 // take imports a leg. Like the real chain, it may store a block and only then find it invalid.
-func (w *world) take(task Task) {
-	for _, header := range slices.Backward(w.requests[task].headers) {
+func (w *world) take(task Task, with []Task) {
+	all := w.requests[task].headers
+	for _, next := range with {
+		all = slices.Concat(w.requests[next].headers, all)
+	}
+	for _, header := range slices.Backward(all) {
 		if !w.view.has(header.Parent) {
 			w.t.Fatalf("block %d was imported before its parent", header.Height)
 		}
