@@ -132,6 +132,8 @@ type Chain struct {
 	named *lru.Cache[wire.Hash, struct{}]
 	// missed has when each of those was first named, if it had yet to arrive. A detour's wait uses that up.
 	missed *lru.Cache[wire.Hash, time.Time]
+	// parentless are the last payloads that lacked only a parent, each with the plan that it passed; see [Chain.StillParentless].
+	parentless *lru.Cache[wire.Hash, *blocktree.Plan]
 
 	// nodes is a copy of those in forks, and replacing is held, for reading, by whoever uses it; see [Chain.beside].
 	nodes     atomic.Pointer[branch.Nodes]
@@ -235,6 +237,7 @@ func assemble(config Config, store *state.Store) *Chain {
 	c.wanted, _ = lru.New[wire.Hash, time.Time](wantedMax)
 	c.named, _ = lru.New[wire.Hash, struct{}](wantedMax)
 	c.missed, _ = lru.New[wire.Hash, time.Time](wantedMax)
+	c.parentless, _ = lru.New[wire.Hash, *blocktree.Plan](wantedMax)
 	c.needed.Store(new(wire.Hash))
 	return c
 }

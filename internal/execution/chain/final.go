@@ -67,6 +67,9 @@ func (c *Chain) ImportFinal(ctx context.Context, blocks []*ledger.Block) (taken 
 // importAlone takes a finalized block that is in no run. A payload then has all its checks.
 func (c *Chain) importAlone(block *ledger.Block) error {
 	if block.Header.Kind == ledger.KindStaked {
+		if err := c.StillParentless(&block.Header); err != nil {
+			return err
+		}
 		return c.Import(block)
 	}
 	checked, err := c.CheckFinal(block)

@@ -228,8 +228,9 @@ func (c *Chain) checkHeader(checked *Checked) (*archive.Record, error) {
 		}
 		if header.Kind == ledger.KindStaked {
 			c.want(header.Parent)
+			c.parentless.Add(checked.Hash, c.tree.Plan)
 		}
-		return nil, fmt.Errorf("%w: block %s extends %s", blocktree.ErrUnknownParent, header.Ref(), header.Parent.Short())
+		return nil, unknownParent(header)
 	}
 	if err := headers.CheckChild(&parent.Header, header, c.Genesis().BlockTimeMs); err != nil {
 		return nil, c.remember(c.tree.Refuse(blocktree.ErrInvalid, header, err))
@@ -238,6 +239,21 @@ func (c *Chain) checkHeader(checked *Checked) (*archive.Record, error) {
 		return nil, c.remember(c.tree.Refuse(blocktree.ErrStale, header, fmt.Errorf("the chain is fixed up to height %d", floor)))
 	}
 	return parent, nil
+}
+
+func unknownParent(header *ledger.Header) error {
+	return fmt.Errorf("%w: block %s extends %s", blocktree.ErrUnknownParent, header.Ref(), header.Parent.Short())
+}
+
+// StillParentless returns [blocktree.ErrUnknownParent] if a payload's last import did, and another would. It takes no turn.
+// The consensus layer offers a transition block several times a second for as long as the mined chain is being fetched.
+func (c *Chain) StillParentless(header *ledger.Header) error {
+	plan, found := c.parentless.Peek(header.Hash())
+	if !found || plan != c.Plan() || c.Has(header.Parent) || c.refused.Contains(header.Parent) {
+		return nil
+	}
+	c.want(header.Parent)
+	return unknownParent(header)
 }
 
 // checkPlan refuses a block, whose parent is stored, that this node's settings rule out.

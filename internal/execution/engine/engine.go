@@ -298,6 +298,9 @@ func (e *Engine) check(payload *ledger.Block) checkResult {
 			return checkResult{err: blocktree.ErrUnknownParent}
 		}
 	}
+	if err := e.chain.StillParentless(&payload.Header); err != nil {
+		return checkResult{err: err}
+	}
 	// Not joined: until the body is checked, two payloads with one hash may differ.
 	checked, err := e.chain.Check(payload)
 	return checkResult{checked, err}
