@@ -181,8 +181,11 @@ func (p *Planner) choose() {
 //
 // While payloads are on their way to the engine it is told of no head or finality beyond them: it
 // would take itself to be syncing, and ask its own peers for blocks that are about to arrive.
+//
+// That does not hold for an engine that lacks the mined chain, since finality spares it that chain's signatures. If it is
+// starved, each offer outlasts a block, and it would never be found idle.
 func (p *Planner) compose() *sending {
-	choice, busy, first := p.choice, p.busy(), p.refreshAtMs == 0
+	choice, busy, first := p.choice, p.busy() && !p.lacksMinedChain, p.refreshAtMs == 0
 	next := &sending{ForkChoice: engineapi.ForkChoice{
 		Head: p.sent.Head, Wanted: p.wanted, Run: p.run, Returning: choice.Returning, Restarted: choice.Restarted,
 		EmptySlot: choice.EmptySlot, Stalled: choice.Stalled, ClockBehind: choice.ClockBehind, Halt: choice.Halt,

@@ -95,6 +95,8 @@ type executing struct {
 	targets  map[wire.Hash]*target
 	upcoming *beacon.Block // Anticipated, and not yet offered.
 	job      *job
+	// lacksMinedChain says that the engine could not judge a finalized transition block, and has judged nothing since.
+	lacksMinedChain bool
 }
 
 // A target is a block that awaits a verdict.
@@ -326,6 +328,7 @@ func (e Judged) applyTo(p *Planner) {
 	case len(e.Statuses) > 0 && e.Statuses[0].LacksBody:
 		p.refetch()
 	case len(e.Statuses) == 0 || p.isTransition(j.path[0].Link) && (valid == 0 || j.terminal == nil):
+		p.lacksMinedChain = len(e.Statuses) > 0 && valid == 0 && j.terminal == nil && j.path[0].Header.Height <= p.choice.FinalizedHeight
 		p.postpone()
 	case valid == 0: // The engine is not where we thought.
 		j.stage, p.insist = locating, true
@@ -402,7 +405,7 @@ func (p *Planner) deliver(results []Result) {
 			p.engine.executed = max(p.engine.executed, result.Height)
 		}
 	}
-	p.job.stage, p.job.results = delivering, results
+	p.job.stage, p.job.results, p.lacksMinedChain = delivering, results, false
 	p.do(Deliver{Results: results})
 }
 
