@@ -167,11 +167,19 @@ func (p *pursuer) fetchLeg(t *task, a *planner.FetchBlocks) error {
 	if err != nil {
 		return err
 	}
-	for _, block := range slices.Backward(blocks) {
-		if a.Final {
-			t.final = append(t.final, block)
-			continue
+	if slices.Reverse(blocks); a.Final {
+		t.final = blocks
+		return nil
+	}
+	if !a.Near {
+		select {
+		case p.checking <- struct{}{}:
+			defer func() { <-p.checking }()
+		case <-t.ctx.Done():
+			return t.ctx.Err()
 		}
+	}
+	for _, block := range blocks {
 		checked, err := check(block)
 		if err != nil {
 			return err

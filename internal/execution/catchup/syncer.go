@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -65,6 +66,9 @@ type Syncer struct {
 	farBehind atomic.Bool
 	// woken has Run look again at once.
 	woken chan struct{}
+	// checking has a place for each leg whose signatures are being checked. Go has no priorities, so if a whole
+	// window were checked at once, the import, the peers' pings and the consensus layer's calls would each wait for all of it.
+	checking chan struct{}
 
 	headersAtOnce portion
 }
@@ -76,7 +80,7 @@ func New(config Config) *Syncer {
 		log:      cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		services: newServer(config.Chain).register(config.Host), fetcher: fetch.New(fetching(config.Host.DiscardedBytes)),
 		search: &search{host: config.Host, protected: map[p2p.PeerID]func(){}}, offerers: newOfferers(),
-		woken: make(chan struct{}, 1),
+		woken: make(chan struct{}, 1), checking: make(chan struct{}, runtime.GOMAXPROCS(0)),
 	}
 	s.progress = &tracker{log: s.log, onChange: s.wake}
 	return s
