@@ -7,7 +7,7 @@
 //
 // Headers come first, as in Bitcoin Core: they are walked back to a known block and checked by
 // package headers. Then ranges of blocks are fetched from several peers and checked side by side
-// while earlier ones are executed; that runs through the terminal block like any other. Payloads
+// while earlier ones are executed; that runs through the terminal block like any other. Blocks
 // under a finalized one are applied many at a time: see [chain.Chain.ImportFinal].
 //
 // The decisions are pure. Package planner says which headers and blocks to ask for, and the type pursuer
