@@ -25,6 +25,8 @@ const (
 
 // Link is what a host knows of a connection.
 type Link struct {
+	// Own and Far are the identities that securing it has proved. None may be the beginning of another.
+	Own, Far string
 	// Dialled is the address that this host called. It is zero if the far end called.
 	Dialled netip.AddrPort
 	// Charge is told each change in the memory that the far end's datagrams take. It must not call the [Conn].
@@ -66,7 +68,7 @@ func (e *Endpoint) Carry(conn net.Conn, link Link) *Conn {
 	_, _ = rand.Read(own[:]) // Documented never to fail.
 	signal := func() chan struct{} { return make(chan struct{}, 1) }
 	c := &Conn{
-		Conn: conn, endpoint: e, link: link, in: newSeal(&own), path: path{candidate: link.Dialled},
+		Conn: conn, endpoint: e, link: link, in: newSeal(&own, link.Far, link.Own), path: path{candidate: link.Dialled},
 		sender: sender{
 			writable: signal(), tcpWanted: signal(), tcpBusy: true,
 			share: rate.NewLimiter(rate.Limit(e.config.BytesPerSecond/linkShare), windowBytes),
@@ -134,7 +136,7 @@ func (c *Conn) emit(now time.Duration, p *packet, to netip.AddrPort) {
 	if c.out == nil || !c.endpoint.hasRoom(2) {
 		return
 	}
-	p.flags, p.acked = c.flags(now), c.have
+	p.flags, p.acked, p.brought = c.flags(now), c.have, c.brought
 	if len(c.early) > 0 {
 		p.gap = uint32(c.early[0].offset - c.have)
 	}

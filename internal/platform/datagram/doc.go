@@ -17,12 +17,13 @@
 // two links begin to lose together, the cause is probably the host's own line, and it protects them all.
 //
 // TCP stays behind. It takes whatever is not acknowledged in time or exceeds the budget, and everything if the path is
-// blocked or its line is full. A loss beside a queue protects no link. Datagrams have no congestion control, and so give way to the carrier that has.
+// blocked, loses too much for parity, or its line is full. A loss beside a queue protects no link. Datagrams have no congestion control, and so give way to the carrier that has.
 //
 // # What it promises
 //
 //   - Read returns the bytes that were written, whatever becomes of any datagram.
 //   - Datagrams are sealed with AES-GCM. Each end draws the key for what it receives, and sends it over the secured connection.
+//     The seal covers both identities, so a key is of no use on any other link.
 //   - A datagram counts once. One that is not authentic is never answered.
 //   - Until an address has echoed a random token, it is sent only such tokens and echoes, as in QUIC (RFC 9000, section 8).
 //   - All of a host's datagrams keep to one pace. What a link holds is bounded, and charged to its connection.

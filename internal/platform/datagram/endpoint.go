@@ -49,7 +49,7 @@ type Endpoint struct {
 	relay     atomic.Pointer[netip.AddrPort] // The proxy's, while it has granted one.
 	alarm     alarm
 	probes    *rate.Limiter
-	lateAt    atomic.Int64 // When a datagram last came late, as a time.Duration.
+	lateAt    atomic.Int64 // When its own line last seemed to have a queue, as a time.Duration.
 	keptBytes atomic.Int64 // What its links hold in case it must be sent again.
 
 	linksMu sync.RWMutex // No link's lock is taken under it.

@@ -50,7 +50,7 @@ func play(t *testing.T, test func(*world)) {
 	t.Parallel()
 	race.Bubble(t, func(t *testing.T) {
 		layout := link.Layout{Delays: link.Range{Min: delay, Max: delay}, Nodes: map[string]int{}}
-		for node := range 8 {
+		for node := range 12 {
 			layout.Nodes[addressOf(node).String()] = node
 		}
 		t.Cleanup(func() { time.Sleep(time.Minute) })
@@ -125,10 +125,15 @@ func (h *host) counted(label string) int {
 	panic("no counter is labelled " + label)
 }
 
+func linkOf(own, far *host) datagram.Link {
+	return datagram.Link{Own: addressOf(own.node).String(), Far: addressOf(far.node).String(), Charge: func(int) {}}
+}
+
 func (w *world) connect(caller, called *host) (near, far *datagram.Conn) {
 	conn := must(caller.plug.DialContext(context.Background(), "tcp", addressOf(called.node).String()))
-	near = caller.Carry(conn, datagram.Link{Dialled: addressOf(called.node), Charge: func(int) {}})
-	far = called.Carry(must(called.listener.Accept()), datagram.Link{Charge: func(int) {}})
+	dialled := linkOf(caller, called)
+	dialled.Dialled = addressOf(called.node)
+	near, far = caller.Carry(conn, dialled), called.Carry(must(called.listener.Accept()), linkOf(called, caller))
 	w.Cleanup(func() { _, _ = near.Close(), far.Close() })
 	time.Sleep(5 * delay) // The tickets cross, and each end tests its path.
 	return near, far
@@ -183,6 +188,11 @@ func TestLossDelaysNothingOnceItIsNoticedAndTheLinkReturnsToTCPAfterIt(t *testin
 		}
 		lift()
 		a.harm.Store(nil)
+		for datagram.IsStalled(near, far) { // In one run of fifty, TCP is still waiting to repeat a packet of the first second.
+			if slowest := slices.Max(w.talk(near, far, 3000, time.Second)); slowest > onTime {
+				w.Fatalf("while TCP was still stalled a message took %v", slowest)
+			}
+		}
 		if slowest := slices.Max(w.talk(near, far, 3000, 15*time.Second)); slowest > onTime || a.Census().Protected+b.Census().Protected > 0 {
 			w.Errorf("afterwards a message took %v, and the ends have %+v and %+v", slowest, a.Census(), b.Census())
 		}
@@ -423,6 +433,18 @@ func TestAWriteToAHostThatNeverReadsEndsAtItsDeadline(t *testing.T) {
 		_ = near.SetWriteDeadline(time.Now().Add(8 * time.Second))
 		if n, err := near.Write(make([]byte, 16<<20)); !errors.Is(err, os.ErrDeadlineExceeded) || n > 3<<20 {
 			w.Errorf("%d bytes were taken, and then came %v", n, err)
+		}
+	})
+}
+
+// After several losses of one packet, TCP waits many seconds before it tries again, though the line has recovered.
+func TestALinkDoesNotReturnToATCPThatIsStillStalled(t *testing.T) {
+	play(t, func(w *world) {
+		a, b := w.newHost(), w.newHost()
+		near, far := w.connect(a, b)
+		time.AfterFunc(30*time.Second, w.tcp.Impose(&link.Rule{Targets: map[int]bool{b.node: true}, Layers: link.Engine}))
+		if slowest := slices.Max(w.talk(near, far, 3000, 45*time.Second)[60:]); slowest > onTime || a.Census().Protected > 0 {
+			w.Errorf("after the first 3 s a message took %v, and in the end the census is %+v", slowest, a.Census())
 		}
 	})
 }

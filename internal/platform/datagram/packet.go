@@ -34,6 +34,7 @@ const (
 const (
 	losingFlag = 1 << iota
 	queuedFlag
+	swampedFlag // It loses more datagrams than parity makes up for.
 )
 
 type packet struct {
@@ -44,6 +45,7 @@ type packet struct {
 	gap   uint32
 
 	departed        uint64 // In a probe: the bytes before this offset have left by TCP, or are acknowledged.
+	brought         uint64 // In a probe: the end of the last record that has come.
 	challenge, echo uint64 // In a test of the path. Zero is none.
 	shard           shard
 }
@@ -54,7 +56,7 @@ func (p *packet) appendTo(b []byte) []byte {
 	b = order.AppendUint32(order.AppendUint64(b, p.acked), p.gap)
 	switch p.kind {
 	case probeKind:
-		return order.AppendUint64(b, p.departed)
+		return order.AppendUint64(order.AppendUint64(b, p.departed), p.brought)
 	case pathKind:
 		return order.AppendUint64(order.AppendUint64(b, p.challenge), p.echo)
 	}
@@ -69,8 +71,8 @@ func parsePacket(b []byte) (p packet, valid bool) {
 	order, body := binary.LittleEndian, b[headerBytes:]
 	p = packet{kind: b[0], flags: b[1], clockMs: order.Uint32(b[2:]), acked: order.Uint64(b[6:]), gap: order.Uint32(b[14:])}
 	switch {
-	case p.kind == probeKind && len(body) == 8:
-		p.departed = order.Uint64(body)
+	case p.kind == probeKind && len(body) == 16:
+		p.departed, p.brought = order.Uint64(body), order.Uint64(body[8:])
 	case p.kind == pathKind && len(body) == 16:
 		p.challenge, p.echo = order.Uint64(body), order.Uint64(body[8:])
 	case p.kind == shardKind && len(body) > placeBytes:
@@ -89,16 +91,18 @@ type ticket [nameBytes + keyBytes]byte
 type seal struct {
 	name uint64
 	aead cipher.AEAD
+	// ends names the sender and the receiver. Without it a peer could give two hosts each other's ticket, and each would echo the other's token.
+	ends []byte
 	// newest is the highest number that has been sealed, or opened. The first is 1.
 	newest uint64
 	opened uint64 // Bit i is for the number newest-i. Older ones are refused.
 	nonce  [12]byte
 }
 
-func newSeal(t *ticket) *seal {
+func newSeal(t *ticket, from, to string) *seal {
 	block, _ := aes.NewCipher(t[nameBytes:]) // The key has the right size,
 	aead, _ := cipher.NewGCM(block)          // and so has the block.
-	return &seal{name: binary.LittleEndian.Uint64(t[:]), aead: aead}
+	return &seal{name: binary.LittleEndian.Uint64(t[:]), aead: aead, ends: []byte(from + to)}
 }
 
 // lostLately is how many of the last 64 datagrams have not come.
@@ -109,7 +113,7 @@ func (s *seal) close(b []byte, p *packet) []byte {
 	s.newest++
 	binary.LittleEndian.PutUint64(s.nonce[:], s.newest)
 	b = append(binary.LittleEndian.AppendUint64(b, s.name), s.nonce[:8]...)
-	return s.aead.Seal(b, s.nonce[:], p.appendTo(b)[len(b):], nil)
+	return s.aead.Seal(b, s.nonce[:], p.appendTo(b)[len(b):], s.ends)
 }
 
 // open returns a packet in new memory, or nil for a forgery or a replay. ahead is 1 for the datagram that was expected,
@@ -120,7 +124,7 @@ func (s *seal) open(datagram []byte) (_ []byte, ahead uint64) {
 		return nil, 0
 	}
 	copy(s.nonce[:], datagram[nameBytes:clearBytes])
-	plain, err := s.aead.Open(nil, s.nonce[:], datagram[clearBytes:], nil)
+	plain, err := s.aead.Open(nil, s.nonce[:], datagram[clearBytes:], s.ends)
 	if err != nil {
 		return nil, 0
 	}

@@ -58,7 +58,7 @@ func TestFewerThanFourGroupsInTenThousandFailAtFivePercentOfLoss(t *testing.T) {
 
 func TestEachDatagramOpensOnceAndOnlyWhileItIsRecent(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		out, in := newSeal(new(ticket)), newSeal(new(ticket))
+		out, in := newSeal(new(ticket), "", ""), newSeal(new(ticket), "", "")
 		sealed := make([][]byte, 200)
 		for i := range sealed {
 			sealed[i] = out.close(nil, &packet{acked: uint64(i)})
@@ -146,7 +146,7 @@ func newPeer() *peer {
 	_, _ = io.ReadFull(far, theirs[:])
 	_, _ = far.Write(theirs[:])
 	go func() { _, _ = io.Copy(io.Discard, far) }()
-	p.seal = newSeal(&theirs)
+	p.seal = newSeal(&theirs, "", "")
 	return p
 }
 

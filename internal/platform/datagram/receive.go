@@ -28,6 +28,7 @@ var errBadRecord = errors.New("the far end sent a record that is too long, follo
 // receiver is a [Conn]'s incoming half.
 type receiver struct {
 	have       uint64  // All before this offset has come.
+	brought    uint64  // The end of the last record.
 	ready      []piece // What Read has yet to return.
 	readyBytes int
 	early      []piece // What lies beyond a gap, by offset.
@@ -125,7 +126,7 @@ func (c *Conn) readRecords() {
 	_, err := io.ReadFull(c.Conn, theirs[:])
 	if err == nil {
 		c.mu.Lock()
-		c.out = newSeal(&theirs)
+		c.out = newSeal(&theirs, c.link.Own, c.link.Far)
 		c.advance(c.endpoint.now())
 		c.mu.Unlock()
 	}
@@ -147,6 +148,7 @@ func (c *Conn) takeRecord(p piece, acked uint64) error {
 	if p.offset > c.have || !c.acknowledge(acked) {
 		return errBadRecord
 	}
+	c.brought = p.end()
 	c.deliver(p)
 	c.charge()
 	if c.path.valid {

@@ -46,7 +46,9 @@ type sender struct {
 	// TCP has taken all before tcpAt, and is to take all before tcpDue. It skips only what is acknowledged,
 	// so its reader never has to wait for a datagram.
 	tcpAt, tcpDue uint64
-	tcpAcked      uint64 // What the last record acknowledged.
+	tcpAcked      uint64        // What the last record acknowledged.
+	tcpBrought    uint64        // How far the far end last said that TCP had got,
+	tcpMovedAt    time.Duration // and when that changed, or TCP was given more to do.
 	tcpBusy       bool
 	tcpWanted     chan struct{}
 
@@ -178,7 +180,7 @@ func (c *Conn) dispatch(now time.Duration) {
 		c.endpoint.count.outruns.Inc()
 		c.restsUntil = now + restLasts
 	}
-	if needsTCP := !coded || c.path.doubtedAt != 0; needsTCP && c.tcpDue < c.written {
+	if needsTCP := !coded || c.path.doubtedAt != 0 || c.swamped; needsTCP && c.tcpDue < c.written {
 		c.tcpDue = c.written
 		await.Nudge(c.tcpWanted)
 	}
@@ -287,6 +289,9 @@ func (c *Conn) writeRecords(ticket []byte) {
 }
 
 func (c *Conn) nextRecord() []byte {
+	if c.tcpAt == c.tcpBrought {
+		c.tcpMovedAt = c.endpoint.now()
+	}
 	from := c.tcpFrom()
 	until := min(c.tcpDue, from+recordBytesMax)
 	record := binary.AppendUvarint(pool.Get(recordHeaderBytesMax + int(until-from))[:0], until-from)

@@ -30,22 +30,27 @@ const (
 	queueDelayMs   = 60
 	queuedCountMin = 8
 	queuedLasts    = 2 * time.Second
-	// Its line overflows if a datagram is that late, and overflowLostMin of the last 64 were lost.
-	overflowLostMin = 10
-	// Either keeps both its ends on TCP for fullLasts. To try again soon would fill the line again before TCP has recovered.
+	// Parity cannot be relied on once swampedLostMin of the last 64 were lost. If a datagram is late as well, the line overflows.
+	swampedLostMin = 10
+	// A queue or an overflow keeps both its ends on TCP for fullLasts. To try again soon would fill the line again before TCP has recovered.
 	fullLasts = 30 * time.Second
-	// No link begins to be protected within calmAfter of a late datagram on any.
+	// No link begins to be protected within calmAfter of a late datagram of its own. Nor does any, if over one in
+	// lateShare of the dialled links had one: the queue is then probably on the host's line, and not on some peer's.
 	calmAfter = 3 * time.Second
+	lateShare = 4
 	// The least delay is raised by a millisecond every driftEvery, since clocks drift and routes change.
 	driftEvery = 2 * time.Second
 )
 
 // watch is what a [Conn] knows of its link's health.
 type watch struct {
-	losesUntil atomic.Int64 // A time.Duration. The alarm reads it without the lock.
-	askedUntil time.Duration
-	emittedAt  time.Duration
-	unprobed   int // The segments that TCP has taken since the last probe.
+	// These are each a time.Duration. The endpoint reads them without the lock.
+	losesUntil, lateAt atomic.Int64
+
+	swamped                bool // The far end's last word. TCP then carries everything too.
+	askedUntil, stuckUntil time.Duration
+	emittedAt              time.Duration
+	unprobed               int // The segments that TCP has taken since the last probe.
 
 	expected uint64 // What a probe says should have come, or zero.
 	looks    int
@@ -65,7 +70,7 @@ func (c *Conn) isLosing(now time.Duration) bool {
 }
 
 func (c *Conn) isProtected(now time.Duration) bool {
-	return c.path.valid && now >= c.restsUntil && (now < c.askedUntil || c.isLosing(now))
+	return c.path.valid && now >= c.restsUntil && (now < max(c.askedUntil, c.stuckUntil) || c.isLosing(now))
 }
 
 func (c *Conn) flags(now time.Duration) (flags uint8) {
@@ -75,11 +80,17 @@ func (c *Conn) flags(now time.Duration) (flags uint8) {
 	if now < c.fullUntil {
 		flags |= queuedFlag
 	}
+	if c.in.lostLately() >= swampedLostMin {
+		flags |= swampedFlag
+	}
 	return flags
 }
 
 // heed takes the far end's flags and clock from its newest packet.
 func (c *Conn) heed(now time.Duration, p *packet) {
+	if c.swamped = p.flags&swampedFlag != 0; p.kind == probeKind {
+		c.followTCP(now, p.brought)
+	}
 	if c.askedUntil = 0; p.flags&losingFlag != 0 {
 		c.askedUntil = now + askLasts
 	}
@@ -92,10 +103,10 @@ func (c *Conn) heed(now time.Duration, p *packet) {
 	if c.queuedCount++; delayMs-c.leastDelayMs < queueDelayMs {
 		c.queuedSince, c.queuedCount = now, 0
 	} else {
-		c.endpoint.lateAt.Store(int64(now))
+		c.noteLate(now)
 	}
 	stands := c.queuedCount >= queuedCountMin && now-c.queuedSince >= queuedLasts
-	if overflows := c.queuedCount > 0 && c.in.lostLately() >= overflowLostMin; stands || overflows {
+	if overflows := c.queuedCount > 0 && c.in.lostLately() >= swampedLostMin; stands || overflows {
 		c.fullUntil, c.acksOwed = now+askLasts, acksEach
 	}
 	if now < c.fullUntil || p.flags&queuedFlag != 0 {
@@ -103,6 +114,27 @@ func (c *Conn) heed(now time.Duration, p *packet) {
 			c.endpoint.count.queues.Inc()
 		}
 		c.restsUntil = now + fullLasts
+	}
+}
+
+// followTCP keeps a link protected while TCP is stuck. That doubles its wait at each loss of a packet, and so can be the last to recover.
+func (c *Conn) followTCP(now time.Duration, brought uint64) {
+	if brought != c.tcpBrought {
+		c.tcpBrought, c.tcpMovedAt = brought, now
+	} else if brought < c.tcpAt && now-c.tcpMovedAt > c.path.timeout() && c.isProtected(now) {
+		c.stuckUntil = now + stallLasts
+	}
+}
+
+// noteLate heeds only dialled links for the host as a whole, since anyone can call and misdate a datagram.
+func (c *Conn) noteLate(now time.Duration) {
+	if now-time.Duration(c.lateAt.Load()) < tickEvery {
+		return
+	}
+	c.lateAt.Store(int64(now))
+	wasLate := func(other *Conn) bool { return now-time.Duration(other.lateAt.Load()) < calmAfter }
+	if c.isDialled() && c.endpoint.overOneIn(lateShare, wasLate) {
+		c.endpoint.lateAt.Store(int64(now))
 	}
 }
 
@@ -124,7 +156,7 @@ func (c *Conn) announce(now time.Duration) {
 
 // noteLoss is told of a gap in the datagrams, or else of a stall.
 func (c *Conn) noteLoss(now time.Duration, isGap bool) {
-	if !c.isProtected(now) && now-time.Duration(c.endpoint.lateAt.Load()) < calmAfter {
+	if !c.isProtected(now) && now-time.Duration(max(c.lateAt.Load(), c.endpoint.lateAt.Load())) < calmAfter {
 		return // The line has just had a queue, which may have dropped the packet.
 	}
 	lasts := stallLasts

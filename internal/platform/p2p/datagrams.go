@@ -57,8 +57,8 @@ func (h *Host) openDatagrams() error {
 	return nil
 }
 
-func (h *Host) carry(conn net.Conn, location ma.Multiaddr, inbound bool, account *account) *datagram.Conn {
-	link := datagram.Link{Charge: account.charge}
+func (h *Host) carry(conn net.Conn, far PeerID, location ma.Multiaddr, inbound bool, account *account) *datagram.Conn {
+	link := datagram.Link{Own: string(h.config.Identity.PeerID()), Far: string(far), Charge: account.charge}
 	if !inbound {
 		link.Dialled = socketAddress(location)
 	}

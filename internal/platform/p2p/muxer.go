@@ -112,7 +112,7 @@ func (m *muxer) newConn(conn net.Conn, inbound bool, scope network.PeerScope, wi
 		meters: map[uint32]*meter{}, nextID: firstID,
 	}}
 	if withDatagrams {
-		metered.carrier = m.host.carry(conn, location, inbound, charged.account)
+		metered.carrier = m.host.carry(conn, scope.Peer(), location, inbound, charged.account)
 		charged.Conn = metered.carrier
 	}
 	if metered.MuxedConn, err = m.yamux.NewConn(metered.conn, inbound, windowScope{PeerScope: scope, conn: charged}); err != nil {

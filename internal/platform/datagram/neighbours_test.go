@@ -1,0 +1,126 @@
+package datagram_test
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/platform/datagram"
+)
+
+// jitter holds every other datagram up for long enough to look like a queue.
+func jitter() harm {
+	var count atomic.Int64
+	return func(d []byte, send func([]byte)) {
+		time.AfterFunc(time.Duration(count.Add(1)%2)*80*time.Millisecond, func() { send(d) })
+	}
+}
+
+func TestOnlyAQueueOnTheHostsOwnLineKeepsItsOtherLinksFromBeingProtected(t *testing.T) {
+	for name, c := range map[string]struct {
+		callers, dialled int // How many of five each have jitter.
+		protected        bool
+	}{"none": {0, 0, true}, "a caller": {1, 0, true}, "all callers": {5, 0, true}, "a dialled peer": {0, 1, true}, "two": {0, 2, false}} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(w *world) {
+				a, h := w.newHost(), w.newHost()
+				near, far := w.connect(a, h)
+				var others []func()
+				for i := range 10 {
+					other := w.newHost()
+					var own, theirs net.Conn
+					if i < 5 {
+						theirs, own = w.connect(other, h)
+					} else {
+						own, theirs = w.connect(h, other)
+					}
+					if i < c.callers || i >= 5 && i-5 < c.dialled {
+						other.do(jitter())
+					}
+					others = append(others, func() { w.talk(theirs, own, 100, 35*time.Second) })
+				}
+				var talks sync.WaitGroup
+				defer talks.Wait()
+				for _, talk := range others {
+					talks.Go(talk)
+				}
+				time.Sleep(3 * time.Second)
+				w.loseOnTCP(0.05, a)
+				a.do(dropEvery(20))
+				slowest := slices.Max(w.talk(near, far, 3000, 30*time.Second)[200:])
+				if protected := a.Census().Protected > 0; protected != c.protected || protected && slowest > onTime {
+					w.Errorf("after 10 s of loss a message took %v, and the census is %+v", slowest, a.Census())
+				}
+			})
+		})
+	}
+}
+
+func TestALinkThatLosesOnlyDatagramsIsNoSlowerThanTCP(t *testing.T) {
+	small := func(d []byte, send func([]byte)) {
+		if len(d) < 1000 {
+			send(d)
+		}
+	}
+	for name, harm := range map[string]harm{"all": dropEvery(1), "half": dropEvery(2), "the large": small} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(w *world) {
+				a, b := w.newHost(), w.newHost()
+				near, far := w.connect(a, b)
+				w.protect(a, b, near, far)
+				a.do(harm)
+				took := w.talk(near, far, 8000, time.Minute)[60:]
+				if slices.Sort(took); slices.Max(took) > onTime {
+					w.Errorf("after the first 3 s, half of the messages took %v, and the slowest %v", took[len(took)/2], slices.Max(took))
+				}
+			})
+		})
+	}
+}
+
+// Each host takes the go-between for its peer, and gets the other's ticket from it.
+func TestAPeerCannotTurnOneHostsDatagramsOnAnotherByPassingTicketsOn(t *testing.T) {
+	for _, crossed := range []bool{false, true} {
+		t.Run(fmt.Sprint(crossed), func(t *testing.T) {
+			play(t, func(w *world) {
+				h, third, between := w.newHost(), w.newHost(), w.newHost()
+				call := func(called *host) (raw net.Conn, theirs *datagram.Conn, ticket []byte) {
+					raw = must(between.plug.DialContext(context.Background(), "tcp", addressOf(called.node).String()))
+					theirs = called.Carry(must(called.listener.Accept()), linkOf(called, between))
+					w.Cleanup(func() { _, _ = raw.Close(), theirs.Close() })
+					ticket = make([]byte, datagram.TicketBytes)
+					must(io.ReadFull(raw, ticket))
+					go func() { _, _ = io.Copy(io.Discard, raw) }()
+					go func() { _, _ = io.Copy(io.Discard, theirs) }()
+					return raw, theirs, ticket
+				}
+				toHost, answers, hostsTicket := call(h)
+				toThird, _, thirdsTicket := call(third)
+				if !crossed {
+					thirdsTicket = make([]byte, datagram.TicketBytes)
+				}
+				must(toHost.Write(thirdsTicket))
+				must(toThird.Write(hostsTicket))
+				time.Sleep(time.Second)
+				// The go-between forges the source of two datagrams.
+				feign := datagram.Feigner(hostsTicket, linkOf(between, h))
+				_, _ = third.WriteToUDPAddrPort(feign(), addressOf(h.node))
+				time.Sleep(5 * time.Second)
+				_, _ = third.WriteToUDPAddrPort(feign(), addressOf(h.node))
+				for range 200 {
+					time.Sleep(50 * time.Millisecond)
+					must(answers.Write(make([]byte, 10_000)))
+				}
+				if sent := h.sentBytes.Load(); sent > 500 {
+					w.Errorf("for two datagrams, the third host was sent %d bytes", sent)
+				}
+			})
+		})
+	}
+}
