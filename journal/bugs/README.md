@@ -148,6 +148,9 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [A kill tore a line of `signatures.log`](signing-a-torn-line-in-the-log.md)
 
 ## Catching up and the network
+- [One peer's jitter kept all of a host's links on TCP](datagrams-one-peers-jitter.md)
+- [A link could keep to the worse of its two carriers](datagrams-slower-than-tcp.md)
+- [A peer could aim one node's datagrams at another](datagrams-tickets-passed-on.md)
 - [An engine that joined by a snapshot after a surge passed a node's 600 MB](catchup-the-hour-before-a-snapshot-passes-the-budget.md)
 - [On a narrow line a node that was over 1,024 blocks behind never caught up (partly open)](catchup-headers-outlast-a-narrow-line.md)
 - [An engine that was catching up panicked on a late answer](peers-P1-catching-up-panics.md)
