@@ -13,6 +13,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/libp2p/go-libp2p/core/protocol"
+	"github.com/libp2p/go-libp2p/core/transport"
 	"github.com/libp2p/go-libp2p/p2p/security/noise"
 
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
@@ -68,11 +69,13 @@ func (s *stranger) rawHost(layer home.Part) (host.Host, error) {
 	if err != nil {
 		return nil, err
 	}
-	transport := libp2p.DefaultTransports
+	carrier := libp2p.DefaultTransports
 	if s.sockets != nil {
-		transport = p2p.TransportOver(s.sockets)
+		carrier = libp2p.Transport(func(upgrader transport.Upgrader, limits network.ResourceManager) transport.Transport {
+			return p2p.TransportOver(s.sockets, upgrader, limits)
+		})
 	}
-	return libp2p.New(libp2p.Identity(key), transport, libp2p.NoListenAddrs, libp2p.DisableMetrics(),
+	return libp2p.New(libp2p.Identity(key), carrier, libp2p.NoListenAddrs, libp2p.DisableMetrics(),
 		libp2p.ResourceManager(&network.NullResourceManager{}),
 		libp2p.Security(fmt.Sprintf("/larchmont/%x/%s/noise", [32]byte(s.ChainID), layer), noise.New))
 }

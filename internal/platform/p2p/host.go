@@ -215,7 +215,7 @@ func (h *Host) Close() {
 			err = h.kademlia.Close()
 		}
 		if h.libp2p != nil {
-			err = errors.Join(err, h.libp2p.Close())
+			err = errors.Join(err, h.libp2p.Network().Close(), h.libp2p.Close()) // Its services then wait for no peer.
 		}
 		if err := errors.Join(err, h.handlers.shut()); err != nil {
 			h.log.Debug("closing the network", "error", err)

@@ -4,10 +4,7 @@ import (
 	"context"
 	"net"
 
-	"github.com/libp2p/go-libp2p/core/crypto"
-	"github.com/libp2p/go-libp2p/core/protocol"
 	"github.com/libp2p/go-libp2p/core/sec"
-	"github.com/libp2p/go-libp2p/p2p/net/upgrader"
 	"github.com/libp2p/go-libp2p/p2p/security/noise"
 )
 
@@ -17,11 +14,6 @@ type security struct {
 	*noise.Transport
 
 	host *Host
-}
-
-func (h *Host) newSecurity(id protocol.ID, key crypto.PrivKey, muxers []upgrader.StreamMuxer) (*security, error) {
-	transport, err := noise.New(id, key, muxers)
-	return &security{Transport: transport, host: h}, err
 }
 
 func (s *security) SecureInbound(ctx context.Context, conn net.Conn, id PeerID) (sec.SecureConn, error) {

@@ -3,7 +3,6 @@ package p2p
 import (
 	"context"
 
-	"github.com/libp2p/go-libp2p"
 	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/libp2p/go-libp2p/core/transport"
@@ -15,10 +14,8 @@ import (
 
 // TransportOver has libp2p speak TCP over sockets that are not the system's, which its own transport
 // cannot do. Encryption, streams, bans and every limit lie above a transport, and so stay as they are.
-func TransportOver(given sockets.Network) libp2p.Option {
-	return libp2p.Transport(func(upgrader transport.Upgrader, limits network.ResourceManager) *socketsTransport {
-		return &socketsTransport{given, upgrader, limits}
-	})
+func TransportOver(given sockets.Network, upgrader transport.Upgrader, limits network.ResourceManager) transport.Transport {
+	return &socketsTransport{given, upgrader, limits}
 }
 
 type socketsTransport struct {

@@ -2,19 +2,23 @@ package p2p
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"net"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
-	"github.com/libp2p/go-libp2p"
-	"github.com/libp2p/go-libp2p/core/connmgr"
 	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-libp2p/core/protocol"
+	"github.com/libp2p/go-libp2p/core/sec"
+	basichost "github.com/libp2p/go-libp2p/p2p/host/basic"
+	"github.com/libp2p/go-libp2p/p2p/host/eventbus"
 	rcmgr "github.com/libp2p/go-libp2p/p2p/host/resource-manager"
 	"github.com/libp2p/go-libp2p/p2p/muxer/yamux"
 	"github.com/libp2p/go-libp2p/p2p/net/swarm"
+	"github.com/libp2p/go-libp2p/p2p/net/upgrader"
+	"github.com/libp2p/go-libp2p/p2p/security/noise"
 	"github.com/libp2p/go-libp2p/p2p/transport/tcp"
 	libp2prate "github.com/libp2p/go-libp2p/x/rate"
 	ma "github.com/multiformats/go-multiaddr"
@@ -51,55 +55,77 @@ func (h *Host) openTransport() error {
 			return fmt.Errorf("advertised address: %w", err)
 		}
 	}
-	muxer := newMuxer(h)
-	tcpOptions, err := tcpOptions(h.config.Proxy, muxer.proxied)
+	basic, err := h.assemble(func(bound []ma.Multiaddr) []ma.Multiaddr { return oneLocation(advertise, bound) })
 	if err != nil {
 		return err
 	}
-	carrier := libp2p.Transport(tcp.NewTCPTransport, tcpOptions...)
-	if h.config.Sockets != nil {
-		carrier = TransportOver(h.config.Sockets)
+	h.libp2p = basic
+	if err := h.addTCP(basic.Network().(*swarm.Swarm)); err != nil {
+		return err
 	}
-	resources, err := newResourceManager(h.config.TestNetwork)
-	if err != nil {
-		return fmt.Errorf("set connection limits: %w", err)
-	}
-	addresses, err := newLocations()
-	if err != nil {
-		return fmt.Errorf("make the store of addresses: %w", err)
-	}
-	h.libp2p, err = libp2p.New(
-		libp2p.Peerstore(addresses),
-		libp2p.Identity(h.config.Identity.key()),
-		libp2p.ListenAddrs(listen),
-		libp2p.AddrsFactory(func(bound []ma.Multiaddr) []ma.Multiaddr { return oneLocation(advertise, bound) }),
-		carrier,
-		libp2p.Security(fmt.Sprintf("/larchmont/%x/%s/noise", h.config.ChainID, h.config.Layer), h.newSecurity),
-		libp2p.Muxer(datagramMuxerID, datagramMuxer{muxer}),
-		libp2p.Muxer(yamux.ID, muxer),
-		libp2p.ResourceManager(resources),
-		libp2p.ConnectionManager(connmgr.NullConnMgr{}),
-		libp2p.ConnectionGater(gater{h.bans, h}),
-		libp2p.BandwidthReporter(&byteCounter{bytes: h.metrics.bytes}),
-		libp2p.SwarmOpts(swarm.WithDialTimeout(dialTimeout), swarm.WithDialTimeoutLocal(dialTimeout),
-			swarm.WithDialRanker(swarm.NoDelayDialRanker)),
-		// After 100 failed dials this would let one in 100 through, and a long cut would outlast itself by minutes.
-		libp2p.IPv6BlackHoleSuccessCounter(nil),
-		libp2p.DisableIdentifyAddressDiscovery(),
-		libp2p.DisableRelay(),
-		libp2p.DisableMetrics(),
-		libp2p.Ping(false),
-		libp2p.UserAgent("larchmont"),
-	)
-	if err != nil {
+	if err := basic.Network().Listen(listen); err != nil {
 		return fmt.Errorf("listen for peers on %s (if the port is taken, choose another): %w", h.config.Listen, err)
 	}
+	basic.Start()
 	locations := h.libp2p.Addrs()
 	if len(locations) == 0 {
 		return fmt.Errorf("found no address of this machine for %s; set one to advertise", h.config.Listen)
 	}
 	h.self = contact{id: h.libp2p.ID(), location: locations[0]}
 	return nil
+}
+
+// assemble builds a host from libp2p's parts. Its own constructor would link in QUIC and WebRTC, which no node uses.
+func (h *Host) assemble(publish basichost.AddrsFactory) (*basichost.BasicHost, error) {
+	resources, err := newResourceManager(h.config.TestNetwork)
+	if err != nil {
+		return nil, fmt.Errorf("set connection limits: %w", err)
+	}
+	addresses, err := newLocations()
+	if err != nil {
+		return nil, fmt.Errorf("make the store of addresses: %w", err)
+	}
+	id, key, events := h.config.Identity.PeerID(), h.config.Identity.key(), eventbus.NewBus()
+	if err := errors.Join(addresses.AddPrivKey(id, key), addresses.AddPubKey(id, key.GetPublic())); err != nil {
+		return nil, err
+	}
+	connections, err := swarm.NewSwarm(id, addresses, events,
+		swarm.WithResourceManager(resources), swarm.WithConnectionGater(gater{h.bans, h}),
+		swarm.WithMetrics(&byteCounter{bytes: h.metrics.bytes}),
+		swarm.WithDialTimeout(dialTimeout), swarm.WithDialTimeoutLocal(dialTimeout), swarm.WithDialRanker(swarm.NoDelayDialRanker),
+		// After 100 failed dials this would let one in 100 through, and a long cut would outlast itself by minutes.
+		swarm.WithIPv6BlackHoleSuccessCounter(nil),
+	)
+	if err != nil {
+		return nil, err
+	}
+	return basichost.NewHost(connections, &basichost.HostOpts{EventBus: events, AddrsFactory: publish, UserAgent: "larchmont"})
+}
+
+// addTCP gives a host its one transport: TCP, then Noise, then yamux, over datagrams too if the far end has them.
+func (h *Host) addTCP(connections *swarm.Swarm) error {
+	muxer, resources := newMuxer(h), connections.ResourceManager()
+	options, err := tcpOptions(h.config.Proxy, muxer.proxied)
+	if err != nil {
+		return err
+	}
+	muxers := []upgrader.StreamMuxer{{ID: datagramMuxerID, Muxer: datagramMuxer{muxer}}, {ID: yamux.ID, Muxer: muxer}}
+	secured, err := noise.New(h.protocol(fmt.Sprintf("%x/%s/noise", h.config.ChainID, h.config.Layer)), h.config.Identity.key(), muxers)
+	if err != nil {
+		return err
+	}
+	upgrades, err := upgrader.New([]sec.SecureTransport{&security{secured, h}}, muxers, nil, resources, gater{h.bans, h})
+	if err != nil {
+		return err
+	}
+	if h.config.Sockets != nil {
+		return connections.AddTransport(TransportOver(h.config.Sockets, upgrades, resources))
+	}
+	system, err := tcp.NewTCPTransport(upgrades, resources, nil, options...)
+	if err != nil {
+		return err
+	}
+	return connections.AddTransport(system)
 }
 
 // oneLocation picks the single address to publish. A loopback address beside a
@@ -116,9 +142,9 @@ func oneLocation(advertise ma.Multiaddr, bound []ma.Multiaddr) []ma.Multiaddr {
 	return bound[:min(1, len(bound))]
 }
 
-func tcpOptions(proxyAddress string, proxied *lru.Cache[string, ma.Multiaddr]) ([]any, error) {
+func tcpOptions(proxyAddress string, proxied *lru.Cache[string, ma.Multiaddr]) ([]tcp.Option, error) {
 	// Reusing the port would let two nodes bind the same one unnoticed.
-	options := []any{tcp.DisableReuseport(), tcp.WithConnectionTimeout(connectTimeout)}
+	options := []tcp.Option{tcp.DisableReuseport(), tcp.WithConnectionTimeout(connectTimeout)}
 	if proxyAddress == "" {
 		return options, nil
 	}
