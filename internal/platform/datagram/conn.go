@@ -76,6 +76,9 @@ func (e *Endpoint) Carry(conn net.Conn, link Link) *Conn {
 		receiver: receiver{readable: signal(), drained: signal()},
 		arrivals: rate.NewLimiter(arrivalsPerSecond, arrivalsPerSecond),
 	}
+	if c.holds = e.holds; c.isDialled() {
+		c.holds = newHolds()
+	}
 	e.linksMu.Lock()
 	e.links[c.in.name] = c
 	e.linksMu.Unlock()

@@ -49,8 +49,9 @@ type Endpoint struct {
 	relay     atomic.Pointer[netip.AddrPort] // The proxy's, while it has granted one.
 	alarm     alarm
 	probes    *rate.Limiter
-	lateAt    atomic.Int64 // When its own line last seemed to have a queue, as a time.Duration.
-	keptBytes atomic.Int64 // What its links hold in case it must be sent again.
+	holds     *rate.Limiter // Its callers share it.
+	lateAt    atomic.Int64  // When its own line last seemed to have a queue, as a time.Duration.
+	keptBytes atomic.Int64  // What its links hold in case it must be sent again.
 
 	linksMu sync.RWMutex // No link's lock is taken under it.
 	links   map[uint64]*Conn
@@ -77,6 +78,7 @@ func (o *outgoing) bytes() int {
 func New(config Config) *Endpoint {
 	e := &Endpoint{config: config, startedAt: time.Now().Add(-time.Hour), links: map[uint64]*Conn{}, queued: make(chan struct{}, 1)}
 	e.count, e.probes = newCounters(config.Metrics, e), rate.NewLimiter(probesPerSecond, probesPerSecond)
+	e.holds = newHolds()
 	return e
 }
 

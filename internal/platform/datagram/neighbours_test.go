@@ -22,11 +22,10 @@ func jitter() harm {
 	}
 }
 
-func TestOnlyAQueueOnTheHostsOwnLineKeepsItsOtherLinksFromBeingProtected(t *testing.T) {
+func TestPeersWhoseDatagramsAreOftenLateKeepNoOtherLinkFromBeingProtected(t *testing.T) {
 	for name, c := range map[string]struct {
 		callers, dialled int // How many of five each have jitter.
-		protected        bool
-	}{"none": {0, 0, true}, "a caller": {1, 0, true}, "all callers": {5, 0, true}, "a dialled peer": {0, 1, true}, "two": {0, 2, false}} {
+	}{"none": {0, 0}, "a caller": {1, 0}, "all callers": {5, 0}, "a dialled peer": {0, 1}, "three": {0, 3}} {
 		t.Run(name, func(t *testing.T) {
 			play(t, func(w *world) {
 				a, h := w.newHost(), w.newHost()
@@ -43,19 +42,39 @@ func TestOnlyAQueueOnTheHostsOwnLineKeepsItsOtherLinksFromBeingProtected(t *test
 					if i < c.callers || i >= 5 && i-5 < c.dialled {
 						other.do(jitter())
 					}
-					others = append(others, func() { w.talk(theirs, own, 100, 35*time.Second) })
+					others = append(others, func() { w.talk(theirs, own, 100, 72*time.Second) })
 				}
 				var talks sync.WaitGroup
 				defer talks.Wait()
 				for _, talk := range others {
 					talks.Go(talk)
 				}
-				time.Sleep(3 * time.Second)
+				time.Sleep(40 * time.Second)
 				w.loseOnTCP(0.05, a)
 				a.do(dropEvery(20))
 				slowest := slices.Max(w.talk(near, far, 3000, 30*time.Second)[200:])
-				if protected := a.Census().Protected > 0; protected != c.protected || protected && slowest > onTime {
+				if a.Census().Protected == 0 || slowest > onTime {
 					w.Errorf("after 10 s of loss a message took %v, and the census is %+v", slowest, a.Census())
+				}
+			})
+		})
+	}
+}
+
+func TestALossJustAfterAQueueOnAnotherLinkProtectsNothing(t *testing.T) {
+	for _, queued := range []bool{false, true} {
+		t.Run(fmt.Sprint(queued), func(t *testing.T) {
+			play(t, func(w *world) {
+				a, other, h := w.newHost(), w.newHost(), w.newHost()
+				near, far := w.connect(a, h)
+				theirs, own := w.connect(other, h)
+				if queued {
+					other.do(jitter())
+				}
+				w.talk(theirs, own, 100, 2*time.Second)
+				a.do(dropEvery(2))
+				if w.talk(near, far, 3000, 1500*time.Millisecond); (h.Census().Protected == 0) != queued {
+					w.Errorf("the census is %+v", h.Census())
 				}
 			})
 		})

@@ -3,6 +3,8 @@ package datagram
 import (
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 const (
@@ -34,20 +36,18 @@ const (
 	swampedLostMin = 10
 	// A queue or an overflow keeps both its ends on TCP for fullLasts. To try again soon would fill the line again before TCP has recovered.
 	fullLasts = 30 * time.Second
-	// No link begins to be protected within calmAfter of a late datagram of its own. Nor does any, if over one in
-	// lateShare of the dialled links had one: the queue is then probably on the host's line, and not on some peer's.
+	// No link begins to be protected within calmAfter of a late datagram on any, since the queue may be on the host's own line.
 	calmAfter = 3 * time.Second
-	lateShare = 4
+	// Each dialled link may hold the others back for so many milliseconds, and so may all callers between them.
+	holdMsMax, holdMsPerSecond = 9000, 50
 	// The least delay is raised by a millisecond every driftEvery, since clocks drift and routes change.
 	driftEvery = 2 * time.Second
 )
 
 // watch is what a [Conn] knows of its link's health.
 type watch struct {
-	// These are each a time.Duration. The endpoint reads them without the lock.
-	losesUntil, lateAt atomic.Int64
-
-	swamped                bool // The far end's last word. TCP then carries everything too.
+	losesUntil             atomic.Int64 // A time.Duration. The alarm reads it without the lock.
+	swamped                bool         // The far end's last word. TCP then carries everything too.
 	askedUntil, stuckUntil time.Duration
 	emittedAt              time.Duration
 	unprobed               int // The segments that TCP has taken since the last probe.
@@ -60,6 +60,8 @@ type watch struct {
 
 	leastDelayMs uint32 // With the difference of the two clocks in it.
 	driftedAt    time.Duration
+	lateAt       time.Duration
+	holds        *rate.Limiter
 	queuedSince  time.Duration
 	queuedCount  int
 	fullUntil    time.Duration // The far end is told until then.
@@ -126,17 +128,16 @@ func (c *Conn) followTCP(now time.Duration, brought uint64) {
 	}
 }
 
-// noteLate heeds only dialled links for the host as a whole, since anyone can call and misdate a datagram.
+// noteLate lets a link hold the others back only for so long, since the delay may be on its peer's line, or feigned.
 func (c *Conn) noteLate(now time.Duration) {
-	if now-time.Duration(c.lateAt.Load()) < tickEvery {
-		return
-	}
-	c.lateAt.Store(int64(now))
-	wasLate := func(other *Conn) bool { return now-time.Duration(other.lateAt.Load()) < calmAfter }
-	if c.isDialled() && c.endpoint.overOneIn(lateShare, wasLate) {
+	c.lateAt = now
+	longer := min(now-time.Duration(c.endpoint.lateAt.Load()), calmAfter)
+	if longer >= tickEvery && c.holds.AllowN(time.Now(), int(longer.Milliseconds())) {
 		c.endpoint.lateAt.Store(int64(now))
 	}
 }
+
+func newHolds() *rate.Limiter { return rate.NewLimiter(holdMsPerSecond, holdMsMax) }
 
 // remind asks for datagrams, if the link loses and the far end may not know.
 func (c *Conn) remind(now time.Duration) {
@@ -156,7 +157,7 @@ func (c *Conn) announce(now time.Duration) {
 
 // noteLoss is told of a gap in the datagrams, or else of a stall.
 func (c *Conn) noteLoss(now time.Duration, isGap bool) {
-	if !c.isProtected(now) && now-time.Duration(max(c.lateAt.Load(), c.endpoint.lateAt.Load())) < calmAfter {
+	if !c.isProtected(now) && now-max(c.lateAt, time.Duration(c.endpoint.lateAt.Load())) < calmAfter {
 		return // The line has just had a queue, which may have dropped the packet.
 	}
 	lasts := stallLasts
