@@ -22,10 +22,11 @@ func jitter() harm {
 	}
 }
 
-func TestPeersWhoseDatagramsAreOftenLateKeepNoOtherLinkFromBeingProtected(t *testing.T) {
+func TestOnlyAQueueOnTheHostsOwnLineKeepsItsOtherLinksUnprotectedForLong(t *testing.T) {
 	for name, c := range map[string]struct {
 		callers, dialled int // How many of five each have jitter.
-	}{"none": {0, 0}, "a caller": {1, 0}, "all callers": {5, 0}, "a dialled peer": {0, 1}, "three": {0, 3}} {
+		protected        bool
+	}{"none": {0, 0, true}, "a caller": {1, 0, true}, "all callers": {5, 0, true}, "a dialled peer": {0, 1, true}, "two": {0, 2, false}} {
 		t.Run(name, func(t *testing.T) {
 			play(t, func(w *world) {
 				a, h := w.newHost(), w.newHost()
@@ -53,7 +54,7 @@ func TestPeersWhoseDatagramsAreOftenLateKeepNoOtherLinkFromBeingProtected(t *tes
 				w.loseOnTCP(0.05, a)
 				a.do(dropEvery(20))
 				slowest := slices.Max(w.talk(near, far, 3000, 30*time.Second)[200:])
-				if a.Census().Protected == 0 || slowest > onTime {
+				if protected := a.Census().Protected > 0; protected != c.protected || protected && slowest > onTime {
 					w.Errorf("after 10 s of loss a message took %v, and the census is %+v", slowest, a.Census())
 				}
 			})

@@ -38,7 +38,9 @@ const (
 	fullLasts = 30 * time.Second
 	// No link begins to be protected within calmAfter of a late datagram on any, since the queue may be on the host's own line.
 	calmAfter = 3 * time.Second
-	// Each dialled link may hold the others back for so many milliseconds, and so may all callers between them.
+	// Unless over one in lateShare of the dialled links have lately been late, the delay may be a peer's, or feigned.
+	lateShare, lateWithin = 4, time.Minute
+	// Each dialled link may then hold the others back for only so many milliseconds, and so may all callers between them.
 	holdMsMax, holdMsPerSecond = 9000, 50
 	// The least delay is raised by a millisecond every driftEvery, since clocks drift and routes change.
 	driftEvery = 2 * time.Second
@@ -46,8 +48,9 @@ const (
 
 // watch is what a [Conn] knows of its link's health.
 type watch struct {
-	losesUntil             atomic.Int64 // A time.Duration. The alarm reads it without the lock.
-	swamped                bool         // The far end's last word. TCP then carries everything too.
+	losesUntil, lateAt atomic.Int64 // Each is a time.Duration. The endpoint reads them without the lock.
+
+	swamped                bool // The far end's last word. TCP then carries everything too.
 	askedUntil, stuckUntil time.Duration
 	emittedAt              time.Duration
 	unprobed               int // The segments that TCP has taken since the last probe.
@@ -60,7 +63,7 @@ type watch struct {
 
 	leastDelayMs uint32 // With the difference of the two clocks in it.
 	driftedAt    time.Duration
-	lateAt       time.Duration
+	blamedAt     time.Duration // When it last asked to hold the others back.
 	holds        *rate.Limiter
 	queuedSince  time.Duration
 	queuedCount  int
@@ -128,11 +131,15 @@ func (c *Conn) followTCP(now time.Duration, brought uint64) {
 	}
 }
 
-// noteLate lets a link hold the others back only for so long, since the delay may be on its peer's line, or feigned.
+// noteLate holds back the host's other links too.
 func (c *Conn) noteLate(now time.Duration) {
-	c.lateAt = now
+	c.lateAt.Store(int64(now))
 	longer := min(now-time.Duration(c.endpoint.lateAt.Load()), calmAfter)
-	if longer >= tickEvery && c.holds.AllowN(time.Now(), int(longer.Milliseconds())) {
+	if longer < tickEvery || now-c.blamedAt < tickEvery {
+		return
+	}
+	wasLate := func(other *Conn) bool { return now-time.Duration(other.lateAt.Load()) < lateWithin }
+	if c.blamedAt = now; c.endpoint.overOneIn(lateShare, wasLate) || c.holds.AllowN(time.Now(), int(longer.Milliseconds())) {
 		c.endpoint.lateAt.Store(int64(now))
 	}
 }
@@ -157,7 +164,7 @@ func (c *Conn) announce(now time.Duration) {
 
 // noteLoss is told of a gap in the datagrams, or else of a stall.
 func (c *Conn) noteLoss(now time.Duration, isGap bool) {
-	if !c.isProtected(now) && now-max(c.lateAt, time.Duration(c.endpoint.lateAt.Load())) < calmAfter {
+	if !c.isProtected(now) && now-time.Duration(max(c.lateAt.Load(), c.endpoint.lateAt.Load())) < calmAfter {
 		return // The line has just had a queue, which may have dropped the packet.
 	}
 	lasts := stallLasts
