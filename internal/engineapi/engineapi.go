@@ -1,8 +1,3 @@
-// Package engineapi is the only thing that the two layers share: the calls that the consensus layer
-// makes on its execution engine. docs/engine-api.md describes it for the writer of another engine.
-//
-// Every call is idempotent, so a caller that is unsure calls again. Four answers must never be
-// confused: [ledger.Valid], [ledger.Invalid], [ledger.Syncing], and an error. An error says nothing about any block.
 package engineapi
 
 import (
@@ -98,6 +93,9 @@ type ForkChoice struct {
 	// LeaseUntilMs is when the engine must stop calling Head the head. It replaces the last lease,
 	// so zero ends it at once, and it counts only if Head is Valid and Run is the engine's.
 	LeaseUntilMs uint64 `json:"lease_until_ms"`
+	// SupersededMs is when the consensus layer learned that a block after Head is final, or zero if it knows of none.
+	// An engine that lags could not tell by itself: to it, blocks that are always late look like a slow line.
+	SupersededMs uint64 `json:"superseded_ms,omitempty"`
 	// Run is that of the last [ForkChoiceStatus]. So a lease that was made before an engine started is void.
 	Run string `json:"run,omitempty"`
 	// EmptySlot is the slot of a beacon block that has no payload, and shows that validators had not handed off by
