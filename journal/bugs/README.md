@@ -634,3 +634,4 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [A final block could have no spare copy](a-final-block-had-no-spare-copy.md)
 - [A node that lagged served a stale head](a-lagging-node-served-a-stale-head.md)
 - [A node that missed blocks raised the suggested fee](a-node-that-missed-blocks-raised-the-fee.md)
+- [New blocks kept a survey open](new-blocks-kept-a-survey-open.md)

@@ -9,8 +9,8 @@ const (
 )
 
 // patience runs out unless the verified chain keeps growing fast. Each block buys a sixth of a slot, and
-// the network makes fewer than three in a slot. So a node that is really catching up keeps its patience,
-// and one that is only being handed each new block as it appears does not.
+// the network makes fewer than three in a slot, unless its links are very short. So a node that is really
+// catching up keeps its patience, and one that is only being handed each new block as it appears does not.
 type patience struct {
 	slotMs, untilMs, height uint64
 }
@@ -64,6 +64,9 @@ func (s *survey) review(nowMs, height uint64, t tally, selfSufficient bool) outc
 	}
 	heard := t.silent == 0 || s.heardByMs != 0 && nowMs > s.heardByMs
 	enough := t.level >= surveyAnswers || t.vouching > 0 || selfSufficient
+	if t.level > 0 && t.ahead == 0 {
+		s.patience.height = max(s.patience.height, height) // These are new blocks, so they buy nothing, however fast they come.
+	}
 	switch {
 	case heard && enough && t.level >= t.ahead:
 		s.outcome, s.endedMs = confirmed, nowMs

@@ -23,6 +23,8 @@ func TestWhenASurveyEnds(t *testing.T) {
 		"half of the peers boast":       {tally: tally{level: 4, ahead: 4}, want: confirmed},
 		"most are ahead, and stall":     {tally: tally{level: 3, ahead: 4}, want: timedOut, afterSlots: 9},
 		"each new block is dripped":     {tally: tally{ahead: 1}, blocksPerSlot: 3, want: timedOut, afterSlots: 17},
+		"level, while blocks come":      {tally: tally{level: 1}, blocksPerSlot: 3, want: timedOut, afterSlots: 9},
+		"level, at the quickest pace":   {tally: tally{level: 1}, blocksPerSlot: 8, want: timedOut, afterSlots: 9},
 		"the node is catching up":       {tally: tally{ahead: 1}, blocksPerSlot: 6, want: open, afterSlots: 1000},
 	} {
 		s, slots := survey{patience: newPatience(0, testSlotMs, 0)}, 0
