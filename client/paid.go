@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -18,9 +19,12 @@ const paymentsGrace = 250 * time.Millisecond
 // PaymentsOf returns the payments of a request so far, oldest first, as [Client.AwaitPayment] counts them. Ask before paying
 // a request that someone else may have paid. One with no reference has none.
 //
-// It is quick, because it asks every node's index. So each payment is proved, but an empty list is no proof: a payment may be
-// under way, or known only to a slow node. It fails if no node can list them, as before the handoff.
+// Each payment is proved. An empty list means that none is final, though one may be under way. It rests on no one node's
+// word, unless the nodes are trusted: either there are several, and every one goes back to the request's date and lists none,
+// or a [Client.Search] has proved it, which takes about 3 s. Otherwise the error is [ErrUnknown], and also [ErrHistoryMissing]
+// if the request is older than the nodes' history. Before the handoff it is [ErrNoFinality].
 func (c *Client) PaymentsOf(ctx context.Context, request string) ([]Payment, error) {
+	asked := time.Now()
 	if err := errors.Join(c.knowChain(ctx), c.renew(ctx)); err != nil {
 		return nil, err
 	}
@@ -28,12 +32,40 @@ func (c *Client) PaymentsOf(ctx context.Context, request string) ([]Payment, err
 	if err != nil || order.Reference == (ledger.Reference{}) {
 		return nil, err
 	}
-	return sale{Client: c, order: order}.payments(ctx)
+	s := sale{Client: c, order: order}
+	found, errs := s.payments(ctx)
+	if len(found) > 0 || s.allDeny(errs) {
+		return found, nil
+	}
+	handedOff := c.verifier != nil && c.verifier.HandedOff()
+	if !handedOff && c.BeforeHandoff(ctx) {
+		return nil, ErrNoFinality
+	}
+	paid, _, err := s.searchBlocks(ctx, asked)
+	switch {
+	case paid != nil:
+		return []Payment{*paid}, nil
+	case errors.Is(err, ErrNoFinality) && handedOff:
+		err = errors.New("a node says that the handoff is yet to come, though it is proved to be over")
+	case err == nil || errors.Is(err, ErrNoFinality):
+		return nil, err
+	}
+	return nil, fmt.Errorf("%w: %w", ErrUnknown, errors.Join(err, errors.Join(errs...)))
 }
 
-// payments adds all that the nodes list and prove to those that are known. Until some payment is known, a node that has
-// listed one has time to prove it, however soon another has listed none.
-func (s sale) payments(ctx context.Context, found ...Payment) ([]Payment, error) {
+// allDeny reports whether the nodes that listed no payment, and so have no error, are enough to say that there is none.
+// Any one may be the only honest node, so none may be missing.
+func (s sale) allDeny(errs []error) bool {
+	if s.trusting {
+		return slices.Contains(errs, nil)
+	}
+	upgraded := slices.DeleteFunc(slices.Clone(errs), func(err error) bool { return errors.Is(err, errLegacy) })
+	return len(upgraded) > 1 && errors.Join(upgraded...) == nil
+}
+
+// payments adds all that the nodes list and prove to those that are known, and returns each node's error too. Until some
+// payment is known, a node that has listed one has time to prove it, however soon another has listed none.
+func (s sale) payments(ctx context.Context, found ...Payment) ([]Payment, []error) {
 	proving, stopProving := context.WithTimeout(ctx, answerTimeout)
 	defer stopProving()
 	listing, stopListing := context.WithCancel(proving)
@@ -47,8 +79,10 @@ func (s sale) payments(ctx context.Context, found ...Payment) ([]Payment, error)
 				errs[i] = s.blame(i, err)
 			} else if len(found)+len(lists[i]) > 0 {
 				time.AfterFunc(paymentsGrace, stopProving)
-			} else {
+			} else if s.trusting {
 				time.AfterFunc(paymentsGrace, stopListing)
+			} else {
+				time.AfterFunc(hedgeDelay, stopListing) // A search can use that time, since it waits longer for its block.
 			}
 		})
 	}
@@ -58,13 +92,10 @@ func (s sale) payments(ctx context.Context, found ...Payment) ([]Payment, error)
 		again, seen[p.Receipt.ID] = seen[p.Receipt.ID], true
 		return again
 	})
-	if len(found) == 0 && !slices.Contains(errs, nil) {
-		return nil, errors.Join(errs...)
-	}
 	slices.SortStableFunc(found, func(a, b Payment) int {
 		return cmp.Or(cmp.Compare(a.Receipt.Block.Height, b.Receipt.Block.Height), cmp.Compare(a.index, b.index))
 	})
-	return found, nil
+	return found, errs
 }
 
 // listAt goes back through one node's list to the request's date. It returns the oldest first, and with an error what it had proved.
@@ -93,8 +124,22 @@ func (s sale) listAt(ctx, proving context.Context, i int, known []Payment) (foun
 			}
 			found = slices.Insert(found, 0, *paid)
 		}
-		if q.Cursor = page.NextCursor; !page.HasMore {
-			return found, nil
+		if q.Cursor = page.NextCursor; page.HasMore {
+			continue
+		} else if gap := page.HistoryMissing; gap != nil && gap.BelowHeight > 1 && len(known)+len(found) == 0 {
+			return nil, s.checkGoesBack(ctx, s.nodes[i], q.Since, gap.BelowHeight)
+		}
+		return found, nil
+	}
+}
+
+// checkGoesBack fails unless the oldest block that a node lists is from before a time.
+func (c *Client) checkGoesBack(ctx context.Context, node Node, since time.Time, oldest uint64) error {
+	if !since.IsZero() {
+		blocks, err := c.headersFrom(ctx, node, fmt.Sprintf("from=%d&limit=1", oldest))
+		if err != nil || len(blocks) > 0 && int64(blocks[0].Header.TimeMs) < since.UnixMilli() {
+			return err
 		}
 	}
+	return fmt.Errorf("it has no history below block %d", oldest)
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"slices"
 	"strings"
@@ -49,7 +50,7 @@ func TestARequestIsCalledPaidOnlyOnProof(t *testing.T) {
 	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
 		request := Order{Payee: shop, Amount: 500, Reference: invoice}.Request(v.Network.ChainID())
 		liar := receipted(0, paidAt(time.Now(), 500))
-		if all, err := v.connect(t, nil, liar, listed()).PaymentsOf(ctx, request); err != nil || len(all) > 0 {
+		if all, err := v.connect(t, nil, liar, listed()).PaymentsOf(ctx, request); !errors.Is(err, ErrUnknown) || len(all) > 0 {
 			t.Errorf("beside a liar: %+v, %v", all, err)
 		}
 		if _, err := v.connect(t, nil, refusing(rest.CodeSyncing)).PaymentsOf(ctx, request); !hasCode(err, rest.CodeSyncing) {

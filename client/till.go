@@ -39,10 +39,12 @@ func (c *Client) NewRequest(ctx context.Context, order Order) (string, error) {
 			return "", err
 		}
 	}
-	if order.Reference == (ledger.Reference{}) {
+	isNew := order.Reference == ledger.Reference{}
+	if isNew {
 		_, _ = rand.Read(order.Reference[:]) // It cannot fail.
 	}
-	if order.Lifetime != 0 || !order.Expires.IsZero() {
+	// A date tells a payer how far back to look. A reference that was given may have been paid before, for this very sale.
+	if isNew || order.Lifetime != 0 || !order.Expires.IsZero() {
 		now := c.Now(ctx)
 		order.Issued = c.reached(ctx, now.Add(-issuedEarly)).Add(issuedEarly)
 		if order.Lifetime != 0 {
@@ -271,25 +273,31 @@ func (s sale) closeBooks(ctx context.Context) (*Payment, error) {
 		return nil, err
 	}
 	s.clock.advance(end.TimeMs)
-	var short []string
+	paid, short, err := s.searchBlocks(ctx, time.Now())
+	if paid != nil || err != nil {
+		return paid, err
+	} else if len(short) == 0 {
+		return nil, fmt.Errorf("%w unpaid", ErrRequestExpired)
+	}
+	return nil, fmt.Errorf("%w, and %s", ErrRequestExpired, strings.Join(short, "\nand "))
+}
+
+// searchBlocks returns the request's first payment, or proves that none was final when it was asked, and then describes
+// the transfers that paid too little.
+func (s sale) searchBlocks(ctx context.Context, asked time.Time) (_ *Payment, short []string, _ error) {
 	for q := s.query(searchLimitMax); ; {
-		entries, err := s.Search(ctx, q)
+		entries, err := s.search(ctx, q, asked)
 		for _, entry := range entries {
 			if got := s.received(&entry); got >= max(s.order.Amount, 1) {
-				return first(ctx, s.Client, func(ctx context.Context, node Node) (*Payment, error) { return s.prove(ctx, node, &entry) })
+				paid, err := first(ctx, s.Client, func(ctx context.Context, node Node) (*Payment, error) { return s.prove(ctx, node, &entry) })
+				return paid, nil, err
 			} else if got > 0 {
 				short = append(short, fmt.Sprintf("transfer %s paid only %s of %s; refund that", entry.ID, got, s.order.Amount))
 			}
 			q.Cursor = entry.Cursor
 		}
-		if err != nil {
-			return nil, err
-		} else if len(entries) < q.Limit {
-			break
+		if err != nil || len(entries) < q.Limit {
+			return nil, short, err
 		}
 	}
-	if len(short) == 0 {
-		return nil, fmt.Errorf("%w unpaid", ErrRequestExpired)
-	}
-	return nil, fmt.Errorf("%w, and %s", ErrRequestExpired, strings.Join(short, "\nand "))
 }

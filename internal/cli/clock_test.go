@@ -34,6 +34,8 @@ func enterSkewed(t *testing.T, ahead time.Duration) (chainID wire.Hash, sent *at
 		case r.URL.Path == "/v1/ledger":
 			block := ledger.Block{Header: ledger.Header{Height: 9, TimeMs: nowMs, Version: ledger.NewestVersion}}
 			_, _ = w.Write(wire.MustMarshal(&rest.Run{Blocks: []ledger.Block{block}}))
+		case strings.HasSuffix(r.URL.Path, ledger.Address{1}.String()+"/transfers"):
+			_ = json.NewEncoder(w).Encode(rest.Feed{})
 		case json.NewDecoder(r.Body).Decode(&transfer) != nil:
 			w.WriteHeader(http.StatusNotFound)
 			_ = json.NewEncoder(w).Encode(rest.NewProblem(rest.CodeUnknownTransfer, ""))

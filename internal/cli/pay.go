@@ -50,6 +50,8 @@ type payment struct {
 	// due is the date of a bill under a grant, and subscribes the consent to a request's grant.
 	due        time.Time
 	subscribes bool
+	// acceptsTerms is the consent to a request's splits or hold, and knownUnpaid the payer's word that nobody has paid it.
+	acceptsTerms, knownUnpaid bool
 
 	// isForStake says that it is a deposit or an exit.
 	isForStake bool
@@ -96,6 +98,10 @@ func payCommand() *cobra.Command {
 		return err
 	})
 	flags.BoolVar(&p.subscribes, "subscribe", false, "agree to the subscription that a request asks for")
+	flags.BoolVar(&p.acceptsTerms, "accept", false, "agree to the splits or the hold that a request asks for")
+	// This lets an old or undated request be paid where no node goes back far enough. It is off because the request may have
+	// been paid. Turn it on for one that you know to be open (journal/a-request-paid-twice.md).
+	flags.BoolVar(&p.knownUnpaid, "unpaid", false, "you are sure that nobody has paid the request, so pay it even if the nodes cannot show that")
 	cmd.MarkFlagsMutuallyExclusive("start", "lifetime")
 	cmd.MarkFlagsOneRequired("key", "save")
 	for _, flag := range []string{"to", "memo"} {
@@ -313,12 +319,15 @@ func (p *payment) signNew(cmd *cobra.Command, in intent, sign orderSigner) (ledg
 }
 
 // paymentOfRequest refuses a request that someone has paid. If that was this very payment, made from another machine, it
-// returns that transfer. It is a courtesy and no guarantee: where no node can list payments, the request is paid.
+// returns that transfer. Before the handoff no payment is final, so there is none to find.
 func (p *payment) paymentOfRequest(ctx context.Context, in intent) (*ledger.Transfer, error) {
 	if p.request == "" || p.nodes == nil {
 		return nil, nil
 	}
-	found, _ := p.nodes.PaymentsOf(ctx, p.request)
+	found, err := p.askWhetherPaid(ctx)
+	if err != nil {
+		return nil, err
+	}
 	for _, payment := range found {
 		if t := &payment.Receipt.Transfer; in.describes(t) && (t.Bundle != nil || t.Payer == in.payer) { // A bundle's steps name who pays.
 			p.resumed = true
@@ -330,6 +339,30 @@ func (p *payment) paymentOfRequest(ctx context.Context, in intent) (*ledger.Tran
 			found[0].Receipt.ID, found[0].Receipt.Transfer.Payer)
 	}
 	return nil, nil
+}
+
+// askWhetherPaid tries until the timeout, unless the nodes lack the history.
+func (p *payment) askWhetherPaid(ctx context.Context) (found []client.Payment, why error) {
+	ctx, cancel := context.WithTimeout(ctx, p.timeout)
+	defer cancel()
+	for ctx.Err() == nil && !errors.Is(why, client.ErrHistoryMissing) {
+		found, err := p.nodes.PaymentsOf(ctx, p.request)
+		if err == nil || errors.Is(err, client.ErrNoFinality) || errors.Is(err, client.ErrUnknown) && p.knownUnpaid {
+			return found, nil
+		} else if why == nil || ctx.Err() == nil {
+			why = err
+		}
+		if canProveNothing(err) || errors.Is(err, receipt.ErrNoValidators) {
+			return nil, nil // Signing refuses, and says what to do.
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(time.Second):
+		}
+	}
+	return nil, exitError{exitNotKnown, fmt.Errorf("nothing was sent, since the nodes cannot show whether this request is paid already: %w\n"+
+		"Run the same command again, with nodes that are up and go back to the request's date, or ask the payee for a new request. "+
+		"If you are sure that nobody has paid it, add --unpaid", cmp.Or(why, ctx.Err()))}
 }
 
 // nodeIsBefore reports whether a node's clock has yet to reach a time. That is only its word.
@@ -378,17 +411,16 @@ func (p *payment) readRequest(cmd *cobra.Command, chainID wire.Hash) error {
 		return fmt.Errorf("the request is for %s, so leave out --amount", describeCost(asked))
 	case asked.Grant != nil && !p.subscribes:
 		return fmt.Errorf("nothing was sent, since the request is for %s now and a subscription: %s. To agree, add --subscribe", describeCost(asked), describeGrant(asked.Grant))
+	case len(asked.Splits) > 0 && asked.Grant == nil && !p.acceptsTerms: // The refusal above names the splits too.
+		return fmt.Errorf("nothing was sent, since the request is for %s. To agree, add --accept", describeCost(asked))
+	case !asked.HoldUntil.IsZero() && !p.acceptsTerms:
+		return fmt.Errorf("nothing was sent, since the request is to hold %s until %s, and its payee can take any of it until then. To agree, add --accept",
+			describeCost(asked), asked.HoldUntil.Format(time.RFC3339))
 	case asked.Label != "":
 		logger(cmd).Info("the request names its payee", "label", asked.Label, "payee", asked.Payee.String())
 	}
 	p.order.Payee, p.order.Memo, p.order.Expires, p.order.Grant = asked.Payee, asked.Memo, asked.Expires, asked.Grant
 	p.order.HoldUntil, p.order.Splits = asked.HoldUntil, asked.Splits
-	if !asked.HoldUntil.IsZero() {
-		logger(cmd).Info("the request is for a hold", "until", asked.HoldUntil.Format(time.RFC3339))
-	}
-	for _, split := range asked.Splits {
-		logger(cmd).Info("the request also pays", "payee", split.Payee.String(), "amount", split.Amount)
-	}
 	p.order.Reference = cmp.Or(asked.Reference, p.order.Reference)
 	p.order.Amount = cmp.Or(asked.Amount, p.order.Amount)
 	if p.order.Reference == (ledger.Reference{}) {

@@ -93,3 +93,33 @@ func TestWhatAPayerIsAskedToAgreeToIncludesTheSplits(t *testing.T) {
 		}
 	}
 }
+
+func TestASplitOrAHoldIsPaidOnlyWithConsent(t *testing.T) {
+	node, _ := enterTill(t)
+	for i, bill := range []client.Order{
+		{Reference: ledger.Reference{1}, Splits: []client.Split{{Payee: ledger.Address{2}, Amount: 987654}}},
+		{Reference: ledger.Reference{2}, HoldUntil: time.Now().Add(time.Hour)},
+	} {
+		payBill(t, node, bill, "", 1, i)
+		payBill(t, node, bill, " --subscribe", 1, i)
+		payBill(t, node, bill, " --accept", 0, i+1)
+	}
+}
+
+func TestARequestThatMayBePaidAlreadyIsPaidOnlyOnThePayersWord(t *testing.T) {
+	node, _ := enterTill(t)
+	pruned := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case r.URL.Path == "/v1/status":
+			_ = json.NewEncoder(w).Encode(rest.Status{ChainID: node.chainID, Rules: rest.RulesUpgraded, Phase: rest.PhaseStaked})
+		case strings.HasPrefix(r.URL.Path, "/v1/accounts/"):
+			_ = json.NewEncoder(w).Encode(rest.Feed{HistoryMissing: &rest.HistoryGap{BelowHeight: 100}})
+		default:
+			node.ServeHTTP(w, r)
+		}
+	}))
+	defer pruned.Close()
+	bill := client.Order{Reference: ledger.Reference{1}}
+	payBill(t, node, bill, " --timeout 1s --node "+pruned.URL, exitNotKnown, 0)
+	payBill(t, node, bill, " --unpaid --node "+pruned.URL, 0, 1)
+}

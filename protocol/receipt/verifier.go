@@ -141,6 +141,14 @@ func (v *Verifier) checkVersion() error {
 	return nil
 }
 
+// HandedOff reports whether this verifier, or the checkpoint that it began from, has proved that the handoff is over.
+// It can tell only if the beacon genesis names a version of the rules.
+func (v *Verifier) HandedOff() bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.handedOff
+}
+
 // MinFee returns the least fee under the newest rules that the verifier has proof of. It calls no node. The
 // minimum has only ever fallen, so a verifier that is behind names one that is still enough.
 func (v *Verifier) MinFee() ledger.Amount {

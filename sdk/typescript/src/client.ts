@@ -406,9 +406,10 @@ export class Client {
     ensureRoomForSalt(memoOf(sale));
     if (!this.#nodes.chainId) await this.status(signal);
     await this.#checkValidators(signal);
-    if (!lifetimeMs && !sale.expiresMs) return this.request({ ...sale, reference });
+    // A date tells a payer how far back to look. A reference that was given may have been paid before, for this very sale.
+    if (sale.reference && !lifetimeMs && !sale.expiresMs) return this.request({ ...sale, reference });
     const nowMs = await this.now(signal);
-    const issuedMs = (await this.#clock.reached(nowMs - ISSUED_EARLY_MS, signal)) + ISSUED_EARLY_MS;
+    const issuedMs = Math.max(0, (await this.#clock.reached(nowMs - ISSUED_EARLY_MS, signal)) + ISSUED_EARLY_MS);
     const expiresMs = lifetimeMs ? nowMs + Math.ceil(lifetimeMs) : sale.expiresMs;
     return this.request({ ...sale, reference, issuedMs, expiresMs });
   }
@@ -429,8 +430,9 @@ export class Client {
    * Returns the payments of a request so far, oldest first, as {@link awaitPayment} counts them. Ask before paying a request
    * that someone else may have paid. One with no reference has none.
    *
-   * It is quick, because it asks every node's index. So each payment is proved, but an empty list is no proof: a payment may
-   * be under way, or known only to a slow node. It throws if no node can list them, as before the handoff.
+   * Each payment is proved. An empty list means that none is final, though one may be under way. It rests on no one node's word,
+   * unless the nodes are trusted: either there are several, and every one goes back to the request's date and lists none, or a
+   * {@link search} has proved it, which takes about 3 s. Otherwise it throws as that does, and so also before the handoff.
    */
   async paymentsOf(request: string, signal?: AbortSignal): Promise<Payment[]> {
     await this.#ready(signal);

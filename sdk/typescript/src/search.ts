@@ -5,7 +5,7 @@ import { fromHex } from "./bytes.js";
 import { CutShortError, ensure, hasCode, HistoryMissingError, NotWholeError, UnavailableError } from "./errors.js";
 import { Feed, spanOf } from "./entries.js";
 import { emptySpan, type Span } from "./extract.js";
-import { FRESH_WAIT_MS, freshEnd, lastBefore, type Chain } from "./fresh.js";
+import { FRESH_WAIT_MS, freshEnd, lastBefore, stopwatch, type Chain } from "./fresh.js";
 import type { Node } from "./node.js";
 import type { Nodes } from "./nodes.js";
 import type { Verifier } from "./receipt/verifier.js";
@@ -105,10 +105,15 @@ export async function lookup(
  * No later block can change a full list of the oldest. So that is read from what is final already, while a fresh block
  * is awaited, and waits for that only if it is short.
  */
-export async function search(chain: Chain, account: string, options: SearchOptions): Promise<FeedEntry[]> {
+export async function search(
+  chain: Chain,
+  account: string,
+  options: SearchOptions,
+  passedMs = stopwatch(),
+): Promise<FeedEntry[]> {
   const list = new List(account, options);
   const calls = new Deadline(Infinity, options.signal);
-  const end = freshEnd(chain, calls.signal);
+  const end = freshEnd(chain, calls.signal, passedMs);
   try {
     if (chain.verifier && !list.newest && options.cursor !== "now") {
       const known = await Promise.any([end, recentEnd(chain, calls.signal)]).catch(() => end);

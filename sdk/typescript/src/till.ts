@@ -2,12 +2,21 @@
 // Only "expired" needs a list that is proved whole.
 import type { Feed, FeedEntry, Receipt } from "./api.js";
 import type { ProvedClock } from "./clock.js";
-import { HistoryMissingError, LegacyNodeError, NoValidatorsError, UnavailableError, type Failure } from "./errors.js";
-import { freshEnd, type Chain } from "./fresh.js";
+import {
+  ensure,
+  HistoryMissingError,
+  LegacyNodeError,
+  NoValidatorsError,
+  UnavailableError,
+  type Failure,
+} from "./errors.js";
+import { freshEnd, stopwatch, type Chain } from "./fresh.js";
 import { ANSWER_TIMEOUT_MS, type Node } from "./node.js";
+import { HEDGE_DELAY_MS } from "./nodes.js";
 import { backOffMs } from "./overload.js";
 import type { PaymentRequest } from "./request.js";
 import { paidTowards } from "./request-terms.js";
+import { fetchHeader } from "./run.js";
 import { search } from "./search.js";
 import { Deadline, pause, RETRY_PAUSE_MS } from "./time.js";
 
@@ -86,8 +95,15 @@ export async function awaitPayment(
   }
 }
 
-export async function paymentsOf(chain: Chain, request: PaymentRequest, signal = new AbortController().signal) {
-  return request.reference ? new Sale(chain, request, signal).payments([]) : [];
+/** Says that there is none only if every node does, or a search proves it. */
+export async function paymentsOf(given: Chain, request: PaymentRequest, signal = new AbortController().signal) {
+  if (!request.reference) return [];
+  const chain = { ...given, maxAgeMs: 0 }; // An age that suits a display must not hide a payment.
+  const [sale, passedMs] = [new Sale(chain, request, signal), stopwatch()];
+  const found = await sale.payments([]);
+  if (found.length > 0 || sale.allDeny) return found;
+  const outcome = await sale.searchBlocks(passedMs);
+  return outcome.status === "paid" ? [{ amount: outcome.amount, receipt: outcome.receipt }] : [];
 }
 
 class Sale {
@@ -99,6 +115,8 @@ class Sale {
   readonly #since: Date | undefined;
   /** The place in its block of each payment that was proved, by its id. */
   readonly #places = new Map<string, number>();
+  /** How each node's listing of the payments ended. */
+  #answers: PromiseSettledResult<void>[] = [];
 
   constructor(
     readonly chain: Chain,
@@ -149,7 +167,7 @@ class Sale {
       // The search must reach the expiry, even if it accepts an aged block, or our clock is slow and a liar plays along.
       const { timeMs } = await freshEnd(this.chain, this.signal);
       clock.advance(timeMs);
-      return timeMs > expiresMs + this.chain.maxAgeMs + 1000 ? this.#closeBooks().catch(giveUp) : undefined;
+      return timeMs > expiresMs + this.chain.maxAgeMs + 1000 ? this.searchBlocks().catch(giveUp) : undefined;
     };
     let misses = 0;
     const giveUp = (error: unknown): RequestOutcome => {
@@ -161,29 +179,40 @@ class Sale {
     return this.#repeat("the chain", attempt, () => 1000);
   }
 
-  /** Adds all that the nodes list and prove to the payments that are known. It throws if there is none, and no node could tell. */
+  /** Adds all that the nodes list and prove to the payments that are known. */
   async payments(known: Payment[]): Promise<Payment[]> {
     const [calls, { all }] = [new Deadline(ANSWER_TIMEOUT_MS, this.signal), this.chain.nodes];
     // Until some payment is known, a node that has listed one has time to prove it, however soon another has listed none.
     const proofs = new Deadline(ANSWER_TIMEOUT_MS, this.signal);
     const lists = all.map((): Payment[] => []);
-    const failures: Failure[] = [];
     let [heard, paid] = [false, false];
     const hear = async (node: Node, i: number) => {
       await this.#listAt(node, known, lists[i]!, calls.signal, proofs.signal);
-      if (!heard) calls.reset(LIST_GRACE_MS);
+      // A search can use the longer time, since it waits longer still for its block.
+      if (!heard) calls.reset(this.chain.verifier ? HEDGE_DELAY_MS : LIST_GRACE_MS);
       heard = true;
       if (paid || known.length + lists[i]!.length === 0) return;
-      proofs.reset(LIST_GRACE_MS);
+      for (const deadline of [calls, proofs]) deadline.reset(LIST_GRACE_MS);
       paid = true;
     };
-    await Promise.all(all.map((node, i) => hear(node, i).catch((error) => failures.push({ url: node.url, error }))));
+    this.#answers = await Promise.allSettled(all.map(hear));
     calls.end();
     proofs.end();
     const found = [...new Map([...lists.flat(), ...known].map((each) => [each.receipt.id, each])).values()];
-    if (found.length === 0 && !heard) throw new UnavailableError(failures);
     const place = ({ receipt }: Payment) => this.#places.get(receipt.id) ?? 0;
     return found.sort((a, b) => a.receipt.block.height - b.receipt.block.height || place(a) - place(b));
+  }
+
+  /**
+   * Whether enough nodes have given whole lists to say, if those were empty, that there is no payment. Any one may be the
+   * only honest node, so none may be missing.
+   */
+  get allDeny(): boolean {
+    const upgraded = this.#answers.filter(
+      (answer) => !("reason" in answer && answer.reason instanceof LegacyNodeError),
+    );
+    const whole = upgraded.filter(({ status }) => status === "fulfilled").length;
+    return this.chain.verifier ? whole > 1 && whole === upgraded.length : whole > 0;
   }
 
   /** Goes back through one node's list to the request's date, and fills `found` oldest first. */
@@ -198,8 +227,13 @@ class Sale {
           known.find(({ receipt }) => receipt.id === entry.id) ?? (await this.#prove(node, entry, proving)),
         );
       }
-      if (!page.has_more) return;
       cursor = page.next_cursor;
+      if (page.has_more) continue;
+      const oldest = page.history_missing?.below_height ?? 1;
+      if (oldest <= 1 || known.length + found.length > 0) return;
+      // The list is only its word, so its date may be too.
+      const block = this.#since && (await fetchHeader(node, undefined, oldest, signal));
+      return ensure(block && block.timeMs < this.#since.getTime(), `it has no history below block ${oldest}`);
     }
   }
 
@@ -225,11 +259,17 @@ class Sale {
     }
   }
 
-  async #closeBooks(): Promise<RequestOutcome> {
+  /** Finds the first payment, or proves that none was final when the stopwatch was started, which is then `expired`. */
+  async searchBlocks(passedMs = stopwatch()): Promise<RequestOutcome> {
     const [{ payee, reference }, { signal }, short] = [this.request, this, [] as FeedEntry[]];
     const since = this.#since;
     for (let cursor: string | undefined; ;) {
-      const entries = await search(this.chain, payee, { reference, since, cursor, limit: SEARCH_LIMIT, signal });
+      const entries = await search(
+        this.chain,
+        payee,
+        { reference, since, cursor, limit: SEARCH_LIMIT, signal },
+        passedMs,
+      );
       const paid = entries.find((entry) => this.#received(entry) >= this.#price);
       if (paid)
         return { status: "paid", ...(await this.chain.nodes.any((node) => this.#prove(node, paid, signal), signal)) };

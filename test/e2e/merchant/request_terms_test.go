@@ -23,8 +23,10 @@ func (w *world) requestedSteps(t *testing.T) {
 	if !strings.HasPrefix(split, "https://pay.example/#larchmont:") {
 		t.Fatalf("the link is %s", split)
 	}
+	guest.does(t, 1, "pay", "--request", split)
+	guest.does(t, 1, "pay", "--request", hold)
 	for _, link := range []string{split, hold, split, hold} {
-		guest.does(t, 0, "pay", "--request", link)
+		guest.does(t, 0, "pay", "--request", link, "--accept")
 	}
 	w.run(t, 0, "request", "wait", split)
 	hotel.does(t, 0, "hold", "capture", field(t, w.run(t, 0, "request", "wait", hold), "id"), "--amount=300")

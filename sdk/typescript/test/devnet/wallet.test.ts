@@ -250,6 +250,42 @@ describe("the wallet", { concurrency: 3 }, () => {
     assert.deepEqual(await Promise.all([lost.address, address].map(town.balance)), ["0", left]);
   });
 
+  test("a request is not paid again because a node hides or has pruned its payment", limit, async (t) => {
+    const [{ page }, payee] = [await customer(t), nobody()];
+    const [paid, open] = [await town.link({ payee, amount: 7n }), await town.link({ payee, amount: 8n })];
+    await town.client.pay(town.bank, paid, { timeoutMs: PATIENCE_MS });
+    const headers = { "Access-Control-Allow-Origin": "*" };
+    const isList = ({ searchParams }: URL) => searchParams.has("reference");
+
+    // One node hides it, and the other never answers.
+    const isFirst = (url: string) => new URL(url).port === new URL(town.nodes[0]!).port;
+    await page.route(isList, async (route) => {
+      if (isFirst(route.request().url())) await route.fulfill({ json: { transfers: [] }, headers });
+    });
+    await page.goto(paid);
+    await sees(page, "Already paid by someone else");
+    await page.goto(open);
+    await press(page, "Pay 0.08 DEV");
+    await sees(page, "Paid");
+
+    // Both have pruned it, so only the payer can know.
+    const oldest = await town.client.provedHeight();
+    const isOld = ({ pathname, searchParams }: URL) =>
+      pathname === "/v1/ledger" && Number(searchParams.get("from")) < oldest;
+    const json = { transfers: [], history_missing: { below_height: oldest }, block: { height: oldest } };
+    await page.route(isList, (route) => route.fulfill({ json, headers }));
+    await page.route(isOld, (route) => route.fulfill({ status: 410, json: { code: "history_unavailable" }, headers }));
+    await page.goto(paid);
+    await sees(page, "This may be paid already");
+    await picture(page, "cannot-tell");
+    await page.goto(`${wallet}#${town.client.request({ payee, amount: 9n, reference: "09".repeat(16) })}`);
+    await sees(page, "This may be paid already");
+    await page.getByRole("checkbox").check();
+    for (const name of ["Go on to pay it", "Pay 0.09 DEV"]) await press(page, name);
+    await sees(page, "Paid");
+    assert.equal(await town.balance(payee), "24");
+  });
+
   test("a hostile link or node has nothing signed, and none of its words run", limit, async (t) => {
     const [{ page, address }, payee] = [await customer(t), nobody()];
     const markup = `<img src=x onerror="document.title='ran'">`;

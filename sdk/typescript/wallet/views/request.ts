@@ -3,6 +3,7 @@ import {
   accept,
   encodeAddress,
   formatRequest,
+  NotWholeError,
   paidTowards,
   parseRequest,
   type Grant,
@@ -13,7 +14,24 @@ import { savedOf, type Saved } from "../payments.js";
 import type { Site } from "../site.js";
 import { day, endOf, memoText, moment, money, period, readMoney, short } from "../words.js";
 import { propose } from "./confirm.js";
-import { address, avatar, badge, card, field, labelsOf, line, note, payeeOf, problem, quoted, row } from "./parts.js";
+import {
+  address,
+  avatar,
+  badge,
+  button,
+  card,
+  field,
+  form,
+  goHome,
+  labelsOf,
+  line,
+  note,
+  page,
+  payeeOf,
+  problem,
+  quoted,
+  row,
+} from "./parts.js";
 import type { Visit } from "./parts.js";
 import { paymentPage } from "./payment.js";
 
@@ -53,7 +71,7 @@ export function requestSummary(site: Site, text: string): HTMLElement {
   return card(row(avatar(payee, label), quoted(label ?? short(payee)), asks));
 }
 
-export async function requestPage(visit: Visit, text: string): Promise<void> {
+export async function requestPage(visit: Visit, text: string, knownUnpaid = false): Promise<void> {
   const { account, network, payments, chainId } = visit;
   const request = read(visit, text);
   const { payee, reference, label, memo, grant, holdUntilMs } = request;
@@ -90,7 +108,7 @@ export async function requestPage(visit: Visit, text: string): Promise<void> {
     cost,
     draft: orderFor(cost === undefined ? 1n : request.amount),
     complete: cost === undefined ? complete : undefined,
-    settledElsewhere: () => isOver(visit, request, text),
+    settledElsewhere: () => isOver(visit, request, text, knownUnpaid),
     remark: ({ transfer }) =>
       !!reference &&
       paidTowards(request, transfer) < (cost === undefined ? 1n : BigInt(request.amount)) &&
@@ -151,13 +169,30 @@ function holdTerms(untilMs: number): HTMLElement {
   return card(row(badge("lock"), `Held until ${moment(untilMs)}`, detail));
 }
 
-/** It throws if no node can tell whether the request is paid, and then nothing is signed. */
-async function isOver(visit: Visit, request: PaymentRequest, text: string): Promise<boolean> {
+/** It throws if the nodes are away, and then nothing is signed. */
+async function isOver(visit: Visit, request: PaymentRequest, text: string, knownUnpaid: boolean): Promise<boolean> {
   const { client, signal } = visit;
-  const [[first], nowMs] = await Promise.all([client.paymentsOf(text, signal), client.now(signal)]);
-  if (first) void paymentPage(visit, { ...savedOf(first.receipt), label: request.label }, { earlier: true });
-  else if (nowMs >= Math.min(request.expiresMs ?? Infinity, request.holdUntilMs ?? Infinity))
-    visit.show(problem("This request has expired", "Nothing was paid. Ask for a new one."));
+  const ask = async () => (knownUnpaid ? [] : await client.paymentsOf(text, signal));
+  const tooOld = (error: unknown) => (error instanceof NotWholeError ? undefined : Promise.reject(error));
+  const [found, nowMs] = await Promise.all([ask().catch(tooOld), client.now(signal)]);
+  const expired = nowMs >= Math.min(request.expiresMs ?? Infinity, request.holdUntilMs ?? Infinity);
+  if (found?.[0]) void paymentPage(visit, { ...savedOf(found[0].receipt), label: request.label }, { earlier: true });
+  else if (expired) visit.show(problem("This request has expired", "Nothing was paid just now. Ask for a new one."));
+  else if (!found) visit.show(cannotTell(visit, text));
   else return false;
   return true;
+}
+
+/** Waiting may never help, since most nodes keep only a week. But the payer may know. */
+function cannotTell(visit: Visit, text: string): HTMLElement {
+  const why = "The network cannot show whether it was, so nothing was sent. Ask for a new link, or try again later.";
+  const hero = h("div", "hero", badge("alert", "large bad"), h("h1", "", "This may be paid already"), h("p", "", why));
+  const sure = h(
+    "label",
+    "check",
+    h("input", { type: "checkbox", required: true }),
+    "I am sure that nobody has paid it",
+  );
+  const [goOn, leave] = [h("button", "", "Go on to pay it"), button("primary", () => goHome(visit), "Go to my wallet")];
+  return page(form(goOn, () => requestPage(visit, text, true), [hero, sure], leave));
 }
