@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 
 	"github.com/larchmont-pay/larchmont/internal/sheet"
@@ -139,9 +138,11 @@ func (c *camtWriter) entry(m *rest.Movement) camtEntry {
 	} else if m.Counterparty != nil {
 		details.Parties = &camtParties{Debtor: camtAccountOf(*m.Counterparty)}
 	}
-	for line := range slices.Chunk([]rune(describe(m.Sale, sheet.Text(m.Memo))), camtLineMax) {
+	for text := describe(m.Sale, sheet.Text(m.Memo)); text != ""; {
+		line := fmt.Sprintf("%.*s", camtLineMax, text)
 		details.Remittance = cmp.Or(details.Remittance, new(camtRemittance))
-		details.Remittance.Lines = append(details.Remittance.Lines, string(line))
+		details.Remittance.Lines = append(details.Remittance.Lines, line)
+		text = sheet.Text([]byte(text[len(line):])) // An importer may give each line its own cell.
 	}
 	return entry
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/xml"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -45,6 +46,16 @@ func TestACamtStatementOpensWhenItsPeriodDoes(t *testing.T) {
 	var text strings.Builder
 	if err != nil || s.WriteCamt(&text, newYork) != nil || strings.Count(text.String(), "19:00:01.500-05:00") != 2 {
 		t.Errorf("%v\n%s", err, &text)
+	}
+}
+
+func TestNoLineOfALongMemoBeginsLikeAFormula(t *testing.T) {
+	for tail, want := range map[string]string{"=1+1": "'=1+1", " @a;-b": " '@a;'-b", "a=b": "a=b"} {
+		head := strings.Repeat("x", camtLineMax-1) + "ü"
+		entry := (&camtWriter{Locale: newYork}).entry(&rest.Movement{Memo: []byte(head + tail)})
+		if got := entry.Details.Remittance.Lines; !slices.Equal(got, []string{head, want}) {
+			t.Errorf("a memo that ends in %q has the lines %q", tail, got)
+		}
 	}
 }
 
