@@ -41,8 +41,9 @@ func fresh[Answer any](
 	var early atomic.Bool
 	ourMs, began, written := c.now().UnixMilli()-passedMs(asked), time.Now(), c.written.Load()
 	answer, err := firstWithBlock(ctx, c, func(ctx context.Context, node Node) (none Answer, _ error) {
+		wait := freshWait{from: began}
 		for askedMs := ourMs; ; sleep(ctx, freshPoll) {
-			polled, sinceMs, last := c.now(), passedMs(began), time.Since(began) >= rest.FreshWait
+			polled, sinceMs, last := c.now(), passedMs(began), time.Since(wait.from) >= rest.FreshWait
 			status, err := node.Status(ctx)
 			if err != nil {
 				return none, err
@@ -59,6 +60,9 @@ func fresh[Answer any](
 				return none, errBehind
 			}
 			answer, dateMs, err := read(ctx, node)
+			if !undated && wait.renew(&status, afterMs) {
+				last = false
+			}
 			if err == nil && int64(dateMs) > afterMs && !undated {
 				return answer, nil
 			} else if err == nil {
@@ -81,6 +85,23 @@ func fresh[Answer any](
 		err = fmt.Errorf("%w: %w", ErrNoFinality, err)
 	}
 	return answer, err
+}
+
+// freshWait times the wait for one node's next block.
+type freshWait struct {
+	from     time.Time
+	renewals int
+	height   uint64 // Of the block that renewed it last.
+}
+
+// renew begins the wait anew if the node has one more fresh block, whose root may be yet to come.
+func (w *freshWait) renew(status *rest.Status, afterMs int64) bool {
+	final := status.Finalized
+	if !versionOf(status).RootTrails() || w.renewals == ledger.RootLag || final == nil || final.Height <= w.height || int64(final.TimeMs) <= afterMs {
+		return false
+	}
+	*w = freshWait{time.Now(), w.renewals + 1, final.Height}
+	return true
 }
 
 // end returns the header of a fresh block.

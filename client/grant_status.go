@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -45,6 +46,64 @@ func (c *Client) rowsAt(ctx context.Context, node Node, height uint64) rowReader
 		height = read.at.Height
 		return read.leaf.Held(row), read.at, err
 	}
+}
+
+// listedRowsAt is [Client.rowsAt] for the rows of holds and grants, from a finalized height that is past the client's last
+// payment. In a stall the header with that block's root never comes, so it takes an earlier root and the blocks since.
+func (c *Client) listedRowsAt(ctx context.Context, node Node, height uint64) rowReader {
+	node.own = nil
+	waiting := c.rowsAt(ctx, node, height)
+	var since []ledger.Block
+	return func(row ledger.Row) (ledger.Amount, rest.BlockRef, error) {
+		if since == nil {
+			if held, at, err := waiting(row); !hasCode(err, rest.CodeSyncing) {
+				return held, at, err
+			}
+		}
+		read, err := c.readRowAt(ctx, node, row, "")
+		held := read.leaf.Held(row)
+		if err != nil || read.at.Height >= height {
+			return held, read.at, err
+		} else if read.at.Height+ledger.RootLag < height {
+			return 0, read.at, ErrNotFresh
+		}
+		for next := height - uint64(len(since)); next > read.at.Height; next-- {
+			blocks, err := c.runFrom(ctx, node, fmt.Sprintf("from=%d&limit=1", next))
+			if err != nil || len(blocks) == 0 || blocks[0].Header.Height != next {
+				return 0, read.at, cmp.Or(err, fmt.Errorf("it did not give block %d", next))
+			}
+			since = slices.Insert(since, 0, blocks[0])
+		}
+		for i := range since {
+			if since[i].Header.Height > read.at.Height {
+				held = heldAfter(&since[i].Body, row, held)
+			}
+		}
+		return held, finalRef(&since[len(since)-1].Header), nil
+	}
+}
+
+// heldAfter returns what a block leaves in the row of a hold, a grant or a grant's period.
+func heldAfter(body *ledger.Body, row ledger.Row, held ledger.Amount) ledger.Amount {
+	for i := range body.Transfers {
+		t := &body.Transfers[i]
+		for k := 0; k < len(t.Steps()) && body.Outcomes[i] == ledger.Applied; k++ {
+			step := &t.Steps()[k]
+			owner, _ := step.Signer()
+			rowOf := func(g *ledger.Grant) ledger.Row { its, _ := g.Row(owner); return its }
+			switch {
+			case step.Kind == ledger.StepHold && t.HoldAt(k).Row() == row:
+				held = step.Amount
+			case step.Kind.EndsHold() && t.HoldAt(k).Row() == row:
+				held = 0
+			case step.Grant != nil && rowOf(step.Grant) == row:
+				held += ledger.RowDeposit
+			case step.Under != nil && rowOf(step.Under).PeriodCounter(step.Period) == row:
+				held += step.Counted()
+			}
+		}
+	}
+	return held
 }
 
 // Grants lists an owner's open grants. Each is proved, as of a fresh block. But the ledger keeps only hashes, so nothing proves
@@ -99,12 +158,13 @@ func listOpen[Page, Item any](
 		found[row] = item
 	}
 	listAt := func(node Node) error {
+		read := c.listedRowsAt(ctx, node, end.Height)
 		for cursor := new(wire.Hash); ; {
 			page, err := getAged[Page](ctx, c, node, path, fmt.Sprintf("cursor=%s&min_height=%d", cursor, end.Height))
 			if err != nil {
 				return err
 			}
-			switch paging, err := prove(&page, c.rowsAt(ctx, node, end.Height), keep); {
+			switch paging, err := prove(&page, read, keep); {
 			case err != nil:
 				return err
 			case paging.NextCursor != nil:

@@ -41,7 +41,7 @@ func (c *Client) Refund(ctx context.Context, signer Signer, id wire.Hash) (rest.
 
 // RefundPart is [Client.Refund] for some of a sale. The ledger pays each reference once for a sale. The error is
 // [ErrNotRefundable] if less is left, or if the reference has paid another amount.
-// It refuses a bundle with several steps to the signer, since the ledger would pay the reference once for each.
+// Of a bundle with several steps to the signer it returns the first ones first. It refuses if those have several payers.
 func (c *Client) RefundPart(
 	ctx context.Context, signer Signer, id wire.Hash, amount ledger.Amount, reference ledger.Reference,
 ) (rest.TransferStatus, error) {
@@ -101,20 +101,20 @@ type refunder struct {
 }
 
 func (c *Client) refund(ctx context.Context, signer refunder, order RefundOrder) (status rest.TransferStatus, err error) {
-	id, amount, reference := order.Sale, order.Amount, cmp.Or(order.Reference, refundReference(order.Sale))
+	id, amount := order.Sale, order.Amount
 	paid, err := c.findSales(ctx, order, signer.payee)
 	switch {
 	case err != nil:
 		return status, fmt.Errorf("find the payment: %w", err)
-	case amount != 0 && len(paid) > 1:
-		return status, fmt.Errorf("%d of its steps pay %s; refund it whole, or by a step of your own bundle", len(paid), signer.payee)
-	case paid[0].old:
-		status, err = c.plainRefundOf(ctx, paid[0], refundReference(id))
+	case amount != 0 && slices.ContainsFunc(paid.sales, func(s ledger.Sale) bool { return s.Payer != paid.sales[0].Payer }):
+		return status, fmt.Errorf("several accounts paid %s in it, so whose part is meant? Refund it whole, or by a step of your own bundle", signer.payee)
+	case paid.old:
+		status, err = c.plainRefundOf(ctx, paid.sales[0], paid.height, refundReference(id))
 	}
 	if status.Final && amount != 0 {
 		return rest.TransferStatus{}, fmt.Errorf("%w: transfer %s has returned the whole sale", ErrNotRefundable, status.ID)
 	} else if !status.Final && err == nil {
-		status, err = c.refundEach(ctx, signer, paid, amount, reference)
+		status, err = c.refundEach(ctx, signer, refundAsked{paid, amount, cmp.Or(order.Reference, refundReference(id))})
 	}
 	if err != nil && ctx.Err() != nil && !errors.Is(err, ErrUnknown) {
 		err = fmt.Errorf("%w: %w", ErrUnknown, err)
@@ -124,15 +124,15 @@ func (c *Client) refund(ctx context.Context, signer refunder, order RefundOrder)
 
 // plainRefundOf returns the status of the transfer by which an earlier release returned an old sale, or none if that is proved
 // never to have happened. The ledger does not count such a refund, and would pay a step beside it.
-func (c *Client) plainRefundOf(ctx context.Context, paid refundable, reference ledger.Reference) (none rest.TransferStatus, _ error) {
+func (c *Client) plainRefundOf(ctx context.Context, sale ledger.Sale, height uint64, reference ledger.Reference) (none rest.TransferStatus, _ error) {
 	q := Query{
-		Account: paid.sale.Payee, Reference: &reference, Cursor: Cursor{Height: paid.height}.String(),
+		Account: sale.Payee, Reference: &reference, Cursor: Cursor{Height: height}.String(),
 		Limit: searchLimitMax, Patience: plainRefundPatience,
 	}
 	for asked := time.Now().Add(-c.fastBy(ctx)); ; {
 		entries, err := c.search(ctx, q, asked)
 		for _, e := range entries {
-			if q.Cursor = e.Cursor; e.Outcome == ledger.Applied && *e.Payer == paid.sale.Payee && e.Payee == paid.sale.Payer && e.Amount == paid.sale.Amount {
+			if q.Cursor = e.Cursor; e.Outcome == ledger.Applied && *e.Payer == sale.Payee && e.Payee == sale.Payer && e.Amount == sale.Amount {
 				return c.provedRefund(ctx, *e.ID)
 			}
 		}
@@ -153,12 +153,13 @@ func (c *Client) provedRefund(ctx context.Context, id wire.Hash) (rest.TransferS
 	return status, nil
 }
 
-// refundEach fails with [ErrNotRefundable] only if each sale does.
-func (c *Client) refundEach(
-	ctx context.Context, signer refunder, sales []refundable, amount ledger.Amount, reference ledger.Reference,
-) (last rest.TransferStatus, refusal error) {
-	for _, paid := range sales {
-		switch status, err := c.refundByStep(ctx, signer, paid, paid.sale.Refund(amount, reference)); {
+// refundEach sends one bundle for a part, and for the whole one for each step. It fails with [ErrNotRefundable] only if each does.
+func (c *Client) refundEach(ctx context.Context, signer refunder, asked refundAsked) (last rest.TransferStatus, refusal error) {
+	if asked.amount != 0 {
+		return c.refundByStep(ctx, signer, asked)
+	}
+	for asked.sales = range slices.Chunk(asked.sales, 1) {
+		switch status, err := c.refundByStep(ctx, signer, asked); {
 		case err == nil:
 			last, refusal = status, nil
 		case !errors.Is(err, ErrNotRefundable):
@@ -175,7 +176,7 @@ func (c *Client) refundEach(
 //
 // What has been refunded only grows, so an old block can cost a fee but gives no wrong verdict. So the first try
 // waits for no fresh block, and a fast clock may be put back to the nodes'.
-func (c *Client) refundByStep(ctx context.Context, signer refunder, paid refundable, asked ledger.Step) (status rest.TransferStatus, _ error) {
+func (c *Client) refundByStep(ctx context.Context, signer refunder, asked refundAsked) (status rest.TransferStatus, _ error) {
 	var urgent, wasUsed bool
 	var ahead time.Duration
 	var rejections, heightMin uint64
@@ -188,33 +189,29 @@ func (c *Client) refundByStep(ctx context.Context, signer refunder, paid refunda
 		}
 		state, isRead := refundState{}, false
 		if tries == 0 {
-			state, isRead = c.readRecentRefundState(ctx, signer, paid, asked)
+			state, isRead = c.readRecentRefundState(ctx, signer, asked)
 		}
 		if !isRead {
-			state, why = c.readRefundState(ctx, signer, &asked, ahead)
+			state, why = c.readRefundState(ctx, signer, asked, ahead)
 		}
 		if why != nil || state.at.Height < heightMin {
 			continue
-		} else if left := paid.sale.Amount - state.refunded; state.used && asked.Amount == 0 && left > 0 {
+		} else if left := state.leftInAll(); state.used && asked.amount == 0 && left > 0 {
 			if wasUsed { // The first read's sum may have been from just before a whole refund.
 				return status, fmt.Errorf("%w: some key has used the whole refund's reference for a part; return the other %s with one of your own", ErrNotRefundable, left)
 			}
 			wasUsed, heightMin = true, state.usedAt
 			continue
 		} else if state.used {
-			if status, why = c.earlierRefund(ctx, paid, &asked, ahead); why == nil || errors.Is(why, ErrNotRefundable) {
+			if status, why = c.earlierRefund(ctx, asked, ahead); why == nil || errors.Is(why, ErrNotRefundable) {
 				return status, why
 			} else if errors.Is(why, ErrHistoryMissing) {
 				return status, fmt.Errorf("%w: its reference has been paid, but only an archive can say when and how much: %w", ErrUnknown, why)
 			}
 			continue
 		}
-		step, left := asked, paid.sale.Amount-state.refunded
-		if step.Amount = cmp.Or(step.Amount, left); left == 0 || step.Amount > left {
-			return status, fmt.Errorf("%w: %s is left of the sale's %s", ErrNotRefundable, left, paid.sale.Amount)
-		}
-		order := Order{Reference: step.Reference, Urgent: urgent}
-		if order.Steps, why = state.steps(signer, step); why != nil {
+		order := Order{Reference: asked.reference, Urgent: urgent}
+		if order.Steps, why = state.steps(signer, asked); why != nil {
 			return status, why
 		}
 		var least, suggested ledger.Amount
@@ -276,15 +273,11 @@ func errUncovered(why error) error {
 // earlierRefund finds the bundle that has used a refund's reference. One of ours carries that reference itself, which an
 // index finds at once. Another program's may carry any, so failing that all of the account's entries are read.
 // Nodes that have forgotten the sale may still have the refund, and are then asked for the newest first.
-func (c *Client) earlierRefund(ctx context.Context, paid refundable, asked *ledger.Step, ahead time.Duration) (none rest.TransferStatus, err error) {
-	_, mark := asked.RefundRows()
-	sameMark := func(step ledger.Step) bool {
-		_, its := step.RefundRows()
-		return step.Kind == ledger.StepRefund && its == mark
-	}
-	for _, query := range []Query{{Reference: &asked.Reference}, {Limit: searchLimitMax}, {Reference: &asked.Reference, Newest: true}} {
-		if query.Account, query.Patience = asked.From, earlierRefundPatience; !query.Newest {
-			query.Cursor = Cursor{Height: paid.height}.String()
+func (c *Client) earlierRefund(ctx context.Context, asked refundAsked, ahead time.Duration) (none rest.TransferStatus, err error) {
+	sameMark := func(step ledger.Step) bool { return asked.isOfSale(step) && step.Reference == asked.reference }
+	for _, query := range []Query{{Reference: &asked.reference}, {Limit: searchLimitMax}, {Reference: &asked.reference, Newest: true}} {
+		if query.Account, query.Patience = asked.sales[0].Payee, earlierRefundPatience; !query.Newest {
+			query.Cursor = Cursor{Height: asked.height}.String()
 		} else if !errors.Is(err, ErrHistoryMissing) {
 			break
 		}
@@ -292,10 +285,9 @@ func (c *Client) earlierRefund(ctx context.Context, paid refundable, asked *ledg
 			var entries []rest.FeedEntry
 			entries, err = c.search(ctx, query, time.Now().Add(-ahead))
 			for _, entry := range entries {
-				i := slices.IndexFunc(entry.Steps, sameMark)
-				if query.Cursor = entry.Cursor; i < 0 || entry.Outcome != ledger.Applied {
+				if query.Cursor = entry.Cursor; !slices.ContainsFunc(entry.Steps, sameMark) || entry.Outcome != ledger.Applied {
 					continue
-				} else if amount := entry.Steps[i].Amount; amount != cmp.Or(asked.Amount, amount) {
+				} else if amount := sumOf(entry.Steps, sameMark); amount != cmp.Or(asked.amount, amount) {
 					return none, fmt.Errorf("%w: its reference has already returned %s, in %s", ErrNotRefundable, amount, entry.ID)
 				}
 				return c.provedRefund(ctx, *entry.ID)
@@ -313,25 +305,54 @@ func (c *Client) insist(ctx context.Context, transfer ledger.Transfer) (rest.Tra
 
 // refundable is a finalized sale.
 type refundable struct {
-	sale   ledger.Sale
+	sales  []ledger.Sale // Its steps to one payee.
 	height uint64
 	old    bool // Its rules had no refund steps.
 }
 
+// refundAsked is one bundle's refund. With no amount it is for all that is left.
+type refundAsked struct {
+	refundable
+	amount    ledger.Amount
+	reference ledger.Reference
+}
+
+func (r refundAsked) sold() (sum ledger.Amount) {
+	for _, sale := range r.sales {
+		sum += sale.Amount
+	}
+	return sum
+}
+
+// rows returns [ledger.Step.RefundRows] for each of the sale's steps.
+func (r refundAsked) rows() (totals, marks []ledger.Row) {
+	for _, sale := range r.sales {
+		step := sale.Refund(0, r.reference)
+		total, mark := step.RefundRows()
+		totals, marks = append(totals, total), append(marks, mark)
+	}
+	return totals, marks
+}
+
+// isOfSale reports whether a step refunds the same sale, under any reference.
+func (r refundAsked) isOfSale(step ledger.Step) bool {
+	return step.Kind == ledger.StepRefund && slices.ContainsFunc(r.sales, func(s ledger.Sale) bool {
+		return s.Step == step.SaleStep && slices.Equal(s.Transfer.Terms(), step.Sale)
+	})
+}
+
 // findSales fails with [ErrUnknown] unless the transfer is proved, since an earlier call may have refunded it.
-func (c *Client) findSales(ctx context.Context, order RefundOrder, payee ledger.Address) (found []refundable, _ error) {
+func (c *Client) findSales(ctx context.Context, order RefundOrder, payee ledger.Address) (found refundable, _ error) {
 	if err := c.ready(); err != nil {
-		return nil, err
+		return found, err
 	}
 	block, err := c.proveSale(ctx, order)
 	if err != nil {
-		return nil, err
+		return found, err
 	}
-	for _, sale := range c.salesIn(block, order.Sale, payee) {
-		found = append(found, refundable{sale, block.Header.Height, !block.Header.Version.HasBundles()})
-	}
-	if len(found) == 0 {
-		return nil, fmt.Errorf("it is not a finalized payment to %s", payee)
+	found = refundable{c.salesIn(block, order.Sale, payee), block.Header.Height, !block.Header.Version.HasBundles()}
+	if len(found.sales) == 0 {
+		return found, fmt.Errorf("it is not a finalized payment to %s", payee)
 	}
 	return found, nil
 }

@@ -22,35 +22,53 @@ const (
 type refundState struct {
 	balances map[ledger.Address]ledger.Amount // Of the sale's payee, and of whoever pays the fee.
 	grant    rest.GrantStatus                 // If the refund is under one.
-	refunded ledger.Amount
-	used     bool          // Its reference has been paid.
-	usedAt   uint64        // The height at which that was read.
-	at       rest.BlockRef // The oldest that was read.
+	left     []ledger.Amount                  // Of each of the sale's steps.
+	used     bool                             // Its reference has been paid.
+	usedAt   uint64                           // The height at which that was read.
+	at       rest.BlockRef                    // The oldest that was read.
 }
 
-// steps puts a till's refund in the period of the block that was read, if its grant allows it there.
-func (s *refundState) steps(signer refunder, step ledger.Step) ([]ledger.Step, error) {
+func (s *refundState) leftInAll() (sum ledger.Amount) {
+	for _, left := range s.left {
+		sum += left
+	}
+	return sum
+}
+
+// steps takes a refund from the sale's steps in order, and puts a till's in the period of the block that was read.
+//
+// The ledger would pay a reference once for each step, and yet two callers cannot both be paid. If they begin at the same
+// step they share its mark. Otherwise one saw that step used up and unmarked, so the other's bundle can never apply.
+func (s *refundState) steps(signer refunder, asked refundAsked) (steps []ledger.Step, _ error) {
+	amount := cmp.Or(asked.amount, s.leftInAll())
+	if amount == 0 || amount > s.leftInAll() {
+		return nil, fmt.Errorf("%w: %s is left of the sale's %s", ErrNotRefundable, s.leftInAll(), asked.sold())
+	}
+	for i, due := 0, amount; due > 0; i++ {
+		if part := min(due, s.left[i]); part > 0 {
+			steps, due = append(steps, asked.sales[i].Refund(part, asked.reference)), due-part
+		}
+	}
 	if signer.grant == nil {
-		return []ledger.Step{step}, nil
+		return steps, nil
 	} else if s.grant.State != rest.GrantOpen {
 		return nil, fmt.Errorf("%w: it is %s", ErrOutsideGrant, s.grant.State)
-	} else if p := s.grant.Period; p != nil && p.Left < step.Amount {
+	} else if p := s.grant.Period; p != nil && p.Left < amount {
 		return nil, fmt.Errorf("%w: %s of its limit is left until %s", ErrOutsideGrant, p.Left, time.UnixMilli(int64(p.EndsAtMs)).UTC().Format(time.RFC3339))
 	}
-	return Under(&s.grant.Grant, time.UnixMilli(int64(s.grant.Block.TimeMs)), step)
+	return Under(&s.grant.Grant, time.UnixMilli(int64(s.grant.Block.TimeMs)), steps...)
 }
 
-func (c *Client) readRefundState(ctx context.Context, signer refunder, step *ledger.Step, ahead time.Duration) (refundState, error) {
+func (c *Client) readRefundState(ctx context.Context, signer refunder, asked refundAsked, ahead time.Duration) (refundState, error) {
 	return fresh(ctx, c, time.Now().Add(-ahead), func(ctx context.Context, node Node) (refundState, uint64, error) {
-		s, err := c.refundStateAt(ctx, node, signer, step)
+		s, err := c.refundStateAt(ctx, node, signer, asked)
 		return s, s.at.TimeMs, err
 	})
 }
 
 // refundStateAt reads the reference last, since another caller's refund may be what has moved the rest.
-func (c *Client) refundStateAt(ctx context.Context, node Node, signer refunder, step *ledger.Step) (s refundState, err error) {
-	total, mark := step.RefundRows()
-	read, marked := c.rowsAt(ctx, node, 0), ledger.Amount(0)
+func (c *Client) refundStateAt(ctx context.Context, node Node, signer refunder, asked refundAsked) (s refundState, err error) {
+	read := c.rowsAt(ctx, node, 0)
 	s.balances = map[ledger.Address]ledger.Amount{}
 	s.balances[signer.payee], s.at, err = read(signer.payee.Row())
 	if payer := signer.payer.Address(); err == nil && payer != signer.payee {
@@ -59,14 +77,16 @@ func (c *Client) refundStateAt(ctx context.Context, node Node, signer refunder, 
 	if err == nil && signer.grant != nil {
 		s.grant, err = rest.ReadGrantStatus(signer.payee, signer.grant, read)
 	}
-	if err == nil {
-		s.refunded, _, err = read(total)
+	totals, marks := asked.rows()
+	for i := 0; i < len(totals) && err == nil; i++ {
+		var refunded ledger.Amount
+		refunded, _, err = read(totals[i])
+		s.left = append(s.left, asked.sales[i].Amount-refunded)
 	}
-	var last rest.BlockRef
-	if err == nil {
-		marked, last, err = read(mark)
+	for i := 0; i < len(marks) && err == nil && !s.used; i++ {
+		marked, at, why := read(marks[i])
+		s.used, s.usedAt, err = marked > 0, at.Height, why
 	}
-	s.used, s.usedAt = marked > 0, last.Height
 	return s, err
 }
 
@@ -75,20 +95,21 @@ func (c *Client) refundStateAt(ctx context.Context, node Node, signer refunder, 
 //
 // That block may lack the sale itself, so the node lists the entries since. They are only its word, by which a liar can
 // cost the refund one fee. They never count towards what has been refunded, or it could cut a whole refund short.
-func (c *Client) readRecentRefundState(ctx context.Context, signer refunder, paid refundable, asked ledger.Step) (_ refundState, ok bool) {
+func (c *Client) readRecentRefundState(ctx context.Context, signer refunder, asked refundAsked) (_ refundState, ok bool) {
+	written := c.written.Load()
 	ctx, cancel := context.WithTimeout(ctx, recentReadPatience)
 	defer cancel()
 	read, err := first(ctx, c, func(ctx context.Context, node Node) (*refundState, error) {
 		node.own = nil // Its proofs may be two blocks behind our last payment, and the entries make that up.
-		s, err := c.refundStateAt(ctx, node, signer, &asked)
+		s, err := c.refundStateAt(ctx, node, signer, asked)
 		if err != nil {
 			return nil, err
 		}
 		since, err := node.Feed(ctx, signer.payee, Cursor{Height: s.at.Height + 1}.String())
 		tooOld := c.now().Sub(time.UnixMilli(int64(s.at.TimeMs))) > recentAgeMax
-		if err != nil || tooOld || since.Block.Height < max(paid.height, c.written.Load()) {
+		if err != nil || tooOld || since.Block.Height < max(asked.height, written) {
 			return nil, cmp.Or(err, ErrNotFresh)
-		} else if since.HasMore || !s.carryOver(since.Transfers, signer, &asked) {
+		} else if since.HasMore || !s.carryOver(since.Transfers, signer, asked) {
 			return nil, nil
 		}
 		return &s, nil
@@ -98,23 +119,16 @@ func (c *Client) readRecentRefundState(ctx context.Context, signer refunder, pai
 	} else if read.used {
 		return *read, true
 	}
-	left := paid.sale.Amount - read.refunded
-	asked.Amount = cmp.Or(asked.Amount, left)
-	_, outsideGrant := read.steps(signer, asked)
-	return *read, left > 0 && asked.Amount <= left && outsideGrant == nil
+	_, refusal := read.steps(signer, asked)
+	return *read, refusal == nil
 }
 
 // carryOver brings the payee's balance up to date, and reports false if the entries may have changed more than that.
-func (s *refundState) carryOver(entries []rest.FeedEntry, signer refunder, asked *ledger.Step) bool {
-	total, _ := asked.RefundRows()
-	sameSale := func(step ledger.Step) bool {
-		its, _ := step.RefundRows()
-		return step.Kind == ledger.StepRefund && its == total
-	}
+func (s *refundState) carryOver(entries []rest.FeedEntry, signer refunder, asked refundAsked) bool {
 	for _, e := range entries {
 		if e.Block.Height <= s.at.Height {
 			continue
-		} else if slices.ContainsFunc(e.Steps, sameSale) || signer.grant != nil && len(e.GrantUses()) > 0 {
+		} else if slices.ContainsFunc(e.Steps, asked.isOfSale) || signer.grant != nil && len(e.GrantUses()) > 0 {
 			return false
 		}
 		credit, debit := e.Moved(signer.payee)

@@ -45,6 +45,22 @@ func TestARefundWaitsForAFreshBlockOnlyIfItsSaleHasHadAnotherMeanwhile(t *testin
 	})
 }
 
+func TestAPaymentThatEndsDuringItsReadDoesNotMakeARefundWait(t *testing.T) {
+	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+		chain, began := newTill(v), time.Now()
+		var c *Client
+		c = v.connect(t, trustingOnTime, fake{answer: func(r *http.Request) any {
+			if strings.HasPrefix(r.URL.Path, "/v1/accounts/") {
+				c.written.Store(2)
+			}
+			return chain.answer(r)
+		}})
+		if _, err := c.Refund(ctx, chain.seller, chain.sale.ID(chain.chainID)); err != nil || time.Since(began) > 0 {
+			t.Errorf("it took %s: %v", time.Since(began), err)
+		}
+	})
+}
+
 func TestMoneyThatTheProvedBlockLacksCoversARefund(t *testing.T) {
 	for _, isListed := range []bool{true, false} {
 		simulate(t, func(ctx context.Context, t *testing.T, v vectors) {

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"strings"
@@ -13,7 +14,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/receipt"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
@@ -94,19 +94,25 @@ func (c *till) rows() (leaf []byte) {
 }
 
 func (c *till) take(bundle ledger.Transfer) any {
-	id, step, at := bundle.ID(c.chainID), bundle.Steps()[0], rest.BlockRef{Height: uint64(len(c.feed) + 2)}
+	id, at := bundle.ID(c.chainID), rest.BlockRef{Height: uint64(len(c.feed) + 2)}
 	if known, ok := c.statuses[id]; ok {
 		return known
 	} else if bundle.Bid() < c.floor {
 		return rest.NewProblem(rest.CodeBusy, "")
 	}
 	status, outcome := rest.TransferStatus{ID: id, Status: rest.Finalized, Final: true, Block: &at, Transfer: &bundle}, ledger.Applied
-	sale, _ := c.sale.SaleAt(int(step.SaleStep))
-	if total, mark := step.RefundRows(); c.marks[mark] || c.totals[total]+step.Amount > sale.Amount || step.Amount > c.balance {
+	if slices.ContainsFunc(bundle.Steps(), func(step ledger.Step) bool {
+		sale, _ := c.sale.SaleAt(int(step.SaleStep))
+		total, mark := step.RefundRows()
+		return c.marks[mark] || c.totals[total]+step.Amount > sale.Amount || step.Amount > c.balance
+	}) {
 		status.Status, status.Reason, outcome = rest.Rejected, rest.ReasonBundleDeclined, ledger.Declined
 	} else {
-		c.marks[mark], c.refunded = true, c.refunded+step.Amount
-		c.totals[total] += step.Amount
+		for _, step := range bundle.Steps() {
+			total, mark := step.RefundRows()
+			c.marks[mark], c.refunded = true, c.refunded+step.Amount
+			c.totals[total] += step.Amount
+		}
 	}
 	_, debit := bundle.Moved(bundle.Payer, outcome)
 	c.statuses[id], c.balance = status, c.balance-debit
@@ -314,10 +320,52 @@ func TestASaleOfTwoStepsIsRefundedWholeAndOnce(t *testing.T) {
 	})
 }
 
-func TestKnownIssueASaleOfTwoStepsCannotBeRefundedInPart(t *testing.T) {
+// Each part is asked for three times, by callers whose bundles arrive in any order, and then once more.
+func TestASaleOfTwoStepsIsRefundedInPartsEachOnce(t *testing.T) {
+	for seed := range uint64(20) {
+		simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+			chain, random, parts := newTill(v), rand.New(rand.NewPCG(seed, 0)), []ledger.Amount{500, 100, 250}
+			id := chain.sellInTwoSteps()
+			refund := func(i int, amount ledger.Amount, delay time.Duration) error {
+				node := fake{answer: func(r *http.Request) any { time.Sleep(delay); return chain.answer(r) }}
+				_, err := v.connect(t, trusting, node).RefundPart(ctx, chain.seller, id, amount, ledger.Reference{byte(i + 1)})
+				return err
+			}
+			var callers sync.WaitGroup
+			for i := range 3 * len(parts) {
+				delay := time.Duration(random.IntN(50)) * time.Millisecond
+				callers.Go(func() {
+					if err := refund(i/3, parts[i/3], delay); err != nil {
+						t.Errorf("seed %d, part %d: %v", seed, i/3, err)
+					}
+				})
+			}
+			callers.Wait()
+			for i, amount := range parts {
+				if same, other := refund(i, amount, 0), refund(i, amount-1, 0); same != nil || !errors.Is(other, ErrNotRefundable) {
+					t.Errorf("seed %d, a repeat of part %d: %v; with another amount: %v", seed, i, same, other)
+				}
+			}
+			if err := refund(9, 151, 0); !errors.Is(err, ErrNotRefundable) || chain.refunded != 850 {
+				t.Errorf("seed %d: %d went back; more than is left: %v", seed, chain.refunded, err)
+			}
+			if _, err := v.connect(t, trusting, fake{answer: chain.answer}).Refund(ctx, chain.seller, id); err != nil || chain.refunded != 1000 {
+				t.Errorf("seed %d: with the rest, %d went back: %v", seed, chain.refunded, err)
+			}
+		})
+	}
+}
+
+func TestNoPartIsRefundedOfASaleWithTwoPayers(t *testing.T) {
 	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
 		chain := newTill(v)
-		_, err := v.connect(t, trusting, fake{answer: chain.answer}).RefundPart(ctx, chain.seller, chain.sellInTwoSteps(), 700, ledger.Reference{1})
-		knownissue.Shows(t, err)
+		chain.sellInTwoSteps()
+		chain.sale.Bundle.Steps[1].From = ledger.Address{5}
+		id := chain.sale.ID(chain.chainID)
+		chain.statuses[id] = rest.TransferStatus{Block: &rest.BlockRef{Height: 1}}
+		_, err := v.connect(t, trusting, fake{answer: chain.answer}).RefundPart(ctx, chain.seller, id, 1, ledger.Reference{1})
+		if err == nil || !strings.Contains(err.Error(), "several accounts") || len(chain.feed) > 0 {
+			t.Errorf("%d bundles were sent: %v", len(chain.feed), err)
+		}
 	})
 }

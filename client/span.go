@@ -25,9 +25,11 @@ const (
 
 var errNoCounts = errors.New("its rules have no counts yet")
 
-func hasCounts(status *rest.Status) bool {
-	return ledger.Version(max(status.ProtocolVersion, 1) - 1).HasBundles()
+func versionOf(status *rest.Status) ledger.Version {
+	return ledger.Version(max(status.ProtocolVersion, 1) - 1)
 }
+
+func hasCounts(status *rest.Status) bool { return versionOf(status).HasBundles() }
 
 // mayHaveCounts is true if no node answers, or else every feed that began in an outage or a crush would read blocks.
 func mayHaveCounts(found []candidate, _ error) bool {

@@ -3,7 +3,8 @@ package rest
 import "time"
 
 const (
-	// FreshWait is how long a fresh read waits for its block, which takes about 3 s when all is well.
+	// FreshWait is how long a fresh read waits for its block, which takes about 3 s when all is well. Where roots trail,
+	// a proof then has as long again for each of the blocks that must follow.
 	FreshWait = 10 * time.Second
 	// HeadWait is how long a read waits for the next head, or for the height that it names, before it is told syncing.
 	HeadWait = 3 * time.Second

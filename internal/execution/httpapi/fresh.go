@@ -8,6 +8,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
 	"github.com/larchmont-pay/larchmont/internal/execution/httpapi/admission"
 	"github.com/larchmont-pay/larchmont/internal/readiness"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
 
@@ -19,7 +20,8 @@ func orFresh(parameters ...parameter) []parameter {
 	return append(parameters, parameter{
 		name: "fresh", in: "query", pattern: "^(true|false)$", example: "true",
 		details: "Answer only once a block that is dated over 2 s after this call is final, so that the answer has all " +
-			"that was final when you asked. That takes about 3 s. After 10 s the answer is syncing.",
+			"that was final when you asked. That takes about 3 s. After 10 s the answer is syncing. " +
+			"A proof needs two more blocks, and has 10 s for each.",
 	}, parameter{
 		name: "max_age", in: "query", pattern: "^[0-9]{1,6}(ms|s|m|h)$", example: "30s",
 		details: "As fresh, but a finalized block of up to this age will do, so there is usually no wait.",
@@ -55,7 +57,7 @@ func (s *Server) awaitFresh(c *call, proof bool) (err error) {
 	}
 	var slow error
 	first, arrived := s.Clock.Read(), time.Now()
-	for asked := first; ; {
+	for asked, awaited, renewals := first, arrived, 0; ; {
 		final, _ := s.watches.latest()
 		wasSlow := slow != nil
 		// A date from a clock that has since proved wrong may be too early, and a later one only asks for a newer block.
@@ -67,7 +69,11 @@ func (s *Server) awaitFresh(c *call, proof bool) (err error) {
 			return refusal(err)
 		} else if !c.MayWait(admission.Poll) {
 			return admission.ErrNoRoom
-		} else if !s.awaitFinalized(c, final+1, rest.FreshWait-time.Since(arrived)) {
+		}
+		if proof && renewals < ledger.RootLag && s.Chain.CheckFresh(asked.WallMs(), maxAge) == nil { // Only its root is yet to come.
+			awaited, renewals = time.Now(), renewals+1
+		}
+		if !s.awaitFinalized(c, final+1, rest.FreshWait-time.Since(awaited)) {
 			return refusal(err)
 		}
 	}

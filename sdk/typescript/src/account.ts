@@ -2,6 +2,7 @@ import { decodeAddress } from "./address.js";
 import type { Account, BalanceProof } from "./api.js";
 import { fromHex } from "./bytes.js";
 import { ensure } from "./errors.js";
+import type { Chain } from "./fresh.js";
 import type { Node } from "./node.js";
 import { balanceUnder, heldUnder } from "./receipt/balance.js";
 import { openState } from "./receipt/proof.js";
@@ -56,18 +57,12 @@ export async function proveAccount(
 }
 
 /** Returns what the row with that key holds. Its block may be old, unless the node is told to wait for a height. */
-export async function proveRow(
-  node: Node,
-  verifier: Verifier | undefined,
-  key: string,
-  signal: AbortSignal,
-  least = 0,
-) {
+export async function proveRow({ verifier, maxAgeMs }: Chain, node: Node, key: string, signal: AbortSignal, least = 0) {
   const checkWritten = writesSoFar(node);
   const path = `/v1/rows/${key}/proof`;
   const proof = await (least
     ? node.call<BalanceProof>(`${path}?min_height=${least}`, { signal })
-    : node.current<BalanceProof>(path, signal));
+    : node.current<BalanceProof>(path, signal, maxAgeMs));
   const block = fromHex("a proof", proof.block);
   const { stateRoot, height, hash, timeMs } = verifier
     ? await verifier.verifyState(node, block, signal)

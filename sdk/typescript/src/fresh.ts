@@ -5,11 +5,15 @@ import { blameFastClock } from "./clock.js";
 import { ensure, hasCode, NotFreshError, UnavailableError } from "./errors.js";
 import { ANSWER_TIMEOUT_MS, orAged, type Node } from "./node.js";
 import type { Nodes } from "./nodes.js";
+import { ROOT_LAG } from "./receipt/header.js";
 import type { Verifier } from "./receipt/verifier.js";
 import { anyWithBlock, fetchHeader } from "./run.js";
 import { Deadline, pause, RETRY_PAUSE_MS } from "./time.js";
 
-/** How long a read waits for its block, which takes about 3 s when all is well. */
+/**
+ * How long a read waits for its block, which takes about 3 s when all is well. Where roots trail, a proof then has as
+ * long again for each of the blocks that must follow.
+ */
 export const FRESH_WAIT_MS = 10_000;
 /** The most by which honest clocks differ. */
 const CLOCKS_DIFFER_MS = 2000;
@@ -47,17 +51,21 @@ export function fresh<Answer>(
   const [ourMs, waitedMs] = [now() - passedMs(), stopwatch()];
   const attempt = async (node: Node, signal: AbortSignal) => {
     const written = node.written.height;
+    let awaited = { fromMs: 0, renewals: 0, height: 0 };
     for (let askedMs = ourMs; ; await pause(POLL_MS, signal)) {
       signal.throwIfAborted();
       const [sinceMs, polledMs] = [waitedMs(), now()];
-      const last = sinceMs >= FRESH_WAIT_MS;
-      const { time_ms, head, finalized, syncing } = await node.call<Status>("/v1/status", { signal });
+      const { time_ms, head, finalized, syncing, protocol_version } = await node.call<Status>("/v1/status", { signal });
       // Whatever its clock says, the time of a node's newest block has come. Some nodes give no other time.
       askedMs = Math.max(askedMs, Math.max(time_ms ?? 0, (head ?? finalized)?.time_ms ?? 0) - sinceMs);
       const afterMs = askedMs + (maxAgeMs > 0 ? -maxAgeMs : CLOCKS_DIFFER_MS);
       const undated = !time_ms && syncing && maxAgeMs === 0;
       const behind = finalized && finalized.height < written;
-      if (!last && finalized && (undated || behind || finalized.time_ms <= afterMs)) continue;
+      const isFresh = finalized && !undated && !behind && finalized.time_ms > afterMs;
+      if (isFresh && protocol_version >= 4 && awaited.renewals < ROOT_LAG && finalized.height > awaited.height)
+        awaited = { fromMs: sinceMs, renewals: awaited.renewals + 1, height: finalized.height };
+      const last = sinceMs - awaited.fromMs >= FRESH_WAIT_MS;
+      if (!last && finalized && !isFresh) continue;
       try {
         ensure(!behind, "it is behind this client's last payment");
         const [answer, dateMs] = await read(node, signal);

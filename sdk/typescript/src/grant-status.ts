@@ -2,14 +2,25 @@
 import { concatBytes } from "@noble/hashes/utils.js";
 import { proveRow } from "./account.js";
 import { decodeAddress } from "./address.js";
-import type { Grant, GrantStatus, Grants, Hold, Holds, Receipt, Transfer } from "./api.js";
+import type { FeedEntry, Grant, GrantStatus, Grants, Hold, Holds, Receipt, Transfer } from "./api.js";
 import { fromDecimal, fromHex, fromNumber, hash, toHex, uint64 } from "./bytes.js";
-import { ensure, UnavailableError } from "./errors.js";
+import { ensure, hasCode, UnavailableError } from "./errors.js";
 import { fresh, freshEnd, type Chain } from "./fresh.js";
-import { checkGrant, decodeGrant, encodeGrant, founds, grantId, isFull, periodAt, periodRow } from "./grant.js";
+import {
+  checkGrant,
+  decodeGrant,
+  encodeGrant,
+  endsHold,
+  founds,
+  grantId,
+  isFull,
+  periodAt,
+  periodRow,
+} from "./grant.js";
 import type { Node } from "./node.js";
 import { ROOT_LAG } from "./receipt/header.js";
 import { openExpiry } from "./receipt/proof.js";
+import { accountSet, entriesOf, fetchRun, type Block } from "./run.js";
 import { lookup } from "./search.js";
 import type { Outcome } from "./settle.js";
 import { Deadline } from "./time.js";
@@ -21,16 +32,74 @@ const LIST_PATIENCE_MS = 30_000;
 export type RowReader = (key: string) => ReturnType<typeof proveRow>;
 
 /** Reads rows at one node, each at a block no older than the last one's, or than a height. */
-export function rowsAt({ verifier }: Chain, node: Node, signal: AbortSignal, height = 0): RowReader {
+export function rowsAt(chain: Chain, node: Node, signal: AbortSignal, height = 0): RowReader {
   return async (key) => {
-    let row = await proveRow(node, verifier, key, signal);
+    let row = await proveRow(chain, node, key, signal);
     // Proofs may trail the finalized block, by which a list was read.
-    if (row.height < height && height - row.height <= ROOT_LAG)
-      row = await proveRow(node, verifier, key, signal, height);
+    if (row.height < height && height - row.height <= ROOT_LAG) row = await proveRow(chain, node, key, signal, height);
     ensure(row.height >= height, "its finalized block went back");
     height = row.height;
     return row;
   };
+}
+
+/**
+ * Is {@link rowsAt} for the rows of an account's holds and grants, from a finalized height that is past the client's last
+ * payment. In a stall the header with that block's root never comes, so it takes an earlier root and the blocks since.
+ */
+function listedRowsAt(chain: Chain, given: Node, account: string, signal: AbortSignal, height: number): RowReader {
+  const [node, since] = [given.withoutOwnWrites(), [] as { header: Block["header"]; entries: FeedEntry[] }[]];
+  const waiting = rowsAt(chain, node, signal, height);
+  const stalled = (error: unknown) => (hasCode(error, "syncing") ? undefined : Promise.reject(error));
+  return async (key) => {
+    const timely = since.length === 0 && (await waiting(key).catch(stalled));
+    const row = timely || (await proveRow(chain, node, key, signal));
+    if (row.height >= height) return row;
+    ensure(height - row.height <= ROOT_LAG, "its finalized block went back");
+    for (let next = height - since.length; next > row.height; next--) {
+      const [block] = await fetchRun(node, chain.verifier, next, signal, 1);
+      ensure(block, `it did not give block ${next}`);
+      since.unshift({
+        header: block.header,
+        entries: entriesOf(chain.nodes.chainId!, block, 0, accountSet([account])),
+      });
+    }
+    const entries = since.flatMap(({ entries }) => entries).filter(({ block }) => block.height > row.height);
+    const number = entries.reduce((held, entry) => heldAfter(entry, key, held), row.number);
+    const { hash, timeMs } = since.at(-1)!.header;
+    return { number, height, hash, timeMs: Number(timeMs) };
+  };
+}
+
+/** Returns what an entry leaves in the row of a hold, a grant or a grant's period. */
+function heldAfter({ outcome, steps = [], holds = [] }: FeedEntry, key: string, held: bigint): bigint {
+  if (outcome !== "applied") return held;
+  for (const hold of holds) if (holdRow(hold) === key) held = BigInt(hold.amount);
+  for (const step of steps) {
+    const { from, to, grant, under, period = 0 } = step;
+    const ended = endsHold(step) && {
+      id: step.hold!,
+      owner: from,
+      taker: to,
+      amount: step.held!,
+      deadline_ms: step.deadline_ms!,
+    };
+    if (ended && holdRow(ended) === key) held = 0n;
+    if (grant && grantId(from, grant) === key) held += 1n;
+    // A capture counts as its whole hold.
+    if (under && periodRow(grantId(ended ? to : from, under), period) === key) held += BigInt(step.held ?? step.amount);
+  }
+  return held;
+}
+
+export function holdRow({ id, owner, taker, amount, deadline_ms }: Hold): string {
+  const numbers = concatBytes(uint64(fromDecimal("a hold", amount)), uint64(fromNumber("a deadline", deadline_ms)));
+  return hash("larchmont/state/hold/v1", [
+    fromHex("a hold", id, 32),
+    decodeAddress(owner),
+    decodeAddress(taker),
+    numbers,
+  ]);
 }
 
 export async function readGrant(read: RowReader, owner: string, given: Grant): Promise<GrantStatus> {
@@ -86,15 +155,8 @@ export function openGrants(chain: Chain, owner: string, signal?: AbortSignal): P
 export function openHolds(chain: Chain, account: string, signal?: AbortSignal): Promise<OpenList<Hold>> {
   return listOpen<Holds, Hold>(chain, account, "holds", signal, async ({ holds }, read, found) => {
     for (const { id, owner, taker, amount, deadline_ms } of holds) {
-      const numbers = concatBytes(uint64(fromDecimal("a hold", amount)), uint64(fromNumber("a deadline", deadline_ms)));
-      const row = hash("larchmont/state/hold/v1", [
-        fromHex("a hold", id, 32),
-        decodeAddress(owner),
-        decodeAddress(taker),
-        numbers,
-      ]);
-      if ([owner, taker].includes(account) && (await read(row)).number > 0n)
-        found.set(row, { id, owner, taker, amount, deadline_ms });
+      const hold = { id, owner, taker, amount, deadline_ms };
+      if ([owner, taker].includes(account) && (await read(holdRow(hold))).number > 0n) found.set(holdRow(hold), hold);
     }
   });
 }
@@ -111,10 +173,11 @@ async function listOpen<Page extends Grants | Holds, Item>(
   const { height } = await freshEnd(chain, signal);
   const [found, deadline] = [new Map<string, Item>(), new Deadline(LIST_PATIENCE_MS, signal)];
   const listAt = async (node: Node) => {
+    const read = listedRowsAt(chain, node, account, deadline.signal, height);
     for (let cursor = "00".repeat(32); ;) {
       const path = `/v1/accounts/${account}/${what}?cursor=${encodeURIComponent(cursor)}&min_height=${height}`;
-      const page = await node.call<Page>(path, { signal: deadline.signal });
-      await prove(page, rowsAt(chain, node, deadline.signal, height), found);
+      const page = await node.withoutOwnWrites().current<Page>(path, deadline.signal, chain.maxAgeMs);
+      await prove(page, read, found);
       if (!page.next_cursor) return ensure(!page.history_missing, "it has not read every block");
       cursor = page.next_cursor;
     }

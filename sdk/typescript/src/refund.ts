@@ -1,7 +1,7 @@
 // The ledger pays a refund's reference once, and never lets refunds pass their sale. So a refund needs nothing saved,
 // and may be signed as often as need be. client/refund.go signs the same bundles.
 import { decodeAddress } from "./address.js";
-import type { Feed, FeedEntry, Grant, GrantStatus, Problem, Receipt, Step, TransferStatus } from "./api.js";
+import type { Feed, FeedEntry, Grant, Problem, Receipt, Step, TransferStatus } from "./api.js";
 import { refundRows, weightOf } from "./bundle.js";
 import { fromHex, hash, toHex } from "./bytes.js";
 import {
@@ -30,7 +30,7 @@ import { Deadline, pause, RETRY_PAUSE_MS } from "./time.js";
 import { cosign, feeOf, referenceOf, unsignedBundle, type Fees, type OrderTerms, type Signer } from "./transfer.js";
 
 const TIMEOUT_MS_DEFAULT = 60 * 60_000;
-/** What a refund leaves in the state. */
+/** What a refund's step leaves in the state. */
 const DEPOSITS = 2n;
 /** How long blocks are read for a refund that is known to exist. The nodes' indexes then find it. */
 const EARLIER = { patienceMs: 5000, limit: 20 };
@@ -67,7 +67,8 @@ export type RefundOutcome = Outcome | { status: "unknown"; final: false; cause: 
 
 /** With no amount it is for all that is left. */
 interface Asked {
-  sale: Sale;
+  /** The steps of one transfer to one payee. There is at least one. */
+  sales: Sale[];
   height: number;
   amount: bigint | undefined;
   reference: string;
@@ -106,20 +107,13 @@ export async function refund(
     const { sales, height, old } = paid;
     const [sale] = sales;
     ensure(sale, `it is not a finalized payment to ${owner}`);
-    // The ledger would pay a partial refund's reference once for each step.
     ensure(
-      sales.length === 1 || !amount,
-      `${sales.length} of its steps pay ${owner}; refund it whole, or by a step of your own bundle`,
+      !amount || sales.every(({ payer }) => payer === sale.payer),
+      `several accounts paid ${owner} in it, so whose part is meant? Refund it whole, or by a step of your own bundle`,
     );
-    const each = sales.map((sale) => ({
-      sale,
-      height,
-      amount,
-      reference,
-      fees,
-      grant,
-      payer: options.sponsor ?? signer,
-    }));
+    // A part is one bundle, and the whole has one for each step.
+    const terms = { height, amount, reference, fees, grant, payer: options.sponsor ?? signer };
+    const each = (amount ? [sales] : sales.map((sale) => [sale])).map((sales) => ({ ...terms, sales }));
     const plain = old && (await plainRefundOf(chain, sale, height, whole, deadline.signal).catch(unproved));
     if (plain && plain.final && amount)
       throw new NotRefundableError(`transfer ${plain.id} has returned the whole sale`);
@@ -185,7 +179,7 @@ async function refundByStep(given: Chain, signer: Signer, asked: Asked, signal: 
   let [aheadMs, wasUsed] = [0, false];
   const chain = { ...given, maxAgeMs: 0, now: () => given.now() - aheadMs };
   const { nodes, verifier } = chain;
-  const { sale, reference, payer } = asked;
+  const { sales, reference, payer } = asked;
   let [urgent, rejections, heightMin, cause] = [false, 0, 0, new UnavailableError([])];
   const later = (error: unknown) => {
     if (error instanceof UnavailableError) cause = error;
@@ -199,7 +193,7 @@ async function refundByStep(given: Chain, signer: Signer, asked: Asked, signal: 
     const recent = tries === 0 && (await readRecentState(chain, asked, signal).catch(() => undefined));
     const state = recent || (await readState(chain, asked, signal).catch(later));
     if (!state || state.height < heightMin) continue;
-    const left = BigInt(sale.amount) - state.refunded;
+    const left = sumOf(state.left);
     if (state.used && asked.amount === undefined && left > 0n) {
       // The first read's sum may have been from just before a whole refund.
       if (wasUsed)
@@ -214,15 +208,14 @@ async function refundByStep(given: Chain, signer: Signer, asked: Asked, signal: 
       if (earlier) return earlier;
       continue;
     }
-    const amount = asked.amount ?? left;
-    if (left === 0n || amount > left) throw new NotRefundableError(`${left} is left of the sale's ${sale.amount}`);
-    const order = { steps: [underIfAny(state.grant, steps.refund(sale, amount, reference))], urgent };
+    const [amount, order] = [asked.amount ?? left, { steps: stepsOf(state, asked), urgent }];
     const quote = await asked.fees(order, signal).catch(later);
     if (!quote) continue;
     const unsigned = unsignedBundle(payer.address, order.steps);
     const fee = feeOf(order, quote, weightOf(unsigned));
     const costOf = (account: string) =>
-      (account === sale.payee ? amount : 0n) + (account === payer.address ? fee + DEPOSITS : 0n);
+      (account === sales[0]!.payee ? amount : 0n) +
+      (account === payer.address ? fee + DEPOSITS * BigInt(order.steps.length) : 0n);
     const short = [...state.balances].find(([account, balance]) => balance < costOf(account));
     if (short && recent) continue; // Money may have come since.
     if (short) {
@@ -253,16 +246,31 @@ async function refundByStep(given: Chain, signer: Signer, asked: Asked, signal: 
   return { status: "unknown", final: false, cause };
 }
 
-/** Puts a refund in the period of the block that was read, if its grant allows it there. */
-function underIfAny(status: GrantStatus | undefined, step: Step): Step {
-  if (!status) return step;
+const sumOf = (amounts: (bigint | string)[]) => amounts.reduce<bigint>((sum, amount) => sum + BigInt(amount), 0n);
+
+/**
+ * Takes a refund from the sale's steps in order, and puts a till's in the period of the block that was read.
+ *
+ * The ledger would pay a reference once for each step, and yet two callers cannot both be paid. If they begin at the same
+ * step they share its mark. Otherwise one saw that step used up and unmarked, so the other's bundle can never apply.
+ */
+function stepsOf({ left, grant: status }: State, { sales, reference, amount = sumOf(left) }: Asked): Step[] {
+  if (amount === 0n || amount > sumOf(left))
+    throw new NotRefundableError(`${sumOf(left)} is left of the sale's ${sumOf(sales.map(({ amount }) => amount))}`);
+  let due = amount;
+  const parts = sales.flatMap((sale, i) => {
+    const part = due < left[i]! ? due : left[i]!;
+    due -= part;
+    return part > 0n ? [steps.refund(sale, part, reference)] : [];
+  });
+  if (!status) return parts;
   const { state, period, grant, block } = status;
   if (state !== "open") throw new OutsideGrantError(`the grant is ${state}`);
-  if (period && BigInt(period.left) < BigInt(step.amount))
+  if (period && BigInt(period.left) < amount)
     throw new OutsideGrantError(
       `${period.left} of the grant's limit is left until ${new Date(period.ends_at_ms).toISOString()}`,
     );
-  return steps.under(grant, step, block.time_ms);
+  return parts.map((step) => steps.under(grant, step, block.time_ms));
 }
 
 type State = Awaited<ReturnType<typeof stateAt>>;
@@ -276,21 +284,24 @@ function readState(chain: Chain, asked: Asked, signal: AbortSignal): Promise<Sta
 }
 
 /** Reads the reference last, since another caller's refund may be what has moved the rest. */
-async function stateAt(chain: Chain, node: Node, { sale, reference, grant, payer }: Asked, signal: AbortSignal) {
-  const { total, mark } = refundRows(steps.refund(sale, sale.amount, reference));
+async function stateAt(chain: Chain, node: Node, { sales, reference, grant, payer }: Asked, signal: AbortSignal) {
+  const [sale, rows] = [sales[0]!, sales.map((sale) => refundRows(steps.refund(sale, sale.amount, reference)))];
   const prove = rowsAt(chain, node, signal);
   const proveAccount = (address: string) => prove(toHex(accountKey(decodeAddress(address))));
   const { number, height, timeMs } = await proveAccount(sale.payee);
   const balances = new Map([[sale.payee, number]]);
   if (payer.address !== sale.payee) balances.set(payer.address, (await proveAccount(payer.address)).number);
   const status = grant && (await readGrant(prove, sale.payee, grant));
-  const [{ number: refunded }, marked] = [await prove(total), await prove(mark)];
+  const left: bigint[] = [];
+  for (const [i, { total }] of rows.entries()) left.push(BigInt(sales[i]!.amount) - (await prove(total)).number);
+  let marked = { number: 0n, height };
+  for (const { mark } of rows) if (marked.number === 0n) marked = await prove(mark);
   return {
     height,
     timeMs,
     balances,
     grant: status,
-    refunded,
+    left,
     used: marked.number > 0n,
     usedAt: marked.height,
     url: node.url,
@@ -305,25 +316,23 @@ async function stateAt(chain: Chain, node: Node, { sale, reference, grant, payer
  * cost the refund one fee. They never count towards what has been refunded, or it could cut a whole refund short.
  */
 async function readRecentState(chain: Chain, asked: Asked, signal: AbortSignal): Promise<State | undefined> {
-  const { sale, reference, grant } = asked;
+  const [sale, { grant }, written] = [asked.sales[0]!, asked, chain.nodes.all[0]!.written.height];
   const read = async (node: Node, signal: AbortSignal) => {
     // Its proofs may be two blocks behind our last payment, and the entries make that up.
     const state = await stateAt(chain, node.withoutOwnWrites(), asked, signal);
     const path = `/v1/accounts/${sale.payee}/transfers?limit=${SEARCH_LIMIT_MAX}&cursor=${state.height + 1}-0`;
     const page = await node.call<Feed>(path, { signal });
-    const isBehind = page.block.height < Math.max(asked.height, node.written.height);
+    const isBehind = page.block.height < Math.max(asked.height, written);
     ensure(!isBehind && chain.now() - state.timeMs <= RECENT_AGE_MS_MAX, "its block is old");
     return { state, page };
   };
   const calls = new Deadline(2 * HEDGE_DELAY_MS, signal); // The others get a turn if the first node is frozen.
   const { state, page } = await chain.nodes.any(read, calls.signal).finally(() => calls.linger());
   const since = page.transfers.filter(({ block }) => block.height > state.height);
-  const left = BigInt(sale.amount) - state.refunded;
   const changesMore = (step: Step) => step.sale === sale.terms || (grant && (step.under || step.grant));
   if (page.has_more || since.some((entry) => entry.steps?.some(changesMore))) return undefined;
   if (state.used) return state;
-  if (left === 0n || (asked.amount ?? left) > left) return undefined;
-  underIfAny(state.grant, steps.refund(sale, asked.amount ?? left, reference));
+  stepsOf(state, asked);
   for (const { amount } of movementsOf(chain.nodes.chainId!, sale.payee, since, "oldest")) {
     state.balances.set(sale.payee, state.balances.get(sale.payee)! + BigInt(amount));
   }
@@ -336,24 +345,25 @@ async function readRecentState(chain: Chain, asked: Asked, signal: AbortSignal):
  * Nodes that have forgotten the sale may still have the refund, and are then asked for the newest first.
  */
 async function findEarlier(chain: Chain, asked: Asked, signal: AbortSignal): Promise<RefundOutcome | undefined> {
-  const { sale, reference } = asked;
-  const { mark } = refundRows(steps.refund(sale, sale.amount, reference));
+  const { sales, reference } = asked;
+  const marks = sales.map((sale) => refundRows(steps.refund(sale, sale.amount, reference)).mark);
   let missing: HistoryMissingError | undefined;
   for (const query of [{ reference }, { limit: SEARCH_LIMIT_MAX }, { reference, order: "newest" as const }]) {
     if (query.order && !missing) break;
     for (let [cursor, more] = [query.order ? "" : `${asked.height}-0`, true]; more;) {
       missing = undefined;
-      const entries = await search(chain, sale.payee, { ...EARLIER, ...query, cursor, signal }).catch((error) => {
+      const entries = await search(chain, sales[0]!.payee, { ...EARLIER, ...query, cursor, signal }).catch((error) => {
         if (!(error instanceof NotWholeError)) throw error;
         if (error instanceof HistoryMissingError) missing = error;
         return error.found;
       });
       for (const entry of entries) {
         cursor = entry.cursor;
-        const step = entry.steps?.find((step) => step.kind === "refund" && refundRows(step).mark === mark);
-        if (!step || entry.outcome !== "applied") continue;
-        if (step.amount !== String(asked.amount ?? step.amount)) {
-          throw new NotRefundableError(`its reference has already returned ${step.amount}, in ${entry.id}`);
+        const parts = entry.steps?.filter((step) => step.kind === "refund" && marks.includes(refundRows(step).mark));
+        if (!parts?.length || entry.outcome !== "applied") continue;
+        const returned = sumOf(parts.map(({ amount }) => amount));
+        if (returned !== (asked.amount ?? returned)) {
+          throw new NotRefundableError(`its reference has already returned ${returned}, in ${entry.id}`);
         }
         const found = await lookup(chain.nodes, chain.verifier, entry.id!, signal);
         return found.final ? found : undefined;

@@ -1,25 +1,31 @@
 // Blocks with no finalization, which only a client that trusts its nodes takes.
 import { createHash } from "node:crypto";
 import { decodeAddress, encodeAddress } from "../src/address.js";
+import { BUNDLE_FIXED_BYTES, bundleTerms } from "../src/bundle.js";
 import type { Transfer } from "../src/index.js";
 
 const HEADER_BYTES = 345;
 const sha256 = (domain: string, bytes: Buffer) => createHash("sha256").update(domain).update(bytes).digest();
 const offsets = (...values: number[]) => Buffer.from(Uint32Array.from(values).buffer);
 
-const TRANSFER_BYTES = 172;
+const [TRANSFER_BYTES, STEPS_IN_TERMS_AT] = [172, 65];
 
-/** It must have no memo. */
-function encode({ payer, payee, amount, fee, expires_at_ms, reference, signature }: Transfer): Buffer {
+/** It must have no memo. A bundle's further signatures are left out. */
+function encode(transfer: Transfer): Buffer {
+  const { payer, payee, amount, fee, expires_at_ms, reference, signature, bundle } = transfer;
   const numbers = Buffer.from(BigUint64Array.from([amount, fee, expires_at_ms], (n) => BigInt(n)).buffer);
-  const rest = Buffer.from(reference + signature, "hex");
-  return Buffer.concat([decodeAddress(payer), decodeAddress(payee), numbers, rest, offsets(TRANSFER_BYTES)]);
+  const fields = [decodeAddress(payer), decodeAddress(payee), numbers, Buffer.from(reference + signature, "hex")];
+  if (!bundle) return Buffer.concat([...fields, offsets(TRANSFER_BYTES)]);
+  const [steps, at] = [bundleTerms(transfer).subarray(STEPS_IN_TERMS_AT), BUNDLE_FIXED_BYTES];
+  return Buffer.concat([...fields, offsets(at, at, at + steps.length), steps]);
 }
 
 /** Returns an answer of /v1/ledger with the one block at that height, which applies the transfers. */
 export function runOf(height: number, timeMs: number, transfers: Transfer[] = [], mined = false): Response {
-  const places = offsets(...transfers.map((_, i) => 4 * transfers.length + i * TRANSFER_BYTES));
-  const [listed, outcomes] = [Buffer.concat([places, ...transfers.map(encode)]), Buffer.alloc(transfers.length)];
+  const encoded = transfers.map(encode);
+  let at = 4 * transfers.length;
+  const places = offsets(...encoded.map(({ length }) => (at += length) - length));
+  const [listed, outcomes] = [Buffer.concat([places, ...encoded]), Buffer.alloc(transfers.length)];
   const end = 16 + listed.length + outcomes.length;
   const body = Buffer.concat([offsets(16, 16 + listed.length, end, end), listed, outcomes]);
   const header = Buffer.alloc(HEADER_BYTES);
@@ -29,6 +35,15 @@ export function runOf(height: number, timeMs: number, transfers: Transfer[] = []
   sha256("larchmont/body/v1", body).copy(header, 81);
   const blocks = Buffer.concat([offsets(4), header, offsets(HEADER_BYTES + 4), body]);
   return new Response(Buffer.concat([offsets(8, 8 + blocks.length), blocks]));
+}
+
+/** Returns an answer of /v1/rows/{row}/proof for a state of one leaf, which has those rows. */
+export async function proofOf(height: number, timeMs: number, rows: Iterable<[string, bigint]>): Promise<Response> {
+  const numbered = ([key, held]: [string, bigint]) => key + Buffer.from(BigUint64Array.of(held).buffer).toString("hex");
+  const leaf = [...rows].map(numbered).join("");
+  const header = Buffer.from(await runOf(height, timeMs).arrayBuffer()).subarray(12, 12 + HEADER_BYTES);
+  sha256("larchmont/state/leaf/v1", Buffer.from(leaf, "hex")).copy(header, 149);
+  return Response.json({ block: header.toString("hex"), siblings: "", leaf });
 }
 
 /** Returns an answer of /v1/ledger with so many empty blocks. */

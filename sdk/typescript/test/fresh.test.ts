@@ -137,6 +137,20 @@ test("a read waits for a block dated over 2 s after it, unless an age is accepte
   await assert.rejects(aged(25), /cannot tell what is final now/);
 });
 
+test("a balance waits for each block that its root trails by, and no longer", async (t) => {
+  const { at, connect, during } = world(t, { periodMs: 9000 });
+  const trailing =
+    (last: number): Front =>
+    (call) => {
+      const height = Math.min(last, 100 + Math.floor(call.sinceMs / 9000));
+      const status = () => ({ time_ms: Date.now(), protocol_version: 4 });
+      return at(call.path.endsWith(shop) ? height - 2 : height, status)(call);
+    };
+  assert.equal((await during(connect([trailing(Infinity)]).account(shop))).balance, "101");
+  await assert.rejects(during(connect([trailing(104)]).account(shop)), /cannot tell what is final now/);
+  assert.ok(Date.now() < BEGAN_MS + 4 * 9000 + 11_000);
+});
+
 for (const skewMs of [0, MINUTE, -MINUTE]) {
   const slow: Front = ({ path, height }) => (path === "/v1/ledger" && !height ? wait(1800) : undefined);
   for (const [name, fronts] of Object.entries({

@@ -3,11 +3,11 @@ import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { refundRows } from "../src/bundle.js";
 import { hash, toHex } from "../src/bytes.js";
-import { cosign, decodeAddress, type RefundOptions, type Signer } from "../src/index.js";
+import { cosign, decodeAddress, type BundleOrder, type Order, type RefundOptions, type Signer } from "../src/index.js";
 import { Client, salesOf, signerFromSeed, signOffline, steps, transferId, type Transfer } from "../src/index.js";
 import { accountKey } from "../src/receipt/balance.js";
 import { LEDGER_HEADER_BYTES } from "../src/receipt/header.js";
-import { runOf } from "./chain.js";
+import { proofOf, runOf } from "./chain.js";
 import { receipts } from "./vectors.js";
 
 const { chain_id: chainId, network } = receipts;
@@ -20,7 +20,7 @@ const problem = (code: string) => Response.json({ code, detail: "" }, { status: 
  * A chain whose block 1 has a sale of 1,000 from before version 3. It finalizes each refund step at once, and turns away
  * a bid below the floor. The liar suggests `lie`, and either node may refuse what it is sent.
  */
-async function startChain(t: TestContext) {
+async function startChain(t: TestContext, order: Order | BundleOrder = { payee: seller.address, amount: 1000n }) {
   t.mock.timers.enable({ apis: ["setTimeout", "Date"], now: 0 });
   const chain = {
     aheadMs: 0,
@@ -35,7 +35,7 @@ async function startChain(t: TestContext) {
   const now = () => Date.now() - chain.aheadMs;
   t.mock.method(performance, "now", now);
   const refusals: Record<string, string | undefined> = {};
-  const sold = await signOffline(network, customer, { payee: seller.address, amount: 1000n });
+  const sold = await signOffline(network, customer, order);
   const id = transferId(chainId, sold);
   const reference = hash("larchmont/refund/v1", [Buffer.from(id, "hex")]).slice(0, 32);
   const taken: (Transfer & { id: string; outcome: string })[] = [];
@@ -46,11 +46,14 @@ async function startChain(t: TestContext) {
     return Response.json({ id, final: true, ...applied });
   };
   const post = (bundle: Transfer) => {
-    const [id, step] = [transferId(chainId, bundle), bundle.bundle!.steps[0]!];
+    const id = transferId(chainId, bundle);
     if (taken.some((other) => other.id === id)) return statusOf(id);
     if (BigInt(bundle.fee) < 3n * chain.floor) return problem("busy");
-    const { total, mark } = refundRows(step);
-    rows.set(mark, 1n).set(total, (chain.refunded += BigInt(step.amount)));
+    for (const step of bundle.bundle!.steps) {
+      const { total, mark } = refundRows(step);
+      rows.set(mark, 1n).set(total, (rows.get(total) ?? 0n) + BigInt(step.amount));
+      chain.refunded += BigInt(step.amount);
+    }
     taken.push({ ...bundle, id, outcome: "applied" });
     return statusOf(id);
   };
@@ -79,16 +82,14 @@ async function startChain(t: TestContext) {
     const run = runOf(height, now() + 3000, crowd);
     if (path === "/v1/ledger") return run;
     rows.set(toHex(accountKey(decodeAddress(seller.address))), chain.balance);
-    const leaf = [...rows]
-      .map(([key, held]) => key + Buffer.from(BigUint64Array.of(held).buffer).toString("hex"))
-      .join("");
-    const header = Buffer.from(await run.arrayBuffer()).subarray(12, 12 + LEDGER_HEADER_BYTES);
-    header.write(hash("larchmont/state/leaf/v1", [Buffer.from(leaf, "hex")]), 149, "hex"); // The state's root.
-    return Response.json({ block: header.toString("hex"), siblings: "", leaf });
+    return proofOf(height, now() + 3000, rows);
   };
   const client = new Client({ nodes: ["http://liar", "http://honest"], network, trustNodes: true, fetch });
   return Object.assign(chain, {
     refusals,
+    /** For each bundle, what it returned of which steps of the sale. */
+    parts: () =>
+      taken.map(({ bundle }) => bundle!.steps.map(({ amount, sale_step = 0 }) => `${amount} of ${sale_step}`)),
     /** The multiples of the least fee that the bundles paid. */
     feesPaid: () => taken.flatMap(({ bundle, fee }) => (bundle ? [BigInt(fee) / least / 3n] : [])),
     /** Finalizes a plain transfer that has the reference of the sale's refund. */
@@ -125,6 +126,16 @@ test("an old sale is refunded once, whoever asks and whenever", async (t) => {
     t.mock.timers.tick(11 * MINUTE_MS);
   }
   assert.deepEqual([chain.refunded, chain.feesPaid()], [1000n, [1n, 1n]]);
+});
+
+test("a sale of two steps is refunded in parts, each once", async (t) => {
+  const chain = await startChain(t, { steps: [600n, 400n].map((n) => steps.pay(customer.address, seller.address, n)) });
+  const parts = [500n, 250n, 50n].map((amount, i) => ({ amount, reference: `0${i + 1}`.repeat(16) }));
+  for (const options of [...parts, ...parts]) assert.equal((await chain.refund(options)).status, "finalized");
+  await assert.rejects(chain.refund({ ...parts[1], amount: 100n }), /already returned 250/);
+  await assert.rejects(chain.refund(part), /200 is left of the sale's 1000/);
+  assert.equal((await chain.refund()).status, "finalized");
+  assert.deepEqual(chain.parts(), [["500 of 0"], ["100 of 0", "150 of 1"], ["50 of 1"], ["200 of 1"]]);
 });
 
 test("an old sale that was refunded plainly is not refunded again", async (t) => {
@@ -248,4 +259,33 @@ test("a whole refund is not called done because a till has used its reference fo
   const chain = await startChain(t);
   await chain.addToken();
   await assert.rejects(chain.refund(), { name: "NotRefundableError", message: /the other 999/ });
+});
+
+test("a payment that ends during its read does not make a refund wait for a fresh block", async () => {
+  const sold = await signOffline(network, customer, { payee: seller.address, amount: 1000n });
+  let [paying, askedForFresh] = [undefined as Promise<unknown> | undefined, false];
+  const fetch = async (text: unknown, { body }: RequestInit = {}) => {
+    const { pathname: path, searchParams: query } = new URL(String(text));
+    if (path === "/v1/status") return Response.json({ chain_id: chainId, rules: "upgraded", min_fee: `${least}` });
+    if (path.startsWith("/v1/accounts/")) {
+      await (paying ??= client.settle(sold));
+      return Response.json({ block: { height: 1 }, transfers: [] });
+    }
+    if (path.startsWith("/v1/rows/")) {
+      askedForFresh ||= query.has("min_height");
+      return proofOf(paying ? 2 : 1, Date.now() + 3000, [
+        [toHex(accountKey(decodeAddress(seller.address))), 1_000_000n],
+      ]);
+    }
+    if (path === "/v1/ledger") {
+      const run = Buffer.from(await runOf(1, Date.now(), [sold]).arrayBuffer());
+      run.writeUInt32LE(2, 12 + 301); // The version.
+      return new Response(run);
+    }
+    const id = transferId(chainId, body ? JSON.parse(body as string) : sold);
+    return Response.json({ id, status: "finalized", final: true, block: { height: body ? 2 : 1 } });
+  };
+  const client: Client = new Client({ nodes: ["http://n"], network, trustNodes: true, fetch });
+  const { status } = await client.refund(seller, transferId(chainId, sold));
+  assert.deepEqual([status, askedForFresh], ["finalized", false]);
 });
