@@ -54,6 +54,13 @@ The row for executing includes the proposer's import of its own block. At this l
 - **That checking a state needs the grandparent's header.** A snapshot after an idle hour brings only its parent, and the node never went on.
 - **That a feed could ask for its count as soon as that began.** The proof still said that there was none, so it read blocks for ever.
 
+## Slow blocks, and stalls
+
+With blocks 4 s apart a fresh proof needs up to 14 s, and reads gave up after 10. The wait now begins again at each of the two fresh blocks that the root trails by, so a stall still ends it after 10 s of silence.
+
+In a stall that root never comes, and no hold or grant was listed. Taking the older root alone would have hidden what the last two blocks opened. So once the node has said `syncing`, the libraries read those two blocks and apply them to each row.
+Doing so always would save the wait, but downloads two whole blocks from every node, which at 10,000 a second is megabytes to a phone.
+
 ## What stands in the way
 
 The import of a block still takes a turn to store it, and so waits for its parent's commit, which waits for the parent's seal.

@@ -20,3 +20,9 @@ A mark does not say which bundle made it, and a repeat must name that. So the bu
 A whole refund returns what is left, under a reference that follows from the sale's id. If a part overtakes it, it is declined, reads again and returns the rest.
 
 A sale from before version 3 keeps the plain refund, since an earlier release may have paid that already, or may be paying it. The libraries refuse to refund such a sale in part.
+
+## A part of a sale with several steps
+
+The ledger marks a reference for each step, so the libraries refused such a part: a repeat might have put it on another step. It now takes from the steps in order, in one bundle, after reading every total and then every mark.
+Two callers who begin at the same step share its mark. If they begin at different ones, one saw the earlier step used up and unmarked, and totals only grow, so the other's bundle can never apply.
+Steps from several payers are still refused, since nothing says whose part is meant.

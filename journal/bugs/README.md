@@ -631,3 +631,4 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [A node that had missed a plan served a shadow block](handoff-an-overruling-served-a-shadow-block.md)
 - [A minority served its own first payload as the head](reads-a-minoritys-first-payload.md)
 - [A till took a stranger's subscription, and an approver paid any fee](grants-a-strangers-subscription-and-a-proposers-fee.md)
+- [A long memo's second line could be a formula, and a busy till's refunds waited](clients-a-long-memo-and-a-refunds-first-read.md)
