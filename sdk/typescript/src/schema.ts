@@ -2189,7 +2189,7 @@ export interface operations {
                  */
                 at?: string;
                 /**
-                 * @description Answer only once a block that is dated over 2 s after this call is final, so that the answer has all that was final when you asked. That takes about 3 s. After 10 s the answer is syncing.
+                 * @description Answer only once a block that is dated over 2 s after this call is final, so that the answer has all that was final when you asked. That takes about 3 s. After 10 s the answer is syncing. A proof needs two more blocks, and has 10 s for each.
                  * @example true
                  */
                 fresh?: string;
@@ -2392,7 +2392,7 @@ export interface operations {
                 /** @description The last page's next_cursor. */
                 cursor?: string;
                 /**
-                 * @description Answer only once a block that is dated over 2 s after this call is final, so that the answer has all that was final when you asked. That takes about 3 s. After 10 s the answer is syncing.
+                 * @description Answer only once a block that is dated over 2 s after this call is final, so that the answer has all that was final when you asked. That takes about 3 s. After 10 s the answer is syncing. A proof needs two more blocks, and has 10 s for each.
                  * @example true
                  */
                 fresh?: string;
@@ -2489,7 +2489,7 @@ export interface operations {
         parameters: {
             query?: {
                 /**
-                 * @description Answer only once a block that is dated over 2 s after this call is final, so that the answer has all that was final when you asked. That takes about 3 s. After 10 s the answer is syncing.
+                 * @description Answer only once a block that is dated over 2 s after this call is final, so that the answer has all that was final when you asked. That takes about 3 s. After 10 s the answer is syncing. A proof needs two more blocks, and has 10 s for each.
                  * @example true
                  */
                 fresh?: string;
@@ -2590,7 +2590,7 @@ export interface operations {
                 /** @description The last page's next_cursor. */
                 cursor?: string;
                 /**
-                 * @description Answer only once a block that is dated over 2 s after this call is final, so that the answer has all that was final when you asked. That takes about 3 s. After 10 s the answer is syncing.
+                 * @description Answer only once a block that is dated over 2 s after this call is final, so that the answer has all that was final when you asked. That takes about 3 s. After 10 s the answer is syncing. A proof needs two more blocks, and has 10 s for each.
                  * @example true
                  */
                 fresh?: string;
@@ -2687,7 +2687,7 @@ export interface operations {
         parameters: {
             query?: {
                 /**
-                 * @description Answer only once a block that is dated over 2 s after this call is final, so that the answer has all that was final when you asked. That takes about 3 s. After 10 s the answer is syncing.
+                 * @description Answer only once a block that is dated over 2 s after this call is final, so that the answer has all that was final when you asked. That takes about 3 s. After 10 s the answer is syncing. A proof needs two more blocks, and has 10 s for each.
                  * @example true
                  */
                 fresh?: string;
@@ -2797,7 +2797,7 @@ export interface operations {
                 /** @description Which come first; oldest by default. */
                 order?: string;
                 /**
-                 * @description Answer only once a block that is dated over 2 s after this call is final, so that the answer has all that was final when you asked. That takes about 3 s. After 10 s the answer is syncing.
+                 * @description Answer only once a block that is dated over 2 s after this call is final, so that the answer has all that was final when you asked. That takes about 3 s. After 10 s the answer is syncing. A proof needs two more blocks, and has 10 s for each.
                  * @example true
                  */
                 fresh?: string;
@@ -2949,7 +2949,7 @@ export interface operations {
         parameters: {
             query?: {
                 /**
-                 * @description Answer only once a block that is dated over 2 s after this call is final, so that the answer has all that was final when you asked. That takes about 3 s. After 10 s the answer is syncing.
+                 * @description Answer only once a block that is dated over 2 s after this call is final, so that the answer has all that was final when you asked. That takes about 3 s. After 10 s the answer is syncing. A proof needs two more blocks, and has 10 s for each.
                  * @example true
                  */
                 fresh?: string;
@@ -3182,7 +3182,7 @@ export interface operations {
                 /** @description Which come first; oldest by default. */
                 order?: string;
                 /**
-                 * @description Answer only once a block that is dated over 2 s after this call is final, so that the answer has all that was final when you asked. That takes about 3 s. After 10 s the answer is syncing.
+                 * @description Answer only once a block that is dated over 2 s after this call is final, so that the answer has all that was final when you asked. That takes about 3 s. After 10 s the answer is syncing. A proof needs two more blocks, and has 10 s for each.
                  * @example true
                  */
                 fresh?: string;
@@ -3462,7 +3462,7 @@ export interface operations {
                 /** @description The last time at which it can be captured. */
                 deadline_ms?: string;
                 /**
-                 * @description Answer only once a block that is dated over 2 s after this call is final, so that the answer has all that was final when you asked. That takes about 3 s. After 10 s the answer is syncing.
+                 * @description Answer only once a block that is dated over 2 s after this call is final, so that the answer has all that was final when you asked. That takes about 3 s. After 10 s the answer is syncing. A proof needs two more blocks, and has 10 s for each.
                  * @example true
                  */
                 fresh?: string;
@@ -3559,7 +3559,7 @@ export interface operations {
                 /** @description With true, each body is left empty. */
                 headers?: string;
                 /**
-                 * @description Answer only once a block that is dated over 2 s after this call is final, so that the answer has all that was final when you asked. That takes about 3 s. After 10 s the answer is syncing.
+                 * @description Answer only once a block that is dated over 2 s after this call is final, so that the answer has all that was final when you asked. That takes about 3 s. After 10 s the answer is syncing. A proof needs two more blocks, and has 10 s for each.
                  * @example true
                  */
                 fresh?: string;
@@ -3828,7 +3828,7 @@ export interface operations {
         parameters: {
             query?: {
                 /**
-                 * @description Answer only once a block that is dated over 2 s after this call is final, so that the answer has all that was final when you asked. That takes about 3 s. After 10 s the answer is syncing.
+                 * @description Answer only once a block that is dated over 2 s after this call is final, so that the answer has all that was final when you asked. That takes about 3 s. After 10 s the answer is syncing. A proof needs two more blocks, and has 10 s for each.
                  * @example true
                  */
                 fresh?: string;
@@ -4133,7 +4133,7 @@ export interface operations {
                  */
                 receipt?: string;
                 /**
-                 * @description Answer only once a block that is dated over 2 s after this call is final, so that the answer has all that was final when you asked. That takes about 3 s. After 10 s the answer is syncing.
+                 * @description Answer only once a block that is dated over 2 s after this call is final, so that the answer has all that was final when you asked. That takes about 3 s. After 10 s the answer is syncing. A proof needs two more blocks, and has 10 s for each.
                  * @example true
                  */
                 fresh?: string;
