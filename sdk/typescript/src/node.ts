@@ -13,6 +13,8 @@ export const LONG_TIMEOUT_MS = 60_000;
 export const RUN_TIMEOUT_MS = 4 * 60_000;
 const PIECE_BYTES = 256 << 10;
 const ANSWER_BYTES_MAX = 44 << 20;
+/** The most room that is made on an answer's word for its length. A run of blocks fits. */
+const RESERVED_BYTES_MAX = 4 << 20;
 /** Twice what a full block has. An item of two bytes can become an object of a hundred. */
 const ANSWER_ITEMS_MAX = 1 << 18;
 const [COMMA, BRACKET, BRACE] = [0x2c, 0x5b, 0x7b];
@@ -242,7 +244,8 @@ async function* chunksOf({ body }: Response, signal: AbortSignal): AsyncGenerato
 
 /** Calls `flowing` after each piece. */
 async function readBounded(response: Response, signal: AbortSignal, flowing?: () => void): Promise<Uint8Array> {
-  let [bytes, size] = [new Uint8Array(0), 0];
+  const claimed = Number(response.headers.get("Content-Length"));
+  let [bytes, size] = [new Uint8Array(claimed > 0 ? Math.min(Math.floor(claimed), RESERVED_BYTES_MAX) : 0), 0];
   for await (const chunk of chunksOf(response, signal)) {
     if (size + chunk.length > bytes.length) bytes = concatBytes(bytes, new Uint8Array(size + chunk.length));
     bytes.set(chunk, size);

@@ -83,7 +83,8 @@ export class Validators {
     // Summing keys is sound because each proved possession with its deposit.
     const key = this.#total().subtract(this.#add(this.#members.filter((_, i) => !hasSigned(i))));
     const message = hexToBytes(hash("larchmont/vote/v1", [hexToBytes(beaconId), statement]));
-    const signed = !key.is0() && longSignatures.verify(signature, longSignatures.hash(message, CIPHERSUITE), key);
+    const point = signatureOf(signature);
+    const signed = point && !key.is0() && longSignatures.verify(point, longSignatures.hash(message, CIPHERSUITE), key);
     ensure(signed, "the validators did not sign its finalization");
   }
 
@@ -121,6 +122,15 @@ function decompress(key: bigint): Point {
   const y = Fp.sqrt(Fp.add(Fp.mul(Fp.sqr(x), x), 4n));
   const wantsLarger = ((key >> 381n) & 1n) === 1n;
   return G1.Point.fromAffine({ x, y: 2n * y > Fp.ORDER === wantsLarger ? y : Fp.neg(y) });
+}
+
+/** Given bytes, `verify` would decode them just so, but first spend a third of a process's first check on learning their length. */
+function signatureOf(bytes: Uint8Array) {
+  try {
+    return longSignatures.Signature.fromBytes(bytes);
+  } catch {
+    return undefined;
+  }
 }
 
 function stakeOf(members: Uint8Array[]): bigint {
