@@ -25,7 +25,7 @@ That first answer let a second browser pay again, if the quickest node hid the p
 | A majority of the nodes | One round trip | The honest node may be the one that is down |
 | **Every node, and a search if one is missing** | One round trip when all is well. The search's wait runs from the call, beside the 1.5 s that a slow node is given | Built |
 
-A node's empty list counts only if its history goes back to the request's date. So an undated request cannot be answered once the nodes have pruned anything. The tools now date every request whose reference they draw.
+A node's empty list counts only if its history goes back to the request's date. So an undated request cannot be answered once the nodes have pruned anything. The tools now date every request whose reference they draw, and the example shop dates its own by its proved block.
 One with the merchant's own reference and no lifetime stays undated, since making it again must still find its payment. For that, and for an old invoice, the payer can give their word: `--unpaid`, or a box in the wallet.
 
 Before the handoff nothing is final, so `pay` goes on. A liar can claim that only while every honest node is away, and not to a client whose checkpoint has proved the handoff of a genesis that names its version.

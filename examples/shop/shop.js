@@ -8,6 +8,7 @@ import { join } from "node:path";
 import { text } from "node:stream/consumers";
 import { Webhook, WebhookVerificationError } from "standardwebhooks";
 import { catalogue } from "./catalogue.js";
+import { readNetwork } from "./network.js";
 import { frontPage, orderPage, SHOP_NAME } from "./pages.js";
 import { checkpointAt, load, store } from "./store.js";
 
@@ -21,7 +22,7 @@ const [address, secretFile, ordersFolder] = process.argv.slice(2);
 const { LARCHMONT_NODE, LARCHMONT_NETWORK, LARCHMONT_CHECKPOINT, LARCHMONT_WALLET, PORT = 3000 } = process.env;
 
 let client, networkFile, networkStamp, beacon, sequence, keepingUp;
-connect();
+await connect();
 // While a secret is being replaced, the file has both.
 const secrets = readFileSync(secretFile, "utf8")
   .replace(/\s/g, "")
@@ -38,22 +39,21 @@ function verify(body, headers, [webhook, ...others] = webhooks) {
 }
 
 /** Only a network file with the current beacon genesis proves a receipt. It may come late, or replace a deserted one. */
-function connect() {
-  // A large genesis takes many seconds to hash, in which the shop answers nobody.
+async function connect() {
   const { ino, size, mtimeMs, ctimeMs } = statSync(LARCHMONT_NETWORK);
   const stamp = [ino, size, mtimeMs, ctimeMs].join();
   if (stamp === networkStamp) return void setTimeout(reconnect, REREAD_MS);
-  const network = load(LARCHMONT_NETWORK);
+  const { network, chainId } = await readNetwork(LARCHMONT_NETWORK);
   const named = JSON.stringify(network.handoff?.beacon);
-  if (!beacon || (named && named !== beacon)) takeUp(network, named);
+  if (!beacon || (named && named !== beacon)) takeUp(network, chainId, named);
   networkStamp = stamp;
   setTimeout(reconnect, REREAD_MS);
 }
 
-function takeUp(network, named) {
+function takeUp(network, chainId, named) {
   const checkpoint = checkpointAt(LARCHMONT_CHECKPOINT || join(ordersFolder, "checkpoint.json"));
-  const next = new Client({ nodes: LARCHMONT_NODE.split(","), network, checkpoint });
-  if (beacon && ((network.sequence ?? 0) < sequence || next.verifier.chainId !== client.verifier.chainId)) {
+  const next = new Client({ nodes: LARCHMONT_NODE.split(","), network, chainId, checkpoint });
+  if (beacon && ((network.sequence ?? 0) < sequence || chainId !== client.verifier.chainId)) {
     return console.error(
       "the network file is another chain's, or older than the one in use; put the current one back, or restart if this is it",
     );
@@ -69,9 +69,9 @@ function takeUp(network, named) {
   void client.keepUp(keepingUp.signal);
 }
 
-function reconnect() {
+async function reconnect() {
   try {
-    connect();
+    await connect();
   } catch (error) {
     console.error(error.message); // The file may be half written.
     setTimeout(reconnect, REREAD_MS);
@@ -92,7 +92,8 @@ async function openOrder(item) {
   const order = { ...item.ask(sale, Date.now()), state: "open" };
   // Its payment can only be in a later block. A date would not do, since our clock may be fast and a node may lie.
   const height = await client.provedHeight(AbortSignal.timeout(HEIGHT_WAIT_MS));
-  const request = client.request({ ...order, label: SHOP_NAME });
+  // That block's date tells a wallet how far back to look for an earlier payment.
+  const request = client.request({ ...order, label: SHOP_NAME, issuedMs: client.provedTimeMs });
   Object.assign(order, { request, link: LARCHMONT_WALLET && requestLink(LARCHMONT_WALLET, request), height });
   store(orderFile(order.reference), order);
   return order;

@@ -632,3 +632,4 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [A minority served its own first payload as the head](reads-a-minoritys-first-payload.md)
 - [A till took a stranger's subscription, and an approver paid any fee](grants-a-strangers-subscription-and-a-proposers-fee.md)
 - [A long memo's second line could be a formula, and a busy till's refunds waited](clients-a-long-memo-and-a-refunds-first-read.md)
+- [A replaced network file held the example shop up](shop-a-large-genesis-held-it-up.md)

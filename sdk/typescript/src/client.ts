@@ -95,6 +95,7 @@ export class Client {
   readonly #fees: FeeQuoter;
   readonly #clock: ProvedClock;
   #provedHeight = 0;
+  #provedTimeMs: number | undefined;
 
   constructor({
     nodes,
@@ -390,7 +391,10 @@ export class Client {
     await this.verifier?.follow([...this.#nodes.all], signal);
   }
 
-  /** Returns the URI that asks for a payment on this client's chain. {@link pay} and `larchmont pay` take it. */
+  /**
+   * Returns the URI that asks for a payment on this client's chain. {@link pay} and `larchmont pay` take it.
+   * With a reference give `issuedMs` too, as {@link newRequest} does, or only archives can tell a payer that it is unpaid.
+   */
   request(request: PaymentRequest): string {
     ensure(this.#nodes.chainId, "give the client the network file, which names the chain");
     return formatRequest(this.#nodes.chainId, request);
@@ -449,8 +453,14 @@ export class Client {
     const header = await this.#nodes
       .any((node, signal) => fetchHeader(node, this.verifier, "finalized", signal), signal)
       .catch(() => undefined);
+    if (header) this.#provedTimeMs = Math.max(this.#provedTimeMs ?? 0, Number(header.timeMs));
     const deposits = this.#network?.handoff?.beacon?.deposit_block?.height ?? 0;
     return (this.#provedHeight = Math.max(this.#provedHeight, Number(header?.height ?? deposits)));
+  }
+
+  /** The date of the newest block that {@link provedHeight} has proved, if any. It suits a request's `issuedMs`. */
+  get provedTimeMs(): number | undefined {
+    return this.#provedTimeMs;
   }
 
   /** Returns the time by which this client signs: the machine's, unless a node proves a finalized block with a later date. */

@@ -195,45 +195,29 @@ test("a shop takes an order's height from neither its clock nor a node's word", 
   const order = await (await fetch(`http://127.0.0.1:${PORT}/orders`, { method: "POST" })).json();
   assert.equal(order.height, receipts.network.handoff!.beacon!.deposit_block?.height ?? 0);
   assert.deepEqual(Object.keys(order).sort(), ["amount", "height", "payee", "reference", "request", "state"]);
+  assert.doesNotMatch(order.request, /issued/);
 });
 
-test("the shop does not read a network file again that has not changed", { timeout: 60_000 }, async (t) => {
-  const dir = mkdtempSync(join(tmpdir(), "shop-"));
-  writeFileSync(join(dir, "secret"), `whsec_${randomBytes(32).toString("base64")}`);
-  writeFileSync(join(dir, "network.json"), JSON.stringify({ ...receipts.network, handoff: {} }));
-  // It hurries the shop's timers, and after five looks at the file exits with 40 plus the number of times that it was parsed.
-  const spy = `const [{ parse }, later] = [JSON, setTimeout];
-    let [reads, looks] = [0, 0];
-    JSON.parse = (text) => ((reads += String(text).includes("genesis")), parse(text));
-    globalThis.setTimeout = (then) => (then.name === "reconnect" && ++looks > 5 ? process.exit(40 + reads) : later(then));`;
-  writeFileSync(join(dir, "spy.mjs"), spy);
-  const env = { PORT: "0", LARCHMONT_NODE: "http://127.0.0.1:1", LARCHMONT_NETWORK: join(dir, "network.json") };
-  const args = [inRepository("examples/shop/shop.js"), receipts.valid[0]!.transfer.payer, join(dir, "secret"), dir];
-  const shop = spawn(process.execPath, [`--import=${join(dir, "spy.mjs")}`, ...args], { env });
-  t.after(() => (shop.kill(), rmSync(dir, { recursive: true })));
-  assert.equal((await once(shop, "exit"))[0] - 40, 1);
+test("the shop parses a network file once, and not on the thread that answers", { timeout: 60_000 }, async (t) => {
+  // It hurries the shop's timers, and tells of each look at the file, each parse of it and each new client.
+  const spy = `import { writeSync } from "node:fs";
+    import { isMainThread } from "node:worker_threads";
+    const [{ parse }, later, tell] = [JSON, setTimeout, (what) => writeSync(2, what + ";")];
+    JSON.parse = (text) => (String(text).includes("genesis") && tell(isMainThread ? "main" : "worker"), parse(text));
+    Client.prototype.keepUp = async () => tell("client");
+    globalThis.setTimeout = (then, ms, ...rest) =>
+      then.name === "reconnect" ? (tell("look"), later(then, 20)) : later(then, ms, ...rest);`;
+  const { shop, install } = await spiedShop(t, spy);
+  let told = "";
+  shop.stderr.on("data", (text) => (told += text));
+  const hear = async (pattern: RegExp) => {
+    while (!pattern.test(told)) await once(shop.stderr, "data");
+  };
+  await hear(/(look;){5}/);
+  install({ ...receipts.network, sequence: 6 });
+  await hear(/client;.*client;(look;){5}/);
+  assert.equal(told.replaceAll("look;", ""), "worker;client;worker;client;");
 });
-
-// It passes only while the bug shows. Once that is mended, take its entry out of the README.
-test(
-  "known issue: the shop parses a replaced network file on the thread that answers",
-  { timeout: 60_000 },
-  async (t) => {
-    const dir = mkdtempSync(join(tmpdir(), "shop-"));
-    writeFileSync(join(dir, "secret"), `whsec_${randomBytes(32).toString("base64")}`);
-    writeFileSync(join(dir, "network.json"), JSON.stringify({ ...receipts.network, handoff: {} }));
-    const spy = `const { parse } = JSON;
-    JSON.parse = (text) => (String(text).includes('"beacon"') ? process.exit(41) : parse(text));`;
-    writeFileSync(join(dir, "spy.mjs"), spy);
-    const env = { PORT: "0", LARCHMONT_NODE: "http://127.0.0.1:1", LARCHMONT_NETWORK: join(dir, "network.json") };
-    const args = [inRepository("examples/shop/shop.js"), receipts.valid[0]!.transfer.payer, join(dir, "secret"), dir];
-    const shop = spawn(process.execPath, [`--import=${join(dir, "spy.mjs")}`, ...args], { env });
-    t.after(() => (shop.kill(), rmSync(dir, { recursive: true })));
-    await once(shop.stdout, "data");
-    writeFileSync(join(dir, "network.json"), JSON.stringify(receipts.network));
-    assert.equal((await once(shop, "exit"))[0], 41);
-  },
-);
 
 /** Starts a shop with no node, on revision 5 of the network file. The spy runs first, and has the SDK's `Client`. */
 async function spiedShop(t: TestContext, spy: string) {

@@ -83,6 +83,7 @@ describe("the wallet", { concurrency: 3 }, () => {
     await sees(page, /balance of 0.00 DEV is not enough/);
     await picture(page, "empty");
     const [link, address] = [page.url(), await page.locator(".note .address").innerText()];
+    assert.match(link, /issued=/); // Or else it could not be paid once the nodes have pruned anything.
     await town.fund(address, 10_000n);
     await sees(page, "From your balance of 100.00 DEV");
     await picture(page, "request");
