@@ -24,3 +24,6 @@ Only uploads have a window. On a slow downlink the streams of receipts are cut, 
 **Tried against it.** The tester's script, in which every transfer of every case became final. On 1 Mbit/s 4,000 took 15 s with one node, and 32 to 57 s with four. On 50 Mbit/s 8,000 took 8 s, as before.
 On a fake clock: a line of 100 kbit/s, a dripper that is asked first, and a liar that refuses all.
 The script with 4 Mbit/s down, after the second fix: at 330 s 661 of 8,000 were unknown, where 2,643 had been, and half as much was uploaded. The errors said that the calls had timed out.
+
+**Tried for the downlink, and dropped.** Renewing a stream's time at each event. In the SDK, on a fake clock with 250 kbit/s and four nodes, 500 transfers were then sent 3,145 times in 192 s, against 3,796 in 157 s.
+Four streams each get less than the node's own 256 kB in 30 s, so the node cuts them instead. Holding the other nodes back while outcomes flow would end that, but lets one that drips true receipts slow a whole payroll.
