@@ -180,6 +180,7 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [a-newcomer](a-newcomer.md): the shortened manual, typed as written by a model that had not seen the project.
 - [why-is-it-slow](why-is-it-slow.md): naming late validators from sums of votes, and finding out that nobody can dial a node.
 - [releases](releases.md): a static program, and units that keep the keys from the engine.
+- [fewer-modules](fewer-modules.md): a host without QUIC and WebRTC, and one JSON library fewer.
 - [portable-blst](portable-blst.md): a BLS library that starts on any processor.
 - [engine-socket](engine-socket.md): why the engine API has no port and no token.
 - [true-causes](true-causes.md): a copied home and a disputed block say their own names.
