@@ -11,9 +11,13 @@ The proposer made its copy after the block had gone out, tried once, and did not
 - The proposer died between sending the block and its next sync.
 
 Nothing made the copy later. If every engine was then put back to before that block, it was lost, and the chain halted for good.
-Both are shown in virtual time by the tests named `TestAPayloadOutlivesEveryEngineThough…`, which failed three times in three. Which of them struck in run 33 is unknown, and so is whether either did.
+Both are shown in virtual time by the tests named `TestAPayloadOutlivesEveryEngineThough…`, which failed three times in three. Which of them struck in run 33 is unknown, and so is whether either did:
+five more runs of `bodies` on the old code, on one or two cores, and 60 such faults in virtual time, lost nothing.
 
 **Fix.** The proposer reads the body before it signs, and stores it under the sync that already precedes the block. If the engine does not give it, the proposer misses its turn.
+
+That puts the copy before the block. With 3,900 transfers a block, on a busy machine, the read took a median of 13 ms, and the write with a sync of its own 7, in a wait of 1.6 s. One in ten took 49 and 28.
+Blocks of up to 128 transfers are never blinded, and pay nothing.
 
 | Other option | Why not |
 |---|---|
