@@ -47,6 +47,9 @@ func (m mining) Tip() miner.Tip {
 	tip.Minable = now.Phase == handoff.PhaseWork && !m.chain.Settled() && now.Halted == "" && now.Tip == now.Head &&
 		m.Clock.NowMs() >= m.network.Genesis.TimeMs && wanted.Finalized == nil && !wanted.Accounts &&
 		tip.Header.TimeMs < m.chain.DueMs() && !rule.Terminal(&tip.Header)
+	// What other miners find now is never old, so a chain that is withheld does not slow them.
+	const oldBlocks = 10
+	tip.Replayed = tip.Header.TimeMs+oldBlocks*tip.BlockTimeMs < m.Clock.NowMs() && m.syncer.Fetching()
 	return tip
 }
 

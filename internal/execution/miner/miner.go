@@ -35,6 +35,8 @@ const (
 	templateLifeMax    = 2 * time.Second
 	// stopgapLife keeps a stopgap's time near the truth.
 	stopgapLife = time.Second
+	// replayedLife is how long a parent is kept while old blocks pass. Each child of one has minutes of expiries to commit to.
+	replayedLife = 2 * time.Second
 )
 
 // Tip is the block to mine on.
@@ -46,6 +48,8 @@ type Tip struct {
 	Minable bool
 	// Unexecuted says that the block is here whole, and will be the head unless the engine finds it invalid.
 	Unexecuted bool
+	// Replayed says that the block is an old one of a chain that is being fetched, so that the next is about to follow.
+	Replayed bool
 	// Changed is closed once the chain has changed.
 	Changed <-chan struct{}
 }
@@ -77,6 +81,13 @@ func Run(ctx context.Context, chain Chain, hashesPerSecond float64, log *slog.Lo
 			m.budget.reset(time.Now())
 			continue
 		}
+		if tip.Replayed && tip.Header != m.parent && m.block != nil && time.Since(m.movedAt) < replayedLife {
+			m.abandon()
+			tip.Header = m.parent
+			m.hash(ctx, tip)
+			await.Sleep(ctx, batchInterval)
+			continue
+		}
 		// A new parent's first batch is put off until the next, by when a small template is ready.
 		isNew := tip.Header != m.parent
 		if m.prepare(ctx, tip); !isNew {
@@ -92,7 +103,8 @@ type miner struct {
 	budget budget
 	tasks  sync.WaitGroup
 
-	parent ledger.Header
+	parent  ledger.Header
+	movedAt time.Time // To that parent.
 	// block is the child of parent that is being hashed, or nil. If it is a stopgap, it is made again at staleAt.
 	block   *ledger.Block
 	staleAt time.Time
@@ -122,7 +134,7 @@ func (m *miner) prepare(ctx context.Context, tip Tip) {
 		if tip.Header.TransferCount > 0 {
 			m.abandon()
 		}
-		m.parent, m.block, m.staleAt = tip.Header, nil, now
+		m.parent, m.movedAt, m.block, m.staleAt = tip.Header, now, nil, now
 	}
 	select {
 	case b := <-m.building:

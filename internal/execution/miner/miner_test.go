@@ -136,6 +136,36 @@ func TestATemplateThatCanNoLongerBeUsedDoesNotHoldUpTheNext(t *testing.T) {
 	})
 }
 
+// replayingChain has a new head twenty times a second, and counts the blocks that it is asked to make.
+type replayingChain struct {
+	fakeChain
+	made, found atomic.Int32
+}
+
+func (c *replayingChain) Tip() Tip {
+	return Tip{Header: ledger.Header{TimeMs: uint64(time.Now().UnixMilli() / 50), Difficulty: difficulty}, Minable: true, Replayed: true}
+}
+
+func (c *replayingChain) Stopgap(parent wire.Hash, earlier *ledger.Block) (*ledger.Block, error) {
+	c.made.Add(1)
+	return c.fakeChain.Stopgap(parent, earlier)
+}
+
+func (c *replayingChain) Publish(context.Context, *ledger.Block) error { c.found.Add(1); return nil }
+
+func TestAMinerHashesOnButMakesFewBlocksWhileOldOnesAreReplayed(t *testing.T) {
+	race.Bubble(t, func(t *testing.T) {
+		const expected = 400
+		c := &replayingChain{fakeChain: fakeChain{t: t}}
+		ctx, cancel := context.WithTimeout(t.Context(), expected*blockTime)
+		defer cancel()
+		Run(ctx, c, hashesPerSecond, slog.New(slog.DiscardHandler))
+		if made, found := c.made.Load(), c.found.Load(); made > 4*expected || found < expected/2 {
+			t.Errorf("it made %d blocks and sealed %d, in the time for %d", made, found, expected)
+		}
+	})
+}
+
 func TestMiningStopsWhenTheChainSaysSoAndResumes(t *testing.T) {
 	race.Bubble(t, func(t *testing.T) {
 		c := &fakeChain{t: t, head: ledger.Header{Difficulty: difficulty}}
