@@ -162,3 +162,32 @@ That is few nodes, and what one returner gains another may lose, so it may overs
 
 **In the whole `tight-peak` the two changes show no gain.** In turn on a quiet host, the slowest returner took 18.9, 14.9 and 14.4 s without them, and 16.5, 15.1 and 14.7 with them.
 Those cores were less full than in the two runs above. Delete both unless a comparison on seven cores shows a gain.
+
+## After the run on 3,200 nodes
+
+In `switch-day` at `abeb3cf3`, 256 engines came back 2 s after the terminal block, and lacked 198 mined blocks with some 160,000 transfers. The median served at terminal+21 s, and nine in ten by +27 s.
+The three on the worst machine took two minutes, and broke `labelled` and `live`. That machine lost 57% of its time to its host, and 23 of its 25 nodes said `syncing`, returners or not.
+
+We had profiles of 26 returners' first 20 s, in which each took 9.6 s of processor time. [One machine of that day](../experiments/returners/returners.toml) showed the same shape.
+
+**The roofline.** The blocks are 32 MB, and twelve peers at 5 Mbit/s send that in 4.3 s. Opening the stores and seven round trips come first, which makes 8 s.
+Under a finalized block the work is about 15 µs a transfer on those machines, if nothing but the state and the indexes is done: 2.5 s, or 7 s at a third of a core. So 10 s would be the limit.
+
+| Found | Share of a returner's time | Remedy |
+|---|---|---|
+| The consensus process offers the transition block several times a second until the engine has its parent, and each offer checked all of its signatures | 26% | The chain remembers a payload that lacked only its parent |
+| Each mined block was sealed and committed alone, though a finalized block lay above it | 28% for the seals | They go in runs, as payloads do. Legs that have arrived together are one run, so runs grow as the processor gets short |
+| Finality was sent only between offers. On a starved machine there was no such time, so engines went 15 to 22 s without it, checked mined signatures, and then dropped all that they had fetched | | It is sent at once to an engine that lacks the chain under a finalized transition block |
+| All 64 legs of a window had their signatures checked at once. Go has no priorities, so the import, pings and the engine API waited behind them | | As many legs as there are cores |
+| A legacy miner made a stopgap and a template on each old head, and each committed to minutes of expiries | 13% of one legacy returner's | It keeps a parent for 2 s while old blocks are replayed |
+
+**A wrong guess.** We expected the signatures to be those of buried mined blocks. Those had been left out already.
+
+**A run of mined blocks does not raise the floor,** as one of payloads does. `Meta.Decided` is read as the height of a payload, by earlier releases too. So such a run can be undone, and the root at which that stops is then checked.
+It is right unless two thirds of the stake have finalized an invalid chain, which is the same trust that leaves out the signatures.
+
+**Not done.**
+
+- *Runs, or no signatures, for a legacy node.* It has no finality, so only work would vouch for what it skipped, and a wrong root inside a run would stop it at the next reorg.
+- *Taking transfers before catching up.* A legacy node only passes them on, but a node that returns with an old disk answers nothing until it has caught up. So on a machine like the worst, `live` still breaks.
+- *A wider window.* A trace of each request shows the import idle half of the time on a healthy machine. It waits for the window's largest block, which one peer sends in 3 to 4 s. More legs would share those peers' pace, and take more memory. It would not help the slowest, who are short of processor time.
