@@ -319,6 +319,7 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [Before the handoff, the forecast of the disk assumed pruning](status-the-disk-before-the-handoff.md)
 
 ## The API and merchants
+- [A slow node said `busy` to a handful of transfers](a-slow-node-says-busy.md)
 - [`max_age` overrode `fresh=true`](api-max-age-overrode-fresh.md)
 - [`webhooks begin` took its moment only after reading the network file](webhooks-begin-after-a-large-file.md)
 - [After a new beacon genesis, `webhooks` and the shop kept the old validators](webhooks-a-new-beacon-genesis.md)
