@@ -148,6 +148,9 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [A kill tore a line of `signatures.log`](signing-a-torn-line-in-the-log.md)
 
 ## Catching up and the network
+- [One peer's jitter kept all of a host's links on TCP](datagrams-one-peers-jitter.md)
+- [A link could keep to the worse of its two carriers](datagrams-slower-than-tcp.md)
+- [A peer could aim one node's datagrams at another](datagrams-tickets-passed-on.md)
 - [An engine that joined by a snapshot after a surge passed a node's 600 MB](catchup-the-hour-before-a-snapshot-passes-the-budget.md)
 - [On a narrow line a node that was over 1,024 blocks behind never caught up (partly open)](catchup-headers-outlast-a-narrow-line.md)
 - [An engine that was catching up panicked on a late answer](peers-P1-catching-up-panics.md)
@@ -319,6 +322,7 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [Before the handoff, the forecast of the disk assumed pruning](status-the-disk-before-the-handoff.md)
 
 ## The API and merchants
+- [A slow node said `busy` to a handful of transfers](a-slow-node-says-busy.md)
 - [`max_age` overrode `fresh=true`](api-max-age-overrode-fresh.md)
 - [`webhooks begin` took its moment only after reading the network file](webhooks-begin-after-a-large-file.md)
 - [After a new beacon genesis, `webhooks` and the shop kept the old validators](webhooks-a-new-beacon-genesis.md)
@@ -631,6 +635,9 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [A node that had missed a plan served a shadow block](handoff-an-overruling-served-a-shadow-block.md)
 - [A minority served its own first payload as the head](reads-a-minoritys-first-payload.md)
 - [A till took a stranger's subscription, and an approver paid any fee](grants-a-strangers-subscription-and-a-proposers-fee.md)
+- [A long memo's second line could be a formula, and a busy till's refunds waited](clients-a-long-memo-and-a-refunds-first-read.md)
+- [A replaced network file held the example shop up](shop-a-large-genesis-held-it-up.md)
 - [A final block could have no spare copy](a-final-block-had-no-spare-copy.md)
 - [A node that lagged served a stale head](a-lagging-node-served-a-stale-head.md)
 - [A node that missed blocks raised the suggested fee](a-node-that-missed-blocks-raised-the-fee.md)
+- [New blocks kept a survey open](new-blocks-kept-a-survey-open.md)
