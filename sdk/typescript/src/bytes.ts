@@ -6,7 +6,7 @@ import { ensure } from "./errors.js";
 /** Node's own hex is several times as quick, and a receipt has kilobytes of it. A browser has none. */
 const native = globalThis.process?.getBuiltinModule?.("node:buffer").Buffer;
 
-/** Its SHA-256 is ten times as quick on a block, and slower on a few bytes. */
+/** Its SHA-256 is ten times as quick on a block, three times on a header, and slower on a few bytes. */
 const nativeCrypto = globalThis.process?.getBuiltinModule?.("node:crypto");
 
 export function toHex(bytes: Uint8Array): string {

@@ -5,8 +5,8 @@ import { RUN_TIMEOUT_MS, type Node } from "./node.js";
 import type { Nodes } from "./nodes.js";
 import { STALL_AFTER_MS } from "./now.js";
 import type { Verifier } from "./receipt/verifier.js";
-import { fetchRun, type Block } from "./run.js";
-import { Deadline } from "./time.js";
+import { askForRun, checkRun, countIfFull, type Block } from "./run.js";
+import { Deadline, pause } from "./time.js";
 
 /** How often a follower that has caught up asks the next node for new blocks. */
 const TURN_INTERVAL_MS = 200;
@@ -61,6 +61,8 @@ export class Follower {
   readonly #limits = new Map<Node, number>();
   /** How long a call has before another node is asked, and whose blocks set that, unless a jam did. */
   #alone: { ms: number; giver?: Node; jammed?: true } = { ms: 0 };
+  /** What was asked for while the run before it was being checked. */
+  #ahead: { node: Node; from: number; deadline: Deadline; answer: Promise<Uint8Array> } | undefined;
   #wake = () => {};
   #keepingUp: Promise<void> | undefined;
 
@@ -103,7 +105,8 @@ export class Follower {
     if (rivals.some((call) => call.node !== this.#alone.giver && beganMs - call.beganMs < this.#alone.ms)) return;
     const node = this.#idle.shift();
     if (!node) return;
-    const call = { node, from, beganMs, deadline: new Deadline(Infinity, this.calls.signal) };
+    const ahead = this.#takeAhead(node, from);
+    const call = { node, from, beganMs, deadline: ahead?.deadline ?? new Deadline(Infinity, this.calls.signal) };
     let askedMs = beganMs;
     const arrive = (blocks: Block[], error?: unknown) => {
       this.#underWay.delete(call);
@@ -117,9 +120,29 @@ export class Follower {
     const fetch = async () => {
       await this.nodes.usable(node, call.deadline.signal);
       askedMs = performance.now();
-      return fetchRun(node, this.verifier, from, call.deadline.signal, limit);
+      const answer = await (ahead?.answer ??
+        askForRun(node, from, call.deadline.signal, limit ? `&limit=${limit}` : ""));
+      const count = !limit && performance.now() - beganMs < TURN_INTERVAL_MS && countIfFull(answer);
+      if (count) await this.#askAhead(this.#idle[0] ?? node, from + count);
+      return checkRun(node, this.verifier, from, answer, call.deadline.signal);
     };
     void fetch().then(arrive, (error: unknown) => arrive([], error));
+  }
+
+  /** On a quick line a node takes as long to give a run as we take to check one, so the next node begins meanwhile. */
+  async #askAhead(node: Node, from: number): Promise<void> {
+    if (this.#ahead || this.#limits.has(node)) return;
+    const deadline = new Deadline(Infinity, this.calls.signal);
+    this.#ahead = { node, from, deadline, answer: askForRun(node, from, deadline.signal) };
+    this.#ahead.answer.catch(() => {}); // It may never be wanted.
+    await pause(0); // The request leaves only once the thread is free.
+  }
+
+  /** Gives up an answer that was asked for in vain. */
+  #takeAhead(node: Node, from: number) {
+    const ahead = this.#ahead;
+    this.#ahead = undefined;
+    return ahead?.node === node && ahead.from === from ? ahead : void ahead?.deadline.end();
   }
 
   /**

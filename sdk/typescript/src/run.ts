@@ -18,6 +18,8 @@ const TRANSFER_FIXED_BYTES = 172;
 const TRANSFER_SIGNED_BYTES = 104;
 const WITHDRAWAL_BYTES = 40;
 const WITHDRAWALS_MAX = 256;
+/** A node ends a run at either. */
+const [RUN_BLOCKS_MAX, RUN_BYTES_TARGET] = [1024, 2 << 20];
 
 export interface Block {
   header: ReturnType<typeof ledgerHeader>;
@@ -32,7 +34,29 @@ export async function fetchRun(
   signal: AbortSignal,
   limit?: number,
 ): Promise<Block[]> {
-  const blocks = await fetchChain(node, verifier, from, signal, limit ? `&limit=${limit}` : "");
+  return checkRun(node, verifier, from, await askForRun(node, from, signal, limit ? `&limit=${limit}` : ""), signal);
+}
+
+export const askForRun = (node: Node, from: number | "finalized", signal: AbortSignal, query = "") =>
+  node.fetchFlowing(`/v1/ledger?from=${from}${query}`, signal);
+
+const partsOf = (answer: Uint8Array) => new Struct(answer, 2 * OFFSET_BYTES).variable(0, OFFSET_BYTES);
+
+/** Returns how many blocks an unchecked answer has, if it is as long as nodes make one, so that more probably follow. */
+export function countIfFull(answer: Uint8Array): number | undefined {
+  const { length } = items(partsOf(answer)[0]);
+  return length > 0 && (length >= RUN_BLOCKS_MAX || answer.length >= RUN_BYTES_TARGET) ? length : undefined;
+}
+
+/** Is {@link fetchRun} for an answer that has come. */
+export async function checkRun(
+  node: Node,
+  verifier: Verifier | undefined,
+  from: number | "finalized",
+  answer: Uint8Array,
+  signal: AbortSignal,
+): Promise<Block[]> {
+  const blocks = await checkChain(node, verifier, from, answer, signal);
   for (const block of blocks) ensure(holdsBody(block), `its block ${block.header.height} is not the finalized one`);
   return blocks;
 }
@@ -47,7 +71,8 @@ export async function fetchHeader(
   signal: AbortSignal,
   parameters = "",
 ) {
-  const fetch = (query: string) => fetchChain(node, verifier, at, signal, `&limit=1${query}${parameters}`);
+  const fetch = async (query: string) =>
+    checkChain(node, verifier, at, await askForRun(node, at, signal, `&limit=1${query}${parameters}`), signal);
   const blocks = await fetch("&headers=true").catch((error: unknown) =>
     hasCode(error, "malformed") ? fetch("") : Promise.reject(error),
   );
@@ -56,15 +81,14 @@ export async function fetchHeader(
 }
 
 /** Checks the headers of a run. */
-async function fetchChain(
+async function checkChain(
   node: Node,
   verifier: Verifier | undefined,
   from: number | "finalized",
+  answer: Uint8Array,
   signal: AbortSignal,
-  query: string,
 ): Promise<Block[]> {
-  const answer = await node.fetchFlowing(`/v1/ledger?from=${from}${query}`, signal);
-  const [encoded, proof] = new Struct(answer, 2 * OFFSET_BYTES).variable(0, OFFSET_BYTES);
+  const [encoded, proof] = partsOf(answer);
   const blocks = items(encoded).map((bytes) => {
     const block = new Struct(bytes, LEDGER_HEADER_BYTES + OFFSET_BYTES);
     return { header: ledgerHeader(block.slice(0, LEDGER_HEADER_BYTES)), body: block.variable(LEDGER_HEADER_BYTES)[0] };

@@ -124,6 +124,32 @@ for (const roundTripMs of [0, 1300, 4500]) {
   }
 }
 
+for (const [name, hosts, askedFrom] of [
+  ["one node", ["a"], [1, 1025, 2049, 3073]],
+  ["two nodes", ["a", "b"], [1, 1025, 2049, 3073]],
+  ["after a false run", ["liar", "a"], undefined],
+] as const) {
+  test(`the next run is asked for while a full one is checked: ${name}`, async (t) => {
+    const { during } = behindLine(t, 100_000, [small]);
+    const [stop, asked, passed] = [new AbortController(), [] as number[], [] as [string, boolean][]];
+    const fetch = async (text: unknown) => {
+      const { host, pathname, searchParams } = new URL(String(text));
+      if (pathname === "/v1/status") return Response.json({ chain_id: chainId, rules: "upgraded" });
+      const from = Number(searchParams.get("from"));
+      asked.push(from);
+      return host === "liar" ? emptyRun(from + 1, 1030) : emptyRun(from, 1024);
+    };
+    const onProgress = (cursor: string) => passed.push([cursor, asked.includes(parseInt(cursor))]) < 3 || stop.abort();
+    const client = new sdk.Client({ nodes: hosts.map((host) => `http://${host}`), fetch, trustNodes: true });
+    await during(client.follow(applied.transfer.payee, { signal: stop.signal, onProgress }).next());
+    assert.deepEqual(
+      passed.map(([cursor]) => cursor),
+      ["1025-0", "2049-0", "3073-0"],
+    );
+    if (askedFrom) assert.deepEqual([asked, passed.every(([, wasAsked]) => wasAsked)], [askedFrom, true]);
+  });
+}
+
 for (const kbit of [100_000, 1000, 250]) {
   test(`a large block arrives at ${kbit} kbit/s, though four nodes offer it`, async (t) => {
     const { connect, during, nodes } = behindLine(t, kbit, [large, large, large, large]);

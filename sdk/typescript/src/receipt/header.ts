@@ -1,4 +1,4 @@
-import { hash } from "../bytes.js";
+import { hashLong } from "../bytes.js";
 import { Struct } from "./ssz.js";
 
 export const LEDGER_HEADER_BYTES = 345;
@@ -12,7 +12,7 @@ export type LedgerHeader = ReturnType<typeof ledgerHeader>;
 export function ledgerHeader(bytes: Uint8Array) {
   const header = new Struct(bytes, LEDGER_HEADER_BYTES);
   return {
-    hash: hash("larchmont/header/v1", [bytes]),
+    hash: hashLong("larchmont/header/v1", bytes),
     parent: header.hash(0),
     height: header.uint64(32),
     timeMs: header.uint64(40),
