@@ -46,6 +46,24 @@ The first four seeds of `withhold` alone gave 9.4 and 10.4, and those of `usurp`
 
 **A bug that a test found.** The first version also dropped the first block of some eras. That round begins with a finalization, so nobody's window had begun when its deadline passed.
 
+## A wider gate, which did not pay
+
+[On 3,200 nodes](where-the-time-goes.md#full-size-again) the p99 was one round at terminal+7 s, in which a starved second rank signed 200 ms after the third. It had no deadline, since the quorum was then taking just over a second.
+So we tried a wider `promptTurns`. These are mean p99s in seconds, over eight seeds. "The switch" is the first command above with `--down 3 --fill-ms 300 --jitter-ms 250`.
+
+| `promptTurns` | The switch | Two starved | All starved |
+|---|---|---|---|
+| **4** | 5.42 | 4.38 | 5.74 |
+| 6 | 5.20 | 4.39 | 5.89 |
+| 8 | 4.87 | 4.29 | 6.08 |
+| 8 for the deadline, and 4 for dropping the slack | 5.57 | | 6.35 |
+| 4 for the deadline, and 8 for dropping the slack | 5.34 | | 6.08 |
+
+No attack of eleven got over 3% worse at 8. But real processes that all starve did: `tight-handoff` ran in turn, three times two runs each.
+On a quiet host 4 gave 7.9, 8.2, 8.5 and 8.7 s, and 8 gave 8.1, 8.4, 9.1 and 9.5. While the host withheld time, 4 gave 11.0 and 12.4, and 8 gave 15.3 and 19.6, though it lost less.
+That is the beginning of a collapse, for half a second elsewhere, so 4 stays. The trial is `f7ef19c6`.
+The two cases differ in whether the same nodes are slow each time, which no node measures today.
+
 ## The backup's route
 
 Aggregators dialled a backup only if the first rank had been silent for 40 s. Any other backup's block went by gossip, in four hops and with no [parity](parity.md). They now dial the first two ranks that look online,
