@@ -17,7 +17,7 @@ import "github.com/larchmont-pay/larchmont/protocol/beacon"
 // The notarization does. journal/a-late-proposers-deadline.md has the measurements.
 const (
 	// A quorum that votes within promptTurns of a block's date has time to spare.
-	promptTurns = 4
+	promptTurns = 8
 	// Where a trip of votes is shorter than farTripTurns, a late proposer hears of the backup's block in time.
 	farTripTurns = 2
 	// sendingTurns is what a slow proposer needs to sign a block, sync its disk and send.
