@@ -221,3 +221,29 @@ This design's floor for the p99 is still 2.7 s, so twice the limit needs fewer c
 **The question, written before the run.** The 400 and the 1,600 have kept every promise, and the full size has not run since `8e2e9417`. Does `switch-day` pass on 3,200 nodes, and what holds up its slowest returners?
 It plays unchanged on the best 128 of some 150 machines of 8 cores, on CUBIC, with round trips of 310 to 340 ms and packets of 60,000 bytes. It is void on the same terms, which are judged from 30 s before the terminal block to 120 s after.
 This run is early enough to act on. If the node changes, it is repeated once on the final code, and `real-faults` follows that on 16 small machines.
+
+### The first run: `abeb3cf3`
+
+[It failed](../docs/runs/switch-day-abeb3cf3.json), and was **void**: 18 machines lost over a fifth of their time, the worst 57%, and the median 10%. We had dropped the worst 22 of 150, and that was too few.
+
+| | Took | At `8e2e9417` | Limit | Ratio |
+|---|---|---|---|---|
+| The typical transfer | 3.72 s | 3.92 | 1.1 s | 3.4 |
+| **The slowest 1%** | **7.52 s** | 6.98 | 1.3 s | 5.8 |
+| From the terminal block to the first receipt | 3.57 s | 3.31 | 0.8 s | 4.5 |
+| The slowest returner | 131 s | 118 | | |
+
+| Seconds from the terminal block | Wait: p50; p99, s | Computing: engine; consensus | Kernel and links | Disk | Lost to the host | Idle, waiting for messages | Time with a task queued for a processor |
+|---|---|---|---|---|---|---|---|
+| −30 to 0, mining | | 21; 9% | 22% | 0.7% | 14% | 42% | 34% |
+| 0 to 10, the switch, and 256 engines return | 4.9; **9.8** | 34; 9% | 29% | 0.7% | 9% | 23% | 56% |
+| 10 to 30 | 3.7; 5.5 | 27; 11% | 24% | 0.9% | 11% | 34% | 45% |
+| 30 to 90, a fifth of the stake is down | 3.6; 5.1 | 19; 10% | 21% | 0.9% | 12% | 45% | 33% |
+| 90 to 120, it returns | 3.9; 5.8 | 22; 14% | 24% | 0.9% | 11% | 36% | 43% |
+| 120 to 150 | 3.4; 4.5 | 21; 11% | 23% | 0.8% | 11% | 42% | 37% |
+
+- **The p99 was one round.** At terminal+4.3 s a block was signed, and the next came 2.8 s later. Its first rank made none. Its second, on a machine that lost 25%, took 730 ms to build 3,086 transfers, and signed 200 ms after the third.
+  Half of the validators voted for both, so that round was not finalized. [A deadline for such a proposer](a-late-proposers-deadline.md#a-wider-gate-which-did-not-pay) did harm elsewhere.
+- **`labelled` broke three times and `live` nine.** Eleven of the twelve were three returners on the machine that lost 57%, where 23 nodes of 25 could not keep up.
+- **The twelfth was a bug.** A node on a machine that lost 16% served a head 2.1 s after a later block was final. It had learned its own lag as the usual one. That is mended.
+- **A returner spent a quarter of its time checking the transition block's signatures again,** each time that block was offered. That is mended too.
