@@ -377,3 +377,53 @@ The second and fourth can recur. The remedies are to end a legacy node's backlog
 
 **`bodies` did not finish.** At its end a node said `syncing` when asked for the chain from its first block. We deleted the record before we noticed, so the cause is unknown.
 That scenario puts back every engine's store at once, so a lost block is not ruled out. Three replays with the same seed, on an idle machine, finished and broke nothing. That does not cancel it.
+
+## Run 34
+
+[This run](../docs/runs/promises/34-c1dbd7a9.txt) was of `c1dbd7a9`, with seed 386294440, by a model that wrote none of the node. **118 promises held, P35 and P41 broke, and 18 were not checked.**
+All 55 scenarios finished, with 1,298,795 answers, 358,060 transfers and 8,428 faults and repairs. It took 21 minutes on ten cores that also ran the stricter checker.
+
+| Broke | What was seen | Cause |
+|---|---|---|
+| P35 | In `crashes` and `crashes-bare`, 172 statuses of two upgraded nodes whose consensus processes had been paused for 25 s | **The node,** as in run 32b. Its mempool filled with what the network had carried. `06af8f63` mends that, and on `26c605a6` those two, `chaos`, `bundles`, `stranded` and `tills` broke nothing (seeds 663021758 and 37487467) |
+| P41 | In `flood`, one status with no finalized block | The check. Its process carries the nodes' links, and signed 24,000 transfers in one go. No answer came for 2.4 s, and that one came 40 ms later |
+
+**The breaches that runs 32 and 33 blamed on the check.** These are all the changes to it. No limit, seed or load was changed.
+
+| Change | Why |
+|---|---|
+| `bundles` no longer notes a backlog at its legacy node | The note excused any fee for the whole run. The backlog was true: that node held 1,938 to 17,926 transfers whenever it suggested more. Our first replacement excused a legacy node only while it could hold over 2,048. But the node was wrong all the same, since those were the real chain's transfers. It now suggests the minimum, so nothing is excused |
+| A closing call that is let go is followed by another, for the rest of its 15 s | P27 lets a silent node end a wait, and P22 does not promise a verdict from one call. The first answer passes only if that node's statuses show the silence, and the same node then gives the verdict. `rules.test.js` tries each condition |
+| `flood` signs its bids a thousand at a time, and every story tells when the check stood still for a second | See P41 above. The note excuses nothing |
+| A scenario that does not finish keeps its homes, prints why at once, and is judged on another node's chain if it can be. The last line says `PASSED` or `FAILED` | Run 33's `bodies` was overlooked. A node that will not give its chain still fails the run |
+| `plans` is new, for P123 to P125. P137 and P138 are listed, with no rule | Nothing had tried them from outside |
+
+Before that, on `63bbe216`, `bodies` was played with four new seeds and `operators` with two, and `chaos-bare` and `bundles` with one. All finished and broke nothing, so run 33's two failures have no record still.
+
+**The stricter checker** was ported to version 4, and replays refunds again. Nine of its ten plans, all but `soak`, were played with new seeds: 789,000 transfers in all.
+Where a promise has been reworded since the first release, its rule now follows the new words: waits that end in a silence, `finalized` at a node that is out of touch, `pending` past an expiry, no blocks in a stall, and what a node serves after a start in one.
+No balance, verdict, receipt, feed, statement or webhook differed from its replay. These are what it still objected to.
+
+| Plans | What was seen | Cause |
+|---|---|---|
+| `flood` | With 190,000 waiting and all stake up, blocks doubled to 65,536 transfers. Voters could not find their transfers, and nothing was final for 25 s and then 14 s. Reads about now were refused meanwhile | **The node,** on shared cores. It is within P59. Seen once, on `26c605a6` |
+| `flood` | A node took 731 MB. Four rules about the chain missed their lies | The checker. On ten cores a node's scale is 5, and the lies need a page of three blocks |
+| `long` | Two calls were told `syncing` 16 s into a stall | The known gap between two leases, since mended |
+| `known` | Whole homes that were put back in a stall, with three sevenths of the stake, served true final answers before they had caught up | They cannot know. They said nothing about now |
+| `known`, `storm` | Mined forks behind a cut, and legacy nodes that were cut off together | The stated limits |
+| All with lost disks | Transfers that were not final went with a disk | The stated limit |
+| `calm`, `minority` | One transfer each had no verdict at the end | The checker, which asked last within 0.3 s of its expiry |
+| `calm` | Two nodes refused reads for some seconds after a key was moved, and an unreadable key exits 3 | Both are documented. A first run also had a p99 of 4.3 s at a load of 77, and ended early by a fault of the port |
+
+**The 90 reproductions of the first release's bugs** were ported where a command has changed. On `63bbe216`, 86 ran and none showed its bug. They include all 81 that ran at `70e3f0b2`.
+Two had to follow a reworded promise: an expired transfer may be `pending` if it says `past_expiry`, and a read through a stall gives `max_age`.
+The second led to a find. After a pause in a network of two nodes, both refused reads for 29 s while they finalized, in five runs of seven, since each new block bought their surveys more patience. `e4d066b7` mends that.
+
+**Changes to tests that nobody had confirmed.**
+
+| Change | Verdict |
+|---|---|
+| `isBetweenHeads` in the lab's watch | Looser than no grace, by up to 5 s at a run's end. It has been removed |
+| P25's rule, which takes either quorum's signature | As strict: the id fixes the terms, and both were signed by the check |
+| The lab's links with datagrams, and the eight tests that follow the trailing root and the flat tables | As strict. `max_age` grows by exactly two blocks, and only for proofs |
+| `chaintest.WantHead` | Stricter: it replays the chain |

@@ -16,8 +16,7 @@ class Story {
   #events = [{ type: "network", nodes: NAMES.map((name) => ({ name })), file: { handoff: { beacon: { slot_ms: 2000 } }, genesis: { accounts: [], deposits: [] } } }, { type: "chain", at: 200_000 }];
 
   // Node a serves each block as final when it is made, up to that one.
-  constructor(lastFinal, { isLegacy } = {}) {
-    this.#world.a.legacy = isLegacy;
+  constructor(lastFinal) {
     for (const name of NAMES) for (const part of ["engine", "consensus"]) this.fault(0, "start", name, part);
     for (let height = 1; height <= lastFinal; height++) this.#call(height, "a", "block", { ...CHAIN[height], view: "finalized" });
   }
@@ -74,10 +73,6 @@ class Story {
   offers(second, count, fee) {
     for (let i = 0; i < count; i++) this.note(second, "transfer", { id: `${second} ${i}`, transfer: { fee } });
     return this;
-  }
-
-  holds(second, count) {
-    return this.#call(second, "a", "handoff", { pool_transfers: count });
   }
 
   // Node a's status shows each of those blocks when it is made.
@@ -173,12 +168,6 @@ test("a higher fee may be suggested only from the start of a backlog until 4 s a
 test("a backlog at some nodes excuses no higher fee at the others", () => {
   const judge = (nodes) => new Story(60).note(20, "backlog", { nodes }).suggests(30, "3").judge(/with no backlog/);
   assert.deepEqual([judge(["a", "b"]), judge(["b"])], [true, false]);
-});
-
-test("a legacy node may suggest more only while its own mempool can hold over 2,048", () => {
-  const judge = ([isLegacy, before, signed, after]) => new Story(60, { isLegacy }).holds(27, before).offers(28, signed, "2").holds(31, after).suggests(30, "3").judge(/with no backlog/);
-  assert.deepEqual([[true, 2049, 0, 0], [true, 2000, 49, 0], [true, 0, 0, 2049]].map(judge), [true, true, true]);
-  assert.deepEqual([[true, 2000, 48, 2048], [false, 9000, 0, 9000]].map(judge), [false, false]);
 });
 
 test("a closing call may end with no verdict only in a silence, and if the same node gives one when asked again in time", () => {
