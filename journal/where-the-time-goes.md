@@ -247,3 +247,8 @@ This run is early enough to act on. If the node changes, it is repeated once on 
 - **`labelled` broke three times and `live` nine.** Eleven of the twelve were three returners on the machine that lost 57%, where 23 nodes of 25 could not keep up.
 - **The twelfth was a bug.** A node on a machine that lost 16% served a head 2.1 s after a later block was final. It had learned its own lag as the usual one. That is mended.
 - **A returner spent a quarter of its time checking the transition block's signatures again,** each time that block was offered. That is mended too.
+
+### Real faults
+
+**The question, written before the run.** The stores, the spare copies of blocks and the transport have all changed since the last real power cut. Does `real-faults` keep every promise under [the same faults](four-hundred-nodes.md#the-fifth-question)?
+Sixteen machines of two cores play it once now, in time to mend what it finds, and once on the final code.
