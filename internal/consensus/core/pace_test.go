@@ -5,7 +5,9 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/pacemaker"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/network"
 )
 
 // rounds describes the recent past of a node.
@@ -111,5 +113,39 @@ func TestWindowsAreShortOnlyWhileQuickBlocksAreSureAndNoBackupHasRaced(t *testin
 		if got := b.core.pacemaker.WindowAt(&b.core.head.timing, head.Header.Position.NextRound(), 0).Until - head.Header.Turn(); got != c.want {
 			t.Errorf("%s: the first backup is due %d turns after the parent, want %d", name, got, c.want)
 		}
+	}
+}
+
+// The old schedule's proposer would have nothing to carry at first, and in its next turn the rank would be another's.
+// That one, which had not tried, would still take the first turn to be due. So neither would make the block.
+func TestARankThatChangesHandsWithTheScheduleIsOnlyTheNewProposers(t *testing.T) {
+	b, first := handedOff(t)
+	boundary := b.opener(b.aged(first, ledger.Valid), eraSlots) // Those rounds give the next era a seed of its own.
+	head := b.block(boundary, eraSlots+1, carrying(certificate(finalize(boundary))))
+	for _, block := range []*beacon.Block{boundary, head} {
+		b.notarizeByAll(block)
+		b.vote(certificate(finalize(block)))
+	}
+	switchSlot := b.core.Status().HeadState.Current().AnchorSlot + beacon.Slot(network.EraEpochsMin*b.config.Rules.EpochSlots)
+	for slot := head.Header.Slot + 1; slot < switchSlot; slot++ {
+		head = b.opener(head, slot, func(block *beacon.Block) {
+			block.Header.TurnInSlot = beacon.TurnsPerSlot - 2
+			extending(head.Header.Payload)(block)
+		})
+		b.atTurn(head.Header.Turn())
+		b.offer(head, Gossiped)
+		b.judge(head, ledger.Valid)
+		b.vote(signed(notarize(head), 0, 1, 2, 3, 4, 5))
+		b.vote(certificate(finalize(head)))
+	}
+	b.wantHead(head)
+	position := head.Header.Position.NextRound()
+	before, after := b.core.proposal(position, beacon.FirstRank, head.Header.Turn()+1), b.core.proposal(position, beacon.FirstRank, switchSlot.FirstTurn())
+	if before.Proposer == after.Proposer {
+		t.Fatal("the rank does not change hands, so the test shows nothing")
+	}
+	b.core.config.Keys = []bls.PublicKey{after.Proposer}
+	if p := b.nextProposal(); p.Rank != beacon.FirstRank || p.Turn != after.Turn {
+		t.Errorf("the new proposer asks for rank %d in turn %d, and not for the first in turn %d", p.Rank, p.Turn, after.Turn)
 	}
 }

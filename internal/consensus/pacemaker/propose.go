@@ -27,6 +27,12 @@ func (p *Pacemaker) NextBlock(position beacon.Position, lead beacon.Turn) (block
 		return Due{}, false, w.From
 	}
 	turn := max(w.From-min(lead, w.From), head.turn+1, head.turn+p.PaceTurns(head), head.idleUntil)
+	// If the rank changes hands meanwhile, it is the newcomer's. Nodes differ in which turn they find due, so each
+	// of the two could otherwise take it for the other's.
+	latest := head.afterGap(w.From)
+	if turn.Slot() < latest.Slot() && p.proposerIn(turn, head, position, w.Rank) != p.proposerIn(latest, head, position, w.Rank) {
+		turn = latest.Slot().FirstTurn()
+	}
 	if p.turn < turn+lead {
 		return Due{}, false, min(w.Until, turn+lead)
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
@@ -172,9 +173,8 @@ func (p *Pacemaker) WindowAt(parent *Block, position beacon.Position, turn beaco
 
 // WindowOf returns a rank's window, given the turn in which it begins.
 func (p *Pacemaker) WindowOf(parent *Block, position beacon.Position, rank beacon.Rank, from beacon.Turn) Window {
-	duty := beacon.Duty{Slot: from.Slot(), Position: position, Rank: rank}
-	task := beacon.Header{Position: position, Rank: rank, Proposer: parent.state.Proposer(p.rules, duty)}
 	latest := parent.afterGap(from)
+	task := beacon.Header{Position: position, Rank: rank, Proposer: p.proposerIn(latest, parent, position, rank)}
 	switch expected := p.attendance.voters.has(task.Proposer) && !p.chain.Doubled(&task); {
 	case rank < beacon.Ranks && parent.state.Bars(task.Proposer):
 		return Window{Rank: rank, From: from, Until: from}
@@ -190,6 +190,11 @@ func (p *Pacemaker) WindowOf(parent *Block, position beacon.Position, rank beaco
 	default:
 		return Window{Rank: rank, From: from, Until: latest + 1}
 	}
+}
+
+// proposerIn returns who has a rank in a turn. That changes once in an era, when the new era's schedule takes over.
+func (p *Pacemaker) proposerIn(turn beacon.Turn, parent *Block, position beacon.Position, rank beacon.Rank) bls.PublicKey {
+	return parent.state.Proposer(p.rules, beacon.Duty{Slot: turn.Slot(), Position: position, Rank: rank})
 }
 
 func (p *Pacemaker) wholeWindowEnd(parent *Block, from beacon.Turn) beacon.Turn {
