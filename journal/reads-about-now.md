@@ -53,8 +53,10 @@ For its first eight heads a node on such links still refuses.
 
 ## Refusals with no fault
 
-Run 33 of the promises had 7 refusals of `finalized` in `operators`. Three more runs, one with the same seed on a single core, had none, and no gap of a second between blocks in calm. So their cause was not seen.
-The code allows one: validators say `here` only 6 to 10 s after the last notarized block, and until then any pause looks like a cut. Run 31 had such pauses, on a starved machine.
+Run 33 of the promises had 7 refusals of `finalized` in `operators`. Three more runs, one with the same seed on a single core, had none, and no gap of a second between blocks in calm. We put them down to a starved machine.
+That was wrong. A fourth run had 7 again, and showed [a pause of 2.75 s as an era's schedule took over](bugs/a-round-lost-its-proposer-in-each-era.md), which is mended.
+
+Other pauses have the same effect. Validators say `here` only 6 to 10 s after the last notarized block, and until then a pause looks like a cut. Run 31 had such pauses, on a starved machine.
 
 | Remedy | Why not |
 |---|---|

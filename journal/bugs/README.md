@@ -641,3 +641,4 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [A node that lagged served a stale head](a-lagging-node-served-a-stale-head.md)
 - [A node that missed blocks raised the suggested fee](a-node-that-missed-blocks-raised-the-fee.md)
 - [New blocks kept a survey open](new-blocks-kept-a-survey-open.md)
+- [A round could lose its proposer as the schedule changed](a-round-lost-its-proposer-in-each-era.md)
