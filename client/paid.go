@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
@@ -22,7 +23,7 @@ const paymentsGrace = 250 * time.Millisecond
 // Each payment is proved. An empty list means that none is final, though one may be under way. It rests on no one node's
 // word, unless the nodes are trusted: either there are several, and every one goes back to the request's date and lists none,
 // or a [Client.Search] has proved it, which takes about 3 s. Otherwise the error is [ErrUnknown], and also [ErrHistoryMissing]
-// if the request is older than the nodes' history. Before the handoff it is [ErrNoFinality].
+// if the request is older than the nodes' history. Before the handoff it is [ErrNoFinality], from a node that is not syncing.
 func (c *Client) PaymentsOf(ctx context.Context, request string) ([]Payment, error) {
 	asked := time.Now()
 	if err := errors.Join(c.knowChain(ctx), c.renew(ctx)); err != nil {
@@ -37,20 +38,31 @@ func (c *Client) PaymentsOf(ctx context.Context, request string) ([]Payment, err
 	if len(found) > 0 || s.allDeny(errs) {
 		return found, nil
 	}
-	handedOff := c.verifier != nil && c.verifier.HandedOff()
-	if !handedOff && c.BeforeHandoff(ctx) {
+	if c.nothingIsFinal(ctx) {
 		return nil, ErrNoFinality
 	}
 	paid, _, err := s.searchBlocks(ctx, asked)
 	switch {
 	case paid != nil:
 		return []Payment{*paid}, nil
-	case errors.Is(err, ErrNoFinality) && handedOff:
-		err = errors.New("a node says that the handoff is yet to come, though it is proved to be over")
-	case err == nil || errors.Is(err, ErrNoFinality):
-		return nil, err
+	case err == nil:
+		return nil, nil
+	case errors.Is(err, ErrNoFinality):
+		err = fmt.Errorf("a node says that the handoff is yet to come, and may have missed it: %s", err.Error())
 	}
 	return nil, fmt.Errorf("%w: %w", ErrUnknown, errors.Join(err, errors.Join(errs...)))
+}
+
+// nothingIsFinal reports whether a node says so, and nothing says otherwise. One that is syncing may have missed the handoff.
+func (c *Client) nothingIsFinal(ctx context.Context) bool {
+	staked := func(node candidate) bool { return node.status.Phase == rest.PhaseStaked }
+	if found, _ := c.candidates(ctx); slices.ContainsFunc(found, staked) || c.verifier != nil && c.verifier.HandedOff() {
+		return false
+	}
+	found, _ := c.allCandidates(ctx)
+	return !slices.ContainsFunc(found, staked) && slices.ContainsFunc(found, func(node candidate) bool {
+		return !node.status.Syncing && (node.status.Phase == rest.PhaseWork || node.status.Phase == rest.PhaseHandoff)
+	})
 }
 
 // allDeny reports whether the nodes that listed no payment, and so have no error, are enough to say that there is none.

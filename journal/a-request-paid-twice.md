@@ -30,6 +30,9 @@ One with the merchant's own reference and no lifetime stays undated, since makin
 
 Before the handoff nothing is final, so `pay` goes on. A liar can claim that only while every honest node is away, and not to a client whose checkpoint has proved the handoff of a genesis that names its version.
 
+A model that tested this found two ways to the same claim with no liar. A node that was off across the handoff says `work` until it has caught up, and then takes the transfer. And a payer who could prove nothing was left for signing to refuse, which it does only if every node says `staked`.
+So the claim now needs a node that is not syncing, and none that says `staked`, and `pay` refuses by itself. The price is that before the handoff a liar can make `pay` ask for `--unpaid`.
+
 The wallet's client accepts blocks of 30 s for its display, which would have hidden a recent payment from the search, so `paymentsOf` ignores that age.
 With one untrusted node and a clock that is over 7 s fast no block is fresh, and `pay` names the clock. Going by the node's time, as a refund does, would have let it prove "no" at an old block.
 

@@ -353,7 +353,7 @@ func (p *payment) askWhetherPaid(ctx context.Context) (found []client.Payment, w
 			why = err
 		}
 		if canProveNothing(err) || errors.Is(err, receipt.ErrNoValidators) {
-			return nil, nil // Signing refuses, and says what to do.
+			return nil, unsignedError{fmt.Errorf("nothing was sent, since nothing could prove whether this request is paid already: %w", err)}
 		}
 		select {
 		case <-ctx.Done():

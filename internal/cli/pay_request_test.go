@@ -10,6 +10,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/client"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/receipt"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -122,4 +123,55 @@ func TestARequestThatMayBePaidAlreadyIsPaidOnlyOnThePayersWord(t *testing.T) {
 	bill := client.Order{Reference: ledger.Reference{1}}
 	payBill(t, node, bill, " --timeout 1s --node "+pruned.URL, exitNotKnown, 0)
 	payBill(t, node, bill, " --unpaid --node "+pruned.URL, 0, 1)
+}
+
+// inPhase is a node that says where it is, and takes a transfer. It refuses every read with a code, but for a block once it has one.
+func inPhase(t *testing.T, node *tillNode, phase string, syncing bool, code rest.Code) string {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case r.URL.Path == "/v1/status":
+			_ = json.NewEncoder(w).Encode(rest.Status{ChainID: node.chainID, Rules: rest.RulesUpgraded, Phase: phase, Syncing: syncing, MinFee: 1})
+		case r.URL.Path == "/v1/ledger" && phase == rest.PhaseStaked:
+			proof, _ := wire.Marshal(new(receipt.BlockProof))
+			run, _ := wire.Marshal(&rest.Run{Blocks: make([]ledger.Block, 1), Proof: proof})
+			_, _ = w.Write(run)
+		case r.Method == http.MethodGet && r.URL.Path != "/v1/network":
+			problem := rest.NewProblem(code, "")
+			w.WriteHeader(problem.Status)
+			_ = json.NewEncoder(w).Encode(problem)
+		default:
+			node.ServeHTTP(w, r)
+		}
+	}))
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+// A node that was off across the handoff is on the mined chain until it has caught up, and then takes the transfer.
+func TestANodeThatIsCatchingUpDoesNotShowThatARequestIsUnpaid(t *testing.T) {
+	node, _ := enterTill(t)
+	for i, phase := range []string{rest.PhaseWork, rest.PhaseHandoff} {
+		bill := client.Order{Reference: ledger.Reference{byte(1 + i)}}
+		for _, code := range []rest.Code{rest.CodeSyncing, rest.CodeNoFinalityYet} {
+			payBill(t, node, bill, " --timeout 200ms --node "+inPhase(t, node, phase, true, code), exitNotKnown, i)
+		}
+		payBill(t, node, bill, " --node "+inPhase(t, node, phase, false, rest.CodeNoFinalityYet), 0, i+1)
+	}
+}
+
+func TestAPayerWhoCanProveNothingDoesNotPayARequestBecauseOneNodeIsBehind(t *testing.T) {
+	node, _ := enterTill(t)
+	t.Setenv("LARCHMONT_TRUST_NODE", "false")
+	bill := client.Order{Payee: ledger.Address{1}, Amount: 5, Reference: ledger.Reference{1}}
+	staked := inPhase(t, node, rest.PhaseStaked, false, rest.CodeHistoryUnavailable)
+	for name, other := range map[string]string{
+		"has handed off too":           inPhase(t, node, rest.PhaseStaked, false, rest.CodeHistoryUnavailable),
+		"is catching up":               inPhase(t, node, rest.PhaseWork, true, rest.CodeNoFinalityYet),
+		"is behind, and has no blocks": inPhase(t, node, rest.PhaseWork, true, rest.CodeHistoryUnavailable),
+	} {
+		said, exit := run(t, "pay --key owner.key --network network.json --timeout 1s --request "+bill.Request(node.chainID)+" --node "+staked+","+other)
+		if paid := node.expect(applies); paid != 0 || exit == 0 {
+			t.Fatalf("beside a node that %s, exit code %d with %d paid: %s", name, exit, paid, said)
+		}
+	}
 }
