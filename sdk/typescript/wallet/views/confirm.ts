@@ -97,14 +97,15 @@ async function ask(visit: Visit, proposal: Proposal, last?: Saved): Promise<void
       status.replaceChildren(note("warn", explain(error)));
     }
   }
-  // It goes on until the balance is known to be enough, so that money which arrives meanwhile is seen.
-  while (isShown()) {
+  // It goes on until the balance is known to be enough, so that money which arrives meanwhile is seen. At first it is
+  // quick, since a proved balance lacks what came in the last two blocks.
+  for (let pauseMs = RETRY_MS / 16; isShown(); pauseMs = Math.min(2 * pauseMs, RETRY_MS)) {
     submit.disabled = funds.lack((cost ?? 0n) + fee);
     status.replaceChildren(
       submit.disabled ? funds.shortfall() : fine(!signer && funds.text && `From your ${funds.text}`),
     );
     if (!submit.disabled && funds.text) return;
-    await (funds.pending ?? sleep(RETRY_MS).then(() => funds.read()));
+    await (funds.pending ?? sleep(pauseMs).then(() => funds.read()));
   }
 }
 
