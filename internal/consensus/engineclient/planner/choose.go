@@ -27,6 +27,8 @@ type (
 		EmptySlot       uint64 // See [engineapi.ForkChoice].
 		SupersededMs    uint64 // Likewise.
 		Stalled         bool   // Likewise.
+		StalledSinceMs  uint64 // Likewise.
+		InTouchUntilMs  uint64 // Likewise.
 		Returning       bool   // Likewise.
 		Restarted       bool   // Likewise.
 		ClockBehind     bool   // Likewise.
@@ -192,6 +194,7 @@ func (p *Planner) compose() *sending {
 		EmptySlot: choice.EmptySlot, Stalled: choice.Stalled, ClockBehind: choice.ClockBehind, Halt: choice.Halt,
 		SupersededMs: choice.SupersededMs,
 	}}
+	next.StalledSinceMs = choice.StalledSinceMs
 	if p.engine.finalized == 0 && !choice.Certified.IsZero() {
 		if link := p.store.Link(choice.Certified); link != nil && link.Payload() != nil {
 			next.Certified = handoff.Certified{
@@ -218,6 +221,9 @@ func (p *Planner) compose() *sending {
 		next.LeaseUntilMs = min(p.sent.LeaseUntilMs, next.LeaseUntilMs)
 	default:
 		next.Head, next.head = link.Header.Payload, choice.Head
+	}
+	if next.LeaseUntilMs == choice.LeaseUntilMs { // One that has been cut short does not end at a stall.
+		next.InTouchUntilMs = choice.InTouchUntilMs
 	}
 	if busy {
 		choice.FinalizedHeight = min(choice.FinalizedHeight, p.engine.executed)
