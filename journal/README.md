@@ -153,7 +153,7 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [grants](grants.md): other keys act for an account, and seven things that the prototype had wrong.
 - [wallet](wallet.md): a static page whose key is a passkey's, and what a link or a node could have made it do.
 - [refunds](refunds.md): a refund that reads the ledger first, and a bundle that callers share.
-- [movements](movements.md): one row for the books, refunds that wait for no fresh block, and a search that missed its second.
+- [movements](movements.md): one row for the books, refunds that wait for no fresh block, and a search in under a second.
 - [the-proxy](the-proxy.md): proof for any language, and connections that last.
 - [a-tills-calls](a-tills-calls.md): waiting for one reference, requests that expire, and a clock that only moves forward.
 - [payrolls](payrolls.md): equal rows, and signing 100,000 as they are sent.

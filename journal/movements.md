@@ -39,3 +39,21 @@ So the order stays. A full list of the oldest now waits for no fresh block, whic
 
 For 20 rows behind 2,133 blocks and 100,000 transfers, five new processes each, in turn: 3.6 to 4.5 s before, and 1.0 to 1.6 s after. A client that had already checked a proof took 0.6 s.
 The aim of a second is missed by a new process, where about 0.4 s is the first BLS check in JavaScript. The time still grows with the blocks before the account was counted, so give `since`.
+
+### Under a second
+
+A profile of a new process showed three costs that were not needed. The figures are for 20 rows behind 5,118 blocks and 100,000 transfers, on a devnet half an hour old that shared three cores with the client.
+They are of 11 new processes each, in turn, in ms, while the machine's load was about 35 on 32 cores.
+
+| | Best | Median | Worst |
+|---|---|---|---|
+| Before | 971 | 1,232 | 1,431 |
+| The first BLS check builds no table, answers are read in place, and Node's SHA-256 hashes headers | 860 | 1,041 | 1,114 |
+| And the next run is asked for while one is checked | 716 | 847 | 1,023 |
+| Before, at a load of 225 | 1,194 | 1,582 | 1,987 |
+| After, at that load | 817 | 1,159 | 1,605 |
+
+The table was most of the first step, at 145 ms. Given a signature as bytes, the library serialized its generator to learn the length, and so built a table of its multiples. The other two were about 30 ms each by the profile, and within the noise.
+We had taken all 0.4 s of that check for arithmetic. A one-shot hash was no quicker than a hasher for a header, against our guess.
+
+What is left is one check for each block that becomes final during the read, about 55 ms each, since a node proves every run by its newest finalization. Remembering proved branches of the ancestors' tree would save one or two. It was not built.

@@ -42,3 +42,9 @@ On an old network the checkpoint repeats the validators' keys. By arithmetic tha
 - The button was first enabled after 1.5 s without a balance, and a balance that came later was dropped. On a slow phone an empty wallet would have signed a transfer that can be neither paid nor called back for five minutes.
 - A bundle was first named by its first step, so a biller could have a bill listed as "Received" by paying a cent first.
 - The shop's page of a shipped order did not refresh, and missed a late cancellation. The test found that only on a busy machine.
+
+## Later
+
+With [every node asked whether a request is paid](a-request-paid-twice.md#one-nodes-no), on three cores that also ran the devnet of 64 validators, the medians of five runs of 15 were 0.65 to 0.89 s, from 135 kB at most.
+Three payments of the 75 took over 1.5 s. Two took 3.4 s, each in the run that followed the wallet's funding, and in the one that was watched no node had refused and nothing was searched.
+The likely cause is that a proved balance lacks the last two blocks, and the wallet looked again only after 2 s. It now does after 125 ms, and then ever more slowly. The worst of the one run since was 2.1 s, at a load of 220 on 32 cores.
