@@ -9,3 +9,5 @@ Their refusals cost it more than taking them would have, since one turn checks u
 So is any that has waited 4 s more, which takes workers that are stuck. `TestTransfersThatOneTurnCanTakeAreNotRefusedByASlowNode` and `TestOverdueTransfersShareOneTurnBesideALateBlock` show it.
 
 **What it does not mend.** The lab's merchants give up after 2 s, and the check does not count a call that had no answer. A node that is stalled for so long still takes nothing.
+
+A model that ran its test 150 times saw it fail once. A call judged the crowd and left it under two holds of the lock, so several could count one another and all be refused. That is now one step: 49 runs in 10,000 failed before, and none after.

@@ -47,13 +47,18 @@ func (w *Joint[Item]) run(jobs []*job) {
 
 // promote makes a job urgent that has waited too long, if one turn could do all that are waiting with it. The node is
 // then slow rather than crowded, and that turn costs less than their refusals would. It reports whether it did.
+// Otherwise the job leaves the line at once, or others that time out with it would count it, and be refused in vain.
 func (t *turns) promote(j *job) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if j.joint == nil || j.entry == nil || t.jointItems > j.joint.room() {
+	if j.joint == nil || j.entry == nil {
 		return false
 	}
-	t.remove(j)
+	crowded := t.jointItems > j.joint.room()
+	if t.remove(j); crowded {
+		j.done <- ErrNoTurn
+		return false
+	}
 	j.overdue = true
 	t.line(j, urgent)
 	return true
