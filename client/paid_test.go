@@ -79,3 +79,24 @@ func TestANodeThatListsNothingDoesNotCutShortTheProofThatARequestIsPaid(t *testi
 		}
 	})
 }
+
+func TestARequestThatATillMadeWithAFastClockAndNoNodeIsSeenToBePaid(t *testing.T) {
+	for _, fast := range []time.Duration{0, 3 * time.Hour} {
+		simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+			request, err := v.connect(t, nil, refusing(rest.CodeBusy)).NewRequest(ctx, Order{Payee: shop, Amount: 500})
+			if err != nil {
+				t.Fatal(err)
+			}
+			order, _ := ParseRequest(request, v.Network.ChainID())
+			entry := paidAt(time.Now().Add(-fast), 500)
+			entry.Reference = order.Reference[:]
+			c := v.connect(t, trusting, receipted(0, entry))
+			if all, err := c.PaymentsOf(ctx, request); len(all) != 1 {
+				t.Errorf("with a clock %v fast, a payer finds %d payments: %v", fast, len(all), err)
+			}
+			if _, err := c.AwaitPayment(ctx, request); err != nil {
+				t.Errorf("with a clock %v fast, the till finds none: %v", fast, err)
+			}
+		})
+	}
+}

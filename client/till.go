@@ -44,9 +44,12 @@ func (c *Client) NewRequest(ctx context.Context, order Order) (string, error) {
 		_, _ = rand.Read(order.Reference[:]) // It cannot fail.
 	}
 	// A date tells a payer how far back to look. A reference that was given may have been paid before, for this very sale.
-	if isNew || order.Lifetime != 0 || !order.Expires.IsZero() {
+	if expires := order.Lifetime != 0 || !order.Expires.IsZero(); isNew || expires {
 		now := c.Now(ctx)
-		order.Issued = c.reached(ctx, now.Add(-issuedEarly)).Add(issuedEarly)
+		// With no proved block the date is our clock's word, and a fast one would hide the payment for ever.
+		if reached := c.reached(ctx, now.Add(-issuedEarly)); expires || !reached.After(c.clock.newest()) {
+			order.Issued = reached.Add(issuedEarly)
+		}
 		if order.Lifetime != 0 {
 			order.Expires = now.Add(order.Lifetime)
 		}

@@ -27,6 +27,7 @@ That first answer let a second browser pay again, if the quickest node hid the p
 
 A node's empty list counts only if its history goes back to the request's date. So an undated request cannot be answered once the nodes have pruned anything. The tools now date every request whose reference they draw, and the example shop dates its own by its proved block.
 One with the merchant's own reference and no lifetime stays undated, since making it again must still find its payment. For that, and for an old invoice, the payer can give their word: `--unpaid`, or a box in the wallet.
+The first version dated a request by the till's clock if no block was proved. A model that tested it set that clock three hours fast, as a wrong time zone does, and the till never saw its payment. Such a request is now undated, unless it has a lifetime.
 
 Before the handoff nothing is final, so `pay` goes on. A liar can claim that only while every honest node is away, and not to a client whose checkpoint has proved the handoff of a genesis that names its version.
 

@@ -102,3 +102,18 @@ func TestOneNodesWordNeverMakesARequestUnpaid(t *testing.T) {
 		time.Sleep(2 * time.Minute)
 	})
 }
+
+func TestARequestWithNoLifetimeIsDatedOnlyByAProvedBlock(t *testing.T) {
+	overHours(t, func(t *testing.T) {
+		n := stakedNode(t, nil)
+		n.payShop(1)
+		for dated, node := range map[bool]front{true: honest, false: frozen} {
+			request, err := n.behind(proving, node).NewRequest(t.Context(), merchant.Order{Payee: shop, Amount: 10})
+			n.check(err)
+			if order, err := merchant.ParseRequest(request, n.file.ChainID()); err != nil || order.Issued.IsZero() == dated {
+				t.Errorf("%s: %v", request, err)
+			}
+		}
+		time.Sleep(2 * time.Minute)
+	})
+}

@@ -411,9 +411,13 @@ export class Client {
     if (!this.#nodes.chainId) await this.status(signal);
     await this.#checkValidators(signal);
     // A date tells a payer how far back to look. A reference that was given may have been paid before, for this very sale.
-    if (sale.reference && !lifetimeMs && !sale.expiresMs) return this.request({ ...sale, reference });
+    const expires = lifetimeMs ?? sale.expiresMs;
+    if (sale.reference && !expires) return this.request({ ...sale, reference });
     const nowMs = await this.now(signal);
-    const issuedMs = Math.max(0, (await this.#clock.reached(nowMs - ISSUED_EARLY_MS, signal)) + ISSUED_EARLY_MS);
+    const reachedMs = await this.#clock.reached(nowMs - ISSUED_EARLY_MS, signal);
+    // With no proved block the date is our clock's word, and a fast one would hide the payment for ever.
+    if (!expires && !this.#clock.proves(reachedMs)) return this.request({ ...sale, reference });
+    const issuedMs = Math.max(0, reachedMs + ISSUED_EARLY_MS);
     const expiresMs = lifetimeMs ? nowMs + Math.ceil(lifetimeMs) : sale.expiresMs;
     return this.request({ ...sale, reference, issuedMs, expiresMs });
   }

@@ -73,6 +73,11 @@ export class ProvedClock {
     return Math.min(wantedMs, this.#newestMs || wantedMs - LIFETIME_MS_MAX);
   }
 
+  /** Whether a proved block is dated no earlier than that. */
+  proves(timeMs: number): boolean {
+    return this.#newestMs > 0 && timeMs <= this.#newestMs;
+  }
+
   advance(provedMs: number): void {
     this.#newestMs = Math.max(this.#newestMs, provedMs);
     this.#originMs = Math.max(this.#originMs, provedMs - performance.now());

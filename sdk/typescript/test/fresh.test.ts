@@ -369,6 +369,14 @@ test("a fast clock dates a request no later than its search can make up for", as
   assert.ok((await issuedMs(mining(0))) <= -49 * MINUTE);
 });
 
+test("a request with no lifetime is dated only by a proved block, since a fast clock would hide its payment", async (t) => {
+  const { connect, during } = world(t, { skewMs: 180 * MINUTE });
+  const issuedMs = async (front: Front) =>
+    sdk.parseRequest(chain_id, await during(connect([front], {}).newRequest({ payee: shop, amount: 1n }))).issuedMs;
+  assert.ok((await issuedMs(honest))! <= Date.now() - 179 * MINUTE);
+  for (const front of [down, mining(0)]) assert.equal(await issuedMs(front), undefined);
+});
+
 test("a search lists nothing older than since, though its first block is not found", async (t) => {
   const { connect, during } = world(t);
   for (const order of ["oldest", "newest"] as const) {
