@@ -14,11 +14,13 @@ type Budget struct {
 	CeilingBytes uint64
 	// RoomBytes may be allocated between collections above the ceiling.
 	RoomBytes uint64
+	// BusyCeilingBytes is how far the ceiling gives way to a process that would otherwise collect more than once between looks.
+	BusyCeilingBytes uint64
 }
 
 // EngineBudget allows some seconds' garbage at 1,000 transfers a second. journal/node-cost.md has the whole budget.
 func EngineBudget() Budget {
-	return Budget{GarbageBytes: 40 << 20, CeilingBytes: 335 << 20, RoomBytes: 20 << 20}
+	return Budget{GarbageBytes: 40 << 20, CeilingBytes: 335 << 20, RoomBytes: 20 << 20, BusyCeilingBytes: 430 << 20}
 }
 
 // ConsensusBudget is smaller, as what is live there is. Only an aggregator passes the ceiling, with its hundreds of
@@ -58,8 +60,13 @@ func percentFor(garbageBytes, liveBytes, scannedBytes uint64) uint64 {
 
 // limitFor rises above the ceiling with what is needed. Once that came near a fixed limit, the
 // collector would take half of the processor, and votes would come late.
-func (b Budget) limitFor(neededBytes, scannedBytes uint64) uint64 {
-	return max(b.CeilingBytes, neededBytes+neededBytes*runtimeMarginPercent/100+max(b.RoomBytes, scannedBytes/scannedPerGarbageMax))
+//
+// A fixed room has the same fault in a busy process. A backlog adds blocks and waiting calls to what is live, which leaves
+// less room and makes each collection longer, and the time that this takes from blocks adds to the backlog.
+func (b Budget) limitFor(neededBytes, scannedBytes, allocatedBytes uint64) uint64 {
+	neededBytes += neededBytes * runtimeMarginPercent / 100
+	least := neededBytes + max(b.RoomBytes, scannedBytes/scannedPerGarbageMax)
+	return max(b.CeilingBytes, least, min(neededBytes+allocatedBytes, b.BusyCeilingBytes))
 }
 
 // garbageFor is the allowance of a process that has allocated so much since the last look. A collection costs much
@@ -70,7 +77,9 @@ func (b Budget) garbageFor(allocatedBytes uint64, scale int) uint64 {
 
 func (b Budget) times(scale int) Budget {
 	by := uint64(scale)
-	return Budget{GarbageBytes: b.GarbageBytes * by, CeilingBytes: b.CeilingBytes * by, RoomBytes: b.RoomBytes * by}
+	return Budget{
+		GarbageBytes: b.GarbageBytes * by, CeilingBytes: b.CeilingBytes * by, RoomBytes: b.RoomBytes * by, BusyCeilingBytes: b.BusyCeilingBytes * by,
+	}
 }
 
 func allocatedBytes() uint64 {
@@ -80,7 +89,7 @@ func allocatedBytes() uint64 {
 }
 
 // pace leaves alone whatever the operator has set. Each change stops the world, if briefly, so it makes none in vain.
-func (b Budget) pace(garbageBytes uint64) {
+func (b Budget) pace(garbageBytes, allocatedBytes uint64) {
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}, {Name: "/gc/gogc:percent"}, {Name: "/gc/gomemlimit:bytes"},
 		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/objects:bytes"},
@@ -96,7 +105,7 @@ func (b Budget) pace(garbageBytes uint64) {
 	if percent := percentFor(garbage, live, scanned); percent != percentNow && os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(int(percent))
 	}
-	if limit := b.limitFor(live+overhead, scanned); limit != limitNow && os.Getenv("GOMEMLIMIT") == "" {
+	if limit := b.limitFor(live+overhead, scanned, allocatedBytes); limit != limitNow && os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(int64(limit))
 	}
 }

@@ -17,7 +17,7 @@ func TestAHeapAboveItsCeilingIsNotCollectedAgainAndAgain(t *testing.T) {
 	budget := ConsensusBudget()
 	live := make([]byte, 2*budget.CeilingBytes)
 	runtime.GC()
-	budget.pace(2 * budget.GarbageBytes)
+	budget.pace(2*budget.GarbageBytes, 0)
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	for range garbageMB << 20 / pieceBytes {

@@ -26,6 +26,7 @@ func Run(ctx context.Context, budget Budget) {
 	cores := newCoreChooser(runtime.GOMAXPROCS(0))
 	lookedAt, used, allocated := time.Now(), cpuTime(), allocatedBytes()
 	var gauge pressure
+	var lately uint64
 	for looks := time.Tick(lookEvery); ; {
 		select {
 		case <-ctx.Done():
@@ -37,7 +38,8 @@ func Run(ctx context.Context, budget Budget) {
 		}
 		before := allocated
 		allocated = allocatedBytes()
-		budget.times(Scale()).pace(budget.garbageFor(allocated-before, min(Scale(), garbageScaleMax)))
+		lately = max(allocated-before, lately-lately/4) // Most is allocated for blocks, which may come seconds apart.
+		budget.times(Scale()).pace(budget.garbageFor(allocated-before, min(Scale(), garbageScaleMax)), lately)
 		now, total := time.Now(), cpuTime()
 		useCores(cores.choose(float64(total-used) / float64(now.Sub(lookedAt))))
 		underPressure.Store(gauge.look(readSchedule(os.DirFS("/")), now.Sub(lookedAt)))

@@ -15,8 +15,17 @@ func TestGarbageIsAFixedAllowanceUnlessThereIsMuchToScan(t *testing.T) {
 func TestTheMemoryLimitAlwaysLeavesRoomForGarbage(t *testing.T) {
 	budget := Budget{GarbageBytes: 40, CeilingBytes: 300, RoomBytes: 20}
 	for _, c := range []struct{ needed, scanned, want uint64 }{{0, 0, 300}, {270, 50, 300}, {280, 50, 308}, {340, 50, 370}, {4000, 4000, 5120}} {
-		if got := budget.limitFor(c.needed, c.scanned); got != c.want {
+		if got := budget.limitFor(c.needed, c.scanned, 0); got != c.want {
 			t.Errorf("with %d needed and %d to scan, the limit is %d, want %d", c.needed, c.scanned, got, c.want)
+		}
+	}
+}
+
+func TestABusyProcessHasRoomForASecondsGarbageUpToItsSecondCeiling(t *testing.T) {
+	budget := Budget{GarbageBytes: 40, CeilingBytes: 300, RoomBytes: 20, BusyCeilingBytes: 400}
+	for _, c := range []struct{ needed, allocated, want uint64 }{{200, 70, 300}, {300, 10, 329}, {300, 70, 379}, {300, 5000, 400}, {500, 70, 535}} {
+		if got := budget.limitFor(c.needed, 0, c.allocated); got != c.want {
+			t.Errorf("with %d needed and %d allocated in a second, the limit is %d, want %d", c.needed, c.allocated, got, c.want)
 		}
 	}
 }
