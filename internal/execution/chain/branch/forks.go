@@ -131,12 +131,18 @@ func (f *Forks) Trim() {
 		left--
 		// The last node of a run weighs as one block, and holds the changes of them all.
 		settled := n.Header.Height < t.Meta.Decided || t.Final != nil && n.Header.Height < t.Final.Header.Height
-		if n.Hash == t.Tip.Hash || !settled && (excess <= 0 && excessTransfers <= 0 || left < nodesMin) {
+		if n.Hash == t.Tip.Hash || !settled && (excess <= 0 && excessTransfers <= 0 || left < nodesMin || f.inTipsTrail(n)) {
 			return false
 		}
 		excess, excessTransfers = excess-1, excessTransfers-n.size()-n.queueWeight
 		return true
 	})
+}
+
+// inTipsTrail reports whether the tip holds n's state anyway. Proofs need n's own trail once it is final, and to find that again
+// would take undoing and sealing two blocks, just when blocks are full and finality lags.
+func (f *Forks) inTipsTrail(n *Node) bool {
+	return n.Header.Version.RootTrails() && n.Header.Height+ledger.RootLag >= f.tree.Tip.Header.Height && f.tree.IsCanonical(n.Record)
 }
 
 // Canonical makes the node of a canonical block whose accounts are at hand.
