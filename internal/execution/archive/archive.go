@@ -24,8 +24,9 @@ const (
 	cachedHeightsMax = 128
 	// cachedBlocksMax covers the blocks that peers and receipts are asking for at any moment.
 	cachedBlocksMax = 8
-	// cachedTransfersMax keeps those within 12 MB, unless the newest two are larger.
-	cachedTransfersMax = 2 * ledger.TransfersMax
+	// cachedTransfersMax keeps those within 24 MB, unless the newest two are larger. A full block is read again when it
+	// becomes final, which in a backlog is two or three blocks later. The chain holds the newest anyway.
+	cachedTransfersMax = 4 * ledger.TransfersMax
 )
 
 // Archive is safe for many readers and one writer. A reader that needs several answers to agree
