@@ -53,7 +53,7 @@ func (f *filler) fill() error {
 		r.FillUntil = soonest
 	}
 	for id, t := range r.all {
-		size := min(max(stepMin, min(f.weight/2, max(stepMax, f.room/4), f.room-f.weight)), f.room)
+		size := min(max(stepMin, min(max(f.weight, f.least())/2, max(stepMax, f.room/4), f.room-f.weight)), f.room)
 		if len(f.step) == 0 && f.weight > 0 && cap(f.step) < size {
 			f.step, f.stepIDs = make([]ledger.Transfer, 0, 2*size), make([]wire.Hash, 0, 2*size)
 		}
@@ -86,7 +86,7 @@ func (f *filler) takeStep() bool {
 	defer func() { f.step, f.stepIDs, f.stepWeight = f.step[:0], f.stepIDs[:0], 0 }()
 	header, until := &f.block.Header, f.request.FillUntil
 	if len(f.step) > 0 && !until.IsZero() && time.Now().After(until) {
-		if f.takePutOff(); f.weight >= stepMin {
+		if f.takePutOff(); f.weight >= f.least() {
 			header.MarkFull()
 			return false
 		}
@@ -103,6 +103,11 @@ func (f *filler) takeStep() bool {
 	}
 	return !full
 }
+
+// least is what a block holds before its builder heeds the time. Much of that may have gone on the parent, and on passing over
+// its transfers. A round costs a second or more whatever it holds, so in a backlog one that is nearly empty loses more than a
+// late one. A node that has just executed the parent can afford half as many again.
+func (f *filler) least() int { return max(stepMin, min(f.expected, f.room)/2) }
 
 // reserve makes room for the step. Once there is a whole one, it makes room for all that are expected, or a large
 // block's transfers would each be copied three times more.
