@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -25,6 +26,10 @@ const (
 	headLife = 1500 * time.Millisecond
 	// headAgeMax keeps out any head that is dated so long ago. It allows for the trip, and for a clock that is 2 s fast.
 	headAgeMax = 4 * time.Second
+	// supersededLife is how long a head outlasts the news that a later block is final. That leaves the news a [headLife] to come.
+	supersededLife = 500 * time.Millisecond
+	// unheardLife is how long a head outlasts the coming of a fork choice that is kept waiting.
+	unheardLife = time.Second
 	// lagSlack is how much later than usual a head may come with its whole life. What a cut has queued comes later.
 	lagSlack = 500 * time.Millisecond
 	// finalAgeMax is the age of a finalized block that shows a stall, even while heads come.
@@ -39,7 +44,7 @@ const (
 type arrivals struct {
 	head, final time.Time
 	// headLag is how long after its date the head came, and usualLag the least of those lately. That is the
-	// trip and the clock's error. It falls at once, and rises too slowly for a backlog to move it.
+	// trip and the clock's error. It falls at once, and rises too slowly for a backlog to move it, but see [arrivals.steadyLag].
 	headLag, usualLag time.Duration
 	// learned is the most that usualLag can have risen from zero since the start.
 	learned time.Duration
@@ -47,8 +52,8 @@ type arrivals struct {
 	lateFrom time.Time
 	// nextFinalMs is the date of the block that should be final next, or zero if there is none yet.
 	nextFinalMs uint64
-	// gaps are those between the dates of the latest payloads, the newest last.
-	gaps [gapsKept]time.Duration
+	// gaps are those between the dates of the latest payloads, and lags each latest headLag. The newest are last.
+	gaps, lags [gapsKept]time.Duration
 }
 
 func (a *arrivals) note(old, next *Ledger, now clock.Reading) {
@@ -59,6 +64,8 @@ func (a *arrivals) note(old, next *Ledger, now clock.Reading) {
 		a.noteGap(old.Head, next.Head)
 		rise := min(now.Mono.Sub(a.head), time.Second) / 8
 		a.head, a.headLag = now.Mono, sinceDate(now, next.Head.Header.TimeMs)
+		push(&a.lags, a.headLag)
+		rise = max(rise, a.steadyLag()-a.usualLag)
 		a.usualLag, a.learned = max(-clock.Tolerance, min(a.headLag, a.usualLag+rise)), a.learned+rise
 		if next.Head.Header.Kind != ledger.KindStaked || a.headLag < a.paced(next, headAgeMax) {
 			a.lateFrom = time.Time{}
@@ -81,18 +88,92 @@ func (a *arrivals) noteGap(old, next *archive.Record) {
 	blocks := next.Header.Height - old.Header.Height
 	gap := time.Duration(int64(next.Header.TimeMs)-int64(old.Header.TimeMs)) * time.Millisecond / time.Duration(blocks)
 	for range min(blocks, gapsKept) {
-		copy(a.gaps[:], a.gaps[1:])
-		a.gaps[gapsKept-1] = gap
+		push(&a.gaps, gap)
 	}
+}
+
+func push(latest *[gapsKept]time.Duration, newest time.Duration) {
+	copy(latest[:], latest[1:])
+	latest[gapsKept-1] = newest
+}
+
+// pace is the gap that all the latest payloads but one have reached.
+func (a *arrivals) pace() time.Duration {
+	gaps := a.gaps
+	slices.Sort(gaps[:])
+	return gaps[1]
+}
+
+// steadyLag is the least of the latest lags if the chain is slow and its heads have kept its pace, and otherwise no more than
+// usualLag. A backlog never does that, since it comes faster than it was made. Rising an eighth of a second a block,
+// usualLag would take most of a minute to reach the lag of very slow links.
+func (a *arrivals) steadyLag() time.Duration {
+	least, pace := slices.Min(a.lags[:]), a.pace()
+	if pace <= usualGap || slices.Max(a.lags[:])-least >= pace {
+		return a.usualLag
+	}
+	return least
+}
+
+// superseded is the consensus layer's word that a block after the head is final. It is zero while there is none.
+type superseded struct {
+	// headUntil is when the head's life ends for that, by the monotonic clock.
+	headUntil time.Time
+	// lateFrom is when the first came of the choices whose heads have all been past that, or zero if the last was not.
+	lateFrom time.Time
+}
+
+// ChoiceCame is told of a fork choice that has yet to have its turn, and can only shorten the head's life. A busy engine
+// makes a choice wait, and hears no other meanwhile, so it must suppose that a later block will soon be final.
+func (p *Publisher) ChoiceCame(supersededMs uint64) {
+	r := p.Reader
+	next := superseded{headUntil: r.lifeAfter(supersededMs)}
+	if last := r.superseded.Load(); last != nil {
+		if next.lateFrom = last.lateFrom; last.headUntil.Before(next.headUntil) {
+			return
+		}
+	}
+	r.superseded.Store(&next)
+}
+
+// ChoiceTaken is told of the same choice, once its head is the engine's. It wakes nobody, so a [Publisher.Signal] must follow.
+func (p *Publisher) ChoiceTaken(supersededMs uint64) {
+	r := p.Reader
+	if supersededMs == 0 {
+		r.superseded.Store(nil)
+		return
+	}
+	now, next := r.config.Clock.Mono(), superseded{headUntil: r.lifeAfter(supersededMs)}
+	if next.headUntil.Before(now) {
+		next.lateFrom = cmp.Or(r.lastSuperseded().lateFrom, now)
+	}
+	r.superseded.Store(&next)
+}
+
+func (r *Reader) lastSuperseded() superseded { return *cmp.Or(r.superseded.Load(), &superseded{}) }
+
+// lifeAfter is when the life ends of a head that was superseded at a time of day. For zero, that is not known.
+func (r *Reader) lifeAfter(supersededMs uint64) time.Time {
+	now, m := r.config.Clock.Read(), r.now.Load()
+	if supersededMs == 0 {
+		return now.Mono.Add(m.scaled(unheardLife))
+	}
+	return now.Mono.Add(m.scaled(supersededLife) - max(0, sinceDate(now, supersededMs)))
+}
+
+// since is how long ago a time was, and zero for one that is to come or is zero.
+func (m *Moment) since(mono time.Time) time.Duration {
+	if mono.IsZero() {
+		return 0
+	}
+	return max(0, m.at.Mono.Sub(mono))
 }
 
 // paced stretches a span while payloads both come late and are nearly all dated far apart. The whole network is then slow,
 // so a child takes as much longer to become final, and a head to become stale. The dates are the chain's, so a node's own
 // line or clock stretches nothing. Nor do absent proposers, since the payloads between theirs keep the usual pace.
 func (a *arrivals) paced(l *Ledger, span time.Duration) time.Duration {
-	gaps := a.gaps
-	slices.Sort(gaps[:])
-	stretch := min(float64(gaps[1])/float64(usualGap), float64(a.usualLag)/float64(usualTrip), stretchMax)
+	stretch := min(float64(a.pace())/float64(usualGap), float64(a.usualLag)/float64(usualTrip), stretchMax)
 	return max(l.scaled(span), time.Duration(float64(span)*stretch))
 }
 
@@ -150,17 +231,23 @@ func (r *Reader) Recency(confirmedMs uint64, slowBy time.Duration) Recency {
 	m := r.peek()
 	state, doubt := m.readiness()
 	now := Recency{Doubt: doubt, Leased: state >= readiness.InTouch, HeadAge: m.ageOf(m.Head, m.arrivals.head)}
-	mined := m.Head.Header.Kind != ledger.KindStaked
+	mined, known := m.Head.Header.Kind != ledger.KindStaked, r.lastSuperseded()
 	if !mined {
 		knownSlowBy := slowBy
 		if slowBy == NotCompared {
 			knownSlowBy = 0
 		}
 		now.Overdue = m.overdue(func(span time.Duration) time.Duration { return m.arrivals.paced(&m.Ledger, span) }, knownSlowBy)
+		now.Overdue = max(now.Overdue, m.since(known.headUntil))
 	}
 	if a := &m.arrivals; !a.lateFrom.IsZero() && a.head.Sub(a.lateFrom) >= m.scaled(lateRunMax) && doubt.IsZero() {
 		now.AlwaysLate, now.Doubt = true, readiness.Clock.Becausef("every block reaches it too late to be called the head, the last "+
 			"%v after its date: check that this machine's clock is not fast (NTP), and then its line and its load", a.headLag)
+	} else if !mined && m.since(known.headUntil) > 0 {
+		// However lately the validators have been heard, this is no stall, so nothing may be denied either.
+		now.Unsure = readiness.Behind.Because("a later block may be final, and this node has yet to fetch or execute it; " +
+			"if that lasts, check this machine's load and its line")
+		now.Doubt, now.AlwaysLate = cmp.Or(doubt, now.Unsure), doubt.IsZero() && m.since(known.lateFrom) >= m.scaled(lateRunMax)
 	} else if now.Overdue > 0 && doubt.IsZero() {
 		now.Doubt = readiness.Peers.Becausef("its newest block is %v old, so it may be cut off, or the chain may have stalled", now.HeadAge)
 	}
