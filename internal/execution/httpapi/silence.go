@@ -12,6 +12,8 @@ const (
 	// silentHoldMin is how long a call is held even so. The silence may be the whole network's, so that grows with it,
 	// and callers who come straight back make ever less work.
 	silentHoldMin = 2 * time.Second
+	// So many waiting transfers would overload a healthy node if all were asked after again, as when a proposer has died.
+	crowdTransfersMin = 2048
 	// silentInterval is how often a silent node looks for calls to release.
 	silentInterval = 250 * time.Millisecond
 )
@@ -46,7 +48,7 @@ func (s *Server) releaseIfSilent(c *cadence) time.Duration {
 		slot = time.Duration(settings.Beacon.SlotMs) * time.Millisecond
 	}
 	silence := s.Clock.Since(c.last)
-	if left := c.allowed(slot, s.overloaded()) - silence; left > 0 {
+	if left := c.allowed(slot, s.overloaded() || s.watches.transfers() >= crowdTransfersMin) - silence; left > 0 {
 		return left
 	}
 	s.watches.release(time.Now().Add(-max(silentHoldMin, silence/4)))

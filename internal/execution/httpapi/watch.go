@@ -96,6 +96,16 @@ func (ws *watches) len() int {
 	return len(ws.open)
 }
 
+// transfers counts those that the open calls have waited for.
+func (ws *watches) transfers() (count int) {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	for w := range ws.open {
+		count += len(w.inquiries)
+	}
+	return count
+}
+
 func (w watch) wake(concerned func(*inquiry) bool) {
 	woken := false
 	for _, q := range w.inquiries {

@@ -1,0 +1,71 @@
+package httpapi
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
+)
+
+func TestBatchesThatAskToWaitOutlastASlowBlockButNotAStuckOne(t *testing.T) {
+	for _, c := range []struct {
+		wait    string
+		block   time.Duration
+		refuses bool
+	}{{"8s", 2500 * time.Millisecond, false}, {"0s", 2500 * time.Millisecond, true}, {"8s", 7 * time.Second, true}} {
+		t.Run(c.wait+" beside "+c.block.String(), func(t *testing.T) {
+			p2ptest.Bubble(t, func(t *testing.T) {
+				n := stakedNode(t, nil)
+				var calls sync.WaitGroup
+				slow := n.Prefer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { time.Sleep(c.block) }))
+				calls.Go(func() { slow.ServeHTTP(httptest.NewRecorder(), nil) })
+				time.Sleep(200 * time.Millisecond)
+
+				replies := make([]reply, 250) // More than are let through beside a block.
+				for i := range replies {
+					transfer, _ := n.sign(nil)
+					calls.Go(func() { replies[i] = n.do(http.MethodPost, batchPath+"?wait="+c.wait, batchOf(transfer), nil) })
+				}
+				calls.Wait()
+				refused := 0
+				for _, r := range replies {
+					if r.status != http.StatusOK {
+						r.wantProblem(http.StatusTooManyRequests, rest.CodeBusy)
+						refused++
+					}
+				}
+				if refused > 0 != c.refuses {
+					t.Errorf("with wait=%s, beside a block of %s, %d batches were refused", c.wait, c.block, refused)
+				}
+			})
+		})
+	}
+}
+
+func TestACrowdIsLetGoOnlyAfterTheLongestSilence(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		n := stakedNode(t, func(o *options) { o.poolMax = 10 * crowdTransfersMin })
+		const batches = crowdTransfersMin/rest.BatchTransfersMax + 1
+		replies := make(chan reply, batches)
+		for range batches {
+			items := make([]any, rest.BatchTransfersMax)
+			for i := range items {
+				items[i], _ = n.sign(nil)
+			}
+			go func() { replies <- n.do(http.MethodPost, batchPath+"?wait=5m", batchOf(items...), nil) }()
+		}
+		n.eventually("the calls wait", func() bool { return n.watches.len() == batches })
+		n.nowMs.Add(uint64(2 * silenceMin.Milliseconds()))
+		if time.Sleep(2 * silenceMin); len(replies) > 0 {
+			t.Fatal("the crowd was let go in a short silence")
+		}
+		n.nowMs.Add(uint64(silenceMax.Milliseconds()))
+		if time.Sleep(silenceMax - 2*silenceMin + time.Second); len(replies) < batches {
+			t.Errorf("after the longest silence only %d calls were let go", len(replies))
+		}
+	})
+}
