@@ -237,7 +237,6 @@ So the plain case is within 600 MB, and the dearest is not. Hostile clients have
 105 MB, and the sum is no higher. They always keep a third of that, so an operator who raises `engine.pool_transfers` needs that much more memory. The dearest column has not been run, since the lab's transfers have
 no memos. The rows of blocks are for 16,384 transfers: one of 65,536 takes four times as much.
 At 10,000 a second, transfers that all live for an hour make the filters 80 to 110 MB.
-Since then [a busy engine's heap may reach 420 MB](past-the-most.md) with its garbage, where the plain column has 400.
 
 **The mempool's log can hold more than the mempool:** 800,000 transfers that no block has, 100,000 that are mined, and at most 1.2 million in all.
 The first takes an outage or a flood of bids that no block takes, and is another 60 to 210 MB. Further mined transfers are only on disk, at 230 bytes each.

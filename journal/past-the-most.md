@@ -11,7 +11,7 @@ The machine was an Intel Xeon with IFMA, and **other work took up to half of the
 
 | Loop | Evidence | Change |
 |---|---|---|
-| Blocks and waiting calls fill the heap to its ceiling, which left 20 MB between collections | Five collections a second, and 79 of a node's 232 µs for each answer | The ceiling gives way for a second's garbage, as far as 420 MB |
+| Blocks and waiting calls fill the heap to its ceiling, which left 20 MB between collections | Five collections a second, and 79 of a node's 232 µs for each answer | The ceiling gives way for a second's garbage, as far as 390 MB |
 | A late builder stopped at 512 transfers, with 50,000 waiting. Its time had gone on the parent, and on passing over the parent's transfers | Four to six blocks of under 1,000 in a run. Each cost a round of 2 s, and could shrink the next block's room | It takes half as many as the parent had, before it heeds the time |
 | A full block left memory before it became final. Proofs then needed two blocks undone and sealed again, in the chain's turn | 7% of all allocation. A node that lagged did it again and again, and one payload waited 5 s | The two blocks under the tip stay |
 | It had left the archive's cache too, and was read and decoded again for its callers | 7% of allocation | The cache holds four full blocks, not two |
@@ -40,6 +40,13 @@ Whole networks, with the transfers that blocks carried in a second from the kill
 | All six | 9,567 | Four of six were nearly free |
 
 Only the last got through the kill, with waits near 4 s. **It began to collapse 20 s later,** as the killed node returned. No run of the earlier program had such cores.
+
+**The second ceiling is a trade against the node's 600 MB.** The runs above had 430. [surge-4](../scenarios/scale/surge-4.toml), on eight shared cores, set it:
+
+| | p99, s | Those who pay more, and those who come after | Posts for a transfer | Largest node, MB |
+|---|---|---|---|---|
+| Before | 49.2 | Both missed their limits | 3.05 | 560 |
+| All six, with 420 | 23.8 | Both met | 1.84 | **622** |
 
 ## The loop that is left
 

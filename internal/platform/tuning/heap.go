@@ -20,7 +20,7 @@ type Budget struct {
 
 // EngineBudget allows some seconds' garbage at 1,000 transfers a second. journal/node-cost.md has the whole budget.
 func EngineBudget() Budget {
-	return Budget{GarbageBytes: 40 << 20, CeilingBytes: 335 << 20, RoomBytes: 20 << 20, BusyCeilingBytes: 420 << 20}
+	return Budget{GarbageBytes: 40 << 20, CeilingBytes: 335 << 20, RoomBytes: 20 << 20, BusyCeilingBytes: 390 << 20}
 }
 
 // ConsensusBudget is smaller, as what is live there is. Only an aggregator passes the ceiling, with its hundreds of
