@@ -65,7 +65,7 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [A node whose clock was seconds fast refused every read, and passed `/readyz`](reads-a-fast-clock-passed-readyz.md)
 - [A finalized block that trailed a recent head was not called stale](reads-finality-trails-a-recent-head.md)
 - [The rule for engines with no peers stopped a sole validator, and misses a pair (partly open)](reads-engines-with-too-few-peers.md)
-- [As a stall begins, a node that is in touch refuses transfers for some milliseconds (open)](lease-a-gap-as-a-stall-begins.md)
+- [As a stall begins, a node that is in touch refuses transfers for some milliseconds](lease-a-gap-as-a-stall-begins.md)
 - [The checkers could not see some stale heads](heads-E9-checker-blind-in-a-stall.md)
 - [In a stall a node served the losing fork](heads-K10-both-sides-of-a-cut.md)
 - [Engines that were cut off together vouched for each other without end](heads-K11-engines-vouch-for-each-other.md)
@@ -76,7 +76,7 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [A node that installed a postponement late served its old terminal block](heads-N2-late-postponement.md)
 - [A node that was catching up stopped saying so one block early](heads-a-node-that-catches-up-names-a-block-on-the-way.md)
 - [A blackout across the beacon genesis stopped payments, if the keys had been moved (partly open)](review-heads-a-blackout-across-the-launch.md)
-- [One peer could hide that the miners had quit, so that an override was refused (partly open)](review-heads-a-dripper-hides-that-miners-quit.md)
+- [One peer could hide that the miners had quit, so that an override was refused](review-heads-a-dripper-hides-that-miners-quit.md)
 - [A lost home that upgraded as it ran gave older finalized answers](review-heads-a-lost-home-upgrades-in-a-stall.md)
 - [A lost home that had served a shadow chain gave older finalized answers](review-heads-a-shadow-chain-vouches-for-a-lost-home.md)
 - [After a short pause behind a cut, a node serves its old head (open)](review-heads-a-short-pause-behind-a-cut.md)
