@@ -41,12 +41,13 @@ Whole networks, with the transfers that blocks carried in a second from the kill
 
 Only the last got through the kill, with waits near 4 s. **It began to collapse 20 s later,** as the killed node returned. No run of the earlier program had such cores.
 
-**The second ceiling is a trade against the node's 600 MB.** The runs above had 430. [surge-4](../scenarios/scale/surge-4.toml), on eight shared cores, set it:
+**The second ceiling is a trade against the node's 600 MB.** The runs above had 430. [surge-4](../scenarios/scale/surge-4.toml), on eight shared cores, set it. Each row is one run, and all miss its p99 of 6 s:
 
 | | p99, s | Those who pay more, and those who come after | Posts for a transfer | Largest node, MB |
 |---|---|---|---|---|
 | Before | 49.2 | Both missed their limits | 3.05 | 560 |
 | All six, with 420 | 23.8 | Both met | 1.84 | **622** |
+| All six, with 390, on far busier cores | 44.2 | The first missed, at 10.8 s against 15.1 | 2.79 | 594 |
 
 ## The loop that is left
 
