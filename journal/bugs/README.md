@@ -549,6 +549,7 @@ The ones that are still open are in the README's [known issues](../../README.md#
 
 ## Admitted before they were proved
 - [One-byte frames took a process to 1 GB](known-K1-one-byte-frames.md)
+- [Strangers took a large machine's consensus process to 306 MB](a-large-machines-consensus-heap.md)
 - [With suspension, 24% of the stake finalized two chains](known-K2-suspension-finalizes-two-chains.md)
 - [Bids that are never paid keep a refund out](known-K21-least-fee-turned-away.md)
 - [Each rival that a proposer named had the chain undone and redone (partly open)](known-K23-deep-rivals-are-executed.md)

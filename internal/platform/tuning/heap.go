@@ -1,6 +1,7 @@
 package tuning
 
 import (
+	"cmp"
 	"os"
 	"runtime/debug"
 	"runtime/metrics"
@@ -16,6 +17,8 @@ type Budget struct {
 	RoomBytes uint64
 	// BusyCeilingBytes is how far the ceiling gives way to a process that would otherwise collect more than once between looks.
 	BusyCeilingBytes uint64
+	// ScaleMax, unless zero, bounds how far the budget grows with the machine.
+	ScaleMax int
 }
 
 // EngineBudget allows some seconds' garbage at 1,000 transfers a second. journal/node-cost.md has the whole budget.
@@ -25,8 +28,11 @@ func EngineBudget() Budget {
 
 // ConsensusBudget is smaller, as what is live there is. Only an aggregator passes the ceiling, with its hundreds of
 // connections. Every vote waits for it, so it keeps its whole allowance.
+//
+// Bodies stay in the engine, so a large machine gives it little more to hold. And between two looks only the ceiling
+// bounds a heap that strangers make grow, to four times what is live.
 func ConsensusBudget() Budget {
-	return Budget{GarbageBytes: 10 << 20, CeilingBytes: 80 << 20, RoomBytes: 20 << 20}
+	return Budget{GarbageBytes: 10 << 20, CeilingBytes: 80 << 20, RoomBytes: 20 << 20, ScaleMax: garbageScaleMax}
 }
 
 // WebhooksBudget keeps a process that serves 40,000 accounts well within 200 MB.
@@ -76,7 +82,7 @@ func (b Budget) garbageFor(allocatedBytes uint64, scale int) uint64 {
 }
 
 func (b Budget) times(scale int) Budget {
-	by := uint64(scale)
+	by := uint64(min(scale, cmp.Or(b.ScaleMax, scale)))
 	return Budget{
 		GarbageBytes: b.GarbageBytes * by, CeilingBytes: b.CeilingBytes * by, RoomBytes: b.RoomBytes * by, BusyCeilingBytes: b.BusyCeilingBytes * by,
 	}

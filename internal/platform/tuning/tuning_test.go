@@ -55,3 +55,14 @@ func TestOnlyABusyProcessIsAllowedMoreGarbage(t *testing.T) {
 		}
 	}
 }
+
+func TestALargeMachineRaisesTheConsensusLimitNoFurtherThanItsGarbage(t *testing.T) {
+	const neededBytes, scale = 30 << 20, 8
+	limit := func(b Budget, scale int) uint64 { return b.times(scale).limitFor(neededBytes, 0, 0) }
+	if got, want := limit(ConsensusBudget(), scale), garbageScaleMax*limit(ConsensusBudget(), 1); got != want {
+		t.Errorf("its limit is %d MB, want %d", got>>20, want>>20)
+	}
+	if got, want := limit(EngineBudget(), scale), scale*limit(EngineBudget(), 1); got != want {
+		t.Errorf("the engine's limit is %d MB, want %d", got>>20, want>>20)
+	}
+}
