@@ -252,3 +252,55 @@ This run is early enough to act on. If the node changes, it is repeated once on 
 
 **The question, written before the run.** The stores, the spare copies of blocks and the transport have all changed since the last real power cut. Does `real-faults` keep every promise under [the same faults](four-hundred-nodes.md#the-fifth-question)?
 Sixteen machines of two cores play it once now, in time to mend what it finds, and once on the final code.
+
+| `real-faults` | [`1f3daeaa`](../docs/runs/real-faults-1f3daeaa.json) | [`04ccd864`](../docs/runs/real-faults-04ccd864.json) |
+|---|---|---|
+| Promises | All | All |
+| The wait: p50; p99; the longest, s | 3.1; 22.7; 43 | 3.1; 22.7; 45 |
+| The longest time without a receipt for anyone, s | 12.4 | 20.9 |
+
+That silence was 7.4 s in the earlier run. We did not trace it. Six machines of sixteen may well hold over a third of the stake, and they were down for 8 s before their nodes began to start.
+
+### The last run: `04ccd864`
+
+It has those two fixes, and [cheaper returns](returners.md). **[Every promise held](../docs/runs/switch-day-04ccd864.json), for the first time at this size in this round. The run still failed:** its p99 was 8.19 s against 6.
+It also had only two terminal blocks where the scenario wants three, which made its switch easier. And it was **void**: 12 machines lost over a fifth of their time, the worst 63%, and the median 9%.
+
+We had dropped the worst 44 of 172 by two trial loads. That hardly helps. In the first run, machines that lost under 3% to the trial lost up to 30% in the run, and one that lost under 16% lost 57.
+
+| | Took | The first run | Limit | Ratio |
+|---|---|---|---|---|
+| The typical transfer | 3.58 s | 3.72 | 1.1 s | 3.3 |
+| **The slowest 1%** | **8.19 s** | 7.52 | 1.3 s | 6.3 |
+| From the terminal block to the first receipt | 2.30 s | 3.57 | 0.8 s | 2.9 |
+| The slowest returner | 58 s | 131 | | |
+| The median node after the handoff, in cores | 0.119 | 0.124 | | |
+
+| Phase, ms | Half | 90% | The last |
+|---|---|---|---|
+| *From the terminal block* | | | |
+| Names it | 966 | 1,316 | 11,187 |
+| Has executed the first payload, which was signed at 387, and votes | 1,197 | | 1,973 |
+| Votes to finalize it | 1,890 | | 2,914 |
+| Says that the handoff has settled | 2,891 | 3,249 | 11,187 |
+| *From the turn of the median block, 30 to 90 s later. Its median transfer was sent 1,178 before* | | | |
+| Has executed it, which was signed at 38, and votes | 724 | 849 | 1,561 |
+| Votes to finalize it | 1,398 | 1,445 | 2,086 |
+| Clients have their receipts: half, and 99% | 2,201 | | 2,591 |
+
+| Seconds from the terminal block | Wait: p50; p99, s | Computing: engine; consensus | Kernel and links | Disk | Lost to the host | Idle, waiting for messages | Time with a task queued for a processor |
+|---|---|---|---|---|---|---|---|
+| −30 to 0, mining | | 21; 9% | 22% | 0.6% | 12% | 43% | 33% |
+| 0 to 10, the switch, and 256 engines return | 3.8; 6.4 | 26; 10% | 28% | 0.8% | 10% | 32% | 47% |
+| 10 to 30 | 3.3; 5.6 | 23; 11% | 24% | 0.8% | 8% | 40% | 40% |
+| 30 to 90, a fifth of the stake is down | 3.5; **8.6** | 19; 9% | 21% | 0.8% | 11% | 49% | 31% |
+| 90 to 120, it returns | 3.9; 6.3 | 22; 13% | 25% | 0.8% | 13% | 34% | 44% |
+| 120 to 150 | 3.3; 4.4 | 20; 11% | 22% | 0.7% | 8% | 46% | 34% |
+
+**The p99 was again one round, this time as the stake died.** Of 41 transfers sampled from the slowest 1%, 34 were sent between +29.9 and +32.9 s.
+
+- No block was signed from +30.9 to +34.6 s. That fits two ranks that had just died and still looked online.
+- The block that came had 3,310 transfers, and took **3.0 s to reach the median vote,** where 0.7 is usual. Its proposer's machine lost only 5%.
+- We did not trace why. Aggregators dial only the first two ranks that look online, so it probably went by gossip, without parity, and voters then asked dead peers for the transfers that they lacked.
+
+**What to try next.** Have aggregators dial a later rank once its window is near, and take a connection's reset as word that its validators are gone. Slow machines do not explain this round, so better ones alone would not pass the day.
