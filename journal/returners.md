@@ -183,6 +183,18 @@ Under a finalized block the work is about 15 µs a transfer on those machines, i
 | All 64 legs of a window had their signatures checked at once. Go has no priorities, so the import, pings and the engine API waited behind them | | As many legs as there are cores |
 | A legacy miner made a stopgap and a template on each old head, and each committed to minutes of expiries | 13% of one legacy returner's | It keeps a parent for 2 s while old blocks are replayed |
 
+**What they gain.** These are `63bbe216` without and with the five, in turn, on eight shared Xeon cores with IFMA, at a load of 40 to 280. The returners were [slowed](../experiments/returners/slow.toml) for about 40 s after their start, so the times above that are too short.
+Every promise held. The first run with the changes is void, since its load fell short.
+
+| Seconds from an engine's start | Without | With |
+|---|---|---|
+| Until the two upgraded ones serve | 44, 43; 44, 44; 46, 46 | 41, 36; 33, 28; 37, 38 |
+| Until the legacy one has the chain | 44, 35, 43 | 41, 35, 42 |
+| Transfers sent by the terminal block, thousands | 150, 150, 174 | 174, 144, 180 |
+
+**So the upgraded ones gain, but miss 30 s when so slow, and the legacy one shows no gain.** Unslowed, with 190,000 transfers, the runs and the remembered payload together took an upgraded engine from 5.9 to 4.3 s of processor time, in one run each.
+It served no sooner, after 18 s against 17, since it then waits for its peers. The five were not timed one by one.
+
 **A wrong guess.** We expected the signatures to be those of buried mined blocks. Those had been left out already.
 
 **A run of mined blocks does not raise the floor,** as one of payloads does. `Meta.Decided` is read as the height of a payload, by earlier releases too. So such a run can be undone, and the root at which that stops is then checked.
@@ -192,4 +204,5 @@ It is right unless two thirds of the stake have finalized an invalid chain, whic
 
 - *Runs, or no signatures, for a legacy node.* It has no finality, so only work would vouch for what it skipped, and a wrong root inside a run would stop it at the next reorg.
 - *Taking transfers before catching up.* A legacy node only passes them on, but a node that returns with an old disk answers nothing until it has caught up. So on a machine like the worst, `live` still breaks.
+- *One source for the payloads.* Once it has the terminal block, a slow engine fetches those that are final from its peers while its consensus process sends them too. That stage took it 6 to 11 s.
 - *A wider window.* A trace of each request shows the import idle half of the time on a healthy machine. It waits for the window's largest block, which one peer sends in 3 to 4 s. More legs would share those peers' pace, and take more memory. It would not help the slowest, who are short of processor time.
