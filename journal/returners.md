@@ -206,3 +206,20 @@ It is right unless two thirds of the stake have finalized an invalid chain, whic
 - *Taking transfers before catching up.* A legacy node only passes them on, but a node that returns with an old disk answers nothing until it has caught up. So on a machine like the worst, `live` still breaks.
 - *One source for the payloads.* Once it has the terminal block, a slow engine fetches those that are final from its peers while its consensus process sends them too. That stage took it 6 to 11 s.
 - *A wider window.* A trace of each request shows the import idle half of the time on a healthy machine. It waits for the window's largest block, which one peer sends in 3 to 4 s. More legs would share those peers' pace, and take more memory. It would not help the slowest, who are short of processor time.
+
+## In turn, on a quiet machine
+
+`63bbe216` ran in turn with and without the six changes above, three times, on AMD EPYC cores without IFMA. Five rehearsals ran side by side on cores of their own.
+
+| | Before | After |
+|---|---|---|
+| `tight-handoff`: p99, s | 10.2, 10.7, 8.5 | 7.6, 8.8, 9.1 |
+| Its `busy` answers | 1,738, 662, 1 | 1, 2, 21 |
+| `tight-small`: p99, s | 8.3, 8.2, 6.3 | 8.7, 6.3, and one cut short |
+| `experiments/returners`: the slowest serves, s | 20, 19, 19 | 16, 18, 20 |
+| The same with slowed engines | 49, 49, 48 | 43, 46, 46 |
+
+So the refusals are nearly gone, and a returner gains a tenth at most.
+
+The script's time limit interrupted three of those thirty rehearsals, two before and one after. Two of them printed `final BROKEN` tens of thousands of times, with `conserved` checked 0 times.
+Their records were not kept. Interrupting a healthy `three-nodes` in its drain prints the same, since no chain is read and every answer then lacks its block. The lab should call such a run void without judging it.
