@@ -381,7 +381,7 @@ That scenario puts back every engine's store at once, so a lost block is not rul
 ## Run 34
 
 [This run](../docs/runs/promises/34-c1dbd7a9.txt) was of `c1dbd7a9`, with seed 386294440, by a model that wrote none of the node. **118 promises held, P35 and P41 broke, and 18 were not checked.**
-All 55 scenarios finished, with 1,298,795 answers, 358,060 transfers and 8,428 faults and repairs. It took 21 minutes on ten cores that also ran the stricter checker.
+All 54 scenarios finished, with 1,298,795 answers, 358,060 transfers and 8,428 faults and repairs. It took 21 minutes on ten cores that also ran the stricter checker.
 
 | Broke | What was seen | Cause |
 |---|---|---|
@@ -427,3 +427,27 @@ The second led to a find. After a pause in a network of two nodes, both refused 
 | P25's rule, which takes either quorum's signature | As strict: the id fixes the terms, and both were signed by the check |
 | The lab's links with datagrams, and the eight tests that follow the trailing root and the flat tables | As strict. `max_age` grows by exactly two blocks, and only for proofs |
 | `chaintest.WantHead` | Stricter: it replays the chain |
+
+## Run 35
+
+[This run](../docs/runs/promises/35-6a2bd9da.txt) was of `6a2bd9da`, with seed 610895014, by the same model. **116 promises held, P11, P13, P23 and P39 broke, and 18 were not checked.**
+All 54 scenarios finished, with 1,274,564 answers, 364,717 transfers and 8,370 faults and repairs. Each of the 223 rules caught its lie. It took 13 minutes on 20 cores.
+No transfer was lost, no status or balance was wrong, and the stalest payload head was 1.5 s behind.
+
+Two rules account for the four. We trace both to the check, and the table stands as it was printed.
+
+| Broke | What was seen | Cause |
+|---|---|---|
+| P11, P39 | In `chaos`, three times, `/readyz` passed at a node that had been cut off from a quorum for 18 s, while its status said `syncing` | The rule, we believe. New neighbours had brought it the last quorum's block, then under 4 s old, and its log has it at that head 0.7 s before the first call. It named no head. P42 lets `/readyz` pass then, but the rule takes only a named head as proof of catching up |
+| P13, P23 | In `stranded`, the legacy node was not seen to take a transfer over 16 s after the first finality | The scenario, which sent it none: its payments ended at 15.95 s. The node had refused none as `syncing` |
+
+**The first can recur.** In a copy of the judge that takes the node's last report as proof, as the rule for pending transfers does, that record passes. That is looser, and nobody else has read it, so the rule is unchanged.
+`stranded` now sends one more transfer to the legacy node, near its end. With that and the same seed it broke nothing. Nobody else has read that line either.
+
+**Beside it, on the same commit,** the stricter checker played `chaos` with seed 233123098: 73,310 transfers and 412 faults. Of its 93 rules three saw nothing, and one broke, on the stated limit: 69 look-ups found that a transfer which was not final had gone with its disk.
+Its other plans were not played again, so the stop of finality in `flood` is open.
+
+The same 86 reproductions ran, and none showed its bug. The other four did not run at `70e3f0b2` either. Two need a virtual machine, one needs the retired rules, and one cannot get its node to start from a snapshot.
+
+**The tests that changed from `63bbe216` to `6a2bd9da`** were read too. Eleven tests of known issues or of a refusal now require the fix. The rest are as strict as before, but for one.
+The datagrams' `TestLossDelaysNothingOnceItIsNoticed…` now counts its 15 s for the return to TCP from when TCP is no longer stalled, and not from the end of the loss. That is the new rule, messages must be on time meanwhile, and a new test covers it.
