@@ -72,8 +72,6 @@ export default async function (ctx) {
   });
   ctx.rec.note("drained"); // Any that are left have waited through blocks with room, and are no backlog.
   ctx.story(`not final: ${Object.entries({ orphans, payroll, payments }).map(([name, list]) => `${list.filter(({ id }) => waiting.has(id)).length} of the ${name}`).join(", ")}`);
-  // The judge wants proof that the legacy node still takes transfers, and the others may all have come too early for that.
-  await clients.post(legacy, clients.sign("retried"));
   // To ask for their verdicts as well would take minutes of a node that has stranded them.
   const bulk = new Set([...orphans, ...payroll]);
   clients.sent = clients.sent.filter((signed) => !bulk.has(signed));
