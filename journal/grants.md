@@ -65,3 +65,33 @@ With the prototype's first mistake put back, that run fails.
 ## Wrong guesses
 
 A field that is left out when zero seemed safe beside older nodes. The lab's JSON encoder does not know `omitzero`, and wrote `"period":0` in every step, which those nodes refuse. Only the rolling upgrade's test showed it.
+
+## Trying to take money
+
+A model that tested the grants, and wrote none of them, tried to take more than a grant allows or to keep an owner from its money. Each attempt stood beside a control that succeeds.
+No key took more than its grant. The code was frozen, so the tests are not in this tree, and both faults below are open.
+
+| As | Tried | Against |
+|---|---|---|
+| A biller | Passing the limit in steps or periods, billing early or late, altered terms, another party, kind or customer, and a fee from the owner | A real chain, pool and API |
+| A till | Diverting or repeating a refund, a sum that wraps, and ending a hold above its limit | The same |
+| One of three approvers, or a replaced key | A lower threshold, a key or signature used twice, a grant that opens itself, a second quorum, a bundle signed before the replacement, and reopening the old grant | The same |
+| A stranger | Revoking, using up the limit, paying a grant's id, and 50 waiting claims on the whole balance | The same |
+| A proposer | Nine false blocks, such as one with too few signatures under a seal that the pool knows | A real chain |
+| A request's author | Twelve bad grants, and a good one without consent | `pay`, offline |
+| The same | 20,000 random changes to a grant's bytes, of which 3,874 were accepted and none was wider than a subscription | The SDK's `parseRequest` and `accept` |
+
+A random search sent 12,000 bundles through the API, on 40 chains, and compared each outcome and every balance with a model of the rules. They all agreed: 2,930 applied, 976 of them under a limit,
+3,288 were declined and 5,782 refused. Five rules were then broken one at a time, and the search noticed each.
+
+**Two faults, both in the tools.** They were shown with the real commands and a mock node.
+
+1. **An invoice can be paid twice across a replacement,** though everyone is honest and keeps a payments folder. Ana and Ben pay it, Ben's key is replaced by a spare, and the spare and Cai pay it again with no warning.
+   Two majorities share a key only within one grant, so the promise above and P119 are too wide. The second payment is refused if the new key starts with a copy of the old key's folder.
+2. **`grant replace` fails if the two grants have over eight keys between them,** as when two of seven change. It says "the bundle needs 9 signers", and nothing is lost.
+   The ledger takes the same steps as two bundles: open the new grant under the old, and then revoke the old under the new.
+
+**Only read:** the wallet's pages, and how the builder and the pool count a stranger's claims when blocks are full. The folders guard against mistakes, and not against an approver who cheats:
+one who uses a fresh folder can have each of the other two sign the same invoice.
+
+**Not tried:** reorgs, restarts, relaunches, load, several nodes, a browser, and the two bundles of the second fault as commands.
