@@ -64,3 +64,9 @@ The lab now goes on polling a node that served a head in the last 5 s, until it 
 What is left is that the chains are read up to 5 s later. The nodes' flapping is itself a weakness: a node's own block comes with no delay, which seems to end its allowance for slow links. We did not trace that.
 
 An older puzzle is solved too. `TestAProbeWithOptionsFailsOnANodeThatIsNotReady` failed 9 times in 1,500, because its node had yet to take its first turn. The harness now waits for that, and it passed 1,500 times.
+
+## A bound that was tighter than its rule
+
+`TestAsAStallBeginsANodeThatIsInTouchRefusesFinalizedReadsForSomeSeconds` failed in one whole run of three. It wanted stale answers from 9 s after half of the stake was killed, and reads were refused until 10.25 s.
+The limit that it shows is that validators say `here` 6 to 10 s after the last block, so 9 s passed only when the slots fell well. It now allows those 10 s, and 0.75 s for the processes to die and the votes to arrive.
+That is looser than before. The node was not changed, and still refuses for that long.

@@ -102,6 +102,9 @@ func TestAsAStallBeginsANodeThatIsInTouchRefusesFinalizedReadsForSomeSeconds(t *
 	playStory(t, `nodes = 4, validators = 4, validator_nodes = 4, miners = 2, handoff_after = "5s"`, "terminal+1s", "", func(l *rehearse.Live) {
 		awaitFinality(l)
 		const cycle = 8 * time.Second // Of the slots in which a `here` would be a waiver, and so may be left out.
+		// The last block's slot began by the time of the kill, and `here` comes five slots after that at the latest.
+		// The rest is for the processes to die, and the votes to arrive.
+		const heardBy = 10*time.Second + 750*time.Millisecond
 		for i := range time.Duration(4) {
 			time.Sleep(time.Until(time.Now().Truncate(cycle).Add(cycle + i*cycle/4)))
 			restarts := []func(){l.Kill(2, "consensus"), l.Kill(3, "consensus")}
@@ -110,7 +113,7 @@ func TestAsAStallBeginsANodeThatIsInTouchRefusesFinalizedReadsForSomeSeconds(t *
 				after := time.Since(began)
 				reads.Go(func() {
 					read := l.API.Balance(context.Background(), 0, ledger.BurnAccount.String(), "finalized")
-					if after == 2500*time.Millisecond && read.Code != "syncing" || after >= 9*time.Second && !read.Stale {
+					if after == 2500*time.Millisecond && read.Code != "syncing" || after >= heardBy && !read.Stale {
 						t.Errorf("%v into stall %d a read got %+v", after, i, read)
 					}
 				})
