@@ -1,6 +1,6 @@
 # Earlier figures
 
-These are from before blocks were paced, and "today" means then. [Performance](../docs/performance.md) has the current ones.
+Until [the last section](#before-the-last-measurement), these are from before blocks were paced, and "today" means then. [Performance](../docs/performance.md) has the current ones.
 
 What was asked for, what was measured, and what is missed. Rehearsals use real processes, 1,500 validators and
 300–800 ms gossip, and check every answer. A list of figures is one figure a run, with the worse runs left in.
@@ -362,3 +362,130 @@ go run -C experiments/aggregatorload .
 | `0b27f973` | **9.84**, 6.70 | **23.7**, and under 20 | Not kept |
 
 The run of 282 s was void, since the lab fell behind too. It broke the promise of liveness, and 18% of its transfers were rejected.
+
+## Before the last measurement
+
+[Performance](../docs/performance.md) gave these figures until it was cut down to the current ones. Blocks were paced in most of them. Bold misses a target, and the machine had 32 quiet AMD EPYC cores without IFMA unless a row says otherwise.
+**Eight of their commits are not in the history,** so those figures cannot be repeated on the same code: `071b275b`, `2e6c5dba`, `3b8e6817`, `4bbff5e0`, `5d9f7786`, `61d9d65d`, `7e284396` and `ccf51a55`.
+
+### Waits with paced blocks
+
+These are p99 waits in seconds. `ordinary-day` is at `5e0e7dd1`, on nine cores beside [the runs with loss](#lost-packets). The others are at `4bbff5e0`, side by side with `loss-5`.
+The first release ran earlier, on a machine of the same kind. The first two rows have 24 nodes and 104 transfers a second.
+
+| | Target | Measured | First release |
+|---|---|---|---|
+| `ordinary-day`, through the handoff | 3.4 | 3.38, 3.33, 3.32 | 3.36, 3.37, 3.37 |
+| [`steady`](../experiments/cometbft/scenarios/steady.toml) with links of 5 to 40 ms, as on one continent | 0.55 | 0.42, 0.43, 0.43 | 0.97, 0.97, 0.98 |
+| `peak`: 1,000 a second on 16 nodes | 4.2 | 3.50, 3.52, 3.55 | |
+
+The links alone take 2.6 s of `ordinary-day`, since a transfer needs four trips: to the proposer, in its block, and for two votes.
+
+### CometBFT, with paced blocks
+
+[The comparison with CometBFT](../experiments/cometbft/README.md#method) has 24 nodes on 16 cores, links of 160 ms and 104 transfers a second. The chains took turns, at `61d9d65d`.
+
+| | Larchmont | A tuned CometBFT | Ratio | Target |
+|---|---|---|---|---|
+| p99, s | 0.96, 0.96, 1.00 | 1.53, 1.53, 1.52 | 0.64 | 0.7 |
+| p99 with 7 nodes down, s | 1.03, 1.01, 1.05 | 2.91, 2.95, 2.96 | 0.35 | 0.55 |
+| Cores a node | **0.136, 0.138, 0.133** | 0.188, 0.183, 0.184 | 0.73 | 0.13 core |
+| MB a node | 215, 216, 216 | 141, 141, 142 | 1.5 | |
+
+The comparison leaves out the first seconds of the load, which follow the handoff and the kills. With them, Larchmont's p99 was 1.27, 1.18 and 0.99 s, and with 7 down 2.77, 1.29 and 1.98 s.
+CometBFT's `eager` tuning was not run this time. Its best p99 on 24 nodes in any earlier run was 1.48 s.
+
+A real Merge of geth and Prysm, with slots shortened to 2 s, had a p99 of [49 s](baseline.md#geth-and-prysm) in the two minutes after the last mined block. It ran on four cores with no network delay.
+
+### Failures and short processors
+
+Two scenarios give 64 nodes 8 cores (`--node-cores 8`) at 1,000 transfers a second. In `tight-peak` a fifth of the stake dies and returns after the handoff, and `tight-handoff` plays the switch itself at that load.
+Each ran beside other rehearsals, on cores of its own. The last release ran earlier, on a machine of the same kind.
+
+| | Target | Measured | `70e3f0b2` |
+|---|---|---|---|
+| `tight-peak`, at `d3be4d46`: p99, s | 6 | **6.17**, 5.02, 5.65 | **7.94**, 5.84, **7.90** |
+| Its slowest returner serves again, s | 15 | **20.2**, 13.6, **15.4** | **28.6**, 15.0, **20.6** |
+| `tight-handoff`, at `5e0e7dd1`: p99, s | 6 | **8.72, 9.79, 10.84** | **None finished** |
+| From its terminal block to the first receipt, s | 5 | **5.10**, 3.92, **6.90** | **37.3, 18.3, 10.8** |
+
+**The first run of `tight-handoff` broke `live` five times:** two legacy nodes answered `busy`, while the host was withholding time. Every transfer was finalized.
+The nodes took 0.10 to 0.11 core, and were [under pressure](../docs/runbook.md#memory), which adds about 1.5 s to every wait there.
+[The journal](pressure.md) shows where their time goes.
+
+| | Target | Measured |
+|---|---|---|
+| `peak-30-down`, at `7e284396`: p99, s | 5 | 4.93, 4.72, 4.48 |
+| Cores a node in `peak`, at `4bbff5e0` | 0.11 | **0.141, 0.151, 0.150** |
+
+The next figures are older, and most are from before blocks were paced.
+
+| | Target | Measured | Commit |
+|---|---|---|---|
+| `one-machine`; `burst-20`: p99, s | 7; 5 | 5.0; 4.0, and **6.9** on a starved host | Before `071b275b` |
+| `scale/rolling-restart`: p99, s | 5.5 | 4.5, 5.0, 4.3, and **6.6** on busy cores | The same |
+| `scale/twice-the-most`: carried, of the most that its cores can | 85% | **84%** | The same |
+| The twelve plain cuts in `scenarios/cuts`, at worst: until finality; until the backlog's end, s | 8; 20 | 4.2; 12.9 | The same |
+| 17 hours with no quorum: until finality, s | 10 | 5.3 | The same |
+| Twenty minutes cut across the threshold: until finality, s | 30 | 17.3 | `2e6c5dba` |
+
+The last three rows are simulated, and [the longer of the twelve cuts](ranks-alone.md) had a light sender that checked no promises. At ten times the most load there has been no valid run.
+
+### Lost packets
+
+These are p99 waits in seconds, of transfers sent during the loss, on 9 nodes at 1,000 a second. [play.sh](../experiments/datagrams/play.sh) ran the rows side by side at `5e0e7dd1`, on four cores each.
+
+| | Target | Measured |
+|---|---|---|
+| `loss-5` [on real TCP](../docs/rehearsals.md#on-real-tcp), locked to CUBIC | 4.5 | **5.58**, 3.67, 3.76 |
+| The same at 1% (`lossy/loss-1`) | 4 | **5.13**, 3.58, 3.60 |
+| `loss-5` on the lab's ordinary links | 4.5 | **5.47**, 3.67, 3.63 |
+
+During the first runs the host withheld 6.5% of these cores' time, and during the others under 0.2%. The first at 1% is void, since its load fell behind.
+[The journal](datagrams.md#three-runs-each) has the whole runs, and a single one on narrow lines.
+
+### Capacity
+
+These are at `b60ab9d8` unless they name a commit, and single runs unless listed. Scenarios other than `national-day` are in [experiments/follower](../experiments/follower/play.sh), and last about a minute.
+[The journal](a-whole-follower.md) has the profiles.
+
+| | Target | Measured | `70e3f0b2` |
+|---|---|---|---|
+| `national-day`, 10,000/s on 24 nodes with a restart, at `5e0e7dd1`: p99, s | 4.5 | **5.21, 5.49, 5.01** | Carried 4,200 and 5,900/s, in shortened runs |
+| In those runs, its returner serves again, s | 30 | 19, **48**, 23 | |
+| In those runs, the largest node at full load, MB | 600 | 587, 590, 587 | |
+| Bytes that its nodes write for a transfer, in the second minute | 800 | **810 to 1,130** | 2,300 to 3,400, in the first |
+| `one-core`: six nodes of one core at 10,000/s, with a restart: p99, s; MB | 5.5; 600 | **42; 847** | |
+| `large`: three nodes of eight cores | 40,000/s at a p99 of 5 s | All, at 4.42 s | 12,100/s |
+| `large-and-near`: the same on links of 5 to 40 ms | 60,000/s at 5 s | All, at 2.78 s | |
+
+**No run of `national-day` has passed.** These three kept every promise, on a host that withheld under 0.4% of the time.
+Of [three earlier runs](a-whole-follower.md#six-runs-of-national-day), one collapsed while its host withheld far more, and one broke `labelled` five times, for a reason that is still unknown.
+The nodes of one core kept up, with waits under 4 s, until a fifth of the stake was killed. They had not recovered when the load ended.
+
+For a node's processor time, the two programs ran in one network, under version 3 of the rules. Each figure is one node's over 20 s, and includes its share of the clients.
+
+| µs a transfer | Now | `70e3f0b2` | Ratio | Target |
+|---|---|---|---|---|
+| `warm`: 5,000/s from new payers, on four nodes | 74, 69 | 96, 98 | **0.74** | 0.55 |
+| Two more such networks, which had fallen behind | 96, 83; 130, 131 | 120, 113; 151, 152 | **0.77; 0.86** | 0.55 |
+| `cold`: 3,000/s, with split buckets and cold files | 139, 131 | 157, 159 | **0.85** | 0.65 |
+| `thousand`: 1,000/s on 16 nodes | 128 to 152 | 145 to 156 | 0.92 | |
+
+**Not measured:** the nodes of one core for 20 minutes, the most that large nodes carry, what is carried of 1.5 times that, and the most beside CometBFT.
+
+### What a node cost
+
+A node's cost follows the load and the pace of blocks, and hardly [the number of nodes or validators](#how-a-nodes-cost-grows).
+In `switch-day`, at 1,000 transfers a second after the handoff, the median node took 0.12 core and 370 MB, and sent 4.3 Mbit/s. The greatest figures were 0.34 core, 457 MB and 17 Mbit/s.
+[The journal](node-cost.md#the-budget) has the budget.
+
+The longest run, [the soak](../docs/runs/soak.json), is from before the first release: four nodes at 1,000 a second for 94 minutes. Memory grew by 2% after its first ten minutes.
+On that code a state of 63 GB cost under twice as much for each transfer as one of 2 GB, with its files in the kernel's cache.
+
+### A payroll of 100,000
+
+A payroll of 100,000 must be settled in 60 s. It took 21.6 s from the command, 17.6 s from Go and 31.6 s from TypeScript.
+That is one run of `BenchmarkAPayroll`, shortly before `3b8e6817`, on three cores with IFMA that the client shared with its devnet.
+
+The figures of [the large ledger](#a-large-ledger) are from `ccf51a55`.
