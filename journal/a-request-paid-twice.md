@@ -27,8 +27,12 @@ That first answer let a second browser pay again, if the quickest node hid the p
 
 A node's empty list counts only if its history goes back to the request's date. So an undated request cannot be answered once the nodes have pruned anything. The tools now date every request whose reference they draw, and the example shop dates its own by its proved block.
 One with the merchant's own reference and no lifetime stays undated, since making it again must still find its payment. For that, and for an old invoice, the payer can give their word: `--unpaid`, or a box in the wallet.
+The first version dated a request by the till's clock if no block was proved. A model that tested it set that clock three hours fast, as a wrong time zone does, and the till never saw its payment. Such a request is now undated, unless it has a lifetime.
 
 Before the handoff nothing is final, so `pay` goes on. A liar can claim that only while every honest node is away, and not to a client whose checkpoint has proved the handoff of a genesis that names its version.
+
+A model that tested this found two ways to the same claim with no liar. A node that was off across the handoff says `work` until it has caught up, and then takes the transfer. And a payer who could prove nothing was left for signing to refuse, which it does only if every node says `staked`.
+So the claim now needs a node that is not syncing, and none that says `staked`, and `pay` refuses by itself. The price is that before the handoff a liar can make `pay` ask for `--unpaid`.
 
 The wallet's client accepts blocks of 30 s for its display, which would have hidden a recent payment from the search, so `paymentsOf` ignores that age.
 With one untrusted node and a clock that is over 7 s fast no block is fresh, and `pay` names the clock. Going by the node's time, as a refund does, would have let it prove "no" at an old block.
