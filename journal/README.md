@@ -188,6 +188,7 @@ One entry for each decision: the problem, the options, what was measured, and wh
 
 ## What happened on many machines?
 - [real-machines](real-machines.md): what loopback had hidden, on the way to 3,200 nodes.
+- [last-measurement](last-measurement.md): every run behind the current figures, with the two that broke a promise.
 - [earlier-figures](earlier-figures.md), [earlier-runs-at-scale](earlier-runs-at-scale.md): what earlier designs measured, on one machine and on many.
 - [a-small-switch-day](a-small-switch-day.md): the worst day on 400 nodes, its three bad seconds, and validators who only looked online.
 - [four-hundred-nodes](four-hundred-nodes.md): the redesigns on one machine, and on sixteen.

@@ -85,7 +85,7 @@ With IFMA, fetching the buckets costs about what they save. Every sum in the tes
 
 ## Afterwards
 
-[The figures at `b60ab9d8`](../docs/performance.md#capacity), and [its runs of `national-day`](#six-runs-of-national-day), are from another machine of the same family, and include the trailing root and that day's other changes.
+[The figures at `b60ab9d8`](earlier-figures.md#capacity), and [its runs of `national-day`](#six-runs-of-national-day), are from another machine of the same family, and include the trailing root and that day's other changes.
 The large nodes met their targets, and took 53 to 55 µs where they had taken 66 to 69. The nodes of one core took 53 to 60 before their restart, where they had taken 85 to 89. Neither pair ran in turn.
 
 **`national-day` shows no such gain.** Its nodes took 63 to 83 µs in the second minute of one run, and 78 on average in the profiled one:
