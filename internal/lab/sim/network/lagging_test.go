@@ -103,8 +103,8 @@ func TestAsAStallBeginsANodeThatIsInTouchRefusesFinalizedReadsForSomeSeconds(t *
 		awaitFinality(l)
 		const cycle = 8 * time.Second // Of the slots in which a `here` would be a waiver, and so may be left out.
 		// The last block's slot began by the time of the kill, and `here` comes five slots after that at the latest.
-		// The rest is for the processes to die, and the votes to arrive.
-		const heardBy = 10*time.Second + 750*time.Millisecond
+		// It then crosses a link, and the engine learns of it by the next report, a second later at most.
+		const heardBy = 11*time.Second + 250*time.Millisecond
 		for i := range time.Duration(4) {
 			time.Sleep(time.Until(time.Now().Truncate(cycle).Add(cycle + i*cycle/4)))
 			restarts := []func(){l.Kill(2, "consensus"), l.Kill(3, "consensus")}
