@@ -300,7 +300,7 @@ func (n *node) assemble(context.Context) (err error) {
 	n.engine.Scale, n.engine.Hurry = n.Scale, tuning.Hurry
 	n.txGossip = txgossip.New(txgossip.Config{
 		Host: n.host, Pool: n.pool, Scale: n.Scale, Clock: n.Clock, Metrics: n.metrics,
-		NextProposalMs: n.engine.NextProposalMs, Shadowed: n.shadowed, Mined: n.chain.RecentTransfer,
+		NextProposalMs: n.engine.NextProposalMs, Shadowed: n.shadowed, Mined: n.chain.RecentTransfer, PossibleHolders: n.possibleHolders,
 		Behind:    n.behind,
 		FarBehind: func() bool { return n.engine.FarBehind() || n.syncer.FarBehind() },
 		Hubs:      n.engine.Hubs,
@@ -329,7 +329,8 @@ func (n *node) assemble(context.Context) (err error) {
 	n.api = httpapi.New(httpapi.Config{
 		Dashboard: dashboard.Handler(), BorrowAncestry: n.history.BorrowAncestry, Revision: n.revisions.Installed, Files: n.revisions.Files,
 		Chain: n.chain.Reader, Pool: n.pool, Contact: n.engine.Contact, Describe: n.describe, WhyStranded: n.whyStranded,
-		Copy: n.copyOfHome, Overloaded: n.overloaded, Limits: n.Settings.API, Scale: n.Scale, Clock: n.Clock, Logger: n.Logger, Metrics: n.metrics,
+		HasOtherNodes: n.hasOtherNodes,
+		Copy:          n.copyOfHome, Overloaded: n.overloaded, Limits: n.Settings.API, Scale: n.Scale, Clock: n.Clock, Logger: n.Logger, Metrics: n.metrics,
 	})
 	n.registerMetrics()
 	return nil

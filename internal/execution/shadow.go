@@ -11,6 +11,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/internal/readiness"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
 // pastMissedPlan reports whether the newest signed file has ended mining at or below the head, under a plan that is not installed.
@@ -67,7 +68,28 @@ func (n *node) noteIsolation(last *isolation) {
 // makesEveryBlock reports whether the node runs all the validators, so that it needs no peer to take a transfer to one.
 // With a signer it may be the standby.
 func (n *node) makesEveryBlock(report *engineapi.Report) bool {
-	return n.Settings.Signer.Listen == "" && report.ActiveKeys > 0 && report.ActiveKeys == report.Validators && report.NotFinalizing == ""
+	return n.Settings.Signer.Listen == "" && hasEveryKey(report) && report.NotFinalizing == ""
+}
+
+func hasEveryKey(report *engineapi.Report) bool {
+	return report.ActiveKeys > 0 && report.ActiveKeys == report.Validators
+}
+
+// hasOtherNodes is false of a node that has no peers and all the validators. To have no peers is not enough, since it may be cut off.
+func (n *node) hasOtherNodes() bool {
+	contact := n.engine.Contact()
+	return contact == nil || !hasEveryKey(&contact.Report) || len(n.host.Peers()) > 0
+}
+
+// possibleHolders leaves out the peers on the old rules once mining has ended. They would put a transfer into a shadow block, and forget it.
+func (n *node) possibleHolders() (ids []p2p.PeerID) {
+	miningEnded := n.chain.Head().Kind == ledger.KindStaked || n.pastMissedPlan()
+	for _, peer := range n.peers.All() {
+		if !miningEnded || !peer.Legacy() {
+			ids = append(ids, peer.ID)
+		}
+	}
+	return ids
 }
 
 // whyStranded returns why a transfer has no way to the real chain: the engine has no peers that lead there, or is on the old rules

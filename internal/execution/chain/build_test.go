@@ -1,6 +1,7 @@
 package chain_test
 
 import (
+	"crypto/ed25519"
 	"encoding/binary"
 	"errors"
 	"reflect"
@@ -186,10 +187,8 @@ func TestPaymentsThatCannotPayTheirFeesHoldNoRoomWhileTheyWait(t *testing.T) {
 	}
 }
 
-// A full block spares only 4,096 payments whose funding still waits, and the next is declined at the cost of its fee. By reading, offers
-// also fail to put funding first if it is only on disk, or once a node's bundles have over 25,000 further payees.
-func TestKnownIssueInAVastBacklogAPaymentIsDeclinedBeforeItsFundingComes(t *testing.T) {
-	const payouts, price = 4097, 1000
+func TestAVastPayoutWaitsForItsFunding(t *testing.T) {
+	const payouts, price = 10_000, 1000
 	network := chaintest.NewNetwork(t)
 	shop, supplier := network.Address(1), network.Address(2)
 	node := network.Node(nil, func(c *chain.Config) { c.MayFund = func(a ledger.Address) bool { return a == shop } })
@@ -202,9 +201,34 @@ func TestKnownIssueInAVastBacklogAPaymentIsDeclinedBeforeItsFundingComes(t *test
 		TransfersMax: 2, Candidates: append(waiting, network.Pay(0, shop, 2*payouts*price)),
 	})
 	check(t, err)
+	if slices.Contains(block.Body.Outcomes, ledger.Declined) {
+		t.Error("a payout is declined, though the takings that cover them all are waiting")
+	}
+}
+
+// A full block spares the payments of only 4,096 payers whose funding still waits, and the next is declined at the cost of its fee.
+// By reading, offers also fail to put funding first if it is only on disk, or once a node's bundles have over 25,000 further payees.
+func TestKnownIssueInAVastBacklogAPaymentIsDeclinedBeforeItsFundingComes(t *testing.T) {
+	const employees, wage = 4097, 1000
+	network := chaintest.NewNetwork(t)
+	node := network.Node(nil, func(c *chain.Config) { c.MayFund = func(ledger.Address) bool { return true } })
+	var advances, purchases, wages []ledger.Transfer
+	for i := range uint64(employees) {
+		key := ed25519.NewKeyFromSeed(binary.BigEndian.AppendUint64(make([]byte, ed25519.SeedSize-8), i))
+		purchase := network.Pay(0, network.Address(1), wage)
+		purchase.Sign(network.ChainID, key)
+		purchases = append(purchases, purchase)
+		advances, wages = append(advances, network.Pay(0, purchase.Payer, purchase.Fee)), append(wages, network.Pay(0, purchase.Payer, wage))
+	}
+	parent := node.Mine(node.GenesisBlock(), advances...)
+	block, err := node.Build(builder.Request{
+		Kind: ledger.KindWork, Parent: parent.Header.Hash(), TimeMs: parent.Header.TimeMs + 1, FeeAccount: ledger.BurnAccount,
+		TransfersMax: 2, Candidates: append(purchases, wages...),
+	})
+	check(t, err)
 	var symptom error
 	if slices.Contains(block.Body.Outcomes, ledger.Declined) {
-		symptom = errors.New("a payout is declined, though the takings that cover them all are waiting")
+		symptom = errors.New("a purchase is declined, though the wage that covers it is waiting")
 	}
 	knownissue.Shows(t, symptom)
 }

@@ -38,6 +38,8 @@ type Config struct {
 	Pool  *mempool.Pool
 	// WhyStranded says why the node could pass no transfer on to the real chain. It is then not ready. It may be nil.
 	WhyStranded func() readiness.Reason
+	// HasOtherNodes reports whether the network has any, and so whether a transfer needs a second holder to be pending. It may be nil.
+	HasOtherNodes func() bool
 	// Copy returns nil unless another running node has this one's peer id. It may be nil.
 	Copy func() *rest.Copy
 	// Overloaded reports whether this node, or the network, is short of processor time. It may be nil.

@@ -38,7 +38,9 @@ func (s *Server) sendBatch(c *call) error {
 	if err := s.awaitBatch(c, poll, inquiries, nil); err != nil {
 		return err
 	}
-	s.awaitKept(inquiries...)
+	if err := s.awaitKept(c, inquiries...); err != nil {
+		return err
+	}
 	return c.answer(c.UrgentTurn, func(w http.ResponseWriter) error {
 		answer, before := roomFor(inquiries...).raw(`{"results":[`), "{"
 		for _, q := range inquiries {
@@ -56,10 +58,19 @@ func (s *Server) awaitBatch(c *call, poll longPoll, inquiries []*inquiry, report
 	return s.await(c, poll, open, report)
 }
 
-// streamBatch tells of each transfer when it is taken or refused, and again when it is final. If the wait
-// ends first, it tells of those that the mempool does not have.
+// streamBatch tells of each transfer when it is refused, or is taken and a peer holds it, and again when it is final. If
+// the wait ends first, it tells of those that the mempool does not have, or that no peer has.
 func (s *Server) streamBatch(c *call, poll longPoll, inquiries []*inquiry) error {
-	report := func(news []*inquiry) error { return s.streamResults(c, news) }
+	// These are looked at again with each report, which comes at least at each pulse. So they hold up no other's receipt.
+	var unheld []*inquiry
+	report := func(news []*inquiry) error {
+		unheld = slices.DeleteFunc(unheld, (*inquiry).settled) // They are among the news.
+		unreadable := those(unheld, func(q *inquiry) bool { return q.err != nil })
+		news, unheld, _ = s.splitByHolder(append(those(unheld, (*inquiry).open), news...), s.Pool.OnlyHere)
+		unheld = append(unheld, unreadable...)
+		s.sync(news)
+		return s.streamResults(c, news)
+	}
 	if err := report(those(inquiries, func(q *inquiry) bool { return q.unsent == nil && !q.unfunded() })); err != nil {
 		return err
 	}
@@ -71,8 +82,11 @@ func (s *Server) streamBatch(c *call, poll longPoll, inquiries []*inquiry) error
 	if err := s.awaitBatch(c, poll, inquiries, report); err != nil {
 		return err
 	}
-	if refused := those(inquiries, func(q *inquiry) bool { return q.unsent != nil }); len(refused) > 0 {
-		if err := report(refused); err != nil {
+	if err := s.awaitKept(c, unheld...); err != nil {
+		return err
+	}
+	if untold := append(unheld, those(inquiries, func(q *inquiry) bool { return q.unsent != nil })...); len(untold) > 0 {
+		if err := s.streamResults(c, untold); err != nil {
 			return err
 		}
 	}
@@ -162,7 +176,6 @@ func (s *Server) streamResults(c *call, inquiries []*inquiry) error {
 	if len(inquiries) == 0 {
 		return c.sendEvents([]byte(":\n\n"))
 	}
-	s.awaitKept(inquiries...)
 	var events text
 	err := c.UrgentTurn(c.r.Context(), func() error {
 		events = roomFor(inquiries...)

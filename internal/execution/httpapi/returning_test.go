@@ -7,6 +7,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 func (n *node) returnInAStall() {
@@ -36,5 +37,21 @@ func TestAReturningNodeSaysSyncingAndNotBusy(t *testing.T) {
 		for range 200 {
 			n.get(accountPath(shop)).wantProblem(503, rest.CodeSyncing)
 		}
+	})
+}
+
+func TestANodeThatStartsInAStallTakesTransfersButDeniesNothing(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		n := startNode(t, nil)
+		n.returnInAStall()
+		transfer, id := n.sign(nil)
+		n.post(transfer, "").wantStatus(202, "pending")
+		n.get(byID(id)).wantStatus(200, "pending")
+
+		penniless := transfer
+		penniless.Sign(n.Chain.ChainID(), strangerKey)
+		n.post(penniless, "").wantProblem(503, rest.CodeSyncing)
+		n.get(byID(wire.Hash{1})).wantProblem(503, rest.CodeSyncing)
+		n.get(accountPath(shop)+"?at=finalized").wantProblem(503, rest.CodeSyncing)
 	})
 }

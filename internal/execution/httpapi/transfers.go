@@ -64,7 +64,7 @@ func (s *Server) sendTransfer(c *call) error {
 		err = s.await(c, poll, []*inquiry{q}, nil)
 	}
 	if err == nil {
-		s.awaitKept(q)
+		err = s.awaitKept(c, q)
 	}
 	if err = cmp.Or(err, q.err); err != nil {
 		return err
@@ -146,32 +146,14 @@ func (s *Server) offer(inquiries []*inquiry) {
 			return
 		}
 	}
+	now := time.Now()
 	for _, run := range bySubnet(fresh) {
 		for i, err := range s.Pool.SubmitAll(run[0].subnet, submitted[:len(run)]) {
 			if run[i].err = s.poolRefusal(run[i].id, err); !errors.Is(err, mempool.ErrFull) {
-				run[i].unsent = nil
+				run[i].unsent, run[i].takenAt = nil, now
 			}
 		}
 		submitted = submitted[len(run):]
-	}
-}
-
-// awaitKept comes before each answer, and outside any turn. A status that is not final says that the transfer is on disk,
-// if the mempool keeps it for a client. It has been on its way to peers since it was taken. One that has expired says that its expiry is.
-func (s *Server) awaitKept(inquiries ...*inquiry) {
-	promised := those(inquiries, func(q *inquiry) bool {
-		return q.err == nil && (!q.status.Final || q.status.Reason == rest.ReasonExpired)
-	})
-	if len(promised) == 0 {
-		return
-	}
-	ids := make([]wire.Hash, len(promised))
-	for i, q := range promised {
-		ids[i] = q.id
-	}
-	err := s.Pool.Sync(ids...)
-	for _, q := range promised {
-		q.err = err
 	}
 }
 
@@ -309,10 +291,10 @@ func (s *Server) getTransfer(c *call) error {
 		err = s.confirm(c, q, headBy)
 	}
 	if err == nil && q.err == nil && q.status.Status == rest.Pending {
-		err = s.Pool.Keep(c.Subnet(), id) // It may have come only from a peer.
+		q.takenAt, err = time.Now(), s.Pool.Keep(c.Subnet(), id) // It may have come only from a peer.
 	}
 	if err == nil {
-		s.awaitKept(q)
+		err = s.awaitKept(c, q)
 	}
 	if err = cmp.Or(err, q.err); err != nil {
 		return err

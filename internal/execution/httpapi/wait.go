@@ -43,6 +43,8 @@ type inquiry struct {
 	unsent *ledger.Transfer
 	// given is the same, and outlasts a refusal, for [Server.reconsider].
 	given *ledger.Transfer
+	// takenAt is when the mempool began to keep it for this call.
+	takenAt time.Time
 
 	status rest.TransferStatus
 	held   bool // A block has it, though the status may not name that.

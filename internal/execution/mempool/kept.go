@@ -25,6 +25,7 @@ type charge struct {
 	cameAfter        uint16 // As in a schedule. A new place does not make it young again.
 	sleepsIn         int8   // A spoke of the wheel, or else one of the two below.
 	offers           uint8
+	holder           holderState
 	restored         bool // It is from an earlier run, and has yet to ask for a place in this one.
 	placeless        bool // It is in kept.placeless.
 	reserved         bool // Its place is in the reserve for higher fees.

@@ -33,8 +33,8 @@ const (
 // offered every second, and each of those that a block then takes earns more. While blocks have room, each payer's first
 // is cheap too, so that no crowd hides another's lost transfer.
 //
-// After a blackout the third can be too large for any budget, since what peers had relayed was only in memory. If transfers
-// from before the start would expire at the pace of offers, the node hurries: it sends them whole, as when they first came,
+// After a long cut the third can be too large for any budget, and so it can after a blackout, since what peers had relayed was
+// only in memory. If its clients' transfers would expire at the pace of offers, the node hurries: it sends them whole, as when they first came,
 // as fast as they must go. That too must be earned, so it never outruns the blocks by much.
 
 // A prospect is what may come of offering a transfer.
@@ -143,7 +143,7 @@ func (p *Pool) listOffers(shadowed bool) (own, relayed []wire.Hash, hurries bool
 			return useless
 		}
 		hope := prospectOf(c.bucket, c.expiresAtMs)
-		if hope == hasRoom && c.row < p.firstRow {
+		if hope == hasRoom {
 			p.neededPace = max(p.neededPace, p.paceFor(c, nowMs))
 		}
 		return hope

@@ -335,6 +335,17 @@ func TestAVastBacklogThatOnlyOneNodeHoldsIsPaidBeforeItExpires(t *testing.T) {
 	}
 }
 
+func TestAVastBacklogThatARunningNodeTookInACutIsPaidBeforeItExpires(t *testing.T) {
+	const count, lifeSeconds = 60_000, 40
+	h := newHolder(t)
+	backlog := h.hold("a client's", 1, count, 1)
+	h.tick()
+	h.nowMs, h.relays = backlog[0].ExpiresAtMs-1000*lifeSeconds, true
+	if h.play(lifeSeconds); h.Len() > 0 || h.busiestList > 1024 || h.sentWhole > count {
+		t.Errorf("%d are in no block at their expiry; %d were offered at once, and %d sent whole", h.Len(), h.busiestList, h.sentWhole)
+	}
+}
+
 func TestARestartedNodeSendsItsBacklogWholeOnlyIfThatIsNeededAndHelps(t *testing.T) {
 	for name, c := range map[string]struct {
 		lifeSeconds  uint64

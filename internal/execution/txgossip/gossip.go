@@ -46,6 +46,11 @@ type Pool interface {
 	Offers(shadowed bool) (own, relayed []wire.Hash)
 	Needless(id wire.Hash) bool
 	Wanted(id wire.Hash) (ledger.Transfer, bool)
+
+	TakeSought() []wire.Hash
+	OnlyHere(ids []wire.Hash) (onlyHere []bool, changed <-chan struct{})
+	NoteHeld(ids []wire.Hash)
+	StopSeeking(ids []wire.Hash)
 }
 
 // Config is what a Gossip needs.
@@ -56,6 +61,8 @@ type Config struct {
 	// real one. Mined finds a transfer in the last hour's blocks. Both may be nil together.
 	Shadowed func() (_ bool, handedOff []p2p.PeerID)
 	Mined    func(id wire.Hash) *ledger.Transfer
+	// PossibleHolders returns the peers from which a transfer would reach the real chain. If it is nil, that is all of them.
+	PossibleHolders func() []p2p.PeerID
 	// Behind reports whether the node is syncing and has much to fetch, or has yet to reach the head since it
 	// started. Its line is then kept for blocks. It may be nil.
 	Behind func() bool
@@ -99,6 +106,7 @@ type Gossip struct {
 	senders *simplelru.LRU[p2p.PeerID, *sender]
 	wanted  map[wire.Hash]want // See offer.go, for this and the next.
 	passing []wire.Hash
+	search  holderSearch
 	drained chan struct{}   // Closed, and replaced, when a full inbox is emptied.
 	judging []chan struct{} // One for each batch that the pool has, which is closed when it has been judged.
 	stopped bool
@@ -111,6 +119,9 @@ type sender struct {
 
 // New registers the gossip with a host that is not yet running.
 func New(config Config) *Gossip {
+	if config.PossibleHolders == nil {
+		config.PossibleHolders = config.Host.Peers
+	}
 	policy := plumtree.DefaultPolicy()
 	policy.KeptMax *= max(config.Scale, 1)
 	r := &Gossip{
@@ -118,6 +129,7 @@ func New(config Config) *Gossip {
 		wake: make(chan struct{}, 1), done: make(chan struct{}),
 		router: plumtree.New(policy, plumtree.Origin(rand.Uint32())),
 		wanted: map[wire.Hash]want{}, drained: make(chan struct{}),
+		search: holderSearch{questions: map[wire.Hash]question{}, readied: make(chan struct{}, 1), answered: make(chan struct{}, 1)},
 	}
 	r.senders, _ = simplelru.NewLRU[p2p.PeerID, *sender](sendersMax, nil) // Fails only on a size below 1.
 	r.stream = config.Host.Stream(p2p.StreamConfig{
@@ -139,6 +151,7 @@ func (r *Gossip) Run(ctx context.Context) error {
 	defer tasks.Wait()
 	tasks.Go(func() { r.gather(ctx) })
 	tasks.Go(func() { r.offerAgain(ctx) })
+	tasks.Go(func() { r.findHolders(ctx) })
 	alarm, alarmMs, beatAt := time.NewTimer(0), uint64(0), time.Now()
 	defer alarm.Stop()
 	for {
@@ -266,10 +279,14 @@ func (r *Gossip) beat() {
 		r.count.sent(e.Message)
 		r.stream.Send(p2p.PeerID(e.To), e.Message.Encode())
 	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.notePushed()
 }
 
 // publish gives the router what the pool wants every peer to have.
 func (r *Gossip) publish() {
+	sought := r.config.Pool.TakeSought() // First, so that each of these which is new is among the transfers.
 	transfers := r.config.Pool.TakeOutbox()
 	encoded := make([][]byte, len(transfers))
 	for i := range transfers {
@@ -281,6 +298,8 @@ func (r *Gossip) publish() {
 	for _, e := range encoded {
 		r.router.Publish(nowMs, e)
 	}
+	r.search.unpushed = append(r.search.unpushed, sought...)
+	r.notePushed()
 }
 
 func (r *Gossip) slow() bool { return r.config.Slow != nil && r.config.Slow() || r.backlogged() }

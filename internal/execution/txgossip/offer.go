@@ -22,6 +22,8 @@ const (
 	idBytes     = len(wire.Hash{})
 	idsMax      = 1024 // In one message.
 	offerEvery  = time.Second
+	// listsPerSecond from one peer allow for a question about holders at each beat (holders.go).
+	listsPerSecond = 24
 	// A list goes to as many peers as make idsMax ids in all, and at least to offeredPeersMin. One that lacks a transfer
 	// passes it on to all the rest.
 	offeredPeersMin = 2
@@ -41,7 +43,7 @@ type want struct {
 
 func (r *Gossip) idStream(name string, handle func(p2p.PeerID, []wire.Hash)) *p2p.Stream {
 	return r.config.Host.Stream(p2p.StreamConfig{
-		Name: name, MessageBytesMax: idsMax * idBytes, PerSecond: 4, Burst: 8,
+		Name: name, MessageBytesMax: idsMax * idBytes, PerSecond: listsPerSecond, Burst: listsPerSecond,
 		Handle: func(from p2p.PeerID, message []byte) error {
 			if len(message)%idBytes != 0 {
 				return fmt.Errorf("%w: a list of ids has %d bytes", p2p.ErrMisbehaved, len(message))
@@ -95,15 +97,20 @@ func (r *Gossip) offerAgain(ctx context.Context) {
 	}
 }
 
-// offer draws some of the peers. One is of this node's own choosing, so that callers cannot draw all offers to themselves.
-func (r *Gossip) offer(ids []wire.Hash, peers []p2p.PeerID) {
-	if len(ids) == 0 {
-		return
-	}
+// draw shuffles peers. The first is then of this node's own choosing, so that callers cannot draw all offers to themselves.
+func (r *Gossip) draw(peers []p2p.PeerID) {
 	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
 	if i := slices.IndexFunc(peers, r.config.Host.Chose); i > 0 {
 		peers[0], peers[i] = peers[i], peers[0]
 	}
+}
+
+// offer sends the ids to some of the peers.
+func (r *Gossip) offer(ids []wire.Hash, peers []p2p.PeerID) {
+	if len(ids) == 0 {
+		return
+	}
+	r.draw(peers)
 	if r.slow() { // Transfers then wait long without being lost.
 		peers = peers[:min(len(peers), offeredPeersMin)]
 	}
@@ -126,9 +133,22 @@ func (r *Gossip) receiveOffer(from p2p.PeerID, ids []wire.Hash) {
 	if r.behind() {
 		return // Its line is kept for blocks, and those will bring most of these.
 	}
-	if ids = r.claim(from, slices.DeleteFunc(ids, r.config.Pool.Needless)); len(ids) > 0 && r.config.Host.AllowBurst(from, len(ids)*idBytes) {
+	if ids = r.claim(from, r.lacking(ids)); len(ids) > 0 && r.config.Host.AllowBurst(from, len(ids)*idBytes) {
 		r.wants.Send(from, encodeIDs(ids))
 	}
+}
+
+// lacking leaves out what the pool has. A question about holders closely follows the pushes that it is about, on another
+// stream, so those are given to the pool first, and have a beat to arrive. Its marker is the one id that is always left.
+func (r *Gossip) lacking(ids []wire.Hash) []wire.Hash {
+	for _, pause := range []time.Duration{0, beatEvery} {
+		if ids = slices.DeleteFunc(ids, r.config.Pool.Needless); len(ids) <= 1 {
+			return ids
+		}
+		time.Sleep(pause)
+		r.Flush()
+	}
+	return slices.DeleteFunc(ids, r.config.Pool.Needless)
 }
 
 // claim leaves out the transfers that another peer has just been asked for.
@@ -148,7 +168,7 @@ func (r *Gossip) claim(from p2p.PeerID, ids []wire.Hash) []wire.Hash {
 // receiveWant charges the answer to the peer's subnet. If that cannot afford it, a later offer must do.
 func (r *Gossip) receiveWant(from p2p.PeerID, ids []wire.Hash) {
 	// Most of it is charged before it is made, so that a peer who asks in vain costs no more than the message.
-	if !r.config.Host.AllowBurst(from, len(ids)*transferBytes) {
+	if ids = r.takeAnswer(from, ids); len(ids) == 0 || !r.config.Host.AllowBurst(from, len(ids)*transferBytes) {
 		return
 	}
 	var encoded [][]byte

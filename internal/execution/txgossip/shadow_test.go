@@ -68,7 +68,7 @@ func newMiner(t *testing.T, config p2p.Config, legacy bool, handedOff ...*miner)
 	}
 	t.Cleanup(func() { _ = m.pool.Close() })
 	m.Gossip = New(Config{
-		Host: m.host, Pool: m.pool, NextProposalMs: m.proposalMs.Load, Mined: m.mined,
+		Host: m.host, Pool: m.pool, NextProposalMs: m.proposalMs.Load, Mined: m.mined, Behind: m.isBehind.Load,
 		Shadowed: func() (_ bool, ids []p2p.PeerID) {
 			for _, peer := range handedOff {
 				if m.host.Connected(peer.host.ID()) && !peer.gone.Load() {

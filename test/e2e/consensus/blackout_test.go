@@ -40,11 +40,13 @@ func TestAfterABlackoutANodeServesOnlyWhatCannotChangeUntilFinalityIsBack(t *tes
 			t.Errorf("want syncing, got %v", err)
 		}
 	}
+	paid = append(paid, c.pay(back)) // It takes transfers, since pending claims nothing about the chain.
 
 	for _, part := range home.Parts() {
 		c.start(part, off)
 	}
 	c.await("it serves what is final", servesFinal, c.nodes...)
+	c.requirePaidOnce(paid, c.nodes...)
 }
 
 // To its consensus process this is a cut, behind which the others may have gone on. That takes 8 slots to count as a stall.

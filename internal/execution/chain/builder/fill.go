@@ -42,13 +42,14 @@ type filler struct {
 	later putOff
 	// spared would be declined now, and may be funded by candidates that have yet to be tried.
 	spared       []candidate
-	sparedWeight int
+	sparedPayers map[ledger.Address]bool
 }
 
 // fill executes the candidates that fit, and then the withdrawals, which must.
 func (f *filler) fill() error {
 	r, limit := &f.request, f.block.Header.Version.TransfersMax()
 	f.room, f.taken = min(cmp.Or(r.TransfersMax, limit), limit), map[wire.Hash]struct{}{}
+	f.sparedPayers = map[ledger.Address]bool{}
 	if soonest := time.Now().Add(r.FillAtLeast); !r.FillUntil.IsZero() && r.FillUntil.Before(soonest) {
 		r.FillUntil = soonest
 	}

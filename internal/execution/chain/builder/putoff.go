@@ -14,8 +14,9 @@ import (
 // retriesMax bounds the looks at what has been put off, in one block. It lets a row of 360 payments come backwards.
 const retriesMax = 1 << 16
 
-// sparedWeightMax bounds what a block looks at and spares, which is work that earns no fee.
-const sparedWeightMax = 4096
+// sparedPayersMax bounds the accounts that a block reads and spares, which is work that earns no fee. A payer's further
+// payments cost no read, and the mempool lists payers in turn, so they need no bound of their own.
+const sparedPayersMax = 4096
 
 type putOff struct {
 	candidates      []candidate
@@ -58,12 +59,13 @@ func (f *filler) takePutOff() {
 
 func (f *filler) spare(c *candidate) bool {
 	t := &c.transfer
-	if f.request.MayFund == nil || f.sparedWeight+t.Weight() > sparedWeightMax || f.covers(t) {
+	hasRoom := len(f.sparedPayers) < sparedPayersMax || f.sparedPayers[t.Payer]
+	if f.request.MayFund == nil || !hasRoom || f.covers(t) {
 		return false
 	}
 	for account := range t.Debits() {
 		if f.request.MayFund(account) {
-			f.spared, f.sparedWeight = append(f.spared, *c), f.sparedWeight+t.Weight()
+			f.spared, f.sparedPayers[t.Payer] = append(f.spared, *c), true
 			return true
 		}
 	}

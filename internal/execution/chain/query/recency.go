@@ -254,6 +254,9 @@ func (r *Reader) Recency(confirmedMs uint64, slowBy time.Duration) Recency {
 	if !mined && now.Doubt.IsZero() && m.overdue(m.scaled, slowBy) > 0 {
 		now.Unsure = readiness.Behind.Because("a later block may be final, since blocks are slow or its clock may be")
 	}
+	if state == readiness.InTouch && !m.knowsNewest() {
+		now.Unsure = doubt // It takes transfers, but a block that it has missed may hold any that it does not know.
+	}
 	now.OutOfTouch = !now.Doubt.IsZero() && (!mined || !now.Leased) && !m.hearsStall(state, doubt, confirmedMs)
 	if m.Final != nil {
 		now.FinalAge, now.StaleAfter = m.ageOf(m.Final, m.arrivals.final), m.staleAfter()

@@ -150,10 +150,8 @@ func (m *Moment) rejoining() (readiness.State, readiness.Reason) {
 		return state, reason
 	}
 	most := readiness.Unready // While blocks come, it rejoins within seconds, and then serves everything at once.
-	if m.progress.sawStall && m.progress.rejoined {
-		most = readiness.InTouch
-	} else if m.progress.sawStall {
-		most = readiness.HistoryOnly
+	if m.progress.sawStall {
+		most = readiness.InTouch // To call a transfer pending claims nothing about the chain.
 	}
 	return min(state, most), cmp.Or(reason, readiness.Starting.Because(
 		"it has seen no new block become final since it started, so it cannot tell what is final now"))
@@ -164,7 +162,7 @@ func (m *Moment) knowsNewest() bool {
 	return m.progress.confirmed || m.Section == nil || m.workCounts()
 }
 
-// allows has the one exception to the order of states: an engine that restarts alone in a stall takes transfers, but
+// allows has the one exception to the order of states: a node that starts in a stall takes transfers, but
 // calls no finalized block the newest.
 func (m *Moment) allows(state, least readiness.State) bool {
 	return state >= least && (least != readiness.FinalOnly || m.knowsNewest())
@@ -204,9 +202,7 @@ type progress struct {
 	// These say under which terms the node has caught up since it started. That takes less on the old rules, and while
 	// work counts, so a node must do it again after each.
 	legacy, mined, byQuorum bool
-	// rejoined says that the node has been in touch under a lease that was not marked as returning.
-	rejoined bool
-	// confirmed says that such a lease was not marked as restarted either.
+	// confirmed says that the node has been in touch under a lease that was marked neither as returning nor as restarted.
 	confirmed bool
 	// sawStall says that it has been in touch in a stall, so that rejoining may take any time.
 	sawStall bool
@@ -220,8 +216,8 @@ func (m *Moment) advanced() progress {
 	if state, _ := m.standing(); state < readiness.InTouch {
 		return p
 	}
-	if m.signals.Lease.Left(m.at) > 0 && !m.signals.Returning {
-		p.rejoined, p.confirmed = true, p.confirmed || !m.signals.Restarted
+	if m.signals.Lease.Left(m.at) > 0 && !m.signals.Returning && !m.signals.Restarted {
+		p.confirmed = true
 	}
 	p.sawStall = p.sawStall || m.signals.Stalled
 	p.vouched = max(p.vouched, m.voucher())

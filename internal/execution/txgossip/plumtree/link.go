@@ -167,6 +167,11 @@ func (r *Router) Supply(id Peer, encoded [][]byte) {
 	}
 }
 
+// OwesPushes reports whether some transfer is waiting for a beat to be pushed.
+func (r *Router) OwesPushes() bool {
+	return r.anyLink(func(l *link) bool { return len(l.next.Pushes) > 0 })
+}
+
 // Asked notes that a host is about to propose. For a few seconds it is sent this node's own transfers,
 // and just before proposalMs the low-hop ones too.
 func (r *Router) Asked(nowMs uint64, by Peer, subnet string, proposalMs uint64) {

@@ -1,0 +1,103 @@
+package txgossip
+
+import (
+	"maps"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
+)
+
+func (n *node) onlyHere(ids ...wire.Hash) bool {
+	onlyHere, _ := n.pool.OnlyHere(ids)
+	return slices.Contains(onlyHere, true)
+}
+
+// surrounded returns a node and its peers, which have no other.
+func surrounded(t *testing.T, count int) (n *node, peers []*node) {
+	n = startNode(t, p2ptest.Config())
+	for range count {
+		peers = append(peers, startNode(t, p2ptest.Config(n.host)))
+	}
+	p2ptest.Await(t, "all have joined", func() bool { return len(n.host.Peers()) == count })
+	time.Sleep(time.Second)
+	return n, peers
+}
+
+func TestAPeerOwnsToTransfersWithinABeatOrTwoOfTheirPush(t *testing.T) {
+	for _, count := range []int{1, 3000} {
+		t.Run(strconv.Itoa(count), func(t *testing.T) {
+		p2ptest.Bubble(t, func(t *testing.T) {
+			n, peers := surrounded(t, 1)
+			transfers, ids := backlog(count)
+			for _, transfer := range transfers {
+				n.submit(t, transfer)
+			}
+			if time.Sleep(askAgainBeats*beatEvery - time.Millisecond); n.onlyHere(ids...) || peers[0].pool.Len() != count {
+				t.Errorf("of %d the peer has %d, and some are only here: %t", count, peers[0].pool.Len(), n.onlyHere(ids...))
+			}
+		})
+		})
+	}
+}
+
+func TestOtherPeersAreAskedIfTheLastHolderFallsSilent(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		n, peers := surrounded(t, 2)
+		transfers, ids := backlog(2)
+		n.submit(t, transfers[0])
+		p2ptest.Await(t, "a peer holds the first", func() bool { return !n.onlyHere(ids[0]) })
+		time.Sleep(time.Second)
+		n.mu.Lock()
+		last := slices.IndexFunc(peers, func(peer *node) bool { return peer.host.ID() == n.search.lastHolder })
+		n.mu.Unlock()
+		peers[last].isBehind.Store(true)
+		n.submit(t, transfers[1])
+		if time.Sleep(time.Second); n.onlyHere(ids[1]) {
+			t.Error("no other peer was asked")
+		}
+	})
+}
+
+func TestOnlyAPeerThatHasATransferCountsAsItsHolder(t *testing.T) {
+	for name, spoil := range map[string]func(n *node, peer *miner){
+		"it is behind":              func(_ *node, peer *miner) { peer.isBehind.Store(true) },
+		"it sees no money":          func(_ *node, peer *miner) { peer.balance.Store(0) },
+		"it would mine it and stop": func(n *node, _ *miner) { n.config.PossibleHolders = func() []p2p.PeerID { return nil } },
+	} {
+		t.Run(name, func(t *testing.T) {
+			p2ptest.Bubble(t, func(t *testing.T) {
+				peer := newMiner(t, p2ptest.Config(), false)
+				p2ptest.Start(t, peer.host.Run)
+				n := startNode(t, p2ptest.Config(peer.host))
+				p2ptest.Await(t, "they have met", func() bool { return len(n.host.Peers()) == 1 })
+				spoil(n, peer)
+				transfer, id := signed(1)
+				n.submit(t, transfer)
+				if time.Sleep(2 * answerWithin); !n.onlyHere(id) {
+					t.Error("it counts as held")
+				}
+			})
+		})
+	}
+}
+
+func TestAnAnswerCountsOnlyFromThePeerThatWasAsked(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		n, peers := surrounded(t, 1)
+		peers[0].isBehind.Store(true)
+		transfer, id := signed(1)
+		n.submit(t, transfer)
+		time.Sleep(beatEvery)
+		n.mu.Lock()
+		markers := slices.Collect(maps.Keys(n.search.questions))
+		n.mu.Unlock()
+		if n.takeAnswer("another", markers); len(markers) != 1 || !n.onlyHere(id) {
+			t.Errorf("there are %d questions, and it is only here: %t", len(markers), n.onlyHere(id))
+		}
+	})
+}
