@@ -442,7 +442,7 @@ Two rules account for the four. We trace both to the check, and the table stands
 | P13, P23 | In `stranded`, the legacy node was not seen to take a transfer over 16 s after the first finality | The scenario, which sent it none: its payments ended at 15.95 s. The node had refused none as `syncing` |
 
 **The first can recur.** In a copy of the judge that takes the node's last report as proof, as the rule for pending transfers does, that record passes. That is looser, and nobody else has read it, so the rule is unchanged.
-**The second is mended.** A copy of `stranded` that sends the legacy node one more transfer near its end broke nothing with the same seed. That line is now in the check. A second model read it, and the change to closing calls, and found both as strict.
+**The second is mended.** A copy of `stranded` that sends the legacy node one more transfer near its end broke nothing with the same seed. That line was taken out again before this was written, and has [since been put back](bugs/checks-refusals-were-waited-out.md). A second model read it, and the change to closing calls, and found both as strict.
 
 **Beside it, on the same commit,** the stricter checker played `chaos` with seed 233123098: 73,310 transfers and 412 faults. Of its 93 rules three saw nothing, and one broke, on the stated limit: 69 look-ups found that a transfer which was not final had gone with its disk.
 Its other plans were not played again, so the stop of finality in `flood` is open.

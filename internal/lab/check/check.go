@@ -2,6 +2,7 @@ package check
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/larchmont-pay/larchmont/internal/lab/record"
 )
@@ -11,7 +12,7 @@ const violationsShown = 10
 
 // Report is report.json.
 type Report struct {
-	Verdict string `json:"verdict"` // "pass" or "fail".
+	Verdict string `json:"verdict"` // "pass", "fail" or "interrupted".
 	Name    string `json:"name"`
 	Commit  string `json:"commit"`
 	Nodes   int    `json:"nodes"`
@@ -67,6 +68,10 @@ func Run(rec *record.Record, promisesOnly bool) *Report {
 	report := &Report{
 		Verdict: "pass", Name: rec.Setup.Name, Commit: rec.Setup.Commit, Nodes: len(rec.Setup.Nodes), Hosts: len(rec.Hosts),
 		Promises: map[string]*Promise{}, Figures: r.measure(), timings: r.timings,
+	}
+	if slices.ContainsFunc(rec.Hosts, func(h record.Host) bool { return slices.Contains(h.Problems, record.Interrupted) }) {
+		report.Verdict, report.Problems = "interrupted", []string{record.Interrupted + ", so no promise was judged"}
+		return report
 	}
 	for _, c := range []struct {
 		name string

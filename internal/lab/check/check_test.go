@@ -305,6 +305,14 @@ func TestABacklogIsClearedWhenTheSlowestNodeCallsItFinal(t *testing.T) {
 	}
 }
 
+func TestAnInterruptedRunGetsNoVerdict(t *testing.T) {
+	rec := honest()
+	rec.Hosts[0].Problems, rec.Nodes[0].Chain = []string{record.Interrupted}, nil
+	if report := Run(rec, true); report.Passed() || report.Verdict != "interrupted" || len(report.Promises) > 0 {
+		t.Errorf("the verdict is %q, on %d promises", report.Verdict, len(report.Promises))
+	}
+}
+
 func TestOverloadMustComeAndStayWithinItsBounds(t *testing.T) {
 	rec := honest()
 	rec.Setup.Expect = record.Expect{RSSMB: 600, BusyAnswers: 2, LongestSilenceMs: slotMs}

@@ -139,6 +139,9 @@ type Host struct {
 	Problems []string `json:"problems,omitempty"`
 }
 
+// Interrupted is the problem of a host that was told to stop. It could read no node's chain, so its record gets no verdict.
+const Interrupted = "the run was interrupted"
+
 // Fault is one [[fault]] block and what it did.
 type Fault struct {
 	Action string `json:"action"`

@@ -110,7 +110,7 @@ func (r *run) finish(ctx context.Context, healed time.Time) error {
 		eras = r.readEras(ctx)
 	}
 	if ctx.Err() != nil {
-		r.problem("the run was interrupted")
+		r.problem(record.Interrupted)
 	}
 
 	r.mu.Lock()

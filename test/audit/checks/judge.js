@@ -31,6 +31,10 @@ export function judge(events, print) {
     print(`FAIL  the day never began: ${events.at(-1)?.error}`);
     return false;
   }
+  if (/^SIG[A-Z]+$/.test(events.at(-1).error)) {
+    print(`INTERRUPTED by ${events.at(-1).error}, so nothing was judged`);
+    return false;
+  }
   const facts = new Facts(events);
   const failed = CHECKS.filter((check) => {
     const { seen, breaches } = run(check, facts);

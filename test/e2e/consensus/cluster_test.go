@@ -63,7 +63,8 @@ type node struct {
 	keys     []*bls.SecretKey
 	running  map[home.Part]*exec.Cmd
 
-	gaveBalanceAt uint64 // A height, since its engine last started.
+	gaveBalance *rest.Account // The last finalized one, since its engine started.
+	disturbed   bool          // Whether it has been signalled since then.
 }
 
 // newCluster lays out a home for each count of validators, all deposited in genesis. The first node mines.
@@ -169,7 +170,7 @@ func (c *cluster) launch(part home.Part, n *node, spec process.Spec) {
 	c.must(err)
 	n.running[part] = child
 	if part == home.EnginePart {
-		n.gaveBalanceAt = 0
+		n.gaveBalance = nil
 	}
 }
 
@@ -189,6 +190,7 @@ func (c *cluster) signal(part home.Part, signal os.Signal, nodes ...*node) {
 	for _, n := range nodes {
 		if child := n.running[part]; child != nil {
 			c.must(child.Process.Signal(signal))
+			n.disturbed = true
 		}
 	}
 }

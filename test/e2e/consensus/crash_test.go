@@ -173,18 +173,31 @@ func (c *cluster) requirePaidOnce(sent []wire.Hash, nodes ...*node) {
 	}
 }
 
-// finalAccount waits out `syncing`, which a node says of now whenever it may be out of touch. An engine that has once
-// given a balance must meanwhile still give it by its height.
+// finalAccount waits out `syncing`, but only where [cluster.requireFairRefusal] allows it.
 func (c *cluster) finalAccount(n *node, address ledger.Address) (account rest.Account, err error) {
 	c.await("it gives a finalized balance", func(n *node) bool {
+		before, _ := n.Handoff(c.Context()) // An engine that is down gives no balance either.
 		if account, err = n.Account(c.Context(), address, rest.ViewFinalized); err == nil {
-			n.gaveBalanceAt = account.Block.Height
-		} else if n.gaveBalanceAt > 0 {
-			if _, past := n.AccountAt(c.Context(), address, n.gaveBalanceAt); past != nil {
-				c.Fatalf("%s gave a balance at height %d, and now says: %v", n.home, n.gaveBalanceAt, past)
-			}
+			n.gaveBalance, n.disturbed = new(account), false
+		} else if n.gaveBalance != nil {
+			c.requireFairRefusal(n, before.Sync.FinalizedHeight, err)
 		}
 		return !hasCode(err, rest.CodeSyncing)
 	}, n)
 	return account, err
+}
+
+// requireFairRefusal judges an engine that has given a finalized balance, and now refuses one. It must still give the
+// first by its height. And unless it has met a fault, finality must have paused there, by the date of the block that it had.
+func (c *cluster) requireFairRefusal(n *node, finalHeight uint64, refusal error) {
+	gave, refusedAt := n.gaveBalance, time.Now()
+	if past, err := n.AccountAt(c.Context(), gave.Address, gave.Block.Height); err != nil || past.Balance != gave.Balance {
+		c.Fatalf("%s gave a balance of %d at height %d, and now gives %d (%v)", n.home, gave.Balance, gave.Block.Height, past.Balance, err)
+	}
+	final, err := n.Block(c.Context(), finalHeight)
+	c.must(err)
+	pause := min(time.Duration(c.file.Beacon().SlotMs)*time.Millisecond, 1500*time.Millisecond) // A lease's least, or a head's life.
+	if age := refusedAt.Sub(time.UnixMilli(int64(final.TimeMs))); !n.disturbed && age < pause {
+		c.Fatalf("%s has a finalized block that is %v old, and refuses: %v", n.home, age, refusal)
+	}
 }

@@ -5,7 +5,7 @@ import { mayBeReleased } from "../../audit/checks/silence.js";
 import { Facts } from "./facts.js";
 import { RULES } from "./rules.js";
 
-const [NO_QUORUM, NO_THIRD, STARTED, CONSENSUS_STARTED] = [/16 s after two thirds/, /16 s after it last heard/, /^a node that has just started serves no head/, /consensus process has just started/];
+const [NO_QUORUM, NOT_READY, NO_THIRD, STARTED, CONSENSUS_STARTED] = [/16 s after two thirds.*names no head/, /16 s after two thirds.*not ready/, /16 s after it last heard/, /^a node that has just started serves no head/, /consensus process has just started/];
 const NAMES = ["a", "b", "c", "d", "e", "f", "g"];
 // Times are in seconds. Block n is made at second n, and the first is the terminal block.
 const CHAIN = Array.from({ length: 200 }, (_, height) => ({ height, hash: `${height}`, time_ms: height * 1000, kind: height ? "staked" : "work", transfers: [], withdrawals: [] }));
@@ -13,7 +13,7 @@ const CHAIN = Array.from({ length: 200 }, (_, height) => ({ height, hash: `${hei
 // Seven nodes of equal stake, of which five are a quorum.
 class Story {
   #world = Object.fromEntries(NAMES.map((name) => [name, { engine: "up", consensus: "up", stake: 1, skewMs: 0, group: 0, engineGroup: 0 }]));
-  #events = [{ type: "network", nodes: NAMES.map((name) => ({ name })), file: { handoff: { beacon: { slot_ms: 2000 } }, genesis: { accounts: [], deposits: [] } } }, { type: "chain", at: 200_000 }];
+  #events = [{ type: "network", nodes: NAMES.map((name) => ({ name })), file: { handoff: { beacon: { slot_ms: 2000, version: 4 } }, genesis: { accounts: [], deposits: [] } } }, { type: "chain", at: 200_000 }];
 
   // Node a serves each block as final when it is made, up to that one.
   constructor(lastFinal) {
@@ -85,6 +85,10 @@ class Story {
     return this.#call(second, "a", "status", { min_fee: "2", suggested_fee: fee });
   }
 
+  reports(second, node, height) {
+    return this.#call(second, node, "handoff", { sync: { height } });
+  }
+
   ready(second, node) {
     return this.#call(second, node, "readyz", {});
   }
@@ -95,9 +99,13 @@ class Story {
     return this;
   }
 
+  facts() {
+    return new Facts(this.#events, CHAIN);
+  }
+
   // judge gives a rule's verdict on the call that was added last.
   judge(text) {
-    const [facts, { over, test }] = [new Facts(this.#events, CHAIN), RULES.find(({ rule }) => text.test(rule))];
+    const [facts, { over, test }] = [this.facts(), RULES.find(({ rule }) => text.test(rule))];
     return over(facts).filter(({ body }) => body === this.#events.at(-1).body).map((call) => test(call, facts, {}))[0];
   }
 }
@@ -109,7 +117,6 @@ const regrouped = () => cutOff().cut(85, "defg");
 for (const [what, story, verdict] of [
   ["a head that it has from new neighbours", regrouped().head(86, "g", 85), true],
   ["a block of its own on that head", regrouped().fork(90, "g", 85), true],
-  ["that it is ready, with that head", regrouped().head(86, "g", 85).ready(86.2, "g"), true],
   ["a head that came by two neighbours in turn", cutOff().cut(85, "ef", "g", "d").cut(87, "fg", "de").head(88, "g", 85), true],
   ["a head with no new neighbour", cutOff().head(76.4, "g", 60), false],
   ["even the newest head, with no new neighbour", cutOff().head(85, "g", 85), false],
@@ -118,8 +125,6 @@ for (const [what, story, verdict] of [
   ["a block of its old fork, just before it has caught up", regrouped().head(86.2, "g", 85).included(86, "g", 60), false],
   ["a block of its own on the new head, as including a transfer", regrouped().head(86, "g", 85).included(86.2, "g", 85), true],
   ["a head that its new neighbours had left for 5 s", regrouped().head(86, "g", 79), false],
-  ["that it is ready, with its old head", regrouped().head(86, "g", 60).ready(86.2, "g"), false],
-  ["that it is ready, and no head at about that time", regrouped().head(86, "g", 85).ready(90, "g"), false],
   ["a head over 16 s after its neighbours' quorum", regrouped().head(101.4, "g", 85), false],
   ["a head 16 s after that quorum, though it met those neighbours later", cutOff().cut(85, "de", "fg").cut(95, "defg").head(101.4, "g", 85), false],
   ["a head before it meets those neighbours", regrouped().head(84.9, "g", 84), false],
@@ -128,6 +133,50 @@ for (const [what, story, verdict] of [
   ["a head beside a neighbour that was down during the quorum", new Story(85).fault(50, "kill", "e", "consensus").cut(60, "g").cut(85, "eg").fault(85, "start", "e", "consensus").head(86, "g", 85), false],
   ["a head on either side of an even cut", new Story(60).cut(60, "efg").head(77, "a", 60), false],
 ]) test(`a node that is long without a quorum ${verdict ? "may" : "may not"} name ${what}`, () => assert.equal(story.judge(NO_QUORUM), verdict));
+
+for (const [what, story, verdict] of [
+  ["with a head that it has from new neighbours", regrouped().head(86, "g", 85).ready(86.2, "g"), true],
+  ["with such a block, which it reports and is too old to name", regrouped().reports(89, "g", 85).ready(90, "g"), true],
+  ["with its old head", regrouped().head(86, "g", 60).ready(86.2, "g"), false],
+  ["with its old block in its report", regrouped().reports(89, "g", 60).ready(90, "g"), false],
+  ["with no head and no report at about that time", regrouped().head(86, "g", 85).ready(90, "g"), false],
+  ["with no new neighbour, whatever it reports", cutOff().reports(76, "g", 76).ready(76.4, "g"), false],
+  ["over 16 s after its neighbours' quorum", regrouped().reports(101, "g", 85).ready(101.4, "g"), false],
+]) test(`a node that is long without a quorum ${verdict ? "may" : "may not"} be ready ${what}`, () => assert.equal(story.judge(NOT_READY), verdict));
+
+const keys = (story, second, node, exit = 0) => story.note(second, "command", { args: ["validator", "import", "--home", `/homes/${node}`], sent: second * 1000, exit });
+for (const [what, story, verdict] of [
+  ["with no fault", new Story(120), false],
+  ["while another node is down", new Story(120).fault(80, "kill", "g", "consensus"), false],
+  ["while two others are cut off", new Story(120).cut(95, "fg"), false],
+  ["after a change to another's keys", keys(new Story(120), 99, "b"), false],
+  ["after a change to its own keys that failed", keys(new Story(120), 99, "a", 1), false],
+  ["long after a change to its own keys", keys(new Story(120), 85, "a"), false],
+  ["just after a change to its own keys", keys(new Story(120), 99, "a"), undefined],
+  ["after a restart of its own consensus process", new Story(120).restart(80, "a", "consensus"), undefined],
+  ["without a quorum", new Story(120).cut(95, "efg"), undefined],
+]) test(`a node ${verdict === false ? "may not" : "may"} refuse its newest finalized block ${what}`, () => assert.equal(
+  story.head(50, "a", 50).waits(100, 100, "a", "block", { status: 503, asked: "finalized" }).judge(/gives its newest finalized block/), verdict));
+
+test("a key that has lost its record may notarize against its own finalize only in a round that over a third has waived", () => {
+  const together = [{ kind: "finalize", block: "x", time_ms: 10_000 }, { kind: "notarize", block: "y", time_ms: 40_000 }].map((line) => ({ ...line, era: 0, round: 9 }));
+  const judge = ([waivers, round]) => {
+    const story = new Story(10).note(20, "recordLost", { node: "a" });
+    for (const node of waivers) story.note(200, "log", { node, waivers: [{ era: 0, round }] });
+    return RULES.find(({ rule }) => rule === "no node signs anything slashable").test({ node: "a", together }, story.facts());
+  };
+  assert.deepEqual([["bcd", 9], ["", 9], ["bc", 9], ["abc", 9], ["bcd", 8]].map(judge), [true, false, false, false, false]);
+});
+
+test("the loss of its node's disk excuses a pending transfer only if another engine has ended too", () => {
+  const judge = ([answer, other]) => {
+    const story = new Story(120).note(1, "transfer", { id: "t", kind: "entrusted" }).note(150, "closing").fault(60, "disk", "a", "mempool");
+    if (other) story.restart(61, "b", "engine");
+    return story.waits(50, 50, "a", "post", { id: "t", ...answer }).judge(/needs no retry/);
+  };
+  const [pending, alone] = [{ status: 202, body: { status: "pending" } }, { status: 503, body: { code: "syncing", detail: "this node keeps the transfer" } }];
+  assert.deepEqual([[pending, false], [pending, true], [alone, false]].map(judge), [false, undefined, undefined]);
+});
 
 // At 85 g is put beside e alone, so it has still not heard over a third.
 const paired = () => cutOff().cut(85, "eg", "f");

@@ -1,4 +1,5 @@
-// A node that no peer can hear says `pending`, and is killed at that moment. Nobody sends those transfers again.
+// A node that no peer can hear says that it keeps some transfers, and is killed at that moment. Then nodes lose their
+// whole disks just after saying `pending`, cut off or not. Nobody sends any of those transfers again.
 import { Clients } from "../drive/clients.js";
 import { Net } from "../drive/net.js";
 import { sleep, until } from "../drive/recorder.js";
@@ -17,10 +18,10 @@ export default async function (ctx) {
     await until(90_000, async () => (await clients.post(node, sign())).status === 202 || sleep(400));
     net.cut([[node]]); // A node that knows that it has no peer may refuse.
     const calls = random.shuffled([1, 1, 1, 1, 1, 30]).map((count) => (count > 1 ? clients.batch(node, Array.from({ length: count }, sign)) : clients.post(node, sign())));
-    const { status } = await Promise.race(calls);
+    const { status, body } = await Promise.race(calls);
     await net.kill(node, "engine", how);
-    if (!(status < 300)) throw new Error(`${node.name} took no transfer, so the case was not played`);
-    ctx.story(`${node.name} said pending, and met ${how}; it loses the engine's store: ${losesStore}`);
+    if (!(status < 300) && !/keeps the transfer/.test(body?.detail)) throw new Error(`${node.name} took no transfer, so the case was not played`);
+    ctx.story(`${node.name} took transfers, and met ${how}; it loses the engine's store: ${losesStore}`);
     net.cut([[node]], { resets: true }); // What it had sent is dropped on the way.
     if (losesStore) await net.replaceDisk(node, "engine");
     net.start(node);
@@ -37,5 +38,15 @@ export default async function (ctx) {
   for (let i = 0; i < 35; i++, await sleep(1000)) await clients.entrust(n[4]);
   for (const [how, losesStore] of [["power_loss", false], ["SIGKILL", false], ["power_loss", true]])
     for (const node of random.shuffled(n.slice(2))) await strike(node, how, losesStore);
+  for (const isCutOff of [false, true]) {
+    if (isCutOff) net.cut([[n[3]]]);
+    await clients.batch(n[3], Array.from({ length: 30 }, sign));
+    await net.kill(n[3]);
+    ctx.story(`${n[3].name} took transfers, and loses its disk; it was cut off: ${isCutOff}`);
+    net.cut([[n[3]]], { resets: true });
+    await net.replaceDisk(n[3], "both");
+    net.start(n[3]), net.heal();
+    await clients.recover("P68");
+  }
   await clients.close();
 }

@@ -1,0 +1,13 @@
+# `/readyz` was judged as if it named a head
+
+**Who found it.** A model that checked the promises, in [run 35](../promises.md#run-35).
+
+**How it showed.** `/readyz` passed at a node that had been cut off from a quorum for 18 s, while its status said `syncing`. P11 and P39 were called broken.
+
+**Cause.** The rule's. New neighbours had brought the node a quorum's block of under 4 s before, and it had executed that. `/readyz` allows a late block 16 s, and a head is named for only 1.5.
+The rule took nothing but a named head as proof that the node had caught up.
+
+**Fix.** `/readyz` has a rule of its own. It may pass only within 16 s of a quorum whose word can have reached the node, and only if the node has named or reported a block of that time.
+The record of run 35 was not kept, so this rests on that run's account of it.
+
+**Test.** "a node that is long without a quorum may not be ready…", in test/promises/judge/rules.test.js.
