@@ -76,6 +76,7 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [return-of-the-quorum](return-of-the-quorum.md): from a blackout or a cut back to finality.
 
 ## How does a transfer reach a block without being lost?
+- [a-second-holder](a-second-holder.md): how a node learns, from peers of any release, that a transfer no longer rests on its disk alone.
 - [pending-means-kept](pending-means-kept.md): one log of a node's own clients' transfers, for five ways of not losing them.
 - [the-logs-shelf](the-logs-shelf.md): keeping on disk the transfers that need nothing for now.
 - [transfer-relay](transfer-relay.md): to every pool in two copies, and straight to proposers.

@@ -26,7 +26,7 @@ const (
 	// FinalOnly also serves its newest finalized block, to a client that accepts its age. The node has caught up once, and has since fallen behind or been cut off.
 	FinalOnly
 	// InTouch also takes transfers. The node hears the network, but nothing vouches for its head.
-	// An engine that has restarted alone in a stall is in this state, and yet names no newest finalized block.
+	// A node that has started in a stall is in this state, and yet names no newest finalized block.
 	InTouch
 	// AtHead also serves the head. It is the only state with no [Reason].
 	AtHead

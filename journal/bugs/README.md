@@ -464,6 +464,10 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [`hold` could not end one of several holds, and advised a flag that it lacks](hold-one-of-several.md)
 - [A miner with a fast clock deleted pending transfers that were still live](mempool-a-miner-with-a-fast-clock.md)
 - [A node called a relayed transfer pending, and forgot it at a restart](mempool-a-relayed-transfer-was-pending-only-in-memory.md)
+- [A pending transfer went with its node's disk](pending-rested-on-one-disk.md)
+- [A node that started in a stall took no transfers](pending-no-transfers-after-a-start-in-a-stall.md)
+- [A vast backlog that a running node took in a cut expired](pending-a-running-nodes-vast-backlog.md)
+- [A vast payout was declined before its funding came (partly open)](pending-a-vast-payout-before-its-funding.md)
 - [A vast backlog that only one node holds expires while blocks have room](mempool-a-vast-backlog-at-one-node.md)
 - [Damage passed for the end of a busy node's log](mempool-damage-passed-for-the-end-of-a-busy-log.md)
 - [Going back to the first release dropped pending transfers in silence](mempool-going-back-dropped-pending-transfers.md)
@@ -565,6 +569,11 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [With more calls at once than a node has room for, a backlog drains slowly (open)](known-U6-more-calls-than-connections.md)
 
 ## Checks that were wrong or blind
+- [The judge of P41 excused every node for one node's trouble](checks-p41-excused-every-node.md)
+- [The judge of P61 asked for no waiver](checks-p61-asked-for-no-waiver.md)
+- [`/readyz` was judged as if it named a head](checks-readyz-was-judged-as-a-head.md)
+- [The end-to-end tests waited out any refusal, and `stranded` lacked its late transfer](checks-refusals-were-waited-out.md)
+- [A failed or interrupted run lost its record](checks-a-failed-run-lost-its-record.md)
 - [CI ran out of time on a slow host](ci-ran-out-of-time.md)
 - [The step `tight` measured its host, and not the nodes](ci-tight-measured-its-host.md)
 - [A test allowed 105 s for the promised 96](checks-E1-a-test-allowed-105-s.md)

@@ -102,8 +102,8 @@ func (s *Server) transferRoutes() []route {
 		id: "sendBatch", method: http.MethodPost, path: "/v1/transfers/batch", serve: s.sendBatch,
 		summary: "Send many transfers",
 		details: "Each has the result that it would have had alone, so a bad one does not spoil the others. " +
-			"With Accept: text/event-stream the results come as BatchEvents: one for each transfer when it is taken or refused, " +
-			"which is at once unless it waits for room in the mempool, and another when it becomes final. " +
+			"With Accept: text/event-stream the results come as BatchEvents: one for each transfer when it is refused, or is taken and a peer holds it, " +
+			"which is within a second unless it waits for room in the mempool, and another when it becomes final. " +
 			"The stream ends when all are final, or the wait is over.",
 		parameters: []parameter{waitParameter, receiptParameter},
 		body:       rest.Batch{},

@@ -20,6 +20,7 @@
 //     It is in a log on disk (log.go), and if it needs nothing for now, only there (shelf.go).
 //     So it outlives a power cut, an undone block and the loss of its place, and it is offered to peers
 //     meanwhile (offer.go). If no more can be kept a client is refused, and none that was taken is let go (kept.go).
+//   - It knows which of those a peer holds too, so that none is called pending on the strength of one disk (holders.go).
 //   - What peers relay is only in memory, since their own nodes keep it, until a client asks for its status here.
 //     It leaves when the head chain includes it.
 //   - Every transfer of an undone block stays on disk until it is mined again or has expired, and returns when there is room (shelf.go).

@@ -14,6 +14,7 @@
 //     long expired or included, or names many payers who have no money, goes unheard for a while.
 //   - What stays out of blocks is offered again, so that what was taken during a partition crosses it when it
 //     heals. A peer is sent only what it lacks, and the offers of one second have a fixed bound (offer.go).
+//   - The pool is told which of its clients' transfers a peer holds too, about a round trip after their push (holders.go).
 //   - A node that is behind takes up no offer, and makes none. One that is far behind takes no transfers at all.
 //   - A node on a shadow chain offers its clients' transfers to the real one until they expire, whatever its own
 //     blocks hold, and passes on the offers of its neighbours.
@@ -24,7 +25,7 @@
 // # Streams
 //
 //	transfers/3        up to 1,024 transfers, with announcements, pulls and routes; plumtree/message.go has the format
-//	transfer-offers/1  up to 1,024 ids of transfers that the sender holds
+//	transfer-offers/1  up to 1,024 ids of transfers that the sender holds; the last may be a marker, which asks for an answer
 //	transfer-wants/1   those of them that the receiver lacks
 //	gather/2           the time of a coming proposal, which asks for transfers; with the top bit set, only for clients'
 //	bundles/1          nothing; nodes of the second release push bundles only to a host that lists it
@@ -34,5 +35,7 @@
 //   - Origins and hops are not signed. Peers that lie about them cannot stop a transfer, but can make it come by pull, and can bring back the
 //     copies of a flood (journal/transfer-relay.md). The first 3 s or so of a new origin's transfers are flooded too.
 //   - An origin's number shows which transfers entered at the same node, until that node restarts.
-//   - What a node alone holds after a cut leaves it at 1,024 transfers a second, and at one a block if each pays the next one's fee.
+//   - What a node alone holds after a cut leaves it at 1,024 transfers a second, unless its clients' would then expire, and at one a block
+//     if each pays the next one's fee.
+//   - That a peer holds a transfer is that peer's word.
 package txgossip

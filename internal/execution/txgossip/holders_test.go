@@ -31,16 +31,16 @@ func surrounded(t *testing.T, count int) (n *node, peers []*node) {
 func TestAPeerOwnsToTransfersWithinABeatOrTwoOfTheirPush(t *testing.T) {
 	for _, count := range []int{1, 3000} {
 		t.Run(strconv.Itoa(count), func(t *testing.T) {
-		p2ptest.Bubble(t, func(t *testing.T) {
-			n, peers := surrounded(t, 1)
-			transfers, ids := backlog(count)
-			for _, transfer := range transfers {
-				n.submit(t, transfer)
-			}
-			if time.Sleep(askAgainBeats*beatEvery - time.Millisecond); n.onlyHere(ids...) || peers[0].pool.Len() != count {
-				t.Errorf("of %d the peer has %d, and some are only here: %t", count, peers[0].pool.Len(), n.onlyHere(ids...))
-			}
-		})
+			p2ptest.Bubble(t, func(t *testing.T) {
+				n, peers := surrounded(t, 1)
+				transfers, ids := backlog(count)
+				for _, transfer := range transfers {
+					n.submit(t, transfer)
+				}
+				if time.Sleep(askAgainBeats*beatEvery - time.Millisecond); n.onlyHere(ids...) || peers[0].pool.Len() != count {
+					t.Errorf("of %d the peer has %d, and some are only here: %t", count, peers[0].pool.Len(), n.onlyHere(ids...))
+				}
+			})
 		})
 	}
 }

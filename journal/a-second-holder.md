@@ -1,0 +1,45 @@
+# A second holder before `pending`
+
+## The problem
+
+`pending` said that the node had synced the transfer. A node that was cut off said it all the same, for up to 16 s, and if it then lost its disk the transfer was gone, and its
+status went back to unknown. A model that judged records of clusters under faults saw that in nearly every run with lost disks.
+
+## The choice
+
+The node asks one peer whether it has the transfer, and says `pending` on its word. The question is an ordinary offer of ids, with a random id at its end. A peer answers an offer
+with the ids that it lacks, so the answer comes even if it lacks nothing else, and it names the question.
+
+| Option | Why not |
+|---|---|
+| **An offer with a marker** | It needs no new message, so peers of earlier releases answer it, and a rolling upgrade has no special case. A peer that lacks the transfer is sent it by the same answer |
+| An acknowledgement in the relay's own stream | It would save two small messages a beat. But it needs a new version of the stream, and a second way for older peers |
+| A request that carries the whole transfer | One round trip exactly. But a transfer that enters a pool by that door is "known" when the push comes, and is not passed on |
+| The peer syncs it too | It would outlive a lost disk and a restart of every other node together. It doubles each log's writes, and lets peers use up the room that is kept for clients. Not built |
+
+Questions go to the peer that last answered, so a beat adds one question and one answer. Two other peers are asked after 0.4 s, and two more after 1.2 s, or later on a node that is short of processor time.
+A round of questions waits for an answer to the last. Without that, earlier releases, which read four lists a second from a peer, would have been sent ten, and their queues would have grown without end.
+
+After the handoff a peer on the old rules does not count. It would mine the transfer into its shadow chain, and forget it.
+
+## What the caller is told
+
+With no holder in 1.75 s the answer is `syncing`, on which the clients of every release go to other nodes. In a backlog it is `busy`, after which they try one more node and not all.
+A call that waits for finality is not cut short, and a stream holds back only that transfer's first event. To end a stream's transfer after 1.75 s would have turned a slow node's batches into single calls, which is how an overload becomes a collapse.
+
+While a call waits for a holder it also watches finality, so a receipt comes no later than it did.
+
+## What it costs
+
+- A call with no `wait` takes a beat and a round trip, where it took a sync. A program that sends one transfer after another gets about ten a second through, and should send them together.
+- A transfer that every peer refuses, as when the payer has given them others that use up its money, is `syncing` where it was `pending`.
+- A node that holds a quorum and has lost its peers answers when the transfer is final, or says `syncing`.
+- A node that is far behind asks nobody, as it offers nothing.
+
+## What it does not cover
+
+`included` promises nothing, so it needs no holder. Nor does a transfer with under 5 s to live, which no peer takes. A peer may lie, and may evict what it holds when its pool is full.
+
+## A wrong guess
+
+We first sought a holder for every transfer that a client gave, even one that was in a block already. Two tests then showed mined transfers crossing to other chains before the handoff. Now only a new transfer is asked about, or one that is about to be called `pending`.
