@@ -22,7 +22,7 @@
 //   - has no terminal block, and is out of touch, or is within 14 s of a clock jump or of a pause of over 5 s;
 //   - has no terminal block and no quorum's lease, and may have missed the handoff;
 //   - has no lease, from the last hour or from 8 slots after the beacon genesis, unless that is deserted and blocks are being mined;
-//   - has not caught up since it started or, from the last hour on, has not rejoined;
+//   - has not caught up since it started or, from the last hour on, has neither rejoined nor heard of a stall;
 //   - is on the old rules, is past a signed plan, and has no upgraded peer.
 //
 // It serves no head, but takes transfers, while it:
