@@ -54,7 +54,7 @@ nfpms:
     maintainer: The Larchmont maintainers <larchmont-pay@users.noreply.github.com>
     license: Apache-2.0
     section: net
-    dependencies: [passwd]
+    dependencies: [passwd, ca-certificates]
     scripts: { preinstall: deploy/debian/preinst, postinstall: deploy/debian/postinst, preremove: deploy/debian/prerm }
     contents:
       - { src: deploy/systemd/larchmont.target, dst: /usr/lib/systemd/system/larchmont.target }

@@ -9,6 +9,8 @@ COPY . .
 RUN CGO_CFLAGS="-O2 -D__BLST_PORTABLE__" go build -trimpath -o /larchmont ./cmd/larchmont
 
 FROM debian:bookworm-slim
+# Time servers, and nodes and webhooks behind HTTPS, are known by the authorities' certificates.
+RUN apt-get update && apt-get install -y --no-install-recommends ca-certificates && rm -rf /var/lib/apt/lists/*
 RUN useradd --system --create-home --home-dir /var/lib/larchmont larchmont
 COPY --from=build /larchmont /usr/local/bin/larchmont
 USER larchmont

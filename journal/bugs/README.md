@@ -102,6 +102,8 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [Every node failed /readyz until the beacon genesis](readiness-before-the-beacon-genesis.md)
 
 ## Clocks and keys
+- [Right answers from a time server with no reference time were refused](clocks-a-time-server-with-no-reference-time.md)
+- [The image and the package brought no root certificates](clocks-no-root-certificates.md)
 - [The advice for a wrong password could stall finality](keys-advice-that-could-stall-finality.md)
 - [A signer's node gave remedies that belong in the signer's home](signer-advice-named-the-wrong-home.md)
 - [With a signer, a stall that began during a key's probation lasted until `validator adopt`](signer-a-stall-that-began-on-probation.md)

@@ -66,7 +66,19 @@ func Ask(ctx context.Context, server network.TimeServer) (_ time.Time, err error
 	if err != nil {
 		return time.Time{}, err
 	}
-	return answer.Time, answer.Validate() // A server that has lost its own source says so.
+	return answer.Time, validate(answer)
+}
+
+// noReference is how the library reads a reference timestamp of zero, which stands for none (RFC 5905, section 6).
+var noReference = time.Date(2036, time.February, 7, 6, 28, 16, 0, time.UTC)
+
+// validate refuses the answer of a server that has lost its own source. Some never say when they last heard that, as
+// ntpd-rs did not before 1.5, and are judged by their stratum, leap indicator and dispersion alone.
+func validate(answer *ntp.Response) error {
+	if answer.ReferenceTime.Equal(noReference) {
+		answer.ReferenceTime = answer.Time
+	}
+	return answer.Validate()
 }
 
 func tlsConfigFor(server network.TimeServer) *tls.Config {

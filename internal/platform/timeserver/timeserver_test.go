@@ -2,6 +2,7 @@ package timeserver
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"net"
 	"slices"
@@ -10,6 +11,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/beevik/ntp"
 
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/protocol/network"
@@ -69,6 +72,32 @@ func TestAnAnswerThatWasChangedOnTheWayIsAnError(t *testing.T) {
 			t.Errorf("want %q, got %v", want, err)
 		}
 		path.Close()
+	}
+}
+
+func TestAServerThatGivesNoReferenceTimeIsBelievedUnlessItHasLostItsSource(t *testing.T) {
+	const version4Server, leapNotInSync = 4<<3 | 4, 3 << 6
+	for name, c := range map[string]struct {
+		first, stratum byte
+		want           error
+	}{"sound": {version4Server, 2, nil}, "not in sync": {version4Server | leapNotInSync, 2, ntp.ErrInvalidLeapSecond}, "no stratum": {version4Server, 16, ntp.ErrInvalidStratum}} {
+		server, err := net.ListenPacket("udp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		go func() {
+			request, stamp := make([]byte, packetBytesMax), binary.BigEndian.AppendUint64(nil, uint64(noon.Unix()+secondsFrom1900)<<32)
+			if _, from, err := server.ReadFrom(request); err == nil {
+				_, _ = server.WriteTo(slices.Concat([]byte{c.first, c.stratum}, make([]byte, 22), request[40:headerBytes], stamp, stamp), from)
+			}
+		}()
+		answer, err := ntp.Query(server.LocalAddr().String())
+		if server.Close(); err != nil {
+			t.Fatal(err)
+		}
+		if err := validate(answer); !errors.Is(err, c.want) {
+			t.Errorf("%s: want %v, got %v", name, c.want, err)
+		}
 	}
 }
 
