@@ -159,6 +159,8 @@ func readTime(query map[string]string, name string, into *time.Time) error {
 
 func (o Order) checkRequest() error {
 	switch {
+	case o.Payee == ledger.Address{} || slices.ContainsFunc(o.Splits, func(split Split) bool { return split.Payee == ledger.Address{} }):
+		return errors.New("it is to the zero address, which stands for no payee")
 	case o.Amount == 0 && !o.AnyAmount:
 		return errors.New("its amount is 0; ask for more, or for any")
 	case len(o.Memo) > ledger.MemoBytesMax:

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -53,7 +54,7 @@ func (o Order) Accept(payer ledger.Address) (Order, error) {
 func (o Order) checkTerms() error {
 	if !o.HoldUntil.IsZero() && (o.Grant != nil || len(o.Splits) > 0) {
 		return errors.New("it asks for a hold, which goes with no split or subscription")
-	} else if err := o.checkSplits(); err != nil {
+	} else if err := cmp.Or(o.checkSplits(), o.checkReserved()); err != nil {
 		return err
 	}
 	switch g := o.Grant; {
@@ -68,6 +69,16 @@ func (o Order) checkTerms() error {
 	default:
 		return checkNewGrant(g)
 	}
+}
+
+// checkReserved refuses a request whose bundle no node would read, since it names an account that nobody owns.
+func (o Order) checkReserved() error {
+	toStaking := func(split Split) bool { return split.Payee == ledger.StakingAccount }
+	onlyPaid := o.Grant == nil && o.HoldUntil.IsZero()
+	if slices.ContainsFunc(o.Splits, toStaking) || o.NeedsConsent() && o.Payee == ledger.StakingAccount || !onlyPaid && o.Payee.Reserved() {
+		return errors.New("it cannot be paid: no step may name the staking account, and the burn account can only be paid")
+	}
+	return nil
 }
 
 func (o Order) checkSplits() error {

@@ -1,3 +1,4 @@
+import { utf8ToBytes } from "@noble/hashes/utils.js";
 import { bech32m } from "@scure/base";
 import { ensure } from "./errors.js";
 
@@ -13,6 +14,10 @@ export function encodeAddress(publicKey: Uint8Array): string {
   ensure(publicKey.length === KEY_BYTES, `a public key is ${KEY_BYTES} bytes`);
   return bech32m.encode(PREFIX, bech32m.toWords(publicKey));
 }
+
+/** The two accounts that nobody owns. */
+export const STAKING_ADDRESS = /* @__PURE__ */ encodeAddress(utf8ToBytes("larchmont/account/staking/v1/003"));
+export const BURN_ADDRESS = /* @__PURE__ */ encodeAddress(utf8ToBytes("larchmont/account/burnt/v1/00000"));
 
 /** Returns the public key in an address, and throws on a typing error. */
 export function decodeAddress(address: string): Uint8Array {

@@ -1,7 +1,7 @@
 // Reads and checks bundles, which may turn up in anyone's feed. docs/bundles.md has the layout.
 import { sha512 } from "@noble/hashes/sha2.js";
 import { concatBytes } from "@noble/hashes/utils.js";
-import { decodeAddress, encodeAddress } from "./address.js";
+import { BURN_ADDRESS, decodeAddress, encodeAddress, STAKING_ADDRESS } from "./address.js";
 import type { FeedEntry, Hold, Step, Transfer } from "./api.js";
 import { fromDecimal, fromHex, fromNumber, hash, toHex, uint32, uint64 } from "./bytes.js";
 import { ensure } from "./errors.js";
@@ -159,14 +159,29 @@ export function weightOf(transfer: Pick<Transfer, "payer" | "bundle">): number {
   return transfer.bundle?.steps.reduce(weigh, signersOf(transfer).length) ?? 1;
 }
 
+/** Whether a step names the staking account, or does anything with the burn account but pay it. No node reads such a step. */
+export function misusesReserved({ kind, from, to, grant, under }: Step): boolean {
+  const ofGrants = [grant, under].flatMap((each) => (each ? [...each.keys, each.party] : []));
+  const named = [from, ...ofGrants, ...(kind === "pay" && to === BURN_ADDRESS ? [] : [to])];
+  return named.some((account) => account === STAKING_ADDRESS || account === BURN_ADDRESS);
+}
+
+export const RESERVED_RULE = "no step may name the staking account, and the burn account can only be paid";
+
 /** Throws for the slips that no node would take, so that they are found before anything is signed. */
 export function checkBundle(transfer: Unsigned): void {
   const [{ steps }, signers] = [transfer.bundle!, signersOf(transfer).length];
   for (const step of steps) {
     const { kind, from, to, amount, deadline_ms, grant } = step;
     ensure(decodeAddress(to).some(Boolean), "a step has no payee; give the address to be paid");
+    ensure(!misusesReserved(step), RESERVED_RULE);
+    ensure(kind !== "count" || (to === from && amount === "0"), "a count is from an account to itself, and for 0");
     ensure(kind === "count" || grant || amount !== "0", "a step's amount must be at least 1");
     ensure(deadline_ms !== 0, "a hold has a deadline");
+    if (endsHold(step)) {
+      const fits = kind === "capture" ? BigInt(amount) <= BigInt(step.held!) : amount === step.held;
+      ensure(fits, `a ${kind} of ${amount} does not fit a hold of ${step.held}`);
+    }
     if (!grant) continue;
     ensure(
       amount === "0" && to === (grant.party ?? from),

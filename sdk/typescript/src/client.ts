@@ -28,18 +28,12 @@ import { Verifier } from "./receipt/verifier.js";
 import { recent, type RecentOptions } from "./recent.js";
 import { refund, type RefundOptions, type RefundOutcome } from "./refund.js";
 import { formatRequest, parseRequest, type PaymentRequest } from "./request.js";
+import { ISSUED_EARLY_MS } from "./request-terms.js";
 import { fetchHeader } from "./run.js";
 import { ensureRoomForSalt } from "./salt.js";
 import { lookup, search, type Found, type SearchOptions } from "./search.js";
 import { settle, TIMEOUT_MS_DEFAULT, type Outcome, type SettleOptions } from "./settle.js";
-import {
-  awaitPayment,
-  ISSUED_EARLY_MS,
-  paymentsOf,
-  type AwaitOptions,
-  type Payment,
-  type RequestOutcome,
-} from "./till.js";
+import { awaitPayment, paymentsOf, type AwaitOptions, type Payment, type RequestOutcome } from "./till.js";
 import { Deadline, giveWay } from "./time.js";
 import { checkTransfer, cosign, movesOf, memoOf, newReference, pays, signOrder, transferId } from "./transfer.js";
 import { ensureFeeWithin, feeLimit, feeOf } from "./transfer.js";

@@ -1,35 +1,52 @@
 // What a request may ask for beside a plain payment, the steps that accept it, and what counts as paying it.
+import { decodeAddress } from "./address.js";
 import type { FeedEntry, Step, Transfer } from "./api.js";
-import { STEPS_MAX } from "./bundle.js";
+import { misusesReserved, RESERVED_RULE, STEPS_MAX } from "./bundle.js";
 import { UINT64_MAX } from "./bytes.js";
 import { ensure } from "./errors.js";
 import { checkNewGrant, isFull, sameGrant } from "./grant.js";
 import type { PaymentRequest } from "./request.js";
 import { steps } from "./steps.js";
-import { needsConsent, type BundleOrder, type Order } from "./transfer.js";
+import { ensureNoStake, needsConsent, referenceOf, type BundleOrder, type Order } from "./transfer.js";
 
 /** It leaves a bundle room for the payee's step and a subscription's. */
 const SPLITS_MAX = STEPS_MAX - 2;
 /** It keeps a request from passing off a drain as a small limit, by renewing that every millisecond. */
 const GRANT_PERIOD_MIN_MS = 86_400_000;
+/**
+ * How long before a request's date a payment of it may be dated. The till's clock may be fast, so it dates a request at
+ * most that long after a proved block.
+ */
+export const ISSUED_EARLY_MS = 60_000;
 
 /**
  * Returns the order by which a payer does all that a request asks. Show the payer its `holdUntilMs`, `splits` and `grant`
  * first. A request that has any of them makes a bundle, and cannot be signed without this call.
  */
 export function accept(request: PaymentRequest, payer: string): Order | BundleOrder {
-  const { payee, amount, grant, holdUntilMs, splits = [], reference, memo, expiresMs } = checkRequestedTerms(request);
+  const { payee, amount, reference, memo, expiresMs } = checkRequestedTerms(request);
+  ensureNoStake(request, payer);
   if (!needsConsent(request)) return { payee, amount, reference, memo, expiresMs };
-  const all = [
+  return { steps: stepsOf(request, payer), reference, memo, expiresMs };
+}
+
+function stepsOf({ payee, amount, grant, holdUntilMs, splits = [] }: PaymentRequest, payer: string): Step[] {
+  return [
     holdUntilMs === undefined ? steps.pay(payer, payee, amount) : steps.hold(payer, payee, amount, holdUntilMs),
     ...(grant ? [steps.grant(payer, grant)] : []),
     ...splits.map((split) => steps.pay(payer, split.payee, split.amount)),
   ];
-  return { steps: all, reference, memo, expiresMs };
 }
 
 export function checkRequestedTerms(request: PaymentRequest): PaymentRequest {
   const { payee, amount, grant, holdUntilMs, splits = [] } = request;
+  ensure(
+    [request, ...splits].every((each) => decodeAddress(each.payee).some(Boolean)),
+    "the request is to the zero address, which stands for no payee",
+  );
+  // Neither who pays nor how much bears on this rule.
+  const asked = needsConsent(request) ? stepsOf({ ...request, amount: 1n }, "") : [];
+  ensure(!asked.some(misusesReserved), `the request cannot be paid: ${RESERVED_RULE}`);
   ensure(
     holdUntilMs === undefined || (!grant && splits.length === 0),
     "the request asks for a hold, which goes with no split or subscription",
@@ -69,15 +86,19 @@ export function checkRequestedGrant<Request extends Pick<PaymentRequest, "payee"
 }
 
 /**
- * Returns what a transfer or a feed's entry gives a request's payee if it applies, or sets aside for it if the request is for
- * a hold. That is nothing unless it also has the reference, pays the splits, and opens the subscription from the account that pays.
+ * Returns what a feed's entry or a webhook's `data` gave a request's payee, or set aside for it if the request is for a hold.
+ * That is nothing unless it applied, is no older than the request, has the reference, pays the splits, and opens the
+ * subscription from the account that pays. A bare transfer has no outcome, so for one it says what it gives if it applies.
  */
 export function paidTowards(request: PaymentRequest, paid: Transfer | FeedEntry): bigint {
   const { payee, grant, holdUntilMs, splits = [] } = request;
+  const { outcome, block } = paid as Partial<FeedEntry>;
+  if ((outcome || block) && outcome !== "applied") return 0n;
+  if (block && block.time_ms < (request.issuedMs ?? 0) - ISSUED_EARLY_MS) return 0n;
+  if (!request.reference || paid.reference !== referenceOf(request.reference)) return 0n;
   const given = (paid as Transfer).bundle?.steps ?? (paid as FeedEntry).steps;
   const all: Step[] = given?.length ? given : [{ kind: "pay", from: paid.payer!, to: paid.payee, amount: paid.amount }];
   const paymentsTo = (payee: string) => all.filter(({ kind, to }) => to === payee && ["pay", "capture"].includes(kind));
-  if (paid.reference !== request.reference) return 0n;
   if (splits.some((split) => sumOf(paymentsTo(split.payee)) < BigInt(split.amount))) return 0n;
   if (holdUntilMs !== undefined) {
     // The largest counts, and not their sum, since a capture takes from one hold.

@@ -10,7 +10,7 @@ import { fromDecimal, fromHex, toHex } from "./bytes.js";
 import { ensure } from "./errors.js";
 import { decodeGrant, encodeGrant } from "./grant.js";
 import { checkRequestedTerms } from "./request-terms.js";
-import { amountOf, memoOf, orderReference } from "./transfer.js";
+import { amountOf, mayMoveStake, memoOf, orderReference } from "./transfer.js";
 
 const PARAMETERS = ["amount", "chain", "expires", "grant", "hold", "issued", "label", "memo", "reference", "split"];
 const LABEL_BYTES_MAX = 160;
@@ -37,6 +37,11 @@ export interface PaymentRequest {
   holdUntilMs?: number;
   /** Others who are to be paid in the same bundle, on top of the amount. */
   splits?: readonly { payee: string; amount: bigint | string }[];
+  /**
+   * {@link parseRequest} sets it if paying could stake money, or retire or keep the payer's validator. Such a request is refused.
+   * An owner who has checked it pays an order of its `payee`, `amount`, `memo` and `reference`.
+   */
+  mayMoveStake?: true;
   /** When the request was made. */
   issuedMs?: number;
   /** No transfer that is signed for the request lives beyond this. */
@@ -90,8 +95,10 @@ export function parseRequest(chainId: string, uri: string): PaymentRequest {
     utf8ToBytes(label).length <= LABEL_BYTES_MAX && !UNFIT_FOR_LABEL.test(label),
     `the request's label must be one line of text, of up to ${LABEL_BYTES_MAX} bytes`,
   );
+  const address = encodeAddress(decodeAddress(/^[A-Z0-9]+$/.test(payee) ? payee.toLowerCase() : payee));
   return checkRequestedTerms({
-    payee: encodeAddress(decodeAddress(/^[A-Z0-9]+$/.test(payee) ? payee.toLowerCase() : payee)),
+    payee: address,
+    ...(mayMoveStake(address, toHex(memo)) && { mayMoveStake: true }),
     amount: amount.toLowerCase() === "any" ? "any" : fromDecimal("the request's amount", amount.replace(/^0+/, "")),
     ...(memo.length > 0 && { memo: asTextIfAny(memo) }),
     ...(label && { label }),

@@ -15,16 +15,11 @@ import { ANSWER_TIMEOUT_MS, type Node } from "./node.js";
 import { HEDGE_DELAY_MS } from "./nodes.js";
 import { backOffMs } from "./overload.js";
 import type { PaymentRequest } from "./request.js";
-import { paidTowards } from "./request-terms.js";
+import { ISSUED_EARLY_MS, paidTowards } from "./request-terms.js";
 import { fetchHeader } from "./run.js";
 import { search } from "./search.js";
 import { Deadline, pause, RETRY_PAUSE_MS } from "./time.js";
 
-/**
- * How long before a request's date a search for its payment begins. The till's clock may be fast, so it dates a request at
- * most that long after a proved block.
- */
-export const ISSUED_EARLY_MS = 60_000;
 const [POLL_LIMIT, SEARCH_LIMIT] = [20, 1000];
 const HANDOFF_POLL_MS = 2000;
 /** How long the other nodes have to list a request's payments, once one has. */
@@ -281,8 +276,8 @@ class Sale {
 
   /** Returns what an entry paid towards the request. */
   #received(entry: FeedEntry): bigint {
-    const counts = entry.id && entry.outcome === "applied" && !this.#tooOld(entry);
-    return counts ? paidTowards(this.request, entry) : 0n;
+    // A node may leave out the outcome, which would pass its entry off as a bare transfer.
+    return entry.id && entry.outcome ? paidTowards(this.request, entry) : 0n;
   }
 
   async #prove(node: Node, entry: FeedEntry, signal: AbortSignal): Promise<Payment> {

@@ -1,5 +1,5 @@
 import { hexToBytes, isBytes, randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
-import { decodeAddress, encodeAddress } from "./address.js";
+import { decodeAddress, encodeAddress, STAKING_ADDRESS } from "./address.js";
 import type { Step, Transfer } from "./api.js";
 import {
   ABSENT,
@@ -258,6 +258,19 @@ export function needsConsent(order: object): boolean {
   return Boolean(grant || splits?.length) || holdUntilMs !== undefined;
 }
 
+/** Whether a plain transfer is a deposit, or would be an exit or a stay if its payee paid it. The memo is in hex. */
+export const mayMoveStake = (payee: string, memo: string): boolean =>
+  payee === STAKING_ADDRESS || EXIT_OR_STAY_MEMO.test(memo);
+
+/** Anyone can write a request, and owners and their validators' keys are public. So none may pass for an invoice. */
+export function ensureNoStake(order: object, payer: string): void {
+  const { mayMoveStake, payee } = order as PaymentRequest;
+  ensure(
+    !mayMoveStake || ![payer, STAKING_ADDRESS].includes(payee),
+    "the request would stake money, or retire or keep a validator; if you mean that, pay it with `larchmont validator pay`",
+  );
+}
+
 /** Returns the fields that say who pays whom. */
 export function movesOf(
   payer: string,
@@ -267,6 +280,7 @@ export function movesOf(
     !needsConsent(order),
     "the request asks the payer to hold, split or subscribe; once the payer has agreed, pay what accept(request, payer) returns",
   );
+  ensureNoStake(order, payer);
   if ("steps" in order) {
     ensure(!("payee" in order || "amount" in order), "a bundle has steps in place of a payee and an amount");
     return unsignedBundle(payer, order.steps);

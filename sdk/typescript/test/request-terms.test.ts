@@ -74,3 +74,54 @@ test("whoever cosigns a bundle as its payer is held to the fee limit", async () 
   await client.cosign(signer!, await propose(most + 1n), undefined, most + 1n);
   await client.cosign(others[0]!, await propose(most + 1n));
 });
+
+test("an entry pays a request only if it applied, and not before the request was made", () => {
+  const block = { view: "finalized" as const, height: 9, hash: "", time_ms: 1_000_000 };
+  const entry = { ...sale, amount: "999", payer: customer, id: "01", outcome: "applied", block } as sdk.FeedEntry;
+  assert.equal(sdk.paidTowards(sale, entry), 999n);
+  for (const outcome of ["declined", undefined] as const)
+    assert.equal(sdk.paidTowards(sale, { ...entry, outcome } as sdk.FeedEntry), 0n);
+  assert.equal(sdk.paidTowards({ ...sale, issuedMs: 1_060_000 }, entry), 999n);
+  assert.equal(sdk.paidTowards({ ...sale, issuedMs: 1_060_001 }, entry), 0n);
+  assert.equal(sdk.paidTowards({ payee, amount: 999n }, { ...entry, reference: undefined }), 0n);
+});
+
+test("a request's reference may be a UUID", () => {
+  const transfer = { ...sale, amount: "999", payer: customer } as sdk.Transfer;
+  assert.equal(sdk.paidTowards({ ...sale, reference: "ABABABAB-abab-abab-abab-abababababab" }, transfer), 999n);
+});
+
+const [staking, burn] = ["larchmont/account/staking/v1/003", "larchmont/account/burnt/v1/00000"].map((name) =>
+  sdk.encodeAddress(Buffer.from(name)),
+) as [string, string];
+
+test("no bundle is signed that misuses the staking or the burn account", async () => {
+  const sign = (step: sdk.Step) => sdk.signOffline(network, signer!, { steps: [step] });
+  const { grant } = sdk.subscription(sale, { keys: [tax], start: Date.now(), periodMs: sdk.MONTH_MS, periods: 11 });
+  await sign(steps.pay(customer, burn, 1n));
+  for (const step of [
+    steps.pay(customer, staking, 1n),
+    steps.pay(burn, payee, 1n),
+    steps.hold(customer, burn, 1n, 9),
+    steps.grant(customer, { ...grant, party: burn }),
+    steps.revoke(customer, { ...grant, keys: [staking] }),
+  ])
+    await assert.rejects(sign(step), /staking account/, JSON.stringify(step));
+});
+
+test("a request for a deposit, an exit or a stay is not paid as an invoice", async () => {
+  for (const asked of [
+    { payee: staking, amount: 1_000_000n, memo: new Uint8Array(144).fill(255) },
+    { payee: customer, amount: 1n, memo: "exit".padEnd(52, "k") },
+    { payee: customer, amount: 1n, memo: "stay".padEnd(52, "k") },
+  ]) {
+    const uri = sdk.formatRequest(chain_id, asked);
+    const read = sdk.parseRequest(chain_id, uri);
+    for (const order of [uri, { ...read, amount: asked.amount }])
+      await assert.rejects(sdk.signOffline(network, signer!, order), /validator pay/);
+    assert.throws(() => sdk.accept(read, customer), /validator pay/);
+    await sdk.signOffline(network, signer!, asked);
+  }
+  const hotel = { payee, amount: 1n, memo: "stay at the Hotel Larch".padEnd(52, ".") };
+  await sdk.signOffline(network, signer!, sdk.formatRequest(chain_id, hotel));
+});
