@@ -94,6 +94,9 @@ func (n *node) whyKeysCannotSign() string {
 			return fault.Detail
 		}
 	}
+	if len(n.driver.Keys()) > 0 && !n.collector.Begun() {
+		return "it is still taking up its keys"
+	}
 	return ""
 }
 
@@ -134,12 +137,11 @@ func (n *node) keyFaults(state *registry.State, committee *beacon.Committee, onl
 	}
 	settled := time.Since(n.startedAt) > offlineGraceSlots*time.Duration(n.slots.SlotMs)*time.Millisecond
 	settled = settled && !n.driver.View().Retired // It then counts no votes, and says why.
-	slot, waiting := n.slots.SlotAt(n.Clock.NowMs()), n.stillOnProbation(n.onProbation)
+	slot, waiting := n.slots.SlotAt(n.Clock.NowMs()), bls.SetOf(n.stillOnProbation(n.onProbation))
 	for _, key := range n.driver.Keys() {
 		record, registered := state.Validator(key)
 		place, member := committee.Index(key)
-		missed := member && !online.Has(place) && settled && slot > record.SinceSlot+offlineGraceSlots &&
-			!slices.Contains(waiting, key)
+		missed := member && !online.Has(place) && settled && slot > record.SinceSlot+offlineGraceSlots && !waiting[key]
 		if fault, detail, remedy := faultOf(record, missed); registered && fault != "" && (fault != rest.KeyOffline || !abstaining) {
 			if remedy == missedRemedy && online.Count() == 0 {
 				detail, remedy = "is in the set, but votes are counted only once over a third of the stake is heard", unheardRemedy

@@ -3,7 +3,6 @@ package consensus
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -121,9 +120,10 @@ func (l *lastRoll) heardLately(roll *rollcall.Roll, hosts directory.Roll, answer
 // without it, and nodes that are late would otherwise hear it again, and refuse that file.
 func (l *lastRoll) renewsBeforeMs(roll *rollcall.Roll, lately beacon.Bitmap, keys []bls.PublicKey) uint64 {
 	if roll.VotesHeard {
+		own := bls.SetOf(keys)
 		l.unheard = true
 		for i := range lately.All() {
-			l.unheard = l.unheard && !slices.Contains(keys, l.founders[i].Key)
+			l.unheard = l.unheard && !own[l.founders[i].Key]
 		}
 	}
 	if roll.VotesHeard || l.unheard || roll.TakenAtMs < l.judgesFromMs {

@@ -124,7 +124,7 @@ func (m Move) undoExport(secrets []*bls.SecretKey, keys, unrecorded []bls.Public
 	if err == nil {
 		err = keystore.Save(m.Home.ValidatorDir(), secrets, password, m.Cost)
 	}
-	recorded := slices.DeleteFunc(slices.Clone(keys), func(key bls.PublicKey) bool { return slices.Contains(unrecorded, key) })
+	recorded := bls.Without(keys, unrecorded)
 	if err == nil && len(recorded) > 0 {
 		err = signing.Begin(m.Home, recorded)
 	}

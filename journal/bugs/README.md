@@ -102,6 +102,9 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [Every node failed /readyz until the beacon genesis](readiness-before-the-beacon-genesis.md)
 
 ## Clocks and keys
+- [Thousands of imported keys cast no vote for minutes, while `status` passed](keys-thousands-cast-no-vote.md)
+- [A signer stayed with a node whose engine had died](signer-stayed-with-a-node-that-had-no-engine.md)
+- [A signer refused every vote, while its node passed `/readyz`](signer-refused-every-vote-and-its-node-was-ready.md)
 - [Right answers from a time server with no reference time were refused](clocks-a-time-server-with-no-reference-time.md)
 - [The image and the package brought no root certificates](clocks-no-root-certificates.md)
 - [The advice for a wrong password could stall finality](keys-advice-that-could-stall-finality.md)

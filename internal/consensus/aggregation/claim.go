@@ -44,15 +44,19 @@ func (r *records) claimKeys(ctx context.Context, signal wire.Hash) {
 	}
 	current, ownIdentity, handedBack := true, true, false
 	var rival *directory.Claim
+	own, judged := bls.SetOf(claim.Keys), map[*directory.Claim]bool{}
 	for _, key := range claim.Keys {
 		held := r.directory.Lookup(key)
 		if ownIdentity = ownIdentity && r.sharesIdentity(key); held == nil {
 			current = false
 			continue
+		} else if judged[held] { // One record may have thousands of keys.
+			continue
 		}
+		judged[held] = true
 		claim.Sequence = max(claim.Sequence, held.Sequence+1)
 		handedBack = handedBack || held.Run.ID == r.run.ID && !slices.Equal(held.Peer, claim.Peer) // By our signer's other node.
-		if held.Ousts(r.runAgainst(held)) {
+		if held.Ousts(r.runAgainst(held, own)) {
 			r.yieldTo(r.directory.RecordOf(key))
 			return
 		}
@@ -80,7 +84,7 @@ func (r *records) claimKeys(ctx context.Context, signal wire.Hash) {
 	if r.run.SinceMs == 0 {
 		r.run.SinceMs = nowMs
 	}
-	claim.Run = r.runAgainst(rival)
+	claim.Run = r.runAgainst(rival, own)
 	signature, err := r.config.Signer.Sign(ctx, &claim, claim.Keys...)
 	if err != nil {
 		r.log.Debug("our host record was not signed", "why", err)

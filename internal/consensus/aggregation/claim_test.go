@@ -168,3 +168,18 @@ func TestAKeyOnProbationOustsNoCopyThatVotes(t *testing.T) {
 		}
 	}
 }
+
+// Work that grew with the cube of their number would outlast the limit on any test.
+func TestThousandsOfKeysOnProbationAreClaimedFromAnotherNode(t *testing.T) {
+	n := newTestNetwork(t, 1)
+	for i := range 8000 {
+		n.secrets = append(n.secrets, bls.KeyFromSeed([32]byte{byte(i), byte(i >> 8), 1}))
+	}
+	n.committee = n.era(0, n.secrets)
+	importer, old := n.claimant(2, n.secrets...), n.claimant(1, n.secrets...) // So the old node's record is the later.
+	importer.records.probation = newProbation(importer.records.signer.keys)
+	hearAfterHold(importer, old.records.directory.Records())
+	if claim := importer.records.own; claim.Outbids != old.records.run.ID || claim.Run != importer.records.run.YetToVote() {
+		t.Errorf("its claim outbids %d, as run %+v", claim.Outbids, claim.Run)
+	}
+}

@@ -104,6 +104,7 @@ type Collector struct {
 	ballots  chan ballot
 	arrivals chan arrival
 	hubWords chan hubWord
+	begun    atomic.Bool
 	stopped  chan struct{}
 	// voting says that the node has cast a vote, and twin that it must cast no more.
 	voting atomic.Bool
@@ -210,6 +211,9 @@ func (c *Collector) Status() Status {
 	return status
 }
 
+// Begun reports whether the votes that it is given are being signed yet.
+func (c *Collector) Begun() bool { return c.begun.Load() }
+
 // Run collects votes until ctx ends, or until it returns a [twin.Error].
 func (c *Collector) Run(ctx context.Context) error {
 	defer close(c.stopped)
@@ -226,6 +230,7 @@ func (c *Collector) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	c.records.open(ctx)
+	c.begun.Store(true)
 	tasks.Go(func() { c.signVotes(ctx) })
 	tasks.Go(func() { c.records.maintain(ctx) })
 	tasks.Go(func() { c.records.fetch(ctx) })

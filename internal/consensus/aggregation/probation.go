@@ -80,16 +80,15 @@ func (r *records) timeProbation() {
 
 // runAgainst returns our run as it ranks against a rival's claim, if there is one. A node that hears a vote of a key on
 // probation gives the key up. So it must not oust the voter too, however early it claimed, or neither would be left.
-func (r *records) runAgainst(rival *directory.Claim) directory.Run {
-	run := r.run
+// The keys are the node's own.
+func (r *records) runAgainst(rival *directory.Claim, keys map[bls.PublicKey]bool) directory.Run {
 	if rival == nil || len(r.probation.stood) == 0 {
-		return run
+		return r.run
 	}
-	shared := slices.DeleteFunc(slices.Clone(r.signer.keys), func(key bls.PublicKey) bool { return !slices.Contains(rival.Keys, key) })
-	if r.probation.holdsAll(shared) {
-		return run.YetToVote()
+	if shared := slices.DeleteFunc(slices.Clone(rival.Keys), func(key bls.PublicKey) bool { return !keys[key] }); r.probation.holdsAll(shared) {
+		return r.run.YetToVote()
 	}
-	return run
+	return r.run
 }
 
 // pushAgain adds our record to the news, if it is due and has gone out before.

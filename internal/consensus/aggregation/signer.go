@@ -30,7 +30,7 @@ func (s *signer) without(keys []bls.PublicKey) *signer {
 	if len(keys) == 0 {
 		return s
 	}
-	left := slices.DeleteFunc(slices.Clone(s.keys), func(key bls.PublicKey) bool { return slices.Contains(keys, key) })
+	left := bls.Without(s.keys, keys)
 	return newSigner(left, s.committee)
 }
 

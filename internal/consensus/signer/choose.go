@@ -103,9 +103,13 @@ func (c *chooser) choose(now time.Time) (why string) {
 	return why
 }
 
-// ahead reports whether a node would serve better than another. Hearing the network comes first, since a node that hears
+// ahead reports whether a node would serve better than another. One with no engine is last, since it can help no block to
+// finality, and in the stall that follows both would seem level. Hearing the network comes next, since a node that hears
 // nobody keeps up with a stalled round by voting for its own block, while one that has just started cannot notarize in it yet.
 func (c *chooser) ahead(n, of *candidate) bool {
+	if n.NoEngine != of.NoEngine {
+		return of.NoEngine
+	}
 	return c.hearsMore(n, of) || !c.hearsMore(of, n) && of.Notarizing.Less(n.Notarizing)
 }
 
@@ -134,8 +138,11 @@ func (c *chooser) whyMove(now time.Time, to *candidate) string {
 	switch {
 	case now.Sub(served.answeredAt) > c.slot:
 		return "the other does not answer"
-	case now.Before(c.keptUntil):
+	case now.Before(c.keptUntil), to.NoEngine && !served.NoEngine:
 	case !to.aheadSince.IsZero() && now.Sub(to.aheadSince) >= c.slot && !starting:
+		if served.NoEngine {
+			return "the other's engine is out of reach"
+		}
 		return "the other has fallen behind"
 	case min(to.Unheard, tenure) > patience && (level || c.inTouch(to)):
 		if !fruitful && unheardSlots<<c.fruitless < unheardSlotsMax {

@@ -38,6 +38,13 @@ func TestWhenASignerMoves(t *testing.T) {
 	}
 	silent := func(time.Duration) *report { return nil }
 	stalled := func(time.Duration) *report { return &report{Voting: true, Notarizing: first} }
+	engineless := func(says func(time.Duration) *report) func(time.Duration) *report {
+		return func(elapsed time.Duration) *report {
+			r := says(elapsed)
+			r.NoEngine = true
+			return r
+		}
+	}
 	for name, c := range map[string]struct {
 		served, standby func(time.Duration) *report
 		want            []int
@@ -51,6 +58,10 @@ func TestWhenASignerMoves(t *testing.T) {
 		"in a stall it hears nobody":        {deaf, stalled, []int{3}},
 		"the whole network is off":          {deaf, deaf, []int{6, 18, 42, 91}},
 		"in a stall the standby is cut off": {stalled, deaf, nil},
+
+		"the served node's engine dies, and the chain stalls": {engineless(stalled), stalled, []int{2}},
+		"both engines are dead":                               {engineless(stalled), engineless(stalled), nil},
+		"nobody is heard, and the standby has no engine":      {deaf, engineless(deaf), nil},
 	} {
 		got := movesIn(func(node int, elapsed time.Duration) *report {
 			return []func(time.Duration) *report{c.served, c.standby}[node](elapsed)

@@ -78,6 +78,8 @@ type report struct {
 	// none of those is in the set.
 	Quiet, Unheard time.Duration
 	HeardQuorum    bool
+	// NoEngine says that the node can neither execute a block nor build one, though it may still cast here votes.
+	NoEngine bool `json:",omitempty"`
 	// NoAdoption is that of [core.Status].
 	NoAdoption string `json:",omitempty"`
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -212,7 +213,8 @@ func (s *server) tellAll() error {
 		s.OnAdoption(s.whyNotAdopt())
 	}
 	record, _ := s.vault.keeper.Kept()
-	f, faults, now := s.vault.follower, s.Faults(), s.Clock.Mono()
+	f, now := s.vault.follower, s.Clock.Mono()
+	faults := slices.Concat(s.Faults(), s.vault.refusals.faults(s.Slots.SlotAt(s.Clock.NowMs()), len(s.greeting.Keys)))
 	for i, l := range s.links {
 		n := &s.chooser.nodes[i]
 		s.Metrics.noteNode(s.Nodes[i].Address, now.Sub(n.answeredAt) <= s.chooser.slot, i == s.chooser.served)

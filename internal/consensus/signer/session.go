@@ -98,7 +98,7 @@ func (s *Session) Probation() []bls.PublicKey {
 func (s *Session) EndProbation(keys []bls.PublicKey) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.OnProbation = slices.DeleteFunc(slices.Clone(s.OnProbation), func(key bls.PublicKey) bool { return slices.Contains(keys, key) })
+	s.OnProbation = bls.Without(s.OnProbation, keys)
 	s.unanswered, s.heardOursAt = slices.Concat(s.unanswered, keys), time.Now()
 	s.link.send(toSigner{Unanswered: s.unanswered})
 }
@@ -342,6 +342,8 @@ type Node struct {
 	Position func() beacon.Position
 	// NoAdoption, unless nil, returns that of [core.Status].
 	NoAdoption func() string
+	// NoEngine, unless nil, reports whether the node's engine is out of reach.
+	NoEngine func() bool
 	// Eras returns the proofs that close an era and later ones.
 	Eras func(from beacon.Era, limit int) []*beacon.EraProof
 	// Certified verifies a certificate, and returns once the core has it.
@@ -363,7 +365,7 @@ func (s *Session) Answer(ctx context.Context, node Node) {
 		if node.NoAdoption != nil {
 			noAdoption = node.NoAdoption()
 		}
-		highest, again := s.report(node.Position(), noAdoption)
+		highest, again := s.report(node.Position(), noAdoption, node.NoEngine != nil && node.NoEngine())
 		for _, cast := range again {
 			node.Cast(cast.Statement, cast.Except...)
 		}
@@ -381,11 +383,11 @@ func (s *Session) readErasFrom(eras func(beacon.Era, int) []*beacon.EraProof) {
 
 // report returns the signer's certificate. If the signer has just moved here, it also returns the votes of this round and the
 // finalize of the last, which the core would repeat only after seconds of stall.
-func (s *Session) report(position beacon.Position, noAdoption string) (highest []beacon.Vote, again []core.Sign) {
+func (s *Session) report(position beacon.Position, noAdoption string, noEngine bool) (highest []beacon.Vote, again []core.Sign) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	r := &report{Position: position, Notarizing: s.notarizing, HeardQuorum: s.heardQuorum, Voting: s.casts != nil, Quiet: time.Since(s.heardAt)}
-	if r.AskedAt, r.NoAdoption = s.status.SentAt, noAdoption; r.Voting {
+	if r.AskedAt, r.NoAdoption, r.NoEngine = s.status.SentAt, noAdoption, noEngine; r.Voting {
 		r.Unheard = time.Since(s.heardOursAt)
 	}
 	if len(s.OnProbation) == len(s.places) {

@@ -33,6 +33,7 @@ type vault struct {
 	slots    beacon.Clock
 	// votedSlot is the newest that the keys are known to have voted for.
 	votedSlot beacon.Slot
+	refusals  refusals
 }
 
 // refusal is an error that leaves the vault in order. Any other ends the run.
@@ -74,7 +75,11 @@ func (v *vault) sign(ctx context.Context, nowMs uint64, r *request) (signature b
 	}
 	switch message := message.(type) {
 	case *vote:
-		err = v.recordVote(nowMs, message, keys)
+		if err = v.recordVote(nowMs, message, keys); err != nil {
+			v.refusals.note(v.slots.SlotAt(nowMs), err)
+		} else if message.Statement.Kind != beacon.Here {
+			v.refusals = refusals{}
+		}
 	case *beacon.Header:
 		err = v.recordBlock(nowMs, message)
 	case *directory.Claim:
@@ -113,7 +118,7 @@ func (v *vault) recordVote(nowMs uint64, asked *vote, keys []bls.PublicKey) (err
 	}
 	// The record now covers each key that the node's core has found to be past all that it may have signed.
 	sittingOut := picked(v.keyring.Keys(), asked.Unrecorded)
-	unrecorded = slices.DeleteFunc(slices.Clone(unrecorded), func(key bls.PublicKey) bool { return !slices.Contains(sittingOut, key) })
+	unrecorded = bls.Among(unrecorded, sittingOut)
 	if err := v.keeper.Keep(record, unrecorded...); err != nil {
 		return err
 	}
@@ -125,7 +130,7 @@ func (v *vault) recordVote(nowMs uint64, asked *vote, keys []bls.PublicKey) (err
 // promise that they have not done so already.
 func (v *vault) recordWaiver(asked *vote, keys []bls.PublicKey) error {
 	record, unrecorded := v.keeper.Kept()
-	if slices.ContainsFunc(keys, func(key bls.PublicKey) bool { return slices.Contains(unrecorded, key) }) {
+	if len(bls.Among(keys, unrecorded)) > 0 {
 		return refusal{fmt.Errorf("%s is a waiver, and a key has no signing record", asked.Statement)}
 	}
 	certificate, err := v.follower.admit(asked)

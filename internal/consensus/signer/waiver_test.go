@@ -130,7 +130,7 @@ func wantAdoptionLeftToTheNodes(t *testing.T, first ledger.Version) {
 		}
 		p2ptest.Await(t, "the signer calls", func() bool { return b.fronts[0].Session() != nil })
 		for _, said := range []string{"the keys will join by themselves", ""} {
-			b.fronts[0].Session().report(beacon.Position{}, said)
+			b.fronts[0].Session().report(beacon.Position{}, said, false)
 			p2ptest.Await(t, "it says what its node does", func() bool { return <-refusals == said })
 		}
 	})

@@ -171,7 +171,7 @@ func (k *Keeper) Keep(safety core.Safety, unrecorded ...bls.PublicKey) error {
 	if err == nil {
 		err = k.file.Sync()
 	}
-	if covered := without(k.unrecorded, unrecorded); err == nil && len(covered) > 0 {
+	if covered := bls.Without(k.unrecorded, unrecorded); err == nil && len(covered) > 0 {
 		err = k.marker.cover(covered)
 	}
 	if err != nil {
@@ -179,14 +179,10 @@ func (k *Keeper) Keep(safety core.Safety, unrecorded ...bls.PublicKey) error {
 	}
 	// The files of keys that are signing here may be replaced or touched meanwhile. A failure only leaves them without a record.
 	if k.writes%renewMarksEvery == 0 {
-		_ = k.marker.cover(without(k.keys, unrecorded))
+		_ = k.marker.cover(bls.Without(k.keys, unrecorded))
 	}
 	k.newest, k.unrecorded, k.writes = next, unrecorded, k.writes+1
 	return nil
-}
-
-func without(keys, some []bls.PublicKey) []bls.PublicKey {
-	return slices.DeleteFunc(slices.Clone(keys), func(key bls.PublicKey) bool { return slices.Contains(some, key) })
 }
 
 // Casting does nothing, since [Keeper.Keep] has covered the vote.

@@ -39,7 +39,7 @@ func (g *Gate) mayHaveSigned() []bls.PublicKey {
 			return nil
 		}
 		if cleared := g.past.Cleared; cleared.Position == position {
-			keys = slices.DeleteFunc(keys, func(key bls.PublicKey) bool { return slices.Contains(cleared.Keys, key) })
+			keys = bls.Without(keys, cleared.Keys)
 		}
 	}
 	// A third of the stake, with those who have slept since its export, would make a quorum that knows nothing of a later importer.
@@ -82,12 +82,7 @@ func (g *Gate) SittingOut(kind beacon.Kind) []bls.PublicKey {
 		return g.unplaced()
 	}
 	keys := g.pastUnknown()
-	for _, key := range g.onProbation() {
-		if !slices.Contains(keys, key) {
-			keys = append(keys, key)
-		}
-	}
-	return keys
+	return append(keys, bls.Without(g.onProbation(), keys)...)
 }
 
 // A Clearance names keys with no record that only their probation kept from notarizing at a position. That vote would have
@@ -104,7 +99,7 @@ func (g *Gate) Cleared(mayNotarize bool) Clearance {
 	cleared := Clearance{Position: g.chain.Position()}
 	if len(g.past.OnProbation) > 0 && !g.hasWaivers() && mayNotarize {
 		unknown := g.pastUnknown()
-		cleared.Keys = slices.DeleteFunc(g.onProbation(), func(key bls.PublicKey) bool { return slices.Contains(unknown, key) })
+		cleared.Keys = bls.Without(g.onProbation(), unknown)
 	}
 	return cleared
 }
@@ -118,9 +113,7 @@ func (g *Gate) Cover() {
 	if g.hasWaivers() {
 		uncovered = append(uncovered, g.notPast()...)
 	}
-	g.past.Unrecorded = slices.DeleteFunc(slices.Clone(g.past.Unrecorded), func(key bls.PublicKey) bool {
-		return !slices.Contains(uncovered, key)
-	})
+	g.past.Unrecorded = bls.Among(g.past.Unrecorded, uncovered)
 }
 
 // CountUnknown is how many keys sit out for want of a record.

@@ -131,9 +131,7 @@ func (g *Gate) NoteRecorded(slot beacon.Slot) { g.listener.votedSlot = max(g.lis
 
 // EndProbation is told that no other node has answered this one's claim to some keys.
 func (g *Gate) EndProbation(keys []bls.PublicKey) {
-	g.past.OnProbation = slices.DeleteFunc(slices.Clone(g.past.OnProbation), func(key bls.PublicKey) bool {
-		return slices.Contains(keys, key)
-	})
+	g.past.OnProbation = bls.Without(g.past.OnProbation, keys)
 }
 
 // onProbation returns those keys of the set that are.

@@ -4,7 +4,6 @@ package twin
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/aggregation/directory"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
@@ -26,7 +25,7 @@ func (e *Error) Error() string {
 // ByRecord returns the error for those of a node's keys that a twin's host record names.
 func ByRecord(keys []bls.PublicKey, record *directory.Record) *Error {
 	return &Error{
-		Keys:  slices.DeleteFunc(slices.Clone(keys), func(key bls.PublicKey) bool { return !slices.Contains(record.Claim.Keys, key) }),
+		Keys:  bls.Among(keys, record.Claim.Keys),
 		Proof: fmt.Sprintf("it answered this node's host record, from %q", record.Claim.Address), Record: record,
 	}
 }
