@@ -20,6 +20,11 @@ func amongOthers(t *testing.T) *node {
 	return n
 }
 
+func (n *node) sought() []wire.Hash {
+	ids, _ := n.Pool.TakeSought()
+	return ids
+}
+
 // waysToAsk each want a status or a problem's code for one transfer.
 var waysToAsk = map[string]func(n *node, t ledger.Transfer, id wire.Hash, want string){
 	"a call":      func(n *node, t ledger.Transfer, _ wire.Hash, want string) { n.post(t, "").wantEither(want) },
@@ -76,7 +81,7 @@ func TestATransferIsCalledPendingOnceAPeerHoldsIt(t *testing.T) {
 			p2ptest.Bubble(t, func(t *testing.T) {
 				n := amongOthers(t)
 				transfer, id := n.sign(nil)
-				time.AfterFunc(time.Second, func() { n.Pool.NoteHeld(n.Pool.TakeSought()) })
+				time.AfterFunc(time.Second, func() { n.Pool.NoteHeld(n.sought()) })
 				ask(n, transfer, id, "pending")
 				if _, kept := n.poolAfterAPowerCut().Get(id); !kept {
 					t.Error("it is not on disk")
@@ -115,9 +120,9 @@ func TestAClientWhoWaitsHasPeersAskedAgain(t *testing.T) {
 		n := amongOthers(t)
 		transfer, _ := n.sign(nil)
 		time.AfterFunc(time.Second, func() {
-			n.Pool.StopSeeking(n.Pool.TakeSought())
+			n.Pool.StopSeeking(n.sought())
 			time.Sleep(time.Millisecond)
-			n.Pool.NoteHeld(n.Pool.TakeSought())
+			n.Pool.NoteHeld(n.sought())
 		})
 		n.post(transfer, "").wantStatus(http.StatusAccepted, "pending")
 	})

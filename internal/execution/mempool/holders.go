@@ -32,17 +32,23 @@ func (p *Pool) seekHolder(c *charge) {
 
 // SeekHolders is [Pool.OnlyHere] for a client who waits, so it also has peers asked again about those that are.
 func (p *Pool) SeekHolders(ids []wire.Hash) (onlyHere []bool, changed <-chan struct{}) {
-	return p.onlyHere(ids, p.seekHolder)
+	return p.onlyHere(ids, func(c *charge) {
+		if p.seekHolder(c); !p.holderAwaited {
+			p.holderAwaited = true
+			await.Nudge(p.wake)
+		}
+	})
 }
 
 // TakeSought returns the transfers for which a second holder has come to be wanted. Each that still lacks one
 // must be given to [Pool.StopSeeking] in the end. [Pool.Outbox] signals that there are some.
-func (p *Pool) TakeSought() []wire.Hash {
+// awaited says that a client has begun to wait for a holder since the last call.
+func (p *Pool) TakeSought() (sought []wire.Hash, awaited bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	sought := p.sought
-	p.sought = nil
-	return sought
+	sought, awaited = p.sought, p.holderAwaited
+	p.sought, p.holderAwaited = nil, false
+	return sought, awaited
 }
 
 // NoteHeld takes a peer's word that it holds these transfers.

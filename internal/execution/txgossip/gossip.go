@@ -47,7 +47,7 @@ type Pool interface {
 	Needless(id wire.Hash) bool
 	Wanted(id wire.Hash) (ledger.Transfer, bool)
 
-	TakeSought() []wire.Hash
+	TakeSought() (_ []wire.Hash, awaited bool)
 	OnlyHere(ids []wire.Hash) (onlyHere []bool, changed <-chan struct{})
 	NoteHeld(ids []wire.Hash)
 	StopSeeking(ids []wire.Hash)
@@ -260,11 +260,11 @@ func (r *Gossip) sender(id p2p.PeerID) *sender {
 func (r *Gossip) beat() {
 	behind, farBehind, lasts := r.behind(), r.farBehind(), r.beatLasts()
 	r.mu.Lock()
-	forwards, busy := r.router.Forwards(r.nowMs()), r.router.Busy()
+	forwards, busy, prompt := r.router.Forwards(r.nowMs()), r.router.Busy(), time.Since(r.search.promptAt) < promptFor
 	r.mu.Unlock()
 	if forwards {
 		// What comes between beats would only wait for the next, so it need not wake the process.
-		if (busy || lasts > beatEvery) && !behind {
+		if (busy || lasts > beatEvery) && !behind && !prompt {
 			r.config.Host.HoldReads(heldBeats * lasts)
 		}
 		r.Flush()
@@ -275,18 +275,22 @@ func (r *Gossip) beat() {
 	r.router.SetFarBehind(farBehind)
 	out, _ := r.router.Beat(r.nowMs())
 	r.mu.Unlock()
-	for _, e := range out {
-		r.count.sent(e.Message)
-		r.stream.Send(p2p.PeerID(e.To), e.Message.Encode())
-	}
+	r.send(out)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.notePushed()
 }
 
+func (r *Gossip) send(out []plumtree.Envelope) {
+	for _, e := range out {
+		r.count.sent(e.Message)
+		r.stream.Send(p2p.PeerID(e.To), e.Message.Encode())
+	}
+}
+
 // publish gives the router what the pool wants every peer to have.
 func (r *Gossip) publish() {
-	sought := r.config.Pool.TakeSought() // First, so that each of these which is new is among the transfers.
+	sought, awaited := r.config.Pool.TakeSought() // First, so that each of these which is new is among the transfers.
 	transfers := r.config.Pool.TakeOutbox()
 	encoded := make([][]byte, len(transfers))
 	for i := range transfers {
@@ -298,8 +302,7 @@ func (r *Gossip) publish() {
 	for _, e := range encoded {
 		r.router.Publish(nowMs, e)
 	}
-	r.search.unpushed = append(r.search.unpushed, sought...)
-	r.notePushed()
+	r.noteSought(sought, awaited)
 }
 
 func (r *Gossip) slow() bool { return r.config.Slow != nil && r.config.Slow() || r.backlogged() }

@@ -45,6 +45,23 @@ func TestAPeerOwnsToTransfersWithinABeatOrTwoOfTheirPush(t *testing.T) {
 	}
 }
 
+func TestAClientThatSendsOneTransferAfterAnotherWaitsForNoBeat(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		n, _ := surrounded(t, 3)
+		transfers, ids := backlog(100)
+		began := time.Now()
+		for i, transfer := range transfers {
+			n.submit(t, transfer)
+			for onlyHere, changed := n.pool.SeekHolders(ids[i : i+1]); onlyHere[0]; onlyHere, changed = n.pool.SeekHolders(ids[i : i+1]) {
+				<-changed
+			}
+		}
+		if each := time.Since(began) / time.Duration(len(ids)); each > beatEvery/2 { // The clock is virtual.
+			t.Errorf("each took %v", each)
+		}
+	})
+}
+
 func TestOtherPeersAreAskedIfTheLastHolderFallsSilent(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {
 		n, peers := surrounded(t, 2)

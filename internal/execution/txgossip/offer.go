@@ -22,8 +22,8 @@ const (
 	idBytes     = len(wire.Hash{})
 	idsMax      = 1024 // In one message.
 	offerEvery  = time.Second
-	// listsPerSecond from one peer allow for a question about holders at each beat (holders.go).
-	listsPerSecond = 24
+	// listsPerSecond from one peer allow for its prompt questions about holders (holders.go).
+	listsPerSecond = 64
 	// A list goes to as many peers as make idsMax ids in all, and at least to offeredPeersMin. One that lacks a transfer
 	// passes it on to all the rest.
 	offeredPeersMin = 2
@@ -136,19 +136,6 @@ func (r *Gossip) receiveOffer(from p2p.PeerID, ids []wire.Hash) {
 	if ids = r.claim(from, r.lacking(ids)); len(ids) > 0 && r.config.Host.AllowBurst(from, len(ids)*idBytes) {
 		r.wants.Send(from, encodeIDs(ids))
 	}
-}
-
-// lacking leaves out what the pool has. A question about holders closely follows the pushes that it is about, on another
-// stream, so those are given to the pool first, and have a beat to arrive. Its marker is the one id that is always left.
-func (r *Gossip) lacking(ids []wire.Hash) []wire.Hash {
-	for _, pause := range []time.Duration{0, beatEvery} {
-		if ids = slices.DeleteFunc(ids, r.config.Pool.Needless); len(ids) <= 1 {
-			return ids
-		}
-		time.Sleep(pause)
-		r.Flush()
-	}
-	return slices.DeleteFunc(ids, r.config.Pool.Needless)
 }
 
 // claim leaves out the transfers that another peer has just been asked for.

@@ -3,6 +3,7 @@
 package consensus
 
 import (
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -145,6 +146,20 @@ func (c *cluster) settledTerminal(n *node, builtOn rest.Terminal, minedByMs uint
 
 // pay has one node take a transfer of 1. It is never sent again once taken, so a crash could lose it.
 func (c *cluster) pay(n *node) wire.Hash {
+	return c.payUntil(n, func(err error) bool { return err == nil })
+}
+
+// payAlone is for a node that no peer answers. That must keep the transfer, and may not call it pending.
+func (c *cluster) payAlone(n *node) wire.Hash {
+	return c.payUntil(n, func(err error) bool {
+		if err == nil {
+			c.Fatalf("%s vouches for a transfer that no peer holds", n.home)
+		}
+		return strings.Contains(err.Error(), "keeps the transfer")
+	})
+}
+
+func (c *cluster) payUntil(n *node, taken func(error) bool) wire.Hash {
 	payments, err := client.New(client.Config{URLs: []string{n.URL}, TrustNodes: true})
 	c.must(err)
 	var transfer ledger.Transfer
@@ -154,7 +169,7 @@ func (c *cluster) pay(n *node) wire.Hash {
 	}, n)
 	c.await("the node takes the transfer", func(n *node) bool {
 		_, err := n.Submit(c.Context(), transfer, 0)
-		return err == nil
+		return taken(err)
 	}, n)
 	return transfer.ID(c.file.ChainID())
 }

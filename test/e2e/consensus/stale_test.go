@@ -133,7 +133,7 @@ func TestALateUpgraderLeavesItsShadowChainAndItsMerchantIsPaidOnTheRealOne(t *te
 
 	// While the others are dead, this transfer can get no further than a shadow block.
 	c.signal(home.EnginePart, syscall.SIGSTOP, upgraded...)
-	sent = append(sent, c.pay(late))
+	sent = append(sent, c.payAlone(late))
 	var shadow rest.TreeBlock
 	c.await("the transfer is in a shadow block", func(n *node) bool {
 		tree, _ := n.Tree(t.Context()) // An error leaves it empty.

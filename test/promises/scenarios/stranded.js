@@ -18,12 +18,11 @@ export default async function (ctx) {
   const fund = (payer) => sign({ payee: payer.address, amount: "1000000" });
   const statusAt = async (node, { id }) => (await ctx.rec.call(node, "transfer", `/v1/transfers/${id}`, { id })).body?.status;
   const need = async (what, ms, test) => (await until(ms, test)) || Promise.reject(new Error(`${what}, so the case was not played`));
-  const give = async (node, list) => {
-    for (let i = 0; i < list.length; i += 1000) {
-      const { body } = await clients.batch(node, list.slice(i, i + 1000));
-      if (!body?.results?.every(({ status, problem }) => status || /keeps the transfer/.test(problem.detail))) throw new Error(`${node.name} did not take all, so the case was not played`);
-    }
-  };
+  // The batches go together. A node that is cut off holds each for a peer's word, and takes none once its lease has ended.
+  const give = (node, list) => Promise.all(Array.from({ length: Math.ceil(list.length / 1000) }, async (_, i) => {
+    const { body } = await clients.batch(node, list.slice(1000 * i, 1000 * (i + 1)));
+    if (!body?.results?.every(({ status, problem }) => status || /keeps the transfer/.test(problem.detail))) throw new Error(`${node.name} did not take all, so the case was not played`);
+  }));
   clients.light = true;
   await net.create();
   const firm = account(net.random.hex(32));

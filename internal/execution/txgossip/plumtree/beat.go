@@ -133,6 +133,14 @@ func (r *Router) Beat(nowMs uint64) (out []Envelope, due bool) {
 	return out, due
 }
 
+// PushNow returns what a peer is owed, ahead of the beat. The beats keep their times.
+func (r *Router) PushNow(nowMs uint64, to Peer) []Envelope {
+	if l := r.links[to]; l != nil && len(l.next.Pushes) > 0 {
+		return r.send(nowMs, l, nil)
+	}
+	return nil
+}
+
 // isDue says whether something on the link should wait no longer. All else then goes with it.
 func (l *link) isDue(nowMs uint64, full bool) bool {
 	return l.isPressed() || full && (len(l.forwards)+len(l.next.Pushes) > 0 ||
