@@ -17,6 +17,7 @@ with the ids that it lacks, so the answer comes even if it lacks nothing else, a
 | A request that carries the whole transfer | One round trip exactly. But a transfer that enters a pool by that door is "known" when the push comes, and is not passed on |
 | The peer syncs it too | It would outlive a lost disk and a restart of every other node together. It doubles each log's writes, and lets peers use up the room that is kept for clients. Not built |
 
+While a client waits for the answer, the question and its pushes go at once, at most 50 times a second, and neither node leaves messages unread until a beat. Otherwise they follow the beats.
 Questions go to the peer that last answered, so a beat adds one question and one answer. Two other peers are asked after 0.4 s, and two more after 1.2 s, or later on a node that is short of processor time.
 A round of questions waits for an answer to the last. Without that, earlier releases, which read four lists a second from a peer, would have been sent ten, and their queues would have grown without end.
 
@@ -31,7 +32,7 @@ While a call waits for a holder it also watches finality, so a receipt comes no 
 
 ## What it costs
 
-- A call with no `wait` takes a beat and a round trip, where it took a sync. A program that sends one transfer after another gets about ten a second through, and should send them together.
+- A call with no `wait` takes a round trip to a peer, and up to 20 ms more, where it took a sync. A program that sends one transfer after another gets 50 a second through at most, and should send them together. If the peer is of an earlier release, that is four.
 - A transfer that every peer refuses, as when the payer has given them others that use up its money, is `syncing` where it was `pending`.
 - A node that holds a quorum and has lost its peers answers when the transfer is final, or says `syncing`.
 - A node that is far behind asks nobody, as it offers nothing.
@@ -40,6 +41,9 @@ While a call waits for a holder it also watches finality, so a receipt comes no 
 
 `included` promises nothing, so it needs no holder. Nor does a transfer with under 5 s to live, which no peer takes. A peer may lie, and may evict what it holds when its pool is full.
 
-## A wrong guess
+## Wrong guesses
 
-We first sought a holder for every transfer that a client gave, even one that was in a block already. Two tests then showed mined transfers crossing to other chains before the handoff. Now only a new transfer is asked about, or one that is about to be called `pending`.
+We first asked only at the beats, and thought that no client would mind a tenth of a second. The audit's payroll did: its 112 tills each send one transfer after another, 900 a second in all.
+They could no longer clear a fault's backlog, and the median wait was 150 s. The audit is unchanged, and questions became prompt.
+
+We also sought a holder for every transfer that a client gave, even one that was in a block already. Two tests then showed mined transfers crossing to other chains before the handoff. Now only a new transfer is asked about, or one that is about to be called `pending`.

@@ -307,7 +307,7 @@ func TestABacklogIsClearedWhenTheSlowestNodeCallsItFinal(t *testing.T) {
 
 func TestAnInterruptedRunGetsNoVerdict(t *testing.T) {
 	rec := honest()
-	rec.Hosts[0].Problems, rec.Nodes[0].Chain = []string{record.Interrupted}, nil
+	rec.Hosts[0].Problems, rec.Nodes[0].ChainError = []string{record.Interrupted}, "context canceled"
 	if report := Run(rec, true); report.Passed() || report.Verdict != "interrupted" || len(report.Promises) > 0 {
 		t.Errorf("the verdict is %q, on %d promises", report.Verdict, len(report.Promises))
 	}

@@ -232,6 +232,9 @@ func (m *Moment) transferStatus(id wire.Hash, expiresAtMs uint64) (TransferStatu
 		}
 		return TransferStatus{Block: &block, Index: place.Index, Outcome: place.Outcome}, nil
 	}
+	if expiresAtMs == 0 && !m.knowsNewest() { // With only an id, the caller would go on to deny the transfer.
+		return TransferStatus{}, m.require(readiness.FinalOnly)
+	}
 	if expiresAtMs == 0 || m.Final == nil || m.Final.Header.TimeMs <= expiresAtMs {
 		return TransferStatus{}, m.require(readiness.InTouch)
 	}
