@@ -23,9 +23,10 @@ func signed(sequence uint64, section network.Handoff, earlier ...ledger.Work) *n
 
 func TestAGenesisIsReplacedOnlyIfItHadNoPlanOrHasBeenDesertedForAWithdrawalDelay(t *testing.T) {
 	const delay = 21 * 24 * time.Hour
-	old := &network.Beacon{Rules: network.DefaultRules()}
+	old := networktest.Beacon(0, 1)
 	left, back, day := network.Handoff{Beacon: old, Deserted: true}, network.Handoff{Beacon: old}, network.Handoff{Beacon: old, Threshold: 5}
-	next := network.Handoff{Beacon: &network.Beacon{DepositBlock: ledger.Ref{Height: 1}}, Replaces: new(old.AsReplaced())}
+	next := network.Handoff{Beacon: networktest.Beacon(0, 1), Replaces: new(old.AsReplaced())}
+	next.Beacon.DepositBlock = ledger.Ref{Height: 1, Hash: [32]byte{1}}
 	type (
 		heard   struct{ *network.Revision }
 		damaged string

@@ -18,7 +18,7 @@ import (
 const headWork, dayOfWork = 1000, 500
 
 func planned(threshold ledger.Work) *network.File {
-	return networktest.Sign(&network.File{Handoff: &network.Handoff{Beacon: &network.Beacon{TimeMs: 1}, Threshold: threshold}})
+	return networktest.Sign(&network.File{Handoff: &network.Handoff{Beacon: networktest.Beacon(1, 1), Threshold: threshold}})
 }
 
 func after(file *network.File, threshold ledger.Work, changes ...func(*network.File)) *network.File {
@@ -90,7 +90,7 @@ func TestAFileThatChangesMoreThanThePlanIsLeftToTheOperatorAndSoIsEveryLaterOne(
 		whyNot string
 	}{
 		"signers":   {func(f *network.File) { f.Signers = networktest.Signers(1, 1) }, more},
-		"genesis":   {func(f *network.File) { f.Handoff.Beacon = &network.Beacon{TimeMs: 2} }, more},
+		"genesis":   {func(f *network.File) { f.Handoff.Beacon = networktest.Beacon(2, 1) }, more},
 		"old rules": {func(f *network.File) { f.Handoff = nil }, more},
 		"deserted":  {func(f *network.File) { f.Handoff.Deserted = true }, more},
 		"currency":  {func(f *network.File) { f.Currency = &network.Currency{} }, more},

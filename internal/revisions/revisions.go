@@ -37,9 +37,16 @@ import (
 )
 
 const (
-	// keptMax stops whoever has stolen enough keys from filling the disk. An installed file is kept regardless.
-	keptMax       = 256
-	installedName = "installed"
+	// These three stop whoever has stolen enough keys from filling the memory or the disk. An installed file is kept regardless.
+	keptMax = 256
+	// FileBytesMax has room for a full set of validators and over 100,000 refunds. A larger file is installed from its publisher's copy.
+	FileBytesMax = 16 << 20
+	// keptBytesMax is reached by no fewer than AnnouncedMax files, from which on [Store.RivalRule] allows for one that is crowded out.
+	keptBytesMax = AnnouncedMax * FileBytesMax
+
+	// SignaturesBytesMax is what the most signatures add to a revision's JSON.
+	SignaturesBytesMax = network.SignaturesMax * 256
+	installedName      = "installed"
 	// AnnouncedMax is how many of its newest files a node lists for its peers.
 	AnnouncedMax = 16
 )
@@ -83,7 +90,8 @@ type Store struct {
 	changed  chan struct{}
 }
 
-// Open reads a home's revisions. It passes over a kept file that is damaged, since peers will offer it again.
+// Open reads a home's revisions. It passes over a kept file that is damaged, since peers will offer it again, and one that
+// [Store.Keep] would refuse now, since earlier releases kept whatever was signed.
 func Open(dir home.Home) (*Store, error) {
 	s := &Store{dir: dir, kept: map[string]entry{}, followed: readFollowed(dir), changed: make(chan struct{})}
 	var err error
@@ -94,13 +102,20 @@ func Open(dir home.Home) (*Store, error) {
 	}
 	files, err := os.ReadDir(dir.NetworksDir())
 	for _, file := range files {
-		if name := strings.TrimSuffix(file.Name(), ".json"); IsName(name) {
-			if revision, err := Read(dir, name); err == nil {
-				s.remember(revision)
-			}
+		name := strings.TrimSuffix(file.Name(), ".json")
+		if !IsName(name) || name != s.installed.Name() && isVast(file) {
+			continue
+		}
+		if revision, err := Read(dir, name); err == nil {
+			s.remember(revision)
 		}
 	}
 	return s, err
+}
+
+func isVast(file fs.DirEntry) bool {
+	info, err := file.Info()
+	return err == nil && info.Size() > FileBytesMax+SignaturesBytesMax
 }
 
 func path(dir home.Home, name string) string { return filepath.Join(dir.NetworksDir(), name+".json") }
@@ -113,7 +128,7 @@ func Supersede(dir home.Home, old, newer *network.Revision) error {
 	files, _ := os.ReadDir(dir.NetworksDir()) // There may be no such folder.
 	for _, file := range files {
 		name := strings.TrimSuffix(file.Name(), ".json")
-		if !IsName(name) || name == old.Name() {
+		if !IsName(name) || name == old.Name() || isVast(file) {
 			continue
 		}
 		if kept, unread := Read(dir, name); unread == nil && kept.Notice().Sequence >= old.Notice().Sequence &&
@@ -250,14 +265,35 @@ func (s *Store) Keep(revision *network.Revision) error {
 	if err := revision.CheckSigned(s.installed); err != nil {
 		return err
 	}
-	if len(s.standing()) >= keptMax {
-		return fmt.Errorf("%s holds %d files, which is the most", s.dir.NetworksDir(), keptMax)
+	if err := s.checkRoom(revision.Notice()); err != nil {
+		return err
 	}
 	if err := home.WriteFile(path(s.dir, revision.Name()), revision.Encode(), 0o644); err != nil {
 		return err
 	}
 	s.remember(revision)
 	s.signal()
+	return nil
+}
+
+// CheckRoom tells from a notice whether [Store.Keep] has room for its file, so that no other is fetched.
+func (s *Store) CheckRoom(notice *network.Notice) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.checkRoom(notice)
+}
+
+func (s *Store) checkRoom(notice *network.Notice) error {
+	if notice.Bytes > FileBytesMax {
+		return fmt.Errorf("it has %d bytes, and a node keeps at most %d unless it installs the file", notice.Bytes, FileBytesMax)
+	}
+	entries, bytes := s.standing(), notice.Bytes
+	for _, e := range entries {
+		bytes += min(e.Bytes, FileBytesMax)
+	}
+	if len(entries) >= keptMax || bytes > keptBytesMax {
+		return fmt.Errorf("%s is full, with %d files", s.dir.NetworksDir(), len(entries))
+	}
 	return nil
 }
 

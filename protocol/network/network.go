@@ -138,11 +138,22 @@ func (f *File) Encode() ([]byte, error) {
 
 // Check reports the first setting that no network could run with. It verifies no signature: see [Revision].
 func (f *File) Check() error {
-	if err := f.checkSigning(); err != nil {
-		return fmt.Errorf("network file: %w", err)
+	if err := f.checkRevision(); err != nil {
+		return err
 	}
 	if err := f.Genesis.check(); err != nil {
 		return fmt.Errorf("network file: genesis: %w", err)
+	}
+	if f.Handoff != nil && f.Handoff.Threshold != 0 && f.Handoff.Threshold <= f.Genesis.Difficulty {
+		return fmt.Errorf("network file: handoff.threshold %d must be above the genesis block's work, %d", f.Handoff.Threshold, f.Genesis.Difficulty)
+	}
+	return nil
+}
+
+// checkRevision is all of [File.Check] that needs no genesis. A handoff section can be hashed only once it has passed.
+func (f *File) checkRevision() error {
+	if err := f.checkSigning(); err != nil {
+		return fmt.Errorf("network file: %w", err)
 	}
 	if err := f.Currency.check(); err != nil {
 		return fmt.Errorf("network file: currency: %w", err)
@@ -160,9 +171,6 @@ func (f *File) Check() error {
 	}
 	if h := f.Handoff; h != nil && h.Replaces != nil && (h.Beacon == nil || h.Beacon.FirstVersion == 0) {
 		return errors.New("network file: handoff.replaces needs a beacon genesis that names a version")
-	}
-	if f.Handoff != nil && f.Handoff.Threshold != 0 && f.Handoff.Threshold <= f.Genesis.Difficulty {
-		return fmt.Errorf("network file: handoff.threshold %d must be above the genesis block's work, %d", f.Handoff.Threshold, f.Genesis.Difficulty)
 	}
 	return nil
 }

@@ -55,7 +55,7 @@ func encodeRevision(chainID wire.Hash, file File) []byte {
 // Encode is the inverse of [ParseRevision].
 func (r *Revision) Encode() []byte { return encodeRevision(r.chainID, r.file) }
 
-// ParseRevision reads a revision, which may be hostile. It verifies no signature.
+// ParseRevision reads and checks a revision, which may be hostile even if it is signed. It verifies no signature.
 func ParseRevision(data []byte) (*Revision, error) {
 	if err := checkEntries(data); err != nil {
 		return nil, err
@@ -64,7 +64,7 @@ func ParseRevision(data []byte) (*Revision, error) {
 	if err := decodeStrictly(data, &parsed); err != nil {
 		return nil, err
 	}
-	if err := parsed.File.checkSigning(); err != nil {
+	if err := parsed.File.checkRevision(); err != nil {
 		return nil, err
 	}
 	return newRevision(parsed.ChainID, parsed.File), nil

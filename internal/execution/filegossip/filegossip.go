@@ -3,7 +3,8 @@
 //
 // An engine sends its peers the notices of its newest files. A notice is small and carries the signatures, so the
 // receiver checks it before it fetches anything, and then fetches no more bytes than were signed for. A stranger
-// without a real notice can therefore cost one check of signatures for each message, and nothing else.
+// without a real notice can therefore cost one check of signatures for each message, and nothing else. The signers' keys
+// may be stolen, so a real notice is bounded too, and its file is checked before it is hashed or kept.
 package filegossip
 
 import (
@@ -16,6 +17,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/internal/revisions"
@@ -27,12 +30,12 @@ const (
 	noticesMax           = revisions.AnnouncedMax
 	announcementBytesMax = 64 << 10
 	partBytesMax         = 256 << 10
-	// signaturesBytesMax is what the most signatures add to a revision's JSON.
-	signaturesBytesMax = network.SignaturesMax * 256
+	// fetchingBytesMax bounds the files that are in memory at once, however many peers offer them.
+	fetchingBytesMax = 2 * revisions.FileBytesMax
 	// repeatEvery makes up for a lost message or a failed fetch, and reaches a node that has since taken new keys.
 	repeatEvery = 30 * time.Second
-	// giveWayFor is the least that an offer waits while another is being fetched. It then goes ahead regardless,
-	// so a peer that stalls delays the file by no more than thrice this.
+	// giveWayFor is the least that an offer waits while another is being fetched. It then goes ahead if there is
+	// room in memory, so a peer that stalls delays the file by no more than thrice this.
 	giveWayFor = time.Second
 )
 
@@ -55,12 +58,15 @@ type Gossip struct {
 	parts         *p2p.Service
 	own           atomic.Pointer[[]byte] // Our announcement.
 	fetching      atomic.Int32
-	stopped       chan struct{}
+	memory        *semaphore.Weighted // In bytes.
+	life          context.Context     // Ends when Run returns.
+	stop          context.CancelFunc
 }
 
 // New registers the protocols with a host that is not yet running. The store must have an installed revision.
 func New(host *p2p.Host, store *revisions.Store, log *slog.Logger) *Gossip {
-	g := &Gossip{host: host, store: store, log: log, stopped: make(chan struct{})}
+	g := &Gossip{host: host, store: store, log: log, memory: semaphore.NewWeighted(fetchingBytesMax)}
+	g.life, g.stop = context.WithCancel(context.Background())
 	g.announcements = host.Stream(p2p.StreamConfig{
 		Name: "network-notices/1", MessageBytesMax: announcementBytesMax, QueueBytesMax: announcementBytesMax,
 		PerSecond: 1, Burst: 8, Handle: g.receive,
@@ -80,7 +86,7 @@ func New(host *p2p.Host, store *revisions.Store, log *slog.Logger) *Gossip {
 
 // Run announces each change to the store, until ctx ends.
 func (g *Gossip) Run(ctx context.Context) {
-	defer close(g.stopped)
+	defer g.stop()
 	for {
 		changed := g.store.Changed()
 		message := g.compose()
@@ -120,15 +126,14 @@ func (g *Gossip) receive(from p2p.PeerID, message []byte) error {
 		if g.store.Has(notice.Name()) || !claimsEnough(installed.Signers(), &notice) {
 			continue
 		}
-		err := installed.Signers().Verify(installed.ChainID(), &notice)
-		if err == nil {
-			if err = g.obtain(from, &notice); err != nil {
-				g.store.NoteUnread(&notice)
-			}
-		}
-		if err != nil {
-			g.log.Debug("did not get a network file", "peer", from, "file", notice.Name(), "why", err)
+		if err := installed.Signers().Verify(installed.ChainID(), &notice); err != nil {
+			g.log.Debug("a network file's notice is false", "peer", from, "file", notice.Name(), "why", err)
 			break
+		}
+		// A file that is refused must not hide the later ones, among which may be the true signers' answer to it.
+		if err := g.obtain(from, &notice); err != nil {
+			g.store.NoteUnread(&notice)
+			g.log.Debug("did not get a network file", "peer", from, "file", notice.Name(), "why", err)
 		}
 	}
 	return nil
@@ -146,14 +151,17 @@ func claimsEnough(signers network.Signers, notice *network.Notice) bool {
 
 // obtain fetches and keeps the revision of a verified notice. All of a node's peers offer it at about the same time.
 func (g *Gossip) obtain(from p2p.PeerID, notice *network.Notice) error {
-	defer g.fetching.Add(-1)
-	if g.fetching.Add(1) > 1 {
-		select {
-		case <-g.stopped:
-			return nil
-		case <-time.After(giveWayFor + rand.N(2*giveWayFor)): //nolint:gosec // It only spreads the waits.
-		}
+	if err := g.store.CheckRoom(notice); err != nil {
+		return err
 	}
+	defer g.fetching.Add(-1)
+	if g.fetching.Add(1) > 1 && !await.Sleep(g.life, giveWayFor+rand.N(2*giveWayFor)) { //nolint:gosec // It only spreads the waits.
+		return nil
+	}
+	if g.memory.Acquire(g.life, int64(notice.Bytes)) != nil {
+		return nil //nolint:nilerr // The engine is stopping.
+	}
+	defer g.memory.Release(int64(notice.Bytes))
 	if g.store.Has(notice.Name()) {
 		return nil
 	}
@@ -172,7 +180,7 @@ func (g *Gossip) obtain(from p2p.PeerID, notice *network.Notice) error {
 }
 
 func (g *Gossip) fetch(from p2p.PeerID, notice *network.Notice) (data []byte, _ error) {
-	for uint64(len(data)) <= notice.Bytes+signaturesBytesMax {
+	for uint64(len(data)) <= notice.Bytes+revisions.SignaturesBytesMax {
 		request := partRequest{Sequence: notice.Sequence, Content: notice.Content, Offset: uint32(len(data))}
 		// A request has its own time limit, and ends when the host closes.
 		part, err := g.parts.Request(context.Background(), from, wire.MustMarshal(&request))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -36,7 +37,7 @@ func TestAFileOfSeveralPartsReachesPeersAndThoseWhoJoinLater(t *testing.T) {
 		second := startEngine(t, first.host)
 		p2ptest.Await(t, "they are peers", func() bool { return len(first.host.Peers()) == 1 })
 		file := firstFile()
-		file.Handoff = &network.Handoff{Beacon: &network.Beacon{Validators: make([]network.Validator, 3000)}}
+		file.Handoff = &network.Handoff{Beacon: networktest.Beacon(0, 3000)}
 		revision := networktest.Sign(file).Revision()
 		if err := first.store.Keep(revision); err != nil || revision.Notice().Bytes < 2*partBytesMax {
 			t.Fatal(err, revision.Notice().Bytes)
@@ -92,6 +93,57 @@ func TestAStrangerIsAskedForNothingWithoutARealNoticeAndForNoMoreThanWasSigned(t
 		}
 		if offer(*genuine.Notice(), genuine.Encode()); !strings.Contains(victim.store.Report("h").Advice, "network install") {
 			t.Errorf("lies about the file kept it out: %+v", victim.store.Report("h"))
+		}
+	})
+}
+
+// startThief returns a peer that offers files as the first releases do, which keep whatever is signed.
+func startThief(t *testing.T, victim *Gossip, files ...*network.Revision) (offer func(), asked *atomic.Int32) {
+	thief, heard := p2ptest.New(t, p2ptest.Config(victim.host)), announcement{}
+	asked, encoded := new(atomic.Int32), map[wire.Hash][]byte{}
+	for _, file := range files {
+		heard.Notices, encoded[file.Notice().Content] = append(heard.Notices, *file.Notice()), file.Encode()
+	}
+	thief.Serve(p2p.ServiceConfig{
+		Name: "network-files/1", RequestBytesMax: 100, ResponseBytesMax: partBytesMax, Burst: 100,
+		Handle: func(_ context.Context, _ p2p.PeerID, message []byte) ([]byte, error) {
+			var request partRequest
+			err := wire.Unmarshal(message, &request)
+			asked.Add(1)
+			rest := encoded[request.Content][request.Offset:]
+			return rest[:min(len(rest), partBytesMax)], err
+		},
+	})
+	p2ptest.Start(t, thief.Run)
+	p2ptest.Await(t, "they are peers", func() bool { return slices.Contains(victim.host.Peers(), thief.ID()) })
+	return func() {
+		if err := victim.receive(thief.ID(), wire.MustMarshal(&heard)); err != nil {
+			t.Error(err)
+		}
+	}, asked
+}
+
+func TestASignedFileThatNoNodeCouldRunIsNotKeptAndHidesNoLaterOne(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		victim, file := startEngine(t), firstFile()
+		file.Handoff = &network.Handoff{Beacon: networktest.Beacon(0, 65537)}
+		bad := networktest.Sign(file).Revision()
+		file.Handoff = nil
+		later := networktest.Sign(file).Revision()
+		offer, _ := startThief(t, victim, bad, later)
+		if offer(); victim.store.Has(bad.Name()) || !victim.store.Has(later.Name()) {
+			t.Errorf("it keeps %+v", victim.store.Notices(noticesMax))
+		}
+	})
+}
+
+func TestAVastFileIsReportedButNotFetched(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		victim, file := startEngine(t), firstFile()
+		file.Currency = &network.Currency{Unit: strings.Repeat("A", 17<<20)}
+		offer, asked := startThief(t, victim, networktest.Sign(file).Revision())
+		if offer(); asked.Load() != 0 || !strings.Contains(victim.store.Report("h").Advice, "not been able to fetch") {
+			t.Errorf("it drew %d requests, and the report %+v", asked.Load(), victim.store.Report("h"))
 		}
 	})
 }

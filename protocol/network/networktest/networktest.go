@@ -4,6 +4,7 @@ package networktest
 import (
 	"crypto/ed25519"
 
+	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 )
@@ -36,4 +37,14 @@ func SignedBy(file *network.File, keys ...byte) *network.File {
 		file.Sign(Key(n))
 	}
 	return file
+}
+
+// Beacon returns a beacon genesis that a file may hold, though its validators cannot sign.
+func Beacon(timeMs uint64, validators int) *network.Beacon {
+	genesis := &network.Beacon{TimeMs: timeMs, Rules: network.DefaultRules()}
+	for i := range validators {
+		key := bls.PublicKey{byte(i), byte(i >> 8), byte(i >> 16)}
+		genesis.Validators = append(genesis.Validators, network.Validator{Key: key, Stake: genesis.MinStake})
+	}
+	return genesis
 }
