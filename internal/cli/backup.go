@@ -19,6 +19,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/state"
 	"github.com/larchmont-pay/larchmont/internal/operator"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
 )
 
 // standardStream names standard input or output in place of a file.
@@ -59,7 +60,18 @@ func checkStartable(dir home.Home) error {
 	settings.Signer = home.DefaultSettings().Signer
 	err = cmp.Or(backup.CheckSettings(dir), err, checkSettings(settings))
 	if checkpoint := dir.CheckpointFile(settings); err == nil && checkpoint != "" {
-		_, err = catchup.ReadTrusted(checkpoint, nil)
+		err = checkCheckpoint(dir, checkpoint)
+	}
+	return err
+}
+
+func checkCheckpoint(dir home.Home, path string) error {
+	file, err := home.ReadNetwork(dir.NetworkFile())
+	if err == nil {
+		_, err = catchup.ReadTrusted(path, beacon.IDOf(file), file.Handoff, nil)
+	}
+	if errors.Is(err, catchup.ErrSetAside) {
+		return nil
 	}
 	return err
 }

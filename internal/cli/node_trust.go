@@ -9,6 +9,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 func nodeTrustCommand() *cobra.Command {
@@ -27,7 +28,11 @@ func nodeTrustCommand() *cobra.Command {
 		if dir.IsSigners() {
 			return errors.New("this is a signer's home, where trust has no effect; run this in its nodes' homes")
 		}
-		trust := home.Trust{Era: beacon.Era(*era), TimeMs: clock.Clock(nil).NowMs()}
+		file, err := home.ReadNetwork(dir.NetworkFile())
+		if err != nil {
+			return err
+		}
+		trust := home.Trust{BeaconID: wire.Hash(beacon.IDOf(file)), Era: beacon.Era(*era), TimeMs: clock.Clock(nil).NowMs()}
 		if err := dir.WriteTrust(trust); err != nil {
 			return err
 		}

@@ -84,8 +84,23 @@ func (n *node) roll(view *driver.View, votes *aggregation.Status) *rollcall.Roll
 	roll := rollcall.Take(n.Clock.NowMs(), uint64(heard.Committee.Era), answers)
 	lately := last.heardLately(roll, heard, answers)
 	roll.Heard = rest.Heard{Genesis: last.genesis, Validators: wire.Bytes(lately)}
+	roll.Own = wire.Bytes(last.pick(n.signer.Keys()))
 	n.collector.RenewRecordBefore(last.renewsBeforeMs(roll, lately, n.signer.Keys()))
 	return roll
+}
+
+// pick returns the founders who have these keys.
+func (l *lastRoll) pick(keys []bls.PublicKey) beacon.Bitmap {
+	held, picked := make(map[bls.PublicKey]bool, len(keys)), beacon.NewBitmap(len(l.founders))
+	for _, key := range keys {
+		held[key] = true
+	}
+	for i, v := range l.founders {
+		if held[v.Key] {
+			picked.Add(i)
+		}
+	}
+	return picked
 }
 
 // heardLately picks the founders that have voted or signed a host record in the last day. On a node that has just started,

@@ -100,11 +100,12 @@ func (n *node) followEngine(ctx context.Context) error {
 		if err := file.Check(); err != nil {
 			return err
 		}
-		if ours := n.file.Beacon().Hash(); next.Handoff.Replaced().Beacon == ours {
+		if next.Handoff.BeaconHash() != n.file.Beacon().Hash() {
+			if !next.Handoff.SetsOthersAside() {
+				return errOtherBeacon
+			}
 			n.file, n.firstOverruling = file, next.Overruling
 			return errReplaced
-		} else if next.Handoff.BeaconHash() != ours {
-			return errOtherBeacon
 		}
 		n.file, known = file, next
 		n.collector.SetSignal(next.Digest) // First, so that no report pairs the new settings with the old count.

@@ -126,7 +126,7 @@ func (p *signerProcess) serveChain(ctx context.Context, file *network.File) erro
 	if config.FirstSet, err = beacon.NewCommittee(beacon.GenesisSet(genesis)); err != nil {
 		return err
 	}
-	if config.Trusted, err = p.readCheckpoint(nil); err != nil {
+	if config.Trusted, err = p.readCheckpoint(config.BeaconID, file.Handoff, nil); err != nil {
 		return err
 	}
 	secrets, marks := p.keyring.beginRun()

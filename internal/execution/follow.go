@@ -74,23 +74,21 @@ func (n *node) follow(name string, standing revisions.Standing) error {
 		err = n.revisions.CheckInstall(next)
 	}
 	if err == nil {
-		err = n.swapNetwork(installed, next)
+		err = n.swapNetwork(installed, next, func() error { return n.revisions.NoteFollowing(name, standing) })
 	}
 	if err != nil {
 		return err
 	}
 	n.Logger.Info("following a signed plan", "file", name, "rule", handoff.RuleOf(next.Handoff()).String())
-	if err = n.revisions.NoteFollowing(name, standing); err == nil {
-		err = n.install(next)
-	}
-	if err != nil && !errors.Is(err, chain.ErrClosed) {
-		return errors.Join(err, n.swapNetwork(next, installed))
+	if err = n.install(next); err != nil && !errors.Is(err, chain.ErrClosed) {
+		return errors.Join(err, n.swapNetwork(next, installed, func() error { return nil }))
 	}
 	return err
 }
 
 // swapNetwork leaves alone any other file than the expected one, since an operator has put that there.
-func (n *node) swapNetwork(expected, next *network.Revision) error {
+// It calls before only if it is about to write, and while no operator can.
+func (n *node) swapNetwork(expected, next *network.Revision, before func() error) error {
 	release, err := n.Home.Lock(home.Installer)
 	if err != nil {
 		return err
@@ -104,7 +102,10 @@ func (n *node) swapNetwork(expected, next *network.Revision) error {
 	case next.Name():
 		return nil
 	case expected.Name():
-		if file, err = next.File(file.Genesis); err != nil {
+		if file, err = next.File(file.Genesis); err == nil {
+			err = before()
+		}
+		if err != nil {
 			return err
 		}
 		return home.WriteNetwork(n.Home.NetworkFile(), file)

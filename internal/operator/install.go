@@ -73,7 +73,7 @@ func install(ctx context.Context, dir home.Home, file *network.File, mayUndo boo
 		return false, twin
 	}
 	patience := patienceFor(ctx, dir, kept.Installed(), file)
-	if err := home.WriteNetwork(dir.NetworkFile(), file); err != nil {
+	if err := putInPlace(dir, file, revision); err != nil {
 		return false, err
 	}
 	var refusal *rest.Refusal
@@ -95,6 +95,14 @@ func install(ctx context.Context, dir home.Home, file *network.File, mayUndo boo
 			"repeat this command, or see `larchmont handoff status`", err)
 	}
 	return true, nil
+}
+
+// putInPlace makes a file the home's, by its operator's wish.
+func putInPlace(dir home.Home, file *network.File, revision *network.Revision) error {
+	if err := home.WriteNetwork(dir.NetworkFile(), file); err != nil {
+		return err
+	}
+	return revisions.NoteByHand(dir, revision.Name())
 }
 
 // putBack replaces a refused file with the one that the engine runs. What the home held before may be a refused one too,
@@ -153,6 +161,12 @@ func verdict(before, now *rest.Handoff, name string) (*rest.Refusal, error) {
 func leaveForNextStart(dir home.Home, kept *revisions.Store, file *network.File) error {
 	revision := file.Revision()
 	installed, waiting := kept.Installed(), waitingIn(dir, kept)
+	if installed != nil && waiting != nil && file.Handoff.ReplacesThatOf(waiting.Handoff()) {
+		// The engine will never run the waiting file, and needs it to check that this one follows from its own.
+		if err := kept.Keep(waiting); err != nil {
+			return err
+		}
+	}
 	err := kept.CheckInstall(revision)
 	if errors.Is(err, network.ErrUnsigned) && waiting != nil && revision.CheckReplaces(waiting) == nil {
 		return fmt.Errorf("file %s, which changes the signers, is still waiting; start the node so that it takes that one, "+
@@ -171,7 +185,7 @@ func leaveForNextStart(dir home.Home, kept *revisions.Store, file *network.File)
 			return err
 		}
 	}
-	return home.WriteNetwork(dir.NetworkFile(), file)
+	return putInPlace(dir, file, revision)
 }
 
 // FileForInit returns the file that `node init` is to write, in a folder that may be a home which has lost its node.toml.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/network"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 // Validators can hand off only under a signed plan, so a beacon genesis that never had one can be replaced at once.
@@ -24,6 +25,8 @@ type desertion struct {
 	Since    time.Time      `json:"since"`
 	Sequence uint64         `json:"sequence"` // Of the first of them.
 	Plans    []network.Plan `json:"plans"`    // Those that were known then.
+	// Genesis is the one that they deserted. Earlier releases left it out.
+	Genesis wire.Hash `json:"genesis,omitzero"`
 }
 
 func isDeserted(revision *network.Revision) bool {
@@ -34,13 +37,18 @@ func isDeserted(revision *network.Revision) bool {
 func (s *Store) CheckReplaceable() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if len(s.plans()) == 0 {
+	return s.checkReplaceable(s.installed)
+}
+
+// checkReplaceable is that for any deserted revision. Only an engine that runs its genesis times the wait. The caller holds mu.
+func (s *Store) checkReplaceable(deserted *network.Revision) error {
+	if len(s.plansUnder(deserted)) == 0 {
 		return nil
 	}
 	const why = "a plan was signed for the old beacon genesis, so its validators may have handed off unseen"
 	since, stands := s.desertedSince()
-	if !stands {
-		return errors.New(why + "; install the newest file that says that they have left, and wait for a withdrawal delay")
+	if !stands || deserted.Handoff().BeaconHash() != s.installed.Handoff().BeaconHash() {
+		return errors.New(why + "; start the node on the newest file that says that they have left, and wait for a withdrawal delay")
 	}
 	rules := s.installed.Handoff().Beacon.Rules
 	delay := float64(rules.WithdrawalDelaySlots) * float64(rules.SlotMs) * float64(time.Millisecond)
@@ -59,9 +67,12 @@ func (s *Store) desertedSince() (since time.Time, stands bool) {
 	if err != nil || json.Unmarshal(data, &record) != nil || record.Since.IsZero() {
 		return since, false
 	}
+	if !record.Genesis.IsZero() && record.Genesis != s.installed.Handoff().BeaconHash() {
+		return since, false
+	}
 	revived := func(e entry) bool { return e.Sequence >= record.Sequence && !e.deserted }
 	isNew := func(plan network.Plan) bool { return !slices.Contains(record.Plans, plan) }
-	return record.Since, !slices.ContainsFunc(s.forThisGenesis(), revived) && !slices.ContainsFunc(s.plans(), isNew)
+	return record.Since, !slices.ContainsFunc(s.forGenesisOf(s.installed), revived) && !slices.ContainsFunc(s.plansUnder(s.installed), isNew)
 }
 
 // noteDesertion follows each installation. The caller holds mu.
@@ -72,14 +83,16 @@ func (s *Store) noteDesertion() error {
 	if _, stands := s.desertedSince(); stands {
 		return nil
 	}
-	data, err := json.Marshal(desertion{Since: time.Now(), Sequence: s.installed.Notice().Sequence, Plans: s.plans()})
+	data, err := json.Marshal(desertion{
+		Since: time.Now(), Sequence: s.installed.Notice().Sequence, Plans: s.plansUnder(s.installed), Genesis: s.installed.Handoff().BeaconHash(),
+	})
 	if err != nil {
 		return err
 	}
 	return home.WriteFile(path(s.dir, desertionName), data, 0o644)
 }
 
-// forThisGenesis is [Store.standing] without the revisions on the other side of a replacement from the installed one.
-func (s *Store) forThisGenesis() []entry {
-	return slices.DeleteFunc(s.standing(), func(e entry) bool { return e.replaces != s.installed.Handoff().Replaced() })
+// forGenesisOf is [Store.standing] without the revisions on the other side of a replacement from one.
+func (s *Store) forGenesisOf(revision *network.Revision) []entry {
+	return slices.DeleteFunc(s.standing(), func(e entry) bool { return e.replaces != revision.Handoff().Replaced() })
 }

@@ -31,13 +31,16 @@ func readFollowed(dir home.Home) (record followed) {
 	return record
 }
 
-// byItself reports whether the node, and not its operator, installed the file that it runs. The caller holds mu.
-func (s *Store) byItself() bool { return slices.Contains(s.followed.Names, s.installed.Name()) }
+// byItself reports whether the node, and not its operator, installed the file that it runs.
+// The operator's command changes the record, so it is read each time. The caller holds mu.
+func (s *Store) byItself() bool {
+	return slices.Contains(readFollowed(s.dir).Names, s.installed.Name())
+}
 
 // restedWith returns how long the miners will have rested if a file is followed now. The caller holds mu.
 func (s *Store) restedWith(node Standing) (rested time.Duration) {
 	if s.byItself() {
-		rested = s.followed.Rested
+		rested = readFollowed(s.dir).Rested
 	}
 	if node.AtTerminal {
 		rested += min(max(node.SinceTerminal, restMin), lateByMax+restMin)
@@ -53,12 +56,21 @@ func (s *Store) NoteFollowing(name string, node Standing) error {
 	if s.byItself() {
 		record.Names = append(record.Names, s.installed.Name())
 	}
-	data, err := json.Marshal(record)
-	if err == nil {
-		err = home.WriteFile(path(s.dir, followedName), data, 0o644)
+	return record.write(s.dir)
+}
+
+// NoteByHand records that the operator has installed a file, which the node may have followed already.
+func NoteByHand(dir home.Home, name string) error {
+	if !slices.Contains(readFollowed(dir).Names, name) {
+		return nil
 	}
-	if err == nil {
-		s.followed = record
+	return followed{}.write(dir) // If it were deleted, a restore would bring back the backup's.
+}
+
+func (f followed) write(dir home.Home) error {
+	data, err := json.Marshal(f)
+	if err != nil {
+		return err
 	}
-	return err
+	return home.WriteFile(path(dir, followedName), data, 0o644)
 }

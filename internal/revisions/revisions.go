@@ -10,7 +10,7 @@
 //	networks/7-3fa1….json      each signed file, under its name
 //	networks/….json.disowned   a file from signers who had been replaced, which nothing reads
 //
-// Only the engine writes here. The operator's commands read.
+// The engine writes here. Of the operator's commands only `network install` does, under the home's lock for installers.
 package revisions
 
 import (
@@ -28,7 +28,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/rollcall"
 	"github.com/larchmont-pay/larchmont/protocol/network"
@@ -68,6 +67,7 @@ type entry struct {
 	digest       wire.Hash
 	butThreshold wire.Hash
 	signers      network.Signers
+	genesis      wire.Hash
 	replaces     network.Replaced
 	deserted     bool
 	plan         network.Plan
@@ -85,15 +85,14 @@ type Store struct {
 	installed *network.Revision
 	kept      map[string]entry // By name.
 	// unread is the newest revision that is known to be signed, but that no peer has supplied in a readable form.
-	unread   *network.Notice
-	followed followed
-	changed  chan struct{}
+	unread  *network.Notice
+	changed chan struct{}
 }
 
 // Open reads a home's revisions. It passes over a kept file that is damaged, since peers will offer it again, and one that
 // [Store.Keep] would refuse now, since earlier releases kept whatever was signed.
 func Open(dir home.Home) (*Store, error) {
-	s := &Store{dir: dir, kept: map[string]entry{}, followed: readFollowed(dir), changed: make(chan struct{})}
+	s := &Store{dir: dir, kept: map[string]entry{}, changed: make(chan struct{})}
 	var err error
 	if s.installed, err = ReadInstalled(dir); errors.Is(err, fs.ErrNotExist) {
 		return s, nil
@@ -201,17 +200,10 @@ func (s *Store) CheckInstall(revision *network.Revision) error {
 	if installed == nil {
 		return revision.CheckFirst()
 	}
-	old, next := installed.Handoff(), revision.Handoff()
-	err := cmp.Or(revision.CheckReplaces(installed), handoff.CheckChange(old, next))
-	if err != nil || next.Replaced() == old.Replaced() || old.BeaconHash().IsZero() {
+	if err := revision.CheckReplaces(installed); err != nil {
 		return err
 	}
-	if !next.Redraws(old) {
-		return s.CheckReplaceable()
-	} else if len(s.Plans()) > 0 {
-		return network.ErrPlanned
-	}
-	return nil
+	return s.checkSucceeds(installed, revision)
 }
 
 // SetInstalled records that the engine runs a revision, which has passed [Store.CheckInstall].
@@ -315,7 +307,7 @@ func (s *Store) verify(notice *network.Notice) error {
 func (s *Store) remember(revision *network.Revision) {
 	s.kept[revision.Name()] = entry{
 		Notice: *revision.Notice(), current: s.verify(revision.Notice()) == nil,
-		signers: revision.Signers(), replaces: revision.Handoff().Replaced(), deserted: isDeserted(revision),
+		signers: revision.Signers(), genesis: revision.Handoff().BeaconHash(), replaces: revision.Handoff().Replaced(), deserted: isDeserted(revision),
 		digest: revision.Handoff().Digest(), butThreshold: revision.HashButThreshold(),
 		plan: revision.Handoff().Plan(), earlierPlans: revision.EarlierPlans(),
 	}
@@ -377,12 +369,13 @@ func (s *Store) SignersBefore(sequence uint64) (signers []network.Signers) {
 func (s *Store) Plans() []network.Plan {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.plans()
+	return s.plansUnder(s.installed)
 }
 
-func (s *Store) plans() (plans []network.Plan) {
+// plansUnder is [Store.Plans] for the beacon genesis of any revision. The caller holds mu.
+func (s *Store) plansUnder(revision *network.Revision) (plans []network.Plan) {
 	seen := map[network.Plan]bool{{}: true}
-	for _, e := range s.forThisGenesis() {
+	for _, e := range s.forGenesisOf(revision) {
 		listed := []network.Plan{e.plan}
 		if e.Sequence >= s.installed.Notice().Sequence { // An older file's list is in a later one's, unless it was false.
 			listed = slices.Concat(e.earlierPlans, listed)

@@ -50,7 +50,7 @@ func (w *Witness) CheckRedraw(roll *Roll, old, next *network.Handoff) error {
 	case roll != nil && roll.Heard.Genesis == old.BeaconHash():
 		w.note(roll, old.Beacon)
 	case w.heardMs != nil, roll != nil && !roll.Heard.Genesis.IsZero():
-		// That process can empty its store only for the genesis that comes next, so it must not miss one.
+		// Those who joined with that genesis have had no chance to be heard.
 		return errors.New("the consensus process has not yet called the roll of the beacon genesis that this file draws again; " +
 			"see that it runs, and install the file in a minute")
 	}
@@ -58,10 +58,11 @@ func (w *Witness) CheckRedraw(roll *Roll, old, next *network.Handoff) error {
 	for _, v := range next.Beacon.Validators {
 		seated[v] = true
 	}
+	excused := returners(roll, old.Beacon, next.Beacon)
 	var all, leftOut ledger.Amount
 	var example bls.PublicKey
 	for v := range w.heardMs {
-		if all += v.Stake; !seated[v] {
+		if all += v.Stake; !seated[v] && !excused[v.Key] {
 			leftOut, example = leftOut+v.Stake, v.Key
 		}
 	}
@@ -70,9 +71,19 @@ func (w *Witness) CheckRedraw(roll *Roll, old, next *network.Handoff) error {
 	}
 	if leftOut > all/returnersDivisor {
 		return fmt.Errorf("the new beacon genesis leaves out %.1f%% of the stake that this node has heard in the last day, such as %s; "+
-			"tell the file's signers, and see `larchmont handoff roll-call`", 100*float64(leftOut)/float64(all), example)
+			"see `larchmont handoff roll-call`, and tell the file's signers; but if that stake came back only after the network "+
+			"had gone on without it, stop the node, install the file and start again", 100*float64(leftOut)/float64(all), example)
 	}
 	return nil
+}
+
+// returners are the node's own validators, if it hears no votes on the old chain and the new one has begun. It may have come back
+// to a chain that the others have left, and to hear itself shows nothing. If it was there all along, the others judge that.
+func returners(roll *Roll, old, next *network.Beacon) map[bls.PublicKey]bool {
+	if roll == nil || roll.VotesHeard || roll.TakenAtMs < next.TimeMs {
+		return nil
+	}
+	return Heard(rest.Heard{Genesis: roll.Heard.Genesis, Validators: roll.Own}, old)
 }
 
 // keptUnheard is the stake that a file keeps, though it has not been heard. In a stall that counts towards the whole, since

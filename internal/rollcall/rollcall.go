@@ -30,6 +30,8 @@ type Roll struct {
 	VotesHeard bool             `json:"votes_heard"`
 	Groups     []rest.RollGroup `json:"groups"`
 	Heard      rest.Heard       `json:"heard,omitzero"`
+	// Own picks the founders whose keys this node signs with, as Heard does those that it hears.
+	Own wire.Bytes `json:"own,omitempty"`
 }
 
 // Take groups the answers of an era's set.

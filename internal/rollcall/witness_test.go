@@ -2,6 +2,7 @@ package rollcall
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
@@ -93,6 +94,31 @@ func TestAKeyThatIsSeatedWithAnotherDepositCountsAsLeftOut(t *testing.T) {
 		}
 		if err := new(Witness).CheckRedraw(rollOf(first, 100, 1), first, next); (err == nil) != taken {
 			t.Errorf("with stakes of %d: %v", stake, err)
+		}
+	}
+}
+
+// The last quarter of the founders were away when the rest drew the genesis again.
+func TestANodeThatComesBackToAChainWhichTheOthersHaveLeftDoesNotCountItself(t *testing.T) {
+	first := hundredFounders()
+	second, quarter, tenth := drawn(first, 75), beacon.NewBitmap(100), beacon.NewBitmap(100)
+	second.Beacon.TimeMs = 2 * hourMs
+	for i := range 25 {
+		quarter.Add(75 + i)
+		tenth.Add(75 + i%10)
+	}
+	for name, c := range map[string]struct {
+		roll  Roll
+		taken bool
+	}{
+		"it hears only itself":          {Roll{TakenAtMs: 3 * hourMs, Own: wire.Bytes(quarter)}, true},
+		"it hears others too":           {Roll{TakenAtMs: 3 * hourMs, Own: wire.Bytes(tenth)}, false},
+		"the old chain has votes":       {Roll{TakenAtMs: 3 * hourMs, Own: wire.Bytes(quarter), VotesHeard: true}, false},
+		"the new chain is yet to begin": {Roll{TakenAtMs: hourMs, Own: wire.Bytes(quarter)}, false},
+	} {
+		c.roll.Heard = rest.Heard{Genesis: first.Beacon.Hash(), Validators: wire.Bytes(quarter)}
+		if err := new(Witness).CheckRedraw(&c.roll, first, second); (err == nil) != c.taken || err != nil && !strings.Contains(err.Error(), "stop the node") {
+			t.Errorf("%s: %v", name, err)
 		}
 	}
 }

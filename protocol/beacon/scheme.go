@@ -61,6 +61,14 @@ func NewID(chainID wire.Hash, genesis *network.Beacon) ID {
 	return ID(wire.Sum("larchmont/beacon-id/v1", chainID[:], hash[:]))
 }
 
+// IDOf is zero if the file has no beacon genesis.
+func IDOf(file *network.File) ID {
+	if file.Beacon() == nil {
+		return ID{}
+	}
+	return NewID(file.ChainID(), file.Beacon())
+}
+
 // Checker verifies what was signed for one beacon chain.
 type Checker struct {
 	BeaconID ID

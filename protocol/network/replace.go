@@ -27,6 +27,19 @@ func (h *Handoff) Replaced() Replaced {
 	return *h.Replaces
 }
 
+// SetsOthersAside is the one rule for whatever a home has kept under another beacon genesis than that of h, which may be nil:
+// a store, a backup, a checkpoint. If h replaces a genesis, that is set aside, unless it shows a handoff. If not, it is of
+// another network, and is refused.
+//
+// A file names only the last genesis that it replaces, and what is kept may be from any before that, so which one does not
+// matter. Whether a node may go from one file to the next at all is for [Handoff.CheckSucceeds] to say.
+func (h *Handoff) SetsOthersAside() bool { return !h.Replaced().Beacon.IsZero() }
+
+// ReplacesThatOf reports whether h names the beacon genesis of an older section as replaced. Either may be nil.
+func (h *Handoff) ReplacesThatOf(old *Handoff) bool {
+	return h.SetsOthersAside() && h.Replaced().Beacon == old.BeaconHash()
+}
+
 // AsReplaced is what a file that replaces b says of it.
 func (b *Beacon) AsReplaced() Replaced { return Replaced{Beacon: b.Hash(), Deposited: b.Deposited()} }
 

@@ -116,8 +116,9 @@ type TreeBlock struct {
 
 // Era answers GET /v1/eras/{era}. It leads a light client from that era's validators to the next's.
 type Era struct {
-	Era   uint64     `json:"era"`
-	Proof wire.Bytes `json:"proof" doc:"The closing finalization and the next validator set, in SSZ."`
+	BeaconID wire.Hash  `json:"beacon_id,omitzero" doc:"Names the beacon chain that the proof is of. Nodes of earlier releases leave it out."`
+	Era      uint64     `json:"era"`
+	Proof    wire.Bytes `json:"proof" doc:"The closing finalization and the next validator set, in SSZ."`
 }
 
 // Eras answers GET /v1/eras.

@@ -270,11 +270,11 @@ func TestATrustedCheckpointOutranksALongerChainFromOldKeys(t *testing.T) {
 		if err := os.WriteFile(path, data, 0o600); err != nil {
 			t.Fatal(err)
 		}
-		if _, err := catchup.ReadTrusted(path, forged.Store); err == nil {
+		if _, err := catchup.ReadTrusted(path, beacon.ID{}, nil, forged.Store); err == nil {
 			t.Error("a store on the other chain took the checkpoint")
 		}
 		empty := consensustest.NewStore(t)
-		trusted, err := catchup.ReadTrusted(path, empty)
+		trusted, err := catchup.ReadTrusted(path, beacon.ID{}, nil, empty)
 		if err != nil {
 			t.Fatal(err)
 		}

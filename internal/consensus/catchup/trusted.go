@@ -11,6 +11,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/store"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -34,9 +35,12 @@ func NewTrusted(proof *beacon.EraProof) (*Trusted, error) {
 	return &Trusted{Committee: committee, Closing: proof.Closing}, nil
 }
 
-// ReadTrusted reads an operator's checkpoint: the answer to GET /v1/eras/{era} from a node that
-// they trust. It refuses one that the store contradicts, if there is a store.
-func ReadTrusted(path string, chain *store.Store) (*Trusted, error) {
+// ErrSetAside is no fault: a checkpoint's setting may stay when its beacon genesis is replaced.
+var ErrSetAside = errors.New("the checkpoint is of a beacon genesis that has been replaced")
+
+// ReadTrusted reads an operator's checkpoint for the beacon chain of a handoff section: the answer to GET /v1/eras/{era} from
+// a node that they trust. The id is zero if there is no such chain yet. It refuses one that the store contradicts, if there is a store.
+func ReadTrusted(path string, id beacon.ID, section *network.Handoff, chain *store.Store) (*Trusted, error) {
 	var era rest.Era
 	var proof beacon.EraProof
 	data, err := textfile.Read(path)
@@ -54,6 +58,9 @@ func ReadTrusted(path string, chain *store.Store) (*Trusted, error) {
 		return nil, fmt.Errorf(
 			"consensus.checkpoint must name a file that holds a trusted node's answer to GET /v1/eras/{era}: %w", err)
 	}
+	if err := trusted.checkIsOf(id, section, beacon.ID(era.BeaconID)); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
 	if chain == nil {
 		return trusted, nil
 	}
@@ -64,6 +71,28 @@ func ReadTrusted(path string, chain *store.Store) (*Trusted, error) {
 		}
 	}
 	return trusted, nil
+}
+
+// checkIsOf compares the beacon chain that a checkpoint names with the node's. Nodes of earlier releases name none. Theirs
+// is taken for the node's own unless it could be a replaced chain's, and then only its signature can tell.
+func (t *Trusted) checkIsOf(id beacon.ID, section *network.Handoff, named beacon.ID) error {
+	unnamed, mayBeReplaced := named == beacon.ID{}, section.SetsOthersAside() && t.Closing.Certified.Payload.IsZero()
+	switch {
+	case id == beacon.ID{}, named == id, unnamed && (!mayBeReplaced || t.isSignedFor(id)):
+		return nil
+	case mayBeReplaced:
+		return ErrSetAside
+	}
+	return errors.New("consensus.checkpoint is of another beacon chain than the network file's; " +
+		"install the current file, or fetch the checkpoint again from a node of this network, or clear that setting")
+}
+
+// isSignedFor tries the next era's validators as the signers. Before the handoff none joins or exits, so they seldom differ.
+func (t *Trusted) isSignedFor(id beacon.ID) bool {
+	signers := t.Set
+	signers.Era = t.Closing.Era()
+	committee, err := beacon.NewCommittee(signers)
+	return err == nil && beacon.NewRememberingChecker(id).Finality(committee, &t.Closing) == nil
 }
 
 func (s *Syncer) needsTrustedCheckpoint() bool {

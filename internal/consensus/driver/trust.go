@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 // ErrTrustExpired refuses whatever peers send once the newest set that the node knows may have been paid out. Its keys
@@ -46,9 +47,9 @@ func (d *Driver) renewTrust(view *View) (trustedMs uint64) {
 	}
 	switch nowMs := d.config.Clock.NowMs(); {
 	case d.olderThan(latest(), config.LifetimeMs):
-		d.vouched = config.Home.ReadTrust()
+		d.vouched = config.Home.ReadTrust(d.config.Core.Checker.BeaconID)
 	case d.olderThan(latest(), config.LifetimeMs/renewalsPerLifetime) && nowMs < view.LeaseUntilMs:
-		d.vouched = home.Trust{Era: era, TimeMs: nowMs}
+		d.vouched = home.Trust{BeaconID: wire.Hash(d.config.Core.Checker.BeaconID), Era: era, TimeMs: nowMs}
 		if err := config.Home.WriteTrust(d.vouched); err != nil {
 			d.log.Warn("could not note that the validators are still in office", "why", err)
 		}

@@ -65,7 +65,11 @@ func (p page) safetyOn(beaconID beacon.ID) core.Safety {
 // readNewest returns the newer of the pages that are whole, or zero if the file is missing or blank.
 // If the other page is damaged, that may have been the newer.
 func readNewest(dir home.Home) (newest page, damaged bool, _ error) {
-	held, err := os.ReadFile(dir.SigningRecord())
+	return readPages(dir.SigningRecord())
+}
+
+func readPages(path string) (newest page, damaged bool, _ error) {
+	held, err := os.ReadFile(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return newest, false, err
 	}
@@ -82,7 +86,7 @@ func readNewest(dir home.Home) (newest page, damaged bool, _ error) {
 	}
 	if newest.ID == 0 && slices.Max(pages) != 0 {
 		return newest, true, fmt.Errorf("the signing record %s is damaged; check the disk, and delete that file, "+
-			"after which the keys count as copied in by hand", dir.SigningRecord())
+			"after which the keys count as copied in by hand", path)
 	}
 	return newest, damaged, nil
 }
@@ -127,6 +131,9 @@ type Keeper struct {
 // OpenKeeper opens the record of a node that signs with these keys, or starts one. stored is the copy in its chain data.
 func OpenKeeper(dir home.Home, beaconID beacon.ID, keys []bls.PublicKey, stored core.Safety) (*Keeper, error) {
 	newest, damaged, err := readOrStart(dir)
+	if err == nil && newest.BeaconID != wire.Hash(beaconID) {
+		newest, err = changeChains(dir, newest, beaconID)
+	}
 	// The store is synced first, so it holds what a torn write lost. If it is older, nothing says what the damaged page held.
 	if err == nil && damaged && stored.Position.Less(newest.safetyOn(beaconID).Position) {
 		if err = home.WriteFile(dir.SigningRecord(), newest.renewed(), 0o600); err == nil {

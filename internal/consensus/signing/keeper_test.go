@@ -203,3 +203,22 @@ func TestNewKeysThatCannotAllBeSavedLeaveNoneBehind(t *testing.T) {
 		t.Errorf("it left %d keys, and ended with %v", len(left), err)
 	}
 }
+
+// A node takes a genesis that is drawn again, and then finds that the network has stayed on the first.
+func TestAKeyThatGoesBackToAnEarlierChainDoesNotLookAsIfItHadSignedNothingThere(t *testing.T) {
+	dir, keys := signedHome(t)
+	keeper, err := OpenKeeper(dir, beacon.ID{2}, keys, core.Safety{})
+	must(t, err)
+	if kept, unrecorded := keeper.Kept(); kept.Position.Round != 0 || len(unrecorded) > 0 {
+		t.Errorf("on the new chain it begins at %s, with %d keys unrecorded", kept.Position, len(unrecorded))
+	}
+	must(t, keeper.Keep(atRound(1)), keeper.Keep(atRound(2)), keeper.Close())
+	if records, err := Of(dir, beacon.ID{1}, keys, Unrecorded(dir, keys)); err != nil || records[0] != nil {
+		t.Errorf("it exports %+v for the first chain: %v", records, err)
+	}
+	for range 2 {
+		if round, known := knownRound(t, dir, keys, core.Safety{}); round != 7 || known {
+			t.Errorf("back on the first it begins at round %d, and believes that it knows all: %t", round, known)
+		}
+	}
+}

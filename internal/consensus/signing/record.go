@@ -43,6 +43,7 @@ func Of(dir home.Home, beaconID beacon.ID, keys, unrecorded []bls.PublicKey) ([]
 	if damaged { // The node may have been writing it, for its other keys.
 		newest, damaged, err = readNewest(dir)
 	}
+	whole := !damaged && !newest.hasLeft(dir, beaconID)
 	_, byKey, importedErr := Imported(dir, beaconID, keys)
 	if err := errors.Join(err, importedErr); err != nil {
 		return nil, err
@@ -50,7 +51,7 @@ func Of(dir home.Home, beaconID beacon.ID, keys, unrecorded []bls.PublicKey) ([]
 	records := make([]*Record, len(keys))
 	for i, key := range keys {
 		came, found := byKey[key]
-		if !damaged && !slices.Contains(unrecorded, key) {
+		if whole && !slices.Contains(unrecorded, key) {
 			came, found = came.With(newest.safetyOn(beaconID).Export()), true
 		}
 		if found {

@@ -33,7 +33,7 @@ func storeDeserted(t *testing.T, fs vfs.FS, then func(*consensustest.Chain)) {
 }
 
 func replace(fs vfs.FS) (*store.Store, error) {
-	return store.OpenInPlaceOf(disk.Config{Dir: "consensus", FS: fs}, wire.Hash{2}, wire.Hash{1}, "companion")
+	return store.OpenInPlaceOf(disk.Config{Dir: "consensus", FS: fs}, wire.Hash{2}, true, "companion")
 }
 
 // Under systemd the folder is a mount point, which cannot be renamed or removed.

@@ -92,12 +92,12 @@ func WithFormat(config disk.Config) disk.Config {
 
 // Open opens the store of the beacon chain whose genesis settings have this hash.
 func Open(config disk.Config, genesis wire.Hash) (*Store, error) {
-	return OpenInPlaceOf(config, genesis, wire.Hash{})
+	return OpenInPlaceOf(config, genesis, false)
 }
 
-// OpenInPlaceOf is [Open], but first empties the store if it holds the chain of a genesis that has been replaced,
-// unless that has handed off. The companions are other files in its folder, which then go too.
-func OpenInPlaceOf(config disk.Config, genesis, replaced wire.Hash, companions ...string) (*Store, error) {
+// OpenInPlaceOf is [Open], but if this genesis replaces others, it first empties a store that holds the chain of
+// another, unless that has handed off. The companions are other files in its folder, which then go too.
+func OpenInPlaceOf(config disk.Config, genesis wire.Hash, replaces bool, companions ...string) (*Store, error) {
 	db, err := disk.Open(WithFormat(config))
 	if err != nil {
 		return nil, err
@@ -106,7 +106,8 @@ func OpenInPlaceOf(config disk.Config, genesis, replaced wire.Hash, companions .
 	switch found := s.read(genesisKey); {
 	case found == nil:
 		s.set(genesisKey, genesis[:])
-	case string(found) == string(replaced[:]):
+	case string(found) == string(genesis[:]):
+	case replaces:
 		// The engine refuses the file if it knows of this, but it may have lost its data, and it stores no notarization.
 		if s.handedOff() {
 			return nil, errors.Join(fmt.Errorf("%s holds a handoff by the validators whom the network file replaces; "+
@@ -116,10 +117,10 @@ func OpenInPlaceOf(config disk.Config, genesis, replaced wire.Hash, companions .
 			return nil, fmt.Errorf("%s holds a beacon chain that has been replaced; empty it: %w", config.Dir, err)
 		}
 		return Open(config, genesis)
-	case string(found) != string(genesis[:]):
+	default:
 		return nil, errors.Join(fmt.Errorf("%s holds the chain of another beacon genesis; "+
 			"restore the network file that it was made with; if the network runs on another, "+
-			"see \"On another beacon genesis\" in the runbook", config.Dir), db.Close())
+			"see \"On another beacon genesis\" in docs/troubleshooting.md", config.Dir), db.Close())
 	}
 	s.oldest = s.Oldest()
 	return s, nil

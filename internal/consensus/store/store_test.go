@@ -218,7 +218,7 @@ func TestTheStoreOfAReplacedGenesisIsDeletedUnlessItHasHandedOff(t *testing.T) {
 		if err := old.Close(); err != nil {
 			t.Fatal(err)
 		}
-		s, err := store.OpenInPlaceOf(config, wire.Hash{2}, wire.Hash{1})
+		s, err := store.OpenInPlaceOf(config, wire.Hash{2}, true)
 		if (err != nil) != handedOff {
 			t.Fatalf("handed off: %t, and got %v", handedOff, err)
 		} else if handedOff {

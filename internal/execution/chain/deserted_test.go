@@ -131,6 +131,16 @@ func TestValidatorsWhoHaveLeftForGoodCanBeReplaced(t *testing.T) {
 	}
 }
 
+// A backup, or a node that was stopped, can be older than the genesis that the file names as replaced.
+func TestAStoreFromBeforeTwoReplacementsStartsOnTheLast(t *testing.T) {
+	node, deserted, head := newDeserted(t)
+	second := replacing(deserted, head)
+	third := replacing(second, node.Mine(head))
+	if node = node.Restart(third); node.Digest() != third.Digest() || node.Status().Head.Height <= head.Header.Height {
+		t.Errorf("it started at height %d", node.Status().Head.Height)
+	}
+}
+
 func TestANodeThatKnowsOfAHandoffRefusesAnotherGenesis(t *testing.T) {
 	for name, learn := range map[string]func(*chaintest.Node, *ledger.Block){
 		"settled":   func(n *chaintest.Node, transition *ledger.Block) { n.MustFollow(transition, transition) },

@@ -211,14 +211,19 @@ func (s *Server) getEras(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return eraRefusal(from, err)
 	}
-	answer := rest.Eras{Current: current, Changes: make([]wire.Bytes, len(changes)), Notice: s.notice()}
-	if settings := s.Chain.Settings(); settings != nil && settings.Beacon != nil {
-		answer.BeaconID = wire.Hash(beacon.NewID(s.Chain.ChainID(), settings.Beacon))
-	}
+	answer := rest.Eras{BeaconID: s.beaconID(), Current: current, Changes: make([]wire.Bytes, len(changes)), Notice: s.notice()}
 	for i, change := range changes {
 		answer.Changes[i] = wire.MustMarshal(change)
 	}
 	return writeJSON(w, http.StatusOK, &answer)
+}
+
+// beaconID is zero while there is no beacon genesis.
+func (s *Server) beaconID() (id wire.Hash) {
+	if settings := s.Chain.Settings(); settings != nil && settings.Beacon != nil {
+		id = wire.Hash(beacon.NewID(s.Chain.ChainID(), settings.Beacon))
+	}
+	return id
 }
 
 func (s *Server) getEra(w http.ResponseWriter, r *http.Request) error {
@@ -226,11 +231,12 @@ func (s *Server) getEra(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return rest.NewProblem(rest.CodeMalformed, "that is not an era; give a whole number below 2^64")
 	}
+	id := s.beaconID() // First, since a chain that has only just replaced another has no proof to give.
 	proof, err := s.Chain.Era(era)
 	if err != nil {
 		return eraRefusal(era, err)
 	}
-	return writeJSON(w, http.StatusOK, &rest.Era{Era: era, Proof: proof})
+	return writeJSON(w, http.StatusOK, &rest.Era{BeaconID: id, Era: era, Proof: proof})
 }
 
 func eraRefusal(era uint64, err error) error {

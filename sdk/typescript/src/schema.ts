@@ -999,6 +999,8 @@ export interface components {
             [key: string]: unknown;
         };
         Era: {
+            /** @description Names the beacon chain that the proof is of. Nodes of earlier releases leave it out. */
+            beacon_id?: string;
             /** Format: int64 */
             era: number;
             /** @description The closing finalization and the next validator set, in SSZ. */

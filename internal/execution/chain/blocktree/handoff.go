@@ -126,14 +126,13 @@ func (t *Tree) Check(record *archive.Record) error {
 	return t.Refuse(ErrWrongSide, header, t.Overruling.CheckTransition(t.Rule, &terminal.Header, header.TimeMs))
 }
 
-// CheckPlan refuses a plan that changes a checked beacon genesis without naming it as replaced, undoes a block
+// CheckPlan refuses a plan that changes a checked beacon genesis without replacing one, undoes a block
 // which cannot be undone, or pins a block which is not mined.
 func (t *Tree) CheckPlan() error {
 	if t.Final != nil {
 		return nil
 	}
-	if !t.Genesis.IsZero() && !t.Meta.Genesis.IsZero() && t.Genesis != t.Meta.Genesis &&
-		t.Section.Replaced().Beacon != t.Meta.Genesis {
+	if !t.Genesis.IsZero() && !t.Meta.Genesis.IsZero() && t.Genesis != t.Meta.Genesis && !t.Section.SetsOthersAside() {
 		return errors.New("the network file has another beacon genesis than this node has run; " +
 			"install the earlier file, or stop the node and delete its engine and consensus folders")
 	}

@@ -283,7 +283,8 @@ func (m *Moment) whyUnvouched() readiness.Reason {
 			"stake, or may have by now: get the current network file, and run `larchmont network install` with it")
 	case !m.PastWork() && m.signals.RivalRule.Shadow(&m.Head.Header):
 		return readiness.Plan.Because("over a third of the stake has a network file that ends mining below this head, and could " +
-			"still hand off there: see `larchmont handoff roll-call`")
+			"still hand off there: see `larchmont handoff roll-call`; if the day was called off and that stake has gone, " +
+			"run `larchmont network install` with the file that calls it off")
 	case !m.PastWork() && !m.signals.Doubt.IsZero():
 		return m.signals.Doubt
 	case m.stalled() && (m.PastWork() || m.nearHandoff()):
