@@ -202,6 +202,16 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [Going back after an upgrade that failed lost pending transfers](upgrade-going-back-after-a-failed-start.md)
 - [The restore that goes back destroyed transfers that a start would have salvaged](restore-going-back-destroyed-a-damaged-log.md)
 - [A restore brought back a replaced signer's network file](restore-brought-back-a-disowned-file.md)
+- [One signed file, which nobody installed, crashed every engine, and again at each start](network-a-signed-file-crashed-every-engine.md)
+- [A signed file could have any size, and every engine fetched it into memory and kept it](network-a-signed-file-had-any-size.md)
+- [A node that had a checkpoint never joined a genesis that was drawn again](genesis-a-checkpoint-outlived-its-genesis.md)
+- [A signer that had a checkpoint refused every vote on a genesis that was drawn again](genesis-a-signers-checkpoint-outlived-its-genesis.md)
+- [A backup from before two drawings of the genesis restored, and its node could not start](genesis-a-backup-from-before-two-drawings.md)
+- [A stopped node that had missed two drawings was told to install the file that it had just been given](genesis-a-stopped-node-missed-two-drawings.md)
+- [A depositor who had been left out came back, and its node refused the network's file because it heard itself](genesis-a-returner-heard-itself.md)
+- [A key that went back to an earlier beacon chain looked as if it had signed nothing there](genesis-a-key-went-back-with-an-empty-record.md)
+- [A node that had followed a plan by itself ignored its operator's install of that file](plans-an-install-by-hand-did-not-count.md)
+- [A node could crash its signer with an oversized host record](signer-a-node-could-crash-it.md)
 - [Once the validators had left for good, a node that restarted could make no deposit](operator-no-deposit-after-the-validators-left.md)
 - [A failed sync of a store's folder during a start was a panic with no remedy](disks-a-markers-sync-panicked-at-a-start.md)
 - [A backup lacked its list of stakes, and exited with 0](backup-lacked-the-stakes-in-silence.md)

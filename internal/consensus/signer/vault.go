@@ -16,6 +16,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 // sequenceLeadMax is 35,000 years. A host record's number is a time, or one more than the last, which may have had a fast clock.
@@ -163,6 +164,9 @@ func (v *vault) recordBlock(nowMs uint64, header *beacon.Header) error {
 func (v *vault) judge(heard *twinned) error {
 	f := v.follower
 	if record := heard.Record; record != nil {
+		if _, err := wire.Marshal(record); err != nil { // It came as JSON, which keeps to no limits.
+			return refusal{err}
+		}
 		found := twin.ByRecord(v.keyring.Keys(), record)
 		run := v.run
 		if len(signing.OnProbation(v.home, found.Keys)) == len(found.Keys) {
