@@ -1,8 +1,10 @@
 package consensus_test
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -11,9 +13,13 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/consensustest"
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
+	"github.com/larchmont-pay/larchmont/internal/revisions"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/network"
+	"github.com/larchmont-pay/larchmont/protocol/network/networktest"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -91,5 +97,43 @@ func TestAConsensusProcessThatHasMissedADrawingJoinsTheNext(t *testing.T) {
 		p2ptest.Await(c, "the running node listens on its new port", func() bool { return c.nodes[0].host.Load() != before })
 		c.start(c.nodes[1])
 		c.awaitSettling(c.nodes...)
+	})
+}
+
+// installs reports whether a stopped node that has run the first file takes the others in turn.
+func (c *cluster) installs(files ...*network.File) error {
+	kept, err := revisions.Open(home.Home(c.TempDir()))
+	c.must(err)
+	for _, file := range files {
+		if err := cmp.Or(kept.CheckInstall(file.Revision()), kept.SetInstalled(file.Revision())); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Every validator is honest. The signers give two of them a plan. They tell the third, whose node is stopped, that those two have gone.
+func TestKnownIssueSignersCanGiveAStoppedNodeAnotherFinalChain(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		c := newCluster(t, 3)
+		quorum, stopped := c.nodes[:2], c.nodes[2]
+		c.file.Handoff.Threshold = 0
+		first := networktest.Sign(&c.file)
+		planned, redrawn, alone := first.Next(), first.Next(), *first.Beacon()
+		planned.Handoff.Threshold, alone.Validators = consensustest.Threshold, alone.Validators[2:]
+		redrawn.Handoff = &network.Handoff{Beacon: &alone, Replaces: new(first.Handoff.AsRedrawn()), Threshold: consensustest.Threshold}
+		c.must(c.installs(first, networktest.SignedBy(planned, 0)))
+		var symptom error
+		if c.installs(first, networktest.Sign(redrawn)) == nil {
+			c.configure(*planned.Handoff, quorum...)
+			c.configure(*redrawn.Handoff, stopped)
+			c.start(c.nodes...)
+			c.awaitSettling(quorum...)
+			c.awaitSettling(stopped)
+			if ours, theirs := stopped.transition(), quorum[0].transition(); ours != theirs {
+				symptom = fmt.Errorf("both %s and %s are final", ours.Ref(), theirs.Ref())
+			}
+		}
+		knownissue.Shows(t, symptom)
 	})
 }

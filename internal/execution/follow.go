@@ -13,6 +13,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/revisions"
+	"github.com/larchmont-pay/larchmont/internal/rollcall"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 )
@@ -58,12 +59,21 @@ func (n *node) standing() revisions.Standing {
 	if now.Phase == handoff.PhaseHandoff && now.Terminal != nil && now.Target == nil {
 		standing.AtTerminal, standing.SinceTerminal = true, time.UnixMilli(int64(n.Clock.NowMs())).Sub(time.UnixMilli(int64(now.Terminal.TimeMs)))
 	}
+	staying := n.moveTo(nil)
+	staying.To = staying.From
+	standing.Roll, standing.HearsQuorum, standing.LacksConsent = staying.Roll, staying.HearsQuorum, n.witness.CheckConsent(staying)
+	return standing
+}
+
+// moveTo says what the node would leave for another handoff section, and what it hears there.
+func (n *node) moveTo(section *network.Handoff) rollcall.Move {
+	move := rollcall.Move{From: n.chain.Settings(), To: section}
 	if contact := n.engine.Contact(); contact != nil {
 		report := &contact.Report
-		standing.Roll = report.Roll
-		standing.HearsQuorum = contact.Within(reportLife) && report.TotalStake > 0 && report.OnlineStake >= report.TotalStake-report.TotalStake/3
+		move.Roll = report.Roll
+		move.HearsQuorum = contact.Within(reportLife) && report.TotalStake > 0 && report.OnlineStake >= report.TotalStake-report.TotalStake/3
 	}
-	return standing
+	return move
 }
 
 // follow writes the home's file before it installs it, as an operator would, since the engine will not start on an older one than it has run.

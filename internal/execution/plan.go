@@ -66,14 +66,18 @@ func (n *node) install(revision *network.Revision) error {
 	if err := n.revisions.CheckInstall(revision); err != nil {
 		return err
 	}
-	if contact := n.engine.Contact(); contact != nil {
-		if err := n.witness.CheckRedraw(contact.Report.Roll, n.chain.Settings(), revision.Handoff()); err != nil {
-			return err
-		}
+	move := n.moveTo(revision.Handoff())
+	err := n.witness.CheckRedraw(move.Roll, move.From, move.To)
+	if err == nil && move.To.Plan() != (network.Plan{}) && n.chain.Status().Finalized == nil {
+		err = n.witness.CheckConsent(move)
 	}
-	if err := n.chain.SetSettings(revision.Handoff()); err != nil {
+	if err == nil {
+		err = n.chain.SetSettings(move.To)
+	}
+	if err != nil {
 		return err
 	}
+	n.witness.NoteMove(move)
 	if err := n.revisions.SetInstalled(revision); err != nil {
 		// The file is in force, so this is no refusal. The next start checks it again, and records it.
 		n.Logger.Error("could not record which network file is installed", "why", err)

@@ -48,7 +48,8 @@ func (s *Store) checkReplaceable(deserted *network.Revision) error {
 	const why = "a plan was signed for the old beacon genesis, so its validators may have handed off unseen"
 	since, stands := s.desertedSince()
 	if !stands || deserted.Handoff().BeaconHash() != s.installed.Handoff().BeaconHash() {
-		return errors.New(why + "; start the node on the newest file that says that they have left, and wait for a withdrawal delay")
+		return errors.New(why + ", and it is not deserted here yet; " +
+			"run the node on the newest file that says that they have left, and wait for a withdrawal delay")
 	}
 	rules := s.installed.Handoff().Beacon.Rules
 	delay := float64(rules.WithdrawalDelaySlots) * float64(rules.SlotMs) * float64(time.Millisecond)

@@ -31,6 +31,8 @@ type Standing struct {
 	HearsQuorum bool
 	// HasNotice reports whether a threshold is far enough above the node's own head.
 	HasNotice func(ledger.Work) bool
+	// LacksConsent is why the node may take no plan yet, if it has left a quorum behind on an earlier beacon genesis.
+	LacksConsent error
 	// Roll may be nil.
 	Roll *rollcall.Roll
 }
@@ -56,6 +58,8 @@ func (s *Store) ToFollow(node Standing) (name string, _ error) {
 		return "", errors.New("it was not made from the installed plan")
 	case !node.HearsQuorum:
 		return "", errors.New("the node does not hear two thirds of the stake")
+	case node.LacksConsent != nil:
+		return "", node.LacksConsent
 	case node.AtTerminal && !putsOffInTime:
 		return "", errors.New("mining has ended here")
 	case !node.AtTerminal && !node.ServesMinedHead: // To a node that lags, a threshold that has passed looks far ahead.

@@ -1,6 +1,7 @@
 package revisions
 
 import (
+	"errors"
 	"math"
 	"strings"
 	"testing"
@@ -171,5 +172,17 @@ func TestAPlanIsARivalOnceOverAThirdOfTheStakeHasStoppedMiningByIt(t *testing.T)
 		if got := keeping(t, c.installed, first, second, off).RivalRule(c.roll, c.withEarlier).Threshold; got != c.want {
 			t.Errorf("%s: got %d, want %d", name, got, c.want)
 		}
+	}
+}
+
+func TestNoPlanIsFollowedWhileAnEarlierGenesisCouldHandOff(t *testing.T) {
+	none, node := planned(0), caughtUp()
+	s := keeping(t, none, after(none, headWork+2*dayOfWork))
+	if name, err := s.ToFollow(node); name == "" {
+		t.Fatal(err)
+	}
+	node.LacksConsent = errors.New("a quorum stays")
+	if name, err := s.ToFollow(node); name != "" || !errors.Is(err, node.LacksConsent) {
+		t.Errorf("it follows %q: %v", name, err)
 	}
 }

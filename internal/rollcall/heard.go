@@ -36,6 +36,8 @@ func Heard(heard rest.Heard, genesis *network.Beacon) map[bls.PublicKey]bool {
 type Witness struct {
 	mu      sync.Mutex
 	heardMs map[network.Validator]uint64 // When a roll last had each as heard.
+	// departures grow by at most one with each genesis that the operator installs.
+	departures []departure
 }
 
 // CheckRedraw refuses a section that draws the beacon genesis again without validators who are there, since its signers

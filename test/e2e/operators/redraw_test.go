@@ -78,3 +78,33 @@ func TestTheBeaconGenesisIsDrawnAgainWithoutAbsentDepositorsAndTheRestStakeNothi
 	}
 	w.requireErasVerify(first)
 }
+
+// The signers add so many newcomers that one founder is a quorum with them, and give the new genesis to that one alone.
+func TestNoDayIsPlannedOnARedrawnGenesisWhileAQuorumStaysOnTheFirst(t *testing.T) {
+	const rules, plan = "--slot 500ms --epoch-slots 4", "handoff plan --at 30s --home %s --out day.json"
+	w := newNetwork(t, 0.5, 0.5, 0)
+	first := w.nodes[0]
+	w.upgradeAll()
+	w.startBeacon(rules, 1, 1, 1)
+	w.createValidators(first, 9)
+	w.run("validator deposit --home %s --key owner.key", first.home)
+	w.await("the newcomers' deposits are buried", func() bool {
+		stdout, _, _ := w.try("network beacon-genesis --home %s --out second.json --depth 6 --start-in 0s %s", first.home, rules)
+		return strings.Contains(stdout, "of 12 validators")
+	})
+	w.awaitEach("hears all the founders", func(h rest.Handoff) bool { return h.Consensus.OnlineStake == 3*stake }, first)
+	w.install("second.json", first)
+	w.await("nothing else stands in the way of a plan", func() bool {
+		_, _, code := w.try(plan, first.home)
+		return code == 0
+	})
+	w.refused("could still hand off", "network install day.json --home %s", first.home)
+
+	w.install("second.json", w.nodes[1:]...)
+	w.await("the founders have consented", func() bool {
+		_, _, code := w.try("network install day.json --home %s", first.home)
+		return code == 0
+	})
+	w.install("day.json", w.nodes[1:]...)
+	w.awaitSettled(w.nodes...)
+}
