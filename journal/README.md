@@ -117,6 +117,7 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [replacing-a-genesis](replacing-a-genesis.md): new validators refund those who left before the handoff.
 - [rule-versions](rule-versions.md): signalling, notice and old programs; and what a falling minimum fee could have paid twice.
 - [one-rule-for-other-geneses](one-rule-for-other-geneses.md): what becomes of checkpoints, stores and records when a genesis is replaced.
+- [consent-to-a-redrawing](consent-to-a-redrawing.md): why a replaceable genesis must trust the signers a little, and how little.
 - [version-3](version-3.md): a genesis that names its rules, and the end of suspension.
 - [ancestors](ancestors.md): a network file replaces only one that it lists.
 - [retiring-the-old-rules](retiring-the-old-rules.md): no more votes under versions 1 and 2.

@@ -46,11 +46,13 @@ type lastRoll struct {
 }
 
 // cardOf is what a node says of itself for the roll call.
-func cardOf(settings home.Consensus) directory.Card {
-	card := directory.Card{Contact: []byte(settings.Contact)}
+func cardOf(settings home.Consensus, variant string) directory.Card {
+	var release string
 	if !settings.HideRelease {
-		card.Release = fmt.Appendf(nil, "%.48s (%.8s)", program.Version(), program.Commit())
+		const versionBytesMax = directory.CardBytesMax - len(" (01234567)") - rollcall.VariantBytes
+		release = fmt.Sprintf("%.*s (%.8s)", versionBytesMax, program.Version(), program.Commit())
 	}
+	card := directory.Card{Release: rollcall.WithVariant(release, variant), Contact: []byte(settings.Contact)}
 	card.Release, card.Contact = card.Release[:min(len(card.Release), directory.CardBytesMax)], card.Contact[:min(len(card.Contact), directory.CardBytesMax)]
 	return card
 }

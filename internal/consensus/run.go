@@ -37,6 +37,8 @@ type process struct {
 	checkpointLifetimeMs uint64
 	// firstOverruling is the one that the engine had when the beacon chain started here. It is usually nil.
 	firstOverruling *handoff.Overruling
+	// variant is that of the engine's network file. While a node runs, only followEngine may touch it.
+	variant string
 }
 
 // Run is the consensus process. It returns nil once ctx has ended and all is closed.

@@ -71,7 +71,7 @@ func (p *process) awaitBeacon(ctx context.Context, genesis network.Genesis) (*ne
 		// The next round repeats it.
 		_, _ = p.engine.ExchangeConfiguration(ctx, p.configuration(settings.Handoff, settings.Overruling), report)
 		if file.Beacon() != nil {
-			p.firstOverruling = settings.Overruling
+			p.firstOverruling, p.variant = settings.Overruling, settings.Variant
 			return file, file.Check()
 		}
 	}
@@ -87,11 +87,15 @@ var errReplaced = errors.New("the beacon genesis has been replaced")
 
 // followEngine takes the engine's new thresholds, pins and overrulings until ctx ends.
 func (n *node) followEngine(ctx context.Context) error {
-	known := engineapi.Settings{Digest: n.file.Handoff.Digest(), Handoff: n.file.Handoff, Overruling: n.firstOverruling}
+	known := engineapi.Settings{Digest: n.file.Handoff.Digest(), Handoff: n.file.Handoff, Overruling: n.firstOverruling, Variant: n.variant}
 	for await.Sleep(ctx, settingsPollEvery()) {
 		next, err := n.engineSettings(ctx, known)
 		if err != nil {
 			return err
+		}
+		if next.Variant != known.Variant {
+			n.variant, known.Variant = next.Variant, next.Variant
+			n.collector.SetCard(cardOf(n.Settings.Consensus, n.variant))
 		}
 		if next.Digest == known.Digest && next.Overruling.Equal(known.Overruling) {
 			continue

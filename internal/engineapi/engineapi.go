@@ -156,6 +156,8 @@ type Settings struct {
 	Handoff *network.Handoff `json:"handoff,omitempty"`
 	// Overruling is given whenever there is one, since the digest does not cover it.
 	Overruling *handoff.Overruling `json:"overruling,omitempty"`
+	// Variant is likewise always given. It tells the roll call apart files that have these same settings.
+	Variant string `json:"variant,omitempty"`
 }
 
 // Configuration is what the two layers must agree on. Its threshold and pin are those of the rule in force.

@@ -406,19 +406,29 @@ func (s *Store) newest() []entry {
 	return slices.DeleteFunc(entries, func(e entry) bool { return e.Sequence != highest })
 }
 
-// Files names each set of handoff settings by the newest revision that has it. The newest of all is wanted, unless it has a twin.
+// Files lists the revisions for the roll call. The newest of all is wanted, unless it has a twin.
 func (s *Store) Files() rollcall.Files {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	files, wanted := rollcall.Files{Names: map[wire.Hash]string{}}, s.kept[s.installed.Name()]
+	files := rollcall.Files{Wanted: s.kept[s.installed.Name()].asCalled()}
 	for _, e := range s.standing() {
-		files.Names[e.digest] = e.Name()
+		files.Kept = append(files.Kept, e.asCalled())
 	}
 	if newest := s.newest(); len(newest) == 1 {
-		wanted = newest[0]
+		files.Wanted = newest[0].asCalled()
 	}
-	files.Wanted, files.Names[wanted.digest] = wanted.digest, wanted.Name()
 	return files
+}
+
+// Variant is that of the installed revision; see [rollcall.WithVariant].
+func (s *Store) Variant() string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.kept[s.installed.Name()].asCalled().Variant
+}
+
+func (e entry) asCalled() rollcall.File {
+	return rollcall.File{Name: e.Name(), Settings: e.digest, Variant: fmt.Sprintf("%x", e.butThreshold[:4])}
 }
 
 // Report says whether the operator has anything to do. Its advice calls the home by the given name.

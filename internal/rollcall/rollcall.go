@@ -39,8 +39,9 @@ func Take(nowMs, era uint64, answers []Answer) *Roll {
 	roll := &Roll{TakenAtMs: nowMs, Era: era, VotesHeard: slices.ContainsFunc(answers, func(a Answer) bool { return a.Voting })}
 	places := make(map[rest.RollGroup]int)
 	for _, a := range answers {
+		release, variant := splitRelease(a.Release)
 		group := rest.RollGroup{
-			Owner: a.Owner, Settings: a.Settings, Release: Printable(string(a.Release)), Contact: Printable(string(a.Contact)),
+			Owner: a.Owner, Settings: a.Settings, Variant: variant, Release: Printable(release), Contact: Printable(string(a.Contact)),
 			Absent: roll.VotesHeard && !a.Voting,
 		}
 		place, found := places[group]
@@ -64,25 +65,17 @@ func Printable(text string) string {
 	}, text)
 }
 
-// Files names network files by the digest of their handoff settings.
-type Files struct {
-	Names  map[wire.Hash]string
-	Wanted wire.Hash
-}
-
 // Tally counts the roll against the files that a node keeps.
 func (r *Roll) Tally(files Files) *rest.RollCall {
 	call := &rest.RollCall{
-		TakenAtMs: r.TakenAtMs, Era: r.Era, VotesHeard: r.VotesHeard, WantedFile: files.Names[files.Wanted], Laggards: []rest.RollGroup{},
+		TakenAtMs: r.TakenAtMs, Era: r.Era, VotesHeard: r.VotesHeard, WantedFile: files.Wanted.Name, Laggards: []rest.RollGroup{},
 		Heard: r.Heard,
 	}
 	byFile, byRelease, byOwner := shares{}, shares{}, shares{}
 	for _, group := range r.Groups {
-		if !group.Settings.IsZero() {
-			group.File = cmp.Or(files.Names[group.Settings], group.Settings.String())
-		}
+		group.File = files.nameOf(group.Settings, group.Variant)
 		var ready ledger.Amount
-		if group.Settings == files.Wanted && !group.Absent {
+		if group.File == files.Wanted.Name && !group.Absent {
 			ready = group.Stake
 		} else {
 			call.Laggards = append(call.Laggards, group)

@@ -11,7 +11,8 @@ import (
 
 var (
 	old, day, unknown = wire.Hash{1}, wire.Hash{2}, wire.Hash{3}
-	files             = Files{Names: map[wire.Hash]string{{}: "1-legacy", old: "3-old", day: "4-day"}, Wanted: day}
+	files             = Files{Kept: []File{{Name: "1-legacy"}, {Name: "3-old", Settings: old}, dayFile}, Wanted: dayFile}
+	dayFile           = File{Name: "4-day", Settings: day}
 	alice, bob        = ledger.Address{1}, ledger.Address{2}
 )
 
@@ -57,5 +58,25 @@ func TestAStrangersTextStaysOnOneLine(t *testing.T) {
 	text := []byte("Zoë\n\t\x1b[2J\u202e\u2028\xff <b>")
 	if group := Take(7, 0, []Answer{{Release: text, Contact: text}}).Groups[0]; group.Contact != "Zoë???[2J??? <b>" || group.Release != group.Contact {
 		t.Errorf("%+v", group)
+	}
+}
+
+func TestStakeIsNotCreditedWithAFileThatOnlyHasItsHandoffSettings(t *testing.T) {
+	before, after := File{"4-day", day, "0000000a"}, File{"5-signers", day, "0000000b"}
+	call := Take(7, 0, []Answer{
+		{Stake: 8, Settings: day, Release: WithVariant("v1", before.Variant)},
+		{Stake: 4, Settings: day, Release: WithVariant("", after.Variant)},
+		{Stake: 2, Settings: day, Release: []byte("v1")}, // An earlier release.
+		{Stake: 1, Settings: day, Release: WithVariant("v1", "0000000c")},
+	}).Tally(Files{Kept: []File{before, after}, Wanted: after})
+	var names []string
+	for _, share := range call.ByFile {
+		names = append(names, share.Name)
+	}
+	if want := []string{"4-day", "5-signers", "4-day or later", day.String()}; call.ReadyStake != 4 || !slices.Equal(names, want) {
+		t.Errorf("%d of the stake is ready, and the files are %q", call.ReadyStake, names)
+	}
+	if releases := call.ByRelease; len(releases) != 2 || releases[0].Name != "v1" || releases[1].Name != "" {
+		t.Errorf("the releases are %+v", releases)
 	}
 }

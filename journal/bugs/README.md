@@ -212,6 +212,8 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [A key that went back to an earlier beacon chain looked as if it had signed nothing there](genesis-a-key-went-back-with-an-empty-record.md)
 - [A node that had followed a plan by itself ignored its operator's install of that file](plans-an-install-by-hand-did-not-count.md)
 - [A node could crash its signer with an oversized host record](signer-a-node-could-crash-it.md)
+- [The network file's signers could cause two final chains, even among running nodes](genesis-signers-could-split-running-nodes.md)
+- [The roll call said that all the stake had a file which one node of three had installed](rollcall-credited-a-file-that-was-not-installed.md)
 - [Once the validators had left for good, a node that restarted could make no deposit](operator-no-deposit-after-the-validators-left.md)
 - [A failed sync of a store's folder during a start was a panic with no remedy](disks-a-markers-sync-panicked-at-a-start.md)
 - [A backup lacked its list of stakes, and exited with 0](backup-lacked-the-stakes-in-silence.md)

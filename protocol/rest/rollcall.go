@@ -14,7 +14,7 @@ type RollCall struct {
 	TotalStake ledger.Amount `json:"total_stake"`
 
 	WantedFile string        `json:"wanted_file" doc:"The newest signed network file that the node keeps, or the installed one if two share the highest number."`
-	ReadyStake ledger.Amount `json:"ready_stake" doc:"Has that file's handoff settings, and is not absent."`
+	ReadyStake ledger.Amount `json:"ready_stake" doc:"Has that file, or one with all the same settings, and is not absent."`
 	VotesHeard bool          `json:"votes_heard" doc:"False before the beacon chain starts, and while a third of the stake or less votes. Nobody is then called absent."`
 
 	ByFile    []RollShare `json:"by_file" nullable:"false" doc:"Largest first, as are the other lists."`
@@ -45,7 +45,8 @@ type RollGroup struct {
 	Validators int            `json:"validators"`
 	Stake      ledger.Amount  `json:"stake"`
 	Settings   wire.Hash      `json:"settings" doc:"The digest of their handoff settings; zero if they have never been heard."`
-	File       string         `json:"file" doc:"The newest file with those settings, or the digest if the node keeps none. Empty if they have never been heard."`
+	Variant    string         `json:"variant,omitempty" doc:"Tells apart files with the same handoff settings, as when the signers change. Earlier releases do not say it."`
+	File       string         `json:"file" doc:"The newest file with those settings and that variant, or the digest if the node keeps none. If no variant is said and several fit, the oldest, and then ' or later'. Empty if they have never been heard."`
 	Release    string         `json:"release" doc:"A stranger's text, or empty."`
 	Contact    string         `json:"contact" doc:"A stranger's text, or empty. Never take a key, a file or an instruction from it."`
 	Absent     bool           `json:"absent" doc:"Others' votes are heard, and theirs are not."`

@@ -57,7 +57,7 @@ func (r *records) claimKeys(ctx context.Context, signal wire.Hash) {
 			return
 		}
 		card := r.directory.RecordOf(key).Card // A signer's run outlasts its node's, which may be upgraded meanwhile.
-		outdated := !sameNode(held, &claim) || !card.SameText(&r.config.Card) || held.Sequence < min(nowMs, r.renewBeforeMs.Load())
+		outdated := !sameNode(held, &claim) || !card.SameText(r.card.Load()) || held.Sequence < min(nowMs, r.renewBeforeMs.Load())
 		if held.Outbids == r.run.ID || outdated || held.Run.ID != r.run.ID {
 			current = false
 			if held.Run.ID != r.run.ID {
@@ -86,7 +86,7 @@ func (r *records) claimKeys(ctx context.Context, signal wire.Hash) {
 		r.log.Debug("our host record was not signed", "why", err)
 		return
 	}
-	record := directory.Sign(r.config.Checker.BeaconID, claim, signature, host.Sign).Sealed(r.config.Checker.BeaconID, r.config.Card, host.Sign)
+	record := directory.Sign(r.config.Checker.BeaconID, claim, signature, host.Sign).Sealed(r.config.Checker.BeaconID, *r.card.Load(), host.Sign)
 	r.directory.Put(record)
 	if answers := claim.Outbids != 0 && r.own.Sequence != 0; answers {
 		r.pushUntil = time.Now().Add(probationSpan)

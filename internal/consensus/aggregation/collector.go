@@ -171,6 +171,9 @@ func (c *Collector) SetPosition(
 // SetSignal gives the digest of the node's handoff settings, to announce and to compare others' with.
 func (c *Collector) SetSignal(digest wire.Hash) { c.records.signal.Store(&digest) }
 
+// SetCard replaces [Config.Card].
+func (c *Collector) SetCard(card directory.Card) { c.records.card.Store(&card) }
+
 // RenewRecordBefore has the node sign its host record again if that is dated before a time, which shows that it is still there.
 func (c *Collector) RenewRecordBefore(ms uint64) { c.records.renewBeforeMs.Store(ms) }
 

@@ -62,6 +62,7 @@ type records struct {
 	compare *p2p.Service
 	earlier earlierProtocols
 	signal  atomic.Pointer[wire.Hash]
+	card    atomic.Pointer[directory.Card]
 	listing atomic.Pointer[listing]
 	// renewBeforeMs is from [Collector.RenewRecordBefore].
 	renewBeforeMs atomic.Uint64
@@ -88,6 +89,7 @@ func newRecords(c *Collector) *records {
 	r := &records{mu: make(chanLock, 1), Collector: c, summarized: -1, run: cmp.Or(c.config.Run, directory.Run{ID: rand.Uint64() | 1})}
 	r.probation = newProbation(c.config.OnProbation)
 	r.signal.Store(new(wire.Hash))
+	r.card.Store(&c.config.Card)
 	r.push, r.compare = r.register("2", decodeBatch, r.answer)
 	r.earlier.push, r.earlier.compare = r.register("1", decodeEarlierBatch, r.answerEarlier)
 	return r

@@ -43,6 +43,7 @@
 //   - A beacon genesis may replace a deserted one if no plan was signed for that, or after its withdrawal delay. The old plans then no longer count.
 //   - One that is drawn again is taken if no plan was signed for the old one, and it keeps the validators whom the node has heard. It may leave out
 //     only deposits that the old one counted.
+//   - A node that leaves a quorum behind on the old one takes no plan until over a third of that stake has left too (package rollcall).
 //   - Neither is taken once the node knows of a notarized payload. Nor is a return to the old rules.
 //
 // A certified transition block overrules the installed file if any signed file that the node keeps allows it, or any of their earlier_plans

@@ -40,6 +40,8 @@ type Engine struct {
 	StallMs func() uint64
 	// PeerAddress likewise gives [engineapi.Configuration.PeerAddress].
 	PeerAddress string
+	// Variant, unless nil, likewise gives [engineapi.Settings.Variant].
+	Variant func() string
 	// Scale is how many times the smallest machine this one is. Its blocks hold at most so many times 16,384 transfers.
 	Scale int
 	// Hurry, unless nil, is called when the node is slow to build a block, for which the whole network is waiting.
@@ -391,6 +393,9 @@ func (e *Engine) HandoffSettings(_ context.Context, known wire.Hash) (engineapi.
 	if e.chain.Digest() != known {
 		settings.Handoff = e.chain.Settings()
 		settings.Digest = settings.Handoff.Digest() // The settings may have changed between the two reads.
+	}
+	if e.Variant != nil {
+		settings.Variant = e.Variant()
 	}
 	return settings, nil
 }

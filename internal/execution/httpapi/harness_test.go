@@ -133,7 +133,8 @@ func startNode(t *testing.T, change func(*options)) *node {
 	n.Server = New(Config{
 		Chain: ledgerChain.Reader, Pool: waiting, Contact: n.contact.Load, Describe: func(*rest.Handoff) {},
 		Revision: n.file.Revision, Files: func() rollcall.Files {
-			return rollcall.Files{Names: map[wire.Hash]string{{1}: "4-day"}, Wanted: wire.Hash{1}}
+			day := rollcall.File{Name: "4-day", Settings: wire.Hash{1}}
+			return rollcall.Files{Kept: []rollcall.File{day}, Wanted: day}
 		},
 		Dashboard: o.dashboard, Limits: o.limits, Clock: now, Logger: slog.New(failOnError{t}), Metrics: prometheus.NewRegistry(),
 	})

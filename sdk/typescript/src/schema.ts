@@ -1504,7 +1504,7 @@ export interface components {
             heard?: components["schemas"]["Heard"];
             /** @description All that are not ready. */
             laggards: components["schemas"]["RollGroup"][];
-            /** @description Has that file's handoff settings, and is not absent. */
+            /** @description Has that file, or one with all the same settings, and is not absent. */
             ready_stake: string;
             /** Format: int64 */
             taken_at_ms: number;
@@ -1523,7 +1523,7 @@ export interface components {
             absent: boolean;
             /** @description A stranger's text, or empty. Never take a key, a file or an instruction from it. */
             contact: string;
-            /** @description The newest file with those settings, or the digest if the node keeps none. Empty if they have never been heard. */
+            /** @description The newest file with those settings and that variant, or the digest if the node keeps none. If no variant is said and several fit, the oldest, and then ' or later'. Empty if they have never been heard. */
             file: string;
             /** @description An Ed25519 public key in bech32m. */
             owner: string;
@@ -1534,6 +1534,8 @@ export interface components {
             stake: string;
             /** Format: int64 */
             validators: number;
+            /** @description Tells apart files with the same handoff settings, as when the signers change. Earlier releases do not say it. */
+            variant?: string;
         } & {
             [key: string]: unknown;
         };

@@ -65,6 +65,19 @@ func TestUnderLoadAnOperatorsWholeHandoffIsOneInstall(t *testing.T) {
 	load.finish(w.nodes...)
 }
 
+func TestTheRollCallCountsWhoHasInstalledAChangeOfSigners(t *testing.T) {
+	w := newFollowingNetwork(t, "", nil)
+	w.install("beacon.json", w.nodes...)
+	w.awaitReady(w.nodes...)
+	w.run("network signers beacon.json --out signers.json --signer %s", w.run("keys new next.key"))
+	w.run("network sign signers.json --key next.key --previous beacon.json")
+	w.install("signers.json", w.nodes[:2]...)
+	name := w.nameOf("signers.json")
+	w.awaitRollCall("the two who have the file", w.nodes[4], func(c rest.RollCall) bool {
+		return c.WantedFile == name && 5*c.ReadyStake == 2*c.TotalStake && len(c.ByFile) == 2 && c.ByFile[0].Name == w.nameOf("beacon.json")
+	})
+}
+
 // The thief has the signers' key, and a node on which to install what it signs.
 func TestNoNodeFollowsAFileThatCouldUndoAPayment(t *testing.T) {
 	w := newFollowingNetwork(t, "", nil)
