@@ -146,6 +146,28 @@ func TestABadRowIsNamedByItsLineAndItsCause(t *testing.T) {
 	}
 }
 
+func TestACellThatNamesAUnitMustAgreeWithTheBalance(t *testing.T) {
+	lar := &network.Currency{Unit: "LAR", Decimals: 2}
+	for _, c := range []struct {
+		text     string
+		currency *network.Currency
+		want     string
+	}{
+		{"address,balance,currency\n@A,1250,LAR", lar, "line 2: the cell \"LAR\" suggests whole LAR"},
+		{"address,balance,in\n@A,1250, lar", lar, "suggests whole LAR"},
+		{"address,balance,Currency code\n@A,3.00 LAR,LAR\n@B,300,EUR", lar, "line 3: the balance may be in \"EUR\""},
+		{"address,unit,balance\n@A,LAR,1250", nil, "not the unit that --unit names"},
+		{"address,balance,currency\n@A,12.50 LAR,LAR\n@B,7,", lar, ""},
+		{"address,balance,currency\n@A,1250,LAR", &network.Currency{Unit: "LAR"}, ""},
+		{"address,balance,business unit\n@A,1250,North", lar, ""},
+	} {
+		_, _, err := importText(t, spell(c.text), Options{Currency: c.currency})
+		if (err == nil) != (c.want == "") || err != nil && !strings.Contains(err.Error(), c.want) {
+			t.Errorf("%q: want %q, got %v", c.text, c.want, err)
+		}
+	}
+}
+
 func TestASheetThatCouldBeReadInTwoWaysIsRefused(t *testing.T) {
 	for text, want := range map[string]string{
 		"address,referrer,balance\n,@A,5\n@A,@B,7":     "line 2: the address is missing",

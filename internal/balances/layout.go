@@ -18,10 +18,13 @@ const keyHeading = "state_key"
 // "Closing balance" is a balance. "Balance date" is none, and "Balance (thousands)" is in another unit.
 var surelyBalancePattern = regexp.MustCompile(`(?i)(balance|amount)s?\s*$`)
 
+var unitHeadingPattern = regexp.MustCompile(`(?i)currency|währung|devise|moneda|moeda|valuta|^\s*(units?|ccy|cur|curr|asset|denom|denomination|coin|token|symbol)\s*$`)
+
 // layout is where a CSV keeps its accounts.
 type layout struct {
 	*sheet.Table
-	account, balance int // Columns.
+	account, balance int   // Columns.
+	units            []int // The columns that are headed as naming one.
 	hasKeys          bool
 	unchecked        bool // No known root or supply will show a misread row.
 	currency         *network.Currency
@@ -62,6 +65,7 @@ func (l *layout) chooseColumns() error {
 	} else if header == nil {
 		return nil
 	}
+	l.units = slices.DeleteFunc(header.Where(unitHeadingPattern.MatchString), func(column int) bool { return column == l.balance || column == l.account })
 	l.hasKeys = sheet.Is(keyHeading)(header.Cell(l.account))
 	if c := l.currency; c != nil && c.Decimals > 0 && slices.Contains(sheet.Words(header[l.balance]), strings.ToLower(c.Unit)) {
 		return fmt.Errorf("the heading %q suggests whole %s, but a bare number counts the smallest units; "+

@@ -7,7 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/state"
 	"github.com/larchmont-pay/larchmont/internal/sheet"
@@ -22,7 +24,7 @@ func (l *layout) parse(b *block, found *sheet.Faults) {
 	for line, row := range l.Rows(b.text, b.linesBefore, found) {
 		key, accountErr := l.parseAccount(row.Cell(l.account))
 		balance, balanceErr := l.parseBalance(row.Cell(l.balance))
-		if err := cmp.Or(accountErr, balanceErr, l.checkNotSplit(row)); err != nil {
+		if err := cmp.Or(accountErr, balanceErr, l.checkNotSplit(row), l.checkUnit(row)); err != nil {
 			found.Add(line, err)
 			continue
 		}
@@ -36,6 +38,28 @@ func (l *layout) checkNotSplit(row sheet.Row) error {
 	before := l.balance - 1
 	if l.unchecked && len(row) > 2 && (l.MayBeSplit(row, l.balance) || before != l.account && l.MayBeSplit(row, before)) {
 		return errors.New("a comma may have split the balance; if the number beside it is a column of its own, give the total as --supply")
+	}
+	return nil
+}
+
+// checkUnit refuses a row in which another cell says what the balance counts, unless the balance agrees. A bare number counts
+// the smallest units, so 1250 beside LAR would open as 12.50 LAR, and a spreadsheet's own total would not show that.
+func (l *layout) checkUnit(row sheet.Row) error {
+	c := l.currency
+	for column := range row {
+		if column == l.account || column == l.balance {
+			continue
+		}
+		cell := row.Cell(column)
+		if c != nil && strings.EqualFold(cell, c.Unit) {
+			if c.Decimals > 0 && !strings.HasSuffix(row.Cell(l.balance), c.Unit) {
+				return fmt.Errorf("the cell %q suggests whole %s, but a bare number counts the smallest units; "+
+					"delete its column, and give those or write each balance like %q", cell, c.Unit, c.Format(1250))
+			}
+		} else if cell != "" && slices.Contains(l.units, column) {
+			return fmt.Errorf("the balance may be in %.24q, which is not the unit that --unit names; "+
+				"convert it to the smallest unit, and delete the column %.40q", cell, l.Header.Cell(column))
+		}
 	}
 	return nil
 }
