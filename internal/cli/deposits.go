@@ -79,7 +79,7 @@ func (s staking) stands(ctx context.Context, node client.Node, saved ledger.Tran
 	if err != nil {
 		return false, err
 	}
-	known, _ := node.Transfer(ctx, saved.ID(s.file.ChainID()), 0) // A failure is no verdict.
+	known, _ := node.Transfer(ctx, saved.ID(s.chainID), 0) // A failure is no verdict.
 	if status.Finalized != nil && status.Finalized.TimeMs > saved.ExpiresAtMs {
 		known, _ = node.Submit(ctx, saved, 0) // Only this shows an expiry.
 	}

@@ -321,7 +321,7 @@ func (p *payment) signNew(cmd *cobra.Command, in intent, sign orderSigner) (ledg
 // paymentOfRequest refuses a request that someone has paid. If that was this very payment, made from another machine, it
 // returns that transfer. Before the handoff no payment is final, so there is none to find.
 func (p *payment) paymentOfRequest(ctx context.Context, in intent) (*ledger.Transfer, error) {
-	if p.request == "" || p.nodes == nil {
+	if p.request == "" || p.nodes == nil || p.isForStake { // Only the owner's own transfer does what that asks.
 		return nil, nil
 	}
 	found, err := p.askWhetherPaid(ctx)

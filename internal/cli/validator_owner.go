@@ -15,6 +15,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/consensus/registry"
 	"github.com/larchmont-pay/larchmont/internal/operator"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
@@ -54,8 +55,10 @@ func stayCommand() *cobra.Command {
 func ownersCommand(name, short string, ask func(admin.Validator) (ledger.Transfer, error)) *cobra.Command {
 	use := name + " (--home DIR | --node URL --network FILE) (--key FILE | --owner ADDRESS) --validator KEY"
 	cmd := stakingCommand(use, short, false, func(s staking) (orders []client.Order, _ error) {
-		for _, v := range s.validators {
+		for i, v := range s.validators {
 			switch {
+			case slices.ContainsFunc(s.validators[:i], func(earlier admin.Validator) bool { return earlier.Key == v.Key }):
+				continue
 			case v.Stage == operator.StageUnregistered:
 				return nil, fmt.Errorf("validator %s is not registered, so it cannot %s", v.Key, name)
 			case v.Owner != s.ownerAddress:
@@ -89,7 +92,8 @@ func (s *staking) lookUpAt(ctx context.Context, chosen []string) error {
 		return err
 	}
 	for i, v := range pickValidators(listed, keys) {
-		s.validators = append(s.validators, admin.Validator{Key: keys[i], Owner: v.Owner, Stage: v.Stage, RetiresFromMs: v.RetiresFromMs})
+		s.validators = append(s.validators, admin.Validator{Key: keys[i], Owner: v.Owner, Stage: v.Stage, SinceSlot: beacon.Slot(v.SinceSlot),
+			RetiresFromMs: v.RetiresFromMs})
 	}
 	s.chainID, s.file = nodes.ChainID(), nodes.Network()
 	status, err := nodes.Status(ctx)

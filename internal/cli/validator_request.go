@@ -3,9 +3,12 @@ package cli
 import (
 	"context"
 	"crypto/rand"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -16,6 +19,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
@@ -39,12 +43,17 @@ func (s staking) request(cmd *cobra.Command, chosen []string, orders func(stakin
 	if err != nil {
 		return err
 	}
-	// A deposit or an exit has no reference and no time, so one that is printed again is the same, and `pay` pays it only once.
-	// A stay wears off, so each has a reference of its own.
+	// A deposit or an exit that is printed again is the same, so it is paid only once. But a key may be staked again, so an exit's
+	// reference tells which stake it ends. A stay wears off, so each has a reference of its own.
 	requests := make([]string, len(asked))
 	for i, order := range asked {
-		if _, isStay := (&ledger.Transfer{Payer: s.ownerAddress, Payee: order.Payee, Memo: order.Memo}).Stay(); isStay {
+		transfer := &ledger.Transfer{Payer: s.ownerAddress, Payee: order.Payee, Memo: order.Memo}
+		if _, isStay := transfer.Stay(); isStay {
 			_, _ = rand.Read(order.Reference[:]) // It never fails.
+		} else if key, isExit := registry.ParseExit(transfer); isExit {
+			v := s.validators[slices.IndexFunc(s.validators, func(v admin.Validator) bool { return v.Key == key })]
+			sum := wire.Sum("larchmont/exit-request/v1", key[:], binary.LittleEndian.AppendUint64(nil, uint64(v.SinceSlot)))
+			copy(order.Reference[:], sum[:])
 		}
 		requests[i] = order.Request(s.chainID)
 	}
@@ -94,7 +103,8 @@ func validatorPayCommand() *cobra.Command {
 		if p.request = args[0]; p.sponsorFile != "" || p.under.path != "" || p.memo != "" {
 			return errors.New("a deposit or an exit can have no --sponsor, --under or --memo")
 		}
-		return p.send(cmd, func() (*client.Client, error) {
+		var asked stakeRequest
+		err := p.send(cmd, func() (*client.Client, error) {
 			nodes, err := connect()
 			if err == nil && nodes.ChainID().IsZero() {
 				_, err = nodes.Status(cmd.Context()) // A trusted node says which chain this is.
@@ -106,37 +116,70 @@ func validatorPayCommand() *cobra.Command {
 			if err != nil {
 				return nil, err
 			}
-			meaning, err := explainStakeRequest(p.request, nodes.ChainID(), owner)
-			if err != nil {
+			if asked, err = readStakeRequest(p.request, nodes.ChainID(), owner); err != nil {
 				return nil, fmt.Errorf("nothing was paid: %w", err)
 			}
-			fmt.Fprintln(cmd.ErrOrStderr(), meaning)
+			fmt.Fprintln(cmd.ErrOrStderr(), asked.meaning)
 			return nodes, nil
 		})
+		if err != nil || !p.resumed {
+			return err
+		}
+		return asked.checkInEffect(cmd.Context(), p.nodes, min(p.timeout, registryPatience))
 	}
 	return cmd
 }
 
-// explainStakeRequest fails unless paying a request would stake the owner's money in its own name, or ask for an exit or a stay.
-func explainStakeRequest(uri string, chainID wire.Hash, owner ledger.Address) (string, error) {
+// stakeRequest is a request for a deposit, an exit or a stay.
+type stakeRequest struct {
+	key     bls.PublicKey
+	meaning string
+	// unmetAt are the stages of a validator for which the request has yet to take effect.
+	unmetAt []string
+}
+
+// readStakeRequest fails unless paying a request would stake the owner's money in its own name, or ask for an exit or a stay.
+func readStakeRequest(uri string, chainID wire.Hash, owner ledger.Address) (none stakeRequest, _ error) {
 	order, err := client.ParseRequest(uri, chainID)
 	if err != nil {
-		return "", err
+		return none, err
 	}
 	asked := &ledger.Transfer{Payer: owner, Payee: order.Payee, Memo: order.Memo}
 	if key, isExit := registry.ParseExit(asked); isExit {
-		return fmt.Sprintf("This retires validator %s, if it is yours.", key), nil
+		staying := []string{registry.Queued.String(), registry.Joining.String(), registry.Active.String()}
+		return stakeRequest{key, fmt.Sprintf("This retires validator %s, if it is yours.", key), staying}, nil
 	} else if key, isStay := asked.Stay(); isStay {
-		return fmt.Sprintf("This keeps validator %x in the set for 90 days, if it is yours, even if it is silent. "+
-			"A request that was paid before adds no days, so get a new one each time.", key), nil
+		return stakeRequest{key: key, meaning: fmt.Sprintf("This keeps validator %x in the set for 90 days, if it is yours, even if it is silent. "+
+			"A request that was paid before adds no days, so get a new one each time.", key)}, nil
 	}
 	if order.Payee != ledger.StakingAccount {
-		return "", fmt.Errorf("this is no deposit, and no exit for %s: it would give %s to %s", owner, order.Amount, order.Payee)
+		return none, fmt.Errorf("this is no deposit, and no exit for %s: it would give %s to %s", owner, order.Amount, order.Payee)
 	}
 	key, err := bls.ParseDepositMemo(order.Memo, chainID, owner)
 	if err != nil {
-		return "", fmt.Errorf("this deposit was not made for %s, so ask the provider for one that is: %w", owner, err)
+		return none, fmt.Errorf("this deposit was not made for %s, so ask the provider for one that is: %w", owner, err)
 	}
-	return fmt.Sprintf("This stakes %s for validator %s. It can return only to %s, but whoever runs the validator can get it burned.",
-		order.Amount, key, owner), nil
+	return stakeRequest{key, fmt.Sprintf("This stakes %s for validator %s. It can return only to %s, but whoever runs the validator can get it burned.",
+		order.Amount, key, owner), []string{operator.StageUnregistered}}, nil
+}
+
+// registryPatience is how long the beacon chain has to show what a finalized transfer asked of it.
+const registryPatience = 20 * time.Second
+
+// checkInEffect is for a request that an earlier run paid. That may have been for an earlier stake of the same key, and then
+// it does nothing for this one. Before the handoff, or if no node lists the validators, there is nothing to go by.
+func (r stakeRequest) checkInEffect(ctx context.Context, nodes *client.Client, patience time.Duration) error {
+	if status, err := nodes.Status(ctx); err != nil || status.Phase != rest.PhaseStaked {
+		return nil //nolint:nilerr // The payment is final all the same.
+	}
+	for deadline := time.Now().Add(patience); ; time.Sleep(syncingPollInterval) {
+		listed, err := listValidators(ctx, nodes)
+		stage := pickValidators(listed, []bls.PublicKey{r.key})[0].Stage
+		if err != nil || !slices.Contains(r.unmetAt, stage) {
+			return nil //nolint:nilerr // As above.
+		} else if time.Now().After(deadline) {
+			return fmt.Errorf("that transfer is an earlier run's, and validator %s is %s all the same, so nothing was done just now.\n"+
+				"If it was for an earlier stake of this key, pay the request once more: add --reference and a new UUID", r.key, stage)
+		}
+	}
 }

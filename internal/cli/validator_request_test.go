@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"regexp"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/client"
@@ -110,6 +111,86 @@ func TestEachRequestForAStayIsPaidOnceAndALaterOneIsPaidToo(t *testing.T) {
 		}
 		if paid := till.expect(applies) - before; paid != want {
 			t.Errorf("two requests to %s made %d payments, want %d", verb, paid, want)
+		}
+	}
+}
+
+// prunedRegistry is a till after the handoff, which has pruned its first blocks and lists one validator, unless that has no stage.
+func prunedRegistry(t *testing.T, till *tillNode, listed *atomic.Pointer[rest.Validator]) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var answer any
+		switch v := *listed.Load(); {
+		case r.URL.Path == "/v1/status":
+			answer = rest.Status{ChainID: till.chainID, Rules: rest.RulesUpgraded, Phase: rest.PhaseStaked}
+		case r.URL.Path == "/v1/validators" && v.Stage == "":
+			answer = rest.Validators{}
+		case r.URL.Path == "/v1/validators":
+			answer = rest.Validators{Validators: []rest.Validator{v}}
+		case r.URL.Path == "/v1/transfers/batch": // The till would take it for one more transfer.
+			answer = rest.BatchResults{}
+		case strings.HasSuffix(r.URL.Path, "/transfers") && r.Method == http.MethodGet:
+			answer = rest.Feed{HistoryMissing: &rest.HistoryGap{BelowHeight: 100}}
+		case strings.HasPrefix(r.URL.Path, "/v1/accounts/"):
+			answer = rest.Account{Balance: 1000}
+		default:
+			till.ServeHTTP(w, r)
+			return
+		}
+		_ = json.NewEncoder(w).Encode(answer)
+	}))
+	t.Cleanup(server.Close)
+	t.Setenv("LARCHMONT_NODE", server.URL)
+}
+
+func TestRequestsAboutStakeWorkOnPrunedNodesAndInEachLifeOfAKey(t *testing.T) {
+	till, _ := enterTill(t)
+	key := newSignersHome(t)
+	customer, _ := ledger.ParseAddress(succeed(t, "keys new customer.key"))
+	var listed atomic.Pointer[rest.Validator]
+	list := func(stage string, since uint64) {
+		listed.Store(&rest.Validator{Key: key[:], Owner: customer, Stage: stage, SinceSlot: since, RetiresFromMs: new(uint64(1))})
+	}
+	pay := func(command string) string {
+		text := succeed(t, "validator "+command+" --owner "+customer.String()+" --validator "+key.String())
+		return "validator pay --timeout 1s --key customer.key " + regexp.MustCompile(`larchmont:\S+`).FindString(text)
+	}
+	paid := func(want int) {
+		t.Helper()
+		if got := till.expect(applies); got != want {
+			t.Fatalf("%d were paid, want %d", got, want)
+		}
+	}
+	deposit := pay("deposit --home h")
+	list("", 0)
+	prunedRegistry(t, till, &listed)
+	succeed(t, deposit)
+	list("active", 5)
+	succeed(t, deposit)
+	succeed(t, pay("stay"))
+	firstExit := pay("exit")
+	succeed(t, firstExit)
+	paid(3)
+
+	list("", 0) // It is paid out.
+	refuse(t, deposit, "add --reference")
+	succeed(t, deposit+" --reference "+strings.Repeat("1", 32))
+	list("active", 90)
+	refuse(t, firstExit, "is active all the same")
+	succeed(t, pay("exit"))
+	paid(5)
+}
+
+func TestAValidatorThatIsNamedTwiceIsAskedForOnce(t *testing.T) {
+	till, _ := enterTill(t)
+	key := bls.GenerateKey().PublicKey()
+	customer, _ := ledger.ParseAddress(succeed(t, "keys new customer.key"))
+	var listed atomic.Pointer[rest.Validator]
+	listed.Store(&rest.Validator{Key: key[:], Owner: customer, Stage: "active", RetiresFromMs: new(uint64(1))})
+	prunedRegistry(t, till, &listed)
+	for i, verb := range []string{"stay", "exit"} {
+		succeed(t, "validator "+verb+" --key customer.key --validator "+key.String()+","+key.String())
+		if paid := till.expect(applies); paid != i+1 {
+			t.Errorf("after the %s, %d were paid", verb, paid)
 		}
 	}
 }
