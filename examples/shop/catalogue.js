@@ -25,7 +25,12 @@ export const catalogue = new Map(
       id: "spade",
       name: "A spade on loan",
       offer: "A deposit is held for three days",
-      ask: (sale, nowMs) => ({ ...sale, amount: "2000", holdUntilMs: nowMs + 3 * 86_400_000 }),
+      ask: (sale, nowMs) => ({
+        ...sale,
+        amount: "2000",
+        expiresMs: nowMs + 86_400_000,
+        holdUntilMs: nowMs + 3 * 86_400_000,
+      }),
     },
   ]
     .filter(Boolean)

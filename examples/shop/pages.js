@@ -46,6 +46,8 @@ export function frontPage(network, payee) {
 export function orderPage(network, order) {
   const title = `<h2>Your order, ${escape(priceOf(network, order))}</h2>`;
   if (order.cancelled) return page(`${title}<p>Your subscription is cancelled.</p>`);
+  if (order.state === "lapsed")
+    return page(`${title}<p>Your deposit came too late, so nothing has shipped. Take it back in your wallet.</p>`);
   const thanks = `<p>Thank you. Your order has shipped.</p><a href="/">Buy more</a>`;
   if (order.shipped) return page(title + thanks + (order.grant ? watch("cancelled") : ""));
   const code = `<img alt="The request's QR code" src="${qrCode(order.link ?? order.request)}">`;

@@ -17,6 +17,7 @@ const REREAD_MS = 5000;
 const RECEIPT_WAIT_MS = 10_000; // A webhook must be answered within 15 s.
 const HEIGHT_WAIT_MS = 2000;
 const RETRY_MS = 5000;
+const HOLD_LEFT_MS_MIN = 86_400_000; // After its deadline a hold is the customer's again, so it must leave time to capture.
 
 const [address, secretFile, ordersFolder] = process.argv.slice(2);
 const { LARCHMONT_NODE, LARCHMONT_NETWORK, LARCHMONT_CHECKPOINT, LARCHMONT_WALLET, PORT = 3000 } = process.env;
@@ -100,7 +101,7 @@ async function openOrder(item) {
 }
 
 /** Takes a feed's entry or a receipt's transfer. A bundle may pay others too, or have several customers share the price. */
-const paysFor = (order, paid, outcome) => outcome === "applied" && paidTowards(order, paid) === BigInt(order.amount);
+const paysFor = (order, paid, outcome) => outcome === "applied" && paidTowards(order, paid) >= BigInt(order.amount);
 
 const postponedFolder = join(ordersFolder, "postponed");
 
@@ -137,7 +138,7 @@ async function retryPostponed() {
  */
 async function fulfil(data, signal) {
   for (const { kind, grant } of data.steps ?? [])
-    if (kind === "revoke") await noteCancellation(data.id, grant.reference, signal);
+    if (kind === "revoke") await noteRevocation(data.id, grant.reference, signal);
   let order = findOrder(data.reference);
   // Anyone can send dust, so a transfer costs nothing more unless it matches an order.
   if (order?.state === "open" && paysFor(order, data, data.outcome)) {
@@ -145,7 +146,8 @@ async function fulfil(data, signal) {
     const receipt = await client.receipt(data.id, client.verifier, signal);
     order = findOrder(data.reference); // Another delivery may have come meanwhile.
     if (order.state === "open" && paysFor(order, receipt.transfer, receipt.outcome)) {
-      order = { ...order, state: "paid", shipped: false, receipt };
+      const lapsed = order.holdUntilMs < Date.now() + HOLD_LEFT_MS_MIN;
+      order = { ...order, state: lapsed ? "lapsed" : "paid", shipped: false, receipt };
       store(orderFile(order.reference), order);
     }
   }
@@ -155,6 +157,7 @@ async function fulfil(data, signal) {
     ship(order);
     store(orderFile(order.reference), { ...order, shipped: true });
   }
+  cancelIfRevoked(data.reference);
 }
 
 let checking = false;
@@ -197,15 +200,27 @@ function ship(order) {
   console.log(`order ${order.reference} is paid: ship it`);
 }
 
-/** A customer cancels by revoking the grant, whose reference is its order's. Bills under it are declined from then on. */
-async function noteCancellation(id, reference, signal) {
-  const opening = findOrder(reference)?.receipt?.transfer.bundle?.steps.find(({ kind }) => kind === "grant");
-  if (!opening) return;
-  const { outcome, transfer } = await client.receipt(id, client.verifier, signal);
-  const isOurs = ({ kind, from, grant }) =>
-    kind === "revoke" && grantId(from, grant) === grantId(opening.from, opening.grant);
-  if (outcome === "applied" && transfer.bundle?.steps.some(isOurs))
-    store(orderFile(reference), { ...findOrder(reference), cancelled: true });
+const revocationFile = (id) => join(ordersFolder, "revoked", `${id}.json`);
+
+/**
+ * A customer cancels by revoking the grant, whose reference is its order's. Bills under it are declined from then on.
+ * The order's payment may be postponed, and only that says who the customer is. So the revocation is kept by itself.
+ */
+async function noteRevocation(id, reference, signal) {
+  const asked = findOrder(reference)?.grant;
+  if (!asked) return;
+  const receipt = await client.receipt(id, client.verifier, signal);
+  for (const { kind, from, grant } of receipt.outcome === "applied" ? (receipt.transfer.bundle?.steps ?? []) : [])
+    if (kind === "revoke" && grantId(from, grant) === grantId(from, asked))
+      store(revocationFile(grantId(from, grant)), receipt);
+  cancelIfRevoked(reference);
+}
+
+function cancelIfRevoked(reference) {
+  const order = findOrder(reference);
+  const opening = order?.receipt?.transfer.bundle?.steps.find(({ kind }) => kind === "grant");
+  if (opening && !order.cancelled && load(revocationFile(grantId(opening.from, opening.grant))))
+    store(orderFile(reference), { ...order, cancelled: true });
 }
 
 /** Returns a status, a body and any further headers. A body that is a string is a page, and any other is JSON. */

@@ -12,10 +12,14 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/larchmont-pay/larchmont/client"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -81,15 +85,7 @@ func (w *world) proxy(t *testing.T) {
 	for i, example := range [][]string{{"python3", "python/pay.py", " transfer 70\n"}, {"java", "java/Pay.java", "balance 70\n"}} {
 		t.Run(example[0], func(t *testing.T) {
 			t.Parallel()
-			payee, folder := ledger.Address{0xbe, byte(i)}, t.TempDir()
-			for range 2 { // The repeat pays nothing more.
-				cmd := exec.CommandContext(t.Context(), example[0], "../../../examples/"+example[1],
-					proxy, w.path("payer.key"), payer, payee.String(), "70", "123e4567-e89b-12d3-a456-426614174000", folder)
-				if said, err := cmd.CombinedOutput(); err != nil || !bytes.HasSuffix(said, []byte(example[2])) {
-					t.Fatalf("%v: %s", err, said)
-				}
-			}
-			w.requireBalance(t, payee, 70)
+			w.payByExample(t, proxy, example, ledger.Address{0xbe, byte(i)}, payer)
 		})
 	}
 	t.Run("a liar alone", func(t *testing.T) {
@@ -104,6 +100,42 @@ func (w *world) proxy(t *testing.T) {
 		t.Parallel()
 		w.proxiedFeed(t, proxy)
 	})
+}
+
+// payByExample takes an example's interpreter, its file, and what it prints last.
+func (w *world) payByExample(t *testing.T, proxy string, example []string, payee ledger.Address, payer string) {
+	const invoice = "123e4567-e89b-12d3-a456-426614174000"
+	folder, to, key := t.TempDir(), payee.String(), w.path("payer.key")
+	pay := func(want int, args ...string) []byte {
+		t.Helper()
+		cmd := exec.CommandContext(t.Context(), example[0], slices.Concat([]string{"../../../examples/" + example[1]}, args, []string{invoice, folder})...)
+		cmd.Env = append(os.Environ(), "http_proxy=http://127.0.0.1:1", "no_proxy=", "NO_PROXY=")
+		said, _ := cmd.CombinedOutput()
+		if got := cmd.ProcessState.ExitCode(); got != want {
+			t.Fatalf("%v exited with %d, and not %d: %s", args, got, want, said)
+		}
+		return said
+	}
+	// No slip spoils the invoice, and nor does a transfer that has expired.
+	pay(1, proxy, key, payer, to[:10]+"qqqq"+to[6:10]+to[18:], "70")
+	pay(1, proxy, key, w.key(1).Address().String(), to, "70")
+	pay(1, proxy, key, payer, to, "0")
+	pay(3, "http://127.0.0.1:1", key, payer, to, "70")
+	order := client.Order{Payee: payee, Amount: 7, Expires: time.Now().Add(-time.Second)}
+	expired := must(json.Marshal(must(w.nodes.Sign(patient(t), w.key(0), order))(t)))(t)
+	if err := os.WriteFile(filepath.Join(folder, invoice+".json"), expired, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	pay(20, proxy, key, payer, to, "7")
+
+	for range 2 { // The repeat pays nothing more.
+		if said := pay(0, proxy, key, payer, to, "70"); !bytes.HasSuffix(said, []byte(example[2])) {
+			t.Fatalf("%s", said)
+		}
+	}
+	pay(1, proxy, key, payer, to, "700")
+	pay(1, proxy, key, payer, ledger.Address{0xbc}.String(), "70")
+	w.requireBalance(t, payee, 70)
 }
 
 // proxiedFeed pays a batch, and holds the proxy's pages and its stream to a node's.

@@ -3,13 +3,14 @@ import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { createHmac, randomBytes } from "node:crypto";
 import { once } from "node:events";
-import { mkdtempSync, renameSync, rmSync, writeFileSync } from "node:fs";
+import { mkdtempSync, readFileSync, renameSync, rmSync, writeFileSync } from "node:fs";
 import { createServer as createHttpServer } from "node:http";
 import { createServer, type AddressInfo } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { encodeAddress, steps, type Step } from "../../src/index.js";
 import { inRepository, receipts } from "../vectors.js";
 
 test("whoever has stolen the webhook secret still gets nothing shipped", { timeout: 30_000 }, async (t) => {
@@ -224,14 +225,15 @@ async function spiedShop(t: TestContext, spy: string) {
   const [dir, spare] = [mkdtempSync(join(tmpdir(), "shop-")), createServer().listen(0)];
   const PORT = String((spare.address() as AddressInfo).port);
   await once(spare.close(), "close");
-  const env = { PORT, LARCHMONT_NODE: "http://127.0.0.1:1", LARCHMONT_NETWORK: join(dir, "network.json") };
+  const [secret, BILLER] = [randomBytes(32), receipts.valid[0]!.transfer.payer];
+  const env = { PORT, BILLER, LARCHMONT_NODE: "http://127.0.0.1:1", LARCHMONT_NETWORK: join(dir, "network.json") };
   const install = (network: object) => {
     writeFileSync(join(dir, "next"), JSON.stringify(network));
     renameSync(join(dir, "next"), env.LARCHMONT_NETWORK);
   };
   const handoff = { beacon: { ...receipts.network.handoff!.beacon, time_ms: Date.now() } };
   install({ ...receipts.network, handoff, sequence: 5 });
-  writeFileSync(join(dir, "secret"), `whsec_${randomBytes(32).toString("base64")}`);
+  writeFileSync(join(dir, "secret"), `whsec_${secret.toString("base64")}`);
   const sdk = new URL("../../src/index.js", import.meta.url);
   writeFileSync(join(dir, "spy.mjs"), `import { Client } from "${sdk.href}";\n${spy}`);
   const args = [inRepository("examples/shop/shop.js"), receipts.valid[0]!.transfer.payee, join(dir, "secret"), dir];
@@ -239,8 +241,74 @@ async function spiedShop(t: TestContext, spy: string) {
   t.after(() => (shop.kill(), rmSync(dir, { recursive: true })));
   await once(shop.stdout, "data");
   const post = (path: string) => fetch(`http://127.0.0.1:${PORT}${path}`, { method: "POST" });
-  return { shop, install, post };
+  const hear = async (data: object) => {
+    const [body, time] = [JSON.stringify({ type: "bundle.applied", data }), `${Math.floor(Date.now() / 1000)}`];
+    const signature = `v1,${createHmac("sha256", secret).update(`msg.${time}.${body}`).digest("base64")}`;
+    const headers = { "webhook-id": "msg", "webhook-timestamp": time, "webhook-signature": signature };
+    assert.equal((await fetch(`http://127.0.0.1:${PORT}/webhooks`, { method: "POST", headers, body })).status, 200);
+  };
+  return { shop, install, post, hear, dir };
 }
+
+/** Opens an order at a shop whose nodes prove a bundle only once the test has published it. */
+async function openedOrder(t: TestContext, item: string) {
+  const { post, hear, dir } = await spiedShop(
+    t,
+    `import { readFileSync } from "node:fs";
+    Client.prototype.provedHeight = async () => 1;
+    Client.prototype.receipt = async (id) => JSON.parse(readFileSync(new URL(id, import.meta.url)));`,
+  );
+  const order = await (await post(`/orders?item=${item}`)).json();
+  const file = join(dir, `${order.reference}.json`);
+  const bundle = (reference: string, ...steps: Step[]) => {
+    const [id, outcome] = [randomBytes(32).toString("hex"), "applied"];
+    const receipt = { id, outcome, transfer: { reference, bundle: { steps } } };
+    return {
+      publish: () => writeFileSync(join(dir, id), JSON.stringify(receipt)),
+      announce: () => hear({ id, outcome, reference, steps }),
+    };
+  };
+  return { order, file, bundle, now: () => JSON.parse(readFileSync(file, "utf8")) };
+}
+
+const [customer, stranger] = [1, 2].map((byte) => encodeAddress(new Uint8Array(32).fill(byte))) as [string, string];
+
+for (const [who, revoker] of Object.entries({ "its customer": customer, "a stranger": stranger })) {
+  test(`an order whose payment is postponed heeds a revocation by ${who} rightly`, { timeout: 60_000 }, async (t) => {
+    const { order, bundle, now } = await openedOrder(t, "monthly");
+    const payment = bundle(order.reference, steps.pay(customer, order.payee, 999n), steps.grant(customer, order.grant));
+    const revocation = bundle("01".repeat(16), steps.revoke(revoker, order.grant));
+    await payment.announce();
+    revocation.publish();
+    await revocation.announce();
+    payment.publish();
+    await payment.announce();
+    assert.deepEqual([now().state, Boolean(now().cancelled)], ["paid", revoker === customer]);
+  });
+}
+
+test("the shop ships an order that is overpaid", { timeout: 60_000 }, async (t) => {
+  const { order, bundle, now } = await openedOrder(t, "seedling");
+  for (const [amount, ships] of [
+    [1249n, false],
+    [1300n, true],
+  ] as const) {
+    const payment = bundle(order.reference, steps.pay(customer, order.payee, amount));
+    payment.publish();
+    await payment.announce();
+    assert.equal(Boolean(now().shipped), ships);
+  }
+});
+
+test("the shop ships nothing for a hold that is about to end", { timeout: 60_000 }, async (t) => {
+  const { order, file, bundle, now } = await openedOrder(t, "spade");
+  const holdUntilMs = Date.now() + 60_000; // The order is nearly three days old.
+  writeFileSync(file, JSON.stringify({ ...order, holdUntilMs }));
+  const payment = bundle(order.reference, steps.hold(customer, order.payee, 2000n, holdUntilMs));
+  payment.publish();
+  await payment.announce();
+  assert.deepEqual([now().state, now().shipped], ["lapsed", false]);
+});
 
 /** Nodes that prove that height, and have pruned all below 100. Only the first order is paid, in block 200. */
 const prunedNodes = (height: number, indexed: boolean) => `let paid;
