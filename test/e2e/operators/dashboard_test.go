@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -55,11 +56,20 @@ func TestTheDashboardShowsTheHandoffAndExploresTheChain(t *testing.T) {
 	v.provesAnExpiry(manifest.Nodes[0].Home)
 	v.catchesALyingNode()
 	v.warnsWithRemedies()
+	v.warnsOfAnOldBalance(*manifest.Nodes[0].ConsensusPID)
 
 	b.open(manifest.Nodes[5].URL)
 	b.awaitText("#headline", "^The network has switched to stake without this node")
 	b.awaitText("#warnings code", `^larchmont network install \S+ --home DIR$`)
 	b.inspect("left-behind")
+}
+
+func (v *visit) warnsOfAnOldBalance(consensusPID int) {
+	v.open(v.url + "/#/account/" + v.payee)
+	v.awaitText("#balances", "Balance at the head[0-9,.]+ DEV")
+	v.must(syscall.Kill(consensusPID, syscall.SIGSTOP))
+	defer func() { v.must(syscall.Kill(consensusPID, syscall.SIGCONT)) }()
+	v.awaitText("#warnings", "not at the head of the chain.*may be old")
 }
 
 func (v *visit) pay(flags string) rest.TransferStatus {

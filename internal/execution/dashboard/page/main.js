@@ -60,7 +60,7 @@ function open() {
   for (const tab of document.querySelectorAll("header nav a")) {
     tab.ariaCurrent = tab.hash === `#/${sections[kind] ?? kind}` ? "page" : null;
   }
-  one("main").replaceChildren(...view.content, trouble);
+  one("main").replaceChildren(trouble, ...view.content); // A failure comes first, since the rest is then old.
   poll(view, trouble, kind === "");
 }
 

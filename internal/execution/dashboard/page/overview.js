@@ -102,7 +102,7 @@ function stats(node) {
           3n * BigInt(online) < 2n * BigInt(total),
         )
       : stat("stake", "Stake online", "–", "No beacon chain here"),
-    stat("sync", "This node", ...state(node)),
+    stat("sync", node.url === location.origin ? "This node" : `Node ${new URL(node.url).host}`, ...state(node)),
   ];
 }
 

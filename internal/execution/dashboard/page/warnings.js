@@ -32,6 +32,14 @@ export function warnings({ down, handoff }) {
   return [
     sync.cause === "halted" && warning("bad", "This node has stopped serving", sentence(sync.reason)),
     sync.cause === "plan" && warning("bad", "This node may have missed a network file", sentence(sync.reason)),
+    sync.syncing &&
+      !["halted", "plan"].includes(sync.cause) &&
+      warning(
+        "wait",
+        "This node is not at the head of the chain",
+        "What is shown may be old.",
+        sentence(sync.reason || "it is syncing"),
+      ),
     file.advice &&
       warning(
         "wait",
