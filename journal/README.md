@@ -153,6 +153,7 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [bundles](bundles.md): one type for both kinds of transfer, and counters that are money.
 - [grants](grants.md): other keys act for an account, and seven things that the prototype had wrong.
 - [wallet](wallet.md): a static page whose key is a passkey's, and what a link or a node could have made it do.
+- [wallet-asks-before-it-sends](wallet-asks-before-it-sends.md): why a saved transfer is sent for 5 s at a time, and what that costs.
 - [refunds](refunds.md): a refund that reads the ledger first, and a bundle that callers share.
 - [movements](movements.md): one row for the books, refunds that wait for no fresh block, and a search in under a second.
 - [the-proxy](the-proxy.md): proof for any language, and connections that last.

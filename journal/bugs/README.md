@@ -637,6 +637,20 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [A minority served its own first payload as the head](reads-a-minoritys-first-payload.md)
 - [A till took a stranger's subscription, and an approver paid any fee](grants-a-strangers-subscription-and-a-proposers-fee.md)
 - [A long memo's second line could be a formula, and a busy till's refunds waited](clients-a-long-memo-and-a-refunds-first-read.md)
+- [`paidTowards` counted a declined transfer, and missed a reference with dashes](users-2-a-declined-transfer-counted-as-paid.md)
+- [A split to the staking account left the wallet sending for ever](guards-5-a-split-to-the-staking-account.md)
+- [The wallet sent a saved transfer for a request that a friend had paid](connectors-11-a-saved-transfer-paid-a-paid-request.md)
+- [One unsent cancellation blocked every later one, and an empty wallet had no way to cancel](connectors-3-an-unsent-cancellation-blocked-all-others.md)
+- [Held money vanished from the wallet once its nodes had used a snapshot](connectors-8-held-money-vanished.md)
+- [The wallet signed more than it showed](wallet-1-the-total-was-not-what-was-signed.md)
+- [A failed cancellation read "Subscription cancelled"](wallet-2-a-failed-cancellation-read-as-done.md)
+- [The recovery code reached the disk in the clear, and a reload replaced it without a word](outside-1-the-recovery-code.md)
+- [On pruned nodes, every payment to an address "may be paid already"](clients-22-the-pay-page-made-undated-requests.md)
+- [The explorer showed an old balance with no banner](wallet-5-the-explorer-showed-an-old-head.md)
+- [The example shop forgot a cancellation, and called an overpaid order unpaid](connectors-1-the-shop-forgot-a-cancellation.md)
+- [pay.py and Pay.java said `finalized` for a payment that they had not made](connectors-9-the-examples-sent-another-payment.md)
+- [`network init` ignored a ledger's currency column](users-13-a-currency-column-was-ignored.md)
+- [`validator pay` refused stays on pruned nodes, and took an old exit for a new one](stakes-1-requests-about-stake.md)
 - [A replaced network file held the example shop up](shop-a-large-genesis-held-it-up.md)
 - [A final block could have no spare copy](a-final-block-had-no-spare-copy.md)
 - [A node that lagged served a stale head](a-lagging-node-served-a-stale-head.md)

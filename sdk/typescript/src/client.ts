@@ -17,7 +17,7 @@ import { FeeQuoter } from "./fee.js";
 import { follow } from "./entries.js";
 import type { FollowOptions } from "./feed.js";
 import { fresh, stopwatch, type Chain } from "./fresh.js";
-import { grantStatus, openGrants, openHolds, outcomeOf, type OpenList } from "./grant-status.js";
+import { grantStatus, holdStatus, openGrants, openHolds, outcomeOf, type OpenList } from "./grant-status.js";
 import type { Node } from "./node.js";
 import { HEDGE_DELAY_MS, Nodes } from "./nodes.js";
 import { blankAfter, isBlank, Payroll, SAVED_FOR_OTHERS, type PayAllOptions, type Totals } from "./payroll.js";
@@ -225,6 +225,12 @@ export class Client {
   async grants(owner: string, signal?: AbortSignal): Promise<OpenList<GrantStatus>> {
     await this.#ready(signal);
     return openGrants(this.#chain, owner, signal);
+  }
+
+  /** Says whether a hold is open, and at which height. It is proved as a balance is, so it needs no node's history. */
+  async hold(hold: Hold, signal?: AbortSignal): Promise<{ open: boolean; height: number }> {
+    await this.#ready(signal);
+    return holdStatus(this.#chain, hold, signal);
   }
 
   /** Lists the open holds that an account owns or may take. It asks every node. */

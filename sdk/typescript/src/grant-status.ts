@@ -133,6 +133,14 @@ export function grantStatus(chain: Chain, owner: string, grant: Grant, signal?: 
   return fresh(chain, read, signal);
 }
 
+export function holdStatus(chain: Chain, hold: Hold, signal?: AbortSignal): Promise<{ open: boolean; height: number }> {
+  const read = async (node: Node, signal: AbortSignal): Promise<[{ open: boolean; height: number }, number]> => {
+    const { number, height, timeMs } = await proveRow(chain, node, holdRow(hold), signal);
+    return [{ open: number > 0n, height }, timeMs];
+  };
+  return fresh(chain, read, signal);
+}
+
 /**
  * Each item is proved to be open, as of a fresh block. But the ledger keeps only hashes, so nothing proves that none is missing:
  * the list is whole if an honest node has read every block.

@@ -34,7 +34,7 @@ export { NotFreshError, NotRefundableError, NotWholeError, OutsideGrantError } f
 export type { FollowOptions } from "./feed.js";
 export { accountOf, grantId, isFull, periodAt } from "./grant.js";
 export type { OpenList } from "./grant-status.js";
-export { changeBy, movementsOf } from "./movements.js";
+export { changeBy, depositsOf, movementsOf } from "./movements.js";
 export type { PayAllOptions, Totals } from "./payroll.js";
 export type { NetworkFile } from "./receipt/network.js";
 export { NewerRulesError, NoValidatorsError, OtherEraError, StaleCheckpointError } from "./errors.js";

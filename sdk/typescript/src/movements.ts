@@ -8,6 +8,10 @@ import { unsalted } from "./salt.js";
 /** What each kind of step leaves in the state, at the cost of the bundle's payer. */
 const DEPOSITS: Record<string, bigint> = { refund: 2n, count: 1n, grant: 1n, revoke: 1n };
 
+/** Returns what some steps cost their bundle's payer beside the fee, if they apply. It is never returned. */
+export const depositsOf = (steps: readonly Step[]): bigint =>
+  steps.reduce((sum, { kind }) => sum + (DEPOSITS[kind] ?? 0n), 0n);
+
 /**
  * Lists what some entries did to an account's balance, as statements and webhooks do. Give the `order` in which they
  * were listed: with `newest` their cursors lie before them, and a key has the one that lies after.

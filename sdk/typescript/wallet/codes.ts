@@ -11,10 +11,10 @@ export const recoveryCode = (seed: Uint8Array): string => bech32m.encode(RECOVER
 export const spareCode = (owner: string, seed: Uint8Array): string =>
   bech32m.encode(SPARE, bech32m.toWords(Uint8Array.of(...decodeAddress(owner), ...seed)), false);
 
-/** Reads either code, or the text of a key file. Only a spare key has an owner. */
-export function readCode(text: string): { seed: Uint8Array<ArrayBuffer>; owner?: string } {
+/** Reads either code, or the text of a key file. Only a spare key has an owner. A key file has no checksum, and so is `unchecked`. */
+export function readCode(text: string): { seed: Uint8Array<ArrayBuffer>; owner?: string; unchecked?: true } {
   const code = text.replace(/\s/g, "").toLowerCase();
-  if (/^[0-9a-f]{64}$/.test(code)) return { seed: Uint8Array.from(hex.decode(code)) };
+  if (/^[0-9a-f]{64}$/.test(code)) return { seed: Uint8Array.from(hex.decode(code)), unchecked: true };
   const { prefix, words = [] } = bech32m.decodeUnsafe(code, false) ?? {};
   const bytes = Uint8Array.from(bech32m.fromWordsUnsafe(words) ?? []);
   if (prefix === RECOVERY && bytes.length === 32) return { seed: bytes };

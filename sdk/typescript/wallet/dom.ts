@@ -1,5 +1,12 @@
 // Makes elements. Every string becomes a text node, and the page's policy has the browser refuse any other way to make markup.
-import { NewerRulesError, NoValidatorsError, StaleCheckpointError, UnavailableError } from "../src/index.js";
+import { nothingIsFinal } from "../src/fresh.js";
+import {
+  NewerRulesError,
+  NotFreshError,
+  NoValidatorsError,
+  StaleCheckpointError,
+  UnavailableError,
+} from "../src/index.js";
 
 export type Child = Node | string | false | undefined;
 
@@ -63,7 +70,7 @@ export class Refusal extends Error {}
 export function explain(error: unknown): string {
   if (error instanceof Refusal) return error.message;
   console.warn(error);
-  if (error instanceof UnavailableError) return "The network cannot be reached just now. Try again in a moment.";
+  if (error instanceof UnavailableError) return whyUnavailable(error);
   if (error instanceof NoValidatorsError) return "This network cannot prove payments yet.";
   if (error instanceof NewerRulesError) return "The network has newer rules than this wallet. Its site must update it.";
   if (error instanceof StaleCheckpointError)
@@ -71,4 +78,13 @@ export function explain(error: unknown): string {
   if (error instanceof DOMException && error.name === "NotAllowedError") return "The passkey was not given.";
   if (error instanceof DOMException) return "This browser refused a passkey, or has no room to save the wallet.";
   return "Something went wrong. Reload the page, and try again.";
+}
+
+function whyUnavailable(error: UnavailableError): string {
+  const stale = error.errors.filter((why) => why instanceof NotFreshError);
+  if (stale.length > 0 && stale.every(({ clockIsFast }) => clockIsFast))
+    return "This device's clock is ahead of the network's. Set it right, and reload the page.";
+  if (stale.length > 0) return "The network is not confirming payments just now. Try again later.";
+  if (nothingIsFinal(error)) return "This network cannot prove payments yet. The wallet works from its handoff on.";
+  return "The network cannot be reached just now. Try again in a moment.";
 }

@@ -1,10 +1,10 @@
 // What a transfer does to one account, in words. Unlike a statement's rows, it covers grants, and transfers that have yet to apply.
-import { changeBy, isFull, steps, type Step, type Transfer } from "../src/index.js";
+import { changeBy, depositsOf, isFull, steps, type Receipt, type Step, type Transfer } from "../src/index.js";
 import type { Icon } from "./dom.js";
 
 export interface Effect {
   step: Step;
-  /** What it does, to stand before the other party's name. */
+  /** What it did, is to do or failed to do, as its transfer's outcome is. */
   verb: string;
   icon: Icon;
   other: string | undefined;
@@ -12,40 +12,59 @@ export interface Effect {
   change: bigint;
 }
 
-export function effectsOf(transfer: Transfer, own: string): Effect[] {
-  const all = transfer.bundle?.steps ?? [steps.pay(transfer.payer, transfer.payee, transfer.amount)];
-  return all
+type Moves = Pick<Transfer, "payer" | "payee" | "amount" | "bundle">;
+
+export const stepsOf = ({ payer, payee, amount, bundle }: Moves): Step[] =>
+  bundle?.steps ?? [steps.pay(payer, payee, amount)];
+
+/** Every page takes its words for a step from here, so that none can word as done what has not applied. */
+export function effectsOf({ transfer, receipt }: { transfer: Transfer; receipt?: Receipt }, own: string): Effect[] {
+  return stepsOf(transfer)
     .filter(({ from, to }) => from === own || to === own)
     .map((step) => {
       const other = [step.from, step.to].find((party) => party !== own);
-      return { step, other, change: changeBy(step, own), ...describe(step, step.from === own) };
+      const [icon, done, underWay, failed] = describe(step, step.from === own);
+      const verb = !receipt ? underWay : receipt.outcome === "applied" ? done : failed;
+      return { step, other, change: changeBy(step, own), icon, verb };
     });
 }
 
-function describe({ kind, grant, under }: Step, isOurs: boolean): { verb: string; icon: Icon } {
-  const what = grant && (isFull(grant) ? "Spare key" : "Subscription");
+type Wording = [icon: Icon, done: string, underWay: string, failed: string];
+
+function describe({ kind, grant, under, amount, held }: Step, isOurs: boolean): Wording {
   switch (kind) {
     case "pay":
-      if (isOurs && under) return { verb: isFull(under) ? "Paid by a spare key" : "Subscription bill", icon: "repeat" };
-      return isOurs ? { verb: "Paid", icon: "up" } : { verb: "Received", icon: "down" };
+      if (!isOurs) return ["down", "Received", "Sending", "Not received"];
+      if (!under) return ["up", "Paid", "Sending", "Not paid"];
+      return ["repeat", isFull(under) ? "Paid by a spare key" : "Subscription bill", "Sending", "Not paid"];
     case "refund":
-      return isOurs ? { verb: "Refunded", icon: "up" } : { verb: "Refund", icon: "down" };
+      return [isOurs ? "up" : "down", isOurs ? "Refunded" : "Refund", "Refunding", "Not refunded"];
     case "hold":
-      return { verb: isOurs ? "Held" : "Held for you, not yet paid", icon: "lock" };
-    case "capture":
-      return { verb: isOurs ? "Hold charged, the rest returned" : "Hold taken", icon: "lock" };
+      return ["lock", isOurs ? "Held" : "Held for you, not yet paid", "Sending", "Not held"];
+    case "capture": {
+      const charged = amount === held ? "Hold charged" : "Hold charged, the rest returned";
+      return ["lock", isOurs ? charged : "Hold taken", "Charging", "Not charged"];
+    }
     case "release":
     case "return":
-      return { verb: "Hold returned", icon: "lock" };
+      return ["lock", "Hold returned", "Returning", "Not returned"];
     case "grant":
-      if (!isOurs) return { verb: "Subscribed to you", icon: "repeat" };
-      return { verb: `${what} ${isFull(grant!) ? "added" : "started"}`, icon: isFull(grant!) ? "key" : "repeat" };
+      if (isOurs && isFull(grant!)) return ["key", "Spare key added", "Adding a spare key", "Spare key not added"];
+      return ["repeat", isOurs ? "Subscription started" : "Subscribed to you", "Subscribing", "Not subscribed"];
     case "revoke":
-      if (!isOurs) return { verb: "Unsubscribed from you", icon: "repeat" };
-      return { verb: `${what} ${isFull(grant!) ? "removed" : "cancelled"}`, icon: isFull(grant!) ? "key" : "repeat" };
+      if (isOurs && isFull(grant!))
+        return ["key", "Spare key removed", "Removing a spare key", "Spare key not removed"];
+      return ["repeat", isOurs ? "Subscription cancelled" : "Unsubscribed from you", "Cancelling", "Not cancelled"];
     case "count":
-      return { verb: "Counting started", icon: "check" };
+      return ["check", "Counting started", "Starting to count", "Not counted"];
   }
+}
+
+/** What a transfer's payer must have beside the fee. Money that its steps bring in comes too late to count. */
+export function costOf(moves: Moves): { spent: bigint; deposits: bigint } {
+  const changes = stepsOf(moves).map((step) => changeBy(step, moves.payer));
+  const spent = changes.reduce((sum, change) => (change < 0n ? sum - change : sum), 0n);
+  return { spent, deposits: depositsOf(stepsOf(moves)) };
 }
 
 export const totalOf = (effects: Effect[]): bigint => effects.reduce((sum, { change }) => sum + change, 0n);

@@ -36,7 +36,8 @@ function navigate(site: Site, keys: Keys): void {
     show(h("div", { className: "spinner", role: "status", ariaLabel: "Loading" }));
     try {
       const account = await keys.account();
-      if (!account) return welcome({ keys, show, reload }, isRequest(place) ? requestSummary(site, place) : undefined);
+      if (!account)
+        return welcome({ ...site, keys, show, reload }, isRequest(place) ? requestSummary(site, place) : undefined);
       if (payments?.address !== account.address) payments = await Payments.open(site, account.address);
       await route({ ...site, keys, account, payments, signal, show, reload }, place);
     } catch (error) {

@@ -14,10 +14,16 @@ export function money(network: NetworkFile, amount: bigint | string): string {
   return formatAmount(network, amount).replace(/^\d+/, (whole) => whole.replace(/\B(?=(\d{3})+$)/g, "\u202f"));
 }
 
-/** Takes a point or a comma before the decimals. It refuses "1,250", which is 1.25 in one country and 1250 in another. */
+/**
+ * Takes a point or a comma before the decimals, and spaces only between thousands. It refuses "1,250", which is 1.25 in one
+ * country and 1250 in another, and "12 50".
+ */
 export function readMoney(network: NetworkFile, text: string): bigint {
   const { currency } = network;
-  const plain = text.replace(/\s/g, "").replace(/,(?!\d{3}$)/, ".");
+  const plain = text
+    .trim()
+    .replace(/^[1-9]\d{0,2}(\s\d{3})+(?!\d)/, (whole) => whole.replace(/\s/g, ""))
+    .replace(/,(?!\d{3}$)/, ".");
   try {
     const amount = parseAmount(network, currency ? `${plain} ${currency.unit}` : plain);
     if (amount > 0n) return amount;

@@ -34,6 +34,14 @@ export async function openPage(t: TestContext): Promise<Page> {
 
 export const launch = () => chromium.launch({ executablePath: findChromium(), args: ["--disable-quic"] });
 
+/** Opens a browser as a customer has it: with a profile on the disk, and a password manager, which automation turns off. */
+export const launchWithProfile = (profile: string) =>
+  chromium.launchPersistentContext(profile, {
+    executablePath: findChromium(),
+    ignoreDefaultArgs: ["--enable-automation"],
+    args: ["--disable-quic", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE localhost, EXCLUDE 127.0.0.1"],
+  });
+
 function findChromium(): string {
   const onPath = (process.env.PATH ?? "").split(delimiter).map((dir) => join(dir, "chromium"));
   const found = process.env.CHROMIUM ?? onPath.find((path) => existsSync(path));

@@ -1,11 +1,11 @@
 // The balance, held money, subscriptions and history. Each part loads by itself, so a slow list holds up no other.
-import { isFull, steps, type GrantStatus, type Hold } from "../../src/index.js";
+import { holdsOpenedBy, isFull, steps, type GrantStatus, type Hold, type OpenList } from "../../src/index.js";
 import { explain, h, icon, present, sleep, type Child } from "../dom.js";
 import { leadOf, effectsOf, totalOf } from "../effects.js";
 import type { Saved } from "../payments.js";
 import { day, endOf, moment, money, period, recentDay, short } from "../words.js";
 import { propose } from "./confirm.js";
-import { DOUBT, openGrants, revoke } from "./grants.js";
+import { doubtAbout, isApplied, mayHaveApplied, openGrants, revoke } from "./grants.js";
 import { address, badge, button, card, fine, labelsOf, link, note, page, quoted, row, type Visit } from "./parts.js";
 
 const REFRESH_MS = 3000;
@@ -84,10 +84,22 @@ const SUBJECTS = new Map([
 
 const nameOf = (labels: Map<string, string>, account: string) => quoted(labels.get(account) ?? short(account));
 
+/** Those that this browser has seen opened are proved one by one, so they show whatever the nodes list. */
+async function ownHolds({ client, account, payments, signal }: Visit): Promise<OpenList<Hold>> {
+  const [listed, all] = await Promise.all([client.holds(account.address, signal), payments.all()]);
+  const isOwn = ({ owner }: Hold) => owner === account.address;
+  const ended = all.filter(isApplied).flatMap(({ transfer }) => transfer.bundle?.steps.map(({ hold }) => hold) ?? []);
+  const known = new Set([...ended, ...listed.open.map(({ id }) => id)]);
+  const seen = all.filter(mayHaveApplied).flatMap(({ transfer }) => holdsOpenedBy(transfer));
+  const unlisted = seen.filter((hold) => isOwn(hold) && !known.has(hold.id));
+  const states = await Promise.all(unlisted.map((hold) => client.hold(hold, signal)));
+  return { ...listed, open: [...listed.open.filter(isOwn), ...unlisted.filter((_, i) => states[i]!.open)] };
+}
+
 async function holds(visit: Visit): Promise<Child[]> {
-  const { client, account, network, payments, signal } = visit;
-  const [{ open, doubt }, nowMs] = await Promise.all([client.holds(account.address, signal), client.now(signal)]);
-  const [own, labels] = [open.filter(({ owner }) => owner === account.address), labelsOf(await payments.all())];
+  const { client, network, payments, signal } = visit;
+  const [{ open: own, doubt }, nowMs] = await Promise.all([ownHolds(visit), client.now(signal)]);
+  const labels = labelsOf(await payments.all());
   const holdRow = (hold: Hold) => {
     const [name, amount] = [nameOf(labels, hold.taker), money(network, hold.amount)];
     if (nowMs <= hold.deadline_ms)
@@ -103,9 +115,8 @@ async function holds(visit: Visit): Promise<Child[]> {
     network,
     own.reduce((sum, { amount }) => sum + BigInt(amount), 0n),
   );
-  return own.length === 0
-    ? []
-    : [h("h2", "", "Held money", h("span", "", total)), card(...own.map(holdRow)), doubt && fine(DOUBT)];
+  const list = [h("h2", "", "Held money", h("span", "", total)), card(...own.map(holdRow))];
+  return [...(own.length > 0 ? list : []), doubt && doubtAbout("held money")];
 }
 
 function takeBack(visit: Visit, hold: Hold): Promise<void> {
@@ -118,7 +129,16 @@ function takeBack(visit: Visit, hold: Hold): Promise<void> {
   const above = [hero, card(h("div", "party", row(badge("lock"), "It was held for", false), address(hold.taker)))];
   return propose(visit, {
     name: `return/${hold.id}`,
+    harmlessTwice: true,
     verb: "Take it back",
+    ifShort: [
+      note(
+        "info",
+        "The fee is due first, and meanwhile nobody can take what is held. ",
+        "Or let anyone pay it: save the hold's receipt from Activity, for them to run",
+        address("larchmont hold return RECEIPT.json --key THEIR.key"),
+      ),
+    ],
     above,
     draft: { steps: [steps.return(hold)] },
   });
@@ -147,13 +167,8 @@ async function grants(visit: Visit): Promise<Child[]> {
     "passkey" in visit.account &&
     limited.length === open.length &&
     card(row(badge("key", "warn"), "Add a spare key", "In case you lose your passkey", icon("next"), "#keys"));
-  if (limited.length === 0) return [advice];
-  return [
-    h("h2", "", "Subscriptions"),
-    card(...limited.map((status) => grantRow(status))),
-    doubt && fine(DOUBT),
-    advice,
-  ];
+  const list = [h("h2", "", "Subscriptions"), card(...limited.map((status) => grantRow(status)))];
+  return [...(limited.length > 0 ? list : []), doubt && doubtAbout("subscriptions"), advice];
 }
 
 function activity(visit: Visit): Section {
@@ -186,16 +201,16 @@ function activity(visit: Visit): Section {
 
 function activityRow({ account, network }: Visit, saved: Saved, labels: Map<string, string>): HTMLElement {
   const { id, transfer, receipt, timeMs } = saved;
-  const effects = effectsOf(transfer, account.address);
-  const { verb, icon, other } = leadOf(effects) ?? { verb: "Fee paid", icon: "up", other: undefined };
+  const effects = effectsOf(saved, account.address);
+  const { verb, icon, other } = leadOf(effects) ?? { verb: "Fee", icon: "up", other: undefined };
   const [total, applied] = [totalOf(effects), receipt?.outcome === "applied"];
   const sum = total !== 0n && `${total < 0n ? "−" : "+"}${money(network, total < 0n ? -total : total)}`;
-  const state = applied ? verb : receipt ? "Not paid" : "Sending";
+  const state = !receipt && Date.now() > transfer.expires_at_ms ? "Outcome unknown" : verb;
   const named = other !== undefined && icon !== "key";
   return row(
     applied ? badge(icon, total > 0n ? "good" : "") : receipt ? badge("cross", "bad") : badge("clock", "warn"),
     named ? nameOf(labels, other) : verb,
-    `${named || !applied ? `${state} · ` : ""}${recentDay(timeMs)}`,
+    `${named || state !== verb ? `${state} · ` : ""}${recentDay(timeMs)}`,
     sum && h("strong", `sum ${applied ? (total > 0n ? "good" : "") : receipt ? "void" : "open"}`, sum),
     `#payment/${id}`,
   );

@@ -75,6 +75,10 @@ export function field(label: string, properties: Partial<HTMLInputElement>) {
   return { input, element: h("label", "field", h("span", "", label), input) };
 }
 
+/** A browser keeps what is typed into a text field, unencrypted, if it takes that for a user's name. It keeps no one-time code. */
+export const codeField = (label: string, placeholder = "") =>
+  field(label, { type: "password", autocomplete: "one-time-code", placeholder });
+
 /** The field for the password, if the account has one. */
 export function passwordField(account: Account) {
   const { input, element } = field("Wallet password", { type: "password", autocomplete: "current-password" });
@@ -85,6 +89,9 @@ export function passwordField(account: Account) {
 export function form(submit: HTMLButtonElement, act: () => unknown, fields: Child[], ...below: Child[]) {
   const failure = h("p", { className: "note bad", role: "alert" });
   const element = h("form", "", ...fields, footer(failure, Object.assign(submit, { type: "submit" }), ...below));
+  // Without it a browser takes whichever field comes before a password for the user's name, and stores that.
+  if (element.querySelector("[type=password]"))
+    element.prepend(h("input", { hidden: true, autocomplete: "username", defaultValue: "Larchmont wallet" }));
   element.onsubmit = async (event) => {
     event.preventDefault();
     if (element.ariaBusy || submit.disabled) return;
@@ -97,6 +104,23 @@ export function form(submit: HTMLButtonElement, act: () => unknown, fields: Chil
     element.ariaBusy = null;
   };
   return element;
+}
+
+export const mustTick = (text: string) => h("label", "check", h("input", { type: "checkbox", required: true }), text);
+
+/** Waiting may never help, since most nodes keep only a week. But the payer may know. */
+export function cannotTell(
+  visit: Visit,
+  title: string,
+  why: string,
+  goOn: (() => unknown) | undefined,
+  ...more: Child[]
+): HTMLElement {
+  const hero = h("div", "hero", badge("alert", "large bad"), h("h1", "", title), h("p", "", why));
+  const leave = button("primary", () => goHome(visit), "Go to my wallet");
+  if (!goOn) return page(hero, ...more, footer(leave));
+  const sure = mustTick("I am sure that nobody has paid it");
+  return page(form(h("button", "", "Go on to pay it"), goOn, [hero, ...more, sure], leave));
 }
 
 export const primary = (...children: Child[]) => h("button", "primary", ...children);

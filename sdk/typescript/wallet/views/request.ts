@@ -1,7 +1,7 @@
 // Opens a link. All of it is a stranger's: the page shows what would be signed, and says which words nobody vouches for.
+import { BURN_ADDRESS, STAKING_ADDRESS } from "../../src/address.js";
 import {
   accept,
-  encodeAddress,
   formatRequest,
   NotWholeError,
   paidTowards,
@@ -9,7 +9,10 @@ import {
   type Grant,
   type PaymentRequest,
 } from "../../src/index.js";
+import { ensureRoomForSalt } from "../../src/salt.js";
+import { memoOf } from "../../src/transfer.js";
 import { h, Refusal, type Child } from "../dom.js";
+import { stepsOf } from "../effects.js";
 import { savedOf, type Saved } from "../payments.js";
 import type { Site } from "../site.js";
 import { day, endOf, memoText, moment, money, period, readMoney, short } from "../words.js";
@@ -18,16 +21,12 @@ import {
   address,
   avatar,
   badge,
-  button,
+  cannotTell,
   card,
   field,
-  form,
-  goHome,
   labelsOf,
   line,
   note,
-  page,
-  payeeOf,
   problem,
   quoted,
   row,
@@ -35,18 +34,21 @@ import {
 import type { Visit } from "./parts.js";
 import { paymentPage } from "./payment.js";
 
-const STAKING_ACCOUNT = encodeAddress(new TextEncoder().encode("larchmont/account/staking/v1/003"));
-
 function read({ chainId }: Site, text: string): PaymentRequest {
   let request: PaymentRequest;
   try {
     request = parseRequest(chainId, text);
+    if (request.reference) ensureRoomForSalt(memoOf(request));
+    // Only a request with a reference is dated, and the reference comes later in the link.
+    else if (request.issuedMs !== undefined) throw new Error("the link is cut off");
   } catch (error) {
     console.warn(error);
     throw new Refusal(`${whyRefused((error as Error).message)} Nothing was paid.`);
   }
-  if (request.payee === STAKING_ACCOUNT)
+  if (request.payee === STAKING_ADDRESS)
     throw new Refusal("This link would stake money, which the wallet does not do.");
+  if ([request, ...(request.splits ?? [])].some(({ payee }) => payee === BURN_ADDRESS))
+    throw new Refusal("This link would destroy money, which the wallet does not do.");
   return request;
 }
 
@@ -79,10 +81,7 @@ export async function requestPage(visit: Visit, text: string, knownUnpaid = fals
   const cost = costOf(request);
   const amount = field(`Amount${network.currency ? ` in ${network.currency.unit}` : ""}`, { inputMode: "decimal" });
   const orderFor = (amount: bigint | string) => accept({ ...request, amount }, account.address);
-  const complete = () => {
-    const cost = readMoney(network, amount.input.value);
-    return { order: orderFor(cost), cost };
-  };
+  const complete = () => orderFor(readMoney(network, amount.input.value));
   const action = grant ? "Subscribe and pay" : holdUntilMs === undefined ? "Pay" : "Hold";
   const heading = h("h1", cost === undefined ? "" : "amount", cost === undefined ? "How much?" : money(network, cost));
   const intro = grant
@@ -96,7 +95,9 @@ export async function requestPage(visit: Visit, text: string, knownUnpaid = fals
     name,
     repeatable: !reference,
     label,
-    verb: cost === undefined ? action : `${action} ${money(network, cost)}`,
+    request: text,
+    verb: action,
+    namesAmount: true,
     above: [
       h("div", "hero", h("p", "", intro), heading),
       cost === undefined && amount.element,
@@ -105,7 +106,6 @@ export async function requestPage(visit: Visit, text: string, knownUnpaid = fals
       holdUntilMs !== undefined && holdTerms(holdUntilMs),
     ],
     lines: [memo !== undefined && line("Public note", quoted(memoText(memo)))],
-    cost,
     draft: orderFor(cost === undefined ? 1n : request.amount),
     complete: cost === undefined ? complete : undefined,
     settledElsewhere: () => isOver(visit, request, text, knownUnpaid),
@@ -116,11 +116,28 @@ export async function requestPage(visit: Visit, text: string, knownUnpaid = fals
   });
 }
 
-function payees({ network }: Visit, { payee, label, amount, splits = [] }: PaymentRequest, all: Saved[]): Child[] {
+/** Case, spaces, punctuation and invisible characters make no other name. */
+const skeleton = (name: string) =>
+  name
+    .normalize("NFKD")
+    .toLowerCase()
+    .replace(/[^\p{L}\p{N}\p{So}]|\p{DI}/gu, "");
+
+function payees(
+  { network, account: own }: Visit,
+  { payee, label, amount, splits = [] }: PaymentRequest,
+  all: Saved[],
+): Child[] {
   const labels = labelsOf(all);
-  const paidBefore = all.some(({ transfer, receipt }) => receipt?.outcome === "applied" && payeeOf(transfer) === payee);
-  const sameName = (other: string) => other.toLowerCase() === label?.toLowerCase();
-  const isNamesake = !paidBefore && [...labels.values()].some(sameName);
+  // The history also has what others sent, and anyone can name both accounts in one bundle.
+  const paidBefore = all
+    .filter(({ receipt }) => receipt?.outcome === "applied")
+    .flatMap(({ transfer }) => stepsOf(transfer))
+    .some(
+      ({ kind, from, to, under }) => ["pay", "hold"].includes(kind) && from === own.address && to === payee && !under,
+    );
+  const sameName = (other?: string) => !!label && !!other && skeleton(other) === skeleton(label);
+  const isNamesake = !sameName(labels.get(payee)) && [...labels.values()].some(sameName);
   const share = (amount: bigint | string) => splits.length > 0 && h("strong", "sum", money(network, amount));
   const party = (account: string, name: string | undefined, detail: string, amount: bigint | string) =>
     h(
@@ -175,24 +192,17 @@ async function isOver(visit: Visit, request: PaymentRequest, text: string, known
   const ask = async () => (knownUnpaid ? [] : await client.paymentsOf(text, signal));
   const tooOld = (error: unknown) => (error instanceof NotWholeError ? undefined : Promise.reject(error));
   const [found, nowMs] = await Promise.all([ask().catch(tooOld), client.now(signal)]);
-  const expired = nowMs >= Math.min(request.expiresMs ?? Infinity, request.holdUntilMs ?? Infinity);
-  if (found?.[0]) void paymentPage(visit, { ...savedOf(found[0].receipt), label: request.label }, { earlier: true });
-  else if (expired) visit.show(problem("This request has expired", "Nothing was paid just now. Ask for a new one."));
-  else if (!found) visit.show(cannotTell(visit, text));
-  else return false;
+  const endMs = Math.min(request.expiresMs ?? Infinity, request.holdUntilMs ?? Infinity);
+  if (found?.[0])
+    void paymentPage(visit, { ...savedOf(found[0].receipt), label: request.label }, { earlier: true, ofRequest: true });
+  else if (nowMs >= endMs) {
+    // This device's clock may be fast, so only a block can say so.
+    const { block } = await client.account(visit.account.address, "finalized", signal);
+    if (block.time_ms < endMs) throw new Refusal("This request is about to expire, or this device's clock is ahead.");
+    visit.show(problem("This request has expired", "Nothing was paid just now. Ask for a new one."));
+  } else if (!found) {
+    const why = "The network cannot show whether it was, so nothing was sent. Ask for a new link, or try again later.";
+    visit.show(cannotTell(visit, "This may be paid already", why, () => requestPage(visit, text, true)));
+  } else return false;
   return true;
-}
-
-/** Waiting may never help, since most nodes keep only a week. But the payer may know. */
-function cannotTell(visit: Visit, text: string): HTMLElement {
-  const why = "The network cannot show whether it was, so nothing was sent. Ask for a new link, or try again later.";
-  const hero = h("div", "hero", badge("alert", "large bad"), h("h1", "", "This may be paid already"), h("p", "", why));
-  const sure = h(
-    "label",
-    "check",
-    h("input", { type: "checkbox", required: true }),
-    "I am sure that nobody has paid it",
-  );
-  const [goOn, leave] = [h("button", "", "Go on to pay it"), button("primary", () => goHome(visit), "Go to my wallet")];
-  return page(form(goOn, () => requestPage(visit, text, true), [hero, sure], leave));
 }

@@ -1,18 +1,17 @@
 // Paying an address, and being paid. Both make a request, so there is only one way to pay.
-import { hex } from "@scure/base";
 import { decodeAddress, formatRequest, qrCode } from "../../src/index.js";
 import { h, Refusal } from "../dom.js";
-import { random } from "../keys.js";
 import { address, button, card, field, fine, footer, form, page, primary, titleBar, type Visit } from "./parts.js";
 
-export function sendPage({ chainId, show }: Visit): void {
+export function sendPage({ client, signal, show }: Visit): void {
   const to = field("Payment link or address", { placeholder: "https://… or larch1…" });
-  const open = () => {
+  const open = async () => {
     const text = to.input.value.trim();
     const request = /larchmont:.*/is.exec(text)?.[0];
-    // The reference is in the page's address, so a reload finds this payment and does not make another.
-    location.hash =
-      request ?? formatRequest(chainId, { payee: checked(text), amount: "any", reference: hex.encode(random(16)) });
+    // The reference is in the page's address, so a reload finds this payment and does not make another. Its date lets nodes
+    // that have pruned say that it is unpaid.
+    const place = request ?? (await client.newRequest({ payee: checked(text), amount: "any" }, signal));
+    if (!signal.aborted) location.hash = place;
   };
   const hint = fine("To pay by a QR code, point your phone's camera at it.");
   show(page(titleBar("Pay"), form(primary("Continue"), open, [to.element, hint])));

@@ -1,11 +1,27 @@
 // The ways in: a new passkey, one that exists, a password with a backup, and that backup.
+import { signerFromSeed } from "../../src/index.js";
 import { readCode, recoveryCode } from "../codes.js";
 import { h, icon, Refusal, type Child } from "../dom.js";
 import { NoPasskeyError, PASSWORD_LENGTH_MIN, random } from "../keys.js";
-import { badge, button, card, field, fine, form, note, page, primary, row, titleBar, type Visit } from "./parts.js";
-import { secretFields } from "./secret.js";
+import {
+  address,
+  badge,
+  button,
+  card,
+  codeField,
+  field,
+  fine,
+  form,
+  note,
+  page,
+  primary,
+  row,
+  titleBar,
+  type Visit,
+} from "./parts.js";
+import { NewSecret } from "./secret.js";
 
-type Guest = Pick<Visit, "keys" | "show" | "reload">;
+type Guest = Pick<Visit, "client" | "keys" | "show" | "reload">;
 
 /** `waiting` is the request that is opened once there is a wallet. */
 export function welcome(guest: Guest, waiting?: HTMLElement): void {
@@ -62,17 +78,31 @@ function withPassword(guest: Guest, remark?: Child): void {
   const why = fine(
     "This code is the only way back if you lose this device, clear this browser or forget the password.",
   );
-  const create = () => guest.keys.usePassword(seed, password.input.value).then(guest.reload);
-  const fields = [remark, why, ...secretFields(recoveryCode(seed), "larchmont-recovery-code.txt"), password.element];
+  const secret = new NewSecret("recovery-code", recoveryCode(seed), signerFromSeed(seed).address);
+  const create = async () => {
+    secret.ensureSaved();
+    await guest.keys.usePassword(seed, password.input.value);
+    secret.noteUsed();
+    guest.reload();
+  };
+  const fields = [remark, why, ...secret.fields, password.element];
   guest.show(page(titleBar("Your recovery code", guest.reload), form(primary("Create my wallet"), create, fields)));
 }
 
 function restore(guest: Guest): void {
-  const [code, password] = [field("Recovery code", { placeholder: "secretkey1…" }), newPassword()];
-  const open = () => {
-    const { seed, owner } = readCode(code.input.value);
+  const [code, password] = [codeField("Recovery code", "secretkey1…"), newPassword()];
+  const open = async () => {
+    const { seed, owner, unchecked } = readCode(code.input.value);
     if (owner) throw new Refusal("That is a spare key. Create a new wallet, and then enter it under Keys.");
-    return guest.keys.usePassword(seed, password.input.value).then(guest.reload);
+    const [own, use] = [
+      signerFromSeed(seed).address,
+      () => guest.keys.usePassword(seed, password.input.value).then(guest.reload),
+    ];
+    if (!unchecked || (await guest.client.account(own)).balance !== "0") return use();
+    const why =
+      "Any 64 digits are the key of some wallet, so look for a typing error. These open an empty one, at this address:";
+    const title = titleBar("That wallet is empty", () => restore(guest));
+    guest.show(page(title, form(primary("Open it anyway"), use, [note("warn", why, address(own))])));
   };
   guest.show(
     page(titleBar("Recover my wallet", guest.reload), form(primary("Recover"), open, [code.element, password.element])),
