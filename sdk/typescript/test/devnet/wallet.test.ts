@@ -135,11 +135,11 @@ const shortenLifetime = (page: Page) =>
     Math.ceil = (number) => (number === 5 * 60_000 ? 1000 : ceil(number));
   });
 
-async function keyOf(page: Page) {
+async function keyFileOf(page: Page): Promise<string> {
   await page.goto(`${wallet}#keys`);
   for (const name of [/^Show the recovery code/, "Show the code"]) await press(page, name);
   const [file] = await Promise.all([page.waitForEvent("download"), press(page, "Save as a key file for the command")]);
-  return signerFromSeed(readFileSync(await file.path(), "utf8"));
+  return readFileSync(await file.path(), "utf8");
 }
 
 const monthlyTo = (payee: string) =>
@@ -475,7 +475,7 @@ describe("the wallet", { concurrency: 3 }, () => {
 
   test("an overdue hold is taken back, and the wallet's key file signs for it elsewhere", limit, async (t) => {
     const { page, address } = await customer(t);
-    const signer = await keyOf(page);
+    const signer = signerFromSeed(await keyFileOf(page));
     // A hold that comes after its deadline is declined, so a slow machine gives it longer.
     for (let spanMs = 2000; ; spanMs *= 2) {
       const hold = steps.hold(address, nobody(), 300n, Date.now() + spanMs);
@@ -554,6 +554,36 @@ describe("the wallet", { concurrency: 3 }, () => {
     assert.equal((await town.client.grant(address, sale.grant)).state, "revoked");
     await page.goto(link);
     await sees(page, "This subscription has ended by now.");
+  });
+
+  test("the command that an empty wallet names cancels at another's cost", limit, async (t) => {
+    const [page, sale] = [await phone(t), monthlyTo(nobody())];
+    const address = await createWallet(page, wallet);
+    await town.fund(address, 1004n);
+    await page.goto(await town.link(sale));
+    for (const name of ["Subscribe and pay 9.99 DEV", "Done", "Cancel"]) await press(page, name);
+    const command = await page.getByText(/^larchmont grant revoke/).innerText();
+    const at = (name: string) => join(town.devnet.dir, name);
+    const files: Record<string, string> = { "larchmont.key": at("empty.key"), "OTHER.key": at("payer.key") };
+    writeFileSync(files["larchmont.key"]!, await keyFileOf(page), { mode: 0o600 });
+    const where = [
+      "--node",
+      town.nodes.join(),
+      "--network",
+      at("network.json"),
+      "--checkpoint",
+      at("empty.checkpoint"),
+    ];
+    await larchmont(
+      ...command
+        .split(" ")
+        .slice(1)
+        .map((word) => files[word] ?? word),
+      ...where,
+      "--payments",
+      at("empty.payments"),
+    );
+    assert.equal((await town.client.grant(address, sale.grant)).state, "revoked");
   });
 
   test("a cancellation that failed says so, and one whose outcome is forgotten blocks no other", limit, async (t) => {

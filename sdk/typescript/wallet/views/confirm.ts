@@ -47,7 +47,7 @@ export interface Proposal {
   /** Shows the code that the order puts to use. */
   secret?: NewSecret;
   /** Runs when the page opens, and again just before signing. It returns true if it has shown why nothing is to be signed. */
-  settledElsewhere?(): Promise<boolean>;
+  settledElsewhere?(askAgain: () => unknown): Promise<boolean>;
   /** Warns if the name's transfer is not what is asked for now. */
   remark?(saved: Saved): Child;
 }
@@ -69,7 +69,8 @@ function follow(visit: Visit, proposal: Proposal, saved: Saved, earlier: boolean
 
 async function ask(visit: Visit, proposal: Proposal, last?: Saved): Promise<void> {
   const { client, account, keys, payments, signal } = visit;
-  const { draft, signer, secret, settledElsewhere, label, request } = proposal;
+  const { draft, signer, secret, label, request } = proposal;
+  const settledElsewhere = () => proposal.settledElsewhere?.(() => ask(visit, proposal, last));
   const funds = new Funds(visit, signer?.address ?? account.address);
   const [password, status, bill] = [
     passwordField(account),
@@ -85,7 +86,7 @@ async function ask(visit: Visit, proposal: Proposal, last?: Saved): Promise<void
     secret?.ensureSaved();
     const key = signer ?? signerFromSeed(await unlock(account, password.input.value));
     // Another tab may have spent the money meanwhile, or removed the wallet.
-    const [isOver, kept] = await Promise.all([settledElsewhere?.(), keys.account(), readFunds()]);
+    const [isOver, kept] = await Promise.all([settledElsewhere(), keys.account(), readFunds()]);
     if (isOver) return;
     if (kept?.address !== account.address) throw new Refusal("This wallet has been removed from this device.");
     if (funds.lack(total)) throw new Refusal(`With the fee, that is more than your ${funds.text}.`);
@@ -114,7 +115,7 @@ async function ask(visit: Visit, proposal: Proposal, last?: Saved): Promise<void
   const reading = readFunds();
   for (; isShown(); await sleep(RETRY_MS)) {
     try {
-      [bill.fee] = await Promise.all([client.fee(funds.owner, draft, signal), settledElsewhere?.()]);
+      [bill.fee] = await Promise.all([client.fee(funds.owner, draft, signal), settledElsewhere()]);
       bill.paint();
       await Promise.all([reading, armed]);
       break;
@@ -200,6 +201,7 @@ function guardAgainstSwap(proposal: string, submit: HTMLElement, signal: AbortSi
 /** A transfer that lacks its money can be neither paid nor called back for minutes, so it is best not signed. */
 class Funds {
   #balance: bigint | undefined;
+  #height = 0;
   /** The reading that is under way, if any. */
   pending: Promise<void> | undefined;
 
@@ -211,7 +213,10 @@ class Funds {
   read(): Promise<void> {
     return (this.pending = this.visit.client
       .account(this.owner, "finalized", this.visit.signal)
-      .then(({ balance }) => void (this.#balance = BigInt(balance)), console.warn)
+      .then(({ balance, block: { height } }) => {
+        // Another node may answer each time, and one that lags must not take back money that has been seen.
+        if (height >= this.#height) [this.#balance, this.#height] = [BigInt(balance), height];
+      }, console.warn)
       .finally(() => (this.pending = undefined)));
   }
 

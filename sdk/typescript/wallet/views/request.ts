@@ -73,7 +73,7 @@ export function requestSummary(site: Site, text: string): HTMLElement {
   return card(row(avatar(payee, label), quoted(label ?? short(payee)), asks));
 }
 
-export async function requestPage(visit: Visit, text: string, knownUnpaid = false): Promise<void> {
+export async function requestPage(visit: Visit, text: string): Promise<void> {
   const { account, network, payments, chainId } = visit;
   const request = read(visit, text);
   const { payee, reference, label, memo, grant, holdUntilMs } = request;
@@ -91,6 +91,7 @@ export async function requestPage(visit: Visit, text: string, knownUnpaid = fals
       : "Request to hold";
   // As for the command, a reference is one payment whatever else its link says. A link with none is one until it is repeated on purpose.
   const name = reference ? `reference/${payee}/${reference}` : formatRequest(chainId, request);
+  let knownUnpaid = false;
   await propose(visit, {
     name,
     repeatable: !reference,
@@ -108,7 +109,7 @@ export async function requestPage(visit: Visit, text: string, knownUnpaid = fals
     lines: [memo !== undefined && line("Public note", quoted(memoText(memo)))],
     draft: orderFor(cost === undefined ? 1n : request.amount),
     complete: cost === undefined ? complete : undefined,
-    settledElsewhere: () => isOver(visit, request, text, knownUnpaid),
+    settledElsewhere: (askAgain) => isOver(visit, request, text, knownUnpaid, () => ((knownUnpaid = true), askAgain())),
     remark: ({ transfer }) =>
       !!reference &&
       paidTowards(request, transfer) < (cost === undefined ? 1n : BigInt(request.amount)) &&
@@ -187,7 +188,13 @@ function holdTerms(untilMs: number): HTMLElement {
 }
 
 /** It throws if the nodes are away, and then nothing is signed. */
-async function isOver(visit: Visit, request: PaymentRequest, text: string, knownUnpaid: boolean): Promise<boolean> {
+async function isOver(
+  visit: Visit,
+  request: PaymentRequest,
+  text: string,
+  knownUnpaid: boolean,
+  vouch: () => unknown,
+): Promise<boolean> {
   const { client, signal } = visit;
   const ask = async () => (knownUnpaid ? [] : await client.paymentsOf(text, signal));
   const tooOld = (error: unknown) => (error instanceof NotWholeError ? undefined : Promise.reject(error));
@@ -202,7 +209,7 @@ async function isOver(visit: Visit, request: PaymentRequest, text: string, known
     visit.show(problem("This request has expired", "Nothing was paid just now. Ask for a new one."));
   } else if (!found) {
     const why = "The network cannot show whether it was, so nothing was sent. Ask for a new link, or try again later.";
-    visit.show(cannotTell(visit, "This may be paid already", why, () => requestPage(visit, text, true)));
+    visit.show(cannotTell(visit, "This may be paid already", why, vouch));
   } else return false;
   return true;
 }
