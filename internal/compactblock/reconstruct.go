@@ -47,8 +47,6 @@ type Job struct {
 	Backup int
 	// MayBlind lets the engine keep the transfers, so that the block comes out blinded.
 	MayBlind bool
-	// PeersOnly leaves out the engine, whose mempool has none of the transfers.
-	PeersOnly bool
 	// Needless reports whether the block has come another way meanwhile, or can no longer win.
 	Needless func() bool
 }
@@ -64,7 +62,7 @@ func (x *Exchange) Begin(job Job) (finish func(context.Context) (*ledger.Block, 
 	e.sender, e.origin, e.backup = job.Sender, origin, job.Backup
 	e.plan = plan{timeout: x.config.Timeout, cursor: rand.IntN(len(job.ShortIDs)), asked: map[p2p.PeerID]*batch{}}
 	x.takeEarlyParity(e)
-	f := &reconstruction{Exchange: x, job: job, entry: e, began: e.movedAt, engineDown: job.PeersOnly}
+	f := &reconstruction{Exchange: x, job: job, entry: e, began: e.movedAt}
 	return f.finish
 }
 
@@ -86,7 +84,7 @@ type reconstruction struct {
 	entry *entry
 	began time.Time
 	// The exchange's lock guards the rest. looked says that the engine has answered, filling that its last look found a
-	// good part of what was missing, and engineDown that it is not asked, or has failed.
+	// good part of what was missing, and engineDown that it has failed.
 	looked, filling, engineDown bool
 	// One of these is set when the entry is over, unless it was dropped.
 	block *ledger.Block
@@ -98,14 +96,8 @@ func (f *reconstruction) finish(ctx context.Context) (*ledger.Block, error) {
 	defer looker.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var gathered <-chan struct{}
-	if f.job.PeersOnly {
-		gathered = f.entry.gathered
-		f.askPeers()
-	} else {
-		looker.Go(func() { f.lookInEngine(ctx) })
-	}
-	for f.pause(ctx, 0, gathered) && !f.job.Needless() && !f.joinOwn() {
+	looker.Go(func() { f.lookInEngine(ctx) })
+	for f.pause(ctx, 0, nil) && !f.job.Needless() && !f.joinOwn() {
 		f.askPeers()
 	}
 

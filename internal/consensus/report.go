@@ -26,7 +26,7 @@ func (n *node) report() engineapi.Report {
 	copied := n.host.Copy()
 	return engineapi.Report{
 		Slot: uint64(n.slots.SlotAt(n.Clock.NowMs())), HeadSlot: uint64(view.Head.Slot), FinalizedSlot: uint64(view.Finalized.Header.Slot),
-		Era: uint64(view.Position.Era), Round: uint64(view.Position.Round), Syncing: syncing, FarBehind: n.syncer.Lags(),
+		Era: uint64(view.Position.Era), Round: uint64(view.Position.Round), Syncing: syncing, FarBehind: n.syncer.SeemsFarBehind(),
 		Validators: committee.Size(), TotalStake: committee.Total(), OnlineStake: votes.OnlineStake, SignalledStake: votes.SignalledStake,
 		Keys: len(n.signer.Keys()), ActiveKeys: committee.Pick(n.driver.Keys()).Count(),
 		NotFinalizing: cmp.Or(n.whyKeysCannotSign(), view.NotFinalizing),

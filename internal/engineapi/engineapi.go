@@ -213,7 +213,7 @@ type Report struct {
 	Syncing readiness.Reason `json:"syncing,omitzero"`
 	// AwaitsGenesis says that the beacon chain has yet to start, so that there is no head to be at, and that the layer has no fault.
 	AwaitsGenesis bool `json:"awaits_genesis,omitempty"`
-	// FarBehind says that the node lags behind finality. It will get new transfers in whole blocks, and so needs none from the relay.
+	// FarBehind says that the node is far behind finality. It will get new transfers in whole blocks, and so needs none from the relay.
 	FarBehind bool `json:"far_behind,omitempty"`
 	// ConfirmedMs is a time that over a third of the stake has signed for, or zero. In a stall it goes on, and the head's does not.
 	// It proves no expiry, since the stalled round's block is older.

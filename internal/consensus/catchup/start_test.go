@@ -13,10 +13,10 @@ func TestANodeThatStartsWithOldBlocksSeemsFarBehindUntilItsSurveyEnds(t *testing
 		p2ptest.SoleBubble(t, func(t *testing.T) {
 			w := &world{T: t, Network: consensustest.NewNetwork(t, slotsAgo)}
 			c := w.join(consensustest.NewStore(t), nil)
-			if got := c.syncer.Lags(); got != want || c.syncer.FarBehind() {
+			if got := c.syncer.SeemsFarBehind(); got != want || c.syncer.FarBehind() {
 				t.Errorf("with a block of %d slots ago it seems far behind: %t, and is: %t", slotsAgo, got, c.syncer.FarBehind())
 			}
-			p2ptest.Await(t, "the guess is given up", func() bool { return !c.syncer.Lags() })
+			p2ptest.Await(t, "the guess is given up", func() bool { return !c.syncer.SeemsFarBehind() })
 		})
 	}
 }

@@ -50,34 +50,6 @@ func (c *Core) measureGap() {
 	}
 }
 
-// lag measures how much of its time the node has lately spent behind finality, whether for blocks or for its engine.
-// A node that keeps up executes each block two trips of votes before it is final, and so spends none.
-//
-// Time behind adds to the debt, and time level pays it off. The node begins to lag once the debt reaches nearSlots, or it is
-// far behind. Its debt is then a slot at most, and it lags until that is paid, for which it must be level over half of the time.
-// To begin after one slot gained nothing: see journal/a-lagging-node.md.
-type lag struct {
-	debtMs, atMs uint64
-	behind, lags bool
-}
-
-func (c *Core) measureLag() {
-	l, root := &c.inbox.lag, c.tree.root
-	slotMs, passedMs, handedOff := c.config.Clock.SlotMs, c.nowMs-min(l.atMs, c.nowMs), !root.header.Payload.IsZero()
-	if l.behind {
-		l.debtMs += passedMs
-	} else {
-		l.debtMs -= min(passedMs, l.debtMs)
-	}
-	if l.lags = l.lags && l.debtMs > 0 || l.debtMs >= nearSlots*slotMs; l.lags {
-		l.debtMs = min(l.debtMs, slotMs)
-	}
-	if c.inbox.gap.Far && handedOff {
-		l.lags, l.debtMs = true, slotMs
-	}
-	l.atMs, l.behind = c.nowMs, handedOff && (!root.validated || c.inbox.gap.Rounds > 0)
-}
-
 // Gap is that of [Core.Status], at no cost.
 func (c *Core) Gap() Gap { return c.inbox.gap }
 

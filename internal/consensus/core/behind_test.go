@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
-	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
 // missedRounds makes a chain with an opener in each slot from one on, and moves the clock to its end.
@@ -55,49 +54,4 @@ func TestANodeStaysFarBehindUntilItIsNearAndThenFetchesAgain(t *testing.T) {
 			t.Fatalf("after block %d the gap is %+v, and %d blocks are fetched", i, gap, len(fetches))
 		}
 	}
-}
-
-func TestANodeLagsOnceItHasBeenBehindFinalityForLongAndUntilItHasTimeToSpare(t *testing.T) {
-	b := newBench(t)
-	want := func(afterMs uint64, lags bool, when string) {
-		t.Helper()
-		b.nowMs += afterMs
-		if b.step(Tick{}); b.core.Status().Lags != lags {
-			t.Fatalf("%s, lagging is %t", when, !lags)
-		}
-	}
-	block := b.opener(b.genesis, 1, extending(terminalBlock().Hash()))
-	finalizeUnexecuted := func() {
-		block = b.opener(block, block.Header.Slot+1)
-		b.nowMs = max(b.nowMs, b.config.Clock.StartMs(block.Header.Slot))
-		b.offer(block, Fetched)
-		b.vote(certificate(finalize(block)))
-	}
-	b.receive(block)
-	b.judge(block, ledger.Valid)
-
-	finalizeUnexecuted()
-	want((nearSlots-1)*slotMs, false, "in a hiccup")
-	b.judge(block, ledger.Valid)
-	want(nearSlots*slotMs, false, "after it")
-
-	finalizeUnexecuted()
-	want((nearSlots-1)*slotMs, false, "with the first hiccup paid off")
-	want(slotMs, true, "long behind")
-	for range 3 {
-		b.judge(block, ledger.Valid)
-		want(slotMs/2, true, "with no time to spare")
-		finalizeUnexecuted()
-		want(slotMs/2, true, "behind again")
-	}
-	b.judge(block, ledger.Valid)
-	want(slotMs, false, "a slot level")
-
-	chain := b.missedRounds(block, b.core.slot+1, 2*farSlots)
-	b.vote(certificate(finalize(chain[len(chain)-1])))
-	want(0, true, "far behind")
-	for _, missed := range chain {
-		b.offer(missed, Fetched)
-	}
-	want(slotMs, true, "with the blocks, which the engine has yet to execute")
 }

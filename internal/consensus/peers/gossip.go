@@ -59,8 +59,6 @@ type Receiver interface {
 	Needless(header *beacon.Header) bool
 	// FarBehind reports whether new blocks are of no use to the node yet.
 	FarBehind() bool
-	// Lags reports whether its engine is behind, and takes no relayed transfers.
-	Lags() bool
 	// Fetch has a block fetched whole.
 	Fetch(block wire.Hash)
 }
@@ -272,7 +270,7 @@ func (g *Gossip) reconstruct(ctx context.Context, from p2p.PeerID, compact *beac
 	backup := max(int(block.Header.Rank)-int(beacon.FirstRank), 0)
 	finish := g.exchange.Begin(compactblock.Job{
 		Block: block.Payload(), ShortIDs: compact.ShortIDs, Sender: from, Backup: backup, Needless: needless,
-		MayBlind: backup <= blindedBackupsMax, PeersOnly: receiver.Lags(),
+		MayBlind: backup <= blindedBackupsMax,
 	})
 	g.mu.Lock()
 	defer g.mu.Unlock()

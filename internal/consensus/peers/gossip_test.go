@@ -23,7 +23,6 @@ type fetchCounter struct {
 }
 
 func (*fetchCounter) Needless(*beacon.Header) bool { return false }
-func (*fetchCounter) Lags() bool                   { return false }
 func (c *fetchCounter) Fetch(wire.Hash)            { c.fetches++ }
 
 // A proposer can seal false short ids for some nodes, and feed them one transfer at a time.

@@ -122,7 +122,7 @@ func (e *Engine) Hubs() (own string, all []string) {
 	return "", nil
 }
 
-// FarBehind is the consensus layer's recent word that the node lags behind finality. That says nothing of the ledger
+// FarBehind is the consensus layer's recent word that the node is far behind finality. That says nothing of the ledger
 // until a payload is final.
 func (e *Engine) FarBehind() bool {
 	const wordLasts = 5 * time.Second // It reports every second.

@@ -37,7 +37,6 @@ type (
 		Contested       bool      // See [handoff.Certified].
 		// Unfetched blocks, at least, lie between the store's and a finalization that has been verified.
 		Unfetched uint64
-		Lags      bool // See [core.Status].
 		// Run is the last [Planner.EngineRun] that the core was told of. The lease is for no other.
 		Run string
 	}
