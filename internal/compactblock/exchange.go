@@ -20,29 +20,32 @@ import (
 
 // The streams on which peers ask for transfers, and answer.
 const (
-	RequestStream  = "compact-request/1"
+	RequestStream  = "compact-request/2"
 	ResponseStream = "compact-response/1"
+	// NarrowRequestStream is for peers that list no other. Its questions have batchMax places at most.
+	NarrowRequestStream = "compact-request/1"
 )
 
 const (
 	// timeoutDefault is about the longest round trip.
 	timeoutDefault = 1500 * time.Millisecond
-	// In units of the timeout: how long a block may take to reconstruct, and how long it is kept after its last use.
+	// In units of the timeout: how long a reconstruction may stand still, and how long it is kept after its last use.
 	reconstructsFor = 6
 	servedFor       = 3
 	// In the same units, how far from now a block may be dated and still be of the present rounds.
 	currentFor = 2
 
 	// blocksMax bounds the blocks in memory, at 3 MB for 16,384 transfers.
-	blocksMax = 10
+	blocksMax      = 10
+	answerBytesMax = 64 + batchMax*transferBytesMax
 	// nonPeersMax bounds, for each block that was offered, the askers who are not peers.
 	nonPeersMax = 64
 )
 
-// question asks for a block's transfers by their places in it.
+// question asks for a block's transfers by their places in it. It replaces what is left of the asker's last one for that block.
 type question struct {
 	Block  wire.Hash
-	Places []uint16 `ssz-max:"512"`
+	Places []uint16 `ssz-max:"8192"`
 }
 
 // answer brings some of them. Their short ids say which.
@@ -67,10 +70,10 @@ type Config struct {
 
 // An Exchange reconstructs compact blocks, and helps its peers to. Its methods are safe for concurrent use.
 type Exchange struct {
-	config             Config
-	questions, answers *p2p.Stream
-	parities           *p2p.Stream
-	metrics            *metrics
+	config                     Config
+	questions, narrowQuestions *p2p.Stream
+	answers, parities          *p2p.Stream
+	metrics                    *metrics
 
 	// reading is the context of all reads from the engine.
 	reading     context.Context
@@ -79,6 +82,7 @@ type Exchange struct {
 	mu     sync.Mutex // Guards what follows, and all that it points to.
 	cached []*entry
 	early  []*heardParity // The oldest first.
+	inflow inflow
 }
 
 // An entry is a block that is being reconstructed, or was lately.
@@ -92,16 +96,18 @@ type entry struct {
 	askers map[p2p.PeerID]*asker
 	expiry *time.Timer
 	// over is closed when the entry is reconstructed, or dropped incomplete. gathered says that peers have sent all that it
-	// needs, as transfers or as parity.
-	over, gathered chan struct{}
+	// needs, as transfers or as parity, and freed that one has sent all that it was asked for.
+	over, gathered, freed chan struct{}
 	// parity is nil until one comes. owedParity are those to whom the block has been pushed without it.
 	parity     *heardParity
 	owedParity []p2p.PeerID
 	// readers counts the calls of [Exchange.readOwed] that are due. One goroutine makes them all.
 	readers int
 
-	plan    plan
-	movedAt time.Time // When it began, or last gained a transfer.
+	plan      plan
+	beganAt   time.Time
+	movedAt   time.Time // When it began, or last gained a transfer.
+	givenUpAt time.Time // Unless it gains more.
 }
 
 func (e *entry) isOver() bool {
@@ -125,11 +131,14 @@ func New(config Config) *Exchange {
 	x := &Exchange{config: config, metrics: newMetrics(config.Metrics)}
 	x.reading, x.stopReading = context.WithCancel(context.Background())
 	x.questions = config.Host.Stream(p2p.StreamConfig{
-		Name: RequestStream, MessageBytesMax: 64 + 2*batchMax, PerSecond: 20, Burst: 64, Handle: x.receiveQuestion,
+		Name: RequestStream, MessageBytesMax: 64 + 2*questionMax, PerSecond: 20, Burst: 64, Handle: x.receiveQuestion,
+	})
+	x.narrowQuestions = config.Host.Stream(p2p.StreamConfig{
+		Name: NarrowRequestStream, MessageBytesMax: 64 + 2*batchMax, PerSecond: 20, Burst: 64, Handle: x.receiveQuestion,
 	})
 	x.answers = config.Host.Stream(p2p.StreamConfig{
-		Name: ResponseStream, MessageBytesMax: 64 + batchMax*transferBytesMax, PerSecond: 50, Burst: 100,
-		Answers: true, Handle: x.receiveAnswer,
+		Name: ResponseStream, MessageBytesMax: answerBytesMax, PerSecond: 50, Burst: 100,
+		Answers: true, Taken: x.serveNext, Handle: x.receiveAnswer,
 	})
 	if config.MayPush != nil {
 		x.parities = config.Host.Stream(p2p.StreamConfig{
@@ -168,9 +177,11 @@ func (x *Exchange) cache(d *partialBlock, timeMs uint64, timeouts time.Duration)
 	if len(x.cached) == blocksMax {
 		x.drop(x.leastNeeded())
 	}
+	now := time.Now()
 	e := &entry{
-		partialBlock: d, timeMs: timeMs, movedAt: time.Now(), askers: map[p2p.PeerID]*asker{},
-		over: make(chan struct{}), gathered: make(chan struct{}, 1),
+		partialBlock: d, timeMs: timeMs, askers: map[p2p.PeerID]*asker{},
+		beganAt: now, movedAt: now, givenUpAt: now.Add(timeouts * x.config.Timeout),
+		over: make(chan struct{}), gathered: make(chan struct{}, 1), freed: make(chan struct{}, 1),
 	}
 	e.expiry = time.AfterFunc(timeouts*x.config.Timeout, func() {
 		x.mu.Lock()
@@ -227,6 +238,8 @@ func (x *Exchange) gained(e *entry, count int, source prometheus.Counter) {
 	}
 	source.Add(float64(count))
 	e.movedAt = time.Now()
+	e.givenUpAt = earned(e.givenUpAt, count, x.config.Timeout, e.movedAt.Add(reconstructsFor*x.config.Timeout))
+	e.expiry.Reset(e.givenUpAt.Sub(e.movedAt))
 	x.serveAll(e)
 }
 
@@ -295,24 +308,38 @@ func (x *Exchange) readOwed(e *entry) {
 	}
 }
 
-// serve sends an asker what is here of what it is owed. It requires mu.
+// serve sends an asker what is here of what it is owed, until an answer is waiting in its queue. So a large question takes no
+// more memory than a small one, and what the asker no longer wants is never sent. It requires mu.
 func (x *Exchange) serve(e *entry, peer p2p.PeerID, a *asker) {
-	var found []ledger.Transfer
-	a.owed = slices.DeleteFunc(a.owed, func(place uint16) bool {
-		t := e.transfers[place]
-		if t != nil {
-			found = append(found, *t)
+	for len(a.owed) > 0 && x.answers.Waiting(peer) < answerBytesMax {
+		var found []ledger.Transfer
+		weight := 0
+		a.owed = slices.DeleteFunc(a.owed, func(place uint16) bool {
+			t := e.transfers[place]
+			if t == nil || weight > 0 && weight+t.Weight() > batchMax {
+				return false
+			}
+			found, weight = append(found, *t), weight+t.Weight()
+			return true
+		})
+		if len(found) == 0 {
+			return
 		}
-		return t != nil
-	})
-	// Bundles can make a batch too large for one message.
-	for a.sent += len(found); len(found) > 0; {
-		count, weight := 0, 0
-		for ; count == 0 || count < len(found) && weight+found[count].Weight() <= batchMax; count++ {
-			weight += found[count].Weight()
+		if a.sent += len(found); e.isOver() {
+			e.expiry.Reset(servedFor * x.config.Timeout)
 		}
-		x.answers.Send(peer, wire.MustMarshal(&answer{Block: e.block, Transfers: found[:count]}))
-		found = found[count:]
+		x.answers.Send(peer, wire.MustMarshal(&answer{Block: e.block, Transfers: found}))
+	}
+}
+
+// serveNext refills a peer's queue, from the oldest block first.
+func (x *Exchange) serveNext(peer p2p.PeerID) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	for _, e := range slices.SortedStableFunc(slices.Values(x.cached), func(a, b *entry) int { return cmp.Compare(a.timeMs, b.timeMs) }) {
+		if a := e.askers[peer]; a != nil {
+			x.serve(e, peer, a)
+		}
 	}
 }
 
@@ -367,9 +394,13 @@ func (x *Exchange) receiveAnswer(from p2p.PeerID, message []byte) error {
 	defer x.mu.Unlock()
 	for _, e := range x.cached {
 		if asked := e.plan.asked[from]; e.block == a.Block && asked != nil && e.missing > 0 {
-			asked.answered = true
-			if x.gained(e, e.take(a.Transfers), x.metrics.fromPeers); e.missing == 0 {
+			brought, now := e.take(a.Transfers), time.Now()
+			e.plan.heard(asked, brought, now)
+			x.inflow.add(brought, x.config.Timeout, now)
+			if x.gained(e, brought, x.metrics.fromPeers); e.missing == 0 {
 				await.Nudge(e.gathered)
+			} else if e.missing > batchMax && asked.delivered(e.partialBlock) {
+				await.Nudge(e.freed)
 			}
 		}
 	}

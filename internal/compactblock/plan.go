@@ -1,15 +1,17 @@
 package compactblock
 
 import (
-	"slices"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 )
 
-// batchMax is the most transfers in one question, or about 90 KB. A proposer can send that to every
-// peer in under a second at 20 Mbit/s. The `ssz-max` tags of question and answer repeat it.
-const batchMax = 512
+const (
+	// batchMax is the most transfers in one answer, or about 90 KB, and in one question on [NarrowRequestStream].
+	batchMax = 512
+	// questionMax is the most in any question. The `ssz-max` tags of answer and question repeat these two.
+	questionMax = 16 * batchMax
+)
 
 // While transfers are missing, a few more peers are asked for them hedgesPerTimeout times in each timeout. One
 // such hedge goes to hedgePeersMax at most, and asks for hedgePlacesMax in all, so hedges cost under 3 Mbit/s.
@@ -17,49 +19,99 @@ const hedgesPerTimeout, hedgePeersMax, hedgePlacesMax = 3, 8, 2 * batchMax
 
 // plan decides whom to ask for which of a block's missing transfers. It has no lock, clock or I/O.
 //
-// Each peer has one batch at a time, and gets another only when it has answered, so a slow link is
-// asked for little. Nodes begin at different places, so that when only the proposer has the
-// transfers they can soon get them from each other.
+// All that is missing is asked for at once, in equal shares, since a round trip costs more than a share's bytes. Each peer has one
+// batch at a time. One that has delivered its own takes over from those that lack theirs or are slow, so after a cut the few peers that
+// hold a backlog soon send all of it. Nodes begin at different places, so that they can then get some from each other.
 type plan struct {
 	timeout time.Duration
-	cursor  int
-	asked   map[p2p.PeerID]*batch
+	// placesMax is how many a peer may be asked for at once.
+	placesMax func(p2p.PeerID) int
+	cursor    int
+	asked     map[p2p.PeerID]*batch
 	// hedgeAt is when the next hedge is due. It is zero until the first question.
 	hedgeAt time.Time
 }
 
 type batch struct {
-	places   []uint16
-	askedAt  time.Time
-	answered bool
+	places []uint16
+	// It is expected until dueAt, which answers put off.
+	askedAt, dueAt time.Time
+	answered       bool
+	brought        int
+	// proven says that its peer had delivered a batch before.
+	proven bool
 }
 
-// pending reports whether a batch may still be expected.
-func (p *plan) pending(asked *batch, d *partialBlock, now time.Time) bool {
-	return now.Sub(asked.askedAt) < p.timeout && slices.ContainsFunc(asked.places, func(place uint16) bool { return !d.has(place) })
+// earned puts off a deadline for so many transfers, to a limit. A batchMax of them earn a timeout, so a trickle earns next to nothing.
+func earned(deadline time.Time, count int, timeout time.Duration, limit time.Time) time.Time {
+	return deadline.Add(max(min(timeout*time.Duration(count)/batchMax, limit.Sub(deadline)), 0))
 }
 
-// assign gives each place that is missing and not expected to one of the peers, in their order, as far
-// as they are free.
+// heard notes an answer to a batch, which brought so many new transfers.
+func (p *plan) heard(asked *batch, brought int, now time.Time) {
+	if asked.answered, asked.brought = true, asked.brought+brought; len(asked.places) > batchMax {
+		asked.dueAt = earned(asked.dueAt, brought, p.timeout, now.Add(p.timeout))
+	}
+}
+
+func (b *batch) left(d *partialBlock) (count int) {
+	for _, place := range b.places {
+		if !d.has(place) {
+			count++
+		}
+	}
+	return count
+}
+
+func (b *batch) delivered(d *partialBlock) bool { return b.answered && b.left(d) == 0 }
+
+// slow reports whether a batch would need another timeout at its pace so far. A peer that has delivered before is given a round trip.
+func (p *plan) slow(asked *batch, d *partialBlock, now time.Time) bool {
+	age, grace := now.Sub(asked.askedAt), p.timeout/hedgesPerTimeout
+	if asked.proven {
+		grace = p.timeout
+	}
+	return age >= grace && time.Duration(asked.left(d))*age > time.Duration(asked.brought)*p.timeout
+}
+
+// busy makes a peer that failed sit out a turn, so that its batch goes to another.
+func (p *plan) busy(peer p2p.PeerID, d *partialBlock, now time.Time) bool {
+	last := p.asked[peer]
+	return last != nil && !last.delivered(d) && now.Before(last.dueAt.Add(p.timeout))
+}
+
+// assign shares the places that are missing and not expected among the free peers, in their order.
 func (p *plan) assign(d *partialBlock, peers []p2p.PeerID, now time.Time, ask func(p2p.PeerID, []uint16)) {
-	expected := make([]bool, len(d.transfers))
+	var proven, others []p2p.PeerID
+	for _, peer := range peers {
+		if last := p.asked[peer]; last != nil && last.delivered(d) && d.missing > batchMax {
+			proven = append(proven, peer)
+		} else if !p.busy(peer, d, now) {
+			others = append(others, peer)
+		}
+	}
+	p.share(d, proven, true, now, ask)
+	p.share(d, others, false, now, ask)
+}
+
+func (p *plan) share(d *partialBlock, free []p2p.PeerID, proven bool, now time.Time, ask func(p2p.PeerID, []uint16)) {
+	if len(free) == 0 {
+		return
+	}
+	expected, open := make([]bool, len(d.transfers)), d.missing
 	for _, asked := range p.asked {
-		if p.pending(asked, d, now) {
+		if now.Before(asked.dueAt) && (!proven || !p.slow(asked, d, now)) {
 			for _, place := range asked.places {
-				expected[place] = true
+				if !expected[place] && !d.has(place) {
+					expected[place], open = true, open-1
+				}
 			}
 		}
 	}
-	for _, peer := range peers {
-		if last := p.asked[peer]; last != nil && p.busy(last, d, now) {
-			continue
-		}
-		places := p.pick(d, expected)
-		if len(places) == 0 {
-			return
-		}
-		p.asked[peer] = &batch{places: places, askedAt: now}
-		ask(peer, places)
+	for i := 0; i < len(free) && open > 0; i++ {
+		places := p.pick(d, expected, min(max((open-1)/(len(free)-i)+1, batchMax), p.placesMax(free[i])))
+		p.asked[free[i]], open = &batch{places: places, askedAt: now, dueAt: now.Add(p.timeout), proven: proven}, open-len(places)
+		ask(free[i], places)
 	}
 }
 
@@ -78,27 +130,21 @@ func (p *plan) hedge(d *partialBlock, peers []p2p.PeerID, now time.Time, ask fun
 	}
 	left := min(hedgePlacesMax/min(d.missing, batchMax), hedgePeersMax)
 	for _, peer := range peers {
-		if last := p.asked[peer]; left > 0 && (last == nil || !p.busy(last, d, now)) {
-			places := p.pick(d, make([]bool, len(d.transfers)))
-			p.asked[peer], left = &batch{places: places, askedAt: now}, left-1
+		if left > 0 && !p.busy(peer, d, now) {
+			places := p.pick(d, make([]bool, len(d.transfers)), batchMax)
+			p.asked[peer], left = &batch{places: places, askedAt: now, dueAt: now.Add(p.timeout)}, left-1
 			ask(peer, places)
 		}
 	}
 }
 
-// busy makes a peer that failed sit out a turn, so that its batch goes to another.
-func (p *plan) busy(last *batch, d *partialBlock, now time.Time) bool {
-	delivered := last.answered && !slices.ContainsFunc(last.places, func(place uint16) bool { return !d.has(place) })
-	return !delivered && now.Sub(last.askedAt) < 2*p.timeout
-}
-
-func (p *plan) pick(d *partialBlock, expected []bool) (places []uint16) {
+func (p *plan) pick(d *partialBlock, expected []bool, size int) (places []uint16) {
 	for range expected {
 		place := uint16(p.cursor)
 		p.cursor = (p.cursor + 1) % len(expected)
 		if !expected[place] && !d.has(place) {
 			expected[place] = true
-			if places = append(places, place); len(places) == batchMax {
+			if places = append(places, place); len(places) == size {
 				break
 			}
 		}

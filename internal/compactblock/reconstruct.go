@@ -6,7 +6,6 @@ import (
 	"errors"
 	"math"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
@@ -49,6 +48,8 @@ type Job struct {
 	MayBlind bool
 	// Needless reports whether the block has come another way meanwhile, or can no longer win.
 	Needless func() bool
+	// HasRoom, unless nil, reports whether the node's line can take so many bytes beside the older blocks that are being fetched.
+	HasRoom func(bytes int) bool
 }
 
 // Begin makes room for a block, so that peers may ask for it from now on. The caller must then call
@@ -60,20 +61,10 @@ func (x *Exchange) Begin(job Job) (finish func(context.Context) (*ledger.Block, 
 	defer x.mu.Unlock()
 	e := x.cache(d, job.Block.Header.TimeMs, reconstructsFor)
 	e.sender, e.origin, e.backup = job.Sender, origin, job.Backup
-	e.plan = plan{timeout: x.config.Timeout, cursor: rand.IntN(len(job.ShortIDs)), asked: map[p2p.PeerID]*batch{}}
+	e.plan = plan{timeout: x.config.Timeout, placesMax: x.placesMax, cursor: rand.IntN(len(job.ShortIDs)), asked: map[p2p.PeerID]*batch{}}
 	x.takeEarlyParity(e)
-	f := &reconstruction{Exchange: x, job: job, entry: e, began: e.movedAt}
+	f := &reconstruction{Exchange: x, job: job, entry: e}
 	return f.finish
-}
-
-// Advancing reports whether a block is being reconstructed, and has not stalled. Fetching it whole would
-// then take longer, and the room on the link that it needs.
-func (x *Exchange) Advancing(block wire.Hash) bool {
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	return slices.ContainsFunc(x.cached, func(e *entry) bool {
-		return e.block == block && !e.isOver() && time.Since(e.movedAt) < x.config.Timeout+listenFor
-	})
 }
 
 // reconstruction is the work on one job.
@@ -82,7 +73,6 @@ type reconstruction struct {
 
 	job   Job
 	entry *entry
-	began time.Time
 	// The exchange's lock guards the rest. looked says that the engine has answered, filling that its last look found a
 	// good part of what was missing, and engineDown that it has failed.
 	looked, filling, engineDown bool
@@ -97,18 +87,19 @@ func (f *reconstruction) finish(ctx context.Context) (*ledger.Block, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	looker.Go(func() { f.lookInEngine(ctx) })
-	for f.pause(ctx, 0, nil) && !f.job.Needless() && !f.joinOwn() {
+	for f.pause(ctx, 0, f.entry.freed) && !f.job.Needless() && !f.joinOwn() {
 		f.askPeers()
 	}
 
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	f.withdrawQuestions()
 	if f.block == nil {
 		f.drop(f.entry) // Or peers would be answered from it.
 		f.metrics.incomplete.Inc()
 		return nil, cmp.Or(f.err, ErrIncomplete)
 	}
-	f.metrics.seconds.Observe(time.Since(f.began).Seconds())
+	f.metrics.seconds.Observe(time.Since(f.entry.beganAt).Seconds())
 	return f.block, nil
 }
 
@@ -150,7 +141,7 @@ func (f *reconstruction) joinOwn() (ended bool) {
 // answer as long as for a peer's. Engines are slow when processors are full, and every node would otherwise fetch every
 // block whole just then. It requires mu.
 func (f *reconstruction) awaitsPool() bool {
-	age := time.Since(f.began)
+	age := time.Since(f.entry.beganAt)
 	switch {
 	case f.engineDown || f.entry.missing <= fewMax:
 		return false
@@ -162,7 +153,7 @@ func (f *reconstruction) awaitsPool() bool {
 
 // pause waits for the next tick or a signal, and reports whether there is still work to do.
 func (f *reconstruction) pause(ctx context.Context, atLeast time.Duration, signal <-chan struct{}) bool {
-	timer := time.NewTimer(max(atLeast, tickMin, time.Since(f.began)/tickAgeShare))
+	timer := time.NewTimer(max(atLeast, tickMin, time.Since(f.entry.beganAt)/tickAgeShare))
 	defer timer.Stop()
 	select {
 	case <-timer.C:
@@ -232,15 +223,47 @@ func (f *reconstruction) heard(filled *engineapi.Filled, err error, source prome
 }
 
 func (f *reconstruction) askPeers() {
-	peers := f.sources()
+	e, peers := f.entry, f.sources()
+	f.mu.Lock()
+	missing := e.missing
+	f.mu.Unlock()
+	hasRoom := f.job.HasRoom == nil || f.job.HasRoom(missing*usualTransferBytes)
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if e := f.entry; e.missing > 0 && !f.awaitsPool() {
-		ask := func(peer p2p.PeerID, places []uint16) {
-			f.questions.Send(peer, wire.MustMarshal(&question{Block: e.block, Places: places}))
+	if e.missing == 0 || f.awaitsPool() {
+		return
+	}
+	now := time.Now()
+	asks, hedges := f.allowance(e, hasRoom, now)
+	if asks {
+		e.plan.assign(e.partialBlock, peers, now, f.ask)
+	}
+	if hedges {
+		e.plan.hedge(e.partialBlock, peers, now, f.ask)
+	}
+}
+
+func (x *Exchange) placesMax(peer p2p.PeerID) int {
+	if x.questions.ListedBy(peer) {
+		return questionMax
+	}
+	return batchMax
+}
+
+func (f *reconstruction) ask(peer p2p.PeerID, places []uint16) {
+	stream := f.narrowQuestions
+	if f.questions.ListedBy(peer) {
+		stream = f.questions
+	}
+	stream.Send(peer, wire.MustMarshal(&question{Block: f.entry.block, Places: places}))
+}
+
+// withdrawQuestions stops the answers to large batches, which would take the line from the next block. It requires mu.
+func (f *reconstruction) withdrawQuestions() {
+	for peer, asked := range f.entry.plan.asked {
+		if len(asked.places)-asked.brought > batchMax && f.config.Host.Connected(peer) {
+			f.ask(peer, nil)
 		}
-		e.plan.assign(e.partialBlock, peers, time.Now(), ask)
-		e.plan.hedge(e.partialBlock, peers, time.Now(), ask)
 	}
 }
 

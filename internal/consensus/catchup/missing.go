@@ -69,8 +69,14 @@ func (s *Syncer) fetchByHash(ctx context.Context, lacking lack) {
 	want := fetch.Want{
 		Need: fetch.Vote, SourcesMax: askedMax, Sources: s.planned(func(p *planner.Planner) []fetch.Source { return p.BlockSources(relayer) }),
 	}
+	if !lacking.bodyOnly && !s.hasNoGap() { // No vote waits for it, and ranges may bring it first.
+		want.Need, want.Awaited, want.Bytes = fetch.Spare, s.hasNoGap, s.view().BlockBytes
+	}
 	// The import is part of the request, since not every spoilt answer is proof against its sender. Another is then asked.
 	_, _, err := fetch.Get(ctx, s.fetcher, want, func(ctx context.Context, peer p2p.PeerID, arrived *p2p.Arrival) (peers.Run, error) {
+		if !lacking.bodyOnly && s.config.Store.Link(block) != nil {
+			return peers.Run{}, nil
+		}
 		run, err := nonEmpty(s.exchange.Block(ctx, peer, block, aboveHeight, arrived))
 		if err == nil {
 			err = take(ctx, peer, run.Blocks)

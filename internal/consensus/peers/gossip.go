@@ -59,6 +59,8 @@ type Receiver interface {
 	Needless(header *beacon.Header) bool
 	// FarBehind reports whether new blocks are of no use to the node yet.
 	FarBehind() bool
+	// HasRoom is [compactblock.Job.HasRoom].
+	HasRoom(bytes int) bool
 	// Fetch has a block fetched whole.
 	Fetch(block wire.Hash)
 }
@@ -85,7 +87,12 @@ type Gossip struct {
 	tasks    sync.WaitGroup
 
 	mu             sync.Mutex
-	reconstructing map[wire.Hash]wire.Hash // The payload of each block being reconstructed, until a fetch has waited for it.
+	reconstructing map[wire.Hash]reconstruction // By the block's hash.
+}
+
+type reconstruction struct {
+	payload wire.Hash
+	putOff  bool // A fetch has waited for it.
 }
 
 // JoinGossip subscribes the host to blocks. Call [Gossip.Wait] once the host has closed.
@@ -94,7 +101,7 @@ func JoinGossip(config GossipConfig) (_ *Gossip, err error) {
 	config.Compact.MayPush = func(bytes int) bool { return pushes.AllowN(time.Now(), bytes) }
 	g := &Gossip{
 		config: config, exchange: compactblock.New(config.Compact),
-		judging: make(chan struct{}, judgingMax), reconstructing: map[wire.Hash]wire.Hash{},
+		judging: make(chan struct{}, judgingMax), reconstructing: map[wire.Hash]reconstruction{},
 	}
 	g.topic, err = config.Compact.Host.Join(p2p.TopicConfig{
 		Name: BlocksTopic, MessageBytesMax: outlineBytesMax,
@@ -183,13 +190,15 @@ func (g *Gossip) compact(ctx context.Context, block *beacon.Block) (*beacon.Comp
 }
 
 // Fetch has a block fetched whole, unless reconstructing it should be quicker. The core asks again in each
-// slot, and is put off only once: a proposer can keep a reconstruction advancing that it will never let end.
+// slot. A proposer can keep a reconstruction advancing that it will never let end, so only a busy line puts it off again.
 func (g *Gossip) Fetch(block wire.Hash) {
 	g.mu.Lock()
-	payload, filling := g.reconstructing[block]
-	delete(g.reconstructing, block)
+	r, filling := g.reconstructing[block]
+	if filling {
+		g.reconstructing[block] = reconstruction{payload: r.payload, putOff: true}
+	}
 	g.mu.Unlock()
-	if !filling || !g.exchange.Advancing(payload) {
+	if waits := filling && (!r.putOff && g.exchange.Advancing(r.payload) || g.exchange.Flowing(r.payload)); !waits {
 		g.config.Receiver.Fetch(block)
 	}
 }
@@ -270,11 +279,11 @@ func (g *Gossip) reconstruct(ctx context.Context, from p2p.PeerID, compact *beac
 	backup := max(int(block.Header.Rank)-int(beacon.FirstRank), 0)
 	finish := g.exchange.Begin(compactblock.Job{
 		Block: block.Payload(), ShortIDs: compact.ShortIDs, Sender: from, Backup: backup, Needless: needless,
-		MayBlind: backup <= blindedBackupsMax,
+		MayBlind: backup <= blindedBackupsMax, HasRoom: receiver.HasRoom,
 	})
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.reconstructing[hash] = block.Header.Payload
+	g.reconstructing[hash] = reconstruction{payload: block.Header.Payload}
 	g.tasks.Go(func() {
 		payload, err := finish(ctx)
 		if err == nil {

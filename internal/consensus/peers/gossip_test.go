@@ -23,6 +23,7 @@ type fetchCounter struct {
 }
 
 func (*fetchCounter) Needless(*beacon.Header) bool { return false }
+func (*fetchCounter) HasRoom(int) bool             { return true }
 func (c *fetchCounter) Fetch(wire.Hash)            { c.fetches++ }
 
 // A proposer can seal false short ids for some nodes, and feed them one transfer at a time.

@@ -14,8 +14,8 @@ const garbageBytes = 700
 // fall on nobody else, and should not make the next identity any cheaper to abuse.
 func garbage(ctx context.Context, s *stranger) {
 	for layer, names := range map[home.Part][]string{
-		home.EnginePart:    {"transfers/3", "status/1", "compact-request/1", "compact-response/1"},
-		home.ConsensusPart: {"votes/1", "host-news/1", "host-news/2", "compact-request/1", "compact-response/1"},
+		home.EnginePart:    {"transfers/3", "status/1", "compact-request/1", "compact-request/2", "compact-response/1"},
+		home.ConsensusPart: {"votes/1", "host-news/1", "host-news/2", "compact-request/1", "compact-request/2", "compact-response/1"},
 	} {
 		s.join(ctx, layer, func(g *guise) {
 			for _, name := range names {

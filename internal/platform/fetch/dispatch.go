@@ -73,6 +73,13 @@ func (f *Fetcher) room(now time.Time) int64 {
 	return room
 }
 
+// HasRoom reports whether the budget leaves so many bytes for what is fetched in another way, and is needed later than any want.
+func (f *Fetcher) HasRoom(bytes int) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return len(f.queue) == 0 || f.room(time.Now()) >= int64(bytes)
+}
+
 // dispatch asks for each want that has no request to rely on, as far as the budget goes.
 func (f *Fetcher) dispatch(now time.Time) {
 	room := f.room(now)

@@ -40,6 +40,9 @@ type StreamConfig struct {
 	// Answers says that the receiver draws these messages by asking. They are then paced like the answers of an
 	// urgent [Service], since a short question must not buy much of the uplink.
 	Answers bool
+	// Taken, unless nil, is called when the messages that waited for a host have left its queue. With [Stream.Waiting] it lets
+	// a sender make its messages as they are needed, and so lose none to a full queue.
+	Taken func(to PeerID)
 	// Handle receives one message, which it may keep. Calls are in order for
 	// one sender, and concurrent between senders. Blocking slows the sender.
 	Handle func(from PeerID, message []byte) error
@@ -85,6 +88,16 @@ func (h *Host) Stream(config StreamConfig) *Stream {
 func (s *Stream) ListedBy(id PeerID) bool {
 	listed, _ := s.host.libp2p.Peerstore().FirstSupportedProtocol(id, s.host.protocol(s.config.Name)) // In memory, it cannot fail.
 	return listed != ""
+}
+
+// Waiting returns the bytes in a host's queue.
+func (s *Stream) Waiting(to PeerID) int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if l := s.lanes[to]; l != nil {
+		return l.bytes
+	}
+	return 0
 }
 
 // Send queues a message, which must not be changed afterwards, and dials the
@@ -151,6 +164,9 @@ func (s *Stream) runLane(to PeerID, l *lane) {
 			stream, broken = s.reopen(to)
 		}
 		messages, frames := s.take(l)
+		if s.config.Taken != nil && messages > 0 {
+			s.config.Taken(to)
+		}
 		if stream != nil && messages > 0 {
 			s.host.touch(to)
 			if s.write(stream, frames) == nil {
