@@ -107,7 +107,7 @@ type entry struct {
 	plan      plan
 	beganAt   time.Time
 	movedAt   time.Time // When it began, or last gained a transfer.
-	givenUpAt time.Time // Unless it gains more.
+	droppedAt time.Time // Unless it gains more, or is asked for.
 }
 
 func (e *entry) isOver() bool {
@@ -116,6 +116,19 @@ func (e *entry) isOver() bool {
 		return true
 	default:
 		return false
+	}
+}
+
+func (e *entry) keepUntil(at time.Time) {
+	e.droppedAt = at
+	e.expiry.Reset(time.Until(at))
+}
+
+// keepFor keeps a whole block until an asker has had time to ask again. On a narrow line, what it has been sent is long on its way.
+func (x *Exchange) keepFor(e *entry, a *asker) {
+	onItsWay := x.config.Timeout * time.Duration(min(a.sent, questionMax)) / flowingMin
+	if at := time.Now().Add(max(servedFor*x.config.Timeout, onItsWay)); at.After(e.droppedAt) {
+		e.keepUntil(at)
 	}
 }
 
@@ -180,7 +193,7 @@ func (x *Exchange) cache(d *partialBlock, timeMs uint64, timeouts time.Duration)
 	now := time.Now()
 	e := &entry{
 		partialBlock: d, timeMs: timeMs, askers: map[p2p.PeerID]*asker{},
-		beganAt: now, movedAt: now, givenUpAt: now.Add(timeouts * x.config.Timeout),
+		beganAt: now, movedAt: now, droppedAt: now.Add(timeouts * x.config.Timeout),
 		over: make(chan struct{}), gathered: make(chan struct{}, 1), freed: make(chan struct{}, 1),
 	}
 	e.expiry = time.AfterFunc(timeouts*x.config.Timeout, func() {
@@ -238,8 +251,7 @@ func (x *Exchange) gained(e *entry, count int, source prometheus.Counter) {
 	}
 	source.Add(float64(count))
 	e.movedAt = time.Now()
-	e.givenUpAt = earned(e.givenUpAt, count, x.config.Timeout, e.movedAt.Add(reconstructsFor*x.config.Timeout))
-	e.expiry.Reset(e.givenUpAt.Sub(e.movedAt))
+	e.keepUntil(earned(e.droppedAt, count, x.config.Timeout, e.movedAt.Add(reconstructsFor*x.config.Timeout)))
 	x.serveAll(e)
 }
 
@@ -326,7 +338,7 @@ func (x *Exchange) serve(e *entry, peer p2p.PeerID, a *asker) {
 			return
 		}
 		if a.sent += len(found); e.isOver() {
-			e.expiry.Reset(servedFor * x.config.Timeout)
+			x.keepFor(e, a)
 		}
 		x.answers.Send(peer, wire.MustMarshal(&answer{Block: e.block, Transfers: found}))
 	}
@@ -365,7 +377,7 @@ func (x *Exchange) receiveQuestion(from p2p.PeerID, message []byte) error {
 		// A place beyond the end is no fault of the asker's: the proposer may have told it other short ids.
 		a.owed = slices.DeleteFunc(q.Places, func(place uint16) bool { return int(place) >= len(e.transfers) })
 		if e.isOver() && len(a.owed) > 0 {
-			e.expiry.Reset(servedFor * x.config.Timeout)
+			x.keepFor(e, a)
 		}
 		x.serve(e, from, a)
 		x.serveFromEngine(e)

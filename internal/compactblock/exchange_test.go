@@ -45,9 +45,15 @@ type node struct {
 
 // connected returns nodes that are all each other's peers. prepare may replace a node's streams.
 func connected(t *testing.T, count int, timeout time.Duration, prepare ...func(i int, n *node)) (nodes []*node) {
+	return connectedBy(t, count, timeout, func(int, *p2p.Config) {}, prepare...)
+}
+
+func connectedBy(t *testing.T, count int, timeout time.Duration, plug func(int, *p2p.Config), prepare ...func(i int, n *node)) (nodes []*node) {
 	var hosts []*p2p.Host
 	for i := range count {
-		n := &node{host: p2ptest.New(t, p2ptest.Config(hosts...))}
+		config := p2ptest.Config(hosts...)
+		plug(i, &config)
+		n := &node{host: p2ptest.New(t, config)}
 		n.Exchange = New(Config{Host: n.host, ChainID: chainID, Timeout: timeout, Engine: n, MayPush: func(int) bool { return true }})
 		n.filler = Filler{ChainID: chainID, Search: func(search Search) { search.Among(chainID, *n.pool.Load()) }}
 		for _, change := range prepare {
@@ -73,6 +79,13 @@ func (n *node) FillPayload(ctx context.Context, fill *engineapi.Fill) (*engineap
 
 func (n *node) ReadPayload(ctx context.Context, excerpt *engineapi.Excerpt) (*ledger.CompactBlock, error) {
 	return n.filler.ReadPayload(ctx, excerpt)
+}
+
+// hearQuestions replaces the node's part in answering.
+func (n *node) hearQuestions(handle func(from p2p.PeerID, message []byte) error) {
+	for _, name := range []string{RequestStream, NarrowRequestStream} {
+		n.host.Stream(p2p.StreamConfig{Name: name, MessageBytesMax: 1 << 16, Handle: handle})
+	}
 }
 
 func (n *node) holds(transfers []ledger.Transfer) { n.pool.Store(&transfers) }
@@ -141,7 +154,7 @@ func TestALyingServerOnlyDelaysTheBlock(t *testing.T) {
 			if i > 0 {
 				return
 			}
-			n.host.Stream(p2p.StreamConfig{Name: RequestStream, MessageBytesMax: 1 << 12, Handle: func(from p2p.PeerID, _ []byte) error {
+			n.hearQuestions(func(from p2p.PeerID, _ []byte) error {
 				lie := answer{Block: block.Header.Hash(), Transfers: blockOf(300).Body.Transfers}
 				for i := range lie.Transfers {
 					lie.Transfers[i].Signature[0]++
@@ -149,7 +162,7 @@ func TestALyingServerOnlyDelaysTheBlock(t *testing.T) {
 				lies.Add(1)
 				n.answers.Send(from, wire.MustMarshal(&lie))
 				return nil
-			}})
+			})
 		})
 		nodes[1].Offer(block)
 		mustFill(t, nodes[2].begin(block, nodes[0]), block)
@@ -163,10 +176,10 @@ func TestAWithheldBlockCostsLittleAndIsForgotten(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {
 		var asked atomic.Int64
 		nodes, block := connected(t, 2, 200*time.Millisecond, func(_ int, n *node) {
-			n.host.Stream(p2p.StreamConfig{Name: RequestStream, MessageBytesMax: 1 << 12, Handle: func(p2p.PeerID, []byte) error {
+			n.hearQuestions(func(p2p.PeerID, []byte) error {
 				asked.Add(1)
 				return nil
-			}})
+			})
 		}), blockOf(1000)
 		n := nodes[1]
 		n.holds(block.Body.Transfers[1:])
@@ -233,7 +246,7 @@ func TestAPeerIsSentABlockTwiceAtMost(t *testing.T) {
 func TestEachPeerHasOneBatchAndAStalledBatchGoesToAnother(t *testing.T) {
 	block, now := blockOf(2*batchMax), time.Now()
 	d := newPartialBlock(chainID, &block.Header, block.ShortIDs(chainID))
-	p := plan{timeout: time.Second, asked: map[p2p.PeerID]*batch{}}
+	p := plan{timeout: time.Second, placesMax: func(p2p.PeerID) int { return questionMax }, asked: map[p2p.PeerID]*batch{}}
 	want := func(after time.Duration, firstPlaces map[p2p.PeerID]uint16) {
 		t.Helper()
 		got := map[p2p.PeerID]uint16{}

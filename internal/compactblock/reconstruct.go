@@ -115,7 +115,7 @@ func (f *reconstruction) end(block *ledger.Block) {
 	}
 	f.block = block
 	e.complete(block)
-	e.expiry.Reset(servedFor * f.config.Timeout)
+	e.keepUntil(time.Now().Add(servedFor * f.config.Timeout))
 	f.serveAll(e)
 }
 

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/pacemaker"
@@ -77,7 +78,7 @@ func TestAfterAStallOpenersGoWholeUntilOneIsFinal(t *testing.T) {
 	b.notarizeByAll(head)
 	b.wantRoom(beacon.FirstRank, pacemaker.WholeTransfersMax)
 	b.vote(certificate(finalize(head)))
-	b.wantRoom(beacon.FirstRank, ledger.TransfersMax)
+	b.wantRoom(beacon.FirstRank, 4096) // Mempools still differ.
 }
 
 func TestRoomDoublesAfterLargeBlocksUntilOneIsLate(t *testing.T) {
@@ -104,14 +105,44 @@ func TestTheFirstPayloadsHaveRoomForAFewSecondsOfThePeakHoweverSlowTheFirstWas(t
 	}
 }
 
+// A timedRound is a block, how long after its date it is notarized, and the room that it leaves.
+type timedRound struct {
+	transfers uint32
+	full      bool
+	tookTurns beacon.Turn
+	room      uint32
+}
+
+func loaded(transfers uint32, full bool) blockOption {
+	return func(block *beacon.Block) {
+		if block.Payload().Header.TransferCount = transfers; full {
+			block.Payload().Header.MarkFull()
+		}
+	}
+}
+
+func (b *bench) playRounds(head *beacon.Block, rounds ...timedRound) *beacon.Block {
+	b.Helper()
+	for _, r := range rounds {
+		head = b.opener(head, b.core.slot+1, loaded(r.transfers, r.full))
+		b.atTurn(head.Header.Turn())
+		b.finalizeIn(head, head.Header.Turn()+r.tookTurns)
+		b.wantRoom(beacon.FirstRank, r.room)
+	}
+	return head
+}
+
+func (b *bench) finalizeIn(block *beacon.Block, turn beacon.Turn) {
+	b.offer(block, Gossiped)
+	b.judge(block, ledger.Valid)
+	b.atTurn(turn)
+	b.vote(signed(notarize(block), 0, 1, 2, 3, 4, 5))
+	b.vote(certificate(finalize(block)))
+}
+
 func TestRoomIsWhatTheBestOfTheLastThreeRoundsHandledInTwoSeconds(t *testing.T) {
 	b, head := handedOff(t)
-	for _, c := range []struct {
-		transfers uint32
-		full      bool
-		tookTurns beacon.Turn
-		room      uint32
-	}{
+	b.playRounds(head, []timedRound{
 		{6000, false, 16, ledger.TransfersMax},
 		{6000, false, 24, ledger.TransfersMax},
 		{6000, false, 32, 3000},
@@ -121,19 +152,38 @@ func TestRoomIsWhatTheBestOfTheLastThreeRoundsHandledInTwoSeconds(t *testing.T) 
 		{1000, true, 30, 512},
 		{512, true, 0, 2048},
 		{2048, true, 4, 4096},
-		{2000, false, 2, ledger.TransfersMax},
-	} {
-		head = b.opener(head, b.core.slot+1, func(block *beacon.Block) {
-			if block.Payload().Header.TransferCount = c.transfers; c.full {
-				block.Payload().Header.MarkFull()
-			}
-		})
-		b.atTurn(head.Header.Turn())
-		b.offer(head, Gossiped)
-		b.judge(head, ledger.Valid)
-		b.atTurn(head.Header.Turn() + c.tookTurns)
-		b.vote(signed(notarize(head), 0, 1, 2, 3, 4, 5))
-		b.vote(certificate(finalize(head)))
-		b.wantRoom(beacon.FirstRank, c.room)
+		{4096, true, 2, ledger.TransfersMax},
+	}...)
+}
+
+// One host holds a backlog, and the other proposers make small blocks between its own.
+func TestQuickSmallBlocksRestoreTheRoomOnlyOnceNoBlockHasLatelyBeenFull(t *testing.T) {
+	b, head := handedOff(t)
+	head = b.playRounds(head, []timedRound{
+		{ledger.TransfersMax, true, 40, 8192},
+		{200, false, 0, 8192},
+		{8192, true, 12, 8192},
+		{200, false, 0, 8192},
+		{8192, true, 40, 4096},
+	}...)
+	head = b.playRounds(head, slices.Repeat([]timedRound{{200, false, 0, 4096}}, 14)...)
+	b.playRounds(head, timedRound{200, false, 0, ledger.TransfersMax})
+}
+
+func TestAProposerThatHoldsBackASmallBlockTakesNoRoomAway(t *testing.T) {
+	b, head := handedOff(t)
+	for range 4 {
+		head = b.playRounds(head, []timedRound{
+			{4000, true, 40, ledger.TransfersMax}, {4000, true, 40, ledger.TransfersMax}, {200, false, 0, ledger.TransfersMax},
+		}...)
 	}
+}
+
+// Its transfers were fetched while its parent's were, so that its own round looks quick.
+func TestABlockThatWasMadeDuringASlowRoundVouchesForNoLargerOne(t *testing.T) {
+	b, head := handedOff(t)
+	slow := b.playRounds(head, timedRound{ledger.TransfersMax, true, 40, 8192})
+	child := b.opener(slow, slow.Header.Slot+1, loaded(ledger.TransfersMax, true))
+	b.finalizeIn(child, b.core.turn+1)
+	b.wantRoom(beacon.FirstRank, 8192)
 }

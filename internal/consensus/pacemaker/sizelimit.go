@@ -23,6 +23,9 @@ const (
 	// sizedRounds is how many recent rounds the room goes by. It takes the best, as TCP's BBR does: a proposer can make
 	// its own round as slow as it likes, and nobody can make one quicker than the network is.
 	sizedRounds = 3
+	// calmRounds must pass without a sign of a backlog before a small block shows that there is none. Until then its
+	// proposer may only have lacked the backlog, as most do when one host has taken it.
+	calmRounds = 15
 	// growthMax is how far a full block vouches for a larger one.
 	growthMax = 4
 	// roomMin is the least that slow rounds leave.
@@ -45,6 +48,9 @@ type sizes struct {
 	fits lastFew[uint32]
 	// ownFit is the same for the node's own engine and its last payload. No proposer can lower it by being late, so it counts at once.
 	ownFit uint32
+	// uneasyRounds are left until the network counts as calm. overran says that the last block to be timed was too large.
+	uneasyRounds int
+	overran      bool
 	// trips are those of finalize votes, which take as long whatever a block holds.
 	trips lastFew[beacon.Turn]
 }
@@ -63,6 +69,12 @@ func (l *lastFew[T]) add(value T) {
 // highest is zero until there is a value.
 func (l *lastFew[T]) highest() T { return slices.Max(l.values[:]) }
 
+func (l *lastFew[T]) lowerTo(limit T) {
+	for i := range l.values {
+		l.values[i] = min(l.values[i], limit)
+	}
+}
+
 func (l *lastFew[T]) median() T { return slices.Sorted(slices.Values(l.values[:]))[sizedRounds/2] }
 
 // NoteFinalization is told of each that is the highest yet.
@@ -75,27 +87,54 @@ func (p *Pacemaker) NoteFinalization(position beacon.Position) {
 // NoteNotarized is told of the block whose notarization ends the node's round.
 func (p *Pacemaker) NoteNotarized(b *Block) {
 	p.noteRound(b)
-	if afterACut := b.Full && b.Transfers <= WholeTransfersMax; afterACut || !b.hasPayload {
+	if !b.hasPayload {
+		return
+	}
+	s := &p.sizes
+	if b.parent != nil && b.parent.stalledUntil(b.turn.Slot()) {
+		s.fits.lowerTo(firstRoom)
+		s.uneasyRounds = calmRounds
+	}
+	if s.uneasyRounds = max(s.uneasyRounds-1, 0); b.Full {
+		s.uneasyRounds = calmRounds
+	}
+	if afterACut := b.Full && b.Transfers <= WholeTransfersMax; afterACut {
 		return
 	}
 	// A block that was made early waits for its parent's round to end.
 	began := max(b.turn, p.raisedIn)
-	anyway := 2*p.sizes.trips.median() + p.slack.stalled + patience(p.chain.UnfinalizedRounds())
-	if fit, shown := b.fit(p.clock.TurnStartMs(p.turn) - p.clock.TurnStartMs(min(began+anyway, p.turn))); shown {
-		p.sizes.fits.add(max(fit, b.leastFit()))
-	}
+	anyway := 2*s.trips.median() + p.slack.stalled + patience(p.chain.UnfinalizedRounds())
+	s.note(b, p.clock.TurnStartMs(p.turn)-p.clock.TurnStartMs(min(began+anyway, p.turn)), began > b.turn)
 }
 
-// fit is how many transfers there is time for, if these took so long.
-func (l Load) fit(tookMs uint64) (transfers uint32, shown bool) {
+// stalledUntil reports whether a child of b in that slot ends a stall. Mempools drift apart in one, so what fitted before it says little.
+func (b *Block) stalledUntil(slot beacon.Slot) bool {
+	return b.hasPayload && slot >= b.turn.Slot()+StallSlots
+}
+
+// note takes the time that a block's transfers added to its round, and whether it had been made before that round began.
+func (s *sizes) note(b *Block, tookMs uint64, early bool) {
 	const quickMs = workMs / growthMax
+	room, fit := cmp.Or(s.fits.highest(), firstRoom), max(scaled(b.Transfers, max(tookMs, quickMs)), b.leastFit())
+	headStart := early && s.overran
+	s.overran = tookMs > workMs && b.Transfers >= roomMin
 	switch {
-	case !l.Full && tookMs <= quickMs:
-		return ledger.TransfersMaxEver, true // There is no backlog, and a burst may have all the room.
-	case !l.Full && l.Transfers < roomMin:
-		return 0, false // Something else made it slow.
+	case s.overran:
+		// One that filled much of the room and took twice too long has shown enough. But its proposer may have held it
+		// back, so it can only halve the room.
+		if tookMs > 2*workMs && b.Transfers > min(room, ledger.TransfersMax)/2 {
+			s.fits.lowerTo(max(fit, b.Transfers/2))
+		}
+		s.fits.add(fit)
+		s.uneasyRounds = calmRounds
+	case headStart: // Its transfers were fetched during the slow round before it.
+	case !b.Full && tookMs <= quickMs && s.uneasyRounds == 0:
+		s.fits.add(ledger.TransfersMaxEver) // There is no backlog, and a burst may have all the room.
+	case !b.Full && tookMs <= quickMs:
+		s.fits.add(room)
+	case b.Full || b.Transfers >= roomMin: // Otherwise something else made it slow.
+		s.fits.add(fit)
 	}
-	return scaled(l.Transfers, max(tookMs, quickMs)), true
 }
 
 // leastFit excuses the first payload, whose time may have gone to the terminal block under it.
@@ -124,6 +163,9 @@ func (p *Pacemaker) SizeLimit(duty beacon.Duty, finalized *Block) uint32 {
 	// Beyond the usual room, blocks at most double. The engine keeps to the limits of the version and of its machine.
 	doubled := max(ledger.TransfersMax, 2*p.chain.Head().largestLately())
 	fit := min(cmp.Or(p.sizes.fits.highest(), firstRoom), cmp.Or(p.sizes.ownFit, ledger.TransfersMaxEver))
+	if p.chain.Head().stalledUntil(duty.Slot) {
+		fit = min(fit, firstRoom)
+	}
 	return min(fit, doubled, roomAfterLate[late])
 }
 

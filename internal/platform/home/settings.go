@@ -2,6 +2,7 @@ package home
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -109,7 +110,7 @@ type Engine struct {
 	TrustedBlock   wire.Hash `toml:"trusted_block,omitempty" comment:"A buried work block from whose snapshot an empty disk may start."`
 	SnapshotBeyond uint64    `toml:"snapshot_beyond" comment:"Blocks behind finality beyond which to fetch a snapshot, not replay; 0 goes by the size of the state."`
 	ServeMbitS     int       `toml:"serve_mbit_s" comment:"What each process's answers to peers, such as snapshots and ranges of blocks, may always take. About a quarter of the uplink leaves votes unharmed; 0 is no cap."`
-	ServeMbitSMax  int       `toml:"serve_mbit_s_max,omitempty" comment:"What the engine's answers may take while the uplink has room to spare. The default is 40."`
+	ServeMbitSMax  int       `toml:"serve_mbit_s_max,omitempty" comment:"What each process's answers may take while the uplink has room to spare. The default is 40."`
 
 	// GiveUpHistoryBelow lets a node delete history that it was told to keep, and so return by a snapshot or free its disk.
 	// It is off because that history may be the last copy. Set it when the log asks, after a backup. The gain was not
@@ -117,6 +118,11 @@ type Engine struct {
 	GiveUpHistoryBelow uint64 `toml:"give_up_history_below" comment:"While the newest block is below this height, lets an archive take a snapshot, and any node prune what it has been keeping. The log names the height."`
 
 	P2P P2P `toml:"p2p"`
+}
+
+// SpareBytesPerSecond is [Engine.ServeMbitSMax], or its default.
+func (e *Engine) SpareBytesPerSecond() int {
+	return cmp.Or(e.ServeMbitSMax, ServeMbitSMaxDefault) * 1e6 / 8
 }
 
 // Consensus is the beacon chain process.
