@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
@@ -31,19 +32,34 @@ const (
 // inflow is about how many new transfers peers have sent in the last timeout.
 type inflow struct {
 	transfers float64
-	at        time.Time
+	at        time.Time // When the last answer came.
 }
 
-func (f *inflow) add(count int, timeout time.Duration, now time.Time) {
-	f.transfers, f.at = f.transfers*math.Exp(-now.Sub(f.at).Seconds()/timeout.Seconds())+float64(count), now
+func (f *inflow) left(timeout time.Duration, now time.Time) float64 {
+	return f.transfers * math.Exp(-now.Sub(f.at).Seconds()/timeout.Seconds())
+}
+
+// noteInflow requires mu.
+func (x *Exchange) noteInflow(from p2p.PeerID, e *entry, count int, now time.Time) {
+	x.inflow = inflow{transfers: x.inflow.left(x.config.Timeout, now) + float64(count), at: now}
+	for _, newer := range x.cached {
+		if asked := newer.plan.asked[from]; asked != nil && !asked.answered && e.timeMs < newer.timeMs && x.mayHoldUp(e, now) {
+			newer.plan.queued(asked, count, now)
+		}
+	}
 }
 
 // flow returns the inflow, or zero if the line has room for certain. It requires mu.
 func (x *Exchange) flow(now time.Time) int {
-	if x.inflow.add(0, x.config.Timeout, now); x.inflow.transfers < flowingMin {
-		return 0
+	if transfers := int(x.inflow.left(x.config.Timeout, now)); transfers >= flowingMin {
+		return transfers
 	}
-	return int(x.inflow.transfers)
+	return 0
+}
+
+// isCrowded reports whether answers are coming one behind the other. It requires mu.
+func (x *Exchange) isCrowded(now time.Time) bool {
+	return x.inflow.transfers >= batchMax && now.Sub(x.inflow.at) < listenFor
 }
 
 // mayHoldUp requires mu.
@@ -65,10 +81,7 @@ func (x *Exchange) allowance(e *entry, hasRoom bool, now time.Time) (asks, hedge
 			ahead += older.missing
 		}
 	}
-	if flow == 0 || ahead == 0 {
-		return true, true
-	}
-	return ahead < flow || e.missing <= batchMax, false
+	return flow == 0 || ahead < flow || e.missing <= batchMax, flow == 0 || !x.isCrowded(now) && ahead == 0
 }
 
 // isAdvancing requires mu.

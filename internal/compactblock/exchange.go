@@ -408,7 +408,7 @@ func (x *Exchange) receiveAnswer(from p2p.PeerID, message []byte) error {
 		if asked := e.plan.asked[from]; e.block == a.Block && asked != nil && e.missing > 0 {
 			brought, now := e.take(a.Transfers), time.Now()
 			e.plan.heard(asked, brought, now)
-			x.inflow.add(brought, x.config.Timeout, now)
+			x.noteInflow(from, e, brought, now)
 			if x.gained(e, brought, x.metrics.fromPeers); e.missing == 0 {
 				await.Nudge(e.gathered)
 			} else if e.missing > batchMax && asked.delivered(e.partialBlock) {

@@ -28,6 +28,8 @@ type plan struct {
 	placesMax func(p2p.PeerID) int
 	cursor    int
 	asked     map[p2p.PeerID]*batch
+	// crowded says that answers are coming just now.
+	crowded bool
 	// hedgeAt is when the next hedge is due. It is zero until the first question.
 	hedgeAt time.Time
 }
@@ -54,6 +56,12 @@ func (p *plan) heard(asked *batch, brought int, now time.Time) {
 	}
 }
 
+// queued notes that a batch's peer has sent so many transfers of an older block. The batch waits behind those.
+func (p *plan) queued(asked *batch, count int, now time.Time) {
+	asked.askedAt = earned(asked.askedAt, count, p.timeout, now)
+	asked.dueAt = earned(asked.dueAt, count, p.timeout, now.Add(p.timeout))
+}
+
 func (b *batch) left(d *partialBlock) (count int) {
 	for _, place := range b.places {
 		if !d.has(place) {
@@ -66,9 +74,10 @@ func (b *batch) left(d *partialBlock) (count int) {
 func (b *batch) delivered(d *partialBlock) bool { return b.answered && b.left(d) == 0 }
 
 // slow reports whether a batch would need another timeout at its pace so far. A peer that has delivered before is given a round trip.
+// And while others' answers are coming, one that is silent may only be behind them on a full line.
 func (p *plan) slow(asked *batch, d *partialBlock, now time.Time) bool {
 	age, grace := now.Sub(asked.askedAt), p.timeout/hedgesPerTimeout
-	if asked.proven {
+	if asked.proven || p.crowded && !asked.answered {
 		grace = p.timeout
 	}
 	return age >= grace && time.Duration(asked.left(d))*age > time.Duration(asked.brought)*p.timeout

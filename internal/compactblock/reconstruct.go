@@ -235,7 +235,7 @@ func (f *reconstruction) askPeers() {
 	}
 	now := time.Now()
 	asks, hedges := f.allowance(e, hasRoom, now)
-	if asks {
+	if e.plan.crowded = f.isCrowded(now); asks {
 		e.plan.assign(e.partialBlock, peers, now, f.ask)
 	}
 	if hedges {
@@ -276,7 +276,7 @@ func (f *reconstruction) sources() (peers []p2p.PeerID) {
 	rand.Shuffle(len(remotes), func(i, j int) { remotes[i], remotes[j] = remotes[j], remotes[i] })
 	for _, chosen := range []bool{true, false} {
 		for _, remote := range remotes {
-			if remote.Chosen == chosen {
+			if remote.Chosen == chosen && remote.ID != f.job.Sender {
 				peers = append(peers, remote.ID)
 			}
 		}
