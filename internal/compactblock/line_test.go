@@ -29,7 +29,7 @@ func distant(t *testing.T, count int, bitsPerSecond uint64, prepare ...func(int,
 	}
 	memory := link.NewMemory(layout)
 	nodes := connectedBy(t, count, timeoutDefault, func(i int, config *p2p.Config) {
-		config.Listen = address(i)
+		config.Listen, config.NarrowWindows = address(i), true // As in the consensus process.
 		config.Sockets = memory.Plug(link.Owner{Address: netip.MustParseAddr("127.0.0.1"), Node: i, Layer: link.Consensus})
 	}, append(prepare, func(_ int, n *node) { n.holds(nil) })...)
 	time.Sleep(3 * roundTrip) // They list their streams.
@@ -50,13 +50,14 @@ func sent(nodes ...*node) (count int) {
 	return count
 }
 
+// The stream's window needs four of them to open, and questions of 512 would need 32.
 func TestAFullBlockThatOnlyOnePeerHoldsComesInAFewRoundTrips(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {
 		nodes, block := distant(t, 6, 100e6), blockOf(ledger.TransfersMax)
 		nodes[0].Offer(block)
 		began := time.Now()
 		mustFill(t, nodes[1].begin(block, nodes[2]), block)
-		if took := time.Since(began); took > 6*roundTrip {
+		if took := time.Since(began); took > 9*roundTrip {
 			t.Errorf("it took %v", took)
 		}
 	})

@@ -40,8 +40,8 @@ type batch struct {
 	askedAt, dueAt time.Time
 	answered       bool
 	brought        int
-	// proven says that its peer had delivered a batch before.
-	proven bool
+	// proven says that its peer had delivered a batch before, and doubted that it had left one unanswered.
+	proven, doubted bool
 }
 
 // earned puts off a deadline for so many transfers, to a limit. A batchMax of them earn a timeout, so a trickle earns next to nothing.
@@ -77,7 +77,10 @@ func (b *batch) delivered(d *partialBlock) bool { return b.answered && b.left(d)
 // And while others' answers are coming, one that is silent may only be behind them on a full line.
 func (p *plan) slow(asked *batch, d *partialBlock, now time.Time) bool {
 	age, grace := now.Sub(asked.askedAt), p.timeout/hedgesPerTimeout
-	if asked.proven || p.crowded && !asked.answered {
+	switch {
+	case asked.doubted && !asked.answered:
+		grace = 0
+	case asked.proven, p.crowded && !asked.answered:
 		grace = p.timeout
 	}
 	return age >= grace && time.Duration(asked.left(d))*age > time.Duration(asked.brought)*p.timeout
@@ -119,9 +122,15 @@ func (p *plan) share(d *partialBlock, free []p2p.PeerID, proven bool, now time.T
 	}
 	for i := 0; i < len(free) && open > 0; i++ {
 		places := p.pick(d, expected, min(max((open-1)/(len(free)-i)+1, batchMax), p.placesMax(free[i])))
-		p.asked[free[i]], open = &batch{places: places, askedAt: now, dueAt: now.Add(p.timeout), proven: proven}, open-len(places)
+		p.order(free[i], places, now).proven, open = proven, open-len(places)
 		ask(free[i], places)
 	}
+}
+
+func (p *plan) order(peer p2p.PeerID, places []uint16, now time.Time) *batch {
+	last := p.asked[peer]
+	p.asked[peer] = &batch{places: places, askedAt: now, dueAt: now.Add(p.timeout), doubted: last != nil && !last.answered}
+	return p.asked[peer]
 }
 
 // hedge asks free peers, in their order, for places that others have been asked for already.
@@ -141,8 +150,9 @@ func (p *plan) hedge(d *partialBlock, peers []p2p.PeerID, now time.Time, ask fun
 	for _, peer := range peers {
 		if left > 0 && !p.busy(peer, d, now) {
 			places := p.pick(d, make([]bool, len(d.transfers)), batchMax)
-			p.asked[peer], left = &batch{places: places, askedAt: now, dueAt: now.Add(p.timeout)}, left-1
+			p.order(peer, places, now)
 			ask(peer, places)
+			left--
 		}
 	}
 }

@@ -131,7 +131,7 @@ func (s *sizes) note(b *Block, tookMs uint64, early bool) {
 	case !b.Full && tookMs <= quickMs && s.uneasyRounds == 0:
 		s.fits.add(ledger.TransfersMaxEver) // There is no backlog, and a burst may have all the room.
 	case !b.Full && tookMs <= quickMs:
-		s.fits.add(room)
+		s.fits.add(min(max(room, 2*b.Transfers), ledger.TransfersMaxEver))
 	case b.Full || b.Transfers >= roomMin: // Otherwise something else made it slow.
 		s.fits.add(fit)
 	}
