@@ -22,5 +22,6 @@
 // has one turn to propose in, and loses that if no finalization of the last 3 slots holds its vote.
 //
 // A block has room for 4,096 transfers until a round has been timed. While rounds are quick it has room for 16,384 or more, and when they are
-// slow for what fits in 2 s, and 512 at least. It has less only after blocks of its own round have gone missing, or after a cut.
+// slow for what fits in 2 s, and 512 at least. After a stall it begins again at 4,096. It has less
+// only after blocks of its own round have gone missing, or after a cut.
 package pacemaker
