@@ -230,7 +230,7 @@ func (p *Pool) place(e *item, nowMs, uptimeMs uint64) error {
 	}
 	if p.throttle.Arrived(t.Weight(), e.bucket > p.leastPrice()); e.own != nil {
 		p.throttle.Took(t.Weight())
-		if p.seekHolder(p.charge(e.own, e.encoded, firstOfferUpkeeps)); worthRelaying(t.ExpiresAtMs, nowMs) {
+		if p.charge(e.own, e.encoded, firstOfferUpkeeps); worthRelaying(t.ExpiresAtMs, nowMs) {
 			p.offer(t)
 		}
 	}
