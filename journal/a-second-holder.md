@@ -46,4 +46,5 @@ While a call waits for a holder it also watches finality, so a receipt comes no 
 We first asked only at the beats, and thought that no client would mind a tenth of a second. The audit's payroll did: its 112 tills each send one transfer after another, 900 a second in all.
 They could no longer clear a fault's backlog, and the median wait was 150 s. The audit is unchanged, and questions became prompt.
 
-We also sought a holder for every transfer that a client gave, even one that was in a block already. Two tests then showed mined transfers crossing to other chains before the handoff. Now only a new transfer is asked about, or one that is about to be called `pending`.
+We also sought a holder for every transfer that a client gave, even one that was in a block already. Two tests then showed mined transfers crossing to other chains before the handoff. Asking only about new ones was wrong too: a long poll for a transfer that a peer had relayed ended in a needless `syncing`, as the check of the promises found.
+Now the API asks about exactly those that it would call `pending`.

@@ -29,6 +29,10 @@ func (n *node) sought() []wire.Hash {
 var waysToAsk = map[string]func(n *node, t ledger.Transfer, id wire.Hash, want string){
 	"a call":      func(n *node, t ledger.Transfer, _ wire.Hash, want string) { n.post(t, "").wantEither(want) },
 	"a held call": func(n *node, t ledger.Transfer, _ wire.Hash, want string) { n.post(t, "?wait=5s").wantEither(want) },
+	"a held call, when a peer has sent it first": func(n *node, t ledger.Transfer, _ wire.Hash, want string) {
+		n.check(n.Pool.AddRemote([]ledger.Transfer{t})[0])
+		n.post(t, "?wait=5s").wantEither(want)
+	},
 	"a batch": func(n *node, t ledger.Transfer, _ wire.Hash, want string) {
 		var answer rest.BatchResults
 		n.check(json.Unmarshal(n.do(http.MethodPost, batchPath, batchOf(t), nil).body, &answer))

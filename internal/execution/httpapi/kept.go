@@ -32,7 +32,7 @@ func (s *Server) awaitHolders(c *call, inquiries []*inquiry) (unheld []*inquiry,
 	var over <-chan time.Time
 	for last := false; ; {
 		_, finalized := s.watches.latest()
-		_, unheld, changed := s.splitByHolder(inquiries, s.Pool.SeekHolders)
+		_, unheld, changed := s.splitByHolder(inquiries, s.Pool.AwaitHolders)
 		if inquiries = unheld; len(unheld) == 0 || last {
 			return unheld, nil
 		}
@@ -60,19 +60,27 @@ func (s *Server) awaitHolders(c *call, inquiries []*inquiry) (unheld []*inquiry,
 	}
 }
 
+func (q *inquiry) isPending() bool { return q.err == nil && q.status.Status == rest.Pending }
+
+func (s *Server) needingHolders(inquiries []*inquiry) []*inquiry {
+	if pending := those(inquiries, (*inquiry).isPending); len(pending) > 0 && s.HasOtherNodes != nil && s.HasOtherNodes() {
+		return pending
+	}
+	return nil
+}
+
 // splitByHolder parts the answers that can be given from those that would call a transfer pending which only this node has.
 func (s *Server) splitByHolder(
 	inquiries []*inquiry, ask func([]wire.Hash) ([]bool, <-chan struct{}),
 ) (ready, unheld []*inquiry, changed <-chan struct{}) {
-	isPending := func(q *inquiry) bool { return q.err == nil && q.status.Status == rest.Pending }
-	pending := those(inquiries, isPending)
-	if len(pending) == 0 || s.HasOtherNodes == nil || !s.HasOtherNodes() {
+	pending := s.needingHolders(inquiries)
+	if len(pending) == 0 {
 		return inquiries, nil, nil
 	}
 	onlyHere, changed := ask(idsOf(pending))
 	for _, q := range inquiries {
-		lacksHolder := isPending(q) && onlyHere[0]
-		if isPending(q) {
+		lacksHolder := q.isPending() && onlyHere[0]
+		if q.isPending() {
 			onlyHere = onlyHere[1:]
 		}
 		if lacksHolder {

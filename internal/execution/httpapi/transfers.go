@@ -155,6 +155,7 @@ func (s *Server) offer(inquiries []*inquiry) {
 		}
 		submitted = submitted[len(run):]
 	}
+	s.Pool.SeekHolders(idsOf(s.needingHolders(fresh))) // Now, so that a long poll has the answer when it ends.
 }
 
 func writeStatus(w http.ResponseWriter, code int, q *inquiry) error {

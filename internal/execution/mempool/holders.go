@@ -22,22 +22,24 @@ func (c *charge) lacksHolder(nowMs uint64) bool {
 	return c.holder != holderFound && worthRelaying(c.expiresAtMs, nowMs)
 }
 
-// seekHolder has the gossip ask peers about a charge, unless it is doing so.
-func (p *Pool) seekHolder(c *charge) {
-	if c.holder == holderUnsought && c.lacksHolder(p.config.Clock.NowMs()) {
-		c.holder, p.sought = holderSought, append(p.sought, c.id)
-		await.Nudge(p.wake)
-	}
-}
+// SeekHolders has the gossip ask peers about those of the transfers that are only here, unless it is doing so.
+func (p *Pool) SeekHolders(ids []wire.Hash) { p.onlyHere(ids, p.seek) }
 
-// SeekHolders is [Pool.OnlyHere] for a client who waits, so it also has peers asked again about those that are.
-func (p *Pool) SeekHolders(ids []wire.Hash) (onlyHere []bool, changed <-chan struct{}) {
+// AwaitHolders is [Pool.SeekHolders] and [Pool.OnlyHere], for a client whose answer now waits on them.
+func (p *Pool) AwaitHolders(ids []wire.Hash) (onlyHere []bool, changed <-chan struct{}) {
 	return p.onlyHere(ids, func(c *charge) {
-		if p.seekHolder(c); !p.holderAwaited {
+		if p.seek(c); !p.holderAwaited {
 			p.holderAwaited = true
 			await.Nudge(p.wake)
 		}
 	})
+}
+
+func (p *Pool) seek(c *charge) {
+	if c.holder == holderUnsought {
+		c.holder, p.sought = holderSought, append(p.sought, c.id)
+		await.Nudge(p.wake)
+	}
 }
 
 // TakeSought returns the transfers for which a second holder has come to be wanted. Each that still lacks one

@@ -9,12 +9,19 @@ import (
 
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 func (n *node) onlyHere(ids ...wire.Hash) bool {
 	onlyHere, _ := n.pool.OnlyHere(ids)
 	return slices.Contains(onlyHere, true)
+}
+
+// entrust does as the API does with a transfer that it is to call pending.
+func (n *node) entrust(t *testing.T, transfer ledger.Transfer) {
+	n.submit(t, transfer)
+	n.pool.SeekHolders([]wire.Hash{transfer.ID(wire.Hash{})})
 }
 
 // surrounded returns a node and its peers, which have no other.
@@ -35,7 +42,7 @@ func TestAPeerOwnsToTransfersWithinABeatOrTwoOfTheirPush(t *testing.T) {
 				n, peers := surrounded(t, 1)
 				transfers, ids := backlog(count)
 				for _, transfer := range transfers {
-					n.submit(t, transfer)
+					n.entrust(t, transfer)
 				}
 				if time.Sleep(askAgainBeats*beatEvery - time.Millisecond); n.onlyHere(ids...) || peers[0].pool.Len() != count {
 					t.Errorf("of %d the peer has %d, and some are only here: %t", count, peers[0].pool.Len(), n.onlyHere(ids...))
@@ -51,8 +58,8 @@ func TestAClientThatSendsOneTransferAfterAnotherWaitsForNoBeat(t *testing.T) {
 		transfers, ids := backlog(100)
 		began := time.Now()
 		for i, transfer := range transfers {
-			n.submit(t, transfer)
-			for onlyHere, changed := n.pool.SeekHolders(ids[i : i+1]); onlyHere[0]; onlyHere, changed = n.pool.SeekHolders(ids[i : i+1]) {
+			n.entrust(t, transfer)
+			for onlyHere, changed := n.pool.AwaitHolders(ids[i : i+1]); onlyHere[0]; onlyHere, changed = n.pool.AwaitHolders(ids[i : i+1]) {
 				<-changed
 			}
 		}
@@ -66,14 +73,14 @@ func TestOtherPeersAreAskedIfTheLastHolderFallsSilent(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {
 		n, peers := surrounded(t, 2)
 		transfers, ids := backlog(2)
-		n.submit(t, transfers[0])
+		n.entrust(t, transfers[0])
 		p2ptest.Await(t, "a peer holds the first", func() bool { return !n.onlyHere(ids[0]) })
 		time.Sleep(time.Second)
 		n.mu.Lock()
 		last := slices.IndexFunc(peers, func(peer *node) bool { return peer.host.ID() == n.search.lastHolder })
 		n.mu.Unlock()
 		peers[last].isBehind.Store(true)
-		n.submit(t, transfers[1])
+		n.entrust(t, transfers[1])
 		if time.Sleep(time.Second); n.onlyHere(ids[1]) {
 			t.Error("no other peer was asked")
 		}
@@ -94,7 +101,7 @@ func TestOnlyAPeerThatHasATransferCountsAsItsHolder(t *testing.T) {
 				p2ptest.Await(t, "they have met", func() bool { return len(n.host.Peers()) == 1 })
 				spoil(n, peer)
 				transfer, id := signed(1)
-				n.submit(t, transfer)
+				n.entrust(t, transfer)
 				if time.Sleep(2 * answerWithin); !n.onlyHere(id) {
 					t.Error("it counts as held")
 				}
@@ -108,7 +115,7 @@ func TestAnAnswerCountsOnlyFromThePeerThatWasAsked(t *testing.T) {
 		n, peers := surrounded(t, 1)
 		peers[0].isBehind.Store(true)
 		transfer, id := signed(1)
-		n.submit(t, transfer)
+		n.entrust(t, transfer)
 		time.Sleep(beatEvery)
 		n.mu.Lock()
 		markers := slices.Collect(maps.Keys(n.search.questions))
