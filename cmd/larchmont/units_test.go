@@ -2,7 +2,9 @@ package main
 
 import (
 	"errors"
+	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -38,6 +40,26 @@ func TestTheUnitsAllowForTheRunbooksRemedies(t *testing.T) {
 				t.Errorf("%s lacks %s in %s (%v)", c.unit, want, c.setting, err)
 			}
 		}
+	}
+}
+
+// A target waits for each unit that it wants, unless that has no default dependencies. All of ours wait for the clock, with no limit.
+func TestTheBootWaitsForNoUnit(t *testing.T) {
+	enabled := 0
+	err := filepath.WalkDir("../../deploy/systemd", func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		text, err := os.ReadFile(path)
+		if strings.Contains(string(text), "\nWantedBy=") {
+			if enabled++; !strings.Contains(string(text), "\nDefaultDependencies=no\n") {
+				t.Errorf("the boot would wait for %s", path)
+			}
+		}
+		return err
+	})
+	if err != nil || enabled == 0 {
+		t.Errorf("%d units can be enabled (%v)", enabled, err)
 	}
 }
 

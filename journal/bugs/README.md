@@ -204,6 +204,7 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [A snapshot's progress was shown before it was on disk](snapshot-progress-ahead-of-the-disk.md)
 
 ## Disks and operators
+- [A signer's machine never finished booting without a time service](systemd-a-signers-machine-never-booted.md)
 - [Going back after an upgrade that failed lost pending transfers](upgrade-going-back-after-a-failed-start.md)
 - [The restore that goes back destroyed transfers that a start would have salvaged](restore-going-back-destroyed-a-damaged-log.md)
 - [A restore brought back a replaced signer's network file](restore-brought-back-a-disowned-file.md)
