@@ -86,6 +86,13 @@ func (e *FeedEntry) Moved(account ledger.Address) (credit, debit ledger.Amount) 
 	return credit, debit
 }
 
+// Names is [ledger.Transfer.Names], whatever the entry's outcome.
+func (e *FeedEntry) Names() []ledger.Name {
+	t := e.terms()
+	copy(t.Reference[:], e.Reference)
+	return t.Names()
+}
+
 // terms makes fees a payment from their payee.
 func (e *FeedEntry) terms() *ledger.Transfer {
 	t := &ledger.Transfer{Payer: *cmp.Or(e.Payer, &e.Payee), Payee: e.Payee, Amount: e.Amount, Fee: e.Fee}
