@@ -20,9 +20,9 @@ const paymentsGrace = 250 * time.Millisecond
 // PaymentsOf returns the payments of a request so far, oldest first, as [Client.AwaitPayment] counts them. Ask before paying
 // a request that someone else may have paid. One with no reference has none.
 //
-// Each payment is proved. An empty list means that none is final, though one may be under way. It rests on no one node's
-// word, unless the nodes are trusted: either there are several, and every one goes back to the request's date and lists none,
-// or a [Client.Search] has proved it, which takes about 3 s. Otherwise the error is [ErrUnknown], and also [ErrHistoryMissing]
+// Each payment is proved. An empty list means that none is final, though one may be under way. Unless the nodes
+// are trusted, a [Client.Search] from the request's date has proved that, which takes about 3 s.
+// Otherwise the error is [ErrUnknown], and also [ErrHistoryMissing]
 // if the request is older than the nodes' history. Before the handoff it is [ErrNoFinality], from a node that is not syncing.
 func (c *Client) PaymentsOf(ctx context.Context, request string) ([]Payment, error) {
 	asked := time.Now()
@@ -35,7 +35,7 @@ func (c *Client) PaymentsOf(ctx context.Context, request string) ([]Payment, err
 	}
 	s := sale{Client: c, order: order}
 	found, errs := s.payments(ctx)
-	if len(found) > 0 || s.allDeny(errs) {
+	if len(found) > 0 || c.trusting && slices.Contains(errs, nil) {
 		return found, nil
 	}
 	if c.nothingIsFinal(ctx) {
@@ -63,16 +63,6 @@ func (c *Client) nothingIsFinal(ctx context.Context) bool {
 	return !slices.ContainsFunc(found, staked) && slices.ContainsFunc(found, func(node candidate) bool {
 		return !node.status.Syncing && (node.status.Phase == rest.PhaseWork || node.status.Phase == rest.PhaseHandoff)
 	})
-}
-
-// allDeny reports whether the nodes that listed no payment, and so have no error, are enough to say that there is none.
-// Any one may be the only honest node, so none may be missing.
-func (s sale) allDeny(errs []error) bool {
-	if s.trusting {
-		return slices.Contains(errs, nil)
-	}
-	upgraded := slices.DeleteFunc(slices.Clone(errs), func(err error) bool { return errors.Is(err, errLegacy) })
-	return len(upgraded) > 1 && errors.Join(upgraded...) == nil
 }
 
 // payments adds all that the nodes list and prove to those that are known, and returns each node's error too. Until some

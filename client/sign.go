@@ -176,7 +176,7 @@ func (o Order) sign(
 // takesSalt leaves out the memos that the chain reads, refunds, which the ledger pays once for a reference, and what other
 // parties have to consent to.
 func takesSalt(t *ledger.Transfer) bool {
-	isRefund := slices.ContainsFunc(t.Steps(), func(s ledger.Step) bool { return s.Kind == ledger.StepRefund })
+	isRefund := slices.ContainsFunc(ledger.Unmarked(t.Steps()), func(s ledger.Step) bool { return s.Kind == ledger.StepRefund })
 	return t.Payee != ledger.StakingAccount && !t.IsExitOrStay() && !isRefund && len(t.Signers()) == 1
 }
 
@@ -237,11 +237,11 @@ func Cosign(ctx context.Context, chainID wire.Hash, signer Signer, transfer ledg
 	return transfer, err
 }
 
-// Describes reports whether a transfer pays this order, with whatever fee, time and salt it was signed.
+// Describes reports whether a transfer pays this order, with whatever fee, time, salt and marks it was signed.
 func (o Order) Describes(t *ledger.Transfer) bool {
 	sameMemo := bytes.Equal(t.Memo, o.Memo) || bytes.Equal(ledger.Unsalted(t.Memo), o.Memo)
 	return t.Payee == o.Payee && t.Amount == o.Amount && sameMemo && t.Reference == cmp.Or(o.Reference, t.Reference) &&
-		slices.EqualFunc(t.Steps(), o.Steps, func(a, b ledger.Step) bool { return reflect.DeepEqual(a, b) })
+		slices.EqualFunc(ledger.Unmarked(t.Steps()), ledger.Unmarked(o.Steps), func(a, b ledger.Step) bool { return reflect.DeepEqual(a, b) })
 }
 
 // CheckFee holds the fee of a bundle that another has proposed to the limit that [Order.FeeMax] describes. Call it before

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/receipt"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
 
@@ -220,17 +221,20 @@ func (s sale) turnPage(ctx context.Context, node Node, q *Query) (*Payment, rest
 }
 
 func (s sale) prove(ctx context.Context, node Node, entry *rest.FeedEntry) (*Payment, error) {
-	given, err := node.Receipt(ctx, *entry.ID, nil)
-	if err != nil {
-		return nil, err
-	} else if s.trusting {
-		return &Payment{Amount: s.received(entry), Receipt: given}, nil
-	}
-	proved, err := s.verifier.ProveEntry(ctx, node, entry, &given)
+	proved, err := s.proveEntry(ctx, node, entry)
 	if err != nil {
 		return nil, err
 	}
 	return &Payment{Amount: s.received(entry), Receipt: proved.Receipt, index: uint64(proved.Index)}, nil
+}
+
+// proveEntry takes a trusted node's receipt unchecked, and then does not know the entry's place in its block.
+func (c *Client) proveEntry(ctx context.Context, node Node, entry *rest.FeedEntry) (*receipt.Proved, error) {
+	given, err := node.Receipt(ctx, *entry.ID, nil)
+	if err != nil || c.trusting {
+		return &receipt.Proved{Receipt: given}, err
+	}
+	return c.verifier.ProveEntry(ctx, node, entry, &given)
 }
 
 // outlive waits for the request's expiry, and then tries until it has a verdict that rests on no node's word.

@@ -1,9 +1,12 @@
 package cli
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"reflect"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -25,8 +28,8 @@ func approveCommand() *cobra.Command {
 		Short: "Read a bundle that another has proposed, and add your signature",
 		Long: "Show all that a proposed bundle does, with its id. Given --key and that --id, add your signature to FILE. The signatures of\n" +
 			"any copies are added too, so approvers need not wait for each other. Then anyone sends it with `pay --save FILE`.\n\n" +
-			"It refuses a second proposal with the same payee and reference as one that you have signed, until that one is rejected.\n" +
-			"So if more than half of the keys must sign, one name is one payment, whoever proposes it. Only that check needs a node.",
+			"It refuses a payee and reference that the account has paid, or for which you have signed another proposal that is not rejected.\n" +
+			"Under a grant it also requires the marks by which the ledger pays each only once, whoever proposes it. It can do without a node.",
 		Args: cobra.MinimumNArgs(1),
 	}
 	a := approval{payment: payment{timeout: earlierProposalPatience}}
@@ -124,6 +127,8 @@ func describeProposal(id wire.Hash, t *ledger.Transfer) string {
 func describeStep(s ledger.Step) string {
 	text := fmt.Sprint(s.Kind, " ", describeMoves(s.Amount, s.From, s.To, nil))
 	switch {
+	case s.IsMark():
+		text = fmt.Sprintf("mark %x in %s, so that the ledger pays this payee and reference once; the fee's payer leaves %s for it", s.Reference[:], s.From, 2*ledger.RowDeposit)
 	case s.Grant != nil:
 		text = fmt.Sprintf("%s %s", map[bool]string{true: "open", false: "revoke"}[s.Kind == ledger.StepGrant], newGrantFile(s.From, s.Grant))
 	case s.Kind == ledger.StepHold:
@@ -161,9 +166,35 @@ func (a *approval) sign(cmd *cobra.Command, proposal ledger.Transfer) (signed le
 	} else if signed, err = client.Cosign(cmd.Context(), a.nodes.ChainID(), key, proposal); err != nil {
 		return signed, err
 	}
-	names := namesOf(a.nodes.ChainID(), &signed)
-	if err := a.requireUnused(cmd.Context(), names, &signed); err != nil {
+	names := intentsOf(a.nodes.ChainID(), signed.Names())
+	if first := ledger.Unmarked(signed.Steps())[0]; first.Kind.EndsHold() { // It is named by the hold.
+		names = append(names, intent{Order: client.Order{Steps: []ledger.Step{first}, Reference: signed.Reference}, chainID: a.nodes.ChainID(), payer: first.To})
+	}
+	if err := a.checkMarks(cmd.Context(), &signed); err != nil {
 		return signed, err
 	}
-	return signed, a.fileUnder(cmd.Context(), names, &signed)
+	return signed, a.keepUnder(cmd.Context(), names, &signed)
+}
+
+// checkMarks refuses a proposal that the nodes show to be paid, and one under a grant that the ledger could pay beside another.
+// With no answer it goes on, so that an approver can be offline: the marks then have the last word.
+func (a *approval) checkMarks(ctx context.Context, proposal *ledger.Transfer) error {
+	if len(proposal.Names()) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, a.timeout)
+	defer cancel()
+	a.knownUnpaid = true
+	found, err := a.ask(ctx, proposal, 0)
+	if _, coded := errors.AsType[exitError](err); coded {
+		return err
+	} else if found.paid != nil && found.paid.id != proposal.ID(a.nodes.ChainID()) {
+		return errPaidAlready(found.paid.id, &found.paid.Transfer)
+	}
+	isUnderGrant := slices.ContainsFunc(proposal.Steps(), func(s ledger.Step) bool { return s.Under != nil })
+	if found.paid == nil && isUnderGrant && !reflect.DeepEqual(proposal.Steps(), proposal.Marked(found.attempts)) {
+		return errors.New("nothing was signed, since the bundle lacks the marks by which the ledger pays its payees and reference only once; " +
+			"have it proposed again, with this release's `pay` or with the library's `marked`")
+	}
+	return nil
 }

@@ -34,7 +34,7 @@ func enterSkewed(t *testing.T, ahead time.Duration) (chainID wire.Hash, sent *at
 		case r.URL.Path == "/v1/ledger":
 			block := ledger.Block{Header: ledger.Header{Height: 9, TimeMs: nowMs, Version: ledger.NewestVersion}}
 			_, _ = w.Write(wire.MustMarshal(&rest.Run{Blocks: []ledger.Block{block}}))
-		case strings.HasSuffix(r.URL.Path, ledger.Address{1}.String()+"/transfers"):
+		case strings.HasPrefix(r.URL.Path, "/v1/accounts/") && strings.HasSuffix(r.URL.Path, "/transfers"):
 			_ = json.NewEncoder(w).Encode(rest.Feed{})
 		case json.NewDecoder(r.Body).Decode(&transfer) != nil:
 			w.WriteHeader(http.StatusNotFound)

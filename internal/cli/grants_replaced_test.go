@@ -11,7 +11,7 @@ import (
 )
 
 // payAgainAfterBensKeyIsReplaced has Ana and Ben pay an invoice, and then a spare key and Cai. It returns how often it was paid.
-func payAgainAfterBensKeyIsReplaced(t *testing.T, withBensFolder bool) int {
+func payAgainAfterBensKeyIsReplaced(t *testing.T) int {
 	const invoice = "--to SHOP --amount 7 --reference FIRST"
 	b := enterBoard(t)
 	b.pays(invoice)
@@ -19,9 +19,7 @@ func payAgainAfterBensKeyIsReplaced(t *testing.T, withBensFolder bool) int {
 	noErrors(t, err)
 	keys := strings.Join([]string{succeed(t, "keys show ana.key"), succeed(t, "keys show cai.key"), succeed(t, "keys new spare.key")}, ",")
 	succeed(t, fmt.Sprintf("grant new board-2.json --owner %s --keys %s --threshold 2 --full", old.Owner, keys))
-	if withBensFolder {
-		noErrors(t, os.CopyFS("spare", os.DirFS("ben")))
-	}
+	noErrors(t, os.CopyFS("spare", os.DirFS("ben"))) // This node takes no notice of marks.
 	if _, code := b.propose("spare", "second.json", invoice+" --under board-2.json"); code == 0 {
 		if _, code = b.approve("cai", "second.json"); code == 0 {
 			run(t, "pay --save second.json --payments cai")
@@ -31,18 +29,9 @@ func payAgainAfterBensKeyIsReplaced(t *testing.T, withBensFolder bool) int {
 }
 
 func TestAKeyWithTheFolderOfTheOneItReplacesPaysNoInvoiceAgain(t *testing.T) {
-	if paid := payAgainAfterBensKeyIsReplaced(t, true); paid != 1 {
+	if paid := payAgainAfterBensKeyIsReplaced(t); paid != 1 {
 		t.Errorf("the invoice was paid %d times", paid)
 	}
-}
-
-// Any two majorities of one grant share a key, whose folder remembers the name. Those of two grants need not.
-func TestKnownIssueAnInvoiceIsPaidAgainAfterAKeyIsReplaced(t *testing.T) {
-	var symptom error
-	if paid := payAgainAfterBensKeyIsReplaced(t, false); paid > 1 {
-		symptom = fmt.Errorf("the invoice was paid %d times", paid)
-	}
-	knownissue.Shows(t, symptom)
 }
 
 func TestKnownIssueTwoOfSevenKeysCannotBeReplacedAtOnce(t *testing.T) {

@@ -6,12 +6,14 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/larchmont-pay/larchmont/client"
+	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/duration"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -60,6 +62,9 @@ type payment struct {
 
 	// resumed says that an earlier run signed the transfer, and hasInstalments that an earlier release signed more for its name.
 	resumed, hasInstalments bool
+	// signedNow is the transfer that this run signed last, and found is what the nodes last showed of the payment's names.
+	signedNow wire.Hash
+	found     findings
 	// network is nil until it is known. If a trusted node has given it, it has only the predecessors.
 	network *network.File
 	// nodes is nil with --sign-only.
@@ -75,7 +80,8 @@ func payCommand() *cobra.Command {
 			"Exit code 0 means finalized, 20 rejected, and 3 that the outcome is not known yet. Before the handoff\n" +
 			"nothing is final, so it stops with 3 once a block includes the transfer.\n\n" +
 			"Every payment has a name: its --reference, its --request or its --save file. One name is one payment, so if\n" +
-			"the command is killed or exits with 3, run it again. At a terminal a name is made up if you give none.",
+			"the command is killed or exits with 3, run it again. A payee and reference is paid once from any machine.\n" +
+			"At a terminal a name is made up if you give none.",
 		Args: cobra.NoArgs,
 	}
 	connect := p.sendingFlags(cmd)
@@ -175,6 +181,13 @@ func (p *payment) send(cmd *cobra.Command, connect connector) error {
 
 func (p *payment) readFlags(cmd *cobra.Command) error {
 	described := cmd.Flags().Changed("to")
+	if !described && p.request == "" && p.saveFile != "" { // Variables that serve other commands have no part in sending a file.
+		for name, value := range map[string]*string{"key": &p.keyFile, "sponsor": &p.sponsorFile, "under": &p.under.path} {
+			if *value == os.Getenv(environmentName(name)) {
+				*value = ""
+			}
+		}
+	}
 	if (p.keyFile != "") != (described || p.request != "") || p.keyFile == "" && (len(p.splits) > 0 || p.sponsorFile != "" || p.under.path != "") {
 		return errors.New("a new payment needs --key, and either --to and --amount or --request; " +
 			"--save alone sends a saved one")
@@ -211,11 +224,8 @@ func parseAmount(cmd *cobra.Command, flag, text string) (ledger.Amount, error) {
 }
 
 func (p *payment) run(cmd *cobra.Command, nodes *client.Client) error {
-	if (p.request != "" || p.keyFile != "" && !exists(p.saveFile)) && nodes.ChainID().IsZero() {
-		// Until a trusted node says which chain this is, no request can be read, and what an earlier run saved cannot be found.
-		if _, err := nodes.Status(cmd.Context()); err != nil {
-			return unsettled(err)
-		}
+	if err := p.learnChain(cmd.Context()); err != nil {
+		return err
 	}
 	enough := enoughNever
 	if p.until == string(rest.Included) {
@@ -226,6 +236,11 @@ func (p *payment) run(cmd *cobra.Command, nodes *client.Client) error {
 	})
 	if err != nil {
 		return err
+	}
+	if paid, err := p.askBeforeSending(cmd, &transfer); err != nil {
+		return err
+	} else if paid != nil {
+		return p.showPaidInstead(cmd, &transfer, paid)
 	}
 	paidBefore := p.resumed && p.payments.wasShown(transfer.ID(nodes.ChainID()), shownPaid)
 	status, err := awaitOutcome(cmd.Context(), nodes, transfer, p.timeout, enough)
@@ -244,7 +259,11 @@ func (p *payment) run(cmd *cobra.Command, nodes *client.Client) error {
 		return p.run(cmd, nodes)
 	}
 	if status.Status == rest.Rejected {
-		if done, err := p.showIfDone(cmd, nodes); done || err != nil {
+		if paid, err := p.askAfterDecline(cmd.Context(), &transfer, status); err != nil {
+			return err
+		} else if paid != nil {
+			return p.showPaidInstead(cmd, &transfer, paid)
+		} else if done, err := p.showIfDone(cmd, nodes); done || err != nil {
 			return err
 		}
 	}
@@ -258,6 +277,18 @@ func (p *payment) run(cmd *cobra.Command, nodes *client.Client) error {
 		err = fmt.Errorf("%w\nThat was one of several instalments under this name, so give its replacement a name of its own", err)
 	}
 	return err
+}
+
+// learnChain waits for a trusted node to say which chain this is. Until then no request can be read, and no name looked up.
+func (p *payment) learnChain(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, p.timeout)
+	defer cancel()
+	for p.nodes.ChainID().IsZero() {
+		if _, err := p.nodes.Status(ctx); err != nil && (p.request != "" || !exists(p.saveFile) || !await.Sleep(ctx, openingPoll)) {
+			return unsettled(err)
+		}
+	}
+	return nil
 }
 
 // showIfDone reports whether another run's transfer has done what the ledger does only once, and then says so.
@@ -298,7 +329,7 @@ func (p *payment) signOffline(cmd *cobra.Command) error {
 func (p *payment) signNew(cmd *cobra.Command, in intent, sign orderSigner) (ledger.Transfer, error) {
 	if p.requestIsOld {
 		return ledger.Transfer{}, errOldRequest
-	} else if paid, err := p.paymentOfRequest(cmd.Context(), in); err != nil || paid != nil {
+	} else if paid, err := p.askBeforeSigning(cmd.Context(), in); err != nil || paid != nil {
 		return *cmp.Or(paid, new(ledger.Transfer)), err
 	}
 	// Nodes may lack the history to prove an old expiry. A recent one is left to them, since our clock may be fast.
@@ -316,53 +347,6 @@ func (p *payment) signNew(cmd *cobra.Command, in intent, sign orderSigner) (ledg
 		return transfer, unsignedError{err}
 	}
 	return transfer, nil
-}
-
-// paymentOfRequest refuses a request that someone has paid. If that was this very payment, made from another machine, it
-// returns that transfer. Before the handoff no payment is final, so there is none to find.
-func (p *payment) paymentOfRequest(ctx context.Context, in intent) (*ledger.Transfer, error) {
-	if p.request == "" || p.nodes == nil {
-		return nil, nil
-	}
-	found, err := p.askWhetherPaid(ctx)
-	if err != nil {
-		return nil, err
-	}
-	for _, payment := range found {
-		if t := &payment.Receipt.Transfer; in.describes(t) && (t.Bundle != nil || t.Payer == in.payer) { // A bundle's steps name who pays.
-			p.resumed = true
-			return t, unsettled(p.payments.note(rest.TransferStatus{ID: payment.Receipt.ID, Status: rest.Finalized, Block: &payment.Receipt.Block}))
-		}
-	}
-	if len(found) > 0 {
-		return nil, fmt.Errorf("nothing was sent, since this request is paid already, by transfer %s from %s; if more is due, ask the payee for another",
-			found[0].Receipt.ID, found[0].Receipt.Transfer.Payer)
-	}
-	return nil, nil
-}
-
-// askWhetherPaid tries until the timeout, unless the nodes lack the history.
-func (p *payment) askWhetherPaid(ctx context.Context) (found []client.Payment, why error) {
-	ctx, cancel := context.WithTimeout(ctx, p.timeout)
-	defer cancel()
-	for ctx.Err() == nil && !errors.Is(why, client.ErrHistoryMissing) {
-		found, err := p.nodes.PaymentsOf(ctx, p.request)
-		if err == nil || errors.Is(err, client.ErrNoFinality) || errors.Is(err, client.ErrUnknown) && p.knownUnpaid {
-			return found, nil
-		} else if why == nil || ctx.Err() == nil {
-			why = err
-		}
-		if canProveNothing(err) || errors.Is(err, receipt.ErrNoValidators) {
-			return nil, unsignedError{fmt.Errorf("nothing was sent, since nothing could prove whether this request is paid already: %w", err)}
-		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(time.Second):
-		}
-	}
-	return nil, exitError{exitNotKnown, fmt.Errorf("nothing was sent, since the nodes cannot show whether this request is paid already: %w\n"+
-		"Run the same command again, with nodes that are up and go back to the request's date, or ask the payee for a new request. "+
-		"If you are sure that nobody has paid it, add --unpaid", cmp.Or(why, ctx.Err()))}
 }
 
 // nodeIsBefore reports whether a node's clock has yet to reach a time. That is only its word.
@@ -409,9 +393,12 @@ func (p *payment) readRequest(cmd *cobra.Command, chainID wire.Hash) error {
 		return errors.New("the request leaves the amount to you, so give --amount")
 	case !asked.AnyAmount && p.amount != "":
 		return fmt.Errorf("the request is for %s, so leave out --amount", describeCost(asked))
+	case !p.isForStake && (asked.Payee == ledger.StakingAccount || (&ledger.Transfer{Payer: asked.Payee, Payee: asked.Payee, Memo: asked.Memo}).IsExitOrStay()):
+		return errors.New("nothing was sent, since this is no invoice: it would stake your money, or retire or keep a validator. " +
+			"If your own provider has sent it, give it to `larchmont validator pay`")
 	case asked.Grant != nil && !p.subscribes:
 		return fmt.Errorf("nothing was sent, since the request is for %s now and a subscription: %s. To agree, add --subscribe", describeCost(asked), describeGrant(asked.Grant))
-	case len(asked.Splits) > 0 && asked.Grant == nil && !p.acceptsTerms: // The refusal above names the splits too.
+	case len(asked.Splits) > 0 && !p.acceptsTerms:
 		return fmt.Errorf("nothing was sent, since the request is for %s. To agree, add --accept", describeCost(asked))
 	case !asked.HoldUntil.IsZero() && !p.acceptsTerms:
 		return fmt.Errorf("nothing was sent, since the request is to hold %s until %s, and its payee can take any of it until then. To agree, add --accept",

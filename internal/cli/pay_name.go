@@ -1,12 +1,12 @@
 package cli
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -71,11 +71,7 @@ func (p *payment) transfer(cmd *cobra.Command, chainID wire.Hash, sign orderSign
 		} else if !p.isFiled() {
 			return p.signNew(cmd, in, sign)
 		}
-		found, err := p.fromPayments(cmd, in, sign) // A new file must not pay a reference again.
-		if err != nil {
-			return found, err
-		}
-		return found, p.fileUnder(cmd.Context(), in.furtherNames(&found), &found)
+		return p.fromPayments(cmd, in, sign) // A new file must not pay a reference again.
 	}
 	if p.saveFile == "" {
 		return find()
@@ -83,29 +79,26 @@ func (p *payment) transfer(cmd *cobra.Command, chainID wire.Hash, sign orderSign
 	return p.fromFile(in, find)
 }
 
-// fromPayments takes no lock. Of two runs that sign a name's next transfer, one saves it, and both send that.
+// fromPayments holds no lock while it asks and signs. Of two runs that sign a name's next transfer, one keeps it, and both send that.
 func (p *payment) fromPayments(cmd *cobra.Command, in intent, sign orderSigner) (none ledger.Transfer, err error) {
 	if p.payments, err = p.payments.orDefault(); err != nil {
 		return none, err
 	}
-	for series := filepath.Join(string(p.payments), in.series()); ; {
-		all, err := readSeries(series, in.chainID)
+	for {
+		signed, err := p.payments.signedFor(runningChain(in.chainID), in)
 		if err != nil {
 			return none, err
 		}
-		standing := p.payments.standing(all, p.saveFile)
+		standing := p.payments.standing(signed[0], p.saveFile)
 		if p.isOnceByLedger() { // Any before the newest were passed over for a sponsor's.
 			slices.SortFunc(standing, func(a, b savedTransfer) int { return b.number - a.number })
 		}
 		chosen, err := p.choose(in, standing)
 		if err != nil {
 			return none, err
-		} else if chosen != nil && (p.payments.wasShown(chosen.id, shownPaid) || !p.needsAnotherPayer(cmd.Context(), chosen.Transfer)) {
+		} else if chosen != nil && (p.payments.hasPaid(*chosen) || !p.needsAnotherPayer(cmd.Context(), chosen.Transfer)) {
 			p.resumed, p.hasInstalments = true, len(standing) > 1 && !p.isOnceByLedger()
-			if !p.payments.wasShown(chosen.id, shownPaid) {
-				logger(cmd).Info("an earlier run signed this payment, so this one goes on with that transfer", "saved", chosen.path)
-			}
-			return chosen.Transfer, nil
+			return chosen.Transfer, p.goOnWith(cmd, in, *chosen)
 		}
 		if paid, err := p.paidByPredecessor(cmd.Context(), in); err != nil {
 			return none, err
@@ -113,23 +106,38 @@ func (p *payment) fromPayments(cmd *cobra.Command, in intent, sign orderSigner) 
 			p.resumed = true
 			return paid.Transfer, nil
 		}
-		transfer, err := p.signNew(cmd, in, sign)
-		for range all { // A sponsored bundle has no salt, so with a fixed expiry it may be a rejected one over again.
-			if err == nil && !p.resumed && slices.ContainsFunc(all, func(s savedTransfer) bool { return s.id == transfer.ID(in.chainID) }) {
-				transfer, err = p.signAll(cmd, in, sign)
-			}
-		}
-		if err == nil && !p.resumed {
-			err = p.requireUnused(cmd.Context(), in.furtherNames(&transfer), &transfer)
-		}
-		if err != nil {
-			return none, err
-		}
-		path := nextInSeries(series, all)
-		if err := saveTransfer(path, transfer); !errors.Is(err, fs.ErrExist) || !exists(path) {
+		if transfer, err := p.signNext(cmd, in, sign, signed[0], standing); !errors.Is(err, errNameTaken) {
 			return transfer, err
 		}
 	}
+}
+
+// goOnWith files an earlier run's transfer under any names that a kill, or an earlier release, left out.
+func (p *payment) goOnWith(cmd *cobra.Command, in intent, saved savedTransfer) error {
+	if p.payments.hasPaid(saved) {
+		return p.payments.notePayroll(saved)
+	}
+	logger(cmd).Info("an earlier run signed this payment, so this one goes on with that transfer", "saved", cmp.Or(saved.path, saved.payroll))
+	return unsettled(p.keepUnder(cmd.Context(), in.furtherNames(&saved.Transfer), &saved.Transfer))
+}
+
+// signNext adds a transfer to those that a name has had, of which any that stand have been passed over.
+func (p *payment) signNext(cmd *cobra.Command, in intent, sign orderSigner, all, standing []savedTransfer) (ledger.Transfer, error) {
+	transfer, err := p.signNew(cmd, in, sign)
+	for range all { // A sponsored bundle has no salt, so with a fixed expiry it may be a rejected one over again.
+		if err == nil && !p.resumed && hasID(all, transfer.ID(in.chainID)) {
+			transfer, err = p.signAll(cmd, in, sign)
+		}
+	}
+	names := []intent{in}
+	if err == nil && !p.resumed {
+		names = append(names, in.furtherNames(&transfer)...)
+		err = p.requireUnused(cmd.Context(), names[1:], func(s savedTransfer) bool { return s.id == transfer.ID(in.chainID) })
+	}
+	if err != nil {
+		return transfer, err
+	}
+	return transfer, p.payments.keep(names, &transfer, standing)
 }
 
 // choose returns the first of a name's transfers that is the payment asked for, and fails if there are only others.
@@ -140,8 +148,8 @@ func (p *payment) choose(in intent, standing []savedTransfer) (*savedTransfer, e
 		return nil, nil
 	}
 	other := standing[0]
-	return nil, fmt.Errorf("another payment, of %s, was signed for this reference, so nothing was sent; give each payment its own. %s settles that one",
-		describeMoves(other.Amount, other.Payer, other.Payee, other.Steps()), p.payments.sendCommand(other.path))
+	return nil, fmt.Errorf("another payment, of %s, was signed for this reference, so nothing was sent; give each payment its own. If that one is open, %s",
+		describeMoves(other.Amount, other.Payer, other.Payee, other.Steps()), p.payments.howToSettle(other))
 }
 
 // fromFile fails if the file holds another payment than the flags describe.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -48,30 +47,33 @@ func (p *payment) paidByPredecessor(ctx context.Context, in intent) (*savedTrans
 	if p.step.Kind == ledger.StepCount || p.step.Kind.NamesGrant() || p.isForStake { // The ledger shows a count or a grant, and an export ends every stake.
 		return nil, nil
 	}
-	paid, err := p.allPaidByPredecessors(ctx, in)
+	paid, err := p.allPaidByPredecessors(ctx, []intent{in}, func(savedTransfer) bool { return false })
 	if err != nil {
 		return nil, err
 	}
 	return p.choose(in, paid)
 }
 
-// allPaidByPredecessors returns all that earlier chains paid under a name, whatever their terms.
-func (p *payment) allPaidByPredecessors(ctx context.Context, in intent) (paid []savedTransfer, _ error) {
+// allPaidByPredecessors returns all that earlier chains paid under some names, whatever their terms.
+func (p *payment) allPaidByPredecessors(ctx context.Context, names []intent, isExcused func(savedTransfer) bool) (paid []savedTransfer, _ error) {
 	predecessors, err := p.predecessors(ctx)
 	if err != nil {
 		return nil, err
 	}
 	for _, old := range predecessors {
-		in.chainID = old.ChainID
-		all, err := readSeries(filepath.Join(string(p.payments), in.series()), old.ChainID)
+		signed, err := p.payments.signedFor(old, names...)
 		if err != nil {
 			return nil, err
 		}
-		for _, saved := range p.payments.standing(all, p.saveFile) {
-			if status, err := p.settleOnPredecessor(ctx, old, saved.Transfer); err != nil {
-				return nil, err
-			} else if status.Status == rest.Finalized {
-				paid = append(paid, saved)
+		for _, all := range signed {
+			for _, saved := range slices.DeleteFunc(p.payments.standing(all, p.saveFile), isExcused) {
+				if err := p.payments.notePayroll(saved); err != nil {
+					return nil, err
+				} else if status, err := p.settleOnPredecessor(ctx, old, saved.Transfer); err != nil {
+					return nil, err
+				} else if status.Status == rest.Finalized {
+					paid = append(paid, saved)
+				}
 			}
 		}
 	}

@@ -107,6 +107,26 @@ func TestASplitOrAHoldIsPaidOnlyWithConsent(t *testing.T) {
 	}
 }
 
+func TestASubscriptionWithASplitNeedsBothConsents(t *testing.T) {
+	node, _ := enterTill(t)
+	bill, err := client.Order{Payee: ledger.Address{1}, Amount: 5, Reference: ledger.Reference{1}, Splits: []client.Split{{Payee: ledger.Address{2}, Amount: 9}}}.
+		Subscription(client.Allowance{Keys: []ledger.Address{client.KeyFromSeed([32]byte{1}).Address()}, Start: time.Now(), Period: client.Month, Periods: 2})
+	noErrors(t, err)
+	payBill(t, node, bill, " --subscribe", 1, 0)
+	payBill(t, node, bill, " --accept", 1, 0)
+	payBill(t, node, bill, " --accept --subscribe", 0, 1)
+}
+
+func TestNoInvoiceRetiresOrKeepsAValidator(t *testing.T) {
+	node, _ := enterTill(t)
+	own, _, err := addressOfKey("owner.key")
+	noErrors(t, err)
+	for _, prefix := range []string{ledger.ExitPrefix, ledger.StayPrefix} {
+		bill := client.Order{Payee: own, Amount: 1, Reference: ledger.Reference{1}, Label: "Hotel", Memo: []byte(prefix + strings.Repeat("k", 48))}
+		refuse(t, "pay --key owner.key --accept --subscribe --request "+bill.Request(node.chainID), "validator pay")
+	}
+}
+
 func TestARequestThatMayBePaidAlreadyIsPaidOnlyOnThePayersWord(t *testing.T) {
 	node, _ := enterTill(t)
 	pruned := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

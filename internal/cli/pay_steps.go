@@ -100,8 +100,22 @@ func (p *payment) signAll(cmd *cobra.Command, in intent, sign orderSigner) (tran
 	if err != nil {
 		return transfer, err
 	}
-	if transfer, err = sign(payer, order); err != nil || key.Address() == payer.Address() || len(transfer.Signers()) == 1 {
+	if transfer, err = sign(payer, p.marked(order, payer.Address())); err != nil {
 		return transfer, err
+	} else if p.signedNow = transfer.ID(in.chainID); key.Address() == payer.Address() || len(transfer.Signers()) == 1 {
+		return transfer, nil
 	}
 	return client.Cosign(cmd.Context(), in.chainID, key, transfer)
+}
+
+// marked leaves out the marks of a reference that nobody else knows, unless approvers are to see it: they cannot tell it from an invoice's.
+func (p *payment) marked(order client.Order, feePayer ledger.Address) client.Order {
+	isGiven := order.Reference != ledger.Reference{} && p.madeUpName == ""
+	if len(order.Steps) == 0 || !isGiven && p.under.file == nil {
+		return order
+	}
+	order = order.Marked(feePayer)
+	draft := ledger.Transfer{Payer: feePayer, Reference: order.Reference, Bundle: &ledger.Bundle{Steps: order.Steps}}
+	order.Steps = draft.Marked(p.found.attempts)
+	return order
 }

@@ -23,12 +23,13 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// payments is the folder in which `pay` keeps what it has signed, and what became of each:
+// payments is the folder in which the commands keep what they have signed, and what became of each:
 //
 //	SERIES/000000001.json   the transfers that were signed for one name on one chain, in order; never replaced
 //	shown/ID.paid           the finalized block that applied it
 //	shown/ID.rejected       an empty file, as are the other kinds of [shown]
 //	payrolls/CHAIN/NAME/    the record of each payroll
+//	names.lock              held while a transfer is added to either
 type payments string
 
 // transferBytesMax is enough for any signed transfer in JSON.
@@ -100,6 +101,14 @@ func (dir payments) note(status rest.TransferStatus) error {
 	}
 }
 
+// notePayroll copies a payroll's note that it has paid, for a command that goes on with that transfer.
+func (dir payments) notePayroll(s savedTransfer) error {
+	if s.paidAt == 0 || dir.wasShown(s.id, shownPaid) {
+		return nil
+	}
+	return unsettled(dir.note(rest.TransferStatus{ID: s.id, Status: rest.Finalized, Block: &rest.BlockRef{View: rest.ViewFinalized, Height: s.paidAt}}))
+}
+
 // paidIn returns nil unless the block that applied a transfer is noted.
 func (dir payments) paidIn(id wire.Hash) (block *rest.BlockRef) {
 	dir, err := dir.orDefault()
@@ -165,6 +174,20 @@ type savedTransfer struct {
 	id     wire.Hash
 	number int
 	path   string
+	// A payroll's has its name in place of a number and a path, and the height at which it paid, if that is known.
+	payroll string
+	paidAt  uint64
+}
+
+func (dir payments) hasPaid(s savedTransfer) bool {
+	return s.paidAt > 0 || dir.wasShown(s.id, shownPaid)
+}
+
+func (dir payments) howToSettle(s savedTransfer) string {
+	if s.payroll != "" {
+		return "see it through by running the payroll " + s.payroll
+	}
+	return "see it through with " + dir.sendCommand(s.path)
 }
 
 // readSeries returns a folder's transfers, oldest first.

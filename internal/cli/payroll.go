@@ -14,6 +14,7 @@ import (
 	"github.com/larchmont-pay/larchmont/client"
 	"github.com/larchmont-pay/larchmont/internal/merchant/payroll"
 	"github.com/larchmont-pay/larchmont/internal/merchant/relaunch"
+	"github.com/larchmont-pay/larchmont/protocol/network"
 )
 
 var payrollName = regexp.MustCompile(`^[a-z0-9][a-z0-9._-]{0,99}$`)
@@ -36,7 +37,8 @@ func payrollCommand() *cobra.Command {
 			"Nothing is sent unless every row is right, and the payer can cover them all. After a kill or a failure, run it\n" +
 			"again under the same name: it pays only what has not been paid. The file may be sorted or added to in between.\n" +
 			"Rows that you have paid under another name are refused, unless you give --again. After 20 days a new memo\n" +
-			"is enough, so put the month in the memos of monthly wages.\n\n" +
+			"is enough, so put the month in the memos of monthly wages. A payee and reference that you have paid in any other way\n" +
+			"is refused too, from whichever machine that was.\n\n" +
 			"Exit code 0 means that every row is finalized, 20 that some are rejected, and 3 that some are not known yet.",
 	}
 	var f payrollFlags
@@ -94,6 +96,7 @@ func (f payrollFlags) open(cmd *cobra.Command, connect connector, path string) (
 		return nil, unsettled(err)
 	}
 	p.OldChains = relaunch.OldNodes{URLs: f.oldNodes, Patience: f.timeout}
+	p.Names = payrollNames{&payment{payments: f.payments, nodes: nodes, network: &network.File{Predecessors: p.Predecessors}, oldNodes: f.oldNodes, timeout: f.timeout}}
 	p.Dir = filepath.Join(string(f.payments), "payrolls", nodes.ChainID().String(), f.name)
 	p.Signer, err = readKey(cmd, f.keyFile)
 	return p, err

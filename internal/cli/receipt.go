@@ -281,6 +281,7 @@ func describeMoves(amount ledger.Amount, payer, payee ledger.Address, steps []le
 	if len(steps) == 0 {
 		return fmt.Sprintf("%s from %s to %s", amount, payer, payee)
 	}
+	steps = ledger.Unmarked(steps)
 	parts := make([]string, len(steps))
 	for i, step := range steps {
 		parts[i] = describeStep(step)

@@ -63,6 +63,11 @@ func requestNewCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if order.Reference != (ledger.Reference{}) && order.Lifetime == 0 { // With a lifetime it is dated anew, and so is another sale.
+			if order, err = withEarlierDates(cmd.Context(), nodes, order); err != nil {
+				return err
+			}
+		}
 		request, err := nodes.NewRequest(cmd.Context(), order)
 		if err == nil && *wallet != "" {
 			request, err = client.RequestLink(*wallet, request)

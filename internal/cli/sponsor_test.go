@@ -51,6 +51,8 @@ func (n *onceNode) answer(r *http.Request) any {
 		return struct{}{}
 	case path == "/v1/ledger" && !strings.ContainsAny(r.URL.Query().Get("from"), "12345678"):
 		return &rest.Run{Blocks: []ledger.Block{head}}
+	case r.URL.Query().Has("reference"):
+		return rest.Feed{}
 	case strings.HasPrefix(path, "/v1/rows/"):
 		row := n.shop.Row().FeedCounter()
 		if n.applied.IsZero() {

@@ -55,7 +55,7 @@ func TestAnOwnerPaysOnlyItsOwnDepositOrExitAndEachOnce(t *testing.T) {
 			if text := succeed(t, pay+uri); !strings.Contains(text, key.String()) {
 				t.Errorf("it did not name the validator: %s", text)
 			}
-			succeed(t, "pay --key customer.key --request "+uri)
+			refuse(t, "pay --key customer.key --request "+uri, "validator pay")
 		}
 	}
 	if node.paid != 2 {

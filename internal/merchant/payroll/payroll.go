@@ -35,6 +35,7 @@ type Payroll struct {
 	Rows   []Row
 	Chain  Chain
 	Signer client.Signer
+	Names  Names
 	// Dir keeps this payroll's record, and no other's. It bears the payroll's name, and the other payrolls' are beside it.
 	// The folder above bears the chain's id, and the predecessors' are beside that.
 	Dir string
@@ -127,6 +128,8 @@ func (p *run) check(ctx context.Context) error {
 		return err
 	} else if err := p.checkRepeats(payer.Block.TimeMs); err != nil {
 		return err
+	} else if err := p.checkNames(ctx); err != nil {
+		return err
 	}
 	return p.checkFunds(ctx, payer.Balance)
 }
@@ -189,7 +192,7 @@ func (p *run) pay(ctx context.Context) error {
 		return err
 	}
 	due := p.due()
-	if err := p.Chain.PayAll(ctx, p.Signer, slices.Values(due), p.record.save, p.listen("paying", len(due))); err != nil || p.why != nil {
+	if err := p.Chain.PayAll(ctx, p.Signer, slices.Values(due), p.save, p.listen("paying", len(due))); err != nil || p.why != nil {
 		return err
 	}
 	// PayAll keeps quiet about the transfers that expired and were signed anew. Nodes can prove that only for some days.

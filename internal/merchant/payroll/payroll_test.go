@@ -99,9 +99,17 @@ func (m *model) PayAll(ctx context.Context, signer client.Signer, orders iter.Se
 	return nil
 }
 
+// noOtherCommands is the record of names of a payer who has only ever run payrolls.
+type noOtherCommands struct{}
+
+func (noOtherCommands) RequireUnpaid(context.Context, []ledger.Name, func(string) bool, func(int)) error {
+	return nil
+}
+func (noOtherCommands) Keep(_ []ledger.Transfer, write func() error) error { return write() }
+
 func newPayroll(t *testing.T, m *model, rows ...Row) *Payroll {
 	dir := filepath.Join(t.TempDir(), "wages")
-	return &Payroll{Rows: rows, Chain: m, Signer: employer, Dir: dir, Currency: lar, Patience: time.Hour, Progress: func(string, int, int) {}}
+	return &Payroll{Rows: rows, Chain: m, Signer: employer, Names: noOtherCommands{}, Dir: dir, Currency: lar, Patience: time.Hour, Progress: func(string, int, int) {}}
 }
 
 func pays(payee ledger.Address, amount ledger.Amount) Row {

@@ -55,6 +55,8 @@ type record struct {
 	chainID wire.Hash
 	lock    *flock.Flock
 	file    *os.File
+	// isPartial says that only some of its transfers were read.
+	isPartial bool
 
 	mu       sync.Mutex // Guards all below.
 	verdicts *bufio.Writer
@@ -135,6 +137,7 @@ func (r *record) loadVerdicts() error {
 		var v verdict
 		switch {
 		case json.Unmarshal(line, &v) != nil || !slices.Contains([]rest.Stage{rest.Finalized, rest.Rejected, stageLeftOut}, v.Status): // A kill tore it.
+		case r.byID[v.Hash] == nil && r.isPartial:
 		case r.byID[v.Hash] == nil:
 			return fmt.Errorf("it lacks transfer %s", v.Hash)
 		case v.Status == stageLeftOut:
@@ -162,7 +165,7 @@ func (r *record) add(batch []ledger.Transfer) {
 	}
 }
 
-// save is a client.Save. It ignores the part's name, which goes by the places of rows, and so would not outlast an edit.
+// save ignores the part's name, which goes by the places of rows, and so would not outlast an edit.
 func (r *record) save(_ string, batch []ledger.Transfer) ([]ledger.Transfer, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -33,7 +33,7 @@ export const ABSENT = "00".repeat(63) + "ff";
 
 export type Unsigned = Omit<Transfer, "signature">;
 
-function encodeStep(step: Step): Uint8Array {
+export function encodeStep(step: Step): Uint8Array {
   ensure(KINDS.includes(step.kind), "a step is of no known kind");
   const rest = step.under ? [uint32(step.period ?? 0), encodeGrant(step.under)] : [];
   ensure(namesGrant(step) === !!step.grant, "a grant or a revoke spells out its grant, and no other step has one");

@@ -432,9 +432,9 @@ export class Client {
    * Returns the payments of a request so far, oldest first, as {@link awaitPayment} counts them. Ask before paying a request
    * that someone else may have paid. One with no reference has none.
    *
-   * Each payment is proved. An empty list means that none is final, though one may be under way. It rests on no one node's word,
-   * unless the nodes are trusted: either there are several, and every one goes back to the request's date and lists none, or a
-   * {@link search} has proved it, which takes about 3 s. Otherwise it throws as that does, and so also before the handoff.
+   * Each payment is proved. An empty list means that none is final, though one may be under way. Unless the nodes are trusted,
+   * a {@link search} from the request's date has proved that, which takes about 3 s.
+   * Otherwise it throws as that does, and so also before the handoff.
    */
   async paymentsOf(request: string, signal?: AbortSignal): Promise<Payment[]> {
     await this.#ready(signal);

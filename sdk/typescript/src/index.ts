@@ -34,6 +34,7 @@ export { NotFreshError, NotRefundableError, NotWholeError, OutsideGrantError } f
 export type { FollowOptions } from "./feed.js";
 export { accountOf, grantId, isFull, periodAt } from "./grant.js";
 export type { OpenList } from "./grant-status.js";
+export { unmarked } from "./mark.js";
 export { changeBy, movementsOf } from "./movements.js";
 export type { PayAllOptions, Totals } from "./payroll.js";
 export type { NetworkFile } from "./receipt/network.js";
@@ -50,4 +51,4 @@ export type { Found, SearchOptions } from "./search.js";
 export type { Outcome, SettleOptions } from "./settle.js";
 export { salesOf, steps, type Sale } from "./steps.js";
 export type { AwaitOptions, Payment, RequestOutcome } from "./till.js";
-export { cosign, signerFromSeed, transferId, type BundleOrder, type Order, type Signer } from "./transfer.js";
+export { cosign, marked, signerFromSeed, transferId, type BundleOrder, type Order, type Signer } from "./transfer.js";

@@ -90,13 +90,13 @@ export async function awaitPayment(
   }
 }
 
-/** Says that there is none only if every node does, or a search proves it. */
+/** Says that there is none only if a search proves it, or a trusted node says so. */
 export async function paymentsOf(given: Chain, request: PaymentRequest, signal = new AbortController().signal) {
   if (!request.reference) return [];
   const chain = { ...given, maxAgeMs: 0 }; // An age that suits a display must not hide a payment.
   const [sale, passedMs] = [new Sale(chain, request, signal), stopwatch()];
   const found = await sale.payments([]);
-  if (found.length > 0 || sale.allDeny) return found;
+  if (found.length > 0 || (!chain.verifier && sale.isListed)) return found;
   const outcome = await sale.searchBlocks(passedMs);
   return outcome.status === "paid" ? [{ amount: outcome.amount, receipt: outcome.receipt }] : [];
 }
@@ -198,16 +198,9 @@ class Sale {
     return found.sort((a, b) => a.receipt.block.height - b.receipt.block.height || place(a) - place(b));
   }
 
-  /**
-   * Whether enough nodes have given whole lists to say, if those were empty, that there is no payment. Any one may be the
-   * only honest node, so none may be missing.
-   */
-  get allDeny(): boolean {
-    const upgraded = this.#answers.filter(
-      (answer) => !("reason" in answer && answer.reason instanceof LegacyNodeError),
-    );
-    const whole = upgraded.filter(({ status }) => status === "fulfilled").length;
-    return this.chain.verifier ? whole > 1 && whole === upgraded.length : whole > 0;
+  /** Whether some node has given a whole list. */
+  get isListed(): boolean {
+    return this.#answers.some(({ status }) => status === "fulfilled");
   }
 
   /** Goes back through one node's list to the request's date, and fills `found` oldest first. */

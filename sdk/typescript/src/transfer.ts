@@ -17,6 +17,7 @@ import { fromDecimal, fromHex, fromNumber, hash, toHex, uint64, UINT64_MAX } fro
 import { keyFromSeed, verify } from "./ed25519.js";
 import { ensure } from "./errors.js";
 import { expiryOf } from "./expiry.js";
+import { markedSteps, unmarked } from "./mark.js";
 import type { PaymentRequest } from "./request.js";
 import { looksSalted, salted, unsalted } from "./salt.js";
 
@@ -242,7 +243,7 @@ export async function signOrder(
  */
 function takesSalt(moves: ReturnType<typeof movesOf>, memo: string): boolean {
   const { payee, bundle } = moves;
-  if (bundle) return signersOf(moves).length === 1 && !bundle.steps.some(({ kind }) => kind === "refund");
+  if (bundle) return signersOf(moves).length === 1 && !unmarked(bundle.steps).some(({ kind }) => kind === "refund");
   return toHex(decodeAddress(payee)) !== STAKING_ACCOUNT && !isDoneOnce(moves, memo);
 }
 
@@ -293,6 +294,14 @@ export function movesOf(
   return { payer, payee: order.payee, amount: amountOf(order) };
 }
 
+/**
+ * Returns a bundle's order with a mark for each payee. The ledger then declines it if the same account has marked one of those
+ * and its reference before, so such a rejection does not mean that the invoice is unpaid. Call it last, after `steps.under`.
+ */
+export function marked(order: BundleOrder & { reference: string }, feePayer: string): BundleOrder {
+  return { ...order, steps: markedSteps(order.steps, orderReference(order.reference), feePayer) };
+}
+
 export function unsignedBundle(payer: string, steps: readonly Step[]) {
   return { payer, payee: NO_PAYEE, amount: "0", bundle: { steps: structuredClone(steps) as Step[], signatures: [] } };
 }
@@ -331,14 +340,14 @@ export function memoOf({ memo = "" }: OrderTerms): string {
   return toHex(typeof memo === "string" ? utf8ToBytes(memo) : memo);
 }
 
-/** Whether a transfer pays an order, with whatever fee, time and salt it was signed. */
+/** Whether a transfer pays an order, with whatever fee, time, salt and marks it was signed. */
 export function pays(transfer: Transfer, payer: string, order: Order | BundleOrder): boolean {
   const { payee, amount, bundle } = movesOf(payer, order);
   return (
     transfer.payer === payer &&
     transfer.payee === payee &&
     transfer.amount === amount &&
-    alike(transfer.bundle?.steps, bundle?.steps) &&
+    alike(unmarked(transfer.bundle?.steps ?? []), unmarked(bundle?.steps ?? [])) &&
     [transfer.memo ?? "", unsalted(transfer.memo)].includes(memoOf(order)) &&
     transfer.reference === referenceOf(order.reference ?? transfer.reference)
   );

@@ -31,7 +31,7 @@ func (w *world) requestedSteps(t *testing.T) {
 	w.run(t, 0, "request", "wait", split)
 	hotel.does(t, 0, "hold", "capture", field(t, w.run(t, 0, "request", "wait", hold), "id"), "--amount=300")
 	w.requireBalance(t, tax, 40)
-	w.requireBalance(t, guest.address, 5000-540-3-300-2)
+	w.requireBalance(t, guest.address, 5000-540-3-300-2-3*4) // Each of the three marks costs 4.
 }
 
 func (w *world) proposedFee(t *testing.T) {

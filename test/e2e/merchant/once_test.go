@@ -1,0 +1,201 @@
+//go:build e2e
+
+package merchant
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"os"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/larchmont-pay/larchmont/client"
+	"github.com/larchmont-pay/larchmont/internal/devnet"
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
+)
+
+func TestAnAccountPaysAPayeeAndReferenceOnce(t *testing.T) {
+	t.Parallel()
+	w := startDevnet(t, devnet.Config{Nodes: 2, Validators: 3, HandoffAfter: time.Second})
+	await(t, "the handoff", func() bool {
+		height, _ := w.nodes.FinalHeight(patient(t))
+		return height > 0
+	})
+	for name, chapter := range map[string]func(*world, *testing.T){
+		"whichever officers sign":               (*world).forgetfulOfficers,
+		"by any two commands, on any machines":  (*world).pairsOfCommands,
+		"if two machines send bundles at once":  (*world).racingBundles,
+		"if another has paid a saved request":   (*world).overtakenRequest,
+		"if a till makes its request again":     (*world).remadeRequests,
+		"though a till has made the first mark": (*world).emptyMark,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			chapter(w, t)
+		})
+	}
+}
+
+// elsewhere runs a command on a machine that has the person's key, and an empty payments folder.
+func (p person) elsewhere(t *testing.T, exit int, args ...string) []byte {
+	t.Helper()
+	return p.run(t, exit, p.withNewFolder(t, args...)...)
+}
+
+func (p person) withNewFolder(t *testing.T, args ...string) []string {
+	return append(args, "--payments", t.TempDir(), "--key", p.path(p.name+".key"))
+}
+
+func (p person) signer(t *testing.T) client.Key {
+	return client.KeyFromSeed(must(home.ReadSecret(p.path(p.name + ".key")))(t))
+}
+
+// atOnce returns the commands' exit codes.
+func (w *world) atOnce(t *testing.T, commands ...[]string) (exits []int) {
+	exits = make([]int, len(commands))
+	var runs sync.WaitGroup
+	for i, args := range commands {
+		runs.Go(func() {
+			cmd := w.command(t, args...)
+			said, _ := cmd.CombinedOutput()
+			exits[i] = cmd.ProcessState.ExitCode()
+			t.Logf("%s", said)
+		})
+	}
+	runs.Wait()
+	return exits
+}
+
+// No officer remembers anything, as a key that has replaced another does not, and as a cheat would claim.
+func (w *world) forgetfulOfficers(t *testing.T) {
+	ana, ben, cai, supplier := w.person(t, "ana"), w.person(t, "ben"), w.person(t, "cai"), ledger.Address{0x61}
+	board := w.path("board.json")
+	keys := fmt.Sprintf("--keys=%s,%s,%s", ana.address, ben.address, cai.address)
+	treasury := must(ledger.ParseAddress(field(t, w.run(t, 0, "grant", "found", board, keys, "--threshold=2", "--json"), "owner")))(t)
+	w.pay(t, w.key(1), treasury, 1000)
+	propose := func(exit int, file string, flags ...string) string {
+		ana.elsewhere(t, exit, append([]string{"pay", "--under", board, "--to", supplier.String(), "--amount=100", named("1"), "--save", w.path(file)}, flags...)...)
+		return w.path(file)
+	}
+	approve := func(who person, exit int, file string) {
+		t.Helper()
+		who.elsewhere(t, exit, "approve", file, "--id", field(t, w.run(t, 0, "approve", file, "--json"), "id"))
+	}
+	first, second, third := propose(3, "first.json"), propose(3, "second.json"), propose(3, "third.json")
+
+	var bare ledger.Transfer
+	must(0, json.Unmarshal(must(os.ReadFile(first))(t), &bare))(t)
+	bare = must(w.nodes.Sign(patient(t), ana.signer(t), client.Order{Steps: ledger.Unmarked(bare.Steps()), Reference: bare.Reference, UniqueReference: true}))(t)
+	must(0, os.WriteFile(w.path("bare.json"), must(json.Marshal(bare))(t), 0o600))(t)
+	approve(ben, 1, w.path("bare.json"))
+
+	approve(ben, 0, first)
+	approve(cai, 0, second)
+	for _, file := range []string{first, second} { // The ledger alone stands between these two.
+		var approved ledger.Transfer
+		must(0, json.Unmarshal(must(os.ReadFile(file))(t), &approved))(t)
+		must(w.nodes.Settle(patient(t), approved))(t)
+	}
+	if said := w.run(t, 0, "pay", "--save", second, "--json"); !bytes.Contains(said, []byte(`"paid_before":true`)) {
+		t.Errorf("the one that was declined says %s", said)
+	}
+	approve(cai, 1, third)
+	propose(0, "fourth.json")
+	propose(1, "fifth.json", "--memo=again")
+	w.requireBalance(t, supplier, 100)
+}
+
+func (w *world) pairsOfCommands(t *testing.T) {
+	firm, tax := w.person(t, "firm"), ledger.Address{0x62}
+	type command func(payee ledger.Address, name string) []string
+	commands := map[string]command{
+		"pay": func(payee ledger.Address, name string) []string {
+			return []string{"pay", "--to", payee.String(), "--amount=70", "--reference", name}
+		},
+		"a share": func(payee ledger.Address, name string) []string {
+			return []string{"pay", "--to", tax.String(), "--amount=1", "--split", payee.String() + "=70", "--reference", name}
+		},
+		"payroll": func(payee ledger.Address, name string) []string {
+			file := w.path(name + ".csv")
+			must(0, os.WriteFile(file, fmt.Appendf(nil, "address,amount (minor),reference\n%s,70,%s\n", payee, name), 0o600))(t)
+			return []string{"payroll", file, "--name", name}
+		},
+	}
+	payee, count := ledger.Address{0x63}, 0
+	for first, pays := range commands {
+		count++
+		name := fmt.Sprintf("%032x", count)
+		firm.does(t, 0, pays(payee, name)...)
+		for second, repeats := range commands {
+			exit := 1
+			if second == first && first != "payroll" || first == "payroll" && second == "pay" {
+				exit = 0
+			}
+			if firm.elsewhere(t, exit, repeats(payee, name)...); second != first {
+				firm.does(t, exit, repeats(payee, name)...)
+			}
+		}
+	}
+	w.requireBalance(t, payee, ledger.Amount(70*count))
+}
+
+func (w *world) racingBundles(t *testing.T) {
+	racer, payee, tax := w.person(t, "racer"), ledger.Address{0x64}, ledger.Address{0x65}
+	for _, digit := range []string{"1", "2", "3"} {
+		pay := []string{"pay", "--to", payee.String(), "--amount=90", "--split", tax.String() + "=10", named(digit)}
+		if exits := w.atOnce(t, racer.withNewFolder(t, pay...), racer.withNewFolder(t, pay...)); fmt.Sprint(exits) != "[0 0]" {
+			t.Errorf("the exit codes are %v", exits)
+		}
+	}
+	w.requireBalance(t, payee, 3*90)
+}
+
+func (w *world) overtakenRequest(t *testing.T) {
+	friend, payee := w.person(t, "friend"), ledger.Address{0x66}
+	customer := person{w, "customer", must(ledger.ParseAddress(string(bytes.TrimSpace(w.run(t, 0, "keys", "new", w.path("customer.key"))))))(t)}
+	request := strings.TrimSpace(string(w.run(t, 0, "request", "new", "--to", payee.String(), "--amount=700")))
+	customer.does(t, 3, "pay", "--request", request)
+	friend.does(t, 0, "pay", "--request", request)
+	w.pay(t, w.key(1), customer.address, 1000)
+	customer.does(t, 3, "pay", "--request", request)
+	w.requireBalance(t, payee, 700)
+}
+
+func (w *world) remadeRequests(t *testing.T) {
+	subscriber, payee := w.person(t, "subscriber"), ledger.Address{0x67}
+	for _, terms := range [][]string{
+		{named("1"), "--hold=72h"},
+		{named("2"), "--biller", subscriber.address.String(), "--every=month", "--periods=11"},
+	} {
+		ask := func(exit int, more ...string) string {
+			return strings.TrimSpace(string(w.run(t, exit, append(append([]string{"request", "new", "--to", payee.String(), "--amount=1000"}, terms...), more...)...)))
+		}
+		request, early := ask(0), ask(0)
+		subscriber.elsewhere(t, 0, "pay", "--request", request, "--accept", "--subscribe")
+		if remade := ask(0); remade != request {
+			t.Errorf("%s was made again as %s", request, remade)
+		}
+		w.atOnce(t, subscriber.withNewFolder(t, "pay", "--request", early, "--accept", "--subscribe"))
+	}
+	w.run(t, 1, "request", "new", "--to", payee.String(), "--amount=1000", named("1"), "--hold=96h")
+	if left := must(w.nodes.Account(patient(t), subscriber.address, "finalized"))(t).Balance; left < 2900 {
+		t.Errorf("two requests for 1000 left %s of 5000", left)
+	}
+}
+
+// A mark is no payment, and whoever may refund for an account can make one.
+func (w *world) emptyMark(t *testing.T) {
+	owner, payee := w.person(t, "owner"), ledger.Address{0x68}
+	name := ledger.Name{Payer: owner.address, Payee: payee, Reference: must(client.ParseReference(strings.Repeat("1", 32)))(t)}
+	order := client.Order{Steps: []ledger.Step{name.Mark(owner.address, 0)}, Reference: name.Reference}
+	must(w.nodes.Settle(patient(t), must(w.nodes.Sign(patient(t), owner.signer(t), order))(t)))(t)
+	must(w.nodes.Account(patient(t), owner.address, "finalized"))(t) // Proofs trail.
+	for range 2 {
+		owner.elsewhere(t, 0, "pay", "--to", payee.String(), "--amount=9", "--split", ledger.Address{0x69}.String()+"=1", named("1"))
+	}
+	w.requireBalance(t, payee, 9)
+}
