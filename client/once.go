@@ -1,14 +1,11 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
-	"time"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
@@ -22,8 +19,6 @@ const (
 	referenceQueriesMax = 64
 	// listedProofsMax bounds the receipts that one node is asked for.
 	listedProofsMax = 20
-	// slowerListMultiple is how many times as long as the quickest node the others may take to list.
-	slowerListMultiple = 3
 )
 
 // ErrMarkUsed means that the ledger has a mark, and that no node shows the transfer that made it.
@@ -60,7 +55,7 @@ func (c *Client) MarkMaker(ctx context.Context, name ledger.Name, mark ledger.St
 	}
 	isIt := func(s ledger.Step) bool { return s.IsMark() && s.From == mark.From && s.Reference == mark.Reference }
 	queries := []Query{{Account: mark.From, Reference: &mark.Reference}, {Account: mark.From, Reference: &name.Reference}}
-	found, err := c.proveListed(ctx, queries, func(e *rest.FeedEntry) bool { return slices.ContainsFunc(e.Steps, isIt) })
+	found, err := c.proveListed(ctx, queries, 1, func(e *rest.FeedEntry) bool { return slices.ContainsFunc(e.Steps, isIt) })
 	if len(found) == 0 {
 		return nil, errors.Join(ErrMarkUsed, err)
 	}
@@ -96,72 +91,7 @@ func (c *Client) PaymentsUnder(ctx context.Context, names []ledger.Name, isKnown
 			queries = append(queries, Query{Account: payer, Reference: &reference})
 		}
 	}
-	return c.proveListed(ctx, queries, func(e *rest.FeedEntry) bool {
+	return c.proveListed(ctx, queries, listedProofsMax, func(e *rest.FeedEntry) bool {
 		return slices.ContainsFunc(e.Names(), func(name ledger.Name) bool { return wanted[name] }) && !isKnown(*e.ID)
 	})
-}
-
-// proveListed has every node list some queries, and prove the applied entries that are wanted. It fails only if it finds
-// none and no node has ended its lists. Once one has, the others have a little longer, and all the time that a proof needs.
-func (c *Client) proveListed(ctx context.Context, queries []Query, wanted func(*rest.FeedEntry) bool) ([]rest.Receipt, error) {
-	proving, stopProving := context.WithCancel(ctx)
-	defer stopProving()
-	listing, stopListing := context.WithCancel(proving)
-	defer stopListing()
-	began, grace := time.Now(), hedgeDelay
-	if c.trusting {
-		grace = paymentsGrace
-	}
-	lists, errs := make([][]rest.Receipt, len(c.nodes)), make([]error, len(c.nodes))
-	var asking sync.WaitGroup
-	for i := range c.nodes {
-		asking.Go(func() {
-			err := c.usable(listing, i)
-			if err == nil {
-				lists[i], err = c.proveListedAt(listing, proving, c.nodes[i], queries, wanted)
-			}
-			if err != nil {
-				errs[i] = c.blame(i, err)
-			} else if len(lists[i]) > 0 {
-				time.AfterFunc(paymentsGrace, stopProving)
-			} else {
-				time.AfterFunc(max(grace, slowerListMultiple*time.Since(began)), stopListing)
-			}
-		})
-	}
-	asking.Wait()
-	found := slices.Concat(lists...)
-	if len(found) == 0 && !slices.Contains(errs, nil) {
-		return nil, fmt.Errorf("%w: %w", ErrUnknown, errors.Join(errs...))
-	}
-	slices.SortFunc(found, func(a, b rest.Receipt) int {
-		return cmp.Or(cmp.Compare(a.Block.Height, b.Block.Height), slices.Compare(a.ID[:], b.ID[:]))
-	})
-	return slices.CompactFunc(found, func(a, b rest.Receipt) bool { return a.ID == b.ID }), nil
-}
-
-func (c *Client) proveListedAt(
-	listing, proving context.Context, node Node, queries []Query, wanted func(*rest.FeedEntry) bool,
-) (found []rest.Receipt, err error) {
-	for _, q := range queries {
-		q.Limit, q.Newest = searchLimitMax, true
-		for page := (rest.Feed{NextCursor: CursorNow, HasMore: true}); page.HasMore; {
-			q.Cursor = page.NextCursor
-			if page, q.Limit, err = node.page(listing, q); err != nil {
-				return found, err
-			}
-			for _, entry := range page.Transfers {
-				if entry.Outcome != ledger.Applied || !q.matches(&entry) || !wanted(&entry) {
-					continue
-				}
-				paid, err := c.proveEntry(proving, node, &entry)
-				if err != nil {
-					return found, err
-				} else if found = append(found, paid.Receipt); len(found) == listedProofsMax {
-					return found, nil
-				}
-			}
-		}
-	}
-	return found, nil
 }

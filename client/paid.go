@@ -17,6 +17,8 @@ import (
 // paymentsGrace is how long the other nodes have to list a request's payments, once one has.
 const paymentsGrace = 250 * time.Millisecond
 
+var errShortHistory = errors.New("it has no history")
+
 // PaymentsOf returns the payments of a request so far, oldest first, as [Client.AwaitPayment] counts them. Ask before paying
 // a request that someone else may have paid. One with no reference has none.
 //
@@ -143,5 +145,5 @@ func (c *Client) checkGoesBack(ctx context.Context, node Node, since time.Time, 
 			return err
 		}
 	}
-	return fmt.Errorf("it has no history below block %d", oldest)
+	return fmt.Errorf("%w below block %d", errShortHistory, oldest)
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -28,6 +29,8 @@ var errPruned = fmt.Errorf("%w: the request is older than the nodes' history, so
 
 // NewRequest returns the request for one sale, which [Client.AwaitPayment] takes. It has the order's reference or a random
 // one, and expires after the order's Lifetime, if that is set. It refuses after the handoff, if the network file has no validators.
+//
+// Made again with the same reference, it still finds a payment of the earlier one, as far back as the nodes list.
 func (c *Client) NewRequest(ctx context.Context, order Order) (string, error) {
 	if order.Lifetime < 0 {
 		return "", fmt.Errorf("a request cannot live for %s", order.Lifetime)
@@ -51,6 +54,9 @@ func (c *Client) NewRequest(ctx context.Context, order Order) (string, error) {
 		if reached := c.reached(ctx, now.Add(-issuedEarly)); expires || !reached.After(c.clock.newest()) {
 			order.Issued = reached.Add(issuedEarly)
 		}
+		if !isNew {
+			order.Issued = c.dateOfSale(ctx, order)
+		}
 		if order.Lifetime != 0 {
 			order.Expires = now.Add(order.Lifetime)
 		}
@@ -58,6 +64,23 @@ func (c *Client) NewRequest(ctx context.Context, order Order) (string, error) {
 	request := order.Request(c.ChainID())
 	_, err := ParseRequest(request, c.ChainID()) // The payee hears of a mistake, and not the customer.
 	return request, err
+}
+
+// dateOfSale is for a request that may be made again, for a sale that is paid. It puts the date back to any payment that a
+// node lists. If none answers it gives no date, which hides nothing.
+func (c *Client) dateOfSale(ctx context.Context, order Order) time.Time {
+	issued := order.Issued
+	order.Issued = time.Time{}
+	found, errs := sale{Client: c, order: order}.payments(ctx)
+	switch {
+	case len(found) > 0:
+		return time.UnixMilli(min(int64(found[0].Receipt.Block.TimeMs), issued.UnixMilli()))
+	case slices.ContainsFunc(errs, func(err error) bool {
+		return err == nil || errors.Is(err, errShortHistory) || hasCode(err, rest.CodeNoFinalityYet)
+	}):
+		return issued
+	}
+	return time.Time{}
 }
 
 func (c *Client) lacksValidators() bool {

@@ -73,3 +73,23 @@ func TestVariablesForOtherCommandsDoNotKeepAFileFromBeingSent(t *testing.T) {
 		succeed(t, "pay --save a")
 	}
 }
+
+func TestAnAmountWhoseUnitIsUnknownIsNeitherPaidNorBooked(t *testing.T) {
+	enterTill(t)
+	writeFile(t, "wages.csv", fmt.Sprintf("address,amount\n%s,120.00\n", ledger.Address{1}))
+	for _, flags := range []string{"", " --unit DEV"} {
+		refuse(t, "payroll wages.csv --name wages --key owner.key --timeout 1s"+flags, "give --network")
+	}
+	refuse(t, "statement --format books "+ledger.Address{1}.String(), "give --network")
+}
+
+func TestAPayrollThatMayHavePaidNeverExitsAsIfNothingWasSent(t *testing.T) {
+	node, _ := enterTill(t)
+	const pay = "payroll wages.csv --name wages --key owner.key --unit minor --payments kept"
+	writeFile(t, "wages.csv", fmt.Sprintf("address,amount\n%s,twelve\n", ledger.Address{1}))
+	refuse(t, pay, "twelve")
+	noErrors(t, home.CreateFile(filepath.Join("kept", "payrolls", node.chainID.String(), "wages", "signed-000001.json"), []byte("[]"), 0o600))
+	if said, exit := run(t, pay); exit != exitNotKnown || !strings.Contains(said, "twelve") {
+		t.Errorf("exit code %d: %s", exit, said)
+	}
+}

@@ -93,7 +93,7 @@ func (p *payment) fromPayments(cmd *cobra.Command, in intent, sign orderSigner) 
 		if p.isOnceByLedger() { // Any before the newest were passed over for a sponsor's.
 			slices.SortFunc(standing, func(a, b savedTransfer) int { return b.number - a.number })
 		}
-		chosen, err := p.choose(in, standing)
+		chosen, err := p.choose(in, p.withoutLapsed(cmd.Context(), standing))
 		if err != nil {
 			return none, err
 		} else if chosen != nil && (p.payments.hasPaid(*chosen) || !p.needsAnotherPayer(cmd.Context(), chosen.Transfer)) {

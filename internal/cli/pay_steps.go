@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -76,6 +77,35 @@ func (p *payment) needsAnotherPayer(ctx context.Context, saved ledger.Transfer) 
 	}
 	status, err := awaitOutcome(ctx, p.nodes, saved, p.timeout, enoughNever)
 	return status.Status != rest.Included && client.AnyNodeSays(err, rest.CodeUnfunded)
+}
+
+// withoutLapsed leaves out expired transfers for what the ledger does only once, if that is proved to be still undone. Nodes that
+// have pruned cannot prove an expiry, and it must not take that to cancel a subscription, or to get held money back.
+func (p *payment) withoutLapsed(ctx context.Context, standing []savedTransfer) []savedTransfer {
+	if p.nodes == nil || !p.isOnceByLedger() || len(standing) == 0 {
+		return standing
+	}
+	ctx, cancel := context.WithTimeout(ctx, p.timeout)
+	defer cancel()
+	nowMs := uint64(p.now(ctx).UnixMilli())
+	left := slices.DeleteFunc(slices.Clone(standing), func(s savedTransfer) bool { return s.ExpiresAtMs < nowMs && !p.payments.hasPaid(s) })
+	if len(left) == len(standing) || !p.isUndone(ctx) {
+		return standing
+	}
+	return left
+}
+
+// isUndone reports whether a fresh block shows that the command's step has yet to be taken.
+func (p *payment) isUndone(ctx context.Context) bool {
+	switch {
+	case p.step.Kind.EndsHold():
+		status, err := p.nodes.Hold(ctx, (&ledger.Transfer{Bundle: &ledger.Bundle{Steps: []ledger.Step{p.step}}}).HoldAt(0))
+		return err == nil && status.Open
+	case p.step.Kind == ledger.StepCount:
+		return true // The command has just looked.
+	}
+	status, err := p.nodes.Grant(ctx, p.step.From, p.step.Grant)
+	return err == nil && status.State == map[ledger.StepKind]string{ledger.StepGrant: rest.GrantUnopened, ledger.StepRevoke: rest.GrantOpen}[p.step.Kind]
 }
 
 // orderSigner signs an order as its fee's payer.

@@ -26,6 +26,8 @@ type payrollFlags struct {
 	timeout          time.Duration
 	check, again     bool
 	ignore, oldNodes []string
+	// dir is the folder of the payroll's record, once that is known.
+	dir string
 }
 
 func payrollCommand() *cobra.Command {
@@ -59,15 +61,18 @@ func payrollCommand() *cobra.Command {
 	require(cmd, "name", "key")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		p, err := f.open(cmd, connect, args[0])
-		if err != nil {
-			return err
+		if err == nil {
+			err = f.run(cmd, p)
 		}
-		return f.run(cmd, p)
+		if !f.check && f.dir != "" && payroll.IsBegun(f.dir) {
+			return advising(err, "An earlier run may have paid some rows, so put that right and run the same command again")
+		}
+		return err
 	}
 	return cmd
 }
 
-func (f payrollFlags) open(cmd *cobra.Command, connect connector, path string) (*payroll.Payroll, error) {
+func (f *payrollFlags) open(cmd *cobra.Command, connect connector, path string) (*payroll.Payroll, error) {
 	if f.name = strings.ToLower(f.name); !payrollName.MatchString(f.name) {
 		return nil, errors.New("--name takes up to 100 of the letters a to z, digits, points, dashes and underscores")
 	} else if mark := f.amounts.DecimalMark; mark != "" && mark != "." && mark != "," {
@@ -81,28 +86,30 @@ func (f payrollFlags) open(cmd *cobra.Command, connect connector, path string) (
 	} else if _, err := nodes.Status(cmd.Context()); err != nil { // A trusted node says which chain this is.
 		return nil, unsettled(err)
 	}
+	f.amounts.IsCurrencyUnknown = nodes.Network() == nil
+	if f.payments, err = f.payments.orDefault(); err != nil {
+		return nil, err
+	}
+	f.dir = filepath.Join(string(f.payments), "payrolls", nodes.ChainID().String(), f.name)
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, unread(err)
 	}
 	defer file.Close()
-	p := &payroll.Payroll{Chain: nodes, Currency: f.amounts.Currency, Patience: f.timeout, Again: f.again}
+	p := &payroll.Payroll{Chain: nodes, Currency: f.amounts.Currency, Patience: f.timeout, Again: f.again, Dir: f.dir}
 	if p.Rows, err = payroll.Read(file, f.amounts, f.ignore...); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
-	} else if f.payments, err = f.payments.orDefault(); err != nil {
-		return nil, err
 	}
 	if p.Predecessors, err = nodes.Predecessors(cmd.Context()); err != nil {
 		return nil, unsettled(err)
 	}
 	p.OldChains = relaunch.OldNodes{URLs: f.oldNodes, Patience: f.timeout}
 	p.Names = payrollNames{&payment{payments: f.payments, nodes: nodes, network: &network.File{Predecessors: p.Predecessors}, oldNodes: f.oldNodes, timeout: f.timeout}}
-	p.Dir = filepath.Join(string(f.payments), "payrolls", nodes.ChainID().String(), f.name)
 	p.Signer, err = readKey(cmd, f.keyFile)
 	return p, err
 }
 
-func (f payrollFlags) run(cmd *cobra.Command, p *payroll.Payroll) error {
+func (f *payrollFlags) run(cmd *cobra.Command, p *payroll.Payroll) error {
 	bar, do := newStageBar(cmd.ErrOrStderr()), p.Pay
 	p.Progress = func(stage string, done, total int) { bar.show(stage, uint64(done), uint64(total), "rows") }
 	if f.check {

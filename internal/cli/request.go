@@ -63,7 +63,7 @@ func requestNewCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if order.Reference != (ledger.Reference{}) && order.Lifetime == 0 { // With a lifetime it is dated anew, and so is another sale.
+		if order.Reference != (ledger.Reference{}) {
 			if order, err = withEarlierDates(cmd.Context(), nodes, order); err != nil {
 				return err
 			}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"net/http"
@@ -25,6 +26,7 @@ type onceNode struct {
 	funded  bool // The shop can pay a fee.
 	rival   bool // Another bundle gets in just ahead of the next.
 	applied wire.Hash
+	open    *ledger.Row // A hold that it shows to be open.
 }
 
 func (n *onceNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -56,12 +58,14 @@ func (n *onceNode) answer(r *http.Request) any {
 	case strings.HasPrefix(path, "/v1/rows/"):
 		row := n.shop.Row().FeedCounter()
 		if n.applied.IsZero() {
-			row = n.shop.Row()
+			row = *cmp.Or(n.open, new(n.shop.Row()))
 		}
 		leaf := binary.LittleEndian.AppendUint64(row[:], 1<<48|1)
 		final := ledger.Header{Height: head.Header.RootHeight(), StateRoot: wire.Sum("larchmont/state/leaf/v1", leaf)}
 		return rest.BalanceProof{Block: wire.MustMarshal(&receipt.BlockProof{Block: head.Header, Ancestry: receipt.Ancestry{Final: final}}), Leaf: leaf}
 	case json.NewDecoder(r.Body).Decode(&bundle) != nil:
+		return rest.NewProblem(rest.CodeHistoryUnavailable, "")
+	case bundle.ExpiresAtMs < uint64(time.Now().UnixMilli()): // Only the pruned blocks could prove its expiry.
 		return rest.NewProblem(rest.CodeHistoryUnavailable, "")
 	case bundle.Payer == n.shop && !n.funded:
 		return rest.NewProblem(rest.CodeUnfunded, "")
@@ -170,4 +174,22 @@ func TestADamagedReceiptNamesNoHold(t *testing.T) {
 	writeFile(t, "hold.json", string(text))
 	refuse(t, "hold show hold.json", "damaged")
 	refuse(t, captureLine, "damaged")
+}
+
+func TestATryThatCanNeverBeSettledDoesNotKeepAnOpenHoldFromBeingEnded(t *testing.T) {
+	node := &onceNode{funded: true}
+	enterShop(t, node)
+	var kept rest.Receipt
+	noErrors(t, readJSON("hold.json", &kept))
+	const patience = " --timeout 2s"
+	for _, flags := range []string{" --lifetime 1ns", ""} { // While the hold is not shown to be open, the first try may be what ended it.
+		if said, exit := run(t, captureLine+patience+flags); exit != exitNotKnown {
+			t.Fatalf("exit code %d: %s", exit, said)
+		}
+	}
+	hold := kept.Transfer.HoldAt(0)
+	node.mu.Lock()
+	node.open = new(hold.Row())
+	node.mu.Unlock()
+	succeed(t, captureLine)
 }

@@ -97,6 +97,8 @@ func (f *statementFlags) read(cmd *cobra.Command) (period statement.Period, err 
 	}
 	if f.Currency, err = currencyOf(cmd); err != nil {
 		return period, err
+	} else if path, _ := cmd.Flags().GetString("network"); path == "" && f.format != ledgerFormat {
+		return period, fmt.Errorf("--format %s gives amounts in the currency's units, which only the network file names; give --network FILE", f.format)
 	}
 	if period.From, err = f.parseTime(cmd, f.from); err == nil && f.until != "" {
 		period.Until, err = f.parseTime(cmd, f.until)

@@ -149,7 +149,7 @@ func (e *FeedEntry) linesWithFee(account ledger.Address) []Line {
 
 // RefundedSale returns what the line returns, or nil if it is no refund.
 func (l Line) RefundedSale(chainID wire.Hash) *RefundedSale {
-	if l.Kind != ledger.StepRefund.String() {
+	if l.Kind != ledger.StepRefund.String() || l.Steps[0].IsMark() {
 		return nil
 	}
 	sale, err := l.Steps[0].Refunded()

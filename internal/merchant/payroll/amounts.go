@@ -34,6 +34,8 @@ var (
 type Amounts struct {
 	// Currency is nil if the network names none.
 	Currency *network.Currency
+	// IsCurrencyUnknown says that no network file was read. The amounts must then be said to be minor.
+	IsCurrencyUnknown bool
 	// Unit is the currency's, or "minor", or empty.
 	Unit string
 	// DecimalMark is "." or ",", or empty.
@@ -57,7 +59,10 @@ func (a Amounts) under(heading string) (Amounts, error) {
 	if a.Currency != nil {
 		units = append(units, strings.ToLower(a.Currency.Unit))
 	}
-	if a.Unit = strings.ToLower(a.Unit); a.Unit != "" && !slices.Contains(units, a.Unit) {
+	a.Unit = strings.ToLower(a.Unit)
+	if isMinor := a.Unit == minor || a.Unit == "" && slices.Contains(sheet.Words(heading), minor); a.IsCurrencyUnknown && !isMinor {
+		return a, fmt.Errorf("%w, and only the network file names the currency; give --network FILE, or --unit %s if they count its smallest unit", errNoUnit, minor)
+	} else if a.Unit != "" && !slices.Contains(units, a.Unit) {
 		return a, fmt.Errorf("its amount cannot be in %.24q, since this network has only %q", a.Unit, units)
 	} else if scaledHeading.MatchString(heading) {
 		return a, fmt.Errorf("the heading %.40q suggests that the amounts are scaled; write them in full", heading)

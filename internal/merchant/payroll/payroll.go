@@ -21,6 +21,8 @@ import (
 // ErrNoRecord means that a run could not learn what earlier ones have paid.
 var ErrNoRecord = errors.New("the payroll's record cannot be used")
 
+var errShort = errors.New("so none of them was sent")
+
 // Chain proves outcomes. A [client.Client] is one.
 type Chain interface {
 	ChainID() wire.Hash
@@ -90,7 +92,9 @@ func (p *Payroll) run(ctx context.Context, send func(*run, context.Context) erro
 	defer func() { err = errors.Join(err, payerLock.Unlock()) }()
 	if err := r.inherit(ctx); err != nil {
 		return nil, err
-	} else if err := r.check(ctx); err != nil {
+	} else if err := r.check(ctx); errors.Is(err, errShort) && len(r.all()) > 0 {
+		return r.report(len(r.all())), err
+	} else if err != nil {
 		return nil, err
 	}
 	earlier := len(r.all())
@@ -161,8 +165,8 @@ func (p *run) checkFunds(ctx context.Context, balance ledger.Amount) error {
 		sum += order.Amount
 	}
 	if fees := sample.Fee * ledger.Amount(len(due)); balance < sum || balance-sum < fees {
-		return fmt.Errorf("the %d rows that are due need %s and %s in fees, and %s holds %s, so none of them was sent",
-			len(due), p.Currency.Format(sum), p.Currency.Format(fees), p.Signer.Address(), p.Currency.Format(balance))
+		return fmt.Errorf("the %d rows that are due need %s and %s in fees, and %s holds %s, %w",
+			len(due), p.Currency.Format(sum), p.Currency.Format(fees), p.Signer.Address(), p.Currency.Format(balance), errShort)
 	}
 	return nil
 }

@@ -33,7 +33,7 @@ import { fetchHeader } from "./run.js";
 import { ensureRoomForSalt } from "./salt.js";
 import { lookup, search, type Found, type SearchOptions } from "./search.js";
 import { settle, TIMEOUT_MS_DEFAULT, type Outcome, type SettleOptions } from "./settle.js";
-import { awaitPayment, paymentsOf, type AwaitOptions, type Payment, type RequestOutcome } from "./till.js";
+import { awaitPayment, dateOfSale, paymentsOf, type AwaitOptions, type Payment, type RequestOutcome } from "./till.js";
 import { Deadline, giveWay } from "./time.js";
 import { checkTransfer, cosign, movesOf, memoOf, newReference, pays, signOrder, transferId } from "./transfer.js";
 import { ensureFeeWithin, feeLimit, feeOf } from "./transfer.js";
@@ -396,7 +396,8 @@ export class Client {
 
   /**
    * Returns the request for one sale, which {@link awaitPayment} takes. It has the given reference or a random one, and expires
-   * after `lifetimeMs`, if that is given. It asks the nodes for nothing but the time.
+   * after `lifetimeMs`, if that is given. Made again with the same reference, it still finds a payment of the earlier one,
+   * as far back as the nodes list.
    */
   async newRequest(sale: PaymentRequest & { lifetimeMs?: number }, signal?: AbortSignal): Promise<string> {
     const { lifetimeMs, reference = newReference() } = sale;
@@ -411,7 +412,11 @@ export class Client {
     const reachedMs = await this.#clock.reached(nowMs - ISSUED_EARLY_MS, signal);
     // With no proved block the date is our clock's word, and a fast one would hide the payment for ever.
     if (!expires && !this.#clock.proves(reachedMs)) return this.request({ ...sale, reference });
-    const issuedMs = Math.max(0, reachedMs + ISSUED_EARLY_MS);
+    let issuedMs: number | undefined = Math.max(0, reachedMs + ISSUED_EARLY_MS);
+    if (sale.reference) {
+      const undated = parseRequest(this.#nodes.chainId!, this.request({ ...sale, issuedMs: undefined }));
+      issuedMs = await dateOfSale(this.#chain, undated, issuedMs, signal);
+    }
     const expiresMs = lifetimeMs ? nowMs + Math.ceil(lifetimeMs) : sale.expiresMs;
     return this.request({ ...sale, reference, issuedMs, expiresMs });
   }

@@ -3,9 +3,9 @@
 import type { Feed, FeedEntry, Receipt } from "./api.js";
 import type { ProvedClock } from "./clock.js";
 import {
-  ensure,
   HistoryMissingError,
   LegacyNodeError,
+  NodeError,
   NoValidatorsError,
   UnavailableError,
   type Failure,
@@ -100,6 +100,24 @@ export async function paymentsOf(given: Chain, request: PaymentRequest, signal =
   const outcome = await sale.searchBlocks(passedMs);
   return outcome.status === "paid" ? [{ amount: outcome.amount, receipt: outcome.receipt }] : [];
 }
+
+/**
+ * Is for a request that may be made again, for a sale that is paid. It puts the date back to any payment that a node lists.
+ * If none answers it gives no date, which hides nothing.
+ */
+export async function dateOfSale(
+  chain: Chain,
+  undated: PaymentRequest,
+  nowMs: number,
+  signal = new AbortController().signal,
+) {
+  const sale = new Sale(chain, undated, signal);
+  const [first] = await sale.payments([]);
+  if (first) return Math.min(first.receipt.block.time_ms, nowMs);
+  return sale.isAnswered ? nowMs : undefined;
+}
+
+class ShortHistoryError extends Error {}
 
 class Sale {
   readonly failures: Failure[] = [];
@@ -203,6 +221,13 @@ class Sale {
     return this.#answers.some(({ status }) => status === "fulfilled");
   }
 
+  /** Whether some node has listed all that it has. */
+  get isAnswered(): boolean {
+    const hasNoMore = (why: unknown) =>
+      why instanceof ShortHistoryError || (why instanceof NodeError && why.problem.code === "no_finality_yet");
+    return this.#answers.some((answer) => answer.status === "fulfilled" || hasNoMore(answer.reason));
+  }
+
   /** Goes back through one node's list to the request's date, and fills `found` oldest first. */
   async #listAt(node: Node, known: Payment[], found: Payment[], signal: AbortSignal, proving: AbortSignal) {
     await this.chain.nodes.usable(node, signal);
@@ -221,7 +246,8 @@ class Sale {
       if (oldest <= 1 || known.length + found.length > 0) return;
       // The list is only its word, so its date may be too.
       const block = this.#since && (await fetchHeader(node, undefined, oldest, signal));
-      return ensure(block && block.timeMs < this.#since.getTime(), `it has no history below block ${oldest}`);
+      if (block && block.timeMs < this.#since.getTime()) return;
+      throw new ShortHistoryError(`it has no history below block ${oldest}`);
     }
   }
 

@@ -1,5 +1,5 @@
 // What a transfer does to one account, in words. Unlike a statement's rows, it covers grants, and transfers that have yet to apply.
-import { changeBy, isFull, steps, type Step, type Transfer } from "../src/index.js";
+import { changeBy, isFull, steps, unmarked, type Step, type Transfer } from "../src/index.js";
 import type { Icon } from "./dom.js";
 
 export interface Effect {
@@ -13,7 +13,7 @@ export interface Effect {
 }
 
 export function effectsOf(transfer: Transfer, own: string): Effect[] {
-  const all = transfer.bundle?.steps ?? [steps.pay(transfer.payer, transfer.payee, transfer.amount)];
+  const all = unmarked(transfer.bundle?.steps ?? [steps.pay(transfer.payer, transfer.payee, transfer.amount)]);
   return all
     .filter(({ from, to }) => from === own || to === own)
     .map((step) => {

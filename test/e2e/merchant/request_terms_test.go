@@ -11,6 +11,7 @@ import (
 
 	"github.com/larchmont-pay/larchmont/client"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
 
 func (w *world) requestedSteps(t *testing.T) {
@@ -29,7 +30,14 @@ func (w *world) requestedSteps(t *testing.T) {
 		guest.does(t, 0, "pay", "--request", link, "--accept")
 	}
 	w.run(t, 0, "request", "wait", split)
-	hotel.does(t, 0, "hold", "capture", field(t, w.run(t, 0, "request", "wait", hold), "id"), "--amount=300")
+	opening := field(t, w.run(t, 0, "request", "wait", hold), "id")
+	var listed []rest.HoldStatus
+	must(0, json.Unmarshal(w.run(t, 0, "hold", "list", hotel.address.String(), "--json"), &listed))(t)
+	must(0, os.WriteFile(w.path("listed.json"), must(json.Marshal(listed[0]))(t), 0o600))(t)
+	w.run(t, 0, "hold", "show", listed[0].Hold.ID.String(), "--account", guest.address.String())
+	for _, name := range []string{listed[0].Hold.ID.String(), listed[0].Hold.ID.String(), w.path("listed.json"), opening} { // All name one capture.
+		hotel.does(t, 0, "hold", "capture", name, "--amount=300")
+	}
 	w.requireBalance(t, tax, 40)
 	w.requireBalance(t, guest.address, 5000-540-3-300-2-3*4) // Each of the three marks costs 4.
 }
