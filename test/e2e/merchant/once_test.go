@@ -6,25 +6,69 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
+	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/client"
 	"github.com/larchmont-pay/larchmont/internal/devnet"
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
-func TestAnAccountPaysAPayeeAndReferenceOnce(t *testing.T) {
-	t.Parallel()
+func startHandedOff(t *testing.T) *world {
 	w := startDevnet(t, devnet.Config{Nodes: 2, Validators: 3, HandoffAfter: time.Second})
 	await(t, "the handoff", func() bool {
 		height, _ := w.nodes.FinalHeight(patient(t))
 		return height > 0
 	})
+	return w
+}
+
+// Each asks before the other's payment is final, and the ledger knows nothing of requests.
+func TestKnownIssueTwoAccountsBothPayARequestAtOnce(t *testing.T) {
+	t.Parallel()
+	w, payee := startHandedOff(t), ledger.Address{0x60}
+	request := strings.TrimSpace(string(w.run(t, 0, "request", "new", "--to", payee.String(), "--amount=700")))
+	var arrived atomic.Int64
+	both := make(chan struct{})
+	node := httputil.NewSingleHostReverseProxy(must(url.Parse(w.Nodes[0].URL))(t))
+	gate := httptest.NewServer(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) { // Neither sends until both have asked.
+		if r.Method == http.MethodPost && arrived.Add(1) == 2 {
+			close(both)
+		} else if r.Method == http.MethodPost {
+			select {
+			case <-both:
+			case <-time.After(patience):
+			}
+		}
+		node.ServeHTTP(out, r)
+	}))
+	defer gate.Close()
+	pay := []string{"pay", "--request", request, "--node", gate.URL}
+	w.atOnce(t, w.person(t, "one").withNewFolder(t, pay...), w.person(t, "two").withNewFolder(t, pay...))
+	var symptom error
+	if got := must(w.nodes.Account(patient(t), payee, "finalized"))(t).Balance; got > 700 {
+		symptom = fmt.Errorf("a request for 700 was paid %s", got)
+		if said := must(w.command(t, "request", "wait", request).CombinedOutput())(t); !bytes.Contains(said, []byte("paid again, by transfer")) {
+			t.Errorf("the till names no extra payment: %s", said)
+		}
+	}
+	knownissue.Shows(t, symptom)
+}
+
+func TestAnAccountPaysAPayeeAndReferenceOnce(t *testing.T) {
+	t.Parallel()
+	w := startHandedOff(t)
 	for name, chapter := range map[string]func(*world, *testing.T){
 		"whichever officers sign":               (*world).forgetfulOfficers,
 		"by any two commands, on any machines":  (*world).pairsOfCommands,
@@ -47,7 +91,7 @@ func (p person) elsewhere(t *testing.T, exit int, args ...string) []byte {
 }
 
 func (p person) withNewFolder(t *testing.T, args ...string) []string {
-	return append(args, "--payments", t.TempDir(), "--key", p.path(p.name+".key"))
+	return append(slices.Clip(args), "--payments", t.TempDir(), "--key", p.path(p.name+".key"))
 }
 
 func (p person) signer(t *testing.T) client.Key {
