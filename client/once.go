@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
@@ -94,4 +95,32 @@ func (c *Client) PaymentsUnder(ctx context.Context, names []ledger.Name, isKnown
 	return c.proveListed(ctx, queries, listedProofsMax, func(e *rest.FeedEntry) bool {
 		return slices.ContainsFunc(e.Names(), func(name ledger.Name) bool { return wanted[name] }) && !isKnown(*e.ID)
 	})
+}
+
+// OutcomeAfter is [Client.Lookup] for a payer's transfer of which only the id and the expiry are known, and that was not sent before
+// the block at some height. With no fields no node can prove that it expired, so the payer's entries up to that time are read.
+// The error is [ErrUnknown] unless the status is final.
+func (c *Client) OutcomeAfter(ctx context.Context, payer ledger.Address, id wire.Hash, height, expiresAtMs uint64) (none rest.TransferStatus, _ error) {
+	status, err := c.Lookup(ctx, id)
+	if status.Final {
+		return status, nil
+	} else if c.Now(ctx).UnixMilli() <= int64(expiresAtMs) {
+		return none, errors.Join(ErrUnknown, err)
+	}
+	end, err := c.end(ctx, time.Now())
+	if err != nil || end.TimeMs <= expiresAtMs {
+		return none, errors.Join(ErrUnknown, err)
+	}
+	last, err := lastBefore(ctx, c, time.UnixMilli(int64(expiresAtMs)+1), end.Height)
+	isIncluded := false
+	if err == nil {
+		err = c.ReadEntries(ctx, payer, height, last.Height, func(e rest.FeedEntry) bool {
+			isIncluded = e.ID != nil && *e.ID == id
+			return !isIncluded
+		})
+	}
+	if err != nil || isIncluded {
+		return none, errors.Join(ErrUnknown, err)
+	}
+	return rest.TransferStatus{ID: id, Status: rest.Rejected, Final: true, Reason: rest.ReasonExpired}, nil
 }

@@ -76,7 +76,8 @@ func (dir payments) signedFor(chain network.Predecessor, names ...intent) ([][]s
 		all[place] = append(all[place], savedTransfer{Transfer: s.Transfer, id: s.ID, payroll: s.Payroll, paidAt: s.PaidAt})
 	})
 	for i := 0; i < len(names) && err == nil; i++ {
-		in, series := names[i], []savedTransfer(nil)
+		var series []savedTransfer
+		in := names[i]
 		in.chainID = chain.ChainID
 		series, err = readSeries(filepath.Join(string(dir), in.series()), chain.ChainID)
 		all[i] = append(all[i], series...)

@@ -62,6 +62,8 @@ type payment struct {
 
 	// resumed says that an earlier run signed the transfer, and hasInstalments that an earlier release signed more for its name.
 	resumed, hasInstalments bool
+	// unlocked is the key, once it has been read.
+	unlocked client.Key
 	// signedNow is the transfer that this run signed last, and found is what the nodes last showed of the payment's names.
 	signedNow wire.Hash
 	found     findings
@@ -237,7 +239,7 @@ func (p *payment) run(cmd *cobra.Command, nodes *client.Client) error {
 	if err != nil {
 		return err
 	}
-	if paid, err := p.askBeforeSending(cmd, &transfer); err != nil {
+	if paid, err := p.askBeforeSending(cmd, &transfer, enough); err != nil {
 		return err
 	} else if paid != nil {
 		return p.showPaidInstead(cmd, &transfer, paid)

@@ -129,8 +129,11 @@ func (p *payment) readAllMarks(ctx context.Context, t *ledger.Transfer, height u
 // nothing, so all who come at once stop at the same one. An error has no exit code if a mark's row could not be read.
 func (p *payment) readMarks(ctx context.Context, name ledger.Name, by ledger.Address, own wire.Hash, height uint64) (findings, error) {
 	for found := (findings{attempts: map[ledger.Name]uint32{}}); ; found.attempts[name]++ {
-		maker, err := p.nodes.MarkMaker(ctx, name, name.Mark(by, found.attempts[name]), height)
+		mark := name.Mark(by, found.attempts[name])
+		maker, err := p.nodes.MarkMaker(ctx, name, mark, height)
 		switch {
+		case errors.Is(err, client.ErrMarkUsed) && p.isOwnFailedClaim(mark):
+			continue
 		case errors.Is(err, client.ErrMarkUsed):
 			return found, exitError{exitNotKnown, fmt.Errorf("this run paid nothing, since reference %x to %s is probably paid: %w\nName a node that keeps all history. "+
 				"If your statements show that the money is still due, pay it under a new reference", name.Reference[:], name.Payee, err)}
@@ -138,6 +141,14 @@ func (p *payment) readMarks(ctx context.Context, name ledger.Name, by ledger.Add
 			return found, err
 		case slices.Contains(maker.Transfer.Names(), name):
 			return findings{paid: paymentIn(maker)}, nil
+		}
+		if id, expiresAtMs, isClaim := claimedBy(&maker.Transfer, name.Payer); isClaim && id == own {
+			found.isClaimed = true
+			return found, nil
+		} else if isClaim {
+			if paid, err := p.awaitClaimed(ctx, name, maker, id, expiresAtMs); err != nil || paid != nil {
+				return findings{paid: paid}, err
+			}
 		}
 	}
 }
@@ -182,14 +193,18 @@ func (p *payment) hasGivenName(t *ledger.Transfer) bool {
 }
 
 // askBeforeSending returns another transfer that has paid in the place of t, which must then not be sent.
-func (p *payment) askBeforeSending(cmd *cobra.Command, t *ledger.Transfer) (_ *provedPayment, err error) {
+func (p *payment) askBeforeSending(cmd *cobra.Command, t *ledger.Transfer, enough inclusion) (_ *provedPayment, err error) {
 	ctx, id := cmd.Context(), t.ID(p.nodes.ChainID())
 	if !p.hasGivenName(t) || !isSignedFor(p.nodes.ChainID(), t) || p.payments.wasShown(id, shownPaid, shownRejected) {
 		return nil, nil
 	} else if id != p.signedNow {
 		p.found, err = p.ask(ctx, t, 0)
 	}
-	if paid := p.found.paid; err == nil && paid != nil && paid.id != id {
+	paid := p.found.paid
+	if err == nil && paid == nil {
+		paid, err = p.claim(cmd, t, enough)
+	}
+	if err == nil && paid != nil && paid.id != id {
 		return paid, nil
 	} else if err == nil || p.watch(ctx, t).Final { // To send one that has ended can pay nothing.
 		return nil, nil
@@ -210,10 +225,14 @@ func (p *payment) askAfterDecline(ctx context.Context, t *ledger.Transfer, statu
 	if status.Reason != rest.ReasonBundleDeclined || !t.Steps()[0].IsMark() {
 		return nil, nil
 	}
+	found, err := p.readMarksAt(ctx, t, cmp.Or(status.Block, new(rest.BlockRef)).Height)
+	return found.paid, err
+}
+
+func (p *payment) readMarksAt(ctx context.Context, t *ledger.Transfer, height uint64) (findings, error) {
 	ctx, cancel := context.WithTimeout(ctx, p.timeout)
 	defer cancel()
-	found, err := p.readAllMarks(ctx, t, cmp.Or(status.Block, new(rest.BlockRef)).Height)
-	return found.paid, err
+	return p.readAllMarks(ctx, t, height)
 }
 
 // showPaidInstead ends a run whose transfer another has made needless.

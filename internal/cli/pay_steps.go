@@ -108,6 +108,14 @@ func (p *payment) isUndone(ctx context.Context) bool {
 	return err == nil && status.State == map[ledger.StepKind]string{ledger.StepGrant: rest.GrantUnopened, ledger.StepRevoke: rest.GrantOpen}[p.step.Kind]
 }
 
+// key asks for a password only once.
+func (p *payment) key(cmd *cobra.Command) (_ client.Key, err error) {
+	if p.unlocked == nil {
+		p.unlocked, err = readKey(cmd, p.keyFile)
+	}
+	return p.unlocked, err
+}
+
 // orderSigner signs an order as its fee's payer.
 type orderSigner func(client.Key, client.Order) (ledger.Transfer, error)
 
@@ -118,7 +126,7 @@ func (p *payment) signAll(cmd *cobra.Command, in intent, sign orderSigner) (tran
 	} else if until := p.order.HoldUntil; !until.IsZero() && !until.After(p.now(cmd.Context())) {
 		return transfer, errors.New("the request's hold has passed its deadline; ask the payee for another")
 	}
-	key, err := readKey(cmd, p.keyFile)
+	key, err := p.key(cmd)
 	payer := key
 	if err == nil && p.sponsorFile != "" {
 		payer, err = readKey(cmd, p.sponsorFile)

@@ -28,6 +28,7 @@ import (
 //	SERIES/000000001.json   the transfers that were signed for one name on one chain, in order; never replaced
 //	shown/ID.paid           the finalized block that applied it
 //	shown/ID.rejected       an empty file, as are the other kinds of [shown]
+//	shown/MARK.claim        the transfer for which that mark was made
 //	payrolls/CHAIN/NAME/    the record of each payroll
 //	names.lock              held while a transfer is added to either
 type payments string

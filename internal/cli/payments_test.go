@@ -59,12 +59,12 @@ func (n *tillNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	status := rest.TransferStatus{ID: transfer.ID(n.chainID), Status: rest.Finalized, Final: true, Block: &rest.BlockRef{Height: n.height.Load()}}
-	next := n.next
+	next, isClaim := n.next, len(transfer.Steps()) == 1 && transfer.Steps()[0].IsMark()
 	if !transfer.Verify(status.ID) { // A call from before a relaunch has come late.
 		return
 	}
 	if _, known := n.applied[status.ID]; !known {
-		if n.applied[status.ID] = next != expires && next != lost && next != undone; n.applied[status.ID] {
+		if n.applied[status.ID] = next != expires && next != lost && next != undone; n.applied[status.ID] && !isClaim {
 			n.paid++
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -41,8 +42,7 @@ func TestKnownIssueTwoAccountsBothPayARequestAtOnce(t *testing.T) {
 	request := strings.TrimSpace(string(w.run(t, 0, "request", "new", "--to", payee.String(), "--amount=700")))
 	var arrived atomic.Int64
 	both := make(chan struct{})
-	node := httputil.NewSingleHostReverseProxy(must(url.Parse(w.Nodes[0].URL))(t))
-	gate := httptest.NewServer(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) { // Neither sends until both have asked.
+	gate := w.front(t, func(r *http.Request, _ []byte) (string, bool) { // Neither sends until both have asked.
 		if r.Method == http.MethodPost && arrived.Add(1) == 2 {
 			close(both)
 		} else if r.Method == http.MethodPost {
@@ -51,10 +51,9 @@ func TestKnownIssueTwoAccountsBothPayARequestAtOnce(t *testing.T) {
 			case <-time.After(patience):
 			}
 		}
-		node.ServeHTTP(out, r)
-	}))
-	defer gate.Close()
-	pay := []string{"pay", "--request", request, "--node", gate.URL}
+		return "", false
+	})
+	pay := []string{"pay", "--request", request, gate}
 	w.atOnce(t, w.person(t, "one").withNewFolder(t, pay...), w.person(t, "two").withNewFolder(t, pay...))
 	var symptom error
 	if got := must(w.nodes.Account(patient(t), payee, "finalized"))(t).Balance; got > 700 {
@@ -72,7 +71,10 @@ func TestAnAccountPaysAPayeeAndReferenceOnce(t *testing.T) {
 	for name, chapter := range map[string]func(*world, *testing.T){
 		"whichever officers sign":               (*world).forgetfulOfficers,
 		"by any two commands, on any machines":  (*world).pairsOfCommands,
-		"if two machines send bundles at once":  (*world).racingBundles,
+		"if two machines pay at once":           (*world).racingMachines,
+		"if a machine dies after its claim":     (*world).abandonedClaim,
+		"though the nodes list nothing":         (*world).hiddenPayments,
+		"though it is all that the account has": (*world).sweep,
 		"if another has paid a saved request":   (*world).overtakenRequest,
 		"if a till makes its request again":     (*world).remadeRequests,
 		"though a till has made the first mark": (*world).emptyMark,
@@ -187,15 +189,80 @@ func (w *world) pairsOfCommands(t *testing.T) {
 	w.requireBalance(t, payee, ledger.Amount(70*count))
 }
 
-func (w *world) racingBundles(t *testing.T) {
-	racer, payee, tax := w.person(t, "racer"), ledger.Address{0x64}, ledger.Address{0x65}
-	for _, digit := range []string{"1", "2", "3"} {
-		pay := []string{"pay", "--to", payee.String(), "--amount=90", "--split", tax.String() + "=10", named(digit)}
-		if exits := w.atOnce(t, racer.withNewFolder(t, pay...), racer.withNewFolder(t, pay...)); fmt.Sprint(exits) != "[0 0]" {
-			t.Errorf("the exit codes are %v", exits)
+func (w *world) racingMachines(t *testing.T) {
+	racer, payee := w.person(t, "racer"), ledger.Address{0x64}
+	split := []string{"--split", ledger.Address{0x65}.String() + "=10"}
+	for i, more := range [][2][]string{{nil, nil}, {nil, nil}, {split, split}, {split, split}, {nil, split}} {
+		pay, want := []string{"pay", "--to", payee.String(), "--amount=90", named(fmt.Sprint(i + 1))}, "[0 0]"
+		exits := w.atOnce(t, racer.withNewFolder(t, slices.Concat(pay, more[0])...), racer.withNewFolder(t, slices.Concat(pay, more[1])...))
+		if slices.Sort(exits); len(more[0]) != len(more[1]) {
+			want = "[0 1]"
+		}
+		if fmt.Sprint(exits) != want {
+			t.Errorf("with %v the exit codes are %v", more, exits)
 		}
 	}
-	w.requireBalance(t, payee, 3*90)
+	w.requireBalance(t, payee, 5*90)
+	for _, entry := range must(w.nodes.Search(patient(t), client.Query{Account: payee}))(t)[:2] {
+		if len(entry.Steps) > 0 {
+			t.Errorf("a plain payment reached its payee as %+v", entry)
+		}
+	}
+}
+
+// front returns the flag for a node that answers some calls with a text, in place of passing them on.
+func (w *world) front(t *testing.T, answer func(r *http.Request, body []byte) (text string, isAnswered bool)) string {
+	node := httputil.NewSingleHostReverseProxy(must(url.Parse(w.Nodes[0].URL))(t))
+	server := httptest.NewServer(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		r.Body = io.NopCloser(bytes.NewReader(body))
+		if text, isAnswered := answer(r, body); isAnswered {
+			_, _ = io.WriteString(out, text)
+		} else {
+			node.ServeHTTP(out, r)
+		}
+	}))
+	t.Cleanup(server.Close)
+	return "--node=" + server.URL
+}
+
+func takeOnlyBundles(r *http.Request, body []byte) (string, bool) {
+	return "{}", r.Method == http.MethodPost && !bytes.Contains(body, []byte(`"steps"`))
+}
+
+// A node that has pruned an account's entries lists as little as one that hides them.
+func (w *world) hiddenPayments(t *testing.T) {
+	payer, payee := w.person(t, "hidden"), ledger.Address{0x6c}
+	hiding := w.front(t, func(r *http.Request, _ []byte) (string, bool) {
+		return `{"transfers":[]}`, r.URL.Query().Has("reference")
+	})
+	pay := []string{"pay", "--to", payee.String(), "--amount=90", named("1")}
+	payer.does(t, 3, append(pay, "--lifetime=15s", "--timeout=10s", w.front(t, takeOnlyBundles))...)
+	await(t, "the payment, once its first try has expired", func() bool {
+		return w.command(t, append(pay, hiding, "--key", w.path("hidden.key"), "--payments", w.path("hidden's payments"))...).Run() == nil
+	})
+	payer.elsewhere(t, 3, append(pay, hiding)...)
+	must(0, os.WriteFile(w.path("hidden.csv"), fmt.Appendf(nil, "address,amount (minor),reference\n%s,90,%s\n", payee, strings.Repeat("1", 32)), 0o600))(t)
+	payer.elsewhere(t, 3, "payroll", w.path("hidden.csv"), "--name=bills", hiding)
+	w.requireBalance(t, payee, 90)
+}
+
+func (w *world) abandonedClaim(t *testing.T) {
+	payer, payee := w.person(t, "mortal"), ledger.Address{0x6a}
+	pay := []string{"pay", "--to", payee.String(), "--amount=90", named("1")}
+	payer.does(t, 3, append(pay, "--lifetime=20s", "--timeout=10s", w.front(t, takeOnlyBundles))...)
+	payer.elsewhere(t, 0, append(pay, "--memo=from another machine")...) // It waits until the first has expired.
+	if left := must(w.nodes.Account(patient(t), payer.address, "finalized"))(t).Balance; left > 5000-90-1-2*5 {
+		t.Errorf("%s is left, so there were not two claims", left)
+	}
+	payer.does(t, 1, pay...)
+	w.requireBalance(t, payee, 90)
+}
+
+func (w *world) sweep(t *testing.T) {
+	leaver, payee := w.person(t, "leaver"), ledger.Address{0x6b}
+	leaver.does(t, 0, "pay", "--to", payee.String(), "--amount=4999", named("1"))
+	w.requireBalance(t, payee, 4999)
 }
 
 func (w *world) overtakenRequest(t *testing.T) {
