@@ -116,6 +116,8 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [signed-network-file](signed-network-file.md): what is signed, how it is passed on, and why a notarized handoff overrules a newer file.
 - [replacing-a-genesis](replacing-a-genesis.md): new validators refund those who left before the handoff.
 - [rule-versions](rule-versions.md): signalling, notice and old programs; and what a falling minimum fee could have paid twice.
+- [one-rule-for-other-geneses](one-rule-for-other-geneses.md): what becomes of checkpoints, stores and records when a genesis is replaced.
+- [consent-to-a-redrawing](consent-to-a-redrawing.md): why a replaceable genesis must trust the signers a little, and how little.
 - [version-3](version-3.md): a genesis that names its rules, and the end of suspension.
 - [ancestors](ancestors.md): a network file replaces only one that it lists.
 - [retiring-the-old-rules](retiring-the-old-rules.md): no more votes under versions 1 and 2.
@@ -153,6 +155,7 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [bundles](bundles.md): one type for both kinds of transfer, and counters that are money.
 - [grants](grants.md): other keys act for an account, and seven things that the prototype had wrong.
 - [wallet](wallet.md): a static page whose key is a passkey's, and what a link or a node could have made it do.
+- [wallet-asks-before-it-sends](wallet-asks-before-it-sends.md): why a saved transfer is sent for 5 s at a time, and what that costs.
 - [refunds](refunds.md): a refund that reads the ledger first, and a bundle that callers share.
 - [movements](movements.md): one row for the books, refunds that wait for no fresh block, and a search in under a second.
 - [the-proxy](the-proxy.md): proof for any language, and connections that last.

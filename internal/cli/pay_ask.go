@@ -156,7 +156,7 @@ func (p *payment) readMarks(ctx context.Context, name ledger.Name, by ledger.Add
 // askBeforeSigning returns the transfer by which this very payment was made from somewhere else, and refuses a name that
 // anything else has paid.
 func (p *payment) askBeforeSigning(ctx context.Context, in intent) (*ledger.Transfer, error) {
-	if p.nodes == nil || in.Reference == (ledger.Reference{}) || p.madeUpName != "" || p.isOnceByLedger() {
+	if p.nodes == nil || in.Reference == (ledger.Reference{}) || p.madeUpName != "" || p.isOnceByLedger() || p.isForStake {
 		return nil, nil
 	}
 	draft := ledger.Transfer{Payee: in.Payee, Amount: in.Amount, Reference: in.Reference, Memo: in.Memo}
@@ -183,7 +183,7 @@ func (p *payment) errPaidBy(paid *provedPayment) error {
 	if p.request == "" {
 		return errPaidAlready(paid.id, &paid.Transfer)
 	}
-	return fmt.Errorf("nothing more was paid, since this request is paid already, by transfer %s from %s; if more is due, ask the payee for another", paid.id, paid.Payer)
+	return fmt.Errorf("nothing more was paid, since this request, or its reference, is paid already, by transfer %s from %s; if more is due, ask the payee for another", paid.id, paid.Payer)
 }
 
 // hasGivenName reports whether another machine could sign for a transfer's names. A plain one's reference was given only if it is salted.

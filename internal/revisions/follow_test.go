@@ -1,6 +1,7 @@
 package revisions
 
 import (
+	"errors"
 	"math"
 	"strings"
 	"testing"
@@ -18,7 +19,7 @@ import (
 const headWork, dayOfWork = 1000, 500
 
 func planned(threshold ledger.Work) *network.File {
-	return networktest.Sign(&network.File{Handoff: &network.Handoff{Beacon: &network.Beacon{TimeMs: 1}, Threshold: threshold}})
+	return networktest.Sign(&network.File{Handoff: &network.Handoff{Beacon: networktest.Beacon(1, 1), Threshold: threshold}})
 }
 
 func after(file *network.File, threshold ledger.Work, changes ...func(*network.File)) *network.File {
@@ -90,7 +91,7 @@ func TestAFileThatChangesMoreThanThePlanIsLeftToTheOperatorAndSoIsEveryLaterOne(
 		whyNot string
 	}{
 		"signers":   {func(f *network.File) { f.Signers = networktest.Signers(1, 1) }, more},
-		"genesis":   {func(f *network.File) { f.Handoff.Beacon = &network.Beacon{TimeMs: 2} }, more},
+		"genesis":   {func(f *network.File) { f.Handoff.Beacon = networktest.Beacon(2, 1) }, more},
 		"old rules": {func(f *network.File) { f.Handoff = nil }, more},
 		"deserted":  {func(f *network.File) { f.Handoff.Deserted = true }, more},
 		"currency":  {func(f *network.File) { f.Currency = &network.Currency{} }, more},
@@ -171,5 +172,17 @@ func TestAPlanIsARivalOnceOverAThirdOfTheStakeHasStoppedMiningByIt(t *testing.T)
 		if got := keeping(t, c.installed, first, second, off).RivalRule(c.roll, c.withEarlier).Threshold; got != c.want {
 			t.Errorf("%s: got %d, want %d", name, got, c.want)
 		}
+	}
+}
+
+func TestNoPlanIsFollowedWhileAnEarlierGenesisCouldHandOff(t *testing.T) {
+	none, node := planned(0), caughtUp()
+	s := keeping(t, none, after(none, headWork+2*dayOfWork))
+	if name, err := s.ToFollow(node); name == "" {
+		t.Fatal(err)
+	}
+	node.LacksConsent = errors.New("a quorum stays")
+	if name, err := s.ToFollow(node); name != "" || !errors.Is(err, node.LacksConsent) {
+		t.Errorf("it follows %q: %v", name, err)
 	}
 }

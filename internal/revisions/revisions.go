@@ -10,7 +10,7 @@
 //	networks/7-3fa1….json      each signed file, under its name
 //	networks/….json.disowned   a file from signers who had been replaced, which nothing reads
 //
-// Only the engine writes here. The operator's commands read.
+// The engine writes here. Of the operator's commands only `network install` does, under the home's lock for installers.
 package revisions
 
 import (
@@ -28,7 +28,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/rollcall"
 	"github.com/larchmont-pay/larchmont/protocol/network"
@@ -37,9 +36,16 @@ import (
 )
 
 const (
-	// keptMax stops whoever has stolen enough keys from filling the disk. An installed file is kept regardless.
-	keptMax       = 256
-	installedName = "installed"
+	// These three stop whoever has stolen enough keys from filling the memory or the disk. An installed file is kept regardless.
+	keptMax = 256
+	// FileBytesMax has room for a full set of validators and over 100,000 refunds. A larger file is installed from its publisher's copy.
+	FileBytesMax = 16 << 20
+	// keptBytesMax is reached by no fewer than AnnouncedMax files, from which on [Store.RivalRule] allows for one that is crowded out.
+	keptBytesMax = AnnouncedMax * FileBytesMax
+
+	// SignaturesBytesMax is what the most signatures add to a revision's JSON.
+	SignaturesBytesMax = network.SignaturesMax * 256
+	installedName      = "installed"
 	// AnnouncedMax is how many of its newest files a node lists for its peers.
 	AnnouncedMax = 16
 )
@@ -61,6 +67,7 @@ type entry struct {
 	digest       wire.Hash
 	butThreshold wire.Hash
 	signers      network.Signers
+	genesis      wire.Hash
 	replaces     network.Replaced
 	deserted     bool
 	plan         network.Plan
@@ -78,14 +85,14 @@ type Store struct {
 	installed *network.Revision
 	kept      map[string]entry // By name.
 	// unread is the newest revision that is known to be signed, but that no peer has supplied in a readable form.
-	unread   *network.Notice
-	followed followed
-	changed  chan struct{}
+	unread  *network.Notice
+	changed chan struct{}
 }
 
-// Open reads a home's revisions. It passes over a kept file that is damaged, since peers will offer it again.
+// Open reads a home's revisions. It passes over a kept file that is damaged, since peers will offer it again, and one that
+// [Store.Keep] would refuse now, since earlier releases kept whatever was signed.
 func Open(dir home.Home) (*Store, error) {
-	s := &Store{dir: dir, kept: map[string]entry{}, followed: readFollowed(dir), changed: make(chan struct{})}
+	s := &Store{dir: dir, kept: map[string]entry{}, changed: make(chan struct{})}
 	var err error
 	if s.installed, err = ReadInstalled(dir); errors.Is(err, fs.ErrNotExist) {
 		return s, nil
@@ -94,13 +101,20 @@ func Open(dir home.Home) (*Store, error) {
 	}
 	files, err := os.ReadDir(dir.NetworksDir())
 	for _, file := range files {
-		if name := strings.TrimSuffix(file.Name(), ".json"); IsName(name) {
-			if revision, err := Read(dir, name); err == nil {
-				s.remember(revision)
-			}
+		name := strings.TrimSuffix(file.Name(), ".json")
+		if !IsName(name) || name != s.installed.Name() && isVast(file) {
+			continue
+		}
+		if revision, err := Read(dir, name); err == nil {
+			s.remember(revision)
 		}
 	}
 	return s, err
+}
+
+func isVast(file fs.DirEntry) bool {
+	info, err := file.Info()
+	return err == nil && info.Size() > FileBytesMax+SignaturesBytesMax
 }
 
 func path(dir home.Home, name string) string { return filepath.Join(dir.NetworksDir(), name+".json") }
@@ -113,7 +127,7 @@ func Supersede(dir home.Home, old, newer *network.Revision) error {
 	files, _ := os.ReadDir(dir.NetworksDir()) // There may be no such folder.
 	for _, file := range files {
 		name := strings.TrimSuffix(file.Name(), ".json")
-		if !IsName(name) || name == old.Name() {
+		if !IsName(name) || name == old.Name() || isVast(file) {
 			continue
 		}
 		if kept, unread := Read(dir, name); unread == nil && kept.Notice().Sequence >= old.Notice().Sequence &&
@@ -186,17 +200,10 @@ func (s *Store) CheckInstall(revision *network.Revision) error {
 	if installed == nil {
 		return revision.CheckFirst()
 	}
-	old, next := installed.Handoff(), revision.Handoff()
-	err := cmp.Or(revision.CheckReplaces(installed), handoff.CheckChange(old, next))
-	if err != nil || next.Replaced() == old.Replaced() || old.BeaconHash().IsZero() {
+	if err := revision.CheckReplaces(installed); err != nil {
 		return err
 	}
-	if !next.Redraws(old) {
-		return s.CheckReplaceable()
-	} else if len(s.Plans()) > 0 {
-		return network.ErrPlanned
-	}
-	return nil
+	return s.checkSucceeds(installed, revision)
 }
 
 // SetInstalled records that the engine runs a revision, which has passed [Store.CheckInstall].
@@ -250,14 +257,35 @@ func (s *Store) Keep(revision *network.Revision) error {
 	if err := revision.CheckSigned(s.installed); err != nil {
 		return err
 	}
-	if len(s.standing()) >= keptMax {
-		return fmt.Errorf("%s holds %d files, which is the most", s.dir.NetworksDir(), keptMax)
+	if err := s.checkRoom(revision.Notice()); err != nil {
+		return err
 	}
 	if err := home.WriteFile(path(s.dir, revision.Name()), revision.Encode(), 0o644); err != nil {
 		return err
 	}
 	s.remember(revision)
 	s.signal()
+	return nil
+}
+
+// CheckRoom tells from a notice whether [Store.Keep] has room for its file, so that no other is fetched.
+func (s *Store) CheckRoom(notice *network.Notice) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.checkRoom(notice)
+}
+
+func (s *Store) checkRoom(notice *network.Notice) error {
+	if notice.Bytes > FileBytesMax {
+		return fmt.Errorf("it has %d bytes, and a node keeps at most %d unless it installs the file", notice.Bytes, FileBytesMax)
+	}
+	entries, bytes := s.standing(), notice.Bytes
+	for _, e := range entries {
+		bytes += min(e.Bytes, FileBytesMax)
+	}
+	if len(entries) >= keptMax || bytes > keptBytesMax {
+		return fmt.Errorf("%s is full, with %d files", s.dir.NetworksDir(), len(entries))
+	}
 	return nil
 }
 
@@ -279,7 +307,7 @@ func (s *Store) verify(notice *network.Notice) error {
 func (s *Store) remember(revision *network.Revision) {
 	s.kept[revision.Name()] = entry{
 		Notice: *revision.Notice(), current: s.verify(revision.Notice()) == nil,
-		signers: revision.Signers(), replaces: revision.Handoff().Replaced(), deserted: isDeserted(revision),
+		signers: revision.Signers(), genesis: revision.Handoff().BeaconHash(), replaces: revision.Handoff().Replaced(), deserted: isDeserted(revision),
 		digest: revision.Handoff().Digest(), butThreshold: revision.HashButThreshold(),
 		plan: revision.Handoff().Plan(), earlierPlans: revision.EarlierPlans(),
 	}
@@ -341,12 +369,13 @@ func (s *Store) SignersBefore(sequence uint64) (signers []network.Signers) {
 func (s *Store) Plans() []network.Plan {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.plans()
+	return s.plansUnder(s.installed)
 }
 
-func (s *Store) plans() (plans []network.Plan) {
+// plansUnder is [Store.Plans] for the beacon genesis of any revision. The caller holds mu.
+func (s *Store) plansUnder(revision *network.Revision) (plans []network.Plan) {
 	seen := map[network.Plan]bool{{}: true}
-	for _, e := range s.forThisGenesis() {
+	for _, e := range s.forGenesisOf(revision) {
 		listed := []network.Plan{e.plan}
 		if e.Sequence >= s.installed.Notice().Sequence { // An older file's list is in a later one's, unless it was false.
 			listed = slices.Concat(e.earlierPlans, listed)
@@ -377,19 +406,29 @@ func (s *Store) newest() []entry {
 	return slices.DeleteFunc(entries, func(e entry) bool { return e.Sequence != highest })
 }
 
-// Files names each set of handoff settings by the newest revision that has it. The newest of all is wanted, unless it has a twin.
+// Files lists the revisions for the roll call. The newest of all is wanted, unless it has a twin.
 func (s *Store) Files() rollcall.Files {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	files, wanted := rollcall.Files{Names: map[wire.Hash]string{}}, s.kept[s.installed.Name()]
+	files := rollcall.Files{Wanted: s.kept[s.installed.Name()].asCalled()}
 	for _, e := range s.standing() {
-		files.Names[e.digest] = e.Name()
+		files.Kept = append(files.Kept, e.asCalled())
 	}
 	if newest := s.newest(); len(newest) == 1 {
-		wanted = newest[0]
+		files.Wanted = newest[0].asCalled()
 	}
-	files.Wanted, files.Names[wanted.digest] = wanted.digest, wanted.Name()
 	return files
+}
+
+// Variant is that of the installed revision; see [rollcall.WithVariant].
+func (s *Store) Variant() string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.kept[s.installed.Name()].asCalled().Variant
+}
+
+func (e entry) asCalled() rollcall.File {
+	return rollcall.File{Name: e.Name(), Settings: e.digest, Variant: fmt.Sprintf("%x", e.butThreshold[:4])}
 }
 
 // Report says whether the operator has anything to do. Its advice calls the home by the given name.
