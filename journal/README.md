@@ -170,6 +170,7 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [the-last-wrong-answers](the-last-wrong-answers.md): an unheard witness, a stale head, a double refund, and a payment ahead of its funding.
 - [explorer](explorer.md): a receipt checked in the browser, whose word that takes, and history for the plots.
 - [a-request-paid-twice](a-request-paid-twice.md): a request's payments, the shop's height, and a client's own writes.
+- [marks](marks.md): the ledger pays a payee and reference once, a mark that goes ahead of a plain payment, and what both cost.
 - [naming-payments](naming-payments.md): one name is one payment, and the guesses that went.
 - [reads-about-now](reads-about-now.md): a head lives for 1.5 s, and a read waits for the next.
 - [refunds-of-old-sales](refunds-of-old-sales.md): the ledger's step for every sale.

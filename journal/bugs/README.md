@@ -637,6 +637,21 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [A follower on a narrow line sometimes fell behind again](a-narrow-follower-rejoins-too-soon.md)
 - [Long headers at an admin port took an idle node past 600 MB](guards-long-headers-at-an-admin-port.md)
 
+## Paying once
+- [A treasury paid an invoice again after a key was replaced, or if an approver cheated](once-1-a-replaced-key-paid-an-invoice-again.md)
+- [Two machines paid one request at the same moment (partly open)](once-2-two-machines-paid-at-once.md)
+- [`pay` and `payroll` each paid an invoice that the other had paid](review-2-pay-and-payroll-each-paid.md)
+- [A split was paid twice if its repeat named the payees in another order](clients-5-a-split-in-another-order.md)
+- [A request that was made again did not find its payment](clients-6-a-request-made-again.md)
+- [A saved transfer paid a request that a friend had paid since](clients-10-a-saved-transfer-was-sent-unasked.md)
+- [If every node hid a request's payment, it was paid again](paid-all-nodes-could-hide-a-payment.md)
+- [A stranger's invoice retired the payer's validator, and `--subscribe` agreed to splits](guards-7-an-invoice-retired-a-validator.md)
+- [One try that no node took blocked a cancellation, or a hold's return, for ever](clients-24-an-unsettled-try-blocked-a-cancellation.md)
+- [With no network file, a wage of 120.00 was paid as 1.20](users-12-a-wage-in-an-unknown-unit.md)
+- [No hold command took what `hold list` prints](users-4-a-listed-hold-could-not-be-named.md)
+- [A payroll that had paid some rows exited with 1](clients-9-a-begun-payroll-exited-with-1.md)
+- [`LARCHMONT_KEY` kept `pay --save FILE` from settling a payment](users-10-a-variable-blocked-a-saved-file.md)
+
 ## The changes that began version 4
 - [`validator adopt` went ahead where it could not see](adopting-blind.md)
 - [Clocks that went fast one by one finalized the future](clocks-that-go-fast-one-by-one.md)

@@ -15,11 +15,11 @@ export interface Effect {
 type Moves = Pick<Transfer, "payer" | "payee" | "amount" | "bundle">;
 
 export const stepsOf = ({ payer, payee, amount, bundle }: Moves): Step[] =>
-  bundle?.steps ?? [steps.pay(payer, payee, amount)];
+  bundle ? unmarked(bundle.steps) : [steps.pay(payer, payee, amount)];
 
 /** Every page takes its words for a step from here, so that none can word as done what has not applied. */
 export function effectsOf({ transfer, receipt }: { transfer: Transfer; receipt?: Receipt }, own: string): Effect[] {
-  return unmarked(stepsOf(transfer))
+  return stepsOf(transfer)
     .filter(({ from, to }) => from === own || to === own)
     .map((step) => {
       const other = [step.from, step.to].find((party) => party !== own);
@@ -64,7 +64,7 @@ function describe({ kind, grant, under, amount, held }: Step, isOurs: boolean): 
 export function costOf(moves: Moves): { spent: bigint; deposits: bigint } {
   const changes = stepsOf(moves).map((step) => changeBy(step, moves.payer));
   const spent = changes.reduce((sum, change) => (change < 0n ? sum - change : sum), 0n);
-  return { spent, deposits: depositsOf(stepsOf(moves)) };
+  return { spent, deposits: depositsOf(moves.bundle?.steps ?? []) };
 }
 
 export const totalOf = (effects: Effect[]): bigint => effects.reduce((sum, { change }) => sum + change, 0n);

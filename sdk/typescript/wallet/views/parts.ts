@@ -1,5 +1,6 @@
 // What the views share.
 import { explain, h, icon, type Child, type Icon } from "../dom.js";
+import { stepsOf } from "../effects.js";
 import type { Account, Keys } from "../keys.js";
 import type { Payments, Saved } from "../payments.js";
 import type { Site } from "../site.js";
@@ -131,4 +132,4 @@ export function labelsOf(all: Saved[]): Map<string, string> {
   return new Map(labelled.map(({ transfer, label }) => [payeeOf(transfer), label!]));
 }
 
-export const payeeOf = (transfer: Saved["transfer"]) => transfer.bundle?.steps[0]!.to ?? transfer.payee;
+export const payeeOf = (transfer: Saved["transfer"]) => stepsOf(transfer)[0]!.to;
