@@ -22,7 +22,7 @@ func TestTheUnitsAllowForTheRunbooksRemedies(t *testing.T) {
 		{engine, "After", helpers},
 		{"larchmont-peer-keys.service", "ExecStart", []string{"address", home}},
 		{"larchmont-pin-keys.service", "ExecStart", []string{"--make-private", home, "/run/larchmont-pin/node/keys"}},
-		{engine, "ReadWritePaths", []string{"-" + home + "/engine", "-" + home + "/mempool", "-" + home + "/run"}},
+		{engine, "ReadWritePaths", []string{"-" + home + "/engine", "-" + home + "/mempool", "-" + home + "/spare-blocks", "-" + home + "/run"}},
 		{"larchmont@consensus.service.d/consensus.conf", "ReadWritePaths", []string{"-" + home + "/consensus"}},
 		{"larchmont@signer.service.d/signer.conf", "Conflicts", []string{"larchmont@consensus.service", "larchmont@engine.service"}},
 	} {

@@ -180,7 +180,7 @@ func (s standing) Collect(out chan<- prometheus.Metric) {
 	if now.Disk != nil {
 		gauge("disk_free_bytes", "The least free space on a disk that holds the home or a store.", float64(now.Disk.FreeBytes))
 	}
-	gauge("history_bytes", "The disk that the blocks held take, with their indexes.", float64(now.Storage.HistoryBytes))
+	gauge("history_bytes", "The disk that the blocks held take, with their indexes and spare copies.", float64(now.Storage.HistoryBytes))
 	gauge("history_from_height", "The oldest block held. On an archive it falls to 0.", float64(status.HistoryFrom))
 	gauge("consensus_up", "1 if the consensus process has reported lately.", flag(now.Consensus != nil && now.Consensus.Up))
 	if c := now.Consensus; c != nil {

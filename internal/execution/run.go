@@ -33,6 +33,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/mempool"
 	"github.com/larchmont-pay/larchmont/internal/execution/miner"
 	"github.com/larchmont-pay/larchmont/internal/execution/peers"
+	"github.com/larchmont-pay/larchmont/internal/execution/sparecopy"
 	"github.com/larchmont-pay/larchmont/internal/execution/state"
 	"github.com/larchmont-pay/larchmont/internal/execution/txgossip"
 	"github.com/larchmont-pay/larchmont/internal/handoff"
@@ -230,8 +231,10 @@ func (n *node) openChain(ctx context.Context) error {
 	if watermark.Exported, err = query.WatermarkHeight(n.Home.ExportedFile(), n.network.ChainID()); err != nil {
 		n.Logger.Warn("cannot tell whether this home has made an export, so it catches up before it answers", "error", err)
 	}
+	spare := sparecopy.Open(n.FS, n.Home.SpareBlocksDir(), n.network.ChainID(), n.Logger)
+	n.onClose(spare.Close)
 	n.chain, err = chain.Open(ctx, chain.Config{
-		DB: db, Network: n.network, Clock: n.Clock, Logger: n.Logger, Retention: n.Settings.History.Duration,
+		DB: db, Spare: spare, Network: n.network, Clock: n.Clock, Logger: n.Logger, Retention: n.Settings.History.Duration,
 		Verified: func(ids []wire.Hash, transfers []ledger.Transfer) []bool { return n.pool.VerifiedAll(ids, transfers) },
 		MayFund:  func(account ledger.Address) bool { return n.pool.MayFund(account) },
 		BeforeDrop: func(dropped []blocktree.Contents, added ...blocktree.Contents) error {

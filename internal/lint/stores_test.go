@@ -28,6 +28,7 @@ var ownFiles = map[string]string{
 	"internal/execution/chain/query":  "a checksum",
 	"internal/execution/mempool":      "a checksum on each record",
 	"internal/execution/rowstore":     "checksums, and the guarded store lists the files",
+	"internal/execution/sparecopy":    "a checksum on each record",
 	"internal/merchant/payroll":       "a verdict must name a saved transfer by its hash, and one that cannot be read is proved again",
 	"internal/platform/home":          "it is home.WriteFile",
 	"internal/platform/keystore":      "the checksum of EIP-2335",

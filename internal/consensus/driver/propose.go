@@ -52,7 +52,9 @@ func (d *Driver) propose(ctx context.Context, proposal core.Propose) {
 		if d.step(core.BlockReceived{Block: verified, Source: core.Proposed}).Refused != nil {
 			return
 		}
-		if block.Payload().IsBlinded() { // The sync that comes before the block goes out covers this too. See [spareOneIn].
+		// Voters of an earlier release keep no spare copy, and this node may die before its engine has made one. The sync that
+		// comes before the block goes out covers this too.
+		if block.Payload().IsBlinded() {
 			d.config.Store.Unblind(block.Header.Hash(), whole.Payload())
 		}
 		d.config.Metrics.proposed.Inc()

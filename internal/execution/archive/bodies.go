@@ -29,14 +29,15 @@ func (a *Archive) Block(record *Record) *ledger.Block {
 	if block, ok := a.blocks.Get(record.Hash); ok {
 		return block.Block
 	}
-	block := a.uncachedBlock(record)
+	block := a.UncachedBlock(record)
 	if block != nil {
 		a.cache(record.Hash, block)
 	}
 	return block
 }
 
-func (a *Archive) uncachedBlock(record *Record) *ledger.Block {
+// UncachedBlock is [Archive.Block] for one that is read only once.
+func (a *Archive) UncachedBlock(record *Record) *ledger.Block {
 	if a.IsDamaged(record.Hash) {
 		return nil
 	}

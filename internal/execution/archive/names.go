@@ -175,7 +175,7 @@ func (a *Archive) readNames(height uint64) (_ runs.Block, readable bool, _ error
 	if record == nil {
 		return runs.Block{}, false, a.db.Corrupt(fmt.Errorf("the header at height %d is missing", height))
 	}
-	block := a.uncachedBlock(record)
+	block := a.UncachedBlock(record)
 	if block == nil {
 		return runs.Block{}, false, nil
 	}

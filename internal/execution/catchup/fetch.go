@@ -103,6 +103,23 @@ func (p *portion) came(count int, took time.Duration) {
 
 // askForHeaders is [Syncer.fetchHeaders] in one answer.
 func (s *Syncer) askForHeaders(ctx context.Context, h hint, wanted span) ([]ledger.Header, error) {
+	own := s.spareHeaders(ctx, wanted)
+	if len(own) == 0 {
+		return s.askPeersForHeaders(ctx, h, wanted)
+	}
+	if joins := s.firstToJoin(own); joins >= 0 && len(own) < int(wanted.Count) {
+		return own[:joins+1], nil
+	} else if len(own) == int(wanted.Count) {
+		return own, nil
+	}
+	rest, err := s.askPeersForHeaders(ctx, h, span{Newest: own[len(own)-1].Parent, Count: wanted.Count - uint32(len(own))})
+	if err != nil {
+		return nil, err
+	}
+	return append(own, rest...), nil
+}
+
+func (s *Syncer) askPeersForHeaders(ctx context.Context, h hint, wanted span) ([]ledger.Header, error) {
 	list, err := ask(ctx, s, s.services.headers, h, &wanted, func(list *headerList) error {
 		got := len(list.Headers)
 		if err := checkLinks(wanted, got, func(i int) *ledger.Header { return &list.Headers[i] }); err != nil {
@@ -125,8 +142,11 @@ func (s *Syncer) askForHeaders(ctx context.Context, h hint, wanted span) ([]ledg
 }
 
 // fetchBlocks returns a span's newest blocks, newest first, with bodies that match
-// their headers. They are at least countMin, or as many as fit one answer.
+// their headers. From a peer they are at least countMin, or as many as fit one answer.
 func (s *Syncer) fetchBlocks(ctx context.Context, h hint, wanted span, countMin int) ([]*ledger.Block, error) {
+	if own := s.spareBlocks(ctx, wanted); own != nil {
+		return own, nil
+	}
 	list, err := ask(ctx, s, s.services.blocks, h, &wanted, func(list *blockList) error {
 		return checkBlocks(wanted, countMin, list.Blocks)
 	})

@@ -30,6 +30,7 @@ type follower struct {
 	standing standing
 	// forsakenSince is zero unless the head is dated ahead, and most witnesses do without it.
 	forsakenSince time.Time
+	spareTried    bool
 }
 
 func newFollower(s *Syncer) *follower {
@@ -45,6 +46,7 @@ func (f *follower) leads(all []peers.Peer, wanted []wire.Hash) (leads planner.Le
 	if at.Phase == handoff.PhaseStaked {
 		return leads
 	}
+	leads = append(leads, f.spareLead(&at.Head)...)
 	for _, p := range all {
 		add := func(ref ledger.Ref, relayed bool) {
 			leads = append(leads, planner.Lead{
@@ -69,6 +71,7 @@ func (f *follower) leads(all []peers.Peer, wanted []wire.Hash) (leads planner.Le
 // follow takes a step, and notes what each pursuit that has ended showed about its claimant.
 func (f *follower) follow(ctx context.Context, event planner.Event) {
 	for _, end := range f.step(ctx, event) {
+		f.noteSpareLead(end)
 		claimant := p2p.PeerID(end.Claimant)
 		f.unproved[claimant] = errors.Is(end.Err, errUnavailable) || errors.Is(end.Err, planner.ErrTooFar)
 		if early, is := errors.AsType[*planner.DatedAheadError](end.Err); is {

@@ -57,9 +57,12 @@ func (s *Syncer) begunSnapshot() *state.Import {
 	return begun
 }
 
-// needsNoPeer reports whether the next duty is to load the node's own file.
+// needsNoPeer reports whether the next duty is to load the node's own file, or may be done from its spare copies.
 func (d *syncTasks) needsNoPeer(wanted *chain.Wanted) bool {
-	return wanted.Accounts && !d.awaitsTrusted.Load() && d.chain.Snapshots.GenesisFile() != nil
+	if wanted.Accounts {
+		return !d.awaitsTrusted.Load() && d.chain.Snapshots.GenesisFile() != nil
+	}
+	return wanted.Finalized != nil && d.chain.Spare().Newer().Blocks > 0
 }
 
 func (d *syncTasks) canSkipGenesis(context.Context) bool {

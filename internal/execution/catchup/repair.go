@@ -31,6 +31,9 @@ func (s *Syncer) repair(ctx context.Context) {
 			if s.chain.Reread(header.Hash()) {
 				continue
 			}
+			if own := s.chain.Spare().Block(header.Ref()); own != nil && s.chain.Repair(own) == nil {
+				continue
+			}
 			asking, cancel := context.WithTimeout(ctx, within)
 			blocks, err := s.fetchBlocks(asking, holders(&header), span{Newest: header.Hash(), Count: 1}, 1)
 			if cancel(); err == nil {

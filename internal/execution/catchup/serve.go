@@ -127,11 +127,11 @@ func decode[T any](encoded []byte) (*T, error) {
 func (s *server) headers(_ context.Context, wanted *span) (*headerList, error) {
 	list := new(headerList)
 	for hash := wanted.Newest; len(list.Headers) < int(min(wanted.Count, headersMax)); {
-		header, found := s.chain.Header(hash)
-		if !found {
+		header := s.header(hash)
+		if header == nil {
 			break
 		}
-		list.Headers, hash = append(list.Headers, header), header.Parent
+		list.Headers, hash = append(list.Headers, *header), header.Parent
 	}
 	return list, nil
 }
@@ -140,7 +140,7 @@ func (s *server) blocks(_ context.Context, wanted *span) (*blockList, error) {
 	list := new(blockList)
 	transfers := 0
 	for hash := wanted.Newest; len(list.Blocks) < int(min(wanted.Count, blocksMax)) && transfers < answerTransfers; {
-		block := s.chain.Stored(hash)
+		block := s.block(hash)
 		if block == nil {
 			break
 		}

@@ -58,6 +58,7 @@ type Syncer struct {
 	chain     *chain.Chain
 	peers     *peers.Set
 	log       *slog.Logger
+	server    *server
 	services  services
 	fetcher   *fetch.Fetcher
 	search    *search
@@ -75,10 +76,11 @@ type Syncer struct {
 
 // New registers the services with a host that is not yet running.
 func New(config Config) *Syncer {
+	server := newServer(config.Chain)
 	s := &Syncer{
-		config: config, chain: config.Chain, peers: config.Peers,
+		server: server, config: config, chain: config.Chain, peers: config.Peers,
 		log:      cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
-		services: newServer(config.Chain).register(config.Host), fetcher: fetch.New(fetching(config.Host.DiscardedBytes)),
+		services: server.register(config.Host), fetcher: fetch.New(fetching(config.Host.DiscardedBytes)),
 		search: &search{host: config.Host, protected: map[p2p.PeerID]func(){}}, offerers: newOfferers(),
 		woken: make(chan struct{}, 1), checking: make(chan struct{}, runtime.GOMAXPROCS(0)),
 	}
@@ -102,11 +104,13 @@ func (s *Syncer) FarBehind() bool { return s.farBehind.Load() }
 func (s *Syncer) wake() { await.Nudge(s.woken) }
 
 // report tells the chain whether its peers leave the head in doubt, and whether it is in touch all the same.
-func (s *Syncer) report(doubt string, inTouch bool, duties *syncTasks) {
+func (s *Syncer) report(doubt string, inTouch bool, duties *syncTasks, missing readiness.Reason) {
 	why, progress := readiness.Peers.Because(doubt), readiness.Behind.Because(s.Progress().String())
 	switch {
 	case duties.awaitsTrusted.Load():
 		why, inTouch = cmp.Or(progress, readiness.Behind.Because("looking for a snapshot at the trusted block")), false
+	case !missing.IsZero():
+		why, inTouch = cmp.Or(progress, missing), false
 	case duties.started:
 		why = progress // The chain knows what it lacks, and says so unless there is more to tell.
 		inTouch = doubt == "" && progress.IsZero()
@@ -160,7 +164,7 @@ func (s *Syncer) Run(ctx context.Context) error {
 		}
 		s.chain.SetSaidHandedOff(word.handedOff(follower.survey(all)) || s.config.PastMissedPlan != nil && s.config.PastMissedPlan())
 		doubt := follower.doubt(all)
-		s.report(doubt, follower.standing.inTouch, duties)
+		s.report(doubt, follower.standing.inTouch, duties, duties.missing(wanted.Finalized, len(all)))
 		select {
 		case <-ctx.Done():
 			return nil

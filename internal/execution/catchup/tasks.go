@@ -28,6 +28,7 @@ type syncTasks struct {
 	*Syncer
 	// awaitsTrusted is set while an empty disk is to start from the trusted block.
 	awaitsTrusted atomic.Bool
+	vigil         vigil
 
 	// Only Run uses these. done is nil unless a duty is running, and closes when it ends.
 	done    chan struct{}
@@ -160,7 +161,10 @@ func (d *syncTasks) reachFinalized(ctx context.Context, final *ledger.Header) er
 		}
 		return d.gapTo(cmp.Or(d.chain.Wanted().Finalized, final))
 	}, func(ctx context.Context) error { return d.pursueFinal(ctx, plan, final) })
-	if !mayJump && errors.Is(err, errUnavailable) {
+	if errors.Is(err, errUnavailable) && d.mode.fruitless >= fruitlessReplaysMax && d.approach(ctx, final) == nil {
+		err = nil
+	}
+	if d.vigil.unavailable.Store(errors.Is(err, errUnavailable)); !mayJump && errors.Is(err, errUnavailable) {
 		d.search.widen()
 	}
 	if err != nil && jump && guarded != nil {

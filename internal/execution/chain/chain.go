@@ -19,6 +19,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/builder"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/snapshot"
+	"github.com/larchmont-pay/larchmont/internal/execution/sparecopy"
 	"github.com/larchmont-pay/larchmont/internal/execution/state"
 	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/internal/platform/await"
@@ -50,11 +51,13 @@ type Config struct {
 	Logger  *slog.Logger
 	// GenesisFile holds the state that the genesis names. It stays the caller's to close.
 	GenesisFile *state.File
+	// Spare is given every block that is stored. It stays the caller's to close, after the Chain.
+	Spare *sparecopy.Store
 
 	// Retention is how much finalized history to keep, in chain time. Zero keeps it all, and
 	// anything else is raised to [RetentionMin].
 	Retention time.Duration
-	// RetentionBytes, unless it or Retention is zero, cuts history shorter while it takes more disk than
+	// RetentionBytes, unless it or Retention is zero, cuts history shorter while it and its spare copies take more disk than
 	// this, though never below [RetentionMin].
 	RetentionBytes uint64
 	// Guarded has the store remember how much it is to keep, so that later settings cannot delete history unasked.
@@ -299,6 +302,7 @@ func (c *Chain) Run(ctx context.Context) error {
 	defer cancel()
 	restocking.Go(func() { c.restock(ctx) })
 	restocking.Go(func() { c.FollowTerms(ctx) })
+	restocking.Go(func() { c.config.Spare.Run(ctx, original{c}) })
 	err := c.inTurn(c.upkeep)
 	for err == nil && await.Sleep(ctx, upkeepInterval) {
 		err = c.inTurn(c.upkeep)
@@ -328,13 +332,10 @@ func (c *Chain) upkeep() error {
 // deposit block or as the last, and nobody can mine it again. Once there is finality, that does the syncing.
 func (c *Chain) syncMinedHead() {
 	if head := c.tree.Head.Hash; c.tree.Final == nil && head != c.syncedHead {
-		c.archive.Sync()
+		c.Sync()
 		c.syncedHead = head
 	}
 }
-
-// Sync returns once all that readers have been shown is on disk. It takes no turn.
-func (c *Chain) Sync() { c.archive.Sync() }
 
 // Close interrupts a long reorg and waits for the current change. Queries work until the store is closed.
 func (c *Chain) Close() {

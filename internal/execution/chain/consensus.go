@@ -229,7 +229,8 @@ func (c *Chain) markFinal(record *archive.Record, proof []byte) {
 		batch.SetLateFinality(record.Header.TimeMs)
 	}
 	batch.Commit()
-	c.archive.Sync()
+	c.Sync()
+	c.config.Spare.MarkFinal(record.Ref())
 	c.recallFinal()
 	c.publish()
 	c.must(c.Snapshots.Follow(t, nil))

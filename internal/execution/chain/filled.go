@@ -18,7 +18,7 @@ func (c *Chain) CheckFilled(contents blocktree.Contents, unchecked []int) *Check
 	return checked
 }
 
-// Payload returns a stored payload whatever the settings now say of it, or nil. No other copy of it may be on this node.
+// Payload returns a stored payload whatever the settings now say of it, or nil. The consensus layer may have it only blinded.
 func (c *Chain) Payload(hash wire.Hash) *ledger.Block {
 	if record := c.archive.Record(hash); record != nil && record.Header.Kind == ledger.KindStaked {
 		return c.archive.Block(record)

@@ -213,12 +213,18 @@ func (c *Chain) endsALongWait(record *archive.Record) bool {
 
 // overBudget matters because anyone who pays the fees can fill blocks, at some 200 times the ordinary load.
 func (c *Chain) overBudget() bool {
-	return c.config.RetentionBytes > 0 && c.Footprint().HistoryBytes > c.config.RetentionBytes
+	if c.config.RetentionBytes == 0 {
+		return false
+	}
+	held := c.Footprint()
+	return held.HistoryBytes+held.SpareBytes > c.config.RetentionBytes
 }
 
 // Footprint is what a chain holds on disk, and how much it is to keep.
 type Footprint struct {
 	StateBytes, HistoryBytes uint64
+	// SpareBytes are those of the history's spare copies.
+	SpareBytes uint64
 	// HistorySpan is the chain time from the oldest block held to the tip.
 	HistorySpan time.Duration
 	// RecentPerS is the transfers a second in the last minutes of the chain, or zero if it has too few blocks to tell.
@@ -236,7 +242,7 @@ func (c *Chain) Footprint() Footprint {
 	defer now.Close()
 	oldest, tip := &now.Archive.RecordAt(now.Meta.From).Header, &now.Tip.Header
 	return Footprint{
-		StateBytes: c.state.Bytes(), HistoryBytes: now.Archive.Bytes(oldest, tip.Height),
+		StateBytes: c.state.Bytes(), HistoryBytes: now.Archive.Bytes(oldest, tip.Height), SpareBytes: c.config.Spare.BytesFrom(now.Meta.From),
 		HistorySpan: time.Duration(tip.TimeMs-min(tip.TimeMs, now.Meta.FromMs)) * time.Millisecond,
 		Retention:   c.config.Retention, RetentionBytes: c.config.RetentionBytes, RecentPerS: rateOf(now.Tip, now.Recent),
 		NothingFinal: now.Final == nil,

@@ -292,7 +292,7 @@ func (c *Chain) validate(parent, record *archive.Record, contents blocktree.Cont
 	c.noteTerminal(n.Record)
 	if n.Terminal == parent.Hash {
 		// A vote for a transition block vouches for work blocks that no beacon block carries.
-		c.archive.Sync()
+		c.Sync()
 		c.log.Info("validated a transition block", "block", n.Ref(), "terminal", parent.Ref())
 	}
 	// A branch of payloads that has outgrown memory takes the tip with it.
@@ -337,6 +337,7 @@ func (c *Chain) discard(record *archive.Record, err error) {
 }
 
 func (c *Chain) store(record *archive.Record, block *ledger.Block) {
+	c.config.Spare.Put(record.Hash, block)
 	batch := c.archive.NewBatchFor(block.Body.Weight())
 	batch.PutBlock(record, block)
 	batch.Commit()

@@ -1,15 +1,20 @@
 package engine
 
 import (
+	"context"
 	"reflect"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larchmont-pay/larchmont/internal/compactblock"
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
+	"github.com/larchmont-pay/larchmont/internal/execution/sparecopy"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -133,4 +138,27 @@ func TestABuiltPayloadIsBlindedAndCanBeReadCompact(t *testing.T) {
 		t.Errorf("another engine could not fill it: %v", err)
 	}
 	s.adopt(blinded)
+}
+
+// The store may have been put back because of the very release that let the payload pass.
+func TestABlindedPayloadIsFoundAmongTheSpareCopiesAndItsSignaturesAreCheckedAgain(t *testing.T) {
+	s, disk := newScene(t), vfs.NewMem()
+	payload := s.largePayload()
+	forged := chaintest.Altered(payload, func(b *ledger.Block) {
+		b.Body.Transfers[3].Signature[0]++
+		b.Header.BodyHash = b.Body.Hash()
+	})
+	spare := sparecopy.Open(disk, "spare", s.net.ChainID, nil)
+	spare.Put(payload.Header.Hash(), payload)
+	spare.Put(forged.Header.Hash(), forged)
+	synctest.Test(t, func(t *testing.T) {
+		s.node = s.node.Restart(s.node.Settings(), func(c *chain.Config) { c.Spare = spare })
+		defer s.node.Close()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_ = s.node.Run(ctx)
+		s.engine = New(s.node.Chain, s.engine.candidates, s)
+		s.newPayload(forged.Blinded(), ledger.Invalid)
+		s.newPayload(payload.Blinded(), ledger.Valid)
+	})
 }

@@ -84,11 +84,19 @@ func (e *Engine) whole(hash wire.Hash) *body {
 	if b := e.kept.get(hash); b != nil {
 		return b
 	}
-	block := e.chain.Payload(hash)
+	if block := e.chain.Payload(hash); block != nil {
+		return e.checkedBody(block) // Only blocks that pass are stored.
+	}
+	block := e.chain.SparePayload(hash)
 	if block == nil {
 		return nil
 	}
-	return e.checkedBody(block) // Only blocks that pass are stored.
+	// The store may have been put back because the release that let this block pass was faulty.
+	b := e.checkedBody(block)
+	for place := range block.Body.Transfers {
+		b.unchecked = append(b.unchecked, place)
+	}
+	return b
 }
 
 // checkedBody is for a block whose signatures are all known to be good.

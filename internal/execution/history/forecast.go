@@ -1,6 +1,8 @@
 package history
 
 import (
+	"cmp"
+	"math"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
@@ -16,6 +18,8 @@ const (
 	sampleMin           = time.Hour
 	// bytesPerTransfer is what one keeps, with its indexes.
 	bytesPerTransfer = 317
+	// spareShare is what the spare copies add to history: 185 bytes for each transfer.
+	spareShare = 185.0 / bytesPerTransfer
 	// lastingBytesPerYear is what is never pruned: the hashes that renew old receipts, and the eras' proofs.
 	lastingBytesPerYear = 3e9
 	// otherBytes covers the consensus store, the logs of signatures, and files that are being rewritten.
@@ -32,15 +36,18 @@ func Forecast(held chain.Footprint) rest.Storage {
 		perDay = float64(held.HistoryBytes) / (float64(held.HistorySpan) / float64(day))
 	}
 	over := func(span time.Duration) uint64 { return uint64(perDay * (float64(span) / float64(day))) }
+	spareOf := func(bytes uint64) uint64 { return uint64(float64(bytes) * spareShare) }
+	budget := cmp.Or(held.RetentionBytes, math.MaxUint64)
 	history := held.HistoryBytes + over(year)
-	if held.Retention > 0 && !held.NothingFinal {
-		history = over(held.Retention)
-		if held.RetentionBytes > 0 {
-			history = max(min(history, held.RetentionBytes), over(chain.RetentionMin))
-		}
-		history = max(history, held.HistoryBytes) + lastingBytesPerYear
-	}
+	history += min(spareOf(history), budget)
 	present, keeps := max(perDay, recentPerDay), held.Retention
+	if held.Retention > 0 && !held.NothingFinal {
+		withSpare := func(span time.Duration) uint64 { return over(span) + spareOf(over(span)) }
+		history = max(min(withSpare(held.Retention), budget), withSpare(chain.RetentionMin), held.HistoryBytes+held.SpareBytes) + lastingBytesPerYear
+	}
+	if held.Retention > 0 {
+		present *= 1 + spareShare
+	}
 	if held.NothingFinal {
 		keeps = 0
 	} else if budget := float64(held.RetentionBytes); budget > 0 && present*(float64(keeps)/float64(day)) > budget {
@@ -49,7 +56,7 @@ func Forecast(held chain.Footprint) rest.Storage {
 	return rest.Storage{
 		KeepsMs: uint64(keeps.Milliseconds()), WeekBytes: uint64(7 * present),
 		Archive: held.Retention == 0, WindowMs: uint64(held.Retention.Milliseconds()),
-		HistoryMs: uint64(held.HistorySpan.Milliseconds()), HistoryBytes: held.HistoryBytes, BytesPerDay: uint64(perDay),
+		HistoryMs: uint64(held.HistorySpan.Milliseconds()), HistoryBytes: held.HistoryBytes + held.SpareBytes, BytesPerDay: uint64(perDay),
 		StateBytes: held.StateBytes, NeededBytes: 2*held.StateBytes + history + otherBytes,
 	}
 }

@@ -19,6 +19,7 @@
 //	rejoin.json     the invalid block that the operator has let the node pass, if any
 //	restored-stakes.json  whose the stakes were when a restored backup was made, for an export
 //	mempool/        the transfers that clients gave this node, until each is final or has expired
+//	spare-blocks/   a second copy of the engine's blocks, from which it catches up after a restore
 //	engine/         chain data, which may be deleted
 //	consensus/      chain data, which may be deleted
 package home
@@ -88,10 +89,13 @@ func (h Home) DataDir(part Part) string { return h.path(string(part)) }
 // MempoolDir lies outside the chain data, since no peer could give it back.
 func (h Home) MempoolDir() string { return h.path("mempool") }
 
+// SpareBlocksDir lies outside the chain data, so that it outlives a restore or a wipe of that on every node at once.
+func (h Home) SpareBlocksDir() string { return h.path("spare-blocks") }
+
 // StoreDirs lists the folders of a part's stores.
 func (h Home) StoreDirs(part Part) []string {
 	if part == EnginePart {
-		return []string{h.DataDir(part), h.MempoolDir()}
+		return []string{h.DataDir(part), h.MempoolDir(), h.SpareBlocksDir()}
 	}
 	return []string{h.DataDir(part)}
 }
