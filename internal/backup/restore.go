@@ -102,7 +102,7 @@ func Restore(dir home.Home, in io.Reader, mergers ...func(dir home.Home, from, i
 func finishOrRefuse(dir home.Home, in *tar.Reader) error {
 	store := dir.DataDir(home.EnginePart)
 	draft := filepath.Join(store, disk.StagingDir)
-	refusal := fmt.Errorf("%s exists and is not empty, and a restore replaces nothing; move its files away or delete them first", store)
+	refusal := fmt.Errorf("%s exists and is not empty, and a restore replaces nothing; move its files away first, and keep them until the node has caught up", store)
 	if _, err := os.Stat(filepath.Join(store, restoredMark)); err != nil {
 		return refusal
 	}

@@ -58,7 +58,7 @@ type Config struct {
 	// anything else is raised to [RetentionMin].
 	Retention time.Duration
 	// RetentionBytes, unless it or Retention is zero, cuts history shorter while it and its spare copies take more disk than
-	// this, though never below [RetentionMin].
+	// this, though never below [RetentionMin]. It also bounds the copies by themselves, even an archive's.
 	RetentionBytes uint64
 	// Guarded has the store remember how much it is to keep, so that later settings cannot delete history unasked.
 	// With a Retention of zero that makes it an archive's: see [ErrGuarded].
@@ -252,6 +252,8 @@ func (c Config) withDefaults() Config {
 	}
 	if c.Retention != 0 {
 		c.Retention = max(c.Retention, RetentionMin)
+	} else if c.RetentionBytes == 0 {
+		c.RetentionBytes = archiveSpareBytes
 	}
 	if c.Verified == nil {
 		c.Verified = func(ids []wire.Hash, _ []ledger.Transfer) []bool { return make([]bool, len(ids)) }

@@ -230,7 +230,7 @@ func (c *Chain) markFinal(record *archive.Record, proof []byte) {
 	}
 	batch.Commit()
 	c.Sync()
-	c.config.Spare.MarkFinal(record.Ref())
+	c.config.Spare.MarkFinal(record.Ref(), t.Genesis)
 	c.recallFinal()
 	c.publish()
 	c.must(c.Snapshots.Follow(t, nil))

@@ -8,6 +8,9 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
+// archiveSpareBytes bounds the copies of an archive that has no budget, which would otherwise hold all of history twice.
+const archiveSpareBytes = 60e9
+
 // Spare is that of the [Config], and may be nil.
 func (c *Chain) Spare() *sparecopy.Store { return c.config.Spare }
 
@@ -36,7 +39,7 @@ type original struct{ *Chain }
 func (o original) History() sparecopy.History {
 	now := o.Now()
 	defer now.Close()
-	history := sparecopy.History{From: now.Meta.From, Tip: now.Tip.Header.Height, BytesMax: o.config.RetentionBytes}
+	history := sparecopy.History{From: now.Meta.From, Tip: now.Tip.Header.Height, Beacon: now.Genesis, BytesMax: o.config.RetentionBytes}
 	if now.Final == nil {
 		return history
 	}

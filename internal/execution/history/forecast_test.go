@@ -29,7 +29,7 @@ func TestANodeSaysWithinAMinuteHowLongItWillKeepHistory(t *testing.T) {
 	held.RecentPerS = 10_000
 	// A quiet week behind it does not hide the new load.
 	for _, held.HistorySpan = range []time.Duration{time.Minute, 7 * day} {
-		if said := Forecast(held).String(); !strings.Contains(said, "holds only 5.3 hours, and a week would take 1917 GB") {
+		if said := Forecast(held).String(); !strings.Contains(said, "holds only 3.3 hours, and a week would take 3036 GB") {
 			t.Errorf("it says: %s", said)
 		}
 	}

@@ -416,14 +416,14 @@ func TestTheForecastOfDisk(t *testing.T) {
 	}{
 		"a new node assumes ordinary load": {chain.Footprint{
 			StateBytes: 60 * gb, Retention: 7 * day, RetentionBytes: 60 * gb,
-		}, 149},
+		}, 161},
 		"the budget caps a busy week": {chain.Footprint{
 			StateBytes: 60 * gb, HistoryBytes: 15 * gb, HistorySpan: 12 * time.Hour,
 			Retention: 7 * day, RetentionBytes: 60 * gb,
 		}, 188},
 		"an archive grows all year": {chain.Footprint{
-			StateBytes: 60 * gb, HistoryBytes: 30 * gb, HistorySpan: 10 * day,
-		}, 1250},
+			StateBytes: 60 * gb, HistoryBytes: 30 * gb, HistorySpan: 10 * day, RetentionBytes: 60 * gb,
+		}, 1310},
 	} {
 		if got := Forecast(c.held).NeededBytes / gb; got != c.wantGB {
 			t.Errorf("%s: %d GB, want %d", name, got, c.wantGB)

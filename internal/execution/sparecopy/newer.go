@@ -52,7 +52,8 @@ func (s *Store) findNewer(ctx context.Context, engine Engine) {
 	s.mu.Lock()
 	shelves := slices.Clone(s.shelves)
 	s.mu.Unlock()
-	found, final := newer{shelves: map[uint64]uint32{}}, engine.History().Final
+	history := engine.History()
+	found, final := newer{shelves: map[uint64]uint32{}}, history.Final
 	for _, sh := range slices.Backward(shelves) {
 		if ctx.Err() != nil || sh.top() <= final {
 			break
@@ -66,7 +67,7 @@ func (s *Store) findNewer(ctx context.Context, engine Engine) {
 		}
 		for _, hash := range lacked {
 			if header := s.Header(ledger.Ref{Height: sh.top(), Hash: hash}); header != nil && header.Height > final {
-				found.add(hash, header, hash == marked)
+				found.add(hash, header, markOf(hash, history.Beacon) == marked)
 			}
 		}
 	}

@@ -10,8 +10,8 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// A file is a row of records. Each is a head, and then a block's header and its body in SSZ. A record with neither says that the
-// block with that hash is final. The head's numbers are big-endian, and its checksums are CRC-32C:
+// A file is a row of records. Each is a head, and then a block's header and its body in SSZ. A record with neither marks a
+// block as final: see [markOf]. The head's numbers are big-endian, and its checksums are CRC-32C:
 //
 //	hash:32 header_bytes:4 body_bytes:4 checksum_of_header_and_body:4 checksum_of_head:4
 const headBytes = 48

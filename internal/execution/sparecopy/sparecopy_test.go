@@ -208,9 +208,13 @@ func TestHistoryFromBeforeAnUpgradeIsCopiedNewestFirstWhileThereIsRoom(t *testin
 
 func TestOnlyWhatTheStoreLacksIsIndexedAndOnlyUntilItIsFinalAgain(t *testing.T) {
 	e, disk := newEngine(900, 0), vfs.NewMem()
-	put(open(disk), e.blocks...).MarkFinal(e.blocks[898].Header.Ref())
-	e.history = History{Tip: 300, Final: 299}
+	put(open(disk), e.blocks...).MarkFinal(e.blocks[898].Header.Ref(), wire.Hash{1})
+	e.history = History{Tip: 300, Final: 299, Beacon: wire.Hash{2}}
 	s := open(disk)
+	if tend(t, s, e); s.Newer().Final != nil {
+		t.Error("it believes the finality of another beacon genesis")
+	}
+	e.history.Beacon = wire.Hash{1}
 	tend(t, s, e)
 	ref, found := s.Find(e.HashAt(301))
 	if newer := s.Newer(); newer.Blocks != 600 || newer.Final.Height != 898 || !found || s.Header(ref).Height != 301 {

@@ -64,7 +64,7 @@ type shelf struct {
 
 	// These are set only while it is open.
 	records map[wire.Hash]record
-	final   wire.Hash // The last block that was marked.
+	final   wire.Hash // Its last mark.
 	writer  vfs.File
 	written int64
 }
@@ -197,11 +197,16 @@ func (s *Store) Put(hash wire.Hash, block *ledger.Block) {
 	}
 }
 
-// MarkFinal notes that a block is final, for [Newer].
-func (s *Store) MarkFinal(block ledger.Ref) {
+// MarkFinal notes for [Newer] that a block is final under a beacon genesis.
+func (s *Store) MarkFinal(block ledger.Ref, beacon wire.Hash) {
 	if s != nil {
-		s.write(block.Height, block.Hash, nil)
+		s.write(block.Height, markOf(block.Hash, beacon), nil)
 	}
+}
+
+// markOf keeps a home that has left one beacon genesis from believing what was final there.
+func markOf(block, beacon wire.Hash) wire.Hash {
+	return wire.Sum("spare copy is final", slices.Concat(block[:], beacon[:]))
 }
 
 func (s *Store) write(height uint64, hash wire.Hash, block *ledger.Block) {

@@ -34,6 +34,8 @@ type Engine interface {
 type History struct {
 	// It holds the blocks From one height to the Tip. Final is zero before the handoff.
 	From, Tip, Final uint64
+	// Beacon is the hash of its beacon genesis.
+	Beacon wire.Hash
 	// Blocks that are dated before ExpiredMs are older than it is to keep.
 	ExpiredMs uint64
 	// BytesMax, unless zero, bounds the copies. They share it with the SharedBytes of the engine's own history.

@@ -40,7 +40,7 @@ type Settings struct {
 	// default, since the disk then grows by 1.1 TB a year at ordinary load, where a week takes 21 GB. Turn it on for nodes
 	// that answer about old payments, and on a few in every network (journal/history-with-a-budget.md).
 	History   Duration `toml:"history" comment:"How much of the finalized ledger to keep, from 70m up. 0s makes an archive, which keeps all of it and fetches what it lacks."`
-	HistoryGB int      `toml:"history_gb" comment:"Keep less than that while history takes more disk than this; 0 is no limit. An archive ignores it."`
+	HistoryGB int      `toml:"history_gb" comment:"Keep less than that while history and its spare copies take more disk than this; 0 is no limit. In an archive it bounds only the copies, and 0 means 60."`
 	LogLevel  string   `toml:"log_level" comment:"debug, info, warn or error."`
 	// LogJSON spares a log collector from parsing text. It is off because people read text more easily: turn it on if a
 	// program reads the log. Nothing was measured, and it has no journal entry.
@@ -161,8 +161,8 @@ const PeersDefault = 16
 // DefaultSettings listen on loopback only, except for peers.
 func DefaultSettings() Settings {
 	return Settings{
-		// A week of ordinary load is 21 GB. The budget leaves room for busy days, and keeps a node with
-		// 60 GB of accounts within a disk of 200.
+		// A week of ordinary load is 21 GB, and its spare copies 12. The budget leaves room for busy days, and keeps a node
+		// with 60 GB of accounts within a disk of 200.
 		History: Duration{7 * 24 * time.Hour}, HistoryGB: 60,
 		LogLevel: "info",
 		API:      API{Listen: "127.0.0.1:8420", RequestsPerSecond: 2000, MemoryMB: 100},
