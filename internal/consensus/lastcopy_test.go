@@ -13,6 +13,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
@@ -130,6 +131,36 @@ func TestAPayloadOutlivesEveryEngineThoughItsProposerLostPowerAsItWentOut(t *tes
 		disk := last.Load().disk
 		c.cutPower(c.nodes...)
 		proposer.disk = disk
+		if err := c.restartWithEmptyEngines(); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+// slowVoter holds back each vote.
+type slowVoter struct {
+	consensus.Outbox
+
+	delay time.Duration
+}
+
+func (v slowVoter) Cast(statement beacon.Statement, except ...bls.PublicKey) {
+	time.AfterFunc(v.delay, func() { v.Outbox.Cast(statement, except...) })
+}
+
+// When votes are slow, a proposer makes its block before it has the parent's notarization, and stores it only once that comes.
+func TestAPayloadOutlivesEveryEngineThoughItWasProposedBeforeItsParentWasNotarized(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		c := newCluster(t, 3)
+		c.fillPools()
+		for _, n := range c.nodes {
+			n.config.WrapOutbox = func(next consensus.Outbox) consensus.Outbox { return slowVoter{next, slotMs * time.Millisecond / 2} }
+		}
+		c.start(c.nodes...)
+		for range 12 {
+			c.awaitSettling(c.nodes...)
+		}
+		c.cutPower(c.nodes...)
 		if err := c.restartWithEmptyEngines(); err != nil {
 			t.Error(err)
 		}

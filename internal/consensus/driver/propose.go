@@ -49,13 +49,11 @@ func (d *Driver) propose(ctx context.Context, proposal core.Propose) {
 		return
 	}
 	d.submit(ctx, func() {
+		if block.Payload().IsBlinded() {
+			d.expectOwn(whole)
+		}
 		if d.step(core.BlockReceived{Block: verified, Source: core.Proposed}).Refused != nil {
 			return
-		}
-		// Voters of an earlier release keep no spare copy, and this node may die before its engine has made one. The sync that
-		// comes before the block goes out covers this too.
-		if block.Payload().IsBlinded() {
-			d.config.Store.Unblind(block.Header.Hash(), whole.Payload())
 		}
 		d.config.Metrics.proposed.Inc()
 		d.log.Debug("proposed", "block", block.Header.Ref(), "room", proposal.TransfersMax, "after", d.sinceTurn(proposal.Turn))

@@ -14,6 +14,8 @@
 // does as it says. The type standing says whether a mined block may be called the head, and the type
 // syncMode when to take a snapshot.
 //
+// An engine whose store has been put back asks its own spare copies first, and serves those too: see spare.go.
+//
 // Further behind than that, the engine takes a snapshot of the accounts, and the
 // hour of blocks before it. One that may not, as an archive, also asks hosts that are not its peers once those fail it.
 //
@@ -21,7 +23,7 @@
 //   - A caller's claim of more work makes the node say syncing only once its headers have been
 //     proved. It counts only up to the threshold, and not at all where it is dated ahead.
 //   - Nothing is stored for the sake of a block that is far behind the head in work, and no
-//     payload is fetched unless a finalized one descends from it.
+//     payload is fetched unless a finalized one descends from it, or the consensus layer has it blinded and its body is lost.
 //   - A node that has just started, or lost all its peers, says syncing until it has evidence
 //     that it is up to date.
 //   - No chain that is withheld or dripped stops the fetch of another, and no miner waits for any.

@@ -27,6 +27,7 @@ func (s *Syncer) repair(ctx context.Context) {
 		}
 		pause = repairEvery
 		next := repairWithin
+		s.fetchWantedBody(ctx)
 		for _, header := range s.chain.Damaged() {
 			if s.chain.Reread(header.Hash()) {
 				continue

@@ -57,6 +57,24 @@ func (s *Syncer) spareBlocks(ctx context.Context, wanted span) []*ledger.Block {
 	return list.Blocks
 }
 
+// fetchWantedBody executes a payload whose body was lost, if some peer's store or spare copies have it. The consensus layer
+// has asked for just that, and asks again until it has a verdict.
+func (s *Syncer) fetchWantedBody(ctx context.Context) {
+	header := s.chain.TakeWantedBody()
+	if header == nil || s.chain.Has(header.Hash()) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, repairWithin)
+	defer cancel()
+	blocks, err := s.fetchBlocks(ctx, holders(header), span{Newest: header.Hash(), Count: 1}, 1)
+	if err == nil {
+		err = s.chain.Import(blocks[0])
+	}
+	if err != nil {
+		s.log.Debug("could not fetch the body of a blinded payload", "block", header.Ref(), "reason", err)
+	}
+}
+
 // spareLead is the best mined chain that the store has lost. No peer may know of it, and its payments may have been deep.
 func (f *follower) spareLead(head *ledger.Header) planner.Leads {
 	mined := f.chain.Spare().Newer().Mined

@@ -169,3 +169,17 @@ func TestADamagedNewestBlockIsMendedFromItsSpareCopyWithNoPeer(t *testing.T) {
 		e.Propose(last)
 	})
 }
+
+// One consensus store has the newest beacon block, blinded. Only another node's engine has its body.
+func TestTheBodyOfAPayloadThatIsNotFinalComesFromAPeersEngine(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		network := chaintest.NewNetwork(t)
+		blocks, _ := lostHistory(network, 5)
+		holder := restore(t, network, blocks, nil, Config{})
+		newest := chaintest.Last(holder.Extend(ledger.KindStaked, chaintest.Last(blocks), 1))
+		e := restore(t, network, blocks, nil, Config{}, holder)
+		e.awaitPeers(1)
+		e.WantBody(newest.Header)
+		p2ptest.Await(t, "it has executed the payload", func() bool { return e.Block(newest.Header.Hash()) != nil })
+	})
+}

@@ -138,6 +138,9 @@ type Chain struct {
 	// parentless are the last payloads that lacked only a parent, each with the plan that it passed; see [Chain.StillParentless].
 	parentless *lru.Cache[wire.Hash, *blocktree.Plan]
 
+	// lackedBody is the last payload that was offered blinded, and whose body is not here; see [Chain.WantBody].
+	lackedBody atomic.Pointer[ledger.Header]
+
 	// nodes is a copy of those in forks, and replacing is held, for reading, by whoever uses it; see [Chain.beside].
 	nodes     atomic.Pointer[branch.Nodes]
 	replacing sync.RWMutex

@@ -24,6 +24,13 @@ func (c *Chain) SparePayload(hash wire.Hash) *ledger.Block {
 	return nil
 }
 
+// WantBody has peers' engines asked, once, for a payload that the consensus layer has only blinded. That layer asks its own
+// peers too, but they can answer only if they still have the beacon block.
+func (c *Chain) WantBody(payload ledger.Header) { c.lackedBody.Store(&payload) }
+
+// TakeWantedBody returns that payload's header, or nil.
+func (c *Chain) TakeWantedBody() *ledger.Header { return c.lackedBody.Swap(nil) }
+
 // Sync returns once all that readers have been shown is on disk, and the spare copies too. It takes no turn.
 func (c *Chain) Sync() {
 	var spare sync.WaitGroup

@@ -78,6 +78,9 @@ func TestAnEngineThatHasLostABodySaysSoAndTakesTheWhole(t *testing.T) {
 	if !s.newPayload(blinded, ledger.Syncing).LacksBody || err != nil || !statuses[0].LacksBody {
 		t.Errorf("it did not say what it lacks: %+v, %v", statuses, err)
 	}
+	if wanted := s.node.TakeWantedBody(); wanted == nil || *wanted != payload.Header {
+		t.Error("its peers will not be asked for the body")
+	}
 	s.adopt(payload)
 }
 

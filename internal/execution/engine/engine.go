@@ -293,6 +293,7 @@ func (e *Engine) check(payload *ledger.Block) checkResult {
 		case b != nil:
 			return checkResult{checked: e.chain.CheckFilled(b.contents(), b.unchecked)}
 		case e.chain.Has(payload.Header.Parent):
+			e.chain.WantBody(payload.Header)
 			return checkResult{err: errLacksBody}
 		default:
 			return checkResult{err: blocktree.ErrUnknownParent}
