@@ -82,6 +82,7 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [nine-ways](nine-ways.md): switching off, in turn, each way in which a transfer reaches a block.
 - [short-blocks](short-blocks.md): whole blocks, or short ones filled from the pool.
 - [bodies-stay-in-the-engine](bodies-stay-in-the-engine.md): blinded payloads, and a block that nobody can execute.
+- [spare-copies](spare-copies.md): every engine keeps its blocks a second time, so that a restore on every node loses none.
 - [pool-fairness](pool-fairness.md): fair between payers, without a cap on any.
 - [fees](fees.md): a higher fee goes first, if a balance backs it; and whose suggestion a library takes.
 - [waits](waits.md): holding thousands of HTTP calls until finality.

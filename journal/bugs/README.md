@@ -639,6 +639,11 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [A long memo's second line could be a formula, and a busy till's refunds waited](clients-a-long-memo-and-a-refunds-first-read.md)
 - [A replaced network file held the example shop up](shop-a-large-genesis-held-it-up.md)
 - [A final block could have no spare copy](a-final-block-had-no-spare-copy.md)
+- [A block that was proposed early had no spare copy](known-K4-an-early-block-had-no-spare-copy.md)
+- [Among four nodes a final block had one spare copy](record-2-one-spare-copy-among-four-nodes.md)
+- [A restore on every node lost final blocks](record-3-a-restore-on-every-node-lost-final-blocks.md)
+- [A body in one node, and its block in another](a-body-in-one-node-and-its-block-in-another.md)
+- [One flipped bit in the newest block halted a network of one node](engine-4-a-flipped-bit-halted-a-lone-node.md)
 - [A node that lagged served a stale head](a-lagging-node-served-a-stale-head.md)
 - [A node that missed blocks raised the suggested fee](a-node-that-missed-blocks-raised-the-fee.md)
 - [New blocks kept a survey open](new-blocks-kept-a-survey-open.md)
