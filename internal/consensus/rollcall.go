@@ -46,11 +46,13 @@ type lastRoll struct {
 }
 
 // cardOf is what a node says of itself for the roll call.
-func cardOf(settings home.Consensus) directory.Card {
-	card := directory.Card{Contact: []byte(settings.Contact)}
+func cardOf(settings home.Consensus, variant string) directory.Card {
+	var release string
 	if !settings.HideRelease {
-		card.Release = fmt.Appendf(nil, "%.48s (%.8s)", program.Version(), program.Commit())
+		const versionBytesMax = directory.CardBytesMax - len(" (01234567)") - rollcall.VariantBytes
+		release = fmt.Sprintf("%.*s (%.8s)", versionBytesMax, program.Version(), program.Commit())
 	}
+	card := directory.Card{Release: rollcall.WithVariant(release, variant), Contact: []byte(settings.Contact)}
 	card.Release, card.Contact = card.Release[:min(len(card.Release), directory.CardBytesMax)], card.Contact[:min(len(card.Contact), directory.CardBytesMax)]
 	return card
 }
@@ -84,8 +86,23 @@ func (n *node) roll(view *driver.View, votes *aggregation.Status) *rollcall.Roll
 	roll := rollcall.Take(n.Clock.NowMs(), uint64(heard.Committee.Era), answers)
 	lately := last.heardLately(roll, heard, answers)
 	roll.Heard = rest.Heard{Genesis: last.genesis, Validators: wire.Bytes(lately)}
+	roll.Own = wire.Bytes(last.pick(n.signer.Keys()))
 	n.collector.RenewRecordBefore(last.renewsBeforeMs(roll, lately, n.signer.Keys()))
 	return roll
+}
+
+// pick returns the founders who have these keys.
+func (l *lastRoll) pick(keys []bls.PublicKey) beacon.Bitmap {
+	held, picked := make(map[bls.PublicKey]bool, len(keys)), beacon.NewBitmap(len(l.founders))
+	for _, key := range keys {
+		held[key] = true
+	}
+	for i, v := range l.founders {
+		if held[v.Key] {
+			picked.Add(i)
+		}
+	}
+	return picked
 }
 
 // heardLately picks the founders that have voted or signed a host record in the last day. On a node that has just started,

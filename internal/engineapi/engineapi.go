@@ -156,6 +156,8 @@ type Settings struct {
 	Handoff *network.Handoff `json:"handoff,omitempty"`
 	// Overruling is given whenever there is one, since the digest does not cover it.
 	Overruling *handoff.Overruling `json:"overruling,omitempty"`
+	// Variant is likewise always given. It tells the roll call apart files that have these same settings.
+	Variant string `json:"variant,omitempty"`
 }
 
 // Configuration is what the two layers must agree on. Its threshold and pin are those of the rule in force.
@@ -213,7 +215,7 @@ type Report struct {
 	Syncing readiness.Reason `json:"syncing,omitzero"`
 	// AwaitsGenesis says that the beacon chain has yet to start, so that there is no head to be at, and that the layer has no fault.
 	AwaitsGenesis bool `json:"awaits_genesis,omitempty"`
-	// FarBehind says that the node lags behind finality. It will get new transfers in whole blocks, and so needs none from the relay.
+	// FarBehind says that the node is far behind finality. It will get new transfers in whole blocks, and so needs none from the relay.
 	FarBehind bool `json:"far_behind,omitempty"`
 	// ConfirmedMs is a time that over a third of the stake has signed for, or zero. In a stall it goes on, and the head's does not.
 	// It proves no expiry, since the stalled round's block is older.

@@ -1,7 +1,6 @@
 package execution
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -310,7 +309,7 @@ func (n *node) assemble(context.Context) (err error) {
 		Slow:      func() bool { return n.engine.Slow() || tuning.UnderPressure() }, Backlogged: n.relayCanWait,
 		AtBlock: func() bool { return n.api.AtBlock() || n.templates.Load() > 0 || len(n.peers.Waiting()) > 0 },
 	})
-	n.engine.StallMs = n.stallMs
+	n.engine.StallMs, n.engine.Variant = n.stallMs, n.revisions.Variant
 	n.engine.PeerAddress = n.host.Address()
 	exchange := compactblock.New(compactblock.Config{Host: n.host, ChainID: n.chain.ChainID(), Engine: n.engine.Filler(), Clock: n.Clock, Metrics: n.metrics})
 	n.onClose(exchange.Close)
@@ -326,7 +325,7 @@ func (n *node) assemble(context.Context) (err error) {
 		Host: n.host, Chain: n.chain, Peers: n.peers, Logger: n.Logger, PastMissedPlan: n.mayBePastMissedPlan,
 		UnderPressure: tuning.UnderPressure, Hurry: tuning.Hurry,
 		TrustedBlock: n.Settings.Engine.TrustedBlock, SnapshotBeyondBlocks: n.Settings.Engine.SnapshotBeyond,
-		SpareBytesPerSecond: cmp.Or(n.Settings.Engine.ServeMbitSMax, home.ServeMbitSMaxDefault) * 1e6 / 8,
+		SpareBytesPerSecond: n.Settings.Engine.SpareBytesPerSecond(),
 	})
 	n.history = history.New(history.Config{Host: n.host, Chain: n.chain, Peers: n.peers.All, Logger: n.Logger})
 	n.api = httpapi.New(httpapi.Config{
