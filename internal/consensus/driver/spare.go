@@ -1,29 +1,27 @@
 package driver
 
 import (
-	"context"
-	"math/rand/v2"
+	"slices"
 
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 )
 
-// A blinded payload's transfers are only in the engines' stores, and one fault, such as a bad release or a restore, can strike
-// all of those at once. So some consensus stores keep a spare copy, from which the others' engines refetch it. The proposer
-// syncs its own before the block goes out, so no block is ever final without one. One in spareOneIn of the rest make theirs
-// afterwards, so that a large network has some near every node.
-const spareOneIn = 16
+// A proposer stores its own payloads whole. Engines keep spare copies too, but not those of earlier releases, and this node's
+// may die before it has made one.
+//
+// The core stores a block only once it has the parent's notarization, and a block may be proposed before that. So the whole
+// is kept in memory until then, for the last unstoredMax proposals. An older one that is still not stored has lost its round.
+const unstoredMax = 4
 
-func drawnForSpare() bool { return rand.IntN(spareOneIn) == 0 }
+// expectOwn is given the whole of a block that is about to be proposed blinded.
+func (d *Driver) expectOwn(whole *beacon.Block) {
+	d.unstored = append(slices.Delete(d.unstored, 0, max(len(d.unstored)+1-unstoredMax, 0)), whole)
+}
 
-// keepSpare stores the whole of a block that has been stored blinded. Neither the block nor a vote waits for it.
-func (d *Driver) keepSpare(ctx context.Context, block *beacon.Block) {
-	if !block.Payload().IsBlinded() {
-		return
+// unblindOwn is given each block that has just been stored.
+func (d *Driver) unblindOwn(stored *beacon.Block) {
+	if i := slices.IndexFunc(d.unstored, func(own *beacon.Block) bool { return own.Header.Payload == stored.Header.Payload }); i >= 0 {
+		d.config.Store.Unblind(stored.Header.Hash(), d.unstored[i].Payload())
+		d.unstored, d.needSync = slices.Delete(d.unstored, i, i+1), true
 	}
-	whole, err := d.world.Engine.Whole(ctx, block)
-	if err != nil {
-		d.log.Debug("could not keep a spare copy of a payload", "why", err)
-		return
-	}
-	d.submit(ctx, func() { d.config.Store.Unblind(block.Header.Hash(), whole.Payload()) })
 }
