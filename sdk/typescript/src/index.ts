@@ -51,4 +51,4 @@ export type { Found, SearchOptions } from "./search.js";
 export type { Outcome, SettleOptions } from "./settle.js";
 export { salesOf, steps, type Sale } from "./steps.js";
 export type { AwaitOptions, Payment, RequestOutcome } from "./till.js";
-export { cosign, signerFromSeed, transferId, type BundleOrder, type Order, type Signer } from "./transfer.js";
+export { cosign, marked, signerFromSeed, transferId, type BundleOrder, type Order, type Signer } from "./transfer.js";
