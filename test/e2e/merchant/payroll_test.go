@@ -40,7 +40,7 @@ func (w *world) killedPayroll(t *testing.T) {
 	_, _ = killed.Process.Kill(), killed.Wait()
 
 	save(fmt.Sprintf("\ufeffWages;\r\nAmount (DEV);Address\r\n0,07;%s\r\n%s", cook, strings.Repeat("0,01;"+clerk.String()+"\r\n", rows)))
-	w.run(t, 1, pay...) // It has a title now.
+	w.run(t, 3, pay...) // It has a title now, and the killed run may have paid.
 	if paid := bytes.Count(w.run(t, 0, append(pay, "--ignore", "Wages")...), []byte(",finalized,")); paid != rows+1 {
 		t.Errorf("%d rows are called finalized", paid)
 	}
