@@ -111,7 +111,7 @@ func holdStores(ctx context.Context, dir home.Home, checks []func(*disk.DB) erro
 		err = h.addRestoredMempool(dir)
 	}
 	if err == nil {
-		err = h.verify(h.dir, checks...)
+		err = h.verify(h.dir, append(slices.Clip(checks), disk.CheckReplaceable)...)
 	}
 	if err != nil {
 		h.release()

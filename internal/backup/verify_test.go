@@ -7,7 +7,10 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/larchmont-pay/larchmont/internal/backup"
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
@@ -32,12 +35,16 @@ func TestABackupOfAStoreWithALostOrShortFileFails(t *testing.T) {
 		"running, short rows":  {true, "*.rows", cut, disk.ErrCorrupt},
 		"stopped, lost rows":   {false, "*.rows", os.Remove, disk.ErrCorrupt},
 		"stopped, lost table":  {false, "*.sst", os.Remove, disk.ErrCorrupt},
+		"stopped, lost blob":   {false, "*.blob", os.Remove, disk.ErrCorrupt},
+		"stopped, short blob":  {false, "*.blob", cut, disk.ErrCorrupt},
+		"running, short blob":  {true, "*.blob", cut, disk.ErrCorrupt},
 		"stopped, short table": {false, "*.sst", cut, disk.ErrCorrupt},
 	} {
 		t.Run(name, func(t *testing.T) {
 			dir := newHome(t)
-			db, err := disk.Open(disk.Config{Dir: dir.DataDir(home.EnginePart)})
+			db, err := disk.Open(disk.Config{Dir: dir.DataDir(home.EnginePart), Replaceable: 'b'})
 			must(t, err)
+			must(t, db.Set([]byte("body"), make([]byte, 1000), pebble.Sync))
 			config := rowstore.Config{Prefix: 'r', Kinds: []rowstore.Layout{{KeyBytes: 1, RowBytes: 8 << 10}}, LogBytes: 1}
 			rows, err := rowstore.Open(db, config)
 			must(t, err)
@@ -59,6 +66,21 @@ func TestABackupOfAStoreWithALostOrShortFileFails(t *testing.T) {
 				t.Errorf("got %v, want %v", err, test.want)
 			}
 		})
+	}
+}
+
+// The node is serving, and mends such blocks by itself. Its store may be an archive's last copy of all the others.
+func TestAFailedBackupDoesNotSayToDeleteTheStoreOfARunningEngine(t *testing.T) {
+	dir := newHome(t)
+	db, err := disk.Open(disk.Config{Dir: dir.DataDir(home.EnginePart), Replaceable: 'b'})
+	must(t, err)
+	must(t, errors.Join(db.Set([]byte("body"), make([]byte, 1000), pebble.Sync), db.Flush()))
+	serveAsEngine(t, dir, db)
+	blobs, err := filepath.Glob(db.Path("*.blob"))
+	must(t, errors.Join(err, os.Remove(blobs[0])))
+	_, err = backup.Write(t.Context(), dir, io.Discard)
+	if err == nil || strings.Contains(err.Error(), "delete") || !strings.Contains(err.Error(), "keep the store") {
+		t.Errorf("it says: %v", err)
 	}
 }
 

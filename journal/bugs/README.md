@@ -683,6 +683,7 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [Among four nodes a final block had one spare copy](record-2-one-spare-copy-among-four-nodes.md)
 - [A restore on every node lost final blocks](record-3-a-restore-on-every-node-lost-final-blocks.md)
 - [A body in one node, and its block in another](a-body-in-one-node-and-its-block-in-another.md)
+- [A backup passed a store that had lost a file of blocks](operator-1-a-backup-passed-a-lost-file-of-blocks.md)
 - [One flipped bit in the newest block halted a network of one node](engine-4-a-flipped-bit-halted-a-lone-node.md)
 - [A node that lagged served a stale head](a-lagging-node-served-a-stale-head.md)
 - [A node that missed blocks raised the suggested fee](a-node-that-missed-blocks-raised-the-fee.md)

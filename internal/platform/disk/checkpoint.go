@@ -3,6 +3,8 @@ package disk
 import (
 	"context"
 	"errors"
+	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -52,6 +54,9 @@ func (db *DB) checkpointAs(name string, suffixes ...string) (dir string, remove 
 		if err = errors.Join(fs.RemoveAll(dir), db.Flush()); err == nil {
 			err = db.checkpoint(dir, suffixes)
 		}
+	}
+	if errors.Is(err, os.ErrNotExist) { // The usual remedy would delete a store that is running, and may mend itself.
+		err = fmt.Errorf("%w: it has lost a file, so it cannot be copied; keep the store and your earlier backups, and check the disk (%w)", ErrCorrupt, err)
 	}
 	if err != nil {
 		return "", nil, errors.Join(db.Explain(err), remove())

@@ -29,6 +29,20 @@ func keepApart(options *pebble.Options) {
 	}
 }
 
+// CheckReplaceable fails if a file of those values is missing or short. A store opens without it, so this is a check for [Verify].
+func CheckReplaceable(db *DB) error {
+	for blob := range db.DebugCurrentVersion().BlobFiles.All() { // Pebble has no other list of them.
+		path := db.Path(blob.Physical.FileNum.String() + blobSuffix)
+		info, err := db.config.FS.Stat(path)
+		if err != nil {
+			return db.Explain(err)
+		} else if uint64(info.Size()) < blob.Physical.Size {
+			return db.Corrupt(fmt.Errorf("%s has %d bytes of %d", path, info.Size(), blob.Physical.Size))
+		}
+	}
+	return nil
+}
+
 // cutFiles ends Pebble's files at the edges of some tables, and leaves every value in place but those of [Config].Replaceable.
 //
 // A file that reached from the end of one table into the next would span all the keys that the first is yet to get.
