@@ -70,7 +70,7 @@ func TestRivalsThatLoseAndRoundsThatAreNotFinalizedLeaveOpenersFull(t *testing.T
 	}
 }
 
-func TestAfterAStallOpenersGoWholeUntilOneIsFinal(t *testing.T) {
+func TestAfterAStallOpenersGoWholeUntilOneIsFinalAndThenGrowSlowly(t *testing.T) {
 	b, head := handedOff(t)
 	b.at(head.Header.Slot + 2*pacemaker.StallSlots)
 	b.wantRoom(beacon.FirstRank, pacemaker.WholeTransfersMax)
@@ -79,6 +79,7 @@ func TestAfterAStallOpenersGoWholeUntilOneIsFinal(t *testing.T) {
 	b.wantRoom(beacon.FirstRank, pacemaker.WholeTransfersMax)
 	b.vote(certificate(finalize(head)))
 	b.wantRoom(beacon.FirstRank, 4096) // Mempools still differ.
+	b.playRounds(head, []timedRound{{4096, true, 0, 5120}, {5120, true, 0, 6400}, {6400, true, 10, 5120}, {5120, true, 0, 6400}}...)
 }
 
 func TestRoomDoublesAfterLargeBlocksUntilOneIsLate(t *testing.T) {

@@ -26,6 +26,9 @@ const (
 	// calmRounds must pass without a sign of a backlog before a small block shows that there is none. Until then its
 	// proposer may only have lacked the backlog, as most do when one host has taken it.
 	calmRounds = 15
+	// For waryRounds after a stall, a block is quick or slow by how far its transfers have spread, and the next may be of the
+	// other kind. So each quick one adds only a quarter to the room, and each slow one counts at once.
+	waryRounds = 32
 	// growthMax is how far a full block vouches for a larger one.
 	growthMax = 4
 	// roomMin is the least that slow rounds leave.
@@ -50,7 +53,9 @@ type sizes struct {
 	ownFit uint32
 	// uneasyRounds are left until the network counts as calm. overran says that the last block to be timed was too large.
 	uneasyRounds int
-	overran      bool
+	// waryRounds are left of those after a stall.
+	waryRounds int
+	overran    bool
 	// trips are those of finalize votes, which take as long whatever a block holds.
 	trips lastFew[beacon.Turn]
 }
@@ -93,9 +98,9 @@ func (p *Pacemaker) NoteNotarized(b *Block) {
 	s := &p.sizes
 	if b.parent != nil && b.parent.stalledUntil(b.turn.Slot()) {
 		s.fits.lowerTo(firstRoom)
-		s.uneasyRounds = calmRounds
+		s.uneasyRounds, s.waryRounds = calmRounds, waryRounds
 	}
-	if s.uneasyRounds = max(s.uneasyRounds-1, 0); b.Full {
+	if s.uneasyRounds, s.waryRounds = max(s.uneasyRounds-1, 0), max(s.waryRounds-1, 0); b.Full {
 		s.uneasyRounds = calmRounds
 	}
 	if afterACut := b.Full && b.Transfers <= WholeTransfersMax; afterACut {
@@ -116,13 +121,17 @@ func (b *Block) stalledUntil(slot beacon.Slot) bool {
 func (s *sizes) note(b *Block, tookMs uint64, early bool) {
 	const quickMs = workMs / growthMax
 	room, fit := cmp.Or(s.fits.highest(), firstRoom), max(scaled(b.Transfers, max(tookMs, quickMs)), b.leastFit())
+	most, tooLongMs := uint32(ledger.TransfersMaxEver), uint64(2*workMs)
+	if s.waryRounds > 0 {
+		most, tooLongMs = min(room+room/4, most), workMs
+	}
 	headStart := early && s.overran
 	s.overran = tookMs > workMs && b.Transfers >= roomMin
 	switch {
 	case s.overran:
-		// One that filled much of the room and took twice too long has shown enough. But its proposer may have held it
+		// One that filled much of the room and took far too long has shown enough. But its proposer may have held it
 		// back, so it can only halve the room.
-		if tookMs > 2*workMs && b.Transfers > min(room, ledger.TransfersMax)/2 {
+		if tookMs > tooLongMs && b.Transfers > min(room, ledger.TransfersMax)/2 {
 			s.fits.lowerTo(max(fit, b.Transfers/2))
 		}
 		s.fits.add(fit)
@@ -131,9 +140,9 @@ func (s *sizes) note(b *Block, tookMs uint64, early bool) {
 	case !b.Full && tookMs <= quickMs && s.uneasyRounds == 0:
 		s.fits.add(ledger.TransfersMaxEver) // There is no backlog, and a burst may have all the room.
 	case !b.Full && tookMs <= quickMs:
-		s.fits.add(min(max(room, 2*b.Transfers), ledger.TransfersMaxEver))
+		s.fits.add(min(max(room, 2*b.Transfers), most))
 	case b.Full || b.Transfers >= roomMin: // Otherwise something else made it slow.
-		s.fits.add(fit)
+		s.fits.add(min(fit, most))
 	}
 }
 
