@@ -50,6 +50,30 @@ func (c *Core) measureGap() {
 	}
 }
 
+// engineLag measures how much of its time the engine has lately spent behind finality. One that keeps up executes each
+// block two trips of votes before it is final, and so spends none.
+//
+// Time behind adds to the debt, and time level pays it off. The engine is slow once the debt reaches nearSlots. Its debt is
+// then a slot at most, and it stays slow until that is paid. journal/rebuilding-blocks.md has what this gains.
+type engineLag struct {
+	debtMs, atMs uint64
+	behind, slow bool
+}
+
+func (c *Core) measureEngineLag() {
+	l, root := &c.inbox.engineLag, c.tree.root
+	slotMs, passedMs := c.config.Clock.SlotMs, c.nowMs-min(l.atMs, c.nowMs)
+	if l.behind {
+		l.debtMs += passedMs
+	} else {
+		l.debtMs -= min(passedMs, l.debtMs)
+	}
+	if l.slow = l.slow && l.debtMs > 0 || l.debtMs >= nearSlots*slotMs; l.slow {
+		l.debtMs = min(l.debtMs, slotMs)
+	}
+	l.atMs, l.behind = c.nowMs, !root.header.Payload.IsZero() && !root.validated
+}
+
 // Gap is that of [Core.Status], at no cost.
 func (c *Core) Gap() Gap { return c.inbox.gap }
 

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
 // missedRounds makes a chain with an opener in each slot from one on, and moves the clock to its end.
@@ -54,4 +55,41 @@ func TestANodeStaysFarBehindUntilItIsNearAndThenFetchesAgain(t *testing.T) {
 			t.Fatalf("after block %d the gap is %+v, and %d blocks are fetched", i, gap, len(fetches))
 		}
 	}
+}
+
+func TestAnEngineIsSlowOnceItHasBeenBehindFinalityForLongAndUntilItHasTimeToSpare(t *testing.T) {
+	b := newBench(t)
+	want := func(afterMs uint64, slow bool, when string) {
+		t.Helper()
+		b.nowMs += afterMs
+		if b.step(Tick{}); b.core.Status().SlowEngine != slow {
+			t.Fatalf("%s, slow is %t", when, !slow)
+		}
+	}
+	block := b.opener(b.genesis, 1, extending(terminalBlock().Hash()))
+	finalizeUnexecuted := func() {
+		block = b.opener(block, block.Header.Slot+1)
+		b.nowMs = max(b.nowMs, b.config.Clock.StartMs(block.Header.Slot))
+		b.offer(block, Fetched)
+		b.vote(certificate(finalize(block)))
+	}
+	b.receive(block)
+	b.judge(block, ledger.Valid)
+
+	finalizeUnexecuted()
+	want((nearSlots-1)*slotMs, false, "in a hiccup")
+	b.judge(block, ledger.Valid)
+	want(nearSlots*slotMs, false, "after it")
+
+	finalizeUnexecuted()
+	want((nearSlots-1)*slotMs, false, "with the first hiccup paid off")
+	want(slotMs, true, "long behind")
+	for range 3 {
+		b.judge(block, ledger.Valid)
+		want(slotMs/2, true, "with no time to spare")
+		finalizeUnexecuted()
+		want(slotMs/2, true, "behind again")
+	}
+	b.judge(block, ledger.Valid)
+	want(slotMs, false, "a slot level")
 }

@@ -13,13 +13,15 @@ func TestBlocksThatAreStillBeingFetchedCountTowardsABacklog(t *testing.T) {
 	for name, c := range map[string]struct {
 		final, more int
 		unfetched   uint64
+		slow        bool
 		want        string
 	}{
-		"an engine that keeps up checks all": {3, 0, 0, "offer 3 to 5 final=false"},
-		"the first block of a gap":           {1, 0, 40, "offer 3 to 3 final=true"},
-		"only what a finalization covers":    {1, 2, 40, "offer 3 to 3 final=true"},
-		"a gap makes no block final":         {0, 2, 40, "offer 3 to 4 final=false"},
-		"a backlog that is all in the store": {4, 1, 0, "offer 3 to 6 final=true"},
+		"an engine that keeps up checks all": {3, 0, 0, false, "offer 3 to 5 final=false"},
+		"the first block of a gap":           {1, 0, 40, false, "offer 3 to 3 final=true"},
+		"only what a finalization covers":    {1, 2, 40, false, "offer 3 to 3 final=true"},
+		"a gap makes no block final":         {0, 2, 40, false, "offer 3 to 4 final=false"},
+		"a backlog that is all in the store": {4, 1, 0, false, "offer 3 to 6 final=true"},
+		"a slow engine":                      {1, 1, 0, true, "offer 3 to 3 final=true"},
 	} {
 		s := &stage{Chain: consensustest.NewNetwork(t, 0).NewChain(t, consensustest.NewStore(t))}
 		held := s.GrowFinal(2).Tip()
@@ -33,7 +35,7 @@ func TestBlocksThatAreStillBeingFetchedCountTowardsABacklog(t *testing.T) {
 			s.GrowFinal(c.final)
 		}
 		tip := s.Grow(c.more).Tip().Header.Hash()
-		actions, _ := s.planner.Step(0, planner.Choice{Head: tip, FinalizedHeight: s.Store.FinalizedHeight(), Unfetched: c.unfetched})
+		actions, _ := s.planner.Step(0, planner.Choice{Head: tip, FinalizedHeight: s.Store.FinalizedHeight(), Unfetched: c.unfetched, SlowEngine: c.slow})
 		if got := s.describe(actions[0]); got != c.want {
 			t.Errorf("%s: %s, want %s", name, got, c.want)
 		}

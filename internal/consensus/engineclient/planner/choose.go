@@ -36,7 +36,8 @@ type (
 		Certified       wire.Hash // A beacon block. See [engineapi.ForkChoice].
 		Contested       bool      // See [handoff.Certified].
 		// Unfetched blocks, at least, lie between the store's and a finalization that has been verified.
-		Unfetched uint64
+		Unfetched  uint64
+		SlowEngine bool // See [core.Status].
 		// Run is the last [Planner.EngineRun] that the core was told of. The lease is for no other.
 		Run string
 	}

@@ -250,7 +250,7 @@ func (p *Planner) offer(path []step) {
 // isBacklog reports whether so many finalized payloads may be sent as final. Those that are still being fetched count too,
 // or an engine that keeps up with the fetching would check every signature of the gap.
 func (p *Planner) isBacklog(stored int) bool {
-	return stored > 0 && uint64(stored)+p.choice.Unfetched >= finalBacklogMin
+	return stored > 0 && (p.choice.SlowEngine || uint64(stored)+p.choice.Unfetched >= finalBacklogMin)
 }
 
 // finalPart counts the steps at the start of a path that a verified finalization covers. It goes by
