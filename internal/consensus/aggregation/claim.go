@@ -44,20 +44,24 @@ func (r *records) claimKeys(ctx context.Context, signal wire.Hash) {
 	}
 	current, ownIdentity, handedBack := true, true, false
 	var rival *directory.Claim
+	own, judged := bls.SetOf(claim.Keys), map[*directory.Claim]bool{}
 	for _, key := range claim.Keys {
 		held := r.directory.Lookup(key)
 		if ownIdentity = ownIdentity && r.sharesIdentity(key); held == nil {
 			current = false
 			continue
+		} else if judged[held] { // One record may have thousands of keys.
+			continue
 		}
+		judged[held] = true
 		claim.Sequence = max(claim.Sequence, held.Sequence+1)
 		handedBack = handedBack || held.Run.ID == r.run.ID && !slices.Equal(held.Peer, claim.Peer) // By our signer's other node.
-		if held.Ousts(r.runAgainst(held)) {
+		if held.Ousts(r.runAgainst(held, own)) {
 			r.yieldTo(r.directory.RecordOf(key))
 			return
 		}
 		card := r.directory.RecordOf(key).Card // A signer's run outlasts its node's, which may be upgraded meanwhile.
-		outdated := !sameNode(held, &claim) || !card.SameText(&r.config.Card) || held.Sequence < min(nowMs, r.renewBeforeMs.Load())
+		outdated := !sameNode(held, &claim) || !card.SameText(r.card.Load()) || held.Sequence < min(nowMs, r.renewBeforeMs.Load())
 		if held.Outbids == r.run.ID || outdated || held.Run.ID != r.run.ID {
 			current = false
 			if held.Run.ID != r.run.ID {
@@ -80,13 +84,13 @@ func (r *records) claimKeys(ctx context.Context, signal wire.Hash) {
 	if r.run.SinceMs == 0 {
 		r.run.SinceMs = nowMs
 	}
-	claim.Run = r.runAgainst(rival)
+	claim.Run = r.runAgainst(rival, own)
 	signature, err := r.config.Signer.Sign(ctx, &claim, claim.Keys...)
 	if err != nil {
 		r.log.Debug("our host record was not signed", "why", err)
 		return
 	}
-	record := directory.Sign(r.config.Checker.BeaconID, claim, signature, host.Sign).Sealed(r.config.Checker.BeaconID, r.config.Card, host.Sign)
+	record := directory.Sign(r.config.Checker.BeaconID, claim, signature, host.Sign).Sealed(r.config.Checker.BeaconID, *r.card.Load(), host.Sign)
 	r.directory.Put(record)
 	if answers := claim.Outbids != 0 && r.own.Sequence != 0; answers {
 		r.pushUntil = time.Now().Add(probationSpan)

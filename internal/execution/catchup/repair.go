@@ -27,8 +27,12 @@ func (s *Syncer) repair(ctx context.Context) {
 		}
 		pause = repairEvery
 		next := repairWithin
+		s.fetchWantedBody(ctx)
 		for _, header := range s.chain.Damaged() {
 			if s.chain.Reread(header.Hash()) {
+				continue
+			}
+			if own := s.chain.Spare().Block(header.Ref()); own != nil && s.chain.Repair(own) == nil {
 				continue
 			}
 			asking, cancel := context.WithTimeout(ctx, within)
