@@ -23,7 +23,7 @@ func TestAFounderIsHeardForADayAfterItsLastVoteOrHostRecord(t *testing.T) {
 		t.Fatal(err)
 	}
 	hosts := directory.Roll{Committee: committee, Answers: []directory.Answer{{DatedMs: startMs}, {DatedMs: startMs}, {DatedMs: startMs}, neverComes: {}}}
-	last := lastRoll{founders: genesis.Validators, votedMs: make([]uint64, 4)}
+	last := lastRoll{founders: genesis.Validators, signs: make([]signOfLife, 4)}
 	for _, step := range []struct {
 		hour         uint64
 		voting, want []int
@@ -66,7 +66,7 @@ func newFiveFounders(t *testing.T) *fiveFounders {
 	}
 	f := &fiveFounders{hosts: directory.Roll{Committee: committee, Answers: slices.Repeat([]directory.Answer{{DatedMs: foundersStartMs}}, 5)}}
 	for i := range f.rolls {
-		f.rolls[i].founders, f.rolls[i].votedMs = genesis.Validators, make([]uint64, 5)
+		f.rolls[i].founders, f.rolls[i].signs = genesis.Validators, make([]signOfLife, 5)
 	}
 	return f
 }
@@ -131,5 +131,33 @@ func TestFoundersWhoseLeavingCausesAStallAreHeardForOnlyADay(t *testing.T) {
 func TestFoundersWhoAreTooFewForAnyVoteToBeCountedStayHeard(t *testing.T) {
 	if heard := newFiveFounders(t).play(1000, []int{0}); !slices.Equal(heard, []int{0}) {
 		t.Errorf("%v are heard", heard)
+	}
+}
+
+// A host numbers its records by its clock, and never goes back. So one start on a fast clock dates all its later ones ahead.
+func TestARecordThatIsDatedAheadShowsOnlyThatItsHostWasThereWhenItCame(t *testing.T) {
+	const yearMs = 365 * 24 * 3_600_000
+	f, all, stayed := newFiveFounders(t), []int{0, 1, 2, 3, 4}, []int{0, 1, 2, 3}
+	f.hosts.Answers[4].DatedMs += yearMs
+	f.play(1, all, all...)
+	if heard := f.play(25, stayed, stayed...); !slices.Equal(heard, stayed) {
+		t.Errorf("a day after one has gone, %v are heard", heard)
+	}
+	f.hosts.Answers[4].DatedMs++
+	if heard := f.play(23, stayed); !slices.Equal(heard, all) {
+		t.Errorf("after it has signed another record, %v are heard", heard)
+	}
+	if heard := f.play(2, stayed); !slices.Equal(heard, stayed) {
+		t.Errorf("a day after that, %v are heard", heard)
+	}
+}
+
+func TestVotesThatANodeCountedOnAFastClockAreHeardForOnlyADay(t *testing.T) {
+	f, all, stayed := newFiveFounders(t), []int{0, 1, 2, 3, 4}, []int{0, 1, 2, 3}
+	f.hour = 10_000
+	f.play(1, all, all...)
+	f.hour = 1
+	if heard := f.play(26, stayed, stayed...); !slices.Equal(heard, stayed) {
+		t.Errorf("a day after one has gone, %v are heard", heard)
 	}
 }

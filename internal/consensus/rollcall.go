@@ -3,6 +3,7 @@ package consensus
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -39,10 +40,30 @@ type lastRoll struct {
 
 	genesis  wire.Hash
 	founders []network.Validator
-	votedMs  []uint64 // When each of those was last found voting.
+	signs    []signOfLife // Of each of those.
 	// judgesFromMs is when the node had listened for long enough to miss anyone.
 	judgesFromMs uint64
 	unheard      bool // None of its own keys was heard when votes were last counted.
+}
+
+// signOfLife is what a node has seen of one founder.
+type signOfLife struct {
+	seenMs  uint64 // By this node's clock.
+	datedMs uint64 // Of its last host record.
+}
+
+// note returns when the founder was last there. A record that is dated ahead tells no time, since after one start on a fast
+// clock a host dates all its records so. Then it counts only that a new one has come.
+func (s *signOfLife) note(nowMs, datedMs uint64, voting bool) (lastMs uint64) {
+	ahead, renewed := datedMs > nowMs, s.datedMs != 0 && s.datedMs != datedMs
+	s.seenMs = min(s.seenMs, nowMs) // This node's own clock may have been fast.
+	if voting || ahead && renewed {
+		s.seenMs = nowMs
+	}
+	if s.datedMs = datedMs; ahead {
+		return max(s.seenMs, 1)
+	}
+	return max(s.seenMs, datedMs)
 }
 
 // cardOf is what a node says of itself for the roll call.
@@ -108,7 +129,7 @@ func (l *lastRoll) pick(keys []bls.PublicKey) beacon.Bitmap {
 // heardLately picks the founders that have voted or signed a host record in the last day. On a node that has just started,
 // and has yet to count a vote, any record counts.
 func (l *lastRoll) heardLately(roll *rollcall.Roll, hosts directory.Roll, answers []rollcall.Answer) beacon.Bitmap {
-	if l.judgesFromMs = cmp.Or(l.judgesFromMs, roll.TakenAtMs+firstVotesMs); roll.VotesHeard {
+	if l.judgesFromMs = min(cmp.Or(l.judgesFromMs, math.MaxUint64), roll.TakenAtMs+firstVotesMs); roll.VotesHeard {
 		l.judgesFromMs = roll.TakenAtMs
 	}
 	var sinceMs uint64
@@ -121,10 +142,7 @@ func (l *lastRoll) heardLately(roll *rollcall.Roll, hosts directory.Roll, answer
 		if !member {
 			continue
 		}
-		if answers[place].Voting {
-			l.votedMs[i] = roll.TakenAtMs
-		}
-		if max(l.votedMs[i], hosts.Answers[place].DatedMs) > sinceMs {
+		if l.signs[i].note(roll.TakenAtMs, hosts.Answers[place].DatedMs, answers[place].Voting) > sinceMs {
 			lately.Add(i)
 		}
 	}

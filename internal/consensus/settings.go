@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/consensus/catchup"
 	"github.com/larchmont-pay/larchmont/internal/consensus/core"
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/handoff"
@@ -51,11 +53,12 @@ func (p *process) engineSettings(ctx context.Context, known engineapi.Settings) 
 	return settings, nil
 }
 
-// awaitBeacon returns the engine's network file once that has a beacon genesis, or nil if ctx ends
-// first. Meanwhile it tells the engine that this process is up.
+// awaitBeacon returns the engine's network file once that has a beacon genesis which the operator's checkpoint does not
+// contradict, or nil if ctx ends first. Meanwhile it tells the engine that this process is up.
 func (p *process) awaitBeacon(ctx context.Context, genesis network.Genesis) (*network.File, error) {
 	p.Logger.Info("waiting until the engine is up, with a network file that has a beacon genesis")
 	var settings engineapi.Settings
+	var warn sync.Once
 	for ok := true; ok; ok = await.Sleep(ctx, settingsPollInterval) {
 		var err error
 		if settings, err = p.engineSettings(ctx, settings); err != nil {
@@ -63,19 +66,33 @@ func (p *process) awaitBeacon(ctx context.Context, genesis network.Genesis) (*ne
 		}
 		file := &network.File{Genesis: genesis, Handoff: settings.Handoff}
 		report := engineapi.Report{Keys: len(p.keyring.signing()), KeyFaults: p.keyring.faults(p.Home)}
-		if file.Beacon() != nil {
-			report.Syncing = readiness.Starting.Because("starting")
-		} else {
+		ready := false
+		if file.Beacon() == nil {
 			report.KeyFaults = append(report.KeyFaults, p.signerFaultsOn(beacon.ID{}, 0)...)
+		} else if why := p.foreignCheckpoint(file); why != nil {
+			warn.Do(func() { p.Logger.Warn("not serving the head", "why", why) })
+			report.Syncing = readiness.Peers.Because(why.Error())
+		} else {
+			ready, report.Syncing = true, readiness.Starting.Because("starting")
 		}
 		// The next round repeats it.
 		_, _ = p.engine.ExchangeConfiguration(ctx, p.configuration(settings.Handoff, settings.Overruling), report)
-		if file.Beacon() != nil {
+		if ready {
 			p.firstOverruling, p.variant = settings.Overruling, settings.Variant
 			return file, file.Check()
 		}
 	}
 	return nil, nil
+}
+
+// foreignCheckpoint says whether the operator's is of another chain. Any other fault of it ends the start a moment later.
+func (p *process) foreignCheckpoint(file *network.File) error {
+	if path := p.Home.CheckpointFile(p.Settings); path != "" {
+		if _, err := catchup.ReadTrusted(path, beacon.NewID(p.chainID, file.Beacon()), file.Handoff, nil); errors.Is(err, catchup.ErrOtherChain) {
+			return err
+		}
+	}
+	return nil
 }
 
 // errOtherBeacon follows only a restart of the engine, since a running one gives up its beacon genesis only for one that replaces it.

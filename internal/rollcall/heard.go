@@ -105,7 +105,10 @@ func (w *Witness) note(roll *Roll, genesis *network.Beacon) {
 	if w.heardMs == nil {
 		w.heardMs = map[network.Validator]uint64{}
 	}
-	maps.DeleteFunc(w.heardMs, func(_ network.Validator, ms uint64) bool { return ms+dayMs <= roll.TakenAtMs })
+	// One that is dated ahead was taken on a fast clock.
+	maps.DeleteFunc(w.heardMs, func(_ network.Validator, ms uint64) bool {
+		return ms+dayMs <= roll.TakenAtMs || ms > roll.TakenAtMs+dayMs
+	})
 	heard := Heard(roll.Heard, genesis)
 	for _, v := range genesis.Validators {
 		if heard[v.Key] {

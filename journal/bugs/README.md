@@ -214,6 +214,7 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [A node could crash its signer with an oversized host record](signer-a-node-could-crash-it.md)
 - [The network file's signers could cause two final chains, even among running nodes](genesis-signers-could-split-running-nodes.md)
 - [The roll call said that all the stake had a file which one node of three had installed](rollcall-credited-a-file-that-was-not-installed.md)
+- [A fast clock kept a validator "heard", so no redrawing could leave it out](rollcall-a-fast-clock-kept-a-validator-heard.md)
 - [Once the validators had left for good, a node that restarted could make no deposit](operator-no-deposit-after-the-validators-left.md)
 - [A failed sync of a store's folder during a start was a panic with no remedy](disks-a-markers-sync-panicked-at-a-start.md)
 - [A backup lacked its list of stakes, and exited with 0](backup-lacked-the-stakes-in-silence.md)

@@ -5,7 +5,7 @@ It took the redrawn genesis, and then waited for ever for an era of the old chai
 
 **Cause.** A checkpoint did not say which beacon chain it was of, and was applied to whichever ran.
 
-**Fix.** `GET /v1/eras/{era}` names the chain. A checkpoint of another is [set aside](../one-rule-for-other-geneses.md) if the file replaces a genesis, and otherwise refused at the start, as after a relaunch.
+**Fix.** `GET /v1/eras/{era}` names the chain. A checkpoint of another is [set aside](../one-rule-for-other-geneses.md) if the file replaces a genesis, and otherwise refused, as after a relaunch: a node waits and says why, and a signer does not start.
 
 **Test.** `TestACheckpointOfAReplacedGenesisHoldsUpNeitherANodeNorASigner`, `TestACheckpointIsTrustedOnlyOnItsOwnBeaconChain`.
 

@@ -32,6 +32,16 @@ const (
 	reclaimAfter = 30 * time.Second
 )
 
+// isDueForRenewal reports whether our record was signed before the time of [Collector.RenewRecordBefore]. Its number says when,
+// unless a fast clock has ever set that ahead.
+func (r *records) isDueForRenewal(held *directory.Claim, nowMs uint64) bool {
+	beforeMs := min(nowMs, r.renewBeforeMs.Load())
+	if held.Sequence <= nowMs {
+		return held.Sequence < beforeMs
+	}
+	return r.signedMs < beforeMs || beforeMs > 0 && r.signedMs > nowMs
+}
+
 // claimKeys signs a new record unless the directory already says what we would.
 func (r *records) claimKeys(ctx context.Context, signal wire.Hash) {
 	host, nowMs := r.config.Host, r.config.Clock.NowMs()
@@ -57,7 +67,7 @@ func (r *records) claimKeys(ctx context.Context, signal wire.Hash) {
 			return
 		}
 		card := r.directory.RecordOf(key).Card // A signer's run outlasts its node's, which may be upgraded meanwhile.
-		outdated := !sameNode(held, &claim) || !card.SameText(r.card.Load()) || held.Sequence < min(nowMs, r.renewBeforeMs.Load())
+		outdated := !sameNode(held, &claim) || !card.SameText(r.card.Load()) || r.isDueForRenewal(held, nowMs)
 		if held.Outbids == r.run.ID || outdated || held.Run.ID != r.run.ID {
 			current = false
 			if held.Run.ID != r.run.ID {
@@ -91,7 +101,7 @@ func (r *records) claimKeys(ctx context.Context, signal wire.Hash) {
 	if answers := claim.Outbids != 0 && r.own.Sequence != 0; answers {
 		r.pushUntil = time.Now().Add(probationSpan)
 	}
-	r.own, r.signedAt, r.pushedAt = claim, time.Now(), time.Now()
+	r.own, r.signedAt, r.signedMs, r.pushedAt = claim, time.Now(), nowMs, time.Now()
 	if r.repeated++; !repeats || handedBack {
 		r.repeated = 0
 	}

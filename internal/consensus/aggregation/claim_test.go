@@ -137,6 +137,24 @@ func TestAHostSignsItsRecordAgainOnceWhenAskedAndOthersTakeItsDate(t *testing.T)
 	})
 }
 
+func TestAHostWhoseRecordAFastClockHasDatedAheadStillSignsItAgainWhenAsked(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		n := newTestNetwork(t, 1)
+		host := n.claimant(1, n.secrets...)
+		host.records.own.Sequence += 365 * 24 * 3_600_000
+		hearAfterHold(host, n.claimOver(host, host))
+		number := func() uint64 { return host.records.directory.Lookup(n.secrets[0].PublicKey()).Sequence }
+		ahead := number()
+		time.Sleep(7 * time.Hour)
+		host.RenewRecordBefore(uint64(time.Now().Add(-6 * time.Hour).UnixMilli()))
+		for range 3 {
+			if host.records.refresh(t.Context()); number() != ahead+1 {
+				t.Fatalf("its record went from %d to %d", ahead, number())
+			}
+		}
+	})
+}
+
 // claimOver is a claim of c's that replaces the last one of its rival, and names nobody.
 func (n *testNetwork) claimOver(c, rival *Collector) []directory.Record {
 	claim := c.records.own

@@ -78,6 +78,7 @@ type records struct {
 	run             directory.Run
 	own             directory.Claim
 	signedAt        time.Time
+	signedMs        uint64    // That time, by the clock that dates claims.
 	repeated        int       // How many claims in a row have said what the one before did.
 	pushUntil       time.Time // Until then our record is pushed again and again.
 	pushedAt        time.Time

@@ -38,6 +38,10 @@ func NewTrusted(proof *beacon.EraProof) (*Trusted, error) {
 // ErrSetAside is no fault: a checkpoint's setting may stay when its beacon genesis is replaced.
 var ErrSetAside = errors.New("the checkpoint is of a beacon genesis that has been replaced")
 
+// ErrOtherChain is for any other checkpoint that is not of the node's beacon chain.
+var ErrOtherChain = errors.New("it names another beacon chain than the network file does, so consensus.checkpoint may be of another chain, " +
+	"or that file old; fetch the checkpoint again from a node of this network, or install the current file")
+
 // ReadTrusted reads an operator's checkpoint for the beacon chain of a handoff section: the answer to GET /v1/eras/{era} from
 // a node that they trust. The id is zero if there is no such chain yet. It refuses one that the store contradicts, if there is a store.
 func ReadTrusted(path string, id beacon.ID, section *network.Handoff, chain *store.Store) (*Trusted, error) {
@@ -83,8 +87,7 @@ func (t *Trusted) checkIsOf(id beacon.ID, section *network.Handoff, named beacon
 	case mayBeReplaced:
 		return ErrSetAside
 	}
-	return errors.New("consensus.checkpoint is of another beacon chain than the network file's; " +
-		"install the current file, or fetch the checkpoint again from a node of this network, or clear that setting")
+	return ErrOtherChain
 }
 
 // isSignedFor tries the next era's validators as the signers. Before the handoff none joins or exits, so they seldom differ.
