@@ -76,12 +76,14 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [return-of-the-quorum](return-of-the-quorum.md): from a blackout or a cut back to finality.
 
 ## How does a transfer reach a block without being lost?
+- [a-second-holder](a-second-holder.md): how a node learns, from peers of any release, that a transfer no longer rests on its disk alone.
 - [pending-means-kept](pending-means-kept.md): one log of a node's own clients' transfers, for five ways of not losing them.
 - [the-logs-shelf](the-logs-shelf.md): keeping on disk the transfers that need nothing for now.
 - [transfer-relay](transfer-relay.md): to every pool in two copies, and straight to proposers.
 - [nine-ways](nine-ways.md): switching off, in turn, each way in which a transfer reaches a block.
 - [short-blocks](short-blocks.md): whole blocks, or short ones filled from the pool.
 - [bodies-stay-in-the-engine](bodies-stay-in-the-engine.md): blinded payloads, and a block that nobody can execute.
+- [spare-copies](spare-copies.md): every engine keeps its blocks a second time, so that a restore on every node loses none.
 - [pool-fairness](pool-fairness.md): fair between payers, without a cap on any.
 - [fees](fees.md): a higher fee goes first, if a balance backs it; and whose suggestion a library takes.
 - [waits](waits.md): holding thousands of HTTP calls until finality.

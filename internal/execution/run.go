@@ -32,6 +32,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/mempool"
 	"github.com/larchmont-pay/larchmont/internal/execution/miner"
 	"github.com/larchmont-pay/larchmont/internal/execution/peers"
+	"github.com/larchmont-pay/larchmont/internal/execution/sparecopy"
 	"github.com/larchmont-pay/larchmont/internal/execution/state"
 	"github.com/larchmont-pay/larchmont/internal/execution/txgossip"
 	"github.com/larchmont-pay/larchmont/internal/handoff"
@@ -229,8 +230,10 @@ func (n *node) openChain(ctx context.Context) error {
 	if watermark.Exported, err = query.WatermarkHeight(n.Home.ExportedFile(), n.network.ChainID()); err != nil {
 		n.Logger.Warn("cannot tell whether this home has made an export, so it catches up before it answers", "error", err)
 	}
+	spare := sparecopy.Open(n.FS, n.Home.SpareBlocksDir(), n.network.ChainID(), n.Logger)
+	n.onClose(spare.Close)
 	n.chain, err = chain.Open(ctx, chain.Config{
-		DB: db, Network: n.network, Clock: n.Clock, Logger: n.Logger, Retention: n.Settings.History.Duration,
+		DB: db, Spare: spare, Network: n.network, Clock: n.Clock, Logger: n.Logger, Retention: n.Settings.History.Duration,
 		Verified: func(ids []wire.Hash, transfers []ledger.Transfer) []bool { return n.pool.VerifiedAll(ids, transfers) },
 		MayFund:  func(account ledger.Address) bool { return n.pool.MayFund(account) },
 		BeforeDrop: func(dropped []blocktree.Contents, added ...blocktree.Contents) error {
@@ -299,7 +302,7 @@ func (n *node) assemble(context.Context) (err error) {
 	n.engine.Scale, n.engine.Hurry = n.Scale, tuning.Hurry
 	n.txGossip = txgossip.New(txgossip.Config{
 		Host: n.host, Pool: n.pool, Scale: n.Scale, Clock: n.Clock, Metrics: n.metrics,
-		NextProposalMs: n.engine.NextProposalMs, Shadowed: n.shadowed, Mined: n.chain.RecentTransfer,
+		NextProposalMs: n.engine.NextProposalMs, Shadowed: n.shadowed, Mined: n.chain.RecentTransfer, PossibleHolders: n.possibleHolders,
 		Behind:    n.behind,
 		FarBehind: func() bool { return n.engine.FarBehind() || n.syncer.FarBehind() },
 		Hubs:      n.engine.Hubs,
@@ -328,7 +331,8 @@ func (n *node) assemble(context.Context) (err error) {
 	n.api = httpapi.New(httpapi.Config{
 		Dashboard: dashboard.Handler(), BorrowAncestry: n.history.BorrowAncestry, Revision: n.revisions.Installed, Files: n.revisions.Files,
 		Chain: n.chain.Reader, Pool: n.pool, Contact: n.engine.Contact, Describe: n.describe, WhyStranded: n.whyStranded,
-		Copy: n.copyOfHome, Overloaded: n.overloaded, Limits: n.Settings.API, Scale: n.Scale, Clock: n.Clock, Logger: n.Logger, Metrics: n.metrics,
+		HasOtherNodes: n.hasOtherNodes,
+		Copy:          n.copyOfHome, Overloaded: n.overloaded, Limits: n.Settings.API, Scale: n.Scale, Clock: n.Clock, Logger: n.Logger, Metrics: n.metrics,
 	})
 	n.registerMetrics()
 	return nil
