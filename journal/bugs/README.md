@@ -219,6 +219,7 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [A node could crash its signer with an oversized host record](signer-a-node-could-crash-it.md)
 - [The network file's signers could cause two final chains, even among running nodes](genesis-signers-could-split-running-nodes.md)
 - [The roll call said that all the stake had a file which one node of three had installed](rollcall-credited-a-file-that-was-not-installed.md)
+- [A fast clock kept a validator "heard", so no redrawing could leave it out](rollcall-a-fast-clock-kept-a-validator-heard.md)
 - [Once the validators had left for good, a node that restarted could make no deposit](operator-no-deposit-after-the-validators-left.md)
 - [A failed sync of a store's folder during a start was a panic with no remedy](disks-a-markers-sync-panicked-at-a-start.md)
 - [A backup lacked its list of stakes, and exited with 0](backup-lacked-the-stakes-in-silence.md)
@@ -698,6 +699,7 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [Among four nodes a final block had one spare copy](record-2-one-spare-copy-among-four-nodes.md)
 - [A restore on every node lost final blocks](record-3-a-restore-on-every-node-lost-final-blocks.md)
 - [A body in one node, and its block in another](a-body-in-one-node-and-its-block-in-another.md)
+- [A backup passed a store that had lost a file of blocks](operator-1-a-backup-passed-a-lost-file-of-blocks.md)
 - [One flipped bit in the newest block halted a network of one node](engine-4-a-flipped-bit-halted-a-lone-node.md)
 - [A node that lagged served a stale head](a-lagging-node-served-a-stale-head.md)
 - [A node that missed blocks raised the suggested fee](a-node-that-missed-blocks-raised-the-fee.md)
