@@ -557,7 +557,7 @@ export interface paths {
         put?: never;
         /**
          * Send many transfers
-         * @description Each has the result that it would have had alone, so a bad one does not spoil the others. With Accept: text/event-stream the results come as BatchEvents: one for each transfer when it is taken or refused, which is at once unless it waits for room in the mempool, and another when it becomes final. The stream ends when all are final, or the wait is over.
+         * @description Each has the result that it would have had alone, so a bad one does not spoil the others. With Accept: text/event-stream the results come as BatchEvents: one for each transfer when it is refused, or is taken and a peer holds it, which is within a second unless it waits for room in the mempool, and another when it becomes final. The stream ends when all are final, or the wait is over.
          */
         post: operations["sendBatch"];
         delete?: never;
