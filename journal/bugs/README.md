@@ -220,6 +220,7 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [A node could crash its signer with an oversized host record](signer-a-node-could-crash-it.md)
 - [The network file's signers could cause two final chains, even among running nodes](genesis-signers-could-split-running-nodes.md)
 - [The roll call said that all the stake had a file which one node of three had installed](rollcall-credited-a-file-that-was-not-installed.md)
+- [A fast clock kept a validator "heard", so no redrawing could leave it out](rollcall-a-fast-clock-kept-a-validator-heard.md)
 - [Once the validators had left for good, a node that restarted could make no deposit](operator-no-deposit-after-the-validators-left.md)
 - [A failed sync of a store's folder during a start was a panic with no remedy](disks-a-markers-sync-panicked-at-a-start.md)
 - [A backup lacked its list of stakes, and exited with 0](backup-lacked-the-stakes-in-silence.md)
@@ -652,6 +653,21 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [A follower on a narrow line sometimes fell behind again](a-narrow-follower-rejoins-too-soon.md)
 - [Long headers at an admin port took an idle node past 600 MB](guards-long-headers-at-an-admin-port.md)
 
+## Paying once
+- [A treasury paid an invoice again after a key was replaced, or if an approver cheated](once-1-a-replaced-key-paid-an-invoice-again.md)
+- [Two machines paid one request at the same moment (partly open)](once-2-two-machines-paid-at-once.md)
+- [`pay` and `payroll` each paid an invoice that the other had paid](review-2-pay-and-payroll-each-paid.md)
+- [A split was paid twice if its repeat named the payees in another order](clients-5-a-split-in-another-order.md)
+- [A request that was made again did not find its payment](clients-6-a-request-made-again.md)
+- [A saved transfer paid a request that a friend had paid since](clients-10-a-saved-transfer-was-sent-unasked.md)
+- [If every node hid a request's payment, it was paid again](paid-all-nodes-could-hide-a-payment.md)
+- [A stranger's invoice retired the payer's validator, and `--subscribe` agreed to splits](guards-7-an-invoice-retired-a-validator.md)
+- [One try that no node took blocked a cancellation, or a hold's return, for ever](clients-24-an-unsettled-try-blocked-a-cancellation.md)
+- [With no network file, a wage of 120.00 was paid as 1.20](users-12-a-wage-in-an-unknown-unit.md)
+- [No hold command took what `hold list` prints](users-4-a-listed-hold-could-not-be-named.md)
+- [A payroll that had paid some rows exited with 1](clients-9-a-begun-payroll-exited-with-1.md)
+- [`LARCHMONT_KEY` kept `pay --save FILE` from settling a payment](users-10-a-variable-blocked-a-saved-file.md)
+
 ## The changes that began version 4
 - [`validator adopt` went ahead where it could not see](adopting-blind.md)
 - [Clocks that went fast one by one finalized the future](clocks-that-go-fast-one-by-one.md)
@@ -680,6 +696,12 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [`validator pay` refused stays on pruned nodes, and took an old exit for a new one](stakes-1-requests-about-stake.md)
 - [A replaced network file held the example shop up](shop-a-large-genesis-held-it-up.md)
 - [A final block could have no spare copy](a-final-block-had-no-spare-copy.md)
+- [A block that was proposed early had no spare copy](known-K4-an-early-block-had-no-spare-copy.md)
+- [Among four nodes a final block had one spare copy](record-2-one-spare-copy-among-four-nodes.md)
+- [A restore on every node lost final blocks](record-3-a-restore-on-every-node-lost-final-blocks.md)
+- [A body in one node, and its block in another](a-body-in-one-node-and-its-block-in-another.md)
+- [A backup passed a store that had lost a file of blocks](operator-1-a-backup-passed-a-lost-file-of-blocks.md)
+- [One flipped bit in the newest block halted a network of one node](engine-4-a-flipped-bit-halted-a-lone-node.md)
 - [A node that lagged served a stale head](a-lagging-node-served-a-stale-head.md)
 - [A node that missed blocks raised the suggested fee](a-node-that-missed-blocks-raised-the-fee.md)
 - [New blocks kept a survey open](new-blocks-kept-a-survey-open.md)

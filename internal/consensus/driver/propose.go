@@ -49,11 +49,11 @@ func (d *Driver) propose(ctx context.Context, proposal core.Propose) {
 		return
 	}
 	d.submit(ctx, func() {
+		if block.Payload().IsBlinded() {
+			d.expectOwn(whole)
+		}
 		if d.step(core.BlockReceived{Block: verified, Source: core.Proposed}).Refused != nil {
 			return
-		}
-		if block.Payload().IsBlinded() { // The sync that comes before the block goes out covers this too. See [spareOneIn].
-			d.config.Store.Unblind(block.Header.Hash(), whole.Payload())
 		}
 		d.config.Metrics.proposed.Inc()
 		d.log.Debug("proposed", "block", block.Header.Ref(), "room", proposal.TransfersMax, "after", d.sinceTurn(proposal.Turn))

@@ -19,6 +19,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/builder"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/snapshot"
+	"github.com/larchmont-pay/larchmont/internal/execution/sparecopy"
 	"github.com/larchmont-pay/larchmont/internal/execution/state"
 	"github.com/larchmont-pay/larchmont/internal/handoff"
 	"github.com/larchmont-pay/larchmont/internal/platform/await"
@@ -50,12 +51,14 @@ type Config struct {
 	Logger  *slog.Logger
 	// GenesisFile holds the state that the genesis names. It stays the caller's to close.
 	GenesisFile *state.File
+	// Spare is given every block that is stored. It stays the caller's to close, after the Chain.
+	Spare *sparecopy.Store
 
 	// Retention is how much finalized history to keep, in chain time. Zero keeps it all, and
 	// anything else is raised to [RetentionMin].
 	Retention time.Duration
-	// RetentionBytes, unless it or Retention is zero, cuts history shorter while it takes more disk than
-	// this, though never below [RetentionMin].
+	// RetentionBytes, unless it or Retention is zero, cuts history shorter while it and its spare copies take more disk than
+	// this, though never below [RetentionMin]. It also bounds the copies by themselves, even an archive's.
 	RetentionBytes uint64
 	// Guarded has the store remember how much it is to keep, so that later settings cannot delete history unasked.
 	// With a Retention of zero that makes it an archive's: see [ErrGuarded].
@@ -134,6 +137,9 @@ type Chain struct {
 	missed *lru.Cache[wire.Hash, time.Time]
 	// parentless are the last payloads that lacked only a parent, each with the plan that it passed; see [Chain.StillParentless].
 	parentless *lru.Cache[wire.Hash, *blocktree.Plan]
+
+	// lackedBody is the last payload that was offered blinded, and whose body is not here; see [Chain.WantBody].
+	lackedBody atomic.Pointer[ledger.Header]
 
 	// nodes is a copy of those in forks, and replacing is held, for reading, by whoever uses it; see [Chain.beside].
 	nodes     atomic.Pointer[branch.Nodes]
@@ -249,6 +255,8 @@ func (c Config) withDefaults() Config {
 	}
 	if c.Retention != 0 {
 		c.Retention = max(c.Retention, RetentionMin)
+	} else if c.RetentionBytes == 0 {
+		c.RetentionBytes = archiveSpareBytes
 	}
 	if c.Verified == nil {
 		c.Verified = func(ids []wire.Hash, _ []ledger.Transfer) []bool { return make([]bool, len(ids)) }
@@ -299,6 +307,7 @@ func (c *Chain) Run(ctx context.Context) error {
 	defer cancel()
 	restocking.Go(func() { c.restock(ctx) })
 	restocking.Go(func() { c.FollowTerms(ctx) })
+	restocking.Go(func() { c.config.Spare.Run(ctx, original{c}) })
 	err := c.inTurn(c.upkeep)
 	for err == nil && await.Sleep(ctx, upkeepInterval) {
 		err = c.inTurn(c.upkeep)
@@ -328,13 +337,10 @@ func (c *Chain) upkeep() error {
 // deposit block or as the last, and nobody can mine it again. Once there is finality, that does the syncing.
 func (c *Chain) syncMinedHead() {
 	if head := c.tree.Head.Hash; c.tree.Final == nil && head != c.syncedHead {
-		c.archive.Sync()
+		c.Sync()
 		c.syncedHead = head
 	}
 }
-
-// Sync returns once all that readers have been shown is on disk. It takes no turn.
-func (c *Chain) Sync() { c.archive.Sync() }
 
 // Close interrupts a long reorg and waits for the current change. Queries work until the store is closed.
 func (c *Chain) Close() {
