@@ -672,6 +672,7 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [A failed cancellation read "Subscription cancelled"](wallet-2-a-failed-cancellation-read-as-done.md)
 - [The recovery code reached the disk in the clear, and a reload replaced it without a word](outside-1-the-recovery-code.md)
 - [On pruned nodes, every payment to an address "may be paid already"](clients-22-the-pay-page-made-undated-requests.md)
+- [Once the payer had vouched for a request, the wallet no longer asked whether it was paid](clients-28-the-payers-word-silenced-the-nodes.md)
 - [The explorer showed an old balance with no banner](wallet-5-the-explorer-showed-an-old-head.md)
 - [The example shop forgot a cancellation, and called an overpaid order unpaid](connectors-1-the-shop-forgot-a-cancellation.md)
 - [pay.py and Pay.java said `finalized` for a payment that they had not made](connectors-9-the-examples-sent-another-payment.md)

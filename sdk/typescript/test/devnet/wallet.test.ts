@@ -374,7 +374,19 @@ describe("the wallet", { concurrency: 3 }, () => {
     await page.getByRole("checkbox").check();
     for (const name of ["Go on to pay it", "Pay 0.09 DEV"]) await press(page, name);
     await sees(page, "Paid");
-    assert.equal(await town.balance(payee), "24");
+
+    // The payer's word stands in only for what the nodes cannot tell.
+    const undated = town.client.request({ payee, amount: 100n, reference: "0a".repeat(16) });
+    await page.goto(`${wallet}#${undated}`);
+    await page.getByRole("checkbox").check();
+    await press(page, "Go on to pay it");
+    await sees(page, /From your balance/);
+    await town.client.pay(town.bank, undated, { timeoutMs: PATIENCE_MS });
+    await page.unroute(isList);
+    await press(page, "Pay 1.00 DEV");
+    await sees(page, "Proved and final");
+    assert.equal(await page.locator("h1").innerText(), "Already paid by someone else");
+    assert.equal(await town.balance(payee), "124");
   });
 
   test("a hostile link or node has nothing signed, and none of its words run", limit, async (t) => {

@@ -196,9 +196,10 @@ async function isOver(
   vouch: () => unknown,
 ): Promise<boolean> {
   const { client, signal } = visit;
-  const ask = async () => (knownUnpaid ? [] : await client.paymentsOf(text, signal));
-  const tooOld = (error: unknown) => (error instanceof NotWholeError ? undefined : Promise.reject(error));
-  const [found, nowMs] = await Promise.all([ask().catch(tooOld), client.now(signal)]);
+  // The payer's word excuses only the history that is missing. Someone may pay while the form is open.
+  const unlisted = knownUnpaid ? [] : undefined;
+  const tooOld = (error: unknown) => (error instanceof NotWholeError ? unlisted : Promise.reject(error));
+  const [found, nowMs] = await Promise.all([client.paymentsOf(text, signal).catch(tooOld), client.now(signal)]);
   const endMs = Math.min(request.expiresMs ?? Infinity, request.holdUntilMs ?? Infinity);
   if (found?.[0])
     void paymentPage(visit, { ...savedOf(found[0].receipt), label: request.label }, { earlier: true, ofRequest: true });
