@@ -3,9 +3,9 @@
 import type { Feed, FeedEntry, Receipt } from "./api.js";
 import type { ProvedClock } from "./clock.js";
 import {
-  ensure,
   HistoryMissingError,
   LegacyNodeError,
+  NodeError,
   NoValidatorsError,
   UnavailableError,
   type Failure,
@@ -90,16 +90,34 @@ export async function awaitPayment(
   }
 }
 
-/** Says that there is none only if every node does, or a search proves it. */
+/** Says that there is none only if a search proves it, or a trusted node says so. */
 export async function paymentsOf(given: Chain, request: PaymentRequest, signal = new AbortController().signal) {
   if (!request.reference) return [];
   const chain = { ...given, maxAgeMs: 0 }; // An age that suits a display must not hide a payment.
   const [sale, passedMs] = [new Sale(chain, request, signal), stopwatch()];
   const found = await sale.payments([]);
-  if (found.length > 0 || sale.allDeny) return found;
+  if (found.length > 0 || (!chain.verifier && sale.isListed)) return found;
   const outcome = await sale.searchBlocks(passedMs);
   return outcome.status === "paid" ? [{ amount: outcome.amount, receipt: outcome.receipt }] : [];
 }
+
+/**
+ * Is for a request that may be made again, for a sale that is paid. It puts the date back to any payment that a node lists.
+ * If none answers it gives no date, which hides nothing.
+ */
+export async function dateOfSale(
+  chain: Chain,
+  undated: PaymentRequest,
+  nowMs: number,
+  signal = new AbortController().signal,
+) {
+  const sale = new Sale(chain, undated, signal);
+  const [first] = await sale.payments([]);
+  if (first) return Math.min(first.receipt.block.time_ms, nowMs);
+  return sale.isAnswered ? nowMs : undefined;
+}
+
+class ShortHistoryError extends Error {}
 
 class Sale {
   readonly failures: Failure[] = [];
@@ -198,16 +216,16 @@ class Sale {
     return found.sort((a, b) => a.receipt.block.height - b.receipt.block.height || place(a) - place(b));
   }
 
-  /**
-   * Whether enough nodes have given whole lists to say, if those were empty, that there is no payment. Any one may be the
-   * only honest node, so none may be missing.
-   */
-  get allDeny(): boolean {
-    const upgraded = this.#answers.filter(
-      (answer) => !("reason" in answer && answer.reason instanceof LegacyNodeError),
-    );
-    const whole = upgraded.filter(({ status }) => status === "fulfilled").length;
-    return this.chain.verifier ? whole > 1 && whole === upgraded.length : whole > 0;
+  /** Whether some node has given a whole list. */
+  get isListed(): boolean {
+    return this.#answers.some(({ status }) => status === "fulfilled");
+  }
+
+  /** Whether some node has listed all that it has. */
+  get isAnswered(): boolean {
+    const hasNoMore = (why: unknown) =>
+      why instanceof ShortHistoryError || (why instanceof NodeError && why.problem.code === "no_finality_yet");
+    return this.#answers.some((answer) => answer.status === "fulfilled" || hasNoMore(answer.reason));
   }
 
   /** Goes back through one node's list to the request's date, and fills `found` oldest first. */
@@ -228,7 +246,8 @@ class Sale {
       if (oldest <= 1 || known.length + found.length > 0) return;
       // The list is only its word, so its date may be too.
       const block = this.#since && (await fetchHeader(node, undefined, oldest, signal));
-      return ensure(block && block.timeMs < this.#since.getTime(), `it has no history below block ${oldest}`);
+      if (block && block.timeMs < this.#since.getTime()) return;
+      throw new ShortHistoryError(`it has no history below block ${oldest}`);
     }
   }
 
