@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/larchmont-pay/larchmont/internal/consensus/startup"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -98,4 +99,31 @@ func TestANodeThatStartedBeforeGenesisMakesNoBlockUntilItHearsOthers(t *testing.
 	if len(actions[Propose](over(60, 120, b.hearOthers))) == 0 {
 		t.Error("it makes no block though others are heard")
 	}
+}
+
+// The others have gone on by the time that such a clock comes to a block's turn.
+func TestANotarizedBlockWaitsForItsTurnOnlyAsFarAsClocksMayDiffer(t *testing.T) {
+	const ahead = beacon.Slot(startup.ClockToleranceMs / slotMs)
+	b := newBench(t)
+	b.at(4)
+	b.vote(certificate(notarize(b.genesis)))
+	first := b.opener(b.genesis, 4+ahead)
+	b.wantSigned(b.offer(first, Gossiped))
+	b.wantHead(b.genesis)
+	b.wantSigned(b.vote(certificate(notarize(first))), finalize(first))
+	b.wantHead(first)
+	b.vote(certificate(finalize(first)))
+	if status := b.core.Status(); status.Finalized.Header != first.Header || status.SupersededMs != 0 {
+		t.Errorf("block %d is final, and the head was superseded at %d", status.Finalized.Header.Height, status.SupersededMs)
+	}
+
+	second := b.opener(first, 5+ahead)
+	b.nowMs = b.config.Clock.StartMs(5) - 1
+	b.offer(second, Gossiped)
+	b.vote(certificate(notarize(second)))
+	if b.core.tree.nodes[second.Header.Hash()] != nil {
+		t.Error("it took a block that no honest clock has come to")
+	}
+	b.at(5)
+	b.wantHead(second)
 }
