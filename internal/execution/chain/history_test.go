@@ -396,3 +396,23 @@ func TestAReadMatchesItsLabelWhileForksChange(t *testing.T) {
 	}
 	readers.Wait()
 }
+
+// After a long halt even the last few blocks are old enough to be pruned.
+func TestAPrunedBlockIsNotCalledAnOrphan(t *testing.T) {
+	node := chaintest.NewNetwork(t).Node(chaintest.ThresholdAt(1), vouch, snapshotsEvery(10), func(c *chain.Config) { c.Retention = 1 })
+	last := chaintest.Last(finalize(node, mined(node, 1), 260))
+	for range 25 {
+		last = node.Make(ledger.KindStaked, last, 30*minuteMs)
+		node.MustFollow(last, last)
+	}
+	check(t, node.Upkeep())
+	recent := node.Recent()
+	if from := node.Status().HistoryFrom; from != 256 || len(recent) == 0 {
+		t.Fatalf("history begins at %d, and %d blocks are recent, so this shows nothing", from, len(recent))
+	}
+	for _, tag := range recent {
+		if tag.View != query.ViewFinalized {
+			t.Fatalf("block %d is called %v", tag.Header.Height, tag.View)
+		}
+	}
+}

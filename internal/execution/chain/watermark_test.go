@@ -288,8 +288,8 @@ func TestAWholeHomeThatIsPutBackInAStallGivesNoFreshAnswer(t *testing.T) {
 	check(t, os.WriteFile(h.path, h.older, 0o600))
 	node, askedMs := h.start(), h.blocks[2].Header.TimeMs
 	h.answers(node, h.blocks[1], true)
-	check(t, node.CheckFresh(askedMs, time.Hour))
-	if node.CheckFresh(askedMs, 0) == nil {
+	check(t, node.CheckFresh(askedMs, time.Hour, 0))
+	if node.CheckFresh(askedMs, 0, 0) == nil {
 		t.Error("it calls its older block fresh")
 	}
 }

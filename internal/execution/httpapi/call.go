@@ -32,9 +32,11 @@ type call struct {
 	*admission.Call
 	w http.ResponseWriter
 	r *http.Request
+	// began is when its handler did.
+	began time.Time
 	// streaming is set once events have been sent. After that an error can only be another event.
 	streaming bool
-	// waited is how long it was held for a fresh block.
+	// waited is how long it was held for a fresh block, and may have lain unread in a pause before that.
 	waited time.Duration
 	// dated says that the caller has set its own limit on the answer's age, which has been met.
 	dated bool

@@ -4,6 +4,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
 	"github.com/larchmont-pay/larchmont/internal/execution/httpapi/admission"
 	"github.com/larchmont-pay/larchmont/internal/readiness"
@@ -33,16 +34,32 @@ const (
 func alwaysFinalized(*call) claim { return ofFinalized }
 
 func (s *Server) recency() query.Recency {
-	contact := s.Contact()
-	if contact == nil {
-		return s.Chain.Recency(0, 0)
+	report := s.lastReport()
+	if !hasComparedClocks(report) {
+		return s.Chain.Recency(report.ConfirmedMs, query.NotCompared)
 	}
-	report := &contact.Report
-	slowBy := time.Duration(max(0, -report.ClockOffsetMs)) * time.Millisecond
-	if why := report.Syncing; why.Cause == readiness.Peers || !why.IsZero() && report.ConfirmedMs == 0 {
-		slowBy = query.NotCompared // The lease has overtaken the first report with the peers' times.
+	return s.Chain.Recency(report.ConfirmedMs, slowBy(report))
+}
+
+// lastReport is empty until the consensus process has made one.
+func (s *Server) lastReport() *engineapi.Report {
+	if contact := s.Contact(); contact != nil {
+		return &contact.Report
 	}
-	return s.Chain.Recency(report.ConfirmedMs, slowBy)
+	return &noReport
+}
+
+var noReport engineapi.Report
+
+// slowBy is how far the clock is behind most peers', as timed by round trips.
+func slowBy(report *engineapi.Report) time.Duration {
+	return time.Duration(max(0, -report.ClockOffsetMs)) * time.Millisecond
+}
+
+// hasComparedClocks is false while a lease may have overtaken the first report with the peers' times.
+func hasComparedClocks(report *engineapi.Report) bool {
+	why := report.Syncing
+	return why.IsZero() || why.Cause != readiness.Peers && report.ConfirmedMs != 0
 }
 
 // awaitHead holds a call while the next head is only late, and returns how the node then stands.
@@ -186,6 +203,12 @@ func (s *Server) awaitMinHeight(c *call, claimed claim, proof bool) error {
 	proved := func() bool { return !proof || !s.hasFinality() || s.Chain.ProvedHeight() >= least }
 	if least > s.Chain.Head().Height+aheadBlocksMax || !s.awaitChain(c, rest.HeadWait, reached) || !s.awaitChain(c, rest.HeadWait, proved) {
 		return syncing(readiness.Behind.Becausef("it has yet to reach height %d", least))
+	}
+	// With nothing final, only the head has that height. One that is in doubt may be on another chain than the caller's block.
+	if s.Chain.Status().Finalized == nil {
+		if doubt := s.awaitHead(c, rest.HeadWait).Doubt; !doubt.IsZero() {
+			return syncing(doubt)
+		}
 	}
 	return nil
 }

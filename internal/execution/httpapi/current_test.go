@@ -354,3 +354,29 @@ func TestANodeThatCanPassNoTransferOnIsNotReadyAndStillServesReads(t *testing.T)
 		decode[rest.Account](n.get(accountPath(shop)+"?at=head"), 200)
 	})
 }
+
+// Its miners may have reached the caller's height on a chain that the network has left.
+func TestAMinedHeadThatIsInDoubtDeniesNothingAndMeetsNoHeight(t *testing.T) {
+	for name, doubt := range map[string]func(*node){
+		"left behind":          func(n *node) { n.Chain.SetSaidHandedOff(true) },
+		"the miners have quit": func(n *node) { n.Chain.SetPeering(true, readiness.Mining.Because("too few blocks")) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			p2ptest.Bubble(t, func(t *testing.T) {
+				n := workNode(t, func(o *options) { o.legacy = true })
+				transfer, id := n.sign(nil)
+				unfunded, _ := n.sign(nil)
+				unfunded.Sign(n.Chain.ChainID(), strangerKey)
+				n.get(byID(id)+"?min_height=1").wantProblem(404, rest.CodeUnknownTransfer)
+				n.post(unfunded, "").wantProblem(409, rest.CodeUnfunded)
+
+				doubt(n)
+				n.get(byID(id)).wantProblem(503, rest.CodeSyncing)
+				n.post(unfunded, "").wantProblem(503, rest.CodeSyncing)
+				n.post(transfer, "").wantStatus(202, "pending")
+				n.get(byID(id)).wantStatus(200, "pending")
+				n.get(byID(id)+"?min_height=1").wantProblem(503, rest.CodeSyncing)
+			})
+		})
+	}
+}

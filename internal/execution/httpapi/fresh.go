@@ -12,7 +12,7 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
 
-// waitedBlocksMax is several times as many blocks as can be dated within [rest.FreshWait].
+// waitedBlocksMax is several times as many blocks as can be dated within [rest.FreshWait]. Only a pause makes a call wait for more.
 const waitedBlocksMax = 512
 
 // orFresh adds to a read's parameters those that ask for a fresh answer.
@@ -56,21 +56,25 @@ func (s *Server) awaitFresh(c *call, proof bool) (err error) {
 		check = s.Chain.CheckFreshProof
 	}
 	var slow error
-	first, arrived := s.Clock.Read(), time.Now()
-	for asked, awaited, renewals := first, arrived, 0; ; {
+	first, unread := s.Clock.Read(), s.Chain.SincePauseBegan()
+	for asked, awaited, renewals := first, time.Now(), 0; ; {
 		final, _ := s.watches.latest()
 		wasSlow := slow != nil
 		// A date from a clock that has since proved wrong may be too early, and a later one only asks for a newer block.
 		if slow = s.Chain.CheckClock(); wasSlow || s.Clock.Read().JumpSince(asked) > 0 {
 			asked = s.Clock.Read()
 		}
-		err := cmp.Or(check(asked.WallMs(), maxAge), slow)
-		if c.waited = max(time.Since(arrived), -s.Clock.Until(first.WallMs())); !errors.Is(err, readiness.ErrSyncing) {
+		report := s.lastReport()
+		err := cmp.Or(check(asked.WallMs(), maxAge, slowBy(report)), slow)
+		if err == nil && maxAge == 0 && !hasComparedClocks(report) {
+			err = readiness.Peers.Because("it has yet to compare its clock with its peers'").Err()
+		}
+		if c.waited = unread + max(time.Since(c.began), -s.Clock.Until(first.WallMs())); !errors.Is(err, readiness.ErrSyncing) {
 			return refusal(err)
 		} else if !c.MayWait(admission.Poll) {
 			return admission.ErrNoRoom
 		}
-		if proof && renewals < ledger.RootLag && s.Chain.CheckFresh(asked.WallMs(), maxAge) == nil { // Only its root is yet to come.
+		if proof && renewals < ledger.RootLag && s.Chain.CheckFresh(asked.WallMs(), maxAge, slowBy(report)) == nil { // Only its root is yet to come.
 			awaited, renewals = time.Now(), renewals+1
 		}
 		if !s.awaitFinalized(c, final+1, rest.FreshWait-time.Since(awaited)) {
@@ -90,8 +94,11 @@ func (s *Server) now(waited time.Duration) (query.Cursor, error) {
 	for i := range recent {
 		place.Height = recent[i].Header.Height
 		if recent[i].Header.TimeMs+uint64(waited.Milliseconds())+rest.BackdatedMs <= final.Header.TimeMs {
-			break
+			return place, nil
 		}
+	}
+	if len(recent) == waitedBlocksMax {
+		return place, syncing(readiness.Starting.Because("it has just come out of a long pause, and cannot tell when this call was made"))
 	}
 	return place, refusal(err)
 }

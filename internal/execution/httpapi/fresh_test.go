@@ -10,8 +10,10 @@ import (
 
 	merchant "github.com/larchmont-pay/larchmont/client"
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
+	"github.com/larchmont-pay/larchmont/internal/execution/engine"
 	"github.com/larchmont-pay/larchmont/internal/merchant/statement"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
+	"github.com/larchmont-pay/larchmont/internal/readiness"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
@@ -241,4 +243,86 @@ func TestACutOffNodeWithASlowClockKeepsToAMaxAge(t *testing.T) {
 			t.Errorf("got %+v", got)
 		}
 	})
+}
+
+// Blocks come as late as the clock is slow, so none is dated ahead of it, and each seems new.
+func TestASlowLineDoesNotHideASlowClockFromAFreshRead(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		const slowByMs = 4000
+		n := stakedNode(t, nil)
+		n.hearPeersAhead(slowByMs)
+		sold := after(time.Second, func() {
+			for range 4 { // The first two were dated before the call, by the true time, and the third just 2 s after it.
+				n.payShop(1)
+				time.Sleep(time.Second)
+			}
+		})
+		if got := decode[rest.Account](n.get(accountPath(shop)+"?fresh=true"), 200); got.Balance != 40 {
+			t.Errorf("got %+v", got)
+		}
+		sold()
+		n.get(accountPath(shop)+"?max_age=3s").wantProblem(503, rest.CodeSyncing)
+		decode[rest.Account](n.get(accountPath(shop)+"?max_age=5s"), 200)
+	})
+}
+
+func TestAFreshReadWaitsUntilTheClockHasBeenComparedWithPeers(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		n := stakedNode(t, nil)
+		n.contact.Store(&engine.Contact{At: time.Now(), Report: engineapi.Report{Syncing: readiness.Peers.Because("asking peers for their heads")}})
+		decode[rest.Account](n.get(accountPath(shop)+"?max_age=1m"), 200)
+		defer after(time.Second, func() {
+			for sale := range 3 {
+				if sale == 2 {
+					n.hearPeersAhead(0)
+				}
+				n.payShop(1)
+				time.Sleep(time.Second)
+			}
+		})()
+		if got := decode[rest.Account](n.get(accountPath(shop)+"?fresh=true"), 200); got.Balance < 20 || !n.Contact().Report.Syncing.IsZero() {
+			t.Errorf("got %+v", got)
+		}
+	})
+}
+
+// The call lay in its socket from the start of the pause. All that is made meanwhile is here when the handler begins.
+func TestNowHasWhatWasPaidWhileTheCallLayUnread(t *testing.T) {
+	for name, c := range map[string]struct {
+		blocks           int
+		slept, refused   bool
+		reports, entries int
+	}{
+		"a pause":                     {blocks: 8, entries: 1},
+		"it has reported since":       {blocks: 8, reports: 2, entries: 1},
+		"a suspension":                {blocks: 8, slept: true, reports: 1, entries: 1},
+		"the pause is long past":      {blocks: 8, reports: 7},
+		"too long a pause to go back": {blocks: waitedBlocksMax, refused: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p2ptest.Bubble(t, func(t *testing.T) {
+				n := stakedNode(t, func(o *options) { o.noticesPauses = true })
+				n.Chain.SetPeering(true, readiness.Reason{})
+				beganMs := n.nowMs.Load()
+				n.payShop(1)
+				for range c.blocks {
+					n.payShop(0)
+				}
+				if c.slept {
+					n.sleptMs.Store(int64(n.nowMs.Load() - beganMs))
+				}
+				for range c.reports {
+					n.Chain.SetPeering(true, readiness.Reason{})
+					n.nowMs.Add(1000)
+				}
+				defer after(time.Second, func() { n.payShop(0); n.payShop(0) })()
+				got := n.get(feedPath(shop) + "?fresh=true&cursor=now")
+				if c.refused {
+					got.wantProblem(503, rest.CodeSyncing)
+				} else if feed := decode[rest.Feed](got, 200); len(feed.Transfers) != c.entries {
+					t.Errorf("it lists %d transfers", len(feed.Transfers))
+				}
+			})
+		})
+	}
 }

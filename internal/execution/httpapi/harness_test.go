@@ -89,6 +89,8 @@ type options struct {
 	poolMax   int
 	dashboard http.Handler
 	extra     ledger.Amount // What the payer has beyond its opening balance.
+
+	noticesPauses bool // The test then owes a SetPeering in each second that is not one.
 }
 
 // startNode returns a node that has not caught up.
@@ -123,7 +125,7 @@ func startNode(t *testing.T, change func(*options)) *node {
 	n.check(err)
 	var waiting *mempool.Pool
 	ledgerChain, err := chain.Open(t.Context(), chain.Config{
-		DB: db, Network: n.file, Clock: now, Retention: o.retention,
+		DB: db, Network: n.file, Clock: now, Retention: o.retention, PeeringRenewed: o.noticesPauses,
 		OnHeadChange: func(move chain.HeadChange) { waiting.HeadMoved(move.Dropped, move.Added) },
 	})
 	n.check(err)

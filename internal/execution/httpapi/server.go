@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"golang.org/x/sync/errgroup"
+	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/httpapi/admission"
 	"github.com/larchmont-pay/larchmont/internal/execution/mempool"
@@ -69,7 +70,7 @@ const succeeded = "ok"
 func (s *Server) endpoint(at *route) http.Handler {
 	s.answers.WithLabelValues(at.id, succeeded)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		c := &call{Call: s.gate.Begin(w, r), w: w, r: r}
+		c := &call{Call: s.gate.Begin(w, r), w: w, r: r, began: time.Now()}
 		err := s.dispatch(at, c)
 		if err == nil {
 			s.answers.WithLabelValues(at.id, succeeded).Inc()

@@ -203,3 +203,14 @@ func TestAHeadEndsSoonerWhileAForkChoiceIsKeptWaiting(t *testing.T) {
 		decode[rest.Block](n.get("/v1/blocks/head"), 200)
 	})
 }
+
+func TestANodeWhoseClockIsTooSlowForAnyHeadNamesItsClock(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		n := stakedNode(t, nil)
+		n.hearPeersAhead(5000)
+		n.follow(blockMs, 0)
+		if sync := n.Handoff().Sync; sync.Cause != string(readiness.Clock) {
+			t.Errorf("got %+v", sync)
+		}
+	})
+}

@@ -20,10 +20,10 @@ func (q *inquiry) unfunded() bool { return hasCode(q.err, rest.CodeUnfunded) }
 // unsent. Meanwhile it calls report, if there is one, as a sign of life. A node that may have missed the funding says syncing.
 func (s *Server) reconsider(c *call, inquiries []*inquiry, report func([]*inquiry) error) []*inquiry {
 	refused := those(inquiries, (*inquiry).unfunded)
-	if len(refused) == 0 || !s.hasFinality() {
+	if len(refused) == 0 {
 		return refused
 	}
-	if s.awaitFunding(c, report) {
+	if s.hasFinality() && s.awaitFunding(c, report) {
 		for _, q := range refused {
 			q.unsent = q.given
 		}
@@ -45,7 +45,7 @@ func (s *Server) awaitFunding(c *call, report func([]*inquiry) error) bool {
 	for askedMs, began := s.Clock.NowMs(), time.Now(); ; {
 		final, _ := s.watches.latest()
 		wait, slept := min(pulseInterval, fundingWaitMax-time.Since(began)), time.Now()
-		if wait <= 0 || !errors.Is(s.Chain.CheckFresh(askedMs, time.Millisecond), readiness.ErrSyncing) {
+		if wait <= 0 || !errors.Is(s.Chain.CheckFresh(askedMs, time.Millisecond, slowBy(s.lastReport())), readiness.ErrSyncing) {
 			return true
 		}
 		interrupted := !s.awaitFinalized(c, final+1, wait) && time.Since(slept) < wait

@@ -14,6 +14,8 @@ const (
 	waitAfterJump = 14 * time.Second
 	// pausedAfter is a silence in the reports on peers that shows the process to have stood still.
 	pausedAfter = 5 * time.Second
+	// backlogRead is long enough for a process that runs again to have read the calls that came meanwhile.
+	backlogRead = 5 * time.Second
 )
 
 // pauses notices that the process has stood still, as under SIGSTOP or in a frozen container. Both clocks
@@ -22,17 +24,49 @@ type pauses struct {
 	mu                   sync.Mutex
 	reportedAt, resumeAt time.Time // Monotonic.
 	ended                uint64
+	// lastWall is the time of day of the last report.
+	lastWall time.Time
+	// gap is the latest silence in the reports, with any that came just before it. It ended at gapEnd, which is monotonic.
+	gap    time.Duration
+	gapEnd time.Time
 }
 
 // report is told of each report on peers.
-func (p *pauses) report(now time.Time) {
+func (p *pauses) report(at clock.Reading) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	now := at.Mono
 	if p.overdue(now) {
 		p.resumeAt = now.Add(waitAfterJump)
 		p.ended++
 	}
-	p.reportedAt = now
+	if p.silence(at) > 0 {
+		p.gap, p.gapEnd = p.sinceBegan(at), now
+	}
+	p.reportedAt, p.lastWall = now, at.Wall
+}
+
+// silence is how long there has been no report, by either clock, or zero if that is usual. The monotonic one stops in a suspension.
+func (p *pauses) silence(at clock.Reading) time.Duration {
+	if span := max(at.Mono.Sub(p.reportedAt), at.Wall.Sub(p.lastWall)); !p.reportedAt.IsZero() && span > clock.Tolerance {
+		return span
+	}
+	return 0
+}
+
+func (p *pauses) sinceBegan(at clock.Reading) time.Duration {
+	if ran := p.reportedAt.Sub(p.gapEnd); p.gap > 0 && ran < backlogRead {
+		return p.gap + ran + max(at.Mono.Sub(p.reportedAt), p.silence(at))
+	}
+	return p.silence(at)
+}
+
+// SincePauseBegan is how long a call that is read now may have lain in its socket. It is zero unless the process has
+// just stood still, or the machine slept.
+func (r *Reader) SincePauseBegan() time.Duration {
+	r.pauses.mu.Lock()
+	defer r.pauses.mu.Unlock()
+	return r.pauses.sinceBegan(r.config.Clock.Read())
 }
 
 // recent reports whether the process has only just come out of a pause.

@@ -20,23 +20,25 @@ func (r *Reader) CheckClock() error {
 }
 
 // CheckFresh returns nil if the finalized block may answer a fresh read that was asked at askedMs. It rests on that
-// block's age alone, so it holds even while the node wrongly believes that it is in touch.
-func (r *Reader) CheckFresh(askedMs uint64, maxAge time.Duration) error {
+// block's age alone, so it holds even while the node wrongly believes that it is in touch. slowBy is how far the
+// clock is behind most peers'. Blocks do not show that on a slow line, where an old one comes just as the clock reaches its date.
+func (r *Reader) CheckFresh(askedMs uint64, maxAge, slowBy time.Duration) error {
 	m := r.peek()
-	return m.checkFresh(m.Final, askedMs, maxAge)
+	return m.checkFresh(m.Final, askedMs, maxAge, slowBy)
 }
 
 // CheckFreshProof is [Reader.CheckFresh] for the block at [Reader.ProvedHeight].
-func (r *Reader) CheckFreshProof(askedMs uint64, maxAge time.Duration) error {
+func (r *Reader) CheckFreshProof(askedMs uint64, maxAge, slowBy time.Duration) error {
 	m := r.peek()
-	return m.checkFresh(m.proved, askedMs, maxAge)
+	return m.checkFresh(m.proved, askedMs, maxAge, slowBy)
 }
 
-func (m *Moment) checkFresh(block *archive.Record, askedMs uint64, maxAge time.Duration) error {
+func (m *Moment) checkFresh(block *archive.Record, askedMs uint64, maxAge, slowBy time.Duration) error {
 	if err := m.checkFinal(); err != nil || block == nil {
 		return cmp.Or(err, errStateGone)
 	}
-	age, dateMs := m.ageOf(block, m.arrivals.final), int64(block.Header.TimeMs)
+	dateMs := int64(block.Header.TimeMs) - slowBy.Milliseconds() // By this node's clock, as askedMs is.
+	age := max(m.ageOf(block, m.arrivals.final), sinceDate(m.at, block.Header.TimeMs)+slowBy)
 	if maxAge > 0 {
 		dateMs = int64(m.at.WallMs()) - age.Milliseconds()
 	}

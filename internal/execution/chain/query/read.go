@@ -359,9 +359,11 @@ func (r *Reader) Recent() []BlockTag {
 }
 
 func (m *Moment) recent() []BlockTag {
-	tags := make([]BlockTag, len(m.Recent))
-	for i, record := range m.Recent {
-		tags[i] = blockTag(m.viewOf(record), record)
+	tags := make([]BlockTag, 0, len(m.Recent))
+	for _, record := range m.Recent {
+		if record.Header.Height >= m.Meta.From { // Below that, the rows are gone that tell a final block from an orphan.
+			tags = append(tags, blockTag(m.viewOf(record), record))
+		}
 	}
 	// A block that was validated before a restart, and joined the chain after it, is not among those.
 	if head := m.Head.Header.Height; len(m.Recent) > 0 {

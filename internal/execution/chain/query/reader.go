@@ -182,7 +182,7 @@ func (p *Publisher) Signal(change func(*Signals)) {
 func (p *Publisher) Signals() Signals { return p.Reader.now.Load().signals }
 
 // Awake shows that the process is running. Once it has been called, a silence of some seconds shows a pause.
-func (p *Publisher) Awake() { p.Reader.pauses.report(p.Reader.config.Clock.Mono()) }
+func (p *Publisher) Awake() { p.Reader.pauses.report(p.Reader.config.Clock.Read()) }
 
 func (p *Publisher) replace(change func(*published)) (old *published) {
 	p.mu.Lock()

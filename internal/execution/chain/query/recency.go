@@ -251,10 +251,14 @@ func (r *Reader) Recency(confirmedMs uint64, slowBy time.Duration) Recency {
 	} else if now.Overdue > 0 && doubt.IsZero() {
 		now.Doubt = readiness.Peers.Becausef("its newest block is %v old, so it may be cut off, or the chain may have stalled", now.HeadAge)
 	}
+	if now.Overdue > 0 && doubt.IsZero() && slowBy > clock.Tolerance && slowBy != NotCompared {
+		now.Doubt = readiness.Clock.Becausef("its clock is %v behind its peers', so blocks are old by the time that it takes them: %s",
+			slowBy, readiness.ClockRemedy)
+	}
 	if !mined && now.Doubt.IsZero() && m.overdue(m.scaled, slowBy) > 0 {
 		now.Unsure = readiness.Behind.Because("a later block may be final, since blocks are slow or its clock may be")
 	}
-	if state == readiness.InTouch && !m.knowsNewest() {
+	if mined || state == readiness.InTouch && !m.knowsNewest() {
 		now.Unsure = doubt // It takes transfers, but a block that it has missed may hold any that it does not know.
 	}
 	now.OutOfTouch = !now.Doubt.IsZero() && (!mined || !now.Leased) && !m.hearsStall(state, doubt, confirmedMs)
