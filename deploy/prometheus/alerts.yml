@@ -162,7 +162,7 @@ groups:
         for: 5m
         labels: { severity: ticket }
         annotations:
-          summary: "Most time servers do not answer, or none is named, so a blackout would wait for operators."
+          summary: "Most time servers do not answer or tell another time, or none is named, so a blackout would wait for operators."
           remedy: "Name NTS servers in consensus.time_servers, and let the node reach them. The log says which fails."
       - alert: LarchmontDiskLow
         expr: larchmont_disk_free_bytes < 10e9

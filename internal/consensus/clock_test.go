@@ -191,3 +191,31 @@ func TestANetworkOnOneMachineGoesOnByItselfWhenThatWakes(t *testing.T) {
 		c.awaitSettling(c.nodes...)
 	})
 }
+
+func TestAValidatorReportsWithinAMinuteThatItsTimeServerHasDiedOrGoneWrong(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		c, m := newCluster(t, 1), new(machine)
+		m.host(c.nodes...)
+		var wrongBy atomic.Int64
+		source := c.nodes[0].config.TimeSource
+		c.nodes[0].config.TimeSource = func(ctx context.Context, server network.TimeServer) (time.Time, error) {
+			told, err := source(ctx, server)
+			return told.Add(time.Duration(wrongBy.Load())), err
+		}
+		c.start(c.nodes...)
+		c.awaitSettling(c.nodes...)
+		for _, step := range []struct {
+			wrongBy    time.Duration
+			down, good bool
+		}{{down: true}, {good: true}, {wrongBy: -10 * time.Second}, {wrongBy: -time.Second, good: true}, {wrongBy: 10 * time.Second}} {
+			m.serverDown.Store(step.down)
+			wrongBy.Store(int64(step.wrongBy))
+			time.Sleep(time.Minute + 3*time.Second)
+			c.nodes[0].Change(func(s *engineState) {
+				if got := *s.Report.TimeServers; got.MostAnswer() != step.good {
+					t.Errorf("after %+v it reports %+v", step, got)
+				}
+			})
+		}
+	})
+}

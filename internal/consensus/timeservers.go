@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/platform/await"
+	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/internal/platform/timeserver"
 	"github.com/larchmont-pay/larchmont/internal/revisions"
 	"github.com/larchmont-pay/larchmont/protocol/network"
@@ -27,14 +28,14 @@ func (p *process) timeServers() []network.TimeServer {
 }
 
 // pollInterval is how long the time servers are left alone. They are asked even if nothing waits for them, so that an
-// operator hears of a dead one before a blackout.
-func pollInterval(needed, answered bool) time.Duration {
+// operator hears of a dead or wrong one before a blackout. That matters most on a node with validators, which would wait for them.
+func pollInterval(needed, answered, watched bool) time.Duration {
 	switch {
 	case needed && !answered:
 		return 2 * time.Second
 	case needed:
 		return 10 * time.Second
-	case !answered:
+	case watched:
 		return time.Minute
 	default:
 		return time.Hour
@@ -54,17 +55,27 @@ func (n *node) askTimeServers(ctx context.Context) {
 		}
 	}
 	var poll timeserver.Poll
+	var report rest.TimeServers
 	var polledAt, fileAt time.Time
 	for ok := true; ok; ok = await.Sleep(ctx, time.Duration(n.slots.SlotMs)*time.Millisecond/4) {
 		installedAt := revisions.InstalledAt(n.Home) // A new file may name other servers.
-		if _, answered := poll.Reached(); installedAt.Equal(fileAt) && time.Since(polledAt) < pollInterval(needed(), answered) {
+		_, answered := poll.Reached()
+		watched := !report.MostAnswer() || len(n.driver.Keys()) > 0
+		if installedAt.Equal(fileAt) && time.Since(polledAt) < pollInterval(needed(), answered, watched) {
 			tell(poll) // The clock may have been put right since.
 			continue
 		}
 		poll, polledAt, fileAt = timeserver.Run(ctx, source, n.timeServers(), tell), time.Now(), installedAt
-		report := rest.TimeServers{Named: poll.Asked, Answered: poll.Answered()}
-		if last := n.polled.Swap(&report); poll.Failure != nil && ctx.Err() == nil && (last == nil || *last != report) {
+		differing := poll.Differing(n.Clock.Read().Wall, clock.Tolerance)
+		report = rest.TimeServers{Named: poll.Asked, Answered: poll.Answered(), Differing: len(differing)}
+		if last := n.polled.Swap(new(report)); ctx.Err() != nil || last != nil && *last == report {
+			continue
+		}
+		if poll.Failure != nil {
 			n.Logger.Warn("a time server does not answer", "why", poll.Failure, "answered", report.Answered, "of", report.Named)
+		}
+		if len(differing) > 0 {
+			n.Logger.Warn("time servers differ from this machine's clock by over 2 s", "servers", differing, "of", report.Named)
 		}
 	}
 }

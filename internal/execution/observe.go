@@ -252,6 +252,6 @@ func flag(set bool) float64 {
 func collectClock(gauge func(name, help string, value float64), c *rest.Consensus) {
 	gauge("clock_offset_seconds", "How far the clock seems to be ahead of the peers'.", float64(c.ClockOffsetMs)/1000)
 	if s := c.TimeServers; s != nil {
-		gauge("time_servers_ok", "1 if over half of the time servers answered when last asked.", flag(s.MostAnswer()))
+		gauge("time_servers_ok", "1 if over half of the time servers answered when last asked, with a time within 2 s of the clock.", flag(s.MostAnswer()))
 	}
 }

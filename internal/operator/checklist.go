@@ -136,9 +136,7 @@ func (r *Readiness) checkConsensus(node rest.Handoff, c rest.Consensus, beacon *
 	}
 	r.check("consensus peers", c.Peers >= peersMin, fmt.Sprint(c.Peers), peersRemedy)
 	r.check("clock", max(c.ClockOffsetMs, -c.ClockOffsetMs) <= clockOffsetMaxMs, fmt.Sprintf("%+d ms from the peers'", c.ClockOffsetMs), "turn on time synchronisation, such as chrony")
-	servers := cmp.Or(c.TimeServers, new(rest.TimeServers))
-	r.check("time servers", servers.MostAnswer(), fmt.Sprintf("%d of %d answer", servers.Answered, servers.Named),
-		"name NTS servers in consensus.time_servers, and let the node reach them; without most of them, a blackout ends only by `validator resume`")
+	r.checkTimeServers(cmp.Or(c.TimeServers, new(rest.TimeServers)))
 	if beacon != nil && node.TimeMs < beacon.TimeMs {
 		// Nobody votes yet, so the checks below would fail, with remedies for faults that are not there.
 		start := time.UnixMilli(int64(beacon.TimeMs)).UTC().Format(time.RFC3339)
@@ -184,4 +182,14 @@ func OnlineShare(share float64, decimals int) string {
 		return "a third or less"
 	}
 	return fmt.Sprintf("%.*f%%", decimals, 100*share)
+}
+
+func (r *Readiness) checkTimeServers(servers *rest.TimeServers) {
+	found := fmt.Sprintf("%d of %d answer", servers.Answered, servers.Named)
+	remedy := "name NTS servers in consensus.time_servers, and let the node reach them"
+	if servers.Differing > 0 {
+		found += fmt.Sprintf(", %d of them over 2 s from this clock", servers.Differing)
+		remedy = "check this machine's clock, and if it is right, replace the servers that the consensus log names"
+	}
+	r.check("time servers", servers.MostAnswer(), found, remedy+"; without most of them, a blackout ends only by `validator resume`")
 }

@@ -325,3 +325,13 @@ func TestEachFaultOfAKeyFailsTheChecks(t *testing.T) {
 		}
 	}
 }
+
+func TestATimeServerCountsOnlyIfItTellsTheNodesTime(t *testing.T) {
+	for differing, ready := range []bool{true, true, false, false} {
+		node := healthy()
+		node.Consensus.TimeServers = &rest.TimeServers{Named: 3, Answered: 3, Differing: differing}
+		if r := Assess(node, nil); r.Ready != ready {
+			t.Errorf("with %d of 3 that differ: %+v", differing, r)
+		}
+	}
+}

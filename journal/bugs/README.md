@@ -704,6 +704,12 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [A backup passed a store that had lost a file of blocks](operator-1-a-backup-passed-a-lost-file-of-blocks.md)
 - [One flipped bit in the newest block halted a network of one node](engine-4-a-flipped-bit-halted-a-lone-node.md)
 - [A node that lagged served a stale head](a-lagging-node-served-a-stale-head.md)
+- [A node whose clock was 1.5 s slow never served a head](record-15-a-slightly-slow-clock-never-had-a-head.md)
+- [On a slow clock and a slow line, a fresh read lacked a final payment](record-14-a-slow-line-hid-a-slow-clock.md)
+- [A node that served no mined head still denied a final payment](record-10-a-doubted-mined-head-denied-a-payment.md)
+- [A feed that began at a fresh `now` missed a payment, after a pause](record-11-a-call-lay-unread-in-a-pause.md)
+- [`/v1/tree` called pruned blocks `orphaned`](record-13-pruned-blocks-were-called-orphans.md)
+- [`handoff status` passed time servers that could not end a blackout](operator-2-time-servers-that-could-not-end-a-blackout.md)
 - [A node that missed blocks raised the suggested fee](a-node-that-missed-blocks-raised-the-fee.md)
 - [New blocks kept a survey open](new-blocks-kept-a-survey-open.md)
 - [A round could lose its proposer as the schedule changed](a-round-lost-its-proposer-in-each-era.md)

@@ -211,7 +211,10 @@ func (v Versions) Warning() string {
 type TimeServers struct {
 	Named    int `json:"named" doc:"By the network file and the node's settings."`
 	Answered int `json:"answered" doc:"Over half must, for a blackout to end without operators."`
+	// Differing is left out if it is zero, as earlier releases do always.
+	Differing int `json:"differing,omitempty" doc:"How many of those were over 2 s from the node's clock. They do not count towards the half."`
 }
 
-// MostAnswer is false if none is named.
-func (s TimeServers) MostAnswer() bool { return 2*s.Answered > s.Named }
+// MostAnswer reports whether over half answered with the node's own time. Only then would they end a blackout.
+// It is false if none is named.
+func (s TimeServers) MostAnswer() bool { return 2*(s.Answered-s.Differing) > s.Named }

@@ -19,6 +19,7 @@ type Poll struct {
 }
 
 type answer struct {
+	address  string
 	told, at time.Time // The second is monotonic.
 	err      error
 }
@@ -32,7 +33,7 @@ func Run(ctx context.Context, source Source, servers []network.TimeServer, repor
 			if err != nil {
 				err = fmt.Errorf("%s: %w", server.Address, err)
 			}
-			answers <- answer{told.Round(0), time.Now(), err}
+			answers <- answer{server.Address, told.Round(0), time.Now(), err}
 		}()
 	}
 	poll := Poll{Asked: len(servers)}
@@ -49,6 +50,16 @@ func Run(ctx context.Context, source Source, servers []network.TimeServer, repor
 
 // Answered counts the servers that have told the time.
 func (p Poll) Answered() int { return len(p.answers) }
+
+// Differing returns the addresses of those whose time is further than a tolerance from a clock that now shows that time of day.
+func (p Poll) Differing(now time.Time, tolerance time.Duration) (addresses []string) {
+	for _, a := range p.answers {
+		if a.told.Add(time.Since(a.at)).Sub(now).Abs() > tolerance {
+			addresses = append(addresses, a.address)
+		}
+	}
+	return addresses
+}
 
 // Reached returns the latest time that has come by now, according to over half of the servers that were asked.
 // Fewer can make it neither later than the true time, nor earlier than the rest say.

@@ -1720,6 +1720,11 @@ export interface components {
             answered: number;
             /**
              * Format: int64
+             * @description How many of those were over 2 s from the node's clock. They do not count towards the half.
+             */
+            differing?: number;
+            /**
+             * Format: int64
              * @description By the network file and the node's settings.
              */
             named: number;
