@@ -50,8 +50,8 @@ type Config struct {
 	// times. Turn it on only for nodes that you run (journal/paying-on-proof.md).
 	TrustNodes bool
 	// MaxAge lets a finalized block of up to this age count as fresh, which saves each read about 2.5 s. It is off because
-	// an answer may then lack the payments of that span. Set it for a display, and not to decide that a payment never came
-	// (journal/fresh-reads.md).
+	// an answer may then lack the payments of that span. It is for a display: [Client.PaymentsOf], [Client.AwaitPayment] and
+	// refunds ignore it (journal/fresh-reads.md).
 	MaxAge time.Duration
 	// Now is optional. It is the clock by which the age of the checkpoint, and of a block, is judged.
 	Now func() time.Time

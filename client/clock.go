@@ -160,7 +160,7 @@ func (c *Client) checkNotFast(ctx context.Context, order Order) error {
 }
 
 // fastBy returns how far this machine's clock is ahead of every node that answers, or zero if it is nearly right.
-// That is the nodes' word, so it is only for a caller to whom an old block can give no wrong answer.
+// That is the nodes' word, so nothing that is read by it is [fresh], or may say no.
 func (c *Client) fastBy(ctx context.Context) time.Duration {
 	found, _ := c.allCandidates(ctx)
 	var leads []time.Duration

@@ -30,11 +30,17 @@ func passedMs(since time.Time) int64 {
 	return max(0, time.Since(since), time.Since(since.Round(0))).Milliseconds()
 }
 
-// fresh returns the first answer that read gives at a block which is fresh ([rest.FreshAfterMs]) for asked by our clock,
+// datedRead asks one node, and gives the date of the block that answered.
+type datedRead[Answer any] = func(context.Context, Node) (_ Answer, dateMs uint64, _ error)
+
+// readToShow accepts a block of [Config.MaxAge]. It is for answers that go to the caller, and decides nothing: see [readFresh].
+func readToShow[Answer any](ctx context.Context, c *Client, read datedRead[Answer]) (Answer, error) {
+	return readWithin(ctx, c, time.Now(), c.maxAge, read)
+}
+
+// readWithin returns the first answer that read gives at a block which is recent enough ([rest.FreshAfterMs]) for asked by our clock,
 // and for this call by its node's. So one slow clock lets no old block through, and a liar's holds up only the liar.
-func fresh[Answer any](
-	ctx context.Context, c *Client, asked time.Time, read func(context.Context, Node) (_ Answer, dateMs uint64, _ error),
-) (answer Answer, _ error) {
+func readWithin[Answer any](ctx context.Context, c *Client, asked time.Time, maxAge time.Duration, read datedRead[Answer]) (answer Answer, _ error) {
 	if err := c.renew(ctx); err != nil {
 		return answer, err
 	}
@@ -51,8 +57,8 @@ func fresh[Answer any](
 			// Whatever its clock says, the time of a node's newest block has come. Some nodes give no other time.
 			newest := cmp.Or(status.Head, status.Finalized, new(rest.BlockRef))
 			askedMs = max(askedMs, int64(max(status.TimeMs, newest.TimeMs))-sinceMs)
-			afterMs := max(rest.FreshAfterMs(ourMs, c.maxAge), rest.FreshAfterMs(askedMs, c.maxAge)) // A liar's may overflow.
-			undated := status.TimeMs == 0 && status.Syncing && c.maxAge == 0
+			afterMs := max(rest.FreshAfterMs(ourMs, maxAge), rest.FreshAfterMs(askedMs, maxAge)) // A liar's may overflow.
+			undated := status.TimeMs == 0 && status.Syncing && maxAge == 0
 			behind := status.Finalized != nil && status.Finalized.Height < written
 			if !last && status.Finalized != nil && (undated || behind || int64(status.Finalized.TimeMs) <= afterMs) {
 				continue
@@ -104,16 +110,18 @@ func (w *freshWait) renew(status *rest.Status, afterMs int64) bool {
 	return true
 }
 
-// end returns the header of a fresh block.
+// end returns the header of a block that is fresh, or of [Config.MaxAge].
 func (c *Client) end(ctx context.Context, asked time.Time) (ledger.Header, error) {
-	return fresh(ctx, c, asked, func(ctx context.Context, node Node) (last ledger.Header, _ uint64, _ error) {
-		blocks, err := orAged(c, "from=finalized", func(query string) ([]ledger.Block, error) { return c.headersFrom(ctx, node, query) })
-		if len(blocks) == 0 {
-			return last, 0, cmp.Or(err, errors.New("it gave no block"))
-		}
-		last = blocks[len(blocks)-1].Header
-		return last, last.TimeMs, nil
-	})
+	return readWithin(ctx, c, asked, c.maxAge, c.readEnd)
+}
+
+func (c *Client) readEnd(ctx context.Context, node Node) (last ledger.Header, dateMs uint64, _ error) {
+	blocks, err := orAged(c, "from=finalized", func(query string) ([]ledger.Block, error) { return c.headersFrom(ctx, node, query) })
+	if len(blocks) == 0 {
+		return last, 0, cmp.Or(err, errors.New("it gave no block"))
+	}
+	last = blocks[len(blocks)-1].Header
+	return last, last.TimeMs, nil
 }
 
 // FinalHeight returns the height of a fresh block, or 0 before the handoff.
@@ -143,7 +151,7 @@ func (c *Client) Account(ctx context.Context, address ledger.Address, at rest.Vi
 	} else if at != rest.ViewFinalized {
 		return rest.Account{}, fmt.Errorf("a balance can be proved at finalized, or read at head, but not at %.24q", at)
 	}
-	return fresh(ctx, c, time.Now(), func(ctx context.Context, node Node) (account rest.Account, _ uint64, err error) {
+	return readToShow(ctx, c, func(ctx context.Context, node Node) (account rest.Account, _ uint64, err error) {
 		var proof rest.BalanceProof
 		if c.trusting {
 			account, err = getAged[rest.Account](ctx, c, node, fmt.Sprint("/v1/accounts/", address), fmt.Sprint("at=", at))

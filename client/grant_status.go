@@ -24,7 +24,7 @@ func (c *Client) Grant(ctx context.Context, owner ledger.Address, grant *ledger.
 	if err := grant.Check(); err != nil {
 		return rest.GrantStatus{}, err
 	}
-	return fresh(ctx, c, time.Now(), func(ctx context.Context, node Node) (rest.GrantStatus, uint64, error) {
+	return readToShow(ctx, c, func(ctx context.Context, node Node) (rest.GrantStatus, uint64, error) {
 		status, err := rest.ReadGrantStatus(owner, grant, c.rowsAt(ctx, node, 0))
 		return status, status.Block.TimeMs, err
 	})

@@ -25,7 +25,7 @@ const paymentsGrace = 250 * time.Millisecond
 // or a [Client.Search] has proved it, which takes about 3 s. Otherwise the error is [ErrUnknown], and also [ErrHistoryMissing]
 // if the request is older than the nodes' history. Before the handoff it is [ErrNoFinality], from a node that is not syncing.
 func (c *Client) PaymentsOf(ctx context.Context, request string) ([]Payment, error) {
-	asked := time.Now()
+	asked := newQuestion()
 	if err := errors.Join(c.knowChain(ctx), c.renew(ctx)); err != nil {
 		return nil, err
 	}
@@ -41,7 +41,11 @@ func (c *Client) PaymentsOf(ctx context.Context, request string) ([]Payment, err
 	if c.nothingIsFinal(ctx) {
 		return nil, ErrNoFinality
 	}
-	paid, _, err := s.searchBlocks(ctx, asked)
+	var paid *Payment
+	end, err := c.freshEnd(ctx, asked)
+	if err == nil {
+		paid, _, err = s.searchBlocks(ctx, end)
+	}
 	switch {
 	case paid != nil:
 		return []Payment{*paid}, nil

@@ -32,8 +32,9 @@ var ErrNotRefundable = errors.New("that refund cannot be made")
 // however often and from however many machines it is called, and needs nothing saved. A repeat returns the first one's status.
 //
 // The sale is a plain transfer to the signer, or a bundle with steps that pay the signer or capture for it. Each of those
-// has its own refund, and the status is that of the last.
+// has its own refund, and the status is that of the last. If only some are paid, the error is [ErrUnknown], and says how much.
 // A sale from before version 3 is slower, since every block after it is searched for a plain refund by an earlier release.
+// That takes a clock which is not fast.
 // If no node proves the sale, or the signer cannot cover the refund, nothing is sent and the error is [ErrUnknown].
 func (c *Client) Refund(ctx context.Context, signer Signer, id wire.Hash) (rest.TransferStatus, error) {
 	return c.RefundWith(ctx, signer, RefundOrder{Sale: id})
@@ -114,7 +115,7 @@ func (c *Client) refund(ctx context.Context, signer refunder, order RefundOrder)
 	if status.Final && amount != 0 {
 		return rest.TransferStatus{}, fmt.Errorf("%w: transfer %s has returned the whole sale", ErrNotRefundable, status.ID)
 	} else if !status.Final && err == nil {
-		status, err = c.refundEach(ctx, signer, refundAsked{paid, amount, cmp.Or(order.Reference, refundReference(id))})
+		status, err = c.refundEach(ctx, signer, refundAsked{refundable: paid, amount: amount, reference: cmp.Or(order.Reference, refundReference(id))})
 	}
 	if err != nil && ctx.Err() != nil && !errors.Is(err, ErrUnknown) {
 		err = fmt.Errorf("%w: %w", ErrUnknown, err)
@@ -129,19 +130,20 @@ func (c *Client) plainRefundOf(ctx context.Context, sale ledger.Sale, height uin
 		Account: sale.Payee, Reference: &reference, Cursor: Cursor{Height: height}.String(),
 		Limit: searchLimitMax, Patience: plainRefundPatience,
 	}
-	for asked := time.Now().Add(-c.fastBy(ctx)); ; {
-		entries, err := c.search(ctx, q, asked)
+	end, err := c.freshEnd(ctx, newQuestion())
+	for err == nil {
+		var entries []rest.FeedEntry
+		entries, err = c.searchFresh(ctx, q, end)
 		for _, e := range entries {
 			if q.Cursor = e.Cursor; e.Outcome == ledger.Applied && *e.Payer == sale.Payee && e.Payee == sale.Payer && e.Amount == sale.Amount {
 				return c.provedRefund(ctx, *e.ID)
 			}
 		}
-		if err != nil {
-			return none, fmt.Errorf("%w: an earlier release may have refunded the sale: %w", ErrUnknown, err)
-		} else if len(entries) < q.Limit {
+		if err == nil && len(entries) < q.Limit {
 			return none, nil
 		}
 	}
+	return none, fmt.Errorf("%w: an earlier release may have refunded the sale: %w", ErrUnknown, err)
 }
 
 // provedRefund returns the final status of a refund that a search has found.
@@ -153,20 +155,31 @@ func (c *Client) provedRefund(ctx context.Context, id wire.Hash) (rest.TransferS
 	return status, nil
 }
 
-// refundEach sends one bundle for a part, and for the whole one for each step. It fails with [ErrNotRefundable] only if each does.
+// refundEach sends one bundle for a part, and for the whole one for each step. It fails with [ErrNotRefundable] or [ErrOutsideGrant]
+// only while no step has been returned, since a caller may then refund in some other way.
 func (c *Client) refundEach(ctx context.Context, signer refunder, asked refundAsked) (last rest.TransferStatus, refusal error) {
 	if asked.amount != 0 {
 		return c.refundByStep(ctx, signer, asked)
 	}
-	for asked.sales = range slices.Chunk(asked.sales, 1) {
+	sales, sold, returned := asked.sales, asked.sold(), ledger.Amount(0)
+	for i := range sales {
+		asked.sales, asked.later = sales[i:i+1], sales[i+1:]
 		switch status, err := c.refundByStep(ctx, signer, asked); {
 		case err == nil:
 			last, refusal = status, nil
-		case !errors.Is(err, ErrNotRefundable):
-			return status, err
+		case errors.Is(err, errNothingLeft):
+			if !last.Final {
+				refusal = err
+			}
 		case !last.Final:
-			refusal = err
+			return status, err
+		default:
+			if errors.Is(err, ErrNotRefundable) || errors.Is(err, ErrOutsideGrant) {
+				err = errors.New(err.Error())
+			}
+			return status, fmt.Errorf("%w: %s of the sale's %s has gone back, the last of it in %s. As for the rest: %w", ErrUnknown, returned, sold, last.ID, err)
 		}
+		returned += sales[i].Amount
 	}
 	return last, refusal
 }
@@ -174,8 +187,8 @@ func (c *Client) refundEach(ctx context.Context, signer refunder, asked refundAs
 // refundByStep may sign as often as it likes, since the ledger pays a reference once and never lets refunds pass their
 // sale. But a bundle that is declined costs its fee, so it first reads whether this one would be.
 //
-// What has been refunded only grows, so an old block can cost a fee but gives no wrong verdict. So the first try
-// waits for no fresh block, and a fast clock may be put back to the nodes'.
+// To try by an old block can only cost a fee. So the first try waits for no fresh block, and a fast clock may be put back
+// to the nodes'. But a grant may have been opened since, or its limit renewed, so only a fresh block refuses.
 func (c *Client) refundByStep(ctx context.Context, signer refunder, asked refundAsked) (status rest.TransferStatus, _ error) {
 	var urgent, wasUsed bool
 	var ahead time.Duration
@@ -212,7 +225,7 @@ func (c *Client) refundByStep(ctx context.Context, signer refunder, asked refund
 		}
 		order := Order{Reference: asked.reference, Urgent: urgent}
 		if order.Steps, why = state.steps(signer, asked); why != nil {
-			return status, why
+			return status, cmp.Or(state.verdict, errNoVerdict(why, ahead))
 		}
 		var least, suggested ledger.Amount
 		if least, suggested, why = c.provedFees(ctx, order); why != nil {
@@ -283,7 +296,10 @@ func (c *Client) earlierRefund(ctx context.Context, asked refundAsked, ahead tim
 		}
 		for more := true; more; {
 			var entries []rest.FeedEntry
-			entries, err = c.search(ctx, query, time.Now().Add(-ahead))
+			var end ledger.Header
+			if end, err = readWithin(ctx, c, time.Now().Add(-ahead), 0, c.readEnd); err == nil { // It says only what it finds.
+				entries, err = c.searchTo(ctx, query, end)
+			}
 			for _, entry := range entries {
 				if query.Cursor = entry.Cursor; !slices.ContainsFunc(entry.Steps, sameMark) || entry.Outcome != ledger.Applied {
 					continue
@@ -315,6 +331,7 @@ type refundAsked struct {
 	refundable
 	amount    ledger.Amount
 	reference ledger.Reference
+	later     []ledger.Sale // The steps that the same whole refund will return next, in bundles of their own.
 }
 
 func (r refundAsked) sold() (sum ledger.Amount) {

@@ -18,6 +18,8 @@ const (
 	recentReadPatience = 2 * hedgeDelay
 )
 
+var errNothingLeft = fmt.Errorf("%w: 0 is left", ErrNotRefundable)
+
 // refundState is what decides whether the ledger would take a refund step.
 type refundState struct {
 	balances map[ledger.Address]ledger.Amount // Of the sale's payee, and of whoever pays the fee.
@@ -26,6 +28,8 @@ type refundState struct {
 	used     bool                             // Its reference has been paid.
 	usedAt   uint64                           // The height at which that was read.
 	at       rest.BlockRef                    // The oldest that was read.
+	later    ledger.Amount                    // What is left of the steps that come next, if the refund is under a grant.
+	verdict  error                            // Why the ledger would refuse, if the block is fresh.
 }
 
 func (s *refundState) leftInAll() (sum ledger.Amount) {
@@ -41,7 +45,9 @@ func (s *refundState) leftInAll() (sum ledger.Amount) {
 // step they share its mark. Otherwise one saw that step used up and unmarked, so the other's bundle can never apply.
 func (s *refundState) steps(signer refunder, asked refundAsked) (steps []ledger.Step, _ error) {
 	amount := cmp.Or(asked.amount, s.leftInAll())
-	if amount == 0 || amount > s.leftInAll() {
+	if amount == 0 {
+		return nil, fmt.Errorf("%w of the sale's %s", errNothingLeft, asked.sold())
+	} else if amount > s.leftInAll() {
 		return nil, fmt.Errorf("%w: %s is left of the sale's %s", ErrNotRefundable, s.leftInAll(), asked.sold())
 	}
 	for i, due := 0, amount; due > 0; i++ {
@@ -53,17 +59,32 @@ func (s *refundState) steps(signer refunder, asked refundAsked) (steps []ledger.
 		return steps, nil
 	} else if s.grant.State != rest.GrantOpen {
 		return nil, fmt.Errorf("%w: it is %s", ErrOutsideGrant, s.grant.State)
-	} else if p := s.grant.Period; p != nil && p.Left < amount {
+	} else if p := s.grant.Period; p != nil && p.Left < amount+s.later {
 		return nil, fmt.Errorf("%w: %s of its limit is left until %s", ErrOutsideGrant, p.Left, time.UnixMilli(int64(p.EndsAtMs)).UTC().Format(time.RFC3339))
 	}
 	return Under(&s.grant.Grant, time.UnixMilli(int64(s.grant.Block.TimeMs)), steps...)
 }
 
+// readRefundState gives no verdict if this machine's clock is put back, which is by the nodes' word.
 func (c *Client) readRefundState(ctx context.Context, signer refunder, asked refundAsked, ahead time.Duration) (refundState, error) {
-	return fresh(ctx, c, time.Now().Add(-ahead), func(ctx context.Context, node Node) (refundState, uint64, error) {
+	read := func(ctx context.Context, node Node) (refundState, uint64, error) {
 		s, err := c.refundStateAt(ctx, node, signer, asked)
 		return s, s.at.TimeMs, err
-	})
+	}
+	if ahead > 0 {
+		return readWithin(ctx, c, time.Now().Add(-ahead), 0, read)
+	}
+	state, err := readFresh(ctx, c, newQuestion(), read)
+	if err != nil {
+		return refundState{}, err
+	}
+	return judgeRefund(state, signer, asked), nil
+}
+
+func judgeRefund(read fresh[refundState], signer refunder, asked refundAsked) refundState {
+	state := read.answer
+	_, state.verdict = state.steps(signer, asked)
+	return state
 }
 
 // refundStateAt reads the reference last, since another caller's refund may be what has moved the rest.
@@ -76,6 +97,13 @@ func (c *Client) refundStateAt(ctx context.Context, node Node, signer refunder, 
 	}
 	if err == nil && signer.grant != nil {
 		s.grant, err = rest.ReadGrantStatus(signer.payee, signer.grant, read)
+	}
+	for i := 0; i < len(asked.later) && err == nil && signer.grant != nil; i++ {
+		step := asked.later[i].Refund(0, asked.reference)
+		total, _ := step.RefundRows()
+		var refunded ledger.Amount
+		refunded, _, err = read(total)
+		s.later += asked.later[i].Amount - refunded
 	}
 	totals, marks := asked.rows()
 	for i := 0; i < len(totals) && err == nil; i++ {

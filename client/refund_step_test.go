@@ -27,6 +27,7 @@ type till struct {
 	sale    ledger.Transfer
 	floor   ledger.Amount // A lower bid is turned away.
 	old     bool          // The sale is from before version 3.
+	age     time.Duration // Of its newest block.
 
 	mu                sync.Mutex
 	balance, refunded ledger.Amount
@@ -48,7 +49,7 @@ func newTill(v vectors) *till {
 func (c *till) answer(r *http.Request) any {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	head := ledger.Header{Height: uint64(len(c.feed) + 1), TimeMs: uint64(time.Now().UnixMilli()), Version: ledger.NewestVersion}
+	head := ledger.Header{Height: uint64(len(c.feed) + 1), TimeMs: uint64(time.Now().Add(-c.age).UnixMilli()), Version: ledger.NewestVersion}
 	switch path := r.URL.Path; {
 	case path == "/v1/ledger":
 		block := ledger.Block{Header: head}

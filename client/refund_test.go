@@ -229,7 +229,7 @@ func TestARefundIsGivenUpOnlyIfEveryNodeRefusesIt(t *testing.T) {
 	}
 }
 
-func TestOnAFastClockARefundIsPaid(t *testing.T) {
+func TestOnAFastClockARefundIsPaidUnlessItsSaleIsOld(t *testing.T) {
 	for _, old := range []bool{false, true} {
 		simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
 			chain := newTill(v)
@@ -240,8 +240,12 @@ func TestOnAFastClockARefundIsPaid(t *testing.T) {
 			c := v.connect(t, fast, fake{answer: chain.answer, status: func(s *rest.Status) { s.TimeMs = uint64(time.Now().UnixMilli()) }}, down)
 			for range 2 {
 				status, err := c.Refund(ctx, chain.seller, chain.sale.ID(chain.chainID))
-				if status.Status != rest.Finalized || len(chain.feed) != 1 {
-					t.Errorf("old %t: %+v, %v, after %d bundles", old, status, err, len(chain.feed))
+				if old { // Nothing tells this from a liar that hides an earlier release's refund behind an old time.
+					if !errors.Is(err, ErrUnknown) || !strings.Contains(err.Error(), "clock is 11m0s ahead") || len(chain.feed) > 0 {
+						t.Errorf("an old sale: %+v, %v, after %d bundles", status, err, len(chain.feed))
+					}
+				} else if status.Status != rest.Finalized || len(chain.feed) != 1 {
+					t.Errorf("%+v, %v, after %d bundles", status, err, len(chain.feed))
 				}
 			}
 		})

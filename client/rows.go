@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"time"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/receipt"
@@ -41,7 +40,7 @@ type rowRead struct {
 }
 
 func (c *Client) readRow(ctx context.Context, row ledger.Row) (rowRead, error) {
-	return fresh(ctx, c, time.Now(), func(ctx context.Context, node Node) (rowRead, uint64, error) {
+	return readToShow(ctx, c, func(ctx context.Context, node Node) (rowRead, uint64, error) {
 		read, err := c.readRowAt(ctx, node, row, "")
 		return read, read.at.TimeMs, err
 	})

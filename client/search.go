@@ -57,19 +57,21 @@ type Query struct {
 // If the blocks cannot be read in time, the nodes are asked for the rest, which is proved by receipts, and the list
 // comes with [ErrNotWhole]. That is also [ErrHistoryMissing] if no node has them.
 func (c *Client) Search(ctx context.Context, q Query) ([]rest.FeedEntry, error) {
-	return c.search(ctx, q, time.Now())
-}
-
-func (c *Client) search(ctx context.Context, q Query, asked time.Time) ([]rest.FeedEntry, error) {
-	q.Limit, q.Patience = cmp.Or(q.Limit, searchLimitDefault), cmp.Or(q.Patience, DefaultSearchPatience)
 	from, err := ParseCursor(q.Cursor)
 	if err != nil && q.Cursor != CursorNow || from.TimeMs != 0 || q.Limit < 0 || q.Limit > searchLimitMax {
 		return nil, fmt.Errorf("%w, not %d and %.40q", ErrBadQuery, q.Limit, q.Cursor)
 	}
-	end, err := c.end(ctx, asked)
+	end, err := c.end(ctx, time.Now())
 	if err != nil {
 		return nil, err
 	}
+	return c.searchTo(ctx, q, end)
+}
+
+// searchTo lists a sound query up to a finalized block.
+func (c *Client) searchTo(ctx context.Context, q Query, end ledger.Header) ([]rest.FeedEntry, error) {
+	q.Limit, q.Patience = cmp.Or(q.Limit, searchLimitDefault), cmp.Or(q.Patience, DefaultSearchPatience)
+	from, _ := ParseCursor(q.Cursor)
 	var older ledger.Header
 	if !q.Since.IsZero() {
 		older, _ = lastBefore(ctx, c, q.Since, end.Height) // If that fails it is too low: more is read, and left out by its date.

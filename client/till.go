@@ -270,13 +270,13 @@ func (s sale) allExhausted() bool {
 }
 
 func (s sale) closeBooks(ctx context.Context) (*Payment, error) {
-	// The search must reach the expiry, even if it accepts an aged block, or our clock is slow and a liar plays along.
-	end, err := s.end(ctx, time.Now())
-	if err != nil || int64(end.TimeMs) <= s.order.Expires.Add(s.maxAge+time.Second).UnixMilli() {
+	// The search must reach the expiry, even if our clock is slow and a liar plays along.
+	end, err := s.freshEnd(ctx, newQuestion())
+	if err != nil || int64(end.answer.TimeMs) <= s.order.Expires.Add(time.Second).UnixMilli() {
 		return nil, err
 	}
-	s.clock.advance(end.TimeMs)
-	paid, short, err := s.searchBlocks(ctx, time.Now())
+	s.clock.advance(end.answer.TimeMs)
+	paid, short, err := s.searchBlocks(ctx, end)
 	if paid != nil || err != nil {
 		return paid, err
 	} else if len(short) == 0 {
@@ -285,11 +285,11 @@ func (s sale) closeBooks(ctx context.Context) (*Payment, error) {
 	return nil, fmt.Errorf("%w, and %s", ErrRequestExpired, strings.Join(short, "\nand "))
 }
 
-// searchBlocks returns the request's first payment, or proves that none was final when it was asked, and then describes
+// searchBlocks returns the request's first payment, or proves that none was final by a fresh block, and then describes
 // the transfers that paid too little.
-func (s sale) searchBlocks(ctx context.Context, asked time.Time) (_ *Payment, short []string, _ error) {
+func (s sale) searchBlocks(ctx context.Context, end freshBlock) (_ *Payment, short []string, _ error) {
 	for q := s.query(searchLimitMax); ; {
-		entries, err := s.search(ctx, q, asked)
+		entries, err := s.searchFresh(ctx, q, end)
 		for _, entry := range entries {
 			if got := s.received(&entry); got >= max(s.order.Amount, 1) {
 				paid, err := first(ctx, s.Client, func(ctx context.Context, node Node) (*Payment, error) { return s.prove(ctx, node, &entry) })

@@ -38,6 +38,7 @@ import { Deadline, giveWay } from "./time.js";
 import { checkTransfer, cosign, movesOf, memoOf, newReference, pays, signOrder, transferId } from "./transfer.js";
 import { ensureFeeWithin, feeLimit, feeOf } from "./transfer.js";
 import type { BundleOrder, Fees, Order, OrderTerms, Signer } from "./transfer.js";
+import { strictly, type StrictChain } from "./verdict.js";
 
 /** Paying and following need `network`, or else `trustNodes`. */
 export interface ClientOptions {
@@ -57,7 +58,7 @@ export interface ClientOptions {
   trustNodes?: boolean;
   /**
    * Lets a finalized block of up to this age count as fresh, which saves each read about 2.5 s. It is off because an answer
-   * may then lack the payments of that span. Set it for a display, and not to decide that a payment never came
+   * may then lack the payments of that span. It is for a display: `paymentsOf`, `awaitPayment` and `refund` ignore it
    * (journal/fresh-reads.md).
    */
   maxAgeMs?: number;
@@ -86,6 +87,7 @@ export class Client {
   readonly #network: NetworkFile | undefined;
   readonly #trusting: boolean;
   readonly #chain: Chain;
+  readonly #strict: StrictChain;
   readonly #fees: FeeQuoter;
   readonly #clock: ProvedClock;
   #provedHeight = 0;
@@ -121,6 +123,7 @@ export class Client {
       now: this.#clock.atLeast(now ?? (() => Date.now())),
       maxAgeMs,
     };
+    this.#strict = strictly(this.#chain);
   }
 
   /**
@@ -331,7 +334,8 @@ export class Client {
    * however often and from wherever it is called, and a repeat gives the first one's outcome. If no node proves the payment,
    * or the signer cannot cover it, nothing is sent and the outcome is `unknown`. It throws a `NotRefundableError` if less
    * is left, or the reference has paid another amount. A payment from before version 3 is slower, since every block after it
-   * is searched for a plain refund by an earlier release.
+   * is searched for a plain refund by an earlier release. That takes a clock which is not fast. If only some steps of a sale
+   * go back, the outcome is `unknown`, and its cause says how much.
    *
    * Name the payment by its id, or by its receipt, which serves after the nodes have forgotten it, unless they are trusted.
    */
@@ -340,9 +344,9 @@ export class Client {
     await this.#ready(options.signal);
     const fees = async (order: OrderTerms, signal: AbortSignal) =>
       provedFees(this.#chain, await this.#fees.quote(await this.status(signal), order, signal), signal);
-    if (typeof sale === "string") return refund(this.#chain, signer, { id: sale, fees }, options);
+    if (typeof sale === "string") return refund(this.#strict, signer, { id: sale, fees }, options);
     const receipt = this.verifier && (() => this.verify(sale, options.signal));
-    return refund(this.#chain, signer, { id: sale.id, receipt, fees }, options);
+    return refund(this.#strict, signer, { id: sale.id, receipt, fees }, options);
   }
 
   /**
@@ -431,7 +435,7 @@ export class Client {
     await this.#ready(options.signal);
     if (!this.#nodes.chainId) await this.status(options.signal);
     const sale = parseRequest(this.#nodes.chainId!, request);
-    return awaitPayment(this.#chain, this.#clock, sale, options, (signal) => this.#checkValidators(signal));
+    return awaitPayment(this.#strict, this.#clock, sale, options, (signal) => this.#checkValidators(signal));
   }
 
   /**
@@ -445,7 +449,7 @@ export class Client {
   async paymentsOf(request: string, signal?: AbortSignal): Promise<Payment[]> {
     await this.#ready(signal);
     if (!this.#nodes.chainId) await this.status(signal);
-    return paymentsOf(this.#chain, parseRequest(this.#nodes.chainId!, request), signal);
+    return paymentsOf(this.#strict, parseRequest(this.#nodes.chainId!, request), signal);
   }
 
   /**

@@ -9,7 +9,7 @@ import { fetchRun } from "./run.js";
 import { Deadline, unlessAborted } from "./time.js";
 
 /** How far this machine's clock may be from the chain's before it counts as wrong. */
-const SLACK_MS = 3000;
+export const SLACK_MS = 3000;
 /** The longest for which a node's status can have been on its way, and then kept. */
 const STATUS_AGE_MS_MAX = 7000;
 const PROOF_TIMEOUT_MS = 3000;

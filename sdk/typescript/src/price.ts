@@ -1,6 +1,7 @@
 // A node's suggested fee is only its word, but finalized blocks show what a place in one costs. The figures follow the
 // rule by which a node suggests a fee (docs/api.md, "Fees and backlogs"), and client/price.go has the same.
 import { fromDecimal } from "./bytes.js";
+import { SLACK_MS } from "./clock.js";
 import { ensure } from "./errors.js";
 import type { Chain } from "./fresh.js";
 import { HEDGE_DELAY_MS } from "./nodes.js";
@@ -46,11 +47,11 @@ export async function provedFees(chain: Chain, { least, suggested }: Fees, signa
   return { least, suggested: lesser(suggested, credible) };
 }
 
-/** How far this machine's clock is ahead of the latest that any node gives. */
+/** How far this machine's clock is ahead of the latest that any node gives. That is their word, so nothing read by it may say no. */
 export async function fastByMs({ nodes, now }: Chain, signal: AbortSignal): Promise<number> {
   const answering = await nodes.ranked(signal, HEDGE_DELAY_MS).catch(() => []);
   const latestMs = Math.max(0, ...answering.map(({ status }) => status?.time_ms ?? 0));
-  return latestMs > 0 ? Math.max(0, now() - latestMs) : 0;
+  return latestMs > 0 && now() - latestMs > SLACK_MS ? now() - latestMs : 0;
 }
 
 /** The lowest bid that a block took, or zero if it had room for any. */

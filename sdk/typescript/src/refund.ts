@@ -28,6 +28,7 @@ import { settle, type Outcome } from "./settle.js";
 import { amountOf, salesOf, steps, type Sale } from "./steps.js";
 import { Deadline, pause, RETRY_PAUSE_MS } from "./time.js";
 import { cosign, feeOf, referenceOf, unsignedBundle, type Fees, type OrderTerms, type Signer } from "./transfer.js";
+import { isStrict, type StrictChain } from "./verdict.js";
 
 const TIMEOUT_MS_DEFAULT = 60 * 60_000;
 /** What a refund's step leaves in the state. */
@@ -69,6 +70,8 @@ export type RefundOutcome = Outcome | { status: "unknown"; final: false; cause: 
 interface Asked {
   /** The steps of one transfer to one payee. There is at least one. */
   sales: Sale[];
+  /** The steps that the same whole refund will return next, in bundles of their own. */
+  later: Sale[];
   height: number;
   amount: bigint | undefined;
   reference: string;
@@ -79,7 +82,7 @@ interface Asked {
 }
 
 export async function refund(
-  chain: Chain,
+  chain: StrictChain,
   signer: Signer,
   { id, receipt, fees }: { id: string; receipt?: () => Promise<Receipt>; fees: AskFees },
   options: RefundOptions,
@@ -113,7 +116,9 @@ export async function refund(
     );
     // A part is one bundle, and the whole has one for each step.
     const terms = { height, amount, reference, fees, grant, payer: options.sponsor ?? signer };
-    const each = (amount ? [sales] : sales.map((sale) => [sale])).map((sales) => ({ ...terms, sales }));
+    const each = amount
+      ? [{ ...terms, sales, later: [] }]
+      : sales.map((sale, i) => ({ ...terms, sales: [sale], later: sales.slice(i + 1) }));
     const plain = old && (await plainRefundOf(chain, sale, height, whole, deadline.signal).catch(unproved));
     if (plain && plain.final && amount)
       throw new NotRefundableError(`transfer ${plain.id} has returned the whole sale`);
@@ -123,18 +128,19 @@ export async function refund(
   }
 }
 
-function unproved(error: unknown): RefundOutcome {
-  const cause = new UnavailableError([{ url: "an earlier release may have refunded the sale", error }]);
-  return { status: "unknown", final: false, cause };
+function unknown(what: string, error: unknown) {
+  return { status: "unknown", final: false, cause: new UnavailableError([{ url: what, error }]) } as const;
 }
+
+const unproved = (error: unknown) => unknown("an earlier release may have refunded the sale", error);
+
+class NothingLeftError extends NotRefundableError {}
 
 /**
  * Returns the outcome of the transfer by which an earlier release returned an old sale, or nothing if that is proved never to
  * have happened. The ledger does not count such a refund, and would pay a step beside it.
  */
-async function plainRefundOf(given: Chain, sale: Sale, height: number, reference: string, signal: AbortSignal) {
-  const aheadMs = await fastByMs(given, signal);
-  const chain = { ...given, maxAgeMs: 0, now: () => given.now() - aheadMs };
+async function plainRefundOf(chain: StrictChain, sale: Sale, height: number, reference: string, signal: AbortSignal) {
   const returnsSale = ({ outcome, payer, payee, amount }: FeedEntry) =>
     outcome === "applied" && payer === sale.payee && payee === sale.payer && amount === sale.amount;
   for (let cursor: string | undefined = `${height}-0`; cursor;) {
@@ -154,16 +160,33 @@ async function plainRefundOf(given: Chain, sale: Sale, height: number, reference
   return undefined;
 }
 
-/** Throws `NotRefundableError` only if each sale does. */
-async function refundEach(chain: Chain, signer: Signer, each: Asked[], signal: AbortSignal): Promise<RefundOutcome> {
+/** Throws only while no step has been returned, since a caller may then refund in some other way. */
+async function refundEach(
+  chain: StrictChain,
+  signer: Signer,
+  each: Asked[],
+  signal: AbortSignal,
+): Promise<RefundOutcome> {
   let last: RefundOutcome | undefined, refusal: unknown;
-  for (const asked of each) {
+  const sold = (some: Asked[]) => sumOf(some.flatMap(({ sales }) => sales.map(({ amount }) => amount)));
+  for (const [i, asked] of each.entries()) {
+    const returned =
+      last?.final &&
+      `${sold(each.slice(0, i))} of the sale's ${sold(each)} has gone back, the last of it in ${last.id}. As for the rest`;
     try {
       last = await refundByStep(chain, signer, asked, signal);
+      if (last.status === "unknown" && returned) {
+        const failures = last.cause.errors.map((error: unknown) => ({ url: returned, error }));
+        return {
+          ...last,
+          cause: failures.length > 0 ? new UnavailableError(failures) : unknown(returned, last.cause).cause,
+        };
+      }
       if (last.status !== "finalized") break;
     } catch (error) {
-      if (!(error instanceof NotRefundableError)) throw error;
-      refusal = error;
+      if (error instanceof NothingLeftError) refusal = error;
+      else if (returned) return unknown(returned, error);
+      else throw error;
     }
   }
   if (!last) throw refusal;
@@ -171,14 +194,18 @@ async function refundEach(chain: Chain, signer: Signer, each: Asked[], signal: A
 }
 
 /**
- * A bundle that is declined costs its fee, so this first reads whether it would be. What has been refunded only grows,
- * so an old block can cost a fee but gives no wrong verdict. So the first try waits for no fresh block, and a fast clock
- * may be put back to the nodes'.
+ * A bundle that is declined costs its fee, so this first reads whether it would be. To try by an old block can only
+ * cost a fee. So the first try waits for no fresh block, and a fast clock may be put back to the nodes'. But a grant may
+ * have been opened since, or its limit renewed, so only a fresh block refuses.
  */
-async function refundByStep(given: Chain, signer: Signer, asked: Asked, signal: AbortSignal): Promise<RefundOutcome> {
+async function refundByStep(
+  given: StrictChain,
+  signer: Signer,
+  asked: Asked,
+  signal: AbortSignal,
+): Promise<RefundOutcome> {
   let [aheadMs, wasUsed] = [0, false];
-  const chain = { ...given, maxAgeMs: 0, now: () => given.now() - aheadMs };
-  const { nodes, verifier } = chain;
+  const { nodes, verifier } = given;
   const { sales, reference, payer } = asked;
   let [urgent, rejections, heightMin, cause] = [false, 0, 0, new UnavailableError([])];
   const later = (error: unknown) => {
@@ -190,6 +217,7 @@ async function refundByStep(given: Chain, signer: Signer, asked: Asked, signal: 
     if (aheadMs > 0 || cause.errors.some((why) => why instanceof NotFreshError && why.clockIsFast)) {
       aheadMs = await fastByMs(given, signal);
     }
+    const chain: Chain = aheadMs > 0 ? { ...given, now: () => given.now() - aheadMs } : given;
     const recent = tries === 0 && (await readRecentState(chain, asked, signal).catch(() => undefined));
     const state = recent || (await readState(chain, asked, signal).catch(later));
     if (!state || state.height < heightMin) continue;
@@ -208,7 +236,14 @@ async function refundByStep(given: Chain, signer: Signer, asked: Asked, signal: 
       if (earlier) return earlier;
       continue;
     }
-    const [amount, order] = [asked.amount ?? left, { steps: stepsOf(state, asked), urgent }];
+    const [amount, order] = [asked.amount ?? left, { steps: [] as Step[], urgent }];
+    try {
+      order.steps = stepsOf(state, asked);
+    } catch (refusal) {
+      if (isStrict(chain)) throw refusal;
+      const ahead = `this machine's clock is ${Math.round(aheadMs / 1000)} s ahead of the nodes'`;
+      return unknown(`${ahead}, so the block may be old`, new Error(String(refusal)));
+    }
     const quote = await asked.fees(order, signal).catch(later);
     if (!quote) continue;
     const unsigned = unsignedBundle(payer.address, order.steps);
@@ -254,9 +289,11 @@ const sumOf = (amounts: (bigint | string)[]) => amounts.reduce<bigint>((sum, amo
  * The ledger would pay a reference once for each step, and yet two callers cannot both be paid. If they begin at the same
  * step they share its mark. Otherwise one saw that step used up and unmarked, so the other's bundle can never apply.
  */
-function stepsOf({ left, grant: status }: State, { sales, reference, amount = sumOf(left) }: Asked): Step[] {
+function stepsOf({ left, later, grant: status }: State, { sales, reference, amount = sumOf(left) }: Asked): Step[] {
   if (amount === 0n || amount > sumOf(left))
-    throw new NotRefundableError(`${sumOf(left)} is left of the sale's ${sumOf(sales.map(({ amount }) => amount))}`);
+    throw new (amount === 0n ? NothingLeftError : NotRefundableError)(
+      `${sumOf(left)} is left of the sale's ${sumOf(sales.map(({ amount }) => amount))}`,
+    );
   let due = amount;
   const parts = sales.flatMap((sale, i) => {
     const part = due < left[i]! ? due : left[i]!;
@@ -266,7 +303,7 @@ function stepsOf({ left, grant: status }: State, { sales, reference, amount = su
   if (!status) return parts;
   const { state, period, grant, block } = status;
   if (state !== "open") throw new OutsideGrantError(`the grant is ${state}`);
-  if (period && BigInt(period.left) < amount)
+  if (period && BigInt(period.left) < amount + later)
     throw new OutsideGrantError(
       `${period.left} of the grant's limit is left until ${new Date(period.ends_at_ms).toISOString()}`,
     );
@@ -284,7 +321,8 @@ function readState(chain: Chain, asked: Asked, signal: AbortSignal): Promise<Sta
 }
 
 /** Reads the reference last, since another caller's refund may be what has moved the rest. */
-async function stateAt(chain: Chain, node: Node, { sales, reference, grant, payer }: Asked, signal: AbortSignal) {
+async function stateAt(chain: Chain, node: Node, asked: Asked, signal: AbortSignal) {
+  const { sales, reference, grant, payer } = asked;
   const [sale, rows] = [sales[0]!, sales.map((sale) => refundRows(steps.refund(sale, sale.amount, reference)))];
   const prove = rowsAt(chain, node, signal);
   const proveAccount = (address: string) => prove(toHex(accountKey(decodeAddress(address))));
@@ -292,6 +330,9 @@ async function stateAt(chain: Chain, node: Node, { sales, reference, grant, paye
   const balances = new Map([[sale.payee, number]]);
   if (payer.address !== sale.payee) balances.set(payer.address, (await proveAccount(payer.address)).number);
   const status = grant && (await readGrant(prove, sale.payee, grant));
+  let later = 0n;
+  for (const next of grant ? asked.later : [])
+    later += BigInt(next.amount) - (await prove(refundRows(steps.refund(next, next.amount, reference)).total)).number;
   const left: bigint[] = [];
   for (const [i, { total }] of rows.entries()) left.push(BigInt(sales[i]!.amount) - (await prove(total)).number);
   let marked = { number: 0n, height };
@@ -302,6 +343,7 @@ async function stateAt(chain: Chain, node: Node, { sales, reference, grant, paye
     balances,
     grant: status,
     left,
+    later,
     used: marked.number > 0n,
     usedAt: marked.height,
     url: node.url,

@@ -10,7 +10,7 @@ import {
   UnavailableError,
   type Failure,
 } from "./errors.js";
-import { freshEnd, stopwatch, type Chain } from "./fresh.js";
+import { freshEnd, stopwatch } from "./fresh.js";
 import { ANSWER_TIMEOUT_MS, type Node } from "./node.js";
 import { HEDGE_DELAY_MS } from "./nodes.js";
 import { backOffMs } from "./overload.js";
@@ -19,6 +19,7 @@ import { ISSUED_EARLY_MS, paidTowards } from "./request-terms.js";
 import { fetchHeader } from "./run.js";
 import { search } from "./search.js";
 import { Deadline, pause, RETRY_PAUSE_MS } from "./time.js";
+import type { StrictChain } from "./verdict.js";
 
 const [POLL_LIMIT, SEARCH_LIMIT] = [20, 1000];
 const HANDOFF_POLL_MS = 2000;
@@ -59,7 +60,7 @@ export type RequestOutcome =
   | { status: "unknown"; cause: UnavailableError };
 
 export async function awaitPayment(
-  chain: Chain,
+  chain: StrictChain,
   clock: ProvedClock,
   request: PaymentRequest,
   { timeoutMs = Infinity, signal }: AwaitOptions,
@@ -91,9 +92,8 @@ export async function awaitPayment(
 }
 
 /** Says that there is none only if every node does, or a search proves it. */
-export async function paymentsOf(given: Chain, request: PaymentRequest, signal = new AbortController().signal) {
+export async function paymentsOf(chain: StrictChain, request: PaymentRequest, signal = new AbortController().signal) {
   if (!request.reference) return [];
-  const chain = { ...given, maxAgeMs: 0 }; // An age that suits a display must not hide a payment.
   const [sale, passedMs] = [new Sale(chain, request, signal), stopwatch()];
   const found = await sale.payments([]);
   if (found.length > 0 || sale.allDeny) return found;
@@ -114,7 +114,7 @@ class Sale {
   #answers: PromiseSettledResult<void>[] = [];
 
   constructor(
-    readonly chain: Chain,
+    readonly chain: StrictChain,
     readonly request: PaymentRequest,
     readonly signal: AbortSignal,
   ) {
@@ -159,10 +159,10 @@ class Sale {
   outlive(expiresMs: number, clock: ProvedClock): Promise<RequestOutcome> {
     const attempt = async () => {
       if ((await clock.mend(this.signal)) + Date.now() < expiresMs) return undefined;
-      // The search must reach the expiry, even if it accepts an aged block, or our clock is slow and a liar plays along.
+      // The search must reach the expiry, even if our clock is slow and a liar plays along.
       const { timeMs } = await freshEnd(this.chain, this.signal);
       clock.advance(timeMs);
-      return timeMs > expiresMs + this.chain.maxAgeMs + 1000 ? this.searchBlocks().catch(giveUp) : undefined;
+      return timeMs > expiresMs + 1000 ? this.searchBlocks().catch(giveUp) : undefined;
     };
     let misses = 0;
     const giveUp = (error: unknown): RequestOutcome => {

@@ -3,6 +3,8 @@ import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { refundRows } from "../src/bundle.js";
 import { hash, toHex } from "../src/bytes.js";
+import type { Grant } from "../src/api.js";
+import { grantId } from "../src/grant.js";
 import { cosign, decodeAddress, type BundleOrder, type Order, type RefundOptions, type Signer } from "../src/index.js";
 import { Client, salesOf, signerFromSeed, signOffline, steps, transferId, type Transfer } from "../src/index.js";
 import { accountKey } from "../src/receipt/balance.js";
@@ -31,6 +33,7 @@ async function startChain(t: TestContext, order: Order | BundleOrder = { payee: 
     balance: 1_000_000n,
     refunded: 0n,
     pruned: false,
+    isOld: true,
   };
   const now = () => Date.now() - chain.aheadMs;
   t.mock.method(performance, "now", now);
@@ -76,7 +79,11 @@ async function startChain(t: TestContext, order: Order | BundleOrder = { payee: 
         ...(chain.pruned && { history_missing: { below_height: 9 } }),
       });
     }
-    if (query.get("from") === "1") return runOf(1, 0, [sold]);
+    if (query.get("from") === "1") {
+      const run = Buffer.from(await runOf(1, 0, [sold]).arrayBuffer());
+      if (!chain.isOld) run.writeUInt32LE(2, 12 + 301); // The header's version.
+      return new Response(run);
+    }
     if (path.startsWith("/v1/transfers/")) return statusOf(path.slice(-64));
     const crowd = Array(chain.crowd ? 512 : 0).fill({ ...sold, fee: `${chain.crowd * least}` });
     const run = runOf(height, now() + 3000, crowd);
@@ -87,6 +94,7 @@ async function startChain(t: TestContext, order: Order | BundleOrder = { payee: 
   const client = new Client({ nodes: ["http://liar", "http://honest"], network, trustNodes: true, fetch });
   return Object.assign(chain, {
     refusals,
+    rows,
     /** For each bundle, what it returned of which steps of the sale. */
     parts: () =>
       taken.map(({ bundle }) => bundle!.steps.map(({ amount, sale_step = 0 }) => `${amount} of ${sale_step}`)),
@@ -100,8 +108,8 @@ async function startChain(t: TestContext, order: Order | BundleOrder = { payee: 
       return taken.at(-1)!.id;
     },
     /** Finalizes a refund of 1 under the reference of the whole, as a till might. */
-    async addToken() {
-      const step = steps.refund(salesOf(sold, seller.address)[0]!, 1n, reference);
+    async addToken(saleStep = 0) {
+      const step = steps.refund(salesOf(sold, seller.address)[saleStep]!, 1n, reference);
       post(await signOffline(network, seller, { steps: [step], reference }));
     },
     /** Moves the clock on until the refund has an outcome. */
@@ -170,11 +178,46 @@ for (const [price, fee] of [
   });
 }
 
-test("a refund is paid on a clock that is over a window fast", async (t) => {
-  const chain = await startChain(t);
-  chain.aheadMs = 11 * MINUTE_MS;
+/** A node that gives an old time and old blocks looks just as an honest one does from a fast clock. */
+async function startBehind(t: TestContext, isOld: boolean, order?: BundleOrder) {
+  const chain = Object.assign(await startChain(t, order), { aheadMs: 11 * MINUTE_MS, isOld });
   t.mock.timers.tick(12 * MINUTE_MS);
-  assert.equal((await chain.refund()).status, "finalized");
+  return chain;
+}
+
+const till = { keys: [seller.address], threshold: 1, kinds: ["refund"], limit: "700" };
+const under = { owner: seller.address, grant: { ...till, start_ms: 0, period_ms: 86_400_000, periods: 9 } as Grant };
+const inTwoSteps = { steps: [600n, 400n].map((n) => steps.pay(customer.address, seller.address, n)) };
+
+test("a refund is paid on a clock that is over a window fast", async (t) => {
+  assert.equal((await (await startBehind(t, false)).refund()).status, "finalized");
+});
+
+test("a node's old time does not show that an old sale was never refunded", async (t) => {
+  const chain = await startBehind(t, true);
+  assert.deepEqual([(await chain.refund()).status, chain.refunded], ["unknown", 0n]);
+});
+
+test("a node's old time does not show that a grant is not open", async (t) => {
+  const chain = await startBehind(t, false);
+  assert.equal((await chain.refund({ under })).status, "unknown");
+  chain.aheadMs = 0;
+  await assert.rejects(chain.refund({ under }), { name: "OutsideGrantError" });
+});
+
+test("a till returns no step of a sale whose whole is over its limit", async (t) => {
+  const chain = await startChain(t, inTwoSteps);
+  chain.rows.set(grantId(seller.address, under.grant), 1n);
+  await assert.rejects(chain.refund({ under }), { name: "OutsideGrantError" });
+  assert.equal(chain.refunded, 0n);
+});
+
+test("a whole refund that stops half way says what went back", async (t) => {
+  const chain = await startChain(t, inTwoSteps);
+  await chain.addToken(1);
+  const outcome = await chain.refund();
+  assert.ok(outcome.status === "unknown");
+  assert.match(outcome.cause.message, /600 of the sale's 1000 has gone back.*the other 399/);
 });
 
 test("a refund is given up only if every node refuses it", async (t) => {
