@@ -14,6 +14,7 @@ import (
 	"github.com/larchmont-pay/larchmont/client"
 	"github.com/larchmont-pay/larchmont/internal/merchant/payroll"
 	"github.com/larchmont-pay/larchmont/internal/merchant/relaunch"
+	"github.com/larchmont-pay/larchmont/protocol/network"
 )
 
 var payrollName = regexp.MustCompile(`^[a-z0-9][a-z0-9._-]{0,99}$`)
@@ -25,6 +26,8 @@ type payrollFlags struct {
 	timeout          time.Duration
 	check, again     bool
 	ignore, oldNodes []string
+	// dir is the folder of the payroll's record, once that is known.
+	dir string
 }
 
 func payrollCommand() *cobra.Command {
@@ -36,7 +39,8 @@ func payrollCommand() *cobra.Command {
 			"Nothing is sent unless every row is right, and the payer can cover them all. After a kill or a failure, run it\n" +
 			"again under the same name: it pays only what has not been paid. The file may be sorted or added to in between.\n" +
 			"Rows that you have paid under another name are refused, unless you give --again. After 20 days a new memo\n" +
-			"is enough, so put the month in the memos of monthly wages.\n\n" +
+			"is enough, so put the month in the memos of monthly wages. A payee and reference that you have paid in any other way\n" +
+			"is refused too, from whichever machine that was.\n\n" +
 			"Exit code 0 means that every row is finalized, 20 that some are rejected, and 3 that some are not known yet.",
 	}
 	var f payrollFlags
@@ -57,15 +61,18 @@ func payrollCommand() *cobra.Command {
 	require(cmd, "name", "key")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		p, err := f.open(cmd, connect, args[0])
-		if err != nil {
-			return err
+		if err == nil {
+			err = f.run(cmd, p)
 		}
-		return f.run(cmd, p)
+		if !f.check && f.dir != "" && payroll.IsBegun(f.dir) {
+			return advising(err, "An earlier run may have paid some rows, so put that right and run the same command again")
+		}
+		return err
 	}
 	return cmd
 }
 
-func (f payrollFlags) open(cmd *cobra.Command, connect connector, path string) (*payroll.Payroll, error) {
+func (f *payrollFlags) open(cmd *cobra.Command, connect connector, path string) (*payroll.Payroll, error) {
 	if f.name = strings.ToLower(f.name); !payrollName.MatchString(f.name) {
 		return nil, errors.New("--name takes up to 100 of the letters a to z, digits, points, dashes and underscores")
 	} else if mark := f.amounts.DecimalMark; mark != "" && mark != "." && mark != "," {
@@ -79,27 +86,30 @@ func (f payrollFlags) open(cmd *cobra.Command, connect connector, path string) (
 	} else if _, err := nodes.Status(cmd.Context()); err != nil { // A trusted node says which chain this is.
 		return nil, unsettled(err)
 	}
+	f.amounts.IsCurrencyUnknown = nodes.Network() == nil
+	if f.payments, err = f.payments.orDefault(); err != nil {
+		return nil, err
+	}
+	f.dir = filepath.Join(string(f.payments), "payrolls", nodes.ChainID().String(), f.name)
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, unread(err)
 	}
 	defer file.Close()
-	p := &payroll.Payroll{Chain: nodes, Currency: f.amounts.Currency, Patience: f.timeout, Again: f.again}
+	p := &payroll.Payroll{Chain: nodes, Currency: f.amounts.Currency, Patience: f.timeout, Again: f.again, Dir: f.dir}
 	if p.Rows, err = payroll.Read(file, f.amounts, f.ignore...); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
-	} else if f.payments, err = f.payments.orDefault(); err != nil {
-		return nil, err
 	}
 	if p.Predecessors, err = nodes.Predecessors(cmd.Context()); err != nil {
 		return nil, unsettled(err)
 	}
 	p.OldChains = relaunch.OldNodes{URLs: f.oldNodes, Patience: f.timeout}
-	p.Dir = filepath.Join(string(f.payments), "payrolls", nodes.ChainID().String(), f.name)
+	p.Names = payrollNames{&payment{payments: f.payments, nodes: nodes, network: &network.File{Predecessors: p.Predecessors}, oldNodes: f.oldNodes, timeout: f.timeout}}
 	p.Signer, err = readKey(cmd, f.keyFile)
 	return p, err
 }
 
-func (f payrollFlags) run(cmd *cobra.Command, p *payroll.Payroll) error {
+func (f *payrollFlags) run(cmd *cobra.Command, p *payroll.Payroll) error {
 	bar, do := newStageBar(cmd.ErrOrStderr()), p.Pay
 	p.Progress = func(stage string, done, total int) { bar.show(stage, uint64(done), uint64(total), "rows") }
 	if f.check {

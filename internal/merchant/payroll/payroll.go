@@ -21,6 +21,8 @@ import (
 // ErrNoRecord means that a run could not learn what earlier ones have paid.
 var ErrNoRecord = errors.New("the payroll's record cannot be used")
 
+var errShort = errors.New("so none of them was sent")
+
 // Chain proves outcomes. A [client.Client] is one.
 type Chain interface {
 	ChainID() wire.Hash
@@ -35,6 +37,7 @@ type Payroll struct {
 	Rows   []Row
 	Chain  Chain
 	Signer client.Signer
+	Names  Names
 	// Dir keeps this payroll's record, and no other's. It bears the payroll's name, and the other payrolls' are beside it.
 	// The folder above bears the chain's id, and the predecessors' are beside that.
 	Dir string
@@ -89,7 +92,9 @@ func (p *Payroll) run(ctx context.Context, send func(*run, context.Context) erro
 	defer func() { err = errors.Join(err, payerLock.Unlock()) }()
 	if err := r.inherit(ctx); err != nil {
 		return nil, err
-	} else if err := r.check(ctx); err != nil {
+	} else if err := r.check(ctx); errors.Is(err, errShort) && len(r.all()) > 0 {
+		return r.report(len(r.all())), err
+	} else if err != nil {
 		return nil, err
 	}
 	earlier := len(r.all())
@@ -127,6 +132,8 @@ func (p *run) check(ctx context.Context) error {
 		return err
 	} else if err := p.checkRepeats(payer.Block.TimeMs); err != nil {
 		return err
+	} else if err := p.checkNames(ctx); err != nil {
+		return err
 	}
 	return p.checkFunds(ctx, payer.Balance)
 }
@@ -158,8 +165,8 @@ func (p *run) checkFunds(ctx context.Context, balance ledger.Amount) error {
 		sum += order.Amount
 	}
 	if fees := sample.Fee * ledger.Amount(len(due)); balance < sum || balance-sum < fees {
-		return fmt.Errorf("the %d rows that are due need %s and %s in fees, and %s holds %s, so none of them was sent",
-			len(due), p.Currency.Format(sum), p.Currency.Format(fees), p.Signer.Address(), p.Currency.Format(balance))
+		return fmt.Errorf("the %d rows that are due need %s and %s in fees, and %s holds %s, %w",
+			len(due), p.Currency.Format(sum), p.Currency.Format(fees), p.Signer.Address(), p.Currency.Format(balance), errShort)
 	}
 	return nil
 }
@@ -189,7 +196,7 @@ func (p *run) pay(ctx context.Context) error {
 		return err
 	}
 	due := p.due()
-	if err := p.Chain.PayAll(ctx, p.Signer, slices.Values(due), p.record.save, p.listen("paying", len(due))); err != nil || p.why != nil {
+	if err := p.Chain.PayAll(ctx, p.Signer, slices.Values(due), p.save, p.listen("paying", len(due))); err != nil || p.why != nil {
 		return err
 	}
 	// PayAll keeps quiet about the transfers that expired and were signed anew. Nodes can prove that only for some days.
