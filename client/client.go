@@ -74,6 +74,8 @@ type Client struct {
 	log      *slog.Logger
 	suspects int           // So many of the first nodes failed an earlier run.
 	written  atomic.Uint64 // See [ownWrites].
+	// toldPredecessors are a trusted node's, if there is no network file and one has been asked.
+	toldPredecessors atomic.Pointer[[]network.Predecessor]
 	// feeProofsDue is when each node may next be asked to prove a lower fee. Whoever is asking has taken it out.
 	feeProofsDue chan []time.Time
 

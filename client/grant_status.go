@@ -179,7 +179,11 @@ func listOpen[Page, Item any](
 	var asking sync.WaitGroup
 	for i, node := range c.nodes {
 		asking.Go(func() {
-			if err := listAt(node); err != nil {
+			err := c.usable(ctx, i) // A node of another chain would list nothing, and call that whole.
+			if err == nil {
+				err = listAt(node)
+			}
+			if err != nil {
 				errs[i] = c.blame(i, err)
 			}
 		})

@@ -25,7 +25,7 @@ var errShortHistory = errors.New("it has no history")
 // Each payment is proved. An empty list means that none is final, though one may be under way. Unless the nodes
 // are trusted, a [Client.Search] from the request's date has proved that, which takes about 3 s.
 // Otherwise the error is [ErrUnknown], and also [ErrHistoryMissing]
-// if the request is older than the nodes' history. Before the handoff it is [ErrNoFinality], from a node that is not syncing.
+// if the request is older than the nodes' history, or than a relaunch. Before the handoff it is [ErrNoFinality], from a node that is not syncing.
 func (c *Client) PaymentsOf(ctx context.Context, request string) ([]Payment, error) {
 	asked := newQuestion()
 	if err := errors.Join(c.knowChain(ctx), c.renew(ctx)); err != nil {
@@ -37,8 +37,12 @@ func (c *Client) PaymentsOf(ctx context.Context, request string) ([]Payment, err
 	}
 	s := sale{Client: c, order: order}
 	found, errs := s.payments(ctx)
-	if len(found) > 0 || c.trusting && slices.Contains(errs, nil) {
+	if len(found) > 0 {
 		return found, nil
+	} else if err := c.CheckCovers(ctx, order.Issued); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnknown, err)
+	} else if c.trusting && slices.Contains(errs, nil) {
+		return nil, nil
 	}
 	if c.nothingIsFinal(ctx) {
 		return nil, ErrNoFinality

@@ -18,7 +18,8 @@ import (
 const attemptsMax = 8
 
 // Pay signs an order, saves the transfer, and answers as [Client.Settle] does. Calls with the same save pay once
-// between them, whether they follow a crash or run at the same time.
+// between them, whether they follow a crash or run at the same time. An earlier one may have paid, so every error is
+// [ErrUnknown], unless the order could never be signed, or what is saved is for another.
 func (c *Client) Pay(ctx context.Context, signer Signer, order Order, save Save) (rest.TransferStatus, error) {
 	p := payroll{batcher: &batcher{Client: c}, signer: signer, save: save, rows: map[wire.Hash]int{}}
 	batch, err := p.prepare(ctx, []row{{Order: order}}, 0)
@@ -84,9 +85,33 @@ func (p *payroll) begin(ctx context.Context, rows []row) error {
 	return nil
 }
 
+func errMayBePaid(why error) error {
+	return fmt.Errorf("%w: an earlier call may have paid, so call again with the same save: %w", ErrUnknown, why)
+}
+
+// canBeSigned reports whether some call could sign the order, given nodes, a fee that suits and a signer that works.
+func (o Order) canBeSigned(payer ledger.Address) bool {
+	o.Fee, o.FeeMax = 0, 0
+	_, err := o.sign(context.Background(), absentSigner(payer), wire.Hash{}, 1, 1, 0)
+	return errors.Is(err, errAbsentSigner)
+}
+
+var errAbsentSigner = errors.New("no key is at hand")
+
+type absentSigner ledger.Address
+
+func (s absentSigner) Address() ledger.Address { return ledger.Address(s) }
+
+func (absentSigner) Sign(context.Context, wire.Hash) (ledger.Signature, error) {
+	return ledger.Signature{}, errAbsentSigner
+}
+
 func (p *payroll) signRow(ctx context.Context, r row) (signed ledger.Transfer, err error) {
 	if signed, err = p.Sign(ctx, p.signer, r.Order); err != nil || ctx.Err() != nil {
-		return signed, fmt.Errorf("sign row %d: %w", r.index, errors.Join(err, ctx.Err()))
+		if err = fmt.Errorf("sign row %d: %w", r.index, errors.Join(err, ctx.Err())); r.canBeSigned(p.signer.Address()) {
+			err = errMayBePaid(err)
+		}
+		return signed, err
 	}
 	if err := checkCosigned(&signed); err != nil {
 		return signed, fmt.Errorf("row %d needs Sign and Cosign: %w", r.index, err)
@@ -114,7 +139,7 @@ func (p *payroll) signAndSave(ctx context.Context, rows []row, part string) (sav
 		saved, err = p.save(part+"-corrected", signed)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("save: %w", err)
+		return nil, errMayBePaid(fmt.Errorf("save: %w", err))
 	}
 	return saved, nil
 }

@@ -55,7 +55,8 @@ type Query struct {
 // time it reads every block, so give [Query.Since] on a busy chain. Trusted nodes are just asked.
 //
 // If the blocks cannot be read in time, the nodes are asked for the rest, which is proved by receipts, and the list
-// comes with [ErrNotWhole]. That is also [ErrHistoryMissing] if no node has them.
+// comes with [ErrNotWhole]. That is also [ErrHistoryMissing] if no node has them, and [ErrBeforeRelaunch] if the list
+// reaches back to an earlier chain.
 func (c *Client) Search(ctx context.Context, q Query) ([]rest.FeedEntry, error) {
 	from, err := ParseCursor(q.Cursor)
 	if err != nil && q.Cursor != CursorNow || from.TimeMs != 0 || q.Limit < 0 || q.Limit > searchLimitMax {
@@ -65,7 +66,13 @@ func (c *Client) Search(ctx context.Context, q Query) ([]rest.FeedEntry, error) 
 	if err != nil {
 		return nil, err
 	}
-	return c.searchTo(ctx, q, end)
+	found, err := c.searchTo(ctx, q, end)
+	if q.Newest && len(found) < cmp.Or(q.Limit, searchLimitDefault) || !q.Newest && q.Cursor == "" {
+		if gap := c.CheckCovers(ctx, q.Since); gap != nil && err == nil {
+			err = fmt.Errorf("%w: %w", ErrNotWhole, gap)
+		}
+	}
+	return found, err
 }
 
 // searchTo lists a sound query up to a finalized block.

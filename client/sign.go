@@ -100,7 +100,7 @@ func (c *Client) Sign(ctx context.Context, signer Signer, order Order) (ledger.T
 	if err := c.renew(ctx); err != nil {
 		return ledger.Transfer{}, err
 	}
-	if err := c.checkProvable(ctx); err != nil {
+	if err := c.CheckProvable(ctx); err != nil {
 		return ledger.Transfer{}, err
 	}
 	least, suggested, err := c.fees(ctx, order.perWeight(signer))
@@ -114,8 +114,8 @@ func (c *Client) Sign(ctx context.Context, signer Signer, order Order) (ledger.T
 	return order.sign(ctx, signer, c.ChainID(), least, suggested, lead)
 }
 
-// checkProvable fails if this client can prove nothing, though every node says that the handoff is over.
-func (c *Client) checkProvable(ctx context.Context) error {
+// CheckProvable fails if this client can prove nothing, though every node says that the handoff is over.
+func (c *Client) CheckProvable(ctx context.Context) error {
 	if c.verifier != nil {
 		if err := c.verifier.Ready(); err != nil && c.allInPhase(ctx, rest.PhaseStaked) {
 			return fmt.Errorf("the handoff is over, and no outcome could be proved: %w", err)

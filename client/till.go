@@ -39,7 +39,7 @@ func (c *Client) NewRequest(ctx context.Context, order Order) (string, error) {
 	} else if err := c.knowChain(ctx); err != nil {
 		return "", err
 	} else if c.lacksValidators() {
-		if err := c.checkProvable(ctx); err != nil {
+		if err := c.CheckProvable(ctx); err != nil {
 			return "", err
 		}
 	}
@@ -149,7 +149,7 @@ func (c *Client) AwaitPayment(ctx context.Context, request string) (*Payment, er
 	}
 	watchers.Go(func() {
 		for wait := time.Duration(0); c.lacksValidators() && sleep(calls, wait); wait = surveyLife {
-			if why := c.checkProvable(calls); why != nil {
+			if why := c.CheckProvable(calls); why != nil {
 				verdict.Do(func() { err = why; cancel() })
 			}
 		}
@@ -271,6 +271,8 @@ func (s sale) outlive(ctx context.Context) (paid *Payment, why error) {
 		paid, err := s.closeBooks(ctx)
 		if paid != nil || errors.Is(err, ErrRequestExpired) {
 			return paid, err
+		} else if errors.Is(err, ErrBeforeRelaunch) {
+			return nil, fmt.Errorf("%w: %w", errPruned, err)
 		} else if ctx.Err() == nil {
 			why = err
 		}
@@ -306,6 +308,8 @@ func (s sale) closeBooks(ctx context.Context) (*Payment, error) {
 	paid, short, err := s.searchBlocks(ctx, end)
 	if paid != nil || err != nil {
 		return paid, err
+	} else if err := s.CheckCovers(ctx, s.order.Issued); err != nil {
+		return nil, err
 	} else if len(short) == 0 {
 		return nil, fmt.Errorf("%w unpaid", ErrRequestExpired)
 	}

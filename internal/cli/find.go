@@ -106,6 +106,8 @@ func listTransfers(ctx context.Context, cmd *cobra.Command, nodes *client.Client
 	switch {
 	case errors.Is(err, client.ErrNoFinality):
 		err = exitError{exitNotKnown, fmt.Errorf("%w, so there is no list yet; a transfer's id finds it at the head", client.ErrNoFinality)}
+	case errors.Is(err, client.ErrBeforeRelaunch):
+		err = exitError{exitNotKnown, fmt.Errorf("%w; give that time or a later one as --since", err)}
 	case errors.Is(err, client.ErrNotWhole):
 		err = exitError{exitNotKnown, fmt.Errorf("%w; --since leaves fewer blocks to read", err)}
 	case err != nil && !errors.Is(err, client.ErrBadQuery):

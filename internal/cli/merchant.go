@@ -144,7 +144,7 @@ func runUntilNewValidators(cmd *cobra.Command, config webhook.Config, held *netw
 	return err
 }
 
-// A networkWatch compares the network file at a path with the one that webhooks run on.
+// A networkWatch compares the network file at a path with the one that webhooks or a proxy run on.
 type networkWatch struct {
 	path    string
 	chainID wire.Hash

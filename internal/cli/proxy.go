@@ -1,12 +1,19 @@
 package cli
 
 import (
+	"context"
 	"fmt"
+	"io/fs"
+	"log/slog"
 	"net"
+	"net/http"
 	"net/netip"
+	"os"
+	"sync/atomic"
 
 	"github.com/spf13/cobra"
 
+	"github.com/larchmont-pay/larchmont/client"
 	"github.com/larchmont-pay/larchmont/internal/merchant/proxy"
 	"github.com/larchmont-pay/larchmont/internal/platform/localhttp"
 )
@@ -32,12 +39,9 @@ func proxyCommand() *cobra.Command {
 		if address, err := netip.ParseAddrPort(*listen); err != nil || !address.Addr().IsLoopback() {
 			return fmt.Errorf("--listen is %q; give a loopback address such as 127.0.0.1:8419, since an answer could be altered on its way to another machine", *listen)
 		}
-		nodes, err := connect()
-		if err != nil {
-			return err
-		}
-		handler, err := proxy.New(nodes)
-		if err != nil {
+		path, _ := cmd.Flags().GetString("network")
+		current := &currentProxy{path: path, connect: connect}
+		if err := current.open(); err != nil {
 			return err
 		}
 		listener, err := new(net.ListenConfig).Listen(cmd.Context(), "tcp", *listen)
@@ -49,8 +53,48 @@ func proxyCommand() *cobra.Command {
 		if err := show(cmd, map[string]string{"url": url}, "%s", url); err != nil {
 			return err
 		}
-		go nodes.KeepUp(cmd.Context())
-		return localhttp.Serve(cmd.Context(), listener, localhttp.RefuseWebPages(*listen, handler))
+		go current.keepUp(cmd.Context(), logger(cmd))
+		return localhttp.Serve(cmd.Context(), listener, localhttp.RefuseWebPages(*listen, current))
 	}
 	return cmd
+}
+
+// currentProxy serves by the network file as it is now, and like webhooks takes up one with new validators.
+type currentProxy struct {
+	path    string
+	connect connector
+	nodes   *client.Client
+	read    fs.FileInfo // Of the file that nodes has.
+	handler atomic.Pointer[http.Handler]
+}
+
+func (p *currentProxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	(*p.handler.Load()).ServeHTTP(w, r)
+}
+
+func (p *currentProxy) open() error {
+	read, _ := os.Stat(p.path) // If it fails, so does connect.
+	nodes, err := p.connect()
+	if err != nil {
+		return err
+	}
+	handler, err := proxy.New(nodes)
+	if err == nil {
+		p.nodes, p.read = nodes, read
+		p.handler.Store(&handler)
+	}
+	return err
+}
+
+func (p *currentProxy) keepUp(ctx context.Context, log *slog.Logger) {
+	for ctx.Err() == nil {
+		following, stop := context.WithCancel(ctx)
+		go p.nodes.KeepUp(following)
+		networkWatch{path: p.path, chainID: p.nodes.ChainID(), held: p.nodes.Network(), logger: log}.awaitNewValidators(ctx, p.read)
+		if stop(); ctx.Err() != nil {
+			return
+		} else if err := p.open(); err != nil {
+			log.Warn("the new network file cannot be used; trying again", "error", err)
+		}
+	}
 }

@@ -34,7 +34,7 @@ func statementCommand() *cobra.Command {
 			"To prove it whole, your entries since the period began are read, or for the time before `larchmont count`,\n" +
 			"every block. If that fails, or takes over --timeout,\n" +
 			"the exit code is 3: the rows are true, but the balances, and that no row is missing, are the nodes' word.\n" +
-			"It is 3 too, with nothing printed, if no node holds the period."}
+			"It is 3 too, with nothing printed, if no node holds the period, or it begins before a relaunch."}
 	connect := freshFlags(cmd)
 	timeout := cmd.Flags().Duration("timeout", time.Minute,
 		"how long to read blocks for the proof; failing that, how long each node has to list the entries")
@@ -66,7 +66,9 @@ func statementCommand() *cobra.Command {
 			return err
 		}
 		s, err := statement.Fetch(cmd.Context(), nodes, address, period, *timeout)
-		if errors.Is(err, statement.ErrNoEnd) || errors.Is(err, client.ErrHistoryMissing) || client.AnyNodeSays(err, rest.CodeHistoryUnavailable) {
+		if errors.Is(err, client.ErrBeforeRelaunch) {
+			return exitError{exitNotKnown, fmt.Errorf("%w\nGive that time or a later one as --from. For the time before, name the old network file and its nodes", err)}
+		} else if errors.Is(err, statement.ErrNoEnd) || errors.Is(err, client.ErrHistoryMissing) || client.AnyNodeSays(err, rest.CodeHistoryUnavailable) {
 			return exitError{exitNotKnown, err}
 		} else if err != nil {
 			return err

@@ -67,8 +67,9 @@ func New(file *network.File, checkpoint []byte, nodes []string) (Site, error) {
 	site["settings.json"], err = json.Marshal(map[string]any{
 		"nodes": nodes, "chain_id": chainID, "beacon_id": beacon.NewID(chainID, file.Beacon()),
 		"network": network.File{
-			Genesis: network.Genesis{MinFee: file.Genesis.MinFee}, Handoff: &network.Handoff{Beacon: file.Beacon(), Deserted: file.Handoff.Deserted},
-			Currency: file.Currency, CheckpointLifetimeMs: file.CheckpointLifetimeMs,
+			Genesis:  network.Genesis{TimeMs: file.Genesis.TimeMs, MinFee: file.Genesis.MinFee},
+			Handoff:  &network.Handoff{Beacon: file.Beacon(), Deserted: file.Handoff.Deserted},
+			Currency: file.Currency, CheckpointLifetimeMs: file.CheckpointLifetimeMs, Predecessors: file.Predecessors,
 		},
 	})
 	return site, err

@@ -218,6 +218,12 @@ func (v *Verifier) prove(ctx context.Context, node Source, id wire.Hash, t *ledg
 // and may be nil. A receipt from before their time is tied to a new finalization, and returned so.
 func (v *Verifier) Verify(ctx context.Context, node Source, r *rest.Receipt) (*Proved, error) {
 	// What needs no validators comes first, so that a plainly false receipt is called so and fetches nothing.
+	for _, old := range v.config.Network.Predecessors {
+		if old.ChainID == r.ChainID && old.ChainID != v.chainID {
+			return nil, fmt.Errorf("the receipt is from before the network was launched again, so check it with the old network file. "+
+				"This chain's balances have what was paid on %s", old)
+		}
+	}
 	proof, err := open(v.chainID, r)
 	if err != nil {
 		return nil, invalid(err)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -36,13 +37,25 @@ func sellByAFastClock(t *testing.T, fast time.Duration) {
 	n.payShop(0)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
+	defer n.keepFinalizing()()
 	if paid, err := c.AwaitPayment(ctx, request); err != nil || paid.Receipt.ID != id {
 		t.Errorf("with a clock that was %v fast: %+v, %v", fast, paid, err)
 	}
 	time.Sleep(10 * time.Second)
 }
 
-// Its client accepts a block of a minute's age, since the chain stands still.
+// keepFinalizing runs the node's clock, and finalizes a block each second, so that calls have their fresh blocks.
+func (n *node) keepFinalizing() (stop func()) {
+	var stopped atomic.Bool
+	wait := after(0, func() {
+		for time.Sleep(time.Second); !stopped.Load(); time.Sleep(time.Second) {
+			n.nowMs.Add(1000)
+			n.payShop(0)
+		}
+	})
+	return func() { stopped.Store(true); wait() }
+}
+
 func TestOneNodesWordNeverMakesARequestUnpaid(t *testing.T) {
 	overHours(t, func(t *testing.T) {
 		n := stakedNode(t, nil)
@@ -65,7 +78,9 @@ func TestOneNodesWordNeverMakesARequestUnpaid(t *testing.T) {
 		hiding := keeping(0, "", listing(nil))
 		slow := func(*http.Request) any { time.Sleep(3 * time.Second); return nil }
 		pruned := func(height int) front {
-			return keeping(height, rest.CodeHistoryUnavailable, listing(&rest.HistoryGap{BelowHeight: uint64(height)}))
+			return keeping(height, rest.CodeHistoryUnavailable, func() rest.Feed {
+				return rest.Feed{HistoryMissing: &rest.HistoryGap{BelowHeight: uint64(height)}, Block: rest.BlockRef{Height: math.MaxInt32}}
+			})
 		}
 		onlyLists := keeping(math.MaxInt, rest.CodeBusy, listing(nil))
 		early := func(r *http.Request) any {
@@ -96,8 +111,9 @@ func TestOneNodesWordNeverMakesARequestUnpaid(t *testing.T) {
 			"undated, and pruned":               {undated, proving, []front{pruned(beforeRequest), pruned(beforeRequest)}, 0, merchant.ErrHistoryMissing},
 			"before the handoff":                {open, proving, []front{early, frozen}, 0, merchant.ErrNoFinality},
 		} {
+			stop := n.keepFinalizing()
 			found, err := n.behind(test.trust, test.nodes...).PaymentsOf(t.Context(), test.Request(n.file.ChainID()))
-			if len(found) != test.found || !errors.Is(err, test.err) {
+			if stop(); len(found) != test.found || !errors.Is(err, test.err) {
 				t.Errorf("%s: %d payments: %v", name, len(found), err)
 			}
 		}

@@ -76,11 +76,26 @@ func (p proxy) getFeed(w http.ResponseWriter, r *http.Request) error {
 	}
 	if err := read(r.Context(), q, &page); err != nil {
 		return err
+	} else if err := p.noteRelaunch(r.Context(), q, &page); err != nil {
+		return err
 	}
 	if withMovements {
 		page.Movements = rest.Movements(p.nodes.ChainID(), q.Account, page.Transfers, q.Newest)
 	}
 	return answer(w, http.StatusOK, page)
+}
+
+// noteRelaunch is for a search by reference that reaches the first block, though an earlier chain may have paid it.
+// One that found nothing is refused, since a program would take an empty page for a no.
+func (p proxy) noteRelaunch(ctx context.Context, q client.Query, page *rest.Feed) error {
+	if q.Reference == nil || q.Newest && page.HasMore || !q.Newest && q.Cursor != "" {
+		return nil
+	}
+	gap := p.nodes.CheckCovers(ctx, time.Time{})
+	if gap != nil && len(page.Transfers) > 0 {
+		page.HistoryMissing, gap = &rest.HistoryGap{BelowHeight: 1}, nil
+	}
+	return gap
 }
 
 func (p proxy) freshBlock(ctx context.Context) (rest.BlockRef, error) {
@@ -150,7 +165,12 @@ func (p proxy) readOldest(ctx context.Context, q client.Query, page *rest.Feed) 
 func (p proxy) readNewest(ctx context.Context, q client.Query, page *rest.Feed) error {
 	var calls errgroup.Group
 	calls.Go(func() (err error) { page.Block, err = p.freshBlock(ctx); return err })
-	calls.Go(func() (err error) { page.Transfers, err = p.nodes.Search(ctx, q); return err })
+	calls.Go(func() (err error) {
+		if page.Transfers, err = p.nodes.Search(ctx, q); errors.Is(err, client.ErrBeforeRelaunch) {
+			return nil // The page will say so.
+		}
+		return err
+	})
 	if err := calls.Wait(); err != nil {
 		return err
 	}

@@ -31,6 +31,9 @@ func New(nodes *client.Client) (http.Handler, error) {
 	route := func(pattern string, serve func(http.ResponseWriter, *http.Request) error, parameters ...string) {
 		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 			err := checkQuery(r.URL.RawQuery, parameters)
+			if err == nil && (r.Method == http.MethodPost || r.URL.Path == "/v1/status") {
+				err = nodes.CheckProvable(r.Context()) // Money would move, and be called pending for ever.
+			}
 			if err == nil {
 				err = serve(w, r)
 			}

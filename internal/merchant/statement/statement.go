@@ -28,11 +28,14 @@ const (
 // ErrNoEnd means that no fresh block is proved, so there can be no statement yet.
 var ErrNoEnd = errors.New("no node proves where the statement ends")
 
+var errUnreconciled = errors.New("its entries lead to a balance of")
+
 // Source is the nodes, and proved blocks. A [client.Client] is one.
 type Source interface {
 	client.FinalBlocks
 	Nodes() []client.Node
 	ChainID() wire.Hash
+	CheckCovers(ctx context.Context, since time.Time) error
 	// Verifier is nil if the nodes are trusted. The rest is used only if they are not.
 	Verifier() *receipt.Verifier
 	Network() *network.File
@@ -306,8 +309,7 @@ func (b *books) draft(ctx context.Context, node client.Node, d *draft) (err erro
 		}
 	}
 	if noBalances == nil && balance != d.Closing.Balance {
-		return fmt.Errorf("its entries lead to a balance of %s, but its closing balance is %s; try another node",
-			balance, d.Closing.Balance)
+		return fmt.Errorf("%w %s, but its closing balance is %s; try another node", errUnreconciled, balance, d.Closing.Balance)
 	}
 	return noBalances
 }
@@ -354,7 +356,9 @@ func (b *books) findEnds(ctx context.Context, period Period, anchor rest.BlockRe
 	if height = max(height, anchor.Height); height == 0 {
 		return fmt.Errorf("%w: %w; `larchmont balance` reads the head", ErrNoEnd, client.ErrNoFinality)
 	}
-	if b.closing, err = b.label(ctx, height); err != nil {
+	if err := b.source.CheckCovers(ctx, period.From); err != nil {
+		return err
+	} else if b.closing, err = b.label(ctx, height); err != nil {
 		return err
 	}
 	if cmp.Or(period.Until, period.From).UnixMilli() > int64(b.closing.TimeMs) {

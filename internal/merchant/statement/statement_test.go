@@ -62,6 +62,8 @@ type node struct {
 	snapshotAt uint64
 	// It moves every balance from before the entry that it loses, so that its rows reconcile.
 	covers ledger.Amount
+	// The balances below this height are without adds.
+	shiftsFrom uint64
 }
 
 func (n node) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -73,6 +75,9 @@ func (n node) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	if cursor == "" {
+		if height < n.shiftsFrom {
+			n.adds = 0
+		}
 		if height < n.loses {
 			n.adds += n.covers
 		}
@@ -135,6 +140,8 @@ func (trusted) Verifier() *receipt.Verifier { return nil }
 
 func (s source) Nodes() []client.Node { return s.nodes }
 func (s source) ChainID() wire.Hash   { return wire.Hash{} }
+
+func (source) CheckCovers(context.Context, time.Time) error { return nil }
 
 func (s source) FinalHeight(context.Context) (uint64, error) {
 	return cmp.Or(s.endsAt, uint64(len(blocks)-1)), nil

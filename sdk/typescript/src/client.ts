@@ -21,6 +21,7 @@ import { grantStatus, holdStatus, openGrants, openHolds, outcomeOf, type OpenLis
 import type { Node } from "./node.js";
 import { HEDGE_DELAY_MS, Nodes } from "./nodes.js";
 import { blankAfter, isBlank, Payroll, SAVED_FOR_OTHERS, type PayAllOptions, type Totals } from "./payroll.js";
+import { Predecessors } from "./predecessors.js";
 import { provedFees } from "./price.js";
 import { chainIdOf, unambiguous, type NetworkFile } from "./receipt/network.js";
 import type { CheckpointStore } from "./receipt/trust.js";
@@ -31,12 +32,12 @@ import { formatRequest, parseRequest, type PaymentRequest } from "./request.js";
 import { ISSUED_EARLY_MS } from "./request-terms.js";
 import { fetchHeader } from "./run.js";
 import { ensureRoomForSalt } from "./salt.js";
-import { lookup, search, type Found, type SearchOptions } from "./search.js";
+import { LIMIT_DEFAULT, lookup, search, type Found, type SearchOptions } from "./search.js";
 import { settle, TIMEOUT_MS_DEFAULT, type Outcome, type SettleOptions } from "./settle.js";
 import { awaitPayment, dateOfSale, paymentsOf, type AwaitOptions, type Payment, type RequestOutcome } from "./till.js";
 import { Deadline, giveWay } from "./time.js";
 import { checkTransfer, cosign, movesOf, memoOf, newReference, pays, signOrder, transferId } from "./transfer.js";
-import { ensureFeeWithin, feeLimit, feeOf } from "./transfer.js";
+import { canBeSigned, ensureFeeWithin, feeLimit, feeOf } from "./transfer.js";
 import type { BundleOrder, Fees, Order, OrderTerms, Signer } from "./transfer.js";
 import { strictly, type StrictChain } from "./verdict.js";
 
@@ -78,6 +79,10 @@ export interface PayOptions extends SettleOptions {
    */
   save?: (transfer: Transfer, id: string) => unknown;
 }
+
+/** If nothing could be signed, what is saved was not read. Call `pay` again, or `settle` what you have stored. */
+export type PayOutcome =
+  Outcome | { status: "unknown"; final: false; id: undefined; transfer: undefined; cause: UnavailableError };
 
 /** Spreads calls over several nodes, and passes over those that are down, lying, or on other rules. Keep one. */
 export class Client {
@@ -122,6 +127,7 @@ export class Client {
       verifier: this.verifier,
       now: this.#clock.atLeast(now ?? (() => Date.now())),
       maxAgeMs,
+      predecessors: new Predecessors(this.#nodes, network),
     };
     this.#strict = strictly(this.#chain);
   }
@@ -129,12 +135,20 @@ export class Client {
   /**
    * Signs an order or a payment request once, saves it, and settles it. It throws only if nothing has been
    * sent. Calls whose `save` keeps one place pay once between them, whether they follow a crash or run at the same time.
+   * An earlier one may have paid, so with a `save` a sound order that cannot be signed now is `unknown`, and has no `transfer`.
    */
-  async pay(signer: Signer, order: Order | BundleOrder | string, options: PayOptions = {}): Promise<Outcome> {
+  pay(
+    signer: Signer,
+    order: Order | BundleOrder | string,
+    options?: SettleOptions & { save?: undefined },
+  ): Promise<Outcome>;
+  pay(signer: Signer, order: Order | BundleOrder | string, options: PayOptions): Promise<PayOutcome>;
+  async pay(signer: Signer, order: Order | BundleOrder | string, options: PayOptions = {}): Promise<PayOutcome> {
     let refusal: unknown;
-    const transfer = await this.sign(signer, order, options.signal).catch((error: unknown) =>
-      blankAfter((refusal = error), signer.address),
-    );
+    const signed = await this.sign(signer, order, options.signal).catch((error: unknown) => void (refusal = error));
+    const doubt = !signed && options.save && (await this.#doubtAfter(refusal, signer, order, options.signal));
+    if (doubt) return { status: "unknown", final: false, id: undefined, transfer: undefined, cause: doubt };
+    const transfer = signed ?? blankAfter(refusal, signer.address);
     const chainId = this.#nodes.chainId!;
     const id = (refusal ? transferId : checkTransfer)(chainId, transfer); // A bundle that lacks a cosigner must not be saved.
     const saved = (await options.save?.({ ...transfer }, id)) as Transfer | undefined;
@@ -154,6 +168,18 @@ export class Client {
     );
     ensure(pays(saved, signer.address, orderOf(chainId, order)), SAVED_FOR_OTHERS);
     return this.settle(saved, options);
+  }
+
+  /** Says why an order that could not be signed may be paid all the same, or nothing if no call could have signed it. */
+  async #doubtAfter(error: unknown, signer: Signer, order: Order | BundleOrder | string, signal?: AbortSignal) {
+    const cause = error instanceof UnavailableError ? error : new UnavailableError([{ url: "signing", error }]);
+    const { chainId } = this.#nodes;
+    if (!this.verifier && !this.#trusting) return undefined;
+    if (typeof order !== "string") return (await canBeSigned(signer.address, order)) ? cause : undefined;
+    if (!chainId) return cause;
+    const old = await this.#chain.predecessors.gapForRequest(order, signal).catch(() => undefined);
+    if (old) return new UnavailableError([{ url: "the old chain", error: old }]);
+    return (await canBeSigned(signer.address, parseRequest(chainId, order))) ? cause : undefined;
   }
 
   /**
@@ -286,7 +312,12 @@ export class Client {
    */
   async settle(transfer: Transfer, options: SettleOptions = {}): Promise<Outcome> {
     await this.#ready(options.signal);
-    return settle(this.#nodes, this.verifier, transfer, options);
+    return settle(this.#nodes, this.verifier, transfer, options).catch(async (refusal: unknown) => {
+      const error = await this.#chain.predecessors.gapFor(transfer, options.signal).catch(() => undefined);
+      if (!error) throw refusal;
+      const cause = new UnavailableError([{ url: "the old chain", error }]);
+      return { status: "unknown", final: false, id: undefined, transfer, cause };
+    });
   }
 
   /**
@@ -312,11 +343,15 @@ export class Client {
    * Returns finalized transfers to or from an account, up to a fresh block. The list is whole, so an empty one means no.
    * To prove that it reads every block that the list spans, so give `since` on a busy chain. If they cannot be read in
    * time it throws a `NotWholeError`, whose `found` has what the nodes list and receipts prove. That is a
-   * `HistoryMissingError` if no node has them.
+   * `HistoryMissingError` if no node has them, or the list reaches back to before a relaunch.
    */
   async search(account: string, options: SearchOptions = {}): Promise<FeedEntry[]> {
     await this.#ready(options.signal);
-    return search(this.#chain, account, options);
+    const found = await search(this.#chain, account, options);
+    const reachesBack = options.order === "newest" ? found.length < (options.limit ?? LIMIT_DEFAULT) : !options.cursor;
+    const gap = reachesBack && (await this.#chain.predecessors.gapSince(options.since?.getTime(), options.signal));
+    if (gap) throw Object.assign(gap, { found });
+    return found;
   }
 
   /**
@@ -425,7 +460,7 @@ export class Client {
     let issuedMs: number | undefined = Math.max(0, reachedMs + ISSUED_EARLY_MS);
     if (sale.reference) {
       const undated = parseRequest(this.#nodes.chainId!, this.request({ ...sale, issuedMs: undefined }));
-      issuedMs = await dateOfSale(this.#chain, undated, issuedMs, signal);
+      issuedMs = await dateOfSale(this.#strict, undated, issuedMs, signal);
     }
     const expiresMs = lifetimeMs ? nowMs + Math.ceil(lifetimeMs) : sale.expiresMs;
     return this.request({ ...sale, reference, issuedMs, expiresMs });

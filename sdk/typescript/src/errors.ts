@@ -82,8 +82,18 @@ export class NotWholeError extends Error {
 export class HistoryMissingError extends NotWholeError {
   override readonly name = "HistoryMissingError";
 
-  constructor(found: FeedEntry[] = []) {
-    super(found, "the history after that cursor is not held; add a node that keeps all of it");
+  constructor(
+    found: FeedEntry[] = [],
+    message = "the history after that cursor is not held; add a node that keeps all of it",
+  ) {
+    super(found, message);
+  }
+}
+
+/** A question reaches back to an earlier chain, of which this one's blocks say nothing. */
+export class BeforeRelaunchError extends HistoryMissingError {
+  constructor(detail: string) {
+    super([], `the network was launched again, and only a node of the old chain knows what was paid before; ${detail}`);
   }
 }
 

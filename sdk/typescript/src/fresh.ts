@@ -5,6 +5,7 @@ import { blameFastClock } from "./clock.js";
 import { ensure, hasCode, NotFreshError, UnavailableError } from "./errors.js";
 import { ANSWER_TIMEOUT_MS, orAged, type Node } from "./node.js";
 import type { Nodes } from "./nodes.js";
+import type { Predecessors } from "./predecessors.js";
 import { ROOT_LAG } from "./receipt/header.js";
 import type { Verifier } from "./receipt/verifier.js";
 import { anyWithBlock, fetchHeader } from "./run.js";
@@ -27,6 +28,7 @@ export interface Chain {
   verifier: Verifier | undefined;
   now: () => number;
   maxAgeMs: number;
+  predecessors: Predecessors;
 }
 
 /**

@@ -181,6 +181,7 @@ async function listOpen<Page extends Grants | Holds, Item>(
   const { height } = await freshEnd(chain, signal);
   const [found, deadline] = [new Map<string, Item>(), new Deadline(LIST_PATIENCE_MS, signal)];
   const listAt = async (node: Node) => {
+    await chain.nodes.usable(node, deadline.signal); // A node of another chain would list nothing, and call that whole.
     const read = listedRowsAt(chain, node, account, deadline.signal, height);
     for (let cursor = "00".repeat(32); ;) {
       const path = `/v1/accounts/${account}/${what}?cursor=${encodeURIComponent(cursor)}&min_height=${height}`;

@@ -25,7 +25,7 @@ export type {
 } from "./api.js";
 export type { SettleAllOptions } from "./batch.js";
 export { awaitedOf, holdsOpenedBy } from "./bundle.js";
-export { Client, signOffline, type ClientOptions, type PayOptions } from "./client.js";
+export { Client, signOffline, type ClientOptions, type PayOptions, type PayOutcome } from "./client.js";
 export { formatAmount, parseAmount } from "./currency.js";
 export { fullGrant, inBundles, limitedGrant, mergeSignatures, MONTH_MS, type Allowance } from "./delegate.js";
 export { replaceGrant, subscription } from "./delegate.js";

@@ -14,7 +14,7 @@ import { judge, REFUSAL_PATIENCE_MS, type Outcome } from "./settle.js";
 import { Deadline } from "./time.js";
 import { bare, checkTransfer, referenceOf } from "./transfer.js";
 
-const [LIMIT_DEFAULT, LIMIT_MAX] = [20, 1000];
+export const [LIMIT_DEFAULT, LIMIT_MAX] = [20, 1000];
 /** How many blocks a search for the newest reads first. */
 const FIRST_STRETCH = 16;
 /** Each span repeats the later ones, so a search leaps to where its list should fill, by up to this many times as far. */

@@ -96,7 +96,10 @@ export async function paymentsOf(chain: StrictChain, request: PaymentRequest, si
   if (!request.reference) return [];
   const [sale, passedMs] = [new Sale(chain, request, signal), stopwatch()];
   const found = await sale.payments([]);
-  if (found.length > 0 || (!chain.verifier && sale.isListed)) return found;
+  if (found.length > 0) return found;
+  const gap = await chain.predecessors.gapSince(request.issuedMs, signal);
+  if (gap) throw gap;
+  if (!chain.verifier && sale.isListed) return found;
   const outcome = await sale.searchBlocks(passedMs);
   return outcome.status === "paid" ? [{ amount: outcome.amount, receipt: outcome.receipt }] : [];
 }
@@ -180,7 +183,12 @@ class Sale {
       // The search must reach the expiry, even if our clock is slow and a liar plays along.
       const { timeMs } = await freshEnd(this.chain, this.signal);
       clock.advance(timeMs);
-      return timeMs > expiresMs + 1000 ? this.searchBlocks().catch(giveUp) : undefined;
+      const outcome = timeMs > expiresMs + 1000 ? await this.searchBlocks().catch(giveUp) : undefined;
+      const error =
+        outcome?.status === "expired" && (await this.chain.predecessors.gapSince(this.request.issuedMs, this.signal));
+      return error
+        ? { status: "unknown" as const, cause: new UnavailableError([{ url: "the chain", error }]) }
+        : outcome;
     };
     let misses = 0;
     const giveUp = (error: unknown): RequestOutcome => {

@@ -158,7 +158,7 @@ export function checkSigned(chainId: string, transfer: Transfer): Map<string, st
 function checkSignature(chainId: string, id: string, signer: string, signature: Uint8Array): void {
   ensure(
     verify(signature, hexToBytes(id), decodeAddress(signer)),
-    `${signer} did not sign this transfer for chain ${chainId}`,
+    `${signer} did not sign this transfer for chain ${chainId}; if it is from before a relaunch, the old chain may have paid it`,
   );
 }
 
@@ -235,6 +235,15 @@ export async function signOrder(
   let transfer = await cosign(chainId, signer, unsigned);
   for (const other of ("steps" in order && order.cosigners) || []) transfer = await cosign(chainId, other, transfer);
   return transfer;
+}
+
+/** Whether some call could sign an order, given nodes, a fee that suits and signers that work. */
+export async function canBeSigned(payer: string, order: Order | BundleOrder): Promise<boolean> {
+  let isAsked = false;
+  const absent = { address: payer, sign: () => ((isAsked = true), Promise.reject(new Error("no key is at hand"))) };
+  const anyFee = { ...order, fee: undefined, feeMax: undefined };
+  await signOrder("00".repeat(32), { least: 1n, suggested: 1n }, absent, anyFee).catch(() => {});
+  return isAsked;
 }
 
 /**
@@ -343,6 +352,7 @@ export function memoOf({ memo = "" }: OrderTerms): string {
 /** Whether a transfer pays an order, with whatever fee, time, salt and marks it was signed. */
 export function pays(transfer: Transfer, payer: string, order: Order | BundleOrder): boolean {
   const { payee, amount, bundle } = movesOf(payer, order);
+  transfer = bare(transfer); // A table gives null for what is left out.
   return (
     transfer.payer === payer &&
     transfer.payee === payee &&

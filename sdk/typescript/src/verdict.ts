@@ -7,12 +7,13 @@ class StrictChain implements Chain {
   readonly maxAgeMs = 0;
   readonly nodes: Chain["nodes"];
   readonly verifier: Chain["verifier"];
+  readonly predecessors: Chain["predecessors"];
   /** Being private, it keeps a copy with another clock or age from having this type. */
   readonly #now: () => number;
   readonly now = () => this.#now();
 
-  constructor({ nodes, verifier, now }: Chain) {
-    [this.nodes, this.verifier, this.#now] = [nodes, verifier, now];
+  constructor({ nodes, verifier, predecessors, now }: Chain) {
+    [this.nodes, this.verifier, this.predecessors, this.#now] = [nodes, verifier, predecessors, now];
   }
 }
 

@@ -102,7 +102,7 @@ test("pay signs once, saves first, and sends the same bytes past nodes that cann
       saved = JSON.stringify(transfer);
     },
   });
-  assert.deepEqual([outcome.status, outcome.transfer.fee, signatures], ["finalized", `${least}`, 1]);
+  assert.deepEqual([outcome.status, outcome.transfer?.fee, signatures], ["finalized", `${least}`, 1]);
   assert.deepEqual(new Set(posts.map(([, body]) => body)), new Set([saved]));
   assert.ok(!posts.some(([node]) => node === "legacy" || node === "foreign"));
 });

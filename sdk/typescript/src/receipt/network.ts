@@ -21,6 +21,13 @@ export interface NetworkFile {
   handoff?: { beacon?: BeaconGenesis; deserted?: boolean };
   checkpoint_lifetime_ms?: number;
   currency?: { unit: string; decimals: number };
+  predecessors?: Predecessor[];
+}
+
+/** A chain whose balances this one took over, as they were after a block. */
+export interface Predecessor {
+  chain_id: string;
+  block: { height: number; hash: string };
 }
 
 interface BeaconGenesis {

@@ -58,6 +58,7 @@ export const newestMinFee = (genesisFee: bigint): bigint => (genesisFee + 9n) / 
  */
 export class Verifier {
   readonly chainId: string;
+  readonly #predecessors: NonNullable<NetworkFile["predecessors"]>;
   readonly #genesisFee: bigint;
   readonly #options: VerifierOptions;
   /** Undefined if the network file has no validators. */
@@ -72,6 +73,7 @@ export class Verifier {
     this.chainId = options.chainId ?? chainIdOf(file);
     this.#genesisFee = fromDecimal("the least fee", file.genesis.min_fee);
     this.#options = options;
+    this.#predecessors = file.predecessors ?? [];
     this.#trust = file.handoff?.beacon && new Trust(this.chainId, file, options);
   }
 
@@ -148,6 +150,12 @@ export class Verifier {
    */
   async verify(node: Source | undefined, receipt: Receipt, signal?: AbortSignal): Promise<Proved> {
     // What needs no validators comes first, so that a plainly false receipt is called so and fetches nothing.
+    const old = this.#predecessors.find(({ chain_id }) => chain_id === receipt?.chain_id && chain_id !== this.chainId);
+    if (old)
+      throw new Error(
+        "the receipt is from before the network was launched again, so check it with the old network file. " +
+          `This chain's balances have what was paid there up to block ${old.block.height}`,
+      );
     const opened = orInvalid(() => openReceipt(this.chainId, receipt));
     const copy = structuredClone(receipt);
     const ancestry = await this.#confirm(node, opened, signal);

@@ -35,7 +35,7 @@ const paid = new Map<string, sdk.Transfer>();
 test("it pays without pause through the handoff, its first node killed and its second legacy", limit, async (t) => {
   let signatures = 0;
   const signer = { address: payer.address, sign: (id: Uint8Array) => (signatures++, payer.sign(id)) };
-  const payments: Promise<{ outcome: sdk.Outcome; sentMs: number; endedMs: number }>[] = [];
+  const payments: Promise<{ outcome: sdk.PayOutcome; sentMs: number; endedMs: number }>[] = [];
   const opening = BigInt((await client.account(payer.address, "head")).balance);
   const payUntil = async (done: (status: Status) => unknown) => {
     for (; !done(await statusOf(fourth)); await sleep(200, undefined, { signal: t.signal })) {
@@ -72,7 +72,7 @@ test("it pays without pause through the handoff, its first node killed and its s
   // Sent again, each gives the same answer and moves nothing.
   for (const { outcome } of ended) {
     // A later receipt may rest on a later finalization.
-    assert.deepEqual({ ...(await client.settle(outcome.transfer)), receipt: 0 }, { ...outcome, receipt: 0 });
+    assert.deepEqual({ ...(await client.settle(outcome.transfer!)), receipt: 0 }, { ...outcome, receipt: 0 });
   }
   assert.equal(BigInt((await client.account(shop.address)).balance), total);
   assert.equal(BigInt((await client.account(payer.address)).balance), opening - total - fees);
