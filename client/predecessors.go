@@ -69,7 +69,8 @@ func (c *Client) checkNotOld(ctx context.Context, t *ledger.Transfer) error {
 	predecessors, err := c.Predecessors(ctx)
 	for _, old := range predecessors {
 		if CheckSigned(old.ChainID, t) == nil {
-			return fmt.Errorf("%w: %w; ask one about transfer %s of %s before you pay again", ErrUnknown, ErrBeforeRelaunch, t.ID(old.ChainID), old)
+			return fmt.Errorf("%w: %w; ask one about transfer %s of %s before you pay again (on this chain: %w)",
+				ErrUnknown, ErrBeforeRelaunch, t.ID(old.ChainID), old, ledger.ErrBadSignature)
 		}
 	}
 	return err

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
@@ -94,5 +96,20 @@ func TestAWholeRefundThatStopsHalfWaySaysWhatWentBack(t *testing.T) {
 		if !errors.Is(err, ErrUnknown) || errors.Is(err, ErrNotRefundable) || !strings.Contains(err.Error(), "600 of the sale's 1000 has gone back") {
 			t.Errorf("%d went back: %v", chain.refunded, err)
 		}
+	})
+}
+
+// A till of release 70e3f0b2 looks only for the plain transfer that it would sign itself, and no rule ties that to the sale.
+func TestKnownIssueATillOfAnEarlierReleaseCannotSeeAnOldSalesRefund(t *testing.T) {
+	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+		chain, id := newOldTill(v)
+		if _, err := v.connect(t, trusting, fake{answer: chain.answer}).Refund(ctx, chain.seller, id); err != nil {
+			t.Fatal(err)
+		}
+		var symptom error
+		if !slices.ContainsFunc(chain.feed, func(e rest.FeedEntry) bool { return e.Payee == chain.sale.Payer && e.Amount == chain.sale.Amount }) {
+			symptom = errors.New("the sale is refunded, and the chain has no plain transfer that says so")
+		}
+		knownissue.Shows(t, symptom)
 	})
 }

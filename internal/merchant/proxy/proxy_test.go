@@ -30,7 +30,7 @@ type node struct {
 func (n node) RoundTrip(r *http.Request) (*http.Response, error) {
 	w, answer := httptest.NewRecorder(), n.answer
 	if r.URL.Path == "/v1/status" {
-		answer = rest.Status{ChainID: n.file.ChainID(), Rules: rest.RulesUpgraded, MinFee: n.file.Genesis.MinFee, SuggestedFee: 1 << 60}
+		answer = rest.Status{ChainID: n.file.ChainID(), Rules: rest.RulesUpgraded, Phase: rest.PhaseStaked, MinFee: n.file.Genesis.MinFee, SuggestedFee: 1 << 60}
 	} else if problem, refuses := answer.(*rest.Problem); refuses {
 		w.WriteHeader(problem.Status)
 	}
@@ -120,6 +120,17 @@ func TestWhatCannotBeProvedOrReadIsRefusedAndNotIgnored(t *testing.T) {
 		"POST /v1/transfers": "413", "POST /v1/transfers/batch": "400",
 	} {
 		if said := v.call(t, nil, call, strings.Repeat(" ", 2*rest.TransferTextMax)); !strings.HasPrefix(said, want) {
+			t.Errorf("%s: %s", call, said)
+		}
+	}
+}
+
+func TestNothingIsSentWhileNoOutcomeCouldBeProved(t *testing.T) {
+	v := read(t)
+	v.Network.Handoff.Beacon = nil
+	transfer, _ := json.Marshal(v.Valid[0].Transfer)
+	for _, call := range []string{"GET /v1/status", "POST /v1/transfers"} {
+		if said := v.call(t, rest.TransferStatus{Status: rest.Pending}, call, string(transfer)); !strings.HasPrefix(said, "503") || !strings.Contains(said, "network file") {
 			t.Errorf("%s: %s", call, said)
 		}
 	}
