@@ -22,7 +22,7 @@ by a saved transfer, under lying nodes, and by two machines at once. Each comman
 - **A biller's marks collided.** Under a limited grant the fee's payer makes the mark. Named by payee and reference alone, one month's reference could have billed only one subscriber. The name now has the paying account too.
 - **A mark that paid nothing blocked its invoice for ever.** A till's key can make one, and a claim's transfer may never follow. So marks have attempts. A payer passes one only on proof that it paid nothing, so racers stop at the same one.
 - **It checked the version,** on a node's word. A mark is a refund, which came with bundles, so no bundle needs a check. A claim is left out only if a proved block has no bundles.
-- **Marks made large bundles too long to refund.** The first bound, 3,072 bytes of steps, failed its test with a board of seven. It is 2,816, and later marks are left out rather than the payment refused.
+- **Marks made large bundles too long to refund.** The first bound, 3,072 bytes of steps, failed its test with a board of seven. It is 2,816, and later marks are left out rather than the payment refused. A proposal is refused, since a cheat could put an invoice behind small payments.
 - **A claim would decline a payment of the whole balance.** It is left out if a fresh block shows that the account cannot cover both.
 
 A claim's memo has its transfer's id and expiry. We first meant it to carry enough for the loser of a race to sign that same transfer, but a memo has no room for another memo and an amount.
@@ -65,4 +65,5 @@ A frozen node adds 1.5 s to each look at the lists. In a stall a claim is not fi
 ## What is left
 
 Two accounts can pay one request at once. So can one account, if either payment has no mark: a wallet's, a library's plain one, a payroll's row, one that is sent without its key, or any before the handoff.
+Two keys of a grant with a limit each make their own mark, so only the nodes' lists stand between them.
 Such a payment is also forgotten by another machine once the nodes have pruned it. Claims under load, and marks across a relaunch, have not been tried.

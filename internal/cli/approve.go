@@ -196,5 +196,14 @@ func (a *approval) checkMarks(ctx context.Context, proposal *ledger.Transfer) er
 		return errors.New("nothing was signed, since the bundle lacks the marks by which the ledger pays its payees and reference only once; " +
 			"have it proposed again, with this release's `pay` or with the library's `marked`")
 	}
+	return requireRoomForMarks(proposal)
+}
+
+// requireRoomForMarks keeps a proposer from hiding a payee behind so many others that its mark does not fit.
+func requireRoomForMarks(t *ledger.Transfer) error {
+	marks := len(t.Marked(nil)) - len(ledger.Unmarked(t.Steps()))
+	if isShared := slices.ContainsFunc(t.Steps(), func(s ledger.Step) bool { return s.Under != nil && s.Under.Threshold > 1 }); isShared && marks < len(t.Names()) {
+		return fmt.Errorf("nothing was signed, since the bundle has %d payees, and no room to mark each as paid; pay them in several bundles, which may share the reference", len(t.Names()))
+	}
 	return nil
 }

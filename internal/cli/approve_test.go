@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/larchmont-pay/larchmont/client"
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
@@ -114,5 +116,30 @@ func TestAnApproverIsToldWhoGetsTheMoneyOfAHold(t *testing.T) {
 		if !strings.Contains(said, "to "+gainer.String()) || strings.Count(said, " to ") != 1 {
 			t.Errorf("the money goes to %s, and it says: %s", gainer, said)
 		}
+	}
+}
+
+func TestNoPayeeOfAProposalGoesWithoutItsMark(t *testing.T) {
+	b := enterBoard(t)
+	flags := "--to OTHER --amount 1 --reference FIRST"
+	for i := range 7 {
+		flags += fmt.Sprintf(" --split %s=1", ledger.Address{3, byte(i)})
+	}
+	if said, code := b.propose("ana", "padded.json", flags+" --split SHOP=7"); code != exitFailed || !strings.Contains(said, "no room") {
+		t.Errorf("the proposal had exit code %d: %s", code, said)
+	}
+
+	f, err := readGrantFile("board.json")
+	file, unread := home.ReadNetwork("network.json")
+	seed, unopened := home.ReadSecret("ana.key")
+	noErrors(t, err, unread, unopened)
+	cheat, order := client.KeyFromSeed(seed), client.Order{Reference: ledger.Reference{1}, UniqueReference: true}
+	for i := range 9 {
+		order.Steps = append(order.Steps, ledger.Step{Kind: ledger.StepPay, From: f.Owner, To: ledger.Address{3, byte(i)}, Amount: 1, Under: f.Grant})
+	}
+	padded, err := client.SignOffline(t.Context(), file, cheat, order.Marked(cheat.Address()))
+	noErrors(t, err, saveTransfer("padded.json", padded))
+	if said, code := b.approve("ben", "padded.json"); code != exitFailed || !strings.Contains(said, "no room") {
+		t.Errorf("the approval had exit code %d: %s", code, said)
 	}
 }

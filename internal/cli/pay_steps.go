@@ -140,6 +140,8 @@ func (p *payment) signAll(cmd *cobra.Command, in intent, sign orderSigner) (tran
 	}
 	if transfer, err = sign(payer, p.marked(order, payer.Address())); err != nil {
 		return transfer, err
+	} else if err := requireRoomForMarks(&transfer); err != nil {
+		return transfer, err
 	} else if p.signedNow = transfer.ID(in.chainID); key.Address() == payer.Address() || len(transfer.Signers()) == 1 {
 		return transfer, nil
 	}
