@@ -92,12 +92,18 @@ func (l *load) finish(nodes ...*node) []rest.Block {
 	l.awaitEach("has finalized it all", func(h rest.Handoff) bool { return h.Sync.FinalizedHeight >= height && !h.Sync.Syncing }, nodes...)
 
 	chain, applied := make([]rest.Block, height+1), map[wire.Hash]int{}
+	var deposits ledger.Amount // A mark leaves these in the state, and in no account.
 	for i := range chain {
 		var err error
 		chain[i], err = nodes[0].Block(l.Context(), i)
 		l.must(err)
 		for _, transfer := range chain[i].Transfers {
 			applied[transfer.ID]++
+			for _, step := range transfer.Steps {
+				if step.IsMark() && transfer.Outcome == ledger.Applied {
+					deposits += 2 * ledger.RowDeposit
+				}
+			}
 		}
 	}
 	for _, id := range l.sent {
@@ -118,8 +124,8 @@ func (l *load) finish(nodes ...*node) []rest.Block {
 				l.Errorf("%s has %+v, after %d payments and block %s", n.home, account, len(l.sent), chain[height].Hash)
 			}
 		}
-		if supply != 2*openingBalance {
-			l.Errorf("on %s the balances sum to %d", n.home, supply)
+		if supply+deposits != 2*openingBalance {
+			l.Errorf("on %s the balances sum to %d, and the deposits to %d", n.home, supply, deposits)
 		}
 	}
 	return chain
