@@ -6,6 +6,6 @@
 
 **Cause.** Only two causes of syncing had a banner, and a page's failure came after its content.
 
-**Fix.** Every cause has one, and a failure comes first.
+**Fix.** Every cause has one, and a failure comes first. With `?nodes=`, the card of another node names it, and large text no longer pushes the search off a phone.
 
 **Test.** `TestTheDashboardShowsTheHandoffAndExploresTheChain`.

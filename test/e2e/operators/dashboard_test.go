@@ -83,6 +83,16 @@ func (v *visit) whileMining() {
 	v.awaitText("#work", `^Total work [\d,]+ of [\d,]+\.`)
 	v.awaitText("#finalized", "Nothing is final")
 	v.inspect("mining")
+	v.resize(phoneWidth)
+	if evaluate[bool](v.browser, `(() => {
+		document.documentElement.style.fontSize = "200%%";
+		const { right } = document.querySelector("#search button").getBoundingClientRect();
+		document.documentElement.style.fontSize = "";
+		return right > %d;
+	})()`, phoneWidth) {
+		v.Error("with large text, a phone cuts off the search's button")
+	}
+	v.resize(desktopWidth)
 	v.search(v.payee)
 	v.awaitText("#balances", "^Finalized balance–.*Balance at the head10,000,000,000,000.00 DEVAt block")
 	v.search(v.payee[:20])
