@@ -204,6 +204,7 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [A snapshot's progress was shown before it was on disk](snapshot-progress-ahead-of-the-disk.md)
 
 ## Disks and operators
+- [A signer's machine never finished booting without a time service](systemd-a-signers-machine-never-booted.md)
 - [Going back after an upgrade that failed lost pending transfers](upgrade-going-back-after-a-failed-start.md)
 - [The restore that goes back destroyed transfers that a start would have salvaged](restore-going-back-destroyed-a-damaged-log.md)
 - [A restore brought back a replaced signer's network file](restore-brought-back-a-disowned-file.md)
@@ -688,6 +689,7 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [A failed cancellation read "Subscription cancelled"](wallet-2-a-failed-cancellation-read-as-done.md)
 - [The recovery code reached the disk in the clear, and a reload replaced it without a word](outside-1-the-recovery-code.md)
 - [On pruned nodes, every payment to an address "may be paid already"](clients-22-the-pay-page-made-undated-requests.md)
+- [Once the payer had vouched for a request, the wallet no longer asked whether it was paid](clients-28-the-payers-word-silenced-the-nodes.md)
 - [The explorer showed an old balance with no banner](wallet-5-the-explorer-showed-an-old-head.md)
 - [The example shop forgot a cancellation, and called an overpaid order unpaid](connectors-1-the-shop-forgot-a-cancellation.md)
 - [pay.py and Pay.java said `finalized` for a payment that they had not made](connectors-9-the-examples-sent-another-payment.md)
