@@ -248,3 +248,4 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [fewer-pages-on-internals](fewer-pages-on-internals.md): 37,600 words on how it works, cut to under 15,000, and where the rest went.
 - [counting-the-code](counting-the-code.md): constants, timers, protocols and routes, before and after the redesigns.
 - [splitting-the-core](splitting-the-core.md): safety, the pacemaker and start-up as three packages, with equal traces.
+- [only-a-fresh-block-says-no](only-a-fresh-block-says-no.md): the types that keep an age for display, and a node's word for the time, from any verdict.

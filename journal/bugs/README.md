@@ -707,3 +707,15 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [A node that missed blocks raised the suggested fee](a-node-that-missed-blocks-raised-the-fee.md)
 - [New blocks kept a survey open](new-blocks-kept-a-survey-open.md)
 - [A round could lose its proposer as the schedule changed](a-round-lost-its-proposer-in-each-era.md)
+- [A node's old time hid an earlier refund](clients-1-an-old-time-hid-a-refund.md)
+- [A node's old time refused a refund that was paid](clients-2-an-old-time-refused-a-paid-refund.md)
+- [An age for display hid a payment](review-1-an-age-for-display-hid-a-payment.md)
+- [Half a refund read as none](clients-7-half-a-refund-read-as-none.md)
+- [`pay` threw for an order that was paid](clients-8-pay-threw-for-a-paid-order.md)
+- [An old chain's saved transfer was called forged](homes-6-an-old-chains-transfer-was-called-forged.md)
+- [A null memo broke the repeat of a payment](clients-27-a-null-memo-broke-a-repeat.md)
+- [A relaunched chain's genesis passed for the beginning of time](clients-23-genesis-passed-for-the-beginning-of-time.md)
+- [An old chain's receipt was called false](clients-26-an-old-chains-receipt-was-called-false.md)
+- [Lists of grants and holds believed another chain's node](clients-3-lists-believed-another-chains-node.md)
+- [A proxy sent payments that it could never prove](clients-25-a-proxy-sent-what-it-could-not-prove.md)
+- [A wrong payment shifted the balances of earlier statements](stakes-2-a-wrong-payment-shifted-earlier-balances.md)
