@@ -8,7 +8,7 @@
 
 **What remains.** A till of the last release does not see the step, and a plain refund that is under way is not in the search. So the upgrade step is to upgrade every till, and wait ten minutes.
 
-<a id="k12"></a>**Released tills cannot be helped.** A till of 70e3f0b2 stops only if a block holds the very plain transfer that it would sign for that window. Then it sends a plain transfer, which no rule of version 4 ties to the sale.
+**Released tills cannot be helped.** A till of 70e3f0b2 stops only if a block holds the very plain transfer that it would sign for that window. Then it sends a plain transfer, which no rule of version 4 ties to the sale.
 A till of b180da5f refunds by a step. So either released till pays twice after the other, with no new code taking part. New code could go back to the plain transfer, but only for a whole refund by the sale's own key,
 and it would then race with a till of b180da5f, which the step does not. That trades the older release's bug for the newer one's. This is from reading both releases. `TestKnownIssueATillOfAnEarlierReleaseCannotSeeAnOldSalesRefund` shows that the chain lacks what the old till looks for.
 
