@@ -30,6 +30,17 @@ They guard against what strikes stores. Other nodes guard against the rest.
 `BenchmarkPut`, with 4,000 transfers a block, three runs on a busy shared machine: 242, 260 and 242 ns and 176 bytes a transfer, and 1.0 to 1.2 ms for a sync.
 That sync runs beside the store's, before a vote for a large block and before a block is called final.
 
+Four real nodes on two cores of that machine took 120,000 transfers, in turn with `b180da5f`. Figures are for one transfer at one node. The differences in processor time are within the runs' spread.
+
+| Before, after | Pair 1 | Pair 2 | Pair 3 |
+|---|---|---|---|
+| Engine, µs | 22.9, 24.9 | 24.5, 22.7 | 22.6, 26.4 |
+| Consensus process, µs | 8.1, 8.9 | 8.7, 7.6 | 8.2, 9.3 |
+| Bytes that the engine writes | 774, 960 | 774, 958 | 785, 959 |
+| Bytes that the consensus process writes | 140, 122 | 147, 102 | 143, 116 |
+| Bytes kept in spare copies | 0, 178 | 0, 178 | 0, 178 |
+| The median wait for 2,000 transfers, ms | 256, 272 | 257, 253 | 254, 260 |
+
 An ordinary week keeps 12 GB more, so the default node needs 161 GB where it needed 149. The copies count towards `history_gb`. So under a load that fills the budget, history is 37% shorter:
 33 hours at 1,000 transfers a second, where it was two days. An archive needs up to `history_gb` more.
 

@@ -10,3 +10,4 @@ Engines fetched no payload that was not final.
 **Fix.** An engine that lacks the body of a blinded payload also asks its own peers for it.
 
 **Tests.** `TestTheBodyOfAPayloadThatIsNotFinalComesFromAPeersEngine`, and `TestAnEngineThatHasLostABodySaysSoAndTakesTheWhole`.
+That seed and another then recovered from every fault on real processes, though this very order of events may not have come again.

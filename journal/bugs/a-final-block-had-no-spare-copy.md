@@ -25,3 +25,4 @@ Blocks of up to 128 transfers are never blinded, and pay nothing.
 | Have more nodes keep one | It only lowers the odds, and costs what blinding saved |
 
 **What is left** takes every engine's store, the proposer's consensus store, and those of the one node in 16 that also keeps a copy.
+That was wrong: [a block that was proposed early](known-K4-an-early-block-had-no-spare-copy.md) still had no copy.

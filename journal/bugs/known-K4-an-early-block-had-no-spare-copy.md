@@ -19,3 +19,5 @@ The homes of those runs were not kept, so that block 142 was early is inferred. 
 **Fix.** The driver keeps the whole payload until the core stores the block. And every engine now has a spare copy of its own.
 
 **Test.** `TestAPayloadOutlivesEveryEngineThoughItWasProposedBeforeItsParentWasNotarized`.
+
+The two seeds that had halted were played again on the new code, and lost nothing in 18 and 14 such faults.
