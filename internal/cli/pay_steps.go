@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -78,6 +79,43 @@ func (p *payment) needsAnotherPayer(ctx context.Context, saved ledger.Transfer) 
 	return status.Status != rest.Included && client.AnyNodeSays(err, rest.CodeUnfunded)
 }
 
+// withoutLapsed leaves out expired transfers for what the ledger does only once, if that is proved to be still undone. Nodes that
+// have pruned cannot prove an expiry, and it must not take that to cancel a subscription, or to get held money back.
+func (p *payment) withoutLapsed(ctx context.Context, standing []savedTransfer) []savedTransfer {
+	if p.nodes == nil || !p.isOnceByLedger() || len(standing) == 0 {
+		return standing
+	}
+	ctx, cancel := context.WithTimeout(ctx, p.timeout)
+	defer cancel()
+	nowMs := uint64(p.now(ctx).UnixMilli())
+	left := slices.DeleteFunc(slices.Clone(standing), func(s savedTransfer) bool { return s.ExpiresAtMs < nowMs && !p.payments.hasPaid(s) })
+	if len(left) == len(standing) || !p.isUndone(ctx) {
+		return standing
+	}
+	return left
+}
+
+// isUndone reports whether a fresh block shows that the command's step has yet to be taken.
+func (p *payment) isUndone(ctx context.Context) bool {
+	switch {
+	case p.step.Kind.EndsHold():
+		status, err := p.nodes.Hold(ctx, (&ledger.Transfer{Bundle: &ledger.Bundle{Steps: []ledger.Step{p.step}}}).HoldAt(0))
+		return err == nil && status.Open
+	case p.step.Kind == ledger.StepCount:
+		return true // The command has just looked.
+	}
+	status, err := p.nodes.Grant(ctx, p.step.From, p.step.Grant)
+	return err == nil && status.State == map[ledger.StepKind]string{ledger.StepGrant: rest.GrantUnopened, ledger.StepRevoke: rest.GrantOpen}[p.step.Kind]
+}
+
+// key asks for a password only once.
+func (p *payment) key(cmd *cobra.Command) (_ client.Key, err error) {
+	if p.unlocked == nil {
+		p.unlocked, err = readKey(cmd, p.keyFile)
+	}
+	return p.unlocked, err
+}
+
 // orderSigner signs an order as its fee's payer.
 type orderSigner func(client.Key, client.Order) (ledger.Transfer, error)
 
@@ -88,7 +126,7 @@ func (p *payment) signAll(cmd *cobra.Command, in intent, sign orderSigner) (tran
 	} else if until := p.order.HoldUntil; !until.IsZero() && !until.After(p.now(cmd.Context())) {
 		return transfer, errors.New("the request's hold has passed its deadline; ask the payee for another")
 	}
-	key, err := readKey(cmd, p.keyFile)
+	key, err := p.key(cmd)
 	payer := key
 	if err == nil && p.sponsorFile != "" {
 		payer, err = readKey(cmd, p.sponsorFile)
@@ -100,8 +138,24 @@ func (p *payment) signAll(cmd *cobra.Command, in intent, sign orderSigner) (tran
 	if err != nil {
 		return transfer, err
 	}
-	if transfer, err = sign(payer, order); err != nil || key.Address() == payer.Address() || len(transfer.Signers()) == 1 {
+	if transfer, err = sign(payer, p.marked(order, payer.Address())); err != nil {
 		return transfer, err
+	} else if err := requireRoomForMarks(&transfer); err != nil {
+		return transfer, err
+	} else if p.signedNow = transfer.ID(in.chainID); key.Address() == payer.Address() || len(transfer.Signers()) == 1 {
+		return transfer, nil
 	}
 	return client.Cosign(cmd.Context(), in.chainID, key, transfer)
+}
+
+// marked leaves out the marks of a reference that nobody else knows, unless approvers are to see it: they cannot tell it from an invoice's.
+func (p *payment) marked(order client.Order, feePayer ledger.Address) client.Order {
+	isGiven := order.Reference != ledger.Reference{} && p.madeUpName == ""
+	if len(order.Steps) == 0 || !isGiven && p.under.file == nil {
+		return order
+	}
+	order = order.Marked(feePayer)
+	draft := ledger.Transfer{Payer: feePayer, Reference: order.Reference, Bundle: &ledger.Bundle{Steps: order.Steps}}
+	order.Steps = draft.Marked(p.found.attempts)
+	return order
 }
