@@ -11,9 +11,9 @@ import (
 	"runtime/debug"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
-	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/httpapi/admission"
 	"github.com/larchmont-pay/larchmont/internal/execution/mempool"
