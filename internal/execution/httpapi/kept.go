@@ -10,9 +10,13 @@ import (
 // This file makes a status true before it is given. One that is not final says that the transfer is on disk, if the mempool
 // keeps it for a client, and one that has expired says that its expiry is. Pending also says that a peer holds the transfer.
 
-// holderWait is how long after a transfer was taken a call waits for a peer to hold it. It allows for two peers that are
-// silent, and is shorter than the 2 s after which the libraries take a node for frozen.
-const holderWait = 1750 * time.Millisecond
+const (
+	// holderWait is how long after a transfer was taken a call waits for a peer to hold it. It allows for several peers that
+	// are silent, and for a slow link.
+	holderWait = rest.HeadWait
+	// holderWaitMin allows one more question at the end of a long wait, since the search may have stopped long before.
+	holderWaitMin = 500 * time.Millisecond
+)
 
 // awaitKept comes before each answer, and outside any turn.
 func (s *Server) awaitKept(c *call, inquiries ...*inquiry) error {
@@ -37,7 +41,7 @@ func (s *Server) awaitHolders(c *call, inquiries []*inquiry) (unheld []*inquiry,
 			return unheld, nil
 		}
 		if over == nil {
-			var left time.Duration
+			left := holderWaitMin
 			for _, q := range unheld {
 				left = max(left, holderWait-time.Since(q.takenAt))
 			}

@@ -129,7 +129,7 @@ func New(config Config) *Gossip {
 		wake: make(chan struct{}, 1), done: make(chan struct{}),
 		router: plumtree.New(policy, plumtree.Origin(rand.Uint32())),
 		wanted: map[wire.Hash]want{}, drained: make(chan struct{}),
-		search: holderSearch{questions: map[wire.Hash]question{}, readied: make(chan struct{}, 1), answered: make(chan struct{}, 1)},
+		search: holderSearch{questions: map[wire.Hash]question{}, readied: make(chan struct{}, 1)},
 	}
 	r.senders, _ = simplelru.NewLRU[p2p.PeerID, *sender](sendersMax, nil) // Fails only on a size below 1.
 	r.stream = config.Host.Stream(p2p.StreamConfig{

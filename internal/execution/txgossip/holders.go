@@ -17,16 +17,20 @@ import (
 // that ends with a marker: a made-up id, which no transfer has. A peer answers an offer with the ids that it lacks, so an answer
 // with the marker shows that it holds all that are left out. Peers of every release answer so (journal/a-second-holder.md).
 //
-// The first question goes to the peer that last had something, and those that follow to two others. A round of questions
-// waits for an answer to the last, so a peer that is slow or far away gets longer lists, and not more of them.
+// The first question about a transfer goes to the peer that last had something, and those that follow to any. A peer is asked
+// nothing more until it has answered, so one that is slow or far away gets longer lists, and not more of them.
 //
 // Questions follow the beats, unless a client is waiting for the answer. They are then prompt: the pushes to that one peer go
 // at once, and neither node leaves its messages unread until a beat. A client that sends one transfer after another would
 // otherwise get through fewer than ten a second, however near the nodes were.
 const (
-	// askAgainBeats is how long the first question has before a second is asked. That has twice as long.
-	askAgainBeats = 8
-	questionsMax  = 3
+	// askAgainAfter is how long a question has before another peer is asked, and a search goes on for searchLasts.
+	askAgainAfter = 400 * time.Millisecond
+	searchLasts   = 3 * time.Second
+	// A peer that has not answered is left alone for silentFor. askedMax is what one of an earlier release reads in that time.
+	silentFor = time.Second
+	askedMax  = 4 * listedMax
+	listedMax = idsMax - 1
 	// answerWithin is how long an answer still counts, as one over a very slow link may have to.
 	answerWithin = 10 * time.Second
 	// roundLastsMin keeps prompt questions and their pushes within what a peer reads in a second.
@@ -47,21 +51,23 @@ type holderSearch struct {
 	awaited         bool      // A client has begun to wait since the last round.
 	promptAt        time.Time // When a prompt question was last asked, here or by a peer.
 
-	readied, answered chan struct{}
+	readied chan struct{}
 }
 
 type question struct {
-	of      p2p.PeerID
-	ids     []wire.Hash
-	askedAt time.Time
+	of       p2p.PeerID
+	ids      []wire.Hash
+	askedAt  time.Time
+	answered chan struct{}
 }
 
-// A followUp is some transfers that have been asked about so many times, and when to see what came of it.
-type followUp struct {
-	ids   []wire.Hash
-	asked int
-	dueAt time.Time
+// A lot is transfers that are asked about together. askedAt is zero until they have been.
+type lot struct {
+	ids              []wire.Hash
+	beganAt, askedAt time.Time
 }
+
+func (l *lot) isDue() bool { return time.Since(l.askedAt) >= askAgainAfter }
 
 // noteSought requires mu.
 func (r *Gossip) noteSought(ids []wire.Hash, awaited bool) {
@@ -95,92 +101,145 @@ func (r *Gossip) notePushed() {
 
 // findHolders runs until ctx ends.
 func (r *Gossip) findHolders(ctx context.Context) {
-	var followUps []followUp
+	var lots []*lot
 	for wait := answerWithin; await.Signal(ctx, r.search.readied, wait); {
-		patience, began := askAgainBeats*r.beatLasts(), time.Now()
+		began := time.Now()
 		fresh, prompt := r.takeFresh()
-		var again []wire.Hash
-		if followUps, again = r.followUp(followUps, patience); len(fresh) > 0 {
-			followUps = append(followUps, followUp{fresh, 1, time.Now().Add(patience)})
+		for ids := range slices.Chunk(fresh, listedMax) {
+			lots = append(lots, &lot{ids: ids, beganAt: began})
 		}
-		if len(fresh)+len(again) > 0 {
-			r.askHolders(fresh, again, prompt)
-			await.Signal(ctx, r.search.answered, patience)
+		lots = slices.DeleteFunc(lots, r.sift)
+		if slices.ContainsFunc(lots, (*lot).isDue) {
+			// What comes meanwhile is best left for the same peer, which is likely to have its pushes.
+			if answered := r.askHolders(lots, prompt); answered != nil {
+				await.Signal(ctx, answered, askAgainAfter)
+			}
 			await.Sleep(ctx, roundLastsMin-time.Since(began))
 		}
 		wait = answerWithin
-		for _, f := range followUps {
-			wait = min(wait, time.Until(f.dueAt))
+		for _, l := range lots {
+			if l.isDue() { // No peer was free for it.
+				wait = min(wait, beatEvery)
+			} else {
+				wait = min(wait, askAgainAfter-time.Since(l.askedAt))
+			}
 		}
 	}
 }
 
-// followUp returns the follow-ups that remain, and the transfers to ask about again now.
-func (r *Gossip) followUp(all []followUp, patience time.Duration) (remaining []followUp, again []wire.Hash) {
-	for _, f := range all {
-		if time.Now().Before(f.dueAt) {
-			remaining = append(remaining, f)
-			continue
-		}
+// sift takes from a lot that is due the transfers that need no holder any more, and reports whether its search is over.
+func (r *Gossip) sift(l *lot) (over bool) {
+	if !l.isDue() {
+		return false
+	}
+	if time.Since(l.beganAt) >= searchLasts {
+		r.config.Pool.StopSeeking(l.ids) // An answer to the last question still counts.
+		return true
+	}
+	if !l.askedAt.IsZero() {
+		onlyHere, _ := r.config.Pool.OnlyHere(l.ids)
 		var ids []wire.Hash
-		onlyHere, _ := r.config.Pool.OnlyHere(f.ids)
-		for i, id := range f.ids {
+		for i, id := range l.ids {
 			if onlyHere[i] {
 				ids = append(ids, id)
 			}
 		}
-		if len(ids) == 0 {
-			continue
-		}
-		if again = append(again, ids...); f.asked+1 == questionsMax {
-			r.config.Pool.StopSeeking(ids) // An answer to this last question still counts.
-		} else {
-			remaining = append(remaining, followUp{ids, f.asked + 1, time.Now().Add(patience << f.asked)})
-		}
+		l.ids = ids
 	}
-	return remaining, again
+	return len(l.ids) == 0
 }
 
-func (r *Gossip) askHolders(fresh, again []wire.Hash, prompt bool) {
+// askHolders gives the lots that are due to the peers that are free. If some are new, it returns a signal of the first answer about those.
+func (r *Gossip) askHolders(lots []*lot, prompt bool) (answered chan struct{}) {
 	if shadowed, _ := r.shadowed(); r.behind() && !shadowed {
-		return // As with offers, its line is kept for blocks.
+		return nil // As with offers, its line is kept for blocks.
 	}
-	peers := r.config.PossibleHolders()
-	if r.draw(peers); len(peers) == 0 {
-		return
+	var fresh, again []*lot
+	for _, l := range lots {
+		if l.askedAt.IsZero() {
+			fresh = append(fresh, l)
+		} else if l.isDue() {
+			again = append(again, l)
+		}
 	}
-	select {
-	case <-r.search.answered: // It was to an earlier round.
-	default:
+	peers := r.freePeers(len(fresh) > 0)
+	for i, peer := range peers {
+		ids := fill(nil, &fresh)
+		anyFresh := len(ids) > 0
+		if !anyFresh || i == len(peers)-1 {
+			ids = fill(ids, &again)
+		}
+		if len(ids) == 0 {
+			break
+		}
+		if signal := r.askHolder(peer, ids, prompt && anyFresh); anyFresh && i == 0 {
+			answered = signal
+		}
 	}
-	var pushes []plumtree.Envelope
-	r.mu.Lock()
-	first, kind := peers[max(slices.Index(peers, r.search.lastHolder), 0)], beatMarker
-	if prompt {
-		pushes, kind = r.router.PushNow(r.nowMs(), plumtree.Peer(first)), promptMarker
-	}
-	r.mu.Unlock()
-	r.send(pushes)
-	r.askHolder(first, fresh, kind)
-	for _, id := range peers[:min(len(peers), offeredPeersMin)] {
-		r.askHolder(id, again, kind)
-	}
+	return answered
 }
 
-func (r *Gossip) askHolder(of p2p.PeerID, ids []wire.Hash, kind string) {
-	for some := range slices.Chunk(ids, idsMax-1) {
+// fill takes as many lots from the queue as one peer is asked about.
+func fill(ids []wire.Hash, queue *[]*lot) []wire.Hash {
+	for len(*queue) > 0 && len(ids)+len((*queue)[0].ids) <= askedMax {
+		(*queue)[0].askedAt = time.Now()
+		ids, *queue = append(ids, (*queue)[0].ids...), (*queue)[1:]
+	}
+	return ids
+}
+
+// freePeers returns those that may be asked now, with the silent ones last.
+func (r *Gossip) freePeers(lastHolderFirst bool) (free []p2p.PeerID) {
+	peers := r.config.PossibleHolders()
+	r.draw(peers)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if i := slices.Index(peers, r.search.lastHolder); i > 0 && lastHolderFirst {
+		peers[0], peers[i] = peers[i], peers[0]
+	}
+	owesSince := map[p2p.PeerID]time.Time{}
+	for _, q := range r.search.questions {
+		if q.askedAt.After(owesSince[q.of]) {
+			owesSince[q.of] = q.askedAt
+		}
+	}
+	var silent []p2p.PeerID
+	for _, id := range peers {
+		if askedAt, owes := owesSince[id]; !owes {
+			free = append(free, id)
+		} else if time.Since(askedAt) >= silentFor {
+			silent = append(silent, id)
+		}
+	}
+	return append(free, silent...)
+}
+
+// askHolder returns a signal of the peer's answer to the last of the lists.
+func (r *Gossip) askHolder(of p2p.PeerID, ids []wire.Hash, prompt bool) (answered chan struct{}) {
+	kind := beatMarker
+	if prompt {
+		r.mu.Lock()
+		pushes := r.router.PushNow(r.nowMs(), plumtree.Peer(of))
+		r.mu.Unlock()
+		r.send(pushes)
+		kind = promptMarker
+	}
+	for some := range slices.Chunk(ids, listedMax) {
 		var marker wire.Hash
 		_, _ = rand.Read(marker[copy(marker[:], kind):]) // It cannot fail.
+		answered = make(chan struct{}, 1)
 		r.mu.Lock()
-		r.search.questions[marker] = question{of, some, time.Now()}
+		r.search.questions[marker] = question{of, some, time.Now(), answered}
 		r.mu.Unlock()
 		r.offers.Send(of, append(encodeIDs(some), marker[:]...))
 	}
+	return answered
 }
 
-// lacking leaves out of an offer what the pool has. A question closely follows the pushes that it is about, on another
-// stream, so those are given to the pool first, and have a beat to arrive.
-func (r *Gossip) lacking(ids []wire.Hash) []wire.Hash {
+// answerTo returns what a peer is asked for, of the ids that it has offered. A question closely follows the pushes that it
+// is about, on another stream, so those are given to the pool first, and have a beat to arrive. Its answer names all that
+// the pool lacks, even what another peer has been asked for, since to leave one out is to own to it.
+func (r *Gossip) answerTo(from p2p.PeerID, ids []wire.Hash) []wire.Hash {
 	if ids = slices.DeleteFunc(ids, r.config.Pool.Needless); len(ids) == 0 {
 		return nil
 	}
@@ -191,7 +250,7 @@ func (r *Gossip) lacking(ids []wire.Hash) []wire.Hash {
 		r.mu.Unlock()
 	case beatMarker:
 	default:
-		return ids
+		return r.claim(from, ids)
 	}
 	for pause := time.Duration(0); len(ids) > 1 && pause < beatEvery; pause = 4*pause + 2*time.Millisecond {
 		time.Sleep(pause)
@@ -214,7 +273,11 @@ func (r *Gossip) takeAnswer(from p2p.PeerID, lacked []wire.Hash) []wire.Hash {
 	if !asked || q.of != from {
 		return lacked
 	}
-	defer await.Nudge(r.search.answered)
+	// A peer answers in order, so it owes nothing for earlier questions: it dropped those, or their answers are lost.
+	r.mu.Lock()
+	maps.DeleteFunc(r.search.questions, func(_ wire.Hash, other question) bool { return other.of == from && other.askedAt.Before(q.askedAt) })
+	r.mu.Unlock()
+	defer await.Nudge(q.answered)
 	lacked = lacked[:len(lacked)-1]
 	lacks := make(map[wire.Hash]bool, len(lacked))
 	for _, id := range lacked {

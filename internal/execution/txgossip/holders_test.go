@@ -1,6 +1,8 @@
 package txgossip
 
 import (
+	"bytes"
+	"crypto/ed25519"
 	"maps"
 	"slices"
 	"strconv"
@@ -44,7 +46,7 @@ func TestAPeerOwnsToTransfersWithinABeatOrTwoOfTheirPush(t *testing.T) {
 				for _, transfer := range transfers {
 					n.entrust(t, transfer)
 				}
-				if time.Sleep(askAgainBeats*beatEvery - time.Millisecond); n.onlyHere(ids...) || peers[0].pool.Len() != count {
+				if time.Sleep(askAgainAfter - time.Millisecond); n.onlyHere(ids...) || peers[0].pool.Len() != count {
 					t.Errorf("of %d the peer has %d, and some are only here: %t", count, peers[0].pool.Len(), n.onlyHere(ids...))
 				}
 			})
@@ -122,6 +124,105 @@ func TestAnAnswerCountsOnlyFromThePeerThatWasAsked(t *testing.T) {
 		n.mu.Unlock()
 		if n.takeAnswer("another", markers); len(markers) != 1 || !n.onlyHere(id) {
 			t.Errorf("there are %d questions, and it is only here: %t", len(markers), n.onlyHere(id))
+		}
+	})
+}
+
+// slowestWait sends a transfer at each beat, calling meanwhile before each, and returns the longest wait for a holder.
+func slowestWait(t *testing.T, n *node, count int, meanwhile func()) (slowest time.Duration) {
+	waits := make(chan time.Duration, count)
+	for i := range count {
+		meanwhile()
+		transfer, id := lasting(1000 + i)
+		n.entrust(t, transfer)
+		go func() {
+			began, ids := time.Now(), []wire.Hash{id}
+			for over := time.After(answerWithin); ; {
+				onlyHere, changed := n.pool.AwaitHolders(ids)
+				if onlyHere[0] {
+					select {
+					case <-changed:
+						continue
+					case <-over:
+					}
+				}
+				waits <- time.Since(began)
+				return
+			}
+		}()
+		time.Sleep(beatEvery / 2)
+	}
+	for range count {
+		slowest = max(slowest, <-waits)
+	}
+	return slowest
+}
+
+func TestPeersThatReadFourListsASecondAreSentNoMore(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		n := startNode(t, p2ptest.Config())
+		for range 2 {
+			host := p2ptest.New(t, p2ptest.Config(n.host))
+			config := p2p.StreamConfig{Name: wantStream, MessageBytesMax: idsMax * idBytes, PerSecond: 4, Burst: 8}
+			config.Handle = func(p2p.PeerID, []byte) error { return nil }
+			wants := host.Stream(config)
+			config.Name, config.Handle = offerStream, func(from p2p.PeerID, list []byte) error {
+				wants.Send(from, list[len(list)-idBytes:]) // It lacks only the marker.
+				return nil
+			}
+			host.Stream(config)
+			p2ptest.Start(t, host.Run)
+		}
+		p2ptest.Await(t, "both have joined", func() bool { return len(n.host.Peers()) == 2 })
+		if slowest := slowestWait(t, n, 1200, func() {}); slowest > searchLasts/2 { // The clock is virtual.
+			t.Errorf("one waited for %v", slowest)
+		}
+	})
+}
+
+// choosyPeer joins a node, and takes only the transfers of the usual payer.
+func choosyPeer(t *testing.T, n *node) *miner {
+	peer := newMiner(t, p2ptest.Config(n.host), false)
+	usual, _ := signed(1)
+	peer.mine(ledger.Transfer{Payee: usual.Payer})
+	peer.balance.Store(0)
+	p2ptest.Start(t, peer.host.Run)
+	p2ptest.Await(t, "it has joined", func() bool { return n.host.Connected(peer.host.ID()) })
+	return peer
+}
+
+// entrustUnusual entrusts a transfer that a choosy peer refuses.
+func (n *node) entrustUnusual(t *testing.T, amount int) wire.Hash {
+	transfer, _ := lasting(amount)
+	id := transfer.Sign(wire.Hash{}, ed25519.NewKeyFromSeed(bytes.Repeat([]byte{1}, ed25519.SeedSize)))
+	n.entrust(t, transfer)
+	return id
+}
+
+func TestTransfersThatPeersRefuseHoldUpNoOthers(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		n := startNode(t, p2ptest.Config())
+		choosyPeer(t, n)
+		choosyPeer(t, n)
+		var refused []wire.Hash
+		for i := range 60 {
+			refused = append(refused, n.entrustUnusual(t, i+1))
+			time.Sleep(beatEvery / 2)
+		}
+		if slowest := slowestWait(t, n, 800, func() { n.pool.AwaitHolders(refused) }); slowest > searchLasts/2 || !n.onlyHere(refused...) {
+			t.Errorf("one waited for %v, and some of the others are only here: %t", slowest, n.onlyHere(refused...))
+		}
+	})
+}
+
+func TestAPeerDoesNotOwnToATransferThatItHasAskedAnotherFor(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		n := startNode(t, p2ptest.Config())
+		peer := choosyPeer(t, n)
+		id := n.entrustUnusual(t, 1)
+		peer.claim("another", []wire.Hash{id})
+		if time.Sleep(searchLasts); !n.onlyHere(id) {
+			t.Error("it counts as held")
 		}
 	})
 }

@@ -133,7 +133,7 @@ func (r *Gossip) receiveOffer(from p2p.PeerID, ids []wire.Hash) {
 	if r.behind() {
 		return // Its line is kept for blocks, and those will bring most of these.
 	}
-	if ids = r.claim(from, r.lacking(ids)); len(ids) > 0 && r.config.Host.AllowBurst(from, len(ids)*idBytes) {
+	if ids = r.answerTo(from, ids); len(ids) > 0 && r.config.Host.AllowBurst(from, len(ids)*idBytes) {
 		r.wants.Send(from, encodeIDs(ids))
 	}
 }
