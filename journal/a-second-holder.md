@@ -18,15 +18,15 @@ with the ids that it lacks, so the answer comes even if it lacks nothing else, a
 | The peer syncs it too | It would outlive a lost disk and a restart of every other node together. It doubles each log's writes, and lets peers use up the room that is kept for clients. Not built |
 
 While a client waits for the answer, the question and its pushes go at once, at most 50 times a second, and neither node leaves messages unread until a beat. Otherwise they follow the beats.
-Questions go to the peer that last answered, so a beat adds one question and one answer. Two other peers are asked after 0.4 s, and two more after 1.2 s, or later on a node that is short of processor time.
-A round of questions waits for an answer to the last. Without that, earlier releases, which read four lists a second from a peer, would have been sent ten, and their queues would have grown without end.
+Questions go to the peer that last answered, so a beat adds one question and one answer. What it does not own to in 0.4 s is put to another peer, and so on for 3 s.
+A peer is asked nothing more until it has answered, or for a second. So one of an earlier release, which reads four lists a second, gets longer lists and not more of them.
 
 After the handoff a peer on the old rules does not count. It would mine the transfer into its shadow chain, and forget it.
 
 ## What the caller is told
 
-With no holder in 1.75 s the answer is `syncing`, on which the clients of every release go to other nodes. In a backlog it is `busy`, after which they try one more node and not all.
-A call that waits for finality is not cut short, and a stream holds back only that transfer's first event. To end a stream's transfer after 1.75 s would have turned a slow node's batches into single calls, which is how an overload becomes a collapse.
+With no holder in 3 s the answer is `syncing`, on which the clients of every release go to other nodes. In a backlog it is `busy`, after which they try one more node and not all.
+A call that waits for finality is not cut short, and a stream holds back only that transfer's first event. To end a stream's transfer after that time would have turned a slow node's batches into single calls, which is how an overload becomes a collapse.
 
 While a call waits for a holder it also watches finality, so a receipt comes no later than it did.
 
@@ -40,6 +40,10 @@ While a call waits for a holder it also watches finality, so a receipt comes no 
 ## What it does not cover
 
 `included` promises nothing, so it needs no holder. Nor does a transfer with under 5 s to live, which no peer takes. A peer may lie, and may evict what it holds when its pool is full.
+One of an earlier release also seems to own to a transfer for which it has just asked a third node.
+
+A second holder offers 960 transfers a second, and never sends them whole, as their own node does when they would expire. Every node holds a real backlog, and none can tell that it is
+the only holder, so to let them all hurry could fill every link at the end of an overload. That needs a trial at scale, and we have not made one. It is a known issue.
 
 ## Wrong guesses
 
@@ -48,3 +52,6 @@ They could no longer clear a fault's backlog, and the median wait was 150 s. The
 
 We also sought a holder for every transfer that a client gave, even one that was in a block already. Two tests then showed mined transfers crossing to other chains before the handoff. Asking only about new ones was wrong too: a long poll for a transfer that a peer had relayed ended in a needless `syncing`, as the check of the promises found.
 Now the API asks about exactly those that it would call `pending`.
+
+We then let a round of questions send up to three lists, and begin on any answer. That [overran slow peers](bugs/pending-questions-overran-their-peers.md). The wait was at first 1.75 s, to end before the
+libraries turn to other nodes at 2 s. But they only add those nodes, and over links of 800 ms each way healthy nodes said `syncing`.

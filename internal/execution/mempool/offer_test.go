@@ -3,11 +3,13 @@ package mempool
 import (
 	"cmp"
 	"encoding/binary"
+	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -344,6 +346,18 @@ func TestAVastBacklogThatARunningNodeTookInACutIsPaidBeforeItExpires(t *testing.
 	if h.play(lifeSeconds); h.Len() > 0 || h.busiestList > 1024 || h.sentWhole > count {
 		t.Errorf("%d are in no block at their expiry; %d were offered at once, and %d sent whole", h.Len(), h.busiestList, h.sentWhole)
 	}
+}
+
+func TestKnownIssueAVastBacklogThatOnlyASecondHolderHasExpires(t *testing.T) {
+	const count, lifeSeconds = 60_000, 60
+	h := newHolder(t)
+	backlog := h.hold("a neighbour's", 1, count, 1)
+	h.nowMs, h.relays = backlog[0].ExpiresAtMs-1000*lifeSeconds, true
+	var symptom error
+	if h.play(lifeSeconds); h.Len() > 0 {
+		symptom = fmt.Errorf("%d of %d are in no block at their expiry", h.Len(), count)
+	}
+	knownissue.Shows(t, symptom)
 }
 
 func TestARestartedNodeSendsItsBacklogWholeOnlyIfThatIsNeededAndHelps(t *testing.T) {
