@@ -69,4 +69,4 @@ An older puzzle is solved too. `TestAProbeWithOptionsFailsOnANodeThatIsNotReady`
 
 `TestAsAStallBeginsANodeThatIsInTouchRefusesFinalizedReadsForSomeSeconds` failed in one whole run of three, and then in 4 runs of 24. It wanted stale answers from 9 s after half of the stake was killed, and reads were refused until 10.25 s.
 The limit that it shows is that validators say `here` 6 to 10 s after the last block, so 9 s passed only when the slots fell well. A second model found the test wrong too, and that the engine learns of those votes only by a report each second, which the limit had left out. It now allows 11.25 s.
-That is looser than before. The node was not changed, and still refuses for that long. An immediate report would save the second.
+That is looser than before. The node was not changed, and still refuses for that long. An immediate report would save the second. [The node has since been changed](bugs/record-8-reads-were-refused-for-11-s-of-a-stall.md), and the bound is 9 s again.

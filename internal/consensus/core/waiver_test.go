@@ -61,6 +61,26 @@ func TestAStalledRoundIsWaivedOnTheRecordAndThenNeverFinalized(t *testing.T) {
 	b.wantSigned(b.vote(certificate(notarize(y))), finalize(y))
 }
 
+func TestAStallIsAnnouncedWithinFourSlotsWhereverTheWaiversFall(t *testing.T) {
+	for notarizedIn := beacon.Slot(1); notarizedIn <= 4; notarizedIn++ {
+		b := newBench(t)
+		b.vote(certificate(notarize(b.genesis)))
+		b.at(notarizedIn)
+		x := b.opener(b.genesis, notarizedIn)
+		b.receive(x)
+		b.vote(certificate(notarize(x)))
+		var saidIn []beacon.Slot
+		for slot := notarizedIn + 1; slot <= notarizedIn+hereAfterSlots; slot++ {
+			if didSign(b.at(slot), here(x.Header.Position.NextRound(), slot)) {
+				saidIn = append(saidIn, slot)
+			}
+		}
+		if len(saidIn) != 1 {
+			t.Errorf("after a block of slot %d it said here in slots %v", notarizedIn, saidIn)
+		}
+	}
+}
+
 func TestUnderVersion3AHerePromisesNothing(t *testing.T) {
 	b := newBenchOfVersion3(t)
 	x := b.stallOn()

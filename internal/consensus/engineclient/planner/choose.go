@@ -38,6 +38,9 @@ type (
 		// Unfetched blocks, at least, lie between the store's and a finalization that has been verified.
 		Unfetched  uint64
 		SlowEngine bool // See [core.Status].
+		// HeardMs is zero unless validators have been heard since the head's slot. The engine learns that from the report
+		// that goes with each [Compare], and refuses reads until it does, so one is due at once.
+		HeardMs uint64
 		// Run is the last [Planner.EngineRun] that the core was told of. The lease is for no other.
 		Run string
 	}
@@ -90,6 +93,9 @@ type sending struct {
 }
 
 func (e Choice) applyTo(p *Planner) {
+	if e.HeardMs > p.choice.HeardMs && p.agreed {
+		p.compareAtMs = p.nowMs
+	}
 	before := p.choice.Wanted
 	if p.choice = e; e.Wanted != before && len(p.targets) > 0 {
 		// Nearly always the wanted chain has only grown by a block, which shelves nothing.

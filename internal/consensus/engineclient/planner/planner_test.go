@@ -171,3 +171,16 @@ func (s *stage) describe(action planner.Action) string {
 	}
 	return strings.TrimPrefix(fmt.Sprintf("%T", action), "planner.")
 }
+
+func TestTheEngineIsToldAtOnceThatValidatorsAreHeardInAStall(t *testing.T) {
+	chain := consensustest.NewNetwork(t, 0).NewChain(t, consensustest.NewStore(t))
+	p := planner.New(chain.Store, chain.Settings)
+	p.Step(0)
+	p.Step(1, planner.Compared{Theirs: chain.Settings})
+	for _, heardMs := range []uint64{0, 8000} {
+		actions, _ := p.Step(2, planner.Choice{HeardMs: heardMs})
+		if reports := slices.ContainsFunc(actions, func(a planner.Action) bool { _, is := a.(planner.Compare); return is }); reports != (heardMs > 0) {
+			t.Errorf("heard at %d, it reports: %t", heardMs, reports)
+		}
+	}
+}

@@ -102,9 +102,8 @@ func TestAsAStallBeginsANodeThatIsInTouchRefusesFinalizedReadsForSomeSeconds(t *
 	playStory(t, `nodes = 4, validators = 4, validator_nodes = 4, miners = 2, handoff_after = "5s"`, "terminal+1s", "", func(l *rehearse.Live) {
 		awaitFinality(l)
 		const cycle = 8 * time.Second // Of the slots in which a `here` would be a waiver, and so may be left out.
-		// The last block's slot began by the time of the kill, and `here` comes five slots after that at the latest.
-		// It then crosses a link, and the engine learns of it by the next report, a second later at most.
-		const heardBy = 11*time.Second + 250*time.Millisecond
+		// The last block's slot began by the time of the kill, and `here` comes four slots after that at the latest.
+		const heardBy = 9 * time.Second
 		for i := range time.Duration(4) {
 			time.Sleep(time.Until(time.Now().Truncate(cycle).Add(cycle + i*cycle/4)))
 			restarts := []func(){l.Kill(2, "consensus"), l.Kill(3, "consensus")}
