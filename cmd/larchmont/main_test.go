@@ -26,34 +26,53 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-func TestACrashHasNoExitCodeAndDumpsNoMemory(t *testing.T) {
+// signalled runs the program after a line of shell, sends it the signals once it is calling a node, and returns how it ended.
+func signalled(t *testing.T, before string, signals ...syscall.Signal) syscall.WaitStatus {
 	self, err := os.Executable()
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, signal := range []syscall.Signal{syscall.SIGQUIT, syscall.SIGABRT} {
-		started := make(chan *os.Process, 1)
-		node := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-			if process, first := <-started; first {
+	started := make(chan *os.Process, 1)
+	node := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if process, first := <-started; first {
+			for _, signal := range signals {
 				_ = process.Signal(signal)
+				time.Sleep(100 * time.Millisecond)
 			}
-			<-r.Context().Done()
-		}))
-		t.Cleanup(node.Close)
-		child := exec.CommandContext(t.Context(), "sh", "-c",
-			`ulimit -c "$(ulimit -Hc)"; exec "$0" find "$(printf %064d 1)" --trust-node --timeout 1h --node "$1"`, self, node.URL)
-		child.Dir, child.Env = t.TempDir(), []string{asProgram + "=1"}
-		if err := child.Start(); err != nil {
-			t.Fatal(err)
 		}
-		started <- child.Process
-		close(started)
-		err := child.Wait()
+		<-r.Context().Done()
+	}))
+	t.Cleanup(node.Close)
+	child := exec.CommandContext(t.Context(), "sh", "-c",
+		before+`; exec "$0" find "$(printf %064d 1)" --trust-node --timeout 1h --node "$1"`, self, node.URL)
+	child.Dir, child.Env = t.TempDir(), []string{asProgram + "=1"}
+	if err := child.Start(); err != nil {
+		t.Fatal(err)
+	}
+	started <- child.Process
+	close(started)
+	_ = child.Wait() // The status says it all.
+	status, _ := child.ProcessState.Sys().(syscall.WaitStatus)
+	return status
+}
+
+func TestAHangUpStopsTheProgramInGoodOrderUnlessItIsIgnored(t *testing.T) {
+	if hungUp, ended := signalled(t, "true", syscall.SIGHUP, syscall.SIGTERM), signalled(t, "true", syscall.SIGTERM); hungUp != ended {
+		t.Errorf("its status is %#x, and after SIGTERM %#x", hungUp, ended)
+	}
+	if status := signalled(t, `trap "" HUP`, syscall.SIGHUP, syscall.SIGKILL); !status.Signaled() {
+		t.Errorf("it stopped with %d, though the signal was ignored", status.ExitStatus())
+	}
+}
+
+func TestACrashHasNoExitCodeAndDumpsNoMemory(t *testing.T) {
+	for _, signal := range []syscall.Signal{syscall.SIGQUIT, syscall.SIGABRT} {
+		status := signalled(t, `ulimit -c "$(ulimit -Hc)"`, signal)
 		// Under a hard limit of 0, Linux reports a dump that it pipes to a program, though that has no memory in it.
 		var limit syscall.Rlimit
 		_ = syscall.Getrlimit(syscall.RLIMIT_CORE, &limit)
-		if status, _ := child.ProcessState.Sys().(syscall.WaitStatus); !status.Signaled() || status.CoreDump() && limit.Max > 0 {
-			t.Errorf("after %v: %v", signal, err)
+		if !status.Signaled() || status.CoreDump() && limit.Max > 0 {
+			t.Errorf("after %v its status is %#x", signal, status)
 		}
 	}
 }

@@ -722,3 +722,4 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [A proxy sent payments that it could never prove](clients-25-a-proxy-sent-what-it-could-not-prove.md)
 - [A wrong payment shifted the balances of earlier statements](stakes-2-a-wrong-payment-shifted-earlier-balances.md)
 - [Reads were refused for the first 11 s of a stall](record-8-reads-were-refused-for-11-s-of-a-stall.md)
+- [A hang-up killed a node, with nothing logged](a-hang-up-killed-a-node-unlogged.md)

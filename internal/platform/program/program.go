@@ -4,6 +4,7 @@ package program
 import (
 	"fmt"
 	"os"
+	"os/signal"
 	"runtime/debug"
 	"syscall"
 
@@ -23,6 +24,9 @@ func AbortOnCrash() {
 // StopSignals are those on which the program should stop in good order.
 func StopSignals() []os.Signal {
 	signals := []os.Signal{os.Interrupt, syscall.SIGTERM}
+	if !signal.Ignored(syscall.SIGHUP) { // As it is under nohup.
+		signals = append(signals, syscall.SIGHUP)
+	}
 	if os.Getpid() == 1 { // A container's first process cannot end by its own signal, and Go then exits with 2.
 		signals = append(signals, syscall.SIGQUIT, syscall.SIGABRT)
 	}
