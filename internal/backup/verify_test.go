@@ -15,6 +15,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/backup"
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/execution/rowstore"
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/localhttp"
@@ -82,6 +83,34 @@ func TestAFailedBackupDoesNotSayToDeleteTheStoreOfARunningEngine(t *testing.T) {
 	if err == nil || strings.Contains(err.Error(), "delete") || !strings.Contains(err.Error(), "keep the store") {
 		t.Errorf("it says: %v", err)
 	}
+}
+
+func TestKnownIssueAStoreThatHasFetchedItsLostBlocksAgainCannotYetBeBackedUp(t *testing.T) {
+	dir := newHome(t)
+	db, err := disk.Open(disk.Config{Dir: dir.DataDir(home.EnginePart), Replaceable: 'b'})
+	must(t, err)
+	store := func() { must(t, errors.Join(db.Set([]byte("body"), make([]byte, 1000), pebble.Sync), db.Flush())) }
+	store()
+	serveAsEngine(t, dir, db)
+	blobs, err := filepath.Glob(db.Path("*.blob"))
+	must(t, errors.Join(err, os.Remove(blobs[0])))
+	store()
+	_, err = backup.Write(t.Context(), dir, io.Discard)
+	knownissue.Shows(t, err)
+}
+
+func TestKnownIssueABackupPassesAStoppedStoreWhoseLogIsCutShort(t *testing.T) {
+	dir := newHome(t)
+	db, err := disk.Open(disk.Config{Dir: dir.DataDir(home.EnginePart)})
+	must(t, err)
+	must(t, errors.Join(db.Set([]byte("row"), make([]byte, 1000), pebble.Sync), db.Close()))
+	logs, err := filepath.Glob(db.Path("*.log"))
+	must(t, errors.Join(err, os.Truncate(logs[len(logs)-1], 0)))
+	var symptom error
+	if _, err := backup.Write(t.Context(), dir, io.Discard); err == nil {
+		symptom = errors.New("the backup passed")
+	}
+	knownissue.Shows(t, symptom)
 }
 
 func serveAsEngine(t *testing.T, dir home.Home, db *disk.DB) {

@@ -12,3 +12,4 @@ While the node ran, the same command failed, and said to delete the store.
 **Tests.** `TestABackupOfAStoreWithALostOrShortFileFails` and `TestAFailedBackupDoesNotSayToDeleteTheStoreOfARunningEngine`.
 
 **What is left.** The node still fetches such a block only when somebody reads it. And a lost end of a stopped store's log passes, since it looks like a crash.
+`TestKnownIssueAStoreThatHasFetchedItsLostBlocksAgainCannotYetBeBackedUp` and `TestKnownIssueABackupPassesAStoppedStoreWhoseLogIsCutShort` show them.
