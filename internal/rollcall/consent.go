@@ -15,7 +15,7 @@ import (
 // A validator consents by signing anything on a later genesis, since its node took that knowing of no handoff, and
 // does not go back. Once over a third of the old stake has, the rest can never hand off (journal/consent-to-a-redrawing.md).
 
-// A departure is a beacon genesis that the node left while two thirds of its stake were voting.
+// A departure is a beacon genesis that the node left while two thirds of its stake were voting, or waiting to.
 type departure struct {
 	total   ledger.Amount
 	staying map[network.Validator]bool // Those who have yet to consent.
@@ -29,9 +29,24 @@ type Move struct {
 	HearsQuorum bool
 }
 
+// firstVotesMs is how long after a genesis's start its quorum may take to be heard voting.
+const firstVotesMs = 60_000
+
+// leavesQuorum goes by the roll until there can be votes, since the signers choose when those begin.
+func (m Move) leavesQuorum() bool {
+	var total, heard ledger.Amount
+	keys := Heard(m.Roll.Heard, m.From.Beacon)
+	for _, v := range m.From.Beacon.Validators {
+		if total += v.Stake; keys[v.Key] {
+			heard += v.Stake
+		}
+	}
+	return m.HearsQuorum || m.Roll.TakenAtMs < m.From.Beacon.TimeMs+firstVotesMs && heard >= quorumOf(total)
+}
+
 // departure returns none unless the move leaves a quorum behind. The node's own validators consent by making it.
 func (m Move) departure() []departure {
-	if !m.HearsQuorum || m.Roll == nil || !m.To.ReplacesThatOf(m.From) || m.Roll.Heard.Genesis != m.From.BeaconHash() {
+	if m.Roll == nil || !m.To.ReplacesThatOf(m.From) || m.Roll.Heard.Genesis != m.From.BeaconHash() || !m.leavesQuorum() {
 		return nil
 	}
 	d := departure{staying: map[network.Validator]bool{}}

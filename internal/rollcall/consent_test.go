@@ -50,6 +50,17 @@ func TestANodeThatLeavesAQuorumBehindTakesAPlanOnlyIfThatCanNoLongerHandOff(t *t
 	}
 }
 
+func TestAQuorumThatIsWaitingForItsFirstVoteMustConsentToo(t *testing.T) {
+	first := hundredFounders()
+	for heard, taken := range map[int]bool{100: false, 67: false, 66: true} {
+		roll := rollOf(first, heard, 1)
+		roll.TakenAtMs = first.Beacon.TimeMs
+		if err := new(Witness).CheckConsent(Move{From: first, To: joined(first, 100, 200), Roll: roll}); (err == nil) != taken {
+			t.Errorf("with %d heard: %v", heard, err)
+		}
+	}
+}
+
 // The second genesis keeps everyone, and only a third is given it. A day later the rest are unheard there, and are left out.
 func TestSignersCannotBeRidOfAQuorumInTwoDrawings(t *testing.T) {
 	var w Witness

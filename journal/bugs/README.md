@@ -723,3 +723,5 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [A wrong payment shifted the balances of earlier statements](stakes-2-a-wrong-payment-shifted-earlier-balances.md)
 - [Reads were refused for the first 11 s of a stall](record-8-reads-were-refused-for-11-s-of-a-stall.md)
 - [A hang-up killed a node, with nothing logged](a-hang-up-killed-a-node-unlogged.md)
+- [No consent was asked before a genesis's first vote](genesis-no-consent-before-the-first-vote.md)
+- [A deleted folder of spare copies was not made again](spare-a-deleted-folder-was-never-made-again.md)
