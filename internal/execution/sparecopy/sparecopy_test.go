@@ -153,6 +153,20 @@ func TestAFailingDiskStopsNothingAndTheCopiesAreMadeLater(t *testing.T) {
 	}
 }
 
+func TestAFolderThatIsDeletedIsMadeAndFilledAgain(t *testing.T) {
+	e, disk := newEngine(600, 1), vfs.NewMem()
+	s := open(disk)
+	tend(t, s, e)
+	if err := disk.RemoveAll("spare"); err != nil {
+		t.Fatal(err)
+	}
+	e = newEngine(3*shelfBlocks, 1)
+	tend(t, put(s, e.blocks[601:]...), e)
+	if count, _ := copies(t, open(disk), e); count != 3*shelfBlocks {
+		t.Errorf("%d blocks have a copy", count)
+	}
+}
+
 // crowded says how much of a disk of 100 GB is free.
 type crowded struct {
 	vfs.FS

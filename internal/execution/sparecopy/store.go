@@ -74,10 +74,7 @@ func Open(disk vfs.FS, dir string, chainID wire.Hash, log *slog.Logger) *Store {
 	s := &Store{fs: disk, dir: dir, chain: chainID.String()[:16], log: cmp.Or(log, slog.New(slog.DiscardHandler))}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	err := disk.MkdirAll(dir, 0o755)
-	if err == nil {
-		err = s.syncFolder(disk.PathDir(dir))
-	}
+	err := s.makeFolder()
 	names, unlisted := disk.List(dir)
 	s.note(cmp.Or(err, unlisted))
 	slices.Sort(names)
@@ -97,6 +94,23 @@ func Open(disk vfs.FS, dir string, chainID wire.Hash, log *slog.Logger) *Store {
 		}
 	}
 	return s
+}
+
+func (s *Store) makeFolder() error {
+	if err := s.fs.MkdirAll(s.dir, 0o755); err != nil {
+		return err
+	}
+	return s.syncFolder(s.fs.PathDir(s.dir))
+}
+
+// beginAgain makes a folder that has gone, and forgets all that was in it. It requires mu.
+func (s *Store) beginAgain() {
+	for _, sh := range s.shelves {
+		s.shut(sh)
+		sh.files, sh.bytes, sh.whole = nil, 0, false
+	}
+	s.bytes = 0
+	s.note(s.makeFolder())
 }
 
 func (s *Store) grow(sh *shelf, bytes int) {
@@ -217,6 +231,9 @@ func (s *Store) write(height uint64, hash wire.Hash, block *ledger.Block) {
 		number := slices.Max(append([]int{0}, sh.files...)) + 1
 		file, err := s.fs.Create(s.recordsPath(sh, number), vfs.WriteCategoryUnspecified)
 		if err != nil {
+			if errors.Is(err, fs.ErrNotExist) {
+				s.beginAgain()
+			}
 			s.spoil(sh, err)
 			return
 		}
