@@ -85,6 +85,20 @@ func TestAFailedBackupDoesNotSayToDeleteTheStoreOfARunningEngine(t *testing.T) {
 	}
 }
 
+func TestAStoreThatHasFetchedTheBlocksOfAShortFileAgainIsBackedUp(t *testing.T) {
+	dir := newHome(t)
+	db, err := disk.Open(disk.Config{Dir: dir.DataDir(home.EnginePart), Replaceable: 'b'})
+	must(t, err)
+	store := func() { must(t, errors.Join(db.Set([]byte("body"), make([]byte, 1000), pebble.Sync), db.Flush())) }
+	store()
+	serveAsEngine(t, dir, db)
+	blobs, err := filepath.Glob(db.Path("*.blob"))
+	must(t, errors.Join(err, os.Truncate(blobs[0], 10)))
+	store()
+	_, err = backup.Write(t.Context(), dir, io.Discard)
+	must(t, err)
+}
+
 func TestKnownIssueAStoreThatHasFetchedItsLostBlocksAgainCannotYetBeBackedUp(t *testing.T) {
 	dir := newHome(t)
 	db, err := disk.Open(disk.Config{Dir: dir.DataDir(home.EnginePart), Replaceable: 'b'})

@@ -2,6 +2,7 @@ package disk
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -29,16 +30,28 @@ func keepApart(options *pebble.Options) {
 	}
 }
 
-// CheckReplaceable fails if a file of those values is missing or short. A store opens without it, so this is a check for [Verify].
+// CheckReplaceable fails if a value has gone with a file that is missing or short. A store opens without it, so this is a check for [Verify].
+// Such a file stays listed long after its values have been written again, so it is only a reason to read them all.
 func CheckReplaceable(db *DB) error {
 	for blob := range db.DebugCurrentVersion().BlobFiles.All() { // Pebble has no other list of them.
 		path := db.Path(blob.Physical.FileNum.String() + blobSuffix)
-		info, err := db.config.FS.Stat(path)
-		if err != nil {
-			return db.Explain(err)
-		} else if uint64(info.Size()) < blob.Physical.Size {
-			return db.Corrupt(fmt.Errorf("%s has %d bytes of %d", path, info.Size(), blob.Physical.Size))
+		if info, err := db.config.FS.Stat(path); err != nil || uint64(info.Size()) < blob.Physical.Size {
+			return db.readAllValues(path)
 		}
+	}
+	return nil
+}
+
+func (db *DB) readAllValues(damaged string) error {
+	rows, err := db.NewIter(nil)
+	if err != nil {
+		return db.Explain(err)
+	}
+	for rows.First(); rows.Valid() && err == nil; rows.Next() {
+		_, err = ReplaceableValue(rows)
+	}
+	if err = cmp.Or(err, rows.Close()); err != nil {
+		return db.Corrupt(fmt.Errorf("%s is missing or short: %w", damaged, err))
 	}
 	return nil
 }
