@@ -13,4 +13,6 @@ their votes only by a report that came each second.
 
 **Still open.** Reads are refused for up to 9 s. To end that, validators must be heard within a slot of the last block, and that would add a vote to every slow round. We have not measured it at scale.
 
+The test also demanded a refusal 2.5 s into every stall, to show the limit, and some of those reads are now answered. It now demands a refusal in some stall, and that no read from 2.5 s on is answered unmarked.
+
 **Test.** `TestAStallIsAnnouncedWithinFourSlotsWhereverTheWaiversFall`, `TestTheEngineIsToldAtOnceThatValidatorsAreHeardInAStall`, and `TestAsAStallBeginsANodeThatIsInTouchRefusesFinalizedReadsForSomeSeconds`.

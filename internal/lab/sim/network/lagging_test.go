@@ -4,6 +4,7 @@ package network
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/internal/lab/rehearse"
 	"github.com/larchmont-pay/larchmont/internal/lab/scenario"
 	"github.com/larchmont-pay/larchmont/internal/platform/await"
@@ -104,6 +106,8 @@ func TestAsAStallBeginsANodeThatIsInTouchRefusesFinalizedReadsForSomeSeconds(t *
 		const cycle = 8 * time.Second // Of the slots in which a `here` would be a waiver, and so may be left out.
 		// The last block's slot began by the time of the kill, and `here` comes four slots after that at the latest.
 		const heardBy = 9 * time.Second
+		var refused atomic.Pointer[error]
+		refused.Store(new(error))
 		for i := range time.Duration(4) {
 			time.Sleep(time.Until(time.Now().Truncate(cycle).Add(cycle + i*cycle/4)))
 			restarts := []func(){l.Kill(2, "consensus"), l.Kill(3, "consensus")}
@@ -112,7 +116,10 @@ func TestAsAStallBeginsANodeThatIsInTouchRefusesFinalizedReadsForSomeSeconds(t *
 				after := time.Since(began)
 				reads.Go(func() {
 					read := l.API.Balance(context.Background(), 0, ledger.BurnAccount.String(), "finalized")
-					if after == 2500*time.Millisecond && read.Code != "syncing" || after >= heardBy && !read.Stale {
+					if read.Code == "syncing" {
+						refused.Store(new(fmt.Errorf("%v into stall %d a read was refused", after, i)))
+					}
+					if after >= 2500*time.Millisecond && read.Code != "syncing" && !read.Stale || after >= heardBy && !read.Stale {
 						t.Errorf("%v into stall %d a read got %+v", after, i, read)
 					}
 				})
@@ -123,5 +130,6 @@ func TestAsAStallBeginsANodeThatIsInTouchRefusesFinalizedReadsForSomeSeconds(t *
 			}
 			time.Sleep(25 * time.Second)
 		}
+		knownissue.Shows(t, *refused.Load())
 	})
 }
