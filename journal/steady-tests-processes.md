@@ -70,3 +70,9 @@ An older puzzle is solved too. `TestAProbeWithOptionsFailsOnANodeThatIsNotReady`
 `TestAsAStallBeginsANodeThatIsInTouchRefusesFinalizedReadsForSomeSeconds` failed in one whole run of three, and then in 4 runs of 24. It wanted stale answers from 9 s after half of the stake was killed, and reads were refused until 10.25 s.
 The limit that it shows is that validators say `here` 6 to 10 s after the last block, so 9 s passed only when the slots fell well. A second model found the test wrong too, and that the engine learns of those votes only by a report each second, which the limit had left out. It now allows 11.25 s.
 That is looser than before. The node was not changed, and still refuses for that long. An immediate report would save the second. [The node has since been changed](bugs/record-8-reads-were-refused-for-11-s-of-a-stall.md), and the bound is 9 s again.
+
+## A server that sent nothing
+
+One case of `TestALongFetchEndsThoughFourSubnetsHoldItsServersSnapshots`, "the node is past all those", failed in a whole run. It then failed 2 runs of 14 at b180da5f, and 4 of 14 on later code.
+Its server sends no block until it has sent a chunk, takes 12 s over each, and drops a snapshot after 16. So the first chunk was a lottery, and a run that failed had been sent nothing at all.
+In 23 runs of 23 that got a chunk in time, the node had caught up 53 s after it. That case now gets its first chunk at once, so the node always has a snapshot to lose. The limit is unchanged.

@@ -328,7 +328,7 @@ func (c hogs) fetchAmong(t *testing.T) {
 	server := prepare(t, n.Node(settings, snapshotsEvery(32)), Config{})
 	blocks := history(server.Node, 10, 30)
 	var hogged []ledger.Header
-	var joined atomic.Bool
+	var joined, asked atomic.Bool
 	grow := func(count int) *ledger.Block {
 		for range count {
 			for hog, header := range hogged {
@@ -356,7 +356,9 @@ func (c hogs) fetchAmong(t *testing.T) {
 		if wanted.Block == hogged[c.count-1].Hash() {
 			joined.Store(true)
 		}
-		if _, err := server.Snapshots.Accounts(wanted.Block); err == nil || c.slowToRefuse {
+		// A slow chunk comes only if its snapshot is under 4 s old, and until one has come this server sends no block either.
+		prompt := c.nodeAt > 0 && !asked.Swap(true)
+		if _, err := server.Snapshots.Accounts(wanted.Block); !prompt && (err == nil || c.slowToRefuse) {
 			await.Sleep(ctx, 12*time.Second)
 		}
 		return server.honest().chunk(ctx, wanted)
