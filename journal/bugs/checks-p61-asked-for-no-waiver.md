@@ -6,6 +6,7 @@
 
 **Cause.** Nothing recorded a waiver, so the judge could not ask for one.
 
-**Fix.** The consensus process logs each round that it waives, and the judge adds up the stake of the other nodes that did. The line is not in `signatures.log`, whose readers know three kinds.
+**Fix.** The consensus process logs each round that it waives, and the judge adds up the stake of the other nodes that did so before the vote. A node counts with all its stake, though only its keys that have a record waive.
+The line is not in `signatures.log`, whose readers know three kinds.
 
-**Test.** "a key that has lost its record may notarize against its own finalize only in a round that over a third has waived", in test/promises/judge/rules.test.js.
+**Test.** "a key that has lost its record may notarize against its own finalize only in a round that over a third has waived before", in test/promises/judge/rules.test.js.

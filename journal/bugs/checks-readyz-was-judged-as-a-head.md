@@ -8,6 +8,8 @@
 The rule took nothing but a named head as proof that the node had caught up.
 
 **Fix.** `/readyz` has a rule of its own. It may pass only within 16 s of a quorum whose word can have reached the node, and only if the node has named or reported a block of that time.
+This is looser than the old rule: a height that the node reported now does in place of a head that it named, here and in the rule for a third of the stake. A height does not show the fork, so a node on one of its own would pass.
+P42 was reworded to match, and now says what docs/api.md does.
 The record of run 35 was not kept, so this rests on that run's account of it.
 
 **Test.** "a node that is long without a quorum may not be ready…", in test/promises/judge/rules.test.js.

@@ -158,25 +158,47 @@ for (const [what, story, verdict] of [
 ]) test(`a node ${verdict === false ? "may not" : "may"} refuse its newest finalized block ${what}`, () => assert.equal(
   story.head(50, "a", 50).waits(100, 100, "a", "block", { status: 503, asked: "finalized" }).judge(/gives its newest finalized block/), verdict));
 
-test("a key that has lost its record may notarize against its own finalize only in a round that over a third has waived", () => {
+test("a key that has lost its record may notarize against its own finalize only in a round that over a third has waived before", () => {
   const together = [{ kind: "finalize", block: "x", time_ms: 10_000 }, { kind: "notarize", block: "y", time_ms: 40_000 }].map((line) => ({ ...line, era: 0, round: 9 }));
-  const judge = ([waivers, round]) => {
+  const judge = ([waivers, round, at = 39_000]) => {
     const story = new Story(10).note(20, "recordLost", { node: "a" });
-    for (const node of waivers) story.note(200, "log", { node, waivers: [{ era: 0, round }] });
+    for (const node of waivers) story.note(200, "log", { node, waivers: [{ era: 0, round, at }] });
     return RULES.find(({ rule }) => rule === "no node signs anything slashable").test({ node: "a", together }, story.facts());
   };
-  assert.deepEqual([["bcd", 9], ["", 9], ["bc", 9], ["abc", 9], ["bcd", 8]].map(judge), [true, false, false, false, false]);
+  assert.deepEqual([["bcd", 9], ["", 9], ["bc", 9], ["abc", 9], ["bcd", 8], ["bcd", 9, 40_001]].map(judge), [true, false, false, false, false, false]);
 });
 
-test("the loss of its node's disk excuses a pending transfer only if another engine has ended too", () => {
-  const judge = ([answer, other]) => {
-    const story = new Story(120).note(1, "transfer", { id: "t", kind: "entrusted" }).note(150, "closing").fault(60, "disk", "a", "mempool");
-    if (other) story.restart(61, "b", "engine");
-    return story.waits(50, 50, "a", "post", { id: "t", ...answer }).judge(/needs no retry/);
-  };
-  const [pending, alone] = [{ status: 202, body: { status: "pending" } }, { status: 503, body: { code: "syncing", detail: "this node keeps the transfer" } }];
-  assert.deepEqual([[pending, false], [pending, true], [alone, false]].map(judge), [false, undefined, undefined]);
+// Node a takes a transfer at second 50, and loses its disk at 60. As in every scenario, all engines are killed after the closing.
+const PENDING = { status: 202, body: { status: "pending" } };
+const KEPT_ALONE = { status: 503, body: { code: "syncing", detail: "this node keeps the transfer" } };
+const losesDisk = (story = new Story(120)) => story.fault(60, "disk", "a", "mempool");
+for (const [what, story, answer, verdict, closesAt = 150] of [
+  ["pending, with that disk alone", losesDisk(), PENDING, false],
+  ["pending, though the closing kills come within 30 s", losesDisk(), PENDING, false, 70],
+  ["pending, with an engine that ended before it was sent", losesDisk(new Story(120).restart(49, "b", "engine")), PENDING, false],
+  ["pending, with another's consensus process", losesDisk().restart(61, "b", "consensus"), PENDING, false],
+  ["pending, with an engine that ends over 30 s later", losesDisk().restart(91, "b", "engine"), PENDING, false],
+  ["pending, with an engine that ends over 30 s after a cut", losesDisk(new Story(120).cut(45, "ab")).cut(100).restart(131, "b", "engine"), PENDING, false],
+  ["pending, with an engine that ends within 30 s", losesDisk().restart(89, "b", "engine"), PENDING, undefined],
+  ["pending, with an engine that ends within 30 s of a cut", losesDisk(new Story(120).cut(45, "ab")).cut(100).restart(129, "b", "engine"), PENDING, undefined],
+  ["kept alone, with that disk", losesDisk(), KEPT_ALONE, undefined],
+  ["kept alone, with no disk", new Story(120), KEPT_ALONE, false],
+]) test(`a transfer ${verdict === false ? "may not" : "may"} be lost that was ${what}`, () => {
+  story.note(1, "transfer", { id: "t", kind: "entrusted" }).note(closesAt, "closing");
+  for (const name of NAMES) story.fault(closesAt + 5, "kill", name, "engine");
+  assert.equal(story.waits(50, 50, "a", "post", { id: "t", ...answer }).judge(/needs no retry/), verdict);
 });
+
+const stalled = (...off) => off.reduce((story, name) => story.fault(60, "kill", name, "consensus"), new Story(60));
+for (const [what, story, text, verdict] of [
+  ["with no fault", new Story(120), /quorum for 30 s.*no POST/, false],
+  ["while another node is down", new Story(120).fault(95, "kill", "g", "engine"), /quorum for 30 s.*no POST/, false],
+  ["in a backlog", new Story(120).note(90, "backlog"), /quorum for 30 s.*no POST/, undefined],
+  ["while it is cut off", new Story(120).cut(95, "a"), /quorum for 30 s.*no POST/, undefined],
+  ["in a steady stall", stalled("e", "f", "g"), /in a stall.*no POST/, false],
+  ["in a stall in which it hears too few", stalled("c", "d", "e", "f", "g"), /in a stall.*no POST/, undefined],
+]) test(`a node ${verdict === false ? "may not" : "may"} answer a POST with syncing ${what}`, () =>
+  assert.equal(story.head(50, "a", 50).waits(100, 101, "a", "post", structuredClone(KEPT_ALONE)).judge(text), verdict));
 
 // At 85 g is put beside e alone, so it has still not heard over a third.
 const paired = () => cutOff().cut(85, "eg", "f");
