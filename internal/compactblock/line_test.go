@@ -72,6 +72,22 @@ func TestAReconstructionThatKeepsGainingIsNotGivenUp(t *testing.T) {
 	})
 }
 
+func TestABusyLinePutsOffTheFetchOfAWholeBlockOnlyForAWhile(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		nodes, block := distant(t, 2, 2e6), blockOf(ledger.TransfersMax)
+		nodes[0].Offer(block)
+		finish := nodes[1].begin(block, nodes[0])
+		var fill sync.WaitGroup
+		defer fill.Wait()
+		fill.Go(func() { mustFill(t, finish, block) })
+		for _, want := range []bool{true, false} {
+			if time.Sleep(yieldsFor * timeoutDefault * 3 / 5); nodes[1].Flowing(block.Header.Hash()) != want {
+				t.Errorf("flowing is %t with %d transfers here", !want, nodes[1].fetched())
+			}
+		}
+	})
+}
+
 func TestATrickleKeepsNoReconstructionGoingAndPutsOffNoFetch(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {
 		nodes, block := distant(t, 2, 0), blockOf(ledger.TransfersMax)

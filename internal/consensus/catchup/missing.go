@@ -72,10 +72,13 @@ func (s *Syncer) fetchByHash(ctx context.Context, lacking lack) {
 	if !lacking.bodyOnly && !s.hasNoGap() { // No vote waits for it, and ranges may bring it first.
 		want.Need, want.Awaited, want.Bytes = fetch.Spare, s.hasNoGap, s.view().BlockBytes
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	// The import is part of the request, since not every spoilt answer is proof against its sender. Another is then asked.
 	_, _, err := fetch.Get(ctx, s.fetcher, want, func(ctx context.Context, peer p2p.PeerID, arrived *p2p.Arrival) (peers.Run, error) {
 		if !lacking.bodyOnly && s.config.Store.Link(block) != nil {
-			return peers.Run{}, nil
+			cancel() // It came while it waited for room. No peer has earned anything by that.
+			return peers.Run{}, ctx.Err()
 		}
 		run, err := nonEmpty(s.exchange.Block(ctx, peer, block, aboveHeight, arrived))
 		if err == nil {

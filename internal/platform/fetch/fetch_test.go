@@ -424,3 +424,16 @@ func TestPeersThatRefuseInTurnDoNotKeepABusyOneFromBeingAskedAgain(t *testing.T)
 		}
 	})
 }
+
+func TestOtherWaysOfFetchingGetOnlyTheRoomThatPiecesLeave(t *testing.T) {
+	play(t, "a narrow line", 250_000, func(t *testing.T, w *world) {
+		pulled := make(chan bool)
+		go func() { pulled <- w.pull(40, 240*kb, 240*kb, several(4, "peer", func(*peer) {})...) }()
+		if time.Sleep(20 * s); w.HasRoom(mb) {
+			t.Error("there is room on a full line")
+		}
+		if !<-pulled || !w.HasRoom(mb) {
+			t.Error("there is none on an idle one")
+		}
+	})
+}
