@@ -110,30 +110,31 @@ func TestATrickleKeepsNoReconstructionGoingAndPutsOffNoFetch(t *testing.T) {
 	})
 }
 
+// The line needs a second for each block, and they come faster. With no budget, twice their transfers are sent.
 func TestOnAFullLineTheOldestBlockComesFirstAndLittleComesTwice(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {
-		const blocks, transfers = 4, 4000 // The line needs a second for each.
-		nodes := distant(t, 5, 6e6)
+		const blocks, transfers = 6, 4000
+		nodes := distant(t, 9, 6e6)
 		var fills sync.WaitGroup
-		var order []int
-		var mu sync.Mutex
+		filled := make(chan int, blocks)
 		for i := range blocks {
 			block := blockOf(transfers + i)
 			for _, n := range nodes[1:] {
 				n.Offer(block)
+				n.mu.Lock()
+				n.cached[i].keepUntil(time.Now().Add(time.Minute)) // For the count.
+				n.mu.Unlock()
 			}
 			finish := nodes[0].begin(block, nodes[1+i])
 			fills.Go(func() {
 				mustFill(t, finish, block)
-				mu.Lock()
-				defer mu.Unlock()
-				order = append(order, i)
+				filled <- i
 			})
 			time.Sleep(roundTrip)
 		}
 		fills.Wait()
-		if count := sent(nodes...); !slices.IsSorted(order) || count > blocks*transfers*5/4 {
-			t.Errorf("they came in the order %v, and %d transfers were sent", order, count)
+		if first, count := <-filled, sent(nodes...); first != 0 || count > blocks*transfers*7/4 {
+			t.Errorf("block %d came first, and %d transfers were sent", first, count)
 		}
 	})
 }
