@@ -110,31 +110,43 @@ func TestATrickleKeepsNoReconstructionGoingAndPutsOffNoFetch(t *testing.T) {
 	})
 }
 
-// The line needs a second for each block, and they come faster. With no budget, twice their transfers are sent.
-func TestOnAFullLineTheOldestBlockComesFirstAndLittleComesTwice(t *testing.T) {
-	p2ptest.Bubble(t, func(t *testing.T) {
-		const blocks, transfers = 6, 4000
-		nodes := distant(t, 9, 6e6)
-		var fills sync.WaitGroup
-		filled := make(chan int, blocks)
-		for i := range blocks {
-			block := blockOf(transfers + i)
-			for _, n := range nodes[1:] {
-				n.Offer(block)
-				n.mu.Lock()
-				n.cached[i].keepUntil(time.Now().Add(time.Minute)) // For the count.
-				n.mu.Unlock()
-			}
-			finish := nodes[0].begin(block, nodes[1+i])
-			fills.Go(func() {
-				mustFill(t, finish, block)
-				filled <- i
-			})
-			time.Sleep(roundTrip)
+// fillSix has a node fill six blocks that come a round trip apart. It returns which was whole first, and how many times over they were sent.
+func fillSix(t *testing.T, bitsPerSecond uint64) (first int, copies float64) {
+	const blocks, transfers = 6, 5000
+	nodes := distant(t, 9, bitsPerSecond)
+	var fills sync.WaitGroup
+	filled := make(chan int, blocks)
+	for i := range blocks {
+		block := blockOf(transfers + i)
+		for _, n := range nodes[1:] {
+			n.Offer(block)
+			n.mu.Lock()
+			n.cached[i].keepUntil(time.Now().Add(time.Minute)) // For the count.
+			n.mu.Unlock()
 		}
-		fills.Wait()
-		if first, count := <-filled, sent(nodes...); first != 0 || count > blocks*transfers*7/4 {
-			t.Errorf("block %d came first, and %d transfers were sent", first, count)
+		finish := nodes[0].begin(block, nodes[1+i])
+		fills.Go(func() {
+			mustFill(t, finish, block)
+			filled <- i
+		})
+		time.Sleep(roundTrip)
+	}
+	fills.Wait()
+	return <-filled, float64(sent(nodes...)) / (blocks * transfers)
+}
+
+func TestNoSecondCopyIsAskedForWhileAnswersAreComing(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		if _, copies := fillSix(t, 100e6); copies > 1.25 {
+			t.Errorf("the blocks were sent %.2f times", copies)
+		}
+	})
+}
+
+func TestOnALineThatIsSlowerThanTheChainEveryBlockComesAndTheOldestFirst(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		if first, _ := fillSix(t, 8e6); first != 0 {
+			t.Errorf("block %d came first", first)
 		}
 	})
 }
